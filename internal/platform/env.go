@@ -1,0 +1,58 @@
+// Package platform holds what a node takes from its machine: filesystem,
+// network, wall clock, logger and metrics registry. Tests replace them to run a
+// whole cluster in one process; timers come from package time, which
+// testing/synctest makes virtual.
+package platform
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// Network opens TCP connections or simulated ones.
+type Network interface {
+	Listen(ctx context.Context, address string) (net.Listener, error)
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// Env is the environment of one node.
+type Env struct {
+	FS      vfs.FS
+	Network Network
+	// Now returns the wall clock time, which may be wrong by hours and may jump.
+	// Use it for times that are stored or shown, and time.Since for timeouts.
+	Now     func() time.Time
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	// Fail stops the node after an error that makes its durable state unknown,
+	// such as a failed fsync. It may return; the caller then acknowledges nothing.
+	Fail func(error)
+}
+
+// NewSystemEnv returns the environment of this machine with a new metrics
+// registry and no log output. Its Fail panics.
+func NewSystemEnv() Env {
+	return Env{
+		FS:      vfs.Default,
+		Network: tcpNetwork{},
+		Now:     time.Now,
+		Logger:  slog.New(slog.DiscardHandler),
+		Metrics: prometheus.NewRegistry(),
+		Fail:    func(err error) { panic(err) },
+	}
+}
+
+type tcpNetwork struct{}
+
+func (tcpNetwork) Listen(ctx context.Context, address string) (net.Listener, error) {
+	return new(net.ListenConfig).Listen(ctx, "tcp", address)
+}
+
+func (tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}

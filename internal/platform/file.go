@@ -1,0 +1,80 @@
+package platform
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// TemporarySuffix ends the name of a file that is not published yet.
+const TemporarySuffix = ".tmp"
+
+// WriteFileAtomically replaces the file at path with data. The new content is
+// durable on return; after a crash the file has the old or the new content.
+func WriteFileAtomically(fs vfs.FS, path string, data []byte) error {
+	temporaryPath := path + TemporarySuffix
+	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return fmt.Errorf("create %s: %w", temporaryPath, err)
+	}
+	// vfs.File.Write may modify its argument; WriteAt may not.
+	if _, err = file.WriteAt(data, 0); err == nil {
+		err = file.SyncData()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", temporaryPath, err)
+	}
+	if err := fs.Rename(temporaryPath, path); err != nil {
+		return fmt.Errorf("publish %s: %w", path, err)
+	}
+	return SyncDirectory(fs, fs.PathDir(path))
+}
+
+// ReadFile returns the content of the file at path.
+func ReadFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	return data, errors.Join(err, file.Close())
+}
+
+// SyncDirectory makes the creations, renames and removals in directory durable.
+func SyncDirectory(fs vfs.FS, directory string) error {
+	file, err := fs.OpenDir(directory)
+	if err != nil {
+		return fmt.Errorf("open directory %s: %w", directory, err)
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return fmt.Errorf("sync directory %s: %w", directory, err)
+	}
+	return nil
+}
+
+// CreateDirectory durably creates directory and its missing parents.
+func CreateDirectory(fs vfs.FS, directory string) error {
+	parent := fs.PathDir(directory)
+	if parent == directory {
+		return nil
+	}
+	if _, err := fs.Stat(parent); err != nil {
+		if err := CreateDirectory(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return fmt.Errorf("create directory %s: %w", directory, err)
+	}
+	return SyncDirectory(fs, parent)
+}
+
+// RemoveDirectory durably removes directory and its content, if it exists.
+func RemoveDirectory(fs vfs.FS, directory string) error {
+	if err := fs.RemoveAll(directory); err != nil {
+		return fmt.Errorf("remove directory %s: %w", directory, err)
+	}
+	return SyncDirectory(fs, fs.PathDir(directory))
+}
