@@ -1,0 +1,56 @@
+package partition
+
+import (
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/record"
+)
+
+// Digest is a keyed digest of an ingest ID or of a payload.
+type Digest [16]byte
+
+// AppendRequest asks the leader of Partition to store one OTLP request.
+type AppendRequest struct {
+	Partition cluster.PartitionID
+	Signal    record.Signal
+	// ID is the digest of the ingest ID. Its first two bytes are the slot, big-endian.
+	ID Digest
+	// IDIsDerived is set when the client sent no ID, so that ID stands for the payload.
+	IDIsDerived   bool
+	PayloadDigest Digest
+	// Body is an OTLP export request in protobuf. The callee does not keep it.
+	Body []byte
+}
+
+// AppendResponse is the answer to an AppendRequest. A replayed one repeats the
+// first answer, apart from Replayed.
+type AppendResponse struct {
+	Partition      cluster.PartitionID
+	Offset         uint64
+	Replayed       bool
+	ErasedCount    uint32
+	MalformedCount uint32
+	MalformedCause string
+}
+
+// FlushRequest asks the leader of Partition to make every acknowledged record readable.
+type FlushRequest struct {
+	Partition cluster.PartitionID `json:"partition"`
+}
+
+// FlushResponse holds an offset that no acknowledged record exceeds and that
+// the spill or the storage replicas have reached.
+type FlushResponse struct {
+	Offset uint64 `json:"offset"`
+}
+
+// DropCountRequest asks the leader of Partition how many arriving records the
+// erasure with Sequence has dropped.
+type DropCountRequest struct {
+	Partition cluster.PartitionID `json:"partition"`
+	Sequence  uint64              `json:"sequence"`
+}
+
+// DropCountResponse is the answer to a DropCountRequest.
+type DropCountResponse struct {
+	Count uint64 `json:"count"`
+}
