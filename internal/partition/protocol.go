@@ -3,10 +3,11 @@ package partition
 import (
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/watermark"
 )
 
 // Digest is a keyed digest of an ingest ID or of a payload.
-type Digest [16]byte
+type Digest = [16]byte
 
 // AppendRequest asks the leader of Partition to store one OTLP request.
 type AppendRequest struct {
@@ -53,4 +54,30 @@ type DropCountRequest struct {
 // DropCountResponse is the answer to a DropCountRequest.
 type DropCountResponse struct {
 	Count uint64 `json:"count"`
+}
+
+// PollRequest reports the progress of a storage replica to the leader of
+// Partition, which answers as soon as it has something newer, or after a timeout.
+type PollRequest struct {
+	Partition cluster.PartitionID `json:"partition"`
+	Epoch     cluster.Epoch       `json:"epoch"`
+	// Through is the offset through which the replica holds the records durably.
+	Through uint64 `json:"through"`
+	// Passed is the stamp of the last erasure entry that the replica has passed.
+	Passed watermark.Stamp `json:"passed"`
+	// Wait allows the leader to delay its answer.
+	Wait bool `json:"wait"`
+}
+
+// PollResponse describes the spill of the leader, which holds (Start, Through].
+type PollResponse struct {
+	Epoch   cluster.Epoch `json:"epoch"`
+	Start   uint64        `json:"start"`
+	Through uint64        `json:"through"`
+	// Passed is the stamp of the last erasure entry that precedes every record
+	// above PollRequest.Through.
+	Passed watermark.Stamp `json:"passed"`
+	// Current is set if no record above Through was acknowledged more than
+	// maxUnbuiltAge ago.
+	Current bool `json:"current"`
 }

@@ -1,0 +1,100 @@
+package partition
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+// The methods that a partition leader answers. Elsewhere they fail with status.NotLeader.
+var (
+	// AppendMethod fails with status.Conflict for a known ID with another
+	// payload, and with status.OutOfRange if the slot of the ID is not open.
+	AppendMethod    = transport.NewMethod[AppendRequest, AppendResponse]("partition.append")
+	FlushMethod     = transport.NewMethod[FlushRequest, FlushResponse]("partition.flush")
+	DropCountMethod = transport.NewMethod[DropCountRequest, DropCountResponse]("partition.drop_count")
+	PollMethod      = transport.NewMethod[PollRequest, PollResponse]("partition.poll")
+)
+
+const (
+	appendRequestHeaderBytes  = 4 + 1 + 1 + 16 + 16
+	appendResponseHeaderBytes = 4 + 8 + 1 + 4 + 4
+	// maxBodyBytes bounds the allocation for a forwarded body. It exceeds every
+	// body that the ingest handlers accept.
+	maxBodyBytes = 256 << 20
+)
+
+var errTruncatedMessage = errors.New("append message is truncated")
+
+func encodeBool(value bool) byte {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+// AppendBinary appends r to dst, with its body compressed.
+func (r *AppendRequest) AppendBinary(dst []byte) ([]byte, error) {
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
+	dst = append(dst, byte(r.Signal), encodeBool(r.IDIsDerived))
+	dst = append(dst, r.ID[:]...)
+	dst = append(dst, r.PayloadDigest[:]...)
+	headerEnd := len(dst)
+	maxBlockBytes := s2.MaxEncodedLen(len(r.Body))
+	dst = slices.Grow(dst, maxBlockBytes)
+	block := s2.Encode(dst[headerEnd:headerEnd+maxBlockBytes], r.Body)
+	return dst[:headerEnd+len(block)], nil
+}
+
+// UnmarshalBinary decodes the output of AppendBinary. r does not alias data.
+func (r *AppendRequest) UnmarshalBinary(data []byte) error {
+	if len(data) < appendRequestHeaderBytes {
+		return errTruncatedMessage
+	}
+	r.Partition = cluster.PartitionID(binary.LittleEndian.Uint32(data))
+	r.Signal, r.IDIsDerived = record.Signal(data[4]), data[5] != 0
+	r.ID, r.PayloadDigest = Digest(data[6:]), Digest(data[22:])
+	block := data[appendRequestHeaderBytes:]
+	bodyBytes, err := s2.DecodedLen(block)
+	if err != nil {
+		return fmt.Errorf("decode forwarded body: %w", err)
+	}
+	if bodyBytes > maxBodyBytes {
+		return fmt.Errorf("forwarded body has %d bytes, the limit is %d", bodyBytes, maxBodyBytes)
+	}
+	r.Body, err = s2.Decode(nil, block)
+	return err
+}
+
+// AppendBinary appends r to dst.
+func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
+	dst = binary.LittleEndian.AppendUint64(dst, r.Offset)
+	dst = append(dst, encodeBool(r.Replayed))
+	dst = binary.LittleEndian.AppendUint32(dst, r.ErasedCount)
+	dst = binary.LittleEndian.AppendUint32(dst, r.MalformedCount)
+	return append(dst, r.MalformedCause...), nil
+}
+
+// UnmarshalBinary decodes the output of AppendBinary.
+func (r *AppendResponse) UnmarshalBinary(data []byte) error {
+	if len(data) < appendResponseHeaderBytes {
+		return errTruncatedMessage
+	}
+	*r = AppendResponse{
+		Partition:      cluster.PartitionID(binary.LittleEndian.Uint32(data)),
+		Offset:         binary.LittleEndian.Uint64(data[4:]),
+		Replayed:       data[12] != 0,
+		ErasedCount:    binary.LittleEndian.Uint32(data[13:]),
+		MalformedCount: binary.LittleEndian.Uint32(data[17:]),
+		MalformedCause: string(data[appendResponseHeaderBytes:]),
+	}
+	return nil
+}
