@@ -1,0 +1,50 @@
+// Package bufferpool recycles byte buffers by size class. A buffer is not
+// cleared between uses, so its owner must expose only bytes that it wrote.
+package bufferpool
+
+import (
+	"math/bits"
+	"sync"
+)
+
+const (
+	minSizeLog2 = 9
+	// maxSizeLog2 excludes rare large buffers, which would stay allocated for
+	// two garbage collections.
+	maxSizeLog2 = 22
+)
+
+var pools [maxSizeLog2 - minSizeLog2 + 1]sync.Pool
+
+// Buffer holds a recyclable slice. Its owner may reslice Bytes or append to it.
+type Buffer struct {
+	Bytes []byte
+}
+
+// Get returns a buffer of length size with unspecified content.
+func Get(size int) *Buffer {
+	if size > 1<<maxSizeLog2 {
+		return &Buffer{Bytes: make([]byte, size)}
+	}
+	sizeLog2 := bits.Len(uint(max(size, 1<<minSizeLog2) - 1))
+	if buffer, ok := pools[sizeLog2-minSizeLog2].Get().(*Buffer); ok {
+		buffer.Bytes = buffer.Bytes[:size]
+		return buffer
+	}
+	return &Buffer{Bytes: make([]byte, size, 1<<sizeLog2)}
+}
+
+// GetEmpty returns a buffer of length 0 with at least capacity.
+func GetEmpty(capacity int) *Buffer {
+	buffer := Get(capacity)
+	buffer.Bytes = buffer.Bytes[:0]
+	return buffer
+}
+
+// Release recycles b, which may be nil. Nothing may use b or its bytes afterwards.
+func (b *Buffer) Release() {
+	if b == nil || cap(b.Bytes) < 1<<minSizeLog2 || cap(b.Bytes) > 1<<maxSizeLog2 {
+		return
+	}
+	pools[bits.Len(uint(cap(b.Bytes)))-1-minSizeLog2].Put(b)
+}

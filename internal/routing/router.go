@@ -1,0 +1,133 @@
+// Package routing finds the leader of a partition. What it knows is only a
+// guess: the callee decides whether it leads.
+package routing
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+// The delay between two passes over the replicas doubles within these bounds.
+// The maximum adds to the time of a failover.
+const (
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = 150 * time.Millisecond
+)
+
+// confirmedLeader is a node that has answered as the leader of a partition.
+type confirmedLeader struct {
+	node cluster.NodeID
+	// guess is what the view guessed at that time. A different guess is newer.
+	guess cluster.NodeID
+}
+
+// Router calls partition leaders. It is safe for concurrent use.
+type Router struct {
+	view cluster.View
+
+	mutex   sync.RWMutex
+	leaders map[cluster.PartitionID]confirmedLeader
+}
+
+// NewRouter returns a Router that takes placements and first guesses from view.
+func NewRouter(view cluster.View) *Router {
+	return &Router{view: view, leaders: make(map[cluster.PartitionID]confirmedLeader)}
+}
+
+// GuessLeader returns the node that CallLeader would try first, or 0.
+func (r *Router) GuessLeader(partition cluster.PartitionID) cluster.NodeID {
+	guess := r.view.GuessLeader(partition)
+	r.mutex.RLock()
+	confirmed, ok := r.leaders[partition]
+	r.mutex.RUnlock()
+	if ok && (confirmed.guess == guess || guess == 0) {
+		return confirmed.node
+	}
+	if guess != 0 {
+		return guess
+	}
+	if placement := r.view.Map().FindPartition(partition); placement != nil {
+		for _, replica := range placement.Log {
+			if replica.Epoch == placement.PreferredLeader {
+				return replica.Node
+			}
+		}
+	}
+	return 0
+}
+
+// CallLeader runs call for one node after another until one neither answers
+// status.NotLeader nor is unreachable, and returns the result for that node. When
+// ctx ends first, it returns status.Unavailable. call must be safe to repeat,
+// and must pass its context to the transport, which then gives up on a paused or
+// cut-off node but not on a slow one.
+func (r *Router) CallLeader(ctx context.Context, partition cluster.PartitionID, call func(ctx context.Context, leader cluster.NodeID) error) error {
+	callContext := transport.WithFailover(ctx)
+	lastErr := status.Errorf(status.Unavailable, "it has no log replica yet")
+	tried := make([]cluster.NodeID, 0, 8)
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		tried = tried[:0]
+		for node := r.selectNode(partition, r.GuessLeader(partition), tried); node != 0 && ctx.Err() == nil; {
+			err := call(callContext, node)
+			var hint cluster.NodeID
+			switch {
+			case err == nil:
+				r.confirmLeader(partition, node)
+				return nil
+			case status.Is(err, status.NotLeader):
+				hint = cluster.NodeID(status.FromError(err).Leader)
+			case !transport.IsUnreachable(err):
+				return err
+			}
+			lastErr = err
+			tried = append(tried, node)
+			node = r.selectNode(partition, hint, tried)
+		}
+		if platform.Sleep(ctx, platform.AddJitter(delay)) != nil {
+			return status.Errorf(status.Unavailable, "partition %d has no reachable leader: %v", partition, lastErr)
+		}
+	}
+}
+
+// selectNode returns a node that is not in tried, or 0: hint, else a log replica.
+// A node that the controller reports as down comes last.
+func (r *Router) selectNode(partition cluster.PartitionID, hint cluster.NodeID, tried []cluster.NodeID) cluster.NodeID {
+	isFirstAttempt := len(tried) == 0
+	if hint != 0 && !slices.Contains(tried, hint) && (!isFirstAttempt || !r.view.IsDown(hint)) {
+		return hint
+	}
+	placement := r.view.Map().FindPartition(partition)
+	if placement == nil {
+		return 0
+	}
+	var downNode cluster.NodeID
+	for _, replica := range placement.Log {
+		switch {
+		case replica.State == cluster.ReplicaDestroying || slices.Contains(tried, replica.Node):
+		case !r.view.IsDown(replica.Node):
+			return replica.Node
+		default:
+			downNode = replica.Node
+		}
+	}
+	return downNode
+}
+
+func (r *Router) confirmLeader(partition cluster.PartitionID, node cluster.NodeID) {
+	confirmed := confirmedLeader{node: node, guess: r.view.GuessLeader(partition)}
+	r.mutex.RLock()
+	isKnown := r.leaders[partition] == confirmed
+	r.mutex.RUnlock()
+	if !isKnown {
+		r.mutex.Lock()
+		r.leaders[partition] = confirmed
+		r.mutex.Unlock()
+	}
+}

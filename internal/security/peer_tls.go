@@ -1,0 +1,58 @@
+package security
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"math/big"
+	"time"
+)
+
+// Derived certificates are valid at any clock reading. The end is the value
+// that RFC 5280 reserves for "no expiration".
+var (
+	validFrom  = time.Unix(0, 0).UTC()
+	validUntil = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
+)
+
+// NewPeerTLSConfig returns the TLS 1.3 configuration for both ends of a
+// connection between nodes. Each end proves that it has the private key that
+// derives from s.
+func (s Secret) NewPeerTLSConfig() (*tls.Config, error) {
+	if s.key == [32]byte{} {
+		return nil, errors.New("the cluster secret is not set")
+	}
+	seed := s.DeriveKey("tombline peer certificate v1")
+	privateKey := ed25519.NewKeyFromSeed(seed[:])
+	publicKey := privateKey.Public().(ed25519.PublicKey)
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		Subject:      pkix.Name{CommonName: "Tombline node"},
+		NotBefore:    validFrom,
+		NotAfter:     validUntil,
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
+	if err != nil {
+		return nil, fmt.Errorf("create peer certificate: %w", err)
+	}
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
+		ClientAuth:   tls.RequireAnyClientCert,
+		// VerifyConnection pins the public key, which replaces chain, host name and
+		// validity checks. The handshake still verifies the signature of the peer.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 || !publicKey.Equal(state.PeerCertificates[0].PublicKey) {
+				return errors.New("the peer has another cluster secret")
+			}
+			return nil
+		},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}, nil
+}
