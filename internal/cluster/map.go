@@ -96,9 +96,13 @@ type Replica struct {
 
 // Partition is the placement of one partition.
 type Partition struct {
-	ID      PartitionID `json:"id"`
-	Log     []Replica   `json:"log"`
-	Storage []Replica   `json:"storage"`
+	ID PartitionID `json:"id"`
+	// Version is the version of the map in which the partition, or a slot
+	// assignment that names it, last changed. The controller acts on a
+	// LeaderReport only if its MapVersion is at least Version.
+	Version uint64    `json:"version"`
+	Log     []Replica `json:"log"`
+	Storage []Replica `json:"storage"`
 	// PreferredLeader is the log replica that the current leader hands over to.
 	PreferredLeader Epoch `json:"preferred_leader"`
 	// InitialVoters, InitialStamp and InitialSlots are the state before the first
@@ -110,6 +114,10 @@ type Partition struct {
 	// replica LogRecoverySeed makes itself the only voter.
 	LogRecoveryCount uint64 `json:"log_recovery_count,omitempty"`
 	LogRecoverySeed  Epoch  `json:"log_recovery_seed,omitempty"`
+	// LogRecoveryOffset is the highest offset that a storage replica held at the
+	// last recovery. It can exceed the log of the seed, so the partition assigns
+	// only higher offsets to new batches.
+	LogRecoveryOffset uint64 `json:"log_recovery_offset,omitempty"`
 	// LostThrough is the offset through which a recovery gave up the records,
 	// because no storage replica was left. New storage replicas start after it.
 	LostThrough uint64 `json:"lost_through,omitempty"`
