@@ -1,0 +1,61 @@
+package record
+
+import (
+	"errors"
+	"hash/crc32"
+)
+
+// Batch is a list of rows with the reusable buffers that they alias.
+type Batch struct {
+	Rows []Row
+	// Buffer backs the byte slices of Rows that do not alias the producer's input.
+	Buffer []byte
+	// Digests backs the Subjects of Rows.
+	Digests []SubjectDigest
+}
+
+// Reset empties b and keeps its buffers. Its former rows become invalid.
+func (b *Batch) Reset() {
+	clear(b.Rows)
+	b.Rows, b.Buffer, b.Digests = b.Rows[:0], b.Buffer[:0], b.Digests[:0]
+}
+
+// ErrCorruptBatch is wrapped by every error of DecodeBatch and DecodePositionedBatch.
+var ErrCorruptBatch = errors.New("corrupt batch")
+
+// The batch format is described in docs/format/batch.md.
+const (
+	batchVersion = 1
+	// blockBytes is the most that one compressed block decodes to.
+	blockBytes = 1 << 20
+	// maxContentBytes bounds what a decoder allocates for the compressed section.
+	maxContentBytes = 1 << 30
+	checksumBytes   = 4
+)
+
+// The bits of the flags that start each row.
+const (
+	hasTraceID = 1 << iota
+	hasSpanID
+	hasParentSpanID
+	isTraceIDCached
+	isSpanIDCached
+	isParentSpanIDCached
+	hasNewSignal
+	hasNewResource
+	hasNewScope
+	hasNewName
+	hasAttributes
+	hasBody
+	hasRest
+	hasStatus
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// idCache holds the most recent ID for each value of an ID's last byte. The
+// encoder and the decoder update it alike, so a repeated ID costs one byte.
+type idCache struct {
+	traceIDs [256][16]byte
+	spanIDs  [256][8]byte
+}

@@ -1,0 +1,164 @@
+package record
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+	"sync"
+
+	"github.com/minio/minlz"
+	"github.com/zeebo/xxh3"
+)
+
+// AppendBatch appends the encoding of rows, without Position and Subjects, to
+// dst. The encoding holds no bytes but those of rows.
+func AppendBatch(dst []byte, rows []Row) []byte { return appendBatch(dst, rows, false) }
+
+// AppendPositionedBatch is AppendBatch with the Position of each row.
+func AppendPositionedBatch(dst []byte, rows []Row) []byte { return appendBatch(dst, rows, true) }
+
+// maxPooledBytes keeps the buffers of an unusually large batch out of the pool.
+const maxPooledBytes = 8 << 20
+
+type encoder struct {
+	// content is compressed. numbers holds IDs and times, which do not compress
+	// and would break up the matches in content.
+	content, numbers, block []byte
+	// shared lists the resources and scopes written so far.
+	shared            [][]byte
+	sharedIndexByHash map[uint64]int
+	ids               idCache
+}
+
+var encoderPool = sync.Pool{New: func() any { return &encoder{sharedIndexByHash: map[uint64]int{}} }}
+
+func appendBatch(dst []byte, rows []Row, positioned bool) []byte {
+	e := encoderPool.Get().(*encoder)
+	previous := &Row{}
+	for index := range rows {
+		e.writeRow(&rows[index], previous, positioned)
+		previous = &rows[index]
+	}
+
+	start := len(dst)
+	dst = slices.Grow(dst, 32+len(e.numbers)+len(e.content)/4)
+	dst = append(dst, batchVersion, encodeBool(positioned))
+	dst = binary.AppendUvarint(dst, uint64(len(rows)))
+	dst = appendSized(dst, e.numbers)
+	for chunk := range slices.Chunk(e.content, blockBytes) {
+		block, err := minlz.Encode(e.block[:cap(e.block)], chunk, minlz.LevelFastest)
+		if err != nil {
+			panic(err) // Encode fails only for a chunk above minlz.MaxBlockSize.
+		}
+		e.block = block
+		dst = appendSized(dst, block)
+	}
+	dst = binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], checksumTable))
+
+	if cap(e.content)+cap(e.numbers) <= maxPooledBytes && len(e.shared) <= 1<<14 {
+		clear(e.shared)
+		clear(e.sharedIndexByHash)
+		e.content, e.numbers, e.shared, e.ids = e.content[:0], e.numbers[:0], e.shared[:0], idCache{}
+		encoderPool.Put(e)
+	}
+	return dst
+}
+
+func (e *encoder) writeRow(row, previous *Row, positioned bool) {
+	flags := e.writeNumbers(row, previous, positioned)
+	flagsOffset := len(e.content)
+	content := append(e.content, 0, 0)
+	content = binary.AppendUvarint(content, uint64(uint32(row.Kind)))
+	if row.Status != 0 {
+		flags |= hasStatus
+		content = binary.AppendUvarint(content, uint64(uint32(row.Status)))
+	}
+	if row.Signal != previous.Signal {
+		flags |= hasNewSignal
+		content = append(content, byte(row.Signal))
+	}
+	if !EqualBytes(row.Resource, previous.Resource) {
+		flags |= hasNewResource
+		content = e.appendShared(content, row.Resource)
+	}
+	if !EqualBytes(row.Scope, previous.Scope) {
+		flags |= hasNewScope
+		content = e.appendShared(content, row.Scope)
+	}
+	if !EqualBytes(row.Name, previous.Name) {
+		flags |= hasNewName
+		content = appendSized(content, row.Name)
+	}
+	if len(row.Attributes) > 0 {
+		flags |= hasAttributes
+		content = appendSized(content, row.Attributes)
+	}
+	if len(row.Body) > 0 {
+		flags |= hasBody
+		content = appendSized(content, row.Body)
+	}
+	if len(row.Rest) > 0 {
+		flags |= hasRest
+		content = appendSized(content, row.Rest)
+	}
+	binary.LittleEndian.PutUint16(content[flagsOffset:], flags)
+	e.content = content
+}
+
+// writeNumbers writes the position, times and IDs of row, and returns the flags of the IDs.
+func (e *encoder) writeNumbers(row, previous *Row, positioned bool) (flags uint16) {
+	numbers := e.numbers
+	if positioned {
+		numbers = binary.AppendVarint(numbers, int64(row.Position.Offset-previous.Position.Offset))
+		numbers = binary.AppendUvarint(numbers, uint64(row.Position.Ordinal))
+	}
+	numbers = binary.AppendVarint(numbers, int64(row.Time-previous.Time))
+	numbers = binary.AppendVarint(numbers, int64(row.Duration))
+	if row.TraceID != [16]byte{} {
+		flags |= hasTraceID
+		if cached := &e.ids.traceIDs[row.TraceID[15]]; *cached == row.TraceID {
+			flags |= isTraceIDCached
+			numbers = append(numbers, row.TraceID[15])
+		} else {
+			*cached = row.TraceID
+			numbers = append(numbers, row.TraceID[:]...)
+		}
+	}
+	for index, id := range [...]*[8]byte{&row.SpanID, &row.ParentSpanID} {
+		if *id == [8]byte{} {
+			continue
+		}
+		flags |= hasSpanID << index
+		if cached := &e.ids.spanIDs[id[7]]; *cached == *id {
+			flags |= isSpanIDCached << index
+			numbers = append(numbers, id[7])
+		} else {
+			*cached = *id
+			numbers = append(numbers, id[:]...)
+		}
+	}
+	e.numbers = numbers
+	return flags
+}
+
+// appendShared appends 1 plus the index of an earlier equal value, or 0 and value.
+func (e *encoder) appendShared(content, value []byte) []byte {
+	hash := xxh3.Hash(value)
+	if index, found := e.sharedIndexByHash[hash]; found && EqualBytes(e.shared[index], value) {
+		return binary.AppendUvarint(content, uint64(index)+1)
+	}
+	e.sharedIndexByHash[hash] = len(e.shared)
+	e.shared = append(e.shared, value)
+	return appendSized(append(content, 0), value)
+}
+
+func appendSized(dst, value []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(value))), value...)
+}
+
+func encodeBool(value bool) byte {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,247 @@
+package subject
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/wire"
+)
+
+// A rank orders candidates for the clustering key; the lowest is the best.
+const (
+	rankInText   = 1
+	rankOtherKey = 2
+)
+
+// finding is one occurrence of a subject.
+type finding struct {
+	digest record.SubjectDigest
+	rank   uint8
+}
+
+// sharedField caches the findings in a field that neighboring rows share.
+type sharedField struct {
+	content  []byte
+	findings []finding
+}
+
+// scanner holds the state of one call of a Matcher.
+type scanner struct {
+	matcher  *Matcher
+	findings []finding
+	// remainingProbes is negative once the caller's limit is exceeded; scanning then stops.
+	remainingProbes       int
+	name, scope, resource sharedField
+	// path has the keys of the enclosing maps. Those of JSON in a text follow those around the text.
+	path [][]byte
+	// Scratch buffers.
+	dottedPath, normalized, converted []byte
+	layers                            [2]layer
+}
+
+var scannerPool = sync.Pool{New: func() any { return new(scanner) }}
+
+func acquireScanner(matcher *Matcher, probeLimit int) *scanner {
+	s := scannerPool.Get().(*scanner)
+	s.matcher, s.remainingProbes = matcher, probeLimit
+	return s
+}
+
+// release returns s to the pool, unless an unusual record has grown its buffers.
+func (s *scanner) release() {
+	const maxPooledElements = 1 << 17
+	if cap(s.findings)+cap(s.normalized)+cap(s.layers[0].text) > maxPooledElements {
+		return
+	}
+	for _, field := range [...]*sharedField{&s.name, &s.scope, &s.resource} {
+		field.content, field.findings = nil, field.findings[:0]
+	}
+	clear(s.path[:cap(s.path)])
+	s.matcher = nil
+	scannerPool.Put(s)
+}
+
+func (s *scanner) appendSubjects(dst []record.SubjectDigest, row *record.Row) []record.SubjectDigest {
+	s.findings = s.findings[:0]
+	s.scanKeyValueList(row.Attributes)
+	if len(row.Body) > 0 {
+		s.scanValue(record.ParseValue(row.Body))
+	}
+	if len(row.Rest) > 0 {
+		s.scanMessage(row.RestMessage(), row.Rest)
+	}
+	envelope := row.Signal.Envelope()
+	s.scanShared(&s.name, nil, row.Name)
+	s.scanShared(&s.scope, envelope.ScopeGroup, row.Scope)
+	s.scanShared(&s.resource, envelope.ResourceGroup, row.Resource)
+	return appendDistinct(dst, s.findings)
+}
+
+// appendDistinct appends each digest of findings once, starting with the first one of the lowest rank.
+func appendDistinct(dst []record.SubjectDigest, findings []finding) []record.SubjectDigest {
+	if len(findings) == 0 {
+		return dst
+	}
+	best := &findings[0]
+	for index := range findings {
+		if findings[index].rank < best.rank {
+			best = &findings[index]
+		}
+	}
+	start := len(dst)
+	dst = append(dst, best.digest)
+	const maxLinearSearchCount = 32
+	if len(findings) <= maxLinearSearchCount {
+		for index := range findings {
+			if !slices.Contains(dst[start:], findings[index].digest) {
+				dst = append(dst, findings[index].digest)
+			}
+		}
+		return dst
+	}
+	for index := range findings {
+		if findings[index].digest != best.digest {
+			dst = append(dst, findings[index].digest)
+		}
+	}
+	others := dst[start+1:]
+	slices.SortFunc(others, func(first, second record.SubjectDigest) int { return slices.Compare(first[:], second[:]) })
+	return dst[:start+1+len(slices.Compact(others))]
+}
+
+// scanShared scans content as a message, or as text if message is nil, unless field has its findings.
+func (s *scanner) scanShared(field *sharedField, message *wire.Message, content []byte) {
+	if record.EqualBytes(field.content, content) {
+		field.content = content
+		if len(field.findings) > 0 {
+			s.findings = append(s.findings, field.findings...)
+			s.remainingProbes -= len(field.findings)
+		}
+		return
+	}
+	start := len(s.findings)
+	if message == nil {
+		s.scanText(content)
+	} else {
+		s.scanMessage(message, content)
+	}
+	field.content, field.findings = content, append(field.findings[:0], s.findings[start:]...)
+}
+
+// scanMessage scans every string and attribute of data, a canonical message.
+func (s *scanner) scanMessage(message *wire.Message, data []byte) {
+	if message == nil {
+		return
+	}
+	for field := range wire.Fields(data) {
+		switch descriptor := message.FindDescriptor(field.Tag.Number()); {
+		case descriptor == nil:
+		case descriptor.Kind == wire.KindString:
+			s.scanText(field.Payload)
+		case descriptor.Message == wire.KeyValue:
+			s.scanKeyValue(field.Payload)
+		default:
+			s.scanMessage(descriptor.Message, field.Payload)
+		}
+	}
+}
+
+func (s *scanner) scanKeyValueList(data []byte) {
+	for len(data) > 0 {
+		_, _, keyValue, size := wire.ReadField(data)
+		if size == 0 {
+			return
+		}
+		s.scanKeyValue(keyValue)
+		data = data[size:]
+	}
+}
+
+func (s *scanner) scanKeyValue(keyValue []byte) {
+	key, anyValue := record.SplitKeyValue(keyValue)
+	value := record.ParseValue(anyValue)
+	if spelling := s.matcher.findSpelling(key); spelling != nil {
+		s.probeValue(spelling, value)
+	}
+	if len(s.path) > 0 {
+		s.forEachPathSpelling(s.path, key, func(spelling *pattern) { s.probeValue(spelling, value) })
+	}
+	s.scanText(key)
+	switch value.Kind {
+	case record.StringValue, record.BytesValue:
+		s.scanText(value.Bytes())
+	case record.ArrayValue, record.MapValue:
+		s.path = append(s.path, key)
+		s.scanValue(value)
+		s.path = s.path[:len(s.path)-1]
+	}
+}
+
+func (s *scanner) scanValue(value record.Value) {
+	switch value.Kind {
+	case record.StringValue, record.BytesValue:
+		s.scanText(value.Bytes())
+	case record.MapValue:
+		s.scanKeyValueList(value.Bytes())
+	case record.ArrayValue:
+		value.ForEachElement(func(element record.Value) bool {
+			s.scanValue(element)
+			return true
+		})
+	}
+}
+
+// forEachPathSpelling visits each spelling that equals a non-empty suffix of path and key, joined by dots.
+func (s *scanner) forEachPathSpelling(path [][]byte, key []byte, visit func(*pattern)) {
+	start := MaxPatternBytes - len(key)
+	if start < 0 {
+		return
+	}
+	s.dottedPath = slices.Grow(s.dottedPath[:0], MaxPatternBytes)[:MaxPatternBytes]
+	copy(s.dottedPath[start:], key)
+	for _, outerKey := range slices.Backward(path) {
+		if start -= len(outerKey) + 1; start < 0 {
+			return
+		}
+		copy(s.dottedPath[start:], outerKey)
+		s.dottedPath[start+len(outerKey)] = '.'
+		if spelling := s.matcher.findSpelling(s.dottedPath[start:]); spelling != nil {
+			visit(spelling)
+		}
+	}
+}
+
+// probeValue records value, or each element of it, as a value of spelling.
+func (s *scanner) probeValue(spelling *pattern, value record.Value) {
+	switch value.Kind {
+	case record.StringValue, record.BytesValue:
+		s.probe(spelling, value.Bytes(), 0)
+	case record.BoolValue, record.IntValue, record.DoubleValue:
+		s.converted = appendScalarText(s.converted[:0], value)
+		s.probe(spelling, s.converted, 0)
+	case record.ArrayValue:
+		value.ForEachElement(func(element record.Value) bool {
+			s.probeValue(spelling, element)
+			return true
+		})
+	}
+}
+
+// probe records value as a value of each key of source.
+func (s *scanner) probe(source *pattern, value []byte, rank uint8) {
+	if s.remainingProbes -= len(source.digesters); s.remainingProbes < 0 {
+		return
+	}
+	if value = normalizeValue(value, &s.normalized); len(value) == 0 {
+		return
+	}
+	for index := range source.digesters {
+		digester := &source.digesters[index]
+		found := finding{digester.digestValue(value), rank}
+		if !digester.isClusteringKey {
+			found.rank += rankOtherKey
+		}
+		s.findings = append(s.findings, found)
+	}
+}
