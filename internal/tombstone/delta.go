@@ -1,0 +1,178 @@
+package tombstone
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/subject"
+)
+
+const (
+	deltaVersion = 1
+	digestBytes  = len(record.SubjectDigest{})
+)
+
+var errMalformedDelta = errors.New("tombstone delta is truncated or malformed")
+
+// Tombstone is one subject of the erasure with Sequence.
+type Tombstone struct {
+	Sequence uint64
+	Digest   record.SubjectDigest
+}
+
+// RuleChange holds the complete matching rules that apply from Sequence on.
+type RuleChange struct {
+	Sequence uint64
+	Rules    subject.Rules
+}
+
+// Delta is the content of the ledger entries with a sequence in (After, Through].
+// Both lists are sorted by sequence.
+type Delta struct {
+	After       uint64
+	Through     uint64
+	Tombstones  []Tombstone
+	RuleChanges []RuleChange
+}
+
+// AppendBinary appends the encoding of d to dst.
+func (d Delta) AppendBinary(dst []byte) ([]byte, error) {
+	if err := d.validate(); err != nil {
+		return nil, err
+	}
+	dst = append(dst, deltaVersion)
+	dst = binary.AppendUvarint(dst, d.After)
+	dst = binary.AppendUvarint(dst, d.Through-d.After)
+	dst = binary.AppendUvarint(dst, uint64(len(d.Tombstones)))
+	previous := d.After
+	for _, tombstone := range d.Tombstones {
+		dst = binary.AppendUvarint(dst, tombstone.Sequence-previous)
+		dst = append(dst, tombstone.Digest[:]...)
+		previous = tombstone.Sequence
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(d.RuleChanges)))
+	for _, change := range d.RuleChanges {
+		rules, err := json.Marshal(change.Rules)
+		if err != nil {
+			return nil, fmt.Errorf("encode rules of sequence %d: %w", change.Sequence, err)
+		}
+		dst = binary.AppendUvarint(dst, change.Sequence)
+		dst = binary.AppendUvarint(dst, uint64(len(rules)))
+		dst = append(dst, rules...)
+	}
+	return dst, nil
+}
+
+// UnmarshalBinary replaces d with the output of AppendBinary. d does not alias data.
+func (d *Delta) UnmarshalBinary(data []byte) error {
+	*d = Delta{}
+	return d.decode(data)
+}
+
+// decode is UnmarshalBinary that reuses the capacity of d.Tombstones.
+func (d *Delta) decode(data []byte) error {
+	if len(data) == 0 || data[0] != deltaVersion {
+		return fmt.Errorf("tombstone delta does not have version %d", deltaVersion)
+	}
+	input := decoder{data: data[1:]}
+	d.After = input.readUvarint()
+	d.Through = d.After + input.readUvarint()
+	tombstoneCount := input.readUvarint()
+	if tombstoneCount > uint64(len(input.data)/(1+digestBytes)) {
+		return errMalformedDelta
+	}
+	d.Tombstones = slices.Grow(d.Tombstones[:0], int(tombstoneCount))[:tombstoneCount]
+	sequence := d.After
+	for index := range d.Tombstones {
+		sequence += input.readUvarint()
+		d.Tombstones[index].Sequence = sequence
+		copy(d.Tombstones[index].Digest[:], input.readBytes(uint64(digestBytes)))
+	}
+	d.RuleChanges = nil
+	for remaining := input.readUvarint(); remaining > 0; remaining-- {
+		change := RuleChange{Sequence: input.readUvarint()}
+		if json.Unmarshal(input.readBytes(input.readUvarint()), &change.Rules) != nil {
+			return errMalformedDelta
+		}
+		d.RuleChanges = append(d.RuleChanges, change)
+	}
+	if input.failed || len(input.data) != 0 {
+		return errMalformedDelta
+	}
+	return d.validate()
+}
+
+func (d Delta) validate() error {
+	isValid := d.After <= d.Through
+	previous := d.After
+	for _, tombstone := range d.Tombstones {
+		isValid = isValid && tombstone.Sequence > d.After && tombstone.Sequence >= previous && tombstone.Sequence <= d.Through
+		previous = tombstone.Sequence
+	}
+	previous = d.After
+	for _, change := range d.RuleChanges {
+		isValid = isValid && change.Sequence > previous && change.Sequence <= d.Through
+		previous = change.Sequence
+	}
+	if !isValid {
+		return fmt.Errorf("tombstone delta (%d, %d] has a sequence that is out of order or out of range", d.After, d.Through)
+	}
+	return nil
+}
+
+// slice returns the part of d in (after, through], which must lie within d.
+func (d Delta) slice(after, through uint64) Delta {
+	part := Delta{After: after, Through: through, Tombstones: d.Tombstones[countThrough(d.Tombstones, after):countThrough(d.Tombstones, through)]}
+	for _, change := range d.RuleChanges {
+		if change.Sequence > after && change.Sequence <= through {
+			part.RuleChanges = append(part.RuleChanges, change)
+		}
+	}
+	return part
+}
+
+// limit returns the longest prefix of whole sequences of d that has at most
+// maxTombstoneCount tombstones, or the prefix through its first tombstone.
+func (d Delta) limit(maxTombstoneCount int) Delta {
+	maxTombstoneCount = max(maxTombstoneCount, 0)
+	if len(d.Tombstones) <= maxTombstoneCount {
+		return d
+	}
+	return d.slice(d.After, max(d.Tombstones[maxTombstoneCount].Sequence-1, d.Tombstones[0].Sequence))
+}
+
+// countThrough returns the number of tombstones with at most sequence.
+func countThrough(tombstones []Tombstone, sequence uint64) int {
+	return sort.Search(len(tombstones), func(index int) bool { return tombstones[index].Sequence > sequence })
+}
+
+// decoder consumes data. After a read past its end, failed is set and reads return zero values.
+type decoder struct {
+	data   []byte
+	failed bool
+}
+
+func (d *decoder) readUvarint() uint64 {
+	value, length := binary.Uvarint(d.data)
+	if length <= 0 {
+		d.data, d.failed = nil, true
+		return 0
+	}
+	d.data = d.data[length:]
+	return value
+}
+
+func (d *decoder) readBytes(length uint64) []byte {
+	if length > uint64(len(d.data)) {
+		d.data, d.failed = nil, true
+		return nil
+	}
+	value := d.data[:length]
+	d.data = d.data[length:]
+	return value
+}
