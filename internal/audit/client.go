@@ -1,0 +1,68 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/torvik/tombline/internal/api"
+	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/status"
+)
+
+const (
+	callTimeout  = 5 * time.Second
+	defaultLimit = 100
+	maxLimit     = 1000
+)
+
+// Client reaches the log from any node.
+type Client struct {
+	control *control.Client
+}
+
+// NewClient returns a Client that calls the controllers through client.
+func NewClient(client *control.Client) *Client { return &Client{control: client} }
+
+// Record commits event. Call it before the action, and refuse the action if it
+// fails. A change of the control leader can record an event twice.
+func (c *Client) Record(ctx context.Context, event Event) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if _, err := control.Call(ctx, c.control, recordMethod, &event); err != nil {
+		return fmt.Errorf("record %s in the audit log: %w", event.Action, err)
+	}
+	return nil
+}
+
+// Register adds GET /api/v1/audit to mux.
+func (c *Client) Register(mux *api.Mux) { mux.Handle("GET /api/v1/audit", api.ScopeAdmin, c.serveList) }
+
+func (c *Client) serveList(w http.ResponseWriter, r *http.Request) (err error) {
+	query := r.URL.Query()
+	request := &listRequest{Before: math.MaxUint64, Limit: defaultLimit, Action: Action(query.Get("action")), Target: query.Get("target")}
+	if text := query.Get("cursor"); text != "" {
+		if request.Before, err = strconv.ParseUint(text, 10, 64); err != nil {
+			return status.Errorf(status.InvalidArgument, "cursor must be the next_cursor of an earlier answer")
+		}
+	}
+	if text := query.Get("limit"); text != "" {
+		if request.Limit, err = strconv.Atoi(text); err != nil || request.Limit < 1 || request.Limit > maxLimit {
+			return status.Errorf(status.InvalidArgument, "limit must be an integer from 1 to %d", maxLimit)
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
+	defer cancel()
+	page, err := control.Call(ctx, c.control, listMethod, request)
+	if err != nil {
+		return err
+	}
+	var nextCursor *string
+	if page.Next != 0 {
+		nextCursor = new(strconv.FormatUint(page.Next, 10))
+	}
+	return api.WriteJSON(w, http.StatusOK, map[string]any{"events": page.Events, "next_cursor": nextCursor})
+}
