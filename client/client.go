@@ -125,6 +125,13 @@ func normalizeURL(rawURL string) (string, error) {
 // BaseURL returns the URL of the node, without a trailing slash.
 func (c *Client) BaseURL() string { return c.baseURL }
 
+// withBaseURL returns a Client for another node that shares the connections of c.
+func (c *Client) withBaseURL(baseURL string) *Client {
+	return &Client{baseURL: baseURL, token: c.token, httpClient: c.httpClient}
+}
+
+func (c *Client) usesTLS() bool { return strings.HasPrefix(c.baseURL, "https://") }
+
 // NewRequest returns an authenticated request. path starts with "/" and may
 // have a query string.
 func (c *Client) NewRequest(ctx context.Context, method, path string, body io.Reader) (*http.Request, error) {
@@ -250,7 +257,12 @@ func readAPIError(response *http.Response) *APIError {
 	envelope := struct {
 		Error *APIError `json:"error"`
 	}{apiError}
-	if json.Unmarshal(body, &envelope) != nil && strings.HasPrefix(response.Header.Get("Content-Type"), "text/plain") {
+	switch contentType := response.Header.Get("Content-Type"); {
+	case contentType == protobufContentType:
+		// OTLP answers with a google.rpc.Status, whose field 2 is the message.
+		message, _ := findProtobufField(body, 2)
+		apiError.Message = string(message)
+	case json.Unmarshal(body, &envelope) != nil && strings.HasPrefix(contentType, "text/plain"):
 		apiError.Message = strings.TrimSpace(string(body))
 	}
 	if apiError.Message == "" {

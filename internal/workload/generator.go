@@ -130,7 +130,13 @@ func (g *Generator) NextFromPhone(batch *Batch, rider Rider, eventTime time.Time
 			events[index].kind, events[index].isQuery = kindInternal, false
 		}
 	}
-	g.encodeBatch(batch, g.pickQueue().signal, events)
+	signal := record.Traces
+	if draw := g.random.fraction(); draw < g.queues[1].share {
+		signal = record.Logs
+	} else if draw < g.queues[1].share+g.queues[2].share {
+		signal = record.Metrics
+	}
+	g.encodeBatch(batch, signal, events)
 }
 
 // pickQueue returns the signal that is furthest behind its share.

@@ -101,9 +101,9 @@ func TestBatchesMatchTheirDescription(t *testing.T) {
 		{Config{Profile: Rich}, 450, 700, 0.5},
 		{Config{Phones: true, BatchSize: 10, ReplayFraction: 0.5}, 110, 160, 1},
 	} {
-		t.Run(fmt.Sprintf("%+v", testCase.config), func(t *testing.T) {
-			testCase.config.Seed = 1
-			w := New(testCase.config)
+		testCase.config.Seed = 1
+		w := New(testCase.config)
+		t.Run(fmt.Sprintf("%s-%d", w.Config().Profile, w.Config().BatchSize), func(t *testing.T) {
 			generator, runID := w.NewGenerator(0), w.RunID()
 			encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
 			var batch Batch
@@ -145,7 +145,9 @@ func TestBatchesMatchTheirDescription(t *testing.T) {
 			if share := riderRecordCount / recordCount; math.Abs(share-testCase.expectedRiderShare) > 0.02 {
 				t.Errorf("rider share = %.3f, expected %v", share, testCase.expectedRiderShare)
 			}
-			if math.Abs(counts[record.Logs]/recordCount-0.19) > 0.01 || math.Abs(counts[record.Metrics]/recordCount-0.1) > 0.01 {
+			// A batch has one signal, so the mix is exact only to within one batch.
+			tolerance := max(0.01, float64(w.Config().BatchSize)/recordCount)
+			if math.Abs(counts[record.Logs]/recordCount-0.19) > tolerance || math.Abs(counts[record.Metrics]/recordCount-0.1) > tolerance {
 				t.Errorf("record counts = %v, expected 81:19:10", counts)
 			}
 		})

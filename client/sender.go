@@ -1,0 +1,266 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Signal is an OTLP signal.
+type Signal string
+
+// The signals.
+const (
+	SignalTraces  Signal = "traces"
+	SignalLogs    Signal = "logs"
+	SignalMetrics Signal = "metrics"
+)
+
+const (
+	positionHeader        = "Tombline-Position"
+	replayedHeader        = "Idempotent-Replayed"
+	protobufContentType   = "application/x-protobuf"
+	defaultAttemptTimeout = 10 * time.Second
+	maxIngestIDBytes      = 255
+)
+
+// Batch is one OTLP request with its ingest ID.
+type Batch struct {
+	// ID is the Idempotency-Key: at most 255 printable ASCII characters without
+	// spaces. If it is empty, Sender.Send and Buffer.Append choose a random one.
+	ID     string
+	Signal Signal
+	// Body is a protobuf Export*ServiceRequest, not compressed.
+	Body []byte
+}
+
+// prepare validates b and gives it an ID if it has none.
+func (b *Batch) prepare() error {
+	if _, ok := grpcMethods[b.Signal]; !ok {
+		return fmt.Errorf("signal %q is invalid: expected traces, logs or metrics", b.Signal)
+	}
+	if len(b.ID) > maxIngestIDBytes || strings.ContainsFunc(b.ID, func(character rune) bool { return character <= ' ' || character > '~' }) {
+		return fmt.Errorf("ingest ID is invalid: expected at most %d printable ASCII characters without spaces", maxIngestIDBytes)
+	}
+	if b.ID == "" {
+		b.ID = rand.Text()
+	}
+	return nil
+}
+
+// Ack is the answer to a batch that the cluster has made durable.
+type Ack struct {
+	// Position is "PARTITION:OFFSET".
+	Position string
+	// Replayed reports that the cluster had the batch already and repeated its first answer.
+	Replayed bool
+	// RejectedCount records were erased or malformed. Message names the cause.
+	RejectedCount int64
+	Message       string
+	// AttemptCount is the number of requests that Send made. It is set on error too.
+	AttemptCount int
+}
+
+// IsRejected reports whether err means that the batch itself is unacceptable
+// (HTTP 400, 409, 413 or 415), so that no later attempt can succeed.
+func IsRejected(err error) bool {
+	return HasStatus(err, http.StatusBadRequest) || HasStatus(err, http.StatusConflict) ||
+		HasStatus(err, http.StatusRequestEntityTooLarge) || HasStatus(err, http.StatusUnsupportedMediaType)
+}
+
+// SenderConfig configures a Sender.
+type SenderConfig struct {
+	// URLs are the base URLs of any nodes. The default is DefaultURL.
+	URLs []string
+	// GRPCAddresses, if not empty, selects OTLP/gRPC to these HOST:PORT addresses.
+	// URLs then serve only routing. TLS is used if the first of URLs is https.
+	GRPCAddresses []string
+	// Token, CAFile and HTTPClient are as in Config.
+	Token      string
+	CAFile     string
+	HTTPClient *http.Client
+	Gzip       bool
+	// DirectRouting sends each batch to the leader of its partition, which saves
+	// the cluster one hop. Every node must then be reachable at its advertised
+	// address. Without it, batches go to the configured nodes in turn.
+	DirectRouting bool
+	// Paths replaces the OTLP/HTTP path of a signal.
+	Paths map[Signal]string
+	// Headers are added to each ingest request, as metadata with gRPC.
+	Headers map[string]string
+	// AttemptTimeout bounds one request. The default is 10 s.
+	AttemptTimeout time.Duration
+	Backoff        Backoff
+}
+
+// Sender delivers batches. It is safe for concurrent use.
+type Sender struct {
+	config SenderConfig
+	client *Client
+	router *router
+	// grpc is nil with OTLP/HTTP.
+	grpc *grpcExporter
+}
+
+// NewSender returns a Sender for config. It opens no connection.
+func NewSender(config SenderConfig) (*Sender, error) {
+	if len(config.URLs) == 0 {
+		config.URLs = []string{DefaultURL}
+	}
+	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
+	sender := &Sender{config: config}
+	var err error
+	if sender.client, err = New(Config{URL: config.URLs[0], Token: config.Token, CAFile: config.CAFile, HTTPClient: config.HTTPClient}); err != nil {
+		return nil, err
+	}
+	if len(config.GRPCAddresses) > 0 {
+		if sender.grpc, err = newGRPCExporter(config, sender.client.usesTLS()); err != nil {
+			return nil, err
+		}
+	}
+	if sender.router, err = newRouter(config, sender.client); err != nil {
+		return nil, err
+	}
+	return sender, nil
+}
+
+// Close releases the connections. No call of Send may be in progress.
+func (s *Sender) Close() error {
+	s.router.close()
+	if s.config.HTTPClient == nil {
+		s.client.httpClient.CloseIdleConnections()
+	}
+	if s.grpc != nil {
+		return s.grpc.close()
+	}
+	return nil
+}
+
+// Send delivers batch. It retries transient faults under the same ingest ID, on
+// other nodes, until ctx ends. After an error the batch may be stored or not;
+// sending it again with the same ID is safe. The caller must not modify
+// batch.Body afterwards, because an abandoned attempt may still read it.
+func (s *Sender) Send(ctx context.Context, batch Batch) (Ack, error) {
+	if err := batch.prepare(); err != nil {
+		return Ack{}, err
+	}
+	if s.config.Gzip && s.grpc == nil {
+		var compressed bytes.Buffer
+		compressed.Grow(len(batch.Body) / 2)
+		if err := compressGzip(&compressed, batch.Body); err != nil {
+			return Ack{}, err
+		}
+		batch.Body = compressed.Bytes()
+	}
+	var ack Ack
+	var target *endpoint
+	attemptCount := 0
+	err := s.config.Backoff.Retry(ctx, func() (err error) {
+		attemptCount++
+		target = s.router.pickEndpoint(batch.ID, target)
+		attemptContext, cancel := context.WithTimeout(ctx, s.config.AttemptTimeout)
+		defer cancel()
+		if s.grpc != nil {
+			ack, err = s.grpc.export(attemptContext, target.address, batch)
+		} else {
+			ack, err = s.exportHTTP(attemptContext, target.address, batch)
+		}
+		if ctx.Err() == nil {
+			s.router.reportResult(target, err)
+		}
+		return err
+	})
+	ack.AttemptCount = attemptCount
+	return ack, err
+}
+
+// Deliver is Send without the answer, for Buffer.Drain.
+func (s *Sender) Deliver(ctx context.Context, batch Batch) error {
+	_, err := s.Send(ctx, batch)
+	return err
+}
+
+// RefreshRouting reads the partition leaders now. Send also refreshes them, in
+// the background.
+func (s *Sender) RefreshRouting(ctx context.Context) error { return s.router.refresh(ctx) }
+
+func (s *Sender) exportHTTP(ctx context.Context, baseURL string, batch Batch) (Ack, error) {
+	path := cmp.Or(s.config.Paths[batch.Signal], "/v1/"+string(batch.Signal))
+	request, err := s.client.withBaseURL(baseURL).NewRequest(ctx, http.MethodPost, path, bytes.NewReader(batch.Body))
+	if err != nil {
+		return Ack{}, err
+	}
+	// net/http silently resends a request that has an Idempotency-Key and a
+	// GetBody. Without GetBody, Ack.AttemptCount bounds the number of arrivals.
+	request.GetBody = nil
+	request.Header.Set("Content-Type", protobufContentType)
+	request.Header.Set(idempotencyKeyHeader, batch.ID)
+	if s.config.Gzip {
+		request.Header.Set("Content-Encoding", "gzip")
+	}
+	for name, value := range s.config.Headers {
+		request.Header.Set(name, value)
+	}
+	response, err := s.client.Do(request)
+	if err != nil {
+		return Ack{}, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
+	if err != nil {
+		return Ack{}, fmt.Errorf("read the answer of %s: %w", baseURL, err)
+	}
+	return newAck(response.Header.Get(positionHeader), response.Header.Get(replayedHeader), body), nil
+}
+
+// newAck decodes the headers and the protobuf Export*ServiceResponse of an answer.
+func newAck(position, replayed string, body []byte) Ack {
+	partialSuccess, _ := findProtobufField(body, 1)
+	_, rejectedCount := findProtobufField(partialSuccess, 1)
+	message, _ := findProtobufField(partialSuccess, 2)
+	return Ack{Position: position, Replayed: replayed == "true", RejectedCount: int64(rejectedCount), Message: string(message)}
+}
+
+// findProtobufField returns the first field of message with number, as bytes or
+// as a varint. Both results are zero if it is absent or message is malformed.
+func findProtobufField(message []byte, number protowire.Number) (content []byte, varint uint64) {
+	for len(message) > 0 {
+		fieldNumber, wireType, length := protowire.ConsumeField(message)
+		if length < 0 {
+			break
+		}
+		if fieldNumber == number {
+			_, _, tagLength := protowire.ConsumeTag(message)
+			switch wireType {
+			case protowire.BytesType:
+				content, _ = protowire.ConsumeBytes(message[tagLength:])
+			case protowire.VarintType:
+				varint, _ = protowire.ConsumeVarint(message[tagLength:])
+			}
+			break
+		}
+		message = message[length:]
+	}
+	return content, varint
+}
+
+var gzipWriters = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
+
+func compressGzip(output io.Writer, data []byte) error {
+	writer := gzipWriters.Get().(*gzip.Writer)
+	defer gzipWriters.Put(writer)
+	writer.Reset(output)
+	_, err := writer.Write(data)
+	return errors.Join(err, writer.Close())
+}

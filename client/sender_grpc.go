@@ -1,0 +1,155 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+var grpcMethods = map[Signal]string{
+	SignalTraces:  "/opentelemetry.proto.collector.trace.v1.TraceService/Export",
+	SignalLogs:    "/opentelemetry.proto.collector.logs.v1.LogsService/Export",
+	SignalMetrics: "/opentelemetry.proto.collector.metrics.v1.MetricsService/Export",
+}
+
+// httpStatusByGRPCCode follows the retry rules of OTLP. Any other code is 500.
+var httpStatusByGRPCCode = map[codes.Code]int{
+	codes.InvalidArgument:   http.StatusBadRequest,
+	codes.Unauthenticated:   http.StatusUnauthorized,
+	codes.PermissionDenied:  http.StatusForbidden,
+	codes.Unimplemented:     http.StatusNotFound,
+	codes.AlreadyExists:     http.StatusConflict,
+	codes.ResourceExhausted: http.StatusRequestEntityTooLarge,
+	codes.Unavailable:       http.StatusServiceUnavailable,
+	codes.Canceled:          http.StatusServiceUnavailable,
+	codes.Aborted:           http.StatusServiceUnavailable,
+	codes.OutOfRange:        http.StatusServiceUnavailable,
+	codes.DataLoss:          http.StatusServiceUnavailable,
+	codes.DeadlineExceeded:  http.StatusGatewayTimeout,
+}
+
+// grpcExporter keeps one connection to each address.
+type grpcExporter struct {
+	dialOptions []grpc.DialOption
+	metadata    metadata.MD
+	mutex       sync.Mutex
+	connections map[string]*grpc.ClientConn
+}
+
+func newGRPCExporter(config SenderConfig, usesTLS bool) (*grpcExporter, error) {
+	transportCredentials := insecure.NewCredentials()
+	if usesTLS {
+		tlsConfig, err := LoadTLSConfig(config.CAFile)
+		if err != nil {
+			return nil, err
+		}
+		transportCredentials = credentials.NewTLS(tlsConfig)
+	}
+	reconnectBackoff := backoff.DefaultConfig
+	reconnectBackoff.MaxDelay = endpointCooldown
+	exporter := &grpcExporter{
+		metadata:    metadata.New(config.Headers),
+		connections: map[string]*grpc.ClientConn{},
+		dialOptions: []grpc.DialOption{
+			grpc.WithTransportCredentials(transportCredentials),
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: config.AttemptTimeout}),
+			grpc.WithDefaultCallOptions(grpc.ForceCodec(rawCodec{})),
+		},
+	}
+	if config.Token != "" {
+		exporter.metadata.Set("authorization", "Bearer "+config.Token)
+	}
+	if config.Gzip {
+		//nolint:staticcheck // The replacement is a global registry, which a library must not modify.
+		exporter.dialOptions = append(exporter.dialOptions, grpc.WithCompressor(gzipCompressor{}), grpc.WithDecompressor(grpc.NewGZIPDecompressor()))
+	}
+	return exporter, nil
+}
+
+func (e *grpcExporter) getConnection(address string) (*grpc.ClientConn, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if connection := e.connections[address]; connection != nil {
+		return connection, nil
+	}
+	connection, err := grpc.NewClient("passthrough:///"+address, e.dialOptions...)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", address, err)
+	}
+	e.connections[address] = connection
+	return connection, nil
+}
+
+func (e *grpcExporter) close() (err error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, connection := range e.connections {
+		err = errors.Join(err, connection.Close())
+	}
+	clear(e.connections)
+	return err
+}
+
+func (e *grpcExporter) export(ctx context.Context, address string, batch Batch) (Ack, error) {
+	connection, err := e.getConnection(address)
+	if err != nil {
+		return Ack{}, err
+	}
+	ctx = metadata.AppendToOutgoingContext(metadata.NewOutgoingContext(ctx, e.metadata), idempotencyKeyHeader, batch.ID)
+	var body []byte
+	var header metadata.MD
+	if err := connection.Invoke(ctx, grpcMethods[batch.Signal], &batch.Body, &body, grpc.Header(&header)); err != nil {
+		return Ack{}, convertGRPCError(err)
+	}
+	return newAck(strings.Join(header.Get(positionHeader), ""), strings.Join(header.Get(replayedHeader), ""), body), nil
+}
+
+func convertGRPCError(err error) *APIError {
+	grpcStatus := status.Convert(err)
+	apiError := &APIError{StatusCode: http.StatusInternalServerError, Message: grpcStatus.Message()}
+	if httpStatus, ok := httpStatusByGRPCCode[grpcStatus.Code()]; ok {
+		apiError.StatusCode = httpStatus
+	}
+	for _, detail := range grpcStatus.Details() {
+		if retryInfo, ok := detail.(*errdetails.RetryInfo); ok {
+			apiError.RetryAfter = max(retryInfo.GetRetryDelay().AsDuration(), time.Millisecond)
+			if grpcStatus.Code() == codes.ResourceExhausted {
+				apiError.StatusCode = http.StatusTooManyRequests
+			}
+		}
+	}
+	return apiError
+}
+
+// rawCodec passes encoded messages, of type *[]byte, through gRPC.
+type rawCodec struct{}
+
+func (rawCodec) Name() string { return "proto" }
+
+func (rawCodec) Marshal(message any) ([]byte, error) { return *message.(*[]byte), nil }
+
+func (rawCodec) Unmarshal(data []byte, message any) error {
+	*message.(*[]byte) = slices.Clone(data)
+	return nil
+}
+
+type gzipCompressor struct{}
+
+func (gzipCompressor) Type() string { return "gzip" }
+
+func (gzipCompressor) Do(output io.Writer, data []byte) error { return compressGzip(output, data) }
