@@ -27,6 +27,8 @@ const (
 	ScopeExport Scope = "export"
 	ScopeErase  Scope = "erase"
 	ScopeAdmin  Scope = "admin"
+	// ScopeAny marks a route that every valid token may use.
+	ScopeAny Scope = "any"
 	// ScopeNone marks a public route.
 	ScopeNone Scope = ""
 )
@@ -129,7 +131,7 @@ func (m *Mux) Authorize(authorization string, scope Scope) (string, error) {
 	}
 	scheme, token, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") || m.config.Authorizer == nil {
-		return "", status.Errorf(status.Unauthenticated, "the request needs the header \"Authorization: Bearer TOKEN\" with a token of scope %s", scope)
+		return "", status.Errorf(status.Unauthenticated, "the request needs the header \"Authorization: Bearer TOKEN\" (scope: %s)", scope)
 	}
 	return m.config.Authorizer.Authorize(strings.TrimSpace(token), scope)
 }
