@@ -71,9 +71,8 @@ type PollRequest struct {
 
 // PollResponse describes the spill of the leader, which holds (Start, Through].
 type PollResponse struct {
-	Epoch   cluster.Epoch `json:"epoch"`
-	Start   uint64        `json:"start"`
-	Through uint64        `json:"through"`
+	Start   uint64 `json:"start"`
+	Through uint64 `json:"through"`
 	// Passed is the stamp of the last erasure entry that precedes every record
 	// above PollRequest.Through.
 	Passed watermark.Stamp `json:"passed"`

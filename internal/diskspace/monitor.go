@@ -1,0 +1,63 @@
+// Package diskspace keeps a reserve of free space on the disk of a node. New
+// records are refused below the reserve, so that erasure entries, scrubbing and
+// the control log can continue.
+package diskspace
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	refreshInterval = 200 * time.Millisecond
+	// The default reserve is this share of the disk, up to maxDefaultReserveBytes.
+	defaultReserveDivisor  = 10
+	maxDefaultReserveBytes = 4 << 30
+)
+
+// Monitor caches the free space of one filesystem.
+type Monitor struct {
+	fs           vfs.FS
+	directory    string
+	reserveBytes int64
+
+	mutex  sync.Mutex
+	readAt time.Time
+	usage  vfs.DiskUsage
+}
+
+// NewMonitor returns a monitor of the filesystem that holds directory. A
+// reserveBytes of 0 selects the default.
+func NewMonitor(fs vfs.FS, directory string, reserveBytes int64) *Monitor {
+	return &Monitor{fs: fs, directory: directory, reserveBytes: reserveBytes}
+}
+
+func (m *Monitor) readUsage() vfs.DiskUsage {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if time.Since(m.readAt) > refreshInterval {
+		usage, err := m.fs.GetDiskUsage(m.directory)
+		if err != nil {
+			// The size of this filesystem is unknown; its writes still fail when it is full.
+			usage = vfs.DiskUsage{AvailBytes: math.MaxInt64, TotalBytes: math.MaxInt64}
+		}
+		m.usage, m.readAt = usage, time.Now()
+	}
+	return m.usage
+}
+
+// AvailableBytes returns the free space, the reserve included.
+func (m *Monitor) AvailableBytes() int64 { return int64(m.readUsage().AvailBytes) }
+
+// IsLow reports whether the free space is below the reserve.
+func (m *Monitor) IsLow() bool {
+	usage := m.readUsage()
+	reserveBytes := uint64(m.reserveBytes)
+	if reserveBytes == 0 {
+		reserveBytes = min(usage.TotalBytes/defaultReserveDivisor, maxDefaultReserveBytes)
+	}
+	return usage.AvailBytes < reserveBytes
+}

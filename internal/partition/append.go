@@ -1,0 +1,295 @@
+package partition
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/idempotency"
+	"github.com/torvik/tombline/internal/otlp"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/tombstone"
+)
+
+const (
+	// Batches are refused while the oldest record that is in no segment is older
+	// than maxAdmissionLag, so that a 200 stays queryable in time.
+	maxAdmissionLag = 7 * time.Second
+	// These bound the memory of the ranges that wait for the builder and of the uncommitted log.
+	maxUnbuiltRangeCount = 3
+	maxProposedBytes     = 64 << 20
+	// maxPooledRowCount keeps the buffers of unusually large batches out of the pool.
+	maxPooledRowCount = 20_000
+)
+
+// errStaleFilter means that an erasure entry overtook a batch.
+var errStaleFilter = errors.New("batch was filtered at an older stamp than the log")
+
+// inspection is one batch on its way into the log.
+type inspection struct {
+	batch  record.Batch
+	parsed otlp.ParseResult
+	// view is the tombstones that batch was filtered against.
+	view        *tombstone.View
+	drops       []dropCount
+	erasedCount int
+	buffer      []byte
+}
+
+var inspectionPool = sync.Pool{New: func() any { return new(inspection) }}
+
+func (i *inspection) release() {
+	if cap(i.batch.Rows) <= maxPooledRowCount {
+		i.batch.Reset()
+		i.view, i.drops, i.erasedCount = nil, i.drops[:0], 0
+		inspectionPool.Put(i)
+	}
+}
+
+// filter removes the rows that match a tombstone of view and counts them for
+// the earliest matching erasure. It makes no remote call (I3).
+func (i *inspection) filter(view *tombstone.View) error {
+	if i.view == nil || i.view.Stamp().Rules != view.Stamp().Rules {
+		view.Matcher().FillSubjects(&i.batch)
+	}
+	i.view = view
+	rows, keptCount := i.batch.Rows, 0
+	for index := range rows {
+		var sequence uint64
+		if subjects := rows[index].Subjects; len(subjects) > 0 {
+			var err error
+			if sequence, err = view.FindErasure(subjects); err != nil {
+				return err
+			}
+		}
+		if sequence != 0 {
+			i.drops = append(i.drops, dropCount{sequence: sequence, count: 1})
+			continue
+		}
+		if keptCount != index {
+			rows[keptCount] = rows[index]
+		}
+		keptCount++
+	}
+	if keptCount < len(rows) {
+		i.batch.Rows, i.erasedCount = rows[:keptCount], i.erasedCount+len(rows)-keptCount
+		i.drops = combineDrops(i.drops)
+	}
+	return nil
+}
+
+// combineDrops returns one dropCount for each sequence of drops, reusing its memory.
+func combineDrops(drops []dropCount) []dropCount {
+	slices.SortFunc(drops, func(a, b dropCount) int { return cmp.Compare(a.sequence, b.sequence) })
+	combined := drops[:1]
+	for _, drop := range drops[1:] {
+		if last := &combined[len(combined)-1]; last.sequence == drop.sequence {
+			last.count += drop.count
+		} else {
+			combined = append(combined, drop)
+		}
+	}
+	return combined
+}
+
+// appendBatch stores the batch of request once, and answers when two disks hold it (I1).
+func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
+	l, first, isDuplicate, err := r.claimID(ctx, request.ID)
+	if err != nil {
+		return nil, err
+	}
+	isClaimed := !isDuplicate
+	defer func() {
+		if isClaimed {
+			r.mutex.Lock()
+			l.releaseClaim(request.ID)
+			r.mutex.Unlock()
+		}
+	}()
+	if isDuplicate && first.PayloadDigest != request.PayloadDigest {
+		return nil, status.Errorf(status.Conflict, "the ingest ID was already used for another payload")
+	}
+	if !isDuplicate {
+		if err := r.checkAdmission(l); err != nil {
+			return nil, err
+		}
+	}
+
+	inspected := inspectionPool.Get().(*inspection)
+	defer inspected.release()
+	if inspected.parsed, err = otlp.Parse(&inspected.batch, request.Signal, request.Body); err != nil {
+		return nil, err
+	}
+	if isDuplicate {
+		return r.answerDuplicate(ctx, l, inspected, &first)
+	}
+
+	var proposed *proposal
+	for proposed == nil {
+		if err := r.filterAtLogStamp(ctx, l, inspected); err != nil {
+			return nil, err
+		}
+		if proposed, err = r.proposeBatch(l, request, inspected, &first); err != nil && !errors.Is(err, errStaleFilter) {
+			return nil, err
+		}
+	}
+	isClaimed = false // The proposal releases the claim, even if this call ends first.
+	if err := r.waitForProposal(ctx, proposed); err != nil {
+		return nil, err
+	}
+	if len(inspected.batch.Rows) > 0 {
+		proposed.target.addParsedRows(proposed.offset, inspected.batch.Rows)
+	}
+	r.host.metrics.countBatch(request.Signal, len(inspected.batch.Rows), inspected.erasedCount, inspected.parsed.RejectedCount)
+	first.Partition, first.Offset = r.partition, proposed.offset
+	return newAppendResponse(&first, false), nil
+}
+
+func newAppendResponse(answer *idempotency.Record, isReplayed bool) *AppendResponse {
+	return &AppendResponse{
+		Partition: answer.Partition, Offset: answer.Offset, Replayed: isReplayed,
+		ErasedCount: answer.ErasedCount, MalformedCount: answer.MalformedCount, MalformedCause: answer.MalformedCause,
+	}
+}
+
+func (r *replica) newClosedSlotError(id Digest) error {
+	return status.Errorf(status.OutOfRange, "slot %d is not open in partition %d", idempotency.GetSlot(id), r.partition)
+}
+
+// claimID returns the idempotency record of id. If there is none, the caller
+// holds the claim on id and must release it. It waits for an attempt in flight.
+func (r *replica) claimID(ctx context.Context, id Digest) (l *leadership, first idempotency.Record, found bool, err error) {
+	r.mutex.Lock()
+	for {
+		if l = r.leadership; l == nil {
+			r.mutex.Unlock()
+			return nil, first, false, r.newNotLeaderError()
+		}
+		released, isInFlight := l.claims[id]
+		if !isInFlight {
+			break
+		}
+		if released == nil {
+			released = make(chan struct{})
+			l.claims[id] = released
+		}
+		r.mutex.Unlock()
+		select {
+		case <-released:
+		case <-ctx.Done():
+			return nil, first, false, status.Errorf(status.Unavailable, "an earlier attempt with this ingest ID is still in progress")
+		}
+		r.mutex.Lock()
+	}
+	// The applied set, too: until a range is open, its records may not all be imported.
+	if slot := idempotency.GetSlot(id); !l.openSlots.contains(slot) || !r.state.OpenSlots.contains(slot) {
+		r.mutex.Unlock()
+		return nil, first, false, r.newClosedSlotError(id)
+	}
+	if first, found = r.unwrittenByID[id]; found {
+		r.mutex.Unlock()
+		return l, first, true, nil
+	}
+	l.claims[id] = nil
+	r.mutex.Unlock()
+
+	// A record leaves unwrittenByID only after the table has it, and the claim keeps new ones out.
+	if first, found, err = r.table.Find(id); found || err != nil {
+		r.mutex.Lock()
+		l.releaseClaim(id)
+		r.mutex.Unlock()
+	}
+	return l, first, found, err
+}
+
+// checkAdmission refuses a new batch while the partition cannot keep its promises for it.
+func (r *replica) checkAdmission(l *leadership) error {
+	if err := r.host.checkSpace(); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.unbuilt) > maxUnbuiltRangeCount || r.getUnbuiltAge() > maxAdmissionLag || l.proposedBytes > maxProposedBytes || l.recoveryCount < r.recoveryCount {
+		return status.Errorf(status.Unavailable, "partition %d is overloaded", r.partition)
+	}
+	return nil
+}
+
+// getUnbuiltAge returns the age of the oldest batch that is in no segment. The caller holds r.mutex.
+func (r *replica) getUnbuiltAge() time.Duration {
+	switch {
+	case len(r.unbuilt) > 0:
+		return time.Since(r.unbuilt[0].startedAt)
+	case r.uncut != nil:
+		return time.Since(r.uncut.startedAt)
+	}
+	return 0
+}
+
+// filterAtLogStamp filters inspected against at least the tombstones that the log holds.
+func (r *replica) filterAtLogStamp(ctx context.Context, l *leadership, inspected *inspection) (err error) {
+	r.mutex.Lock()
+	requiredSequence := l.erased.Sequence
+	r.mutex.Unlock()
+	view := r.host.Tombstones.View()
+	if view.Stamp().Sequence < requiredSequence {
+		if view, err = r.host.Tombstones.WaitFor(ctx, requiredSequence); err != nil {
+			return err
+		}
+	}
+	return inspected.filter(view)
+}
+
+// proposeBatch fills answer and proposes the entry of inspected. The proposal takes over the claim.
+func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected *inspection, answer *idempotency.Record) (*proposal, error) {
+	*answer = idempotency.Record{
+		ID: request.ID, PayloadDigest: request.PayloadDigest, ArrivalSeconds: uint64(max(r.host.env.Now().Unix(), 0)),
+		ErasedCount: uint32(inspected.erasedCount), MalformedCount: uint32(inspected.parsed.RejectedCount), MalformedCause: inspected.parsed.RejectedCause,
+	}
+	isRemembered := !request.IDIsDerived || !inspected.parsed.HasAnonymousRecord
+	inspected.buffer = appendBatchEntry(inspected.buffer[:0], answer, isRemembered, inspected.drops, inspected.batch.Rows)
+	data := bytes.Clone(inspected.buffer)
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !inspected.view.Stamp().Covers(l.erased) {
+		return nil, errStaleFilter
+	}
+	if !l.openSlots.contains(idempotency.GetSlot(request.ID)) {
+		return nil, r.newClosedSlotError(request.ID)
+	}
+	proposed, err := r.propose(l, data)
+	if err != nil {
+		return nil, err
+	}
+	proposed.claim = &answer.ID
+	if l.uncutRowCount == 0 {
+		l.firstUncutAt = time.Now()
+	}
+	l.uncutRowCount += len(inspected.batch.Rows)
+	l.uncutBodyBytes += len(request.Body)
+	if l.uncutRowCount >= maxRangeRowCount || l.uncutBodyBytes >= maxRangeBodyBytes {
+		l.mustCut = true
+		l.wakeUp()
+	}
+	return proposed, nil
+}
+
+// answerDuplicate repeats first, once the drops of this arrival are committed.
+func (r *replica) answerDuplicate(ctx context.Context, l *leadership, inspected *inspection, first *idempotency.Record) (*AppendResponse, error) {
+	if err := r.filterAtLogStamp(ctx, l, inspected); err != nil {
+		return nil, err
+	}
+	if len(inspected.drops) > 0 {
+		if err := r.commit(ctx, l, encodeDropsEntry(inspected.drops), nil); err != nil {
+			return nil, err
+		}
+	}
+	r.host.metrics.countDuplicate(inspected.erasedCount)
+	return newAppendResponse(first, true), nil
+}

@@ -1,0 +1,170 @@
+package partition
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/multiraft"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+const (
+	// A range is cut early at these sizes, which bound the memory of its builder.
+	maxRangeRowCount  = 400_000
+	maxRangeBodyBytes = 64 << 20
+	// minErasureInterval is the least time between two erasure entries of an idle partition.
+	minErasureInterval = 200 * time.Millisecond
+	// maxEntryTombstoneCount bounds the size of an erasure entry.
+	maxEntryTombstoneCount = 100_000
+	// minStorageCopyCount is the number of storage replicas that must hold a
+	// record before the log drops it (I4).
+	minStorageCopyCount = 2
+	// dutyInterval is the longest time between two passes over the duties.
+	dutyInterval = time.Second
+	// handoverInterval is the least time between two attempts to hand over leadership.
+	handoverInterval = 5 * time.Second
+)
+
+// runLeadership does the periodic work of the leader in each term that the replica leads.
+func (r *replica) runLeadership() {
+	for {
+		var l *leadership
+		if r.changed.WaitUntil(r.ctx, func() bool {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			l = r.leadership
+			return l != nil && l.ctx.Err() == nil
+		}) != nil {
+			return
+		}
+		r.workers.Go(func() { r.runSlotImports(l) })
+		r.lead(l)
+	}
+}
+
+func (r *replica) lead(l *leadership) {
+	handoverAt := time.Now()
+	timer := time.NewTimer(dutyInterval)
+	defer timer.Stop()
+	for {
+		mapChanged, tombstonesChanged := r.host.View.MapChanged(), r.host.Tombstones.Changed()
+		delay, err := r.cutIfDue(l)
+		if err != nil && l.ctx.Err() == nil {
+			r.logger.Warn("cut failed", "error", err)
+		}
+		clusterMap := r.host.View.Map()
+		if r.publishProgress(l, clusterMap) {
+			placement := clusterMap.FindPartition(r.partition)
+			raftStatus := r.reconcileMembers(l, placement)
+			preferred := uint64(placement.PreferredLeader)
+			if placement.PreferredLeader != r.epoch && time.Since(handoverAt) > handoverInterval &&
+				slices.Contains(raftStatus.Voters, preferred) && slices.Contains(raftStatus.CaughtUp, preferred) {
+				handoverAt = time.Now()
+				r.group.TransferLeadership(preferred)
+			}
+		}
+		timer.Reset(delay)
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-l.wake:
+		case <-mapChanged:
+		case <-tombstonesChanged:
+		case <-timer.C:
+		}
+	}
+}
+
+// cutIfDue commits a cut or an erasure entry if one is due, and returns the time
+// until the next may be. Under load an erasure waits for the next cut, so that
+// it does not make segments smaller.
+func (r *replica) cutIfDue(l *leadership) (delay time.Duration, err error) {
+	knownSequence := r.host.Tombstones.View().Stamp().Sequence
+	r.mutex.Lock()
+	erased, needsRebase := l.erased, l.recoveryCount < r.recoveryCount
+	hasErasure := knownSequence > erased.Sequence && !needsRebase
+	switch {
+	case l.mustCut || needsRebase:
+	case l.uncutRowCount > 0 && knownSequence-min(knownSequence, erased.Sequence) < maxEntryTombstoneCount:
+		delay = r.host.CutInterval - time.Since(l.firstUncutAt)
+	case hasErasure:
+		delay = minErasureInterval - time.Since(l.cutAt)
+	case l.uncutEntryCount > 0:
+		delay = checkpointInterval - time.Since(l.firstUncutAt)
+	default:
+		delay = dutyInterval
+	}
+	r.mutex.Unlock()
+	if delay > 0 {
+		return min(delay, dutyInterval), nil
+	}
+
+	data := encodeUpdateEntry(kindCut, update{RecoveryCount: r.recoveryCount})
+	if hasErasure {
+		if data, erased, err = r.readErasureEntry(erased); err != nil {
+			return dutyInterval, err
+		}
+	}
+	// From here on, a batch that was filtered at an older stamp is filtered again (I2).
+	if err := r.commit(l.ctx, l, data, func() { l.erased, l.recoveryCount = erased, r.recoveryCount }); err != nil {
+		return dutyInterval, err
+	}
+	return 0, nil
+}
+
+// readErasureEntry returns the entry with the next tombstones after erased, and its stamp.
+func (r *replica) readErasureEntry(erased watermark.Stamp) ([]byte, watermark.Stamp, error) {
+	delta, err := r.host.Tombstones.ReadDelta(erased.Sequence, maxEntryTombstoneCount)
+	if err != nil {
+		return nil, erased, err
+	}
+	erased.Sequence = delta.Through
+	for _, change := range delta.RuleChanges {
+		erased.Rules = max(erased.Rules, change.Sequence)
+	}
+	data, err := encodeErasureEntry(erased, &delta)
+	return data, erased, err
+}
+
+// publishProgress proposes the durable offset and the version of clusterMap if
+// they have risen. It reports false if an earlier leader acted on a newer map.
+func (r *replica) publishProgress(l *leadership, clusterMap *cluster.Map) (isMapCurrent bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if clusterMap.Version < l.mapVersion {
+		return false
+	}
+	durable, copyCount := uint64(math.MaxUint64), 0
+	for _, storage := range clusterMap.FindPartition(r.partition).Storage {
+		if storage.State == cluster.ReplicaActive {
+			durable = min(durable, l.storageThrough[storage.Epoch])
+			copyCount++
+		}
+	}
+	// After a recovery, storage may be at an offset that is no cut of this log.
+	durable = min(durable, r.state.CutOffset)
+	if copyCount < minStorageCopyCount || durable < l.durable {
+		durable = l.durable
+	}
+	if durable > l.durable || clusterMap.Version > l.mapVersion {
+		if _, err := r.propose(l, encodeUpdateEntry(kindUpdate, update{Durable: durable, MapVersion: clusterMap.Version})); err != nil {
+			return false
+		}
+		l.durable, l.mapVersion = durable, clusterMap.Version
+	}
+	return true
+}
+
+// reconcileMembers makes one step from the Raft configuration towards placement.
+func (r *replica) reconcileMembers(l *leadership, placement *cluster.Partition) multiraft.Status {
+	var members []uint64
+	for _, member := range placement.Log {
+		if member.State == cluster.ReplicaJoining || member.State == cluster.ReplicaActive {
+			members = append(members, uint64(member.Epoch))
+		}
+	}
+	r.group.Reconcile(l.term, members)
+	return r.group.Status()
+}

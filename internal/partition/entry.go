@@ -1,0 +1,188 @@
+package partition
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/idempotency"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+// entryVersion is the first byte of every entry; docs/format/partition-log.md has the layout.
+const entryVersion = 1
+
+type entryKind byte
+
+const (
+	// kindBatch holds records, their idempotency record and their drop counts.
+	kindBatch entryKind = iota + 1
+	// kindDrops holds the drop counts of a duplicate batch.
+	kindDrops
+	// kindCut ends a segment range and a log file.
+	kindCut
+	// kindErasure is a cut that carries tombstones.
+	kindErasure
+	// kindUpdate changes the durable offset, the map version or the open slots.
+	kindUpdate
+	// kindImport holds idempotency records of slots that move to this partition.
+	kindImport
+)
+
+var errMalformedEntry = errors.New("malformed log entry")
+
+// dropCount is the number of records of a batch that one erasure dropped.
+type dropCount struct {
+	sequence uint64
+	count    uint64
+}
+
+// update is the content of kindCut and kindUpdate entries. Each number raises
+// the field of state with the same name.
+type update struct {
+	Durable       uint64             `json:"durable,omitempty"`
+	MapVersion    uint64             `json:"map_version,omitempty"`
+	RecoveryCount uint64             `json:"recovery_count,omitempty"`
+	Seal          *cluster.SlotRange `json:"seal,omitempty"`
+	Open          *cluster.SlotRange `json:"open,omitempty"`
+}
+
+// entry is a decoded log entry. Its slices alias the encoded entry.
+type entry struct {
+	kind entryKind
+
+	// answer is the idempotency record of a batch, without its position.
+	answer idempotency.Record
+	// isRemembered is false for a batch that is never deduplicated.
+	isRemembered bool
+	drops        []dropCount
+	rowCount     uint64
+	// payload is the encoded rows of a batch, or the tombstone.Delta of an erasure.
+	payload []byte
+
+	erased   watermark.Stamp
+	update   update
+	imported []idempotency.Record
+}
+
+func isBoundary(data []byte) bool {
+	return len(data) >= 2 && (entryKind(data[1]) == kindCut || entryKind(data[1]) == kindErasure)
+}
+
+func appendDrops(dst []byte, drops []dropCount) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(drops)))
+	for _, drop := range drops {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, drop.sequence), drop.count)
+	}
+	return dst
+}
+
+func appendBatchEntry(dst []byte, answer *idempotency.Record, isRemembered bool, drops []dropCount, rows []record.Row) []byte {
+	dst = append(dst, entryVersion, byte(kindBatch), encodeBool(isRemembered))
+	dst = appendDrops(idempotency.AppendRecord(dst, answer), drops)
+	dst = binary.AppendUvarint(dst, uint64(len(rows)))
+	if len(rows) == 0 {
+		return dst
+	}
+	return record.AppendBatch(dst, rows)
+}
+
+func encodeDropsEntry(drops []dropCount) []byte {
+	return appendDrops([]byte{entryVersion, byte(kindDrops)}, drops)
+}
+
+func encodeUpdateEntry(kind entryKind, content update) []byte {
+	encoded, _ := json.Marshal(content) // An update holds only numbers.
+	return append([]byte{entryVersion, byte(kind)}, encoded...)
+}
+
+func encodeErasureEntry(erased watermark.Stamp, delta *tombstone.Delta) ([]byte, error) {
+	data := []byte{entryVersion, byte(kindErasure)}
+	return delta.AppendBinary(binary.AppendUvarint(binary.AppendUvarint(data, erased.Sequence), erased.Rules))
+}
+
+func encodeImportEntry(records []idempotency.LoggedRecord) []byte {
+	data := []byte{entryVersion, byte(kindImport)}
+	for index := range records {
+		data = idempotency.AppendRecord(data, &records[index].Record)
+	}
+	return data
+}
+
+// entryDecoder consumes data. After the first error it returns zeros.
+type entryDecoder struct {
+	data []byte
+	err  error
+}
+
+func (d *entryDecoder) readNumber() uint64 {
+	number, length := binary.Uvarint(d.data)
+	if length <= 0 {
+		d.data, d.err = nil, errMalformedEntry
+		return 0
+	}
+	d.data = d.data[length:]
+	return number
+}
+
+func (d *entryDecoder) readRecord() (answer idempotency.Record) {
+	if d.err == nil {
+		answer, d.data, d.err = idempotency.DecodeRecord(d.data)
+	}
+	return answer
+}
+
+func (d *entryDecoder) readDrops() (drops []dropCount) {
+	for remaining := d.readNumber(); remaining > 0 && d.err == nil; remaining-- {
+		drops = append(drops, dropCount{sequence: d.readNumber(), count: d.readNumber()})
+	}
+	return drops
+}
+
+func decodeEntry(data []byte) (entry, error) {
+	if len(data) < 2 {
+		return entry{}, errMalformedEntry
+	}
+	if data[0] != entryVersion {
+		return entry{}, fmt.Errorf("log entry has version %d, expected %d", data[0], entryVersion)
+	}
+	decoded := entry{kind: entryKind(data[1])}
+	decoder := entryDecoder{data: data[2:]}
+	switch decoded.kind {
+	case kindBatch:
+		decoded.isRemembered = decoder.readNumber() != 0
+		decoded.answer = decoder.readRecord()
+		decoded.drops = decoder.readDrops()
+		decoded.rowCount = decoder.readNumber()
+		decoded.payload = decoder.data
+	case kindDrops:
+		decoded.drops = decoder.readDrops()
+	case kindErasure:
+		decoded.erased = watermark.Stamp{Sequence: decoder.readNumber(), Rules: decoder.readNumber()}
+		decoded.payload = decoder.data
+	case kindCut, kindUpdate:
+		decoder.err = json.Unmarshal(decoder.data, &decoded.update)
+	case kindImport:
+		for len(decoder.data) > 0 {
+			decoded.imported = append(decoded.imported, decoder.readRecord())
+		}
+	default:
+		return entry{}, fmt.Errorf("log entry has the unknown kind %d", decoded.kind)
+	}
+	return decoded, decoder.err
+}
+
+// DecodeEntryRows replaces the rows of batch with those of a log entry, for an
+// offline audit. An entry that is no batch has none.
+func DecodeEntryRows(batch *record.Batch, entryData []byte) error {
+	batch.Reset()
+	decoded, err := decodeEntry(entryData)
+	if err != nil || decoded.rowCount == 0 {
+		return err
+	}
+	return record.DecodeBatch(batch, decoded.payload)
+}

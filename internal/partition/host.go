@@ -1,0 +1,180 @@
+// Package partition is the state machine of the partitioned log, and the
+// collector role that runs its replicas.
+//
+// The leader alone inspects a batch. It appends one entry for each ingest ID
+// (I1), and none that was filtered at an older stamp than the last erasure
+// entry (I2). A cut ends a segment range and a log file. A replica deletes its
+// log through a cut only when its own spill or every active storage replica
+// holds the records (I4), and that deletion is its acknowledgement of the
+// erasure entries before the cut.
+package partition
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/diskspace"
+	"github.com/torvik/tombline/internal/idempotency"
+	"github.com/torvik/tombline/internal/keystore"
+	"github.com/torvik/tombline/internal/multiraft"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/replicaset"
+	"github.com/torvik/tombline/internal/routing"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/store"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/transfer"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+// Config is what the log replicas of a node need.
+type Config struct {
+	// Directory holds the logs and spills, IdempotencyDirectory the idempotency records.
+	Directory, IdempotencyDirectory string
+	// CutInterval is the time from the first batch of a segment to its cut.
+	CutInterval time.Duration
+	// Retention is how long storage keeps a record.
+	Retention time.Duration
+	// SpillQuotaBytes is the size of all spills of the node at which it refuses batches.
+	SpillQuotaBytes int64
+
+	View       cluster.View
+	Transport  *transport.Transport
+	Router     *routing.Router
+	Raft       *multiraft.Host
+	Stores     *store.Manager
+	Tombstones *tombstone.Set
+	Disk       *diskspace.Monitor
+	// ReportSoon asks for an early heartbeat.
+	ReportSoon func()
+}
+
+// Host runs the log replicas that the cluster map assigns to this node.
+type Host struct {
+	Config
+	env      platform.Env
+	database *pebble.DB
+	replicas *replicaset.Set[*replica]
+	metrics  metrics
+	// isOverQuota is refreshed with each report, about once a second.
+	isOverQuota atomic.Bool
+}
+
+// Start opens the log replicas of the node and serves their methods.
+func Start(env platform.Env, config Config) (*Host, error) {
+	database, err := keystore.Open(env, config.IdempotencyDirectory)
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{Config: config, env: env, database: database}
+	h.replicas, err = replicaset.Start(env, config.View, replicaset.Config[*replica]{
+		Directory:  config.Directory,
+		List:       func(partition *cluster.Partition) []cluster.Replica { return partition.Log },
+		Open:       h.openReplica,
+		Destroy:    func(epoch cluster.Epoch) error { return idempotency.NewTable(database, epoch).Destroy() },
+		ReportSoon: config.ReportSoon,
+	})
+	if err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	h.registerMetrics()
+	h.registerMethods()
+	return h, nil
+}
+
+// Close stops the replicas. The transport must be closed first, so that no method is running.
+func (h *Host) Close() error {
+	return errors.Join(h.replicas.Close(), h.database.Close())
+}
+
+func (h *Host) findReplica(partition cluster.PartitionID) (*replica, error) {
+	r, found := h.replicas.Find(partition)
+	if !found {
+		return nil, status.Errorf(status.NotLeader, "partition %d has no log replica on this node", partition)
+	}
+	return r, nil
+}
+
+// handleOnReplica serves method with the replica of the partition that a request names.
+func handleOnReplica[Request, Response any](h *Host, method transport.Method[Request, Response],
+	getPartition func(*Request) cluster.PartitionID, handle func(*replica, context.Context, *Request) (*Response, error),
+) {
+	method.Handle(h.Transport, func(ctx context.Context, _ cluster.NodeID, request *Request) (*Response, error) {
+		r, err := h.findReplica(getPartition(request))
+		if err != nil {
+			return nil, err
+		}
+		return handle(r, ctx, request)
+	})
+}
+
+func (h *Host) registerMethods() {
+	handleOnReplica(h, AppendMethod, func(request *AppendRequest) cluster.PartitionID { return request.Partition },
+		func(r *replica, ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
+			response, err := r.appendBatch(ctx, request)
+			if err != nil && status.Is(err, status.OutOfRange) {
+				return r.forwardMoving(ctx, request, err)
+			}
+			return response, err
+		})
+	handleOnReplica(h, FlushMethod, func(request *FlushRequest) cluster.PartitionID { return request.Partition },
+		func(r *replica, ctx context.Context, _ *FlushRequest) (*FlushResponse, error) { return r.flush(ctx) })
+	handleOnReplica(h, DropCountMethod, func(request *DropCountRequest) cluster.PartitionID { return request.Partition }, (*replica).answerDropCount)
+	handleOnReplica(h, PollMethod, func(request *PollRequest) cluster.PartitionID { return request.Partition }, (*replica).answerPoll)
+	handleOnReplica(h, releaseMethod, func(request *releaseRequest) cluster.PartitionID { return request.Partition }, (*replica).releaseSlots)
+	tableMethod.Handle(h.Transport, func(_ context.Context, _ cluster.NodeID, request *tableRequest, destination io.Writer) error {
+		r, err := h.findReplica(request.Partition)
+		if err != nil {
+			return err
+		}
+		return r.sendTable(request.Selection, destination)
+	})
+	transfer.Spill.Serve(h.Transport, func(partition cluster.PartitionID) (*store.Store, error) {
+		r, err := h.findReplica(partition)
+		if err != nil {
+			return nil, err
+		}
+		return r.spill, nil
+	})
+}
+
+// OpenSpill returns a snapshot of the spill of partition if this node leads it.
+// Together with storage through its start, it holds every record that was
+// acknowledged more than a few seconds ago.
+func (h *Host) OpenSpill(ctx context.Context, partition cluster.PartitionID) (*store.Snapshot, error) {
+	r, err := h.findReplica(partition)
+	if err != nil {
+		return nil, err
+	}
+	return r.openSpill(ctx)
+}
+
+// AddToReport adds the state and the acknowledgements of each log replica to report.
+func (h *Host) AddToReport(report *cluster.Report) {
+	h.replicas.AddToReport(report)
+	h.isOverQuota.Store(report.SpillBytes >= h.SpillQuotaBytes)
+}
+
+func (h *Host) countSpillBytes() (byteCount int64) {
+	for _, r := range h.replicas.List() {
+		byteCount += r.spill.Status().StoredBytes
+	}
+	return byteCount
+}
+
+// checkSpace refuses a new batch while the node has no room for its segment.
+func (h *Host) checkSpace() error {
+	if h.isOverQuota.Load() {
+		return status.Errorf(status.Unavailable, "the spill quota of %d bytes is reached, because storage lags", h.SpillQuotaBytes)
+	}
+	if h.Disk.IsLow() {
+		return status.Errorf(status.Unavailable, "the disk of the partition leader is full")
+	}
+	return nil
+}

@@ -1,0 +1,201 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/idempotency"
+	"github.com/torvik/tombline/internal/multiraft"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/replicaset"
+	"github.com/torvik/tombline/internal/store"
+	"github.com/torvik/tombline/internal/transfer"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+// The directories of a log replica, within its own.
+const (
+	LogDirectoryName   = "wal"
+	spillDirectoryName = "spill"
+)
+
+// replica is one log replica with its spill.
+type replica struct {
+	host      *Host
+	logger    *slog.Logger
+	partition cluster.PartitionID
+	epoch     cluster.Epoch
+	// recoveryCount is the LogRecoveryCount of the partition at open.
+	recoveryCount uint64
+	group         *multiraft.Group
+	spill         *store.Store
+	table         *idempotency.Table
+	// spillSemaphore admits one writer to the end of the spill.
+	spillSemaphore chan struct{}
+	ctx            context.Context
+	cancel         context.CancelFunc
+	workers        sync.WaitGroup
+	// changed is notified for every change of the fields below except a batch.
+	changed platform.Notifier
+
+	mutex sync.Mutex
+	state state
+	// checkpoint is the state that the log starts from. No byte of an earlier entry is on disk.
+	checkpoint state
+	// boundaries lists the applied cuts after checkpoint.
+	boundaries []boundary
+	// uncut collects the batches after the last cut; it is nil while there are none.
+	uncut *segmentRange
+	// unbuilt lists the cut ranges that neither the spill nor storage holds yet.
+	unbuilt []*segmentRange
+	// erasures lists the recent erasure entries, which storage replicas have to pass.
+	erasures []erasurePosition
+	// The idempotency records and drops that table may lack, in log order.
+	unwrittenRecords []idempotency.LoggedRecord
+	unwrittenByID    map[Digest]idempotency.Record
+	unwrittenDrops   []idempotency.Drop
+	// copiedThrough is an offset through which table holds every record.
+	copiedThrough uint64
+	// leadership is nil unless this replica leads and has applied all earlier terms.
+	leadership *leadership
+	// failure is an error that ends the replica; diskError one that may pass.
+	failure, diskError error
+}
+
+func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Replica, directory string) (*replica, error) {
+	fs := h.env.FS
+	spill, err := h.Stores.Open(fs.PathJoin(directory, spillDirectoryName),
+		store.Options{Floor: registration.Floor.Max(h.View.Completed()), Spill: true})
+	if err != nil {
+		return nil, err
+	}
+	r := &replica{
+		host:           h,
+		logger:         h.env.Logger.With("partition", partition.ID, "epoch", registration.Epoch),
+		partition:      partition.ID,
+		epoch:          registration.Epoch,
+		recoveryCount:  partition.LogRecoveryCount,
+		spill:          spill,
+		table:          idempotency.NewTable(h.database, registration.Epoch),
+		spillSemaphore: make(chan struct{}, 1),
+		unwrittenByID:  map[Digest]idempotency.Record{},
+	}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	initial := state{Version: stateVersion, Offset: multiraft.BootstrapIndex, Erased: partition.InitialStamp, OpenSlots: partition.InitialSlots}
+	r.group, err = h.Raft.StartGroup(multiraft.GroupConfig{
+		GroupID:        uint64(partition.ID) + 1,
+		ReplicaID:      uint64(registration.Epoch),
+		Directory:      fs.PathJoin(directory, LogDirectoryName),
+		InitialVoters:  convertIDs[uint64](partition.InitialVoters),
+		InitialData:    initial.encode(),
+		ResolveNode:    r.resolveNode,
+		IsBoundary:     isBoundary,
+		RecoveryCount:  partition.LogRecoveryCount,
+		IsRecoverySeed: partition.LogRecoverySeed == registration.Epoch,
+		StateMachine:   r,
+	})
+	if err != nil {
+		r.cancel()
+		return nil, errors.Join(err, spill.Close())
+	}
+	if partition.PreferredLeader == r.epoch && r.group.Status().LastIndex == multiraft.BootstrapIndex {
+		r.group.Campaign()
+	}
+	r.workers.Go(r.runMaintenance)
+	r.workers.Go(r.runLeadership)
+	r.workers.Go(r.runExpiry)
+	r.workers.Go(func() {
+		transfer.RunRepair(r.ctx, r.logger, r.spill, func() []transfer.Donor {
+			return transfer.Spill.ListDonors(h.Transport, r.partition, r.getPlacement().Log)
+		})
+	})
+	return r, nil
+}
+
+func convertIDs[To, From ~uint64](ids []From) []To {
+	converted := make([]To, len(ids))
+	for index, id := range ids {
+		converted[index] = To(id)
+	}
+	return converted
+}
+
+func (r *replica) getPlacement() *cluster.Partition {
+	return r.host.View.Map().FindPartition(r.partition)
+}
+
+func (r *replica) resolveNode(replicaID uint64) (cluster.NodeID, bool) {
+	replicas := r.getPlacement().Log
+	index := slices.IndexFunc(replicas, func(candidate cluster.Replica) bool { return uint64(candidate.Epoch) == replicaID })
+	if index < 0 {
+		return 0, false
+	}
+	return replicas[index].Node, true
+}
+
+// IsOutdated implements replicaset.Instance.
+func (r *replica) IsOutdated(partition *cluster.Partition) bool {
+	return partition.LogRecoveryCount != r.recoveryCount
+}
+
+// Close implements replicaset.Instance.
+func (r *replica) Close() error {
+	r.cancel()
+	r.group.Stop()
+	r.workers.Wait()
+	if err := r.spill.Close(); err != nil {
+		return fmt.Errorf("close spill of partition %d: %w", r.partition, err)
+	}
+	return nil
+}
+
+// AddToReport implements replicaset.Instance.
+func (r *replica) AddToReport(report *cluster.Report) {
+	raftStatus, spillStatus := r.group.Status(), r.spill.Status()
+	r.mutex.Lock()
+	current, logWatermark, failure, diskError := r.state, r.checkpoint.Erased, r.failure, r.diskError
+	if r.leadership != nil {
+		report.Leaders = append(report.Leaders, r.describeLeadership(raftStatus))
+	}
+	r.mutex.Unlock()
+
+	replicaReport := cluster.ReplicaReport{
+		Partition: r.partition, Epoch: r.epoch, Through: current.Offset,
+		LastTerm: raftStatus.LastTerm, LastIndex: raftStatus.LastIndex,
+		SpillStart: max(current.Durable, spillStatus.Start), StoredBytes: spillStatus.StoredBytes,
+	}
+	logCause := replicaset.CauseLagging
+	switch failure = errors.Join(failure, raftStatus.Failure); {
+	case failure != nil:
+		replicaReport.Failure, logCause = failure.Error(), replicaset.CauseCorrupt
+	case diskError != nil:
+		logCause = replicaset.ClassifyError(diskError)
+	case r.host.Disk.IsLow():
+		logCause = replicaset.CauseDiskFull
+	case raftStatus.Leader == 0:
+		logCause = replicaset.CauseNoLeader
+	}
+	// Every range before the checkpoint is in the spill already or never will be.
+	spillWatermark := r.spill.Acknowledge(logWatermark)
+	report.Replicas = append(report.Replicas, replicaReport)
+	report.Acknowledgements = append(report.Acknowledgements,
+		cluster.Acknowledgement{Kind: cluster.ConsumerLog, Epoch: r.epoch, Watermark: logWatermark, Cause: logCause},
+		cluster.Acknowledgement{
+			Kind: cluster.ConsumerSpill, Epoch: r.epoch, Watermark: spillWatermark,
+			Cause: replicaset.ExplainStore(spillStatus, !spillWatermark.Covers(logWatermark), logCause),
+		})
+	report.SpillBytes += spillStatus.StoredBytes
+	report.PendingCompactionBytes += spillStatus.PendingCompactionBytes
+	report.Serving = report.Serving && spillStatus.Scrubbed.Covers(r.host.View.Completed())
+}
+
+// erasurePosition states that every record above cutOffset was filtered to stamp.
+type erasurePosition struct {
+	cutOffset uint64
+	stamp     watermark.Stamp
+}

@@ -1,0 +1,109 @@
+package partition
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/store"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+var builderPool = sync.Pool{New: func() any { return segment.NewBuilder() }}
+
+// loggedBatch is the encoded rows of one entry.
+type loggedBatch struct {
+	offset  uint64
+	payload []byte
+}
+
+// segmentRange is the batches between two cuts, which become one segment.
+type segmentRange struct {
+	// These fields change under replica.mutex until the cut, and not after it.
+	offsets store.Range
+	// filtered is the stamp of the last erasure entry before the range.
+	filtered       watermark.Stamp
+	batches        []loggedBatch
+	payloadBytes   int
+	arrivalSeconds uint64
+	// startedAt and cutAt are the times at which this replica applied the first batch and the cut.
+	startedAt, cutAt time.Time
+
+	// The leader adds each batch to builder while it still has the parsed rows.
+	builderMutex sync.Mutex
+	builder      *segment.Builder
+	addedOffsets map[uint64]struct{}
+	isSealed     bool
+}
+
+func newSegmentRange(current state) *segmentRange {
+	return &segmentRange{offsets: store.Range{After: current.CutOffset}, filtered: current.Erased, startedAt: time.Now()}
+}
+
+func (s *segmentRange) appendBatch(offset uint64, decoded *entry) {
+	s.batches = append(s.batches, loggedBatch{offset: offset, payload: decoded.payload})
+	s.payloadBytes += len(decoded.payload)
+	s.arrivalSeconds = max(s.arrivalSeconds, decoded.answer.ArrivalSeconds)
+}
+
+func setPositions(rows []record.Row, offset uint64) {
+	for ordinal := range rows {
+		rows[ordinal].Position = record.Position{Offset: offset, Ordinal: uint32(ordinal)}
+	}
+}
+
+// addParsedRows spares the build the decoding of the batch at offset.
+func (s *segmentRange) addParsedRows(offset uint64, rows []record.Row) {
+	setPositions(rows, offset)
+	s.builderMutex.Lock()
+	defer s.builderMutex.Unlock()
+	if s.isSealed {
+		return
+	}
+	if s.builder == nil {
+		s.builder, s.addedOffsets = builderPool.Get().(*segment.Builder), map[uint64]struct{}{}
+	}
+	s.builder.Add(rows)
+	s.addedOffsets[offset] = struct{}{}
+}
+
+// takeBuilder returns a builder with the batches at addedOffsets. A second call returns an empty one.
+func (s *segmentRange) takeBuilder() (builder *segment.Builder, addedOffsets map[uint64]struct{}) {
+	s.builderMutex.Lock()
+	defer s.builderMutex.Unlock()
+	builder, addedOffsets = s.builder, s.addedOffsets
+	s.builder, s.addedOffsets, s.isSealed = nil, nil, true
+	if builder == nil {
+		builder = builderPool.Get().(*segment.Builder)
+	}
+	return builder, addedOffsets
+}
+
+// buildSegment durably appends the segment of cutRange to the spill.
+func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) error {
+	view, err := r.host.Tombstones.WaitFor(ctx, cutRange.filtered.Sequence)
+	if err != nil {
+		return err
+	}
+	builder, addedOffsets := cutRange.takeBuilder()
+	defer func() {
+		builder.Reset()
+		builderPool.Put(builder)
+	}()
+	var batch record.Batch
+	for _, logged := range cutRange.batches {
+		if _, added := addedOffsets[logged.offset]; added {
+			continue
+		}
+		if err := record.DecodeBatch(&batch, logged.payload); err != nil {
+			return fmt.Errorf("decode the batch at offset %d: %w", logged.offset, err)
+		}
+		view.Matcher().FillSubjects(&batch)
+		setPositions(batch.Rows, logged.offset)
+		builder.Add(batch.Rows)
+	}
+	return r.spill.Build(ctx, builder, cutRange.offsets, cutRange.filtered, time.Unix(int64(cutRange.arrivalSeconds), 0))
+}

@@ -1,0 +1,114 @@
+// Package storage is the storage role: it runs the storage replicas of a node,
+// which pull the segments of a partition in log order and keep them for the
+// retention period.
+//
+// A replica acknowledges an erasure only after it has consumed the partition
+// through the erasure entry and scrubbed every segment, indexes included.
+package storage
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/diskspace"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/replicaset"
+	"github.com/torvik/tombline/internal/routing"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/store"
+	"github.com/torvik/tombline/internal/transfer"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+// Config is what the storage replicas of a node need.
+type Config struct {
+	Directory string
+	// Retention is how long a record is kept after its arrival.
+	Retention time.Duration
+	// RebuildBytesPerSecond limits the copying from other storage replicas, for the whole node.
+	RebuildBytesPerSecond int64
+
+	View      cluster.View
+	Transport *transport.Transport
+	Router    *routing.Router
+	Stores    *store.Manager
+	Disk      *diskspace.Monitor
+	// ReportSoon asks for an early heartbeat.
+	ReportSoon func()
+}
+
+// Host runs the storage replicas that the cluster map assigns to this node.
+type Host struct {
+	Config
+	env            platform.Env
+	replicas       *replicaset.Set[*replica]
+	rebuildLimiter *rate.Limiter
+}
+
+// Start opens the storage replicas of the node.
+func Start(env platform.Env, config Config) (*Host, error) {
+	h := &Host{Config: config, env: env, rebuildLimiter: rate.NewLimiter(rate.Limit(config.RebuildBytesPerSecond), transfer.LimiterBurstBytes)}
+	var err error
+	h.replicas, err = replicaset.Start(env, config.View, replicaset.Config[*replica]{
+		Directory:  config.Directory,
+		List:       func(partition *cluster.Partition) []cluster.Replica { return partition.Storage },
+		Open:       h.openReplica,
+		ReportSoon: config.ReportSoon,
+	})
+	if err != nil {
+		return nil, err
+	}
+	transfer.Storage.Serve(config.Transport, func(partition cluster.PartitionID) (*store.Store, error) {
+		r, err := h.findReplica(partition)
+		if err != nil {
+			return nil, err
+		}
+		return r.store, nil
+	})
+	promauto.With(env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "tombline_storage_bytes", Help: "Size of the stored segments."},
+		func() (byteCount float64) {
+			for _, r := range h.replicas.List() {
+				byteCount += float64(r.store.Status().StoredBytes)
+			}
+			return byteCount
+		})
+	return h, nil
+}
+
+// Close stops the replicas.
+func (h *Host) Close() error { return h.replicas.Close() }
+
+// AddToReport adds the state and the acknowledgements of each storage replica to report.
+func (h *Host) AddToReport(report *cluster.Report) { h.replicas.AddToReport(report) }
+
+func (h *Host) findReplica(partition cluster.PartitionID) (*replica, error) {
+	r, found := h.replicas.Find(partition)
+	if !found {
+		return nil, status.Errorf(status.Unavailable, "partition %d has no storage replica on this node", partition)
+	}
+	return r, nil
+}
+
+// OpenStorage returns a snapshot of the storage replica of partition, after a
+// short wait for minThrough. isCurrent is true if the snapshot reaches
+// minThrough and the leader has lately confirmed that it lacks no older record.
+func (h *Host) OpenStorage(ctx context.Context, partition cluster.PartitionID, minThrough uint64) (snapshot *store.Snapshot, isCurrent bool, err error) {
+	r, err := h.findReplica(partition)
+	if err != nil {
+		return nil, false, err
+	}
+	if r.store.Status().Through < minThrough {
+		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+		defer cancel()
+		// After the timeout, the snapshot is not current.
+		_ = r.advanced.WaitUntil(ctx, func() bool { return r.store.Status().Through >= minThrough })
+	}
+	isCurrent = r.isCurrent()
+	snapshot = r.store.Snapshot()
+	return snapshot, isCurrent && snapshot.Through() >= minThrough, nil
+}

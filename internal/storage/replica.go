@@ -1,0 +1,228 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/partition"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/replicaset"
+	"github.com/torvik/tombline/internal/store"
+	"github.com/torvik/tombline/internal/transfer"
+	"github.com/torvik/tombline/internal/transport"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+const (
+	// currentInterval is how long a confirmation by the leader lasts. With the
+	// leader's own limits it keeps every record queryable within 30 seconds.
+	currentInterval = 8 * time.Second
+	// catchUpTimeout is how long a query waits for an offset that another replica has shown.
+	catchUpTimeout = 300 * time.Millisecond
+	pollTimeout    = 10 * time.Second
+	minRetryDelay  = 50 * time.Millisecond
+	maxRetryDelay  = time.Second
+)
+
+var errDiskLow = errors.New("the free space of the disk is below the reserve")
+
+// replica is one storage replica.
+type replica struct {
+	host      *Host
+	logger    *slog.Logger
+	partition cluster.PartitionID
+	epoch     cluster.Epoch
+	store     *store.Store
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
+	// advanced is notified after each step of the pull loop.
+	advanced platform.Notifier
+
+	mutex sync.Mutex
+	// passed is the stamp of the last erasure entry that the replica has consumed.
+	passed watermark.Stamp
+	// confirmedAt is a time at which the leader's spill was current and held nothing that the replica lacks.
+	confirmedAt time.Time
+	// inputCause says why the replica does not advance.
+	inputCause string
+}
+
+func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Replica, directory string) (*replica, error) {
+	segments, err := h.Stores.Open(directory, store.Options{Floor: registration.Floor.Max(h.View.Completed()), Retention: h.Retention})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	r := &replica{
+		host: h, logger: h.env.Logger.With("partition", placement.ID, "epoch", registration.Epoch),
+		partition: placement.ID, epoch: registration.Epoch, store: segments, cancel: cancel, inputCause: replicaset.CauseLagging,
+	}
+	r.workers.Go(func() { r.runPull(ctx) })
+	r.workers.Go(func() { transfer.RunRepair(ctx, r.logger, segments, r.listPeers) })
+	return r, nil
+}
+
+// IsOutdated implements replicaset.Instance.
+func (r *replica) IsOutdated(*cluster.Partition) bool { return false }
+
+// Close implements replicaset.Instance.
+func (r *replica) Close() error {
+	r.cancel()
+	r.workers.Wait()
+	return r.store.Close()
+}
+
+// AddToReport implements replicaset.Instance. The indexes are part of the
+// segments, so both consumers have the same watermark.
+func (r *replica) AddToReport(report *cluster.Report) {
+	r.mutex.Lock()
+	passed, inputCause := r.passed, r.inputCause
+	r.mutex.Unlock()
+	acknowledged := r.store.Acknowledge(passed)
+	storeStatus := r.store.Status()
+	cause := replicaset.ExplainStore(storeStatus, !acknowledged.Covers(passed), inputCause)
+	for _, kind := range []cluster.ConsumerKind{cluster.ConsumerStorage, cluster.ConsumerIndex} {
+		report.Acknowledgements = append(report.Acknowledgements, cluster.Acknowledgement{Kind: kind, Epoch: r.epoch, Watermark: acknowledged, Cause: cause})
+	}
+	report.Replicas = append(report.Replicas, cluster.ReplicaReport{
+		Partition: r.partition, Epoch: r.epoch, Through: storeStatus.Through, StoredBytes: storeStatus.StoredBytes, CaughtUp: r.isCurrent(),
+	})
+	report.StoredBytes += storeStatus.StoredBytes
+	report.PendingCompactionBytes += storeStatus.PendingCompactionBytes
+	report.Serving = report.Serving && storeStatus.Scrubbed.Covers(r.host.View.Completed())
+}
+
+func (r *replica) isCurrent() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Since(r.confirmedAt) < currentInterval
+}
+
+func (r *replica) getPassed() watermark.Stamp {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.passed
+}
+
+func (r *replica) raisePassed(stamp watermark.Stamp) {
+	r.mutex.Lock()
+	hasRisen := !r.passed.Covers(stamp)
+	r.passed = r.passed.Max(stamp)
+	r.mutex.Unlock()
+	if hasRisen {
+		r.host.ReportSoon()
+	}
+}
+
+func (r *replica) listPeers() []transfer.Donor {
+	peers := transfer.Storage.ListDonors(r.host.Transport, r.partition, r.host.View.Map().FindPartition(r.partition).Storage)
+	for index := range peers {
+		peers[index].Limiter = r.host.rebuildLimiter
+	}
+	return peers
+}
+
+func (r *replica) runPull(ctx context.Context) {
+	retryDelay := minRetryDelay
+	for ctx.Err() == nil {
+		cause, err := r.pull(ctx)
+		r.advanced.Notify()
+		r.mutex.Lock()
+		r.inputCause = cause
+		r.mutex.Unlock()
+		if err == nil {
+			retryDelay = minRetryDelay
+			continue
+		}
+		// One line for each run of failures, once it is more than a passing race.
+		if retryDelay < maxRetryDelay && retryDelay*2 >= maxRetryDelay && ctx.Err() == nil {
+			r.logger.Warn("storage replica cannot advance", "error", err)
+		}
+		_ = platform.Sleep(ctx, retryDelay)
+		retryDelay = min(retryDelay*2, maxRetryDelay)
+	}
+}
+
+// pull reports the durable offset to the leader and copies at most one segment.
+// It returns the cause that holds the replica back if it is behind.
+func (r *replica) pull(ctx context.Context) (cause string, err error) {
+	placement := r.host.View.Map().FindPartition(r.partition)
+	if r.store.Status().Through < placement.LostThrough {
+		if err := r.store.DropThrough(placement.LostThrough); err != nil {
+			return replicaset.ClassifyError(err), err
+		}
+	}
+	through, polledAt := r.store.Status().Through, time.Now()
+	leader, spill, err := r.pollLeader(ctx, through)
+	if err != nil {
+		return replicaset.CauseNoLeader, err
+	}
+	r.raisePassed(spill.Passed)
+
+	if spill.Through > through {
+		if r.host.Disk.IsLow() {
+			return replicaset.CauseDiskFull, errDiskLow
+		}
+		// A peer holds what the spill has dropped, and may hold what a log recovery has lost.
+		if spill.Start > through || partition.GetRecoveryCount(through) < placement.LogRecoveryCount {
+			err = r.copyFromPeer(ctx, spill.Start > through)
+		}
+		if err == nil && r.store.Status().Through == through {
+			donor := transfer.Donor{Transport: r.host.Transport, Kind: transfer.Spill, Node: leader, Partition: r.partition}
+			err = donor.CopyNext(ctx, r.store, spill.Through, r.getPassed())
+		}
+	}
+	if spill.Current && r.store.Status().Through >= spill.Through {
+		r.mutex.Lock()
+		r.confirmedAt = polledAt
+		r.mutex.Unlock()
+	} else if err == nil && spill.Through <= through {
+		// The leader is building its first segment, and a poll would return at once.
+		_ = platform.Sleep(ctx, minRetryDelay)
+	}
+	return replicaset.CauseLagging, err
+}
+
+func (r *replica) pollLeader(ctx context.Context, through uint64) (leader cluster.NodeID, response *partition.PollResponse, err error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	err = r.host.Router.CallLeader(ctx, r.partition, func(ctx context.Context, candidate cluster.NodeID) (err error) {
+		request := partition.PollRequest{Partition: r.partition, Epoch: r.epoch, Through: through, Passed: r.getPassed(), Wait: r.isCurrent()}
+		leader = candidate
+		response, err = partition.PollMethod.Call(ctx, r.host.Transport, transport.To(candidate), &request)
+		return err
+	})
+	return leader, response, err
+}
+
+// copyFromPeer copies one segment from another storage replica that is ahead.
+// It fails if a peer that may be ahead cannot be read, or if isRequired and none is ahead.
+func (r *replica) copyFromPeer(ctx context.Context, isRequired bool) error {
+	through := r.store.Status().Through
+	var errs []error
+	for _, peer := range r.listPeers() {
+		if r.host.View.IsDown(peer.Node) {
+			continue
+		}
+		description, err := peer.Follow(ctx, r.store, r.getPassed())
+		if err != nil {
+			errs = append(errs, err)
+			continue
+		}
+		if r.store.Status().Through > through {
+			// The peer has passed the erasure entries for the records that are still to
+			// come from it, so a rebuild of hours does not hold erasures back.
+			r.raisePassed(description.Floor)
+			return nil
+		}
+	}
+	if isRequired {
+		errs = append(errs, fmt.Errorf("no storage replica of partition %d supplies the records after offset %d", r.partition, through))
+	}
+	return errors.Join(errs...)
+}

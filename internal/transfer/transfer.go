@@ -1,0 +1,202 @@
+// Package transfer copies segments between the stores of one partition on
+// different nodes: from spill to storage, to a new replica, and for repair.
+// The receiver names its floor and the donor scrubs to it before sending (I7).
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/store"
+	"github.com/torvik/tombline/internal/transport"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+const repairRetryInterval = 3 * time.Second
+
+type describeRequest struct {
+	Partition cluster.PartitionID `json:"partition"`
+}
+
+// Description is the state of the store of a donor, which holds (Start, Through].
+type Description struct {
+	Start   uint64 `json:"start"`
+	Through uint64 `json:"through"`
+	// Floor is covered by everything that the donor holds or will receive.
+	Floor watermark.Stamp `json:"floor"`
+}
+
+type fetchRequest struct {
+	Partition cluster.PartitionID `json:"partition"`
+	Range     store.Range         `json:"range"`
+	Minimum   watermark.Stamp     `json:"minimum"`
+}
+
+// Kind is a kind of store that can donate segments.
+type Kind struct {
+	name     string
+	describe transport.Method[describeRequest, Description]
+	fetch    transport.StreamMethod[fetchRequest]
+}
+
+func newKind(name string) Kind {
+	return Kind{
+		name:     name,
+		describe: transport.NewMethod[describeRequest, Description](name + ".describe"),
+		fetch:    transport.NewStreamMethod[fetchRequest](name + ".fetch"),
+	}
+}
+
+// The kinds.
+var (
+	Spill   = newKind("spill")
+	Storage = newKind("storage")
+)
+
+// Serve donates the segments of the stores that find returns.
+func (k Kind) Serve(t *transport.Transport, find func(cluster.PartitionID) (*store.Store, error)) {
+	k.describe.Handle(t, func(_ context.Context, _ cluster.NodeID, request *describeRequest) (*Description, error) {
+		source, err := find(request.Partition)
+		if err != nil {
+			return nil, err
+		}
+		sourceStatus := source.Status()
+		return &Description{Start: sourceStatus.Start, Through: sourceStatus.Through, Floor: source.Floor()}, nil
+	})
+	k.fetch.Handle(t, func(ctx context.Context, _ cluster.NodeID, request *fetchRequest, destination io.Writer) error {
+		source, err := find(request.Partition)
+		if err != nil {
+			return err
+		}
+		return source.Send(ctx, destination, request.Range, request.Minimum)
+	})
+}
+
+// Donor is a store on another node, or another store on this one.
+type Donor struct {
+	Transport *transport.Transport
+	Kind      Kind
+	Node      cluster.NodeID
+	Partition cluster.PartitionID
+	// Limiter, if set, limits the bytes per second. Its burst is LimiterBurstBytes.
+	Limiter *rate.Limiter
+}
+
+// LimiterBurstBytes is the largest read from a donor with a Limiter.
+const LimiterBurstBytes = 1 << 20
+
+type limitedStream struct {
+	io.ReadCloser
+	ctx     context.Context
+	limiter *rate.Limiter
+}
+
+func (s limitedStream) Read(buffer []byte) (int, error) {
+	byteCount, err := s.ReadCloser.Read(buffer[:min(len(buffer), LimiterBurstBytes)])
+	if err != nil {
+		return byteCount, err
+	}
+	return byteCount, s.limiter.WaitN(s.ctx, byteCount)
+}
+
+// ListDonors returns a donor for each of replicas that is active and not on this node.
+func (k Kind) ListDonors(t *transport.Transport, partition cluster.PartitionID, replicas []cluster.Replica) []Donor {
+	var donors []Donor
+	for _, replica := range replicas {
+		if replica.State == cluster.ReplicaActive && replica.Node != t.LocalID() {
+			donors = append(donors, Donor{Transport: t, Kind: k, Node: replica.Node, Partition: partition})
+		}
+	}
+	return donors
+}
+
+func (d Donor) open(ctx context.Context, offsets store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
+	stream, err := d.Kind.fetch.Open(ctx, d.Transport, transport.To(d.Node), &fetchRequest{Partition: d.Partition, Range: offsets, Minimum: minimum})
+	if err != nil || d.Limiter == nil {
+		return stream, err
+	}
+	return limitedStream{ReadCloser: stream, ctx: ctx, limiter: d.Limiter}, nil
+}
+
+// CopyNext appends the next segment of d to destination. The segment ends at or
+// before through and is scrubbed to minimum and to the floor of destination.
+func (d Donor) CopyNext(ctx context.Context, destination *store.Store, through uint64, minimum watermark.Stamp) error {
+	offsets := store.Range{After: destination.Status().Through, Through: through}
+	stream, err := d.open(ctx, offsets, minimum.Max(destination.Floor()))
+	if err == nil {
+		defer stream.Close()
+		err = destination.Receive(ctx, stream)
+	}
+	if err != nil {
+		return fmt.Errorf("copy partition %d after offset %d from the %s of node %s: %w", d.Partition, offsets.After, d.Kind.name, d.Node, err)
+	}
+	return nil
+}
+
+// Follow makes one step towards the content of d, a store of the same kind as
+// destination: it skips what d has dropped and copies at most one segment. It
+// returns the description of d from before the step.
+func (d Donor) Follow(ctx context.Context, destination *store.Store, minimum watermark.Stamp) (*Description, error) {
+	description, err := d.Kind.describe.Call(ctx, d.Transport, transport.To(d.Node), &describeRequest{Partition: d.Partition})
+	if err != nil {
+		return nil, err
+	}
+	if description.Start > destination.Status().Through {
+		if err := destination.DropThrough(description.Start); err != nil {
+			return nil, err
+		}
+	}
+	if description.Through > destination.Status().Through {
+		err = d.CopyNext(ctx, destination, description.Through, minimum)
+	}
+	return description, err
+}
+
+// repair replaces each corrupt range of destination from the first donor that can supply it.
+func repair(ctx context.Context, destination *store.Store, listDonors func() []Donor) error {
+	var errs []error
+	for _, corrupt := range destination.Status().Corrupt {
+		err := status.Errorf(status.Unavailable, "no other copy is registered")
+		for _, donor := range listDonors() {
+			err = destination.Repair(ctx, corrupt, func(remaining store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
+				return donor.open(ctx, remaining, minimum)
+			})
+			if err == nil {
+				break
+			}
+		}
+		if err != nil {
+			errs = append(errs, fmt.Errorf("repair offsets (%d, %d]: %w", corrupt.After, corrupt.Through, err))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// RunRepair repairs destination from the donors that listDonors returns
+// whenever it has a corrupt range, until ctx ends.
+func RunRepair(ctx context.Context, logger *slog.Logger, destination *store.Store, listDonors func() []Donor) {
+	for {
+		changed := destination.Changed()
+		if err := repair(ctx, destination, listDonors); err != nil {
+			logger.Error("segment repair failed", "error", err)
+			if platform.Sleep(ctx, repairRetryInterval) != nil {
+				return
+			}
+			continue
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
