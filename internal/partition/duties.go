@@ -143,9 +143,8 @@ func (r *replica) publishProgress(l *leadership, clusterMap *cluster.Map) (isMap
 			copyCount++
 		}
 	}
-	// After a recovery, storage may be at an offset that is no cut of this log.
-	durable = min(durable, r.state.CutOffset)
-	if copyCount < minStorageCopyCount || durable < l.durable {
+	// An offset from before a recovery may be no cut of this log.
+	if copyCount < minStorageCopyCount || durable < l.durable || GetRecoveryCount(durable) < r.recoveryCount {
 		durable = l.durable
 	}
 	if durable > l.durable || clusterMap.Version > l.mapVersion {
