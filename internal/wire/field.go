@@ -166,7 +166,11 @@ func AppendBytes[Payload ~[]byte | ~string](dst []byte, number int, payload Payl
 
 // AppendScalar appends a varint or fixed-width field.
 func AppendScalar(dst []byte, number int, wireType Type, value uint64) []byte {
-	dst = binary.AppendUvarint(dst, uint64(MakeTag(number, wireType)))
+	return AppendNumber(binary.AppendUvarint(dst, uint64(MakeTag(number, wireType))), wireType, value)
+}
+
+// AppendNumber appends value without a tag, as an element of a packed field.
+func AppendNumber(dst []byte, wireType Type, value uint64) []byte {
 	switch wireType {
 	case Fixed64:
 		return binary.LittleEndian.AppendUint64(dst, value)
@@ -174,6 +178,18 @@ func AppendScalar(dst []byte, number int, wireType Type, value uint64) []byte {
 		return binary.LittleEndian.AppendUint32(dst, uint32(value))
 	}
 	return binary.AppendUvarint(dst, value)
+}
+
+// ReadNumber decodes the Varint or Fixed64 element at the start of packed. size is 0 if it is malformed.
+func ReadNumber(packed []byte, wireType Type) (value uint64, size int) {
+	if wireType == Varint {
+		value, size = binary.Uvarint(packed)
+		return value, max(size, 0)
+	}
+	if len(packed) < 8 {
+		return 0, 0
+	}
+	return binary.LittleEndian.Uint64(packed), 8
 }
 
 // OpenField is a length-delimited field whose payload is being appended.

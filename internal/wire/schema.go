@@ -71,6 +71,11 @@ type Descriptor struct {
 	Label          Label
 	// Message is the type of a KindMessage field.
 	Message *Message
+	// Tag is the tag of the canonical encoding, in which Packed numbers are packed.
+	Tag Tag
+	// Conflicts is a bit set that two fields of a canonical message never have
+	// in common. It is 0 for a Repeated field.
+	Conflicts uint32
 }
 
 // Message describes one message type. It is immutable.
@@ -96,6 +101,15 @@ func (m *Message) define(fields ...Descriptor) *Message {
 		field.JSONName = words[0]
 		for _, word := range words[1:] {
 			field.JSONName += strings.ToUpper(word[:1]) + word[1:]
+		}
+		field.Tag, field.Conflicts = MakeTag(field.Number, field.Kind.Type()), 1<<field.Number
+		switch field.Label {
+		case Oneof:
+			field.Conflicts = 1
+		case Repeated:
+			field.Conflicts = 0
+		case Packed:
+			field.Tag = MakeTag(field.Number, Bytes)
 		}
 		m.byNumber[field.Number] = field
 	}
