@@ -21,17 +21,32 @@ type Buffer struct {
 	Bytes []byte
 }
 
+// RoundUp returns the capacity of a new buffer of length size.
+func RoundUp(size int) int {
+	if size > 1<<maxSizeLog2 {
+		return size
+	}
+	return 1 << bits.Len(uint(max(size, 1<<minSizeLog2)-1))
+}
+
+// findPool returns the pool of the largest size class that capacity covers, or nil.
+func findPool(capacity int) *sync.Pool {
+	if capacity < 1<<minSizeLog2 || capacity > 1<<maxSizeLog2 {
+		return nil
+	}
+	return &pools[bits.Len(uint(capacity))-1-minSizeLog2]
+}
+
 // Get returns a buffer of length size with unspecified content.
 func Get(size int) *Buffer {
-	if size > 1<<maxSizeLog2 {
-		return &Buffer{Bytes: make([]byte, size)}
+	capacity := RoundUp(size)
+	if pool := findPool(capacity); pool != nil {
+		if buffer, ok := pool.Get().(*Buffer); ok {
+			buffer.Bytes = buffer.Bytes[:size]
+			return buffer
+		}
 	}
-	sizeLog2 := bits.Len(uint(max(size, 1<<minSizeLog2) - 1))
-	if buffer, ok := pools[sizeLog2-minSizeLog2].Get().(*Buffer); ok {
-		buffer.Bytes = buffer.Bytes[:size]
-		return buffer
-	}
-	return &Buffer{Bytes: make([]byte, size, 1<<sizeLog2)}
+	return &Buffer{Bytes: make([]byte, size, capacity)}
 }
 
 // GetEmpty returns a buffer of length 0 with at least capacity.
@@ -43,8 +58,10 @@ func GetEmpty(capacity int) *Buffer {
 
 // Release recycles b, which may be nil. Nothing may use b or its bytes afterwards.
 func (b *Buffer) Release() {
-	if b == nil || cap(b.Bytes) < 1<<minSizeLog2 || cap(b.Bytes) > 1<<maxSizeLog2 {
+	if b == nil {
 		return
 	}
-	pools[bits.Len(uint(cap(b.Bytes)))-1-minSizeLog2].Put(b)
+	if pool := findPool(cap(b.Bytes)); pool != nil {
+		pool.Put(b)
+	}
 }

@@ -52,6 +52,8 @@ Exit codes: 0 success, 1 failure or negative result, 2 invalid usage or request,
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newInitCommand(),
+		newTokenCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -19,12 +19,14 @@ var (
 	validUntil = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
 )
 
+var errSecretNotSet = errors.New("the cluster secret is not set")
+
 // NewPeerTLSConfig returns the TLS 1.3 configuration for both ends of a
 // connection between nodes. Each end proves that it has the private key that
 // derives from s.
 func (s Secret) NewPeerTLSConfig() (*tls.Config, error) {
 	if s.key == [32]byte{} {
-		return nil, errors.New("the cluster secret is not set")
+		return nil, errSecretNotSet
 	}
 	seed := s.DeriveKey("tombline peer certificate v1")
 	privateKey := ed25519.NewKeyFromSeed(seed[:])

@@ -1,0 +1,138 @@
+package security
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/big"
+	"net"
+	"sync"
+	"time"
+)
+
+// certificateReloadInterval is how often the operator's certificate files are read again.
+const certificateReloadInterval = time.Minute
+
+// authority is the certificate authority that signs the default server certificates.
+type authority struct {
+	certificate *x509.Certificate
+	privateKey  *ecdsa.PrivateKey
+}
+
+// deriveAuthority uses P-256, because browsers accept no Ed25519 certificate.
+func (s Secret) deriveAuthority() (*authority, error) {
+	if s.key == [32]byte{} {
+		return nil, errSecretNotSet
+	}
+	var privateKey *ecdsa.PrivateKey
+	// A scalar is out of range with a probability of 2^-32.
+	for attempt := 0; privateKey == nil; attempt++ {
+		scalar := s.DeriveKey(fmt.Sprintf("tombline certificate authority v1 %d", attempt))
+		privateKey, _ = ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar[:])
+	}
+	fingerprint := s.DeriveKey("tombline certificate authority name v1")
+	template := &x509.Certificate{
+		SerialNumber:          big.NewInt(1),
+		Subject:               pkix.Name{CommonName: fmt.Sprintf("Tombline cluster %x", fingerprint[:4])},
+		NotBefore:             validFrom,
+		NotAfter:              validUntil,
+		KeyUsage:              x509.KeyUsageCertSign,
+		BasicConstraintsValid: true,
+		IsCA:                  true,
+		MaxPathLenZero:        true,
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
+	if err != nil {
+		return nil, fmt.Errorf("create the certificate authority: %w", err)
+	}
+	certificate, err := x509.ParseCertificate(encoded)
+	return &authority{certificate: certificate, privateKey: privateKey}, err
+}
+
+// EncodeAuthority returns, in PEM, the certificate that clients must trust to
+// verify the servers of NewServerTLSConfig. It is not confidential.
+func (s Secret) EncodeAuthority() ([]byte, error) {
+	signer, err := s.deriveAuthority()
+	if err != nil {
+		return nil, err
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signer.certificate.Raw}), nil
+}
+
+// NewServerTLSConfig returns the configuration of the client-facing ports, with
+// a new certificate for loopback and for hosts: DNS names or IP addresses.
+func (s Secret) NewServerTLSConfig(hosts []string) (*tls.Config, error) {
+	signer, err := s.deriveAuthority()
+	if err != nil {
+		return nil, err
+	}
+	privateKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, fmt.Errorf("generate the server key: %w", err)
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: "Tombline server"},
+		NotBefore:   validFrom,
+		NotAfter:    validUntil,
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, hosts...) {
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else if host != "" {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, signer.certificate, privateKey.Public(), signer.privateKey)
+	if err != nil {
+		return nil, fmt.Errorf("create the server certificate for %q: %w", hosts, err)
+	}
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS12,
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
+	}, nil
+}
+
+// LoadServerTLSConfig returns the configuration of the client-facing ports with
+// the operator's PEM files. Renewed files take effect within a minute; while
+// they cannot be read, the previous certificate stays.
+func LoadServerTLSConfig(certificateFile, keyFile string, logger *slog.Logger) (*tls.Config, error) {
+	if certificateFile == "" || keyFile == "" {
+		return nil, errors.New("a TLS certificate needs both a certificate file and a key file")
+	}
+	load := func() (*tls.Certificate, error) {
+		certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+		if err != nil {
+			return nil, fmt.Errorf("load the TLS certificate %s with key %s: %w", certificateFile, keyFile, err)
+		}
+		return &certificate, nil
+	}
+	current, err := load()
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	loadTime := time.Now()
+	getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Since(loadTime) >= certificateReloadInterval {
+			loadTime = time.Now()
+			if renewed, err := load(); err != nil {
+				logger.Warn("keeping the previous TLS certificate", "error", err)
+			} else {
+				current = renewed
+			}
+		}
+		return current, nil
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: getCertificate}, nil
+}

@@ -1,0 +1,179 @@
+package token
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/torvik/tombline/internal/api"
+	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/security"
+	"github.com/torvik/tombline/internal/status"
+)
+
+const (
+	// refreshInterval is the mean time between two reads of the revocation list.
+	// With jitter, a revocation reaches every node within 1.5 times that.
+	refreshInterval = 5 * time.Second
+	// firstRefreshRetryDelay applies while the node has no list and answers 503.
+	firstRefreshRetryDelay = 200 * time.Millisecond
+	callTimeout            = 5 * time.Second
+
+	cacheMagic = "TLRV\x01"
+)
+
+// Authorizer checks tokens on one node. It implements api.Authorizer.
+type Authorizer struct {
+	env       platform.Env
+	signer    Signer
+	control   *control.Client
+	cachePath string
+	cancel    context.CancelFunc
+	refresher sync.WaitGroup
+
+	// revoked has sorted IDs. It is nil until a list has been loaded.
+	revoked atomic.Pointer[revocationList]
+	// updating is a semaphore that guards changes of revoked, isSaved and the cache file.
+	updating chan struct{}
+	isSaved  bool
+}
+
+// NewAuthorizer loads the revocations that are cached in the file at cachePath,
+// whose directory must exist, and keeps them current until Close.
+func NewAuthorizer(env platform.Env, secret security.Secret, client *control.Client, cachePath string) *Authorizer {
+	a := &Authorizer{env: env, signer: NewSigner(secret), control: client, cachePath: cachePath, updating: make(chan struct{}, 1)}
+	if cached, err := readCache(env, cachePath); err == nil {
+		a.revoked.Store(cached)
+		a.isSaved = true
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		env.Logger.Warn("ignoring the cached token revocations", "error", err)
+	}
+	var ctx context.Context
+	ctx, a.cancel = context.WithCancel(context.Background())
+	a.refresher.Go(func() { a.refreshUntilCanceled(ctx) })
+	return a
+}
+
+// Close stops refreshing the revocations.
+func (a *Authorizer) Close() error {
+	a.cancel()
+	a.refresher.Wait()
+	return nil
+}
+
+// IsReady reports whether a has a revocation list. Until then a valid token gets status.Unavailable.
+func (a *Authorizer) IsReady() bool { return a.revoked.Load() != nil }
+
+// Authorize returns the name of token if it is valid and grants scope.
+func (a *Authorizer) Authorize(token string, scope api.Scope) (string, error) {
+	claims, err := a.signer.Verify(token)
+	if err != nil {
+		return "", err
+	}
+	revoked := a.revoked.Load()
+	switch {
+	case !claims.ExpiresAt.IsZero() && !a.env.Now().Before(claims.ExpiresAt):
+		return "", status.Errorf(status.Unauthenticated, "token %s expired at %s", claims.ID, claims.ExpiresAt.Format(time.RFC3339))
+	case scope != api.ScopeAny && !slices.Contains(claims.Scopes, scope):
+		return "", status.Errorf(status.PermissionDenied, "token %s lacks the scope %s", claims.ID, scope)
+	case revoked == nil:
+		return "", status.Errorf(status.Unavailable, "the node has not loaded the token revocations from the controllers yet")
+	}
+	if _, isRevoked := slices.BinarySearch(revoked.IDs, claims.ID); isRevoked {
+		return "", status.Errorf(status.Unauthenticated, "token %s is revoked", claims.ID)
+	}
+	return claims.Name, nil
+}
+
+func (a *Authorizer) refreshUntilCanceled(ctx context.Context) {
+	for {
+		if err := a.refresh(ctx); err != nil {
+			a.env.Logger.Debug("reading the token revocations failed", "error", err)
+		}
+		delay := refreshInterval
+		if !a.IsReady() {
+			delay = firstRefreshRetryDelay
+		}
+		if platform.Sleep(ctx, platform.AddJitter(delay)) != nil {
+			return
+		}
+	}
+}
+
+func (a *Authorizer) refresh(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request := new(revocationList)
+	if known := a.revoked.Load(); known != nil {
+		request.Version = known.Version
+	}
+	response, err := control.Call(ctx, a.control, revocationsMethod, request)
+	if err == nil {
+		a.merge(response)
+	}
+	return err
+}
+
+// merge adds the IDs of update and takes its version. A cache file that cannot
+// be written is tried again at the next call.
+func (a *Authorizer) merge(update *revocationList) {
+	a.updating <- struct{}{}
+	defer func() { <-a.updating }()
+	if known := a.revoked.Load(); known == nil || known.Version != update.Version || len(update.IDs) > 0 {
+		ids := slices.Clone(update.IDs)
+		if known != nil {
+			ids = append(ids, known.IDs...)
+		}
+		slices.Sort(ids)
+		a.revoked.Store(&revocationList{Version: update.Version, IDs: slices.Compact(ids)})
+		a.isSaved = false
+	}
+	if !a.isSaved {
+		err := platform.WriteFileAtomically(a.env.FS, a.cachePath, encodeCache(a.revoked.Load()))
+		if a.isSaved = err == nil; !a.isSaved {
+			a.env.Logger.Warn("caching the token revocations failed", "error", err)
+		}
+	}
+}
+
+func computeChecksum(data []byte) uint32 {
+	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
+}
+
+func encodeCache(list *revocationList) []byte {
+	data := binary.BigEndian.AppendUint64([]byte(cacheMagic), list.Version)
+	for _, id := range list.IDs {
+		data = binary.BigEndian.AppendUint64(data, uint64(id))
+	}
+	return binary.BigEndian.AppendUint32(data, computeChecksum(data))
+}
+
+func readCache(env platform.Env, path string) (*revocationList, error) {
+	data, err := platform.ReadFile(env.FS, path)
+	if err != nil {
+		return nil, err
+	}
+	return decodeCache(data)
+}
+
+func decodeCache(data []byte) (*revocationList, error) {
+	const headerBytes = len(cacheMagic) + 8
+	end := len(data) - crc32.Size
+	if end < headerBytes || (end-headerBytes)%8 != 0 || string(data[:len(cacheMagic)]) != cacheMagic ||
+		binary.BigEndian.Uint32(data[end:]) != computeChecksum(data[:end]) {
+		return nil, fmt.Errorf("revocation cache of %d bytes is damaged or has an unknown version", len(data))
+	}
+	list := &revocationList{Version: binary.BigEndian.Uint64(data[len(cacheMagic):])}
+	for encoded := range slices.Chunk(data[headerBytes:end], 8) {
+		list.IDs = append(list.IDs, ID(binary.BigEndian.Uint64(encoded)))
+	}
+	return list, nil
+}

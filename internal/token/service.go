@@ -1,0 +1,158 @@
+package token
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/torvik/tombline/internal/audit"
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+// The keys in the control group. Each prefix is followed by a big-endian ID.
+const (
+	infoKeyPrefix    = "t/info/"
+	revokedKeyPrefix = "t/revoked/"
+	// versionKey holds a random number that changes with each revocation.
+	versionKey = "t/version"
+)
+
+// Info is what the cluster knows of a token. One that was signed offline is
+// known only once it is revoked, and only by its ID.
+type Info struct {
+	Claims
+	CreatedAt time.Time `json:"created_at,omitzero"`
+	CreatedBy string    `json:"created_by,omitempty"`
+	RevokedAt time.Time `json:"revoked_at,omitzero"`
+	RevokedBy string    `json:"revoked_by,omitempty"`
+}
+
+type changeRequest struct {
+	// Claims has only an ID in a revocation.
+	Claims Claims `json:"claims"`
+	Caller string `json:"caller"`
+}
+
+type listResponse struct {
+	Tokens []Info `json:"tokens"`
+}
+
+// revocationList is both the request and the response of revocationsMethod. IDs
+// is omitted if the caller already has Version.
+type revocationList struct {
+	Version uint64 `json:"version"`
+	IDs     []ID   `json:"ids,omitempty"`
+}
+
+var (
+	createMethod      = transport.NewMethod[changeRequest, Info]("token.create")
+	revokeMethod      = transport.NewMethod[changeRequest, Info]("token.revoke")
+	listMethod        = transport.NewMethod[struct{}, listResponse]("token.list")
+	revocationsMethod = transport.NewMethod[revocationList, revocationList]("token.revocations")
+)
+
+// RegisterService makes a controller keep the tokens. Call it before group.Start.
+func RegisterService(group *control.Group) {
+	serveCommand := func(method transport.Method[changeRequest, Info], apply func(*control.Tx, *changeRequest) (*Info, error)) {
+		command := control.RegisterCommand(group, method.Name(), apply)
+		control.HandleOnLeader(group, method, func(ctx context.Context, _ cluster.NodeID, request *changeRequest) (*Info, error) {
+			return command.Propose(ctx, request)
+		})
+	}
+	serveCommand(createMethod, applyCreation)
+	serveCommand(revokeMethod, applyRevocation)
+	serveRead(group, listMethod, listTokens)
+	serveRead(group, revocationsMethod, listRevocations)
+}
+
+// serveRead serves method linearizably from one version of the state.
+func serveRead[Request, Response any](group *control.Group, method transport.Method[Request, Response], read func(control.Reader, *Request) (*Response, error)) {
+	control.HandleOnLeader(group, method, func(ctx context.Context, _ cluster.NodeID, request *Request) (response *Response, err error) {
+		if err := group.ReadIndex(ctx); err != nil {
+			return nil, err
+		}
+		err = group.View(func(reader control.Reader) error {
+			response, err = read(reader, request)
+			return err
+		})
+		return response, err
+	})
+}
+
+func getKey(keyPrefix string, id ID) []byte {
+	return binary.BigEndian.AppendUint64([]byte(keyPrefix), uint64(id))
+}
+
+func readInfo(tx *control.Tx, id ID) (info *Info, found bool, err error) {
+	info = &Info{Claims: Claims{ID: id}}
+	encoded, found, err := tx.Get(getKey(infoKeyPrefix, id))
+	if err == nil && found {
+		err = json.Unmarshal(encoded, info)
+	}
+	return info, found, err
+}
+
+func writeInfo(tx *control.Tx, info *Info, action audit.Action, caller string) error {
+	encoded, err := json.Marshal(info)
+	if err != nil {
+		return fmt.Errorf("encode token %s: %w", info.ID, err)
+	}
+	tx.Set(getKey(infoKeyPrefix, info.ID), encoded)
+	details := map[string]string{"name": info.Name, "scopes": FormatScopes(info.Scopes)}
+	return audit.Append(tx, audit.Event{Action: action, Caller: caller, Target: info.ID.String(), Details: details})
+}
+
+func applyCreation(tx *control.Tx, request *changeRequest) (*Info, error) {
+	info, found, err := readInfo(tx, request.Claims.ID)
+	if err != nil || found {
+		return info, err
+	}
+	info = &Info{Claims: request.Claims, CreatedAt: tx.Time().UTC(), CreatedBy: request.Caller}
+	return info, writeInfo(tx, info, audit.ActionCreateToken, request.Caller)
+}
+
+func applyRevocation(tx *control.Tx, request *changeRequest) (*Info, error) {
+	info, _, err := readInfo(tx, request.Claims.ID)
+	if err != nil || !info.RevokedAt.IsZero() {
+		return info, err
+	}
+	info.RevokedAt, info.RevokedBy = tx.Time().UTC(), request.Caller
+	tx.Set(getKey(revokedKeyPrefix, info.ID), nil)
+	// The log index alone could repeat after a recovery of the control group.
+	tx.Set([]byte(versionKey), binary.BigEndian.AppendUint64(nil, uint64(info.ID)^tx.Index()))
+	return info, writeInfo(tx, info, audit.ActionRevokeToken, request.Caller)
+}
+
+func listTokens(reader control.Reader, _ *struct{}) (*listResponse, error) {
+	response := &listResponse{Tokens: []Info{}}
+	var decodeErr error
+	err := reader.Scan([]byte(infoKeyPrefix), control.PrefixEnd([]byte(infoKeyPrefix)), false, func(_, value []byte) bool {
+		var info Info
+		decodeErr = json.Unmarshal(value, &info)
+		response.Tokens = append(response.Tokens, info)
+		return decodeErr == nil
+	})
+	if decodeErr != nil {
+		return nil, fmt.Errorf("decode token: %w", decodeErr)
+	}
+	return response, err
+}
+
+func listRevocations(reader control.Reader, known *revocationList) (*revocationList, error) {
+	response := new(revocationList)
+	version, found, err := reader.Get([]byte(versionKey))
+	if err != nil || !found {
+		return response, err
+	}
+	if response.Version = binary.BigEndian.Uint64(version); response.Version == known.Version {
+		return response, nil
+	}
+	return response, reader.Scan([]byte(revokedKeyPrefix), control.PrefixEnd([]byte(revokedKeyPrefix)), false, func(key, _ []byte) bool {
+		response.IDs = append(response.IDs, ID(binary.BigEndian.Uint64(key[len(revokedKeyPrefix):])))
+		return true
+	})
+}
