@@ -1,0 +1,154 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/placement"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/status"
+)
+
+// verdictPollInterval is how often a request of an operator checks for a heartbeat.
+const verdictPollInterval = 100 * time.Millisecond
+
+// waitForLiveness waits until each node of ids is down or has called again, so that
+// a decision does not rest on a node that failed a moment before the request.
+func (l *leadership) waitForLiveness(ctx context.Context, ids ...cluster.NodeID) error {
+	// A heartbeat that was in flight may come from before the failure.
+	threshold := time.Now().Add(verdictPollInterval)
+	isUndecided := func(id cluster.NodeID) bool {
+		c := l.liveness.getContactCopy(id)
+		return !c.isDown && !c.lastHeard.After(threshold)
+	}
+	for slices.ContainsFunc(ids, isUndecided) {
+		if err := platform.Sleep(ctx, verdictPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *leadership) decommissionNode(ctx context.Context, _ cluster.NodeID, request *DecommissionRequest) (*client.Node, error) {
+	if request.DiskDestroyed == (strings.TrimSpace(request.AttestedBy) == "") {
+		return nil, status.Errorf(status.InvalidArgument, "an attestation needs both disk_destroyed and attested_by")
+	}
+	if err := l.group.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	if l.state.Load().nodes[request.Node] == nil {
+		return nil, status.Errorf(status.NotFound, "node %s does not exist", request.Node)
+	}
+	if err := l.waitForLiveness(ctx, request.Node); err != nil {
+		return nil, err
+	}
+	if err := l.update(ctx, func(d *draft) error { return l.prepareDecommission(d, request) }); err != nil {
+		return nil, err
+	}
+	l.requestPlan()
+	current := l.state.Load()
+	return new(describeNode(&current.nodes[request.Node].Node, l.liveness.listStatuses(current)[request.Node])), nil
+}
+
+func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest) error {
+	record := d.findNode(request.Node)
+	c := l.liveness.getContactCopy(request.Node)
+	switch {
+	case record.Decommissioned:
+		return nil
+	case request.DiskDestroyed && c.isUp() && !record.Quarantined:
+		return status.Errorf(status.Conflict, "node %s is up, so its disk is not destroyed: decommission it without an attestation", record.Name)
+	case request.DiskDestroyed:
+		d.retireNode(request.Node)
+		d.Attestation = &Attestation{NodeID: record.ID, NodeName: record.Name, AttestedBy: request.AttestedBy, Caller: request.Caller, Time: l.env.Now().UTC()}
+	case record.MayWipe && record.Dismissed:
+		return nil
+	case !c.isUp():
+		return status.Errorf(status.Conflict, `node %s is down and cannot wipe its disk: start it, or attest with {"disk_destroyed": true, "attested_by": "..."}`, record.Name)
+	default:
+		if err := checkRemainingNodes(d.base, record); err != nil {
+			return err
+		}
+	}
+	d.editNode(request.Node).Dismissed = true
+	return nil
+}
+
+// checkRemainingNodes refuses to drain a node whose work the others cannot take over.
+func checkRemainingNodes(current *state, leaving *nodeRecord) error {
+	requiredCounts := map[cluster.Role]int{cluster.RoleController: 1}
+	if len(current.clusterMap.Partitions) > 0 {
+		requiredCounts[cluster.RoleCollector], requiredCounts[cluster.RoleStorage] = placement.LogReplicaCount, placement.StorageReplicaCount
+	}
+	for _, role := range leaving.Roles {
+		remainingCount := 0
+		for _, record := range current.nodes {
+			if record.ID != leaving.ID && record.HasRole(role) && !record.Dismissed && !record.Decommissioned && !record.Replaced {
+				remainingCount++
+			}
+		}
+		if remainingCount < requiredCounts[role] {
+			return status.Errorf(status.Conflict, "draining %s would leave %d nodes with the %s role, expected at least %d: add a node first", leaving.Name, remainingCount, role, requiredCounts[role])
+		}
+	}
+	return nil
+}
+
+func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, request *RecoverRequest) (*client.Recovery, error) {
+	var nodes []cluster.NodeID
+	if partition := l.Map().FindPartition(request.Partition); partition != nil {
+		for _, replica := range slices.Concat(partition.Log, partition.Storage) {
+			nodes = append(nodes, replica.Node)
+		}
+	}
+	if err := l.waitForLiveness(ctx, nodes...); err != nil {
+		return nil, err
+	}
+	recovery := &client.Recovery{Partition: uint32(request.Partition)}
+	err := l.update(ctx, func(d *draft) error {
+		plan, loss, err := placement.RecoverPartition(l.buildInput(d.base), request.Partition)
+		if err != nil {
+			return err
+		}
+		var descriptions []string
+		if loss.Seed != 0 {
+			recovery.Seed, recovery.MayBeLostAfter = d.findNode(loss.Seed).Name, &loss.MayBeLostAfter
+			descriptions = append(descriptions, fmt.Sprintf("the log continues from %s; batches that were acknowledged above offset %d may be lost", recovery.Seed, loss.MayBeLostAfter))
+		}
+		if loss.LostThrough != 0 {
+			recovery.LostThrough = &loss.LostThrough
+			descriptions = append(descriptions, fmt.Sprintf("no storage replica survives; the records through offset %d are lost", loss.LostThrough))
+		}
+		recovery.Time, recovery.Description = l.env.Now().UTC(), strings.Join(descriptions, "; ")
+		d.setPlan(plan)
+		d.Recovery = recovery
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.env.Logger.Warn("recovered a partition", "partition", request.Partition, "loss", recovery.Description)
+	return recovery, nil
+}
+
+func (l *leadership) setPartitionCount(ctx context.Context, _ cluster.NodeID, request *client.PartitionCount) (*client.PartitionCount, error) {
+	if request.Count < 1 {
+		return nil, status.Errorf(status.InvalidArgument, "count is %d, expected the new total number of partitions", request.Count)
+	}
+	// A new leader must hear from the nodes first, or it would use only some of them.
+	for !l.liveness.detectFailures(l.state.Load()) {
+		if err := platform.Sleep(ctx, verdictPollInterval); err != nil {
+			return nil, err
+		}
+	}
+	return request, l.update(ctx, func(d *draft) error {
+		plan, err := placement.AddPartitions(l.buildInput(d.base), request.Count)
+		d.setPlan(plan)
+		return err
+	})
+}

@@ -1,0 +1,139 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/transport"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+// HeartbeatInterval is the longest time between two heartbeats of a node.
+const HeartbeatInterval = time.Second
+
+// The calls of a node about itself. The leader of the control group serves them,
+// and each is idempotent.
+var (
+	// CheckMethod reads what the controller knows about the caller. It changes
+	// nothing, so a delayed call from an earlier boot is harmless.
+	CheckMethod = transport.NewMethod[Credential, CheckResponse]("controller.check")
+	// JoinMethod registers the caller if it is new, and commits its boot.
+	JoinMethod      = transport.NewMethod[JoinRequest, JoinResponse]("controller.join")
+	HeartbeatMethod = transport.NewMethod[HeartbeatRequest, HeartbeatResponse]("controller.heartbeat")
+	// QuarantineMethod is the heartbeat of a node whose directory was rolled back.
+	QuarantineMethod = transport.NewMethod[Credential, Verdict]("controller.quarantine")
+	// ConfirmWipeMethod states that the directory of a node has been wiped.
+	ConfirmWipeMethod = transport.NewMethod[ConfirmWipeRequest, struct{}]("controller.confirm_wipe")
+)
+
+// The calls of the HTTP API.
+var (
+	DescribeMethod          = transport.NewMethod[struct{}, client.Cluster]("controller.describe")
+	DecommissionMethod      = transport.NewMethod[DecommissionRequest, client.Node]("controller.decommission")
+	RecoverMethod           = transport.NewMethod[RecoverRequest, client.Recovery]("controller.recover")
+	SetPartitionCountMethod = transport.NewMethod[client.PartitionCount, client.PartitionCount]("controller.set_partition_count")
+)
+
+// Verdict tells a node what to do with its data directory.
+type Verdict string
+
+// The verdicts.
+const (
+	VerdictRun Verdict = ""
+	// VerdictQuarantine stops the node from voting and answering (I5).
+	VerdictQuarantine Verdict = "quarantine"
+	// VerdictWipe makes the node wipe its directory and rejoin under a new ID.
+	VerdictWipe Verdict = "wipe"
+	// VerdictDecommission makes the node wipe its directory and exit.
+	VerdictDecommission Verdict = "decommission"
+)
+
+// Credential names the cluster that the data directory of the caller belongs to.
+type Credential struct {
+	// ClusterID is 0 for a directory that has never joined a cluster.
+	ClusterID uint64 `json:"cluster_id"`
+}
+
+// CheckResponse is what the controller knows about a node before it boots.
+type CheckResponse struct {
+	Verdict Verdict `json:"verdict"`
+	// Generation is the highest generation that the controller has seen.
+	Generation uint64 `json:"generation"`
+	// Peers lists the controllers and the witnesses of the node.
+	Peers []cluster.Peer `json:"peers"`
+}
+
+// JoinRequest announces a boot.
+type JoinRequest struct {
+	Credential
+	Node cluster.Node `json:"node"`
+	// Boot is the generation of the directory at this boot. It rises with each boot.
+	Boot uint64 `json:"boot"`
+}
+
+// JoinResponse confirms a committed boot, unless Verdict is not VerdictRun.
+type JoinResponse struct {
+	Verdict    Verdict `json:"verdict"`
+	ClusterID  uint64  `json:"cluster_id"`
+	WrappedKey []byte  `json:"wrapped_key"`
+}
+
+// HeartbeatRequest carries the report of a node and says what the node knows.
+type HeartbeatRequest struct {
+	Credential
+	Boot uint64 `json:"boot"`
+	// Sequence rises with each heartbeat of a boot.
+	Sequence   uint64 `json:"sequence"`
+	Generation uint64 `json:"generation"`
+	// SyncLatency is the recent duration of a small write with fsync.
+	SyncLatency time.Duration `json:"sync_latency"`
+	// Report is nil until the node runs its roles.
+	Report      *cluster.Report `json:"report,omitempty"`
+	MapVersion  uint64          `json:"map_version"`
+	HintVersion HintVersion     `json:"hint_version"`
+}
+
+// HeartbeatResponse carries what has changed since the versions of the request.
+type HeartbeatResponse struct {
+	Verdict Verdict `json:"verdict,omitempty"`
+	// MapDelta is an encoded cluster.Delta, or empty if the node has the current map.
+	MapDelta   []byte          `json:"map_delta,omitempty"`
+	LedgerHead uint64          `json:"ledger_head"`
+	Completed  watermark.Stamp `json:"completed"`
+	Hints      Hints           `json:"hints"`
+}
+
+// HintVersion identifies a state of the hints of one leadership of the control group.
+type HintVersion struct {
+	// Leadership is random. Versions of different leaderships are unrelated.
+	Leadership uint64 `json:"leadership"`
+	Counter    uint64 `json:"counter"`
+}
+
+// Hints are the changes of uncommitted knowledge. If Version.Leadership differs
+// from that of the request, Down lists every node that is down.
+type Hints struct {
+	Version HintVersion                            `json:"version"`
+	Leaders map[cluster.PartitionID]cluster.NodeID `json:"leaders,omitempty"`
+	Down    map[cluster.NodeID]bool                `json:"down,omitempty"`
+}
+
+// ConfirmWipeRequest is sent by the successor of Node in the same directory.
+type ConfirmWipeRequest struct {
+	Credential
+	Node cluster.NodeID `json:"node"`
+}
+
+// DecommissionRequest drains Node, or attests that its disk is destroyed.
+type DecommissionRequest struct {
+	client.DecommissionRequest
+	Node cluster.NodeID `json:"node"`
+	// Caller is the name of the token of the operator.
+	Caller string `json:"caller"`
+}
+
+// RecoverRequest re-forms Partition from its survivors.
+type RecoverRequest struct {
+	Partition cluster.PartitionID `json:"partition"`
+}

@@ -1,0 +1,104 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/status"
+)
+
+// Loss states what a recovery gives up.
+type Loss struct {
+	// Seed is the node whose log is kept, or 0 if the log had a quorum.
+	Seed cluster.NodeID
+	// MayBeLostAfter is, with Seed, the highest offset that a survivor holds.
+	MayBeLostAfter uint64
+	// LostThrough is the offset through which the records are gone, or 0 if a
+	// storage replica survives.
+	LostThrough uint64
+}
+
+// RecoverPartition re-forms a partition that has lost its log quorum or all its
+// storage replicas (I8). It refuses while a replica that might return is down,
+// since that replica may hold what the recovery would give up.
+func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
+	if input.Map.FindPartition(id) == nil {
+		return Plan{}, Loss{}, status.Errorf(status.NotFound, "partition %d does not exist", id)
+	}
+	p := newPlanner(input)
+	partition := &p.partitions[id]
+	isSurvivor := func(replica cluster.Replica) bool {
+		return replica.State != cluster.ReplicaDestroying && !p.isFailed(replica)
+	}
+	for _, replica := range slices.Concat(partition.Log, partition.Storage) {
+		_, isReported := p.Replicas[replica.Epoch]
+		if replica.State != cluster.ReplicaDestroying && (!p.Nodes[replica.Node].Up || (isSurvivor(replica) && !isReported)) {
+			return Plan{}, Loss{}, status.Errorf(status.Conflict,
+				"node %s (%s) has not reported its replica of partition %d: start the node, or attest that its disk is destroyed", p.Map.FindNode(replica.Node).Name, replica.Node, id)
+		}
+	}
+	logSurvivors, storageSurvivors := filter(partition.Log, isSurvivor), filter(partition.Storage, isSurvivor)
+	var storageThrough uint64
+	for _, replica := range storageSurvivors {
+		storageThrough = max(storageThrough, p.Replicas[replica.Epoch].Through)
+	}
+
+	var loss Loss
+	if _, hasLeader := p.Leaders[id]; !hasLeader && countIf(logSurvivors, p.isWorking) < LogReplicaCount {
+		seed, found := p.selectSeed(logSurvivors)
+		if !found {
+			return Plan{}, Loss{}, status.Errorf(status.Conflict, "no log replica of partition %d survives", id)
+		}
+		p.reformLog(partition, seed, storageThrough)
+		logSurvivors = []cluster.Replica{seed}
+		loss.Seed, loss.MayBeLostAfter = seed.Node, max(p.Replicas[seed.Epoch].LastIndex, storageThrough)
+	}
+
+	// Whichever log replica leads must be able to serve the new storage replicas.
+	var logStart uint64
+	for _, replica := range logSurvivors {
+		logStart = max(logStart, p.Replicas[replica.Epoch].SpillStart)
+	}
+	if !slices.ContainsFunc(storageSurvivors, p.isWorking) && max(storageThrough, partition.LostThrough) < logStart {
+		p.edit(partition)
+		partition.LostThrough, loss.LostThrough = logStart, logStart
+		for index := range partition.Storage {
+			partition.Storage[index].State = cluster.ReplicaDestroying
+		}
+	}
+	if !p.isChanged[id] {
+		return Plan{}, Loss{}, status.Errorf(status.Conflict, "partition %d needs no recovery: it repairs itself from its surviving replicas", id)
+	}
+	return p.buildPlan(), loss, nil
+}
+
+// selectSeed returns the member with the most recent log.
+func (p *planner) selectSeed(survivors []cluster.Replica) (cluster.Replica, bool) {
+	candidates := filter(survivors, func(replica cluster.Replica) bool {
+		return isMember(replica) && p.Replicas[replica.Epoch].LastIndex > 0
+	})
+	if len(candidates) == 0 {
+		return cluster.Replica{}, false
+	}
+	return slices.MaxFunc(candidates, func(first, second cluster.Replica) int {
+		firstReport, secondReport := p.Replicas[first.Epoch], p.Replicas[second.Epoch]
+		return cmp.Or(cmp.Compare(firstReport.LastTerm, secondReport.LastTerm), cmp.Compare(firstReport.LastIndex, secondReport.LastIndex))
+	}), true
+}
+
+// reformLog makes seed the only log replica. The logs of the others may diverge
+// from it, so they are destroyed and PlanStep registers new replicas.
+func (p *planner) reformLog(partition *cluster.Partition, seed cluster.Replica, storageThrough uint64) {
+	p.edit(partition)
+	partition.LogRecoveryCount++
+	partition.LogRecoverySeed, partition.PreferredLeader = seed.Epoch, seed.Epoch
+	partition.LogRecoveryOffset = max(partition.LogRecoveryOffset, storageThrough)
+	for index := range partition.Log {
+		replica := &partition.Log[index]
+		replica.State = cluster.ReplicaDestroying
+		if replica.Epoch == seed.Epoch {
+			replica.State = cluster.ReplicaActive
+		}
+	}
+}
