@@ -1,0 +1,227 @@
+package query
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+const (
+	// hedgeDelay is how long a node may show no progress before another replica
+	// is asked too. It spans two heartbeats.
+	hedgeDelay = 250 * time.Millisecond
+	// silenceTimeout ends a call that has received no frame.
+	silenceTimeout = 3 * time.Second
+	// progressTimeout ends a call that has received only frameAlive.
+	progressTimeout = 10 * time.Second
+	// suspicionPeriod is how long a node that failed or stalled is asked last.
+	suspicionPeriod = 10 * time.Second
+)
+
+var (
+	errSilent     = errors.New("the node does not answer")
+	errNoProgress = errors.New("the node makes no progress")
+)
+
+// call is one request to one node.
+type call struct {
+	node    cluster.NodeID
+	method  transport.StreamMethod[scanRequest]
+	request scanRequest
+	// firstFrameTimeout replaces silenceTimeout until a frame arrives, unless it is 0.
+	firstFrameTimeout time.Duration
+	// onProgress, if not nil, is called for each frame other than frameAlive.
+	onProgress func()
+	// visit receives the rows of operationStream, and owns them.
+	visit func([]record.Row) error
+}
+
+// fatalError marks an error that another replica cannot cure.
+type fatalError struct{ error }
+
+func (e fatalError) Unwrap() error { return e.error }
+
+func isFatal(err error) bool {
+	_, isMarked := errors.AsType[fatalError](err)
+	return isMarked || status.Is(err, status.InvalidArgument) || status.Is(err, status.LimitExceeded)
+}
+
+// execute makes the call. The result has an outcome for each target.
+func (e *Engine) execute(ctx context.Context, call call) (*partialResult, error) {
+	callContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	result, err := e.readResponse(callContext, call, cancel)
+	if err == nil || isFatal(err) || ctx.Err() != nil {
+		return result, err
+	}
+	if cause := context.Cause(callContext); cause != nil {
+		err = cause
+	}
+	e.suspectNode(call.node)
+	return nil, fmt.Errorf("node %s: %w", e.getNodeName(call.node), err)
+}
+
+func (e *Engine) readResponse(ctx context.Context, call call, cancel context.CancelCauseFunc) (*partialResult, error) {
+	if call.firstFrameTimeout == 0 {
+		call.firstFrameTimeout = silenceTimeout
+	}
+	silenceTimer := time.AfterFunc(call.firstFrameTimeout, func() { cancel(errSilent) })
+	defer silenceTimer.Stop()
+	stream, err := call.method.Open(ctx, e.transport, transport.To(call.node), &call.request)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+
+	result := newPartialResult(call.request.Task)
+	lastProgress := time.Now()
+	var payload []byte
+	for {
+		var frameType byte
+		if frameType, payload, err = readFrame(stream, payload); err != nil {
+			return nil, err
+		}
+		// The time that call.visit takes is not the silence of the node.
+		silenceTimer.Stop()
+		switch frameType {
+		case frameAlive:
+			if time.Since(lastProgress) > progressTimeout {
+				return nil, errNoProgress
+			}
+		case frameRows:
+			err = receiveRows(payload, result, call.visit)
+		case frameGroups:
+			err = result.groups.addBinary(payload)
+		case frameSummary:
+			silenceTimer.Reset(silenceTimeout)
+			return result, receiveSummary(payload, result, len(call.request.Targets), stream)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if frameType != frameAlive {
+			lastProgress = time.Now()
+			if call.onProgress != nil {
+				call.onProgress()
+			}
+		}
+		silenceTimer.Reset(silenceTimeout)
+	}
+}
+
+func receiveRows(payload []byte, result *partialResult, visit func([]record.Row) error) error {
+	var batch record.Batch
+	partition, err := decodeRowFrame(payload, &batch)
+	if err != nil {
+		return err
+	}
+	if visit != nil {
+		if err := visit(batch.Rows); err != nil {
+			return fatalError{err}
+		}
+		return nil
+	}
+	for index := range batch.Rows {
+		row := &batch.Rows[index]
+		result.top.add(topEntry{key: Cursor{Time: row.Time, Partition: partition, Position: row.Position}, row: row})
+	}
+	return nil
+}
+
+func receiveSummary(payload []byte, result *partialResult, targetCount int, stream io.Reader) error {
+	var summary summary
+	if err := json.Unmarshal(payload, &summary); err != nil || len(summary.Outcomes) != targetCount {
+		return errMalformedResponse
+	}
+	result.outcomes, result.count = summary.Outcomes, summary.Count
+	if summary.Next != nil {
+		result.top.exclude(*summary.Next)
+	}
+	// Reading to the end lets the transport reuse the connection.
+	_, err := io.Copy(io.Discard, stream)
+	return err
+}
+
+func (e *Engine) getNodeName(id cluster.NodeID) string {
+	if node := e.cluster.Map().FindNode(id); node != nil {
+		return node.Name
+	}
+	return id.String()
+}
+
+func (e *Engine) suspectNode(node cluster.NodeID) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.suspectedAt[node] = time.Now()
+}
+
+func (e *Engine) isSuspected(node cluster.NodeID) bool {
+	if e.cluster.IsDown(node) {
+		return true
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	suspectedAt, found := e.suspectedAt[node]
+	if found && time.Since(suspectedAt) > suspicionPeriod {
+		delete(e.suspectedAt, node)
+		return false
+	}
+	return found
+}
+
+// listStorageNodes returns the nodes with an active storage replica of
+// partition, in the order of the map but with suspected nodes last.
+func (e *Engine) listStorageNodes(id cluster.PartitionID) []cluster.NodeID {
+	partition := e.cluster.Map().FindPartition(id)
+	if partition == nil {
+		return nil
+	}
+	var healthy, suspected []cluster.NodeID
+	for _, replica := range partition.Storage {
+		switch {
+		case replica.State != cluster.ReplicaActive:
+		case e.isSuspected(replica.Node):
+			suspected = append(suspected, replica.Node)
+		default:
+			healthy = append(healthy, replica.Node)
+		}
+	}
+	return append(healthy, suspected...)
+}
+
+// callSpill makes call, which has one target, at the leader of that partition.
+// It gives up after sourceTimeout without progress. The outcome is a success.
+func (e *Engine) callSpill(ctx context.Context, call call) (*partialResult, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(sourceTimeout, cancel)
+	defer timer.Stop()
+	call.method, call.request.FromSpill = scanMethod, true
+	call.onProgress = func() { timer.Reset(sourceTimeout) }
+	if visit := call.visit; visit != nil {
+		call.visit = func(rows []record.Row) error {
+			timer.Stop()
+			return visit(rows)
+		}
+	}
+	var result *partialResult
+	err := e.router.CallLeader(ctx, call.request.Targets[0].Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
+		call.node = leader
+		if result, err = e.execute(ctx, call); err != nil {
+			return err
+		}
+		return result.findFailure()
+	})
+	if err != nil {
+		return nil, fmt.Errorf("spill: %w", err)
+	}
+	return result, nil
+}

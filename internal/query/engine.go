@@ -1,0 +1,303 @@
+package query
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/routing"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+const (
+	// Timeout is the longest time that one call of an Engine takes, apart from
+	// FlushPartitions and ScanOffsets.
+	Timeout = 30 * time.Second
+	// MaxInFlightCount is the number of queries that an Engine runs at once.
+	// Another one waits up to admissionTimeout and is then status.Unavailable.
+	MaxInFlightCount = 64
+	admissionTimeout = 2 * time.Second
+	// maxNamedPartitionCount bounds the partitions that one error lists.
+	maxNamedPartitionCount = 32
+)
+
+var errTimeout = status.Errorf(status.Unavailable, "the query exceeded its timeout of %s: narrow the time range or add filters", Timeout)
+
+// Engine coordinates the queries of one node. Each method takes the tombstone
+// view of the response that it serves. It is safe for concurrent use, and
+// starts no goroutine that outlives a call.
+type Engine struct {
+	transport       *transport.Transport
+	cluster         cluster.View
+	router          *routing.Router
+	inFlight        chan struct{}
+	maxDirectFanOut int
+	hedgeCount      prometheus.Counter
+	duration        *prometheus.HistogramVec
+
+	mutex       sync.Mutex
+	suspectedAt map[cluster.NodeID]time.Time
+	// readOffsets keeps reads through this node from going back.
+	readOffsets map[cluster.PartitionID]readOffset
+}
+
+// readOffset is the highest offset that was read from a partition. A recovery
+// can lower the offsets, so it holds only for one history.
+type readOffset struct {
+	history partitionHistory
+	through uint64
+}
+
+type partitionHistory struct{ recoveryCount, lostThrough uint64 }
+
+func getHistory(partition *cluster.Partition) partitionHistory {
+	return partitionHistory{partition.LogRecoveryCount, partition.LostThrough}
+}
+
+// NewEngine returns the Engine of a node and registers its second-tier handler.
+func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, router *routing.Router) *Engine {
+	metrics := promauto.With(env.Metrics)
+	engine := &Engine{
+		transport:       t,
+		cluster:         view,
+		router:          router,
+		inFlight:        make(chan struct{}, MaxInFlightCount),
+		maxDirectFanOut: maxDirectFanOut,
+		suspectedAt:     map[cluster.NodeID]time.Time{},
+		readOffsets:     map[cluster.PartitionID]readOffset{},
+		hedgeCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "tombline_query_hedged_requests_total", Help: "Requests that were sent to another replica because the first failed or stalled.",
+		}),
+		duration: metrics.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "tombline_query_duration_seconds", Help: "Duration of the queries that this node coordinated.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 3, 11),
+		}, []string{"operation", "code"}),
+	}
+	delegateMethod.Handle(t, engine.handleDelegate)
+	return engine
+}
+
+func (e *Engine) handleDelegate(ctx context.Context, _ cluster.NodeID, request *scanRequest, output io.Writer) error {
+	if request.Task == nil {
+		return status.Errorf(status.InvalidArgument, "the request has no task")
+	}
+	return respond(ctx, output, func(writer *frameWriter) error {
+		// The delegate hedges by itself, so a stall below it is no reason to replace it.
+		writer.isAlwaysProgressing.Store(true)
+		result, err := (&fanOut{engine: e, task: request.Task}).readDirectly(ctx, request.Targets)
+		if err != nil {
+			return err
+		}
+		return writer.writeResult(ctx, result)
+	})
+}
+
+// Search returns one page of matching rows, newest first unless request.OldestFirst.
+func (e *Engine) Search(ctx context.Context, view *tombstone.View, request SearchRequest) (*SearchResult, error) {
+	if request.Limit < 1 || request.Limit > MaxLimit {
+		return nil, status.Errorf(status.InvalidArgument, "limit is %d, expected 1 to %d", request.Limit, MaxLimit)
+	}
+	task, err := newTask(operationSearch, view, request.Query)
+	if err != nil {
+		return nil, err
+	}
+	task.Limit, task.OldestFirst, task.From = request.Limit, request.OldestFirst, request.From
+	result, coverage, err := e.run(ctx, task, request.AllowPartial)
+	if err != nil {
+		return nil, err
+	}
+	return &SearchResult{Coverage: coverage, Next: result.top.next, Rows: result.top.takeRows()}, nil
+}
+
+// GetTraces returns every span of the traces in traceIDs, oldest first, in one fan-out.
+func (e *Engine) GetTraces(ctx context.Context, view *tombstone.View, traceIDs [][16]byte) ([]record.Row, error) {
+	if len(traceIDs) > MaxTraceCount {
+		return nil, status.Errorf(status.InvalidArgument, "%d trace IDs were requested, expected at most %d", len(traceIDs), MaxTraceCount)
+	}
+	traceIDs = slices.DeleteFunc(slices.Clone(traceIDs), func(id [16]byte) bool { return id == [16]byte{} })
+	if len(traceIDs) == 0 {
+		return nil, nil
+	}
+	slices.SortFunc(traceIDs, func(first, second [16]byte) int { return bytes.Compare(first[:], second[:]) })
+	task := &task{
+		Operation: operationSearch, Sequence: view.Stamp().Sequence, Signal: record.Traces,
+		TraceIDs: slices.Compact(traceIDs), Limit: MaxTraceSpanCount, OldestFirst: true,
+	}
+	result, _, err := e.run(ctx, task, false)
+	if err != nil {
+		return nil, err
+	}
+	if result.top.next != nil {
+		return nil, status.Errorf(status.LimitExceeded,
+			"the result exceeds %d spans or %d bytes: page through it with a query that filters on trace_id", MaxTraceSpanCount, MaxResultBytes)
+	}
+	return result.top.takeRows(), nil
+}
+
+// Count returns the number of matching rows, in total and by group.
+func (e *Engine) Count(ctx context.Context, view *tombstone.View, request CountRequest) (*CountResult, error) {
+	task, err := newTask(operationCount, view, request.Query)
+	if err != nil {
+		return nil, err
+	}
+	if err := validateGrouping(request); err != nil {
+		return nil, err
+	}
+	task.GroupBy, task.Step, task.StepOrigin = request.GroupBy, request.Step, request.StepOrigin
+	result, coverage, err := e.run(ctx, task, request.AllowPartial)
+	if err != nil {
+		return nil, err
+	}
+	groups, err := decodeGroups(&result.groups, len(task.GroupBy))
+	if err != nil {
+		return nil, err
+	}
+	return &CountResult{Coverage: coverage, Count: result.count, Groups: groups}, nil
+}
+
+// ListKeys returns the distinct attribute keys of the matching rows.
+func (e *Engine) ListKeys(ctx context.Context, view *tombstone.View, query Query) (*KeysResult, error) {
+	task, err := newTask(operationKeys, view, query)
+	if err != nil {
+		return nil, err
+	}
+	result, coverage, err := e.run(ctx, task, query.AllowPartial)
+	if err != nil {
+		return nil, err
+	}
+	keys := &KeysResult{Coverage: coverage}
+	for key := range result.groups.counts {
+		if name, isResourceKey := strings.CutPrefix(key, resourceKeyPrefix); isResourceKey {
+			keys.ResourceKeys = append(keys.ResourceKeys, name)
+		} else {
+			keys.RecordKeys = append(keys.RecordKeys, strings.TrimPrefix(key, recordKeyPrefix))
+		}
+	}
+	slices.Sort(keys.RecordKeys)
+	slices.Sort(keys.ResourceKeys)
+	return keys, nil
+}
+
+func (e *Engine) run(ctx context.Context, task *task, allowPartial bool) (result *partialResult, coverage Coverage, err error) {
+	coverage, err = e.coordinate(ctx, task, allowPartial, func(ctx context.Context, targets []target) (outcomes []outcome, err error) {
+		if result, err = (&fanOut{engine: e, task: task}).readAll(ctx, targets); err != nil {
+			return nil, err
+		}
+		return result.outcomes, nil
+	})
+	return result, coverage, err
+}
+
+// coordinate calls read with a target for every partition, within the limits
+// of a query, and turns the failed outcomes into a Coverage or an error.
+func (e *Engine) coordinate(ctx context.Context, task *task, allowPartial bool,
+	read func(context.Context, []target) ([]outcome, error),
+) (coverage Coverage, err error) {
+	defer func(started time.Time) {
+		code := "ok"
+		if err != nil {
+			code = string(status.FromError(err).Code)
+		}
+		e.duration.WithLabelValues(string(task.Operation), code).Observe(time.Since(started).Seconds())
+	}(time.Now())
+	if err := e.admit(ctx); err != nil {
+		return Coverage{}, err
+	}
+	defer func() { <-e.inFlight }()
+	ctx, cancel := context.WithTimeoutCause(ctx, Timeout, errTimeout)
+	defer cancel()
+
+	clusterMap := e.cluster.Map()
+	if len(clusterMap.Partitions) == 0 {
+		return Coverage{}, errNoPartitions
+	}
+	outcomes, err := read(ctx, e.listTargets(clusterMap))
+	if err != nil {
+		if errors.Is(context.Cause(ctx), errTimeout) {
+			err = errTimeout
+		}
+		return Coverage{}, err
+	}
+	e.noteOutcomes(clusterMap, outcomes)
+	return checkCoverage(outcomes, allowPartial)
+}
+
+var errNoPartitions = status.Errorf(status.Unavailable, "the cluster has no partitions yet")
+
+func (e *Engine) admit(ctx context.Context) error {
+	select {
+	case e.inFlight <- struct{}{}:
+		return nil
+	case <-time.After(admissionTimeout):
+		return status.Errorf(status.Unavailable, "this node is running its limit of %d queries", MaxInFlightCount)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (e *Engine) listTargets(clusterMap *cluster.Map) []target {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	targets := make([]target, len(clusterMap.Partitions))
+	for index := range clusterMap.Partitions {
+		partition := &clusterMap.Partitions[index]
+		targets[index].Partition = partition.ID
+		if offset := e.readOffsets[partition.ID]; offset.history == getHistory(partition) {
+			targets[index].MinThrough = offset.through
+		}
+	}
+	return targets
+}
+
+func (e *Engine) noteOutcomes(clusterMap *cluster.Map, outcomes []outcome) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, outcome := range outcomes {
+		partition := clusterMap.FindPartition(outcome.Partition)
+		if outcome.Error != nil || partition == nil {
+			continue
+		}
+		previous := e.readOffsets[outcome.Partition]
+		if history := getHistory(partition); previous.history != history || previous.through < outcome.Through {
+			e.readOffsets[outcome.Partition] = readOffset{history, outcome.Through}
+		}
+	}
+}
+
+func checkCoverage(outcomes []outcome, allowPartial bool) (Coverage, error) {
+	var (
+		missing []cluster.PartitionID
+		first   outcome
+	)
+	for _, outcome := range outcomes {
+		if outcome.Error != nil {
+			missing = append(missing, outcome.Partition)
+			if first.Error == nil || outcome.Partition < first.Partition {
+				first = outcome
+			}
+		}
+	}
+	slices.Sort(missing)
+	if len(missing) == 0 || allowPartial {
+		return Coverage{MissingPartitions: missing}, nil
+	}
+	message := fmt.Sprintf("partition %d cannot be read: %s", first.Partition, first.Error.Message)
+	if len(missing) > 1 {
+		message += fmt.Sprintf("; %d partitions are unreadable, among them %v", len(missing), missing[:min(len(missing), maxNamedPartitionCount)])
+	}
+	return Coverage{}, status.Errorf(status.Unavailable, "%s", message)
+}

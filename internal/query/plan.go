@@ -1,0 +1,152 @@
+package query
+
+import (
+	"encoding/hex"
+	"math"
+	"slices"
+
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/store"
+	"github.com/torvik/tombline/internal/tombstone"
+)
+
+// program is a task compiled for one node. It is immutable.
+type program struct {
+	task       *task
+	view       *tombstone.View
+	conditions []*condition
+	// subjects holds the subject filters that selection does not apply.
+	subjects []subjectFilter
+	// selection states the columns, the index lookups and the pruning hints.
+	selection        store.Selection
+	needsAllKeys     bool
+	hasFullSelection bool
+}
+
+func compileTask(task *task, view *tombstone.View) (*program, error) {
+	p := &program{task: task, view: view, selection: store.Selection{Signal: task.Signal, StartTime: task.StartTime, EndTime: task.EndTime}}
+	for index, filter := range task.Filters {
+		condition, err := compileFilter(task.Signal, filter)
+		if err != nil {
+			return nil, status.Errorf(status.InvalidArgument, "filters[%d]: %v", index, err)
+		}
+		p.conditions = append(p.conditions, condition)
+		p.requireKey(&condition.accessor)
+	}
+	// Fields are the cheapest to test.
+	slices.SortStableFunc(p.conditions, func(first, second *condition) int { return estimateCost(first) - estimateCost(second) })
+	p.addHints()
+	for _, subject := range task.Subjects {
+		if p.selection.Subject == nil && !subject.IsNegated {
+			p.selection.Subject = &subject.Digest
+		} else {
+			p.subjects = append(p.subjects, subject)
+		}
+	}
+	for _, key := range task.GroupBy {
+		accessor := newAccessor(task.Signal, key)
+		p.requireKey(&accessor)
+	}
+	switch {
+	case len(p.subjects) > 0, task.Operation == operationSearch && p.isLookup(), task.Operation == operationStream && task.Columns == 0:
+		p.requireColumns(segment.AllColumns)
+		p.hasFullSelection = true
+	case task.Operation == operationStream:
+		p.requireColumns(task.Columns)
+	case task.Operation == operationKeys:
+		p.requireColumns(segment.ColumnAttributes | segment.ColumnResource)
+	}
+	if p.needsAllKeys {
+		p.selection.AttributeKeys = nil
+	}
+	return p, nil
+}
+
+func estimateCost(c *condition) int {
+	cost := 0
+	if c.readsAttributes() {
+		cost++
+	}
+	if c.operator == Regex {
+		cost += 2
+	}
+	return cost
+}
+
+// isLookup reports whether an index leads to the few pages that the task reads.
+func (p *program) isLookup() bool {
+	return p.selection.Subject != nil || p.selection.TraceID != nil || len(p.task.TraceIDs) > 0
+}
+
+func (p *program) requireColumns(columns segment.Columns) {
+	p.selection.Columns |= columns
+	p.needsAllKeys = p.needsAllKeys || columns&segment.ColumnAttributes != 0
+}
+
+func (p *program) requireKey(accessor *accessor) {
+	if accessor.field != nil {
+		p.selection.Columns |= accessor.field.columns
+	}
+	if accessor.readsAttributes() {
+		p.selection.Columns |= segment.ColumnAttributes | segment.ColumnResource
+		p.selection.AttributeKeys = append(p.selection.AttributeKeys, accessor.key.Name)
+		p.needsAllKeys = p.needsAllKeys || accessor.key.IsLabel
+	}
+}
+
+// addHints lets the store skip rows that fail a condition. The conditions are
+// still evaluated on the rows that it returns.
+func (p *program) addHints() {
+	var onResource, onName []*condition
+	for _, c := range p.conditions {
+		switch isPlain := !c.isNegated && !c.compareText; {
+		case c.field == nil && !c.key.IsLabel:
+			onResource = append(onResource, c)
+			p.selection.ResourceHintKeys = append(p.selection.ResourceHintKeys, c.key.Name)
+		case c.readsAttributes():
+		case c.key.Name == fieldName:
+			onName = append(onName, c)
+		case c.key.Name == fieldTraceID && !c.isNegated && c.operator == Equal:
+			if id, ok := ParseTraceID(string(c.text)); ok && id != [16]byte{} {
+				p.selection.TraceID = &id
+			}
+		case c.key.Name == fieldStatus && isPlain && c.operator == Equal && c.hasNumber && c.number.isInteger:
+			code := int32(c.number.integer)
+			p.selection.Status = &code
+		case c.key.Name == fieldDuration && isPlain && (c.operator == Greater || c.operator == GreaterOrEqual):
+			milliseconds := c.number.double + float64(c.number.integer)
+			// The margin absorbs the rounding of the conversion.
+			p.selection.MinDuration = max(p.selection.MinDuration, uint64(min(max(milliseconds*0.999e6, 0), math.MaxInt64/2)))
+		}
+	}
+	if len(onResource) > 0 {
+		p.selection.MatchResource = func(resource []byte) bool {
+			var scratch []byte
+			return !slices.ContainsFunc(onResource, func(c *condition) bool { return c.testResource(resource, &scratch) == c.isNegated })
+		}
+	}
+	if len(onName) > 0 {
+		p.selection.MatchName = func(name []byte) bool {
+			row := record.Row{Name: name}
+			return !slices.ContainsFunc(onName, func(c *condition) bool {
+				isMatch, _ := c.testField(&row, nil)
+				return isMatch == c.isNegated
+			})
+		}
+	}
+}
+
+// ParseTraceID parses 32 hexadecimal digits of either case.
+func ParseTraceID(text string) (id [16]byte, ok bool) {
+	if len(text) != 2*len(id) {
+		return id, false
+	}
+	_, err := hex.Decode(id[:], []byte(text))
+	return id, err == nil
+}
+
+func (p *program) newEvaluator() *evaluator {
+	return &evaluator{conditions: p.conditions, memos: make([]resourceMemo[bool], len(p.conditions)), subjects: p.subjects, view: p.view}
+}

@@ -1,0 +1,245 @@
+package query
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+var (
+	// scanMethod reads replicas of the callee.
+	scanMethod = transport.NewStreamMethod[scanRequest]("query.scan")
+	// delegateMethod makes the callee fan the request out: the second tier.
+	delegateMethod = transport.NewStreamMethod[scanRequest]("query.delegate")
+)
+
+type operation string
+
+const (
+	operationSearch operation = "search"
+	operationCount  operation = "count"
+	operationKeys   operation = "keys"
+	operationStream operation = "stream"
+)
+
+// task is the part of a request that is the same for every partition.
+type task struct {
+	Operation operation `json:"operation"`
+	// Sequence is the ledger sequence that the mask must cover.
+	Sequence  uint64        `json:"sequence"`
+	Signal    record.Signal `json:"signal"`
+	StartTime uint64        `json:"start_time,omitempty"`
+	EndTime   uint64        `json:"end_time,omitempty"`
+	// Filters holds the filters that are not in Subjects.
+	Filters  []Filter        `json:"filters,omitempty"`
+	Subjects []subjectFilter `json:"subjects,omitempty"`
+	// TraceIDs, if not empty, has no duplicates and selects the rows of any of them.
+	TraceIDs [][16]byte `json:"trace_ids,omitempty"`
+
+	Limit       int     `json:"limit,omitempty"`
+	OldestFirst bool    `json:"oldest_first,omitempty"`
+	From        *Cursor `json:"from,omitempty"`
+
+	GroupBy    []Key         `json:"group_by,omitempty"`
+	Step       time.Duration `json:"step,omitempty"`
+	StepOrigin uint64        `json:"step_origin,omitempty"`
+
+	// Columns is what operationStream returns.
+	Columns segment.Columns `json:"columns,omitempty"`
+}
+
+// subjectFilter is Equal or NotEqual on a subject key. The coordinator resolves
+// it, so that every replica evaluates the same condition.
+type subjectFilter struct {
+	Digest    record.SubjectDigest `json:"digest"`
+	IsNegated bool                 `json:"is_negated,omitempty"`
+}
+
+// target is the part of one partition that a request reads.
+type target struct {
+	Partition cluster.PartitionID `json:"partition"`
+	// MinThrough is an offset that the replica must have reached.
+	MinThrough uint64 `json:"min_through,omitempty"`
+	// Through, unless 0, is the last offset to read, and equals MinThrough. With
+	// 0 the request reads all that the replica holds, so it must be current.
+	Through uint64 `json:"through,omitempty"`
+}
+
+type scanRequest struct {
+	Task    *task    `json:"task"`
+	Targets []target `json:"targets"`
+	// FromSpill selects the spill of a partition leader, not a storage replica.
+	FromSpill bool `json:"from_spill,omitempty"`
+}
+
+// outcome states that the offsets (Start, Through] of Partition were read, or
+// why none was.
+type outcome struct {
+	Partition cluster.PartitionID `json:"partition"`
+	Start     uint64              `json:"start,omitempty"`
+	Through   uint64              `json:"through,omitempty"`
+	Error     *status.Error       `json:"error,omitempty"`
+}
+
+// summary is the last frame of a response.
+type summary struct {
+	Outcomes []outcome `json:"outcomes"`
+	Next     *Cursor   `json:"next,omitempty"`
+	Count    uint64    `json:"count,omitempty"`
+}
+
+// A response is a sequence of frames: type (1 byte), payload size (4 bytes,
+// little-endian), payload.
+const (
+	// frameAlive and frameProgress are empty. One of them is sent at each
+	// heartbeatInterval: frameProgress if a page was read since the last.
+	frameAlive = iota + 1
+	frameProgress
+	// frameRows holds a partition ID (4 bytes) and a positioned batch.
+	frameRows
+	// frameGroups holds groups: key size (uvarint), key, count (uvarint).
+	frameGroups
+	// frameSummary holds a summary in JSON.
+	frameSummary
+
+	frameHeaderBytes = 5
+	// maxFrameBytes leaves room for the largest record that ingest accepts.
+	maxFrameBytes = 256 << 20
+	// rowFrameBytes is the size of the rows at which a frameRows ends.
+	rowFrameBytes     = 1 << 20
+	heartbeatInterval = 100 * time.Millisecond
+)
+
+var errMalformedResponse = errors.New("malformed query response")
+
+func beginFrame(buffer []byte, frameType byte) []byte {
+	return append(buffer[:0], frameType, 0, 0, 0, 0)
+}
+
+func encodeRowFrame(buffer []byte, partition cluster.PartitionID, rows []record.Row) []byte {
+	buffer = binary.LittleEndian.AppendUint32(beginFrame(buffer, frameRows), uint32(partition))
+	return record.AppendPositionedBatch(buffer, rows)
+}
+
+func decodeRowFrame(payload []byte, batch *record.Batch) (cluster.PartitionID, error) {
+	if len(payload) < 4 {
+		return 0, errMalformedResponse
+	}
+	return cluster.PartitionID(binary.LittleEndian.Uint32(payload)), record.DecodePositionedBatch(batch, payload[4:])
+}
+
+// frameWriter sends the frames of one response. It is safe for concurrent use.
+type frameWriter struct {
+	output      io.Writer
+	semaphore   chan struct{}
+	hasProgress atomic.Bool
+	// isAlwaysProgressing makes every heartbeat a frameProgress.
+	isAlwaysProgressing atomic.Bool
+}
+
+// respond calls handle and sends heartbeats until it returns.
+func respond(ctx context.Context, output io.Writer, handle func(*frameWriter) error) error {
+	writer := &frameWriter{output: output, semaphore: make(chan struct{}, 1)}
+	handled, stopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		ticker := time.NewTicker(heartbeatInterval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-handled:
+				return
+			case <-ticker.C:
+			}
+			frameType := byte(frameAlive)
+			if writer.hasProgress.Swap(false) || writer.isAlwaysProgressing.Load() {
+				frameType = frameProgress
+			}
+			if writer.writeFrame(ctx, beginFrame(nil, frameType)) != nil {
+				return
+			}
+		}
+	}()
+	err := handle(writer)
+	close(handled)
+	<-stopped
+	return err
+}
+
+func (w *frameWriter) noteProgress() {
+	if !w.hasProgress.Load() {
+		w.hasProgress.Store(true)
+	}
+}
+
+// writeFrame completes the header of frame, which beginFrame started, and sends it.
+func (w *frameWriter) writeFrame(ctx context.Context, frame []byte) error {
+	binary.LittleEndian.PutUint32(frame[1:], uint32(len(frame)-frameHeaderBytes))
+	select {
+	case w.semaphore <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-w.semaphore }()
+	_, err := w.output.Write(frame)
+	return err
+}
+
+// writeResult sends all of result.
+func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) error {
+	rowsByPartition := map[cluster.PartitionID][]record.Row{}
+	for _, entry := range result.top.entries {
+		rowsByPartition[entry.key.Partition] = append(rowsByPartition[entry.key.Partition], *entry.row)
+	}
+	var frame []byte
+	for partition, rows := range rowsByPartition {
+		for len(rows) > 0 {
+			rowCount := 0
+			for sizeBytes := 0; rowCount < len(rows) && sizeBytes < rowFrameBytes; rowCount++ {
+				sizeBytes += measureRow(&rows[rowCount])
+			}
+			frame = encodeRowFrame(frame, partition, rows[:rowCount])
+			if err := w.writeFrame(ctx, frame); err != nil {
+				return err
+			}
+			rows = rows[rowCount:]
+		}
+	}
+	if len(result.groups.counts) > 0 {
+		if err := w.writeFrame(ctx, result.groups.appendBinary(beginFrame(frame, frameGroups))); err != nil {
+			return err
+		}
+	}
+	payload, err := json.Marshal(summary{Outcomes: result.outcomes, Next: result.top.next, Count: result.count})
+	if err != nil {
+		return err
+	}
+	return w.writeFrame(ctx, append(beginFrame(frame, frameSummary), payload...))
+}
+
+// readFrame reads one frame. The payload reuses buffer.
+func readFrame(input io.Reader, buffer []byte) (frameType byte, payload []byte, err error) {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(input, header[:]); err != nil {
+		return 0, nil, err
+	}
+	size := int(binary.LittleEndian.Uint32(header[1:]))
+	if size > maxFrameBytes {
+		return 0, nil, fmt.Errorf("%w: frame of %d bytes", errMalformedResponse, size)
+	}
+	payload = slices.Grow(buffer[:0], size)[:size]
+	_, err = io.ReadFull(input, payload)
+	return header[0], payload, err
+}

@@ -1,0 +1,297 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/store"
+)
+
+// maxPagesPerTurn is the most pages that a worker reads before it gives its
+// buffer to the next waiter and yields the CPU.
+const maxPagesPerTurn = 8
+
+// scan runs one request on the sources of one node.
+type scan struct {
+	server  *Server
+	program *program
+	writer  *frameWriter
+	sources []source
+
+	// mutex guards result while workers run.
+	mutex  sync.Mutex
+	result *partialResult
+}
+
+// page is one page of one source.
+type page struct {
+	partition cluster.PartitionID
+	plan      *store.Plan
+	ref       *store.PageRef
+}
+
+func (s *scan) release() {
+	for _, source := range s.sources {
+		source.snapshot.Release()
+	}
+}
+
+func (s *scan) run(ctx context.Context) error {
+	task := s.program.task
+	if task.Operation == operationSearch {
+		return s.search(ctx)
+	}
+	pages, err := s.planPages(ctx, task.StartTime, task.EndTime)
+	if err != nil {
+		return err
+	}
+	switch task.Operation {
+	case operationCount:
+		return s.count(ctx, pages)
+	case operationKeys:
+		return s.collectKeys(ctx, pages)
+	case operationStream:
+		return s.stream(ctx, pages)
+	}
+	return status.Errorf(status.InvalidArgument, "operation %q is unknown", task.Operation)
+}
+
+// planPages lists the pages that can hold a match in [startTime, endTime).
+func (s *scan) planPages(ctx context.Context, startTime, endTime uint64) ([]page, error) {
+	if endTime != 0 && startTime >= endTime {
+		return nil, nil
+	}
+	traceIDs := s.program.task.TraceIDs
+	plansPerSource := max(1, len(traceIDs))
+	plans := make([]*store.Plan, len(s.sources)*plansPerSource)
+	err := s.runWorkers(ctx, len(plans), 1, func() worker {
+		return worker{process: func(index int, _ *store.PageBuffer) (err error) {
+			source := s.sources[index/plansPerSource]
+			if source.Through <= source.Start {
+				return nil
+			}
+			selection := s.program.selection
+			selection.StartTime, selection.EndTime = startTime, endTime
+			selection.Offsets = store.Range{After: source.Start, Through: source.Through}
+			if len(traceIDs) > 0 {
+				selection.TraceID = &traceIDs[index%plansPerSource]
+			}
+			if plans[index], err = source.snapshot.Plan(selection, s.program.view); err != nil {
+				return fmt.Errorf("plan partition %d: %w", source.Partition, err)
+			}
+			return nil
+		}}
+	})
+	if err != nil {
+		return nil, err
+	}
+	var pages []page
+	for index, plan := range plans {
+		if plan == nil {
+			continue
+		}
+		pages = slices.Grow(pages, len(plan.Pages))
+		for pageIndex := range plan.Pages {
+			pages = append(pages, page{s.sources[index/plansPerSource].Partition, plan, &plan.Pages[pageIndex]})
+		}
+	}
+	return pages, nil
+}
+
+// worker is the state of one goroutine of runWorkers.
+type worker struct {
+	// process handles one item while the worker holds buffer.
+	process func(index int, buffer *store.PageBuffer) error
+	// isNeeded, if not nil, reports false once no item from index on is needed.
+	isNeeded func(index int) bool
+	// endTurn, if not nil, runs after the worker has returned its buffer. It may block.
+	endTurn func(ctx context.Context) error
+	// finish, if not nil, runs last, with scan.mutex held.
+	finish func() error
+}
+
+// runWorkers processes the items from 0 to itemCount, in about that order,
+// within the worker budget of the node.
+func (s *scan) runWorkers(ctx context.Context, itemCount, maxItemsPerTurn int, newWorker func() worker) error {
+	workerCount := min(cap(s.server.buffers), itemCount)
+	itemsPerTurn := min(max(itemCount/(4*cap(s.server.buffers)), 1), maxItemsPerTurn)
+	var nextIndex atomic.Int64
+	runWorker := func(ctx context.Context) error {
+		worker := newWorker()
+		for hasWork := true; hasWork; {
+			var buffer *store.PageBuffer
+			select {
+			case buffer = <-s.server.buffers:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			err := ctx.Err()
+			end := int(nextIndex.Add(int64(itemsPerTurn)))
+			for index := end - itemsPerTurn; index < end && hasWork && err == nil; index++ {
+				if hasWork = index < itemCount && (worker.isNeeded == nil || worker.isNeeded(index)); hasWork {
+					err = worker.process(index, buffer)
+				}
+			}
+			s.server.buffers <- buffer
+			s.writer.noteProgress()
+			if err == nil && worker.endTurn != nil {
+				err = worker.endTurn(ctx)
+			}
+			if err != nil {
+				return err
+			}
+			if hasWork = hasWork && int(nextIndex.Load()) < itemCount; hasWork {
+				runtime.Gosched()
+			}
+		}
+		if worker.finish == nil {
+			return nil
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return worker.finish()
+	}
+	if workerCount == 1 {
+		return runWorker(ctx)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for range workerCount {
+		group.Go(func() error { return runWorker(ctx) })
+	}
+	return group.Wait()
+}
+
+// readMatches calls visit for each row of page that passes evaluator.
+func (s *scan) readMatches(page page, buffer *store.PageBuffer, evaluator *evaluator, visit func(*record.Row) error) error {
+	rows, err := s.readPage(page, buffer, page.plan.ReadPage)
+	if err != nil {
+		return err
+	}
+	evaluator.beginPage()
+	for index := range rows {
+		if row := &rows[index]; evaluator.matchRow(row) {
+			if err := visit(row); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *scan) readPage(page page, buffer *store.PageBuffer, read func(store.PageRef, *store.PageBuffer) ([]record.Row, error)) ([]record.Row, error) {
+	s.server.pageCount.Inc()
+	rows, err := read(*page.ref, buffer)
+	if err != nil {
+		return nil, fmt.Errorf("read partition %d: %w", page.partition, err)
+	}
+	return rows, nil
+}
+
+func (s *scan) count(ctx context.Context, pages []page) error {
+	task := s.program.task
+	return s.runWorkers(ctx, len(pages), maxPagesPerTurn, func() worker {
+		evaluator, grouper, count := s.program.newEvaluator(), newGrouper(task), uint64(0)
+		isGrouped := len(task.GroupBy) > 0 || task.Step > 0
+		return worker{
+			process: func(index int, buffer *store.PageBuffer) error {
+				grouper.beginPage()
+				return s.readMatches(pages[index], buffer, evaluator, func(row *record.Row) error {
+					if count++; isGrouped {
+						return grouper.addRow(row)
+					}
+					return nil
+				})
+			},
+			finish: func() error {
+				s.result.count += count
+				return s.result.groups.merge(&grouper.groups)
+			},
+		}
+	})
+}
+
+func (s *scan) collectKeys(ctx context.Context, pages []page) error {
+	return s.runWorkers(ctx, len(pages), maxPagesPerTurn, func() worker {
+		evaluator, collector := s.program.newEvaluator(), new(keyCollector)
+		return worker{
+			process: func(index int, buffer *store.PageBuffer) error {
+				collector.resources.beginPage()
+				return s.readMatches(pages[index], buffer, evaluator, collector.addRow)
+			},
+			finish: func() error { return s.result.groups.merge(&collector.groups) },
+		}
+	})
+}
+
+// stream sends one frame for each page with matches. A worker that waits for a
+// slow receiver holds no buffer.
+func (s *scan) stream(ctx context.Context, pages []page) error {
+	return s.runWorkers(ctx, len(pages), 1, func() worker {
+		var (
+			evaluator = s.program.newEvaluator()
+			matches   []record.Row
+			frame     []byte
+		)
+		return worker{
+			process: func(index int, buffer *store.PageBuffer) error {
+				matches = matches[:0]
+				err := s.readMatches(pages[index], buffer, evaluator, func(row *record.Row) error {
+					matches = append(matches, projectRow(row, cmp.Or(s.program.task.Columns, segment.AllColumns)))
+					return nil
+				})
+				if err == nil && len(matches) > 0 {
+					frame = encodeRowFrame(frame, pages[index].partition, matches)
+				}
+				return err
+			},
+			endTurn: func(ctx context.Context) error {
+				if len(frame) == 0 {
+					return nil
+				}
+				defer func() { frame = frame[:0] }()
+				return s.writer.writeFrame(ctx, frame)
+			},
+		}
+	})
+}
+
+// projectRow returns the columns of row. The store leaves the others unspecified.
+func projectRow(row *record.Row, columns segment.Columns) record.Row {
+	if columns == segment.AllColumns {
+		return *row
+	}
+	return record.Row{
+		Position: row.Position, Time: row.Time, Signal: row.Signal,
+		Duration:     selectIf(columns&segment.ColumnDuration, row.Duration),
+		TraceID:      selectIf(columns&segment.ColumnTraceID, row.TraceID),
+		SpanID:       selectIf(columns&segment.ColumnSpanIDs, row.SpanID),
+		ParentSpanID: selectIf(columns&segment.ColumnSpanIDs, row.ParentSpanID),
+		Kind:         selectIf(columns&segment.ColumnKind, row.Kind),
+		Status:       selectIf(columns&segment.ColumnStatus, row.Status),
+		Resource:     selectIf(columns&segment.ColumnResource, row.Resource),
+		Scope:        selectIf(columns&segment.ColumnScope, row.Scope),
+		Name:         selectIf(columns&segment.ColumnName, row.Name),
+		Attributes:   selectIf(columns&segment.ColumnAttributes, row.Attributes),
+		Body:         selectIf(columns&segment.ColumnBody, row.Body),
+		Rest:         selectIf(columns&segment.ColumnRest, row.Rest),
+	}
+}
+
+// selectIf returns value, or the zero value if columns is empty.
+func selectIf[Field any](columns segment.Columns, value Field) (selected Field) {
+	if columns != 0 {
+		selected = value
+	}
+	return selected
+}

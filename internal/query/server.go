@@ -1,0 +1,143 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/store"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+// Replicas opens the copies that a node holds.
+type Replicas interface {
+	// OpenStorage returns a snapshot of the local storage replica of partition,
+	// after waiting briefly for it to reach minThrough. current is set if the
+	// leader has confirmed the replica within the last seconds.
+	OpenStorage(ctx context.Context, partition cluster.PartitionID, minThrough uint64) (snapshot *store.Snapshot, current bool, err error)
+	// OpenSpill returns a snapshot of the spill of partition if this node leads
+	// it and the spill is current, else status.NotLeader or status.Unavailable.
+	OpenSpill(ctx context.Context, partition cluster.PartitionID) (*store.Snapshot, error)
+}
+
+const (
+	// maxScanCount is the number of requests that a Server handles at once.
+	maxScanCount = 1024
+	// tombstoneTimeout bounds the wait for the tombstones that a request needs.
+	tombstoneTimeout = 2 * time.Second
+)
+
+// Server scans the replicas of one node. The transport owns its goroutines.
+type Server struct {
+	now        func() time.Time
+	tombstones *tombstone.Set
+	replicas   Replicas
+	scans      chan struct{}
+	// buffers is the worker budget: a page is decoded only with one of its
+	// elements. Waiters are served in order, so a lookup passes a long scan.
+	buffers   chan *store.PageBuffer
+	pageCount prometheus.Counter
+}
+
+// NewServer registers the scan handler of a node. Its scans use at most three
+// quarters of the CPUs, and at least one, which leaves the rest to ingest.
+func NewServer(env platform.Env, t *transport.Transport, tombstones *tombstone.Set, replicas Replicas) *Server {
+	server := &Server{
+		now:        env.Now,
+		tombstones: tombstones,
+		replicas:   replicas,
+		scans:      make(chan struct{}, maxScanCount),
+		buffers:    make(chan *store.PageBuffer, max(1, (3*runtime.GOMAXPROCS(0)+2)/4)),
+		pageCount: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "tombline_query_read_pages_total", Help: "Pages that queries and exports have read on this node.",
+		}),
+	}
+	for range cap(server.buffers) {
+		server.buffers <- new(store.PageBuffer)
+	}
+	scanMethod.Handle(t, server.handleScan)
+	return server
+}
+
+func (s *Server) handleScan(ctx context.Context, _ cluster.NodeID, request *scanRequest, output io.Writer) error {
+	if request.Task == nil {
+		return status.Errorf(status.InvalidArgument, "the request has no task")
+	}
+	select {
+	case s.scans <- struct{}{}:
+		defer func() { <-s.scans }()
+	default:
+		return status.Errorf(status.Unavailable, "the node is running its limit of %d scans", maxScanCount)
+	}
+	return respond(ctx, output, func(writer *frameWriter) error {
+		view, err := s.waitForView(ctx, request.Task.Sequence)
+		if err != nil {
+			return err
+		}
+		program, err := compileTask(request.Task, view)
+		if err != nil {
+			return err
+		}
+		scan := &scan{server: s, program: program, writer: writer, result: newPartialResult(request.Task)}
+		defer scan.release()
+		for _, target := range request.Targets {
+			opened, err := s.openSource(ctx, target, request.FromSpill)
+			if err != nil {
+				scan.result.outcomes = append(scan.result.outcomes, outcome{Partition: target.Partition, Error: status.FromError(err)})
+				continue
+			}
+			scan.sources = append(scan.sources, opened)
+			scan.result.outcomes = append(scan.result.outcomes, opened.outcome)
+		}
+		if err := scan.run(ctx); err != nil {
+			return err
+		}
+		return writer.writeResult(ctx, scan.result)
+	})
+}
+
+func (s *Server) waitForView(ctx context.Context, sequence uint64) (*tombstone.View, error) {
+	ctx, cancel := context.WithTimeout(ctx, tombstoneTimeout)
+	defer cancel()
+	return s.tombstones.WaitFor(ctx, sequence)
+}
+
+// source is a snapshot and the offsets to read from it.
+type source struct {
+	outcome
+	snapshot *store.Snapshot
+}
+
+func (s *Server) openSource(ctx context.Context, target target, fromSpill bool) (source, error) {
+	var (
+		snapshot  *store.Snapshot
+		isCurrent = true
+		err       error
+	)
+	if fromSpill {
+		snapshot, err = s.replicas.OpenSpill(ctx, target.Partition)
+	} else {
+		snapshot, isCurrent, err = s.replicas.OpenStorage(ctx, target.Partition, target.MinThrough)
+	}
+	if err != nil {
+		return source{}, err
+	}
+	through := snapshot.Through()
+	if through < target.MinThrough || (target.Through == 0 && !isCurrent) {
+		snapshot.Release()
+		return source{}, fmt.Errorf("the replica lags at offset %d", through)
+	}
+	if target.Through != 0 {
+		through = target.Through
+	}
+	return source{outcome{Partition: target.Partition, Start: snapshot.Start(), Through: through}, snapshot}, nil
+}
