@@ -242,8 +242,17 @@ func (c *condition) testField(row *record.Row, scratch *[]byte) (isMatch, isDeci
 
 // testResource evaluates the positive operator for a row without the record attribute.
 func (c *condition) testResource(resource []byte, scratch *[]byte) bool {
+	if c.selectsService() {
+		return bytes.Equal(record.ServiceName(resource), c.text)
+	}
 	value, found := c.findResourceAttribute(resource)
 	return c.testValue(value, found, scratch)
+}
+
+// selectsService reports whether the store's service index can serve c. That
+// index knows only the service names that are strings.
+func (c *condition) selectsService() bool {
+	return c.operator == Equal && c.key.Name == "service.name" && !c.key.IsLabel && !c.operandIsNumber && len(c.text) > 0
 }
 
 // evaluator applies the filters of a task to rows. One goroutine uses it.

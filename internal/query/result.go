@@ -72,8 +72,8 @@ type topEntry struct {
 	key Cursor
 	// row is nil while only the key is known.
 	row *record.Row
-	// pageIndex identifies the page that holds the row, within one scan.
-	pageIndex int
+	// page holds the row, on the node that scans it.
+	page page
 }
 
 // topRows keeps the first limit entries in result order, within MaxResultBytes.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -18,9 +19,13 @@ import (
 	"github.com/torvik/tombline/internal/store"
 )
 
-// maxPagesPerTurn is the most pages that a worker reads before it gives its
-// buffer to the next waiter and yields the CPU.
-const maxPagesPerTurn = 8
+const (
+	// maxPagesPerTurn is the most pages that a worker reads before it gives its
+	// buffer to the next waiter and yields the CPU.
+	maxPagesPerTurn = 8
+	// maxPartsPerPlan bounds the segments whose page lists are in memory at once.
+	maxPartsPerPlan = 64
+)
 
 // scan runs one request on the sources of one node.
 type scan struct {
@@ -49,46 +54,79 @@ func (s *scan) release() {
 
 func (s *scan) run(ctx context.Context) error {
 	task := s.program.task
-	if task.Operation == operationSearch {
-		return s.search(ctx)
-	}
-	pages, err := s.planPages(ctx, task.StartTime, task.EndTime)
-	if err != nil {
-		return err
-	}
+	var read func(context.Context, []page) error
 	switch task.Operation {
+	case operationSearch:
+		return s.search(ctx)
 	case operationCount:
-		return s.count(ctx, pages)
+		read = s.count
 	case operationKeys:
-		return s.collectKeys(ctx, pages)
+		read = s.collectKeys
 	case operationStream:
-		return s.stream(ctx, pages)
+		read = s.stream
+	default:
+		return status.Errorf(status.InvalidArgument, "operation %q is unknown", task.Operation)
 	}
-	return status.Errorf(status.InvalidArgument, "operation %q is unknown", task.Operation)
+	for parts := range slices.Chunk(s.splitSources(task.StartTime, task.EndTime), maxPartsPerPlan) {
+		pages, err := s.planPages(ctx, parts)
+		if err == nil {
+			err = read(ctx, pages)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// planPages lists the pages that can hold a match in [startTime, endTime).
-func (s *scan) planPages(ctx context.Context, startTime, endTime uint64) ([]page, error) {
-	if endTime != 0 && startTime >= endTime {
-		return nil, nil
+// sourcePart is what one Plan covers.
+type sourcePart struct {
+	source    *source
+	selection store.Selection
+	// minTime and maxTime bound the times of its rows, inclusive.
+	minTime, maxTime uint64
+}
+
+// splitSources returns disjoint parts that hold every match in [startTime,
+// endTime): one for each segment, or for a lookup one for each source and trace.
+func (s *scan) splitSources(startTime, endTime uint64) []sourcePart {
+	var parts []sourcePart
+	for index := range s.sources {
+		source := &s.sources[index]
+		if source.Through <= source.Start || (endTime != 0 && startTime >= endTime) {
+			continue
+		}
+		part := sourcePart{source: source, selection: s.program.selection, maxTime: math.MaxUint64}
+		part.selection.StartTime, part.selection.EndTime = startTime, endTime
+		part.selection.Offsets = store.Range{After: source.Start, Through: source.Through}
+		switch traceIDs := s.program.task.TraceIDs; {
+		case len(traceIDs) > 0:
+			for index := range traceIDs {
+				part.selection.TraceID = &traceIDs[index]
+				parts = append(parts, part)
+			}
+		case s.program.isLookup():
+			parts = append(parts, part)
+		default:
+			for _, ref := range source.snapshot.ListSegments(part.selection.Signal) {
+				offsets := store.Range{After: max(ref.Offsets.After, source.Start), Through: min(ref.Offsets.Through, source.Through)}
+				if offsets.After < offsets.Through && ref.MaxTime >= startTime && (endTime == 0 || ref.MinTime < endTime) {
+					part.selection.Offsets, part.minTime, part.maxTime = offsets, ref.MinTime, ref.MaxTime
+					parts = append(parts, part)
+				}
+			}
+		}
 	}
-	traceIDs := s.program.task.TraceIDs
-	plansPerSource := max(1, len(traceIDs))
-	plans := make([]*store.Plan, len(s.sources)*plansPerSource)
-	err := s.runWorkers(ctx, len(plans), 1, func() worker {
+	return parts
+}
+
+func (s *scan) planPages(ctx context.Context, parts []sourcePart) ([]page, error) {
+	plans := make([]*store.Plan, len(parts))
+	err := s.runWorkers(ctx, len(parts), 1, func() worker {
 		return worker{process: func(index int, _ *store.PageBuffer) (err error) {
-			source := s.sources[index/plansPerSource]
-			if source.Through <= source.Start {
-				return nil
-			}
-			selection := s.program.selection
-			selection.StartTime, selection.EndTime = startTime, endTime
-			selection.Offsets = store.Range{After: source.Start, Through: source.Through}
-			if len(traceIDs) > 0 {
-				selection.TraceID = &traceIDs[index%plansPerSource]
-			}
-			if plans[index], err = source.snapshot.Plan(selection, s.program.view); err != nil {
-				return fmt.Errorf("plan partition %d: %w", source.Partition, err)
+			part := &parts[index]
+			if plans[index], err = part.source.snapshot.Plan(part.selection, s.program.view); err != nil {
+				return fmt.Errorf("plan partition %d: %w", part.source.Partition, err)
 			}
 			return nil
 		}}
@@ -98,12 +136,9 @@ func (s *scan) planPages(ctx context.Context, startTime, endTime uint64) ([]page
 	}
 	var pages []page
 	for index, plan := range plans {
-		if plan == nil {
-			continue
-		}
 		pages = slices.Grow(pages, len(plan.Pages))
 		for pageIndex := range plan.Pages {
-			pages = append(pages, page{s.sources[index/plansPerSource].Partition, plan, &plan.Pages[pageIndex]})
+			pages = append(pages, page{parts[index].source.Partition, plan, &plan.Pages[pageIndex]})
 		}
 	}
 	return pages, nil

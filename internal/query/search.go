@@ -6,15 +6,25 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/store"
 )
 
-// searchWindowAges splits a newest-first search into time windows, so that a
-// search which the newest records satisfy does not plan the whole store.
-var searchWindowAges = [...]time.Duration{2 * time.Hour, 16 * time.Hour, 128 * time.Hour}
+// ranking maps a time to a rank, which ascends in result order.
+type ranking struct{ oldestFirst bool }
+
+func (r ranking) getRank(time uint64) uint64 {
+	if r.oldestFirst {
+		return time
+	}
+	return ^time
+}
+
+func (r ranking) getFirstRank(minTime, maxTime uint64) uint64 {
+	return min(r.getRank(minTime), r.getRank(maxTime))
+}
 
 // search finds the keys of the first rows, reading only the columns that the
 // filters need, and then fetches those rows. A lookup does both at once.
@@ -26,48 +36,42 @@ func (s *scan) search(ctx context.Context) error {
 	} else if from != nil && from.Time < math.MaxUint64 && (endTime == 0 || from.Time < endTime) {
 		endTime = from.Time + 1
 	}
-	var windowStarts []uint64
-	if !task.OldestFirst && !s.program.isLookup() {
-		newest := min(uint64(max(s.server.now().UnixNano(), 0)), endTime-1)
-		for _, age := range searchWindowAges {
-			if newest > uint64(2*age) && newest-uint64(2*age) > startTime {
-				windowStarts = append(windowStarts, newest-uint64(age))
-			}
+	order := ranking{task.OldestFirst}
+	getFirstRank := func(part sourcePart) uint64 { return order.getFirstRank(part.minTime, part.maxTime) }
+	parts := s.splitSources(startTime, endTime)
+	slices.SortFunc(parts, func(first, second sourcePart) int { return cmp.Compare(getFirstRank(first), getFirstRank(second)) })
+	// The batches grow, so a search that the first segments satisfy plans no others.
+	for batchSize := len(s.sources); len(parts) > 0; batchSize *= 2 {
+		if next := s.result.top.next; next != nil && getFirstRank(parts[0]) > order.getRank(next.Time) {
+			break
 		}
-	}
-	var pages []page
-	for _, windowStart := range append(windowStarts, startTime) {
-		windowPages, err := s.planPages(ctx, windowStart, endTime)
+		batchSize = min(batchSize, maxPartsPerPlan, len(parts))
+		pages, err := s.planPages(ctx, parts[:batchSize])
 		if err != nil {
 			return err
 		}
-		if err := s.findTopKeys(ctx, windowPages, len(pages)); err != nil {
+		if err := s.findTopKeys(ctx, pages); err != nil {
 			return err
 		}
-		if pages, endTime = append(pages, windowPages...), windowStart; s.result.top.next != nil {
-			break
-		}
+		parts = parts[batchSize:]
 	}
 	if s.program.hasFullSelection {
 		return nil
 	}
-	return s.fetchTopRows(ctx, pages)
+	return s.fetchTopRows(ctx)
 }
 
-// findTopKeys sorts pages and adds their matches to the result, with page
-// indexes that begin at firstPageIndex. It stops at the first page whose rows
-// all come after those that the result holds.
-func (s *scan) findTopKeys(ctx context.Context, pages []page, firstPageIndex int) error {
-	task, top := s.program.task, &s.result.top
-	// A rank is a time that ascends in result order.
-	rankMask := uint64(math.MaxUint64)
-	getFirstRank := func(page page) uint64 { return ^page.ref.MaxTime }
-	if task.OldestFirst {
-		rankMask, getFirstRank = 0, func(page page) uint64 { return page.ref.MinTime }
-	}
+// findTopKeys adds the matches in pages to the result. It stops at the first
+// page whose rows all come after those that the result holds.
+func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
+	task, top, order := s.program.task, &s.result.top, ranking{s.program.task.OldestFirst}
+	getFirstRank := func(page page) uint64 { return order.getFirstRank(page.ref.MinTime, page.ref.MaxTime) }
 	slices.SortFunc(pages, func(first, second page) int { return cmp.Compare(getFirstRank(first), getFirstRank(second)) })
 	var maxRank atomic.Uint64
 	maxRank.Store(math.MaxUint64)
+	if top.next != nil {
+		maxRank.Store(order.getRank(top.next.Time))
+	}
 
 	return s.runWorkers(ctx, len(pages), maxPagesPerTurn, func() worker {
 		evaluator := s.program.newEvaluator()
@@ -85,10 +89,10 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page, firstPageIndex int
 				rankLimit := maxRank.Load()
 				for rowIndex := range rows {
 					row := &rows[rowIndex]
-					if row.Time^rankMask > rankLimit || !evaluator.matchRow(row) {
+					if order.getRank(row.Time) > rankLimit || !evaluator.matchRow(row) {
 						continue
 					}
-					entry := topEntry{key: Cursor{row.Time, page.partition, row.Position}, pageIndex: firstPageIndex + index}
+					entry := topEntry{key: Cursor{row.Time, page.partition, row.Position}, page: page}
 					if task.From != nil && top.precedes(entry.key, *task.From) {
 						continue
 					}
@@ -104,7 +108,7 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page, firstPageIndex int
 						top.add(entry)
 					}
 					if top.next != nil {
-						maxRank.Store(top.next.Time ^ rankMask)
+						maxRank.Store(order.getRank(top.next.Time))
 					}
 				}
 				return nil
@@ -115,22 +119,24 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page, firstPageIndex int
 
 // fetchTopRows replaces the keys in the result with whole rows. A row that was
 // scrubbed since findTopKeys is left out.
-func (s *scan) fetchTopRows(ctx context.Context, pages []page) error {
+func (s *scan) fetchTopRows(ctx context.Context) error {
 	top := &s.result.top
-	keysByPage := map[int]map[record.Position]Cursor{}
-	var pageIndexes []int
+	keysByPage := map[page]map[record.Position]Cursor{}
+	var pages []page
 	for _, entry := range top.entries {
-		if keysByPage[entry.pageIndex] == nil {
-			keysByPage[entry.pageIndex] = map[record.Position]Cursor{}
-			pageIndexes = append(pageIndexes, entry.pageIndex)
+		if keysByPage[entry.page] == nil {
+			keysByPage[entry.page] = map[record.Position]Cursor{}
+			pages = append(pages, entry.page)
 		}
-		keysByPage[entry.pageIndex][entry.key.Position] = entry.key
+		keysByPage[entry.page][entry.key.Position] = entry.key
 	}
 	top.entries = nil
-	return s.runWorkers(ctx, len(pageIndexes), maxPagesPerTurn, func() worker {
+	return s.runWorkers(ctx, len(pages), maxPagesPerTurn, func() worker {
 		return worker{process: func(index int, buffer *store.PageBuffer) error {
-			page, keys := pages[pageIndexes[index]], keysByPage[pageIndexes[index]]
-			rows, err := s.readPage(page, buffer, page.plan.ReadFullPage)
+			page, keys := pages[index], keysByPage[pages[index]]
+			rows, err := s.readPage(page, buffer, func(ref store.PageRef, buffer *store.PageBuffer) ([]record.Row, error) {
+				return page.plan.ReadPageColumns(ref, segment.AllColumns, buffer)
+			})
 			for rowIndex := range rows {
 				if key, isSelected := keys[rows[rowIndex].Position]; isSelected {
 					entry := topEntry{key: key, row: new(rows[rowIndex].Clone())}

@@ -38,7 +38,6 @@ const (
 
 // Server scans the replicas of one node. The transport owns its goroutines.
 type Server struct {
-	now        func() time.Time
 	tombstones *tombstone.Set
 	replicas   Replicas
 	scans      chan struct{}
@@ -52,7 +51,6 @@ type Server struct {
 // quarters of the CPUs, and at least one, which leaves the rest to ingest.
 func NewServer(env platform.Env, t *transport.Transport, tombstones *tombstone.Set, replicas Replicas) *Server {
 	server := &Server{
-		now:        env.Now,
 		tombstones: tombstones,
 		replicas:   replicas,
 		scans:      make(chan struct{}, maxScanCount),
