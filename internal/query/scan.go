@@ -108,7 +108,7 @@ func (s *scan) splitSources(startTime, endTime uint64) []sourcePart {
 		case s.program.isLookup():
 			parts = append(parts, part)
 		default:
-			for _, ref := range source.snapshot.ListSegments(part.selection.Signal) {
+			for _, ref := range listSegments(source.snapshot, part.selection.Signal) {
 				offsets := store.Range{After: max(ref.Offsets.After, source.Start), Through: min(ref.Offsets.Through, source.Through)}
 				if offsets.After < offsets.Through && ref.MaxTime >= startTime && (endTime == 0 || ref.MinTime < endTime) {
 					part.selection.Offsets, part.minTime, part.maxTime = offsets, ref.MinTime, ref.MaxTime

@@ -135,7 +135,7 @@ func (s *scan) fetchTopRows(ctx context.Context) error {
 		return worker{process: func(index int, buffer *store.PageBuffer) error {
 			page, keys := pages[index], keysByPage[pages[index]]
 			rows, err := s.readPage(page, buffer, func(ref store.PageRef, buffer *store.PageBuffer) ([]record.Row, error) {
-				return page.plan.ReadPageColumns(ref, segment.AllColumns, buffer)
+				return readPageColumns(page.plan, ref, segment.AllColumns, buffer)
 			})
 			for rowIndex := range rows {
 				if key, isSelected := keys[rows[rowIndex].Position]; isSelected {
