@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
@@ -10,7 +11,7 @@ import (
 // Config holds the settings of a Host. The zero value selects the defaults.
 type Config struct {
 	// TickInterval is the unit of all Raft timeouts. The default is 100 ms: a
-	// heartbeat every 3 ticks and an election after 12 to 18 ticks without one.
+	// heartbeat every 3 ticks and an election after 10 to 19 ticks without one.
 	TickInterval time.Duration
 	// MaxCommitDelay bounds how long a proposal waits for others under load, to
 	// share an fsync and a message with them. The default is 10 ms.
@@ -39,13 +40,27 @@ type GroupConfig struct {
 	IsBoundary func(entryData []byte) bool
 	// RecoveryCount counts the recoveries from a lost quorum. When it exceeds
 	// the stored count, the replica with IsRecoverySeed commits its whole log and
-	// becomes the only voter; any other replica takes no part in the group until
-	// it has installed a snapshot from the recovered group. Messages of a lower
-	// count are dropped.
+	// becomes the only voter, and any other replica that is not empty fails with
+	// ErrSuperseded. Messages of a lower count are dropped.
 	RecoveryCount  uint64
 	IsRecoverySeed bool
-	StateMachine   StateMachine
+	// IsForcedRecovery is IsRecoverySeed with the stored count plus one, for a
+	// group whose count nobody else keeps.
+	IsForcedRecovery bool
+	// MinRecoveryIndex is the index that the state machine holds durably by
+	// itself. If the log ends below it, a recovery moves the snapshot there.
+	MinRecoveryIndex uint64
+	StateMachine     StateMachine
 }
+
+var (
+	// ErrLogLost is the failure of a replica that lacks entries which it had
+	// acknowledged. It must be replaced by a replica with a new ID.
+	ErrLogLost = errors.New("replica has lost acknowledged log entries")
+	// ErrSuperseded is the failure of a replica whose group was recovered from
+	// another seed. Its state may diverge; it can join again once it is empty.
+	ErrSuperseded = errors.New("group was recovered from another replica")
+)
 
 // BootstrapIndex is the index of the snapshot that a new group starts from.
 const BootstrapIndex = 1
@@ -59,7 +74,8 @@ type Entry struct {
 
 // StateMachine is the replicated state of a group. Apply, Restore and
 // SetLeadership are called one at a time, in log order. They may block and may
-// call every method of the Group except Stop and ReadIndex.
+// call every method of the Group except Stop and ReadIndex. The first Apply may
+// begin before StartGroup has returned.
 type StateMachine interface {
 	// Apply receives committed entries without gaps.
 	Apply(entries []Entry)

@@ -1,0 +1,141 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+const (
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = 400 * time.Millisecond
+)
+
+// HandleOnLeader serves method with handler while this replica leads, and with
+// status.NotLeader otherwise. The handler's context ends with the leadership.
+// A handler that must be linearizable calls ReadIndex or Propose.
+func HandleOnLeader[Request, Response any](g *Group, method transport.Method[Request, Response], handler func(ctx context.Context, from cluster.NodeID, request *Request) (*Response, error)) {
+	method.Handle(g.transport, func(ctx context.Context, from cluster.NodeID, request *Request) (*Response, error) {
+		current, err := g.getLeadership()
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(current.ctx, cancel)()
+		response, err := handler(ctx, from, request)
+		if err != nil && current.ctx.Err() != nil && isRetryable(err) {
+			return nil, g.newNotLeaderError()
+		}
+		return response, err
+	})
+}
+
+// Client calls the leader of the control group from any node.
+type Client struct {
+	transport       *transport.Transport
+	listControllers func() []transport.Target
+
+	mutex sync.Mutex
+	// leader answered the last call, or is the zero value.
+	leader transport.Target
+}
+
+// NewClient returns a client that looks for the leader among listControllers.
+func NewClient(t *transport.Transport, listControllers func() []transport.Target) *Client {
+	return &Client{transport: t, listControllers: listControllers}
+}
+
+// Call calls method on the leader. It retries after status.NotLeader and
+// status.Unavailable until ctx ends, so the method must be idempotent; the
+// error is then status.Unavailable. A paused or cut controller costs about 1.5 s.
+func Call[Request, Response any](ctx context.Context, c *Client, method transport.Method[Request, Response], request *Request) (*Response, error) {
+	var response *Response
+	err := c.callLeader(transport.WithFailover(ctx), func(ctx context.Context, target transport.Target) (err error) {
+		response, err = method.Call(ctx, c.transport, target, request)
+		return err
+	})
+	return response, err
+}
+
+func isRetryable(err error) bool {
+	code := status.FromError(err).Code
+	return code == status.NotLeader || code == status.Unavailable
+}
+
+// callLeader tries each controller once a round, the last leader and hinted ones first.
+func (c *Client) callLeader(ctx context.Context, call func(context.Context, transport.Target) error) error {
+	lastError := status.Errorf(status.Unavailable, "no controller is known")
+	// unreachable is skipped for one round: others name it until they elect a successor.
+	var unreachable transport.Target
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		pending := slices.Clone(c.listControllers())
+		c.mutex.Lock()
+		if c.leader != (transport.Target{}) {
+			pending = moveToFront(pending, c.leader)
+		}
+		c.mutex.Unlock()
+		var tried []transport.Target
+		if len(pending) > 1 && unreachable != (transport.Target{}) {
+			tried = append(tried, unreachable)
+		}
+		unreachable = transport.Target{}
+		for len(pending) > 0 && ctx.Err() == nil {
+			target := pending[0]
+			pending = pending[1:]
+			if slices.ContainsFunc(tried, func(other transport.Target) bool { return isSameNode(target, other) }) {
+				continue
+			}
+			tried = append(tried, target)
+			err := call(ctx, target)
+			if err == nil || !isRetryable(err) {
+				c.setLeader(target)
+				return err
+			}
+			if lastError = err; ctx.Err() != nil {
+				break
+			}
+			c.forgetLeader(target)
+			if transport.IsUnreachable(err) {
+				unreachable = target
+			} else if hint := status.FromError(err).Leader; hint != 0 {
+				pending = moveToFront(pending, transport.To(cluster.NodeID(hint)))
+			}
+		}
+		if platform.Sleep(ctx, platform.AddJitter(delay)) != nil {
+			return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "no answer from the control leader (%v)", lastError), ctx.Err())
+		}
+	}
+}
+
+func isSameNode(a, b transport.Target) bool { return a == b || a.ID != 0 && a.ID == b.ID }
+
+// moveToFront puts target first, keeping the address that targets has for it.
+func moveToFront(targets []transport.Target, target transport.Target) []transport.Target {
+	if position := slices.IndexFunc(targets, func(other transport.Target) bool { return isSameNode(target, other) }); position >= 0 {
+		target = targets[position]
+		targets = slices.Delete(targets, position, position+1)
+	}
+	return slices.Insert(targets, 0, target)
+}
+
+func (c *Client) setLeader(target transport.Target) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.leader = target
+}
+
+func (c *Client) forgetLeader(target transport.Target) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isSameNode(c.leader, target) {
+		c.leader = transport.Target{}
+	}
+}

@@ -1,0 +1,238 @@
+package multiraft
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// A follower is active for activeTicks after a message from it.
+	activeTicks = 20
+	// A follower has caught up if it holds what was committed caughtUpTicks ago.
+	caughtUpTicks = 10
+	// A leader whose disk finishes nothing for maxDiskStallTicks hands over to a
+	// follower that is ahead of it: it could commit, but not apply.
+	maxDiskStallTicks = 20
+)
+
+// leadership is the state of one term as the leader.
+type leadership struct {
+	term uint64
+	// ctx ends with the leadership.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// firstIndex is a committed index of term, or 0 until there is one.
+	firstIndex uint64
+	startTick  uint64
+	followers  map[uint64]*follower
+	// commitHistory is a ring of the commit index at each tick.
+	commitHistory [caughtUpTicks]uint64
+	// configurationIndex is the index of the last change that was proposed.
+	configurationIndex uint64
+	lastFlush          time.Time
+	// read is the round in flight, and readNumber identifies it.
+	read       *readRound
+	readNumber uint64
+}
+
+type follower struct {
+	heardTick uint64
+	// emptyAppend is the newest append without entries that is held back, since emptyAppendTick.
+	emptyAppend     *raftpb.Message
+	emptyAppendTick uint64
+	// snapshotNumber identifies the newest snapshot that was sent.
+	snapshotNumber uint64
+}
+
+func (l *leadership) getFollower(replicaID uint64) *follower {
+	if l.followers[replicaID] == nil {
+		l.followers[replicaID] = &follower{heardTick: l.startTick}
+	}
+	return l.followers[replicaID]
+}
+
+// updateLeadership makes r.leadership follow Raft's state.
+func (r *replica) updateLeadership() {
+	isLeader := r.node.BasicStatus().RaftState == raft.StateLeader
+	if r.leadership != nil && (!isLeader || r.leadership.term != r.state.Term) {
+		r.endLeadership()
+		r.publishStatus()
+	}
+	if isLeader && r.leadership == nil {
+		r.host.metrics.elections.Inc()
+		r.leadership = &leadership{term: r.state.Term, startTick: r.tickCount, followers: map[uint64]*follower{}}
+		r.leadership.ctx, r.leadership.cancel = context.WithCancel(r.ctx)
+		r.mutex.Lock()
+		r.proposalTerm = r.state.Term
+		r.mutex.Unlock()
+	}
+}
+
+func (r *replica) endLeadership() {
+	l := r.leadership
+	if l == nil {
+		return
+	}
+	l.cancel()
+	r.leadership = nil
+	r.mutex.Lock()
+	rounds := [...]*readRound{l.read, r.nextRead}
+	r.proposalTerm, r.proposals, r.nextRead = 0, proposalQueue{}, nil
+	r.mutex.Unlock()
+	for _, round := range rounds {
+		if round != nil {
+			round.err = r.newNotLeaderError()
+			close(round.done)
+		}
+	}
+	r.applyTasks.push(applyTask{endsLeadership: true})
+}
+
+// sendAppend holds back an append without entries for one to two ticks. Raft
+// sends one after each commit; under load the next entries carry the same news.
+func (r *replica) sendAppend(m *raftpb.Message) {
+	if r.leadership != nil {
+		peer := r.leadership.getFollower(m.GetTo())
+		if len(m.Entries) == 0 {
+			if peer.emptyAppend == nil {
+				peer.emptyAppendTick = r.tickCount
+			}
+			peer.emptyAppend = m
+			return
+		}
+		peer.emptyAppend = nil
+	}
+	r.send(m)
+}
+
+func (r *replica) tickLeader() {
+	l := r.leadership
+	l.commitHistory[r.tickCount%caughtUpTicks] = r.state.Commit
+	for _, peer := range l.followers {
+		if peer.emptyAppend != nil && r.tickCount > peer.emptyAppendTick+1 {
+			r.send(peer.emptyAppend)
+			peer.emptyAppend = nil
+		}
+	}
+	if r.tickCount%concurrencyWindowTicks == 0 {
+		r.startConcurrencyWindow()
+	}
+	// A round cannot finish if the voters that it waits for have been removed.
+	if l.read != nil && r.tickCount%electionTicks == 0 {
+		r.requestReadIndex()
+	}
+	if r.diskStallTicks >= maxDiskStallTicks && r.state.Commit > r.dispatchedIndex {
+		r.transferToBestVoter(r.getConfiguration().GetVoters())
+	}
+}
+
+func (r *replica) isActive(replicaID uint64) bool {
+	return replicaID == r.config.ReplicaID || r.tickCount-r.leadership.getFollower(replicaID).heardTick <= activeTicks
+}
+
+// measureProgress sets minActiveMatch and appends the members that have caught up, in order.
+func (r *replica) measureProgress(caughtUp []uint64) []uint64 {
+	r.minActiveMatch = math.MaxUint64
+	l := r.leadership
+	if l == nil {
+		return caughtUp
+	}
+	requiredIndex := max(l.firstIndex, l.commitHistory[(r.tickCount+1)%caughtUpTicks])
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == r.config.ReplicaID {
+			caughtUp = append(caughtUp, id)
+		} else if r.isActive(id) {
+			r.minActiveMatch = min(r.minActiveMatch, max(progress.Match, progress.PendingSnapshot))
+			if l.firstIndex != 0 && progress.Match >= requiredIndex {
+				caughtUp = append(caughtUp, id)
+			}
+		}
+	})
+	return caughtUp
+}
+
+func (r *replica) transferLeadership(replicaID uint64) {
+	if r.leadership == nil || replicaID == r.config.ReplicaID || r.node.BasicStatus().LeadTransferee != raft.None ||
+		!slices.Contains(r.getConfiguration().GetVoters(), replicaID) || !slices.Contains(r.measureProgress(nil), replicaID) {
+		return
+	}
+	r.flushProposals(true)
+	r.node.TransferLeader(replicaID)
+}
+
+// transferToBestVoter hands the leadership to the voter among candidates with the longest log.
+func (r *replica) transferToBestVoter(candidates []uint64) {
+	var bestID, bestMatch uint64
+	r.node.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
+		if kind == raft.ProgressTypePeer && id != r.config.ReplicaID && slices.Contains(candidates, id) && r.isActive(id) && progress.Match > bestMatch {
+			bestID, bestMatch = id, progress.Match
+		}
+	})
+	r.transferLeadership(bestID)
+}
+
+func (r *replica) reconcileMembers(members []uint64) {
+	l := r.leadership
+	if l.firstIndex == 0 || l.configurationIndex > r.dispatchedIndex || len(members) == 0 {
+		return
+	}
+	change := r.chooseConfChange(members)
+	if change == nil {
+		return
+	}
+	if change.GetType() == raftpb.ConfChangeRemoveNode && change.GetNodeId() == r.config.ReplicaID {
+		r.transferToBestVoter(members)
+	} else if r.node.ProposeConfChange(change) == nil {
+		l.configurationIndex = r.lastIndex + 1
+		if change.GetType() == raftpb.ConfChangeAddLearnerNode {
+			l.getFollower(change.GetNodeId()).heardTick = r.tickCount
+		}
+	}
+}
+
+func (r *replica) chooseConfChange(members []uint64) *raftpb.ConfChange {
+	voters, learners := r.getConfiguration().GetVoters(), r.getConfiguration().GetLearners()
+	caughtUp := r.measureProgress(nil)
+	for _, id := range members {
+		if id != raft.None && !slices.Contains(voters, id) && !slices.Contains(learners, id) {
+			return newConfChange(raftpb.ConfChangeAddLearnerNode, id)
+		}
+	}
+	for _, id := range learners {
+		if !slices.Contains(members, id) {
+			return newConfChange(raftpb.ConfChangeRemoveNode, id)
+		}
+		if slices.Contains(caughtUp, id) {
+			return newConfChange(raftpb.ConfChangeAddNode, id)
+		}
+	}
+	// A voter that lags is removed before one that has caught up.
+	var change *raftpb.ConfChange
+	for _, id := range voters {
+		if !slices.Contains(members, id) && r.canRemoveVoter(id, len(members), caughtUp) && (change == nil || !slices.Contains(caughtUp, id)) {
+			change = newConfChange(raftpb.ConfChangeRemoveNode, id)
+		}
+	}
+	return change
+}
+
+func (r *replica) canRemoveVoter(replicaID uint64, memberCount int, caughtUp []uint64) bool {
+	voters := r.getConfiguration().GetVoters()
+	minVoterCount, healthyCount := 2, 0
+	if r.isActive(replicaID) {
+		minVoterCount = 3
+	}
+	for _, id := range voters {
+		if id != replicaID && slices.Contains(caughtUp, id) {
+			healthyCount++
+		}
+	}
+	remainingCount := len(voters) - 1
+	return remainingCount >= min(memberCount, minVoterCount) && healthyCount > remainingCount/2
+}
