@@ -1,0 +1,198 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/subject"
+)
+
+// The states of an erasure. A state never goes back.
+const (
+	ErasureBlocked   = "blocked"
+	ErasureCompleted = "completed"
+)
+
+// MaxErasureBatchSize is the most requests that FileErasures accepts.
+const MaxErasureBatchSize = 10_000
+
+const (
+	erasuresPath        = "/api/v1/erasures"
+	rulesPath           = "/api/v1/rules"
+	erasurePollInterval = 250 * time.Millisecond
+)
+
+// Subject names a person. Key is a subject key or an alias.
+type Subject struct {
+	Key   string `json:"key"`
+	Value string `json:"value"`
+}
+
+// ErasureRequest asks for the erasure of every record that names one of Subjects.
+type ErasureRequest struct {
+	Subjects []Subject `json:"subjects"`
+	// Reference is a case number. It is stored as it is, so it must not name the person.
+	Reference string `json:"reference,omitempty"`
+	// AllowNewKey makes each unknown key a subject key, permanently.
+	AllowNewKey bool `json:"allow_new_key,omitempty"`
+	// IdempotencyKey makes a repeated request return the erasure of the first one.
+	IdempotencyKey string `json:"idempotency_key,omitempty"`
+}
+
+// Erasure is the status of an erasure.
+type Erasure struct {
+	ID          string     `json:"id"`
+	Sequence    uint64     `json:"sequence"`
+	Reference   string     `json:"reference"`
+	State       string     `json:"state"`
+	RequestedAt time.Time  `json:"requested_at"`
+	CompletedAt *time.Time `json:"completed_at"`
+	// Reason describes the first blocker. It is empty once the erasure is completed.
+	Reason        string `json:"reason"`
+	NeedsOperator bool   `json:"needs_operator"`
+	// Blockers holds the most urgent of the BlockerCount consumers that have not acknowledged.
+	Blockers     []Blocker `json:"blockers"`
+	BlockerCount int       `json:"blocker_count"`
+}
+
+// Blocker is a consumer that has not acknowledged an erasure.
+type Blocker struct {
+	Consumer string `json:"consumer"`
+	Node     string `json:"node"`
+	NodeID   string `json:"node_id"`
+	// Partition is nil for the consumers reader and export.
+	Partition *uint32 `json:"partition"`
+	Cause     string  `json:"cause"`
+	// Since is the time from which the consumer has made no progress.
+	Since  time.Time `json:"since"`
+	Action string    `json:"action"`
+}
+
+// ErasureResult is the answer to one request of a batch: Erasure or Error is set.
+type ErasureResult struct {
+	*Erasure
+	// Replayed is set if an earlier request with the same idempotency key filed the erasure.
+	Replayed bool      `json:"replayed,omitempty"`
+	Error    *APIError `json:"error,omitempty"`
+}
+
+// ErasureFilter selects a page of erasures. Zero fields select everything.
+type ErasureFilter struct {
+	State     string
+	Reference string
+	Cursor    string
+	Limit     int
+}
+
+// ErasurePage is a page of erasures, newest first. NextCursor is nil on the last page.
+type ErasurePage struct {
+	Erasures   []Erasure `json:"erasures"`
+	NextCursor *string   `json:"next_cursor"`
+}
+
+// The parts of the matching rules.
+type (
+	// Rules lists the subject keys with their aliases, and the text markers.
+	Rules = subject.Rules
+	// KeyRule is a subject key with its aliases.
+	KeyRule = subject.KeyRule
+	// Marker is a shape in free text that holds a subject's value.
+	Marker = subject.Marker
+)
+
+// RuleSet is one version of the matching rules.
+type RuleSet struct {
+	Rules
+	// Version is the ledger sequence of the newest rule change, or 0.
+	Version uint64 `json:"version"`
+	// BackfilledVersion is the newest version that all stored data is scrubbed under.
+	BackfilledVersion uint64 `json:"backfilled_version"`
+}
+
+// FileErasure files request. No query that starts after it has returned sees a matching record.
+func (c *Client) FileErasure(ctx context.Context, request ErasureRequest) (*Erasure, error) {
+	return requestJSON[Erasure](ctx, c, http.MethodPost, erasuresPath, request)
+}
+
+// FileErasures files up to MaxErasureBatchSize requests and returns one result for each, in order.
+func (c *Client) FileErasures(ctx context.Context, requests []ErasureRequest, options ...RequestOption) ([]ErasureResult, error) {
+	var response struct {
+		Results []ErasureResult `json:"results"`
+	}
+	if err := c.DoJSON(ctx, http.MethodPost, erasuresPath+"/batch", map[string]any{"requests": requests}, &response, options...); err != nil {
+		return nil, err
+	}
+	if len(response.Results) != len(requests) {
+		return nil, fmt.Errorf("the server returned %d results for %d requests", len(response.Results), len(requests))
+	}
+	return response.Results, nil
+}
+
+// GetErasure returns the status of the erasure with id.
+func (c *Client) GetErasure(ctx context.Context, id string) (*Erasure, error) {
+	return requestJSON[Erasure](ctx, c, http.MethodGet, erasuresPath+"/"+url.PathEscape(id), nil)
+}
+
+// WaitForErasure polls until the erasure with id is completed, through transient
+// errors. If ctx ends first, it returns the last status, if any, with the error.
+func (c *Client) WaitForErasure(ctx context.Context, id string) (*Erasure, error) {
+	var last *Erasure
+	for {
+		erasure, err := c.GetErasure(ctx, id)
+		if err == nil {
+			if last = erasure; erasure.State == ErasureCompleted {
+				return erasure, nil
+			}
+		} else if !IsTransient(err) {
+			return last, err
+		}
+		if err := platform.Sleep(ctx, erasurePollInterval); err != nil {
+			return last, fmt.Errorf("wait for erasure %s: %w", id, err)
+		}
+	}
+}
+
+// ListErasures returns one page. It can be short, or empty, although NextCursor is set.
+func (c *Client) ListErasures(ctx context.Context, filter ErasureFilter) (*ErasurePage, error) {
+	parameters := url.Values{"state": {filter.State}, "reference": {filter.Reference}, "cursor": {filter.Cursor}}
+	if filter.Limit != 0 {
+		parameters.Set("limit", strconv.Itoa(filter.Limit))
+	}
+	return requestJSON[ErasurePage](ctx, c, http.MethodGet, erasuresPath+"?"+parameters.Encode(), nil)
+}
+
+// ErasureDrops counts the records that arrived after an erasure and matched it.
+type ErasureDrops struct {
+	DroppedRecordCount uint64 `json:"dropped_record_count"`
+}
+
+// GetDroppedRecordCount returns the number of later arrivals that the erasure with id has dropped.
+func (c *Client) GetDroppedRecordCount(ctx context.Context, id string) (uint64, error) {
+	var drops ErasureDrops
+	err := c.DoJSON(ctx, http.MethodGet, erasuresPath+"/"+url.PathEscape(id)+"/drops", nil, &drops)
+	return drops.DroppedRecordCount, err
+}
+
+// GetRules returns the current matching rules.
+func (c *Client) GetRules(ctx context.Context) (*RuleSet, error) {
+	return requestJSON[RuleSet](ctx, c, http.MethodGet, rulesPath, nil)
+}
+
+// AddRules permanently adds the keys, aliases and markers of addition that are new.
+func (c *Client) AddRules(ctx context.Context, addition Rules) (*RuleSet, error) {
+	return requestJSON[RuleSet](ctx, c, http.MethodPost, rulesPath, addition)
+}
+
+// requestJSON is DoJSON into a new Output.
+func requestJSON[Output any](ctx context.Context, c *Client, method, path string, input any) (*Output, error) {
+	output := new(Output)
+	if err := c.DoJSON(ctx, method, path, input, output); err != nil {
+		return nil, err
+	}
+	return output, nil
+}

@@ -1,0 +1,104 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+const (
+	// ReceiptVersion is the version of the receipt format.
+	ReceiptVersion = 1
+	// ReceiptAlgorithm is the signature algorithm of a receipt.
+	ReceiptAlgorithm = "ed25519"
+)
+
+// Receipt is the signed statement that an erasure is completed. It holds no subject value.
+type Receipt struct {
+	Version     int       `json:"version"`
+	ErasureID   string    `json:"erasure_id"`
+	Sequence    uint64    `json:"sequence"`
+	Reference   string    `json:"reference"`
+	RequestedAt time.Time `json:"requested_at"`
+	CompletedAt time.Time `json:"completed_at"`
+	// SubjectKeys lists the distinct keys of the SubjectCount erased subjects.
+	SubjectKeys  []string `json:"subject_keys"`
+	SubjectCount int      `json:"subject_count"`
+	// RuleVersion is the version of the matching rules that every copy was scrubbed under.
+	RuleVersion uint64 `json:"rule_version"`
+	// Consumers counts the consumers that acknowledged, by kind.
+	Consumers         map[string]int     `json:"consumers"`
+	AttestedDisks     []AttestedDisk     `json:"attested_disks"`
+	DownloadedExports []DownloadedExport `json:"downloaded_exports"`
+}
+
+// AttestedDisk is a disk that an operator declared destroyed before the erasure completed.
+type AttestedDisk struct {
+	NodeID     string    `json:"node_id"`
+	Node       string    `json:"node"`
+	AttestedBy string    `json:"attested_by"`
+	AttestedAt time.Time `json:"attested_at"`
+}
+
+// DownloadedExport is an export of which a part with the subject had left the cluster.
+type DownloadedExport struct {
+	ExportID     string    `json:"export_id"`
+	DownloadedAt time.Time `json:"downloaded_at"`
+	// Caller is the name of the token that downloaded it.
+	Caller string `json:"caller"`
+}
+
+// ReceiptKey is the public key with which a cluster signs receipts.
+type ReceiptKey struct {
+	Algorithm string            `json:"algorithm"`
+	PublicKey ed25519.PublicKey `json:"public_key"`
+}
+
+// SignedReceipt is a Receipt with a signature over its JSON text without insignificant white space.
+type SignedReceipt struct {
+	Receipt json.RawMessage `json:"receipt"`
+	ReceiptKey
+	Signature []byte `json:"signature"`
+}
+
+// Verify returns the receipt if trustedKey signed it. It needs no cluster. The key
+// within s only names the signer: take trustedKey from GetReceiptKey and keep it.
+func (s *SignedReceipt) Verify(trustedKey ed25519.PublicKey) (*Receipt, error) {
+	if len(trustedKey) != ed25519.PublicKeySize {
+		return nil, fmt.Errorf("the public key has %d bytes, expected %d", len(trustedKey), ed25519.PublicKeySize)
+	}
+	if s.Algorithm != ReceiptAlgorithm {
+		return nil, fmt.Errorf("the receipt has algorithm %q, expected %q", s.Algorithm, ReceiptAlgorithm)
+	}
+	if !trustedKey.Equal(s.PublicKey) {
+		return nil, errors.New("the receipt names another public key than the trusted one")
+	}
+	var message bytes.Buffer
+	if json.Compact(&message, s.Receipt) != nil || !ed25519.Verify(trustedKey, message.Bytes(), s.Signature) {
+		return nil, errors.New("the signature does not match the content of the receipt")
+	}
+	var receipt Receipt
+	if err := json.Unmarshal(message.Bytes(), &receipt); err != nil {
+		return nil, fmt.Errorf("decode the receipt: %w", err)
+	}
+	if receipt.Version != ReceiptVersion {
+		return nil, fmt.Errorf("the receipt has version %d, expected %d", receipt.Version, ReceiptVersion)
+	}
+	return &receipt, nil
+}
+
+// GetReceipt returns the receipt of the erasure with id. The status is 409 until it is completed.
+func (c *Client) GetReceipt(ctx context.Context, id string) (*SignedReceipt, error) {
+	return requestJSON[SignedReceipt](ctx, c, http.MethodGet, erasuresPath+"/"+url.PathEscape(id)+"/receipt", nil)
+}
+
+// GetReceiptKey returns the key that verifies the receipts of the cluster. It never changes.
+func (c *Client) GetReceiptKey(ctx context.Context) (*ReceiptKey, error) {
+	return requestJSON[ReceiptKey](ctx, c, http.MethodGet, "/api/v1/receipt-key", nil)
+}

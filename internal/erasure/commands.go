@@ -1,0 +1,281 @@
+package erasure
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/controller"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/subject"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+const digestBytes = len(record.SubjectDigest{})
+
+// batchRecord is the idempotency record of a fileRequest.
+type batchRecord struct {
+	Payload         []byte `json:"payload"`
+	AttemptID       uint64 `json:"attempt_id"`
+	ReplayedThrough uint64 `json:"replayed_through"`
+	// Differences holds each sequence of the outcome minus the previous one, which compresses well.
+	Differences []int64 `json:"differences"`
+}
+
+// completeRequest proposes Stamp as the minimum over the registry of RegistryVersion.
+type completeRequest struct {
+	Stamp           watermark.Stamp `json:"stamp"`
+	RegistryVersion uint64          `json:"registry_version"`
+	Consumers       map[string]int  `json:"consumers"`
+}
+
+// ledgerWriter appends entries within one command.
+type ledgerWriter struct {
+	tx    *control.Tx
+	state ledgerState
+	rules ruleState
+	// chunk and tombstones hold the erasures that flushChunk has not written yet.
+	chunk      chunk
+	tombstones []tombstone.Tombstone
+}
+
+func newLedgerWriter(tx *control.Tx) (*ledgerWriter, error) {
+	state, stateError := readState(tx)
+	rules, err := readRuleState(tx)
+	return &ledgerWriter{tx: tx, state: state, rules: rules}, cmp.Or(stateError, err)
+}
+
+func (w *ledgerWriter) appendErasure(request filing) (sequence uint64, err error) {
+	if len(request.Digests) == 0 || len(request.Digests)%digestBytes != 0 {
+		return 0, fmt.Errorf("a filing has %d digest bytes, expected a positive multiple of %d", len(request.Digests), digestBytes)
+	}
+	added := entry{Reference: request.Reference, Keys: request.Keys, SubjectCount: len(request.Digests) / digestBytes}
+	for _, key := range request.Keys {
+		added.Rules = max(added.Rules, w.rules.KeyVersions[key])
+	}
+	w.state.Head.Sequence++
+	w.chunk.Entries = append(w.chunk.Entries, added)
+	for digest := range slices.Chunk(request.Digests, digestBytes) {
+		w.tombstones = append(w.tombstones, tombstone.Tombstone{Sequence: w.state.Head.Sequence, Digest: record.SubjectDigest(digest)})
+	}
+	if len(w.chunk.Entries) == maxChunkEntryCount {
+		err = w.flushChunk()
+	}
+	return w.state.Head.Sequence, err
+}
+
+func (w *ledgerWriter) flushChunk() error {
+	if len(w.chunk.Entries) == 0 {
+		return nil
+	}
+	through := w.state.Head.Sequence
+	w.chunk.After, w.chunk.RequestedAt = through-uint64(len(w.chunk.Entries)), w.tx.Time().UnixNano()
+	previousReference := ""
+	for _, added := range w.chunk.Entries {
+		if added.Reference != "" && added.Reference != previousReference {
+			w.tx.Set(makeKey(referencePrefix, hashReference(added.Reference), through), nil)
+			previousReference = added.Reference
+		}
+	}
+	err := errors.Join(
+		writeValue(w.tx, makeKey(entryPrefix, through), w.chunk),
+		w.writeDelta(tombstone.Delta{After: w.chunk.After, Through: through, Tombstones: w.tombstones}),
+	)
+	w.chunk.Entries, w.tombstones = w.chunk.Entries[:0], w.tombstones[:0]
+	return err
+}
+
+func (w *ledgerWriter) writeDelta(delta tombstone.Delta) error {
+	encoded, err := delta.AppendBinary(nil)
+	w.tx.Set(makeKey(deltaPrefix, delta.Through), encoded)
+	return err
+}
+
+// appendRuleChange makes rules, which added probes to changedKeys, the next entry.
+func (w *ledgerWriter) appendRuleChange(rules subject.Rules, changedKeys []string) error {
+	if err := w.flushChunk(); err != nil {
+		return err
+	}
+	version := w.state.Head.Sequence + 1
+	w.state.Head = watermark.Stamp{Sequence: version, Rules: version}
+	w.rules.Rules, w.rules.Versions = rules, append(w.rules.Versions, version)
+	for _, key := range changedKeys {
+		w.rules.KeyVersions[key] = version
+	}
+	return errors.Join(
+		writeValue(w.tx, []byte(rulesKey), w.rules),
+		w.writeDelta(tombstone.Delta{After: version - 1, Through: version, RuleChanges: []tombstone.RuleChange{{Sequence: version, Rules: rules}}}),
+	)
+}
+
+// appendOnce appends request unless its idempotency key is known. It returns 0
+// if the key is known with another payload.
+func (w *ledgerWriter) appendOnce(request filing) (uint64, error) {
+	if request.Token == nil {
+		return w.appendErasure(request)
+	}
+	key := append([]byte(idempotencyPrefix), request.Token.Key...)
+	stored, found, err := w.tx.Get(key)
+	if err != nil {
+		return 0, err
+	}
+	if found {
+		if len(stored) != len(request.Token.Payload)+8 || !bytes.HasPrefix(stored, request.Token.Payload) {
+			return 0, nil
+		}
+		return getLastNumber(stored), nil
+	}
+	sequence, err := w.appendErasure(request)
+	w.tx.Set(key, binary.BigEndian.AppendUint64(slices.Clip(request.Token.Payload), sequence))
+	return sequence, err
+}
+
+// commit writes what is pending, and publishes the state once tx has committed.
+func (s *Service) commit(w *ledgerWriter) error {
+	state := w.state
+	w.tx.AfterCommit(func() { s.publishState(state) })
+	return errors.Join(w.flushChunk(), writeValue(w.tx, []byte(stateKey), state))
+}
+
+func (s *Service) applyFile(tx *control.Tx, request *fileRequest) (*fileOutcome, error) {
+	batchKey := append([]byte(batchPrefix), request.Token.Key...)
+	var batch batchRecord
+	if found, err := readValue(tx, batchKey, &batch); err != nil {
+		return nil, err
+	} else if found {
+		return batch.replay(request)
+	}
+	writer, err := newLedgerWriter(tx)
+	if err != nil {
+		return nil, err
+	}
+	outcome := &fileOutcome{ReplayedThrough: writer.state.Head.Sequence}
+	batch = batchRecord{Payload: request.Token.Payload, AttemptID: request.AttemptID, ReplayedThrough: outcome.ReplayedThrough}
+	var previous uint64
+	for _, item := range request.Filings {
+		sequence, err := writer.appendOnce(item)
+		if err != nil {
+			return nil, err
+		}
+		outcome.Sequences = append(outcome.Sequences, sequence)
+		batch.Differences, previous = append(batch.Differences, int64(sequence-previous)), sequence
+	}
+	return outcome, errors.Join(writeValue(tx, batchKey, batch), s.commit(writer))
+}
+
+func (b *batchRecord) replay(request *fileRequest) (*fileOutcome, error) {
+	if !bytes.Equal(b.Payload, request.Token.Payload) || len(b.Differences) != len(request.Filings) {
+		return nil, newConflictError()
+	}
+	outcome := &fileOutcome{ReplayedThrough: math.MaxUint64}
+	if b.AttemptID == request.AttemptID {
+		outcome.ReplayedThrough = b.ReplayedThrough
+	}
+	var sequence uint64
+	for _, difference := range b.Differences {
+		sequence += uint64(difference)
+		outcome.Sequences = append(outcome.Sequences, sequence)
+	}
+	return outcome, nil
+}
+
+func (s *Service) applyAddRules(tx *control.Tx, addition *subject.Rules) (*client.RuleSet, error) {
+	writer, err := newLedgerWriter(tx)
+	if err != nil {
+		return nil, err
+	}
+	extended, changedKeys, err := writer.rules.Rules.Extend(*addition)
+	if err != nil {
+		return nil, err
+	}
+	if len(changedKeys) > 0 {
+		if err := errors.Join(writer.appendRuleChange(extended, changedKeys), s.commit(writer)); err != nil {
+			return nil, err
+		}
+	}
+	return readRuleSet(tx)
+}
+
+// applyComplete commits a completion, unless the registry has changed since the
+// leader computed it (I6). The response tells whether the stamp advanced.
+func (s *Service) applyComplete(tx *control.Tx, request *completeRequest) (*bool, error) {
+	writer, err := newLedgerWriter(tx)
+	if err != nil {
+		return nil, err
+	}
+	if !isAdvance(writer.state.Completed, request.Stamp) || !writer.state.Head.Covers(request.Stamp) {
+		return new(false), nil
+	}
+	if isAccepted, err := controller.AdvanceCompleted(tx, s.controller, request.Stamp, request.RegistryVersion); err != nil || !isAccepted {
+		return new(false), err
+	}
+	writer.state.Completed = request.Stamp
+	added := completion{Stamp: request.Stamp, CompletedAt: tx.Time().UnixNano(), Consumers: request.Consumers}
+	return new(true), errors.Join(
+		writeValue(tx, makeKey(completionPrefix, request.Stamp.Sequence, request.Stamp.Rules), added),
+		citeAttestations(tx, request.Stamp),
+		s.commit(writer),
+	)
+}
+
+// isAdvance reports whether candidate may replace completed. The component-wise
+// maximum would not do: {10, 0} and {9, 5} do not imply {10, 5}.
+func isAdvance(completed, candidate watermark.Stamp) bool {
+	return candidate != completed && candidate.Covers(completed)
+}
+
+// citeAttestations marks the attestations that no earlier completion relied on with stamp.
+func citeAttestations(tx *control.Tx, stamp watermark.Stamp) error {
+	attestations, err := controller.ListAttestations(tx)
+	if err != nil {
+		return err
+	}
+	for _, attestation := range attestations {
+		disk := client.AttestedDisk{NodeID: attestation.NodeID.String(), Node: attestation.NodeName, AttestedBy: attestation.AttestedBy, AttestedAt: attestation.Time.UTC()}
+		if err := writeIfAbsent(tx, makeKey(attestationPrefix, uint64(attestation.NodeID)), citedAttestation{Disk: disk, Stamp: stamp}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyRecordDownload skips completed erasures, so that a receipt never changes.
+func applyRecordDownload(tx *control.Tx, request *downloadRequest) (*struct{}, error) {
+	state, err := readState(tx)
+	if err != nil {
+		return nil, err
+	}
+	finder := recordFinder{reader: tx}
+	for _, sequence := range request.Sequences {
+		erasure, err := finder.find(sequence)
+		if err == nil && !state.Completed.Covers(erasure.getRequiredStamp()) {
+			key := append(makeKey(downloadPrefix, sequence), request.Export.ExportID+"\x00"+request.Export.Caller...)
+			err = writeIfAbsent(tx, key, request.Export)
+		}
+		if err != nil && !status.Is(err, status.NotFound) {
+			return nil, err
+		}
+	}
+	return &struct{}{}, nil
+}
+
+func writeIfAbsent(tx *control.Tx, key []byte, value any) error {
+	if _, found, err := tx.Get(key); err != nil || found {
+		return err
+	}
+	return writeValue(tx, key, value)
+}
+
+func newConflictError() error {
+	return status.Errorf(status.Conflict, "the idempotency key was used for a request with another payload")
+}
+
+func newNotFoundError() error { return status.Errorf(status.NotFound, "no erasure has this ID") }

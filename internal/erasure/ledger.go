@@ -1,0 +1,255 @@
+package erasure
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/subject"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+// The keys of the ledger. docs/format/ledger.md describes them.
+const (
+	stateKey          = "e/state"
+	rulesKey          = "e/rules"
+	attestationPrefix = "e/a/"
+	batchPrefix       = "e/b/"
+	completionPrefix  = "e/c/"
+	downloadPrefix    = "e/d/"
+	entryPrefix       = "e/e/"
+	idempotencyPrefix = "e/i/"
+	referencePrefix   = "e/r/"
+	deltaPrefix       = "e/t/"
+)
+
+const (
+	// valueVersion is the first byte of every JSON value of the ledger.
+	valueVersion = 1
+	// maxChunkEntryCount trades the number of keys against the cost of reading one entry.
+	maxChunkEntryCount = 128
+	// maxDeltaTombstoneCount keeps a delta near 0.5 MB.
+	maxDeltaTombstoneCount = 32 << 10
+)
+
+// ledgerState is the value of stateKey.
+type ledgerState struct {
+	// Head holds the newest sequence and the newest rule version.
+	Head      watermark.Stamp `json:"head"`
+	Completed watermark.Stamp `json:"completed"`
+}
+
+// ruleState is the value of rulesKey.
+type ruleState struct {
+	Rules subject.Rules `json:"rules"`
+	// Versions lists the sequence of every rule change.
+	Versions []uint64 `json:"versions"`
+	// KeyVersions holds the newest version that added probes to each key.
+	KeyVersions map[string]uint64 `json:"key_versions"`
+}
+
+// chunk holds consecutive erasures of one command. Its key ends in its last sequence.
+type chunk struct {
+	After       uint64  `json:"after"`
+	RequestedAt int64   `json:"requested_at"`
+	Entries     []entry `json:"entries"`
+}
+
+type entry struct {
+	Reference    string   `json:"reference,omitempty"`
+	Keys         []string `json:"keys"`
+	SubjectCount int      `json:"count"`
+	// Rules is the rule version that the erasure needs backfilled.
+	Rules uint64 `json:"rules,omitempty"`
+}
+
+// erasureRecord is an entry with the fields that its chunk holds for it.
+type erasureRecord struct {
+	entry
+	sequence    uint64
+	requestedAt int64
+}
+
+// getRequiredStamp returns what the completed stamp must cover.
+func (e erasureRecord) getRequiredStamp() watermark.Stamp {
+	return watermark.Stamp{Sequence: e.sequence, Rules: e.Rules}
+}
+
+func (c *chunk) getThrough() uint64 { return c.After + uint64(len(c.Entries)) }
+
+func (c *chunk) contains(sequence uint64) bool {
+	return c.After < sequence && sequence <= c.getThrough()
+}
+
+func (c *chunk) getRecord(sequence uint64) erasureRecord {
+	return erasureRecord{entry: c.Entries[sequence-c.After-1], sequence: sequence, requestedAt: c.RequestedAt}
+}
+
+// completion is one advance of the completed stamp, which is also its key.
+type completion struct {
+	Stamp       watermark.Stamp `json:"stamp"`
+	CompletedAt int64           `json:"completed_at"`
+	Consumers   map[string]int  `json:"consumers"`
+}
+
+// citedAttestation is an attestation with the first completion that relied on it.
+type citedAttestation struct {
+	Disk  client.AttestedDisk `json:"disk"`
+	Stamp watermark.Stamp     `json:"stamp"`
+}
+
+func makeKey(prefix string, numbers ...uint64) []byte {
+	key := append(make([]byte, 0, len(prefix)+8*len(numbers)), prefix...)
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+func getLastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+func hashReference(reference string) uint64 { return xxh3.HashString(reference) }
+
+func writeValue(tx *control.Tx, key []byte, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode ledger value %q: %w", key, err)
+	}
+	tx.Set(key, append([]byte{valueVersion}, encoded...))
+	return nil
+}
+
+func decodeValue(key, encoded []byte, value any) error {
+	if len(encoded) == 0 || encoded[0] != valueVersion {
+		return fmt.Errorf("ledger value %q does not have version %d", key, valueVersion)
+	}
+	if err := json.Unmarshal(encoded[1:], value); err != nil {
+		return fmt.Errorf("decode ledger value %q: %w", key, err)
+	}
+	return nil
+}
+
+// readValue leaves value unchanged if key does not exist.
+func readValue(reader control.Reader, key []byte, value any) (found bool, err error) {
+	encoded, found, err := reader.Get(key)
+	if err != nil || !found {
+		return false, err
+	}
+	return true, decodeValue(key, encoded, value)
+}
+
+// scanValues visits the values from key lower to the end of prefix until visit returns false.
+func scanValues[Value any](reader control.Reader, prefix, lower []byte, visit func(*Value) bool) error {
+	var decodeError error
+	err := reader.Scan(lower, control.PrefixEnd(prefix), false, func(key, encoded []byte) bool {
+		value := new(Value)
+		decodeError = decodeValue(key, encoded, value)
+		return decodeError == nil && visit(value)
+	})
+	return cmp.Or(err, decodeError)
+}
+
+func readState(reader control.Reader) (state ledgerState, err error) {
+	_, err = readValue(reader, []byte(stateKey), &state)
+	return state, err
+}
+
+func readRuleState(reader control.Reader) (ruleState, error) {
+	var rules ruleState
+	found, err := readValue(reader, []byte(rulesKey), &rules)
+	if !found {
+		rules = ruleState{Rules: subject.DefaultRules(), KeyVersions: map[string]uint64{}}
+	}
+	return rules, err
+}
+
+func readRuleSet(reader control.Reader) (*client.RuleSet, error) {
+	state, stateError := readState(reader)
+	rules, err := readRuleState(reader)
+	return &client.RuleSet{Rules: rules.Rules, Version: state.Head.Rules, BackfilledVersion: state.Completed.Rules}, cmp.Or(stateError, err)
+}
+
+// scanErasures visits the erasures with a sequence above after, in order, until visit returns false.
+func scanErasures(reader control.Reader, after uint64, visit func(erasureRecord) bool) error {
+	return scanValues(reader, []byte(entryPrefix), makeKey(entryPrefix, after+1), func(current *chunk) bool {
+		for sequence := max(after, current.After) + 1; sequence <= current.getThrough(); sequence++ {
+			if !visit(current.getRecord(sequence)) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// recordFinder looks up erasures by sequence. It keeps the last chunk, which makes consecutive lookups cheap.
+type recordFinder struct {
+	reader  control.Reader
+	current chunk
+}
+
+func (f *recordFinder) find(sequence uint64) (erasureRecord, error) {
+	if !f.current.contains(sequence) {
+		err := scanValues(f.reader, []byte(entryPrefix), makeKey(entryPrefix, sequence), func(first *chunk) bool {
+			f.current = *first
+			return false
+		})
+		if err != nil {
+			return erasureRecord{}, err
+		}
+		if !f.current.contains(sequence) {
+			return erasureRecord{}, newNotFoundError()
+		}
+	}
+	return f.current.getRecord(sequence), nil
+}
+
+// findCompletion returns the first completion that covers required, which the completed stamp must cover.
+func findCompletion(reader control.Reader, required watermark.Stamp) (result completion, err error) {
+	decodeError := fmt.Errorf("the ledger has no completion for sequence %d", required.Sequence)
+	err = reader.Scan(makeKey(completionPrefix, required.Sequence), control.PrefixEnd([]byte(completionPrefix)), false, func(key, encoded []byte) bool {
+		if getLastNumber(key) < required.Rules {
+			return true
+		}
+		decodeError = decodeValue(key, encoded, &result)
+		return false
+	})
+	return result, cmp.Or(err, decodeError)
+}
+
+// findOpenStart returns a sequence at or below which every erasure is completed.
+func findOpenStart(reader control.Reader, state ledgerState) (uint64, error) {
+	if state.Completed.Rules >= state.Head.Rules {
+		return state.Completed.Sequence, nil
+	}
+	rules, err := readRuleState(reader)
+	for _, version := range rules.Versions {
+		if version > state.Completed.Rules {
+			return min(version, state.Completed.Sequence), nil
+		}
+	}
+	return 0, err
+}
+
+// readDelta returns whole chunks and rule changes that follow sequence after. The
+// result can start before after.
+func readDelta(reader control.Reader, after uint64) (*tombstone.Delta, error) {
+	result := &tombstone.Delta{After: after, Through: after}
+	var decodeError error
+	err := reader.Scan(makeKey(deltaPrefix, after+1), control.PrefixEnd([]byte(deltaPrefix)), false, func(_, encoded []byte) bool {
+		var part tombstone.Delta
+		if decodeError = part.UnmarshalBinary(encoded); decodeError == nil && part.After > result.Through {
+			decodeError = fmt.Errorf("the ledger has a gap after sequence %d", result.Through)
+		}
+		result.After, result.Through = min(result.After, part.After), part.Through
+		result.Tombstones = append(result.Tombstones, part.Tombstones...)
+		result.RuleChanges = append(result.RuleChanges, part.RuleChanges...)
+		return decodeError == nil && len(result.Tombstones) < maxDeltaTombstoneCount && len(part.RuleChanges) == 0
+	})
+	return result, cmp.Or(err, decodeError)
+}

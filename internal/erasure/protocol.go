@@ -1,0 +1,123 @@
+package erasure
+
+import (
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/subject"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+// The methods of the controller leader. Each is idempotent, because control.Call retries.
+var (
+	fileMethod           = transport.NewMethod[fileRequest, fileResponse]("erasure.file")
+	addRulesMethod       = transport.NewMethod[subject.Rules, client.RuleSet]("erasure.add_rules")
+	getRulesMethod       = transport.NewMethod[struct{}, client.RuleSet]("erasure.get_rules")
+	readHeadMethod       = transport.NewMethod[struct{}, headResponse]("erasure.read_head")
+	readDeltaMethod      = transport.NewMethod[deltaRequest, tombstone.Delta]("erasure.read_delta")
+	getStatusMethod      = transport.NewMethod[sequenceRequest, statusList]("erasure.get_status")
+	listMethod           = transport.NewMethod[listRequest, listResponse]("erasure.list")
+	getReceiptMethod     = transport.NewMethod[sequenceRequest, client.Receipt]("erasure.get_receipt")
+	recordDownloadMethod = transport.NewMethod[downloadRequest, struct{}]("erasure.record_download")
+)
+
+// readPeerDeltaMethod is served by every node from its own tombstone set.
+var readPeerDeltaMethod = transport.NewMethod[deltaRequest, tombstone.Delta]("erasure.read_peer_delta")
+
+// idempotencyToken holds the keyed digests of an idempotency key and of its payload.
+type idempotencyToken struct {
+	Key     []byte `json:"key"`
+	Payload []byte `json:"payload"`
+}
+
+// filing is an erasure request in which digests have replaced the values.
+type filing struct {
+	Reference string `json:"reference,omitempty"`
+	// Keys is sorted and distinct.
+	Keys []string `json:"keys"`
+	// Digests is the concatenation of the distinct subject digests.
+	Digests []byte            `json:"digests"`
+	Token   *idempotencyToken `json:"token,omitempty"`
+}
+
+// fileRequest is a batch of filings. Its Token is random unless the caller gave the batch a key.
+type fileRequest struct {
+	Token idempotencyToken `json:"token"`
+	// AttemptID tells a retry by control.Call from a second call with the same Token.
+	AttemptID uint64   `json:"attempt_id"`
+	Filings   []filing `json:"filings"`
+}
+
+// fileOutcome is the result of the file command.
+type fileOutcome struct {
+	// Sequences has one element for each filing: 0 if its idempotency key has another payload.
+	Sequences []uint64 `json:"sequences"`
+	// ReplayedThrough is the highest sequence that an earlier call had filed.
+	ReplayedThrough uint64 `json:"replayed_through"`
+}
+
+type fileResponse struct {
+	fileOutcome
+	// Statuses has one entry for each element of Sequences that is not 0.
+	Statuses statusList `json:"statuses"`
+}
+
+type headResponse struct {
+	Sequence uint64 `json:"sequence"`
+}
+
+type sequenceRequest struct {
+	Sequence uint64 `json:"sequence"`
+}
+
+type deltaRequest struct {
+	After uint64 `json:"after"`
+	// Wait asks a peer to fetch the next entry itself if it lacks it.
+	Wait bool `json:"wait,omitempty"`
+}
+
+// statusList holds the statuses of several erasures. Those that wait for the
+// same consumers share one element of Blockages.
+type statusList struct {
+	Entries   []entryStatus `json:"entries"`
+	Blockages []blockage    `json:"blockages"`
+}
+
+type entryStatus struct {
+	Sequence  uint64 `json:"sequence"`
+	Reference string `json:"reference,omitempty"`
+	// The times are Unix nanoseconds.
+	RequestedAt int64 `json:"requested_at"`
+	CompletedAt int64 `json:"completed_at,omitempty"`
+	// BlockageIndex is -1 for a completed erasure.
+	BlockageIndex int `json:"blockage"`
+}
+
+type blockage struct {
+	Reason        string           `json:"reason"`
+	NeedsOperator bool             `json:"needs_operator"`
+	Blockers      []client.Blocker `json:"blockers"`
+	BlockerCount  int              `json:"blocker_count"`
+}
+
+type listRequest struct {
+	State     string `json:"state"`
+	Reference string `json:"reference"`
+	// Through is the highest sequence to list.
+	Through uint64 `json:"through"`
+	Limit   int    `json:"limit"`
+}
+
+type listResponse struct {
+	Statuses statusList `json:"statuses"`
+	// NextThrough is the Through of the next page, or 0.
+	NextThrough uint64 `json:"next_through"`
+}
+
+type downloadRequest struct {
+	Sequences []uint64                `json:"sequences"`
+	Export    client.DownloadedExport `json:"export"`
+}
+
+func convertTime(unixNanoseconds int64) time.Time { return time.Unix(0, unixNanoseconds).UTC() }

@@ -1,0 +1,151 @@
+// Package erasure keeps the erasure ledger in the control group and decides when
+// an erasure is completed. Service runs on the controllers, Client on every node.
+//
+// Invariants:
+//   - Sequences have no gaps. An entry is an erasure or a rule change.
+//   - A subject value and an idempotency key become keyed digests on the node
+//     that received them. Neither reaches a controller or an error (I10).
+//   - The completed stamp is the minimum over every registered consumer, checked
+//     against the registry when it commits (I6). It only advances.
+//   - Every status is read linearizably, so a state never goes back.
+//   - Nothing that a receipt holds changes after its erasure has completed.
+package erasure
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/controller"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/subject"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+// Service is the ledger on one controller. The control group owns its goroutine.
+type Service struct {
+	env        platform.Env
+	group      *control.Group
+	controller *controller.Service
+	metrics    *serviceMetrics
+	tracker    *tracker
+
+	fileCommand     control.Command[fileRequest, fileOutcome]
+	addRulesCommand control.Command[subject.Rules, client.RuleSet]
+	completeCommand control.Command[completeRequest, bool]
+
+	// state is the applied value of stateKey.
+	state        atomic.Pointer[ledgerState]
+	stateChanged platform.Notifier
+}
+
+// NewService registers the commands and methods of the ledger. Call it before group.Start.
+func NewService(env platform.Env, group *control.Group, controllerService *controller.Service) *Service {
+	s := &Service{env: env, group: group, controller: controllerService, tracker: &tracker{registry: controllerService, now: env.Now}}
+	s.state.Store(&ledgerState{})
+	s.metrics = newServiceMetrics(s)
+	s.fileCommand = control.RegisterCommand(group, "erasure.file", s.applyFile)
+	s.addRulesCommand = control.RegisterCommand(group, "erasure.add_rules", s.applyAddRules)
+	s.completeCommand = control.RegisterCommand(group, "erasure.complete", s.applyComplete)
+	recordDownloadCommand := control.RegisterCommand(group, "erasure.record_download", applyRecordDownload)
+
+	control.HandleOnLeader(group, fileMethod, s.handleFile)
+	control.HandleOnLeader(group, addRulesMethod, s.handleAddRules)
+	control.HandleOnLeader(group, recordDownloadMethod, func(ctx context.Context, _ cluster.NodeID, request *downloadRequest) (*struct{}, error) {
+		return recordDownloadCommand.Propose(ctx, request)
+	})
+	// Applied entries are committed and never change, so a delta needs no ReadIndex.
+	control.HandleOnLeader(group, readDeltaMethod, func(_ context.Context, _ cluster.NodeID, request *deltaRequest) (*tombstone.Delta, error) {
+		return readDelta(group, request.After)
+	})
+	control.HandleOnLeader(group, readHeadMethod, func(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*headResponse, error) {
+		if err := group.ReadIndex(ctx); err != nil {
+			return nil, err
+		}
+		state, err := readState(group)
+		return &headResponse{Sequence: state.Head.Sequence}, err
+	})
+	handleRead(group, getRulesMethod, func(reader control.Reader, _ *struct{}) (*client.RuleSet, error) { return readRuleSet(reader) })
+	handleRead(group, getStatusMethod, func(reader control.Reader, request *sequenceRequest) (*statusList, error) {
+		return s.readStatuses(reader, []uint64{request.Sequence})
+	})
+	handleRead(group, listMethod, s.listErasures)
+	handleRead(group, getReceiptMethod, readReceipt)
+
+	group.OnRestore(func() error {
+		state, err := readState(group)
+		if err == nil {
+			s.publishState(state)
+		}
+		return err
+	})
+	group.RunWhileLeader(s.runCompletion)
+	return s
+}
+
+// Head returns the newest sequence that this controller has applied.
+func (s *Service) Head() uint64 { return s.state.Load().Head.Sequence }
+
+func (s *Service) publishState(state ledgerState) {
+	s.state.Store(&state)
+	s.stateChanged.Notify()
+}
+
+// handleRead serves method with a linearizable read of one version of the ledger.
+func handleRead[Request, Response any](group *control.Group, method transport.Method[Request, Response], read func(control.Reader, *Request) (*Response, error)) {
+	control.HandleOnLeader(group, method, func(ctx context.Context, _ cluster.NodeID, request *Request) (response *Response, err error) {
+		if err := group.ReadIndex(ctx); err != nil {
+			return nil, err
+		}
+		err = group.View(func(reader control.Reader) (err error) {
+			response, err = read(reader, request)
+			return err
+		})
+		return response, err
+	})
+}
+
+func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *fileRequest) (*fileResponse, error) {
+	outcome, err := s.fileCommand.Propose(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	sequences := make([]uint64, 0, len(outcome.Sequences))
+	for _, sequence := range outcome.Sequences {
+		if sequence != 0 {
+			sequences = append(sequences, sequence)
+		}
+	}
+	// The command went through the log, so the applied state includes every earlier completion.
+	response := &fileResponse{fileOutcome: *outcome}
+	err = s.group.View(func(reader control.Reader) error {
+		statuses, err := s.readStatuses(reader, sequences)
+		if err == nil {
+			response.Statuses = *statuses
+		}
+		return err
+	})
+	return response, err
+}
+
+// handleAddRules proposes only what is new, since every node sends its configured rules at each boot.
+func (s *Service) handleAddRules(ctx context.Context, _ cluster.NodeID, addition *subject.Rules) (*client.RuleSet, error) {
+	if err := s.group.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	var current *client.RuleSet
+	err := s.group.View(func(reader control.Reader) (err error) {
+		current, err = readRuleSet(reader)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if _, changedKeys, err := current.Extend(*addition); err != nil || len(changedKeys) == 0 {
+		return current, err
+	}
+	return s.addRulesCommand.Propose(ctx, addition)
+}
