@@ -227,3 +227,20 @@ func (c *connection) SetWriteDeadline(deadline time.Time) error {
 
 func (c *connection) LocalAddr() net.Addr  { return c.address }
 func (c *connection) RemoteAddr() net.Addr { return c.peer.address }
+
+// SendQueueBytes returns how many written bytes have not arrived at the peer,
+// as the SIOCOUTQ request does. It is 0 after a reset.
+func (c *connection) SendQueueBytes() int {
+	c.host.network.mutex.Lock()
+	defer c.host.network.mutex.Unlock()
+	if c.isReset || hasPassed(c.getResetArrival()) {
+		return 0
+	}
+	byteCount := 0
+	for _, sent := range c.peer.inbox {
+		if !hasPassed(sent.arrival) || c.peer.host.isStopped() {
+			byteCount += len(sent.data)
+		}
+	}
+	return byteCount
+}
