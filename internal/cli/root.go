@@ -54,6 +54,8 @@ Exit codes: 0 success, 1 failure or negative result, 2 invalid usage or request,
 	root.AddCommand(
 		newInitCommand(),
 		newTokenCommand(),
+		newEraseCommand(),
+		newReceiptCommand(),
 		newVersionCommand(),
 	)
 	return root

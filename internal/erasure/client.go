@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/api"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/membership"
@@ -33,6 +35,9 @@ const (
 	readTimeout = 6 * time.Second
 	// writeTimeout leaves time for a full batch on a slow controller.
 	writeTimeout = 12 * time.Second
+
+	// configurationCaller is what the audit log names for a rule change outside an HTTP request.
+	configurationCaller = "configuration"
 
 	defaultListLimit = 100
 	maxListLimit     = 1000
@@ -107,7 +112,7 @@ func (c *Client) GetRules(ctx context.Context) (*client.RuleSet, error) {
 func (c *Client) AddRules(ctx context.Context, addition subject.Rules) (*client.RuleSet, error) {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	rules, err := control.Call(ctx, c.control, addRulesMethod, &addition)
+	rules, err := control.Call(ctx, c.control, addRulesMethod, &rulesRequest{Addition: addition, Caller: cmp.Or(api.GetCaller(ctx), configurationCaller)})
 	if err != nil {
 		return nil, err
 	}

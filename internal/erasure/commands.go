@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/audit"
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/controller"
 	"github.com/torvik/tombline/internal/record"
@@ -168,7 +171,13 @@ func (s *Service) applyFile(tx *control.Tx, request *fileRequest) (*fileOutcome,
 		outcome.Sequences = append(outcome.Sequences, sequence)
 		batch.Differences, previous = append(batch.Differences, int64(sequence-previous)), sequence
 	}
-	return outcome, errors.Join(writeValue(tx, batchKey, batch), s.commit(writer))
+	if last := writer.state.Head.Sequence; last > outcome.ReplayedThrough {
+		err = audit.Append(tx, audit.Event{
+			Action: audit.ActionErase, Caller: request.Caller, Target: strconv.FormatUint(outcome.ReplayedThrough+1, 10),
+			Details: map[string]string{"last_sequence": strconv.FormatUint(last, 10)},
+		})
+	}
+	return outcome, errors.Join(err, writeValue(tx, batchKey, batch), s.commit(writer))
 }
 
 func (b *batchRecord) replay(request *fileRequest) (*fileOutcome, error) {
@@ -187,17 +196,21 @@ func (b *batchRecord) replay(request *fileRequest) (*fileOutcome, error) {
 	return outcome, nil
 }
 
-func (s *Service) applyAddRules(tx *control.Tx, addition *subject.Rules) (*client.RuleSet, error) {
+func (s *Service) applyAddRules(tx *control.Tx, request *rulesRequest) (*client.RuleSet, error) {
 	writer, err := newLedgerWriter(tx)
 	if err != nil {
 		return nil, err
 	}
-	extended, changedKeys, err := writer.rules.Rules.Extend(*addition)
+	extended, changedKeys, err := writer.rules.Rules.Extend(request.Addition)
 	if err != nil {
 		return nil, err
 	}
 	if len(changedKeys) > 0 {
-		if err := errors.Join(writer.appendRuleChange(extended, changedKeys), s.commit(writer)); err != nil {
+		event := audit.Event{
+			Action: audit.ActionChangeRules, Caller: request.Caller, Target: strconv.FormatUint(writer.state.Head.Sequence+1, 10),
+			Details: map[string]string{"changed_keys": strings.Join(changedKeys, ",")},
+		}
+		if err := errors.Join(writer.appendRuleChange(extended, changedKeys), s.commit(writer), audit.Append(tx, event)); err != nil {
 			return nil, err
 		}
 	}

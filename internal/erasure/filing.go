@@ -13,6 +13,7 @@ import (
 	"unicode"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/api"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
@@ -54,7 +55,7 @@ func (c *Client) File(ctx context.Context, requests []client.ErasureRequest, bat
 		return nil, err
 	}
 	tokens := tokenHasher{mac: hmac.New(sha256.New, c.tokenKey[:])}
-	command := &fileRequest{Token: idempotencyToken{Key: make([]byte, tokenBytes)}, AttemptID: platform.RandomUint64()}
+	command := &fileRequest{Token: idempotencyToken{Key: make([]byte, tokenBytes)}, AttemptID: platform.RandomUint64(), Caller: api.GetCaller(ctx)}
 	_, _ = rand.Read(command.Token.Key) // rand.Read never returns an error.
 	if batchKey != "" {
 		command.Token = *tokens.makeToken("batch", batchKey, requests)
@@ -188,7 +189,7 @@ func (h *tokenHasher) makeToken(namespace, key string, requests []client.Erasure
 	// The key is part of the payload digest, so that equal requests are not linkable through it.
 	h.addFields("payload", key)
 	for _, request := range requests {
-		h.addFields(request.Reference, strconv.FormatBool(request.AllowNewKey), request.IdempotencyKey, strconv.Itoa(len(request.Subjects)))
+		h.addFields(request.Reference, request.IdempotencyKey, strconv.Itoa(len(request.Subjects)))
 		for _, item := range request.Subjects {
 			h.addFields(item.Key, item.Value)
 		}

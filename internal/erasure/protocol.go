@@ -12,7 +12,7 @@ import (
 // The methods of the controller leader. Each is idempotent, because control.Call retries.
 var (
 	fileMethod           = transport.NewMethod[fileRequest, fileResponse]("erasure.file")
-	addRulesMethod       = transport.NewMethod[subject.Rules, client.RuleSet]("erasure.add_rules")
+	addRulesMethod       = transport.NewMethod[rulesRequest, client.RuleSet]("erasure.add_rules")
 	getRulesMethod       = transport.NewMethod[struct{}, client.RuleSet]("erasure.get_rules")
 	readHeadMethod       = transport.NewMethod[struct{}, headResponse]("erasure.read_head")
 	readDeltaMethod      = transport.NewMethod[deltaRequest, tombstone.Delta]("erasure.read_delta")
@@ -47,6 +47,12 @@ type fileRequest struct {
 	// AttemptID tells a retry by control.Call from a second call with the same Token.
 	AttemptID uint64   `json:"attempt_id"`
 	Filings   []filing `json:"filings"`
+	Caller    string   `json:"caller"`
+}
+
+type rulesRequest struct {
+	Addition subject.Rules `json:"addition"`
+	Caller   string        `json:"caller"`
 }
 
 // fileOutcome is the result of the file command.

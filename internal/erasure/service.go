@@ -20,7 +20,6 @@ import (
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/controller"
 	"github.com/torvik/tombline/internal/platform"
-	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/tombstone"
 	"github.com/torvik/tombline/internal/transport"
 )
@@ -34,7 +33,7 @@ type Service struct {
 	tracker    *tracker
 
 	fileCommand     control.Command[fileRequest, fileOutcome]
-	addRulesCommand control.Command[subject.Rules, client.RuleSet]
+	addRulesCommand control.Command[rulesRequest, client.RuleSet]
 	completeCommand control.Command[completeRequest, bool]
 
 	// state is the applied value of stateKey.
@@ -132,7 +131,7 @@ func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *fil
 }
 
 // handleAddRules proposes only what is new, since every node sends its configured rules at each boot.
-func (s *Service) handleAddRules(ctx context.Context, _ cluster.NodeID, addition *subject.Rules) (*client.RuleSet, error) {
+func (s *Service) handleAddRules(ctx context.Context, _ cluster.NodeID, request *rulesRequest) (*client.RuleSet, error) {
 	if err := s.group.ReadIndex(ctx); err != nil {
 		return nil, err
 	}
@@ -144,8 +143,8 @@ func (s *Service) handleAddRules(ctx context.Context, _ cluster.NodeID, addition
 	if err != nil {
 		return nil, err
 	}
-	if _, changedKeys, err := current.Extend(*addition); err != nil || len(changedKeys) == 0 {
+	if _, changedKeys, err := current.Extend(request.Addition); err != nil || len(changedKeys) == 0 {
 		return current, err
 	}
-	return s.addRulesCommand.Propose(ctx, addition)
+	return s.addRulesCommand.Propose(ctx, request)
 }

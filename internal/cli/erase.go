@@ -1,0 +1,256 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torvik/tombline/client"
+)
+
+type eraseFlags struct {
+	reference, idempotencyKey string
+	allowNewKey, wait, dryRun bool
+	timeout                   time.Duration
+	file, resultsFile         string
+	format                    erasureFileOptions
+}
+
+func newEraseCommand() *cobra.Command {
+	var flags eraseFlags
+	command := &cobra.Command{
+		Use:   "erase {KEY=VALUE... | --file FILE}",
+		Short: "Erase every record that names a person",
+		Long: `Erase every record that names a person, and drop those that arrive later. An erasure is permanent.
+
+The KEY=VALUE arguments form one erasure. With --file, each row of a CSV or JSON Lines file is one. Its columns
+are subject keys (user.id, user.email, ...) or the pair "key" and "value", and optionally "reference".
+Running the same file twice files nothing twice. The exit code is 1 if a row was refused.`,
+		Example: `  tombline erase user.id=r-1 device.id=d-9 --reference CASE-1042 --wait
+  tombline erase --file requests.csv --dry-run
+  tombline erase --file requests.csv --column "Rider=user.id" --wait --results results.csv`,
+		Args: cobra.ArbitraryArgs,
+	}
+	options := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		switch {
+		case (flags.file == "") == (len(arguments) == 0):
+			return newUsageError("expected either KEY=VALUE arguments or --file")
+		case flags.file == "" && flags.resultsFile != "":
+			return newUsageError("--results needs --file")
+		}
+		apiClient, err := options.newClient()
+		if err != nil {
+			return err
+		}
+		if flags.file != "" {
+			return eraseFile(command, apiClient, options, flags)
+		}
+		return eraseSubjects(command, apiClient, options, flags, arguments)
+	}
+	flagSet := command.Flags()
+	flagSet.StringVar(&flags.reference, "reference", "", "case number for the receipt, which must not name the person; with --file, for rows without one")
+	flagSet.StringVar(&flags.idempotencyKey, "idempotency-key", "", "a repeated command with this key returns the first erasure")
+	flagSet.BoolVar(&flags.allowNewKey, "allow-new-key", false, "make an unknown key a subject key, permanently")
+	flagSet.BoolVar(&flags.wait, "wait", false, "return when the erasures are completed")
+	flagSet.DurationVar(&flags.timeout, "timeout", 0, "stop waiting after this time (default: no limit)")
+	flagSet.BoolVar(&flags.dryRun, "dry-run", false, "count the matching records and erase nothing; needs the scope query")
+	flagSet.StringVar(&flags.file, "file", "", `CSV or JSON Lines file with one erasure a row, or "-" for standard input`)
+	flagSet.StringVar(&flags.resultsFile, "results", "", "write the result of each row to this CSV file instead of a table")
+	flagSet.StringArrayVar(&flags.format.columnMappings, "column", nil, `NAME=KEY: read column NAME as subject key KEY or as "reference", or skip it with "ignore"; repeatable`)
+	flagSet.BoolVar(&flags.format.ignoreOtherColumns, "ignore-other-columns", false, "skip the columns that are no subject key")
+	flagSet.BoolVar(&flags.format.literal, "literal", false, "accept values that look like the work of a spreadsheet, such as 1.23E+15 or N/A")
+	command.MarkFlagsMutuallyExclusive("dry-run", "wait")
+	command.MarkFlagsMutuallyExclusive("file", "idempotency-key")
+	command.AddCommand(newEraseStatusCommand(options), newEraseListCommand(options))
+	return command
+}
+
+func eraseSubjects(command *cobra.Command, apiClient *client.Client, options *clientOptions, flags eraseFlags, arguments []string) error {
+	ctx := command.Context()
+	request := client.ErasureRequest{Reference: flags.reference, AllowNewKey: flags.allowNewKey, IdempotencyKey: flags.idempotencyKey}
+	for index, argument := range arguments {
+		key, value, found := strings.Cut(argument, "=")
+		if !found || key == "" || strings.TrimSpace(value) == "" {
+			return newUsageError("argument %d is not KEY=VALUE, such as user.id=r-1", index+1)
+		}
+		request.Subjects = append(request.Subjects, client.Subject{Key: key, Value: value})
+	}
+	if flags.dryRun {
+		rules, err := apiClient.GetRules(ctx)
+		if err != nil {
+			return err
+		}
+		if err := checkSubjectKeys(listKeySpellings(rules.Rules), request); err != nil {
+			return newUsageError("%w", err)
+		}
+		matchCount, err := countMatches(ctx, apiClient, request.Subjects)
+		if err != nil {
+			return err
+		}
+		if options.json {
+			return printJSON(command.OutOrStdout(), map[string]uint64{"match_count": matchCount})
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%s records match. Nothing was erased.\n", formatCount(matchCount))
+		return err
+	}
+	erasure, err := apiClient.FileErasure(ctx, request)
+	if err != nil {
+		return err
+	}
+	return showErasure(command, apiClient, options, erasure, flags)
+}
+
+// showErasure prints erasure, after waiting for it if flags say so. It prints the last status even if the wait fails.
+func showErasure(command *cobra.Command, apiClient *client.Client, options *clientOptions, erasure *client.Erasure, flags eraseFlags) error {
+	var waitError error
+	if flags.wait && erasure.State != client.ErasureCompleted {
+		fmt.Fprintf(command.ErrOrStderr(), "Waiting for erasure %s to complete.\n", erasure.ID)
+		ctx, cancel := withOptionalTimeout(command.Context(), flags.timeout)
+		defer cancel()
+		var latest *client.Erasure
+		if latest, waitError = apiClient.WaitForErasure(ctx, erasure.ID); latest != nil {
+			erasure = latest
+		}
+	}
+	if options.json {
+		return errors.Join(printJSON(command.OutOrStdout(), erasure), waitError)
+	}
+	return errors.Join(printErasure(command.OutOrStdout(), erasure), waitError)
+}
+
+func withOptionalTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if timeout <= 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, timeout)
+}
+
+func printErasure(output io.Writer, erasure *client.Erasure) error {
+	fields := newTable(output)
+	fields.addRow("ID:", erasure.ID)
+	fields.addRow("Reference:", erasure.Reference)
+	fields.addRow("State:", erasure.State)
+	fields.addRow("Requested:", erasure.RequestedAt.Format(time.RFC3339))
+	if erasure.CompletedAt != nil {
+		fields.addRow("Completed:", erasure.CompletedAt.Format(time.RFC3339))
+	} else {
+		fields.addRow("Reason:", erasure.Reason)
+		fields.addRow("Needs operator:", erasure.NeedsOperator)
+	}
+	if err := fields.flush(); err != nil || !erasure.NeedsOperator {
+		return err
+	}
+	fmt.Fprintln(output)
+	blockers := newTable(output, "CONSUMER", "NODE", "PARTITION", "CAUSE", "SINCE")
+	var actions []string
+	for _, blocker := range erasure.Blockers {
+		partition := ""
+		if blocker.Partition != nil {
+			partition = fmt.Sprint(*blocker.Partition)
+		}
+		blockers.addRow(blocker.Consumer, blocker.Node, partition, blocker.Cause, formatRelativeTime(blocker.Since, time.Now()))
+		if action := blocker.Node + ": " + blocker.Action; !slices.Contains(actions, action) {
+			actions = append(actions, action)
+		}
+	}
+	if err := blockers.flush(); err != nil {
+		return err
+	}
+	if hiddenCount := erasure.BlockerCount - len(erasure.Blockers); hiddenCount > 0 {
+		fmt.Fprintf(output, "... and %s more\n", formatCount(hiddenCount))
+	}
+	_, err := fmt.Fprintf(output, "\nActions:\n  %s\n", strings.Join(actions, "\n  "))
+	return err
+}
+
+func newEraseStatusCommand(options *clientOptions) *cobra.Command {
+	var flags eraseFlags
+	var showsDrops bool
+	command := &cobra.Command{
+		Use:   "status ID",
+		Short: "Show the state of an erasure and what blocks it",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			apiClient, err := options.newClient()
+			if err != nil {
+				return err
+			}
+			if showsDrops {
+				return showDrops(command, apiClient, options, arguments[0])
+			}
+			erasure, err := apiClient.GetErasure(command.Context(), arguments[0])
+			if err != nil {
+				return err
+			}
+			return showErasure(command, apiClient, options, erasure, flags)
+		},
+	}
+	command.Flags().BoolVar(&flags.wait, "wait", false, "return when the erasure is completed")
+	command.Flags().DurationVar(&flags.timeout, "timeout", 0, "stop waiting after this time (default: no limit)")
+	command.Flags().BoolVar(&showsDrops, "drops", false, "show how many later arrivals the erasure has dropped instead")
+	command.MarkFlagsMutuallyExclusive("drops", "wait")
+	return command
+}
+
+func showDrops(command *cobra.Command, apiClient *client.Client, options *clientOptions, id string) error {
+	count, err := apiClient.GetDroppedRecordCount(command.Context(), id)
+	if err != nil {
+		return err
+	}
+	if options.json {
+		return printJSON(command.OutOrStdout(), client.ErasureDrops{DroppedRecordCount: count})
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "%s later records were dropped.\n", formatCount(count))
+	return err
+}
+
+func newEraseListCommand(options *clientOptions) *cobra.Command {
+	var filter client.ErasureFilter
+	var limit int
+	command := &cobra.Command{
+		Use:   "list",
+		Short: "List erasures, newest first",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if limit < 1 {
+				return newUsageError("--limit is %d, expected at least 1", limit)
+			}
+			apiClient, err := options.newClient()
+			if err != nil {
+				return err
+			}
+			listed := client.ErasurePage{Erasures: []client.Erasure{}, NextCursor: &filter.Cursor}
+			for listed.NextCursor != nil && len(listed.Erasures) < limit {
+				filter.Cursor, filter.Limit = *listed.NextCursor, limit-len(listed.Erasures)
+				page, err := apiClient.ListErasures(command.Context(), filter)
+				if err != nil {
+					return err
+				}
+				listed.Erasures, listed.NextCursor = append(listed.Erasures, page.Erasures...), page.NextCursor
+			}
+			if options.json {
+				return printJSON(command.OutOrStdout(), listed)
+			}
+			rows := newTable(command.OutOrStdout(), "ID", "STATE", "REFERENCE", "REQUESTED", "REASON")
+			for _, erasure := range listed.Erasures {
+				rows.addRow(erasure.ID, erasure.State, erasure.Reference, formatRelativeTime(erasure.RequestedAt, time.Now()), erasure.Reason)
+			}
+			if err = rows.flush(); listed.NextCursor != nil {
+				fmt.Fprintf(command.ErrOrStderr(), "There are more: continue with --cursor %s.\n", *listed.NextCursor)
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&filter.State, "state", "", "list only blocked or completed erasures")
+	command.Flags().StringVar(&filter.Reference, "reference", "", "list only erasures with this reference")
+	command.Flags().StringVar(&filter.Cursor, "cursor", "", "continue an earlier list")
+	command.Flags().IntVar(&limit, "limit", 50, "number of erasures to list")
+	return command
+}
