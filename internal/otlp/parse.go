@@ -105,10 +105,15 @@ func (p *parser) appendHeader(message *wire.Message, data []byte, omitted uint32
 	if err == nil {
 		p.buffer = extended
 	} else if cause, ok := errors.AsType[rejection](err); ok {
+		p.discardAppended(extended)
 		p.inherited.cause, err = cause, nil
 	}
 	return err
 }
+
+// discardAppended drops what extended has beyond p.buffer but keeps its
+// capacity: otherwise each failed record could copy the whole buffer.
+func (p *parser) discardAppended(extended []byte) { p.buffer = extended[:len(p.buffer)] }
 
 func (p *parser) parseResourceGroup(data []byte) error {
 	p.inherited.cause = ""
@@ -207,6 +212,7 @@ func (p *parser) parseRecord(layout *layout, data []byte) error {
 		extended, err := appendCanonical(p.buffer, layout.message, data, 0, 0)
 		if cause, ok := errors.AsType[rejection](err); ok {
 			p.rows = p.rows[:len(p.rows)-1]
+			p.discardAppended(extended)
 			return p.rejectRecord(cause)
 		} else if err != nil {
 			return err

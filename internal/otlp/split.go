@@ -81,13 +81,14 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 	var seen uint32
 	var secondTime uint64
 	var statusMessage []byte
-	// restFields spans the fields that belong to Rest, and may include others.
+	// data[restStart:restEnd] spans the fields that belong to Rest, and may include others.
 	restStart, restEnd, attributeCount := 0, 0, 0
 	for offset := 0; offset < len(data); {
 		tag, scalar, payload, size := wire.ReadField(data[offset:])
 		descriptor := layout.message.FindDescriptor(tag.Number())
 		if size == 0 || descriptor == nil || descriptor.Tag != tag || seen&descriptor.Conflicts != 0 ||
 			!isCanonicalValue(descriptor, scalar, payload, size, 0) {
+			p.discardAppended(buffer)
 			return false
 		}
 		seen |= descriptor.Conflicts
@@ -123,6 +124,7 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 		offset += size
 	}
 	if attributeCount > MaxAttributeCount {
+		p.discardAppended(buffer)
 		return false
 	}
 	row.Attributes = record.SliceFrom(buffer, len(p.buffer))

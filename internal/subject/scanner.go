@@ -75,39 +75,40 @@ func (s *scanner) appendSubjects(dst []record.SubjectDigest, row *record.Row) []
 	s.scanShared(&s.name, nil, row.Name)
 	s.scanShared(&s.scope, envelope.ScopeGroup, row.Scope)
 	s.scanShared(&s.resource, envelope.ResourceGroup, row.Resource)
-	return appendDistinct(dst, s.findings)
+	for _, found := range removeDuplicates(s.findings) {
+		dst = append(dst, found.digest)
+	}
+	return dst
 }
 
-// appendDistinct appends each digest of findings once, starting with the first one of the lowest rank.
-func appendDistinct(dst []record.SubjectDigest, findings []finding) []record.SubjectDigest {
-	if len(findings) == 0 {
-		return dst
+// removeDuplicates keeps one finding of each digest, starting with the first one of the lowest rank.
+func removeDuplicates(findings []finding) []finding {
+	if len(findings) < 2 {
+		return findings
 	}
-	best := &findings[0]
+	best := 0
 	for index := range findings {
-		if findings[index].rank < best.rank {
-			best = &findings[index]
+		if findings[index].rank < findings[best].rank {
+			best = index
 		}
 	}
-	start := len(dst)
-	dst = append(dst, best.digest)
-	const maxLinearSearchCount = 32
-	if len(findings) <= maxLinearSearchCount {
-		for index := range findings {
-			if !slices.Contains(dst[start:], findings[index].digest) {
-				dst = append(dst, findings[index].digest)
-			}
-		}
-		return dst
+	findings[0], findings[best] = findings[best], findings[0]
+	// A search of kept takes quadratic time, so many findings use a map.
+	const maxSearchCount = 32
+	var isKept map[record.SubjectDigest]bool
+	if len(findings) > maxSearchCount {
+		isKept = map[record.SubjectDigest]bool{findings[0].digest: true}
 	}
-	for index := range findings {
-		if findings[index].digest != best.digest {
-			dst = append(dst, findings[index].digest)
+	kept := findings[:1]
+	for _, found := range findings[1:] {
+		if isKept == nil && slices.ContainsFunc(kept, func(other finding) bool { return other.digest == found.digest }) || isKept[found.digest] {
+			continue
+		}
+		if kept = append(kept, found); isKept != nil {
+			isKept[found.digest] = true
 		}
 	}
-	others := dst[start+1:]
-	slices.SortFunc(others, func(first, second record.SubjectDigest) int { return slices.Compare(first[:], second[:]) })
-	return dst[:start+1+len(slices.Compact(others))]
+	return kept
 }
 
 // scanShared scans content as a message, or as text if message is nil, unless field has its findings.
@@ -126,6 +127,7 @@ func (s *scanner) scanShared(field *sharedField, message *wire.Message, content 
 	} else {
 		s.scanMessage(message, content)
 	}
+	s.findings = s.findings[:start+len(removeDuplicates(s.findings[start:]))]
 	field.content, field.findings = content, append(field.findings[:0], s.findings[start:]...)
 }
 

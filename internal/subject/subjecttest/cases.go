@@ -1,0 +1,277 @@
+// Package subjecttest lists each location and spelling of docs/matching.md,
+// with near misses, as OTLP requests. Each case has a subject of its own, so
+// one cluster can run them all at once.
+package subjecttest
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/subject"
+)
+
+const (
+	// NameKey is the record attribute that holds Case.Name.
+	NameKey = "test.case"
+	// ServiceName is the service.name of every case.
+	ServiceName = "subjecttest"
+)
+
+// Case is a request with one record, and a subject to erase.
+type Case struct {
+	// Name is unique within one list.
+	Name   string
+	Signal record.Signal
+	// Request is a protobuf Export*ServiceRequest.
+	Request []byte
+	// Key, which may be an alias, and Value are the subject.
+	Key, Value string
+	// IsErased is true if erasing the subject removes the record, and false if it must survive.
+	IsErased bool
+	// NeedsOperatorRules is true if the case holds only once OperatorRules are added.
+	NeedsOperatorRules bool
+}
+
+// OperatorRules returns the addition to the default rules that some cases need.
+func OperatorRules() subject.Rules {
+	return subject.Rules{
+		Keys: []subject.KeyRule{{Key: "user.id", Aliases: []string{"uid"}}, {Key: "driver.id", Aliases: []string{"driverId"}}},
+		Markers: []subject.Marker{
+			{Key: "user.id", Kind: subject.MarkerAfter, Text: "/riders/"},
+			{Key: "user.id", Kind: subject.MarkerPrefix, Text: "rider_"},
+		},
+	}
+}
+
+// ListCases returns the cases with records at eventTime. Lists with different seeds have no subject in common.
+func ListCases(seed uint16, eventTime time.Time) []Case {
+	b := builder{seed: seed, eventTime: uint64(eventTime.UnixNano())}
+	b.addLocations()
+	b.addKeys()
+	b.addValues()
+	b.addStructures()
+	b.addTexts()
+	b.addOperatorRules()
+	return b.cases
+}
+
+const erased, survives = true, false
+
+type builder struct {
+	seed               uint16
+	eventTime          uint64
+	needsOperatorRules bool
+	cases              []Case
+}
+
+// getNumber returns a number of 10 digits that only the next case uses.
+func (b *builder) getNumber() int64 { return 1e9 + int64(b.seed)*1e4 + int64(len(b.cases)) }
+
+// expand replaces $N in template with getNumber, and $V with "r-" and that number.
+func (b *builder) expand(template string) string {
+	number := strconv.FormatInt(b.getNumber(), 10)
+	return strings.NewReplacer("$N", number, "$V", "r-"+number).Replace(template)
+}
+
+func (b *builder) addCase(name string, isErased bool, key, valueTemplate string, r *request) {
+	if !isErased {
+		name += "/near_miss"
+	}
+	attributes := r.attributeLocations[0].attributes
+	*attributes = append(*attributes, newAttributes(NameKey, name)...)
+	body, err := proto.Marshal(r.message)
+	if err != nil {
+		panic(fmt.Errorf("marshal case %s: %w", name, err))
+	}
+	b.cases = append(b.cases, Case{name, r.signal, body, key, b.expand(valueTemplate), isErased, b.needsOperatorRules})
+}
+
+// addAttributes adds a span with keysAndValues. Their strings, at any depth, are templates.
+func (b *builder) addAttributes(name string, isErased bool, key, valueTemplate string, keysAndValues ...any) {
+	r := newRequest("span", b.eventTime)
+	*r.attributeLocations[0].attributes = newAttributes(b.expandValue(keysAndValues).([]any)...)
+	b.addCase(name, isErased, key, valueTemplate, r)
+}
+
+// addBody adds a log record with body, whose strings are templates.
+func (b *builder) addBody(name string, isErased bool, key, valueTemplate string, body any) {
+	r := newRequest("log", b.eventTime)
+	r.log.Body = newValue(b.expandValue(body))
+	b.addCase(name, isErased, key, valueTemplate, r)
+}
+
+func (b *builder) expandValue(value any) any {
+	switch value := value.(type) {
+	case string:
+		return b.expand(value)
+	case []byte:
+		return []byte(b.expand(string(value)))
+	case entries:
+		return entries(b.expandValue([]any(value)).([]any))
+	case []any:
+		expanded := make([]any, len(value))
+		for index, element := range value {
+			expanded[index] = b.expandValue(element)
+		}
+		return expanded
+	}
+	return value
+}
+
+func (b *builder) addLocations() {
+	for _, requestType := range requestTypes {
+		for _, variant := range []struct {
+			isErased bool
+			value    string
+		}{{erased, "$V"}, {survives, "$V0"}} {
+			for index, location := range newRequest(requestType, 0).attributeLocations {
+				r := newRequest(requestType, b.eventTime)
+				attributes := r.attributeLocations[index].attributes
+				*attributes = append(*attributes, newAttributes("user.id", b.expand(variant.value))...)
+				b.addCase("location/"+requestType+"/"+location.name, variant.isErased, "user.id", "$V", r)
+			}
+			for index, location := range newRequest(requestType, 0).textLocations {
+				r := newRequest(requestType, b.eventTime)
+				*r.textLocations[index].text = b.expand("for user_id=" + variant.value)
+				b.addCase("location/"+requestType+"/"+location.name, variant.isErased, "user.id", "$V", r)
+			}
+		}
+	}
+}
+
+func (b *builder) addKeys() {
+	for _, key := range []string{"user.id", "user.email", "user.name", "user.hash", "enduser.pseudo.id", "device.id", "session.id", "app.installation.id"} {
+		b.addAttributes("key/"+key, erased, key, "$V", key, "$V")
+		b.addBody("key_in_text/"+key, erased, key, "$V", key+"=$V")
+	}
+	for _, alias := range []string{"enduser.id", "user_id", "userId"} {
+		b.addAttributes("alias_in_record/"+alias, erased, "user.id", "$V", alias, "$V")
+		b.addAttributes("alias_in_erasure/"+alias, erased, alias, "$V", "user.id", "$V")
+		b.addBody("alias_in_text/"+alias, erased, "user.id", "$V", alias+"=$V")
+	}
+	for _, key := range []string{"device.id", "trip.id", "id", "user.ids", "parent_user_id", "User.Id", "app.user.id"} {
+		b.addAttributes("other_key/"+key, survives, "user.id", "$V", key, "$V")
+	}
+}
+
+func (b *builder) addValues() {
+	const uuid = "abcdef01-2345-6789-abcd-ef$N"
+	b.addAttributes("value/spaces_in_record", erased, "user.id", "$V", "user.id", " \t$V\n")
+	b.addAttributes("value/spaces_in_erasure", erased, "user.id", " $V ", "user.id", "$V")
+	b.addAttributes("value/bytes", erased, "user.id", "$V", "user.id", []byte("$V"))
+	b.addAttributes("value/integer", erased, "user.id", "$N", "user.id", b.getNumber())
+	b.addAttributes("value/negative_integer", erased, "user.id", "-$N", "user.id", -b.getNumber())
+	b.addAttributes("value/double", erased, "user.id", "$N", "user.id", float64(b.getNumber()))
+	b.addAttributes("value/uuid_in_record", erased, "device.id", uuid, "device.id", strings.ToUpper(uuid))
+	b.addAttributes("value/uuid_in_erasure", erased, "user.id", strings.ToUpper(uuid), "user.id", uuid)
+	b.addAttributes("value/email", erased, "user.email", "ada.$N@EXAMPLE.com", "user.email", "Ada.$N@example.COM")
+	b.addAttributes("value/non_ascii_email", erased, "user.email", "åsa$N@example.com", "user.email", "Åsa$N@example.com")
+	b.addAttributes("value/long", erased, "session.id", strings.Repeat("x", 2000)+"$N", "session.id", strings.Repeat("x", 2000)+"$N")
+	b.addAttributes("value/fraction", survives, "user.id", "$N", "user.id", float64(b.getNumber())+0.5)
+	b.addAttributes("value/leading_zero", survives, "user.id", "$N", "user.id", "0$N")
+	b.addAttributes("value/letter_case", survives, "user.id", "$V", "user.id", "R-$N")
+	b.addAttributes("value/hex_letter_case", survives, "user.hash", "abcdef$N", "user.hash", "ABCDEF$N")
+	b.addAttributes("value/prefix", survives, "user.id", "$V", "user.id", "x$V")
+	b.addAttributes("value/two_words", survives, "user.id", "$V", "user.id", "$V x")
+}
+
+func (b *builder) addStructures() {
+	for _, structure := range []struct {
+		name     string
+		isErased bool
+		entries  entries
+	}{
+		{"duplicate_first", erased, entries{"user.id", "$V", "user.id", "other"}},
+		{"duplicate_last", erased, entries{"user.id", "other", "user.id", "$V"}},
+		{"array_element", erased, entries{"user.id", []any{"other", "$V"}}},
+		{"nested_array_element", erased, entries{"user.id", []any{[]any{"other", "$V"}}}},
+		{"inner_key", erased, entries{"context", entries{"user.id", "$V"}}},
+		{"dotted_path", erased, entries{"user", entries{"id", "$V"}}},
+		{"inner_dotted_path", erased, entries{"request", entries{"user", entries{"id", "$V"}}}},
+		{"path_through_array", erased, entries{"user", []any{entries{"id", "other"}, entries{"id", "$V"}}}},
+		{"map_in_array", erased, entries{"passengers", []any{entries{"userId", "$V"}}}},
+		{"text_in_value", erased, entries{"url.full", "https://example.com/trips?user_id=$V&page=2"}},
+		{"text_in_array", erased, entries{"http.request.header.cookie", []any{"a=b; userId=$V; c=d"}}},
+		{"text_in_bytes", erased, entries{"payload", []byte("\xff\x00 user_id=$V")}},
+		{"text_in_key", erased, entries{"cache/user_id=$V", "hit"}},
+		{"other_path", survives, entries{"trip", entries{"id", "$V"}}},
+		{"longer_path", survives, entries{"user", entries{"trip", entries{"id", "$V"}}}},
+		{"sibling_of_path", survives, entries{"user", entries{"age", "30"}, "id", "$V"}},
+		{"other_array", survives, entries{"trips", []any{"user.id", "$V"}}},
+	} {
+		b.addAttributes("attributes/"+structure.name, structure.isErased, "user.id", "$V", structure.entries...)
+		b.addBody("body/"+structure.name, structure.isErased, "user.id", "$V", structure.entries)
+	}
+	b.addBody("body/array", erased, "user.id", "$V", []any{"first", entries{"user.id", "$V"}})
+	b.addBody("body/three_part_path", erased, "app.installation.id", "$V", entries{"app", entries{"installation", entries{"id", "$V"}}})
+}
+
+func (b *builder) addTexts() {
+	matches := []string{
+		`user.id=$V`, `GET /trips?user_id=$V&page=2`, `{"userId": "$V"}`, `{"userId":"$V","a":1}`, `{'user_id': '$V'}`,
+		`user_id = $V`, `user_id: $V`, `user_id="$V"`, `user_id=" $V "`, `user_id $V`, `user_id => "$V"`, `params["user_id"]=$V`,
+		`<userId>$V</userId>`, `/user_id/$V/trips`, `--user_id=$V`, `request.userId=$V`, `user_id=[$V]`, `user_id=“$V”`,
+		`"user_id": ["other", "$V"]`, `user_id=[other, $V]`, `user_id="$V`, `user_id=other user_id=$V`,
+		`{"user": {"name": "x", "id": "$V"}}`, `request {"a": {"user": [{"id": "$V"}]}`,
+		`user_id=$V.`, `user_id=$V. Next`, `user_id=$V!`, `user_id=$V...`, `(user_id=$V.)`, "user_id=$V\u00a0next",
+		`{\"userId\":\"$V\"}`, `{\\\"userId\\\":\\\"$V\\\"}`, `"user\u005fid":"r\u002d$N"`, `line\nuser_id=$V\nline`,
+		`?user_id=r%2D$N`, `next=%2Ftrips%3Fuser_id%3D$V%26a`, `user_id%253D$V`, `%7B%22userId%22%3A%22$V%22%7D`,
+		`{"url":"\/trips?a=1\u0026user_id=r%2d$N"}`, `100% \ user_id=$V`,
+	}
+	for _, delimiter := range " \t\n()[]{}<>\"',;:&/?#|" {
+		matches = append(matches, "user_id=$V"+string(delimiter)+"next")
+	}
+	for index, text := range matches {
+		b.addBody(fmt.Sprintf("text/%d", index), erased, "user.id", "$V", text)
+	}
+	for index, text := range []string{
+		`$V`, `rider $V arrived`, `user_id=$V0`, `user_id=x$V`, `user_id=$V-2`, `user_id=$V_2`, `user_id=$V@x`, `user_id=$V.2`, `user_id=$V!2`,
+		`user_id=R-$N`, `device.id=$V`, `parent_user_id=$V`, `xuser.id=$V`, `user_ids=$V`, `user_id$V`, `user_id=other $V`,
+		`user_id=other&trip=$V`, `user_id="$V x"`, `user_id="$V,x"`, `"userId":"$V\"x"`, `user_id=$V%30`, `{"trip": {"id": "$V"}, "user": {}}`,
+	} {
+		b.addBody(fmt.Sprintf("text/%d", index), survives, "user.id", "$V", text)
+	}
+	for index, text := range []struct {
+		isErased         bool
+		key, value, body string
+	}{
+		{erased, "user.id", "auth0|$N", "user_id=auth0|$N signed in"},
+		{erased, "user.id", "urn:torvik:rider:$N", "user_id=urn:torvik:rider:$N signed in"},
+		{survives, "user.id", "a:b:c:d:$N", "user_id=a:b:c:d:$N"},
+		{erased, "user.id", "a:b:c:d:$N", `user_id="a:b:c:d:$N"`},
+		{erased, "user.id", `a"$N`, `"userId":"a\"$N"`},
+		{erased, "user.id", "$N", `{"userId":$N}`},
+		{erased, "user.id", "$N", `{"userId":$N.0}`},
+		{survives, "user.id", "$N", `{"userId":$N.5}`},
+		{erased, "user.id", "$N==", "user_id=$N== done"},
+		{erased, "user.name", "Ada $N Lovelace", "user.name=Ada $N Lovelace, signed in"},
+		{erased, "user.name", "Ada $N", "?user.name=Ada+$N&a"},
+		{erased, "user.name", "Åsa😀$N", `"user.name":"\u00c5sa\ud83d\ude00$N"`},
+		{erased, "user.email", "ada+$N@example.com", "sent to user.email=Ada+$N@Example.com."},
+		{erased, "user.email", "ada$N@example.com", "?user.email=ADA$N%40example.com"},
+		{survives, "user.email", "ada$N@example.com", "user.email=ada$N@example.com.au"},
+	} {
+		b.addBody(fmt.Sprintf("text_value/%d", index), text.isErased, text.key, text.value, text.body)
+	}
+}
+
+func (b *builder) addOperatorRules() {
+	b.needsOperatorRules = true
+	b.addAttributes("operator/key", erased, "driver.id", "$V", "driver.id", "$V")
+	b.addAttributes("operator/key", survives, "driver.id", "$V", "user.id", "$V")
+	b.addAttributes("operator/alias", erased, "user.id", "$V", "uid", "$V")
+	b.addBody("operator/alias_in_text", erased, "driver.id", "$V", "driverId=$V")
+	b.addBody("operator/short_alias_in_text", erased, "user.id", "$V", "?uid=$V")
+	b.addBody("operator/short_alias_in_text", survives, "user.id", "$V", "?uuid=$V")
+	b.addAttributes("operator/after", erased, "user.id", "$V", "url.path", "/v1/riders/$V/trips")
+	b.addAttributes("operator/after", survives, "user.id", "$V", "url.path", "/v1/riders/other/$V")
+	b.addBody("operator/after_escaped", erased, "user.id", "$V", "next=%2Friders%2F$V")
+	b.addBody("operator/prefix", erased, "user.id", "rider_$N", "charged rider_$N, twice")
+	b.addBody("operator/prefix", survives, "user.id", "rider_$N", "charged outrider_$N")
+	b.addAttributes("operator/prefix_as_value", erased, "user.id", "rider_$N", "messaging.kafka.message.key", "rider_$N")
+}
