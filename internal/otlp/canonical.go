@@ -143,10 +143,12 @@ type occurrences struct {
 	lastEnd [wire.MaxFieldNumber + 1]int
 	// duplicated has bit n set if field n occurs more than once.
 	duplicated uint32
+	// The known fields that are not omitted are between keptStart and keptEnd.
+	keptStart, keptEnd int
 }
 
 // scanOccurrences fills found from data, and checks the framing and the wire types of its fields.
-func scanOccurrences(found *occurrences, message *wire.Message, data []byte) error {
+func scanOccurrences(found *occurrences, message *wire.Message, data []byte, omitted uint32) error {
 	for offset := 0; offset < len(data); {
 		tag, _, _, size := wire.ReadField(data[offset:])
 		if size == 0 {
@@ -160,6 +162,12 @@ func scanOccurrences(found *occurrences, message *wire.Message, data []byte) err
 		if tag != descriptor.Tag && tag.Type() != descriptor.Kind.Type() {
 			return status.Errorf(status.InvalidArgument, "invalid OTLP protobuf: field %s has wire type %d, expected %d",
 				descriptor.Name, tag.Type(), descriptor.Tag.Type())
+		}
+		if omitted&(1<<descriptor.Number) == 0 {
+			if found.keptEnd == 0 {
+				found.keptStart = offset - size
+			}
+			found.keptEnd = offset
 		}
 		if descriptor.Label == wire.Oneof {
 			found.lastEnd[0] = offset
@@ -184,8 +192,8 @@ func appendCanonical(dst []byte, message *wire.Message, data []byte, depth int, 
 		}
 	}
 	var found occurrences
-	err := scanOccurrences(&found, message, data)
-	for offset, attributeCount := 0, 0; offset < len(data) && err == nil; {
+	err := scanOccurrences(&found, message, data, omitted)
+	for offset, attributeCount := found.keptStart, 0; offset < found.keptEnd && err == nil; {
 		tag, scalar, payload, size := wire.ReadField(data[offset:])
 		offset += size
 		number := tag.Number()
@@ -225,10 +233,12 @@ func appendCanonicalField(dst []byte, descriptor *wire.Descriptor, scalar uint64
 		// Checking at every depth would take time proportional to size times depth.
 		return wire.AppendBytes(dst, descriptor.Number, payload), nil
 	}
+	fieldStart := len(dst)
 	dst, field := wire.BeginField(dst, descriptor.Number, len(payload))
+	payloadStart := len(dst)
 	dst, err := appendCanonical(dst, descriptor.Message, payload, depth, 0)
-	if err != nil {
-		return dst, err
+	if err != nil || descriptor.Label == wire.Singular && len(dst) == payloadStart {
+		return dst[:fieldStart], err
 	}
 	return wire.EndField(dst, field), nil
 }
@@ -240,7 +250,7 @@ func mergeOccurrences(descriptor *wire.Descriptor, data []byte) (merged []byte, 
 			continue
 		}
 		var found occurrences
-		if err := scanOccurrences(&found, descriptor.Message, field.Payload); err != nil {
+		if err := scanOccurrences(&found, descriptor.Message, field.Payload, 0); err != nil {
 			return nil, err
 		}
 		if descriptor.Message != wire.AnyValue {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"unicode/utf8"
 
@@ -40,24 +41,26 @@ func checkRecords(t *testing.T, actual []string, err error, expected []string) {
 func checkAgainstPdata(t *testing.T, signal record.Signal, body []byte) []byte {
 	original := slices.Clone(body)
 	var batch record.Batch
-	result, err := otlp.Parse(&batch, signal, body)
+	_, err := otlp.Parse(&batch, signal, body)
 	if !bytes.Equal(body, original) {
 		t.Fatal("Parse modified the body")
 	}
 	expected, pdataErr := describeProto(signal, body)
 	if err != nil {
-		if !status.Is(err, status.InvalidArgument) || pdataErr == nil && isWellFormed(getRequestDescriptor(signal), body) {
+		if !status.Is(err, status.InvalidArgument) || pdataErr == nil && isComparable(getRequestDescriptor(signal), body) {
 			t.Fatalf("Parse: %v; pdata: %v", err, pdataErr)
 		}
 		return nil
 	}
 	encoded := otlp.AppendRequest(nil, signal, batch.Rows)
 	actual, err := describeProto(signal, encoded)
+	if err != nil && strings.Contains(err.Error(), "recursion depth") {
+		return encoded // The nesting limit of pdata is below MaxNestingDepth.
+	}
 	if err != nil || len(actual) != len(batch.Rows) {
 		t.Fatalf("pdata decodes %d rows as %d records with error %v", len(batch.Rows), len(actual), err)
 	}
-	isTooDeep := result.RejectedCount > 0 && len(body) > 4*otlp.MaxNestingDepth && bytes.Contains([]byte(result.RejectedCause), []byte("nested"))
-	if pdataErr == nil && !isTooDeep && isWellFormed(getRequestDescriptor(signal), body) {
+	if pdataErr == nil && isComparable(getRequestDescriptor(signal), body) {
 		checkRecords(t, actual, nil, expected)
 	}
 	if rows, _ := parseRows(t, signal, encoded); !bytes.Equal(otlp.AppendRequest(nil, signal, rows), encoded) {
@@ -83,7 +86,7 @@ func checkAgainstPdata(t *testing.T, signal record.Signal, body []byte) []byte {
 func TestParseMatchesPdata(t *testing.T) {
 	for _, isIrregular := range []bool{false, true} {
 		forEachGeneratedRequest(generator{isIrregular: isIrregular}, 300, func(signal record.Signal, body []byte) {
-			if _, err := describeProto(signal, body); err != nil || !isWellFormed(getRequestDescriptor(signal), body) {
+			if _, err := describeProto(signal, body); err != nil || !isComparable(getRequestDescriptor(signal), body) {
 				t.Fatalf("the generated request is invalid: %v", err)
 			}
 			if bytes.Contains(checkAgainstPdata(t, signal, body), []byte(hiddenText)) {

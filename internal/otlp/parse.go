@@ -72,7 +72,7 @@ func Parse(dst *record.Batch, signal record.Signal, body []byte) (ParseResult, e
 }
 
 func (p *parser) parseRequest(body []byte) error {
-	if err := scanOccurrences(new(occurrences), p.inherited.signal.Envelope().Request, body); err != nil {
+	if err := scanOccurrences(new(occurrences), p.inherited.signal.Envelope().Request, body, 0); err != nil {
 		return err
 	}
 	return forEachPayload(body, resourceGroupsNumber, p.parseResourceGroup)
@@ -151,7 +151,7 @@ func (p *parser) parseScopeGroup(data []byte) error {
 }
 
 func (p *parser) parseMetric(scope, metric []byte) error {
-	if err := scanOccurrences(new(occurrences), wire.Metric, metric); err != nil {
+	if err := scanOccurrences(new(occurrences), wire.Metric, metric, 0); err != nil {
 		return err
 	}
 	var name, data []byte

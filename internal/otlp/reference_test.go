@@ -127,6 +127,10 @@ func isID(field protoreflect.FieldDescriptor) bool {
 	return strings.HasSuffix(string(field.Name()), "_id")
 }
 
+func isPackedFixed(field protoreflect.FieldDescriptor) bool {
+	return field.IsPacked() && field.Kind() != protoreflect.Uint64Kind
+}
+
 // hiddenText is in each unknown field of a generated request.
 const hiddenText = "HIDDEN"
 
@@ -158,7 +162,7 @@ func (g *generator) generateMessage(message protoreflect.MessageDescriptor, dept
 		} else if field.IsList() && !field.IsPacked() {
 			count = pick(g.random, 0, 1, 1, 2, 2)
 		}
-		if g.isDrawn(30) {
+		if g.isDrawn(30) && !isPackedFixed(field) {
 			count++
 		}
 		if depth > 12 || !g.isIrregular && strings.HasSuffix(string(field.Name()), "_strindex") {
@@ -246,10 +250,12 @@ func forEachGeneratedRequest(g generator, count int, visit func(signal record.Si
 	}
 }
 
-// isWellFormed reports whether data follows the protobuf encoding at every
-// depth, and has no group. pdata accepts a varint or a tag that overflows, keeps
-// bit 32 of a sint32, and leaves a group after its first field.
-func isWellFormed(message protoreflect.MessageDescriptor, data []byte) bool {
+// isComparable reports whether data is valid protobuf that pdata decodes as the
+// protobuf specification says. pdata accepts a varint or a tag that overflows,
+// keeps bit 32 of a sint32, leaves a group after its first field, and lets a
+// packed field of fixed-width numbers replace its earlier occurrences.
+func isComparable(message protoreflect.MessageDescriptor, data []byte) bool {
+	isSeen := map[protowire.Number]bool{}
 	for len(data) > 0 {
 		number, wireType, size := protowire.ConsumeField(data)
 		if size < 0 || number > protowire.MaxValidNumber || wireType == protowire.StartGroupType {
@@ -266,10 +272,13 @@ func isWellFormed(message protoreflect.MessageDescriptor, data []byte) bool {
 		if field != nil && field.Kind() == protoreflect.Sint32Kind && scalar > math.MaxUint32 {
 			return false
 		}
-		if field == nil || wireType != protowire.BytesType {
+		if field != nil && isPackedFixed(field) && isSeen[number] && wireType == protowire.BytesType {
+			return false
+		}
+		if isSeen[number] = true; field == nil || wireType != protowire.BytesType {
 			continue
 		}
-		if field.Message() != nil && !isWellFormed(field.Message(), payload) {
+		if field.Message() != nil && !isComparable(field.Message(), payload) {
 			return false
 		}
 		for field.IsPacked() && len(payload) > 0 {

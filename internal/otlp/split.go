@@ -1,6 +1,8 @@
 package otlp
 
 import (
+	"encoding/binary"
+
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/wire"
 )
@@ -24,6 +26,9 @@ const (
 	roleCount
 )
 
+// emptiableRoles has the bit of each role for which an empty field equals an absent one.
+const emptiableRoles = 1<<roleTraceID | 1<<roleSpanID | 1<<roleParentSpanID | 1<<roleBody | 1<<roleStatus
+
 const (
 	statusMessageNumber = 2
 	statusCodeNumber    = 3
@@ -37,12 +42,17 @@ type layout struct {
 	// numbers has the field number of each role, or 0; roles is its inverse.
 	numbers [roleCount]int
 	roles   [wire.MaxFieldNumber + 1]role
+	// rolesByTag has the role at the one-byte tag of each field that has one.
+	rolesByTag [256]role
 }
 
 func newLayout(message *wire.Message, numbers [roleCount]int) *layout {
 	created := &layout{message: message, numbers: numbers}
 	for fieldRole, number := range numbers {
-		created.roles[number] = role(fieldRole)
+		if number != 0 {
+			created.roles[number] = role(fieldRole)
+			created.rolesByTag[message.FindDescriptor(number).Tag] = role(fieldRole)
+		}
 	}
 	return created
 }
@@ -83,49 +93,68 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 	var statusMessage []byte
 	// data[restStart:restEnd] spans the fields that belong to Rest, and may include others.
 	restStart, restEnd, attributeCount := 0, 0, 0
-	for offset := 0; offset < len(data); {
-		tag, scalar, payload, size := wire.ReadField(data[offset:])
-		descriptor := layout.message.FindDescriptor(tag.Number())
-		if size == 0 || descriptor == nil || descriptor.Tag != tag || seen&descriptor.Conflicts != 0 ||
-			!isCanonicalValue(descriptor, scalar, payload, size, 0) {
-			p.discardAppended(buffer)
-			return false
+	for remaining := data; len(remaining) > 0; {
+		if len(remaining) < 2 {
+			return p.abandonSplit(buffer)
 		}
-		seen |= descriptor.Conflicts
-		switch layout.roles[descriptor.Number] {
-		case roleAttributes:
-			attributeCount++
-			buffer = append(buffer, data[offset:offset+size]...)
-			buffer[len(buffer)-size] = attributeTag
-		case roleTraceID:
-			copy(row.TraceID[:], payload)
-		case roleSpanID:
-			copy(row.SpanID[:], payload)
-		case roleParentSpanID:
-			copy(row.ParentSpanID[:], payload)
-		case roleName:
-			row.Name = record.SliceFrom(payload, 0)
-		case roleKind:
-			row.Kind = int32(scalar)
-		case roleTime:
-			row.Time = scalar
-		case roleSecondTime:
-			secondTime = scalar
-		case roleBody:
-			row.Body = record.SliceFrom(payload, 0)
-		case roleStatus:
-			row.Status, statusMessage = splitStatus(payload)
+		// The cases take the usual encodings, whose second byte is the whole length or value, without the tables.
+		fieldRole, second := layout.rolesByTag[remaining[0]], int(remaining[1])
+		size := 2 + second
+		isShort := second < 0x80 && size <= len(remaining)
+		conflicts := uint32(1) << (remaining[0] >> 3)
+		switch {
+		case fieldRole == roleAttributes && isShort && isSimpleKeyValue(remaining[2:size]):
+			attributeCount, conflicts = attributeCount+1, 0
+			buffer = appendAttribute(buffer, remaining[:size])
+		case fieldRole == roleTraceID && isShort && second == 16:
+			row.TraceID = [16]byte(remaining[2:])
+		case fieldRole == roleSpanID && isShort && second == 8:
+			row.SpanID = [8]byte(remaining[2:])
+		case fieldRole == roleParentSpanID && isShort && second == 8:
+			row.ParentSpanID = [8]byte(remaining[2:])
+		case fieldRole == roleTime && len(remaining) >= 9:
+			row.Time, size = binary.LittleEndian.Uint64(remaining[1:]), 9
+		case fieldRole == roleSecondTime && len(remaining) >= 9:
+			secondTime, size = binary.LittleEndian.Uint64(remaining[1:]), 9
+		case fieldRole == roleName && isShort:
+			row.Name = record.SliceFrom(remaining[:size], 2)
+		case fieldRole == roleKind && second < 0x80:
+			row.Kind, size = int32(second), 2
+		case second == 0 && emptiableRoles&(1<<fieldRole) != 0:
+			// pdata writes an absent ID, body or status as an empty field.
 		default:
-			if restEnd == 0 {
-				restStart = offset
+			tag, scalar, payload, fieldSize := wire.ReadField(remaining)
+			descriptor := layout.message.FindDescriptor(tag.Number())
+			if fieldSize == 0 || descriptor == nil || descriptor.Tag != tag || !isCanonicalValue(descriptor, scalar, payload, fieldSize, 0) {
+				return p.abandonSplit(buffer)
 			}
-			restEnd = offset + size
+			size, conflicts = fieldSize, descriptor.Conflicts
+			switch fieldRole {
+			case roleAttributes:
+				attributeCount++
+				buffer = appendAttribute(buffer, remaining[:size])
+			case roleName:
+				row.Name = record.SliceFrom(payload, 0)
+			case roleKind:
+				row.Kind = int32(scalar)
+			case roleBody:
+				row.Body = record.SliceFrom(payload, 0)
+			case roleStatus:
+				row.Status, statusMessage = splitStatus(payload)
+			default:
+				if restEnd == 0 {
+					restStart = len(data) - len(remaining)
+				}
+				restEnd = len(data) - len(remaining) + size
+			}
 		}
-		offset += size
+		if seen&conflicts != 0 {
+			return p.abandonSplit(buffer)
+		}
+		seen, remaining = seen|conflicts, remaining[size:]
 	}
 	if attributeCount > MaxAttributeCount {
-		p.discardAppended(buffer)
-		return false
+		return p.abandonSplit(buffer)
 	}
 	row.Attributes = record.SliceFrom(buffer, len(p.buffer))
 
@@ -145,6 +174,19 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 	}
 	row.Rest, p.buffer = record.SliceFrom(buffer, start), buffer
 	return true
+}
+
+// abandonSplit returns the result of splitRecord for data that is not canonical.
+func (p *parser) abandonSplit(buffer []byte) bool {
+	p.discardAppended(buffer)
+	return false
+}
+
+// appendAttribute appends field, a KeyValue with a one-byte tag, as an entry of a KeyValueList.
+func appendAttribute(dst, field []byte) []byte {
+	dst = append(dst, field...)
+	dst[len(dst)-len(field)] = attributeTag
+	return dst
 }
 
 func splitStatus(data []byte) (code int32, message []byte) {

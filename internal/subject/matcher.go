@@ -30,6 +30,8 @@ type pattern struct {
 	markerKind MarkerKind
 	// digesters has the key that the pattern resolves to, then the keys merged into it.
 	digesters []digester
+	// holdsSubject is true for a spelling that, read as free text, names a subject.
+	holdsSubject bool
 }
 
 // Matcher applies one version of the rules. It is immutable and safe for concurrent use.
@@ -57,7 +59,7 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 				digestersByKey[key] = append(digestersByKey[key], newDigester(digestKey, probedKey))
 			}
 		}
-		added := &pattern{text, markerKind, digestersByKey[key]}
+		added := &pattern{text: text, markerKind: markerKind, digesters: digestersByKey[key]}
 		patterns = append(patterns, added)
 		m.patternsByFirstByte[text[0]] = append(m.patternsByFirstByte[text[0]], added)
 		return added
@@ -74,6 +76,9 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 		addPattern(marker.Key, marker.Text, marker.Kind)
 	}
 	m.prefilter.build(patterns)
+	for text, spelling := range m.spellings {
+		spelling.holdsSubject = len(m.AppendSubjects(nil, &record.Row{Name: []byte(text)})) > 0
+	}
 	return m, nil
 }
 

@@ -4,13 +4,15 @@ import "encoding/binary"
 
 const gramTableBits = 14
 
-// prefilter rejects most texts that hold no pattern, reading four bytes at
+// prefilter rejects most texts that hold no pattern, testing the gram at
 // every stride-th offset. An occurrence of a pattern covers a whole gram at one
 // of those offsets, because no pattern is shorter than a gram plus stride-1.
 type prefilter struct {
 	// gramMask selects the bytes of a gram: four, or as many as the shortest pattern has.
 	gramMask uint32
 	stride   int
+	// lastGramShift is the highest bit offset of a whole gram in eight bytes.
+	lastGramShift int
 	// minTextBytes is the shortest text that can hold a pattern.
 	minTextBytes int
 	// grams is a bit set of the hashes of the first stride grams of each pattern.
@@ -26,6 +28,7 @@ func (f *prefilter) build(patterns []*pattern) {
 	gramBytes := min(f.minTextBytes, 4)
 	f.gramMask = uint32(1<<(8*gramBytes) - 1)
 	f.stride = f.minTextBytes - gramBytes + 1
+	f.lastGramShift = 8 * (8 - gramBytes)
 	for _, pattern := range patterns {
 		for offset := range f.stride {
 			var gram [4]byte
@@ -40,38 +43,45 @@ func (f *prefilter) hashGram(word uint32) uint32 {
 	return (word & f.gramMask) * 0x9e3779b1 >> (32 - gramTableBits)
 }
 
+// testGram returns a number whose lowest bit is set if the low bytes of word may be a gram of a pattern.
+func (f *prefilter) testGram(word uint64) uint64 {
+	hash := f.hashGram(uint32(word))
+	return f.grams[hash/64] >> (hash % 64)
+}
+
+const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+
+// testSpecialBytes returns a number with one of highBits set if word has a
+// byte that starts an escape or a key of a JSON object. A subtraction sets the
+// high bit of an ASCII byte that equals the character.
+func testSpecialBytes(word uint64) uint64 {
+	return (((word ^ '%'*lowBits) - lowBits) | ((word ^ '\\'*lowBits) - lowBits) | ((word ^ '"'*lowBits) - lowBits)) &^ word
+}
+
 // mayMatch reports whether text may hold a pattern, an escape or a JSON object.
+// It does not stop at a hit: hits are rare, and a branch costs more.
 func (f *prefilter) mayMatch(text []byte) bool {
 	if len(text) < f.minTextBytes {
 		return false
 	}
-	if f.minTextBytes < 4 {
-		// A short pattern can start after the last whole word.
-		for offset := max(len(text)-3, 0); offset < len(text); offset++ {
-			var tail [4]byte
-			copy(tail[:], text[offset:])
-			if f.testWord(binary.LittleEndian.Uint32(tail[:])) {
-				return true
-			}
+	var grams, specials, word uint64
+	offset, last := 0, len(text)-8
+	if last >= 0 {
+		for shift := 8 * f.stride & 63; offset < last; offset += 2 * f.stride {
+			word = binary.LittleEndian.Uint64(text[offset:])
+			grams |= f.testGram(word) | f.testGram(word>>shift)
+			specials |= testSpecialBytes(word)
 		}
-		if len(text) < 4 {
-			return false
-		}
-	}
-	last := len(text) - 4
-	for offset := 0; offset < last; offset += f.stride {
-		if f.testWord(binary.LittleEndian.Uint32(text[offset:])) {
-			return true
+		word = binary.LittleEndian.Uint64(text[last:])
+	} else {
+		for index, character := range text {
+			word |= uint64(character) << (8 * index & 63)
 		}
 	}
-	return f.testWord(binary.LittleEndian.Uint32(text[last:]))
-}
-
-// testWord reports whether word is a gram of a pattern, or has a byte that starts an escape or an object.
-func (f *prefilter) testWord(word uint32) bool {
-	const ones = 0x01010101
-	hash := f.hashGram(word)
-	// A subtraction sets the high bit of an ASCII byte that equals the character.
-	special := ((word ^ '%'*ones) - ones) | ((word ^ '\\'*ones) - ones) | ((word ^ '{'*ones) - ones)
-	return uint64(special&^word&(0x80*ones))|f.grams[hash/64]>>(hash%64)&1 != 0
+	// word has the end of text. Its first gram is at most stride bytes after the last one tested.
+	specials |= testSpecialBytes(word)
+	for shift := 0; shift <= f.lastGramShift; shift += 8 * f.stride {
+		grams |= f.testGram(word >> (shift & 63))
+	}
+	return grams&1|specials&highBits != 0
 }

@@ -150,7 +150,12 @@ func (s *scanner) scanMessage(message *wire.Message, data []byte) {
 }
 
 func (s *scanner) scanKeyValueList(data []byte) {
-	for len(data) > 0 {
+	for len(data) >= 2 {
+		if size := 2 + int(data[1]); data[1] < 0x80 && size <= len(data) {
+			s.scanKeyValue(data[2:size])
+			data = data[size:]
+			continue
+		}
 		_, _, keyValue, size := wire.ReadField(data)
 		if size == 0 {
 			return
@@ -162,14 +167,22 @@ func (s *scanner) scanKeyValueList(data []byte) {
 
 func (s *scanner) scanKeyValue(keyValue []byte) {
 	key, anyValue := record.SplitKeyValue(keyValue)
+	spelling := s.matcher.findSpelling(key)
+	if spelling == nil || spelling.holdsSubject {
+		s.scanText(key)
+	}
+	const stringTag = 0x0a
+	if spelling == nil && len(s.path) == 0 && len(anyValue) >= 2 && anyValue[0] == stringTag && anyValue[1] < 0x80 {
+		s.scanText(anyValue[2:]) // The usual attribute.
+		return
+	}
 	value := record.ParseValue(anyValue)
-	if spelling := s.matcher.findSpelling(key); spelling != nil {
+	if spelling != nil {
 		s.probeValue(spelling, value)
 	}
 	if len(s.path) > 0 {
 		s.forEachPathSpelling(s.path, key, func(spelling *pattern) { s.probeValue(spelling, value) })
 	}
-	s.scanText(key)
 	switch value.Kind {
 	case record.StringValue, record.BytesValue:
 		s.scanText(value.Bytes())

@@ -52,8 +52,15 @@ func ReadField(data []byte) (tag Tag, scalar uint64, payload []byte, size int) {
 		tag = Tag(data[0])
 		switch tag.Type() {
 		case Bytes:
-			if end := 2 + int(data[1]); data[1] < 0x80 && end <= len(data) {
-				return tag, 0, data[2:end], end
+			start, end := 2, 2+int(data[1])
+			if data[1] >= 0x80 {
+				if len(data) < 3 || data[2] >= 0x80 {
+					break
+				}
+				start, end = 3, 3+int(data[1]&0x7f)+int(data[2])<<7
+			}
+			if end <= len(data) {
+				return tag, 0, data[start:end], end
 			}
 		case Varint:
 			if data[1] < 0x80 {
