@@ -14,9 +14,9 @@ import (
 
 const (
 	// A checkpoint is an index at which the log may be compacted. One is set
-	// after checkpointBytes, counting entryOverheadBytes for each entry.
-	checkpointBytes    = 4 << 20
-	entryOverheadBytes = 1 << 10
+	// after defaultCheckpointBytes, counting entryOverheadBytes for each entry.
+	defaultCheckpointBytes = 4 << 20
+	entryOverheadBytes     = 1 << 10
 	// The log keeps minCheckpointCount intervals for any follower, because a
 	// state transfer can be gigabytes, and up to maxCheckpointCount for an active one.
 	minCheckpointCount = 2
@@ -40,7 +40,7 @@ func (g stateMachine) Apply(entries []multiraft.Entry) {
 				return
 			}
 		}
-		if g.checkpoints.addEntry(entry) {
+		if g.checkpoints.addEntry(entry, g.checkpointBytes) {
 			g.requestCompaction()
 		}
 	}
@@ -127,7 +127,7 @@ type checkpointList struct {
 }
 
 // addEntry reports whether entry became a checkpoint.
-func (c *checkpointList) addEntry(entry multiraft.Entry) bool {
+func (c *checkpointList) addEntry(entry multiraft.Entry, checkpointBytes int) bool {
 	if c.pendingBytes += len(entry.Data) + entryOverheadBytes; c.pendingBytes < checkpointBytes {
 		return false
 	}

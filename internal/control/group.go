@@ -41,6 +41,8 @@ type Group struct {
 	transport *transport.Transport
 	directory string
 	database  *pebble.DB
+	// Tests lower these from their defaults.
+	maxTableBytes, checkpointBytes int
 
 	commands     map[string]applyFunction
 	restoreHooks []func() error
@@ -90,6 +92,7 @@ func Open(env platform.Env, host *multiraft.Host, t *transport.Transport, direct
 	}
 	g := &Group{
 		env: env, host: host, transport: t, directory: directory, database: database,
+		maxTableBytes: defaultMaxTableBytes, checkpointBytes: defaultCheckpointBytes,
 		commands: map[string]applyFunction{}, started: make(chan struct{}), applySlot: make(chan struct{}, 1),
 		compactionRequests: make(chan []uint64, 1), lastProposalID: platform.RandomUint64(), waiters: map[uint64]chan commandResult{},
 	}

@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	streamBufferBytes = 256 << 10
-	maxTableBytes     = 64 << 20
-	bloomBitsPerKey   = 10
+	streamBufferBytes    = 256 << 10
+	defaultMaxTableBytes = 64 << 20
+	bloomBitsPerKey      = 10
 )
 
 // stateMethod streams one version of the whole database as length-prefixed
@@ -171,7 +171,7 @@ func (g *Group) writeTable(path string, pairs *pairReader) (isLast bool, err err
 	defer func() { err = errors.Join(err, table.Close()) }()
 	start := bytes.Clone(pairs.key.Bytes())
 	var previous []byte
-	for tableBytes := 0; tableBytes < maxTableBytes; {
+	for tableBytes := 0; tableBytes < g.maxTableBytes; {
 		if err := table.Set(pairs.key.Bytes(), pairs.value.Bytes()); err != nil {
 			return false, err
 		}
