@@ -1,0 +1,144 @@
+package segment
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/record"
+)
+
+// AuditVisitor receives what AuditFile finds. A nil field is skipped. Arguments
+// are valid during the call only.
+type AuditVisitor struct {
+	// Row receives each row of each page. A field is empty if its dictionary entry
+	// or its frame is not in the file.
+	Row func(row *record.Row)
+	// DictionaryEntry receives each dictionary entry, as a row that has only the
+	// Signal and one of Resource, Scope and Name.
+	DictionaryEntry func(row *record.Row)
+	// SubjectFingerprint receives each fingerprint in a subject index or a page.
+	// Compare it with FingerprintSubject; 1 in 2^40 other subjects is equal by chance.
+	SubjectFingerprint func(fingerprint uint64)
+}
+
+// AuditFile decodes every intact frame in the raw bytes of the file at path. It
+// finds frames by their magic and trusts no header or table, so it also reads
+// dead extents, temporary files and the redo log of a store.
+func AuditFile(fs vfs.FS, path string, visitor AuditVisitor) error {
+	data, err := platform.ReadFile(fs, path)
+	if err == nil {
+		auditBytes(data, visitor)
+	}
+	return err
+}
+
+// forEachFrame visits the payload of each intact frame of kind, and the bytes after it.
+func forEachFrame(data []byte, kind frameKind, visit func(payload, following []byte)) {
+	for {
+		start := bytes.Index(data, []byte(frameMagic))
+		if start < 0 {
+			return
+		}
+		if payload, err := parseFrame(data[start:], kind); err == nil {
+			visit(payload, data[start+frameHeaderBytes+len(payload):])
+		}
+		data = data[start+1:]
+	}
+}
+
+type auditor struct {
+	visitor AuditVisitor
+	page    page
+	row     record.Row
+	arena   []byte
+}
+
+func auditBytes(data []byte, visitor AuditVisitor) {
+	if visitor.Row == nil {
+		visitor.Row = func(*record.Row) {}
+	}
+	if visitor.DictionaryEntry == nil {
+		visitor.DictionaryEntry = func(*record.Row) {}
+	}
+	if visitor.SubjectFingerprint == nil {
+		visitor.SubjectFingerprint = func(uint64) {}
+	}
+	a := &auditor{visitor: visitor}
+	p := &a.page
+	for column := range p.dictionaries {
+		p.dictionaries[column] = &stringList{spans: make([]span, maxDictionaryEntryCount)}
+	}
+	forEachFrame(data, frameDictionary, func(payload, _ []byte) { a.auditDictionaryBlock(payload) })
+
+	var index indexCodec
+	forEachFrame(data, frameSubjectIndex, func(payload, _ []byte) {
+		entries, _ := index.decodeBlock(payload)
+		for _, entry := range entries {
+			visitor.SubjectFingerprint(entry >> pageNumberBits)
+		}
+	})
+
+	// pairedDetails identifies a detail frame by the number of bytes after it.
+	pairedDetails := map[int]bool{}
+	forEachFrame(data, framePageSummary, func(payload, following []byte) {
+		if p.loadSummary(payload) != nil {
+			return
+		}
+		columns := everyColumn &^ detailColumns
+		if p.parseDetail(following) == nil {
+			columns = everyColumn
+			pairedDetails[len(following)-frameHeaderBytes-int(littleEndian.Uint32(following[8:]))] = true
+		}
+		a.auditPage(columns)
+	})
+	forEachFrame(data, framePageDetail, func(payload, following []byte) {
+		p.reset(readPreamble(&decoder{data: payload}))
+		if !pairedDetails[len(following)] && p.loadDetail(payload) == nil {
+			a.auditPage(detailColumns)
+		}
+	})
+}
+
+func (a *auditor) auditDictionaryBlock(payload []byte) {
+	var block dictionary
+	column, firstID, err := a.page.codec.readDictionaryBlock(payload, &block)
+	if err != nil {
+		return
+	}
+	target := a.page.dictionaries[column]
+	for index := range block.spans {
+		value := block.get(uint32(index))
+		if len(value) == 0 || len(target.text) > maxTextBytes {
+			continue
+		}
+		target.text = append(target.text, value...)
+		target.spans[firstID+index] = span{uint32(len(target.text) - len(value)), uint32(len(target.text))}
+		// The scope of a data point has every field that another scope has.
+		a.row = record.Row{Signal: record.Metrics}
+		*[...]*[]byte{&a.row.Resource, &a.row.Scope, &a.row.Name}[column] = value
+		a.visitor.DictionaryEntry(&a.row)
+	}
+}
+
+// auditPage reports the rows of the loaded page with those of columns that decode.
+func (a *auditor) auditPage(columns Columns) {
+	p := &a.page
+	clear(p.rows)
+	for column := Columns(1); column <= columnSubjects; column <<= 1 {
+		if columns&column != 0 {
+			_ = p.decode(column) // p.decoded omits a column that fails.
+		}
+	}
+	if p.decoded&columnSubjects != 0 {
+		for _, fingerprint := range p.subjects {
+			a.visitor.SubjectFingerprint(fingerprint)
+		}
+	}
+	for index := range p.rows {
+		a.row = record.Row{}
+		a.arena = p.fillRow(&a.row, &p.rows[index], p.decoded, nil, a.arena[:0])
+		a.visitor.Row(&a.row)
+	}
+}

@@ -1,0 +1,245 @@
+package segment
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+// Range is the log offsets in (After, Through].
+type Range struct {
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
+}
+
+// Overlaps reports whether r and other have an offset in common.
+func (r Range) Overlaps(other Range) bool {
+	return max(r.After, other.After) < min(r.Through, other.Through)
+}
+
+// Contains reports whether offset is in r.
+func (r Range) Contains(offset uint64) bool { return offset > r.After && offset <= r.Through }
+
+// Metadata is what the creator of a segment states about it.
+type Metadata struct {
+	Offsets Range
+	// Stamp is the stamp at creation. Its Rules component names the rules that the
+	// subject index follows.
+	Stamp watermark.Stamp
+	// Arrival is the newest arrival time of a row, in Unix nanoseconds.
+	Arrival int64
+	// Level is 0 for a built segment, else 1 more than the highest level merged into it.
+	Level uint32
+}
+
+// SignalSummary describes the rows of one signal.
+type SignalSummary struct {
+	RowCount uint64
+	// MinTime and MaxTime bound Row.Time, inclusive. They are 0 if RowCount is 0.
+	MinTime, MaxTime uint64
+	// The pages with the signal have numbers in [FirstPage, EndPage).
+	FirstPage, EndPage uint32
+}
+
+func (s *SignalSummary) addPage(number uint32, entry *pageEntry) {
+	if s.RowCount == 0 {
+		s.MinTime, s.FirstPage = entry.minTime, number
+	}
+	s.RowCount += uint64(entry.rowCount)
+	s.MinTime, s.MaxTime, s.EndPage = min(s.MinTime, entry.minTime), max(s.MaxTime, entry.maxTime), number+1
+}
+
+// blockTable locates an array of fixed-size entries.
+type blockTable struct {
+	Offset int64
+	Count  uint32
+}
+
+// Header is the first frame of a file. Its fields are stored in this order.
+type Header struct {
+	Metadata
+	// SizeBytes is the end of the last extent.
+	SizeBytes int64
+	// DictionaryBytes is the decoded size of the dictionaries at creation.
+	DictionaryBytes int64
+	// IndexKeyCheck is the trace hash of the zero ID, which identifies the index key.
+	IndexKeyCheck uint32
+	// TraceShift is the number of low bits that are zero in each trace fingerprint.
+	TraceShift   uint32
+	Signals      [len(record.Signals)]SignalSummary
+	Pages        blockTable
+	SubjectIndex blockTable
+	TraceIndex   blockTable
+	Dictionaries [symbolColumnCount]blockTable
+}
+
+// headerBytes is the encoded size of a Header with its frame.
+const headerBytes = frameHeaderBytes + 44 + 24 + 3*32 + 6*12
+
+// RowCount returns the number of rows of all signals.
+func (h *Header) RowCount() int64 {
+	var rowCount uint64
+	for _, summary := range h.Signals {
+		rowCount += summary.RowCount
+	}
+	return int64(rowCount)
+}
+
+// encodeFixedFrame returns a frame that holds value, a fixed-size struct.
+func encodeFixedFrame(kind frameKind, value any) []byte {
+	frame, err := binary.Append(beginFrame(nil, kind), littleEndian, value)
+	if err != nil {
+		panic(err) // Append fails only for a type without a fixed size.
+	}
+	endFrame(frame)
+	return frame
+}
+
+func decodeFixedFrame(frame []byte, kind frameKind, value any) error {
+	payload, err := parseFrame(frame, kind)
+	if err != nil {
+		return err
+	}
+	if _, err := binary.Decode(payload, littleEndian, value); err != nil {
+		return newCorruptionError("frame of kind %d has only %d bytes", kind, len(payload))
+	}
+	return nil
+}
+
+// validate checks that each table of h lies within a file of fileBytes.
+func (h *Header) validate(fileBytes int64) error {
+	fits := func(table blockTable, entryBytes int64) bool {
+		return table.Offset >= headerBytes && table.Offset <= h.SizeBytes && int64(table.Count)*entryBytes <= h.SizeBytes-table.Offset
+	}
+	isValid := h.SizeBytes <= fileBytes && h.Offsets.After < h.Offsets.Through && h.TraceShift < fingerprintBits &&
+		h.Pages.Count <= maxPageCount && fits(h.Pages, pageEntryBytes) &&
+		fits(h.SubjectIndex, blockEntryBytes) && fits(h.TraceIndex, blockEntryBytes)
+	for _, table := range h.Dictionaries {
+		isValid = isValid && fits(table, blockEntryBytes)
+	}
+	for _, summary := range h.Signals {
+		isValid = isValid && summary.FirstPage <= summary.EndPage && summary.EndPage <= h.Pages.Count
+	}
+	if !isValid {
+		return newCorruptionError("header of %d bytes of content does not fit a file of %d bytes", h.SizeBytes, fileBytes)
+	}
+	return nil
+}
+
+const (
+	blockEntryBytes = 20
+	pageEntryBytes  = 68
+)
+
+// extent locates a block or a page. checksum is that of its first frame.
+type extent struct {
+	offset   int64
+	length   uint32
+	checksum uint32
+}
+
+func newExtent(offset int64, frames []byte) extent {
+	return extent{offset: offset, length: uint32(len(frames)), checksum: getFrameChecksum(frames)}
+}
+
+// flagHasSubjects is a bit of pageEntry.flags. The low four are those of getStatusFlag.
+const flagHasSubjects uint8 = 1 << 4
+
+// keyFilter is a Bloom filter of attribute keys.
+type keyFilter [2]uint64
+
+func newKeyFilter(key []byte) keyFilter {
+	var filter keyFilter
+	for hash, probe := xxh3.Hash(key), 0; probe < 3; hash, probe = hash>>7, probe+1 {
+		filter[hash>>6&1] |= 1 << (hash & 63)
+	}
+	return filter
+}
+
+func newKeyFilters(keys []string) []keyFilter {
+	filters := make([]keyFilter, len(keys))
+	for index, key := range keys {
+		filters[index] = newKeyFilter([]byte(key))
+	}
+	return filters
+}
+
+// canContainAny reports whether f can hold the key of one of filters.
+func (f keyFilter) canContainAny(filters []keyFilter) bool {
+	return slices.ContainsFunc(filters, func(key keyFilter) bool { return f[0]&key[0] == key[0] && f[1]&key[1] == key[1] })
+}
+
+func getStatusFlag(status int32) uint8 { return 1 << min(uint32(status), 3) }
+
+// pageEntry is one element of the page table. It is zero for a page whose rows
+// are all erased.
+type pageEntry struct {
+	extent
+	summaryLength                 uint32
+	rowCount                      uint16
+	signal                        record.Signal
+	flags                         uint8
+	minTime, maxTime, maxDuration uint64
+	attributeKeys                 keyFilter
+}
+
+func appendExtent(dst []byte, e extent) []byte {
+	dst = littleEndian.AppendUint64(dst, uint64(e.offset))
+	return littleEndian.AppendUint32(littleEndian.AppendUint32(dst, e.length), e.checksum)
+}
+
+// sealEntry appends the checksum of the table entry that ends dst. The checksum
+// is seeded with fileOffset, the offset of the entry.
+func sealEntry(dst []byte, entryBytes int, fileOffset int64) []byte {
+	return littleEndian.AppendUint32(dst, crc32.Update(uint32(fileOffset), castagnoli, dst[len(dst)-entryBytes+4:]))
+}
+
+func appendBlockEntry(dst []byte, e extent, fileOffset int64) []byte {
+	return sealEntry(appendExtent(dst, e), blockEntryBytes, fileOffset)
+}
+
+func appendPageEntry(dst []byte, e *pageEntry, fileOffset int64) []byte {
+	dst = littleEndian.AppendUint32(appendExtent(dst, e.extent), e.summaryLength)
+	dst = append(littleEndian.AppendUint16(dst, e.rowCount), byte(e.signal), e.flags)
+	dst = littleEndian.AppendUint64(littleEndian.AppendUint64(dst, e.minTime), e.maxTime)
+	dst = littleEndian.AppendUint64(littleEndian.AppendUint64(dst, e.maxDuration), e.attributeKeys[0])
+	return sealEntry(littleEndian.AppendUint64(dst, e.attributeKeys[1]), pageEntryBytes, fileOffset)
+}
+
+// parseExtent verifies entry, a block entry or a page entry, and returns its extent.
+func (h *Header) parseExtent(entry []byte, fileOffset int64) (extent, error) {
+	end := len(entry) - 4
+	e := extent{int64(littleEndian.Uint64(entry)), littleEndian.Uint32(entry[8:]), littleEndian.Uint32(entry[12:])}
+	if crc32.Update(uint32(fileOffset), castagnoli, entry[:end]) != littleEndian.Uint32(entry[end:]) ||
+		e.offset < 0 || e.offset > h.SizeBytes-int64(e.length) {
+		return extent{}, newCorruptionError("invalid table entry at byte %d", fileOffset)
+	}
+	return e, nil
+}
+
+func (h *Header) parsePageEntry(entry []byte, fileOffset int64) (pageEntry, error) {
+	location, err := h.parseExtent(entry[:pageEntryBytes], fileOffset)
+	e := pageEntry{
+		extent: location, summaryLength: littleEndian.Uint32(entry[16:]), rowCount: littleEndian.Uint16(entry[20:]),
+		signal: record.Signal(entry[22]), flags: entry[23],
+		minTime: littleEndian.Uint64(entry[24:]), maxTime: littleEndian.Uint64(entry[32:]), maxDuration: littleEndian.Uint64(entry[40:]),
+		attributeKeys: keyFilter{littleEndian.Uint64(entry[48:]), littleEndian.Uint64(entry[56:])},
+	}
+	if err == nil && (e.summaryLength > e.length || e.rowCount > 0 && !isValidSignal(e.signal)) {
+		err = newCorruptionError("invalid page entry at byte %d", fileOffset)
+	}
+	return e, err
+}
+
+func isValidSignal(signal record.Signal) bool {
+	return signal >= record.Traces && signal <= record.Metrics
+}
+
+func (t blockTable) getEntryOffset(index uint32, entryBytes int64) int64 {
+	return t.Offset + int64(index)*entryBytes
+}

@@ -1,0 +1,215 @@
+package segment
+
+import (
+	"container/heap"
+	"fmt"
+
+	"github.com/torvik/tombline/internal/record"
+)
+
+// InputError is an error in reading one input of a merge.
+type InputError struct {
+	// Index is the index of the input.
+	Index int
+	Err   error
+}
+
+func (e *InputError) Error() string { return fmt.Sprintf("merge input %d: %v", e.Index, e.Err) }
+
+func (e *InputError) Unwrap() error { return e.Err }
+
+// mergeInput reads the pages of one input.
+type mergeInput struct {
+	file  *File
+	index int
+	page  page
+	remap symbolRemap
+	// The pages without and with subjects that are not read yet, by signal.
+	anonymousPages, subjectPages [len(record.Signals)][]uint32
+
+	// rowIndex is the next row of page, and key its clustering fingerprint.
+	rowIndex int
+	key      uint64
+	keys     []uint64
+}
+
+// open lists the pages and reads the dictionaries. A concurrent scrub only
+// blanks dictionary entries, so these copies stay valid for every page.
+func (in *mergeInput) open() error {
+	f := in.file
+	err := f.withSharedLock(func() error {
+		for column := range symbolColumnCount {
+			loaded, err := f.readDictionary(column)
+			if err != nil {
+				return err
+			}
+			in.page.dictionaries[column] = &loaded.stringList
+		}
+		in.remap.reset(&in.page.table)
+		return f.forEachPageEntry(0, f.Header().Pages.Count, func(number uint32, entry *pageEntry) {
+			pages := &in.anonymousPages[entry.signal-1]
+			if entry.flags&flagHasSubjects != 0 {
+				pages = &in.subjectPages[entry.signal-1]
+			}
+			*pages = append(*pages, number)
+		})
+	})
+	return in.wrapError(err)
+}
+
+func (in *mergeInput) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &InputError{Index: in.index, Err: err}
+}
+
+func (in *mergeInput) readPage(number uint32, columns Columns) error {
+	err := in.file.withSharedLock(func() error { return in.file.loadPage(&in.page, number, everyColumn) })
+	if err == nil && len(in.page.rows) > 0 {
+		err = in.page.decode(columns)
+	}
+	return in.wrapError(err)
+}
+
+// advance moves to the next subject page if the current one is consumed, and
+// reports whether a row is left.
+func (in *mergeInput) advance(signal record.Signal) (bool, error) {
+	for pages := &in.subjectPages[signal-1]; in.rowIndex == len(in.page.rows); *pages = (*pages)[1:] {
+		if len(*pages) == 0 {
+			return false, nil
+		}
+		if err := in.readPage((*pages)[0], everyColumn); err != nil {
+			return false, err
+		}
+		in.rowIndex = 0
+		in.computeKeys()
+	}
+	in.key = in.keys[in.rowIndex]
+	return true, nil
+}
+
+// computeKeys sets the clustering key of each row of the page. A row without a
+// subject takes the key of its trace, or else of the row before it.
+func (in *mergeInput) computeKeys() {
+	p := &in.page
+	in.keys = resize(in.keys, len(p.rows))
+	key, unassigned := in.key, 0
+	for index := range p.rows {
+		r := &p.rows[index]
+		if index > 0 && r.traceID != p.rows[index-1].traceID {
+			unassigned = index
+		}
+		if r.subjects.length() > 0 {
+			key = p.subjects[r.subjects.start]
+			for ; unassigned < index; unassigned++ {
+				in.keys[unassigned] = key
+			}
+			unassigned = index + 1
+		}
+		in.keys[index] = key
+	}
+}
+
+// inputHeap orders inputs by their next key, then by age.
+type inputHeap []*mergeInput
+
+func (h inputHeap) Len() int { return len(h) }
+func (h inputHeap) Less(i, j int) bool {
+	return h[i].key < h[j].key || h[i].key == h[j].key && h[i].index < h[j].index
+}
+func (h inputHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *inputHeap) Push(in any)  { *h = append(*h, in.(*mergeInput)) }
+func (h *inputHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// AddFiles writes the rows of files, which are in offset order and indexed under
+// the same rules. It holds one page and the dictionaries of each file in memory.
+// An error in reading a file is an *InputError.
+func (w *Writer) AddFiles(files []*File) error {
+	inputs := make([]*mergeInput, len(files))
+	for index, file := range files {
+		inputs[index] = &mergeInput{file: file, index: index}
+		if err := inputs[index].open(); err != nil {
+			return err
+		}
+	}
+	for _, signal := range record.Signals {
+		for _, in := range inputs {
+			if err := w.addAnonymousPages(in, signal); err != nil {
+				return err
+			}
+		}
+		w.flushPage()
+		if err := w.mergeSubjectPages(inputs, signal); err != nil {
+			return err
+		}
+		w.flushPage()
+	}
+	return w.err
+}
+
+// addAnonymousPages concatenates the pages without subjects. A page that is at
+// least half full keeps every column except the symbols as stored.
+func (w *Writer) addAnonymousPages(in *mergeInput, signal record.Signal) error {
+	p := &in.page
+	for _, number := range in.anonymousPages[signal-1] {
+		if err := in.readPage(number, symbolColumns|columnSubjects); err != nil || w.err != nil {
+			return err
+		}
+		if len(p.rows) > 0 && int(p.entry.length) >= w.options.PageBytes/2 {
+			w.copyPage(in)
+			continue
+		}
+		if len(p.rows) > 0 {
+			if err := p.decode(everyColumn); err != nil {
+				return in.wrapError(err)
+			}
+		}
+		for index := range p.rows {
+			w.addRow(&p.table, &p.rows[index], 0, &in.remap)
+		}
+	}
+	return nil
+}
+
+func (w *Writer) copyPage(in *mergeInput) {
+	w.flushPage()
+	p, e := &in.page, &w.encoder
+	for index := range p.rows {
+		w.addSymbols(&p.table, &p.rows[index], &in.remap)
+	}
+	columns := p.columns
+	e.entry = p.entry
+	e.encodeColumns(&columns, symbolColumnCount)
+	w.writePage(e.assembleFrames(&columns), p.getStoredTraceIDs())
+}
+
+func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal) error {
+	var pending inputHeap
+	for _, in := range inputs {
+		in.rowIndex, in.key = len(in.page.rows), 0
+		if hasRow, err := in.advance(signal); err != nil {
+			return err
+		} else if hasRow {
+			heap.Push(&pending, in)
+		}
+	}
+	for len(pending) > 0 && w.err == nil {
+		in := pending[0]
+		for ; in.rowIndex < len(in.keys) && in.keys[in.rowIndex] == in.key; in.rowIndex++ {
+			w.addRow(&in.page.table, &in.page.rows[in.rowIndex], in.key, &in.remap)
+		}
+		if hasRow, err := in.advance(signal); err != nil {
+			return err
+		} else if hasRow {
+			heap.Fix(&pending, 0)
+		} else {
+			heap.Pop(&pending)
+		}
+	}
+	return w.err
+}

@@ -1,0 +1,327 @@
+package segment
+
+import (
+	"math/bits"
+
+	"github.com/torvik/tombline/internal/record"
+)
+
+// page decodes the columns of one page on demand into its table. Fields of
+// columns that are not decoded are unspecified.
+type page struct {
+	table
+	entry          pageEntry
+	columns        [storedColumnCount][]byte
+	decoded        Columns
+	detailChecksum uint32
+	hasDetail      bool
+
+	codec                     columnCodec
+	frames                    []byte
+	runLengths, values, heads []uint64
+	deltas                    []uint64
+	spans                     []span
+}
+
+// readPreamble decodes the signal and the row count that start both frames.
+func readPreamble(d *decoder) (record.Signal, int) {
+	signal, rowCount := record.Signal(d.readCount(int(record.Metrics))), d.readCount(maxPageRowCount)
+	if !isValidSignal(signal) || rowCount == 0 {
+		d.fail()
+	}
+	return signal, rowCount
+}
+
+func (p *page) reset(signal record.Signal, rowCount int) {
+	p.signal, p.rows = signal, resize(p.rows, rowCount)
+	p.text, p.runLengths = p.text[:0], p.runLengths[:0]
+	p.decoded, p.hasDetail, p.columns = 0, false, [storedColumnCount][]byte{}
+}
+
+// loadSummary starts a new page from the payload of its summary frame.
+func (p *page) loadSummary(payload []byte) error {
+	d := decoder{data: payload}
+	p.reset(readPreamble(&d))
+	for column := range storedAttributes {
+		p.columns[column] = d.readSized()
+	}
+	if len(d.data) != 4 {
+		return newCorruptionError("invalid page summary")
+	}
+	p.detailChecksum = littleEndian.Uint32(d.data)
+	return nil
+}
+
+// loadDetail adds the payload of the detail frame.
+func (p *page) loadDetail(payload []byte) error {
+	d := decoder{data: payload}
+	signal, rowCount := readPreamble(&d)
+	for column := storedAttributes; column < storedColumnCount; column++ {
+		p.columns[column] = d.readSized()
+	}
+	if d.failed || signal != p.signal || rowCount != len(p.rows) {
+		return newCorruptionError("invalid page detail")
+	}
+	p.hasDetail = true
+	return nil
+}
+
+// storedColumnByBit maps the bit index of a member of Columns to its stored column.
+var storedColumnByBit = [...]int{
+	storedResource, storedScope, storedName, storedDuration, storedKind, storedStatus, storedAttributes,
+	storedBody, storedRest, storedTraceID, storedSpanIDs, storedTime, storedPosition, storedSubjects,
+}
+
+// decode decodes those of columns that are not decoded yet. Their frames and
+// dictionaries must be loaded.
+func (p *page) decode(columns Columns) error {
+	for missing := columns &^ p.decoded; missing != 0; missing &= missing - 1 {
+		column := storedColumnByBit[bits.TrailingZeros16(uint16(missing))]
+		d := decoder{data: p.columns[column]}
+		if p.decodeColumn(&d, column); d.failed {
+			return newCorruptionError("invalid page column %d", column)
+		}
+	}
+	p.decoded |= columns
+	return nil
+}
+
+func (p *page) decodeColumn(d *decoder, column int) {
+	rows := p.rows
+	switch column {
+	case storedSubjects:
+		p.decodeSubjects(d)
+	case storedTime:
+		unit := d.readUvarint()
+		for index, value := range p.readByRun(d) {
+			rows[index].time = value * unit
+		}
+	case storedPosition:
+		for index, value := range p.readByRun(d) {
+			rows[index].offset = value
+		}
+		for index, value := range p.readByRun(d) {
+			rows[index].ordinal = uint32(value)
+		}
+	case storedDuration:
+		unit := d.readUvarint()
+		for index, value := range p.readByRow(d) {
+			rows[index].duration = value * unit
+		}
+	case storedKind:
+		for index, value := range p.readByRow(d) {
+			rows[index].kind = int32(value)
+		}
+	case storedStatus:
+		for index, value := range p.readByRow(d) {
+			rows[index].status = int32(value)
+		}
+	case storedAttributes:
+		p.decodeAttributes(d)
+	case storedBody:
+		p.spans = p.codec.readStringColumn(d, &p.text, p.spans, len(rows))
+		for index, s := range p.spans {
+			rows[index].body = s
+		}
+	case storedRest:
+		p.spans = p.codec.readStringColumn(d, &p.text, p.spans, len(rows))
+		for index, s := range p.spans {
+			rows[index].rest = s
+		}
+	case storedTraceID:
+		p.decodeTraceIDs(d)
+	case storedSpanIDs:
+		p.decodeSpanIDs(d)
+	default:
+		p.decodeSymbols(d, column)
+	}
+}
+
+// readByRow returns one integer for each row, valid until the next read.
+func (p *page) readByRow(d *decoder) []uint64 {
+	p.values = d.readIntegers(p.values, len(p.rows))
+	return p.values
+}
+
+// getRunLengths returns lengths that add up to the row count, or fails d.
+func (p *page) getRunLengths(d *decoder) []uint64 {
+	if len(p.runLengths) > 0 {
+		return p.runLengths
+	}
+	runs := decoder{data: p.columns[storedRuns]}
+	p.runLengths = runs.readIntegers(p.runLengths, runs.readCount(len(p.rows)))
+	var total uint64
+	for _, length := range p.runLengths {
+		if total += length; length-1 >= maxPageRowCount {
+			runs.fail()
+		}
+	}
+	if runs.failed || total != uint64(len(p.rows)) {
+		d.fail()
+		p.runLengths = p.runLengths[:0]
+	}
+	return p.runLengths
+}
+
+// readByRun decodes what appendByRun stored, valid until the next read.
+func (p *page) readByRun(d *decoder) []uint64 {
+	lengths := p.getRunLengths(d)
+	if d.failed {
+		return nil
+	}
+	p.heads = d.readIntegers(p.heads, len(lengths))
+	// The extra element lets the branch-free loop read past the last difference.
+	p.deltas = append(d.readIntegers(p.deltas, len(p.rows)-len(lengths)), 0)
+	p.values = resize(p.values, len(p.rows))
+	heads, deltas, values := p.heads, p.deltas, p.values
+	run, nextStart, value := 0, lengths[0], heads[0]
+	values[0] = value
+	for index := 1; index < len(values); index++ {
+		isHead := 0
+		if uint64(index) == nextStart {
+			isHead = 1
+		}
+		value += decodeZigzag(deltas[index-1-run])
+		run += isHead
+		mask := -uint64(isHead)
+		nextStart += lengths[run] & mask
+		value ^= (value ^ heads[run]) & mask
+		values[index] = value
+	}
+	return values
+}
+
+func (p *page) decodeSymbols(d *decoder, column int) {
+	entryCount := uint64(len(p.dictionaries[column].spans))
+	inlineCount := 0
+	rows := p.rows
+	for index, id := range p.readByRow(d) {
+		if id >= entryCount {
+			d.fail()
+		} else if id == 0 {
+			id = inlineSymbol | uint64(inlineCount)
+			inlineCount++
+		}
+		rows[index].symbols[column] = uint32(id)
+	}
+	p.inlineSymbols[column] = p.codec.readStringColumn(d, &p.text, p.inlineSymbols[column], inlineCount)
+}
+
+func (p *page) decodeSubjects(d *decoder) {
+	codes := p.readByRow(d)
+	listCount := 0
+	for _, code := range codes {
+		if code > codeRepeat {
+			listCount++
+		}
+	}
+	p.deltas = d.readIntegers(p.deltas, listCount)
+	deltas := p.deltas
+	p.subjects = p.subjects[:0]
+	var primary uint64
+	var list span
+	for index, code := range codes {
+		if code == codeAbsent {
+			p.rows[index].subjects = span{}
+			continue
+		}
+		if code > codeRepeat {
+			secondaryCount := code - codeRepeat - 1
+			if secondaryCount > uint64(len(d.data)/fingerprintBytes) {
+				d.fail()
+				return
+			}
+			primary, deltas = (primary+deltas[0])&fingerprintMask, deltas[1:]
+			list.start = uint32(len(p.subjects))
+			p.subjects = append(p.subjects, primary)
+			for range secondaryCount {
+				stored := d.readBytes(fingerprintBytes)
+				p.subjects = append(p.subjects, uint64(littleEndian.Uint32(stored))|uint64(stored[4])<<32)
+			}
+			list.end = uint32(len(p.subjects))
+		}
+		p.rows[index].subjects = list
+	}
+}
+
+func (p *page) decodeAttributes(d *decoder) {
+	var total uint32
+	for index, count := range p.readByRow(d) {
+		if count > maxAttributeCount {
+			d.fail()
+			return
+		}
+		p.rows[index].attributes = span{total, total + uint32(count)}
+		total += uint32(count)
+	}
+	p.attributes = p.codec.readStringColumn(d, &p.text, p.attributes, int(total))
+	decodedBytes := 0
+	for _, s := range p.attributes {
+		decodedBytes += s.length()
+	}
+	if decodedBytes > maxTextBytes {
+		d.fail()
+	}
+}
+
+// getStoredTraceIDs returns the concatenated trace IDs of the runs that have one.
+func (p *page) getStoredTraceIDs() []byte {
+	d := decoder{data: p.columns[storedTraceID]}
+	return d.readSized()
+}
+
+func (p *page) decodeTraceIDs(d *decoder) {
+	lengths := p.getRunLengths(d)
+	literals := d.readSized()
+	p.values = d.readIntegers(p.values, len(lengths))
+	rows := p.rows
+	for run, length := range lengths {
+		var id [2]uint64
+		if p.values[run] != codeAbsent {
+			if len(literals) < 16 {
+				d.fail()
+				return
+			}
+			id, literals = splitTraceID((*[16]byte)(literals)), literals[16:]
+		}
+		for index := range rows[:length] {
+			rows[index].traceID = id
+		}
+		rows = rows[length:]
+	}
+}
+
+func (p *page) decodeSpanIDs(d *decoder) {
+	rows := p.rows
+	for _, isParent := range [...]bool{false, true} {
+		literals := d.readSized()
+		var previous uint64
+		for index, code := range p.readByRow(d) {
+			var id uint64
+			switch code {
+			case codeAbsent:
+			case codeRepeat:
+				id = previous
+			case codeLiteral:
+				if len(literals) < 8 {
+					d.fail()
+					return
+				}
+				id, literals = littleEndian.Uint64(literals), literals[8:]
+				previous = id
+			default:
+				parent := uint64(index) + decodeZigzag(code-codeRelative)
+				if !isParent || parent >= uint64(len(rows)) {
+					d.fail()
+					return
+				}
+				id = rows[parent].spanID
+			}
+			if isParent {
+				rows[index].parentID = id
+			} else {
+				rows[index].spanID = id
+			}
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package segment
+
+import (
+	"slices"
+
+	"github.com/torvik/tombline/internal/record"
+)
+
+// Candidates states which rows a Predicate has to examine.
+type Candidates uint8
+
+// The values of Candidates, from the fewest rows to the most.
+const (
+	// ListedSubjects is the rows with a subject in Predicate.Fingerprints.
+	ListedSubjects Candidates = iota
+	// AnySubject is the rows that had a subject when they were indexed.
+	AnySubject
+	// AllRows is for a segment that is indexed under older matching rules.
+	AllRows
+)
+
+// Predicate selects rows by subject: fingerprints find candidates, and Confirm decides.
+type Predicate struct {
+	Candidates Candidates
+	// Fingerprints is sorted.
+	Fingerprints []uint64
+	// Confirm receives each candidate with all columns, from any goroutine. It may
+	// use row.Subjects as a buffer.
+	Confirm func(row *record.Row) (bool, error)
+}
+
+func (p *Predicate) isCandidate(t *table, r *row) bool {
+	switch p.Candidates {
+	case AllRows:
+		return true
+	case AnySubject:
+		return r.subjects.length() > 0
+	}
+	for _, fingerprint := range t.getSubjects(r) {
+		if _, isListed := slices.BinarySearch(p.Fingerprints, fingerprint); isListed {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Predicate) canMatchPage(entry *pageEntry) bool {
+	return p.Candidates == AllRows || entry.flags&flagHasSubjects != 0
+}
+
+// predicateEvaluator holds the buffers for calling Predicate.Confirm.
+type predicateEvaluator struct {
+	row   record.Row
+	arena []byte
+}
+
+func (e *predicateEvaluator) confirm(predicate *Predicate, t *table, r *row) (bool, error) {
+	e.arena = t.fillRow(&e.row, r, AllColumns, nil, e.arena[:0])
+	return predicate.Confirm(&e.row)
+}
+
+// filterRows returns those of selected, the row indexes of the loaded page p, for
+// which predicate is expected. It decodes all columns only if p has a candidate.
+func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, predicate *Predicate, expected bool) ([]uint16, error) {
+	if !predicate.canMatchPage(&p.entry) {
+		if expected {
+			return selected[:0], nil
+		}
+		return selected, nil
+	}
+	if err := f.decodePage(p, columnSubjects); err != nil {
+		return nil, err
+	}
+	retained := selected[:0]
+	for _, index := range selected {
+		isMatch := predicate.isCandidate(&p.table, &p.rows[index])
+		if isMatch {
+			err := f.decodePage(p, everyColumn)
+			if err == nil {
+				isMatch, err = e.confirm(predicate, &p.table, &p.rows[index])
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		if isMatch == expected {
+			retained = append(retained, index)
+		}
+	}
+	return retained, nil
+}
+
+// selectAll returns the indexes of the rows of p in the memory of dst.
+func selectAll(dst []uint16, p *page) []uint16 {
+	dst = resize(dst, len(p.rows))
+	for index := range dst {
+		dst[index] = uint16(index)
+	}
+	return dst
+}
+
+// forEachCandidatePage visits the pages that can hold a candidate of predicate,
+// in order. The caller holds the read lock.
+func (f *File) forEachCandidatePage(predicate *Predicate, visit func(number uint32, entry *pageEntry)) error {
+	header := f.Header()
+	if predicate.Candidates == ListedSubjects {
+		return f.forEachIndexedPage(header.SubjectIndex, frameSubjectIndex, predicate.Fingerprints, visit)
+	}
+	return f.forEachPageEntry(0, header.Pages.Count, func(number uint32, entry *pageEntry) {
+		if predicate.canMatchPage(entry) {
+			visit(number, entry)
+		}
+	})
+}
+
+func (f *File) forEachIndexedPage(index blockTable, kind frameKind, fingerprints []uint64, visit func(number uint32, entry *pageEntry)) error {
+	numbers, err := f.findPages(index, kind, fingerprints)
+	for ; err == nil && len(numbers) > 0; numbers = numbers[1:] {
+		err = f.forEachPageEntry(numbers[0], numbers[0]+1, visit)
+	}
+	return err
+}

@@ -1,0 +1,297 @@
+package segment
+
+import (
+	"cmp"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/torvik/tombline/internal/record"
+)
+
+// Selection states which rows and fields a scan needs.
+type Selection struct {
+	Signal record.Signal
+	// Offsets restricts the rows to a range; Through 0 is unbounded.
+	Offsets Range
+	// StartTime and EndTime restrict Row.Time to [StartTime, EndTime); EndTime 0 is unbounded.
+	StartTime, EndTime uint64
+	TraceID            *[16]byte
+	Subject            *record.SubjectDigest
+	// Columns holds the fields to decode; the others are zero.
+	Columns Columns
+	// AttributeKeys lists the only keys needed in Row.Attributes; nil is all.
+	AttributeKeys []string
+
+	// The fields below are hints: a scan may omit the rows that fail one.
+
+	// ServiceName, unless empty, is the service.name of the resource. A row with
+	// a record attribute of that name is never omitted for it.
+	ServiceName string
+	// MatchResource and MatchName, unless nil, are predicates on Row.Resource and
+	// Row.Name. They run about once for each distinct value, from any goroutine.
+	MatchResource, MatchName func(value []byte) bool
+	// ResourceHintKeys lists the attributes that MatchResource tests. A row with a
+	// record attribute of one of these keys is never omitted for MatchResource.
+	ResourceHintKeys []string
+	// Status, unless nil, equals Row.Status.
+	Status *int32
+	// MinDuration and MaxDuration bound Row.Duration, inclusive; MaxDuration 0 is unbounded.
+	MinDuration, MaxDuration uint64
+}
+
+// GetOffsets returns Offsets with an explicit upper bound.
+func (s *Selection) GetOffsets() Range {
+	if s.Offsets.Through == 0 {
+		return Range{After: s.Offsets.After, Through: math.MaxUint64}
+	}
+	return s.Offsets
+}
+
+// overlapsTime reports whether a time in [minTime, maxTime] can be selected.
+func (s *Selection) overlapsTime(minTime, maxTime uint64) bool {
+	return maxTime >= s.StartTime && (s.EndTime == 0 || minTime < s.EndTime)
+}
+
+// CanMatch reports whether the segment with header can hold a selected row.
+func (s *Selection) CanMatch(header *Header) bool {
+	if !isValidSignal(s.Signal) {
+		return false
+	}
+	summary := &header.Signals[s.Signal-1]
+	return summary.RowCount > 0 && s.overlapsTime(summary.MinTime, summary.MaxTime) && s.GetOffsets().Overlaps(header.Offsets)
+}
+
+// PageSummary describes one page.
+type PageSummary struct {
+	Number           uint32
+	RowCount         int
+	MinTime, MaxTime uint64
+}
+
+// Scan reads the selected rows of one File. It is safe for concurrent use.
+type Scan struct {
+	file            *File
+	selection       *Selection
+	subject, erased *Predicate
+
+	service, resource, name symbolFilter
+	attributeKeys           []keyFilter
+}
+
+// NewScan returns a scan of the rows of selection that subject matches and erased
+// does not. Either may be nil. subject takes the place of selection.Subject.
+func (f *File) NewScan(selection *Selection, subject, erased *Predicate) *Scan {
+	s := &Scan{file: f, selection: selection, subject: subject, erased: erased}
+	s.service.column, s.resource.column, s.name.column = symbolResource, symbolResource, symbolName
+	s.resource.match, s.name.match = selection.MatchResource, selection.MatchName
+	s.resource.overridingKeys, s.attributeKeys = newKeyFilters(selection.ResourceHintKeys), newKeyFilters(selection.AttributeKeys)
+	if selection.ServiceName != "" {
+		s.service.overridingKeys = newKeyFilters([]string{"service.name"})
+		s.service.match = func(resource []byte) bool { return string(record.ServiceName(resource)) == selection.ServiceName }
+	}
+	return s
+}
+
+// ForEachPage visits the pages that can hold a selected row, in storage order.
+func (s *Scan) ForEachPage(visit func(PageSummary)) error {
+	f, selection := s.file, s.selection
+	visitEntry := func(number uint32, entry *pageEntry) {
+		if entry.signal == selection.Signal && selection.overlapsTime(entry.minTime, entry.maxTime) && entry.maxDuration >= selection.MinDuration &&
+			(selection.Status == nil || entry.flags&getStatusFlag(*selection.Status) != 0) {
+			visit(PageSummary{Number: number, RowCount: int(entry.rowCount), MinTime: entry.minTime, MaxTime: entry.maxTime})
+		}
+	}
+	return f.withSharedLock(func() error {
+		header := f.Header()
+		switch {
+		case !selection.CanMatch(header):
+			return nil
+		case selection.TraceID != nil && *selection.TraceID != [16]byte{}:
+			fingerprint := fingerprintTrace(selection.TraceID[:], f.indexKey) >> header.TraceShift << header.TraceShift
+			return f.forEachIndexedPage(header.TraceIndex, frameTraceIndex, []uint64{fingerprint}, visitEntry)
+		case s.subject != nil:
+			return f.forEachCandidatePage(s.subject, visitEntry)
+		}
+		summary := &header.Signals[selection.Signal-1]
+		return f.forEachPageEntry(summary.FirstPage, summary.EndPage, visitEntry)
+	})
+}
+
+// PageBuffer holds decoded rows. The zero value is ready for use.
+type PageBuffer struct {
+	page      page
+	evaluator predicateEvaluator
+	selected  []uint16
+	rows      []record.Row
+	// columns holds the fields of rows that may not be zero.
+	columns Columns
+	arena   []byte
+}
+
+// ReadPage returns the selected rows of a page, valid until the next use of buffer.
+func (s *Scan) ReadPage(number uint32, buffer *PageBuffer) ([]record.Row, error) {
+	return s.readPage(number, s.selection.Columns&AllColumns, s.selection.AttributeKeys, buffer)
+}
+
+// ReadFullPage is ReadPage with all columns and all attributes.
+func (s *Scan) ReadFullPage(number uint32, buffer *PageBuffer) ([]record.Row, error) {
+	return s.readPage(number, AllColumns, nil, buffer)
+}
+
+func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, buffer *PageBuffer) ([]record.Row, error) {
+	if err := s.file.lockShared(); err != nil {
+		return nil, err
+	}
+	defer s.file.unlockShared()
+	p := &buffer.page
+	eagerColumns := columns
+	if attributeKeys != nil {
+		eagerColumns &^= ColumnAttributes
+	}
+	if s.service.match != nil || s.resource.match != nil || s.name.match != nil {
+		eagerColumns = 0 // Many pages fail the filter, so the detail frame is read on demand.
+	}
+	if err := s.file.loadPage(p, number, eagerColumns); err != nil {
+		return nil, err
+	}
+	buffer.selected = selectAll(buffer.selected, p)
+	selected, err := s.selectRows(buffer)
+	if err != nil || len(selected) == 0 {
+		return nil, err
+	}
+	if attributeKeys != nil && !p.entry.attributeKeys.canContainAny(s.attributeKeys) {
+		columns &^= ColumnAttributes
+	}
+	if err := s.file.decodePage(p, columns|columnTime|columnPosition); err != nil {
+		return nil, err
+	}
+	if buffer.columns&^columns != 0 {
+		clear(buffer.rows[:cap(buffer.rows)])
+	}
+	buffer.rows, buffer.columns, buffer.arena = resize(buffer.rows, len(selected)), columns, buffer.arena[:0]
+	for index, rowIndex := range selected {
+		buffer.arena = p.fillRow(&buffer.rows[index], &p.rows[rowIndex], columns, attributeKeys, buffer.arena)
+	}
+	return buffer.rows, nil
+}
+
+// selectRows narrows buffer.selected by each condition, and decodes the column
+// of a condition only while a row is left.
+func (s *Scan) selectRows(buffer *PageBuffer) (selected []uint16, err error) {
+	f, p, selection := s.file, &buffer.page, s.selection
+	selected = buffer.selected
+	isDecoded := func(column Columns) bool {
+		if err == nil && len(selected) > 0 {
+			err = f.decodePage(p, column)
+		}
+		return err == nil && len(selected) > 0
+	}
+	retain := func(column Columns, test func(r *row) bool) {
+		if !isDecoded(column) {
+			return
+		}
+		retained := selected[:0]
+		for _, index := range selected {
+			if test(&p.rows[index]) {
+				retained = append(retained, index)
+			}
+		}
+		selected = retained
+	}
+	if selection.TraceID != nil {
+		traceID := splitTraceID(selection.TraceID)
+		retain(ColumnTraceID, func(r *row) bool { return r.traceID == traceID })
+	}
+	for _, filter := range [...]*symbolFilter{&s.service, &s.resource, &s.name} {
+		if filter.match != nil && !p.entry.attributeKeys.canContainAny(filter.overridingKeys) && isDecoded(1<<filter.column) {
+			selected = filter.retainRows(p, selected)
+		}
+	}
+	if selection.Status != nil {
+		retain(ColumnStatus, func(r *row) bool { return r.status == *selection.Status })
+	}
+	if selection.MinDuration > 0 || selection.MaxDuration > 0 {
+		maxDuration := cmp.Or(selection.MaxDuration, math.MaxUint64)
+		retain(ColumnDuration, func(r *row) bool { return r.duration >= selection.MinDuration && r.duration <= maxDuration })
+	}
+	if p.entry.minTime < selection.StartTime || selection.EndTime != 0 && p.entry.maxTime >= selection.EndTime {
+		retain(columnTime, func(r *row) bool { return selection.overlapsTime(r.time, r.time) })
+	}
+	if offsets, stored := selection.GetOffsets(), f.Header().Offsets; offsets.After > stored.After || offsets.Through < stored.Through {
+		retain(columnPosition, func(r *row) bool { return offsets.Contains(r.offset) })
+	}
+	if s.subject != nil && isDecoded(0) {
+		selected, err = f.filterRows(&buffer.evaluator, p, selected, s.subject, true)
+	}
+	if s.erased != nil && isDecoded(0) {
+		selected, err = f.filterRows(&buffer.evaluator, p, selected, s.erased, false)
+	}
+	return selected, err
+}
+
+// symbolFilter evaluates match once for each dictionary ID of a symbol column.
+type symbolFilter struct {
+	column int
+	match  func(value []byte) bool
+	// overridingKeys disable the filter for a page with such a record attribute.
+	overridingKeys []keyFilter
+	allocate       sync.Once
+	// results holds two bits for each ID: resultKnown and resultMatch.
+	results []atomic.Uint32
+}
+
+const (
+	resultKnown = 1 << iota
+	resultMatch
+)
+
+func (filter *symbolFilter) retainRows(p *page, selected []uint16) []uint16 {
+	column := filter.column
+	filter.allocate.Do(func() { filter.results = make([]atomic.Uint32, len(p.dictionaries[column].spans)/16+1) })
+	retained := selected[:0]
+	for _, index := range selected {
+		symbol := p.rows[index].symbols[column]
+		var result uint32
+		if symbol&inlineSymbol == 0 {
+			result = filter.results[symbol/16].Load() >> (symbol % 16 * 2)
+		}
+		if result&resultKnown == 0 {
+			if result = resultKnown; filter.match(p.getSymbol(column, symbol)) {
+				result |= resultMatch
+			}
+			if symbol&inlineSymbol == 0 {
+				filter.results[symbol/16].Or(result << (symbol % 16 * 2))
+			}
+		}
+		if result&resultMatch != 0 {
+			retained = append(retained, index)
+		}
+	}
+	return retained
+}
+
+// ForEachRow calls visit for each row with all columns, and with the subject
+// fingerprints that it is indexed under, until visit returns an error. Both are
+// valid during the call. visit may use row.Subjects as a buffer.
+func (f *File) ForEachRow(visit func(row *record.Row, fingerprints []uint64) error) error {
+	var p page
+	var decoded record.Row
+	var arena []byte
+	for number := range f.Header().Pages.Count {
+		err := f.withSharedLock(func() error {
+			if err := f.loadPage(&p, number, everyColumn); err != nil {
+				return err
+			}
+			return f.decodePage(&p, everyColumn)
+		})
+		for index := 0; err == nil && index < len(p.rows); index++ {
+			arena = p.fillRow(&decoded, &p.rows[index], AllColumns, nil, arena[:0])
+			err = visit(&decoded, p.getSubjects(&p.rows[index]))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,197 @@
+package segment
+
+import (
+	"bytes"
+	"hash/maphash"
+)
+
+// maxTextBytes bounds the decoded text of one column of a page. It exceeds the
+// largest request, 64 MiB.
+const maxTextBytes = 256 << 20
+
+// span is the index range [start, end) of an arena.
+type span struct{ start, end uint32 }
+
+func (s span) length() int { return int(s.end - s.start) }
+
+// stringList is a list of byte strings in one arena.
+type stringList struct {
+	text  []byte
+	spans []span
+}
+
+func (l *stringList) get(index uint32) []byte {
+	s := l.spans[index]
+	return l.text[s.start:s.end:s.end]
+}
+
+// interner is a stringList without duplicates. Index 0 is the empty string.
+// Call reset before the first use.
+type interner struct {
+	stringList
+	// slots is an open-addressing table of hash<<32 | index; 0 is a free slot.
+	slots []uint64
+	seed  maphash.Seed
+}
+
+func (t *interner) reset() {
+	if t.slots == nil {
+		t.slots, t.seed = make([]uint64, 64), maphash.MakeSeed()
+	} else if len(t.spans) > 1 {
+		clear(t.slots)
+	}
+	t.text, t.spans = t.text[:0], append(t.spans[:0], span{})
+}
+
+// find returns the index of the non-empty value, or 0 and the argument for insert.
+func (t *interner) find(value []byte) (index, hash uint32) {
+	hash = uint32(maphash.Bytes(t.seed, value))
+	mask := uint32(len(t.slots) - 1)
+	for position := hash & mask; ; position = (position + 1) & mask {
+		slot := t.slots[position]
+		if slot == 0 || uint32(slot>>32) == hash && bytes.Equal(t.get(uint32(slot)), value) {
+			return uint32(slot), hash
+		}
+	}
+}
+
+// insert adds value, which find has not found, and returns its index.
+func (t *interner) insert(value []byte, hash uint32) uint32 {
+	index, start := uint32(len(t.spans)), uint32(len(t.text))
+	t.text = append(t.text, value...)
+	t.spans = append(t.spans, span{start, uint32(len(t.text))})
+	if 3*len(t.spans) > len(t.slots) {
+		previous := t.slots
+		t.slots = make([]uint64, 2*len(previous))
+		for _, slot := range previous {
+			if slot != 0 {
+				t.storeSlot(slot)
+			}
+		}
+	}
+	t.storeSlot(uint64(hash)<<32 | uint64(index))
+	return index
+}
+
+func (t *interner) storeSlot(slot uint64) {
+	mask := uint32(len(t.slots) - 1)
+	position := uint32(slot>>32) & mask
+	for t.slots[position] != 0 {
+		position = (position + 1) & mask
+	}
+	t.slots[position] = slot
+}
+
+// intern returns the index of value, which it adds if necessary.
+func (t *interner) intern(value []byte) uint32 {
+	if len(value) == 0 {
+		return 0
+	}
+	index, hash := t.find(value)
+	if index == 0 {
+		index = t.insert(value, hash)
+	}
+	return index
+}
+
+// The references of a string column. A higher reference R repeats the distinct
+// value number R-1 of the column, counted from 1.
+const (
+	referenceEmpty = iota
+	referenceNew
+)
+
+// stringEncoder encodes a column of strings, storing each distinct value once.
+type stringEncoder struct {
+	values     interner
+	references []uint64
+}
+
+func (e *stringEncoder) reset() {
+	e.values.reset()
+	e.references = e.references[:0]
+}
+
+// add appends value and reports whether it is a new distinct value.
+func (e *stringEncoder) add(value []byte) (isNew bool) {
+	if len(value) == 0 {
+		e.references = append(e.references, referenceEmpty)
+		return false
+	}
+	index, hash := e.values.find(value)
+	if index != 0 {
+		e.references = append(e.references, uint64(index)+1)
+		return false
+	}
+	e.values.insert(value, hash)
+	e.references = append(e.references, referenceNew)
+	return true
+}
+
+// columnCodec holds the scratch space for encoding and decoding columns.
+type columnCodec struct {
+	textCodec
+	lengths, references []uint64
+	distinct            []span
+}
+
+// appendStrings appends the strings of spans, which are adjacent in text.
+func (c *columnCodec) appendStrings(dst, text []byte, spans []span) []byte {
+	dst = appendCount(dst, len(spans))
+	if len(spans) == 0 {
+		return dst
+	}
+	c.lengths = resize(c.lengths, len(spans))
+	for index, s := range spans {
+		c.lengths[index] = uint64(s.length())
+	}
+	return c.appendText(appendIntegers(dst, c.lengths), text[spans[0].start:spans[len(spans)-1].end])
+}
+
+// readStrings appends to list what appendStrings stored, at most maxCount strings.
+func (c *columnCodec) readStrings(d *decoder, list *stringList, maxCount int) {
+	c.lengths = d.readIntegers(c.lengths, d.readCount(maxCount))
+	start, spanCount := uint64(len(list.text)), len(list.spans)
+	end := start
+	for _, length := range c.lengths {
+		if length > maxTextBytes-(end-start) {
+			d.fail()
+			break
+		}
+		list.spans = append(list.spans, span{uint32(end), uint32(end + length)})
+		end += length
+	}
+	if list.text = c.readText(d, list.text, int(end-start)); d.failed {
+		list.spans = list.spans[:spanCount]
+	}
+}
+
+func (c *columnCodec) appendStringColumn(dst []byte, e *stringEncoder) []byte {
+	return appendIntegers(c.appendStrings(dst, e.values.text, e.values.spans[1:]), e.references)
+}
+
+// readStringColumn decodes a column of count strings. It appends their bytes to
+// text and returns their spans in the memory of dst.
+func (c *columnCodec) readStringColumn(d *decoder, text *[]byte, dst []span, count int) []span {
+	list := stringList{text: *text, spans: append(c.distinct[:0], span{})}
+	c.readStrings(d, &list, count)
+	*text, c.distinct = list.text, list.spans
+	c.references = d.readIntegers(c.references, count)
+	dst = resize(dst, count)
+	var newCount uint64
+	for index, reference := range c.references {
+		// Branch-free: new and repeated values alternate unpredictably.
+		var isNew uint64
+		if reference == referenceNew {
+			isNew = 1
+		}
+		newCount += isNew
+		number := max(reference, 1) - 1 + newCount&-isNew
+		if number >= uint64(len(list.spans)) {
+			d.fail()
+			number = 0
+		}
+		dst[index] = list.spans[number]
+	}
+	return dst
+}

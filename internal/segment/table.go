@@ -1,0 +1,168 @@
+package segment
+
+import (
+	"slices"
+
+	"github.com/torvik/tombline/internal/record"
+)
+
+// Columns is a set of Row fields. Position, Time and Signal are always decoded.
+type Columns uint16
+
+// The members of Columns.
+const (
+	ColumnResource Columns = 1 << iota
+	ColumnScope
+	ColumnName
+	ColumnDuration
+	ColumnKind
+	ColumnStatus
+	ColumnAttributes
+	ColumnBody
+	ColumnRest
+	ColumnTraceID
+	// ColumnSpanIDs selects SpanID and ParentSpanID.
+	ColumnSpanIDs
+	columnTime
+	columnPosition
+	columnSubjects
+
+	// AllColumns selects every field except Subjects.
+	AllColumns = columnTime - 1
+
+	everyColumn   = columnSubjects<<1 - 1
+	detailColumns = ColumnAttributes | ColumnBody | ColumnRest | ColumnTraceID | ColumnSpanIDs
+	symbolColumns = ColumnResource | ColumnScope | ColumnName
+)
+
+// The symbol columns are those with a dictionary. Symbol column C is Columns 1<<C.
+const (
+	symbolResource = iota
+	symbolScope
+	symbolName
+	symbolColumnCount
+)
+
+// inlineSymbol marks a symbol that indexes table.inlineSymbols, not a dictionary.
+const inlineSymbol = 1 << 31
+
+// row is a record.Row without pointers. Its spans index the arenas of a table.
+type row struct {
+	time, duration, offset uint64
+	traceID                [2]uint64
+	spanID, parentID       uint64
+	ordinal                uint32
+	kind, status           int32
+	symbols                [symbolColumnCount]uint32
+	body, rest             span
+	attributes, subjects   span
+}
+
+// table holds rows of one signal: a decoded page or the content of a Builder.
+type table struct {
+	signal record.Signal
+	rows   []row
+	text   []byte
+	// attributes holds the fields of each Row.Attributes, as spans of text.
+	attributes []span
+	// subjects holds the fingerprints of each Row.Subjects.
+	subjects      []uint64
+	inlineSymbols [symbolColumnCount][]span
+	dictionaries  [symbolColumnCount]*stringList
+}
+
+func (t *table) getText(s span) []byte { return t.text[s.start:s.end:s.end] }
+
+func (t *table) getSubjects(r *row) []uint64 { return t.subjects[r.subjects.start:r.subjects.end] }
+
+func (t *table) getAttributes(r *row) []span {
+	return t.attributes[r.attributes.start:r.attributes.end]
+}
+
+func (t *table) getSymbol(column int, symbol uint32) []byte {
+	if symbol&inlineSymbol != 0 {
+		return t.getText(t.inlineSymbols[column][symbol&^inlineSymbol])
+	}
+	return t.dictionaries[column].get(symbol)
+}
+
+// fillRow sets the columns of dst from r. It appends the attributes to arena and
+// returns arena. attributeKeys, unless nil, lists the only attributes needed.
+func (t *table) fillRow(dst *record.Row, r *row, columns Columns, attributeKeys []string, arena []byte) []byte {
+	dst.Signal, dst.Time, dst.Position = t.signal, r.time, record.Position{Offset: r.offset, Ordinal: r.ordinal}
+	if columns&ColumnDuration != 0 {
+		dst.Duration = r.duration
+	}
+	if columns&ColumnKind != 0 {
+		dst.Kind = r.kind
+	}
+	if columns&ColumnStatus != 0 {
+		dst.Status = r.status
+	}
+	if columns&ColumnResource != 0 {
+		dst.Resource = t.getSymbol(symbolResource, r.symbols[symbolResource])
+	}
+	if columns&ColumnScope != 0 {
+		dst.Scope = t.getSymbol(symbolScope, r.symbols[symbolScope])
+	}
+	if columns&ColumnName != 0 {
+		dst.Name = t.getSymbol(symbolName, r.symbols[symbolName])
+	}
+	if columns&detailColumns == 0 {
+		return arena
+	}
+	if columns&ColumnTraceID != 0 {
+		littleEndian.PutUint64(dst.TraceID[:], r.traceID[0])
+		littleEndian.PutUint64(dst.TraceID[8:], r.traceID[1])
+	}
+	if columns&ColumnSpanIDs != 0 {
+		littleEndian.PutUint64(dst.SpanID[:], r.spanID)
+		littleEndian.PutUint64(dst.ParentSpanID[:], r.parentID)
+	}
+	if columns&ColumnBody != 0 {
+		dst.Body = t.getText(r.body)
+	}
+	if columns&ColumnRest != 0 {
+		dst.Rest = t.getText(r.rest)
+	}
+	if columns&ColumnAttributes != 0 {
+		start := len(arena)
+		for index, s := range t.getAttributes(r) {
+			// The last possible element can hold many attributes.
+			if field := t.getText(s); attributeKeys == nil || index == maxAttributeCount-1 || slices.Contains(attributeKeys, string(getAttributeKey(field))) {
+				arena = append(arena, field...)
+			}
+		}
+		dst.Attributes = arena[start:len(arena):len(arena)]
+	}
+	return arena
+}
+
+// maxAttributeCount bounds the elements that the attributes of a row are split into.
+const maxAttributeCount = 256
+
+// measureField returns the header size and total size of the length-delimited
+// field that starts the non-empty data. Anything else extends to the end of data.
+func measureField(data []byte) (headerSize, size int) {
+	if len(data) >= 2 && data[1] < 0x80 {
+		return 2, min(2+int(data[1]), len(data))
+	}
+	d := decoder{data: data[1:]}
+	payload := d.readSized()
+	size = len(data) - len(d.data)
+	return size - len(payload), size
+}
+
+// getAttributeKey returns the key of field, one field of a KeyValueList.
+func getAttributeKey(field []byte) []byte {
+	if len(field) == 0 {
+		return nil
+	}
+	headerSize, size := measureField(field)
+	key, _ := record.SplitKeyValue(field[headerSize:size])
+	return key
+}
+
+func splitTraceID(id *[16]byte) [2]uint64 {
+	return [2]uint64{littleEndian.Uint64(id[:]), littleEndian.Uint64(id[8:])}
+}

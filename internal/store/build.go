@@ -1,0 +1,120 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+// reindexChunkBytes of rows are sorted at a time when subjects are recomputed.
+const reindexChunkBytes = 64 << 20
+
+// Build appends the rows of builder as the segment of offsets, durably on return.
+// offsets.After must equal Through, else the error is status.OutOfRange. The rows
+// are filtered, and their Subjects computed, at least to stamp; Build drops those
+// that the tombstone set matches now. arrival is the newest arrival time of a row.
+// builder may be nil, and keeps its rows.
+func (s *Store) Build(ctx context.Context, builder *segment.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time) error {
+	ctx, end, err := s.beginOperation(ctx)
+	if err != nil {
+		return err
+	}
+	defer end()
+	if err := s.checkAppend(offsets); err != nil {
+		return err
+	}
+	var d *draft
+	var view *tombstone.View
+	var result watermark.Stamp
+	for d == nil {
+		floor := s.Floor()
+		if view = s.manager.tombstones.View(); !stamp.Covers(floor) {
+			if view, err = s.waitForStamp(ctx, floor); err != nil {
+				return err
+			}
+		}
+		if result = view.Stamp(); stamp.Rules >= result.Rules {
+			result = result.Max(stamp)
+		}
+		if d = s.admitDraft(result); d == nil && s.Floor() == floor {
+			// stamp covers the floor, but the view has newer rules and an older sequence.
+			stamp = stamp.Min(view.Stamp())
+		}
+	}
+	defer s.finishDraft(d)
+	if arrival.IsZero() {
+		arrival = s.env.Now()
+	}
+	metadata := segment.Metadata{Offsets: offsets, Stamp: result, Arrival: arrival.UnixNano()}
+	err = s.encodeDraft(ctx, d, operationBuild, metadata, func(writer *segment.Writer) error {
+		if builder == nil {
+			return nil
+		}
+		if stamp.Rules < view.Stamp().Rules {
+			return addReindexedRows(ctx, writer, view, offsets, builder.ForEachRow)
+		}
+		erased, err := s.manager.newErasurePredicate(view, stamp)
+		if err != nil {
+			return err
+		}
+		return writer.AddBuilder(builder, erased)
+	})
+	if err != nil {
+		return err
+	}
+	return s.commitDrafts(ctx, []*draft{d}, func() bool { return s.through == offsets.After })
+}
+
+func (s *Store) checkAppend(offsets Range) error {
+	if through := s.Status().Through; offsets.After != through || offsets.Through <= through {
+		return status.Errorf(status.OutOfRange, "segment (%d, %d] does not continue the store, which ends at %d", offsets.After, offsets.Through, through)
+	}
+	return nil
+}
+
+// waitForStamp returns a view whose stamp covers stamp.
+func (s *Store) waitForStamp(ctx context.Context, stamp watermark.Stamp) (*tombstone.View, error) {
+	view, err := s.manager.tombstones.WaitFor(ctx, max(stamp.Sequence, stamp.Rules))
+	if err == nil && !view.Stamp().Covers(stamp) {
+		err = status.Errorf(status.InvalidArgument, "rules version %d is not a rule change of the ledger", stamp.Rules)
+	}
+	return view, err
+}
+
+// addReindexedRows writes the rows of forEachRow that are in offsets and that view
+// does not erase, with their subjects under the rules of view.
+func addReindexedRows(ctx context.Context, writer *segment.Writer, view *tombstone.View, offsets Range, forEachRow func(func(*record.Row) error) error) error {
+	builder := segment.NewBuilder()
+	rows := make([]record.Row, 1)
+	err := forEachRow(func(row *record.Row) error {
+		if !offsets.Contains(row.Position.Offset) {
+			return ctx.Err()
+		}
+		if isErased, err := checkErased(view, row); isErased || err != nil {
+			return err
+		}
+		// The memory of row is reused, which Add tolerates between calls only.
+		rows[0] = *row
+		if builder.Add(rows); builder.SizeBytes() < reindexChunkBytes {
+			return ctx.Err()
+		}
+		defer builder.Reset()
+		return writer.AddBuilder(builder, nil)
+	})
+	if err != nil {
+		return err
+	}
+	return writer.AddBuilder(builder, nil)
+}
+
+// addReindexedSegment is addReindexedRows for the rows of the pinned entry e.
+func (s *Store) addReindexedSegment(ctx context.Context, writer *segment.Writer, view *tombstone.View, offsets Range, e *entry) error {
+	return s.checkReadError(e, addReindexedRows(ctx, writer, view, offsets, func(visit func(*record.Row) error) error {
+		return e.file.ForEachRow(func(row *record.Row, _ []uint64) error { return visit(row) })
+	}))
+}

@@ -1,0 +1,288 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/otlp"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/subject"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/watermark"
+	"github.com/torvik/tombline/internal/workload"
+)
+
+const storeDirectory = "/store"
+
+var testEpoch = time.Unix(1_800_000_000, 0)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// ledger is a tombstone set on its own filesystem, which no crash affects.
+type ledger struct {
+	t   testing.TB
+	set *tombstone.Set
+}
+
+func newLedger(t testing.TB) *ledger {
+	env := platform.NewSystemEnv()
+	env.FS = vfs.NewMem()
+	set, err := tombstone.Open(env, "/tombstones", [32]byte{1})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, set.Close()) })
+	return &ledger{t: t, set: set}
+}
+
+func (l *ledger) digestSubject(key, value string) record.SubjectDigest {
+	digest, err := l.set.View().Matcher().DigestSubject(key, value)
+	requireNoError(l.t, err)
+	return digest
+}
+
+func (l *ledger) erase(digests ...record.SubjectDigest) {
+	sequence := l.set.View().Stamp().Sequence + 1
+	delta := tombstone.Delta{After: sequence - 1, Through: sequence}
+	for _, digest := range digests {
+		delta.Tombstones = append(delta.Tombstones, tombstone.Tombstone{Sequence: sequence, Digest: digest})
+	}
+	requireNoError(l.t, l.set.Apply(delta))
+}
+
+func (l *ledger) extendRules(rule subject.KeyRule) {
+	view := l.set.View()
+	rules, _, err := view.Matcher().Rules().Extend(subject.Rules{Keys: []subject.KeyRule{rule}})
+	requireNoError(l.t, err)
+	sequence := view.Stamp().Sequence + 1
+	requireNoError(l.t, l.set.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, RuleChanges: []tombstone.RuleChange{{Sequence: sequence, Rules: rules}}}))
+}
+
+// listSurvivors returns the rows that view does not erase.
+func listSurvivors(t testing.TB, view *tombstone.View, rows []record.Row) []record.Row {
+	return slices.DeleteFunc(slices.Clone(rows), func(row record.Row) bool {
+		row.Subjects = nil
+		isErased, err := checkErased(view, &row)
+		requireNoError(t, err)
+		return isErased
+	})
+}
+
+// source produces rows of the standard workload at rising offsets.
+type source struct {
+	t         testing.TB
+	workload  *workload.Workload
+	generator *workload.Generator
+	request   workload.Batch
+	batch     record.Batch
+	offset    uint64
+}
+
+func newSource(t testing.TB, config workload.Config) *source {
+	w := workload.New(config)
+	return &source{t: t, workload: w, generator: w.NewGenerator(0)}
+}
+
+// nextBatch returns rows that are valid until the next call.
+func (s *source) nextBatch(view *tombstone.View) []record.Row {
+	s.offset++
+	s.generator.Next(&s.request, testEpoch.Add(time.Duration(s.offset)*10*time.Millisecond))
+	s.batch.Reset()
+	_, err := otlp.Parse(&s.batch, s.request.Signal, s.request.Body)
+	requireNoError(s.t, err)
+	view.Matcher().FillSubjects(&s.batch)
+	for index := range s.batch.Rows {
+		s.batch.Rows[index].Position = record.Position{Offset: s.offset, Ordinal: uint32(index)}
+	}
+	return s.batch.Rows
+}
+
+func (s *source) nextRows(view *tombstone.View, batchCount int) []record.Row {
+	var rows []record.Row
+	for range batchCount {
+		for _, row := range s.nextBatch(view) {
+			rows = append(rows, row.Clone())
+		}
+	}
+	return listSurvivors(s.t, view, rows)
+}
+
+func openStore(t testing.TB, fs vfs.FS, l *ledger, config Config, options Options) *Store {
+	t.Helper()
+	env := platform.NewSystemEnv()
+	env.FS = fs
+	manager := NewManager(env, l.set, config)
+	t.Cleanup(func() { requireNoError(t, manager.Close()) })
+	s, err := manager.Open(storeDirectory, options)
+	requireNoError(t, err)
+	return s
+}
+
+func buildRows(s *Store, rows []record.Row, through uint64, stamp watermark.Stamp) error {
+	builder := segment.NewBuilder()
+	builder.Add(rows)
+	return s.Build(context.Background(), builder, Range{After: s.Status().Through, Through: through}, stamp, time.Now())
+}
+
+// appendSegments builds segmentCount segments and returns their rows.
+func appendSegments(t testing.TB, s *Store, rows *source, segmentCount, batchCount int) (built []record.Row) {
+	t.Helper()
+	for range segmentCount {
+		view := s.manager.tombstones.View()
+		next := rows.nextRows(view, batchCount)
+		requireNoError(t, buildRows(s, next, rows.offset, view.Stamp()))
+		built = append(built, next...)
+	}
+	return built
+}
+
+func openStream(from *Store, offsets Range, minimum watermark.Stamp) (io.ReadCloser, error) {
+	var stream bytes.Buffer
+	err := from.Send(context.Background(), &stream, offsets, minimum)
+	return io.NopCloser(&stream), err
+}
+
+func copySegments(t testing.TB, from, to *Store) {
+	t.Helper()
+	for to.Status().Through < from.Status().Through {
+		stream, err := openStream(from, Range{After: to.Status().Through, Through: math.MaxUint64}, to.Floor())
+		requireNoError(t, err)
+		requireNoError(t, to.Receive(context.Background(), stream))
+	}
+}
+
+func scanSnapshot(snapshot *Snapshot, selection Selection, view *tombstone.View) ([]record.Row, error) {
+	plan, err := snapshot.Plan(selection, view)
+	if err != nil {
+		return nil, err
+	}
+	var rows []record.Row
+	var buffer PageBuffer
+	for _, page := range plan.Pages {
+		pageRows, err := plan.ReadPage(page, &buffer)
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range pageRows {
+			if row.Time < page.MinTime || row.Time > page.MaxTime || len(pageRows) > page.RowCount {
+				return nil, fmt.Errorf("row %v is outside the bounds of its page", row.Position)
+			}
+			rows = append(rows, row.Clone())
+		}
+	}
+	return rows, nil
+}
+
+func scanAllSignals(snapshot *Snapshot, selection Selection, view *tombstone.View) (rows []record.Row, err error) {
+	selection.Columns = segment.AllColumns
+	for _, selection.Signal = range record.Signals {
+		signalRows, err := scanSnapshot(snapshot, selection, view)
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, signalRows...)
+	}
+	return rows, nil
+}
+
+func scanStore(t testing.TB, s *Store, selection Selection) []record.Row {
+	t.Helper()
+	snapshot := s.Snapshot()
+	defer snapshot.Release()
+	rows, err := scanAllSignals(snapshot, selection, s.manager.tombstones.View())
+	requireNoError(t, err)
+	return rows
+}
+
+func normalizeRows(rows []record.Row) []record.Row {
+	rows = slices.Clone(rows)
+	for index := range rows {
+		row := &rows[index]
+		row.Subjects = nil
+		for _, field := range []*[]byte{&row.Resource, &row.Scope, &row.Name, &row.Attributes, &row.Body, &row.Rest} {
+			if len(*field) == 0 {
+				*field = nil
+			}
+		}
+	}
+	slices.SortFunc(rows, func(a, b record.Row) int { return a.Position.Compare(b.Position) })
+	return rows
+}
+
+func requireSameRows(t testing.TB, actual, expected []record.Row) {
+	t.Helper()
+	actual, expected = normalizeRows(actual), normalizeRows(expected)
+	if len(actual) != len(expected) {
+		t.Fatalf("row count = %d, expected %d", len(actual), len(expected))
+	}
+	for index := range actual {
+		if !reflect.DeepEqual(&actual[index], &expected[index]) {
+			t.Fatalf("row %d = %+v, expected %+v", index, actual[index], expected[index])
+		}
+	}
+}
+
+// settle lets the background work of a synctest bubble finish.
+func settle() {
+	time.Sleep(time.Minute)
+	synctest.Wait()
+}
+
+// auditDirectory reads the raw bytes of every file. It fails t if they hold a row
+// that view erases, or a subject fingerprint or dictionary entry that only such
+// rows have. allRows holds every row that the store can have received.
+func auditDirectory(t testing.TB, fs vfs.FS, view *tombstone.View, allRows []record.Row) {
+	t.Helper()
+	positions, values, fingerprints := map[record.Position]bool{}, map[string]bool{}, map[uint64]bool{}
+	for _, row := range listSurvivors(t, view, allRows) {
+		positions[row.Position] = true
+		values[string(row.Resource)], values[string(row.Scope)], values[string(row.Name)] = true, true, true
+		for _, digest := range view.Matcher().AppendSubjects(nil, &row) {
+			fingerprints[segment.FingerprintSubject(digest)] = true
+		}
+	}
+	erasedFingerprints := map[uint64]bool{}
+	for _, row := range allRows {
+		for _, digest := range view.Matcher().AppendSubjects(nil, &row) {
+			erasedFingerprints[segment.FingerprintSubject(digest)] = !fingerprints[segment.FingerprintSubject(digest)]
+		}
+	}
+	names, err := fs.List(storeDirectory)
+	requireNoError(t, err)
+	for _, name := range names {
+		requireNoError(t, segment.AuditFile(fs, fs.PathJoin(storeDirectory, name), segment.AuditVisitor{
+			Row: func(row *record.Row) {
+				// The detail frame of a torn page has no positions.
+				isErased, _ := checkErased(view, row)
+				if isErased || row.Position.Offset != 0 && !positions[row.Position] {
+					t.Fatalf("%s holds the erased row %v at stamp %v", name, row.Position, view.Stamp())
+				}
+			},
+			DictionaryEntry: func(row *record.Row) {
+				if value := slices.Concat(row.Resource, row.Scope, row.Name); !values[string(value)] {
+					t.Fatalf("%s holds the unused dictionary entry %q", name, value)
+				}
+			},
+			SubjectFingerprint: func(fingerprint uint64) {
+				if erasedFingerprints[fingerprint] {
+					t.Fatalf("%s holds the fingerprint %x of erased rows", name, fingerprint)
+				}
+			},
+		}))
+	}
+}

@@ -1,0 +1,145 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/torvik/tombline/internal/segment"
+)
+
+const (
+	// maxRetentionCheckDelay bounds the effect of a jump of the wall clock.
+	maxRetentionCheckDelay = time.Minute
+	// The stamp in the state file only spares a restart a longer sweep, so it may
+	// lag by this many tombstones.
+	maxUnrecordedTombstoneCount = 64
+	// verifyPaceBytes are verified between two waits for the budget.
+	verifyPaceBytes = 1 << 20
+)
+
+// DropThrough raises Start and Through to at least offset, durably on return. It
+// hides the rows at or below offset and removes the segments that hold no others.
+func (s *Store) DropThrough(offset uint64) error {
+	if offset <= s.Status().Start {
+		return nil
+	}
+	ctx, end, err := s.beginOperation(context.Background())
+	if err != nil {
+		return err
+	}
+	defer end()
+	if err := s.commitStart(ctx, offset); err != nil {
+		return err
+	}
+	return s.collectGarbage()
+}
+
+// commitStart writes the state file with a start of at least offset.
+func (s *Store) commitStart(ctx context.Context, offset uint64) error {
+	if err := s.commitSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.commitSlot.Release(1)
+	offset = max(offset, s.state.Start)
+	if err := s.writeState(offset); err != nil {
+		return err
+	}
+	s.update(func() {
+		s.start, s.through = offset, max(s.through, offset)
+		s.replaceLocked()
+	})
+	return nil
+}
+
+// runMaintenance applies the retention, removes obsolete files and records the stamp.
+func (s *Store) runMaintenance(ctx context.Context) (time.Duration, error) {
+	s.mutex.Lock()
+	expiredThrough, delay := s.findExpiredLocked()
+	_, _, garbageDelay := s.listGarbageLocked()
+	s.mutex.Unlock()
+	err := errors.Join(s.DropThrough(expiredThrough), s.collectGarbage())
+	if err == nil && s.isStateStale(ctx) {
+		err = s.commitStart(ctx, 0)
+	}
+	return min(delay, garbageDelay), err
+}
+
+// findExpiredLocked returns the end of the prefix of the chain that has expired,
+// and the time until the next check.
+func (s *Store) findExpiredLocked() (through uint64, delay time.Duration) {
+	if s.options.Retention <= 0 {
+		return 0, never
+	}
+	now := s.env.Now()
+	for _, e := range s.chain {
+		if e.file == nil {
+			continue // It expires with the next segment whose arrival is known.
+		}
+		if remaining := time.Unix(0, e.file.Header().Arrival).Add(s.options.Retention).Sub(now); remaining > 0 {
+			return through, min(remaining, maxRetentionCheckDelay)
+		}
+		through = e.offsets.Through
+	}
+	return through, never
+}
+
+func (s *Store) isStateStale(ctx context.Context) bool {
+	if s.commitSlot.Acquire(ctx, 1) != nil {
+		return false
+	}
+	recorded := s.state.Stamp
+	s.commitSlot.Release(1)
+	current, view := s.Status(), s.manager.tombstones.View()
+	stamp := current.Scrubbed.Min(view.Stamp())
+	return current.SegmentCount > 0 && (stamp.Rules > recorded.Rules ||
+		stamp.Sequence > recorded.Sequence && view.CountAfter(recorded.Sequence)-view.CountAfter(stamp.Sequence) > maxUnrecordedTombstoneCount)
+}
+
+// runVerification verifies the segment whose last verification is the oldest, if
+// it is due. The segments that Open found are due at once.
+func (s *Store) runVerification(ctx context.Context) (time.Duration, error) {
+	var oldest *entry
+	s.mutex.Lock()
+	for _, e := range s.chain {
+		if !e.isCorrupt && (oldest == nil || !oldest.verifiedAt.Before(e.verifiedAt)) {
+			oldest = e
+		}
+	}
+	delay := never
+	if oldest != nil {
+		delay = s.manager.config.VerifyInterval - time.Since(oldest.verifiedAt)
+	}
+	s.mutex.Unlock()
+	if delay > 0 {
+		return delay, nil
+	}
+	// The segment is not pinned: its removal ends the verification.
+	budget, unpaidBytes := s.manager.verifyBudget, 0
+	pay := func() error {
+		count := min(unpaidBytes, budget.Burst())
+		unpaidBytes = 0
+		return budget.WaitN(ctx, count)
+	}
+	err := s.verifyEntry(oldest, func(readBytes int) error {
+		if unpaidBytes += readBytes; unpaidBytes < min(verifyPaceBytes, budget.Burst()) {
+			return nil
+		}
+		return pay()
+	})
+	if err == nil || errors.Is(err, segment.ErrCorrupt) || errors.Is(err, os.ErrClosed) {
+		err = pay()
+	}
+	return 0, err
+}
+
+func (s *Store) verifyEntry(e *entry, pace func(readBytes int) error) error {
+	if err := e.file.Verify(pace); err != nil {
+		return s.checkReadError(e, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	e.verifiedAt = time.Now()
+	return nil
+}

@@ -1,0 +1,175 @@
+// Package store keeps the chain of segments of one partition on one node: a spill
+// or a storage replica. docs/format/store.md describes its directory.
+//
+// Invariants:
+//   - The chain holds the offsets (Start, Through] exactly once. Offsets that it
+//     cannot read are in Status.Corrupt.
+//   - Every file that can hold a row counts toward Status.Scrubbed from before its
+//     first byte is written until its removal is durable.
+//   - No file is started with a stamp below the floor, and Acknowledge raises the
+//     floor atomically with reading the watermark (I7).
+//   - A stamp rises only after the writes that it covers are durable. An error
+//     leaves it as it is.
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/tombstone"
+)
+
+// Config tunes a Manager. The zero value of a field selects its default.
+// journal/segment-layout.md has the measurements behind the defaults.
+type Config struct {
+	// IndexKey keys the trace indexes. All nodes of a cluster need the same one.
+	IndexKey [32]byte
+	// PageBytes is the approximate stored size of a page. Default 16 KiB.
+	PageBytes int
+	// FanIn is the number of segments of one level that start a merge. Default 32.
+	FanIn int
+	// MaxSegmentRowCount and MaxSegmentBytes cap the output of a merge, and so its
+	// memory and duration. A segment above a quarter of either is not merged again.
+	// Defaults 8 Mi rows and 512 MiB.
+	MaxSegmentRowCount, MaxSegmentBytes int64
+	// MergeWindow is the span of arrival times that one segment may cover, if it is
+	// less than a tenth of the retention. Default 1 hour.
+	MergeWindow time.Duration
+	// IdleMergeDelay is the time without a new segment after which the newest
+	// segments are merged although they are fewer than FanIn. Default 10 s.
+	IdleMergeDelay time.Duration
+	// MaxMergeDelay is how long a merge may hold back an erasure before it is
+	// restarted with fewer inputs. Default 10 s.
+	MaxMergeDelay time.Duration
+	// MergeConcurrency is the number of merges at a time. Default a quarter of
+	// GOMAXPROCS, from 1 to 2.
+	MergeConcurrency int
+	// ScrubBytesPerSecond limits the writes of scrubs. Default 64 MiB.
+	ScrubBytesPerSecond int
+	// VerifyBytesPerSecond limits the reads of background verification. Default 8 MiB.
+	VerifyBytesPerSecond int
+	// VerifyInterval is the time between two verifications of a segment. Default 24 hours.
+	VerifyInterval time.Duration
+	// CacheBytes is the capacity of the dictionary cache. Default 64 MiB.
+	CacheBytes int64
+}
+
+func (c Config) withDefaults() Config {
+	c.PageBytes = cmp.Or(c.PageBytes, segment.DefaultPageBytes)
+	c.FanIn = max(cmp.Or(c.FanIn, 32), 2)
+	c.MaxSegmentRowCount = cmp.Or(c.MaxSegmentRowCount, 8<<20)
+	c.MaxSegmentBytes = cmp.Or(c.MaxSegmentBytes, 512<<20)
+	c.MergeWindow = cmp.Or(c.MergeWindow, time.Hour)
+	c.IdleMergeDelay = cmp.Or(c.IdleMergeDelay, 10*time.Second)
+	c.MaxMergeDelay = cmp.Or(c.MaxMergeDelay, 10*time.Second)
+	c.MergeConcurrency = cmp.Or(c.MergeConcurrency, min(max(runtime.GOMAXPROCS(0)/4, 1), 2))
+	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, 64<<20)
+	c.VerifyBytesPerSecond = cmp.Or(c.VerifyBytesPerSecond, 8<<20)
+	c.VerifyInterval = cmp.Or(c.VerifyInterval, 24*time.Hour)
+	c.CacheBytes = cmp.Or(c.CacheBytes, 64<<20)
+	return c
+}
+
+// Manager holds what the stores of one node share: budgets, caches and metrics.
+type Manager struct {
+	env           platform.Env
+	tombstones    *tombstone.Set
+	config        Config
+	writerOptions segment.WriterOptions
+	cache         *segment.Cache
+	fingerprints  fingerprintCache
+	metrics       metrics
+	mergeSlots    *semaphore.Weighted
+	scrubBudget   *rate.Limiter
+	verifyBudget  *rate.Limiter
+	changed       platform.Notifier
+
+	mutex sync.Mutex
+	// stores is nil after Close.
+	stores map[*Store]struct{}
+}
+
+// NewManager returns a Manager whose stores scrub themselves against tombstones.
+func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Manager {
+	config = config.withDefaults()
+	return &Manager{
+		env: env, tombstones: tombstones, config: config,
+		writerOptions: segment.WriterOptions{PageBytes: config.PageBytes, IndexKey: binary.LittleEndian.Uint64(config.IndexKey[:])},
+		cache:         segment.NewCache(config.CacheBytes),
+		metrics:       newMetrics(env.Metrics),
+		mergeSlots:    semaphore.NewWeighted(int64(config.MergeConcurrency)),
+		scrubBudget:   rate.NewLimiter(rate.Limit(config.ScrubBytesPerSecond), config.ScrubBytesPerSecond),
+		verifyBudget:  rate.NewLimiter(rate.Limit(config.VerifyBytesPerSecond), config.VerifyBytesPerSecond),
+		stores:        map[*Store]struct{}{},
+	}
+}
+
+// Close closes every store that is still open.
+func (m *Manager) Close() error {
+	m.mutex.Lock()
+	stores := slices.Collect(maps.Keys(m.stores))
+	m.stores = nil
+	m.mutex.Unlock()
+	var err error
+	for _, s := range stores {
+		err = errors.Join(err, s.Close())
+	}
+	return err
+}
+
+// Changed returns a channel that is closed when Scrubbed, Corrupt or Err next
+// changes in the Status of some store.
+func (m *Manager) Changed() <-chan struct{} { return m.changed.Changed() }
+
+// The values of the label "operation".
+const (
+	operationBuild    = "build"
+	operationReceive  = "receive"
+	operationMerge    = "merge"
+	operationBackfill = "backfill"
+	operationScrub    = "scrub"
+)
+
+type metrics struct {
+	writtenBytes, busySeconds                                        *prometheus.CounterVec
+	scrubbedSegments, scrubbedRows, restartedMerges, corruptSegments prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "tombline_store_" + name, Help: help})
+	}
+	newCounterByOperation := func(name, help string) *prometheus.CounterVec {
+		counters := factory.NewCounterVec(prometheus.CounterOpts{Name: "tombline_store_" + name, Help: help}, []string{"operation"})
+		for _, operation := range []string{operationBuild, operationReceive, operationMerge, operationBackfill, operationScrub} {
+			counters.WithLabelValues(operation)
+		}
+		return counters
+	}
+	return metrics{
+		writtenBytes:     newCounterByOperation("written_bytes_total", "Bytes written to segments and redo logs."),
+		busySeconds:      newCounterByOperation("busy_seconds_total", "Elapsed time of segment operations, waits for I/O included."),
+		scrubbedSegments: newCounter("scrubbed_segments_total", "Times that a sweep removed rows from a segment."),
+		scrubbedRows:     newCounter("scrubbed_rows_total", "Rows that sweeps removed."),
+		restartedMerges:  newCounter("restarted_merges_total", "Merges that were abandoned because they held back an erasure."),
+		corruptSegments:  newCounter("corrupt_segments_total", "Segments that were found to be corrupt."),
+	}
+}
+
+func (m *metrics) addBusyTime(operation string, start time.Time) {
+	m.busySeconds.WithLabelValues(operation).Add(time.Since(start).Seconds())
+}

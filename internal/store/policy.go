@@ -1,0 +1,138 @@
+package store
+
+import (
+	"time"
+)
+
+const (
+	// maxMergeDictionaryBytes bounds the dictionaries that one merge holds in memory.
+	maxMergeDictionaryBytes = 64 << 20
+	// minIdleMergeCount is the fewest segments that an idle store merges.
+	minIdleMergeCount = 4
+	// segmentWeight is added to the row count in comparing sizes, so that empty
+	// segments have one.
+	segmentWeight = 1000
+)
+
+// mergePolicy chooses adjacent segments to merge. A run is a maximal sequence of
+// small segments with the same arrival window and matching rules.
+type mergePolicy struct {
+	fanIn                 int
+	maxRowCount, maxBytes int64
+	window                time.Duration
+	start, rules          uint64
+	isIdle                bool
+}
+
+func (s *Store) newMergePolicyLocked(isIdle bool) *mergePolicy {
+	config := &s.manager.config
+	window := config.MergeWindow
+	if s.options.Retention > 0 {
+		window = max(min(window, s.options.Retention/10), 1)
+	}
+	return &mergePolicy{
+		fanIn: config.FanIn, maxRowCount: s.mergeRowLimit, maxBytes: config.MaxSegmentBytes, window: window,
+		start: s.start, rules: s.manager.tombstones.View().Stamp().Rules, isIdle: isIdle && !s.options.Spill,
+	}
+}
+
+func (p *mergePolicy) isMergeable(e *entry) bool {
+	if e.isCorrupt || e.offsets.After < p.start || e.stamp.Rules != p.rules {
+		return false
+	}
+	header := e.file.Header()
+	return header.RowCount() <= p.maxRowCount/4 && header.SizeBytes <= p.maxBytes/4
+}
+
+func (p *mergePolicy) getWindow(e *entry) int64 { return e.file.Header().Arrival / int64(p.window) }
+
+// forEachMerge visits disjoint groups of chain to merge, oldest first, until visit
+// returns false.
+func (p *mergePolicy) forEachMerge(chain []*entry, visit func(inputs []*entry) bool) {
+	for len(chain) > 0 {
+		count := 1
+		if p.isMergeable(chain[0]) {
+			for count < len(chain) && p.isMergeable(chain[count]) && chain[count].offsets.After == chain[count-1].offsets.Through &&
+				p.getWindow(chain[count]) == p.getWindow(chain[0]) {
+				count++
+			}
+		}
+		run := chain[:count]
+		chain = chain[count:]
+		for len(run) > 1 {
+			first, end := p.chooseInputs(run, len(chain) > 0)
+			if end-first < 2 {
+				break
+			}
+			if !visit(run[first:end]) {
+				return
+			}
+			run = run[end:]
+		}
+	}
+}
+
+// countFitting returns the length of the longest prefix of run that fits one merge.
+func (p *mergePolicy) countFitting(run []*entry) int {
+	var rowCount, sizeBytes, dictionaryBytes int64
+	for count, e := range run {
+		header := e.file.Header()
+		rowCount, sizeBytes, dictionaryBytes = rowCount+header.RowCount(), sizeBytes+header.SizeBytes, dictionaryBytes+header.DictionaryBytes
+		if count == 4*p.fanIn || rowCount > p.maxRowCount || sizeBytes > p.maxBytes || dictionaryBytes > maxMergeDictionaryBytes {
+			return count
+		}
+	}
+	return len(run)
+}
+
+// chooseInputs returns the index range of the first merge in run, or an empty one.
+// A closed run gets no further segment.
+func (p *mergePolicy) chooseInputs(run []*entry, isClosed bool) (first, end int) {
+	// A group is adjacent segments of one level, with any of a lower level between them.
+	for first = 0; first < len(run); first = end {
+		level, levelCount := run[first].file.Header().Level, 0
+		for index := first; index < len(run) && run[index].file.Header().Level <= level; index++ {
+			if run[index].file.Header().Level == level {
+				levelCount, end = levelCount+1, index+1
+			}
+		}
+		if fitting := p.countFitting(run[first:end]); levelCount >= p.fanIn || fitting < end-first {
+			return first, first + fitting
+		}
+	}
+	if isClosed {
+		return 0, p.countFitting(run)
+	}
+	if !p.isIdle {
+		return 0, 0
+	}
+	// The longest suffix in which no segment is over half of the total. Each merge
+	// of a row then doubles its segment, so a trickle is rewritten O(log n) times.
+	first = len(run)
+	var total, largest int64
+	for index := len(run) - 1; index >= 0; index-- {
+		weight := run[index].file.Header().RowCount() + segmentWeight
+		total, largest = total+weight, max(largest, weight)
+		if len(run)-index >= minIdleMergeCount && 2*largest <= total {
+			first = index
+		}
+	}
+	return first, first + p.countFitting(run[first:])
+}
+
+func (s *Store) computePendingCompactionBytes() int64 {
+	policy := s.newMergePolicyLocked(true)
+	var sizeBytes int64
+	for _, e := range s.chain {
+		if !e.isCorrupt && e.stamp.Rules < policy.rules {
+			sizeBytes += e.file.Header().SizeBytes
+		}
+	}
+	policy.forEachMerge(s.chain, func(inputs []*entry) bool {
+		for _, e := range inputs {
+			sizeBytes += e.file.Header().SizeBytes
+		}
+		return true
+	})
+	return sizeBytes
+}

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/segment"
+)
+
+// redoRecordHeaderBytes is the file number and the length that precede a patch.
+const redoRecordHeaderBytes = 12
+
+// redoBatch is patches, at most one for each file, that share one redo log.
+type redoBatch struct {
+	entries   []*entry
+	patches   []*segment.Patch
+	sizeBytes int
+	// draft accounts for the redo log, which holds the surviving rows of the
+	// replaced pages. It is nil until the log may exist.
+	draft *draft
+	// isLogged is true once the redo log is durable.
+	isLogged bool
+}
+
+// flushRedo makes the pending batch durable in the redo log, applies it in place
+// and removes the log. After an error the batch stays pending. The caller holds scrubSlot.
+func (s *Store) flushRedo(ctx context.Context) error {
+	batch := s.pendingRedo
+	if batch == nil {
+		return nil
+	}
+	if batch.draft == nil {
+		s.update(func() {
+			batch.dropRemovedFiles(s)
+			batch.draft = s.addDraftLocked(computeMinimumStamp(batch.entries))
+		})
+	}
+	writtenBytes := s.manager.metrics.writtenBytes.WithLabelValues(operationScrub)
+	if !batch.isLogged {
+		var payload []byte
+		for index, patch := range batch.patches {
+			start := len(payload)
+			payload = patch.AppendTo(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(payload, batch.entries[index].number), 0))
+			binary.LittleEndian.PutUint32(payload[start+8:], uint32(len(payload)-start-redoRecordHeaderBytes))
+		}
+		budget := s.manager.scrubBudget
+		if err := budget.WaitN(ctx, min(len(payload)+batch.sizeBytes, budget.Burst())); err != nil {
+			return err
+		}
+		if err := s.writeFile(redoFileName, sealPayload(redoMagic, payload)); err != nil {
+			return err
+		}
+		batch.isLogged = true
+		writtenBytes.Add(float64(len(payload)))
+	}
+	for index, patch := range batch.patches {
+		if err := batch.entries[index].file.Apply(patch, s.syncFile); err != nil {
+			return fmt.Errorf("scrub %s: %w", s.getPath(batch.entries[index]), err)
+		}
+		writtenBytes.Add(float64(patch.SizeBytes()))
+	}
+	if err := s.removeFile(s.joinPath(redoFileName)); err != nil {
+		return err
+	}
+	if err := s.syncDirectory(); err != nil {
+		return err
+	}
+	for _, patch := range batch.patches {
+		s.manager.metrics.scrubbedRows.Add(float64(patch.RemovedRowCount))
+	}
+	s.pendingRedo = nil
+	s.update(func() { delete(s.drafts, batch.draft) })
+	return nil
+}
+
+// dropRemovedFiles drops the patches of files whose stamps no longer count, so that
+// the redo log brings no row back to the disk. The caller holds the mutex.
+func (b *redoBatch) dropRemovedFiles(s *Store) {
+	for index := len(b.entries) - 1; index >= 0; index-- {
+		if e := b.entries[index]; !e.retiredAt.IsZero() && !slices.Contains(s.retired, e) {
+			b.entries, b.patches = slices.Delete(b.entries, index, index+1), slices.Delete(b.patches, index, index+1)
+		}
+	}
+}
+
+// decodeRedoLog returns the encoded patches by file number.
+func decodeRedoLog(data []byte) (map[uint64][]byte, error) {
+	payload, err := unsealPayload(redoMagic, data)
+	patches := map[uint64][]byte{}
+	for err == nil && len(payload) > 0 {
+		if len(payload) < redoRecordHeaderBytes || int64(binary.LittleEndian.Uint32(payload[8:])) > int64(len(payload)-redoRecordHeaderBytes) {
+			return nil, errors.New("truncated record")
+		}
+		end := redoRecordHeaderBytes + int(binary.LittleEndian.Uint32(payload[8:]))
+		patches[binary.LittleEndian.Uint64(payload)], payload = payload[redoRecordHeaderBytes:end], payload[end:]
+	}
+	return patches, err
+}
+
+// replayRedoLog completes an interrupted scrub of entries, which are not open yet,
+// and removes the log without syncing the directory.
+func (s *Store) replayRedoLog(entries []*entry) error {
+	path := s.joinPath(redoFileName)
+	data, err := platform.ReadFile(s.env.FS, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var patches map[uint64][]byte
+	if err == nil {
+		patches, err = decodeRedoLog(data)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	for _, e := range entries {
+		patch, isPatched := patches[e.number]
+		if !isPatched {
+			continue
+		}
+		file, err := s.env.FS.OpenReadWrite(s.getPath(e), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err = segment.ReplayPatch(file, patch); err == nil {
+			err = s.syncFile(file)
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
+			return fmt.Errorf("replay %s: %w", path, err)
+		}
+	}
+	return s.removeFile(path)
+}

@@ -1,0 +1,167 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+const (
+	// patchPageCount pages are examined under one read lock and replaced by one patch.
+	patchPageCount = 256
+	// maxRedoBytes of patches share one redo log.
+	maxRedoBytes = 4 << 20
+	// After a sweep the scrubber pauses sweepPauseFactor times as long, up to
+	// maxSweepPause, so that frequent erasures share a sweep.
+	sweepPauseFactor = 3
+	maxSweepPause    = 2 * time.Second
+)
+
+// runSweep scrubs every file that is behind the tombstone set.
+func (s *Store) runSweep(ctx context.Context) (time.Duration, error) {
+	start := time.Now()
+	view := s.manager.tombstones.View()
+	var entries []*entry
+	s.mutex.Lock()
+	for _, list := range [...][]*entry{s.chain, s.retired} {
+		for _, e := range list {
+			// A retired file without a pin is about to be removed.
+			if needsSweep(e, view) && (e.retiredAt.IsZero() || e.pinCount > 0) {
+				entries = append(entries, e)
+			}
+		}
+	}
+	pinLocked(entries)
+	s.mutex.Unlock()
+	err := s.sweep(ctx, entries, view)
+	s.unpin(entries)
+	if err == nil && len(entries) > 0 {
+		err = platform.Sleep(ctx, min(sweepPauseFactor*time.Since(start), maxSweepPause))
+	}
+	return never, err
+}
+
+// needsSweep reports whether view has tombstones that e is not scrubbed against.
+// A file that is indexed under rules which view lacks waits for them.
+func needsSweep(e *entry, view *tombstone.View) bool {
+	return !e.isCorrupt && e.stamp.Sequence < view.Stamp().Sequence && e.stamp.Rules <= view.Stamp().Rules
+}
+
+// scrubEntry scrubs the pinned entry e to at least the sequence of minimum.
+func (s *Store) scrubEntry(ctx context.Context, e *entry, minimum watermark.Stamp) (watermark.Stamp, error) {
+	ctx, end, err := s.beginOperation(ctx)
+	if err != nil {
+		return watermark.Stamp{}, err
+	}
+	defer end()
+	view, err := s.waitForStamp(ctx, minimum)
+	if err == nil {
+		err = s.sweep(ctx, []*entry{e}, view)
+	}
+	stamp, _ := s.getEntryState(e)
+	if err == nil && !stamp.Covers(minimum) {
+		err = status.Errorf(status.Unavailable, "segment (%d, %d] cannot be scrubbed to sequence %d", e.offsets.After, e.offsets.Through, minimum.Sequence)
+	}
+	return stamp, err
+}
+
+// sweep removes the rows that view erases from the pinned entries, finding them
+// by the subject index of each, and raises the Sequence of their stamps. It writes
+// nothing for a file without such a row.
+func (s *Store) sweep(ctx context.Context, entries []*entry, view *tombstone.View) error {
+	if err := s.scrubSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.scrubSlot.Release(1)
+	if err := s.flushRedo(ctx); err != nil || len(entries) == 0 {
+		return err
+	}
+	defer s.manager.metrics.addBusyTime(operationScrub, time.Now())
+	var firstErr error
+	var scrubbed []*entry
+	var predicate *segment.Predicate
+	var predicateStamp watermark.Stamp
+	for _, e := range entries {
+		s.mutex.Lock()
+		isNeeded, stamp := needsSweep(e, view), watermark.Stamp{Sequence: e.stamp.Sequence, Rules: view.Stamp().Rules}
+		s.mutex.Unlock()
+		if !isNeeded {
+			continue
+		}
+		var err error
+		if predicate == nil || stamp != predicateStamp {
+			if predicate, err = s.manager.newErasurePredicate(view, stamp); err != nil {
+				return err
+			}
+			predicateStamp = stamp
+		}
+		err = s.checkReadError(e, s.scrubFile(ctx, e, predicate))
+		switch {
+		case err == nil:
+			scrubbed = append(scrubbed, e)
+		case ctx.Err() != nil || s.pendingRedo != nil && s.pendingRedo.draft != nil:
+			return err // No patch can be planned until the redo log is applied.
+		case firstErr == nil && !errors.Is(err, segment.ErrCorrupt):
+			firstErr = err
+		}
+	}
+	if err := s.flushRedo(ctx); err != nil {
+		return err
+	}
+	s.update(func() {
+		for _, e := range scrubbed {
+			e.stamp.Sequence = view.Stamp().Sequence
+		}
+		s.advanceMergesLocked()
+	})
+	return firstErr
+}
+
+// scrubFile adds the patches for e to the pending redo batch. All but the last are
+// applied on return.
+func (s *Store) scrubFile(ctx context.Context, e *entry, erased *segment.Predicate) error {
+	scrub, err := e.file.NewScrub(erased)
+	for isCounted := false; err == nil && !scrub.IsDone(); {
+		var patch *segment.Patch
+		if patch, err = scrub.PlanPatch(patchPageCount); patch == nil {
+			err = errors.Join(err, ctx.Err())
+			continue
+		}
+		if !isCounted {
+			isCounted = true
+			s.manager.metrics.scrubbedSegments.Inc()
+		}
+		if s.pendingRedo == nil {
+			s.pendingRedo = &redoBatch{}
+		}
+		batch := s.pendingRedo
+		batch.entries, batch.patches, batch.sizeBytes = append(batch.entries, e), append(batch.patches, patch), batch.sizeBytes+patch.SizeBytes()
+		if !scrub.IsDone() || batch.sizeBytes >= maxRedoBytes {
+			err = s.flushRedo(ctx)
+		}
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+// advanceMergesLocked lets the output of each merge follow the stamps of its inputs
+// while no scrub has changed them, and otherwise limits how long the merge may run.
+func (s *Store) advanceMergesLocked() {
+	for d := range s.drafts {
+		progress := d.merge
+		if progress == nil || progress.deadline != nil {
+			continue
+		}
+		if slices.Equal(progress.generations, listGenerations(progress.inputs)) {
+			d.stamp.Sequence = computeMinimumStamp(progress.inputs).Sequence
+		} else {
+			progress.deadline = time.AfterFunc(s.manager.config.MaxMergeDelay, progress.abandon)
+		}
+	}
+}

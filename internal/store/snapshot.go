@@ -1,0 +1,175 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+// maxPlanPageCount bounds a Plan at 128 MiB, or about 1.5 billion rows.
+const maxPlanPageCount = 4 << 20
+
+// Selection states which rows and fields a scan needs.
+type Selection = segment.Selection
+
+// PageBuffer holds decoded rows. The zero value is ready for use.
+type PageBuffer = segment.PageBuffer
+
+// Snapshot pins the segments of a Store at one time. It never holds back an
+// erasure: its files are still scrubbed. It is safe for concurrent use.
+type Snapshot struct {
+	store          *Store
+	start, through uint64
+	chain          []*entry
+	corrupt        []Range
+	isReleased     atomic.Bool
+}
+
+// Snapshot returns the current segments. The caller must call Release.
+func (s *Store) Snapshot() *Snapshot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pinLocked(s.chain)
+	return &Snapshot{store: s, start: s.start, through: s.through, chain: s.chain, corrupt: s.status.Corrupt}
+}
+
+// Start returns the offset after which the snapshot starts.
+func (s *Snapshot) Start() uint64 { return s.start }
+
+// Through returns the last offset of the snapshot.
+func (s *Snapshot) Through() uint64 { return s.through }
+
+// Release ends the use of the snapshot and its plans. Further calls do nothing.
+func (s *Snapshot) Release() {
+	if !s.isReleased.Swap(true) {
+		s.store.unpin(s.chain)
+	}
+}
+
+// SegmentRef describes the rows of one signal in one segment.
+type SegmentRef struct {
+	Offsets Range
+	// MinTime and MaxTime bound Row.Time, inclusive.
+	MinTime, MaxTime uint64
+}
+
+// ListSegments returns the segments that can hold a row of selection, in offset
+// order, so that a caller can plan a large store one range of offsets at a time.
+func (s *Snapshot) ListSegments(selection Selection) ([]SegmentRef, error) {
+	entries, err := s.findEntries(&selection)
+	segments := make([]SegmentRef, len(entries))
+	for index, e := range entries {
+		summary := &e.file.Header().Signals[selection.Signal-1]
+		offsets := Range{After: max(e.offsets.After, selection.Offsets.After), Through: min(e.offsets.Through, selection.Offsets.Through)}
+		segments[index] = SegmentRef{Offsets: offsets, MinTime: summary.MinTime, MaxTime: summary.MaxTime}
+	}
+	return segments, err
+}
+
+// findEntries limits selection.Offsets to the snapshot and returns the segments
+// that can hold a selected row.
+func (s *Snapshot) findEntries(selection *Selection) ([]*entry, error) {
+	selection.Offsets = selection.GetOffsets()
+	selection.Offsets.After = max(selection.Offsets.After, s.start)
+	for _, corrupt := range s.corrupt {
+		if corrupt.Overlaps(selection.Offsets) {
+			return nil, newCorruptRangeError(corrupt)
+		}
+	}
+	var entries []*entry
+	for _, e := range s.chain {
+		if e.offsets.Overlaps(selection.Offsets) && selection.CanMatch(e.file.Header()) {
+			entries = append(entries, e)
+		}
+	}
+	return entries, nil
+}
+
+// PageRef names one page of a Plan.
+type PageRef struct {
+	// MinTime and MaxTime bound Row.Time, inclusive.
+	MinTime, MaxTime uint64
+	// RowCount is at least the number of rows that ReadPage returns.
+	RowCount int
+
+	scanIndex, number uint32
+}
+
+// Plan lists the pages that can hold rows of a Selection.
+type Plan struct {
+	// Pages is in storage order. The caller may reorder it.
+	Pages []PageRef
+
+	store   *Store
+	entries []*entry
+	scans   []*segment.Scan
+}
+
+// Plan finds the pages for selection. Their rows are masked by view (I9). The error
+// is status.Unavailable if selection needs a corrupt range.
+func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error) {
+	entries, err := s.findEntries(&selection)
+	if err != nil {
+		return nil, err
+	}
+	// The stamps are read before the pages, so a page is at least as scrubbed.
+	stamps := make([]watermark.Stamp, len(entries))
+	s.store.mutex.Lock()
+	for index, e := range entries {
+		stamps[index] = e.stamp
+	}
+	s.store.mutex.Unlock()
+
+	plan := &Plan{store: s.store}
+	masks := map[watermark.Stamp]*segment.Predicate{}
+	subjects := map[uint64]*segment.Predicate{}
+	for index, e := range entries {
+		stamp := stamps[index]
+		if _, isKnown := masks[stamp]; !isKnown {
+			if masks[stamp], err = s.store.manager.newErasurePredicate(view, stamp); err != nil {
+				return nil, err
+			}
+			if selection.Subject != nil {
+				subjects[stamp.Rules] = newSubjectPredicate(view, *selection.Subject, stamp.Rules)
+			}
+		}
+		if err := plan.addScan(e, e.file.NewScan(&selection, subjects[stamp.Rules], masks[stamp])); err != nil {
+			return nil, err
+		}
+	}
+	return plan, nil
+}
+
+func (p *Plan) addScan(e *entry, scan *segment.Scan) error {
+	previousCount := len(p.Pages)
+	err := scan.ForEachPage(func(page segment.PageSummary) {
+		p.Pages = append(p.Pages, PageRef{page.MinTime, page.MaxTime, page.RowCount, uint32(len(p.scans)), page.Number})
+	})
+	if len(p.Pages) > maxPlanPageCount {
+		return status.Errorf(status.LimitExceeded, "query covers more than %d pages of one partition; narrow its time range", maxPlanPageCount)
+	}
+	if len(p.Pages) > previousCount {
+		p.entries, p.scans = append(p.entries, e), append(p.scans, scan)
+	}
+	return p.store.checkReadError(e, err)
+}
+
+// ReadPage returns the rows of page that match the signal, offsets, time, TraceID
+// and Subject of the selection and that the view does not erase. They are valid
+// until the next use of buffer, and have no Subjects. Concurrent calls need one
+// buffer each. Equal Resource, Scope and Name values mostly share their memory;
+// the same memory can hold another value after the next use of buffer.
+func (p *Plan) ReadPage(page PageRef, buffer *PageBuffer) ([]record.Row, error) {
+	rows, err := p.scans[page.scanIndex].ReadPage(page.number, buffer)
+	return rows, p.store.checkReadError(p.entries[page.scanIndex], err)
+}
+
+// ReadFullPage is ReadPage with all columns and all attributes.
+func (p *Plan) ReadFullPage(page PageRef, buffer *PageBuffer) ([]record.Row, error) {
+	rows, err := p.scans[page.scanIndex].ReadFullPage(page.number, buffer)
+	return rows, p.store.checkReadError(p.entries[page.scanIndex], err)
+}
