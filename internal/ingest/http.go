@@ -116,7 +116,7 @@ func (s *Service) serveRouting(w http.ResponseWriter, _ *http.Request) error {
 	ranges := make([]routingRange, len(clusterMap.Slots))
 	for index, slots := range clusterMap.Slots {
 		ranges[index] = routingRange{FirstSlot: slots.First, LastSlot: slots.Last, Partition: slots.Partition}
-		if leader := clusterMap.FindNode(s.config.Router.GuessLeader(slots.Partition)); leader != nil && !s.config.View.IsDown(leader.ID) {
+		if leader := clusterMap.FindNode(s.config.Router.GuessLeader(slots.Partition)); leader != nil {
 			ranges[index].HTTPURL, ranges[index].GRPCAddress = leader.HTTPURL, leader.GRPCAddress
 		}
 	}

@@ -126,7 +126,7 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 		}
 	}
 	recordCount := countRecords(request.signal, forwarded.Body)
-	if err := memory.grow(parseExpansionFactor*len(forwarded.Body) + rowBytes*recordCount); err != nil {
+	if err := memory.grow(parseExpansionFactor*len(forwarded.Body) + rowBytes*min(recordCount, otlp.MaxRowCount)); err != nil {
 		return nil, err
 	}
 

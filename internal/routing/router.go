@@ -26,6 +26,8 @@ type confirmedLeader struct {
 	node cluster.NodeID
 	// guess is what the view guessed at that time. A different guess is newer.
 	guess cluster.NodeID
+	// wasDown is set if the view reported node as down although it answered.
+	wasDown bool
 }
 
 // Router calls partition leaders. It is safe for concurrent use.
@@ -41,21 +43,21 @@ func NewRouter(view cluster.View) *Router {
 	return &Router{view: view, leaders: make(map[cluster.PartitionID]confirmedLeader)}
 }
 
-// GuessLeader returns the node that CallLeader would try first, or 0.
+// GuessLeader returns the most likely leader of partition, or 0.
 func (r *Router) GuessLeader(partition cluster.PartitionID) cluster.NodeID {
 	guess := r.view.GuessLeader(partition)
 	r.mutex.RLock()
 	confirmed, ok := r.leaders[partition]
 	r.mutex.RUnlock()
-	if ok && (confirmed.guess == guess || guess == 0) {
+	if ok && (confirmed.guess == guess || guess == 0) && (confirmed.wasDown || !r.view.IsDown(confirmed.node)) {
 		return confirmed.node
 	}
-	if guess != 0 {
+	if guess != 0 && !r.view.IsDown(guess) {
 		return guess
 	}
 	if placement := r.view.Map().FindPartition(partition); placement != nil {
 		for _, replica := range placement.Log {
-			if replica.Epoch == placement.PreferredLeader {
+			if replica.Epoch == placement.PreferredLeader && !r.view.IsDown(replica.Node) {
 				return replica.Node
 			}
 		}
@@ -97,10 +99,9 @@ func (r *Router) CallLeader(ctx context.Context, partition cluster.PartitionID, 
 }
 
 // selectNode returns a node that is not in tried, or 0: hint, else a log replica.
-// A node that the controller reports as down comes last.
+// A replica that the controller reports as down comes last.
 func (r *Router) selectNode(partition cluster.PartitionID, hint cluster.NodeID, tried []cluster.NodeID) cluster.NodeID {
-	isFirstAttempt := len(tried) == 0
-	if hint != 0 && !slices.Contains(tried, hint) && (!isFirstAttempt || !r.view.IsDown(hint)) {
+	if hint != 0 && !slices.Contains(tried, hint) {
 		return hint
 	}
 	placement := r.view.Map().FindPartition(partition)
@@ -121,7 +122,7 @@ func (r *Router) selectNode(partition cluster.PartitionID, hint cluster.NodeID, 
 }
 
 func (r *Router) confirmLeader(partition cluster.PartitionID, node cluster.NodeID) {
-	confirmed := confirmedLeader{node: node, guess: r.view.GuessLeader(partition)}
+	confirmed := confirmedLeader{node: node, guess: r.view.GuessLeader(partition), wasDown: r.view.IsDown(node)}
 	r.mutex.RLock()
 	isKnown := r.leaders[partition] == confirmed
 	r.mutex.RUnlock()
