@@ -74,7 +74,7 @@ func TestSendFailsOverWithOneIngestID(t *testing.T) {
 		writer.Header().Set(positionHeader, "3:17")
 		writer.Header().Set(replayedHeader, "true")
 		body, _ := proto.Marshal(newPartialSuccess())
-		writer.Write(body)
+		_, _ = writer.Write(body)
 	})
 	sender := newTestSender(t, SenderConfig{
 		URLs: []string{aborting.URL, overloaded.URL, healthy.URL}, Token: "secret", Gzip: true,
@@ -106,7 +106,7 @@ func TestSendReturnsARejectionAtOnce(t *testing.T) {
 		body, _ := proto.Marshal(status.New(codes.AlreadyExists, "other payload").Proto())
 		writer.Header().Set("Content-Type", protobufContentType)
 		writer.WriteHeader(http.StatusConflict)
-		writer.Write(body)
+		_, _ = writer.Write(body)
 	})
 	ack, err := newTestSender(t, SenderConfig{URLs: []string{server.URL}}).Send(t.Context(), Batch{Signal: SignalTraces})
 	if !IsRejected(err) || err.Error() != "other payload (HTTP 409)" || ack.AttemptCount != 1 {

@@ -1,0 +1,74 @@
+// Command tombline-load generates load for a Tombline cluster and checks its answers.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torvik/tombline/internal/load"
+)
+
+func main() {
+	root := &cobra.Command{
+		Use:          "tombline-load",
+		Short:        "Generate load for a Tombline cluster and check its answers",
+		Long:         "Generate load for a Tombline cluster and check its answers.\n\nThe exit code is 1 if the run fails or finds a broken promise.",
+		SilenceUsage: true,
+	}
+	root.AddCommand(newServicesCommand(), newPhonesCommand(), newPhoneProcessCommand(), newMergeCommand())
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	if root.ExecuteContext(ctx) != nil {
+		os.Exit(1)
+	}
+}
+
+// printReport prints report and returns an error if violationCount is not 0.
+func printReport(output io.Writer, report interface{ WriteText(io.Writer) error }, asJSON bool, violationCount int) (err error) {
+	if asJSON {
+		err = json.NewEncoder(output).Encode(report)
+	} else {
+		err = report.WriteText(output)
+	}
+	if violationCount > 0 {
+		err = errors.Join(err, fmt.Errorf("found %d violations", violationCount))
+	}
+	return err
+}
+
+func newMergeCommand() *cobra.Command {
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Combine the outputs of \"services --json\" from generators that ran at the same time",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			reports := make([]*load.ServicesReport, len(paths))
+			for index, path := range paths {
+				content, err := os.ReadFile(path)
+				if err != nil {
+					return err
+				}
+				reports[index] = &load.ServicesReport{}
+				if err := json.Unmarshal(content, reports[index]); err != nil {
+					return fmt.Errorf("decode %s: %w", path, err)
+				}
+				if reports[index].Start.IsZero() {
+					return fmt.Errorf("%s is no output of \"services --json\"", path)
+				}
+			}
+			merged := load.MergeReports(reports)
+			return printReport(command.OutOrStdout(), merged, asJSON, merged.ViolationCount)
+		},
+	}
+	command.Flags().BoolVar(&asJSON, "json", false, "print JSON, with the series of seconds")
+	return command
+}

@@ -1,0 +1,106 @@
+package test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/test/harness"
+)
+
+// blockedObservationTime is several times the time in which a healthy cluster completes an erasure.
+const blockedObservationTime = 5 * time.Second
+
+func TestErasureWaitsForAnAbsentNodeAndLeavesNoBytes(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{})
+	for index, fault := range []struct {
+		name       string
+		start, end func(*harness.Node)
+	}{
+		{"paused", (*harness.Node).Pause, (*harness.Node).Resume},
+		{"killed", (*harness.Node).Kill, (*harness.Node).Restart},
+	} {
+		absent, entry := cluster.Nodes[index], cluster.Nodes[index+1]
+		erasedID := "rider-" + fault.name
+		keptID := erasedID + "-2"
+		t.Logf("%s is %s", absent.Name, fault.name)
+		// Enough ingest IDs to reach every partition, and so every node.
+		const batchCountPerSignal = 16
+		sendBatches := func(prefix string) (rejectedCount int64) {
+			for batchIndex := range batchCountPerSignal * len(allSignals) {
+				batch := newBatch(t, fmt.Sprint(prefix, fault.name, batchIndex), allSignals[batchIndex%len(allSignals)], erasedID, keptID)
+				rejectedCount += sendBatch(t, entry, batch).RejectedCount
+			}
+			return rejectedCount
+		}
+		sendBatches("before-")
+		for _, signal := range allSignals {
+			waitForCount(t, entry, signal, "user.id", erasedID, batchCountPerSignal)
+		}
+		harness.WaitUntil(t, "inspect finds the rider on every node", func() error {
+			for _, node := range cluster.Nodes {
+				if node.Inspect("user.id", erasedID) == 0 {
+					return fmt.Errorf("no match on %s", node.Name)
+				}
+			}
+			return nil
+		})
+
+		fault.start(absent)
+		erasureID := fileErasure(t, entry, erasedID)
+		for _, signal := range allSignals {
+			waitForCount(t, entry, signal, "user.id", erasedID, 0)
+		}
+		expectBlockedBy(t, entry, erasureID, absent)
+		if absent.Inspect("user.id", erasedID) == 0 {
+			t.Fatalf("inspect finds nothing on %s, which has not run since the erasure", absent.Name)
+		}
+
+		fault.end(absent)
+		waitUntilErased(t, entry, erasureID)
+		expectNoBytes(t, cluster, erasedID)
+		if rejectedCount := sendBatches("after-"); int(rejectedCount) != batchCountPerSignal*len(allSignals) {
+			t.Fatalf("%d late records were rejected, expected one in each batch", rejectedCount)
+		}
+		for _, node := range cluster.Nodes {
+			for _, signal := range allSignals {
+				waitForCount(t, node, signal, "user.id", keptID, 2*batchCountPerSignal)
+				waitForCount(t, node, signal, "user.id", erasedID, 0)
+			}
+		}
+		expectNoBytes(t, cluster, erasedID)
+	}
+}
+
+// expectBlockedBy waits until absent is the only blocker, and checks that the erasure then stays blocked.
+func expectBlockedBy(t *testing.T, entry *harness.Node, erasureID string, absent *harness.Node) {
+	t.Helper()
+	var firstSeen time.Time
+	harness.WaitUntil(t, "the erasure has been blocked by "+absent.Name+" alone", func() error {
+		erasure := getErasure(t, entry, erasureID)
+		if erasure.State != client.ErasureBlocked || erasure.Reason == "" {
+			t.Fatalf("erasure = %+v while %s is absent, expected blocked with a reason", erasure, absent.Name)
+		}
+		if len(erasure.Blockers) == 0 || slices.ContainsFunc(erasure.Blockers, func(blocker client.Blocker) bool { return blocker.Node != absent.Name }) {
+			return fmt.Errorf("blockers = %+v", erasure.Blockers)
+		}
+		if firstSeen.IsZero() {
+			firstSeen = time.Now()
+		}
+		if time.Since(firstSeen) < blockedObservationTime {
+			return fmt.Errorf("observed for less than %v", blockedObservationTime)
+		}
+		return nil
+	})
+}
+
+func expectNoBytes(t *testing.T, cluster *harness.Cluster, userID string) {
+	t.Helper()
+	for _, node := range cluster.Nodes {
+		if matchCount := node.Inspect("user.id", userID); matchCount != 0 {
+			t.Fatalf("inspect finds %d matches on %s after completion", matchCount, node.Name)
+		}
+	}
+}

@@ -1,0 +1,226 @@
+package harness
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/devcluster"
+)
+
+const (
+	portsPerNode = 10
+	// logTailLineCount lines of each log are printed when a test fails.
+	logTailLineCount = 60
+	// attemptTimeout bounds one request, so that a retry leaves a paused node.
+	attemptTimeout = 20 * time.Second
+)
+
+// Options are the flags of "tombline dev". A zero value keeps the default.
+type Options struct {
+	NodeCount        int
+	StorageNodeCount int
+	PartitionCount   int
+	// Config is the content of the --config file.
+	Config string
+}
+
+// Cluster is a running "tombline dev".
+type Cluster struct {
+	Directory string
+	Nodes     []*Node
+
+	t   testing.TB
+	dev *os.Process
+}
+
+// StartCluster returns a cluster that accepts writes. It is stopped when the
+// test ends, and its logs are printed if the test has failed.
+func StartCluster(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	binary, directory := GetBinary(t, "tombline"), t.TempDir()
+	c := &Cluster{Directory: directory, t: t}
+	options.NodeCount = cmp.Or(options.NodeCount, 3)
+	basePort := ReservePorts(t, portsPerNode*(options.NodeCount+options.StorageNodeCount))
+	arguments := []string{binary, "dev", "--dir", directory, "--base-port", strconv.Itoa(basePort),
+		"--nodes", strconv.Itoa(options.NodeCount), "--storage-nodes", strconv.Itoa(options.StorageNodeCount)}
+	if options.PartitionCount > 0 {
+		arguments = append(arguments, "--partitions", strconv.Itoa(options.PartitionCount))
+	}
+	if options.Config != "" {
+		configPath := filepath.Join(directory, "test-config.yaml")
+		if err := os.WriteFile(configPath, []byte(options.Config), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		arguments = append(arguments, "--config", configPath)
+	}
+	t.Cleanup(c.printLogsOnFailure)
+	// SIGTERM makes the dev command stop its nodes.
+	c.dev = startProcess(t, arguments, filepath.Join(directory, "test-dev.log"), syscall.SIGTERM)
+	t.Cleanup(c.stop)
+
+	var description devcluster.Description
+	WaitUntil(t, "the dev command writes "+devcluster.FileName, func() (err error) {
+		if !isRunning(c.dev) {
+			t.Fatal("the dev command exited")
+		}
+		description, err = devcluster.Read(c.DescriptionPath())
+		return err
+	})
+	for _, described := range description.Nodes {
+		// On Linux this holds a pidfd, so a signal cannot reach a later owner of the ID.
+		process, err := os.FindProcess(described.PID)
+		if err != nil {
+			t.Fatal(err)
+		}
+		node := &Node{Node: described, t: t, logPath: filepath.Join(directory, described.Name+".log"), process: process}
+		c.Nodes = append(c.Nodes, node)
+		if node.Client, err = client.New(client.Config{URL: described.HTTPURL, HTTPClient: newHTTPClient()}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return c
+}
+
+// newHTTPClient returns a client that keeps no connection, so that none is stale after a restart.
+func newHTTPClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: attemptTimeout}
+}
+
+// DescriptionPath returns the path of cluster.json.
+func (c *Cluster) DescriptionPath() string { return filepath.Join(c.Directory, devcluster.FileName) }
+
+// ListURLs returns the base URL of each node.
+func (c *Cluster) ListURLs() []string {
+	var urls []string
+	for _, node := range c.Nodes {
+		urls = append(urls, node.HTTPURL)
+	}
+	return urls
+}
+
+// FindNode returns the node with name.
+func (c *Cluster) FindNode(name string) *Node {
+	c.t.Helper()
+	for _, node := range c.Nodes {
+		if node.Name == name {
+			return node
+		}
+	}
+	c.t.Fatalf("no node is named %q", name)
+	return nil
+}
+
+// KillAll sends SIGKILL to every node before it waits for any.
+func (c *Cluster) KillAll() {
+	c.t.Helper()
+	for _, node := range c.Nodes {
+		_ = node.process.Kill() // Node.Kill reports any error.
+	}
+	for _, node := range c.Nodes {
+		node.Kill()
+	}
+}
+
+// RestartAll starts every node, none of which may be running, and waits until all are ready.
+func (c *Cluster) RestartAll() {
+	c.t.Helper()
+	for _, node := range c.Nodes {
+		node.Start()
+	}
+	for _, node := range c.Nodes {
+		node.WaitUntilReady()
+	}
+}
+
+func (c *Cluster) stop() {
+	// Deferred, so that it also runs if KillAll fails the test.
+	defer stopProcess(c.t, c.dev, syscall.SIGTERM)
+	for _, node := range c.Nodes {
+		if !node.wasKilled && !isRunning(node.process) {
+			c.t.Errorf("node %s exited by itself", node.Name)
+		}
+	}
+	c.KillAll()
+}
+
+func (c *Cluster) printLogsOnFailure() {
+	if !c.t.Failed() {
+		return
+	}
+	paths, _ := filepath.Glob(filepath.Join(c.Directory, "*.log"))
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
+		lines := strings.Split(string(content), "\n")
+		first := max(len(lines)-logTailLineCount, 0)
+		// The cause of a crash precedes its goroutine dump.
+		for index, line := range lines[:first] {
+			if strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") {
+				first = index
+				break
+			}
+		}
+		c.t.Logf("%s from line %d:\n%s", filepath.Base(path), first+1, strings.Join(lines[first:min(first+logTailLineCount, len(lines))], "\n"))
+	}
+}
+
+// Retry calls request until its error is not transient, and fails the test on
+// any other error or after Timeout.
+func Retry[Response any](t testing.TB, request func(context.Context) (Response, error)) (response Response) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	if err := (client.Backoff{Max: time.Second}).Retry(ctx, func() (err error) {
+		response, err = request(ctx)
+		return err
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return response
+}
+
+// startProcess starts arguments with their output appended to logPath. The
+// process is reaped in the background, and receives orphanSignal if the test binary dies.
+func startProcess(t testing.TB, arguments []string, logPath string, orphanSignal syscall.Signal) *os.Process {
+	t.Helper()
+	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer logFile.Close()
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes(orphanSignal)
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = command.Wait() }()
+	return command.Process
+}
+
+func isRunning(process *os.Process) bool { return process.Signal(syscall.Signal(0)) == nil }
+
+// stopProcess sends signal and waits until process has been reaped.
+func stopProcess(t testing.TB, process *os.Process, signal syscall.Signal) {
+	t.Helper()
+	if err := process.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
+		t.Errorf("signal process %d: %v", process.Pid, err)
+	}
+	defer func() { _ = process.Kill() }() // It is still running only after a timeout.
+	WaitUntil(t, "a process exits", func() error {
+		if isRunning(process) {
+			return fmt.Errorf("process %d is running after signal %q", process.Pid, signal)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,137 @@
+package harness
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/devcluster"
+)
+
+// Node is one process of a Cluster. PID follows restarts.
+type Node struct {
+	devcluster.Node
+	// Client calls this node only.
+	Client *client.Client
+
+	t         testing.TB
+	logPath   string
+	process   *os.Process
+	wasKilled bool
+	isPaused  bool
+}
+
+// Kill sends SIGKILL and waits until the process is gone.
+func (n *Node) Kill() {
+	n.t.Helper()
+	n.wasKilled, n.isPaused = true, false
+	stopProcess(n.t, n.process, syscall.SIGKILL)
+}
+
+// Pause sends SIGSTOP.
+func (n *Node) Pause() {
+	n.t.Helper()
+	n.sendSignal(syscall.SIGSTOP)
+	n.isPaused = true
+}
+
+// Resume sends SIGCONT.
+func (n *Node) Resume() {
+	n.t.Helper()
+	n.sendSignal(syscall.SIGCONT)
+	n.isPaused = false
+}
+
+func (n *Node) sendSignal(signal syscall.Signal) {
+	n.t.Helper()
+	if err := n.process.Signal(signal); err != nil {
+		n.t.Fatalf("send signal %q to node %s: %v", signal, n.Name, err)
+	}
+}
+
+// Start runs the command of a node that is not running. It does not wait for readiness.
+func (n *Node) Start() {
+	n.t.Helper()
+	if isRunning(n.process) {
+		n.t.Fatalf("node %s is already running", n.Name)
+	}
+	n.process = startProcess(n.t, n.Command, n.logPath, syscall.SIGKILL)
+	n.PID, n.wasKilled = n.process.Pid, false
+}
+
+// Restart is Start and WaitUntilReady.
+func (n *Node) Restart() {
+	n.t.Helper()
+	n.Start()
+	n.WaitUntilReady()
+}
+
+// WaitUntilReady waits until /readyz answers 200.
+func (n *Node) WaitUntilReady() {
+	n.t.Helper()
+	WaitUntil(n.t, "node "+n.Name+" is ready", func() error {
+		if !isRunning(n.process) {
+			n.t.Fatalf("node %s exited", n.Name)
+		}
+		return n.Client.DoJSON(n.t.Context(), http.MethodGet, "/readyz", nil, nil)
+	})
+}
+
+// Send delivers batch through this node alone over OTLP/HTTP, retrying transient faults.
+func (n *Node) Send(batch client.Batch) (client.Ack, error) {
+	return n.sendWith(client.SenderConfig{}, batch)
+}
+
+// SendGRPC is Send over OTLP/gRPC.
+func (n *Node) SendGRPC(batch client.Batch) (client.Ack, error) {
+	return n.sendWith(client.SenderConfig{GRPCAddresses: []string{n.GRPCAddress}}, batch)
+}
+
+func (n *Node) sendWith(config client.SenderConfig, batch client.Batch) (client.Ack, error) {
+	config.URLs, config.AttemptTimeout, config.Backoff = []string{n.HTTPURL}, attemptTimeout, client.Backoff{Max: time.Second}
+	sender, err := client.NewSender(config)
+	if err != nil {
+		return client.Ack{}, err
+	}
+	defer sender.Close()
+	ctx, cancel := context.WithTimeout(n.t.Context(), Timeout)
+	defer cancel()
+	return sender.Send(ctx, batch)
+}
+
+// Inspect returns the match count of "tombline inspect" for the subject key=value,
+// keyed indexes included. A running node is paused meanwhile, so that no file
+// escapes the audit by being renamed.
+func (n *Node) Inspect(key, value string) int {
+	n.t.Helper()
+	if !n.wasKilled && !n.isPaused {
+		n.Pause()
+		defer n.Resume()
+	}
+	arguments := []string{"inspect", "--data-dir", n.DataDirectory, "--subject", key + "=" + value}
+	if index := slices.Index(n.Command, "--secret-file"); index >= 0 {
+		arguments = append(arguments, n.Command[index:index+2]...)
+	}
+	command := exec.CommandContext(n.t.Context(), GetBinary(n.t, "tombline"), arguments...)
+	var stderr bytes.Buffer
+	command.Stderr = &stderr
+	output, err := command.Output()
+	var result struct {
+		MatchCount *int `json:"match_count"`
+	}
+	if json.Unmarshal(output, &result) != nil || result.MatchCount == nil || command.ProcessState.ExitCode() != min(*result.MatchCount, 1) {
+		n.t.Fatalf("inspect of node %s: %v\n%s%s", n.Name, err, output, &stderr)
+	}
+	if *result.MatchCount > 0 {
+		n.t.Logf("inspect of node %s: %s", n.Name, bytes.Join(bytes.Fields(output), []byte(" ")))
+	}
+	return *result.MatchCount
+}
