@@ -21,6 +21,8 @@ const (
 	// MaxProbeCount is the most subject occurrences, inherited ones included,
 	// that FillSubjectsLimited accepts in a batch: 64 MiB of digests.
 	MaxProbeCount = 4 << 20
+	// bytesPerProbe makes a long value count as several occurrences, so that the limit also bounds time.
+	bytesPerProbe = 32
 )
 
 // pattern is a spelling of a subject key, or the text of a marker.

@@ -182,3 +182,10 @@ func TestFillSubjectsLimitedBoundsInheritedSubjects(t *testing.T) {
 		t.Fatalf("a resource with 10,000 distinct subjects: error %v, expected too_large", err)
 	}
 }
+
+func TestFillSubjectsLimitedBoundsOverlappingValues(t *testing.T) {
+	batch := record.Batch{Rows: []record.Row{{Name: []byte(strings.Repeat("user_id=", 200_000))}}}
+	if err := newMatcher(t).FillSubjectsLimited(&batch); !status.Is(err, status.TooLarge) {
+		t.Fatalf("200,000 overlapping values: error %v, expected too_large", err)
+	}
+}

@@ -245,7 +245,7 @@ func (s *scanner) probeValue(spelling *pattern, value record.Value) {
 
 // probe records value as a value of each key of source.
 func (s *scanner) probe(source *pattern, value []byte, rank uint8) {
-	if s.remainingProbes -= len(source.digesters); s.remainingProbes < 0 {
+	if s.remainingProbes -= len(source.digesters) * (1 + len(value)/bytesPerProbe); s.remainingProbes < 0 {
 		return
 	}
 	if value = normalizeValue(value, &s.normalized); len(value) == 0 {

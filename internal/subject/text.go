@@ -6,8 +6,13 @@ import (
 	"unicode/utf8"
 )
 
-// maxReadingCount is how many delimiters an unquoted value may end at.
-const maxReadingCount = 4
+const (
+	// maxReadingCount is how many delimiters an unquoted value may end at.
+	maxReadingCount = 4
+	// maxStopRun is the length from which a run of dots and exclamation marks
+	// ends a word whatever follows it. It bounds the lookahead.
+	maxStopRun = 16
+)
 
 // The bits of characterClasses.
 const (
@@ -240,13 +245,13 @@ func (s *scanner) probeUnquoted(text []byte, source *pattern, start, offset int,
 			offset++
 		}
 		if offset > limit {
-			s.remainingProbes-- // The search cost as much as a probe.
+			s.remainingProbes -= MaxTextValueBytes / bytesPerProbe
 			break
 		}
 		class, size := classify(text, offset)
 		if class == classStop {
-			runEnd := skipClass(text, offset, classStop)
-			if following, _ := classify(text, runEnd); following&classDelimiter == 0 {
+			runEnd := skipClass(text[:min(len(text), offset+maxStopRun)], offset, classStop)
+			if following, _ := classify(text, runEnd); following&classDelimiter == 0 && runEnd-offset < maxStopRun {
 				offset = runEnd
 				continue
 			}

@@ -128,7 +128,10 @@ func newChild(number int, name string, message *Message, label Label) Descriptor
 
 // The messages of opentelemetry/proto/common and resource.
 var (
-	AnyValue, KeyValue, ArrayValue, KeyValueList = newValueMessages()
+	AnyValue     = newAnyValue()
+	ArrayValue   = AnyValue.FindDescriptor(5).Message
+	KeyValueList = AnyValue.FindDescriptor(6).Message
+	KeyValue     = KeyValueList.FindDescriptor(1).Message
 
 	entityRef = newMessage(
 		newScalar(1, "schema_url", KindString, Singular),
@@ -146,12 +149,12 @@ var (
 		newScalar(4, "dropped_attributes_count", KindUint32, Singular))
 )
 
-func newValueMessages() (anyValue, keyValue, arrayValue, keyValueList *Message) {
-	anyValue = new(Message)
-	keyValue = newMessage(newScalar(1, "key", KindString, Singular), newChild(2, "value", anyValue, Singular))
-	arrayValue = newMessage(newChild(1, "values", anyValue, Repeated))
-	keyValueList = newMessage(newChild(1, "values", keyValue, Repeated))
-	anyValue.define(
+func newAnyValue() *Message {
+	anyValue := new(Message)
+	keyValue := newMessage(newScalar(1, "key", KindString, Singular), newChild(2, "value", anyValue, Singular))
+	arrayValue := newMessage(newChild(1, "values", anyValue, Repeated))
+	keyValueList := newMessage(newChild(1, "values", keyValue, Repeated))
+	return anyValue.define(
 		newScalar(1, "string_value", KindString, Oneof),
 		newScalar(2, "bool_value", KindBool, Oneof),
 		newScalar(3, "int_value", KindInt64, Oneof),
@@ -160,7 +163,6 @@ func newValueMessages() (anyValue, keyValue, arrayValue, keyValueList *Message) 
 		newChild(6, "kvlist_value", keyValueList, Oneof),
 		newScalar(7, "bytes_value", KindBytes, Oneof),
 		newScalar(8, "string_value_strindex", KindProfileIndex, Oneof))
-	return anyValue, keyValue, arrayValue, keyValueList
 }
 
 // The messages of opentelemetry/proto/trace and logs.

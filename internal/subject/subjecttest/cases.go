@@ -218,7 +218,7 @@ func (b *builder) addTexts() {
 		`<userId>$V</userId>`, `/user_id/$V/trips`, `--user_id=$V`, `request.userId=$V`, `user_id=[$V]`, `user_id=“$V”`,
 		`"user_id": ["other", "$V"]`, `user_id=[other, $V]`, `user_id="$V`, `user_id=other user_id=$V`,
 		`{"user": {"name": "x", "id": "$V"}}`, `request {"a": {"user": [{"id": "$V"}]}`,
-		`user_id=$V.`, `user_id=$V. Next`, `user_id=$V!`, `user_id=$V...`, `(user_id=$V.)`, "user_id=$V\u00a0next",
+		`user_id=$V.`, `user_id=$V. Next`, `user_id=$V!`, `user_id=$V...`, `user_id=$V................done`, `(user_id=$V.)`, "user_id=$V\u00a0next",
 		`{\"userId\":\"$V\"}`, `{\\\"userId\\\":\\\"$V\\\"}`, `"user\u005fid":"r\u002d$N"`, `line\nuser_id=$V\nline`,
 		`?user_id=r%2D$N`, `next=%2Ftrips%3Fuser_id%3D$V%26a`, `user_id%253D$V`, `%7B%22userId%22%3A%22$V%22%7D`,
 		`{"url":"\/trips?a=1\u0026user_id=r%2d$N"}`, `100% \ user_id=$V`,
