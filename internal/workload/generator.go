@@ -17,8 +17,10 @@ const (
 	// exportDelay is the default export interval of the OpenTelemetry SDKs. Event
 	// times are spread over this long before their window.
 	exportDelay = 5 * time.Second
-	// activeBurstCount riders are active at a time in one Generator.
-	activeBurstCount = 2048
+	// activeBurstCount riders are active at a time in one Generator, so a burst is
+	// spread over millions of records. A small number would put each burst into
+	// one segment, which would flatter subject clustering.
+	activeBurstCount = 32768
 	// maxBurstTraceCount bounds the traces of one burst; the mean is a quarter of it.
 	maxBurstTraceCount = 32
 	maxTraceSpanCount  = 24
@@ -77,7 +79,8 @@ type Generator struct {
 	workload *Workload
 	random   random
 	queues   [3]queue
-	bursts   [activeBurstCount]burst
+	// bursts is allocated on first use: NextFromPhone needs none.
+	bursts []burst
 	// spans, derived and text are scratch space.
 	spans, derived []event
 	text           []byte
@@ -160,6 +163,9 @@ func (g *Generator) pickEventTime(now time.Time) time.Time {
 }
 
 func (g *Generator) pickActiveRider() Rider {
+	if g.bursts == nil {
+		g.bursts = make([]burst, activeBurstCount)
+	}
 	active := &g.bursts[g.random.below(activeBurstCount)]
 	if active.remainingTraceCount == 0 {
 		*active = burst{Rider(g.workload.riderZipf.draw(&g.random)), 1 + g.random.skewedBelow(maxBurstTraceCount)}
