@@ -69,7 +69,7 @@ type grouper struct {
 	memos     []resourceMemo[record.Value]
 	// counters serves rows whose group depends only on their resource and bucket.
 	counters    resourceMemo[bucketCounter]
-	hasNoField    bool
+	hasNoField  bool
 	step, phase uint64
 	key         []byte
 	groups      groupCounts

@@ -150,7 +150,8 @@ func newEnumField(columns segment.Columns, get func(*record.Row) int32, format f
 	}
 }
 
-func appendID(dst, id []byte) []byte {
+// AppendID appends id in hexadecimal, or nothing if it is all zero.
+func AppendID(dst, id []byte) []byte {
 	for _, idByte := range id {
 		if idByte != 0 {
 			return hex.AppendEncode(dst, id)
@@ -169,11 +170,11 @@ func findField(signal record.Signal, name string) *field {
 	case name == fieldName:
 		return &field{columns: segment.ColumnName, yieldsIfAbsent: isLog, appendText: func(dst []byte, row *record.Row) []byte { return append(dst, row.Name...) }}
 	case name == fieldTraceID && (isSpan || isLog):
-		return &field{columns: segment.ColumnTraceID, appendText: func(dst []byte, row *record.Row) []byte { return appendID(dst, row.TraceID[:]) }}
+		return &field{columns: segment.ColumnTraceID, appendText: func(dst []byte, row *record.Row) []byte { return AppendID(dst, row.TraceID[:]) }}
 	case name == "span_id" && (isSpan || isLog):
-		return &field{columns: segment.ColumnSpanIDs, appendText: func(dst []byte, row *record.Row) []byte { return appendID(dst, row.SpanID[:]) }}
+		return &field{columns: segment.ColumnSpanIDs, appendText: func(dst []byte, row *record.Row) []byte { return AppendID(dst, row.SpanID[:]) }}
 	case name == "parent_span_id" && isSpan:
-		return &field{columns: segment.ColumnSpanIDs, appendText: func(dst []byte, row *record.Row) []byte { return appendID(dst, row.ParentSpanID[:]) }}
+		return &field{columns: segment.ColumnSpanIDs, appendText: func(dst []byte, row *record.Row) []byte { return AppendID(dst, row.ParentSpanID[:]) }}
 	case name == "kind" && isSpan:
 		return newEnumField(segment.ColumnKind, getKind, otlp.KindName)
 	case name == fieldStatus && isSpan:

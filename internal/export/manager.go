@@ -1,0 +1,400 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/diskspace"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/query"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/transport"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+const (
+	maxWorkerCount = 8
+	retryDelay     = 500 * time.Millisecond
+	// reconcileInterval is how often a holder asks whether an export has expired.
+	reconcileInterval = time.Minute
+	// flushTimeout is how long the creation of an export waits for its offsets.
+	flushTimeout = 3 * time.Second
+)
+
+// Engine is the part of query.Engine that exports use.
+type Engine interface {
+	FlushPartitions(ctx context.Context) ([]uint64, error)
+	Count(ctx context.Context, view *tombstone.View, request query.CountRequest) (*query.CountResult, error)
+	ScanOffsets(ctx context.Context, view *tombstone.View, query query.Query, offsets []uint64, visit func([]record.Row) error) error
+}
+
+// Config holds the dependencies of a Manager.
+type Config struct {
+	// Directory holds one subdirectory for each export.
+	Directory  string
+	Transport  *transport.Transport
+	Control    *control.Client
+	Tombstones *tombstone.Set
+	Engine     Engine
+	// RecordDownload durably notes, for the erasures with sequences, that the
+	// export held their subject and was downloaded. It must be idempotent.
+	RecordDownload func(ctx context.Context, exportID string, downloadedAt time.Time, sequences []uint64) error
+	// DiskSpace, unless nil, fails a running export when the disk is low.
+	DiskSpace *diskspace.Monitor
+}
+
+// Manager holds the exports of one node. It is that node's export consumer.
+type Manager struct {
+	env         platform.Env
+	config      Config
+	workerCount int
+
+	ctx             context.Context
+	cancel          context.CancelFunc
+	goroutines      sync.WaitGroup
+	changed         platform.Notifier
+	heldRowCount    atomic.Int64
+	withdrawalCount prometheus.Counter
+
+	mutex        sync.Mutex
+	exports      map[string]*heldExport
+	runningCount int
+	watermark    watermark.Stamp
+}
+
+// Open loads the published exports in config.Directory, removes all other files
+// there, and serves as a holder. It trusts no earlier check: the watermark is
+// zero, and a part is not served, until the rows have been checked again.
+func Open(env platform.Env, config Config) (*Manager, error) {
+	m := &Manager{
+		env: env, config: config, workerCount: min((3*runtime.GOMAXPROCS(0)+2)/4, maxWorkerCount),
+		exports: map[string]*heldExport{},
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	if err := m.loadExports(); err != nil {
+		m.cancel()
+		return nil, fmt.Errorf("open the exports in %s: %w", config.Directory, err)
+	}
+	metrics := promauto.With(env.Metrics)
+	m.withdrawalCount = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "tombline_export_withdrawn_revisions_total", Help: "Export revisions that this node has withdrawn.",
+	})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "tombline_export_held_rows", Help: "Rows in the exports that this node holds."},
+		func() float64 { return float64(m.heldRowCount.Load()) })
+	for _, e := range m.listExports() {
+		m.goroutines.Go(func() { m.supervise(e) })
+	}
+	m.goroutines.Go(m.runSweeps)
+	startMethod.Handle(config.Transport, m.handleStart)
+	describeMethod.Handle(config.Transport, m.handleDescribe)
+	destroyMethod.Handle(config.Transport, m.handleDestroy)
+	checkMethod.Handle(config.Transport, m.handleCheck)
+	readMethod.Handle(config.Transport, m.handleRead)
+	return m, nil
+}
+
+func (m *Manager) loadExports() error {
+	fs := m.env.FS
+	if err := platform.CreateDirectory(fs, m.config.Directory); err != nil {
+		return err
+	}
+	ids, err := fs.List(m.config.Directory)
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		e, err := m.loadExport(id)
+		if err == nil {
+			m.exports[id] = e
+			m.heldRowCount.Add(e.countRows())
+			continue
+		}
+		m.env.Logger.Warn("removing an unfinished or damaged export", "export", id, "error", err)
+		if err := platform.RemoveDirectory(fs, fs.PathJoin(m.config.Directory, id)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close stops m. A running export is failed when its files are found missing.
+func (m *Manager) Close() error {
+	m.mutex.Lock()
+	m.cancel()
+	m.mutex.Unlock()
+	m.goroutines.Wait()
+	// A handler that is writing a manifest holds the lock of a part.
+	for _, e := range m.listExports() {
+		for _, p := range e.listParts() {
+			p.lock <- struct{}{}
+			p.lock.release()
+		}
+	}
+	return nil
+}
+
+// Watermark returns the stamp that every part on disk, finished or not, is
+// checked to. No older copy reaches the disk afterwards.
+func (m *Manager) Watermark() watermark.Stamp {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.watermark
+}
+
+// Changed returns a channel that is closed when Watermark next rises.
+func (m *Manager) Changed() <-chan struct{} { return m.changed.Changed() }
+
+func (m *Manager) listExports() []*heldExport {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Collect(maps.Values(m.exports))
+}
+
+func (m *Manager) runSweeps() {
+	for {
+		changed := m.config.Tombstones.Changed()
+		var retry <-chan time.Time
+		if err := m.sweep(); err != nil && m.ctx.Err() == nil {
+			m.env.Logger.Error("cannot scrub the exports", "error", err)
+			retry = time.After(retryDelay)
+		}
+		select {
+		case <-changed:
+		case <-retry:
+		case <-m.ctx.Done():
+			return
+		}
+	}
+}
+
+// sweep checks every part against the newest view and then raises the watermark.
+// An export that cannot be scrubbed is destroyed: it can be made again.
+func (m *Manager) sweep() error {
+	view := m.config.Tombstones.View()
+	exports := m.listExports()
+	var group errgroup.Group
+	group.SetLimit(m.workerCount)
+	for _, e := range exports {
+		for _, p := range e.listParts() {
+			group.Go(func() error {
+				if err := e.scrub(p, view); err != nil {
+					e.fail(err)
+				}
+				return nil
+			})
+		}
+	}
+	err := group.Wait()
+	for _, e := range exports {
+		if m.ctx.Err() == nil && e.ctx.Err() != nil {
+			err = errors.Join(err, e.destroy(m.ctx))
+		}
+	}
+	if err := errors.Join(err, m.ctx.Err()); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	m.watermark = view.Stamp()
+	m.mutex.Unlock()
+	m.changed.Notify()
+	return nil
+}
+
+// retryUntilDone calls attempt until it succeeds or ctx ends.
+func (m *Manager) retryUntilDone(ctx context.Context, action string, attempt func(context.Context) error) error {
+	for attemptCount := 0; ; attemptCount++ {
+		attemptContext, cancel := context.WithTimeout(ctx, time.Minute)
+		err := attempt(attemptContext)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+		if attemptCount == 0 {
+			m.env.Logger.Warn("retrying", "action", action, "error", err)
+		}
+		if err := platform.Sleep(ctx, platform.AddJitter(retryDelay)); err != nil {
+			return err
+		}
+	}
+}
+
+var errRemoved = errors.New("the export was deleted or has expired")
+
+// supervise keeps the catalog and the files of e in agreement until e is gone.
+func (m *Manager) supervise(e *heldExport) {
+	for isReported := false; e.ctx.Err() == nil; {
+		var (
+			stored *entry
+			err    error
+		)
+		if !isReported && e.hasManifest() {
+			stored, err = callCatalog(e.ctx, m.config.Control, transitionMethod, &transitionCommand{ID: e.id, State: client.ExportReady})
+			isReported = err == nil
+		} else {
+			stored, err = callCatalog(e.ctx, m.config.Control, getEntryMethod, &exportRequest{ID: e.id})
+		}
+		if status.Is(err, status.NotFound) || (err == nil && !stored.hasFiles()) {
+			e.stop(errRemoved)
+		}
+		delay, written := reconcileInterval, e.written
+		if e.hasManifest() {
+			if written = nil; !isReported {
+				delay = retryDelay
+			}
+		}
+		select {
+		case <-time.After(delay):
+		case <-written:
+		case <-e.ctx.Done():
+		}
+	}
+	if m.ctx.Err() != nil || m.retryUntilDone(m.ctx, "destroy an export", e.destroy) != nil {
+		return
+	}
+	failure := &transitionCommand{ID: e.id, State: client.ExportFailed, Reason: context.Cause(e.ctx).Error()}
+	err := m.retryUntilDone(m.ctx, "report a failed export", func(ctx context.Context) error {
+		if _, err := callCatalog(ctx, m.config.Control, transitionMethod, failure); !status.Is(err, status.NotFound) {
+			return err
+		}
+		return nil
+	})
+	if err == nil {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		delete(m.exports, e.id)
+	}
+}
+
+func (m *Manager) waitForView(ctx context.Context, sequence uint64) (*tombstone.View, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	return m.config.Tombstones.WaitFor(ctx, sequence)
+}
+
+var errClosed = status.Errorf(status.Unavailable, "the holder of the export is stopping")
+
+func (m *Manager) handleStart(ctx context.Context, _ cluster.NodeID, request *Request) (*entry, error) {
+	view, err := m.waitForView(ctx, request.Sequence)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(request.validate(), request.Query.Validate(view)); err != nil {
+		return nil, err
+	}
+	e := m.newHeldExport(newExportID(m.env.Now()), request.Query.Signal, request.Format)
+	if err := m.admit(e); err != nil {
+		e.stop(err)
+		return nil, err
+	}
+	created, err := callCatalog(ctx, m.config.Control, createEntryMethod, &createCommand{
+		Entry: entry{ID: e.id, Holder: m.config.Transport.LocalID(), Signal: e.signal.String(), Format: e.format}, Caller: request.Caller,
+	})
+	if err != nil {
+		e.stop(err)
+	}
+	offsetsFixed := make(chan struct{})
+	// admit has counted this goroutine.
+	go func() {
+		defer m.goroutines.Done()
+		m.goroutines.Go(func() { m.supervise(e) })
+		if err := e.write(request, view, offsetsFixed); err != nil {
+			e.fail(err)
+		}
+		m.mutex.Lock()
+		m.runningCount--
+		m.mutex.Unlock()
+		close(e.written)
+	}()
+	select {
+	case <-offsetsFixed:
+	case <-time.After(flushTimeout):
+	case <-ctx.Done():
+	}
+	return created, err
+}
+
+// admit registers e, within the limits, and counts one goroutine for it.
+func (m *Manager) admit(e *heldExport) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch {
+	case m.ctx.Err() != nil:
+		return errClosed
+	case m.runningCount >= MaxRunningCount:
+		return status.Errorf(status.Unavailable, "the node is writing its limit of %d exports", MaxRunningCount)
+	case len(m.exports) >= MaxHeldCount:
+		return status.Errorf(status.Unavailable, "the node holds its limit of %d exports: delete some", MaxHeldCount)
+	}
+	m.exports[e.id] = e
+	m.runningCount++
+	m.goroutines.Add(1)
+	return nil
+}
+
+// useExport calls use with the export and a view that covers the sequence of request.
+func (m *Manager) useExport(ctx context.Context, request *exportRequest, use func(*heldExport, *tombstone.View) error) error {
+	view, err := m.waitForView(ctx, request.Sequence)
+	if err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	e := m.exports[request.ID]
+	m.mutex.Unlock()
+	if err = errUnknownExport; e != nil {
+		err = use(e, view)
+	}
+	// Close stops every export, which must not look like their loss.
+	if m.ctx.Err() != nil {
+		return errClosed
+	}
+	return err
+}
+
+func (m *Manager) handleDescribe(ctx context.Context, _ cluster.NodeID, request *exportRequest) (result *progress, err error) {
+	err = m.useExport(ctx, request, func(e *heldExport, view *tombstone.View) error {
+		result = e.describe(ctx, view)
+		return nil
+	})
+	return result, err
+}
+
+func (m *Manager) handleDestroy(ctx context.Context, _ cluster.NodeID, request *exportRequest) (*struct{}, error) {
+	return &struct{}{}, m.useExport(ctx, request, func(e *heldExport, _ *tombstone.View) error {
+		e.stop(errRemoved)
+		return e.destroy(ctx)
+	})
+}
+
+func (m *Manager) handleCheck(ctx context.Context, _ cluster.NodeID, request *partRequest) (info *PartInfo, err error) {
+	err = m.useExport(ctx, &request.exportRequest, func(e *heldExport, view *tombstone.View) (err error) {
+		info, err = e.admitPart(ctx, request, view)
+		return err
+	})
+	return info, err
+}
+
+func (m *Manager) handleRead(ctx context.Context, _ cluster.NodeID, request *partRequest, output io.Writer) error {
+	return m.useExport(ctx, &request.exportRequest, func(e *heldExport, view *tombstone.View) error {
+		if _, err := e.admitPart(ctx, request, view); err != nil {
+			return err
+		}
+		return e.copyPart(request.PartID, request.Offset, output)
+	})
+}

@@ -1,0 +1,259 @@
+package export
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+// maxProbeCount is the number of new tombstones above which a part is read
+// instead of probing its filter: some probe would hit by chance.
+const maxProbeCount = 20_000
+
+// lock is a mutex whose holder may wait for the disk or the network.
+type lock chan struct{}
+
+func newLock() lock { return make(lock, 1) }
+
+func (l lock) acquire(ctx context.Context) error {
+	select {
+	case l <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l lock) release() { <-l }
+
+// version is the content of a part under one ID. The manifest stores it.
+type version struct {
+	// PartInfo has no SHA256 until the part is finished. A version without rows
+	// has no files.
+	PartInfo
+	// DownloadedAt is when a download of this version, or of one that it was
+	// filtered from, first began.
+	DownloadedAt time.Time `json:"downloaded_at,omitzero"`
+}
+
+// part is one piece of an export.
+type part struct {
+	lock lock
+	// A writer of version or isWithdrawn holds both lock and heldExport.mutex.
+	version
+	isWithdrawn bool
+
+	// lock guards the fields below.
+	stamp watermark.Stamp
+	// filter is nil after a restart, until the files have been read.
+	filter      subjectFilter
+	sourceBytes int64
+}
+
+func (e *heldExport) getSourcePath(v *version) string {
+	return e.manager.env.FS.PathJoin(e.directory, v.ID+sourceSuffix)
+}
+
+func (e *heldExport) getOutputPath(v *version) string {
+	return e.manager.env.FS.PathJoin(e.directory, v.ID+client.GetFileSuffix(e.format))
+}
+
+// removeErasedRows returns the rows that no tombstone of view matches, in the
+// array of rows. It calls onErased, unless that is nil, for each other row.
+func removeErasedRows(rows []record.Row, view *tombstone.View, onErased func(*record.Row) error) ([]record.Row, error) {
+	sequences, matchCount, err := view.FindErasures(nil, rows)
+	if err != nil || matchCount == 0 {
+		return rows, err
+	}
+	kept := rows[:0]
+	for index := range rows {
+		if sequences[index] == 0 {
+			kept = append(kept, rows[index])
+		} else if onErased != nil {
+			if err := onErased(&rows[index]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return kept, nil
+}
+
+// errErasedRow ends the reading of a part at its first erased row.
+var errErasedRow = errors.New("the part holds an erased row")
+
+// examine either raises the stamp of p to that of view or withdraws p. The
+// caller holds the lock of p.
+func (e *heldExport) examine(ctx context.Context, p *part, view *tombstone.View) error {
+	if p.isWithdrawn || (p.filter != nil && p.stamp.Covers(view.Stamp())) {
+		return nil
+	}
+	mayBeTouched := p.filter == nil || p.stamp.Rules != view.Stamp().Rules || view.CountAfter(p.stamp.Sequence) > maxProbeCount
+	if !mayBeTouched {
+		err := view.ForEachAfter(p.stamp.Sequence, func(digest record.SubjectDigest) {
+			mayBeTouched = mayBeTouched || p.filter.mayContain(digest)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if mayBeTouched {
+		filter := p.makeEmptyFilter()
+		err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, _ []byte) error {
+			view.Matcher().FillSubjects(batch)
+			filter.addRows(batch.Rows)
+			_, err := removeErasedRows(batch.Rows, view, func(*record.Row) error { return errErasedRow })
+			return err
+		})
+		if errors.Is(err, errErasedRow) {
+			e.withdraw(p)
+			return nil
+		}
+		if err == nil && p.filter == nil {
+			err = e.verifyOutput(&p.version)
+		}
+		if err != nil {
+			return err
+		}
+		p.filter = filter
+	}
+	p.stamp = view.Stamp()
+	return nil
+}
+
+// makeEmptyFilter returns a filter with room for the rows that p has or expects.
+func (p *part) makeEmptyFilter() subjectFilter {
+	if p.SHA256 == "" {
+		return make(subjectFilter, len(p.filter))
+	}
+	return newSubjectFilter(p.RowCount)
+}
+
+func (e *heldExport) verifyOutput(v *version) error {
+	file, err := e.manager.env.FS.Open(e.getOutputPath(v))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	if _, err := io.Copy(hash, file); err != nil {
+		return err
+	}
+	if hex.EncodeToString(hash.Sum(nil)) != v.SHA256 {
+		return fmt.Errorf("%s does not have its checksum", e.getOutputPath(v))
+	}
+	return nil
+}
+
+func (e *heldExport) withdraw(p *part) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	p.isWithdrawn = true
+	if e.isPublished && e.replacingCount == 0 {
+		e.withdrawnRevisionCount++
+		e.manager.withdrawalCount.Inc()
+	}
+	e.replacingCount++
+}
+
+// filterSource calls write, unless that is nil, with each block of p without its
+// erased rows. If p was downloaded, it then reports that to each erasure that
+// matches a row. The caller holds the lock of p.
+func (e *heldExport) filterSource(ctx context.Context, p *part, view *tombstone.View, write func(rows []record.Row, block []byte) error) error {
+	sequences := map[uint64]struct{}{}
+	noteErasures := func(row *record.Row) error {
+		for _, digest := range row.Subjects {
+			sequence, found, err := view.Lookup(digest)
+			if err != nil {
+				return err
+			}
+			if found {
+				sequences[sequence] = struct{}{}
+			}
+		}
+		return nil
+	}
+	var encoded []byte
+	err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, block []byte) error {
+		view.Matcher().FillSubjects(batch)
+		kept, err := removeErasedRows(batch.Rows, view, noteErasures)
+		if err != nil || len(kept) == 0 || write == nil {
+			return err
+		}
+		if len(kept) < len(batch.Rows) {
+			encoded = encodeBlock(encoded, kept)
+			block = encoded
+		}
+		return write(kept, block)
+	})
+	if err != nil || p.DownloadedAt.IsZero() || len(sequences) == 0 {
+		return err
+	}
+	return e.manager.retryUntilDone(ctx, "report a downloaded export", func(ctx context.Context) error {
+		return e.manager.config.RecordDownload(ctx, e.id, p.DownloadedAt, slices.Sorted(maps.Keys(sequences)))
+	})
+}
+
+// replace filters the withdrawn part p into a new version and removes the files
+// of the old one. The caller holds the lock of p.
+func (e *heldExport) replace(ctx context.Context, p *part) error {
+	env, view := e.manager.env, e.manager.config.Tombstones.View()
+	previous := p.version
+	next := version{PartInfo: PartInfo{ID: newPartID(e.id)}, DownloadedAt: p.DownloadedAt}
+	filter, sourceBytes := p.makeEmptyFilter(), int64(0)
+	err := e.filterSource(ctx, p, view, func(rows []record.Row, block []byte) error {
+		filter.addRows(rows)
+		next.RowCount += int64(len(rows))
+		sourceBytes += int64(len(block))
+		return writeBlock(env.FS, e.getSourcePath(&next), sourceBytes-int64(len(block)), block)
+	})
+	if err == nil && previous.SHA256 != "" && next.RowCount > 0 {
+		err = e.render(ctx, &next)
+	}
+	if err != nil {
+		return err
+	}
+	p.stamp, p.filter, p.sourceBytes = view.Stamp(), filter, sourceBytes
+	e.mutex.Lock()
+	p.version, p.isWithdrawn = next, false
+	e.mutex.Unlock()
+	e.manager.heldRowCount.Add(next.RowCount - previous.RowCount)
+	if err := e.writeManifest(ctx, false); err != nil {
+		return err
+	}
+	// The source goes last: an audit can always read the rows of a part from it.
+	for _, path := range []string{e.getOutputPath(&previous), e.getSourcePath(&previous)} {
+		if err := env.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := platform.SyncDirectory(env.FS, e.directory); err != nil {
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.replacingCount--
+	return nil
+}
+
+// scrub makes p free of the subjects that view erases.
+func (e *heldExport) scrub(p *part, view *tombstone.View) error {
+	return e.checkPart(e.ctx, p, view, func() error {
+		if !p.isWithdrawn {
+			return nil
+		}
+		return e.replace(e.ctx, p)
+	})
+}

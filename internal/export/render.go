@@ -1,0 +1,255 @@
+package export
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"io"
+	"math"
+	"strings"
+	"unicode/utf8"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress/zstd"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/otlp"
+	"github.com/torvik/tombline/internal/query"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/wire"
+)
+
+// rowGroupBytes is the size of the text at which a Parquet row group ends. It
+// bounds the memory of a writer.
+const rowGroupBytes = 16 << 20
+
+// renderer writes rows in the format of an export.
+type renderer interface {
+	writeRows(rows []record.Row) error
+	close() error
+}
+
+func newRenderer(output io.Writer, signal record.Signal, format string) renderer {
+	switch {
+	case format == client.FormatOTLPJSON:
+		return &jsonRenderer{output: output, signal: signal}
+	case signal == record.Traces:
+		return newParquetRenderer(output, convertSpan)
+	case signal == record.Logs:
+		return newParquetRenderer(output, convertLog)
+	}
+	return newParquetRenderer(output, convertPoint)
+}
+
+// render durably writes the downloadable file of v from its source file, and
+// sets its size and checksum. The caller synchronizes the directory.
+func (e *heldExport) render(ctx context.Context, v *version) error {
+	fs := e.manager.env.FS
+	file, err := fs.Create(e.getOutputPath(v), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	hash, counter := sha256.New(), &offsetWriter{file: file}
+	output := bufio.NewWriterSize(io.MultiWriter(hash, counter), 256<<10)
+	renderer := newRenderer(output, e.signal, e.format)
+	err = readSource(ctx, fs, e.getSourcePath(v), v.RowCount, func(batch *record.Batch, _ []byte) error { return renderer.writeRows(batch.Rows) })
+	if err == nil {
+		err = errors.Join(renderer.close(), output.Flush(), file.SyncData(), syncFile(fs, e.getSourcePath(v)))
+	}
+	v.SizeBytes, v.SHA256 = counter.offset, hex.EncodeToString(hash.Sum(nil))
+	return errors.Join(err, file.Close())
+}
+
+// offsetWriter appends with WriteAt, which unlike vfs.File.Write keeps its argument intact.
+type offsetWriter struct {
+	file   vfs.File
+	offset int64
+}
+
+func (w *offsetWriter) Write(data []byte) (int, error) {
+	written, err := w.file.WriteAt(data, w.offset)
+	w.offset += int64(written)
+	return written, err
+}
+
+type jsonRenderer struct {
+	output io.Writer
+	signal record.Signal
+	line   []byte
+}
+
+func (r *jsonRenderer) writeRows(rows []record.Row) (err error) {
+	if r.line, err = otlp.AppendRequestJSON(r.line[:0], r.signal, rows); err != nil {
+		return err
+	}
+	r.line = append(r.line, '\n')
+	_, err = r.output.Write(r.line)
+	return err
+}
+
+func (r *jsonRenderer) close() error { return nil }
+
+// The Parquet schemas. An optional string that is empty is written as null.
+type (
+	spanColumns struct {
+		Time         int64   `parquet:"time,timestamp(nanosecond),delta"`
+		TraceID      string  `parquet:"trace_id,optional"`
+		SpanID       string  `parquet:"span_id,optional"`
+		ParentSpanID string  `parquet:"parent_span_id,optional"`
+		ServiceName  string  `parquet:"service_name,optional,dict"`
+		Name         string  `parquet:"name,dict"`
+		Kind         string  `parquet:"kind,dict"`
+		Status       string  `parquet:"status,dict"`
+		DurationMs   float64 `parquet:"duration_ms"`
+		Attributes   string  `parquet:"attributes,json"`
+		Resource     string  `parquet:"resource,json,dict"`
+		Details      string  `parquet:"details,json"`
+	}
+	logColumns struct {
+		Time           int64  `parquet:"time,timestamp(nanosecond),delta"`
+		TraceID        string `parquet:"trace_id,optional"`
+		SpanID         string `parquet:"span_id,optional"`
+		ServiceName    string `parquet:"service_name,optional,dict"`
+		Severity       string `parquet:"severity,dict"`
+		SeverityNumber int32  `parquet:"severity_number"`
+		EventName      string `parquet:"event_name,optional,dict"`
+		Body           string `parquet:"body"`
+		Attributes     string `parquet:"attributes,json"`
+		Resource       string `parquet:"resource,json,dict"`
+		Details        string `parquet:"details,json"`
+	}
+	pointColumns struct {
+		Time        int64    `parquet:"time,timestamp(nanosecond),delta"`
+		ServiceName string   `parquet:"service_name,optional,dict"`
+		Name        string   `parquet:"name,dict"`
+		Type        string   `parquet:"type,dict"`
+		Value       *float64 `parquet:"value,optional"`
+		Attributes  string   `parquet:"attributes,json"`
+		Resource    string   `parquet:"resource,json,dict"`
+		Details     string   `parquet:"details,json"`
+	}
+)
+
+func convertSpan(text *textArena, row *record.Row) spanColumns {
+	text.selectResource(row.Resource)
+	return spanColumns{
+		Time: convertTime(row), TraceID: text.addID(row.TraceID[:]), SpanID: text.addID(row.SpanID[:]), ParentSpanID: text.addID(row.ParentSpanID[:]),
+		ServiceName: text.serviceName, Name: text.addString(row.Name), Kind: otlp.KindName(row.Kind), Status: otlp.StatusName(row.Status),
+		DurationMs: float64(row.SpanDuration()) / 1e6, Attributes: text.addAttributes(row.Attributes), Resource: text.resourceJSON, Details: text.addDetails(row),
+	}
+}
+
+func convertLog(text *textArena, row *record.Row) logColumns {
+	text.selectResource(row.Resource)
+	return logColumns{
+		Time: convertTime(row), TraceID: text.addID(row.TraceID[:]), SpanID: text.addID(row.SpanID[:]), ServiceName: text.serviceName,
+		Severity: otlp.SeverityName(row.Kind), SeverityNumber: row.Kind, EventName: text.addString(row.Name),
+		Body:       repairUTF8(text.take(query.AppendText(text.buffer, record.ParseValue(row.Body)))),
+		Attributes: text.addAttributes(row.Attributes), Resource: text.resourceJSON, Details: text.addDetails(row),
+	}
+}
+
+func convertPoint(text *textArena, row *record.Row) pointColumns {
+	text.selectResource(row.Resource)
+	columns := pointColumns{
+		Time: convertTime(row), ServiceName: text.serviceName, Name: text.addString(row.Name), Type: otlp.MetricTypeName(row.Kind),
+		Attributes: text.addAttributes(row.Attributes), Resource: text.resourceJSON, Details: text.addDetails(row),
+	}
+	if row.Kind == record.MetricGauge || row.Kind == record.MetricSum {
+		const asDoubleNumber, asIntNumber = 4, 6
+		if field, found := wire.FindField(row.Rest, asDoubleNumber); found {
+			columns.Value = new(math.Float64frombits(field.Scalar))
+		} else if field, found := wire.FindField(row.Rest, asIntNumber); found {
+			columns.Value = new(float64(int64(field.Scalar)))
+		}
+	}
+	return columns
+}
+
+// convertTime clamps a time after the year 2262, which Parquet cannot hold.
+func convertTime(row *record.Row) int64 { return int64(min(row.Time, math.MaxInt64-1)) }
+
+// textArena holds the strings of one batch of rows. They are valid until reset.
+type textArena struct {
+	buffer []byte
+	// resourceJSON and serviceName are derived from resource.
+	resource                  []byte
+	resourceJSON, serviceName string
+}
+
+func (a *textArena) reset() { *a = textArena{buffer: a.buffer[:0]} }
+
+// take returns as a string what extended, the new buffer, adds to the old one.
+func (a *textArena) take(extended []byte) string {
+	added := extended[len(a.buffer):]
+	a.buffer = extended
+	return unsafe.String(unsafe.SliceData(added), len(added))
+}
+
+// repairUTF8 exists because readers of Parquet refuse a file with invalid UTF-8.
+func repairUTF8(text string) string {
+	if utf8.ValidString(text) {
+		return text
+	}
+	return strings.ToValidUTF8(text, string(utf8.RuneError))
+}
+
+func (a *textArena) addString(text []byte) string {
+	return repairUTF8(a.take(append(a.buffer, text...)))
+}
+
+func (a *textArena) addID(id []byte) string { return a.take(query.AppendID(a.buffer, id)) }
+
+func (a *textArena) addAttributes(keyValueList []byte) string {
+	return a.take(otlp.AppendAttributesJSON(a.buffer, keyValueList))
+}
+
+func (a *textArena) addDetails(row *record.Row) string {
+	return a.take(otlp.AppendDetailsJSON(a.buffer, row))
+}
+
+func (a *textArena) selectResource(resource []byte) {
+	if a.resourceJSON == "" || !record.EqualBytes(resource, a.resource) {
+		a.resource = resource
+		a.resourceJSON, a.serviceName = a.addAttributes(record.ResourceAttributes(resource)), a.addString(record.ServiceName(resource))
+	}
+}
+
+type parquetRenderer[Columns any] struct {
+	writer  *parquet.GenericWriter[Columns]
+	convert func(*textArena, *record.Row) Columns
+	text    textArena
+	rows    []Columns
+	// groupBytes is the size of the text of the open row group.
+	groupBytes int
+}
+
+func newParquetRenderer[Columns any](output io.Writer, convert func(*textArena, *record.Row) Columns) renderer {
+	writer := parquet.NewGenericWriter[Columns](output,
+		parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest}),
+		parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain),
+		parquet.SkipPageBounds("attributes"), parquet.SkipPageBounds("resource"), parquet.SkipPageBounds("details"), parquet.SkipPageBounds("body"))
+	return &parquetRenderer[Columns]{writer: writer, convert: convert}
+}
+
+func (r *parquetRenderer[Columns]) writeRows(rows []record.Row) error {
+	r.text.reset()
+	r.rows = r.rows[:0]
+	for index := range rows {
+		r.rows = append(r.rows, r.convert(&r.text, &rows[index]))
+	}
+	if _, err := r.writer.Write(r.rows); err != nil {
+		return err
+	}
+	if r.groupBytes += len(r.text.buffer); r.groupBytes < rowGroupBytes {
+		return nil
+	}
+	r.groupBytes = 0
+	return r.writer.Flush()
+}
+
+func (r *parquetRenderer[Columns]) close() error { return r.writer.Close() }

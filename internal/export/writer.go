@@ -1,0 +1,289 @@
+package export
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/query"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/tombstone"
+)
+
+const (
+	// maxBucketCount bounds the unfinished parts of an export, and so its memory.
+	maxBucketCount = 64
+	// unknownBucketCount is used when the rows cannot be counted in advance.
+	unknownBucketCount = 16
+	// A block ends at blockRowCount rows or blockBytes of rows.
+	blockRowCount = 512
+	blockBytes    = 256 << 10
+	// maxPartBytes is the size of the rows at which a part ends.
+	maxPartBytes = 256 << 20
+)
+
+var errDiskLow = errors.New("the disk of the holder has reached its reserve")
+
+// writer produces the parts of one export. It sends each row to a bucket by its
+// first subject, so that an erasure touches the parts of one bucket only.
+type writer struct {
+	export  *heldExport
+	request *Request
+	buckets []bucket
+	// filterRowCount is the number of rows that the filter of a new part is sized for.
+	filterRowCount int64
+	batchCount     atomic.Uint64
+}
+
+// bucket is one unfinished part and the rows of its next block.
+type bucket struct {
+	lock      lock
+	part      *part
+	partBytes int
+	// pending is not on disk yet, and is filtered when it is written.
+	pending      record.Batch
+	pendingBytes int
+	// pendingRules is the oldest rule version that the Subjects of pending come from.
+	pendingRules uint64
+	block        []byte
+}
+
+// write reads the rows of request and publishes e. It closes offsetsFixed once
+// later records are certain to be left out.
+func (e *heldExport) write(request *Request, view *tombstone.View, offsetsFixed chan<- struct{}) error {
+	engine := e.manager.config.Engine
+	offsets, err := engine.FlushPartitions(e.ctx)
+	close(offsetsFixed)
+	if err == nil {
+		err = platform.CreateDirectory(e.manager.env.FS, e.directory)
+	}
+	if err != nil {
+		return err
+	}
+	w := &writer{export: e, request: request, filterRowCount: int64(request.RowsPerPart)}
+	bucketCount := unknownBucketCount
+	// The count only sizes the parts, so an export does not fail with it.
+	if counted, err := engine.Count(e.ctx, view, query.CountRequest{Query: request.Query}); err == nil {
+		if counted.Count > MaxHeldRowCount {
+			return fmt.Errorf("the export has %d rows, expected at most %d: split its time range", counted.Count, MaxHeldRowCount)
+		}
+		bucketCount = min(int(counted.Count)/request.RowsPerPart+1, maxBucketCount)
+		w.filterRowCount = min(int64(counted.Count)/int64(bucketCount)+blockRowCount, 2*w.filterRowCount)
+		e.mutex.Lock()
+		e.estimatedRowCount = int64(counted.Count)
+		e.mutex.Unlock()
+	}
+	w.buckets = make([]bucket, bucketCount)
+	for index := range w.buckets {
+		w.buckets[index] = bucket{lock: newLock(), pendingRules: math.MaxUint64}
+	}
+	if err := w.copyRows(view, offsets); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(e.ctx)
+	group.SetLimit(e.manager.workerCount)
+	for index := range w.buckets {
+		group.Go(func() error {
+			if err := w.flushBlock(ctx, &w.buckets[index]); err != nil {
+				return err
+			}
+			return w.finishPart(ctx, &w.buckets[index])
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return e.writeManifest(e.ctx, true)
+}
+
+// copyRows scans the rows and adds them on several goroutines. It waits for the
+// rate limit without a lock, so a slow export delays no erasure.
+func (w *writer) copyRows(view *tombstone.View, offsets []uint64) error {
+	manager := w.export.manager
+	limiter, chunkRowCount := rate.NewLimiter(rate.Inf, 0), math.MaxInt
+	if rowsPerSecond := w.request.RowsPerSecond; rowsPerSecond > 0 {
+		chunkRowCount = max(rowsPerSecond/10, 1)
+		limiter = rate.NewLimiter(rate.Limit(rowsPerSecond), chunkRowCount)
+	}
+	batches := make(chan []record.Row, manager.workerCount)
+	group, ctx := errgroup.WithContext(w.export.ctx)
+	for range manager.workerCount {
+		group.Go(func() error {
+			indexesByBucket := make([][]int, len(w.buckets))
+			for rows := range batches {
+				if err := w.addRows(ctx, rows, indexesByBucket); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	group.Go(func() error {
+		defer close(batches)
+		return manager.config.Engine.ScanOffsets(ctx, view, w.request.Query, offsets, func(rows []record.Row) error {
+			for chunk := range slices.Chunk(rows, chunkRowCount) {
+				if err := limiter.WaitN(ctx, len(chunk)); err != nil {
+					return err
+				}
+				select {
+				case batches <- chunk:
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			}
+			return nil
+		})
+	})
+	return group.Wait()
+}
+
+// addRows adds rows to their buckets. indexesByBucket is a reusable buffer.
+func (w *writer) addRows(ctx context.Context, rows []record.Row, indexesByBucket [][]int) error {
+	view := w.export.manager.config.Tombstones.View()
+	view.Matcher().FillSubjects(&record.Batch{Rows: rows})
+	// Rows without a subject stay together, which keeps their order for compression.
+	batchHash := w.batchCount.Add(1)
+	for index := range rows {
+		hash := batchHash
+		if subjects := rows[index].Subjects; len(subjects) > 0 {
+			hash = uint64(binary.LittleEndian.Uint16(subjects[0][14:]))
+		}
+		indexes := &indexesByBucket[hash%uint64(len(w.buckets))]
+		*indexes = append(*indexes, index)
+	}
+	for bucketIndex, indexes := range indexesByBucket {
+		if len(indexes) == 0 {
+			continue
+		}
+		indexesByBucket[bucketIndex] = indexes[:0]
+		if err := w.addToBucket(ctx, &w.buckets[bucketIndex], rows, indexes, view.Stamp().Rules); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *writer) addToBucket(ctx context.Context, b *bucket, rows []record.Row, indexes []int, rules uint64) error {
+	if err := b.lock.acquire(ctx); err != nil {
+		return err
+	}
+	defer b.lock.release()
+	for _, index := range indexes {
+		b.pending.Rows = append(b.pending.Rows, rows[index].Clone())
+		b.pendingBytes += query.MeasureRow(&rows[index])
+		b.pendingRules = min(b.pendingRules, rules)
+		if len(b.pending.Rows) < min(blockRowCount, w.request.RowsPerPart) && b.pendingBytes < blockBytes {
+			continue
+		}
+		if err := w.flushBlock(ctx, b); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// flushBlock appends the pending rows of b to its part, and finishes a full part.
+func (w *writer) flushBlock(ctx context.Context, b *bucket) error {
+	if len(b.pending.Rows) == 0 {
+		return nil
+	}
+	manager := w.export.manager
+	if manager.config.DiskSpace != nil && manager.config.DiskSpace.IsLow() {
+		return errDiskLow
+	}
+	if manager.heldRowCount.Load() > MaxHeldRowCount {
+		return fmt.Errorf("the holder has reached its limit of %d exported rows: delete other exports", MaxHeldRowCount)
+	}
+	if b.part == nil {
+		if err := w.addPart(b); err != nil {
+			return err
+		}
+	}
+	rowCount, err := w.appendBlock(ctx, b)
+	if err != nil {
+		return err
+	}
+	b.partBytes += b.pendingBytes
+	clear(b.pending.Rows)
+	b.pending.Rows, b.pendingBytes, b.pendingRules = b.pending.Rows[:0], 0, math.MaxUint64
+	if rowCount < 2*int64(w.request.RowsPerPart) && b.partBytes < maxPartBytes {
+		return nil
+	}
+	return w.finishPart(ctx, b)
+}
+
+func (w *writer) addPart(b *bucket) error {
+	e := w.export
+	b.partBytes, b.part = 0, &part{
+		lock: newLock(), version: version{PartInfo: PartInfo{ID: newPartID(e.id)}},
+		stamp: e.manager.config.Tombstones.View().Stamp(), filter: newSubjectFilter(w.filterRowCount),
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(e.parts) >= MaxPartCount {
+		return fmt.Errorf("the export has more than %d parts: raise rows_per_part", MaxPartCount)
+	}
+	e.parts = append(e.parts, b.part)
+	return nil
+}
+
+// appendBlock returns the new row count of the part of b.
+func (w *writer) appendBlock(ctx context.Context, b *bucket) (int64, error) {
+	e, p := w.export, b.part
+	if err := p.lock.acquire(ctx); err != nil {
+		return 0, err
+	}
+	defer p.lock.release()
+	// A sweep with a newer view than this one comes after this lock is released.
+	view := e.manager.config.Tombstones.View()
+	if b.pendingRules != view.Stamp().Rules {
+		view.Matcher().FillSubjects(&b.pending)
+	}
+	rows, err := removeErasedRows(b.pending.Rows, view, nil)
+	if err != nil || len(rows) == 0 {
+		return p.RowCount, err
+	}
+	b.block = encodeBlock(b.block, rows)
+	if err := writeBlock(e.manager.env.FS, e.getSourcePath(&p.version), p.sourceBytes, b.block); err != nil {
+		return 0, err
+	}
+	p.sourceBytes += int64(len(b.block))
+	p.filter.addRows(rows)
+	e.manager.heldRowCount.Add(int64(len(rows)))
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	p.RowCount += int64(len(rows))
+	return p.RowCount, nil
+}
+
+// finishPart renders the part of b, if it has one.
+func (w *writer) finishPart(ctx context.Context, b *bucket) error {
+	e, p := w.export, b.part
+	if p == nil {
+		return nil
+	}
+	b.part = nil
+	if err := p.lock.acquire(ctx); err != nil {
+		return err
+	}
+	defer p.lock.release()
+	if p.RowCount == 0 {
+		return nil
+	}
+	finished := p.version
+	if err := e.render(ctx, &finished); err != nil {
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	p.version = finished
+	return nil
+}
