@@ -56,6 +56,8 @@ Exit codes: 0 success, 1 failure or negative result, 2 invalid usage or request,
 		newTokenCommand(),
 		newEraseCommand(),
 		newReceiptCommand(),
+		newQueryCommand(),
+		newExportCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -208,7 +208,7 @@ type Download struct {
 // OpenPart returns the part if it holds no record of an erasure up to sequence,
 // and status.Gone if it was withdrawn or its export has ended. The holder
 // records the download before the first byte is read. ctx bounds all reading.
-func (c *Client) OpenPart(ctx context.Context, exportID, partID string, sequence uint64) (*Download, error) {
+func (c *Client) OpenPart(ctx context.Context, exportID, partID, caller string, sequence uint64) (*Download, error) {
 	stored, err := callCatalog(ctx, c.controllers, getEntryMethod, &exportRequest{ID: exportID})
 	switch {
 	case err != nil:
@@ -220,7 +220,7 @@ func (c *Client) OpenPart(ctx context.Context, exportID, partID string, sequence
 	}
 	download := &Download{
 		Format: stored.Format, ctx: ctx, client: c, holder: stored.Holder,
-		request: partRequest{exportRequest: exportRequest{ID: exportID, Sequence: sequence}, PartID: partID},
+		request: partRequest{exportRequest: exportRequest{ID: exportID, Sequence: sequence}, PartID: partID, Caller: caller},
 	}
 	info, err := download.check(ctx, sequence)
 	if err != nil {

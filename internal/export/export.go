@@ -110,6 +110,8 @@ type partRequest struct {
 	PartID string `json:"part_id"`
 	// IsDownload makes the holder record durably that the part leaves the cluster.
 	IsDownload bool `json:"is_download"`
+	// Caller is the name of the token that downloads.
+	Caller string `json:"caller"`
 	// Offset is the first byte that readMethod returns.
 	Offset int64 `json:"offset"`
 }

@@ -255,11 +255,11 @@ func (e *heldExport) admitPart(ctx context.Context, request *partRequest, view *
 		if p.isWithdrawn || p.ID != request.PartID {
 			return errWithdrawn
 		}
-		if !request.IsDownload || !p.DownloadedAt.IsZero() {
+		if !request.IsDownload || slices.ContainsFunc(p.Downloads, func(download client.DownloadedExport) bool { return download.Caller == request.Caller }) {
 			return nil
 		}
 		e.mutex.Lock()
-		p.DownloadedAt = e.manager.env.Now().UTC()
+		p.Downloads = append(p.Downloads, client.DownloadedExport{ExportID: e.id, DownloadedAt: e.manager.env.Now().UTC(), Caller: request.Caller})
 		e.mutex.Unlock()
 		err := e.writeManifest(e.ctx, false)
 		if err != nil {
@@ -317,7 +317,7 @@ func (e *heldExport) destroy(ctx context.Context) error {
 			return err
 		}
 		// A part that cannot be read must still be destroyed.
-		if !p.DownloadedAt.IsZero() && e.examine(ctx, p, view) == nil && p.isWithdrawn {
+		if len(p.Downloads) > 0 && e.examine(ctx, p, view) == nil && p.isWithdrawn {
 			_ = e.filterSource(ctx, p, view, nil)
 		}
 		p.lock.release()

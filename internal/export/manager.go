@@ -53,9 +53,8 @@ type Config struct {
 	Control    *control.Client
 	Tombstones *tombstone.Set
 	Engine     Engine
-	// RecordDownload durably notes, for the erasures with sequences, that the
-	// export held their subject and was downloaded. It must be idempotent.
-	RecordDownload func(ctx context.Context, exportID string, downloadedAt time.Time, sequences []uint64) error
+	// RecordDownload is erasure.Client.RecordDownloadedExport.
+	RecordDownload func(ctx context.Context, sequences []uint64, download client.DownloadedExport) error
 	// DiskSpace, unless nil, fails a running export when the disk is low.
 	DiskSpace *diskspace.Monitor
 }

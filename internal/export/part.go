@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/platform"
@@ -44,9 +43,9 @@ type version struct {
 	// PartInfo has no SHA256 until the part is finished. A version without rows
 	// has no files.
 	PartInfo
-	// DownloadedAt is when a download of this version, or of one that it was
-	// filtered from, first began.
-	DownloadedAt time.Time `json:"downloaded_at,omitzero"`
+	// Downloads lists the first download, by each caller, of this version or of
+	// one that it was filtered from. Its elements are never modified.
+	Downloads []client.DownloadedExport `json:"downloads,omitempty"`
 }
 
 // part is one piece of an export.
@@ -198,11 +197,16 @@ func (e *heldExport) filterSource(ctx context.Context, p *part, view *tombstone.
 		}
 		return write(kept, block)
 	})
-	if err != nil || p.DownloadedAt.IsZero() || len(sequences) == 0 {
+	if err != nil || len(sequences) == 0 {
 		return err
 	}
 	return e.manager.retryUntilDone(ctx, "report a downloaded export", func(ctx context.Context) error {
-		return e.manager.config.RecordDownload(ctx, e.id, p.DownloadedAt, slices.Sorted(maps.Keys(sequences)))
+		for _, download := range p.Downloads {
+			if err := e.manager.config.RecordDownload(ctx, slices.Sorted(maps.Keys(sequences)), download); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
@@ -211,7 +215,7 @@ func (e *heldExport) filterSource(ctx context.Context, p *part, view *tombstone.
 func (e *heldExport) replace(ctx context.Context, p *part) error {
 	env, view := e.manager.env, e.manager.config.Tombstones.View()
 	previous := p.version
-	next := version{PartInfo: PartInfo{ID: newPartID(e.id)}, DownloadedAt: p.DownloadedAt}
+	next := version{PartInfo: PartInfo{ID: newPartID(e.id)}, Downloads: p.Downloads}
 	filter, sourceBytes := p.makeEmptyFilter(), int64(0)
 	err := e.filterSource(ctx, p, view, func(rows []record.Row, block []byte) error {
 		filter.addRows(rows)

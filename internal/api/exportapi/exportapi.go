@@ -121,7 +121,7 @@ func (h *handlers) handleDownload(w http.ResponseWriter, r *http.Request) error 
 		return err
 	}
 	exportID := r.PathValue("id")
-	download, err := h.exports.OpenPart(r.Context(), exportID, r.PathValue("part"), response.Sequence())
+	download, err := h.exports.OpenPart(r.Context(), exportID, r.PathValue("part"), api.GetCaller(r.Context()), response.Sequence())
 	if err != nil {
 		return err
 	}

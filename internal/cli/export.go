@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torvik/tombline/client"
+)
+
+const outputFlagUsage = "directory for the parts (default export-ID)"
+
+func newExportCommand() *cobra.Command {
+	var (
+		request         client.ExportRequest
+		outputDirectory string
+		noWait          bool
+	)
+	command := &cobra.Command{
+		Use:   "export [FILTER...]",
+		Short: "Export records to Parquet or OTLP JSON files",
+		Long: `Export the matching records and download them as one consistent revision.
+
+Each part is verified against its SHA-256. When an erasure withdraws a part
+during the download, its local copy is deleted and only its replacement is
+fetched. The cluster keeps the export for 24 hours, or until it is deleted.
+
+` + filterSyntax,
+		Example: `  tombline export --since 1h service.name=payments --output payments
+  duckdb -c "SELECT name, count(*) FROM 'payments/*.parquet' GROUP BY 1"
+  tombline export --signal logs --format otlp_json --no-wait
+  tombline export download ID --output logs`,
+		Args: cobra.ArbitraryArgs,
+	}
+	options, selection := addClientFlags(command), addSelectionFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&request.Format, "format", client.FormatParquet, "parquet or otlp_json")
+	flags.IntVar(&request.RowsPerSecond, "rows-per-second", 0, "limit on the rate at which the cluster writes the export (default none)")
+	flags.IntVar(&request.RowsPerPart, "rows-per-part", 0, "intended size of a part (default 125000)")
+	flags.StringVarP(&outputDirectory, "output", "o", "", outputFlagUsage)
+	flags.BoolVar(&noWait, "no-wait", false, "start the export, print its status and download nothing")
+	command.MarkFlagsMutuallyExclusive("output", "no-wait")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if request.Selection, err = selection.parse(arguments); err != nil {
+			return err
+		}
+		apiClient, err := options.newClient()
+		if err != nil {
+			return err
+		}
+		export, err := apiClient.CreateExport(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		if noWait {
+			return printExport(command.OutOrStdout(), options, export)
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "Started export %s.\n", export.ID)
+		return downloadExport(command, options, apiClient, export.ID, outputDirectory)
+	}
+
+	download := newExportSubcommand(options, "download ID", "Download an export, or bring an earlier download up to date", 1,
+		func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
+			return downloadExport(command, options, apiClient, arguments[0], outputDirectory)
+		})
+	download.Flags().StringVarP(&outputDirectory, "output", "o", "", outputFlagUsage)
+	command.AddCommand(
+		download,
+		newExportSubcommand(options, "status ID", "Show the state and the parts of an export", 1,
+			func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
+				export, err := apiClient.GetExport(command.Context(), arguments[0])
+				if err != nil {
+					return err
+				}
+				return printExport(command.OutOrStdout(), options, export)
+			}),
+		newExportSubcommand(options, "delete ID", "Destroy the files of an export in the cluster", 1,
+			func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
+				export, err := apiClient.DeleteExport(command.Context(), arguments[0])
+				if err != nil {
+					return err
+				}
+				return printExport(command.OutOrStdout(), options, export)
+			}),
+		newExportSubcommand(options, "list", "List the exports, newest first", 0,
+			func(command *cobra.Command, apiClient *client.Client, _ []string) error {
+				return listExports(command, options, apiClient)
+			}),
+	)
+	return command
+}
+
+func newExportSubcommand(options *clientOptions, use, short string, argumentCount int, run func(*cobra.Command, *client.Client, []string) error) *cobra.Command {
+	return &cobra.Command{
+		Use: use, Short: short, Args: cobra.ExactArgs(argumentCount),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			apiClient, err := options.newClient()
+			if err != nil {
+				return err
+			}
+			return run(command, apiClient, arguments)
+		},
+	}
+}
+
+func downloadExport(command *cobra.Command, options *clientOptions, apiClient *client.Client, id, directory string) error {
+	directory = cmp.Or(directory, "export-"+filepath.Base(id))
+	writing, downloading := newProgressBar(command.ErrOrStderr(), "Writing rows"), newProgressBar(command.ErrOrStderr(), "Downloading bytes")
+	export, err := apiClient.DownloadExport(command.Context(), id, directory, client.DownloadOptions{
+		OnStatus: func(export *client.Export) {
+			if export.State == client.ExportRunning && export.WithdrawnRevisionCount == 0 {
+				writing.update(export.RowCount, export.EstimatedRowCount)
+			}
+		},
+		OnProgress: downloading.update,
+	})
+	writing.finish()
+	downloading.finish()
+	switch {
+	case errors.Is(err, client.ErrExportEnded) && export.State == client.ExportExpired:
+		return &exitError{code: exitNotFound, err: err}
+	case err != nil:
+		return err
+	case options.json:
+		return printJSON(command.OutOrStdout(), struct {
+			*client.Export
+			Directory string `json:"directory"`
+		}{export, directory})
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "Stored revision %d of export %s in %s: %s rows, %d parts, %s.\n",
+		export.Revision, export.ID, directory, formatCount(export.RowCount), len(export.Parts), formatBytes(export.SizeBytes))
+	return err
+}
+
+func printExportTable(output io.Writer, exports []client.Export) error {
+	table := newTable(output, "ID", "STATE", "SIGNAL", "FORMAT", "REVISION", "ROWS", "SIZE", "NODE", "CREATED", "REASON")
+	for _, export := range exports {
+		table.addRow(export.ID, export.State, export.Signal, export.Format, export.Revision, formatCount(export.RowCount),
+			formatBytes(export.SizeBytes), export.Node, formatRelativeTime(export.CreatedAt, time.Now()), export.Reason)
+	}
+	return table.flush()
+}
+
+func printExport(output io.Writer, options *clientOptions, export *client.Export) error {
+	if options.json {
+		return printJSON(output, export)
+	}
+	if err := printExportTable(output, []client.Export{*export}); err != nil || len(export.Parts) == 0 {
+		return err
+	}
+	fmt.Fprintln(output)
+	table := newTable(output, "PART", "ROWS", "SIZE")
+	for _, part := range export.Parts {
+		table.addRow(part.URL, formatCount(part.RowCount), formatBytes(part.SizeBytes))
+	}
+	return table.flush()
+}
+
+func listExports(command *cobra.Command, options *clientOptions, apiClient *client.Client) error {
+	all := client.ExportList{Exports: []client.Export{}}
+	for cursor := new(""); cursor != nil; {
+		page, err := apiClient.ListExports(command.Context(), *cursor)
+		if err != nil {
+			return err
+		}
+		all.Exports, cursor = append(all.Exports, page.Exports...), page.NextCursor
+	}
+	if options.json {
+		return printJSON(command.OutOrStdout(), all)
+	}
+	return printExportTable(command.OutOrStdout(), all.Exports)
+}

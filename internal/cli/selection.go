@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torvik/tombline/client"
+)
+
+// filterSyntax is the part of the help of a command that takes filters.
+const filterSyntax = `Filters are ANDed. Quote those with characters that the shell interprets.
+
+  KEY=VALUE   KEY!=VALUE    equal, not equal
+  KEY<VALUE   KEY>=VALUE    also <= and >; numbers are compared as numbers
+  KEY~TEXT    KEY!~TEXT     contains, does not contain
+  KEY=~REGEX  KEY!=~REGEX   matches, does not match (RE2, not anchored)
+  KEY         !KEY          exists, does not exist
+
+KEY is a field (trace_id, span_id, name, kind, status, duration_ms, severity,
+body) or an attribute of the record or of its resource. Equality on a subject
+key, such as user.id, selects the records that erasing that subject would remove.`
+
+// filterOperators lists each operator before any that is a prefix of it.
+var filterOperators = [...]struct{ symbol, op string }{
+	{"!=~", "not_regex"}, {"=~", "regex"}, {"!=", "ne"}, {"!~", "not_contains"}, {"<=", "le"}, {">=", "ge"},
+	{"=", "eq"}, {"<", "lt"}, {">", "gt"}, {"~", "contains"},
+}
+
+// parseFilter parses one filter of filterSyntax. The value stays a string, so
+// leading zeros and long numbers stay as typed.
+func parseFilter(text string) (client.Filter, bool) {
+	const operatorCharacters = "=!<>~"
+	index := strings.IndexAny(text, operatorCharacters)
+	if index < 0 {
+		return client.Filter{Key: text, Op: "exists"}, text != ""
+	}
+	if key, isNegated := strings.CutPrefix(text, "!"); isNegated {
+		return client.Filter{Key: key, Op: "not_exists"}, key != "" && !strings.ContainsAny(key, operatorCharacters)
+	}
+	for _, operator := range filterOperators {
+		if value, found := strings.CutPrefix(text[index:], operator.symbol); found {
+			return client.Filter{Key: strings.TrimSpace(text[:index]), Op: operator.op, Value: value}, index > 0
+		}
+	}
+	return client.Filter{}, false
+}
+
+// selectionOptions holds the flags that select records.
+type selectionOptions struct{ signal, since, until string }
+
+var signalNames = []string{"traces", "logs", "metrics"}
+
+func addSelectionFlags(command *cobra.Command) *selectionOptions {
+	options := &selectionOptions{}
+	flags := command.Flags()
+	flags.StringVarP(&options.signal, "signal", "s", "traces", "traces, logs or metrics")
+	flags.StringVar(&options.since, "since", "", "earliest event time: an age such as 15m or 7d, a date, or RFC 3339 (default unbounded)")
+	flags.StringVar(&options.until, "until", "", "end of the event times, exclusive, in the forms of --since (default unbounded)")
+	// The flag exists, which is the only error.
+	_ = command.RegisterFlagCompletionFunc("signal", cobra.FixedCompletions(signalNames, cobra.ShellCompDirectiveNoFileComp))
+	command.ValidArgsFunction = cobra.NoFileCompletions
+	return options
+}
+
+// parse returns the selection of the flags and of arguments, which are filters.
+func (o *selectionOptions) parse(arguments []string) (selection client.Selection, err error) {
+	now := time.Now()
+	selection.Signal = o.signal
+	if selection.Start, err = parseTime(o.since, now); err != nil {
+		return selection, err
+	}
+	if selection.End, err = parseTime(o.until, now); err != nil {
+		return selection, err
+	}
+	for index, argument := range arguments {
+		for _, signal := range signalNames {
+			if argument == signal {
+				return selection, newUsageError("%q is a signal, not a filter: use --signal %s", signal, signal)
+			}
+		}
+		filter, ok := parseFilter(argument)
+		if !ok {
+			return selection, newUsageError("filter %d is invalid: expected KEY=VALUE or another form that --help lists", index+1)
+		}
+		selection.Filters = append(selection.Filters, filter)
+	}
+	return selection, nil
+}
