@@ -99,11 +99,14 @@ func (p *program) requireKey(accessor *accessor) {
 // addHints lets the store skip rows that fail a condition. The conditions are
 // still evaluated on the rows that it returns.
 func (p *program) addHints() {
-	var onName []*condition
+	var onResource, onName []*condition
 	for _, c := range p.conditions {
 		switch isPlain := !c.isNegated && !c.compareText; {
 		case c.selectsService() && !c.isNegated:
 			p.selection.ServiceName = string(c.text)
+		case c.field == nil && !c.key.IsLabel:
+			onResource = append(onResource, c)
+			p.selection.ResourceHintKeys = append(p.selection.ResourceHintKeys, c.key.Name)
 		case c.readsAttributes():
 		case c.key.Name == fieldName:
 			onName = append(onName, c)
@@ -118,6 +121,12 @@ func (p *program) addHints() {
 			milliseconds := c.number.double + float64(c.number.integer)
 			// The margin absorbs the rounding of the conversion.
 			p.selection.MinDuration = max(p.selection.MinDuration, uint64(min(max(milliseconds*0.999e6, 0), math.MaxInt64/2)))
+		}
+	}
+	if len(onResource) > 0 {
+		p.selection.MatchResource = func(resource []byte) bool {
+			var scratch []byte
+			return !slices.ContainsFunc(onResource, func(c *condition) bool { return c.testResource(resource, &scratch) == c.isNegated })
 		}
 	}
 	if len(onName) > 0 {

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/record"
-	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/store"
 )
@@ -67,7 +65,11 @@ func (s *scan) run(ctx context.Context) error {
 	default:
 		return status.Errorf(status.InvalidArgument, "operation %q is unknown", task.Operation)
 	}
-	for parts := range slices.Chunk(s.splitSources(task.StartTime, task.EndTime), maxPartsPerPlan) {
+	allParts, err := s.splitSources(task.StartTime, task.EndTime)
+	if err != nil {
+		return err
+	}
+	for parts := range slices.Chunk(allParts, maxPartsPerPlan) {
 		pages, err := s.planPages(ctx, parts)
 		if err == nil {
 			err = read(ctx, pages)
@@ -89,7 +91,7 @@ type sourcePart struct {
 
 // splitSources returns disjoint parts that hold every match in [startTime,
 // endTime): one for each segment, or for a lookup one for each source and trace.
-func (s *scan) splitSources(startTime, endTime uint64) []sourcePart {
+func (s *scan) splitSources(startTime, endTime uint64) ([]sourcePart, error) {
 	var parts []sourcePart
 	for index := range s.sources {
 		source := &s.sources[index]
@@ -108,16 +110,17 @@ func (s *scan) splitSources(startTime, endTime uint64) []sourcePart {
 		case s.program.isLookup():
 			parts = append(parts, part)
 		default:
-			for _, ref := range listSegments(source.snapshot, part.selection.Signal) {
-				offsets := store.Range{After: max(ref.Offsets.After, source.Start), Through: min(ref.Offsets.Through, source.Through)}
-				if offsets.After < offsets.Through && ref.MaxTime >= startTime && (endTime == 0 || ref.MinTime < endTime) {
-					part.selection.Offsets, part.minTime, part.maxTime = offsets, ref.MinTime, ref.MaxTime
-					parts = append(parts, part)
-				}
+			segments, err := source.snapshot.ListSegments(part.selection)
+			if err != nil {
+				return nil, fmt.Errorf("plan partition %d: %w", source.Partition, err)
+			}
+			for _, ref := range segments {
+				part.selection.Offsets, part.minTime, part.maxTime = ref.Offsets, ref.MinTime, ref.MaxTime
+				parts = append(parts, part)
 			}
 		}
 	}
-	return parts
+	return parts, nil
 }
 
 func (s *scan) planPages(ctx context.Context, parts []sourcePart) ([]page, error) {
@@ -282,7 +285,7 @@ func (s *scan) stream(ctx context.Context, pages []page) error {
 			process: func(index int, buffer *store.PageBuffer) error {
 				matches = matches[:0]
 				err := s.readMatches(pages[index], buffer, evaluator, func(row *record.Row) error {
-					matches = append(matches, projectRow(row, cmp.Or(s.program.task.Columns, segment.AllColumns)))
+					matches = append(matches, *row)
 					return nil
 				})
 				if err == nil && len(matches) > 0 {
@@ -299,34 +302,4 @@ func (s *scan) stream(ctx context.Context, pages []page) error {
 			},
 		}
 	})
-}
-
-// projectRow returns the columns of row. The store leaves the others unspecified.
-func projectRow(row *record.Row, columns segment.Columns) record.Row {
-	if columns == segment.AllColumns {
-		return *row
-	}
-	return record.Row{
-		Position: row.Position, Time: row.Time, Signal: row.Signal,
-		Duration:     selectIf(columns&segment.ColumnDuration, row.Duration),
-		TraceID:      selectIf(columns&segment.ColumnTraceID, row.TraceID),
-		SpanID:       selectIf(columns&segment.ColumnSpanIDs, row.SpanID),
-		ParentSpanID: selectIf(columns&segment.ColumnSpanIDs, row.ParentSpanID),
-		Kind:         selectIf(columns&segment.ColumnKind, row.Kind),
-		Status:       selectIf(columns&segment.ColumnStatus, row.Status),
-		Resource:     selectIf(columns&segment.ColumnResource, row.Resource),
-		Scope:        selectIf(columns&segment.ColumnScope, row.Scope),
-		Name:         selectIf(columns&segment.ColumnName, row.Name),
-		Attributes:   selectIf(columns&segment.ColumnAttributes, row.Attributes),
-		Body:         selectIf(columns&segment.ColumnBody, row.Body),
-		Rest:         selectIf(columns&segment.ColumnRest, row.Rest),
-	}
-}
-
-// selectIf returns value, or the zero value if columns is empty.
-func selectIf[Field any](columns segment.Columns, value Field) (selected Field) {
-	if columns != 0 {
-		selected = value
-	}
-	return selected
 }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/record"
-	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/store"
 )
 
@@ -38,7 +37,10 @@ func (s *scan) search(ctx context.Context) error {
 	}
 	order := ranking{task.OldestFirst}
 	getFirstRank := func(part sourcePart) uint64 { return order.getFirstRank(part.minTime, part.maxTime) }
-	parts := s.splitSources(startTime, endTime)
+	parts, err := s.splitSources(startTime, endTime)
+	if err != nil {
+		return err
+	}
 	slices.SortFunc(parts, func(first, second sourcePart) int { return cmp.Compare(getFirstRank(first), getFirstRank(second)) })
 	// The batches grow, so a search that the first segments satisfy plans no others.
 	for batchSize := len(s.sources); len(parts) > 0; batchSize *= 2 {
@@ -134,9 +136,7 @@ func (s *scan) fetchTopRows(ctx context.Context) error {
 	return s.runWorkers(ctx, len(pages), maxPagesPerTurn, func() worker {
 		return worker{process: func(index int, buffer *store.PageBuffer) error {
 			page, keys := pages[index], keysByPage[pages[index]]
-			rows, err := s.readPage(page, buffer, func(ref store.PageRef, buffer *store.PageBuffer) ([]record.Row, error) {
-				return readPageColumns(page.plan, ref, segment.AllColumns, buffer)
-			})
+			rows, err := s.readPage(page, buffer, page.plan.ReadFullPage)
 			for rowIndex := range rows {
 				if key, isSelected := keys[rows[rowIndex].Position]; isSelected {
 					entry := topEntry{key: key, row: new(rows[rowIndex].Clone())}

@@ -34,7 +34,7 @@ const (
 type ScanRequest struct {
 	Query
 	// Columns is the set of fields that the caller reads; 0 means all. Time and
-	// Position are always set.
+	// Position are always set. Other fields may be set, Attributes only in part.
 	Columns segment.Columns
 	// MaxRowCount, unless 0, is the number of rows above which the scan fails
 	// with status.LimitExceeded.
