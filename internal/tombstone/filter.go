@@ -16,6 +16,8 @@ const (
 	initialBitsPerTombstone = 24
 	minBitsPerTombstone     = 16
 	minFilterBlockCount     = 1024
+	// maxPrefetchCount blocks fit in the L1 cache.
+	maxPrefetchCount = 384
 )
 
 // filterBlock is one cache line. A digest sets one bit in each word.
@@ -58,4 +60,21 @@ func (f *filter) mayContain(digest *record.SubjectDigest) bool {
 		(block[5].Load()>>(digest[13]&63))&
 		(block[6].Load()>>(digest[14]&63))&
 		(block[7].Load()>>(digest[15]&63))&1 != 0
+}
+
+// prefetch loads the blocks of the subjects of rows into the cache. The loads are
+// in a loop of their own, so that as many as possible miss at the same time.
+func (f *filter) prefetch(rows []record.Row) {
+	var blocks [maxPrefetchCount]*filterBlock
+	count := 0
+	for rowIndex := range rows {
+		subjects := rows[rowIndex].Subjects
+		for index := 0; index < len(subjects) && count < len(blocks); index++ {
+			blocks[count] = f.findBlock(&subjects[index])
+			count++
+		}
+	}
+	for _, block := range blocks[:count] {
+		block[0].Load() // The compiler keeps an atomic load whose result is unused.
+	}
 }

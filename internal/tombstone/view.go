@@ -69,13 +69,7 @@ func (v *View) FindErasures(buffer []uint64, rows []record.Row) (sequences []uin
 	current := v.set.index.filter.Load()
 	for start := 0; start < len(rows); start += prefetchRowCount {
 		chunk := rows[start:min(start+prefetchRowCount, len(rows))]
-		for rowIndex := range chunk {
-			subjects := chunk[rowIndex].Subjects
-			for index := range subjects {
-				// The compiler keeps an atomic load whose result is unused.
-				current.findBlock(&subjects[index])[0].Load()
-			}
-		}
+		current.prefetch(chunk)
 		for rowIndex := range chunk {
 			sequence, err := v.findErasure(current, chunk[rowIndex].Subjects)
 			if err != nil {
