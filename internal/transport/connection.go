@@ -3,9 +3,11 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -217,7 +219,7 @@ func (c *connection) fail(cause error) {
 	if socket != nil {
 		// The peer detects truncation from the framing, so no TLS alert is sent,
 		// and the kernel need not retransmit to a peer that is gone.
-		if tcp, ok := socket.(*net.TCPConn); ok && cause == errSilent { //nolint:errorlint // The monitor passes the sentinel itself.
+		if tcp, ok := socket.(interface{ SetLinger(seconds int) error }); ok && errors.Is(cause, errSilent) {
 			_ = tcp.SetLinger(0)
 		}
 		_ = socket.Close()
@@ -255,6 +257,10 @@ func (c *connection) enqueueLocked(f frame) {
 	}
 }
 
+// hasConcurrentCallsLocked reports whether a call besides the one that has just
+// queued a frame is in progress.
+func (c *connection) hasConcurrentCallsLocked() bool { return len(c.pending) > 1 || len(c.serving) > 0 }
+
 func (c *connection) writeFrames(l *link) error {
 	var batch []frame
 	for {
@@ -264,6 +270,12 @@ func (c *connection) writeFrames(l *link) error {
 			return errClosed
 		}
 		c.mutex.Lock()
+		if c.hasConcurrentCallsLocked() {
+			// Runnable goroutines add their frames to this write: see journal/peer-transport.md.
+			c.mutex.Unlock()
+			runtime.Gosched()
+			c.mutex.Lock()
+		}
 		batch, c.queue = c.queue, batch[:0]
 		c.mutex.Unlock()
 		if len(batch) == 0 {
