@@ -246,13 +246,15 @@ func settle() {
 // auditDirectory reads the raw bytes of every file. It fails t if they hold a row
 // that view erases, or a subject fingerprint or dictionary entry that only such
 // rows have. allRows holds every row that the store can have received.
-func auditDirectory(t testing.TB, fs vfs.FS, view *tombstone.View, allRows []record.Row) {
+func (l *ledger) auditDirectory(fs vfs.FS, view *tombstone.View, allRows []record.Row) {
+	t := l.t
 	t.Helper()
 	positions, values, fingerprints := map[record.Position]bool{}, map[string]bool{}, map[uint64]bool{}
 	for _, row := range listSurvivors(t, view, allRows) {
 		positions[row.Position] = true
 		values[string(row.Resource)], values[string(row.Scope)], values[string(row.Name)] = true, true, true
-		for _, digest := range view.Matcher().AppendSubjects(nil, &row) {
+		// A file can be indexed under newer rules than those of view.
+		for _, digest := range l.set.View().Matcher().AppendSubjects(nil, &row) {
 			fingerprints[segment.FingerprintSubject(digest)] = true
 		}
 	}

@@ -42,7 +42,7 @@ func TestRowsSurviveTransferMergeErasureAndRestart(t *testing.T) {
 					t.Fatalf("Scrubbed = %v, expected %v", actual, expected)
 				}
 				crashed := fs.CrashClone(vfs.CrashCloneCfg{})
-				auditDirectory(t, crashed, l.set.View(), rows)
+				l.auditDirectory(crashed, l.set.View(), rows)
 				requireSameRows(t, scanStore(t, openStore(t, crashed, l, Config{}, Options{}), Selection{}), survivors)
 			})
 		})
