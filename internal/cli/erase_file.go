@@ -155,6 +155,8 @@ func (j *fileJob) prepareRows(flags eraseFlags, spellings []string) {
 		row := &j.rows[index]
 		row.request.AllowNewKey = row.request.AllowNewKey || flags.allowNewKey
 		row.request.Reference = cmp.Or(row.request.Reference, flags.reference)
+		// The order of the columns must not change the idempotency key or its payload.
+		slices.SortFunc(row.request.Subjects, func(a, b client.Subject) int { return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Value, b.Value)) })
 		if row.request.IdempotencyKey == "" {
 			row.request.IdempotencyKey = deriveIdempotencyKey(row.request)
 		}

@@ -41,7 +41,9 @@ var (
 	csvDelimiters = []rune{',', ';', '\t', '|'}
 	// formattedNumber matches 1.23E+15, 1234.0 and 1,234,567, but not the hexadecimal 12e45.
 	formattedNumber = regexp.MustCompile(`^[-+]?(\d+([.,]\d+)?[eE][-+]\d+|\d[.,]\d+[eE]\d+|\d+[.,]0+|\d{1,3}([,'’ \x{a0}\x{202f}]\d{3})+([.,]0+)?|[1-9]\d{0,2}(\.\d{3}){1,2})$`)
-	placeholder     = regexp.MustCompile(`(?i)^(n/?a|n\.a\.|null|nil|none|nan|undefined|unknown|tbd|total|\\N|[-–—?.]+|#+|#[a-z/0]+[!?]|#n/a)$`)
+	placeholder     = regexp.MustCompile(`(?i)^(n/?a|n\.a\.|null|nil|none|nan|undefined|unknown|tbd|total|\\N|[^\pL\pN]+|#[a-z/0]+[!?]|#n/a)$`)
+	// substitutedCharacter matches what is invisible, or what a word processor puts in place of a space, a hyphen, a quote or a digit.
+	substitutedCharacter = regexp.MustCompile(`[\p{Cc}\p{Cf}\x{a0}\x{2000}-\x{201f}\x{202f}\x{ff10}-\x{ff19}]`)
 	// quotedText matches the two ways to keep a spreadsheet from reading digits as a number.
 	quotedText = regexp.MustCompile(`^(?:="(.*)"|'(\d+))$`)
 )
@@ -93,6 +95,8 @@ func readErasureFile(content []byte, spellings []string, options erasureFileOpti
 	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
 	if strings.HasPrefix(strings.TrimSpace(text), "{") {
 		rows = reader.readJSONLines(text)
+	} else if json.Valid([]byte(text)) && strings.HasPrefix(strings.TrimSpace(text), "[") {
+		return nil, nil, errors.New("the file is a JSON array, expected one object a line, as jq -c '.[]' writes")
 	} else if rows, err = reader.readCSV(text); err != nil {
 		return nil, nil, err
 	}
@@ -169,7 +173,7 @@ func (r *erasureFileReader) readCSV(text string) ([]erasureRow, error) {
 	input, header, titleRowCount := r.findHeader(text)
 	if input == nil {
 		return nil, fmt.Errorf(`found no header row: expected columns named "key" and "value", or named after subject keys (%s); `+
-			`--column NAME=KEY maps another name. A JSON file must have one object a line`, strings.Join(r.spellings, ", "))
+			`--column NAME=KEY maps another name. A JSON Lines file must start with an object`, strings.Join(r.spellings, ", "))
 	}
 	headerLine, _ := input.FieldPos(0)
 	if titleRowCount > 0 {
@@ -290,10 +294,10 @@ func (r *erasureFileReader) checkValue(subject client.Subject) error {
 		return nil
 	case formattedNumber.MatchString(subject.Value):
 		problem = "is a number as a spreadsheet formats it, which may have lost digits: export the column as text"
-	case placeholder.MatchString(subject.Value):
+	case placeholder.MatchString(subject.Value) || placeholder.MatchString(subject.Key):
 		problem = "is a placeholder or a spreadsheet error: leave the cell empty"
-	case strings.ContainsFunc(subject.Value, func(character rune) bool { return unicode.In(character, unicode.Cc, unicode.Cf) }):
-		problem = "has a line break or an invisible character: remove it"
+	case substitutedCharacter.MatchString(subject.Value):
+		problem = fmt.Sprintf("has the invisible or typographic character %U: retype it", []rune(substitutedCharacter.FindString(subject.Value))[0])
 	default:
 		return nil
 	}
