@@ -20,7 +20,7 @@ const (
 	// The log keeps minCheckpointCount intervals for any follower, because a
 	// state transfer can be gigabytes, and up to maxCheckpointCount for an active one.
 	minCheckpointCount = 2
-	maxCheckpointCount = 24
+	maxCheckpointCount = 12
 )
 
 // stateMachine adapts Group to multiraft.StateMachine.
@@ -132,7 +132,7 @@ func (c *checkpointList) addEntry(entry multiraft.Entry, checkpointBytes int) bo
 		return false
 	}
 	c.pendingBytes = 0
-	c.indexes = append(c.indexes[max(0, len(c.indexes)-maxCheckpointCount):], entry.Index)
+	c.indexes = append(c.indexes[max(0, len(c.indexes)-2*maxCheckpointCount):], entry.Index)
 	return true
 }
 
@@ -146,11 +146,15 @@ func (g *Group) requestCompaction() {
 }
 
 // chooseCompactionIndex returns the checkpoint to compact at, or 0 for none.
-func chooseCompactionIndex(checkpoints []uint64, minActiveMatch uint64) uint64 {
+// A compaction rewrites the entries that it keeps, so it must drop at least as many.
+func chooseCompactionIndex(checkpoints []uint64, compactedIndex, minActiveMatch uint64) uint64 {
+	start, _ := slices.BinarySearch(checkpoints, compactedIndex+1)
+	checkpoints = checkpoints[start:]
 	var chosen uint64
 	for position, index := range checkpoints {
 		keptCount := len(checkpoints) - 1 - position
-		if keptCount >= maxCheckpointCount || keptCount >= minCheckpointCount && index <= minActiveMatch {
+		isAllowed := keptCount >= maxCheckpointCount || keptCount >= minCheckpointCount && index <= minActiveMatch
+		if isAllowed && position+1 >= keptCount {
 			chosen = index
 		}
 	}
@@ -175,8 +179,8 @@ func (g *Group) runCompactor() {
 			return
 		}
 		current := g.Raft().Status()
-		index := chooseCompactionIndex(checkpoints, current.MinActiveMatch)
-		if index <= current.Compacted {
+		index := chooseCompactionIndex(checkpoints, current.Compacted, current.MinActiveMatch)
+		if index == 0 {
 			continue
 		}
 		if g.syncDatabase() != nil {

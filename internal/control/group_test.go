@@ -418,9 +418,12 @@ func TestChooseCompactionIndex(t *testing.T) {
 		list.addEntry(multiraft.Entry{Index: index + 1}, entryOverheadBytes)
 	}
 	for minActiveMatch, expected := range map[uint64]uint64{math.MaxUint64: 100 - minCheckpointCount, 90: 90, 0: 100 - maxCheckpointCount} {
-		if actual := chooseCompactionIndex(list.indexes, minActiveMatch); actual != expected {
+		if actual := chooseCompactionIndex(list.indexes, 0, minActiveMatch); actual != expected {
 			t.Errorf("index for match %d is %d, expected %d", minActiveMatch, actual, expected)
 		}
+	}
+	if actual := chooseCompactionIndex(list.indexes, 80, 0); actual != 0 {
+		t.Errorf("index is %d, although it keeps more than it drops", actual)
 	}
 }
 
