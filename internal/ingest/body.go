@@ -76,7 +76,7 @@ func (b *bodyBuffer) readAll(source io.Reader, initialBytes, limitBytes int) err
 			switch {
 			case len(data) > limitBytes:
 				return errLimitExceeded
-			case err == io.EOF: //nolint:errorlint // Only the bare value marks the end of a stream.
+			case err == io.EOF:
 				return nil
 			case err != nil:
 				return err

@@ -65,7 +65,7 @@ func TestJSONIsDigestedBeforeConversion(t *testing.T) {
 }
 
 func TestEmptyRequestsSucceed(t *testing.T) {
-	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+	runSimulated(t, Config{}, func(_ *testing.T, f *fixture) {
 		f.requireStatus(200, "/v1/traces", nil)
 		f.requireStatus(200, "/v1/traces", nil, "Content-Encoding", "gzip")
 		f.requireStatus(200, "/v1/traces", nil, "Content-Type", jsonContentType)
