@@ -219,7 +219,8 @@ func TestRangesAndResumedDownload(t *testing.T) {
 func TestHolderRestart(t *testing.T) {
 	c := newSmallCluster(t)
 	ready := c.checkDownload(c.createExport("traces", client.FormatOTLPJSON, 400), t.TempDir())
-	damaged := c.waitForState(c.createExport("logs", "", 0), client.ExportReady)
+	// No data point names a rider, so the erasure does not replace the damaged part.
+	damaged := c.waitForState(c.createExport("metrics", "", 0), client.ExportReady)
 	c.pauseScan = make(chan struct{})
 	runningID, abandonedID := c.createExport("traces", "", 100), c.createExport("traces", "", 100)
 	disk := c.crashHolder()

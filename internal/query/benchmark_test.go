@@ -1,0 +1,71 @@
+package query
+
+import (
+	"context"
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/store"
+	"github.com/torvik/tombline/internal/workload"
+)
+
+var benchmarkSegmentCount = flag.Int("segments", 4, "number of segments of 500,000 spans in BenchmarkQuery")
+
+// BenchmarkQuery runs whole queries on one storage node with an in-memory disk.
+func BenchmarkQuery(b *testing.B) {
+	const batchCount = 1000
+	c := newTestCluster(b, 1, workload.Config{Seed: 1, Mix: workload.Mix{Spans: 1}}, store.Config{IdleMergeDelay: time.Hour, FanIn: 1000})
+	var rows []record.Row
+	for range *benchmarkSegmentCount {
+		rows = c.generateRows(0, batchCount)
+		c.storeRows(0, rows, 1)
+	}
+	for _, row := range rows[:workload.DefaultBatchSize] {
+		c.rows = append(c.rows, storedRow{Row: row})
+	}
+	rows = nil
+	ctx, engine := context.Background(), c.nodes[firstStorageID].engine
+	search := func(filters ...Filter) func() error {
+		return func() error {
+			_, err := engine.Search(ctx, c.getView(), SearchRequest{Query: Query{Signal: record.Traces, Filters: filters}, Limit: 100})
+			return err
+		}
+	}
+	count := func(groupBy []Key, filters ...Filter) func() error {
+		return func() error {
+			_, err := engine.Count(ctx, c.getView(), CountRequest{Query: Query{Signal: record.Traces, Filters: filters}, GroupBy: groupBy})
+			return err
+		}
+	}
+	service := newFilter("service.name", Equal, c.workload.ServiceName(100))
+	for _, test := range []struct {
+		name string
+		run  func() error
+	}{
+		{"trace", func() error {
+			_, err := engine.GetTraces(ctx, c.getView(), [][16]byte{c.rows[0].TraceID})
+			return err
+		}},
+		{"rider", search(newFilter("user.id", Equal, c.findRiderID()))},
+		{"newest", search()},
+		{"service", search(service)},
+		{"service_errors", search(service, newFilter("status", Equal, "error"))},
+		{"count", count(nil)},
+		{"count_service", count(nil, service)},
+		{"count_by_service", count([]Key{{Name: "service.name"}})},
+		{"count_by_name", count([]Key{{Name: "name"}})},
+		{"count_attribute", count(nil, newFilter("user.id", Contains, "77"))},
+		{"stream", func() error {
+			_, err := engine.Scan(ctx, c.getView(), ScanRequest{Query: Query{Signal: record.Traces}}, func([]record.Row) error { return nil })
+			return err
+		}},
+	} {
+		b.Run(test.name, func(b *testing.B) {
+			for b.Loop() {
+				requireNoError(b, test.run())
+			}
+		})
+	}
+}
