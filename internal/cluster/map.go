@@ -62,6 +62,8 @@ type Node struct {
 	GRPCAddress string `json:"grpc_address,omitempty"`
 	// Epoch is the registration of the reader and export consumers of the node.
 	Epoch Epoch `json:"epoch"`
+	// ControlMember is set for a controller that is in the control group or is being added.
+	ControlMember bool `json:"control_member,omitempty"`
 	// Decommissioned nodes hold no copy and are no consumers.
 	Decommissioned bool `json:"decommissioned,omitempty"`
 }
@@ -114,10 +116,6 @@ type Partition struct {
 	// replica LogRecoverySeed makes itself the only voter.
 	LogRecoveryCount uint64 `json:"log_recovery_count,omitempty"`
 	LogRecoverySeed  Epoch  `json:"log_recovery_seed,omitempty"`
-	// LogRecoveryOffset is the highest offset that a storage replica held at the
-	// last recovery. It can exceed the log of the seed, so the partition assigns
-	// only higher offsets to new batches.
-	LogRecoveryOffset uint64 `json:"log_recovery_offset,omitempty"`
 	// LostThrough is the offset through which a recovery gave up the records,
 	// because no storage replica was left. New storage replicas start after it.
 	LostThrough uint64 `json:"lost_through,omitempty"`

@@ -11,9 +11,9 @@ type Peer struct {
 	IsWitness bool `json:"is_witness,omitempty"`
 }
 
-// ListPeers returns the controllers and the witnesses of the node with id, sorted
+// ListPeers returns the members of the control group and the witnesses of the node with id, sorted
 // by ID and without that node. Its witnesses share a group with it: the log
-// replicas of a partition, its storage replicas, or the controllers.
+// replicas of a partition, its storage replicas, or the control group.
 func (m *Map) ListPeers(id NodeID) []Peer {
 	isWitness := map[NodeID]bool{}
 	for index := range m.Partitions {
@@ -29,8 +29,8 @@ func (m *Map) ListPeers(id NodeID) []Peer {
 	var peers []Peer
 	for index := range m.Nodes {
 		node := &m.Nodes[index]
-		peer := Peer{ID: node.ID, Address: node.PeerAddress, IsController: node.HasRole(RoleController)}
-		peer.IsWitness = isWitness[node.ID] || (peer.IsController && local != nil && local.HasRole(RoleController))
+		peer := Peer{ID: node.ID, Address: node.PeerAddress, IsController: node.ControlMember}
+		peer.IsWitness = isWitness[node.ID] || (peer.IsController && local != nil && local.ControlMember)
 		if node.ID != id && !node.Decommissioned && (peer.IsController || peer.IsWitness) {
 			peers = append(peers, peer)
 		}

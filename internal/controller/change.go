@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"reflect"
 
-	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/audit"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/placement"
@@ -22,7 +22,8 @@ type change struct {
 	Partitions  []cluster.Partition            `json:"partitions,omitempty"`
 	Slots       []cluster.SlotAssignment       `json:"slots,omitempty"`
 	Attestation *Attestation                   `json:"attestation,omitempty"`
-	Recovery    *client.Recovery               `json:"recovery,omitempty"`
+	Recovery    *recoveryRecord                `json:"recovery,omitempty"`
+	AuditEvent  *audit.Event                   `json:"audit_event,omitempty"`
 }
 
 // draft is a change in preparation.
@@ -141,6 +142,11 @@ func (s *Service) applyChange(tx *control.Tx, change *change) (*struct{}, error)
 	}
 	if change.Recovery != nil {
 		values[formatKey(recoveryPrefix, version)] = change.Recovery
+	}
+	if change.AuditEvent != nil {
+		if err := audit.Append(tx, *change.AuditEvent); err != nil {
+			return nil, err
+		}
 	}
 	tx.AfterCommit(func() {
 		next, err := s.state.Load().apply(change)

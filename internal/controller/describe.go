@@ -58,7 +58,7 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 		}
 		for _, recovery := range recoveries {
 			if recovery.Partition == described.ID {
-				described.Recoveries = append(described.Recoveries, recovery)
+				described.Recoveries = append(described.Recoveries, recovery.Recovery)
 			}
 		}
 		description.Partitions = append(description.Partitions, described)

@@ -28,7 +28,7 @@ func (l *leadership) receiveHeartbeat(_ context.Context, from cluster.NodeID, re
 	}
 	l.liveness.recordHeartbeat(current.clusterMap, from, request)
 	l.changed.Notify()
-	response := &HeartbeatResponse{Completed: completed, Hints: l.liveness.buildHints(current, request.HintVersion)}
+	response := &HeartbeatResponse{Completed: completed, Hints: l.liveness.buildHints(request.HintVersion)}
 	if l.config.LedgerHead != nil {
 		response.LedgerHead = l.config.LedgerHead()
 	}

@@ -129,11 +129,12 @@ func (l *leadership) prepareJoin(d *draft, request *JoinRequest, sameName []clus
 		return err
 	}
 	node := request.Node
-	node.Decommissioned = false
+	node.Decommissioned, node.ControlMember = false, false
 	switch previous := d.findNode(node.ID); {
 	case previous == nil:
 		node.Epoch = d.Header.NextEpoch
 		d.Header.NextEpoch++
+		node.ControlMember = node.HasRole(cluster.RoleController) && slices.Contains(l.group.Raft().Status().Voters, uint64(node.ID))
 	case previous.getVerdict() != VerdictRun || previous.Boot == request.Boot:
 		return nil
 	case previous.Boot > request.Boot:
@@ -142,11 +143,11 @@ func (l *leadership) prepareJoin(d *draft, request *JoinRequest, sameName []clus
 		// The files of a role would stay on the disk without a consumer to scrub them.
 		return status.Errorf(status.InvalidArgument, "node %s has the roles %v and cannot change to %v: decommission it to remove a role", node.Name, previous.Roles, node.Roles)
 	default:
-		node.Epoch = previous.Epoch
+		node.Epoch, node.ControlMember = previous.Epoch, previous.ControlMember
 	}
 	record := d.editNode(node.ID)
 	record.Node, record.Boot, record.Replaced = node, request.Boot, false
-	l.liveness.recordCall(node.ID)
+	l.liveness.recordJoin(node.ID)
 	for _, id := range sameName {
 		if id != node.ID {
 			d.editNode(id).Replaced = true
@@ -169,7 +170,7 @@ func (l *leadership) quarantineNode(ctx context.Context, from cluster.NodeID, cr
 	if err != nil {
 		return nil, err
 	}
-	l.liveness.recordCall(from)
+	l.liveness.recordQuarantine(from)
 	return new(l.state.Load().nodes[from].getVerdict()), nil
 }
 

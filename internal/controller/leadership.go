@@ -102,8 +102,8 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 		}
 		err := l.update(ctx, func(d *draft) error {
 			input := l.buildInput(d.base)
-			controlMembers := l.reconcileControlGroup(d.base, input, term)
-			permitWipes(d, controlMembers)
+			l.reconcileControlGroup(d, input, term)
+			permitWipes(d)
 			if len(input.Map.Partitions) > 0 {
 				d.setPlan(placement.PlanStep(input))
 				return nil
@@ -153,17 +153,22 @@ func (l *leadership) logReplicaChanges(previous, next *cluster.Map) {
 }
 
 // reconcileControlGroup takes one step towards the expected members of the control
-// group. It returns the nodes that are members or may become members by that step.
-func (l *leadership) reconcileControlGroup(current *state, input placement.Input, term uint64) []uint64 {
+// group, and keeps ControlMember set from before a node is added until it is removed.
+func (l *leadership) reconcileControlGroup(d *draft, input placement.Input, term uint64) {
 	raftStatus := l.group.Raft().Status()
 	members := slices.Concat(raftStatus.Voters, raftStatus.Learners)
 	// An initial voter is a member before it has registered.
 	keepUnregistered := time.Since(l.liveness.start) < l.config.RepairDelay
-	expected := selectControlMembers(current, input, members, keepUnregistered)
-	if len(expected) > 0 {
+	expected := selectControlMembers(d.base, input, members, keepUnregistered)
+	isMapCurrent := true
+	for id, record := range d.base.nodes {
+		if isMember := slices.Contains(members, uint64(id)) || slices.Contains(expected, uint64(id)); isMember != record.ControlMember {
+			d.editNode(id).ControlMember, isMapCurrent = isMember, false
+		}
+	}
+	if len(expected) > 0 && isMapCurrent {
 		l.group.Raft().Reconcile(term, expected)
 	}
-	return append(members, expected...)
 }
 
 // selectControlMembers returns the expected members of the control group: its
@@ -199,9 +204,9 @@ func selectControlMembers(current *state, input placement.Input, members []uint6
 
 // permitWipes lets each draining or quarantined node wipe its directory once it has
 // left the control group and every replica on it has been given up (I4, I5).
-func permitWipes(d *draft, controlMembers []uint64) {
+func permitWipes(d *draft) {
 	for id, record := range d.base.nodes {
-		if (!record.Dismissed && !record.Quarantined) || record.MayWipe || record.Decommissioned || slices.Contains(controlMembers, uint64(id)) {
+		if (!record.Dismissed && !record.Quarantined) || record.MayWipe || record.Decommissioned || d.findNode(id).ControlMember {
 			continue
 		}
 		isNeeded := func(replica cluster.Replica) bool {

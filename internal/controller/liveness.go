@@ -53,8 +53,8 @@ type contact struct {
 	syncLatency                time.Duration
 	// lastHeard is zero until the first call; upSince is the end of the last outage.
 	lastHeard, upSince, lastSlow time.Time
-	isDown                       bool
-	// downCounter is the value of liveness.version.Counter when isDown last changed.
+	isDown, isQuarantined        bool
+	// downCounter is the value of liveness.version.Counter when either last changed.
 	downCounter uint64
 }
 
@@ -120,8 +120,19 @@ func (l *liveness) markHeard(c *contact, isServing bool) {
 	l.setDown(c, false)
 }
 
-// recordCall records a call without a report.
-func (l *liveness) recordCall(id cluster.NodeID) {
+// recordQuarantine records a call of a node that is up but answers nothing.
+func (l *liveness) recordQuarantine(id cluster.NodeID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	c := l.getContact(id)
+	l.markHeard(c, false)
+	if !c.isQuarantined {
+		l.version.Counter++
+		c.isQuarantined, c.downCounter = true, l.version.Counter
+	}
+}
+
+func (l *liveness) recordJoin(id cluster.NodeID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.markHeard(l.getContact(id), false)
@@ -183,7 +194,7 @@ func (l *liveness) getContactCopy(id cluster.NodeID) contact {
 }
 
 // buildHints returns the hints that have changed since known.
-func (l *liveness) buildHints(current *state, known HintVersion) Hints {
+func (l *liveness) buildHints(known HintVersion) Hints {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	hints := Hints{Version: l.version}
@@ -201,11 +212,7 @@ func (l *liveness) buildHints(current *state, known HintVersion) Hints {
 	}
 	for id, c := range l.contacts {
 		if c.downCounter > known.Counter {
-			// A quarantined node is heard from, but answers nothing.
-			hints.Down[id] = c.isDown
-		}
-		if record := current.nodes[id]; record != nil && record.Quarantined {
-			hints.Down[id] = true
+			hints.Down[id] = c.isDown || c.isQuarantined
 		}
 	}
 	return hints

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/audit"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/placement"
 	"github.com/torvik/tombline/internal/platform"
@@ -58,6 +59,7 @@ func (l *leadership) decommissionNode(ctx context.Context, _ cluster.NodeID, req
 func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest) error {
 	record := d.findNode(request.Node)
 	c := l.liveness.getContactCopy(request.Node)
+	event := &audit.Event{Action: audit.ActionDecommission, Caller: request.Caller, Target: record.ID.String(), Details: map[string]string{"name": record.Name}}
 	switch {
 	case record.Decommissioned:
 		return nil
@@ -66,7 +68,8 @@ func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest)
 	case request.DiskDestroyed:
 		d.retireNode(request.Node)
 		d.Attestation = &Attestation{NodeID: record.ID, NodeName: record.Name, AttestedBy: request.AttestedBy, Caller: request.Caller, Time: l.env.Now().UTC()}
-	case record.MayWipe && record.Dismissed:
+		event.Action, event.Details["attested_by"] = audit.ActionAttest, request.AttestedBy
+	case record.Dismissed && (record.MayWipe || c.isUp()):
 		return nil
 	case !c.isUp():
 		return status.Errorf(status.Conflict, `node %s is down and cannot wipe its disk: start it, or attest with {"disk_destroyed": true, "attested_by": "..."}`, record.Name)
@@ -76,6 +79,7 @@ func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest)
 		}
 	}
 	d.editNode(request.Node).Dismissed = true
+	d.AuditEvent = event
 	return nil
 }
 
@@ -111,6 +115,14 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 	}
 	recovery := &client.Recovery{Partition: uint32(request.Partition)}
 	err := l.update(ctx, func(d *draft) error {
+		previous, err := listRecoveries(l.group)
+		if err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(previous, func(record recoveryRecord) bool { return record.RequestID == request.RequestID }); index >= 0 {
+			*recovery = previous[index].Recovery
+			return nil
+		}
 		plan, loss, err := placement.RecoverPartition(l.buildInput(d.base), request.Partition)
 		if err != nil {
 			return err
@@ -126,7 +138,8 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 		}
 		recovery.Time, recovery.Description = l.env.Now().UTC(), strings.Join(descriptions, "; ")
 		d.setPlan(plan)
-		d.Recovery = recovery
+		d.Recovery = &recoveryRecord{Recovery: *recovery, RequestID: request.RequestID}
+		d.AuditEvent = &audit.Event{Action: audit.ActionRecover, Caller: request.Caller, Target: fmt.Sprint(request.Partition), Details: map[string]string{"loss": recovery.Description}}
 		return nil
 	})
 	if err != nil {

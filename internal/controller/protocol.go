@@ -136,4 +136,7 @@ type DecommissionRequest struct {
 // RecoverRequest re-forms Partition from its survivors.
 type RecoverRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
+	// RequestID is random. A repeated request returns the recovery that it has made.
+	RequestID uint64 `json:"request_id"`
+	Caller    string `json:"caller"`
 }

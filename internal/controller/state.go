@@ -156,8 +156,14 @@ func ListAttestations(reader control.Reader) ([]Attestation, error) {
 	return readValues[Attestation](reader, attestationPrefix)
 }
 
-func listRecoveries(reader control.Reader) ([]client.Recovery, error) {
-	return readValues[client.Recovery](reader, recoveryPrefix)
+// recoveryRecord is one committed recovery of a partition.
+type recoveryRecord struct {
+	client.Recovery
+	RequestID uint64 `json:"request_id"`
+}
+
+func listRecoveries(reader control.Reader) ([]recoveryRecord, error) {
+	return readValues[recoveryRecord](reader, recoveryPrefix)
 }
 
 func readCompleted(reader control.Reader) (watermark.Stamp, error) {

@@ -12,7 +12,7 @@ import (
 type Loss struct {
 	// Seed is the node whose log is kept, or 0 if the log had a quorum.
 	Seed cluster.NodeID
-	// MayBeLostAfter is, with Seed, the highest offset that a survivor holds.
+	// MayBeLostAfter is, with Seed, the offset that Seed has applied.
 	MayBeLostAfter uint64
 	// LostThrough is the offset through which the records are gone, or 0 if a
 	// storage replica survives.
@@ -50,9 +50,9 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		if !found {
 			return Plan{}, Loss{}, status.Errorf(status.Conflict, "no log replica of partition %d survives", id)
 		}
-		p.reformLog(partition, seed, storageThrough)
+		p.reformLog(partition, seed)
 		logSurvivors = []cluster.Replica{seed}
-		loss.Seed, loss.MayBeLostAfter = seed.Node, max(p.Replicas[seed.Epoch].LastIndex, storageThrough)
+		loss.Seed, loss.MayBeLostAfter = seed.Node, p.Replicas[seed.Epoch].Through
 	}
 
 	// Whichever log replica leads must be able to serve the new storage replicas.
@@ -89,11 +89,10 @@ func (p *planner) selectSeed(survivors []cluster.Replica) (cluster.Replica, bool
 
 // reformLog makes seed the only log replica. The logs of the others may diverge
 // from it, so they are destroyed and PlanStep registers new replicas.
-func (p *planner) reformLog(partition *cluster.Partition, seed cluster.Replica, storageThrough uint64) {
+func (p *planner) reformLog(partition *cluster.Partition, seed cluster.Replica) {
 	p.edit(partition)
 	partition.LogRecoveryCount++
 	partition.LogRecoverySeed, partition.PreferredLeader = seed.Epoch, seed.Epoch
-	partition.LogRecoveryOffset = max(partition.LogRecoveryOffset, storageThrough)
 	for index := range partition.Log {
 		replica := &partition.Log[index]
 		replica.State = cluster.ReplicaDestroying

@@ -1,0 +1,224 @@
+// Package membership makes a data directory a node of a cluster: it owns the
+// identity, forms or finds the control group, commits each boot, sends heartbeats
+// and keeps the local copy of the map.
+//
+// Invariants:
+//   - A node ID names one data directory. An empty or wiped one gets a new ID.
+//   - A generation is published only when it is durable, and it rises only after
+//     the witnesses have been asked. A witness that knows a higher generation thus
+//     proves a rollback (I5).
+//   - A quarantined directory starts no Raft group, and is wiped only on a
+//     committed verdict of the controller.
+//   - Once Join has returned, an unreachable controller stops nothing.
+package membership
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/controller"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/security"
+	"github.com/torvik/tombline/internal/transport"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+var (
+	// ErrRestart tells the caller of Join or Run to close everything, the Identity
+	// last, and to start again with OpenIdentity. The directory has been marked as
+	// quarantined or for a wipe.
+	ErrRestart = errors.New("the node must restart")
+	// ErrDecommissioned tells the caller of Join to exit. The directory is wiped,
+	// and the controller knows it.
+	ErrDecommissioned = errors.New("the node is decommissioned and its data directory is wiped")
+)
+
+// Config configures an Agent.
+type Config struct {
+	// Node describes this node. The Agent sets its ID, and its PeerAddress if that is empty.
+	Node cluster.Node
+	// Join lists the peer addresses of the controllers. It may be empty on a
+	// controller that forms a cluster alone.
+	Join   []string
+	Secret security.Secret
+}
+
+// Agent is the membership of one boot of a node. It implements cluster.View.
+type Agent struct {
+	env      platform.Env
+	identity *Identity
+	config   Config
+
+	// Join sets these fields.
+	transport  *transport.Transport
+	client     *control.Client
+	boot       uint64
+	clusterKey [32]byte
+
+	// heartbeatSequence and hintVersion belong to the goroutine that sends heartbeats.
+	heartbeatSequence uint64
+	hintVersion       controller.HintVersion
+	reportSoon        chan struct{}
+
+	clusterMap    atomic.Pointer[cluster.Map]
+	completed     atomic.Pointer[watermark.Stamp]
+	ledgerHead    atomic.Uint64
+	mapChanged    platform.Notifier
+	ledgerChanged platform.Notifier
+
+	mutex sync.RWMutex
+	peers []cluster.Peer
+	// addresses holds the newest address of each node, from the map or from a probe.
+	addresses map[cluster.NodeID]string
+	leaders   map[cluster.PartitionID]cluster.NodeID
+	down      map[cluster.NodeID]bool
+	// proposedVoters is what this controller would form a new cluster with.
+	proposedVoters []cluster.NodeID
+}
+
+var _ cluster.View = (*Agent)(nil)
+
+// NewAgent returns an Agent that has not joined yet.
+func NewAgent(env platform.Env, identity *Identity, config Config) (*Agent, error) {
+	config.Node.ID = identity.ID()
+	if config.Node.Name == "" {
+		return nil, errors.New("the node has no name")
+	}
+	if len(config.Join) == 0 && !config.Node.HasRole(cluster.RoleController) {
+		return nil, errors.New("a node without the controller role needs the addresses of the controllers to join")
+	}
+	a := &Agent{
+		env: env, identity: identity, config: config,
+		reportSoon: make(chan struct{}, 1),
+		addresses:  map[cluster.NodeID]string{},
+		leaders:    map[cluster.PartitionID]cluster.NodeID{},
+		down:       map[cluster.NodeID]bool{},
+		peers:      identity.content.Load().Peers,
+	}
+	for _, peer := range a.peers {
+		a.addresses[peer.ID] = peer.Address
+	}
+	a.clusterMap.Store(&cluster.Map{})
+	a.completed.Store(&watermark.Stamp{})
+	return a, nil
+}
+
+// LocalID returns the ID of this node.
+func (a *Agent) LocalID() cluster.NodeID { return a.config.Node.ID }
+
+// Map returns the newest known map. It is empty until Join has returned.
+func (a *Agent) Map() *cluster.Map { return a.clusterMap.Load() }
+
+// MapChanged returns a channel that is closed when Map next changes.
+func (a *Agent) MapChanged() <-chan struct{} { return a.mapChanged.Changed() }
+
+// Completed returns the newest known completed stamp. After Join it covers every
+// completion that was committed before this boot.
+func (a *Agent) Completed() watermark.Stamp { return *a.completed.Load() }
+
+// LedgerHead returns the highest ledger sequence that a heartbeat has brought.
+func (a *Agent) LedgerHead() uint64 { return a.ledgerHead.Load() }
+
+// LedgerChanged returns a channel that is closed when LedgerHead or Completed next rises.
+func (a *Agent) LedgerChanged() <-chan struct{} { return a.ledgerChanged.Changed() }
+
+// ClusterKey returns the key of the cluster. It is valid after Join.
+func (a *Agent) ClusterKey() [32]byte { return a.clusterKey }
+
+// GuessLeader returns the last reported leader of partition, or 0.
+func (a *Agent) GuessLeader(partition cluster.PartitionID) cluster.NodeID {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	return a.leaders[partition]
+}
+
+// IsDown reports whether the controller has stopped hearing from node, or has quarantined it.
+func (a *Agent) IsDown(node cluster.NodeID) bool {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	return a.down[node] && node != a.LocalID()
+}
+
+// ResolveAddress returns the peer address of the node with id.
+func (a *Agent) ResolveAddress(id cluster.NodeID) (string, bool) {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	address, found := a.addresses[id]
+	return address, found
+}
+
+// ListControllers returns the nodes that may lead the control group: its known
+// members, then the other join addresses.
+func (a *Agent) ListControllers() []transport.Target {
+	var targets []transport.Target
+	if a.config.Node.HasRole(cluster.RoleController) {
+		targets = append(targets, transport.To(a.LocalID()))
+	}
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	covered := []string{a.addresses[a.LocalID()]}
+	for _, peer := range a.peers {
+		if peer.IsController {
+			targets = append(targets, transport.To(peer.ID))
+			covered = append(covered, a.addresses[peer.ID])
+		}
+	}
+	for _, address := range a.config.Join {
+		if !slices.Contains(covered, address) {
+			targets = append(targets, transport.Target{Address: address})
+		}
+	}
+	return targets
+}
+
+func (a *Agent) setAddress(id cluster.NodeID, address string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.addresses[id] = address
+}
+
+func (a *Agent) listPeers() []cluster.Peer {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	return a.peers
+}
+
+// setPeers replaces the peers, and stores them for the next boot. A failure to
+// store them is tolerated: that boot then relies on the join addresses and the
+// controller.
+func (a *Agent) setPeers(peers []cluster.Peer) {
+	a.mutex.Lock()
+	a.peers = peers
+	a.mutex.Unlock()
+	if slices.Equal(peers, a.identity.content.Load().Peers) {
+		return
+	}
+	if err := a.identity.update(func(content *identityContent) { content.Peers = peers }); err != nil {
+		a.env.Logger.Warn("cannot store the peers", "error", err)
+	}
+}
+
+func (a *Agent) getCredential() controller.Credential {
+	return controller.Credential{ClusterID: a.identity.content.Load().ClusterID}
+}
+
+// obeyVerdict durably records a verdict other than VerdictRun and returns ErrRestart.
+func (a *Agent) obeyVerdict(verdict controller.Verdict) error {
+	if verdict == controller.VerdictRun {
+		return nil
+	}
+	a.env.Logger.Warn("the node must stop serving from its data directory", "id", a.LocalID(), "verdict", verdict)
+	err := a.identity.update(func(content *identityContent) {
+		content.Quarantined = true
+		content.Decommissioned = verdict == controller.VerdictDecommission
+		content.Wiping = content.Decommissioned || verdict == controller.VerdictWipe
+	})
+	if err != nil {
+		return err
+	}
+	return ErrRestart
+}

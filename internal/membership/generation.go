@@ -1,0 +1,195 @@
+package membership
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/platform"
+)
+
+// The generation file has two slots, which are overwritten alternately. An update
+// therefore costs one fdatasync, needs no free space, and survives a torn write.
+const (
+	generationMagic     = "TLGEN\x00\x00\x01"
+	generationSlotBytes = 16 << 10
+	slotHeaderBytes     = len(generationMagic) + 8 + 8 + 4
+	witnessEntryBytes   = 16
+	checksumBytes       = 4
+	maxWitnessedCount   = (generationSlotBytes - slotHeaderBytes - checksumBytes) / witnessEntryBytes
+
+	// latencySampleCount is how many updates in a row must be slow to count.
+	latencySampleCount = 4
+)
+
+// generationSlot is the content of one slot.
+type generationSlot struct {
+	id         cluster.NodeID
+	generation uint64
+	// witnessed holds the highest generation that each peer has published.
+	witnessed map[cluster.NodeID]uint64
+}
+
+func (s generationSlot) getOffset() int64 { return int64(s.generation%2) * generationSlotBytes }
+
+func (s generationSlot) encode() []byte {
+	data := binary.LittleEndian.AppendUint64([]byte(generationMagic), uint64(s.id))
+	data = binary.LittleEndian.AppendUint64(data, s.generation)
+	data = binary.LittleEndian.AppendUint32(data, uint32(len(s.witnessed)))
+	for _, id := range slices.Sorted(maps.Keys(s.witnessed)) {
+		data = binary.LittleEndian.AppendUint64(data, uint64(id))
+		data = binary.LittleEndian.AppendUint64(data, s.witnessed[id])
+	}
+	return binary.LittleEndian.AppendUint32(data, computeChecksum(data))
+}
+
+// decodeGenerationSlot decodes the slot at the start of data, if it is intact.
+func decodeGenerationSlot(data []byte) (generationSlot, bool) {
+	if len(data) < slotHeaderBytes || string(data[:len(generationMagic)]) != generationMagic {
+		return generationSlot{}, false
+	}
+	fields := data[len(generationMagic):]
+	count := binary.LittleEndian.Uint32(fields[16:])
+	if count > uint32(maxWitnessedCount) {
+		return generationSlot{}, false
+	}
+	end := slotHeaderBytes + int(count)*witnessEntryBytes
+	if len(data) < end+checksumBytes || binary.LittleEndian.Uint32(data[end:]) != computeChecksum(data[:end]) {
+		return generationSlot{}, false
+	}
+	slot := generationSlot{
+		id:         cluster.NodeID(binary.LittleEndian.Uint64(fields)),
+		generation: binary.LittleEndian.Uint64(fields[8:]),
+		witnessed:  make(map[cluster.NodeID]uint64, count),
+	}
+	for entry := range slices.Chunk(data[slotHeaderBytes:end], witnessEntryBytes) {
+		slot.witnessed[cluster.NodeID(binary.LittleEndian.Uint64(entry))] = binary.LittleEndian.Uint64(entry[8:])
+	}
+	return slot, true
+}
+
+// generationFile stores the generation of this directory and those of its peers.
+type generationFile struct {
+	env  platform.Env
+	file vfs.File
+
+	mutex sync.Mutex
+	// slot.generation is durable. slot.witnessed becomes durable with the next one.
+	slot      generationSlot
+	latencies [latencySampleCount]time.Duration
+	// updateStart is zero unless an update is in progress.
+	updateStart time.Time
+}
+
+func createGenerationFile(filesystem vfs.FS, path string, id cluster.NodeID) error {
+	data := make([]byte, 2*generationSlotBytes)
+	copy(data, generationSlot{id: id}.encode())
+	return platform.WriteFileAtomically(filesystem, path, data)
+}
+
+func openGenerationFile(env platform.Env, path string, id cluster.NodeID) (*generationFile, error) {
+	data, err := platform.ReadFile(env.FS, path)
+	if err != nil {
+		return nil, err
+	}
+	g := &generationFile{env: env}
+	for slotData := range slices.Chunk(data, generationSlotBytes) {
+		if slot, ok := decodeGenerationSlot(slotData); ok && slot.id == id && slot.generation >= g.slot.generation {
+			g.slot = slot
+		}
+	}
+	if g.slot.id != id {
+		return nil, fmt.Errorf("%s has no intact slot for node %s", path, id)
+	}
+	if g.file, err = env.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	// A killed process may have written the newest slot without syncing it. The next
+	// update overwrites the other slot, so this one must be durable first.
+	if err := g.file.SyncData(); err != nil {
+		_ = g.file.Close() // The error of the sync is the one that matters.
+		return nil, fmt.Errorf("sync %s: %w", path, err)
+	}
+	return g, nil
+}
+
+func (g *generationFile) close() error { return g.file.Close() }
+
+// get returns the durable generation.
+func (g *generationFile) get() uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.slot.generation
+}
+
+// advance durably raises the generation by 1 and returns it. Calls must not overlap.
+func (g *generationFile) advance() (uint64, error) {
+	g.mutex.Lock()
+	next := g.slot
+	next.generation++
+	data := next.encode()
+	g.updateStart = time.Now()
+	g.mutex.Unlock()
+
+	_, err := g.file.WriteAt(data, next.getOffset())
+	if err == nil {
+		if err = g.file.SyncData(); err != nil {
+			g.env.Fail(fmt.Errorf("sync generation %d: %w", next.generation, err))
+		}
+	}
+
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.latencies[next.generation%latencySampleCount], g.updateStart = time.Since(g.updateStart), time.Time{}
+	if err != nil {
+		return 0, fmt.Errorf("store generation %d: %w", next.generation, err)
+	}
+	g.slot.generation = next.generation
+	return next.generation, nil
+}
+
+// getSyncLatency returns the shortest of the recent updates, so that one outlier
+// does not count, or a share of an update that is stalled.
+func (g *generationFile) getSyncLatency() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	latency := slices.Min(g.latencies[:])
+	if !g.updateStart.IsZero() {
+		latency = max(latency, time.Since(g.updateStart)/latencySampleCount)
+	}
+	return latency
+}
+
+// recordWitnessed remembers that peer has reached generation.
+func (g *generationFile) recordWitnessed(peer cluster.NodeID, generation uint64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if previous, isKnown := g.slot.witnessed[peer]; isKnown || len(g.slot.witnessed) < maxWitnessedCount {
+		g.slot.witnessed[peer] = max(previous, generation)
+	}
+}
+
+// getWitnessed returns the highest generation that peer has published, or 0.
+func (g *generationFile) getWitnessed(peer cluster.NodeID) uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.slot.witnessed[peer]
+}
+
+// forgetDecommissioned drops the peers that will never boot again.
+func (g *generationFile) forgetDecommissioned(clusterMap *cluster.Map) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	maps.DeleteFunc(g.slot.witnessed, func(id cluster.NodeID, _ uint64) bool { return isDecommissioned(clusterMap, id) })
+}
+
+func isDecommissioned(clusterMap *cluster.Map, id cluster.NodeID) bool {
+	node := clusterMap.FindNode(id)
+	return node != nil && node.Decommissioned
+}

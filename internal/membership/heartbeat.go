@@ -1,0 +1,170 @@
+package membership
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/controller"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+const (
+	// generationInterval bounds the age of a rollback that the generation misses.
+	generationInterval = 250 * time.Millisecond
+	heartbeatTimeout   = 3 * time.Second
+	// An early heartbeat follows the previous one by at least minHeartbeatGap, and by
+	// heartbeatGapPerNode for each node. The controller thus receives at most 2,000
+	// heartbeats a second, unless the regular ones are more.
+	minHeartbeatGap     = 50 * time.Millisecond
+	heartbeatGapPerNode = 500 * time.Microsecond
+	// unplacedHeartbeatInterval makes a new cluster start soon after its first placement.
+	unplacedHeartbeatInterval = 200 * time.Millisecond
+)
+
+// Run raises the generation and sends heartbeats with the result of collect, until
+// ctx ends (it then returns nil) or the node must restart (ErrRestart).
+func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var publisher sync.WaitGroup
+	defer publisher.Wait()
+	defer cancel()
+	publisher.Go(func() { a.publishGenerations(ctx) })
+
+	for isConnected := true; ; {
+		start := time.Now()
+		callCtx, cancelCall := context.WithTimeout(ctx, heartbeatTimeout)
+		response, err := control.Call(callCtx, a.client, controller.HeartbeatMethod, a.buildHeartbeat(new(collect())))
+		cancelCall()
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case err != nil && isConnected:
+			a.env.Logger.Warn("heartbeats fail", "error", err)
+		case err == nil && !isConnected:
+			a.env.Logger.Info("heartbeats succeed again")
+		}
+		if isConnected = err == nil; isConnected {
+			if err := a.applyHeartbeatResponse(response); err != nil {
+				return err
+			}
+		}
+		if a.waitForNextHeartbeat(ctx, start) != nil {
+			return nil
+		}
+	}
+}
+
+// ReportSoon asks for an early heartbeat. It never blocks.
+func (a *Agent) ReportSoon() {
+	select {
+	case a.reportSoon <- struct{}{}:
+	default:
+	}
+}
+
+// waitForNextHeartbeat returns when the heartbeat after the one at previous is due.
+func (a *Agent) waitForNextHeartbeat(ctx context.Context, previous time.Time) error {
+	clusterMap := a.Map()
+	gap := min(max(minHeartbeatGap, time.Duration(len(clusterMap.Nodes))*heartbeatGapPerNode), controller.HeartbeatInterval)
+	if err := platform.Sleep(ctx, gap-time.Since(previous)); err != nil {
+		return err
+	}
+	// The jitter spreads out nodes that a change of the controller leader has aligned.
+	interval := controller.HeartbeatInterval*9/10 + platform.AddJitter(controller.HeartbeatInterval/15)
+	if len(clusterMap.Partitions) == 0 {
+		interval = min(interval, max(unplacedHeartbeatInterval, 2*gap))
+	}
+	timer := time.NewTimer(interval - time.Since(previous))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-a.reportSoon:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func (a *Agent) buildHeartbeat(report *cluster.Report) *controller.HeartbeatRequest {
+	a.heartbeatSequence++
+	return &controller.HeartbeatRequest{
+		Credential:  a.getCredential(),
+		Boot:        a.boot,
+		Sequence:    a.heartbeatSequence,
+		Generation:  a.identity.generation.get(),
+		SyncLatency: a.identity.generation.getSyncLatency(),
+		Report:      report,
+		MapVersion:  a.Map().Version,
+		HintVersion: a.hintVersion,
+	}
+}
+
+func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) error {
+	if err := a.obeyVerdict(response.Verdict); err != nil {
+		return err
+	}
+	a.applyHints(response.Hints)
+	completed := a.Completed().Max(response.Completed)
+	if completed != a.Completed() || response.LedgerHead > a.LedgerHead() {
+		a.ledgerHead.Store(max(a.LedgerHead(), response.LedgerHead))
+		a.completed.Store(&completed)
+		a.ledgerChanged.Notify()
+	}
+	if len(response.MapDelta) == 0 {
+		return nil
+	}
+	delta, err := cluster.DecodeDelta(response.MapDelta)
+	if err != nil {
+		return err
+	}
+	next, err := a.Map().Apply(delta)
+	if err != nil {
+		return err
+	}
+	for _, node := range delta.Nodes {
+		a.setAddress(node.ID, node.PeerAddress)
+	}
+	// The witnesses of a new group are stored before the node starts that group.
+	a.setPeers(next.ListPeers(a.LocalID()))
+	a.identity.generation.forgetDecommissioned(next)
+	a.clusterMap.Store(next)
+	a.mapChanged.Notify()
+	return nil
+}
+
+func (a *Agent) applyHints(hints controller.Hints) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if hints.Version.Leadership != a.hintVersion.Leadership {
+		clear(a.down)
+	}
+	a.hintVersion = hints.Version
+	maps.Copy(a.down, hints.Down)
+	maps.Copy(a.leaders, hints.Leaders)
+}
+
+// publishGenerations raises the generation and sends it to the witnesses, until ctx ends.
+func (a *Agent) publishGenerations(ctx context.Context) {
+	for isFailing := false; ; {
+		generation, err := a.identity.generation.advance()
+		if err != nil && !isFailing {
+			a.env.Logger.Error("cannot raise the generation", "error", err)
+		}
+		if isFailing = err != nil; !isFailing {
+			payload := binary.LittleEndian.AppendUint64(nil, generation)
+			for _, peer := range a.listPeers() {
+				if peer.IsWitness {
+					a.transport.Send(transport.To(peer.ID), generationChannel, payload)
+				}
+			}
+		}
+		if platform.Sleep(ctx, generationInterval) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package membership
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/controller"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+// Join boots the node: it forms or finds the cluster, checks the directory for a
+// rollback, commits the boot and fetches the map. It waits for a controller
+// quorum, and blocks while the directory is quarantined. It returns ErrRestart or
+// ErrDecommissioned if the node must not run.
+//
+// startControl starts the control group, with nil voters if the node is to wait
+// until the group adds it. It is nil without the controller role. Start no other
+// Raft group before Join has returned, and call Run right after.
+func (a *Agent) Join(ctx context.Context, t *transport.Transport, client *control.Client, startControl func(initialVoters []cluster.NodeID) error) error {
+	a.transport, a.client = t, client
+	a.config.Node.PeerAddress = cmp.Or(a.config.Node.PeerAddress, t.Address())
+	a.setAddress(a.LocalID(), a.config.Node.PeerAddress)
+	probeMethod.Handle(t, a.answerProbe)
+	t.HandleMessages(generationChannel, a.receiveGeneration)
+
+	if a.identity.content.Load().Quarantined {
+		return a.waitInQuarantine(ctx)
+	}
+	if err := a.confirmWipe(ctx); err != nil {
+		return err
+	}
+	if startControl != nil {
+		if err := a.bootController(ctx, startControl); err != nil {
+			return err
+		}
+	}
+	if err := a.checkForRollback(ctx); err != nil {
+		return err
+	}
+	if err := a.commitBoot(ctx); err != nil {
+		return err
+	}
+	response, err := callController(ctx, a, controller.HeartbeatMethod, a.buildHeartbeat(nil))
+	if err != nil {
+		return err
+	}
+	return a.applyHeartbeatResponse(response)
+}
+
+// callController calls method until it succeeds or fails for good.
+func callController[Request, Response any](ctx context.Context, a *Agent, method transport.Method[Request, Response], request *Request) (*Response, error) {
+	for {
+		callCtx, cancel := context.WithTimeout(ctx, waitLogInterval)
+		response, err := control.Call(callCtx, a.client, method, request)
+		cancel()
+		if err == nil {
+			return response, nil
+		}
+		if code := status.FromError(err).Code; code == status.PermissionDenied || code == status.InvalidArgument {
+			return nil, fmt.Errorf("the controller refuses this node: %w", err)
+		}
+		if err := platform.Sleep(ctx, platform.AddJitter(2*probeInterval)); err != nil {
+			return nil, err
+		}
+		a.env.Logger.Warn("waiting for the controllers, which need a quorum and the same secret", "method", method.Name(), "error", err)
+	}
+}
+
+// waitInQuarantine reports the rollback until the controller permits the wipe.
+func (a *Agent) waitInQuarantine(ctx context.Context) error {
+	a.env.Logger.Warn("the data directory is quarantined until other nodes hold its data", "id", a.LocalID())
+	for {
+		verdict, err := callController(ctx, a, controller.QuarantineMethod, new(a.getCredential()))
+		if err != nil {
+			return err
+		}
+		if *verdict == controller.VerdictWipe || *verdict == controller.VerdictDecommission {
+			return a.obeyVerdict(*verdict)
+		}
+		if err := platform.Sleep(ctx, controller.HeartbeatInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// confirmWipe tells the controller that the predecessor of this ID is wiped, if there is one.
+func (a *Agent) confirmWipe(ctx context.Context) error {
+	content := a.identity.content.Load()
+	if content.Predecessor == 0 {
+		return nil
+	}
+	request := &controller.ConfirmWipeRequest{Credential: a.getCredential(), Node: content.Predecessor}
+	if _, err := callController(ctx, a, controller.ConfirmWipeMethod, request); err != nil {
+		return err
+	}
+	if content.Decommissioned {
+		return cmp.Or(a.identity.remove(), ErrDecommissioned)
+	}
+	return a.identity.update(func(content *identityContent) { content.Predecessor = 0 })
+}
+
+// bootController starts the control group, unless a peer proves that the directory
+// must not vote. The controller cannot be asked yet: it may need this vote.
+func (a *Agent) bootController(ctx context.Context, startControl func([]cluster.NodeID) error) error {
+	if a.identity.content.Load().isFresh() {
+		voters, err := a.findInitialVoters(ctx)
+		if err == nil && voters != nil {
+			err = a.identity.update(func(content *identityContent) { content.InitialVoters = voters })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	peers := a.listPeers()
+	memberCount := 1
+	for _, peer := range peers {
+		if peer.IsController {
+			memberCount++
+		}
+	}
+	testimony, err := a.askWitnesses(ctx, append(a.listJoinTargets(), listWitnessTargets(peers)...), memberCount/2)
+	if err != nil {
+		return err
+	}
+	if testimony.isDecommissioned {
+		// Removed members could otherwise form a quorum of their old configuration.
+		return a.obeyVerdict(controller.VerdictQuarantine)
+	}
+	if err := a.checkGeneration(testimony.generation); err != nil {
+		return err
+	}
+	content := a.identity.content.Load()
+	if content.ClusterID != 0 {
+		// The group has run here, so a missing log must not be bootstrapped again.
+		return startControl(nil)
+	}
+	return startControl(content.InitialVoters)
+}
+
+// checkForRollback asks the controller and the current witnesses.
+func (a *Agent) checkForRollback(ctx context.Context) error {
+	response, err := callController(ctx, a, controller.CheckMethod, new(a.getCredential()))
+	if err != nil {
+		return err
+	}
+	if response.Peers != nil {
+		for _, peer := range response.Peers {
+			// The address of a controller comes from a probe, which is newer than the map.
+			if _, isKnown := a.ResolveAddress(peer.ID); !isKnown || !peer.IsController {
+				a.setAddress(peer.ID, peer.Address)
+			}
+		}
+		a.setPeers(response.Peers)
+	}
+	if err := a.obeyVerdict(response.Verdict); err != nil {
+		return err
+	}
+	testimony, err := a.askWitnesses(ctx, listWitnessTargets(response.Peers), 0)
+	if err != nil {
+		return err
+	}
+	return a.checkGeneration(max(response.Generation, testimony.generation))
+}
+
+// checkGeneration quarantines the directory if it is older than witnessedGeneration.
+func (a *Agent) checkGeneration(witnessedGeneration uint64) error {
+	generation := a.identity.generation.get()
+	if witnessedGeneration <= generation {
+		return nil
+	}
+	a.env.Logger.Error("the data directory was rolled back", "generation", generation, "witnessed_generation", witnessedGeneration)
+	return a.obeyVerdict(controller.VerdictQuarantine)
+}
+
+// commitBoot registers a new generation as the boot of this node, which voids the
+// acknowledgements of earlier boots, and obtains the cluster key.
+func (a *Agent) commitBoot(ctx context.Context) error {
+	var err error
+	if a.boot, err = a.identity.generation.advance(); err != nil {
+		return err
+	}
+	response, err := callController(ctx, a, controller.JoinMethod, &controller.JoinRequest{Credential: a.getCredential(), Node: a.config.Node, Boot: a.boot})
+	if err != nil {
+		return err
+	}
+	if a.clusterKey, err = a.config.Secret.UnwrapKey(response.WrappedKey); err != nil {
+		return fmt.Errorf("unwrap the cluster key: %w", err)
+	}
+	isFirstJoin := len(a.identity.content.Load().WrappedKey) == 0
+	err = a.identity.update(func(content *identityContent) {
+		content.ClusterID, content.WrappedKey = response.ClusterID, response.WrappedKey
+	})
+	if err != nil && isFirstJoin {
+		return err
+	}
+	if err != nil {
+		// A node must boot on a full disk. Only offline audits read the stored key.
+		a.env.Logger.Warn("cannot store the wrapped cluster key", "error", err)
+	}
+	return a.obeyVerdict(response.Verdict)
+}
