@@ -55,7 +55,9 @@ func (i *inspection) release() {
 // the earliest matching erasure. It makes no remote call (I3).
 func (i *inspection) filter(view *tombstone.View) error {
 	if i.view == nil || i.view.Stamp().Rules != view.Stamp().Rules {
-		view.Matcher().FillSubjects(&i.batch)
+		if err := view.Matcher().FillSubjectsLimited(&i.batch); err != nil {
+			return err
+		}
 	}
 	i.view = view
 	rows, keptCount := i.batch.Rows, 0

@@ -129,7 +129,7 @@ func (r *replica) readErasureEntry(erased watermark.Stamp) ([]byte, watermark.St
 }
 
 // publishProgress proposes the durable offset and the version of clusterMap if
-// they have risen. It reports false if an earlier leader acted on a newer map.
+// the offset or the placement has changed. It reports false if an earlier leader acted on a newer map.
 func (r *replica) publishProgress(l *leadership, clusterMap *cluster.Map) (isMapCurrent bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -137,7 +137,8 @@ func (r *replica) publishProgress(l *leadership, clusterMap *cluster.Map) (isMap
 		return false
 	}
 	durable, copyCount := uint64(math.MaxUint64), 0
-	for _, storage := range clusterMap.FindPartition(r.partition).Storage {
+	placement := clusterMap.FindPartition(r.partition)
+	for _, storage := range placement.Storage {
 		if storage.State == cluster.ReplicaActive {
 			durable = min(durable, l.storageThrough[storage.Epoch])
 			copyCount++
@@ -147,7 +148,7 @@ func (r *replica) publishProgress(l *leadership, clusterMap *cluster.Map) (isMap
 	if copyCount < minStorageCopyCount || durable < l.durable || GetRecoveryCount(durable) < r.recoveryCount {
 		durable = l.durable
 	}
-	if durable > l.durable || clusterMap.Version > l.mapVersion {
+	if durable > l.durable || placement.Version > l.mapVersion {
 		if _, err := r.propose(l, encodeUpdateEntry(kindUpdate, update{Durable: durable, MapVersion: clusterMap.Version})); err != nil {
 			return false
 		}

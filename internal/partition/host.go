@@ -13,10 +13,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/diskspace"
@@ -62,6 +64,8 @@ type Host struct {
 	database *pebble.DB
 	replicas *replicaset.Set[*replica]
 	metrics  metrics
+	// forwardedBudget counts the bytes of the bodies from other nodes that are in flight.
+	forwardedBudget *semaphore.Weighted
 	// isOverQuota is refreshed with each report, about once a second.
 	isOverQuota atomic.Bool
 }
@@ -72,7 +76,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Config: config, env: env, database: database}
+	h := &Host{Config: config, env: env, database: database, forwardedBudget: semaphore.NewWeighted(maxForwardedBytes)}
 	h.replicas, err = replicaset.Start(env, config.View, replicaset.Config[*replica]{
 		Directory:  config.Directory,
 		List:       func(partition *cluster.Partition) []cluster.Replica { return partition.Log },
@@ -117,6 +121,12 @@ func handleOnReplica[Request, Response any](h *Host, method transport.Method[Req
 func (h *Host) registerMethods() {
 	handleOnReplica(h, AppendMethod, func(request *AppendRequest) cluster.PartitionID { return request.Partition },
 		func(r *replica, ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
+			if request.compressedBody != nil && request.Body == nil {
+				if err := request.decompressBody(ctx, h.forwardedBudget); err != nil {
+					return nil, err
+				}
+				defer h.forwardedBudget.Release(int64(len(request.Body)))
+			}
 			response, err := r.appendBatch(ctx, request)
 			if err != nil && status.Is(err, status.OutOfRange) {
 				return r.forwardMoving(ctx, request, err)
@@ -177,4 +187,23 @@ func (h *Host) checkSpace() error {
 		return status.Errorf(status.Unavailable, "the disk of the partition leader is full")
 	}
 	return nil
+}
+
+// HandOver passes the leadership of each partition to another replica, so that
+// a planned stop costs no election. It returns when that is done or ctx ends.
+func (h *Host) HandOver(ctx context.Context) {
+	var transferring []*replica
+	for _, r := range h.replicas.List() {
+		raftStatus := r.group.Status()
+		index := slices.IndexFunc(raftStatus.Voters, func(voter uint64) bool {
+			return voter != uint64(r.epoch) && slices.Contains(raftStatus.CaughtUp, voter)
+		})
+		if raftStatus.IsLeader && index >= 0 {
+			r.group.TransferLeadership(raftStatus.Voters[index])
+			transferring = append(transferring, r)
+		}
+	}
+	for _, r := range transferring {
+		_ = r.changed.WaitUntil(ctx, func() bool { return !r.group.Status().IsLeader })
+	}
 }

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"github.com/torvik/tombline/internal/bufferpool"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/watermark"
@@ -20,6 +21,10 @@ type AppendRequest struct {
 	PayloadDigest Digest
 	// Body is an OTLP export request in protobuf. The callee does not keep it.
 	Body []byte
+
+	// A request from another node has compressedBody until the leader admits it.
+	compressedBody []byte
+	bodyBuffer     *bufferpool.Buffer
 }
 
 // AppendResponse is the answer to an AppendRequest. A replayed one repeats the

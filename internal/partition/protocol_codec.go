@@ -1,15 +1,20 @@
 package partition
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/torvik/tombline/internal/bufferpool"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/transport"
 )
 
@@ -26,9 +31,11 @@ var (
 const (
 	appendRequestHeaderBytes  = 4 + 1 + 1 + 16 + 16
 	appendResponseHeaderBytes = 4 + 8 + 1 + 4 + 4
-	// maxBodyBytes bounds the allocation for a forwarded body. It exceeds every
-	// body that the ingest handlers accept.
-	maxBodyBytes = 256 << 20
+	// maxForwardedBytes bounds the decompressed bodies from other nodes that are
+	// in flight. It is the size of the largest body that ingest accepts.
+	maxForwardedBytes = 64 << 20
+	// forwardedWaitTimeout is how long a request waits for room in that budget.
+	forwardedWaitTimeout = 500 * time.Millisecond
 )
 
 var errTruncatedMessage = errors.New("append message is truncated")
@@ -53,7 +60,7 @@ func (r *AppendRequest) AppendBinary(dst []byte) ([]byte, error) {
 	return dst[:headerEnd+len(block)], nil
 }
 
-// UnmarshalBinary decodes the output of AppendBinary. r does not alias data.
+// UnmarshalBinary decodes the output of AppendBinary. r aliases data.
 func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 	if len(data) < appendRequestHeaderBytes {
 		return errTruncatedMessage
@@ -61,16 +68,33 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 	r.Partition = cluster.PartitionID(binary.LittleEndian.Uint32(data))
 	r.Signal, r.IDIsDerived = record.Signal(data[4]), data[5] != 0
 	r.ID, r.PayloadDigest = Digest(data[6:]), Digest(data[22:])
-	block := data[appendRequestHeaderBytes:]
-	bodyBytes, err := s2.DecodedLen(block)
-	if err != nil {
+	r.compressedBody = data[appendRequestHeaderBytes:]
+	return nil
+}
+
+// Release implements transport.Releaser.
+func (r *AppendRequest) Release() { r.bodyBuffer.Release() }
+
+// decompressBody sets the Body of a request from another node, if budget has
+// room for its size. The caller then returns len(r.Body) to budget.
+func (r *AppendRequest) decompressBody(ctx context.Context, budget *semaphore.Weighted) error {
+	bodyBytes, err := s2.DecodedLen(r.compressedBody)
+	if err != nil || bodyBytes > maxForwardedBytes {
+		return status.Errorf(status.InvalidArgument, "forwarded body is malformed or exceeds %d bytes", maxForwardedBytes)
+	}
+	if !budget.TryAcquire(int64(bodyBytes)) {
+		ctx, cancel := context.WithTimeout(ctx, forwardedWaitTimeout)
+		defer cancel()
+		if budget.Acquire(ctx, int64(bodyBytes)) != nil {
+			return status.Errorf(status.Unavailable, "the leader of partition %d is overloaded", r.Partition)
+		}
+	}
+	r.bodyBuffer = bufferpool.Get(bodyBytes)
+	if r.Body, err = s2.Decode(r.bodyBuffer.Bytes, r.compressedBody); err != nil {
+		budget.Release(int64(bodyBytes))
 		return fmt.Errorf("decode forwarded body: %w", err)
 	}
-	if bodyBytes > maxBodyBytes {
-		return fmt.Errorf("forwarded body has %d bytes, the limit is %d", bodyBytes, maxBodyBytes)
-	}
-	r.Body, err = s2.Decode(nil, block)
-	return err
+	return nil
 }
 
 // AppendBinary appends r to dst.

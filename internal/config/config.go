@@ -1,0 +1,105 @@
+// Package config reads the configuration file that all nodes of a cluster share.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/torvik/tombline/internal/subject"
+)
+
+// maxCutInterval leaves room for building and copying a segment within the 30
+// seconds in which a record must become queryable.
+const maxCutInterval = 5 * time.Second
+
+// ByteCount is a size such as "512GiB" or "10 MB".
+type ByteCount int64
+
+// UnmarshalText parses a size with an optional unit.
+func (b *ByteCount) UnmarshalText(text []byte) error {
+	byteCount, err := humanize.ParseBytes(string(text))
+	if err != nil || byteCount > math.MaxInt64 {
+		return fmt.Errorf("size %q is invalid: expected a number with a unit, such as 512GiB", text)
+	}
+	*b = ByteCount(byteCount)
+	return nil
+}
+
+// Config is the content of the file. docs/configuration.md describes each field.
+type Config struct {
+	// Join lists the peer addresses of the controllers.
+	Join []string `yaml:"join"`
+	// Partitions and ExpectedNodes apply to the first placement. 0 is automatic.
+	Partitions    int `yaml:"partitions"`
+	ExpectedNodes int `yaml:"expected_nodes"`
+
+	Retention   time.Duration `yaml:"retention"`
+	CutInterval time.Duration `yaml:"cut_interval"`
+	RepairDelay time.Duration `yaml:"repair_delay"`
+
+	SpillQuota ByteCount `yaml:"spill_quota"`
+	// DiskReserve of 0 is a tenth of the disk, at most 4 GiB.
+	DiskReserve ByteCount `yaml:"disk_reserve"`
+	// RebuildRate is per second and per node.
+	RebuildRate ByteCount `yaml:"rebuild_rate"`
+
+	// Matching is added to the matching rules of the cluster when a controller starts.
+	Matching subject.Rules `yaml:"matching"`
+}
+
+// Default returns the configuration of a node without a file.
+func Default() Config {
+	return Config{
+		Retention:   30 * 24 * time.Hour,
+		CutInterval: 2 * time.Second,
+		RepairDelay: 5 * time.Minute,
+		SpillQuota:  1 << 40,
+		RebuildRate: 32 << 20,
+	}
+}
+
+// Load reads the YAML or JSON file at path over the defaults. An empty path gives the defaults.
+func Load(path string) (Config, error) {
+	config := Default()
+	if path == "" {
+		return config, nil
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return config, fmt.Errorf("read configuration: %w", err)
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	decoder.KnownFields(true)
+	if err = decoder.Decode(&config); err == nil || errors.Is(err, io.EOF) {
+		err = config.validate()
+	}
+	if err != nil {
+		return config, fmt.Errorf("configuration %s: %w", path, err)
+	}
+	return config, nil
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.Partitions < 0 || c.ExpectedNodes < 0:
+		return fmt.Errorf("partitions is %d and expected_nodes is %d, expected 0 or more", c.Partitions, c.ExpectedNodes)
+	case c.Retention <= 0 || c.RepairDelay <= 0:
+		return fmt.Errorf("retention is %s and repair_delay is %s, expected positive durations", c.Retention, c.RepairDelay)
+	case c.CutInterval <= 0 || c.CutInterval > maxCutInterval:
+		return fmt.Errorf("cut_interval is %s, expected more than 0s and at most %s", c.CutInterval, maxCutInterval)
+	case c.SpillQuota <= 0 || c.RebuildRate <= 0:
+		return fmt.Errorf("spill_quota is %d and rebuild_rate is %d, expected positive sizes", c.SpillQuota, c.RebuildRate)
+	}
+	if _, _, err := subject.DefaultRules().Extend(c.Matching); err != nil {
+		return fmt.Errorf("matching: %w", err)
+	}
+	return nil
+}
