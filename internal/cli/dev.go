@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -68,7 +69,7 @@ func runDevCluster(command *cobra.Command, options dev.Options, runsDemo bool) (
 
 	nodes := newTable(output, "NODE", "ROLES", "HTTP", "GRPC", "PID")
 	for _, node := range cluster.Nodes {
-		nodes.addRow(node.Name, node.Roles, node.HTTPURL, node.GRPCAddress, node.PID)
+		nodes.addRow(node.Name, strings.Join(node.Roles, ","), node.HTTPURL, node.GRPCAddress, node.PID)
 	}
 	if err := nodes.flush(); err != nil {
 		return err

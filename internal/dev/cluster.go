@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"os"
@@ -20,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/devcluster"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/security"
 )
@@ -43,9 +45,9 @@ type Options struct {
 
 // Cluster is a running development cluster.
 type Cluster struct {
-	ClusterFile
+	devcluster.Description
 	directory string
-	lock      interface{ Close() error }
+	lock      io.Closer
 	stop      context.CancelFunc
 	processes sync.WaitGroup
 	exits     chan error
@@ -63,7 +65,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	processCtx, stop := context.WithCancel(context.Background())
 	nodes := options.planNodes(executable)
-	c := &Cluster{ClusterFile: ClusterFile{Nodes: nodes}, directory: options.Directory, lock: lock, stop: stop, exits: make(chan error, len(nodes))}
+	c := &Cluster{Description: devcluster.Description{Nodes: nodes}, directory: options.Directory, lock: lock, stop: stop, exits: make(chan error, len(nodes))}
 	for index := 0; index < len(nodes) && err == nil; index++ {
 		err = c.startNode(processCtx, &nodes[index])
 	}
@@ -71,7 +73,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		err = c.waitUntilReady(ctx)
 	}
 	if err == nil {
-		err = writeJSONFile(filepath.Join(options.Directory, ClusterFileName), c.ClusterFile)
+		err = writeJSONFile(filepath.Join(options.Directory, devcluster.FileName), c.Description)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.Stop())
@@ -81,7 +83,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 // prepareDirectory makes the paths of options absolute, locks the directory,
 // creates the secret, and removes the cluster.json of an earlier run.
-func prepareDirectory(options *Options) (lock interface{ Close() error }, err error) {
+func prepareDirectory(options *Options) (lock io.Closer, err error) {
 	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
 		return nil, err
 	}
@@ -102,14 +104,14 @@ func prepareDirectory(options *Options) (lock interface{ Close() error }, err er
 	}
 	err = errors.Join(err,
 		writeJSONFile(filepath.Join(options.Directory, shapeFileName), options.Shape),
-		os.RemoveAll(filepath.Join(options.Directory, ClusterFileName)))
+		os.RemoveAll(filepath.Join(options.Directory, devcluster.FileName)))
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
 }
 
-func (c *Cluster) startNode(ctx context.Context, node *Node) error {
+func (c *Cluster) startNode(ctx context.Context, node *devcluster.Node) error {
 	logPath := getLogPath(c.directory, node.Name)
 	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {

@@ -13,12 +13,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/devcluster"
 	"github.com/torvik/tombline/internal/platform"
 )
 
 // The files of a development cluster, beside the data directories of its nodes.
 const (
-	ClusterFileName = "cluster.json"
 	SecretFileName  = "secret"
 	shapeFileName   = "shape.json"
 )
@@ -33,23 +33,6 @@ const (
 	peerPortOffset = 2
 	maxPort        = 65535
 )
-
-// Node is one entry of cluster.json.
-type Node struct {
-	Name          string         `json:"name"`
-	Roles         []cluster.Role `json:"roles"`
-	PID           int            `json:"pid"`
-	HTTPURL       string         `json:"http_url"`
-	GRPCAddress   string         `json:"grpc_address"`
-	DataDirectory string         `json:"data_directory"`
-	// Command starts the node again.
-	Command []string `json:"command"`
-}
-
-// ClusterFile is the content of cluster.json.
-type ClusterFile struct {
-	Nodes []Node `json:"nodes"`
-}
 
 // Shape is the number of processes of a development cluster.
 type Shape struct {
@@ -119,20 +102,20 @@ func (o *Options) listRoles(nodeIndex int) (roles []cluster.Role) {
 }
 
 // planNodes returns the nodes of the cluster without their PIDs. The paths of o are absolute.
-func (o *Options) planNodes(executable string) []Node {
+func (o *Options) planNodes(executable string) []devcluster.Node {
 	var controllerAddresses []string
 	for index := range controllerCount {
 		controllerAddresses = append(controllerAddresses, o.formatAddress(index, peerPortOffset))
 	}
-	nodes := make([]Node, o.NodeCount+o.StorageNodeCount)
+	nodes := make([]devcluster.Node, o.NodeCount+o.StorageNodeCount)
 	for index := range nodes {
 		name, roles := "n"+strconv.Itoa(index+1), o.listRoles(index)
 		roleNames := make([]string, len(roles))
 		for roleIndex, role := range roles {
 			roleNames[roleIndex] = string(role)
 		}
-		node := Node{
-			Name: name, Roles: roles, DataDirectory: filepath.Join(o.Directory, name),
+		node := devcluster.Node{
+			Name: name, Roles: roleNames, DataDirectory: filepath.Join(o.Directory, name),
 			HTTPURL: "http://" + o.formatAddress(index, httpPortOffset), GRPCAddress: o.formatAddress(index, grpcPortOffset),
 		}
 		node.Command = []string{

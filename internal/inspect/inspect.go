@@ -1,0 +1,204 @@
+// Package inspect audits the data directory of one node for a subject, offline.
+//
+// It trusts no manifest, index or file name: it looks for log frames and segment
+// pages in the raw bytes of every file, so it also finds dead extents, torn log
+// tails and orphans. It writes nothing.
+package inspect
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/datadir"
+	"github.com/torvik/tombline/internal/membership"
+	"github.com/torvik/tombline/internal/partition"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/security"
+	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/subject"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/wal"
+)
+
+// Subject is a subject key, or an alias, and a value.
+type Subject struct{ Key, Value string }
+
+// Options describes an audit.
+type Options struct {
+	FS            vfs.FS
+	DataDirectory string
+	// Subjects lists what to look for. A key that is no subject key is treated as one.
+	Subjects []Subject
+	// Secret, if set, adds the keyed indexes to the audit.
+	Secret *security.Secret
+}
+
+// FileMatches counts the matches in one file.
+type FileMatches struct {
+	// Path is relative to the data directory.
+	Path            string `json:"path"`
+	RecordCount     int    `json:"record_count"`
+	DictionaryCount int    `json:"dictionary_count"`
+	IndexCount      int    `json:"index_count"`
+	// TextCount counts the clear-text values in a file that should hold no record.
+	TextCount int `json:"text_count"`
+}
+
+func (m *FileMatches) sum() int { return m.RecordCount + m.DictionaryCount + m.IndexCount + m.TextCount }
+
+// Report is the result of an audit.
+type Report struct {
+	MatchCount         int  `json:"match_count"`
+	FileCount          int  `json:"file_count"`
+	DecodedRecordCount int  `json:"decoded_record_count"`
+	IndexesAudited     bool `json:"indexes_audited"`
+	// Files lists the files with a match.
+	Files []FileMatches `json:"files"`
+}
+
+type auditor struct {
+	Options
+	matcher      *subject.Matcher
+	digests      map[record.SubjectDigest]bool
+	fingerprints map[uint64]bool
+	subjects     []record.SubjectDigest
+	batch        record.Batch
+	report       Report
+}
+
+// Run audits every file in options.DataDirectory.
+func Run(options Options) (*Report, error) {
+	if _, err := options.FS.Stat(options.DataDirectory); err != nil {
+		return nil, fmt.Errorf("data directory: %w", err)
+	}
+	a := &auditor{
+		Options: options, digests: map[record.SubjectDigest]bool{}, fingerprints: map[uint64]bool{},
+		report: Report{IndexesAudited: options.Secret != nil, Files: []FileMatches{}},
+	}
+	if err := a.prepareMatcher(); err != nil {
+		return nil, err
+	}
+	return &a.report, a.auditTree(nil)
+}
+
+func (a *auditor) prepareMatcher() error {
+	var digestKey [32]byte
+	if a.Secret != nil {
+		clusterKey, err := membership.ReadClusterKey(a.FS, a.DataDirectory, *a.Secret)
+		if err != nil {
+			return fmt.Errorf("read the cluster key: %w", err)
+		}
+		digestKey = datadir.DeriveDigestKey(clusterKey)
+	}
+	rules, err := tombstone.ReadRules(a.FS, a.FS.PathJoin(a.DataDirectory, datadir.Tombstones))
+	if errors.Is(err, fs.ErrNotExist) {
+		rules, err = subject.DefaultRules(), nil
+	}
+	if err != nil {
+		return fmt.Errorf("read the matching rules: %w", err)
+	}
+	if a.matcher, err = subject.NewMatcher(digestKey, rules); err != nil {
+		return err
+	}
+	for _, sought := range a.Subjects {
+		if _, isKnown := a.matcher.ResolveKey(sought.Key); isKnown {
+			continue
+		}
+		if rules, _, err = rules.Extend(subject.Rules{Keys: []subject.KeyRule{{Key: sought.Key}}}); err != nil {
+			return err
+		}
+		if a.matcher, err = subject.NewMatcher(digestKey, rules); err != nil {
+			return err
+		}
+	}
+	for _, sought := range a.Subjects {
+		digest, err := a.matcher.DigestSubject(sought.Key, sought.Value)
+		if err != nil {
+			return err
+		}
+		a.digests[digest], a.fingerprints[segment.FingerprintSubject(digest)] = true, true
+	}
+	return nil
+}
+
+// auditTree audits the file or directory at elements, a path within the data directory.
+func (a *auditor) auditTree(elements []string) error {
+	path := a.FS.PathJoin(append([]string{a.DataDirectory}, elements...)...)
+	info, err := a.FS.Stat(path)
+	var names []string
+	switch {
+	case err != nil:
+	case info.IsDir():
+		names, err = a.FS.List(path)
+	default:
+		err = a.auditFile(path, elements)
+	}
+	// A running node may delete a file at any time.
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("audit %s: %w", path, err)
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if err := a.auditTree(append(slices.Clip(elements), name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// countMatch returns 1 if row names a sought subject, else 0.
+func (a *auditor) countMatch(row *record.Row) int {
+	a.subjects = a.matcher.AppendSubjects(a.subjects[:0], row)
+	if slices.ContainsFunc(a.subjects, func(digest record.SubjectDigest) bool { return a.digests[digest] }) {
+		return 1
+	}
+	return 0
+}
+
+func (a *auditor) auditFile(path string, elements []string) error {
+	matches := FileMatches{Path: strings.Join(elements, "/")}
+	visitRow := func(row *record.Row) {
+		a.report.DecodedRecordCount++
+		matches.RecordCount += a.countMatch(row)
+	}
+	visitIndexEntry := func(fingerprint uint64) {
+		if a.Secret != nil && a.fingerprints[fingerprint] {
+			matches.IndexCount++
+		}
+	}
+	err := errors.Join(
+		wal.AuditFile(a.FS, path, func(entryData []byte) {
+			// An entry that does not decode is torn or belongs to the control group.
+			if partition.DecodeEntryRows(&a.batch, entryData) == nil {
+				for index := range a.batch.Rows {
+					visitRow(&a.batch.Rows[index])
+				}
+			}
+		}),
+		segment.AuditFile(a.FS, path, segment.AuditVisitor{
+			Row:                visitRow,
+			DictionaryEntry:    func(row *record.Row) { matches.DictionaryCount += a.countMatch(row) },
+			SubjectFingerprint: visitIndexEntry,
+		}))
+	if err != nil {
+		return err
+	}
+	switch elements[0] {
+	case datadir.Log, datadir.Storage:
+	case datadir.Exports:
+		// EXPORT_AUDIT
+	default:
+		matches.TextCount, err = countClearText(a.FS, path, a.Subjects)
+	}
+	a.report.FileCount++
+	if matches.sum() > 0 {
+		a.report.MatchCount += matches.sum()
+		a.report.Files = append(a.report.Files, matches)
+	}
+	return err
+}

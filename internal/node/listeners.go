@@ -1,0 +1,158 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/api"
+	"github.com/torvik/tombline/internal/security"
+	"github.com/torvik/tombline/internal/status"
+)
+
+const (
+	readHeaderTimeout = 10 * time.Second
+	idleTimeout       = 2 * time.Minute
+	maxHeaderBytes    = 256 << 10
+	// shutdownTimeout is how long requests in flight may continue when the node stops.
+	shutdownTimeout = 2 * time.Second
+)
+
+// newClientTLSConfig returns the TLS configuration of the client ports, or nil with Dev.
+func (n *node) newClientTLSConfig() (*tls.Config, error) {
+	if n.Dev {
+		return nil, nil
+	}
+	if n.CertificateFile != "" {
+		return security.LoadServerTLSConfig(n.CertificateFile, n.KeyFile, n.env.Logger)
+	}
+	var hosts []string
+	for _, address := range []string{n.HTTPAdvertise, n.GRPCAdvertise} {
+		host, _, err := net.SplitHostPort(address)
+		if err != nil {
+			return nil, err
+		}
+		hosts = append(hosts, host)
+	}
+	return n.Secret.NewServerTLSConfig(hosts)
+}
+
+func (n *node) newHTTPServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(n.env.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+func addTLS(listener net.Listener, tlsConfig *tls.Config) net.Listener {
+	if tlsConfig == nil {
+		return listener
+	}
+	return tls.NewListener(listener, tlsConfig)
+}
+
+// servePlaceholder answers liveness probes and metrics, and everything else with
+// 503, until stop is called. It bridges the time in which the node joins.
+func (n *node) servePlaceholder(ctx context.Context, tlsConfig *tls.Config) (stop func(), err error) {
+	listener, err := n.env.Network.Listen(ctx, n.HTTPListen)
+	if err != nil {
+		return nil, fmt.Errorf("listen for HTTP: %w", err)
+	}
+	notReady := status.Errorf(status.Unavailable, "node %s is joining the cluster", n.Name)
+	operations := api.NewMux(api.Config{Dev: n.Dev})
+	n.registerOperations(operations, func() error { return notReady })
+	mux := http.NewServeMux()
+	mux.Handle("/healthz", operations)
+	mux.Handle("/metrics", operations)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { api.WriteError(w, r, notReady) })
+
+	server := n.newHTTPServer(mux)
+	// No client keeps a connection that the switch to the real server would cut.
+	server.SetKeepAlivesEnabled(false)
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(addTLS(listener, tlsConfig)) })
+	return sync.OnceFunc(func() {
+		shutDown(server)
+		serving.Wait()
+	}), nil
+}
+
+func shutDown(server *http.Server) {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(ctx) != nil {
+		_ = server.Close()
+	}
+}
+
+// handlerGroup counts running HTTP handlers, for which http.Server.Close does not wait.
+type handlerGroup struct {
+	mutex    sync.Mutex
+	isClosed bool
+	running  sync.WaitGroup
+}
+
+func (g *handlerGroup) wrap(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		g.mutex.Lock()
+		if g.isClosed {
+			g.mutex.Unlock()
+			panic(http.ErrAbortHandler)
+		}
+		g.running.Add(1)
+		g.mutex.Unlock()
+		defer g.running.Done()
+		handler.ServeHTTP(w, r)
+	})
+}
+
+func (g *handlerGroup) close() {
+	g.mutex.Lock()
+	g.isClosed = true
+	g.mutex.Unlock()
+	g.running.Wait()
+}
+
+// serveClients serves HTTP and gRPC until stop is called. It calls fail if a listener fails.
+func (n *node) serveClients(ctx context.Context, tlsConfig *tls.Config, fail func(error)) (stop func(), err error) {
+	mux, ingestService, err := n.newMux()
+	if err != nil {
+		return nil, err
+	}
+	grpcListener, err := n.env.Network.Listen(ctx, n.GRPCListen)
+	if err != nil {
+		return nil, fmt.Errorf("listen for gRPC: %w", err)
+	}
+	httpListener, err := n.env.Network.Listen(ctx, n.HTTPListen)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("listen for HTTP: %w", err), grpcListener.Close())
+	}
+	var handlers handlerGroup
+	httpServer := n.newHTTPServer(handlers.wrap(mux))
+	n.readers.ConfigureServer(httpServer)
+	grpcServer := ingestService.NewGRPCServer(mux, tlsConfig)
+
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if err := httpServer.Serve(addTLS(n.readers.WrapListener(httpListener), tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
+			fail(fmt.Errorf("serve HTTP: %w", err))
+		}
+	})
+	serving.Go(func() {
+		if err := grpcServer.Serve(grpcListener); err != nil {
+			fail(fmt.Errorf("serve gRPC: %w", err))
+		}
+	})
+	return func() {
+		shutDown(httpServer)
+		_ = grpcServer.Close()
+		serving.Wait()
+		handlers.close()
+	}, nil
+}

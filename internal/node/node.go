@@ -1,0 +1,197 @@
+// Package node assembles the roles of one node and runs them.
+//
+// A node opens no Raft group and no store before it has joined, so a rolled-back
+// or decommissioned data directory neither votes nor answers (I5).
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/torvik/tombline/internal/audit"
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/config"
+	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/controller"
+	"github.com/torvik/tombline/internal/datadir"
+	"github.com/torvik/tombline/internal/erasure"
+	"github.com/torvik/tombline/internal/membership"
+	"github.com/torvik/tombline/internal/multiraft"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/security"
+	"github.com/torvik/tombline/internal/token"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+// Options describes one node.
+type Options struct {
+	Name, Zone    string
+	Roles         []cluster.Role
+	DataDirectory string
+	Secret        security.Secret
+	Config        config.Config
+
+	// The listen addresses, and the addresses under which peers and clients reach them.
+	PeerListen, HTTPListen, GRPCListen          string
+	PeerAdvertise, HTTPAdvertise, GRPCAdvertise string
+
+	// Dev serves clients without TLS and tokens.
+	Dev bool
+	// CertificateFile and KeyFile replace the certificate that derives from Secret.
+	CertificateFile, KeyFile string
+}
+
+// node is one run of a node, from joining to closing.
+type node struct {
+	Options
+	env      platform.Env
+	registry *prometheus.Registry
+
+	agent         *membership.Agent
+	transport     *transport.Transport
+	raft          *multiraft.Host
+	controlClient *control.Client
+	services
+
+	// closers run in reverse order, after the transport has ended every handler.
+	closers []func() error
+	workers sync.WaitGroup
+}
+
+// Run runs a node until ctx ends. It replaces env.Metrics with a registry of its own.
+// It returns membership.ErrDecommissioned once a decommissioned node has wiped itself.
+func Run(ctx context.Context, env platform.Env, options Options) error {
+	for {
+		n := &node{Options: options, env: env, registry: newRegistry()}
+		n.env.Metrics = n.registry
+		err := n.run(ctx)
+		closeError := n.close()
+		switch {
+		case ctx.Err() != nil:
+			return closeError
+		case !errors.Is(err, membership.ErrRestart):
+			return errors.Join(err, closeError)
+		}
+		env.Logger.Info("the node restarts", "cause", err, "close_error", closeError)
+	}
+}
+
+func (n *node) onClose(closer func() error) { n.closers = append(n.closers, closer) }
+
+func (n *node) close() error {
+	var errs []error
+	if n.transport != nil {
+		errs = append(errs, n.transport.Close())
+	}
+	for _, closer := range slices.Backward(n.closers) {
+		errs = append(errs, closer())
+	}
+	return errors.Join(errs...)
+}
+
+func (n *node) hasRole(role cluster.Role) bool { return slices.Contains(n.Roles, role) }
+
+func (n *node) getPath(name string) string { return n.env.FS.PathJoin(n.DataDirectory, name) }
+
+func (n *node) run(ctx context.Context) error {
+	if err := n.openMembership(); err != nil {
+		return err
+	}
+	tlsConfig, err := n.newClientTLSConfig()
+	if err != nil {
+		return err
+	}
+	stopPlaceholder, err := n.servePlaceholder(ctx, tlsConfig)
+	if err != nil {
+		return err
+	}
+	defer stopPlaceholder()
+
+	var startControl func([]cluster.NodeID) error
+	if n.hasRole(cluster.RoleController) {
+		startControl = n.startControl
+	}
+	if err := n.agent.Join(ctx, n.transport, n.controlClient, startControl); err != nil {
+		return err
+	}
+	n.env.Logger.Info("joined the cluster", "id", n.agent.LocalID(), "roles", n.Roles)
+
+	// The heartbeats outlast ctx, until leadership is handed over.
+	runCtx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer n.workers.Wait()
+	defer cancel(nil)
+	n.workers.Go(func() { cancel(n.agent.Run(runCtx, n.collectReport)) })
+	if err := n.startServices(runCtx); err != nil {
+		return err
+	}
+	stopPlaceholder()
+	stopServing, err := n.serveClients(runCtx, tlsConfig, cancel)
+	if err != nil {
+		return err
+	}
+	defer stopServing()
+
+	select {
+	case <-ctx.Done():
+		n.handOver(runCtx)
+		return nil
+	case <-runCtx.Done():
+		return context.Cause(runCtx)
+	}
+}
+
+// openMembership opens what a node needs to join.
+func (n *node) openMembership() error {
+	identity, err := membership.OpenIdentity(n.env, n.DataDirectory)
+	if err != nil {
+		return err
+	}
+	n.onClose(identity.Close)
+	scheme := "https://"
+	if n.Dev {
+		scheme = "http://"
+	}
+	n.agent, err = membership.NewAgent(n.env, identity, membership.Config{
+		Node: cluster.Node{
+			ID: identity.ID(), Name: n.Name, Roles: n.Roles, Zone: n.Zone,
+			PeerAddress: n.PeerAdvertise, HTTPURL: scheme + n.HTTPAdvertise, GRPCAddress: n.GRPCAdvertise,
+		},
+		Join: n.Config.Join, Secret: n.Secret,
+	})
+	if err != nil {
+		return err
+	}
+	n.transport, err = transport.New(n.env, transport.Config{
+		LocalID: identity.ID(), ListenAddress: n.PeerListen, AdvertiseAddress: n.PeerAdvertise,
+		Secret: n.Secret, ResolveAddress: n.agent.ResolveAddress,
+	})
+	if err != nil {
+		return err
+	}
+	n.raft = multiraft.NewHost(n.env, n.transport, multiraft.Config{})
+	n.onClose(func() error { n.raft.Close(); return nil })
+	n.controlClient = control.NewClient(n.transport, n.agent.ListControllers)
+	return nil
+}
+
+// startControl starts the controller role.
+func (n *node) startControl(initialVoters []cluster.NodeID) error {
+	group, err := control.Open(n.env, n.raft, n.transport, n.getPath(datadir.Control))
+	if err != nil {
+		return err
+	}
+	n.onClose(group.Close)
+	var ledger *erasure.Service
+	service := controller.NewService(n.env, group, n.transport, controller.Config{
+		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, RepairDelay: n.Config.RepairDelay,
+		Secret: n.Secret, LedgerHead: func() uint64 { return ledger.Head() },
+	})
+	ledger = erasure.NewService(n.env, group, service)
+	audit.RegisterService(group)
+	token.RegisterService(group)
+	return group.Start(initialVoters)
+}

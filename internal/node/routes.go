@@ -1,0 +1,86 @@
+package node
+
+import (
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/torvik/tombline/internal/api"
+	"github.com/torvik/tombline/internal/api/clusterapi"
+	"github.com/torvik/tombline/internal/api/erasureapi"
+	"github.com/torvik/tombline/internal/api/queryapi"
+	"github.com/torvik/tombline/internal/audit"
+	"github.com/torvik/tombline/internal/datadir"
+	"github.com/torvik/tombline/internal/ingest"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/token"
+)
+
+func newRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+// newMux returns the routes of a node that has joined, and its ingest service.
+func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
+	ingestService, err := ingest.New(n.env, ingest.Config{ClusterKey: n.agent.ClusterKey(), View: n.agent, Router: n.router, Transport: n.transport})
+	if err != nil {
+		return nil, nil, err
+	}
+	authorizer := token.NewAuthorizer(n.env, n.Secret, n.controlClient, n.getPath(datadir.Tokens))
+	n.onClose(authorizer.Close)
+	mux := api.NewMux(api.Config{Authorizer: authorizer, Dev: n.Dev})
+
+	n.registerOperations(mux, func() error {
+		switch {
+		case !n.isServing.Load():
+			return status.Errorf(status.Unavailable, "node %s is catching up with completed erasures", n.Name)
+		case len(n.agent.Map().Partitions) == 0:
+			return status.Errorf(status.Unavailable, "the cluster has no partitions yet: it needs 3 collectors and 2 storage nodes")
+		case !n.Dev && !authorizer.IsReady():
+			return status.Errorf(status.Unavailable, "node %s has not read the token revocations yet", n.Name)
+		}
+		return nil
+	})
+	mux.Handle("GET /debug/pprof/{profile}", api.ScopeAdmin, serveProfile)
+	ingestService.Register(mux)
+	authorizer.Register(mux)
+	audit.NewClient(n.controlClient).Register(mux)
+	clusterapi.Register(mux, n.controlClient)
+	erasureapi.Register(mux, n.erasures)
+	queryapi.Register(mux, n.engine, n.readers)
+	return mux, ingestService, nil
+}
+
+// registerOperations adds the routes that need no token.
+func (n *node) registerOperations(mux *api.Mux, checkReady func() error) {
+	answerOK := func(w http.ResponseWriter) error {
+		return api.WriteJSON(w, http.StatusOK, map[string]string{"status": "ok"})
+	}
+	mux.Handle("GET /healthz", api.ScopeNone, func(w http.ResponseWriter, _ *http.Request) error { return answerOK(w) })
+	mux.Handle("GET /readyz", api.ScopeNone, func(w http.ResponseWriter, _ *http.Request) error {
+		if err := checkReady(); err != nil {
+			return err
+		}
+		return answerOK(w)
+	})
+	metrics := promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{})
+	mux.Handle("GET /metrics", api.ScopeNone, func(w http.ResponseWriter, r *http.Request) error {
+		metrics.ServeHTTP(w, r)
+		return nil
+	})
+}
+
+// serveProfile serves the runtime profiles, which hold call stacks and no data.
+func serveProfile(w http.ResponseWriter, r *http.Request) error {
+	if name := r.PathValue("profile"); name == "profile" {
+		pprof.Profile(w, r)
+	} else {
+		pprof.Handler(name).ServeHTTP(w, r)
+	}
+	return nil
+}

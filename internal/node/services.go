@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/datadir"
+	"github.com/torvik/tombline/internal/diskspace"
+	"github.com/torvik/tombline/internal/erasure"
+	"github.com/torvik/tombline/internal/partition"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/query"
+	"github.com/torvik/tombline/internal/reader"
+	"github.com/torvik/tombline/internal/routing"
+	"github.com/torvik/tombline/internal/security"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/storage"
+	"github.com/torvik/tombline/internal/store"
+	"github.com/torvik/tombline/internal/tombstone"
+)
+
+const (
+	handOverTimeout = 2 * time.Second
+	rulesRetryDelay = time.Second
+)
+
+// services is what a node runs after it has joined.
+type services struct {
+	disk       *diskspace.Monitor
+	tombstones *tombstone.Set
+	router     *routing.Router
+	erasures   *erasure.Client
+	readers    *reader.Registry
+	stores     *store.Manager
+	engine     *query.Engine
+	// These are nil without their role.
+	collector *partition.Host
+	storage   *storage.Host
+
+	// isStarted is set once the fields above are.
+	isStarted atomic.Bool
+	// isServing is set once every local copy is scrubbed to the completed stamp.
+	isServing atomic.Bool
+}
+
+func (n *node) startServices(ctx context.Context) (err error) {
+	clusterKey := n.agent.ClusterKey()
+	n.disk = diskspace.NewMonitor(n.env.FS, n.DataDirectory, int64(n.Config.DiskReserve))
+	n.router = routing.NewRouter(n.agent)
+	if n.tombstones, err = tombstone.Open(n.env, n.getPath(datadir.Tombstones), datadir.DeriveDigestKey(clusterKey)); err != nil {
+		return err
+	}
+	n.onClose(n.tombstones.Close)
+	n.erasures = erasure.NewClient(n.env, n.controlClient, n.agent, n.transport, n.tombstones)
+	n.onClose(n.erasures.Close)
+	n.readers = reader.NewRegistry(n.env, n.tombstones, n.erasures.ReadHead)
+	n.onClose(n.readers.Close)
+	n.stores = store.NewManager(n.env, n.tombstones, store.Config{IndexKey: security.DeriveKey(clusterKey, "trace index")})
+	n.onClose(n.stores.Close)
+	if err := n.startReplicas(); err != nil {
+		return err
+	}
+	query.NewServer(n.env, n.transport, n.tombstones, n)
+	n.engine = query.NewEngine(n.env, n.transport, n.agent, n.router)
+
+	if n.hasRole(cluster.RoleController) && len(n.Config.Matching.Keys)+len(n.Config.Matching.Markers) > 0 {
+		n.workers.Go(func() { n.ensureRules(ctx) })
+	}
+	n.isStarted.Store(true)
+	n.workers.Go(func() { n.reportWatermarks(ctx) })
+	return nil
+}
+
+func (n *node) startReplicas() (err error) {
+	if n.hasRole(cluster.RoleCollector) {
+		n.collector, err = partition.Start(n.env, partition.Config{
+			Directory: n.getPath(datadir.Log), IdempotencyDirectory: n.getPath(datadir.Idempotency),
+			CutInterval: n.Config.CutInterval, Retention: n.Config.Retention, SpillQuotaBytes: int64(n.Config.SpillQuota),
+			View: n.agent, Transport: n.transport, Router: n.router, Raft: n.raft, Stores: n.stores,
+			Tombstones: n.tombstones, Disk: n.disk, ReportSoon: n.agent.ReportSoon,
+		})
+		if err != nil {
+			return err
+		}
+		n.onClose(n.collector.Close)
+	}
+	if n.hasRole(cluster.RoleStorage) {
+		n.storage, err = storage.Start(n.env, storage.Config{
+			Directory: n.getPath(datadir.Storage), Retention: n.Config.Retention, RebuildBytesPerSecond: int64(n.Config.RebuildRate),
+			View: n.agent, Transport: n.transport, Router: n.router, Stores: n.stores, Disk: n.disk, ReportSoon: n.agent.ReportSoon,
+		})
+		if err != nil {
+			return err
+		}
+		n.onClose(n.storage.Close)
+	}
+	return nil
+}
+
+// ensureRules adds the matching rules of the configuration file to the ledger.
+func (n *node) ensureRules(ctx context.Context) {
+	for {
+		err := n.erasures.EnsureRules(ctx, n.Config.Matching)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		n.env.Logger.Error("the matching rules of the configuration are not in effect", "error", err)
+		if status.Is(err, status.InvalidArgument) || platform.Sleep(ctx, rulesRetryDelay) != nil {
+			return
+		}
+	}
+}
+
+func (n *node) handOver(ctx context.Context) {
+	if n.collector != nil {
+		ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+		defer cancel()
+		n.collector.HandOver(ctx)
+	}
+}
+
+// OpenStorage implements query.Replicas.
+func (n *node) OpenStorage(ctx context.Context, id cluster.PartitionID, minThrough uint64) (*store.Snapshot, bool, error) {
+	if n.storage == nil {
+		return nil, false, status.Errorf(status.Unavailable, "node %s has no storage role", n.Name)
+	}
+	return n.storage.OpenStorage(ctx, id, minThrough)
+}
+
+// OpenSpill implements query.Replicas.
+func (n *node) OpenSpill(ctx context.Context, id cluster.PartitionID) (*store.Snapshot, error) {
+	if n.collector == nil {
+		return nil, status.Errorf(status.NotLeader, "node %s has no collector role", n.Name)
+	}
+	return n.collector.OpenSpill(ctx, id)
+}
