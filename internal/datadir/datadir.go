@@ -4,7 +4,7 @@ package datadir
 
 import "github.com/torvik/tombline/internal/security"
 
-// The directories within a data directory.
+// The entries of a data directory, beside those of package membership.
 const (
 	Control     = "control"
 	Tombstones  = "tombstones"
@@ -12,7 +12,7 @@ const (
 	Log         = "log"
 	Storage     = "storage"
 	Exports     = "exports"
-	Tokens      = "tokens"
+	Revocations = "revocations"
 )
 
 // DeriveDigestKey returns the key of the subject digests in tombstones and indexes.

@@ -1,0 +1,44 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func loadText(t *testing.T, text string) (Config, error) {
+	path := filepath.Join(t.TempDir(), "config.yaml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return Load(path)
+}
+
+func TestLoadOverridesOnlyGivenFields(t *testing.T) {
+	for _, text := range []string{"retention: 1h\nspill_quota: 2 MiB\n", `{"retention": "1h", "spill_quota": 2097152}`} {
+		config, err := loadText(t, text)
+		if err != nil || config.Retention != time.Hour || config.SpillQuota != 2<<20 || config.CutInterval != Default().CutInterval {
+			t.Errorf("Load(%q) = %+v, %v", text, config, err)
+		}
+	}
+	if config, err := loadText(t, "# no field\n"); err != nil || config.Retention != Default().Retention {
+		t.Errorf("Load() of an empty file = %+v, %v, expected the defaults", config, err)
+	}
+}
+
+func TestLoadNamesCauseOfError(t *testing.T) {
+	for text, expectedCause := range map[string]string{
+		"retension: 1h":                 "retension",
+		"retention: 30":                 "time.Duration",
+		"retention: 0s":                 "retention is 0s",
+		"cut_interval: 1m":              "cut_interval is 1m0s",
+		"spill_quota: large":            `size "large"`,
+		"matching: {keys: [{key: ''}]}": "matching",
+	} {
+		if _, err := loadText(t, text); err == nil || !strings.Contains(err.Error(), expectedCause) {
+			t.Errorf("Load(%q) = %v, expected an error with %q", text, err, expectedCause)
+		}
+	}
+}

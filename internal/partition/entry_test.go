@@ -1,0 +1,104 @@
+package partition
+
+import (
+	"bytes"
+	"context"
+	"reflect"
+	"testing"
+
+	"golang.org/x/sync/semaphore"
+	"pgregory.net/rapid"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/idempotency"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+func TestBatchEntryKeepsAnswerDropsAndRows(t *testing.T) {
+	answer := idempotency.Record{ID: Digest{1}, PayloadDigest: Digest{2}, ArrivalSeconds: 3, ErasedCount: 4, MalformedCount: 5, MalformedCause: "cause"}
+	drops := []dropCount{{sequence: 7, count: 1}, {sequence: 900, count: 3}}
+	data := appendBatchEntry(nil, &answer, true, drops, []record.Row{{Signal: record.Traces, Time: 42, Name: []byte("span")}})
+
+	decoded, err := decodeEntry(data)
+	if err != nil || decoded.answer != answer || !decoded.isRemembered || !reflect.DeepEqual(decoded.drops, drops) {
+		t.Fatalf("decodeEntry() = %+v, %v, expected answer %+v and drops %v", decoded, err, answer, drops)
+	}
+	var batch record.Batch
+	if err := DecodeEntryRows(&batch, data); err != nil || len(batch.Rows) != 1 || batch.Rows[0].Time != 42 {
+		t.Fatalf("DecodeEntryRows() = %+v, %v, expected one row at time 42", batch.Rows, err)
+	}
+	data[0]++
+	if _, err := decodeEntry(data); err == nil {
+		t.Fatal("decodeEntry() accepted an unknown version")
+	}
+}
+
+func FuzzDecodeEntry(f *testing.F) {
+	erasureEntry, err := encodeErasureEntry(watermark.Stamp{Sequence: 1}, &tombstone.Delta{Through: 1})
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(erasureEntry)
+	f.Add(appendBatchEntry(nil, &idempotency.Record{}, true, []dropCount{{1, 2}}, []record.Row{{Signal: record.Logs}}))
+	f.Add(encodeUpdateEntry(kindCut, update{Durable: 5, Seal: &cluster.SlotRange{Last: 9}}))
+	f.Add(encodeImportEntry([]idempotency.LoggedRecord{{}, {}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decoded, err := decodeEntry(data)
+		if err == nil && isBoundary(data) != (decoded.kind == kindCut || decoded.kind == kindErasure) {
+			t.Fatalf("isBoundary() = %v for an entry of kind %d", isBoundary(data), decoded.kind)
+		}
+		_ = DecodeEntryRows(new(record.Batch), data)
+	})
+}
+
+func TestForwardedRequestIsDecompressedWithinBudget(t *testing.T) {
+	sent := AppendRequest{Partition: 3, Signal: record.Logs, ID: Digest{1}, IDIsDerived: true, PayloadDigest: Digest{2}, Body: bytes.Repeat([]byte("body"), 1000)}
+	data, _ := sent.AppendBinary([]byte("prefix"))
+	var received AppendRequest
+	if err := received.UnmarshalBinary(data[len("prefix"):]); err != nil {
+		t.Fatal(err)
+	}
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := received.decompressBody(canceled, semaphore.NewWeighted(3999)); !status.Is(err, status.Unavailable) {
+		t.Fatalf("decompressBody() over budget = %v, expected Unavailable", err)
+	}
+	if err := received.decompressBody(t.Context(), semaphore.NewWeighted(4000)); err != nil {
+		t.Fatal(err)
+	}
+	received.compressedBody, received.bodyBuffer = nil, nil
+	if !reflect.DeepEqual(received, sent) {
+		t.Fatalf("received %+v, expected %+v", received, sent)
+	}
+}
+
+func TestSlotSetMatchesModel(t *testing.T) {
+	slots := []cluster.Slot{0, 1, 2, 3, 100, 101, cluster.SlotCount - 2, cluster.SlotCount - 1}
+	rapid.Check(t, func(t *rapid.T) {
+		var set slotSet
+		expected := map[cluster.Slot]bool{}
+		for range 12 {
+			first, last := rapid.SampledFrom(slots).Draw(t, "first"), rapid.SampledFrom(slots).Draw(t, "last")
+			changed, isOpen := cluster.SlotRange{First: min(first, last), Last: max(first, last)}, rapid.Bool().Draw(t, "isOpen")
+			if isOpen {
+				set = set.add(changed)
+			} else {
+				set = set.remove(changed)
+			}
+			if set.covers(changed) != isOpen {
+				t.Fatalf("%v.covers(%v) = %v", set, changed, !isOpen)
+			}
+			for _, slot := range slots {
+				if changed.Contains(slot) {
+					expected[slot] = isOpen
+				}
+				if set.contains(slot) != expected[slot] {
+					t.Fatalf("%v.contains(%d) = %v", set, slot, !expected[slot])
+				}
+			}
+		}
+	})
+}
