@@ -53,7 +53,7 @@ func (n *node) startServices(ctx context.Context) (err error) {
 		return err
 	}
 	n.onClose(n.tombstones.Close)
-	n.erasures = erasure.NewClient(n.env, n.controlClient, n.agent, n.transport, n.tombstones)
+	n.erasures = erasure.NewClient(n.env, n.controlClient, n.agent, n.transport, n.tombstones, n.router)
 	n.onClose(n.erasures.Close)
 	n.readers = reader.NewRegistry(n.env, n.tombstones, n.erasures.ReadHead)
 	n.onClose(n.readers.Close)

@@ -38,6 +38,7 @@ type inspection struct {
 	view        *tombstone.View
 	drops       []dropCount
 	erasedCount int
+	sequences   []uint64
 	buffer      []byte
 }
 
@@ -61,14 +62,11 @@ func (i *inspection) filter(view *tombstone.View) error {
 	}
 	i.view = view
 	rows, keptCount := i.batch.Rows, 0
-	for index := range rows {
-		var sequence uint64
-		if subjects := rows[index].Subjects; len(subjects) > 0 {
-			var err error
-			if sequence, err = view.FindErasure(subjects); err != nil {
-				return err
-			}
-		}
+	var err error
+	if i.sequences, err = view.FindErasures(i.sequences, rows); err != nil {
+		return err
+	}
+	for index, sequence := range i.sequences {
 		if sequence != 0 {
 			i.drops = append(i.drops, dropCount{sequence: sequence, count: 1})
 			continue
