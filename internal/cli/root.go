@@ -58,6 +58,9 @@ Exit codes: 0 success, 1 failure or negative result, 2 invalid usage or request,
 		newReceiptCommand(),
 		newQueryCommand(),
 		newExportCommand(),
+		newDevCommand(),
+		newNodeCommand(),
+		newInspectCommand(),
 		newVersionCommand(),
 	)
 	return root

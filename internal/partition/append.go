@@ -62,24 +62,19 @@ func (i *inspection) filter(view *tombstone.View) error {
 	}
 	i.view = view
 	rows, keptCount := i.batch.Rows, 0
-	var err error
-	if i.sequences, err = view.FindErasures(i.sequences, rows); err != nil {
+	sequences, matchCount, err := view.FindErasures(i.sequences, rows)
+	if i.sequences = sequences; err != nil || matchCount == 0 {
 		return err
 	}
-	for index, sequence := range i.sequences {
+	for index, sequence := range sequences {
 		if sequence != 0 {
 			i.drops = append(i.drops, dropCount{sequence: sequence, count: 1})
 			continue
 		}
-		if keptCount != index {
-			rows[keptCount] = rows[index]
-		}
+		rows[keptCount] = rows[index]
 		keptCount++
 	}
-	if keptCount < len(rows) {
-		i.batch.Rows, i.erasedCount = rows[:keptCount], i.erasedCount+len(rows)-keptCount
-		i.drops = combineDrops(i.drops)
-	}
+	i.batch.Rows, i.erasedCount, i.drops = rows[:keptCount], i.erasedCount+matchCount, combineDrops(i.drops)
 	return nil
 }
 
