@@ -121,7 +121,12 @@ func (l *leadership) wakeUp() {
 
 // propose appends data to the log after every earlier proposal. The caller holds r.mutex.
 func (r *replica) propose(l *leadership, data []byte) (*proposal, error) {
-	if r.leadership != l || r.group.Propose(l.term, data) != nil {
+	if r.leadership != l {
+		return nil, r.newNotLeaderError()
+	}
+	if err := r.group.Propose(l.term, data); status.Is(err, status.Unavailable) {
+		return nil, err
+	} else if err != nil {
 		return nil, r.newNotLeaderError()
 	}
 	proposed := &proposal{size: len(data), done: make(chan struct{})}
@@ -149,14 +154,14 @@ func (r *replica) waitForProposal(ctx context.Context, proposed *proposal) error
 	}
 }
 
-// commit proposes data and waits until it is applied. prepare, if set, runs
-// under r.mutex just before the proposal.
-func (r *replica) commit(ctx context.Context, l *leadership, data []byte, prepare func()) error {
+// commit proposes data and waits until it is applied. onProposed, if set, runs
+// under r.mutex before any later proposal.
+func (r *replica) commit(ctx context.Context, l *leadership, data []byte, onProposed func()) error {
 	r.mutex.Lock()
-	if prepare != nil {
-		prepare()
-	}
 	proposed, err := r.propose(l, data)
+	if err == nil && onProposed != nil {
+		onProposed()
+	}
 	r.mutex.Unlock()
 	if err != nil {
 		return err
