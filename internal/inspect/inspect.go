@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/datadir"
+	"github.com/torvik/tombline/internal/export"
 	"github.com/torvik/tombline/internal/membership"
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/record"
@@ -49,7 +50,9 @@ type FileMatches struct {
 	TextCount int `json:"text_count"`
 }
 
-func (m *FileMatches) sum() int { return m.RecordCount + m.DictionaryCount + m.IndexCount + m.TextCount }
+func (m *FileMatches) sum() int {
+	return m.RecordCount + m.DictionaryCount + m.IndexCount + m.TextCount
+}
 
 // Report is the result of an audit.
 type Report struct {
@@ -191,7 +194,7 @@ func (a *auditor) auditFile(path string, elements []string) error {
 	switch elements[0] {
 	case datadir.Log, datadir.Storage:
 	case datadir.Exports:
-		// EXPORT_AUDIT
+		err = export.AuditFile(a.FS, path, visitRow)
 	default:
 		matches.TextCount, err = countClearText(a.FS, path, a.Subjects)
 	}

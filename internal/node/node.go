@@ -19,6 +19,7 @@ import (
 	"github.com/torvik/tombline/internal/controller"
 	"github.com/torvik/tombline/internal/datadir"
 	"github.com/torvik/tombline/internal/erasure"
+	"github.com/torvik/tombline/internal/export"
 	"github.com/torvik/tombline/internal/membership"
 	"github.com/torvik/tombline/internal/multiraft"
 	"github.com/torvik/tombline/internal/platform"
@@ -191,6 +192,7 @@ func (n *node) startControl(initialVoters []cluster.NodeID) error {
 		Secret: n.Secret, LedgerHead: func() uint64 { return ledger.Head() },
 	})
 	ledger = erasure.NewService(n.env, group, service)
+	export.RegisterCatalog(n.env, group)
 	audit.RegisterService(group)
 	token.RegisterService(group)
 	return group.Start(initialVoters)

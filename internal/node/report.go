@@ -16,14 +16,13 @@ func (n *node) collectReport() cluster.Report {
 		return report
 	}
 	report.DiskAvailableBytes = n.disk.AvailableBytes()
-	readerWatermark := n.readers.Watermark()
 	report.Serving = n.tombstones.View().Stamp().Covers(n.agent.Completed())
 	if self := n.agent.Map().FindNode(n.agent.LocalID()); self != nil {
 		report.Acknowledgements = append(report.Acknowledgements,
-			cluster.Acknowledgement{Kind: cluster.ConsumerReader, Epoch: self.Epoch, Watermark: readerWatermark})
-		if n.hasRole(cluster.RoleQuery) {
+			cluster.Acknowledgement{Kind: cluster.ConsumerReader, Epoch: self.Epoch, Watermark: n.readers.Watermark()})
+		if n.exports != nil {
 			report.Acknowledgements = append(report.Acknowledgements,
-				cluster.Acknowledgement{Kind: cluster.ConsumerExport, Epoch: self.Epoch, Watermark: readerWatermark}) // EXPORT_WATERMARK
+				cluster.Acknowledgement{Kind: cluster.ConsumerExport, Epoch: self.Epoch, Watermark: n.exports.Watermark()})
 		}
 	}
 	if n.collector != nil {
@@ -45,11 +44,16 @@ func (n *node) collectReport() cluster.Report {
 func (n *node) reportWatermarks(ctx context.Context) {
 	n.agent.ReportSoon()
 	for {
+		var exportsChanged <-chan struct{}
+		if n.exports != nil {
+			exportsChanged = n.exports.Changed()
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-n.readers.Changed():
 		case <-n.stores.Changed():
+		case <-exportsChanged:
 		}
 		if !n.agent.Completed().Covers(n.tombstones.View().Stamp()) {
 			n.agent.ReportSoon()

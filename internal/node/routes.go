@@ -11,9 +11,11 @@ import (
 	"github.com/torvik/tombline/internal/api"
 	"github.com/torvik/tombline/internal/api/clusterapi"
 	"github.com/torvik/tombline/internal/api/erasureapi"
+	"github.com/torvik/tombline/internal/api/exportapi"
 	"github.com/torvik/tombline/internal/api/queryapi"
 	"github.com/torvik/tombline/internal/audit"
 	"github.com/torvik/tombline/internal/datadir"
+	"github.com/torvik/tombline/internal/export"
 	"github.com/torvik/tombline/internal/ingest"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/token"
@@ -49,10 +51,12 @@ func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
 	mux.Handle("GET /debug/pprof/{profile}", api.ScopeAdmin, serveProfile)
 	ingestService.Register(mux)
 	authorizer.Register(mux)
-	audit.NewClient(n.controlClient).Register(mux)
+	auditClient := audit.NewClient(n.controlClient)
+	auditClient.Register(mux)
 	clusterapi.Register(mux, n.controlClient)
 	erasureapi.Register(mux, n.erasures)
 	queryapi.Register(mux, n.engine, n.readers)
+	exportapi.Register(mux, export.NewClient(n.transport, n.agent, n.controlClient), n.readers, auditClient)
 	return mux, ingestService, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/datadir"
 	"github.com/torvik/tombline/internal/diskspace"
 	"github.com/torvik/tombline/internal/erasure"
+	"github.com/torvik/tombline/internal/export"
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/query"
@@ -38,6 +39,7 @@ type services struct {
 	// These are nil without their role.
 	collector *partition.Host
 	storage   *storage.Host
+	exports   *export.Manager
 
 	// isStarted is set once the fields above are.
 	isStarted atomic.Bool
@@ -64,6 +66,16 @@ func (n *node) startServices(ctx context.Context) (err error) {
 	}
 	query.NewServer(n.env, n.transport, n.tombstones, n)
 	n.engine = query.NewEngine(n.env, n.transport, n.agent, n.router)
+	if n.hasRole(cluster.RoleQuery) {
+		n.exports, err = export.Open(n.env, export.Config{
+			Directory: n.getPath(datadir.Exports), Transport: n.transport, Control: n.controlClient, Tombstones: n.tombstones,
+			Engine: n.engine, RecordDownload: n.erasures.RecordDownloadedExport, DiskSpace: n.disk,
+		})
+		if err != nil {
+			return err
+		}
+		n.onClose(n.exports.Close)
+	}
 
 	if n.hasRole(cluster.RoleController) && len(n.Config.Matching.Keys)+len(n.Config.Matching.Markers) > 0 {
 		n.workers.Go(func() { n.ensureRules(ctx) })

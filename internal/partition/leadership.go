@@ -124,10 +124,10 @@ func (r *replica) propose(l *leadership, data []byte) (*proposal, error) {
 	if r.leadership != l {
 		return nil, r.newNotLeaderError()
 	}
-	if err := r.group.Propose(l.term, data); status.Is(err, status.Unavailable) {
-		return nil, err
-	} else if err != nil {
+	if err := r.group.Propose(l.term, data); status.Is(err, status.NotLeader) {
 		return nil, r.newNotLeaderError()
+	} else if err != nil {
+		return nil, err
 	}
 	proposed := &proposal{size: len(data), done: make(chan struct{})}
 	l.proposals = append(l.proposals, proposed)
