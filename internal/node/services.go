@@ -56,7 +56,7 @@ func (n *node) startServices(ctx context.Context) (err error) {
 	}
 	n.onClose(n.tombstones.Close)
 	n.erasures = erasure.NewClient(n.env, n.controlClient, n.agent, n.transport, n.tombstones, n.router)
-	n.onClose(n.erasures.Close)
+	n.onClose(func() error { n.erasures.Close(); return nil })
 	n.readers = reader.NewRegistry(n.env, n.tombstones, n.erasures.ReadHead)
 	n.onClose(n.readers.Close)
 	n.stores = store.NewManager(n.env, n.tombstones, store.Config{IndexKey: security.DeriveKey(clusterKey, "trace index")})
