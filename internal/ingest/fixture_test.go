@@ -52,6 +52,7 @@ func (*testView) IsDown(cluster.NodeID) bool                     { return false 
 type fixture struct {
 	t                    testing.TB
 	env                  platform.Env
+	secret               security.Secret
 	service              *Service
 	mux                  *api.Mux
 	client               *http.Client
@@ -73,7 +74,8 @@ func requireNoError(t testing.TB, err error) {
 
 func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
 	f := &fixture{t: t, env: env, mux: api.NewMux(api.Config{Authorizer: tokenAuthorizer{}})}
-	node, err := transport.New(env, transport.Config{LocalID: 1, ListenAddress: "127.0.0.1:0", Secret: security.GenerateSecret()})
+	f.secret = security.GenerateSecret()
+	node, err := transport.New(env, transport.Config{LocalID: 1, ListenAddress: "127.0.0.1:0", Secret: f.secret})
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = node.Close() })
 	partition.AppendMethod.Handle(node, f.serveAppend)

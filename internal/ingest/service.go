@@ -150,12 +150,25 @@ func (s *Service) forward(ctx context.Context, request *partition.AppendRequest)
 		}
 		err = s.config.Router.CallLeader(ctx, request.Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
 			response, err = partition.AppendMethod.Call(ctx, s.config.Transport, transport.To(leader), request)
+			if err != nil && transport.IsOutcomeUnknown(err) && !isDeduplicated(request) {
+				// A second attempt could store the batch twice behind one answer.
+				return status.Errorf(status.Unavailable, "the batch may have been stored: %v", err)
+			}
 			return err
 		})
 		if !status.Is(err, status.OutOfRange) || platform.Sleep(ctx, rerouteDelay) != nil {
 			return response, err
 		}
 	}
+}
+
+// isDeduplicated reports whether a leader recognizes a repetition of request.
+func isDeduplicated(request *partition.AppendRequest) bool {
+	if !request.IDIsDerived {
+		return true
+	}
+	result, err := otlp.Parse(new(record.Batch), request.Signal, request.Body)
+	return err != nil || !result.HasAnonymousRecord
 }
 
 // convertAppendError lets through only the codes that blame the request.

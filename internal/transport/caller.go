@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/bufferpool"
@@ -130,10 +131,18 @@ func (c *connection) cancelCall(id uint64) {
 }
 
 func (c *connection) cancelCallLocked(id uint64) {
-	if _, ok := c.pending[id]; ok {
-		delete(c.pending, id)
-		c.enqueueLocked(frame{kind: frameCancel, id: id})
+	if _, ok := c.pending[id]; !ok {
+		return
 	}
+	delete(c.pending, id)
+	if c.monitor.isEstablished {
+		c.enqueueLocked(frame{kind: frameCancel, id: id})
+		return
+	}
+	// Nothing is written before the handshake ends, so the request is still queued.
+	index := slices.IndexFunc(c.queue, func(f frame) bool { return f.id == id })
+	c.queuedBytes.Add(-int64(len(c.queue[index].payload) + frameOverheadBytes))
+	c.queue = slices.Delete(c.queue, index, index+1)
 }
 
 // receiveFromCallee handles a frame on an outgoing connection.

@@ -202,8 +202,8 @@ func (c *connection) fail(cause error) {
 		c.mutex.Unlock()
 		return
 	}
-	err := newUnreachableError(c.route.target, cause)
-	c.closeErr = err
+	c.closeErr = newUnreachableError(c.route.target, cause)
+	err := c.newAbandonedErrorLocked(cause)
 	c.monitor.timer.Stop()
 	socket, pending, serving := c.socket, c.pending, c.serving
 	c.pending, c.serving, c.queue = nil, nil, nil

@@ -18,13 +18,22 @@ var (
 // unreachableError is a status.Unavailable that no handler returned.
 type unreachableError struct {
 	cause error
+	// wasSent is set if the request may have left this node.
+	wasSent bool
 }
 
 func (e unreachableError) Error() string { return e.cause.Error() }
 func (e unreachableError) Unwrap() error { return e.cause }
 
-func newUnreachableError(target Target, cause error) error {
-	return unreachableError{status.Errorf(status.Unavailable, "node %s is unreachable: %v", target, cause)}
+func newUnreachableError(target Target, cause error) unreachableError {
+	return unreachableError{cause: status.Errorf(status.Unavailable, "node %s is unreachable: %v", target, cause)}
+}
+
+// newAbandonedErrorLocked returns the error of the pending calls of c.
+func (c *connection) newAbandonedErrorLocked(cause error) error {
+	err := newUnreachableError(c.route.target, cause)
+	err.wasSent = c.monitor.isEstablished
+	return err
 }
 
 func newUnknownMethodError(target Target, name string) error {
@@ -33,11 +42,17 @@ func newUnknownMethodError(target Target, name string) error {
 
 // IsUnreachable reports whether a call failed without an answer from its
 // handler: the callee is down, paused or cut off, has another ID, or does not
-// serve the method. The handler may have run. Such an error has the code
-// status.Unavailable.
+// serve the method. Such an error has the code status.Unavailable.
 func IsUnreachable(err error) bool {
 	_, ok := errors.AsType[unreachableError](err)
 	return ok
+}
+
+// IsOutcomeUnknown reports whether err is that of an unreachable callee whose
+// handler may have run, or may still run.
+func IsOutcomeUnknown(err error) bool {
+	unreachable, _ := errors.AsType[unreachableError](err)
+	return unreachable.wasSent
 }
 
 // newContextError returns a status.Unavailable that also wraps contextError.

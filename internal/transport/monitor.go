@@ -70,24 +70,20 @@ func (c *connection) expectTrafficLocked() {
 
 func (c *connection) checkPeer() {
 	c.mutex.Lock()
-	abandoned, err := c.advanceMonitorLocked()
+	err := c.advanceMonitorLocked()
 	if err != nil {
 		c.isReplaceable.Store(true)
 	}
 	c.mutex.Unlock()
-	for _, call := range abandoned {
-		call.finish(nil, newUnreachableError(c.route.target, errSilent))
-	}
 	if err != nil {
 		c.close(err)
 	}
 }
 
-// advanceMonitorLocked handles one tick. It returns the calls to fail, and the
-// cause if the connection must close.
-func (c *connection) advanceMonitorLocked() (abandoned []*pendingCall, err error) {
+// advanceMonitorLocked handles one tick. It returns an error if the connection must close.
+func (c *connection) advanceMonitorLocked() error {
 	if c.closeErr != nil {
-		return nil, nil
+		return nil
 	}
 	m := &c.monitor
 	hasReceived := c.hasReceived.Swap(false)
@@ -98,20 +94,20 @@ func (c *connection) advanceMonitorLocked() (abandoned []*pendingCall, err error
 	case hasReceived:
 		m.silence, m.isExpecting = 0, false
 	case !m.isProbing:
-		return nil, errIdle
+		return errIdle
 	case !m.isEstablished || m.isExpecting || len(c.pending)+len(c.serving) > 0:
 		m.silence += c.getProbeInterval()
 		m.isExpecting = true
 		c.enqueueLocked(frame{kind: framePing})
 	}
 	if m.silence >= deadPeerTimeout {
-		return nil, errSilent
+		return errSilent
 	}
 	if m.silence >= failoverTimeout {
 		for id, call := range c.pending {
 			if call.canFailOver {
 				c.cancelCallLocked(id)
-				abandoned = append(abandoned, call)
+				call.finish(nil, c.newAbandonedErrorLocked(errSilent))
 			}
 		}
 	}
@@ -125,7 +121,7 @@ func (c *connection) advanceMonitorLocked() (abandoned []*pendingCall, err error
 	default:
 		m.timer.Reset(incomingIdleTimeout)
 	}
-	return abandoned, nil
+	return nil
 }
 
 // progressReader sends pongs while input keeps arriving, because on a slow link

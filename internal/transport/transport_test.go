@@ -282,6 +282,30 @@ func TestSilentCalleeIsDetected(t *testing.T) {
 	}
 }
 
+func TestOutcomeIsUnknownOnlyIfRequestWasSent(t *testing.T) {
+	for _, isConnected := range []bool{false, true} {
+		runPair(t, func(t *testing.T, _ *testNetwork, caller, callee *testNode) {
+			var runCount atomic.Int32
+			method := NewMethod[struct{}, struct{}]("test.count")
+			method.Handle(callee.Transport, func(context.Context, cluster.NodeID, *struct{}) (*struct{}, error) {
+				runCount.Add(1)
+				return nil, nil
+			})
+			if isConnected {
+				requireNoError(t, caller.callEcho(t.Context(), To(2), nil))
+			}
+			callee.host.Pause()
+			_, firstErr := method.Call(WithFailover(t.Context()), caller.Transport, To(2), nil)
+			_, secondErr := method.Call(WithFailover(t.Context()), caller.Transport, To(2), nil)
+			callee.host.Resume()
+			time.Sleep(time.Second)
+			if IsOutcomeUnknown(firstErr) != isConnected || IsOutcomeUnknown(secondErr) || runCount.Load() != map[bool]int32{true: 1}[isConnected] {
+				t.Errorf("with connected=%t the errors are %#v and %#v, and the handler ran %d times", isConnected, firstErr, secondErr, runCount.Load())
+			}
+		})
+	}
+}
+
 func TestHandlerOfSilentCallerIsCanceled(t *testing.T) {
 	runPair(t, func(t *testing.T, _ *testNetwork, caller, callee *testNode) {
 		time.AfterFunc(time.Second, caller.host.Crash)
