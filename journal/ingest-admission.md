@@ -29,3 +29,14 @@ One request at a time over loopback to a mock leader, `-cpu 1`, three alternatin
 **Wrong guess:** that net/http would cost about 30 µs more. It costs 90 to 130 µs more, which is a tenth of the 1,250 µs that the roofline allows a 500-record batch.
 
 net/http stays, because the memory bound is a promise and the speed is a target. grpc-go could give the same bound only through unexported types of its transport. Senders of very small batches should use OTLP/HTTP.
+
+## The budget alone does not bound the process
+
+A temporary benchmark had 200 senders in the same process flood a node for 8 s with compressed bodies of up to 64 MiB (gzip, zstd, lz4, JSON) and plain ones of 1.2 MB, against a mock leader that parses and encodes each batch. With the 256 MiB budget, on four cores, three alternating runs:
+
+| Go memory limit | Peak resident size |
+|---|---|
+| none | 913 to 1,004 MiB |
+| `GOMEMLIMIT=500MiB` | 516 to 537 MiB |
+
+The budget bounds live memory, but the collector lets garbage and pooled buffers multiply it. A node therefore also needs a Go memory limit well below its cap. Under this flood the bodies of 36 MB and more were almost always refused while the 1.2 MB ones continued: without a queue, a large request starves until the overload ends.
