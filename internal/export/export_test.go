@@ -312,21 +312,3 @@ func TestExportCommand(t *testing.T) {
 		t.Fatalf("exit code %d with the files %v: %s%s", exitCode, names, &stdout, &stderr)
 	}
 }
-
-// BenchmarkExport measures the holder alone: its rows come from memory.
-func BenchmarkExport(b *testing.B) {
-	rows := generateRows(b, workload.Config{Seed: 1, Mix: workload.Mix{Spans: 1}}, 2000)
-	for _, format := range []string{client.FormatParquet, client.FormatOTLPJSON} {
-		b.Run(format, func(b *testing.B) {
-			c := newTestCluster(b, rows)
-			var ready *client.Export
-			for b.Loop() {
-				ready = c.waitForState(c.createExport("traces", format, 0), client.ExportReady)
-				_, err := c.client.DeleteExport(context.Background(), ready.ID)
-				requireNoError(b, err)
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(rows)), "ns/row")
-			b.ReportMetric(float64(ready.SizeBytes)/float64(len(rows)), "B/row")
-		})
-	}
-}

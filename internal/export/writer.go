@@ -49,8 +49,7 @@ type bucket struct {
 	part      *part
 	partBytes int
 	// pending is not on disk yet, and is filtered when it is written.
-	pending      record.Batch
-	pendingBytes int
+	pending record.Batch
 	// pendingRules is the oldest rule version that the Subjects of pending come from.
 	pendingRules uint64
 	block        []byte
@@ -177,10 +176,9 @@ func (w *writer) addToBucket(ctx context.Context, b *bucket, rows []record.Row, 
 	}
 	defer b.lock.release()
 	for _, index := range indexes {
-		b.pending.Rows = append(b.pending.Rows, rows[index].Clone())
-		b.pendingBytes += query.MeasureRow(&rows[index])
+		b.pending.AppendCopy(&rows[index])
 		b.pendingRules = min(b.pendingRules, rules)
-		if len(b.pending.Rows) < min(blockRowCount, w.request.RowsPerPart) && b.pendingBytes < blockBytes {
+		if len(b.pending.Rows) < min(blockRowCount, w.request.RowsPerPart) && len(b.pending.Buffer) < blockBytes {
 			continue
 		}
 		if err := w.flushBlock(ctx, b); err != nil {
@@ -211,9 +209,11 @@ func (w *writer) flushBlock(ctx context.Context, b *bucket) error {
 	if err != nil {
 		return err
 	}
-	b.partBytes += b.pendingBytes
-	clear(b.pending.Rows)
-	b.pending.Rows, b.pendingBytes, b.pendingRules = b.pending.Rows[:0], 0, math.MaxUint64
+	b.partBytes += len(b.pending.Buffer)
+	if b.pending.Reset(); cap(b.pending.Buffer) > 2*blockBytes {
+		b.pending, b.block = record.Batch{}, nil
+	}
+	b.pendingRules = math.MaxUint64
 	if rowCount < 2*int64(w.request.RowsPerPart) && b.partBytes < maxPartBytes {
 		return nil
 	}

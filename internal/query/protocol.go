@@ -208,7 +208,7 @@ func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) er
 		for len(rows) > 0 {
 			rowCount := 0
 			for sizeBytes := 0; rowCount < len(rows) && sizeBytes < rowFrameBytes; rowCount++ {
-				sizeBytes += MeasureRow(&rows[rowCount])
+				sizeBytes += measureRow(&rows[rowCount])
 			}
 			frame = encodeRowFrame(frame, partition, rows[:rowCount])
 			if err := w.writeFrame(ctx, frame); err != nil {

@@ -64,8 +64,8 @@ func (r *partialResult) takeFailedTargets(targets []target) []target {
 // rowOverheadBytes approximates the size of a Row without its slices' content.
 const rowOverheadBytes = 64
 
-// MeasureRow approximates the memory of a copy of row, in bytes.
-func MeasureRow(row *record.Row) int {
+// measureRow approximates the memory of a copy of row, in bytes.
+func measureRow(row *record.Row) int {
 	return rowOverheadBytes + len(row.Resource) + len(row.Scope) + len(row.Name) + len(row.Attributes) + len(row.Body) + len(row.Rest)
 }
 
@@ -103,7 +103,7 @@ func (t *topRows) add(entry topEntry) {
 		return
 	}
 	if entry.row != nil {
-		t.sizeBytes += MeasureRow(entry.row)
+		t.sizeBytes += measureRow(entry.row)
 	}
 	t.entries = append(t.entries, entry)
 	heap.Fix(t, len(t.entries)-1)
@@ -142,7 +142,7 @@ func (t *topRows) Push(entry any)     { t.entries = append(t.entries, entry.(top
 func (t *topRows) Pop() any {
 	last := &t.entries[len(t.entries)-1]
 	if last.row != nil {
-		t.sizeBytes -= MeasureRow(last.row)
+		t.sizeBytes -= measureRow(last.row)
 	}
 	*last = topEntry{}
 	t.entries = t.entries[:len(t.entries)-1]

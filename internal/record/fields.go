@@ -85,14 +85,28 @@ func (r *Row) hasMarker(number int) bool {
 // Clone returns a copy of r that shares no memory with it.
 func (r *Row) Clone() Row {
 	clone := *r
-	buffer := make([]byte, 0, len(r.Resource)+len(r.Scope)+len(r.Name)+len(r.Attributes)+len(r.Body)+len(r.Rest))
-	for _, field := range [...]*[]byte{&clone.Resource, &clone.Scope, &clone.Name, &clone.Attributes, &clone.Body, &clone.Rest} {
+	clone.moveFields(make([]byte, 0, len(r.Resource)+len(r.Scope)+len(r.Name)+len(r.Attributes)+len(r.Body)+len(r.Rest)))
+	clone.Subjects = slices.Clone(r.Subjects)
+	return clone
+}
+
+// moveFields appends the byte slices of r to buffer, makes r alias those copies
+// and returns buffer.
+func (r *Row) moveFields(buffer []byte) []byte {
+	for _, field := range [...]*[]byte{&r.Resource, &r.Scope, &r.Name, &r.Attributes, &r.Body, &r.Rest} {
 		start := len(buffer)
 		buffer = append(buffer, *field...)
 		*field = SliceFrom(buffer, start)
 	}
-	clone.Subjects = slices.Clone(r.Subjects)
-	return clone
+	return buffer
+}
+
+// AppendCopy appends a copy of row that is backed by the buffers of b.
+func (b *Batch) AppendCopy(row *Row) {
+	b.Rows = append(b.Rows, *row)
+	copied, firstDigest := &b.Rows[len(b.Rows)-1], len(b.Digests)
+	b.Buffer, b.Digests = copied.moveFields(b.Buffer), append(b.Digests, row.Subjects...)
+	copied.Subjects = SliceFrom(b.Digests, firstDigest)
 }
 
 // SliceFrom returns buffer[start:] without spare capacity, or nil if that is empty.

@@ -62,7 +62,11 @@ func ConvertSelection(selection client.Selection) (query.Query, error) {
 		case json.Number:
 			result.Value, result.IsNumber = value.String(), true
 		case bool:
-			result.Value = strconv.FormatBool(value)
+			if result.Operator == query.Exists && !value {
+				result.Operator = query.NotExists
+			} else {
+				result.Value = strconv.FormatBool(value)
+			}
 		default:
 			if value != nil || (result.Operator != query.Exists && result.Operator != query.NotExists) {
 				return query.Query{}, status.Errorf(status.InvalidArgument, "filters[%d]: value must be a string, a number or a Boolean", index)
