@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -68,7 +69,11 @@ func auditBytes(data []byte, visitor AuditVisitor) {
 	a := &auditor{visitor: visitor}
 	p := &a.page
 	for column := range p.dictionaries {
-		p.dictionaries[column] = &stringList{spans: make([]span, maxDictionaryEntryCount)}
+		d, empty := &dictionary{blocks: make([]atomic.Pointer[dictionaryBlock], maxDictionaryEntryCount/dictionaryBlockSize)}, new(dictionaryBlock)
+		for block := range d.blocks {
+			d.blocks[block].Store(empty)
+		}
+		p.dictionaries[column] = d
 	}
 	forEachFrame(data, frameDictionary, func(payload, _ []byte) { a.auditDictionaryBlock(payload) })
 
@@ -102,19 +107,16 @@ func auditBytes(data []byte, visitor AuditVisitor) {
 }
 
 func (a *auditor) auditDictionaryBlock(payload []byte) {
-	var block dictionary
-	column, firstID, err := a.page.codec.readDictionaryBlock(payload, &block)
+	decoded, column, block, err := a.page.codec.decodeDictionaryBlock(payload)
 	if err != nil {
 		return
 	}
-	target := a.page.dictionaries[column]
-	for index := range block.spans {
-		value := block.get(uint32(index))
-		if len(value) == 0 || len(target.text) > maxTextBytes {
+	a.page.dictionaries[column].blocks[block].Store(decoded)
+	for index := range uint32(decoded.count) {
+		value := decoded.get(index)
+		if len(value) == 0 {
 			continue
 		}
-		target.text = append(target.text, value...)
-		target.spans[firstID+index] = span{uint32(len(target.text) - len(value)), uint32(len(target.text))}
 		// The scope of a data point has every field that another scope has.
 		a.row = record.Row{Signal: record.Metrics}
 		*[...]*[]byte{&a.row.Resource, &a.row.Scope, &a.row.Name}[column] = value

@@ -41,9 +41,6 @@ func (b *Builder) Reset() {
 	for index, signal := range record.Signals {
 		t := &b.tables[index]
 		*t = table{signal: signal, rows: t.rows[:0], text: t.text[:0], attributes: t.attributes[:0], subjects: t.subjects[:0]}
-		for column := range b.symbols {
-			t.dictionaries[column] = &b.symbols[column].stringList
-		}
 	}
 	for column := range b.symbols {
 		b.symbols[column].reset()
@@ -75,13 +72,13 @@ func (b *Builder) SizeBytes() int {
 // Add copies rows, which have Position, Subjects and a valid Signal.
 func (b *Builder) Add(rows []record.Row) {
 	var values [symbolColumnCount][]byte
-	var symbols [symbolColumnCount]uint32
+	symbols := [symbolColumnCount]uint32{inlineSymbol, inlineSymbol, inlineSymbol}
 	for index := range rows {
 		source := &rows[index]
 		for column, value := range [...][]byte{source.Resource, source.Scope, source.Name} {
 			// Rows of one resource or scope share its bytes, which saves the hash.
 			if len(value) != len(values[column]) || unsafe.SliceData(value) != unsafe.SliceData(values[column]) {
-				values[column], symbols[column] = value, b.symbols[column].intern(value)
+				values[column], symbols[column] = value, inlineSymbol|b.symbols[column].intern(value)
 			}
 		}
 		t := &b.tables[source.Signal-1]
@@ -92,6 +89,11 @@ func (b *Builder) Add(rows []record.Row) {
 			attributes: t.addAttributes(source.Attributes), body: t.addText(source.Body), rest: t.addText(source.Rest),
 			subjects: t.addSubjects(source.Subjects),
 		})
+	}
+	for index := range b.tables {
+		for column := range b.symbols {
+			b.tables[index].inlineSymbols[column] = b.symbols[column].stringList
+		}
 	}
 }
 

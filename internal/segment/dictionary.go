@@ -1,8 +1,7 @@
 package segment
 
 import (
-	"container/list"
-	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 )
@@ -11,29 +10,46 @@ const (
 	// The limits of one dictionary. A value beyond them is stored in its pages.
 	maxDictionaryBytes      = 4 << 20
 	maxDictionaryEntryCount = 1 << 17
-	maxDictionaryValueBytes = 8 << 10
-	// dictionaryBlockBytes is the decoded size of the unit that a scrub rewrites.
-	dictionaryBlockBytes = 16 << 10
-	candidateSlotCount   = 1 << 14
+	maxDictionaryValueBytes = 4 << 10
+	// Beyond unreservedDictionaryBytes, a value that only one subject uses is not admitted.
+	unreservedDictionaryBytes = maxDictionaryBytes / 4
+	// dictionaryBlockSize entries form the unit that is read and rewritten.
+	dictionaryBlockSize = 128
+	candidateSlotCount  = 1 << 14
 )
 
-// dictionary is the decoded dictionary of one symbol column. ID 0 is unused.
-type dictionary struct {
-	stringList
-	// witnesses holds for each ID the number of the first page that uses it.
-	witnesses []uint64
-	// blockStarts holds the first ID of each block, then the number of IDs.
-	blockStarts []uint32
+// dictionaryBlock holds the entries from a multiple of dictionaryBlockSize on.
+// ID 0, an erased entry and the IDs after the last entry are empty.
+type dictionaryBlock struct {
+	text  []byte
+	spans [dictionaryBlockSize]span
+	// witnesses holds for each entry the number of the first page that uses it.
+	witnesses [dictionaryBlockSize]uint32
+	count     int
 }
 
-func (d *dictionary) getSizeBytes() int64 {
-	return int64(cap(d.text) + 8*cap(d.spans) + 8*cap(d.witnesses))
+func (b *dictionaryBlock) get(id uint32) []byte {
+	s := b.spans[id%dictionaryBlockSize]
+	return b.text[s.start:s.end:s.end]
 }
+
+// dictionary holds the blocks of one symbol column that have been read.
+type dictionary struct {
+	blocks      []atomic.Pointer[dictionaryBlock]
+	loadedCount atomic.Int64
+	// sizeBytes is the size with all blocks.
+	sizeBytes int64
+}
+
+func (d *dictionary) getIDLimit() int { return len(d.blocks) * dictionaryBlockSize }
+
+// get returns the value of id, whose block must be loaded.
+func (d *dictionary) get(id uint32) []byte { return d.blocks[id/dictionaryBlockSize].Load().get(id) }
 
 // dictionaryBuilder assigns the dictionary IDs of one symbol column.
 type dictionaryBuilder struct {
 	values    interner
-	witnesses []uint64
+	witnesses []uint32
 	// candidates remembers values that only one subject has used, as the high
 	// half of their hash and the low half of the fingerprint of that subject.
 	candidates [candidateSlotCount]uint64
@@ -45,18 +61,22 @@ func (b *dictionaryBuilder) reset() {
 	clear(b.candidates[:])
 }
 
-// admit returns the ID of value, which a row with subjects uses in pageNumber,
-// or 0 if the page must store it. A value that only one subject uses, such as
-// the resource of a phone, stays in the page with the rows of that subject.
-func (b *dictionaryBuilder) admit(value []byte, subjects []uint64, pageNumber int) uint32 {
+// admit returns the ID of value, which a row with subjects uses in pageNumber, or
+// 0 if the page must store it. If isDistinct, value is known to have no ID yet.
+// Values that only one subject uses, such as the resources of phones, can fill
+// only a part of the dictionary.
+func (b *dictionaryBuilder) admit(value []byte, isDistinct bool, subjects []uint64, pageNumber int) uint32 {
 	if len(value) == 0 || len(value) > maxDictionaryValueBytes {
 		return 0
 	}
-	id, hash := b.values.find(value)
+	var id, hash uint32
+	if !isDistinct {
+		id, hash = b.values.find(value)
+	}
 	if id != 0 || len(b.values.text) >= maxDictionaryBytes || len(b.values.spans) >= maxDictionaryEntryCount {
 		return id
 	}
-	if len(subjects) > 0 {
+	if len(subjects) > 0 && len(b.values.text) >= unreservedDictionaryBytes {
 		valueHash := xxh3.Hash(value)
 		slot, candidate := &b.candidates[valueHash%candidateSlotCount], valueHash>>32<<32|uint64(uint32(subjects[0]))
 		if *slot>>32 != candidate>>32 || *slot == candidate {
@@ -64,131 +84,100 @@ func (b *dictionaryBuilder) admit(value []byte, subjects []uint64, pageNumber in
 			return 0
 		}
 	}
-	b.witnesses = append(b.witnesses, uint64(pageNumber))
+	b.witnesses = append(b.witnesses, uint32(pageNumber))
+	if isDistinct {
+		return b.values.add(value)
+	}
 	return b.values.insert(value, hash)
 }
 
-// appendDictionaryBlock appends a frame with the entries from firstID on, whose
-// spans are adjacent in text.
-func (c *columnCodec) appendDictionaryBlock(dst []byte, column, firstID int, text []byte, spans []span, witnesses []uint64) []byte {
+// appendDictionaryBlock appends a frame with the entries of a block, whose spans
+// are adjacent in text.
+func (c *columnCodec) appendDictionaryBlock(dst []byte, column, block int, text []byte, spans []span, witnesses []uint32) []byte {
+	c.references = c.references[:0]
+	for _, witness := range witnesses {
+		c.references = append(c.references, uint64(witness))
+	}
 	start := len(dst)
-	dst = appendCount(appendCount(beginFrame(dst, frameDictionary), column), firstID)
-	dst = appendIntegers(c.appendStrings(dst, text, spans), witnesses)
+	dst = appendCount(appendCount(beginFrame(dst, frameDictionary), column), block)
+	dst = appendIntegers(c.appendStrings(dst, text, spans), c.references)
 	endFrame(dst[start:])
 	return dst
 }
 
-// readDictionaryBlock appends the entries of a block to target.
-func (c *columnCodec) readDictionaryBlock(payload []byte, target *dictionary) (column, firstID int, err error) {
+func (c *columnCodec) decodeDictionaryBlock(payload []byte) (decoded *dictionaryBlock, column, block int, err error) {
 	d := decoder{data: payload}
-	column, firstID = d.readCount(symbolColumnCount-1), d.readCount(maxDictionaryEntryCount)
-	previousCount := len(target.spans)
-	c.readStrings(&d, &target.stringList, maxDictionaryEntryCount-firstID)
-	c.references = d.readIntegers(c.references, len(target.spans)-previousCount)
-	if d.failed || len(target.text) > 2*maxDictionaryBytes {
-		return 0, 0, newCorruptionError("invalid dictionary block")
+	column, block = d.readCount(symbolColumnCount-1), d.readCount(maxDictionaryEntryCount/dictionaryBlockSize-1)
+	decoded = new(dictionaryBlock)
+	list := stringList{spans: decoded.spans[:0]}
+	c.readStrings(&d, &list, dictionaryBlockSize)
+	decoded.text, decoded.count = list.text, len(list.spans)
+	if c.references = d.readIntegers(c.references, decoded.count); d.failed {
+		return nil, 0, 0, newCorruptionError("invalid dictionary block")
 	}
-	target.witnesses = append(target.witnesses, c.references...)
-	return column, firstID, nil
+	for index, witness := range c.references {
+		decoded.witnesses[index] = uint32(witness)
+	}
+	return decoded, column, block, nil
 }
 
-// readDictionary reads all blocks of a dictionary. The caller holds the read lock.
-func (f *File) readDictionary(column int) (*dictionary, error) {
-	reader := acquireBlockReader()
-	defer releaseBlockReader(reader)
-	blocks := f.Header().Dictionaries[column]
-	loaded := &dictionary{stringList: stringList{spans: []span{{}}}, witnesses: []uint64{0}, blockStarts: []uint32{1}}
-	loaded.text = make([]byte, 0, min(int(blocks.Count)*(dictionaryBlockBytes+256), maxDictionaryBytes))
-	for block := range blocks.Count {
-		payload, _, err := f.readBlock(reader, blocks, frameDictionary, block)
-		if err != nil {
-			return nil, err
-		}
-		storedColumn, firstID, err := reader.columns.readDictionaryBlock(payload, loaded)
-		if err != nil {
-			return nil, err
-		}
-		if storedColumn != column || uint32(firstID) != loaded.blockStarts[block] {
-			return nil, newCorruptionError("block %d of dictionary %d starts at ID %d", block, column, firstID)
-		}
-		loaded.blockStarts = append(loaded.blockStarts, uint32(len(loaded.spans)))
-	}
-	return loaded, nil
+// The methods below require the read lock.
+
+func (f *File) newDictionary(column int) *dictionary {
+	header := f.Header()
+	return &dictionary{blocks: make([]atomic.Pointer[dictionaryBlock], header.Dictionaries[column].Count), sizeBytes: int64(header.DictionaryBytes[column]) + 256}
 }
 
-// getDictionary is readDictionary through the cache.
-func (f *File) getDictionary(column int) (*dictionary, error) {
+// getDictionary returns the shared dictionary of column. A patch discards it.
+func (f *File) getDictionary(column int) *dictionary {
 	key := cacheKey{f, column}
 	if cached := f.cache.get(key); cached != nil {
-		return cached, nil
+		return cached
 	}
-	loaded, err := f.readDictionary(column)
+	return f.cache.add(key, f.newDictionary(column))
+}
+
+// loadDictionaryBlock returns a block of d, the dictionary of column, and reads it if necessary.
+func (f *File) loadDictionaryBlock(d *dictionary, column int, block uint32) (*dictionaryBlock, error) {
+	if loaded := d.blocks[block].Load(); loaded != nil {
+		return loaded, nil
+	}
+	reader := acquireBlockReader()
+	defer releaseBlockReader(reader)
+	payload, _, err := f.readBlock(reader, f.Header().Dictionaries[column], frameDictionary, block)
 	if err != nil {
 		return nil, err
 	}
-	return f.cache.add(key, loaded), nil
-}
-
-// Cache keeps the most recently used dictionaries of many files.
-type Cache struct {
-	mutex                    sync.Mutex
-	capacityBytes, sizeBytes int64
-	elements                 map[cacheKey]*list.Element
-	recency                  list.List
-}
-
-type cacheKey struct {
-	file   *File
-	column int
-}
-
-type cacheEntry struct {
-	key   cacheKey
-	value *dictionary
-}
-
-// NewCache returns a Cache that holds at most capacityBytes.
-func NewCache(capacityBytes int64) *Cache {
-	return &Cache{capacityBytes: capacityBytes, elements: map[cacheKey]*list.Element{}}
-}
-
-func (c *Cache) get(key cacheKey) *dictionary {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	element := c.elements[key]
-	if element == nil {
-		return nil
+	loaded, storedColumn, storedBlock, err := reader.columns.decodeDictionaryBlock(payload)
+	if err != nil {
+		return nil, err
 	}
-	c.recency.MoveToFront(element)
-	return element.Value.(cacheEntry).value
-}
-
-// add stores value and returns it, or the value that another caller stored first.
-func (c *Cache) add(key cacheKey, value *dictionary) *dictionary {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if element := c.elements[key]; element != nil {
-		return element.Value.(cacheEntry).value
+	if storedColumn != column || uint32(storedBlock) != block {
+		return nil, newCorruptionError("block %d of dictionary %d is not the referenced one", block, column)
 	}
-	c.elements[key] = c.recency.PushFront(cacheEntry{key, value})
-	for c.sizeBytes += value.getSizeBytes(); c.sizeBytes > c.capacityBytes; {
-		c.removeElement(c.recency.Back())
+	if d.blocks[block].CompareAndSwap(nil, loaded) {
+		d.loadedCount.Add(1)
 	}
-	return value
+	return d.blocks[block].Load(), nil
 }
 
-func (c *Cache) removeElement(element *list.Element) {
-	entry := c.recency.Remove(element).(cacheEntry)
-	c.sizeBytes -= entry.value.getSizeBytes()
-	delete(c.elements, entry.key)
-}
-
-func (c *Cache) removeFile(file *File) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for column := range symbolColumnCount {
-		if element := c.elements[cacheKey{file, column}]; element != nil {
-			c.removeElement(element)
+// decodeRows decodes columns of the loaded page p, and reads the dictionary blocks
+// that the rows with the indexes selected use in them.
+func (f *File) decodeRows(p *page, columns Columns, selected []uint16) error {
+	if err := f.decodePage(p, columns); err != nil || len(selected) == 0 {
+		return err
+	}
+	for column, d := range p.dictionaries {
+		if columns&(1<<column) == 0 || d.loadedCount.Load() == int64(len(d.blocks)) {
+			continue
+		}
+		for _, index := range selected {
+			if id := p.rows[index].symbols[column]; id&inlineSymbol == 0 && d.blocks[id/dictionaryBlockSize].Load() == nil {
+				if _, err := f.loadDictionaryBlock(d, column, id/dictionaryBlockSize); err != nil {
+					return err
+				}
+			}
 		}
 	}
+	return nil
 }

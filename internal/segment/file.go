@@ -230,7 +230,7 @@ func (p *page) parseDetail(frame []byte) error {
 }
 
 // decodePage decodes columns of the loaded page p, after it has read the detail
-// frame and the dictionaries that they need.
+// frame if they need it. It reads no dictionary block.
 func (f *File) decodePage(p *page, columns Columns) error {
 	if len(p.rows) == 0 {
 		return nil
@@ -246,11 +246,7 @@ func (f *File) decodePage(p *page, columns Columns) error {
 	}
 	for column := range symbolColumnCount {
 		if columns&^p.decoded&(1<<column) != 0 {
-			loaded, err := f.getDictionary(column)
-			if err != nil {
-				return err
-			}
-			p.dictionaries[column] = &loaded.stringList
+			p.dictionaries[column] = f.getDictionary(column)
 		}
 	}
 	return p.decode(columns)

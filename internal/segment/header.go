@@ -65,8 +65,8 @@ type Header struct {
 	Metadata
 	// SizeBytes is the end of the last extent.
 	SizeBytes int64
-	// DictionaryBytes is the decoded size of the dictionaries at creation.
-	DictionaryBytes int64
+	// DictionaryBytes is the decoded size of each dictionary at creation, in whole KiB.
+	DictionaryBytes [symbolColumnCount]uint32
 	// IndexKeyCheck is the trace hash of the zero ID, which identifies the index key.
 	IndexKeyCheck uint32
 	// TraceShift is the number of low bits that are zero in each trace fingerprint.
@@ -79,7 +79,7 @@ type Header struct {
 }
 
 // headerBytes is the encoded size of a Header with its frame.
-const headerBytes = frameHeaderBytes + 44 + 24 + 3*32 + 6*12
+const headerBytes = frameHeaderBytes + 44 + 28 + 3*32 + 6*12
 
 // RowCount returns the number of rows of all signals.
 func (h *Header) RowCount() int64 {
@@ -120,7 +120,7 @@ func (h *Header) validate(fileBytes int64) error {
 		h.Pages.Count <= maxPageCount && fits(h.Pages, pageEntryBytes) &&
 		fits(h.SubjectIndex, blockEntryBytes) && fits(h.TraceIndex, blockEntryBytes)
 	for _, table := range h.Dictionaries {
-		isValid = isValid && fits(table, blockEntryBytes)
+		isValid = isValid && table.Count <= maxDictionaryEntryCount/dictionaryBlockSize && fits(table, blockEntryBytes)
 	}
 	for _, summary := range h.Signals {
 		isValid = isValid && summary.FirstPage <= summary.EndPage && summary.EndPage <= h.Pages.Count

@@ -39,13 +39,14 @@ func (in *mergeInput) open() error {
 	f := in.file
 	err := f.withSharedLock(func() error {
 		for column := range symbolColumnCount {
-			loaded, err := f.readDictionary(column)
-			if err != nil {
-				return err
+			d := f.newDictionary(column)
+			for block := range uint32(len(d.blocks)) {
+				if _, err := f.loadDictionaryBlock(d, column, block); err != nil {
+					return err
+				}
 			}
-			in.page.dictionaries[column] = &loaded.stringList
+			in.page.dictionaries[column], in.remap.ids[column] = d, make([]uint32, d.getIDLimit())
 		}
-		in.remap.reset(&in.page.table)
 		return f.forEachPageEntry(0, f.Header().Pages.Count, func(number uint32, entry *pageEntry) {
 			pages := &in.anonymousPages[entry.signal-1]
 			if entry.flags&flagHasSubjects != 0 {

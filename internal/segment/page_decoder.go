@@ -192,19 +192,21 @@ func (p *page) readByRun(d *decoder) []uint64 {
 }
 
 func (p *page) decodeSymbols(d *decoder, column int) {
-	entryCount := uint64(len(p.dictionaries[column].spans))
+	entryCount := uint64(p.dictionaries[column].getIDLimit())
 	inlineCount := 0
 	rows := p.rows
 	for index, id := range p.readByRow(d) {
-		if id >= entryCount {
-			d.fail()
-		} else if id == 0 {
+		if id == 0 {
 			id = inlineSymbol | uint64(inlineCount)
 			inlineCount++
+		} else if id >= entryCount {
+			d.fail()
 		}
 		rows[index].symbols[column] = uint32(id)
 	}
-	p.inlineSymbols[column] = p.codec.readStringColumn(d, &p.text, p.inlineSymbols[column], inlineCount)
+	inline := &p.inlineSymbols[column]
+	inline.text = inline.text[:0]
+	inline.spans = p.codec.readStringColumn(d, &inline.text, inline.spans, inlineCount)
 }
 
 func (p *page) decodeSubjects(d *decoder) {

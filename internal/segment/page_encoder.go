@@ -118,15 +118,6 @@ func (e *pageEncoder) addString(column *stringEncoder, value []byte) (isNew bool
 	return isNew
 }
 
-// addSymbol appends id to a symbol column, or the value of symbol if id is 0.
-func (e *pageEncoder) addSymbol(column int, id uint32, t *table, symbol uint32) {
-	encoder := &e.symbols[column]
-	encoder.ids = append(encoder.ids, uint64(id))
-	if id == 0 {
-		e.addString(&encoder.inline, t.getSymbol(column, symbol))
-	}
-}
-
 // addRow appends r, except for its symbols.
 func (e *pageEncoder) addRow(t *table, r *row) {
 	hasNewSubjects := e.addSubjects(t.getSubjects(r))

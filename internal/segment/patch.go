@@ -33,10 +33,12 @@ func (w write) getLength() int { return len(w.data) + w.zeroCount }
 
 func applyWrites(file io.WriterAt, writes []write) error {
 	for _, w := range writes {
-		padded := make([]byte, w.getLength())
-		copy(padded, w.data)
-		if _, err := file.WriteAt(padded, w.offset); err != nil {
-			return err
+		for start := 0; start < w.getLength(); start += maxChunkBytes {
+			padded := make([]byte, min(w.getLength()-start, maxChunkBytes))
+			copy(padded, w.data[min(start, len(w.data)):])
+			if _, err := file.WriteAt(padded, w.offset+int64(start)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -72,10 +72,10 @@ func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, pre
 		return nil, err
 	}
 	retained := selected[:0]
-	for _, index := range selected {
+	for position, index := range selected {
 		isMatch := predicate.isCandidate(&p.table, &p.rows[index])
 		if isMatch {
-			err := f.decodePage(p, everyColumn)
+			err := f.decodeRows(p, everyColumn, selected[position:position+1])
 			if err == nil {
 				isMatch, err = e.confirm(predicate, &p.table, &p.rows[index])
 			}

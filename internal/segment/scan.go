@@ -163,7 +163,7 @@ func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, 
 	if attributeKeys != nil && !p.entry.attributeKeys.canContainAny(s.attributeKeys) {
 		columns &^= ColumnAttributes
 	}
-	if err := s.file.decodePage(p, columns|columnTime|columnPosition); err != nil {
+	if err := s.file.decodeRows(p, columns|columnTime|columnPosition, selected); err != nil {
 		return nil, err
 	}
 	if buffer.columns&^columns != 0 {
@@ -183,7 +183,7 @@ func (s *Scan) selectRows(buffer *PageBuffer) (selected []uint16, err error) {
 	selected = buffer.selected
 	isDecoded := func(column Columns) bool {
 		if err == nil && len(selected) > 0 {
-			err = f.decodePage(p, column)
+			err = f.decodeRows(p, column, selected)
 		}
 		return err == nil && len(selected) > 0
 	}
@@ -248,7 +248,7 @@ const (
 
 func (filter *symbolFilter) retainRows(p *page, selected []uint16) []uint16 {
 	column := filter.column
-	filter.allocate.Do(func() { filter.results = make([]atomic.Uint32, len(p.dictionaries[column].spans)/16+1) })
+	filter.allocate.Do(func() { filter.results = make([]atomic.Uint32, p.dictionaries[column].getIDLimit()/16) })
 	retained := selected[:0]
 	for _, index := range selected {
 		symbol := p.rows[index].symbols[column]
@@ -278,12 +278,14 @@ func (f *File) ForEachRow(visit func(row *record.Row, fingerprints []uint64) err
 	var p page
 	var decoded record.Row
 	var arena []byte
+	var selected []uint16
 	for number := range f.Header().Pages.Count {
 		err := f.withSharedLock(func() error {
 			if err := f.loadPage(&p, number, everyColumn); err != nil {
 				return err
 			}
-			return f.decodePage(&p, everyColumn)
+			selected = selectAll(selected, &p)
+			return f.decodeRows(&p, everyColumn, selected)
 		})
 		for index := 0; err == nil && index < len(p.rows); index++ {
 			arena = p.fillRow(&decoded, &p.rows[index], AllColumns, nil, arena[:0])

@@ -1,8 +1,8 @@
 package segment
 
 import (
-	"maps"
 	"slices"
+	"sync"
 
 	"github.com/torvik/tombline/internal/record"
 )
@@ -31,7 +31,12 @@ func (s *Scrub) IsDone() bool { return len(s.pages) == 0 }
 // that removes their matching rows, or nil if there are none. The patch must be
 // applied before the next call.
 func (s *Scrub) PlanPatch(maxPageCount int) (*Patch, error) {
-	planner := &patchPlanner{file: s.file, patch: &Patch{header: *s.file.Header()}, replaced: map[uint32]*replacedPage{}}
+	planner := plannerPool.Get().(*patchPlanner)
+	defer func() {
+		planner.plan = plan{}
+		plannerPool.Put(planner)
+	}()
+	planner.plan = plan{file: s.file, patch: &Patch{header: *s.file.Header()}, replaced: map[uint32]*replacedPage{}}
 	count := min(maxPageCount, len(s.pages))
 	err := s.file.withSharedLock(func() error {
 		for _, number := range s.pages[:count] {
@@ -56,25 +61,33 @@ func (s *Scrub) PlanPatch(maxPageCount int) (*Patch, error) {
 // replacedPage is the state of a page after the patch.
 type replacedPage struct {
 	entry pageEntry
-	// symbolIDs holds the sorted dictionary IDs that the page uses.
+	// symbolIDs holds the dictionary ID of each row.
 	symbolIDs [symbolColumnCount][]uint64
 }
 
-// patchPlanner computes one Patch under the read lock.
-type patchPlanner struct {
+// plan is the state of one patch in the making.
+type plan struct {
 	file     *File
 	patch    *Patch
 	replaced map[uint32]*replacedPage
 	// obsoleteEntries holds the subject index entries that lose their last row.
 	obsoleteEntries []uint64
+	// orphans holds the dictionary IDs that their witness pages no longer use.
+	orphans [symbolColumnCount][]uint32
 	// isTimeBoundRemoved is true if a time bound in the header came from a removed row.
 	isTimeBoundRemoved bool
+}
 
+// patchPlanner computes one Patch under the read lock.
+type patchPlanner struct {
+	plan
 	page      page
 	encoder   pageEncoder
 	evaluator predicateEvaluator
 	selected  []uint16
 }
+
+var plannerPool = sync.Pool{New: func() any { return new(patchPlanner) }}
 
 func sortDistinct(values []uint64) []uint64 {
 	return slices.Compact(slices.Sorted(slices.Values(values)))
@@ -94,18 +107,32 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 	for _, index := range retained {
 		r := &p.rows[index]
 		for column, symbol := range r.symbols {
+			encoder := &e.symbols[column]
 			if symbol&inlineSymbol != 0 {
-				e.addSymbol(column, 0, &p.table, symbol)
-			} else {
-				e.addSymbol(column, symbol, &p.table, symbol)
+				e.addString(&encoder.inline, p.getSymbol(column, symbol))
+				symbol = 0
 			}
+			encoder.ids = append(encoder.ids, uint64(symbol))
 		}
 		e.addRow(&p.table, r)
 	}
 	replacement := &replacedPage{}
 	n.replaced[number] = replacement
 	for column := range e.symbols {
-		replacement.symbolIDs[column] = sortDistinct(e.symbols[column].ids)
+		replacement.symbolIDs[column] = slices.Clone(e.symbols[column].ids)
+	}
+	for index := range p.rows {
+		if len(retained) > 0 && int(retained[0]) == index {
+			retained = retained[1:]
+			continue
+		}
+		// Confirming the row has loaded the dictionary blocks that it uses.
+		for column, id := range p.rows[index].symbols {
+			if id&inlineSymbol == 0 && p.dictionaries[column].blocks[id/dictionaryBlockSize].Load().witnesses[id%dictionaryBlockSize] == number &&
+				!slices.Contains(replacement.symbolIDs[column], uint64(id)) {
+				n.orphans[column] = append(n.orphans[column], id)
+			}
+		}
 	}
 	retainedSubjects := sortDistinct(e.subjects)
 	for _, fingerprint := range sortDistinct(p.subjects) {
@@ -114,7 +141,7 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 		}
 	}
 	var frames []byte
-	if len(retained) > 0 {
+	if e.getRowCount() > 0 {
 		frames = e.finish()
 		replacement.entry = e.entry
 	}
@@ -123,7 +150,7 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 	offset := patch.header.Pages.getEntryOffset(number, pageEntryBytes)
 	patch.overwrites = append(patch.overwrites, write{offset: offset, data: appendPageEntry(nil, entry, offset)})
 
-	removedCount, summary := len(p.rows)-len(retained), &patch.header.Signals[p.signal-1]
+	removedCount, summary := len(p.rows)-e.getRowCount(), &patch.header.Signals[p.signal-1]
 	patch.RemovedRowCount += removedCount
 	summary.RowCount -= uint64(removedCount)
 	if p.entry.minTime == summary.MinTime && entry.minTime != summary.MinTime || p.entry.maxTime == summary.MaxTime && entry.maxTime != summary.MaxTime || summary.RowCount == 0 {
@@ -187,81 +214,75 @@ func (n *patchPlanner) updateSubjectIndex(reader *blockReader) error {
 	return nil
 }
 
-// updateDictionary gives each entry that its witness page no longer uses a new
-// witness, and blanks it if no page uses it.
+// updateDictionary gives each orphan a new witness, or blanks it if no page uses it.
 func (n *patchPlanner) updateDictionary(reader *blockReader, column int) error {
-	current, err := n.file.getDictionary(column)
-	if err != nil {
-		return err
-	}
-	orphans := map[uint64]bool{}
-	firstPage := n.patch.header.Pages.Count
-	for id, witness := range current.witnesses {
-		if replacement := n.replaced[uint32(witness)]; replacement != nil && current.spans[id].length() > 0 {
-			if _, isUsed := slices.BinarySearch(replacement.symbolIDs[column], uint64(id)); !isUsed {
-				orphans[uint64(id)], firstPage = true, min(firstPage, uint32(witness))
-			}
-		}
-	}
-	if len(orphans) == 0 {
+	if len(n.orphans[column]) == 0 {
 		return nil
 	}
-	changedIDs, witnesses := slices.Sorted(maps.Keys(orphans)), slices.Clone(current.witnesses)
-	if err := n.findWitnesses(column, firstPage, orphans, witnesses); err != nil {
-		return err
-	}
-	blocks := n.patch.header.Dictionaries[column]
-	for block := range blocks.Count {
-		first, end := current.blockStarts[block], current.blockStarts[block+1]
-		if index, _ := slices.BinarySearch(changedIDs, uint64(first)); index == len(changedIDs) || changedIDs[index] >= uint64(end) {
-			continue
-		}
-		var values stringList
-		for id := first; id < end; id++ {
-			start := uint32(len(values.text))
-			if orphans[uint64(id)] {
-				witnesses[id] = 0
-			} else {
-				values.text = append(values.text, current.get(id)...)
+	current, blocks := n.file.getDictionary(column), n.patch.header.Dictionaries[column]
+	// changed holds a copy of each block with an orphan.
+	changed := make([]*dictionaryBlock, len(current.blocks))
+	isOrphan := make([]bool, current.getIDLimit())
+	orphanCount, firstPage := 0, n.patch.header.Pages.Count
+	for _, id := range n.orphans[column] {
+		block := id / dictionaryBlockSize
+		if changed[block] == nil {
+			loaded, err := n.file.loadDictionaryBlock(current, column, block)
+			if err != nil {
+				return err
 			}
-			values.spans = append(values.spans, span{start, uint32(len(values.text))})
+			changed[block] = new(*loaded)
 		}
-		location, err := n.file.readBlockEntry(reader, blocks, block)
+		if !isOrphan[id] {
+			isOrphan[id], orphanCount, firstPage = true, orphanCount+1, min(firstPage, changed[block].witnesses[id%dictionaryBlockSize])
+		}
+	}
+	for number := firstPage; number < n.patch.header.Pages.Count && orphanCount > 0; number++ {
+		ids, err := n.readSymbolIDs(number, column)
 		if err != nil {
 			return err
 		}
-		n.patch.replaceBlock(blocks, block, location, reader.columns.appendDictionaryBlock(nil, column, int(first), values.text, values.spans, witnesses[first:end]))
+		for _, id := range ids {
+			if id < uint64(len(isOrphan)) && isOrphan[id] {
+				changed[id/dictionaryBlockSize].witnesses[id%dictionaryBlockSize], isOrphan[id] = number, false
+				orphanCount--
+			}
+		}
+	}
+	for block, entries := range changed {
+		if entries == nil {
+			continue
+		}
+		var values stringList
+		for index := range entries.count {
+			value := entries.get(uint32(index))
+			if isOrphan[block*dictionaryBlockSize+index] {
+				value, entries.witnesses[index] = nil, 0
+			}
+			values.add(value)
+		}
+		location, err := n.file.readBlockEntry(reader, blocks, uint32(block))
+		if err != nil {
+			return err
+		}
+		frame := reader.columns.appendDictionaryBlock(nil, column, block, values.text, values.spans, entries.witnesses[:entries.count])
+		n.patch.replaceBlock(blocks, uint32(block), location, frame)
 	}
 	return nil
 }
 
-// findWitnesses searches the pages from firstPage on for the IDs in orphans. It
-// moves each ID that it finds from orphans to witnesses.
-func (n *patchPlanner) findWitnesses(column int, firstPage uint32, orphans map[uint64]bool, witnesses []uint64) error {
-	p := &n.page
-	isOrphan := make([]bool, len(witnesses))
-	for id := range orphans {
-		isOrphan[id] = true
+// readSymbolIDs returns the dictionary ID of each row of a page as of after the patch.
+func (n *patchPlanner) readSymbolIDs(number uint32, column int) ([]uint64, error) {
+	if replacement := n.replaced[number]; replacement != nil {
+		return replacement.symbolIDs[column], nil
 	}
-	for number := firstPage; number < n.patch.header.Pages.Count && len(orphans) > 0; number++ {
-		var ids []uint64
-		if replacement := n.replaced[number]; replacement != nil {
-			ids = replacement.symbolIDs[column]
-		} else {
-			if err := n.file.loadPage(p, number, 0); err != nil {
-				return err
-			}
-			d := decoder{data: p.columns[column]}
-			if ids = p.readByRow(&d); d.failed {
-				return newCorruptionError("invalid column %d in page %d", column, number)
-			}
-		}
-		for _, id := range ids {
-			if id < uint64(len(isOrphan)) && isOrphan[id] {
-				witnesses[id], isOrphan[id] = uint64(number), false
-				delete(orphans, id)
-			}
-		}
+	if err := n.file.loadPage(&n.page, number, 0); err != nil {
+		return nil, err
 	}
-	return nil
+	d := decoder{data: n.page.columns[column]}
+	ids := n.page.readByRow(&d)
+	if d.failed {
+		return nil, newCorruptionError("invalid column %d in page %d", column, number)
+	}
+	return ids, nil
 }

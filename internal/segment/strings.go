@@ -25,6 +25,14 @@ func (l *stringList) get(index uint32) []byte {
 	return l.text[s.start:s.end:s.end]
 }
 
+// add appends value and returns its index.
+func (l *stringList) add(value []byte) uint32 {
+	start := uint32(len(l.text))
+	l.text = append(l.text, value...)
+	l.spans = append(l.spans, span{start, uint32(len(l.text))})
+	return uint32(len(l.spans) - 1)
+}
+
 // interner is a stringList without duplicates. Index 0 is the empty string.
 // Call reset before the first use.
 type interner struct {
@@ -57,9 +65,7 @@ func (t *interner) find(value []byte) (index, hash uint32) {
 
 // insert adds value, which find has not found, and returns its index.
 func (t *interner) insert(value []byte, hash uint32) uint32 {
-	index, start := uint32(len(t.spans)), uint32(len(t.text))
-	t.text = append(t.text, value...)
-	t.spans = append(t.spans, span{start, uint32(len(t.text))})
+	index := t.add(value)
 	if 3*len(t.spans) > len(t.slots) {
 		previous := t.slots
 		t.slots = make([]uint64, 2*len(previous))

@@ -67,8 +67,8 @@ type table struct {
 	attributes []span
 	// subjects holds the fingerprints of each Row.Subjects.
 	subjects      []uint64
-	inlineSymbols [symbolColumnCount][]span
-	dictionaries  [symbolColumnCount]*stringList
+	inlineSymbols [symbolColumnCount]stringList
+	dictionaries  [symbolColumnCount]*dictionary
 }
 
 func (t *table) getText(s span) []byte { return t.text[s.start:s.end:s.end] }
@@ -81,7 +81,7 @@ func (t *table) getAttributes(r *row) []span {
 
 func (t *table) getSymbol(column int, symbol uint32) []byte {
 	if symbol&inlineSymbol != 0 {
-		return t.getText(t.inlineSymbols[column][symbol&^inlineSymbol])
+		return t.inlineSymbols[column].get(symbol &^ inlineSymbol)
 	}
 	return t.dictionaries[column].get(symbol)
 }

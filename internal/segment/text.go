@@ -15,8 +15,9 @@ const (
 
 const (
 	minCompressedTextBytes = 48
-	// minHuffmanBytes is the size below which the table costs more than it saves.
-	minHuffmanBytes = 256
+	// minHuffmanBytes is the size below which building the table costs more CPU
+	// time than the few saved bytes are worth.
+	minHuffmanBytes = 2048
 )
 
 // textCodec compresses with MinLZ, then entropy-codes the result. Unlike a zstd

@@ -47,14 +47,14 @@ type Writer struct {
 	prefetchSum uint64
 }
 
-// symbolRemap maps the dictionary IDs of an input to those of the output; 0 is unknown.
-type symbolRemap [symbolColumnCount][]uint32
-
-func (m *symbolRemap) reset(t *table) {
-	for column := range m {
-		m[column] = resize(m[column], len(t.dictionaries[column].spans))
-		clear(m[column])
-	}
+// symbolRemap maps the symbols of an input to the dictionary IDs of the output.
+type symbolRemap struct {
+	// ids is indexed by symbol ^ kind; 0 is unknown. kind is 0 for the dictionary
+	// IDs of a file, and inlineSymbol for the symbols of a Builder.
+	ids  [symbolColumnCount][]uint32
+	kind uint32
+	// isOnlyInput is true if the symbols are distinct and the output has no others.
+	isOnlyInput bool
 }
 
 var writerPool = sync.Pool{New: func() any { return new(Writer) }}
@@ -91,7 +91,12 @@ func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
 	if err := b.checkLimits(); err != nil {
 		return err
 	}
-	w.remap.reset(&b.tables[0])
+	// A later Builder may give a value a second ID, which only costs space.
+	w.remap.kind, w.remap.isOnlyInput = inlineSymbol, len(w.pages) == 0
+	for column := range w.remap.ids {
+		w.remap.ids[column] = resize(w.remap.ids[column], len(b.symbols[column].spans))
+		clear(w.remap.ids[column])
+	}
 	var evaluator predicateEvaluator
 	for tableIndex := range b.tables {
 		t := &b.tables[tableIndex]
@@ -163,21 +168,22 @@ func (w *Writer) addRow(t *table, r *row, key uint64, remap *symbolRemap) {
 
 func (w *Writer) addSymbols(t *table, r *row, remap *symbolRemap) {
 	for column, symbol := range r.symbols {
-		var id uint32
-		if symbol&inlineSymbol == 0 {
-			id = remap[column][symbol]
+		var unmapped uint32
+		id, encoder := &unmapped, &w.encoder.symbols[column]
+		if index := symbol ^ remap.kind; index < inlineSymbol {
+			id = &remap.ids[column][index]
 		}
-		if id == 0 {
+		if *id == 0 {
+			value := t.getSymbol(column, symbol)
 			var subjects []uint64
 			if r.subjects.length() > 0 {
 				subjects = t.getSubjects(r)
 			}
-			id = w.dictionaries[column].admit(t.getSymbol(column, symbol), subjects, len(w.pages))
-			if symbol&inlineSymbol == 0 {
-				remap[column][symbol] = id
+			if *id = w.dictionaries[column].admit(value, remap.isOnlyInput, subjects, len(w.pages)); *id == 0 {
+				w.encoder.addString(&encoder.inline, value)
 			}
 		}
-		w.encoder.addSymbol(column, id, t, symbol)
+		encoder.ids = append(encoder.ids, uint64(*id))
 	}
 }
 
@@ -234,7 +240,7 @@ func (w *Writer) Finish(metadata Metadata) error {
 	h.Metadata = metadata
 	for column := range w.dictionaries {
 		h.Dictionaries[column] = w.writeDictionary(column)
-		h.DictionaryBytes += int64(len(w.dictionaries[column].values.text) + 16*len(w.dictionaries[column].witnesses))
+		h.DictionaryBytes[column] = uint32(len(w.dictionaries[column].values.text)+16*len(w.dictionaries[column].witnesses)+1023) &^ 1023
 	}
 	h.TraceShift = chooseTraceShift(len(w.traceEntries))
 	h.TraceIndex = w.writeIndex(frameTraceIndex, &w.traceEntries, h.TraceShift)
@@ -262,12 +268,9 @@ func (w *Writer) writeDictionary(column int) blockTable {
 	builder := &w.dictionaries[column]
 	spans := builder.values.spans
 	var extents []extent
-	for first, end := 1, 1; first < len(spans); first = end {
-		for end < len(spans) && spans[end].start-spans[first].start < dictionaryBlockBytes {
-			end++
-		}
-		e := &w.encoder
-		e.frame = e.codec.appendDictionaryBlock(e.frame[:0], column, first, builder.values.text, spans[first:end], builder.witnesses[first:end])
+	for first := 0; first < len(spans) && len(spans) > 1; first += dictionaryBlockSize {
+		e, end := &w.encoder, min(first+dictionaryBlockSize, len(spans))
+		e.frame = e.codec.appendDictionaryBlock(e.frame[:0], column, len(extents), builder.values.text, spans[first:end], builder.witnesses[first:end])
 		extents = append(extents, w.writeFrames(e.frame))
 	}
 	return w.writeBlockTable(extents)

@@ -109,6 +109,7 @@ func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Man
 		env: env, tombstones: tombstones, config: config,
 		writerOptions: segment.WriterOptions{PageBytes: config.PageBytes, IndexKey: binary.LittleEndian.Uint64(config.IndexKey[:])},
 		cache:         segment.NewCache(config.CacheBytes),
+		fingerprints:  fingerprintCache{maxCount: maxListedTombstoneCount},
 		metrics:       newMetrics(env.Metrics),
 		mergeSlots:    semaphore.NewWeighted(int64(config.MergeConcurrency)),
 		scrubBudget:   rate.NewLimiter(rate.Limit(config.ScrubBytesPerSecond), config.ScrubBytesPerSecond),

@@ -77,7 +77,10 @@ func (p *mergePolicy) countFitting(run []*entry) int {
 	var rowCount, sizeBytes, dictionaryBytes int64
 	for count, e := range run {
 		header := e.file.Header()
-		rowCount, sizeBytes, dictionaryBytes = rowCount+header.RowCount(), sizeBytes+header.SizeBytes, dictionaryBytes+header.DictionaryBytes
+		rowCount, sizeBytes = rowCount+header.RowCount(), sizeBytes+header.SizeBytes
+		for _, size := range header.DictionaryBytes {
+			dictionaryBytes += int64(size)
+		}
 		if count == 4*p.fanIn || rowCount > p.maxRowCount || sizeBytes > p.maxBytes || dictionaryBytes > maxMergeDictionaryBytes {
 			return count
 		}

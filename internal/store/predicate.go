@@ -25,6 +25,9 @@ type fingerprintList struct {
 
 // fingerprintCache shares the newest lists between the stores and readers of a node.
 type fingerprintCache struct {
+	// maxCount is maxListedTombstoneCount, or less in a test.
+	maxCount int
+
 	mutex sync.Mutex
 	lists []fingerprintList
 }
@@ -70,7 +73,7 @@ func (m *Manager) newErasurePredicate(view *tombstone.View, stamp watermark.Stam
 		return nil, nil
 	case stamp.Rules < view.Stamp().Rules:
 		predicate.Candidates = segment.AllRows
-	case view.CountAfter(stamp.Sequence) > maxListedTombstoneCount:
+	case view.CountAfter(stamp.Sequence) > m.fingerprints.maxCount:
 		predicate.Candidates = segment.AnySubject
 	default:
 		predicate.Fingerprints, err = m.fingerprints.getFingerprints(view, stamp.Sequence)
