@@ -135,7 +135,7 @@ func (b *Builder) ForEachRow(visit func(row *record.Row) error) error {
 	for tableIndex := range b.tables {
 		t := &b.tables[tableIndex]
 		for index := range t.rows {
-			arena = t.fillRow(&decoded, &t.rows[index], AllColumns, nil, arena[:0])
+			arena = t.fillRow(&decoded, &t.rows[index], rowColumns, nil, arena[:0])
 			if err := visit(&decoded); err != nil {
 				return err
 			}

@@ -55,7 +55,7 @@ type predicateEvaluator struct {
 }
 
 func (e *predicateEvaluator) confirm(predicate *Predicate, t *table, r *row) (bool, error) {
-	e.arena = t.fillRow(&e.row, r, AllColumns, nil, e.arena[:0])
+	e.arena = t.fillRow(&e.row, r, rowColumns, nil, e.arena[:0])
 	return predicate.Confirm(&e.row)
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/torvik/tombline/internal/record"
 )
@@ -20,6 +21,8 @@ type Selection struct {
 	Subject            *record.SubjectDigest
 	// Columns holds the fields to decode; the others are zero.
 	Columns Columns
+	// OmitTime and OmitPosition leave Row.Time and Row.Position zero in ReadPage.
+	OmitTime, OmitPosition bool
 	// AttributeKeys lists the only keys needed in Row.Attributes; nil is all.
 	AttributeKeys []string
 
@@ -129,14 +132,34 @@ type PageBuffer struct {
 	arena   []byte
 }
 
+// Owns reports whether value, the Resource, Scope or Name of a row from the last
+// read into b, is in memory that the next read reuses. Any other such value is
+// immutable, so a caller can memoize by its address across pages.
+func (b *PageBuffer) Owns(value []byte) bool {
+	address := uintptr(unsafe.Pointer(unsafe.SliceData(value)))
+	for column := range b.page.inlineSymbols {
+		if text := b.page.inlineSymbols[column].text; address-uintptr(unsafe.Pointer(unsafe.SliceData(text))) < uintptr(cap(text)) {
+			return true
+		}
+	}
+	return false
+}
+
 // ReadPage returns the selected rows of a page, valid until the next use of buffer.
 func (s *Scan) ReadPage(number uint32, buffer *PageBuffer) ([]record.Row, error) {
-	return s.readPage(number, s.selection.Columns&AllColumns, s.selection.AttributeKeys, buffer)
+	columns := s.selection.Columns & AllColumns
+	if !s.selection.OmitTime {
+		columns |= columnTime
+	}
+	if !s.selection.OmitPosition {
+		columns |= columnPosition
+	}
+	return s.readPage(number, columns, s.selection.AttributeKeys, buffer)
 }
 
 // ReadFullPage is ReadPage with all columns and all attributes.
 func (s *Scan) ReadFullPage(number uint32, buffer *PageBuffer) ([]record.Row, error) {
-	return s.readPage(number, AllColumns, nil, buffer)
+	return s.readPage(number, rowColumns, nil, buffer)
 }
 
 func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, buffer *PageBuffer) ([]record.Row, error) {
@@ -163,7 +186,7 @@ func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, 
 	if attributeKeys != nil && !p.entry.attributeKeys.canContainAny(s.attributeKeys) {
 		columns &^= ColumnAttributes
 	}
-	if err := s.file.decodeRows(p, columns|columnTime|columnPosition, selected); err != nil {
+	if err := s.file.decodeRows(p, columns, selected); err != nil {
 		return nil, err
 	}
 	if buffer.columns&^columns != 0 {
@@ -288,7 +311,7 @@ func (f *File) ForEachRow(visit func(row *record.Row, fingerprints []uint64) err
 			return f.decodeRows(&p, everyColumn, selected)
 		})
 		for index := 0; err == nil && index < len(p.rows); index++ {
-			arena = p.fillRow(&decoded, &p.rows[index], AllColumns, nil, arena[:0])
+			arena = p.fillRow(&decoded, &p.rows[index], rowColumns, nil, arena[:0])
 			err = visit(&decoded, p.getSubjects(&p.rows[index]))
 		}
 		if err != nil {

@@ -6,7 +6,8 @@ import (
 	"github.com/torvik/tombline/internal/record"
 )
 
-// Columns is a set of Row fields. Position, Time and Signal are always decoded.
+// Columns is a set of Row fields. Signal, Time and Position are not members: a
+// scan decodes them unless its Selection omits them.
 type Columns uint16
 
 // The members of Columns.
@@ -30,6 +31,7 @@ const (
 	// AllColumns selects every field except Subjects.
 	AllColumns = columnTime - 1
 
+	rowColumns    = AllColumns | columnTime | columnPosition
 	everyColumn   = columnSubjects<<1 - 1
 	detailColumns = ColumnAttributes | ColumnBody | ColumnRest | ColumnTraceID | ColumnSpanIDs
 	symbolColumns = ColumnResource | ColumnScope | ColumnName
@@ -89,7 +91,13 @@ func (t *table) getSymbol(column int, symbol uint32) []byte {
 // fillRow sets the columns of dst from r. It appends the attributes to arena and
 // returns arena. attributeKeys, unless nil, lists the only attributes needed.
 func (t *table) fillRow(dst *record.Row, r *row, columns Columns, attributeKeys []string, arena []byte) []byte {
-	dst.Signal, dst.Time, dst.Position = t.signal, r.time, record.Position{Offset: r.offset, Ordinal: r.ordinal}
+	dst.Signal = t.signal
+	if columns&columnTime != 0 {
+		dst.Time = r.time
+	}
+	if columns&columnPosition != 0 {
+		dst.Position = record.Position{Offset: r.offset, Ordinal: r.ordinal}
+	}
 	if columns&ColumnDuration != 0 {
 		dst.Duration = r.duration
 	}

@@ -172,7 +172,7 @@ func BenchmarkStore(b *testing.B) {
 		runLookups(name, func(int) int { return s.countRows(b, selection, &buffer) })
 	}
 	runScan("service", Selection{ServiceName: s.source.workload.ServiceName(500), Columns: segment.ColumnResource})
-	runScan("resources", Selection{Columns: segment.ColumnResource | segment.ColumnAttributes, AttributeKeys: []string{"service.name"}})
+	runScan("resources", Selection{Columns: segment.ColumnResource | segment.ColumnAttributes, AttributeKeys: []string{"service.name"}, OmitTime: true, OmitPosition: true})
 	runScan("all-columns", Selection{Columns: segment.AllColumns})
 
 	b.Run("scrub", func(b *testing.B) {

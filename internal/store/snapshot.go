@@ -162,7 +162,7 @@ func (p *Plan) addScan(e *entry, scan *segment.Scan) error {
 // and Subject of the selection and that the view does not erase. They are valid
 // until the next use of buffer, and have no Subjects. Concurrent calls need one
 // buffer each. Equal Resource, Scope and Name values mostly share their memory;
-// the same memory can hold another value after the next use of buffer.
+// see PageBuffer.Owns.
 func (p *Plan) ReadPage(page PageRef, buffer *PageBuffer) ([]record.Row, error) {
 	rows, err := p.scans[page.scanIndex].ReadPage(page.number, buffer)
 	return rows, p.store.checkReadError(p.entries[page.scanIndex], err)
