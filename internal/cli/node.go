@@ -21,8 +21,9 @@ import (
 	"github.com/torvik/tombline/internal/security"
 )
 
-// memoryLimitRatio is the share of a cgroup memory limit that the Go heap may use.
-const memoryLimitRatio = 0.75
+// memoryLimitRatio is the share of the memory of the cgroup, or else of the
+// machine, at which the garbage collector runs early.
+const memoryLimitRatio = 0.6
 
 // nodeFlags holds the flags of "tombline node" that are not fields of node.Options.
 type nodeFlags struct {
@@ -141,8 +142,10 @@ func runNode(command *cobra.Command, options node.Options, logPath string) error
 		env.Logger.Error("the node stops, because its durable state is unknown", "error", err)
 		os.Exit(exitFailure)
 	}
-	// Outside a cgroup with a limit there is nothing to set.
-	_, _ = memlimit.Set(memlimit.WithRatio(memoryLimitRatio), memlimit.WithLogger(slog.New(slog.DiscardHandler)))
+	if _, err := memlimit.Set(memlimit.WithRatio(memoryLimitRatio), memlimit.WithLogger(slog.New(slog.DiscardHandler)),
+		memlimit.WithProvider(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem))); err != nil {
+		env.Logger.Warn("the heap has no limit; set GOMEMLIMIT", "error", err)
+	}
 
 	err := node.Run(command.Context(), env, options)
 	if errors.Is(err, membership.ErrDecommissioned) {

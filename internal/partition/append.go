@@ -52,6 +52,12 @@ func (i *inspection) release() {
 	}
 }
 
+// isRemembered reports whether the batch gets an idempotency record. Without an
+// ID, equal payloads are the same batch only if each record has a time or a span ID.
+func (i *inspection) isRemembered(request *AppendRequest) bool {
+	return !request.IDIsDerived || !i.parsed.HasAnonymousRecord
+}
+
 // filter removes the rows that match a tombstone of view and counts them for
 // the earliest matching erasure. It makes no remote call (I3).
 func (i *inspection) filter(view *tombstone.View) error {
@@ -135,6 +141,10 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 	}
 	isClaimed = false // The proposal releases the claim, even if this call ends first.
 	if err := r.waitForProposal(ctx, proposed); err != nil {
+		if !inspected.isRemembered(request) {
+			// The entry may still commit, so only the client may decide to send the batch again.
+			return nil, status.Errorf(status.Unavailable, "the outcome of the batch is unknown: %v", err)
+		}
 		return nil, err
 	}
 	if len(inspected.batch.Rows) > 0 {
@@ -246,8 +256,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		ID: request.ID, PayloadDigest: request.PayloadDigest, ArrivalSeconds: uint64(max(r.host.env.Now().Unix(), 0)),
 		ErasedCount: uint32(inspected.erasedCount), MalformedCount: uint32(inspected.parsed.RejectedCount), MalformedCause: inspected.parsed.RejectedCause,
 	}
-	isRemembered := !request.IDIsDerived || !inspected.parsed.HasAnonymousRecord
-	inspected.buffer = appendBatchEntry(inspected.buffer[:0], answer, isRemembered, inspected.drops, inspected.batch.Rows)
+	inspected.buffer = appendBatchEntry(inspected.buffer[:0], answer, inspected.isRemembered(request), inspected.drops, inspected.batch.Rows)
 	data := bytes.Clone(inspected.buffer)
 
 	r.mutex.Lock()
