@@ -41,7 +41,7 @@ func TestErasureWaitsForAnAbsentNodeAndLeavesNoBytes(t *testing.T) {
 		}
 		harness.WaitUntil(t, "inspect finds the rider on every node", func() error {
 			for _, node := range cluster.Nodes {
-				if node.Inspect("user.id", erasedID) == 0 {
+				if matchCount, _ := node.Inspect("user.id", erasedID); matchCount == 0 {
 					return fmt.Errorf("no match on %s", node.Name)
 				}
 			}
@@ -54,7 +54,7 @@ func TestErasureWaitsForAnAbsentNodeAndLeavesNoBytes(t *testing.T) {
 			waitForCount(t, entry, signal, "user.id", erasedID, 0)
 		}
 		expectBlockedBy(t, entry, erasureID, absent)
-		if absent.Inspect("user.id", erasedID) == 0 {
+		if matchCount, _ := absent.Inspect("user.id", erasedID); matchCount == 0 {
 			t.Fatalf("inspect finds nothing on %s, which has not run since the erasure", absent.Name)
 		}
 
@@ -99,8 +99,8 @@ func expectBlockedBy(t *testing.T, entry *harness.Node, erasureID string, absent
 func expectNoBytes(t *testing.T, cluster *harness.Cluster, userID string) {
 	t.Helper()
 	for _, node := range cluster.Nodes {
-		if matchCount := node.Inspect("user.id", userID); matchCount != 0 {
-			t.Fatalf("inspect finds %d matches on %s after completion", matchCount, node.Name)
+		if matchCount, report := node.Inspect("user.id", userID); matchCount != 0 {
+			t.Fatalf("inspect finds %d matches on %s after completion: %s", matchCount, node.Name, report)
 		}
 	}
 }

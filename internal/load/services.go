@@ -129,6 +129,9 @@ func RunServices(ctx context.Context, config ServicesConfig) (*ServicesReport, e
 		r.report.Verified = r.report.ViolationCount == 0
 	}
 	r.report.computeTotals()
+	if len(config.PIDs) == 0 && r.report.ServerCPUSeconds > 0 && r.report.FailedAttemptCount > 0 {
+		r.addWarning("attempts failed: if a node restarted, server CPU time is too low")
+	}
 	return r.report, nil
 }
 

@@ -107,10 +107,10 @@ func (n *Node) sendWith(config client.SenderConfig, batch client.Batch) (client.
 	return sender.Send(ctx, batch)
 }
 
-// Inspect returns the match count of "tombline inspect" for the subject key=value,
+// Inspect returns the match count and output of "tombline inspect" for key=value,
 // keyed indexes included. A running node is paused meanwhile, so that no file
 // escapes the audit by being renamed.
-func (n *Node) Inspect(key, value string) int {
+func (n *Node) Inspect(key, value string) (matchCount int, report string) {
 	n.t.Helper()
 	if !n.wasKilled && !n.isPaused {
 		n.Pause()
@@ -130,8 +130,5 @@ func (n *Node) Inspect(key, value string) int {
 	if json.Unmarshal(output, &result) != nil || result.MatchCount == nil || command.ProcessState.ExitCode() != min(*result.MatchCount, 1) {
 		n.t.Fatalf("inspect of node %s: %v\n%s%s", n.Name, err, output, &stderr)
 	}
-	if *result.MatchCount > 0 {
-		n.t.Logf("inspect of node %s: %s", n.Name, bytes.Join(bytes.Fields(output), []byte(" ")))
-	}
-	return *result.MatchCount
+	return *result.MatchCount, string(output)
 }
