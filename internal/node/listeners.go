@@ -125,6 +125,7 @@ func (n *node) serveClients(ctx context.Context, tlsConfig *tls.Config, fail fun
 	if err != nil {
 		return nil, err
 	}
+	n.mux = mux
 	grpcListener, err := n.env.Network.Listen(ctx, n.GRPCListen)
 	if err != nil {
 		return nil, fmt.Errorf("listen for gRPC: %w", err)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/torvik/tombline/internal/api"
 	"github.com/torvik/tombline/internal/audit"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/config"
@@ -57,6 +58,8 @@ type node struct {
 	raft          *multiraft.Host
 	controlClient *control.Client
 	services
+	// mux holds the routes once the node serves clients.
+	mux *api.Mux
 
 	// closers run in reverse order, after the transport has ended every handler.
 	closers []func() error
