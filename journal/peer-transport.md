@@ -29,3 +29,7 @@ Own framing over TLS, on separate connections for calls, bulk data and each mess
 The buffer beneath TLS merges records of 16 KiB into one system call. For streams the gain was within the noise: 1.6 to 1.9 against 1.2 to 2.3 ns a byte.
 
 **Tried and dropped:** with four cores and one caller, a call cost 195 to 276 µs of CPU against 28 on one core, apparently because each hand-over between goroutines wakes an idle virtual CPU. Writing on the calling goroutine removes two hand-overs. A prototype with a blocking write, the best case, measured 78 to 154 µs against 74 to 153 in a later alternating run: no gain, so the non-blocking version was not built. A lightly loaded node is cheaper for each request with a lower `GOMAXPROCS`.
+
+## Who repeats a call
+
+The router first repeated any call to a leader that had become unreachable, on the assumption that idempotency records make that harmless. They do not: a batch without an ID, timestamps and span IDs could be stored twice, and killing nodes under load showed a first request answered as a replay, with its erased records counted twice. The transport now tells whether a failed request may have been sent. Ingest moves on to another node only if it was not, and otherwise answers 503, which costs the requests in flight one `Retry-After` of a second.

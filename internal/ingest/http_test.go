@@ -150,30 +150,26 @@ func TestMovingSlotIsRetried(t *testing.T) {
 }
 
 // The first leader, node 2, takes the request and dies. The second is the mock on node 1.
-func TestLostAnswerIsRetriedOnlyIfDeduplicated(t *testing.T) {
-	anonymousLogs := strings.Replace(jsonLogs, `"timeUnixNano":"1",`, "", 1)
-	for _, test := range []struct {
-		body, ingestID string
-		expectedStatus int
-	}{{jsonLogs, "", 200}, {anonymousLogs, "key", 200}, {anonymousLogs, "", 503}} {
-		runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
-			env := f.env
-			env.Metrics = prometheus.NewRegistry()
-			leader, err := transport.New(env, transport.Config{LocalID: 2, ListenAddress: "n1:2", Secret: f.secret})
-			requireNoError(t, err)
-			// The call announces the address of node 2.
-			_, _ = partition.FlushMethod.Call(t.Context(), leader, transport.Target{Address: f.service.config.Transport.Address()}, nil)
-			partition.AppendMethod.Handle(leader, func(ctx context.Context, _ cluster.NodeID, _ *partition.AppendRequest) (*partition.AppendResponse, error) {
-				return nil, platform.Sleep(ctx, time.Hour)
-			})
-			f.setAnswer(nil, &status.Error{Code: status.NotLeader, Leader: 2})
-			time.AfterFunc(time.Second, func() {
-				f.setAnswer(&partition.AppendResponse{}, nil)
-				_ = leader.Close()
-			})
-			f.requireStatus(test.expectedStatus, "/v1/logs", []byte(test.body), "Content-Type", jsonContentType, ingestIDHeader, test.ingestID)
+func TestRequestWithUnknownOutcomeIsNotRepeated(t *testing.T) {
+	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+		env := f.env
+		env.Metrics = prometheus.NewRegistry()
+		leader, err := transport.New(env, transport.Config{LocalID: 2, ListenAddress: "n1:2", Secret: f.secret})
+		requireNoError(t, err)
+		// The call announces the address of node 2.
+		_, _ = partition.FlushMethod.Call(t.Context(), leader, transport.Target{Address: f.service.config.Transport.Address()}, nil)
+		partition.AppendMethod.Handle(leader, func(ctx context.Context, _ cluster.NodeID, _ *partition.AppendRequest) (*partition.AppendResponse, error) {
+			return nil, platform.Sleep(ctx, time.Hour)
 		})
-	}
+		f.setAnswer(nil, &status.Error{Code: status.NotLeader, Leader: 2})
+		time.AfterFunc(time.Second, func() {
+			f.setAnswer(&partition.AppendResponse{}, nil)
+			_ = leader.Close()
+		})
+		body := generateBody(record.Logs, 1)
+		f.requireStatus(503, "/v1/logs", body)
+		f.requireStatus(200, "/v1/logs", body)
+	})
 }
 
 func TestInvalidRequestsReachNoLeader(t *testing.T) {

@@ -150,8 +150,9 @@ func (s *Service) forward(ctx context.Context, request *partition.AppendRequest)
 		}
 		err = s.config.Router.CallLeader(ctx, request.Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
 			response, err = partition.AppendMethod.Call(ctx, s.config.Transport, transport.To(leader), request)
-			if err != nil && transport.IsOutcomeUnknown(err) && !isDeduplicated(request) {
-				// A second attempt could store the batch twice behind one answer.
+			if transport.IsOutcomeUnknown(err) {
+				// Only the sender may repeat it. A second attempt here would count as a
+				// second arrival, and store twice a batch that is not deduplicated.
 				return status.Errorf(status.Unavailable, "the batch may have been stored: %v", err)
 			}
 			return err
@@ -160,15 +161,6 @@ func (s *Service) forward(ctx context.Context, request *partition.AppendRequest)
 			return response, err
 		}
 	}
-}
-
-// isDeduplicated reports whether a leader recognizes a repetition of request.
-func isDeduplicated(request *partition.AppendRequest) bool {
-	if !request.IDIsDerived {
-		return true
-	}
-	result, err := otlp.Parse(new(record.Batch), request.Signal, request.Body)
-	return err != nil || !result.HasAnonymousRecord
 }
 
 // convertAppendError lets through only the codes that blame the request.
