@@ -141,11 +141,7 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 	}
 	isClaimed = false // The proposal releases the claim, even if this call ends first.
 	if err := r.waitForProposal(ctx, proposed); err != nil {
-		if !inspected.isRemembered(request) {
-			// The entry may still commit, so only the client may decide to send the batch again.
-			return nil, status.Errorf(status.Unavailable, "the outcome of the batch is unknown: %v", err)
-		}
-		return nil, err
+		return nil, newUnknownOutcomeError(err)
 	}
 	if len(inspected.batch.Rows) > 0 {
 		proposed.target.addParsedRows(proposed.offset, inspected.batch.Rows)
@@ -153,6 +149,13 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 	r.host.metrics.countBatch(request.Signal, len(inspected.batch.Rows), inspected.erasedCount, inspected.parsed.RejectedCount)
 	first.Partition, first.Offset = r.partition, proposed.offset
 	return newAppendResponse(&first, false), nil
+}
+
+// newUnknownOutcomeError reports an entry that may still commit. Only the client
+// may send the batch again: if the router did, one arrival would count its drops
+// twice, be answered as a replay of itself, or without an idempotency record be stored twice.
+func newUnknownOutcomeError(err error) error {
+	return status.Errorf(status.Unavailable, "the outcome of the batch is unknown: %v", err)
 }
 
 func newAppendResponse(answer *idempotency.Record, isReplayed bool) *AppendResponse {
@@ -291,7 +294,7 @@ func (r *replica) answerDuplicate(ctx context.Context, l *leadership, inspected 
 	}
 	if len(inspected.drops) > 0 {
 		if err := r.commit(ctx, l, encodeDropsEntry(inspected.drops), nil); err != nil {
-			return nil, err
+			return nil, newUnknownOutcomeError(err)
 		}
 	}
 	r.host.metrics.countDuplicate(inspected.erasedCount)
