@@ -61,6 +61,7 @@ Exit codes: 0 success, 1 failure or negative result, 2 invalid usage or request,
 		newDevCommand(),
 		newNodeCommand(),
 		newInspectCommand(),
+		newClusterCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -87,21 +87,14 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	return s
 }
 
-// handle serves method on the leader, with a context that ends with the leadership.
+// handle serves method with the current leadership.
 func handle[Request, Response any](s *Service, method transport.Method[Request, Response], handler func(*leadership, context.Context, cluster.NodeID, *Request) (*Response, error)) {
 	control.HandleOnLeader(s.group, method, func(ctx context.Context, from cluster.NodeID, request *Request) (*Response, error) {
 		l := s.leadership.Load()
-		if l == nil {
-			return nil, status.Errorf(status.NotLeader, "the controller has not taken over yet")
+		if l == nil || l.ctx.Err() != nil {
+			return nil, status.Errorf(status.Unavailable, "the controller has not taken over yet")
 		}
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(l.ctx, cancel)()
-		response, err := handler(l, ctx, from, request)
-		if err != nil && l.ctx.Err() != nil {
-			return nil, status.Errorf(status.NotLeader, "the controller has lost its leadership")
-		}
-		return response, err
+		return handler(l, ctx, from, request)
 	})
 }
 

@@ -60,9 +60,10 @@ type Agent struct {
 	clusterKey [32]byte
 
 	// heartbeatSequence and hintVersion belong to the goroutine that sends heartbeats.
-	heartbeatSequence uint64
-	hintVersion       controller.HintVersion
-	reportSoon        chan struct{}
+	heartbeatSequence     uint64
+	hintVersion           controller.HintVersion
+	reportSoon            chan struct{}
+	isQuarantineRequested atomic.Bool
 
 	clusterMap    atomic.Pointer[cluster.Map]
 	completed     atomic.Pointer[watermark.Stamp]
@@ -167,12 +168,24 @@ func (a *Agent) ListControllers() []transport.Target {
 			covered = append(covered, a.addresses[peer.ID])
 		}
 	}
+	// Before the first map, other directories may have taken the stored addresses.
+	hasMap := a.Map().Version > 0
 	for _, address := range a.config.Join {
-		if !slices.Contains(covered, address) {
+		if !hasMap || !slices.Contains(covered, address) {
 			targets = append(targets, transport.Target{Address: address})
 		}
 	}
 	return targets
+}
+
+// RequestQuarantine makes Run quarantine the directory and return ErrRestart. Call
+// it when the replica of the control group has failed: its Raft ID is the node ID,
+// so it can only be replaced together with the node.
+func (a *Agent) RequestQuarantine(cause error) {
+	if !a.isQuarantineRequested.Swap(true) {
+		a.env.Logger.Error("the data directory is unusable", "error", cause)
+		a.ReportSoon()
+	}
 }
 
 func (a *Agent) setAddress(id cluster.NodeID, address string) {

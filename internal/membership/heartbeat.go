@@ -37,6 +37,9 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 	publisher.Go(func() { a.publishGenerations(ctx) })
 
 	for isConnected := true; ; {
+		if a.isQuarantineRequested.Load() {
+			return a.obeyVerdict(controller.VerdictQuarantine)
+		}
 		start := time.Now()
 		callCtx, cancelCall := context.WithTimeout(ctx, heartbeatTimeout)
 		response, err := control.Call(callCtx, a.client, controller.HeartbeatMethod, a.buildHeartbeat(new(collect())))

@@ -176,8 +176,8 @@ func (i *Identity) initialize() error {
 	return i.create(&identityContent{})
 }
 
-// wipe deletes the data, then replaces the identity. A crash repeats it.
-func (i *Identity) wipe(previous *identityContent) error {
+// deleteData durably deletes everything that other packages own.
+func (i *Identity) deleteData() error {
 	names, err := i.listDataNames()
 	if err != nil {
 		return err
@@ -187,7 +187,12 @@ func (i *Identity) wipe(previous *identityContent) error {
 			return fmt.Errorf("wipe: %w", err)
 		}
 	}
-	if err := platform.SyncDirectory(i.env.FS, i.directory); err != nil {
+	return platform.SyncDirectory(i.env.FS, i.directory)
+}
+
+// wipe deletes the data, then replaces the identity. A crash repeats it.
+func (i *Identity) wipe(previous *identityContent) error {
+	if err := i.deleteData(); err != nil {
 		return err
 	}
 	i.env.Logger.Info("wiped the data directory", "previous_id", previous.ID)
@@ -223,8 +228,11 @@ func (i *Identity) update(modify func(*identityContent)) error {
 	return i.store(&content)
 }
 
-// remove deletes the identity, so that the directory counts as empty.
+// remove empties the directory, also of what this boot has created before Join.
 func (i *Identity) remove() error {
+	if err := i.deleteData(); err != nil {
+		return err
+	}
 	if err := i.env.FS.Remove(i.getPath(identityFileName)); err != nil {
 		return err
 	}

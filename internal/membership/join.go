@@ -3,6 +3,7 @@ package membership
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/torvik/tombline/internal/cluster"
@@ -11,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/transport"
+	"github.com/torvik/tombline/internal/wal"
 )
 
 // Join boots the node: it forms or finds the cluster, checks the directory for a
@@ -135,11 +137,18 @@ func (a *Agent) bootController(ctx context.Context, startControl func([]cluster.
 		return err
 	}
 	content := a.identity.content.Load()
+	voters := content.InitialVoters
 	if content.ClusterID != 0 {
 		// The group has run here, so a missing log must not be bootstrapped again.
-		return startControl(nil)
+		voters = nil
 	}
-	return startControl(content.InitialVoters)
+	err = startControl(voters)
+	// A sole member keeps its directory as it is: no controller could permit the wipe.
+	if errors.Is(err, wal.ErrCorrupt) && memberCount > 1 {
+		a.env.Logger.Error("the log of the control group is corrupt", "error", err)
+		return a.obeyVerdict(controller.VerdictQuarantine)
+	}
+	return err
 }
 
 // checkForRollback asks the controller and the current witnesses.

@@ -88,7 +88,8 @@ func (p *planner) countZoneConflicts(node *cluster.Node, replicas []cluster.Repl
 
 // selectTarget returns the best node for a new replica of partition that stays
 // together with others, or nil if no candidate is accepted. It prefers an unused
-// zone, then a low load, then existing peers of the nodes of partition, which
+// zone, then a low load, then a zone with a low mean load (or the last free nodes
+// would all be in one zone), then existing peers of the nodes of partition, which
 // keeps the number of connections of a node small.
 func (p *planner) selectTarget(pool *pool, partition *cluster.Partition, others []cluster.Replica, accept func(cluster.NodeID) bool) *cluster.Node {
 	replicas := *pool.selectReplicas(partition)
@@ -97,19 +98,24 @@ func (p *planner) selectTarget(pool *pool, partition *cluster.Partition, others 
 		replicaBytes = max(replicaBytes, p.Replicas[replica.Epoch].StoredBytes)
 	}
 	allReplicas := slices.Concat(partition.Log, partition.Storage)
+	zoneLoads, zoneSizes := map[string]int{}, map[string]int{}
+	for _, node := range pool.candidates {
+		zoneLoads[node.Zone] += pool.load[node.ID]
+		zoneSizes[node.Zone]++
+	}
 	var target *cluster.Node
-	var lowestScore [3]int
+	var lowestScore [4]int
 	for _, node := range pool.candidates {
 		availableBytes := p.Nodes[node.ID].AvailableBytes
 		if (availableBytes > 0 && availableBytes < replicaBytes) || !accept(node.ID) ||
 			slices.ContainsFunc(replicas, func(replica cluster.Replica) bool { return replica.Node == node.ID }) {
 			continue
 		}
-		score := [3]int{p.countZoneConflicts(node, others), pool.load[node.ID]}
-		if target != nil && slices.Compare(score[:2], lowestScore[:2]) > 0 {
+		score := [4]int{p.countZoneConflicts(node, others), pool.load[node.ID], zoneLoads[node.Zone] * len(pool.candidates) / zoneSizes[node.Zone]}
+		if target != nil && slices.Compare(score[:3], lowestScore[:3]) > 0 {
 			continue
 		}
-		score[2] = countIf(allReplicas, func(replica cluster.Replica) bool { return !p.sharePartition(node.ID, replica.Node) })
+		score[3] = countIf(allReplicas, func(replica cluster.Replica) bool { return !p.sharePartition(node.ID, replica.Node) })
 		if target == nil || slices.Compare(score[:], lowestScore[:]) < 0 {
 			target, lowestScore = node, score
 		}

@@ -33,7 +33,9 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	}
 	for _, replica := range slices.Concat(partition.Log, partition.Storage) {
 		_, isReported := p.Replicas[replica.Epoch]
-		if replica.State != cluster.ReplicaDestroying && (!p.Nodes[replica.Node].Up || (isSurvivor(replica) && !isReported)) {
+		// A joining replica may be so new that its node does not know it yet.
+		needsReport := isSurvivor(replica) && replica.State != cluster.ReplicaJoining
+		if replica.State != cluster.ReplicaDestroying && (!p.Nodes[replica.Node].Up || (needsReport && !isReported)) {
 			return Plan{}, Loss{}, status.Errorf(status.Conflict,
 				"node %s (%s) has not reported its replica of partition %d: start the node, or attest that its disk is destroyed", p.Map.FindNode(replica.Node).Name, replica.Node, id)
 		}

@@ -108,16 +108,16 @@ func (p *planner) rebalanceReplicas(pool *pool) {
 	isIdle := func(node cluster.NodeID) bool { return p.Nodes[node].Stable && pool.joiningCount[node] == 0 }
 	for index := 0; index < len(p.partitions) && budget > 0; index++ {
 		partition := &p.partitions[index]
-		replicas := *pool.selectReplicas(partition)
+		// A replica that waits for a dead node to destroy it does not hold the others back.
+		replicas := filter(*pool.selectReplicas(partition), isMember)
 		_, isCurrent := p.findCurrentReport(partition)
 		if !isCurrent || len(replicas) != pool.replicaCount || countIf(replicas, p.isRetained) != len(replicas) || countIf(replicas, p.isWorking) != len(replicas) {
 			continue
 		}
-		source, _ := p.selectSurplus(pool, replicas)
-		if p.countZoneConflicts(p.Map.FindNode(source.Node), replicas) == 0 || len(zones) < 2 {
-			if pool.load[source.Node] < lowestLoad+2 {
-				continue
-			}
+		if !slices.ContainsFunc(replicas, func(replica cluster.Replica) bool {
+			return pool.load[replica.Node] >= lowestLoad+2 || (len(zones) > 1 && p.countZoneConflicts(p.Map.FindNode(replica.Node), replicas) > 0)
+		}) {
+			continue
 		}
 		for _, source := range replicas {
 			others := filter(replicas, func(other cluster.Replica) bool { return other.Epoch != source.Epoch })
@@ -129,7 +129,7 @@ func (p *planner) rebalanceReplicas(pool *pool) {
 			after := []int{p.countZoneConflicts(target, others), pool.load[target.ID] + 1}
 			if slices.Compare(after, before) < 0 {
 				p.addReplica(pool, partition, target.ID, cluster.ReplicaJoining)
-				surplus, _ := p.selectSurplus(pool, *pool.selectReplicas(partition))
+				surplus, _ := p.selectSurplus(pool, filter(*pool.selectReplicas(partition), isMember))
 				pool.load[surplus.Node]--
 				budget--
 				break

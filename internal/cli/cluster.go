@@ -1,0 +1,206 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torvik/tombline/client"
+)
+
+func newClusterCommand() *cobra.Command {
+	command := &cobra.Command{Use: "cluster", Short: "Show and change the nodes and partitions", Args: cobra.NoArgs}
+	options := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error { return showCluster(command, options) }
+	command.AddCommand(
+		&cobra.Command{Use: "status", Short: "Show the nodes, the partitions and the erasure progress", Args: cobra.NoArgs, RunE: command.RunE},
+		newDecommissionCommand(options),
+		newRecoverCommand(options),
+		newAddPartitionsCommand(options),
+	)
+	return command
+}
+
+func showCluster(command *cobra.Command, options *clientOptions) error {
+	apiClient, err := options.newClient()
+	if err != nil {
+		return err
+	}
+	cluster, err := apiClient.GetCluster(command.Context())
+	if err != nil {
+		return err
+	}
+	if options.json {
+		return printJSON(command.OutOrStdout(), cluster)
+	}
+	return printCluster(command.OutOrStdout(), cluster)
+}
+
+func printCluster(output io.Writer, cluster *client.Cluster) error {
+	fmt.Fprintf(output, "Controller leader: %s\nErasure sequence: %d, completed through %d\n\n", cluster.ControllerLeader, cluster.ErasureSequence, cluster.CompletedSequence)
+	nodes := newTable(output, "NAME", "ID", "STATE", "ROLES", "ZONE", "STORED", "SPILL", "PENDING COMPACTION")
+	for _, node := range cluster.Nodes {
+		nodes.addRow(node.Name, node.ID, formatNodeState(node), strings.Join(node.Roles, ","), node.Zone,
+			formatBytes(node.StoredBytes), formatBytes(node.SpillBytes), formatBytes(node.PendingCompactionBytes))
+	}
+	if err := nodes.flush(); err != nil {
+		return err
+	}
+	fmt.Fprintln(output)
+	if len(cluster.Partitions) == 0 {
+		_, err := fmt.Fprintln(output, "No partitions yet: the cluster needs 3 collectors, 2 storage nodes and its expected node count.")
+		return err
+	}
+	partitions := newTable(output, "PARTITION", "HEALTH", "LEADER", "LOG REPLICAS", "STORAGE REPLICAS")
+	for _, partition := range cluster.Partitions {
+		health := "ok"
+		if partition.Leader == "" {
+			health = "no leader"
+		} else if partition.UnderReplicated {
+			health = "under-replicated"
+		}
+		partitions.addRow(partition.ID, health, partition.Leader, formatReplicas(partition.Log), formatReplicas(partition.Storage))
+	}
+	return partitions.flush()
+}
+
+func formatNodeState(node client.Node) string {
+	switch {
+	case node.State == client.NodeDecommissioned:
+		return node.State
+	case node.Quarantined:
+		return node.State + " (quarantined)"
+	case node.Replaced:
+		return node.State + " (replaced)"
+	}
+	return node.State
+}
+
+// formatReplicas returns text such as "n1@120 n4@35(joining)".
+func formatReplicas(replicas []client.Replica) string {
+	texts := make([]string, len(replicas))
+	for index, replica := range replicas {
+		texts[index] = fmt.Sprintf("%s@%d", replica.Node, replica.Offset)
+		if replica.Failure != "" {
+			texts[index] += "(failed)"
+		} else if replica.State != "active" {
+			texts[index] += "(" + replica.State + ")"
+		}
+	}
+	return strings.Join(texts, " ")
+}
+
+func newDecommissionCommand(options *clientOptions) *cobra.Command {
+	var request client.DecommissionRequest
+	command := &cobra.Command{
+		Use:   "decommission NODE",
+		Short: "Drain and wipe a live node, or attest that the disk of a dead one is destroyed",
+		Long: `Drain and wipe a live node, or attest that the disk of a dead one is destroyed.
+
+NODE is an ID, or the name of exactly one node that is not decommissioned. An attestation
+lets erasures complete without that disk, and their receipts cite it. It cannot be revoked.`,
+		Example: "  tombline cluster decommission n4\n  tombline cluster decommission 3f2a9c0d51e7b684 --disk-destroyed --attested-by 'A. Berg, OPS-112'",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			apiClient, err := options.newClient()
+			if err != nil {
+				return err
+			}
+			cluster, err := apiClient.GetCluster(command.Context())
+			if err != nil {
+				return err
+			}
+			id, err := resolveNodeID(cluster, arguments[0])
+			if err != nil {
+				return err
+			}
+			node, err := apiClient.DecommissionNode(command.Context(), id, request)
+			if err != nil {
+				return err
+			}
+			return printResult(command, options, node, fmt.Sprintf("Node %s (%s) is %s.", node.Name, node.ID, node.State))
+		},
+	}
+	command.Flags().BoolVar(&request.DiskDestroyed, "disk-destroyed", false, "attest that the data directory of the node no longer exists anywhere")
+	command.Flags().StringVar(&request.AttestedBy, "attested-by", "", "who makes the attestation")
+	return command
+}
+
+// resolveNodeID returns the ID of the node that nameOrID denotes.
+func resolveNodeID(cluster *client.Cluster, nameOrID string) (string, error) {
+	var ids []string
+	for _, node := range cluster.Nodes {
+		if node.ID == nameOrID {
+			return node.ID, nil
+		}
+		if node.Name == nameOrID && node.State != client.NodeDecommissioned {
+			ids = append(ids, node.ID)
+		}
+	}
+	switch len(ids) {
+	case 0:
+		return "", &exitError{code: exitNotFound, err: fmt.Errorf("no node has the ID or name %q", nameOrID)}
+	case 1:
+		return ids[0], nil
+	}
+	return "", newUsageError("%d nodes have the name %q: give one of the IDs %s", len(ids), nameOrID, strings.Join(ids, ", "))
+}
+
+func newRecoverCommand(options *clientOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "recover PARTITION",
+		Short: "Re-form a partition from its survivors after attested losses; this may lose data",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			id, err := strconv.ParseUint(arguments[0], 10, 32)
+			if err != nil {
+				return newUsageError("partition %q is not a number", arguments[0])
+			}
+			apiClient, err := options.newClient()
+			if err != nil {
+				return err
+			}
+			recovery, err := apiClient.RecoverPartition(command.Context(), uint32(id))
+			if err != nil {
+				return err
+			}
+			return printResult(command, options, recovery, fmt.Sprintf("Recovered partition %d: %s.", id, recovery.Description))
+		},
+	}
+}
+
+func newAddPartitionsCommand(options *clientOptions) *cobra.Command {
+	var request client.PartitionCount
+	command := &cobra.Command{
+		Use:   "add-partitions --count TOTAL",
+		Short: "Add partitions online until there are TOTAL",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if request.Count < 1 {
+				return newUsageError("--count is required: the new total number of partitions")
+			}
+			apiClient, err := options.newClient()
+			if err != nil {
+				return err
+			}
+			if err := apiClient.SetPartitionCount(command.Context(), request.Count); err != nil {
+				return err
+			}
+			return printResult(command, options, request, fmt.Sprintf("The cluster has %d partitions. Slots move to the new ones in the background.", request.Count))
+		},
+	}
+	command.Flags().IntVar(&request.Count, "count", 0, "the new total number of partitions")
+	return command
+}
+
+// printResult prints value with --json, and summary otherwise.
+func printResult(command *cobra.Command, options *clientOptions, value any, summary string) error {
+	if options.json {
+		return printJSON(command.OutOrStdout(), value)
+	}
+	_, err := fmt.Fprintln(command.OutOrStdout(), summary)
+	return err
+}
