@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 
 const (
 	// A survey costs time in proportion to the consumers, so their number sets how
-	// often one is taken: every 20 ms in a small cluster, 4 times a second at 1,000 nodes.
+	// often one is taken: every 20 ms in a small cluster, 3 times a second at 1,000 nodes.
 	minSurveyInterval         = 20 * time.Millisecond
 	surveyIntervalPerConsumer = 25 * time.Microsecond
 )
@@ -21,13 +22,6 @@ type registry interface {
 	RegistryVersion() uint64
 	Map() *cluster.Map
 	ListNodeStatuses() map[cluster.NodeID]controller.NodeStatus
-}
-
-// consumerKey identifies a registration. It includes the node, so that no node can speak for another.
-type consumerKey struct {
-	node  cluster.NodeID
-	epoch cluster.Epoch
-	kind  cluster.ConsumerKind
 }
 
 // consumerProgress is what the leader knows of one consumer.
@@ -43,8 +37,6 @@ type consumerProgress struct {
 	sequenceSince, rulesSince time.Time
 }
 
-func (p *consumerProgress) getKey() consumerKey { return consumerKey{p.Node, p.Epoch, p.Kind} }
-
 // survey is the progress of every consumer of one registry version. It is immutable.
 type survey struct {
 	// takenAt is monotonic. wallTime is the same instant for display.
@@ -54,6 +46,8 @@ type survey struct {
 	clusterMap        *cluster.Map
 	nodes             map[cluster.NodeID]controller.NodeStatus
 	consumers         []consumerProgress
+	// firstIndexes maps an epoch to the first of its consumers, which are adjacent.
+	firstIndexes map[cluster.Epoch]int
 	// minimum is the stamp that every consumer has acknowledged, at most head.
 	minimum watermark.Stamp
 	// sortedWatermarks serves getBlockageKey.
@@ -110,32 +104,21 @@ func (t *tracker) takeSurvey(head watermark.Stamp) *survey {
 	v := &survey{takenAt: time.Now(), wallTime: t.now(), head: head, registryVersion: t.registry.RegistryVersion(), minimum: head}
 	v.clusterMap, v.nodes = t.registry.Map(), t.registry.ListNodeStatuses()
 	v.sortedWatermarks = sync.OnceValues(v.sortWatermarks)
-	consumers := v.clusterMap.ListConsumers()
-	acknowledgements := collectAcknowledgements(v.nodes, len(consumers))
-	history := map[consumerKey]*consumerProgress{}
-	if t.latest != nil {
-		history = make(map[consumerKey]*consumerProgress, len(t.latest.consumers))
-		for index := range t.latest.consumers {
-			history[t.latest.consumers[index].getKey()] = &t.latest.consumers[index]
+	v.inheritConsumers(t.latest)
+	for id, node := range v.nodes {
+		if node.Report != nil && !node.Quarantined {
+			v.applyReport(id, node.Report)
 		}
 	}
-	v.consumers = make([]consumerProgress, len(consumers))
-	for index, consumer := range consumers {
+	for index := range v.consumers {
 		progress := &v.consumers[index]
-		progress.Consumer = consumer
-		if acknowledgement, found := acknowledgements[progress.getKey()]; found {
-			progress.watermark, progress.cause = acknowledgement.Watermark, acknowledgement.Cause
-		}
 		v.minimum = v.minimum.Min(progress.watermark)
-		previous := history[progress.getKey()]
-		if previous == nil {
-			previous = &consumerProgress{}
-		}
+		previous := *progress
 		progress.highest = previous.highest.Max(progress.watermark.Min(head))
 		progress.sequenceSince = v.updateSince(previous.sequenceSince, progress.watermark.Sequence < head.Sequence, progress.highest.Sequence > previous.highest.Sequence)
 		progress.rulesSince = v.updateSince(previous.rulesSince, progress.watermark.Rules < head.Rules, progress.highest.Rules > previous.highest.Rules)
 	}
-	if len(consumers) == 0 {
+	if len(v.consumers) == 0 {
 		v.minimum = watermark.Stamp{}
 	}
 	t.latest = v
@@ -152,24 +135,54 @@ func (v *survey) updateSince(since time.Time, isLagging, hasProgressed bool) tim
 	return since
 }
 
-// collectAcknowledgements indexes the reports. A destroyed replica holds no copy,
-// so it has acknowledged everything.
-func collectAcknowledgements(nodes map[cluster.NodeID]controller.NodeStatus, capacity int) map[consumerKey]cluster.Acknowledgement {
-	acknowledgements := make(map[consumerKey]cluster.Acknowledgement, capacity)
-	for id, node := range nodes {
-		if node.Report == nil || node.Quarantined {
+// inheritConsumers lists the consumers of v.clusterMap with their history in
+// previous, which may be nil, and without an acknowledgement.
+func (v *survey) inheritConsumers(previous *survey) {
+	if previous != nil && previous.clusterMap == v.clusterMap {
+		v.consumers, v.firstIndexes = slices.Clone(previous.consumers), previous.firstIndexes
+	} else {
+		consumers := v.clusterMap.ListConsumers()
+		v.consumers, v.firstIndexes = make([]consumerProgress, len(consumers)), make(map[cluster.Epoch]int, len(consumers))
+		for index, consumer := range slices.Backward(consumers) {
+			if previous != nil {
+				if progress := previous.findConsumer(consumer.Node, consumer.Epoch, consumer.Kind); progress != nil {
+					v.consumers[index] = *progress
+				}
+			}
+			v.consumers[index].Consumer, v.firstIndexes[consumer.Epoch] = consumer, index
+		}
+	}
+	for index := range v.consumers {
+		v.consumers[index].watermark, v.consumers[index].cause = watermark.Stamp{}, ""
+	}
+}
+
+// findConsumer returns nil unless epoch is registered to node, so that no node can speak for another.
+func (v *survey) findConsumer(node cluster.NodeID, epoch cluster.Epoch, kind cluster.ConsumerKind) *consumerProgress {
+	for index := v.firstIndexes[epoch]; index < len(v.consumers) && v.consumers[index].Epoch == epoch; index++ {
+		if progress := &v.consumers[index]; progress.Node == node && progress.Kind == kind {
+			return progress
+		}
+	}
+	return nil
+}
+
+// applyReport sets the watermarks of the consumers of node. A destroyed replica
+// holds no copy, so it has acknowledged everything.
+func (v *survey) applyReport(node cluster.NodeID, report *cluster.Report) {
+	for _, acknowledgement := range report.Acknowledgements {
+		if progress := v.findConsumer(node, acknowledgement.Epoch, acknowledgement.Kind); progress != nil {
+			progress.watermark, progress.cause = acknowledgement.Watermark, acknowledgement.Cause
+		}
+	}
+	for _, replica := range report.Replicas {
+		if !replica.Destroyed {
 			continue
 		}
-		for _, acknowledgement := range node.Report.Acknowledgements {
-			acknowledgements[consumerKey{id, acknowledgement.Epoch, acknowledgement.Kind}] = acknowledgement
-		}
-		for _, replica := range node.Report.Replicas {
-			if replica.Destroyed {
-				for _, kind := range []cluster.ConsumerKind{cluster.ConsumerLog, cluster.ConsumerSpill, cluster.ConsumerStorage, cluster.ConsumerIndex} {
-					acknowledgements[consumerKey{id, replica.Epoch, kind}] = cluster.Acknowledgement{Watermark: watermark.Unbounded}
-				}
+		for _, kind := range kindOrder {
+			if progress := v.findConsumer(node, replica.Epoch, kind); progress != nil && progress.Partition != nil {
+				progress.watermark = watermark.Unbounded
 			}
 		}
 	}
-	return acknowledgements
 }
