@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	cacheBytes       = 32 << 20
+	// Pebble charges its memtables to the cache, and a busy database has two.
+	cacheBytes       = 32<<20 + 2*memTableBytes
 	memTableBytes    = 16 << 20
 	bloomBitsPerKey  = 10
 	storedFormat     = pebble.FormatValueSeparation
