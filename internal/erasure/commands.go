@@ -48,7 +48,13 @@ type ledgerWriter struct {
 	// chunk and tombstones hold the erasures that flushChunk has not written yet.
 	chunk      chunk
 	tombstones []tombstone.Tombstone
+	// tokens and indexWrites let a batch read and write its random keys in key order,
+	// which keeps the key-value store within its caches.
+	tokens      map[string][]byte
+	indexWrites []keyValue
 }
+
+type keyValue struct{ key, value []byte }
 
 func newLedgerWriter(tx *control.Tx) (*ledgerWriter, error) {
 	state, stateError := readState(tx)
@@ -84,7 +90,7 @@ func (w *ledgerWriter) flushChunk() error {
 	previousReference := ""
 	for _, added := range w.chunk.Entries {
 		if added.Reference != "" && added.Reference != previousReference {
-			w.tx.Set(makeKey(referencePrefix, hashReference(added.Reference), through), nil)
+			w.indexWrites = append(w.indexWrites, keyValue{key: makeKey(referencePrefix, hashReference(added.Reference), through)})
 			previousReference = added.Reference
 		}
 	}
@@ -119,25 +125,44 @@ func (w *ledgerWriter) appendRuleChange(rules subject.Rules, changedKeys []strin
 	)
 }
 
-// appendOnce appends request unless its idempotency key is known. It returns 0
-// if the key is known with another payload.
+// loadTokens reads the idempotency records of filings into w.tokens.
+func (w *ledgerWriter) loadTokens(filings []filing) error {
+	var keys []string
+	for _, item := range filings {
+		if item.Token != nil {
+			keys = append(keys, idempotencyPrefix+string(item.Token.Key))
+		}
+	}
+	slices.Sort(keys)
+	w.tokens = make(map[string][]byte, len(keys))
+	for _, key := range keys {
+		stored, found, err := w.tx.Get([]byte(key))
+		if err != nil {
+			return err
+		}
+		if found {
+			w.tokens[key] = stored
+		}
+	}
+	return nil
+}
+
+// appendOnce appends request unless its idempotency key is in w.tokens. It returns
+// 0 if the key is there with another payload.
 func (w *ledgerWriter) appendOnce(request filing) (uint64, error) {
 	if request.Token == nil {
 		return w.appendErasure(request)
 	}
-	key := append([]byte(idempotencyPrefix), request.Token.Key...)
-	stored, found, err := w.tx.Get(key)
-	if err != nil {
-		return 0, err
-	}
-	if found {
+	key := idempotencyPrefix + string(request.Token.Key)
+	if stored, found := w.tokens[key]; found {
 		if len(stored) != len(request.Token.Payload)+8 || !bytes.HasPrefix(stored, request.Token.Payload) {
 			return 0, nil
 		}
 		return getLastNumber(stored), nil
 	}
 	sequence, err := w.appendErasure(request)
-	w.tx.Set(key, binary.BigEndian.AppendUint64(slices.Clip(request.Token.Payload), sequence))
+	w.tokens[key] = binary.BigEndian.AppendUint64(slices.Clip(request.Token.Payload), sequence)
+	w.indexWrites = append(w.indexWrites, keyValue{[]byte(key), w.tokens[key]})
 	return sequence, err
 }
 
@@ -145,7 +170,12 @@ func (w *ledgerWriter) appendOnce(request filing) (uint64, error) {
 func (s *Service) commit(w *ledgerWriter) error {
 	state := w.state
 	w.tx.AfterCommit(func() { s.publishState(state) })
-	return errors.Join(w.flushChunk(), writeValue(w.tx, []byte(stateKey), state))
+	err := errors.Join(w.flushChunk(), writeValue(w.tx, []byte(stateKey), state))
+	slices.SortFunc(w.indexWrites, func(a, b keyValue) int { return bytes.Compare(a.key, b.key) })
+	for _, write := range w.indexWrites {
+		w.tx.Set(write.key, write.value)
+	}
+	return err
 }
 
 func (s *Service) applyFile(tx *control.Tx, request *fileRequest) (*fileOutcome, error) {
@@ -158,6 +188,9 @@ func (s *Service) applyFile(tx *control.Tx, request *fileRequest) (*fileOutcome,
 	}
 	writer, err := newLedgerWriter(tx)
 	if err != nil {
+		return nil, err
+	}
+	if err := writer.loadTokens(request.Filings); err != nil {
 		return nil, err
 	}
 	outcome := &fileOutcome{ReplayedThrough: writer.state.Head.Sequence}
