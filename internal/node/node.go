@@ -57,6 +57,8 @@ type node struct {
 	transport     *transport.Transport
 	raft          *multiraft.Host
 	controlClient *control.Client
+	// controlGroup is nil without the controller role.
+	controlGroup *control.Group
 	services
 	// mux holds the routes once the node serves clients.
 	mux *api.Mux
@@ -198,5 +200,9 @@ func (n *node) startControl(initialVoters []cluster.NodeID) error {
 	export.RegisterCatalog(n.env, group)
 	audit.RegisterService(group)
 	token.RegisterService(group)
-	return group.Start(initialVoters)
+	if err := group.Start(initialVoters); err != nil {
+		return err
+	}
+	n.controlGroup = group
+	return nil
 }

@@ -12,6 +12,11 @@ import (
 // running acknowledges nothing, which blocks erasures.
 func (n *node) collectReport() cluster.Report {
 	report := cluster.Report{CPUSeconds: readCPUSeconds()}
+	if n.controlGroup != nil {
+		if err := n.controlGroup.Raft().Status().Failure; err != nil {
+			n.agent.RequestQuarantine(err)
+		}
+	}
 	if !n.isStarted.Load() {
 		return report
 	}
