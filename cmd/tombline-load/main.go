@@ -23,7 +23,7 @@ func main() {
 		Long:         "Generate load for a Tombline cluster and check its answers.\n\nThe exit code is 1 if the run fails or finds a broken promise.",
 		SilenceUsage: true,
 	}
-	root.AddCommand(newServicesCommand(), newPhonesCommand(), newPhoneProcessCommand(), newMergeCommand())
+	root.AddCommand(newServicesCommand(), newPhonesCommand(), newPhoneProcessCommand(), newMergeCommand(), newVerifyCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if root.ExecuteContext(ctx) != nil {

@@ -1,0 +1,230 @@
+package main
+
+import (
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/devcluster"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/verify"
+)
+
+// recorderFlags are the flags of the commands that record a history.
+type recorderFlags struct {
+	config                                      verify.Config
+	clusterFile, tokenFile, caFile, historyFile string
+	timeout                                     time.Duration
+	asJSON                                      bool
+}
+
+func addRecorderFlags(command *cobra.Command) *recorderFlags {
+	f := &recorderFlags{}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringSliceVar(&f.config.URLs, "url", []string{client.DefaultURL}, "base URLs of the nodes")
+	flags.StringVar(&f.clusterFile, "cluster-file", "", "cluster.json of \"tombline dev\": supplies the URLs")
+	flags.StringVar(&f.tokenFile, "token-file", os.Getenv("TOMBLINE_TOKEN_FILE"), "file that holds the bearer token ($TOMBLINE_TOKEN_FILE)")
+	flags.StringVar(&f.caFile, "ca-file", os.Getenv("TOMBLINE_CA_FILE"), "PEM file with the CA certificates for https ($TOMBLINE_CA_FILE)")
+	flags.StringVar(&f.historyFile, "history", "", "file to write the history to, for \"verify check\"")
+	flags.DurationVar(&f.config.RequestTimeout, "request-timeout", 10*time.Second, "timeout of one request")
+	flags.DurationVar(&f.timeout, "timeout", 5*time.Minute, "timeout of the final wait for answers and completions")
+	flags.BoolVar(&f.asJSON, "json", false, "print the report as JSON")
+	command.MarkFlagsMutuallyExclusive("url", "cluster-file")
+	return f
+}
+
+func (f *recorderFlags) newRecorder() (_ *verify.Recorder, err error) {
+	if f.config.Seed == 0 {
+		f.config.Seed = platform.RandomUint64()
+	}
+	f.config.Name = fmt.Sprintf("%012x", platform.RandomUint64()>>16)
+	if f.tokenFile != "" {
+		if f.config.Token, err = client.ReadTokenFile(f.tokenFile); err != nil {
+			return nil, err
+		}
+	}
+	if f.config.HTTPClient, err = client.NewHTTPClient(f.caFile); err != nil {
+		return nil, err
+	}
+	if f.clusterFile != "" {
+		description, err := devcluster.Read(f.clusterFile)
+		if err != nil {
+			return nil, err
+		}
+		f.config.URLs = nil
+		for _, node := range description.Nodes {
+			f.config.URLs = append(f.config.URLs, node.HTTPURL)
+		}
+	}
+	for index, url := range f.config.URLs {
+		f.config.URLs[index] = strings.TrimRight(url, "/")
+	}
+	return verify.NewRecorder(f.config)
+}
+
+// report writes history to its file, checks it and prints the result.
+func (f *recorderFlags) report(command *cobra.Command, history *verify.History) (err error) {
+	if f.historyFile != "" {
+		err = writeHistory(f.historyFile, history)
+	}
+	report := verify.Check(history)
+	return errors.Join(err, printReport(command.OutOrStdout(), report, f.asJSON, report.ViolationCount))
+}
+
+func newVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Record requests and answers while faults happen, and check them against the promises",
+		Long: `Record requests and answers while faults happen, and check them against the promises.
+
+After --duration, or the first SIGINT or SIGTERM, the faults must end: the command then waits for
+every open batch and erasure, and reads everything back, which takes at least 30 seconds.`,
+		Example: "  tombline-load verify --cluster-file data/cluster.json --duration 2m",
+		Args:    cobra.NoArgs,
+	}
+	f := addRecorderFlags(command)
+	flags := command.Flags()
+	duration := flags.Duration("duration", time.Minute, "time to send for")
+	shouldFinish := flags.Bool("finish", true, "wait for open operations and read everything back at the end")
+	flags.Float64Var(&f.config.BatchRate, "batch-rate", 20, "new batches a second")
+	flags.Float64Var(&f.config.ReadRate, "read-rate", 4, "searches, counts and trace lookups a second; negative for none")
+	flags.Float64Var(&f.config.ErasureRate, "erasure-rate", 0.5, "erasures a second; negative for none")
+	flags.Float64Var(&f.config.ExportRate, "export-rate", 0.1, "exports a second; negative for none")
+	flags.Uint64Var(&f.config.Seed, "seed", 0, "seed of the random choices (default random)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		recorder, err := f.newRecorder()
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "recording %s for %v\n", f.config.Name, *duration)
+		runContext, cancelRun := context.WithTimeout(command.Context(), *duration)
+		defer cancelRun()
+		if recorder.Run(runContext); *shouldFinish {
+			fmt.Fprintln(command.ErrOrStderr(), "waiting for open operations and reading everything back")
+			finishContext, cancelFinish := context.WithTimeout(context.WithoutCancel(command.Context()), f.timeout)
+			defer cancelFinish()
+			recorder.Finish(finishContext)
+		}
+		return f.report(command, recorder.History())
+	}
+	command.AddCommand(newAuditCommand(), newCheckCommand())
+	return command
+}
+
+func newAuditCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "audit --data-dir DIR",
+		Short: "Search a data directory for the subjects of all completed erasures of \"verify\"",
+		Args:  cobra.NoArgs,
+	}
+	f := addRecorderFlags(command)
+	flags := command.Flags()
+	dataDirectory := flags.String("data-dir", "", "data directory of a node on this machine")
+	secretFile := flags.String("secret-file", "", "cluster secret, to audit the keyed indexes too")
+	binary := flags.String("tombline", "tombline", "path of the tombline binary")
+	node := flags.String("node", "", "name of the node in the report (default: --data-dir)")
+	withControls := flags.Bool("controls", false, "also search for retained subjects, which some audit of a check must find")
+	absence := flags.Duration("absence", 0, "the node is stopped until this command ends: also check for this long that no new erasure completes")
+	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		recorder, err := f.newRecorder()
+		if err != nil {
+			return err
+		}
+		if *node == "" {
+			*node = *dataDirectory
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
+		defer cancel()
+		if *absence > 0 {
+			recorder.WatchAbsence(ctx, *node, *absence)
+		}
+		err = recorder.Audit(ctx, *node, func(subjectValues []string) (int, error) {
+			return runInspect(command, *binary, *dataDirectory, *secretFile, subjectValues)
+		}, *withControls)
+		return errors.Join(err, f.report(command, recorder.History()))
+	}
+	return command
+}
+
+// runInspect returns the match count of "tombline inspect". The output of a run with a match goes to stderr.
+func runInspect(command *cobra.Command, binary, dataDirectory, secretFile string, subjectValues []string) (int, error) {
+	arguments := []string{"inspect", "--data-dir", dataDirectory, "--secret-file", secretFile}
+	for _, value := range subjectValues {
+		arguments = append(arguments, "--subject="+verify.SubjectKey+"="+value)
+	}
+	process := exec.CommandContext(command.Context(), binary, arguments...)
+	process.Stderr = command.ErrOrStderr()
+	output, err := process.Output()
+	var result struct {
+		MatchCount int `json:"match_count"`
+	}
+	if decodeError := json.Unmarshal(output, &result); decodeError != nil {
+		return 0, errors.Join(err, decodeError)
+	}
+	if result.MatchCount > 0 {
+		_, _ = command.ErrOrStderr().Write(output)
+	}
+	return result.MatchCount, nil
+}
+
+func newCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "check FILE...",
+		Short: "Check the histories of one cluster together",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	asJSON := command.Flags().Bool("json", false, "print the report as JSON")
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		histories := make([]*verify.History, len(paths))
+		for index, path := range paths {
+			var err error
+			if histories[index], err = readHistory(path); err != nil {
+				return fmt.Errorf("read history %s: %w", path, err)
+			}
+		}
+		report := verify.Check(histories...)
+		return printReport(command.OutOrStdout(), report, *asJSON, report.ViolationCount)
+	}
+	return command
+}
+
+// writeHistory writes history as JSON, compressed with gzip.
+func writeHistory(path string, history *verify.History) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	compressor := gzip.NewWriter(file)
+	return errors.Join(json.NewEncoder(compressor).Encode(history), compressor.Close(), file.Close())
+}
+
+func readHistory(path string) (*verify.History, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decompressor, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, err
+	}
+	var history verify.History
+	if err := json.NewDecoder(decompressor).Decode(&history); err != nil {
+		return nil, err
+	}
+	if history.Version != verify.HistoryVersion {
+		return nil, fmt.Errorf("version is %d, expected %d", history.Version, verify.HistoryVersion)
+	}
+	return &history, nil
+}

@@ -1,0 +1,126 @@
+package verify
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+)
+
+func (c *checker) checkErasures() {
+	receiptDigests := map[int]string{}
+	for _, operation := range c.ordered {
+		for _, state := range operation.Erasures {
+			c.checkErasureState(operation, state)
+		}
+		if operation.Kind != KindErase && operation.Kind != KindStatus && operation.Kind != KindReceipt {
+			continue
+		}
+		subject := c.getSubject(operation.Subject)
+		if len(operation.Erasures) > 0 && operation.Erasures[0].ID != subject.erasure.ID {
+			c.addViolation(RuleSequence, operation, "subject %d has erasure %s, but first had %s", operation.Subject, operation.Erasures[0].ID, subject.erasure.ID)
+		}
+		if operation.Kind != KindReceipt {
+			continue
+		}
+		if operation.Status == http.StatusConflict && subject.completedAt < operation.Start {
+			c.addViolation(RuleReceipt, operation, "erasure %s is completed, but has no receipt", subject.erasure.ID)
+		}
+		if operation.isSuccess() {
+			if digest, found := receiptDigests[operation.Subject]; found && digest != operation.Digest {
+				c.addViolation(RuleReceipt, operation, "the receipt of erasure %s has changed", subject.erasure.ID)
+			}
+			receiptDigests[operation.Subject] = operation.Digest
+		}
+	}
+	c.checkSequenceOrder()
+	for _, absence := range c.operations[KindAbsence] {
+		c.checkAbsence(absence)
+	}
+}
+
+func (c *checker) checkErasureState(operation *Operation, state ErasureState) {
+	if id, found := c.shared.erasureIDs[state.Sequence]; found && id != state.ID {
+		c.addViolation(RuleSequence, operation, "erasures %s and %s both have sequence %d", id, state.ID, state.Sequence)
+	}
+	if sequence, found := c.shared.sequences[state.ID]; found && sequence != state.Sequence {
+		c.addViolation(RuleSequence, operation, "erasure %s has sequences %d and %d", state.ID, sequence, state.Sequence)
+	}
+	c.shared.erasureIDs[state.Sequence], c.shared.sequences[state.ID] = state.ID, state.Sequence
+	if completedAt, found := c.completedAt[state.ID]; found && !state.IsCompleted && completedAt < operation.Start {
+		c.addViolation(RuleStateRegression, operation, "erasure %s is blocked, but was completed at %v", state.ID, completedAt)
+	}
+}
+
+// checkSequenceOrder checks that a new erasure follows every sequence that was known before its request.
+func (c *checker) checkSequenceOrder() {
+	for _, filing := range c.operations[KindErase] {
+		subject := c.getSubject(filing.Subject)
+		if filing.End != subject.acceptedAt {
+			continue
+		}
+		var knownSequence uint64
+		for _, earlier := range c.ordered {
+			if earlier.End >= subject.requestedAt {
+				break
+			}
+			for _, state := range earlier.Erasures {
+				knownSequence = max(knownSequence, state.Sequence)
+			}
+		}
+		if subject.erasure.Sequence <= knownSequence {
+			c.addViolation(RuleSequence, filing, "erasure %s has sequence %d, but %d was known before its request",
+				subject.erasure.ID, subject.erasure.Sequence, knownSequence)
+		}
+	}
+}
+
+// checkAbsence checks that no erasure was both filed and completed during absence.
+func (c *checker) checkAbsence(absence *Operation) {
+	for _, state := range absence.Erasures {
+		if state.IsCompleted && state.Sequence > absence.HeadSequence {
+			c.addViolation(RuleEarlyCompletion, absence, "sequence %d completed while the node was absent since sequence %d", state.Sequence, absence.HeadSequence)
+		}
+	}
+	for _, subjectIndex := range slices.Sorted(maps.Keys(c.subjects)) {
+		if subject := c.subjects[subjectIndex]; absence.Start < subject.requestedAt && subject.completedAt < absence.End {
+			c.addViolation(RuleEarlyCompletion, absence, "erasure %s was filed and completed while the node was absent", subject.erasure.ID)
+		}
+	}
+}
+
+// checkDropCounts bounds each drop count by the arrivals that must and that can have been dropped.
+func (c *checker) checkDropCounts() {
+	// arrivals holds an attempt once for each of its records of a subject.
+	arrivals := map[int][]*Operation{}
+	for batchIndex, batch := range c.history.Batches {
+		for _, subjectIndex := range batch.Subjects {
+			arrivals[subjectIndex] = append(arrivals[subjectIndex], c.batches[batchIndex].attempts...)
+		}
+	}
+	earlierReads := map[int][]*Operation{}
+	for _, read := range c.operations[KindDrops] {
+		if !read.isSuccess() {
+			continue
+		}
+		subject := c.getSubject(read.Subject)
+		minimum, maximum := 0, 0
+		for _, attempt := range arrivals[read.Subject] {
+			if attempt.isSuccess() && subject.completedAt < attempt.Start && attempt.End < read.Start {
+				minimum++
+			}
+			if attempt.Start < read.End && (attempt.isUnknown() || subject.requestedAt < attempt.End) {
+				maximum++
+			}
+		}
+		for _, earlier := range earlierReads[read.Subject] {
+			if earlier.End < read.Start {
+				minimum = max(minimum, earlier.Count)
+			}
+		}
+		earlierReads[read.Subject] = append(earlierReads[read.Subject], read)
+		if read.Count < minimum || read.Count > maximum {
+			c.addViolation(RuleDropCount, read, "erasure %s of subject %d has dropped %d records, expected %d to %d",
+				subject.erasure.ID, read.Subject, read.Count, minimum, maximum)
+		}
+	}
+}

@@ -1,0 +1,172 @@
+// Package verify records what clients send to a cluster and get back, and checks
+// that record against the promises in docs/guarantees.md.
+//
+// It is independent of the server: it uses the public API, and the result of
+// "tombline inspect" through a callback. It touches no file and opens no
+// connection of its own, and all its timers come from package time, so it runs
+// inside a testing/synctest bubble.
+//
+// A Recorder owns its batches and subjects. Instants are compared only within
+// one History. Histories are related to each other by ledger sequences, erasure
+// IDs and log positions alone.
+package verify
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+)
+
+// HistoryVersion is the version of the JSON form of a History.
+const HistoryVersion = 1
+
+// Instant is a reading of a Recorder's monotonic clock, in nanoseconds since its
+// creation. No two readings are equal.
+type Instant = time.Duration
+
+// never is the Instant of an event that did not happen.
+const never Instant = math.MaxInt64
+
+// History is everything that one Recorder sent and got back.
+type History struct {
+	Version int    `json:"version"`
+	Name    string `json:"name"`
+	// Epoch is the wall time of Instant 0 and the origin of the event times. No
+	// check compares it with another clock.
+	Epoch      time.Time   `json:"epoch"`
+	Batches    []Batch     `json:"batches"`
+	Operations []Operation `json:"operations"`
+}
+
+// noSubject is the subject index of a record that names nobody.
+const noSubject = -1
+
+// Batch describes one payload. Its index in History.Batches identifies it.
+type Batch struct {
+	// IngestID is empty for a batch that is sent without one. Batches that share
+	// an ID conflict.
+	IngestID string `json:"ingest_id,omitempty"`
+	Signal   string `json:"signal"`
+	// Subjects holds the subject index of each record.
+	Subjects []int `json:"subjects"`
+}
+
+// maxBatchSize bounds the records of a Batch.
+const maxBatchSize = 32
+
+// RecordID is the batch index times maxBatchSize, plus the ordinal in the batch.
+type RecordID int
+
+func newRecordID(batchIndex, ordinal int) RecordID {
+	return RecordID(batchIndex*maxBatchSize + ordinal)
+}
+
+func (id RecordID) batchIndex() int { return int(id) / maxBatchSize }
+func (id RecordID) ordinal() int    { return int(id) % maxBatchSize }
+
+func (id RecordID) String() string { return fmt.Sprintf("%d.%d", id.batchIndex(), id.ordinal()) }
+
+// Selector is the set of records that a read asks for.
+type Selector struct {
+	Signal string `json:"signal"`
+	// FirstBatch is inclusive and EndBatch exclusive.
+	FirstBatch int `json:"first_batch"`
+	EndBatch   int `json:"end_batch"`
+	// Subject is a subject index, or noSubject to select every record.
+	Subject int `json:"subject"`
+	// StartTime (inclusive) and EndTime (exclusive) are event times relative to
+	// History.Epoch. They apply unless they are equal.
+	StartTime time.Duration `json:"start_time,omitempty"`
+	EndTime   time.Duration `json:"end_time,omitempty"`
+}
+
+// Kind is the kind of an Operation.
+type Kind string
+
+// The kinds of operations.
+const (
+	KindIngest Kind = "ingest"
+	KindErase  Kind = "erase"
+	// KindEraseConflict reuses the idempotency key of an erasure with another reference.
+	KindEraseConflict Kind = "erase_conflict"
+	KindStatus        Kind = "erasure_status"
+	KindList          Kind = "erasure_list"
+	KindDrops         Kind = "drop_count"
+	KindReceipt       Kind = "receipt"
+	// KindPage is one request of a search, and KindQuery all its pages together.
+	KindPage         Kind = "query_page"
+	KindQuery        Kind = "query"
+	KindCount        Kind = "count"
+	KindTrace        Kind = "trace_lookup"
+	KindExportCreate Kind = "export_create"
+	KindExportStatus Kind = "export_status"
+	KindExportDelete Kind = "export_delete"
+	KindDownload     Kind = "download"
+	// KindRevision is the content of all parts that one ready status listed. It has
+	// the instants of that status request.
+	KindRevision Kind = "export_revision"
+	// KindAbsence is an interval in which a node was certainly not running or not reachable.
+	KindAbsence Kind = "absence"
+	// KindAudit searches a disk for erased subjects, and KindControlAudit for retained ones.
+	KindAudit        Kind = "audit"
+	KindControlAudit Kind = "control_audit"
+	// KindFinish is the wait, after the last fault, for every open operation.
+	KindFinish Kind = "finish"
+)
+
+// ErasureState is what an answer said about one erasure.
+type ErasureState struct {
+	ID          string `json:"id"`
+	Sequence    uint64 `json:"sequence"`
+	IsCompleted bool   `json:"completed,omitempty"`
+}
+
+// Operation is one request and its outcome. Kind decides which fields are set.
+type Operation struct {
+	Kind Kind `json:"kind"`
+	// Node is the URL that was called, or the name of an absent or audited node.
+	Node  string  `json:"node,omitempty"`
+	Start Instant `json:"start"`
+	End   Instant `json:"end"`
+	// Status is the HTTP status, or 0 if no whole answer arrived. A request with
+	// status 0 or 503 may take effect at any later time.
+	Status int    `json:"status"`
+	Error  string `json:"error,omitempty"`
+	// Defect describes an answer that is wrong whatever else happened, such as a
+	// record with other content than was sent.
+	Defect string `json:"defect,omitempty"`
+
+	Batch         int    `json:"batch,omitempty"`
+	Position      string `json:"position,omitempty"`
+	IsReplayed    bool   `json:"replayed,omitempty"`
+	RejectedCount int    `json:"rejected_count,omitempty"`
+	// Digest identifies the body of an ingest answer, a receipt or a part.
+	Digest string `json:"digest,omitempty"`
+
+	Subject  int            `json:"subject,omitempty"`
+	Erasures []ErasureState `json:"erasures,omitempty"`
+	// Count is a drop count or the match count of an audit.
+	Count int `json:"count,omitempty"`
+	// HeadSequence, unless it is 0, is the newest erasure's sequence as read during
+	// an absence. Erasures holds what was read later in the same absence.
+	HeadSequence uint64 `json:"head_sequence,omitempty"`
+
+	Selector *Selector  `json:"selector,omitempty"`
+	Records  []RecordID `json:"records,omitempty"`
+	// BatchCounts maps a batch index to its number of counted records.
+	BatchCounts       map[int]int `json:"batch_counts,omitempty"`
+	MissingPartitions []uint32    `json:"missing_partitions,omitempty"`
+
+	Export      string `json:"export,omitempty"`
+	ExportState string `json:"export_state,omitempty"`
+	Revision    int    `json:"revision,omitempty"`
+	Part        string `json:"part,omitempty"`
+}
+
+func (o *Operation) isSuccess() bool { return o.Status/100 == 2 }
+
+// isUnknown reports whether the request may or may not take effect.
+func (o *Operation) isUnknown() bool {
+	return o.Status == 0 || o.Status == http.StatusServiceUnavailable
+}

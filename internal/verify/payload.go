@@ -1,0 +1,266 @@
+package verify
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/plog"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"github.com/torvik/tombline/client"
+)
+
+// SubjectKey is the key of every subject that a Recorder sends and erases.
+const SubjectKey = "user.id"
+
+const (
+	recordKey = "verify.record"
+	batchKey  = "verify.batch"
+	// batchTimeStep is the difference between the event times of consecutive batches.
+	batchTimeStep = 10 * time.Millisecond
+	// controlInterval: a subject whose index is a multiple of it is never erased.
+	controlInterval = 4
+	referencePrefix = "verify/"
+	// unboundedBatch is the Selector.EndBatch of a read that has no batch filter.
+	unboundedBatch = math.MaxInt32
+)
+
+const (
+	signalTraces  = "traces"
+	signalLogs    = "logs"
+	signalMetrics = "metrics"
+)
+
+var signals = []string{signalTraces, signalLogs, signalMetrics}
+
+func formatSubject(name string, subjectIndex int) string {
+	return fmt.Sprintf("rider-%s-%d-x", name, subjectIndex)
+}
+
+// formatReference returns a reference from which any machine can derive the subject.
+func formatReference(name string, subjectIndex int) string {
+	return fmt.Sprintf("%s%s/%d", referencePrefix, name, subjectIndex)
+}
+
+func parseReference(reference string) (name string, subjectIndex int, ok bool) {
+	rest, hasPrefix := strings.CutPrefix(reference, referencePrefix)
+	name, index, _ := strings.Cut(rest, "/")
+	subjectIndex, err := strconv.Atoi(index)
+	return name, subjectIndex, hasPrefix && err == nil
+}
+
+// getEventTime returns the time of a record relative to History.Epoch. Times tie
+// within and between batches, and every 16th batch is a replay of six hours ago.
+func getEventTime(id RecordID) time.Duration {
+	eventTime := time.Duration(id.batchIndex()&^3)*batchTimeStep + time.Duration(id.ordinal()/8)
+	if id.batchIndex()%16 == 15 {
+		eventTime -= 6 * time.Hour
+	}
+	return eventTime
+}
+
+func (s *Selector) matches(id RecordID, batch *Batch) bool {
+	eventTime := getEventTime(id)
+	return batch.Signal == s.Signal && s.FirstBatch <= id.batchIndex() && id.batchIndex() < s.EndBatch &&
+		(s.Subject == noSubject || s.Subject == batch.Subjects[id.ordinal()]) &&
+		(s.StartTime == s.EndTime || s.StartTime <= eventTime && eventTime < s.EndTime)
+}
+
+func (r *Recorder) getServiceName() string { return "verify-" + r.config.Name }
+
+func (r *Recorder) getTraceID(batchIndex int) pcommon.TraceID {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", r.config.Name, batchIndex))
+	return pcommon.TraceID(digest[:16])
+}
+
+func (r *Recorder) newSelection(s *Selector) client.Selection {
+	selection := client.Selection{Signal: s.Signal}
+	filter := client.Filter{Key: "service.name", Op: "eq", Value: r.getServiceName()}
+	if s.Subject != noSubject {
+		filter = client.Filter{Key: SubjectKey, Op: "eq", Value: formatSubject(r.config.Name, s.Subject)}
+	}
+	selection.Filters = append(selection.Filters, filter)
+	if s.EndBatch != unboundedBatch {
+		selection.Filters = append(selection.Filters,
+			client.Filter{Key: batchKey, Op: "ge", Value: s.FirstBatch}, client.Filter{Key: batchKey, Op: "lt", Value: s.EndBatch})
+	}
+	if s.StartTime != s.EndTime {
+		selection.Start, selection.End = r.epoch.Add(s.StartTime), r.epoch.Add(s.EndTime)
+	}
+	return selection
+}
+
+// encodeBatch returns the same OTLP request for the same arguments. Every fifth batch is JSON.
+func (r *Recorder) encodeBatch(batchIndex int, batch Batch) (body []byte, contentType string, err error) {
+	traces, logs, metrics := ptrace.NewTraces(), plog.NewLogs(), pmetric.NewMetrics()
+	for ordinal, subjectIndex := range batch.Subjects {
+		id := newRecordID(batchIndex, ordinal)
+		timestamp := pcommon.NewTimestampFromTime(r.epoch.Add(getEventTime(id)))
+		var resource, attributes pcommon.Map
+		switch batch.Signal {
+		case signalTraces:
+			resourceSpans := traces.ResourceSpans().AppendEmpty()
+			span := resourceSpans.ScopeSpans().AppendEmpty().Spans().AppendEmpty()
+			span.SetTraceID(r.getTraceID(batchIndex))
+			span.SetSpanID(pcommon.SpanID{7: byte(ordinal + 1)})
+			span.SetName("verify")
+			span.SetStartTimestamp(timestamp)
+			span.SetEndTimestamp(timestamp + 1000)
+			resource, attributes = resourceSpans.Resource().Attributes(), span.Attributes()
+		case signalLogs:
+			resourceLogs := logs.ResourceLogs().AppendEmpty()
+			logRecord := resourceLogs.ScopeLogs().AppendEmpty().LogRecords().AppendEmpty()
+			logRecord.SetTimestamp(timestamp)
+			logRecord.Body().SetStr("verify")
+			resource, attributes = resourceLogs.Resource().Attributes(), logRecord.Attributes()
+		default:
+			resourceMetrics := metrics.ResourceMetrics().AppendEmpty()
+			metric := resourceMetrics.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty()
+			metric.SetName("verify")
+			point := metric.SetEmptyGauge().DataPoints().AppendEmpty()
+			point.SetTimestamp(timestamp)
+			point.SetIntValue(int64(id))
+			resource, attributes = resourceMetrics.Resource().Attributes(), point.Attributes()
+		}
+		resource.PutStr("service.name", r.getServiceName())
+		attributes.PutInt(batchKey, int64(batchIndex))
+		attributes.PutInt(recordKey, int64(id))
+		if subjectIndex != noSubject {
+			putSubject(resource, attributes, formatSubject(r.config.Name, subjectIndex), batchIndex+ordinal)
+		}
+	}
+	isJSON := batchIndex%5 == 4
+	switch {
+	case batch.Signal == signalTraces && isJSON:
+		body, err = new(ptrace.JSONMarshaler).MarshalTraces(traces)
+	case batch.Signal == signalTraces:
+		body, err = new(ptrace.ProtoMarshaler).MarshalTraces(traces)
+	case batch.Signal == signalLogs && isJSON:
+		body, err = new(plog.JSONMarshaler).MarshalLogs(logs)
+	case batch.Signal == signalLogs:
+		body, err = new(plog.ProtoMarshaler).MarshalLogs(logs)
+	case isJSON:
+		body, err = new(pmetric.JSONMarshaler).MarshalMetrics(metrics)
+	default:
+		body, err = new(pmetric.ProtoMarshaler).MarshalMetrics(metrics)
+	}
+	if isJSON {
+		return body, jsonContentType, err
+	}
+	return body, "application/x-protobuf", err
+}
+
+// putSubject writes value to one of the locations that an erasure must find.
+func putSubject(resource, attributes pcommon.Map, value string, variant int) {
+	switch variant % 6 {
+	case 0:
+		resource.PutStr(SubjectKey, value)
+	case 1:
+		attributes.PutStr("enduser.id", value)
+	case 2:
+		attributes.PutStr("url.full", "/trips?user_id="+value+"&page=2")
+	case 3:
+		attributes.PutEmptyMap("user").PutStr("id", value)
+	default:
+		attributes.PutStr(SubjectKey, value)
+	}
+}
+
+// returnedRecord is the part of a record in an answer that is compared with what was sent.
+type returnedRecord struct {
+	Time       time.Time       `json:"time"`
+	Attributes json.RawMessage `json:"attributes"`
+	Resource   json.RawMessage `json:"resource"`
+}
+
+// addRecords appends the ID of each of records to operation, and sets its Defect
+// if one differs from the record that was sent under that ID.
+func (r *Recorder) addRecords(operation *Operation, records []returnedRecord) {
+	for _, record := range records {
+		var attributes struct {
+			ID *RecordID `json:"verify.record"`
+		}
+		if json.Unmarshal(record.Attributes, &attributes) != nil || attributes.ID == nil {
+			operation.Defect = "a record has no attribute " + recordKey
+			continue
+		}
+		id := *attributes.ID
+		batch, found := r.getBatch(id.batchIndex())
+		if id < 0 || !found || id.ordinal() >= len(batch.Subjects) || !bytes.Contains(record.Resource, []byte(r.getServiceName())) {
+			operation.Defect = fmt.Sprintf("record %v was never sent", id)
+			continue
+		}
+		operation.Records = append(operation.Records, id)
+		if expected := r.epoch.Add(getEventTime(id)); !record.Time.Equal(expected) {
+			operation.Defect = fmt.Sprintf("record %v has time %v, expected %v", id, record.Time, expected)
+		}
+		if subjectIndex := batch.Subjects[id.ordinal()]; subjectIndex != noSubject {
+			value := []byte(formatSubject(r.config.Name, subjectIndex))
+			if !bytes.Contains(record.Attributes, value) && !bytes.Contains(record.Resource, value) {
+				operation.Defect = fmt.Sprintf("record %v lacks subject %d", id, subjectIndex)
+			}
+		}
+	}
+}
+
+// decodeOTLPJSON returns the records of one OTLP JSON request.
+func decodeOTLPJSON(signal string, body []byte) (records []returnedRecord, err error) {
+	add := func(timestamp pcommon.Timestamp, resource pcommon.Resource, attributes pcommon.Map) {
+		// A value that cannot be encoded was never sent, which addRecords reports.
+		attributesJSON, _ := json.Marshal(attributes.AsRaw())
+		resourceJSON, _ := json.Marshal(resource.Attributes().AsRaw())
+		records = append(records, returnedRecord{Time: timestamp.AsTime(), Attributes: attributesJSON, Resource: resourceJSON})
+	}
+	switch signal {
+	case signalTraces:
+		traces, err := new(ptrace.JSONUnmarshaler).UnmarshalTraces(body)
+		if err != nil {
+			return nil, err
+		}
+		for _, resource := range traces.ResourceSpans().All() {
+			for _, scope := range resource.ScopeSpans().All() {
+				for _, span := range scope.Spans().All() {
+					add(span.StartTimestamp(), resource.Resource(), span.Attributes())
+				}
+			}
+		}
+	case signalLogs:
+		logs, err := new(plog.JSONUnmarshaler).UnmarshalLogs(body)
+		if err != nil {
+			return nil, err
+		}
+		for _, resource := range logs.ResourceLogs().All() {
+			for _, scope := range resource.ScopeLogs().All() {
+				for _, logRecord := range scope.LogRecords().All() {
+					add(logRecord.Timestamp(), resource.Resource(), logRecord.Attributes())
+				}
+			}
+		}
+	default:
+		metrics, err := new(pmetric.JSONUnmarshaler).UnmarshalMetrics(body)
+		if err != nil {
+			return nil, err
+		}
+		for _, resource := range metrics.ResourceMetrics().All() {
+			for _, scope := range resource.ScopeMetrics().All() {
+				for _, metric := range scope.Metrics().All() {
+					if metric.Type() != pmetric.MetricTypeGauge {
+						return nil, fmt.Errorf("a metric has type %v, expected a gauge", metric.Type())
+					}
+					for _, point := range metric.Gauge().DataPoints().All() {
+						add(point.Timestamp(), resource.Resource(), point.Attributes())
+					}
+				}
+			}
+		}
+	}
+	return records, nil
+}
