@@ -171,6 +171,12 @@ func (f *File) decodeRows(p *page, columns Columns, selected []uint16) error {
 		if columns&(1<<column) == 0 || d.loadedCount.Load() == int64(len(d.blocks)) {
 			continue
 		}
+		// A scan that has read half of the blocks reads the rest, which ends these checks.
+		for block := 0; block < len(d.blocks) && 2*d.loadedCount.Load() > int64(len(d.blocks)); block++ {
+			if _, err := f.loadDictionaryBlock(d, column, uint32(block)); err != nil {
+				return err
+			}
+		}
 		for _, index := range selected {
 			if id := p.rows[index].symbols[column]; id&inlineSymbol == 0 && d.blocks[id/dictionaryBlockSize].Load() == nil {
 				if _, err := f.loadDictionaryBlock(d, column, id/dictionaryBlockSize); err != nil {

@@ -23,6 +23,7 @@ var (
 	benchmarkPartitionCount = flag.Int("store.partitions", 1, "partitions that share the batches; the store is one of them")
 	benchmarkPageBytes      = flag.Int("store.page-bytes", 0, "Config.PageBytes")
 	benchmarkFanIn          = flag.Int("store.fan-in", 0, "Config.FanIn")
+	benchmarkPhones         = flag.Bool("store.phones", false, "send batches of 10 records from phones")
 	benchmarkProfile        = flag.String("store.profile", string(workload.Lean), "workload profile")
 )
 
@@ -66,7 +67,11 @@ type benchmarkStore struct {
 // loadBenchmarkStore builds each segment in a spill, sends it to a replica and
 // lets the replica merge. It logs the CPU time of each step.
 func loadBenchmarkStore(b *testing.B) *benchmarkStore {
-	s := &benchmarkStore{ledger: newLedger(b), source: newSource(b, workload.Config{Seed: 1, Profile: workload.Profile(*benchmarkProfile)})}
+	config := workload.Config{Seed: 1, Profile: workload.Profile(*benchmarkProfile)}
+	if *benchmarkPhones {
+		config.Phones, config.BatchSize = true, 10
+	}
+	s := &benchmarkStore{ledger: newLedger(b), source: newSource(b, config)}
 	open := func(options Options) *Store {
 		manager := NewManager(platform.NewSystemEnv(), s.ledger.set, Config{PageBytes: *benchmarkPageBytes, FanIn: *benchmarkFanIn, IdleMergeDelay: 3 * time.Second})
 		opened, err := manager.Open(b.TempDir(), options)
@@ -193,4 +198,37 @@ func BenchmarkStore(b *testing.B) {
 		b.ReportMetric(readCounter(b, s.Store, "written_bytes_total", operationScrub)/readCounter(b, s.Store, "scrubbed_segments_total", ""), "B/segment")
 		b.ReportMetric(maxBytes, "max-B/segment")
 	})
+}
+
+// BenchmarkManySegments measures what grows with the segment count: opening a
+// store, and a sweep for an erasure that no segment holds.
+func BenchmarkManySegments(b *testing.B) {
+	const segmentCount = 4000
+	l, directory := newLedger(b), b.TempDir()
+	manager := NewManager(platform.NewSystemEnv(), l.set, Config{MaxSegmentRowCount: 1, VerifyBytesPerSecond: 1})
+	defer func() { requireNoError(b, manager.Close()) }()
+	s, err := manager.Open(directory, Options{})
+	requireNoError(b, err)
+	appendSegments(b, s, newSource(b, workload.Config{Seed: 1}), segmentCount, 2)
+	b.Run("open", func(b *testing.B) {
+		for b.Loop() {
+			requireNoError(b, s.Close())
+			s, err = manager.Open(directory, Options{})
+			requireNoError(b, err)
+		}
+	})
+	for _, tombstoneCount := range []int{1, 10_000} {
+		b.Run(fmt.Sprint("sweep/tombstones=", tombstoneCount), func(b *testing.B) {
+			busyBefore := readCounter(b, s, "busy_seconds_total", operationScrub)
+			for b.Loop() {
+				digests := make([]record.SubjectDigest, tombstoneCount)
+				for index := range digests {
+					digests[index] = l.digestSubject("user.id", fmt.Sprint("absent-", rand.Uint64()))
+				}
+				l.erase(digests...)
+				waitForStatus(b, s, func(current Status) bool { return current.Scrubbed == l.set.View().Stamp() })
+			}
+			b.ReportMetric((readCounter(b, s, "busy_seconds_total", operationScrub)-busyBefore)*1e9/float64(b.N)/segmentCount, "busy-ns/segment")
+		})
+	}
 }

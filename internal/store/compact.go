@@ -11,9 +11,6 @@ import (
 	"github.com/torvik/tombline/internal/watermark"
 )
 
-// minMergeRowLimit is the floor of Store.mergeRowLimit.
-const minMergeRowLimit = 1 << 16
-
 var (
 	errMergeTooSlow    = errors.New("merge held back an erasure for too long")
 	errSubjectsChanged = errors.New("a row has other subjects under the new rules")
@@ -51,7 +48,7 @@ func areLive(entries []*entry) bool {
 }
 
 // chooseCompactionLocked returns one segment to backfill or several to merge, or
-// else the time until the store counts as idle.
+// else the time until the policy changes.
 func (s *Store) chooseCompactionLocked() (inputs []*entry, delay time.Duration) {
 	delay = s.manager.config.IdleMergeDelay - time.Since(s.lastAppendTime)
 	policy := s.newMergePolicyLocked(delay <= 0)
@@ -63,7 +60,9 @@ func (s *Store) chooseCompactionLocked() (inputs []*entry, delay time.Duration) 
 		return false
 	})
 	if delay <= 0 {
-		delay = never
+		if delay = slowMergeBackoff - time.Since(s.slowMergeTime); time.Since(s.slowMergeTime) >= slowMergeBackoff {
+			delay = never
+		}
 	}
 	return inputs, delay
 }
@@ -130,7 +129,6 @@ func (s *Store) merge(ctx context.Context, inputs []*entry) error {
 		return errSuperseded
 	}
 	defer s.finishDraft(d)
-	start := time.Now()
 	err := s.encodeDraft(mergeCtx, d, operationMerge, metadata, func(writer *segment.Writer) error { return writer.AddFiles(files) })
 	if err == nil {
 		err = s.commitDrafts(ctx, []*draft{d}, func() bool { return areLive(inputs) })
@@ -138,16 +136,13 @@ func (s *Store) merge(ctx context.Context, inputs []*entry) error {
 	if inputErr, isInputErr := errors.AsType[*segment.InputError](err); isInputErr {
 		err = s.checkReadError(inputs[inputErr.Index], err)
 	}
-	config := &s.manager.config
 	s.update(func() {
 		if d.merge = nil; progress.deadline != nil {
 			progress.deadline.Stop()
 		}
 		if errors.Is(err, errMergeTooSlow) {
-			s.mergeRowLimit, err = max(rowCount/2, min(minMergeRowLimit, config.MaxSegmentRowCount)), nil
+			s.slowMergeRowCount, s.slowMergeTime, err = rowCount, time.Now(), nil
 			s.manager.metrics.restartedMerges.Inc()
-		} else if err == nil && time.Since(start) < config.MaxMergeDelay/4 {
-			s.mergeRowLimit = min(max(s.mergeRowLimit, 2*rowCount), config.MaxSegmentRowCount)
 		}
 	})
 	return err

@@ -24,7 +24,7 @@ func (m *Manager) Open(directory string, options Options) (*Store, error) {
 		manager: m, env: m.env, directory: directory, options: options, closed: make(chan struct{}),
 		commitSlot: semaphore.NewWeighted(1), scrubSlot: semaphore.NewWeighted(1),
 		floor: options.Floor.Max(m.tombstones.View().Stamp()), drafts: map[*draft]struct{}{},
-		lastAppendTime: time.Now(), mergeRowLimit: m.config.MaxSegmentRowCount,
+		lastAppendTime: time.Now(),
 	}
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), s.closeFiles())

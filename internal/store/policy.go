@@ -1,8 +1,6 @@
 package store
 
-import (
-	"time"
-)
+import "time"
 
 const (
 	// maxMergeDictionaryBytes bounds the dictionaries that one merge holds in memory.
@@ -12,6 +10,10 @@ const (
 	// segmentWeight is added to the row count in comparing sizes, so that empty
 	// segments have one.
 	segmentWeight = 1000
+	// After a merge is abandoned, merges are smaller for slowMergeBackoff, but their
+	// limit is at least minMergeRowLimit rows.
+	slowMergeBackoff = 5 * time.Minute
+	minMergeRowLimit = 1 << 16
 )
 
 // mergePolicy chooses adjacent segments to merge. A run is a maximal sequence of
@@ -24,6 +26,16 @@ type mergePolicy struct {
 	isIdle                bool
 }
 
+// getMergeRowLimitLocked returns Config.MaxSegmentRowCount, or half the size of a
+// merge that was too slow recently.
+func (s *Store) getMergeRowLimitLocked() int64 {
+	limit := s.manager.config.MaxSegmentRowCount
+	if time.Since(s.slowMergeTime) < slowMergeBackoff {
+		limit = min(limit, max(s.slowMergeRowCount/2, minMergeRowLimit))
+	}
+	return limit
+}
+
 func (s *Store) newMergePolicyLocked(isIdle bool) *mergePolicy {
 	config := &s.manager.config
 	window := config.MergeWindow
@@ -31,7 +43,7 @@ func (s *Store) newMergePolicyLocked(isIdle bool) *mergePolicy {
 		window = max(min(window, s.options.Retention/10), 1)
 	}
 	return &mergePolicy{
-		fanIn: config.FanIn, maxRowCount: s.mergeRowLimit, maxBytes: config.MaxSegmentBytes, window: window,
+		fanIn: config.FanIn, maxRowCount: s.getMergeRowLimitLocked(), maxBytes: config.MaxSegmentBytes, window: window,
 		start: s.start, rules: s.manager.tombstones.View().Stamp().Rules, isIdle: isIdle && !s.options.Spill,
 	}
 }

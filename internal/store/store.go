@@ -108,10 +108,11 @@ type Store struct {
 	drafts         map[*draft]struct{}
 	lastDraftID    uint64
 	lastAppendTime time.Time
-	// mergeRowLimit is Config.MaxSegmentRowCount, or less while merges are too slow.
-	mergeRowLimit int64
-	taskErrors    [taskCount]error
-	status        Status
+	// slowMergeRowCount is the size of the last merge that was abandoned, at slowMergeTime.
+	slowMergeRowCount int64
+	slowMergeTime     time.Time
+	taskErrors        [taskCount]error
+	status            Status
 }
 
 var errClosed = status.Errorf(status.Unavailable, "store is closed")
