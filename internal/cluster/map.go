@@ -162,7 +162,7 @@ type Map struct {
 
 // FindNode returns the node with id, or nil.
 func (m *Map) FindNode(id NodeID) *Node {
-	index, found := slices.BinarySearchFunc(m.Nodes, id, func(node Node, id NodeID) int { return cmp.Compare(node.ID, id) })
+	index, found := sort.Find(len(m.Nodes), func(index int) int { return cmp.Compare(id, m.Nodes[index].ID) })
 	if !found {
 		return nil
 	}

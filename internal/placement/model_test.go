@@ -248,7 +248,7 @@ func (m *model) checkComplete() {
 				m.Fatalf("partition %+v is incomplete", partition)
 			}
 			for _, replica := range members {
-				if p.countZoneConflicts(m.Map.FindNode(replica.Node), members) > 0 {
+				if p.countZoneConflicts(replica, members) > 0 {
 					m.Fatalf("partition %+v has two replicas in one zone", partition)
 				}
 			}

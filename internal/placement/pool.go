@@ -11,6 +11,8 @@ type pool struct {
 	kind
 	// candidates are up, have the role and are sorted by ID.
 	candidates []*cluster.Node
+	// zones groups the candidates by zone.
+	zones [][]*cluster.Node
 	// load counts the retained replicas of each node, without the surplus ones.
 	load map[cluster.NodeID]int
 	// joiningCount counts the replicas that are catching up on each node that is up.
@@ -30,6 +32,11 @@ func (p *planner) newPool(k kind) *pool {
 		node := &p.Map.Nodes[index]
 		if condition := p.Nodes[node.ID]; node.HasRole(k.role) && !node.Decommissioned && condition.Up && !condition.Draining && !condition.Unusable {
 			pool.candidates = append(pool.candidates, node)
+			zoneIndex := slices.IndexFunc(pool.zones, func(zone []*cluster.Node) bool { return zone[0].Zone == node.Zone })
+			if zoneIndex < 0 {
+				zoneIndex, pool.zones = len(pool.zones), append(pool.zones, nil)
+			}
+			pool.zones[zoneIndex] = append(pool.zones[zoneIndex], node)
 		}
 	}
 	for index := range p.partitions {
@@ -65,7 +72,7 @@ func (p *planner) selectSurplus(pool *pool, retained []cluster.Replica) (surplus
 		if isUp && replica.State == cluster.ReplicaJoining {
 			continue
 		}
-		score := []int{1, p.countZoneConflicts(p.Map.FindNode(replica.Node), retained), pool.load[replica.Node]}
+		score := []int{1, p.countZoneConflicts(replica, retained), pool.load[replica.Node]}
 		if isUp {
 			score[0] = 0
 		}
@@ -76,14 +83,17 @@ func (p *planner) selectSurplus(pool *pool, retained []cluster.Replica) (surplus
 	return surplus, found
 }
 
-// countZoneConflicts counts the replicas that are on other nodes in the zone of node.
-func (p *planner) countZoneConflicts(node *cluster.Node, replicas []cluster.Replica) int {
-	if node.Zone == "" {
+// countInZone counts the replicas in zone. Nodes without a zone share none.
+func (p *planner) countInZone(zone string, replicas []cluster.Replica) int {
+	if zone == "" {
 		return 0
 	}
-	return countIf(replicas, func(replica cluster.Replica) bool {
-		return replica.Node != node.ID && p.Map.FindNode(replica.Node).Zone == node.Zone
-	})
+	return countIf(replicas, func(replica cluster.Replica) bool { return p.Map.FindNode(replica.Node).Zone == zone })
+}
+
+// countZoneConflicts counts the other replicas in the zone of replica, which is one of replicas.
+func (p *planner) countZoneConflicts(replica cluster.Replica, replicas []cluster.Replica) int {
+	return max(0, p.countInZone(p.Map.FindNode(replica.Node).Zone, replicas)-1)
 }
 
 // selectTarget returns the best node for a new replica of partition that stays
@@ -98,26 +108,28 @@ func (p *planner) selectTarget(pool *pool, partition *cluster.Partition, others 
 		replicaBytes = max(replicaBytes, p.Replicas[replica.Epoch].StoredBytes)
 	}
 	allReplicas := slices.Concat(partition.Log, partition.Storage)
-	zoneLoads, zoneSizes := map[string]int{}, map[string]int{}
-	for _, node := range pool.candidates {
-		zoneLoads[node.Zone] += pool.load[node.ID]
-		zoneSizes[node.Zone]++
-	}
 	var target *cluster.Node
 	var lowestScore [4]int
-	for _, node := range pool.candidates {
-		availableBytes := p.Nodes[node.ID].AvailableBytes
-		if (availableBytes > 0 && availableBytes < replicaBytes) || !accept(node.ID) ||
-			slices.ContainsFunc(replicas, func(replica cluster.Replica) bool { return replica.Node == node.ID }) {
-			continue
+	for _, zone := range pool.zones {
+		score := [4]int{p.countInZone(zone[0].Zone, others)}
+		for _, node := range zone {
+			score[2] += pool.load[node.ID]
 		}
-		score := [4]int{p.countZoneConflicts(node, others), pool.load[node.ID], zoneLoads[node.Zone] * len(pool.candidates) / zoneSizes[node.Zone]}
-		if target != nil && slices.Compare(score[:3], lowestScore[:3]) > 0 {
-			continue
-		}
-		score[3] = countIf(allReplicas, func(replica cluster.Replica) bool { return !p.sharePartition(node.ID, replica.Node) })
-		if target == nil || slices.Compare(score[:], lowestScore[:]) < 0 {
-			target, lowestScore = node, score
+		score[2] = score[2] * len(pool.candidates) / len(zone)
+		for _, node := range zone {
+			score[1] = pool.load[node.ID]
+			if target != nil && slices.Compare(score[:3], lowestScore[:3]) > 0 {
+				continue
+			}
+			availableBytes := p.Nodes[node.ID].AvailableBytes
+			if (availableBytes > 0 && availableBytes < replicaBytes) || !accept(node.ID) ||
+				slices.ContainsFunc(replicas, func(replica cluster.Replica) bool { return replica.Node == node.ID }) {
+				continue
+			}
+			score[3] = countIf(allReplicas, func(replica cluster.Replica) bool { return !p.sharePartition(node.ID, replica.Node) })
+			if target == nil || slices.Compare(score[:], lowestScore[:]) < 0 {
+				target, lowestScore = node, score
+			}
 		}
 	}
 	return target

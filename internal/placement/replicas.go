@@ -115,7 +115,7 @@ func (p *planner) rebalanceReplicas(pool *pool) {
 			continue
 		}
 		if !slices.ContainsFunc(replicas, func(replica cluster.Replica) bool {
-			return pool.load[replica.Node] >= lowestLoad+2 || (len(zones) > 1 && p.countZoneConflicts(p.Map.FindNode(replica.Node), replicas) > 0)
+			return pool.load[replica.Node] >= lowestLoad+2 || (len(zones) > 1 && p.countZoneConflicts(replica, replicas) > 0)
 		}) {
 			continue
 		}
@@ -125,8 +125,8 @@ func (p *planner) rebalanceReplicas(pool *pool) {
 			if target == nil {
 				break
 			}
-			before := []int{p.countZoneConflicts(p.Map.FindNode(source.Node), others), pool.load[source.Node]}
-			after := []int{p.countZoneConflicts(target, others), pool.load[target.ID] + 1}
+			before := []int{p.countZoneConflicts(source, replicas), pool.load[source.Node]}
+			after := []int{p.countInZone(target.Zone, others), pool.load[target.ID] + 1}
 			if slices.Compare(after, before) < 0 {
 				p.addReplica(pool, partition, target.ID, cluster.ReplicaJoining)
 				surplus, _ := p.selectSurplus(pool, filter(*pool.selectReplicas(partition), isMember))
