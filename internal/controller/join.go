@@ -150,8 +150,12 @@ func (l *leadership) prepareJoin(d *draft, request *JoinRequest, sameName []clus
 	l.liveness.recordJoin(node.ID)
 	for _, id := range sameName {
 		if id != node.ID {
-			d.editNode(id).Replaced = true
-			l.liveness.recordReplacement(id)
+			replaced := d.editNode(id)
+			replaced.Replaced = true
+			// At another address, the name may be used twice by mistake.
+			if replaced.PeerAddress == node.PeerAddress {
+				l.liveness.recordReplacement(id)
+			}
 			l.env.Logger.Warn("a node has joined under the name of another data directory", "name", node.Name, "id", node.ID, "replaced_id", id)
 		}
 	}

@@ -179,8 +179,8 @@ func (a *Agent) ListControllers() []transport.Target {
 }
 
 // RequestQuarantine makes Run quarantine the directory and return ErrRestart. Call
-// it when the replica of the control group has failed: its Raft ID is the node ID,
-// so it can only be replaced together with the node.
+// it when the replica of the control group has lost entries: its Raft ID is the
+// node ID, so it can only be replaced together with the node.
 func (a *Agent) RequestQuarantine(cause error) {
 	if !a.isQuarantineRequested.Swap(true) {
 		a.env.Logger.Error("the data directory is unusable", "error", cause)
