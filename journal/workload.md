@@ -16,6 +16,8 @@ All numbers are from a 32-vCPU AMD EPYC guest that other jobs were using (load a
 
 We write wire bytes. A nested message reserves one length byte and moves its content only if it reaches 128 bytes, which keeps the varints canonical without a sizing pass. The tests decode the output with pdata. `BenchmarkNext` gave 2.3M to 2.9M records/s for the lean mix, 1.3M to 1.6M for the rich one and 4.2M to 4.4M for phone batches.
 
+The whole tool costs more than its encoder. With `GOMAXPROCS=1` it sent 4.3M records over HTTP in 6.0 CPU-seconds, about 715k records a CPU-second. On all cores and with erasures it fell to about 335k; in that profile generation was 25%, writing requests 19% and the per-rider counters 12%. We have not tuned it further.
+
 ## Size
 
 The first version came to 131 bytes a record, not the 150 that was guessed from the field sizes. A random `thread.id` on spans and logs and an `items` attribute on internal spans made it 150. The rich profile is 534.
@@ -51,6 +53,10 @@ Storage figures taken with the smaller number are not comparable with later ones
 Whether a given batch is stored and scrubbed, or dropped on arrival, depends on a race that the generator cannot see. The final state does not: it is all acknowledged records less those of the erased riders. So the generator counts acknowledged records for each rider and subtracts, and the check is exact without using the server's rejected counts. Those are checked separately, for each batch, against the bounds that the race allows.
 
 Drop counts do depend on each arrival. `phones` makes them exact by erasing only while the phones are offline, and by letting a process kill itself only when every request has its answer in the journal. The kill still interrupts other phones' buffer writes, and still falls between an answer and the removal of its batch. Go's HTTP client silently resends a request that has an `Idempotency-Key` when a connection breaks, so the sender clears `GetBody`: otherwise there could be arrivals that it never counted.
+
+With 10 million tombstones loaded on three local nodes (89 s), 2,000 phones in 8 processes went through 238 crashes and 800 erasures: the cluster counted 173,690 drops, as the journals did, and held exactly the other riders' 384,000 records.
+
+The first run of the test that kills each node under load found a first request answered with `Idempotent-Replayed: true`. The receiving node had repeated a call whose leader died, which would also have counted that arrival's drops twice. An undecided batch is now a 503, and only the client repeats it.
 
 ## Sender buffer
 
