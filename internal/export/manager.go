@@ -64,6 +64,9 @@ type Manager struct {
 	env         platform.Env
 	config      Config
 	workerCount int
+	// renderSlots bounds the parts that all running exports render at once. A
+	// replacement takes no slot, so it never waits for them.
+	renderSlots lock
 
 	ctx             context.Context
 	cancel          context.CancelFunc
@@ -86,6 +89,7 @@ func Open(env platform.Env, config Config) (*Manager, error) {
 		env: env, config: config, workerCount: min((3*runtime.GOMAXPROCS(0)+2)/4, maxWorkerCount),
 		exports: map[string]*heldExport{},
 	}
+	m.renderSlots = make(lock, m.workerCount)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	if err := m.loadExports(); err != nil {
 		m.cancel()

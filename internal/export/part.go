@@ -22,7 +22,8 @@ import (
 // instead of probing its filter: some probe would hit by chance.
 const maxProbeCount = 20_000
 
-// lock is a mutex whose holder may wait for the disk or the network.
+// lock is a semaphore whose holder may wait for the disk or the network. That
+// of newLock admits one holder.
 type lock chan struct{}
 
 func newLock() lock { return make(lock, 1) }

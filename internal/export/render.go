@@ -13,8 +13,9 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/compress/zstd"
+	parquetzstd "github.com/parquet-go/parquet-go/compress/zstd"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/otlp"
@@ -219,6 +220,18 @@ func (a *textArena) selectResource(resource []byte) {
 	}
 }
 
+// pageCodec compresses the pages of one writer with one encoder whose window is
+// a page. The library's codec pools encoders of 8 MiB each, which reached 600 MB
+// in one export (journal/export-parts.md).
+type pageCodec struct {
+	parquetzstd.Codec
+	encoder *zstd.Encoder
+}
+
+func (c *pageCodec) Encode(dst, src []byte) ([]byte, error) {
+	return c.encoder.EncodeAll(src, dst[:0]), nil
+}
+
 type parquetRenderer[Columns any] struct {
 	writer  *parquet.GenericWriter[Columns]
 	convert func(*textArena, *record.Row) Columns
@@ -229,8 +242,11 @@ type parquetRenderer[Columns any] struct {
 }
 
 func newParquetRenderer[Columns any](output io.Writer, convert func(*textArena, *record.Row) Columns) renderer {
+	// NewWriter fails only for an invalid option.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithWindowSize(parquet.DefaultPageBufferSize), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true))
 	writer := parquet.NewGenericWriter[Columns](output,
-		parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest}),
+		parquet.Compression(&pageCodec{encoder: encoder}),
 		parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain),
 		parquet.SkipPageBounds("attributes"), parquet.SkipPageBounds("resource"), parquet.SkipPageBounds("details"), parquet.SkipPageBounds("body"))
 	return &parquetRenderer[Columns]{writer: writer, convert: convert}

@@ -271,6 +271,10 @@ func (w *writer) finishPart(ctx context.Context, b *bucket) error {
 		return nil
 	}
 	b.part = nil
+	if err := e.manager.renderSlots.acquire(ctx); err != nil {
+		return err
+	}
+	defer e.manager.renderSlots.release()
 	if err := p.lock.acquire(ctx); err != nil {
 		return err
 	}
