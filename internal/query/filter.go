@@ -12,6 +12,7 @@ import (
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/store"
 	"github.com/torvik/tombline/internal/tombstone"
 )
 
@@ -266,9 +267,9 @@ type evaluator struct {
 	scratch  []byte
 }
 
-func (e *evaluator) beginPage() {
+func (e *evaluator) beginPage(buffer *store.PageBuffer) {
 	for index := range e.memos {
-		e.memos[index].beginPage()
+		e.memos[index].beginPage(buffer)
 	}
 }
 

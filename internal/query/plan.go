@@ -58,6 +58,9 @@ func compileTask(task *task, view *tombstone.View) (*program, error) {
 	case task.Operation == operationKeys:
 		p.requireColumns(segment.ColumnAttributes | segment.ColumnResource)
 	}
+	if task.Operation == operationCount || task.Operation == operationKeys {
+		p.selection.OmitTime, p.selection.OmitPosition = task.Step == 0, true
+	}
 	if p.needsAllKeys {
 		p.selection.AttributeKeys = nil
 	}

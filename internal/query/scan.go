@@ -216,7 +216,7 @@ func (s *scan) readMatches(page page, buffer *store.PageBuffer, evaluator *evalu
 	if err != nil {
 		return err
 	}
-	evaluator.beginPage()
+	evaluator.beginPage(buffer)
 	for index := range rows {
 		if row := &rows[index]; evaluator.matchRow(row) {
 			if err := visit(row); err != nil {
@@ -243,7 +243,7 @@ func (s *scan) count(ctx context.Context, pages []page) error {
 		isGrouped := len(task.GroupBy) > 0 || task.Step > 0
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
-				grouper.beginPage()
+				grouper.beginPage(buffer)
 				return s.readMatches(pages[index], buffer, evaluator, func(row *record.Row) error {
 					if count++; isGrouped {
 						return grouper.addRow(row)
@@ -264,7 +264,7 @@ func (s *scan) collectKeys(ctx context.Context, pages []page) error {
 		evaluator, collector := s.program.newEvaluator(), new(keyCollector)
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
-				collector.resources.beginPage()
+				collector.resources.beginPage(buffer)
 				return s.readMatches(pages[index], buffer, evaluator, collector.addRow)
 			},
 			finish: func() error { return s.result.groups.merge(&collector.groups) },
