@@ -100,6 +100,12 @@ func combineDrops(drops []dropCount) []dropCount {
 
 // appendBatch stores the batch of request once, and answers when two disks hold it (I1).
 func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
+	// The seed of a recovery commits on its own disk until a second replica has joined.
+	if r.recoveryCount > 0 {
+		if raftStatus := r.group.Status(); raftStatus.IsLeader && len(raftStatus.Voters) < 2 {
+			return nil, status.Errorf(status.Unavailable, "partition %d is being recovered and has one log replica, expected at least 2", r.partition)
+		}
+	}
 	l, first, isDuplicate, err := r.claimID(ctx, request.ID)
 	if err != nil {
 		return nil, err

@@ -57,6 +57,9 @@ type auditor struct {
 }
 
 func auditBytes(data []byte, visitor AuditVisitor) {
+	if !bytes.Contains(data, []byte(frameMagic)) {
+		return
+	}
 	if visitor.Row == nil {
 		visitor.Row = func(*record.Row) {}
 	}

@@ -1,0 +1,210 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/datadir"
+	"github.com/torvik/tombline/internal/inspect"
+	"github.com/torvik/tombline/internal/membership"
+	"github.com/torvik/tombline/internal/simdisk"
+)
+
+// subjectPattern matches every subject value that a client sends.
+var subjectPattern = regexp.MustCompile(`rider-[a-z]+-\d+-x`)
+
+// auditedDisk is a disk with what the audits must know about it.
+type auditedDisk struct {
+	name string
+	disk *simdisk.Disk
+	// restoredAt is when a backup was put in. It may hold subjects whose erasure was requested before.
+	restoredAt time.Time
+	// isDestroyed disks are not searched for erased subjects. They still count as
+	// a copy of what they held, since the cluster did make that copy.
+	isDestroyed bool
+}
+
+// auditState is what the checks of the disks know.
+type auditState struct {
+	// auditMutex guards the fields below, and is taken before the mutex of a machine.
+	auditMutex sync.Mutex
+	// removedDisks lists the disks that are in no machine.
+	removedDisks []*auditedDisk
+	restoredAt   map[*machine]time.Time
+	// requestedAt holds the start of the first erasure request of each subject
+	// value, and completedAt the time at which it was seen completed.
+	requestedAt, completedAt map[string]time.Time
+	erasedSubjects           []inspect.Subject
+	durabilityState
+}
+
+func newAuditState() *auditState {
+	return &auditState{
+		restoredAt: map[*machine]time.Time{}, requestedAt: map[string]time.Time{}, completedAt: map[string]time.Time{},
+		durabilityState: durabilityState{acknowledged: map[int64]acknowledgedRecord{}},
+	}
+}
+
+// swapDisk puts disk into target, which must be held down, and returns the previous one.
+func (s *simulation) swapDisk(target *machine, disk *simdisk.Disk, isBackup bool) *auditedDisk {
+	s.auditMutex.Lock()
+	defer s.auditMutex.Unlock()
+	removed := &auditedDisk{name: "the old disk of " + target.name, restoredAt: s.restoredAt[target]}
+	target.update(func() { removed.disk, target.disk = target.disk, disk })
+	s.removedDisks = append(s.removedDisks, removed)
+	if isBackup {
+		s.restoredAt[target] = time.Now()
+	}
+	return removed
+}
+
+func (s *simulation) markDestroyed(removed *auditedDisk) {
+	s.auditMutex.Lock()
+	defer s.auditMutex.Unlock()
+	removed.isDestroyed = true
+}
+
+// withDisks calls use with every disk, while no machine can restart. The caller holds auditMutex.
+func (s *simulation) withDisks(use func(disks []auditedDisk)) {
+	var disks []auditedDisk
+	for _, m := range s.listAllMachines() {
+		m.stateMutex.Lock()
+		defer m.stateMutex.Unlock()
+		disks = append(disks, auditedDisk{name: m.name, disk: m.disk, restoredAt: s.restoredAt[m]})
+	}
+	for _, removed := range s.removedDisks {
+		disks = append(disks, *removed)
+	}
+	use(disks)
+}
+
+// cloneIntactDisks returns a copy of each disk that is not destroyed. The caller holds auditMutex.
+func (s *simulation) cloneIntactDisks() (clones []auditedDisk) {
+	s.withDisks(func(disks []auditedDisk) {
+		for _, audited := range disks {
+			if !audited.isDestroyed {
+				audited.disk = audited.disk.Clone()
+				clones = append(clones, audited)
+			}
+		}
+	})
+	return clones
+}
+
+func (s *simulation) noteErasureRequest(subjectValue string) {
+	s.auditMutex.Lock()
+	defer s.auditMutex.Unlock()
+	if _, found := s.requestedAt[subjectValue]; !found {
+		s.requestedAt[subjectValue] = time.Now()
+	}
+}
+
+// auditCompletion is called as soon as the erasure of subjects is known to be completed.
+func (s *simulation) auditCompletion(subjects ...inspect.Subject) {
+	s.auditMutex.Lock()
+	defer s.auditMutex.Unlock()
+	previousCount := len(s.erasedSubjects)
+	for _, subject := range subjects {
+		if _, found := s.completedAt[subject.Value]; !found {
+			s.completedAt[subject.Value] = time.Now()
+			s.erasedSubjects = append(s.erasedSubjects, subject)
+		}
+	}
+	if len(s.erasedSubjects) > previousCount {
+		s.logf("completed: %v", s.erasedSubjects[previousCount:])
+		s.auditErasedSubjects()
+	}
+}
+
+// auditErasedSubjects decodes every disk, as it is and as a power loss would leave
+// it, and fails if it finds a subject whose erasure is completed. The caller holds auditMutex.
+func (s *simulation) auditErasedSubjects() {
+	for _, audited := range s.cloneIntactDisks() {
+		subjects := slices.DeleteFunc(slices.Clone(s.erasedSubjects), func(subject inspect.Subject) bool {
+			return !s.requestedAt[subject.Value].After(audited.restoredAt)
+		})
+		for state, disk := range map[string]*simdisk.Disk{"live": audited.disk, "durable": audited.disk.CrashClone(0, 0)} {
+			if report := s.inspectDisk(audited.name, disk, subjects); report.MatchCount > 0 {
+				s.failf("erased on disk: the %s state of %s holds subjects whose erasure is completed: %+v", state, audited.name, report.Files)
+			}
+		}
+	}
+}
+
+func (s *simulation) inspectDisk(name string, disk *simdisk.Disk, subjects []inspect.Subject) *inspect.Report {
+	if _, err := disk.Stat(dataDirectory); err != nil || len(subjects) == 0 {
+		return &inspect.Report{}
+	}
+	options := inspect.Options{FS: disk, DataDirectory: dataDirectory, Subjects: subjects, Secret: &s.secret}
+	if _, err := membership.ReadClusterKey(disk, dataDirectory, s.secret); errors.Is(err, fs.ErrNotExist) {
+		options.Secret = nil
+	}
+	report, err := inspect.Run(options)
+	if err != nil {
+		s.failf("inspect %s: %v", name, err)
+		return &inspect.Report{}
+	}
+	s.addToTotal("disk audits", 1)
+	return report
+}
+
+// auditFinalState runs on the repaired cluster, in which no backup is left.
+// retained lists subjects that queries return, and that the audit must therefore find.
+func (s *simulation) auditFinalState(retained []inspect.Subject) {
+	s.auditMutex.Lock()
+	defer s.auditMutex.Unlock()
+	clear(s.restoredAt)
+	s.auditErasedSubjects()
+	var recordCount, indexCount int
+	for _, audited := range s.cloneIntactDisks() {
+		for _, matches := range s.inspectDisk(audited.name, audited.disk, retained).Files {
+			recordCount, indexCount = recordCount+matches.RecordCount, indexCount+matches.IndexCount
+		}
+		for _, file := range s.disks.ListDurableFiles(audited.disk.CrashClone(100, 0))[0] {
+			if isRecordPath(file.Path) || strings.HasPrefix(file.Path, getDirectoryPath(datadir.Exports)) {
+				continue
+			}
+			s.checkNoSubjectValue(audited.name+":"+file.Path, file.Data)
+			if bytes.Contains(file.Data, []byte("verify-"+recorderName)) {
+				s.failf("%s:%s holds an ingest ID or a filter in clear text", audited.name, file.Path)
+			}
+		}
+	}
+	if len(retained) > 0 && (recordCount < len(retained) || indexCount == 0) {
+		s.failf("the audit finds %d records and %d index entries of %d retained subjects", recordCount, indexCount, len(retained))
+	}
+}
+
+// checkNoSubjectValue checks I10 for text, which was read from source.
+func (s *simulation) checkNoSubjectValue(source string, text []byte) {
+	if value := subjectPattern.Find(text); value != nil {
+		s.failf("%s holds the subject value %s", source, value)
+	}
+}
+
+// checkNoErasedValue fails if data, which has just arrived at a client, names a
+// subject whose erasure was completed before.
+func (s *simulation) checkNoErasedValue(source fmt.Stringer, data []byte) {
+	s.auditMutex.Lock()
+	defer s.auditMutex.Unlock()
+	for _, value := range subjectPattern.FindAll(data, -1) {
+		if completedAt, found := s.completedAt[string(value)]; found && completedAt.Before(time.Now()) {
+			s.failf("erased in flight: %s delivers %s, %s after its erasure was completed", source, value, time.Since(completedAt))
+		}
+	}
+}
+
+// listOpenSubjects returns the subject values whose erasure is requested and not known to be completed.
+func (s *simulation) listOpenSubjects() []string {
+	s.auditMutex.Lock()
+	defer s.auditMutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.requestedAt)), func(value string) bool { return !s.completedAt[value].IsZero() })
+}

@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/partition"
+	"github.com/torvik/tombline/internal/verify"
+)
+
+// lossList is what the recoveries of a cluster have declared.
+type lossList []client.Recovery
+
+func listLosses(description *client.Cluster) (losses lossList) {
+	for _, described := range description.Partitions {
+		losses = append(losses, described.Recoveries...)
+	}
+	return losses
+}
+
+func (l lossList) containsPosition(position string, matches func(recovery client.Recovery, offset uint64) bool) bool {
+	var partitionID uint32
+	var offset uint64
+	if _, err := fmt.Sscanf(position, "%d:%d", &partitionID, &offset); err != nil {
+		return false
+	}
+	return slices.ContainsFunc(l, func(recovery client.Recovery) bool {
+		return recovery.Partition == partitionID && matches(recovery, offset)
+	})
+}
+
+// isInLostLog reports whether position is in the part of a log that a recovery gave up.
+func (l lossList) isInLostLog(position string) bool {
+	return l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
+		after := recovery.MayBeLostAfter
+		return after != nil && offset > *after && partition.GetRecoveryCount(offset) == partition.GetRecoveryCount(*after)
+	})
+}
+
+// followsLostLog reports whether position was written after a recovery of its log.
+func (l lossList) followsLostLog(position string) bool {
+	return l.containsPosition(position, func(_ client.Recovery, offset uint64) bool { return partition.GetRecoveryCount(offset) > 0 })
+}
+
+// mayBeLost reports whether a recovery has declared that the records at position may be lost.
+func (l lossList) mayBeLost(position string) bool {
+	return l.isInLostLog(position) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
+		return recovery.LostThrough != nil && offset <= *recovery.LostThrough
+	})
+}
+
+// exemptBatches turns each answer about a batch that may be lost into an unknown
+// outcome. A lost log takes idempotency records and drop counts with it, while
+// storage may keep the records: a retry of such a batch can store it again.
+func (l lossList) exemptBatches(history *verify.History) {
+	getID := func(batchIndex int) string {
+		if id := history.Batches[batchIndex].IngestID; id != "" {
+			return id
+		}
+		return fmt.Sprint(batchIndex)
+	}
+	isExempt, mayRepeat, hasUnknownOutcome := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, operation := range history.Operations {
+		if operation.Kind == verify.KindIngest {
+			id := getID(operation.Batch)
+			hasUnknownOutcome[id] = hasUnknownOutcome[id] || operation.Position == ""
+			mayRepeat[id] = mayRepeat[id] || l.isInLostLog(operation.Position) || hasUnknownOutcome[id] && l.followsLostLog(operation.Position)
+			isExempt[id] = isExempt[id] || l.mayBeLost(operation.Position)
+		}
+	}
+	isRepeatable := func(batchIndex int) bool { return mayRepeat[getID(batchIndex)] }
+	hasLostLog := slices.ContainsFunc(l, func(recovery client.Recovery) bool { return recovery.MayBeLostAfter != nil })
+	for index := range history.Operations {
+		operation := &history.Operations[index]
+		if operation.Kind == verify.KindIngest && (isExempt[getID(operation.Batch)] || isRepeatable(operation.Batch)) || operation.Kind == verify.KindDrops && hasLostLog {
+			operation.Status = 0
+		}
+		isSeen := map[verify.RecordID]bool{}
+		operation.Records = slices.DeleteFunc(operation.Records, func(id verify.RecordID) bool {
+			isRepeated := isSeen[id]
+			isSeen[id] = true
+			return isRepeated && isRepeatable(int(id)/recordIDsPerBatch)
+		})
+		for batchIndex := range operation.BatchCounts {
+			if isRepeatable(batchIndex) {
+				delete(operation.BatchCounts, batchIndex)
+			}
+		}
+	}
+}
+
+// recordIDsPerBatch is the factor of the batch index in a verify.RecordID.
+const recordIDsPerBatch = 32

@@ -1,0 +1,108 @@
+// Package simulation runs a whole cluster in one process, on a virtual clock,
+// with seeded faults. docs/testing.md describes how to run it.
+//
+// A seed fixes the cluster, its configuration and the random streams of the
+// faults and the clients. It does not fix the order of goroutines, node IDs or
+// Raft's election timeouts, so two runs of a seed are similar, not equal.
+package simulation
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+var (
+	firstSeed    = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	seedCount    = flag.Uint64("seed-count", 16, "number of seeds of TestSeeds")
+	logDirectory = flag.String("log-directory", "", "existing directory that keeps the event log of each failed seed")
+	workerLog    = flag.String("worker-log", "", "run -first-seed in this process and write its event log to this file")
+)
+
+const (
+	// hangTimeout is the real time after which a seed counts as deadlocked.
+	hangTimeout       = 2 * time.Minute
+	printedEventCount = 100
+	totalsPrefix      = "totals: "
+)
+
+// TestSeeds runs each seed in a process of its own. That ties a panic to its seed,
+// and the pooled Parquet decoders hold channels, which cannot move between bubbles.
+func TestSeeds(t *testing.T) {
+	if *workerLog != "" {
+		runWorker(t)
+		return
+	}
+	var totalsMutex sync.Mutex
+	totals := map[string]int{}
+	t.Cleanup(func() {
+		for _, name := range slices.Sorted(maps.Keys(totals)) {
+			t.Logf("%9d  %s", totals[name], name)
+		}
+	})
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			seedTotals := runSeedProcess(t, seed)
+			totalsMutex.Lock()
+			defer totalsMutex.Unlock()
+			for name, count := range seedTotals {
+				totals[name] += count
+			}
+		})
+	}
+}
+
+func runWorker(t *testing.T) {
+	eventLog, err := os.Create(*workerLog)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer eventLog.Close()
+	synctest.Test(t, func(t *testing.T) {
+		totals, _ := json.Marshal(runSeed(t, *firstSeed, eventLog)) // A map of numbers always encodes.
+		fmt.Printf("%s%s\n", totalsPrefix, totals)
+	})
+}
+
+func runSeedProcess(t *testing.T, seed uint64) (totals map[string]int) {
+	logFile, err := os.CreateTemp(cmp.Or(*logDirectory, t.TempDir()), fmt.Sprintf("seed-%d-*.log", seed))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer logFile.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*hangTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSeeds$", "-test.timeout="+hangTimeout.String(),
+		fmt.Sprint("-first-seed=", seed), "-worker-log="+logFile.Name())
+	// One thread is cheapest. Every fourth seed has two, for races between goroutines that never block.
+	command.Env = append(os.Environ(), "GOGC=400", fmt.Sprint("GOMAXPROCS=", 1+seed%4/3))
+	output, err := command.CombinedOutput()
+	if err != nil {
+		events, _ := os.ReadFile(logFile.Name()) // The failure is reported also without them.
+		lines := strings.SplitAfter(string(events), "\n")
+		t.Fatalf("seed %d fails: %v\n%s\nthe end of %s:\n%s\nrepeat with: go test ./test/simulation -first-seed %d -seed-count 1 -count 20",
+			seed, err, output, filepath.Base(logFile.Name()), strings.Join(lines[max(0, len(lines)-printedEventCount):], ""), seed)
+	}
+	_, encoded, _ := strings.Cut(string(output), totalsPrefix)
+	if err := json.NewDecoder(strings.NewReader(encoded)).Decode(&totals); err != nil {
+		t.Fatalf("decode the totals of seed %d: %v", seed, err)
+	}
+	totals["CPU milliseconds"] = int((command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Milliseconds())
+	if err := os.Remove(logFile.Name()); err != nil {
+		t.Error(err)
+	}
+	return totals
+}

@@ -1,0 +1,237 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/placement"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/simdisk"
+	"github.com/torvik/tombline/internal/wal"
+)
+
+// operation is a loss of durable state or a change of the cluster, with the
+// steps that an operator takes. It returns when they are done. Operations run
+// one after the other, each on a repaired cluster, among the transient faults.
+type operation struct {
+	name string
+	run  func(injector)
+}
+
+var operations = []operation{
+	{"add a node", func(i injector) { i.addMachine(i.drawRoles()) }},
+	{"add partitions", injector.addPartitions},
+	{"decommission a node", injector.decommission},
+	{"empty disk", injector.replaceOneDisk},
+	{"restore an old directory", injector.restoreOldDirectory},
+	{"flip bytes", injector.flipBytes},
+	{"lose a log quorum", func(i injector) { i.loseReplicas(func(p client.Partition) []client.Replica { return p.Log }) }},
+	{"lose both storage replicas", func(i injector) { i.loseReplicas(func(p client.Partition) []client.Replica { return p.Storage }) }},
+}
+
+// runOperations runs count operations, unless ctx ends first.
+func (i injector) runOperations(ctx context.Context, count int) {
+	for range count {
+		if platform.Sleep(ctx, drawDuration(i.random, time.Second, 10*time.Second)) != nil {
+			return
+		}
+		drawn := pick(i.random, operations...)
+		i.logf("operation: %s", drawn.name)
+		i.addToTotal("operation: "+drawn.name, 1)
+		drawn.run(i)
+		// A flipped byte can stay unnoticed, so a further loss could take the last copy.
+		if i.hasCorruption {
+			return
+		}
+		i.waitUntilRepaired()
+	}
+}
+
+func (i injector) drawRoles() []cluster.Role {
+	return pick(i.random, cluster.AllRoles,
+		[]cluster.Role{cluster.RoleCollector, cluster.RoleStorage, cluster.RoleQuery},
+		[]cluster.Role{cluster.RoleCollector}, []cluster.Role{cluster.RoleStorage})
+}
+
+func (i injector) addPartitions() {
+	count := len(i.waitUntilRepaired().Partitions) + 1 + i.random.IntN(2)
+	i.retryUntilSuccess("adding partitions", func(ctx context.Context, c *client.Client) error { return c.SetPartitionCount(ctx, count) })
+}
+
+// addSpareFor adds a machine if the others cannot take over the work of leaving.
+func (i injector) addSpareFor(leaving *machine) {
+	for role, requiredCount := range map[cluster.Role]int{
+		cluster.RoleCollector: placement.LogReplicaCount, cluster.RoleStorage: placement.StorageReplicaCount,
+		cluster.RoleController: len(i.config.Join), cluster.RoleQuery: 1,
+	} {
+		if leaving.hasRole(role) && len(i.listMachinesWithRole(role)) <= requiredCount {
+			i.addMachine(leaving.roles)
+			return
+		}
+	}
+}
+
+// drawExpendableMachines returns, in random order, the machines without which the controllers have a quorum.
+func (i injector) drawExpendableMachines() []*machine {
+	machines := i.listMachines()
+	i.random.Shuffle(len(machines), func(a, b int) { machines[a], machines[b] = machines[b], machines[a] })
+	if len(i.listMachinesWithRole(cluster.RoleController)) >= 3 {
+		return machines
+	}
+	return slices.DeleteFunc(machines, func(m *machine) bool { return m.hasRole(cluster.RoleController) })
+}
+
+func findNodeID(description *client.Cluster, name string) string {
+	index := slices.IndexFunc(description.Nodes, func(node client.Node) bool { return node.Name == name && node.State != client.NodeDecommissioned })
+	if index < 0 {
+		return ""
+	}
+	return description.Nodes[index].ID
+}
+
+func (i injector) decommission() {
+	target := i.drawExpendableMachines()[0]
+	i.addSpareFor(target)
+	id := findNodeID(i.waitUntilRepaired(), target.name)
+	i.logf("operation: drain %s", target.name)
+	i.retryUntilSuccess("the request to drain "+target.name, func(ctx context.Context, c *client.Client) error {
+		_, err := c.DecommissionNode(ctx, id, client.DecommissionRequest{})
+		return err
+	})
+	i.retryUntilSuccess("the exit of "+target.name, func(context.Context, *client.Client) error {
+		if slices.Contains(i.listMachines(), target) {
+			return fmt.Errorf("%s is not decommissioned", target.name)
+		}
+		return nil
+	})
+}
+
+func (i injector) replaceOneDisk() {
+	description := i.waitUntilRepaired()
+	i.replaceDisks(description, i.drawExpendableMachines()[:1])
+}
+
+// replaceDisks restarts targets on empty disks and, later, attests that the old ones are destroyed.
+func (i injector) replaceDisks(description *client.Cluster, targets []*machine) {
+	var removedDisks []*auditedDisk
+	var releases []func()
+	for _, target := range targets {
+		i.logf("operation: %s loses its disk", target.name)
+		releases = append(releases, target.holdDown(stopPowerLoss))
+		removedDisks = append(removedDisks, i.swapDisk(target, i.disks.NewDisk(), false))
+	}
+	i.sleep(drawDuration(i.random, 0, 5*time.Second))
+	combineEnds(releases)()
+	i.sleep(drawDuration(i.random, 0, 15*time.Second))
+	for index, target := range targets {
+		i.logf("operation: attest the old disk of %s", target.name)
+		i.markDestroyed(removedDisks[index])
+		i.retryUntilSuccess("the attestation of "+target.name, func(ctx context.Context, c *client.Client) error {
+			_, err := c.DecommissionNode(ctx, findNodeID(description, target.name), client.DecommissionRequest{DiskDestroyed: true, AttestedBy: "operator"})
+			return err
+		})
+	}
+}
+
+// loseReplicas destroys two of the replicas that listReplicas returns for one
+// partition, and recovers each partition that needs it.
+func (i injector) loseReplicas(listReplicas func(client.Partition) []client.Replica) {
+	description := i.waitUntilRepaired()
+	replicas := listReplicas(pick(i.random, description.Partitions...))
+	var targets []*machine
+	hasController := false
+	for _, m := range i.drawExpendableMachines() {
+		isHolder := slices.ContainsFunc(replicas, func(replica client.Replica) bool { return replica.Node == m.name })
+		if isHolder && len(targets) < 2 && (!hasController || !m.hasRole(cluster.RoleController)) {
+			targets, hasController = append(targets, m), hasController || m.hasRole(cluster.RoleController)
+		}
+	}
+	if len(targets) == 2 {
+		i.addToTotal("operation: two disks destroyed at once", 1)
+	}
+	i.replaceDisks(description, targets)
+	if len(targets) < 2 {
+		return
+	}
+	i.retryUntilSuccess("the recovery", func(ctx context.Context, c *client.Client) error {
+		description, err := c.GetCluster(ctx)
+		if err != nil {
+			return err
+		}
+		for _, partition := range description.Partitions {
+			if partition.UnderReplicated || partition.Leader == "" {
+				// A 409 means that the partition needs no recovery, or none yet.
+				if recovery, err := c.RecoverPartition(ctx, partition.ID); !client.HasStatus(err, http.StatusConflict) {
+					i.logf("operation: recover partition %d: %+v, %v", partition.ID, recovery, err)
+				}
+			}
+		}
+		return i.checkRepaired(description)
+	})
+}
+
+// runWithoutFaults calls run on a repaired cluster while no transient fault is in force.
+func (i injector) runWithoutFaults(run func(description *client.Cluster)) {
+	if i.faultSlots.Acquire(i.ctx, maxInjectorCount) == nil {
+		defer i.faultSlots.Release(maxInjectorCount)
+		run(i.waitUntilRepaired())
+	}
+}
+
+// restoreOldDirectory restarts a node on a copy of its disk that is some seconds
+// old. The witnesses are up meanwhile: without them, a rollback is undetectable.
+func (i injector) restoreOldDirectory() {
+	target := i.drawExpendableMachines()[0]
+	if target.hasRole(cluster.RoleStorage) && len(i.listMachinesWithRole(cluster.RoleStorage)) <= placement.StorageReplicaCount {
+		i.addMachine([]cluster.Role{cluster.RoleStorage})
+	}
+	i.waitUntilRepaired()
+	var backup *simdisk.Disk
+	target.update(func() { backup = target.disk.CrashClone(100, 0) })
+	i.sleep(drawDuration(i.random, 0, 10*time.Second))
+	i.runWithoutFaults(func(description *client.Cluster) {
+		i.sleep(2 * time.Second)
+		id := findNodeID(description, target.name)
+		i.logf("operation: %s restarts on an old directory", target.name)
+		release := target.holdDown(stopKill)
+		i.markDestroyed(i.swapDisk(target, backup, true))
+		release()
+		i.retryUntilSuccess("the quarantine of "+target.name, func(ctx context.Context, c *client.Client) error {
+			description, err := c.GetCluster(ctx)
+			if err == nil && !slices.ContainsFunc(description.Nodes, func(node client.Node) bool { return node.ID == id && node.Quarantined }) {
+				err = fmt.Errorf("node %s is not quarantined", id)
+			}
+			return err
+		})
+	})
+}
+
+// flipBytes damages segment files or log files of one node, and may restart it.
+func (i injector) flipBytes() {
+	target, suffix := i.drawExpendableMachines()[0], pick(i.random, ".seg", ".seg", wal.FileSuffix)
+	if target.hasRole(cluster.RoleStorage) && len(i.listMachinesWithRole(cluster.RoleStorage)) <= placement.StorageReplicaCount {
+		i.addMachine([]cluster.Role{cluster.RoleStorage})
+	}
+	i.waitUntilRepaired()
+	i.noteCorruption(target)
+	target.update(func() {
+		files := slices.DeleteFunc(i.disks.ListDurableFiles(target.disk)[0], func(file simdisk.DurableFile) bool {
+			return !strings.HasSuffix(file.Path, suffix) || len(file.Data) == 0
+		})
+		for range min(len(files), 1+i.random.IntN(3)) {
+			file := pick(i.random, files...)
+			offset := i.random.IntN(len(file.Data))
+			i.logf("operation: flip byte %d of %d in %s on %s", offset, len(file.Data), file.Path, target.name)
+			target.disk.FlipByte(file.Path, offset)
+		}
+		if i.random.IntN(2) == 0 {
+			target.stopLocked(stopKill)
+		}
+	})
+}

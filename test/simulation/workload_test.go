@@ -1,0 +1,154 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/inspect"
+	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/verify"
+)
+
+const (
+	recorderName = "sim"
+	// maxMachineCount bounds the machines that clients address, added ones included.
+	maxMachineCount        = 10
+	completionPollInterval = 50 * time.Millisecond
+	copyCheckInterval      = 200 * time.Millisecond
+)
+
+// runWorkload runs the clients among the faults, and checks the healed cluster.
+func (i injector) runWorkload() {
+	var urls []string
+	for index := range maxMachineCount {
+		urls = append(urls, "http://"+getMachineName(index)+httpPort)
+	}
+	recorder, err := verify.NewRecorder(verify.Config{
+		Name: recorderName, Seed: i.seed, URLs: urls, HTTPClient: i.httpClient,
+		BatchRate: pick(i.random, 0.5, 3, 3, 8), ReadRate: 3, ErasureRate: pick(i.random, 0.15, 0.5), ExportRate: 0.1,
+		OnCompleted: func(value string) { i.auditCompletion(inspect.Subject{Key: verify.SubjectKey, Value: value}) },
+	})
+	if err != nil {
+		i.failf("create the recorder: %v", err)
+		return
+	}
+	i.processes.Go(i.watchCompletions)
+
+	clientCtx, stopClients := context.WithCancel(i.ctx)
+	var clients sync.WaitGroup
+	clients.Go(func() { recorder.Run(clientCtx) })
+	clients.Go(func() {
+		for platform.Sleep(clientCtx, copyCheckInterval) == nil {
+			i.checkTwoCopies(nil)
+		}
+	})
+	if changeCount := i.random.IntN(3); changeCount > 0 {
+		clients.Go(func() { i.newInjector(100).changeRules(changeCount) })
+	}
+	// Clients continue through a long operation, but not up to its liveness timeout.
+	timer := time.AfterFunc(2*faultDuration, stopClients)
+	i.injectFaults()
+	timer.Stop()
+	stopClients()
+	clients.Wait()
+
+	finishCtx, cancel := context.WithTimeout(i.ctx, livenessTimeout)
+	defer cancel()
+	recorder.Finish(finishCtx)
+	if finishCtx.Err() != nil {
+		i.logBlockers()
+	}
+	losses := listLosses(i.waitUntilRepaired())
+	i.checkHistory(recorder.History(), losses)
+	if !i.hasCorruption {
+		i.checkTwoCopies(losses.mayBeLost)
+	}
+	i.auditFinalState(i.listRetainedSubjects())
+	i.checkMetrics()
+}
+
+// watchCompletions learns of completions sooner than the recorder, so that the audits miss less.
+func (s *simulation) watchCompletions() {
+	for attempt := 0; platform.Sleep(s.ctx, completionPollInterval) == nil; {
+		if len(s.listOpenSubjects()) == 0 {
+			continue
+		}
+		machines := s.listMachines()
+		ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+		page, err := machines[attempt%len(machines)].newClient().ListErasures(ctx, client.ErasureFilter{State: client.ErasureCompleted, Limit: 3})
+		cancel()
+		if err != nil {
+			attempt++
+			continue
+		}
+		var subjects []inspect.Subject
+		for _, erasure := range page.Erasures {
+			if index, found := strings.CutPrefix(erasure.Reference, "verify/"+recorderName+"/"); found {
+				subjects = append(subjects, inspect.Subject{Key: verify.SubjectKey, Value: fmt.Sprintf("rider-%s-%s-x", recorderName, index)})
+			}
+		}
+		s.auditCompletion(subjects...)
+	}
+}
+
+func (s *simulation) logBlockers() {
+	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
+	defer cancel()
+	var page any
+	err := s.listMachines()[0].newClient().DoJSON(ctx, http.MethodGet, "/api/v1/erasures?state=blocked&limit=1", nil, &page)
+	s.logf("newest blocked erasure: %v, %v", page, err)
+}
+
+func (s *simulation) checkHistory(history *verify.History, losses lossList) {
+	losses.exemptBatches(history)
+	report := verify.Check(history)
+	if report.ViolationCount > 0 {
+		s.failf("history, which starts at %s: %v", history.Epoch.Sub(s.start), report.Violations)
+	}
+	s.addToTotal("acknowledged records", report.AcknowledgedRecordCount)
+	s.addToTotal("completed erasures", report.CompletedErasureCount)
+	s.addToTotal("recoveries", len(losses))
+	for kind, counts := range report.Operations {
+		s.addToTotal("successful requests: "+string(kind), counts.Succeeded)
+	}
+}
+
+// listRetainedSubjects returns the subjects that a query for spans returns.
+func (s *simulation) listRetainedSubjects() (subjects []inspect.Subject) {
+	s.retryUntilSuccess("the query for retained subjects", func(ctx context.Context, c *client.Client) error {
+		response, err := c.Query(ctx, client.QueryRequest{Selection: client.Selection{Signal: "traces"}})
+		if err != nil {
+			return err
+		}
+		for _, returned := range response.Records {
+			if subject := (inspect.Subject{Key: verify.SubjectKey, Value: string(subjectPattern.Find(returned))}); subject.Value != "" && !slices.Contains(subjects, subject) {
+				subjects = append(subjects, subject)
+			}
+		}
+		return nil
+	})
+	s.addToTotal("retained subjects that the audit must find", len(subjects))
+	return subjects
+}
+
+func (s *simulation) checkMetrics() {
+	for _, m := range s.listMachines() {
+		s.retryUntilSuccess("the metrics of "+m.name, func(context.Context, *client.Client) error {
+			response, err := s.httpClient.Get(m.getURL() + "/metrics")
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			text, err := io.ReadAll(response.Body)
+			s.checkNoSubjectValue("the metrics of "+m.name, text)
+			return err
+		})
+	}
+}
