@@ -37,7 +37,7 @@ func newTask(operation operation, view *tombstone.View, query Query) (*task, err
 			return nil, status.Errorf(status.InvalidArgument, "filters[%d]: %v", index, err)
 		}
 		_, isSubjectKey := view.Matcher().ResolveKey(filter.Key.Name)
-		if !isSubjectKey || condition.operator != Equal || filter.CompareText || filter.Key.IsLabel {
+		if !isSubjectKey || condition.operator != Equal || filter.CompareText || filter.Key.IsLabel || filter.Key.ResourceOnly {
 			task.Filters = append(task.Filters, filter)
 			continue
 		}

@@ -92,7 +92,9 @@ func (p *program) requireKey(accessor *accessor) {
 	if accessor.field != nil {
 		p.selection.Columns |= accessor.field.columns
 	}
-	if accessor.readsAttributes() {
+	if accessor.key.ResourceOnly {
+		p.selection.Columns |= segment.ColumnResource
+	} else if accessor.readsAttributes() {
 		p.selection.Columns |= segment.ColumnAttributes | segment.ColumnResource
 		p.selection.AttributeKeys = append(p.selection.AttributeKeys, accessor.key.Name)
 		p.needsAllKeys = p.needsAllKeys || accessor.key.IsLabel
@@ -107,6 +109,8 @@ func (p *program) addHints() {
 		switch isPlain := !c.isNegated && !c.compareText; {
 		case c.selectsService() && !c.isNegated:
 			p.selection.ServiceName = string(c.text)
+		case c.key.ResourceOnly:
+			onResource = append(onResource, c)
 		case c.field == nil && !c.key.IsLabel:
 			onResource = append(onResource, c)
 			p.selection.ResourceHintKeys = append(p.selection.ResourceHintKeys, c.key.Name)

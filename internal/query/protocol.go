@@ -57,7 +57,8 @@ type task struct {
 	StepOrigin uint64        `json:"step_origin,omitempty"`
 
 	// Columns is what operationStream returns.
-	Columns segment.Columns `json:"columns,omitempty"`
+	Columns  segment.Columns `json:"columns,omitempty"`
+	Distinct bool            `json:"distinct,omitempty"`
 }
 
 // subjectFilter is Equal or NotEqual on a subject key. The coordinator resolves

@@ -76,6 +76,11 @@ type Key struct {
 	// AttributesOnly skips the fields, so that Name can reach an attribute
 	// such as "status".
 	AttributesOnly bool `json:"attributes_only,omitempty"`
+	// ResourceOnly skips the fields and the record attributes. Such a key is
+	// never a subject key.
+	ResourceOnly bool `json:"resource_only,omitempty"`
+	// IsDerived makes Name one of the Derived constants.
+	IsDerived bool `json:"is_derived,omitempty"`
 }
 
 // Filter is one condition on a record.

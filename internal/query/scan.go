@@ -35,6 +35,8 @@ type scan struct {
 	// mutex guards result while workers run.
 	mutex  sync.Mutex
 	result *partialResult
+	// sent serves task.Distinct.
+	sent rowSet
 }
 
 // page is one page of one source.
@@ -288,6 +290,9 @@ func (s *scan) stream(ctx context.Context, pages []page) error {
 					matches = append(matches, *row)
 					return nil
 				})
+				if task := s.program.task; task.Distinct {
+					matches = s.sent.retainNew(matches, task.Columns)
+				}
 				if err == nil && len(matches) > 0 {
 					frame = encodeRowFrame(frame, pages[index].partition, matches)
 				}

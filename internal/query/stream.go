@@ -36,6 +36,9 @@ type ScanRequest struct {
 	// Columns is the set of fields that the caller reads; 0 means all. Time and
 	// Position are always set. Other fields may be set, Attributes only in part.
 	Columns segment.Columns
+	// Distinct lets the scan omit a row if it delivers another with the same
+	// Resource, Scope, Name, Kind and Attributes, as far as Columns has them.
+	Distinct bool
 	// MaxRowCount, unless 0, is the number of rows above which the scan fails
 	// with status.LimitExceeded.
 	MaxRowCount int
@@ -49,7 +52,7 @@ func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request ScanReq
 	if err != nil {
 		return Coverage{}, err
 	}
-	task.Columns = request.Columns
+	task.Columns, task.Distinct = request.Columns, request.Distinct
 	var (
 		semaphore = make(chan struct{}, 1)
 		rowCount  int

@@ -13,34 +13,6 @@ import (
 	"github.com/torvik/tombline/internal/store"
 )
 
-// AppendLabelName appends the label form of key: each byte other than an ASCII
-// letter or digit becomes an underscore.
-func AppendLabelName(dst, key []byte) []byte {
-	for _, character := range key {
-		dst = append(dst, toLabelCharacter(character))
-	}
-	return dst
-}
-
-func toLabelCharacter(character byte) byte {
-	if lower := character | 0x20; (lower >= 'a' && lower <= 'z') || (character >= '0' && character <= '9') {
-		return character
-	}
-	return '_'
-}
-
-func hasLabelName(key []byte, label string) bool {
-	if len(key) != len(label) {
-		return false
-	}
-	for index, character := range key {
-		if toLabelCharacter(character) != label[index] {
-			return false
-		}
-	}
-	return true
-}
-
 // AppendText appends the text that filters and groups see of value: a string
 // itself, a number in decimal, bytes in base64, an array or map in JSON, and
 // nothing for an empty value.
@@ -197,7 +169,10 @@ type accessor struct {
 }
 
 func newAccessor(signal record.Signal, key Key) accessor {
-	if key.AttributesOnly {
+	if key.IsDerived {
+		return accessor{key: key, field: findDerivedField(key.Name)}
+	}
+	if key.AttributesOnly || key.ResourceOnly {
 		return accessor{key: key}
 	}
 	return accessor{key: key, field: findField(signal, key.Name)}
@@ -205,7 +180,15 @@ func newAccessor(signal record.Signal, key Key) accessor {
 
 func (a *accessor) readsAttributes() bool { return a.field == nil || a.field.yieldsIfAbsent }
 
-func (a *accessor) findAttribute(keyValueList []byte) (value record.Value, found bool) {
+// findAttribute looks in the attributes of a record.
+func (a *accessor) findAttribute(keyValueList []byte) (record.Value, bool) {
+	if a.key.ResourceOnly {
+		return record.Value{}, false
+	}
+	return a.findInList(keyValueList)
+}
+
+func (a *accessor) findInList(keyValueList []byte) (value record.Value, found bool) {
 	if len(keyValueList) == 0 {
 		return record.Value{}, false
 	}
@@ -222,7 +205,7 @@ func (a *accessor) findAttribute(keyValueList []byte) (value record.Value, found
 }
 
 func (a *accessor) findResourceAttribute(resource []byte) (record.Value, bool) {
-	return a.findAttribute(record.ResourceAttributes(resource))
+	return a.findInList(record.ResourceAttributes(resource))
 }
 
 // resourceMemo remembers what was computed from resources, by the address of

@@ -1,0 +1,61 @@
+package query
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/segment"
+)
+
+// maxRowSetSize bounds a rowSet to about 8 MB. A full set lets duplicates pass.
+const maxRowSetSize = 200_000
+
+// rowSet holds the hashes of rows for ScanRequest.Distinct. It is safe for concurrent use.
+type rowSet struct {
+	mutex  sync.Mutex
+	hashes map[xxh3.Uint128]struct{}
+}
+
+// retainNew removes from rows those that s holds, and adds the others to s.
+func (s *rowSet) retainNew(rows []record.Row, columns segment.Columns) []record.Row {
+	if columns == 0 {
+		columns = segment.AllColumns
+	}
+	var key []byte
+	appendColumn := func(column segment.Columns, value []byte) {
+		if columns&column != 0 {
+			key = append(binary.AppendUvarint(key, uint64(len(value))), value...)
+		}
+	}
+	hashes := make([]xxh3.Uint128, len(rows))
+	for index := range rows {
+		row := &rows[index]
+		if key = key[:0]; columns&segment.ColumnKind != 0 {
+			key = binary.AppendVarint(key, int64(row.Kind))
+		}
+		appendColumn(segment.ColumnResource, row.Resource)
+		appendColumn(segment.ColumnScope, row.Scope)
+		appendColumn(segment.ColumnName, row.Name)
+		appendColumn(segment.ColumnAttributes, row.Attributes)
+		hashes[index] = xxh3.Hash128(key)
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hashes == nil {
+		s.hashes = map[xxh3.Uint128]struct{}{}
+	}
+	retained := rows[:0]
+	for index, hash := range hashes {
+		if _, isKnown := s.hashes[hash]; isKnown {
+			continue
+		}
+		if retained = append(retained, rows[index]); len(s.hashes) < maxRowSetSize {
+			s.hashes[hash] = struct{}{}
+		}
+	}
+	return retained
+}
