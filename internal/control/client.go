@@ -105,8 +105,13 @@ func (c *Client) callLeader(ctx context.Context, call func(context.Context, tran
 			c.forgetLeader(target)
 			if transport.IsUnreachable(err) {
 				unreachable = target
-			} else if hint := status.FromError(err).Leader; hint != 0 {
-				pending = moveToFront(pending, transport.To(cluster.NodeID(hint)))
+			} else if hint := status.FromError(err); hint.Leader != 0 {
+				leader := transport.To(cluster.NodeID(hint.Leader))
+				// The leader may be a controller that was added after the join addresses were written.
+				if _, err := c.transport.ResolveAddress(leader); err != nil {
+					leader.Address = hint.LeaderAddress
+				}
+				pending = moveToFront(pending, leader)
 			}
 		}
 		if platform.Sleep(ctx, platform.AddJitter(delay)) != nil {

@@ -195,6 +195,9 @@ func (g *Group) newNotLeaderError() error {
 	if replica := g.Raft(); replica != nil {
 		err.Leader = replica.Status().Leader
 	}
+	if err.Leader != 0 {
+		err.LeaderAddress, _ = g.transport.ResolveAddress(transport.To(cluster.NodeID(err.Leader))) // An unknown address stays empty.
+	}
 	return err
 }
 

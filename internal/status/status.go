@@ -58,6 +58,8 @@ type Error struct {
 	Message string `json:"message"`
 	// Leader is the ID of the node that is believed to lead, with NotLeader.
 	Leader uint64 `json:"leader,omitempty"`
+	// LeaderAddress is the peer address of Leader, for a caller that does not know that node.
+	LeaderAddress string `json:"leader_address,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -72,7 +74,7 @@ func Errorf(code Code, format string, arguments ...any) error {
 // err must not be nil.
 func FromError(err error) *Error {
 	if coded, ok := errors.AsType[*Error](err); ok {
-		return &Error{Code: coded.Code, Message: err.Error(), Leader: coded.Leader}
+		return &Error{Code: coded.Code, Message: err.Error(), Leader: coded.Leader, LeaderAddress: coded.LeaderAddress}
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		return &Error{Code: Unavailable, Message: "timeout: " + err.Error()}

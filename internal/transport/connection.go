@@ -28,6 +28,9 @@ const (
 	recordBytes = 16 << 10
 	// redialDelay spaces the dials that Send causes while a peer is down.
 	redialDelay = 100 * time.Millisecond
+	// otherNodeRedialDelay spaces the dials for a node whose address another has
+	// taken, each of which costs a whole TLS handshake.
+	otherNodeRedialDelay = time.Second
 )
 
 // connection is one TLS connection. The dialing side sends requests or
@@ -84,7 +87,10 @@ func (c *connection) runOutgoing() {
 		return
 	}
 	c.transport.recordDialFailure(c.route.target.ID)
-	if c.route.class == classMessages {
+	if errors.Is(err, errOtherNode) {
+		c.fail(err)
+		_ = platform.Sleep(c.transport.ctx, otherNodeRedialDelay)
+	} else if c.route.class == classMessages {
 		c.fail(err)
 		_ = platform.Sleep(c.transport.ctx, redialDelay)
 	}
@@ -92,7 +98,7 @@ func (c *connection) runOutgoing() {
 }
 
 func (c *connection) dial() (*link, error) {
-	address, err := c.transport.resolveAddress(c.route.target)
+	address, err := c.transport.ResolveAddress(c.route.target)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +111,7 @@ func (c *connection) dial() (*link, error) {
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
 	if expectedID := c.route.target.ID; expectedID != 0 && c.peer.id != expectedID {
-		return nil, fmt.Errorf("the node at %s has ID %s", address, c.peer.id)
+		return nil, fmt.Errorf("%w: the node at %s has ID %s", errOtherNode, address, c.peer.id)
 	}
 	return link, nil
 }

@@ -263,7 +263,8 @@ func (t *Transport) startIncoming(socket net.Conn) bool {
 	return true
 }
 
-func (t *Transport) resolveAddress(target Target) (string, error) {
+// ResolveAddress returns the address at which target would be dialed.
+func (t *Transport) ResolveAddress(target Target) (string, error) {
 	if target.Address != "" {
 		return target.Address, nil
 	}
