@@ -94,14 +94,15 @@ func (r *jsonRenderer) writeRows(rows []record.Row) (err error) {
 
 func (r *jsonRenderer) close() error { return nil }
 
-// The Parquet schemas. An optional string that is empty is written as null.
+// The Parquet schemas. Optional columns are pointers: for an optional string,
+// parquet-go v0.32.1 writes some empty values as "" and the others as null.
 type (
 	spanColumns struct {
 		Time         int64   `parquet:"time,timestamp(nanosecond),delta"`
-		TraceID      string  `parquet:"trace_id,optional"`
-		SpanID       string  `parquet:"span_id,optional"`
-		ParentSpanID string  `parquet:"parent_span_id,optional"`
-		ServiceName  string  `parquet:"service_name,optional,dict"`
+		TraceID      *string `parquet:"trace_id,optional"`
+		SpanID       *string `parquet:"span_id,optional"`
+		ParentSpanID *string `parquet:"parent_span_id,optional"`
+		ServiceName  *string `parquet:"service_name,optional,dict"`
 		Name         string  `parquet:"name,dict"`
 		Kind         string  `parquet:"kind,dict"`
 		Status       string  `parquet:"status,dict"`
@@ -111,21 +112,21 @@ type (
 		Details      string  `parquet:"details,json"`
 	}
 	logColumns struct {
-		Time           int64  `parquet:"time,timestamp(nanosecond),delta"`
-		TraceID        string `parquet:"trace_id,optional"`
-		SpanID         string `parquet:"span_id,optional"`
-		ServiceName    string `parquet:"service_name,optional,dict"`
-		Severity       string `parquet:"severity,dict"`
-		SeverityNumber int32  `parquet:"severity_number"`
-		EventName      string `parquet:"event_name,optional,dict"`
-		Body           string `parquet:"body"`
-		Attributes     string `parquet:"attributes,json"`
-		Resource       string `parquet:"resource,json,dict"`
-		Details        string `parquet:"details,json"`
+		Time           int64   `parquet:"time,timestamp(nanosecond),delta"`
+		TraceID        *string `parquet:"trace_id,optional"`
+		SpanID         *string `parquet:"span_id,optional"`
+		ServiceName    *string `parquet:"service_name,optional,dict"`
+		Severity       string  `parquet:"severity,dict"`
+		SeverityNumber int32   `parquet:"severity_number"`
+		EventName      *string `parquet:"event_name,optional,dict"`
+		Body           string  `parquet:"body"`
+		Attributes     string  `parquet:"attributes,json"`
+		Resource       string  `parquet:"resource,json,dict"`
+		Details        string  `parquet:"details,json"`
 	}
 	pointColumns struct {
 		Time        int64    `parquet:"time,timestamp(nanosecond),delta"`
-		ServiceName string   `parquet:"service_name,optional,dict"`
+		ServiceName *string  `parquet:"service_name,optional,dict"`
 		Name        string   `parquet:"name,dict"`
 		Type        string   `parquet:"type,dict"`
 		Value       *float64 `parquet:"value,optional"`
@@ -148,7 +149,7 @@ func convertLog(text *textArena, row *record.Row) logColumns {
 	text.selectResource(row.Resource)
 	return logColumns{
 		Time: convertTime(row), TraceID: text.addID(row.TraceID[:]), SpanID: text.addID(row.SpanID[:]), ServiceName: text.serviceName,
-		Severity: otlp.SeverityName(row.Kind), SeverityNumber: row.Kind, EventName: text.addString(row.Name),
+		Severity: otlp.SeverityName(row.Kind), SeverityNumber: row.Kind, EventName: text.makeOptional(text.addString(row.Name)),
 		Body:       repairUTF8(text.take(query.AppendText(text.buffer, record.ParseValue(row.Body)))),
 		Attributes: text.addAttributes(row.Attributes), Resource: text.resourceJSON, Details: text.addDetails(row),
 	}
@@ -178,11 +179,14 @@ func convertTime(row *record.Row) int64 { return int64(min(row.Time, math.MaxInt
 type textArena struct {
 	buffer []byte
 	// resourceJSON and serviceName are derived from resource.
-	resource                  []byte
-	resourceJSON, serviceName string
+	resource     []byte
+	resourceJSON string
+	serviceName  *string
+	// optionals holds the strings that makeOptional points to.
+	optionals []string
 }
 
-func (a *textArena) reset() { *a = textArena{buffer: a.buffer[:0]} }
+func (a *textArena) reset() { *a = textArena{buffer: a.buffer[:0], optionals: a.optionals[:0]} }
 
 // take returns as a string what extended, the new buffer, adds to the old one.
 func (a *textArena) take(extended []byte) string {
@@ -203,7 +207,18 @@ func (a *textArena) addString(text []byte) string {
 	return repairUTF8(a.take(append(a.buffer, text...)))
 }
 
-func (a *textArena) addID(id []byte) string { return a.take(query.AppendID(a.buffer, id)) }
+// makeOptional returns a pointer to text, or nil if text is empty.
+func (a *textArena) makeOptional(text string) *string {
+	if text == "" {
+		return nil
+	}
+	a.optionals = append(a.optionals, text)
+	return &a.optionals[len(a.optionals)-1]
+}
+
+func (a *textArena) addID(id []byte) *string {
+	return a.makeOptional(a.take(query.AppendID(a.buffer, id)))
+}
 
 func (a *textArena) addAttributes(keyValueList []byte) string {
 	return a.take(otlp.AppendAttributesJSON(a.buffer, keyValueList))
@@ -216,7 +231,7 @@ func (a *textArena) addDetails(row *record.Row) string {
 func (a *textArena) selectResource(resource []byte) {
 	if a.resourceJSON == "" || !record.EqualBytes(resource, a.resource) {
 		a.resource = resource
-		a.resourceJSON, a.serviceName = a.addAttributes(record.ResourceAttributes(resource)), a.addString(record.ServiceName(resource))
+		a.resourceJSON, a.serviceName = a.addAttributes(record.ResourceAttributes(resource)), a.makeOptional(a.addString(record.ServiceName(resource)))
 	}
 }
 

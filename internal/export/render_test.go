@@ -2,15 +2,41 @@ package export
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/parquet-go/parquet-go"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/workload"
 )
+
+func TestAbsentIDIsNull(t *testing.T) {
+	// A lone value at index 1 makes the library miss the nulls of an optional string.
+	rows := slices.Repeat([]record.Row{{Signal: record.Traces}}, 64)
+	rows[1].ParentSpanID[0] = 1
+	var output bytes.Buffer
+	renderer := newRenderer(&output, record.Traces, client.FormatParquet)
+	if err := errors.Join(renderer.writeRows(rows), renderer.close()); err != nil {
+		t.Fatal(err)
+	}
+	type columns struct {
+		ParentSpanID *string `parquet:"parent_span_id,optional"`
+	}
+	decoded, err := parquet.Read[columns](bytes.NewReader(output.Bytes()), int64(output.Len()))
+	if err != nil || len(decoded) != len(rows) {
+		t.Fatalf("read %d of %d rows: %v", len(decoded), len(rows), err)
+	}
+	for index, row := range decoded {
+		if (row.ParentSpanID != nil) != (index == 1) {
+			t.Fatalf("row %d: parent_span_id is null: %v", index, row.ParentSpanID == nil)
+		}
+	}
+}
 
 // BenchmarkRender renders one part of the default size.
 func BenchmarkRender(b *testing.B) {

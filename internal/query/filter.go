@@ -12,7 +12,6 @@ import (
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
-	"github.com/torvik/tombline/internal/store"
 	"github.com/torvik/tombline/internal/tombstone"
 )
 
@@ -267,9 +266,9 @@ type evaluator struct {
 	scratch  []byte
 }
 
-func (e *evaluator) beginPage(buffer *store.PageBuffer) {
+func (e *evaluator) beginPage() {
 	for index := range e.memos {
-		e.memos[index].beginPage(buffer)
+		e.memos[index].beginPage()
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/record"
-	"github.com/torvik/tombline/internal/store"
 	"github.com/torvik/tombline/internal/wire"
 )
 
@@ -75,7 +74,7 @@ func TestFilterSemantics(t *testing.T) {
 			program, err := compileTask(&task{Signal: test.row.Signal, Filters: []Filter{filter}}, nil)
 			requireNoError(t, err)
 			evaluator := program.newEvaluator()
-			evaluator.beginPage(new(store.PageBuffer))
+			evaluator.beginPage()
 			if expected := index < len(test.matching); evaluator.matchRow(test.row) != expected {
 				t.Errorf("%+v on %s: expected %v", filter, test.row.Signal, expected)
 			}

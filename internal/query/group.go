@@ -9,7 +9,6 @@ import (
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
-	"github.com/torvik/tombline/internal/store"
 )
 
 // Value is the value of one key of a Group.
@@ -94,10 +93,10 @@ func newGrouper(task *task) *grouper {
 	return g
 }
 
-func (g *grouper) beginPage(buffer *store.PageBuffer) {
-	g.counters.beginPage(buffer)
+func (g *grouper) beginPage() {
+	g.counters.beginPage()
 	for index := range g.memos {
-		g.memos[index].beginPage(buffer)
+		g.memos[index].beginPage()
 	}
 }
 

@@ -218,7 +218,7 @@ func (s *scan) readMatches(page page, buffer *store.PageBuffer, evaluator *evalu
 	if err != nil {
 		return err
 	}
-	evaluator.beginPage(buffer)
+	evaluator.beginPage()
 	for index := range rows {
 		if row := &rows[index]; evaluator.matchRow(row) {
 			if err := visit(row); err != nil {
@@ -245,7 +245,7 @@ func (s *scan) count(ctx context.Context, pages []page) error {
 		isGrouped := len(task.GroupBy) > 0 || task.Step > 0
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
-				grouper.beginPage(buffer)
+				grouper.beginPage()
 				return s.readMatches(pages[index], buffer, evaluator, func(row *record.Row) error {
 					if count++; isGrouped {
 						return grouper.addRow(row)
@@ -266,7 +266,7 @@ func (s *scan) collectKeys(ctx context.Context, pages []page) error {
 		evaluator, collector := s.program.newEvaluator(), new(keyCollector)
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
-				collector.resources.beginPage(buffer)
+				collector.resources.beginPage()
 				return s.readMatches(pages[index], buffer, evaluator, collector.addRow)
 			},
 			finish: func() error { return s.result.groups.merge(&collector.groups) },

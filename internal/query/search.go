@@ -86,7 +86,7 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 				if err != nil {
 					return err
 				}
-				evaluator.beginPage(buffer)
+				evaluator.beginPage()
 				candidates = candidates[:0]
 				rankLimit := maxRank.Load()
 				for rowIndex := range rows {

@@ -6,11 +6,11 @@ import (
 	"encoding/hex"
 	"math"
 	"strconv"
+	"unsafe"
 
 	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/segment"
-	"github.com/torvik/tombline/internal/store"
 )
 
 // AppendText appends the text that filters and groups see of value: a string
@@ -208,43 +208,29 @@ func (a *accessor) findResourceAttribute(resource []byte) (record.Value, bool) {
 	return a.findInList(record.ResourceAttributes(resource))
 }
 
-// resourceMemo remembers what was computed from resources, by the address of
-// their bytes in the dictionary of a segment. Holding that address keeps it from
-// being reused.
+// resourceMemo remembers what was computed from the resources of one page, by
+// the address of their bytes. The next page may reuse those addresses.
 type resourceMemo[Result any] struct {
-	// buffer holds the current page. A resource that it owns is not remembered.
-	buffer  *store.PageBuffer
-	results map[*byte]*Result
-	// lastResult is that of lastAddress; neighboring rows often share a resource.
-	lastAddress *byte
-	lastResult  *Result
-	unshared    Result
+	page    uint64
+	entries [resourceMemoSize]struct {
+		address *byte
+		page    uint64
+		size    int
+		result  Result
+	}
 }
 
-const maxMemoEntryCount = 1 << 16
+const resourceMemoSize = 256
 
-func (m *resourceMemo[Result]) beginPage(buffer *store.PageBuffer) { m.buffer = buffer }
+func (m *resourceMemo[Result]) beginPage() { m.page++ }
 
 // find returns where the result of resource is kept, and whether it is set.
 func (m *resourceMemo[Result]) find(resource []byte) (*Result, bool) {
-	var address *byte
-	if len(resource) > 0 {
-		address = &resource[0]
+	address := unsafe.SliceData(resource)
+	entry := &m.entries[uint64(uintptr(unsafe.Pointer(address)))*0x9e3779b97f4a7c15>>56]
+	if entry.address == address && entry.size == len(resource) && entry.page == m.page {
+		return &entry.result, true
 	}
-	if address == m.lastAddress && m.lastResult != nil {
-		return m.lastResult, true
-	}
-	result, isKnown := m.results[address]
-	if !isKnown {
-		if m.buffer.Owns(resource) {
-			return &m.unshared, false
-		}
-		if m.results == nil || len(m.results) >= maxMemoEntryCount {
-			m.results = map[*byte]*Result{}
-		}
-		result = new(Result)
-		m.results[address] = result
-	}
-	m.lastAddress, m.lastResult = address, result
-	return result, isKnown
+	entry.address, entry.size, entry.page = address, len(resource), m.page
+	return &entry.result, false
 }
