@@ -1,0 +1,76 @@
+package partition
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/torvik/tombline/internal/idempotency"
+	"github.com/torvik/tombline/internal/otlp"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/subject"
+	"github.com/torvik/tombline/internal/workload"
+)
+
+// BenchmarkStages times each stage between the socket and the log on batches of the workload.
+func BenchmarkStages(b *testing.B) {
+	matcher, err := subject.NewMatcher([32]byte{1}, subject.DefaultRules())
+	if err != nil {
+		b.Fatal(err)
+	}
+	for _, profile := range []workload.Profile{workload.Lean, workload.Rich} {
+		generator := workload.New(workload.Config{Seed: 1, Profile: profile}).NewGenerator(0)
+		batches := make([]workload.Batch, 220)
+		for index := range batches {
+			generator.Next(&batches[index], time.Now())
+		}
+		var (
+			parsed record.Batch
+			buffer []byte
+		)
+		budget := semaphore.NewWeighted(maxForwardedBytes)
+		stages := []struct {
+			name string
+			run  func(batch *workload.Batch) error
+		}{
+			{"forward", func(batch *workload.Batch) (err error) {
+				var received AppendRequest
+				buffer, _ = (&AppendRequest{Body: batch.Body}).AppendBinary(buffer[:0])
+				if err = received.UnmarshalBinary(buffer); err == nil {
+					err = received.decompressBody(b.Context(), budget)
+				}
+				budget.Release(int64(len(received.Body)))
+				received.Release()
+				return err
+			}},
+			{"parse", func(batch *workload.Batch) error {
+				_, err := otlp.Parse(&parsed, batch.Signal, batch.Body)
+				return err
+			}},
+			{"match", func(*workload.Batch) error { return matcher.FillSubjectsLimited(&parsed) }},
+			{"encode", func(*workload.Batch) error {
+				buffer = appendBatchEntry(buffer[:0], &idempotency.Record{}, true, nil, parsed.Rows)
+				return nil
+			}},
+		}
+		b.Run(string(profile), func(b *testing.B) {
+			durations, recordCount, entryBytes := make([]time.Duration, len(stages)), 0, 0
+			for index := 0; b.Loop(); index++ {
+				batch := &batches[index%len(batches)]
+				for stageIndex, stage := range stages {
+					startedAt := time.Now()
+					if err := stage.run(batch); err != nil {
+						b.Fatal(err)
+					}
+					durations[stageIndex] += time.Since(startedAt)
+				}
+				recordCount, entryBytes = recordCount+len(parsed.Rows), entryBytes+len(buffer)
+			}
+			for stageIndex, stage := range stages {
+				b.ReportMetric(float64(durations[stageIndex])/float64(recordCount), stage.name+"-ns/record")
+			}
+			b.ReportMetric(float64(entryBytes)/float64(recordCount), "entry-B/record")
+		})
+	}
+}
