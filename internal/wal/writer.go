@@ -14,10 +14,11 @@ import (
 const (
 	// FileSuffix ends the name of every log file.
 	FileSuffix = ".wal"
-	// A payload of directWriteBytes or more is written without being copied,
-	// and the buffer is written when it holds as much.
-	directWriteBytes = 256 << 10
-	retryInterval    = 250 * time.Millisecond
+	// Every write covers whole blocks, as direct I/O requires.
+	blockBytes = 4096
+	// bufferBytes is the largest write. Go aligns an allocation of this size to a block.
+	bufferBytes   = 512 << 10
+	retryInterval = 250 * time.Millisecond
 )
 
 // writer appends frames to the newest file and creates and deletes files.
@@ -32,9 +33,10 @@ type writer struct {
 	file     vfs.File
 	// spare, if not nil, is the empty and durably created file sequence+1.
 	spare vfs.File
-	// length excludes buffer, which holds frames that are not written yet.
+	// length includes the frames in buffer.
 	length, syncedLength, previousLength uint64
-	buffer                               []byte
+	// buffer holds the end of the file from a block boundary on.
+	buffer []byte
 }
 
 func (w *writer) getPath(sequence uint64) string {
@@ -58,41 +60,47 @@ func (w *writer) retryOperation(ctx context.Context, operation func() error) err
 }
 
 func (w *writer) writeFrame(ctx context.Context, written frame) error {
-	w.buffer = written.appendHeader(w.buffer)
-	if len(written.payload) >= directWriteBytes {
-		if err := w.flushBuffer(ctx); err != nil {
-			return err
-		}
-		return w.writeBytes(ctx, written.payload)
+	if w.buffer == nil {
+		w.buffer = make([]byte, 0, bufferBytes)
 	}
-	w.buffer = append(w.buffer, written.payload...)
-	if len(w.buffer) >= directWriteBytes {
-		return w.flushBuffer(ctx)
+	var header [frameHeaderBytes]byte
+	for _, data := range [...][]byte{written.appendHeader(header[:0]), written.payload} {
+		for len(data) > 0 {
+			count := min(len(data), bufferBytes-len(w.buffer))
+			w.buffer, data = append(w.buffer, data[:count]...), data[count:]
+			w.length += uint64(count)
+			if len(w.buffer) == bufferBytes {
+				if err := w.flushBuffer(ctx); err != nil {
+					return err
+				}
+			}
+		}
 	}
 	return nil
 }
 
+// flushBuffer writes the buffer, padded with zeros to a whole block, and keeps
+// the partial block at its end, which the next write repeats.
 func (w *writer) flushBuffer(ctx context.Context) error {
-	data := w.buffer
-	w.buffer = w.buffer[:0]
-	return w.writeBytes(ctx, data)
-}
-
-func (w *writer) writeBytes(ctx context.Context, data []byte) error {
-	offset := int64(w.length)
-	w.length += uint64(len(data))
-	return w.retryOperation(ctx, func() error {
-		_, err := w.file.WriteAt(data, offset)
+	blocks := w.buffer[:(len(w.buffer)+blockBytes-1)/blockBytes*blockBytes]
+	clear(blocks[len(w.buffer):])
+	offset := int64(w.length) - int64(len(w.buffer))
+	err := w.retryOperation(ctx, func() error {
+		_, err := w.file.WriteAt(blocks, offset)
 		return err
 	})
+	w.buffer = append(w.buffer[:0], w.buffer[len(w.buffer)/blockBytes*blockBytes:]...)
+	return err
 }
 
 func (w *writer) finishBatch(ctx context.Context, state State, mustSync bool) error {
 	encoded := trailer{
-		state: state, sequence: w.sequence, offset: w.length + uint64(len(w.buffer)),
+		state: state, sequence: w.sequence, offset: w.length,
 		syncedLength: w.syncedLength, previousLength: w.previousLength,
 	}.encode()
-	w.buffer = append(encoded.appendHeader(w.buffer), encoded.payload...)
+	if err := w.writeFrame(ctx, encoded); err != nil {
+		return err
+	}
 	if err := w.flushBuffer(ctx); err != nil || !mustSync {
 		return err
 	}
@@ -125,6 +133,7 @@ func (w *writer) createSpareFile() error {
 	}
 	file, err := w.env.FS.Create(w.getPath(w.sequence+1), vfs.WriteCategoryUnspecified)
 	if err == nil {
+		platform.BypassPageCache(file)
 		w.spare = file
 	}
 	return err
@@ -147,7 +156,7 @@ func (w *writer) startNextFile(ctx context.Context) error {
 	previous := w.file
 	w.file, w.spare = w.spare, nil
 	w.sequence++
-	w.previousLength, w.length, w.syncedLength = w.length, 0, 0
+	w.previousLength, w.length, w.syncedLength, w.buffer = w.length, 0, 0, w.buffer[:0]
 	if previous != nil {
 		return previous.Close()
 	}
