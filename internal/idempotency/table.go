@@ -1,7 +1,6 @@
 package idempotency
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/keystore"
 )
 
 // A key is the format version, the epoch of the log replica, one of these
@@ -48,14 +48,11 @@ func (t *Table) appendNumberKey(dst []byte, kind byte, number uint64) []byte {
 
 // get returns a copy of the value of key, or nil.
 func (t *Table) get(key []byte) ([]byte, error) {
-	value, closer, err := t.database.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
+	value, _, err := keystore.Get(t.database, key)
 	if err != nil {
 		return nil, fmt.Errorf("read idempotency table %d: %w", t.epoch, err)
 	}
-	return bytes.Clone(value), closer.Close()
+	return value, nil
 }
 
 // Find returns the record of id.
