@@ -96,10 +96,10 @@ func expectBlockedBy(t *testing.T, entry *harness.Node, erasureID string, absent
 	})
 }
 
-func expectNoBytes(t *testing.T, cluster *harness.Cluster, userID string) {
+func expectNoBytes(t *testing.T, cluster *harness.Cluster, userIDs ...string) {
 	t.Helper()
 	for _, node := range cluster.Nodes {
-		if matchCount, report := node.Inspect("user.id", userID); matchCount != 0 {
+		if matchCount, report := node.Inspect("user.id", userIDs...); matchCount != 0 {
 			t.Fatalf("inspect finds %d matches on %s after completion: %s", matchCount, node.Name, report)
 		}
 	}

@@ -107,16 +107,29 @@ func (n *Node) sendWith(config client.SenderConfig, batch client.Batch) (client.
 	return sender.Send(ctx, batch)
 }
 
-// Inspect returns the match count and output of "tombline inspect" for key=value,
-// keyed indexes included. A running node is paused meanwhile, so that no file
+// Inspect returns the match count and output of "tombline inspect" for key with any of
+// values, keyed indexes included. A running node is paused meanwhile, so that no file
 // escapes the audit by being renamed.
-func (n *Node) Inspect(key, value string) (matchCount int, report string) {
+func (n *Node) Inspect(key string, values ...string) (matchCount int, report string) {
+	n.t.Helper()
+	var subjects []client.Subject
+	for _, value := range values {
+		subjects = append(subjects, client.Subject{Key: key, Value: value})
+	}
+	return n.InspectSubjects(subjects)
+}
+
+// InspectSubjects is Inspect for subjects with different keys.
+func (n *Node) InspectSubjects(subjects []client.Subject) (matchCount int, report string) {
 	n.t.Helper()
 	if !n.wasKilled && !n.isPaused {
 		n.Pause()
 		defer n.Resume()
 	}
-	arguments := []string{"inspect", "--data-dir", n.DataDirectory, "--subject", key + "=" + value}
+	arguments := []string{"inspect", "--data-dir", n.DataDirectory}
+	for _, subject := range subjects {
+		arguments = append(arguments, "--subject", subject.Key+"="+subject.Value)
+	}
 	if index := slices.Index(n.Command, "--secret-file"); index >= 0 {
 		arguments = append(arguments, n.Command[index:index+2]...)
 	}
