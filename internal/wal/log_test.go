@@ -280,7 +280,7 @@ func TestFullDiskBlocksUntilSpaceReturns(t *testing.T) {
 			}
 			return nil
 		})))
-		large := strings.Repeat("D", directWriteBytes)
+		large := strings.Repeat("D", bufferBytes)
 		check(t, log.Append(t.Context(), State{Term: 1}, []*raftpb.Entry{newEntry(1, 1, large)}))
 		if _, content := openLog(t, memory); time.Now().Before(freeTime) || string(content.Entries[0].Data) != large {
 			t.Fatal("Append returned early or stored other data")
