@@ -240,6 +240,7 @@ func writeSampleLog(t testing.TB) vfs.FS {
 func TestEveryDamagedByteIsCorruptionOrTornTail(t *testing.T) {
 	for path, original := range listFiles(t, writeSampleLog(t)) {
 		lastBatchOffset := bytes.Index(original, []byte("D-fourth")) - frameHeaderBytes
+		paddingOffset := lastBatchOffset + 2*frameHeaderBytes + len("D-fourth") + len(trailer{}.encode().payload)
 		for offset := range original {
 			fs, damaged := writeSampleLog(t), bytes.Clone(original)
 			damaged[offset] ^= 0x10
@@ -248,6 +249,10 @@ func TestEveryDamagedByteIsCorruptionOrTornTail(t *testing.T) {
 			if lastBatchOffset < 0 || offset < lastBatchOffset {
 				if !errors.Is(err, ErrCorrupt) {
 					t.Fatalf("damage at %s:%d gave %v, expected ErrCorrupt", path, offset, err)
+				}
+			} else if offset >= paddingOffset {
+				if err != nil || len(content.Entries) != 4 {
+					t.Fatalf("damage to the padding at %s:%d gave %d entries and %v, expected 4", path, offset, len(content.Entries), err)
 				}
 			} else if err != nil || len(content.Entries) != 3 || containsText(t, fs, "four") {
 				t.Fatalf("torn tail at %s:%d gave %d entries and %v, or was not zeroed", path, offset, len(content.Entries), err)
