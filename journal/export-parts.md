@@ -45,4 +45,6 @@ time: zstd 19%, converting to text 15%, the dictionaries 9%. The first estimate 
 - DuckDB compared two exports of the same rows by a sum of row hashes. The counts were equal and
   the sums were not: 11 rows of 10.4 million differed, and those examined had `""` in place of
   null. The writer of optional strings in parquet-go v0.32.1 compares a shifted bitmap word with
-  the wrong mask. Optional columns are now pointers, which take another path.
+  the wrong mask. Optional columns are now pointers, which take another path. With them
+  the sums are equal over 10.39 million rows and 12 erasures; that export took 19.7 s and 113 CPU-s
+  at a far higher load average, and its holder peaked at 492 MB.
