@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -84,13 +85,47 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 		if err != nil {
 			t.Fatal(err)
 		}
-		node := &Node{Node: described, t: t, logPath: filepath.Join(directory, described.Name+".log"), process: process}
-		c.Nodes = append(c.Nodes, node)
-		if node.Client, err = client.New(client.Config{URL: described.HTTPURL, HTTPClient: newHTTPClient()}); err != nil {
-			t.Fatal(err)
-		}
+		c.registerNode(described, process)
 	}
 	return c
+}
+
+func (c *Cluster) registerNode(described devcluster.Node, process *os.Process) *Node {
+	c.t.Helper()
+	node := &Node{Node: described, t: c.t, logPath: filepath.Join(c.Directory, described.Name+".log"), process: process}
+	c.Nodes = append(c.Nodes, node)
+	var err error
+	if node.Client, err = client.New(client.Config{URL: described.HTTPURL, HTTPClient: newHTTPClient()}); err != nil {
+		c.t.Fatal(err)
+	}
+	return node
+}
+
+// AddNodes starts nodeCount further nodes with roles, and waits until they are ready.
+func (c *Cluster) AddNodes(nodeCount int, roles ...string) {
+	c.t.Helper()
+	basePort, firstIndex := ReservePorts(c.t, portsPerNode*nodeCount), len(c.Nodes)
+	for index := range nodeCount {
+		formatAddress := func(offset int) string { return fmt.Sprint("127.0.0.1:", basePort+portsPerNode*index+offset) }
+		name := fmt.Sprint("n", len(c.Nodes)+1)
+		described := devcluster.Node{
+			Name: name, Roles: roles, GRPCAddress: formatAddress(0), HTTPURL: "http://" + formatAddress(1),
+			DataDirectory: filepath.Join(c.Directory, name), Command: slices.Clone(c.Nodes[0].Command),
+		}
+		logPath := filepath.Join(c.Directory, name+".log")
+		for flag, value := range map[string]string{
+			"--name": name, "--roles": strings.Join(roles, ","), "--data-dir": described.DataDirectory, "--log-file": logPath,
+			"--grpc-listen": formatAddress(0), "--http-listen": formatAddress(1), "--peer-listen": formatAddress(2),
+		} {
+			described.Command[slices.Index(described.Command, flag)+1] = value
+		}
+		process := startProcess(c.t, described.Command, logPath, syscall.SIGKILL)
+		described.PID = process.Pid
+		c.registerNode(described, process)
+	}
+	for _, node := range c.Nodes[firstIndex:] {
+		node.WaitUntilReady()
+	}
 }
 
 // newHTTPClient returns a client that keeps no connection, so that none is stale after a restart.

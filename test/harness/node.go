@@ -36,6 +36,20 @@ func (n *Node) Kill() {
 	stopProcess(n.t, n.process, syscall.SIGKILL)
 }
 
+// Stop sends SIGTERM and waits until the process is gone.
+func (n *Node) Stop() {
+	n.t.Helper()
+	n.wasKilled = true
+	stopProcess(n.t, n.process, syscall.SIGTERM)
+}
+
+// WaitUntilExited waits until the process ends by itself, as it does after a drain.
+func (n *Node) WaitUntilExited() {
+	n.t.Helper()
+	n.wasKilled = true
+	stopProcess(n.t, n.process, syscall.Signal(0))
+}
+
 // Pause sends SIGSTOP.
 func (n *Node) Pause() {
 	n.t.Helper()
