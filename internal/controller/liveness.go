@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// downTimeout is the silence after which a node is down. It allows for one
-	// heartbeat that times out and the search for a new leader.
-	downTimeout = 4 * HeartbeatInterval
+	// downDelay is how long a heartbeat is overdue before its node is down. It allows
+	// for one heartbeat that times out and the search for a new leader.
+	downDelay = 3 * time.Second
 	// stableDelay is how long a node is up before load moves to it.
 	stableDelay = 5 * time.Second
 	// A node is slow while an fsync takes longer than both slowSyncLatency and
@@ -75,7 +75,7 @@ type leaderHint struct {
 }
 
 // liveness holds the heartbeats that one leadership has received. A node that it
-// has not heard from is neither up nor down during the first downTimeout.
+// has not heard from is neither up nor down until its heartbeat is overdue.
 type liveness struct {
 	start time.Time
 
@@ -232,10 +232,11 @@ func (l *liveness) detectFailures(current *state) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	isComplete := true
+	_, interval := GetHeartbeatTiming(len(current.nodes))
 	var latencies []time.Duration
 	for id, record := range current.nodes {
 		c := l.getContact(id)
-		if record.Decommissioned || l.getSilence(c) > downTimeout {
+		if record.Decommissioned || l.getSilence(c) > interval+downDelay {
 			l.setDown(c, true)
 		}
 		if c.isUp() {

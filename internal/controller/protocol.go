@@ -9,8 +9,21 @@ import (
 	"github.com/torvik/tombline/internal/watermark"
 )
 
-// HeartbeatInterval is the longest time between two heartbeats of a node.
-const HeartbeatInterval = time.Second
+const (
+	// MinHeartbeatInterval is the time between two regular heartbeats in a cluster of up to 500 nodes.
+	MinHeartbeatInterval = time.Second
+	minHeartbeatGap      = 50 * time.Millisecond
+	// maxHeartbeatRate bounds the heartbeats a second of all nodes together, so that
+	// they cost the leader the same share of a core at any cluster size.
+	maxHeartbeatRate = 500
+)
+
+// GetHeartbeatTiming returns the least and the longest time between two
+// heartbeats of a node in a cluster of nodeCount nodes.
+func GetHeartbeatTiming(nodeCount int) (gap, interval time.Duration) {
+	gap = max(minHeartbeatGap, time.Duration(nodeCount)*time.Second/maxHeartbeatRate)
+	return gap, max(gap, MinHeartbeatInterval)
+}
 
 // The calls of a node about itself. The leader of the control group serves them,
 // and each is idempotent.

@@ -16,6 +16,9 @@ const (
 	clockTicksPerSecond = 100
 	// quietPeriod spans two heartbeats, so that each node has reported within it.
 	quietPeriod = 2 * time.Second
+	// statusDelayPerNode slows the polls of the cluster status, whose cost to the
+	// controller grows with the nodes, as does the number of generators.
+	statusDelayPerNode = 10 * time.Millisecond
 )
 
 // readProcessCPUSeconds returns the user and system time of the local process pid.
@@ -102,12 +105,16 @@ func (r *servicesRun) waitUntilSettled(ctx context.Context) error {
 		if err != nil {
 			return false, fmt.Errorf("read the cluster status: %w", err)
 		}
+		extraDelay := time.Duration(len(cluster.Nodes)) * statusDelayPerNode
 		for _, node := range cluster.Nodes {
 			if node.State == "up" && node.SpillBytes+node.PendingCompactionBytes > 0 {
 				lastBusy = time.Now()
 			}
 		}
-		return time.Since(lastBusy) >= quietPeriod, nil
+		if time.Since(lastBusy) >= quietPeriod+2*extraDelay {
+			return true, nil
+		}
+		return false, platform.Sleep(ctx, extraDelay)
 	})
 	if err == nil && !isSettled {
 		r.addWarning("spill or compaction was still pending after %v, so server CPU time is too low", r.connection.timeout)

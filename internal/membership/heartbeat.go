@@ -18,11 +18,6 @@ const (
 	// generationInterval bounds the age of a rollback that the generation misses.
 	generationInterval = 250 * time.Millisecond
 	heartbeatTimeout   = 3 * time.Second
-	// An early heartbeat follows the previous one by at least minHeartbeatGap, and by
-	// heartbeatGapPerNode for each node. The controller thus receives at most 2,000
-	// heartbeats a second, unless the regular ones are more.
-	minHeartbeatGap     = 50 * time.Millisecond
-	heartbeatGapPerNode = 500 * time.Microsecond
 	// unplacedHeartbeatInterval makes a new cluster start soon after its first placement.
 	unplacedHeartbeatInterval = 200 * time.Millisecond
 )
@@ -74,12 +69,12 @@ func (a *Agent) ReportSoon() {
 // waitForNextHeartbeat returns when the heartbeat after the one at previous is due.
 func (a *Agent) waitForNextHeartbeat(ctx context.Context, previous time.Time) error {
 	clusterMap := a.Map()
-	gap := min(max(minHeartbeatGap, time.Duration(len(clusterMap.Nodes))*heartbeatGapPerNode), controller.HeartbeatInterval)
-	if err := platform.Sleep(ctx, gap-time.Since(previous)); err != nil {
+	gap, interval := controller.GetHeartbeatTiming(len(clusterMap.Nodes))
+	// The jitter spreads out nodes that a change of the controller leader has aligned.
+	interval = interval*9/10 + platform.AddJitter(interval/15)
+	if err := platform.Sleep(ctx, min(gap, interval)-time.Since(previous)); err != nil {
 		return err
 	}
-	// The jitter spreads out nodes that a change of the controller leader has aligned.
-	interval := controller.HeartbeatInterval*9/10 + platform.AddJitter(controller.HeartbeatInterval/15)
 	if len(clusterMap.Partitions) == 0 {
 		interval = min(interval, max(unplacedHeartbeatInterval, 2*gap))
 	}

@@ -84,7 +84,7 @@ func (a *Agent) waitInQuarantine(ctx context.Context) error {
 		if *verdict == controller.VerdictWipe || *verdict == controller.VerdictDecommission {
 			return a.obeyVerdict(*verdict)
 		}
-		if err := platform.Sleep(ctx, controller.HeartbeatInterval); err != nil {
+		if err := platform.Sleep(ctx, controller.MinHeartbeatInterval); err != nil {
 			return err
 		}
 	}
