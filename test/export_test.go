@@ -116,7 +116,7 @@ func sendSpans(t *testing.T, cluster *harness.Cluster, spanCount int) []exported
 	t.Helper()
 	sent := make([]exportedSpan, 0, spanCount)
 	load := workload.New(workload.Config{Seed: 1, Mix: workload.Mix{Spans: 1}})
-	startTraffic(t, cluster.Nodes, load, trafficOptions{batchCount: spanCount / workload.DefaultBatchSize, onAck: func(batch *workload.Batch, _ client.Ack) {
+	startTraffic(t, cluster.Nodes, load, trafficOptions{batchCount: spanCount / workload.DefaultBatchSize, onAck: func(batch *workload.Batch) {
 		traces, err := (&ptrace.ProtoUnmarshaler{}).UnmarshalTraces(batch.Body)
 		if err != nil {
 			t.Error(err)

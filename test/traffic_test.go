@@ -1,8 +1,13 @@
 package test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -36,7 +41,7 @@ type trafficOptions struct {
 	// recordsPerSecond limits the rate, unless it is 0.
 	recordsPerSecond int
 	// onAck, if set, is called for each batch, one call at a time.
-	onAck func(*workload.Batch, client.Ack)
+	onAck func(*workload.Batch)
 }
 
 // startTraffic sends the batches of load directly to the partition leaders, which it learns from nodes.
@@ -69,7 +74,7 @@ func startTraffic(t *testing.T, nodes []*harness.Node, load *workload.Workload, 
 				startedAt := time.Now()
 				generator.Next(&batch, startedAt)
 				ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
-				ack, err := sender.Send(ctx, client.Batch{ID: fmt.Sprint(load.RunID(), "-", stream, "-", index), Signal: client.Signal(batch.Signal.String()), Body: batch.Body})
+				_, err := sender.Send(ctx, client.Batch{ID: fmt.Sprint(load.RunID(), "-", stream, "-", index), Signal: client.Signal(batch.Signal.String()), Body: batch.Body})
 				cancel()
 				if err != nil {
 					return err
@@ -77,7 +82,7 @@ func startTraffic(t *testing.T, nodes []*harness.Node, load *workload.Workload, 
 				running.recordCount.Add(int64(len(batch.Riders)))
 				if options.onAck != nil {
 					ackMutex.Lock()
-					options.onAck(&batch, ack)
+					options.onAck(&batch)
 					ackMutex.Unlock()
 				}
 				time.Sleep(interval - time.Since(startedAt))
@@ -101,4 +106,129 @@ func (r *traffic) stop() {
 	r.t.Helper()
 	r.remainingBatchCount.Store(0)
 	r.waitUntilSent()
+}
+
+// sentRecords is the record of what a cluster has acknowledged of one workload.
+type sentRecords struct {
+	load *workload.Workload
+	// streamCount streams of load are used up.
+	streamCount int
+	// The riders below erasedRiderCount, who are the most active, are erased.
+	erasedRiderCount workload.Rider
+	// counts and totals may be read only while no traffic runs.
+	counts map[client.Signal]*[checkedRiderCount]int
+	totals map[client.Signal]int
+}
+
+// checkedRiderCount is the number of riders whose records are counted one by one.
+const checkedRiderCount = 10
+
+func newSentRecords(config workload.Config) *sentRecords {
+	sent := &sentRecords{load: workload.New(config), counts: map[client.Signal]*[checkedRiderCount]int{}, totals: map[client.Signal]int{}}
+	for _, signal := range allSignals {
+		sent.counts[signal] = new([checkedRiderCount]int)
+	}
+	return sent
+}
+
+// startTraffic sends and records batchCount more batches. Earlier traffic must have ended.
+func (s *sentRecords) startTraffic(t *testing.T, nodes []*harness.Node, batchCount, recordsPerSecond int) *traffic {
+	s.streamCount += trafficStreamCount
+	return startTraffic(t, nodes, s.load, trafficOptions{
+		firstStream: s.streamCount, batchCount: batchCount, recordsPerSecond: recordsPerSecond,
+		onAck: func(batch *workload.Batch) {
+			signal := client.Signal(batch.Signal.String())
+			s.totals[signal] += len(batch.Riders)
+			for _, rider := range batch.Riders {
+				if rider < checkedRiderCount {
+					s.counts[signal][rider]++
+				}
+			}
+		},
+	})
+}
+
+// eraseNextRider files the erasure of the most active rider who is not erased yet.
+func (s *sentRecords) eraseNextRider(t *testing.T, node *harness.Node) (erasureID string) {
+	t.Helper()
+	s.erasedRiderCount++
+	return fileErasure(t, node, s.load.RiderID(s.erasedRiderCount-1))
+}
+
+func (s *sentRecords) listErasedIDs() (riderIDs []string) {
+	for rider := range s.erasedRiderCount {
+		riderIDs = append(riderIDs, s.load.RiderID(rider))
+	}
+	return riderIDs
+}
+
+// expectCounts waits until node counts exactly the acknowledged records less those of the erased riders.
+func (s *sentRecords) expectCounts(t *testing.T, node *harness.Node) {
+	t.Helper()
+	for _, signal := range allSignals {
+		total, counts := s.totals[signal], *s.counts[signal]
+		for rider := range s.erasedRiderCount {
+			total, counts[rider] = total-counts[rider], 0
+		}
+		waitForCount(t, node, signal, workload.RunKey, s.load.RunID(), total)
+		for rider, count := range counts {
+			waitForCount(t, node, signal, workload.RiderKey, s.load.RiderID(workload.Rider(rider)), count)
+		}
+	}
+}
+
+// expectOverload sends batch once, and expects a 503 with Retry-After whose message contains cause.
+func expectOverload(t *testing.T, node *harness.Node, batch client.Batch, cause string) {
+	t.Helper()
+	answer := postOnce(t.Context(), node, "/v1/"+string(batch.Signal), batch.Body, "Content-Type", "application/x-protobuf", "Idempotency-Key", batch.ID)
+	if answer.statusCode != http.StatusServiceUnavailable || !answer.hasRetryAfter || !strings.Contains(answer.text, cause) {
+		t.Fatalf("%s answers %+v, expected 503 with Retry-After and %q", node.Name, answer, cause)
+	}
+}
+
+// httpAnswer is the outcome of one request. Without a response, statusCode is 0 and text is the error.
+type httpAnswer struct {
+	statusCode    int
+	hasRetryAfter bool
+	// text is the start of the body.
+	text string
+}
+
+// postOnce sends one request with headers, which are pairs of a name and a value.
+func postOnce(ctx context.Context, node *harness.Node, path string, body []byte, headers ...string) httpAnswer {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, node.HTTPURL+path, bytes.NewReader(body))
+	if err != nil {
+		return httpAnswer{text: err.Error()}
+	}
+	for pair := range slices.Chunk(headers, 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return httpAnswer{text: err.Error()}
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(response.Body, 400))
+	if _, err := io.Copy(io.Discard, response.Body); err != nil {
+		return httpAnswer{text: err.Error()}
+	}
+	return httpAnswer{response.StatusCode, response.Header.Get("Retry-After") != "", string(text)}
+}
+
+// memoryCapBytes is the memory within which a node must live.
+const memoryCapBytes = 1 << 30
+
+// setMemoryCap gives the nodes that t starts the Go memory limit that they derive from a cgroup of memoryCapBytes.
+func setMemoryCap(t *testing.T) { t.Setenv("GOMEMLIMIT", fmt.Sprint(memoryCapBytes*6/10)) }
+
+func expectMemoryWithinCap(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	for _, node := range cluster.Nodes {
+		peakBytes := node.ReadPeakResidentBytes()
+		t.Logf("the peak resident size of %s is %d MiB", node.Name, peakBytes>>20)
+		if peakBytes > memoryCapBytes {
+			t.Errorf("%s has exceeded %d MiB", node.Name, memoryCapBytes>>20)
+		}
+	}
 }

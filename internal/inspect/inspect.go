@@ -9,10 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/internal/datadir"
 	"github.com/torvik/tombline/internal/export"
@@ -25,6 +28,9 @@ import (
 	"github.com/torvik/tombline/internal/tombstone"
 	"github.com/torvik/tombline/internal/wal"
 )
+
+// maxConcurrentFileCount bounds the memory of an audit.
+const maxConcurrentFileCount = 8
 
 // Subject is a subject key, or an alias, and a value.
 type Subject struct{ Key, Value string }
@@ -69,9 +75,10 @@ type auditor struct {
 	matcher      *subject.Matcher
 	digests      map[record.SubjectDigest]bool
 	fingerprints map[uint64]bool
-	subjects     []record.SubjectDigest
-	batch        record.Batch
-	report       Report
+	files        errgroup.Group
+	// mutex guards report.
+	mutex  sync.Mutex
+	report Report
 }
 
 // Run audits every file in options.DataDirectory.
@@ -86,7 +93,10 @@ func Run(options Options) (*Report, error) {
 	if err := a.prepareMatcher(); err != nil {
 		return nil, err
 	}
-	return &a.report, a.auditTree(nil)
+	a.files.SetLimit(min(runtime.GOMAXPROCS(0), maxConcurrentFileCount))
+	err := errors.Join(a.auditTree(nil), a.files.Wait())
+	slices.SortFunc(a.report.Files, func(a, b FileMatches) int { return strings.Compare(a.Path, b.Path) })
+	return &a.report, err
 }
 
 func (a *auditor) prepareMatcher() error {
@@ -139,13 +149,11 @@ func (a *auditor) auditTree(elements []string) error {
 	case info.IsDir():
 		names, err = a.FS.List(path)
 	default:
-		err = a.auditFile(path, elements)
+		a.files.Go(func() error { return wrapAuditError(path, a.auditFile(path, elements)) })
 	}
-	// A running node may delete a file at any time.
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("audit %s: %w", path, err)
+	if err != nil {
+		return wrapAuditError(path, err)
 	}
-	slices.Sort(names)
 	for _, name := range names {
 		if err := a.auditTree(append(slices.Clip(elements), name)); err != nil {
 			return err
@@ -154,20 +162,29 @@ func (a *auditor) auditTree(elements []string) error {
 	return nil
 }
 
-// countMatch returns 1 if row names a sought subject, else 0.
-func (a *auditor) countMatch(row *record.Row) int {
-	a.subjects = a.matcher.AppendSubjects(a.subjects[:0], row)
-	if slices.ContainsFunc(a.subjects, func(digest record.SubjectDigest) bool { return a.digests[digest] }) {
-		return 1
+// wrapAuditError ignores a missing file, because a running node may delete one at any time.
+func wrapAuditError(path string, err error) error {
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	return 0
+	return fmt.Errorf("audit %s: %w", path, err)
 }
 
 func (a *auditor) auditFile(path string, elements []string) error {
 	matches := FileMatches{Path: strings.Join(elements, "/")}
+	var subjects []record.SubjectDigest
+	var batch record.Batch
+	decodedCount := 0
+	countMatch := func(row *record.Row) int {
+		subjects = a.matcher.AppendSubjects(subjects[:0], row)
+		if slices.ContainsFunc(subjects, func(digest record.SubjectDigest) bool { return a.digests[digest] }) {
+			return 1
+		}
+		return 0
+	}
 	visitRow := func(row *record.Row) {
-		a.report.DecodedRecordCount++
-		matches.RecordCount += a.countMatch(row)
+		decodedCount++
+		matches.RecordCount += countMatch(row)
 	}
 	visitIndexEntry := func(fingerprint uint64) {
 		if a.Secret != nil && a.fingerprints[fingerprint] {
@@ -177,15 +194,15 @@ func (a *auditor) auditFile(path string, elements []string) error {
 	err := errors.Join(
 		wal.AuditFile(a.FS, path, func(entryData []byte) {
 			// An entry that does not decode is torn or belongs to the control group.
-			if partition.DecodeEntryRows(&a.batch, entryData) == nil {
-				for index := range a.batch.Rows {
-					visitRow(&a.batch.Rows[index])
+			if partition.DecodeEntryRows(&batch, entryData) == nil {
+				for index := range batch.Rows {
+					visitRow(&batch.Rows[index])
 				}
 			}
 		}),
 		segment.AuditFile(a.FS, path, segment.AuditVisitor{
 			Row:                visitRow,
-			DictionaryEntry:    func(row *record.Row) { matches.DictionaryCount += a.countMatch(row) },
+			DictionaryEntry:    func(row *record.Row) { matches.DictionaryCount += countMatch(row) },
 			SubjectFingerprint: visitIndexEntry,
 		}))
 	if err != nil {
@@ -198,7 +215,10 @@ func (a *auditor) auditFile(path string, elements []string) error {
 	default:
 		matches.TextCount, err = countClearText(a.FS, path, a.Subjects)
 	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.report.FileCount++
+	a.report.DecodedRecordCount += decodedCount
 	if matches.sum() > 0 {
 		a.report.MatchCount += matches.sum()
 		a.report.Files = append(a.report.Files, matches)

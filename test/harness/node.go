@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -27,11 +30,35 @@ type Node struct {
 	process   *os.Process
 	wasKilled bool
 	isPaused  bool
+	// peakResidentBytes covers the earlier processes of the node too.
+	peakResidentBytes int64
+}
+
+// ReadPeakResidentBytes returns the largest resident size that any process of
+// the node has had, or 0 on a system without /proc.
+func (n *Node) ReadPeakResidentBytes() int64 {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID))
+	if _, rest, found := bytes.Cut(status, []byte("VmHWM:")); found && !n.wasKilled {
+		kibibytes, _ := strconv.ParseInt(string(bytes.Fields(rest)[0]), 10, 64)
+		n.peakResidentBytes = max(n.peakResidentBytes, kibibytes<<10)
+	}
+	return n.peakResidentBytes
+}
+
+// SetConfig makes content the configuration file of this node from its next start.
+func (n *Node) SetConfig(content string) {
+	n.t.Helper()
+	path := filepath.Join(n.t.TempDir(), "config.yaml")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		n.t.Fatal(err)
+	}
+	n.Command = append(n.Command, "--config", path) // The last occurrence of a flag counts.
 }
 
 // Kill sends SIGKILL and waits until the process is gone.
 func (n *Node) Kill() {
 	n.t.Helper()
+	n.ReadPeakResidentBytes()
 	n.wasKilled, n.isPaused = true, false
 	stopProcess(n.t, n.process, syscall.SIGKILL)
 }

@@ -1,0 +1,189 @@
+package test
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/workload"
+	"github.com/torvik/tombline/test/harness"
+)
+
+var spillMegabytes = flag.Int64("spill.megabytes", 8, "spill of each collector")
+
+// startClusterWithStorageNodes returns a cluster of three collectors and two storage nodes.
+func startClusterWithStorageNodes(t *testing.T, config string) (cluster *harness.Cluster, collectors, storage []*harness.Node) {
+	cluster = harness.StartCluster(t, harness.Options{StorageNodeCount: 2, Config: config})
+	return cluster, cluster.Nodes[:3], cluster.Nodes[3:]
+}
+
+func TestSpillSurvivesCrashesAndErasures(t *testing.T) {
+	setMemoryCap(t)
+	cluster, collectors, storage := startClusterWithStorageNodes(t, "")
+	targetBytes := *spillMegabytes * 1e6
+	sent := newSentRecords(workload.Config{Seed: 2, Profile: workload.Rich})
+
+	startedAt := time.Now()
+	healthy := sent.startTraffic(t, collectors, int(min(max(targetBytes/500_000, 32), 4000)), 0)
+	healthy.waitUntilSent()
+	peakRate := float64(healthy.recordCount.Load()) / time.Since(startedAt).Seconds()
+	sent.expectCounts(t, collectors[0])
+	for _, node := range storage {
+		node.Pause()
+	}
+
+	// The rate lets a small spill grow for long enough that each crash interrupts it.
+	startedAt = time.Now()
+	filling := sent.startTraffic(t, collectors, math.MaxInt, int(targetBytes/1000))
+	var erasureIDs []string
+	var slowestRestart time.Duration
+	eraseAndCrash := func(node *harness.Node) {
+		erasureIDs = append(erasureIDs, sent.eraseNextRider(t, node))
+		node.Kill()
+		killedAt := time.Now()
+		node.Restart()
+		slowestRestart = max(slowestRestart, time.Since(killedAt))
+		t.Logf("%s was ready %v after its crash", node.Name, time.Since(killedAt))
+	}
+	for index, node := range collectors {
+		waitForSpill(t, collectors, func(smallest, _ int64) bool { return smallest >= targetBytes*int64(index+1)/3 })
+		eraseAndCrash(node)
+	}
+	filling.stop()
+	spilledBytes := waitForSpill(t, collectors, func(smallest, _ int64) bool { return smallest >= targetBytes })
+	bytesPerRecord := float64(spilledBytes) / float64(filling.recordCount.Load())
+	t.Logf("%d records filled %d MB of spill on a collector in %v", filling.recordCount.Load(), spilledBytes/1e6, time.Since(startedAt))
+
+	startedAt = time.Now()
+	waitUntilBlockedOnlyBy(t, collectors[0], erasureIDs[len(erasureIDs)-1], storage)
+	t.Logf("the spills were scrubbed %v later", time.Since(startedAt))
+	if matchCount, report := collectors[2].Inspect(workload.RiderKey, sent.listErasedIDs()...); matchCount != 0 {
+		t.Fatalf("inspect finds erased riders in a spill that has acknowledged: %s", report)
+	}
+	for _, erasureID := range erasureIDs {
+		if erasure := getErasure(t, collectors[0], erasureID); erasure.State != client.ErasureBlocked {
+			t.Fatalf("erasure = %+v while storage is paused, expected blocked", erasure)
+		}
+	}
+
+	loadRate := 0.3 * peakRate
+	draining := sent.startTraffic(t, collectors, math.MaxInt, int(loadRate))
+	startedAt = time.Now()
+	for _, node := range storage {
+		node.Resume()
+	}
+	for index, node := range collectors {
+		// The last crash precedes the end of the replay, whose time includes all three.
+		waitForSpill(t, collectors, func(_, largest int64) bool { return index == 0 || largest <= spilledBytes*int64(4-index)/4 })
+		eraseAndCrash(node)
+	}
+	// Under load, a spill holds the last few seconds of records.
+	waitForSpill(t, collectors, func(_, largest int64) bool { return float64(largest) <= 5*loadRate*bytesPerRecord })
+	drainRate := float64(spilledBytes) / time.Since(startedAt).Seconds()
+	t.Logf("the spill drained in %v, at %.1f MB/s; 30%% of the peak of %.0f records/s fills it at %.1f MB/s",
+		time.Since(startedAt), drainRate/1e6, peakRate, loadRate*bytesPerRecord/1e6)
+	draining.stop()
+
+	for _, erasureID := range erasureIDs {
+		waitUntilErased(t, collectors[0], erasureID)
+	}
+	t.Logf("the erasures were completed %v after storage resumed; the slowest restart took %v", time.Since(startedAt), slowestRestart)
+	sent.expectCounts(t, collectors[1])
+	expectMemoryWithinCap(t, cluster)
+	expectNoBytes(t, cluster, sent.listErasedIDs()...)
+}
+
+func TestSpillIsQueryableWhileStorageIsFullAndRefusesAtItsQuota(t *testing.T) {
+	cluster, collectors, storage := startClusterWithStorageNodes(t, "spill_quota: 4MiB\ncut_interval: 500ms\n")
+	entry := collectors[0]
+	sent := newSentRecords(workload.Config{Seed: 3, Profile: workload.Rich})
+	sent.startTraffic(t, collectors, 16, 0).waitUntilSent()
+	sent.expectCounts(t, entry)
+
+	// No disk has this much free space, so the storage nodes take no segment but answer queries.
+	for _, node := range storage {
+		node.Kill()
+		node.SetConfig("disk_reserve: 1000TiB\n")
+		node.Restart()
+	}
+	sent.startTraffic(t, collectors, 16, 0).waitUntilSent()
+	sent.expectCounts(t, entry)
+
+	filling := sent.startTraffic(t, collectors, math.MaxInt, 20_000)
+	waitForSpill(t, collectors, func(smallest, _ int64) bool { return smallest >= 4<<20 })
+	for index, node := range collectors {
+		expectOverload(t, node, newBatch(t, fmt.Sprint("over-quota-", index), client.SignalLogs, "rider-over-quota"), "spill quota")
+	}
+	erasureID := sent.eraseNextRider(t, entry)
+	erasure := waitUntilBlockedOnlyBy(t, entry, erasureID, storage)
+	if !slices.ContainsFunc(erasure.Blockers, func(blocker client.Blocker) bool { return blocker.Cause == "disk_full" }) {
+		t.Fatalf("blockers = %+v, expected the cause disk_full", erasure.Blockers)
+	}
+	for _, node := range collectors {
+		if matchCount, report := node.Inspect(workload.RiderKey, sent.listErasedIDs()...); matchCount != 0 {
+			t.Fatalf("inspect finds the rider on %s, which has acknowledged: %s", node.Name, report)
+		}
+	}
+
+	for _, node := range storage {
+		node.Kill()
+		node.SetConfig("")
+		node.Restart()
+	}
+	filling.stop()
+	waitUntilErased(t, entry, erasureID)
+	sent.expectCounts(t, entry)
+	waitForCount(t, entry, client.SignalLogs, workload.RiderKey, "rider-over-quota", 0)
+	expectNoBytes(t, cluster, sent.listErasedIDs()...)
+}
+
+// waitForSpill waits until isReached accepts the smallest and the largest spill of
+// collectors, and returns the smallest. It fails if they do not change for harness.Timeout.
+func waitForSpill(t *testing.T, collectors []*harness.Node, isReached func(smallest, largest int64) bool) (smallest int64) {
+	t.Helper()
+	for isDone := false; !isDone; {
+		harness.WaitUntil(t, "the spill changes", func() error {
+			described, err := collectors[0].Client.GetCluster(t.Context())
+			if err != nil {
+				return err
+			}
+			var sizes []int64
+			for _, node := range described.Nodes {
+				if slices.Contains(node.Roles, "collector") {
+					if node.State != client.NodeUp {
+						return fmt.Errorf("%s is %s", node.Name, node.State)
+					}
+					sizes = append(sizes, node.SpillBytes)
+				}
+			}
+			previous := smallest
+			smallest = slices.Min(sizes)
+			if isDone = isReached(smallest, slices.Max(sizes)); !isDone && smallest == previous {
+				return fmt.Errorf("spill_bytes = %v", sizes)
+			}
+			return nil
+		})
+	}
+	return smallest
+}
+
+// waitUntilBlockedOnlyBy returns the erasure once every blocker is one of nodes. It fails if the erasure completes.
+func waitUntilBlockedOnlyBy(t *testing.T, entry *harness.Node, erasureID string, nodes []*harness.Node) (erasure *client.Erasure) {
+	t.Helper()
+	harness.WaitUntil(t, "the other nodes have acknowledged the erasure", func() error {
+		if erasure = getErasure(t, entry, erasureID); erasure.State != client.ErasureBlocked || erasure.Reason == "" {
+			t.Fatalf("erasure = %+v, expected blocked with a reason", erasure)
+		}
+		for _, blocker := range erasure.Blockers {
+			if !slices.ContainsFunc(nodes, func(node *harness.Node) bool { return node.Name == blocker.Node }) {
+				return fmt.Errorf("blocker = %+v", blocker)
+			}
+		}
+		return nil
+	})
+	return erasure
+}
