@@ -10,8 +10,12 @@ import (
 
 	"github.com/torvik/tombline/internal/api"
 	"github.com/torvik/tombline/internal/api/clusterapi"
+	"github.com/torvik/tombline/internal/api/compat"
 	"github.com/torvik/tombline/internal/api/erasureapi"
 	"github.com/torvik/tombline/internal/api/exportapi"
+	"github.com/torvik/tombline/internal/api/jaeger"
+	"github.com/torvik/tombline/internal/api/loki"
+	prometheusapi "github.com/torvik/tombline/internal/api/prometheus"
 	"github.com/torvik/tombline/internal/api/queryapi"
 	"github.com/torvik/tombline/internal/audit"
 	"github.com/torvik/tombline/internal/datadir"
@@ -56,6 +60,10 @@ func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
 	clusterapi.Register(mux, n.controlClient)
 	erasureapi.Register(mux, n.erasures)
 	queryapi.Register(mux, n.engine, n.readers)
+	backend := compat.Backend{Engine: n.engine, Readers: n.readers, Now: n.env.Now}
+	jaeger.Register(mux, backend)
+	loki.Register(mux, backend)
+	prometheusapi.Register(mux, backend)
 	exportapi.Register(mux, export.NewClient(n.transport, n.agent, n.controlClient), n.readers, auditClient)
 	return mux, ingestService, nil
 }

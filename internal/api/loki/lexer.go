@@ -1,0 +1,78 @@
+package loki
+
+import (
+	"strconv"
+	"strings"
+	"unicode/utf8"
+)
+
+type tokenKind uint8
+
+const (
+	tokenEnd tokenKind = iota
+	// tokenInvalid is a malformed string or a character outside the language.
+	tokenInvalid
+	tokenIdentifier
+	// tokenNumber starts with a digit and may have a unit, as 1.5 and 5m do.
+	tokenNumber
+	tokenString
+	tokenSymbol
+)
+
+type token struct {
+	kind tokenKind
+	// text is the source of the token, or the content of a tokenString.
+	text string
+	// offset is the index of its first byte in the query.
+	offset int
+}
+
+// lexer splits a query into tokens.
+type lexer struct {
+	source string
+	offset int
+}
+
+func isDigit(character byte) bool { return character >= '0' && character <= '9' }
+
+func isWordCharacter(character byte) bool {
+	return character == '_' || isDigit(character) || (character|0x20 >= 'a' && character|0x20 <= 'z')
+}
+
+func (l *lexer) readToken() token {
+	rest := strings.TrimLeft(l.source[l.offset:], " \t\r\n")
+	for strings.HasPrefix(rest, "#") {
+		_, rest, _ = strings.Cut(rest, "\n")
+		rest = strings.TrimLeft(rest, " \t\r\n")
+	}
+	result, size := token{kind: tokenInvalid, offset: len(l.source) - len(rest)}, 0
+	switch {
+	case rest == "":
+		result.kind = tokenEnd
+	case rest[0] == '"' || rest[0] == '`':
+		if quoted, err := strconv.QuotedPrefix(rest); err == nil {
+			result.text, _ = strconv.Unquote(quoted) // QuotedPrefix has validated it.
+			// A filter travels as JSON, which cannot carry other bytes.
+			if utf8.ValidString(result.text) {
+				result.kind, size = tokenString, len(quoted)
+			}
+		}
+	case isWordCharacter(rest[0]):
+		if result.kind = tokenIdentifier; isDigit(rest[0]) {
+			result.kind = tokenNumber
+		}
+		for size < len(rest) && (isWordCharacter(rest[size]) || (rest[size] == '.' && result.kind == tokenNumber)) {
+			size++
+		}
+		result.text = rest[:size]
+	default:
+		for symbol := range strings.FieldsSeq("|= |~ |> != !~ !> =~ == >= <= | = > < { } ( ) [ ] , + - * / % ^") {
+			if strings.HasPrefix(rest, symbol) {
+				result.kind, result.text, size = tokenSymbol, symbol, len(symbol)
+				break
+			}
+		}
+	}
+	l.offset = result.offset + size
+	return result
+}
