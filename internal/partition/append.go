@@ -150,7 +150,7 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 		return nil, newUnknownOutcomeError(err)
 	}
 	if len(inspected.batch.Rows) > 0 {
-		proposed.target.addParsedRows(proposed.offset, inspected.batch.Rows)
+		proposed.target.addParsedRows(r.host.Stores.GetPool(), proposed.offset, inspected.batch.Rows)
 	}
 	r.host.metrics.countBatch(request.Signal, len(inspected.batch.Rows), inspected.erasedCount, inspected.parsed.RejectedCount)
 	first.Partition, first.Offset = r.partition, proposed.offset

@@ -12,8 +12,6 @@ import (
 	"github.com/torvik/tombline/internal/watermark"
 )
 
-var builderPool = sync.Pool{New: func() any { return segment.NewBuilder() }}
-
 // loggedBatch is the encoded rows of one entry.
 type loggedBatch struct {
 	offset  uint64
@@ -56,7 +54,7 @@ func setPositions(rows []record.Row, offset uint64) {
 }
 
 // addParsedRows spares the build the decoding of the batch at offset.
-func (s *segmentRange) addParsedRows(offset uint64, rows []record.Row) {
+func (s *segmentRange) addParsedRows(pool *segment.Pool, offset uint64, rows []record.Row) {
 	setPositions(rows, offset)
 	s.builderMutex.Lock()
 	defer s.builderMutex.Unlock()
@@ -64,20 +62,20 @@ func (s *segmentRange) addParsedRows(offset uint64, rows []record.Row) {
 		return
 	}
 	if s.builder == nil {
-		s.builder, s.addedOffsets = builderPool.Get().(*segment.Builder), map[uint64]struct{}{}
+		s.builder, s.addedOffsets = pool.AcquireBuilder(), map[uint64]struct{}{}
 	}
 	s.builder.Add(rows)
 	s.addedOffsets[offset] = struct{}{}
 }
 
 // takeBuilder returns a builder with the batches at addedOffsets. A second call returns an empty one.
-func (s *segmentRange) takeBuilder() (builder *segment.Builder, addedOffsets map[uint64]struct{}) {
+func (s *segmentRange) takeBuilder(pool *segment.Pool) (builder *segment.Builder, addedOffsets map[uint64]struct{}) {
 	s.builderMutex.Lock()
 	defer s.builderMutex.Unlock()
 	builder, addedOffsets = s.builder, s.addedOffsets
 	s.builder, s.addedOffsets, s.isSealed = nil, nil, true
 	if builder == nil {
-		builder = builderPool.Get().(*segment.Builder)
+		builder = pool.AcquireBuilder()
 	}
 	return builder, addedOffsets
 }
@@ -88,11 +86,9 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 	if err != nil {
 		return err
 	}
-	builder, addedOffsets := cutRange.takeBuilder()
-	defer func() {
-		builder.Reset()
-		builderPool.Put(builder)
-	}()
+	pool := r.host.Stores.GetPool()
+	builder, addedOffsets := cutRange.takeBuilder(pool)
+	defer pool.ReleaseBuilder(builder)
 	var batch record.Batch
 	for _, logged := range cutRange.batches {
 		if _, added := addedOffsets[logged.offset]; added {

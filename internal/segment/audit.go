@@ -110,7 +110,8 @@ func auditBytes(data []byte, visitor AuditVisitor) {
 }
 
 func (a *auditor) auditDictionaryBlock(payload []byte) {
-	decoded, column, block, err := a.page.codec.decodeDictionaryBlock(payload)
+	decoded := new(dictionaryBlock)
+	column, block, err := a.page.codec.decodeDictionaryBlock(decoded, payload)
 	if err != nil {
 		return
 	}

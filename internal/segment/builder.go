@@ -2,48 +2,70 @@ package segment
 
 import (
 	"fmt"
+	"slices"
 	"unsafe"
 
 	"github.com/torvik/tombline/internal/record"
 )
 
 const (
-	// maxBuilderRowCount lets a row index share 64 bits with a fingerprint.
+	// maxBuilderRowCount lets an index share 64 bits with a fingerprint.
 	maxBuilderRowCount = 1 << pageNumberBits
 	maxBuilderBytes    = 3 << 30
-	// traceSlotBits sizes the table of recent traces. It groups the spans of a
-	// trace that arrive within some hundred thousand rows, and fits the L2 cache.
-	traceSlotBits = 15
+	// prefetchDistance is the number of rows that are loaded ahead of their use.
+	prefetchDistance = 12
+	// maxPrefetchBytes leaves the rest of a long value to the hardware prefetcher.
+	maxPrefetchBytes = 1024
 )
 
-// Builder collects the rows of one segment in arenas without pointers.
+// Builder collects the rows of one segment in arenas without pointers. Add only
+// appends: it runs on any core with cold caches, so every hash table lookup is left
+// to the Writer. The zero value is empty.
 type Builder struct {
-	tables  [len(record.Signals)]table
-	symbols [symbolColumnCount]interner
-
-	// The remaining fields are scratch space of sortRows.
-	traceSlots     [1 << traceSlotBits]uint64
-	groups, starts []uint32
-	keys           []uint64
-	order, scratch []uint64
-	anonymous      []uint64
+	tables [len(record.Signals)]builderTable
+	// symbols holds a value for each change of Resource, Scope or Name, with duplicates.
+	symbols [symbolColumnCount]stringList
 }
+
+// builderTable holds the rows of one signal.
+type builderTable struct {
+	rows []builderRow
+	// arena holds a packedRow and its variable-length fields for each row, so that
+	// reading a row in another order is one contiguous access.
+	arena []byte
+}
+
+// builderRow is what sorting needs to know about a row.
+type builderRow struct {
+	// key is the fingerprint of the first subject plus 1, or 0.
+	key uint64
+	// traceHash is 0 for a row without a trace ID.
+	traceHash uint64
+	// start is the offset of the packedRow in the arena, a multiple of 8.
+	start   uint32
+	symbols [symbolColumnCount]uint32
+}
+
+// packedRow is followed by the subject fingerprints, attributes, body and rest.
+type packedRow struct {
+	rowValues
+	subjectCount, attributeBytes, bodyBytes, restBytes uint32
+}
+
+const packedRowBytes = int(unsafe.Sizeof(packedRow{}))
 
 // NewBuilder returns an empty Builder.
-func NewBuilder() *Builder {
-	b := &Builder{}
-	b.Reset()
-	return b
-}
+func NewBuilder() *Builder { return new(Builder) }
 
 // Reset empties b and keeps its buffers.
 func (b *Builder) Reset() {
-	for index, signal := range record.Signals {
+	for index := range b.tables {
 		t := &b.tables[index]
-		*t = table{signal: signal, rows: t.rows[:0], text: t.text[:0], attributes: t.attributes[:0], subjects: t.subjects[:0]}
+		t.rows, t.arena = t.rows[:0], t.arena[:0]
 	}
 	for column := range b.symbols {
-		b.symbols[column].reset()
+		list := &b.symbols[column]
+		list.text, list.spans = list.text[:0], list.spans[:0]
 	}
 }
 
@@ -58,13 +80,22 @@ func (b *Builder) RowCount() int {
 
 // SizeBytes returns the memory that the rows of b occupy.
 func (b *Builder) SizeBytes() int {
-	size := 0
+	size := b.RowCount() * int(unsafe.Sizeof(builderRow{}))
 	for index := range b.tables {
-		t := &b.tables[index]
-		size += len(t.rows)*int(unsafe.Sizeof(row{})) + len(t.text) + 8*len(t.attributes) + 8*len(t.subjects)
+		size += len(b.tables[index].arena)
 	}
 	for column := range b.symbols {
-		size += len(b.symbols[column].text) + 32*len(b.symbols[column].spans)
+		size += len(b.symbols[column].text) + 8*len(b.symbols[column].spans)
+	}
+	return size
+}
+
+func (b *Builder) getCapacityBytes() (size int) {
+	for index := range b.tables {
+		size += cap(b.tables[index].rows)*int(unsafe.Sizeof(builderRow{})) + cap(b.tables[index].arena)
+	}
+	for column := range b.symbols {
+		size += cap(b.symbols[column].text) + 8*cap(b.symbols[column].spans)
 	}
 	return size
 }
@@ -72,70 +103,101 @@ func (b *Builder) SizeBytes() int {
 // Add copies rows, which have Position, Subjects and a valid Signal.
 func (b *Builder) Add(rows []record.Row) {
 	var values [symbolColumnCount][]byte
-	symbols := [symbolColumnCount]uint32{inlineSymbol, inlineSymbol, inlineSymbol}
+	var symbols [symbolColumnCount]uint32
 	for index := range rows {
+		if ahead := index + prefetchDistance; ahead < len(rows) {
+			prefetchValue(rows[ahead].Name)
+			prefetchValue(rows[ahead].Attributes)
+		}
 		source := &rows[index]
-		for column, value := range [...][]byte{source.Resource, source.Scope, source.Name} {
-			// Rows of one resource or scope share its bytes, which saves the hash.
-			if len(value) != len(values[column]) || unsafe.SliceData(value) != unsafe.SliceData(values[column]) {
-				values[column], symbols[column] = value, inlineSymbol|b.symbols[column].intern(value)
+		for column, value := range [...]*[]byte{&source.Resource, &source.Scope, &source.Name} {
+			// Rows of one resource or scope share its bytes.
+			if index == 0 || len(*value) != len(values[column]) || unsafe.SliceData(*value) != unsafe.SliceData(values[column]) {
+				values[column], symbols[column] = *value, b.symbols[column].add(*value)
 			}
 		}
-		t := &b.tables[source.Signal-1]
-		t.rows = append(t.rows, row{
-			time: source.Time, duration: source.Duration, offset: source.Position.Offset, ordinal: source.Position.Ordinal,
-			traceID: splitTraceID(&source.TraceID), spanID: littleEndian.Uint64(source.SpanID[:]), parentID: littleEndian.Uint64(source.ParentSpanID[:]),
-			kind: source.Kind, status: source.Status, symbols: symbols,
-			attributes: t.addAttributes(source.Attributes), body: t.addText(source.Body), rest: t.addText(source.Rest),
-			subjects: t.addSubjects(source.Subjects),
-		})
-	}
-	for index := range b.tables {
-		for column := range b.symbols {
-			b.tables[index].inlineSymbols[column] = b.symbols[column].stringList
-		}
+		b.tables[source.Signal-1].add(source, &symbols)
 	}
 }
 
-func (t *table) addText(value []byte) span {
-	if len(value) == 0 {
-		return span{}
+func prefetchValue(value []byte) { prefetch(value[:min(len(value), maxPrefetchBytes)]) }
+
+func (t *builderTable) add(source *record.Row, symbols *[symbolColumnCount]uint32) {
+	start := len(t.arena)
+	size := (packedRowBytes + 8*len(source.Subjects) + len(source.Attributes) + len(source.Body) + len(source.Rest) + 7) &^ 7
+	if cap(t.arena)-start < size {
+		t.arena = growArena(t.arena, size)
 	}
-	start := len(t.text)
-	t.text = append(t.text, value...)
-	return span{uint32(start), uint32(len(t.text))}
+	t.arena = t.arena[:start+size]
+	packed, tail := (*packedRow)(unsafe.Pointer(&t.arena[start])), t.arena[start+packedRowBytes:]
+	packed.time, packed.duration, packed.offset, packed.ordinal = source.Time, source.Duration, source.Position.Offset, source.Position.Ordinal
+	traceLow, traceHigh := littleEndian.Uint64(source.TraceID[:]), littleEndian.Uint64(source.TraceID[8:])
+	packed.traceID[0], packed.traceID[1] = traceLow, traceHigh
+	packed.spanID, packed.parentID = littleEndian.Uint64(source.SpanID[:]), littleEndian.Uint64(source.ParentSpanID[:])
+	packed.kind, packed.status = source.Kind, source.Status
+	packed.subjectCount, packed.attributeBytes = uint32(len(source.Subjects)), uint32(len(source.Attributes))
+	packed.bodyBytes, packed.restBytes = uint32(len(source.Body)), uint32(len(source.Rest))
+
+	var key uint64
+	for index := len(source.Subjects) - 1; index >= 0; index-- {
+		fingerprint := FingerprintSubject(source.Subjects[index])
+		*(*uint64)(unsafe.Pointer(&tail[8*index])), key = fingerprint, fingerprint+1
+	}
+	tail = tail[8*len(source.Subjects):]
+	tail = tail[copy(tail, source.Attributes):]
+	if len(source.Body)+len(source.Rest) > 0 {
+		copy(tail[copy(tail, source.Body):], source.Rest)
+	}
+	t.rows = slices.Grow(t.rows, 1)[:len(t.rows)+1]
+	r := &t.rows[len(t.rows)-1]
+	r.key, r.traceHash, r.start = key, (traceLow^traceHigh*0xD6E8FEB86659FD93)*0x9E3779B97F4A7C15, uint32(start)
+	r.symbols[0], r.symbols[1], r.symbols[2] = symbols[0], symbols[1], symbols[2]
 }
 
-func (t *table) addAttributes(list []byte) span {
-	first := len(t.attributes)
-	for start := t.addText(list).start; len(list) > 0; {
-		_, size := measureField(list)
-		if len(t.attributes)-first == maxAttributeCount-1 {
-			size = len(list)
-		}
-		t.attributes = append(t.attributes, span{start, start + uint32(size)})
-		start, list = start+uint32(size), list[size:]
-	}
-	return span{uint32(first), uint32(len(t.attributes))}
+// growArena returns a copy of arena with room for size more bytes.
+func growArena(arena []byte, size int) []byte {
+	grown := make([]byte, len(arena), len(arena)+len(arena)/2+size)
+	copy(grown, arena)
+	return grown
 }
 
-func (t *table) addSubjects(digests []record.SubjectDigest) span {
-	first := len(t.subjects)
-	for index := range digests {
-		t.subjects = append(t.subjects, FingerprintSubject(digests[index]))
+// unpack returns the row at start. text begins with its attributes, body and rest.
+func (t *builderTable) unpack(start uint32) (packed *packedRow, subjects []uint64, text []byte) {
+	packed, text = (*packedRow)(unsafe.Pointer(&t.arena[start])), t.arena[int(start)+packedRowBytes:]
+	if packed.subjectCount > 0 {
+		subjects = unsafe.Slice((*uint64)(unsafe.Pointer(&text[0])), packed.subjectCount)
 	}
-	return span{uint32(first), uint32(len(t.subjects))}
+	return packed, subjects, text[8*len(subjects):]
+}
+
+func (r *packedRow) splitText(text []byte) (attributes, body, rest []byte) {
+	bodyEnd := r.attributeBytes + r.bodyBytes
+	restEnd := bodyEnd + r.restBytes
+	return text[:r.attributeBytes:r.attributeBytes], text[r.attributeBytes:bodyEnd:bodyEnd], text[bodyEnd:restEnd:restEnd]
+}
+
+// fillRow sets dst, except for Signal, the symbols and Subjects, from the row at start.
+func (t *builderTable) fillRow(dst *record.Row, start uint32) {
+	r, _, text := t.unpack(start)
+	dst.Position = record.Position{Offset: r.offset, Ordinal: r.ordinal}
+	dst.Time, dst.Duration, dst.Kind, dst.Status = r.time, r.duration, r.kind, r.status
+	littleEndian.PutUint64(dst.TraceID[:], r.traceID[0])
+	littleEndian.PutUint64(dst.TraceID[8:], r.traceID[1])
+	littleEndian.PutUint64(dst.SpanID[:], r.spanID)
+	littleEndian.PutUint64(dst.ParentSpanID[:], r.parentID)
+	dst.Attributes, dst.Body, dst.Rest = r.splitText(text)
 }
 
 // ForEachRow calls visit for each row, without Subjects, until it returns an
 // error. The row is valid during the call.
 func (b *Builder) ForEachRow(visit func(row *record.Row) error) error {
 	var decoded record.Row
-	var arena []byte
-	for tableIndex := range b.tables {
+	for tableIndex, signal := range record.Signals {
 		t := &b.tables[tableIndex]
-		for index := range t.rows {
-			arena = t.fillRow(&decoded, &t.rows[index], rowColumns, nil, arena[:0])
+		for _, r := range t.rows {
+			decoded.Signal = signal
+			decoded.Resource, decoded.Scope, decoded.Name = b.symbols[0].get(r.symbols[0]), b.symbols[1].get(r.symbols[1]), b.symbols[2].get(r.symbols[2])
+			t.fillRow(&decoded, r.start)
 			if err := visit(&decoded); err != nil {
 				return err
 			}
@@ -149,78 +211,4 @@ func (b *Builder) checkLimits() error {
 		return fmt.Errorf("builder has %d rows in %d bytes, the limits are %d and %d", b.RowCount(), b.SizeBytes(), maxBuilderRowCount, maxBuilderBytes)
 	}
 	return nil
-}
-
-// groupByTrace sets b.groups to the index of the first row of each row's trace,
-// b.starts to the size of each group, and b.keys to the clustering key of each
-// group: 0 if no row has a subject, else a primary fingerprint plus 1.
-func (b *Builder) groupByTrace(t *table) {
-	b.groups, b.starts, b.keys = resize(b.groups, len(t.rows)), resize(b.starts, len(t.rows)), resize(b.keys, len(t.rows))
-	clear(b.starts)
-	clear(b.keys)
-	slots := b.traceSlots[:]
-	slotBits := uint(traceSlotBits)
-	for ; slotBits > 4 && 1<<slotBits > 8*len(t.rows); slotBits-- {
-		slots = slots[:len(slots)/2]
-	}
-	clear(slots)
-	for index := range t.rows {
-		r := &t.rows[index]
-		group := uint32(index)
-		if r.traceID != [2]uint64{} {
-			// A slot is 40 bits of the hash and a row index. A false match only affects the order.
-			hash := (r.traceID[0] ^ r.traceID[1]*0xD6E8FEB86659FD93) * 0x9E3779B97F4A7C15
-			position, tag := hash>>(64-slotBits), hash>>pageNumberBits|1
-			switch tag {
-			case slots[position] >> pageNumberBits:
-				group = uint32(slots[position] % maxBuilderRowCount)
-			case slots[position^1] >> pageNumberBits:
-				group = uint32(slots[position^1] % maxBuilderRowCount)
-			default:
-				if slots[position^1]%maxBuilderRowCount < slots[position]%maxBuilderRowCount {
-					position ^= 1 // Replace the older trace of the pair.
-				}
-				slots[position] = tag<<pageNumberBits | uint64(index)
-			}
-		}
-		b.groups[index] = group
-		b.starts[group]++
-		if r.subjects.length() > 0 {
-			b.keys[group] = t.subjects[r.subjects.start] + 1
-		}
-	}
-}
-
-// sortRows returns the rows of t in storage order, as fingerprint<<24 | index.
-// Traces without a subject come first, in order of arrival. The other rows are
-// sorted by primary fingerprint, then by trace. A row without a subject stays
-// with its trace, which shares the trace ID and the parent IDs.
-func (b *Builder) sortRows(t *table) (anonymous, clustered []uint64) {
-	b.groupByTrace(t)
-	var total uint32
-	for group, count := range b.starts {
-		b.starts[group], total = total, total+count
-	}
-	// order holds each row with its key. The keys of anonymous rows do not fit, so
-	// those rows go to their own list, at the same index.
-	b.order, b.anonymous = resize(b.order, len(t.rows)), resize(b.anonymous, len(t.rows))
-	for index, group := range b.groups {
-		key := b.keys[group]
-		if subjects := t.rows[index].subjects; subjects.length() > 0 {
-			key = t.subjects[subjects.start] + 1
-		}
-		position := b.starts[group]
-		b.starts[group]++
-		b.order[position], b.anonymous[position] = (key-1)<<pageNumberBits|uint64(index), key
-	}
-	anonymous, clustered = b.anonymous[:0], b.order[:0]
-	for position, item := range b.order {
-		if b.anonymous[position] == 0 {
-			anonymous = append(anonymous, item%maxBuilderRowCount)
-		} else {
-			clustered = append(clustered, item)
-		}
-	}
-	b.order, b.scratch = sortByHighBits(clustered, b.scratch, pageNumberBits)
-	return anonymous, b.order
 }

@@ -105,20 +105,21 @@ func (c *columnCodec) appendDictionaryBlock(dst []byte, column, block int, text 
 	return dst
 }
 
-func (c *columnCodec) decodeDictionaryBlock(payload []byte) (decoded *dictionaryBlock, column, block int, err error) {
+// decodeDictionaryBlock decodes payload into the memory of decoded.
+func (c *columnCodec) decodeDictionaryBlock(decoded *dictionaryBlock, payload []byte) (column, block int, err error) {
 	d := decoder{data: payload}
 	column, block = d.readCount(symbolColumnCount-1), d.readCount(maxDictionaryEntryCount/dictionaryBlockSize-1)
-	decoded = new(dictionaryBlock)
-	list := stringList{spans: decoded.spans[:0]}
+	list := stringList{text: decoded.text[:0], spans: decoded.spans[:0]}
 	c.readStrings(&d, &list, dictionaryBlockSize)
 	decoded.text, decoded.count = list.text, len(list.spans)
+	clear(decoded.spans[decoded.count:])
 	if c.references = d.readIntegers(c.references, decoded.count); d.failed {
-		return nil, 0, 0, newCorruptionError("invalid dictionary block")
+		return 0, 0, newCorruptionError("invalid dictionary block")
 	}
 	for index, witness := range c.references {
 		decoded.witnesses[index] = uint32(witness)
 	}
-	return decoded, column, block, nil
+	return column, block, nil
 }
 
 // The methods below require the read lock.
@@ -137,6 +138,18 @@ func (f *File) getDictionary(column int) *dictionary {
 	return f.cache.add(key, f.newDictionary(column))
 }
 
+func (f *File) readDictionaryBlock(reader *blockReader, decoded *dictionaryBlock, column int, block uint32) error {
+	payload, _, err := f.readBlock(reader, f.Header().Dictionaries[column], frameDictionary, block)
+	if err != nil {
+		return err
+	}
+	storedColumn, storedBlock, err := reader.columns.decodeDictionaryBlock(decoded, payload)
+	if err == nil && (storedColumn != column || uint32(storedBlock) != block) {
+		err = newCorruptionError("block %d of dictionary %d is not the referenced one", block, column)
+	}
+	return err
+}
+
 // loadDictionaryBlock returns a block of d, the dictionary of column, and reads it if necessary.
 func (f *File) loadDictionaryBlock(d *dictionary, column int, block uint32) (*dictionaryBlock, error) {
 	if loaded := d.blocks[block].Load(); loaded != nil {
@@ -144,16 +157,9 @@ func (f *File) loadDictionaryBlock(d *dictionary, column int, block uint32) (*di
 	}
 	reader := acquireBlockReader()
 	defer releaseBlockReader(reader)
-	payload, _, err := f.readBlock(reader, f.Header().Dictionaries[column], frameDictionary, block)
-	if err != nil {
+	loaded := new(dictionaryBlock)
+	if err := f.readDictionaryBlock(reader, loaded, column, block); err != nil {
 		return nil, err
-	}
-	loaded, storedColumn, storedBlock, err := reader.columns.decodeDictionaryBlock(payload)
-	if err != nil {
-		return nil, err
-	}
-	if storedColumn != column || uint32(storedBlock) != block {
-		return nil, newCorruptionError("block %d of dictionary %d is not the referenced one", block, column)
 	}
 	if d.blocks[block].CompareAndSwap(nil, loaded) {
 		d.loadedCount.Add(1)

@@ -23,7 +23,10 @@ type mergeInput struct {
 	file  *File
 	index int
 	page  page
-	remap symbolRemap
+	// tables is Writer.symbols.
+	tables *[symbolColumnCount]symbolTable
+	// symbols maps the dictionary IDs of file to the symbols of the Writer.
+	symbols [symbolColumnCount][]uint32
 	// The pages without and with subjects that are not read yet, by signal.
 	anonymousPages, subjectPages [len(record.Signals)][]uint32
 
@@ -33,20 +36,28 @@ type mergeInput struct {
 	keys     []uint64
 }
 
-// open lists the pages and reads the dictionaries. A concurrent scrub only
-// blanks dictionary entries, so these copies stay valid for every page.
-func (in *mergeInput) open() error {
+// internDictionary adds the values of a dictionary to values. A concurrent scrub
+// only blanks dictionary entries, so these copies stay valid for every page.
+func (in *mergeInput) internDictionary(column int, values *interner) error {
+	f, reader := in.file, acquireBlockReader()
+	defer releaseBlockReader(reader)
+	d := f.newDictionary(column)
+	in.page.dictionaries[column], in.symbols[column] = d, make([]uint32, 0, d.getIDLimit())
+	var decoded dictionaryBlock
+	return in.wrapError(f.withSharedLock(func() error {
+		for block := range uint32(len(d.blocks)) {
+			if err := f.readDictionaryBlock(reader, &decoded, column, block); err != nil {
+				return err
+			}
+			in.symbols[column] = values.internAll(in.symbols[column], decoded.text, decoded.spans[:])
+		}
+		return nil
+	}))
+}
+
+func (in *mergeInput) listPages() error {
 	f := in.file
 	err := f.withSharedLock(func() error {
-		for column := range symbolColumnCount {
-			d := f.newDictionary(column)
-			for block := range uint32(len(d.blocks)) {
-				if _, err := f.loadDictionaryBlock(d, column, block); err != nil {
-					return err
-				}
-			}
-			in.page.dictionaries[column], in.remap.ids[column] = d, make([]uint32, d.getIDLimit())
-		}
 		return f.forEachPageEntry(0, f.Header().Pages.Count, func(number uint32, entry *pageEntry) {
 			pages := &in.anonymousPages[entry.signal-1]
 			if entry.flags&flagHasSubjects != 0 {
@@ -65,12 +76,30 @@ func (in *mergeInput) wrapError(err error) error {
 	return &InputError{Index: in.index, Err: err}
 }
 
+// readPage decodes the symbols and columns of a page, and translates the symbols
+// to those of the Writer.
 func (in *mergeInput) readPage(number uint32, columns Columns) error {
-	err := in.file.withSharedLock(func() error { return in.file.loadPage(&in.page, number, everyColumn) })
-	if err == nil && len(in.page.rows) > 0 {
-		err = in.page.decode(columns)
+	p := &in.page
+	err := in.file.withSharedLock(func() error { return in.file.loadPage(p, number, everyColumn) })
+	if err == nil && len(p.rows) > 0 {
+		err = p.decode(columns | symbolColumns)
 	}
-	return in.wrapError(err)
+	if err != nil {
+		return in.wrapError(err)
+	}
+	for column, symbols := range in.symbols {
+		for index := range p.rows {
+			symbol := &p.rows[index].symbols[column]
+			if *symbol < inlineSymbol {
+				*symbol = symbols[*symbol]
+			} else if value := p.getSymbol(column, *symbol); len(value) == 0 {
+				*symbol = 0
+			} else if known, _ := in.tables[column].values.find(value); known != 0 {
+				*symbol = known
+			}
+		}
+	}
+	return nil
 }
 
 // advance moves to the next subject page if the current one is consumed, and
@@ -128,15 +157,26 @@ func (h *inputHeap) Pop() any {
 }
 
 // AddFiles writes the rows of files, which are in offset order and indexed under
-// the same rules. It holds one page and the dictionaries of each file in memory.
+// the same rules. It holds one page of each file and the union of their dictionaries in
+// memory.
 // An error in reading a file is an *InputError.
 func (w *Writer) AddFiles(files []*File) error {
 	inputs := make([]*mergeInput, len(files))
 	for index, file := range files {
-		inputs[index] = &mergeInput{file: file, index: index}
-		if err := inputs[index].open(); err != nil {
+		inputs[index] = &mergeInput{file: file, index: index, tables: &w.symbols}
+		if err := inputs[index].listPages(); err != nil {
 			return err
 		}
+	}
+	if err := w.loadSymbols(func(column int, values *interner) error {
+		for _, in := range inputs {
+			if err := in.internDictionary(column, values); err != nil {
+				return err
+			}
+		}
+		return nil
+	}); err != nil {
+		return err
 	}
 	for _, signal := range record.Signals {
 		for _, in := range inputs {
@@ -158,7 +198,7 @@ func (w *Writer) AddFiles(files []*File) error {
 func (w *Writer) addAnonymousPages(in *mergeInput, signal record.Signal) error {
 	p := &in.page
 	for _, number := range in.anonymousPages[signal-1] {
-		if err := in.readPage(number, symbolColumns|columnSubjects); err != nil || w.err != nil {
+		if err := in.readPage(number, 0); err != nil || w.err != nil {
 			return err
 		}
 		if len(p.rows) > 0 && int(p.entry.length) >= w.options.PageBytes/2 {
@@ -171,17 +211,24 @@ func (w *Writer) addAnonymousPages(in *mergeInput, signal record.Signal) error {
 			}
 		}
 		for index := range p.rows {
-			w.addRow(&p.table, &p.rows[index], 0, &in.remap)
+			w.addRow(&p.table, &p.rows[index], 0)
 		}
 	}
 	return nil
+}
+
+// addRow appends r, whose clustering fingerprint is key.
+func (w *Writer) addRow(t *table, r *row, key uint64) {
+	w.beginRow(t.signal, &r.rowValues, key)
+	w.addSymbols(&r.symbols, &t.inlineSymbols, t.getSubjects(r))
+	w.encoder.addRow(t, r)
 }
 
 func (w *Writer) copyPage(in *mergeInput) {
 	w.flushPage()
 	p, e := &in.page, &w.encoder
 	for index := range p.rows {
-		w.addSymbols(&p.table, &p.rows[index], &in.remap)
+		w.addSymbols(&p.rows[index].symbols, &p.inlineSymbols, nil)
 	}
 	columns := p.columns
 	e.entry = p.entry
@@ -202,7 +249,7 @@ func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal) e
 	for len(pending) > 0 && w.err == nil {
 		in := pending[0]
 		for ; in.rowIndex < len(in.keys) && in.keys[in.rowIndex] == in.key; in.rowIndex++ {
-			w.addRow(&in.page.table, &in.page.rows[in.rowIndex], in.key, &in.remap)
+			w.addRow(&in.page.table, &in.page.rows[in.rowIndex], in.key)
 		}
 		if hasRow, err := in.advance(signal); err != nil {
 			return err

@@ -120,7 +120,41 @@ func (e *pageEncoder) addString(column *stringEncoder, value []byte) (isNew bool
 
 // addRow appends r, except for its symbols.
 func (e *pageEncoder) addRow(t *table, r *row) {
-	hasNewSubjects := e.addSubjects(t.getSubjects(r))
+	e.addValues(&r.rowValues, t.getSubjects(r))
+	attributes := t.getAttributes(r)
+	e.attributeCounts = append(e.attributeCounts, uint64(len(attributes)))
+	for _, s := range attributes {
+		e.addString(&e.attributes, t.getText(s))
+	}
+	e.addBodyAndRest(t.getText(r.body), t.getText(r.rest))
+}
+
+// addAttributeList appends the attributes of a row, which are one KeyValueList.
+func (e *pageEncoder) addAttributeList(list []byte) {
+	var count uint64
+	for len(list) > 0 {
+		size := len(list)
+		if count++; count < maxAttributeCount {
+			_, size = measureField(list)
+		}
+		e.addString(&e.attributes, list[:size])
+		list = list[size:]
+	}
+	e.attributeCounts = append(e.attributeCounts, count)
+}
+
+func (e *pageEncoder) addBodyAndRest(body, rest []byte) {
+	if len(body)+len(rest) == 0 {
+		e.bodies.references, e.rests.references = append(e.bodies.references, referenceEmpty), append(e.rests.references, referenceEmpty)
+		return
+	}
+	e.addString(&e.bodies, body)
+	e.addString(&e.rests, rest)
+}
+
+// addValues starts a row.
+func (e *pageEncoder) addValues(r *rowValues, subjects []uint64) {
+	hasNewSubjects := e.addSubjects(subjects)
 	hasTrace := r.traceID != [2]uint64{}
 	if len(e.times) > 0 && r.traceID == e.runTraceID && (hasTrace || !hasNewSubjects) {
 		e.runLengths[len(e.runLengths)-1]++
@@ -139,14 +173,6 @@ func (e *pageEncoder) addRow(t *table, r *row) {
 	entry := &e.entry
 	entry.minTime, entry.maxTime, entry.maxDuration = min(entry.minTime, r.time), max(entry.maxTime, r.time), max(entry.maxDuration, r.duration)
 	entry.flags |= getStatusFlag(r.status)
-
-	attributes := t.getAttributes(r)
-	e.attributeCounts = append(e.attributeCounts, uint64(len(attributes)))
-	for _, s := range attributes {
-		e.addString(&e.attributes, t.getText(s))
-	}
-	e.addString(&e.bodies, t.getText(r.body))
-	e.addString(&e.rests, t.getText(r.rest))
 }
 
 // addSubjects appends the subject list of one row and reports whether it had to be stored.

@@ -29,14 +29,14 @@ type Predicate struct {
 	Confirm func(row *record.Row) (bool, error)
 }
 
-func (p *Predicate) isCandidate(t *table, r *row) bool {
+func (p *Predicate) isCandidate(subjects []uint64) bool {
 	switch p.Candidates {
 	case AllRows:
 		return true
 	case AnySubject:
-		return r.subjects.length() > 0
+		return len(subjects) > 0
 	}
-	for _, fingerprint := range t.getSubjects(r) {
+	for _, fingerprint := range subjects {
 		if _, isListed := slices.BinarySearch(p.Fingerprints, fingerprint); isListed {
 			return true
 		}
@@ -73,7 +73,7 @@ func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, pre
 	}
 	retained := selected[:0]
 	for position, index := range selected {
-		isMatch := predicate.isCandidate(&p.table, &p.rows[index])
+		isMatch := predicate.isCandidate(p.getSubjects(&p.rows[index]))
 		if isMatch {
 			err := f.decodeRows(p, everyColumn, selected[position:position+1])
 			if err == nil {

@@ -1,10 +1,5 @@
 package segment
 
-import (
-	"bytes"
-	"hash/maphash"
-)
-
 // maxTextBytes bounds the decoded text of one column of a page. It exceeds the
 // largest request, 64 MiB.
 const maxTextBytes = 256 << 20
@@ -31,73 +26,6 @@ func (l *stringList) add(value []byte) uint32 {
 	l.text = append(l.text, value...)
 	l.spans = append(l.spans, span{start, uint32(len(l.text))})
 	return uint32(len(l.spans) - 1)
-}
-
-// interner is a stringList without duplicates. Index 0 is the empty string.
-// Call reset before the first use.
-type interner struct {
-	stringList
-	// slots is an open-addressing table of hash<<32 | index; 0 is a free slot.
-	slots []uint64
-	seed  maphash.Seed
-}
-
-func (t *interner) reset() {
-	if t.slots == nil {
-		t.slots, t.seed = make([]uint64, 64), maphash.MakeSeed()
-	} else if len(t.spans) > 1 {
-		clear(t.slots)
-	}
-	t.text, t.spans = t.text[:0], append(t.spans[:0], span{})
-}
-
-// find returns the index of the non-empty value, or 0 and the argument for insert.
-func (t *interner) find(value []byte) (index, hash uint32) {
-	hash = uint32(maphash.Bytes(t.seed, value))
-	mask := uint32(len(t.slots) - 1)
-	for position := hash & mask; ; position = (position + 1) & mask {
-		slot := t.slots[position]
-		if slot == 0 || uint32(slot>>32) == hash && bytes.Equal(t.get(uint32(slot)), value) {
-			return uint32(slot), hash
-		}
-	}
-}
-
-// insert adds value, which find has not found, and returns its index.
-func (t *interner) insert(value []byte, hash uint32) uint32 {
-	index := t.add(value)
-	if 3*len(t.spans) > len(t.slots) {
-		previous := t.slots
-		t.slots = make([]uint64, 2*len(previous))
-		for _, slot := range previous {
-			if slot != 0 {
-				t.storeSlot(slot)
-			}
-		}
-	}
-	t.storeSlot(uint64(hash)<<32 | uint64(index))
-	return index
-}
-
-func (t *interner) storeSlot(slot uint64) {
-	mask := uint32(len(t.slots) - 1)
-	position := uint32(slot>>32) & mask
-	for t.slots[position] != 0 {
-		position = (position + 1) & mask
-	}
-	t.slots[position] = slot
-}
-
-// intern returns the index of value, which it adds if necessary.
-func (t *interner) intern(value []byte) uint32 {
-	if len(value) == 0 {
-		return 0
-	}
-	index, hash := t.find(value)
-	if index == 0 {
-		index = t.insert(value, hash)
-	}
-	return index
 }
 
 // The references of a string column. A higher reference R repeats the distinct

@@ -48,19 +48,24 @@ const (
 // inlineSymbol marks a symbol that indexes table.inlineSymbols, not a dictionary.
 const inlineSymbol = 1 << 31
 
-// row is a record.Row without pointers. Its spans index the arenas of a table.
-type row struct {
+// rowValues is the fixed-size fields of a record.Row.
+type rowValues struct {
 	time, duration, offset uint64
 	traceID                [2]uint64
 	spanID, parentID       uint64
 	ordinal                uint32
 	kind, status           int32
-	symbols                [symbolColumnCount]uint32
-	body, rest             span
-	attributes, subjects   span
 }
 
-// table holds rows of one signal: a decoded page or the content of a Builder.
+// row is a record.Row without pointers. Its spans index the arenas of a table.
+type row struct {
+	rowValues
+	symbols              [symbolColumnCount]uint32
+	body, rest           span
+	attributes, subjects span
+}
+
+// table holds rows of one signal: a decoded page.
 type table struct {
 	signal record.Signal
 	rows   []row

@@ -5,7 +5,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
+
+	"github.com/torvik/tombline/internal/record"
 )
 
 const (
@@ -21,6 +22,8 @@ type WriterOptions struct {
 	PageBytes int
 	// IndexKey keys the trace fingerprints. Readers need the same one.
 	IndexKey uint64
+	// Pool, unless nil, supplies the buffers.
+	Pool *Pool
 }
 
 // Writer writes one segment: its content in ascending offsets, then its header.
@@ -42,22 +45,18 @@ type Writer struct {
 	index        indexCodec
 
 	subjectEntries, traceEntries, scratch []uint64
-	remap                                 symbolRemap
-	// prefetchSum keeps the loads of prefetchRows from being optimized away.
-	prefetchSum uint64
+	symbols                               [symbolColumnCount]symbolTable
+	// builderSymbols maps the symbols of a Builder to those of symbols.
+	builderSymbols [symbolColumnCount][]uint32
+	sorter         rowSorter
 }
 
-// symbolRemap maps the symbols of an input to the dictionary IDs of the output.
-type symbolRemap struct {
-	// ids is indexed by symbol ^ kind; 0 is unknown. kind is 0 for the dictionary
-	// IDs of a file, and inlineSymbol for the symbols of a Builder.
-	ids  [symbolColumnCount][]uint32
-	kind uint32
-	// isOnlyInput is true if the symbols are distinct and the output has no others.
-	isOnlyInput bool
+// symbolTable holds the distinct values of one symbol column of the input.
+type symbolTable struct {
+	values interner
+	// ids holds the dictionary ID of each value, or 0 if it has none yet.
+	ids []uint32
 }
-
-var writerPool = sync.Pool{New: func() any { return new(Writer) }}
 
 // NewWriter returns a Writer to output. The end of ctx fails it. Call Release
 // when it is no longer needed.
@@ -65,7 +64,10 @@ func NewWriter(ctx context.Context, output io.WriterAt, options WriterOptions) *
 	if options.PageBytes <= 0 {
 		options.PageBytes = DefaultPageBytes
 	}
-	w := writerPool.Get().(*Writer)
+	if options.Pool == nil {
+		options.Pool = new(Pool)
+	}
+	w := popOrAllocate(options.Pool, &options.Pool.writers)
 	w.ctx, w.output, w.options, w.err = ctx, output, options, nil
 	w.buffer, w.flushedBytes, w.header = w.buffer[:0], headerBytes, Header{IndexKeyCheck: computeIndexKeyCheck(options.IndexKey)}
 	w.pages, w.subjectEntries, w.traceEntries = w.pages[:0], w.subjectEntries[:0], w.traceEntries[:0]
@@ -83,107 +85,129 @@ func (w *Writer) Release() {
 	if cap(w.traceEntries)+cap(w.subjectEntries)+cap(w.scratch) > 1<<21 {
 		w.traceEntries, w.subjectEntries, w.scratch = nil, nil, nil
 	}
-	writerPool.Put(w)
+	for column := range w.symbols {
+		if cap(w.symbols[column].values.text) > 4*maxDictionaryBytes {
+			w.symbols[column] = symbolTable{}
+		}
+	}
+	w.options.Pool.releaseWriter(w)
+}
+
+// loadSymbols fills w.symbols with the values that load interns. If w has earlier
+// rows, a value gets a second dictionary ID, which only costs space.
+func (w *Writer) loadSymbols(load func(column int, values *interner) error) error {
+	for column := range w.symbols {
+		table := &w.symbols[column]
+		table.values.reset()
+		if err := load(column, &table.values); err != nil {
+			return err
+		}
+		table.ids = resize(table.ids, len(table.values.spans))
+		clear(table.ids)
+	}
+	return nil
 }
 
 // AddBuilder writes the rows of b, except those that erased matches. erased may be nil.
 func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
-	if err := b.checkLimits(); err != nil {
-		return err
+	err := b.checkLimits()
+	if err == nil {
+		err = w.loadSymbols(func(column int, values *interner) error {
+			list := &b.symbols[column]
+			w.builderSymbols[column] = values.internAll(w.builderSymbols[column][:0], list.text, list.spans)
+			return nil
+		})
 	}
-	// A later Builder may give a value a second ID, which only costs space.
-	w.remap.kind, w.remap.isOnlyInput = inlineSymbol, len(w.pages) == 0
-	for column := range w.remap.ids {
-		w.remap.ids[column] = resize(w.remap.ids[column], len(b.symbols[column].spans))
-		clear(w.remap.ids[column])
-	}
-	var evaluator predicateEvaluator
-	for tableIndex := range b.tables {
-		t := &b.tables[tableIndex]
-		anonymous, clustered := b.sortRows(t)
-		for _, items := range [...][]uint64{anonymous, clustered} {
-			for chunk := range slices.Chunk(items, 64) {
-				w.prefetchRows(t, chunk)
-				for _, item := range chunk {
-					r := &t.rows[item%maxBuilderRowCount]
-					if erased != nil && erased.isCandidate(t, r) {
-						if isErased, err := evaluator.confirm(erased, t, r); err != nil {
-							return err
-						} else if isErased {
-							continue
-						}
-					}
-					w.addRow(t, r, item>>pageNumberBits, &w.remap)
-				}
-				if w.err != nil {
-					return w.err
-				}
-			}
-			w.flushPage()
+	for index := 0; err == nil && index < len(b.tables); index++ {
+		t, signal := &b.tables[index], record.Signals[index]
+		anonymous, clustered := w.sorter.sortRows(t, &w.builderSymbols)
+		if err = w.addSortedRows(t, signal, anonymous, erased); err == nil {
+			err = w.addSortedRows(t, signal, clustered, erased)
 		}
 	}
+	return err
+}
+
+func (w *Writer) addSortedRows(t *builderTable, signal record.Signal, rows []sortedRow, erased *Predicate) error {
+	var candidate record.Row
+	e, resources := &w.encoder, &w.symbols[symbolResource]
+	for index := 0; index < len(rows) && w.err == nil; index++ {
+		if index+prefetchDistance < len(rows) {
+			ahead := &rows[index+prefetchDistance]
+			prefetchValue(t.arena[ahead.start:ahead.end])
+			resources.prefetchNewValue(ahead.symbols[symbolResource])
+		}
+		r := &rows[index]
+		packed, subjects, text := t.unpack(r.start)
+		if erased != nil && erased.isCandidate(subjects) {
+			candidate.Signal = signal
+			for column, value := range [...]*[]byte{&candidate.Resource, &candidate.Scope, &candidate.Name} {
+				*value = w.symbols[column].values.get(r.symbols[column])
+			}
+			t.fillRow(&candidate, r.start)
+			if isErased, err := erased.Confirm(&candidate); err != nil {
+				return err
+			} else if isErased {
+				continue
+			}
+		}
+		w.beginRow(signal, &packed.rowValues, r.key)
+		w.addSymbols(&r.symbols, nil, subjects)
+		e.addValues(&packed.rowValues, subjects)
+		attributes, body, rest := packed.splitText(text)
+		e.addAttributeList(attributes)
+		e.addBodyAndRest(body, rest)
+	}
+	w.flushPage()
 	return w.err
 }
 
-// prefetchRows loads the rows of items in tight loops, so that their cache
-// misses overlap instead of stalling the encoder one at a time.
-func (w *Writer) prefetchRows(t *table, items []uint64) {
-	var sum uint64
-	for _, item := range items {
-		r := &t.rows[item%maxBuilderRowCount]
-		sum += r.time + uint64(r.ordinal+r.subjects.end)
+// prefetchNewValue loads the value of symbol if the dictionary does not hold it.
+func (t *symbolTable) prefetchNewValue(symbol uint32) {
+	if t.ids[symbol] == 0 {
+		prefetchValue(t.values.get(symbol))
 	}
-	for _, item := range items {
-		r := &t.rows[item%maxBuilderRowCount]
-		if index := int(r.subjects.start); index < len(t.subjects) {
-			sum += t.subjects[index]
-		}
-		if index := int(r.attributes.start); index < len(t.attributes) {
-			sum += uint64(t.attributes[index].start)
-		}
-	}
-	for _, item := range items {
-		if attributes := t.getAttributes(&t.rows[item%maxBuilderRowCount]); len(attributes) > 0 {
-			sum += uint64(t.text[attributes[0].start] + t.text[attributes[len(attributes)-1].end-1])
-		}
-	}
-	w.prefetchSum += sum
 }
 
-// addRow appends r. key is its clustering fingerprint, or 0 if it has none. A
-// full page ends between two subjects or traces unless it grows far too large.
-func (w *Writer) addRow(t *table, r *row, key uint64, remap *symbolRemap) {
+// beginRow ends the page before r if it is full. key is the clustering fingerprint
+// of r, or 0 if it has none. A page ends between two subjects or traces unless it
+// grows far too large.
+func (w *Writer) beginRow(signal record.Signal, r *rowValues, key uint64) {
 	e := &w.encoder
-	if size := e.estimateBytes(); size >= w.options.PageBytes*7/8 || e.entry.signal != t.signal || e.isAtLimit() {
+	if size := e.estimateBytes(); size >= w.options.PageBytes*7/8 || e.entry.signal != signal || e.isAtLimit() {
 		isBoundary := key != w.lastKey || key == 0 && (r.traceID != e.runTraceID || r.traceID == [2]uint64{})
-		if isBoundary || size >= w.options.PageBytes*5/4 || e.entry.signal != t.signal || e.isAtLimit() {
+		if isBoundary || size >= w.options.PageBytes*5/4 || e.entry.signal != signal || e.isAtLimit() {
 			w.flushPage()
-			e.entry.signal = t.signal
+			e.entry.signal = signal
 		}
 	}
 	w.lastKey = key
-	w.addSymbols(t, r, remap)
-	e.addRow(t, r)
 }
 
-func (w *Writer) addSymbols(t *table, r *row, remap *symbolRemap) {
-	for column, symbol := range r.symbols {
-		var unmapped uint32
-		id, encoder := &unmapped, &w.encoder.symbols[column]
-		if index := symbol ^ remap.kind; index < inlineSymbol {
-			id = &remap.ids[column][index]
+// addSymbols appends the symbols of a row with subjects. Each indexes w.symbols,
+// or with the bit inlineSymbol a value of inline that w.symbols lacks.
+func (w *Writer) addSymbols(symbols *[symbolColumnCount]uint32, inline *[symbolColumnCount]stringList, subjects []uint64) {
+	for column, symbol := range symbols {
+		table, encoder := &w.symbols[column], &w.encoder.symbols[column]
+		var id uint32
+		if symbol < inlineSymbol {
+			id = table.ids[symbol]
 		}
-		if *id == 0 {
-			value := t.getSymbol(column, symbol)
-			var subjects []uint64
-			if r.subjects.length() > 0 {
-				subjects = t.getSubjects(r)
+		if id == 0 {
+			var value []byte
+			if symbol < inlineSymbol {
+				value = table.values.get(symbol)
+				id = w.dictionaries[column].admit(value, true, subjects, len(w.pages))
+				table.ids[symbol] = id
+			} else {
+				value = inline[column].get(symbol - inlineSymbol)
+				id = w.dictionaries[column].admit(value, false, subjects, len(w.pages))
 			}
-			if *id = w.dictionaries[column].admit(value, remap.isOnlyInput, subjects, len(w.pages)); *id == 0 {
+			if id == 0 {
 				w.encoder.addString(&encoder.inline, value)
 			}
 		}
-		encoder.ids = append(encoder.ids, uint64(*id))
+		encoder.ids = append(encoder.ids, uint64(id))
 	}
 }
 

@@ -107,7 +107,7 @@ func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Man
 	config = config.withDefaults()
 	return &Manager{
 		env: env, tombstones: tombstones, config: config,
-		writerOptions: segment.WriterOptions{PageBytes: config.PageBytes, IndexKey: binary.LittleEndian.Uint64(config.IndexKey[:])},
+		writerOptions: segment.WriterOptions{PageBytes: config.PageBytes, IndexKey: binary.LittleEndian.Uint64(config.IndexKey[:]), Pool: new(segment.Pool)},
 		cache:         segment.NewCache(config.CacheBytes),
 		fingerprints:  fingerprintCache{maxCount: maxListedTombstoneCount},
 		metrics:       newMetrics(env.Metrics),
@@ -134,6 +134,9 @@ func (m *Manager) Close() error {
 // Changed returns a channel that is closed when Scrubbed, Corrupt or Err next
 // changes in the Status of some store.
 func (m *Manager) Changed() <-chan struct{} { return m.changed.Changed() }
+
+// GetPool returns the pool of the node's segment builders.
+func (m *Manager) GetPool() *segment.Pool { return m.writerOptions.Pool }
 
 // The values of the label "operation".
 const (
