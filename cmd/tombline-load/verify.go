@@ -133,7 +133,7 @@ func newAuditCommand() *cobra.Command {
 	secretFile := flags.String("secret-file", "", "cluster secret, to audit the keyed indexes too")
 	binary := flags.String("tombline", "tombline", "path of the tombline binary")
 	node := flags.String("node", "", "name of the node in the report (default: --data-dir)")
-	withControls := flags.Bool("controls", false, "also search for retained subjects, which some audit of a check must find")
+	withControls := flags.Bool("controls", false, "also search for retained subjects, to show that inspect finds them; for a node with the storage role")
 	absence := flags.Duration("absence", 0, "the node is stopped until this command ends: also check for this long that no new erasure completes")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	command.RunE = func(command *cobra.Command, _ []string) error {
