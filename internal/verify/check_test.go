@@ -181,10 +181,12 @@ func TestCheckRelatesHistoriesByTokensOnly(t *testing.T) {
 }
 
 func TestReportHasIngestGap(t *testing.T) {
-	report := Check(newValidHistory())
+	history := newValidHistory()
+	history.Operations = append(history.Operations, Operation{Kind: KindIngest, Status: 503, Batch: 1, Start: 9 * time.Second, End: 10 * time.Second})
+	report := Check(history)
 	gap := report.Gaps[0]
-	if gap.Service != "ingest" || *gap.Partition != 0 || gap.Duration != 3*time.Second {
-		t.Errorf("first gap = %+v, expected 3 s of ingest in partition 0", gap)
+	if gap.Service != "ingest" || *gap.Partition != 0 || gap.Duration != 20*time.Second {
+		t.Errorf("first gap = %+v, expected 20 s of ingest in partition 0", gap)
 	}
 	var text strings.Builder
 	if err := report.WriteText(&text); err != nil || !strings.Contains(text.String(), "5 records acknowledged") {

@@ -148,17 +148,20 @@ func (c *checker) findGaps() (gaps []Gap) {
 	for key, operations := range attempts {
 		byEnd := slices.SortedFunc(slices.Values(operations), func(a, b *Operation) int { return cmp.Compare(a.End, b.End) })
 		slices.SortFunc(operations, func(a, b *Operation) int { return cmp.Compare(a.Start, b.Start) })
+		// Before its first answer a partition may not have existed.
+		hasAnswered := false
 		for _, success := range byEnd {
 			if success.isUnknown() || len(operations) == 0 {
 				continue
 			}
-			if start := operations[0].Start; success.End-start >= minGap {
+			if start := operations[0].Start; hasAnswered && success.End-start >= minGap {
 				gap := Gap{Service: key.name, History: c.history.Name, StartedAt: c.history.Epoch.Add(start), Duration: success.End - start}
 				if key.name == "ingest" {
 					gap.Partition = &key.partition
 				}
 				gaps = append(gaps, gap)
 			}
+			hasAnswered = true
 			for len(operations) > 0 && operations[0].Start <= success.End {
 				operations = operations[1:]
 			}
