@@ -74,6 +74,10 @@ type ReplicaReport struct {
 	// LastTerm and LastIndex identify the last entry of a log replica.
 	LastTerm  uint64 `json:"last_term,omitempty"`
 	LastIndex uint64 `json:"last_index,omitempty"`
+	// Voters is the Raft configuration that a log replica has applied, and
+	// RecoveryCount the Partition.LogRecoveryCount that it runs under.
+	Voters        []Epoch `json:"voters,omitempty"`
+	RecoveryCount uint64  `json:"recovery_count,omitempty"`
 	// SpillStart is the offset after which the spill and log of a log replica start.
 	SpillStart uint64 `json:"spill_start,omitempty"`
 	// StoredBytes is the size of the spill or of the stored segments.

@@ -94,6 +94,15 @@ func (r *replica) rememberAnswer(answer idempotency.Record) {
 
 func (r *replica) applyCut(index uint64, decoded *entry) {
 	now := time.Now()
+	// The first cut after a recovery ends a range even without a batch. Until storage
+	// has a segment with the new offsets, the durable offset cannot rise and no spill shrinks.
+	if recoveryCount := decoded.update.RecoveryCount; recoveryCount > r.state.RecoveryCount {
+		if r.uncut == nil {
+			r.uncut = newSegmentRange(r.state)
+			r.uncut.arrivalSeconds = uint64(max(r.host.env.Now().Unix(), 0))
+		}
+		r.state.Offset = recoveryCount<<recoveryShift + index
+	}
 	if r.uncut != nil {
 		r.state.CutOffset = r.state.Offset
 		r.uncut.offsets.Through, r.uncut.cutAt = r.state.Offset, now

@@ -166,8 +166,8 @@ func (r *replica) AddToReport(report *cluster.Report) {
 
 	replicaReport := cluster.ReplicaReport{
 		Partition: r.partition, Epoch: r.epoch, Through: current.Offset,
-		LastTerm: raftStatus.LastTerm, LastIndex: raftStatus.LastIndex,
-		SpillStart: max(current.Durable, spillStatus.Start), StoredBytes: spillStatus.StoredBytes,
+		LastTerm: raftStatus.LastTerm, LastIndex: raftStatus.LastIndex, Voters: convertIDs[cluster.Epoch](raftStatus.Voters),
+		RecoveryCount: r.recoveryCount, SpillStart: max(current.Durable, spillStatus.Start), StoredBytes: spillStatus.StoredBytes,
 	}
 	logCause := replicaset.CauseLagging
 	switch failure = errors.Join(failure, raftStatus.Failure); {

@@ -194,6 +194,26 @@ func TestRecoverPartition(t *testing.T) {
 	}
 }
 
+func TestRecoverLeavesAnElectingPartitionAlone(t *testing.T) {
+	m := newModel(t, 1, 5, 0)
+	m.addPartitions(1)
+	m.collectReports(1)
+	partition := &m.Map.Partitions[0]
+	m.Leaders = nil
+	m.Replicas[partition.Log[0].Epoch] = cluster.ReplicaReport{Failure: "corrupt"}
+	for _, replica := range partition.Log[1:] {
+		m.Replicas[replica.Epoch] = cluster.ReplicaReport{LastTerm: 3, LastIndex: 80, Voters: partition.InitialVoters}
+	}
+	if _, _, err := RecoverPartition(m.Input, 0); !status.Is(err, status.Conflict) {
+		t.Errorf("error = %v with two of three voters, expected a conflict", err)
+	}
+	m.Replicas[partition.Log[1].Epoch] = cluster.ReplicaReport{Failure: "corrupt"}
+	partition.LogRecoveryCount++
+	if _, _, err := RecoverPartition(m.Input, 0); !status.Is(err, status.Conflict) {
+		t.Errorf("error = %v with a report from before the last recovery, expected a conflict", err)
+	}
+}
+
 func BenchmarkPlan(b *testing.B) {
 	m := newModel(b, 1, 999, 3)
 	b.Run("first placement", func(b *testing.B) {

@@ -52,9 +52,13 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		if !found {
 			return Plan{}, Loss{}, status.Errorf(status.Conflict, "no log replica of partition %d survives", id)
 		}
-		p.reformLog(partition, seed)
-		logSurvivors = []cluster.Replica{seed}
-		loss.Seed, loss.MayBeLostAfter = seed.Node, p.Replicas[seed.Epoch].Through
+		// A group that has a quorum is merely electing, and may commit more at any moment.
+		// A report from before the last recovery says nothing about the present group.
+		if report := p.Replicas[seed.Epoch]; report.RecoveryCount == partition.LogRecoveryCount && !hasQuorum(report.Voters, logSurvivors) {
+			p.reformLog(partition, seed)
+			logSurvivors = []cluster.Replica{seed}
+			loss.Seed, loss.MayBeLostAfter = seed.Node, report.Through
+		}
 	}
 
 	// Whichever log replica leads must be able to serve the new storage replicas.
@@ -73,6 +77,11 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		return Plan{}, Loss{}, status.Errorf(status.Conflict, "partition %d needs no recovery: it repairs itself from its surviving replicas", id)
 	}
 	return p.buildPlan(), loss, nil
+}
+
+// hasQuorum reports whether survivors include a majority of voters.
+func hasQuorum(voters []cluster.Epoch, survivors []cluster.Replica) bool {
+	return countIf(survivors, func(replica cluster.Replica) bool { return slices.Contains(voters, replica.Epoch) }) > len(voters)/2
 }
 
 // selectSeed returns the member with the most recent log.

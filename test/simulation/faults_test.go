@@ -25,6 +25,7 @@ type transientFault struct {
 
 var transientFaults = []transientFault{
 	{"kill", func(_ injector, target *machine) func() { return target.holdDown(stopKill) }},
+	{"shutdown", injector.shutDown},
 	{"power loss", func(_ injector, target *machine) func() { return target.holdDown(stopPowerLoss) }},
 	{"power loss of several nodes", func(i injector, target *machine) func() { return cutPower(i.drawSide(target)) }},
 	{"power loss of all nodes", func(i injector, _ *machine) func() { return cutPower(i.listMachines()) }},
@@ -75,7 +76,7 @@ var transientFaults = []transientFault{
 func (i injector) injectTransientFaults(ctx context.Context, faults []transientFault) {
 	for platform.Sleep(ctx, drawDuration(i.random, 0, 5*time.Second)) == nil && i.faultSlots.Acquire(ctx, 1) == nil {
 		fault, target := pick(i.random, faults...), pick(i.random, i.listMachines()...)
-		duration := drawDuration(i.random, 0, pick(i.random, time.Second, 5*time.Second, 15*time.Second))
+		duration := drawDuration(i.random, 0, pick(i.random, time.Second, 5*time.Second, 15*time.Second, 15*time.Second, faultDuration))
 		i.logf("fault: %s, %s, for %s", fault.name, target.name, duration.Round(time.Millisecond))
 		i.addToTotal("fault: "+fault.name, 1)
 		end := fault.start(i, target)
@@ -126,6 +127,18 @@ func (i injector) stopAtCall(target *machine) (end func()) {
 	directory, mode := i.drawDirectory(), pick(i.random, stopKill, stopPowerLoss)
 	target.update(func() { target.faults.stopDirectory, target.faults.stopMode = directory, mode })
 	return setFault(target, &target.faults.stopCountdown, 1+i.random.IntN(40))
+}
+
+// shutDown stops the node as SIGTERM does.
+func (injector) shutDown(target *machine) (end func()) {
+	target.update(func() {
+		target.holdCount++
+		if p := target.process; p != nil {
+			p.isShuttingDown = true
+			p.cancel()
+		}
+	})
+	return func() { target.update(func() { target.holdCount-- }) }
 }
 
 // pause blocks the sockets and the fsyncs of the node. Its timers continue.

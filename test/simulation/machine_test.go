@@ -79,6 +79,8 @@ type process struct {
 	cancel  context.CancelFunc
 	// hasDiskError is set once an injected error has given the process a reason to exit.
 	hasDiskError bool
+	// isShuttingDown is set once the process has been asked to stop.
+	isShuttingDown bool
 }
 
 func (m *machine) hasRole(role cluster.Role) bool { return slices.Contains(m.roles, role) }
@@ -194,7 +196,7 @@ func (p *process) handleExit(err error) {
 		m.logf("%s exits: %v", m.name, err)
 		if errors.Is(err, membership.ErrDecommissioned) {
 			m.isDecommissioned = true
-		} else if !p.hasDiskError {
+		} else if !p.hasDiskError && (err != nil || !p.isShuttingDown) {
 			m.failf("%s exits without a disk error: %v", m.name, err)
 		}
 		m.stopLocked(stopKill)

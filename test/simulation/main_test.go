@@ -28,6 +28,7 @@ var (
 	firstSeed    = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
 	seedCount    = flag.Uint64("seed-count", 16, "number of seeds of TestSeeds")
 	logDirectory = flag.String("log-directory", "", "existing directory that keeps the event log of each failed seed")
+	scenarioName = flag.String("scenario", "", "name of a scenario of TestRegressions that replaces the random faults")
 	workerLog    = flag.String("worker-log", "", "run -first-seed in this process and write its event log to this file")
 )
 
@@ -55,7 +56,7 @@ func TestSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			seedTotals := runSeedProcess(t, seed)
+			seedTotals := runSeedProcess(t, seed, *scenarioName)
 			totalsMutex.Lock()
 			defer totalsMutex.Unlock()
 			for name, count := range seedTotals {
@@ -72,12 +73,12 @@ func runWorker(t *testing.T) {
 	}
 	defer eventLog.Close()
 	synctest.Test(t, func(t *testing.T) {
-		totals, _ := json.Marshal(runSeed(t, *firstSeed, eventLog)) // A map of numbers always encodes.
+		totals, _ := json.Marshal(runSeed(t, *firstSeed, scenarios[*scenarioName], eventLog)) // A map of numbers always encodes.
 		fmt.Printf("%s%s\n", totalsPrefix, totals)
 	})
 }
 
-func runSeedProcess(t *testing.T, seed uint64) (totals map[string]int) {
+func runSeedProcess(t *testing.T, seed uint64, scenarioName string) (totals map[string]int) {
 	logFile, err := os.CreateTemp(cmp.Or(*logDirectory, t.TempDir()), fmt.Sprintf("seed-%d-*.log", seed))
 	if err != nil {
 		t.Fatal(err)
@@ -86,15 +87,15 @@ func runSeedProcess(t *testing.T, seed uint64) (totals map[string]int) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*hangTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSeeds$", "-test.timeout="+hangTimeout.String(),
-		fmt.Sprint("-first-seed=", seed), "-worker-log="+logFile.Name())
+		fmt.Sprint("-first-seed=", seed), "-scenario="+scenarioName, "-worker-log="+logFile.Name())
 	// One thread is cheapest. Every fourth seed has two, for races between goroutines that never block.
 	command.Env = append(os.Environ(), "GOGC=400", fmt.Sprint("GOMAXPROCS=", 1+seed%4/3))
 	output, err := command.CombinedOutput()
 	if err != nil {
 		events, _ := os.ReadFile(logFile.Name()) // The failure is reported also without them.
 		lines := strings.SplitAfter(string(events), "\n")
-		t.Fatalf("seed %d fails: %v\n%s\nthe end of %s:\n%s\nrepeat with: go test ./test/simulation -first-seed %d -seed-count 1 -count 20",
-			seed, err, output, filepath.Base(logFile.Name()), strings.Join(lines[max(0, len(lines)-printedEventCount):], ""), seed)
+		t.Fatalf("seed %d fails: %v\n%s\nthe end of %s:\n%s\nrepeat with: go test ./test/simulation -run TestSeeds -first-seed %d -scenario %q -seed-count 1 -count 20",
+			seed, err, output, filepath.Base(logFile.Name()), strings.Join(lines[max(0, len(lines)-printedEventCount):], ""), seed, scenarioName)
 	}
 	_, encoded, _ := strings.Cut(string(output), totalsPrefix)
 	if err := json.NewDecoder(strings.NewReader(encoded)).Decode(&totals); err != nil {

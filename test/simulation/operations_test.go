@@ -31,7 +31,7 @@ var operations = []operation{
 	{"empty disk", injector.replaceOneDisk},
 	{"restore an old directory", injector.restoreOldDirectory},
 	{"flip bytes", injector.flipBytes},
-	{"lose a log quorum", func(i injector) { i.loseReplicas(func(p client.Partition) []client.Replica { return p.Log }) }},
+	{"lose a log quorum", injector.loseLogQuorum},
 	{"lose both storage replicas", func(i injector) { i.loseReplicas(func(p client.Partition) []client.Replica { return p.Storage }) }},
 }
 
@@ -104,6 +104,10 @@ func (i injector) decommission() {
 		_, err := c.DecommissionNode(ctx, id, client.DecommissionRequest{})
 		return err
 	})
+	i.waitForDecommission(target)
+}
+
+func (i injector) waitForDecommission(target *machine) {
 	i.retryUntilSuccess("the exit of "+target.name, func(context.Context, *client.Client) error {
 		if slices.Contains(i.listMachines(), target) {
 			return fmt.Errorf("%s is not decommissioned", target.name)
@@ -112,14 +116,19 @@ func (i injector) decommission() {
 	})
 }
 
+// replaceOneDisk sometimes brings the attested disk back in another machine, which must wipe it.
 func (i injector) replaceOneDisk() {
 	description := i.waitUntilRepaired()
-	i.replaceDisks(description, i.drawExpendableMachines()[:1])
+	targets := i.drawExpendableMachines()[:1]
+	if removed := i.replaceDisks(description, targets); i.random.IntN(2) == 0 {
+		i.logf("operation: the attested disk of %s returns", targets[0].name)
+		i.addToTotal("operation: an attested disk returns", 1)
+		i.waitForDecommission(i.addMachineWithDisk(targets[0].roles, removed[0].disk.Clone(), true))
+	}
 }
 
 // replaceDisks restarts targets on empty disks and, later, attests that the old ones are destroyed.
-func (i injector) replaceDisks(description *client.Cluster, targets []*machine) {
-	var removedDisks []*auditedDisk
+func (i injector) replaceDisks(description *client.Cluster, targets []*machine) (removedDisks []*auditedDisk) {
 	var releases []func()
 	for _, target := range targets {
 		i.logf("operation: %s loses its disk", target.name)
@@ -137,6 +146,11 @@ func (i injector) replaceDisks(description *client.Cluster, targets []*machine) 
 			return err
 		})
 	}
+	return removedDisks
+}
+
+func (i injector) loseLogQuorum() {
+	i.loseReplicas(func(p client.Partition) []client.Replica { return p.Log })
 }
 
 // loseReplicas destroys two of the replicas that listReplicas returns for one
@@ -167,8 +181,8 @@ func (i injector) loseReplicas(listReplicas func(client.Partition) []client.Repl
 		for _, partition := range description.Partitions {
 			if partition.UnderReplicated || partition.Leader == "" {
 				// A 409 means that the partition needs no recovery, or none yet.
-				if recovery, err := c.RecoverPartition(ctx, partition.ID); !client.HasStatus(err, http.StatusConflict) {
-					i.logf("operation: recover partition %d: %+v, %v", partition.ID, recovery, err)
+				if _, err := c.RecoverPartition(ctx, partition.ID); !client.HasStatus(err, http.StatusConflict) {
+					i.logf("operation: recover partition %d: %v", partition.ID, err)
 				}
 			}
 		}

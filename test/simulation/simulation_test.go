@@ -28,7 +28,7 @@ import (
 
 const (
 	// faultDuration is the virtual time during which clients run and faults are injected.
-	faultDuration = 40 * time.Second
+	faultDuration = 45 * time.Second
 	// livenessTimeout bounds each wait for the cluster. It starts anew when the last fault has ended.
 	livenessTimeout   = 3 * time.Minute
 	requestTimeout    = 20 * time.Second
@@ -45,6 +45,8 @@ type simulation struct {
 	t      *testing.T
 	seed   uint64
 	start  time.Time
+	// scenario is the zero value unless it replaces the random faults.
+	scenario scenario
 
 	config                            config.Config
 	secret                            security.Secret
@@ -100,9 +102,9 @@ func (s *simulation) addToTotal(name string, count int) {
 func (s *simulation) sleep(duration time.Duration) { _ = platform.Sleep(s.ctx, duration) }
 
 // runSeed runs the simulation of seed and returns its counters. It must be called in a synctest bubble.
-func runSeed(t *testing.T, seed uint64, eventLog io.Writer) map[string]int {
+func runSeed(t *testing.T, seed uint64, fixed scenario, eventLog io.Writer) map[string]int {
 	s := &simulation{
-		t: t, seed: seed, start: time.Now(), secret: security.GenerateSecret(), network: simnet.New(seed),
+		t: t, seed: seed, scenario: fixed, start: time.Now(), secret: security.GenerateSecret(), network: simnet.New(seed),
 		auditState: newAuditState(), faultSlots: semaphore.NewWeighted(maxInjectorCount), eventLog: eventLog, totals: map[string]int{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -129,6 +131,9 @@ func runSeed(t *testing.T, seed uint64, eventLog io.Writer) map[string]int {
 // startCluster draws the configuration and the roles, and starts the nodes.
 func (i injector) startCluster() {
 	nodeCount, controllerCount := 3+i.random.IntN(5), pick(i.random, 1, 3, 3, 3)
+	if i.scenario.run != nil {
+		nodeCount, controllerCount = 6, 3
+	}
 	i.config = config.Default()
 	i.config.Partitions, i.config.ExpectedNodes = 1+i.random.IntN(3), nodeCount
 	i.config.CutInterval = pick(i.random, 200*time.Millisecond, time.Second, 2*time.Second, 5*time.Second)
@@ -141,6 +146,9 @@ func (i injector) startCluster() {
 	i.maxSyncLatency = pick(i.random, 100*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond)
 	i.maxNetworkLatency = pick(i.random, 500*time.Microsecond, 5*time.Millisecond)
 	i.network.SetLatency(minNetworkLatency, i.maxNetworkLatency)
+	if i.scenario.configure != nil {
+		i.scenario.configure(&i.config)
+	}
 	i.logf("configuration: %+v, fsync up to %s, network up to %s", i.config, i.maxSyncLatency, i.maxNetworkLatency)
 
 	roles := make([][]cluster.Role, nodeCount)
@@ -155,6 +163,9 @@ func (i injector) startCluster() {
 	assignRole(cluster.RoleCollector, placement.LogReplicaCount)
 	assignRole(cluster.RoleStorage, placement.StorageReplicaCount)
 	assignRole(cluster.RoleQuery, 1)
+	if i.scenario.run != nil {
+		roles = listScenarioRoles()
+	}
 	for _, nodeRoles := range roles {
 		if nodeRoles == nil {
 			nodeRoles = []cluster.Role{cluster.RoleStorage}
@@ -165,6 +176,10 @@ func (i injector) startCluster() {
 
 // injectFaults runs the faults of the seed. It returns when they have ended and the operator is done.
 func (i injector) injectFaults() {
+	if i.scenario.run != nil {
+		i.scenario.run(i)
+		return
+	}
 	ctx, cancel := context.WithTimeout(i.ctx, faultDuration)
 	defer cancel()
 	// Half of the seeds use a few kinds of faults, so that those meet each other more often.
@@ -184,16 +199,28 @@ func (i injector) injectFaults() {
 func getMachineName(index int) string { return fmt.Sprintf("n%d", index+1) }
 
 func (s *simulation) addMachine(roles []cluster.Role) {
+	s.addMachineWithDisk(roles, s.disks.NewDisk(), false)
+}
+
+// addMachineWithDisk starts a node on disk. No erasure waits for one that isAttested
+// as destroyed, so only the final audit searches it.
+func (s *simulation) addMachineWithDisk(roles []cluster.Role, disk *simdisk.Disk, isAttested bool) *machine {
+	s.auditMutex.Lock()
+	defer s.auditMutex.Unlock()
 	s.mutex.Lock()
 	index := len(s.machines)
 	m := &machine{
 		simulation: s, name: getMachineName(index), roles: roles,
-		disk: s.disks.NewDisk(), diskRandom: rand.New(rand.NewPCG(s.seed, uint64(1000+index))),
+		disk: disk, diskRandom: rand.New(rand.NewPCG(s.seed, uint64(1000+index))),
 	}
 	s.machines = append(s.machines, m)
 	s.mutex.Unlock()
 	s.logf("%s is added with the roles %v", m.name, roles)
+	if isAttested {
+		s.restoredAt[m] = time.Now().Add(24 * time.Hour)
+	}
 	s.processes.Go(m.supervise)
+	return m
 }
 
 func (s *simulation) listAllMachines() []*machine {

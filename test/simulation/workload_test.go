@@ -21,7 +21,7 @@ const (
 	// maxMachineCount bounds the machines that clients address, added ones included.
 	maxMachineCount        = 10
 	completionPollInterval = 50 * time.Millisecond
-	copyCheckInterval      = 200 * time.Millisecond
+	copyCheckInterval      = 400 * time.Millisecond
 )
 
 // runWorkload runs the clients among the faults, and checks the healed cluster.
@@ -110,6 +110,9 @@ func (s *simulation) checkHistory(history *verify.History, losses lossList) {
 	losses.exemptBatches(history)
 	report := verify.Check(history)
 	if report.ViolationCount > 0 {
+		for _, operation := range history.Operations[max(0, len(history.Operations)-10):] {
+			s.logf("late request: %s at %s: %d %q", operation.Kind, operation.Node, operation.Status, operation.Error)
+		}
 		s.failf("history, which starts at %s: %v", history.Epoch.Sub(s.start), report.Violations)
 	}
 	s.addToTotal("acknowledged records", report.AcknowledgedRecordCount)

@@ -1,0 +1,50 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/config"
+)
+
+// scenario replaces the random cluster and faults of a seed with those that once
+// showed a bug, so that it does not depend on the order of the random draws.
+// It has three controllers and three other collectors; all six store and export.
+type scenario struct {
+	configure func(*config.Config)
+	run       func(injector)
+}
+
+var scenarios = map[string]scenario{
+	// The recovered log acknowledged batches on one disk. And the durable offset
+	// waited for a new batch, which the full spill refused.
+	"recovery-with-full-spill": {
+		configure: func(c *config.Config) { c.Partitions, c.SpillQuota = 1, 1 },
+		run: func(i injector) {
+			i.sleep(3 * time.Second)
+			endStall := i.stallStorage(nil)
+			i.sleep(15 * time.Second)
+			time.AfterFunc(time.Second, endStall)
+			i.loseLogQuorum()
+		},
+	},
+}
+
+func TestRegressions(t *testing.T) {
+	for name := range scenarios {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runSeedProcess(t, *firstSeed, name)
+		})
+	}
+}
+
+func listScenarioRoles() (roles [][]cluster.Role) {
+	for _, role := range []cluster.Role{cluster.RoleController, cluster.RoleCollector} {
+		for range 3 {
+			roles = append(roles, []cluster.Role{role, cluster.RoleStorage, cluster.RoleQuery})
+		}
+	}
+	return roles
+}
