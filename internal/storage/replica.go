@@ -2,11 +2,14 @@ package storage
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/partition"
@@ -53,7 +56,10 @@ type replica struct {
 }
 
 func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Replica, directory string) (*replica, error) {
-	segments, err := h.Stores.Open(directory, store.Options{Floor: registration.Floor.Max(h.View.Completed()), Retention: h.Retention})
+	segments, err := h.Stores.Open(directory, store.Options{
+		Floor: registration.Floor.Max(h.View.Completed()), Retention: h.Retention,
+		ChooseMergePeer: func(offsets store.Range) store.MergePeer { return h.chooseMergePeer(placement.ID, offsets) },
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +71,31 @@ func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Re
 	r.workers.Go(func() { r.runPull(ctx) })
 	r.workers.Go(func() { transfer.RunRepair(ctx, r.logger, segments, r.listPeers) })
 	return r, nil
+}
+
+// chooseMergePeer returns the replica whose turn it is to merge offsets, or nil if
+// it is this node's. The turn is a hash of the start of offsets, so the replicas
+// agree without a message and each does an equal share.
+func (h *Host) chooseMergePeer(id cluster.PartitionID, offsets store.Range) store.MergePeer {
+	// At a log recovery, one replica can have records that the other lacks.
+	if partition.GetRecoveryCount(offsets.After) != partition.GetRecoveryCount(offsets.Through) {
+		return nil
+	}
+	var nodes []cluster.NodeID
+	for _, candidate := range h.View.Map().FindPartition(id).Storage {
+		if candidate.State == cluster.ReplicaActive {
+			nodes = append(nodes, candidate.Node)
+		}
+	}
+	if len(nodes) == 0 {
+		return nil
+	}
+	turn := xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, offsets.After), uint64(id))
+	node := nodes[turn%uint64(len(nodes))]
+	if node == h.Transport.LocalID() || h.View.IsDown(node) {
+		return nil
+	}
+	return transfer.Donor{Transport: h.Transport, Kind: transfer.Storage, Node: node, Partition: id}
 }
 
 // IsOutdated implements replicaset.Instance.

@@ -75,12 +75,22 @@ func (s *Store) runCompaction(ctx context.Context) (time.Duration, error) {
 	if len(inputs) == 0 {
 		return delay, nil
 	}
+	var peerSegment Range
+	if len(inputs) > 1 {
+		var isReplaced bool
+		if isReplaced, peerSegment = s.mergeOnPeer(ctx, inputs); isReplaced {
+			return 0, nil
+		}
+	}
 	if err := s.manager.mergeSlots.Acquire(ctx, 1); err != nil {
 		return 0, err
 	}
 	defer s.manager.mergeSlots.Release(1)
 	s.update(func() {
 		inputs, _ = s.chooseCompactionLocked()
+		if last := slices.IndexFunc(inputs, func(e *entry) bool { return e.offsets.Through == peerSegment.Through }); last > 0 {
+			inputs = inputs[:last+1]
+		}
 		pinLocked(inputs)
 	})
 	defer s.unpin(inputs)
@@ -108,7 +118,7 @@ func (s *Store) merge(ctx context.Context, inputs []*entry) error {
 	mergeCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	progress := &mergeProgress{inputs: inputs, abandon: func() { cancel(errMergeTooSlow) }}
-	metadata := segment.Metadata{Offsets: Range{After: inputs[0].offsets.After, Through: inputs[len(inputs)-1].offsets.Through}}
+	metadata := segment.Metadata{Offsets: getOffsets(inputs)}
 	files := make([]*segment.File, len(inputs))
 	var rowCount int64
 	for index, e := range inputs {

@@ -54,6 +54,9 @@ type Config struct {
 	// MaxMergeDelay is how long a merge may hold back an erasure before it is
 	// restarted with fewer inputs. Default 10 s.
 	MaxMergeDelay time.Duration
+	// PeerMergeTimeout is how long a store waits for the merge of a MergePeer. The
+	// copy of the result then has MaxMergeDelay. Default 30 s.
+	PeerMergeTimeout time.Duration
 	// MergeConcurrency is the number of merges at a time. Default a quarter of
 	// GOMAXPROCS, from 1 to 2.
 	MergeConcurrency int
@@ -75,6 +78,7 @@ func (c Config) withDefaults() Config {
 	c.MergeWindow = cmp.Or(c.MergeWindow, time.Hour)
 	c.IdleMergeDelay = cmp.Or(c.IdleMergeDelay, 10*time.Second)
 	c.MaxMergeDelay = cmp.Or(c.MaxMergeDelay, 10*time.Second)
+	c.PeerMergeTimeout = cmp.Or(c.PeerMergeTimeout, 30*time.Second)
 	c.MergeConcurrency = cmp.Or(c.MergeConcurrency, min(max(runtime.GOMAXPROCS(0)/4, 1), 2))
 	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, 64<<20)
 	c.VerifyBytesPerSecond = cmp.Or(c.VerifyBytesPerSecond, 8<<20)
@@ -150,6 +154,7 @@ const (
 type metrics struct {
 	writtenBytes, busySeconds                                        *prometheus.CounterVec
 	scrubbedSegments, scrubbedRows, restartedMerges, corruptSegments prometheus.Counter
+	peerMerges, failedPeerMerges                                     prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -170,6 +175,8 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		scrubbedSegments: newCounter("scrubbed_segments_total", "Times that a sweep removed rows from a segment."),
 		scrubbedRows:     newCounter("scrubbed_rows_total", "Rows that sweeps removed."),
 		restartedMerges:  newCounter("restarted_merges_total", "Merges that were abandoned because they held back an erasure."),
+		peerMerges:       newCounter("peer_merges_total", "Merged segments that were copied from another replica."),
+		failedPeerMerges: newCounter("failed_peer_merges_total", "Merges that ran here although it was another replica's turn."),
 		corruptSegments:  newCounter("corrupt_segments_total", "Segments that were found to be corrupt."),
 	}
 }

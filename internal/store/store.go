@@ -28,6 +28,9 @@ type Options struct {
 	// Spill disables the merges of fewer than Config.FanIn segments on an idle
 	// store, because its segments are about to be dropped.
 	Spill bool
+	// ChooseMergePeer, unless nil, returns the replica whose turn it is to merge
+	// offsets, or nil if it is this one's.
+	ChooseMergePeer func(offsets Range) MergePeer
 }
 
 // Status is the state of a Store.

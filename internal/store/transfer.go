@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/torvik/tombline/internal/segment"
@@ -65,7 +64,7 @@ func (s *Store) pinEntryAfter(offsets Range) (*entry, error) {
 	if offsets.After < s.start || offsets.After >= min(s.through, offsets.Through) {
 		return nil, status.Errorf(status.OutOfRange, "store holds (%d, %d], not the start of (%d, %d]", s.start, s.through, offsets.After, offsets.Through)
 	}
-	index := sort.Search(len(s.chain), func(index int) bool { return s.chain[index].offsets.Through > offsets.After })
+	index := s.findEntryLocked(offsets.After)
 	if index == len(s.chain) || s.chain[index].offsets.After > offsets.After || s.chain[index].isCorrupt {
 		return nil, newCorruptRangeError(Range{After: offsets.After, Through: offsets.After + 1})
 	}

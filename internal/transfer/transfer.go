@@ -1,6 +1,7 @@
 // Package transfer copies segments between the stores of one partition on
-// different nodes: from spill to storage, to a new replica, and for repair.
-// The receiver names its floor and the donor scrubs to it before sending (I7).
+// different nodes: from spill to storage, to a new replica, for repair, and
+// from the replica that has merged them. The receiver names its floor and the donor
+// scrubs to it before sending (I7).
 package transfer
 
 import (
@@ -41,11 +42,18 @@ type fetchRequest struct {
 	Minimum   watermark.Stamp     `json:"minimum"`
 }
 
+type mergeRequest struct {
+	Partition cluster.PartitionID `json:"partition"`
+	First     store.Range         `json:"first"`
+	Through   uint64              `json:"through"`
+}
+
 // Kind is a kind of store that can donate segments.
 type Kind struct {
 	name     string
 	describe transport.Method[describeRequest, Description]
 	fetch    transport.StreamMethod[fetchRequest]
+	merge    transport.Method[mergeRequest, store.Range]
 }
 
 func newKind(name string) Kind {
@@ -53,6 +61,7 @@ func newKind(name string) Kind {
 		name:     name,
 		describe: transport.NewMethod[describeRequest, Description](name + ".describe"),
 		fetch:    transport.NewStreamMethod[fetchRequest](name + ".fetch"),
+		merge:    transport.NewMethod[mergeRequest, store.Range](name + ".wait_for_merge"),
 	}
 }
 
@@ -71,6 +80,14 @@ func (k Kind) Serve(t *transport.Transport, find func(cluster.PartitionID) (*sto
 		}
 		sourceStatus := source.Status()
 		return &Description{Start: sourceStatus.Start, Through: sourceStatus.Through, Floor: source.Floor()}, nil
+	})
+	k.merge.Handle(t, func(ctx context.Context, _ cluster.NodeID, request *mergeRequest) (*store.Range, error) {
+		source, err := find(request.Partition)
+		if err != nil {
+			return nil, err
+		}
+		merged, err := source.WaitForMerge(ctx, request.First, request.Through)
+		return &merged, err
 	})
 	k.fetch.Handle(t, func(ctx context.Context, _ cluster.NodeID, request *fetchRequest, destination io.Writer) error {
 		source, err := find(request.Partition)
@@ -119,7 +136,17 @@ func (k Kind) ListDonors(t *transport.Transport, partition cluster.PartitionID, 
 	return donors
 }
 
-func (d Donor) open(ctx context.Context, offsets store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
+// WaitForMerge implements store.MergePeer.
+func (d Donor) WaitForMerge(ctx context.Context, first store.Range, through uint64) (store.Range, error) {
+	merged, err := d.Kind.merge.Call(ctx, d.Transport, transport.To(d.Node), &mergeRequest{Partition: d.Partition, First: first, Through: through})
+	if err != nil {
+		return store.Range{}, err
+	}
+	return *merged, nil
+}
+
+// Open returns the stream of the segment of d that starts offsets, scrubbed to minimum.
+func (d Donor) Open(ctx context.Context, offsets store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
 	stream, err := d.Kind.fetch.Open(ctx, d.Transport, transport.To(d.Node), &fetchRequest{Partition: d.Partition, Range: offsets, Minimum: minimum})
 	if err != nil || d.Limiter == nil {
 		return stream, err
@@ -131,7 +158,7 @@ func (d Donor) open(ctx context.Context, offsets store.Range, minimum watermark.
 // before through and is scrubbed to minimum and to the floor of destination.
 func (d Donor) CopyNext(ctx context.Context, destination *store.Store, through uint64, minimum watermark.Stamp) error {
 	offsets := store.Range{After: destination.Status().Through, Through: through}
-	stream, err := d.open(ctx, offsets, minimum.Max(destination.Floor()))
+	stream, err := d.Open(ctx, offsets, minimum.Max(destination.Floor()))
 	if err == nil {
 		defer stream.Close()
 		err = destination.Receive(ctx, stream)
@@ -168,7 +195,7 @@ func repair(ctx context.Context, destination *store.Store, listDonors func() []D
 		err := status.Errorf(status.Unavailable, "no other copy is registered")
 		for _, donor := range listDonors() {
 			err = destination.Repair(ctx, corrupt, func(remaining store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
-				return donor.open(ctx, remaining, minimum)
+				return donor.Open(ctx, remaining, minimum)
 			})
 			if err == nil {
 				break

@@ -1,0 +1,158 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+// MergePeer is another replica of the partition that merges in place of this one.
+// Copying its result costs a quarter of a merge. Nothing depends on it: after any
+// error or Config.PeerMergeTimeout, the store merges its own segments.
+type MergePeer interface {
+	// WaitForMerge calls Store.WaitForMerge on the peer.
+	WaitForMerge(ctx context.Context, first Range, through uint64) (Range, error)
+	// Open returns the stream of Store.Send on the peer. The end of ctx fails its reads.
+	Open(ctx context.Context, offsets Range, minimum watermark.Stamp) (io.ReadCloser, error)
+}
+
+var errNotAligned = errors.New("the merged segment of the peer does not match whole segments of this replica")
+
+// WaitForMerge waits until one segment holds first and later offsets, and returns
+// the offsets of that segment. The error is status.OutOfRange if the store has
+// reached through and no merge is pending.
+func (s *Store) WaitForMerge(ctx context.Context, first Range, through uint64) (merged Range, err error) {
+	waitErr := s.changed.WaitUntil(ctx, func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if index := s.findEntryLocked(first.Through); index < len(s.chain) && s.chain[index].offsets.After <= first.After {
+			merged = s.chain[index].offsets
+			return true
+		}
+		if s.through >= through && s.status.PendingCompactionBytes == 0 {
+			err = status.Errorf(status.OutOfRange, "no merge of offsets (%d, %d] is pending", first.After, through)
+		}
+		return err != nil
+	})
+	return merged, errors.Join(err, waitErr)
+}
+
+// findEntryLocked returns the index of the first entry of the chain that ends after offset.
+func (s *Store) findEntryLocked(offset uint64) int {
+	index, _ := slices.BinarySearchFunc(s.chain, offset, func(e *entry, offset uint64) int {
+		if e.offsets.Through > offset {
+			return 1
+		}
+		return -1
+	})
+	return index
+}
+
+func getOffsets(entries []*entry) Range {
+	return Range{After: entries[0].offsets.After, Through: entries[len(entries)-1].offsets.Through}
+}
+
+// mergeOnPeer replaces inputs, or a longer or shorter run with the same start, with
+// the merged segment of a peer, if it is the peer's turn. Otherwise it returns the
+// offsets of the peer's segment, if any: a merge that ends where that one does
+// gives both replicas the same inputs for their next merge.
+func (s *Store) mergeOnPeer(ctx context.Context, inputs []*entry) (isReplaced bool, merged Range) {
+	if s.options.ChooseMergePeer == nil {
+		return false, Range{}
+	}
+	offsets := getOffsets(inputs)
+	peer := s.options.ChooseMergePeer(offsets)
+	if peer == nil {
+		return false, Range{}
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, s.manager.config.PeerMergeTimeout)
+	defer cancel()
+	merged, err := peer.WaitForMerge(waitCtx, inputs[0].offsets, offsets.Through)
+	if err == nil && (merged.After != offsets.After || s.options.ChooseMergePeer(merged) == nil) {
+		err = errNotAligned
+	}
+	if err == nil {
+		err = s.changed.WaitUntil(waitCtx, func() bool { return s.Status().Through >= merged.Through })
+	}
+	if err == nil {
+		err = s.receiveMerge(ctx, peer, merged)
+	}
+	if err != nil {
+		s.manager.metrics.failedPeerMerges.Inc()
+		s.env.Logger.Debug("merging locally instead of on the peer", "directory", s.directory, "error", err)
+		return false, merged
+	}
+	s.manager.metrics.peerMerges.Inc()
+	return true, merged
+}
+
+// pinMergeInputs pins the entries that hold exactly offsets, if they are several and intact.
+func (s *Store) pinMergeInputs(offsets Range) ([]*entry, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	inputs := s.chain[s.findEntryLocked(offsets.After):]
+	inputs = inputs[:max(slices.IndexFunc(inputs, func(e *entry) bool { return e.offsets.Through == offsets.Through })+1, 0)]
+	if len(inputs) < 2 || getOffsets(inputs) != offsets || offsets.After < s.start || slices.ContainsFunc(s.status.Corrupt, offsets.Overlaps) {
+		return nil, errNotAligned
+	}
+	pinLocked(inputs)
+	return inputs, nil
+}
+
+// receiveMerge replaces the segments in offsets with the one of peer. Like any copy
+// it must cover the floor, and holds the watermark back while it is in flight (I7).
+func (s *Store) receiveMerge(ctx context.Context, peer MergePeer, offsets Range) error {
+	inputs, err := s.pinMergeInputs(offsets)
+	if err != nil {
+		return err
+	}
+	defer s.unpin(inputs)
+	transferCtx, cancel := context.WithTimeout(ctx, s.manager.config.MaxMergeDelay)
+	defer cancel()
+	// The floor rises only to the stamp of the tombstone set, so it rarely passes this minimum.
+	stream, err := peer.Open(transferCtx, offsets, s.manager.tombstones.View().Stamp().Max(s.Floor()))
+	if err != nil {
+		return err
+	}
+	d, err := s.receiveDraft(transferCtx, stream, func(received Range) error {
+		if received != offsets {
+			return errNotAligned
+		}
+		return nil
+	})
+	_ = stream.Close() // The content is verified, whatever the end of the stream says.
+	if err != nil {
+		return err
+	}
+	defer s.finishDraft(d)
+	if checkRowCounts(d, inputs) != nil {
+		// The peer may have applied erasures that the inputs still wait for.
+		view, err := s.waitForStamp(transferCtx, d.file.Header().Stamp)
+		if err == nil {
+			err = s.sweep(ctx, inputs, view)
+		}
+		if err := errors.Join(err, checkRowCounts(d, inputs)); err != nil {
+			return err
+		}
+	}
+	return s.commitDrafts(ctx, []*draft{d}, func() bool { return areLive(inputs) })
+}
+
+// checkRowCounts fails if d has fewer rows of a signal than inputs.
+func checkRowCounts(d *draft, inputs []*entry) error {
+	for index, summary := range d.file.Header().Signals {
+		var expected uint64
+		for _, e := range inputs {
+			expected += e.file.Header().Signals[index].RowCount
+		}
+		if summary.RowCount < expected {
+			return fmt.Errorf("the merged segment of the peer has %d rows of signal %d, expected at least %d", summary.RowCount, index+1, expected)
+		}
+	}
+	return nil
+}
