@@ -58,6 +58,15 @@ type Erasure struct {
 	// Blockers holds the most urgent of the BlockerCount consumers that have not acknowledged.
 	Blockers     []Blocker `json:"blockers"`
 	BlockerCount int       `json:"blocker_count"`
+	// Progress has an entry for each kind of consumer while the erasure is blocked.
+	// It is nil in an answer with several statuses.
+	Progress map[string]ConsumerProgress `json:"progress,omitempty"`
+}
+
+// ConsumerProgress counts the consumers of one kind.
+type ConsumerProgress struct {
+	AcknowledgedCount int `json:"acknowledged_count"`
+	ConsumerCount     int `json:"consumer_count"`
 }
 
 // Blocker is a consumer that has not acknowledged an erasure.
@@ -141,6 +150,11 @@ func (c *Client) GetErasure(ctx context.Context, id string) (*Erasure, error) {
 // WaitForErasure polls until the erasure with id is completed, through transient
 // errors. If ctx ends first, it returns the last status, if any, with the error.
 func (c *Client) WaitForErasure(ctx context.Context, id string) (*Erasure, error) {
+	return c.WatchErasure(ctx, id, func(*Erasure) {})
+}
+
+// WatchErasure is WaitForErasure that passes each blocked status to onBlocked.
+func (c *Client) WatchErasure(ctx context.Context, id string, onBlocked func(*Erasure)) (*Erasure, error) {
 	var last *Erasure
 	for {
 		erasure, err := c.GetErasure(ctx, id)
@@ -148,6 +162,7 @@ func (c *Client) WaitForErasure(ctx context.Context, id string) (*Erasure, error
 			if last = erasure; erasure.State == ErasureCompleted {
 				return erasure, nil
 			}
+			onBlocked(erasure)
 		} else if !IsTransient(err) {
 			return last, err
 		}

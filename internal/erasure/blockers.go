@@ -141,6 +141,21 @@ func (v *survey) listDiagnoses(required watermark.Stamp) []diagnosis {
 	return diagnoses
 }
 
+// countAcknowledgements counts, for each kind, the consumers and those that cover required.
+func (v *survey) countAcknowledgements(required watermark.Stamp) map[string]client.ConsumerProgress {
+	countsByKind := map[string]client.ConsumerProgress{}
+	for index := range v.consumers {
+		consumer := &v.consumers[index]
+		counts := countsByKind[string(consumer.Kind)]
+		counts.ConsumerCount++
+		if consumer.watermark.Covers(required) {
+			counts.AcknowledgedCount++
+		}
+		countsByKind[string(consumer.Kind)] = counts
+	}
+	return countsByKind
+}
+
 // describeBlockage lists at most limit of the consumers that do not cover required, the most urgent first.
 func (v *survey) describeBlockage(required watermark.Stamp, limit int) blockage {
 	diagnoses := v.listDiagnoses(required)

@@ -179,7 +179,7 @@ func (c *Client) expandStatuses(statuses *statusList) []client.Erasure {
 		}
 		shared := statuses.Blockages[item.BlockageIndex]
 		erasure.State, erasure.Reason, erasure.NeedsOperator = client.ErasureBlocked, shared.Reason, shared.NeedsOperator
-		erasure.Blockers, erasure.BlockerCount = shared.Blockers, shared.BlockerCount
+		erasure.Blockers, erasure.BlockerCount, erasure.Progress = shared.Blockers, shared.BlockerCount, shared.Progress
 	}
 	return erasures
 }

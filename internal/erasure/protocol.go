@@ -105,6 +105,8 @@ type blockage struct {
 	NeedsOperator bool             `json:"needs_operator"`
 	Blockers      []client.Blocker `json:"blockers"`
 	BlockerCount  int              `json:"blocker_count"`
+	// Progress is set only in a statusList with one entry.
+	Progress map[string]client.ConsumerProgress `json:"progress,omitempty"`
 }
 
 type listRequest struct {

@@ -59,6 +59,9 @@ func (s *Service) describeErasures(reader control.Reader, erasures []erasureReco
 				blockageIndexes[key] = len(list.Blockages)
 				list.Blockages = append(list.Blockages, progress.describeBlockage(required, blockerLimit))
 			}
+			if len(erasures) == 1 {
+				list.Blockages[0].Progress = progress.countAcknowledgements(required)
+			}
 			item.BlockageIndex = blockageIndexes[key]
 		}
 		list.Entries[index] = item
