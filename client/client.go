@@ -262,7 +262,7 @@ func readAPIError(response *http.Response) *APIError {
 		// OTLP answers with a google.rpc.Status, whose field 2 is the message.
 		message, _ := findProtobufField(body, 2)
 		apiError.Message = string(message)
-	case json.Unmarshal(body, &envelope) != nil && strings.HasPrefix(contentType, "text/plain"):
+	case json.Unmarshal(body, &envelope) != nil && (contentType == "" || strings.HasPrefix(contentType, "text/plain")):
 		apiError.Message = strings.TrimSpace(string(body))
 	}
 	if apiError.Message == "" {

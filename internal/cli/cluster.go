@@ -12,11 +12,14 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	command := &cobra.Command{Use: "cluster", Short: "Show and change the nodes and partitions", Args: cobra.NoArgs}
+	command := newGroupCommand("cluster", "Show and change the nodes and partitions", "  tombline cluster\n  tombline cluster decommission n4")
 	options := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error { return showCluster(command, options) }
 	command.AddCommand(
-		&cobra.Command{Use: "status", Short: "Show the nodes, the partitions and the erasure progress", Args: cobra.NoArgs, RunE: command.RunE},
+		&cobra.Command{
+			Use: "status", Short: "Show the nodes, the partitions and the erasure progress",
+			Example: "  tombline cluster status --json", Args: cobra.NoArgs, RunE: command.RunE,
+		},
 		newDecommissionCommand(options),
 		newRecoverCommand(options),
 		newAddPartitionsCommand(options),
@@ -103,7 +106,7 @@ func newDecommissionCommand(options *clientOptions) *cobra.Command {
 NODE is an ID, or the name of exactly one node that is not decommissioned. An attestation
 lets erasures complete without that disk, and their receipts cite it. It cannot be revoked.`,
 		Example: "  tombline cluster decommission n4\n  tombline cluster decommission 3f2a9c0d51e7b684 --disk-destroyed --attested-by 'A. Berg, OPS-112'",
-		Args:    cobra.ExactArgs(1),
+		Args:    requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			apiClient, err := options.newClient()
 			if err != nil {
@@ -124,6 +127,7 @@ lets erasures complete without that disk, and their receipts cite it. It cannot 
 			return printResult(command, options, node, fmt.Sprintf("Node %s (%s) is %s.", node.Name, node.ID, node.State))
 		},
 	}
+	command.ValidArgsFunction = options.completeFromCluster(listNodeNames)
 	command.Flags().BoolVar(&request.DiskDestroyed, "disk-destroyed", false, "attest that the data directory of the node no longer exists anywhere")
 	command.Flags().StringVar(&request.AttestedBy, "attested-by", "", "who makes the attestation")
 	return command
@@ -151,9 +155,10 @@ func resolveNodeID(cluster *client.Cluster, nameOrID string) (string, error) {
 
 func newRecoverCommand(options *clientOptions) *cobra.Command {
 	return &cobra.Command{
-		Use:   "recover PARTITION",
-		Short: "Re-form a partition from its survivors after attested losses; this may lose data",
-		Args:  cobra.ExactArgs(1),
+		Use:     "recover PARTITION",
+		Short:   "Re-form a partition from its survivors after attested losses; this may lose data",
+		Example: `  tombline cluster recover 3`,
+		Args:    requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			id, err := strconv.ParseUint(arguments[0], 10, 32)
 			if err != nil {
@@ -175,9 +180,10 @@ func newRecoverCommand(options *clientOptions) *cobra.Command {
 func newAddPartitionsCommand(options *clientOptions) *cobra.Command {
 	var request client.PartitionCount
 	command := &cobra.Command{
-		Use:   "add-partitions --count TOTAL",
-		Short: "Add partitions online until there are TOTAL",
-		Args:  cobra.NoArgs,
+		Use:     "add-partitions --count TOTAL",
+		Short:   "Add partitions online until there are TOTAL",
+		Example: `  tombline cluster add-partitions --count 24`,
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if request.Count < 1 {
 				return newUsageError("--count is required: the new total number of partitions")

@@ -79,7 +79,7 @@ func runDevCluster(command *cobra.Command, options dev.Options, runsDemo bool) (
 			return fmt.Errorf("demo: %w", err)
 		}
 	}
-	fmt.Fprintf(output, "\nThe cluster is running at %s. Press Ctrl-C to stop it.\n", cluster.Nodes[0].HTTPURL)
+	fmt.Fprintf(output, "\nThe cluster is running at %s; open that address in a browser for the console.\nPress Ctrl-C to stop it.\n", cluster.Nodes[0].HTTPURL)
 	for {
 		select {
 		case <-ctx.Done():

@@ -35,7 +35,8 @@ Running the same file twice files nothing twice. The exit code is 1 if a row was
 		Example: `  tombline erase user.id=r-1 device.id=d-9 --reference CASE-1042 --wait
   tombline erase --file requests.csv --dry-run
   tombline erase --file requests.csv --column "Rider=user.id" --wait --results results.csv`,
-		Args: cobra.ArbitraryArgs,
+		Args:              refuseMistypedSubcommand,
+		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	options := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -59,7 +60,7 @@ Running the same file twice files nothing twice. The exit code is 1 if a row was
 	flagSet.StringVar(&flags.idempotencyKey, "idempotency-key", "", "a repeated command with this key returns the first erasure")
 	flagSet.BoolVar(&flags.allowNewKey, "allow-new-key", false, "make an unknown key a subject key, permanently")
 	flagSet.BoolVar(&flags.wait, "wait", false, "return when the erasures are completed")
-	flagSet.DurationVar(&flags.timeout, "timeout", 0, "stop waiting after this time (default: no limit)")
+	flagSet.Var((*durationFlag)(&flags.timeout), "timeout", "stop waiting after this time (default: no limit)")
 	flagSet.BoolVar(&flags.dryRun, "dry-run", false, "count the matching records and erase nothing; needs the scope query")
 	flagSet.StringVar(&flags.file, "file", "", `CSV or JSON Lines file with one erasure a row, or "-" for standard input`)
 	flagSet.StringVar(&flags.resultsFile, "results", "", "write the result of each row to this CSV file instead of a table")
@@ -82,14 +83,14 @@ func eraseSubjects(command *cobra.Command, apiClient *client.Client, options *cl
 		}
 		request.Subjects = append(request.Subjects, client.Subject{Key: key, Value: value})
 	}
+	rules, err := apiClient.GetRules(ctx)
+	if err != nil {
+		return err
+	}
+	if err := checkSubjectKeys(listKeySpellings(rules.Rules), request); err != nil {
+		return newUsageError("%w", err)
+	}
 	if flags.dryRun {
-		rules, err := apiClient.GetRules(ctx)
-		if err != nil {
-			return err
-		}
-		if err := checkSubjectKeys(listKeySpellings(rules.Rules), request); err != nil {
-			return newUsageError("%w", err)
-		}
 		matchCount, err := countMatches(ctx, apiClient, request.Subjects)
 		if err != nil {
 			return err
@@ -115,7 +116,7 @@ func showErasure(command *cobra.Command, apiClient *client.Client, options *clie
 		ctx, cancel := withOptionalTimeout(command.Context(), flags.timeout)
 		defer cancel()
 		var latest *client.Erasure
-		if latest, waitError = apiClient.WaitForErasure(ctx, erasure.ID); latest != nil {
+		if latest, waitError = waitWithProgress(ctx, apiClient, erasure.ID, command.ErrOrStderr()); latest != nil {
 			erasure = latest
 		}
 	}
@@ -123,6 +124,24 @@ func showErasure(command *cobra.Command, apiClient *client.Client, options *clie
 		return errors.Join(printJSON(command.OutOrStdout(), erasure), waitError)
 	}
 	return errors.Join(printErasure(command.OutOrStdout(), erasure), waitError)
+}
+
+// waitWithProgress is WaitForErasure with a progress bar, and a line whenever an operator is needed for a new reason.
+func waitWithProgress(ctx context.Context, apiClient *client.Client, id string, output io.Writer) (*client.Erasure, error) {
+	bar, reportedReason := newProgressBar(output, "Consumers acknowledged"), ""
+	defer bar.finish()
+	return apiClient.WatchErasure(ctx, id, func(erasure *client.Erasure) {
+		if erasure.NeedsOperator && erasure.Reason != reportedReason {
+			reportedReason = erasure.Reason
+			bar.finish()
+			fmt.Fprintf(output, "An operator is needed: %s. Run \"tombline erase status %s\" for the remedy.\n", erasure.Reason, id)
+		}
+		var consumerCount int
+		for _, progress := range erasure.Progress {
+			consumerCount += progress.ConsumerCount
+		}
+		bar.update(int64(consumerCount-erasure.BlockerCount), int64(consumerCount))
+	})
 }
 
 func withOptionalTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
@@ -176,7 +195,10 @@ func newEraseStatusCommand(options *clientOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status ID",
 		Short: "Show the state of an erasure and what blocks it",
-		Args:  cobra.ExactArgs(1),
+		Example: `  tombline erase status er-17-3fa9c1d2 --wait --timeout 5m
+  tombline erase status er-17-3fa9c1d2 --drops`,
+		ValidArgsFunction: options.completeFromCluster(listErasureIDs),
+		Args:              requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			apiClient, err := options.newClient()
 			if err != nil {
@@ -193,7 +215,7 @@ func newEraseStatusCommand(options *clientOptions) *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&flags.wait, "wait", false, "return when the erasure is completed")
-	command.Flags().DurationVar(&flags.timeout, "timeout", 0, "stop waiting after this time (default: no limit)")
+	command.Flags().Var((*durationFlag)(&flags.timeout), "timeout", "stop waiting after this time (default: no limit)")
 	command.Flags().BoolVar(&showsDrops, "drops", false, "show how many later arrivals the erasure has dropped instead")
 	command.MarkFlagsMutuallyExclusive("drops", "wait")
 	return command
@@ -217,7 +239,9 @@ func newEraseListCommand(options *clientOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "list",
 		Short: "List erasures, newest first",
-		Args:  cobra.NoArgs,
+		Example: `  tombline erase list --state blocked
+  tombline erase list --reference CASE-1042 --json`,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if limit < 1 {
 				return newUsageError("--limit is %d, expected at least 1", limit)
@@ -251,6 +275,7 @@ func newEraseListCommand(options *clientOptions) *cobra.Command {
 	command.Flags().StringVar(&filter.State, "state", "", "list only blocked or completed erasures")
 	command.Flags().StringVar(&filter.Reference, "reference", "", "list only erasures with this reference")
 	command.Flags().StringVar(&filter.Cursor, "cursor", "", "continue an earlier list")
+	completeFlag(command, "state", client.ErasureBlocked, client.ErasureCompleted)
 	command.Flags().IntVar(&limit, "limit", 50, "number of erasures to list")
 	return command
 }

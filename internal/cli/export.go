@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,7 +36,7 @@ fetched. The cluster keeps the export for 24 hours, or until it is deleted.
   duckdb -c "SELECT name, count(*) FROM 'payments/*.parquet' GROUP BY 1"
   tombline export --signal logs --format otlp_json --no-wait
   tombline export download ID --output logs`,
-		Args: cobra.ArbitraryArgs,
+		Args: refuseMistypedSubcommand,
 	}
 	options, selection := addClientFlags(command), addSelectionFlags(command)
 	flags := command.Flags()
@@ -44,6 +45,7 @@ fetched. The cluster keeps the export for 24 hours, or until it is deleted.
 	flags.IntVar(&request.RowsPerPart, "rows-per-part", 0, "intended size of a part (default 125000)")
 	flags.StringVarP(&outputDirectory, "output", "o", "", outputFlagUsage)
 	flags.BoolVar(&noWait, "no-wait", false, "start the export, print its status and download nothing")
+	completeFlag(command, "format", client.FormatParquet, client.FormatOTLPJSON)
 	command.MarkFlagsMutuallyExclusive("output", "no-wait")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if request.Selection, err = selection.parse(arguments); err != nil {
@@ -64,14 +66,14 @@ fetched. The cluster keeps the export for 24 hours, or until it is deleted.
 		return downloadExport(command, options, apiClient, export.ID, outputDirectory)
 	}
 
-	download := newExportSubcommand(options, "download ID", "Download an export, or bring an earlier download up to date", 1,
+	download := newExportSubcommand(options, "download ID", "Download an export, or bring an earlier download up to date", "download 01a2f17a7bbd283cfbb37d5ec057 --output logs",
 		func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 			return downloadExport(command, options, apiClient, arguments[0], outputDirectory)
 		})
 	download.Flags().StringVarP(&outputDirectory, "output", "o", "", outputFlagUsage)
 	command.AddCommand(
 		download,
-		newExportSubcommand(options, "status ID", "Show the state and the parts of an export", 1,
+		newExportSubcommand(options, "status ID", "Show the state and the parts of an export", "status 01a2f17a7bbd283cfbb37d5ec057 --json",
 			func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 				export, err := apiClient.GetExport(command.Context(), arguments[0])
 				if err != nil {
@@ -79,7 +81,7 @@ fetched. The cluster keeps the export for 24 hours, or until it is deleted.
 				}
 				return printExport(command.OutOrStdout(), options, export)
 			}),
-		newExportSubcommand(options, "delete ID", "Destroy the files of an export in the cluster", 1,
+		newExportSubcommand(options, "delete ID", "Destroy the files of an export in the cluster", "delete 01a2f17a7bbd283cfbb37d5ec057",
 			func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 				export, err := apiClient.DeleteExport(command.Context(), arguments[0])
 				if err != nil {
@@ -87,7 +89,7 @@ fetched. The cluster keeps the export for 24 hours, or until it is deleted.
 				}
 				return printExport(command.OutOrStdout(), options, export)
 			}),
-		newExportSubcommand(options, "list", "List the exports, newest first", 0,
+		newExportSubcommand(options, "list", "List the exports, newest first", "list",
 			func(command *cobra.Command, apiClient *client.Client, _ []string) error {
 				return listExports(command, options, apiClient)
 			}),
@@ -95,9 +97,9 @@ fetched. The cluster keeps the export for 24 hours, or until it is deleted.
 	return command
 }
 
-func newExportSubcommand(options *clientOptions, use, short string, argumentCount int, run func(*cobra.Command, *client.Client, []string) error) *cobra.Command {
-	return &cobra.Command{
-		Use: use, Short: short, Args: cobra.ExactArgs(argumentCount),
+func newExportSubcommand(options *clientOptions, use, short, example string, run func(*cobra.Command, *client.Client, []string) error) *cobra.Command {
+	command := &cobra.Command{
+		Use: use, Short: short, Example: "  tombline export " + example, Args: requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			apiClient, err := options.newClient()
 			if err != nil {
@@ -106,6 +108,10 @@ func newExportSubcommand(options *clientOptions, use, short string, argumentCoun
 			return run(command, apiClient, arguments)
 		},
 	}
+	if strings.HasSuffix(use, " ID") {
+		command.ValidArgsFunction = options.completeFromCluster(listExportIDs)
+	}
+	return command
 }
 
 func downloadExport(command *cobra.Command, options *clientOptions, apiClient *client.Client, id, directory string) error {

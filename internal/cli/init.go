@@ -19,8 +19,9 @@ import (
 func newInitCommand() *cobra.Command {
 	var directory string
 	command := &cobra.Command{
-		Use:   "init",
-		Short: "Create the secret, the CA certificate and the first token of a cluster",
+		Use:     "init",
+		Short:   "Create the secret, the CA certificate and the first token of a cluster",
+		Example: `  tombline init --dir credentials`,
 		Long: `Create three files in --dir:
 
   cluster.secret  gives full access: copy it to every node, for --secret-file, and back it up

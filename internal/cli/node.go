@@ -73,6 +73,7 @@ takes writes once it has 3 collectors and 2 storage nodes. Clients need TLS and 
 	flags.IntVar(&extra.expectedNodeCount, "expected-nodes", 0, "number of nodes that a new cluster waits for before it places partitions")
 	flags.StringVar(&extra.logPath, "log-file", "", "file to append the log to (default: standard error)")
 	flags.BoolVar(&options.Dev, "dev", false, "serve clients without TLS and tokens; only on loopback addresses")
+	completeFlag(command, "roles", cluster.AllRoles...)
 	command.MarkFlagsRequiredTogether("tls-cert-file", "tls-key-file")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	cobra.CheckErr(command.MarkFlagRequired("secret-file"))

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -98,31 +97,6 @@ func formatRelativeTime(instant, now time.Time) string {
 		return "in " + text
 	}
 	return text + " ago"
-}
-
-// parseTime accepts RFC 3339, a date (midnight UTC), "now", or a time before
-// now such as "15m", "-2h" or "7d". It returns the zero time for "".
-func parseTime(text string, now time.Time) (time.Time, error) {
-	switch text {
-	case "":
-		return time.Time{}, nil
-	case "now":
-		return now, nil
-	}
-	for _, layout := range []string{time.RFC3339Nano, time.DateOnly} {
-		if instant, err := time.Parse(layout, text); err == nil {
-			return instant, nil
-		}
-	}
-	age := strings.TrimPrefix(text, "-")
-	if days, hasDaySuffix := strings.CutSuffix(age, "d"); hasDaySuffix {
-		if dayCount, err := strconv.ParseUint(days, 10, 16); err == nil {
-			return now.Add(-time.Duration(dayCount) * 24 * time.Hour), nil
-		}
-	} else if duration, err := time.ParseDuration(age); err == nil {
-		return now.Add(-duration), nil
-	}
-	return time.Time{}, newUsageError("time %q is invalid: expected RFC 3339, a date, \"now\", or an age such as 15m or 7d", text)
 }
 
 const (

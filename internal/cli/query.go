@@ -58,7 +58,7 @@ func newQueryCommand() *cobra.Command {
 	flags.BoolVar(&options.allowPartial, "allow-partial", false, "answer without the partitions that cannot be read")
 	flags.BoolVar(&options.count, "count", false, "count the records")
 	flags.StringSliceVar(&options.groupBy, "group-by", nil, "count by these keys")
-	flags.DurationVar(&options.step, "step", 0, "count by time buckets of this width")
+	flags.Var((*durationFlag)(&options.step), "step", "count by time buckets of this width")
 	flags.StringVar(&options.traceID, "trace", "", "show the trace with this ID; with --json, as OTLP JSON")
 	for _, countFlag := range []string{"count", "group-by", "step"} {
 		command.MarkFlagsMutuallyExclusive(countFlag, "trace", "all", "limit")

@@ -14,17 +14,15 @@ import (
 	"github.com/torvik/tombline/client"
 )
 
-func newReceiptCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "receipt",
-		Short: "Fetch and verify the signed receipts of erasures",
-		Example: `  tombline receipt key > receipt-key.json
+const receiptExample = `  tombline receipt key > receipt-key.json
   tombline receipt get er-17-3fa9c1d2 > receipt.json
-  tombline receipt verify receipt.json --key-file receipt-key.json`,
-	}
+  tombline receipt verify receipt.json --key-file receipt-key.json`
+
+func newReceiptCommand() *cobra.Command {
+	command := newGroupCommand("receipt", "Fetch and verify the signed receipts of erasures", receiptExample)
 	options := addClientFlags(command)
-	newFetchCommand := func(use, description string, argumentCount int, fetch func(*cobra.Command, *client.Client, []string) (any, error)) *cobra.Command {
-		return &cobra.Command{Use: use, Short: description, Args: cobra.ExactArgs(argumentCount), RunE: func(command *cobra.Command, arguments []string) error {
+	newFetchCommand := func(use, description string, fetch func(*cobra.Command, *client.Client, []string) (any, error)) *cobra.Command {
+		return &cobra.Command{Use: use, Short: description, Example: receiptExample, Args: requireArguments, RunE: func(command *cobra.Command, arguments []string) error {
 			apiClient, err := options.newClient()
 			if err != nil {
 				return err
@@ -36,11 +34,13 @@ func newReceiptCommand() *cobra.Command {
 			return printJSON(command.OutOrStdout(), document)
 		}}
 	}
+	get := newFetchCommand("get ID", "Print the receipt of a completed erasure as JSON", func(command *cobra.Command, apiClient *client.Client, arguments []string) (any, error) {
+		return apiClient.GetReceipt(command.Context(), arguments[0])
+	})
+	get.ValidArgsFunction = options.completeFromCluster(listErasureIDs)
 	command.AddCommand(
-		newFetchCommand("get ID", "Print the receipt of a completed erasure as JSON", 1, func(command *cobra.Command, apiClient *client.Client, arguments []string) (any, error) {
-			return apiClient.GetReceipt(command.Context(), arguments[0])
-		}),
-		newFetchCommand("key", "Print the public key that verifies the receipts of the cluster", 0, func(command *cobra.Command, apiClient *client.Client, _ []string) (any, error) {
+		get,
+		newFetchCommand("key", "Print the public key that verifies the receipts of the cluster", func(command *cobra.Command, apiClient *client.Client, _ []string) (any, error) {
 			return apiClient.GetReceiptKey(command.Context())
 		}),
 		newReceiptVerifyCommand(options),
@@ -57,7 +57,8 @@ func newReceiptVerifyCommand(options *clientOptions) *cobra.Command {
 
 KEY_FILE is the output of "tombline receipt key". Anyone can sign a receipt with a key of their own,
 so take the key from the cluster and not from whoever hands over the receipt.`,
-		Args: cobra.ExactArgs(1),
+		Example: receiptExample,
+		Args:    requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if keyFile == "" {
 				return newUsageError(`--key-file is missing: save the output of "tombline receipt key" and pass that file`)

@@ -15,11 +15,11 @@ import (
 	"net/url"
 	"os"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/buildinfo"
 )
 
 // The exit codes.
@@ -47,23 +47,25 @@ func NewRootCommand() *cobra.Command {
 
 Exit codes: 0 success, 1 failure or negative result, 2 invalid usage or request,
 3 cluster unavailable or timeout, 4 not authorized, 5 not found, 130 interrupted.`,
-		Version:       getVersion(),
+		Example: `  tombline dev --dir data --demo
+  tombline query service.name=payments status=error --since 15m
+  tombline erase user.id=r-1 --reference CASE-1042 --wait
+  source <(tombline completion bash)`,
+		Version:       buildinfo.GetVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(
-		newInitCommand(),
-		newTokenCommand(),
-		newEraseCommand(),
-		newReceiptCommand(),
-		newQueryCommand(),
-		newExportCommand(),
-		newDevCommand(),
-		newNodeCommand(),
-		newInspectCommand(),
-		newClusterCommand(),
-		newVersionCommand(),
-	)
+	addGroup := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, command := range commands {
+			command.GroupID = title
+			root.AddCommand(command)
+		}
+	}
+	addGroup("Data", newQueryCommand(), newExportCommand(), newEraseCommand(), newReceiptCommand())
+	addGroup("Operation", newDevCommand(), newInitCommand(), newNodeCommand(), newClusterCommand(), newTokenCommand(), newInspectCommand())
+	root.AddCommand(newVersionCommand())
+	root.SetVersionTemplate("tombline {{.Version}}\n")
 	return root
 }
 
@@ -84,6 +86,9 @@ func Run(ctx context.Context, root *cobra.Command, arguments []string, stdout, s
 	}
 	if message := err.Error(); message != "" {
 		fmt.Fprintf(stderr, "Error: %s\n", message)
+	}
+	if remedy := suggestRemedy(err); remedy != "" {
+		fmt.Fprintln(stderr, remedy)
 	}
 	return getExitCode(err)
 }
@@ -185,21 +190,21 @@ func (o *clientOptions) newClient() (*client.Client, error) {
 }
 
 func newVersionCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "version",
-		Short: "Print the version",
-		Args:  cobra.NoArgs,
+	var printsJSON bool
+	command := &cobra.Command{
+		Use:     "version",
+		Short:   "Print the version",
+		Example: "  tombline version --json",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintf(command.OutOrStdout(), "tombline %s %s %s/%s\n", getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			platform := runtime.GOOS + "/" + runtime.GOARCH
+			if printsJSON {
+				return printJSON(command.OutOrStdout(), map[string]string{"version": buildinfo.GetVersion(), "go_version": runtime.Version(), "platform": platform})
+			}
+			_, err := fmt.Fprintf(command.OutOrStdout(), "tombline %s %s %s\n", buildinfo.GetVersion(), runtime.Version(), platform)
 			return err
 		},
 	}
-}
-
-// getVersion returns the module version that the Go toolchain derived from the repository.
-func getVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
+	command.Flags().BoolVar(&printsJSON, "json", false, "print JSON")
+	return command
 }

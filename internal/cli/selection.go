@@ -56,10 +56,9 @@ func addSelectionFlags(command *cobra.Command) *selectionOptions {
 	options := &selectionOptions{}
 	flags := command.Flags()
 	flags.StringVarP(&options.signal, "signal", "s", "traces", "traces, logs or metrics")
-	flags.StringVar(&options.since, "since", "", "earliest event time: an age such as 15m or 7d, a date, or RFC 3339 (default unbounded)")
+	flags.StringVar(&options.since, "since", "", "earliest event time: an age such as 15m or 7d, a UTC date and time, or RFC 3339 (default unbounded)")
 	flags.StringVar(&options.until, "until", "", "end of the event times, exclusive, in the forms of --since (default unbounded)")
-	// The flag exists, which is the only error.
-	_ = command.RegisterFlagCompletionFunc("signal", cobra.FixedCompletions(signalNames, cobra.ShellCompDirectiveNoFileComp))
+	completeFlag(command, "signal", signalNames...)
 	command.ValidArgsFunction = cobra.NoFileCompletions
 	return options
 }

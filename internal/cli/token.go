@@ -19,7 +19,8 @@ import (
 const tokensPath = "/api/v1/tokens"
 
 func newTokenCommand() *cobra.Command {
-	command := &cobra.Command{Use: "token", Short: "Create, list and revoke bearer tokens"}
+	command := newGroupCommand("token", "Create, list and revoke bearer tokens", `  tombline token create --name privacy-office --scopes erase,query --lifetime 90d
+  tombline token list`)
 	options := addClientFlags(command)
 	command.AddCommand(newTokenCreateCommand(options), newTokenListCommand(options), newTokenRevokeCommand(options))
 	return command
@@ -70,9 +71,12 @@ With --secret-file it is signed locally instead: that needs no running node, and
 	}
 	command.Flags().StringVar(&flags.name, "name", "", "name of the holder, as the audit log shows it")
 	command.Flags().StringSliceVar(&flags.scopes, "scopes", nil, "one or more of "+token.FormatScopes(api.AllScopes))
-	command.Flags().DurationVar(&flags.lifetime, "lifetime", 0, "time until the token expires, such as 720h (default: unlimited)")
+	command.Flags().Var((*durationFlag)(&flags.lifetime), "lifetime", "time until the token expires, such as 90d (default: unlimited)")
 	command.Flags().StringVar(&flags.secretFile, "secret-file", "", "sign locally with this cluster secret")
 	command.Flags().StringVarP(&flags.outputFile, "output", "o", "", "write the token to this new file, with mode 0600, instead of printing it")
+	completeFlag(command, "scopes", api.AllScopes...)
+	cobra.CheckErr(command.MarkFlagRequired("name"))
+	cobra.CheckErr(command.MarkFlagRequired("scopes"))
 	return command
 }
 
@@ -118,9 +122,10 @@ func writeTokenFile(path string, create func() (string, error)) error {
 
 func newTokenListCommand(options *clientOptions) *cobra.Command {
 	return &cobra.Command{
-		Use:   "list",
-		Short: "List the tokens that the cluster created or revoked",
-		Args:  cobra.NoArgs,
+		Use:     "list",
+		Short:   "List the tokens that the cluster created or revoked",
+		Example: `  tombline token list --json`,
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			apiClient, err := options.newClient()
 			if err != nil {
@@ -150,7 +155,9 @@ func newTokenRevokeCommand(options *clientOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "revoke ID|FILE",
 		Short: "Revoke a token, given its ID or a file that holds it",
-		Args:  cobra.ExactArgs(1),
+		Example: `  tombline token revoke gateway.token
+  tombline token revoke 5f1c09e2a7b3d846`,
+		Args: requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			id, err := findTokenID(arguments[0])
 			if err != nil {
