@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/api"
 	"github.com/torvik/tombline/internal/api/clusterapi"
 	"github.com/torvik/tombline/internal/api/compat"
+	"github.com/torvik/tombline/internal/api/console"
 	"github.com/torvik/tombline/internal/api/erasureapi"
 	"github.com/torvik/tombline/internal/api/exportapi"
 	"github.com/torvik/tombline/internal/api/jaeger"
@@ -53,6 +54,7 @@ func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
 		return nil
 	})
 	mux.Handle("GET /debug/pprof/{profile}", api.ScopeAdmin, serveProfile)
+	console.Register(mux)
 	ingestService.Register(mux)
 	authorizer.Register(mux)
 	auditClient := audit.NewClient(n.controlClient)

@@ -25,7 +25,7 @@ import (
 )
 
 // publicRoutes lists every route that may be served without a token.
-var publicRoutes = []string{"GET /healthz", "GET /readyz", "GET /metrics", "GET /api/v1/receipt-key"}
+var publicRoutes = []string{"GET /healthz", "GET /readyz", "GET /metrics", "GET /api/v1/receipt-key", "GET /{$}", "GET /console/{file...}"}
 
 // startSecuredNode runs a node that joins the controllers a, b and c, until t ends.
 func startSecuredNode(t *testing.T, network *simnet.Network, name string, roles []cluster.Role, secret security.Secret) *node {

@@ -1,0 +1,85 @@
+// Calls of the native API. The token is the only value that the console stores,
+// and sessionStorage ends with the tab.
+import { createElement as h, createNotice, replaceContent } from "./dom.js";
+
+const tokenStorageKey = "tombline.token";
+const requestTimeoutMilliseconds = 60_000;
+
+export const hasToken = () => sessionStorage.getItem(tokenStorageKey) !== null;
+export const setToken = (token) => sessionStorage.setItem(tokenStorageKey, token);
+export const clearToken = () => sessionStorage.removeItem(tokenStorageKey);
+
+// status is 0 if no answer arrived.
+class APIError extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+// A double would round a 64-bit ID to that of another person, so it keeps its digits as a string.
+function preserveLongInteger(key, value, context) {
+  return typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(context?.source) ? context.source : value;
+}
+
+// Page holds the lifetime of one view. When it closes, its requests and polls end.
+export class Page {
+  #controller = new AbortController();
+  #onUnauthenticated;
+  errors = h("div", { role: "alert" });
+
+  constructor(onUnauthenticated) {
+    this.#onUnauthenticated = onUnauthenticated;
+  }
+
+  close() {
+    this.#controller.abort();
+  }
+
+  // Returns the body of a successful answer as a Blob. path starts with "/api/".
+  async requestBlob(method, path, body, headers = {}) {
+    if (hasToken()) headers = { ...headers, Authorization: `Bearer ${sessionStorage.getItem(tokenStorageKey)}` };
+    if (body) headers = { ...headers, "Content-Type": "application/json" };
+    // A download may take any time.
+    const timeouts = path.includes("/parts/") ? [] : [AbortSignal.timeout(requestTimeoutMilliseconds)];
+    let response, blob;
+    try {
+      response = await fetch(`..${path}`, { method, headers, body: body && JSON.stringify(body), signal: AbortSignal.any([this.#controller.signal, ...timeouts]) });
+      blob = await response.blob();
+    } catch {
+      throw new APIError(0, "The connection to the node failed or timed out.");
+    }
+    if (response.ok) return blob;
+    const message = await blob.text().then((text) => JSON.parse(text).error.message).catch(() => `HTTP status ${response.status}`);
+    if (response.status === 401) this.#onUnauthenticated(message);
+    throw new APIError(response.status, message);
+  }
+
+  // Returns the decoded answer. path is relative to /api/v1.
+  async requestJSON(method, path, body, headers) {
+    const blob = await this.requestBlob(method, `/api/v1${path}`, body, headers);
+    return JSON.parse(await blob.text(), preserveLongInteger);
+  }
+
+  // Runs action and shows its error, if any, in container. Returns the error.
+  async runAction(action, container = this.errors) {
+    try {
+      await action();
+      replaceContent(container);
+    } catch (error) {
+      const titles = { 0: "No answer", 400: "The request is invalid", 403: "Your token does not allow this", 404: "Not found", 503: "The cluster is unavailable" };
+      replaceContent(container, createNotice("bad", titles[error.status] ?? "The request failed", h("p", error.message)));
+      return error;
+    }
+  }
+
+  // Calls refresh now and then repeatedly, until it returns true or a 4xx answer arrives.
+  async pollUntilDone(intervalMilliseconds, refresh, container = this.errors) {
+    for (let isDone = false; !isDone && !this.#controller.signal.aborted; ) {
+      const error = await this.runAction(async () => { isDone = await refresh(); }, container);
+      if (error?.status >= 400 && error.status < 500) return;
+      do await new Promise((resolve) => setTimeout(resolve, intervalMilliseconds));
+      while (document.hidden && !this.#controller.signal.aborted);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+// The progress, the blockers and the receipt of one erasure.
+import { createButton, createCard, createElement as h, createFacts, createHeading, createNotice, createTable, createTiles, replaceContent, saveFile } from "./dom.js";
+import { createErasureBadge, formatCompletionTime } from "./erasure_list.js";
+import { formatCount, formatQuantity, formatTime } from "./format.js";
+
+const consumerKinds = {
+  log_replica: ["Ingest logs", "Batches as they arrived"],
+  spill: ["Spill", "Data that waits for storage"],
+  storage_replica: ["Storage", "Stored records"],
+  index: ["Indexes", "Lookup entries of the records"],
+  export: ["Exports", "Files prepared for download"],
+  reader: ["Responses", "Queries and downloads in flight"],
+};
+
+const causeDescriptions = {
+  unreachable: "The node is down or cut off",
+  replaced: "The old disk of the node is unaccounted for",
+  quarantined: "The disk of the node was rolled back",
+  disk_full: "The disk is full",
+  io_error: "The disk has I/O errors",
+  corrupt: "Stored data is corrupt",
+  no_leader: "The partition has no leader",
+  recovering: "The node is starting",
+  rule_backfill: "Older data is being scanned under new rules",
+  lagging: "Catching up",
+  scrubbing: "Removing records",
+  in_progress: "Not confirmed yet",
+};
+
+function renderSummary(erasure) {
+  if (erasure.state === "completed") {
+    return createNotice("good", "The records are gone from every copy in the cluster.", h("p", "Records of this person that arrive later are dropped and counted."));
+  }
+  if (erasure.needs_operator) {
+    return createNotice("bad", "An operator must act before this erasure can complete.",
+      h("p", "The records are already hidden from queries and downloads, but a copy may remain on a disk. Send the link to this page to the operations team."));
+  }
+  return createNotice("busy", "The records are hidden and are being removed.", h("p", "Nothing needs to be done. This page updates by itself."));
+}
+
+// progress maps a kind of consumer to its acknowledged_count and consumer_count.
+function renderProgress(progress) {
+  return createCard("Copies", h("ul.consumers", Object.entries(consumerKinds).filter(([kind]) => progress[kind]).map(([kind, [name, description]]) => {
+    const { acknowledged_count: value, consumer_count: max } = progress[kind];
+    return h("li", h("strong", name), h("span", `${formatCount(value)} of ${formatCount(max)} confirmed`),
+      h(value === max ? "progress.good" : "progress", { value, max, "aria-label": name }), h("small.muted", description));
+  })));
+}
+
+// One row stands for the blockers of one node with one cause, which share their action.
+function renderBlockers(erasure) {
+  const groups = Map.groupBy(erasure.blockers, (blocker) => `${blocker.node_id} ${blocker.cause} ${blocker.action}`);
+  const listDistinct = (values) => [...new Set(values)].filter((value) => value !== null).join(", ");
+  const rows = [...groups.values()].map((blockers) => {
+    const { node, node_id: nodeID, cause, action } = blockers[0];
+    const partitions = listDistinct(blockers.map((blocker) => blocker.partition));
+    return [
+      [h("strong", node), h("div.code.muted", nodeID)],
+      [causeDescriptions[cause] ?? cause, h("div.muted", h("code", cause), " since ", h("time", formatTime(Math.min(...blockers.map((blocker) => Date.parse(blocker.since))))))],
+      [listDistinct(blockers.map((blocker) => consumerKinds[blocker.consumer]?.[0] ?? blocker.consumer)), partitions !== "" && h("div.muted", `Partitions: ${partitions}`)],
+      action[0].toUpperCase() + action.slice(1),
+    ];
+  });
+  const omittedCount = erasure.blocker_count - erasure.blockers.length;
+  return createCard("Waiting for", rows.length > 0 ? createTable(["Node", "Cause", "Copies", "Remedy"], rows) : h("p", erasure.reason),
+    omittedCount > 0 && h("p.muted", `${formatQuantity(omittedCount, "less urgent blocker is", "less urgent blockers are")} not shown.`));
+}
+
+// The file is saved as the cluster sent it, because the signature covers its text.
+function renderReceipt({ receipt, signature, algorithm }, blob) {
+  const fileName = `receipt-${receipt.erasure_id}.json`;
+  const createList = (items) => (items.length > 0 ? items.map((item) => h("div", item)) : "None");
+  return h("section.card", { id: "receipt" },
+    h("div.heading", h("h2", "Receipt"), h("div.actions",
+      createButton("button", "Print", () => print()), createButton("button.primary", "Download signed receipt", () => saveFile(fileName, blob)))),
+    receipt.downloaded_exports.length > 0 && createNotice("warning", "Files with this person's records had already been downloaded.",
+      h("p", "An erasure does not reach them. Ask the holders below to delete their copies.")),
+    createFacts([
+      ["Erased", `${formatQuantity(receipt.subject_count, "identifier")}: ${receipt.subject_keys.join(", ")}`],
+      ["Downloaded exports", createList(receipt.downloaded_exports.map((item) => `${item.export_id}, by ${item.caller} at ${formatTime(item.downloaded_at)}`))],
+      ["Disks attested as destroyed", createList(receipt.attested_disks.map((disk) => `${disk.node} (${disk.node_id}), by ${disk.attested_by} at ${formatTime(disk.attested_at)}`))],
+      ["Matching rules", `Version ${receipt.rule_version}`],
+      [`Signature (${algorithm})`, h("span.code", signature)],
+      ["Verify offline", h("code", `tombline receipt verify ${fileName} --key-file receipt-key.json`)],
+    ]));
+}
+
+export function renderErasure(page, id) {
+  const [summary, tiles, details] = [h("div", { role: "status" }), h("div"), h("div.page")];
+  const path = `/erasures/${id}`;
+  let erasure, dropCount;
+
+  function showTiles() {
+    if (!erasure) return;
+    replaceContent(tiles, createTiles([
+      ["Case reference", erasure.reference || "None", `Ledger entry ${formatCount(erasure.sequence)}`],
+      ["State", createErasureBadge(erasure), `Filed ${formatTime(erasure.requested_at)}`],
+      erasure.completed_at ? ["Completed in", formatCompletionTime(erasure), formatTime(erasure.completed_at)] : ["Copies to confirm", formatCount(erasure.blocker_count), "Completion takes every copy"],
+      ["Later arrivals dropped", dropCount === undefined ? "–" : formatCount(dropCount), dropCount === undefined ? "Not available at the moment" : "Retries and replays included"],
+    ]));
+  }
+
+  page.pollUntilDone(1000, async () => {
+    erasure = await page.requestJSON("GET", path);
+    replaceContent(summary, renderSummary(erasure));
+    showTiles();
+    if (erasure.state !== "completed") {
+      replaceContent(details, erasure.progress && renderProgress(erasure.progress), renderBlockers(erasure));
+      return false;
+    }
+    const blob = await page.requestBlob("GET", `/api/v1${path}/receipt`);
+    const signed = JSON.parse(await blob.text());
+    const progress = Object.entries(signed.receipt.consumers).map(([kind, count]) => [kind, { acknowledged_count: count, consumer_count: count }]);
+    replaceContent(details, renderProgress(Object.fromEntries(progress)), renderReceipt(signed, blob));
+    return true;
+  });
+  // The count needs every partition, so its failure must not hide the blockers.
+  page.pollUntilDone(5000, async () => {
+    dropCount = await page.requestJSON("GET", `${path}/drops`).then((drops) => drops.dropped_record_count, () => undefined);
+    showTiles();
+  }, h("div"));
+  return [createHeading(`Erasure ${id}`), page.errors, summary, tiles, details];
+}

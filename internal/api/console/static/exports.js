@@ -1,0 +1,117 @@
+// The list of exports with the form that creates one, and the parts of one export.
+import { confirmAction, createBadge, createButton, createCard, createElement as h, createEmptyState, createField, createForm, createHeading, createNotice, createSelect, createTable, createTiles, replaceContent, saveFile } from "./dom.js";
+import { formatBytes, formatCount, formatQuantity, formatTime } from "./format.js";
+import { convertFormState, createFormState, createSelectionFields, signals } from "./selection.js";
+
+const formats = { parquet: { label: "Parquet", suffix: ".parquet" }, otlp_json: { label: "OTLP JSON", suffix: ".jsonl" } };
+const states = { running: ["busy", "Running"], ready: ["good", "Ready"], failed: ["bad", "Failed"], expired: ["neutral", "Expired"] };
+const pageSize = 50;
+
+const describeContent = (status) => `${Object.fromEntries(signals)[status.signal]}, ${formats[status.format].label}`;
+const getFileName = (status, part) => part.url.split("/").at(-1) + formats[status.format].suffix;
+
+function createProgress(status) {
+  const max = status.estimated_row_count;
+  return status.state === "running" && h("progress", { max, value: max && status.row_count, "aria-label": "Rows written" });
+}
+
+export function renderExportList(page) {
+  const format = createSelect(Object.entries(formats).map(([value, { label }]) => [value, label]), "parquet");
+  const submitButton = h("button.primary", "Create export");
+  const [fields, readState] = createSelectionFields(createFormState(), createField("Format", format), submitButton);
+  const [list, formErrors] = [h("div"), h("div", { role: "alert" })];
+  let limit = pageSize;
+
+  async function createExport() {
+    submitButton.disabled = true;
+    await page.runAction(async () => {
+      const status = await page.requestJSON("POST", "/exports", { ...convertFormState(readState()), format: format.value });
+      location.hash = `#/exports/${status.id}`;
+    }, formErrors);
+    submitButton.disabled = false;
+  }
+
+  async function refresh() {
+    const exports = [];
+    let cursor = "";
+    while (cursor !== null && exports.length < limit) {
+      const answer = await page.requestJSON("GET", `/exports?${new URLSearchParams({ cursor, limit: pageSize })}`);
+      exports.push(...answer.exports);
+      cursor = answer.next_cursor;
+    }
+    const rows = exports.map((status) => [
+      h("a.code", { href: `#/exports/${status.id}` }, status.id), [createBadge(...states[status.state]), createProgress(status)], describeContent(status),
+      h("time", formatTime(status.created_at)), formatCount(status.row_count), formatBytes(status.size_bytes),
+    ]);
+    replaceContent(list, rows.length > 0 ? createTable(["Export", "State", "Content", "Created", ">Rows", ">Size"], rows) : createEmptyState("There are no exports."),
+      h("div.actions", cursor && createButton("button", "Show more", () => { limit += pageSize; page.runAction(refresh); }, { id: "more" })));
+  }
+
+  page.pollUntilDone(2000, refresh);
+  return [
+    createHeading("Exports", "An export stays in the cluster for 24 hours and follows every erasure. A downloaded file does not."),
+    page.errors, createCard("New export", createForm(createExport, fields), formErrors), createCard(null, list),
+  ];
+}
+
+async function downloadPart(page, status, part) {
+  const blob = await page.requestBlob("GET", part.url);
+  const digest = new Uint8Array(await crypto.subtle.digest("SHA-256", await blob.arrayBuffer()));
+  if (Array.from(digest, (byte) => byte.toString(16).padStart(2, "0")).join("") !== part.sha256) throw new Error("The SHA-256 of the download differs. Download it again.");
+  saveFile(getFileName(status, part), blob);
+}
+
+export function renderExport(page, id) {
+  const [content, actions, withdrawals, actionErrors] = [h("div.page"), h("div.actions"), h("div", { role: "alert" }), h("div", { role: "alert" })];
+  const path = `/exports/${id}`;
+  const savedParts = new Map();
+  let status;
+
+  const downloadParts = (parts) => page.runAction(async () => {
+    for (const part of parts) {
+      await downloadPart(page, status, part);
+      savedParts.set(part.url, part);
+      showStatus();
+    }
+  }, actionErrors);
+
+  async function deleteExport() {
+    if (!await confirmAction("Delete this export?", "Its files in the cluster are destroyed. Downloaded files are not affected.", "Delete")) return;
+    await page.runAction(async () => { await page.requestJSON("DELETE", path); await refresh(); }, actionErrors);
+  }
+
+  function showStatus() {
+    const isLive = status.state === "running" || status.state === "ready";
+    const listUnsavedParts = () => status.parts.filter((part) => !savedParts.has(part.url));
+    if (status.state === "ready") {
+      const currentURLs = new Set(status.parts.map((part) => part.url));
+      const withdrawnParts = [...savedParts.values()].filter((part) => !currentURLs.has(part.url));
+      replaceContent(withdrawals, withdrawnParts.length > 0 && createNotice("bad", "An erasure has withdrawn files that you downloaded. Delete them:",
+        withdrawnParts.map((part) => h("p.code", getFileName(status, part)))));
+    }
+    replaceContent(actions, isLive && createButton("button", "Delete", deleteExport, { id: "delete" }),
+      status.parts.length > 1 && createButton("button.primary", "Download all", () => downloadParts(listUnsavedParts()), { id: "download-all", disabled: listUnsavedParts().length === 0 }));
+    replaceContent(content,
+      createTiles([
+        ["State", createBadge(...states[status.state]), isLive ? `Expires ${formatTime(status.expires_at)}` : status.reason],
+        ["Rows", formatCount(status.row_count), describeContent(status)],
+        ["Size", formatBytes(status.size_bytes), `Held by ${status.node}`],
+        ["Revision", status.revision, `${formatCount(status.withdrawn_revision_count)} withdrawn by erasures`],
+      ]),
+      status.state === "running" && createCard(status.withdrawn_revision_count > 0 ? "Replacing the parts that an erasure withdrew" : "Writing", createProgress(status)),
+      status.state === "ready" && createCard(formatQuantity(status.parts.length, "part"), status.parts.length === 0 ? createEmptyState("No record matched.")
+        : createTable(["File", ">Rows", ">Size", ">Action"], status.parts.map((part) => [
+          [h("span.code", getFileName(status, part)), " ", savedParts.has(part.url) && createBadge("good", "Saved")], formatCount(part.row_count), formatBytes(part.size_bytes),
+          createButton("button.link", "Download", () => downloadParts([part]), { id: part.url }),
+        ]))));
+    return !isLive;
+  }
+
+  async function refresh() {
+    status = await page.requestJSON("GET", path);
+    return showStatus();
+  }
+
+  page.pollUntilDone(1000, refresh);
+  return [createHeading("Export", h("span.code", id), actions), page.errors, actionErrors, withdrawals, content];
+}
