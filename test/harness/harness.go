@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -132,4 +133,27 @@ func arePortsFree(basePort, portCount int) bool {
 		listener.Close()
 	}
 	return true
+}
+
+// FindProgram returns the path of the program name, and skips the test if it is not on PATH.
+func FindProgram(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil {
+		t.Skipf("%s is not on PATH", name)
+	}
+	return path
+}
+
+// StartProgram runs arguments until the test ends, and prints their output if it has failed.
+func StartProgram(t testing.TB, arguments ...string) {
+	t.Helper()
+	logPath := filepath.Join(t.TempDir(), "output.log")
+	process := startProcess(t, arguments, logPath, syscall.SIGKILL)
+	t.Cleanup(func() {
+		stopProcess(t, process, syscall.SIGKILL)
+		if output, _ := os.ReadFile(logPath); t.Failed() {
+			t.Logf("output of %s:\n%s", arguments[0], output)
+		}
+	})
 }

@@ -123,8 +123,7 @@ func (h *handlers) handleInstantQuery(ctx context.Context, r *compat.Request) (a
 	if err != nil {
 		return nil, err
 	}
-	source := newQueryable(r)
-	return h.evaluate(ctx, r, func(text string) (promql.Query, error) {
+	return h.evaluate(ctx, r, func(source *queryable, text string) (promql.Query, error) {
 		return h.engine.NewInstantQuery(ctx, source, nil, text, time.Unix(0, instant))
 	})
 }
@@ -139,20 +138,22 @@ func (h *handlers) handleRangeQuery(ctx context.Context, r *compat.Request) (any
 	if err := cmp.Or(startErr, endErr, stepErr, compat.CheckSteps(start, end, step)); err != nil {
 		return nil, err
 	}
-	source := newQueryable(r)
-	return h.evaluate(ctx, r, func(text string) (promql.Query, error) {
+	return h.evaluate(ctx, r, func(source *queryable, text string) (promql.Query, error) {
 		return h.engine.NewRangeQuery(ctx, source, nil, text, time.Unix(0, start), time.Unix(0, end), step)
 	})
 }
 
+type queryConstructor = func(source *queryable, text string) (promql.Query, error)
+
 // evaluate runs the parameter query as it is, and again in the form of
 // rewriteForDeltas if it selects a delta series.
-func (h *handlers) evaluate(ctx context.Context, r *compat.Request, newQuery func(text string) (promql.Query, error)) (any, error) {
+func (h *handlers) evaluate(ctx context.Context, r *compat.Request, newQuery queryConstructor) (any, error) {
 	text := r.Form.Get("query")
 	if len(text) > maxQueryBytes {
 		return nil, status.Errorf(status.InvalidArgument, "query has %d bytes, expected at most %d", len(text), maxQueryBytes)
 	}
-	answer, err := executeQuery(ctx, text, newQuery)
+	source := newQueryable(r)
+	answer, err := executeQuery(ctx, source, text, newQuery)
 	if !errors.Is(err, errDelta) {
 		return answer, err
 	}
@@ -160,16 +161,20 @@ func (h *handlers) evaluate(ctx context.Context, r *compat.Request, newQuery fun
 	if err != nil {
 		return nil, convertParseError(err)
 	}
-	return executeQuery(ctx, rewriteForDeltas(expression).String(), newQuery)
+	return executeQuery(ctx, source, rewriteForDeltas(expression).String(), newQuery)
 }
 
-func executeQuery(ctx context.Context, text string, newQuery func(text string) (promql.Query, error)) (any, error) {
-	prepared, err := newQuery(text)
+func executeQuery(ctx context.Context, source *queryable, text string, newQuery queryConstructor) (any, error) {
+	prepared, err := newQuery(source, text)
 	if err != nil {
 		return nil, convertParseError(err)
 	}
 	// Close recycles the samples, so they are encoded first.
 	defer prepared.Close()
+	source.slotCount = 0
+	if source.slotsPerSeries, err = countSlotsPerSeries(prepared.Statement().(*parser.EvalStmt)); err != nil {
+		return nil, err
+	}
 	result := prepared.Exec(ctx)
 	if statusErr, ok := errors.AsType[*status.Error](result.Err); ok {
 		return nil, statusErr

@@ -49,6 +49,8 @@ type queryable struct {
 	budget  budget
 	// loaded holds the result of each selector, which rewriteForDeltas repeats.
 	loaded map[string][]*series
+	// slotCount is slotsPerSeries for each series that the current evaluation has selected.
+	slotCount, slotsPerSeries int64
 }
 
 func newQueryable(r *compat.Request) *queryable {
@@ -86,6 +88,9 @@ func (q *queryable) Select(ctx context.Context, _ bool, hints *storage.SelectHin
 		case s.isDelta && temporality != selectCumulative, !s.isDelta && temporality != selectDelta:
 			set.remaining = append(set.remaining, s)
 		}
+	}
+	if q.slotCount += int64(len(set.remaining)) * q.slotsPerSeries; q.slotCount > maxSlotCount {
+		return storage.ErrSeriesSet(errTooManySlots)
 	}
 	return set
 }
