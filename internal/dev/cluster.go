@@ -66,6 +66,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	processCtx, stop := context.WithCancel(context.Background())
 	nodes := options.planNodes(executable)
 	c := &Cluster{Description: devcluster.Description{Nodes: nodes}, directory: options.Directory, lock: lock, stop: stop, exits: make(chan error, len(nodes))}
+	err = options.checkPortsFree(len(nodes))
 	for index := 0; index < len(nodes) && err == nil; index++ {
 		err = c.startNode(processCtx, &nodes[index])
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -87,6 +88,20 @@ func (o *Options) Validate() error {
 
 func (o *Options) formatAddress(nodeIndex, portOffset int) string {
 	return "127.0.0.1:" + strconv.Itoa(o.BasePort+portsPerNode*nodeIndex+portOffset)
+}
+
+// checkPortsFree keeps another cluster on the same ports from being taken for this one.
+func (o *Options) checkPortsFree(nodeCount int) error {
+	for nodeIndex := range nodeCount {
+		for _, portOffset := range []int{grpcPortOffset, httpPortOffset, peerPortOffset} {
+			listener, err := net.Listen("tcp", o.formatAddress(nodeIndex, portOffset))
+			if err != nil {
+				return fmt.Errorf("%w; stop the program that uses the port, or choose another --base-port", err)
+			}
+			_ = listener.Close()
+		}
+	}
+	return nil
 }
 
 func (o *Options) listRoles(nodeIndex int) (roles []cluster.Role) {
