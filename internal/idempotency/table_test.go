@@ -3,6 +3,7 @@ package idempotency
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/binary"
 	"flag"
 	"math"
 	"testing"
@@ -120,12 +121,17 @@ func BenchmarkFind(b *testing.B) {
 	table := NewTable(openDatabase(b, vfs.Default, b.TempDir()), 1)
 	records := make([]LoggedRecord, 10_000)
 	var knownIDs [][16]byte
+	// The oldest records arrive in key order, which fills the last level without hours of compaction.
+	sortedCount := *benchmarkRecordCount / 100 * 95
 	for offset := 0; offset < *benchmarkRecordCount; {
 		for index := range records {
 			offset++
 			records[index].LogOffset = uint64(offset)
 			_, _ = rand.Read(records[index].ID[:])
 			_, _ = rand.Read(records[index].PayloadDigest[:])
+			if offset <= sortedCount {
+				binary.BigEndian.PutUint64(records[index].ID[:], math.MaxUint64/uint64(sortedCount)*uint64(offset))
+			}
 			if index%100 == 0 {
 				knownIDs = append(knownIDs, records[index].ID)
 			}
