@@ -116,7 +116,7 @@ func (c *testCluster) startNode(id uint64, memory *vfs.MemFS, config GroupConfig
 		ResolveAddress: func(id cluster.NodeID) (string, bool) { return getHostName(uint64(id)) + ":1", true },
 	})
 	check(c.t, err)
-	node.host = NewHost(env, node.transport, Config{})
+	node.host = NewHost(env, node.transport, Config{MaxCommitDelay: 10 * time.Millisecond})
 	node.machine = &testMachine{cluster: c, node: node, hashByIndex: map[uint64]uint64{}}
 	config.GroupID, config.ReplicaID, config.Directory, config.StateMachine = 1, id, "/wal", node.machine
 	config.InitialData = make([]byte, 8)

@@ -32,7 +32,7 @@ import (
 const (
 	messageChannel        = "raft"
 	defaultTickInterval   = 100 * time.Millisecond
-	defaultMaxCommitDelay = 10 * time.Millisecond
+	defaultMaxCommitDelay = 25 * time.Millisecond
 )
 
 // Host routes messages and ticks to the groups of one node.
