@@ -68,6 +68,11 @@ func (n *Network) Block(from, to string) {
 	n.changeLinks(func() { n.blockedLinks[link{from, to}] = true })
 }
 
+// Unblock ends Block.
+func (n *Network) Unblock(from, to string) {
+	n.changeLinks(func() { delete(n.blockedLinks, link{from, to}) })
+}
+
 // Partition blocks both directions between hosts of different sides, in
 // addition to the links that are blocked already.
 func (n *Network) Partition(sides ...[]string) {

@@ -38,13 +38,9 @@ var transientFaults = []transientFault{
 	{"blocked link", func(i injector, target *machine) func() {
 		other := pick(i.random, i.listMachines()...)
 		i.logf("fault: %s cannot reach %s", target.name, other.name)
-		i.network.Block(target.name, other.name)
-		return i.network.Heal
+		return i.blockLink(target.name, other.name)
 	}},
-	{"stalled responses", func(i injector, target *machine) func() {
-		i.network.Block(target.name, clientHostName)
-		return i.network.Heal
-	}},
+	{"stalled responses", func(i injector, target *machine) func() { return i.blockLink(target.name, clientHostName) }},
 	{"connection resets", func(i injector, target *machine) func() {
 		i.network.ResetConnections(target.name)
 		return func() { i.network.ResetConnections(target.name) }
@@ -156,18 +152,24 @@ func (i injector) pause(target *machine) (end func()) {
 // blockLinks separates a side with target from the other machines. Clients reach both sides.
 func (i injector) blockLinks(target *machine, isOutbound, isInbound bool) (end func()) {
 	side := i.drawSide(target)
+	var ends []func()
 	for _, inside := range side {
 		i.logf("fault: %s is on the separated side", inside.name)
 		for _, outside := range i.listMachines() {
 			if isOutbound && !slices.Contains(side, outside) {
-				i.network.Block(inside.name, outside.name)
+				ends = append(ends, i.blockLink(inside.name, outside.name))
 			}
 			if isInbound && !slices.Contains(side, outside) {
-				i.network.Block(outside.name, inside.name)
+				ends = append(ends, i.blockLink(outside.name, inside.name))
 			}
 		}
 	}
-	return i.network.Heal
+	return combineEnds(ends)
+}
+
+func (s *simulation) blockLink(from, to string) (end func()) {
+	s.network.Block(from, to)
+	return func() { s.network.Unblock(from, to) }
 }
 
 // stallStorage blocks the writes of all storage replicas, so that the collectors spill.

@@ -233,19 +233,24 @@ func (i injector) flipBytes() {
 		i.addMachine([]cluster.Role{cluster.RoleStorage})
 	}
 	i.waitUntilRepaired()
+	i.corruptFiles(target, suffix, 1+i.random.IntN(3))
+	if i.random.IntN(2) == 0 {
+		target.holdDown(stopKill)()
+	}
+}
+
+// corruptFiles flips flipCount random bytes in the files of target whose names end in suffix.
+func (i injector) corruptFiles(target *machine, suffix string, flipCount int) {
 	i.noteCorruption(target)
 	target.update(func() {
 		files := slices.DeleteFunc(i.disks.ListDurableFiles(target.disk)[0], func(file simdisk.DurableFile) bool {
 			return !strings.HasSuffix(file.Path, suffix) || len(file.Data) == 0
 		})
-		for range min(len(files), 1+i.random.IntN(3)) {
+		for ; flipCount > 0 && len(files) > 0; flipCount-- {
 			file := pick(i.random, files...)
 			offset := i.random.IntN(len(file.Data))
 			i.logf("operation: flip byte %d of %d in %s on %s", offset, len(file.Data), file.Path, target.name)
 			target.disk.FlipByte(file.Path, offset)
-		}
-		if i.random.IntN(2) == 0 {
-			target.stopLocked(stopKill)
 		}
 	})
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // scenario replaces the random cluster and faults of a seed with those that once
-// showed a bug, so that it does not depend on the order of the random draws.
+// showed a bug or that are rarely drawn, so that it does not depend on the draws.
 // It has three controllers and three other collectors; all six store and export.
 type scenario struct {
 	configure func(*config.Config)
@@ -27,6 +27,28 @@ var scenarios = map[string]scenario{
 			i.sleep(15 * time.Second)
 			time.AfterFunc(time.Second, endStall)
 			i.loseLogQuorum()
+		},
+	},
+	// Few random faults last longer than the 30 seconds after which a record must be queryable.
+	"long-storage-stall": {
+		configure: func(c *config.Config) { c.SpillQuota = config.Default().SpillQuota },
+		run: func(i injector) {
+			i.sleep(5 * time.Second)
+			defer i.stallStorage(nil)()
+			i.sleep(faultDuration)
+		},
+	},
+	// Few random flips hit a page that a query reads before a merge or a scrub does.
+	"corrupt-storage-replica": {
+		run: func(i injector) {
+			i.sleep(20 * time.Second)
+			name := i.waitUntilRepaired().Partitions[0].Storage[0].Node
+			for _, m := range i.listMachines() {
+				if m.name == name {
+					i.corruptFiles(m, ".seg", 50)
+				}
+			}
+			i.sleep(20 * time.Second)
 		},
 	},
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -108,12 +107,7 @@ func runSeed(t *testing.T, seed uint64, fixed scenario, eventLog io.Writer) map[
 		auditState: newAuditState(), faultSlots: semaphore.NewWeighted(maxInjectorCount), eventLog: eventLog, totals: map[string]int{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	clientHost := s.network.AddHost(clientHostName)
-	transport := &http.Transport{
-		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return clientHost.Dial(ctx, address) },
-		MaxIdleConnsPerHost: 8,
-	}
-	s.httpClient = &http.Client{Transport: auditingTransport{simulation: s, next: transport}}
+	s.httpClient = s.newHTTPClient(clientHostName)
 
 	main := s.newInjector(0)
 	main.startCluster()
@@ -123,8 +117,6 @@ func runSeed(t *testing.T, seed uint64, fixed scenario, eventLog io.Writer) map[
 	s.addToTotal("virtual seconds", int(time.Since(s.start).Seconds()))
 	s.cancel()
 	s.processes.Wait()
-	transport.CloseIdleConnections()
-	clientHost.Kill()
 	return s.totals
 }
 

@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"bytes"
+	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -17,6 +19,17 @@ import (
 type auditingTransport struct {
 	*simulation
 	next http.RoundTripper
+}
+
+// newHTTPClient returns a client on a new host, which stops with the simulation.
+func (s *simulation) newHTTPClient(hostName string) *http.Client {
+	host := s.network.AddHost(hostName)
+	context.AfterFunc(s.ctx, host.Kill)
+	transport := &http.Transport{
+		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) },
+		MaxIdleConnsPerHost: 8,
+	}
+	return &http.Client{Transport: auditingTransport{simulation: s, next: transport}}
 }
 
 // RoundTrip sends a request for a machine that does not exist to a random one.

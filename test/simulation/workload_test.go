@@ -49,6 +49,7 @@ func (i injector) runWorkload() {
 			i.checkTwoCopies(nil)
 		}
 	})
+	clients.Go(func() { i.newInjector(101).readOverStalledLink(clientCtx) })
 	if changeCount := i.random.IntN(3); changeCount > 0 {
 		clients.Go(func() { i.newInjector(100).changeRules(changeCount) })
 	}
@@ -72,6 +73,26 @@ func (i injector) runWorkload() {
 	}
 	i.auditFinalState(i.listRetainedSubjects())
 	i.checkMetrics()
+}
+
+// readOverStalledLink keeps one answer after the other in the send queue of a node
+// while erasures land. auditedBody checks those that arrive.
+func (i injector) readOverStalledLink(ctx context.Context) {
+	const hostName = "stalled-client"
+	httpClient := i.newHTTPClient(hostName)
+	for platform.Sleep(ctx, time.Second) == nil {
+		target := pick(i.random, i.listMachines()...)
+		c, _ := client.New(client.Config{URL: target.getURL(), HTTPClient: httpClient}) // The URL is valid.
+		requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+		// The first request opens the connection.
+		if c.DoJSON(requestCtx, http.MethodGet, "/readyz", nil, nil) == nil {
+			time.AfterFunc(drawDuration(i.random, time.Second, 15*time.Second), i.blockLink(target.name, hostName))
+			if c.DoJSON(requestCtx, http.MethodPost, "/api/v1/query", client.QueryRequest{Selection: client.Selection{Signal: "logs"}}, nil) != nil {
+				i.addToTotal("stalled answers that failed or were reset", 1)
+			}
+		}
+		cancel()
+	}
 }
 
 // watchCompletions learns of completions sooner than the recorder, so that the audits miss less.
