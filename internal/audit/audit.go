@@ -22,16 +22,17 @@ type Action string
 
 // The actions.
 const (
-	ActionErase        Action = "erasure.request"
-	ActionChangeRules  Action = "rules.change"
-	ActionCreateExport Action = "export.create"
-	ActionDeleteExport Action = "export.delete"
-	ActionDownload     Action = "export.download"
-	ActionDecommission Action = "node.decommission"
-	ActionAttest       Action = "node.attest"
-	ActionRecover      Action = "partition.recover"
-	ActionCreateToken  Action = "token.create"
-	ActionRevokeToken  Action = "token.revoke"
+	ActionErase              Action = "erasure.request"
+	ActionChangeRules        Action = "rules.change"
+	ActionCreateExport       Action = "export.create"
+	ActionDeleteExport       Action = "export.delete"
+	ActionDownload           Action = "export.download"
+	ActionDecommission       Action = "node.decommission"
+	ActionAttest             Action = "node.attest"
+	ActionRecover            Action = "partition.recover"
+	ActionRecoverControllers Action = "controllers.recover"
+	ActionCreateToken        Action = "token.create"
+	ActionRevokeToken        Action = "token.revoke"
 )
 
 // Event is one entry of the log.

@@ -30,6 +30,7 @@ type nodeFlags struct {
 	roles, join                                    []string
 	secretPath, configPath, logPath, advertiseHost string
 	partitionCount, expectedNodeCount              int
+	recoversControllers                            bool
 }
 
 func newNodeCommand() *cobra.Command {
@@ -48,6 +49,9 @@ takes writes once it has 3 collectors and 2 storage nodes. Clients need TLS and 
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := extra.complete(&options); err != nil {
 				return newUsageError("%w", err)
+			}
+			if extra.recoversControllers {
+				return recoverControllers(command, options)
 			}
 			return runNode(command, options, extra.logPath)
 		},
@@ -74,6 +78,7 @@ takes writes once it has 3 collectors and 2 storage nodes. Clients need TLS and 
 	flags.StringVar(&extra.logPath, "log-file", "", "file to append the log to (default: standard error)")
 	flags.BoolVar(&options.Dev, "dev", false, "serve clients without TLS and tokens; only on loopback addresses")
 	completeFlag(command, "roles", cluster.AllRoles...)
+	flags.BoolVar(&extra.recoversControllers, "recover-controllers", false, "make this stopped controller the only one, after a majority is lost for good, and exit")
 	command.MarkFlagsRequiredTogether("tls-cert-file", "tls-key-file")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	cobra.CheckErr(command.MarkFlagRequired("secret-file"))
@@ -125,6 +130,19 @@ func (f *nodeFlags) complete(options *node.Options) (err error) {
 		*advertise = cmp.Or(*advertise, net.JoinHostPort(cmp.Or(f.advertiseHost, host, hostName), port))
 	}
 	return nil
+}
+
+func recoverControllers(command *cobra.Command, options node.Options) error {
+	keptSequence, err := node.RecoverControllers(command.Context(), platform.NewSystemEnv(), options)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), `Node %s is now the only controller. Its ledger has the erasure requests through sequence %d.
+1. Start it without --recover-controllers.
+2. Attest the lost disks with "tombline cluster decommission --disk-destroyed".
+3. File again every erasure with a higher sequence, and revoke again any token revoked just before the loss.
+`, options.Name, keptSequence)
+	return err
 }
 
 func runNode(command *cobra.Command, options node.Options, logPath string) error {

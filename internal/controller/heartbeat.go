@@ -16,6 +16,9 @@ func (l *leadership) receiveHeartbeat(_ context.Context, from cluster.NodeID, re
 	// The stamp is read first, so that the map is at least as new.
 	completed := l.Completed()
 	current := l.state.Load()
+	if request.MapVersion != 0 && request.MapVersion < current.RecoveredMapVersion {
+		return &HeartbeatResponse{Verdict: VerdictRestart}, nil
+	}
 	record, err := findCaller(current, from, request.Credential)
 	if err != nil {
 		return nil, err

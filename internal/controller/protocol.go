@@ -54,6 +54,8 @@ type Verdict string
 // The verdicts.
 const (
 	VerdictRun Verdict = ""
+	// VerdictRestart makes the node forget what it has learned from lost controllers.
+	VerdictRestart Verdict = "restart"
 	// VerdictQuarantine stops the node from voting and answering (I5).
 	VerdictQuarantine Verdict = "quarantine"
 	// VerdictWipe makes the node wipe its directory and rejoin under a new ID.

@@ -36,6 +36,8 @@ type header struct {
 	// SlotsVersion is the map version in which the slots last changed.
 	SlotsVersion uint64        `json:"slots_version"`
 	NextEpoch    cluster.Epoch `json:"next_epoch"`
+	// RecoveredMapVersion is the first map version after the last recovery of the control group.
+	RecoveredMapVersion uint64 `json:"recovered_map_version,omitempty"`
 }
 
 // nodeRecord is the committed state of one data directory.

@@ -2,7 +2,7 @@
 // an erasure is completed. Service runs on the controllers, Client on every node.
 //
 // Invariants:
-//   - Sequences have no gaps. An entry is an erasure or a rule change.
+//   - An entry is an erasure or a rule change. Only a recovery skips sequences.
 //   - A subject value and an idempotency key become keyed digests on the node
 //     that received them. Neither reaches a controller or an error (I10).
 //   - The completed stamp is the minimum over every registered consumer, checked
@@ -35,6 +35,7 @@ type Service struct {
 	fileCommand     control.Command[fileRequest, fileOutcome]
 	addRulesCommand control.Command[rulesRequest, client.RuleSet]
 	completeCommand control.Command[completeRequest, bool]
+	adoptCommand    control.Command[tombstone.Delta, struct{}]
 
 	// state is the applied value of stateKey.
 	state        atomic.Pointer[ledgerState]
@@ -49,6 +50,7 @@ func NewService(env platform.Env, group *control.Group, controllerService *contr
 	s.fileCommand = control.RegisterCommand(group, "erasure.file", s.applyFile)
 	s.addRulesCommand = control.RegisterCommand(group, "erasure.add_rules", s.applyAddRules)
 	s.completeCommand = control.RegisterCommand(group, "erasure.complete", s.applyComplete)
+	s.adoptCommand = control.RegisterCommand(group, "erasure.adopt", s.applyAdopt)
 	recordDownloadCommand := control.RegisterCommand(group, "erasure.record_download", applyRecordDownload)
 
 	control.HandleOnLeader(group, fileMethod, s.handleFile)

@@ -14,6 +14,7 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,7 +30,7 @@ import (
 
 var (
 	// ErrRestart tells the caller of Join or Run to close everything, the Identity
-	// last, and to start again with OpenIdentity. The directory has been marked as
+	// last, and to start again with OpenIdentity. The directory may be marked as
 	// quarantined or for a wipe.
 	ErrRestart = errors.New("the node must restart")
 	// ErrDecommissioned tells the caller of Join to exit. The directory is wiped,
@@ -219,10 +220,13 @@ func (a *Agent) getCredential() controller.Credential {
 	return controller.Credential{ClusterID: a.identity.content.Load().ClusterID}
 }
 
-// obeyVerdict durably records a verdict other than VerdictRun and returns ErrRestart.
+// obeyVerdict returns ErrRestart unless verdict is VerdictRun. It durably records a quarantine or wipe.
 func (a *Agent) obeyVerdict(verdict controller.Verdict) error {
 	if verdict == controller.VerdictRun {
 		return nil
+	}
+	if verdict == controller.VerdictRestart {
+		return fmt.Errorf("the control group was recovered: %w", ErrRestart)
 	}
 	a.env.Logger.Warn("the node must stop serving from its data directory", "id", a.LocalID(), "verdict", verdict)
 	err := a.identity.update(func(content *identityContent) {

@@ -13,19 +13,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/torvik/tombline/internal/api"
-	"github.com/torvik/tombline/internal/audit"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/config"
 	"github.com/torvik/tombline/internal/control"
-	"github.com/torvik/tombline/internal/controller"
 	"github.com/torvik/tombline/internal/datadir"
-	"github.com/torvik/tombline/internal/erasure"
-	"github.com/torvik/tombline/internal/export"
 	"github.com/torvik/tombline/internal/membership"
 	"github.com/torvik/tombline/internal/multiraft"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/security"
-	"github.com/torvik/tombline/internal/token"
 	"github.com/torvik/tombline/internal/transport"
 )
 
@@ -72,18 +67,28 @@ type node struct {
 // It returns membership.ErrDecommissioned once a decommissioned node has wiped itself.
 func Run(ctx context.Context, env platform.Env, options Options) error {
 	for {
-		n := &node{Options: options, env: env, registry: newRegistry()}
-		n.env.Metrics = n.registry
+		n := newNode(env, options)
 		err := n.run(ctx)
 		closeError := n.close()
 		switch {
 		case ctx.Err() != nil:
 			return closeError
+		case errors.Is(err, multiraft.ErrSuperseded) && closeError == nil:
+			// Another controller was recovered. It adds this one again, with an empty log.
+			if err := platform.RemoveDirectory(env.FS, n.getPath(datadir.Control)); err != nil {
+				return err
+			}
 		case !errors.Is(err, membership.ErrRestart):
 			return errors.Join(err, closeError)
 		}
 		env.Logger.Info("the node restarts", "cause", err, "close_error", closeError)
 	}
+}
+
+func newNode(env platform.Env, options Options) *node {
+	registry := newRegistry()
+	env.Metrics = registry
+	return &node{Options: options, env: env, registry: registry}
 }
 
 func (n *node) onClose(closer func() error) { n.closers = append(n.closers, closer) }
@@ -130,6 +135,9 @@ func (n *node) run(ctx context.Context) error {
 	runCtx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer n.workers.Wait()
 	defer cancel(nil)
+	if n.controlGroup != nil {
+		n.workers.Go(func() { n.watchControl(runCtx, cancel) })
+	}
 	n.workers.Go(func() { cancel(n.agent.Run(runCtx, n.collectReport)) })
 	if err := n.startServices(runCtx); err != nil {
 		return err
@@ -181,28 +189,5 @@ func (n *node) openMembership() error {
 	n.raft = multiraft.NewHost(n.env, n.transport, multiraft.Config{})
 	n.onClose(func() error { n.raft.Close(); return nil })
 	n.controlClient = control.NewClient(n.transport, n.agent.ListControllers)
-	return nil
-}
-
-// startControl starts the controller role.
-func (n *node) startControl(initialVoters []cluster.NodeID) error {
-	group, err := control.Open(n.env, n.raft, n.transport, n.getPath(datadir.Control))
-	if err != nil {
-		return err
-	}
-	n.onClose(group.Close)
-	var ledger *erasure.Service
-	service := controller.NewService(n.env, group, n.transport, controller.Config{
-		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, RepairDelay: n.Config.RepairDelay,
-		Secret: n.Secret, LedgerHead: func() uint64 { return ledger.Head() },
-	})
-	ledger = erasure.NewService(n.env, group, service)
-	export.RegisterCatalog(n.env, group)
-	audit.RegisterService(group)
-	token.RegisterService(group)
-	if err := group.Start(initialVoters); err != nil {
-		return err
-	}
-	n.controlGroup = group
 	return nil
 }

@@ -2,28 +2,16 @@ package node
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"syscall"
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/multiraft"
 )
 
 // collectReport returns the content of a heartbeat. A consumer that is not
 // running acknowledges nothing, which blocks erasures.
 func (n *node) collectReport() cluster.Report {
 	report := cluster.Report{CPUSeconds: readCPUSeconds()}
-	if n.controlGroup != nil {
-		// A quarantine is permanent, so it is not the answer to a failure that a
-		// restart may cure or that may hit every controller at once.
-		if err := n.controlGroup.Raft().Status().Failure; errors.Is(err, multiraft.ErrLogLost) {
-			n.agent.RequestQuarantine(err)
-		} else if err != nil {
-			n.env.Fail(fmt.Errorf("the replica of the control group has stopped: %w", err))
-		}
-	}
 	if !n.isStarted.Load() {
 		return report
 	}

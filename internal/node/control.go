@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/torvik/tombline/internal/audit"
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/controller"
+	"github.com/torvik/tombline/internal/datadir"
+	"github.com/torvik/tombline/internal/erasure"
+	"github.com/torvik/tombline/internal/export"
+	"github.com/torvik/tombline/internal/multiraft"
+	"github.com/torvik/tombline/internal/token"
+)
+
+// controllerRole is the control group with its services.
+type controllerRole struct {
+	group    *control.Group
+	registry *controller.Service
+	ledger   *erasure.Service
+}
+
+// openControl returns the controller role with a group that is not started yet.
+func (n *node) openControl() (*controllerRole, error) {
+	group, err := control.Open(n.env, n.raft, n.transport, n.getPath(datadir.Control))
+	if err != nil {
+		return nil, err
+	}
+	n.onClose(group.Close)
+	role := &controllerRole{group: group}
+	role.registry = controller.NewService(n.env, group, n.transport, controller.Config{
+		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, RepairDelay: n.Config.RepairDelay,
+		Secret: n.Secret, LedgerHead: func() uint64 { return role.ledger.Head() },
+	})
+	role.ledger = erasure.NewService(n.env, group, role.registry)
+	export.RegisterCatalog(n.env, group)
+	audit.RegisterService(group)
+	token.RegisterService(group)
+	return role, nil
+}
+
+func (n *node) startControl(initialVoters []cluster.NodeID) error {
+	role, err := n.openControl()
+	if err != nil {
+		return err
+	}
+	n.controlGroup = role.group
+	return role.group.Start(initialVoters)
+}
+
+// watchControl acts on a failure of the replica of the control group, until ctx ends.
+func (n *node) watchControl(ctx context.Context, stop func(error)) {
+	for {
+		changed := n.controlGroup.Raft().Changed()
+		switch err := n.controlGroup.Raft().Status().Failure; {
+		case errors.Is(err, multiraft.ErrSuperseded):
+			stop(err)
+		case errors.Is(err, multiraft.ErrLogLost):
+			n.agent.RequestQuarantine(err)
+		case err != nil:
+			// A quarantine is permanent, so it is not the answer to a failure that a
+			// restart may cure or that may hit every controller at once.
+			n.env.Fail(fmt.Errorf("the replica of the control group has stopped: %w", err))
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

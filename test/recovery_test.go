@@ -1,0 +1,85 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/test/harness"
+)
+
+func runControllerRecovery(node *harness.Node) (string, error) {
+	output, err := exec.Command(node.Command[0], append(slices.Clone(node.Command[1:]), "--recover-controllers")...).CombinedOutput()
+	return string(output), err
+}
+
+func TestControllersRecoverFromASurvivorThatMissedAnErasure(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{NodeCount: 5, StorageNodeCount: 2, PartitionCount: 3})
+	lost, survivor, entry := cluster.Nodes[:2], cluster.Nodes[2], cluster.Nodes[3]
+	const batchCount = 12
+	for index := range batchCount {
+		sendBatch(t, entry, newBatch(t, fmt.Sprint("batch-", index), client.SignalLogs, "rider-before", "rider-missed", "rider-after", "rider-kept"))
+	}
+	waitForCount(t, entry, client.SignalLogs, "user.id", "rider-kept", batchCount)
+	completedID := fileErasure(t, entry, "rider-before")
+	waitUntilErased(t, entry, completedID)
+	nodes := harness.Retry(t, entry.Client.GetCluster).Nodes
+
+	survivor.Kill()
+	missed := getErasure(t, entry, fileErasure(t, entry, "rider-missed"))
+	waitForCount(t, entry, client.SignalLogs, "user.id", "rider-missed", 0)
+	if output, err := runControllerRecovery(survivor); err == nil || !strings.Contains(output, "have a quorum") {
+		t.Fatalf("recovery beside a quorum printed %q and returned %v, expected a refusal", output, err)
+	}
+	for _, node := range lost {
+		node.Kill()
+	}
+	if output, err := runControllerRecovery(survivor); err != nil || !strings.Contains(output, "through sequence 1.") {
+		t.Fatalf("recovery printed %q and returned %v, expected sequence 1", output, err)
+	}
+	survivor.Restart()
+
+	later := getErasure(t, survivor, fileErasure(t, survivor, "rider-after"))
+	if later.Sequence <= missed.Sequence || later.State != client.ErasureBlocked {
+		t.Fatalf("erasure after the recovery = %+v, expected it blocked with a sequence above %d", later, missed.Sequence)
+	}
+	for _, node := range nodes {
+		if node.Name == lost[0].Name || node.Name == lost[1].Name {
+			harness.Retry(t, func(ctx context.Context) (*client.Node, error) {
+				return survivor.Client.DecommissionNode(ctx, node.ID, client.DecommissionRequest{DiskDestroyed: true, AttestedBy: "test"})
+			})
+		}
+	}
+	refiledID := fileErasure(t, survivor, "rider-missed")
+	harness.WaitUntil(t, "the partitions are recovered and the erasures complete", func() error {
+		for partitionID := range uint32(3) {
+			// A partition that needs no recovery, or is not ready for it, answers 409.
+			if _, err := survivor.Client.RecoverPartition(t.Context(), partitionID); err != nil && !client.HasStatus(err, http.StatusConflict) {
+				return err
+			}
+		}
+		if erasure := getErasure(t, survivor, refiledID); erasure.State != client.ErasureCompleted {
+			return fmt.Errorf("erasure = %+v", erasure)
+		}
+		return nil
+	})
+
+	if state := getErasure(t, entry, completedID).State; state != client.ErasureCompleted {
+		t.Fatalf("the erasure from before the loss is %s", state)
+	}
+	erasedIDs := []string{"rider-before", "rider-missed", "rider-after"}
+	if ack := sendBatch(t, entry, newBatch(t, "late", client.SignalLogs, append(erasedIDs, "rider-kept")...)); ack.RejectedCount != 3 {
+		t.Fatalf("%d late records were rejected, expected 3", ack.RejectedCount)
+	}
+	waitForCount(t, entry, client.SignalLogs, "user.id", "rider-kept", batchCount+1)
+	for _, node := range cluster.Nodes[len(lost):] {
+		if matchCount, report := node.Inspect("user.id", erasedIDs...); matchCount != 0 {
+			t.Fatalf("inspect on %s: %s", node.Name, report)
+		}
+	}
+}
