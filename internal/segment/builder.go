@@ -14,6 +14,8 @@ const (
 	maxBuilderBytes    = 3 << 30
 	// prefetchDistance is the number of rows that are loaded ahead of their use.
 	prefetchDistance = 12
+	// arenaPrefetchBytes is how far ahead of the last row the arena is loaded.
+	arenaPrefetchBytes = 2048
 	// maxPrefetchBytes leaves the rest of a long value to the hardware prefetcher.
 	maxPrefetchBytes = 1024
 )
@@ -105,6 +107,9 @@ func (b *Builder) Add(rows []record.Row) {
 	var values [symbolColumnCount][]byte
 	var symbols [symbolColumnCount]uint32
 	for index := range rows {
+		if ahead := index + 2*prefetchDistance; ahead < len(rows) {
+			prefetch(unsafe.Slice((*byte)(unsafe.Pointer(&rows[ahead])), unsafe.Sizeof(rows[ahead])))
+		}
 		if ahead := index + prefetchDistance; ahead < len(rows) {
 			prefetchValue(rows[ahead].Name)
 			prefetchValue(rows[ahead].Attributes)
@@ -129,6 +134,9 @@ func (t *builderTable) add(source *record.Row, symbols *[symbolColumnCount]uint3
 		t.arena = growArena(t.arena, size)
 	}
 	t.arena = t.arena[:start+size]
+	if ahead := start + arenaPrefetchBytes; ahead+size <= cap(t.arena) {
+		prefetchValue(t.arena[ahead : ahead+size])
+	}
 	packed, tail := (*packedRow)(unsafe.Pointer(&t.arena[start])), t.arena[start+packedRowBytes:]
 	packed.time, packed.duration, packed.offset, packed.ordinal = source.Time, source.Duration, source.Position.Offset, source.Position.Ordinal
 	traceLow, traceHigh := littleEndian.Uint64(source.TraceID[:]), littleEndian.Uint64(source.TraceID[8:])

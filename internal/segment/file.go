@@ -208,17 +208,22 @@ func (f *File) loadPage(p *page, number uint32, columns Columns) error {
 	if err := f.readAt(frames, p.entry.offset); err != nil {
 		return err
 	}
+	if err := p.parseSummary(frames); err != nil || columns&detailColumns == 0 {
+		return err
+	}
+	return p.parseDetail(p.frames[p.entry.summaryLength:])
+}
+
+// parseSummary starts a new page from frames, which p.entry refers to.
+func (p *page) parseSummary(frames []byte) error {
 	payload, err := parseLinkedFrame(frames, framePageSummary, p.entry.checksum)
 	if err == nil {
 		err = p.loadSummary(payload)
 	}
 	if err == nil && (p.signal != p.entry.signal || len(p.rows) != int(p.entry.rowCount)) {
-		err = newCorruptionError("page %d differs from its table entry", number)
+		err = newCorruptionError("page at byte %d differs from its table entry", p.entry.offset)
 	}
-	if err != nil || columns&detailColumns == 0 {
-		return err
-	}
-	return p.parseDetail(p.frames[p.entry.summaryLength:])
+	return err
 }
 
 func (p *page) parseDetail(frame []byte) error {
@@ -250,54 +255,4 @@ func (f *File) decodePage(p *page, columns Columns) error {
 		}
 	}
 	return p.decode(columns)
-}
-
-// Verify checks the checksum of every table entry, page and block. It calls pace,
-// without a lock, with the size of each part that it has read; an error from pace
-// ends it. pace may be nil.
-func (f *File) Verify(pace func(readBytes int) error) error {
-	reader := acquireBlockReader()
-	defer releaseBlockReader(reader)
-	var p page
-	verifyEach := func(count uint32, read func(index uint32) (extent, error)) error {
-		for index := range count {
-			var location extent
-			err := f.withSharedLock(func() (err error) {
-				location, err = read(index)
-				return err
-			})
-			if err == nil && pace != nil {
-				err = pace(int(location.length))
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	header := f.Header()
-	err := verifyEach(1, func(uint32) (extent, error) {
-		reader.buffer = resize(reader.buffer, headerBytes)
-		if err := f.readAt(reader.buffer, 0); err != nil {
-			return extent{}, err
-		}
-		_, err := parseFrame(reader.buffer, frameHeader)
-		return extent{length: headerBytes}, err
-	})
-	if err == nil {
-		err = verifyEach(header.Pages.Count, func(number uint32) (extent, error) {
-			err := f.loadPage(&p, number, everyColumn)
-			return p.entry.extent, err
-		})
-	}
-	kinds := [...]frameKind{frameSubjectIndex, frameTraceIndex, frameDictionary, frameDictionary, frameDictionary}
-	for index, table := range append([]blockTable{header.SubjectIndex, header.TraceIndex}, header.Dictionaries[:]...) {
-		if err == nil {
-			err = verifyEach(table.Count, func(block uint32) (extent, error) {
-				_, location, err := f.readBlock(reader, table, kinds[index], block)
-				return location, err
-			})
-		}
-	}
-	return err
 }

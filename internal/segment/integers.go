@@ -2,8 +2,10 @@ package segment
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
+	"unsafe"
 )
 
 const (
@@ -11,6 +13,10 @@ const (
 	maxPackedWidth = 56
 	// exceptionOverheadBits estimates the index and the varint padding of an exception.
 	exceptionOverheadBits = 14
+	// The width of a long column is chosen from about minWidthSampleCount values.
+	minWidthSampleCount = 96
+	// maxStackExceptionCount exceptions need no allocation.
+	maxStackExceptionCount = 256
 )
 
 // appendIntegers appends values with patched frame-of-reference coding: the low
@@ -20,63 +26,104 @@ func appendIntegers(dst []byte, values []uint64) []byte {
 	if len(values) == 0 {
 		return dst
 	}
-	base, limit := values[0], values[0]
-	for _, value := range values {
-		base, limit = min(base, value), max(limit, value)
-	}
+	base, limit := findBounds(values)
 	dst = binary.AppendUvarint(dst, base)
 	if base == limit {
 		return append(dst, 0, 0)
 	}
-	width, exceptionCount := chooseWidth(values, base, bits.Len64(limit-base))
-	dst = appendCount(append(dst, byte(width)), exceptionCount)
-	if width > 0 {
-		dst = appendPacked(dst, values, base, uint(width))
+	maxWidth := uint(bits.Len64(limit - base))
+	width := chooseWidth(values, base, maxWidth)
+	var exceptions []uint32
+	if width < maxWidth {
+		var buffer [maxStackExceptionCount]uint32
+		exceptions = findExceptions(buffer[:0], values, base+1<<width)
 	}
-	for index, previous := 0, 0; exceptionCount > 0; index++ {
-		if high := (values[index] - base) >> (width & 63); high != 0 {
-			dst = binary.AppendUvarint(appendCount(dst, index-previous), high)
-			previous = index
-			exceptionCount--
+	dst = appendCount(append(dst, byte(width)), len(exceptions))
+	if width > 0 {
+		dst = appendPacked(dst, values, base, width)
+	}
+	var previous uint32
+	for _, index := range exceptions {
+		dst = binary.AppendUvarint(appendCount(dst, int(index-previous)), (values[index]-base)>>(width&63))
+		previous = index
+	}
+	return dst
+}
+
+func findBounds(values []uint64) (base, limit uint64) {
+	base, limit = values[0], values[0]
+	for ; len(values) >= 4; values = values[4:] {
+		base = min(base, min(min(values[0], values[1]), min(values[2], values[3])))
+		limit = max(limit, max(max(values[0], values[1]), max(values[2], values[3])))
+	}
+	for _, value := range values {
+		base, limit = min(base, value), max(limit, value)
+	}
+	return base, limit
+}
+
+// findExceptions appends the indexes of the values of at least threshold to dst.
+func findExceptions(dst []uint32, values []uint64, threshold uint64) []uint32 {
+	const chunkLength = 64
+	for first := 0; first < len(values); first += chunkLength {
+		// Each index is written, and kept only for an exception, which costs no branch.
+		dst = slices.Grow(dst, chunkLength)
+		found, count := (*[chunkLength]uint32)(dst[len(dst):len(dst)+chunkLength]), uint64(0)
+		for index, value := range values[first:min(first+chunkLength, len(values))] {
+			found[count%chunkLength] = uint32(first + index)
+			_, isBelow := bits.Sub64(value, threshold, 0)
+			count += 1 - isBelow
 		}
+		dst = dst[:len(dst)+int(count)]
 	}
 	return dst
 }
 
 // chooseWidth returns the packed width with the smallest estimated size.
-func chooseWidth(values []uint64, base uint64, maxWidth int) (bestWidth, bestExceptionCount int) {
-	// Two histograms halve the store-to-load dependency between equal lengths.
-	var histograms [2][65]uint32
-	for index, value := range values {
-		histograms[index&1][bits.Len64(value-base)]++
+func chooseWidth(values []uint64, base uint64, maxWidth uint) (bestWidth uint) {
+	var histogram [65]int32
+	sampleCount := 0
+	for index, stride := 0, len(values)/minWidthSampleCount|1; index < len(values); index += stride {
+		histogram[bits.Len64(values[index]-base)]++
+		sampleCount++
 	}
-	bestCost := -1
+	bestCost := math.MaxInt
 	exceptionCount, exceptionBits := 0, 0
-	for width := maxWidth; width >= 0; width-- {
-		cost := len(values)*width + exceptionCount*exceptionOverheadBits + exceptionBits
-		if width <= maxPackedWidth && (bestCost < 0 || cost < bestCost) {
-			bestCost, bestWidth, bestExceptionCount = cost, width, exceptionCount
+	for width := int(maxWidth); width >= 0; width-- {
+		if cost := sampleCount*width + exceptionCount*exceptionOverheadBits + exceptionBits; width <= maxPackedWidth && cost < bestCost {
+			bestCost, bestWidth = cost, uint(width)
 		}
-		exceptionCount += int(histograms[0][width] + histograms[1][width])
+		exceptionCount += int(histogram[width])
 		exceptionBits += exceptionCount
 	}
-	return bestWidth, bestExceptionCount
+	return bestWidth
 }
 
 func appendPacked(dst []byte, values []uint64, base uint64, width uint) []byte {
 	size := (len(values)*int(width) + 7) / 8
 	dst = slices.Grow(dst, size+8)
 	packed := dst[len(dst) : len(dst)+size+8]
-	mask := uint64(1)<<width - 1
+	mask, factor := uint64(1)<<width-1, uint64(1)<<width
 	var pending uint64
-	var pendingBits, position uint
+	var position uint
+	// store appends count bits. The last byte that it writes is at most packed[size+7].
+	store := func(group uint64, count uint) {
+		pending |= group << (position & 7)
+		littleEndian.PutUint64((*[8]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(packed)), position>>3))[:], pending)
+		pending >>= (position&7 + count) & 56
+		position += count
+	}
+	if width <= maxPackedWidth/4 {
+		for ; len(values) >= 4; values = values[4:] {
+			store((values[0]-base)&mask+factor*((values[1]-base)&mask+factor*((values[2]-base)&mask+factor*((values[3]-base)&mask))), 4*width)
+		}
+	} else if width <= maxPackedWidth/2 {
+		for ; len(values) >= 2; values = values[2:] {
+			store((values[0]-base)&mask+factor*((values[1]-base)&mask), 2*width)
+		}
+	}
 	for _, value := range values {
-		pending |= (value - base) & mask << (pendingBits & 63)
-		pendingBits += width
-		littleEndian.PutUint64(packed[position:], pending)
-		position += pendingBits >> 3
-		pending >>= pendingBits & 56
-		pendingBits &= 7
+		store((value-base)&mask, width)
 	}
 	return dst[:len(dst)+size]
 }

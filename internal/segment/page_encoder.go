@@ -77,7 +77,9 @@ type pageEncoder struct {
 	heads, deltas   []uint64
 	literals, frame []byte
 	encoded         []byte
-	spanSlots       [1 << spanSlotBits]uint16
+	// continuesRun is 0 for the first row of a run, else 1.
+	continuesRun [maxPageRowCount]uint8
+	spanSlots    [1 << spanSlotBits]uint16
 }
 
 func (e *pageEncoder) reset(signal record.Signal) {
@@ -156,9 +158,12 @@ func (e *pageEncoder) addBodyAndRest(body, rest []byte) {
 func (e *pageEncoder) addValues(r *rowValues, subjects []uint64) {
 	hasNewSubjects := e.addSubjects(subjects)
 	hasTrace := r.traceID != [2]uint64{}
-	if len(e.times) > 0 && r.traceID == e.runTraceID && (hasTrace || !hasNewSubjects) {
+	count := len(e.times)
+	if count > 0 && r.traceID == e.runTraceID && (hasTrace || !hasNewSubjects) {
+		e.continuesRun[count] = 1
 		e.runLengths[len(e.runLengths)-1]++
 	} else {
+		e.continuesRun[count] = 0
 		code := uint64(codeAbsent)
 		if hasTrace {
 			code = 1
@@ -262,22 +267,17 @@ func (e *pageEncoder) appendColumn(dst []byte, column int) []byte {
 // differences from their predecessors.
 func (e *pageEncoder) appendByRun(dst []byte, values []uint64) []byte {
 	heads, deltas := resize(e.heads, len(e.runLengths)), resize(e.deltas, len(values)+1)
-	// Each step writes a difference and keeps it only within a run, so that the
-	// unpredictable run lengths cost no branch.
 	var start uint64
 	for run, length := range e.runLengths {
 		heads[run] = values[start]
 		start += length
 	}
-	deltaCount, run, nextStart := 0, 0, e.runLengths[0]
-	for index := 1; index < len(values); index++ {
-		deltas[deltaCount] = encodeZigzag(values[index] - values[index-1])
-		isHead := 0
-		if uint64(index) == nextStart {
-			isHead = 1
-		}
-		deltaCount, run = deltaCount+1-isHead, run+isHead
-		nextStart += e.runLengths[run] & -uint64(isHead)
+	// Each step writes a difference and keeps it only within a run, so that the
+	// unpredictable run lengths cost no branch.
+	deltaCount, previous := 0, uint64(0)
+	for index, isInRun := range e.continuesRun[:len(values)] {
+		deltas[deltaCount], previous = encodeZigzag(values[index]-previous), values[index]
+		deltaCount += int(isInRun)
 	}
 	e.heads, e.deltas = heads, deltas
 	return appendIntegers(appendIntegers(dst, heads), deltas[:deltaCount])

@@ -44,8 +44,9 @@ func (s *StreamWriter) WriteAt(data []byte, offset int64) (int, error) {
 func (s *StreamWriter) writeChunks(offset, length int64, fill func(chunk []byte, offset int64) error) error {
 	buffer := chunkPool.Get().(*[chunkHeaderBytes + maxChunkBytes]byte)
 	defer chunkPool.Put(buffer)
-	for end := offset + length; offset < end; offset += maxChunkBytes {
-		chunk := buffer[:chunkHeaderBytes+min(end-offset, maxChunkBytes)]
+	// Aligned chunks become aligned writes at the receiver.
+	for end := offset + length; offset < end; offset += maxChunkBytes - offset%maxChunkBytes {
+		chunk := buffer[:chunkHeaderBytes+min(end-offset, maxChunkBytes-offset%maxChunkBytes)]
 		littleEndian.PutUint64(chunk, uint64(offset))
 		littleEndian.PutUint32(chunk[8:], uint32(len(chunk)-chunkHeaderBytes))
 		if err := fill(chunk[chunkHeaderBytes:], offset); err != nil {

@@ -13,6 +13,7 @@ const (
 	// DefaultPageBytes keeps the pages of a light subject, written once to the redo
 	// log and once in place, within 128 KB. See journal/segment-layout.md.
 	DefaultPageBytes = 16 << 10
+	// Writes end at multiples of writeBufferBytes, which lets the page cache use large folios.
 	writeBufferBytes = 256 << 10
 )
 
@@ -241,20 +242,22 @@ func (w *Writer) getOffset() int64 { return w.flushedBytes + int64(len(w.buffer)
 
 func (w *Writer) writeFrames(frames []byte) extent {
 	location := newExtent(w.getOffset(), frames)
-	if w.buffer = append(w.buffer, frames...); len(w.buffer) >= writeBufferBytes {
-		w.flushBuffer()
+	if w.buffer = append(w.buffer, frames...); w.getOffset()/writeBufferBytes > w.flushedBytes/writeBufferBytes {
+		w.flushBuffer(w.getOffset() &^ (writeBufferBytes - 1))
 	}
 	return location
 }
 
-func (w *Writer) flushBuffer() {
+// flushBuffer writes the buffered bytes before offset end.
+func (w *Writer) flushBuffer(end int64) {
 	if w.err == nil {
 		w.err = context.Cause(w.ctx)
 	}
-	if w.err == nil && len(w.buffer) > 0 {
-		_, w.err = w.output.WriteAt(w.buffer, w.flushedBytes)
+	count := end - w.flushedBytes
+	if w.err == nil && count > 0 {
+		_, w.err = w.output.WriteAt(w.buffer[:count], w.flushedBytes)
 	}
-	w.buffer, w.flushedBytes = w.buffer[:0], w.getOffset()
+	w.buffer, w.flushedBytes = append(w.buffer[:0], w.buffer[count:]...), end
 }
 
 // Finish writes the dictionaries, the indexes, the page table and the header.
@@ -274,7 +277,7 @@ func (w *Writer) Finish(metadata Metadata) error {
 		w.buffer = appendPageEntry(w.buffer, &w.pages[number], w.getOffset())
 	}
 	h.SizeBytes = w.getOffset()
-	if w.flushBuffer(); w.err == nil {
+	if w.flushBuffer(h.SizeBytes); w.err == nil {
 		_, w.err = w.output.WriteAt(encodeFixedFrame(frameHeader, h), 0)
 	}
 	return w.err
