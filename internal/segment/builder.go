@@ -2,7 +2,6 @@ package segment
 
 import (
 	"fmt"
-	"slices"
 	"unsafe"
 
 	"github.com/torvik/tombline/internal/record"
@@ -156,15 +155,19 @@ func (t *builderTable) add(source *record.Row, symbols *[symbolColumnCount]uint3
 	if len(source.Body)+len(source.Rest) > 0 {
 		copy(tail[copy(tail, source.Body):], source.Rest)
 	}
-	t.rows = slices.Grow(t.rows, 1)[:len(t.rows)+1]
+	if len(t.rows) == cap(t.rows) {
+		t.rows = growArena(t.rows, 1)
+	}
+	t.rows = t.rows[:len(t.rows)+1]
 	r := &t.rows[len(t.rows)-1]
 	r.key, r.traceHash, r.start = key, (traceLow^traceHigh*0xD6E8FEB86659FD93)*0x9E3779B97F4A7C15, uint32(start)
 	r.symbols[0], r.symbols[1], r.symbols[2] = symbols[0], symbols[1], symbols[2]
 }
 
-// growArena returns a copy of arena with room for size more bytes.
-func growArena(arena []byte, size int) []byte {
-	grown := make([]byte, len(arena), len(arena)+len(arena)/2+size)
+// growArena returns a copy of arena with room for count more elements.
+func growArena[T any](arena []T, count int) []T {
+	grown := make([]T, len(arena), len(arena)+len(arena)/2+count)
+	adviseHugePages(grown)
 	copy(grown, arena)
 	return grown
 }

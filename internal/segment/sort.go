@@ -84,7 +84,10 @@ func (s *rowSorter) sortRows(t *builderTable, symbols *[symbolColumnCount][]uint
 		g := &s.groups[item%maxBuilderRowCount]
 		g.position, total = total, total+g.position
 	}
-	s.sorted = resize(s.sorted, len(t.rows))
+	if cap(s.sorted) < len(t.rows) {
+		s.sorted = growArena(s.sorted[:0], len(t.rows)+len(t.rows)/4)
+	}
+	s.sorted = s.sorted[:len(t.rows)]
 	for index, group := range s.groupByRow {
 		g, r := &s.groups[group], &t.rows[index]
 		sorted := &s.sorted[g.position]
