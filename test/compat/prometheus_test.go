@@ -121,7 +121,7 @@ func (f *fixture) testAgainstPrometheus(t *testing.T, sent *sentMetrics) {
 			`{__name__=~".*queue.*"}`, `_2nd_queue_total_size_bytes_per_second{a_b="dash;dot", host_name="override", key_1st="true"}`,
 			`{gr__e="[1,\"x\"]", job="dispatch"}`, `{user_id="`+erasedRider+`"}`, `target_info`, `erased_battery_ratio`,
 			`sum_over_time(bookings_total[1m])`, `sum_over_time(tip_amount[1m])`)
-		listings = append(listings, "labels?", "label/__name__/values?", "label/job/values?", `series?match[]={job=~".%2B"}&`)
+		listings = append(listings, "labels?", "label/host_name/values?", "label/a_b/values?", "label/user_id/values?match[]=target_info&", "label/__name__/values?", "label/job/values?", `series?match[]={job=~".%2B"}&`)
 	}
 	var paths []string
 	for _, query := range queries {

@@ -3,6 +3,7 @@ package prometheus
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/api/compat"
 	"github.com/torvik/tombline/internal/query"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/status"
 )
 
@@ -31,47 +33,109 @@ func parseListingRange(ctx context.Context, r *compat.Request) (query.Query, err
 	return selection, err
 }
 
-// forEachSeries calls visit at least once for each series that one of the
-// parameters match[] selects. With needsOnlyName, a series may lack its other labels.
-func (h *handlers) forEachSeries(ctx context.Context, r *compat.Request, needsOnlyName bool, visit func(labels.Labels) error) error {
+// parseSelectors returns a selector for each parameter match[], or one for all series.
+func (h *handlers) parseSelectors(ctx context.Context, r *compat.Request) ([]selector, error) {
 	texts := r.Form["match[]"]
 	if len(texts) > maxSelectorCount {
-		return status.Errorf(status.InvalidArgument, "the request has %d selectors, expected at most %d", len(texts), maxSelectorCount)
+		return nil, status.Errorf(status.InvalidArgument, "the request has %d selectors, expected at most %d", len(texts), maxSelectorCount)
 	}
 	matcherSets, err := h.parser.ParseMetricSelectors(texts)
 	if err != nil {
-		return convertParseError(err)
+		return nil, convertParseError(err)
 	} else if len(matcherSets) == 0 {
 		matcherSets = [][]*labels.Matcher{nil}
 	}
 	selection, err := parseListingRange(ctx, r)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, matchers := range matcherSets {
-		s := &selector{request: r, matchers: matchers, selection: selection, isDistinct: true}
-		if needsOnlyName && !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return matcher.Name != model.MetricNameLabel }) {
-			s.omittedColumns = labelColumns
-		}
-		err := s.scan(ctx, func(source *source, _ uint64, samples []sample) error {
-			// Each replica delivers the source once.
-			if source.listedCount >= len(samples) {
-				return nil
+	selectors := make([]selector, len(matcherSets))
+	for index, matchers := range matcherSets {
+		selectors[index] = selector{request: r, matchers: matchers, selection: selection, isDistinct: true}
+	}
+	return selectors, nil
+}
+
+// forEachSeries calls visit at least once for each series of s, without the
+// labels that come from omittedColumns.
+func forEachSeries(ctx context.Context, s selector, omittedColumns segment.Columns, visit func(labels.Labels) error) error {
+	s.omittedColumns = omittedColumns
+	return s.scan(ctx, func(point *dataPoint) error {
+		for index, sample := range point.samples {
+			// Each partition delivers the source.
+			if point.source.isBound(index, sample.component) {
+				continue
 			}
-			source.listedCount = len(samples)
-			for _, sample := range samples {
-				if set := sample.buildLabels(source.family.name, source.labels); s.matchLabels(set) {
-					if err := visit(set); err != nil {
-						return err
-					}
+			point.source.bind(index, sample.component, nil)
+			if set := point.buildLabels(sample.component); s.matchLabels(set) {
+				if err := visit(set); err != nil {
+					return err
 				}
 			}
-			return nil
-		})
-		if err != nil {
-			return err
 		}
+		return nil
+	})
+}
+
+// forEachTarget calls visit at least once with the labels of each resource of s,
+// which has matchers only on the metric name. They may include that name.
+func forEachTarget(ctx context.Context, s selector, visit func(labels.Labels) error) error {
+	if len(s.matchers) > 0 {
+		return forEachSeries(ctx, s, segment.ColumnAttributes, visit)
 	}
+	groups, err := s.request.ListGroups(ctx, s.selection, query.Key{Name: query.DerivedResource, IsDerived: true})
+	for index := 0; err == nil && index < len(groups); index++ {
+		err = visit(translateResource([]byte(groups[index].Values[0].Text)).labels)
+	}
+	return err
+}
+
+// listing is a set of label names or values.
+type listing struct {
+	items  compat.StringSet
+	budget *budget
+	// label is the label whose values are listed, or empty for names.
+	label string
+}
+
+func (l listing) addSeries(set labels.Labels) error {
+	if l.label != "" {
+		return l.addItem(set.Get(l.label))
+	}
+	return set.Validate(func(label labels.Label) error { return l.addItem(label.Name) })
+}
+
+func (l listing) addItem(text string) error {
+	if _, isKnown := l.items[text]; isKnown || text == "" {
+		return nil
+	}
+	// text is a substring of all the labels of a series.
+	l.items.Add(strings.Clone(text))
+	return l.budget.charge(memoEntryBytes + len(text))
+}
+
+// addSelector adds the items of the series of s. Series are combinations of
+// resources and attribute lists, so where possible it lists those two apart.
+func (l listing) addSelector(ctx context.Context, s selector) error {
+	switch {
+	case slices.ContainsFunc(s.matchers, func(matcher *labels.Matcher) bool { return matcher.Name != model.MetricNameLabel }):
+		return forEachSeries(ctx, s, 0, l.addSeries)
+	case l.label == model.MetricNameLabel:
+		return forEachSeries(ctx, s, labelColumns, l.addSeries)
+	}
+	ofPoints, ofTargets := listing{compat.StringSet{}, l.budget, l.label}, listing{compat.StringSet{}, l.budget, l.label}
+	if err := forEachSeries(ctx, s, segment.ColumnResource, ofPoints.addSeries); err != nil {
+		return err
+	}
+	if err := forEachTarget(ctx, s, ofTargets.addSeries); err != nil {
+		return err
+	}
+	if l.label != "" && len(ofPoints.items) > 0 && len(ofTargets.items) > 0 {
+		// One of the two values overrides the other in a series.
+		return forEachSeries(ctx, s, 0, l.addSeries)
+	}
+	maps.Copy(l.items, ofPoints.items)
+	maps.Copy(l.items, ofTargets.items)
 	return nil
 }
 
@@ -85,28 +149,14 @@ func answerListing[Item any](r *compat.Request, items []Item, err error) (any, e
 	return answer, cmp.Or(err, limitErr)
 }
 
-// addString adds text to set, and charges loaded if it is new.
-func addString(set compat.StringSet, loaded *budget, text string) error {
-	if _, isKnown := set[text]; isKnown || text == "" {
-		return nil
+// handleLabels lists the values of the label in the path, or without one the label names.
+func (h *handlers) handleLabels(ctx context.Context, r *compat.Request) (any, error) {
+	result := listing{compat.StringSet{}, new(budget), r.HTTP.PathValue("name")}
+	selectors, err := h.parseSelectors(ctx, r)
+	for index := 0; err == nil && index < len(selectors); index++ {
+		err = result.addSelector(ctx, selectors[index])
 	}
-	// text is a substring of all the labels of a series.
-	set.Add(strings.Clone(text))
-	return loaded.charge(seriesOverheadBytes + len(text))
-}
-
-func (h *handlers) handleLabelNames(ctx context.Context, r *compat.Request) (any, error) {
-	names, loaded := compat.StringSet{}, new(budget)
-	err := h.forEachSeries(ctx, r, false, func(set labels.Labels) error {
-		return set.Validate(func(label labels.Label) error { return addString(names, loaded, label.Name) })
-	})
-	return answerListing(r, names.ListSorted(), err)
-}
-
-func (h *handlers) handleLabelValues(ctx context.Context, r *compat.Request) (any, error) {
-	name, values, loaded := r.HTTP.PathValue("name"), compat.StringSet{}, new(budget)
-	err := h.forEachSeries(ctx, r, name == model.MetricNameLabel, func(set labels.Labels) error { return addString(values, loaded, set.Get(name)) })
-	return answerListing(r, values.ListSorted(), err)
+	return answerListing(r, result.items.ListSorted(), err)
 }
 
 func (h *handlers) handleSeries(ctx context.Context, r *compat.Request) (any, error) {
@@ -114,14 +164,18 @@ func (h *handlers) handleSeries(ctx context.Context, r *compat.Request) (any, er
 		return nil, status.Errorf(status.InvalidArgument, "the parameter match[] is required")
 	}
 	sets, isListed, loaded := []labels.Labels{}, map[string]bool{}, new(budget)
-	err := h.forEachSeries(ctx, r, false, func(set labels.Labels) error {
+	addSeries := func(set labels.Labels) error {
 		key := string(set.Bytes(nil))
 		if isListed[key] {
 			return nil
 		}
 		sets, isListed[key] = append(sets, set), true
 		return loaded.charge(seriesOverheadBytes + 2*len(key))
-	})
+	}
+	selectors, err := h.parseSelectors(ctx, r)
+	for index := 0; err == nil && index < len(selectors); index++ {
+		err = forEachSeries(ctx, selectors[index], 0, addSeries)
+	}
 	slices.SortFunc(sets, labels.Compare)
 	return answerListing(r, sets, err)
 }

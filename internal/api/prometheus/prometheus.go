@@ -54,7 +54,7 @@ func Register(mux *api.Mux, backend compat.Backend) {
 	})
 	for path, handler := range map[string]compat.Handler{
 		"query": h.handleInstantQuery, "query_range": h.handleRangeQuery,
-		"labels": h.handleLabelNames, "label/{name}/values": h.handleLabelValues, "series": h.handleSeries, "metadata": handleMetadata,
+		"labels": h.handleLabels, "label/{name}/values": h.handleLabels, "series": h.handleSeries, "metadata": handleMetadata,
 		"rules": func(context.Context, *compat.Request) (any, error) {
 			return compat.NewSuccess(object{"groups": []any{}}), nil
 		},

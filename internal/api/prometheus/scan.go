@@ -1,12 +1,15 @@
 package prometheus
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/api/compat"
 	"github.com/torvik/tombline/internal/query"
@@ -17,47 +20,93 @@ import (
 const (
 	// maxPointCount bounds the data points that the replicas send for one selector.
 	maxPointCount = 10_000_000
-	// maxMemoBytes bounds the keys of a memo.
-	maxMemoBytes = 8 << 20
+	// maxMemoBytes bounds the approximate size of a memo.
+	maxMemoBytes = 32 << 20
+	// memoEntryBytes is the approximate size of an entry without what its value refers to.
+	memoEntryBytes = 64
 
 	familyColumns = segment.ColumnName | segment.ColumnScope | segment.ColumnKind
 	labelColumns  = segment.ColumnResource | segment.ColumnAttributes
 )
 
-// memo remembers what one scan has computed from byte strings. It forgets
-// everything when it is full. The zero value is empty.
+// memo remembers what one scan has computed from byte strings, by their hash. It
+// forgets everything when it is full. The zero value is empty.
 type memo[Value any] struct {
-	values    map[string]Value
+	values    map[xxh3.Uint128]Value
 	key       []byte
 	sizeBytes int
 }
 
-func (m *memo[Value]) find(compute func() Value, parts ...[]byte) Value {
+func (m *memo[Value]) find(compute func() (value Value, sizeBytes int), parts ...[]byte) Value {
 	m.key = m.key[:0]
 	for _, part := range parts {
 		m.key = append(binary.AppendUvarint(m.key, uint64(len(part))), part...)
 	}
-	value, isKnown := m.values[string(m.key)]
-	if isKnown {
+	hash := xxh3.Hash128(m.key)
+	if value, isKnown := m.values[hash]; isKnown {
 		return value
 	}
-	if m.sizeBytes += len(m.key); m.values == nil || m.sizeBytes > maxMemoBytes {
-		m.values, m.sizeBytes = map[string]Value{}, len(m.key)
+	if m.values == nil || m.sizeBytes > maxMemoBytes {
+		m.values, m.sizeBytes = map[xxh3.Uint128]Value{}, 0
 	}
-	value = compute()
-	m.values[string(m.key)] = value
+	value, sizeBytes := compute()
+	m.values[hash], m.sizeBytes = value, m.sizeBytes+memoEntryBytes+sizeBytes
 	return value
 }
 
-// source is the data points of one metric, resource and attribute list.
+// source is what a visitor remembers of the data points of one metric, resource
+// and attribute list.
 type source struct {
+	// bindings holds the result for each index of dataPoint.samples that has occurred.
+	bindings []binding
+}
+
+type binding struct {
+	component component
+	// series is nil unless queryable.load has selected it.
+	series *series
+}
+
+const bindingBytes = 48
+
+// isBound reports whether bind was last called for index with c.
+func (s *source) isBound(index int, c component) bool {
+	return index < len(s.bindings) && s.bindings[index].component == c
+}
+
+// bind takes an index of at most len(s.bindings).
+func (s *source) bind(index int, c component, target *series) {
+	if index == len(s.bindings) {
+		s.bindings = append(s.bindings, binding{})
+	}
+	s.bindings[index] = binding{c, target}
+}
+
+// dataPoint is valid during one call of a visitor.
+type dataPoint struct {
+	source *source
 	family *family
-	// labels is what its series share.
-	labels labels.Labels
-	// series holds, for queryable.load, the series of each component that has occurred, or nil.
-	series map[component]*series
-	// listedCount is the number of components that handlers.forEachSeries has visited.
-	listedCount int
+	// time is in Unix nanoseconds.
+	time    uint64
+	samples []sample
+
+	row     *record.Row
+	targets *memo[target]
+	// shared is what the series of the point have in common, if hasShared is set.
+	shared    labels.Labels
+	hasShared bool
+}
+
+func (p *dataPoint) findTarget() target {
+	return p.targets.find(func() (target, int) { return translateResource(p.row.Resource), 2 * len(p.row.Resource) }, p.row.Resource)
+}
+
+// buildLabels returns the labels of the series of c.
+func (p *dataPoint) buildLabels(c component) labels.Labels {
+	if !p.hasShared {
+		p.shared, p.hasShared = p.findTarget().translateAttributes(p.row.Attributes), true
+	}
+	return c.buildLabels(p.family.name, p.shared)
 }
 
 // selector reads the data points whose series may match.
@@ -68,7 +117,7 @@ type selector struct {
 	selection query.Query
 	// isDistinct lets the scan omit all but one data point of each source.
 	isDistinct bool
-	// omittedColumns is labelColumns if the caller reads only metric names.
+	// omittedColumns holds the labelColumns whose labels the caller does not read.
 	omittedColumns segment.Columns
 }
 
@@ -91,53 +140,61 @@ func (s *selector) matchName(name string) bool {
 	})
 }
 
-// scan calls visit with the samples of each data point, and of target_info, at
-// a time in Unix nanoseconds. visit must still apply matchLabels.
-func (s *selector) scan(ctx context.Context, visit func(source *source, time uint64, samples []sample) error) error {
+// scan calls visit for each data point, and with target_info for the resource of
+// each. visit must still apply matchLabels.
+func (s *selector) scan(ctx context.Context, visit func(*dataPoint) error) error {
 	var (
 		families memo[*family]
 		targets  memo[target]
 		sources  memo[*source]
-		samples  []sample
+		point    dataPoint
 	)
-	findTarget := func(row *record.Row) target {
-		return targets.find(func() target { return translateResource(row.Resource) }, row.Resource)
+	newSource := func() (*source, int) {
+		return &source{make([]binding, 0, len(point.samples))}, len(point.samples) * bindingBytes
 	}
 	if s.matchName(targetInfo) {
-		info := &family{name: targetInfo}
-		samples = []sample{{value: 1}}
+		info, samples := &family{name: targetInfo}, []sample{{value: 1}}
+		errFound := errors.New("a target_info series exists")
 		err := s.scanRows(ctx, segment.ColumnResource, true, func(row *record.Row) error {
-			resource := findTarget(row)
+			point = dataPoint{family: info, time: row.Time, samples: samples, row: row, targets: &targets, hasShared: true}
+			resource := point.findTarget()
 			if !resource.hasInfo {
 				return nil
 			}
-			return visit(sources.find(func() *source { return &source{family: info, labels: resource.labels} }, row.Resource), row.Time, samples)
+			if point.source = sources.find(newSource, row.Resource); s.omittedColumns&segment.ColumnResource != 0 {
+				return cmp.Or(visit(&point), errFound)
+			}
+			point.shared = resource.labels
+			return visit(&point)
 		})
-		if err != nil {
+		if err != nil && !errors.Is(err, errFound) {
 			return err
 		}
 	}
-	return s.scanRows(ctx, (familyColumns|labelColumns|segment.ColumnRest)&^s.omittedColumns, false, func(row *record.Row) (err error) {
+	return s.scanRows(ctx, (familyColumns|labelColumns|segment.ColumnRest)&^s.omittedColumns, false, func(row *record.Row) error {
 		// Scope determines Kind.
-		metric := families.find(func() *family {
-			translated := translateMetric(row)
-			canMatch := slices.ContainsFunc([]string{"", suffixSum, suffixCount, suffixBucket}, func(suffix string) bool { return s.matchName(translated.name + suffix) })
-			if translated.name == "" || !canMatch {
-				return nil
-			}
-			return &translated
-		}, row.Name, row.Scope)
+		metric := families.find(func() (*family, int) { return s.matchFamily(row), len(row.Name) + len(row.Scope) }, row.Name, row.Scope)
 		if metric == nil {
 			return nil
 		}
-		if samples, err = appendSamples(samples[:0], row); err != nil && !s.isDistinct {
+		samples, err := appendSamples(point.samples[:0], row)
+		if err != nil && !s.isDistinct {
 			return err
 		}
-		newSource := func() *source {
-			return &source{family: metric, labels: findTarget(row).translateAttributes(row.Attributes)}
-		}
-		return visit(sources.find(newSource, row.Name, row.Scope, row.Resource, row.Attributes), row.Time, samples)
+		point = dataPoint{family: metric, time: row.Time, samples: samples, row: row, targets: &targets}
+		point.source = sources.find(newSource, row.Name, row.Scope, row.Resource, row.Attributes)
+		return visit(&point)
 	})
+}
+
+// matchFamily returns the family of row, or nil if none of its series names can match.
+func (s *selector) matchFamily(row *record.Row) *family {
+	metric := translateMetric(row)
+	canMatch := func(suffix string) bool { return s.matchName(metric.name + suffix) }
+	if metric.name == "" || !slices.ContainsFunc([]string{"", suffixSum, suffixCount, suffixBucket}, canMatch) {
+		return nil
+	}
+	return &metric
 }
 
 func (s *selector) scanRows(ctx context.Context, columns segment.Columns, isTargetInfo bool, visit func(*record.Row) error) error {

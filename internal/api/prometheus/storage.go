@@ -98,44 +98,39 @@ func (q *queryable) Select(ctx context.Context, _ bool, hints *storage.SelectHin
 func (q *queryable) load(ctx context.Context, selector *selector) ([]*series, error) {
 	var loaded []*series
 	seriesByLabels := map[string]*series{}
-	findSeries := func(source *source, c component) (*series, error) {
-		set := c.buildLabels(source.family.name, source.labels)
+	findSeries := func(point *dataPoint, c component) (*series, error) {
+		set := point.buildLabels(c)
 		if !selector.matchLabels(set) {
 			return nil, nil
 		}
 		key := set.Bytes(nil)
 		found := seriesByLabels[string(key)]
 		if found == nil {
-			found = &series{promql.Series{Metric: set}, source.family.isDelta}
+			found = &series{promql.Series{Metric: set}, point.family.isDelta}
 			seriesByLabels[string(key)], loaded = found, append(loaded, found)
 			return found, q.budget.charge(seriesOverheadBytes + 2*len(key))
 		}
-		if found.isDelta != source.family.isDelta {
+		if found.isDelta != point.family.isDelta {
 			return nil, status.Errorf(status.LimitExceeded, "a series has both delta and cumulative points in the time range")
 		}
 		return found, nil
 	}
-	err := selector.scan(ctx, func(source *source, time uint64, samples []sample) (err error) {
-		if source.series == nil {
-			source.series = map[component]*series{}
-		}
-		for _, sample := range samples {
-			target, isKnown := source.series[sample.component]
-			if !isKnown {
-				if target, err = findSeries(source, sample.component); err != nil {
+	err := selector.scan(ctx, func(point *dataPoint) (err error) {
+		for index, sample := range point.samples {
+			if !point.source.isBound(index, sample.component) {
+				found, err := findSeries(point, sample.component)
+				if err != nil {
 					return err
 				}
-				if len(source.series) < maxComponentCount {
-					source.series[sample.component] = target
-				}
+				point.source.bind(index, sample.component, found)
 			}
-			switch {
+			switch target := point.source.bindings[index].series; {
 			case target == nil, target.isDelta && value.IsStaleNaN(sample.value):
 			case sample.histogram != nil:
-				target.Histograms = append(target.Histograms, promql.HPoint{T: int64(time), H: sample.histogram})
+				target.Histograms = append(target.Histograms, promql.HPoint{T: int64(point.time), H: sample.histogram})
 				err = q.budget.charge(floatBytes + sample.histogram.Size())
 			default:
-				target.Floats = append(target.Floats, promql.FPoint{T: int64(time), F: sample.value})
+				target.Floats = append(target.Floats, promql.FPoint{T: int64(point.time), F: sample.value})
 				err = q.budget.charge(floatBytes)
 			}
 			if err != nil {
@@ -150,9 +145,6 @@ func (q *queryable) load(ctx context.Context, selector *selector) ([]*series, er
 	slices.SortFunc(loaded, func(first, second *series) int { return labels.Compare(first.Metric, second.Metric) })
 	return loaded, err
 }
-
-// maxComponentCount bounds source.series.
-const maxComponentCount = 64
 
 // normalize sorts the samples and leaves one for each millisecond: the sum of
 // deltas, else the latest, else the greatest. The order of arrival plays no part.
