@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -85,9 +86,7 @@ func TestConsoleFollowsErasureToReceipt(t *testing.T) {
 	browser.Click("Cluster")
 	browser.WaitForText("2 of 3", "n3 down", "under-replicated")
 
-	// Without --dev, the node serves TLS and needs tokens.
-	failingNode.Command = slices.DeleteFunc(failingNode.Command, func(argument string) bool { return argument == "--dev" })
-	failingNode.Start()
+	securedURL, credentialsDirectory := failingNode.StartSecured()
 	browser.Open(erasureURL)
 	browser.WaitForText("gone from every copy", "9 of 9 confirmed", "2 identifiers: user.email, user.id", "had already been downloaded")
 	expectNoInjectedElement(t, browser)
@@ -111,8 +110,7 @@ func TestConsoleFollowsErasureToReceipt(t *testing.T) {
 	if stored := browser.Evaluate("localStorage.length + sessionStorage.length + document.cookie"); stored != "0" {
 		t.Errorf("the browser stores %q, expected nothing", stored)
 	}
-	securedURL := strings.Replace(failingNode.HTTPURL, "http:", "https:", 1)
-	signIn(t, browser, failingNode, securedURL)
+	signIn(t, browser, securedURL, filepath.Join(credentialsDirectory, "cluster.secret"))
 
 	urls := browser.ListURLs()
 	if !slices.Contains(urls, erasureURL) {
@@ -192,8 +190,7 @@ func eraseSeveralPeople(browser *harness.Browser) {
 	browser.WaitForText("er-3-", "er-2-", markupText)
 }
 
-func signIn(t *testing.T, browser *harness.Browser, node *harness.Node, url string) {
-	secretPath := node.Command[slices.Index(node.Command, "--secret-file")+1]
+func signIn(t *testing.T, browser *harness.Browser, url, secretPath string) {
 	token, err := exec.Command(harness.GetBinary(t, "tombline"), "token", "create", "--name", "officer", "--scopes", "erase", "--secret-file", secretPath).Output()
 	if err != nil {
 		t.Fatal(err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/torvik/tombline/internal/buildinfo"
 	"github.com/torvik/tombline/internal/load"
 )
 
@@ -21,6 +22,7 @@ func main() {
 		Use:          "tombline-load",
 		Short:        "Generate load for a Tombline cluster and check its answers",
 		Long:         "Generate load for a Tombline cluster and check its answers.\n\nThe exit code is 1 if the run fails or finds a broken promise.",
+		Version:      buildinfo.GetVersion(),
 		SilenceUsage: true,
 	}
 	root.AddCommand(newServicesCommand(), newPhonesCommand(), newPhoneProcessCommand(), newMergeCommand(), newVerifyCommand())

@@ -52,12 +52,13 @@ func (m *Monitor) readUsage() vfs.DiskUsage {
 // AvailableBytes returns the free space, the reserve included.
 func (m *Monitor) AvailableBytes() int64 { return int64(m.readUsage().AvailBytes) }
 
-// IsLow reports whether the free space is below the reserve.
-func (m *Monitor) IsLow() bool {
-	usage := m.readUsage()
-	reserveBytes := uint64(m.reserveBytes)
-	if reserveBytes == 0 {
-		reserveBytes = min(usage.TotalBytes/defaultReserveDivisor, maxDefaultReserveBytes)
+// ReserveBytes returns the free space below which new records are refused.
+func (m *Monitor) ReserveBytes() int64 {
+	if m.reserveBytes != 0 {
+		return m.reserveBytes
 	}
-	return usage.AvailBytes < reserveBytes
+	return int64(min(m.readUsage().TotalBytes/defaultReserveDivisor, maxDefaultReserveBytes))
 }
+
+// IsLow reports whether the free space is below the reserve.
+func (m *Monitor) IsLow() bool { return m.AvailableBytes() < m.ReserveBytes() }

@@ -5,7 +5,6 @@ import (
 	"net/http/pprof"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/torvik/tombline/internal/api"
@@ -25,12 +24,6 @@ import (
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/token"
 )
-
-func newRegistry() *prometheus.Registry {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return registry
-}
 
 // newMux returns the routes of a node that has joined, and its ingest service.
 func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
@@ -82,7 +75,7 @@ func (n *node) registerOperations(mux *api.Mux, checkReady func() error) {
 		}
 		return answerOK(w)
 	})
-	metrics := promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{})
+	metrics := promhttp.HandlerFor(prometheus.Gatherers{n.registry, newReadinessRegistry(checkReady)}, promhttp.HandlerOpts{})
 	mux.Handle("GET /metrics", api.ScopeNone, func(w http.ResponseWriter, r *http.Request) error {
 		metrics.ServeHTTP(w, r)
 		return nil

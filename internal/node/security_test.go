@@ -52,6 +52,22 @@ func startSecuredNode(t *testing.T, network *simnet.Network, name string, roles 
 	return n
 }
 
+// newTLSClient returns a client on a new host of network that trusts the authority of secret.
+func newTLSClient(t *testing.T, network *simnet.Network, secret security.Secret) *http.Client {
+	authority, err := secret.EncodeAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	roots, host := x509.NewCertPool(), network.AddHost("client")
+	roots.AppendCertsFromPEM(authority)
+	client := &http.Client{Transport: &http.Transport{
+		TLSClientConfig: &tls.Config{RootCAs: roots},
+		DialContext:     func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) },
+	}}
+	t.Cleanup(client.CloseIdleConnections)
+	return client
+}
+
 func TestClusterRefusesMissingCredentials(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, secret := simnet.New(1), security.GenerateSecret()
@@ -62,17 +78,7 @@ func TestClusterRefusesMissingCredentials(t *testing.T) {
 		startSecuredNode(t, network, "foreign", []cluster.Role{cluster.RoleQuery}, security.GenerateSecret())
 		time.Sleep(time.Minute)
 
-		authority, err := secret.EncodeAuthority()
-		if err != nil {
-			t.Fatal(err)
-		}
-		roots, host := x509.NewCertPool(), network.AddHost("client")
-		roots.AppendCertsFromPEM(authority)
-		client := &http.Client{Transport: &http.Transport{
-			TLSClientConfig: &tls.Config{RootCAs: roots},
-			DialContext:     func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) },
-		}}
-		defer client.CloseIdleConnections()
+		client := newTLSClient(t, network, secret)
 		// send uses a token with scopes, or none if scopes is empty.
 		send := func(method, url string, scopes []api.Scope) (int, string) {
 			request, _ := http.NewRequestWithContext(t.Context(), method, url, nil)

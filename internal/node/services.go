@@ -50,6 +50,7 @@ type services struct {
 func (n *node) startServices(ctx context.Context) (err error) {
 	clusterKey := n.agent.ClusterKey()
 	n.disk = diskspace.NewMonitor(n.env.FS, n.DataDirectory, int64(n.Config.DiskReserve))
+	n.registerDiskMetrics()
 	n.router = routing.NewRouter(n.agent)
 	if n.tombstones, err = tombstone.Open(n.env, n.getPath(datadir.Tombstones), datadir.DeriveDigestKey(clusterKey)); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -106,6 +107,22 @@ func (n *Node) Start() {
 	}
 	n.process = startProcess(n.t, n.Command, n.logPath, syscall.SIGKILL)
 	n.PID, n.wasKilled = n.process.Pid, false
+}
+
+// StartSecured is Start without --dev: the node serves TLS and needs tokens, so Client
+// no longer works. It returns the new base URL and a directory from "tombline init".
+func (n *Node) StartSecured() (url, credentialsDirectory string) {
+	n.t.Helper()
+	credentialsDirectory = n.t.TempDir()
+	if err := os.Symlink(n.Command[slices.Index(n.Command, "--secret-file")+1], filepath.Join(credentialsDirectory, "cluster.secret")); err != nil {
+		n.t.Fatal(err)
+	}
+	if output, err := exec.Command(n.Command[0], "init", "--dir", credentialsDirectory).CombinedOutput(); err != nil {
+		n.t.Fatalf("tombline init: %v\n%s", err, output)
+	}
+	n.Command = slices.DeleteFunc(n.Command, func(argument string) bool { return argument == "--dev" })
+	n.Start()
+	return strings.Replace(n.HTTPURL, "http:", "https:", 1), credentialsDirectory
 }
 
 // Restart is Start and WaitUntilReady.

@@ -11,10 +11,14 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/open-telemetry/opentelemetry-collector-contrib/extension/storage/filestorage"
 	"go.opentelemetry.io/collector/component"
 	"go.opentelemetry.io/collector/confmap"
+	"go.opentelemetry.io/collector/confmap/provider/envprovider"
+	"go.opentelemetry.io/collector/confmap/provider/fileprovider"
 	"go.opentelemetry.io/collector/confmap/provider/yamlprovider"
 	"go.opentelemetry.io/collector/exporter/otlpexporter"
 	"go.opentelemetry.io/collector/exporter/otlphttpexporter"
@@ -43,18 +47,27 @@ service:
 func createFactories() (otelcol.Factories, error) {
 	receivers, receiverError := otelcol.MakeFactoryMap(otlpreceiver.NewFactory())
 	exporters, exporterError := otelcol.MakeFactoryMap(otlpexporter.NewFactory(), otlphttpexporter.NewFactory())
-	return otelcol.Factories{Receivers: receivers, Exporters: exporters, Telemetry: otelconftelemetry.NewFactory()}, errors.Join(receiverError, exporterError)
+	extensions, extensionError := otelcol.MakeFactoryMap(filestorage.NewFactory())
+	factories := otelcol.Factories{Receivers: receivers, Exporters: exporters, Extensions: extensions, Telemetry: otelconftelemetry.NewFactory()}
+	return factories, errors.Join(receiverError, exporterError, extensionError)
 }
 
 // startCollector runs a Collector with one exporter and returns the address of its OTLP/HTTP receiver.
 func startCollector(t *testing.T, exporterName, exporterConfig string) string {
 	t.Helper()
 	address := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t, 1))
+	runCollector(t, "yaml:"+fmt.Sprintf(collectorConfig, address, exporterName, exporterConfig))
+	return address
+}
+
+// runCollector runs a Collector with the merged configURIs until stop is called or the test ends.
+func runCollector(t *testing.T, configURIs ...string) (stop func()) {
+	t.Helper()
 	collector, err := otelcol.NewCollector(otelcol.CollectorSettings{
 		Factories: createFactories, BuildInfo: component.NewDefaultBuildInfo(), DisableGracefulShutdown: true, SkipSettingGRPCLogger: true,
 		ConfigProviderSettings: otelcol.ConfigProviderSettings{ResolverSettings: confmap.ResolverSettings{
-			URIs:              []string{"yaml:" + fmt.Sprintf(collectorConfig, address, exporterName, exporterConfig)},
-			ProviderFactories: []confmap.ProviderFactory{yamlprovider.NewFactory()},
+			URIs:              configURIs,
+			ProviderFactories: []confmap.ProviderFactory{yamlprovider.NewFactory(), fileprovider.NewFactory(), envprovider.NewFactory()},
 		}},
 	})
 	if err != nil {
@@ -71,12 +84,14 @@ func startCollector(t *testing.T, exporterName, exporterConfig string) string {
 		}
 		return nil
 	})
-	t.Cleanup(func() {
+	stop = sync.OnceFunc(func() {
+		collector.Shutdown()
 		if err := <-result; err != nil {
 			t.Error(err)
 		}
 	})
-	return address
+	t.Cleanup(stop)
+	return stop
 }
 
 // readFixture returns a file of testdata with a service name and a trace ID that are unique to caseIndex.

@@ -1,0 +1,54 @@
+# An OpenTelemetry Collector for a gateway that is offline for up to six hours.
+# It needs the file_storage extension, which the contrib distribution has.
+#
+#   TOMBLINE_URL      the base URL of a node or a load balancer
+#   TOMBLINE_TOKEN    a token with the scope ingest. On a 401 the Collector discards
+#                     its queue batch by batch, so replace a token before it ends.
+#
+# No erasure reaches the queue. Tombline drops an erased person's records on arrival.
+receivers:
+  otlp:
+    protocols:
+      # These endpoints have no authentication: bind them to a trusted network only.
+      grpc: {endpoint: "${env:GATEWAY_GRPC_ADDRESS:-localhost:4317}"}
+      http: {endpoint: "${env:GATEWAY_HTTP_ADDRESS:-localhost:4318}"}
+
+extensions:
+  file_storage:
+    directory: ${env:GATEWAY_QUEUE_DIRECTORY:-/var/lib/otelcol/queue}
+    create_directory: true
+    fsync: true
+    # Compaction returns the space of delivered batches, which otherwise stay in the file.
+    compaction:
+      on_start: true
+      on_rebound: true
+      directory: ${env:GATEWAY_QUEUE_DIRECTORY:-/var/lib/otelcol/queue}
+
+exporters:
+  # Do not set an Idempotency-Key header: a fixed one makes every later batch a 409.
+  otlp_http:
+    endpoint: ${env:TOMBLINE_URL}
+    headers:
+      Authorization: Bearer ${env:TOMBLINE_TOKEN}
+    tls:
+      ca_file: ${env:TOMBLINE_CA_FILE:-/etc/otelcol/tombline-ca.pem}
+    compression: zstd
+    timeout: 60s
+    retry_on_failure:
+      max_elapsed_time: 0 # The default discards a batch after five minutes.
+      max_interval: 30s
+    # Do not set "batch" here. Tombline recognizes a retry by its bytes, and
+    # batching after the queue can regroup the records after a crash.
+    sending_queue:
+      storage: file_storage
+      sizer: bytes
+      # For each signal. 32 GiB is six hours of 10,000 records a second at 150 bytes.
+      # A full queue refuses new requests with a retryable error.
+      queue_size: ${env:GATEWAY_QUEUE_BYTES:-34359738368}
+
+service:
+  extensions: [file_storage]
+  pipelines:
+    traces: {receivers: [otlp], exporters: [otlp_http]}
+    logs: {receivers: [otlp], exporters: [otlp_http]}
+    metrics: {receivers: [otlp], exporters: [otlp_http]}

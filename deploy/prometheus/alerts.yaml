@@ -1,0 +1,109 @@
+# Alert rules for one Tombline cluster. Each runbook annotation is a section of docs/runbook.md.
+# Cluster-wide metrics move with the controller leader, so their rules drop the instance label.
+groups:
+  - name: tombline
+    rules:
+      - alert: TomblineErasureBlocked
+        expr: max(tombline_erasure_needs_operator) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "An erasure cannot complete without an operator."
+          runbook: docs/runbook.md#tomblineerasureblocked
+
+      - alert: TomblineErasureOpenTooLong
+        expr: max(tombline_erasure_oldest_open_age_seconds) > 3600
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The oldest open erasure was filed over an hour ago."
+          runbook: docs/runbook.md#tomblineerasureopentoolong
+
+      - alert: TomblineRecordsNotQueryable
+        expr: tombline_log_unqueryable_seconds > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Records that {{ $labels.instance }} acknowledged over 30 seconds ago are not queryable."
+          runbook: docs/runbook.md#tomblinerecordsnotqueryable
+
+      - alert: TomblineStorageLagging
+        expr: tombline_spill_bytes > 2^30
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} holds over 1 GiB that storage has not taken."
+          runbook: docs/runbook.md#tomblinestoragelagging
+
+      - alert: TomblineSpillNearQuota
+        expr: tombline_spill_bytes / tombline_spill_quota_bytes > 0.8
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The spill of {{ $labels.instance }} is above 80% of its quota, at which ingest is refused."
+          runbook: docs/runbook.md#tomblinespillnearquota
+
+      - alert: TomblineDiskFilling
+        expr: >
+          tombline_disk_available_bytes < 2 * tombline_disk_reserve_bytes
+          or predict_linear(tombline_disk_available_bytes[1h], 6 * 3600) < tombline_disk_reserve_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is near its reserve, or reaches it within 6 hours."
+          runbook: docs/runbook.md#tomblinediskfilling
+
+      - alert: TomblinePartitionsUnderReplicated
+        expr: max(tombline_controller_under_replicated_partitions) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Partitions have fewer than 3 log replicas or 2 storage replicas."
+          runbook: docs/runbook.md#tomblinepartitionsunderreplicated
+
+      - alert: TomblinePartitionsWithoutLeader
+        expr: max(tombline_controller_leaderless_partitions) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Partitions have no leader and refuse ingest."
+          runbook: docs/runbook.md#tomblinepartitionswithoutleader
+
+      - alert: TomblineNoControllerLeader
+        expr: absent(tombline_controller_nodes)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller leads, so queries and erasures are refused."
+          runbook: docs/runbook.md#tomblinenocontrollerleader
+
+      - alert: TomblineNodeDown
+        expr: max(tombline_controller_nodes{state="down"}) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "A node is down, which blocks every new erasure."
+          runbook: docs/runbook.md#tomblinenodedown
+
+      - alert: TomblineNodeNotReady
+        expr: tombline_node_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs but does not serve."
+          runbook: docs/runbook.md#tomblinenodenotready
+
+      - alert: TomblineIngestRefused
+        expr: sum(rate(tombline_ingest_requests_total{result="unavailable"}[5m])) / sum(rate(tombline_ingest_requests_total[5m])) > 0.05
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Over 5% of the ingest requests are answered with 503."
+          runbook: docs/runbook.md#tomblineingestrefused
+
+      - alert: TomblineCorruptSegments
+        expr: increase(tombline_store_corrupt_segments_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found corrupt segments."
+          runbook: docs/runbook.md#tomblinecorruptsegments

@@ -1,0 +1,176 @@
+# Run with: promtool test rules alerts_test.yaml
+# Each alert is silent on the healthy samples of the first 9 minutes, and fires on the later ones.
+rule_files: [alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_erasure_needs_operator{instance="a"}', values: 0x9 1x60}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineErasureBlocked}
+      - eval_time: 30m
+        alertname: TomblineErasureBlocked
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "An erasure cannot complete without an operator."
+              runbook: docs/runbook.md#tomblineerasureblocked
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_erasure_oldest_open_age_seconds{instance="a"}', values: 3000+60x70}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineErasureOpenTooLong}
+      - eval_time: 30m
+        alertname: TomblineErasureOpenTooLong
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "The oldest open erasure was filed over an hour ago."
+              runbook: docs/runbook.md#tomblineerasureopentoolong
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_log_unqueryable_seconds{instance="a"}', values: 2x9 45x60}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineRecordsNotQueryable}
+      - eval_time: 30m
+        alertname: TomblineRecordsNotQueryable
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: "Records that a acknowledged over 30 seconds ago are not queryable."
+              runbook: docs/runbook.md#tomblinerecordsnotqueryable
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_spill_bytes{instance="a"}', values: 1000000x9 2000000000x60}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineStorageLagging}
+      - eval_time: 30m
+        alertname: TomblineStorageLagging
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "a holds over 1 GiB that storage has not taken."
+              runbook: docs/runbook.md#tomblinestoragelagging
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_spill_bytes{instance="a"}', values: 700x9 900x60}
+      - {series: 'tombline_spill_quota_bytes{instance="a"}', values: 1000x70}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineSpillNearQuota}
+      - eval_time: 30m
+        alertname: TomblineSpillNearQuota
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: "The spill of a is above 80% of its quota, at which ingest is refused."
+              runbook: docs/runbook.md#tomblinespillnearquota
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_disk_available_bytes{instance="a"}', values: 9000x9 9000-100x60}
+      - {series: 'tombline_disk_reserve_bytes{instance="a"}', values: 1000x70}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineDiskFilling}
+      - eval_time: 30m
+        alertname: TomblineDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "The disk of a is near its reserve, or reaches it within 6 hours."
+              runbook: docs/runbook.md#tomblinediskfilling
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_controller_under_replicated_partitions{instance="a"}', values: 0x9 2x60}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblinePartitionsUnderReplicated}
+      - eval_time: 30m
+        alertname: TomblinePartitionsUnderReplicated
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "Partitions have fewer than 3 log replicas or 2 storage replicas."
+              runbook: docs/runbook.md#tomblinepartitionsunderreplicated
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_controller_leaderless_partitions{instance="a"}', values: 0x9 1x60}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblinePartitionsWithoutLeader}
+      - eval_time: 30m
+        alertname: TomblinePartitionsWithoutLeader
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "Partitions have no leader and refuse ingest."
+              runbook: docs/runbook.md#tomblinepartitionswithoutleader
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_controller_nodes{instance="a"}', values: 3x9 stale}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineNoControllerLeader}
+      - eval_time: 30m
+        alertname: TomblineNoControllerLeader
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "No controller leads, so queries and erasures are refused."
+              runbook: docs/runbook.md#tomblinenocontrollerleader
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_controller_nodes{instance="a", state="down"}', values: 0x9 1x60}
+      - {series: 'tombline_controller_nodes{instance="a", state="up"}', values: 3x9 2x60}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineNodeDown}
+      - eval_time: 30m
+        alertname: TomblineNodeDown
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "A node is down, which blocks every new erasure."
+              runbook: docs/runbook.md#tomblinenodedown
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_node_ready{instance="a"}', values: 1x9 0x60}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineNodeNotReady}
+      - eval_time: 30m
+        alertname: TomblineNodeNotReady
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "a runs but does not serve."
+              runbook: docs/runbook.md#tomblinenodenotready
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_ingest_requests_total{instance="a", result="stored"}', values: 0+1000x70}
+      - {series: 'tombline_ingest_requests_total{instance="a", result="unavailable"}', values: 0+10x9 100+200x60}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineIngestRefused}
+      - eval_time: 30m
+        alertname: TomblineIngestRefused
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "Over 5% of the ingest requests are answered with 503."
+              runbook: docs/runbook.md#tomblineingestrefused
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_store_corrupt_segments_total{instance="a"}', values: 0x9 1x60}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineCorruptSegments}
+      - eval_time: 30m
+        alertname: TomblineCorruptSegments
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "a has found corrupt segments."
+              runbook: docs/runbook.md#tomblinecorruptsegments

@@ -1,0 +1,753 @@
+openapi: 3.0.3
+info:
+  title: Tombline API
+  version: "1"
+  description: |
+    The native API. Any node answers any request. `x-scope` is the scope that the token
+    needs: `any` is any valid token, and `none` needs no token. `tombline dev` needs none at all.
+
+    OTLP ingest (`/v1/traces`, `/v1/logs`, `/v1/metrics`) and the Jaeger, Prometheus and
+    Loki APIs follow their own specifications.
+servers:
+  - {url: "http://127.0.0.1:4318", description: tombline dev}
+security:
+  - token: []
+paths:
+  /api/v1/erasures:
+    post:
+      operationId: fileErasure
+      tags: [Erasures]
+      summary: File an erasure
+      description: No query or download that starts after the 202 returns a matching record. It is permanent.
+      x-scope: erase
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ErasureRequest"}}}}
+      responses:
+        "202": {description: Accepted, content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}}
+        "409": {description: "The idempotency key was used for another request.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listErasures
+      tags: [Erasures]
+      summary: List erasures, newest first
+      x-scope: erase
+      parameters:
+        - {name: state, in: query, schema: {type: string, enum: [blocked, completed]}}
+        - {name: reference, in: query, schema: {type: string}}
+        - {$ref: "#/components/parameters/Cursor"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ErasureList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/erasures/batch:
+    post:
+      operationId: fileErasures
+      tags: [Erasures]
+      summary: File up to 10,000 erasures
+      description: The answer has a status or an error for each request, in order.
+      x-scope: erase
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ErasureBatchRequest"}}}}
+      responses:
+        "202": {description: Accepted, content: {application/json: {schema: {$ref: "#/components/schemas/ErasureBatchResponse"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/erasures/{id}:
+    get:
+      operationId: getErasure
+      tags: [Erasures]
+      summary: Get the state and the blockers of an erasure
+      x-scope: erase
+      parameters:
+        - {$ref: "#/components/parameters/ID"}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/erasures/{id}/drops:
+    get:
+      operationId: getErasureDrops
+      tags: [Erasures]
+      summary: Count the later arrivals that an erasure dropped
+      x-scope: erase
+      parameters:
+        - {$ref: "#/components/parameters/ID"}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ErasureDrops"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/erasures/{id}/receipt:
+    get:
+      operationId: getReceipt
+      tags: [Erasures]
+      summary: Get the signed receipt
+      description: Keep the answer as it is, because the signature covers the text of its member receipt.
+      x-scope: erase
+      parameters:
+        - {$ref: "#/components/parameters/ID"}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SignedReceipt"}}}}
+        "409": {description: "The erasure is not completed.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/receipt-key:
+    get:
+      operationId: getReceiptKey
+      tags: [Erasures]
+      summary: Get the public key that verifies receipts
+      x-scope: none
+      security: []
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ReceiptKey"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/rules:
+    get:
+      operationId: getRules
+      tags: [Erasures]
+      summary: Get the matching rules
+      x-scope: any
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addRules
+      tags: [Erasures]
+      summary: Add subject keys, aliases and text markers
+      description: Rules cannot be removed.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/query:
+    post:
+      operationId: queryRecords
+      tags: [Queries]
+      summary: Search records, newest first
+      x-scope: query
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/QueryRequest"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/QueryResponse"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/count:
+    post:
+      operationId: countRecords
+      tags: [Queries]
+      summary: Count records, optionally by keys and time
+      x-scope: query
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CountRequest"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/CountResponse"}}}}
+        "422": {description: "There are too many groups.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/traces/{trace_id}:
+    get:
+      operationId: getTrace
+      tags: [Queries]
+      summary: Get the spans of a trace as OTLP JSON
+      x-scope: query
+      parameters:
+        - {name: trace_id, in: path, required: true, description: 32 hexadecimal digits., schema: {type: string}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Trace"}}}}
+        "404": {description: "No span has this trace ID.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/exports:
+    post:
+      operationId: createExport
+      tags: [Exports]
+      summary: Start an export
+      x-scope: export
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ExportRequest"}}}}
+      responses:
+        "202": {description: Accepted, content: {application/json: {schema: {$ref: "#/components/schemas/Export"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listExports
+      tags: [Exports]
+      summary: List exports, newest first and without parts
+      x-scope: export
+      parameters:
+        - {$ref: "#/components/parameters/Cursor"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ExportList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/exports/{id}:
+    get:
+      operationId: getExport
+      tags: [Exports]
+      summary: Get the state and the parts of an export
+      x-scope: export
+      parameters:
+        - {$ref: "#/components/parameters/ID"}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Export"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteExport
+      tags: [Exports]
+      summary: Destroy the files of an export
+      x-scope: export
+      parameters:
+        - {$ref: "#/components/parameters/ID"}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Export"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/exports/{id}/parts/{part}:
+    get:
+      operationId: downloadPart
+      tags: [Exports]
+      summary: Download a part
+      description: The connection is reset if an erasure withdraws the part meanwhile.
+      x-scope: export
+      parameters:
+        - {$ref: "#/components/parameters/ID"}
+        - {name: part, in: path, required: true, description: The last element of the url of a part., schema: {type: string}}
+        - {name: Range, in: header, description: One byte range., schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Part"}
+        "206": {$ref: "#/components/responses/Part"}
+        "410": {description: "The part is withdrawn, or the export has ended.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/cluster:
+    get:
+      operationId: getCluster
+      tags: [Cluster]
+      summary: Get the nodes, the partitions and the erasure progress
+      x-scope: any
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/nodes/{id}/decommission:
+    post:
+      operationId: decommissionNode
+      tags: [Cluster]
+      summary: Drain a live node, or attest that the disk of a dead one is destroyed
+      x-scope: admin
+      parameters:
+        - {$ref: "#/components/parameters/ID"}
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/DecommissionRequest"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}}
+        "409": {description: "The state of the node or the size of the cluster forbids it.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/partitions:
+    post:
+      operationId: setPartitionCount
+      tags: [Cluster]
+      summary: Add partitions until there are count
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/PartitionCount"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/PartitionCount"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/partitions/{id}/recover:
+    post:
+      operationId: recoverPartition
+      tags: [Cluster]
+      summary: Re-form a partition after attested losses
+      x-scope: admin
+      parameters:
+        - {$ref: "#/components/parameters/ID"}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}}
+        "409": {description: "A node is down and not attested, or the partition needs no recovery.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/routing:
+    get:
+      operationId: getRouting
+      tags: [Cluster]
+      summary: Get the likely leader of each range of ingest slots
+      x-scope: ingest
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Routing"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/tokens:
+    post:
+      operationId: createToken
+      tags: [Access]
+      summary: Create a token
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}}
+      responses:
+        "201": {description: Created, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listTokens
+      tags: [Access]
+      summary: List the tokens that the cluster created or revoked
+      x-scope: admin
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/TokenList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/tokens/{id}:
+    delete:
+      operationId: revokeToken
+      tags: [Access]
+      summary: Revoke a token
+      x-scope: admin
+      parameters:
+        - {$ref: "#/components/parameters/ID"}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/audit:
+    get:
+      operationId: listAuditEvents
+      tags: [Access]
+      summary: List the audit log, newest first
+      x-scope: admin
+      parameters:
+        - {name: action, in: query, schema: {type: string}}
+        - {name: target, in: query, schema: {type: string}}
+        - {$ref: "#/components/parameters/Cursor"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/AuditList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: checkLiveness
+      tags: [Probes]
+      summary: Check that the process runs
+      x-scope: none
+      security: []
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Probe"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      tags: [Probes]
+      summary: Check that the node serves
+      x-scope: none
+      security: []
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Probe"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [Probes]
+      summary: Get the Prometheus metrics of the node
+      x-scope: none
+      security: []
+      responses:
+        "200": {description: OK, content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    ID: {name: id, in: path, required: true, schema: {type: string}}
+    Cursor: {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: "A repeated request files nothing, and its answer has the header `Idempotent-Replayed: true`."
+      schema: {type: string}
+  responses:
+    Error:
+      description: A 503 has Retry-After and may be retried. No message repeats the value of a subject.
+      content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}
+    Part:
+      description: The file, or the requested range of it.
+      content:
+        application/vnd.apache.parquet: {schema: {type: string, format: binary}}
+        application/jsonl: {schema: {type: string, format: binary}}
+  schemas:
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string, enum: [invalid_argument, unauthenticated, permission_denied, not_found, method_not_allowed, conflict, gone, too_large, unsupported_media_type, limit_exceeded, unavailable]}
+        message: {type: string}
+    ErrorResponse:
+      type: object
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/Error"}
+    Subject:
+      type: object
+      required: [key, value]
+      properties:
+        key: {type: string, description: "A subject key or an alias, such as user.id."}
+        value: {oneOf: [{type: string}, {type: integer}]}
+    ErasureRequest:
+      type: object
+      required: [subjects]
+      properties:
+        subjects: {type: array, items: {$ref: "#/components/schemas/Subject"}, description: "1 to 1,000 identifiers."}
+        reference: {type: string, description: "A case number. It is kept in clear text, so it must not name the person."}
+        allow_new_key: {type: boolean, description: "Makes each unknown key a subject key, permanently."}
+        idempotency_key: {type: string}
+    Erasure:
+      type: object
+      required: [id, sequence, reference, state, requested_at, completed_at, reason, needs_operator, blockers, blocker_count]
+      properties:
+        id: {type: string}
+        sequence: {type: integer, format: int64}
+        reference: {type: string}
+        state: {type: string, enum: [blocked, completed], description: "It never goes back."}
+        requested_at: {type: string, format: date-time}
+        completed_at: {type: string, format: date-time, nullable: true}
+        reason: {type: string}
+        needs_operator: {type: boolean}
+        blockers: {type: array, items: {$ref: "#/components/schemas/Blocker"}, description: "The most urgent of the blocker_count consumers that have not acknowledged."}
+        blocker_count: {type: integer, format: int64}
+        progress: {type: object, additionalProperties: {$ref: "#/components/schemas/ConsumerProgress"}, description: "By kind of consumer, in an answer with one blocked status."}
+        replayed: {type: boolean, description: "In a batch, set if an earlier request filed the erasure."}
+    Blocker:
+      type: object
+      required: [consumer, node, node_id, partition, cause, since, action]
+      properties:
+        consumer: {type: string, enum: [log_replica, spill, storage_replica, index, export, reader]}
+        node: {type: string}
+        node_id: {type: string}
+        partition: {type: integer, format: int64, nullable: true}
+        cause: {type: string, enum: [unreachable, replaced, quarantined, disk_full, io_error, corrupt, no_leader, recovering, rule_backfill, lagging, scrubbing, in_progress]}
+        since: {type: string, format: date-time}
+        action: {type: string}
+    ConsumerProgress:
+      type: object
+      required: [acknowledged_count, consumer_count]
+      properties:
+        acknowledged_count: {type: integer, format: int64}
+        consumer_count: {type: integer, format: int64}
+    ErasureList:
+      type: object
+      required: [erasures, next_cursor]
+      properties:
+        erasures: {type: array, items: {$ref: "#/components/schemas/Erasure"}}
+        next_cursor: {type: string, nullable: true, description: "Null on the last page. An earlier page can be short or empty."}
+    ErasureBatchRequest:
+      type: object
+      required: [requests]
+      properties:
+        requests: {type: array, items: {$ref: "#/components/schemas/ErasureRequest"}}
+    ErasureBatchResponse:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/ErasureResult"}}
+    ErasureResult: {oneOf: [{$ref: "#/components/schemas/Erasure"}, {$ref: "#/components/schemas/ErrorResponse"}]}
+    ErasureDrops:
+      type: object
+      required: [dropped_record_count]
+      properties:
+        dropped_record_count: {type: integer, format: int64}
+    SignedReceipt:
+      type: object
+      required: [receipt, algorithm, public_key, signature]
+      properties:
+        receipt: {$ref: "#/components/schemas/Receipt"}
+        algorithm: {type: string, enum: [ed25519]}
+        public_key: {type: string, format: byte}
+        signature: {type: string, format: byte}
+    Receipt:
+      type: object
+      required: [version, erasure_id, sequence, reference, requested_at, completed_at, subject_keys, subject_count, rule_version, consumers, attested_disks, downloaded_exports]
+      properties:
+        version: {type: integer, format: int64}
+        erasure_id: {type: string}
+        sequence: {type: integer, format: int64}
+        reference: {type: string}
+        requested_at: {type: string, format: date-time}
+        completed_at: {type: string, format: date-time}
+        subject_keys: {type: array, items: {type: string}}
+        subject_count: {type: integer, format: int64}
+        rule_version: {type: integer, format: int64}
+        consumers: {type: object, additionalProperties: {type: integer, format: int64}}
+        attested_disks: {type: array, items: {$ref: "#/components/schemas/AttestedDisk"}}
+        downloaded_exports: {type: array, items: {$ref: "#/components/schemas/DownloadedExport"}}
+    AttestedDisk:
+      type: object
+      required: [node_id, node, attested_by, attested_at]
+      properties:
+        node_id: {type: string}
+        node: {type: string}
+        attested_by: {type: string}
+        attested_at: {type: string, format: date-time}
+    DownloadedExport:
+      type: object
+      required: [export_id, downloaded_at, caller]
+      properties:
+        export_id: {type: string}
+        downloaded_at: {type: string, format: date-time}
+        caller: {type: string}
+    ReceiptKey:
+      type: object
+      required: [algorithm, public_key]
+      properties:
+        algorithm: {type: string, enum: [ed25519]}
+        public_key: {type: string, format: byte}
+    Rules:
+      type: object
+      properties:
+        keys: {type: array, items: {$ref: "#/components/schemas/KeyRule"}}
+        markers: {type: array, items: {$ref: "#/components/schemas/Marker"}}
+        version: {type: integer, format: int64, description: "Ignored in a request."}
+        backfilled_version: {type: integer, format: int64, description: "Ignored in a request."}
+    KeyRule:
+      type: object
+      required: [key]
+      properties:
+        key: {type: string}
+        aliases: {type: array, items: {type: string}}
+    Marker:
+      type: object
+      required: [key, kind, text]
+      properties:
+        key: {type: string}
+        kind: {type: string, enum: [after, prefix]}
+        text: {type: string}
+    Signal: {type: string, enum: [traces, logs, metrics]}
+    Filter:
+      type: object
+      required: [key, op]
+      properties:
+        key: {type: string, description: "A field, else an attribute of the record, else one of its resource."}
+        op: {type: string, enum: [eq, ne, lt, le, gt, ge, contains, not_contains, regex, not_regex, exists, not_exists]}
+        value: {oneOf: [{type: string}, {type: number}, {type: boolean}]}
+    QueryRequest:
+      type: object
+      required: [signal]
+      properties:
+        signal: {$ref: "#/components/schemas/Signal"}
+        start: {type: string, format: date-time, description: "Inclusive event time. Unbounded if absent."}
+        end: {type: string, format: date-time, description: "Exclusive event time. Unbounded if absent."}
+        filters: {type: array, items: {$ref: "#/components/schemas/Filter"}, description: "All must match."}
+        limit: {type: integer, format: int64, description: "1 to 10,000. The default is 100."}
+        cursor: {type: string, nullable: true}
+        allow_partial: {type: boolean, description: "Answer without the partitions that cannot be read."}
+    QueryResponse:
+      type: object
+      required: [records, next_cursor, partial]
+      properties:
+        records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+        next_cursor: {type: string, nullable: true, description: "Null on the last page. An earlier page can be short or empty."}
+        partial: {type: boolean}
+        missing_partitions: {type: array, items: {type: integer, format: int64}}
+    Record:
+      type: object
+      description: One span, log record or data point. records.md lists the fields of each signal.
+      additionalProperties: true
+      required: [time, attributes, resource]
+      properties:
+        time: {type: string, format: date-time}
+        attributes: {type: object, additionalProperties: true}
+        resource: {type: object, additionalProperties: true}
+    CountRequest:
+      type: object
+      required: [signal]
+      properties:
+        signal: {$ref: "#/components/schemas/Signal"}
+        start: {type: string, format: date-time, description: "Inclusive event time. Unbounded if absent."}
+        end: {type: string, format: date-time, description: "Exclusive event time. Unbounded if absent."}
+        filters: {type: array, items: {$ref: "#/components/schemas/Filter"}, description: "All must match."}
+        allow_partial: {type: boolean}
+        group_by: {type: array, items: {type: string}}
+        step: {type: string, description: "The width of a time bucket, such as 5m."}
+    CountResponse:
+      type: object
+      required: [count, groups, partial]
+      properties:
+        count: {type: integer, format: int64}
+        groups: {type: array, items: {$ref: "#/components/schemas/CountGroup"}}
+        partial: {type: boolean}
+        missing_partitions: {type: array, items: {type: integer, format: int64}}
+    CountGroup:
+      type: object
+      required: [keys, time, count]
+      properties:
+        keys: {type: object, additionalProperties: true, description: "The value of each key of group_by, or null."}
+        time: {type: string, format: date-time, nullable: true}
+        count: {type: integer, format: int64}
+    Trace:
+      type: object
+      required: [resourceSpans]
+      properties:
+        resourceSpans: {type: array, items: {type: object, additionalProperties: true}}
+    ExportRequest:
+      type: object
+      required: [signal]
+      properties:
+        signal: {$ref: "#/components/schemas/Signal"}
+        start: {type: string, format: date-time, description: "Inclusive event time. Unbounded if absent."}
+        end: {type: string, format: date-time, description: "Exclusive event time. Unbounded if absent."}
+        filters: {type: array, items: {$ref: "#/components/schemas/Filter"}, description: "All must match."}
+        format: {type: string, enum: [parquet, otlp_json], description: "The default is parquet."}
+        rows_per_second: {type: integer, format: int64}
+        rows_per_part: {type: integer, format: int64}
+    Export:
+      type: object
+      required: [id, state, signal, format, node, created_at, expires_at, revision, withdrawn_revision_count, row_count, size_bytes, parts]
+      properties:
+        id: {type: string}
+        state: {type: string, enum: [running, ready, failed, expired]}
+        reason: {type: string}
+        signal: {$ref: "#/components/schemas/Signal"}
+        format: {type: string, enum: [parquet, otlp_json]}
+        node: {type: string}
+        created_at: {type: string, format: date-time}
+        expires_at: {type: string, format: date-time}
+        revision: {type: integer, format: int64}
+        withdrawn_revision_count: {type: integer, format: int64}
+        row_count: {type: integer, format: int64}
+        estimated_row_count: {type: integer, format: int64}
+        size_bytes: {type: integer, format: int64}
+        parts: {type: array, items: {$ref: "#/components/schemas/ExportPart"}, description: "Empty unless state is ready."}
+    ExportPart:
+      type: object
+      required: [url, row_count, size_bytes, sha256]
+      properties:
+        url: {type: string}
+        row_count: {type: integer, format: int64}
+        size_bytes: {type: integer, format: int64}
+        sha256: {type: string}
+    ExportList:
+      type: object
+      required: [exports, next_cursor]
+      properties:
+        exports: {type: array, items: {$ref: "#/components/schemas/Export"}}
+        next_cursor: {type: string, nullable: true, description: "Null on the last page. An earlier page can be short or empty."}
+    Cluster:
+      type: object
+      required: [nodes, partitions, slots, erasure_sequence, completed_sequence, map_version, controller_leader]
+      properties:
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
+        slots: {type: array, items: {$ref: "#/components/schemas/SlotRange"}}
+        erasure_sequence: {type: integer, format: int64}
+        completed_sequence: {type: integer, format: int64}
+        map_version: {type: integer, format: int64}
+        controller_leader: {type: string}
+    Node:
+      type: object
+      required: [id, name, roles, state, zone, http_url, grpc_address, spill_bytes, pending_compaction_bytes, stored_bytes, disk_available_bytes, cpu_seconds]
+      properties:
+        id: {type: string, description: "Names one data directory."}
+        name: {type: string}
+        roles: {type: array, items: {type: string, enum: [controller, collector, storage, query]}}
+        state: {type: string, enum: [up, down, recovering, draining, decommissioned]}
+        zone: {type: string}
+        http_url: {type: string}
+        grpc_address: {type: string}
+        spill_bytes: {type: integer, format: int64}
+        pending_compaction_bytes: {type: integer, format: int64}
+        stored_bytes: {type: integer, format: int64}
+        disk_available_bytes: {type: integer, format: int64}
+        cpu_seconds: {type: number}
+        control_voter: {type: boolean}
+        replaced: {type: boolean}
+        quarantined: {type: boolean}
+    Partition:
+      type: object
+      required: [id, leader, log_replicas, storage_replicas, under_replicated]
+      properties:
+        id: {type: integer, format: int64}
+        leader: {type: string, description: "The name of a node, or empty."}
+        log_replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+        storage_replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+        under_replicated: {type: boolean}
+        recoveries: {type: array, items: {$ref: "#/components/schemas/Recovery"}}
+    Replica:
+      type: object
+      required: [node, node_id, state, offset]
+      properties:
+        node: {type: string}
+        node_id: {type: string}
+        state: {type: string, enum: [joining, active, leaving, destroying]}
+        offset: {type: integer, format: int64}
+        failure: {type: string}
+    SlotRange:
+      type: object
+      required: [first, last, partition]
+      properties:
+        first: {type: integer, format: int64}
+        last: {type: integer, format: int64}
+        partition: {type: integer, format: int64}
+        moving_from: {type: integer, format: int64}
+    DecommissionRequest:
+      type: object
+      properties:
+        disk_destroyed: {type: boolean}
+        attested_by: {type: string, description: "Receipts cite it."}
+    PartitionCount:
+      type: object
+      required: [count]
+      properties:
+        count: {type: integer, format: int64}
+    Recovery:
+      type: object
+      required: [partition, time, description]
+      properties:
+        partition: {type: integer, format: int64}
+        time: {type: string, format: date-time}
+        seed: {type: string}
+        may_be_lost_after_offset: {type: integer, format: int64}
+        lost_through_offset: {type: integer, format: int64}
+        description: {type: string}
+    Routing:
+      type: object
+      required: [version, ranges]
+      properties:
+        version: {type: integer, format: int64}
+        ranges: {type: array, items: {$ref: "#/components/schemas/RoutingRange"}}
+    RoutingRange:
+      type: object
+      required: [first_slot, last_slot, partition, http_url, grpc_address]
+      properties:
+        first_slot: {type: integer, format: int64}
+        last_slot: {type: integer, format: int64}
+        partition: {type: integer, format: int64}
+        http_url: {type: string}
+        grpc_address: {type: string}
+    Scope: {type: string, enum: [ingest, query, export, erase, admin]}
+    TokenRequest:
+      type: object
+      required: [name, scopes]
+      properties:
+        name: {type: string}
+        scopes: {type: array, items: {$ref: "#/components/schemas/Scope"}}
+        lifetime: {type: string, description: "A duration such as 720h. Unlimited if absent."}
+    Token:
+      type: object
+      required: [id, name, scopes]
+      properties:
+        id: {type: string}
+        name: {type: string, description: "Empty for a revoked token that the cluster did not create."}
+        scopes: {type: array, items: {$ref: "#/components/schemas/Scope"}, nullable: true}
+        expires_at: {type: string, format: date-time}
+        created_at: {type: string, format: date-time}
+        created_by: {type: string}
+        revoked_at: {type: string, format: date-time}
+        revoked_by: {type: string}
+        token: {type: string, description: "Only in the answer that creates it."}
+    TokenList:
+      type: object
+      required: [tokens]
+      properties:
+        tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+    AuditEvent:
+      type: object
+      required: [sequence, time, action, caller, target]
+      properties:
+        sequence: {type: integer, format: int64}
+        time: {type: string, format: date-time}
+        action: {type: string, description: "Such as erasure.request or export.download."}
+        caller: {type: string}
+        target: {type: string}
+        details: {type: object, additionalProperties: {type: string}}
+    AuditList:
+      type: object
+      required: [events, next_cursor]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/AuditEvent"}}
+        next_cursor: {type: string, nullable: true, description: "Null on the last page. An earlier page can be short or empty."}
+    Probe:
+      type: object
+      required: [status]
+      properties:
+        status: {type: string, enum: [ok]}

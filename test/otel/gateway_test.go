@@ -1,0 +1,68 @@
+package otel
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/test/harness"
+)
+
+// The gateway of deploy/collector queues records while its node is down, restarts,
+// and delivers them over TLS with a token, except those of a subject erased meanwhile.
+func TestGatewayReplaysItsQueue(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{})
+	node, upstream := cluster.Nodes[0], cluster.Nodes[2]
+	upstream.Kill()
+	url, credentialsDirectory := upstream.StartSecured()
+	upstream.Kill()
+	token, err := client.ReadTokenFile(filepath.Join(credentialsDirectory, "admin.token"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	port := harness.ReservePorts(t, 2)
+	address := fmt.Sprint("127.0.0.1:", port)
+	for name, value := range map[string]string{
+		"TOMBLINE_URL": url, "TOMBLINE_TOKEN": token, "TOMBLINE_CA_FILE": filepath.Join(credentialsDirectory, "ca.pem"),
+		"GATEWAY_HTTP_ADDRESS": address, "GATEWAY_GRPC_ADDRESS": fmt.Sprint("127.0.0.1:", port+1), "GATEWAY_QUEUE_DIRECTORY": filepath.Join(t.TempDir(), "queue"),
+	} {
+		t.Setenv(name, value)
+	}
+	configURIs := []string{
+		"file:../../deploy/collector/gateway.yaml",
+		"yaml:{service: {telemetry: {metrics: {level: none}, logs: {level: error}}}, exporters: {otlp_http: {retry_on_failure: {initial_interval: 200ms, max_interval: 200ms}}}}",
+	}
+	stop := runCollector(t, configURIs...)
+	gateway, err := client.New(client.Config{URL: "http://" + address})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const request = `{"resourceLogs": [{"resource": {"attributes": [{"key": "service.name", "value": {"stringValue": "gateway"}}]},
+		"scopeLogs": [{"logRecords": [{"timeUnixNano": "1", "body": {"stringValue": "user.id=USER_ID"}}]}]}]}`
+	for _, userID := range []string{"erased", "retained"} {
+		if err := gateway.DoJSON(t.Context(), http.MethodPost, "/v1/logs", json.RawMessage(strings.Replace(request, "USER_ID", userID, 1)), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	stop()
+
+	upstream.Start()
+	erasure := harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) {
+		return node.Client.FileErasure(ctx, client.ErasureRequest{Subjects: []client.Subject{{Key: "user.id", Value: "erased"}}, IdempotencyKey: "gateway"})
+	})
+	harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) { return node.Client.WaitForErasure(ctx, erasure.ID) })
+	runCollector(t, configURIs...)
+	harness.WaitUntil(t, "the erased record is dropped", func() error {
+		if count, err := node.Client.GetDroppedRecordCount(t.Context(), erasure.ID); count == 0 {
+			return errors.Join(err, errors.New("the drop count is 0"))
+		}
+		return nil
+	})
+	expectMembers(t, queryRecords(t, node, client.SignalLogs, "gateway", 1)[0], object{"body": "user.id=retained"})
+}
