@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/datadir"
 	"github.com/torvik/tombline/internal/platform"
 )
@@ -60,7 +59,8 @@ var transientFaults = []transientFault{
 	{"stalled directory", func(i injector, target *machine) func() {
 		return setFault(target, &target.faults.stalledDirectory, i.drawDirectory())
 	}},
-	{"stalled storage", injector.stallStorage},
+	{"stalled storage", func(i injector, _ *machine) func() { return i.stallEverywhere(datadir.Storage) }},
+	{"stalled exports", func(i injector, _ *machine) func() { return i.stallEverywhere(datadir.Exports) }},
 	{"disk below the reserve", func(_ injector, target *machine) func() { return setFault(target, &target.faults.isLow, true) }},
 	{"full disk", func(_ injector, target *machine) func() { return setFault(target, &target.faults.isFull, true) }},
 	{"fsync error", func(i injector, target *machine) func() {
@@ -172,11 +172,11 @@ func (s *simulation) blockLink(from, to string) (end func()) {
 	return func() { s.network.Unblock(from, to) }
 }
 
-// stallStorage blocks the writes of all storage replicas, so that the collectors spill.
-func (i injector) stallStorage(*machine) (end func()) {
+// stallEverywhere blocks the fsyncs under directory on all machines.
+func (s *simulation) stallEverywhere(directory string) (end func()) {
 	var ends []func()
-	for _, m := range i.listMachinesWithRole(cluster.RoleStorage) {
-		ends = append(ends, setFault(m, &m.faults.stalledDirectory, getDirectoryPath(datadir.Storage)))
+	for _, m := range s.listMachines() {
+		ends = append(ends, setFault(m, &m.faults.stalledDirectory, getDirectoryPath(directory)))
 	}
 	return combineEnds(ends)
 }

@@ -154,17 +154,36 @@ func (i injector) loseLogQuorum() {
 }
 
 // loseReplicas destroys two of the replicas that listReplicas returns for one
-// partition, and recovers each partition that needs it.
+// partition, and recovers each partition that needs it. The partition may be new,
+// so that slots are moving, and the third replica may have been down for a while.
 func (i injector) loseReplicas(listReplicas func(client.Partition) []client.Replica) {
 	description := i.waitUntilRepaired()
 	replicas := listReplicas(pick(i.random, description.Partitions...))
-	var targets []*machine
+	if i.random.IntN(3) == 0 {
+		i.addPartitions()
+		i.retryUntilSuccess("reading the new partitions", func(ctx context.Context, c *client.Client) error {
+			extended, err := c.GetCluster(ctx)
+			if err == nil {
+				replicas = listReplicas(extended.Partitions[len(extended.Partitions)-1])
+			}
+			return err
+		})
+		i.sleep(drawDuration(i.random, 0, time.Second))
+	}
+	var targets, survivors []*machine
 	hasController := false
 	for _, m := range i.drawExpendableMachines() {
 		isHolder := slices.ContainsFunc(replicas, func(replica client.Replica) bool { return replica.Node == m.name })
 		if isHolder && len(targets) < 2 && (!hasController || !m.hasRole(cluster.RoleController)) {
 			targets, hasController = append(targets, m), hasController || m.hasRole(cluster.RoleController)
+		} else if isHolder {
+			survivors = append(survivors, m)
 		}
+	}
+	if i.random.IntN(2) == 0 {
+		restorePower := cutPower(survivors)
+		i.sleep(drawDuration(i.random, 0, 15*time.Second))
+		time.AfterFunc(time.Millisecond, restorePower)
 	}
 	if len(targets) == 2 {
 		i.addToTotal("operation: two disks destroyed at once", 1)

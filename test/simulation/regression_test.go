@@ -6,6 +6,7 @@ import (
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/config"
+	"github.com/torvik/tombline/internal/datadir"
 )
 
 // scenario replaces the random cluster and faults of a seed with those that once
@@ -23,19 +24,28 @@ var scenarios = map[string]scenario{
 		configure: func(c *config.Config) { c.Partitions, c.SpillQuota = 1, 1 },
 		run: func(i injector) {
 			i.sleep(3 * time.Second)
-			endStall := i.stallStorage(nil)
+			endStall := i.stallEverywhere(datadir.Storage)
 			i.sleep(15 * time.Second)
 			time.AfterFunc(time.Second, endStall)
 			i.loseLogQuorum()
 		},
 	},
+	"lost-log-quorum": {run: injector.loseLogQuorum},
 	// Few random faults last longer than the 30 seconds after which a record must be queryable.
 	"long-storage-stall": {
 		configure: func(c *config.Config) { c.SpillQuota = config.Default().SpillQuota },
 		run: func(i injector) {
 			i.sleep(5 * time.Second)
-			defer i.stallStorage(nil)()
+			defer i.stallEverywhere(datadir.Storage)()
 			i.sleep(faultDuration)
+		},
+	},
+	// An export is the last consumer to acknowledge only while its disk stalls.
+	"stalled-exports": {
+		run: func(i injector) {
+			i.sleep(20 * time.Second)
+			defer i.stallEverywhere(datadir.Exports)()
+			i.sleep(20 * time.Second)
 		},
 	},
 	// Few random flips hit a page that a query reads before a merge or a scrub does.
