@@ -131,7 +131,7 @@ func (r *servicesRun) startErasures(ctx, sending context.Context, group *errgrou
 				return err
 			}
 			r.riders.completeErasure(erasure.rider)
-			r.recordLatency(latencyErasure, erasure.scheduled)
+			r.recordLatency(LatencyErasure, erasure.scheduled)
 			r.report.ErasureCount++
 		}
 		return nil

@@ -69,11 +69,33 @@ func (h *history) pickBatch(isAnyAge bool) *sentBatch {
 	return h.newest
 }
 
-func (r *servicesRun) generateBatches(sending context.Context, streamIndex uint64, batches chan<- *sentBatch) {
-	generator, idPrefix := r.workload.NewGenerator(streamIndex), rand.Text()+"-"
+// startGenerators fills batches until sending ends, or closes it after the last
+// batch of ServicesConfig.Source.
+func (r *servicesRun) startGenerators(sending context.Context, group *errgroup.Group, batches chan<- *sentBatch) {
+	if r.config.Source != nil {
+		group.Go(func() error {
+			generateBatches(sending, r.config.Source, batches)
+			close(batches)
+			return nil
+		})
+		return
+	}
+	for index := range r.config.GeneratorCount {
+		group.Go(func() error {
+			generator := r.workload.NewGenerator(r.config.FirstStream + uint64(index))
+			generateBatches(sending, func(batch *workload.Batch) bool {
+				generator.Next(batch, time.Now())
+				return true
+			}, batches)
+			return nil
+		})
+	}
+}
+
+func generateBatches(sending context.Context, source func(*workload.Batch) bool, batches chan<- *sentBatch) {
+	idPrefix := rand.Text() + "-"
 	var scratch workload.Batch
-	for index := 0; ; index++ {
-		generator.Next(&scratch, time.Now())
+	for index := 0; source(&scratch); index++ {
 		batch := &sentBatch{ingestID: idPrefix + strconv.Itoa(index), Batch: scratch}
 		batch.Body, batch.Riders = slices.Clone(scratch.Body), slices.Clone(scratch.Riders)
 		select {
@@ -114,6 +136,9 @@ func (r *servicesRun) dispatchBatches(ctx, sending context.Context, group *errgr
 		if !isRetry {
 			select {
 			case batch = <-batches:
+				if batch == nil {
+					return
+				}
 				recordCount += int64(len(batch.Riders))
 			case <-sending.Done():
 				return

@@ -19,7 +19,7 @@ import (
 const (
 	// maxQueryableDelay is the promised time from an acknowledgement to visibility.
 	maxQueryableDelay = 30 * time.Second
-	searchWindow      = time.Hour
+	minSearchWindow   = time.Hour
 	// searchedServiceCount is the number of the busiest services that searches pick from.
 	searchedServiceCount = 100
 )
@@ -82,7 +82,7 @@ func (r *servicesRun) probeFreshness(ctx context.Context, probes *workload.Workl
 	if err != nil {
 		return err
 	}
-	r.recordLatency(latencyQueryable, acknowledged)
+	r.recordLatency(LatencyQueryable, acknowledged)
 	if !isQueryable || lastEmptyDelay > maxQueryableDelay {
 		r.addViolation("trace %s was missing %v after its acknowledgement", traceID, lastEmptyDelay.Round(time.Millisecond))
 	}
@@ -99,7 +99,7 @@ func (r *servicesRun) runLookup(ctx context.Context, index int, scheduled time.T
 			break
 		}
 		if index%2 == 0 && batch.Signal == record.Traces {
-			return r.measureQuery(ctx, "trace_lookup", scheduled, func(ctx context.Context, node *client.Client) (any, error) {
+			return r.measureQuery(ctx, LatencyTraceLookup, scheduled, func(ctx context.Context, node *client.Client) (any, error) {
 				trace, err := node.GetTrace(ctx, hex.EncodeToString(batch.TraceID[:]))
 				if client.HasStatus(err, http.StatusNotFound) {
 					return nil, nil // The trace is erased or not queryable yet.
@@ -109,7 +109,7 @@ func (r *servicesRun) runLookup(ctx context.Context, index int, scheduled time.T
 		}
 		riderIndex := slices.IndexFunc(batch.Riders, func(rider workload.Rider) bool { return rider != workload.NoRider })
 		if index%2 == 1 && riderIndex >= 0 {
-			return r.measureQuery(ctx, "rider_lookup", scheduled, func(ctx context.Context, node *client.Client) (any, error) {
+			return r.measureQuery(ctx, LatencyRiderLookup, scheduled, func(ctx context.Context, node *client.Client) (any, error) {
 				return node.Query(ctx, newEqualityQuery(batch.Signal, workload.RiderKey, r.workload.RiderID(batch.Riders[riderIndex])))
 			})
 		}
@@ -120,17 +120,17 @@ func (r *servicesRun) runLookup(ctx context.Context, index int, scheduled time.T
 // runSearch cycles through a service search, a text search and a grouped count of the last hour.
 func (r *servicesRun) runSearch(ctx context.Context, index int, scheduled time.Time) error {
 	request := newEqualityQuery(record.Traces, "service.name", r.workload.ServiceName(rand.IntN(searchedServiceCount)))
-	request.Start = time.Now().Add(-searchWindow)
-	name, query := "service_search", func(ctx context.Context, node *client.Client) (any, error) { return node.Query(ctx, request) }
+	request.Start = time.Now().Add(-max(r.config.SearchWindow, minSearchWindow))
+	name, query := LatencyServiceSearch, func(ctx context.Context, node *client.Client) (any, error) { return node.Query(ctx, request) }
 	switch index % 3 {
 	case 0:
 		request.Filters = append(request.Filters, client.Filter{Key: "status", Op: "eq", Value: "error"})
 	case 1:
 		// A few log records in 100,000 match.
 		text := fmt.Sprintf("for trip %03x", rand.IntN(1<<12))
-		name, request.Signal, request.Filters = "text_search", record.Logs.String(), []client.Filter{{Key: "body", Op: "contains", Value: text}}
+		name, request.Signal, request.Filters = LatencyTextSearch, record.Logs.String(), []client.Filter{{Key: "body", Op: "contains", Value: text}}
 	default:
-		name, request.Filters = "grouped_count", nil
+		name, request.Filters = LatencyGroupedCount, nil
 		query = func(ctx context.Context, node *client.Client) (any, error) {
 			return node.Count(ctx, client.CountRequest{QueryRequest: request, GroupBy: []string{"service.name"}})
 		}

@@ -9,11 +9,17 @@ import (
 	"time"
 )
 
-// The keys of ServicesReport.Latencies, besides the kinds of background query.
+// The keys of ServicesReport.Latencies.
 const (
-	latencyAck       = "ack"
-	latencyQueryable = "queryable"
-	latencyErasure   = "erasure_completed"
+	LatencyAck       = "ack"
+	LatencyQueryable = "queryable"
+	LatencyErasure   = "erasure_completed"
+
+	LatencyTraceLookup   = "trace_lookup"
+	LatencyRiderLookup   = "rider_lookup"
+	LatencyServiceSearch = "service_search"
+	LatencyTextSearch    = "text_search"
+	LatencyGroupedCount  = "grouped_count"
 )
 
 // Counters are the totals of a run or of one second of it.
@@ -104,12 +110,24 @@ func (r *ServicesReport) getSecond(unixTime int64) *Second {
 	return r.Series[unixTime-r.Series[0].UnixTime]
 }
 
+// SummarizeAcks returns the acknowledgement latencies of the seconds that include selects.
+func (r *ServicesReport) SummarizeAcks(include func(unixTime int64) bool) *Histogram {
+	histogram := &Histogram{}
+	for _, second := range r.Series {
+		if include(second.UnixTime) {
+			histogram.merge(&second.Ack)
+		}
+	}
+	histogram.computePercentiles()
+	return histogram
+}
+
 // computeTotals derives the totals and rates from Series.
 func (r *ServicesReport) computeTotals() {
-	r.Counters, r.Latencies[latencyAck] = Counters{}, &Histogram{}
+	r.Counters, r.Latencies[LatencyAck] = Counters{}, &Histogram{}
 	for _, second := range r.Series {
 		r.add(second.Counters)
-		r.Latencies[latencyAck].merge(&second.Ack)
+		r.Latencies[LatencyAck].merge(&second.Ack)
 		second.Ack.computePercentiles()
 	}
 	for _, histogram := range r.Latencies {

@@ -32,6 +32,9 @@ type ServicesConfig struct {
 	// GeneratorCount goroutines generate batches, from the streams that start at FirstStream.
 	GeneratorCount int
 	FirstStream    uint64
+	// Source, if set, replaces the generators. It fills batch with records of
+	// Workload, or returns false, which ends the sending.
+	Source func(batch *workload.Batch) bool
 	// RetryFraction of the requests repeat an acknowledged batch.
 	RetryFraction float64
 	// TombstoneCount erasures of people who send nothing are completed before the run.
@@ -41,6 +44,8 @@ type ServicesConfig struct {
 	ProbeRate   float64
 	LookupRate  float64
 	SearchRate  float64
+	// SearchWindow is how far back the searches reach; at least an hour.
+	SearchWindow time.Duration
 	// Verify checks every answer and the stored counts.
 	Verify bool
 	// PIDs are the local server processes. If it is empty, the nodes report their CPU time.
@@ -53,7 +58,7 @@ type ServicesConfig struct {
 
 func (c *ServicesConfig) validate() error {
 	switch {
-	case c.Duration <= 0 && c.RecordLimit <= 0 && c.Stop == nil:
+	case c.Duration <= 0 && c.RecordLimit <= 0 && c.Stop == nil && c.Source == nil:
 		return errors.New("the run has no end: expected a positive duration or record limit")
 	case c.Concurrency < 1 || c.GeneratorCount < 1:
 		return fmt.Errorf("concurrency %d and generator count %d must be positive", c.Concurrency, c.GeneratorCount)
@@ -116,7 +121,7 @@ func RunServices(ctx context.Context, config ServicesConfig) (*ServicesReport, e
 	}
 	r.report.SettleSeconds = time.Since(r.report.End).Seconds()
 	r.recordUsage(before, after)
-	r.report.GeneratorCPUSeconds, _ = readProcessCPUSeconds(os.Getpid()) // It is 0 without /proc.
+	r.report.GeneratorCPUSeconds, _ = ReadProcessCPUSeconds(os.Getpid()) // It is 0 without /proc.
 	if r.riders != nil {
 		for _, signal := range record.Signals {
 			r.report.ExpectedCounts[signal.String()] -= r.riders.countErasedRecords(signal)
@@ -176,12 +181,7 @@ func (r *servicesRun) applyLoad(ctx context.Context) error {
 	r.report.End = r.report.Start
 	r.report.getSecond(r.report.Start.Unix())
 	batches := make(chan *sentBatch, generatedBatchBacklog)
-	for index := range r.config.GeneratorCount {
-		group.Go(func() error {
-			r.generateBatches(sending, r.config.FirstStream+uint64(index), batches)
-			return nil
-		})
-	}
+	r.startGenerators(sending, group, batches)
 	group.Go(func() error {
 		defer stopSending()
 		r.dispatchBatches(ctx, sending, group, batches)

@@ -107,7 +107,7 @@ func TestOpenLoopChargesAStallToEveryDelayedRequest(t *testing.T) {
 	t.Parallel()
 	// The schedule lasts about 10 ms, so nearly every request waits for the first.
 	report := runAgainst(t, &fakeStore{stall: 500 * time.Millisecond}, ServicesConfig{Rate: 100_000})
-	if ack := report.Latencies[latencyAck]; ack.P50 < 400 {
+	if ack := report.Latencies[LatencyAck]; ack.P50 < 400 {
 		t.Fatalf("ack latency = %v, expected a median of at least 400 ms", ack)
 	}
 }
@@ -128,7 +128,7 @@ func TestMergeAlignsSecondsAndKeepsPercentiles(t *testing.T) {
 	if len(merged.Series) != 4 || merged.Series[3].RecordCount != 400 || merged.RecordsPerSecond != 200 || merged.RecordsPerCPUSecond != 400 {
 		t.Errorf("merged = %+v, expected 4 seconds, 200 records/s and 400 records/CPU-s", merged)
 	}
-	ack := merged.Latencies[latencyAck]
+	ack := merged.Latencies[LatencyAck]
 	for expected, actual := range map[float64]float64{500: ack.P50, 990: ack.P99, 999: ack.P999, 1000: ack.Max} {
 		if actual < expected || actual > math.Ceil(expected*bucketGrowth) {
 			t.Errorf("percentile = %v ms, expected %v ms to 2%% more", actual, expected)

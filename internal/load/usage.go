@@ -21,8 +21,8 @@ const (
 	statusDelayPerNode = 10 * time.Millisecond
 )
 
-// readProcessCPUSeconds returns the user and system time of the local process pid.
-func readProcessCPUSeconds(pid int) (float64, error) {
+// ReadProcessCPUSeconds returns the user and system time of the local process pid.
+func ReadProcessCPUSeconds(pid int) (float64, error) {
 	path := fmt.Sprintf("/proc/%d/stat", pid)
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -55,7 +55,7 @@ type usage struct {
 func (r *servicesRun) readUsage(ctx context.Context) (usage, error) {
 	result := usage{cpuSeconds: map[string]float64{}}
 	for _, pid := range r.config.PIDs {
-		if seconds, err := readProcessCPUSeconds(pid); err == nil {
+		if seconds, err := ReadProcessCPUSeconds(pid); err == nil {
 			result.cpuSeconds[strconv.Itoa(pid)] = seconds
 		}
 	}

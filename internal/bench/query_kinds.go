@@ -1,0 +1,217 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/workload"
+)
+
+// queryKind is one row of the table: a query with varying operands.
+type queryKind struct {
+	name         string
+	signal       record.Signal
+	minAdvantage float64
+	expected     matchTable
+	// Each round takes the next queryCount operands, so that none finds its own pages in a cache.
+	operands   []string
+	queryCount int
+	// key is the field that the operand selects. Without one, the query counts by service.
+	key string
+	// isErrorSearch adds status=error.
+	isErrorSearch bool
+}
+
+// listQueryKinds returns the queries of the idle measurement.
+func listQueryKinds(o *oracle, w *workload.Workload) []queryKind {
+	listServices := func(firstRank, rankStep int) (names []string) {
+		for index := range 10 {
+			names = append(names, w.ServiceName(firstRank+index*rankStep))
+		}
+		return names
+	}
+	// A lookup returns all of its matches.
+	listOperands := func(table matchTable) []string {
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(table)), func(operand string) bool { return table[operand].count > searchLimit })
+	}
+	spans, logs := o.signals[record.Traces], o.signals[record.Logs]
+	busy, rare := listServices(0, 1), listServices(1000, 300)
+	const lookupCount, searchCount = 15, 10
+	return []queryKind{
+		{"Trace by ID", record.Traces, 5, spans.traces, listOperands(spans.traces), lookupCount, "trace_id", false},
+		{"Spans of a rider", record.Traces, 5, spans.riders, listOperands(spans.riders), lookupCount, workload.RiderKey, false},
+		{"Log records of a trace", record.Logs, 5, logs.traces, listOperands(logs.traces), lookupCount, "trace_id", false},
+		{"Log records of a rider", record.Logs, 5, logs.riders, listOperands(logs.riders), lookupCount, workload.RiderKey, false},
+		{"Newest 100 spans of a busy service", record.Traces, 1, spans.services, busy, searchCount, serviceKey, false},
+		{"Newest 100 spans of a rare service", record.Traces, 1, spans.services, rare, searchCount, serviceKey, false},
+		{"Newest 100 errors of a busy service", record.Traces, 1, spans.failedServices, busy, searchCount, serviceKey, true},
+		{"Newest 100 errors of a rare service", record.Traces, 1, spans.failedServices, rare, searchCount, serviceKey, true},
+		{"Newest 100 log records of a busy service", record.Logs, 1, logs.services, busy, searchCount, serviceKey, false},
+		{"Newest 100 log records of a rare service", record.Logs, 1, logs.services, rare, searchCount, serviceKey, false},
+		{"Text search in log bodies", record.Logs, 0, logs.texts, slices.Sorted(maps.Keys(logs.texts)), 3, "body", false},
+		{"Count of spans by service", record.Traces, 1, spans.services, []string{""}, 3, "", false},
+		{"Count of log records by service", record.Logs, 1, logs.services, []string{""}, 3, "", false},
+	}
+}
+
+func (k *queryKind) getMatches(operand string) *matches {
+	if m := k.expected[operand]; m != nil {
+		return m
+	}
+	return &matches{}
+}
+
+// queryFunc sends one query and checks its answer. It returns the time until the
+// answer was received, which does not include decoding it.
+type queryFunc func(ctx context.Context, operand string) (time.Duration, error)
+
+// measureRound returns the median time of the queries of one round, in milliseconds.
+func (k *queryKind) measureRound(ctx context.Context, round int, query queryFunc) (float64, error) {
+	if len(k.operands) == 0 {
+		return 0, fmt.Errorf("%s: the data set has no operand", k.name)
+	}
+	var times []float64
+	for index := range k.queryCount {
+		operand := k.operands[(round*k.queryCount+index)%len(k.operands)]
+		duration, err := query(ctx, operand)
+		if err != nil {
+			return 0, fmt.Errorf("%s, operand %q: %w", k.name, operand, err)
+		}
+		times = append(times, duration.Seconds()*1000)
+	}
+	return computeMedian(times), nil
+}
+
+func (k *queryKind) checkGroups(counts map[string]int) error {
+	if !maps.EqualFunc(counts, k.expected, func(count int, m *matches) bool { return count == m.count }) {
+		return fmt.Errorf("the counts of %d services differ from the expected counts of %d", len(counts), len(k.expected))
+	}
+	return nil
+}
+
+// newTomblineQuery returns the query in the native API of c.
+func (k *queryKind) newTomblineQuery(c *cluster) queryFunc {
+	return func(ctx context.Context, operand string) (time.Duration, error) {
+		request := client.CountRequest{QueryRequest: client.QueryRequest{Selection: client.Selection{Signal: k.signal.String()}}}
+		path, check := "/api/v1/query", func(body []byte) error { return checkRecords(body, k.getMatches(operand)) }
+		switch k.key {
+		case "":
+			request.GroupBy, path, check = []string{serviceKey}, "/api/v1/count", k.checkCount
+		case "body":
+			request.Filters = []client.Filter{{Key: k.key, Op: "contains", Value: operand}}
+		default:
+			request.Filters = []client.Filter{{Key: k.key, Op: "eq", Value: operand}}
+		}
+		if k.isErrorSearch {
+			request.Filters = append(request.Filters, client.Filter{Key: "status", Op: "eq", Value: "error"})
+		}
+		requestBody, err := json.Marshal(request)
+		if err != nil {
+			return 0, err
+		}
+		start := time.Now()
+		body, err := postBody(ctx, c.nodes[0].HTTPURL+path, "application/json", requestBody)
+		if err != nil {
+			return 0, err
+		}
+		duration := time.Since(start)
+		return duration, check(body)
+	}
+}
+
+func checkRecords(body []byte, expected *matches) error {
+	var response struct{ Records []struct{ Time time.Time } }
+	if err := json.Unmarshal(body, &response); err != nil {
+		return err
+	}
+	var times []uint64
+	for _, found := range response.Records {
+		times = append(times, uint64(found.Time.UnixNano()))
+	}
+	if expectedTimes := expected.listNewestTimes(); !slices.Equal(times, expectedTimes) {
+		return fmt.Errorf("the records have the times %v, expected %v", times, expectedTimes)
+	}
+	return nil
+}
+
+func (k *queryKind) checkCount(body []byte) error {
+	var response client.CountResponse
+	if err := json.Unmarshal(body, &response); err != nil {
+		return err
+	}
+	counts := map[string]int{}
+	for _, group := range response.Groups {
+		counts[fmt.Sprint(group.Keys[serviceKey])] += int(group.Count)
+	}
+	return k.checkGroups(counts)
+}
+
+// listPeerQueries returns the ways to ask p the query in LogsQL.
+func (k *queryKind) listPeerQueries(p *peer) []queryFunc {
+	serviceField, riderField := serviceKey, workload.RiderKey
+	if p.signal == record.Traces {
+		serviceField, riderField = "resource_attr:"+serviceKey, "span_attr:"+workload.RiderKey
+	}
+	formatFilter := func(operand string) string {
+		switch {
+		case k.key == "":
+			return fmt.Sprintf("* | stats by (%q) count() as count | rename %[1]q as service", serviceField)
+		case k.key == "body":
+			return fmt.Sprintf("%q*", operand)
+		case k.key == workload.RiderKey:
+			return fmt.Sprintf("%q:=%q", riderField, operand)
+		case k.key != serviceKey || p.peerKind == victoriaLogs:
+			return fmt.Sprintf("%q:=%q", k.key, operand)
+		case k.isErrorSearch:
+			return fmt.Sprintf("{%q=%q} status_code:=%d", serviceField, operand, statusCodeError)
+		}
+		return fmt.Sprintf("{%q=%q}", serviceField, operand)
+	}
+	newQuery := func(pipe, limit string) queryFunc {
+		return func(ctx context.Context, operand string) (time.Duration, error) {
+			form, start := url.Values{"query": {formatFilter(operand) + pipe}, "limit": {limit}}, time.Now()
+			body, err := postBody(ctx, p.url+"/select/logsql/query", "application/x-www-form-urlencoded", []byte(form.Encode()))
+			if err != nil {
+				return 0, err
+			}
+			duration := time.Since(start)
+			return duration, k.checkPeerAnswer(body, operand)
+		}
+	}
+	if k.key != serviceKey && k.key != "body" {
+		return []queryFunc{newQuery("", "0")}
+	}
+	// The parameter "limit" finds the newest records by narrowing the time range.
+	return []queryFunc{newQuery("", strconv.Itoa(searchLimit)), newQuery(fmt.Sprintf(" | sort by (_time desc) limit %d", searchLimit), "0")}
+}
+
+// checkPeerAnswer checks the JSON lines of a LogsQL answer.
+func (k *queryKind) checkPeerAnswer(body []byte, operand string) error {
+	if k.key != "" {
+		if count, expected := bytes.Count(body, []byte("\n")), min(k.getMatches(operand).peerCount, searchLimit); count != expected {
+			return fmt.Errorf("the peer returned %d records, expected %d", count, expected)
+		}
+		return nil
+	}
+	counts := map[string]int{}
+	for line := range bytes.Lines(body) {
+		var group struct {
+			Service string `json:"service"`
+			Count   int    `json:"count,string"`
+		}
+		if err := json.Unmarshal(line, &group); err != nil {
+			return err
+		}
+		counts[group.Service] += group.Count
+	}
+	return k.checkGroups(counts)
+}
