@@ -147,8 +147,13 @@ func newExtent(offset int64, frames []byte) extent {
 	return extent{offset: offset, length: uint32(len(frames)), checksum: getFrameChecksum(frames)}
 }
 
-// flagHasSubjects is a bit of pageEntry.flags. The low four are those of getStatusFlag.
-const flagHasSubjects uint8 = 1 << 4
+// The bits of pageEntry.flags. The low four are those of getStatusFlag.
+const (
+	flagHasSubjects uint8 = 1 << (4 + iota)
+	// flagNoWitness is set only if the page is the witness of no dictionary entry, so
+	// that a scrub of it need not read the dictionaries.
+	flagNoWitness
+)
 
 // keyFilter is a Bloom filter of attribute keys.
 type keyFilter [2]uint64

@@ -138,3 +138,8 @@ func (p *Patch) replaceBlock(table blockTable, block uint32, previous extent, fr
 	entry := appendBlockEntry(nil, p.replaceExtent(previous, frame), offset)
 	p.overwrites = append(p.overwrites, write{offset: offset, data: entry})
 }
+
+func (p *Patch) replacePageEntry(number uint32, entry *pageEntry) {
+	offset := p.header.Pages.getEntryOffset(number, pageEntryBytes)
+	p.overwrites = append(p.overwrites, write{offset: offset, data: appendPageEntry(nil, entry, offset)})
+}

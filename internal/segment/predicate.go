@@ -24,8 +24,9 @@ type Predicate struct {
 	Candidates Candidates
 	// Fingerprints is sorted.
 	Fingerprints []uint64
-	// Confirm receives each candidate with all columns, from any goroutine. It may
-	// use row.Subjects as a buffer.
+	// Confirm receives each candidate, from any goroutine, and may use row.Subjects
+	// as a buffer. It may first receive the row without Resource, Scope and Name,
+	// and must then match only if it matches the complete row.
 	Confirm func(row *record.Row) (bool, error)
 }
 
@@ -54,8 +55,25 @@ type predicateEvaluator struct {
 	arena []byte
 }
 
-func (e *predicateEvaluator) confirm(predicate *Predicate, t *table, r *row) (bool, error) {
-	e.arena = t.fillRow(&e.row, r, rowColumns, nil, e.arena[:0])
+// confirm calls predicate for the row at selected[0] of the loaded page p. More
+// fields only add subjects, so a likely match is first tried without the symbols,
+// whose dictionary blocks would have to be read.
+func (e *predicateEvaluator) confirm(predicate *Predicate, f *File, p *page, selected []uint16) (isMatch bool, err error) {
+	r := &p.rows[selected[0]]
+	if predicate.Candidates == ListedSubjects {
+		if err := f.decodePage(p, everyColumn&^symbolColumns); err != nil {
+			return false, err
+		}
+		e.row.Resource, e.row.Scope, e.row.Name = nil, nil, nil
+		e.arena = p.fillRow(&e.row, r, rowColumns&^symbolColumns, nil, e.arena[:0])
+		if isMatch, err = predicate.Confirm(&e.row); isMatch || err != nil {
+			return isMatch, err
+		}
+	}
+	if err := f.decodeRows(p, everyColumn, selected); err != nil {
+		return false, err
+	}
+	e.arena = p.fillRow(&e.row, r, rowColumns, nil, e.arena[:0])
 	return predicate.Confirm(&e.row)
 }
 
@@ -75,11 +93,8 @@ func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, pre
 	for position, index := range selected {
 		isMatch := predicate.isCandidate(p.getSubjects(&p.rows[index]))
 		if isMatch {
-			err := f.decodeRows(p, everyColumn, selected[position:position+1])
-			if err == nil {
-				isMatch, err = e.confirm(predicate, &p.table, &p.rows[index])
-			}
-			if err != nil {
+			var err error
+			if isMatch, err = e.confirm(predicate, f, p, selected[position:position+1]); err != nil {
 				return nil, err
 			}
 		}

@@ -24,6 +24,9 @@ func (f *File) NewScrub(erased *Predicate) (*Scrub, error) {
 	})
 }
 
+// CountPages returns the number of candidate pages that are not examined yet.
+func (s *Scrub) CountPages() int { return len(s.pages) }
+
 // IsDone reports whether every candidate page is examined.
 func (s *Scrub) IsDone() bool { return len(s.pages) == 0 }
 
@@ -103,6 +106,9 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 	if err != nil || len(retained) == len(p.rows) {
 		return err
 	}
+	if err := n.file.decodePage(p, everyColumn); err != nil {
+		return err
+	}
 	e.reset(p.signal)
 	for _, index := range retained {
 		r := &p.rows[index]
@@ -121,18 +127,8 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 	for column := range e.symbols {
 		replacement.symbolIDs[column] = slices.Clone(e.symbols[column].ids)
 	}
-	for index := range p.rows {
-		if len(retained) > 0 && int(retained[0]) == index {
-			retained = retained[1:]
-			continue
-		}
-		// Confirming the row has loaded the dictionary blocks that it uses.
-		for column, id := range p.rows[index].symbols {
-			if id&inlineSymbol == 0 && p.dictionaries[column].blocks[id/dictionaryBlockSize].Load().witnesses[id%dictionaryBlockSize] == number &&
-				!slices.Contains(replacement.symbolIDs[column], uint64(id)) {
-				n.orphans[column] = append(n.orphans[column], id)
-			}
-		}
+	if err := n.findOrphans(number, retained); err != nil {
+		return err
 	}
 	retainedSubjects := sortDistinct(e.subjects)
 	for _, fingerprint := range sortDistinct(p.subjects) {
@@ -144,11 +140,11 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 	if e.getRowCount() > 0 {
 		frames = e.finish()
 		replacement.entry = e.entry
+		replacement.entry.flags |= p.entry.flags & flagNoWitness
 	}
 	patch, entry := n.patch, &replacement.entry
 	entry.extent = patch.replaceExtent(p.entry.extent, frames)
-	offset := patch.header.Pages.getEntryOffset(number, pageEntryBytes)
-	patch.overwrites = append(patch.overwrites, write{offset: offset, data: appendPageEntry(nil, entry, offset)})
+	patch.replacePageEntry(number, entry)
 
 	removedCount, summary := len(p.rows)-e.getRowCount(), &patch.header.Signals[p.signal-1]
 	patch.RemovedRowCount += removedCount
@@ -157,6 +153,43 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 		n.isTimeBoundRemoved = true
 	}
 	return nil
+}
+
+// findOrphans adds to n.orphans the dictionary IDs that have the loaded page as
+// their witness and that none of its retained rows uses.
+func (n *patchPlanner) findOrphans(number uint32, retained []uint16) error {
+	p := &n.page
+	for index := 0; index < len(p.rows) && p.entry.flags&flagNoWitness == 0; index++ {
+		if len(retained) > 0 && int(retained[0]) == index {
+			retained = retained[1:]
+			continue
+		}
+		for column, id := range p.rows[index].symbols {
+			if id&inlineSymbol != 0 || slices.Contains(n.replaced[number].symbolIDs[column], uint64(id)) {
+				continue
+			}
+			block, err := n.file.loadDictionaryBlock(p.dictionaries[column], column, id/dictionaryBlockSize)
+			if err != nil {
+				return err
+			}
+			if block.witnesses[id%dictionaryBlockSize] == number {
+				n.orphans[column] = append(n.orphans[column], id)
+			}
+		}
+	}
+	return nil
+}
+
+// markWitness clears flagNoWitness of a page that is replaced or loaded.
+func (n *patchPlanner) markWitness(number uint32) {
+	entry := &n.page.entry
+	if replacement := n.replaced[number]; replacement != nil {
+		entry = &replacement.entry
+	}
+	if entry.flags&flagNoWitness != 0 {
+		entry.flags &^= flagNoWitness
+		n.patch.replacePageEntry(number, entry)
+	}
 }
 
 // updateDerivedData removes what derives only from removed rows from the subject
@@ -246,6 +279,7 @@ func (n *patchPlanner) updateDictionary(reader *blockReader, column int) error {
 			if id < uint64(len(isOrphan)) && isOrphan[id] {
 				changed[id/dictionaryBlockSize].witnesses[id%dictionaryBlockSize], isOrphan[id] = number, false
 				orphanCount--
+				n.markWitness(number)
 			}
 		}
 	}

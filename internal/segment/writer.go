@@ -232,6 +232,12 @@ func (w *Writer) writePage(frames, traceIDs []byte) {
 	for ; len(traceIDs) >= 16; traceIDs = traceIDs[16:] {
 		w.traceEntries = append(w.traceEntries, fingerprintTrace(traceIDs[:16], w.options.IndexKey)<<pageNumberBits|uint64(number))
 	}
+	entry.flags |= flagNoWitness
+	for column := range w.dictionaries {
+		if witnesses := w.dictionaries[column].witnesses; len(witnesses) > 1 && witnesses[len(witnesses)-1] == uint32(number) {
+			entry.flags &^= flagNoWitness
+		}
+	}
 	entry.extent = w.writeFrames(frames)
 	w.pages = append(w.pages, entry)
 	w.header.Signals[entry.signal-1].addPage(uint32(number), &entry)

@@ -23,6 +23,7 @@ var (
 	benchmarkPartitionCount = flag.Int("store.partitions", 1, "partitions that share the batches; the store is one of them")
 	benchmarkPageBytes      = flag.Int("store.page-bytes", 0, "Config.PageBytes")
 	benchmarkFanIn          = flag.Int("store.fan-in", 0, "Config.FanIn")
+	benchmarkMaxSegmentRows = flag.Int64("store.max-segment-rows", 0, "Config.MaxSegmentRowCount")
 	benchmarkPhones         = flag.Bool("store.phones", false, "send batches of 10 records from phones")
 	benchmarkProfile        = flag.String("store.profile", string(workload.Lean), "workload profile")
 )
@@ -73,7 +74,7 @@ func loadBenchmarkStore(b *testing.B) *benchmarkStore {
 	}
 	s := &benchmarkStore{ledger: newLedger(b), source: newSource(b, config)}
 	open := func(options Options) *Store {
-		manager := NewManager(platform.NewSystemEnv(), s.ledger.set, Config{PageBytes: *benchmarkPageBytes, FanIn: *benchmarkFanIn, IdleMergeDelay: 3 * time.Second})
+		manager := NewManager(platform.NewSystemEnv(), s.ledger.set, Config{PageBytes: *benchmarkPageBytes, FanIn: *benchmarkFanIn, MaxSegmentRowCount: *benchmarkMaxSegmentRows, IdleMergeDelay: 3 * time.Second})
 		opened, err := manager.Open(b.TempDir(), options)
 		requireNoError(b, err)
 		b.Cleanup(func() { requireNoError(b, manager.Close()) })

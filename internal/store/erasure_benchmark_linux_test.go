@@ -66,7 +66,10 @@ func (p *partitionLoader) addBatch(b *testing.B, rows []record.Row) error {
 
 func loadBenchmarkNode(b *testing.B) *benchmarkNode {
 	n := &benchmarkNode{ledger: newLedger(b)}
-	config := Config{PageBytes: *benchmarkPageBytes, FanIn: *benchmarkFanIn, IdleMergeDelay: 5 * time.Second, MergeConcurrency: *benchmarkStoreCount}
+	config := Config{
+		PageBytes: *benchmarkPageBytes, FanIn: *benchmarkFanIn, MaxSegmentRowCount: *benchmarkMaxSegmentRows,
+		IdleMergeDelay: 5 * time.Second, MergeConcurrency: *benchmarkStoreCount,
+	}
 	manager := NewManager(platform.NewSystemEnv(), n.ledger.set, config)
 	loaders := make([]partitionLoader, *benchmarkStoreCount)
 	for index := range loaders {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -60,11 +61,16 @@ func (s *Store) flushRedo(ctx context.Context) error {
 		batch.isLogged = true
 		writtenBytes.Add(float64(len(payload)))
 	}
-	for index, patch := range batch.patches {
-		if err := batch.entries[index].file.Apply(patch, s.syncFile); err != nil {
-			return fmt.Errorf("scrub %s: %w", s.getPath(batch.entries[index]), err)
+	errs := make([]error, len(batch.patches))
+	runConcurrently(len(batch.patches), func(index int) {
+		if err := batch.entries[index].file.Apply(batch.patches[index], s.syncFile); err != nil {
+			errs[index] = fmt.Errorf("scrub %s: %w", s.getPath(batch.entries[index]), err)
+			return
 		}
-		writtenBytes.Add(float64(patch.SizeBytes()))
+		writtenBytes.Add(float64(batch.patches[index].SizeBytes()))
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return err
 	}
 	if err := s.removeFile(s.joinPath(redoFileName)); err != nil {
 		return err

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/platform"
@@ -16,6 +18,12 @@ import (
 const (
 	// patchPageCount pages are examined under one read lock and replaced by one patch.
 	patchPageCount = 256
+	// A sweep looks up lookaheadFileCount files at a time, sweepConcurrency of them
+	// at once, because a large store is not in the page cache. It plans the patch of
+	// a file with them if it has at most lookaheadPageCount candidate pages.
+	lookaheadFileCount = 128
+	lookaheadPageCount = 8
+	sweepConcurrency   = 16
 	// maxRedoBytes of patches share one redo log.
 	maxRedoBytes = 4 << 20
 	// After a sweep the scrubber pauses sweepPauseFactor times as long, up to
@@ -86,30 +94,22 @@ func (s *Store) sweep(ctx context.Context, entries []*entry, view *tombstone.Vie
 	defer s.manager.metrics.addBusyTime(operationScrub, time.Now())
 	var firstErr error
 	var scrubbed []*entry
-	var predicate *segment.Predicate
-	var predicateStamp watermark.Stamp
-	for _, e := range entries {
-		s.mutex.Lock()
-		isNeeded, stamp := needsSweep(e, view), watermark.Stamp{Sequence: e.stamp.Sequence, Rules: view.Stamp().Rules}
-		s.mutex.Unlock()
-		if !isNeeded {
-			continue
+	for chunk := range slices.Chunk(entries, lookaheadFileCount) {
+		scrubs, err := s.startScrubs(chunk, view)
+		if err != nil {
+			return err
 		}
-		var err error
-		if predicate == nil || stamp != predicateStamp {
-			if predicate, err = s.manager.newErasurePredicate(view, stamp); err != nil {
-				return err
+		for index := range scrubs {
+			e := scrubs[index].entry
+			err := s.checkReadError(e, s.scrubFile(ctx, &scrubs[index]))
+			switch {
+			case err == nil:
+				scrubbed = append(scrubbed, e)
+			case ctx.Err() != nil || s.pendingRedo != nil && s.pendingRedo.draft != nil:
+				return err // No patch can be planned until the redo log is applied.
+			case firstErr == nil && !errors.Is(err, segment.ErrCorrupt):
+				firstErr = err
 			}
-			predicateStamp = stamp
-		}
-		err = s.checkReadError(e, s.scrubFile(ctx, e, predicate))
-		switch {
-		case err == nil:
-			scrubbed = append(scrubbed, e)
-		case ctx.Err() != nil || s.pendingRedo != nil && s.pendingRedo.draft != nil:
-			return err // No patch can be planned until the redo log is applied.
-		case firstErr == nil && !errors.Is(err, segment.ErrCorrupt):
-			firstErr = err
 		}
 	}
 	if err := s.flushRedo(ctx); err != nil {
@@ -124,13 +124,72 @@ func (s *Store) sweep(ctx context.Context, entries []*entry, view *tombstone.Vie
 	return firstErr
 }
 
-// scrubFile adds the patches for e to the pending redo batch. All but the last are
+// fileScrub is the scrub of one file in a sweep.
+type fileScrub struct {
+	entry  *entry
+	erased *segment.Predicate
+	scrub  *segment.Scrub
+	// patch, unless nil, is planned and not in the redo batch yet.
+	patch *segment.Patch
+	err   error
+}
+
+// startScrubs looks the tombstones of view up in those of entries that need a sweep.
+func (s *Store) startScrubs(entries []*entry, view *tombstone.View) ([]fileScrub, error) {
+	scrubs := make([]fileScrub, 0, len(entries))
+	var erased *segment.Predicate
+	var erasedStamp watermark.Stamp
+	for _, e := range entries {
+		s.mutex.Lock()
+		isNeeded, stamp := needsSweep(e, view), watermark.Stamp{Sequence: e.stamp.Sequence, Rules: view.Stamp().Rules}
+		s.mutex.Unlock()
+		if !isNeeded {
+			continue
+		}
+		if erased == nil || stamp != erasedStamp {
+			var err error
+			if erased, err = s.manager.newErasurePredicate(view, stamp); err != nil {
+				return nil, err
+			}
+			erasedStamp = stamp
+		}
+		scrubs = append(scrubs, fileScrub{entry: e, erased: erased})
+	}
+	runConcurrently(len(scrubs), func(index int) {
+		f := &scrubs[index]
+		if f.scrub, f.err = f.entry.file.NewScrub(f.erased); f.err == nil && !f.scrub.IsDone() && f.scrub.CountPages() <= lookaheadPageCount {
+			f.patch, f.err = f.scrub.PlanPatch(lookaheadPageCount)
+		}
+	})
+	return scrubs, nil
+}
+
+// runConcurrently calls run for each index below count, from at most sweepConcurrency goroutines.
+func runConcurrently(count int, run func(index int)) {
+	var workers sync.WaitGroup
+	var next atomic.Int64
+	work := func() {
+		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+			run(index)
+		}
+	}
+	for range min(count, sweepConcurrency) - 1 {
+		workers.Go(work)
+	}
+	work()
+	workers.Wait()
+}
+
+// scrubFile adds the patches of f to the pending redo batch. All but the last are
 // applied on return.
-func (s *Store) scrubFile(ctx context.Context, e *entry, erased *segment.Predicate) error {
-	scrub, err := e.file.NewScrub(erased)
-	for isCounted := false; err == nil && !scrub.IsDone(); {
-		var patch *segment.Patch
-		if patch, err = scrub.PlanPatch(patchPageCount); patch == nil {
+func (s *Store) scrubFile(ctx context.Context, f *fileScrub) error {
+	e, scrub, err := f.entry, f.scrub, f.err
+	for isCounted := false; err == nil && (f.patch != nil || !scrub.IsDone()); {
+		patch := f.patch
+		if f.patch = nil; patch == nil {
+			patch, err = scrub.PlanPatch(patchPageCount)
+		}
+		if patch == nil {
 			err = errors.Join(err, ctx.Err())
 			continue
 		}
