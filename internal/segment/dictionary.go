@@ -55,6 +55,9 @@ type dictionaryBuilder struct {
 	candidates [candidateSlotCount]uint64
 }
 
+// getDictionaryBytes returns the decoded size of a dictionary with the values of l.
+func (l *stringList) getDictionaryBytes() int { return len(l.text) + 16*len(l.spans) }
+
 func (b *dictionaryBuilder) reset() {
 	b.values.reset()
 	b.witnesses = append(b.witnesses[:0], 0)

@@ -2,10 +2,18 @@ package segment
 
 import (
 	"container/heap"
+	"errors"
 	"fmt"
 
 	"github.com/torvik/tombline/internal/record"
 )
+
+// MaxMergeDictionaryBytes bounds the union of the dictionaries of a merge, counted
+// as in Header.DictionaryBytes. Inputs whose sum is within it always fit.
+const MaxMergeDictionaryBytes = 64 << 20
+
+// ErrDictionariesTooLarge is the error of a merge beyond MaxMergeDictionaryBytes.
+var ErrDictionariesTooLarge = errors.New("the distinct dictionary entries of the merge inputs exceed the memory limit")
 
 // InputError is an error in reading one input of a merge.
 type InputError struct {
@@ -168,12 +176,17 @@ func (w *Writer) AddFiles(files []*File) error {
 			return err
 		}
 	}
+	unionBytes := 0
 	if err := w.loadSymbols(func(column int, values *interner) error {
 		for _, in := range inputs {
 			if err := in.internDictionary(column, values); err != nil {
 				return err
 			}
+			if unionBytes+values.getDictionaryBytes() > MaxMergeDictionaryBytes {
+				return ErrDictionariesTooLarge
+			}
 		}
+		unionBytes += values.getDictionaryBytes()
 		return nil
 	}); err != nil {
 		return err

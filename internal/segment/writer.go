@@ -273,7 +273,7 @@ func (w *Writer) Finish(metadata Metadata) error {
 	h.Metadata = metadata
 	for column := range w.dictionaries {
 		h.Dictionaries[column] = w.writeDictionary(column)
-		h.DictionaryBytes[column] = uint32(len(w.dictionaries[column].values.text)+16*len(w.dictionaries[column].witnesses)+1023) &^ 1023
+		h.DictionaryBytes[column] = uint32(w.dictionaries[column].values.getDictionaryBytes()+1023) &^ 1023
 	}
 	h.TraceShift = chooseTraceShift(len(w.traceEntries))
 	h.TraceIndex = w.writeIndex(frameTraceIndex, &w.traceEntries, h.TraceShift)

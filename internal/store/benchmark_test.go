@@ -92,10 +92,11 @@ func loadBenchmarkStore(b *testing.B) *benchmarkStore {
 	}
 	for s.rowCount < *benchmarkRowCount {
 		for builder.Reset(); builder.RowCount() < *benchmarkSegmentRows; {
-			rows := s.source.nextBatch(view)
 			if random.IntN(*benchmarkPartitionCount) != 0 {
+				s.source.generateRequest()
 				continue
 			}
+			rows := s.source.nextBatch(view)
 			start := time.Now()
 			builder.Add(rows)
 			addTime += time.Since(start)

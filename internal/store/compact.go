@@ -153,6 +153,8 @@ func (s *Store) merge(ctx context.Context, inputs []*entry) error {
 		if errors.Is(err, errMergeTooSlow) {
 			s.slowMergeRowCount, s.slowMergeTime, err = rowCount, time.Now(), nil
 			s.manager.metrics.restartedMerges.Inc()
+		} else if errors.Is(err, segment.ErrDictionariesTooLarge) {
+			s.largeDictionaryTime, err = time.Now(), nil
 		}
 	})
 	return err

@@ -98,10 +98,14 @@ func newSource(t testing.TB, config workload.Config) *source {
 	return &source{t: t, workload: w, generator: w.NewGenerator(0)}
 }
 
-// nextBatch returns rows that are valid until the next call.
-func (s *source) nextBatch(view *tombstone.View) []record.Row {
+func (s *source) generateRequest() {
 	s.offset++
 	s.generator.Next(&s.request, testEpoch.Add(time.Duration(s.offset)*10*time.Millisecond))
+}
+
+// nextBatch returns rows that are valid until the next call.
+func (s *source) nextBatch(view *tombstone.View) []record.Row {
+	s.generateRequest()
 	s.batch.Reset()
 	_, err := otlp.Parse(&s.batch, s.request.Signal, s.request.Body)
 	requireNoError(s.t, err)

@@ -39,7 +39,8 @@ type Config struct {
 	IndexKey [32]byte
 	// PageBytes is the approximate stored size of a page. Default 16 KiB.
 	PageBytes int
-	// FanIn is the number of segments of one level that start a merge. Default 32.
+	// FanIn is the number of segments of one level that start a merge. Default 128,
+	// with which a partition of 16,000 rows a second or more merges each row once.
 	FanIn int
 	// MaxSegmentRowCount and MaxSegmentBytes cap the output of a merge, and so its
 	// memory and duration. A segment above a quarter of either is not merged again.
@@ -72,7 +73,7 @@ type Config struct {
 
 func (c Config) withDefaults() Config {
 	c.PageBytes = cmp.Or(c.PageBytes, segment.DefaultPageBytes)
-	c.FanIn = max(cmp.Or(c.FanIn, 32), 2)
+	c.FanIn = max(cmp.Or(c.FanIn, 128), 2)
 	c.MaxSegmentRowCount = cmp.Or(c.MaxSegmentRowCount, 8<<20)
 	c.MaxSegmentBytes = cmp.Or(c.MaxSegmentBytes, 512<<20)
 	c.MergeWindow = cmp.Or(c.MergeWindow, time.Hour)

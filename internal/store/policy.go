@@ -1,10 +1,18 @@
 package store
 
-import "time"
+import (
+	"time"
+
+	"github.com/torvik/tombline/internal/segment"
+)
 
 const (
-	// maxMergeDictionaryBytes bounds the dictionaries that one merge holds in memory.
-	maxMergeDictionaryBytes = 64 << 20
+	// maxMergeInputCount bounds the pages that one merge holds in memory.
+	maxMergeInputCount = 160
+	// The dictionaries of a merge mostly hold the same values, and it keeps only their
+	// union. So their sum may be dictionaryOverlapFactor times the limit of the union,
+	// except for slowMergeBackoff after a union has exceeded it.
+	dictionaryOverlapFactor = 5
 	// minIdleMergeCount is the fewest segments that an idle store merges.
 	minIdleMergeCount = 4
 	// segmentWeight is added to the row count in comparing sizes, so that empty
@@ -21,6 +29,7 @@ const (
 type mergePolicy struct {
 	fanIn                 int
 	maxRowCount, maxBytes int64
+	maxDictionaryBytes    int64
 	window                time.Duration
 	start, rules          uint64
 	isIdle                bool
@@ -42,8 +51,13 @@ func (s *Store) newMergePolicyLocked(isIdle bool) *mergePolicy {
 	if s.options.Retention > 0 {
 		window = max(min(window, s.options.Retention/10), 1)
 	}
+	maxDictionaryBytes := int64(segment.MaxMergeDictionaryBytes)
+	if time.Since(s.largeDictionaryTime) >= slowMergeBackoff {
+		maxDictionaryBytes *= dictionaryOverlapFactor
+	}
 	return &mergePolicy{
-		fanIn: config.FanIn, maxRowCount: s.getMergeRowLimitLocked(), maxBytes: config.MaxSegmentBytes, window: window,
+		maxDictionaryBytes: maxDictionaryBytes,
+		fanIn:              config.FanIn, maxRowCount: s.getMergeRowLimitLocked(), maxBytes: config.MaxSegmentBytes, window: window,
 		start: s.start, rules: s.manager.tombstones.View().Stamp().Rules, isIdle: isIdle && !s.options.Spill,
 	}
 }
@@ -93,7 +107,7 @@ func (p *mergePolicy) countFitting(run []*entry) int {
 		for _, size := range header.DictionaryBytes {
 			dictionaryBytes += int64(size)
 		}
-		if count == 4*p.fanIn || rowCount > p.maxRowCount || sizeBytes > p.maxBytes || dictionaryBytes > maxMergeDictionaryBytes {
+		if count == min(4*p.fanIn, maxMergeInputCount) || rowCount > p.maxRowCount || sizeBytes > p.maxBytes || dictionaryBytes > p.maxDictionaryBytes {
 			return count
 		}
 	}

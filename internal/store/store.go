@@ -114,8 +114,10 @@ type Store struct {
 	// slowMergeRowCount is the size of the last merge that was abandoned, at slowMergeTime.
 	slowMergeRowCount int64
 	slowMergeTime     time.Time
-	taskErrors        [taskCount]error
-	status            Status
+	// largeDictionaryTime is when the dictionaries of a merge last exceeded their limit.
+	largeDictionaryTime time.Time
+	taskErrors          [taskCount]error
+	status              Status
 }
 
 var errClosed = status.Errorf(status.Unavailable, "store is closed")

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"math"
@@ -496,3 +497,22 @@ func FuzzDirectoryFiles(f *testing.F) {
 type failingWriter struct{}
 
 func (failingWriter) WriteAt([]byte, int64) (int, error) { return 0, io.ErrShortWrite }
+
+func TestMergeWithTooManyDistinctSymbolsIsSplit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const segmentCount, rowCount = 18, 1000
+		s := openStore(t, vfs.NewMem(), newLedger(t), Config{FanIn: segmentCount, IdleMergeDelay: never}, Options{})
+		rows := make([]record.Row, rowCount)
+		for offset := uint64(1); offset <= segmentCount; offset++ {
+			for index := range rows {
+				name := binary.LittleEndian.AppendUint64(make([]byte, 3990), offset<<32|uint64(index))
+				rows[index] = record.Row{Position: record.Position{Offset: offset, Ordinal: uint32(index)}, Signal: record.Logs, Name: name}
+			}
+			requireNoError(t, buildRows(s, rows, offset, watermark.Stamp{}))
+		}
+		settle()
+		if current := s.Status(); current.SegmentCount != 3 || current.Err != nil {
+			t.Fatalf("Status() = %+v, expected 16 of the %d segments to be merged", current, segmentCount)
+		}
+	})
+}
