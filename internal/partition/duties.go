@@ -39,7 +39,7 @@ func (r *replica) runLeadership() {
 		}) != nil {
 			return
 		}
-		r.workers.Go(func() { r.runSlotImports(l) })
+		r.workers.Go(func() { r.runSlotChanges(l) })
 		r.lead(l)
 	}
 }

@@ -32,6 +32,8 @@ type leadership struct {
 	durable   uint64
 	// mapVersion and recoveryCount are as in state.
 	mapVersion, recoveryCount uint64
+	// sealMapVersion is the newest map under which this leader has released slots.
+	sealMapVersion uint64
 	// The entries, rows and uncompressed bytes since the last cut, at cutAt.
 	uncutEntryCount, uncutRowCount, uncutBodyBytes int
 	cutAt, firstUncutAt                            time.Time

@@ -37,9 +37,9 @@ func (r *replica) releaseSlots(ctx context.Context, request *releaseRequest) (*F
 	r.mutex.Lock()
 	isMapCurrent := clusterMap.Version >= l.mapVersion
 	r.mutex.Unlock()
-	if !isMapCurrent || !slices.ContainsFunc(clusterMap.Slots, func(assignment cluster.SlotAssignment) bool {
-		return assignment.SlotRange == request.Slots && assignment.MovingFrom != nil && *assignment.MovingFrom == r.partition
-	}) {
+	if request.Seal && (!isMapCurrent || !slices.ContainsFunc(clusterMap.Slots, func(assignment cluster.SlotAssignment) bool {
+		return assignment.SlotRange == request.Slots && isMovingFrom(assignment, r.partition)
+	})) {
 		return nil, status.Errorf(status.Unavailable, "map version %d does not move slots %d to %d out of partition %d",
 			clusterMap.Version, request.Slots.First, request.Slots.Last, r.partition)
 	}
@@ -48,6 +48,7 @@ func (r *replica) releaseSlots(ctx context.Context, request *releaseRequest) (*F
 		data := encodeUpdateEntry(kindUpdate, update{MapVersion: clusterMap.Version, Seal: &request.Slots})
 		if err := r.commit(ctx, l, data, func() {
 			l.openSlots, l.mapVersion = l.openSlots.remove(request.Slots), max(l.mapVersion, clusterMap.Version)
+			l.sealMapVersion = max(l.sealMapVersion, clusterMap.Version)
 		}); err != nil {
 			return nil, err
 		}
@@ -57,66 +58,116 @@ func (r *replica) releaseSlots(ctx context.Context, request *releaseRequest) (*F
 	return &FlushResponse{Offset: r.state.Offset}, nil
 }
 
-// runSlotImports opens each range of slots that the map moves to this partition, while l lasts.
-func (r *replica) runSlotImports(l *leadership) {
+func isMovingFrom(assignment cluster.SlotAssignment, source cluster.PartitionID) bool {
+	return assignment.MovingFrom != nil && *assignment.MovingFrom == source
+}
+
+// runSlotChanges makes the open slots follow the map, while l lasts.
+func (r *replica) runSlotChanges(l *leadership) {
 	for l.ctx.Err() == nil {
 		changed := r.host.View.MapChanged()
-		assignment, found := r.findPendingImport(l)
+		clusterMap := r.host.View.Map()
+		assignment, found := r.findPendingSlots(l, clusterMap)
 		if !found {
 			select {
 			case <-changed:
 			case <-l.ctx.Done():
 			}
-		} else if err := r.importSlots(l, assignment); err != nil {
+		} else if err := r.changeSlots(l, clusterMap, assignment); err != nil {
 			r.logger.Warn("slot move failed and is retried", "error", err)
 			_ = platform.Sleep(l.ctx, slotImportRetryDelay)
 		}
 	}
 }
 
-func (r *replica) findPendingImport(l *leadership) (cluster.SlotAssignment, bool) {
-	clusterMap := r.host.View.Map()
+// findPendingSlots returns a range that moves to this partition, or one whose
+// finished move, in either direction, a recovery has lost from the log.
+func (r *replica) findPendingSlots(l *leadership, clusterMap *cluster.Map) (cluster.SlotAssignment, bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if clusterMap.Version < l.mapVersion {
+		return cluster.SlotAssignment{}, false
+	}
 	for _, assignment := range clusterMap.Slots {
-		if assignment.Partition == r.partition && assignment.MovingFrom != nil && clusterMap.Version >= l.mapVersion && !l.openSlots.covers(assignment.SlotRange) {
+		if assignment.Partition == r.partition {
+			if (assignment.MovingFrom != nil || r.recoveryCount > 0) && !l.openSlots.covers(assignment.SlotRange) {
+				return assignment, true
+			}
+		} else if r.recoveryCount > 0 && !isMovingFrom(assignment, r.partition) && l.openSlots.overlaps(assignment.SlotRange) {
 			return assignment, true
 		}
 	}
 	return cluster.SlotAssignment{}, false
 }
 
-// importSlots copies the idempotency records of assignment and opens its slots.
-// Most records are copied before the old partition seals the slots, so that
-// they are closed only for the remainder.
-func (r *replica) importSlots(l *leadership, assignment cluster.SlotAssignment) error {
-	source, slots := *assignment.MovingFrom, assignment.SlotRange
-	var copiedThrough uint64
-	for _, seal := range []bool{false, true} {
-		var sourceNode cluster.NodeID
-		var released *FlushResponse
-		ctx, cancel := context.WithTimeout(l.ctx, releaseTimeout)
-		err := r.host.Router.CallLeader(ctx, source, func(ctx context.Context, leader cluster.NodeID) (err error) {
-			sourceNode = leader
-			released, err = releaseMethod.Call(ctx, r.host.Transport, transport.To(leader), &releaseRequest{Partition: source, Slots: slots, Seal: seal})
-			return err
-		})
-		cancel()
-		if err != nil {
-			return err
+// changeSlots seals the slots of assignment if they belong to another partition.
+// Otherwise it copies their idempotency records and opens them.
+func (r *replica) changeSlots(l *leadership, clusterMap *cluster.Map, assignment cluster.SlotAssignment) (err error) {
+	slots := assignment.SlotRange
+	switch {
+	case assignment.Partition != r.partition:
+		return r.commitSlots(l, update{MapVersion: clusterMap.Version, Seal: &slots})
+	case assignment.MovingFrom != nil:
+		// Most records are copied before the old partition seals the slots, so that
+		// they are closed only for the remainder.
+		var copiedThrough uint64
+		request := releaseRequest{Partition: *assignment.MovingFrom, Slots: slots}
+		if copiedThrough, err = r.importRecords(l, request, 0); err == nil {
+			request.Seal = true
+			_, err = r.importRecords(l, request, copiedThrough)
 		}
-		request := tableRequest{Partition: source, Selection: idempotency.Selection{After: copiedThrough, Through: released.Offset, Slots: &slots}}
-		if err := r.readRemoteTable(l.ctx, sourceNode, request, func(records []idempotency.LoggedRecord, _ []idempotency.Drop) error {
+	default:
+		// The map no longer names the old partition, but that still has the records.
+		for _, source := range clusterMap.Partitions {
+			if source.ID != r.partition && err == nil {
+				_, err = r.importRecords(l, releaseRequest{Partition: source.ID, Slots: slots}, 0)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return r.commitSlots(l, update{MapVersion: clusterMap.Version, Open: &slots})
+}
+
+// commitSlots commits change, unless this leader has sealed slots under a newer map.
+func (r *replica) commitSlots(l *leadership, change update) error {
+	defer r.host.ReportSoon()
+	r.mutex.Lock()
+	var proposed *proposal
+	err := status.Errorf(status.Unavailable, "the slots of partition %d have moved since map version %d", r.partition, change.MapVersion)
+	if change.MapVersion >= l.sealMapVersion {
+		if proposed, err = r.propose(l, encodeUpdateEntry(kindUpdate, change)); err == nil {
+			l.openSlots, l.mapVersion = l.openSlots.apply(change), max(l.mapVersion, change.MapVersion)
+		}
+	}
+	r.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return r.waitForProposal(l.ctx, proposed)
+}
+
+// importRecords commits the idempotency records of request.Slots that
+// request.Partition has logged after the offset after, and returns the offset that they reach.
+func (r *replica) importRecords(l *leadership, request releaseRequest, after uint64) (through uint64, err error) {
+	var sourceNode cluster.NodeID
+	var released *FlushResponse
+	ctx, cancel := context.WithTimeout(l.ctx, releaseTimeout)
+	defer cancel()
+	if err := r.host.Router.CallLeader(ctx, request.Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
+		sourceNode = leader
+		released, err = releaseMethod.Call(ctx, r.host.Transport, transport.To(leader), &request)
+		return err
+	}); err != nil {
+		return 0, err
+	}
+	selection := idempotency.Selection{After: after, Through: released.Offset, Slots: &request.Slots}
+	return released.Offset, r.readRemoteTable(l.ctx, sourceNode, tableRequest{Partition: request.Partition, Selection: selection},
+		func(records []idempotency.LoggedRecord, _ []idempotency.Drop) error {
 			// Each chunk ends with a cut, so that the log and its memory stay short.
 			return r.commit(l.ctx, l, encodeImportEntry(records), func() { l.mustCut = true; l.wakeUp() })
-		}); err != nil {
-			return err
-		}
-		copiedThrough = released.Offset
-	}
-	err := r.commit(l.ctx, l, encodeUpdateEntry(kindUpdate, update{Open: &slots}), func() { l.openSlots = l.openSlots.add(slots) })
-	r.host.ReportSoon()
-	return err
+		})
 }
 
 // forwardMoving passes a batch whose slot is not open here yet to the partition

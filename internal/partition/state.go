@@ -62,16 +62,25 @@ func (s *state) applyUpdate(content update) {
 	s.Durable = max(s.Durable, content.Durable)
 	s.MapVersion = max(s.MapVersion, content.MapVersion)
 	s.RecoveryCount = max(s.RecoveryCount, content.RecoveryCount)
-	if content.Seal != nil {
-		s.OpenSlots = s.OpenSlots.remove(*content.Seal)
-	}
-	if content.Open != nil {
-		s.OpenSlots = s.OpenSlots.add(*content.Open)
-	}
+	s.OpenSlots = s.OpenSlots.apply(content)
 }
 
 // slotSet is a sorted list of slot ranges that neither overlap nor touch.
 type slotSet []cluster.SlotRange
+
+func (s slotSet) apply(content update) slotSet {
+	if content.Seal != nil {
+		s = s.remove(*content.Seal)
+	}
+	if content.Open != nil {
+		s = s.add(*content.Open)
+	}
+	return s
+}
+
+func (s slotSet) overlaps(slots cluster.SlotRange) bool {
+	return slices.ContainsFunc(s, func(open cluster.SlotRange) bool { return open.First <= slots.Last && slots.First <= open.Last })
+}
 
 func (s slotSet) covers(slots cluster.SlotRange) bool {
 	return slices.ContainsFunc(s, func(open cluster.SlotRange) bool { return open.First <= slots.First && slots.Last <= open.Last })

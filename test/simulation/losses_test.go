@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/torvik/tombline/client"
@@ -64,7 +65,7 @@ func (l lossList) exemptBatches(history *verify.History) {
 	for _, operation := range history.Operations {
 		if operation.Kind == verify.KindIngest {
 			id := getID(operation.Batch)
-			hasUnknownOutcome[id] = hasUnknownOutcome[id] || operation.Position == ""
+			hasUnknownOutcome[id] = hasUnknownOutcome[id] || operation.Position == "" && operation.Status != http.StatusConflict
 			mayRepeat[id] = mayRepeat[id] || l.isInLostLog(operation.Position) || hasUnknownOutcome[id] && l.followsLostLog(operation.Position)
 			isExempt[id] = isExempt[id] || l.mayBeLost(operation.Position)
 		}

@@ -13,6 +13,8 @@ import (
 // showed a bug or that are rarely drawn, so that it does not depend on the draws.
 // It has three controllers and three other collectors; all six store and export.
 type scenario struct {
+	// seed is the one that TestRegressions uses.
+	seed      uint64
 	configure func(*config.Config)
 	run       func(injector)
 }
@@ -30,7 +32,8 @@ var scenarios = map[string]scenario{
 			i.loseLogQuorum()
 		},
 	},
-	"lost-log-quorum": {run: injector.loseLogQuorum},
+	// With this seed, the recovered log lacked the entry that opened its slots, and refused them for ever.
+	"lost-log-quorum": {seed: 16, run: injector.loseLogQuorum},
 	// Few random faults last longer than the 30 seconds after which a record must be queryable.
 	"long-storage-stall": {
 		configure: func(c *config.Config) { c.SpillQuota = config.Default().SpillQuota },
@@ -64,10 +67,10 @@ var scenarios = map[string]scenario{
 }
 
 func TestRegressions(t *testing.T) {
-	for name := range scenarios {
+	for name, fixed := range scenarios {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runSeedProcess(t, *firstSeed, name)
+			runSeedProcess(t, fixed.seed, name)
 		})
 	}
 }
