@@ -38,7 +38,10 @@ type builderTable struct {
 
 // builderRow is what sorting needs to know about a row.
 type builderRow struct {
-	time uint64
+	// key is the fingerprint of the first subject plus 1, or 0.
+	key uint64
+	// traceHash is 0 for a row without a trace ID.
+	traceHash uint64
 	// start is the offset of the packedRow in the arena, a multiple of 8.
 	start   uint32
 	symbols [symbolColumnCount]uint32
@@ -142,8 +145,10 @@ func (t *builderTable) add(source *record.Row, symbols *[symbolColumnCount]uint3
 	packed.subjectCount, packed.attributeBytes = uint32(len(source.Subjects)), uint32(len(source.Attributes))
 	packed.bodyBytes, packed.restBytes = uint32(len(source.Body)), uint32(len(source.Rest))
 
+	var key uint64
 	for index := len(source.Subjects) - 1; index >= 0; index-- {
-		*(*uint64)(unsafe.Pointer(&tail[8*index])) = FingerprintSubject(source.Subjects[index])
+		fingerprint := FingerprintSubject(source.Subjects[index])
+		*(*uint64)(unsafe.Pointer(&tail[8*index])), key = fingerprint, fingerprint+1
 	}
 	tail = tail[8*len(source.Subjects):]
 	tail = tail[copy(tail, source.Attributes):]
@@ -155,7 +160,7 @@ func (t *builderTable) add(source *record.Row, symbols *[symbolColumnCount]uint3
 	}
 	t.rows = t.rows[:len(t.rows)+1]
 	r := &t.rows[len(t.rows)-1]
-	r.time, r.start = source.Time, uint32(start)
+	r.key, r.traceHash, r.start = key, (traceLow^traceHigh*0xD6E8FEB86659FD93)*0x9E3779B97F4A7C15, uint32(start)
 	r.symbols[0], r.symbols[1], r.symbols[2] = symbols[0], symbols[1], symbols[2]
 }
 

@@ -133,7 +133,7 @@ func (h *Header) validate(fileBytes int64) error {
 
 const (
 	blockEntryBytes = 20
-	pageEntryBytes  = 76
+	pageEntryBytes  = 68
 )
 
 // extent locates a block or a page. checksum is that of its first frame.
@@ -191,7 +191,6 @@ type pageEntry struct {
 	flags                         uint8
 	minTime, maxTime, maxDuration uint64
 	attributeKeys                 keyFilter
-	minService, maxService        uint32
 }
 
 func appendExtent(dst []byte, e extent) []byte {
@@ -214,8 +213,7 @@ func appendPageEntry(dst []byte, e *pageEntry, fileOffset int64) []byte {
 	dst = append(littleEndian.AppendUint16(dst, e.rowCount), byte(e.signal), e.flags)
 	dst = littleEndian.AppendUint64(littleEndian.AppendUint64(dst, e.minTime), e.maxTime)
 	dst = littleEndian.AppendUint64(littleEndian.AppendUint64(dst, e.maxDuration), e.attributeKeys[0])
-	dst = littleEndian.AppendUint32(littleEndian.AppendUint64(dst, e.attributeKeys[1]), e.minService)
-	return sealEntry(littleEndian.AppendUint32(dst, e.maxService), pageEntryBytes, fileOffset)
+	return sealEntry(littleEndian.AppendUint64(dst, e.attributeKeys[1]), pageEntryBytes, fileOffset)
 }
 
 // parseExtent verifies entry, a block entry or a page entry, and returns its extent.
@@ -236,7 +234,6 @@ func (h *Header) parsePageEntry(entry []byte, fileOffset int64) (pageEntry, erro
 		signal: record.Signal(entry[22]), flags: entry[23],
 		minTime: littleEndian.Uint64(entry[24:]), maxTime: littleEndian.Uint64(entry[32:]), maxDuration: littleEndian.Uint64(entry[40:]),
 		attributeKeys: keyFilter{littleEndian.Uint64(entry[48:]), littleEndian.Uint64(entry[56:])},
-		minService:    littleEndian.Uint32(entry[64:]), maxService: littleEndian.Uint32(entry[68:]),
 	}
 	if err == nil && (e.summaryLength > e.length || e.rowCount > 0 && !isValidSignal(e.signal)) {
 		err = newCorruptionError("invalid page entry at byte %d", fileOffset)

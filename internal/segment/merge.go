@@ -35,12 +35,8 @@ type mergeInput struct {
 	tables *[symbolColumnCount]symbolTable
 	// symbols maps the dictionary IDs of file to the symbols of the Writer.
 	symbols [symbolColumnCount][]uint32
-	// pages holds the pages that are not read yet, by signal.
-	pages [len(record.Signals)][]uint32
-	// erased, unless nil, matches the rows to leave out.
-	erased    *Predicate
-	evaluator predicateEvaluator
-	selected  []uint16
+	// The pages without and with subjects that are not read yet, by signal.
+	anonymousPages, subjectPages [len(record.Signals)][]uint32
 
 	// rowIndex is the next row of page, and key its clustering fingerprint.
 	rowIndex int
@@ -71,7 +67,11 @@ func (in *mergeInput) listPages() error {
 	f := in.file
 	err := f.withSharedLock(func() error {
 		return f.forEachPageEntry(0, f.Header().Pages.Count, func(number uint32, entry *pageEntry) {
-			in.pages[entry.signal-1] = append(in.pages[entry.signal-1], number)
+			pages := &in.anonymousPages[entry.signal-1]
+			if entry.flags&flagHasSubjects != 0 {
+				pages = &in.subjectPages[entry.signal-1]
+			}
+			*pages = append(*pages, number)
 		})
 	})
 	return in.wrapError(err)
@@ -88,22 +88,10 @@ func (in *mergeInput) wrapError(err error) error {
 // to those of the Writer.
 func (in *mergeInput) readPage(number uint32, columns Columns) error {
 	p := &in.page
-	err := in.file.withSharedLock(func() error {
-		err := in.file.loadPage(p, number, everyColumn)
-		if err == nil && len(p.rows) > 0 {
-			err = p.decode(columns | symbolColumns)
-		}
-		if err != nil || in.erased == nil {
-			return err
-		}
-		in.selected = selectAll(in.selected, p)
-		retained, err := in.file.filterRows(&in.evaluator, p, in.selected, in.erased, false)
-		for index, source := range retained {
-			p.rows[index] = p.rows[source]
-		}
-		p.rows = p.rows[:len(retained)]
-		return err
-	})
+	err := in.file.withSharedLock(func() error { return in.file.loadPage(p, number, everyColumn) })
+	if err == nil && len(p.rows) > 0 {
+		err = p.decode(columns | symbolColumns)
+	}
 	if err != nil {
 		return in.wrapError(err)
 	}
@@ -125,7 +113,7 @@ func (in *mergeInput) readPage(number uint32, columns Columns) error {
 // advance moves to the next subject page if the current one is consumed, and
 // reports whether a row is left.
 func (in *mergeInput) advance(signal record.Signal) (bool, error) {
-	for pages := &in.pages[signal-1]; in.rowIndex == len(in.page.rows); *pages = (*pages)[1:] {
+	for pages := &in.subjectPages[signal-1]; in.rowIndex == len(in.page.rows); *pages = (*pages)[1:] {
 		if len(*pages) == 0 {
 			return false, nil
 		}
@@ -139,17 +127,25 @@ func (in *mergeInput) advance(signal record.Signal) (bool, error) {
 	return true, nil
 }
 
-// computeKeys sets the sort key of each row of the page.
+// computeKeys sets the clustering key of each row of the page. A row without a
+// subject takes the key of its trace, or else of the row before it.
 func (in *mergeInput) computeKeys() {
 	p := &in.page
 	in.keys = resize(in.keys, len(p.rows))
+	key, unassigned := in.key, 0
 	for index := range p.rows {
 		r := &p.rows[index]
-		if symbol := r.symbols[symbolResource]; symbol < inlineSymbol {
-			in.keys[index] = makeSortKey(in.tables[symbolResource].services[symbol], r.time)
-		} else {
-			in.keys[index] = makeSortKey(hashResource(p.getSymbol(symbolResource, symbol)), r.time)
+		if index > 0 && r.traceID != p.rows[index-1].traceID {
+			unassigned = index
 		}
+		if r.subjects.length() > 0 {
+			key = p.subjects[r.subjects.start]
+			for ; unassigned < index; unassigned++ {
+				in.keys[unassigned] = key
+			}
+			unassigned = index + 1
+		}
+		in.keys[index] = key
 	}
 }
 
@@ -172,13 +168,10 @@ func (h *inputHeap) Pop() any {
 // the same rules. It holds one page of each file and the union of their dictionaries in
 // memory.
 // An error in reading a file is an *InputError.
-func (w *Writer) AddFiles(files []*File) error { return w.AddFilesWithout(files, nil) }
-
-// AddFilesWithout is AddFiles without the rows that erased, unless nil, matches.
-func (w *Writer) AddFilesWithout(files []*File, erased *Predicate) error {
+func (w *Writer) AddFiles(files []*File) error {
 	inputs := make([]*mergeInput, len(files))
 	for index, file := range files {
-		inputs[index] = &mergeInput{file: file, index: index, tables: &w.symbols, erased: erased}
+		inputs[index] = &mergeInput{file: file, index: index, tables: &w.symbols}
 		if err := inputs[index].listPages(); err != nil {
 			return err
 		}
@@ -199,6 +192,12 @@ func (w *Writer) AddFilesWithout(files []*File, erased *Predicate) error {
 		return err
 	}
 	for _, signal := range record.Signals {
+		for _, in := range inputs {
+			if err := w.addAnonymousPages(in, signal); err != nil {
+				return err
+			}
+		}
+		w.flushPage()
 		if err := w.mergeSubjectPages(inputs, signal); err != nil {
 			return err
 		}
@@ -207,11 +206,47 @@ func (w *Writer) AddFilesWithout(files []*File, erased *Predicate) error {
 	return w.err
 }
 
+// addAnonymousPages concatenates the pages without subjects. A page that is at
+// least half full keeps every column except the symbols as stored.
+func (w *Writer) addAnonymousPages(in *mergeInput, signal record.Signal) error {
+	p := &in.page
+	for _, number := range in.anonymousPages[signal-1] {
+		if err := in.readPage(number, 0); err != nil || w.err != nil {
+			return err
+		}
+		if len(p.rows) > 0 && int(p.entry.length) >= w.options.PageBytes/2 {
+			w.copyPage(in)
+			continue
+		}
+		if len(p.rows) > 0 {
+			if err := p.decode(everyColumn); err != nil {
+				return in.wrapError(err)
+			}
+		}
+		for index := range p.rows {
+			w.addRow(&p.table, &p.rows[index], 0)
+		}
+	}
+	return nil
+}
+
 // addRow appends r, whose clustering fingerprint is key.
 func (w *Writer) addRow(t *table, r *row, key uint64) {
 	w.beginRow(t.signal, &r.rowValues, key)
 	w.addSymbols(&r.symbols, &t.inlineSymbols, t.getSubjects(r))
 	w.encoder.addRow(t, r)
+}
+
+func (w *Writer) copyPage(in *mergeInput) {
+	w.flushPage()
+	p, e := &in.page, &w.encoder
+	for index := range p.rows {
+		w.addSymbols(&p.rows[index].symbols, &p.inlineSymbols, nil)
+	}
+	columns := p.columns
+	e.entry = p.entry
+	e.encodeColumns(&columns, symbolColumnCount)
+	w.writePage(e.assembleFrames(&columns), p.getStoredTraceIDs())
 }
 
 func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal) error {

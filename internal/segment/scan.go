@@ -99,11 +99,7 @@ func (f *File) NewScan(selection *Selection, subject, erased *Predicate) *Scan {
 // ForEachPage visits the pages that can hold a selected row, in storage order.
 func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 	f, selection := s.file, s.selection
-	service := hashService([]byte(selection.ServiceName))
 	visitEntry := func(number uint32, entry *pageEntry) {
-		if selection.ServiceName != "" && (service < entry.minService || service > entry.maxService) && !entry.attributeKeys.canContainAny(s.service.overridingKeys) {
-			return
-		}
 		if entry.signal == selection.Signal && selection.overlapsTime(entry.minTime, entry.maxTime) && entry.maxDuration >= selection.MinDuration &&
 			(selection.Status == nil || entry.flags&getStatusFlag(*selection.Status) != 0) {
 			visit(PageSummary{Number: number, RowCount: int(entry.rowCount), MinTime: entry.minTime, MaxTime: entry.maxTime})

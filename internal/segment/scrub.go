@@ -140,7 +140,6 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 	if e.getRowCount() > 0 {
 		frames = e.finish()
 		replacement.entry = e.entry
-		replacement.entry.minService, replacement.entry.maxService = p.entry.minService, p.entry.maxService
 		replacement.entry.flags |= p.entry.flags & flagNoWitness
 	}
 	patch, entry := n.patch, &replacement.entry

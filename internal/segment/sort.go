@@ -1,19 +1,8 @@
 package segment
 
-import (
-	"github.com/zeebo/xxh3"
-
-	"github.com/torvik/tombline/internal/record"
-)
-
-func hashService(name []byte) uint32 { return uint32(xxh3.Hash(name) >> fingerprintBits) }
-
-func hashResource(resource []byte) uint32 { return hashService(record.ServiceName(resource)) }
-
-// makeSortKey orders by the hash of the service, then by time in units of about 1 ms.
-func makeSortKey(service uint32, time uint64) uint64 {
-	return uint64(service)<<fingerprintBits | time>>20&fingerprintMask
-}
+// traceSlotBits sizes the table of recent traces. It groups the spans of a trace
+// that arrive within some hundred thousand rows, and fits the L2 cache.
+const traceSlotBits = 15
 
 // sortedRow is a row of a Builder in storage order.
 type sortedRow struct {
@@ -25,33 +14,89 @@ type sortedRow struct {
 	symbols [symbolColumnCount]uint32
 }
 
+// rowGroup is the rows of one trace that have the same first subject or none.
+type rowGroup struct {
+	// key is that of builderRow; it is 0 if no row has a subject.
+	key uint64
+	// position is first the row count, then the index of the next row in the output.
+	position uint32
+}
+
 // rowSorter holds the scratch space for ordering the rows of a Builder.
 type rowSorter struct {
+	traceSlots     [1 << traceSlotBits]uint64
+	groups         []rowGroup
+	groupByRow     []uint32
 	order, scratch []uint64
 	sorted         []sortedRow
 }
 
-// sortRows returns the rows of t by service and time, with each symbol translated by symbols.
-func (s *rowSorter) sortRows(t *builderTable, symbols *[symbolColumnCount][]uint32, services []uint32) []sortedRow {
-	s.order = resize(s.order, len(t.rows))
-	for index := range t.rows {
-		s.order[index] = makeSortKey(0, t.rows[index].time)<<pageNumberBits | uint64(index)
+// groupRows sets s.groups, in order of arrival, and s.groupByRow.
+func (s *rowSorter) groupRows(rows []builderRow) {
+	slots, slotBits := s.traceSlots[:], uint(traceSlotBits)
+	for ; slotBits > 4 && 1<<slotBits > 8*len(rows); slotBits-- {
+		slots = slots[:len(slots)/2]
 	}
+	clear(slots)
+	groups, groupByRow := s.groups[:0], resize(s.groupByRow, len(rows))
+	for index := range rows {
+		r := &rows[index]
+		// A slot is 40 bits of the hash and a group index. A false match only affects the order.
+		position, tag := r.traceHash>>((64-slotBits)&63), r.traceHash>>pageNumberBits|1
+		if slots[position^1]>>pageNumberBits == tag {
+			position ^= 1
+		}
+		group := slots[position] % maxBuilderRowCount
+		isFound := slots[position]>>pageNumberBits == tag && r.traceHash != 0
+		if isFound {
+			if g := &groups[group]; min(g.key, r.key) == 0 || g.key == r.key {
+				g.key, g.position, groupByRow[index] = g.key|r.key, g.position+1, uint32(group)
+				continue
+			}
+		} else if slots[position^1]%maxBuilderRowCount < group {
+			position ^= 1 // Replace the older trace of the pair.
+		}
+		slots[position], groupByRow[index] = tag<<pageNumberBits|uint64(len(groups)), uint32(len(groups))
+		groups = append(groups, rowGroup{key: r.key, position: 1})
+	}
+	s.groups, s.groupByRow = groups, groupByRow
+}
+
+// sortRows returns the rows of t in storage order, with each symbol translated by
+// symbols. Traces without a subject come first, in order of arrival. The other rows
+// are sorted by primary fingerprint, then by trace. A row without a subject stays
+// with its trace, which shares the trace ID and the parent IDs.
+func (s *rowSorter) sortRows(t *builderTable, symbols *[symbolColumnCount][]uint32) (anonymous, clustered []sortedRow) {
+	s.groupRows(t.rows)
+	var total uint32
+	s.order = s.order[:0]
+	for index := range s.groups {
+		if g := &s.groups[index]; g.key == 0 {
+			g.position, total = total, total+g.position
+		} else {
+			g.key--
+			s.order = append(s.order, g.key<<pageNumberBits|uint64(index))
+		}
+	}
+	anonymousCount := total
 	s.order, s.scratch = sortByHighBits(s.order, s.scratch, pageNumberBits)
-	for position, item := range s.order {
-		index := item % maxBuilderRowCount
-		s.order[position] = uint64(services[symbols[0][t.rows[index].symbols[0]]])<<fingerprintBits | index
+	for _, item := range s.order {
+		g := &s.groups[item%maxBuilderRowCount]
+		g.position, total = total, total+g.position
 	}
-	s.order, s.scratch = sortByHighBits(s.order, s.scratch, fingerprintBits)
-	s.sorted = resize(s.sorted, len(t.rows))
-	for position, item := range s.order {
-		index := int(item % maxBuilderRowCount)
-		sorted, r := &s.sorted[position], &t.rows[index]
-		sorted.key, sorted.start, sorted.end = makeSortKey(uint32(item>>fingerprintBits), r.time), r.start, uint32(len(t.arena))
+	if cap(s.sorted) < len(t.rows) {
+		s.sorted = growArena(s.sorted[:0], len(t.rows)+len(t.rows)/4)
+	}
+	s.sorted = s.sorted[:len(t.rows)]
+	for index, group := range s.groupByRow {
+		g, r := &s.groups[group], &t.rows[index]
+		sorted := &s.sorted[g.position]
+		g.position++
+		sorted.key, sorted.start, sorted.end = g.key, r.start, uint32(len(t.arena))
 		if index+1 < len(t.rows) {
 			sorted.end = t.rows[index+1].start
 		}
 		sorted.symbols[0], sorted.symbols[1], sorted.symbols[2] = symbols[0][r.symbols[0]], symbols[1][r.symbols[1]], symbols[2][r.symbols[2]]
 	}
-	return s.sorted
+	return s.sorted[:anonymousCount], s.sorted[anonymousCount:]
 }

@@ -57,8 +57,6 @@ type symbolTable struct {
 	values interner
 	// ids holds the dictionary ID of each value, or 0 if it has none yet.
 	ids []uint32
-	// services holds hashResource of each value of the resource column.
-	services []uint32
 }
 
 // NewWriter returns a Writer to output. The end of ctx fails it. Call Release
@@ -108,11 +106,6 @@ func (w *Writer) loadSymbols(load func(column int, values *interner) error) erro
 		table.ids = resize(table.ids, len(table.values.spans))
 		clear(table.ids)
 	}
-	resources := &w.symbols[symbolResource]
-	resources.services = resize(resources.services, len(resources.ids))
-	for symbol := range resources.services {
-		resources.services[symbol] = hashResource(resources.values.get(uint32(symbol)))
-	}
 	return nil
 }
 
@@ -128,7 +121,10 @@ func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
 	}
 	for index := 0; err == nil && index < len(b.tables); index++ {
 		t, signal := &b.tables[index], record.Signals[index]
-		err = w.addSortedRows(t, signal, w.sorter.sortRows(t, &w.builderSymbols, w.symbols[symbolResource].services), erased)
+		anonymous, clustered := w.sorter.sortRows(t, &w.builderSymbols)
+		if err = w.addSortedRows(t, signal, anonymous, erased); err == nil {
+			err = w.addSortedRows(t, signal, clustered, erased)
+		}
 	}
 	return err
 }
@@ -187,9 +183,6 @@ func (w *Writer) beginRow(signal record.Signal, r *rowValues, key uint64) {
 		}
 	}
 	w.lastKey = key
-	if e.entry.maxService = uint32(key >> fingerprintBits); e.getRowCount() == 0 {
-		e.entry.minService = e.entry.maxService
-	}
 }
 
 // addSymbols appends the symbols of a row with subjects. Each indexes w.symbols,

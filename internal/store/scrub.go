@@ -101,12 +101,8 @@ func (s *Store) sweep(ctx context.Context, entries []*entry, view *tombstone.Vie
 		}
 		for index := range scrubs {
 			e := scrubs[index].entry
-			isRewritten, err := s.rewriteFile(ctx, &scrubs[index], view)
-			if !isRewritten && err == nil {
-				err = s.scrubFile(ctx, &scrubs[index])
-			}
-			switch err = s.checkReadError(e, err); {
-			case err == nil && isRewritten:
+			err := s.checkReadError(e, s.scrubFile(ctx, &scrubs[index]))
+			switch {
 			case err == nil:
 				scrubbed = append(scrubbed, e)
 			case ctx.Err() != nil || s.pendingRedo != nil && s.pendingRedo.draft != nil:
@@ -182,33 +178,6 @@ func runConcurrently(count int, run func(index int)) {
 	}
 	work()
 	workers.Wait()
-}
-
-// rewriteFile replaces the file of f with a copy without the erased rows, if it is in
-// the chain and has a candidate. A retired file that a reader pins is patched instead.
-func (s *Store) rewriteFile(ctx context.Context, f *fileScrub, view *tombstone.View) (isRewritten bool, err error) {
-	if f.err != nil || f.patch == nil && f.scrub.IsDone() {
-		return false, nil
-	}
-	inputs, metadata := []*entry{f.entry}, f.entry.file.Header().Metadata
-	var d *draft
-	s.update(func() {
-		if areLive(inputs) {
-			metadata.Stamp = watermark.Stamp{Sequence: view.Stamp().Sequence, Rules: f.entry.stamp.Rules}
-			d = s.addDraftLocked(metadata.Stamp)
-		}
-	})
-	if d == nil {
-		return false, nil
-	}
-	defer s.finishDraft(d)
-	s.manager.metrics.scrubbedSegments.Inc()
-	if err := s.encodeDraft(ctx, d, operationScrub, metadata, func(writer *segment.Writer) error {
-		return writer.AddFilesWithout([]*segment.File{f.entry.file}, f.erased)
-	}); err != nil {
-		return false, err
-	}
-	return true, s.commitDrafts(ctx, []*draft{d}, func() bool { return areLive(inputs) })
 }
 
 // scrubFile adds the patches of f to the pending redo batch. All but the last are
