@@ -22,7 +22,9 @@ func (f *fixture) testPrometheus(t *testing.T) {
 	// Export 20 is at 300 seconds.
 	for query, expectedValues := range map[string]string{
 		`1+1 + vector(0)`: `["2"]`,
-		`missing`:         `[]`,
+		`1 / sum by (job) (rate(bookings_total{instance="a"}[1s]))`: `["0.05"]`,
+		`max(rate(bookings_total[10s])) ^ 2`:                        `["4"]`,
+		`missing`:                                                   `[]`,
 		`count(trip_distance_meters{service_name="dispatch", user_id="` + retainedRider + `"})`:   `["2"]`,
 		`sort(count by (job) (target_info))`:                                                      `["1", "1", "2"]`,
 		`count(http_server_duration_seconds_bucket{instance="a"})`:                                `["4"]`,
@@ -119,7 +121,7 @@ func (f *fixture) testAgainstPrometheus(t *testing.T, sent *sentMetrics) {
 	if hasOTLP {
 		queries = append(queries, `fare_amount`, `histogram_quantile(0.9, rate(fare_amount[2m]))`, `sum(increase(fare_amount[1m]))`,
 			`{__name__=~".*queue.*"}`, `_2nd_queue_total_size_bytes_per_second{a_b="dash;dot", host_name="override", key_1st="true"}`,
-			`{gr__e="[1,\"x\"]", job="dispatch"}`, `{user_id="`+erasedRider+`"}`, `target_info`, `erased_battery_ratio`,
+			`{__name__=~".*queue.*", _private="", "a.b"=""}`, `{gr__e="[1,\"x\"]", job="dispatch"}`, `{user_id="`+erasedRider+`"}`, `target_info`, `erased_battery_ratio`,
 			`sum_over_time(bookings_total[1m])`, `sum_over_time(tip_amount[1m])`)
 		listings = append(listings, "labels?", "label/host_name/values?", "label/a_b/values?", "label/user_id/values?match[]=target_info&", "label/__name__/values?", "label/job/values?", `series?match[]={job=~".%2B"}&`)
 	}

@@ -16,40 +16,53 @@ const (
 	selectCumulative = "cumulative"
 	selectDelta      = "delta"
 	selectBoth       = "both"
+	// requireDelta makes a cumulative series errMixed.
+	requireDelta = "only_delta"
 )
 
 var errDelta = status.Errorf(status.LimitExceeded,
 	"a selector matches a metric with delta temporality, which is supported only as the argument of rate, increase, sum_over_time or count_over_time")
 
+var errMixed = status.Errorf(status.LimitExceeded, "a selector of delta series matches a cumulative series")
+
 // rewriteForDeltas returns expression, which it modifies, with each function that
 // has a meaning for delta series in a form that evaluates them: the increase
-// over a range is the sum of the deltas in it, without extrapolation.
-func rewriteForDeltas(expression parser.Expr) parser.Expr {
+// over a range is the sum of the deltas in it, without extrapolation. Unless
+// isMixed, the form is faster and rate and increase accept only delta series.
+func rewriteForDeltas(expression parser.Expr, isMixed bool) parser.Expr {
 	switch e := expression.(type) {
 	case *parser.AggregateExpr:
-		e.Expr, e.Param = rewriteForDeltas(e.Expr), rewriteForDeltas(e.Param)
+		_, isCall := e.Expr.(*parser.Call)
+		e.Expr, e.Param = rewriteForDeltas(e.Expr, isMixed), rewriteForDeltas(e.Param, isMixed)
+		// The sum of rates divides once for each group, not for each series.
+		if parenthesized, ok := e.Expr.(*parser.ParenExpr); ok && isCall && !isMixed && e.Op == parser.SUM {
+			if division, ok := parenthesized.Expr.(*parser.BinaryExpr); ok {
+				e.Expr, division.LHS = division.LHS, e
+				return parenthesized
+			}
+		}
 	case *parser.BinaryExpr:
-		e.LHS, e.RHS = rewriteForDeltas(e.LHS), rewriteForDeltas(e.RHS)
+		e.LHS, e.RHS = rewriteForDeltas(e.LHS, isMixed), rewriteForDeltas(e.RHS, isMixed)
 	case *parser.ParenExpr:
-		e.Expr = rewriteForDeltas(e.Expr)
+		e.Expr = rewriteForDeltas(e.Expr, isMixed)
 	case *parser.SubqueryExpr:
-		e.Expr = rewriteForDeltas(e.Expr)
+		e.Expr = rewriteForDeltas(e.Expr, isMixed)
 	case *parser.UnaryExpr:
-		e.Expr = rewriteForDeltas(e.Expr)
+		e.Expr = rewriteForDeltas(e.Expr, isMixed)
 	case *parser.Call:
 		for index, argument := range e.Args {
-			e.Args[index] = rewriteForDeltas(argument)
+			e.Args[index] = rewriteForDeltas(argument, isMixed)
 		}
 		if len(e.Args) == 1 {
 			if matrix, ok := e.Args[0].(*parser.MatrixSelector); ok && matrix.RangeExpr == nil {
-				return rewriteCall(e, matrix)
+				return rewriteCall(e, matrix, isMixed)
 			}
 		}
 	}
 	return expression
 }
 
-func rewriteCall(call *parser.Call, matrix *parser.MatrixSelector) parser.Expr {
+func rewriteCall(call *parser.Call, matrix *parser.MatrixSelector, isMixed bool) parser.Expr {
 	buildCall := func(function, temporality string) parser.Expr {
 		vector := *matrix.VectorSelector.(*parser.VectorSelector)
 		vector.LabelMatchers = append(slices.Clone(vector.LabelMatchers), labels.MustNewMatcher(labels.MatchEqual, temporalityLabel, temporality))
@@ -59,11 +72,17 @@ func rewriteCall(call *parser.Call, matrix *parser.MatrixSelector) parser.Expr {
 	case "sum_over_time", "count_over_time":
 		return buildCall(function, selectBoth)
 	case "rate", "increase":
-		deltas := buildCall("sum_over_time", selectDelta)
+		deltas := buildCall("sum_over_time", requireDelta)
+		if isMixed {
+			deltas = buildCall("sum_over_time", selectDelta)
+		}
 		if function == "rate" {
 			deltas = &parser.BinaryExpr{Op: parser.DIV, LHS: deltas, RHS: &parser.NumberLiteral{Val: matrix.Range.Seconds()}}
 		}
-		return &parser.ParenExpr{Expr: &parser.BinaryExpr{Op: parser.LOR, LHS: buildCall(function, selectCumulative), RHS: deltas}}
+		if isMixed {
+			deltas = &parser.BinaryExpr{Op: parser.LOR, LHS: buildCall(function, selectCumulative), RHS: deltas}
+		}
+		return &parser.ParenExpr{Expr: deltas}
 	}
 	return call
 }

@@ -145,8 +145,8 @@ func (h *handlers) handleRangeQuery(ctx context.Context, r *compat.Request) (any
 
 type queryConstructor = func(source *queryable, text string) (promql.Query, error)
 
-// evaluate runs the parameter query as it is, and again in the form of
-// rewriteForDeltas if it selects a delta series.
+// evaluate runs the parameter query as it is, and again in the forms of
+// rewriteForDeltas if it selects a delta series. The replicas are read only once.
 func (h *handlers) evaluate(ctx context.Context, r *compat.Request, newQuery queryConstructor) (any, error) {
 	text := r.Form.Get("query")
 	if len(text) > maxQueryBytes {
@@ -154,14 +154,21 @@ func (h *handlers) evaluate(ctx context.Context, r *compat.Request, newQuery que
 	}
 	source := newQueryable(r)
 	answer, err := executeQuery(ctx, source, text, newQuery)
-	if !errors.Is(err, errDelta) {
-		return answer, err
+	if errors.Is(err, errDelta) {
+		answer, err = h.executeRewritten(ctx, source, text, false, newQuery)
 	}
+	if errors.Is(err, errMixed) {
+		answer, err = h.executeRewritten(ctx, source, text, true, newQuery)
+	}
+	return answer, err
+}
+
+func (h *handlers) executeRewritten(ctx context.Context, source *queryable, text string, isMixed bool, newQuery queryConstructor) (any, error) {
 	expression, err := h.parser.ParseExpr(text)
 	if err != nil {
 		return nil, convertParseError(err)
 	}
-	return executeQuery(ctx, source, rewriteForDeltas(expression).String(), newQuery)
+	return executeQuery(ctx, source, rewriteForDeltas(expression, isMixed).String(), newQuery)
 }
 
 func executeQuery(ctx context.Context, source *queryable, text string, newQuery queryConstructor) (any, error) {

@@ -42,7 +42,7 @@ func buildFilters(view *tombstone.View, matchers []*labels.Matcher, isTargetInfo
 			addPattern(query.Key{Name: keyServiceName, ResourceOnly: true}, "|"+joinPatterns(values, buildServicePattern))
 		case label == model.InstanceLabel:
 			addPattern(query.Key{Name: keyServiceInstance, ResourceOnly: true}, "|"+pattern)
-		case label == model.BucketLabel || label == model.QuantileLabel || strings.HasPrefix(label, renamedLabelPrefix):
+		case label == model.BucketLabel || label == model.QuantileLabel || strings.HasPrefix(label, renamedLabelPrefix) || translateKey(label) != label:
 		// The engine sees one of the attributes that share a label, and not their joined values.
 		case !strings.Contains(pattern, collisionSeparator):
 			key := compat.GetLabelKey(label)

@@ -85,6 +85,8 @@ func (q *queryable) Select(ctx context.Context, _ bool, hints *storage.SelectHin
 		switch {
 		case s.isDelta && temporality == "":
 			return storage.ErrSeriesSet(errDelta)
+		case !s.isDelta && temporality == requireDelta:
+			return storage.ErrSeriesSet(errMixed)
 		case s.isDelta && temporality != selectCumulative, !s.isDelta && temporality != selectDelta:
 			set.remaining = append(set.remaining, s)
 		}
