@@ -195,14 +195,14 @@ func signIn(t *testing.T, browser *harness.Browser, url, secretPath string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	browser.Open(url)
+	browser.Open(url + "/console/#/search")
 	browser.WaitForText("needs an access token")
 	browser.TypeKeys("invalid", harness.KeyEnter)
 	browser.WaitForText("The token was refused")
 	browser.TypeKeys(strings.TrimSpace(string(token)), harness.KeyEnter)
-	browser.WaitForText("er-3-")
-	browser.Click("Search")
 	browser.WaitForText("Your token does not allow this")
+	browser.Click("Erasures")
+	browser.WaitForText("er-3-")
 	browser.Click("Sign out")
 	browser.WaitForText("needs an access token")
 }

@@ -5,6 +5,7 @@
 #   TOMBLINE_TOKEN    a token with the scope ingest. On a 401 the Collector discards
 #                     its queue batch by batch, so replace a token before it ends.
 #
+# At a shutdown the Collector logs "Dropping data" for batches in flight, but keeps them queued.
 # No erasure reaches the queue. Tombline drops an erased person's records on arrival.
 receivers:
   otlp:

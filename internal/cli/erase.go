@@ -119,6 +119,9 @@ func showErasure(command *cobra.Command, apiClient *client.Client, options *clie
 		if latest, waitError = waitWithProgress(ctx, apiClient, erasure.ID, command.ErrOrStderr()); latest != nil {
 			erasure = latest
 		}
+		if errors.Is(waitError, context.DeadlineExceeded) {
+			waitError = &exitError{code: exitUnavailable, err: fmt.Errorf("erasure %s is not completed after --timeout %s; it continues in the cluster", erasure.ID, flags.timeout)}
+		}
 	}
 	if options.json {
 		return errors.Join(printJSON(command.OutOrStdout(), erasure), waitError)

@@ -13,6 +13,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
+	"github.com/torvik/tombline/internal/buildinfo"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/config"
 	"github.com/torvik/tombline/internal/membership"
@@ -166,6 +167,7 @@ func runNode(command *cobra.Command, options node.Options, logPath string) error
 		env.Logger.Warn("the heap has no limit; set GOMEMLIMIT", "error", err)
 	}
 
+	env.Logger.Info("the node starts", "name", options.Name, "version", buildinfo.GetVersion(), "join", options.Config.Join)
 	err := node.Run(command.Context(), env, options)
 	if errors.Is(err, membership.ErrDecommissioned) {
 		env.Logger.Info("the node is decommissioned and its data directory is wiped")

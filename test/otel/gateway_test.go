@@ -36,7 +36,7 @@ func TestGatewayReplaysItsQueue(t *testing.T) {
 	}
 	configURIs := []string{
 		"file:../../deploy/collector/gateway.yaml",
-		"yaml:{service: {telemetry: {metrics: {level: none}, logs: {level: error}}}, exporters: {otlp_http: {retry_on_failure: {initial_interval: 200ms, max_interval: 200ms}}}}",
+		"yaml:{service: {telemetry: {metrics: {level: none}, logs: {level: fatal}}}, exporters: {otlp_http: {retry_on_failure: {initial_interval: 200ms, max_interval: 200ms}}}}",
 	}
 	stop := runCollector(t, configURIs...)
 	gateway, err := client.New(client.Config{URL: "http://" + address})

@@ -51,7 +51,7 @@ export class Page {
     }
     if (response.ok) return blob;
     const message = await blob.text().then((text) => JSON.parse(text).error.message).catch(() => `HTTP status ${response.status}`);
-    if (response.status === 401) this.#onUnauthenticated(message);
+    if (response.status === 401 && !this.#controller.signal.aborted) this.#onUnauthenticated(message);
     throw new APIError(response.status, message);
   }
 

@@ -116,7 +116,7 @@ function renderResults(results) {
   const refusedCount = results.filter((result) => result.error).length;
   return createCard(null, h("h2", { tabindex: -1 }, `${formatQuantity(results.length - refusedCount, "erasure")} filed`),
     refusedCount > 0 && createNotice("bad", `${formatQuantity(refusedCount, "request was", "requests were")} refused.`),
-    createTable([">Person", "Erasure", "Reference"], results.map((result, index) =>
+    createTable(["Person", "Erasure", "Reference"], results.map((result, index) =>
       (result.error ? [index + 1, createBadge("bad", "Refused"), result.error.message] : [index + 1, createErasureLink(result), result.reference || "–"]))),
     h("div.actions", h("a.button.primary", { href: "#/erasures" }, "Follow the erasures")));
 }

@@ -43,7 +43,8 @@ export function renderHistogram({ first, step, count }, groups, isError, selectR
   const onkeydown = (event) => buttons[buttons.indexOf(event.target) + { ArrowLeft: -1, ArrowRight: 1 }[event.key]]?.focus();
   const formatTick = (fraction) => formatPreciseTime(first + Math.round(fraction * count) * step).slice(...(step >= 600_000 ? [0, 16] : [11, 19]));
   return h("figure.histogram",
-    h("figcaption.muted", `Each bar is ${formatDuration(step)}; the tallest has ${formatCount(maxTotal)}. Errors are red. Select a bar to zoom in.`,
+    h("figcaption.muted", `Each bar is ${formatDuration(step)}; the tallest has ${formatCount(maxTotal)}. Select a bar to zoom in.`,
+      buckets.some((bucket) => bucket.errors > 0) && " Errors are red.",
       outsideCount > 0 && ` Outside this chart: ${formatQuantity(outsideCount, "record")}.`),
     h("div.bars", { role: "toolbar", "aria-label": "Records over time", onkeydown }, bars),
     h("div.axis", [0, 0.25, 0.5, 0.75, 1].map((fraction) => h("span", formatTick(fraction)))));
