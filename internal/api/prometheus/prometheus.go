@@ -28,7 +28,8 @@ const (
 	// maxEvaluatedSampleCount bounds the samples that the PromQL engine holds for one query.
 	maxEvaluatedSampleCount = 2_000_000
 	// maxInFlightCount is the number of requests that a node runs at once. Others wait.
-	maxInFlightCount = 4
+	// One at its limits takes about 200 MB.
+	maxInFlightCount = 2
 	// maxQueryBytes bounds the recursion of the PromQL engine.
 	maxQueryBytes = 32 << 10
 	// subqueryStep is the step of a subquery that gives none.
