@@ -13,7 +13,10 @@ import (
 	"github.com/torvik/tombline/test/harness"
 )
 
-var spillMegabytes = flag.Int64("spill.megabytes", 8, "spill of each collector")
+var (
+	spillMegabytes    = flag.Int64("spill.megabytes", 4, "spill of each collector")
+	spillPaddingBytes = flag.Int("spill.padding", 0, "random bytes in each span, which fill a large spill sooner")
+)
 
 // startClusterWithStorageNodes returns a cluster of three collectors and two storage nodes.
 func startClusterWithStorageNodes(t *testing.T, config string) (cluster *harness.Cluster, collectors, storage []*harness.Node) {
@@ -25,7 +28,7 @@ func TestSpillSurvivesCrashesAndErasures(t *testing.T) {
 	setMemoryCap(t)
 	cluster, collectors, storage := startClusterWithStorageNodes(t, "")
 	targetBytes := *spillMegabytes * 1e6
-	sent := newSentRecords(workload.Config{Seed: 2, Profile: workload.Rich})
+	sent := newSentRecords(workload.Config{Seed: 2, Profile: workload.Rich, PaddingBytes: *spillPaddingBytes})
 
 	startedAt := time.Now()
 	healthy := sent.startTraffic(t, collectors, int(min(max(targetBytes/500_000, 32), 4000)), 0)
@@ -38,7 +41,7 @@ func TestSpillSurvivesCrashesAndErasures(t *testing.T) {
 
 	// The rate lets a small spill grow for long enough that each crash interrupts it.
 	startedAt = time.Now()
-	filling := sent.startTraffic(t, collectors, math.MaxInt, int(targetBytes/1000))
+	filling := sent.startTraffic(t, collectors, math.MaxInt, int(targetBytes/400))
 	var erasureIDs []string
 	var slowestRestart time.Duration
 	eraseAndCrash := func(node *harness.Node) {

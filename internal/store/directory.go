@@ -18,6 +18,8 @@ import (
 const (
 	stateFileName = "state"
 	redoFileName  = "redo"
+	// distrustNameFormat names an empty file. The segments through its number may be partly patched.
+	distrustNameFormat = "distrust-%d"
 	// segmentNameFormat holds After, Through and the file number.
 	segmentNameFormat = "%020d-%020d-%010d" + segment.FileSuffix
 

@@ -59,12 +59,15 @@ func (s *Store) load() error {
 	}
 	var entries []*entry
 	for _, name := range names {
+		var number uint64
 		if e, isSegment := parseSegmentName(name); isSegment {
 			entries, s.lastNumber = append(entries, e), max(s.lastNumber, e.number)
 		} else if strings.HasSuffix(name, platform.TemporarySuffix) {
 			if err := s.removeFile(s.joinPath(name)); err != nil {
 				return err
 			}
+		} else if _, err := fmt.Sscanf(name, distrustNameFormat, &number); err == nil {
+			s.distrustedThrough, s.lastNumber = max(s.distrustedThrough, number), max(s.lastNumber, number)
 		}
 	}
 	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.offsets.After, b.offsets.After) })
@@ -109,6 +112,11 @@ func (s *Store) loadState(entries []*entry) error {
 func (s *Store) openEntry(e *entry) error {
 	if e.number <= s.state.LastNumber {
 		e.stamp = s.state.Stamp
+	}
+	if e.number <= s.distrustedThrough {
+		e.isCorrupt = true
+		s.reportCorruption(e, fmt.Errorf("%w: a damaged redo log may have patched a part of it", segment.ErrCorrupt))
+		return nil
 	}
 	file, err := s.env.FS.OpenReadWrite(s.getPath(e), vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -96,6 +96,8 @@ type Store struct {
 	commitSlot *semaphore.Weighted
 	lastNumber uint64
 	state      state
+	// The segments with a number of at most distrustedThrough are corrupt. Only Open uses it.
+	distrustedThrough uint64
 	// scrubSlot serializes the sweeps, and guards pendingRedo.
 	scrubSlot   *semaphore.Weighted
 	pendingRedo *redoBatch

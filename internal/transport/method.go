@@ -56,6 +56,7 @@ func (m Method[Request, Response]) Call(ctx context.Context, t *Transport, targe
 	if err != nil {
 		return nil, err
 	}
+	t.callCounts.WithLabelValues(m.name).Inc()
 	payload, err := t.call(ctx, target, m.name, encoded)
 	if err != nil {
 		return nil, err
@@ -127,6 +128,7 @@ func (m StreamMethod[Request]) Open(ctx context.Context, t *Transport, target Ta
 	if err != nil {
 		return nil, err
 	}
+	t.callCounts.WithLabelValues(m.name).Inc()
 	reader := &streamReader{readable: make(chan struct{}, 1)}
 	if _, _, err := t.startCall(ctx, target, classBulk, &pendingCall{name: m.name, stream: reader}, encoded); err != nil {
 		return nil, err

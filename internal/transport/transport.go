@@ -105,6 +105,7 @@ type Transport struct {
 	requestBytes atomic.Int64
 
 	sentBytes, receivedBytes, writeCount, droppedMessages prometheus.Counter
+	callCounts                                            *prometheus.CounterVec
 
 	mutex       sync.RWMutex
 	isClosed    bool
@@ -139,9 +140,12 @@ func New(env platform.Env, config Config) (*Transport, error) {
 		receivedBytes:   newCounter("received_bytes_total", "Bytes read from peer connections."),
 		writeCount:      newCounter("writes_total", "Writes to peer connections."),
 		droppedMessages: newCounter("dropped_messages_total", "One-way messages refused because of a full queue or a failed connection."),
-		outgoing:        make(map[route]*connection),
-		connections:     make(map[*connection]struct{}),
-		announced:       make(map[cluster.NodeID]announcedAddress),
+		callCounts: promauto.With(env.Metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "tombline_transport_calls_total", Help: "Calls and streams that this node has started on other nodes.",
+		}, []string{"method"}),
+		outgoing:    make(map[route]*connection),
+		connections: make(map[*connection]struct{}),
+		announced:   make(map[cluster.NodeID]announcedAddress),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.goroutines.Go(t.acceptConnections)

@@ -93,6 +93,9 @@ func (g *Generator) appendSpan(dst []byte, s *service, e *event) []byte {
 	if e.namesRider() {
 		dst = g.appendRiderAttribute(dst, spanAttributesField, e.rider)
 	}
+	if paddingBytes := g.workload.config.PaddingBytes; paddingBytes > 0 {
+		dst = g.appendPadding(dst, paddingBytes)
+	}
 	isRich := g.workload.config.Profile == Rich
 	if isRich {
 		dst = g.appendRequestAttributes(dst, spanAttributesField, s, e)
@@ -115,6 +118,17 @@ func (g *Generator) appendSpan(dst []byte, s *service, e *event) []byte {
 	const statusCodeError = 2
 	dst, start = beginField(dst, 15)
 	return endField(appendVarintField(appendStringField(dst, 2, message), 3, statusCodeError), start)
+}
+
+// appendPadding appends a span attribute whose value is byteCount random bytes.
+func (g *Generator) appendPadding(dst []byte, byteCount int) []byte {
+	const keyField, valueField, bytesValueField = 1, 2, 7
+	for g.text = g.text[:0]; len(g.text) < byteCount; {
+		g.text = binary.LittleEndian.AppendUint64(g.text, g.random.next())
+	}
+	dst, attributeStart := beginField(dst, spanAttributesField)
+	dst, valueStart := beginField(appendStringField(dst, keyField, "padding"), valueField)
+	return endField(endField(appendStringField(dst, bytesValueField, g.text[:byteCount]), valueStart), attributeStart)
 }
 
 // appendRequestAttributes appends the attributes of the rich profile. Those that

@@ -57,6 +57,8 @@ type Config struct {
 	RiderCount int
 	// Phones makes each batch come from one phone, with user.id and device.id in its resource.
 	Phones bool
+	// PaddingBytes random bytes are added to each span, so that fewer records fill a disk.
+	PaddingBytes int
 	// ReplayFraction is the share of records whose event time is up to MaxReplayAge old.
 	ReplayFraction float64
 }

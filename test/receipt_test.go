@@ -1,0 +1,90 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/test/harness"
+)
+
+// runCommand returns the standard output and the exit code of tombline with arguments.
+func runCommand(t *testing.T, arguments ...string) (output []byte, exitCode int) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), harness.GetBinary(t, "tombline"), arguments...)
+	command.Stderr = t.Output()
+	output, err := command.Output()
+	if command.ProcessState == nil {
+		t.Fatal(err)
+	}
+	return output, command.ProcessState.ExitCode()
+}
+
+func TestReceiptVerifiesOfflineAndNamesExportsAndAttestedDisks(t *testing.T) {
+	const userID = "rider-with-receipt"
+	cluster := harness.StartCluster(t, harness.Options{NodeCount: 4, Config: "cut_interval: 300ms\n"})
+	entry, lost := cluster.Nodes[0], cluster.Nodes[3]
+	sendBatch(t, entry, newBatch(t, "spans", client.SignalTraces, userID, "other-rider"))
+	sendBatch(t, entry, newBatch(t, "logs", client.SignalLogs, "other-rider"))
+	spans, logs := client.ExportRequest{Selection: client.Selection{Signal: "traces"}}, client.ExportRequest{Selection: client.Selection{Signal: "logs"}}
+	// Only the first export both holds the rider and is downloaded.
+	exportID := downloadExport(t, entry, createExport(t, entry, spans), t.TempDir(), nil).ID
+	downloadExport(t, entry, createExport(t, entry, logs), t.TempDir(), nil)
+	waitUntilExportIsReady(t, entry, createExport(t, entry, spans))
+
+	lost.Kill()
+	request := client.ErasureRequest{Subjects: []client.Subject{{Key: "userId", Value: userID}}, Reference: "CASE-1042", IdempotencyKey: "case-1042"}
+	erasureID := harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) { return entry.Client.FileErasure(ctx, request) }).ID
+	lostID := waitUntilBlockedOnlyBy(t, entry, erasureID, []*harness.Node{lost}).Blockers[0].NodeID
+	if _, err := entry.Client.GetReceipt(t.Context(), erasureID); !client.HasStatus(err, http.StatusConflict) {
+		t.Fatalf("receipt of a blocked erasure: error = %v, expected 409", err)
+	}
+	harness.WaitUntil(t, "the node is down and its disk is attested", func() error {
+		_, err := entry.Client.DecommissionNode(t.Context(), lostID, client.DecommissionRequest{DiskDestroyed: true, AttestedBy: "A. Operator"})
+		return err
+	})
+	waitUntilErased(t, entry, erasureID)
+	key, _ := runCommand(t, "receipt", "key", "--url", cluster.Nodes[1].HTTPURL)
+	signed, _ := runCommand(t, "receipt", "get", erasureID, "--url", cluster.Nodes[2].HTTPURL)
+	cluster.KillAll()
+
+	verify := func(signed []byte) ([]byte, int) {
+		keyPath, receiptPath := filepath.Join(t.TempDir(), "key.json"), filepath.Join(t.TempDir(), "receipt.json")
+		for path, content := range map[string][]byte{keyPath: key, receiptPath: signed} {
+			if err := os.WriteFile(path, content, 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return runCommand(t, "receipt", "verify", receiptPath, "--key-file", keyPath, "--json", "--url", entry.HTTPURL)
+	}
+	output, exitCode := verify(signed)
+	var result struct{ Receipt client.Receipt }
+	if err := json.Unmarshal(output, &result); err != nil || exitCode != 0 {
+		t.Fatalf("receipt verify: exit code %d, output %s", exitCode, output)
+	}
+	receipt := result.Receipt
+	if receipt.Reference != "CASE-1042" || !slices.Equal(receipt.SubjectKeys, []string{"user.id"}) || !receipt.CompletedAt.After(receipt.RequestedAt) || bytes.Contains(signed, []byte(userID)) {
+		t.Errorf("receipt = %s, expected the reference, the key, both times and no subject value", signed)
+	}
+	for _, kind := range []string{"log_replica", "spill", "storage_replica", "index", "export", "reader"} {
+		if receipt.Consumers[kind] == 0 {
+			t.Errorf("consumers = %v, expected %s among them", receipt.Consumers, kind)
+		}
+	}
+	if disks := receipt.AttestedDisks; len(disks) != 1 || disks[0].Node != lost.Name || disks[0].AttestedBy != "A. Operator" {
+		t.Errorf("attested_disks = %+v, expected the disk of %s", disks, lost.Name)
+	}
+	if exports := receipt.DownloadedExports; len(exports) != 1 || exports[0].ExportID != exportID {
+		t.Errorf("downloaded_exports = %+v, expected only %s", exports, exportID)
+	}
+	if output, exitCode := verify(bytes.Replace(signed, []byte("CASE-1042"), []byte("CASE-1043"), 1)); exitCode != 1 {
+		t.Errorf("receipt verify of a changed receipt: exit code %d, expected 1; output %s", exitCode, output)
+	}
+}

@@ -1,0 +1,93 @@
+package test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/workload"
+	"github.com/torvik/tombline/test/harness"
+)
+
+// periodicMethods are called by time or for each segment, whatever the records name.
+var periodicMethods = []string{"controller.heartbeat", "membership.probe", "token.revocations", "partition.poll", "spill.fetch"}
+
+func TestTombstoneCheckMakesNoRPC(t *testing.T) {
+	const tombstoneCount, batchCount = 30_000, 100
+	cluster := harness.StartCluster(t, harness.Options{})
+	entry, load := cluster.Nodes[0], workload.New(workload.Config{Seed: 4})
+	var erasureID string
+	for first := workload.Rider(0); first < tombstoneCount; first += 1000 {
+		var request client.ErasureRequest
+		for rider := first; rider < first+1000; rider++ {
+			request.Subjects = append(request.Subjects, client.Subject{Key: workload.RiderKey, Value: load.RiderID(rider)})
+		}
+		erasureID = harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) { return entry.Client.FileErasure(ctx, request) }).ID
+	}
+	waitUntilErased(t, entry, erasureID)
+	// After a restart, the tombstones come from the disk of each node.
+	cluster.KillAll()
+	cluster.RestartAll()
+	sent := newSentRecords(workload.Config{Seed: 5})
+	sent.startTraffic(t, cluster.Nodes, 32, 0).waitUntilSent()
+
+	before := readCallCounts(t, cluster)
+	generator := load.NewGenerator(0)
+	var batch workload.Batch
+	var erasedCount, rejectedCount, attemptCount int64
+	for range batchCount {
+		generator.Next(&batch, time.Now())
+		for _, rider := range batch.Riders {
+			if rider < tombstoneCount {
+				erasedCount++
+			}
+		}
+		ack := sendBatch(t, entry, client.Batch{Signal: client.Signal(batch.Signal.String()), Body: batch.Body})
+		rejectedCount, attemptCount = rejectedCount+ack.RejectedCount, attemptCount+int64(ack.AttemptCount)
+	}
+	if rejectedCount != erasedCount || erasedCount < 5000 {
+		t.Fatalf("%d records were rejected, expected the %d of erased riders, and at least 5,000", rejectedCount, erasedCount)
+	}
+	for method, count := range readCallCounts(t, cluster) {
+		count -= before[method]
+		// Forwarding takes one call, or one for each log replica when the leader has changed.
+		if isForwarding := method == "partition.append" && count <= 3*attemptCount; count > 0 && !isForwarding && !slices.Contains(periodicMethods, method) {
+			t.Errorf("%s was called %d times while %d batches were checked", method, count, batchCount)
+		}
+	}
+}
+
+// readCallCounts returns the number of calls between the nodes of cluster, by method.
+func readCallCounts(t *testing.T, cluster *harness.Cluster) map[string]int64 {
+	t.Helper()
+	counts := map[string]int64{}
+	pattern := regexp.MustCompile(`(?m)^tombline_transport_calls_total\{method="(.+)"\} (\d+)$`)
+	for _, node := range cluster.Nodes {
+		text := harness.Retry(t, func(ctx context.Context) ([]byte, error) {
+			request, err := node.Client.NewRequest(ctx, http.MethodGet, "/metrics", nil)
+			if err != nil {
+				return nil, err
+			}
+			response, err := node.Client.Do(request)
+			if err != nil {
+				return nil, err
+			}
+			defer response.Body.Close()
+			return io.ReadAll(response.Body)
+		})
+		for _, match := range pattern.FindAllStringSubmatch(string(text), -1) {
+			count, _ := strconv.ParseInt(match[2], 10, 64)
+			counts[match[1]] += count
+		}
+	}
+	if counts["controller.heartbeat"] == 0 {
+		t.Fatalf("call counts = %v, expected heartbeats among them", counts)
+	}
+	return counts
+}
