@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -64,11 +66,20 @@ func CreateDirectory(fs vfs.FS, directory string) error {
 		if err := CreateDirectory(fs, parent); err != nil {
 			return err
 		}
+	} else if err := SyncDirectory(fs, fs.PathDir(parent)); err != nil && !isForeignDirectoryError(err) {
+		// An earlier call may have created parent and then failed, or been killed, before its sync.
+		return err
 	}
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return fmt.Errorf("create directory %s: %w", directory, err)
 	}
 	return SyncDirectory(fs, parent)
+}
+
+// isForeignDirectoryError reports whether err shows that a directory cannot be
+// synced at all, so that this process has created nothing in it.
+func isForeignDirectoryError(err error) bool {
+	return errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
 }
 
 // RemoveDirectory durably removes directory and its content, if it exists.
