@@ -104,6 +104,9 @@ func (l *Log) isBoundaryEntry(entry *raftpb.Entry) bool {
 // suffix must be the stored entries after that index. It is written again
 // unless the snapshot's entry is the last one of a file.
 func (l *Log) Compact(ctx context.Context, snapshot *raftpb.Snapshot, suffix []*raftpb.Entry) error {
+	if s := l.findSharedLog(); s != nil {
+		return s.append(l, l.state, snapshot.GetData(), nil)
+	}
 	index := snapshot.GetMetadata().GetIndex()
 	for position, file := range slices.Backward(l.files) {
 		if file.lastIndex == index {
@@ -132,6 +135,9 @@ func (l *Log) writeSnapshot(ctx context.Context, state State, snapshot *raftpb.S
 	if err := l.writeBatch(ctx, state, payload, entries, true); err != nil {
 		return err
 	}
+	if l.findSharedLog() != nil {
+		return nil
+	}
 	for ; l.files[0].sequence < firstSequence; l.files = l.files[1:] {
 		if err := l.removeFile(ctx, l.files[0].sequence); err != nil {
 			return err
@@ -144,6 +150,13 @@ func (l *Log) writeSnapshot(ctx context.Context, state State, snapshot *raftpb.S
 }
 
 func (l *Log) writeBatch(ctx context.Context, state State, snapshotPayload []byte, entries []*raftpb.Entry, mustSync bool) error {
+	if s := l.findSharedLog(); s != nil {
+		l.state = state
+		if !mustSync {
+			return nil
+		}
+		return s.append(l, state, snapshotPayload, entries)
+	}
 	if l.needsNewFile {
 		if err := l.startNextFile(ctx); err != nil {
 			return err
@@ -187,4 +200,12 @@ func Open(env platform.Env, directory string, options Options) (*Log, Content, e
 	}
 	log.state = content.State
 	return log, content, nil
+}
+
+// findSharedLog returns nil for the control group, the only one without boundaries.
+func (l *Log) findSharedLog() *sharedLog {
+	if l.isBoundary == nil {
+		return nil
+	}
+	return getSharedLog(l)
 }
