@@ -25,7 +25,7 @@ Raft batches by itself while an fsync is in progress. With a fast disk that is n
 | | 10 ms | 8,794 | 1.79 | 2.53 | 10.9 | 114 |
 | | 25 ms | 7,734 | 1.51 | 2.15 | 10.9 | 73 |
 
-The default is 10 ms: it has most of the gain, and a longer delay limits clients that wait for each answer. The first guess, "a few milliseconds", was too short: 2 ms removes only a quarter of the fsyncs at 1,000 entries a second. At 100 MB/s the p99 was over 100 ms in two of these three rows; the shared disk wrote about 130 MB/s in `BenchmarkAppend`, and all three replicas used it.
+The first default was 10 ms ([it is now 25](ingest-cpu.md)): it has most of the gain, and a longer delay limits clients that wait for each answer. The first guess, "a few milliseconds", was too short: 2 ms removes only a quarter of the fsyncs at 1,000 entries a second. At 100 MB/s the p99 was over 100 ms in two of these three rows; the shared disk wrote about 130 MB/s in `BenchmarkAppend`, and all three replicas used it.
 
 A fixed delay would make a lone client wait 10 ms for every request. So the leader tracks the most proposals that were outstanding at once in the last second. A batch that reaches that count is appended at once, because nobody else is expected, and so is one of 512 KiB. Below three outstanding proposals nothing waits: a lone client overlaps with the partition's own cut entries, which would otherwise look like concurrency.
 
@@ -44,7 +44,7 @@ Messages halve. The CPU gain is within the noise here; it is kept for machines w
 
 | Option | Result |
 |---|---|
-| One shared log for all groups of a node | Not built. It would share fsyncs, but one lagging partition would keep every partition's erased records on disk. |
+| One shared log for all groups of a node | [Built as an experiment](ingest-cpu.md); it gained at most 3%, and one lagging partition would keep every partition's erased records on disk. |
 | Recycled, overwritten files | Not built. They keep old bytes. |
 | `fallocate` of each new file | No gain. A batch of 200 KiB took 1.53, 1.71 and 1.66 ms with it, and 1.98, 1.50 and 1.47 ms without. |
 | A separate snapshot file | Not built. It needs an fsync and a rename of its own. |

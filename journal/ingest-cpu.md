@@ -1,0 +1,59 @@
+# CPU between the socket and the log
+
+## Problem
+
+The [baseline](baseline.md) spends 7.4 µs a record, three times the first estimate. Building and merging segments were about half of that and have their own entry. This one is about the rest.
+
+Unless it says otherwise, each figure is from three nodes on four cores of an idle 32-vCPU AMD EPYC guest, at 400,000 records/s of the lean workload, round-robin, with an erasure every 4 s. Variants ran at the same time on disjoint cores, so each is compared with the default of its own run.
+
+## Roofline and measured cost
+
+The measured column is the median of five CPU profiles of 20 s, divided by the 8.8 million records and points in them. It is from before the builder was rewritten.
+
+| Stage | Roofline, ns a record | From | Measured |
+|---|---|---|---|
+| Parse | 140 | an allocation-free wire walk | 320 |
+| Find subjects | 60 | 80 bytes of text at 2 GB/s, and half a digest | 340 |
+| Encode the entry | 100 | 100 bytes through minlz at 1 GB/s | 280 |
+| Forward two batches in three: compress and decompress | 140 | 150 bytes at 1 and 2.5 GB/s | 250 |
+| Peer connections: TLS and system calls | 130 | 170 bytes, encrypted and copied at each end | 620 |
+| Write and fsync three logs | 150 | 900 fsyncs a second at 0.07 ms | 300 |
+| Raft loops | 20 | | 160 |
+| Scheduler | 0 | | 280 |
+| Garbage collector | 0 | | 100 |
+| Idempotency lookup | 2 | 1 µs a batch | 80 |
+
+The rooflines for subjects, connections, fsyncs and Raft are our own rough arithmetic. No stage stands out: each takes two to five times its bound. The first guess was that one of them hid a defect. It was wrong. The same lookup that takes a few microseconds in a loop takes 35 µs in a node, because a core runs three processes and a dozen stages in turn, and each finds its caches cold. What helps is doing more work for each wake-up, and touching less fresh memory: in a kernel profile, clearing new pages was 6% of all time.
+
+## Changes, each by itself
+
+| Change | Records/CPU-s against the default, three runs | Kept |
+|---|---|---|
+| Direct I/O for the log | +3.3%, +1.3%, +3.8% | Yes |
+| Commit delay of 25 ms instead of 10 | +1.9%, +8.7%, +3.0%; p50 up by 9 to 13 ms, p99 within 6% | Yes |
+| Direct routing, which is the client's choice | +9.2%, +11.4%, +9.6% | Offered |
+| `GOMAXPROCS=2` for three processes on four cores | +2.8%, +6.8%, +4.7% | No: it is an effect of the test layout |
+| Profile-guided optimization | +0.9%, +2.8%, 0.0% | No: within the noise, and it doubles the build time |
+| `GOGC=300` | -4.7%, +6.0%, -1.2%, with 2.4 to 3.3 times the memory | No |
+
+The first comparison of the commit delay, with the two versions one after the other, showed nothing: 111k, 141k, 138k against 136k, 151k, 130k. The change was reverted. The drift between runs was larger than the gain, and only runs side by side showed it. The first run on a fresh machine is always the slowest, by up to 25%, and can miss the rate altogether; we think that the host must still back the guest's memory.
+
+One write and fsync of 160 KiB cost 425 to 671 µs of CPU buffered, and 227 to 485 µs direct. Adding `fallocate` or `O_DSYNC` was within the noise of that test.
+
+For forwarding, minlz's fastest level took 142 + 63 ns a record against 180 + 68 for S2, and 59 bytes against 57. That is 0.5% of the whole path, and minlz needs bodies above 8 MiB split into blocks. We kept S2.
+
+## One log for each partition, or one for each node
+
+A node with three log replicas fsyncs three files. Commit `4f16331` lets them share one file set. It cannot be read back and does not make a compaction wait for the other partitions, so it shows the most that the design could gain.
+
+| Design | Records/CPU-s | Ack p50 ms | Log fsyncs on one node |
+|---|---|---|---|
+| One log a partition | 150,678; 175,804; 194,485 | 21, 19, 18 | 3,648; 3,714; 3,728 |
+| One log a node | 156,875; 174,527; 189,409 | 21, 19, 18 | 3,686; 3,666; 3,664 |
+| One log a node, waiting 10 ms for other partitions | 153,903; 180,827; 193,563 | 30, 27, 27 | 1,759; 1,923; 2,138 |
+
+Without waiting, nothing is shared: an fsync takes under a millisecond, and the partitions commit at different moments. Waiting halves the fsyncs, gains 2.1%, 2.9% and -0.5%, and adds 9 ms to every answer. A shared log would also let one partition without a quorum keep the erased records of all others on disk. We kept one log a partition. The answer may differ with dozens of busy partitions on a node, which the default placement does not produce.
+
+## Phone batches
+
+On a busy machine a request of 10 records cost 530 µs over all nodes. In the profile, `net/http` outside our handler took 20%, peer connections 13%, the log 9%, the idempotency table 7%, and the records themselves about 17%. The target of 100 µs would need all of these to shrink at once: one `net/http` request alone costs about 45 µs.
