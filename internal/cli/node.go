@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -147,7 +146,7 @@ func recoverControllers(command *cobra.Command, options node.Options) error {
 }
 
 func runNode(command *cobra.Command, options node.Options, logPath string) error {
-	var logOutput io.Writer = command.ErrOrStderr()
+	logOutput := command.ErrOrStderr()
 	if logPath != "" {
 		logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 		if err != nil {
