@@ -16,6 +16,8 @@ import (
 type Patch struct {
 	// RemovedRowCount is the number of rows that the patch removes.
 	RemovedRowCount int
+	// RemovedFingerprints holds the fingerprint of each subject index entry that it removes.
+	RemovedFingerprints []uint64
 
 	header Header
 	// appends extend the file, in order. overwrites replace live bytes.

@@ -34,12 +34,8 @@ func (s *Scrub) IsDone() bool { return len(s.pages) == 0 }
 // that removes their matching rows, or nil if there are none. The patch must be
 // applied before the next call.
 func (s *Scrub) PlanPatch(maxPageCount int) (*Patch, error) {
-	planner := plannerPool.Get().(*patchPlanner)
-	defer func() {
-		planner.plan = plan{}
-		plannerPool.Put(planner)
-	}()
-	planner.plan = plan{file: s.file, patch: &Patch{header: *s.file.Header()}, replaced: map[uint32]*replacedPage{}}
+	planner := acquirePlanner(s.file)
+	defer planner.release()
 	count := min(maxPageCount, len(s.pages))
 	err := s.file.withSharedLock(func() error {
 		for _, number := range s.pages[:count] {
@@ -92,6 +88,17 @@ type patchPlanner struct {
 
 var plannerPool = sync.Pool{New: func() any { return new(patchPlanner) }}
 
+func acquirePlanner(f *File) *patchPlanner {
+	planner := plannerPool.Get().(*patchPlanner)
+	planner.plan = plan{file: f, patch: &Patch{header: *f.Header()}, replaced: map[uint32]*replacedPage{}}
+	return planner
+}
+
+func (n *patchPlanner) release() {
+	n.plan = plan{}
+	plannerPool.Put(n)
+}
+
 func sortDistinct(values []uint64) []uint64 {
 	return slices.Compact(slices.Sorted(slices.Values(values)))
 }
@@ -134,6 +141,7 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 	for _, fingerprint := range sortDistinct(p.subjects) {
 		if _, isRetained := slices.BinarySearch(retainedSubjects, fingerprint); !isRetained {
 			n.obsoleteEntries = append(n.obsoleteEntries, fingerprint<<pageNumberBits|uint64(number))
+			n.patch.RemovedFingerprints = append(n.patch.RemovedFingerprints, fingerprint)
 		}
 	}
 	var frames []byte

@@ -277,7 +277,9 @@ func (w *Writer) Finish(metadata Metadata) error {
 	}
 	h.TraceShift = chooseTraceShift(len(w.traceEntries))
 	h.TraceIndex = w.writeIndex(frameTraceIndex, &w.traceEntries, h.TraceShift)
-	h.SubjectIndex = w.writeIndex(frameSubjectIndex, &w.subjectEntries, 0)
+	if h.SubjectIndex == (blockTable{}) {
+		h.SubjectIndex = w.writeIndex(frameSubjectIndex, &w.subjectEntries, 0)
+	}
 	h.Pages = blockTable{w.getOffset(), uint32(len(w.pages))}
 	for number := range w.pages {
 		w.buffer = appendPageEntry(w.buffer, &w.pages[number], w.getOffset())
@@ -319,14 +321,20 @@ func (w *Writer) writeIndex(kind frameKind, buffer *[]uint64, shift uint32) bloc
 	}
 	*buffer, w.scratch = sortByHighBits(*buffer, w.scratch, pageNumberBits+uint(shift))
 	entries := slices.Compact(*buffer)
-	extents := make([]extent, (len(entries)+indexBlockEntryCount-1)/indexBlockEntryCount)
-	for block := range extents {
+	blockCount := uint32((len(entries) + indexBlockEntryCount - 1) / indexBlockEntryCount)
+	return w.writeBlockTable(w.writeIndexBlocks(make([]extent, 0, blockCount), blockCount, blockCount, kind, entries, shift))
+}
+
+// writeIndexBlocks writes the blocks from len(extents) to before end of an index with
+// blockCount blocks, and appends their extents. entries holds their content, sorted.
+func (w *Writer) writeIndexBlocks(extents []extent, end, blockCount uint32, kind frameKind, entries []uint64, shift uint32) []extent {
+	for block := uint32(len(extents)); block < end; block++ {
 		count := 0
-		for count < len(entries) && findIndexBlock(entries[count]>>pageNumberBits, uint32(len(extents))) == uint32(block) {
+		for count < len(entries) && findIndexBlock(entries[count]>>pageNumberBits, blockCount) == block {
 			count++
 		}
 		w.encoder.frame = w.index.appendBlock(w.encoder.frame[:0], kind, entries[:count], shift)
-		extents[block], entries = w.writeFrames(w.encoder.frame), entries[count:]
+		extents, entries = append(extents, w.writeFrames(w.encoder.frame)), entries[count:]
 	}
-	return w.writeBlockTable(extents)
+	return extents
 }

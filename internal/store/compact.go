@@ -119,11 +119,10 @@ func (s *Store) merge(ctx context.Context, inputs []*entry) error {
 	defer cancel(nil)
 	progress := &mergeProgress{inputs: inputs, abandon: func() { cancel(errMergeTooSlow) }}
 	metadata := segment.Metadata{Offsets: getOffsets(inputs)}
-	files := make([]*segment.File, len(inputs))
 	var rowCount int64
-	for index, e := range inputs {
+	for _, e := range inputs {
 		header := e.file.Header()
-		files[index], rowCount = e.file, rowCount+header.RowCount()
+		rowCount += header.RowCount()
 		metadata.Arrival, metadata.Level = max(metadata.Arrival, header.Arrival), max(metadata.Level, header.Level+1)
 	}
 	var d *draft
@@ -139,7 +138,7 @@ func (s *Store) merge(ctx context.Context, inputs []*entry) error {
 		return errSuperseded
 	}
 	defer s.finishDraft(d)
-	err := s.encodeDraft(mergeCtx, d, operationMerge, metadata, func(writer *segment.Writer) error { return writer.AddFiles(files) })
+	err := s.encodeDraft(mergeCtx, d, operationMerge, metadata, func(writer *segment.Writer) error { return writer.AddFiles(listFiles(inputs)) })
 	if err == nil {
 		err = s.commitDrafts(ctx, []*draft{d}, func() bool { return areLive(inputs) })
 	}

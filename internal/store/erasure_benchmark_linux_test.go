@@ -68,7 +68,7 @@ func loadBenchmarkNode(b *testing.B) *benchmarkNode {
 	n := &benchmarkNode{ledger: newLedger(b)}
 	config := Config{
 		PageBytes: *benchmarkPageBytes, FanIn: *benchmarkFanIn, MaxSegmentRowCount: *benchmarkMaxSegmentRows,
-		IdleMergeDelay: 5 * time.Second, MergeConcurrency: *benchmarkStoreCount,
+		IdleMergeDelay: 5 * time.Second, MergeConcurrency: *benchmarkStoreCount, GroupSize: *benchmarkGroupSize,
 	}
 	manager := NewManager(platform.NewSystemEnv(), n.ledger.set, config)
 	loaders := make([]partitionLoader, *benchmarkStoreCount)
@@ -104,6 +104,7 @@ func loadBenchmarkNode(b *testing.B) *benchmarkNode {
 	for index, s := range n.stores {
 		n.rowCount.Add(-int64(loaders[index].builder.RowCount()))
 		waitForStatus(b, s, func(current Status) bool { return current.PendingCompactionBytes == 0 })
+		waitForGroups(b, s)
 		requireNoError(b, s.collectGarbage())
 		for rider := range loaders[index].riders {
 			if !riders[rider] {
@@ -113,6 +114,16 @@ func loadBenchmarkNode(b *testing.B) *benchmarkNode {
 	}
 	rand.Shuffle(len(n.riders), func(i, j int) { n.riders[i], n.riders[j] = n.riders[j], n.riders[i] })
 	return n
+}
+
+func waitForGroups(b *testing.B, s *Store) {
+	waitForStatus(b, s, func(Status) bool {
+		requireNoError(b, s.scrubSlot.Acquire(b.Context(), 1))
+		defer s.scrubSlot.Release(1)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.chooseMembersLocked() == nil
+	})
 }
 
 // countHits returns the number of segments and of pages that hold rider.
@@ -136,13 +147,14 @@ func (n *benchmarkNode) countHits(b *testing.B, rider record.SubjectDigest) (seg
 // evictPageCache makes the next reads of the segments go to the disk.
 func (n *benchmarkNode) evictPageCache(b *testing.B) {
 	for _, s := range n.stores {
-		snapshot := s.Snapshot()
-		for _, e := range snapshot.chain {
-			file, err := os.Open(s.getPath(e))
-			requireNoError(b, err)
-			requireNoError(b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+		names, err := s.env.FS.List(s.directory)
+		requireNoError(b, err)
+		for _, name := range names {
+			// The state file can be in the middle of its replacement.
+			if file, err := os.Open(s.joinPath(name)); err == nil {
+				requireNoError(b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+			}
 		}
-		snapshot.Release()
 	}
 }
 

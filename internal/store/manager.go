@@ -61,6 +61,8 @@ type Config struct {
 	// MergeConcurrency is the number of merges at a time. Default a quarter of
 	// GOMAXPROCS, from 1 to 2.
 	MergeConcurrency int
+	// GroupSize is the number of segments that share a group index. Default 64.
+	GroupSize int
 	// ScrubBytesPerSecond limits the writes of scrubs. Default 64 MiB.
 	ScrubBytesPerSecond int
 	// VerifyBytesPerSecond limits the reads of background verification. Default 8 MiB.
@@ -81,6 +83,7 @@ func (c Config) withDefaults() Config {
 	c.MaxMergeDelay = cmp.Or(c.MaxMergeDelay, 10*time.Second)
 	c.PeerMergeTimeout = cmp.Or(c.PeerMergeTimeout, 30*time.Second)
 	c.MergeConcurrency = cmp.Or(c.MergeConcurrency, min(max(runtime.GOMAXPROCS(0)/4, 1), 2))
+	c.GroupSize = cmp.Or(c.GroupSize, 64)
 	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, 64<<20)
 	c.VerifyBytesPerSecond = cmp.Or(c.VerifyBytesPerSecond, 8<<20)
 	c.VerifyInterval = cmp.Or(c.VerifyInterval, 24*time.Hour)
@@ -149,6 +152,7 @@ const (
 	operationReceive  = "receive"
 	operationMerge    = "merge"
 	operationBackfill = "backfill"
+	operationIndex    = "index"
 	operationScrub    = "scrub"
 )
 
@@ -165,7 +169,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 	}
 	newCounterByOperation := func(name, help string) *prometheus.CounterVec {
 		counters := factory.NewCounterVec(prometheus.CounterOpts{Name: "tombline_store_" + name, Help: help}, []string{"operation"})
-		for _, operation := range []string{operationBuild, operationReceive, operationMerge, operationBackfill, operationScrub} {
+		for _, operation := range []string{operationBuild, operationReceive, operationMerge, operationBackfill, operationIndex, operationScrub} {
 			counters.WithLabelValues(operation)
 		}
 		return counters

@@ -318,6 +318,10 @@ func TestModel(t *testing.T) {
 					PageBytes: 256 << m.random.IntN(6), FanIn: 2 + m.random.IntN(4), MaxSegmentRowCount: 1000 << m.random.IntN(4),
 					IdleMergeDelay: time.Second, MaxMergeDelay: time.Duration(1+m.random.IntN(100)) * time.Millisecond, CacheBytes: 1 << (8 + m.random.IntN(16)),
 				}
+				if seed%2 == 0 {
+					// Most segments are final, and so join a group.
+					m.config.GroupSize, m.config.MaxSegmentRowCount = 2+int(seed/2%3), 100
+				}
 				m.views = append(m.views, m.ledger.set.View())
 				m.spill = openStore(t, vfs.NewMem(), m.ledger, m.config, Options{Spill: true})
 				m.startReplica(vfs.NewCrashableMem())

@@ -50,10 +50,15 @@ func (s *Store) runSweep(ctx context.Context) (time.Duration, error) {
 	s.mutex.Unlock()
 	err := s.sweep(ctx, entries, view)
 	s.unpin(entries)
-	if err == nil && len(entries) > 0 {
-		err = platform.Sleep(ctx, min(sweepPauseFactor*time.Since(start), maxSweepPause))
+	if err != nil {
+		return never, err
 	}
-	return never, err
+	pauseEnd := time.Now().Add(min(sweepPauseFactor*time.Since(start), maxSweepPause))
+	delay := s.addGroup(ctx)
+	if len(entries) > 0 {
+		err = platform.Sleep(ctx, time.Until(pauseEnd))
+	}
+	return delay, err
 }
 
 // needsSweep reports whether view has tombstones that e is not scrubbed against.
@@ -88,6 +93,11 @@ func (s *Store) sweep(ctx context.Context, entries []*entry, view *tombstone.Vie
 		return err
 	}
 	defer s.scrubSlot.Release(1)
+	defer func() {
+		if s.pendingRedo == nil {
+			s.updateGroups()
+		}
+	}()
 	if err := s.flushRedo(ctx); err != nil || len(entries) == 0 {
 		return err
 	}
@@ -128,7 +138,9 @@ func (s *Store) sweep(ctx context.Context, entries []*entry, view *tombstone.Vie
 type fileScrub struct {
 	entry  *entry
 	erased *segment.Predicate
-	scrub  *segment.Scrub
+	// isSkipped is true if the group index lists no candidate in the file.
+	isSkipped bool
+	scrub     *segment.Scrub
 	// patch, unless nil, is planned and not in the redo batch yet.
 	patch *segment.Patch
 	err   error
@@ -153,10 +165,13 @@ func (s *Store) startScrubs(entries []*entry, view *tombstone.View) ([]fileScrub
 			}
 			erasedStamp = stamp
 		}
-		scrubs = append(scrubs, fileScrub{entry: e, erased: erased})
+		scrubs = append(scrubs, fileScrub{entry: e, erased: erased, isSkipped: e.canSkip(erased)})
 	}
 	runConcurrently(len(scrubs), func(index int) {
 		f := &scrubs[index]
+		if f.isSkipped {
+			return
+		}
 		if f.scrub, f.err = f.entry.file.NewScrub(f.erased); f.err == nil && !f.scrub.IsDone() && f.scrub.CountPages() <= lookaheadPageCount {
 			f.patch, f.err = f.scrub.PlanPatch(lookaheadPageCount)
 		}
@@ -184,7 +199,7 @@ func runConcurrently(count int, run func(index int)) {
 // applied on return.
 func (s *Store) scrubFile(ctx context.Context, f *fileScrub) error {
 	e, scrub, err := f.entry, f.scrub, f.err
-	for isCounted := false; err == nil && (f.patch != nil || !scrub.IsDone()); {
+	for isCounted := false; err == nil && !f.isSkipped && (f.patch != nil || !scrub.IsDone()); {
 		patch := f.patch
 		if f.patch = nil; patch == nil {
 			patch, err = scrub.PlanPatch(patchPageCount)
@@ -200,6 +215,7 @@ func (s *Store) scrubFile(ctx context.Context, f *fileScrub) error {
 		if s.pendingRedo == nil {
 			s.pendingRedo = &redoBatch{}
 		}
+		e.recordPatch(patch)
 		batch := s.pendingRedo
 		batch.entries, batch.patches, batch.sizeBytes = append(batch.entries, e), append(batch.patches, patch), batch.sizeBytes+patch.SizeBytes()
 		if !scrub.IsDone() || batch.sizeBytes >= maxRedoBytes {

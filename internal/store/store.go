@@ -64,6 +64,10 @@ type entry struct {
 	pinCount   int
 	verifiedAt time.Time
 	retiredAt  time.Time
+
+	// group, unless nil, has this entry at groupIndex. Store.scrubSlot guards both.
+	group      *group
+	groupIndex int
 }
 
 // task is one kind of background work.
@@ -101,6 +105,10 @@ type Store struct {
 	// scrubSlot serializes the sweeps, and guards pendingRedo.
 	scrubSlot   *semaphore.Weighted
 	pendingRedo *redoBatch
+	// groups changes under both scrubSlot and mutex.
+	groups []*group
+	// nextGroupTime belongs to the scrub task.
+	nextGroupTime time.Time
 
 	mutex          sync.Mutex
 	isClosed       bool
@@ -150,6 +158,9 @@ func (s *Store) closeFiles() error {
 		if e.file != nil {
 			err = errors.Join(err, e.file.Close())
 		}
+	}
+	for _, g := range s.groups {
+		err = errors.Join(err, g.draft.file.Close())
 	}
 	return err
 }
@@ -238,6 +249,9 @@ func (s *Store) computeStatus() Status {
 	}
 	for d := range s.drafts {
 		current.Scrubbed = current.Scrubbed.Min(d.stamp)
+	}
+	for _, g := range s.groups {
+		current.StoredBytes += g.draft.file.Header().SizeBytes
 	}
 	end := s.start
 	addCorruptRange := func(after, through uint64) {
