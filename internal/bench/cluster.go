@@ -22,6 +22,7 @@ const (
 	closedLoopConcurrency = 64
 	openLoopConcurrency   = 1024
 	collectorCount        = 3
+	portsPerNode          = 10
 	// secondPortOffset separates two stores that are up at the same time.
 	secondPortOffset = 100
 )
@@ -44,6 +45,9 @@ type clusterOptions struct {
 
 // useCluster calls use with an empty cluster, which it then stops and deletes.
 func (r *runner) useCluster(ctx context.Context, options clusterOptions, use func(*cluster) error) (err error) {
+	if err := checkPortsFree(r.basePort+options.portOffset, portsPerNode*(collectorCount+options.storageNodeCount)); err != nil {
+		return err
+	}
 	c := &cluster{}
 	if c.directory, err = os.MkdirTemp(r.directory, "cluster-"); err != nil {
 		return err

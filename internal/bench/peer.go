@@ -46,7 +46,11 @@ type peer struct {
 }
 
 func (r *runner) startPeer(ctx context.Context, kind peerKind, directory string, portOffset int) (*peer, error) {
-	program, address := r.config.VictoriaLogs, fmt.Sprint("127.0.0.1:", r.basePort+secondPortOffset+portOffset)
+	port := r.basePort + secondPortOffset + portOffset
+	if err := checkPortsFree(port, 1); err != nil {
+		return nil, err
+	}
+	program, address := r.config.VictoriaLogs, fmt.Sprint("127.0.0.1:", port)
 	if kind.signal == record.Traces {
 		program = r.config.VictoriaTraces
 	}

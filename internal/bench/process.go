@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -55,6 +56,19 @@ func (r *runner) startProcess(arguments []string, environment ...string) (*proce
 		close(p.exited)
 	}()
 	return p, nil
+}
+
+// checkPortsFree fails if a loopback port from firstPort on is in use. The load
+// would otherwise go to the server that has it.
+func checkPortsFree(firstPort, portCount int) error {
+	for port := firstPort; port < firstPort+portCount; port++ {
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+		if err != nil {
+			return fmt.Errorf("choose another base port: %w", err)
+		}
+		listener.Close()
+	}
+	return nil
 }
 
 func (p *process) stop() {

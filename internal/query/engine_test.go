@@ -117,6 +117,42 @@ func TestSearchPageEndsAtResultBytes(t *testing.T) {
 	}
 }
 
+func TestGroupsOfResourcesAndNames(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.addSegments(2, 2)
+		spans := c.selectRows(record.Traces, nil)
+		getValue := func(row *storedRow, key string) Value {
+			if value, found := record.FindAttribute(record.ResourceAttributes(row.Resource), key); found {
+				return Value{TypeString, string(value.Bytes())}
+			}
+			return Value{TypeString, string(row.Name)}
+		}
+		filters := map[Filter]func(*storedRow) bool{
+			newFilter("service.name", Exists, ""): func(*storedRow) bool { return true },
+			newFilter("status", Equal, "error"):   func(row *storedRow) bool { return row.Status == 2 },
+			newFilter("host.id", Contains, "a"):   func(row *storedRow) bool { return strings.Contains(getValue(row, "host.id").Text, "a") },
+		}
+		for filter, keep := range filters {
+			for _, key := range []string{"service.name", "host.id", "name"} {
+				expected, actual := map[Value]uint64{}, map[Value]uint64{}
+				for index := range spans {
+					if keep(&spans[index]) {
+						expected[getValue(&spans[index], key)]++
+					}
+				}
+				result, err := c.engine.Count(context.Background(), c.getView(), CountRequest{Query: Query{Signal: record.Traces, Filters: []Filter{filter}}, GroupBy: []Key{{Name: key}}})
+				requireNoError(t, err)
+				for _, group := range result.Groups {
+					actual[group.Values[0]] = group.Count
+				}
+				if !maps.Equal(actual, expected) {
+					t.Fatalf("by %s with %+v, %d groups differ from the %d expected", key, filter, len(actual), len(expected))
+				}
+			}
+		}
+	})
+}
+
 func TestGroupsTracesAndKeys(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		c.addSegments(2, 2)

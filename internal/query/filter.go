@@ -69,6 +69,8 @@ type condition struct {
 	regex     *regexp.Regexp
 }
 
+const serviceNameKey = "service.name"
+
 // maxEnumValue is the highest named value of any enumerated field.
 const maxEnumValue = 24
 
@@ -252,7 +254,7 @@ func (c *condition) testResource(resource []byte, scratch *[]byte) bool {
 // selectsService reports whether the store's service index can serve c. That
 // index knows only the service names that are strings.
 func (c *condition) selectsService() bool {
-	return c.operator == Equal && c.key.Name == "service.name" && !c.key.IsLabel && !c.operandIsNumber && len(c.text) > 0
+	return c.operator == Equal && c.key.Name == serviceNameKey && !c.key.IsLabel && !c.operandIsNumber && len(c.text) > 0
 }
 
 // evaluator applies the filters of a task to rows. One goroutine uses it.

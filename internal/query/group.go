@@ -100,7 +100,8 @@ func (g *grouper) beginPage() {
 	}
 }
 
-func (g *grouper) addRow(row *record.Row) error {
+// addRows adds count rows that equal row.
+func (g *grouper) addRows(row *record.Row, count uint64) error {
 	var bucket uint64
 	if g.step > 0 && row.Time >= g.phase {
 		bucket = row.Time - (row.Time-g.phase)%g.step
@@ -109,7 +110,7 @@ func (g *grouper) addRow(row *record.Row) error {
 	if g.hasNoField && (len(g.accessors) == 0 || len(row.Attributes) == 0) {
 		var isKnown bool
 		if memo, isKnown = g.counters.find(row.Resource); isKnown && memo.bucket == bucket {
-			*memo.counter++
+			*memo.counter += count
 			return nil
 		}
 	}
@@ -125,7 +126,7 @@ func (g *grouper) addRow(row *record.Row) error {
 	if err != nil {
 		return err
 	}
-	*counter++
+	*counter += count
 	if memo != nil {
 		*memo = bucketCounter{bucket, counter}
 	}

@@ -27,6 +27,7 @@ type program struct {
 
 func compileTask(task *task, view *tombstone.View) (*program, error) {
 	p := &program{task: task, view: view, selection: store.Selection{Signal: task.Signal, StartTime: task.StartTime, EndTime: task.EndTime}}
+	p.selection.NeedsOnlyServiceName = true
 	for index, filter := range task.Filters {
 		condition, err := compileFilter(task.Signal, filter)
 		if err != nil {
@@ -91,6 +92,11 @@ func (p *program) requireColumns(columns segment.Columns) {
 func (p *program) requireKey(accessor *accessor) {
 	if accessor.field != nil {
 		p.selection.Columns |= accessor.field.columns
+	}
+	// A label also names other keys, such as service_name.
+	readsResource := accessor.readsAttributes() || accessor.field.columns&segment.ColumnResource != 0
+	if readsResource && (accessor.key.Name != serviceNameKey || accessor.key.IsLabel) {
+		p.selection.NeedsOnlyServiceName = false
 	}
 	if accessor.key.ResourceOnly {
 		p.selection.Columns |= segment.ColumnResource

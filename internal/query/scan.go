@@ -238,29 +238,6 @@ func (s *scan) readPage(page page, buffer *store.PageBuffer, read func(store.Pag
 	return rows, nil
 }
 
-func (s *scan) count(ctx context.Context, pages []page) error {
-	task := s.program.task
-	return s.runWorkers(ctx, len(pages), maxPagesPerTurn, func() worker {
-		evaluator, grouper, count := s.program.newEvaluator(), newGrouper(task), uint64(0)
-		isGrouped := len(task.GroupBy) > 0 || task.Step > 0
-		return worker{
-			process: func(index int, buffer *store.PageBuffer) error {
-				grouper.beginPage()
-				return s.readMatches(pages[index], buffer, evaluator, func(row *record.Row) error {
-					if count++; isGrouped {
-						return grouper.addRow(row)
-					}
-					return nil
-				})
-			},
-			finish: func() error {
-				s.result.count += count
-				return s.result.groups.merge(&grouper.groups)
-			},
-		}
-	})
-}
-
 func (s *scan) collectKeys(ctx context.Context, pages []page) error {
 	return s.runWorkers(ctx, len(pages), maxPagesPerTurn, func() worker {
 		evaluator, collector := s.program.newEvaluator(), new(keyCollector)

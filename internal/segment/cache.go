@@ -5,30 +5,49 @@ import (
 	"sync"
 )
 
-// Cache keeps the most recently used dictionaries of many files.
+// Cache keeps what was most recently decoded or derived from many files. A patch
+// discards all of it for its file.
 type Cache struct {
+	// The dictionaries have a budget of their own, because one scan can replace them all.
+	dictionaries, services lruCache
+}
+
+// NewCache returns a Cache that holds at most capacityBytes of dictionaries, and
+// half as much of service tables and postings.
+func NewCache(capacityBytes int64) *Cache {
+	return &Cache{
+		dictionaries: lruCache{capacityBytes: capacityBytes, elements: map[cacheKey]*list.Element{}},
+		services:     lruCache{capacityBytes: capacityBytes / 2, elements: map[cacheKey]*list.Element{}},
+	}
+}
+
+func (c *Cache) removeFile(file *File) {
+	c.dictionaries.removeFile(file)
+	c.services.removeFile(file)
+}
+
+// cacheSlotCount bounds cacheKey.slot: a symbol column, a signal, or serviceTableSlot.
+const cacheSlotCount = 4
+
+type cacheKey struct {
+	file *File
+	slot int
+}
+
+type cacheEntry struct {
+	key       cacheKey
+	value     any
+	sizeBytes int64
+}
+
+type lruCache struct {
 	mutex                    sync.Mutex
 	capacityBytes, sizeBytes int64
 	elements                 map[cacheKey]*list.Element
 	recency                  list.List
 }
 
-type cacheKey struct {
-	file   *File
-	column int
-}
-
-type cacheEntry struct {
-	key   cacheKey
-	value *dictionary
-}
-
-// NewCache returns a Cache that holds at most capacityBytes.
-func NewCache(capacityBytes int64) *Cache {
-	return &Cache{capacityBytes: capacityBytes, elements: map[cacheKey]*list.Element{}}
-}
-
-func (c *Cache) get(key cacheKey) *dictionary {
+func (c *lruCache) get(key cacheKey) any {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	element := c.elements[key]
@@ -40,30 +59,31 @@ func (c *Cache) get(key cacheKey) *dictionary {
 }
 
 // add stores value and returns it, or the value that another caller stored first.
-func (c *Cache) add(key cacheKey, value *dictionary) *dictionary {
+// The caller holds the read lock of key.file.
+func (c *lruCache) add(key cacheKey, value any, sizeBytes int64) any {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if element := c.elements[key]; element != nil {
 		return element.Value.(cacheEntry).value
 	}
-	c.elements[key] = c.recency.PushFront(cacheEntry{key, value})
-	for c.sizeBytes += value.sizeBytes; c.sizeBytes > c.capacityBytes; {
+	c.elements[key] = c.recency.PushFront(cacheEntry{key, value, sizeBytes})
+	for c.sizeBytes += sizeBytes; c.sizeBytes > c.capacityBytes; {
 		c.removeElement(c.recency.Back())
 	}
 	return value
 }
 
-func (c *Cache) removeElement(element *list.Element) {
+func (c *lruCache) removeElement(element *list.Element) {
 	entry := c.recency.Remove(element).(cacheEntry)
-	c.sizeBytes -= entry.value.sizeBytes
+	c.sizeBytes -= entry.sizeBytes
 	delete(c.elements, entry.key)
 }
 
-func (c *Cache) removeFile(file *File) {
+func (c *lruCache) removeFile(file *File) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for column := range symbolColumnCount {
-		if element := c.elements[cacheKey{file, column}]; element != nil {
+	for slot := range cacheSlotCount {
+		if element := c.elements[cacheKey{file, slot}]; element != nil {
 			c.removeElement(element)
 		}
 	}

@@ -135,10 +135,11 @@ func (f *File) newDictionary(column int) *dictionary {
 // getDictionary returns the shared dictionary of column. A patch discards it.
 func (f *File) getDictionary(column int) *dictionary {
 	key := cacheKey{f, column}
-	if cached := f.cache.get(key); cached != nil {
-		return cached
+	if cached := f.cache.dictionaries.get(key); cached != nil {
+		return cached.(*dictionary)
 	}
-	return f.cache.add(key, f.newDictionary(column))
+	d := f.newDictionary(column)
+	return f.cache.dictionaries.add(key, d, d.sizeBytes).(*dictionary)
 }
 
 func (f *File) readDictionaryBlock(reader *blockReader, decoded *dictionaryBlock, column int, block uint32) error {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/torvik/tombline/internal/record"
 )
 
 const (
@@ -30,6 +32,9 @@ type File struct {
 	header   atomic.Pointer[Header]
 	// generation counts the patches that were applied since Open.
 	generation atomic.Uint64
+	// searchedPageCounts holds for each signal the pages that service searches have
+	// read since its postings were last built.
+	searchedPageCounts [len(record.Signals)]atomic.Int64
 
 	// lock is a read-write lock on the bytes of the file and the fields below. It
 	// is a semaphore because it is held during I/O, which a test may delay.
@@ -177,6 +182,31 @@ func (f *File) forEachPageEntry(first, end uint32, visit func(number uint32, ent
 			}
 		}
 		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// forEachListedPage is forEachPageEntry for the sorted page numbers.
+func (f *File) forEachListedPage(numbers []uint32, visit func(number uint32, entry *pageEntry)) error {
+	// Reading and checking a few entries in between is cheaper than another read.
+	const maxGap = 12
+	for len(numbers) > 0 {
+		count := 1
+		for count < len(numbers) && numbers[count]-numbers[count-1] <= maxGap {
+			count++
+		}
+		run := numbers[:count]
+		numbers = numbers[count:]
+		if err := f.forEachPageEntry(run[0], run[count-1]+1, func(number uint32, entry *pageEntry) {
+			for run[0] < number {
+				run = run[1:]
+			}
+			if run[0] == number {
+				visit(number, entry)
+			}
+		}); err != nil {
 			return err
 		}
 	}

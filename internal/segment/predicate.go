@@ -130,8 +130,8 @@ func (f *File) forEachCandidatePage(predicate *Predicate, visit func(number uint
 
 func (f *File) forEachIndexedPage(index blockTable, kind frameKind, fingerprints []uint64, visit func(number uint32, entry *pageEntry)) error {
 	numbers, err := f.findPages(index, kind, fingerprints)
-	for ; err == nil && len(numbers) > 0; numbers = numbers[1:] {
-		err = f.forEachPageEntry(numbers[0], numbers[0]+1, visit)
+	if err != nil {
+		return err
 	}
-	return err
+	return f.forEachListedPage(numbers, visit)
 }

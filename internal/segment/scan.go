@@ -5,7 +5,6 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/torvik/tombline/internal/record"
 )
@@ -25,6 +24,9 @@ type Selection struct {
 	OmitTime, OmitPosition bool
 	// AttributeKeys lists the only keys needed in Row.Attributes; nil is all.
 	AttributeKeys []string
+	// NeedsOnlyServiceName lets ForEachTallied report a row with another resource
+	// that has the same service.name.
+	NeedsOnlyServiceName bool
 
 	// The fields below are hints: a scan may omit the rows that fail one.
 
@@ -80,6 +82,12 @@ type Scan struct {
 
 	service, resource, name symbolFilter
 	attributeKeys           []keyFilter
+	// serviceByTable, once ForEachPage has set it, replaces service.match.
+	serviceByTable *serviceFilter
+
+	tallyMutex sync.Mutex
+	// tallied holds the flushed counts by dictionary ID.
+	tallied []uint32
 }
 
 // NewScan returns a scan of the rows of selection that subject matches and erased
@@ -90,13 +98,14 @@ func (f *File) NewScan(selection *Selection, subject, erased *Predicate) *Scan {
 	s.resource.match, s.name.match = selection.MatchResource, selection.MatchName
 	s.resource.overridingKeys, s.attributeKeys = newKeyFilters(selection.ResourceHintKeys), newKeyFilters(selection.AttributeKeys)
 	if selection.ServiceName != "" {
-		s.service.overridingKeys = newKeyFilters([]string{"service.name"})
+		s.service.overridingKeys = newKeyFilters([]string{serviceNameKey})
 		s.service.match = func(resource []byte) bool { return string(record.ServiceName(resource)) == selection.ServiceName }
 	}
 	return s
 }
 
-// ForEachPage visits the pages that can hold a selected row, in storage order.
+// ForEachPage visits the pages that can hold a selected row, in storage order. It
+// must not run at the same time as another method of s.
 func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 	f, selection := s.file, s.selection
 	visitEntry := func(number uint32, entry *pageEntry) {
@@ -105,12 +114,16 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 			visit(PageSummary{Number: number, RowCount: int(entry.rowCount), MinTime: entry.minTime, MaxTime: entry.maxTime})
 		}
 	}
+	isTraceLookup := selection.TraceID != nil && *selection.TraceID != [16]byte{}
+	if selection.ServiceName != "" && !isTraceLookup && s.subject == nil && selection.CanMatch(f.Header()) {
+		return s.forEachServicePage(visitEntry)
+	}
 	return f.withSharedLock(func() error {
 		header := f.Header()
 		switch {
 		case !selection.CanMatch(header):
 			return nil
-		case selection.TraceID != nil && *selection.TraceID != [16]byte{}:
+		case isTraceLookup:
 			fingerprint := fingerprintTrace(selection.TraceID[:], f.indexKey) >> header.TraceShift << header.TraceShift
 			return f.forEachIndexedPage(header.TraceIndex, frameTraceIndex, []uint64{fingerprint}, visitEntry)
 		case s.subject != nil:
@@ -132,21 +145,12 @@ type PageBuffer struct {
 	arena   []byte
 }
 
-// Owns reports whether value, the Resource, Scope or Name of a row from the last
-// read into b, is in memory that the next read reuses. Any other such value is
-// immutable, so a caller can memoize by its address across pages.
-func (b *PageBuffer) Owns(value []byte) bool {
-	address := uintptr(unsafe.Pointer(unsafe.SliceData(value)))
-	for column := range b.page.inlineSymbols {
-		if text := b.page.inlineSymbols[column].text; address-uintptr(unsafe.Pointer(unsafe.SliceData(text))) < uintptr(cap(text)) {
-			return true
-		}
-	}
-	return false
-}
-
 // ReadPage returns the selected rows of a page, valid until the next use of buffer.
 func (s *Scan) ReadPage(number uint32, buffer *PageBuffer) ([]record.Row, error) {
+	return s.readPage(number, s.getColumns(), s.selection.AttributeKeys, buffer, nil)
+}
+
+func (s *Scan) getColumns() Columns {
 	columns := s.selection.Columns & AllColumns
 	if !s.selection.OmitTime {
 		columns |= columnTime
@@ -154,15 +158,16 @@ func (s *Scan) ReadPage(number uint32, buffer *PageBuffer) ([]record.Row, error)
 	if !s.selection.OmitPosition {
 		columns |= columnPosition
 	}
-	return s.readPage(number, columns, s.selection.AttributeKeys, buffer)
+	return columns
 }
 
 // ReadFullPage is ReadPage with all columns and all attributes.
 func (s *Scan) ReadFullPage(number uint32, buffer *PageBuffer) ([]record.Row, error) {
-	return s.readPage(number, rowColumns, nil, buffer)
+	return s.readPage(number, rowColumns, nil, buffer, nil)
 }
 
-func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, buffer *PageBuffer) ([]record.Row, error) {
+// readPage counts rows in tally instead of returning them, unless tally is nil.
+func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, buffer *PageBuffer, tally *Tally) ([]record.Row, error) {
 	if err := s.file.lockShared(); err != nil {
 		return nil, err
 	}
@@ -185,6 +190,11 @@ func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, 
 	}
 	if attributeKeys != nil && !p.entry.attributeKeys.canContainAny(s.attributeKeys) {
 		columns &^= ColumnAttributes
+	}
+	if tally != nil && columns&ColumnAttributes == 0 {
+		if selected, err = s.tallyRows(p, selected, tally); err != nil || len(selected) == 0 {
+			return nil, err
+		}
 	}
 	if err := s.file.decodeRows(p, columns, selected); err != nil {
 		return nil, err
@@ -227,7 +237,16 @@ func (s *Scan) selectRows(buffer *PageBuffer) (selected []uint16, err error) {
 		retain(ColumnTraceID, func(r *row) bool { return r.traceID == traceID })
 	}
 	for _, filter := range [...]*symbolFilter{&s.service, &s.resource, &s.name} {
-		if filter.match != nil && !p.entry.attributeKeys.canContainAny(filter.overridingKeys) && isDecoded(1<<filter.column) {
+		switch {
+		case filter.match == nil || p.entry.attributeKeys.canContainAny(filter.overridingKeys):
+		case filter == &s.service && s.serviceByTable != nil && isDecoded(0):
+			if !s.serviceByTable.hasPostings {
+				f.searchedPageCounts[selection.Signal-1].Add(1)
+			}
+			if err = f.decodePage(p, ColumnResource); err == nil {
+				selected = s.serviceByTable.retainRows(p, selected)
+			}
+		case isDecoded(1 << filter.column):
 			selected = filter.retainRows(p, selected)
 		}
 	}

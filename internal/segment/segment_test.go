@@ -312,30 +312,6 @@ func TestScanDecodesOnlyTheSelectedColumnsAndKeys(t *testing.T) {
 	requireSameRows(t, actual, rows)
 }
 
-func TestValuesThatTheBufferDoesNotOwnAreImmutable(t *testing.T) {
-	f := mustOpenBytes(t, encodeRows(t, generateRows(1, 3000), 2000))
-	scan := f.NewScan(&Selection{Signal: record.Traces, Columns: ColumnResource, OmitTime: true, OmitPosition: true}, nil, nil)
-	var buffer PageBuffer
-	var shared, copies [][]byte
-	ownedCount := 0
-	for number := range f.Header().Signals[0].EndPage {
-		rows, err := scan.ReadPage(number, &buffer)
-		requireNoError(t, err)
-		for _, r := range rows {
-			if r.Time != 0 || r.Position != (record.Position{}) {
-				t.Fatalf("row = %+v, expected no Time and no Position", r)
-			} else if buffer.Owns(r.Resource) {
-				ownedCount++
-			} else {
-				shared, copies = append(shared, r.Resource), append(copies, slices.Clone(r.Resource))
-			}
-		}
-	}
-	if ownedCount == 0 || len(shared) == 0 || !slices.EqualFunc(shared, copies, bytes.Equal) {
-		t.Fatalf("%d owned and %d shared values, expected some of each and no change", ownedCount, len(shared))
-	}
-}
-
 func TestMergeClustersEachSubject(t *testing.T) {
 	var rows []record.Row
 	var files []*File

@@ -19,6 +19,9 @@ type Selection = segment.Selection
 // PageBuffer holds decoded rows. The zero value is ready for use.
 type PageBuffer = segment.PageBuffer
 
+// Tally holds the counts of one goroutine for Plan.TallyPage.
+type Tally = segment.Tally
+
 // Snapshot pins the segments of a Store at one time. It never holds back an
 // erasure: its files are still scrubbed. It is safe for concurrent use.
 type Snapshot struct {
@@ -161,8 +164,7 @@ func (p *Plan) addScan(e *entry, scan *segment.Scan) error {
 // ReadPage returns the rows of page that match the signal, offsets, time, TraceID
 // and Subject of the selection and that the view does not erase. They are valid
 // until the next use of buffer, and have no Subjects. Concurrent calls need one
-// buffer each. Equal Resource, Scope and Name values mostly share their memory;
-// see PageBuffer.Owns.
+// buffer each. Equal Resource, Scope and Name values mostly share their memory.
 func (p *Plan) ReadPage(page PageRef, buffer *PageBuffer) ([]record.Row, error) {
 	rows, err := p.scans[page.scanIndex].ReadPage(page.number, buffer)
 	return rows, p.store.checkReadError(p.entries[page.scanIndex], err)
@@ -172,4 +174,22 @@ func (p *Plan) ReadPage(page PageRef, buffer *PageBuffer) ([]record.Row, error) 
 func (p *Plan) ReadFullPage(page PageRef, buffer *PageBuffer) ([]record.Row, error) {
 	rows, err := p.scans[page.scanIndex].ReadFullPage(page.number, buffer)
 	return rows, p.store.checkReadError(p.entries[page.scanIndex], err)
+}
+
+// TallyPage is ReadPage, except that it adds to tally the rows that it can count
+// without building them.
+func (p *Plan) TallyPage(page PageRef, buffer *PageBuffer, tally *Tally) ([]record.Row, error) {
+	rows, err := p.scans[page.scanIndex].TallyPage(page.number, buffer, tally)
+	return rows, p.store.checkReadError(p.entries[page.scanIndex], err)
+}
+
+// ForEachTallied calls visit with the rows that TallyPage has counted, after every
+// Tally is flushed. Each row stands for count rows, and is valid during the call.
+func (p *Plan) ForEachTallied(visit func(row *record.Row, count uint64) error) error {
+	for index, scan := range p.scans {
+		if err := scan.ForEachTallied(visit); err != nil {
+			return p.store.checkReadError(p.entries[index], err)
+		}
+	}
+	return nil
 }

@@ -1,0 +1,90 @@
+package query
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/store"
+)
+
+// rowCounter filters and groups rows for one worker of a count.
+type rowCounter struct {
+	evaluator *evaluator
+	grouper   *grouper
+	isGrouped bool
+	count     uint64
+}
+
+func (s *scan) newRowCounter() *rowCounter {
+	task := s.program.task
+	return &rowCounter{evaluator: s.program.newEvaluator(), grouper: newGrouper(task), isGrouped: len(task.GroupBy) > 0 || task.Step > 0}
+}
+
+func (c *rowCounter) beginPage() {
+	c.evaluator.beginPage()
+	c.grouper.beginPage()
+}
+
+// addRows adds count rows that equal row, if it matches.
+func (c *rowCounter) addRows(row *record.Row, count uint64) error {
+	if !c.evaluator.matchRow(row) {
+		return nil
+	}
+	if c.count += count; c.isGrouped {
+		return c.grouper.addRows(row, count)
+	}
+	return nil
+}
+
+func (c *rowCounter) addTo(result *partialResult) error {
+	result.count += c.count
+	return result.groups.merge(&c.grouper.groups)
+}
+
+// count lets the store tally the rows of pages by dictionary ID where it can, and
+// then evaluates each distinct value of a segment once.
+func (s *scan) count(ctx context.Context, pages []page) error {
+	err := s.runWorkers(ctx, len(pages), maxPagesPerTurn, func() worker {
+		counter, tally := s.newRowCounter(), new(store.Tally)
+		return worker{
+			process: func(index int, buffer *store.PageBuffer) error {
+				rows, err := s.readPage(pages[index], buffer, func(ref store.PageRef, buffer *store.PageBuffer) ([]record.Row, error) {
+					return pages[index].plan.TallyPage(ref, buffer, tally)
+				})
+				counter.beginPage()
+				for rowIndex := 0; err == nil && rowIndex < len(rows); rowIndex++ {
+					err = counter.addRows(&rows[rowIndex], 1)
+				}
+				return err
+			},
+			finish: func() error {
+				tally.Flush()
+				return counter.addTo(s.result)
+			},
+		}
+	})
+	if err != nil {
+		return err
+	}
+	// The pages of one plan are adjacent.
+	var firstPages []page
+	for index, page := range pages {
+		if index == 0 || page.plan != pages[index-1].plan {
+			firstPages = append(firstPages, page)
+		}
+	}
+	return s.runWorkers(ctx, len(firstPages), 1, func() worker {
+		counter := s.newRowCounter()
+		return worker{
+			process: func(index int, _ *store.PageBuffer) error {
+				counter.beginPage()
+				if err := firstPages[index].plan.ForEachTallied(counter.addRows); err != nil {
+					return fmt.Errorf("count partition %d: %w", firstPages[index].partition, err)
+				}
+				return nil
+			},
+			finish: func() error { return counter.addTo(s.result) },
+		}
+	})
+}

@@ -1,0 +1,128 @@
+package segment
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/wire"
+)
+
+// generateServiceRows adds rare services, some only in resources that are stored in
+// their pages, and resources without a service.
+func generateServiceRows() []record.Row {
+	rows := generateRows(1, 3000)
+	for index := range 300 {
+		resource := wire.AppendBytes(nil, 1, append(encodeAttribute("service.name", fmt.Sprint("rare-", index%40)), encodeAttribute("host", fmt.Sprint(index))...))
+		switch {
+		case index%40 >= 35 || index%9 == 0:
+			resource = bytes.Repeat(resource, 200)
+		case index%40 == 0:
+			resource = wire.AppendBytes(nil, 1, encodeAttribute("host", fmt.Sprint(index)))
+		case index%40 == 1:
+			resource = nil
+		}
+		rows[index*10].Resource = resource
+	}
+	return rows
+}
+
+func listEveryThirdRider() (riders []int) {
+	for rider := 0; rider < 400; rider += 3 {
+		riders = append(riders, rider)
+	}
+	return riders
+}
+
+func TestServicePostingsSkipPagesAndNoRow(t *testing.T) {
+	rows := generateServiceRows()
+	f := mustOpenBytes(t, encodeRows(t, rows, 500))
+	countPages := func() (count int) {
+		requireNoError(t, f.NewScan(&Selection{Signal: record.Traces, ServiceName: "rare-2"}, nil, nil).ForEachPage(func(PageSummary) { count++ }))
+		return count
+	}
+	for range 2 {
+		countWithoutPostings := countPages()
+		for index := range 41 {
+			name := fmt.Sprint("rare-", index)
+			for _, status := range []*int32{nil, new(int32(1)), new(int32(statusCodeError))} {
+				isRequired := func(r *record.Row) bool {
+					return (status == nil || r.Status == *status) && (string(record.ServiceName(r.Resource)) == name || bytes.Contains(r.Attributes, []byte("override")))
+				}
+				actual, err := scanRows(f, Selection{ServiceName: name, Status: status, Columns: AllColumns}, nil)
+				requireNoError(t, err)
+				requireSameRows(t, filterRows(actual, isRequired), filterRows(rows, isRequired))
+			}
+		}
+		if count := countPages(); count > countWithoutPostings/2 {
+			t.Fatalf("page count = %d, expected under half of the %d without postings", count, countWithoutPostings)
+		}
+		if len(rows) < 3000 {
+			break
+		}
+		requireNoError(t, scrubFile(f, newRiderPredicate(listEveryThirdRider()...)))
+		if f.cache.services.sizeBytes != 0 {
+			t.Fatalf("the cache holds %d bytes of a scrubbed file, expected 0", f.cache.services.sizeBytes)
+		}
+		rows = filterRows(rows, func(r *record.Row) bool { return r.Kind < 0 || r.Kind%3 != 0 })
+	}
+}
+
+func TestTallyCountsEachSelectedRowOnce(t *testing.T) {
+	rows := generateServiceRows()
+	f := mustOpenBytes(t, encodeRows(t, rows, 500))
+	getService := func(r *record.Row) string {
+		if value, found := record.FindAttribute(r.Attributes, "service.name"); found {
+			return string(value.Bytes())
+		}
+		if name := record.ServiceName(r.Resource); name != nil {
+			return string(name)
+		}
+		return string(r.Resource)
+	}
+	for index, test := range []struct {
+		selection Selection
+		getKey    func(*record.Row) string
+	}{
+		{Selection{}, func(*record.Row) string { return "" }},
+		{Selection{Columns: ColumnName}, func(r *record.Row) string { return string(r.Name) }},
+		{Selection{Columns: ColumnScope}, func(r *record.Row) string { return string(r.Scope) }},
+		{Selection{Columns: ColumnResource | ColumnStatus, Status: new(int32(1))}, func(r *record.Row) string { return fmt.Sprint(r.Status, r.Resource) }},
+		{Selection{Columns: ColumnResource | ColumnAttributes, AttributeKeys: []string{"service.name"}, NeedsOnlyServiceName: true}, getService},
+	} {
+		selection := test.selection
+		selection.Signal, selection.StartTime, selection.OmitTime, selection.OmitPosition = record.Traces, 1e18+2e8, true, true
+		erased := newRiderPredicate(listEveryThirdRider()...)
+		expected, actual := map[string]uint64{}, map[string]uint64{}
+		for _, r := range rows {
+			if r.Signal == record.Traces && r.Time >= selection.StartTime && (selection.Status == nil || r.Status == *selection.Status) && (r.Kind < 0 || r.Kind%3 != 0) {
+				expected[test.getKey(&r)]++
+			}
+		}
+		var numbers []uint32
+		var buffer PageBuffer
+		var tallies [2]Tally
+		scan := f.NewScan(&selection, nil, erased)
+		requireNoError(t, scan.ForEachPage(func(page PageSummary) { numbers = append(numbers, page.Number) }))
+		for _, number := range numbers {
+			remaining, err := scan.TallyPage(number, &buffer, &tallies[number%2])
+			requireNoError(t, err)
+			for _, r := range remaining {
+				actual[test.getKey(&r)]++
+			}
+		}
+		tallies[0].Flush()
+		tallies[1].Flush()
+		var talliedCount uint64
+		requireNoError(t, scan.ForEachTallied(func(r *record.Row, count uint64) error {
+			actual[test.getKey(r)] += count
+			talliedCount += count
+			return nil
+		}))
+		if !maps.Equal(actual, expected) || talliedCount == 0 {
+			t.Fatalf("selection %d: %d rows are tallied, and %d groups differ from the %d expected", index, talliedCount, len(actual), len(expected))
+		}
+	}
+}
