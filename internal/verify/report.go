@@ -127,6 +127,11 @@ func (c *checker) findGaps() (gaps []Gap) {
 		partition uint32
 	}
 	attempts := map[service][]*Operation{}
+	// Finish pauses its requests, so an interval that reaches into it is no outage.
+	finishStart := never
+	for _, finish := range c.operations[KindFinish] {
+		finishStart = min(finishStart, finish.Start)
+	}
 	for _, operation := range c.ordered {
 		key := service{}
 		switch operation.Kind {
@@ -151,7 +156,7 @@ func (c *checker) findGaps() (gaps []Gap) {
 		// Before its first answer a partition may not have existed.
 		hasAnswered := false
 		for _, success := range byEnd {
-			if success.isUnknown() || len(operations) == 0 {
+			if success.isUnknown() || success.Start > finishStart || len(operations) == 0 {
 				continue
 			}
 			if start := operations[0].Start; hasAnswered && success.End-start >= minGap {

@@ -1,0 +1,82 @@
+# Fault tests on separate machines
+
+The problem: a simulation has a model of the disk and the network, and the server's own tests share its assumptions. The promises also need a check on real kernels by something that knows only the API. `tombline-load verify` was written from the requirements and the docs, before its author read any server code. [docs/guarantees.md](../docs/guarantees.md) lists its rules.
+
+## Design of the checker
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Bounds for each record: must, may, must not be returned | A linearizability search | Reads may lag by 30 s and a failed request may take effect at any time. Records are immutable and erasure is one-way, so three instants for a batch and three for a subject decide every read. |
+| Each recorder owns its subjects and its clock | One merged timeline | Clocks are skewed by hours on purpose. The cost: "machine B sees what machine A erased" is not checked as such. Each recorder sends every request to a random node, which covers the same server paths. |
+| An audit derives the subjects from the references of completed erasures | Ship histories to the servers | Any machine can audit its disk at any moment. So each disk is audited as a power loss left it, before the node can scrub again. |
+| Absence by sequence: read the head, wait, read the newest completed erasure, all while the node is down | Compare fault times with completion times | It needs no common clock. |
+| Open-loop activities | A fixed set of workers | A paused node would soon hold every worker, and hide the fault from the history. |
+
+Go's HTTP transport repeats a request that has an `Idempotency-Key` when a reused connection fails. That would be an arrival that the history lacks, so the recorder clears `GetBody`.
+
+Drop counts are checked strictly: at most one count for each recorded attempt. I expected that to fail, because a node used to repeat a forwarded request after a leader failure. That had been changed before the first run.
+
+## Setup
+
+- 9 server VMs with 2 vCPUs and an 8 GiB data volume each, with TLS and tokens: 3 controllers, 7 collectors, 7 storage nodes, 8 partitions, `repair_delay: 30s`, `GOMEMLIMIT=750MiB`. The network is tunneled and the hosts are shared, so times are indicative.
+- 2 client VMs. One ran `verify` throughout (40 batches, 8 reads, 1 erasure and 0.2 exports a second). The other ran `services` at 20,000 records/s with erasures, lookups and searches, and a series of 70 s `verify` runs. That is moderate load, not peak: the median server used 32 to 46% of its CPUs.
+- A power loss kills the processes and drops unsynced writes. The machine is back at once, and the node starts within a few seconds.
+
+## Result at commit e21940f
+
+204 faults in 14.5 minutes gave **no violation**. No node exited or panicked by itself.
+
+| Fault | Count |
+|---|---|
+| Power loss of one node | 49 |
+| Power loss of all 9 nodes | 7 |
+| Power loss of a group: all controllers, 4 collectors, both storage-only nodes | 3 |
+| Pause of 2 to 4 s, 3 of them aimed at the controller leader | 25 |
+| Symmetric partition of 2 to 6 s, and one of 40 s | 36 |
+| One-way partition of 3 s | 13 |
+| 25% packet loss on one node, or 5% with duplicates and reordering on all | 20 |
+| Disk capped at 30 IOPS for 3 s | 7 |
+| Disk filled to the last byte for 3 to 4 s | 17 |
+| Clock moved by +5 h or -3 h, for 4 s or 100 s | 23 |
+| Data directory replaced by a copy from 11 minutes earlier, once on a controller | 3 |
+| Machine of a controller destroyed, replaced and attested | 1 |
+
+Of the 48 power losses of a node that were followed by an audit, 35 hit a partition leader and 4 the controller leader. Two partitions were added during the last faults.
+
+The 71 histories have 390,818 acknowledged records, 87,042 ingest attempts (15,240 without a definite answer), 755,588 returned records that were compared, 1,343 completed erasures, 2,622 whole export revisions, 46 absences and 54 disk audits. `services` stored and verified 18.1 million more records. The highest resident memory of a node since its last start was 248 MiB.
+
+Waits of the long recording, as median / maximum in seconds. Ingest and query count only waits of 1 s or more, and ingest errs upwards by about 0.2 s.
+
+| Phase | Faults | Ingest, for each partition | Query | Erasure completion |
+|---|---|---|---|---|
+| Power losses | 36 | 3.4 / 5.2 (69 waits) | 3.9 / 5.2 (9) | 3.2 / 8.7 |
+| Pauses and partitions | 47 | 1.4 / 3.1 (46) | 1.4 / 4.5 (10) | 4.2 / 13.3 |
+| Packet loss, slow and full disks, clocks | 60 | 2.0 / 2.6 (14) | none | 2.4 / 5.9 |
+| Overlapping faults, one every 2.5 s | 46 | 1.4 / 4.3 (43) | 1.9 / 2.2 (3) | 4.0 / 13.8 |
+| Old and lost disks, group failures | 15 | 1.6 / 6.2 (49) | 4.0 / 6.2 (7) | 10.8 / 60.4 |
+
+- In the first phase every wait over 3 s followed a power loss of all nodes. After the loss of one node each partition took writes again within 3 s.
+- The 60 s of completion are the time from the destruction of the machine to the attestation. Erasures stayed blocked while its replacement was already up.
+- The restored controller was quarantined at once, wiped itself 7 s later, and rejoined after 8 s.
+- `services` reported a longest `queryable` time of 30.3 s. Its lookups had the same maximum, which is its 30 s timeout for one attempt, so I attribute it to a poll that waited for the destroyed machine. No answer to either tool lacked a record 30 s after its 200.
+
+## Earlier runs
+
+| Run | Faults | Violations |
+|---|---|---|
+| 4 processes on one machine | 12 SIGKILL, 6 SIGSTOP | 0 |
+| The same 9 machines at commit 472a00c | about 50, of every kind above | 0 |
+
+In the second, a partition took no writes for 3.2 to 4.8 s on 5 occasions when a disk was filled for 5 s. With the 3 s fills of the later run that cannot show. A full disk is therefore not known to meet the 3 s target for a failed node.
+
+## Bugs found
+
+None in the server. Three were in the test itself, and none changed a rule:
+
+- A power loss killed the job that empties a filled disk. The node then blocked erasures with the cause `disk_full` for over a minute, correctly, and recovered by itself when the file was removed.
+- The report showed an ingest outage of 8 minutes. It was one failed attempt whose late retry reached a partition that was added meanwhile. Waits now count from a partition's first answer.
+- It showed a query outage of 32 s. It was one failed read just before the recorder's own final pause of 30 s. Waits now end with the run.
+
+## Not covered
+
+Peak load, gRPC, rule changes, retention, bit rot, a failing fsync, `recover`, draining a live node, and a disk that returns after its attestation. Most faults last a few seconds, so spill stayed small.
