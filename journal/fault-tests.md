@@ -1,6 +1,6 @@
 # Fault tests on separate machines
 
-The problem: a simulation has a model of the disk and the network, and the server's own tests share its assumptions. The promises also need a check on real kernels by something that knows only the API. `tombline-load verify` was written from the requirements and the docs, before its author read any server code. [docs/guarantees.md](../docs/guarantees.md) lists its rules.
+The problem: a simulation has a model of the disk and the network, and the server's own tests share its assumptions. The promises also need a check on real kernels by something that knows only the API. `tombline-load verify` was written from the requirements, the docs, the public client and the output format of `inspect`, not by an author of the server. [docs/guarantees.md](../docs/guarantees.md) lists its rules.
 
 ## Design of the checker
 
