@@ -20,8 +20,8 @@ import (
 
 // The files of a development cluster, beside the data directories of its nodes.
 const (
-	SecretFileName  = "secret"
-	shapeFileName   = "shape.json"
+	SecretFileName = "secret"
+	shapeFileName  = "shape.json"
 )
 
 const (
