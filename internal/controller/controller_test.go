@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/placement"
+	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/transport"
 )
 
@@ -102,6 +103,27 @@ func TestSilentAndSlowNodesAreDetected(t *testing.T) {
 		expected := map[cluster.NodeID]placement.NodeCondition{1: {Up: true, Stable: true}, 2: {Up: true, Stable: true}, 3: {Up: true, Slow: true}, 4: {Lost: true}}
 		if actual := l.buildInput(current, 8*time.Second).Nodes; !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("conditions = %+v, expected %+v", actual, expected)
+		}
+	})
+}
+
+func TestDrainCountsAReplacedNodeOnlyWhileItIsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		placed, l := newPlacedState(t, 4)
+		// Node 4 has booted under the name of node 3.
+		current := commitDraft(t, placed, func(d *draft) { d.editNode(3).Replaced = true })
+		if err := checkRemainingNodes(current, l.listStatuses(current), current.nodes[4]); err != nil {
+			t.Fatalf("drain while node 3 is up: %v", err)
+		}
+		for sequence := range uint64(10) {
+			time.Sleep(time.Second)
+			for _, id := range []cluster.NodeID{1, 2, 4} {
+				l.recordHeartbeat(current.clusterMap, id, &HeartbeatRequest{Boot: 1, Sequence: sequence, Report: &cluster.Report{}})
+			}
+			l.detectFailures(current)
+		}
+		if err := checkRemainingNodes(current, l.listStatuses(current), current.nodes[4]); !status.Is(err, status.Conflict) {
+			t.Fatalf("drain while node 3 is down: error = %v, expected a conflict", err)
 		}
 	})
 }

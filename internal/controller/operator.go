@@ -45,7 +45,13 @@ func (l *leadership) decommissionNode(ctx context.Context, _ cluster.NodeID, req
 	if l.state.Load().nodes[request.Node] == nil {
 		return nil, status.Errorf(status.NotFound, "node %s does not exist", request.Node)
 	}
-	if err := l.waitForLiveness(ctx, request.Node); err != nil {
+	ids := []cluster.NodeID{request.Node}
+	for id, record := range l.state.Load().nodes {
+		if !request.DiskDestroyed && record.Replaced && !record.Decommissioned {
+			ids = append(ids, id) // checkRemainingNodes depends on whether it is up.
+		}
+	}
+	if err := l.waitForLiveness(ctx, ids...); err != nil {
 		return nil, err
 	}
 	if err := l.update(ctx, func(d *draft) error { return l.prepareDecommission(d, request) }); err != nil {
@@ -74,7 +80,7 @@ func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest)
 	case !c.isUp():
 		return status.Errorf(status.Conflict, `node %s is down and cannot wipe its disk: start it, or attest with {"disk_destroyed": true, "attested_by": "..."}`, record.Name)
 	default:
-		if err := checkRemainingNodes(d.base, record); err != nil {
+		if err := checkRemainingNodes(d.base, l.liveness.listStatuses(d.base), record); err != nil {
 			return err
 		}
 	}
@@ -84,7 +90,8 @@ func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest)
 }
 
 // checkRemainingNodes refuses to drain a node whose work the others cannot take over.
-func checkRemainingNodes(current *state, leaving *nodeRecord) error {
+// A node whose name another directory has taken counts as long as it is up.
+func checkRemainingNodes(current *state, statuses map[cluster.NodeID]NodeStatus, leaving *nodeRecord) error {
 	requiredCounts := map[cluster.Role]int{cluster.RoleController: 1}
 	if len(current.clusterMap.Partitions) > 0 {
 		requiredCounts[cluster.RoleCollector], requiredCounts[cluster.RoleStorage] = placement.LogReplicaCount, placement.StorageReplicaCount
@@ -92,7 +99,7 @@ func checkRemainingNodes(current *state, leaving *nodeRecord) error {
 	for _, role := range leaving.Roles {
 		remainingCount := 0
 		for _, record := range current.nodes {
-			if record.ID != leaving.ID && record.HasRole(role) && !record.Dismissed && !record.Decommissioned && !record.Replaced {
+			if record.ID != leaving.ID && record.HasRole(role) && !record.Dismissed && !record.Decommissioned && !statuses[record.ID].Replaced {
 				remainingCount++
 			}
 		}
