@@ -47,7 +47,7 @@ func TestReceiptVerifiesOfflineAndNamesExportsAndAttestedDisks(t *testing.T) {
 		t.Fatalf("receipt of a blocked erasure: error = %v, expected 409", err)
 	}
 	harness.WaitUntil(t, "the node is down and its disk is attested", func() error {
-		_, err := entry.Client.DecommissionNode(t.Context(), lostID, client.DecommissionRequest{DiskDestroyed: true, AttestedBy: "A. Operator"})
+		_, err := entry.Client.DecommissionNode(t.Context(), lostID, client.DecommissionRequest{DiskDestroyed: true, AttestedBy: "operator"})
 		return err
 	})
 	waitUntilErased(t, entry, erasureID)
@@ -78,7 +78,7 @@ func TestReceiptVerifiesOfflineAndNamesExportsAndAttestedDisks(t *testing.T) {
 			t.Errorf("consumers = %v, expected %s among them", receipt.Consumers, kind)
 		}
 	}
-	if disks := receipt.AttestedDisks; len(disks) != 1 || disks[0].Node != lost.Name || disks[0].AttestedBy != "A. Operator" {
+	if disks := receipt.AttestedDisks; len(disks) != 1 || disks[0].Node != lost.Name || disks[0].AttestedBy != "operator" {
 		t.Errorf("attested_disks = %+v, expected the disk of %s", disks, lost.Name)
 	}
 	if exports := receipt.DownloadedExports; len(exports) != 1 || exports[0].ExportID != exportID {

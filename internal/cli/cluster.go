@@ -105,7 +105,7 @@ func newDecommissionCommand(options *clientOptions) *cobra.Command {
 
 NODE is an ID, or the name of exactly one node that is not decommissioned. An attestation
 lets erasures complete without that disk, and their receipts cite it. It cannot be revoked.`,
-		Example: "  tombline cluster decommission n4\n  tombline cluster decommission 3f2a9c0d51e7b684 --disk-destroyed --attested-by 'A. Berg, OPS-112'",
+		Example: "  tombline cluster decommission n4\n  tombline cluster decommission 3f2a9c0d51e7b684 --disk-destroyed --attested-by 'YOUR NAME, TICKET'",
 		Args:    requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			apiClient, err := options.newClient()
