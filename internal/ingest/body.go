@@ -21,8 +21,10 @@ const (
 	defaultInitialBytes = 32 << 10
 	// The unread body of a refused request is discarded within these bounds, so
 	// that a sender which is still writing receives the answer and not a reset.
-	discardTimeout  = 2 * time.Second
-	maxDiscardBytes = 4 * MaxBodyBytes
+	// discardTimeout applies to each chunk.
+	discardTimeout    = 2 * time.Second
+	discardChunkBytes = 4 << 20
+	maxDiscardBytes   = 4 * MaxBodyBytes
 )
 
 var errLimitExceeded = errors.New("the body exceeds its limit")
@@ -123,8 +125,12 @@ func (b *requestBody) discard() {
 	if b.err != nil || b.request.Body == http.NoBody || (b.readBytes == 0 && b.request.Header.Get("Expect") != "") {
 		return
 	}
-	_ = b.controller.SetReadDeadline(time.Now().Add(discardTimeout))
-	_, _ = io.CopyN(io.Discard, b.request.Body, maxDiscardBytes) // On failure the connection closes after the answer.
+	for range maxDiscardBytes / discardChunkBytes {
+		_ = b.controller.SetReadDeadline(time.Now().Add(discardTimeout))
+		if _, err := io.CopyN(io.Discard, b.request.Body, discardChunkBytes); err != nil {
+			return // Unless that is the end of the body, the connection closes after the answer.
+		}
+	}
 }
 
 // readBody reads a body of declaredBytes, or -1 if that is unknown, from source

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
@@ -18,8 +17,6 @@ const (
 	// parseExpansionFactor covers the canonical copy of a protobuf body and its
 	// compressed form, in a log entry or on the way to the leader.
 	parseExpansionFactor = 2
-	// rowBytes covers a parsed record and one subject digest.
-	rowBytes = int(unsafe.Sizeof(record.Row{})) + len(record.SubjectDigest{})
 )
 
 // budget counts the memory of the requests in flight.

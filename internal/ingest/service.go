@@ -126,7 +126,11 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 		}
 	}
 	recordCount := countRecords(request.signal, forwarded.Body)
-	if err := memory.grow(parseExpansionFactor*len(forwarded.Body) + rowBytes*min(recordCount, otlp.MaxRowCount)); err != nil {
+	if recordCount > otlp.MaxRowCount {
+		return nil, otlp.ErrTooManyRows
+	}
+	forwarded.RecordCount = uint32(recordCount)
+	if err := memory.grow(parseExpansionFactor*len(forwarded.Body) + record.RowBytes*recordCount); err != nil {
 		return nil, err
 	}
 

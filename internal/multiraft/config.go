@@ -38,6 +38,9 @@ type GroupConfig struct {
 	// IsBoundary, if set, selects the entries after which the log starts a new
 	// file, which makes Compact at their indexes cheap.
 	IsBoundary func(entryData []byte) bool
+	// IsBacklogged, if set, makes a follower drop the entries that arrive while it
+	// returns true. The leader sends them again. It must not block.
+	IsBacklogged func() bool
 	// RecoveryCount counts the recoveries from a lost quorum. When it exceeds
 	// the stored count, the replica with IsRecoverySeed commits its whole log and
 	// becomes the only voter, and any other replica that is not empty fails with

@@ -24,6 +24,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/transport"
@@ -110,6 +112,9 @@ func (h *Host) handleMessage(from cluster.NodeID, payload []byte) {
 	}
 	received.node = from
 	if g := h.getGroup(received.groupID); g != nil {
+		if m := received.message; m.GetType() == raftpb.MsgApp && len(m.GetEntries()) > 0 && g.config.IsBacklogged != nil && g.config.IsBacklogged() {
+			return
+		}
 		g.post(func(box *inbox) {
 			if len(box.messages) < maxInboxMessageCount && box.messageBytes < maxInboxBytes {
 				box.messages = append(box.messages, received)

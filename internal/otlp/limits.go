@@ -42,6 +42,7 @@ var (
 	errRecordTooLarge    = rejection(fmt.Sprintf("a record, resource or scope is larger than %d bytes", MaxRecordBytes))
 
 	errMalformedField = status.Errorf(status.InvalidArgument, "invalid OTLP protobuf: a field is truncated or malformed")
-	errTooManyRows    = status.Errorf(status.TooLarge, "the request has more than %d records; send smaller batches", MaxRowCount)
-	errTooRepetitive  = status.Errorf(status.TooLarge, "the resources and scopes of the request are too large for its number of records; send smaller batches")
+	// ErrTooManyRows is the error for a request with more than MaxRowCount records.
+	ErrTooManyRows   = status.Errorf(status.TooLarge, "the request has more than %d records; send smaller batches", MaxRowCount)
+	errTooRepetitive = status.Errorf(status.TooLarge, "the resources and scopes of the request are too large for its number of records; send smaller batches")
 )

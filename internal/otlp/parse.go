@@ -200,7 +200,7 @@ func (p *parser) parseRecord(layout *layout, data []byte) error {
 		return p.rejectRecord(errRecordTooLarge)
 	}
 	if len(p.rows) == MaxRowCount {
-		return errTooManyRows
+		return ErrTooManyRows
 	}
 	if p.inheritedBytes += len(p.inherited.resource) + len(p.inherited.scope) + len(p.inherited.name); p.inheritedBytes > MaxInheritedBytes {
 		return errTooRepetitive

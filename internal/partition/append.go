@@ -129,6 +129,7 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 
 	inspected := inspectionPool.Get().(*inspection)
 	defer inspected.release()
+	inspected.batch.Rows = slices.Grow(inspected.batch.Rows[:0], int(min(request.RecordCount, otlp.MaxRowCount)))
 	if inspected.parsed, err = otlp.Parse(&inspected.batch, request.Signal, request.Body); err != nil {
 		return nil, err
 	}
@@ -228,7 +229,7 @@ func (r *replica) checkAdmission(l *leadership) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.unbuilt) > maxUnbuiltRangeCount || r.getUnbuiltAge() > maxAdmissionLag || l.proposedBytes > maxProposedBytes || l.recoveryCount < r.recoveryCount {
+	if r.isBacklogged() || len(r.unbuilt) > maxUnbuiltRangeCount || r.getUnbuiltAge() > maxAdmissionLag || l.proposedBytes > maxProposedBytes || l.recoveryCount < r.recoveryCount {
 		return status.Errorf(status.Unavailable, "partition %d is overloaded", r.partition)
 	}
 	return nil

@@ -49,6 +49,7 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 		}
 		hasChanged = hasChanged || decoded.kind != kindBatch
 	}
+	r.measureUnbuilt()
 	r.mutex.Unlock()
 
 	for _, payload := range erasurePayloads {
@@ -141,6 +142,7 @@ func (r *replica) Restore(_ uint64, data []byte) error {
 	r.mutex.Lock()
 	r.state, r.checkpoint = restored, restored
 	r.boundaries, r.uncut, r.unbuilt = nil, nil, nil
+	r.measureUnbuilt()
 	r.erasures = []erasurePosition{{cutOffset: restored.ErasedCutOffset, stamp: restored.Erased}}
 	r.forgetWritten(restored.Offset)
 	r.mutex.Unlock()

@@ -66,6 +66,8 @@ type Host struct {
 	metrics  metrics
 	// forwardedBudget counts the bytes of the bodies from other nodes that are in flight.
 	forwardedBudget *semaphore.Weighted
+	// unbuiltBytes is the sum of replica.unbuiltBytes.
+	unbuiltBytes atomic.Int64
 	// isOverQuota is refreshed with each report, about once a second.
 	isOverQuota atomic.Bool
 }
@@ -125,7 +127,7 @@ func (h *Host) registerMethods() {
 				if err := request.decompressBody(ctx, h.forwardedBudget); err != nil {
 					return nil, err
 				}
-				defer h.forwardedBudget.Release(int64(len(request.Body)))
+				defer h.forwardedBudget.Release(request.computeCharge(len(request.Body)))
 			}
 			response, err := r.appendBatch(ctx, request)
 			if err != nil && status.Is(err, status.OutOfRange) {

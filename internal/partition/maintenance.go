@@ -14,6 +14,9 @@ const (
 	// leader's within followerBuildDelay, or its unbuilt log passes maxFollowerLogBytes.
 	followerBuildDelay  = 5 * time.Second
 	maxFollowerLogBytes = 96 << 20
+	// maxHostUnbuiltBytes is the memory of the records of a node that are in no segment,
+	// above which its leaders refuse batches and its followers refuse log entries.
+	maxHostUnbuiltBytes = 192 << 20
 	// Without an erasure, the log is truncated when a cut is this old or the log this large.
 	checkpointInterval = 10 * time.Second
 	checkpointLogBytes = 32 << 20
@@ -75,6 +78,27 @@ func (r *replica) lockSpill(ctx context.Context) (unlock func(), err error) {
 func (r *replica) discardBuilt(spillThrough uint64) {
 	covered := max(spillThrough, r.state.Durable)
 	r.unbuilt = slices.DeleteFunc(r.unbuilt, func(cutRange *segmentRange) bool { return cutRange.offsets.Through <= covered })
+	r.measureUnbuilt()
+}
+
+// measureUnbuilt updates the share of r in Host.unbuiltBytes. The caller holds r.mutex.
+func (r *replica) measureUnbuilt() {
+	var byteCount int64
+	for _, cutRange := range r.unbuilt {
+		byteCount += int64(cutRange.payloadBytes) + cutRange.builderBytes.Load()
+	}
+	if r.uncut != nil {
+		byteCount += int64(r.uncut.payloadBytes) + r.uncut.builderBytes.Load()
+	}
+	r.host.unbuiltBytes.Add(byteCount - r.unbuiltBytes)
+	r.unbuiltBytes = byteCount
+	r.hasUnbuilt.Store(len(r.unbuilt) > 0)
+}
+
+// isBacklogged reports whether r must build a segment before it takes more records.
+// It is false without a cut range, so a replica can always receive the next cut.
+func (r *replica) isBacklogged() bool {
+	return r.hasUnbuilt.Load() && r.host.unbuiltBytes.Load() > maxHostUnbuiltBytes
 }
 
 func (r *replica) countUnbuiltBytes() (byteCount int) {
@@ -97,7 +121,7 @@ func (r *replica) advanceSpill() (hasBuilt bool, err error) {
 	r.discardBuilt(spillStatus.Through)
 	durable, isLeader := r.state.Durable, r.leadership != nil
 	var next *segmentRange
-	if len(r.unbuilt) > 0 && (isLeader || time.Since(r.unbuilt[0].cutAt) > followerBuildDelay || r.countUnbuiltBytes() > maxFollowerLogBytes) {
+	if len(r.unbuilt) > 0 && (isLeader || r.isBacklogged() || time.Since(r.unbuilt[0].cutAt) > followerBuildDelay || r.countUnbuiltBytes() > maxFollowerLogBytes) {
 		next = r.unbuilt[0]
 	}
 	r.mutex.Unlock()

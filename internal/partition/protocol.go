@@ -12,8 +12,10 @@ type Digest = [16]byte
 
 // AppendRequest asks the leader of Partition to store one OTLP request.
 type AppendRequest struct {
-	Partition cluster.PartitionID
-	Signal    record.Signal
+	// RecordCount is the number of records in Body. It only sizes buffers.
+	RecordCount uint32
+	Partition   cluster.PartitionID
+	Signal      record.Signal
 	// ID is the digest of the ingest ID. Its first two bytes are the slot, big-endian.
 	ID Digest
 	// IDIsDerived is set when the client sent no ID, so that ID stands for the payload.

@@ -29,10 +29,10 @@ var (
 )
 
 const (
-	appendRequestHeaderBytes  = 4 + 1 + 1 + 16 + 16
+	appendRequestHeaderBytes  = 4 + 1 + 1 + 16 + 16 + 4
 	appendResponseHeaderBytes = 4 + 8 + 1 + 4 + 4
-	// maxForwardedBytes bounds the decompressed bodies from other nodes that are
-	// in flight. It is the size of the largest body that ingest accepts.
+	// maxForwardedBytes bounds the decompressed bodies from other nodes that are in
+	// flight, with their rows. It is the size of the largest body that ingest accepts.
 	maxForwardedBytes = 64 << 20
 	// forwardedWaitTimeout is how long a request waits for room in that budget.
 	forwardedWaitTimeout = 500 * time.Millisecond
@@ -53,6 +53,7 @@ func (r *AppendRequest) AppendBinary(dst []byte) ([]byte, error) {
 	dst = append(dst, byte(r.Signal), encodeBool(r.IDIsDerived))
 	dst = append(dst, r.ID[:]...)
 	dst = append(dst, r.PayloadDigest[:]...)
+	dst = binary.LittleEndian.AppendUint32(dst, r.RecordCount)
 	headerEnd := len(dst)
 	maxBlockBytes := s2.MaxEncodedLen(len(r.Body))
 	dst = slices.Grow(dst, maxBlockBytes)
@@ -68,6 +69,7 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 	r.Partition = cluster.PartitionID(binary.LittleEndian.Uint32(data))
 	r.Signal, r.IDIsDerived = record.Signal(data[4]), data[5] != 0
 	r.ID, r.PayloadDigest = Digest(data[6:]), Digest(data[22:])
+	r.RecordCount = binary.LittleEndian.Uint32(data[38:])
 	r.compressedBody = data[appendRequestHeaderBytes:]
 	return nil
 }
@@ -75,23 +77,28 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 // Release implements transport.Releaser.
 func (r *AppendRequest) Release() { r.bodyBuffer.Release() }
 
+// computeCharge returns the share of the budget of forwarded requests that r takes with a body of bodyBytes.
+func (r *AppendRequest) computeCharge(bodyBytes int) int64 {
+	return min(int64(bodyBytes)+int64(r.RecordCount)*int64(record.RowBytes), maxForwardedBytes)
+}
+
 // decompressBody sets the Body of a request from another node, if budget has
-// room for its size. The caller then returns len(r.Body) to budget.
+// room for it. The caller then returns r.computeCharge(len(r.Body)) to budget.
 func (r *AppendRequest) decompressBody(ctx context.Context, budget *semaphore.Weighted) error {
 	bodyBytes, err := s2.DecodedLen(r.compressedBody)
 	if err != nil || bodyBytes > maxForwardedBytes {
 		return status.Errorf(status.InvalidArgument, "forwarded body is malformed or exceeds %d bytes", maxForwardedBytes)
 	}
-	if !budget.TryAcquire(int64(bodyBytes)) {
+	if !budget.TryAcquire(r.computeCharge(bodyBytes)) {
 		ctx, cancel := context.WithTimeout(ctx, forwardedWaitTimeout)
 		defer cancel()
-		if budget.Acquire(ctx, int64(bodyBytes)) != nil {
+		if budget.Acquire(ctx, r.computeCharge(bodyBytes)) != nil {
 			return status.Errorf(status.Unavailable, "the leader of partition %d is overloaded", r.Partition)
 		}
 	}
 	r.bodyBuffer = bufferpool.Get(bodyBytes)
 	if r.Body, err = s2.Decode(r.bodyBuffer.Bytes, r.compressedBody); err != nil {
-		budget.Release(int64(bodyBytes))
+		budget.Release(r.computeCharge(bodyBytes))
 		return fmt.Errorf("decode forwarded body: %w", err)
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/idempotency"
@@ -55,6 +56,9 @@ type replica struct {
 	unbuilt []*segmentRange
 	// erasures lists the recent erasure entries, which storage replicas have to pass.
 	erasures []erasurePosition
+	// unbuiltBytes is the memory of uncut and unbuilt. hasUnbuilt is read without the mutex.
+	unbuiltBytes int64
+	hasUnbuilt   atomic.Bool
 	// The idempotency records and drops that table may lack, in log order.
 	unwrittenRecords []idempotency.LoggedRecord
 	unwrittenByID    map[Digest]idempotency.Record
@@ -95,6 +99,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		InitialData:    initial.encode(),
 		ResolveNode:    r.resolveNode,
 		IsBoundary:     isBoundary,
+		IsBacklogged:   r.isBacklogged,
 		RecoveryCount:  partition.LogRecoveryCount,
 		IsRecoverySeed: partition.LogRecoverySeed == registration.Epoch,
 		StateMachine:   r,
@@ -148,6 +153,10 @@ func (r *replica) Close() error {
 	r.cancel()
 	r.group.Stop()
 	r.workers.Wait()
+	r.mutex.Lock()
+	r.uncut, r.unbuilt = nil, nil
+	r.measureUnbuilt()
+	r.mutex.Unlock()
 	if err := r.spill.Close(); err != nil {
 		return fmt.Errorf("close spill of partition %d: %w", r.partition, err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/record"
@@ -30,6 +31,8 @@ type segmentRange struct {
 	// startedAt and cutAt are the times at which this replica applied the first batch and the cut.
 	startedAt, cutAt time.Time
 
+	// builderBytes is the size of builder, which is read without builderMutex.
+	builderBytes atomic.Int64
 	// The leader adds each batch to builder while it still has the parsed rows.
 	builderMutex sync.Mutex
 	builder      *segment.Builder
@@ -66,6 +69,7 @@ func (s *segmentRange) addParsedRows(pool *segment.Pool, offset uint64, rows []r
 	}
 	s.builder.Add(rows)
 	s.addedOffsets[offset] = struct{}{}
+	s.builderBytes.Store(int64(s.builder.SizeBytes()))
 }
 
 // takeBuilder returns a builder with the batches at addedOffsets. A second call returns an empty one.

@@ -36,6 +36,8 @@ type call struct {
 	node    cluster.NodeID
 	method  transport.StreamMethod[scanRequest]
 	request scanRequest
+	// memory, if not nil, is charged for the result.
+	memory *reservation
 	// firstFrameTimeout replaces silenceTimeout until a frame arrives, unless it is 0.
 	firstFrameTimeout time.Duration
 	// onProgress, if not nil, is called for each frame other than frameAlive.
@@ -91,6 +93,7 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 		}
 		// The time that call.visit takes is not the silence of the node.
 		silenceTimer.Stop()
+		previousBytes := result.measure()
 		switch frameType {
 		case frameAlive:
 			if time.Since(lastProgress) > progressTimeout {
@@ -100,12 +103,17 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 			err = receiveRows(payload, result, call.visit)
 		case frameGroups:
 			err = result.groups.addBinary(payload)
+		case frameOverload:
+			err = fatalError{errMemoryExhausted}
 		case frameSummary:
 			silenceTimer.Reset(silenceTimeout)
 			return result, receiveSummary(payload, result, len(call.request.Targets), stream)
 		}
 		if err != nil {
 			return nil, err
+		}
+		if err := call.memory.add(answerExpansionFactor * (result.measure() - previousBytes)); err != nil {
+			return nil, fatalError{err}
 		}
 		if frameType != frameAlive {
 			lastProgress = time.Now()

@@ -37,9 +37,9 @@ func (c *rowCounter) addRows(row *record.Row, count uint64) error {
 	return nil
 }
 
-func (c *rowCounter) addTo(result *partialResult) error {
-	result.count += c.count
-	return result.groups.merge(&c.grouper.groups)
+func (c *rowCounter) addTo(s *scan) error {
+	s.result.count += c.count
+	return s.takeGroups(&c.grouper.groups)
 }
 
 // count lets the store tally the rows of pages by dictionary ID where it can, and
@@ -53,14 +53,16 @@ func (s *scan) count(ctx context.Context, pages []page) error {
 					return pages[index].plan.TallyPage(ref, buffer, tally)
 				})
 				counter.beginPage()
-				for rowIndex := 0; err == nil && rowIndex < len(rows); rowIndex++ {
-					err = counter.addRows(&rows[rowIndex], 1)
-				}
-				return err
+				return s.collectGroups(&counter.grouper.groups, func() error {
+					for rowIndex := 0; err == nil && rowIndex < len(rows); rowIndex++ {
+						err = counter.addRows(&rows[rowIndex], 1)
+					}
+					return err
+				})
 			},
 			finish: func() error {
 				tally.Flush()
-				return counter.addTo(s.result)
+				return counter.addTo(s)
 			},
 		}
 	})
@@ -79,12 +81,14 @@ func (s *scan) count(ctx context.Context, pages []page) error {
 		return worker{
 			process: func(index int, _ *store.PageBuffer) error {
 				counter.beginPage()
-				if err := firstPages[index].plan.ForEachTallied(counter.addRows); err != nil {
-					return fmt.Errorf("count partition %d: %w", firstPages[index].partition, err)
-				}
-				return nil
+				return s.collectGroups(&counter.grouper.groups, func() error {
+					if err := firstPages[index].plan.ForEachTallied(counter.addRows); err != nil {
+						return fmt.Errorf("count partition %d: %w", firstPages[index].partition, err)
+					}
+					return nil
+				})
 			},
-			finish: func() error { return counter.addTo(s.result) },
+			finish: func() error { return counter.addTo(s) },
 		}
 	})
 }

@@ -39,12 +39,14 @@ var errTimeout = status.Errorf(status.Unavailable, "the query exceeded its timeo
 
 // Engine coordinates the queries of one node. Each method takes the tombstone
 // view of the response that it serves. It is safe for concurrent use, and
-// starts no goroutine that outlives a call.
+// starts no goroutine that outlives a call. A large result counts against the
+// memory budget until the context of its call ends.
 type Engine struct {
 	transport       *transport.Transport
 	cluster         cluster.View
 	router          *routing.Router
 	inFlight        chan struct{}
+	memory          memoryBudget
 	maxDirectFanOut int
 	hedgeCount      prometheus.Counter
 	duration        *prometheus.HistogramVec
@@ -76,6 +78,7 @@ func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, rout
 		cluster:         view,
 		router:          router,
 		inFlight:        make(chan struct{}, MaxInFlightCount),
+		memory:          memoryBudget{availableBytes: answerBudgetBytes},
 		maxDirectFanOut: maxDirectFanOut,
 		suspectedAt:     map[cluster.NodeID]time.Time{},
 		readOffsets:     map[cluster.PartitionID]readOffset{},
@@ -98,7 +101,9 @@ func (e *Engine) handleDelegate(ctx context.Context, _ cluster.NodeID, request *
 	return respond(ctx, output, func(writer *frameWriter) error {
 		// The delegate hedges by itself, so a stall below it is no reason to replace it.
 		writer.isAlwaysProgressing.Store(true)
-		result, err := (&fanOut{engine: e, task: request.Task}).readDirectly(ctx, request.Targets)
+		memory := &reservation{budget: &e.memory}
+		defer memory.release()
+		result, err := (&fanOut{engine: e, task: request.Task, memory: memory}).readDirectly(ctx, request.Targets)
 		if err != nil {
 			return err
 		}
@@ -193,8 +198,10 @@ func (e *Engine) ListKeys(ctx context.Context, view *tombstone.View, query Query
 }
 
 func (e *Engine) run(ctx context.Context, task *task, allowPartial bool) (result *partialResult, coverage Coverage, err error) {
+	memory := &reservation{budget: &e.memory, done: ctx.Done()}
+	defer memory.releaseAfter(ctx)
 	coverage, err = e.coordinate(ctx, task, allowPartial, func(ctx context.Context, targets []target) (outcomes []outcome, err error) {
-		if result, err = (&fanOut{engine: e, task: task}).readAll(ctx, targets); err != nil {
+		if result, err = (&fanOut{engine: e, task: task, memory: memory}).readAll(ctx, targets); err != nil {
 			return nil, err
 		}
 		return result.outcomes, nil

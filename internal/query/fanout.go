@@ -35,6 +35,7 @@ var errNoStorageReplica = errors.New("no storage replica is active")
 type fanOut struct {
 	engine *Engine
 	task   *task
+	memory *reservation
 }
 
 // exclusion lists the nodes that were already asked, and why they did not do.
@@ -149,7 +150,7 @@ func (f *fanOut) readLagging(ctx context.Context, lagging target, cause error) (
 // leader and then exactly (0, Start] from a storage replica. The spill drops a
 // segment only after storage has it, so this order misses nothing.
 func (f *fanOut) readSpillAndStorage(ctx context.Context, lagging target, storageFailure error) (*partialResult, error) {
-	result, err := f.engine.callSpill(ctx, call{request: scanRequest{Task: f.task, Targets: []target{lagging}}})
+	result, err := f.engine.callSpill(ctx, call{memory: f.memory, request: scanRequest{Task: f.task, Targets: []target{lagging}}})
 	if err != nil {
 		if isFatal(err) || ctx.Err() != nil {
 			return nil, err
@@ -229,6 +230,7 @@ func (f *fanOut) hedge(ctx context.Context, primary call, straggling <-chan stru
 	stallTimer := time.NewTimer(hedgeDelay)
 	defer stallTimer.Stop()
 	primary.onProgress = func() { stallTimer.Reset(hedgeDelay) }
+	primary.memory = f.memory
 	targets := primary.request.Targets
 	primaryDone := startAttempt(func() (*partialResult, error) { return f.engine.execute(attemptContext, primary) })
 	var (

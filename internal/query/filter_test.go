@@ -83,9 +83,7 @@ func TestFilterSemantics(t *testing.T) {
 }
 
 func FuzzDecodeResponse(f *testing.F) {
-	var groups groupCounts
-	requireNoError(f, groups.add([]byte("12345678\x01\x01\x00\x00\x00a"), 3))
-	f.Add(groups.appendBinary(nil))
+	f.Add(appendGroup(nil, "12345678\x01\x01\x00\x00\x00a", 3))
 	f.Add([]byte(Cursor{Time: 1}.String()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var groups groupCounts

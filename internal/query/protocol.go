@@ -114,6 +114,9 @@ const (
 	frameGroups
 	// frameSummary holds a summary in JSON.
 	frameSummary
+	// frameOverload replaces the result of a node that has no memory for it. The query
+	// then fails, because asking the other replicas would add to the overload.
+	frameOverload
 
 	frameHeaderBytes = 5
 	// maxFrameBytes leaves room for the largest record that ingest accepts.
@@ -176,6 +179,9 @@ func respond(ctx context.Context, output io.Writer, handle func(*frameWriter) er
 	err := handle(writer)
 	close(handled)
 	<-stopped
+	if errors.Is(err, errMemoryExhausted) {
+		return writer.writeFrame(ctx, beginFrame(nil, frameOverload))
+	}
 	return err
 }
 
@@ -218,9 +224,16 @@ func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) er
 			rows = rows[rowCount:]
 		}
 	}
-	if len(result.groups.counts) > 0 {
-		if err := w.writeFrame(ctx, result.groups.appendBinary(beginFrame(frame, frameGroups))); err != nil {
-			return err
+	// Small frames let the receiver refuse a result before it holds all of it.
+	frame = beginFrame(frame, frameGroups)
+	remainingCount := len(result.groups.counts)
+	for key, counter := range result.groups.counts {
+		frame = appendGroup(frame, key, *counter)
+		if remainingCount--; remainingCount == 0 || len(frame) >= rowFrameBytes {
+			if err := w.writeFrame(ctx, frame); err != nil {
+				return err
+			}
+			frame = beginFrame(frame, frameGroups)
 		}
 	}
 	payload, err := json.Marshal(summary{Outcomes: result.outcomes, Next: result.top.next, Count: result.count})

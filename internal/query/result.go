@@ -194,15 +194,11 @@ func (g *groupCounts) merge(other *groupCounts) error {
 	return nil
 }
 
-func (g *groupCounts) appendBinary(buffer []byte) []byte {
-	for key, counter := range g.counts {
-		buffer = append(binary.AppendUvarint(buffer, uint64(len(key))), key...)
-		buffer = binary.AppendUvarint(buffer, *counter)
-	}
-	return buffer
+func appendGroup(buffer []byte, key string, count uint64) []byte {
+	return binary.AppendUvarint(append(binary.AppendUvarint(buffer, uint64(len(key))), key...), count)
 }
 
-// addBinary adds the output of appendBinary.
+// addBinary adds the outputs of appendGroup.
 func (g *groupCounts) addBinary(data []byte) error {
 	for len(data) > 0 {
 		keySize, keyStart := binary.Uvarint(data)

@@ -32,9 +32,12 @@ type scan struct {
 	writer  *frameWriter
 	sources []source
 
-	// mutex guards result while workers run.
-	mutex  sync.Mutex
-	result *partialResult
+	memory reservation
+
+	// mutex guards result and resultBytes, its size in memory, while workers run.
+	mutex       sync.Mutex
+	result      *partialResult
+	resultBytes int
 	// sent serves task.Distinct.
 	sent rowSet
 }
@@ -47,6 +50,7 @@ type page struct {
 }
 
 func (s *scan) release() {
+	s.memory.release()
 	for _, source := range s.sources {
 		source.snapshot.Release()
 	}
@@ -244,9 +248,9 @@ func (s *scan) collectKeys(ctx context.Context, pages []page) error {
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
 				collector.resources.beginPage()
-				return s.readMatches(pages[index], buffer, evaluator, collector.addRow)
+				return s.collectGroups(&collector.groups, func() error { return s.readMatches(pages[index], buffer, evaluator, collector.addRow) })
 			},
-			finish: func() error { return s.result.groups.merge(&collector.groups) },
+			finish: func() error { return s.takeGroups(&collector.groups) },
 		}
 	})
 }

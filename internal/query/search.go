@@ -112,6 +112,7 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 					if top.next != nil {
 						maxRank.Store(order.getRank(top.next.Time))
 					}
+					return s.chargeResult()
 				}
 				return nil
 			},
@@ -145,7 +146,9 @@ func (s *scan) fetchTopRows(ctx context.Context) error {
 					s.mutex.Unlock()
 				}
 			}
-			return err
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			return cmp.Or(err, s.chargeResult())
 		}}
 	})
 }

@@ -44,6 +44,7 @@ type Server struct {
 	// buffers is the worker budget: a page is decoded only with one of its
 	// elements. Waiters are served in order, so a lookup passes a long scan.
 	buffers   chan *store.PageBuffer
+	memory    memoryBudget
 	pageCount prometheus.Counter
 }
 
@@ -53,6 +54,7 @@ func NewServer(env platform.Env, t *transport.Transport, tombstones *tombstone.S
 	server := &Server{
 		tombstones: tombstones,
 		replicas:   replicas,
+		memory:     memoryBudget{availableBytes: scanBudgetBytes},
 		scans:      make(chan struct{}, maxScanCount),
 		buffers:    make(chan *store.PageBuffer, max(1, (3*runtime.GOMAXPROCS(0)+2)/4)),
 		pageCount: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
@@ -85,7 +87,7 @@ func (s *Server) handleScan(ctx context.Context, _ cluster.NodeID, request *scan
 		if err != nil {
 			return err
 		}
-		scan := &scan{server: s, program: program, writer: writer, result: newPartialResult(request.Task)}
+		scan := &scan{server: s, program: program, writer: writer, memory: reservation{budget: &s.memory}, result: newPartialResult(request.Task)}
 		defer scan.release()
 		for _, target := range request.Targets {
 			opened, err := s.openSource(ctx, target, request.FromSpill)

@@ -3,6 +3,7 @@ package record
 import (
 	"errors"
 	"hash/crc32"
+	"unsafe"
 )
 
 // Batch is a list of rows with the reusable buffers that they alias.
@@ -59,3 +60,6 @@ type idCache struct {
 	traceIDs [256][16]byte
 	spanIDs  [256][8]byte
 }
+
+// RowBytes is the memory of a Row in a Batch with one subject digest, without its content.
+const RowBytes = int(unsafe.Sizeof(Row{})) + len(SubjectDigest{})

@@ -1,0 +1,26 @@
+package query
+
+import (
+	"errors"
+	"testing"
+)
+
+func TestOneRequestMayExceedTheMemoryBudget(t *testing.T) {
+	const budgetBytes = 1 << 20
+	budget, done := &memoryBudget{availableBytes: budgetBytes}, make(chan struct{})
+	within, exceeding := &reservation{budget: budget}, &reservation{budget: budget, done: done}
+	sameRequest, refused := &reservation{budget: budget, done: done}, &reservation{budget: budget}
+	requireNoError(t, within.add(unchargedBytes+budgetBytes))
+	requireNoError(t, exceeding.add(100*budgetBytes))
+	requireNoError(t, sameRequest.add(100*budgetBytes))
+	requireNoError(t, refused.add(unchargedBytes))
+	if err := refused.add(1); !errors.Is(err, errMemoryExhausted) {
+		t.Fatalf("error = %v, expected %v", err, errMemoryExhausted)
+	}
+	for _, held := range []*reservation{within, exceeding, sameRequest, refused} {
+		held.release()
+	}
+	if budget.availableBytes != budgetBytes || budget.exceededBy != nil {
+		t.Fatalf("%d bytes are available and exceededBy = %v, expected an unused budget", budget.availableBytes, budget.exceededBy)
+	}
+}
