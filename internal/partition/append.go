@@ -25,6 +25,9 @@ const (
 	maxProposedBytes     = 64 << 20
 	// maxPooledRowCount keeps the buffers of unusually large batches out of the pool.
 	maxPooledRowCount = 20_000
+	// A batch above largeBatchBytes exists in several copies on its way into a segment.
+	// A node inspects one such batch at a time, and builds one segment with any at a time.
+	largeBatchBytes = 16 << 20
 )
 
 // errStaleFilter means that an erasure entry overtook a batch.
@@ -45,7 +48,7 @@ type inspection struct {
 var inspectionPool = sync.Pool{New: func() any { return new(inspection) }}
 
 func (i *inspection) release() {
-	if cap(i.batch.Rows) <= maxPooledRowCount {
+	if cap(i.batch.Rows) <= maxPooledRowCount && cap(i.batch.Buffer) <= largeBatchBytes {
 		i.batch.Reset()
 		i.view, i.drops, i.erasedCount = nil, i.drops[:0], 0
 		inspectionPool.Put(i)
@@ -125,6 +128,13 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 		if err := r.checkAdmission(l); err != nil {
 			return nil, err
 		}
+	}
+
+	if len(request.Body) > largeBatchBytes {
+		if r.host.unbuiltBytes.Load()+2*int64(len(request.Body)) > maxHostUnbuiltBytes || !r.host.largeAppendSlot.TryAcquire(1) {
+			return nil, status.Errorf(status.Unavailable, "the leader of partition %d has no memory for a batch above %d bytes now", r.partition, largeBatchBytes)
+		}
+		defer r.host.largeAppendSlot.Release(1)
 	}
 
 	inspected := inspectionPool.Get().(*inspection)
@@ -267,7 +277,12 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		ErasedCount: uint32(inspected.erasedCount), MalformedCount: uint32(inspected.parsed.RejectedCount), MalformedCause: inspected.parsed.RejectedCause,
 	}
 	inspected.buffer = appendBatchEntry(inspected.buffer[:0], answer, inspected.isRemembered(request), inspected.drops, inspected.batch.Rows)
-	data := bytes.Clone(inspected.buffer)
+	data := inspected.buffer
+	if len(data) > largeBatchBytes {
+		inspected.buffer = nil
+	} else {
+		data = bytes.Clone(data)
+	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

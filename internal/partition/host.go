@@ -66,6 +66,8 @@ type Host struct {
 	metrics  metrics
 	// forwardedBudget counts the bytes of the bodies from other nodes that are in flight.
 	forwardedBudget *semaphore.Weighted
+	// largeAppendSlot and largeBuildSlot each admit one batch above largeBatchBytes.
+	largeAppendSlot, largeBuildSlot *semaphore.Weighted
 	// unbuiltBytes is the sum of replica.unbuiltBytes.
 	unbuiltBytes atomic.Int64
 	// isOverQuota is refreshed with each report, about once a second.
@@ -79,6 +81,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{Config: config, env: env, database: database, forwardedBudget: semaphore.NewWeighted(maxForwardedBytes)}
+	h.largeAppendSlot, h.largeBuildSlot = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	h.replicas, err = replicaset.Start(env, config.View, replicaset.Config[*replica]{
 		Directory:  config.Directory,
 		List:       func(partition *cluster.Partition) []cluster.Replica { return partition.Log },

@@ -3,6 +3,7 @@ package partition
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,6 +90,12 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 	view, err := r.host.Tombstones.WaitFor(ctx, cutRange.filtered.Sequence)
 	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(cutRange.batches, func(logged loggedBatch) bool { return record.MeasureBatch(logged.payload) > largeBatchBytes }) {
+		if err := r.host.largeBuildSlot.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer r.host.largeBuildSlot.Release(1)
 	}
 	pool := r.host.Stores.GetPool()
 	builder, addedOffsets := cutRange.takeBuilder(pool)

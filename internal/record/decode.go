@@ -52,7 +52,31 @@ func decodeBatch(dst *Batch, data []byte, positioned bool) error {
 	return nil
 }
 
+// MeasureBatch returns the decompressed size that the output of AppendBatch declares. It validates nothing.
+func MeasureBatch(data []byte) int {
+	if len(data) < 2+checksumBytes {
+		return 0
+	}
+	sections := cursor{data: data[2 : len(data)-checksumBytes]}
+	sections.readUvarint()
+	sections.readSized()
+	return measureBlocks(sections)
+}
+
+// measureBlocks returns the size that the valid headers at the start of blocks declare, at most maxContentBytes.
+func measureBlocks(blocks cursor) (contentBytes int) {
+	for len(blocks.data) > 0 {
+		_, size, err := minlz.IsMinLZ(blocks.readSized())
+		if blocks.failed || err != nil || size > blockBytes || contentBytes+size > maxContentBytes {
+			break
+		}
+		contentBytes += size
+	}
+	return contentBytes
+}
+
 func decompressBlocks(content []byte, blocks *cursor) ([]byte, error) {
+	content = slices.Grow(content, measureBlocks(*blocks))
 	for len(blocks.data) > 0 {
 		block := blocks.readSized()
 		isMinLZ, size, err := minlz.IsMinLZ(block)

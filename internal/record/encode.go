@@ -34,10 +34,14 @@ var encoderPool = sync.Pool{New: func() any { return &encoder{sharedIndexByHash:
 
 func appendBatch(dst []byte, rows []Row, positioned bool) []byte {
 	e := encoderPool.Get().(*encoder)
-	previous := &Row{}
+	previous, isSized := &Row{}, false
 	for index := range rows {
 		e.writeRow(&rows[index], previous, positioned)
 		previous = &rows[index]
+		if !isSized && len(e.content) > maxPooledBytes {
+			// Growing by append would allocate five times the final size.
+			e.content, isSized = slices.Grow(e.content, estimateContentBytes(rows[index+1:])), true
+		}
 	}
 
 	start := len(dst)
@@ -51,6 +55,9 @@ func appendBatch(dst []byte, rows []Row, positioned bool) []byte {
 			panic(err) // Encode fails only for a chunk above minlz.MaxBlockSize.
 		}
 		e.block = block
+		if cap(dst)-len(dst) < len(block)+binary.MaxVarintLen64 && isSized {
+			dst = slices.Grow(dst, len(e.content)+len(e.content)/64-(len(dst)-start-len(e.numbers)))
+		}
 		dst = appendSized(dst, block)
 	}
 	dst = binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], checksumTable))
@@ -62,6 +69,16 @@ func appendBatch(dst []byte, rows []Row, positioned bool) []byte {
 		encoderPool.Put(e)
 	}
 	return dst
+}
+
+// estimateContentBytes leaves out the resources and scopes, which rows share.
+func estimateContentBytes(rows []Row) (byteCount int) {
+	const rowOverheadBytes = 32
+	for index := range rows {
+		row := &rows[index]
+		byteCount += rowOverheadBytes + len(row.Name) + len(row.Attributes) + len(row.Body) + len(row.Rest)
+	}
+	return byteCount
 }
 
 func (e *encoder) writeRow(row, previous *Row, positioned bool) {
