@@ -255,7 +255,10 @@ func findProtobufField(message []byte, number protowire.Number) (content []byte,
 	return content, varint
 }
 
-var gzipWriters = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
+var gzipWriters = sync.Pool{New: func() any {
+	writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // Only an invalid level is an error.
+	return writer
+}}
 
 func compressGzip(output io.Writer, data []byte) error {
 	writer := gzipWriters.Get().(*gzip.Writer)

@@ -52,6 +52,8 @@ type ServicesConfig struct {
 	PIDs []int
 	// SettleTime is the least time from the last acknowledgement to the reading of CPU time.
 	SettleTime time.Duration
+	// SkipUsage leaves out settling and the servers' CPU time and stored bytes.
+	SkipUsage bool
 	// Progress receives a line for each step, unless it is nil.
 	Progress io.Writer
 }
@@ -103,24 +105,13 @@ func RunServices(ctx context.Context, config ServicesConfig) (*ServicesReport, e
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
-	before, err := r.readUsage(ctx)
-	if err != nil {
+	apply := r.applyLoad
+	if !config.SkipUsage {
+		apply = r.applyLoadWithUsage
+	}
+	if err := apply(ctx); err != nil {
 		return nil, err
 	}
-	printProgress(config.Progress, "sending with %s=%s", workload.RunKey, r.workload.RunID())
-	if err := r.applyLoad(ctx); err != nil {
-		return nil, err
-	}
-	printProgress(config.Progress, "waiting for spill and compaction to settle")
-	if err := r.waitUntilSettled(ctx); err != nil {
-		return nil, err
-	}
-	after, err := r.readUsage(ctx)
-	if err != nil {
-		return nil, err
-	}
-	r.report.SettleSeconds = time.Since(r.report.End).Seconds()
-	r.recordUsage(before, after)
 	r.report.GeneratorCPUSeconds, _ = ReadProcessCPUSeconds(os.Getpid()) // It is 0 without /proc.
 	if r.riders != nil {
 		for _, signal := range record.Signals {
@@ -158,8 +149,31 @@ func (r *servicesRun) prepare(ctx context.Context) error {
 	return nil
 }
 
+// applyLoadWithUsage is applyLoad, and reports the resources that the servers used until they settled.
+func (r *servicesRun) applyLoadWithUsage(ctx context.Context) error {
+	before, err := r.readUsage(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.applyLoad(ctx); err != nil {
+		return err
+	}
+	printProgress(r.config.Progress, "waiting for spill and compaction to settle")
+	if err := r.waitUntilSettled(ctx); err != nil {
+		return err
+	}
+	after, err := r.readUsage(ctx)
+	if err != nil {
+		return err
+	}
+	r.report.SettleSeconds = time.Since(r.report.End).Seconds()
+	r.recordUsage(before, after)
+	return nil
+}
+
 // applyLoad returns when every batch, erasure, probe and query has finished.
 func (r *servicesRun) applyLoad(ctx context.Context) error {
+	printProgress(r.config.Progress, "sending with %s=%s", workload.RunKey, r.workload.RunID())
 	group, ctx := errgroup.WithContext(ctx)
 	// sending ends when no new operation may start. Started ones continue under ctx.
 	sending, stopSending := context.WithCancel(ctx)
