@@ -7,8 +7,6 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/torvik/tombline/internal/keystore"
 )
 
 const (
@@ -45,7 +43,19 @@ func PrefixEnd(prefix []byte) []byte {
 type pebbleReader struct{ source pebble.Reader }
 
 func (r pebbleReader) Get(key []byte) ([]byte, bool, error) {
-	return keystore.Get(r.source, key)
+	// Pebble's Get skips the Bloom filters of the last level, which most absent keys need.
+	iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, false, err
+	}
+	var value []byte
+	found := iterator.SeekPrefixGE(key)
+	if found {
+		value, err = iterator.ValueAndErr()
+		value = bytes.Clone(value)
+	}
+	err = errors.Join(err, iterator.Close())
+	return value, found && err == nil, err
 }
 
 func (r pebbleReader) Scan(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {

@@ -1,6 +1,7 @@
 package idempotency
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/keystore"
 )
 
 // A key is the format version, the epoch of the log replica, one of these
@@ -48,11 +48,14 @@ func (t *Table) appendNumberKey(dst []byte, kind byte, number uint64) []byte {
 
 // get returns a copy of the value of key, or nil.
 func (t *Table) get(key []byte) ([]byte, error) {
-	value, _, err := keystore.Get(t.database, key)
+	value, closer, err := t.database.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read idempotency table %d: %w", t.epoch, err)
 	}
-	return value, nil
+	return bytes.Clone(value), closer.Close()
 }
 
 // Find returns the record of id.

@@ -4,8 +4,6 @@
 package keystore
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -42,22 +40,6 @@ func Open(env platform.Env, directory string) (*pebble.DB, error) {
 		return nil, fmt.Errorf("open database %s: %w", directory, err)
 	}
 	return database, nil
-}
-
-// Get returns a copy of the value of key in source.
-func Get(source pebble.Reader, key []byte) (value []byte, found bool, err error) {
-	// Pebble's Get skips the Bloom filters of the last level, which most absent keys need.
-	iterator, err := source.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
-		return nil, false, err
-	}
-	found = iterator.SeekPrefixGE(key)
-	if found {
-		value, err = iterator.ValueAndErr()
-		value = bytes.Clone(value)
-	}
-	err = errors.Join(err, iterator.Close())
-	return value, found && err == nil, err
 }
 
 type logger struct{ env platform.Env }
