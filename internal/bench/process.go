@@ -23,8 +23,8 @@ const (
 	waitTimeout  = 10 * time.Minute
 	stopTimeout  = time.Minute
 	pollInterval = 100 * time.Millisecond
-	// maxIdleCPUFraction of one CPU is the most that idle servers use together.
-	maxIdleCPUFraction = 0.1
+	// maxIdleCPUFraction of one CPU is the most that an idle server uses.
+	maxIdleCPUFraction = 0.07
 	logTailBytes       = 1000
 )
 
@@ -117,7 +117,7 @@ func waitUntilIdle(ctx context.Context, pids []int) error {
 			}
 			total += seconds
 		}
-		if total-previous <= maxIdleCPUFraction {
+		if total-previous <= maxIdleCPUFraction*float64(len(pids)) {
 			return nil
 		}
 		previous = total

@@ -221,6 +221,15 @@ func (c *testCluster) addSegments(segmentCount, replicaCount int) {
 	}
 }
 
+// addSegment adds one segment of batchCount batches to a partition and to the model.
+func (c *testCluster) addSegment(id cluster.PartitionID, batchCount int) {
+	rows := c.generateRows(id, batchCount)
+	for _, row := range rows {
+		c.rows = append(c.rows, storedRow{row, id})
+	}
+	c.storeRows(id, rows, 2)
+}
+
 // findRiderID returns the ID of a rider with spans.
 func (c *testCluster) findRiderID() string {
 	for _, row := range c.rows {

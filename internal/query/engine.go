@@ -121,7 +121,16 @@ func (e *Engine) Search(ctx context.Context, view *tombstone.View, request Searc
 		return nil, err
 	}
 	task.Limit, task.OldestFirst, task.From = request.Limit, request.OldestFirst, request.From
+	task.PartitionCount = len(e.cluster.Map().Partitions)
+	ctx, cancel := context.WithTimeoutCause(ctx, Timeout, errTimeout)
+	defer cancel()
 	result, coverage, err := e.run(ctx, task, request.AllowPartial)
+	if err == nil && result.top.next != nil && len(result.top.entries) < task.Limit {
+		// One node has more than its share of the answer. A cancelled request can still read task.
+		unshared := *task
+		unshared.PartitionCount = 0
+		result, coverage, err = e.run(ctx, &unshared, request.AllowPartial)
+	}
 	if err != nil {
 		return nil, err
 	}

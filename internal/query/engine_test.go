@@ -91,6 +91,29 @@ func TestRecordAttributeWinsOverResourceHint(t *testing.T) {
 	})
 }
 
+func TestPageIsFullWhenOnePartitionHasAllMatches(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.addSegment(1, 20)
+		result, err := c.engine.Search(context.Background(), c.getView(), SearchRequest{Query: Query{Signal: record.Traces}, Limit: 100})
+		requireNoError(t, err)
+		c.requireLines("first page", formatRows(result.Rows), formatModel(c.selectRows(record.Traces, nil)[:100]))
+	})
+}
+
+func TestRepeatedServiceSearchPagesThroughPostings(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.addSegment(0, 200)
+		service := c.workload.ServiceName(20)
+		expected := formatModel(c.selectRows(record.Traces, func(row *storedRow) bool { return getServiceName(row) == service }))
+		query := Query{Signal: record.Traces, Filters: []Filter{newFilter("service.name", Equal, service)}}
+		for range 2 {
+			c.requireLines("all pages", c.searchAll(SearchRequest{Query: query, Limit: 7}), expected)
+		}
+		slices.Reverse(expected)
+		c.requireLines("oldest first", c.searchAll(SearchRequest{Query: query, Limit: 7, OldestFirst: true}), expected)
+	})
+}
+
 func TestSearchEndsEarly(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.addSegments(20, 2)

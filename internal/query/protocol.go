@@ -51,6 +51,9 @@ type task struct {
 	Limit       int     `json:"limit,omitempty"`
 	OldestFirst bool    `json:"oldest_first,omitempty"`
 	From        *Cursor `json:"from,omitempty"`
+	// PartitionCount, unless 0, lets a node return only a little more than the share
+	// of Limit that its targets have among that many partitions.
+	PartitionCount int `json:"partition_count,omitempty"`
 
 	GroupBy    []Key         `json:"group_by,omitempty"`
 	Step       time.Duration `json:"step,omitempty"`

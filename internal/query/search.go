@@ -25,6 +25,18 @@ func (r ranking) getFirstRank(minTime, maxTime uint64) uint64 {
 	return min(r.getRank(minTime), r.getRank(maxTime))
 }
 
+// getNodeLimit returns the number of rows that a search of targetCount partitions
+// returns. Fetching a row decodes its page, which is most of the cost of a search.
+func (p *program) getNodeLimit(targetCount int) int {
+	// The margin covers the rows of one batch, which are in one partition.
+	const marginRowCount = 10
+	if p.task.PartitionCount == 0 || p.isLookup() {
+		return p.task.Limit
+	}
+	share := float64(p.task.Limit*targetCount) / float64(p.task.PartitionCount)
+	return min(p.task.Limit, int(1.1*share+2*math.Sqrt(share))+marginRowCount)
+}
+
 // search finds the keys of the first rows, reading only the columns that the
 // filters need, and then fetches those rows. A lookup does both at once.
 func (s *scan) search(ctx context.Context) error {

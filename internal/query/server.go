@@ -89,6 +89,7 @@ func (s *Server) handleScan(ctx context.Context, _ cluster.NodeID, request *scan
 		}
 		scan := &scan{server: s, program: program, writer: writer, memory: reservation{budget: &s.memory}, result: newPartialResult(request.Task)}
 		defer scan.release()
+		scan.result.top.limit = program.getNodeLimit(len(request.Targets))
 		for _, target := range request.Targets {
 			opened, err := s.openSource(ctx, target, request.FromSpill)
 			if err != nil {

@@ -13,11 +13,11 @@ type Cache struct {
 }
 
 // NewCache returns a Cache that holds at most capacityBytes of dictionaries, and
-// half as much of service tables and postings.
+// as much of service tables and postings.
 func NewCache(capacityBytes int64) *Cache {
 	return &Cache{
 		dictionaries: lruCache{capacityBytes: capacityBytes, elements: map[cacheKey]*list.Element{}},
-		services:     lruCache{capacityBytes: capacityBytes / 2, elements: map[cacheKey]*list.Element{}},
+		services:     lruCache{capacityBytes: capacityBytes, elements: map[cacheKey]*list.Element{}},
 	}
 }
 

@@ -69,8 +69,8 @@ func (s *Selection) CanMatch(header *Header) bool {
 
 // PageSummary describes one page.
 type PageSummary struct {
-	Number           uint32
-	RowCount         int
+	Number uint32
+	// MinTime and MaxTime bound the times of the rows that pass the hints, inclusive.
 	MinTime, MaxTime uint64
 }
 
@@ -111,12 +111,12 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 	visitEntry := func(number uint32, entry *pageEntry) {
 		if entry.signal == selection.Signal && selection.overlapsTime(entry.minTime, entry.maxTime) && entry.maxDuration >= selection.MinDuration &&
 			(selection.Status == nil || entry.flags&getStatusFlag(*selection.Status) != 0) {
-			visit(PageSummary{Number: number, RowCount: int(entry.rowCount), MinTime: entry.minTime, MaxTime: entry.maxTime})
+			visit(PageSummary{Number: number, MinTime: entry.minTime, MaxTime: entry.maxTime})
 		}
 	}
 	isTraceLookup := selection.TraceID != nil && *selection.TraceID != [16]byte{}
 	if selection.ServiceName != "" && !isTraceLookup && s.subject == nil && selection.CanMatch(f.Header()) {
-		return s.forEachServicePage(visitEntry)
+		return s.forEachServicePage(visit, visitEntry)
 	}
 	return f.withSharedLock(func() error {
 		header := f.Header()

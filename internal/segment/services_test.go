@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"testing"
 
 	"github.com/torvik/tombline/internal/record"
@@ -123,6 +124,16 @@ func TestTallyCountsEachSelectedRowOnce(t *testing.T) {
 		}))
 		if !maps.Equal(actual, expected) || talliedCount == 0 {
 			t.Fatalf("selection %d: %d rows are tallied, and %d groups differ from the %d expected", index, talliedCount, len(actual), len(expected))
+		}
+	}
+}
+
+func TestEncodedAgeIsACloseLowerBound(t *testing.T) {
+	for shift := range 64 {
+		for _, age := range []uint64{1<<shift - 1, 1 << shift, 1<<shift + 1, math.MaxUint64 >> shift} {
+			if decoded := decodeAge(encodeAge(age)); decoded > age || age-decoded > age>>(ageMantissaBits-1) {
+				t.Fatalf("age %d is decoded as %d", age, decoded)
+			}
 		}
 	}
 }

@@ -183,7 +183,7 @@ func scanSnapshot(snapshot *Snapshot, selection Selection, view *tombstone.View)
 			return nil, err
 		}
 		for _, row := range pageRows {
-			if row.Time < page.MinTime || row.Time > page.MaxTime || len(pageRows) > page.RowCount {
+			if row.Time < page.MinTime || row.Time > page.MaxTime {
 				return nil, fmt.Errorf("row %v is outside the bounds of its page", row.Position)
 			}
 			rows = append(rows, row.Clone())

@@ -10,7 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/watermark"
 )
 
-// maxPlanPageCount bounds a Plan at 128 MiB, or about 1.5 billion rows.
+// maxPlanPageCount bounds a Plan at 96 MiB, or about 1.5 billion rows.
 const maxPlanPageCount = 4 << 20
 
 // Selection states which rows and fields a scan needs.
@@ -94,10 +94,8 @@ func (s *Snapshot) findEntries(selection *Selection) ([]*entry, error) {
 
 // PageRef names one page of a Plan.
 type PageRef struct {
-	// MinTime and MaxTime bound Row.Time, inclusive.
+	// MinTime and MaxTime bound Row.Time of the rows that pass the hints, inclusive.
 	MinTime, MaxTime uint64
-	// RowCount is at least the number of rows that ReadPage returns.
-	RowCount int
 
 	scanIndex, number uint32
 }
@@ -150,7 +148,7 @@ func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error
 func (p *Plan) addScan(e *entry, scan *segment.Scan) error {
 	previousCount := len(p.Pages)
 	err := scan.ForEachPage(func(page segment.PageSummary) {
-		p.Pages = append(p.Pages, PageRef{page.MinTime, page.MaxTime, page.RowCount, uint32(len(p.scans)), page.Number})
+		p.Pages = append(p.Pages, PageRef{page.MinTime, page.MaxTime, uint32(len(p.scans)), page.Number})
 	})
 	if len(p.Pages) > maxPlanPageCount {
 		return status.Errorf(status.LimitExceeded, "query covers more than %d pages of one partition; narrow its time range", maxPlanPageCount)
