@@ -81,10 +81,12 @@ func (r *replica) lead(l *leadership) {
 // until the next may be. Under load an erasure waits for the next cut, so that
 // it does not make segments smaller.
 func (r *replica) cutIfDue(l *leadership) (delay time.Duration, err error) {
-	knownSequence := r.host.Tombstones.View().Stamp().Sequence
+	known := r.host.Tombstones.View().Stamp()
+	knownSequence := known.Sequence
 	r.mutex.Lock()
 	erased, needsRebase := l.erased, l.recoveryCount < r.recoveryCount
-	hasErasure := knownSequence > erased.Sequence && !needsRebase
+	// A partition that was added during a backfill starts after the sequence of that rule change, but below its version.
+	hasErasure := known.Covers(erased) && known != erased && !needsRebase
 	switch {
 	case l.mustCut || needsRebase:
 	case l.uncutRowCount > 0 && knownSequence-min(knownSequence, erased.Sequence) < maxEntryTombstoneCount:
@@ -121,6 +123,9 @@ func (r *replica) readErasureEntry(erased watermark.Stamp) ([]byte, watermark.St
 		return nil, erased, err
 	}
 	erased.Sequence = delta.Through
+	if rules := r.host.Tombstones.View().Stamp().Rules; rules <= erased.Sequence {
+		erased.Rules = max(erased.Rules, rules)
+	}
 	for _, change := range delta.RuleChanges {
 		erased.Rules = max(erased.Rules, change.Sequence)
 	}
