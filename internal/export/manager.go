@@ -134,7 +134,8 @@ func (m *Manager) loadExports() error {
 			return err
 		}
 	}
-	return nil
+	// A killed process may have removed an export without making that durable.
+	return platform.SyncDirectory(fs, m.config.Directory)
 }
 
 // Close stops m. A running export is failed when its files are found missing.

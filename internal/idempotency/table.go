@@ -16,10 +16,11 @@ import (
 // A key is the format version, the epoch of the log replica, one of these
 // bytes, and the rest. Numbers are big-endian.
 const (
-	formatVersion = 1
-	keyByID       = 'i' // ID: log offset
-	keyByOffset   = 'o' // log offset, ID: Record
-	keyDropTotal  = 'd' // erasure sequence: log offset, count
+	formatVersion   = 1
+	keyByID         = 'i' // ID: log offset
+	keyByOffset     = 'o' // log offset, ID: Record
+	keyDropTotal    = 'd' // erasure sequence: log offset, count
+	keyBootstrapped = 'b' // nothing: empty
 
 	// expiryBatchRecordCount bounds the memory of one deletion.
 	expiryBatchRecordCount = 50_000
@@ -56,6 +57,17 @@ func (t *Table) get(key []byte) ([]byte, error) {
 		return nil, fmt.Errorf("read idempotency table %d: %w", t.epoch, err)
 	}
 	return bytes.Clone(value), closer.Close()
+}
+
+// IsBootstrapped reports whether MarkBootstrapped has been called.
+func (t *Table) IsBootstrapped() (bool, error) {
+	_, found, err := keystore.Get(t.database, t.appendKey(nil, keyBootstrapped))
+	return found, err
+}
+
+// MarkBootstrapped durably records that the replica has created its log.
+func (t *Table) MarkBootstrapped() error {
+	return t.database.Set(t.appendKey(nil, keyBootstrapped), nil, pebble.Sync)
 }
 
 // Find returns the record of id.

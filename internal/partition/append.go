@@ -273,7 +273,7 @@ func (r *replica) filterAtLogStamp(ctx context.Context, l *leadership, inspected
 // proposeBatch fills answer and proposes the entry of inspected. The proposal takes over the claim.
 func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected *inspection, answer *idempotency.Record) (*proposal, error) {
 	*answer = idempotency.Record{
-		ID: request.ID, PayloadDigest: request.PayloadDigest, ArrivalSeconds: uint64(max(r.host.env.Now().Unix(), 0)),
+		ID: request.ID, PayloadDigest: request.PayloadDigest, ArrivalSeconds: uint64(max(r.host.Clock.Now().Unix(), 0)),
 		ErasedCount: uint32(inspected.erasedCount), MalformedCount: uint32(inspected.parsed.RejectedCount), MalformedCause: inspected.parsed.RejectedCause,
 	}
 	inspected.buffer = appendBatchEntry(inspected.buffer[:0], answer, inspected.isRemembered(request), inspected.drops, inspected.batch.Rows)

@@ -100,7 +100,7 @@ func (r *replica) applyCut(index uint64, decoded *entry) {
 	if recoveryCount := decoded.update.RecoveryCount; recoveryCount > r.state.RecoveryCount {
 		if r.uncut == nil {
 			r.uncut = newSegmentRange(r.state)
-			r.uncut.arrivalSeconds = uint64(max(r.host.env.Now().Unix(), 0))
+			r.uncut.arrivalSeconds = uint64(max(r.host.Clock.Now().Unix(), 0))
 		}
 		r.state.Offset = recoveryCount<<recoveryShift + index
 	}

@@ -12,7 +12,9 @@ package partition
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/clusterclock"
 	"github.com/torvik/tombline/internal/diskspace"
 	"github.com/torvik/tombline/internal/idempotency"
 	"github.com/torvik/tombline/internal/keystore"
@@ -53,6 +56,7 @@ type Config struct {
 	Stores     *store.Manager
 	Tombstones *tombstone.Set
 	Disk       *diskspace.Monitor
+	Clock      *clusterclock.Clock
 	// ReportSoon asks for an early heartbeat.
 	ReportSoon func()
 }
@@ -76,6 +80,9 @@ type Host struct {
 
 // Start opens the log replicas of the node and serves their methods.
 func Start(env platform.Env, config Config) (*Host, error) {
+	if err := checkDatabaseExists(env, config); err != nil {
+		return nil, err
+	}
 	database, err := keystore.Open(env, config.IdempotencyDirectory)
 	if err != nil {
 		return nil, err
@@ -95,6 +102,23 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	h.registerMetrics()
 	h.registerMethods()
 	return h, nil
+}
+
+// checkDatabaseExists fails if there are logs without their idempotency records.
+// A leader with an empty database would store each retry again (I1).
+func checkDatabaseExists(env platform.Env, config Config) error {
+	logNames, logErr := env.FS.List(config.Directory)
+	databaseNames, databaseErr := env.FS.List(config.IdempotencyDirectory)
+	for _, err := range []error{logErr, databaseErr} {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if len(databaseNames) == 0 && slices.ContainsFunc(logNames, func(name string) bool { return name != "lost+found" }) {
+		return fmt.Errorf("%s is missing or empty although %s holds logs: mount it again, or start on an empty data directory",
+			config.IdempotencyDirectory, config.Directory)
+	}
+	return nil
 }
 
 // Close stops the replicas. The transport must be closed first, so that no method is running.

@@ -84,7 +84,8 @@ func (r *replica) answerPoll(ctx context.Context, request *PollRequest) (*PollRe
 		return nil, err
 	}
 	r.mutex.Lock()
-	if previous, reported := l.storageThrough[request.Epoch]; !reported || request.Through > previous {
+	// A replica that has lost its files reports less, and then no longer counts as a copy.
+	if previous, reported := l.storageThrough[request.Epoch]; !reported || request.Through != previous {
 		l.storageThrough[request.Epoch] = request.Through
 		l.wakeUp()
 	}

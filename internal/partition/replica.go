@@ -72,7 +72,17 @@ type replica struct {
 }
 
 func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Replica, directory string) (*replica, error) {
-	fs := h.env.FS
+	fs, table := h.env.FS, idempotency.NewTable(h.database, registration.Epoch)
+	isBootstrapped, err := table.IsBootstrapped()
+	if err != nil {
+		return nil, err
+	}
+	// A log that is missing after its bootstrap is lost. Created anew, it would vote
+	// for a replica that lacks committed entries (I5).
+	var initialVoters []uint64
+	if !isBootstrapped && slices.Contains(partition.InitialVoters, registration.Epoch) {
+		initialVoters = convertIDs[uint64](partition.InitialVoters)
+	}
 	spill, err := h.Stores.Open(fs.PathJoin(directory, spillDirectoryName),
 		store.Options{Floor: registration.Floor.Max(h.View.Completed()), Spill: true})
 	if err != nil {
@@ -85,7 +95,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		epoch:          registration.Epoch,
 		recoveryCount:  partition.LogRecoveryCount,
 		spill:          spill,
-		table:          idempotency.NewTable(h.database, registration.Epoch),
+		table:          table,
 		spillSemaphore: make(chan struct{}, 1),
 		unwrittenByID:  map[Digest]idempotency.Record{},
 	}
@@ -95,7 +105,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		GroupID:        uint64(partition.ID) + 1,
 		ReplicaID:      uint64(registration.Epoch),
 		Directory:      fs.PathJoin(directory, LogDirectoryName),
-		InitialVoters:  convertIDs[uint64](partition.InitialVoters),
+		InitialVoters:  initialVoters,
 		InitialData:    initial.encode(),
 		ResolveNode:    r.resolveNode,
 		IsBoundary:     isBoundary,
@@ -107,6 +117,12 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	if err != nil {
 		r.cancel()
 		return nil, errors.Join(err, spill.Close())
+	}
+	if err = r.checkSpill(); err == nil && initialVoters != nil {
+		err = table.MarkBootstrapped()
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.Close())
 	}
 	if partition.PreferredLeader == r.epoch && r.group.Status().LastIndex == multiraft.BootstrapIndex {
 		r.group.Campaign()
@@ -120,6 +136,16 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		})
 	})
 	return r, nil
+}
+
+// checkSpill fails if the spill lacks records that the log has dropped for its sake (I4).
+func (r *replica) checkSpill() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if through := r.spill.Status().Through; r.checkpoint.CutOffset > max(through, r.checkpoint.Durable) {
+		return fmt.Errorf("the spill ends at offset %d, expected at least %d: its files are lost", through, r.checkpoint.CutOffset)
+	}
+	return nil
 }
 
 func convertIDs[To, From ~uint64](ids []From) []To {

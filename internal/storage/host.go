@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/clusterclock"
 	"github.com/torvik/tombline/internal/diskspace"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/replicaset"
@@ -38,6 +39,7 @@ type Config struct {
 	Router    *routing.Router
 	Stores    *store.Manager
 	Disk      *diskspace.Monitor
+	Clock     *clusterclock.Clock
 	// ReportSoon asks for an early heartbeat.
 	ReportSoon func()
 }

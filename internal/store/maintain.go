@@ -12,6 +12,8 @@ import (
 const (
 	// maxRetentionCheckDelay bounds the effect of a jump of the wall clock.
 	maxRetentionCheckDelay = time.Minute
+	// maxArrivalLead is how far in the future an arrival may be before it counts as unknown.
+	maxArrivalLead = 24 * time.Hour
 	// The stamp in the state file only spares a restart a longer sweep, so it may
 	// lag by this many tombstones.
 	maxUnrecordedTombstoneCount = 64
@@ -72,17 +74,26 @@ func (s *Store) findExpiredLocked() (through uint64, delay time.Duration) {
 	if s.options.Retention <= 0 {
 		return 0, never
 	}
-	now := s.env.Now()
+	now := s.options.GetExpiryTime()
+	if now.IsZero() {
+		return 0, retryDelay
+	}
+	delay = never
 	for _, e := range s.chain {
 		if e.file == nil {
 			continue // It expires with the next segment whose arrival is known.
 		}
-		if remaining := time.Unix(0, e.file.Header().Arrival).Add(s.options.Retention).Sub(now); remaining > 0 {
+		age := now.Sub(time.Unix(0, e.file.Header().Arrival))
+		if age < -maxArrivalLead {
+			delay = maxRetentionCheckDelay
+			continue // Likewise: its arrival comes from a wrong clock.
+		}
+		if remaining := s.options.Retention - age; remaining > 0 {
 			return through, min(remaining, maxRetentionCheckDelay)
 		}
 		through = e.offsets.Through
 	}
-	return through, never
+	return through, delay
 }
 
 func (s *Store) isStateStale(ctx context.Context) bool {

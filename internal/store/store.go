@@ -25,6 +25,8 @@ type Options struct {
 	Floor watermark.Stamp
 	// Retention is the time after its arrival at which a row is dropped; 0 is never.
 	Retention time.Duration
+	// GetExpiryTime is the clock of Retention. It returns the zero time while it is unknown.
+	GetExpiryTime func() time.Time
 	// Spill disables the merges of fewer than Config.FanIn segments on an idle
 	// store, because its segments are about to be dropped.
 	Spill bool

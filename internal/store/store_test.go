@@ -402,7 +402,7 @@ func TestChooseChainResolvesInterruptedReplacements(t *testing.T) {
 }
 
 func TestRetentionDropsSegmentsByArrival(t *testing.T) {
-	runWithStore(t, Config{}, Options{Retention: time.Hour}, func(t *testing.T, f *fixture) {
+	runWithStore(t, Config{}, Options{Retention: time.Hour, GetExpiryTime: time.Now}, func(t *testing.T, f *fixture) {
 		f.append(2, 2)
 		time.Sleep(30 * time.Minute)
 		recent := appendSegments(t, f.Store, f.source, 2, 2)
@@ -413,6 +413,32 @@ func TestRetentionDropsSegmentsByArrival(t *testing.T) {
 		time.Sleep(30 * time.Minute)
 		if current := f.Status(); current.Start != 8 || current.StoredBytes != 0 {
 			t.Fatalf("Status() = %+v, expected an empty store at offset 8", current)
+		}
+	})
+}
+
+func TestRetentionIgnoresUnknownTimes(t *testing.T) {
+	var isTimeKnown atomic.Bool
+	getExpiryTime := func() time.Time {
+		if isTimeKnown.Load() {
+			return time.Now()
+		}
+		return time.Time{}
+	}
+	runWithStore(t, Config{}, Options{Retention: time.Hour, GetExpiryTime: getExpiryTime}, func(t *testing.T, f *fixture) {
+		for index, arrival := range []time.Time{time.Now().AddDate(1, 0, 0), time.Now()} {
+			if err := f.Build(t.Context(), nil, Range{After: uint64(index), Through: uint64(index + 1)}, f.Floor(), arrival); err != nil {
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(2 * time.Hour)
+		if start := f.Status().Start; start != 0 {
+			t.Fatalf("Start = %d without an expiry time, expected 0", start)
+		}
+		isTimeKnown.Store(true)
+		time.Sleep(time.Minute)
+		if start := f.Status().Start; start != 2 {
+			t.Fatalf("Start = %d, expected 2: an arrival in the future must not stop retention", start)
 		}
 	})
 }

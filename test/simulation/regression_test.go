@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/config"
 	"github.com/torvik/tombline/internal/datadir"
+	"github.com/torvik/tombline/internal/platform"
 )
 
 // scenario replaces the random cluster and faults of a seed with those that once
@@ -34,6 +37,50 @@ var scenarios = map[string]scenario{
 	},
 	// With this seed, the recovered log lacked the entry that opened its slots, and refused them for ever.
 	"lost-log-quorum": {seed: 16, run: injector.loseLogQuorum},
+	// A storage replica dropped every record when its clock was ahead, and both dropped those that a late clock had stamped.
+	"wrong-clock": {
+		run: func(i injector) {
+			const year = 365 * 24 * time.Hour
+			setClocks := func(skew time.Duration, machines ...*machine) {
+				for _, m := range machines {
+					m.update(func() { m.faults.clockSkew = skew })
+				}
+			}
+			partition := i.waitUntilRepaired().Partitions[0]
+			leader, storage := i.findMachine(partition.Leader), i.findMachine(partition.Storage[0].Node)
+			setClocks(-year, leader)
+			i.sleep(10 * time.Second)
+			setClocks(0, leader)
+			setClocks(year, storage)
+			storage.holdDown(stopKill)()
+			i.sleep(15 * time.Second)
+			setClocks(year, i.listMachines()...)
+			i.sleep(10 * time.Second)
+		},
+	},
+	// A first member of a log that had lost its directory started the log anew and voted for a replica that lagged.
+	"missing-log-directory": {
+		configure: func(c *config.Config) { c.Partitions, c.RepairDelay = 1, config.Default().RepairDelay },
+		run: func(i injector) {
+			i.sleep(5 * time.Second)
+			partition := i.waitUntilRepaired().Partitions[0]
+			followers := slices.DeleteFunc(partition.Log, func(replica client.Replica) bool { return replica.Node == partition.Leader })
+			lagging, damaged := i.findMachine(followers[0].Node), i.findMachine(followers[1].Node)
+			startLagging := lagging.holdDown(stopKill)
+			i.sleep(8 * time.Second)
+			startLeader, startDamaged := i.findMachine(partition.Leader).holdDown(stopKill), damaged.holdDown(stopKill)
+			i.noteCorruption(damaged)
+			damaged.update(func() {
+				if err := platform.RemoveDirectory(damaged.disk, dataDirectory+"/"+datadir.Log); err != nil {
+					i.failf("remove the logs of %s: %v", damaged.name, err)
+				}
+			})
+			startLagging()
+			startDamaged()
+			i.sleep(15 * time.Second)
+			startLeader()
+		},
+	},
 	// Few random faults last longer than the 30 seconds after which a record must be queryable.
 	"long-storage-stall": {
 		configure: func(c *config.Config) { c.SpillQuota = config.Default().SpillQuota },
@@ -55,15 +102,15 @@ var scenarios = map[string]scenario{
 	"corrupt-storage-replica": {
 		run: func(i injector) {
 			i.sleep(20 * time.Second)
-			name := i.waitUntilRepaired().Partitions[0].Storage[0].Node
-			for _, m := range i.listMachines() {
-				if m.name == name {
-					i.corruptFiles(m, ".seg", 50)
-				}
-			}
+			i.corruptFiles(i.findMachine(i.waitUntilRepaired().Partitions[0].Storage[0].Node), ".seg", 50)
 			i.sleep(20 * time.Second)
 		},
 	},
+}
+
+func (s *simulation) findMachine(name string) *machine {
+	machines := s.listMachines()
+	return machines[slices.IndexFunc(machines, func(m *machine) bool { return m.name == name })]
 }
 
 func TestRegressions(t *testing.T) {
