@@ -155,7 +155,7 @@ func listUnknownKeys(matcher *subject.Matcher, request *client.ErasureRequest) (
 }
 
 func digestRequest(matcher *subject.Matcher, request *client.ErasureRequest) (filing, error) {
-	result := filing{Reference: request.Reference}
+	result := filing{Reference: redactReference(request)}
 	digests := make([]record.SubjectDigest, 0, 4)
 	for index, item := range request.Subjects {
 		key, isKnown := matcher.ResolveKey(item.Key)

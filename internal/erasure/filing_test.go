@@ -39,6 +39,7 @@ func TestRequestsAreValidatedAndNeverEchoed(t *testing.T) {
 			`{"subjects": [{"key": "service.name", "value": "secret-3"}]}`:                                        400,
 			`{"subjects": [{"key": "secret-3", "value": "user.id"}]}`:                                             400,
 			`{"subjects": []}`: 400,
+			`{"reference": "CASE-1 secret-4", "subjects": [{"key": "user.id", "value": "secret-4"}]}`:                  202,
 			`{"subjects": [{"key": "user.id", "value": "secret-3"}], "reference": "` + strings.Repeat("x", 257) + `"}`: 400,
 		} {
 			response := node.send("POST", erasuresPath, body, "Idempotency-Key", "secret-key-"+body[len(body)/3:])
@@ -51,8 +52,8 @@ func TestRequestsAreValidatedAndNeverEchoed(t *testing.T) {
 				t.Errorf("user.id=%s has sequence %d, expected erased = %t", value, sequence, isErased)
 			}
 		}
-		if head := must(node.ledger.ReadHead(t.Context())); head != 3 {
-			t.Errorf("head = %d, expected 3", head)
+		if head := must(node.ledger.ReadHead(t.Context())); head != 4 {
+			t.Errorf("head = %d, expected 4", head)
 		}
 		check(t, node.group.Scan(nil, nil, false, func(key, value []byte) bool {
 			if bytes.Contains(slices.Concat(key, value), []byte("secret")) {
@@ -61,7 +62,7 @@ func TestRequestsAreValidatedAndNeverEchoed(t *testing.T) {
 			return true
 		}))
 		id := node.erase("user.id", "r-1").ID
-		for _, path := range []string{"/x", "/" + strings.Replace(id, "-4-", "-3-", 1), "/" + id + "0/drops", "/er-0-00000000/receipt"} {
+		for _, path := range []string{"/x", "/" + strings.Replace(id, "-5-", "-3-", 1), "/" + id + "0/drops", "/er-0-00000000/receipt"} {
 			if code := node.send("GET", erasuresPath+path, "").Code; code != http.StatusNotFound {
 				t.Errorf("GET %s: status %d, expected 404", path, code)
 			}
