@@ -46,7 +46,7 @@ type ExportRequest struct {
 type Export struct {
 	ID    string `json:"id"`
 	State string `json:"state"`
-	// Reason says why the export is failed or expired.
+	// Reason says why the export is failed or expired, or what a running one waits for.
 	Reason string `json:"reason,omitempty"`
 	Signal string `json:"signal"`
 	Format string `json:"format"`

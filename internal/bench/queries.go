@@ -105,10 +105,17 @@ func (r *runner) measureIdleQueries(ctx context.Context, c *cluster, peers []*pe
 	if err := waitUntilIdle(ctx, pids); err != nil {
 		return err
 	}
+	var slowestWarmUp time.Duration
 	for _, kind := range kinds {
 		m := metric{name: kind.name, unit: "ms", reference: getPeerName(kind.signal), minAdvantage: kind.minAdvantage}
 		// Round 0 is a warm-up, in which the fastest way to ask the peers is chosen.
-		if _, err := kind.measureRound(ctx, 0, kind.newTomblineQuery(c)); err != nil {
+		if _, err := kind.measureRound(ctx, 0, func(ctx context.Context, operand string) (time.Duration, error) {
+			duration, err := kind.newTomblineQuery(c)(ctx, operand)
+			if kind.key == serviceKey {
+				slowestWarmUp = max(slowestWarmUp, duration)
+			}
+			return duration, err
+		}); err != nil {
 			return err
 		}
 		peerQuery, err := kind.findFastestPeerQuery(ctx, peers)
@@ -129,6 +136,7 @@ func (r *runner) measureIdleQueries(ctx context.Context, c *cluster, peers []*pe
 			r.addReference(m, milliseconds)
 		}
 	}
+	r.addValue(metric{name: "Slowest service search of the warm-up, before postings are cached", unit: "ms"}, slowestWarmUp.Seconds()*1000)
 	return nil
 }
 

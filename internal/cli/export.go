@@ -117,8 +117,13 @@ func newExportSubcommand(options *clientOptions, use, short, example string, run
 func downloadExport(command *cobra.Command, options *clientOptions, apiClient *client.Client, id, directory string) error {
 	directory = cmp.Or(directory, "export-"+filepath.Base(id))
 	writing, downloading := newProgressBar(command.ErrOrStderr(), "Writing rows"), newProgressBar(command.ErrOrStderr(), "Downloading bytes")
+	isWaiting := false
 	export, err := apiClient.DownloadExport(command.Context(), id, directory, client.DownloadOptions{
 		OnStatus: func(export *client.Export) {
+			if export.State == client.ExportRunning && export.Reason != "" && !isWaiting {
+				fmt.Fprintf(command.ErrOrStderr(), "\nThe export is delayed: %s\n", export.Reason)
+			}
+			isWaiting = export.Reason != ""
 			if export.State == client.ExportRunning && export.WithdrawnRevisionCount == 0 {
 				writing.update(export.RowCount, export.EstimatedRowCount)
 			}

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -132,7 +133,7 @@ func (c *Client) describe(ctx context.Context, stored *entry, sequence uint64) (
 
 func (c *Client) buildStatus(stored *entry, held *progress) *client.Export {
 	result := &client.Export{
-		ID: stored.ID, State: stored.State, Reason: stored.Reason, Signal: stored.Signal, Format: stored.Format,
+		ID: stored.ID, State: stored.State, Reason: cmp.Or(stored.Reason, held.Outage), Signal: stored.Signal, Format: stored.Format,
 		Node: c.getNodeName(stored.Holder), CreatedAt: stored.CreatedAt, ExpiresAt: stored.ExpiresAt,
 		Revision: held.WithdrawnRevisionCount + 1, WithdrawnRevisionCount: held.WithdrawnRevisionCount,
 		RowCount: held.RowCount, EstimatedRowCount: held.EstimatedRowCount, Parts: []client.ExportPart{},

@@ -2,6 +2,7 @@ package export_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -98,7 +99,9 @@ func (c *testCluster) Map() *cluster.Map {
 	return &cluster.Map{Nodes: []cluster.Node{{ID: proxyID, Name: "proxy"}, {ID: holderID, Name: "holder", Roles: []cluster.Role{cluster.RoleQuery}}}}
 }
 
-func (c *testCluster) FlushPartitions(context.Context) ([]uint64, error) { return []uint64{1}, nil }
+func (c *testCluster) FlushPartitions(context.Context, query.OutageFunc) ([]uint64, error) {
+	return []uint64{1}, nil
+}
 
 func (c *testCluster) selectRows(signal record.Signal) []record.Row {
 	return slices.DeleteFunc(slices.Clone(c.rows), func(row record.Row) bool { return row.Signal != signal })
@@ -108,12 +111,14 @@ func (c *testCluster) Count(_ context.Context, _ *tombstone.View, request query.
 	return &query.CountResult{Count: uint64(len(c.selectRows(request.Signal)))}, nil
 }
 
-func (c *testCluster) ScanOffsets(ctx context.Context, _ *tombstone.View, selected query.Query, _ []uint64, visit func([]record.Row) error) error {
+func (c *testCluster) ScanOffsets(ctx context.Context, _ *tombstone.View, selected query.Query, _ []uint64, reportOutage query.OutageFunc, visit func([]record.Row) error) error {
 	rows, sentCount := c.selectRows(selected.Signal), 0
 	for chunk := range slices.Chunk(rows, 300) {
 		if sentCount += len(chunk); c.pauseScan != nil && sentCount > len(rows)/2 {
+			reportOutage(7, errors.New("the scan is paused"))
 			select {
 			case <-c.pauseScan:
+				reportOutage(7, nil)
 			case <-ctx.Done():
 				return ctx.Err()
 			}

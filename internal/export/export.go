@@ -91,11 +91,13 @@ type PartInfo struct {
 type progress struct {
 	// IsReady is set if Parts is a whole revision that is checked to the
 	// sequence of the request.
-	IsReady                bool       `json:"is_ready"`
-	WithdrawnRevisionCount int        `json:"withdrawn_revision_count"`
-	RowCount               int64      `json:"row_count"`
-	EstimatedRowCount      int64      `json:"estimated_row_count"`
-	Parts                  []PartInfo `json:"parts"`
+	IsReady                bool  `json:"is_ready"`
+	WithdrawnRevisionCount int   `json:"withdrawn_revision_count"`
+	RowCount               int64 `json:"row_count"`
+	EstimatedRowCount      int64 `json:"estimated_row_count"`
+	// Outage names a partition that the export waits for, and the cause.
+	Outage string     `json:"outage,omitempty"`
+	Parts  []PartInfo `json:"parts"`
 	// Failure is set if the export has failed.
 	Failure string `json:"failure"`
 }

@@ -80,6 +80,21 @@ func TestRunningExportHoldsNoErasureBack(t *testing.T) {
 	c.waitForCompletion()
 }
 
+func TestWaitingExportNamesThePartition(t *testing.T) {
+	c := newSmallCluster(t)
+	c.pauseScan = make(chan struct{})
+	id := c.createExport("traces", client.FormatOTLPJSON, 100)
+	waitUntil(t, "the status has the reason", func() bool {
+		described, err := c.client.GetExport(context.Background(), id)
+		requireNoError(t, err)
+		return described.State == client.ExportRunning && described.Reason == "it waits for partition 7, which cannot be read: the scan is paused"
+	})
+	close(c.pauseScan)
+	if ready := c.checkDownload(id, t.TempDir()); ready.Reason != "" {
+		t.Fatalf("reason = %q, expected none", ready.Reason)
+	}
+}
+
 func TestErasuresDuringRateLimitedExport(t *testing.T) {
 	c := newSmallCluster(t)
 	created, err := c.client.CreateExport(context.Background(), client.ExportRequest{

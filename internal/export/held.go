@@ -7,11 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/tombstone"
@@ -51,6 +53,8 @@ type heldExport struct {
 	replacingCount         int
 	withdrawnRevisionCount int
 	estimatedRowCount      int64
+	// outages holds the cause for each partition that the export waits for.
+	outages map[cluster.PartitionID]error
 }
 
 // manifest lists the parts of a published export.
@@ -165,6 +169,20 @@ func (e *heldExport) countRows() (rowCount int64) {
 	return rowCount
 }
 
+// noteOutage is a query.OutageFunc.
+func (e *heldExport) noteOutage(partition cluster.PartitionID, cause error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if cause == nil {
+		delete(e.outages, partition)
+		return
+	}
+	if e.outages == nil {
+		e.outages = map[cluster.PartitionID]error{}
+	}
+	e.outages[partition] = cause
+}
+
 // fail stops e with cause as its reason, unless it is stopped already.
 func (e *heldExport) fail(cause error) {
 	if e.ctx.Err() == nil {
@@ -218,6 +236,9 @@ func (e *heldExport) describe(ctx context.Context, view *tombstone.View) *progre
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	result.WithdrawnRevisionCount, result.EstimatedRowCount = e.withdrawnRevisionCount, e.estimatedRowCount
+	if partitions := slices.Sorted(maps.Keys(e.outages)); len(partitions) > 0 {
+		result.Outage = fmt.Sprintf("it waits for partition %d, which cannot be read: %v", partitions[0], e.outages[partitions[0]])
+	}
 	if result.IsReady = isChecked && e.replacingCount == 0; result.IsReady {
 		result.RowCount = 0
 		for _, p := range e.parts {

@@ -59,7 +59,7 @@ type bucket struct {
 // later records are certain to be left out.
 func (e *heldExport) write(request *Request, view *tombstone.View, offsetsFixed chan<- struct{}) error {
 	engine := e.manager.config.Engine
-	offsets, err := engine.FlushPartitions(e.ctx)
+	offsets, err := engine.FlushPartitions(e.ctx, e.noteOutage)
 	close(offsetsFixed)
 	if err == nil {
 		err = platform.CreateDirectory(e.manager.env.FS, e.directory)
@@ -127,7 +127,7 @@ func (w *writer) copyRows(view *tombstone.View, offsets []uint64) error {
 	}
 	group.Go(func() error {
 		defer close(batches)
-		return manager.config.Engine.ScanOffsets(ctx, view, w.request.Query, offsets, func(rows []record.Row) error {
+		return manager.config.Engine.ScanOffsets(ctx, view, w.request.Query, offsets, w.export.noteOutage, func(rows []record.Row) error {
 			for chunk := range slices.Chunk(rows, chunkRowCount) {
 				if err := limiter.WaitN(ctx, len(chunk)); err != nil {
 					return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -293,7 +294,9 @@ func TestScanOffsetsSurvivesFailures(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.addSegments(40, 2)
 		c.addSegments(3, 0)
-		offsets, err := c.engine.FlushPartitions(context.Background())
+		var causes []error
+		reportOutage := func(_ cluster.PartitionID, cause error) { causes = append(causes, cause) }
+		offsets, err := c.engine.FlushPartitions(context.Background(), reportOutage)
 		requireNoError(t, err)
 		expected := formatModel(c.selectRows(record.Traces, nil))
 		c.addSegments(1, 0)
@@ -301,7 +304,7 @@ func TestScanOffsetsSurvivesFailures(t *testing.T) {
 			scanned []string
 			outage  sync.Once
 		)
-		requireNoError(t, c.engine.ScanOffsets(context.Background(), c.getView(), Query{Signal: record.Traces}, offsets, func(rows []record.Row) error {
+		requireNoError(t, c.engine.ScanOffsets(context.Background(), c.getView(), Query{Signal: record.Traces}, offsets, reportOutage, func(rows []record.Row) error {
 			if scanned = append(scanned, formatRows(rows)...); len(scanned) > 200 {
 				outage.Do(func() {
 					c.nodes[firstStorageID].host.Kill()
@@ -313,6 +316,9 @@ func TestScanOffsetsSurvivesFailures(t *testing.T) {
 		}))
 		if c.nodes[firstStorageID+1].openCount.Load() < 2 {
 			t.Fatal("the scan did not move to the second replica")
+		}
+		if errors.Join(causes...) == nil || causes[len(causes)-1] != nil {
+			t.Fatalf("reported causes = %v, expected an outage and its end", causes)
 		}
 		c.requireLines("ScanOffsets", slices.Sorted(slices.Values(scanned)), slices.Sorted(slices.Values(expected)))
 	})

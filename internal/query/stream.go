@@ -75,7 +75,7 @@ func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request ScanReq
 		group.SetLimit(scanConcurrency)
 		for index, target := range targets {
 			group.Go(func() (err error) {
-				outcomes[index], err = e.streamPartition(ctx, task, target, sourceTimeout, visitSerially)
+				outcomes[index], err = e.streamPartition(ctx, task, target, sourceTimeout, func(cluster.PartitionID, error) {}, visitSerially)
 				return err
 			})
 		}
@@ -83,10 +83,14 @@ func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request ScanReq
 	})
 }
 
+// OutageFunc receives the cause of each failed attempt to read a partition, and nil
+// once the partition answers again. It is called concurrently.
+type OutageFunc func(partition cluster.PartitionID, cause error)
+
 // FlushPartitions returns, for each partition in the order of IDs, a readable
 // offset that no record acknowledged before the call exceeds. It retries for up
 // to outageTimeout.
-func (e *Engine) FlushPartitions(ctx context.Context) ([]uint64, error) {
+func (e *Engine) FlushPartitions(ctx context.Context, reportOutage OutageFunc) ([]uint64, error) {
 	offsets := make([]uint64, len(e.cluster.Map().Partitions))
 	if len(offsets) == 0 {
 		return nil, errNoPartitions
@@ -105,9 +109,14 @@ func (e *Engine) FlushPartitions(ctx context.Context) ([]uint64, error) {
 			return err
 		}
 		group.Go(func() error {
+			attemptTimeout := sourceTimeout
 			for delay := retryDelay; ; delay = min(2*delay, maxRetryDelay) {
-				err := e.router.CallLeader(ctx, id, flush)
-				if err == nil {
+				// CallLeader retries until its context ends, and would report nothing meanwhile.
+				attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+				err := e.router.CallLeader(attemptContext, id, flush)
+				cancel()
+				attemptTimeout = min(2*attemptTimeout, Timeout)
+				if reportOutage(id, err); err == nil {
 					return nil
 				}
 				if platform.Sleep(ctx, platform.AddJitter(delay)) != nil {
@@ -123,7 +132,7 @@ func (e *Engine) FlushPartitions(ctx context.Context) ([]uint64, error) {
 // offsets, which FlushPartitions returned. It has no timeout and continues on
 // another copy when one fails. visit owns the rows and is called concurrently.
 // The rows are masked by view, and not necessarily by later erasures.
-func (e *Engine) ScanOffsets(ctx context.Context, view *tombstone.View, query Query, offsets []uint64, visit func([]record.Row) error) error {
+func (e *Engine) ScanOffsets(ctx context.Context, view *tombstone.View, query Query, offsets []uint64, reportOutage OutageFunc, visit func([]record.Row) error) error {
 	task, err := newTask(operationStream, view, query)
 	if err != nil {
 		return err
@@ -136,7 +145,7 @@ func (e *Engine) ScanOffsets(ctx context.Context, view *tombstone.View, query Qu
 		}
 		group.Go(func() error {
 			fixed := target{Partition: cluster.PartitionID(index), MinThrough: offset, Through: offset}
-			result, err := e.streamPartition(ctx, task, fixed, outageTimeout, visit)
+			result, err := e.streamPartition(ctx, task, fixed, outageTimeout, reportOutage, visit)
 			if err == nil {
 				_, err = checkCoverage([]outcome{result}, false)
 			}
@@ -164,6 +173,8 @@ type partitionStream struct {
 	task   *task
 	visit  func([]record.Row) error
 	seen   positionSet
+	// endOutage, unless nil, is called before the next new row is delivered.
+	endOutage func()
 	// lastDelivery is when visit last returned, or when the stream began.
 	lastDelivery      time.Time
 	firstFrameTimeout time.Duration
@@ -171,7 +182,9 @@ type partitionStream struct {
 
 // streamPartition gives up with a failed outcome when no copy has delivered a
 // new row for timeout. It returns an error only if that is fatal or ctx has ended.
-func (e *Engine) streamPartition(ctx context.Context, task *task, target target, timeout time.Duration, visit func([]record.Row) error) (outcome, error) {
+func (e *Engine) streamPartition(ctx context.Context, task *task, target target, timeout time.Duration,
+	reportOutage OutageFunc, visit func([]record.Row) error,
+) (outcome, error) {
 	stream := &partitionStream{engine: e, task: task, visit: visit, seen: positionSet{}, lastDelivery: time.Now(), firstFrameTimeout: 2 * hedgeDelay}
 	for delay := retryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		result, err := stream.readStorage(ctx, target)
@@ -183,9 +196,10 @@ func (e *Engine) streamPartition(ctx context.Context, task *task, target target,
 				err = fmt.Errorf("%w; %w", err, spillErr)
 			}
 		}
-		if err == nil || isFatal(err) {
+		if reportOutage(target.Partition, err); err == nil || isFatal(err) {
 			return result, err
 		}
+		stream.endOutage = func() { reportOutage(target.Partition, nil) }
 		if sleepErr := platform.Sleep(ctx, platform.AddJitter(delay)); sleepErr != nil {
 			return outcome{}, sleepErr
 		}
@@ -207,6 +221,10 @@ func (s *partitionStream) deliver(rows []record.Row) error {
 	rows = slices.DeleteFunc(rows, func(row record.Row) bool { return !s.seen.add(row.Position) })
 	if len(rows) == 0 {
 		return nil
+	}
+	if s.endOutage != nil {
+		s.endOutage()
+		s.endOutage = nil
 	}
 	err := s.visit(rows)
 	s.lastDelivery = time.Now()
