@@ -20,7 +20,7 @@ const (
 	keyByID         = 'i' // ID: log offset
 	keyByOffset     = 'o' // log offset, ID: Record
 	keyDropTotal    = 'd' // erasure sequence: log offset, count
-	keyBootstrapped = 'b' // nothing: empty
+	keyBootstrapped = 'b' // nothing: the byte 1
 
 	// expiryBatchRecordCount bounds the memory of one deletion.
 	expiryBatchRecordCount = 50_000
@@ -61,13 +61,13 @@ func (t *Table) get(key []byte) ([]byte, error) {
 
 // IsBootstrapped reports whether MarkBootstrapped has been called.
 func (t *Table) IsBootstrapped() (bool, error) {
-	_, found, err := keystore.Get(t.database, t.appendKey(nil, keyBootstrapped))
-	return found, err
+	value, err := t.get(t.appendKey(nil, keyBootstrapped))
+	return value != nil, err
 }
 
 // MarkBootstrapped durably records that the replica has created its log.
 func (t *Table) MarkBootstrapped() error {
-	return t.database.Set(t.appendKey(nil, keyBootstrapped), nil, pebble.Sync)
+	return t.database.Set(t.appendKey(nil, keyBootstrapped), []byte{1}, pebble.Sync)
 }
 
 // Find returns the record of id.
