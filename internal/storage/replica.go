@@ -200,7 +200,8 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 			return replicaset.CauseDiskFull, errDiskLow
 		}
 		// A peer holds what the spill has dropped, and may hold what a log recovery has lost.
-		if spill.Start > through || partition.GetRecoveryCount(through) < placement.LogRecoveryCount {
+		// The offsets show a recovery even while the map of this node does not.
+		if spill.Start > through || partition.GetRecoveryCount(through) < partition.GetRecoveryCount(spill.Through) {
 			err = r.copyFromPeer(ctx, spill.Start > through)
 		}
 		if err == nil && r.store.Status().Through == through {
