@@ -22,7 +22,7 @@ const (
 	maxAdmissionLag = 7 * time.Second
 	// These bound the memory of the ranges that wait for the builder and of the uncommitted log.
 	maxUnbuiltRangeCount = 3
-	maxProposedBytes     = 64 << 20
+	maxProposedBytes     = 32 << 20
 	// maxPooledRowCount keeps the buffers of unusually large batches out of the pool.
 	maxPooledRowCount = 20_000
 	// A batch above largeBatchBytes exists in several copies on its way into a segment.

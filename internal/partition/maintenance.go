@@ -21,7 +21,7 @@ const (
 	checkpointInterval = 10 * time.Second
 	checkpointLogBytes = 32 << 20
 	// maxRetainedLogBytes is how much log the leader keeps for a follower that lags.
-	maxRetainedLogBytes = 128 << 20
+	maxRetainedLogBytes = 64 << 20
 
 	maintenancePollInterval = 250 * time.Millisecond
 	maintenanceRetryDelay   = time.Second

@@ -34,6 +34,8 @@ const (
 	// maxForwardedBytes bounds the decompressed bodies from other nodes that are in
 	// flight, with their rows. It is the size of the largest body that ingest accepts.
 	maxForwardedBytes = 64 << 20
+	// forwardedCopyCount covers a body, its canonical form, and its log entry before and after cloning.
+	forwardedCopyCount = 4
 	// forwardedWaitTimeout is how long a request waits for room in that budget.
 	forwardedWaitTimeout = 500 * time.Millisecond
 )
@@ -79,7 +81,7 @@ func (r *AppendRequest) Release() { r.bodyBuffer.Release() }
 
 // computeCharge returns the share of the budget of forwarded requests that r takes with a body of bodyBytes.
 func (r *AppendRequest) computeCharge(bodyBytes int) int64 {
-	return min(int64(bodyBytes)+int64(r.RecordCount)*int64(record.RowBytes), maxForwardedBytes)
+	return min(forwardedCopyCount*int64(bodyBytes)+int64(r.RecordCount)*int64(record.RowBytes), maxForwardedBytes)
 }
 
 // decompressBody sets the Body of a request from another node, if budget has
