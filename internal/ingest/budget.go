@@ -15,8 +15,8 @@ const (
 	// jsonExpansionFactor covers the protobuf form of a JSON body while it grows.
 	jsonExpansionFactor = 2
 	// parseExpansionFactor covers the canonical copy of a protobuf body and its
-	// compressed form, in a log entry or on the way to the leader.
-	parseExpansionFactor = 2
+	// compressed form: in the encoder, in the proposal and in Raft's clone of that.
+	parseExpansionFactor = 4
 )
 
 // budget counts the memory of the requests in flight.
