@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/keystore"
+	"github.com/torvik/tombline/internal/platform"
 )
 
 // A key is the format version, the epoch of the log replica, one of these
@@ -25,6 +27,26 @@ const (
 	// expiryBatchRecordCount bounds the memory of one deletion.
 	expiryBatchRecordCount = 50_000
 )
+
+// OpenDatabase opens the database of the tables of a node. It refuses one with a
+// key of a newer format version, whose records a table would not find.
+func OpenDatabase(env platform.Env, directory string) (*pebble.DB, error) {
+	database, err := keystore.Open(env, directory)
+	if err != nil {
+		return nil, err
+	}
+	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{formatVersion + 1}})
+	if err == nil {
+		if iterator.First() {
+			err = fmt.Errorf("the idempotency records in %s have version %d, expected %d", directory, iterator.Key()[0], formatVersion)
+		}
+		err = errors.Join(err, iterator.Close())
+	}
+	if err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return database, nil
+}
 
 // Table is the part of a database that belongs to one log replica.
 type Table struct {

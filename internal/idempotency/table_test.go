@@ -6,23 +6,35 @@ import (
 	"encoding/binary"
 	"flag"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/keystore"
 	"github.com/torvik/tombline/internal/platform"
 )
 
 func openDatabase(t testing.TB, fs vfs.FS, directory string) *pebble.DB {
 	env := platform.NewSystemEnv()
 	env.FS = fs
-	database, err := keystore.Open(env, directory)
+	database, err := OpenDatabase(env, directory)
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, database.Close()) })
 	return database
+}
+
+func TestNewerFormatVersionIsRefused(t *testing.T) {
+	env := platform.NewSystemEnv()
+	env.FS = vfs.NewMem()
+	database, err := OpenDatabase(env, "tables")
+	requireNoError(t, err)
+	requireNoError(t, database.Set([]byte{formatVersion + 1, 0}, nil, pebble.Sync))
+	requireNoError(t, database.Close())
+	if _, err := OpenDatabase(env, "tables"); err == nil || !strings.Contains(err.Error(), "version 2") {
+		t.Fatalf("error = %v, expected one that names version 2", err)
+	}
 }
 
 func requireNoError(t testing.TB, err error) {

@@ -26,7 +26,6 @@ import (
 	"github.com/torvik/tombline/internal/clusterclock"
 	"github.com/torvik/tombline/internal/diskspace"
 	"github.com/torvik/tombline/internal/idempotency"
-	"github.com/torvik/tombline/internal/keystore"
 	"github.com/torvik/tombline/internal/multiraft"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/replicaset"
@@ -83,7 +82,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	if err := checkDatabaseExists(env, config); err != nil {
 		return nil, err
 	}
-	database, err := keystore.Open(env, config.IdempotencyDirectory)
+	database, err := idempotency.OpenDatabase(env, config.IdempotencyDirectory)
 	if err != nil {
 		return nil, err
 	}
