@@ -267,7 +267,7 @@ func (s *Service) applyComplete(tx *control.Tx, request *completeRequest) (*bool
 	added := completion{Stamp: request.Stamp, CompletedAt: tx.Time().UnixNano(), Consumers: request.Consumers}
 	return new(true), errors.Join(
 		writeValue(tx, makeKey(completionPrefix, request.Stamp.Sequence, request.Stamp.Rules), added),
-		citeAttestations(tx, request.Stamp),
+		recordAttestations(tx, request.Stamp),
 		s.commit(writer),
 	)
 }
@@ -278,8 +278,8 @@ func isAdvance(completed, candidate watermark.Stamp) bool {
 	return candidate != completed && candidate.Covers(completed)
 }
 
-// citeAttestations marks the attestations that no earlier completion relied on with stamp.
-func citeAttestations(tx *control.Tx, stamp watermark.Stamp) error {
+// recordAttestations marks the attestations that no earlier completion relied on with stamp.
+func recordAttestations(tx *control.Tx, stamp watermark.Stamp) error {
 	attestations, err := controller.ListAttestations(tx)
 	if err != nil {
 		return err

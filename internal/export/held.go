@@ -14,6 +14,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/tombstone"
@@ -67,11 +68,11 @@ type manifest struct {
 
 func encodeManifest(content *manifest) ([]byte, error) {
 	payload, err := json.Marshal(content)
-	return append(binary.LittleEndian.AppendUint32([]byte(manifestMagic), computeChecksum(payload)), payload...), err
+	return append(binary.LittleEndian.AppendUint32([]byte(manifestMagic), codec.ComputeChecksum(payload)), payload...), err
 }
 
 func decodeManifest(data []byte) (*manifest, error) {
-	if len(data) < 8 || string(data[:4]) != manifestMagic || binary.LittleEndian.Uint32(data[4:]) != computeChecksum(data[8:]) {
+	if len(data) < 8 || string(data[:4]) != manifestMagic || binary.LittleEndian.Uint32(data[4:]) != codec.ComputeChecksum(data[8:]) {
 		return nil, errors.New("the manifest has an unknown version or a wrong checksum")
 	}
 	content := new(manifest)

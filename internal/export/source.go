@@ -6,12 +6,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/record"
 )
 
@@ -27,15 +27,11 @@ const (
 
 var errCorruptBlock = errors.New("corrupt block")
 
-func computeChecksum(data []byte) uint32 {
-	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
-}
-
 // encodeBlock replaces the content of buffer with the block of rows.
 func encodeBlock(buffer []byte, rows []record.Row) []byte {
 	block := record.AppendBatch(append(append(buffer[:0], blockMagic...), make([]byte, 8)...), rows)
 	binary.LittleEndian.PutUint32(block[4:], uint32(len(block)-blockHeaderBytes))
-	binary.LittleEndian.PutUint32(block[8:], computeChecksum(block[blockHeaderBytes:]))
+	binary.LittleEndian.PutUint32(block[8:], codec.ComputeChecksum(block[blockHeaderBytes:]))
 	return block
 }
 
@@ -54,7 +50,7 @@ func measureBlock(data []byte) (int, error) {
 // decodeBlock decodes the block that data starts with.
 func decodeBlock(batch *record.Batch, data []byte) error {
 	size, err := measureBlock(data)
-	if err != nil || size > len(data) || computeChecksum(data[blockHeaderBytes:size]) != binary.LittleEndian.Uint32(data[8:]) {
+	if err != nil || size > len(data) || codec.ComputeChecksum(data[blockHeaderBytes:size]) != binary.LittleEndian.Uint32(data[8:]) {
 		return errCorruptBlock
 	}
 	return record.DecodeBatch(batch, data[blockHeaderBytes:size])

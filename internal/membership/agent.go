@@ -220,8 +220,8 @@ func (a *Agent) getCredential() controller.Credential {
 	return controller.Credential{ClusterID: a.identity.content.Load().ClusterID}
 }
 
-// obeyVerdict returns ErrRestart unless verdict is VerdictRun. It durably records a quarantine or wipe.
-func (a *Agent) obeyVerdict(verdict controller.Verdict) error {
+// applyVerdict returns ErrRestart unless verdict is VerdictRun. It durably records a quarantine or wipe.
+func (a *Agent) applyVerdict(verdict controller.Verdict) error {
 	if verdict == controller.VerdictRun {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/platform"
 )
 
@@ -46,7 +47,7 @@ func (s generationSlot) encode() []byte {
 		data = binary.LittleEndian.AppendUint64(data, uint64(id))
 		data = binary.LittleEndian.AppendUint64(data, s.witnessed[id])
 	}
-	return binary.LittleEndian.AppendUint32(data, computeChecksum(data))
+	return binary.LittleEndian.AppendUint32(data, codec.ComputeChecksum(data))
 }
 
 // decodeGenerationSlot decodes the slot at the start of data, if it is intact.
@@ -60,7 +61,7 @@ func decodeGenerationSlot(data []byte) (generationSlot, bool) {
 		return generationSlot{}, false
 	}
 	end := slotHeaderBytes + int(count)*witnessEntryBytes
-	if len(data) < end+checksumBytes || binary.LittleEndian.Uint32(data[end:]) != computeChecksum(data[:end]) {
+	if len(data) < end+checksumBytes || binary.LittleEndian.Uint32(data[end:]) != codec.ComputeChecksum(data[:end]) {
 		return generationSlot{}, false
 	}
 	slot := generationSlot{

@@ -33,7 +33,7 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 
 	for isConnected := true; ; {
 		if a.isQuarantineRequested.Load() {
-			return a.obeyVerdict(controller.VerdictQuarantine)
+			return a.applyVerdict(controller.VerdictQuarantine)
 		}
 		start := time.Now()
 		callCtx, cancelCall := context.WithTimeout(ctx, heartbeatTimeout)
@@ -103,7 +103,7 @@ func (a *Agent) buildHeartbeat(report *cluster.Report) *controller.HeartbeatRequ
 }
 
 func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) error {
-	if err := a.obeyVerdict(response.Verdict); err != nil {
+	if err := a.applyVerdict(response.Verdict); err != nil {
 		return err
 	}
 	a.applyHints(response.Hints)

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/security"
 )
@@ -49,19 +49,15 @@ type identityContent struct {
 
 func (c *identityContent) isFresh() bool { return c.ClusterID == 0 && len(c.InitialVoters) == 0 }
 
-func computeChecksum(data []byte) uint32 {
-	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
-}
-
 func encodeIdentity(content *identityContent) ([]byte, error) {
 	body, err := json.MarshalIndent(content, "", "  ")
 	body = append(body, '\n')
-	return append(fmt.Appendf(nil, identityHeaderFormat+"\n", computeChecksum(body)), body...), err
+	return append(fmt.Appendf(nil, identityHeaderFormat+"\n", codec.ComputeChecksum(body)), body...), err
 }
 
 func decodeIdentity(data []byte) (*identityContent, error) {
 	header, body, _ := bytes.Cut(data, []byte("\n"))
-	if string(header) != fmt.Sprintf(identityHeaderFormat, computeChecksum(body)) {
+	if string(header) != fmt.Sprintf(identityHeaderFormat, codec.ComputeChecksum(body)) {
 		return nil, errors.New("unknown format version or wrong checksum")
 	}
 	var content identityContent

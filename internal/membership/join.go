@@ -82,7 +82,7 @@ func (a *Agent) waitInQuarantine(ctx context.Context) error {
 			return err
 		}
 		if *verdict == controller.VerdictWipe || *verdict == controller.VerdictDecommission {
-			return a.obeyVerdict(*verdict)
+			return a.applyVerdict(*verdict)
 		}
 		if err := platform.Sleep(ctx, controller.MinHeartbeatInterval); err != nil {
 			return err
@@ -125,15 +125,15 @@ func (a *Agent) bootController(ctx context.Context, startControl func([]cluster.
 			memberCount++
 		}
 	}
-	testimony, err := a.askWitnesses(ctx, append(a.listJoinTargets(), listWitnessTargets(peers)...), memberCount/2)
+	probed, err := a.probeWitnesses(ctx, append(a.listJoinTargets(), listWitnessTargets(peers)...), memberCount/2)
 	if err != nil {
 		return err
 	}
-	if testimony.isDecommissioned {
+	if probed.isDecommissioned {
 		// Removed members could otherwise form a quorum of their old configuration.
-		return a.obeyVerdict(controller.VerdictQuarantine)
+		return a.applyVerdict(controller.VerdictQuarantine)
 	}
-	if err := a.checkGeneration(testimony.generation); err != nil {
+	if err := a.checkGeneration(probed.generation); err != nil {
 		return err
 	}
 	content := a.identity.content.Load()
@@ -146,7 +146,7 @@ func (a *Agent) bootController(ctx context.Context, startControl func([]cluster.
 	// A sole member keeps its directory as it is: no controller could permit the wipe.
 	if errors.Is(err, wal.ErrCorrupt) && memberCount > 1 {
 		a.env.Logger.Error("the log of the control group is corrupt", "error", err)
-		return a.obeyVerdict(controller.VerdictQuarantine)
+		return a.applyVerdict(controller.VerdictQuarantine)
 	}
 	return err
 }
@@ -166,14 +166,14 @@ func (a *Agent) checkForRollback(ctx context.Context) error {
 		}
 		a.setPeers(response.Peers)
 	}
-	if err := a.obeyVerdict(response.Verdict); err != nil {
+	if err := a.applyVerdict(response.Verdict); err != nil {
 		return err
 	}
-	testimony, err := a.askWitnesses(ctx, listWitnessTargets(response.Peers), 0)
+	probed, err := a.probeWitnesses(ctx, listWitnessTargets(response.Peers), 0)
 	if err != nil {
 		return err
 	}
-	return a.checkGeneration(max(response.Generation, testimony.generation))
+	return a.checkGeneration(max(response.Generation, probed.generation))
 }
 
 // checkGeneration quarantines the directory if it is older than witnessedGeneration.
@@ -183,7 +183,7 @@ func (a *Agent) checkGeneration(witnessedGeneration uint64) error {
 		return nil
 	}
 	a.env.Logger.Error("the data directory was rolled back", "generation", generation, "witnessed_generation", witnessedGeneration)
-	return a.obeyVerdict(controller.VerdictQuarantine)
+	return a.applyVerdict(controller.VerdictQuarantine)
 }
 
 // commitBoot registers a new generation as the boot of this node, which voids the
@@ -211,5 +211,5 @@ func (a *Agent) commitBoot(ctx context.Context) error {
 		// A node must boot on a full disk. Only offline audits read the stored key.
 		a.env.Logger.Warn("cannot store the wrapped cluster key", "error", err)
 	}
-	return a.obeyVerdict(response.Verdict)
+	return a.applyVerdict(response.Verdict)
 }

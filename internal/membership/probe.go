@@ -149,16 +149,16 @@ func (a *Agent) findInitialVoters(ctx context.Context) ([]cluster.NodeID, error)
 	}
 }
 
-// testimony is what the witnesses know about this node.
-type testimony struct {
+// probeResult is what the witnesses know about this node.
+type probeResult struct {
 	generation       uint64
 	isDecommissioned bool
 }
 
-// askWitnesses probes targets until all have answered or witnessTimeout has passed.
+// probeWitnesses probes targets until all have answered or witnessTimeout has passed.
 // It waits longer while fewer than controllerCount other controllers have answered.
-func (a *Agent) askWitnesses(ctx context.Context, targets []transport.Target, controllerCount int) (testimony, error) {
-	var result testimony
+func (a *Agent) probeWitnesses(ctx context.Context, targets []transport.Target, controllerCount int) (probeResult, error) {
+	var result probeResult
 	controllers := map[cluster.NodeID]bool{}
 	for start := time.Now(); ; {
 		var answers []*probeResponse

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/codec"
 )
 
 const (
@@ -53,57 +54,30 @@ func (e envelope) encode() []byte {
 	return data
 }
 
-type decoder struct {
-	data        []byte
-	isTruncated bool
-}
-
-func (d *decoder) readUvarint() uint64 {
-	value, length := binary.Uvarint(d.data)
-	if length <= 0 {
-		d.isTruncated = true
-		return 0
-	}
-	d.data = d.data[length:]
-	return value
-}
-
-// readBytes returns nil for an empty string.
-func (d *decoder) readBytes() []byte {
-	length := d.readUvarint()
-	if length == 0 || length > uint64(len(d.data)) {
-		d.isTruncated = d.isTruncated || length > 0
-		return nil
-	}
-	value := d.data[:length:length]
-	d.data = d.data[length:]
-	return value
-}
-
 func decodeEnvelope(data []byte) (envelope, error) {
-	d := decoder{data: data}
-	if version := d.readUvarint(); version != envelopeVersion {
+	d := codec.Decoder{Data: data}
+	if version := d.ReadUvarint(); version != envelopeVersion {
 		return envelope{}, fmt.Errorf("message has version %d, expected %d", version, envelopeVersion)
 	}
-	decoded := envelope{groupID: d.readUvarint(), recoveryCount: d.readUvarint()}
+	decoded := envelope{groupID: d.ReadUvarint(), recoveryCount: d.ReadUvarint()}
 	m := &raftpb.Message{
-		Type: raftpb.MessageType(d.readUvarint()).Enum(), To: new(d.readUvarint()), From: new(d.readUvarint()),
-		Term: new(d.readUvarint()), LogTerm: new(d.readUvarint()), Index: new(d.readUvarint()), Commit: new(d.readUvarint()),
-		Reject: new(d.readUvarint() != 0), RejectHint: new(d.readUvarint()),
+		Type: raftpb.MessageType(d.ReadUvarint()).Enum(), To: new(d.ReadUvarint()), From: new(d.ReadUvarint()),
+		Term: new(d.ReadUvarint()), LogTerm: new(d.ReadUvarint()), Index: new(d.ReadUvarint()), Commit: new(d.ReadUvarint()),
+		Reject: new(d.ReadUvarint() != 0), RejectHint: new(d.ReadUvarint()),
 	}
-	entryCount := d.readUvarint()
-	m.Context = d.readBytes()
-	if entryCount > uint64(len(d.data))/minEncodedEntryBytes {
+	entryCount := d.ReadUvarint()
+	m.Context = d.ReadSized()
+	if entryCount > uint64(len(d.Data))/minEncodedEntryBytes {
 		return envelope{}, errTruncatedMessage
 	}
 	m.Entries = make([]*raftpb.Entry, entryCount)
 	for position := range m.Entries {
 		m.Entries[position] = &raftpb.Entry{
-			Index: new(m.GetIndex() + 1 + uint64(position)), Term: new(d.readUvarint()),
-			Type: raftpb.EntryType(d.readUvarint()).Enum(), Data: d.readBytes(),
+			Index: new(m.GetIndex() + 1 + uint64(position)), Term: new(d.ReadUvarint()),
+			Type: raftpb.EntryType(d.ReadUvarint()).Enum(), Data: d.ReadSized(),
 		}
 	}
-	if d.isTruncated || len(d.data) > 0 {
+	if d.Failed || len(d.Data) > 0 {
 		return envelope{}, errTruncatedMessage
 	}
 	decoded.message = m

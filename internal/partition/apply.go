@@ -53,7 +53,7 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 	r.mutex.Unlock()
 
 	for _, payload := range erasurePayloads {
-		r.learnTombstones(payload)
+		r.applyTombstones(payload)
 	}
 	if hasChanged {
 		r.changed.Notify()
@@ -120,9 +120,9 @@ func (r *replica) applyCut(index uint64, decoded *entry) {
 	r.boundaries = append(r.boundaries, boundary{index: index, state: r.state, appliedAt: now})
 }
 
-// learnTombstones adds the tombstones of an erasure entry to the set of the
+// applyTombstones adds the tombstones of an erasure entry to the set of the
 // node. If that fails, whoever needs them waits for the ledger to supply them.
-func (r *replica) learnTombstones(payload []byte) {
+func (r *replica) applyTombstones(payload []byte) {
 	var delta tombstone.Delta
 	err := delta.UnmarshalBinary(payload)
 	if err == nil && delta.Through > r.host.Tombstones.View().Stamp().Sequence {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/idempotency"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/tombstone"
@@ -113,32 +114,17 @@ func encodeImportEntry(records []idempotency.LoggedRecord) []byte {
 	return data
 }
 
-// entryDecoder consumes data. After the first error it returns zeros.
-type entryDecoder struct {
-	data []byte
-	err  error
-}
-
-func (d *entryDecoder) readNumber() uint64 {
-	number, length := binary.Uvarint(d.data)
-	if length <= 0 {
-		d.data, d.err = nil, errMalformedEntry
-		return 0
-	}
-	d.data = d.data[length:]
-	return number
-}
-
-func (d *entryDecoder) readRecord() (answer idempotency.Record) {
-	if d.err == nil {
-		answer, d.data, d.err = idempotency.DecodeRecord(d.data)
+func readRecord(d *codec.Decoder) idempotency.Record {
+	answer, rest, err := idempotency.DecodeRecord(d.Data)
+	if d.Data = rest; err != nil {
+		d.Fail()
 	}
 	return answer
 }
 
-func (d *entryDecoder) readDrops() (drops []dropCount) {
-	for remaining := d.readNumber(); remaining > 0 && d.err == nil; remaining-- {
-		drops = append(drops, dropCount{sequence: d.readNumber(), count: d.readNumber()})
+func readDrops(d *codec.Decoder) (drops []dropCount) {
+	for remaining := d.ReadUvarint(); remaining > 0 && !d.Failed; remaining-- {
+		drops = append(drops, dropCount{sequence: d.ReadUvarint(), count: d.ReadUvarint()})
 	}
 	return drops
 }
@@ -151,29 +137,34 @@ func decodeEntry(data []byte) (entry, error) {
 		return entry{}, fmt.Errorf("log entry has version %d, expected %d", data[0], entryVersion)
 	}
 	decoded := entry{kind: entryKind(data[1])}
-	decoder := entryDecoder{data: data[2:]}
+	decoder := codec.Decoder{Data: data[2:]}
 	switch decoded.kind {
 	case kindBatch:
-		decoded.isRemembered = decoder.readNumber() != 0
-		decoded.answer = decoder.readRecord()
-		decoded.drops = decoder.readDrops()
-		decoded.rowCount = decoder.readNumber()
-		decoded.payload = decoder.data
+		decoded.isRemembered = decoder.ReadUvarint() != 0
+		decoded.answer = readRecord(&decoder)
+		decoded.drops = readDrops(&decoder)
+		decoded.rowCount = decoder.ReadUvarint()
+		decoded.payload = decoder.Data
 	case kindDrops:
-		decoded.drops = decoder.readDrops()
+		decoded.drops = readDrops(&decoder)
 	case kindErasure:
-		decoded.erased = watermark.Stamp{Sequence: decoder.readNumber(), Rules: decoder.readNumber()}
-		decoded.payload = decoder.data
+		decoded.erased = watermark.Stamp{Sequence: decoder.ReadUvarint(), Rules: decoder.ReadUvarint()}
+		decoded.payload = decoder.Data
 	case kindCut, kindUpdate:
-		decoder.err = json.Unmarshal(decoder.data, &decoded.update)
+		if err := json.Unmarshal(decoder.Data, &decoded.update); err != nil {
+			return entry{}, err
+		}
 	case kindImport:
-		for len(decoder.data) > 0 {
-			decoded.imported = append(decoded.imported, decoder.readRecord())
+		for len(decoder.Data) > 0 {
+			decoded.imported = append(decoded.imported, readRecord(&decoder))
 		}
 	default:
 		return entry{}, fmt.Errorf("log entry has the unknown kind %d", decoded.kind)
 	}
-	return decoded, decoder.err
+	if decoder.Failed {
+		return entry{}, errMalformedEntry
+	}
+	return decoded, nil
 }
 
 // DecodeEntryRows replaces the rows of batch with those of a log entry, for an

@@ -45,7 +45,7 @@ func (p *planner) repairReplicas(pool *pool) {
 	}
 	for index := range p.partitions {
 		partition := &p.partitions[index]
-		p.giveUpReplica(pool, partition)
+		p.releaseReplica(pool, partition)
 		if countRetained(partition) < pool.replicaCount {
 			incomplete = append(incomplete, partition)
 		}
@@ -60,9 +60,9 @@ func (p *planner) repairReplicas(pool *pool) {
 	}
 }
 
-// giveUpReplica gives up at most one replica of partition, so that the next
+// releaseReplica gives up at most one replica of partition, so that the next
 // decision rests on a report that knows about this one.
-func (p *planner) giveUpReplica(pool *pool, partition *cluster.Partition) {
+func (p *planner) releaseReplica(pool *pool, partition *cluster.Partition) {
 	report, isCurrent := p.findCurrentReport(partition)
 	if !isCurrent {
 		return

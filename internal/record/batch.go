@@ -2,7 +2,6 @@ package record
 
 import (
 	"errors"
-	"hash/crc32"
 	"unsafe"
 )
 
@@ -51,8 +50,6 @@ const (
 	hasRest
 	hasStatus
 )
-
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // idCache holds the most recent ID for each value of an ID's last byte. The
 // encoder and the decoder update it alike, so a repeated ID costs one byte.

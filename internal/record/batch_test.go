@@ -5,11 +5,12 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
-	"hash/crc32"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/torvik/tombline/internal/codec"
 )
 
 func generateRows(seed uint64, count int) []Row {
@@ -129,7 +130,7 @@ func FuzzDecodeBatch(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var batch, second Batch
-		if DecodePositionedBatch(&batch, binary.LittleEndian.AppendUint32(slices.Clip(data), crc32.Checksum(data, checksumTable))) == nil {
+		if DecodePositionedBatch(&batch, binary.LittleEndian.AppendUint32(slices.Clip(data), codec.ComputeChecksum(data))) == nil {
 			err := DecodePositionedBatch(&second, AppendPositionedBatch(nil, batch.Rows))
 			checkRows(t, second.Rows, err, batch.Rows)
 		}

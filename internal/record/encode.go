@@ -2,12 +2,13 @@ package record
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"slices"
 	"sync"
 
 	"github.com/minio/minlz"
 	"github.com/zeebo/xxh3"
+
+	"github.com/torvik/tombline/internal/codec"
 )
 
 // AppendBatch appends the encoding of rows, without Position and Subjects, to
@@ -48,7 +49,7 @@ func appendBatch(dst []byte, rows []Row, positioned bool) []byte {
 	dst = slices.Grow(dst, 32+len(e.numbers)+len(e.content)/4)
 	dst = append(dst, batchVersion, encodeBool(positioned))
 	dst = binary.AppendUvarint(dst, uint64(len(rows)))
-	dst = appendSized(dst, e.numbers)
+	dst = codec.AppendSized(dst, e.numbers)
 	for chunk := range slices.Chunk(e.content, blockBytes) {
 		block, err := minlz.Encode(e.block[:cap(e.block)], chunk, minlz.LevelFastest)
 		if err != nil {
@@ -58,9 +59,9 @@ func appendBatch(dst []byte, rows []Row, positioned bool) []byte {
 		if cap(dst)-len(dst) < len(block)+binary.MaxVarintLen64 && isSized {
 			dst = slices.Grow(dst, len(e.content)+len(e.content)/64-(len(dst)-start-len(e.numbers)))
 		}
-		dst = appendSized(dst, block)
+		dst = codec.AppendSized(dst, block)
 	}
-	dst = binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], checksumTable))
+	dst = binary.LittleEndian.AppendUint32(dst, codec.ComputeChecksum(dst[start:]))
 
 	if cap(e.content)+cap(e.numbers) <= maxPooledBytes && len(e.shared) <= 1<<14 {
 		clear(e.shared)
@@ -104,19 +105,19 @@ func (e *encoder) writeRow(row, previous *Row, positioned bool) {
 	}
 	if !EqualBytes(row.Name, previous.Name) {
 		flags |= hasNewName
-		content = appendSized(content, row.Name)
+		content = codec.AppendSized(content, row.Name)
 	}
 	if len(row.Attributes) > 0 {
 		flags |= hasAttributes
-		content = appendSized(content, row.Attributes)
+		content = codec.AppendSized(content, row.Attributes)
 	}
 	if len(row.Body) > 0 {
 		flags |= hasBody
-		content = appendSized(content, row.Body)
+		content = codec.AppendSized(content, row.Body)
 	}
 	if len(row.Rest) > 0 {
 		flags |= hasRest
-		content = appendSized(content, row.Rest)
+		content = codec.AppendSized(content, row.Rest)
 	}
 	binary.LittleEndian.PutUint16(content[flagsOffset:], flags)
 	e.content = content
@@ -166,11 +167,7 @@ func (e *encoder) appendShared(content, value []byte) []byte {
 	}
 	e.sharedIndexByHash[hash] = len(e.shared)
 	e.shared = append(e.shared, value)
-	return appendSized(append(content, 0), value)
-}
-
-func appendSized(dst, value []byte) []byte {
-	return append(binary.AppendUvarint(dst, uint64(len(value))), value...)
+	return codec.AppendSized(append(content, 0), value)
 }
 
 func encodeBool(value bool) byte {

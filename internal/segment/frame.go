@@ -19,7 +19,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
+
+	"github.com/torvik/tombline/internal/codec"
 )
 
 // FileSuffix ends the name of a segment file.
@@ -52,7 +53,6 @@ const (
 )
 
 var (
-	castagnoli   = crc32.MakeTable(crc32.Castagnoli)
 	littleEndian = binary.LittleEndian
 )
 
@@ -65,7 +65,7 @@ func beginFrame(dst []byte, kind frameKind) []byte {
 // endFrame sets the checksum and the length of frame, a header and its payload.
 func endFrame(frame []byte) {
 	littleEndian.PutUint32(frame[8:], uint32(len(frame)-frameHeaderBytes))
-	littleEndian.PutUint32(frame[4:], crc32.Checksum(frame[8:], castagnoli))
+	littleEndian.PutUint32(frame[4:], codec.ComputeChecksum(frame[8:]))
 }
 
 func getFrameChecksum(frame []byte) uint32 { return littleEndian.Uint32(frame[4:]) }
@@ -76,7 +76,7 @@ func parseFrame(data []byte, kind frameKind) ([]byte, error) {
 		return nil, newCorruptionError("no frame of kind %d", kind)
 	}
 	end := frameHeaderBytes + int64(littleEndian.Uint32(data[8:]))
-	if end > int64(len(data)) || crc32.Checksum(data[8:end], castagnoli) != getFrameChecksum(data) {
+	if end > int64(len(data)) || codec.ComputeChecksum(data[8:end]) != getFrameChecksum(data) {
 		return nil, newCorruptionError("checksum mismatch in a frame of kind %d", kind)
 	}
 	if data[12] != formatVersion {

@@ -2,11 +2,11 @@ package segment
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/watermark"
 )
@@ -201,7 +201,7 @@ func appendExtent(dst []byte, e extent) []byte {
 // sealEntry appends the checksum of the table entry that ends dst. The checksum
 // is seeded with fileOffset, the offset of the entry.
 func sealEntry(dst []byte, entryBytes int, fileOffset int64) []byte {
-	return littleEndian.AppendUint32(dst, crc32.Update(uint32(fileOffset), castagnoli, dst[len(dst)-entryBytes+4:]))
+	return littleEndian.AppendUint32(dst, codec.ComputeSeededChecksum(uint32(fileOffset), dst[len(dst)-entryBytes+4:]))
 }
 
 func appendBlockEntry(dst []byte, e extent, fileOffset int64) []byte {
@@ -220,7 +220,7 @@ func appendPageEntry(dst []byte, e *pageEntry, fileOffset int64) []byte {
 func (h *Header) parseExtent(entry []byte, fileOffset int64) (extent, error) {
 	end := len(entry) - 4
 	e := extent{int64(littleEndian.Uint64(entry)), littleEndian.Uint32(entry[8:]), littleEndian.Uint32(entry[12:])}
-	if crc32.Update(uint32(fileOffset), castagnoli, entry[:end]) != littleEndian.Uint32(entry[end:]) ||
+	if codec.ComputeSeededChecksum(uint32(fileOffset), entry[:end]) != littleEndian.Uint32(entry[end:]) ||
 		e.offset < 0 || e.offset > h.SizeBytes-int64(e.length) {
 		return extent{}, newCorruptionError("invalid table entry at byte %d", fileOffset)
 	}

@@ -4,12 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/watermark"
@@ -29,7 +29,6 @@ const (
 )
 
 var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	errDamaged = errors.New("checksum mismatch")
 )
 
@@ -60,12 +59,12 @@ func (s *Store) getPath(e *entry) string { return s.joinPath(formatSegmentName(e
 // sealPayload returns magic, the version, payload and the checksum of the three.
 func sealPayload(magic string, payload []byte) []byte {
 	data := append(append(append(make([]byte, 0, len(payload)+9), magic...), formatVersion), payload...)
-	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
+	return binary.LittleEndian.AppendUint32(data, codec.ComputeChecksum(data))
 }
 
 func unsealPayload(magic string, data []byte) ([]byte, error) {
 	end := len(data) - 4
-	if end <= len(magic) || string(data[:len(magic)]) != magic || crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
+	if end <= len(magic) || string(data[:len(magic)]) != magic || codec.ComputeChecksum(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
 		return nil, errDamaged
 	}
 	if version := data[len(magic)]; version != formatVersion {

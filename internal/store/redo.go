@@ -123,7 +123,7 @@ func (s *Store) replayRedoLog(entries []*entry) error {
 		patches, err = decodeRedoLog(data)
 	}
 	if errors.Is(err, errDamaged) {
-		err = s.distrustSegments()
+		err = s.markSegmentsCorrupt()
 	}
 	if err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
@@ -147,10 +147,10 @@ func (s *Store) replayRedoLog(entries []*entry) error {
 	return s.removeFile(path)
 }
 
-// distrustSegments durably marks every segment as corrupt, so that each is repaired
+// markSegmentsCorrupt durably marks every segment as corrupt, so that each is repaired
 // from another copy. Without the redo log, a partly patched file, which may hold
 // erased bytes under a newer stamp, cannot be told from an intact one.
-func (s *Store) distrustSegments() error {
+func (s *Store) markSegmentsCorrupt() error {
 	s.env.Logger.Error("redo log is damaged; every segment will be repaired from another copy", "directory", s.directory)
 	s.distrustedThrough = max(s.distrustedThrough, s.lastNumber)
 	return s.writeFile(fmt.Sprintf(distrustNameFormat, s.distrustedThrough), nil)

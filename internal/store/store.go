@@ -205,13 +205,6 @@ func (s *Store) Acknowledge(limit watermark.Stamp) watermark.Stamp {
 	return acknowledged
 }
 
-// RaiseFloor makes the store refuse new segments that do not cover stamp.
-func (s *Store) RaiseFloor(stamp watermark.Stamp) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.floor = s.floor.Max(stamp)
-}
-
 // Floor returns the stamp that a new segment must cover.
 func (s *Store) Floor() watermark.Stamp {
 	s.mutex.Lock()

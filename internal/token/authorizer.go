@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"slices"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/api"
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/security"
@@ -144,16 +144,12 @@ func (a *Authorizer) merge(update *revocationList) {
 	}
 }
 
-func computeChecksum(data []byte) uint32 {
-	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
-}
-
 func encodeCache(list *revocationList) []byte {
 	data := binary.BigEndian.AppendUint64([]byte(cacheMagic), list.Version)
 	for _, id := range list.IDs {
 		data = binary.BigEndian.AppendUint64(data, uint64(id))
 	}
-	return binary.BigEndian.AppendUint32(data, computeChecksum(data))
+	return binary.BigEndian.AppendUint32(data, codec.ComputeChecksum(data))
 }
 
 func readCache(env platform.Env, path string) (*revocationList, error) {
@@ -166,9 +162,9 @@ func readCache(env platform.Env, path string) (*revocationList, error) {
 
 func decodeCache(data []byte) (*revocationList, error) {
 	const headerBytes = len(cacheMagic) + 8
-	end := len(data) - crc32.Size
+	end := len(data) - codec.ChecksumBytes
 	if end < headerBytes || (end-headerBytes)%8 != 0 || string(data[:len(cacheMagic)]) != cacheMagic ||
-		binary.BigEndian.Uint32(data[end:]) != computeChecksum(data[:end]) {
+		binary.BigEndian.Uint32(data[end:]) != codec.ComputeChecksum(data[:end]) {
 		return nil, fmt.Errorf("revocation cache of %d bytes is damaged or has an unknown version", len(data))
 	}
 	list := &revocationList{Version: binary.BigEndian.Uint64(data[len(cacheMagic):])}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/subject"
 )
@@ -79,29 +80,29 @@ func (d *Delta) decode(data []byte) error {
 	if len(data) == 0 || data[0] != deltaVersion {
 		return fmt.Errorf("tombstone delta does not have version %d", deltaVersion)
 	}
-	input := decoder{data: data[1:]}
-	d.After = input.readUvarint()
-	d.Through = d.After + input.readUvarint()
-	tombstoneCount := input.readUvarint()
-	if tombstoneCount > uint64(len(input.data)/(1+digestBytes)) {
+	input := codec.Decoder{Data: data[1:]}
+	d.After = input.ReadUvarint()
+	d.Through = d.After + input.ReadUvarint()
+	tombstoneCount := input.ReadUvarint()
+	if tombstoneCount > uint64(len(input.Data)/(1+digestBytes)) {
 		return errMalformedDelta
 	}
 	d.Tombstones = slices.Grow(d.Tombstones[:0], int(tombstoneCount))[:tombstoneCount]
 	sequence := d.After
 	for index := range d.Tombstones {
-		sequence += input.readUvarint()
+		sequence += input.ReadUvarint()
 		d.Tombstones[index].Sequence = sequence
-		copy(d.Tombstones[index].Digest[:], input.readBytes(uint64(digestBytes)))
+		copy(d.Tombstones[index].Digest[:], input.ReadBytes(uint64(digestBytes)))
 	}
 	d.RuleChanges = nil
-	for remaining := input.readUvarint(); remaining > 0; remaining-- {
-		change := RuleChange{Sequence: input.readUvarint()}
-		if json.Unmarshal(input.readBytes(input.readUvarint()), &change.Rules) != nil {
+	for remaining := input.ReadUvarint(); remaining > 0; remaining-- {
+		change := RuleChange{Sequence: input.ReadUvarint()}
+		if json.Unmarshal(input.ReadSized(), &change.Rules) != nil {
 			return errMalformedDelta
 		}
 		d.RuleChanges = append(d.RuleChanges, change)
 	}
-	if input.failed || len(input.data) != 0 {
+	if input.Failed || len(input.Data) != 0 {
 		return errMalformedDelta
 	}
 	return d.validate()
@@ -149,30 +150,4 @@ func (d Delta) limit(maxTombstoneCount int) Delta {
 // countThrough returns the number of tombstones with at most sequence.
 func countThrough(tombstones []Tombstone, sequence uint64) int {
 	return sort.Search(len(tombstones), func(index int) bool { return tombstones[index].Sequence > sequence })
-}
-
-// decoder consumes data. After a read past its end, failed is set and reads return zero values.
-type decoder struct {
-	data   []byte
-	failed bool
-}
-
-func (d *decoder) readUvarint() uint64 {
-	value, length := binary.Uvarint(d.data)
-	if length <= 0 {
-		d.data, d.failed = nil, true
-		return 0
-	}
-	d.data = d.data[length:]
-	return value
-}
-
-func (d *decoder) readBytes(length uint64) []byte {
-	if length > uint64(len(d.data)) {
-		d.data, d.failed = nil, true
-		return nil
-	}
-	value := d.data[:length]
-	d.data = d.data[length:]
-	return value
 }

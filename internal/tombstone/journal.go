@@ -5,13 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/subject"
 )
 
@@ -24,10 +24,7 @@ const (
 	checkpointIntervalBytes = 64 << 10
 )
 
-var (
-	errCorrupt    = errors.New("checksum mismatch")
-	checksumTable = crc32.MakeTable(crc32.Castagnoli)
-)
+var errCorrupt = errors.New("checksum mismatch")
 
 // checkpoint is a frame boundary of the journal.
 type checkpoint struct {
@@ -45,7 +42,7 @@ func appendFrame(dst []byte, delta Delta) ([]byte, error) {
 	}
 	payload := dst[start+frameHeaderBytes:]
 	binary.LittleEndian.PutUint32(dst[start:], uint32(len(payload)))
-	binary.LittleEndian.PutUint32(dst[start+4:], crc32.Checksum(payload, checksumTable))
+	binary.LittleEndian.PutUint32(dst[start+4:], codec.ComputeChecksum(payload))
 	return dst, nil
 }
 
@@ -73,7 +70,7 @@ func scanJournal(file io.ReaderAt, start checkpoint, endOffset int64, visit func
 		if _, err := io.ReadFull(input, payload); err != nil {
 			return err
 		}
-		if crc32.Checksum(payload, checksumTable) != binary.LittleEndian.Uint32(header[4:]) {
+		if codec.ComputeChecksum(payload) != binary.LittleEndian.Uint32(header[4:]) {
 			return errCorrupt
 		}
 		expectedAfter := delta.Through

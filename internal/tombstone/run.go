@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"iter"
 	"sort"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 )
@@ -45,7 +45,7 @@ func (b *block) getEntry(index int) Tombstone {
 
 // computeChecksum is seeded with blockIndex, which detects a misplaced block.
 func (b *block) computeChecksum(blockIndex int) uint32 {
-	return crc32.Update(uint32(blockIndex), checksumTable, b[4:])
+	return codec.ComputeSeededChecksum(uint32(blockIndex), b[4:])
 }
 
 func (b *block) verify(blockIndex int) error {

@@ -106,7 +106,7 @@ func (c *connection) dial() (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	link, err := c.shakeHands(socket)
+	link, err := c.performHandshake(socket)
 	if err != nil {
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
@@ -118,7 +118,7 @@ func (c *connection) dial() (*link, error) {
 
 func (c *connection) runIncoming(socket net.Conn) {
 	defer c.transport.removeConnection(c)
-	link, err := c.shakeHands(socket)
+	link, err := c.performHandshake(socket)
 	c.transport.handshakeCount.Add(-1)
 	if err != nil {
 		c.transport.env.Logger.Debug("peer handshake failed", "remote_address", socket.RemoteAddr(), "error", err)
@@ -134,8 +134,8 @@ type link struct {
 	tls    *tls.Conn
 }
 
-// shakeHands authenticates the peer and exchanges hello frames, the dialer's first.
-func (c *connection) shakeHands(socket net.Conn) (*link, error) {
+// performHandshake authenticates the peer and exchanges hello frames, the dialer's first.
+func (c *connection) performHandshake(socket net.Conn) (*link, error) {
 	c.mutex.Lock()
 	c.socket = socket
 	err := c.closeErr

@@ -18,6 +18,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/torvik/tombline/internal/platform"
 )
 
 // Config configures a Recorder. A zero rate or timeout takes its default, and a
@@ -267,13 +269,7 @@ func (r *Recorder) roundTrip(ctx context.Context, baseURL string, input request)
 
 // sleep reports whether duration passed before ctx ended.
 func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return platform.Sleep(ctx, duration) == nil && ctx.Err() == nil
 }
 
 // retryUntil calls attempt until it returns true, and reports whether it did before ctx ended.

@@ -3,7 +3,8 @@ package wal
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
+
+	"github.com/torvik/tombline/internal/codec"
 )
 
 const (
@@ -43,10 +44,6 @@ type trailer struct {
 	previousLength uint64
 }
 
-func computeChecksum(data []byte) uint32 {
-	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
-}
-
 func appendUint64s(dst []byte, values ...uint64) []byte {
 	for _, value := range values {
 		dst = binary.LittleEndian.AppendUint64(dst, value)
@@ -60,15 +57,15 @@ func (f frame) appendHeader(dst []byte) []byte {
 	dst = append(dst, formatVersion, byte(f.kind), f.entryType, 0)
 	dst = appendUint64s(dst, f.index, f.term)
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(f.payload)))
-	dst = binary.LittleEndian.AppendUint32(dst, computeChecksum(f.payload))
-	return binary.LittleEndian.AppendUint32(dst, computeChecksum(dst[start:]))
+	dst = binary.LittleEndian.AppendUint32(dst, codec.ComputeChecksum(f.payload))
+	return binary.LittleEndian.AppendUint32(dst, codec.ComputeChecksum(dst[start:]))
 }
 
 // parseFrame decodes the frame at the start of data. With a valid header and
 // a damaged payload, it returns the payload bytes that data holds.
 func parseFrame(data []byte) (parsed frame, isHeaderValid, isPayloadValid bool) {
 	if len(data) < frameHeaderBytes || string(data[:4]) != frameMagic ||
-		binary.LittleEndian.Uint32(data[32:]) != computeChecksum(data[:32]) {
+		binary.LittleEndian.Uint32(data[32:]) != codec.ComputeChecksum(data[:32]) {
 		return frame{}, false, false
 	}
 	declaredEnd := frameHeaderBytes + uint64(binary.LittleEndian.Uint32(data[24:]))
@@ -78,7 +75,7 @@ func parseFrame(data []byte) (parsed frame, isHeaderValid, isPayloadValid bool) 
 		index: binary.LittleEndian.Uint64(data[8:]), term: binary.LittleEndian.Uint64(data[16:]),
 		payload: data[frameHeaderBytes:end:end],
 	}
-	return parsed, true, end == declaredEnd && binary.LittleEndian.Uint32(data[28:]) == computeChecksum(parsed.payload)
+	return parsed, true, end == declaredEnd && binary.LittleEndian.Uint32(data[28:]) == codec.ComputeChecksum(parsed.payload)
 }
 
 // searchFrames visits every frame with a valid header that starts at or after
