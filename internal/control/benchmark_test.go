@@ -10,6 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/multiraft"
 	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/transport"
 )
@@ -27,14 +28,14 @@ func openLoopbackGroup(b *testing.B, config transport.Config) *Group {
 	env := platform.NewSystemEnv()
 	config.ListenAddress = "127.0.0.1:0"
 	endpoint, err := transport.New(env, config)
-	check(b, err)
+	require.NoError(b, err)
 	host := multiraft.NewHost(env, endpoint, multiraft.Config{})
 	g, err := Open(env, host, endpoint, b.TempDir())
-	check(b, err)
+	require.NoError(b, err)
 	b.Cleanup(func() {
-		check(b, g.Close())
+		require.NoError(b, g.Close())
 		host.Close()
-		check(b, endpoint.Close())
+		require.NoError(b, endpoint.Close())
 	})
 	return g
 }
@@ -51,19 +52,19 @@ func BenchmarkBulkCommands(b *testing.B) {
 		}
 		return nil, nil
 	})
-	check(b, g.Start([]cluster.NodeID{1}))
+	require.NoError(b, g.Start([]cluster.NodeID{1}))
 	waitUntil(b, "the node leads", func() bool { return g.ReadIndex(context.Background()) == nil })
 	random, request := rand.NewChaCha8([32]byte{}), &digestList{make([]byte, 16*keyCount)}
 	var maxLogBytes int64
 	for b.Loop() {
 		_, _ = random.Read(request.data)
 		_, err := store.Propose(b.Context(), request)
-		check(b, err)
+		require.NoError(b, err)
 		maxLogBytes = max(maxLogBytes, g.Raft().Status().LogBytes)
 	}
 	receiver := openLoopbackGroup(b, transport.Config{LocalID: 2, Secret: secret, ResolveAddress: func(cluster.NodeID) (string, bool) { return g.transport.Address(), true }})
 	start := time.Now()
-	check(b, receiver.fetchState(b.Context(), 1, uint64(b.N)))
+	require.NoError(b, receiver.fetchState(b.Context(), 1, uint64(b.N)))
 	b.ReportMetric(time.Since(start).Seconds(), "transfer-s")
 	b.ReportMetric(float64(maxLogBytes)/(1<<20), "max-log-MiB")
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/multiraft"
 	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/simnet"
 	"github.com/torvik/tombline/internal/status"
@@ -44,20 +45,9 @@ var (
 	countMethod = transport.NewMethod[struct{}, uint64]("test.count")
 )
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
+	require.WaitUntil(t, time.Minute, 20*time.Millisecond, description, condition)
 }
 
 func readCount(state Reader) (uint64, error) {
@@ -69,7 +59,7 @@ func readCount(state Reader) (uint64, error) {
 }
 
 func listKeys(t testing.TB, state Reader, lower, upper []byte, reverse bool) (keys []string) {
-	check(t, state.Scan(lower, upper, reverse, func(key, _ []byte) bool {
+	require.NoError(t, state.Scan(lower, upper, reverse, func(key, _ []byte) bool {
 		keys = append(keys, string(key))
 		return true
 	}))
@@ -120,7 +110,7 @@ func (c *testCluster) newTransport(env platform.Env, id uint64) *transport.Trans
 		LocalID: cluster.NodeID(id), ListenAddress: getHostName(id) + ":1", Secret: c.secret,
 		ResolveAddress: func(id cluster.NodeID) (string, bool) { return getHostName(uint64(id)) + ":1", true },
 	})
-	check(c.t, err)
+	require.NoError(c.t, err)
 	return created
 }
 
@@ -139,7 +129,7 @@ func runCluster(t *testing.T, seed uint64, test func(*testCluster)) {
 			}
 		}()
 		for id := range uint64(3) {
-			check(t, c.openNode(id+1, vfs.NewCrashableMem()).Start([]cluster.NodeID{1, 2, 3}))
+			require.NoError(t, c.openNode(id+1, vfs.NewCrashableMem()).Start([]cluster.NodeID{1, 2, 3}))
 		}
 		test(c)
 	})
@@ -151,7 +141,7 @@ func (c *testCluster) openNode(id uint64, memory *vfs.MemFS) *Group {
 	node.transport = c.newTransport(env, id)
 	node.host = multiraft.NewHost(env, node.transport, multiraft.Config{})
 	g, err := Open(env, node.host, node.transport, "/control")
-	check(c.t, err)
+	require.NoError(c.t, err)
 	node.group, c.nodes[id] = g, node
 	g.checkpointBytes = 3 * entryOverheadBytes
 	add := RegisterCommand(g, "add", node.applyAdd)
@@ -186,9 +176,9 @@ func (c *testCluster) crashNode(id uint64) *vfs.MemFS {
 	delete(c.nodes, id)
 	node.network.Crash()
 	image := node.memory.CrashClone(vfs.CrashCloneCfg{})
-	check(c.t, node.group.Close())
+	require.NoError(c.t, node.group.Close())
 	node.host.Close()
-	check(c.t, node.transport.Close())
+	require.NoError(c.t, node.transport.Close())
 	return image
 }
 
@@ -201,7 +191,7 @@ func (c *testCluster) add(request addRequest) (*uint64, error) {
 func (c *testCluster) addKeys(prefix string, keyCount int) {
 	for index := range keyCount {
 		_, err := c.add(addRequest{Key: fmt.Sprint(prefix, index)})
-		check(c.t, err)
+		require.NoError(c.t, err)
 	}
 }
 
@@ -284,7 +274,7 @@ func TestClientLeavesPausedLeader(t *testing.T) {
 func TestClientFindsLeaderOutsideItsList(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		stranger, err := transport.New(c.network.AddHost("new").NewEnv(vfs.NewMem()), transport.Config{LocalID: 101, ListenAddress: "new:1", Secret: c.secret})
-		check(t, err)
+		require.NoError(t, err)
 		defer stranger.Close()
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 		defer cancel()
@@ -292,7 +282,7 @@ func TestClientFindsLeaderOutsideItsList(t *testing.T) {
 			client := NewClient(stranger, func() []transport.Target { return []transport.Target{{Address: getHostName(id) + ":1"}} })
 			if !c.nodes[id].group.Raft().Status().IsLeader {
 				_, err := Call(ctx, client, countMethod, &struct{}{})
-				check(t, err)
+				require.NoError(t, err)
 			}
 		}
 	})
@@ -317,21 +307,21 @@ func TestStateTransferReplacesOldState(t *testing.T) {
 		c.addKeys("old/", 2)
 		c.expectCount(2)
 		laggingID := c.waitForLeader()%3 + 1
-		check(c.t, c.nodes[laggingID].group.syncDatabase())
+		require.NoError(c.t, c.nodes[laggingID].group.syncDatabase())
 		image := c.crashNode(laggingID)
 		time.Sleep(5 * time.Second)
 		_, err := c.add(addRequest{Key: "deleter", DeletedKey: "old/1"})
-		check(c.t, err)
+		require.NoError(c.t, err)
 		c.addKeys("new/", 14)
-		check(c.t, c.openNode(laggingID, image).Start(nil))
-		check(c.t, c.openNode(4, vfs.NewCrashableMem()).Start(nil))
+		require.NoError(c.t, c.openNode(laggingID, image).Start(nil))
+		require.NoError(c.t, c.openNode(4, vfs.NewCrashableMem()).Start(nil))
 		c.reconcile(1, 2, 3, 4)
 		c.expectCount(17)
 		if count := c.nodes[laggingID].restoreCount.Load(); count != 2 {
 			c.t.Fatalf("the state was loaded %d times, expected 2", count)
 		}
 		for id := range uint64(4) {
-			check(c.t, c.openNode(id+1, c.crashNode(id+1)).Start(nil))
+			require.NoError(c.t, c.openNode(id+1, c.crashNode(id+1)).Start(nil))
 		}
 		c.expectCount(17)
 	})
@@ -343,10 +333,10 @@ func TestRecoveryFromLostQuorum(t *testing.T) {
 		c.expectCount(5)
 		c.crashNode(2)
 		c.crashNode(3)
-		check(c.t, c.openNode(1, c.crashNode(1)).Recover())
+		require.NoError(c.t, c.openNode(1, c.crashNode(1)).Recover())
 		c.addKeys("recovered/", 1)
 		for _, id := range []uint64{4, 5} {
-			check(c.t, c.openNode(id, vfs.NewCrashableMem()).Start(nil))
+			require.NoError(c.t, c.openNode(id, vfs.NewCrashableMem()).Start(nil))
 		}
 		c.reconcile(1, 4, 5)
 		c.expectCount(6)
@@ -361,10 +351,10 @@ func TestRecoveryOfStateAheadOfLog(t *testing.T) {
 		image := c.crashNode(laggingID)
 		c.addKeys("k/", 20)
 		lagging := c.openNode(laggingID, image)
-		check(c.t, lagging.fetchState(c.t.Context(), cluster.NodeID(leaderID), 20))
+		require.NoError(c.t, lagging.fetchState(c.t.Context(), cluster.NodeID(leaderID), 20))
 		c.crashNode(leaderID)
 		c.crashNode(laggingID%3 + 1)
-		check(c.t, c.openNode(laggingID, c.crashNode(laggingID)).Recover())
+		require.NoError(c.t, c.openNode(laggingID, c.crashNode(laggingID)).Recover())
 		c.addKeys("recovered/", 1)
 		c.expectCount(21)
 	})
@@ -416,12 +406,12 @@ func runRandomFaults(c *testCluster) {
 				images[id] = c.crashNode(id)
 			}
 			for _, id := range ids {
-				check(c.t, c.openNode(id, images[id]).Start(nil))
+				require.NoError(c.t, c.openNode(id, images[id]).Start(nil))
 			}
 		default:
 			image := c.crashNode(id)
 			time.Sleep(duration)
-			check(c.t, c.openNode(id, image).Start(nil))
+			require.NoError(c.t, c.openNode(id, image).Start(nil))
 		}
 		time.Sleep(duration / 2)
 	}
@@ -449,10 +439,10 @@ func TestStateSpansSeveralTables(t *testing.T) {
 		source, target := c.openNode(5, vfs.NewCrashableMem()), c.openNode(6, vfs.NewCrashableMem())
 		target.maxTableBytes = 100
 		for index := range 100 {
-			check(c.t, errors.Join(source.database.Set(fmt.Appendf(nil, "k/%03d", 2*index), []byte("value"), nil), target.database.Set(fmt.Appendf(nil, "k/%03d", 3*index), nil, nil)))
+			require.NoError(c.t, errors.Join(source.database.Set(fmt.Appendf(nil, "k/%03d", 2*index), []byte("value"), nil), target.database.Set(fmt.Appendf(nil, "k/%03d", 3*index), nil, nil)))
 		}
-		check(c.t, source.commitBatch(source.database.NewBatch(), 50))
-		check(c.t, target.fetchState(c.t.Context(), 5, 50))
+		require.NoError(c.t, source.commitBatch(source.database.NewBatch(), 50))
+		require.NoError(c.t, target.fetchState(c.t.Context(), 5, 50))
 		if actual, expected := listKeys(c.t, c.openNode(6, c.crashNode(6)), nil, nil, false), listKeys(c.t, source, nil, nil, false); !slices.Equal(actual, expected) {
 			c.t.Fatalf("keys are %v, expected %v", actual, expected)
 		}

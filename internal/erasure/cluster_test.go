@@ -26,6 +26,7 @@ import (
 	"github.com/torvik/tombline/internal/membership"
 	"github.com/torvik/tombline/internal/multiraft"
 	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/routing"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/simnet"
@@ -39,13 +40,6 @@ const (
 	partitionCount  = 2
 )
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // must returns value, and fails the test by a panic if err is set.
 func must[Value any](value Value, err error) Value {
 	if err != nil {
@@ -56,11 +50,7 @@ func must[Value any](value Value, err error) Value {
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
+	require.WaitUntil(t, 2*time.Minute, 100*time.Millisecond, description, condition)
 }
 
 // testNode has the real control plane, ledger and HTTP API. Its consumers are

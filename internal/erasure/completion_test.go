@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/api/clusterapi"
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/watermark"
 )
@@ -120,7 +121,7 @@ func TestDeadDiskBlocksUntilAttested(t *testing.T) {
 
 		download := client.DownloadedExport{ExportID: "x-1", DownloadedAt: time.Now().UTC(), Caller: "analytics"}
 		for range 2 {
-			check(t, node.ledger.RecordDownloadedExport(t.Context(), []uint64{erasure.Sequence, earlier.Sequence, 99}, download))
+			require.NoError(t, node.ledger.RecordDownloadedExport(t.Context(), []uint64{erasure.Sequence, earlier.Sequence, 99}, download))
 		}
 		if response := node.send("POST", "/api/v1/nodes/"+status.Blockers[0].NodeID+"/decommission", `{"disk_destroyed": true, "attested_by": "ops"}`); response.Code/100 != 2 {
 			t.Fatalf("attestation: %s", response.Body)
@@ -146,7 +147,7 @@ func TestOnlyAffectedErasuresWaitForBackfill(t *testing.T) {
 		before := node.erase("user.id", "r-1")
 		addition := subject.Rules{Keys: []subject.KeyRule{{Key: "user.id", Aliases: []string{"rider_id"}}}}
 		for _, other := range c.nodes {
-			check(t, other.ledger.EnsureRules(t.Context(), addition))
+			require.NoError(t, other.ledger.EnsureRules(t.Context(), addition))
 		}
 		affected := c.nodes[1].erase("rider_id", "r-2")
 		unaffected := node.erase("device.id", "d-1")
@@ -205,9 +206,9 @@ func TestChangedReceiptIsInvalid(t *testing.T) {
 		erasure := node.waitForCompletion(must(node.api.FileErasure(t.Context(), request)))
 		key := must(node.api.GetReceiptKey(t.Context())).PublicKey
 		var indented bytes.Buffer
-		check(t, json.Indent(&indented, node.send("GET", erasuresPath+"/"+erasure.ID+"/receipt", "").Body.Bytes(), "", "\t"))
+		require.NoError(t, json.Indent(&indented, node.send("GET", erasuresPath+"/"+erasure.ID+"/receipt", "").Body.Bytes(), "", "\t"))
 		var signed client.SignedReceipt
-		check(t, json.Unmarshal(indented.Bytes(), &signed))
+		require.NoError(t, json.Unmarshal(indented.Bytes(), &signed))
 		if receipt := must(signed.Verify(key)); receipt.Reference != request.Reference || receipt.ErasureID != erasure.ID {
 			t.Errorf("receipt = %+v", receipt)
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/partition"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/watermark"
 )
@@ -55,7 +56,7 @@ func TestRequestsAreValidatedAndNeverEchoed(t *testing.T) {
 		if head := must(node.ledger.ReadHead(t.Context())); head != 4 {
 			t.Errorf("head = %d, expected 4", head)
 		}
-		check(t, node.group.Scan(nil, nil, false, func(key, value []byte) bool {
+		require.NoError(t, node.group.Scan(nil, nil, false, func(key, value []byte) bool {
 			if bytes.Contains(slices.Concat(key, value), []byte("secret")) {
 				t.Errorf("control key %q holds clear text", key)
 			}
@@ -75,13 +76,13 @@ func TestIdempotencyKeyFilesOnce(t *testing.T) {
 		const body = `{"subjects": [{"key": "user.id", "value": "r-1"}], "reference": "A"}`
 		var first, second client.Erasure
 		response := c.nodes[0].send("POST", erasuresPath, body, "Idempotency-Key", "k")
-		check(t, json.Unmarshal(response.Body.Bytes(), &first))
+		require.NoError(t, json.Unmarshal(response.Body.Bytes(), &first))
 		if response.Header().Get("Idempotent-Replayed") != "" || first.State != client.ErasureBlocked || first.Reason == "" {
 			t.Fatalf("first answer: %v %s", response.Header(), response.Body)
 		}
 		c.nodes[0].waitForCompletion(&first)
 		response = c.nodes[1].send("POST", erasuresPath, body, "Idempotency-Key", "k")
-		check(t, json.Unmarshal(response.Body.Bytes(), &second))
+		require.NoError(t, json.Unmarshal(response.Body.Bytes(), &second))
 		if response.Code != 202 || response.Header().Get("Idempotent-Replayed") != "true" || second.ID != first.ID || second.State != client.ErasureCompleted {
 			t.Fatalf("replayed answer: %v %s", response.Header(), response.Body)
 		}
@@ -101,7 +102,7 @@ func TestIdempotencyKeyFilesOnce(t *testing.T) {
 			"1 true,conflict,invalid_argument,3 true,3 true,4 true",
 		} {
 			var answer struct{ Results []client.ErasureResult }
-			check(t, json.Unmarshal(c.nodes[1].send("POST", erasuresPath+"/batch", batch, "Idempotency-Key", "k").Body.Bytes(), &answer))
+			require.NoError(t, json.Unmarshal(c.nodes[1].send("POST", erasuresPath+"/batch", batch, "Idempotency-Key", "k").Body.Bytes(), &answer))
 			var actual []string
 			for _, result := range answer.Results {
 				if result.Error != nil {

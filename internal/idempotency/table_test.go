@@ -14,14 +14,15 @@ import (
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/require"
 )
 
 func openDatabase(t testing.TB, fs vfs.FS, directory string) *pebble.DB {
 	env := platform.NewSystemEnv()
 	env.FS = fs
 	database, err := OpenDatabase(env, directory)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, database.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, database.Close()) })
 	return database
 }
 
@@ -29,18 +30,11 @@ func TestNewerFormatVersionIsRefused(t *testing.T) {
 	env := platform.NewSystemEnv()
 	env.FS = vfs.NewMem()
 	database, err := OpenDatabase(env, "tables")
-	requireNoError(t, err)
-	requireNoError(t, database.Set([]byte{formatVersion + 1, 0}, nil, pebble.Sync))
-	requireNoError(t, database.Close())
+	require.NoError(t, err)
+	require.NoError(t, database.Set([]byte{formatVersion + 1, 0}, nil, pebble.Sync))
+	require.NoError(t, database.Close())
 	if _, err := OpenDatabase(env, "tables"); err == nil || !strings.Contains(err.Error(), "version 2") {
 		t.Fatalf("error = %v, expected one that names version 2", err)
-	}
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 
@@ -53,7 +47,7 @@ func requireRecords(t *testing.T, table *Table, expectedNumbers ...byte) {
 	t.Helper()
 	for number := byte(1); number <= 3; number++ {
 		actual, found, err := table.Find([16]byte{number})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if found != bytes.Contains(expectedNumbers, []byte{number}) || found && actual != newRecord(number).Record {
 			t.Fatalf("Find(%d) = %+v, %v, expected the records %v", number, actual, found, expectedNumbers)
 		}
@@ -70,23 +64,23 @@ func requireDropCount(t *testing.T, table *Table, sequence, expectedCount uint64
 func TestWriteSurvivesCrashAndCountsReplayedDropsOnce(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	drops := []Drop{{Sequence: 7, LogOffset: 1, Count: 10}, {Sequence: 7, LogOffset: 2, Count: 5}, {Sequence: 7, LogOffset: 3, Count: 1}}
-	requireNoError(t, NewTable(openDatabase(t, fs, "/db"), 1).Write([]LoggedRecord{newRecord(1), newRecord(2)}, drops[:2]))
+	require.NoError(t, NewTable(openDatabase(t, fs, "/db"), 1).Write([]LoggedRecord{newRecord(1), newRecord(2)}, drops[:2]))
 
 	table := NewTable(openDatabase(t, fs.CrashClone(vfs.CrashCloneCfg{}), "/db"), 1)
 	requireRecords(t, table, 1, 2)
-	requireNoError(t, table.Write(nil, drops))
+	require.NoError(t, table.Write(nil, drops))
 	requireDropCount(t, table, 7, 16)
 }
 
 func TestSendCopiesSelection(t *testing.T) {
 	database := openDatabase(t, vfs.NewMem(), "/db")
 	source := NewTable(database, 1)
-	requireNoError(t, source.Write([]LoggedRecord{newRecord(1), newRecord(2), newRecord(3)}, []Drop{{Sequence: 7, LogOffset: 3, Count: 4}}))
+	require.NoError(t, source.Write([]LoggedRecord{newRecord(1), newRecord(2), newRecord(3)}, []Drop{{Sequence: 7, LogOffset: 3, Count: 4}}))
 	copySelection := func(epoch cluster.Epoch, selection Selection) *Table {
 		var stream bytes.Buffer
 		destination := NewTable(database, epoch)
-		requireNoError(t, source.Send(&stream, selection))
-		requireNoError(t, ReadStream(&stream, destination.Merge))
+		require.NoError(t, source.Send(&stream, selection))
+		require.NoError(t, ReadStream(&stream, destination.Merge))
 		return destination
 	}
 
@@ -97,7 +91,7 @@ func TestSendCopiesSelection(t *testing.T) {
 	requireRecords(t, importer, 3)
 	requireDropCount(t, importer, 7, 0)
 
-	requireNoError(t, follower.Destroy())
+	require.NoError(t, follower.Destroy())
 	requireRecords(t, follower)
 	requireRecords(t, source, 1, 2, 3)
 	requireRecords(t, importer, 3)
@@ -105,8 +99,8 @@ func TestSendCopiesSelection(t *testing.T) {
 
 func TestExpireDeletesOnlyOlderRecords(t *testing.T) {
 	table := NewTable(openDatabase(t, vfs.NewMem(), "/db"), 1)
-	requireNoError(t, table.Write([]LoggedRecord{newRecord(1), newRecord(2), newRecord(3)}, nil))
-	requireNoError(t, table.Expire(2))
+	require.NoError(t, table.Write([]LoggedRecord{newRecord(1), newRecord(2), newRecord(3)}, nil))
+	require.NoError(t, table.Expire(2))
 	requireRecords(t, table, 2, 3)
 }
 
@@ -148,7 +142,7 @@ func BenchmarkFind(b *testing.B) {
 				knownIDs = append(knownIDs, records[index].ID)
 			}
 		}
-		requireNoError(b, table.Write(records, nil))
+		require.NoError(b, table.Write(records, nil))
 	}
 	for name, isKnown := range map[string]bool{"new": false, "known": true} {
 		b.Run(name, func(b *testing.B) {

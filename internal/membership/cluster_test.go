@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/membership"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/watermark"
 )
@@ -40,7 +41,7 @@ func TestClusterFormsOnlyWithEveryController(t *testing.T) {
 		for name, node := range c.nodes {
 			agent := c.getBoot(name).agent
 			storedKey, err := membership.ReadClusterKey(node.fs, dataDirectory, c.secret)
-			requireNoError(c.t, err)
+			require.NoError(c.t, err)
 			if storedKey == [32]byte{} || storedKey != agent.ClusterKey() || storedKey != leader.agent.ClusterKey() {
 				c.t.Errorf("%s has another cluster key", name)
 			}
@@ -107,7 +108,7 @@ func TestEmptyDirectoryReplacesNodeButBlocksUntilAttestation(t *testing.T) {
 		requireStatus(c.t, c.decommission(c.getID("n3"), attestation), http.StatusConflict)
 		requireStatus(c.t, c.decommission(c.getID("n3"), client.DecommissionRequest{}), http.StatusConflict)
 		requireStatus(c.t, c.decommission(1, attestation), http.StatusNotFound)
-		requireNoError(c.t, c.decommission(oldID, attestation))
+		require.NoError(c.t, c.decommission(oldID, attestation))
 		if slices.ContainsFunc(c.findControllerLeader().service.Map().ListConsumers(), isOldConsumer) {
 			c.t.Fatal("the attested directory is still a consumer")
 		}
@@ -181,7 +182,7 @@ func TestDrainedNodeWipesAndExits(t *testing.T) {
 	runCluster(t, 4, func(c *testCluster) {
 		id, node := c.getID("n3"), c.nodes["n3"]
 		c.writePayload("n3")
-		requireNoError(c.t, c.decommission(id, client.DecommissionRequest{}))
+		require.NoError(c.t, c.decommission(id, client.DecommissionRequest{}))
 		state := c.waitUntilState(id, client.NodeDecommissioned)
 		c.waitUntilExited(node)
 		if !errors.Is(node.err, membership.ErrDecommissioned) || hasPayload(copyDisk(node.fs)) || findNode(state, id).ControlVoter || len(listReplicaStates(state, id)) > 0 {
@@ -217,7 +218,7 @@ func TestCompletedAdvancesOnlyUnderUnchangedRegistry(t *testing.T) {
 		leader, stamp := c.findControllerLeader(), watermark.Stamp{Sequence: 7, Rules: 2}
 		advance := func(registryVersion uint64) bool {
 			isAccepted, err := leader.advance.Propose(c.t.Context(), &advanceRequest{Stamp: stamp, RegistryVersion: registryVersion})
-			requireNoError(c.t, err)
+			require.NoError(c.t, err)
 			return *isAccepted
 		}
 		id, version := c.getID("n4"), leader.service.RegistryVersion()
@@ -238,7 +239,7 @@ func TestCompletedAdvancesOnlyUnderUnchangedRegistry(t *testing.T) {
 
 		api := c.getBoot("n1").api
 		requireStatus(c.t, api.SetPartitionCount(c.t.Context(), 3), http.StatusBadRequest)
-		requireNoError(c.t, api.SetPartitionCount(c.t.Context(), 8))
+		require.NoError(c.t, api.SetPartitionCount(c.t.Context(), 8))
 		c.waitUntil("the slots have moved", func(state *client.Cluster) bool {
 			return len(state.Slots) == 8 && !slices.ContainsFunc(state.Slots, func(slots client.SlotRange) bool { return slots.MovingFrom != nil })
 		})
@@ -274,12 +275,12 @@ func TestPartitionRecoversAfterAttestedLosses(t *testing.T) {
 		ids := []cluster.NodeID{c.getID(lost[0]), c.getID(lost[1])}
 		c.crashNode(lost[0])
 		c.crashNode(lost[1])
-		requireNoError(c.t, c.decommission(ids[0], attestation))
+		require.NoError(c.t, c.decommission(ids[0], attestation))
 		_, err = api.RecoverPartition(c.t.Context(), partition.ID)
 		requireStatus(c.t, err, http.StatusConflict)
-		requireNoError(c.t, c.decommission(ids[1], attestation))
+		require.NoError(c.t, c.decommission(ids[1], attestation))
 		recovery, err := api.RecoverPartition(c.t.Context(), partition.ID)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		if recovery.Seed == "" || recovery.MayBeLostAfter == nil || *recovery.MayBeLostAfter != 100 {
 			c.t.Fatalf("recovery = %+v, expected a seed at offset 100", recovery)
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/torvik/tombline/internal/membership"
 	"github.com/torvik/tombline/internal/multiraft"
 	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/simnet"
 	"github.com/torvik/tombline/internal/transport"
@@ -316,19 +317,12 @@ func (c *testCluster) decommission(id cluster.NodeID, request client.Decommissio
 }
 
 func (c *testCluster) writePayload(name string) {
-	requireNoError(c.t, platform.WriteFileAtomically(c.nodes[name].fs, payloadPath, []byte("records")))
+	require.NoError(c.t, platform.WriteFileAtomically(c.nodes[name].fs, payloadPath, []byte("records")))
 }
 
 func hasPayload(fs vfs.FS) bool {
 	_, err := fs.Stat(payloadPath)
 	return err == nil
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func requireStatus(t *testing.T, err error, expected int) {

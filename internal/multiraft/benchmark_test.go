@@ -14,6 +14,7 @@ import (
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/transport"
 )
@@ -66,7 +67,7 @@ func startLoopbackGroup(b *testing.B, config Config) (groups []*Group, leader *l
 				return fmt.Sprint(address), ok
 			},
 		})
-		check(b, err)
+		require.NoError(b, err)
 		addresses.Store(id+1, endpoint.Address())
 		host, machine := NewHost(env, endpoint, config), &latencyMachine{start: time.Now(), boundaries: make(chan uint64, 1024)}
 		group, err := host.StartGroup(GroupConfig{
@@ -74,7 +75,7 @@ func startLoopbackGroup(b *testing.B, config Config) (groups []*Group, leader *l
 			ResolveNode: func(id uint64) (cluster.NodeID, bool) { return cluster.NodeID(id), true },
 			IsBoundary:  func(data []byte) bool { return data[0] == 'B' },
 		})
-		check(b, err)
+		require.NoError(b, err)
 		var compactor sync.WaitGroup
 		compactor.Go(func() {
 			for index := range machine.boundaries {
@@ -85,7 +86,7 @@ func startLoopbackGroup(b *testing.B, config Config) (groups []*Group, leader *l
 			host.Close()
 			close(machine.boundaries)
 			compactor.Wait()
-			check(b, endpoint.Close())
+			require.NoError(b, endpoint.Close())
 		})
 		if groups = append(groups, group); id == 0 {
 			leader = machine
@@ -98,7 +99,7 @@ func startLoopbackGroup(b *testing.B, config Config) (groups []*Group, leader *l
 
 func readProcessCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -119,7 +120,7 @@ func BenchmarkReplication(b *testing.B) {
 						data[0], lastBoundary = 'B', due
 					}
 					binary.LittleEndian.PutUint64(data[1:], uint64(time.Since(leader.start)))
-					check(b, groups[0].Propose(leader.leaderTerm.Load(), data))
+					require.NoError(b, groups[0].Propose(leader.leaderTerm.Load(), data))
 				}
 				waitUntil(b, 10*time.Second, "every entry is applied", func() bool { return groups[0].Status().Applied >= uint64(b.N)+2 })
 				b.ReportMetric(float64((readProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")

@@ -19,25 +19,15 @@ import (
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/simnet"
 	"github.com/torvik/tombline/internal/transport"
 )
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func waitUntil(t testing.TB, timeout time.Duration, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout of %v while waiting until %s", timeout, description)
-		}
-	}
+	require.WaitUntil(t, timeout, 5*time.Millisecond, description, condition)
 }
 
 // testCluster is one group on a simulated network. Replica IDs are node IDs.
@@ -85,7 +75,7 @@ func runCluster(t *testing.T, seed uint64, voterCount int, test func(*testCluste
 			voters = append(voters, id+1)
 		}
 		for _, id := range voters {
-			check(t, c.startNode(id, vfs.NewCrashableMem(), GroupConfig{InitialVoters: voters}))
+			require.NoError(t, c.startNode(id, vfs.NewCrashableMem(), GroupConfig{InitialVoters: voters}))
 		}
 		test(c)
 	})
@@ -115,7 +105,7 @@ func (c *testCluster) startNode(id uint64, memory *vfs.MemFS, config GroupConfig
 		LocalID: cluster.NodeID(id), ListenAddress: getHostName(id) + ":1", Secret: c.secret,
 		ResolveAddress: func(id cluster.NodeID) (string, bool) { return getHostName(uint64(id)) + ":1", true },
 	})
-	check(c.t, err)
+	require.NoError(c.t, err)
 	node.host = NewHost(env, node.transport, Config{MaxCommitDelay: 10 * time.Millisecond})
 	node.machine = &testMachine{cluster: c, node: node, hashByIndex: map[uint64]uint64{}}
 	config.GroupID, config.ReplicaID, config.Directory, config.StateMachine = 1, id, "/wal", node.machine
@@ -137,7 +127,7 @@ func (c *testCluster) crashNode(id uint64) *vfs.MemFS {
 	node.network.Crash()
 	image := node.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: c.random.IntN(3) * 50, RNG: c.random})
 	node.host.Close()
-	check(c.t, node.transport.Close())
+	require.NoError(c.t, node.transport.Close())
 	return image
 }
 

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/status"
 )
 
@@ -24,14 +25,14 @@ func TestWritesResumeWithinThreeSeconds(t *testing.T) {
 			leader := c.waitForLeader()
 			for range c.random.IntN(20) {
 				_, err := leader.propose('D', 10)
-				check(c.t, err)
+				require.NoError(c.t, err)
 				time.Sleep(time.Duration(c.random.Int64N(int64(time.Millisecond))))
 			}
 			start := time.Now()
 			image := c.crashNode(leader.id)
-			check(c.t, c.waitForLeader().write(time.Second))
+			require.NoError(c.t, c.waitForLeader().write(time.Second))
 			durations = append(durations, time.Since(start))
-			check(c.t, c.startNode(leader.id, image, GroupConfig{}))
+			require.NoError(c.t, c.startNode(leader.id, image, GroupConfig{}))
 			c.waitForApplied(leader.id)
 		}
 		slices.Sort(durations)
@@ -52,7 +53,7 @@ func TestCommitNeedsTwoDisks(t *testing.T) {
 			c.t.Fatal("an entry was applied with one disk")
 		}
 		c.getFollower(leader).isDiskFull.Store(false)
-		check(c.t, leader.write(time.Second))
+		require.NoError(c.t, leader.write(time.Second))
 	})
 }
 
@@ -64,7 +65,7 @@ func TestSlowDisksCauseNoElection(t *testing.T) {
 			node.syncDelay.Store(int64(5 * time.Second))
 		}
 		for range 5 {
-			check(c.t, leader.write(20*time.Second))
+			require.NoError(c.t, leader.write(20*time.Second))
 		}
 		if actual := leader.group.Status().Term; actual != term {
 			c.t.Fatalf("term is %d, expected %d", actual, term)
@@ -79,7 +80,7 @@ func TestLeaderWithFullDiskHandsOver(t *testing.T) {
 		if leader.write(3*time.Second) == nil || c.waitForLeader() == leader {
 			c.t.Fatal("the leader applied an entry or still leads")
 		}
-		check(c.t, c.waitForLeader().write(time.Second))
+		require.NoError(c.t, c.waitForLeader().write(time.Second))
 	})
 }
 
@@ -88,7 +89,7 @@ func TestLoneProposerDoesNotWait(t *testing.T) {
 		leader := c.waitForLeader()
 		time.Sleep(time.Second)
 		for range 100 {
-			check(c.t, leader.write(3*time.Millisecond))
+			require.NoError(c.t, leader.write(3*time.Millisecond))
 		}
 	})
 }
@@ -133,11 +134,11 @@ func TestFollowerRefusesLeaderOperations(t *testing.T) {
 func TestLearnerJoinsIdleGroupAfterCompaction(t *testing.T) {
 	runCluster(t, 1, 3, func(c *testCluster) {
 		leader := c.waitForLeader()
-		check(c.t, errors.Join(leader.write(time.Second), leader.compact(0), c.startNode(4, vfs.NewCrashableMem(), GroupConfig{})))
+		require.NoError(c.t, errors.Join(leader.write(time.Second), leader.compact(0), c.startNode(4, vfs.NewCrashableMem(), GroupConfig{})))
 		members := slices.DeleteFunc([]uint64{1, 2, 3, 4}, func(id uint64) bool { return id == leader.id })
 		c.reconcile(members...)
 		c.waitForApplied(members...)
-		check(c.t, errors.Join(c.nodes[4].compact(0), c.startNode(4, c.crashNode(4), GroupConfig{})))
+		require.NoError(c.t, errors.Join(c.nodes[4].compact(0), c.startNode(4, c.crashNode(4), GroupConfig{})))
 		if voters := c.nodes[4].group.Status().Voters; !slices.Equal(voters, members) {
 			c.t.Fatalf("voters after a restart are %v, expected %v", voters, members)
 		}
@@ -147,7 +148,7 @@ func TestLearnerJoinsIdleGroupAfterCompaction(t *testing.T) {
 func TestLeaderCompactsBeyondSnapshotInFlight(t *testing.T) {
 	runCluster(t, 1, 3, func(c *testCluster) {
 		leader := c.waitForLeader()
-		check(c.t, errors.Join(leader.write(time.Second), leader.compact(0), c.startNode(4, vfs.NewCrashableMem(), GroupConfig{})))
+		require.NoError(c.t, errors.Join(leader.write(time.Second), leader.compact(0), c.startNode(4, vfs.NewCrashableMem(), GroupConfig{})))
 		c.nodes[4].prepareDelay.Store(int64(10 * time.Second))
 		before := leader.group.Status()
 		leader.group.Reconcile(before.Term, []uint64{1, 2, 3, 4})
@@ -155,11 +156,11 @@ func TestLeaderCompactsBeyondSnapshotInFlight(t *testing.T) {
 		if current := leader.group.Status(); current.MinActiveMatch != before.Compacted || slices.Contains(current.CaughtUp, 4) {
 			c.t.Fatalf("status during a snapshot of index %d is %+v", before.Compacted, current)
 		}
-		check(c.t, errors.Join(leader.write(time.Second), leader.compact(0)))
+		require.NoError(c.t, errors.Join(leader.write(time.Second), leader.compact(0)))
 		c.reconcile(1, 2, 3, 4)
 		c.waitForApplied(4)
 		c.crashNode(4)
-		check(c.t, leader.write(time.Second))
+		require.NoError(c.t, leader.write(time.Second))
 		time.Sleep(3 * time.Second)
 		if current := leader.group.Status(); current.MinActiveMatch != current.LastIndex || len(current.CaughtUp) != 3 {
 			c.t.Fatalf("status with a dead follower is %+v", current)
@@ -172,12 +173,12 @@ func TestRolledBackFollowerFailsWithoutPanic(t *testing.T) {
 		leader := c.waitForLeader()
 		follower := c.getFollower(leader)
 		oldImage := follower.memory.CrashClone(vfs.CrashCloneCfg{})
-		check(c.t, leader.write(time.Second))
+		require.NoError(c.t, leader.write(time.Second))
 		c.waitForApplied(follower.id)
 		c.crashNode(follower.id)
-		check(c.t, c.startNode(follower.id, oldImage, GroupConfig{}))
+		require.NoError(c.t, c.startNode(follower.id, oldImage, GroupConfig{}))
 		waitUntil(c.t, 5*time.Second, "the follower fails", func() bool { return errors.Is(c.nodes[follower.id].group.Status().Failure, ErrLogLost) })
-		check(c.t, leader.write(time.Second))
+		require.NoError(c.t, leader.write(time.Second))
 	})
 }
 
@@ -186,7 +187,7 @@ func TestEmptyReplicaDoesNotVote(t *testing.T) {
 		c.waitForLeader()
 		c.crashNode(1)
 		c.crashNode(2)
-		check(c.t, errors.Join(c.startNode(3, c.crashNode(3), GroupConfig{}), c.startNode(2, vfs.NewCrashableMem(), GroupConfig{})))
+		require.NoError(c.t, errors.Join(c.startNode(3, c.crashNode(3), GroupConfig{}), c.startNode(2, vfs.NewCrashableMem(), GroupConfig{})))
 		time.Sleep(time.Minute)
 		if c.findLeader() != nil {
 			c.t.Fatal("a leader was elected with the vote of an empty replica")
@@ -196,7 +197,7 @@ func TestEmptyReplicaDoesNotVote(t *testing.T) {
 
 func TestRecoveryFromLostQuorum(t *testing.T) {
 	runCluster(t, 1, 3, func(c *testCluster) {
-		check(c.t, c.waitForLeader().write(time.Second))
+		require.NoError(c.t, c.waitForLeader().write(time.Second))
 		c.waitForApplied(1, 2, 3)
 		c.crashNode(3)
 		seedImage, otherImage := c.crashNode(1), c.crashNode(2)
@@ -204,20 +205,20 @@ func TestRecoveryFromLostQuorum(t *testing.T) {
 			c.t.Fatalf("error is %v, expected ErrSuperseded", err)
 		}
 		recovery := GroupConfig{RecoveryCount: 1, IsRecoverySeed: true}
-		check(c.t, errors.Join(c.startNode(1, seedImage, recovery), c.startNode(2, otherImage, GroupConfig{})))
-		check(c.t, c.waitForLeader().write(time.Second))
+		require.NoError(c.t, errors.Join(c.startNode(1, seedImage, recovery), c.startNode(2, otherImage, GroupConfig{})))
+		require.NoError(c.t, c.waitForLeader().write(time.Second))
 		waitUntil(c.t, 10*time.Second, "the other survivor fails", func() bool {
 			c.nodes[1].group.Reconcile(c.nodes[1].group.Status().Term, []uint64{1, 2})
 			return errors.Is(c.nodes[2].group.Status().Failure, ErrSuperseded)
 		})
 		c.crashNode(2)
 		for _, id := range []uint64{2, 4} {
-			check(c.t, c.startNode(id, vfs.NewCrashableMem(), GroupConfig{}))
+			require.NoError(c.t, c.startNode(id, vfs.NewCrashableMem(), GroupConfig{}))
 		}
 		c.reconcile(1, 2, 4)
 		// The same count does not recover again.
-		check(c.t, c.startNode(1, c.crashNode(1), recovery))
-		check(c.t, c.waitForLeader().write(time.Second))
+		require.NoError(c.t, c.startNode(1, c.crashNode(1), recovery))
+		require.NoError(c.t, c.waitForLeader().write(time.Second))
 		c.waitForApplied(1, 2, 4)
 		if voters := c.nodes[1].group.Status().Voters; len(voters) != 3 {
 			c.t.Fatalf("voters are %v, expected three", voters)
@@ -250,7 +251,7 @@ func TestContradictoryMessageFailsOnlyTheGroup(t *testing.T) {
 			Entries: []*raftpb.Entry{{Term: new(current.Term), Type: raftpb.EntryConfChange.Enum(), Data: []byte{0x10, 0x63, 0x18, 0x01}}},
 		}}.encode())
 		waitUntil(c.t, time.Second, "the follower fails", func() bool { return follower.group.Status().Failure != nil })
-		check(c.t, leader.write(time.Second))
+		require.NoError(c.t, leader.write(time.Second))
 	})
 }
 

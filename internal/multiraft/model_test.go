@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/require"
 )
 
 var seedCount = flag.Int("seeds", 4, "number of seeds of TestRandomFaults")
@@ -35,7 +37,7 @@ func (r *faultRun) chooseNode() *testNode {
 
 func (r *faultRun) restartNodes() {
 	for _, id := range slices.Sorted(maps.Keys(r.images)) {
-		check(r.t, r.startNode(id, r.images[id], GroupConfig{}))
+		require.NoError(r.t, r.startNode(id, r.images[id], GroupConfig{}))
 	}
 	clear(r.images)
 }
@@ -83,7 +85,7 @@ func (r *faultRun) injectFault() {
 	case 10:
 		if r.lastID < 7 {
 			r.lastID++
-			check(r.t, r.startNode(r.lastID, vfs.NewCrashableMem(), GroupConfig{}))
+			require.NoError(r.t, r.startNode(r.lastID, vfs.NewCrashableMem(), GroupConfig{}))
 			r.nodes[r.lastID].prepareDelay.Store(r.random.Int64N(int64(2 * time.Second)))
 		}
 		r.members = nil
@@ -142,7 +144,7 @@ func TestRandomFaults(t *testing.T) {
 				r.repairFaults()
 				time.Sleep(10 * time.Second)
 				c.reconcile(r.members...)
-				check(c.t, c.waitForLeader().write(5*time.Second))
+				require.NoError(c.t, c.waitForLeader().write(5*time.Second))
 				c.waitForApplied(r.members...)
 				r.background.Wait()
 				c.t.Logf("%d entries in %d terms", c.getMaxApplied(), c.waitForLeader().group.Status().Term)

@@ -20,6 +20,7 @@ import (
 	"github.com/torvik/tombline/internal/api"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/simnet"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/tombstone"
@@ -37,17 +38,10 @@ type fixture struct {
 	respond    func(w http.ResponseWriter, response *Response) error
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startFixture(t *testing.T, env platform.Env, tlsConfig *tls.Config) *fixture {
 	env.FS = vfs.NewMem()
 	tombstones, err := tombstone.Open(env, "/tombstones", [32]byte{1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f := &fixture{t: t, tombstones: tombstones, network: env.Network, tlsConfig: tlsConfig}
 	f.readHead = func(context.Context) (uint64, error) { return tombstones.View().Stamp().Sequence, nil }
 	f.registry = NewRegistry(env, tombstones, func(ctx context.Context) (uint64, error) { return f.readHead(ctx) })
@@ -62,13 +56,13 @@ func startFixture(t *testing.T, env platform.Env, tlsConfig *tls.Config) *fixtur
 	server := &http.Server{Handler: mux}
 	f.registry.ConfigureServer(server)
 	listener, err := env.Network.Listen(t.Context(), "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.address, listener = listener.Addr().String(), f.registry.WrapListener(listener)
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(func() { requireNoError(t, errors.Join(server.Close(), f.registry.Close(), tombstones.Close())) })
+	t.Cleanup(func() { require.NoError(t, errors.Join(server.Close(), f.registry.Close(), tombstones.Close())) })
 	return f
 }
 
@@ -79,20 +73,20 @@ func runSimulated(t *testing.T, test func(t *testing.T, f *fixture)) {
 func (f *fixture) erase() {
 	sequence := f.tombstones.View().Stamp().Sequence + 1
 	erased := []tombstone.Tombstone{{Sequence: sequence, Digest: record.SubjectDigest{byte(sequence)}}}
-	requireNoError(f.t, f.tombstones.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, Tombstones: erased}))
+	require.NoError(f.t, f.tombstones.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, Tombstones: erased}))
 }
 
 // sendRequest sends a request on a new connection, and reads nothing.
 func (f *fixture) sendRequest(connectionHeader string) net.Conn {
 	socket, err := f.network.Dial(f.t.Context(), f.address)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	raw := socket
 	f.t.Cleanup(func() { _ = raw.Close() })
 	if f.tlsConfig != nil {
 		socket = tls.Client(socket, &tls.Config{InsecureSkipVerify: true})
 	}
 	_, err = io.WriteString(socket, "GET /records HTTP/1.1\r\nHost: server\r\nConnection: "+connectionHeader+"\r\n\r\n")
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return socket
 }
 

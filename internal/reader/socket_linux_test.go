@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/tombstone"
 )
@@ -48,7 +49,7 @@ func TestSendQueueKeepsResponseAlive(t *testing.T) {
 			if encrypted, ok := socket.(*tls.Conn); ok {
 				socket = encrypted.NetConn()
 			}
-			requireNoError(f.t, socket.Close())
+			require.NoError(f.t, socket.Close())
 			f.waitForWatermark(1, timeout)
 		},
 		"erasure touches it": func(f *fixture, socket net.Conn, response *Response, bodyBytes int64) {
@@ -59,12 +60,12 @@ func TestSendQueueKeepsResponseAlive(t *testing.T) {
 			}
 		},
 		"process exits": func(f *fixture, socket net.Conn, response *Response, _ int64) {
-			requireNoError(f.t, response.connection.Conn.Close()) // The kernel does the same at exit.
+			require.NoError(f.t, response.connection.Conn.Close()) // The kernel does the same at exit.
 			f.requireReset(socket)
 		},
 	}
 	serverTLS, err := security.GenerateSecret().NewServerTLSConfig(nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for name, end := range endings {
 		for _, tlsConfig := range []*tls.Config{nil, serverTLS} {
 			for _, connectionHeader := range []string{"keep-alive", "close"} {

@@ -12,18 +12,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-)
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/torvik/tombline/internal/require"
+)
 
 func TestSecretFile(t *testing.T) {
 	path, secret := filepath.Join(t.TempDir(), "secret"), GenerateSecret()
-	requireNoError(t, secret.WriteFile(path))
+	require.NoError(t, secret.WriteFile(path))
 	if GenerateSecret().WriteFile(path) == nil {
 		t.Error("WriteFile replaced an existing secret")
 	}
@@ -37,7 +32,7 @@ func TestSecretFile(t *testing.T) {
 		t.Errorf("formatted secret %q has digits", text)
 	}
 	for _, content := range []string{"", "password", strings.Repeat("0", 64), strings.Repeat("a", 62)} {
-		requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		if _, err := LoadSecret(path); err == nil {
 			t.Errorf("LoadSecret accepted %q", content)
 		}
@@ -69,20 +64,20 @@ func TestWrappedKeyNeedsItsSecret(t *testing.T) {
 func TestServerCertificateVerifiesAtAnyTime(t *testing.T) {
 	secret := GenerateSecret()
 	config, err := secret.NewServerTLSConfig([]string{"n1.example", "10.0.0.1"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	verify := func(secret Secret, host string, year int) error {
 		authority, err := secret.EncodeAuthority()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		roots := x509.NewCertPool()
 		roots.AppendCertsFromPEM(authority)
 		certificate, err := x509.ParseCertificate(config.Certificates[0].Certificate[0])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = certificate.Verify(x509.VerifyOptions{Roots: roots, DNSName: host, CurrentTime: time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)})
 		return err
 	}
-	requireNoError(t, verify(secret, "n1.example", 1971))
-	requireNoError(t, verify(secret, "10.0.0.1", 2027))
-	requireNoError(t, verify(secret, "localhost", 3000))
+	require.NoError(t, verify(secret, "n1.example", 1971))
+	require.NoError(t, verify(secret, "10.0.0.1", 2027))
+	require.NoError(t, verify(secret, "localhost", 3000))
 	if verify(secret, "n2.example", 2027) == nil || verify(GenerateSecret(), "n1.example", 2027) == nil {
 		t.Error("the certificate verifies for another host or under another secret")
 	}
@@ -93,22 +88,22 @@ func TestOperatorCertificateIsReloaded(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "server.pem")
 		writeCertificate := func(host string) {
 			config, err := GenerateSecret().NewServerTLSConfig([]string{host})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			key, err := x509.MarshalPKCS8PrivateKey(config.Certificates[0].PrivateKey)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			content := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: config.Certificates[0].Certificate[0]})
-			requireNoError(t, os.WriteFile(path, append(content, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
+			require.NoError(t, os.WriteFile(path, append(content, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
 		}
 		writeCertificate("first")
 		config, err := LoadServerTLSConfig(path, path, slog.New(slog.DiscardHandler))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireHostAfterReload := func(host string) {
 			time.Sleep(certificateReloadInterval)
 			certificate, err := config.GetCertificate(new(tls.ClientHelloInfo))
-			requireNoError(t, err)
-			requireNoError(t, certificate.Leaf.VerifyHostname(host))
+			require.NoError(t, err)
+			require.NoError(t, certificate.Leaf.VerifyHostname(host))
 		}
-		requireNoError(t, os.Remove(path))
+		require.NoError(t, os.Remove(path))
 		requireHostAfterReload("first")
 		writeCertificate("second")
 		requireHostAfterReload("second")

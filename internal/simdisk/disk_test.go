@@ -7,21 +7,15 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func describeDisk(t *testing.T, disk *Disk) (description string) {
 	names, err := disk.List("/")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, name := range names {
 		data, err := platform.ReadFile(disk, name)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		description += fmt.Sprintf("%s=%s;", name, data)
 	}
 	return description
@@ -29,16 +23,16 @@ func describeDisk(t *testing.T, disk *Disk) (description string) {
 
 func TestUnsyncedChangesStayUnsyncedInAClone(t *testing.T) {
 	disk := new(Group).NewDisk()
-	requireNoError(t, platform.WriteFileAtomically(disk, "/a", []byte("old")))
+	require.NoError(t, platform.WriteFileAtomically(disk, "/a", []byte("old")))
 	opened, err := disk.OpenReadWrite("/a", "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = opened.Write([]byte("new"))
-	requireNoError(t, err)
-	requireNoError(t, disk.Rename("/a", "/b"))
+	require.NoError(t, err)
+	require.NoError(t, disk.Rename("/a", "/b"))
 
 	clone := disk.Clone()
 	_, err = opened.Write([]byte("later"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual := describeDisk(t, clone); actual != "b=new;" {
 		t.Errorf("clone holds %q, expected b=new;", actual)
 	}
@@ -54,8 +48,8 @@ func TestUnsyncedChangesStayUnsyncedInAClone(t *testing.T) {
 
 func TestUnsyncedRemovalMayOrMayNotSurvive(t *testing.T) {
 	disk := new(Group).NewDisk()
-	requireNoError(t, platform.WriteFileAtomically(disk, "/a", []byte("x")))
-	requireNoError(t, disk.Remove("/a"))
+	require.NoError(t, platform.WriteFileAtomically(disk, "/a", []byte("x")))
+	require.NoError(t, disk.Remove("/a"))
 	for keptPercent, expected := range map[int]string{0: "a=x;", 100: ""} {
 		if actual := describeDisk(t, disk.CrashClone(keptPercent, 1)); actual != expected {
 			t.Errorf("keptPercent %d leaves %q, expected %q", keptPercent, actual, expected)

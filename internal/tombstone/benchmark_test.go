@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 )
 
 func measureHeapMegabytes() float64 {
@@ -24,28 +25,28 @@ func BenchmarkTenMillion(b *testing.B) {
 	env, directory := platform.NewSystemEnv(), b.TempDir()
 	initialHeap := measureHeapMegabytes()
 	set, err := Open(env, directory, [32]byte{})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	var applyTime, maxApplyTime time.Duration
 	var maxHeap float64
 	for after := uint64(0); after < tombstoneCount; after += batchSize {
 		delta := makeDelta(after, after+batchSize)
 		start := time.Now()
-		requireNoError(b, set.Apply(delta))
+		require.NoError(b, set.Apply(delta))
 		applyTime, maxApplyTime = applyTime+time.Since(start), max(maxApplyTime, time.Since(start))
 		maxHeap = max(maxHeap, measureHeapMegabytes()-initialHeap)
 	}
 	b.Logf("load: %v, slowest Apply %v, peak heap %.1f MB, %d runs", applyTime, maxApplyTime, maxHeap, len(set.index.listRuns()))
-	requireNoError(b, set.Close())
+	require.NoError(b, set.Close())
 
 	b.Run("Open", func(b *testing.B) {
 		for b.Loop() {
 			set, err = Open(env, directory, [32]byte{})
-			requireNoError(b, err)
-			requireNoError(b, set.Close())
+			require.NoError(b, err)
+			require.NoError(b, set.Close())
 		}
 	})
 	set, err = Open(env, directory, [32]byte{})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer set.Close()
 	b.Logf("heap after Open: %.1f MB", measureHeapMegabytes()-initialHeap)
 

@@ -22,6 +22,7 @@ import (
 
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/subject"
 )
@@ -55,16 +56,9 @@ func newTestEnv(fs vfs.FS) platform.Env {
 func openTestSet(t testing.TB, env platform.Env) *Set {
 	t.Helper()
 	set, err := open(env, testDirectory, [32]byte{1}, testFlushCount)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, set.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, set.Close()) })
 	return set
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // checkView compares view with the prefix of ledger that it claims to hold.
@@ -80,7 +74,7 @@ func checkView(t *testing.T, view *View, ledger Delta, random *rand.Rand) {
 		rows = append(rows, record.Row{Subjects: []record.SubjectDigest{makeDigest(random.Uint64()), tombstone.Digest}})
 	}
 	sequences, _, err := view.FindErasures(nil, rows)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, tombstone := range ledger.Tombstones {
 		if expected := earliest[tombstone.Digest]; sequences[index] != expected {
 			t.Fatalf("view %d: tombstone %d has sequence %d, expected %d", visible.Through, index, sequences[index], expected)
@@ -89,7 +83,7 @@ func checkView(t *testing.T, view *View, ledger Delta, random *rand.Rand) {
 	after := random.Uint64N(visible.Through + 1)
 	expected := visible.slice(after, visible.Through).Tombstones
 	var actual []record.SubjectDigest
-	requireNoError(t, view.ForEachAfter(after, func(digest record.SubjectDigest) { actual = append(actual, digest) }))
+	require.NoError(t, view.ForEachAfter(after, func(digest record.SubjectDigest) { actual = append(actual, digest) }))
 	if !slices.EqualFunc(actual, expected, func(digest record.SubjectDigest, tombstone Tombstone) bool { return digest == tombstone.Digest }) {
 		t.Fatalf("view %d: ForEachAfter(%d) visited %d digests that differ from the expected %d", visible.Through, after, len(actual), len(expected))
 	}
@@ -141,7 +135,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 			}
 			after, maxCount := random.Uint64N(head+1), random.IntN(200)
 			actual, err := set.ReadDelta(after, maxCount)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if expected := ledger.slice(after, head).limit(maxCount); actual.Through != expected.Through || !slices.Equal(actual.Tombstones, expected.Tombstones) {
 				t.Fatalf("seed %d: ReadDelta(%d, %d) ends at %d, expected %d", seed, after, maxCount, actual.Through, expected.Through)
 			}
@@ -152,7 +146,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 
 func TestViewMissesNothingDuringGrowthAndMerges(t *testing.T) {
 	set, err := open(newTestEnv(vfs.NewMem()), testDirectory, [32]byte{}, 1000)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer set.Close()
 	const lastSequence = 120_000
 	var readers sync.WaitGroup
@@ -171,7 +165,7 @@ func TestViewMissesNothingDuringGrowthAndMerges(t *testing.T) {
 		})
 	}
 	for after := uint64(0); after < lastSequence; after += 400 {
-		requireNoError(t, set.Apply(makeDelta(after, after+400)))
+		require.NoError(t, set.Apply(makeDelta(after, after+400)))
 	}
 	readers.Wait()
 	checkView(t, set.View(), makeDelta(0, lastSequence), rand.New(rand.NewPCG(1, 0)))
@@ -181,7 +175,7 @@ func TestMaintenanceBoundsRunsAndFalsePositives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		set := openTestSet(t, newTestEnv(vfs.NewMem()))
 		for after := uint64(0); after < 100_000; after += 1000 {
-			requireNoError(t, set.Apply(makeDelta(after, after+1000)))
+			require.NoError(t, set.Apply(makeDelta(after, after+1000)))
 			synctest.Wait()
 		}
 		if runCount := len(set.index.listRuns()); runCount > 12 {
@@ -202,14 +196,14 @@ func TestMaintenanceBoundsRunsAndFalsePositives(t *testing.T) {
 func flipByte(t *testing.T, fs vfs.FS, suffix string, offset int64) {
 	t.Helper()
 	names, err := fs.List(testDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file, err := fs.OpenReadWrite(fs.PathJoin(testDirectory, names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) })]), vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var value [1]byte
 	_, err = file.ReadAt(value[:], offset)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.WriteAt([]byte{^value[0]}, offset)
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 }
 
 func TestCorruptionIsNeverAMiss(t *testing.T) {
@@ -218,24 +212,24 @@ func TestCorruptionIsNeverAMiss(t *testing.T) {
 	env.Fail = func(err error) { failure = err }
 	ledger, random := makeDelta(0, 80), rand.New(rand.NewPCG(1, 0))
 	set := openTestSet(t, env)
-	requireNoError(t, set.Apply(ledger.slice(0, 10)))
-	requireNoError(t, set.Apply(ledger.slice(10, 80)))
+	require.NoError(t, set.Apply(ledger.slice(0, 10)))
+	require.NoError(t, set.Apply(ledger.slice(10, 80)))
 	flipByte(t, env.FS, ".run", 100)
 	if _, _, err := set.View().Lookup(makeDigest(5)); err == nil || failure == nil {
 		t.Fatalf("Lookup in a corrupt run: error %v, node failure %v, expected both", err, failure)
 	}
-	requireNoError(t, set.Close())
+	require.NoError(t, set.Close())
 
 	set = openTestSet(t, env)
 	checkView(t, set.View(), ledger, random)
-	requireNoError(t, set.Close())
+	require.NoError(t, set.Close())
 
 	flipByte(t, env.FS, journalName, 400)
 	set = openTestSet(t, env)
 	if sequence := set.View().Stamp().Sequence; sequence != 10 {
 		t.Fatalf("sequence after damage to the second frame = %d, expected 10", sequence)
 	}
-	requireNoError(t, set.Apply(ledger))
+	require.NoError(t, set.Apply(ledger))
 	checkView(t, set.View(), ledger, random)
 }
 
@@ -243,13 +237,13 @@ func TestRuleChangeAppliesFromItsSequence(t *testing.T) {
 	env := newTestEnv(vfs.NewMem())
 	set := openTestSet(t, env)
 	rules, _, err := subject.DefaultRules().Extend(subject.Rules{Keys: []subject.KeyRule{{Key: "driver.id"}}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	oldView := set.View()
-	requireNoError(t, set.Apply(Delta{Through: 2, RuleChanges: []RuleChange{{Sequence: 1, Rules: rules}}}))
+	require.NoError(t, set.Apply(Delta{Through: 2, RuleChanges: []RuleChange{{Sequence: 1, Rules: rules}}}))
 	if _, ok := oldView.Matcher().ResolveKey("driver.id"); ok {
 		t.Error("an earlier view has the new key")
 	}
-	requireNoError(t, set.Close())
+	require.NoError(t, set.Close())
 	view := openTestSet(t, env).View()
 	if _, ok := view.Matcher().ResolveKey("driver.id"); !ok || view.Stamp().Rules != 1 {
 		t.Errorf("after a restart: key resolved = %t, stamp = %+v, expected true and rules 1", ok, view.Stamp())
@@ -289,7 +283,7 @@ func TestCheckMakesNoRemoteCall(t *testing.T) {
 	allowed := []string{"platform", "record", "status", "subject", "watermark", "wire", "codec"}
 	for _, name := range append([]string{"tombstone"}, allowed...) {
 		info, err := build.ImportDir("../"+name, 0)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, path := range info.Imports {
 			if imported, ok := strings.CutPrefix(path, prefix); ok && !slices.Contains(allowed, imported) {
 				t.Errorf("package %s imports %s", name, path)
@@ -299,7 +293,7 @@ func TestCheckMakesNoRemoteCall(t *testing.T) {
 	env := newTestEnv(vfs.NewMem())
 	env.Network = nil
 	set := openTestSet(t, env)
-	requireNoError(t, set.Apply(makeDelta(0, 100)))
+	require.NoError(t, set.Apply(makeDelta(0, 100)))
 	checkView(t, set.View(), makeDelta(0, 200), rand.New(rand.NewPCG(1, 0)))
 }
 
@@ -307,7 +301,7 @@ func FuzzDelta(f *testing.F) {
 	seed := makeDelta(4, 7)
 	seed.RuleChanges = []RuleChange{{Sequence: 5, Rules: subject.DefaultRules()}}
 	encoded, err := seed.AppendBinary(nil)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Delta
@@ -315,8 +309,8 @@ func FuzzDelta(f *testing.F) {
 			return
 		}
 		encoded, err := first.AppendBinary(nil)
-		requireNoError(t, err)
-		requireNoError(t, second.UnmarshalBinary(encoded))
+		require.NoError(t, err)
+		require.NoError(t, second.UnmarshalBinary(encoded))
 		if first.Through != second.Through || !reflect.DeepEqual(first.Tombstones, second.Tombstones) {
 			t.Fatal("the delta changed in a round trip")
 		}
@@ -325,16 +319,16 @@ func FuzzDelta(f *testing.F) {
 
 func FuzzOpen(f *testing.F) {
 	frame, err := appendFrame(nil, makeDelta(0, 3))
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(frame, []byte{1})
 	f.Fuzz(func(t *testing.T, journal, runContent []byte) {
 		env := newTestEnv(vfs.NewMem())
-		requireNoError(t, platform.CreateDirectory(env.FS, testDirectory))
-		requireNoError(t, platform.WriteFileAtomically(env.FS, testDirectory+"/"+journalName, journal))
-		requireNoError(t, platform.WriteFileAtomically(env.FS, newRun(env.FS, testDirectory, 0, 3).path, runContent))
+		require.NoError(t, platform.CreateDirectory(env.FS, testDirectory))
+		require.NoError(t, platform.WriteFileAtomically(env.FS, testDirectory+"/"+journalName, journal))
+		require.NoError(t, platform.WriteFileAtomically(env.FS, newRun(env.FS, testDirectory, 0, 3).path, runContent))
 		set := openTestSet(t, env)
 		delta, err := set.ReadDelta(0, len(journal))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		checkView(t, set.View(), delta, rand.New(rand.NewPCG(1, 0)))
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/security"
 )
 
@@ -21,7 +22,7 @@ func startLoopbackPair(t testing.TB) (caller, callee *Transport, target Target) 
 	secret := security.GenerateSecret()
 	start := func(id cluster.NodeID) *Transport {
 		started, err := New(platform.NewSystemEnv(), Config{LocalID: id, ListenAddress: "127.0.0.1:0", Secret: secret})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		t.Cleanup(func() { _ = started.Close() })
 		return started
 	}
@@ -33,8 +34,8 @@ func TestCallOverTCP(t *testing.T) {
 	caller, callee, target := startLoopbackPair(t)
 	handleEcho(callee)
 	node := &testNode{Transport: caller}
-	requireNoError(t, node.callEcho(t.Context(), target, makeRandomBytes(1, 5<<20)))
-	requireNoError(t, callee.Close())
+	require.NoError(t, node.callEcho(t.Context(), target, makeRandomBytes(1, 5<<20)))
+	require.NoError(t, callee.Close())
 	requireUnreachable(t, node.callEcho(t.Context(), target, nil))
 }
 
@@ -88,10 +89,10 @@ func BenchmarkStream(b *testing.B) {
 	b.SetBytes(int64(len(chunk)))
 	startCPU := readCPUNanoseconds()
 	stream, err := streamMethod.Open(b.Context(), caller, target, nil)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer stream.Close()
 	_, err = io.Copy(io.Discard, stream)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	b.ReportMetric(float64(readCPUNanoseconds()-startCPU)/float64(b.N*len(chunk)), "cpu-ns/byte")
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/torvik/tombline/internal/bufferpool"
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/simnet"
 )
@@ -74,7 +75,7 @@ func FuzzFrames(f *testing.F) {
 			call, stream := &pendingCall{done: make(chan struct{})}, &streamReader{readable: make(chan struct{}, 1)}
 			for _, pending := range []*pendingCall{call, {stream: stream}} {
 				_, err := outgoing.registerCall(pending, bufferpool.Get(0))
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 			outgoing.close(outgoing.readFrames(bytes.NewReader(data)))
 			<-call.done
@@ -82,7 +83,7 @@ func FuzzFrames(f *testing.F) {
 				t.Fatalf("the stream has %d bytes from an input of %d", len(streamed), len(data))
 			}
 
-			requireNoError(t, node.Close())
+			require.NoError(t, node.Close())
 			if charged := node.requestBytes.Load(); charged != 0 {
 				t.Fatalf("requestBytes = %d, expected 0", charged)
 			}

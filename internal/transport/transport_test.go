@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/simnet"
 	"github.com/torvik/tombline/internal/status"
@@ -123,13 +124,6 @@ func (n *testNode) countConnections() int {
 	return len(n.connections)
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireUnreachable(t *testing.T, err error) {
 	t.Helper()
 	if !IsUnreachable(err) || !status.Is(err, status.Unavailable) {
@@ -212,7 +206,7 @@ func TestDeadlineReachesHandlerWithoutNetwork(t *testing.T) {
 
 func TestCalleeMustHaveTheSecretAndTheID(t *testing.T) {
 	runPair(t, func(t *testing.T, network *testNetwork, caller, _ *testNode) {
-		requireNoError(t, caller.callEcho(t.Context(), Target{Address: "n2:7000"}, nil))
+		require.NoError(t, caller.callEcho(t.Context(), Target{Address: "n2:7000"}, nil))
 		requireUnreachable(t, caller.callEcho(t.Context(), Target{ID: 7, Address: "n2:7000"}, nil))
 
 		network.secret = security.GenerateSecret()
@@ -231,8 +225,8 @@ func TestAnnouncedAddressReplacesUnknownOrStaleOne(t *testing.T) {
 		for _, id := range []cluster.NodeID{200, 50} { // resolveTestAddress knows no address, and a wrong one.
 			moved := network.startNode(id, "moved-"+getHostName(id))
 			requireUnreachable(t, caller.callEcho(t.Context(), To(id), nil))
-			requireNoError(t, moved.callEcho(t.Context(), To(1), nil))
-			requireNoError(t, caller.callEcho(t.Context(), To(id), nil))
+			require.NoError(t, moved.callEcho(t.Context(), To(1), nil))
+			require.NoError(t, caller.callEcho(t.Context(), To(id), nil))
 		}
 	})
 }
@@ -240,7 +234,7 @@ func TestAnnouncedAddressReplacesUnknownOrStaleOne(t *testing.T) {
 func TestSlowCallSurvives(t *testing.T) {
 	runPair(t, func(t *testing.T, network *testNetwork, caller, _ *testNode) {
 		network.SetLatency(200*time.Millisecond, 200*time.Millisecond)
-		requireNoError(t, caller.callSleep(WithFailover(t.Context()), 2, 10*time.Minute))
+		require.NoError(t, caller.callSleep(WithFailover(t.Context()), 2, 10*time.Minute))
 	})
 }
 
@@ -255,7 +249,7 @@ func TestSilentCalleeIsDetected(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, connected=%t", name, isConnected), func(t *testing.T) {
 				runPair(t, func(t *testing.T, network *testNetwork, caller, callee *testNode) {
 					if isConnected {
-						requireNoError(t, caller.callEcho(t.Context(), To(2), nil))
+						require.NoError(t, caller.callEcho(t.Context(), To(2), nil))
 					}
 					injectFault(network, callee)
 					start := time.Now()
@@ -275,7 +269,7 @@ func TestSilentCalleeIsDetected(t *testing.T) {
 
 					network.Heal()
 					callee.host.Resume()
-					requireNoError(t, caller.callEcho(WithFailover(t.Context()), To(2), nil))
+					require.NoError(t, caller.callEcho(WithFailover(t.Context()), To(2), nil))
 				})
 			})
 		}
@@ -292,7 +286,7 @@ func TestOutcomeIsUnknownOnlyIfRequestWasSent(t *testing.T) {
 				return nil, nil
 			})
 			if isConnected {
-				requireNoError(t, caller.callEcho(t.Context(), To(2), nil))
+				require.NoError(t, caller.callEcho(t.Context(), To(2), nil))
 			}
 			callee.host.Pause()
 			_, firstErr := method.Call(WithFailover(t.Context()), caller.Transport, To(2), nil)
@@ -319,20 +313,20 @@ func TestHandlerOfSilentCallerIsCanceled(t *testing.T) {
 
 func TestIdleConnectionClosesAndReopens(t *testing.T) {
 	runPair(t, func(t *testing.T, _ *testNetwork, caller, callee *testNode) {
-		requireNoError(t, caller.callEcho(t.Context(), To(2), nil))
+		require.NoError(t, caller.callEcho(t.Context(), To(2), nil))
 		caller.Send(To(2), "channel", []byte{1})
 		time.Sleep(idleTimeout + 5*time.Second)
 		if count := caller.countConnections() + callee.countConnections(); count != 0 {
 			t.Fatalf("%d connections are open, expected 0", count)
 		}
-		requireNoError(t, caller.callEcho(t.Context(), To(2), nil))
+		require.NoError(t, caller.callEcho(t.Context(), To(2), nil))
 	})
 }
 
 func TestUnauthenticatedConnectionTimesOut(t *testing.T) {
 	runPair(t, func(t *testing.T, _ *testNetwork, caller, callee *testNode) {
 		socket, err := caller.host.Dial(t.Context(), "n2:7000")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer socket.Close()
 		time.Sleep(deadPeerTimeout + time.Second)
 		if count := callee.countConnections(); count != 0 {
@@ -347,7 +341,7 @@ func TestOverloadedCalleeRefusesLargeRequestsFirst(t *testing.T) {
 		if err := caller.callEcho(t.Context(), To(2), make([]byte, 100_000)); !status.Is(err, status.Unavailable) || IsUnreachable(err) {
 			t.Fatalf("error = %v, expected an overload", err)
 		}
-		requireNoError(t, caller.callEcho(t.Context(), To(2), make([]byte, 100)))
+		require.NoError(t, caller.callEcho(t.Context(), To(2), make([]byte, 100)))
 		if excess := callee.requestBytes.Load() - maxRequestBytes; excess != 0 {
 			t.Fatalf("%d bytes are still charged, expected 0", excess)
 		}
@@ -413,12 +407,12 @@ func TestStreamDeliversDataThenResult(t *testing.T) {
 				return handlerErr
 			})
 			stream, err := streamMethod.Open(t.Context(), caller.Transport, To(callee.LocalID()), nil)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			actual, err := io.ReadAll(stream)
 			if !bytes.Equal(actual, expected) || (err == nil) != (handlerErr == nil) || (err != nil && !status.Is(err, status.OutOfRange)) {
 				t.Fatalf("read %d bytes and error %v, expected %d bytes and %v", len(actual), err, len(expected), handlerErr)
 			}
-			requireNoError(t, stream.Close())
+			require.NoError(t, stream.Close())
 		}
 	})
 }
@@ -445,19 +439,19 @@ func TestUnreadStreamBlocksOnlyItsHandler(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			stream, err := streamMethod.Open(ctx, caller.Transport, To(callee.LocalID()), nil)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			time.Sleep(10 * time.Minute)
 			if count := writtenBytes.Load(); count > streamWindowBytes {
 				t.Fatalf("the handler wrote %d bytes, expected at most %d", count, streamWindowBytes)
 			}
-			requireNoError(t, caller.callEcho(t.Context(), To(callee.LocalID()), make([]byte, bulkRequestBytes)))
+			require.NoError(t, caller.callEcho(t.Context(), To(callee.LocalID()), make([]byte, bulkRequestBytes)))
 			_, err = io.CopyN(io.Discard, stream, 2*streamWindowBytes)
-			requireNoError(t, err)
+			require.NoError(t, err)
 
 			if usesContext {
 				cancel()
 			} else {
-				requireNoError(t, stream.Close())
+				require.NoError(t, stream.Close())
 			}
 			<-returned
 			if _, err := io.ReadAll(stream); err == nil {
@@ -471,10 +465,10 @@ func TestStreamOfClosedCalleeFails(t *testing.T) {
 	runLocalAndRemote(t, func(t *testing.T, caller, callee *testNode) {
 		handleEndlessStream(callee)
 		stream, err := streamMethod.Open(t.Context(), caller.Transport, To(callee.LocalID()), nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer stream.Close()
 		time.Sleep(time.Second)
-		requireNoError(t, callee.Close())
+		require.NoError(t, callee.Close())
 		if _, err := io.ReadAll(stream); !status.Is(err, status.Unavailable) {
 			t.Fatalf("error = %v, expected code %s", err, status.Unavailable)
 		}

@@ -19,16 +19,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/require"
 )
 
 const testDirectory = "/wal"
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func isBoundary(data []byte) bool { return data[0] == 'B' }
 
@@ -41,7 +35,7 @@ func newEnv(fs vfs.FS) platform.Env {
 func openLog(t testing.TB, fs vfs.FS) (*Log, Content) {
 	t.Helper()
 	log, content, err := Open(newEnv(fs), testDirectory, Options{IsBoundary: isBoundary})
-	check(t, err)
+	require.NoError(t, err)
 	return log, content
 }
 
@@ -55,12 +49,12 @@ func newSnapshot(index uint64) *raftpb.Snapshot {
 
 func listFiles(t testing.TB, fs vfs.FS) map[string][]byte {
 	names, err := fs.List(testDirectory)
-	check(t, err)
+	require.NoError(t, err)
 	files := map[string][]byte{}
 	for _, name := range names {
 		path := fs.PathJoin(testDirectory, name)
 		files[path], err = readFile(fs, path)
-		check(t, err)
+		require.NoError(t, err)
 	}
 	return files
 }
@@ -123,7 +117,7 @@ func (r *modelRun) appendEntries() {
 		}
 	}
 	state.Commit += r.random.Uint64N(r.getLastIndex() - state.Commit + 1)
-	check(r.t, r.log.Append(r.t.Context(), *state, entries))
+	require.NoError(r.t, r.log.Append(r.t.Context(), *state, entries))
 }
 
 // compact returns the labels that must be gone from the disk.
@@ -136,7 +130,7 @@ func (r *modelRun) compact() []string {
 	last := r.content.Entries[count-1]
 	r.content.Snapshot, r.content.Entries = newSnapshot(last.GetIndex()), r.content.Entries[count:]
 	r.allowed = append(r.allowed, newModel(r.content))
-	check(r.t, r.log.Compact(r.t.Context(), r.content.Snapshot, r.content.Entries))
+	require.NoError(r.t, r.log.Compact(r.t.Context(), r.content.Snapshot, r.content.Entries))
 	return r.labels[:slices.Index(r.labels, string(last.Data[:9]))+1]
 }
 
@@ -147,14 +141,14 @@ func (r *modelRun) runOperation() (removedLabels []string) {
 		r.appendEntries()
 	case choice < 14:
 		r.content.State.Commit = r.getLastIndex()
-		check(r.t, r.log.Append(r.t.Context(), r.content.State, nil))
+		require.NoError(r.t, r.log.Append(r.t.Context(), r.content.State, nil))
 	case choice < 19:
 		return r.compact()
 	default:
 		index := r.getLastIndex() + 5
 		r.content = Content{State: State{Term: r.content.State.Term + 1, Commit: index}, Snapshot: newSnapshot(index)}
 		r.allowed = append(r.allowed, newModel(r.content))
-		check(r.t, r.log.Reset(r.t.Context(), r.content.State, r.content.Snapshot, nil))
+		require.NoError(r.t, r.log.Reset(r.t.Context(), r.content.State, r.content.Snapshot, nil))
 		return r.labels
 	}
 	return nil
@@ -206,11 +200,11 @@ func TestCrashAtEveryOperation(t *testing.T) {
 func TestSyncCounts(t *testing.T) {
 	syncCount := 0
 	log, _, err := Open(newEnv(vfs.NewMem()), testDirectory, Options{IsBoundary: isBoundary, OnSync: func() { syncCount++ }})
-	check(t, err)
+	require.NoError(t, err)
 	ctx := t.Context()
 	expectSyncs := func(name string, expected int, err error) {
 		t.Helper()
-		if check(t, err); syncCount != expected {
+		if require.NoError(t, err); syncCount != expected {
 			t.Errorf("%s made %d fsyncs, expected %d", name, syncCount, expected)
 		}
 		syncCount = 0
@@ -229,11 +223,11 @@ func TestSyncCounts(t *testing.T) {
 func writeSampleLog(t testing.TB) vfs.FS {
 	fs := vfs.NewMem()
 	log, _ := openLog(t, fs)
-	check(t, log.Reset(context.Background(), State{Term: 1}, newSnapshot(1), nil))
+	require.NoError(t, log.Reset(context.Background(), State{Term: 1}, newSnapshot(1), nil))
 	for position, data := range []string{"B-first", "D-second", "D-third", "D-fourth"} {
-		check(t, log.Append(context.Background(), State{Term: 1}, []*raftpb.Entry{newEntry(uint64(position)+2, 1, data)}))
+		require.NoError(t, log.Append(context.Background(), State{Term: 1}, []*raftpb.Entry{newEntry(uint64(position)+2, 1, data)}))
 	}
-	check(t, log.Close())
+	require.NoError(t, log.Close())
 	return fs
 }
 
@@ -244,7 +238,7 @@ func TestEveryDamagedByteIsCorruptionOrTornTail(t *testing.T) {
 		for offset := range original {
 			fs, damaged := writeSampleLog(t), bytes.Clone(original)
 			damaged[offset] ^= 0x10
-			check(t, platform.WriteFileAtomically(fs, path, damaged))
+			require.NoError(t, platform.WriteFileAtomically(fs, path, damaged))
 			_, content, err := Open(newEnv(fs), testDirectory, Options{})
 			if lastBatchOffset < 0 || offset < lastBatchOffset {
 				if !errors.Is(err, ErrCorrupt) {
@@ -266,9 +260,9 @@ func TestMissingOrShortenedFileIsCorruption(t *testing.T) {
 	for _, keptBytes := range []int{-1, 0, 100} {
 		fs := writeSampleLog(t)
 		if keptBytes < 0 {
-			check(t, fs.Remove(path))
+			require.NoError(t, fs.Remove(path))
 		} else {
-			check(t, platform.WriteFileAtomically(fs, path, listFiles(t, fs)[path][:keptBytes]))
+			require.NoError(t, platform.WriteFileAtomically(fs, path, listFiles(t, fs)[path][:keptBytes]))
 		}
 		if _, _, err := Open(newEnv(fs), testDirectory, Options{}); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("first file of %d bytes gave %v, expected ErrCorrupt", keptBytes, err)
@@ -286,7 +280,7 @@ func TestFullDiskBlocksUntilSpaceReturns(t *testing.T) {
 			return nil
 		})))
 		large := strings.Repeat("D", bufferBytes)
-		check(t, log.Append(t.Context(), State{Term: 1}, []*raftpb.Entry{newEntry(1, 1, large)}))
+		require.NoError(t, log.Append(t.Context(), State{Term: 1}, []*raftpb.Entry{newEntry(1, 1, large)}))
 		if _, content := openLog(t, memory); time.Now().Before(freeTime) || string(content.Entries[0].Data) != large {
 			t.Fatal("Append returned early or stored other data")
 		}
@@ -303,7 +297,7 @@ func TestFailedSyncFailsTheNode(t *testing.T) {
 	})))
 	env.Fail = func(err error) { failure = err }
 	log, _, err := Open(env, testDirectory, Options{})
-	check(t, err)
+	require.NoError(t, err)
 	if err := log.Append(t.Context(), State{Term: 1}, nil); !errors.Is(err, syscall.EIO) || !errors.Is(failure, syscall.EIO) {
 		t.Fatalf("error is %v and failure is %v, expected EIO", err, failure)
 	}
@@ -314,12 +308,12 @@ func TestAuditFindsOverwrittenAndTornEntries(t *testing.T) {
 	fs := vfs.NewMem()
 	log, _ := openLog(t, fs)
 	for term, data := range []string{"overwritten", "live", "torn-entry"} {
-		check(t, log.Append(t.Context(), State{Term: uint64(term)}, []*raftpb.Entry{newEntry(1, uint64(term), data)}))
+		require.NoError(t, log.Append(t.Context(), State{Term: uint64(term)}, []*raftpb.Entry{newEntry(1, uint64(term), data)}))
 	}
 	data := listFiles(t, fs)[path]
-	check(t, platform.WriteFileAtomically(fs, path, append([]byte("garbage"), data[:bytes.Index(data, []byte("-entry"))]...)))
+	require.NoError(t, platform.WriteFileAtomically(fs, path, append([]byte("garbage"), data[:bytes.Index(data, []byte("-entry"))]...)))
 	var actual []string
-	check(t, AuditFile(fs, path, func(entryData []byte) { actual = append(actual, string(entryData)) }))
+	require.NoError(t, AuditFile(fs, path, func(entryData []byte) { actual = append(actual, string(entryData)) }))
 	if expected := []string{"overwritten", "live", "torn"}; !slices.Equal(actual, expected) {
 		t.Fatalf("audit found %q, expected %q", actual, expected)
 	}
@@ -330,11 +324,11 @@ func FuzzOpen(f *testing.F) {
 	f.Add(files[testDirectory+"/0000000000000001.wal"], files[testDirectory+"/0000000000000002.wal"])
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		fs := vfs.NewMem()
-		check(t, fs.MkdirAll(testDirectory, 0o700))
+		require.NoError(t, fs.MkdirAll(testDirectory, 0o700))
 		for position, data := range [][]byte{first, second} {
 			path := fmt.Sprintf("%s/%016x.wal", testDirectory, position+1)
-			check(t, platform.WriteFileAtomically(fs, path, data))
-			check(t, AuditFile(fs, path, func([]byte) {}))
+			require.NoError(t, platform.WriteFileAtomically(fs, path, data))
+			require.NoError(t, AuditFile(fs, path, func([]byte) {}))
 		}
 		if _, content, err := Open(newEnv(fs), testDirectory, Options{}); err == nil {
 			if _, again := openLog(t, fs); !reflect.DeepEqual(newModel(again), newModel(content)) {
@@ -349,7 +343,7 @@ func BenchmarkAppend(b *testing.B) {
 	for _, shape := range []struct{ entryCount, entryBytes int }{{1, 1 << 10}, {100, 1 << 10}, {1, 20 << 10}, {10, 20 << 10}, {1, 500 << 10}} {
 		b.Run(fmt.Sprintf("%dx%dKiB", shape.entryCount, shape.entryBytes>>10), func(b *testing.B) {
 			log, _, err := Open(platform.NewSystemEnv(), b.TempDir(), Options{})
-			check(b, err)
+			require.NoError(b, err)
 			defer log.Close()
 			entries := make([]*raftpb.Entry, shape.entryCount)
 			for position := range entries {
@@ -362,9 +356,9 @@ func BenchmarkAppend(b *testing.B) {
 					index++
 					*entry.Index = index
 				}
-				check(b, log.Append(b.Context(), State{Term: 1}, entries))
+				require.NoError(b, log.Append(b.Context(), State{Term: 1}, entries))
 				if log.length > 16<<20 {
-					check(b, log.Compact(b.Context(), newSnapshot(index), nil))
+					require.NoError(b, log.Compact(b.Context(), newSnapshot(index), nil))
 				}
 			}
 		})
