@@ -120,7 +120,9 @@ func (i injector) waitForDecommission(target *machine) {
 func (i injector) replaceOneDisk() {
 	description := i.waitUntilRepaired()
 	targets := i.drawExpendableMachines()[:1]
-	if removed := i.replaceDisks(description, targets); i.random.IntN(2) == 0 {
+	removed := i.replaceDisks(description, targets)
+	i.recoverPartitions()
+	if i.random.IntN(2) == 0 {
 		i.logf("operation: the attested disk of %s returns", targets[0].name)
 		i.addToTotal("operation: an attested disk returns", 1)
 		i.waitForDecommission(i.addMachineWithDisk(targets[0].roles, removed[0].disk.Clone(), true))
@@ -187,11 +189,15 @@ func (i injector) loseReplicas(listReplicas func(client.Partition) []client.Repl
 	}
 	if len(targets) == 2 {
 		i.addToTotal("operation: two disks destroyed at once", 1)
+		i.hasLostTwoDisks = true
 	}
 	i.replaceDisks(description, targets)
-	if len(targets) < 2 {
-		return
-	}
+	i.recoverPartitions()
+}
+
+// recoverPartitions calls recover until the cluster is repaired. One lost disk can
+// need it too, if a log was down to two voters while it replaced a failed replica.
+func (i injector) recoverPartitions() {
 	i.retryUntilSuccess("the recovery", func(ctx context.Context, c *client.Client) error {
 		description, err := c.GetCluster(ctx)
 		if err != nil {

@@ -56,6 +56,8 @@ type simulation struct {
 	// faultSlots has one unit for each transient fault in force.
 	faultSlots *semaphore.Weighted
 	processes  sync.WaitGroup
+	// hasLostTwoDisks is set once two disks were destroyed together. Without that, no recovery may lose a record.
+	hasLostTwoDisks bool
 	*auditState
 
 	// mutex guards the fields below. No other lock is taken under it.

@@ -66,7 +66,10 @@ func (i injector) runWorkload() {
 	if finishCtx.Err() != nil {
 		i.logBlockers()
 	}
-	losses := listLosses(i.waitUntilRepaired())
+	var losses lossList
+	if description := i.waitUntilRepaired(); i.hasLostTwoDisks {
+		losses = listLosses(description)
+	}
 	i.checkHistory(recorder.History(), losses)
 	if !i.hasCorruption {
 		i.checkTwoCopies(losses.mayBeLost)
