@@ -85,7 +85,7 @@ type crashImage struct {
 }
 
 // model drives a replica with random operations and faults. A spill without faults
-// holds the same rows and is the source of its transfers.
+// holds the same rows and is the source of its transfers and its merge peer.
 type model struct {
 	t              *testing.T
 	random         *rand.Rand
@@ -144,7 +144,7 @@ func (m *model) startReplica(fs *vfs.MemFS) {
 		requireNoError(m.t, m.replica.Close())
 	}
 	faulty := errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error { return m.injectFault(fs, operation) }))
-	replica := openStore(m.t, faulty, m.ledger, m.config, Options{})
+	replica := openStore(m.t, faulty, m.ledger, m.config, Options{ChooseMergePeer: func(Range) MergePeer { return localPeer{Store: m.spill} }})
 	m.snapshot = replica.Snapshot()
 	m.withLock(func() { m.replica, m.fs, m.isCapturing = replica, fs, true })
 }
@@ -318,6 +318,7 @@ func TestModel(t *testing.T) {
 					PageBytes: 256 << m.random.IntN(6), FanIn: 2 + m.random.IntN(4), MaxSegmentRowCount: 1000 << m.random.IntN(4),
 					IdleMergeDelay: time.Second, MaxMergeDelay: time.Duration(1+m.random.IntN(100)) * time.Millisecond, CacheBytes: 1 << (8 + m.random.IntN(16)),
 				}
+				m.config.PeerMergeTimeout = 200 * time.Millisecond
 				if seed%2 == 0 {
 					// Most segments are final, and so join a group.
 					m.config.GroupSize, m.config.MaxSegmentRowCount = 2+int(seed/2%3), 100
