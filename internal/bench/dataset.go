@@ -58,7 +58,7 @@ func (d *dataset) newLoad(signals ...record.Signal) load.ServicesConfig {
 // matches are the records that one query selects.
 type matches struct {
 	count int
-	// peerCount leaves out the records that name a rider only in their body.
+	// peerCount is the count in the peers, which find no rider in a log body.
 	peerCount int
 	// times includes the newest searchLimit event times.
 	times []uint64
@@ -73,12 +73,18 @@ func (m *matches) listNewestTimes() []uint64 {
 // matchTable maps the operand of a filter to its matches.
 type matchTable map[string]*matches
 
-func (t matchTable) add(operand []byte, eventTime uint64, isFoundByPeer bool) {
+// getMatches adds operand if it is absent.
+func (t matchTable) getMatches(operand []byte) *matches {
 	m := t[string(operand)]
 	if m == nil {
 		m = &matches{}
 		t[string(operand)] = m
 	}
+	return m
+}
+
+func (t matchTable) add(operand []byte, eventTime uint64, isFoundByPeer bool) {
+	m := t.getMatches(operand)
 	if m.count++; isFoundByPeer {
 		m.peerCount++
 	}
@@ -90,11 +96,14 @@ func (t matchTable) add(operand []byte, eventTime uint64, isFoundByPeer bool) {
 // signalOracle holds the expected answers for one signal.
 type signalOracle struct {
 	traces, riders, services, failedServices, texts matchTable
+	// recentServices leaves out the records before oracle.start: the late replays.
+	recentServices matchTable
 }
 
 // oracle holds the expected answers, computed from the generated batches alone.
 type oracle struct {
 	signals map[record.Signal]*signalOracle
+	start   time.Time
 	// exportEnd is the event time before which exportRowCount spans start.
 	exportEnd      time.Time
 	exportRowCount int64
@@ -105,9 +114,9 @@ var textPattern = regexp.MustCompile(`for trip [0-9a-f]{3}`)
 
 func (d *dataset) computeOracle(ctx context.Context) (*oracle, error) {
 	// A quarter of the data set holds as many spans as a fifth of its records.
-	o := &oracle{signals: map[record.Signal]*signalOracle{}, exportEnd: d.Start.Add(d.getDuration() / 4)}
+	o := &oracle{signals: map[record.Signal]*signalOracle{}, start: d.Start, exportEnd: d.Start.Add(d.getDuration() / 4)}
 	for _, signal := range []record.Signal{record.Traces, record.Logs} {
-		o.signals[signal] = &signalOracle{matchTable{}, matchTable{}, matchTable{}, matchTable{}, matchTable{}}
+		o.signals[signal] = &signalOracle{matchTable{}, matchTable{}, matchTable{}, matchTable{}, matchTable{}, matchTable{}}
 	}
 	config := d.newLoad(record.Traces, record.Logs)
 	riders := workload.New(config.Workload)
@@ -123,7 +132,7 @@ func (d *dataset) computeOracle(ctx context.Context) (*oracle, error) {
 		expected := o.signals[batch.Signal]
 		for index := range parsed.Rows {
 			row := &parsed.Rows[index]
-			expected.addRow(row, traceStride)
+			expected.addRow(row, traceStride, uint64(o.start.UnixNano()))
 			if rider := batch.Riders[index]; rider != workload.NoRider && rider%riderStride == 0 {
 				_, hasAttribute := record.FindAttribute(row.Attributes, workload.RiderKey)
 				expected.riders.add([]byte(riders.RiderID(rider)), row.Time, hasAttribute)
@@ -136,8 +145,14 @@ func (d *dataset) computeOracle(ctx context.Context) (*oracle, error) {
 	return o, ctx.Err()
 }
 
-func (o *signalOracle) addRow(row *record.Row, traceStride uint32) {
+func (o *signalOracle) addRow(row *record.Row, traceStride uint32, startTime uint64) {
 	service := record.ServiceName(row.Resource)
+	// The peers select a span by its end time.
+	if row.Time >= startTime {
+		o.recentServices.add(service, row.Time, true)
+	} else if row.Signal == record.Traces && row.Time+row.Duration >= startTime {
+		o.recentServices.getMatches(service).peerCount++
+	}
 	o.services.add(service, row.Time, true)
 	if row.Status == statusCodeError {
 		o.failedServices.add(service, row.Time, true)

@@ -29,6 +29,8 @@ type queryKind struct {
 	key string
 	// isErrorSearch adds status=error.
 	isErrorSearch bool
+	// start, unless zero, is the start of the time range.
+	start time.Time
 }
 
 // listQueryKinds returns the queries of the idle measurement.
@@ -45,29 +47,34 @@ func listQueryKinds(o *oracle, w *workload.Workload) []queryKind {
 	}
 	spans, logs := o.signals[record.Traces], o.signals[record.Logs]
 	busy, rare := listServices(0, 1), listServices(1000, 300)
-	const lookupCount, searchCount = 15, 10
+	newLookup := func(name string, signal record.Signal, key string, expected matchTable) queryKind {
+		return queryKind{name: name, signal: signal, minAdvantage: 5, expected: expected, operands: listOperands(expected), queryCount: 15, key: key}
+	}
+	newSearch := func(name string, signal record.Signal, expected matchTable, services []string, isErrorSearch bool) queryKind {
+		return queryKind{
+			name: name, signal: signal, minAdvantage: 1, expected: expected, operands: services, queryCount: len(services), key: serviceKey, isErrorSearch: isErrorSearch,
+		}
+	}
+	newCount := func(name string, signal record.Signal, expected matchTable, start time.Time) queryKind {
+		return queryKind{name: name, signal: signal, minAdvantage: 1, expected: expected, operands: []string{""}, queryCount: 3, start: start}
+	}
 	return []queryKind{
-		{"Trace by ID", record.Traces, 5, spans.traces, listOperands(spans.traces), lookupCount, "trace_id", false},
-		{"Spans of a rider", record.Traces, 5, spans.riders, listOperands(spans.riders), lookupCount, workload.RiderKey, false},
-		{"Log records of a trace", record.Logs, 5, logs.traces, listOperands(logs.traces), lookupCount, "trace_id", false},
-		{"Log records of a rider", record.Logs, 5, logs.riders, listOperands(logs.riders), lookupCount, workload.RiderKey, false},
-		{"Newest 100 spans of a busy service", record.Traces, 1, spans.services, busy, searchCount, serviceKey, false},
-		{"Newest 100 spans of a rare service", record.Traces, 1, spans.services, rare, searchCount, serviceKey, false},
-		{"Newest 100 errors of a busy service", record.Traces, 1, spans.failedServices, busy, searchCount, serviceKey, true},
-		{"Newest 100 errors of a rare service", record.Traces, 1, spans.failedServices, rare, searchCount, serviceKey, true},
-		{"Newest 100 log records of a busy service", record.Logs, 1, logs.services, busy, searchCount, serviceKey, false},
-		{"Newest 100 log records of a rare service", record.Logs, 1, logs.services, rare, searchCount, serviceKey, false},
-		{"Text search in log bodies", record.Logs, 0, logs.texts, slices.Sorted(maps.Keys(logs.texts)), 3, "body", false},
-		{"Count of spans by service", record.Traces, 1, spans.services, []string{""}, 3, "", false},
-		{"Count of log records by service", record.Logs, 1, logs.services, []string{""}, 3, "", false},
+		newLookup("Trace by ID", record.Traces, "trace_id", spans.traces),
+		newLookup("Spans of a rider", record.Traces, workload.RiderKey, spans.riders),
+		newLookup("Log records of a trace", record.Logs, "trace_id", logs.traces),
+		newLookup("Log records of a rider", record.Logs, workload.RiderKey, logs.riders),
+		newSearch("Newest 100 errors of a rare service", record.Traces, spans.failedServices, rare, true),
+		newSearch("Newest 100 errors of a busy service", record.Traces, spans.failedServices, busy, true),
+		newSearch("Newest 100 spans of a rare service", record.Traces, spans.services, rare, false),
+		newSearch("Newest 100 spans of a busy service", record.Traces, spans.services, busy, false),
+		newSearch("Newest 100 log records of a rare service", record.Logs, logs.services, rare, false),
+		newSearch("Newest 100 log records of a busy service", record.Logs, logs.services, busy, false),
+		{name: "Text search in log bodies", signal: record.Logs, expected: logs.texts, operands: slices.Sorted(maps.Keys(logs.texts)), queryCount: 3, key: "body"},
+		newCount("Count of all spans by service", record.Traces, spans.services, time.Time{}),
+		newCount("Count of all log records by service", record.Logs, logs.services, time.Time{}),
+		newCount("Count of spans by service, time range without the late replays", record.Traces, spans.recentServices, o.start),
+		newCount("Count of log records by service, time range without the late replays", record.Logs, logs.recentServices, o.start),
 	}
-}
-
-func (k *queryKind) getMatches(operand string) *matches {
-	if m := k.expected[operand]; m != nil {
-		return m
-	}
-	return &matches{}
 }
 
 // queryFunc sends one query and checks its answer. It returns the time until the
@@ -91,9 +98,17 @@ func (k *queryKind) measureRound(ctx context.Context, round int, query queryFunc
 	return computeMedian(times), nil
 }
 
-func (k *queryKind) checkGroups(counts map[string]int) error {
-	if !maps.EqualFunc(counts, k.expected, func(count int, m *matches) bool { return count == m.count }) {
-		return fmt.Errorf("the counts of %d services differ from the expected counts of %d", len(counts), len(k.expected))
+func (k *queryKind) checkGroups(counts map[string]int, isPeer bool) error {
+	expected := map[string]int{}
+	for service, m := range k.expected {
+		if isPeer && m.peerCount > 0 {
+			expected[service] = m.peerCount
+		} else if !isPeer && m.count > 0 {
+			expected[service] = m.count
+		}
+	}
+	if !maps.Equal(counts, expected) {
+		return fmt.Errorf("the counts of %d services differ from the expected counts of %d", len(counts), len(expected))
 	}
 	return nil
 }
@@ -101,8 +116,8 @@ func (k *queryKind) checkGroups(counts map[string]int) error {
 // newTomblineQuery returns the query in the native API of c.
 func (k *queryKind) newTomblineQuery(c *cluster) queryFunc {
 	return func(ctx context.Context, operand string) (time.Duration, error) {
-		request := client.CountRequest{QueryRequest: client.QueryRequest{Selection: client.Selection{Signal: k.signal.String()}}}
-		path, check := "/api/v1/query", func(body []byte) error { return checkRecords(body, k.getMatches(operand)) }
+		request := client.CountRequest{QueryRequest: client.QueryRequest{Selection: client.Selection{Signal: k.signal.String(), Start: k.start}}}
+		path, check := "/api/v1/query", func(body []byte) error { return checkRecords(body, k.expected.getMatches([]byte(operand))) }
 		switch k.key {
 		case "":
 			request.GroupBy, path, check = []string{serviceKey}, "/api/v1/count", k.checkCount
@@ -152,7 +167,7 @@ func (k *queryKind) checkCount(body []byte) error {
 	for _, group := range response.Groups {
 		counts[fmt.Sprint(group.Keys[serviceKey])] += int(group.Count)
 	}
-	return k.checkGroups(counts)
+	return k.checkGroups(counts, false)
 }
 
 // listPeerQueries returns the ways to ask p the query in LogsQL.
@@ -164,7 +179,11 @@ func (k *queryKind) listPeerQueries(p *peer) []queryFunc {
 	formatFilter := func(operand string) string {
 		switch {
 		case k.key == "":
-			return fmt.Sprintf("* | stats by (%q) count() as count | rename %[1]q as service", serviceField)
+			filter := "*"
+			if !k.start.IsZero() {
+				filter = "_time:>=" + k.start.UTC().Format(time.RFC3339Nano)
+			}
+			return fmt.Sprintf("%s | stats by (%q) count() as count | rename %[2]q as service", filter, serviceField)
 		case k.key == "body":
 			return fmt.Sprintf("%q*", operand)
 		case k.key == workload.RiderKey:
@@ -197,7 +216,7 @@ func (k *queryKind) listPeerQueries(p *peer) []queryFunc {
 // checkPeerAnswer checks the JSON lines of a LogsQL answer.
 func (k *queryKind) checkPeerAnswer(body []byte, operand string) error {
 	if k.key != "" {
-		if count, expected := bytes.Count(body, []byte("\n")), min(k.getMatches(operand).peerCount, searchLimit); count != expected {
+		if count, expected := bytes.Count(body, []byte("\n")), min(k.expected.getMatches([]byte(operand)).peerCount, searchLimit); count != expected {
 			return fmt.Errorf("the peer returned %d records, expected %d", count, expected)
 		}
 		return nil
@@ -213,5 +232,5 @@ func (k *queryKind) checkPeerAnswer(body []byte, operand string) error {
 		}
 		counts[group.Service] += group.Count
 	}
-	return k.checkGroups(counts)
+	return k.checkGroups(counts, true)
 }

@@ -157,6 +157,9 @@ func appendName(dst []byte, name string) []byte {
 	return append(append(append(appendComma(dst), '"'), name...), '"', ':')
 }
 
+// AppendStringJSON appends text as a JSON string.
+func AppendStringJSON(dst []byte, text string) []byte { return appendString(dst, []byte(text)) }
+
 func appendString(dst, text []byte) []byte {
 	dst = append(dst, '"')
 	copied := 0

@@ -44,7 +44,8 @@ func (c *rowCounter) addTo(s *scan) error {
 
 // count lets the store tally the rows of pages by dictionary ID where it can, and
 // then evaluates each distinct value of a segment once.
-func (s *scan) count(ctx context.Context, pages []page) error {
+func (s *scan) count(ctx context.Context, plans []plannedPart) error {
+	pages := listPages(plans)
 	err := s.runWorkers(ctx, len(pages), maxPagesPerTurn, func() worker {
 		counter, tally := s.newRowCounter(), new(store.Tally)
 		return worker{
@@ -69,21 +70,14 @@ func (s *scan) count(ctx context.Context, pages []page) error {
 	if err != nil {
 		return err
 	}
-	// The pages of one plan are adjacent.
-	var firstPages []page
-	for index, page := range pages {
-		if index == 0 || page.plan != pages[index-1].plan {
-			firstPages = append(firstPages, page)
-		}
-	}
-	return s.runWorkers(ctx, len(firstPages), 1, func() worker {
+	return s.runWorkers(ctx, len(plans), 1, func() worker {
 		counter := s.newRowCounter()
 		return worker{
 			process: func(index int, _ *store.PageBuffer) error {
 				counter.beginPage()
 				return s.collectGroups(&counter.grouper.groups, func() error {
-					if err := firstPages[index].plan.ForEachTallied(counter.addRows); err != nil {
-						return fmt.Errorf("count partition %d: %w", firstPages[index].partition, err)
+					if err := plans[index].plan.ForEachTallied(counter.addRows); err != nil {
+						return fmt.Errorf("count partition %d: %w", plans[index].partition, err)
 					}
 					return nil
 				})

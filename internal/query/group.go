@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"math"
 	"slices"
 
@@ -29,17 +28,6 @@ const (
 	// TypeJSON is a finite number, a Boolean, an array or a map.
 	TypeJSON
 )
-
-// MarshalJSON returns null, a string or Text itself.
-func (v Value) MarshalJSON() ([]byte, error) {
-	switch v.Type {
-	case TypeString:
-		return json.Marshal(v.Text)
-	case TypeJSON:
-		return []byte(v.Text), nil
-	}
-	return []byte("null"), nil
-}
 
 func validateGrouping(request CountRequest) error {
 	if len(request.GroupBy) > MaxGroupKeyCount {

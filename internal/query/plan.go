@@ -61,6 +61,7 @@ func compileTask(task *task, view *tombstone.View) (*program, error) {
 	}
 	if task.Operation == operationCount || task.Operation == operationKeys {
 		p.selection.OmitTime, p.selection.OmitPosition = task.Step == 0, true
+		p.selection.UsesTally = task.Operation == operationCount
 	}
 	if p.needsAllKeys {
 		p.selection.AttributeKeys = nil

@@ -44,9 +44,8 @@ type scan struct {
 
 // page is one page of one source.
 type page struct {
-	partition cluster.PartitionID
-	plan      *store.Plan
-	ref       *store.PageRef
+	plannedPart
+	ref *store.PageRef
 }
 
 func (s *scan) release() {
@@ -58,7 +57,7 @@ func (s *scan) release() {
 
 func (s *scan) run(ctx context.Context) error {
 	task := s.program.task
-	var read func(context.Context, []page) error
+	var read func(context.Context, []plannedPart) error
 	switch task.Operation {
 	case operationSearch:
 		return s.search(ctx)
@@ -76,9 +75,9 @@ func (s *scan) run(ctx context.Context) error {
 		return err
 	}
 	for parts := range slices.Chunk(allParts, maxPartsPerPlan) {
-		pages, err := s.planPages(ctx, parts)
+		plans, err := s.planParts(ctx, parts)
 		if err == nil {
-			err = read(ctx, pages)
+			err = read(ctx, plans)
 		}
 		if err != nil {
 			return err
@@ -129,28 +128,36 @@ func (s *scan) splitSources(startTime, endTime uint64) ([]sourcePart, error) {
 	return parts, nil
 }
 
-func (s *scan) planPages(ctx context.Context, parts []sourcePart) ([]page, error) {
-	plans := make([]*store.Plan, len(parts))
-	err := s.runWorkers(ctx, len(parts), 1, func() worker {
-		return worker{process: func(index int, _ *store.PageBuffer) (err error) {
+// plannedPart is the Plan of a sourcePart.
+type plannedPart struct {
+	partition cluster.PartitionID
+	plan      *store.Plan
+}
+
+func (s *scan) planParts(ctx context.Context, parts []sourcePart) ([]plannedPart, error) {
+	plans := make([]plannedPart, len(parts))
+	return plans, s.runWorkers(ctx, len(parts), 1, func() worker {
+		return worker{process: func(index int, _ *store.PageBuffer) error {
 			part := &parts[index]
-			if plans[index], err = part.source.snapshot.Plan(part.selection, s.program.view); err != nil {
+			plan, err := part.source.snapshot.Plan(part.selection, s.program.view)
+			if err != nil {
 				return fmt.Errorf("plan partition %d: %w", part.source.Partition, err)
 			}
+			plans[index] = plannedPart{part.source.Partition, plan}
 			return nil
 		}}
 	})
-	if err != nil {
-		return nil, err
-	}
+}
+
+func listPages(plans []plannedPart) []page {
 	var pages []page
-	for index, plan := range plans {
-		pages = slices.Grow(pages, len(plan.Pages))
-		for pageIndex := range plan.Pages {
-			pages = append(pages, page{parts[index].source.Partition, plan, &plan.Pages[pageIndex]})
+	for _, part := range plans {
+		pages = slices.Grow(pages, len(part.plan.Pages))
+		for index := range part.plan.Pages {
+			pages = append(pages, page{part, &part.plan.Pages[index]})
 		}
 	}
-	return pages, nil
+	return pages
 }
 
 // worker is the state of one goroutine of runWorkers.
@@ -242,7 +249,8 @@ func (s *scan) readPage(page page, buffer *store.PageBuffer, read func(store.Pag
 	return rows, nil
 }
 
-func (s *scan) collectKeys(ctx context.Context, pages []page) error {
+func (s *scan) collectKeys(ctx context.Context, plans []plannedPart) error {
+	pages := listPages(plans)
 	return s.runWorkers(ctx, len(pages), maxPagesPerTurn, func() worker {
 		evaluator, collector := s.program.newEvaluator(), new(keyCollector)
 		return worker{
@@ -257,7 +265,8 @@ func (s *scan) collectKeys(ctx context.Context, pages []page) error {
 
 // stream sends one frame for each page with matches. A worker that waits for a
 // slow receiver holds no buffer.
-func (s *scan) stream(ctx context.Context, pages []page) error {
+func (s *scan) stream(ctx context.Context, plans []plannedPart) error {
+	pages := listPages(plans)
 	return s.runWorkers(ctx, len(pages), 1, func() worker {
 		var (
 			evaluator = s.program.newEvaluator()

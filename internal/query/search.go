@@ -60,11 +60,11 @@ func (s *scan) search(ctx context.Context) error {
 			break
 		}
 		batchSize = min(batchSize, maxPartsPerPlan, len(parts))
-		pages, err := s.planPages(ctx, parts[:batchSize])
+		plans, err := s.planParts(ctx, parts[:batchSize])
 		if err != nil {
 			return err
 		}
-		if err := s.findTopKeys(ctx, pages); err != nil {
+		if err := s.findTopKeys(ctx, listPages(plans)); err != nil {
 			return err
 		}
 		parts = parts[batchSize:]

@@ -13,7 +13,7 @@ type Cache struct {
 }
 
 // NewCache returns a Cache that holds at most capacityBytes of dictionaries, and
-// as much of service tables and postings.
+// as much of service tables, postings and counts.
 func NewCache(capacityBytes int64) *Cache {
 	return &Cache{
 		dictionaries: lruCache{capacityBytes: capacityBytes, elements: map[cacheKey]*list.Element{}},
@@ -26,8 +26,9 @@ func (c *Cache) removeFile(file *File) {
 	c.services.removeFile(file)
 }
 
-// cacheSlotCount bounds cacheKey.slot: a symbol column, a signal, or serviceTableSlot.
-const cacheSlotCount = 4
+// cacheSlotCount bounds cacheKey.slot: a symbol column, a signal, serviceTableSlot,
+// or a result of getCountsSlot.
+const cacheSlotCount = 7
 
 type cacheKey struct {
 	file *File
@@ -71,6 +72,16 @@ func (c *lruCache) add(key cacheKey, value any, sizeBytes int64) any {
 		c.removeElement(c.recency.Back())
 	}
 	return value
+}
+
+// replace is add, except that value takes the place of an older one.
+func (c *lruCache) replace(key cacheKey, value any, sizeBytes int64) {
+	c.mutex.Lock()
+	if element := c.elements[key]; element != nil {
+		c.removeElement(element)
+	}
+	c.mutex.Unlock()
+	c.add(key, value, sizeBytes)
 }
 
 func (c *lruCache) removeElement(element *list.Element) {

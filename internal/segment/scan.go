@@ -24,6 +24,9 @@ type Selection struct {
 	OmitTime, OmitPosition bool
 	// AttributeKeys lists the only keys needed in Row.Attributes; nil is all.
 	AttributeKeys []string
+	// UsesTally states that every page is read with TallyPage, and the remaining rows
+	// with ForEachTallied. ForEachPage may then leave out rows that are counted already.
+	UsesTally bool
 	// NeedsOnlyServiceName lets ForEachTallied report a row with another resource
 	// that has the same service.name.
 	NeedsOnlyServiceName bool
@@ -85,9 +88,7 @@ type Scan struct {
 	// serviceByTable, once ForEachPage has set it, replaces service.match.
 	serviceByTable *serviceFilter
 
-	tallyMutex sync.Mutex
-	// tallied holds the flushed counts by dictionary ID.
-	tallied []uint32
+	tally scanTally
 }
 
 // NewScan returns a scan of the rows of selection that subject matches and erased
@@ -113,6 +114,9 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 			(selection.Status == nil || entry.flags&getStatusFlag(*selection.Status) != 0) {
 			visit(PageSummary{Number: number, MinTime: entry.minTime, MaxTime: entry.maxTime})
 		}
+	}
+	if s.isWholeCount() {
+		return s.forEachUncountedPage(visit, visitEntry)
 	}
 	isTraceLookup := selection.TraceID != nil && *selection.TraceID != [16]byte{}
 	if selection.ServiceName != "" && !isTraceLookup && s.subject == nil && selection.CanMatch(f.Header()) {

@@ -83,7 +83,7 @@ func TestTallyCountsEachSelectedRowOnce(t *testing.T) {
 		}
 		return string(r.Resource)
 	}
-	for index, test := range []struct {
+	for _, test := range []struct {
 		selection Selection
 		getKey    func(*record.Row) string
 	}{
@@ -93,39 +93,71 @@ func TestTallyCountsEachSelectedRowOnce(t *testing.T) {
 		{Selection{Columns: ColumnResource | ColumnStatus, Status: new(int32(1))}, func(r *record.Row) string { return fmt.Sprint(r.Status, r.Resource) }},
 		{Selection{Columns: ColumnResource | ColumnAttributes, AttributeKeys: []string{"service.name"}, NeedsOnlyServiceName: true}, getService},
 	} {
-		selection := test.selection
-		selection.Signal, selection.StartTime, selection.OmitTime, selection.OmitPosition = record.Traces, 1e18+2e8, true, true
-		erased := newRiderPredicate(listEveryThirdRider()...)
-		expected, actual := map[string]uint64{}, map[string]uint64{}
-		for _, r := range rows {
-			if r.Signal == record.Traces && r.Time >= selection.StartTime && (selection.Status == nil || r.Status == *selection.Status) && (r.Kind < 0 || r.Kind%3 != 0) {
-				expected[test.getKey(&r)]++
+		checkTally(t, f, rows, test.selection, false, test.getKey)
+		test.selection.StartTime = 1e18 + 2e8
+		checkTally(t, f, rows, test.selection, true, test.getKey)
+	}
+}
+
+func TestCountsAreCachedUntilAScrub(t *testing.T) {
+	rows := generateServiceRows()
+	f := mustOpenBytes(t, encodeRows(t, rows, 500))
+	for range 2 {
+		for _, key := range []string{"service.name", "user.id"} {
+			selection := Selection{Columns: ColumnResource | ColumnAttributes, AttributeKeys: []string{key}}
+			getKey := func(r *record.Row) string {
+				value, _ := record.FindAttribute(r.Attributes, key)
+				return fmt.Sprint(r.Resource, value.Bytes())
+			}
+			firstCount := checkTally(t, f, rows, selection, false, getKey)
+			if count := checkTally(t, f, rows, selection, false, getKey); count >= firstCount {
+				t.Fatalf("the second count by %s read %d pages, expected fewer than %d", key, count, firstCount)
 			}
 		}
-		var numbers []uint32
-		var buffer PageBuffer
-		var tallies [2]Tally
-		scan := f.NewScan(&selection, nil, erased)
-		requireNoError(t, scan.ForEachPage(func(page PageSummary) { numbers = append(numbers, page.Number) }))
-		for _, number := range numbers {
-			remaining, err := scan.TallyPage(number, &buffer, &tallies[number%2])
-			requireNoError(t, err)
-			for _, r := range remaining {
-				actual[test.getKey(&r)]++
-			}
-		}
-		tallies[0].Flush()
-		tallies[1].Flush()
-		var talliedCount uint64
-		requireNoError(t, scan.ForEachTallied(func(r *record.Row, count uint64) error {
-			actual[test.getKey(r)] += count
-			talliedCount += count
-			return nil
-		}))
-		if !maps.Equal(actual, expected) || talliedCount == 0 {
-			t.Fatalf("selection %d: %d rows are tallied, and %d groups differ from the %d expected", index, talliedCount, len(actual), len(expected))
+		requireNoError(t, scrubFile(f, newRiderPredicate(listEveryThirdRider()...)))
+		rows = filterRows(rows, func(r *record.Row) bool { return r.Kind < 0 || r.Kind%3 != 0 })
+	}
+}
+
+// checkTally compares a tally of the spans of selection with rows, and returns the
+// number of pages that it read. isMasked hides every third rider.
+func checkTally(t *testing.T, f *File, rows []record.Row, selection Selection, isMasked bool, getKey func(*record.Row) string) int {
+	t.Helper()
+	selection.Signal, selection.UsesTally, selection.OmitTime, selection.OmitPosition = record.Traces, true, true, true
+	var erased *Predicate
+	if isMasked {
+		erased = newRiderPredicate(listEveryThirdRider()...)
+	}
+	expected, actual := map[string]uint64{}, map[string]uint64{}
+	for _, r := range rows {
+		if r.Signal == record.Traces && r.Time >= selection.StartTime && (selection.Status == nil || r.Status == *selection.Status) && (!isMasked || r.Kind < 0 || r.Kind%3 != 0) {
+			expected[getKey(&r)]++
 		}
 	}
+	var numbers []uint32
+	var buffer PageBuffer
+	var tallies [2]Tally
+	scan := f.NewScan(&selection, nil, erased)
+	requireNoError(t, scan.ForEachPage(func(page PageSummary) { numbers = append(numbers, page.Number) }))
+	for _, number := range numbers {
+		remaining, err := scan.TallyPage(number, &buffer, &tallies[number%2])
+		requireNoError(t, err)
+		for _, r := range remaining {
+			actual[getKey(&r)]++
+		}
+	}
+	tallies[0].Flush()
+	tallies[1].Flush()
+	var talliedCount uint64
+	requireNoError(t, scan.ForEachTallied(func(r *record.Row, count uint64) error {
+		actual[getKey(r)] += count
+		talliedCount += count
+		return nil
+	}))
+	if !maps.Equal(actual, expected) || talliedCount == 0 {
+		t.Fatalf("selection %+v: %d rows are tallied, and %d groups differ from the %d expected", selection, talliedCount, len(actual), len(expected))
+	}
+	return len(numbers)
 }
 
 func TestEncodedAgeIsACloseLowerBound(t *testing.T) {

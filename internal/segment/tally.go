@@ -2,6 +2,8 @@ package segment
 
 import (
 	"math/bits"
+	"slices"
+	"sync"
 
 	"github.com/torvik/tombline/internal/record"
 )
@@ -21,16 +23,94 @@ func (t *Tally) Flush() {
 	if t.scan == nil {
 		return
 	}
-	s := t.scan
-	s.tallyMutex.Lock()
-	defer s.tallyMutex.Unlock()
-	if s.tallied == nil {
-		s.tallied = make([]uint32, len(t.counts))
+	total := &t.scan.tally
+	total.mutex.Lock()
+	defer total.mutex.Unlock()
+	if total.counts == nil {
+		total.counts = make([]uint32, len(t.counts))
 	}
 	for id, count := range t.counts {
-		s.tallied[id] += count
+		total.counts[id] += count
 	}
 	t.scan = nil
+}
+
+// segmentCounts is the result of a tally by resource of all rows of one signal.
+type segmentCounts struct {
+	// counts is indexed by dictionary ID.
+	counts []uint32
+	// uncountedPages holds the pages with a row that is not in counts: one whose
+	// resource is stored in the page, or that may have one of attributeKeys.
+	uncountedPages []uint32
+	attributeKeys  []string
+}
+
+// scanTally is the state of the tally of one Scan.
+type scanTally struct {
+	// isCached is set if segmentCounts came from the Cache, and so is complete.
+	isCached bool
+	// isCacheable is set if segmentCounts will hold the whole file at generation,
+	// once no page is left to read.
+	isCacheable bool
+	generation  uint64
+
+	mutex sync.Mutex
+	segmentCounts
+	unreadPageCount int
+}
+
+func getCountsSlot(signal record.Signal) int { return len(record.Signals) + int(signal) }
+
+// isWholeCount reports whether s tallies all rows of its signal, by resource or by nothing.
+func (s *Scan) isWholeCount() bool {
+	selection, header := s.selection, s.file.Header()
+	if columns, isPossible := s.getTallyColumns(); !isPossible || columns&^ColumnResource != 0 || !selection.CanMatch(header) {
+		return false
+	}
+	summary, offsets := &header.Signals[selection.Signal-1], selection.GetOffsets()
+	return s.subject == nil && s.erased == nil && s.service.match == nil && s.resource.match == nil && s.name.match == nil &&
+		selection.TraceID == nil && selection.Status == nil && selection.MinDuration == 0 && selection.MaxDuration == 0 &&
+		selection.overlapsTime(summary.MinTime, summary.MinTime) && selection.overlapsTime(summary.MaxTime, summary.MaxTime) &&
+		offsets.After <= header.Offsets.After && offsets.Through >= header.Offsets.Through
+}
+
+// forEachUncountedPage is ForEachPage if isWholeCount. It takes the counts from the
+// header or from the Cache where it can.
+func (s *Scan) forEachUncountedPage(visit func(PageSummary), visitEntry func(number uint32, entry *pageEntry)) error {
+	f, selection, tally := s.file, s.selection, &s.tally
+	return f.withSharedLock(func() error {
+		summary := &f.Header().Signals[selection.Signal-1]
+		if selection.Columns == 0 {
+			tally.counts = []uint32{uint32(summary.RowCount)}
+			return nil
+		}
+		cached, _ := f.cache.services.get(cacheKey{f, getCountsSlot(selection.Signal)}).(*segmentCounts)
+		if cached != nil && slices.Equal(cached.attributeKeys, selection.AttributeKeys) {
+			tally.isCached, tally.counts = true, slices.Clone(cached.counts)
+			for _, number := range cached.uncountedPages {
+				visit(PageSummary{Number: number, MinTime: summary.MinTime, MaxTime: summary.MaxTime})
+			}
+			return nil
+		}
+		tally.isCacheable, tally.generation, tally.attributeKeys = selection.Columns&ColumnResource != 0, f.Generation(), selection.AttributeKeys
+		return f.forEachPageEntry(summary.FirstPage, summary.EndPage, func(number uint32, entry *pageEntry) {
+			tally.unreadPageCount++
+			visitEntry(number, entry)
+		})
+	})
+}
+
+// HasTallied reports whether ForEachPage has left out rows that ForEachTallied reports.
+func (s *Scan) HasTallied() bool { return s.tally.counts != nil }
+
+// cacheCounts requires the read lock.
+func (s *Scan) cacheCounts() {
+	f, tally := s.file, &s.tally
+	if tally.isCacheable && tally.unreadPageCount == 0 && tally.generation == f.Generation() {
+		slices.Sort(tally.uncountedPages)
+		cached := &segmentCounts{slices.Clone(tally.counts), tally.uncountedPages, tally.attributeKeys}
+		f.cache.services.replace(cacheKey{f, getCountsSlot(s.selection.Signal)}, cached, int64(4*(len(cached.counts)+cap(cached.uncountedPages))+cacheEntryOverheadBytes))
+	}
 }
 
 // getTallyColumns returns the symbol column that rows are counted by, or 0 for none.
@@ -45,7 +125,7 @@ func (s *Scan) getTallyColumns() (columns Columns, isPossible bool) {
 	if selection.AttributeKeys != nil {
 		columns &^= ColumnAttributes
 	}
-	return columns, selection.OmitTime && selection.OmitPosition && columns&^symbolColumns == 0 && columns&(columns-1) == 0
+	return columns, selection.UsesTally && selection.OmitTime && selection.OmitPosition && columns&^symbolColumns == 0 && columns&(columns-1) == 0
 }
 
 // TallyPage is ReadPage, except that it adds to tally the rows that it can count
@@ -54,7 +134,15 @@ func (s *Scan) TallyPage(number uint32, buffer *PageBuffer, tally *Tally) ([]rec
 	if _, isPossible := s.getTallyColumns(); !isPossible {
 		tally = nil
 	}
-	return s.readPage(number, s.getColumns(), s.selection.AttributeKeys, buffer, tally)
+	rows, err := s.readPage(number, s.getColumns(), s.selection.AttributeKeys, buffer, tally)
+	if err == nil && s.tally.isCacheable {
+		s.tally.mutex.Lock()
+		defer s.tally.mutex.Unlock()
+		if s.tally.unreadPageCount--; len(rows) > 0 {
+			s.tally.uncountedPages = append(s.tally.uncountedPages, number)
+		}
+	}
+	return rows, err
 }
 
 // tallyRows returns those of selected that it has not counted. It requires the read lock.
@@ -66,6 +154,9 @@ func (s *Scan) tallyRows(p *page, selected []uint16, tally *Tally) ([]uint16, er
 	column, idLimit := bits.TrailingZeros16(uint16(columns)), 1
 	if columns != 0 {
 		idLimit = p.dictionaries[column].getIDLimit()
+	}
+	if s.tally.isCached {
+		return slices.DeleteFunc(selected, func(index uint16) bool { return p.rows[index].symbols[column]&inlineSymbol == 0 }), nil
 	}
 	if tally.scan != s {
 		tally.Flush()
@@ -88,19 +179,21 @@ func (s *Scan) tallyRows(p *page, selected []uint16, tally *Tally) ([]uint16, er
 }
 
 // ForEachTallied calls visit with each distinct row that TallyPage has counted,
-// after every Tally is flushed. The row is valid during the call, its slices for
+// after every Tally is flushed, and at most once. The row is valid during the call, its slices for
 // ever. It may leave out rows that were scrubbed after they were counted.
 func (s *Scan) ForEachTallied(visit func(row *record.Row, count uint64) error) error {
-	counts, f := s.tallied, s.file
+	counts, f := s.tally.counts, s.file
 	if counts == nil {
 		return nil
 	}
-	s.tallied = nil
 	row := record.Row{Signal: s.selection.Signal}
 	if s.selection.Status != nil {
 		row.Status = *s.selection.Status
 	}
 	columns, _ := s.getTallyColumns()
+	if columns == 0 && counts[0] == 0 {
+		return nil
+	}
 	if columns == 0 {
 		return visit(&row, uint64(counts[0]))
 	}
@@ -114,7 +207,7 @@ func (s *Scan) ForEachTallied(visit func(row *record.Row, count uint64) error) e
 		return visit(&row, uint64(count))
 	}
 	return f.withSharedLock(func() error {
-		if column == symbolResource && s.selection.NeedsOnlyServiceName {
+		if s.cacheCounts(); column == symbolResource && s.selection.NeedsOnlyServiceName {
 			if err := f.takeServiceCounts(counts, visitValue); err != nil {
 				return err
 			}

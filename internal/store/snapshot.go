@@ -153,7 +153,7 @@ func (p *Plan) addScan(e *entry, scan *segment.Scan) error {
 	if len(p.Pages) > maxPlanPageCount {
 		return status.Errorf(status.LimitExceeded, "query covers more than %d pages of one partition; narrow its time range", maxPlanPageCount)
 	}
-	if len(p.Pages) > previousCount {
+	if len(p.Pages) > previousCount || scan.HasTallied() {
 		p.entries, p.scans = append(p.entries, e), append(p.scans, scan)
 	}
 	return p.store.checkReadError(e, err)

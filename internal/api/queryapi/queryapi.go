@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -178,18 +179,57 @@ func (h *handlers) handleCount(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	answer := client.CountResponse{Count: result.Count, Groups: make([]client.CountGroup, len(result.Groups)), Coverage: convertCoverage(result.Coverage)}
-	for index, group := range result.Groups {
-		converted := client.CountGroup{Keys: make(map[string]any, len(group.Values)), Count: group.Count}
-		for keyIndex, value := range group.Values {
-			converted.Keys[body.GroupBy[keyIndex]] = value
-		}
-		if request.Step > 0 {
-			converted.Time = new(time.Unix(int64(group.Time/1e9), int64(group.Time%1e9)).UTC())
-		}
-		answer.Groups[index] = converted
+	output, err := encodeCount(result, body.GroupBy, request.Step > 0)
+	if err != nil {
+		return err
 	}
-	return api.WriteJSON(w, http.StatusOK, answer)
+	return writeEncodedJSON(w, output)
+}
+
+// encodeCount returns a client.CountResponse in JSON. With a map for each group,
+// encoding/json would take as long as the count itself.
+func encodeCount(result *query.CountResult, keys []string, hasTime bool) ([]byte, error) {
+	encodedKeys := make([][]byte, len(keys))
+	for index, key := range keys {
+		if slices.Index(keys, key) == index {
+			encodedKeys[index] = otlp.AppendStringJSON(nil, key)
+		}
+	}
+	output := append(strconv.AppendUint([]byte(`{"count":`), result.Count, 10), `,"groups":[`...)
+	for groupIndex, group := range result.Groups {
+		if groupIndex > 0 {
+			output = append(output, ',')
+		}
+		output = append(output, `{"keys":{`...)
+		for index, value := range group.Values {
+			if encodedKeys[index] == nil {
+				continue // The key is repeated.
+			}
+			if index > 0 {
+				output = append(output, ',')
+			}
+			output = append(append(output, encodedKeys[index]...), ':')
+			switch value.Type {
+			case query.TypeString:
+				output = otlp.AppendStringJSON(output, value.Text)
+			case query.TypeJSON:
+				output = append(output, value.Text...)
+			default:
+				output = append(output, "null"...)
+			}
+		}
+		if output = append(output, `},"time":`...); hasTime {
+			output = time.Unix(int64(group.Time/1e9), int64(group.Time%1e9)).UTC().AppendFormat(output, `"`+time.RFC3339Nano+`"`)
+		} else {
+			output = append(output, "null"...)
+		}
+		output = append(strconv.AppendUint(append(output, `,"count":`...), group.Count, 10), '}')
+	}
+	trailer, err := json.Marshal(convertCoverage(result.Coverage))
+	if err != nil {
+		return nil, err
+	}
+	return append(append(output, "],"...), trailer[1:]...), nil
 }
 
 func (h *handlers) handleTrace(w http.ResponseWriter, r *http.Request) error {

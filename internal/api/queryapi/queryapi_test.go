@@ -47,3 +47,16 @@ func TestConvertSelection(t *testing.T) {
 		}
 	}
 }
+
+func TestEncodeCount(t *testing.T) {
+	text := query.Value{Type: query.TypeString, Text: `a"b`}
+	result := &query.CountResult{Count: 3, Groups: []query.Group{
+		{Time: 1_500_000_000, Count: 2, Values: []query.Value{text, {Type: query.TypeJSON, Text: "[1]"}, text}},
+		{Count: 1, Values: make([]query.Value, 3)},
+	}}
+	const expected = `{"count":3,"groups":[{"keys":{"k\n":"a\"b","list":[1]},"time":"1970-01-01T00:00:01.5Z","count":2},` +
+		`{"keys":{"k\n":null,"list":null},"time":"1970-01-01T00:00:00Z","count":1}],"partial":false}`
+	if encoded, err := encodeCount(result, []string{"k\n", "list", "k\n"}, true); err != nil || string(encoded) != expected {
+		t.Fatalf("encodeCount = %s, %v, expected %s", encoded, err, expected)
+	}
+}
