@@ -23,8 +23,16 @@ The promises must hold under any combination of faults, and "completed" must mea
 | 5 | "slot is not open" for ever (7 of 50 runs of a scenario) | The seed had missed a slot move that the controller had finished. | A recovered leader follows the map and imports the idempotency records again. | scenario `lost-log-quorum` |
 | 6 | A 200 with one durable copy (seed 1438) | `CreateDirectory` took an existing parent for durable, although a failed fsync or a kill had come between its mkdir and its sync. | It also syncs the deepest existing ancestor. | `TestCreateDirectorySyncsTheParentThatAKilledCallLeft` |
 | 7 | 37% of the CPU of seed 33 in TLS handshakes | Each call to a replaced node's ID dialed its successor and completed a handshake. | One such dial a second. | no test |
+| 8 | Erasures blocked by `rule_backfill` for ever (3 of about 770 seeds) | A partition that was added during a backfill started after the sequence of the rule change, and never logged its version. | The leader logs an erasure entry also when only the rule version is behind. | scenario `partition-added-during-backfill` |
+| 9 | After `recover`, records that one storage replica had kept were dropped (seed 88) | A replica decided from a map that it had read before a long poll, and took the new segment from the spill instead of following its peer. Inferred from the log and the code. The records were within the declared loss. | The offsets of the spill decide. | no test |
 
 Bug 5 survived 900 passing seeds, because the simulation destroyed disks only in a cluster that had just been seen healthy. It was suspected from reading the code, and appeared as soon as the survivor was allowed to lag. Seed numbers belong to the fault lists of their time.
+
+Seeds 95 and 1416 passed when they were repeated without the fix of bug 8. Its scenario reproduced it only once the new rule matched every record, which makes the backfill slow.
+
+One check was wrong. Seed 1897 demanded that the cluster repair itself after one lost disk, but a log had been down to two voters: a replica had failed to open on a full disk and was given up before its replacement had joined. That needs `recover`. The simulated operator now calls it after any lost disk, and no loss is excused unless two disks were destroyed together. Giving up a replica for a passing `ENOSPC` remains a weakness.
+
+A storage replica still skips a peer that is down when it crosses a recovery. The two can then differ within the declared loss, and the two-copies check would report it.
 
 One limit was found by reasoning and is now documented: after a log recovery, storage can hold a batch whose idempotency record is lost, so its retry stores it again.
 

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/config"
 	"github.com/torvik/tombline/internal/datadir"
+	"github.com/torvik/tombline/internal/inspect"
 	"github.com/torvik/tombline/internal/platform"
 )
 
@@ -81,6 +84,11 @@ var scenarios = map[string]scenario{
 			startLeader()
 		},
 	},
+	// The new partition never acknowledged the rule version.
+	"partition-added-during-backfill": {
+		configure: func(c *config.Config) { c.Partitions, c.CutInterval = 1, 200*time.Millisecond },
+		run:       injector.addPartitionDuringBackfill,
+	},
 	// Few random faults last longer than the 30 seconds after which a record must be queryable.
 	"long-storage-stall": {
 		configure: func(c *config.Config) { c.SpillQuota = config.Default().SpillQuota },
@@ -111,6 +119,38 @@ var scenarios = map[string]scenario{
 func (s *simulation) findMachine(name string) *machine {
 	machines := s.listMachines()
 	return machines[slices.IndexFunc(machines, func(m *machine) bool { return m.name == name })]
+}
+
+func (i injector) addPartitionDuringBackfill() {
+	i.sleep(20 * time.Second)
+	// Every record has the new key, so the backfill rewrites each segment of this slow replica.
+	slow := i.findMachine(i.waitUntilRepaired().Partitions[0].Storage[0].Node)
+	endFault := setFault(slow, &slow.faults.maxSyncDelay, 400*time.Millisecond)
+	var rules *client.RuleSet
+	i.retryUntilSuccess("the rule change", func(ctx context.Context, c *client.Client) (err error) {
+		rules, err = c.AddRules(ctx, client.Rules{Keys: []client.KeyRule{{Key: recordIDKey}}})
+		return err
+	})
+	// This erasure does not need the new rule, so its sequence completes before the backfill.
+	ruleChange{injector: i}.fileErasure(inspect.Subject{Key: "device.id", Value: "unknown"})
+	i.retryUntilSuccess("adding a partition", func(ctx context.Context, c *client.Client) error {
+		description, err := c.GetCluster(ctx)
+		if err == nil && description.CompletedSequence < rules.Version {
+			err = fmt.Errorf("completed sequence is %d, expected %d", description.CompletedSequence, rules.Version)
+		}
+		if err != nil {
+			return err
+		}
+		return c.SetPartitionCount(ctx, i.config.Partitions+1)
+	})
+	endFault()
+	i.retryUntilSuccess("the backfill", func(ctx context.Context, c *client.Client) error {
+		current, err := c.GetRules(ctx)
+		if err == nil && current.BackfilledVersion < rules.Version {
+			err = fmt.Errorf("backfilled version is %d, expected %d", current.BackfilledVersion, rules.Version)
+		}
+		return err
+	})
 }
 
 func TestRegressions(t *testing.T) {
