@@ -63,6 +63,7 @@ func expectNoInjectedElement(t *testing.T, browser *harness.Browser) {
 }
 
 func TestConsoleFollowsErasureToReceipt(t *testing.T) {
+	t.Parallel()
 	browser := harness.StartBrowser(t)
 	cluster := harness.StartCluster(t, harness.Options{})
 	node, failingNode := cluster.Nodes[0], cluster.Nodes[2]

@@ -18,6 +18,7 @@ import (
 )
 
 func TestDamagedRedoLogIsRepairedWithoutASpareNode(t *testing.T) {
+	t.Parallel()
 	cluster, collectors, storage := startClusterWithStorageNodes(t, "cut_interval: 300ms\n")
 	entry, sent := collectors[0], newSentRecords(workload.Config{Seed: 6})
 	sent.startTraffic(t, collectors, 32, 0).waitUntilSent()
@@ -57,6 +58,7 @@ func TestDamagedRedoLogIsRepairedWithoutASpareNode(t *testing.T) {
 }
 
 func TestFullDiskAcknowledgesNothingAndHeals(t *testing.T) {
+	t.Parallel()
 	root := t.TempDir()
 	cluster := harness.StartCluster(t, harness.Options{Config: "cut_interval: 300ms\n"})
 	cluster.KillAll()

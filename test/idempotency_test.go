@@ -48,6 +48,7 @@ func findLeader(t *testing.T, cluster *harness.Cluster, position string) (leader
 }
 
 func TestRetryGetsTheFirstAnswer(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
 	entry := cluster.Nodes[0]
 	waitUntilErased(t, entry, fileErasure(t, entry, "erased-before"))
@@ -93,6 +94,7 @@ func TestRetryGetsTheFirstAnswer(t *testing.T) {
 }
 
 func TestDropCountIncludesRetriesAndSurvivesARestart(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
 	entry := cluster.Nodes[0]
 	storedBatch := newBatch(t, "stored", client.SignalLogs, "rider-1", "rider-10")

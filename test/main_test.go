@@ -1,4 +1,5 @@
 // Package test holds the multi-process tests. They use only the binaries and the public API.
+// A test that mostly waits runs in parallel with others; one that loads the CPU runs alone.
 package test
 
 import (

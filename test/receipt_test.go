@@ -28,6 +28,7 @@ func runCommand(t *testing.T, arguments ...string) (output []byte, exitCode int)
 }
 
 func TestReceiptVerifiesOfflineAndNamesExportsAndAttestedDisks(t *testing.T) {
+	t.Parallel()
 	const userID = "rider-with-receipt"
 	cluster := harness.StartCluster(t, harness.Options{NodeCount: 4, Config: "cut_interval: 300ms\n"})
 	entry, lost := cluster.Nodes[0], cluster.Nodes[3]

@@ -19,6 +19,7 @@ func runControllerRecovery(node *harness.Node) (string, error) {
 }
 
 func TestControllersRecoverFromASurvivorThatMissedAnErasure(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{NodeCount: 5, StorageNodeCount: 2, PartitionCount: 3})
 	lost, survivor, entry := cluster.Nodes[:2], cluster.Nodes[2], cluster.Nodes[3]
 	const batchCount = 12

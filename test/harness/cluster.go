@@ -35,6 +35,9 @@ type Options struct {
 	PartitionCount   int
 	// Config is the content of the --config file.
 	Config string
+	// Directory replaces a new temporary directory, and BasePort a reserved block of ports.
+	Directory string
+	BasePort  int
 }
 
 // Cluster is a running "tombline dev".
@@ -50,10 +53,13 @@ type Cluster struct {
 // test ends, and its logs are printed if the test has failed.
 func StartCluster(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	binary, directory := GetBinary(t, "tombline"), t.TempDir()
+	binary, directory := GetBinary(t, "tombline"), cmp.Or(options.Directory, t.TempDir())
 	c := &Cluster{Directory: directory, t: t}
 	options.NodeCount = cmp.Or(options.NodeCount, 3)
-	basePort := ReservePorts(t, portsPerNode*(options.NodeCount+options.StorageNodeCount))
+	basePort := options.BasePort
+	if basePort == 0 {
+		basePort = ReservePorts(t, portsPerNode*(options.NodeCount+options.StorageNodeCount))
+	}
 	arguments := []string{binary, "dev", "--dir", directory, "--base-port", strconv.Itoa(basePort),
 		"--nodes", strconv.Itoa(options.NodeCount), "--storage-nodes", strconv.Itoa(options.StorageNodeCount)}
 	if options.PartitionCount > 0 {
