@@ -58,6 +58,8 @@ func listScenarios() []scenario {
 		{"rich", (*runner).measureRichProfile},
 		{"batches", (*runner).measureBatchShapes},
 		{"latency", (*runner).measureLatency},
+		{"scrub", (*runner).measureScrub},
+		{"spill", (*runner).measureSpill},
 		{"failover", (*runner).measureFailover},
 	}
 }

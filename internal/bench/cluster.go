@@ -91,8 +91,8 @@ func newLoad(seed uint64, duration time.Duration) load.ServicesConfig {
 		Workload: workload.Config{Seed: seed, ReplayFraction: 0.02},
 		Duration: duration, Concurrency: closedLoopConcurrency, GeneratorCount: 2,
 		RetryFraction: 0.05, ErasureRate: torvikErasureRate, ProbeRate: 0.5,
-		// A store merges its last segments once it has been idle for a few seconds.
-		SettleTime: 6 * time.Second,
+		// The last segment is cut within this time. The wait for compaction follows it.
+		SettleTime: 3 * time.Second,
 	}
 }
 

@@ -44,28 +44,39 @@ func (r *runner) addErasureLatency(condition string, report *load.ServicesReport
 	}
 }
 
-// measureLatency finds the peak rate, then applies loadFraction of it in an open loop.
-func (r *runner) measureLatency(ctx context.Context) error {
+// repeatAtLoadFraction finds the peak rate, then calls measure with an open loop at
+// loadFraction of it and an empty cluster.
+func (r *runner) repeatAtLoadFraction(ctx context.Context, options clusterOptions, measure func(context.Context, *cluster, load.ServicesConfig) error) error {
 	for range r.config.RepeatCount {
-		peak, err := r.measureEmptyCluster(ctx, clusterOptions{}, newLoad(platform.RandomUint64(), r.scaleSeconds(15)))
+		config := newLoad(platform.RandomUint64(), r.scaleSeconds(20))
+		config.SkipUsage = true
+		peak, err := r.measureEmptyCluster(ctx, options, config)
 		if err != nil {
 			return err
 		}
-		config := newLoad(platform.RandomUint64(), r.scaleSeconds(45))
 		config.Rate, config.Concurrency, config.ProbeRate = loadFraction*peak.RecordsPerSecond, openLoopConcurrency, 4
-		r.addValue(metric{name: "70% of peak", unit: "records/s", isHigherBetter: true}, config.Rate)
-		if err := r.useCluster(ctx, clusterOptions{}, func(c *cluster) error { return r.measureSteadyLatency(ctx, c, config) }); err != nil {
+		r.addValue(metric{name: "70% of peak in the scenario " + r.scenario, unit: "records/s", isHigherBetter: true}, config.Rate)
+		if err := r.useCluster(ctx, options, func(c *cluster) error { return measure(ctx, c, config) }); err != nil {
 			return err
-		}
-		config.Duration = r.scaleSeconds(15)
-		if err := r.useCluster(ctx, clusterOptions{storageNodeCount: 2}, func(c *cluster) error { return r.measureSpillLatency(ctx, c, config) }); err != nil {
-			return fmt.Errorf("spill: %w", err)
 		}
 	}
 	return nil
 }
 
+func (r *runner) measureLatency(ctx context.Context) error {
+	return r.repeatAtLoadFraction(ctx, clusterOptions{}, r.measureSteadyLatency)
+}
+
+func (r *runner) measureScrub(ctx context.Context) error {
+	return r.repeatAtLoadFraction(ctx, clusterOptions{}, r.measureScrubLatency)
+}
+
+func (r *runner) measureSpill(ctx context.Context) error {
+	return r.repeatAtLoadFraction(ctx, clusterOptions{storageNodeCount: 2}, r.measureSpillLatency)
+}
+
 func (r *runner) measureSteadyLatency(ctx context.Context, c *cluster, config load.ServicesConfig) error {
+	config.Duration = r.scaleSeconds(70)
 	compactionSeconds := map[int64]bool{}
 	report, err := c.applyLoadDuring(ctx, config, func(ctx context.Context) error {
 		for end := time.Now().Add(config.Duration); time.Now().Before(end); {
@@ -92,10 +103,14 @@ func (r *runner) measureSteadyLatency(ctx context.Context, c *cluster, config lo
 	r.addAckLatencies("70% of peak, seconds with compaction", report.SummarizeAcks(func(unixTime int64) bool { return compactionSeconds[unixTime] }))
 	r.addQueryableLatencies("70% of peak", report)
 	r.addErasureLatency("70% of peak", report)
+	return nil
+}
 
-	config.Workload.Seed, config.Duration, config.ErasureRate = platform.RandomUint64(), r.scaleSeconds(15), scrubErasureRate
-	if report, err = c.applyLoad(ctx, config); err != nil {
-		return fmt.Errorf("scrub: %w", err)
+func (r *runner) measureScrubLatency(ctx context.Context, c *cluster, config load.ServicesConfig) error {
+	config.Duration, config.ErasureRate = r.scaleSeconds(40), scrubErasureRate
+	report, err := c.applyLoad(ctx, config)
+	if err != nil {
+		return err
 	}
 	condition := fmt.Sprintf("70%% of peak, %d erasures/s", scrubErasureRate)
 	r.addAckLatencies(condition, report.Latencies[load.LatencyAck])
@@ -112,7 +127,7 @@ func (r *runner) measureSpillLatency(ctx context.Context, c *cluster, config loa
 		}
 		return err
 	}
-	config.ErasureRate = 0
+	config.Duration, config.ErasureRate = r.scaleSeconds(40), 0
 	var spillBytes int64
 	report, err := c.applyLoadDuring(ctx, config, func(ctx context.Context) error {
 		for end := time.Now().Add(config.Duration); time.Now().Before(end); {
@@ -177,7 +192,7 @@ func (r *runner) failNode(ctx context.Context, c *cluster, nodeIndex int) error 
 	}()
 	stop := make(chan struct{})
 	config := newLoad(platform.RandomUint64(), 0)
-	config.Stop = stop
+	config.Stop, config.SkipUsage = stop, true
 	report, err := c.applyLoadDuring(ctx, config, func(ctx context.Context) error {
 		defer close(stop)
 		if err := platform.Sleep(ctx, r.scaleSeconds(6)); err != nil {

@@ -164,6 +164,7 @@ func (r *runner) measureQueriesUnderIngest(ctx context.Context, c *cluster, d *d
 	for range r.config.RepeatCount {
 		config := newLoad(platform.RandomUint64(), r.scaleSeconds(12))
 		config.LookupRate, config.SearchRate, config.SearchWindow = 20, 1.5, time.Since(d.Start)+config.Duration
+		config.SkipUsage = true
 		report, err := c.applyLoad(ctx, config)
 		if err != nil {
 			return err

@@ -52,8 +52,6 @@ type ServicesConfig struct {
 	PIDs []int
 	// SettleTime is the least time from the last acknowledgement to the reading of CPU time.
 	SettleTime time.Duration
-	// SkipSettling ends the run without that wait. CPU time and stored bytes are then unknown.
-	SkipSettling bool
 	// SkipUsage leaves out settling and the servers' CPU time and stored bytes.
 	SkipUsage bool
 	// Progress receives a line for each step, unless it is nil.
