@@ -32,11 +32,12 @@ func waitUntil(t testing.TB, timeout time.Duration, description string, conditio
 
 // testCluster is one group on a simulated network. Replica IDs are node IDs.
 type testCluster struct {
-	t       *testing.T
-	random  *rand.Rand
-	network *simnet.Network
-	secret  security.Secret
-	nodes   map[uint64]*testNode
+	hostConfig Config
+	t          *testing.T
+	random     *rand.Rand
+	network    *simnet.Network
+	secret     security.Secret
+	nodes      map[uint64]*testNode
 
 	// mutex guards the history, against which every replica is checked.
 	mutex        sync.Mutex
@@ -61,9 +62,13 @@ type testNode struct {
 
 // runCluster runs test with voters 1 to voterCount.
 func runCluster(t *testing.T, seed uint64, voterCount int, test func(*testCluster)) {
+	runClusterWithConfig(t, Config{}, seed, voterCount, test)
+}
+
+func runClusterWithConfig(t *testing.T, hostConfig Config, seed uint64, voterCount int, test func(*testCluster)) {
 	cryptotest.SetGlobalRandom(t, seed)
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 1)), network: simnet.New(seed), secret: security.GenerateSecret(), nodes: map[uint64]*testNode{}}
+		c := &testCluster{hostConfig: hostConfig, t: t, random: rand.New(rand.NewPCG(seed, 1)), network: simnet.New(seed), secret: security.GenerateSecret(), nodes: map[uint64]*testNode{}}
 		c.forgetHistory()
 		defer func() {
 			for id := range c.nodes {
@@ -106,7 +111,7 @@ func (c *testCluster) startNode(id uint64, memory *vfs.MemFS, config GroupConfig
 		ResolveAddress: func(id cluster.NodeID) (string, bool) { return getHostName(uint64(id)) + ":1", true },
 	})
 	require.NoError(c.t, err)
-	node.host = NewHost(env, node.transport, Config{MaxCommitDelay: 10 * time.Millisecond})
+	node.host = NewHost(env, node.transport, c.hostConfig)
 	node.machine = &testMachine{cluster: c, node: node, hashByIndex: map[uint64]uint64{}}
 	config.GroupID, config.ReplicaID, config.Directory, config.StateMachine = 1, id, "/wal", node.machine
 	config.InitialData = make([]byte, 8)

@@ -95,7 +95,7 @@ func TestLoneProposerDoesNotWait(t *testing.T) {
 }
 
 func TestLoadSharesSyncsAndMessages(t *testing.T) {
-	runCluster(t, 1, 3, func(c *testCluster) {
+	runClusterWithConfig(t, Config{MaxCommitDelay: 10 * time.Millisecond}, 1, 3, func(c *testCluster) {
 		leader := c.waitForLeader()
 		time.Sleep(time.Second)
 		var writers sync.WaitGroup

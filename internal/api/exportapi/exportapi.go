@@ -150,11 +150,34 @@ func (h *handlers) handleDownload(w http.ResponseWriter, r *http.Request) error 
 	header.Set("ETag", strconv.Quote(download.SHA256))
 	header.Set("Cache-Control", "no-store")
 	content := &errorRecorder{ReadSeeker: download}
-	http.ServeContent(w, r, "", time.Time{}, content)
+	http.ServeContent(&jsonErrorWriter{ResponseWriter: w}, r, "", time.Time{}, content)
 	if content.err != nil {
 		response.Abort()
 	}
 	return content.err
+}
+
+// jsonErrorWriter replaces the plain-text errors of http.ServeContent with the error object of the API.
+type jsonErrorWriter struct {
+	http.ResponseWriter
+	hasFailed bool
+}
+
+func (w *jsonErrorWriter) WriteHeader(httpStatus int) {
+	if w.hasFailed = httpStatus >= http.StatusBadRequest; !w.hasFailed {
+		w.ResponseWriter.WriteHeader(httpStatus)
+		return
+	}
+	w.Header().Del("Content-Disposition")
+	detail := map[string]string{"code": "invalid_argument", "message": "the part does not satisfy the Range header or a precondition"}
+	_ = api.WriteJSON(w.ResponseWriter, httpStatus, map[string]any{"error": detail}) // Only a closed connection fails it.
+}
+
+func (w *jsonErrorWriter) Write(data []byte) (int, error) {
+	if w.hasFailed {
+		return len(data), nil
+	}
+	return w.ResponseWriter.Write(data)
 }
 
 // errorRecorder keeps the read error that http.ServeContent discards.
