@@ -207,6 +207,10 @@ func TestRecoverLeavesAnElectingPartitionAlone(t *testing.T) {
 	if _, _, err := RecoverPartition(m.Input, 0); !status.Is(err, status.Conflict) {
 		t.Errorf("error = %v with two of three voters, expected a conflict", err)
 	}
+	m.Replicas[partition.Log[1].Epoch] = cluster.ReplicaReport{}
+	if _, loss, err := RecoverPartition(m.Input, 0); err != nil || loss.Seed != partition.Log[2].Node {
+		t.Errorf("loss = %+v, %v with one voter and one empty log, expected that voter as the seed", loss, err)
+	}
 	m.Replicas[partition.Log[1].Epoch] = cluster.ReplicaReport{Failure: "corrupt"}
 	partition.LogRecoveryCount++
 	if _, _, err := RecoverPartition(m.Input, 0); !status.Is(err, status.Conflict) {

@@ -54,7 +54,7 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		}
 		// A group that has a quorum is merely electing, and may commit more at any moment.
 		// A report from before the last recovery says nothing about the present group.
-		if report := p.Replicas[seed.Epoch]; report.RecoveryCount == partition.LogRecoveryCount && !hasQuorum(report.Voters, logSurvivors) {
+		if report := p.Replicas[seed.Epoch]; report.RecoveryCount == partition.LogRecoveryCount && !hasQuorum(report.Voters, filter(logSurvivors, p.canVote)) {
 			p.reformLog(partition, seed)
 			logSurvivors = []cluster.Replica{seed}
 			loss.Seed, loss.MayBeLostAfter = seed.Node, report.Through
@@ -77,6 +77,11 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		return Plan{}, Loss{}, status.Errorf(status.Conflict, "partition %d needs no recovery: it repairs itself from its surviving replicas", id)
 	}
 	return p.buildPlan(), loss, nil
+}
+
+// canVote is false for an active replica that has reported an empty log: it has lost its files.
+func (p *planner) canVote(replica cluster.Replica) bool {
+	return replica.State != cluster.ReplicaActive || p.Replicas[replica.Epoch].LastIndex > 0
 }
 
 // hasQuorum reports whether survivors include a majority of voters.

@@ -26,7 +26,7 @@ import (
 
 var (
 	firstSeed    = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount    = flag.Uint64("seed-count", 10, "number of seeds of TestSeeds")
+	seedCount    = flag.Uint64("seed-count", 16, "number of seeds of TestSeeds")
 	logDirectory = flag.String("log-directory", "", "existing directory that keeps the event log of each failed seed")
 	scenarioName = flag.String("scenario", "", "name of a scenario of TestRegressions that replaces the random faults")
 	workerLog    = flag.String("worker-log", "", "run -first-seed in this process and write its event log to this file")
