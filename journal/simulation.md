@@ -25,6 +25,7 @@ The promises must hold under any combination of faults, and "completed" must mea
 | 7 | 37% of the CPU of seed 33 in TLS handshakes | Each call to a replaced node's ID dialed its successor and completed a handshake. | One such dial a second. | no test |
 | 8 | Erasures blocked by `rule_backfill` for ever (3 of about 770 seeds) | A partition that was added during a backfill started after the sequence of the rule change, and never logged its version. | The leader logs an erasure entry also when only the rule version is behind. | scenario `partition-added-during-backfill` |
 | 9 | After `recover`, records that one storage replica had kept were dropped (seed 88) | A replica decided from a map that it had read before a long poll, and took the new segment from the spill instead of following its peer. Inferred from the log and the code. The records were within the declared loss. | The offsets of the spill decide. | no test |
+| 10 | A 200 for records that are on no disk (seed 451) | The seed was a deposed leader. `recover` committed its divergent tail at offsets that storage had consumed from the true log, so the records were skipped, and their idempotency record answered the retry. Inferred from the log and the code. | Idempotency records above `may_be_lost_after_offset` are ignored, so a retry stores the batch again. | no test |
 
 Bug 5 survived 900 passing seeds, because the simulation destroyed disks only in a cluster that had just been seen healthy. It was suspected from reading the code, and appeared as soon as the survivor was allowed to lag. Seed numbers belong to the fault lists of their time.
 

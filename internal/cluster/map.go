@@ -116,6 +116,9 @@ type Partition struct {
 	// replica LogRecoverySeed makes itself the only voter.
 	LogRecoveryCount uint64 `json:"log_recovery_count,omitempty"`
 	LogRecoverySeed  Epoch  `json:"log_recovery_seed,omitempty"`
+	// MayBeLostAfter holds, for each of those recoveries, the offset that its seed
+	// had applied. The later entries of that log may differ from what storage has.
+	MayBeLostAfter []uint64 `json:"may_be_lost_after,omitempty"`
 	// LostThrough is the offset through which a recovery gave up the records,
 	// because no storage replica was left. New storage replicas start after it.
 	LostThrough uint64 `json:"lost_through,omitempty"`

@@ -216,7 +216,7 @@ func (r *replica) claimID(ctx context.Context, id Digest) (l *leadership, first 
 		r.mutex.Unlock()
 		return nil, first, false, r.newClosedSlotError(id)
 	}
-	if first, found = r.unwrittenByID[id]; found {
+	if first, found = r.unwrittenByID[id]; found && !r.mayBeLost(&first) {
 		r.mutex.Unlock()
 		return l, first, true, nil
 	}
@@ -224,12 +224,22 @@ func (r *replica) claimID(ctx context.Context, id Digest) (l *leadership, first 
 	r.mutex.Unlock()
 
 	// A record leaves unwrittenByID only after the table has it, and the claim keeps new ones out.
-	if first, found, err = r.table.Find(id); found || err != nil {
+	first, found, err = r.table.Find(id)
+	if found = found && !r.mayBeLost(&first); found || err != nil {
 		r.mutex.Lock()
 		l.releaseClaim(id)
 		r.mutex.Unlock()
 	}
 	return l, first, found, err
+}
+
+// mayBeLost reports whether answer is from the end of a recovered log. Storage may
+// have consumed those offsets from another log, so a retry must store the batch again.
+func (r *replica) mayBeLost(answer *idempotency.Record) bool {
+	origin := r.host.View.Map().FindPartition(answer.Partition)
+	return origin != nil && slices.ContainsFunc(origin.MayBeLostAfter, func(applied uint64) bool {
+		return answer.Offset > applied && GetRecoveryCount(answer.Offset) == GetRecoveryCount(applied)
+	})
 }
 
 // checkAdmission refuses a new batch while the partition cannot keep its promises for it.

@@ -213,7 +213,10 @@ func (r *replica) writeTable() (through uint64, err error) {
 func (r *replica) forgetWritten(offset uint64) {
 	r.copiedThrough = max(r.copiedThrough, offset)
 	for len(r.unwrittenRecords) > 0 && r.unwrittenRecords[0].LogOffset <= offset {
-		delete(r.unwrittenByID, r.unwrittenRecords[0].ID)
+		// A batch that a recovery may have lost can have a second, newer record.
+		if written := &r.unwrittenRecords[0]; r.unwrittenByID[written.ID] == written.Record {
+			delete(r.unwrittenByID, written.ID)
+		}
 		r.unwrittenRecords = r.unwrittenRecords[1:]
 	}
 	for len(r.unwrittenDrops) > 0 && r.unwrittenDrops[0].LogOffset <= offset {

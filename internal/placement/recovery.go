@@ -108,6 +108,7 @@ func (p *planner) selectSeed(survivors []cluster.Replica) (cluster.Replica, bool
 func (p *planner) reformLog(partition *cluster.Partition, seed cluster.Replica) {
 	p.edit(partition)
 	partition.LogRecoveryCount++
+	partition.MayBeLostAfter = append(slices.Clone(partition.MayBeLostAfter), p.Replicas[seed.Epoch].Through)
 	partition.LogRecoverySeed, partition.PreferredLeader = seed.Epoch, seed.Epoch
 	for index := range partition.Log {
 		replica := &partition.Log[index]
