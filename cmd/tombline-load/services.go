@@ -49,6 +49,7 @@ func newServicesCommand() *cobra.Command {
 	flags.IntSliceVar(&common.pids, "pids", nil, "local server processes whose CPU time counts (default: from --cluster-file, else as the nodes report it)")
 	flags.DurationVar(&config.SettleTime, "settle-time", 5*time.Second, "least time from the last answer to the reading of CPU time")
 	flags.BoolVar(&config.SkipUsage, "skip-usage", false, "neither wait for the servers to settle nor read their CPU time; one of many generators is enough for that")
+	flags.BoolVar(&config.SkipCounts, "skip-counts", false, "check the answers but not the stored counts, which scans the records of all generators")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := common.resolve(); err != nil {
 			return err

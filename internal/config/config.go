@@ -20,6 +20,9 @@ import (
 // seconds in which a record must become queryable.
 const maxCutInterval = 5 * time.Second
 
+// maxCommitDelay is one Raft tick.
+const maxCommitDelay = 100 * time.Millisecond
+
 // ByteCount is a size such as "512GiB" or "10 MB".
 type ByteCount int64
 
@@ -44,6 +47,8 @@ type Config struct {
 	Retention   time.Duration `yaml:"retention"`
 	CutInterval time.Duration `yaml:"cut_interval"`
 	RepairDelay time.Duration `yaml:"repair_delay"`
+	// CommitDelay of 0 is the default of package multiraft.
+	CommitDelay time.Duration `yaml:"commit_delay"`
 
 	SpillQuota ByteCount `yaml:"spill_quota"`
 	// DiskReserve of 0 is a tenth of the disk, at most 4 GiB.
@@ -95,6 +100,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("retention is %s and repair_delay is %s, expected positive durations", c.Retention, c.RepairDelay)
 	case c.CutInterval <= 0 || c.CutInterval > maxCutInterval:
 		return fmt.Errorf("cut_interval is %s, expected more than 0s and at most %s", c.CutInterval, maxCutInterval)
+	case c.CommitDelay < 0 || c.CommitDelay > maxCommitDelay:
+		return fmt.Errorf("commit_delay is %s, expected 0s to %s", c.CommitDelay, maxCommitDelay)
 	case c.SpillQuota <= 0 || c.RebuildRate <= 0:
 		return fmt.Errorf("spill_quota is %d and rebuild_rate is %d, expected positive sizes", c.SpillQuota, c.RebuildRate)
 	}

@@ -54,6 +54,8 @@ type ServicesConfig struct {
 	SettleTime time.Duration
 	// SkipUsage leaves out settling and the servers' CPU time and stored bytes.
 	SkipUsage bool
+	// SkipCounts leaves out the check of the stored counts, which scans the whole cluster.
+	SkipCounts bool
 	// Progress receives a line for each step, unless it is nil.
 	Progress io.Writer
 }
@@ -118,7 +120,7 @@ func RunServices(ctx context.Context, config ServicesConfig) (*ServicesReport, e
 			r.report.ExpectedCounts[signal.String()] -= r.riders.countErasedRecords(signal)
 		}
 	}
-	if config.Verify {
+	if config.Verify && !config.SkipCounts {
 		if err := r.verifyStoredCounts(ctx); err != nil {
 			return nil, err
 		}

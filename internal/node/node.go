@@ -186,7 +186,7 @@ func (n *node) openMembership() error {
 	if err != nil {
 		return err
 	}
-	n.raft = multiraft.NewHost(n.env, n.transport, multiraft.Config{})
+	n.raft = multiraft.NewHost(n.env, n.transport, multiraft.Config{MaxCommitDelay: n.Config.CommitDelay})
 	n.onClose(func() error { n.raft.Close(); return nil })
 	n.controlClient = control.NewClient(n.transport, n.agent.ListControllers)
 	return nil
