@@ -90,7 +90,7 @@ func TestTallyCountsEachSelectedRowOnce(t *testing.T) {
 		{Selection{}, func(*record.Row) string { return "" }},
 		{Selection{Columns: ColumnName}, func(r *record.Row) string { return string(r.Name) }},
 		{Selection{Columns: ColumnScope}, func(r *record.Row) string { return string(r.Scope) }},
-		{Selection{Columns: ColumnResource | ColumnStatus, Status: new(int32(1))}, func(r *record.Row) string { return fmt.Sprint(r.Status, r.Resource) }},
+		{Selection{Columns: ColumnResource | ColumnStatus, Status: new(int32(1))}, func(r *record.Row) string { return fmt.Sprint(r.Status, string(r.Resource)) }},
 		{Selection{Columns: ColumnResource | ColumnAttributes, AttributeKeys: []string{"service.name"}, NeedsOnlyServiceName: true}, getService},
 	} {
 		checkTally(t, f, rows, test.selection, false, test.getKey)
@@ -107,7 +107,7 @@ func TestCountsAreCachedUntilAScrub(t *testing.T) {
 			selection := Selection{Columns: ColumnResource | ColumnAttributes, AttributeKeys: []string{key}}
 			getKey := func(r *record.Row) string {
 				value, _ := record.FindAttribute(r.Attributes, key)
-				return fmt.Sprint(r.Resource, value.Bytes())
+				return string(r.Resource) + string(value.Bytes())
 			}
 			firstCount := checkTally(t, f, rows, selection, false, getKey)
 			if count := checkTally(t, f, rows, selection, false, getKey); count >= firstCount {
