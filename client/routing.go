@@ -179,7 +179,7 @@ func (r *router) reportResult(target *endpoint, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	target.avoidUntil = time.Time{}
-	// A node that sends Retry-After is alive, and may speak for one partition only.
+	// A node that sends Retry-After is alive, and may be overloaded for one partition only.
 	if IsTransient(err) && getRetryAfter(err) == 0 {
 		target.avoidUntil = time.Now().Add(endpointCooldown)
 	}

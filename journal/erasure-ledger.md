@@ -35,7 +35,7 @@ Each filing command also carries a random token, because the control client repe
 
 The completed stamp advances only to a stamp that covers it. Taking the component-wise maximum looks harmless and is wrong: consumers that reported {sequence 10, rules 0} and, after a restart, {9, 5} have not scrubbed tombstone 10 under rules 5.
 
-A survey takes the minimum over all consumers and tracks their progress. At 1,000 nodes and 12,000 consumers the first version rebuilt two hash maps each time and took 31 ms (load 80). Keeping the index while the cluster map is unchanged brought it to 7.9 ms (load 55); the load differed, so not all of that is the change. Surveys are spaced by 25 µs a consumer, and none is taken while nothing is open.
+A progress snapshot takes the minimum over all consumers and tracks their progress. At 1,000 nodes and 12,000 consumers the first version rebuilt two hash maps each time and took 31 ms (load 80). Keeping the index while the cluster map is unchanged brought it to 7.9 ms (load 55); the load differed, so not all of that is the change. Snapshots are spaced by 25 µs a consumer, and none is taken while nothing is open.
 
 On an idle three-node `tombline dev`, four consecutive erasures completed 0.25 to 0.29 s after they were filed.
 

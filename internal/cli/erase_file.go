@@ -4,15 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/csv"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -321,76 +318,4 @@ func countMatches(ctx context.Context, apiClient *client.Client, subjects []clie
 		}
 	}
 	return total, nil
-}
-
-func (r *rowResult) formatMatchCount() string {
-	if r.MatchCount == nil {
-		return ""
-	}
-	return strconv.FormatUint(*r.MatchCount, 10)
-}
-
-func (j *fileJob) printTable(output io.Writer, isDryRun bool) error {
-	header := "ID"
-	if isDryRun {
-		header = "MATCHES"
-	}
-	rows := newTable(output, "LINE", "STATE", header, "REFERENCE")
-	for _, result := range j.results {
-		rows.addRow(result.Line, result.State, cmp.Or(result.ID, result.formatMatchCount()), result.Reference)
-	}
-	return rows.flush()
-}
-
-func (j *fileJob) writeCSV(output io.Writer) error {
-	writer := csv.NewWriter(output)
-	// The writer keeps its first error for Error. The byte order mark makes spreadsheets read UTF-8.
-	_ = writer.Write([]string{"\ufeffline", "state", "id", "replayed", "reference", "match_count", "error"})
-	for _, result := range j.results {
-		_ = writer.Write([]string{
-			strconv.Itoa(result.Line), result.State, result.ID, strconv.FormatBool(result.Replayed),
-			quoteSpreadsheetText(result.Reference), result.formatMatchCount(), quoteSpreadsheetText(result.Error),
-		})
-	}
-	writer.Flush()
-	return writer.Error()
-}
-
-// convertibleText matches what a spreadsheet would evaluate, or convert to a number, a date or a Boolean.
-var convertibleText = regexp.MustCompile(`(?i)^\s*([-=+@.($0-9]|(true|false)$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/ ]?[0-9]+$)`)
-
-// quoteSpreadsheetText returns a cell that a spreadsheet shows as text.
-func quoteSpreadsheetText(text string) string {
-	if !convertibleText.MatchString(text) {
-		return text
-	}
-	return `="` + strings.ReplaceAll(text, `"`, `""`) + `"`
-}
-
-// printSummary names each refused row and counts the others.
-func (j *fileJob) printSummary(isDryRun bool) (refusedCount int) {
-	counts := map[string]int{}
-	var replayedCount, unmatchedCount int
-	var matchCount uint64
-	for _, result := range j.results {
-		counts[result.State]++
-		switch {
-		case result.State == rowRefused:
-			fmt.Fprintf(j.messages, "Line %d was refused: %s.\n", result.Line, result.Error)
-		case result.Replayed:
-			replayedCount++
-		case result.MatchCount != nil && *result.MatchCount == 0:
-			unmatchedCount++
-		case result.MatchCount != nil:
-			matchCount += *result.MatchCount
-		}
-	}
-	fmt.Fprintf(j.messages, "Rows: %s. Refused: %s. ", formatCount(len(j.results)), formatCount(counts[rowRefused]))
-	if isDryRun {
-		fmt.Fprintf(j.messages, "Matching records: %s. Rows without a match: %s. Nothing was erased.\n", formatCount(matchCount), formatCount(unmatchedCount))
-	} else {
-		fmt.Fprintf(j.messages, "Filed: %s (%s of them earlier). Completed: %s.\n",
-			formatCount(counts[client.ErasureBlocked]+counts[client.ErasureCompleted]), formatCount(replayedCount), formatCount(counts[client.ErasureCompleted]))
-	}
-	return counts[rowRefused]
 }

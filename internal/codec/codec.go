@@ -25,3 +25,11 @@ func ComputeSeededChecksum(seed uint32, data []byte) uint32 {
 func AppendSized(dst, value []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(value))), value...)
 }
+
+// EncodeBool returns 1 for true and 0 for false.
+func EncodeBool(value bool) byte {
+	if value {
+		return 1
+	}
+	return 0
+}

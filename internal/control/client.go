@@ -102,7 +102,7 @@ func (c *Client) callLeader(ctx context.Context, call func(context.Context, tran
 			if lastError = err; ctx.Err() != nil {
 				break
 			}
-			c.forgetLeader(target)
+			c.clearLeader(target)
 			if transport.IsUnreachable(err) {
 				unreachable = target
 			} else if hint := status.FromError(err); hint.Leader != 0 {
@@ -137,7 +137,7 @@ func (c *Client) setLeader(target transport.Target) {
 	c.leader = target
 }
 
-func (c *Client) forgetLeader(target transport.Target) {
+func (c *Client) clearLeader(target transport.Target) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if isSameNode(c.leader, target) {

@@ -273,13 +273,13 @@ func TestClientLeavesPausedLeader(t *testing.T) {
 
 func TestClientFindsLeaderOutsideItsList(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
-		stranger, err := transport.New(c.network.AddHost("new").NewEnv(vfs.NewMem()), transport.Config{LocalID: 101, ListenAddress: "new:1", Secret: c.secret})
+		nonMember, err := transport.New(c.network.AddHost("new").NewEnv(vfs.NewMem()), transport.Config{LocalID: 101, ListenAddress: "new:1", Secret: c.secret})
 		require.NoError(t, err)
-		defer stranger.Close()
+		defer nonMember.Close()
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 		defer cancel()
 		for id := range c.nodes {
-			client := NewClient(stranger, func() []transport.Target { return []transport.Target{{Address: getHostName(id) + ":1"}} })
+			client := NewClient(nonMember, func() []transport.Target { return []transport.Target{{Address: getHostName(id) + ":1"}} })
 			if !c.nodes[id].group.Raft().Status().IsLeader {
 				_, err := Call(ctx, client, countMethod, &struct{}{})
 				require.NoError(t, err)

@@ -60,7 +60,7 @@ type contact struct {
 
 func (c *contact) isUp() bool { return !c.isDown && !c.lastHeard.IsZero() }
 
-// getReport returns the last report if it may speak for record.
+// getReport returns the last report if it is valid for record.
 func (c *contact) getReport(record *nodeRecord) *cluster.Report {
 	if c.boot != record.Boot || record.Quarantined || record.Decommissioned {
 		return nil

@@ -19,7 +19,7 @@ import (
 const verdictPollInterval = 100 * time.Millisecond
 
 // waitForLiveness waits until each node of ids is down or has called again, so that
-// a decision does not rest on a node that failed a moment before the request.
+// a decision does not depend on a node that failed just before the request.
 func (l *leadership) waitForLiveness(ctx context.Context, ids ...cluster.NodeID) error {
 	// A heartbeat that was in flight may come from before the failure.
 	threshold := time.Now().Add(verdictPollInterval)

@@ -70,10 +70,10 @@ var causeTexts = map[string]causeText{
 	causeInProgress:  {0, "has not acknowledged yet", ""},
 }
 
-// blockageKey is equal for two stamps that the same consumers fail to cover.
-type blockageKey struct{ sequenceRank, rulesRank int }
+// blockerSummaryKey is equal for two stamps that the same consumers fail to cover.
+type blockerSummaryKey struct{ sequenceRank, rulesRank int }
 
-func (v *survey) sortWatermarks() (sequences, rules []uint64) {
+func (v *progressSnapshot) sortWatermarks() (sequences, rules []uint64) {
 	for index := range v.consumers {
 		sequences = append(sequences, v.consumers[index].watermark.Sequence)
 		rules = append(rules, v.consumers[index].watermark.Rules)
@@ -83,7 +83,7 @@ func (v *survey) sortWatermarks() (sequences, rules []uint64) {
 	return sequences, rules
 }
 
-func (v *survey) getBlockageKey(required watermark.Stamp) (key blockageKey) {
+func (v *progressSnapshot) getBlockerSummaryKey(required watermark.Stamp) (key blockerSummaryKey) {
 	sequences, rules := v.sortedWatermarks()
 	key.sequenceRank, _ = slices.BinarySearch(sequences, required.Sequence)
 	key.rulesRank, _ = slices.BinarySearch(rules, required.Rules)
@@ -102,7 +102,7 @@ func (d diagnosis) needsOperator() bool {
 	return d.cause == causeReplaced || d.stalledFor >= operatorDelay
 }
 
-func (v *survey) diagnose(consumer *consumerProgress, required watermark.Stamp) diagnosis {
+func (v *progressSnapshot) diagnose(consumer *consumerProgress, required watermark.Stamp) diagnosis {
 	result := diagnosis{consumer: consumer, cause: cmp.Or(consumer.cause, causeInProgress)}
 	since := consumer.sequenceSince
 	if consumer.watermark.Sequence >= required.Sequence {
@@ -131,7 +131,7 @@ func (v *survey) diagnose(consumer *consumerProgress, required watermark.Stamp) 
 }
 
 // listDiagnoses returns a diagnosis for each consumer that does not cover required.
-func (v *survey) listDiagnoses(required watermark.Stamp) []diagnosis {
+func (v *progressSnapshot) listDiagnoses(required watermark.Stamp) []diagnosis {
 	var diagnoses []diagnosis
 	for index := range v.consumers {
 		if consumer := &v.consumers[index]; !consumer.watermark.Covers(required) {
@@ -142,7 +142,7 @@ func (v *survey) listDiagnoses(required watermark.Stamp) []diagnosis {
 }
 
 // countAcknowledgements counts, for each kind, the consumers and those that cover required.
-func (v *survey) countAcknowledgements(required watermark.Stamp) map[string]client.ConsumerProgress {
+func (v *progressSnapshot) countAcknowledgements(required watermark.Stamp) map[string]client.ConsumerProgress {
 	countsByKind := map[string]client.ConsumerProgress{}
 	for index := range v.consumers {
 		consumer := &v.consumers[index]
@@ -156,10 +156,10 @@ func (v *survey) countAcknowledgements(required watermark.Stamp) map[string]clie
 	return countsByKind
 }
 
-// describeBlockage lists at most limit of the consumers that do not cover required, the most urgent first.
-func (v *survey) describeBlockage(required watermark.Stamp, limit int) blockage {
+// summarizeBlockers lists at most limit of the consumers that do not cover required, the most urgent first.
+func (v *progressSnapshot) summarizeBlockers(required watermark.Stamp, limit int) blockerSummary {
 	diagnoses := v.listDiagnoses(required)
-	result := blockage{
+	result := blockerSummary{
 		Reason:        "every consumer has acknowledged; the controller is committing the completion",
 		NeedsOperator: slices.ContainsFunc(diagnoses, diagnosis.needsOperator),
 		Blockers:      []client.Blocker{},
@@ -190,7 +190,7 @@ func (v *survey) describeBlockage(required watermark.Stamp, limit int) blockage 
 	return result
 }
 
-func (v *survey) describeBlocker(d diagnosis) client.Blocker {
+func (v *progressSnapshot) describeBlocker(d diagnosis) client.Blocker {
 	id := d.consumer.Node.String()
 	blocker := client.Blocker{
 		Consumer: string(d.consumer.Kind), Node: id, NodeID: id, Partition: (*uint32)(d.consumer.Partition),

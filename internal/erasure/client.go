@@ -173,11 +173,11 @@ func (c *Client) expandStatuses(statuses *statusList) []client.Erasure {
 	for index, item := range statuses.Entries {
 		erasure := &erasures[index]
 		*erasure = client.Erasure{ID: c.ids.format(item.Sequence), Sequence: item.Sequence, Reference: item.Reference, RequestedAt: convertTime(item.RequestedAt)}
-		if item.BlockageIndex < 0 {
+		if item.BlockerSummaryIndex < 0 {
 			erasure.State, erasure.CompletedAt, erasure.Blockers = client.ErasureCompleted, new(convertTime(item.CompletedAt)), []client.Blocker{}
 			continue
 		}
-		shared := statuses.Blockages[item.BlockageIndex]
+		shared := statuses.BlockerSummaries[item.BlockerSummaryIndex]
 		erasure.State, erasure.Reason, erasure.NeedsOperator = client.ErasureBlocked, shared.Reason, shared.NeedsOperator
 		erasure.Blockers, erasure.BlockerCount, erasure.Progress = shared.Blockers, shared.BlockerCount, shared.Progress
 	}

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxSurveyDelay keeps the metrics current when no report arrives.
-	maxSurveyDelay = time.Second
+	// maxSnapshotDelay keeps the metrics current when no report arrives.
+	maxSnapshotDelay = time.Second
 	// maxLatencySampleCount bounds the erasures that one completion adds to the histogram.
 	maxLatencySampleCount = 10_000
 )
@@ -36,7 +36,7 @@ func (s *Service) runCompletion(ctx context.Context) {
 			}
 			continue
 		}
-		progress := s.tracker.takeSurvey(state.Head)
+		progress := s.tracker.takeProgressSnapshot(state.Head)
 		if err := s.advanceCompleted(ctx, state, progress); err != nil && ctx.Err() == nil {
 			s.env.Logger.Warn("advancing the completed sequence failed", "error", err)
 		}
@@ -44,13 +44,13 @@ func (s *Service) runCompletion(ctx context.Context) {
 		select {
 		case <-ledgerChanged:
 		case <-reportsChanged:
-		case <-time.After(maxSurveyDelay):
+		case <-time.After(maxSnapshotDelay):
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (s *Service) advanceCompleted(ctx context.Context, before ledgerState, progress *survey) error {
+func (s *Service) advanceCompleted(ctx context.Context, before ledgerState, progress *progressSnapshot) error {
 	if isAdvance(before.Completed, progress.minimum) {
 		request := &completeRequest{Stamp: progress.minimum, RegistryVersion: progress.registryVersion, Consumers: progress.countConsumers()}
 		if _, err := s.completeCommand.Propose(ctx, request); err != nil {
@@ -98,7 +98,7 @@ func (m *serviceMetrics) clearOpen() {
 }
 
 // update observes the erasures that completed between the states before and after.
-func (m *serviceMetrics) update(reader control.Reader, before, after ledgerState, progress *survey) error {
+func (m *serviceMetrics) update(reader control.Reader, before, after ledgerState, progress *progressSnapshot) error {
 	now := m.now()
 	if before.Completed != after.Completed {
 		sampleCount := 0

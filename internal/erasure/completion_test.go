@@ -48,7 +48,7 @@ func TestEveryKindOfConsumerBlocks(t *testing.T) {
 		for _, kind := range []cluster.ConsumerKind{"log_replica", "spill", "storage_replica", "index", "export", "reader"} {
 			consumer := consumers[slices.IndexFunc(consumers, func(consumer cluster.Consumer) bool { return consumer.Kind == kind })]
 			node := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.agent.LocalID() == consumer.Node })]
-			// The acknowledgement is current, but speaks for another registration.
+			// The acknowledgement is current, but names another registration.
 			node.setAdjustment(func(acknowledgement *cluster.Acknowledgement) {
 				if acknowledgement.Kind == kind && acknowledgement.Epoch == consumer.Epoch {
 					acknowledgement.Epoch += 1000

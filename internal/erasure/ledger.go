@@ -187,7 +187,7 @@ func scanErasures(reader control.Reader, after uint64, visit func(erasureRecord)
 	})
 }
 
-// recordFinder looks up erasures by sequence. It keeps the last chunk, which makes consecutive lookups cheap.
+// recordFinder looks up erasures by sequence. It keeps the last chunk, so consecutive lookups decode it once.
 type recordFinder struct {
 	reader  control.Reader
 	current chunk

@@ -84,10 +84,10 @@ type deltaRequest struct {
 }
 
 // statusList holds the statuses of several erasures. Those that wait for the
-// same consumers share one element of Blockages.
+// same consumers share one element of BlockerSummaries.
 type statusList struct {
-	Entries   []entryStatus `json:"entries"`
-	Blockages []blockage    `json:"blockages"`
+	Entries          []entryStatus    `json:"entries"`
+	BlockerSummaries []blockerSummary `json:"blocker_summaries"`
 }
 
 type entryStatus struct {
@@ -96,11 +96,11 @@ type entryStatus struct {
 	// The times are Unix nanoseconds.
 	RequestedAt int64 `json:"requested_at"`
 	CompletedAt int64 `json:"completed_at,omitempty"`
-	// BlockageIndex is -1 for a completed erasure.
-	BlockageIndex int `json:"blockage"`
+	// BlockerSummaryIndex is -1 for a completed erasure.
+	BlockerSummaryIndex int `json:"blocker_summary_index"`
 }
 
-type blockage struct {
+type blockerSummary struct {
 	Reason        string           `json:"reason"`
 	NeedsOperator bool             `json:"needs_operator"`
 	Blockers      []client.Blocker `json:"blockers"`

@@ -38,10 +38,10 @@ func (s *Service) describeErasures(reader control.Reader, erasures []erasureReco
 	}
 	list := &statusList{Entries: make([]entryStatus, len(erasures))}
 	blockerLimit := min(max(maxAnswerBlockerCount/max(len(erasures), 1), 1), maxBlockerCount)
-	var progress *survey
-	blockageIndexes := map[blockageKey]int{}
+	var progress *progressSnapshot
+	blockerSummaryIndexes := map[blockerSummaryKey]int{}
 	for index, erasure := range erasures {
-		item := entryStatus{Sequence: erasure.sequence, Reference: erasure.Reference, RequestedAt: erasure.requestedAt, BlockageIndex: -1}
+		item := entryStatus{Sequence: erasure.sequence, Reference: erasure.Reference, RequestedAt: erasure.requestedAt, BlockerSummaryIndex: -1}
 		if required := erasure.getRequiredStamp(); state.Completed.Covers(required) {
 			first, err := findCompletion(reader, required)
 			if err != nil {
@@ -50,19 +50,19 @@ func (s *Service) describeErasures(reader control.Reader, erasures []erasureReco
 			item.CompletedAt = getCompletionTime(erasure, first)
 		} else {
 			if progress == nil {
-				progress = s.tracker.getRecentSurvey(state.Head)
+				progress = s.tracker.getRecentProgressSnapshot(state.Head)
 			}
 			// A consumer that has fallen behind the completed stamp holds every erasure back.
 			required = required.Max(state.Completed)
-			key := progress.getBlockageKey(required)
-			if _, found := blockageIndexes[key]; !found {
-				blockageIndexes[key] = len(list.Blockages)
-				list.Blockages = append(list.Blockages, progress.describeBlockage(required, blockerLimit))
+			key := progress.getBlockerSummaryKey(required)
+			if _, found := blockerSummaryIndexes[key]; !found {
+				blockerSummaryIndexes[key] = len(list.BlockerSummaries)
+				list.BlockerSummaries = append(list.BlockerSummaries, progress.summarizeBlockers(required, blockerLimit))
 			}
 			if len(erasures) == 1 {
-				list.Blockages[0].Progress = progress.countAcknowledgements(required)
+				list.BlockerSummaries[0].Progress = progress.countAcknowledgements(required)
 			}
-			item.BlockageIndex = blockageIndexes[key]
+			item.BlockerSummaryIndex = blockerSummaryIndexes[key]
 		}
 		list.Entries[index] = item
 	}

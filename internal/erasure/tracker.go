@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// A survey costs time in proportion to the consumers, so their number sets how
+	// A progress snapshot costs time in proportion to the consumers, so their number sets how
 	// often one is taken: every 20 ms in a small cluster, 3 times a second at 1,000 nodes.
-	minSurveyInterval         = 20 * time.Millisecond
-	surveyIntervalPerConsumer = 25 * time.Microsecond
+	minSnapshotInterval         = 20 * time.Millisecond
+	snapshotIntervalPerConsumer = 25 * time.Microsecond
 )
 
 // registry is the part of controller.Service that a tracker reads.
@@ -37,8 +37,8 @@ type consumerProgress struct {
 	sequenceSince, rulesSince time.Time
 }
 
-// survey is the progress of every consumer of one registry version. It is immutable.
-type survey struct {
+// progressSnapshot is the progress of every consumer of one registry version. It is immutable.
+type progressSnapshot struct {
 	// takenAt is monotonic. wallTime is the same instant for display.
 	takenAt, wallTime time.Time
 	head              watermark.Stamp
@@ -50,16 +50,16 @@ type survey struct {
 	firstIndexes map[cluster.Epoch]int
 	// minimum is the stamp that every consumer has acknowledged, at most head.
 	minimum watermark.Stamp
-	// sortedWatermarks serves getBlockageKey.
+	// sortedWatermarks serves getBlockerSummaryKey.
 	sortedWatermarks func() (sequences, rules []uint64)
 }
 
-func (v *survey) getInterval() time.Duration {
-	return max(minSurveyInterval, time.Duration(len(v.consumers))*surveyIntervalPerConsumer)
+func (v *progressSnapshot) getInterval() time.Duration {
+	return max(minSnapshotInterval, time.Duration(len(v.consumers))*snapshotIntervalPerConsumer)
 }
 
 // countConsumers returns the number of consumers of each kind, also of those that have none.
-func (v *survey) countConsumers() map[string]int {
+func (v *progressSnapshot) countConsumers() map[string]int {
 	counts := map[string]int{}
 	for kind := range consumerNames {
 		counts[string(kind)] = 0
@@ -70,13 +70,13 @@ func (v *survey) countConsumers() map[string]int {
 	return counts
 }
 
-// tracker turns the reports that the leader holds into surveys.
+// tracker turns the reports that the leader holds into progress snapshots.
 type tracker struct {
 	registry registry
 	now      func() time.Time
 
 	mutex  sync.Mutex
-	latest *survey
+	latest *progressSnapshot
 }
 
 // reset forgets the history, which is void after a term as a follower.
@@ -86,22 +86,22 @@ func (t *tracker) reset() {
 	t.latest = nil
 }
 
-// getRecentSurvey returns a survey that is at most one interval old.
-func (t *tracker) getRecentSurvey(head watermark.Stamp) *survey {
+// getRecentProgressSnapshot returns a progress snapshot that is at most one interval old.
+func (t *tracker) getRecentProgressSnapshot(head watermark.Stamp) *progressSnapshot {
 	t.mutex.Lock()
 	latest := t.latest
 	t.mutex.Unlock()
 	if latest != nil && time.Since(latest.takenAt) < latest.getInterval() {
 		return latest
 	}
-	return t.takeSurvey(head)
+	return t.takeProgressSnapshot(head)
 }
 
-func (t *tracker) takeSurvey(head watermark.Stamp) *survey {
+func (t *tracker) takeProgressSnapshot(head watermark.Stamp) *progressSnapshot {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// The version is read first: if the registry changes after that, the commit is refused.
-	v := &survey{takenAt: time.Now(), wallTime: t.now(), head: head, registryVersion: t.registry.RegistryVersion(), minimum: head}
+	v := &progressSnapshot{takenAt: time.Now(), wallTime: t.now(), head: head, registryVersion: t.registry.RegistryVersion(), minimum: head}
 	v.clusterMap, v.nodes = t.registry.Map(), t.registry.ListNodeStatuses()
 	v.sortedWatermarks = sync.OnceValues(v.sortWatermarks)
 	v.inheritConsumers(t.latest)
@@ -125,7 +125,7 @@ func (t *tracker) takeSurvey(head watermark.Stamp) *survey {
 	return v
 }
 
-func (v *survey) updateSince(since time.Time, isLagging, hasProgressed bool) time.Time {
+func (v *progressSnapshot) updateSince(since time.Time, isLagging, hasProgressed bool) time.Time {
 	switch {
 	case !isLagging:
 		return time.Time{}
@@ -137,7 +137,7 @@ func (v *survey) updateSince(since time.Time, isLagging, hasProgressed bool) tim
 
 // inheritConsumers lists the consumers of v.clusterMap with their history in
 // previous, which may be nil, and without an acknowledgement.
-func (v *survey) inheritConsumers(previous *survey) {
+func (v *progressSnapshot) inheritConsumers(previous *progressSnapshot) {
 	if previous != nil && previous.clusterMap == v.clusterMap {
 		v.consumers, v.firstIndexes = slices.Clone(previous.consumers), previous.firstIndexes
 	} else {
@@ -157,8 +157,8 @@ func (v *survey) inheritConsumers(previous *survey) {
 	}
 }
 
-// findConsumer returns nil unless epoch is registered to node, so that no node can speak for another.
-func (v *survey) findConsumer(node cluster.NodeID, epoch cluster.Epoch, kind cluster.ConsumerKind) *consumerProgress {
+// findConsumer returns nil unless epoch is registered to node, so that no node can acknowledge for another.
+func (v *progressSnapshot) findConsumer(node cluster.NodeID, epoch cluster.Epoch, kind cluster.ConsumerKind) *consumerProgress {
 	for index := v.firstIndexes[epoch]; index < len(v.consumers) && v.consumers[index].Epoch == epoch; index++ {
 		if progress := &v.consumers[index]; progress.Node == node && progress.Kind == kind {
 			return progress
@@ -169,7 +169,7 @@ func (v *survey) findConsumer(node cluster.NodeID, epoch cluster.Epoch, kind clu
 
 // applyReport sets the watermarks of the consumers of node. A destroyed replica
 // holds no copy, so it has acknowledged everything.
-func (v *survey) applyReport(node cluster.NodeID, report *cluster.Report) {
+func (v *progressSnapshot) applyReport(node cluster.NodeID, report *cluster.Report) {
 	for _, acknowledgement := range report.Acknowledgements {
 		if progress := v.findConsumer(node, acknowledgement.Epoch, acknowledgement.Kind); progress != nil {
 			progress.watermark, progress.cause = acknowledgement.Watermark, acknowledgement.Cause

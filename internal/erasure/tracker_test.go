@@ -41,7 +41,7 @@ func newFixedRegistry(nodeCount int, stamp watermark.Stamp) *fixedRegistry {
 	return r
 }
 
-func TestSurveyMinimum(t *testing.T) {
+func TestProgressSnapshotMinimum(t *testing.T) {
 	head, acknowledged := watermark.Stamp{Sequence: 9, Rules: 4}, watermark.Stamp{Sequence: 7, Rules: 4}
 	addReplica := func(r *fixedRegistry) {
 		r.clusterMap.Partitions[0].Storage = append(r.clusterMap.Partitions[0].Storage, cluster.Replica{Node: 2, Epoch: 500})
@@ -66,7 +66,7 @@ func TestSurveyMinimum(t *testing.T) {
 	} {
 		registry := newFixedRegistry(5, acknowledged)
 		test.change(registry)
-		if actual := (&tracker{registry: registry, now: time.Now}).takeSurvey(head).minimum; actual != test.expected {
+		if actual := (&tracker{registry: registry, now: time.Now}).takeProgressSnapshot(head).minimum; actual != test.expected {
 			t.Errorf("%s: minimum = %+v, expected %+v", name, actual, test.expected)
 		}
 	}
@@ -82,25 +82,25 @@ func TestBlockersAreBoundedWithUnreachableNodesFirst(t *testing.T) {
 	registry := newFixedRegistry(1000, watermark.Stamp{})
 	registry.nodes[900] = controller.NodeStatus{State: controller.StateDown, LastHeard: time.Now().Add(-time.Hour)}
 	head := watermark.Stamp{Sequence: 1}
-	result := (&tracker{registry: registry, now: time.Now}).takeSurvey(head).describeBlockage(head, maxBlockerCount)
+	result := (&tracker{registry: registry, now: time.Now}).takeProgressSnapshot(head).summarizeBlockers(head, maxBlockerCount)
 	if len(result.Blockers) != maxBlockerCount || result.BlockerCount != 12_000 || !result.NeedsOperator ||
 		result.Reason != "log replica of partition 897 on n900 is unreachable" || result.Blockers[11].Node != "n900" {
 		t.Errorf("%d of %d blockers, reason %q, needs operator %t", len(result.Blockers), result.BlockerCount, result.Reason, result.NeedsOperator)
 	}
 }
 
-func BenchmarkSurveyThousandNodes(b *testing.B) {
+func BenchmarkProgressSnapshotThousandNodes(b *testing.B) {
 	progress := &tracker{registry: newFixedRegistry(1000, watermark.Stamp{}), now: time.Now}
 	head := watermark.Stamp{Sequence: 1}
-	b.Run("Survey", func(b *testing.B) {
+	b.Run("ProgressSnapshot", func(b *testing.B) {
 		for b.Loop() {
-			progress.takeSurvey(head)
+			progress.takeProgressSnapshot(head)
 		}
 	})
 	b.Run("Blockers", func(b *testing.B) {
-		latest := progress.takeSurvey(head)
+		latest := progress.takeProgressSnapshot(head)
 		for b.Loop() {
-			latest.describeBlockage(head, maxBlockerCount)
+			latest.summarizeBlockers(head, maxBlockerCount)
 		}
 	})
 }

@@ -183,8 +183,8 @@ func (g *generationFile) getWitnessed(peer cluster.NodeID) uint64 {
 	return g.slot.witnessed[peer]
 }
 
-// forgetDecommissioned drops the peers that will never boot again.
-func (g *generationFile) forgetDecommissioned(clusterMap *cluster.Map) {
+// removeDecommissioned drops the peers that will never boot again.
+func (g *generationFile) removeDecommissioned(clusterMap *cluster.Map) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	maps.DeleteFunc(g.slot.witnessed, func(id cluster.NodeID, _ uint64) bool { return isDecommissioned(clusterMap, id) })

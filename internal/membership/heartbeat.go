@@ -129,7 +129,7 @@ func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) e
 	}
 	// The witnesses of a new group are stored before the node starts that group.
 	a.setPeers(next.ListPeers(a.LocalID()))
-	a.identity.generation.forgetDecommissioned(next)
+	a.identity.generation.removeDecommissioned(next)
 	a.clusterMap.Store(next)
 	a.mapChanged.Notify()
 	return nil

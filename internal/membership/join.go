@@ -54,7 +54,7 @@ func (a *Agent) Join(ctx context.Context, t *transport.Transport, client *contro
 	return a.applyHeartbeatResponse(response)
 }
 
-// callController calls method until it succeeds or fails for good.
+// callController calls method until it succeeds or fails permanently.
 func callController[Request, Response any](ctx context.Context, a *Agent, method transport.Method[Request, Response], request *Request) (*Response, error) {
 	for {
 		callCtx, cancel := context.WithTimeout(ctx, waitLogInterval)

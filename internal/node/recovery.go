@@ -19,7 +19,7 @@ import (
 const recoveryRetryDelay = 100 * time.Millisecond
 
 // RecoverControllers makes the stopped controller of options the only member of
-// the control group, after the others are lost for good (I8). It returns the
+// the control group, after the others are permanently lost (I8). It returns the
 // last sequence of the ledger that the controller had; requests filed after it
 // may be lost. If it is interrupted, it must be run again before the node starts.
 func RecoverControllers(ctx context.Context, env platform.Env, options Options) (keptSequence uint64, err error) {

@@ -69,7 +69,7 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 	case kindBatch:
 		if decoded.isRemembered {
 			decoded.answer.Partition, decoded.answer.Offset = r.partition, offset
-			r.rememberAnswer(decoded.answer)
+			r.recordAnswer(decoded.answer)
 		}
 		if decoded.rowCount > 0 {
 			if r.uncut == nil {
@@ -79,7 +79,7 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 		}
 	case kindImport:
 		for _, answer := range decoded.imported {
-			r.rememberAnswer(answer)
+			r.recordAnswer(answer)
 		}
 	case kindUpdate:
 		r.state.applyUpdate(decoded.update)
@@ -88,7 +88,7 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 	}
 }
 
-func (r *replica) rememberAnswer(answer idempotency.Record) {
+func (r *replica) recordAnswer(answer idempotency.Record) {
 	r.unwrittenRecords = append(r.unwrittenRecords, idempotency.LoggedRecord{LogOffset: r.state.Offset, Record: answer})
 	r.unwrittenByID[answer.ID] = answer
 }
@@ -144,7 +144,7 @@ func (r *replica) Restore(_ uint64, data []byte) error {
 	r.boundaries, r.uncut, r.unbuilt = nil, nil, nil
 	r.measureUnbuilt()
 	r.erasures = []erasurePosition{{cutOffset: restored.ErasedCutOffset, stamp: restored.Erased}}
-	r.forgetWritten(restored.Offset)
+	r.releaseWritten(restored.Offset)
 	r.mutex.Unlock()
 	r.changed.Notify()
 	r.host.ReportSoon()

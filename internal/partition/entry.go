@@ -83,7 +83,7 @@ func appendDrops(dst []byte, drops []dropCount) []byte {
 }
 
 func appendBatchEntry(dst []byte, answer *idempotency.Record, isRemembered bool, drops []dropCount, rows []record.Row) []byte {
-	dst = append(dst, entryVersion, byte(kindBatch), encodeBool(isRemembered))
+	dst = append(dst, entryVersion, byte(kindBatch), codec.EncodeBool(isRemembered))
 	dst = appendDrops(idempotency.AppendRecord(dst, answer), drops)
 	dst = binary.AppendUvarint(dst, uint64(len(rows)))
 	if len(rows) == 0 {

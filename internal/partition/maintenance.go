@@ -126,7 +126,7 @@ func (r *replica) advanceSpill() (hasBuilt bool, err error) {
 	}
 	r.mutex.Unlock()
 
-	// The empty spill of a follower is left alone, which saves it an fsync for each cut.
+	// The empty spill of a follower is not updated, which saves it an fsync for each cut.
 	if durable > spillStatus.Start && (isLeader || next != nil || spillStatus.Start < spillStatus.Through) {
 		if err := r.spill.DropThrough(durable); err != nil {
 			return false, err
@@ -197,20 +197,20 @@ func (r *replica) truncateLog() error {
 // table, and returns the offset through which it holds them.
 func (r *replica) writeTable() (through uint64, err error) {
 	r.mutex.Lock()
-	// Apply only appends to these slices, and forgetWritten only shortens them.
+	// Apply only appends to these slices, and releaseWritten only shortens them.
 	records, drops, through := r.unwrittenRecords, r.unwrittenDrops, r.state.Offset
 	r.mutex.Unlock()
 	if err := r.table.Write(records, drops); err != nil {
 		return 0, err
 	}
 	r.mutex.Lock()
-	r.forgetWritten(through)
+	r.releaseWritten(through)
 	r.mutex.Unlock()
 	return through, nil
 }
 
-// forgetWritten releases the records and drops through offset, which the table holds.
-func (r *replica) forgetWritten(offset uint64) {
+// releaseWritten releases the records and drops through offset, which the table holds.
+func (r *replica) releaseWritten(offset uint64) {
 	r.copiedThrough = max(r.copiedThrough, offset)
 	for len(r.unwrittenRecords) > 0 && r.unwrittenRecords[0].LogOffset <= offset {
 		// A batch that a recovery may have lost can have a second, newer record.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/internal/bufferpool"
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/transport"
@@ -42,17 +43,10 @@ const (
 
 var errTruncatedMessage = errors.New("append message is truncated")
 
-func encodeBool(value bool) byte {
-	if value {
-		return 1
-	}
-	return 0
-}
-
 // AppendBinary appends r to dst, with its body compressed.
 func (r *AppendRequest) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
-	dst = append(dst, byte(r.Signal), encodeBool(r.IDIsDerived))
+	dst = append(dst, byte(r.Signal), codec.EncodeBool(r.IDIsDerived))
 	dst = append(dst, r.ID[:]...)
 	dst = append(dst, r.PayloadDigest[:]...)
 	dst = binary.LittleEndian.AppendUint32(dst, r.RecordCount)
@@ -110,7 +104,7 @@ func (r *AppendRequest) decompressBody(ctx context.Context, budget *semaphore.We
 func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
 	dst = binary.LittleEndian.AppendUint64(dst, r.Offset)
-	dst = append(dst, encodeBool(r.Replayed))
+	dst = append(dst, codec.EncodeBool(r.Replayed))
 	dst = binary.LittleEndian.AppendUint32(dst, r.ErasedCount)
 	dst = binary.LittleEndian.AppendUint32(dst, r.MalformedCount)
 	return append(dst, r.MalformedCause...), nil

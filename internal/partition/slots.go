@@ -18,7 +18,7 @@ const (
 )
 
 // releaseRequest asks the leader of Partition for an offset that covers its
-// idempotency records of Slots. With Seal, it first closes Slots for good.
+// idempotency records of Slots. With Seal, it first closes Slots permanently.
 type releaseRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
 	Slots     cluster.SlotRange   `json:"slots"`

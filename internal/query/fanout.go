@@ -96,16 +96,16 @@ func (f *fanOut) readDirectly(ctx context.Context, targets []target) (*partialRe
 }
 
 // readStorage sends one request to each storage node that targets need. It calls
-// lastResort for a target whose storage replicas are all excluded or have failed.
+// readFallback for a target whose storage replicas are all excluded or have failed.
 func (f *fanOut) readStorage(ctx context.Context, targets []target, excluded exclusion,
-	lastResort func(context.Context, target, error) (*partialResult, error),
+	readFallback func(context.Context, target, error) (*partialResult, error),
 ) (*partialResult, error) {
 	var branches []branch
 	for node, nodeTargets := range f.groupByNode(targets, excluded.nodes) {
 		if node == 0 {
 			for _, target := range nodeTargets {
 				branches = append(branches, func(ctx context.Context, _ <-chan struct{}) (*partialResult, error) {
-					return lastResort(ctx, target, excluded.cause)
+					return readFallback(ctx, target, excluded.cause)
 				})
 			}
 			continue
@@ -113,7 +113,7 @@ func (f *fanOut) readStorage(ctx context.Context, targets []target, excluded exc
 		branches = append(branches, func(ctx context.Context, straggling <-chan struct{}) (*partialResult, error) {
 			primary := call{node: node, method: scanMethod, request: scanRequest{Task: f.task, Targets: nodeTargets}}
 			return f.hedge(ctx, primary, straggling, func(ctx context.Context, targets []target, cause error) (*partialResult, error) {
-				return f.readStorage(ctx, targets, exclusion{append(slices.Clip(excluded.nodes), node), cause}, lastResort)
+				return f.readStorage(ctx, targets, exclusion{append(slices.Clip(excluded.nodes), node), cause}, readFallback)
 			})
 		})
 	}

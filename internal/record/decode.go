@@ -23,9 +23,9 @@ func decodeBatch(dst *Batch, data []byte, positioned bool) error {
 	if end < 2 || codec.ComputeChecksum(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
 		return fmt.Errorf("%w: checksum mismatch in %d bytes", ErrCorruptBatch, len(data))
 	}
-	if data[0] != batchVersion || data[1] != encodeBool(positioned) {
+	if data[0] != batchVersion || data[1] != codec.EncodeBool(positioned) {
 		return fmt.Errorf("%w: version %d and position flag %d, expected %d and %d",
-			ErrCorruptBatch, data[0], data[1], batchVersion, encodeBool(positioned))
+			ErrCorruptBatch, data[0], data[1], batchVersion, codec.EncodeBool(positioned))
 	}
 	sections := codec.Decoder{Data: data[2:end]}
 	rowCount := sections.ReadUvarint()

@@ -47,7 +47,7 @@ func appendBatch(dst []byte, rows []Row, positioned bool) []byte {
 
 	start := len(dst)
 	dst = slices.Grow(dst, 32+len(e.numbers)+len(e.content)/4)
-	dst = append(dst, batchVersion, encodeBool(positioned))
+	dst = append(dst, batchVersion, codec.EncodeBool(positioned))
 	dst = binary.AppendUvarint(dst, uint64(len(rows)))
 	dst = codec.AppendSized(dst, e.numbers)
 	for chunk := range slices.Chunk(e.content, blockBytes) {
@@ -168,11 +168,4 @@ func (e *encoder) appendShared(content, value []byte) []byte {
 	e.sharedIndexByHash[hash] = len(e.shared)
 	e.shared = append(e.shared, value)
 	return codec.AppendSized(append(content, 0), value)
-}
-
-func encodeBool(value bool) byte {
-	if value {
-		return 1
-	}
-	return 0
 }

@@ -127,14 +127,14 @@ func (s *Store) runVerification(ctx context.Context) (time.Duration, error) {
 		return delay, nil
 	}
 	// The segment is not pinned: its removal ends the verification.
-	budget, unpaidBytes := s.manager.verifyBudget, 0
+	budget, unthrottledBytes := s.manager.verifyBudget, 0
 	pay := func() error {
-		count := min(unpaidBytes, budget.Burst())
-		unpaidBytes = 0
+		count := min(unthrottledBytes, budget.Burst())
+		unthrottledBytes = 0
 		return budget.WaitN(ctx, count)
 	}
 	err := s.verifyEntry(oldest, func(readBytes int) error {
-		if unpaidBytes += readBytes; unpaidBytes < min(verifyPaceBytes, budget.Burst()) {
+		if unthrottledBytes += readBytes; unthrottledBytes < min(verifyPaceBytes, budget.Burst()) {
 			return nil
 		}
 		return pay()

@@ -147,11 +147,11 @@ func (c *connection) performHandshake(socket net.Conn) (*link, error) {
 
 	t := c.transport
 	l := &link{socket: &bufferedSocket{Conn: socket, transport: t, hasReceived: &c.hasReceived}}
-	greeting := frame{kind: frameHello, payload: encodeHello(hello{
+	localHello := frame{kind: frameHello, payload: encodeHello(hello{
 		class: c.route.class, id: t.config.LocalID, address: t.config.AdvertiseAddress, channel: c.route.channel,
 	})}
 	writeHello := func() error {
-		_, err := l.tls.Write(append(appendHeader(nil, &greeting), greeting.payload...))
+		_, err := l.tls.Write(append(appendHeader(nil, &localHello), localHello.payload...))
 		return err
 	}
 	if c.isOutgoing {

@@ -76,17 +76,17 @@ func parsePartition(position string) uint32 {
 // returns the set of its records.
 func (c *checker) checkReturnedRecords(read *Operation) map[RecordID]bool {
 	isReturned := make(map[RecordID]bool, len(read.Records))
-	offenders := map[Rule][]RecordID{}
+	violatingIDs := map[Rule][]RecordID{}
 	for _, id := range read.Records {
 		if isReturned[id] {
-			offenders[RuleDuplicateRecord] = append(offenders[RuleDuplicateRecord], id)
+			violatingIDs[RuleDuplicateRecord] = append(violatingIDs[RuleDuplicateRecord], id)
 		} else if rule := c.findProhibition(read, id); rule != "" {
-			offenders[rule] = append(offenders[rule], id)
+			violatingIDs[rule] = append(violatingIDs[rule], id)
 		}
 		isReturned[id] = true
 	}
-	for _, rule := range slices.Sorted(maps.Keys(offenders)) {
-		c.addViolation(rule, read, "%d records, the first is %v; selector %+v %s", len(offenders[rule]), offenders[rule][0], *read.Selector, read.Export)
+	for _, rule := range slices.Sorted(maps.Keys(violatingIDs)) {
+		c.addViolation(rule, read, "%d records, the first is %v; selector %+v %s", len(violatingIDs[rule]), violatingIDs[rule][0], *read.Selector, read.Export)
 	}
 	return isReturned
 }

@@ -28,7 +28,7 @@ type Instant = time.Duration
 // never is the Instant of an event that did not happen.
 const never Instant = math.MaxInt64
 
-// History is everything that one Recorder sent and got back.
+// History is everything that one Recorder sent and received.
 type History struct {
 	Version int    `json:"version"`
 	Name    string `json:"name"`

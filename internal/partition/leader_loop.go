@@ -21,8 +21,8 @@ const (
 	// minStorageCopyCount is the number of storage replicas that must hold a
 	// record before the log drops it (I4).
 	minStorageCopyCount = 2
-	// dutyInterval is the longest time between two passes over the duties.
-	dutyInterval = time.Second
+	// leaderLoopInterval is the longest time between two iterations of the loop of the leader.
+	leaderLoopInterval = time.Second
 	// handoverInterval is the least time between two attempts to hand over leadership.
 	handoverInterval = 5 * time.Second
 )
@@ -46,7 +46,7 @@ func (r *replica) runLeadership() {
 
 func (r *replica) lead(l *leadership) {
 	handoverAt := time.Now()
-	timer := time.NewTimer(dutyInterval)
+	timer := time.NewTimer(leaderLoopInterval)
 	defer timer.Stop()
 	for {
 		mapChanged, tombstonesChanged := r.host.View.MapChanged(), r.host.Tombstones.Changed()
@@ -96,22 +96,22 @@ func (r *replica) cutIfDue(l *leadership) (delay time.Duration, err error) {
 	case l.uncutEntryCount > 0:
 		delay = checkpointInterval - time.Since(l.firstUncutAt)
 	default:
-		delay = dutyInterval
+		delay = leaderLoopInterval
 	}
 	r.mutex.Unlock()
 	if delay > 0 {
-		return min(delay, dutyInterval), nil
+		return min(delay, leaderLoopInterval), nil
 	}
 
 	data := encodeUpdateEntry(kindCut, update{RecoveryCount: r.recoveryCount})
 	if hasErasure {
 		if data, erased, err = r.readErasureEntry(erased); err != nil {
-			return dutyInterval, err
+			return leaderLoopInterval, err
 		}
 	}
 	// From here on, a batch that was filtered at an older stamp is filtered again (I2).
 	if err := r.commit(l.ctx, l, data, func() { l.erased, l.recoveryCount = erased, r.recoveryCount }); err != nil {
-		return dutyInterval, err
+		return leaderLoopInterval, err
 	}
 	return 0, nil
 }
