@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -101,6 +102,11 @@ func TestFullDiskAcknowledgesNothingAndHeals(t *testing.T) {
 			return errors.Join(errs...)
 		})
 	}
+
+	// An erasure request needs the control database. Whatever its outcome, no node may stop.
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, _ = entry.Client.FileErasure(ctx, client.ErasureRequest{Subjects: []client.Subject{{Key: workload.RiderKey, Value: "rider-without-records"}}})
 
 	startedAt := time.Now()
 	for _, path := range fillerPaths {

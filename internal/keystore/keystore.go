@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/platform"
 )
@@ -33,6 +34,11 @@ func Open(env platform.Env, directory string) (*pebble.DB, error) {
 		MaxOpenFiles:       maxOpenFileCount,
 		FormatMajorVersion: storedFormat,
 		Logger:             logger{env},
+	}
+	// A simulated node stops on a full disk instead: its virtual clock would not
+	// advance while a goroutine waits for a mutex that the sleeping writer holds.
+	if env.FS == vfs.Default {
+		options.FS = retryingFS{env.FS, env.Logger}
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	database, err := pebble.Open(directory, options)
