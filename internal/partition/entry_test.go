@@ -63,10 +63,10 @@ func TestForwardedRequestIsDecompressedWithinBudget(t *testing.T) {
 	}
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	if err := received.decompressBody(canceled, semaphore.NewWeighted(3999)); !status.Is(err, status.Unavailable) {
+	if err := received.decompressBody(canceled, semaphore.NewWeighted(forwardedCopyCount*4000-1)); !status.Is(err, status.Unavailable) {
 		t.Fatalf("decompressBody() over budget = %v, expected Unavailable", err)
 	}
-	if err := received.decompressBody(t.Context(), semaphore.NewWeighted(4000)); err != nil {
+	if err := received.decompressBody(t.Context(), semaphore.NewWeighted(forwardedCopyCount*4000)); err != nil {
 		t.Fatal(err)
 	}
 	received.compressedBody, received.bodyBuffer = nil, nil
