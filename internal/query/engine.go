@@ -46,6 +46,7 @@ type Engine struct {
 	cluster         cluster.View
 	router          *routing.Router
 	inFlight        chan struct{}
+	hedgeSlots      chan struct{}
 	memory          memoryBudget
 	maxDirectFanOut int
 	hedgeCount      prometheus.Counter
@@ -78,6 +79,7 @@ func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, rout
 		cluster:         view,
 		router:          router,
 		inFlight:        make(chan struct{}, MaxInFlightCount),
+		hedgeSlots:      make(chan struct{}, maxHedgeCount),
 		memory:          memoryBudget{availableBytes: answerBudgetBytes},
 		maxDirectFanOut: maxDirectFanOut,
 		suspectedAt:     map[cluster.NodeID]time.Time{},

@@ -26,6 +26,9 @@ const (
 	// stragglerFactor hedges a node that makes progress but takes this many
 	// times as long as half of the others did.
 	stragglerFactor = 4
+	// maxHedgeCount bounds the calls of a node that are duplicated at one time.
+	// Under overload every call is slow, and each duplicate adds to the load.
+	maxHedgeCount = 4
 )
 
 var errNoStorageReplica = errors.New("no storage replica is active")
@@ -243,16 +246,38 @@ func (f *fanOut) hedge(ctx context.Context, primary call, straggling <-chan stru
 			fallbackDone = startAttempt(func() (*partialResult, error) { return fallback(attemptContext, targets, cause) })
 		}
 	}
+	// A hedge is a fallback beside a primary that has not failed. It needs a slot.
+	var (
+		hedgeSlots chan<- struct{}
+		hedgeCause error
+		hasSlot    bool
+	)
+	releaseSlot := func() {
+		if hasSlot {
+			<-f.engine.hedgeSlots
+		}
+		hedgeSlots, hasSlot = nil, false
+	}
+	defer releaseSlot()
+	requestHedge := func(cause error) {
+		if fallbackDone == nil {
+			hedgeSlots, hedgeCause = f.engine.hedgeSlots, cause
+		}
+	}
 	for primaryDone != nil || fallbackResult == nil {
 		select {
+		case hedgeSlots <- struct{}{}:
+			hedgeSlots, hasSlot = nil, true
+			startFallback(hedgeCause)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-straggling:
 			straggling = nil
-			startFallback(errNoProgress)
+			requestHedge(errNoProgress)
 		case <-stallTimer.C:
-			startFallback(fmt.Errorf("node %s: %w", f.engine.getNodeName(primary.node), errSilent))
+			requestHedge(fmt.Errorf("node %s: %w", f.engine.getNodeName(primary.node), errSilent))
 		case done := <-fallbackDone:
+			releaseSlot()
 			if done.err != nil {
 				return nil, done.err
 			}
@@ -265,6 +290,7 @@ func (f *fanOut) hedge(ctx context.Context, primary call, straggling <-chan stru
 			fallbackResult = done.result
 		case done := <-primaryDone:
 			primaryDone = nil
+			releaseSlot()
 			if done.err != nil {
 				if isFatal(done.err) {
 					return nil, done.err

@@ -108,7 +108,8 @@ type summary struct {
 // little-endian), payload.
 const (
 	// frameAlive and frameProgress are empty. One of them is sent at each
-	// heartbeatInterval: frameProgress if a page was read since the last.
+	// heartbeatInterval: frameProgress if a page was read since the last, for this
+	// request or for one that it is queued behind.
 	frameAlive = iota + 1
 	frameProgress
 	// frameRows holds a partition ID (4 bytes) and a positioned batch.
@@ -152,6 +153,10 @@ type frameWriter struct {
 	output      io.Writer
 	semaphore   chan struct{}
 	hasProgress atomic.Bool
+	// queuedCount is the workers of the request that wait for the worker budget of the
+	// node. They progress while turnCount, if it is not nil, rises.
+	queuedCount atomic.Int32
+	turnCount   atomic.Pointer[atomic.Uint64]
 	// isAlwaysProgressing makes every heartbeat a frameProgress.
 	isAlwaysProgressing atomic.Bool
 }
@@ -164,11 +169,18 @@ func respond(ctx context.Context, output io.Writer, handle func(*frameWriter) er
 		defer close(stopped)
 		ticker := time.NewTicker(heartbeatInterval)
 		defer ticker.Stop()
+		var seenTurnCount uint64
 		for {
 			select {
 			case <-handled:
 				return
 			case <-ticker.C:
+			}
+			if turnCount := writer.turnCount.Load(); turnCount != nil {
+				previous := seenTurnCount
+				if seenTurnCount = turnCount.Load(); seenTurnCount != previous && writer.queuedCount.Load() > 0 {
+					writer.noteProgress()
+				}
 			}
 			frameType := byte(frameAlive)
 			if writer.hasProgress.Swap(false) || writer.isAlwaysProgressing.Load() {

@@ -182,9 +182,12 @@ func (s *scan) runWorkers(ctx context.Context, itemCount, maxItemsPerTurn int, n
 		worker := newWorker()
 		for hasWork := true; hasWork; {
 			var buffer *store.PageBuffer
+			s.writer.queuedCount.Add(1)
 			select {
 			case buffer = <-s.server.buffers:
 			case <-ctx.Done():
+			}
+			if s.writer.queuedCount.Add(-1); buffer == nil {
 				return ctx.Err()
 			}
 			err := ctx.Err()
@@ -195,6 +198,7 @@ func (s *scan) runWorkers(ctx context.Context, itemCount, maxItemsPerTurn int, n
 				}
 			}
 			s.server.buffers <- buffer
+			s.server.turnCount.Add(1)
 			s.writer.noteProgress()
 			if err == nil && worker.endTurn != nil {
 				err = worker.endTurn(ctx)

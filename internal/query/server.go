@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,8 +44,10 @@ type Server struct {
 	scans      chan struct{}
 	// buffers is the worker budget: a page is decoded only with one of its
 	// elements. Waiters are served in order, so a lookup passes a long scan.
-	buffers   chan *store.PageBuffer
-	memory    memoryBudget
+	buffers chan *store.PageBuffer
+	memory  memoryBudget
+	// turnCount rises whenever a worker returns an element of buffers.
+	turnCount atomic.Uint64
 	pageCount prometheus.Counter
 }
 
@@ -79,6 +82,7 @@ func (s *Server) handleScan(ctx context.Context, _ cluster.NodeID, request *scan
 		return status.Errorf(status.Unavailable, "the node is running its limit of %d scans", maxScanCount)
 	}
 	return respond(ctx, output, func(writer *frameWriter) error {
+		writer.turnCount.Store(&s.turnCount)
 		view, err := s.waitForView(ctx, request.Task.Sequence)
 		if err != nil {
 			return err
