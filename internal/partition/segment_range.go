@@ -100,9 +100,13 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 	pool := r.host.Stores.GetPool()
 	builder, addedOffsets := cutRange.takeBuilder(pool)
 	defer pool.ReleaseBuilder(builder)
+	// The seed of a recovery may have copied a spill that is ahead of its log, for a
+	// snapshot that it never installed. The spill has the committed records.
+	offsets := cutRange.offsets
+	offsets.After = max(offsets.After, r.spill.Status().Through)
 	var batch record.Batch
 	for _, logged := range cutRange.batches {
-		if _, added := addedOffsets[logged.offset]; added {
+		if _, added := addedOffsets[logged.offset]; added || logged.offset <= offsets.After {
 			continue
 		}
 		if err := record.DecodeBatch(&batch, logged.payload); err != nil {
@@ -112,5 +116,5 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 		setPositions(batch.Rows, logged.offset)
 		builder.Add(batch.Rows)
 	}
-	return r.spill.Build(ctx, builder, cutRange.offsets, cutRange.filtered, time.Unix(int64(cutRange.arrivalSeconds), 0))
+	return r.spill.Build(ctx, builder, offsets, cutRange.filtered, time.Unix(int64(cutRange.arrivalSeconds), 0))
 }

@@ -187,7 +187,11 @@ func (s *Set[T]) reconcile() error {
 		instance, err := s.config.Open(clusterMap.FindPartition(replicaKey.partition), replica, s.getDirectory(replicaKey))
 		if err != nil {
 			errs = append(errs, fmt.Errorf("open %s: %w", s.getDirectory(replicaKey), err))
-			inactive = append(inactive, cluster.ReplicaReport{Partition: replicaKey.partition, Epoch: replicaKey.epoch, Failure: err.Error()})
+			// A full disk passes and the files are intact. A failure would have the replica
+			// destroyed, which can leave a log with two voters.
+			if ClassifyError(err) != CauseDiskFull {
+				inactive = append(inactive, cluster.ReplicaReport{Partition: replicaKey.partition, Epoch: replicaKey.epoch, Failure: err.Error()})
+			}
 			continue
 		}
 		s.mutex.Lock()
