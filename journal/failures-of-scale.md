@@ -29,6 +29,7 @@ At 10 GB of spill one collector reached 1,291 MiB. From the code, not from a pro
 | One batch above 16 MiB at a time, presized buffers, no pooling of large ones | 1,201 MiB |
 | Forwarded bodies charged four times; 32 MiB proposed and 64 MiB retained log, both halved | 1,054 MiB |
 | Local bodies charged four times, not twice | 1,018 MiB; 1,457 MiB in a later run |
+| A buffer above 32 MiB is charged three times, so only one is filled at once; a profile showed 253 MB of them | 960 and 1,031 MiB; at most 845 MiB before the incompressible 66 MB bodies |
 
 **Not solved.** A heap profile under 4 MB bodies showed 930 MB live in six places of 100 to 200 MB: bodies, parse buffers, encoded entries, Raft's clone of them, received log entries and builders. Each has its own budget, and their sum exceeds 1 GiB. One budget for all of them, or a lower body limit on small nodes, is the next step.
 

@@ -19,6 +19,10 @@ const (
 	maxInitialBytes = 256 << 10
 	// defaultInitialBytes is the first buffer for a body of unknown length.
 	defaultInitialBytes = 32 << 10
+	// A buffer above largeBufferBytes is charged largeBufferFactor times. Otherwise several
+	// would be filled at once, although the budget lets only one of them be parsed.
+	largeBufferBytes  = 32 << 20
+	largeBufferFactor = 3
 	// The unread body of a refused request is discarded within these bounds, so
 	// that a sender which is still writing receives the answer and not a reset.
 	// discardTimeout applies to each chunk.
@@ -33,7 +37,7 @@ var errLimitExceeded = errors.New("the body exceeds its limit")
 type bodyBuffer struct {
 	memory *reservation
 	pooled *bufferpool.Buffer
-	// reservedBytes is the capacity of pooled when it was obtained.
+	// reservedBytes is the charge for pooled.
 	reservedBytes int
 }
 
@@ -47,6 +51,9 @@ func (b *bodyBuffer) getBytes() []byte {
 // resize gives b at least capacity and keeps its content.
 func (b *bodyBuffer) resize(capacity int) error {
 	reservedBytes := bufferpool.RoundUp(capacity)
+	if reservedBytes > largeBufferBytes {
+		reservedBytes *= largeBufferFactor
+	}
 	if err := b.memory.grow(reservedBytes); err != nil {
 		return err
 	}
