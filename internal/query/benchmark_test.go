@@ -11,12 +11,12 @@ import (
 	"github.com/torvik/tombline/internal/workload"
 )
 
-var benchmarkSegmentCount = flag.Int("segments", 4, "number of segments of 500,000 spans in BenchmarkQuery")
+var benchmarkSegmentCount = flag.Int("segments", 4, "number of segments of 400,000 spans and 100,000 log records in BenchmarkQuery")
 
 // BenchmarkQuery runs whole queries on one storage node with an in-memory disk.
 func BenchmarkQuery(b *testing.B) {
 	const batchCount = 1000
-	c := newTestCluster(b, 1, workload.Config{Seed: 1, Mix: workload.Mix{Spans: 1}}, store.Config{IdleMergeDelay: time.Hour, FanIn: 1000})
+	c := newTestCluster(b, 1, workload.Config{Seed: 1, Mix: workload.Mix{Spans: 4, Logs: 1}}, store.Config{IdleMergeDelay: time.Hour, FanIn: 1000})
 	var rows []record.Row
 	for range *benchmarkSegmentCount {
 		rows = c.generateRows(0, batchCount)
@@ -52,6 +52,11 @@ func BenchmarkQuery(b *testing.B) {
 		{"newest", search()},
 		{"service", search(service)},
 		{"service_errors", search(service, newFilter("status", Equal, "error"))},
+		{"text", func() error {
+			query := Query{Signal: record.Logs, Filters: []Filter{newFilter("body", Contains, "for trip abc")}}
+			_, err := engine.Search(ctx, c.getView(), SearchRequest{Query: query, Limit: 100})
+			return err
+		}},
 		{"count", count(nil)},
 		{"count_service", count(nil, service)},
 		{"count_by_service", count([]Key{{Name: "service.name"}})},

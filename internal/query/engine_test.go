@@ -45,6 +45,8 @@ func TestQueriesMatchModel(t *testing.T) {
 			{Query{Signal: record.Traces}, nil},
 			{Query{Signal: record.Logs}, nil},
 			{Query{Signal: record.Metrics}, nil},
+			{Query{Signal: record.Logs, Filters: []Filter{newFilter("body", Contains, "for trip a")}}, func(row *storedRow) bool { return bytes.Contains(row.Body, []byte("for trip a")) }},
+			{Query{Signal: record.Logs, Filters: []Filter{newFilter("body", NotContains, "for trip")}}, func(row *storedRow) bool { return !bytes.Contains(row.Body, []byte("for trip")) }},
 			{Query{Signal: record.Traces, StartTime: spans[900].Time, EndTime: spans[100].Time}, func(row *storedRow) bool { return row.Time >= spans[900].Time && row.Time < spans[100].Time }},
 			{Query{Signal: record.Traces, Filters: []Filter{newFilter("service.name", Equal, service)}}, func(row *storedRow) bool { return getServiceName(row) == service }},
 			{Query{Signal: record.Traces, Filters: []Filter{newFilter("service.name", NotRegex, "^"+service[:1])}}, func(row *storedRow) bool { return getServiceName(row)[0] != service[0] }},
@@ -89,6 +91,16 @@ func TestRecordAttributeWinsOverResourceHint(t *testing.T) {
 		for _, key := range []string{"service.name", workload.RunKey} {
 			c.checkQuery(Query{Signal: record.Traces, Filters: []Filter{newFilter(key, Equal, "own")}}, []storedRow{{Row: *row}})
 		}
+	})
+}
+
+func TestTextSearchFindsABodyThatIsNoString(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		rows := c.generateRows(0, 10)
+		row := &rows[slices.IndexFunc(rows, func(row record.Row) bool { return row.Signal == record.Logs })]
+		row.Body = encodeValue(true)
+		c.storeRows(0, rows, 2)
+		c.checkQuery(Query{Signal: record.Logs, Filters: []Filter{newFilter("body", Contains, "true")}}, []storedRow{{Row: *row}})
 	})
 }
 

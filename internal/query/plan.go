@@ -122,6 +122,8 @@ func (p *program) addHints() {
 			onResource = append(onResource, c)
 			p.selection.ResourceHintKeys = append(p.selection.ResourceHintKeys, c.key.Name)
 		case c.readsAttributes():
+		case c.key.Name == fieldBody && c.operator == Contains && !c.isNegated:
+			p.selection.BodyText = c.text
 		case c.key.Name == fieldName:
 			onName = append(onName, c)
 		case c.key.Name == fieldTraceID && !c.isNegated && c.operator == Equal:

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"sync"
@@ -8,6 +9,9 @@ import (
 
 	"github.com/torvik/tombline/internal/record"
 )
+
+// stringValueTag starts a canonical AnyValue that is a string.
+const stringValueTag = 1<<3 | 2
 
 // Selection states which rows and fields a scan needs.
 type Selection struct {
@@ -42,6 +46,8 @@ type Selection struct {
 	// ResourceHintKeys lists the attributes that MatchResource tests. A row with a
 	// record attribute of one of these keys is never omitted for MatchResource.
 	ResourceHintKeys []string
+	// BodyText, unless empty, occurs in Row.Body if that is a string.
+	BodyText []byte
 	// Status, unless nil, equals Row.Status.
 	Status *int32
 	// MinDuration and MaxDuration bound Row.Duration, inclusive; MaxDuration 0 is unbounded.
@@ -260,6 +266,14 @@ func (s *Scan) selectRows(buffer *PageBuffer) (selected []uint16, err error) {
 	if selection.MinDuration > 0 || selection.MaxDuration > 0 {
 		maxDuration := cmp.Or(selection.MaxDuration, math.MaxUint64)
 		retain(ColumnDuration, func(r *row) bool { return r.duration >= selection.MinDuration && r.duration <= maxDuration })
+	}
+	if len(selection.BodyText) > 0 && isDecoded(ColumnBody) {
+		// One search of the text of the page is far cheaper than one for each row.
+		hasText := bytes.Contains(p.text, selection.BodyText)
+		retain(ColumnBody, func(r *row) bool {
+			body := p.getText(r.body)
+			return len(body) == 0 || body[0] != stringValueTag || hasText && bytes.Contains(body, selection.BodyText)
+		})
 	}
 	if p.entry.minTime < selection.StartTime || selection.EndTime != 0 && p.entry.maxTime >= selection.EndTime {
 		retain(columnTime, func(r *row) bool { return selection.overlapsTime(r.time, r.time) })
