@@ -31,6 +31,7 @@ The rooflines for subjects, connections, fsyncs and Raft are our own rough arith
 |---|---|---|
 | Direct I/O for the log | +3.3%, +1.3%, +3.8% | Yes |
 | Commit delay of 25 ms instead of 10 | +1.9%, +8.7%, +3.0%; p50 up by 9 to 13 ms, p99 within 6% | Yes |
+| Forward the parsed batch in the encoding of the log | +3.1%, +2.9%, +0.6%; on the rich profile +5.3%, +3.9%, +4.1% | Yes |
 | Direct routing, which is the client's choice | +9.2%, +11.4%, +9.6% | Offered |
 | `GOMAXPROCS=2` for three processes on four cores | +2.8%, +6.8%, +4.7% | No: it is an effect of the test layout |
 | Profile-guided optimization | +0.9%, +2.8%, 0.0% | No: within the noise, and it doubles the build time |
@@ -40,7 +41,7 @@ The first comparison of the commit delay, with the two versions one after the ot
 
 One write and fsync of 160 KiB cost 425 to 671 µs of CPU buffered, and 227 to 485 µs direct. Adding `fallocate` or `O_DSYNC` was within the noise of that test.
 
-For forwarding, minlz's fastest level took 142 + 63 ns a record against 180 + 68 for S2, and 59 bytes against 57. That is 0.5% of the whole path, and minlz needs bodies above 8 MiB split into blocks. We kept S2.
+A forwarded body was first compressed with S2 (180 + 68 ns a record, 57 bytes). The fastest level of minlz took 142 + 63 ns, which is 0.5% of the whole path and not worth a change. Parsing at the receiver gains more: the leader then decodes 45 bytes in about 150 ns, and logs them as they are unless it drops a record. Its cost is that a batch which the leader refuses has already been parsed, and that an undecodable body under a used ID gets 400 from a forwarding node and 409 from the leader.
 
 ## One log for each partition, or one for each node
 
@@ -57,3 +58,14 @@ Without waiting, nothing is shared: an fsync takes under a millisecond, and the 
 ## Phone batches
 
 On a busy machine a request of 10 records cost 530 µs over all nodes. In the profile, `net/http` outside our handler took 20%, peer connections 13%, the log 9%, the idempotency table 7%, and the records themselves about 17%. The target of 100 µs would need all of these to shrink at once: one `net/http` request alone costs about 45 µs.
+
+## Idempotency lookups with 100 million records
+
+`go test ./internal/idempotency -run '^$' -bench Find -records 100000000` stores the first 95% in key order and the rest in random order, then looks IDs up while compaction may still be running. One run each, at a load average of about 70:
+
+| Read | New ID | Known ID |
+|---|---|---|
+| With the Bloom filters of the last level | 413 µs | 1,158 µs |
+| Without them (kept) | 130 µs | 284 µs |
+
+Using every filter had made the erasure ledger faster at 10 million keys, so we did the same here. That was wrong at this size: 125 MB of filters do not fit the 64 MB cache, and a miss reads and checks the whole filter of a file, where an index block and a data block are 4 KiB each. What remains is about 5% of a batch of 500 records, but it would be a quarter of a phone's request.

@@ -17,7 +17,7 @@ The failures known from other systems all sit between two of them: a tombstone t
 | Digest the payload before or after filtering? | after; before | Before. After an erasure the filtered payload differs, and a faithful retry would get 409. |
 | What does a retry get after an erasure? | a new partial success; the first answer | The first answer, as the requirements promise. It stores nothing, so it cannot bring anything back. It is still parsed and probed, because its drops are counted on each arrival, in an entry of their own. |
 | Does a 409 count drops? | yes; no | No. The batch is refused before it is parsed. |
-| Who filters? | the receiving node, rechecked by the leader; the leader alone | The leader alone. With two stages the leader must decode the batch again to build its segment. With one, each batch is parsed once, and the parsed rows go straight into the segment builder. The cost is that a forwarded body is compressed once more (S2) on its way. |
+| Who filters? | the receiving node, rechecked by the leader; the leader alone | The leader alone. With two stages the leader must decode the batch again to build its segment. With one, each batch is parsed once, and the parsed rows go straight into the segment builder. The cost was that a forwarded body was compressed once more on its way; [later](ingest-cpu.md) the parsing moved to the receiver, and the filtering stayed. |
 | What if an erasure entry overtakes a batch that is already filtered? | stamp the entry and filter at apply; filter again | Filter again. Filtering at apply would put erased bytes into a log file that was opened after the erasure entry, and nothing would ever wait for that file. The check and the proposal share one mutex. |
 | Do erasure entries carry the digests? | only the sequence; the digests | The digests. A new leader then has every tombstone of its log even while the controllers are down. |
 | When are idempotency records written to Pebble? | at apply; before the log is truncated | Before truncation, in one synced batch. Apply stays in memory. Every write is a committed fact and can be repeated, so the table needs no applied index. A drop total carries the last offset that it counts, which makes replay and snapshot transfer harmless too. |

@@ -87,6 +87,24 @@ func (i *inspection) filter(view *tombstone.View) error {
 	return nil
 }
 
+// encodeEntry returns the log entry of the rows that are left. It aliases neither i nor request.
+func (i *inspection) encodeEntry(request *AppendRequest, answer *idempotency.Record) []byte {
+	i.buffer = appendBatchHeader(i.buffer[:0], answer, i.isRemembered(request), i.drops, len(i.batch.Rows))
+	switch {
+	case len(i.batch.Rows) == 0:
+	case request.forwarded != nil && i.erasedCount == 0:
+		return bytes.Join([][]byte{i.buffer, request.forwarded.payload}, nil)
+	default:
+		i.buffer = record.AppendBatch(i.buffer, i.batch.Rows)
+	}
+	data := i.buffer
+	if len(data) > largeBatchBytes {
+		i.buffer = nil
+		return data
+	}
+	return bytes.Clone(data)
+}
+
 // combineDrops returns one dropCount for each sequence of drops, reusing its memory.
 func combineDrops(drops []dropCount) []dropCount {
 	slices.SortFunc(drops, func(a, b dropCount) int { return cmp.Compare(a.sequence, b.sequence) })
@@ -130,8 +148,8 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 		}
 	}
 
-	if len(request.Body) > largeBatchBytes {
-		if r.host.unbuiltBytes.Load()+2*int64(len(request.Body)) > maxHostUnbuiltBytes || !r.host.largeAppendSlot.TryAcquire(1) {
+	if request.getBodyBytes() > largeBatchBytes {
+		if r.host.unbuiltBytes.Load()+2*int64(request.getBodyBytes()) > maxHostUnbuiltBytes || !r.host.largeAppendSlot.TryAcquire(1) {
 			return nil, status.Errorf(status.Unavailable, "the leader of partition %d has no memory for a batch above %d bytes now", r.partition, largeBatchBytes)
 		}
 		defer r.host.largeAppendSlot.Release(1)
@@ -139,8 +157,7 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 
 	inspected := inspectionPool.Get().(*inspection)
 	defer inspected.release()
-	inspected.batch.Rows = slices.Grow(inspected.batch.Rows[:0], int(min(request.RecordCount, otlp.MaxRowCount)))
-	if inspected.parsed, err = otlp.Parse(&inspected.batch, request.Signal, request.Body); err != nil {
+	if err := inspected.load(request); err != nil {
 		return nil, err
 	}
 	if isDuplicate {
@@ -286,13 +303,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		ID: request.ID, PayloadDigest: request.PayloadDigest, ArrivalSeconds: uint64(max(r.host.Clock.Now().Unix(), 0)),
 		ErasedCount: uint32(inspected.erasedCount), MalformedCount: uint32(inspected.parsed.RejectedCount), MalformedCause: inspected.parsed.RejectedCause,
 	}
-	inspected.buffer = appendBatchEntry(inspected.buffer[:0], answer, inspected.isRemembered(request), inspected.drops, inspected.batch.Rows)
-	data := inspected.buffer
-	if len(data) > largeBatchBytes {
-		inspected.buffer = nil
-	} else {
-		data = bytes.Clone(data)
-	}
+	data := inspected.encodeEntry(request, answer)
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -311,7 +322,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		l.firstUncutAt = time.Now()
 	}
 	l.uncutRowCount += len(inspected.batch.Rows)
-	l.uncutBodyBytes += len(request.Body)
+	l.uncutBodyBytes += request.getBodyBytes()
 	if l.uncutRowCount >= maxRangeRowCount || l.uncutBodyBytes >= maxRangeBodyBytes {
 		l.mustCut = true
 		l.wakeUp()

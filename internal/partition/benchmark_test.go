@@ -4,9 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/torvik/tombline/internal/idempotency"
 	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/subject"
@@ -29,30 +26,20 @@ func BenchmarkStages(b *testing.B) {
 			parsed record.Batch
 			buffer []byte
 		)
-		budget := semaphore.NewWeighted(maxForwardedBytes)
 		stages := []struct {
 			name string
 			run  func(batch *workload.Batch) error
 		}{
-			{"forward", func(batch *workload.Batch) (err error) {
-				var received AppendRequest
-				buffer, _ = (&AppendRequest{Body: batch.Body}).AppendBinary(buffer[:0])
-				if err = received.UnmarshalBinary(buffer); err == nil {
-					err = received.decompressBody(b.Context(), budget)
-				}
-				budget.Release(int64(len(received.Body)))
-				received.Release()
-				return err
-			}},
 			{"parse", func(batch *workload.Batch) error {
 				_, err := otlp.Parse(&parsed, batch.Signal, batch.Body)
 				return err
 			}},
 			{"match", func(*workload.Batch) error { return matcher.FillSubjectsLimited(&parsed) }},
 			{"encode", func(*workload.Batch) error {
-				buffer = appendBatchEntry(buffer[:0], &idempotency.Record{}, true, nil, parsed.Rows)
+				buffer = record.AppendBatch(buffer[:0], parsed.Rows)
 				return nil
 			}},
+			{"decode", func(*workload.Batch) error { return record.DecodeBatch(&parsed, buffer) }},
 		}
 		b.Run(string(profile), func(b *testing.B) {
 			durations, recordCount, entryBytes := make([]time.Duration, len(stages)), 0, 0

@@ -82,14 +82,11 @@ func appendDrops(dst []byte, drops []dropCount) []byte {
 	return dst
 }
 
-func appendBatchEntry(dst []byte, answer *idempotency.Record, isRemembered bool, drops []dropCount, rows []record.Row) []byte {
+// appendBatchHeader appends a batch entry up to its encoded rows.
+func appendBatchHeader(dst []byte, answer *idempotency.Record, isRemembered bool, drops []dropCount, rowCount int) []byte {
 	dst = append(dst, entryVersion, byte(kindBatch), codec.EncodeBool(isRemembered))
 	dst = appendDrops(idempotency.AppendRecord(dst, answer), drops)
-	dst = binary.AppendUvarint(dst, uint64(len(rows)))
-	if len(rows) == 0 {
-		return dst
-	}
-	return record.AppendBatch(dst, rows)
+	return binary.AppendUvarint(dst, uint64(rowCount))
 }
 
 func encodeDropsEntry(drops []dropCount) []byte {

@@ -1,18 +1,14 @@
 package partition
 
 import (
-	"bytes"
-	"context"
 	"reflect"
 	"testing"
 
-	"golang.org/x/sync/semaphore"
 	"pgregory.net/rapid"
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/idempotency"
 	"github.com/torvik/tombline/internal/record"
-	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/tombstone"
 	"github.com/torvik/tombline/internal/watermark"
 )
@@ -20,7 +16,7 @@ import (
 func TestBatchEntryKeepsAnswerDropsAndRows(t *testing.T) {
 	answer := idempotency.Record{ID: Digest{1}, PayloadDigest: Digest{2}, ArrivalSeconds: 3, ErasedCount: 4, MalformedCount: 5, MalformedCause: "cause"}
 	drops := []dropCount{{sequence: 7, count: 1}, {sequence: 900, count: 3}}
-	data := appendBatchEntry(nil, &answer, true, drops, []record.Row{{Signal: record.Traces, Time: 42, Name: []byte("span")}})
+	data := record.AppendBatch(appendBatchHeader(nil, &answer, true, drops, 1), []record.Row{{Signal: record.Traces, Time: 42, Name: []byte("span")}})
 
 	decoded, err := decodeEntry(data)
 	if err != nil || decoded.answer != answer || !decoded.isRemembered || !reflect.DeepEqual(decoded.drops, drops) {
@@ -42,7 +38,7 @@ func FuzzDecodeEntry(f *testing.F) {
 		f.Fatal(err)
 	}
 	f.Add(erasureEntry)
-	f.Add(appendBatchEntry(nil, &idempotency.Record{}, true, []dropCount{{1, 2}}, []record.Row{{Signal: record.Logs}}))
+	f.Add(record.AppendBatch(appendBatchHeader(nil, &idempotency.Record{}, true, []dropCount{{1, 2}}, 1), []record.Row{{Signal: record.Logs}}))
 	f.Add(encodeUpdateEntry(kindCut, update{Durable: 5, Seal: &cluster.SlotRange{Last: 9}}))
 	f.Add(encodeImportEntry([]idempotency.LoggedRecord{{}, {}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -52,27 +48,6 @@ func FuzzDecodeEntry(f *testing.F) {
 		}
 		_ = DecodeEntryRows(new(record.Batch), data)
 	})
-}
-
-func TestForwardedRequestIsDecompressedWithinBudget(t *testing.T) {
-	sent := AppendRequest{Partition: 3, Signal: record.Logs, ID: Digest{1}, IDIsDerived: true, PayloadDigest: Digest{2}, Body: bytes.Repeat([]byte("body"), 1000)}
-	data, _ := sent.AppendBinary([]byte("prefix"))
-	var received AppendRequest
-	if err := received.UnmarshalBinary(data[len("prefix"):]); err != nil {
-		t.Fatal(err)
-	}
-	canceled, cancel := context.WithCancel(t.Context())
-	cancel()
-	if err := received.decompressBody(canceled, semaphore.NewWeighted(forwardedCopyCount*4000-1)); !status.Is(err, status.Unavailable) {
-		t.Fatalf("decompressBody() over budget = %v, expected Unavailable", err)
-	}
-	if err := received.decompressBody(t.Context(), semaphore.NewWeighted(forwardedCopyCount*4000)); err != nil {
-		t.Fatal(err)
-	}
-	received.compressedBody, received.bodyBuffer = nil, nil
-	if !reflect.DeepEqual(received, sent) {
-		t.Fatalf("received %+v, expected %+v", received, sent)
-	}
 }
 
 func TestSlotSetMatchesModel(t *testing.T) {

@@ -149,11 +149,12 @@ func handleOnReplica[Request, Response any](h *Host, method transport.Method[Req
 func (h *Host) registerMethods() {
 	handleOnReplica(h, AppendMethod, func(request *AppendRequest) cluster.PartitionID { return request.Partition },
 		func(r *replica, ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
-			if request.compressedBody != nil && request.Body == nil {
-				if err := request.decompressBody(ctx, h.forwardedBudget); err != nil {
+			if request.forwarded != nil {
+				reservedBytes, err := request.reserveMemory(ctx, h.forwardedBudget)
+				if err != nil {
 					return nil, err
 				}
-				defer h.forwardedBudget.Release(request.computeCharge(len(request.Body)))
+				defer h.forwardedBudget.Release(reservedBytes)
 			}
 			response, err := r.appendBatch(ctx, request)
 			if err != nil && status.Is(err, status.OutOfRange) {

@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"github.com/torvik/tombline/internal/bufferpool"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/watermark"
@@ -24,9 +23,8 @@ type AppendRequest struct {
 	// Body is an OTLP export request in protobuf. The callee does not keep it.
 	Body []byte
 
-	// A request from another node has compressedBody until the leader admits it.
-	compressedBody []byte
-	bodyBuffer     *bufferpool.Buffer
+	// forwarded replaces Body in a request from another node.
+	forwarded *forwardedBatch
 }
 
 // AppendResponse is the answer to an AppendRequest. A replayed one repeats the

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -51,7 +52,9 @@ func encodeRequest[Request any](ctx context.Context, h *sizeHint, name string, r
 // appendPayload appends the encoding of value to buffer and checks the size.
 func appendPayload[T any](buffer *bufferpool.Buffer, h *sizeHint, name string, value *T) error {
 	encoded, err := AppendEncoded(buffer.Bytes, value)
-	if err != nil {
+	if _, isCoded := errors.AsType[*status.Error](err); isCoded {
+		return err // It blames the value, and its message is meant for a client.
+	} else if err != nil {
 		return fmt.Errorf("encode %T of %s: %w", value, name, err)
 	}
 	if len(encoded) > MaxPayloadBytes {
