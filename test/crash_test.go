@@ -64,6 +64,7 @@ func runUnderLoad(t *testing.T, cluster *harness.Cluster, injectFaults func(wait
 }
 
 func TestKillingEachNodeUnderLoadLosesAndRepeatsNothing(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
 	runUnderLoad(t, cluster, func(waitForProgress func(*harness.Node)) {
 		for index, node := range cluster.Nodes {
@@ -76,6 +77,7 @@ func TestKillingEachNodeUnderLoadLosesAndRepeatsNothing(t *testing.T) {
 }
 
 func TestKillingAllNodesUnderLoadLosesAndRepeatsNothing(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{StorageNodeCount: 2})
 	runUnderLoad(t, cluster, func(waitForProgress func(*harness.Node)) {
 		for range 2 {

@@ -54,6 +54,7 @@ func compressZeros(t *testing.T, byteCount int) string {
 }
 
 func TestInputHandling(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
 	node := cluster.Nodes[0]
 	t.Run("bad requests get their status and cause", func(t *testing.T) { testBadRequests(t, node) })

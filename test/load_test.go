@@ -31,6 +31,7 @@ func runLoadTool(t *testing.T, report any, arguments ...string) []byte {
 }
 
 func TestPhonesReplayAcrossErasures(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
 	var report load.PhonesReport
 	runLoadTool(t, &report, append(strings.Fields(`phones --seed 1 --phones 24 --processes 2 --online-batches 3 --offline-batches 4
@@ -42,6 +43,7 @@ func TestPhonesReplayAcrossErasures(t *testing.T) {
 }
 
 func TestServicesVerifiesItsRunAndMerges(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
 	var report load.ServicesReport
 	output := runLoadTool(t, &report, append(strings.Fields(`services --seed 1 --records 20000 --rate 8000 --batch-size 100 --profile rich --protocol grpc --gzip

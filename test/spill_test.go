@@ -101,6 +101,7 @@ func TestSpillSurvivesCrashesAndErasures(t *testing.T) {
 }
 
 func TestSpillIsQueryableWhileStorageIsFullAndRefusesAtItsQuota(t *testing.T) {
+	t.Parallel()
 	cluster, collectors, storage := startClusterWithStorageNodes(t, "spill_quota: 4MiB\ncut_interval: 500ms\n")
 	entry := collectors[0]
 	sent := newSentRecords(workload.Config{Seed: 3, Profile: workload.Rich})

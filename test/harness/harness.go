@@ -6,6 +6,7 @@
 package harness
 
 import (
+	"flag"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -26,6 +27,9 @@ const (
 	// busy two-core machine passes.
 	Timeout      = 3 * time.Minute
 	pollInterval = 100 * time.Millisecond
+	// parallelTestCount is the default of -parallel. The tests that run in parallel
+	// mostly wait, so it does not depend on the number of cores.
+	parallelTestCount = "4"
 )
 
 var (
@@ -35,7 +39,11 @@ var (
 
 // Main is the TestMain of a package that uses the harness.
 func Main(m *testing.M) {
-	var err error
+	// m.Run parses the command line afterwards.
+	err := flag.Set("test.parallel", parallelTestCount)
+	if err != nil {
+		panic(err)
+	}
 	if binaryDirectory, err = os.MkdirTemp("", "tombline-binaries-"); err != nil {
 		panic(err)
 	}
