@@ -31,7 +31,7 @@ Bug 5 survived 900 passing seeds, because the simulation destroyed disks only in
 
 Seeds 95 and 1416 passed when they were repeated without the fix of bug 8. Its scenario reproduced it only once the new rule matched every record, which makes the backfill slow.
 
-One check was wrong. Seed 1897 demanded that the cluster repair itself after one lost disk, but a log had been down to two voters: a replica had failed to open on a full disk and was given up before its replacement had joined. That needs `recover`. The simulated operator now calls it after any lost disk, and no loss is excused unless two disks were destroyed together. Giving up a replica for a passing `ENOSPC` remains a weakness.
+One check was wrong. Seed 1897 demanded that the cluster repair itself after one lost disk, but a log had been down to two voters: a replica had failed to open on a full disk and was given up before its replacement had joined. That needs `recover`. The simulated operator now calls it after any lost disk, and no loss is excused unless two disks were destroyed together. The [final review](final-review.md) then fixed the cause, a replica given up for a passing `ENOSPC`, and the operator calls `recover` after one lost disk only if files were corrupted.
 
 A storage replica still skips a peer that is down when it crosses a recovery. The two can then differ within the declared loss, and the two-copies check would report it.
 

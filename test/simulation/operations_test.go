@@ -196,8 +196,12 @@ func (i injector) loseReplicas(listReplicas func(client.Partition) []client.Repl
 }
 
 // recoverPartitions calls recover until the cluster is repaired. One lost disk can
-// need it too, if a log was down to two voters while it replaced a failed replica.
+// need it too, if a log was down to two voters while it replaced a corrupt replica.
+// Without corruption, the cluster must repair one lost disk by itself.
 func (i injector) recoverPartitions() {
+	if !i.hasLostTwoDisks && !i.hasCorruption {
+		return
+	}
 	i.retryUntilSuccess("the recovery", func(ctx context.Context, c *client.Client) error {
 		description, err := c.GetCluster(ctx)
 		if err != nil {

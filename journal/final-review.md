@@ -1,0 +1,54 @@
+# Final review
+
+A model that had written none of the code compared the public interface with a running `tombline dev`, and read the code of the erasure and durability promises against the invariants. It read `partition`, `idempotency`, `storage`, `store`, `transfer`, `replicaset`, `reader`, `export`, `inspect`, `wal` and `node`, and the main paths of `multiraft`, `erasure`, `membership`, `controller`, `placement`, `ingest` and `query`. It did not read `segment`, `subject`, `tombstone`, `transport` or `control`, and it compared the uses of etcd raft, Pebble and Linux with what it knew of them, not with their sources.
+
+## Fixed
+
+| Fault | Seen by | Fix | Test |
+|---|---|---|---|
+| Retention trusted each node's wall clock, so a clock that was a year off deleted confirmed records. Idempotency records expired by the same clock, and an arrival in the future stopped retention. | Reading. The new scenario failed on the old code: a record had one copy left. | `clusterclock` | scenario `wrong-clock`, `TestRetentionIgnoresUnknownTimes`, `TestJumpOfEveryClockIsFollowedSlowly` |
+| A first member of a log whose `wal` directory was missing bootstrapped it again and voted for a lagging replica, which loses acknowledged batches. | Reading. The new scenario failed on the old code. | A marker in the idempotency table. `recover` does not count an empty log as a voter. | scenario `missing-log-directory`, `TestRecoverLeavesAnElectingPartitionAlone` |
+| After `recover`, a seed that had copied a spill for a snapshot, and not installed the snapshot, could never build a segment. Erasures stayed blocked. | Seed 9, in 1 of 4 repetitions | The first segment starts where the spill ends. | `TestRecoveredLogContinuesASpillThatIsAhead` |
+| A replica that could not open on a full disk was destroyed, which left its log with two voters. | The change to the simulation below | `ENOSPC` is retried and not reported as a failure. | `TestFullDiskAtOpenIsNoFailure` |
+| A missing spill still counted as a copy. With a missing idempotency database, retries would be stored twice. | Reading | The replica fails and is replaced. The node refuses to start. | scenario `missing-spill-directory`, `TestStartRefusesLogsWithoutIdempotencyRecords` |
+| A `reference` that repeated a subject's value kept it in the ledger and the receipt for ever. | A warning in the manual | It is stored as `[subject]`. A 400 would have left the person unerased. | `TestReferenceLosesSubjectValues` |
+| The leader kept the highest offset that a storage replica had ever reported, so an emptied one still counted as synced. | Reading | It keeps the latest. | none |
+| The removal of an export by a killed process was not synced at the next start. | Reading | One directory fsync. | none |
+| A 416 of a download was plain text. | The interface check | The error object. | `TestUnsatisfiableRangeIsAJSONError` |
+
+The interface check also covered ingest answers and headers over HTTP, each filter operator, limits, counts, partial answers, erasure requests and blockers, an emptied directory, attestation, export states, `inspect` on a copy, the client commands, and reopening after SIGTERM. It did not cover gRPC, a completed drain or `needs_operator` after a minute.
+
+### The clock of retention
+
+| Option | Why not, or why |
+|---|---|
+| Limit the local clock by the monotonic clock | A restart resets the limit, and a wrong clock usually comes with a restart. It does not protect arrival times. |
+| The controller leader's clock | One wrong clock then deletes both copies. |
+| The median of a few peers, with that limit on top | Chosen. It needs no stored state and no controller, and costs 4 calls a minute. |
+
+## Left
+
+| Limit | Why it stays |
+|---|---|
+| If most clocks are far ahead when a node starts, it deletes what looks expired. If most are far behind, new records expire early. | A node cannot tell the first from a long outage without a trusted time source. |
+| A node that has lost both `log/` and `idempotency/` but kept its identity bootstraps its first logs again. | The marker is lost with them. The map would have to record that a replica has started. |
+| A receipt omits a downloaded export that was deleted or expired before the erasure. The audit log has the download, but not its subjects. | It needs subject digests of each downloaded part to outlive the export: a new stored format and a new consumer. |
+| Bit rot in the last batch of a log file looks like a torn tail. | Nothing follows it. The leader's heartbeat reveals the loss only while that leader lasts. |
+| With exactly 2 storage nodes, a quarantined one blocks erasures until a third joins. | It costs time, not data. |
+| A backfill, a received segment or a repair holds the watermark for one segment, and a repair of missing files for the whole gap. | It costs time. A segment of 512 MiB takes 16 s at the default `rebuild_rate`, and longer if copies share it. |
+| Jaeger's service listing counts 24 hours of spans. It fails with 503 once that takes 30 s. | A shorter window would omit services silently. It needs an index of services. |
+| An expired export reports revision 1. A batch of erasures with an element of the wrong JSON shape is one 400. `cluster.json` stays after `tombline dev` stops. | Nothing is lost. |
+
+A storage replica that adopts the start of its peer is sound once the start rises only by retention under the shared clock or by `recover`.
+
+## Changed tests
+
+| Change | Verdict |
+|---|---|
+| `TestEveryDamagedByteIsCorruptionOrTornTail` has a case for padding | As strict. Each byte of a frame keeps its expectation, and damage to padding must keep all 4 entries. |
+| The store's audit excuses a fingerprint that a surviving row has under the newest rules | As strict when the audited view has the newest rules. Under an older view it is slightly weaker, and has to be: a backfilled file lists that fingerprint rightly. The earlier version was never committed, so this rests on reading. |
+| The Raft tests pinned `MaxCommitDelay` to 10 ms | The limits were unchanged, but no Raft fault test ran the default of 25 ms. Now only `TestLoadSharesSyncsAndMessages` pins it. Scaling its limits instead failed (105 fsyncs against 92), because the batch size takes time to grow. |
+| The default number of seeds went from 16 to 10 | Weaker. Restored. |
+| The simulated operator called `recover` after any lost disk | Stricter about losses, weaker about liveness, and it hid the `ENOSPC` fault. After one lost disk it is now called only if files were corrupted. |
+| A 409 no longer makes a batch's outcome unknown; a clean exit after a shutdown is accepted | Stricter; part of a new fault. |
+| The report omits gaps before a partition's first answer and after the end of the run | No check changes. The figure for outages misses one that is in progress at either end. |
