@@ -77,6 +77,7 @@ type router struct {
 
 	mutex        sync.Mutex
 	endpoints    map[string]*endpoint
+	gates        map[uint32]*gate
 	nextIndex    int
 	nextURLIndex int
 	routing      Routing
@@ -85,7 +86,7 @@ type router struct {
 }
 
 func newRouter(config SenderConfig, client *Client) (*router, error) {
-	r := &router{config: config, client: client, endpoints: map[string]*endpoint{}}
+	r := &router{config: config, client: client, endpoints: map[string]*endpoint{}, gates: map[uint32]*gate{}}
 	for _, rawURL := range config.URLs {
 		baseURL, err := normalizeURL(rawURL)
 		if err != nil {
@@ -114,6 +115,20 @@ func (r *router) getEndpoint(address string) *endpoint {
 		r.endpoints[address] = &endpoint{address: address}
 	}
 	return r.endpoints[address]
+}
+
+// findGate returns the gate of the partition of ingestID, or nil without a routing table.
+func (r *router) findGate(ingestID string) *gate {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	route := r.routing.FindRange(ingestID)
+	if route == nil {
+		return nil
+	}
+	if r.gates[route.Partition] == nil {
+		r.gates[route.Partition] = new(gate)
+	}
+	return r.gates[route.Partition]
 }
 
 // pickEndpoint returns the leader for ingestID, or else the next configured

@@ -166,7 +166,12 @@ func (s *Sender) Send(ctx context.Context, batch Batch) (Ack, error) {
 	var ack Ack
 	var target *endpoint
 	attemptCount := 0
+	ticket := gateTicket{gate: s.router.findGate(batch.ID)}
+	defer ticket.release()
 	err := s.config.Backoff.Retry(ctx, func() (err error) {
+		if err := ticket.wait(ctx); err != nil {
+			return err
+		}
 		attemptCount++
 		target = s.router.pickEndpoint(batch.ID, target)
 		attemptContext, cancel := context.WithTimeout(ctx, s.config.AttemptTimeout)
@@ -178,6 +183,7 @@ func (s *Sender) Send(ctx context.Context, batch Batch) (Ack, error) {
 		}
 		if ctx.Err() == nil {
 			s.router.reportResult(target, err)
+			ticket.reportResult(err)
 		}
 		return err
 	})

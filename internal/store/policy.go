@@ -15,6 +15,9 @@ const (
 	dictionaryOverlapFactor = 5
 	// minIdleMergeCount is the fewest segments that an idle store merges.
 	minIdleMergeCount = 4
+	// A spill merges only while it has spillFanInFactor times Config.FanIn segments. All
+	// three log replicas would merge the same rows, with CPU time that ingest needs.
+	spillFanInFactor = 8
 	// segmentWeight is added to the row count in comparing sizes, so that empty
 	// segments have one.
 	segmentWeight = 1000
@@ -33,6 +36,8 @@ type mergePolicy struct {
 	window                time.Duration
 	start, rules          uint64
 	isIdle                bool
+	// minSegmentCount is the length below which a chain is not merged.
+	minSegmentCount int
 }
 
 // getMergeRowLimitLocked returns Config.MaxSegmentRowCount, or half the size of a
@@ -55,7 +60,12 @@ func (s *Store) newMergePolicyLocked(isIdle bool) *mergePolicy {
 	if time.Since(s.largeDictionaryTime) >= slowMergeBackoff {
 		maxDictionaryBytes *= dictionaryOverlapFactor
 	}
+	minSegmentCount := 0
+	if s.options.Spill {
+		minSegmentCount = spillFanInFactor * config.FanIn
+	}
 	return &mergePolicy{
+		minSegmentCount:    minSegmentCount,
 		maxDictionaryBytes: maxDictionaryBytes,
 		fanIn:              config.FanIn, maxRowCount: s.getMergeRowLimitLocked(), maxBytes: config.MaxSegmentBytes, window: window,
 		start: s.start, rules: s.manager.tombstones.View().Stamp().Rules, isIdle: isIdle && !s.options.Spill,
@@ -75,6 +85,9 @@ func (p *mergePolicy) getWindow(e *entry) int64 { return e.file.Header().Arrival
 // forEachMerge visits disjoint groups of chain to merge, oldest first, until visit
 // returns false.
 func (p *mergePolicy) forEachMerge(chain []*entry, visit func(inputs []*entry) bool) {
+	if len(chain) < p.minSegmentCount {
+		return
+	}
 	for len(chain) > 0 {
 		count := 1
 		if p.isMergeable(chain[0]) {

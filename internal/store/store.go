@@ -27,7 +27,7 @@ type Options struct {
 	Retention time.Duration
 	// GetExpiryTime is the clock of Retention. It returns the zero time while it is unknown.
 	GetExpiryTime func() time.Time
-	// Spill disables the merges of fewer than Config.FanIn segments on an idle
+	// Spill defers merges until the chain is long, and disables those of fewer than Config.FanIn segments on an idle
 	// store, because its segments are about to be dropped.
 	Spill bool
 	// ChooseMergePeer, unless nil, returns the replica whose turn it is to merge
