@@ -167,7 +167,6 @@ func (t *builderTable) add(source *record.Row, symbols *[symbolColumnCount]uint3
 // growArena returns a copy of arena with room for count more elements.
 func growArena[T any](arena []T, count int) []T {
 	grown := make([]T, len(arena), len(arena)+len(arena)/2+count)
-	adviseHugePages(grown)
 	copy(grown, arena)
 	return grown
 }
