@@ -10,7 +10,9 @@ An erasure may write 128 KB for each segment that holds a light rider, and nothi
 
 The machine was a 32-vCPU AMD EPYC guest at a load average of 23 to 50 from other jobs. Sizes are exact. Each time is from one run, and differences under about 10% are noise; variants in one table ran at the same time. Nothing was measured on an idle machine.
 
-## Result
+## First result
+
+`segment-write-path.md` and `erasure-cost.md` continue from here.
 
 | Store | Built, B/row | Merged, B/row | Add + build, ns/row | Merge, ns/row |
 |---|---|---|---|---|
@@ -41,6 +43,25 @@ A third of the spans of a rider's trace do not name the rider. Sorting them with
 
 Rows without a subject are not ordered by service, although the first design said so: that would repeat the 16-byte trace ID in nearly every row. The price is that no summary lets a service search skip pages. It reads each summary frame and decodes one column. A filter of resource IDs in each page entry would help rare services, at an estimated 0.6 B/row; it was not built.
 
+## Against service-and-time order
+
+Commit f7e44df has the usual layout: rows sorted by service and time, a service range in each page entry so that a search skips pages, and a scrub that rewrites the segment. The next commit, cba69be, reverts it. Both ran alternately on an idle machine, three times, on one merged segment of 6.4M rows (3 partitions), with a warm cache:
+
+| | By subject (chosen) | By service and time |
+|---|---|---|
+| Stored, B/row | 33.9 | 43.4 |
+| Build, ns/row | 419–528 | 481–489 |
+| Merge, ns/row | 472–506 | 564–645 |
+| Trace lookup | 0.056–0.065 ms | 0.105–0.107 ms |
+| Rider lookup | 0.14–0.18 ms | 0.86–0.88 ms |
+| All spans of a rare service | 79–97 ms | **0.85–0.89 ms** |
+| Decoding every resource | 113–145 ms | 116–123 ms |
+| Decoding every span | 786–806 ms | 722–830 ms |
+| Written for an erasure | 52 KB | 278 MB |
+| CPU of an erasure | 2.1–2.8 ms | 3.7–4.4 s |
+
+Service order wins one query, a hundredfold, and misses the size target, because nearly every row repeats its trace ID. An erasure writes 5,000 times as much. The service scans here and below predate the reader's later tuning.
+
 ## Page size
 
 3.2M rows, 3 partitions:
@@ -52,6 +73,16 @@ Rows without a subject are not ordered by service, although the first design sai
 | **16 KiB** | 34.2 | 54 KB | 73 KB | 120 µs | 102 ms |
 | 32 KiB | 33.3 | 104 KB | 140 KB | 165 µs | 89 ms |
 | 64 KiB | 32.9 | 198 KB | 258 KB | 300 µs | 113 ms |
+
+Again on an idle machine, 6.4M rows, three runs:
+
+| Page | B/row | Written an erasure, mean / maximum | CPU of an erasure | Merge, ns/row | Trace lookup | Service scan |
+|---|---|---|---|---|---|---|
+| 4 KiB | 38.7 | 18 / 40 KB | 1.3–2.0 ms | 506–569 | 27–29 µs | 181–194 ms |
+| 8 KiB | 35.5 | 29 / 53 KB | 1.6–2.3 ms | 516–588 | 38–40 µs | 113–130 ms |
+| **16 KiB** | 33.9 | 52 / 71 KB | 2.1–2.8 ms | 472–506 | 56–65 µs | 79–97 ms |
+| 32 KiB | 33.1 | 99 / 132 KB | 2.5–2.7 ms | 433–546 | 109–117 µs | 72–79 ms |
+| 64 KiB | 32.8 | 198 / 340 KB | 3.4–3.5 ms | 405–546 | 181–211 µs | 71–78 ms |
 
 16 KiB is the largest that stays within 128 KB. The highest value seen at 16 KiB in any run was 110 KB. These are the bytes passed to `pwrite`; the filesystem rounds each write up to its blocks.
 
@@ -87,9 +118,9 @@ Text is MinLZ, then Huff0 from 2 KiB on. Huff0 takes the lean profile from 34.8 
 |---|---|---|
 | 4 | 177.9 | 4,142 |
 | 8 | 105.8 | 2,586 |
-| **32** | 68.9 | 2,172 |
+| 32 | 68.9 | 2,172 |
 
-A lookup costs only two small reads a segment, so a high fan-in has little cost. Small segments are expensive for another reason: in this run building, sending, receiving and dropping one cost about 9 ms of CPU beyond its rows, much of it in creating and syncing files.
+The default is now 128; see `segment-write-path.md`. A lookup costs only two small reads a segment, so a high fan-in has little cost. Small segments are expensive for another reason: in this run building, sending, receiving and dropping one cost about 9 ms of CPU beyond its rows, much of it in creating and syncing files.
 
 A merge copies the columns of a full page without subjects and re-encodes only its dictionary IDs.
 
