@@ -28,7 +28,7 @@ The index is a temporary file that is rebuilt after a restart. That spares it a 
 
 ## Cheaper scrubs
 
-In a loaded profile, a quarter of a scrub was reading dictionary blocks: to confirm a row on its complete bytes, and to see whether its page is a witness. A row is now first confirmed without its symbols, and a flag in the page entry says that the page is no witness. The sweep also reads and syncs 16 files at once.
+In a loaded profile, 14% of a sweep was reading dictionary blocks: to confirm a row on its complete bytes, and to see whether its page is a witness. A row is now first confirmed without its symbols, and a flag in the page entry says that the page is no witness. The sweep also reads and syncs 16 files at once.
 
 At 20M rows the two together show no gain in CPU: cold, 7.3–8.7 ms an erasure before and 4.8–7.8 ms after, with 6 and 3 segments. There, creating and syncing a redo log in each store dominates. Their effect on a large store, and on elapsed time, was not measured separately.
 

@@ -33,7 +33,7 @@ Loaded, 6.4M rows in segments of 200,000. The four versions ran side by side, fo
 | Sampled widths, grouped packing, aligned writes, verification with large reads (9ee8a8a) | 127–200 | 575–917 | 118–190 | 417–787 |
 | Huge pages for the arenas (cfd1afc, removed) | 157–248 | 593–711 | 127–187 | 444–944 |
 
-The changes within one row were not timed one by one.
+The changes within one row were not timed one by one. On the rich profile (loaded, 1.6M rows, three runs side by side), all of them together took add from 781–878 to 338–413, build from 2,445–2,653 to 1,588–1,808 and merge from 2,442–2,633 to 1,789–2,070.
 
 - **Append-only builder.** `Add` runs after the commit, on any core, so every hash table that it touched was cold. It now copies each row into one contiguous record and interns nothing. The writer interns all symbols in one pass and prefetches each record 12 rows ahead.
 - **A pool of our own.** Segments are 2 s apart and the garbage collector emptied the `sync.Pool` in between, so the arenas regrew for every segment. The benchmark reuses its builder and does not show this. In the cluster profile, loaded, `Add` fell from 15% of all CPU, half of it in `growslice`, to 3.6%.
@@ -51,7 +51,7 @@ Three nodes on four cores, idle, 10M records, three alternating runs, every answ
 
 The gain is 5% at the medians, or 0.26 µs a record; the 150k run was the first on a fresh machine. The price is 34 B a row of network traffic between storage nodes, and the second replica keeps its small segments for a moment longer. Merging on each replica is the state up to 1cbcc7b, and remains as the fallback.
 
-The replicas do not negotiate. Both see the same segments and so mostly choose the same inputs, and a hash of the first offset says whose turn it is. That is even only in the long run: in one run of 6 merges for each node, a node that stored two partitions ran all 6 of its merges itself. A replica adopts the peer's end offset, whether it copies or merges, so replicas whose boundaries have diverged agree again after one merge.
+The replicas do not negotiate. Both see the same segments and so mostly choose the same inputs, and a hash of the first offset says whose turn it is. That is even only in the long run: in a run with 6 merges, one of three nodes wrote two thirds of the merged bytes. A replica adopts the peer's end offset, whether it copies or merges, so replicas whose boundaries have diverged agree again after one merge.
 
 Checksums prove only that the copy is what the peer wrote. After a log recovery, replicas can hold different rows, so such a range is never copied, and every copy must have at least the local row counts.
 
