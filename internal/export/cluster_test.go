@@ -30,6 +30,7 @@ import (
 	"github.com/torvik/tombline/internal/query"
 	"github.com/torvik/tombline/internal/reader"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/simnet"
 	"github.com/torvik/tombline/internal/subject"
@@ -39,20 +40,9 @@ import (
 	"github.com/torvik/tombline/internal/workload"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
+	require.WaitUntil(t, time.Minute, 2*time.Millisecond, description, condition)
 }
 
 // The proxy is the controller and serves HTTP on loopback. The holder has the query role.
@@ -135,7 +125,7 @@ func (c *testCluster) newEndpoint(env platform.Env, id cluster.NodeID) (*transpo
 		LocalID: id, ListenAddress: id.String() + ":1", Secret: c.secret,
 		ResolveAddress: func(id cluster.NodeID) (string, bool) { return id.String() + ":1", true },
 	})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return endpoint, control.NewClient(endpoint, func() []transport.Target { return []transport.Target{transport.To(proxyID)} })
 }
 
@@ -146,14 +136,14 @@ func newTestCluster(t testing.TB, rows []record.Row) *testCluster {
 	env.Now = func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) }
 	var err error
 	c.tombstones, err = tombstone.Open(env, "/tombstones", [32]byte{1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	endpoint, controllers := c.newEndpoint(env, proxyID)
 	host := multiraft.NewHost(env, endpoint, multiraft.Config{TickInterval: 10 * time.Millisecond})
 	group, err := control.Open(env, host, endpoint, "/control")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	export.RegisterCatalog(env, group)
 	audit.RegisterService(group)
-	requireNoError(t, group.Start([]cluster.NodeID{proxyID}))
+	require.NoError(t, group.Start([]cluster.NodeID{proxyID}))
 
 	c.readers = reader.NewRegistry(env, c.tombstones, func(context.Context) (uint64, error) { return c.tombstones.View().Stamp().Sequence, nil })
 	mux, auditLog := api.NewMux(api.Config{Dev: true}), audit.NewClient(controllers)
@@ -162,22 +152,22 @@ func newTestCluster(t testing.TB, rows []record.Row) *testCluster {
 	server := &http.Server{Handler: mux}
 	c.readers.ConfigureServer(server)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(c.readers.WrapListener(listener)) })
 	c.client, err = client.New(client.Config{URL: "http://" + listener.Addr().String()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	c.startHolder(vfs.NewCrashableMem())
 	t.Cleanup(func() {
-		requireNoError(t, server.Close())
+		require.NoError(t, server.Close())
 		serving.Wait()
 		c.stopHolder()
-		requireNoError(t, c.readers.Close())
-		requireNoError(t, group.Close())
+		require.NoError(t, c.readers.Close())
+		require.NoError(t, group.Close())
 		host.Close()
-		requireNoError(t, endpoint.Close())
-		requireNoError(t, c.tombstones.Close())
+		require.NoError(t, endpoint.Close())
+		require.NoError(t, c.tombstones.Close())
 	})
 	return c
 }
@@ -198,10 +188,10 @@ func (c *testCluster) startHolder(fs *vfs.MemFS) {
 			return nil
 		},
 	})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	c.manager, c.stopHolder = manager, sync.OnceFunc(func() {
-		requireNoError(c.t, manager.Close())
-		requireNoError(c.t, endpoint.Close())
+		require.NoError(c.t, manager.Close())
+		require.NoError(c.t, endpoint.Close())
 	})
 }
 
@@ -215,7 +205,7 @@ func (c *testCluster) crashHolder() *vfs.MemFS {
 
 func (c *testCluster) digestSubject(key, value string) record.SubjectDigest {
 	digest, err := c.tombstones.View().Matcher().DigestSubject(key, value)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return digest
 }
 
@@ -226,16 +216,16 @@ func (c *testCluster) fileErasure(digests ...record.SubjectDigest) uint64 {
 	for _, digest := range digests {
 		delta.Tombstones = append(delta.Tombstones, tombstone.Tombstone{Sequence: sequence, Digest: digest})
 	}
-	requireNoError(c.t, c.tombstones.Apply(delta))
+	require.NoError(c.t, c.tombstones.Apply(delta))
 	return sequence
 }
 
 func (c *testCluster) extendRules(addition subject.Rules) {
 	view := c.tombstones.View()
 	rules, _, err := view.Matcher().Rules().Extend(addition)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	sequence := view.Stamp().Sequence + 1
-	requireNoError(c.t, c.tombstones.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, RuleChanges: []tombstone.RuleChange{{Sequence: sequence, Rules: rules}}}))
+	require.NoError(c.t, c.tombstones.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, RuleChanges: []tombstone.RuleChange{{Sequence: sequence, Rules: rules}}}))
 }
 
 // waitForCompletion waits for both consumers, and then requires that no file
@@ -246,7 +236,7 @@ func (c *testCluster) waitForCompletion() {
 	waitUntil(c.t, "the erasure completes", func() bool { return c.manager.Watermark().Min(c.readers.Watermark()).Covers(view.Stamp()) })
 	fs := c.holderFS.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newRandom()})
 	for _, path := range listFiles(c.t, fs) {
-		requireNoError(c.t, export.AuditFile(fs, path, func(row *record.Row) {
+		require.NoError(c.t, export.AuditFile(fs, path, func(row *record.Row) {
 			if c.isErased(view, row) {
 				c.t.Fatalf("%s holds an erased row after completion", path)
 			}
@@ -256,13 +246,13 @@ func (c *testCluster) waitForCompletion() {
 
 func (c *testCluster) isErased(view *tombstone.View, row *record.Row) bool {
 	sequence, err := view.FindErasure(view.Matcher().AppendSubjects(nil, row))
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return sequence != 0
 }
 
 func listFiles(t testing.TB, fs vfs.FS) (paths []string) {
 	ids, err := fs.List(exportsDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, id := range ids {
 		names, _ := fs.List(fs.PathJoin(exportsDirectory, id)) // The directory may have been removed since.
 		for _, name := range names {
@@ -281,7 +271,7 @@ func generateRows(t testing.TB, config workload.Config, batchCount int) (rows []
 	for index := range batchCount {
 		generator.Next(&request, time.Unix(1_800_000_000, int64(index)*1e7))
 		_, err := otlp.Parse(&batch, request.Signal, request.Body)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for index := range batch.Rows {
 			rows = append(rows, batch.Rows[index].Clone())
 		}
@@ -303,7 +293,7 @@ func (c *testCluster) listRiders() (digests []record.SubjectDigest) {
 
 func (c *testCluster) createExport(signal, format string, rowsPerPart int) string {
 	created, err := c.client.CreateExport(context.Background(), client.ExportRequest{Selection: client.Selection{Signal: signal}, Format: format, RowsPerPart: rowsPerPart})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return created.ID
 }
 
@@ -322,7 +312,7 @@ func (c *testCluster) waitForState(id, state string) (found *client.Export) {
 
 func (c *testCluster) openPart(part client.ExportPart, byteRange string) (*http.Response, error) {
 	request, err := c.client.NewRequest(context.Background(), http.MethodGet, part.URL, nil)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	if byteRange != "" {
 		request.Header.Set("Range", byteRange)
 	}
@@ -342,12 +332,12 @@ func (c *testCluster) fetchPart(part client.ExportPart, byteRange string) ([]byt
 func (c *testCluster) checkDownload(id, directory string) *client.Export {
 	c.t.Helper()
 	downloaded, err := c.client.DownloadExport(context.Background(), id, directory, client.DownloadOptions{})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	var actual, expected []string
 	names, err := vfs.Default.List(directory)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	for _, name := range names {
-		requireNoError(c.t, export.AuditFile(vfs.Default, directory+"/"+name, func(row *record.Row) { actual = append(actual, string(otlp.AppendFlatJSON(nil, row))) }))
+		require.NoError(c.t, export.AuditFile(vfs.Default, directory+"/"+name, func(row *record.Row) { actual = append(actual, string(otlp.AppendFlatJSON(nil, row))) }))
 	}
 	signal, _ := record.ParseSignal(downloaded.Signal)
 	for _, row := range c.selectRows(signal) {
@@ -366,12 +356,12 @@ func (c *testCluster) checkDownload(id, directory string) *client.Export {
 // normalizeRow returns the flat record of row after a round trip through OTLP JSON.
 func normalizeRow(t testing.TB, row record.Row) string {
 	line, err := otlp.AppendRequestJSON(nil, row.Signal, []record.Row{row})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	body, err := otlp.ConvertJSON(row.Signal, line)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var batch record.Batch
 	_, err = otlp.Parse(&batch, row.Signal, body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(otlp.AppendFlatJSON(nil, &batch.Rows[0]))
 }
 
@@ -384,7 +374,7 @@ func (c *testCluster) requireGone(part client.ExportPart) {
 
 func (c *testCluster) listAuditActions() string {
 	var page struct{ Events []audit.Event }
-	requireNoError(c.t, c.client.DoJSON(context.Background(), http.MethodGet, "/api/v1/audit", nil, &page))
+	require.NoError(c.t, c.client.DoJSON(context.Background(), http.MethodGet, "/api/v1/audit", nil, &page))
 	var actions strings.Builder
 	for _, event := range page.Events {
 		fmt.Fprint(&actions, event.Action, " ")

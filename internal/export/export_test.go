@@ -24,6 +24,7 @@ import (
 	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/subject/subjecttest"
 	"github.com/torvik/tombline/internal/wire"
 	"github.com/torvik/tombline/internal/workload"
@@ -86,7 +87,7 @@ func TestWaitingExportNamesThePartition(t *testing.T) {
 	id := c.createExport("traces", client.FormatOTLPJSON, 100)
 	waitUntil(t, "the status has the reason", func() bool {
 		described, err := c.client.GetExport(context.Background(), id)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return described.State == client.ExportRunning && described.Reason == "it waits for partition 7, which cannot be read: the scan is paused"
 	})
 	close(c.pauseScan)
@@ -100,7 +101,7 @@ func TestErasuresDuringRateLimitedExport(t *testing.T) {
 	created, err := c.client.CreateExport(context.Background(), client.ExportRequest{
 		Selection: client.Selection{Signal: "traces"}, Format: client.FormatOTLPJSON, RowsPerPart: 20, RowsPerSecond: 3000,
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, rider := range c.listRiders()[:15] {
 		c.fileErasure(rider)
 		c.waitForCompletion()
@@ -114,7 +115,7 @@ func TestEverySpellingIsErasedInBothFormats(t *testing.T) {
 	for _, test := range cases {
 		var batch record.Batch
 		_, err := otlp.Parse(&batch, test.Signal, test.Request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		rows = append(rows, batch.Rows...)
 	}
 	c := newTestCluster(t, rows)
@@ -155,7 +156,7 @@ func TestParquetColumnsAndAudit(t *testing.T) {
 	span.Name = []byte("invalid \xff")
 	ready := c.waitForState(c.createExport("traces", "", 0), client.ExportReady)
 	data, err := c.fetchPart(ready.Parts[0], "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	type columns struct {
 		Time        int64  `parquet:"time,timestamp(nanosecond)"`
 		SpanID      string `parquet:"span_id,optional"`
@@ -164,7 +165,7 @@ func TestParquetColumnsAndAudit(t *testing.T) {
 		Attributes  string `parquet:"attributes"`
 	}
 	rows, err := parquet.Read[columns](bytes.NewReader(data), int64(len(data)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := columns{int64(span.Time), fmt.Sprintf("%x", span.SpanID), string(record.ServiceName(span.Resource)), "invalid \ufffd", string(otlp.AppendAttributesJSON(nil, span.Attributes))}
 	if len(rows) != len(c.selectRows(record.Traces)) || !slices.Contains(rows, expected) {
 		t.Fatalf("%d rows lack %+v or are not %d", len(rows), expected, len(c.selectRows(record.Traces)))
@@ -172,7 +173,7 @@ func TestParquetColumnsAndAudit(t *testing.T) {
 
 	rider, matcher, counts := c.listRiders()[0], c.tombstones.View().Matcher(), map[string]int{}
 	for _, path := range listFiles(t, c.holderFS) {
-		requireNoError(t, export.AuditFile(c.holderFS, path, func(row *record.Row) {
+		require.NoError(t, export.AuditFile(c.holderFS, path, func(row *record.Row) {
 			if slices.Contains(matcher.AppendSubjects(nil, row), rider) {
 				counts[filepath.Ext(path)]++
 			}
@@ -195,7 +196,7 @@ func TestStalledDownloads(t *testing.T) {
 	var bodies []io.Reader
 	for _, part := range ready.Parts {
 		response, err := c.openPart(part, "")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer response.Body.Close()
 		bodies = append(bodies, response.Body)
 	}
@@ -217,7 +218,7 @@ func TestRangesAndResumedDownload(t *testing.T) {
 	c, directory := newSmallCluster(t), t.TempDir()
 	ready := c.waitForState(c.createExport("traces", client.FormatOTLPJSON, 1000), client.ExportReady)
 	whole, err := c.fetchPart(ready.Parts[0], "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for byteRange, expected := range map[string][]byte{"bytes=10-19": whole[10:20], "bytes=-8": whole[len(whole)-8:], "bytes=0-1,5-6": whole} {
 		if actual, err := c.fetchPart(ready.Parts[0], byteRange); err != nil || !bytes.Equal(actual, expected) {
 			t.Errorf("range %s: %d bytes and %v, expected %d bytes", byteRange, len(actual), err, len(expected))
@@ -226,8 +227,8 @@ func TestRangesAndResumedDownload(t *testing.T) {
 	if _, err := c.fetchPart(client.ExportPart{URL: ready.Parts[0].URL + "0"}, ""); !client.HasStatus(err, http.StatusNotFound) {
 		t.Errorf("a mistyped part: %v, expected 404", err)
 	}
-	requireNoError(t, os.WriteFile(filepath.Join(directory, client.GetPartFileName(ready, ready.Parts[0])+".incomplete"), whole[:100], 0o600))
-	requireNoError(t, os.WriteFile(filepath.Join(directory, client.GetPartFileName(ready, ready.Parts[1])), []byte("damaged"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, client.GetPartFileName(ready, ready.Parts[0])+".incomplete"), whole[:100], 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, client.GetPartFileName(ready, ready.Parts[1])), []byte("damaged"), 0o600))
 	c.checkDownload(ready.ID, directory)
 }
 
@@ -247,7 +248,7 @@ func TestHolderRestart(t *testing.T) {
 		t.Fatalf("a ready export without its holder: %v, expected 503", err)
 	}
 	c.isHolderDown.Store(false)
-	requireNoError(t, platform.WriteFileAtomically(disk, disk.PathJoin(exportsDirectory, damaged.ID, filepath.Base(damaged.Parts[0].URL)+".parquet"), []byte("damaged")))
+	require.NoError(t, platform.WriteFileAtomically(disk, disk.PathJoin(exportsDirectory, damaged.ID, filepath.Base(damaged.Parts[0].URL)+".parquet"), []byte("damaged")))
 	c.startHolder(disk)
 	c.waitForState(runningID, client.ExportFailed)
 	c.waitForState(damaged.ID, client.ExportFailed)
@@ -272,7 +273,7 @@ func TestDeleteAndExpiry(t *testing.T) {
 	c, ctx := newSmallCluster(t), context.Background()
 	deleted, expired := c.waitForState(c.createExport("logs", "", 0), client.ExportReady), c.waitForState(c.createExport("metrics", "", 0), client.ExportReady)
 	_, err := c.client.DeleteExport(ctx, deleted.ID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := c.holderFS.Stat(c.holderFS.PathJoin(exportsDirectory, deleted.ID)); !errors.Is(err, os.ErrNotExist) {
 		t.Fatalf("the directory of a deleted export: %v", err)
 	}
@@ -287,9 +288,9 @@ func TestDeleteAndExpiry(t *testing.T) {
 	waitUntil(t, "the expired files are removed", func() bool { return len(listFiles(t, c.holderFS)) == 0 })
 
 	var page client.ExportList
-	requireNoError(t, c.client.DoJSON(ctx, http.MethodGet, "/api/v1/exports?limit=1", nil, &page))
+	require.NoError(t, c.client.DoJSON(ctx, http.MethodGet, "/api/v1/exports?limit=1", nil, &page))
 	rest, err := c.client.ListExports(ctx, *page.NextCursor)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(page.Exports) != 1 || len(rest.Exports) != 1 || page.Exports[0].ID == rest.Exports[0].ID || rest.NextCursor != nil {
 		t.Fatalf("the pages are %+v and %+v", page, rest)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 )
 
 // BenchmarkHTTP sends one request at a time over loopback, from a client that
@@ -22,7 +23,7 @@ func BenchmarkHTTP(b *testing.B) {
 			b.Run(fmt.Sprintf("records=%d/%s", recordCount, encoding), func(b *testing.B) {
 				f := startFixture(b, platform.NewSystemEnv(), Config{})
 				socket, err := f.env.Network.Dial(b.Context(), strings.TrimPrefix(f.baseURL, "http://"))
-				requireNoError(b, err)
+				require.NoError(b, err)
 				defer socket.Close()
 				body := encoders[encoding](generateBody(record.Traces, recordCount))
 				request := fmt.Appendf(nil, "POST /v1/traces HTTP/1.1\r\nHost: n1\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\n"+
@@ -31,7 +32,7 @@ func BenchmarkHTTP(b *testing.B) {
 				b.ReportAllocs()
 				for b.Loop() {
 					_, err := socket.Write(request)
-					requireNoError(b, err)
+					require.NoError(b, err)
 					line, err := reader.ReadSlice('\n')
 					if !bytes.HasPrefix(line, []byte("HTTP/1.1 200")) {
 						b.Fatalf("status line = %q, error %v", line, err)
@@ -61,7 +62,7 @@ func BenchmarkGRPC(b *testing.B) {
 			ctx, body := f.newGRPCContext(), generateBody(record.Traces, recordCount)
 			b.ReportAllocs()
 			for b.Loop() {
-				requireNoError(b, connection.Invoke(ctx, "/opentelemetry.proto.collector.trace.v1.TraceService/Export", body, nil, grpc.ForceCodec(rawCodec{})))
+				require.NoError(b, connection.Invoke(ctx, "/opentelemetry.proto.collector.trace.v1.TraceService/Export", body, nil, grpc.ForceCodec(rawCodec{})))
 			}
 		})
 	}

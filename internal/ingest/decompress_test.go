@@ -13,6 +13,7 @@ import (
 	"github.com/pierrec/lz4/v4"
 
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/status"
 )
 
@@ -92,7 +93,7 @@ func FuzzReadBody(f *testing.F) {
 		f.Add(uint8(index), encoders[string(encoding)](generateBody(record.Logs, 2)))
 	}
 	decoders, err := newDecompressors()
-	requireNoError(f, err)
+	require.NoError(f, err)
 	s := &Service{config: Config{MaxBodyBytes: 100_000}, decompressors: decoders, budget: budget{limitBytes: DefaultBudgetBytes}}
 	f.Fuzz(func(t *testing.T, encodingIndex uint8, data []byte) {
 		body := &bodyBuffer{memory: &reservation{budget: &s.budget}}

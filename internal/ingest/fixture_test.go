@@ -19,6 +19,7 @@ import (
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/routing"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/simnet"
@@ -65,18 +66,11 @@ type fixture struct {
 	answer func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error)
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
 	f := &fixture{t: t, env: env, mux: api.NewMux(api.Config{Authorizer: tokenAuthorizer{}})}
 	f.secret = security.GenerateSecret()
 	node, err := transport.New(env, transport.Config{LocalID: 1, ListenAddress: "127.0.0.1:0", Secret: f.secret})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = node.Close() })
 	partition.AppendMethod.Handle(node, f.serveAppend)
 
@@ -91,7 +85,7 @@ func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
 	}}
 	config.Router, config.Transport = routing.NewRouter(config.View), node
 	f.service, err = New(env, config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.service.Register(f.mux)
 
 	listener, server := f.listen(), &http.Server{Handler: f.mux}
@@ -103,14 +97,14 @@ func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
 	f.grpcAddress = f.startGRPCServer(nil)
 	t.Cleanup(func() {
 		f.client.CloseIdleConnections()
-		requireNoError(t, server.Close())
+		require.NoError(t, server.Close())
 	})
 	return f
 }
 
 func (f *fixture) listen() net.Listener {
 	listener, err := f.env.Network.Listen(f.t.Context(), "127.0.0.1:0")
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return listener
 }
 
@@ -173,16 +167,16 @@ type httpAnswer struct {
 func (f *fixture) send(method, path string, body io.Reader, headers ...string) httpAnswer {
 	f.t.Helper()
 	request, err := http.NewRequestWithContext(f.t.Context(), method, f.baseURL+path, body)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	headers = append([]string{"Authorization", "Bearer " + testToken, "Content-Type", protobufContentType}, headers...)
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])
 	}
 	response, err := f.client.Do(request)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return httpAnswer{status: response.StatusCode, header: response.Header, body: content}
 }
 

@@ -24,6 +24,7 @@ import (
 
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/security"
 )
 
@@ -31,7 +32,7 @@ import (
 func (f *fixture) dialGRPC(address string, transportCredentials credentials.TransportCredentials) *grpc.ClientConn {
 	dial := func(ctx context.Context, address string) (net.Conn, error) { return f.env.Network.Dial(ctx, address) }
 	connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transportCredentials), grpc.WithContextDialer(dial))
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = connection.Close() })
 	return connection
 }
@@ -42,7 +43,7 @@ func (f *fixture) newGRPCContext(pairs ...string) context.Context {
 
 func newTraceRequest(t testing.TB, recordCount int) ptraceotlp.ExportRequest {
 	request := ptraceotlp.NewExportRequest()
-	requireNoError(t, request.UnmarshalProto(generateBody(record.Traces, recordCount)))
+	require.NoError(t, request.UnmarshalProto(generateBody(record.Traces, recordCount)))
 	return request
 }
 
@@ -51,7 +52,7 @@ func TestGRPCExport(t *testing.T) {
 		connection := f.dialGRPC(f.grpcAddress, insecure.NewCredentials())
 		request := newTraceRequest(t, 40_000) // Beyond the flow-control window and the usual limit of 4 MiB.
 		body, err := request.MarshalProto()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		f.requireStatus(200, "/v1/traces", body, ingestIDHeader, "key")
 		expected := f.getLastRequest()
 
@@ -59,7 +60,7 @@ func TestGRPCExport(t *testing.T) {
 		for _, compressor := range []string{"identity", "gzip"} {
 			var header metadata.MD
 			response, err := ptraceotlp.NewGRPCClient(connection).Export(f.newGRPCContext("idempotency-key", "key"), request, grpc.Header(&header), grpc.UseCompressor(compressor))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if response.PartialSuccess().RejectedSpans() != 2 || strings.Join(append(header["tombline-position"], header["idempotent-replayed"]...), " ") != "1:9 true" {
 				t.Errorf("answer rejected %d spans with metadata %v, expected 2, a position and a replay", response.PartialSuccess().RejectedSpans(), header)
 			}
@@ -109,14 +110,14 @@ func TestGRPCOverTLS(t *testing.T) {
 	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
 		secret, roots := security.GenerateSecret(), x509.NewCertPool()
 		serverTLS, err := secret.NewServerTLSConfig([]string{"n1"})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		authority, err := secret.EncodeAuthority()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		roots.AppendCertsFromPEM(authority)
 		address, request := f.startGRPCServer(serverTLS), newTraceRequest(t, 10)
 
 		_, err = ptraceotlp.NewGRPCClient(f.dialGRPC(address, credentials.NewTLS(&tls.Config{RootCAs: roots}))).Export(f.newGRPCContext(), request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if _, err := ptraceotlp.NewGRPCClient(f.dialGRPC(address, insecure.NewCredentials())).Export(f.newGRPCContext(), request); err == nil {
 			t.Error("the TLS port served a plaintext client")
 		}

@@ -26,6 +26,7 @@ import (
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/transport"
 )
@@ -94,7 +95,7 @@ func TestPartialSuccessIsIdenticalOnReplay(t *testing.T) {
 				if !bytes.Equal(answers[0].body, answers[1].body) || answers[1].header.Get("Idempotent-Replayed") != "true" || answers[1].header.Get("Tombline-Position") != "0:9" {
 					t.Errorf("answers = %+v, expected the same body and a replay", answers)
 				}
-				requireNoError(t, decode(answers[0].body))
+				require.NoError(t, decode(answers[0].body))
 				rejectedCount := traces.PartialSuccess().RejectedSpans() + logs.PartialSuccess().RejectedLogRecords() + metrics.PartialSuccess().RejectedDataPoints()
 				if rejectedCount != 3 || !bytes.Contains(answers[0].body, []byte("2 dropped because they match an erased subject")) {
 					t.Errorf("%s as %s rejected %d in %q, expected 3 and the cause", path, contentType, rejectedCount, answers[0].body)
@@ -131,7 +132,7 @@ func TestLeaderFailuresOverHTTP(t *testing.T) {
 			for contentType, decode := range map[string]func([]byte, proto.Message) error{protobufContentType: proto.Unmarshal, jsonContentType: protojson.Unmarshal} {
 				answer := f.requireStatus(test.expectedStatus, "/v1/logs", nil, ingestIDHeader, "key", "Content-Type", contentType)
 				decoded := grpcstatus.New(codes.OK, "").Proto()
-				requireNoError(t, decode(answer.body, decoded))
+				require.NoError(t, decode(answer.body, decoded))
 				if codes.Code(decoded.GetCode()) != test.expectedCode || !strings.Contains(decoded.GetMessage(), test.expectedMessage) ||
 					answer.header.Get("Content-Type") != contentType || (answer.header.Get("Retry-After") == "1") != (answer.status == 503) {
 					t.Errorf("answer to %v = %v with %v, expected %s and %q", test.err, decoded, answer.header, test.expectedCode, test.expectedMessage)
@@ -155,7 +156,7 @@ func TestRequestWithUnknownOutcomeIsNotRepeated(t *testing.T) {
 		env := f.env
 		env.Metrics = prometheus.NewRegistry()
 		leader, err := transport.New(env, transport.Config{LocalID: 2, ListenAddress: "n1:2", Secret: f.secret})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		// The call announces the address of node 2.
 		_, _ = partition.FlushMethod.Call(t.Context(), leader, transport.Target{Address: f.service.config.Transport.Address()}, nil)
 		partition.AppendMethod.Handle(leader, func(ctx context.Context, _ cluster.NodeID, _ *partition.AppendRequest) (*partition.AppendResponse, error) {
@@ -234,7 +235,7 @@ func TestSlowSender(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
 				socket, err := f.env.Network.Dial(t.Context(), strings.TrimPrefix(f.baseURL, "http://"))
-				requireNoError(t, err)
+				require.NoError(t, err)
 				defer socket.Close()
 				go func() {
 					_, err := fmt.Fprintf(socket, "POST /v1/logs HTTP/1.1\r\nHost: n1\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n", testToken, protobufContentType, bodyBytes)
@@ -246,7 +247,7 @@ func TestSlowSender(t *testing.T) {
 				}()
 				start := time.Now()
 				response, err := http.ReadResponse(bufio.NewReader(socket), nil)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				defer response.Body.Close()
 				if elapsed := time.Since(start); response.StatusCode != test.expectedStatus || (test.expectedStatus == 503 && elapsed > readTimeout+time.Second) {
 					t.Errorf("status = %d after %s, expected %d", response.StatusCode, elapsed, test.expectedStatus)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/store"
 	"github.com/torvik/tombline/internal/workload"
 )
@@ -69,7 +70,7 @@ func BenchmarkQuery(b *testing.B) {
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			for b.Loop() {
-				requireNoError(b, test.run())
+				require.NoError(b, test.run())
 			}
 		})
 	}

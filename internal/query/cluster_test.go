@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/routing"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/segment"
@@ -26,13 +27,6 @@ import (
 	"github.com/torvik/tombline/internal/watermark"
 	"github.com/torvik/tombline/internal/workload"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // testNode implements Replicas and cluster.View.
 type testNode struct {
@@ -136,18 +130,18 @@ func (c *testCluster) addNode(id cluster.NodeID, secret security.Secret, storeCo
 	env := n.host.NewEnv(vfs.NewMem())
 	var err error
 	n.tombstones, err = tombstone.Open(env, "/tombstones", [32]byte{1})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	n.stores = store.NewManager(env, n.tombstones, storeConfig)
 	endpoint, err := transport.New(env, transport.Config{
 		LocalID: id, ListenAddress: getHostName(id) + ":1", Secret: secret,
 		ResolveAddress: func(id cluster.NodeID) (string, bool) { return getHostName(id) + ":1", true },
 	})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	c.t.Cleanup(func() {
 		n.host.Resume()
-		requireNoError(c.t, endpoint.Close())
-		requireNoError(c.t, n.stores.Close())
-		requireNoError(c.t, n.tombstones.Close())
+		require.NoError(c.t, endpoint.Close())
+		require.NoError(c.t, n.stores.Close())
+		require.NoError(c.t, n.tombstones.Close())
 	})
 	n.server, n.engine = NewServer(env, endpoint, n.tombstones, n), NewEngine(env, endpoint, n, routing.NewRouter(n))
 	partition.FlushMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *partition.FlushRequest) (*partition.FlushResponse, error) {
@@ -159,7 +153,7 @@ func (c *testCluster) addNode(id cluster.NodeID, secret security.Secret, storeCo
 
 func (c *testCluster) openStore(node cluster.NodeID, id cluster.PartitionID) *store.Store {
 	opened, err := c.nodes[node].stores.Open(fmt.Sprintf("/store-%d", id), store.Options{Spill: node == leaderID})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return opened
 }
 
@@ -176,7 +170,7 @@ func (c *testCluster) generateRows(id cluster.PartitionID, batchCount int) []rec
 		c.offsets[id]++
 		c.generator.Next(&request, testEpoch.Add(time.Duration(c.offsets[id])*100*time.Millisecond))
 		_, err := otlp.Parse(&batch, request.Signal, request.Body)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		c.getView().Matcher().FillSubjects(&batch)
 		for index := range batch.Rows {
 			batch.Rows[index].Position = record.Position{Offset: c.offsets[id], Ordinal: uint32(index)}
@@ -197,13 +191,13 @@ func (c *testCluster) storeRows(id cluster.PartitionID, rows []record.Row, repli
 	if replicaCount < 2 {
 		stores = append(stores, spill)
 	} else {
-		requireNoError(c.t, spill.DropThrough(c.offsets[id]))
+		require.NoError(c.t, spill.DropThrough(c.offsets[id]))
 	}
 	for _, target := range stores {
 		builder := segment.NewBuilder()
 		builder.Add(rows)
 		offsets := store.Range{After: target.Status().Through, Through: c.offsets[id]}
-		requireNoError(c.t, target.Build(context.Background(), builder, offsets, watermark.Stamp{}, time.Now()))
+		require.NoError(c.t, target.Build(context.Background(), builder, offsets, watermark.Stamp{}, time.Now()))
 	}
 }
 
@@ -244,11 +238,11 @@ func (c *testCluster) findRiderID() string {
 // erase applies a tombstone on nodes and removes the rider from the model.
 func (c *testCluster) erase(riderID string, nodes ...cluster.NodeID) {
 	digest, err := c.getView().Matcher().DigestSubject(workload.RiderKey, riderID)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	for _, node := range nodes {
 		set := c.nodes[node].tombstones
 		sequence := set.View().Stamp().Sequence + 1
-		requireNoError(c.t, set.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, Tombstones: []tombstone.Tombstone{{Sequence: sequence, Digest: digest}}}))
+		require.NoError(c.t, set.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, Tombstones: []tombstone.Tombstone{{Sequence: sequence, Digest: digest}}}))
 	}
 	c.rows = slices.DeleteFunc(c.rows, func(row storedRow) bool { return slices.Contains(row.Subjects, digest) })
 }
@@ -294,7 +288,7 @@ func (c *testCluster) searchAll(request SearchRequest) (lines []string) {
 	c.t.Helper()
 	for {
 		result, err := c.engine.Search(context.Background(), c.getView(), request)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		if lines = append(lines, formatRows(result.Rows)...); result.Next == nil {
 			return lines
 		}
@@ -302,7 +296,7 @@ func (c *testCluster) searchAll(request SearchRequest) (lines []string) {
 			c.t.Fatalf("a page with a successor has %d rows, expected %d", len(result.Rows), request.Limit)
 		}
 		request.From, err = ParseCursor(result.Next.String())
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 	}
 }
 
@@ -311,7 +305,7 @@ func (c *testCluster) checkQuery(query Query, expected []storedRow) {
 	c.t.Helper()
 	description, expectedLines := fmt.Sprintf("%+v", query), formatModel(expected)
 	counted, err := c.engine.Count(context.Background(), c.getView(), CountRequest{Query: query})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	if counted.Count != uint64(len(expected)) {
 		c.t.Fatalf("Count(%s) = %d, expected %d", description, counted.Count, len(expected))
 	}
@@ -321,7 +315,7 @@ func (c *testCluster) checkQuery(query Query, expected []storedRow) {
 		scanned = append(scanned, formatRows(rows)...)
 		return nil
 	})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	c.requireLines("Scan "+description, slices.Sorted(slices.Values(scanned)), slices.Sorted(slices.Values(expectedLines)))
 }
 

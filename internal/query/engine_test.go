@@ -18,6 +18,7 @@ import (
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/wire"
 	"github.com/torvik/tombline/internal/workload"
@@ -108,7 +109,7 @@ func TestPageIsFullWhenOnePartitionHasAllMatches(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		c.addSegment(1, 20)
 		result, err := c.engine.Search(context.Background(), c.getView(), SearchRequest{Query: Query{Signal: record.Traces}, Limit: 100})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		c.requireLines("first page", formatRows(result.Rows), formatModel(c.selectRows(record.Traces, nil)[:100]))
 	})
 }
@@ -132,10 +133,10 @@ func TestSearchEndsEarly(t *testing.T) {
 		c.addSegments(20, 2)
 		countPages := func() float64 { return readCounter(t, c.nodes[firstStorageID].server.pageCount) }
 		_, err := c.engine.Search(context.Background(), c.getView(), SearchRequest{Query: Query{Signal: record.Traces}, Limit: 5})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		searchedCount := countPages()
 		_, err = c.engine.Count(context.Background(), c.getView(), CountRequest{Query: Query{Signal: record.Traces}, Step: time.Nanosecond})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if totalCount := countPages() - searchedCount; searchedCount > totalCount/3 {
 			t.Fatalf("the search read %v of %v pages", searchedCount, totalCount)
 		}
@@ -177,7 +178,7 @@ func TestGroupsOfResourcesAndNames(t *testing.T) {
 					}
 				}
 				result, err := c.engine.Count(context.Background(), c.getView(), CountRequest{Query: Query{Signal: record.Traces, Filters: []Filter{filter}}, GroupBy: []Key{{Name: key}}})
-				requireNoError(t, err)
+				require.NoError(t, err)
 				for _, group := range result.Groups {
 					actual[group.Values[0]] = group.Count
 				}
@@ -203,7 +204,7 @@ func TestGroupsTracesAndKeys(t *testing.T) {
 			result, err := c.engine.Count(ctx, c.getView(), CountRequest{
 				Query: Query{Signal: record.Traces}, GroupBy: []Key{{Name: "service.name"}, {Name: secondKey}}, Step: time.Second, StepOrigin: origin,
 			})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, group := range result.Groups {
 				actual[fmt.Sprint(group.Time, group.Values)] = group.Count
 			}
@@ -214,12 +215,12 @@ func TestGroupsTracesAndKeys(t *testing.T) {
 
 		traceIDs := [][16]byte{spans[0].TraceID, spans[500].TraceID, spans[0].TraceID, {9}}
 		rows, err := c.engine.GetTraces(ctx, c.getView(), traceIDs)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		slices.Reverse(rows)
 		c.requireLines("GetTraces", formatRows(rows), formatModel(c.selectRows(record.Traces, func(row *storedRow) bool { return slices.Contains(traceIDs, row.TraceID) })))
 
 		keys, err := c.engine.ListKeys(ctx, c.getView(), Query{Signal: record.Traces})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !slices.Contains(keys.RecordKeys, "user.id") || !slices.Contains(keys.ResourceKeys, "service.name") || slices.Contains(keys.RecordKeys, "service.name") {
 			t.Fatalf("ListKeys = %+v", keys)
 		}
@@ -294,7 +295,7 @@ func TestUnreadablePartition(t *testing.T) {
 		}
 		request.AllowPartial = true
 		result, err := c.engine.Count(context.Background(), c.getView(), request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expectedCount := len(c.selectRows(record.Traces, func(row *storedRow) bool { return row.partition != 1 }))
 		if result.Count != uint64(expectedCount) || !slices.Equal(result.MissingPartitions, []cluster.PartitionID{1}) {
 			t.Fatalf("Count = %+v, expected %d without partition 1", result, expectedCount)
@@ -309,14 +310,14 @@ func TestScanOffsetsSurvivesFailures(t *testing.T) {
 		var causes []error
 		reportOutage := func(_ cluster.PartitionID, cause error) { causes = append(causes, cause) }
 		offsets, err := c.engine.FlushPartitions(context.Background(), reportOutage)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expected := formatModel(c.selectRows(record.Traces, nil))
 		c.addSegments(1, 0)
 		var (
 			scanned []string
 			outage  sync.Once
 		)
-		requireNoError(t, c.engine.ScanOffsets(context.Background(), c.getView(), Query{Signal: record.Traces}, offsets, reportOutage, func(rows []record.Row) error {
+		require.NoError(t, c.engine.ScanOffsets(context.Background(), c.getView(), Query{Signal: record.Traces}, offsets, reportOutage, func(rows []record.Row) error {
 			if scanned = append(scanned, formatRows(rows)...); len(scanned) > 200 {
 				outage.Do(func() {
 					c.nodes[firstStorageID].host.Kill()
@@ -376,6 +377,6 @@ func encodeAttribute(key string, value any) []byte {
 
 func readCounter(t *testing.T, counter prometheus.Counter) float64 {
 	var metric dto.Metric
-	requireNoError(t, counter.Write(&metric))
+	require.NoError(t, counter.Write(&metric))
 	return metric.GetCounter().GetValue()
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/wire"
 )
 
@@ -72,7 +73,7 @@ func TestFilterSemantics(t *testing.T) {
 	} {
 		for index, filter := range slices.Concat(test.matching, test.mismatched) {
 			program, err := compileTask(&task{Signal: test.row.Signal, Filters: []Filter{filter}}, nil)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			evaluator := program.newEvaluator()
 			evaluator.beginPage()
 			if expected := index < len(test.matching); evaluator.matchRow(test.row) != expected {

@@ -3,6 +3,8 @@ package query
 import (
 	"errors"
 	"testing"
+
+	"github.com/torvik/tombline/internal/require"
 )
 
 func TestOneRequestMayExceedTheMemoryBudget(t *testing.T) {
@@ -10,10 +12,10 @@ func TestOneRequestMayExceedTheMemoryBudget(t *testing.T) {
 	budget, done := &memoryBudget{availableBytes: budgetBytes}, make(chan struct{})
 	within, exceeding := &reservation{budget: budget}, &reservation{budget: budget, done: done}
 	sameRequest, refused := &reservation{budget: budget, done: done}, &reservation{budget: budget}
-	requireNoError(t, within.add(unchargedBytes+budgetBytes))
-	requireNoError(t, exceeding.add(100*budgetBytes))
-	requireNoError(t, sameRequest.add(100*budgetBytes))
-	requireNoError(t, refused.add(unchargedBytes))
+	require.NoError(t, within.add(unchargedBytes+budgetBytes))
+	require.NoError(t, exceeding.add(100*budgetBytes))
+	require.NoError(t, sameRequest.add(100*budgetBytes))
+	require.NoError(t, refused.add(unchargedBytes))
 	if err := refused.add(1); !errors.Is(err, errMemoryExhausted) {
 		t.Fatalf("error = %v, expected %v", err, errMemoryExhausted)
 	}

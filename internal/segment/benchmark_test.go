@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/workload"
 )
@@ -27,7 +28,7 @@ func (o *discardingOutput) WriteAt(data []byte, _ int64) (int, error) {
 func BenchmarkWriter(b *testing.B) {
 	const segmentCount, segmentRowCount = 12, 200_000
 	matcher, err := subject.NewMatcher([32]byte{1}, subject.DefaultRules())
-	requireNoError(b, err)
+	require.NoError(b, err)
 	generator, random := workload.New(workload.Config{Seed: 1, Profile: workload.Profile(*benchmarkProfile)}).NewGenerator(0), rand.New(rand.NewPCG(1, 1))
 	var request workload.Batch
 	var batch record.Batch
@@ -40,7 +41,7 @@ func BenchmarkWriter(b *testing.B) {
 			}
 			batch.Reset()
 			_, err := otlp.Parse(&batch, request.Signal, request.Body)
-			requireNoError(b, err)
+			require.NoError(b, err)
 			matcher.FillSubjects(&batch)
 			for index := range batch.Rows {
 				batch.Rows[index].Position = record.Position{Offset: offset / 3, Ordinal: uint32(index)}
@@ -55,8 +56,8 @@ func BenchmarkWriter(b *testing.B) {
 			var output discardingOutput
 			for b.Loop() {
 				writer := NewWriter(context.Background(), &output, options)
-				requireNoError(b, addRows(writer))
-				requireNoError(b, writer.Finish(testMetadata))
+				require.NoError(b, addRows(writer))
+				require.NoError(b, writer.Finish(testMetadata))
 				writer.Release()
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowCount), "ns/row")

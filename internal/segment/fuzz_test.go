@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+
+	"github.com/torvik/tombline/internal/require"
 )
 
 // resealFrames recomputes the checksum of each frame, so that a mutation reaches
@@ -42,14 +44,14 @@ func FuzzFile(f *testing.F) {
 			return
 		}
 		if scrubFile(file, newRiderPredicate(0, 1)) == nil {
-			requireNoError(t, file.Verify(nil))
+			require.NoError(t, file.Verify(nil))
 		}
 	})
 }
 
 func FuzzTransfer(f *testing.F) {
 	var stream bytes.Buffer
-	requireNoError(f, mustOpenBytes(f, encodeRows(f, generateRows(1, 5), 0)).Send(&stream, testMetadata.Stamp))
+	require.NoError(f, mustOpenBytes(f, encodeRows(f, generateRows(1, 5), 0)).Send(&stream, testMetadata.Stamp))
 	f.Add(stream.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reader := bytes.NewReader(data)

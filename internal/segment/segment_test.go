@@ -11,13 +11,14 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/record/recordtest"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/watermark"
 	"github.com/torvik/tombline/internal/wire"
 )
@@ -27,13 +28,6 @@ var updateGolden = flag.Bool("update", false, "rewrite testdata/version1.seg")
 const testIndexKey = 42
 
 var testMetadata = Metadata{Offsets: Range{Through: 1000}, Stamp: watermark.Stamp{Sequence: 7, Rules: 3}, Arrival: 1e18}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func digestRider(rider int) record.SubjectDigest {
 	hash := sha256.Sum256(fmt.Append(nil, rider))
@@ -98,8 +92,8 @@ func encodeSegment(t testing.TB, pageBytes int, addRows func(*Writer) error) []b
 	var output memoryFile
 	writer := NewWriter(context.Background(), &output, WriterOptions{PageBytes: pageBytes, IndexKey: testIndexKey})
 	defer writer.Release()
-	requireNoError(t, addRows(writer))
-	requireNoError(t, writer.Finish(testMetadata))
+	require.NoError(t, addRows(writer))
+	require.NoError(t, writer.Finish(testMetadata))
 	return output.data
 }
 
@@ -122,13 +116,13 @@ func openBytes(data []byte) (*File, error) {
 
 func mustOpenBytes(t testing.TB, data []byte) *File {
 	f, err := openBytes(data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return f
 }
 
 func readFileBytes(t testing.TB, f *File) []byte {
 	data := make([]byte, f.Header().SizeBytes)
-	requireNoError(t, f.readAt(data, 0))
+	require.NoError(t, f.readAt(data, 0))
 	return data
 }
 
@@ -153,40 +147,12 @@ func scanRows(f *File, selection Selection, subject *Predicate) (rows []record.R
 	return rows, nil
 }
 
-func normalizeRows(rows []record.Row) []record.Row {
-	rows = slices.Clone(rows)
-	for index := range rows {
-		r := &rows[index]
-		r.Subjects = nil
-		for _, field := range []*[]byte{&r.Resource, &r.Scope, &r.Name, &r.Attributes, &r.Body, &r.Rest} {
-			if len(*field) == 0 {
-				*field = nil
-			}
-		}
-	}
-	slices.SortFunc(rows, func(a, b record.Row) int { return a.Position.Compare(b.Position) })
-	return rows
-}
-
-func requireSameRows(t testing.TB, actual, expected []record.Row) {
-	t.Helper()
-	if len(actual) != len(expected) {
-		t.Fatalf("row count = %d, expected %d", len(actual), len(expected))
-	}
-	actual, expected = normalizeRows(actual), normalizeRows(expected)
-	for index := range actual {
-		if !reflect.DeepEqual(&actual[index], &expected[index]) {
-			t.Fatalf("row %d = %+v, expected %+v", index, actual[index], expected[index])
-		}
-	}
-}
-
 func requireContent(t testing.TB, f *File, expected []record.Row) {
 	t.Helper()
-	requireNoError(t, f.Verify(nil))
+	require.NoError(t, f.Verify(nil))
 	actual, err := scanRows(f, Selection{Columns: AllColumns}, nil)
-	requireNoError(t, err)
-	requireSameRows(t, actual, expected)
+	require.NoError(t, err)
+	recordtest.RequireSameRows(t, actual, expected)
 }
 
 func filterRows(rows []record.Row, isSelected func(r *record.Row) bool) []record.Row {
@@ -246,10 +212,10 @@ func TestGoldenFile(t *testing.T) {
 	const path = "testdata/version1.seg"
 	rows := generateRows(1, 600)
 	if *updateGolden {
-		requireNoError(t, os.WriteFile(path, encodeRows(t, rows, 4096), 0o644))
+		require.NoError(t, os.WriteFile(path, encodeRows(t, rows, 4096), 0o644))
 	}
 	data, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f := mustOpenBytes(t, data)
 	if f.Header().Metadata != testMetadata {
 		t.Fatalf("Metadata = %+v, expected %+v", f.Header().Metadata, testMetadata)
@@ -264,8 +230,8 @@ func checkSelections(t *testing.T, f *File, rows []record.Row) {
 		t.Helper()
 		selection.Columns = AllColumns
 		actual, err := scanRows(f, selection, subject)
-		requireNoError(t, err)
-		requireSameRows(t, actual, filterRows(rows, isSelected))
+		require.NoError(t, err)
+		recordtest.RequireSameRows(t, actual, filterRows(rows, isSelected))
 	}
 	for _, sample := range rows[:20] {
 		check(Selection{TraceID: &sample.TraceID}, nil, func(r *record.Row) bool { return r.TraceID == sample.TraceID })
@@ -291,8 +257,8 @@ func TestServiceHintKeepsRowsWithThatRecordAttribute(t *testing.T) {
 	for _, selection := range []Selection{{ServiceName: "service-3"}, {MatchResource: matchResource, ResourceHintKeys: []string{"service.name"}}} {
 		selection.Columns = AllColumns
 		actual, err := scanRows(f, selection, nil)
-		requireNoError(t, err)
-		requireSameRows(t, filterRows(actual, isRequired), filterRows(rows, isRequired))
+		require.NoError(t, err)
+		recordtest.RequireSameRows(t, filterRows(actual, isRequired), filterRows(rows, isRequired))
 		if len(actual) > len(rows)/2 {
 			t.Fatalf("row count = %d of %d, expected the hint to omit most rows", len(actual), len(rows))
 		}
@@ -302,14 +268,14 @@ func TestServiceHintKeepsRowsWithThatRecordAttribute(t *testing.T) {
 func TestScanDecodesOnlyTheSelectedColumnsAndKeys(t *testing.T) {
 	rows := filterRows(generateRows(1, 1000), func(r *record.Row) bool { return len(r.Attributes) < 100 && r.Rest == nil })
 	actual, err := scanRows(mustOpenBytes(t, encodeRows(t, rows, 0)), Selection{Columns: ColumnName | ColumnAttributes, AttributeKeys: []string{"user.id"}}, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, r := range rows {
 		rows[index] = record.Row{Position: r.Position, Signal: r.Signal, Time: r.Time, Name: r.Name}
 		if r.Kind >= 0 {
 			rows[index].Attributes = encodeAttribute("user.id", fmt.Sprint("r-", r.Kind))
 		}
 	}
-	requireSameRows(t, actual, rows)
+	recordtest.RequireSameRows(t, actual, rows)
 }
 
 func TestMergeClustersEachSubject(t *testing.T) {
@@ -324,7 +290,7 @@ func TestMergeClustersEachSubject(t *testing.T) {
 	checkSelections(t, merged, rows)
 	for rider := range 100 {
 		scrub, err := merged.NewScrub(newRiderPredicate(rider))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if len(scrub.pages) > 2*len(record.Signals) {
 			t.Fatalf("rider %d is in %d pages, expected at most 2 for each signal", rider, len(scrub.pages))
 		}
@@ -348,12 +314,12 @@ func requireZeroDeadBytes(t *testing.T, f *File) {
 	clearExtent := func(offset, length int64) { clear(data[offset : offset+length]) }
 	clearExtent(0, headerBytes)
 	clearExtent(header.Pages.Offset, int64(header.Pages.Count)*pageEntryBytes)
-	requireNoError(t, f.forEachPageEntry(0, header.Pages.Count, func(_ uint32, entry *pageEntry) { clearExtent(entry.offset, int64(entry.length)) }))
+	require.NoError(t, f.forEachPageEntry(0, header.Pages.Count, func(_ uint32, entry *pageEntry) { clearExtent(entry.offset, int64(entry.length)) }))
 	for _, table := range append([]blockTable{header.SubjectIndex, header.TraceIndex}, header.Dictionaries[:]...) {
 		clearExtent(table.Offset, int64(table.Count)*blockEntryBytes)
 		for block := range table.Count {
 			location, err := f.readBlockEntry(new(blockReader), table, block)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			clearExtent(location.offset, int64(location.length))
 		}
 	}
@@ -371,7 +337,7 @@ func TestScrubLeavesNothingDerivedFromRemovedRows(t *testing.T) {
 		riders = riders[len(erased):]
 		predicate := newRiderPredicate(erased...)
 		predicate.Candidates = Candidates(round % 3)
-		requireNoError(t, scrubFile(f, predicate))
+		require.NoError(t, scrubFile(f, predicate))
 		rows = filterRows(rows, func(r *record.Row) bool { return !slices.Contains(erased, int(r.Kind)) })
 		data := readFileBytes(t, f)
 		requireContent(t, mustOpenBytes(t, data), rows)
@@ -379,7 +345,7 @@ func TestScrubLeavesNothingDerivedFromRemovedRows(t *testing.T) {
 		requireZeroDeadBytes(t, f)
 
 		audited, values, fingerprints := listDerivedData(data)
-		requireSameRows(t, audited, rows)
+		recordtest.RequireSameRows(t, audited, rows)
 		var summaries [len(record.Signals)]SignalSummary
 		for _, r := range rows {
 			for _, value := range [][]byte{r.Resource, r.Scope, r.Name} {
@@ -413,7 +379,7 @@ func TestScrubRemovesTimeBoundsAndRelocatesGrownPages(t *testing.T) {
 	}
 	f := mustOpenBytes(t, encodeRows(t, rows, 0))
 	sizeBefore := f.Header().SizeBytes
-	requireNoError(t, scrubFile(f, newRiderPredicate(0)))
+	require.NoError(t, scrubFile(f, newRiderPredicate(0)))
 	requireContent(t, f, rows[2:])
 	requireZeroDeadBytes(t, f)
 	if header := f.Header(); header.SizeBytes <= sizeBefore || header.Signals[0].MinTime != 5 || header.Signals[0].MaxTime != 5 {
@@ -425,7 +391,7 @@ func TestScrubKeepsRowsThatOnlyShareTheFingerprint(t *testing.T) {
 	data := encodeRows(t, generateRows(1, 500), 0)
 	f, predicate := mustOpenBytes(t, data), newRiderPredicate(3)
 	predicate.Confirm = func(*record.Row) (bool, error) { return false, nil }
-	requireNoError(t, scrubFile(f, predicate))
+	require.NoError(t, scrubFile(f, predicate))
 	if !bytes.Equal(readFileBytes(t, f), data) {
 		t.Fatal("the file changed, expected no write")
 	}
@@ -440,17 +406,17 @@ func TestSendDeliversAConsistentFileDuringScrubs(t *testing.T) {
 	f := mustOpenBytes(t, encodeRows(t, rows, 0))
 	var stream bytes.Buffer
 	erasedCount := 0
-	requireNoError(t, f.Send(writerFunc(func(data []byte) (int, error) {
+	require.NoError(t, f.Send(writerFunc(func(data []byte) (int, error) {
 		if erasedCount < 8 {
-			requireNoError(t, scrubFile(f, newRiderPredicate(erasedCount)))
+			require.NoError(t, scrubFile(f, newRiderPredicate(erasedCount)))
 			erasedCount++
 		}
 		return stream.Write(data)
 	}), testMetadata.Stamp))
 	_, err := ReadTransferMetadata(&stream)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var received memoryFile
-	requireNoError(t, ReceiveContent(&stream, &received))
+	require.NoError(t, ReceiveContent(&stream, &received))
 	if erasedCount != 8 || !bytes.Equal(received.data, readFileBytes(t, f)) {
 		t.Fatalf("the received file differs from the source after %d scrubs", erasedCount)
 	}
@@ -465,7 +431,7 @@ func TestEveryDamagedByteIsDetected(t *testing.T) {
 		f, err := openBytes(damaged)
 		if err == nil {
 			if actual, err := scanRows(f, Selection{Columns: AllColumns}, nil); err == nil {
-				requireSameRows(t, actual, rows)
+				recordtest.RequireSameRows(t, actual, rows)
 			}
 			err = f.Verify(nil)
 		}
@@ -480,7 +446,7 @@ func TestAuditReadsAFileWithoutHeaderTablesOrSummaries(t *testing.T) {
 	data := encodeRows(t, rows, 2000)
 	f := mustOpenBytes(t, data)
 	var end int64
-	requireNoError(t, f.forEachPageEntry(0, f.Header().Pages.Count, func(number uint32, entry *pageEntry) {
+	require.NoError(t, f.forEachPageEntry(0, f.Header().Pages.Count, func(number uint32, entry *pageEntry) {
 		if end = entry.offset + int64(entry.length); number%2 == 0 {
 			clear(data[entry.offset:][:entry.summaryLength])
 		}

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/record/recordtest"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/wire"
 )
 
@@ -41,7 +43,7 @@ func TestServicePostingsSkipPagesAndNoRow(t *testing.T) {
 	rows := generateServiceRows()
 	f := mustOpenBytes(t, encodeRows(t, rows, 500))
 	countPages := func() (count int) {
-		requireNoError(t, f.NewScan(&Selection{Signal: record.Traces, ServiceName: "rare-2"}, nil, nil).ForEachPage(func(PageSummary) { count++ }))
+		require.NoError(t, f.NewScan(&Selection{Signal: record.Traces, ServiceName: "rare-2"}, nil, nil).ForEachPage(func(PageSummary) { count++ }))
 		return count
 	}
 	for range 2 {
@@ -53,8 +55,8 @@ func TestServicePostingsSkipPagesAndNoRow(t *testing.T) {
 					return (status == nil || r.Status == *status) && (string(record.ServiceName(r.Resource)) == name || bytes.Contains(r.Attributes, []byte("override")))
 				}
 				actual, err := scanRows(f, Selection{ServiceName: name, Status: status, Columns: AllColumns}, nil)
-				requireNoError(t, err)
-				requireSameRows(t, filterRows(actual, isRequired), filterRows(rows, isRequired))
+				require.NoError(t, err)
+				recordtest.RequireSameRows(t, filterRows(actual, isRequired), filterRows(rows, isRequired))
 			}
 		}
 		if count := countPages(); count > countWithoutPostings/2 {
@@ -63,7 +65,7 @@ func TestServicePostingsSkipPagesAndNoRow(t *testing.T) {
 		if len(rows) < 3000 {
 			break
 		}
-		requireNoError(t, scrubFile(f, newRiderPredicate(listEveryThirdRider()...)))
+		require.NoError(t, scrubFile(f, newRiderPredicate(listEveryThirdRider()...)))
 		if f.cache.services.sizeBytes != 0 {
 			t.Fatalf("the cache holds %d bytes of a scrubbed file, expected 0", f.cache.services.sizeBytes)
 		}
@@ -114,7 +116,7 @@ func TestCountsAreCachedUntilAScrub(t *testing.T) {
 				t.Fatalf("the second count by %s read %d pages, expected fewer than %d", key, count, firstCount)
 			}
 		}
-		requireNoError(t, scrubFile(f, newRiderPredicate(listEveryThirdRider()...)))
+		require.NoError(t, scrubFile(f, newRiderPredicate(listEveryThirdRider()...)))
 		rows = filterRows(rows, func(r *record.Row) bool { return r.Kind < 0 || r.Kind%3 != 0 })
 	}
 }
@@ -138,10 +140,10 @@ func checkTally(t *testing.T, f *File, rows []record.Row, selection Selection, i
 	var buffer PageBuffer
 	var tallies [2]Tally
 	scan := f.NewScan(&selection, nil, erased)
-	requireNoError(t, scan.ForEachPage(func(page PageSummary) { numbers = append(numbers, page.Number) }))
+	require.NoError(t, scan.ForEachPage(func(page PageSummary) { numbers = append(numbers, page.Number) }))
 	for _, number := range numbers {
 		remaining, err := scan.TallyPage(number, &buffer, &tallies[number%2])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, r := range remaining {
 			actual[getKey(&r)]++
 		}
@@ -149,7 +151,7 @@ func checkTally(t *testing.T, f *File, rows []record.Row, selection Selection, i
 	tallies[0].Flush()
 	tallies[1].Flush()
 	var talliedCount uint64
-	requireNoError(t, scan.ForEachTallied(func(r *record.Row, count uint64) error {
+	require.NoError(t, scan.ForEachTallied(func(r *record.Row, count uint64) error {
 		actual[getKey(r)] += count
 		talliedCount += count
 		return nil

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/workload"
 )
@@ -32,14 +33,14 @@ var (
 // getCPUTime returns the user and system time of the process.
 func getCPUTime(b *testing.B) time.Duration {
 	var usage unix.Rusage
-	requireNoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // readCounter returns the value of a store counter, for one operation if it has that label.
 func readCounter(t testing.TB, s *Store, name, operation string) float64 {
 	families, err := s.env.Metrics.(prometheus.Gatherer).Gather()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
 			if labels := metric.GetLabel(); family.GetName() == "tombline_store_"+name && (len(labels) == 0 || labels[0].GetValue() == operation) {
@@ -52,7 +53,7 @@ func readCounter(t testing.TB, s *Store, name, operation string) float64 {
 }
 
 func waitForStatus(b *testing.B, s *Store, isReached func(Status) bool) {
-	requireNoError(b, s.changed.WaitUntil(b.Context(), func() bool { return isReached(s.Status()) }))
+	require.NoError(b, s.changed.WaitUntil(b.Context(), func() bool { return isReached(s.Status()) }))
 }
 
 // benchmarkStore is a storage replica on the real filesystem.
@@ -77,8 +78,8 @@ func loadBenchmarkStore(b *testing.B) *benchmarkStore {
 	open := func(options Options) *Store {
 		manager := NewManager(platform.NewSystemEnv(), s.ledger.set, Config{PageBytes: *benchmarkPageBytes, FanIn: *benchmarkFanIn, MaxSegmentRowCount: *benchmarkMaxSegmentRows, IdleMergeDelay: 3 * time.Second})
 		opened, err := manager.Open(b.TempDir(), options)
-		requireNoError(b, err)
-		b.Cleanup(func() { requireNoError(b, manager.Close()) })
+		require.NoError(b, err)
+		b.Cleanup(func() { require.NoError(b, manager.Close()) })
 		return opened
 	}
 	spill := open(Options{Spill: true})
@@ -112,11 +113,11 @@ func loadBenchmarkStore(b *testing.B) *benchmarkStore {
 		}
 		s.rowCount += builder.RowCount()
 		measure(&buildTime, func() {
-			requireNoError(b, spill.Build(context.Background(), builder, Range{After: spill.Status().Through, Through: s.source.offset}, view.Stamp(), testEpoch))
+			require.NoError(b, spill.Build(context.Background(), builder, Range{After: spill.Status().Through, Through: s.source.offset}, view.Stamp(), testEpoch))
 		})
 		measure(&transferTime, func() {
 			copySegments(b, spill, s.Store)
-			requireNoError(b, spill.DropThrough(s.source.offset))
+			require.NoError(b, spill.DropThrough(s.source.offset))
 		})
 		measure(&mergeTime, func() {
 			waitForStatus(b, s.Store, func(Status) bool {
@@ -130,7 +131,7 @@ func loadBenchmarkStore(b *testing.B) *benchmarkStore {
 	measure(&mergeTime, func() {
 		waitForStatus(b, s.Store, func(current Status) bool { return current.PendingCompactionBytes == 0 })
 	})
-	requireNoError(b, s.collectGarbage())
+	require.NoError(b, s.collectGarbage())
 	random.Shuffle(len(s.subjects), func(i, j int) { s.subjects[i], s.subjects[j] = s.subjects[j], s.subjects[i] })
 	perRow := func(total float64) float64 { return total / float64(s.rowCount) }
 	fmt.Printf("%d rows in %d segments; CPU ns/row: add %.0f, build %.0f, transfer %.0f, merge %.0f; B/row: built %.1f, written by merges %.1f, stored %.1f\n",
@@ -143,10 +144,10 @@ func (s *benchmarkStore) countRows(b *testing.B, selection Selection, buffer *Pa
 	snapshot := s.Snapshot()
 	defer snapshot.Release()
 	plan, err := snapshot.Plan(selection, s.ledger.set.View())
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for _, page := range plan.Pages {
 		rows, err := plan.ReadPage(page, buffer)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		rowCount += len(rows)
 	}
 	return rowCount
@@ -209,15 +210,15 @@ func BenchmarkManySegments(b *testing.B) {
 	const segmentCount = 4000
 	l, directory := newLedger(b), b.TempDir()
 	manager := NewManager(platform.NewSystemEnv(), l.set, Config{MaxSegmentRowCount: 1, VerifyBytesPerSecond: 1})
-	defer func() { requireNoError(b, manager.Close()) }()
+	defer func() { require.NoError(b, manager.Close()) }()
 	s, err := manager.Open(directory, Options{})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	appendSegments(b, s, newSource(b, workload.Config{Seed: 1}), segmentCount, 2)
 	b.Run("open", func(b *testing.B) {
 		for b.Loop() {
-			requireNoError(b, s.Close())
+			require.NoError(b, s.Close())
 			s, err = manager.Open(directory, Options{})
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 	})
 	for _, tombstoneCount := range []int{1, 10_000} {

@@ -17,6 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/workload"
 )
@@ -74,10 +75,10 @@ func loadBenchmarkNode(b *testing.B) *benchmarkNode {
 	loaders := make([]partitionLoader, *benchmarkStoreCount)
 	for index := range loaders {
 		s, err := manager.Open(b.TempDir(), Options{})
-		requireNoError(b, err)
+		require.NoError(b, err)
 		n.stores, loaders[index].store, loaders[index].riders = append(n.stores, s), s, map[record.SubjectDigest]bool{}
 	}
-	b.Cleanup(func() { requireNoError(b, manager.Close()) })
+	b.Cleanup(func() { require.NoError(b, manager.Close()) })
 	traffic, matcher := workload.New(workload.Config{Seed: 1, Profile: workload.Profile(*benchmarkProfile)}), n.ledger.set.View().Matcher()
 	var generators sync.WaitGroup
 	errs := make([]error, benchmarkGeneratorCount)
@@ -99,13 +100,13 @@ func loadBenchmarkNode(b *testing.B) *benchmarkNode {
 		})
 	}
 	generators.Wait()
-	requireNoError(b, errors.Join(errs...))
+	require.NoError(b, errors.Join(errs...))
 	riders := map[record.SubjectDigest]bool{}
 	for index, s := range n.stores {
 		n.rowCount.Add(-int64(loaders[index].builder.RowCount()))
 		waitForStatus(b, s, func(current Status) bool { return current.PendingCompactionBytes == 0 })
 		waitForGroups(b, s)
-		requireNoError(b, s.collectGarbage())
+		require.NoError(b, s.collectGarbage())
 		for rider := range loaders[index].riders {
 			if !riders[rider] {
 				riders[rider], n.riders = true, append(n.riders, rider)
@@ -118,7 +119,7 @@ func loadBenchmarkNode(b *testing.B) *benchmarkNode {
 
 func waitForGroups(b *testing.B, s *Store) {
 	waitForStatus(b, s, func(Status) bool {
-		requireNoError(b, s.scrubSlot.Acquire(b.Context(), 1))
+		require.NoError(b, s.scrubSlot.Acquire(b.Context(), 1))
 		defer s.scrubSlot.Release(1)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -132,7 +133,7 @@ func (n *benchmarkNode) countHits(b *testing.B, rider record.SubjectDigest) (seg
 		snapshot, entries := s.Snapshot(), map[*entry]bool{}
 		for _, signal := range record.Signals {
 			plan, err := snapshot.Plan(Selection{Signal: signal, Subject: &rider}, n.ledger.set.View())
-			requireNoError(b, err)
+			require.NoError(b, err)
 			pageCount += len(plan.Pages)
 			for _, e := range plan.entries {
 				entries[e] = true
@@ -148,11 +149,11 @@ func (n *benchmarkNode) countHits(b *testing.B, rider record.SubjectDigest) (seg
 func (n *benchmarkNode) evictPageCache(b *testing.B) {
 	for _, s := range n.stores {
 		names, err := s.env.FS.List(s.directory)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		for _, name := range names {
 			// The state file can be in the middle of its replacement.
 			if file, err := os.Open(s.joinPath(name)); err == nil {
-				requireNoError(b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+				require.NoError(b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
 			}
 		}
 	}

@@ -12,13 +12,15 @@ import (
 
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/record/recordtest"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/workload"
 )
 
 func listGroupIndexes(t *testing.T, fs vfs.FS) []string {
 	names, err := fs.List(storeDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, segment.FileSuffix+platform.TemporarySuffix) })
 }
 
@@ -58,19 +60,19 @@ func TestGroupIndexSparesReadsAndIsScrubbed(t *testing.T) {
 
 		// A damaged index is replaced, and hides no row from the sweep.
 		file, err := fs.OpenReadWrite(s.joinPath(listGroupIndexes(t, fs)[0]), vfs.WriteCategoryUnspecified)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		info, err := file.Stat()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = file.WriteAt(make([]byte, info.Size()), 0)
-		requireNoError(t, err)
-		requireNoError(t, file.Close())
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
 		l.erase(rows[10].Subjects[0], rows[len(rows)-1].Subjects[0])
 		check(2)
 
 		// An index goes with the first member that is dropped.
-		requireNoError(t, s.DropThrough(400))
+		require.NoError(t, s.DropThrough(400))
 		rows = filterRows(rows, func(row *record.Row) bool { return row.Position.Offset > 400 })
 		check(1)
-		requireSameRows(t, scanStore(t, s, Selection{}), listSurvivors(t, l.set.View(), rows))
+		recordtest.RequireSameRows(t, scanStore(t, s, Selection{}), listSurvivors(t, l.set.View(), rows))
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -17,6 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/tombstone"
@@ -28,13 +28,6 @@ const storeDirectory = "/store"
 
 var testEpoch = time.Unix(1_800_000_000, 0)
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // ledger is a tombstone set on its own filesystem, which no crash affects.
 type ledger struct {
 	t   testing.TB
@@ -45,14 +38,14 @@ func newLedger(t testing.TB) *ledger {
 	env := platform.NewSystemEnv()
 	env.FS = vfs.NewMem()
 	set, err := tombstone.Open(env, "/tombstones", [32]byte{1})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, set.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, set.Close()) })
 	return &ledger{t: t, set: set}
 }
 
 func (l *ledger) digestSubject(key, value string) record.SubjectDigest {
 	digest, err := l.set.View().Matcher().DigestSubject(key, value)
-	requireNoError(l.t, err)
+	require.NoError(l.t, err)
 	return digest
 }
 
@@ -62,15 +55,15 @@ func (l *ledger) erase(digests ...record.SubjectDigest) {
 	for _, digest := range digests {
 		delta.Tombstones = append(delta.Tombstones, tombstone.Tombstone{Sequence: sequence, Digest: digest})
 	}
-	requireNoError(l.t, l.set.Apply(delta))
+	require.NoError(l.t, l.set.Apply(delta))
 }
 
 func (l *ledger) extendRules(rule subject.KeyRule) {
 	view := l.set.View()
 	rules, _, err := view.Matcher().Rules().Extend(subject.Rules{Keys: []subject.KeyRule{rule}})
-	requireNoError(l.t, err)
+	require.NoError(l.t, err)
 	sequence := view.Stamp().Sequence + 1
-	requireNoError(l.t, l.set.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, RuleChanges: []tombstone.RuleChange{{Sequence: sequence, Rules: rules}}}))
+	require.NoError(l.t, l.set.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, RuleChanges: []tombstone.RuleChange{{Sequence: sequence, Rules: rules}}}))
 }
 
 // listSurvivors returns the rows that view does not erase.
@@ -78,7 +71,7 @@ func listSurvivors(t testing.TB, view *tombstone.View, rows []record.Row) []reco
 	return slices.DeleteFunc(slices.Clone(rows), func(row record.Row) bool {
 		row.Subjects = nil
 		isErased, err := checkErased(view, &row)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return isErased
 	})
 }
@@ -108,7 +101,7 @@ func (s *source) nextBatch(view *tombstone.View) []record.Row {
 	s.generateRequest()
 	s.batch.Reset()
 	_, err := otlp.Parse(&s.batch, s.request.Signal, s.request.Body)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	view.Matcher().FillSubjects(&s.batch)
 	for index := range s.batch.Rows {
 		s.batch.Rows[index].Position = record.Position{Offset: s.offset, Ordinal: uint32(index)}
@@ -131,9 +124,9 @@ func openStore(t testing.TB, fs vfs.FS, l *ledger, config Config, options Option
 	env := platform.NewSystemEnv()
 	env.FS = fs
 	manager := NewManager(env, l.set, config)
-	t.Cleanup(func() { requireNoError(t, manager.Close()) })
+	t.Cleanup(func() { require.NoError(t, manager.Close()) })
 	s, err := manager.Open(storeDirectory, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return s
 }
 
@@ -149,7 +142,7 @@ func appendSegments(t testing.TB, s *Store, rows *source, segmentCount, batchCou
 	for range segmentCount {
 		view := s.manager.tombstones.View()
 		next := rows.nextRows(view, batchCount)
-		requireNoError(t, buildRows(s, next, rows.offset, view.Stamp()))
+		require.NoError(t, buildRows(s, next, rows.offset, view.Stamp()))
 		built = append(built, next...)
 	}
 	return built
@@ -165,8 +158,8 @@ func copySegments(t testing.TB, from, to *Store) {
 	t.Helper()
 	for to.Status().Through < from.Status().Through {
 		stream, err := openStream(from, Range{After: to.Status().Through, Through: math.MaxUint64}, to.Floor())
-		requireNoError(t, err)
-		requireNoError(t, to.Receive(context.Background(), stream))
+		require.NoError(t, err)
+		require.NoError(t, to.Receive(context.Background(), stream))
 	}
 }
 
@@ -209,36 +202,8 @@ func scanStore(t testing.TB, s *Store, selection Selection) []record.Row {
 	snapshot := s.Snapshot()
 	defer snapshot.Release()
 	rows, err := scanAllSignals(snapshot, selection, s.manager.tombstones.View())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return rows
-}
-
-func normalizeRows(rows []record.Row) []record.Row {
-	rows = slices.Clone(rows)
-	for index := range rows {
-		row := &rows[index]
-		row.Subjects = nil
-		for _, field := range []*[]byte{&row.Resource, &row.Scope, &row.Name, &row.Attributes, &row.Body, &row.Rest} {
-			if len(*field) == 0 {
-				*field = nil
-			}
-		}
-	}
-	slices.SortFunc(rows, func(a, b record.Row) int { return a.Position.Compare(b.Position) })
-	return rows
-}
-
-func requireSameRows(t testing.TB, actual, expected []record.Row) {
-	t.Helper()
-	actual, expected = normalizeRows(actual), normalizeRows(expected)
-	if len(actual) != len(expected) {
-		t.Fatalf("row count = %d, expected %d", len(actual), len(expected))
-	}
-	for index := range actual {
-		if !reflect.DeepEqual(&actual[index], &expected[index]) {
-			t.Fatalf("row %d = %+v, expected %+v", index, actual[index], expected[index])
-		}
-	}
 }
 
 // settle lets the background work of a synctest bubble finish.
@@ -269,9 +234,9 @@ func (l *ledger) auditDirectory(fs vfs.FS, view *tombstone.View, allRows []recor
 		}
 	}
 	names, err := fs.List(storeDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, name := range names {
-		requireNoError(t, segment.AuditFile(fs, fs.PathJoin(storeDirectory, name), segment.AuditVisitor{
+		require.NoError(t, segment.AuditFile(fs, fs.PathJoin(storeDirectory, name), segment.AuditVisitor{
 			Row: func(row *record.Row) {
 				// The detail frame of a torn page has no positions.
 				isErased, _ := checkErased(view, row)

@@ -17,6 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/record/recordtest"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/tombstone"
 	"github.com/torvik/tombline/internal/watermark"
@@ -141,7 +143,7 @@ func (m *model) startReplica(fs *vfs.MemFS) {
 	m.withLock(func() { m.isCapturing, m.isDiskFull = false, false })
 	if m.replica != nil {
 		m.snapshot.Release()
-		requireNoError(m.t, m.replica.Close())
+		require.NoError(m.t, m.replica.Close())
 	}
 	faulty := errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error { return m.injectFault(fs, operation) }))
 	replica := openStore(m.t, faulty, m.ledger, m.config, Options{ChooseMergePeer: func(Range) MergePeer { return localPeer{Store: m.spill} }})
@@ -182,7 +184,7 @@ func (m *model) advanceReplica() {
 			m.rows = append(m.rows, generateRow(m.random, record.Position{Offset: offset, Ordinal: ordinal}))
 		}
 		through = offset
-		requireNoError(m.t, m.build(m.spill, through))
+		require.NoError(m.t, m.build(m.spill, through))
 	}
 	through = after + 1 + m.random.Uint64N(through-after)
 	var err error
@@ -191,7 +193,7 @@ func (m *model) advanceReplica() {
 	} else {
 		var stream bytes.Buffer
 		floor := m.replica.Floor()
-		requireNoError(m.t, m.spill.Send(context.Background(), &stream, Range{After: after, Through: through}, floor))
+		require.NoError(m.t, m.spill.Send(context.Background(), &stream, Range{After: after, Through: through}, floor))
 		if m.random.IntN(4) == 0 {
 			m.erase()
 			time.Sleep(time.Duration(m.random.IntN(1000)) * time.Millisecond)
@@ -201,7 +203,7 @@ func (m *model) advanceReplica() {
 		}
 	}
 	if !m.isDiskFull {
-		requireNoError(m.t, err)
+		require.NoError(m.t, err)
 	}
 }
 
@@ -240,7 +242,7 @@ func (m *model) checkSnapshot(snapshot *Snapshot) error {
 	}
 	actual, err := scanAllSignals(snapshot, selection, view)
 	if err == nil {
-		requireSameRows(m.t, actual, filterRows(expected, isSelected))
+		recordtest.RequireSameRows(m.t, actual, filterRows(expected, isSelected))
 	}
 	return err
 }
@@ -254,7 +256,7 @@ func (m *model) checkImage(image crashImage) {
 		m.t.Fatalf("Status() after the crash = %+v, expected at least the offsets of %+v", current, image.status)
 	}
 	m.checkSettled(recovered, fs)
-	requireNoError(m.t, recovered.Close())
+	require.NoError(m.t, recovered.Close())
 }
 
 func (m *model) checkSettled(s *Store, fs *vfs.MemFS) {
@@ -263,7 +265,7 @@ func (m *model) checkSettled(s *Store, fs *vfs.MemFS) {
 	if !current.Scrubbed.Covers(view.Stamp()) || len(current.Corrupt) > 0 || current.Err != nil || current.PendingCompactionBytes != 0 {
 		m.t.Fatalf("Status() = %+v, expected a settled store at %v", current, view.Stamp())
 	}
-	requireSameRows(m.t, scanStore(m.t, s, Selection{}), m.listRows(Range{After: current.Start, Through: current.Through}, view))
+	recordtest.RequireSameRows(m.t, scanStore(m.t, s, Selection{}), m.listRows(Range{After: current.Start, Through: current.Through}, view))
 	m.ledger.auditDirectory(fs.CrashClone(vfs.CrashCloneCfg{}), view, m.rows)
 }
 
@@ -278,19 +280,19 @@ func (m *model) runStep(rules *[]subject.KeyRule) {
 		m.views, *rules = append(m.views, m.ledger.set.View()), (*rules)[1:]
 	case choice < 66:
 		if err := m.replica.DropThrough(m.random.Uint64N(m.replica.Status().Through/2 + 1)); !m.isDiskFull {
-			requireNoError(m.t, err)
+			require.NoError(m.t, err)
 		}
 	case choice < 74:
 		// An old snapshot may fail, after a rule change, but it never gives a wrong answer.
 		if err := m.checkSnapshot(m.snapshot); m.getView().Stamp().Rules == 0 && m.replica.Status().Err == nil && !m.isDiskFull {
-			requireNoError(m.t, err)
+			require.NoError(m.t, err)
 		}
 		m.snapshot.Release()
 		m.snapshot = m.replica.Snapshot()
 	case choice < 85:
 		snapshot := m.replica.Snapshot()
 		if err := m.checkSnapshot(snapshot); m.replica.Status().Err == nil && !m.isDiskFull {
-			requireNoError(m.t, err)
+			require.NoError(m.t, err)
 		}
 		snapshot.Release()
 	case choice < 89:

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/record/recordtest"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/watermark"
 	"github.com/torvik/tombline/internal/workload"
 )
@@ -81,18 +83,18 @@ func TestMergeIsCopiedFromThePeerOnlyIfItIsComplete(t *testing.T) {
 				replica := openStore(t, fs, l, config, Options{ChooseMergePeer: func(Range) MergePeer { return peer }})
 				for offset := uint64(1); offset <= 4; offset++ {
 					batch := filterRows(rows, func(row *record.Row) bool { return row.Position.Offset == offset })
-					requireNoError(t, buildRows(replica, batch, offset, watermark.Stamp{}))
+					require.NoError(t, buildRows(replica, batch, offset, watermark.Stamp{}))
 					if test.peerLacksRow && offset == 2 {
 						batch = batch[1:]
 					}
-					requireNoError(t, buildRows(source, batch, offset, watermark.Stamp{}))
+					require.NoError(t, buildRows(source, batch, offset, watermark.Stamp{}))
 				}
 				settle()
 				view := l.set.View()
 				if current := replica.Status(); current.SegmentCount != 1 || current.Scrubbed != view.Stamp() {
 					t.Fatalf("Status() = %+v, expected 1 segment at %v", current, view.Stamp())
 				}
-				requireSameRows(t, scanStore(t, replica, Selection{}), listSurvivors(t, view, rows))
+				recordtest.RequireSameRows(t, scanStore(t, replica, Selection{}), listSurvivors(t, view, rows))
 				l.auditDirectory(fs, view, rows)
 				peerMerges, mergedBytes := readCounter(t, replica, "peer_merges_total", ""), readCounter(t, replica, "written_bytes_total", operationMerge)
 				if peerMerges != test.expectedPeerMerges || (mergedBytes == 0) != (peerMerges == 1) {
@@ -112,14 +114,14 @@ func TestReplicasWithOtherMergeBoundariesConverge(t *testing.T) {
 		rows := appendSegments(t, spill, batches, 1, 1)
 		copySegments(t, spill, source)
 		// The replica starts one segment later, so its first merge is another one.
-		requireNoError(t, replica.DropThrough(1))
+		require.NoError(t, replica.DropThrough(1))
 		for range 11 {
 			rows = append(rows, appendSegments(t, spill, batches, 1, 1)...)
 			copySegments(t, spill, source)
 			copySegments(t, spill, replica)
 			settle()
 		}
-		requireSameRows(t, scanStore(t, replica, Selection{}), filterRows(rows, func(row *record.Row) bool { return row.Position.Offset > 1 }))
+		recordtest.RequireSameRows(t, scanStore(t, replica, Selection{}), filterRows(rows, func(row *record.Row) bool { return row.Position.Offset > 1 }))
 		if peerMerges, segmentCount := readCounter(t, replica, "peer_merges_total", ""), replica.Status().SegmentCount; peerMerges != 2 || segmentCount != 3 {
 			t.Fatalf("%v peer merges and %d segments, expected 2 and 3", peerMerges, segmentCount)
 		}

@@ -20,6 +20,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/record/recordtest"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/subject"
@@ -38,13 +40,13 @@ func TestRowsSurviveTransferMergeErasureAndRestart(t *testing.T) {
 				l, fs := newLedger(t), vfs.NewCrashableMem()
 				spill, replica := openStore(t, vfs.NewMem(), l, Config{}, Options{Spill: true}), openStore(t, fs, l, Config{}, Options{})
 				rows := appendSegments(t, spill, newSource(t, config), 5, 15)
-				requireSameRows(t, scanStore(t, spill, Selection{}), rows)
+				recordtest.RequireSameRows(t, scanStore(t, spill, Selection{}), rows)
 				copySegments(t, spill, replica)
 				settle()
 				if current := replica.Status(); current.SegmentCount != 1 || current.PendingCompactionBytes != 0 {
 					t.Fatalf("Status() = %+v, expected one segment and no pending compaction", current)
 				}
-				requireSameRows(t, scanStore(t, replica, Selection{}), rows)
+				recordtest.RequireSameRows(t, scanStore(t, replica, Selection{}), rows)
 
 				var digests []record.SubjectDigest
 				for index := 0; len(digests) < 10; index += 97 {
@@ -52,14 +54,14 @@ func TestRowsSurviveTransferMergeErasureAndRestart(t *testing.T) {
 				}
 				l.erase(digests...)
 				survivors := listSurvivors(t, l.set.View(), rows)
-				requireSameRows(t, scanStore(t, replica, Selection{}), survivors)
+				recordtest.RequireSameRows(t, scanStore(t, replica, Selection{}), survivors)
 				settle()
 				if actual, expected := replica.Status().Scrubbed, l.set.View().Stamp(); actual != expected {
 					t.Fatalf("Scrubbed = %v, expected %v", actual, expected)
 				}
 				crashed := fs.CrashClone(vfs.CrashCloneCfg{})
 				l.auditDirectory(crashed, l.set.View(), rows)
-				requireSameRows(t, scanStore(t, openStore(t, crashed, l, Config{}, Options{}), Selection{}), survivors)
+				recordtest.RequireSameRows(t, scanStore(t, openStore(t, crashed, l, Config{}, Options{}), Selection{}), survivors)
 			})
 		})
 	}
@@ -120,7 +122,7 @@ func (f *fixture) requireScrubbed() {
 
 func listSegmentPaths(t *testing.T, fs vfs.FS) (paths []string) {
 	names, err := fs.List(storeDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		if strings.Contains(name, segment.FileSuffix) {
 			paths = append(paths, fs.PathJoin(storeDirectory, name))
@@ -131,9 +133,9 @@ func listSegmentPaths(t *testing.T, fs vfs.FS) (paths []string) {
 
 func damageFile(t *testing.T, fs vfs.FS, path string, offset int64) {
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.WriteAt([]byte("damage"), offset)
-	requireNoError(t, errors.Join(err, file.Sync(), file.Close()))
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
 }
 
 func requireCode(t *testing.T, err error, code status.Code) {
@@ -179,7 +181,7 @@ func TestReceiveRefusesAStampBelowTheFloorBeforeWriting(t *testing.T) {
 		sender := openStore(t, vfs.NewMem(), f.ledger, Config{}, Options{})
 		f.rows = appendSegments(t, sender, f.source, 1, 5)
 		stale, err := openStream(sender, Range{Through: math.MaxUint64}, f.Floor())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		f.eraseStoredRider()
 		if acknowledged := f.Acknowledge(watermark.Unbounded); acknowledged.Sequence != 1 {
 			t.Fatalf("Acknowledge() = %v, expected sequence 1", acknowledged)
@@ -189,7 +191,7 @@ func TestReceiveRefusesAStampBelowTheFloorBeforeWriting(t *testing.T) {
 		f.onWrite.Store(nil)
 		copySegments(t, sender, f.Store)
 		f.requireScrubbed()
-		requireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
+		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
 	})
 }
 
@@ -198,18 +200,18 @@ func TestTransferInFlightHoldsTheWatermarkUntilItIsRemoved(t *testing.T) {
 		sender := openStore(t, vfs.NewMem(), f.ledger, Config{}, Options{})
 		f.rows = appendSegments(t, sender, f.source, 1, 5)
 		var stream bytes.Buffer
-		requireNoError(t, sender.Send(context.Background(), &stream, Range{Through: math.MaxUint64}, watermark.Stamp{}))
+		require.NoError(t, sender.Send(context.Background(), &stream, Range{Through: math.MaxUint64}, watermark.Stamp{}))
 		reader, writer := io.Pipe()
 		result := make(chan error)
 		go func() { result <- f.Receive(context.Background(), reader) }()
 		_, err := writer.Write(stream.Bytes()[:stream.Len()-10])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		f.eraseStoredRider()
 		settle()
 		if acknowledged := f.Acknowledge(watermark.Unbounded); acknowledged.Sequence != 0 {
 			t.Fatalf("Acknowledge() = %v during the transfer, expected sequence 0", acknowledged)
 		}
-		requireNoError(t, writer.Close())
+		require.NoError(t, writer.Close())
 		if err := <-result; err == nil || f.Status().Through != 0 {
 			t.Fatalf("Receive() = %v with Through %d, expected an error and 0", err, f.Status().Through)
 		}
@@ -225,14 +227,14 @@ func TestTransferInFlightHoldsTheWatermarkUntilItIsRemoved(t *testing.T) {
 func TestOffsetsOutsideTheChainAreRefused(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 		f.append(2, 3)
-		requireNoError(t, f.DropThrough(2))
+		require.NoError(t, f.DropThrough(2))
 		for _, offsets := range []Range{{After: 1, Through: 6}, {After: 6, Through: 9}, {After: 4, Through: 4}} {
 			requireCode(t, f.Send(context.Background(), io.Discard, offsets, watermark.Stamp{}), status.OutOfRange)
 		}
 		for _, offsets := range []Range{{After: 5, Through: 9}, {After: 7, Through: 9}, {After: 6, Through: 6}} {
 			requireCode(t, f.Build(context.Background(), nil, offsets, watermark.Stamp{}, time.Now()), status.OutOfRange)
 		}
-		requireNoError(t, f.DropThrough(20))
+		require.NoError(t, f.DropThrough(20))
 		current := openStore(t, f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger, Config{}, Options{}).Status()
 		if current.Start != 20 || current.Through != 20 || current.Scrubbed != watermark.Unbounded || len(listSegmentPaths(t, f.fs)) != 0 {
 			t.Fatalf("Status() = %+v, expected an empty store at offset 20", current)
@@ -249,8 +251,8 @@ func TestPinnedFilesAreScrubbedAndThenRemoved(t *testing.T) {
 		settle()
 		f.requireScrubbed()
 		actual, err := scanAllSignals(snapshot, Selection{}, oldView)
-		requireNoError(t, err)
-		requireSameRows(t, actual, f.listSurvivors())
+		require.NoError(t, err)
+		recordtest.RequireSameRows(t, actual, f.listSurvivors())
 		pinnedCount := len(listSegmentPaths(t, f.fs))
 		snapshot.Release()
 		settle()
@@ -311,7 +313,7 @@ func TestFullDiskAdvancesNothingAndHeals(t *testing.T) {
 			f.onWrite.Store(nil)
 			settle()
 			f.requireScrubbed()
-			requireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
+			recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
 		})
 	}
 }
@@ -320,7 +322,7 @@ func TestDamageIsReportedBlocksErasureAndIsRepaired(t *testing.T) {
 	for name, damage := range map[string]func(t *testing.T, fs vfs.FS, path string){
 		"header":  func(t *testing.T, fs vfs.FS, path string) { damageFile(t, fs, path, 30) },
 		"page":    func(t *testing.T, fs vfs.FS, path string) { damageFile(t, fs, path, 500) },
-		"missing": func(t *testing.T, fs vfs.FS, path string) { requireNoError(t, fs.Remove(path)) },
+		"missing": func(t *testing.T, fs vfs.FS, path string) { require.NoError(t, fs.Remove(path)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
@@ -330,9 +332,9 @@ func TestDamageIsReportedBlocksErasureAndIsRepaired(t *testing.T) {
 				damaged := openStore(t, fs, f.ledger, Config{}, Options{})
 				for _, offsets := range []Range{{Through: 4}, {After: 4, Through: 8}, {After: 8, Through: 12}} {
 					rows := filterRows(f.rows, func(row *record.Row) bool { return offsets.Contains(row.Position.Offset) })
-					requireNoError(t, buildRows(damaged, rows, offsets.Through, watermark.Stamp{}))
+					require.NoError(t, buildRows(damaged, rows, offsets.Through, watermark.Stamp{}))
 				}
-				requireNoError(t, damaged.Close())
+				require.NoError(t, damaged.Close())
 				damage(t, fs, listSegmentPaths(t, fs)[1])
 				damaged = openStore(t, fs, f.ledger, Config{}, Options{})
 				settle()
@@ -347,13 +349,13 @@ func TestDamageIsReportedBlocksErasureAndIsRepaired(t *testing.T) {
 				_, err := scanAllSignals(snapshot, Selection{}, f.ledger.set.View())
 				requireCode(t, err, status.Unavailable)
 				_, err = scanAllSignals(snapshot, Selection{Offsets: Range{After: 8}}, f.ledger.set.View())
-				requireNoError(t, err)
+				require.NoError(t, err)
 				requireCode(t, damaged.Send(context.Background(), io.Discard, corrupt, watermark.Stamp{}), status.Unavailable)
 
-				requireNoError(t, damaged.Repair(context.Background(), corrupt, func(remaining Range, minimum watermark.Stamp) (io.ReadCloser, error) {
+				require.NoError(t, damaged.Repair(context.Background(), corrupt, func(remaining Range, minimum watermark.Stamp) (io.ReadCloser, error) {
 					return openStream(f.Store, remaining, minimum)
 				}))
-				requireSameRows(t, scanStore(t, damaged, Selection{}), f.listSurvivors())
+				recordtest.RequireSameRows(t, scanStore(t, damaged, Selection{}), f.listSurvivors())
 				settle()
 				if current := damaged.Status(); len(current.Corrupt) > 0 || current.Scrubbed.Sequence != 1 {
 					t.Fatalf("Status() = %+v after the repair, expected no corruption and sequence 1", current)
@@ -367,8 +369,8 @@ func TestDamageIsReportedBlocksErasureAndIsRepaired(t *testing.T) {
 func TestDamagedStateFileIsDerivedFromTheSegments(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 		f.append(3, 2)
-		requireNoError(t, f.DropThrough(2))
-		requireNoError(t, f.Close())
+		require.NoError(t, f.DropThrough(2))
+		require.NoError(t, f.Close())
 		damageFile(t, f.fs, f.joinPath(stateFileName), 8)
 		if current := openStore(t, f.fs, f.ledger, Config{}, Options{}).Status(); current.Start != 2 || current.Through != 6 || len(current.Corrupt) > 0 {
 			t.Fatalf("Status() = %+v, expected the intact offsets (2, 6]", current)
@@ -407,9 +409,9 @@ func TestRetentionDropsSegmentsByArrival(t *testing.T) {
 		time.Sleep(30 * time.Minute)
 		recent := appendSegments(t, f.Store, f.source, 2, 2)
 		time.Sleep(29 * time.Minute)
-		requireSameRows(t, scanStore(t, f.Store, Selection{}), slices.Concat(f.rows, recent))
+		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), slices.Concat(f.rows, recent))
 		time.Sleep(2 * time.Minute)
-		requireSameRows(t, scanStore(t, f.Store, Selection{}), recent)
+		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), recent)
 		time.Sleep(30 * time.Minute)
 		if current := f.Status(); current.Start != 8 || current.StoredBytes != 0 {
 			t.Fatalf("Status() = %+v, expected an empty store at offset 8", current)
@@ -460,9 +462,9 @@ func TestBackfillRewritesOnlySegmentsWhoseSubjectsChange(t *testing.T) {
 		if len(f.listSurvivors()) == len(f.rows) || f.Status().Scrubbed.Rules != 1 {
 			t.Fatalf("Status() = %+v, expected matching rows and rules version 1", f.Status())
 		}
-		requireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
+		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
 		digest := f.ledger.digestSubject("thread.id", "8")
-		requireSameRows(t, scanStore(t, f.Store, Selection{Subject: &digest}), filterRows(f.rows, func(row *record.Row) bool {
+		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{Subject: &digest}), filterRows(f.rows, func(row *record.Row) bool {
 			return slices.Contains(f.ledger.set.View().Matcher().AppendSubjects(nil, row), digest)
 		}))
 		close(release)
@@ -480,7 +482,7 @@ func TestSweepHandlesMoreTombstonesThanItLists(t *testing.T) {
 			digests = append(digests, row.Subjects...)
 		}
 		f.ledger.erase(digests...)
-		requireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
+		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
 		settle()
 		f.requireScrubbed()
 		if len(f.manager.fingerprints.lists) > 0 {
@@ -501,7 +503,7 @@ func TestTrickleEndsInFewSegmentsWithLittleRewriting(t *testing.T) {
 			if count := f.Status().SegmentCount; count > 10 || merged > 6*built {
 				t.Fatalf("%d segments and %.1f rewrites, expected at most 10 and 6", count, merged/built)
 			}
-			requireSameRows(t, scanStore(t, f.Store, Selection{}), f.rows)
+			recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), f.rows)
 		})
 	}
 }
@@ -534,7 +536,7 @@ func TestMergeWithTooManyDistinctSymbolsIsSplit(t *testing.T) {
 				name := binary.LittleEndian.AppendUint64(make([]byte, 3990), offset<<32|uint64(index))
 				rows[index] = record.Row{Position: record.Position{Offset: offset, Ordinal: uint32(index)}, Signal: record.Logs, Name: name}
 			}
-			requireNoError(t, buildRows(s, rows, offset, watermark.Stamp{}))
+			require.NoError(t, buildRows(s, rows, offset, watermark.Stamp{}))
 		}
 		settle()
 		if current := s.Status(); current.SegmentCount != 3 || current.Err != nil {
