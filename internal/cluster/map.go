@@ -64,6 +64,8 @@ type Node struct {
 	Epoch Epoch `json:"epoch"`
 	// ControlMember is set for a controller that is in the control group or is being added.
 	ControlMember bool `json:"control_member,omitempty"`
+	// Quarantined nodes have a rolled-back directory. Their replicas never run again.
+	Quarantined bool `json:"quarantined,omitempty"`
 	// Decommissioned nodes hold no copy and are no consumers.
 	Decommissioned bool `json:"decommissioned,omitempty"`
 }

@@ -129,7 +129,7 @@ func (l *leadership) prepareJoin(d *draft, request *JoinRequest, sameName []clus
 		return err
 	}
 	node := request.Node
-	node.Decommissioned, node.ControlMember = false, false
+	node.Decommissioned, node.Quarantined, node.ControlMember = false, false, false
 	switch previous := d.findNode(node.ID); {
 	case previous == nil:
 		node.Epoch = d.Header.NextEpoch

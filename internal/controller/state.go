@@ -47,8 +47,7 @@ type nodeRecord struct {
 	Version uint64 `json:"version"`
 	Boot    uint64 `json:"boot"`
 	// Replaced is set when another directory has booted under the same name since Boot.
-	Replaced    bool `json:"replaced,omitempty"`
-	Quarantined bool `json:"quarantined,omitempty"`
+	Replaced bool `json:"replaced,omitempty"`
 	// Dismissed is set once an operator has decommissioned the node. It drains
 	// until Node.Decommissioned is set.
 	Dismissed bool `json:"dismissed,omitempty"`

@@ -202,7 +202,7 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 		// A peer holds what the spill has dropped, and may hold what a log recovery has lost.
 		// The offsets show a recovery even while the map of this node does not.
 		if spill.Start > through || partition.GetRecoveryCount(through) < partition.GetRecoveryCount(spill.Through) {
-			err = r.copyFromPeer(ctx, spill.Start > through)
+			err = r.copyFromPeer(ctx, r.listPeers(), spill.Start > through)
 		}
 		if err == nil && r.store.Status().Through == through {
 			donor := transfer.Donor{Transport: r.host.Transport, Kind: transfer.Spill, Node: leader, Partition: r.partition}
@@ -232,13 +232,19 @@ func (r *replica) pollLeader(ctx context.Context, through uint64) (leader cluste
 	return leader, response, err
 }
 
-// copyFromPeer copies one segment from another storage replica that is ahead.
-// It fails if a peer that may be ahead cannot be read, or if isRequired and none is ahead.
-func (r *replica) copyFromPeer(ctx context.Context, isRequired bool) error {
+// copyFromPeer copies one segment from one of peers that is ahead. It fails if a
+// peer that may be ahead is down or cannot be read, or if isRequired and none is ahead.
+// A replica that crossed a log recovery without that peer would lack records that the peer returns.
+func (r *replica) copyFromPeer(ctx context.Context, peers []transfer.Donor, isRequired bool) error {
 	through := r.store.Status().Through
 	var errs []error
-	for _, peer := range r.listPeers() {
+	for _, peer := range peers {
+		// A quarantined peer never answers again, and is released only after this replica has caught up.
+		if r.host.View.Map().FindNode(peer.Node).Quarantined {
+			continue
+		}
 		if r.host.View.IsDown(peer.Node) {
+			errs = append(errs, fmt.Errorf("node %s is down and may hold records of partition %d after offset %d", peer.Node, r.partition, through))
 			continue
 		}
 		description, err := peer.Follow(ctx, r.store, r.getPassed())
