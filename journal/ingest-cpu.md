@@ -69,3 +69,7 @@ On a busy machine a request of 10 records cost 530 µs over all nodes. In the pr
 | Without them (kept) | 130 µs | 284 µs |
 
 Using every filter had made the erasure ledger faster at 10 million keys, so we did the same here. That was wrong at this size: 125 MB of filters do not fit the 64 MB cache, and a miss reads and checks the whole filter of a file, where an index block and a data block are 4 KiB each. What remains is about 5% of a batch of 500 records, but it would be a quarter of a phone's request.
+
+## Copies of an entry in Raft messages
+
+Each message to a follower held its own copy of the entries, also while it waited for a slow peer. Under a flood of incompressible 66 MB bodies a node peaked at 661, 842 and 911 MiB, and once at 1,031. Messages now alias the entries and the transport gathers the parts: 664, 668 and 696 MiB. Its effect on CPU was not measured by itself.

@@ -30,7 +30,9 @@ type envelope struct {
 	node cluster.NodeID
 }
 
-func (e envelope) encode() []byte {
+// encodeParts returns the encoding in at least one part. Parts alias the data of
+// the entries, so a message holds no copy of them while it waits for a slow peer.
+func (e envelope) encodeParts() [][]byte {
 	m := e.message
 	var reject uint64
 	if m.GetReject() {
@@ -40,7 +42,8 @@ func (e envelope) encode() []byte {
 		envelopeVersion, e.groupID, e.recoveryCount, uint64(m.GetType()), m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(),
 		m.GetIndex(), m.GetCommit(), reject, m.GetRejectHint(), uint64(len(m.Entries)), uint64(len(m.Context)),
 	}
-	data := make([]byte, 0, (len(fields)+2*len(m.Entries))*binary.MaxVarintLen64+len(m.Context)+int(sumDataBytes(m.Entries)))
+	data := make([]byte, 0, (len(fields)+2*len(m.Entries))*binary.MaxVarintLen64+len(m.Context))
+	parts := make([][]byte, 0, 2*len(m.Entries)+1)
 	for _, field := range fields {
 		data = binary.AppendUvarint(data, field)
 	}
@@ -49,9 +52,9 @@ func (e envelope) encode() []byte {
 		data = binary.AppendUvarint(data, entry.GetTerm())
 		data = binary.AppendUvarint(data, uint64(entry.GetType()))
 		data = binary.AppendUvarint(data, uint64(len(entry.Data)))
-		data = append(data, entry.Data...)
+		parts, data = append(parts, data, entry.Data), data[len(data):]
 	}
-	return data
+	return append(parts, data)
 }
 
 func decodeEnvelope(data []byte) (envelope, error) {

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"slices"
@@ -277,3 +278,5 @@ func readCounter(counter prometheus.Counter) float64 {
 	_ = counter.Write(&metric) // Writing a counter cannot fail.
 	return metric.GetCounter().GetValue()
 }
+
+func (e envelope) encode() []byte { return bytes.Join(e.encodeParts(), nil) }

@@ -232,13 +232,13 @@ func (c *connection) fail(cause error) {
 	}
 }
 
-func (c *connection) sendMessage(payload []byte) bool {
+func (c *connection) sendMessage(message frame) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.closeErr != nil || c.queuedBytes.Load() >= maxQueuedMessageBytes {
 		return false
 	}
-	c.enqueueLocked(frame{kind: frameMessage, payload: payload})
+	c.enqueueLocked(message)
 	c.expectTrafficLocked()
 	return true
 }
@@ -254,7 +254,7 @@ func (c *connection) enqueueLocked(f frame) {
 		return
 	}
 	c.queue = append(c.queue, f)
-	c.queuedBytes.Add(int64(len(f.payload) + frameOverheadBytes))
+	c.queuedBytes.Add(int64(f.countPayloadBytes() + frameOverheadBytes))
 	if len(c.queue) == 1 {
 		select {
 		case c.wakeWriter <- struct{}{}:
@@ -306,27 +306,37 @@ func (c *connection) writeBatch(writer io.Writer, frames []frame) error {
 	record := scratch.Bytes
 	for index := range frames {
 		f := &frames[index]
-		record = appendHeader(record, f)
-		payload := f.payload
-		if len(record)+len(payload) >= recordBytes {
-			headLength := max(recordBytes-len(record), 0)
-			if _, err := writer.Write(append(record, payload[:headLength]...)); err != nil {
-				return err
-			}
-			record, payload = record[:0], payload[headLength:]
-			if directLength := len(payload) / recordBytes * recordBytes; directLength > 0 {
-				if _, err := writer.Write(payload[:directLength]); err != nil {
-					return err
-				}
-				payload = payload[directLength:]
-			}
+		var err error
+		record, err = writeRecords(writer, appendHeader(record, f), f.payload)
+		for partIndex := 0; partIndex < len(f.tail) && err == nil; partIndex++ {
+			record, err = writeRecords(writer, record, f.tail[partIndex])
 		}
-		record = append(record, payload...)
-		c.queuedBytes.Add(-int64(len(f.payload) + frameOverheadBytes))
+		if err != nil {
+			return err
+		}
+		c.queuedBytes.Add(-int64(f.countPayloadBytes() + frameOverheadBytes))
 		f.buffer.Release()
 	}
 	_, err := writer.Write(record)
 	return err
+}
+
+// writeRecords writes the full TLS records of record followed by data, and returns the rest in record.
+func writeRecords(writer io.Writer, record, data []byte) ([]byte, error) {
+	if len(record)+len(data) >= recordBytes {
+		headLength := max(recordBytes-len(record), 0)
+		if _, err := writer.Write(append(record, data[:headLength]...)); err != nil {
+			return nil, err
+		}
+		record, data = record[:0], data[headLength:]
+		if directLength := len(data) / recordBytes * recordBytes; directLength > 0 {
+			if _, err := writer.Write(data[:directLength]); err != nil {
+				return nil, err
+			}
+			data = data[directLength:]
+		}
+	}
+	return append(record, data...), nil
 }
 
 func (c *connection) readFrames(source io.Reader) error {

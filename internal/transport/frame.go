@@ -63,10 +63,20 @@ type frame struct {
 	payload []byte
 	// buffer, if not nil, backs payload and is released after the write.
 	buffer *bufferpool.Buffer
+	// tail continues payload in a frame that is being sent.
+	tail [][]byte
+}
+
+func (f *frame) countPayloadBytes() int {
+	byteCount := len(f.payload)
+	for _, part := range f.tail {
+		byteCount += len(part)
+	}
+	return byteCount
 }
 
 func appendHeader(dst []byte, f *frame) []byte {
-	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(f.payload)))
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(f.countPayloadBytes()))
 	dst = append(dst, byte(f.kind))
 	return binary.LittleEndian.AppendUint64(dst, f.id)
 }

@@ -181,11 +181,12 @@ func (t *Transport) Close() error {
 
 // Send queues payload for the handler of channel on another node. Messages of
 // one channel share a connection and arrive in order, but any may be lost. Send
-// never blocks, and returns false if it dropped payload. The caller must not
-// modify payload afterwards.
-func (t *Transport) Send(to Target, channel string, payload []byte) bool {
+// never blocks, and returns false if it dropped payload. tail continues payload
+// without a copy. The caller must modify neither afterwards.
+func (t *Transport) Send(to Target, channel string, payload []byte, tail ...[]byte) bool {
+	message := frame{kind: frameMessage, payload: payload, tail: tail}
 	connection, err := t.getConnection(route{target: to, class: classMessages, channel: channel})
-	if err != nil || len(payload) > MaxPayloadBytes || !connection.sendMessage(payload) {
+	if err != nil || message.countPayloadBytes() > MaxPayloadBytes || !connection.sendMessage(message) {
 		t.droppedMessages.Inc()
 		return false
 	}
