@@ -58,5 +58,5 @@ Old and new binaries ran side by side, three times each.
 The guess was that parsing the resource dominates a count by service, because a page that is
 clustered by subject has few rows for each resource. The memo across pages (commit 9292ee5)
 gained nothing: its map lookup took a third of the time instead. It was removed, and the fixed
-table for one page stays. The next step is to count by dictionary ID inside the segment and to
-resolve each ID once, without building rows. It is not built.
+table for one page stays. Counting by dictionary ID inside the segment came
+next: see [service-search.md](service-search.md).

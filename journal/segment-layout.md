@@ -41,7 +41,7 @@ I expected clustering by subject to cost space. It saves some, because a rider's
 
 A third of the spans of a rider's trace do not name the rider. Sorting them with the anonymous rows stores the trace ID twice and turns parent references into literals: 37.2 B/row and 774 ns to merge. Keeping them next to their trace gives 34.2 B/row and 801 ns (3 partitions). That needs no stored key: in a merge such a row takes the key of its trace or of the row before it.
 
-Rows without a subject are not ordered by service, although the first design said so: that would repeat the 16-byte trace ID in nearly every row. The price is that no summary lets a service search skip pages. It reads each summary frame and decodes one column. A filter of resource IDs in each page entry would help rare services, at an estimated 0.6 B/row; it was not built.
+Rows without a subject are not ordered by service, although the first design said so: that would repeat the 16-byte trace ID in nearly every row. The price is that no summary lets a service search skip pages. It reads each summary frame and decodes one column. A filter of resource IDs in each page entry would help rare services, at an estimated 0.6 B/row; it was not built. [Postings in memory](service-search.md) were.
 
 ## Against service-and-time order
 
