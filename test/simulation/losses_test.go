@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/partition"
@@ -54,7 +55,8 @@ func (l lossList) mayBeLost(position string) bool {
 // exemptBatches turns each answer about a batch that may be lost into an unknown
 // outcome. A lost log takes idempotency records and drop counts with it, while
 // storage may keep the records: a retry of such a batch can store it again.
-func (l lossList) exemptBatches(history *verify.History) {
+// An attempt that starts after recoveredAt cannot be in a lost log.
+func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) {
 	getID := func(batchIndex int) string {
 		if id := history.Batches[batchIndex].IngestID; id != "" {
 			return id
@@ -65,7 +67,8 @@ func (l lossList) exemptBatches(history *verify.History) {
 	for _, operation := range history.Operations {
 		if operation.Kind == verify.KindIngest {
 			id := getID(operation.Batch)
-			hasUnknownOutcome[id] = hasUnknownOutcome[id] || operation.Position == "" && operation.Status != http.StatusConflict
+			precedesRecovery := !history.Epoch.Add(operation.Start).After(recoveredAt)
+			hasUnknownOutcome[id] = hasUnknownOutcome[id] || precedesRecovery && operation.Position == "" && operation.Status != http.StatusConflict
 			mayRepeat[id] = mayRepeat[id] || l.isInLostLog(operation.Position) || hasUnknownOutcome[id] && l.followsLostLog(operation.Position)
 			isExempt[id] = isExempt[id] || l.mayBeLost(operation.Position)
 		}

@@ -121,7 +121,7 @@ func (i injector) replaceOneDisk() {
 	description := i.waitUntilRepaired()
 	targets := i.drawExpendableMachines()[:1]
 	removed := i.replaceDisks(description, targets)
-	i.recoverPartitions()
+	i.recoverPartitions(len(targets))
 	if i.random.IntN(2) == 0 {
 		i.logf("operation: the attested disk of %s returns", targets[0].name)
 		i.addToTotal("operation: an attested disk returns", 1)
@@ -189,19 +189,14 @@ func (i injector) loseReplicas(listReplicas func(client.Partition) []client.Repl
 	}
 	if len(targets) == 2 {
 		i.addToTotal("operation: two disks destroyed at once", 1)
-		i.hasLostTwoDisks = true
 	}
 	i.replaceDisks(description, targets)
-	i.recoverPartitions()
+	i.recoverPartitions(len(targets))
 }
 
-// recoverPartitions calls recover until the cluster is repaired. One lost disk can
-// need it too, if a log was down to two voters while it replaced a corrupt replica.
-// Without corruption, the cluster must repair one lost disk by itself.
-func (i injector) recoverPartitions() {
-	if !i.hasLostTwoDisks && !i.hasCorruption {
-		return
-	}
+// recoverPartitions calls recover until the cluster is repaired. If lostDiskCount
+// is below 2, the cluster must repair itself and refuse each call.
+func (i injector) recoverPartitions(lostDiskCount int) {
 	i.retryUntilSuccess("the recovery", func(ctx context.Context, c *client.Client) error {
 		description, err := c.GetCluster(ctx)
 		if err != nil {
@@ -212,11 +207,17 @@ func (i injector) recoverPartitions() {
 				// A 409 means that the partition needs no recovery, or none yet.
 				if _, err := c.RecoverPartition(ctx, partition.ID); !client.HasStatus(err, http.StatusConflict) {
 					i.logf("operation: recover partition %d: %v", partition.ID, err)
+					if err == nil && lostDiskCount < 2 {
+						i.failf("partition %d was recovered after the loss of %d disks, expected a 409", partition.ID, lostDiskCount)
+					}
 				}
 			}
 		}
 		return i.checkRepaired(description)
 	})
+	if lostDiskCount >= 2 {
+		i.recoveredAt = time.Now()
+	}
 }
 
 // runWithoutFaults calls run on a repaired cluster while no transient fault is in force.

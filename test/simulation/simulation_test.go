@@ -56,8 +56,9 @@ type simulation struct {
 	// faultSlots has one unit for each transient fault in force.
 	faultSlots *semaphore.Weighted
 	processes  sync.WaitGroup
-	// hasLostTwoDisks is set once two disks were destroyed together. Without that, no recovery may lose a record.
-	hasLostTwoDisks bool
+	// recoveredAt is when the cluster was last repaired after the loss of two disks
+	// together. While it is zero, no recovery may lose a record.
+	recoveredAt time.Time
 	*auditState
 
 	// mutex guards the fields below. No other lock is taken under it.

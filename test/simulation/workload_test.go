@@ -67,7 +67,7 @@ func (i injector) runWorkload() {
 		i.logBlockers()
 	}
 	var losses lossList
-	if description := i.waitUntilRepaired(); i.hasLostTwoDisks {
+	if description := i.waitUntilRepaired(); !i.recoveredAt.IsZero() {
 		losses = listLosses(description)
 	}
 	i.checkHistory(recorder.History(), losses)
@@ -131,7 +131,7 @@ func (s *simulation) logBlockers() {
 }
 
 func (s *simulation) checkHistory(history *verify.History, losses lossList) {
-	losses.exemptBatches(history)
+	losses.exemptBatches(history, s.recoveredAt)
 	report := verify.Check(history)
 	if report.ViolationCount > 0 {
 		for _, operation := range history.Operations[max(0, len(history.Operations)-10):] {
