@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -107,13 +108,35 @@ func (m *Manager) loadExport(id string) (*heldExport, error) {
 		e.parts = append(e.parts, &part{lock: newLock(), version: v})
 		isListed[v.ID+sourceSuffix], isListed[v.ID+client.GetFileSuffix(e.format)] = true, true
 	}
-	names, err := fs.List(e.directory)
-	for _, name := range names {
-		if !isListed[name] {
-			err = errors.Join(err, fs.Remove(fs.PathJoin(e.directory, name)))
+	return e, m.removeUnlistedFiles(e.directory, isListed)
+}
+
+// removeUnlistedFiles durably removes the files of directory that are not in
+// isListed. The source files go last: an audit reads the rows of a torn file from them.
+func (m *Manager) removeUnlistedFiles(directory string, isListed map[string]bool) error {
+	names, err := m.env.FS.List(directory)
+	for _, isSource := range []bool{false, true} {
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if !isListed[name] && strings.HasSuffix(name, sourceSuffix) == isSource {
+				err = errors.Join(err, m.env.FS.RemoveAll(m.env.FS.PathJoin(directory, name)))
+			}
+		}
+		err = errors.Join(err, platform.SyncDirectory(m.env.FS, directory))
+	}
+	return err
+}
+
+// removeExportDirectory durably removes directory, which need not exist.
+func (m *Manager) removeExportDirectory(directory string) error {
+	if info, err := m.env.FS.Stat(directory); err == nil && info.IsDir() {
+		if err := m.removeUnlistedFiles(directory, nil); err != nil {
+			return err
 		}
 	}
-	return e, errors.Join(err, platform.SyncDirectory(fs, e.directory))
+	return platform.RemoveDirectory(m.env.FS, directory)
 }
 
 // writeManifest makes the current parts durable. Before the export is published
@@ -347,7 +370,7 @@ func (e *heldExport) destroy(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if err := platform.RemoveDirectory(e.manager.env.FS, e.directory); err != nil {
+	if err := e.manager.removeExportDirectory(e.directory); err != nil {
 		return fmt.Errorf("destroy export %s: %w", e.id, err)
 	}
 	e.isDestroyed = true

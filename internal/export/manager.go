@@ -128,7 +128,7 @@ func (m *Manager) loadExports() error {
 			continue
 		}
 		m.env.Logger.Warn("removing an unfinished or damaged export", "export", id, "error", err)
-		if err := platform.RemoveDirectory(fs, fs.PathJoin(m.config.Directory, id)); err != nil {
+		if err := m.removeExportDirectory(fs.PathJoin(m.config.Directory, id)); err != nil {
 			return err
 		}
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/otlp"
+	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/query"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/wire"
@@ -50,6 +51,10 @@ func newRenderer(output io.Writer, signal record.Signal, format string) renderer
 // sets its size and checksum. The caller synchronizes the directory.
 func (e *heldExport) render(ctx context.Context, v *version) error {
 	fs := e.manager.env.FS
+	// A power loss must not leave a torn file without the source from which an audit reads its rows.
+	if err := errors.Join(syncFile(fs, e.getSourcePath(v)), platform.SyncDirectory(fs, e.directory)); err != nil {
+		return err
+	}
 	file, err := fs.Create(e.getOutputPath(v), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -59,7 +64,7 @@ func (e *heldExport) render(ctx context.Context, v *version) error {
 	renderer := newRenderer(output, e.signal, e.format)
 	err = readSource(ctx, fs, e.getSourcePath(v), v.RowCount, func(batch *record.Batch, _ []byte) error { return renderer.writeRows(batch.Rows) })
 	if err == nil {
-		err = errors.Join(renderer.close(), output.Flush(), file.SyncData(), syncFile(fs, e.getSourcePath(v)))
+		err = errors.Join(renderer.close(), output.Flush(), file.SyncData())
 	}
 	v.SizeBytes, v.SHA256 = counter.offset, hex.EncodeToString(hash.Sum(nil))
 	return errors.Join(err, file.Close())
