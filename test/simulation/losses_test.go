@@ -40,8 +40,17 @@ func (l lossList) isInLostLog(position string) bool {
 	})
 }
 
-// followsLostLog reports whether position was written after a recovery of its log.
-func (l lossList) followsLostLog(position string) bool {
+func (l lossList) hasLostLog() bool {
+	return slices.ContainsFunc(l, func(recovery client.Recovery) bool { return recovery.MayBeLostAfter != nil })
+}
+
+// followsLostLog reports whether position was written after a recovery of its log,
+// or in an added partition, whose slots may have come from a recovered log.
+func (l lossList) followsLostLog(position string, initialPartitionCount int) bool {
+	var partitionID int
+	if _, err := fmt.Sscanf(position, "%d:", &partitionID); err == nil && partitionID >= initialPartitionCount && l.hasLostLog() {
+		return true
+	}
 	return l.containsPosition(position, func(_ client.Recovery, offset uint64) bool { return partition.GetRecoveryCount(offset) > 0 })
 }
 
@@ -56,7 +65,7 @@ func (l lossList) mayBeLost(position string) bool {
 // outcome. A lost log takes idempotency records and drop counts with it, while
 // storage may keep the records: a retry of such a batch can store it again.
 // An attempt that starts after recoveredAt cannot be in a lost log.
-func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) {
+func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time, initialPartitionCount int) {
 	getID := func(batchIndex int) string {
 		if id := history.Batches[batchIndex].IngestID; id != "" {
 			return id
@@ -69,15 +78,14 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 			id := getID(operation.Batch)
 			precedesRecovery := !history.Epoch.Add(operation.Start).After(recoveredAt)
 			hasUnknownOutcome[id] = hasUnknownOutcome[id] || precedesRecovery && operation.Position == "" && operation.Status != http.StatusConflict
-			mayRepeat[id] = mayRepeat[id] || l.isInLostLog(operation.Position) || hasUnknownOutcome[id] && l.followsLostLog(operation.Position)
+			mayRepeat[id] = mayRepeat[id] || l.isInLostLog(operation.Position) || hasUnknownOutcome[id] && l.followsLostLog(operation.Position, initialPartitionCount)
 			isExempt[id] = isExempt[id] || l.mayBeLost(operation.Position)
 		}
 	}
 	isRepeatable := func(batchIndex int) bool { return mayRepeat[getID(batchIndex)] }
-	hasLostLog := slices.ContainsFunc(l, func(recovery client.Recovery) bool { return recovery.MayBeLostAfter != nil })
 	for index := range history.Operations {
 		operation := &history.Operations[index]
-		if operation.Kind == verify.KindIngest && (isExempt[getID(operation.Batch)] || isRepeatable(operation.Batch)) || operation.Kind == verify.KindDrops && hasLostLog {
+		if operation.Kind == verify.KindIngest && (isExempt[getID(operation.Batch)] || isRepeatable(operation.Batch)) || operation.Kind == verify.KindDrops && l.hasLostLog() {
 			operation.Status = 0
 		}
 		isSeen := map[verify.RecordID]bool{}
