@@ -173,7 +173,12 @@ func newTestCluster(t testing.TB, rows []record.Row) *testCluster {
 }
 
 func (c *testCluster) startHolder(fs *vfs.MemFS) {
-	c.holderFS, c.holderHost = fs, c.network.AddHost(holderID.String())
+	c.holderFS = fs
+	c.startHolderOnDisk(fs)
+}
+
+func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
+	c.holderHost = c.network.AddHost(holderID.String())
 	env := c.holderHost.NewEnv(fs)
 	env.Metrics = prometheus.NewRegistry()
 	endpoint, controllers := c.newEndpoint(env, holderID)
