@@ -50,8 +50,8 @@ search over 30 days does not evict what the dashboards use.
 
 Postings alone did little for the newest 100 of a service, which was the surprise. A page's newest
 row belongs to another service, so the search could not stop early; with 16 bits of time in each
-posting it can. The profile then had 41% in fetching the winners, because each node decoded 100
-pages for an answer that takes a third of them. Each now fetches 55.
+posting it can. For a rare service, 41% of the profile was fetching the winners, because each node decoded 100
+pages for an answer that takes a third of them. Each now fetches 58.
 
 All changes together, `BenchmarkQuery` on four cores of an idle machine, commits `726ef7d` and
 `51fe898` alternately, three runs each, in ms:
