@@ -1,0 +1,68 @@
+# Scaling
+
+The bottlenecks, in the order found. Unless stated, each figure is one run on one-core virtual machines whose network is a tunnel on the same core. `docs/performance.md` has the results; the comparisons below were not repeated three times.
+
+## 1. Controller CPU grows with the nodes
+
+With 250 node processes on one machine, the idle controller leader used 14.5% of a core: 0.58 ms for each node and second, a quarter of it decoding JSON. The benchmark had predicted 0.04 ms, without system calls and with warm caches. Early heartbeats could double the rate, which is over one core at 1,000 nodes.
+
+A binary heartbeat would save at most that quarter, so it was not built. The nodes now share a budget of 500 heartbeats a second (`03b1486`). At 256 machines the leader's process used 21%. The longer interval above 500 nodes has not run on machines.
+
+100 processes on one machine idled at 2.9% of a core, 33 MiB and 32 sockets each. 250 under light load saturated the shared disk with fsyncs and lost leaders, which says nothing about machines.
+
+## 2. The generators
+
+We expected 700,000 records/s a generator. At 220,000 they were saturated, mostly by the tunnel, and their backlog showed as a median acknowledgement of 1.9 s. Gzip moves work off the tunnel, but at its default level it kept a generator 45% busy at 60,000 records/s. At the fastest level (`93f12ef`) that is 43% at 72,000, a smaller gain than expected. At 140,000, several of 43 still fell seconds behind.
+
+## 3. The acknowledgement tail: not solved
+
+Our guess was Go's scheduler: with one P, a segment build holds it for 10 ms at each hop of a request. Four clusters of 24 nodes ran side by side at 660,000 records/s:
+
+| Variant | p50 ms | p99 ms | p99.9 ms | Median trace lookup |
+|---|--:|--:|--:|--:|
+| Every node is collector and storage | 36 | 150 | 219 | 81 ms |
+| The same, `GOMAXPROCS=4` | 33 | 180 | 332 | 55 ms |
+| The same, with builds, merges and long scans on threads at nice 10 | 33 | 176 | 353 | 33 ms |
+| 15 collectors and 5 storage nodes | 32 | 136 | 191 | 17 ms |
+
+Neither scheduler change helped, and both were dropped. Separate roles were kept. The machines differ between the variants, which may explain differences of this size.
+
+Two clusters of 100 nodes then compared the commit delay for 10 minutes:
+
+| `commit_delay` | p50 ms | p99 ms | Collectors busy |
+|---|--:|--:|--:|
+| 25 ms | 31 | 116 | 58% |
+| 8 ms | 21 | 126 | 65% |
+
+The delay sets the median and not the tail, so the default stays. The cause of the last 16 ms was not found.
+
+## 4. Hedged queries multiplied an overload
+
+After a run on 256 nodes, 43 generators each counted their records at once, and none had an answer after three minutes. One storage node was running 822 scans. A scan that waited for the node's one worker reported no progress, so its caller asked the other replica, then the spill, and the first tier asked again around the second.
+
+A queued scan now reports the progress of the scans ahead of it, and a node duplicates at most 4 calls at a time (`78ea954`). The 43 concurrent counts were not repeated, because the generators stopped counting on their own in the same step; one grouped count checks them all in 0.7 s. So the gain is not measured. Scans still share a node equally, and enough of them all miss the 30 s timeout together. Admitting a few at a time would fix that.
+
+## 5. Spill merges, then a retry storm
+
+120 nodes took 3.1M records/s. A collector and a storage node lost power and the controller leader was killed, each for 15 s. The controller had a new leader within 4 s, the restarted nodes were up within 6 s, and the erasures that they had blocked completed within 10 s of the restart.
+
+Then the storage disks were limited to 1 MiB/s. After about 260 s every spill had a full fan-in, and all three log replicas merged the same rows: merging was 83% of the profile of a collector, at 1.1 to 1.9 GB resident. Four collectors lost power at 223 GB, and the spill peaked at 251 GB.
+
+Seven partitions on eight nodes never recovered under load. Placement favors existing peers, so those nodes could only hand their partitions to each other. Each generator's 1,024 batches in flight ended up retrying there, each timeout opened a new TLS connection (3,700 on one node, 31,000 failed handshakes in the logs), and Raft heartbeats were lost. The overload was still there 220 s after the generators had stopped starting batches, and ended when we paused them. The spill then drained and all erasures completed. `verify` found no wrong answer, and one liveness violation: an export was not ready. The generators' reports, with the latencies of the three failures, were lost, because their final counts never finished.
+
+Two changes (`269b11d`), measured only together:
+
+- A spill merges only from 8 times the fan-in, 34 minutes of cuts. That postpones the cost. A longer stall still merges three times, and has not been tested.
+- The sender limits its attempts at a partition that fails, like TCP's congestion window. Stock OTLP clients have only their own backoff, and a forwarding node has no such limit.
+
+The repeat reached 144 GB, held 3.1M records/s throughout, and had no failed attempt from a minute after the limit was lifted.
+
+## 6. Storage CPU: not solved
+
+The first minute showed storage nodes 24 to 29% busy, so the 100-node run got only 18. That was before any merge. Over 10 minutes they were 77% busy, with 50 GB of merges pending, a grouped count every 30 s over a growing store, and exports. Ingest did not suffer, but erasures took up to 31 s, exports minutes, and counts of a billion spans passed the 30 s timeout even on the idle cluster. A run must outlast the first merges to say anything about storage.
+
+We did not go on to 1,000 machines, because the runs at 100 were not clean.
+
+## Growth
+
+`TestGrowthDrainAndRollingRestartUnderLoad` grows 3 nodes to 12 and 6 partitions to 12 under load. It passed all five runs without a change to the product. Three logged runs were balanced after 12 to 16 s.
