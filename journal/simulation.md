@@ -2,6 +2,29 @@
 
 The promises must hold under any combination of faults, and "completed" must mean that no byte is left. Tests with real processes cannot cut the power or look at every disk at the instant of an answer. `test/simulation` can; `docs/testing.md` describes it.
 
+## Result
+
+**Seeds 1 to 2,000 passed on commit 8df232b, with no failure, in the first and only run on that commit.** It took about 6 minutes on 32 shared cores, and 4.1 CPU-seconds a seed.
+
+| Count | |
+|---|---|
+| 19,440 | transient faults |
+| 2,215 | operations, 389 of which destroyed two disks at once |
+| 688 | recoveries of a partition |
+| 2,322,937 | acknowledged records |
+| 29,694 | completed erasures |
+| 281,762 | disk audits |
+
+Every attempt on an earlier commit had failed within 800 seeds, mostly around `recover`, except the last: that one, on 2b6010d, was stopped after about 760 seeds because the code had changed. So further runs were aimed at lost disks, with an uncommitted overlay that draws only those operations.
+
+| Operations of each seed | Code | Seeds | Failures |
+|---|---|---|---|
+| 2 or 3, four fifths of them aimed at two disks | before 8df232b | about 1,200 | 2: bug 12, and the second wrong check below |
+| 3 losses of one disk, with a check that `recover` is refused | before 8df232b | about 310 | 0 |
+| As in the first row | the product code of 8df232b | 800, with 1,324 recoveries | 0 |
+
+A seed does not replay exactly, so a pass is a sample. Bug 12 appeared once in about 2,300 seeds, and one as rare can have escaped.
+
 ## Choices
 
 **An own filesystem, `internal/simdisk`, instead of Pebble's `NewCrashableMem`.** Reading its source showed three gaps. Its only copy, `CrashClone`, makes everything that it keeps durable, so a kill followed later by a power loss cannot be modelled. An unsynced removal never survives a crash. And several disks cannot be read at one instant, which the two-copies check needs while segments move. The goroutines of a killed node finish on a copy that nobody observes.
@@ -26,14 +49,24 @@ The promises must hold under any combination of faults, and "completed" must mea
 | 8 | Erasures blocked by `rule_backfill` for ever (3 of about 770 seeds) | A partition that was added during a backfill started after the sequence of the rule change, and never logged its version. | The leader logs an erasure entry also when only the rule version is behind. | scenario `partition-added-during-backfill` |
 | 9 | After `recover`, records that one storage replica had kept were dropped (seed 88) | A replica decided from a map that it had read before a long poll, and took the new segment from the spill instead of following its peer. Inferred from the log and the code. The records were within the declared loss. | The offsets of the spill decide. | no test |
 | 10 | A 200 for records that are on no disk (seed 451) | The seed was a deposed leader. `recover` committed its divergent tail at offsets that storage had consumed from the true log, so the records were skipped, and their idempotency record answered the retry. Inferred from the log and the code. | Idempotency records above `may_be_lost_after_offset` are ignored, so a retry stores the batch again. | no test |
+| 11 | None; found by reasoning. The two storage replicas could differ after a log recovery. | A replica skipped a peer that was down, although it may hold records that the recovered log lacks. | It waits until the peer returns or is attested. A quarantined peer is skipped: it is released only after the others have caught up, so the wait would never end. | `TestLogRecoveryIsNotCrossedWhileAPeerIsDown` |
+| 12 | `inspect` could not decode an export after a power loss (aimed seed 12566) | A torn Parquet file survived without its source file, whose directory entry was not yet durable. No erased subject was found. | The source is durable before the output is created, and is removed after it. | `TestFilesCanBeAuditedAfterAnyPowerLoss` |
 
 Bug 5 survived 900 passing seeds, because the simulation destroyed disks only in a cluster that had just been seen healthy. It was suspected from reading the code, and appeared as soon as the survivor was allowed to lag. Seed numbers belong to the fault lists of their time.
 
 Seeds 95 and 1416 passed when they were repeated without the fix of bug 8. Its scenario reproduced it only once the new rule matched every record, which makes the backfill slow.
 
-One check was wrong. Seed 1897 demanded that the cluster repair itself after one lost disk, but a log had been down to two voters: a replica had failed to open on a full disk and was given up before its replacement had joined. That needs `recover`. The simulated operator now calls it after any lost disk, and no loss is excused unless two disks were destroyed together. The [final review](final-review.md) then fixed the cause, a replica given up for a passing `ENOSPC`, and the operator calls `recover` after one lost disk only if files were corrupted.
+The wait of bug 11 has a cost: while that peer is down, the new records of the partition stay in the spill, and a full spill answers 503.
 
-A storage replica still skips a peer that is down when it crosses a recovery. The two can then differ within the declared loss, and the two-copies check would report it.
+## Changed checks
+
+**Recovery after one lost disk.** Seed 1897 demanded that the cluster repair itself after one lost disk, but a log had been down to two voters: a replica had failed to open on a full disk and was given up before its replacement had joined. The check was taken for wrong, and the simulated operator was made to call `recover` after any lost disk. That excused no loss, but it hid a product bug, which the [final review](final-review.md) then fixed. Now the operator still calls `recover` after one lost disk, and the seed fails unless the call is refused and the cluster repairs itself.
+
+**Duplicates after a log recovery.** Any batch with an unknown outcome could be stored twice once its log had been recovered, however much later it was sent. Now its unknown attempt must have started before the cluster was repaired.
+
+**The second wrong check.** Aimed seed 32455 reported duplicates of three batches after a log recovery, while slots were moving to added partitions. The check allowed a duplicate only if the retry was stored in a recovered partition, but a retry follows its slot. The cause is inferred: the log has no positions, and 24 repeats passed. One of them did show a batch at `0:15`, in the lost part of that log, stored again at `3:31`, in an added partition. The check now also accepts a retry in an added partition. This is looser, within the documented limit, and only its author has checked it.
+
+Drop counts are still not checked in a seed with a log recovery, in any partition.
 
 One limit was found by reasoning and is now documented: after a log recovery, storage can hold a batch whose idempotency record is lost, so its retry stores it again.
 
