@@ -113,7 +113,7 @@ func (f *fixture) testAgainstPrometheus(t *testing.T, sent *sentMetrics) {
 		`trip_distance_meters{service_name="dispatch", missing=""} * on(job, instance) group_left(host_name) target_info`,
 		`http_server_requests_total{http_status_code=~"5.."}`, `sum by (job) (rate(http_server_requests_total[1m]))`,
 		`increase(http_server_requests_total{instance="b"}[2m])`, `irate(http_server_requests_total[1m])`, `resets(http_server_requests_total[10m])`,
-		`max_over_time(sum(rate(http_server_requests_total[1m]))[5m:37s])`, `{__name__=~"http_server_duration_seconds_.+"}`,
+		`max_over_time(sum(rate(http_server_requests_total[1m] offset 500ms))[5m:37s])`, `{__name__=~"http_server_duration_seconds_.+"}`,
 		`histogram_quantile(0.5, sum by (le, job) (rate(http_server_duration_seconds_bucket[2m])))`,
 		`{__name__=~"gc_pause_milliseconds(_sum|_count)?"}`, `target_info{job!="erased-phone"}`, `absent(missing{job="dispatch"})`,
 	}
@@ -128,6 +128,7 @@ func (f *fixture) testAgainstPrometheus(t *testing.T, sent *sentMetrics) {
 	var paths []string
 	for _, query := range queries {
 		// No sample is on the start of a range, which Prometheus 2 includes and Prometheus 3 excludes.
+		// The steps of a subquery are whole seconds whatever the query time, so it has an offset.
 		paths = append(paths, buildPath("query", "query", query, "time", f.formatTime(272)+".5"),
 			buildPath("query_range", "query", query, "start", f.formatTime(127)+".25", "end", f.formatTime(580), "step", "20"))
 	}
