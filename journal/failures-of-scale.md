@@ -50,3 +50,7 @@ In the first run acknowledgements took up to 27 s and 6,436 attempts failed. The
 ## A trap for the tests
 
 When the shell that started a test exits, the kernel sends SIGCONT to its orphaned process group, which resumes the paused storage nodes. Start long runs with `setsid`.
+
+## 10 GB of spill, repeated
+
+On `8df232b`, with the limit on unbuilt records, 24.1 million padded records filled 10,049 MB on each collector. The collectors peaked at 673 to 678 MiB instead of 1,291, restarted within 4.5 s, and drained at 195 MB/s. The ingest floods with 60 clients peaked at 1,059 MiB on the same code, now during the incompressible 4 MB bodies; that is still above the cap.

@@ -102,3 +102,5 @@ Each break was compiled in with `go test -overlay` and never committed. Seeds ra
 | I11 | Corrupt pages are skipped | 1 of `corrupt-storage-replica` | history: `missing_record` |
 
 Without the admission floor, a copy is dirty only if its donor is behind the receiver's watermark. That donor blocks the completion itself, and the receiver scrubs the copy within milliseconds, so the violation needs a repair whose donor acknowledges inside that window. The simulation did not produce one.
+
+A second reader checked the change of `8df232b`. It excuses a duplicate only after a log quorum was destroyed, for a batch whose first attempt had no answer and began before the recovery. It is wider than it need be in one way: it does not ask whether the slot came from the recovered partition.
