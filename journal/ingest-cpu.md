@@ -73,3 +73,14 @@ Using every filter had made the erasure ledger faster at 10 million keys, so we 
 ## Copies of an entry in Raft messages
 
 Each message to a follower held its own copy of the entries, also while it waited for a slow peer. Under a flood of incompressible 66 MB bodies a node peaked at 661, 842 and 911 MiB, and once at 1,031. Messages now alias the entries and the transport gathers the parts: 664, 668 and 696 MiB. Its effect on CPU was not measured by itself.
+
+## Against the peers
+
+Two runs of the suite, each of three alternating rounds, both on a machine that other jobs shared. The second is of the later code and is the one in the docs.
+
+| Commit | Round-robin | Direct routing | Log records alone | Victoria pair |
+|---|---|---|---|---|
+| `a65615f` | 136k, 4.5× | 181k, 6.0× | 162k, 2.6× | 30.1k |
+| `1e37cdd` | 149k, 4.2× | 179k, 5.0× | 170k, 1.9× | 35.6k |
+
+The spread between rounds (114k to 169k) is larger than the distance to the target. The comparison needs an idle machine.
