@@ -60,6 +60,38 @@ Waits of the long recording, as median / maximum in seconds. Ingest and query co
 - The restored controller was quarantined at once, wiped itself 7 s later, and rejoined after 8 s.
 - `services` reported a longest `queryable` time of 30.3 s. Its lookups had the same maximum, which is its 30 s timeout for one attempt, so I attribute it to a poll that waited for the destroyed machine. No answer to either tool lacked a record 30 s after its 200.
 
+## Result at commit 5fcdedb
+
+The final code, checked by someone who wrote neither the server nor the checker. The setup, the fault schedule and its seed are those of the run above, and the rules of `verify` are unchanged. It ran once: 204 faults in 14.1 minutes, with the same count of each kind as in the table above, gave **no violation** in 157,010 operations. No node exited or panicked by itself.
+
+| Operation | Succeeded | Refused (4xx) | 503 | No answer |
+|---|---|---|---|---|
+| Ingest attempts | 74,492 | 5,826 | 11,454 | 3,433 |
+| Search pages, counts and trace lookups | 12,264 | 2,622 | 534 | 593 |
+| Erasure requests, retries and conflicts included | 3,347 | 728 | 206 | 133 |
+| Erasure status, lists, drop counts and receipts | 17,782 | 259 | 406 | 523 |
+| Export creation, status and deletion | 3,946 | 0 | 282 | 137 |
+| Part downloads | 4,832 | 1,962 | 272 | 210 |
+| Whole searches and whole export revisions, compared | 10,661 | 0 | 0 | 0 |
+| Disk audits, controls, absences and the final read | 105 | 0 | 0 | 1 |
+
+The workload provokes the refusals: conflicts, withdrawn parts, erased traces and early receipts.
+
+The 70 histories have 438,590 acknowledged records, 861,846 returned records that were compared, 1,513 completed erasures, 3,036 whole export revisions, 44 absences and 53 disk audits. Each of the 7 control audits found the subjects that were not erased. `services` stored and verified 18.6 million more records. Of the 48 audited power losses, 34 hit a partition leader and 4 the controller leader. One of the 3 pauses aimed at the controller leader also paused a second controller. The median server used 33 to 43% of its CPUs, and the highest resident memory of a node since its last start was 347 MiB.
+
+| Phase | Faults | Ingest, for each partition | Query | Erasure completion |
+|---|---|---|---|---|
+| Power losses | 36 | 3.7 / 5.1 (68 waits) | 4.5 / 5.4 (9) | 3.1 / 10.7 |
+| Pauses and partitions | 47 | 1.5 / 4.2 (42) | 1.5 / 3.3 (17) | 4.4 / 11.1 |
+| Packet loss, slow and full disks, clocks | 60 | 2.3 / 2.7 (12) | 1.0 / 1.0 (1) | 2.4 / 5.9 |
+| Overlapping faults, one every 2.5 s | 46 | 1.4 / 4.3 (41) | 1.7 / 2.3 (8) | 4.4 / 12.7 |
+| Old and lost disks, group failures | 15 | 1.5 / 6.4 (48) | 6.4 / 6.4 (4) | 2.6 / 57.6 |
+
+- In the first phase every ingest wait over 3 s followed a power loss of all nodes. In the others such waits came with faults that overlapped or hit several nodes.
+- The attestation came 57 s after the destruction of the machine, which is the longest completion.
+- The restored controller was quarantined within 2 s and wiped itself 6 s later.
+- `services` reported a longest `queryable` time of 31.2 s. Its rider lookups again peaked at their 30 s timeout, so the likely cause is the same as above; I did not trace that request. No answer to either tool lacked a record 30 s after its 200, but at least one probe saw its record only later.
+
 ## Earlier runs
 
 | Run | Faults | Violations |
