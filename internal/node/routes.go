@@ -82,11 +82,14 @@ func (n *node) registerOperations(mux *api.Mux, checkReady func() error) {
 	})
 }
 
-// serveProfile serves the runtime profiles, which hold call stacks and no data.
+// serveProfile serves the runtime profiles and the execution trace, which hold call stacks and no data.
 func serveProfile(w http.ResponseWriter, r *http.Request) error {
-	if name := r.PathValue("profile"); name == "profile" {
+	switch name := r.PathValue("profile"); name {
+	case "profile":
 		pprof.Profile(w, r)
-	} else {
+	case "trace":
+		pprof.Trace(w, r)
+	default:
 		pprof.Handler(name).ServeHTTP(w, r)
 	}
 	return nil
