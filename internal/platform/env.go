@@ -49,8 +49,13 @@ func NewSystemEnv() Env {
 
 type tcpNetwork struct{}
 
+// Listen declines Multipath TCP, which Go accepts by default. On such a socket
+// TCP_INFO describes only the first subflow, and older kernels keep sending after
+// a close with SO_LINGER 0, so an erasure could not stop a response (I9).
 func (tcpNetwork) Listen(ctx context.Context, address string) (net.Listener, error) {
-	return new(net.ListenConfig).Listen(ctx, "tcp", address)
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	return config.Listen(ctx, "tcp", address)
 }
 
 func (tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
