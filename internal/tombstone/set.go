@@ -86,6 +86,7 @@ func (s *Set) load() error {
 	if err := errors.Join(s.journal.SyncData(), platform.SyncDirectory(s.env.FS, s.index.directory)); err != nil {
 		return err
 	}
+	platform.EvictCleanPages(s.journal)
 	view := &View{set: s, checkpoints: []checkpoint{{}}}
 	rules := subject.DefaultRules()
 	err := scanValidPrefix(s.journal, func(delta Delta, frameBytes int) bool {

@@ -48,6 +48,7 @@ func readFile(fs vfs.FS, path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
+	platform.EvictCleanPages(file)
 	information, err := file.Stat()
 	if err != nil {
 		return nil, err

@@ -85,10 +85,7 @@ func (w *writer) flushBuffer(ctx context.Context) error {
 	blocks := w.buffer[:(len(w.buffer)+blockBytes-1)/blockBytes*blockBytes]
 	clear(blocks[len(w.buffer):])
 	offset := int64(w.length) - int64(len(w.buffer))
-	err := w.retryOperation(ctx, func() error {
-		_, err := w.file.WriteAt(blocks, offset)
-		return err
-	})
+	err := w.retryOperation(ctx, func() error { return platform.WriteBlocks(w.file, blocks, offset) })
 	w.buffer = append(w.buffer[:0], w.buffer[len(w.buffer)/blockBytes*blockBytes:]...)
 	return err
 }
