@@ -92,10 +92,9 @@ func getGRPCCode(code status.Code) codes.Code {
 const retryInfoType = "type.googleapis.com/google.rpc.RetryInfo"
 
 // encodeProtobufStatus returns a google.rpc.Status. Only UNAVAILABLE has a RetryInfo.
-func encodeProtobufStatus(failure *status.Error) []byte {
-	code := getGRPCCode(failure.Code)
+func encodeProtobufStatus(code codes.Code, message string) []byte {
 	encoded := wire.AppendScalar(nil, 1, wire.Varint, uint64(code))
-	encoded = wire.AppendBytes(encoded, 2, strings.ToValidUTF8(failure.Message, "?"))
+	encoded = wire.AppendBytes(encoded, 2, strings.ToValidUTF8(message, "?"))
 	if code == codes.Unavailable {
 		retryInfo := wire.AppendBytes(nil, 1, wire.AppendScalar(nil, 1, wire.Varint, uint64(api.RetryDelay.Seconds())))
 		encoded = wire.AppendBytes(encoded, 3, wire.AppendBytes(wire.AppendBytes(nil, 1, retryInfoType), 2, retryInfo))

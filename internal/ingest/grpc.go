@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/base64"
 	"encoding/binary"
@@ -13,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"google.golang.org/grpc/codes"
 
 	"github.com/torvik/tombline/internal/api"
 	"github.com/torvik/tombline/internal/partition"
@@ -32,6 +35,11 @@ const (
 	grpcMaxHeaderBytes = 64 << 10
 	grpcIdleTimeout    = 5 * time.Minute
 )
+
+var grpcAcceptedEncodings = strings.ReplaceAll(acceptedEncodings, " ", "")
+
+// errCompressionFlag has the gRPC code INTERNAL, as the protocol requires.
+var errCompressionFlag = status.Errorf(status.InvalidArgument, "the compression flag of the message does not agree with grpc-encoding")
 
 var signalByGRPCPath = map[string]record.Signal{
 	"/opentelemetry.proto.collector.trace.v1.TraceService/Export":     record.Traces,
@@ -74,7 +82,7 @@ func (s *Service) NewGRPCServer(mux *api.Mux, tlsConfig *tls.Config) *GRPCServer
 	return g
 }
 
-// Serve serves the TCP connections of listener. It returns nil after Close.
+// Serve serves the TCP connections of listener. It returns nil after Shutdown or Close.
 func (g *GRPCServer) Serve(listener net.Listener) error {
 	if g.server.Protocols.HTTP2() {
 		listener = tls.NewListener(listener, g.server.TLSConfig)
@@ -84,6 +92,9 @@ func (g *GRPCServer) Serve(listener net.Listener) error {
 	}
 	return nil
 }
+
+// Shutdown closes the listener, sends GOAWAY, and waits until the requests in flight or ctx end.
+func (g *GRPCServer) Shutdown(ctx context.Context) error { return g.server.Shutdown(ctx) }
 
 // Close closes the listener and the connections, which cancels their requests.
 func (g *GRPCServer) Close() error { return g.server.Close() }
@@ -96,6 +107,9 @@ func (s *Service) serveGRPC(w http.ResponseWriter, r *http.Request, mux *api.Mux
 	header := w.Header()
 	header["Content-Type"] = []string{grpcContentType}
 	header["Date"], header["Content-Length"] = nil, nil
+	if r.Header["Grpc-Encoding"] != nil {
+		header["Grpc-Accept-Encoding"] = []string{grpcAcceptedEncodings}
+	}
 	if _, err := mux.Authorize(r.Header.Get("Authorization"), api.ScopeIngest); err != nil {
 		setGRPCError(header, err)
 		return
@@ -134,7 +148,7 @@ func (s *Service) receiveGRPC(source *requestBody, signal record.Signal) (*parti
 	case prefix[0] == 0:
 		encoding = compressionNone
 	case prefix[0] != 1 || encoding == compressionNone:
-		return nil, status.Errorf(status.InvalidArgument, "the message has the compression flag %d, which does not agree with grpc-encoding", prefix[0])
+		return nil, errCompressionFlag
 	}
 	length := int64(binary.BigEndian.Uint32(prefix[1:]))
 	return s.receive(source, length, encoding, submission{signal: signal, ingestID: header.Get(ingestIDHeader)})
@@ -143,12 +157,13 @@ func (s *Service) receiveGRPC(source *requestBody, signal record.Signal) (*parti
 // setGRPCError makes header a trailers-only response.
 func setGRPCError(header http.Header, err error) {
 	failure := api.ConvertError(err)
-	header.Set("Grpc-Status", strconv.Itoa(int(getGRPCCode(failure.Code))))
-	header.Set("Grpc-Message", escapeGRPCMessage(failure.Message))
-	header.Set("Grpc-Status-Details-Bin", base64.RawStdEncoding.EncodeToString(encodeProtobufStatus(failure)))
-	if failure.Code == status.UnsupportedMediaType {
-		header.Set("Grpc-Accept-Encoding", strings.ReplaceAll(acceptedEncodings, " ", ""))
+	code := getGRPCCode(failure.Code)
+	if errors.Is(err, errCompressionFlag) {
+		code = codes.Internal
 	}
+	header.Set("Grpc-Status", strconv.Itoa(int(code)))
+	header.Set("Grpc-Message", escapeGRPCMessage(failure.Message))
+	header.Set("Grpc-Status-Details-Bin", base64.RawStdEncoding.EncodeToString(encodeProtobufStatus(code, failure.Message)))
 }
 
 // escapeGRPCMessage percent-encodes what a header value cannot hold.

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	_ "google.golang.org/grpc/encoding/gzip" // The client's compressor.
@@ -121,5 +123,40 @@ func TestGRPCOverTLS(t *testing.T) {
 		if _, err := ptraceotlp.NewGRPCClient(f.dialGRPC(address, insecure.NewCredentials())).Export(f.newGRPCContext(), request); err == nil {
 			t.Error("the TLS port served a plaintext client")
 		}
+	})
+}
+
+func TestGRPCCompressionRules(t *testing.T) {
+	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+		protocols := new(http.Protocols)
+		protocols.SetUnencryptedHTTP2(true)
+		f.client.Transport.(*http.Transport).Protocols, f.baseURL = protocols, "http://"+f.grpcAddress
+		// A success has its status in the trailer.
+		for encoding, expectedStatus := range map[string]string{"gzip": "", "br": "12", "identity": "13"} {
+			header := f.requireStatus(200, "/opentelemetry.proto.collector.logs.v1.LogsService/Export", []byte{1, 0, 0, 0, 0},
+				"Content-Type", grpcContentType, "Grpc-Encoding", encoding).header
+			if header.Get("Grpc-Status") != expectedStatus || !strings.Contains(header.Get("Grpc-Accept-Encoding"), "gzip") {
+				t.Errorf("header for %s = %v, expected status %q and the accepted encodings", encoding, header, expectedStatus)
+			}
+		}
+	})
+}
+
+func TestGRPCShutdownAnswersRequestInFlight(t *testing.T) {
+	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+		listener, server := f.listen(), f.service.NewGRPCServer(f.mux, nil)
+		go func() { _ = server.Serve(listener) }()
+		connection, stopped := f.dialGRPC(listener.Addr().String(), insecure.NewCredentials()), make(chan error, 1)
+		f.answer = func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error) {
+			go func() { stopped <- server.Shutdown(t.Context()) }()
+			time.Sleep(time.Second)
+			if connection.GetState() == connectivity.Ready {
+				t.Error("the client has received no GOAWAY")
+			}
+			return &partition.AppendResponse{}, nil
+		}
+		_, err := ptraceotlp.NewGRPCClient(connection).Export(f.newGRPCContext(), newTraceRequest(t, 1))
+		require.NoError(t, err)
+		require.NoError(t, <-stopped)
 	})
 }

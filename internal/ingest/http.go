@@ -22,7 +22,7 @@ const (
 // Register adds OTLP/HTTP and GET /api/v1/routing to mux.
 func (s *Service) Register(mux *api.Mux) {
 	for _, signal := range record.Signals {
-		mux.HandleWithErrorWriter("POST /v1/"+signal.String(), api.ScopeIngest, writeHTTPError, func(w http.ResponseWriter, r *http.Request) error {
+		mux.HandleWithErrorWriter("POST /v1/"+signal.String(), api.ScopeIngest, WriteHTTPError, func(w http.ResponseWriter, r *http.Request) error {
 			return s.serveHTTP(w, r, signal)
 		})
 	}
@@ -84,12 +84,12 @@ func getMediaType(r *http.Request) string {
 	return strings.ToLower(strings.TrimSpace(mediaType))
 }
 
-// writeHTTPError answers with a google.rpc.Status, in JSON unless the request was protobuf.
-func writeHTTPError(w http.ResponseWriter, r *http.Request, err error) {
+// WriteHTTPError answers with a google.rpc.Status, in JSON unless the request was protobuf.
+func WriteHTTPError(w http.ResponseWriter, r *http.Request, err error) {
 	failure := api.ConvertError(err)
 	api.SetErrorHeaders(w.Header(), failure.Code)
 	if getMediaType(r) == protobufContentType {
-		writeHTTPBody(w, failure.Code.HTTPStatus(), protobufContentType, encodeProtobufStatus(failure))
+		writeHTTPBody(w, failure.Code.HTTPStatus(), protobufContentType, encodeProtobufStatus(getGRPCCode(failure.Code), failure.Message))
 	} else {
 		writeHTTPBody(w, failure.Code.HTTPStatus(), jsonContentType, encodeJSONStatus(failure))
 	}

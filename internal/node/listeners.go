@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/api"
+	"github.com/torvik/tombline/internal/ingest"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/status"
 )
@@ -70,6 +71,7 @@ func (n *node) servePlaceholder(ctx context.Context, tlsConfig *tls.Config) (sto
 	mux := http.NewServeMux()
 	mux.Handle("/healthz", operations)
 	mux.Handle("/metrics", operations)
+	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) { ingest.WriteHTTPError(w, r, notReady) })
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { api.WriteError(w, r, notReady) })
 
 	server := n.newHTTPServer(mux)
@@ -83,7 +85,12 @@ func (n *node) servePlaceholder(ctx context.Context, tlsConfig *tls.Config) (sto
 	}), nil
 }
 
-func shutDown(server *http.Server) {
+type gracefulServer interface {
+	Shutdown(ctx context.Context) error
+	Close() error
+}
+
+func shutDown(server gracefulServer) {
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	if server.Shutdown(ctx) != nil {
@@ -151,8 +158,8 @@ func (n *node) serveClients(ctx context.Context, tlsConfig *tls.Config, fail fun
 		}
 	})
 	return func() {
+		serving.Go(func() { shutDown(grpcServer) })
 		shutDown(httpServer)
-		_ = grpcServer.Close()
 		serving.Wait()
 		handlers.close()
 	}, nil

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"io"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/require"
+	"github.com/torvik/tombline/internal/security"
+	"github.com/torvik/tombline/internal/simnet"
+)
+
+func TestJoiningNodeAnswersOTLPWithStatusMessage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, secret := simnet.New(1), security.GenerateSecret()
+		startSecuredNode(t, network, "a", cluster.AllRoles, secret)
+		time.Sleep(time.Second)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://a:4318/v1/traces", nil)
+		require.NoError(t, err)
+		request.Header.Set("Content-Type", "application/x-protobuf")
+		response, err := newTLSClient(t, network, secret).Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		var failure statuspb.Status
+		if response.StatusCode != http.StatusServiceUnavailable || proto.Unmarshal(body, &failure) != nil || failure.GetMessage() != "node a is joining the cluster" {
+			t.Fatalf("answer = %d %q, expected 503 with a google.rpc.Status", response.StatusCode, body)
+		}
+	})
+}
