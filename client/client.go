@@ -41,7 +41,7 @@ type Config struct {
 	Token string
 	// CAFile is a PEM file that replaces the system's root certificates.
 	CAFile string
-	// HTTPClient replaces the default client. CAFile is then ignored.
+	// HTTPClient replaces the default client. CAFile is then ignored. Neither follows redirects.
 	HTTPClient *http.Client
 }
 
@@ -66,7 +66,10 @@ func New(config Config) (*Client, error) {
 			return nil, err
 		}
 	}
-	return &Client{baseURL: baseURL, token: config.Token, httpClient: config.HTTPClient}, nil
+	// net/http follows a redirected POST or DELETE with a GET, whose 200 would pass for a success.
+	httpClient := *config.HTTPClient
+	httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &Client{baseURL: baseURL, token: config.Token, httpClient: &httpClient}, nil
 }
 
 // NewHTTPClient returns an http.Client without a timeout that trusts the
@@ -212,7 +215,7 @@ func (c *Client) DoJSON(ctx context.Context, method, path string, input, output 
 	return err
 }
 
-// APIError is an answer with a status other than 2xx.
+// APIError is an answer with a status other than 2xx, or a web page in place of an OTLP response.
 type APIError struct {
 	// StatusCode is the HTTP status. A gRPC code is mapped to its HTTP equivalent.
 	StatusCode int `json:"-"`
@@ -247,13 +250,27 @@ func IsTransient(err error) bool {
 	return false
 }
 
+// parseRetryAfter reads a number of seconds or a date. It measures a date from
+// the Date header, if there is one, because the local clock may be wrong.
+func parseRetryAfter(header http.Header) time.Duration {
+	value := header.Get("Retry-After")
+	if seconds, err := strconv.Atoi(value); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	retryTime, err := http.ParseTime(value)
+	if err != nil {
+		return 0
+	}
+	if serverTime, err := http.ParseTime(header.Get("Date")); err == nil {
+		return retryTime.Sub(serverTime)
+	}
+	return time.Until(retryTime)
+}
+
 func readAPIError(response *http.Response) *APIError {
 	// The status alone is an answer, so a body that fails to arrive is ignored.
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
-	apiError := &APIError{StatusCode: response.StatusCode}
-	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil && seconds > 0 {
-		apiError.RetryAfter = time.Duration(seconds) * time.Second
-	}
+	apiError := &APIError{StatusCode: response.StatusCode, RetryAfter: max(0, parseRetryAfter(response.Header))}
 	envelope := struct {
 		Error *APIError `json:"error"`
 	}{apiError}

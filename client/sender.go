@@ -223,6 +223,9 @@ func (s *Sender) exportHTTP(ctx context.Context, baseURL string, batch Batch) (A
 		return Ack{}, err
 	}
 	defer response.Body.Close()
+	if strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") {
+		return Ack{}, &APIError{StatusCode: response.StatusCode, Message: "the answer is a web page, such as that of a captive portal, expected an OTLP response"}
+	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
 	if err != nil {
 		return Ack{}, fmt.Errorf("read the answer of %s: %w", baseURL, err)

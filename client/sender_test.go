@@ -204,3 +204,38 @@ func TestSendOverGRPC(t *testing.T) {
 		t.Fatalf("Send() = %v, expected HTTP 409", err)
 	}
 }
+
+func TestLoginPageIsNoAcknowledgement(t *testing.T) {
+	server := startIngestServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.URL.Path == "/v1/logs":
+			_, _ = writer.Write([]byte("<html>Sign in</html>"))
+		case request.Method == http.MethodPost:
+			http.Redirect(writer, request, "/login", http.StatusFound)
+		default:
+			_, _ = writer.Write([]byte("{}"))
+		}
+	})
+	for _, httpClient := range []*http.Client{nil, server.Client()} {
+		sender := newTestSender(t, SenderConfig{URLs: []string{server.URL}, HTTPClient: httpClient})
+		for _, signal := range []Signal{SignalTraces, SignalLogs} {
+			if err := sender.Deliver(t.Context(), Batch{Signal: signal, Body: []byte("body")}); err == nil || IsRejected(err) {
+				t.Errorf("Deliver(%s) = %v, expected an error after which a Buffer keeps the batch", signal, err)
+			}
+		}
+		if _, err := sender.client.FileErasure(t.Context(), ErasureRequest{}); !HasStatus(err, http.StatusFound) {
+			t.Errorf("FileErasure() = %v, expected HTTP 302", err)
+		}
+	}
+}
+
+func TestRetryAfterAcceptsSecondsAndDate(t *testing.T) {
+	for value, expected := range map[string]time.Duration{
+		"7": 7 * time.Second, "Fri, 01 Jan 2100 00:00:30 GMT": 30 * time.Second, "Thu, 31 Dec 2099 00:00:00 GMT": 0, "-1": 0, "": 0,
+	} {
+		header := http.Header{"Retry-After": {value}, "Date": {"Fri, 01 Jan 2100 00:00:00 GMT"}}
+		if actual := readAPIError(&http.Response{Header: header, Body: http.NoBody}).RetryAfter; actual != expected {
+			t.Errorf("delay of Retry-After %q = %s, expected %s", value, actual, expected)
+		}
+	}
+}
