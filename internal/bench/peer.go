@@ -2,8 +2,10 @@ package bench
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"time"
 
@@ -88,6 +90,23 @@ func (p *peer) sumMetric(ctx context.Context, name string) (float64, error) {
 	return sumMetric(ctx, p.url, "vl_"+name)
 }
 
+// countRecords returns the number of stored records, without the rows of the trace index of VictoriaTraces.
+func (p *peer) countRecords(ctx context.Context) (float64, error) {
+	filter := "*"
+	if p.signal == record.Traces {
+		filter = "span_id:*"
+	}
+	body, err := fetchBody(ctx, p.url+"/select/logsql/query?query="+url.QueryEscape(filter+" | count() total"))
+	if err != nil {
+		return 0, err
+	}
+	var answer struct {
+		Total float64 `json:"total,string"`
+	}
+	err = json.Unmarshal(body, &answer)
+	return answer.Total, err
+}
+
 // cost is what one record takes.
 type cost struct{ cpuSeconds, storedBytes float64 }
 
@@ -123,7 +142,7 @@ func (r *runner) measurePeer(ctx context.Context, kind peerKind, config load.Ser
 		}
 		sentCount += float64(report.RecordCount)
 	}
-	storedCount, err := p.sumMetric(ctx, "storage_rows")
+	storedCount, err := p.countRecords(ctx)
 	if err != nil {
 		return cost{}, err
 	}
