@@ -28,6 +28,8 @@ const (
 	// A batch above largeBatchBytes exists in several copies on its way into a segment.
 	// A node inspects one such batch at a time, and builds one segment with any at a time.
 	largeBatchBytes = 16 << 20
+	// maxLargeBatchUnbuiltBytes is maxHostUnbuiltBytes less the room for those copies.
+	maxLargeBatchUnbuiltBytes = 192 << 20
 )
 
 // errStaleFilter means that an erasure entry overtook a batch.
@@ -149,7 +151,7 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 	}
 
 	if request.getBodyBytes() > largeBatchBytes {
-		if r.host.unbuiltBytes.Load()+2*int64(request.getBodyBytes()) > maxHostUnbuiltBytes || !r.host.largeAppendSlot.TryAcquire(1) {
+		if r.host.unbuiltBytes.Load()+2*int64(request.getBodyBytes()) > maxLargeBatchUnbuiltBytes || !r.host.largeAppendSlot.TryAcquire(1) {
 			return nil, status.Errorf(status.Unavailable, "the leader of partition %d has no memory for a batch above %d bytes now", r.partition, largeBatchBytes)
 		}
 		defer r.host.largeAppendSlot.Release(1)

@@ -10,13 +10,9 @@ import (
 )
 
 const (
-	// A follower builds a segment of its own only if storage has not taken the
-	// leader's within followerBuildDelay, or its unbuilt log passes maxFollowerLogBytes.
-	followerBuildDelay  = 5 * time.Second
-	maxFollowerLogBytes = 96 << 20
 	// maxHostUnbuiltBytes is the memory of the records of a node that are in no segment,
 	// above which its leaders refuse batches and its followers refuse log entries.
-	maxHostUnbuiltBytes = 192 << 20
+	maxHostUnbuiltBytes = 256 << 20
 	// Without an erasure, the log is truncated when a cut is this old or the log this large.
 	checkpointInterval = 10 * time.Second
 	checkpointLogBytes = 32 << 20
@@ -33,9 +29,10 @@ const (
 
 // runMaintenance moves cut ranges into the spill and truncates the log.
 func (r *replica) runMaintenance() {
+	copier := &segmentCopier{replica: r}
 	for r.ctx.Err() == nil {
 		changed := r.changed.Changed()
-		hasBuilt, err := r.advanceSpill()
+		hasBuilt, err := r.advanceSpill(copier)
 		if err == nil {
 			err = r.truncateLog()
 		}
@@ -108,8 +105,8 @@ func (r *replica) countUnbuiltBytes() (byteCount int) {
 	return byteCount
 }
 
-// advanceSpill drops from the spill what storage holds, and builds the next range if it is due.
-func (r *replica) advanceSpill() (hasBuilt bool, err error) {
+// advanceSpill drops from the spill what storage holds, and adds the next range if it is due.
+func (r *replica) advanceSpill(copier *segmentCopier) (hasBuilt bool, err error) {
 	unlock, err := r.lockSpill(r.ctx)
 	if err != nil {
 		return false, err
@@ -121,26 +118,32 @@ func (r *replica) advanceSpill() (hasBuilt bool, err error) {
 	r.discardBuilt(spillStatus.Through)
 	durable, isLeader := r.state.Durable, r.leadership != nil
 	var next *segmentRange
-	if len(r.unbuilt) > 0 && (isLeader || r.isBacklogged() || time.Since(r.unbuilt[0].cutAt) > followerBuildDelay || r.countUnbuiltBytes() > maxFollowerLogBytes) {
+	urgency := r.getSpillUrgency(spillStatus.Through)
+	if urgency != spillNotDue {
 		next = r.unbuilt[0]
 	}
 	r.mutex.Unlock()
 
 	// The empty spill of a follower is not updated, which saves it an fsync for each cut.
-	if durable > spillStatus.Start && (isLeader || next != nil || spillStatus.Start < spillStatus.Through) {
+	if durable > spillStatus.Start && (isLeader || urgency != spillNotDue || spillStatus.Start < spillStatus.Through) {
 		if err := r.spill.DropThrough(durable); err != nil {
 			return false, err
 		}
 		r.changed.Notify()
 	}
-	if next == nil {
+	if urgency == spillNotDue {
 		return false, nil
 	}
-	if err := r.buildSegment(r.ctx, next); err != nil {
-		return false, err
+	if !copier.copySegment(next) {
+		if urgency != spillRequired {
+			return false, nil
+		}
+		if err := r.buildSegment(r.ctx, next); err != nil {
+			return false, err
+		}
 	}
 	r.mutex.Lock()
-	r.discardBuilt(next.offsets.Through)
+	r.discardBuilt(r.spill.Status().Through)
 	r.mutex.Unlock()
 	r.changed.Notify()
 	return true, nil
