@@ -208,10 +208,11 @@ func (a *auditor) auditFile(path string, elements []string) error {
 	if err != nil {
 		return err
 	}
-	switch elements[0] {
-	case datadir.Log, datadir.Storage:
-	case datadir.Exports:
+	// The data directory may be below DataDirectory, as in the copy of a whole disk.
+	switch topDirectory, _, _ := strings.Cut(matches.Path, "/"); {
+	case slices.Contains(elements, datadir.Exports):
 		err = export.AuditFile(a.FS, path, visitRow)
+	case topDirectory == datadir.Log, topDirectory == datadir.Storage:
 	default:
 		matches.TextCount, err = countClearText(a.FS, path, a.Subjects)
 	}
