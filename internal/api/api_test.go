@@ -31,7 +31,7 @@ func newTestMux(config Config) *Mux {
 	mux.Handle("GET /records", ScopeQuery, writeCaller)
 	mux.Handle("POST /records", ScopeErase, writeCaller)
 	mux.Handle("GET /failure", ScopeNone, func(http.ResponseWriter, *http.Request) error {
-		return &status.Error{Code: status.NotLeader, Message: "m", Leader: 3}
+		return &status.Error{Code: status.NotLeader, Message: "m", Leader: 3, LeaderAddress: "n3:4319"}
 	})
 	mux.Handle("GET /truncated", ScopeNone, func(w http.ResponseWriter, _ *http.Request) error {
 		_, _ = w.Write(make([]byte, 100_000))

@@ -41,7 +41,7 @@ func WriteJSON(w http.ResponseWriter, httpStatus int, value any) error {
 func ConvertError(err error) *status.Error {
 	converted := status.FromError(err)
 	if converted.Code.HTTPStatus() == http.StatusServiceUnavailable {
-		converted.Code, converted.Leader = status.Unavailable, 0
+		return &status.Error{Code: status.Unavailable, Message: converted.Message}
 	}
 	return converted
 }
