@@ -41,7 +41,7 @@ func newTestMux(config Config) *Mux {
 }
 
 func TestMuxAnswers(t *testing.T) {
-	secured, dev := Config{Authorizer: scopeAuthorizer{}}, Config{Dev: true, AllowedHosts: []string{"n1"}}
+	secured, dev := Config{Authorizer: scopeAuthorizer{}}, Config{Dev: true}
 	for _, test := range []struct {
 		name           string
 		config         Config
@@ -62,7 +62,6 @@ func TestMuxAnswers(t *testing.T) {
 		{"internal code", secured, "GET http://example/failure", nil, 503, `{"error":{"code":"unavailable","message":"m"}}`},
 		{"dev", dev, "POST http://127.0.0.1:4318/records", nil, 200, `"dev"`},
 		{"dev on IPv6", dev, "POST http://[::1]:4318/records", nil, 200, `"dev"`},
-		{"dev with allowed host", dev, "POST http://n1:4318/records", nil, 200, `"dev"`},
 		{"dev with foreign host", dev, "GET http://localhost.example/public", nil, 403, "Host header"},
 		{"dev from console", dev, "POST http://localhost:1/records", map[string]string{"Origin": "http://localhost:1"}, 200, `"dev"`},
 		{"dev from other port", dev, "POST http://localhost:1/records", map[string]string{"Origin": "http://localhost:2"}, 403, "cross-site"},

@@ -28,11 +28,16 @@ func WriteJSON(w http.ResponseWriter, httpStatus int, value any) error {
 	if err != nil {
 		return fmt.Errorf("encode the response: %w", err)
 	}
+	return WriteEncodedJSON(w, httpStatus, body)
+}
+
+// WriteEncodedJSON answers with httpStatus and body, to which it appends a newline.
+func WriteEncodedJSON(w http.ResponseWriter, httpStatus int, body []byte) error {
 	body = append(body, '\n')
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.WriteHeader(httpStatus)
-	_, err = w.Write(body)
+	_, err := w.Write(body)
 	return err
 }
 

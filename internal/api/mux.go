@@ -50,10 +50,8 @@ type Authorizer interface {
 type Config struct {
 	Authorizer Authorizer
 	// Dev serves without tokens, but refuses cross-site browser requests and any
-	// Host header that names neither a loopback address nor one of AllowedHosts.
+	// Host header that names neither localhost nor a loopback address.
 	Dev bool
-	// AllowedHosts lists further host names, without ports, for Dev.
-	AllowedHosts []string
 }
 
 // Handler serves a request. If it returns an error before it has written
@@ -138,7 +136,7 @@ func (m *Mux) Authorize(authorization string, scope Scope) (string, error) {
 
 func (m *Mux) authorizeRequest(r *http.Request, scope Scope) (string, error) {
 	if m.config.Dev {
-		if !m.isAllowedHost(r.Host) {
+		if !isLoopbackHost(r.Host) {
 			return "", status.Errorf(status.PermissionDenied, "development mode serves only requests whose Host header is localhost or a loopback address")
 		}
 		if isCrossSite(r) && (scope != ScopeNone || r.Method != http.MethodGet || r.Header.Get("Sec-Fetch-Mode") != "navigate") {
@@ -148,8 +146,8 @@ func (m *Mux) authorizeRequest(r *http.Request, scope Scope) (string, error) {
 	return m.Authorize(r.Header.Get("Authorization"), scope)
 }
 
-// isAllowedHost defeats DNS rebinding, which needs a name that its owner controls.
-func (m *Mux) isAllowedHost(hostAndPort string) bool {
+// isLoopbackHost defeats DNS rebinding, which needs a name that its owner controls.
+func isLoopbackHost(hostAndPort string) bool {
 	host, _, err := net.SplitHostPort(hostAndPort)
 	if err != nil {
 		host = strings.Trim(hostAndPort, "[]")
@@ -157,7 +155,7 @@ func (m *Mux) isAllowedHost(hostAndPort string) bool {
 	if address, err := netip.ParseAddr(host); err == nil && address.IsLoopback() {
 		return true
 	}
-	return strings.EqualFold(host, "localhost") || slices.Contains(m.config.AllowedHosts, host)
+	return strings.EqualFold(host, "localhost")
 }
 
 // isCrossSite reports whether a page of another origin made the browser send r.

@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	callTimeout  = 5 * time.Second
-	defaultLimit = 100
-	maxLimit     = 1000
+	callTimeout = 5 * time.Second
+	maxLimit    = 1000
 )
 
 // Client reaches the log from any node.
@@ -43,16 +42,14 @@ func (c *Client) Register(mux *api.Mux) { mux.Handle("GET /api/v1/audit", api.Sc
 
 func (c *Client) serveList(w http.ResponseWriter, r *http.Request) (err error) {
 	query := r.URL.Query()
-	request := &listRequest{Before: math.MaxUint64, Limit: defaultLimit, Action: Action(query.Get("action")), Target: query.Get("target")}
+	request := &listRequest{Before: math.MaxUint64, Action: Action(query.Get("action")), Target: query.Get("target")}
 	if text := query.Get("cursor"); text != "" {
 		if request.Before, err = strconv.ParseUint(text, 10, 64); err != nil {
 			return status.Errorf(status.InvalidArgument, "cursor must be the next_cursor of an earlier answer")
 		}
 	}
-	if text := query.Get("limit"); text != "" {
-		if request.Limit, err = strconv.Atoi(text); err != nil || request.Limit < 1 || request.Limit > maxLimit {
-			return status.Errorf(status.InvalidArgument, "limit must be an integer from 1 to %d", maxLimit)
-		}
+	if request.Limit, err = api.ParseLimit(query, maxLimit); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 	defer cancel()

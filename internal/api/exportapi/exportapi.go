@@ -20,14 +20,10 @@ import (
 	"github.com/torvik/tombline/internal/audit"
 	"github.com/torvik/tombline/internal/export"
 	"github.com/torvik/tombline/internal/reader"
-	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/tombstone"
 )
 
-const (
-	defaultListLimit = 100
-	maxListLimit     = 1000
-)
+const maxListLimit = 1000
 
 type handlers struct {
 	exports *export.Client
@@ -54,15 +50,14 @@ func (h *handlers) handleCreate(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	response, err := h.readers.Begin(r)
+	sequence, err := h.readLedgerHead(r)
 	if err != nil {
 		return err
 	}
-	allowErasures(response)
 	created, err := h.exports.Create(r.Context(), &export.Request{
 		Query: selected, Format: cmp.Or(body.Format, client.FormatParquet),
 		RowsPerSecond: body.RowsPerSecond, RowsPerPart: cmp.Or(body.RowsPerPart, export.DefaultRowsPerPart),
-		Sequence: response.Sequence(), Caller: api.GetCaller(r.Context()),
+		Sequence: sequence, Caller: api.GetCaller(r.Context()),
 	})
 	if err != nil {
 		return err
@@ -71,23 +66,28 @@ func (h *handlers) handleCreate(w http.ResponseWriter, r *http.Request) error {
 	return api.WriteJSON(w, http.StatusAccepted, created)
 }
 
-// allowErasures marks a response that holds no record.
-func allowErasures(response *reader.Response) {
+// readLedgerHead returns the ledger sequence for a response that holds no record,
+// and so delays no erasure.
+func (h *handlers) readLedgerHead(r *http.Request) (uint64, error) {
+	response, err := h.readers.Begin(r)
+	if err != nil {
+		return 0, err
+	}
 	response.SetRecheck(func(context.Context, *tombstone.View) (bool, error) { return true, nil })
+	return response.Sequence(), nil
 }
 
 func (h *handlers) handleList(w http.ResponseWriter, r *http.Request) error {
 	parameters := r.URL.Query()
-	limit, err := strconv.Atoi(cmp.Or(parameters.Get("limit"), strconv.Itoa(defaultListLimit)))
-	if err != nil || limit < 1 || limit > maxListLimit {
-		return status.Errorf(status.InvalidArgument, "limit must be from 1 to %d", maxListLimit)
-	}
-	response, err := h.readers.Begin(r)
+	limit, err := api.ParseLimit(parameters, maxListLimit)
 	if err != nil {
 		return err
 	}
-	allowErasures(response)
-	list, err := h.exports.List(r.Context(), parameters.Get("cursor"), limit, response.Sequence())
+	sequence, err := h.readLedgerHead(r)
+	if err != nil {
+		return err
+	}
+	list, err := h.exports.List(r.Context(), parameters.Get("cursor"), limit, sequence)
 	if err != nil {
 		return err
 	}
@@ -95,12 +95,11 @@ func (h *handlers) handleList(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (h *handlers) handleGet(w http.ResponseWriter, r *http.Request) error {
-	response, err := h.readers.Begin(r)
+	sequence, err := h.readLedgerHead(r)
 	if err != nil {
 		return err
 	}
-	allowErasures(response)
-	found, err := h.exports.Get(r.Context(), r.PathValue("id"), response.Sequence())
+	found, err := h.exports.Get(r.Context(), r.PathValue("id"), sequence)
 	if err != nil {
 		return err
 	}

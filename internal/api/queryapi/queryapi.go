@@ -20,11 +20,8 @@ import (
 	"github.com/torvik/tombline/internal/status"
 )
 
-const (
-	// MaxRequestBytes bounds a request body that holds a client.Selection.
-	MaxRequestBytes = 1 << 20
-	defaultLimit    = 100
-)
+// MaxRequestBytes bounds a request body that holds a client.Selection.
+const MaxRequestBytes = 1 << 20
 
 type handlers struct {
 	engine  *query.Engine
@@ -98,17 +95,23 @@ func convertCoverage(coverage query.Coverage) client.Coverage {
 	return converted
 }
 
+// decodeQuery decodes the body of r into body and converts request, which is body or a part of it.
+func decodeQuery(w http.ResponseWriter, r *http.Request, body any, request *client.QueryRequest) (query.Query, error) {
+	if err := api.DecodeJSON(w, r, MaxRequestBytes, body); err != nil {
+		return query.Query{}, err
+	}
+	selected, err := ConvertSelection(request.Selection)
+	selected.AllowPartial = request.AllowPartial
+	return selected, err
+}
+
 func (h *handlers) handleQuery(w http.ResponseWriter, r *http.Request) error {
 	var body client.QueryRequest
-	if err := api.DecodeJSON(w, r, MaxRequestBytes, &body); err != nil {
-		return err
-	}
-	selected, err := ConvertSelection(body.Selection)
+	selected, err := decodeQuery(w, r, &body, &body)
 	if err != nil {
 		return err
 	}
-	selected.AllowPartial = body.AllowPartial
-	request := query.SearchRequest{Query: selected, Limit: cmp.Or(body.Limit, defaultLimit)}
+	request := query.SearchRequest{Query: selected, Limit: cmp.Or(body.Limit, api.DefaultLimit)}
 	if body.Cursor != "" {
 		if request.From, err = query.ParseCursor(body.Cursor); err != nil {
 			return err
@@ -141,27 +144,15 @@ func (h *handlers) handleQuery(w http.ResponseWriter, r *http.Request) error {
 		}
 		output = otlp.AppendFlatJSON(output, &result.Rows[index])
 	}
-	return writeEncodedJSON(w, append(append(output, "],"...), encodedTrailer[1:]...))
-}
-
-func writeEncodedJSON(w http.ResponseWriter, body []byte) error {
-	body = append(body, '\n')
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	_, err := w.Write(body)
-	return err
+	return api.WriteEncodedJSON(w, http.StatusOK, append(append(output, "],"...), encodedTrailer[1:]...))
 }
 
 func (h *handlers) handleCount(w http.ResponseWriter, r *http.Request) error {
 	var body client.CountRequest
-	if err := api.DecodeJSON(w, r, MaxRequestBytes, &body); err != nil {
-		return err
-	}
-	selected, err := ConvertSelection(body.Selection)
+	selected, err := decodeQuery(w, r, &body, &body.QueryRequest)
 	if err != nil {
 		return err
 	}
-	selected.AllowPartial = body.AllowPartial
 	request := query.CountRequest{Query: selected}
 	for _, key := range body.GroupBy {
 		request.GroupBy = append(request.GroupBy, query.Key{Name: key})
@@ -183,7 +174,7 @@ func (h *handlers) handleCount(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeEncodedJSON(w, output)
+	return api.WriteEncodedJSON(w, http.StatusOK, output)
 }
 
 // encodeCount returns a client.CountResponse in JSON. With a map for each group,
@@ -252,5 +243,5 @@ func (h *handlers) handleTrace(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeEncodedJSON(w, body)
+	return api.WriteEncodedJSON(w, http.StatusOK, body)
 }
