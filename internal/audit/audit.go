@@ -6,13 +6,11 @@
 package audit
 
 import (
-	"context"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"time"
 
-	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/transport"
 )
@@ -101,18 +99,10 @@ var (
 
 // RegisterService makes a controller serve the log. Call it before group.Start.
 func RegisterService(group *control.Group) {
-	record := control.RegisterCommand(group, "audit.record", func(tx *control.Tx, event *Event) (*struct{}, error) {
+	control.HandleCommand(group, recordMethod, func(tx *control.Tx, event *Event) (*struct{}, error) {
 		return &struct{}{}, Append(tx, *event)
 	})
-	control.HandleOnLeader(group, recordMethod, func(ctx context.Context, _ cluster.NodeID, event *Event) (*struct{}, error) {
-		return record.Propose(ctx, event)
-	})
-	control.HandleOnLeader(group, listMethod, func(ctx context.Context, _ cluster.NodeID, request *listRequest) (*listResponse, error) {
-		if err := group.ReadIndex(ctx); err != nil {
-			return nil, err
-		}
-		return listEvents(group, request)
-	})
+	control.HandleRead(group, listMethod, listEvents)
 }
 
 // listEvents returns one page, newest first.

@@ -18,26 +18,6 @@ const (
 	maxRetryDelay = 400 * time.Millisecond
 )
 
-// HandleOnLeader serves method with handler while this replica leads, and with
-// status.NotLeader otherwise. The handler's context ends with the leadership.
-// A handler that must be linearizable calls ReadIndex or Propose.
-func HandleOnLeader[Request, Response any](g *Group, method transport.Method[Request, Response], handler func(ctx context.Context, from cluster.NodeID, request *Request) (*Response, error)) {
-	method.Handle(g.transport, func(ctx context.Context, from cluster.NodeID, request *Request) (*Response, error) {
-		current, err := g.getLeadership()
-		if err != nil {
-			return nil, err
-		}
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(current.ctx, cancel)()
-		response, err := handler(ctx, from, request)
-		if err != nil && current.ctx.Err() != nil && isRetryable(err) {
-			return nil, g.newNotLeaderError()
-		}
-		return response, err
-	})
-}
-
 // Client calls the leader of the control group from any node.
 type Client struct {
 	transport       *transport.Transport

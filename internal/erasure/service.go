@@ -21,7 +21,6 @@ import (
 	"github.com/torvik/tombline/internal/controller"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/tombstone"
-	"github.com/torvik/tombline/internal/transport"
 )
 
 // Service is the ledger on one controller. The control group owns its goroutine.
@@ -51,13 +50,10 @@ func NewService(env platform.Env, group *control.Group, controllerService *contr
 	s.addRulesCommand = control.RegisterCommand(group, "erasure.add_rules", s.applyAddRules)
 	s.completeCommand = control.RegisterCommand(group, "erasure.complete", s.applyComplete)
 	s.adoptCommand = control.RegisterCommand(group, "erasure.adopt", s.applyAdopt)
-	recordDownloadCommand := control.RegisterCommand(group, "erasure.record_download", applyRecordDownload)
 
 	control.HandleOnLeader(group, fileMethod, s.handleFile)
 	control.HandleOnLeader(group, addRulesMethod, s.handleAddRules)
-	control.HandleOnLeader(group, recordDownloadMethod, func(ctx context.Context, _ cluster.NodeID, request *downloadRequest) (*struct{}, error) {
-		return recordDownloadCommand.Propose(ctx, request)
-	})
+	control.HandleCommand(group, recordDownloadMethod, applyRecordDownload)
 	// Applied entries are committed and never change, so a delta needs no ReadIndex.
 	control.HandleOnLeader(group, readDeltaMethod, func(_ context.Context, _ cluster.NodeID, request *deltaRequest) (*tombstone.Delta, error) {
 		return readDelta(group, request.After)
@@ -69,12 +65,12 @@ func NewService(env platform.Env, group *control.Group, controllerService *contr
 		state, err := readState(group)
 		return &headResponse{Sequence: state.Head.Sequence}, err
 	})
-	handleRead(group, getRulesMethod, func(reader control.Reader, _ *struct{}) (*client.RuleSet, error) { return readRuleSet(reader) })
-	handleRead(group, getStatusMethod, func(reader control.Reader, request *sequenceRequest) (*statusList, error) {
+	control.HandleRead(group, getRulesMethod, func(reader control.Reader, _ *struct{}) (*client.RuleSet, error) { return readRuleSet(reader) })
+	control.HandleRead(group, getStatusMethod, func(reader control.Reader, request *sequenceRequest) (*statusList, error) {
 		return s.readStatuses(reader, []uint64{request.Sequence})
 	})
-	handleRead(group, listMethod, s.listErasures)
-	handleRead(group, getReceiptMethod, readReceipt)
+	control.HandleRead(group, listMethod, s.listErasures)
+	control.HandleRead(group, getReceiptMethod, readReceipt)
 
 	group.OnRestore(func() error {
 		state, err := readState(group)
@@ -93,20 +89,6 @@ func (s *Service) Head() uint64 { return s.state.Load().Head.Sequence }
 func (s *Service) publishState(state ledgerState) {
 	s.state.Store(&state)
 	s.stateChanged.Notify()
-}
-
-// handleRead serves method with a linearizable read of one version of the ledger.
-func handleRead[Request, Response any](group *control.Group, method transport.Method[Request, Response], read func(control.Reader, *Request) (*Response, error)) {
-	control.HandleOnLeader(group, method, func(ctx context.Context, _ cluster.NodeID, request *Request) (response *Response, err error) {
-		if err := group.ReadIndex(ctx); err != nil {
-			return nil, err
-		}
-		err = group.View(func(reader control.Reader) (err error) {
-			response, err = read(reader, request)
-			return err
-		})
-		return response, err
-	})
 }
 
 func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *fileRequest) (*fileResponse, error) {
@@ -134,14 +116,7 @@ func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *fil
 
 // handleAddRules proposes only what is new, since every node sends its configured rules at each boot.
 func (s *Service) handleAddRules(ctx context.Context, _ cluster.NodeID, request *rulesRequest) (*client.RuleSet, error) {
-	if err := s.group.ReadIndex(ctx); err != nil {
-		return nil, err
-	}
-	var current *client.RuleSet
-	err := s.group.View(func(reader control.Reader) (err error) {
-		current, err = readRuleSet(reader)
-		return err
-	})
+	current, err := control.ReadLinearizably(ctx, s.group, readRuleSet)
 	if err != nil {
 		return nil, err
 	}

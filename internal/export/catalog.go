@@ -76,8 +76,8 @@ var (
 
 // RegisterCatalog makes a controller serve the catalog. Call it before group.Start.
 func RegisterCatalog(env platform.Env, group *control.Group) {
-	create := control.RegisterCommand(group, createEntryMethod.Name(), applyCreate)
-	transition := control.RegisterCommand(group, transitionMethod.Name(), applyTransition)
+	control.HandleCommand(group, createEntryMethod, applyCreate)
+	transition := control.HandleCommand(group, transitionMethod, applyTransition)
 	// An expiry is committed, so that a clock which goes back revives nothing.
 	expireIfDue := func(ctx context.Context, stored *entry) (*entry, error) {
 		if stored.State == client.ExportExpired || env.Now().Before(stored.ExpiresAt) {
@@ -85,12 +85,6 @@ func RegisterCatalog(env platform.Env, group *control.Group) {
 		}
 		return transition.Propose(ctx, &transitionCommand{ID: stored.ID, State: client.ExportExpired, Reason: "its lifetime has ended"})
 	}
-	control.HandleOnLeader(group, createEntryMethod, func(ctx context.Context, _ cluster.NodeID, command *createCommand) (*entry, error) {
-		return create.Propose(ctx, command)
-	})
-	control.HandleOnLeader(group, transitionMethod, func(ctx context.Context, _ cluster.NodeID, command *transitionCommand) (*entry, error) {
-		return transition.Propose(ctx, command)
-	})
 	control.HandleOnLeader(group, getEntryMethod, func(ctx context.Context, _ cluster.NodeID, request *exportRequest) (*entry, error) {
 		if err := group.ReadIndex(ctx); err != nil {
 			return nil, err

@@ -1,14 +1,12 @@
 package token
 
 import (
-	"context"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"time"
 
 	"github.com/torvik/tombline/internal/audit"
-	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/transport"
 )
@@ -57,30 +55,10 @@ var (
 
 // RegisterService makes a controller keep the tokens. Call it before group.Start.
 func RegisterService(group *control.Group) {
-	serveCommand := func(method transport.Method[changeRequest, Info], apply func(*control.Tx, *changeRequest) (*Info, error)) {
-		command := control.RegisterCommand(group, method.Name(), apply)
-		control.HandleOnLeader(group, method, func(ctx context.Context, _ cluster.NodeID, request *changeRequest) (*Info, error) {
-			return command.Propose(ctx, request)
-		})
-	}
-	serveCommand(createMethod, applyCreation)
-	serveCommand(revokeMethod, applyRevocation)
-	serveRead(group, listMethod, listTokens)
-	serveRead(group, revocationsMethod, listRevocations)
-}
-
-// serveRead serves method linearizably from one version of the state.
-func serveRead[Request, Response any](group *control.Group, method transport.Method[Request, Response], read func(control.Reader, *Request) (*Response, error)) {
-	control.HandleOnLeader(group, method, func(ctx context.Context, _ cluster.NodeID, request *Request) (response *Response, err error) {
-		if err := group.ReadIndex(ctx); err != nil {
-			return nil, err
-		}
-		err = group.View(func(reader control.Reader) error {
-			response, err = read(reader, request)
-			return err
-		})
-		return response, err
-	})
+	control.HandleCommand(group, createMethod, applyCreation)
+	control.HandleCommand(group, revokeMethod, applyRevocation)
+	control.HandleRead(group, listMethod, listTokens)
+	control.HandleRead(group, revocationsMethod, listRevocations)
 }
 
 func getKey(keyPrefix string, id ID) []byte {
