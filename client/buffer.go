@@ -51,7 +51,7 @@ type Buffer struct {
 	maxBytes  int64
 	lock      io.Closer
 	// drainSemaphore admits one Drain at a time.
-	drainSemaphore chan struct{}
+	drainSemaphore platform.Semaphore
 
 	mutex        sync.Mutex
 	files        []bufferFile
@@ -77,7 +77,7 @@ func openBuffer(fs vfs.FS, directory string, config BufferConfig) (*Buffer, erro
 	if err != nil {
 		return nil, fmt.Errorf("lock sender buffer %s: %w", directory, err)
 	}
-	b := &Buffer{fs: fs, directory: directory, maxBytes: cmp.Or(config.MaxBytes, defaultBufferMaxBytes), lock: lock, drainSemaphore: make(chan struct{}, 1)}
+	b := &Buffer{fs: fs, directory: directory, maxBytes: cmp.Or(config.MaxBytes, defaultBufferMaxBytes), lock: lock, drainSemaphore: platform.NewSemaphore(1)}
 	if err := b.loadFiles(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open sender buffer %s: %w", directory, err), lock.Close())
 	}
@@ -166,12 +166,10 @@ type DrainResult struct {
 // holds. Any other error ends Drain and keeps the batch. After a crash a batch
 // can be delivered again, with the same ID.
 func (b *Buffer) Drain(ctx context.Context, deliver func(context.Context, Batch) error) (result DrainResult, err error) {
-	select {
-	case b.drainSemaphore <- struct{}{}:
-		defer func() { <-b.drainSemaphore }()
-	case <-ctx.Done():
-		return result, ctx.Err()
+	if err := b.drainSemaphore.Acquire(ctx); err != nil {
+		return result, err
 	}
+	defer b.drainSemaphore.Release()
 	for err == nil && b.Len() > 0 {
 		err = b.drainOldest(ctx, deliver, &result)
 	}

@@ -27,8 +27,8 @@ const (
 type stateMachine struct{ *Group }
 
 func (g stateMachine) Apply(entries []multiraft.Entry) {
-	g.applySlot <- struct{}{}
-	defer func() { <-g.applySlot }()
+	g.applyLock.AcquireUninterruptibly()
+	defer g.applyLock.Release()
 	for position, entry := range entries {
 		if g.isHalted {
 			return
@@ -46,7 +46,7 @@ func (g stateMachine) Apply(entries []multiraft.Entry) {
 	}
 }
 
-// halt stops the node. The caller holds applySlot.
+// halt stops the node. The caller holds applyLock.
 func (g *Group) halt(err error) {
 	g.isHalted = true
 	g.endLeadership()
@@ -97,8 +97,8 @@ func (g *Group) commitBatch(batch *pebble.Batch, index uint64) error {
 
 // Restore only checks the state: PrepareSnapshot has installed it already.
 func (g stateMachine) Restore(index uint64, _ []byte) error {
-	g.applySlot <- struct{}{}
-	defer func() { <-g.applySlot }()
+	g.applyLock.AcquireUninterruptibly()
+	defer g.applyLock.Release()
 	if index > max(g.appliedIndex, multiraft.BootstrapIndex) {
 		return fmt.Errorf("control state ends at index %d, but the log is compacted through %d", g.appliedIndex, index)
 	}
@@ -111,8 +111,8 @@ func (g stateMachine) PrepareSnapshot(ctx context.Context, from cluster.NodeID, 
 }
 
 func (g stateMachine) SetLeadership(term uint64, isLeader bool) {
-	g.applySlot <- struct{}{}
-	defer func() { <-g.applySlot }()
+	g.applyLock.AcquireUninterruptibly()
+	defer g.applyLock.Release()
 	if isLeader && !g.isHalted {
 		g.beginLeadership(term)
 	} else {
@@ -136,7 +136,7 @@ func (c *checkpointList) addEntry(entry multiraft.Entry, checkpointBytes int) bo
 	return true
 }
 
-// requestCompaction replaces the pending request. The caller holds applySlot.
+// requestCompaction replaces the pending request. The caller holds applyLock.
 func (g *Group) requestCompaction() {
 	select {
 	case <-g.compactionRequests:

@@ -58,8 +58,8 @@ type Group struct {
 	// started is closed when raft is set.
 	started chan struct{}
 
-	// applySlot is held while the database changes, and guards the fields below it.
-	applySlot    chan struct{}
+	// applyLock is held while the database changes, and guards the fields below it.
+	applyLock    platform.Semaphore
 	appliedIndex uint64
 	isHalted     bool
 	checkpoints  checkpointList
@@ -93,7 +93,7 @@ func Open(env platform.Env, host *multiraft.Host, t *transport.Transport, direct
 	g := &Group{
 		env: env, host: host, transport: t, directory: directory, database: database,
 		maxTableBytes: defaultMaxTableBytes, checkpointBytes: defaultCheckpointBytes,
-		commands: map[string]applyFunction{}, started: make(chan struct{}), applySlot: make(chan struct{}, 1),
+		commands: map[string]applyFunction{}, started: make(chan struct{}), applyLock: platform.NewSemaphore(1),
 		compactionRequests: make(chan []uint64, 1), lastProposalID: platform.RandomUint64(), waiters: map[uint64]chan commandResult{},
 	}
 	if g.appliedIndex, err = readAppliedIndex(database); err == nil {

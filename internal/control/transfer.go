@@ -191,8 +191,8 @@ func (g *Group) writeTable(path string, pairs *pairReader) (isLast bool, err err
 
 // installTables replaces the state in one atomic and durable ingestion.
 func (g *Group) installTables(ctx context.Context, index uint64, paths []string) error {
-	g.applySlot <- struct{}{}
-	defer func() { <-g.applySlot }()
+	g.applyLock.AcquireUninterruptibly()
+	defer g.applyLock.Release()
 	if g.isHalted {
 		return errClosed
 	}

@@ -41,15 +41,15 @@ type Authorizer struct {
 
 	// revoked has sorted IDs. It is nil until a list has been loaded.
 	revoked atomic.Pointer[revocationList]
-	// updating is a semaphore that guards changes of revoked, isSaved and the cache file.
-	updating chan struct{}
-	isSaved  bool
+	// updateLock guards changes of revoked, isSaved and the cache file.
+	updateLock platform.Semaphore
+	isSaved    bool
 }
 
 // NewAuthorizer loads the revocations that are cached in the file at cachePath,
 // whose directory must exist, and keeps them current until Close.
 func NewAuthorizer(env platform.Env, secret security.Secret, client *control.Client, cachePath string) *Authorizer {
-	a := &Authorizer{env: env, signer: NewSigner(secret), control: client, cachePath: cachePath, updating: make(chan struct{}, 1)}
+	a := &Authorizer{env: env, signer: NewSigner(secret), control: client, cachePath: cachePath, updateLock: platform.NewSemaphore(1)}
 	if cached, err := readCache(env, cachePath); err == nil {
 		a.revoked.Store(cached)
 		a.isSaved = true
@@ -125,8 +125,8 @@ func (a *Authorizer) refresh(ctx context.Context) error {
 // merge adds the IDs of update and takes its version. A cache file that cannot
 // be written is tried again at the next call.
 func (a *Authorizer) merge(update *revocationList) {
-	a.updating <- struct{}{}
-	defer func() { <-a.updating }()
+	a.updateLock.AcquireUninterruptibly()
+	defer a.updateLock.Release()
 	if known := a.revoked.Load(); known == nil || known.Version != update.Version || len(update.IDs) > 0 {
 		ids := slices.Clone(update.IDs)
 		if known != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/api"
 	"github.com/torvik/tombline/internal/erasure"
+	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/status"
 )
 
@@ -32,12 +33,12 @@ const (
 
 type handlers struct {
 	ledger     *erasure.Client
-	batchSlots chan struct{}
+	batchSlots platform.Semaphore
 }
 
 // Register adds the routes to mux.
 func Register(mux *api.Mux, ledger *erasure.Client) {
-	h := &handlers{ledger: ledger, batchSlots: make(chan struct{}, maxConcurrentBatchCount)}
+	h := &handlers{ledger: ledger, batchSlots: platform.NewSemaphore(maxConcurrentBatchCount)}
 	mux.Handle("POST /api/v1/erasures", api.ScopeErase, h.fileErasure)
 	mux.Handle("POST /api/v1/erasures/batch", api.ScopeErase, h.fileBatch)
 	mux.Handle("GET /api/v1/erasures", api.ScopeErase, h.listErasures)
@@ -120,12 +121,10 @@ func (h *handlers) fileErasure(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (h *handlers) fileBatch(w http.ResponseWriter, r *http.Request) error {
-	select {
-	case h.batchSlots <- struct{}{}:
-		defer func() { <-h.batchSlots }()
-	case <-r.Context().Done():
-		return r.Context().Err()
+	if err := h.batchSlots.Acquire(r.Context()); err != nil {
+		return err
 	}
+	defer h.batchSlots.Release()
 	var body struct {
 		Requests []erasureRequest `json:"requests"`
 	}

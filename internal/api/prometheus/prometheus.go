@@ -20,6 +20,7 @@ import (
 
 	"github.com/torvik/tombline/internal/api"
 	"github.com/torvik/tombline/internal/api/compat"
+	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/query"
 	"github.com/torvik/tombline/internal/status"
 )
@@ -42,12 +43,12 @@ type object = map[string]any
 type handlers struct {
 	parser   parser.Parser
 	engine   *promql.Engine
-	inFlight chan struct{}
+	inFlight platform.Semaphore
 }
 
 // Register adds the routes to mux.
 func Register(mux *api.Mux, backend compat.Backend) {
-	h := &handlers{parser: parser.NewParser(parser.Options{}), inFlight: make(chan struct{}, maxInFlightCount)}
+	h := &handlers{parser: parser.NewParser(parser.Options{}), inFlight: platform.NewSemaphore(maxInFlightCount)}
 	h.engine = promql.NewEngine(promql.EngineOpts{
 		// The engine would log queries, which can name a subject.
 		Logger: slog.New(slog.DiscardHandler), Parser: h.parser, MaxSamples: maxEvaluatedSampleCount, Timeout: 2 * query.Timeout,
@@ -74,12 +75,10 @@ func (h *handlers) limitConcurrency(handler compat.Handler) compat.Handler {
 		errTimeout := status.Errorf(status.Unavailable, "the request exceeded its parameter timeout")
 		ctx, cancel := context.WithTimeoutCause(ctx, cmp.Or(timeout, compat.MaxDuration), errTimeout)
 		defer cancel()
-		select {
-		case h.inFlight <- struct{}{}:
-			defer func() { <-h.inFlight }()
-		case <-ctx.Done():
+		if err := h.inFlight.Acquire(ctx); err != nil {
 			return nil, context.Cause(ctx)
 		}
+		defer h.inFlight.Release()
 		answer, err := handler(ctx, r)
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
