@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
 	"strconv"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/platform"
 )
 
@@ -215,25 +215,21 @@ func (b *Buffer) drainOldest(ctx context.Context, deliver func(context.Context, 
 	return nil
 }
 
-func computeChecksum(data []byte) uint32 {
-	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
-}
-
 func encodeBatchFile(batch Batch) []byte {
-	data := make([]byte, 0, bufferHeaderBytes+len(batch.ID)+len(batch.Body)+crc32.Size)
+	data := make([]byte, 0, bufferHeaderBytes+len(batch.ID)+len(batch.Body)+codec.ChecksumBytes)
 	data = append(append(data, bufferMagic...), bufferVersion, byte(slices.Index(bufferSignals, batch.Signal)+1), byte(len(batch.ID)))
 	data = append(append(data, batch.ID...), batch.Body...)
-	return binary.LittleEndian.AppendUint32(data, computeChecksum(data))
+	return binary.LittleEndian.AppendUint32(data, codec.ComputeChecksum(data))
 }
 
 // decodeBatchFile returns a Batch whose Body aliases data. An intact file of
 // another version is not corrupt, so that a downgrade deletes nothing.
 func decodeBatchFile(data []byte) (Batch, error) {
-	if len(data) < bufferHeaderBytes+crc32.Size {
+	if len(data) < bufferHeaderBytes+codec.ChecksumBytes {
 		return Batch{}, errCorruptBatchFile
 	}
-	content, checksum := data[:len(data)-crc32.Size], data[len(data)-crc32.Size:]
-	if string(content[:len(bufferMagic)]) != bufferMagic || computeChecksum(content) != binary.LittleEndian.Uint32(checksum) {
+	content, checksum := data[:len(data)-codec.ChecksumBytes], data[len(data)-codec.ChecksumBytes:]
+	if string(content[:len(bufferMagic)]) != bufferMagic || codec.ComputeChecksum(content) != binary.LittleEndian.Uint32(checksum) {
 		return Batch{}, errCorruptBatchFile
 	}
 	version, signalCode, idLength := content[4], int(content[5]), int(content[6])

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/platform"
 )
 
@@ -114,7 +115,7 @@ func TestBufferKeepsAFileOfANewerVersion(t *testing.T) {
 	buffer := openTestBuffer(t, fs, BufferConfig{})
 	appendNumberedBatches(t, buffer, 0, 0)
 	data := []byte(bufferMagic + "\x02future")
-	if err := platform.WriteFileAtomically(fs, buffer.getPath(0), binary.LittleEndian.AppendUint32(data, computeChecksum(data))); err != nil {
+	if err := platform.WriteFileAtomically(fs, buffer.getPath(0), binary.LittleEndian.AppendUint32(data, codec.ComputeChecksum(data))); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := buffer.Drain(t.Context(), nil); err == nil || buffer.Len() != 1 {
@@ -152,7 +153,7 @@ func TestBatchFileMatchesTheGoldenBytes(t *testing.T) {
 func FuzzDecodeBatchFile(f *testing.F) {
 	f.Add([]byte(bufferMagic + "\x01\x02\x02idbody"))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		data := binary.LittleEndian.AppendUint32(slices.Clone(content), computeChecksum(content))
+		data := binary.LittleEndian.AppendUint32(slices.Clone(content), codec.ComputeChecksum(content))
 		if batch, err := decodeBatchFile(data); err == nil && !bytes.Equal(encodeBatchFile(batch), data) {
 			t.Fatal("the decoded batch encodes to other bytes")
 		}

@@ -120,30 +120,18 @@ type PartitionCount struct {
 
 // GetCluster returns the nodes, the partitions and the erasure progress.
 func (c *Client) GetCluster(ctx context.Context) (*Cluster, error) {
-	var cluster Cluster
-	if err := c.DoJSON(ctx, http.MethodGet, "/api/v1/cluster", nil, &cluster); err != nil {
-		return nil, err
-	}
-	return &cluster, nil
+	return requestJSON[Cluster](ctx, c, http.MethodGet, "/api/v1/cluster", nil)
 }
 
 // DecommissionNode starts to drain the live node with nodeID, or records the
 // attestation that the disk of a node that is down is destroyed.
 func (c *Client) DecommissionNode(ctx context.Context, nodeID string, request DecommissionRequest) (*Node, error) {
-	var node Node
-	if err := c.DoJSON(ctx, http.MethodPost, "/api/v1/nodes/"+url.PathEscape(nodeID)+"/decommission", request, &node); err != nil {
-		return nil, err
-	}
-	return &node, nil
+	return requestJSON[Node](ctx, c, http.MethodPost, "/api/v1/nodes/"+url.PathEscape(nodeID)+"/decommission", request)
 }
 
 // RecoverPartition re-forms a partition from its survivors after attested losses.
 func (c *Client) RecoverPartition(ctx context.Context, partitionID uint32) (*Recovery, error) {
-	var recovery Recovery
-	if err := c.DoJSON(ctx, http.MethodPost, fmt.Sprintf("/api/v1/partitions/%d/recover", partitionID), nil, &recovery); err != nil {
-		return nil, err
-	}
-	return &recovery, nil
+	return requestJSON[Recovery](ctx, c, http.MethodPost, fmt.Sprintf("/api/v1/partitions/%d/recover", partitionID), nil)
 }
 
 // SetPartitionCount adds partitions until there are count. Slots move to them in

@@ -36,7 +36,8 @@ type Subject struct {
 // ErasureRequest asks for the erasure of every record that names one of Subjects.
 type ErasureRequest struct {
 	Subjects []Subject `json:"subjects"`
-	// Reference is a case number. It is stored as it is, so it must not name the person.
+	// Reference is a case number. It is stored permanently, without the values of
+	// Subjects, and must not name the person otherwise.
 	Reference string `json:"reference,omitempty"`
 	// AllowNewKey makes each unknown key a subject key, permanently.
 	AllowNewKey bool `json:"allow_new_key,omitempty"`

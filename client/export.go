@@ -82,34 +82,22 @@ type ExportList struct {
 
 const exportsPath = "/api/v1/exports"
 
-func (c *Client) callExport(ctx context.Context, method, path string, input any) (*Export, error) {
-	var export Export
-	if err := c.DoJSON(ctx, method, path, input, &export); err != nil {
-		return nil, err
-	}
-	return &export, nil
-}
-
 // CreateExport starts an export of the records that are acknowledged so far.
 func (c *Client) CreateExport(ctx context.Context, request ExportRequest) (*Export, error) {
-	return c.callExport(ctx, http.MethodPost, exportsPath, request)
+	return requestJSON[Export](ctx, c, http.MethodPost, exportsPath, request)
 }
 
 // GetExport returns the status of export id.
 func (c *Client) GetExport(ctx context.Context, id string) (*Export, error) {
-	return c.callExport(ctx, http.MethodGet, exportsPath+"/"+url.PathEscape(id), nil)
+	return requestJSON[Export](ctx, c, http.MethodGet, exportsPath+"/"+url.PathEscape(id), nil)
 }
 
 // DeleteExport destroys export id.
 func (c *Client) DeleteExport(ctx context.Context, id string) (*Export, error) {
-	return c.callExport(ctx, http.MethodDelete, exportsPath+"/"+url.PathEscape(id), nil)
+	return requestJSON[Export](ctx, c, http.MethodDelete, exportsPath+"/"+url.PathEscape(id), nil)
 }
 
 // ListExports returns the page that follows cursor, or the first if cursor is empty.
 func (c *Client) ListExports(ctx context.Context, cursor string) (*ExportList, error) {
-	var list ExportList
-	if err := c.DoJSON(ctx, http.MethodGet, exportsPath+"?cursor="+url.QueryEscape(cursor), nil, &list); err != nil {
-		return nil, err
-	}
-	return &list, nil
+	return requestJSON[ExportList](ctx, c, http.MethodGet, exportsPath+"?cursor="+url.QueryEscape(cursor), nil)
 }

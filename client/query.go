@@ -83,20 +83,12 @@ type CountResponse struct {
 
 // Query returns one page of matching records.
 func (c *Client) Query(ctx context.Context, request QueryRequest) (*QueryResponse, error) {
-	var response QueryResponse
-	if err := c.DoJSON(ctx, http.MethodPost, "/api/v1/query", request, &response); err != nil {
-		return nil, err
-	}
-	return &response, nil
+	return requestJSON[QueryResponse](ctx, c, http.MethodPost, "/api/v1/query", request)
 }
 
 // Count returns the number of matching records.
 func (c *Client) Count(ctx context.Context, request CountRequest) (*CountResponse, error) {
-	var response CountResponse
-	if err := c.DoJSON(ctx, http.MethodPost, "/api/v1/count", request, &response); err != nil {
-		return nil, err
-	}
-	return &response, nil
+	return requestJSON[CountResponse](ctx, c, http.MethodPost, "/api/v1/count", request)
 }
 
 // GetTrace returns the spans of the trace with the hexadecimal traceID as OTLP

@@ -40,11 +40,7 @@ type RoutingRange struct {
 
 // GetRouting returns the current partition leaders.
 func (c *Client) GetRouting(ctx context.Context) (*Routing, error) {
-	var routing Routing
-	if err := c.DoJSON(ctx, http.MethodGet, "/api/v1/routing", nil, &routing); err != nil {
-		return nil, err
-	}
-	return &routing, nil
+	return requestJSON[Routing](ctx, c, http.MethodGet, "/api/v1/routing", nil)
 }
 
 // FindRange returns the range that holds the slot of ingestID, or nil.
