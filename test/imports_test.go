@@ -1,0 +1,52 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"path"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/torvik/tombline/internal/require"
+)
+
+// readLayers returns the row index of each package in the table of docs/architecture.md.
+func readLayers(t *testing.T) map[string]int {
+	document, err := os.ReadFile("../docs/architecture.md")
+	require.NoError(t, err)
+	_, section, _ := strings.Cut(string(document), "## Packages")
+	layers := map[string]int{}
+	for rowIndex, row := range regexp.MustCompile(`(?m)^\|.*`).FindAllString(section, -1) {
+		for _, match := range regexp.MustCompile("`(.+?)`").FindAllStringSubmatch(row, -1) {
+			layers[match[1]] = rowIndex
+		}
+	}
+	return layers
+}
+
+func TestImportsFollowTheDocumentedLayers(t *testing.T) {
+	const modulePrefix = "github.com/torvik/tombline/"
+	layers := readLayers(t)
+	findLayer := func(importPath string) int {
+		name := strings.TrimPrefix(strings.TrimPrefix(importPath, modulePrefix), "internal/")
+		for _, pattern := range []string{name, path.Dir(name) + "/*"} {
+			if layer, found := layers[pattern]; found {
+				return layer
+			}
+		}
+		t.Fatalf("package %s is missing from the table in docs/architecture.md", name)
+		return 0
+	}
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "../client", "../internal/...").Output()
+	require.NoError(t, err)
+	for line := range strings.Lines(string(output)) {
+		paths := strings.Fields(line)
+		layer := findLayer(paths[0])
+		for _, imported := range paths[1:] {
+			if strings.HasPrefix(imported, modulePrefix) && findLayer(imported) < layer {
+				t.Errorf("%s imports %s, which is in a higher layer", paths[0], imported)
+			}
+		}
+	}
+}
