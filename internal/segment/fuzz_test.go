@@ -51,7 +51,7 @@ func FuzzFile(f *testing.F) {
 
 func FuzzTransfer(f *testing.F) {
 	var stream bytes.Buffer
-	require.NoError(f, mustOpenBytes(f, encodeRows(f, generateRows(1, 5), 0)).Send(&stream, testMetadata.Stamp))
+	require.NoError(f, mustOpenBytes(f, encodeRows(f, generateRows(1, 5), 0)).Send(&stream, testMetadata.Stamp, nil))
 	f.Add(stream.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reader := bytes.NewReader(data)
@@ -59,7 +59,7 @@ func FuzzTransfer(f *testing.F) {
 			return
 		}
 		var file memoryFile
-		if _ = ReceiveContent(reader, &file); len(file.data) > headerBytes+len(data) {
+		if _ = ReceiveContent(reader, &file, func(uint64) error { return nil }); len(file.data) > headerBytes+len(data) {
 			t.Fatalf("a stream of %d bytes wrote a file of %d bytes", len(data), len(file.data))
 		}
 	})

@@ -412,11 +412,11 @@ func TestSendDeliversAConsistentFileDuringScrubs(t *testing.T) {
 			erasedCount++
 		}
 		return stream.Write(data)
-	}), testMetadata.Stamp))
+	}), testMetadata.Stamp, nil))
 	_, err := ReadTransferMetadata(&stream)
 	require.NoError(t, err)
 	var received memoryFile
-	require.NoError(t, ReceiveContent(&stream, &received))
+	require.NoError(t, ReceiveContent(&stream, &received, nil))
 	if erasedCount != 8 || !bytes.Equal(received.data, readFileBytes(t, f)) {
 		t.Fatalf("the received file differs from the source after %d scrubs", erasedCount)
 	}

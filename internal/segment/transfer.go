@@ -3,6 +3,7 @@ package segment
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync"
 
@@ -11,7 +12,10 @@ import (
 
 // A transfer stream is a frame with the Metadata, then chunks: an 8-byte file
 // offset, a 4-byte length and that many bytes. The header, at offset 0, is last.
+// A chunk with the length sequenceMarker has no bytes, and in place of its offset
+// the erasure sequence that the content so far and all later chunks are scrubbed to.
 const (
+	sequenceMarker     = math.MaxUint32
 	transferFrameBytes = frameHeaderBytes + 44
 	chunkHeaderBytes   = 12
 	maxChunkBytes      = 256 << 10
@@ -80,7 +84,8 @@ func (f *File) recordPatch(patch *Patch) {
 
 // Send writes f to stream with stamp, which f satisfies now. It holds no lock
 // while it waits for stream: what a scrub changes meanwhile is sent again.
-func (f *File) Send(stream io.Writer, stamp watermark.Stamp) error {
+// getSequence, unless nil, returns the sequence that f is scrubbed to at that time.
+func (f *File) Send(stream io.Writer, stamp watermark.Stamp, getSequence func() uint64) error {
 	t := &transfer{}
 	f.transferMutex.Lock()
 	if f.transfers == nil {
@@ -103,10 +108,13 @@ func (f *File) Send(stream io.Writer, stamp watermark.Stamp) error {
 	read := func(chunk []byte, offset int64) error {
 		return f.withSharedLock(func() error { return f.readAt(chunk, offset) })
 	}
-	if err := output.writeChunks(headerBytes, header.SizeBytes-headerBytes, read); err != nil {
-		return err
-	}
+	sentBytes, sentSequence := int64(headerBytes), stamp.Sequence
 	for {
+		// The sequence is read first, so changed holds every patch that it covers.
+		sequence := sentSequence
+		if getSequence != nil {
+			sequence = getSequence()
+		}
 		var changed []extent
 		// recordPatch runs under the exclusive lock, so header and changed agree.
 		if err := f.withSharedLock(func() error {
@@ -115,16 +123,27 @@ func (f *File) Send(stream io.Writer, stamp watermark.Stamp) error {
 		}); err != nil {
 			return err
 		}
-		if len(changed) == 0 {
+		if len(changed) == 0 && sentBytes == header.SizeBytes {
 			header.Stamp = stamp
 			_, err := output.WriteAt(encodeFixedFrame(frameHeader, &header), 0)
 			return err
 		}
 		for _, location := range changed {
-			if err := output.writeChunks(location.offset, int64(location.length), read); err != nil {
+			if err := output.writeChunks(location.offset, min(int64(location.length), sentBytes-location.offset), read); err != nil {
 				return err
 			}
 		}
+		if sequence > sentSequence {
+			if _, err := stream.Write(littleEndian.AppendUint32(littleEndian.AppendUint64(nil, sequence), sequenceMarker)); err != nil {
+				return err
+			}
+			sentSequence = sequence
+		}
+		length := min(header.SizeBytes-sentBytes, maxChunkBytes-sentBytes%maxChunkBytes)
+		if err := output.writeChunks(sentBytes, length, read); err != nil {
+			return err
+		}
+		sentBytes += length
 	}
 }
 
@@ -140,8 +159,9 @@ func ReadTransferMetadata(stream io.Reader) (Metadata, error) {
 }
 
 // ReceiveContent writes the rest of a transfer stream to file. The caller must
-// then open the file, compare its Metadata and call Verify.
-func ReceiveContent(stream io.Reader, file io.WriterAt) error {
+// then open the file, compare its Metadata and call Verify. advance, unless nil,
+// receives each newer sequence that the written and the remaining bytes are scrubbed to.
+func ReceiveContent(stream io.Reader, file io.WriterAt, advance func(sequence uint64) error) error {
 	buffer := chunkPool.Get().(*[chunkHeaderBytes + maxChunkBytes]byte)
 	defer chunkPool.Put(buffer)
 	for end := uint64(headerBytes); ; {
@@ -149,6 +169,12 @@ func ReceiveContent(stream io.Reader, file io.WriterAt) error {
 			return fmt.Errorf("read segment chunk header: %w", err)
 		}
 		offset, length := littleEndian.Uint64(buffer[:]), littleEndian.Uint32(buffer[8:])
+		if length == sequenceMarker && advance != nil {
+			if err := advance(offset); err != nil {
+				return err
+			}
+			continue
+		}
 		if offset > end || length > maxChunkBytes {
 			return newCorruptionError("chunk of %d bytes at byte %d follows %d bytes", length, offset, end)
 		}

@@ -29,6 +29,11 @@ type WriterOptions struct {
 
 // Writer writes one segment: its content in ascending offsets, then its header.
 type Writer struct {
+	// OnPage, unless nil, receives the extent and the subject fingerprints of each page
+	// before a byte of it reaches the output. AddFiles reports all of its pages. An
+	// error ends the writing.
+	OnPage func(offset int64, length int, fingerprints []uint64) error
+
 	ctx     context.Context
 	output  io.WriterAt
 	options WriterOptions
@@ -81,7 +86,7 @@ func NewWriter(ctx context.Context, output io.WriterAt, options WriterOptions) *
 
 // Release returns the buffers of w to a pool.
 func (w *Writer) Release() {
-	w.ctx, w.output = nil, nil
+	w.ctx, w.output, w.OnPage = nil, nil, nil
 	// The index buffers of a large merge would stay alive for every small build.
 	if cap(w.traceEntries)+cap(w.subjectEntries)+cap(w.scratch) > 1<<21 {
 		w.traceEntries, w.subjectEntries, w.scratch = nil, nil, nil
@@ -237,6 +242,9 @@ func (w *Writer) writePage(frames, traceIDs []byte) {
 		if witnesses := w.dictionaries[column].witnesses; len(witnesses) > 1 && witnesses[len(witnesses)-1] == uint32(number) {
 			entry.flags &^= flagNoWitness
 		}
+	}
+	if w.OnPage != nil && w.err == nil {
+		w.err = w.OnPage(w.getOffset(), len(frames), w.encoder.subjects)
 	}
 	entry.extent = w.writeFrames(frames)
 	w.pages = append(w.pages, entry)

@@ -21,9 +21,6 @@ type mergeProgress struct {
 	inputs []*entry
 	// generations holds those of the inputs at the start of the merge.
 	generations []uint64
-	abandon     func()
-	// deadline calls abandon. It is set once a scrub has changed an input.
-	deadline *time.Timer
 }
 
 func listGenerations(entries []*entry) []uint64 {
@@ -117,7 +114,7 @@ func (s *Store) hasCorruptEntry(entries []*entry) bool {
 func (s *Store) merge(ctx context.Context, inputs []*entry) error {
 	mergeCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	progress := &mergeProgress{inputs: inputs, abandon: func() { cancel(errMergeTooSlow) }}
+	progress := &mergeProgress{inputs: inputs}
 	metadata := segment.Metadata{Offsets: getOffsets(inputs)}
 	var rowCount int64
 	for _, e := range inputs {
@@ -131,14 +128,14 @@ func (s *Store) merge(ctx context.Context, inputs []*entry) error {
 		if areLive(inputs) {
 			metadata.Stamp, progress.generations = computeMinimumStamp(inputs), listGenerations(inputs)
 			d = s.addDraftLocked(metadata.Stamp)
-			d.merge = progress
+			d.merge, d.abandon = progress, func() { cancel(errMergeTooSlow) }
 		}
 	})
 	if d == nil {
 		return errSuperseded
 	}
 	defer s.finishDraft(d)
-	err := s.encodeDraft(mergeCtx, d, operationMerge, metadata, func(writer *segment.Writer) error { return writer.AddFiles(listFiles(inputs)) })
+	err := s.writeMerge(mergeCtx, d, inputs, metadata)
 	if err == nil {
 		err = s.commitDrafts(ctx, []*draft{d}, func() bool { return areLive(inputs) })
 	}
@@ -146,9 +143,7 @@ func (s *Store) merge(ctx context.Context, inputs []*entry) error {
 		err = s.checkReadError(inputs[inputErr.Index], err)
 	}
 	s.update(func() {
-		if d.merge = nil; progress.deadline != nil {
-			progress.deadline.Stop()
-		}
+		d.merge = nil
 		if errors.Is(err, errMergeTooSlow) {
 			s.slowMergeRowCount, s.slowMergeTime, err = rowCount, time.Now(), nil
 			s.manager.metrics.restartedMerges.Inc()

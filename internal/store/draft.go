@@ -33,6 +33,43 @@ type draft struct {
 	isDiscarded bool
 	// merge is set if the draft is the output of a merge.
 	merge *mergeProgress
+	// abandon, unless nil, ends the work on the draft. deadline calls it, and runs
+	// while the draft holds an erasure back.
+	abandon  func()
+	deadline *time.Timer
+}
+
+// advanceDraft records that the durable bytes of d, and all later ones, are scrubbed to sequence.
+func (s *Store) advanceDraft(d *draft, sequence uint64) {
+	s.update(func() {
+		d.raiseSequence(sequence)
+		s.watchDraftsLocked()
+	})
+}
+
+// raiseSequence requires Store.mutex.
+func (d *draft) raiseSequence(sequence uint64) {
+	if sequence <= d.stamp.Sequence {
+		return
+	}
+	if d.stamp.Sequence = sequence; d.deadline != nil {
+		d.deadline.Stop()
+		d.deadline = nil
+	}
+}
+
+// watchDraftsLocked lets the output of each merge follow the stamps of its inputs
+// while no scrub has changed them, and limits how long a draft that is behind may run.
+func (s *Store) watchDraftsLocked() {
+	sequence := s.manager.tombstones.View().Stamp().Sequence
+	for d := range s.drafts {
+		if d.merge != nil && slices.Equal(d.merge.generations, listGenerations(d.merge.inputs)) {
+			d.raiseSequence(computeMinimumStamp(d.merge.inputs).Sequence)
+		}
+		if d.abandon != nil && d.deadline == nil && d.stamp.Sequence < sequence {
+			d.deadline = time.AfterFunc(s.manager.config.MaxMergeDelay, d.abandon)
+		}
+	}
 }
 
 // draftOutput writes the file of a draft.
@@ -190,8 +227,8 @@ func (s *Store) listGarbageLocked() (entries []*entry, drafts []*draft, delay ti
 // collectGarbage durably removes the discarded drafts and the retired files that
 // no reader needs, and only then stops counting their stamps.
 func (s *Store) collectGarbage() error {
-	_ = s.commitSlot.Acquire(context.Background(), 1) // Acquire fails only if its context ends.
-	defer s.commitSlot.Release(1)
+	_ = s.garbageSlot.Acquire(context.Background(), 1) // Acquire fails only if its context ends.
+	defer s.garbageSlot.Release(1)
 	s.mutex.Lock()
 	entries, drafts, _ := s.listGarbageLocked()
 	s.mutex.Unlock()

@@ -44,7 +44,7 @@ type Config struct {
 	FanIn int
 	// MaxSegmentRowCount and MaxSegmentBytes cap the output of a merge, and so its
 	// memory and duration. A segment above a quarter of either is not merged again.
-	// Defaults 8 Mi rows and 512 MiB.
+	// Defaults 8 Mi rows and 512 MiB. Options.MergeSeed varies these and FanIn by a quarter.
 	MaxSegmentRowCount, MaxSegmentBytes int64
 	// MergeWindow is the span of arrival times that one segment may cover, if it is
 	// less than a tenth of the retention. Default 1 hour.
@@ -52,11 +52,11 @@ type Config struct {
 	// IdleMergeDelay is the time without a new segment after which the newest
 	// segments are merged although they are fewer than FanIn. Default 10 s.
 	IdleMergeDelay time.Duration
-	// MaxMergeDelay is how long a merge may hold back an erasure before it is
+	// MaxMergeDelay is how long a stalled merge may hold back an erasure before it is
 	// restarted with fewer inputs. Default 10 s.
 	MaxMergeDelay time.Duration
-	// PeerMergeTimeout is how long a store waits for the merge of a MergePeer. The
-	// copy of the result then has MaxMergeDelay. Default 30 s.
+	// PeerMergeTimeout is how long a store waits for the merge of a MergePeer, which
+	// may be queued behind those of other partitions, and then for its copy. Default 2 minutes.
 	PeerMergeTimeout time.Duration
 	// MergeConcurrency is the number of merges at a time. Default a quarter of
 	// GOMAXPROCS, from 1 to 2.
@@ -82,7 +82,7 @@ func (c Config) withDefaults() Config {
 	c.MergeWindow = cmp.Or(c.MergeWindow, time.Hour)
 	c.IdleMergeDelay = cmp.Or(c.IdleMergeDelay, 10*time.Second)
 	c.MaxMergeDelay = cmp.Or(c.MaxMergeDelay, 10*time.Second)
-	c.PeerMergeTimeout = cmp.Or(c.PeerMergeTimeout, 30*time.Second)
+	c.PeerMergeTimeout = cmp.Or(c.PeerMergeTimeout, 2*time.Minute)
 	c.MergeConcurrency = cmp.Or(c.MergeConcurrency, min(max(runtime.GOMAXPROCS(0)/4, 1), 2))
 	c.GroupSize = cmp.Or(c.GroupSize, 64)
 	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, 64<<20)

@@ -22,7 +22,7 @@ import (
 func (m *Manager) Open(directory string, options Options) (*Store, error) {
 	s := &Store{
 		manager: m, env: m.env, directory: directory, options: options, closed: make(chan struct{}),
-		commitSlot: semaphore.NewWeighted(1), scrubSlot: semaphore.NewWeighted(1),
+		commitSlot: semaphore.NewWeighted(1), garbageSlot: semaphore.NewWeighted(1), scrubSlot: semaphore.NewWeighted(1),
 		floor: options.Floor.Max(m.tombstones.View().Stamp()), drafts: map[*draft]struct{}{},
 		lastAppendTime: time.Now(),
 	}

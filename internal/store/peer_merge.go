@@ -105,21 +105,22 @@ func (s *Store) pinMergeInputs(offsets Range) ([]*entry, error) {
 }
 
 // receiveMerge replaces the segments in offsets with the one of peer. Like any copy
-// it must cover the floor, and holds the watermark back while it is in flight (I7).
+// it must cover the floor, and holds the watermark back at the stamp that the peer has
+// scrubbed it to (I7). It ends if that holds an erasure back for Config.MaxMergeDelay.
 func (s *Store) receiveMerge(ctx context.Context, peer MergePeer, offsets Range) error {
 	inputs, err := s.pinMergeInputs(offsets)
 	if err != nil {
 		return err
 	}
 	defer s.unpin(inputs)
-	transferCtx, cancel := context.WithTimeout(ctx, s.manager.config.MaxMergeDelay)
+	transferCtx, cancel := context.WithTimeout(ctx, s.manager.config.PeerMergeTimeout)
 	defer cancel()
 	// The floor rises only to the stamp of the tombstone set, so it rarely passes this minimum.
 	stream, err := peer.Open(transferCtx, offsets, s.manager.tombstones.View().Stamp().Max(s.Floor()))
 	if err != nil {
 		return err
 	}
-	d, err := s.receiveDraft(transferCtx, stream, func(received Range) error {
+	d, err := s.receiveDraft(transferCtx, stream, cancel, func(received Range) error {
 		if received != offsets {
 			return errNotAligned
 		}
@@ -132,7 +133,10 @@ func (s *Store) receiveMerge(ctx context.Context, peer MergePeer, offsets Range)
 	defer s.finishDraft(d)
 	if checkRowCounts(d, inputs) != nil {
 		// The peer may have applied erasures that the inputs still wait for.
-		view, err := s.waitForStamp(transferCtx, d.file.Header().Stamp)
+		s.mutex.Lock()
+		stamp := d.stamp
+		s.mutex.Unlock()
+		view, err := s.waitForStamp(transferCtx, stamp)
 		if err == nil {
 			err = s.sweep(ctx, inputs, view)
 		}

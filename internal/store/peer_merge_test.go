@@ -6,6 +6,7 @@ import (
 	"io"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -76,7 +77,7 @@ func TestMergeIsCopiedFromThePeerOnlyIfItIsComplete(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				l, fs, config := newLedger(t), vfs.NewMem(), Config{FanIn: 4}
+				l, fs, config := newLedger(t), vfs.NewMem(), Config{FanIn: 4, PeerMergeTimeout: 30 * time.Second}
 				rows := newSource(t, workload.Config{Seed: 1, BatchSize: 50}).nextRows(l.set.View(), 4)
 				source := openStore(t, vfs.NewMem(), l, config, Options{})
 				peer := test.newPeer(l, source, rows)

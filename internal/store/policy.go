@@ -1,7 +1,10 @@
 package store
 
 import (
+	"encoding/binary"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/segment"
 )
@@ -34,7 +37,8 @@ type mergePolicy struct {
 	maxRowCount, maxBytes int64
 	maxDictionaryBytes    int64
 	window                time.Duration
-	start, rules          uint64
+	windowShift           int64
+	start, rules, seed    uint64
 	isIdle                bool
 	// minSegmentCount is the length below which a chain is not merged.
 	minSegmentCount int
@@ -64,12 +68,31 @@ func (s *Store) newMergePolicyLocked(isIdle bool) *mergePolicy {
 	if s.options.Spill {
 		minSegmentCount = spillFanInFactor * config.FanIn
 	}
-	return &mergePolicy{
+	policy := &mergePolicy{
+		seed:               s.options.MergeSeed,
 		minSegmentCount:    minSegmentCount,
 		maxDictionaryBytes: maxDictionaryBytes,
 		fanIn:              config.FanIn, maxRowCount: s.getMergeRowLimitLocked(), maxBytes: config.MaxSegmentBytes, window: window,
 		start: s.start, rules: s.manager.tombstones.View().Stamp().Rules, isIdle: isIdle && !s.options.Spill,
 	}
+	if policy.seed != 0 {
+		policy.windowShift = int64(xxh3.HashSeed(nil, policy.seed) % uint64(window))
+	}
+	return policy
+}
+
+// scaleLimits returns p with the limits of a merge that starts at first: from three
+// to five quarters of the configured ones.
+func (p *mergePolicy) scaleLimits(first *entry) mergePolicy {
+	scaled := *p
+	if p.seed != 0 {
+		var offset [8]byte
+		binary.LittleEndian.PutUint64(offset[:], first.offsets.After)
+		factor := 0.75 + float64(xxh3.HashSeed(offset[:], p.seed)>>32)/(1<<33)
+		scaled.fanIn = max(int(factor*float64(p.fanIn)), 2)
+		scaled.maxRowCount, scaled.maxBytes = int64(factor*float64(p.maxRowCount)), int64(factor*float64(p.maxBytes))
+	}
+	return scaled
 }
 
 func (p *mergePolicy) isMergeable(e *entry) bool {
@@ -80,7 +103,9 @@ func (p *mergePolicy) isMergeable(e *entry) bool {
 	return header.RowCount() <= p.maxRowCount/4 && header.SizeBytes <= p.maxBytes/4
 }
 
-func (p *mergePolicy) getWindow(e *entry) int64 { return e.file.Header().Arrival / int64(p.window) }
+func (p *mergePolicy) getWindow(e *entry) int64 {
+	return (e.file.Header().Arrival + p.windowShift) / int64(p.window)
+}
 
 // forEachMerge visits disjoint groups of chain to merge, oldest first, until visit
 // returns false.
@@ -138,7 +163,8 @@ func (p *mergePolicy) chooseInputs(run []*entry, isClosed bool) (first, end int)
 				levelCount, end = levelCount+1, index+1
 			}
 		}
-		if fitting := p.countFitting(run[first:end]); levelCount >= p.fanIn || fitting < end-first {
+		limits := p.scaleLimits(run[first])
+		if fitting := limits.countFitting(run[first:end]); levelCount >= limits.fanIn || fitting < end-first {
 			return first, first + fitting
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/tombstone"
@@ -26,8 +25,8 @@ const (
 	sweepConcurrency   = 16
 	// maxRedoBytes of patches share one redo log.
 	maxRedoBytes = 4 << 20
-	// After a sweep the scrubber pauses sweepPauseFactor times as long, up to
-	// maxSweepPause, so that frequent erasures share a sweep.
+	// After a sweep, newer tombstones wait sweepPauseFactor times as long, up to
+	// maxSweepPause, so that frequent erasures share a sweep. A new segment does not wait.
 	sweepPauseFactor = 3
 	maxSweepPause    = 2 * time.Second
 )
@@ -35,7 +34,11 @@ const (
 // runSweep scrubs every file that is behind the tombstone set.
 func (s *Store) runSweep(ctx context.Context) (time.Duration, error) {
 	start := time.Now()
-	view := s.manager.tombstones.View()
+	isPaused := start.Before(s.nextSweepTime)
+	if !isPaused {
+		s.sweptView = s.manager.tombstones.View()
+	}
+	view := s.sweptView
 	var entries []*entry
 	s.mutex.Lock()
 	for _, list := range [...][]*entry{s.chain, s.retired} {
@@ -53,12 +56,14 @@ func (s *Store) runSweep(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return never, err
 	}
-	pauseEnd := time.Now().Add(min(sweepPauseFactor*time.Since(start), maxSweepPause))
-	delay := s.addGroup(ctx)
-	if len(entries) > 0 {
-		err = platform.Sleep(ctx, time.Until(pauseEnd))
+	if !isPaused && len(entries) > 0 {
+		s.nextSweepTime = time.Now().Add(min(sweepPauseFactor*time.Since(start), maxSweepPause))
 	}
-	return delay, err
+	delay := s.addGroup(ctx)
+	if view.Stamp() != s.manager.tombstones.View().Stamp() {
+		delay = min(delay, time.Until(s.nextSweepTime))
+	}
+	return delay, nil
 }
 
 // needsSweep reports whether view has tombstones that e is not scrubbed against.
@@ -129,7 +134,7 @@ func (s *Store) sweep(ctx context.Context, entries []*entry, view *tombstone.Vie
 		for _, e := range scrubbed {
 			e.stamp.Sequence = view.Stamp().Sequence
 		}
-		s.advanceMergesLocked()
+		s.watchDraftsLocked()
 	})
 	return firstErr
 }
@@ -223,20 +228,4 @@ func (s *Store) scrubFile(ctx context.Context, f *fileScrub) error {
 		}
 	}
 	return errors.Join(err, ctx.Err())
-}
-
-// advanceMergesLocked lets the output of each merge follow the stamps of its inputs
-// while no scrub has changed them, and otherwise limits how long the merge may run.
-func (s *Store) advanceMergesLocked() {
-	for d := range s.drafts {
-		progress := d.merge
-		if progress == nil || progress.deadline != nil {
-			continue
-		}
-		if slices.Equal(progress.generations, listGenerations(progress.inputs)) {
-			d.stamp.Sequence = computeMinimumStamp(progress.inputs).Sequence
-		} else {
-			progress.deadline = time.AfterFunc(s.manager.config.MaxMergeDelay, progress.abandon)
-		}
-	}
 }

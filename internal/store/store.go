@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/tombstone"
 	"github.com/torvik/tombline/internal/watermark"
 )
 
@@ -30,6 +31,9 @@ type Options struct {
 	// Spill defers merges until the chain is long, and disables those of fewer than Config.FanIn segments on an idle
 	// store, because its segments are about to be dropped.
 	Spill bool
+	// MergeSeed, unless 0, varies the size of each merge and shifts the arrival windows,
+	// so that partitions merge at different times. The replicas of one need the same seed.
+	MergeSeed uint64
 	// ChooseMergePeer, unless nil, returns the replica whose turn it is to merge
 	// offsets, or nil if it is this one's.
 	ChooseMergePeer func(offsets Range) MergePeer
@@ -98,19 +102,22 @@ type Store struct {
 	changed, wakeup platform.Notifier
 	closed          chan struct{}
 
-	// commitSlot serializes the changes to the directory, and guards lastNumber and state.
+	// commitSlot serializes the additions to the directory, and guards lastNumber and state.
 	commitSlot *semaphore.Weighted
 	lastNumber uint64
 	state      state
 	// The segments with a number of at most distrustedThrough are corrupt. Only Open uses it.
 	distrustedThrough uint64
+	// garbageSlot serializes the removals, so that no commit waits for them.
+	garbageSlot *semaphore.Weighted
 	// scrubSlot serializes the sweeps, and guards pendingRedo.
 	scrubSlot   *semaphore.Weighted
 	pendingRedo *redoBatch
 	// groups changes under both scrubSlot and mutex.
 	groups []*group
-	// nextGroupTime belongs to the scrub task.
-	nextGroupTime time.Time
+	// These belong to the scrub task, which takes no newer view than sweptView before nextSweepTime.
+	sweptView                    *tombstone.View
+	nextSweepTime, nextGroupTime time.Time
 
 	mutex          sync.Mutex
 	isClosed       bool

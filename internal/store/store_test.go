@@ -263,6 +263,11 @@ func TestPinnedFilesAreScrubbedAndThenRemoved(t *testing.T) {
 }
 
 func TestSlowMergeHoldsBackOnlyErasuresOfItsRowsAndNotForLong(t *testing.T) {
+	t.Run("slow", func(t *testing.T) { testSlowMerge(t, 5*time.Second, 0) })
+	t.Run("stalled", func(t *testing.T) { testSlowMerge(t, 13*time.Second, 1) })
+}
+
+func testSlowMerge(t *testing.T, writeDelay time.Duration, expectedRestartCount float64) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 		f.source = newSource(t, workload.Config{Seed: 1})
 		f.append(4, 25)
@@ -271,7 +276,7 @@ func TestSlowMergeHoldsBackOnlyErasuresOfItsRowsAndNotForLong(t *testing.T) {
 			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, segment.FileSuffix) {
 				isMergeOutput.Store(operation.Path, true)
 			} else if _, isSlow := isMergeOutput.Load(operation.Path); isSlow && operation.Kind == errorfs.OpFileWriteAt {
-				time.Sleep(5 * time.Second)
+				time.Sleep(writeDelay)
 			}
 			return nil
 		})
@@ -288,9 +293,9 @@ func TestSlowMergeHoldsBackOnlyErasuresOfItsRowsAndNotForLong(t *testing.T) {
 		}
 		time.Sleep(15 * time.Second)
 		f.requireScrubbed()
-		settle()
-		if current := f.Status(); current.SegmentCount != 1 || readCounter(t, f.Store, "restarted_merges_total", "") != 1 {
-			t.Fatalf("Status() = %+v, expected one segment after one restart", current)
+		time.Sleep(5 * time.Minute)
+		if current := f.Status(); current.SegmentCount != 1 || readCounter(t, f.Store, "restarted_merges_total", "") != expectedRestartCount {
+			t.Fatalf("Status() = %+v, expected one segment after %v restarts", current, expectedRestartCount)
 		}
 	})
 }

@@ -44,8 +44,13 @@ func (s *Store) Send(ctx context.Context, w io.Writer, offsets Range, minimum wa
 		if err := s.verifyEntry(e, func(int) error { return ctx.Err() }); err != nil {
 			return err
 		}
+		// The floor of the receiver may have risen meanwhile.
+		stamp, _ = s.getEntryState(e)
 	}
-	return s.checkReadError(e, e.file.Send(w, stamp))
+	return s.checkReadError(e, e.file.Send(w, stamp, func() uint64 {
+		current, _ := s.getEntryState(e)
+		return current.Sequence
+	}))
 }
 
 func (s *Store) getEntryState(e *entry) (watermark.Stamp, time.Time) {
@@ -102,7 +107,7 @@ func (s *Store) Receive(ctx context.Context, r io.Reader) error {
 		return err
 	}
 	defer end()
-	d, err := s.receiveDraft(ctx, r, s.checkAppend)
+	d, err := s.receiveDraft(ctx, r, nil, s.checkAppend)
 	if err != nil {
 		return err
 	}
@@ -123,8 +128,9 @@ func (r contextReader) Read(buffer []byte) (int, error) {
 	return r.reader.Read(buffer)
 }
 
-// receiveDraft writes one transfer stream to a draft and verifies it.
-func (s *Store) receiveDraft(ctx context.Context, r io.Reader, checkOffsets func(Range) error) (*draft, error) {
+// receiveDraft writes one transfer stream to a draft and verifies it. abandon,
+// unless nil, is called if the draft holds an erasure back for Config.MaxMergeDelay.
+func (s *Store) receiveDraft(ctx context.Context, r io.Reader, abandon func(), checkOffsets func(Range) error) (*draft, error) {
 	r = contextReader{ctx, r}
 	metadata, err := segment.ReadTransferMetadata(r)
 	if err == nil {
@@ -137,7 +143,21 @@ func (s *Store) receiveDraft(ctx context.Context, r io.Reader, checkOffsets func
 	if d == nil {
 		return nil, status.Errorf(status.Unavailable, "segment stamp %v is below the floor %v", metadata.Stamp, s.Floor())
 	}
-	err = s.writeDraft(d, operationReceive, func(output *draftOutput) error { return segment.ReceiveContent(r, output) })
+	if abandon != nil {
+		s.update(func() {
+			d.abandon = abandon
+			s.watchDraftsLocked()
+		})
+	}
+	err = s.writeDraft(d, operationReceive, func(output *draftOutput) error {
+		return segment.ReceiveContent(r, output, func(sequence uint64) error {
+			err := s.syncTemporaryFile(output.file)
+			if err == nil {
+				s.advanceDraft(d, sequence)
+			}
+			return err
+		})
+	})
 	if err == nil && d.file.Header().Metadata != metadata {
 		err = errors.New("segment header differs from the start of its stream")
 	}
@@ -182,7 +202,7 @@ func (s *Store) repairRange(ctx context.Context, corrupt Range, open func(Range,
 		if err != nil {
 			return err
 		}
-		d, err := s.receiveDraft(ctx, stream, func(received Range) error {
+		d, err := s.receiveDraft(ctx, stream, nil, func(received Range) error {
 			if received.After != remaining.After || !remaining.Contains(received.Through) {
 				return status.Errorf(status.OutOfRange, "received offsets %v, expected a prefix of %v", received, remaining)
 			}

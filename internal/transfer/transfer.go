@@ -138,7 +138,7 @@ func (k Kind) ListDonors(t *transport.Transport, partition cluster.PartitionID, 
 
 // WaitForMerge implements store.MergePeer.
 func (d Donor) WaitForMerge(ctx context.Context, first store.Range, through uint64) (store.Range, error) {
-	merged, err := d.Kind.merge.Call(ctx, d.Transport, transport.To(d.Node), &mergeRequest{Partition: d.Partition, First: first, Through: through})
+	merged, err := d.Kind.merge.Call(transport.WithFailover(ctx), d.Transport, transport.To(d.Node), &mergeRequest{Partition: d.Partition, First: first, Through: through})
 	if err != nil {
 		return store.Range{}, err
 	}

@@ -1,0 +1,151 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+const (
+	// maxMaskedBytes bounds the pages that one merge keeps in memory.
+	maxMaskedBytes = 64 << 20
+	// maskInterval is the least time between two searches of all written pages.
+	maskInterval = 200 * time.Millisecond
+	// yieldInterval is how long a merge runs before it lets other goroutines run.
+	yieldInterval = time.Millisecond
+)
+
+// writtenPage is a page with subjects in the output of a merge.
+type writtenPage struct {
+	offset       int64
+	length       int
+	fingerprints []uint64
+}
+
+// mergeMask lets erasures complete while a merge runs. It keeps each page with a
+// candidate of a new tombstone off the disk, so the stamp of the draft can rise.
+// The finished segment is scrubbed before those pages, and the dictionaries and
+// indexes that derive from them, are written (I7). Only the merge uses it.
+type mergeMask struct {
+	store *Store
+	draft *draft
+	file  *maskedFile
+	pages []writtenPage
+	// erased, unless nil, matches the tombstones after inputStamp through sequence.
+	erased     *segment.Predicate
+	inputStamp watermark.Stamp
+	sequence   uint64
+
+	nextMaskTime, nextYieldTime time.Time
+}
+
+// writeMerge writes the rows of inputs to the draft d.
+func (s *Store) writeMerge(ctx context.Context, d *draft, inputs []*entry, metadata segment.Metadata) error {
+	return s.writeDraft(d, operationMerge, func(output *draftOutput) error {
+		file := &maskedFile{File: output.file, blocks: map[int64]*[maskBlockBytes]byte{}}
+		mask := &mergeMask{store: s, draft: d, file: file, inputStamp: metadata.Stamp, sequence: metadata.Stamp.Sequence}
+		writer := segment.NewWriter(ctx, &draftOutput{file: file, writtenBytes: output.writtenBytes}, s.manager.writerOptions)
+		defer writer.Release()
+		writer.OnPage = mask.addPage
+		if err := writer.AddFiles(listFiles(inputs)); err != nil {
+			return err
+		}
+		file.masksWrites = len(file.blocks) > 0
+		if err := writer.Finish(metadata); err != nil || !file.masksWrites {
+			return err
+		}
+		if err := mask.scrub(); err != nil {
+			return err
+		}
+		return file.unmask()
+	})
+}
+
+// addPage is the Writer.OnPage of the merge.
+func (m *mergeMask) addPage(offset int64, length int, fingerprints []uint64) error {
+	if len(fingerprints) > 0 {
+		m.pages = append(m.pages, writtenPage{offset, length, slices.Clone(fingerprints)})
+		if err := m.maskCandidates(m.pages[len(m.pages)-1:]); err != nil {
+			return err
+		}
+	}
+	now := time.Now()
+	if now.After(m.nextYieldTime) {
+		runtime.Gosched()
+		m.nextYieldTime = time.Now().Add(yieldInterval)
+	}
+	if now.Before(m.nextMaskTime) {
+		return nil
+	}
+	return m.followTombstones()
+}
+
+func (m *mergeMask) maskCandidates(pages []writtenPage) error {
+	if m.erased == nil {
+		return nil
+	}
+	isCandidate := func(fingerprint uint64) bool {
+		_, isListed := slices.BinarySearch(m.erased.Fingerprints, fingerprint)
+		return isListed
+	}
+	for _, page := range pages {
+		if !slices.ContainsFunc(page.fingerprints, isCandidate) {
+			continue
+		}
+		if len(m.file.blocks)*maskBlockBytes > maxMaskedBytes {
+			return errMergeTooSlow
+		}
+		if err := m.file.maskRange(page.offset, page.length); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// followTombstones raises the stamp of the draft to that of the tombstone set,
+// unless there are too many new tombstones to list.
+func (m *mergeMask) followTombstones() error {
+	s := m.store
+	view := s.manager.tombstones.View()
+	if view.Stamp().Sequence <= m.sequence {
+		return nil
+	}
+	defer func() { m.nextMaskTime = time.Now().Add(maskInterval) }()
+	erased, err := s.manager.newErasurePredicate(view, watermark.Stamp{Sequence: m.inputStamp.Sequence, Rules: view.Stamp().Rules})
+	if err != nil || erased.Candidates != segment.ListedSubjects {
+		return err
+	}
+	m.erased, m.sequence = erased, view.Stamp().Sequence
+	if err = m.maskCandidates(m.pages); err == nil && m.file.needsSync {
+		m.file.needsSync, err = false, s.syncTemporaryFile(m.file)
+	}
+	if err == nil {
+		s.advanceDraft(m.draft, m.sequence)
+	}
+	return err
+}
+
+// scrub removes the erased rows from the finished file. Its patches change only
+// masked blocks, so they need no redo log.
+func (m *mergeMask) scrub() error {
+	manager := m.store.manager
+	file, err := segment.Open(m.file, manager.cache, manager.writerOptions.IndexKey)
+	if err != nil {
+		return err
+	}
+	scrub, err := file.NewScrub(m.erased)
+	for err == nil && !scrub.IsDone() {
+		var patch *segment.Patch
+		if patch, err = scrub.PlanPatch(patchPageCount); patch != nil {
+			err = file.Apply(patch, func(vfs.File) error { return nil })
+		}
+	}
+	return errors.Join(err, file.Close())
+}
