@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -21,8 +22,12 @@ import (
 const (
 	// maxBucketCount bounds the unfinished parts of an export, and so its memory.
 	maxBucketCount = 64
-	// unknownBucketCount is used when the rows cannot be counted in advance.
+	// unknownBucketCount is used when the rows cannot be counted within countTimeout.
 	unknownBucketCount = 16
+	countTimeout       = 5 * time.Second
+	// A part of at most smallPartBytes is rendered without a slot, so that a small
+	// export does not wait for a large one.
+	smallPartBytes = 2 << 20
 	// A block ends at blockRowCount rows or blockBytes of rows.
 	blockRowCount = 512
 	blockBytes    = 256 << 10
@@ -70,7 +75,9 @@ func (e *heldExport) write(request *Request, view *tombstone.View, offsetsFixed 
 	w := &writer{export: e, request: request, filterRowCount: int64(request.RowsPerPart)}
 	bucketCount := unknownBucketCount
 	// The count only sizes the parts, so an export does not fail with it.
-	if counted, err := engine.Count(e.ctx, view, query.CountRequest{Query: request.Query}); err == nil {
+	countContext, cancel := context.WithTimeout(e.ctx, countTimeout)
+	defer cancel()
+	if counted, err := engine.Count(countContext, view, query.CountRequest{Query: request.Query}); err == nil {
 		if counted.Count > MaxHeldRowCount {
 			return fmt.Errorf("the export has %d rows, expected at most %d: split its time range", counted.Count, MaxHeldRowCount)
 		}
@@ -271,10 +278,12 @@ func (w *writer) finishPart(ctx context.Context, b *bucket) error {
 		return nil
 	}
 	b.part = nil
-	if err := e.manager.renderSlots.acquire(ctx); err != nil {
-		return err
+	if b.partBytes > smallPartBytes {
+		if err := e.manager.renderSlots.acquire(ctx); err != nil {
+			return err
+		}
+		defer e.manager.renderSlots.release()
 	}
-	defer e.manager.renderSlots.release()
 	if err := p.lock.acquire(ctx); err != nil {
 		return err
 	}

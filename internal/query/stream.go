@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/partition"
@@ -19,11 +20,13 @@ import (
 )
 
 const (
-	// scanConcurrency and offsetScanConcurrency are the numbers of partitions
-	// that Scan and ScanOffsets stream at once.
-	scanConcurrency       = 16
-	offsetScanConcurrency = 4
-	flushConcurrency      = 32
+	// scanConcurrency is the number of partitions that Scan streams at once.
+	scanConcurrency = 16
+	// ScanOffsets streams offsetScanConcurrency partitions at once, of which
+	// nodeScanConcurrency come from one node.
+	offsetScanConcurrency = 128
+	nodeScanConcurrency   = 2
+	flushConcurrency      = 512
 	// outageTimeout is how long FlushPartitions and ScanOffsets wait for a
 	// partition that delivers nothing.
 	outageTimeout = 10 * time.Minute
@@ -138,13 +141,27 @@ func (e *Engine) ScanOffsets(ctx context.Context, view *tombstone.View, query Qu
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(offsetScanConcurrency)
+	slots, slotsByNode := semaphore.NewWeighted(offsetScanConcurrency), map[cluster.NodeID]*semaphore.Weighted{}
 	for index, offset := range offsets {
 		if offset == 0 {
 			continue
 		}
+		fixed := target{Partition: cluster.PartitionID(index), MinThrough: offset, Through: offset}
+		var node cluster.NodeID
+		if nodes := e.listStorageNodes(fixed.Partition); len(nodes) > 0 {
+			node = nodes[0]
+		}
+		if slotsByNode[node] == nil {
+			slotsByNode[node] = semaphore.NewWeighted(nodeScanConcurrency)
+		}
+		nodeSlots := slotsByNode[node]
 		group.Go(func() error {
-			fixed := target{Partition: cluster.PartitionID(index), MinThrough: offset, Through: offset}
+			for _, limit := range []*semaphore.Weighted{nodeSlots, slots} {
+				if err := limit.Acquire(ctx, 1); err != nil {
+					return err
+				}
+				defer limit.Release(1)
+			}
 			result, err := e.streamPartition(ctx, task, fixed, outageTimeout, reportOutage, visit)
 			if err == nil {
 				_, err = checkCoverage([]outcome{result}, false)
@@ -185,7 +202,11 @@ type partitionStream struct {
 func (e *Engine) streamPartition(ctx context.Context, task *task, target target, timeout time.Duration,
 	reportOutage OutageFunc, visit func([]record.Row) error,
 ) (outcome, error) {
-	stream := &partitionStream{engine: e, task: task, visit: visit, seen: positionSet{}, lastDelivery: time.Now(), firstFrameTimeout: 2 * hedgeDelay}
+	stream := &partitionStream{engine: e, task: task, visit: visit, seen: positionSet{}, lastDelivery: time.Now()}
+	// Only a query is urgent enough to leave a node that is merely slow.
+	if timeout < outageTimeout {
+		stream.firstFrameTimeout = 2 * hedgeDelay
+	}
 	for delay := retryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		result, err := stream.readStorage(ctx, target)
 		if err != nil && !isFatal(err) && ctx.Err() == nil {
