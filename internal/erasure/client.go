@@ -43,8 +43,8 @@ const (
 	maxListLimit     = 1000
 
 	maxConcurrentDropCalls = 32
-	// maxDownloadSequenceCount bounds the size of one record_download command.
-	maxDownloadSequenceCount = 10_000
+	// maxDownloadElementCount bounds the size of one record_download command.
+	maxDownloadElementCount = 10_000
 )
 
 // Client is the erasure ledger as one node sees it. It keeps the node's tombstone
@@ -248,9 +248,16 @@ type DownloadedExport = client.DownloadedExport
 // RecordDownloadedExport adds export to the receipts of the erasures with
 // sequences. An export consumer calls it before it acknowledges them; it has no
 // effect on a completed erasure. The first call for an ExportID and Caller counts.
-func (c *Client) RecordDownloadedExport(ctx context.Context, sequences []uint64, export DownloadedExport) error {
+// It also adds export to the receipts of later erasures of each subject in
+// fingerprints, which are the first 8 bytes of digests as little-endian integers.
+func (c *Client) RecordDownloadedExport(ctx context.Context, sequences, fingerprints []uint64, export DownloadedExport) error {
 	export.DownloadedAt = export.DownloadedAt.UTC()
-	for part := range slices.Chunk(slices.Sorted(slices.Values(sequences)), maxDownloadSequenceCount) {
+	for part := range slices.Chunk(fingerprints, maxDownloadElementCount) {
+		if _, err := callLeader(ctx, c, writeTimeout, recordDownloadMethod, &downloadRequest{Fingerprints: part, Export: export}); err != nil {
+			return err
+		}
+	}
+	for part := range slices.Chunk(slices.Sorted(slices.Values(sequences)), maxDownloadElementCount) {
 		if _, err := callLeader(ctx, c, writeTimeout, recordDownloadMethod, &downloadRequest{Sequences: part, Export: export}); err != nil {
 			return err
 		}

@@ -286,38 +286,11 @@ func recordAttestations(tx *control.Tx, stamp watermark.Stamp) error {
 	}
 	for _, attestation := range attestations {
 		disk := client.AttestedDisk{NodeID: attestation.NodeID.String(), Node: attestation.NodeName, AttestedBy: attestation.AttestedBy, AttestedAt: attestation.Time.UTC()}
-		if err := writeIfAbsent(tx, makeKey(attestationPrefix, uint64(attestation.NodeID)), citedAttestation{Disk: disk, Stamp: stamp}); err != nil {
+		if _, err := writeIfAbsent(tx, makeKey(attestationPrefix, uint64(attestation.NodeID)), citedAttestation{Disk: disk, Stamp: stamp}); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// applyRecordDownload skips completed erasures, so that a receipt never changes.
-func applyRecordDownload(tx *control.Tx, request *downloadRequest) (*struct{}, error) {
-	state, err := readState(tx)
-	if err != nil {
-		return nil, err
-	}
-	finder := recordFinder{reader: tx}
-	for _, sequence := range request.Sequences {
-		erasure, err := finder.find(sequence)
-		if err == nil && !state.Completed.Covers(erasure.getRequiredStamp()) {
-			key := append(makeKey(downloadPrefix, sequence), request.Export.ExportID+"\x00"+request.Export.Caller...)
-			err = writeIfAbsent(tx, key, request.Export)
-		}
-		if err != nil && !status.Is(err, status.NotFound) {
-			return nil, err
-		}
-	}
-	return &struct{}{}, nil
-}
-
-func writeIfAbsent(tx *control.Tx, key []byte, value any) error {
-	if _, found, err := tx.Get(key); err != nil || found {
-		return err
-	}
-	return writeValue(tx, key, value)
 }
 
 func newConflictError() error {

@@ -3,6 +3,7 @@ package erasure_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/binary"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -121,7 +122,7 @@ func TestDeadDiskBlocksUntilAttested(t *testing.T) {
 
 		download := client.DownloadedExport{ExportID: "x-1", DownloadedAt: time.Now().UTC(), Caller: "analytics"}
 		for range 2 {
-			require.NoError(t, node.ledger.RecordDownloadedExport(t.Context(), []uint64{erasure.Sequence, earlier.Sequence, 99}, download))
+			require.NoError(t, node.ledger.RecordDownloadedExport(t.Context(), []uint64{erasure.Sequence, earlier.Sequence, 99}, nil, download))
 		}
 		if response := node.send("POST", "/api/v1/nodes/"+status.Blockers[0].NodeID+"/decommission", `{"disk_destroyed": true, "attested_by": "ops"}`); response.Code/100 != 2 {
 			t.Fatalf("attestation: %s", response.Body)
@@ -136,6 +137,29 @@ func TestDeadDiskBlocksUntilAttested(t *testing.T) {
 			if actual := other.send("GET", receiptPath, "").Body.String(); actual != earlierReceipt {
 				t.Errorf("the earlier receipt on %s is %s, expected %s", other.name, actual, earlierReceipt)
 			}
+		}
+	})
+}
+
+func TestReceiptListsDownloadsRecordedBeforeTheErasure(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		node := c.nodes[0]
+		recordDownload := func(exportID, rider string) client.DownloadedExport {
+			digest := must(node.tombstones.View().Matcher().DigestSubject("user.id", rider))
+			download := client.DownloadedExport{ExportID: exportID, DownloadedAt: time.Now().UTC(), Caller: "analytics"}
+			require.NoError(t, node.ledger.RecordDownloadedExport(t.Context(), nil, []uint64{7, binary.LittleEndian.Uint64(digest[:])}, download))
+			return download
+		}
+		expected := []client.DownloadedExport{recordDownload("x-1", "r-1")}
+		recordDownload("x-2", "r-2")
+		erasure := node.erase("user.id", "r-1")
+		node.waitForCompletion(erasure)
+		// Neither a retry nor a delayed command changes the receipt.
+		recordDownload("x-1", "r-1")
+		recordDownload("x-3", "r-1")
+		receipt := must(must(node.api.GetReceipt(t.Context(), erasure.ID)).Verify(must(node.api.GetReceiptKey(t.Context())).PublicKey))
+		if !slices.Equal(receipt.DownloadedExports, expected) {
+			t.Errorf("DownloadedExports = %+v, expected %+v", receipt.DownloadedExports, expected)
 		}
 	})
 }

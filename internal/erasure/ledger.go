@@ -17,16 +17,18 @@ import (
 
 // The keys of the ledger. docs/format/ledger.md describes them.
 const (
-	stateKey          = "e/state"
-	rulesKey          = "e/rules"
-	attestationPrefix = "e/a/"
-	batchPrefix       = "e/b/"
-	completionPrefix  = "e/c/"
-	downloadPrefix    = "e/d/"
-	entryPrefix       = "e/e/"
-	idempotencyPrefix = "e/i/"
-	referencePrefix   = "e/r/"
-	deltaPrefix       = "e/t/"
+	stateKey                = "e/state"
+	rulesKey                = "e/rules"
+	attestationPrefix       = "e/a/"
+	batchPrefix             = "e/b/"
+	completionPrefix        = "e/c/"
+	downloadPrefix          = "e/d/"
+	entryPrefix             = "e/e/"
+	idempotencyPrefix       = "e/i/"
+	recordedDownloadPrefix  = "e/p/"
+	downloadedSubjectPrefix = "e/s/"
+	referencePrefix         = "e/r/"
+	deltaPrefix             = "e/t/"
 )
 
 const (

@@ -124,8 +124,9 @@ type listResponse struct {
 }
 
 type downloadRequest struct {
-	Sequences []uint64                `json:"sequences"`
-	Export    client.DownloadedExport `json:"export"`
+	Sequences    []uint64                `json:"sequences"`
+	Fingerprints []uint64                `json:"fingerprints,omitempty"`
+	Export       client.DownloadedExport `json:"export"`
 }
 
 func convertTime(unixNanoseconds int64) time.Time { return time.Unix(0, unixNanoseconds).UTC() }

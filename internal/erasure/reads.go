@@ -148,7 +148,7 @@ func readReceipt(reader control.Reader, request *sequenceRequest) (*client.Recei
 		Version: client.ReceiptVersion, Sequence: erasure.sequence, Reference: erasure.Reference,
 		RequestedAt: convertTime(erasure.requestedAt), CompletedAt: convertTime(getCompletionTime(erasure, first)),
 		SubjectKeys: erasure.Keys, SubjectCount: erasure.SubjectCount, RuleVersion: first.Stamp.Rules, Consumers: first.Consumers,
-		AttestedDisks: []client.AttestedDisk{}, DownloadedExports: []client.DownloadedExport{},
+		AttestedDisks: []client.AttestedDisk{},
 	}
 	attestationError := scanValues(reader, []byte(attestationPrefix), []byte(attestationPrefix), func(attestation *citedAttestation) bool {
 		if first.Stamp.Covers(attestation.Stamp) {
@@ -157,10 +157,6 @@ func readReceipt(reader control.Reader, request *sequenceRequest) (*client.Recei
 		return true
 	})
 	slices.SortStableFunc(receipt.AttestedDisks, func(a, b client.AttestedDisk) int { return a.AttestedAt.Compare(b.AttestedAt) })
-	downloadsKey := makeKey(downloadPrefix, erasure.sequence)
-	err = scanValues(reader, downloadsKey, downloadsKey, func(export *client.DownloadedExport) bool {
-		receipt.DownloadedExports = append(receipt.DownloadedExports, *export)
-		return true
-	})
+	receipt.DownloadedExports, err = listDownloads(reader, erasure.sequence)
 	return receipt, cmp.Or(attestationError, err)
 }

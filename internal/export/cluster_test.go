@@ -77,7 +77,8 @@ type testCluster struct {
 
 	mutex sync.Mutex
 	// downloads maps an erasure sequence to the export that was reported for it.
-	downloads map[uint64]string
+	downloads              map[uint64]string
+	downloadedFingerprints []uint64
 }
 
 func (c *testCluster) LocalID() cluster.NodeID                        { return proxyID }
@@ -184,9 +185,10 @@ func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
 	endpoint, controllers := c.newEndpoint(env, holderID)
 	manager, err := export.Open(env, export.Config{
 		Directory: exportsDirectory, Transport: endpoint, Control: controllers, Tombstones: c.tombstones, Engine: c,
-		RecordDownload: func(_ context.Context, sequences []uint64, download client.DownloadedExport) error {
+		RecordDownload: func(_ context.Context, sequences, fingerprints []uint64, download client.DownloadedExport) error {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
+			c.downloadedFingerprints = append(c.downloadedFingerprints, fingerprints...)
 			for _, sequence := range sequences {
 				c.downloads[sequence] = download.ExportID
 			}

@@ -11,8 +11,9 @@
 //   - Rows are filtered against the newest view while the lock of their part is
 //     held, and a sweep takes each such lock. So no row that is stamped below
 //     the watermark reaches the disk (I7).
-//   - Filters stay in the memory of the holder. Neither they nor a subject
-//     digest is ever written (I10).
+//   - Filters stay in the memory of the holder, which writes neither them nor a
+//     subject digest (I10).
+//   - The ledger has the subjects of a part before its first byte is served.
 //
 // docs/format/export.md describes the files.
 package export
@@ -47,8 +48,8 @@ const (
 	MaxRunningCount = 8
 	// MaxHeldCount is the most exports that one node holds.
 	MaxHeldCount = 256
-	// MaxHeldRowCount is the most rows that one node holds. Each costs about
-	// 2 bytes of memory.
+	// MaxHeldRowCount is the most rows that one node holds. Each costs 2 to
+	// 6 bytes of memory.
 	MaxHeldRowCount = 100_000_000
 )
 

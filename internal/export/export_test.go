@@ -3,6 +3,7 @@ package export_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -63,6 +64,31 @@ func TestErasureReplacesOnlyTouchedParts(t *testing.T) {
 	c.checkDownload(id, directory)
 	if count := strings.Count(c.listAuditActions(), "export.download"); count != len(first.Parts)+1 {
 		t.Fatalf("%d parts were fetched, expected %d and one replacement", count, len(first.Parts))
+	}
+}
+
+func TestDownloadRecordsEverySubjectOnce(t *testing.T) {
+	// With 1,000 riders, the holder does not keep the fingerprints in memory.
+	for _, riderCount := range []int{10, 1000} {
+		rows := make([]record.Row, 1000)
+		for index := range rows {
+			rows[index] = record.Row{Signal: record.Logs, Time: 1, Body: wire.AppendBytes(nil, 1, fmt.Sprint("user.id=r-", index%riderCount))}
+		}
+		c := newTestCluster(t, rows)
+		id := c.waitForState(c.createExport("logs", client.FormatOTLPJSON, 0), client.ExportReady).ID
+		if len(c.downloadedFingerprints) != 0 {
+			t.Fatalf("%d subjects are recorded before a download, expected 0", len(c.downloadedFingerprints))
+		}
+		c.checkDownload(id, t.TempDir())
+		c.checkDownload(id, t.TempDir())
+		var expected []uint64
+		for index := range riderCount {
+			digest := c.digestSubject("user.id", fmt.Sprint("r-", index))
+			expected = append(expected, binary.LittleEndian.Uint64(digest[:]))
+		}
+		if slices.Sort(expected); !slices.Equal(c.downloadedFingerprints, expected) {
+			t.Fatalf("the %d recorded subjects differ from the %d riders", len(c.downloadedFingerprints), riderCount)
+		}
 	}
 }
 

@@ -303,8 +303,12 @@ func (e *heldExport) admitPart(ctx context.Context, request *partRequest, view *
 		if !request.IsDownload || slices.ContainsFunc(p.Downloads, func(download client.DownloadedExport) bool { return download.Caller == request.Caller }) {
 			return nil
 		}
+		download := client.DownloadedExport{ExportID: e.id, DownloadedAt: e.manager.env.Now().UTC(), Caller: request.Caller}
+		if err := e.recordSubjects(ctx, p, view, download); err != nil {
+			return err
+		}
 		e.mutex.Lock()
-		p.Downloads = append(p.Downloads, client.DownloadedExport{ExportID: e.id, DownloadedAt: e.manager.env.Now().UTC(), Caller: request.Caller})
+		p.Downloads = append(p.Downloads, download)
 		e.mutex.Unlock()
 		err := e.writeManifest(e.ctx, false)
 		if err != nil {

@@ -52,7 +52,7 @@ type Config struct {
 	Tombstones *tombstone.Set
 	Engine     Engine
 	// RecordDownload is erasure.Client.RecordDownloadedExport.
-	RecordDownload func(ctx context.Context, sequences []uint64, download client.DownloadedExport) error
+	RecordDownload func(ctx context.Context, sequences, fingerprints []uint64, download client.DownloadedExport) error
 	// DiskSpace, unless nil, fails a running export when the disk is low.
 	DiskSpace *diskspace.Monitor
 }

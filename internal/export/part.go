@@ -59,7 +59,7 @@ type part struct {
 	// lock guards the fields below.
 	stamp watermark.Stamp
 	// filter is nil after a restart, until the files have been read.
-	filter      subjectFilter
+	filter      *subjectFilter
 	sourceBytes int64
 }
 
@@ -134,9 +134,9 @@ func (e *heldExport) examine(ctx context.Context, p *part, view *tombstone.View)
 }
 
 // makeEmptyFilter returns a filter with room for the rows that p has or expects.
-func (p *part) makeEmptyFilter() subjectFilter {
+func (p *part) makeEmptyFilter() *subjectFilter {
 	if p.SHA256 == "" {
-		return make(subjectFilter, len(p.filter))
+		return p.filter.cloneEmpty()
 	}
 	return newSubjectFilter(p.RowCount)
 }
@@ -203,7 +203,7 @@ func (e *heldExport) filterSource(ctx context.Context, p *part, view *tombstone.
 	}
 	return e.manager.retryUntilDone(ctx, "report a downloaded export", func(ctx context.Context) error {
 		for _, download := range p.Downloads {
-			if err := e.manager.config.RecordDownload(ctx, slices.Sorted(maps.Keys(sequences)), download); err != nil {
+			if err := e.manager.config.RecordDownload(ctx, slices.Sorted(maps.Keys(sequences)), nil, download); err != nil {
 				return err
 			}
 		}

@@ -114,31 +114,3 @@ func syncFile(fs vfs.FS, path string) error {
 	}
 	return errors.Join(file.SyncData(), file.Close())
 }
-
-// subjectFilter is a Bloom filter of the subject digests of a part. Each digest
-// sets 6 bits of one word.
-type subjectFilter []uint64
-
-// newSubjectFilter returns a filter of 2 bytes for each of rowCount rows.
-func newSubjectFilter(rowCount int64) subjectFilter { return make(subjectFilter, rowCount/4+64) }
-
-func (f subjectFilter) locate(digest record.SubjectDigest) (word *uint64, mask uint64) {
-	for _, digestByte := range digest[8:14] {
-		mask |= 1 << (digestByte % 64)
-	}
-	return &f[binary.LittleEndian.Uint64(digest[:])%uint64(len(f))], mask
-}
-
-func (f subjectFilter) addRows(rows []record.Row) {
-	for index := range rows {
-		for _, digest := range rows[index].Subjects {
-			word, mask := f.locate(digest)
-			*word |= mask
-		}
-	}
-}
-
-func (f subjectFilter) mayContain(digest record.SubjectDigest) bool {
-	word, mask := f.locate(digest)
-	return *word&mask == mask
-}

@@ -1,0 +1,103 @@
+package export
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/tombstone"
+)
+
+// fingerprintList collects the first 8 bytes of subject digests.
+type fingerprintList struct {
+	values []uint64
+	// sortedCount is the length of values after the last compact.
+	sortedCount int
+}
+
+func (l *fingerprintList) addRows(rows []record.Row) {
+	for index := range rows {
+		for _, digest := range rows[index].Subjects {
+			if value := binary.LittleEndian.Uint64(digest[:]); len(l.values) == 0 || l.values[len(l.values)-1] != value {
+				l.values = append(l.values, value)
+			}
+		}
+	}
+	if len(l.values) > 2*l.sortedCount {
+		l.compact()
+	}
+}
+
+// compact returns the distinct values in order.
+func (l *fingerprintList) compact() []uint64 {
+	slices.Sort(l.values)
+	l.values = slices.Compact(l.values)
+	l.sortedCount = len(l.values)
+	return l.values
+}
+
+// subjectFilter is a Bloom filter of the subject digests of a part. Each digest
+// sets 6 bits of one word.
+type subjectFilter struct {
+	words []uint64
+	// fingerprints spares a download the reading of the part. It is nil once it
+	// has outgrown words.
+	fingerprints *fingerprintList
+}
+
+// newSubjectFilter returns a filter of 2 bytes for each of rowCount rows.
+func newSubjectFilter(rowCount int64) *subjectFilter {
+	return &subjectFilter{words: make([]uint64, rowCount/4+64), fingerprints: new(fingerprintList)}
+}
+
+// cloneEmpty returns an empty filter of the size of f.
+func (f *subjectFilter) cloneEmpty() *subjectFilter {
+	return &subjectFilter{words: make([]uint64, len(f.words)), fingerprints: new(fingerprintList)}
+}
+
+func (f *subjectFilter) locate(digest record.SubjectDigest) (word *uint64, mask uint64) {
+	for _, digestByte := range digest[8:14] {
+		mask |= 1 << (digestByte % 64)
+	}
+	return &f.words[binary.LittleEndian.Uint64(digest[:])%uint64(len(f.words))], mask
+}
+
+func (f *subjectFilter) addRows(rows []record.Row) {
+	for index := range rows {
+		for _, digest := range rows[index].Subjects {
+			word, mask := f.locate(digest)
+			*word |= mask
+		}
+	}
+	if f.fingerprints == nil {
+		return
+	}
+	if f.fingerprints.addRows(rows); f.fingerprints.sortedCount > len(f.words) {
+		f.fingerprints = nil
+	}
+}
+
+func (f *subjectFilter) mayContain(digest record.SubjectDigest) bool {
+	word, mask := f.locate(digest)
+	return *word&mask == mask
+}
+
+// recordSubjects stores in the ledger that the subjects of p are in download, for the
+// receipts of erasures that come after the files are gone. The caller holds the lock
+// of p, which is checked to view.
+func (e *heldExport) recordSubjects(ctx context.Context, p *part, view *tombstone.View, download client.DownloadedExport) error {
+	list := p.filter.fingerprints
+	if list == nil {
+		list = new(fingerprintList)
+		if err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, _ []byte) error {
+			view.Matcher().FillSubjects(batch)
+			list.addRows(batch.Rows)
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return e.manager.config.RecordDownload(ctx, nil, list.compact(), download)
+}
