@@ -16,7 +16,7 @@ import (
 )
 
 // periodicMethods are called by time or for each segment, whatever the records name.
-var periodicMethods = []string{"clock.read", "controller.heartbeat", "membership.probe", "token.revocations", "partition.poll", "spill.fetch", "storage.wait_for_merge", "storage.fetch"}
+var periodicMethods = []string{"controller.heartbeat", "membership.probe", "token.revocations", "partition.poll", "spill.fetch", "storage.wait_for_merge", "storage.fetch"}
 
 func TestTombstoneCheckMakesNoRPC(t *testing.T) {
 	const tombstoneCount, batchCount = 30_000, 100

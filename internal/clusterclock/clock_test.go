@@ -4,46 +4,31 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/torvik/tombline/internal/platform"
 )
 
-const year = 365 * 24 * time.Hour
-
-func updateWithOffsets(c *Clock, offsets ...time.Duration) {
-	var readings []reading
-	for _, offset := range offsets {
-		readings = append(readings, newReading(time.Now().Add(offset).UnixNano()))
-	}
-	c.update(readings)
-}
-
-func TestOneWrongClockHasNoEffect(t *testing.T) {
+func TestArrivalOnACutOffNodeLooksNoOlderThanItIs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &Clock{env: platform.Env{Now: func() time.Time { return time.Now().Add(year) }}}
-		updateWithOffsets(c, year)
-		updateWithOffsets(c, year, 0)
-		if actual := c.GetExpiryTime(); !actual.IsZero() {
-			t.Fatalf("GetExpiryTime() = %v without agreement, expected zero", actual)
+		leader, node := New(time.Hour), New(0)
+		node.ConfirmUptime(leader.AdvanceUptime(node.GetUptime()))
+		for range 600 {
+			time.Sleep(time.Second)
+			leader.AdvanceUptime(0)
 		}
-		for _, offsets := range [][]time.Duration{{year, 0, 0}, {0, -year, 0}, {0, 0}, {0, 0, -year, 0}, {year}} {
-			updateWithOffsets(c, offsets...)
-			time.Sleep(time.Hour)
-			if expected := time.Now(); !c.Now().Equal(expected) || !c.GetExpiryTime().Equal(expected) {
-				t.Fatalf("offsets %v: Now() = %v and GetExpiryTime() = %v, expected %v", offsets, c.Now(), c.GetExpiryTime(), expected)
-			}
+		if uptime := leader.GetUptime(); uptime != 70*time.Minute {
+			t.Fatalf("the uptime is %v, expected 70 minutes", uptime)
+		}
+		if age := leader.GetExpiryTime().Sub(node.Now()); age != -arrivalMargin {
+			t.Fatalf("a new arrival has the age %v, expected %v", age, -arrivalMargin)
 		}
 	})
 }
 
-func TestJumpOfEveryClockIsFollowedSlowly(t *testing.T) {
+func TestJumpOfAMonotonicClockIsBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &Clock{}
-		updateWithOffsets(c, 0, 0, 0)
-		updateWithOffsets(c, year, year, year)
-		time.Sleep(10 * time.Hour)
-		if gain := time.Until(c.GetExpiryTime()); gain != time.Hour {
-			t.Fatalf("the expiry time has gained %v in 10 hours, expected 1 hour", gain)
+		leader, node := New(time.Hour), New(time.Hour)
+		time.Sleep(365 * 24 * time.Hour)
+		if uptime := leader.AdvanceUptime(node.GetUptime()); uptime != time.Hour+maxStep {
+			t.Fatalf("the uptime is %v, expected %v", uptime, time.Hour+maxStep)
 		}
 	})
 }

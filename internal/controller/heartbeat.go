@@ -32,6 +32,7 @@ func (l *leadership) receiveHeartbeat(_ context.Context, from cluster.NodeID, re
 	l.liveness.recordHeartbeat(current.clusterMap, from, request)
 	l.changed.Notify()
 	response := &HeartbeatResponse{Completed: completed, Hints: l.liveness.buildHints(request.HintVersion)}
+	response.Uptime = l.config.Clock.AdvanceUptime(request.Uptime)
 	if l.config.LedgerHead != nil {
 		response.LedgerHead = l.config.LedgerHead()
 	}

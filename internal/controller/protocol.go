@@ -103,6 +103,8 @@ type HeartbeatRequest struct {
 	Generation uint64 `json:"generation"`
 	// SyncLatency is the recent duration of a small write with fsync.
 	SyncLatency time.Duration `json:"sync_latency"`
+	// Uptime is the highest uptime of the cluster that the node knows.
+	Uptime time.Duration `json:"uptime"`
 	// Report is nil until the node runs its roles.
 	Report      *cluster.Report `json:"report,omitempty"`
 	MapVersion  uint64          `json:"map_version"`
@@ -117,6 +119,8 @@ type HeartbeatResponse struct {
 	LedgerHead uint64          `json:"ledger_head"`
 	Completed  watermark.Stamp `json:"completed"`
 	Hints      Hints           `json:"hints"`
+	// Uptime is the uptime of the cluster; see package clusterclock.
+	Uptime time.Duration `json:"uptime"`
 }
 
 // HintVersion identifies a state of the hints of one leadership of the control group.

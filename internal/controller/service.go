@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/clusterclock"
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/security"
@@ -44,6 +45,8 @@ type Config struct {
 	Secret      security.Secret
 	// LedgerHead returns the sequence of the newest entry of the erasure ledger.
 	LedgerHead func() uint64
+	// Clock is the clock of retention on this node. The default starts at 0.
+	Clock *clusterclock.Clock
 }
 
 // Service is the controller on one node. Its methods are safe for concurrent use.
@@ -67,6 +70,7 @@ type Service struct {
 // before group.Start. The Service stops when group is closed.
 func NewService(env platform.Env, group *control.Group, t *transport.Transport, config Config) *Service {
 	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
+	config.Clock = cmp.Or(config.Clock, clusterclock.New(0))
 	s := &Service{env: env, config: config, group: group, localID: t.LocalID(), updateSemaphore: make(chan struct{}, 1)}
 	s.state.Store(newEmptyState())
 	s.completed.Store(&watermark.Stamp{})

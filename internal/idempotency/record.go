@@ -19,7 +19,7 @@ type Record struct {
 	// ID is the digest of the ingest ID. Its first two bytes are the slot.
 	ID            [16]byte
 	PayloadDigest [16]byte
-	// ArrivalSeconds is the Unix time of the first arrival.
+	// ArrivalSeconds is the time of the first arrival by the clock of retention.
 	ArrivalSeconds uint64
 	// Partition and Offset are the position in the answer. They stay when the
 	// slot moves to another partition.

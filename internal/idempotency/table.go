@@ -23,6 +23,7 @@ const (
 	keyByOffset     = 'o' // log offset, ID: Record
 	keyDropTotal    = 'd' // erasure sequence: log offset, count
 	keyBootstrapped = 'b' // nothing: the byte 1
+	keyThrough      = 't' // nothing: the highest log offset written
 
 	// expiryBatchRecordCount bounds the memory of one deletion.
 	expiryBatchRecordCount = 50_000
@@ -52,7 +53,7 @@ func OpenDatabase(env platform.Env, directory string) (*pebble.DB, error) {
 type Table struct {
 	database *pebble.DB
 	epoch    cluster.Epoch
-	// dropMutex serializes the updates of drop totals.
+	// dropMutex serializes the updates of drop totals and of keyThrough.
 	dropMutex sync.Mutex
 }
 
@@ -90,6 +91,34 @@ func (t *Table) IsBootstrapped() (bool, error) {
 // MarkBootstrapped durably records that the replica has created its log.
 func (t *Table) MarkBootstrapped() error {
 	return t.database.Set(t.appendKey(nil, keyBootstrapped), []byte{1}, pebble.Sync)
+}
+
+// ReadThrough returns the highest log offset that was written, which outlasts expiry.
+func (t *Table) ReadThrough() (uint64, error) {
+	value, err := t.get(t.appendKey(nil, keyThrough))
+	if len(value) != 8 {
+		return 0, err
+	}
+	return binary.BigEndian.Uint64(value), nil
+}
+
+// RaiseThrough durably raises the result of ReadThrough to at least logOffset.
+func (t *Table) RaiseThrough(logOffset uint64) error {
+	batch := t.database.NewBatch()
+	defer batch.Close()
+	t.dropMutex.Lock()
+	defer t.dropMutex.Unlock()
+	return t.commitThrough(batch, logOffset)
+}
+
+// commitThrough commits batch, which reaches logOffset. The caller holds dropMutex.
+func (t *Table) commitThrough(batch *pebble.Batch, logOffset uint64) error {
+	stored, err := t.ReadThrough()
+	if err != nil {
+		return err
+	}
+	_ = batch.Set(t.appendKey(nil, keyThrough), binary.BigEndian.AppendUint64(nil, max(stored, logOffset)), nil)
+	return batch.Commit(pebble.Sync)
 }
 
 // Find returns the record of id.
@@ -136,9 +165,11 @@ func (t *Table) write(records []LoggedRecord, drops []Drop, combine func(total, 
 	batch := t.database.NewBatch()
 	defer batch.Close()
 	var key, value []byte
+	var through uint64
 	// Batch.Set fails only on an indexed batch.
 	for index := range records {
 		record := &records[index]
+		through = max(through, record.LogOffset)
 		key = append(t.appendKey(key[:0], keyByID), record.ID[:]...)
 		_ = batch.Set(key, binary.BigEndian.AppendUint64(value[:0], record.LogOffset), nil)
 		key = append(t.appendNumberKey(key[:0], keyByOffset, record.LogOffset), record.ID[:]...)
@@ -150,6 +181,7 @@ func (t *Table) write(records []LoggedRecord, drops []Drop, combine func(total, 
 	defer t.dropMutex.Unlock()
 	totals := map[uint64]Drop{}
 	for _, drop := range drops {
+		through = max(through, drop.LogOffset)
 		total, known := totals[drop.Sequence]
 		if !known {
 			var err error
@@ -163,7 +195,7 @@ func (t *Table) write(records []LoggedRecord, drops []Drop, combine func(total, 
 		value = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value[:0], total.LogOffset), total.Count)
 		_ = batch.Set(t.appendNumberKey(key[:0], keyDropTotal, sequence), value, nil)
 	}
-	return batch.Commit(pebble.Sync)
+	return t.commitThrough(batch, through)
 }
 
 // scan visits the keys of kind whose number is in (after, through], in order,

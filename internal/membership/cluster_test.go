@@ -323,3 +323,24 @@ func TestSimultaneousJoinsShareMapVersions(t *testing.T) {
 		}
 	})
 }
+
+func TestUptimeExcludesAnOutageAndReachesANewNode(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		time.Sleep(time.Minute)
+		uptime, disks := time.Since(c.start), map[string]*vfs.MemFS{}
+		for name := range c.nodes {
+			disks[name] = c.crashNode(name)
+		}
+		time.Sleep(1000 * time.Hour)
+		restartedAt := time.Now()
+		disks["n4"] = vfs.NewCrashableMem()
+		for name, disk := range disks {
+			c.startNode(name, disk)
+		}
+		c.waitUntilHealthy(4)
+		uptime += time.Since(restartedAt)
+		if actual := c.getBoot("n4").identity.Clock().GetUptime(); actual < 55*time.Second || actual > uptime {
+			c.t.Fatalf("the uptime on the new node is %v, expected 55 s to %v", actual, uptime)
+		}
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/clusterclock"
 	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/platform"
 )
@@ -19,11 +20,12 @@ import (
 // therefore costs one fdatasync, needs no free space, and survives a torn write.
 const (
 	generationMagic     = "TLGEN\x00\x00\x01"
-	generationSlotBytes = 16 << 10
-	slotHeaderBytes     = len(generationMagic) + 8 + 8 + 4
-	witnessEntryBytes   = 16
+	generationSlotBytes = 32 << 10
+	slotHeaderBytes     = len(generationMagic) + 8 + 8 + 8 + 2 + 2
+	slotEntryBytes      = 16
 	checksumBytes       = 4
-	maxWitnessedCount   = (generationSlotBytes - slotHeaderBytes - checksumBytes) / witnessEntryBytes
+	// maxEntryCount bounds each of the two lists of a slot.
+	maxEntryCount = (generationSlotBytes - slotHeaderBytes - checksumBytes) / slotEntryBytes / 2
 
 	// latencySampleCount is how many updates in a row must be slow to count.
 	latencySampleCount = 4
@@ -35,6 +37,10 @@ type generationSlot struct {
 	generation uint64
 	// witnessed holds the highest generation that each peer has published.
 	witnessed map[cluster.NodeID]uint64
+	// logPositions holds the durable end of each local Raft log, by replica ID.
+	logPositions map[uint64]uint64
+	// uptime is that of the cluster.
+	uptime time.Duration
 }
 
 func (s generationSlot) getOffset() int64 { return int64(s.generation%2) * generationSlotBytes }
@@ -42,12 +48,27 @@ func (s generationSlot) getOffset() int64 { return int64(s.generation%2) * gener
 func (s generationSlot) encode() []byte {
 	data := binary.LittleEndian.AppendUint64([]byte(generationMagic), uint64(s.id))
 	data = binary.LittleEndian.AppendUint64(data, s.generation)
-	data = binary.LittleEndian.AppendUint32(data, uint32(len(s.witnessed)))
-	for _, id := range slices.Sorted(maps.Keys(s.witnessed)) {
-		data = binary.LittleEndian.AppendUint64(data, uint64(id))
-		data = binary.LittleEndian.AppendUint64(data, s.witnessed[id])
-	}
+	data = binary.LittleEndian.AppendUint64(data, uint64(s.uptime))
+	data = binary.LittleEndian.AppendUint16(data, uint16(len(s.witnessed)))
+	data = binary.LittleEndian.AppendUint16(data, uint16(len(s.logPositions)))
+	data = appendEntries(appendEntries(data, s.witnessed), s.logPositions)
 	return binary.LittleEndian.AppendUint32(data, codec.ComputeChecksum(data))
+}
+
+func appendEntries[Key ~uint64](data []byte, entries map[Key]uint64) []byte {
+	for _, key := range slices.Sorted(maps.Keys(entries)) {
+		data = binary.LittleEndian.AppendUint64(data, uint64(key))
+		data = binary.LittleEndian.AppendUint64(data, entries[key])
+	}
+	return data
+}
+
+func decodeEntries[Key ~uint64](data []byte) map[Key]uint64 {
+	entries := map[Key]uint64{}
+	for entry := range slices.Chunk(data, slotEntryBytes) {
+		entries[Key(binary.LittleEndian.Uint64(entry))] = binary.LittleEndian.Uint64(entry[8:])
+	}
+	return entries
 }
 
 // decodeGenerationSlot decodes the slot at the start of data, if it is intact.
@@ -56,32 +77,28 @@ func decodeGenerationSlot(data []byte) (generationSlot, bool) {
 		return generationSlot{}, false
 	}
 	fields := data[len(generationMagic):]
-	count := binary.LittleEndian.Uint32(fields[16:])
-	if count > uint32(maxWitnessedCount) {
-		return generationSlot{}, false
-	}
-	end := slotHeaderBytes + int(count)*witnessEntryBytes
+	witnessedEnd := slotHeaderBytes + int(binary.LittleEndian.Uint16(fields[24:]))*slotEntryBytes
+	end := witnessedEnd + int(binary.LittleEndian.Uint16(fields[26:]))*slotEntryBytes
 	if len(data) < end+checksumBytes || binary.LittleEndian.Uint32(data[end:]) != codec.ComputeChecksum(data[:end]) {
 		return generationSlot{}, false
 	}
-	slot := generationSlot{
-		id:         cluster.NodeID(binary.LittleEndian.Uint64(fields)),
-		generation: binary.LittleEndian.Uint64(fields[8:]),
-		witnessed:  make(map[cluster.NodeID]uint64, count),
-	}
-	for entry := range slices.Chunk(data[slotHeaderBytes:end], witnessEntryBytes) {
-		slot.witnessed[cluster.NodeID(binary.LittleEndian.Uint64(entry))] = binary.LittleEndian.Uint64(entry[8:])
-	}
-	return slot, true
+	return generationSlot{
+		id:           cluster.NodeID(binary.LittleEndian.Uint64(fields)),
+		generation:   binary.LittleEndian.Uint64(fields[8:]),
+		uptime:       time.Duration(binary.LittleEndian.Uint64(fields[16:])),
+		witnessed:    decodeEntries[cluster.NodeID](data[slotHeaderBytes:witnessedEnd]),
+		logPositions: decodeEntries[uint64](data[witnessedEnd:end]),
+	}, true
 }
 
 // generationFile stores the generation of this directory and those of its peers.
 type generationFile struct {
-	env  platform.Env
-	file vfs.File
+	env   platform.Env
+	file  vfs.File
+	clock *clusterclock.Clock
 
 	mutex sync.Mutex
-	// slot.generation is durable. slot.witnessed becomes durable with the next one.
+	// slot.generation is durable. The other fields become durable with the next one.
 	slot      generationSlot
 	latencies [latencySampleCount]time.Duration
 	// updateStart is zero unless an update is in progress.
@@ -108,6 +125,7 @@ func openGenerationFile(env platform.Env, path string, id cluster.NodeID) (*gene
 	if g.slot.id != id {
 		return nil, fmt.Errorf("%s has no intact slot for node %s", path, id)
 	}
+	g.clock = clusterclock.New(g.slot.uptime)
 	if g.file, err = env.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
@@ -134,6 +152,7 @@ func (g *generationFile) advance() (uint64, error) {
 	g.mutex.Lock()
 	next := g.slot
 	next.generation++
+	next.uptime = g.clock.GetUptime()
 	data := next.encode()
 	g.updateStart = time.Now()
 	g.mutex.Unlock()
@@ -171,7 +190,7 @@ func (g *generationFile) getSyncLatency() time.Duration {
 func (g *generationFile) recordWitnessed(peer cluster.NodeID, generation uint64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if previous, isKnown := g.slot.witnessed[peer]; isKnown || len(g.slot.witnessed) < maxWitnessedCount {
+	if previous, isKnown := g.slot.witnessed[peer]; isKnown || len(g.slot.witnessed) < maxEntryCount {
 		g.slot.witnessed[peer] = max(previous, generation)
 	}
 }
@@ -183,10 +202,36 @@ func (g *generationFile) getWitnessed(peer cluster.NodeID) uint64 {
 	return g.slot.witnessed[peer]
 }
 
-// removeDecommissioned drops the peers that will never boot again.
-func (g *generationFile) removeDecommissioned(clusterMap *cluster.Map) {
+// GetLogPosition implements multiraft.LogPositions.
+func (g *generationFile) GetLogPosition(replicaID uint64) uint64 {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	return g.slot.logPositions[replicaID]
+}
+
+// SetLogPosition implements multiraft.LogPositions.
+func (g *generationFile) SetLogPosition(replicaID, position uint64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if _, isKnown := g.slot.logPositions[replicaID]; isKnown || len(g.slot.logPositions) < maxEntryCount {
+		g.slot.logPositions[replicaID] = position
+	}
+}
+
+// removeObsoleteEntries drops the peers that will never boot again, and the logs
+// that will never be opened again.
+func (g *generationFile) removeObsoleteEntries(clusterMap *cluster.Map) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	isAssigned := map[uint64]bool{uint64(g.slot.id): true}
+	for index := range clusterMap.Partitions {
+		for _, replica := range clusterMap.Partitions[index].Log {
+			if replica.Node == g.slot.id {
+				isAssigned[uint64(replica.Epoch)] = true
+			}
+		}
+	}
+	maps.DeleteFunc(g.slot.logPositions, func(replicaID, _ uint64) bool { return !isAssigned[replicaID] })
 	maps.DeleteFunc(g.slot.witnessed, func(id cluster.NodeID, _ uint64) bool { return isDecommissioned(clusterMap, id) })
 }
 

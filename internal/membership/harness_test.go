@@ -68,10 +68,11 @@ type testNode struct {
 }
 
 type testBoot struct {
-	agent   *membership.Agent
-	api     *client.Client
-	service *controller.Service
-	advance control.Command[advanceRequest, bool]
+	agent    *membership.Agent
+	identity *membership.Identity
+	api      *client.Client
+	service  *controller.Service
+	advance  control.Command[advanceRequest, bool]
 }
 
 type advanceRequest struct {
@@ -154,7 +155,7 @@ func (c *testCluster) runBoot(ctx context.Context, node *testNode) error {
 	}
 	defer peers.Close()
 	controlClient := control.NewClient(peers, agent.ListControllers)
-	boot := &testBoot{agent: agent}
+	boot := &testBoot{agent: agent, identity: identity}
 
 	var startControl func([]cluster.NodeID) error
 	if slices.Contains(node.roles, cluster.RoleController) {

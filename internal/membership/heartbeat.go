@@ -96,6 +96,7 @@ func (a *Agent) buildHeartbeat(report *cluster.Report) *controller.HeartbeatRequ
 		Sequence:    a.heartbeatSequence,
 		Generation:  a.identity.generation.get(),
 		SyncLatency: a.identity.generation.getSyncLatency(),
+		Uptime:      a.identity.Clock().GetUptime(),
 		Report:      report,
 		MapVersion:  a.Map().Version,
 		HintVersion: a.hintVersion,
@@ -106,6 +107,7 @@ func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) e
 	if err := a.applyVerdict(response.Verdict); err != nil {
 		return err
 	}
+	a.identity.Clock().ConfirmUptime(response.Uptime)
 	a.applyHints(response.Hints)
 	completed := a.Completed().Max(response.Completed)
 	if completed != a.Completed() || response.LedgerHead > a.LedgerHead() {
@@ -129,7 +131,7 @@ func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) e
 	}
 	// The witnesses of a new group are stored before the node starts that group.
 	a.setPeers(next.ListPeers(a.LocalID()))
-	a.identity.generation.removeDecommissioned(next)
+	a.identity.generation.removeObsoleteEntries(next)
 	a.clusterMap.Store(next)
 	a.mapChanged.Notify()
 	return nil

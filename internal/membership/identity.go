@@ -13,7 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/clusterclock"
 	"github.com/torvik/tombline/internal/codec"
+	"github.com/torvik/tombline/internal/multiraft"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/security"
 )
@@ -126,6 +128,20 @@ func OpenIdentity(env platform.Env, dataDirectory string) (*Identity, error) {
 
 // ID returns the ID of the directory.
 func (i *Identity) ID() cluster.NodeID { return i.content.Load().ID }
+
+// Clock returns the clock of retention, which the directory stores.
+func (i *Identity) Clock() *clusterclock.Clock { return i.generation.clock }
+
+// LogPositions returns the record of how far each Raft log of the directory reaches.
+func (i *Identity) LogPositions() multiraft.LogPositions { return i.generation }
+
+// ResetControlLogPosition durably permits the log of the control group, which must
+// not be open, to be shorter than it has been. Agent.Run must not be running.
+func (i *Identity) ResetControlLogPosition() error {
+	i.generation.SetLogPosition(uint64(i.ID()), 0)
+	_, err := i.generation.advance()
+	return err
+}
 
 // Close unlocks the directory. Agent.Join and Agent.Run must have returned.
 func (i *Identity) Close() error { return errors.Join(i.generation.close(), i.lock.Close()) }

@@ -16,6 +16,17 @@ type Config struct {
 	// MaxCommitDelay bounds how long a proposal waits for others under load, to
 	// share an fsync and a message with them. The default is 25 ms.
 	MaxCommitDelay time.Duration
+	// LogPositions, if set, makes StartGroup fail with wal.ErrCorrupt for a log that
+	// has lost its end or all its files. Such a replica must not vote (I5).
+	LogPositions LogPositions
+}
+
+// LogPositions keeps the durable end of each log outside the directory of the log.
+// After a restart, GetLogPosition returns any position that was set, or 0.
+type LogPositions interface {
+	GetLogPosition(replicaID uint64) uint64
+	// SetLogPosition must not block.
+	SetLogPosition(replicaID, position uint64)
 }
 
 // GroupConfig describes the local replica of one group.

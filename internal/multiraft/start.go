@@ -31,7 +31,12 @@ const (
 )
 
 func startGroup(h *Host, config GroupConfig) (*Group, error) {
-	log, content, err := wal.Open(h.env, config.Directory, wal.Options{IsBoundary: config.IsBoundary, OnSync: h.metrics.syncs.Inc})
+	options := wal.Options{IsBoundary: config.IsBoundary, OnSync: h.metrics.syncs.Inc}
+	if positions := h.config.LogPositions; positions != nil {
+		options.MinPosition = positions.GetLogPosition(config.ReplicaID)
+		options.OnDurable = func(position uint64) { positions.SetLogPosition(config.ReplicaID, position) }
+	}
+	log, content, err := wal.Open(h.env, config.Directory, options)
 	if err != nil {
 		return nil, err
 	}

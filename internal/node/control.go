@@ -13,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/erasure"
 	"github.com/torvik/tombline/internal/export"
 	"github.com/torvik/tombline/internal/multiraft"
+	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/token"
 )
 
@@ -33,7 +34,7 @@ func (n *node) openControl() (*controllerRole, error) {
 	role := &controllerRole{group: group}
 	role.registry = controller.NewService(n.env, group, n.transport, controller.Config{
 		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, RepairDelay: n.Config.RepairDelay,
-		Secret: n.Secret, LedgerHead: func() uint64 { return role.ledger.Head() },
+		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() uint64 { return role.ledger.Head() },
 	})
 	role.ledger = erasure.NewService(n.env, group, role.registry)
 	export.RegisterCatalog(n.env, group)
@@ -71,4 +72,16 @@ func (n *node) watchControl(ctx context.Context, stop func(error)) {
 			return
 		}
 	}
+}
+
+// removeSupersededControl deletes the closed replica of the control group if another
+// controller was recovered. That one adds this node again, with an empty log.
+func (n *node) removeSupersededControl() error {
+	if !n.isSuperseded {
+		return nil
+	}
+	if err := n.identity.ResetControlLogPosition(); err != nil {
+		return err
+	}
+	return platform.RemoveDirectory(n.env.FS, n.getPath(datadir.Control))
 }

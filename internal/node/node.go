@@ -16,7 +16,6 @@ import (
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/config"
 	"github.com/torvik/tombline/internal/control"
-	"github.com/torvik/tombline/internal/datadir"
 	"github.com/torvik/tombline/internal/membership"
 	"github.com/torvik/tombline/internal/multiraft"
 	"github.com/torvik/tombline/internal/platform"
@@ -48,12 +47,15 @@ type node struct {
 	env      platform.Env
 	registry *prometheus.Registry
 
+	identity      *membership.Identity
 	agent         *membership.Agent
 	transport     *transport.Transport
 	raft          *multiraft.Host
 	controlClient *control.Client
 	// controlGroup is nil without the controller role.
 	controlGroup *control.Group
+	// isSuperseded is set if another controller was recovered.
+	isSuperseded bool
 	services
 	// mux holds the routes once the node serves clients.
 	mux *api.Mux
@@ -69,15 +71,12 @@ func Run(ctx context.Context, env platform.Env, options Options) error {
 	for {
 		n := newNode(env, options)
 		err := n.run(ctx)
+		n.isSuperseded = errors.Is(err, multiraft.ErrSuperseded)
 		closeError := n.close()
 		switch {
 		case ctx.Err() != nil:
 			return closeError
-		case errors.Is(err, multiraft.ErrSuperseded) && closeError == nil:
-			// Another controller was recovered. It adds this one again, with an empty log.
-			if err := platform.RemoveDirectory(env.FS, n.getPath(datadir.Control)); err != nil {
-				return err
-			}
+		case n.isSuperseded && closeError == nil:
 		case !errors.Is(err, membership.ErrRestart):
 			return errors.Join(err, closeError)
 		}
@@ -164,7 +163,9 @@ func (n *node) openMembership() error {
 	if err != nil {
 		return err
 	}
+	n.identity = identity
 	n.onClose(identity.Close)
+	n.onClose(n.removeSupersededControl)
 	scheme := "https://"
 	if n.Dev {
 		scheme = "http://"
@@ -186,7 +187,7 @@ func (n *node) openMembership() error {
 	if err != nil {
 		return err
 	}
-	n.raft = multiraft.NewHost(n.env, n.transport, multiraft.Config{MaxCommitDelay: n.Config.CommitDelay})
+	n.raft = multiraft.NewHost(n.env, n.transport, multiraft.Config{MaxCommitDelay: n.Config.CommitDelay, LogPositions: identity.LogPositions()})
 	n.onClose(func() error { n.raft.Close(); return nil })
 	n.controlClient = control.NewClient(n.transport, n.agent.ListControllers)
 	return nil

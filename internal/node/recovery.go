@@ -49,6 +49,9 @@ func RecoverControllers(ctx context.Context, env platform.Env, options Options) 
 		return 0, err
 	}
 	n.onClose(tombstones.Close)
+	if err := n.identity.ResetControlLogPosition(); err != nil {
+		return 0, err
+	}
 	role, err := n.openControl()
 	if err == nil {
 		err = role.group.Recover()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/clusterclock"
 	"github.com/torvik/tombline/internal/datadir"
 	"github.com/torvik/tombline/internal/diskspace"
 	"github.com/torvik/tombline/internal/erasure"
@@ -31,7 +30,6 @@ const (
 // services is what a node runs after it has joined.
 type services struct {
 	disk       *diskspace.Monitor
-	clock      *clusterclock.Clock
 	tombstones *tombstone.Set
 	router     *routing.Router
 	erasures   *erasure.Client
@@ -53,10 +51,6 @@ func (n *node) startServices(ctx context.Context) (err error) {
 	clusterKey := n.agent.ClusterKey()
 	n.disk = diskspace.NewMonitor(n.env.FS, n.DataDirectory, int64(n.Config.DiskReserve))
 	n.registerDiskMetrics()
-	n.clock = clusterclock.New(n.env, n.transport, n.agent)
-	if n.hasRole(cluster.RoleCollector) || n.hasRole(cluster.RoleStorage) {
-		n.workers.Go(func() { n.clock.Run(ctx) })
-	}
 	n.router = routing.NewRouter(n.agent)
 	if n.tombstones, err = tombstone.Open(n.env, n.getPath(datadir.Tombstones), datadir.DeriveDigestKey(clusterKey)); err != nil {
 		return err
@@ -98,7 +92,7 @@ func (n *node) startReplicas() (err error) {
 			Directory: n.getPath(datadir.Log), IdempotencyDirectory: n.getPath(datadir.Idempotency),
 			CutInterval: n.Config.CutInterval, Retention: n.Config.Retention, SpillQuotaBytes: int64(n.Config.SpillQuota),
 			View: n.agent, Transport: n.transport, Router: n.router, Raft: n.raft, Stores: n.stores,
-			Tombstones: n.tombstones, Disk: n.disk, Clock: n.clock, ReportSoon: n.agent.ReportSoon,
+			Tombstones: n.tombstones, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
 		})
 		if err != nil {
 			return err
@@ -108,7 +102,7 @@ func (n *node) startReplicas() (err error) {
 	if n.hasRole(cluster.RoleStorage) {
 		n.storage, err = storage.Start(n.env, storage.Config{
 			Directory: n.getPath(datadir.Storage), Retention: n.Config.Retention, RebuildBytesPerSecond: int64(n.Config.RebuildRate),
-			View: n.agent, Transport: n.transport, Router: n.router, Stores: n.stores, Disk: n.disk, Clock: n.clock, ReportSoon: n.agent.ReportSoon,
+			View: n.agent, Transport: n.transport, Router: n.router, Stores: n.stores, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
 		})
 		if err != nil {
 			return err

@@ -64,6 +64,7 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 	offset := r.state.Offset
 	for _, drop := range decoded.drops {
 		r.unwrittenDrops = append(r.unwrittenDrops, idempotency.Drop{Sequence: drop.sequence, LogOffset: offset, Count: drop.count})
+		r.state.TableOffset = offset
 	}
 	switch decoded.kind {
 	case kindBatch:
@@ -90,7 +91,7 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 
 func (r *replica) recordAnswer(answer idempotency.Record) {
 	r.unwrittenRecords = append(r.unwrittenRecords, idempotency.LoggedRecord{LogOffset: r.state.Offset, Record: answer})
-	r.unwrittenByID[answer.ID] = answer
+	r.unwrittenByID[answer.ID], r.state.TableOffset = answer, r.state.Offset
 }
 
 func (r *replica) applyCut(index uint64, decoded *entry) {

@@ -118,7 +118,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		r.cancel()
 		return nil, errors.Join(err, spill.Close())
 	}
-	if err = r.checkSpill(); err == nil && initialVoters != nil {
+	if err = errors.Join(r.checkSpill(), r.checkTable()); err == nil && initialVoters != nil {
 		err = table.MarkBootstrapped()
 	}
 	if err != nil {
@@ -146,6 +146,18 @@ func (r *replica) checkSpill() error {
 		return fmt.Errorf("the spill ends at offset %d, expected at least %d: its files are lost", through, r.checkpoint.CutOffset)
 	}
 	return nil
+}
+
+// checkTable fails if the table lacks idempotency records that the log has dropped (I1).
+func (r *replica) checkTable() error {
+	r.mutex.Lock()
+	expected := r.checkpoint.TableOffset
+	r.mutex.Unlock()
+	through, err := r.table.ReadThrough()
+	if err == nil && through < expected {
+		err = fmt.Errorf("the idempotency table ends at offset %d, expected at least %d: its files are lost", through, expected)
+	}
+	return err
 }
 
 func convertIDs[To, From ~uint64](ids []From) []To {

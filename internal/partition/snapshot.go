@@ -85,6 +85,10 @@ func (r *replica) copyTable(ctx context.Context, from cluster.NodeID, through ui
 	if err := r.readRemoteTable(ctx, from, request, r.table.Merge); err != nil {
 		return err
 	}
+	// The newest records of the sender may have expired.
+	if err := r.table.RaiseThrough(through); err != nil {
+		return err
+	}
 	r.mutex.Lock()
 	r.copiedThrough = max(r.copiedThrough, through)
 	r.mutex.Unlock()

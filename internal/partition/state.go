@@ -35,6 +35,8 @@ type state struct {
 	ErasedCutOffset uint64          `json:"erased_cut_offset"`
 	// Durable is an offset that every active storage replica holds durably (I4).
 	Durable uint64 `json:"durable"`
+	// TableOffset is the offset of the last entry with an idempotency record or a drop.
+	TableOffset uint64 `json:"table_offset"`
 	// MapVersion is the newest cluster map that a leader has acted on.
 	MapVersion    uint64 `json:"map_version"`
 	RecoveryCount uint64 `json:"recovery_count"`

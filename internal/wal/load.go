@@ -196,7 +196,7 @@ func replayFiles(files []parsedFile, snapshotPayload []byte) (Content, []fileSum
 
 // load reads the log, removes what a crash left behind, and makes the rest
 // durable: after a process crash, the last batch may be in the page cache only.
-func (l *Log) load() (Content, error) {
+func (l *Log) load(minPosition uint64) (Content, error) {
 	sequences, err := l.listSequences()
 	if err != nil {
 		return Content{}, err
@@ -214,10 +214,16 @@ func (l *Log) load() (Content, error) {
 	}
 	if len(files) > 0 {
 		last := files[len(files)-1]
-		if err := l.zeroTornTail(last); err != nil {
+		l.sequence, l.length, l.syncedLength = last.sequence, uint64(last.validLength), uint64(last.validLength)
+	}
+	if l.getPosition() < minPosition {
+		return Content{}, newCorruptionError(minPosition>>positionShift, "%d bytes were synced, but the log ends at offset %d of file %016x",
+			minPosition%(1<<positionShift), l.length, l.sequence)
+	}
+	if len(files) > 0 {
+		if err := l.zeroTornTail(files[len(files)-1]); err != nil {
 			return Content{}, err
 		}
-		l.sequence, l.length, l.syncedLength = last.sequence, uint64(last.validLength), uint64(last.validLength)
 	}
 	for _, sequence := range sequences {
 		if len(files) == 0 || sequence < files[0].sequence || sequence > l.sequence {

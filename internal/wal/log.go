@@ -39,6 +39,11 @@ type Options struct {
 	IsBoundary func(entryData []byte) bool
 	// OnSync, if set, is called after each fsync of a file or the directory.
 	OnSync func()
+	// OnDurable, if set, receives the position of the durable end of the log whenever it rises.
+	OnDurable func(position uint64)
+	// MinPosition is 0 or a position that OnDurable has received. It lets Open tell
+	// the loss of the newest files or batches from a torn tail.
+	MinPosition uint64
 }
 
 // fileSummary tells which entries were written to a file. Both indexes are 0 if none was.
@@ -177,11 +182,11 @@ func (l *Log) Close() error { return l.closeFiles() }
 // synced is damaged or missing.
 func Open(env platform.Env, directory string, options Options) (*Log, Content, error) {
 	log := &Log{
-		writer:       writer{env: env, directory: directory, onSync: options.OnSync},
+		writer:       writer{env: env, directory: directory, onSync: options.OnSync, onDurable: options.OnDurable},
 		isBoundary:   options.IsBoundary,
 		needsNewFile: true,
 	}
-	content, err := log.load()
+	content, err := log.load(options.MinPosition)
 	if err != nil {
 		return nil, Content{}, fmt.Errorf("open log %s: %w", directory, err)
 	}

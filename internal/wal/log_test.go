@@ -364,3 +364,30 @@ func BenchmarkAppend(b *testing.B) {
 		})
 	}
 }
+
+func TestLossOfTheSyncedEndIsCorruption(t *testing.T) {
+	const lastPath = testDirectory + "/0000000000000002.wal"
+	for name, damage := range map[string]func(vfs.FS) error{
+		"directory": func(fs vfs.FS) error { return fs.RemoveAll(testDirectory) },
+		"last file": func(fs vfs.FS) error { return fs.Remove(lastPath) },
+		"last batch": func(fs vfs.FS) error {
+			return platform.WriteFileAtomically(fs, lastPath, bytes.Replace(listFiles(t, fs)[lastPath], []byte("third"), []byte("THIRD"), 1))
+		},
+	} {
+		fs := vfs.NewMem()
+		options := Options{IsBoundary: isBoundary}
+		options.OnDurable = func(position uint64) { options.MinPosition = position }
+		log, _, err := Open(newEnv(fs), testDirectory, options)
+		require.NoError(t, err)
+		for index, data := range []string{"B-first", "D-second", "D-third"} {
+			require.NoError(t, log.Append(t.Context(), State{Term: 1}, []*raftpb.Entry{newEntry(uint64(index+1), 1, data)}))
+		}
+		require.NoError(t, log.Close())
+		log, _, err = Open(newEnv(fs), testDirectory, options)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(log.Close(), damage(fs)))
+		if _, _, err := Open(newEnv(fs), testDirectory, options); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("the loss of the %s gave %v, expected ErrCorrupt", name, err)
+		}
+	}
+}

@@ -19,6 +19,8 @@ const (
 	// bufferBytes is the largest write. Go aligns an allocation of this size to a block.
 	bufferBytes   = 512 << 10
 	retryInterval = 250 * time.Millisecond
+	// positionShift places the sequence of a file above its length in a position.
+	positionShift = 30
 )
 
 // writer appends frames to the newest file and creates and deletes files.
@@ -26,6 +28,7 @@ type writer struct {
 	env       platform.Env
 	directory string
 	onSync    func()
+	onDurable func(position uint64)
 
 	// sequence is the number of the newest file with content. file is nil if
 	// that file was written before Open.
@@ -106,8 +109,15 @@ func (w *writer) finishBatch(ctx context.Context, state State, mustSync bool) er
 
 func (w *writer) syncFile() error {
 	w.syncedLength = w.length
-	return w.checkSync(w.file.SyncData())
+	err := w.checkSync(w.file.SyncData())
+	if err == nil && w.onDurable != nil {
+		w.onDurable(w.getPosition())
+	}
+	return err
 }
+
+// getPosition returns a number that rises with the durable end of the log.
+func (w *writer) getPosition() uint64 { return w.sequence<<positionShift + w.syncedLength }
 
 func (w *writer) syncDirectory() error {
 	return w.checkSync(platform.SyncDirectory(w.env.FS, w.directory))

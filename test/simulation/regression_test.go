@@ -2,8 +2,11 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,6 +44,7 @@ var scenarios = map[string]scenario{
 	// With this seed, the recovered log lacked the entry that opened its slots, and refused them for ever.
 	"lost-log-quorum": {seed: 16, run: injector.loseLogQuorum},
 	// A storage replica dropped every record when its clock was ahead, and both dropped those that a late clock had stamped.
+	// Every record expired when all nodes started with clocks that were ahead.
 	"wrong-clock": {
 		run: func(i injector) {
 			const year = 365 * 24 * time.Hour
@@ -59,29 +63,46 @@ var scenarios = map[string]scenario{
 			i.sleep(15 * time.Second)
 			setClocks(year, i.listMachines()...)
 			i.sleep(10 * time.Second)
+			cutPower(i.listMachines())()
+			i.sleep(15 * time.Second)
 		},
 	},
 	// A first member of a log that had lost its directory started the log anew and voted for a replica that lagged.
 	"missing-log-directory": {
 		configure: func(c *config.Config) { c.Partitions, c.RepairDelay = 1, config.Default().RepairDelay },
+		run:       func(i injector) { i.removeFilesOfVoter(datadir.Log) },
+	},
+	// Likewise if the marker of its bootstrap was lost too.
+	"missing-log-and-idempotency-directories": {
+		configure: func(c *config.Config) { c.Partitions, c.RepairDelay = 1, config.Default().RepairDelay },
+		run:       func(i injector) { i.removeFilesOfVoter(datadir.Log, datadir.Idempotency) },
+	},
+	// A leader whose database had lost its newest file stored retries again.
+	"missing-idempotency-file": {
+		configure: func(c *config.Config) { c.Partitions, c.RepairDelay = 1, config.Default().RepairDelay },
 		run: func(i injector) {
-			i.sleep(5 * time.Second)
-			partition := i.waitUntilRepaired().Partitions[0]
-			followers := slices.DeleteFunc(partition.Log, func(replica client.Replica) bool { return replica.Node == partition.Leader })
-			lagging, damaged := i.findMachine(followers[0].Node), i.findMachine(followers[1].Node)
-			startLagging := lagging.holdDown(stopKill)
-			i.sleep(8 * time.Second)
-			startLeader, startDamaged := i.findMachine(partition.Leader).holdDown(stopKill), damaged.holdDown(stopKill)
-			i.noteCorruption(damaged)
-			damaged.update(func() {
-				if err := platform.RemoveDirectory(damaged.disk, dataDirectory+"/"+datadir.Log); err != nil {
-					i.failf("remove the logs of %s: %v", damaged.name, err)
-				}
-			})
-			startLagging()
-			startDamaged()
 			i.sleep(15 * time.Second)
-			startLeader()
+			leader := i.findMachine(i.waitUntilRepaired().Partitions[0].Leader)
+			start := leader.holdDown(stopKill)
+			i.removeFiles(leader, datadir.Idempotency+"/*.log")
+			start()
+			i.sleep(30 * time.Second)
+		},
+	},
+	// A node repairs every other part of its directory by itself.
+	"missing-other-directories": {
+		run: func(i injector) {
+			i.sleep(10 * time.Second)
+			for _, pattern := range []string{datadir.Tombstones, datadir.Exports, datadir.Storage, datadir.Control + "/state", datadir.Control + "/wal"} {
+				target := i.findMachine(i.waitUntilRepaired().Partitions[0].Storage[0].Node)
+				if strings.HasPrefix(pattern, datadir.Control) {
+					target = i.listMachinesWithRole(cluster.RoleController)[0]
+				}
+				start := target.holdDown(stopKill)
+				i.removeFiles(target, pattern)
+				start()
+				i.sleep(5 * time.Second)
+			}
 		},
 	},
 	// The new partition never acknowledged the rule version.
@@ -149,6 +170,44 @@ var scenarios = map[string]scenario{
 func (s *simulation) findMachine(name string) *machine {
 	machines := s.listMachines()
 	return machines[slices.IndexFunc(machines, func(m *machine) bool { return m.name == name })]
+}
+
+// removeFiles removes entries of the data directory of the stopped target. The
+// last element of a pattern may have wildcards.
+func (i injector) removeFiles(target *machine, patterns ...string) {
+	i.noteCorruption(target)
+	target.update(func() {
+		for _, pattern := range patterns {
+			directory, namePattern := path.Split(dataDirectory + "/" + pattern)
+			names, err := target.disk.List(directory)
+			names = slices.DeleteFunc(names, func(name string) bool {
+				isMatch, _ := path.Match(namePattern, name) // An invalid pattern matches nothing, which fails below.
+				return !isMatch
+			})
+			for _, name := range names {
+				err = errors.Join(err, platform.RemoveDirectory(target.disk, directory+name))
+			}
+			if err != nil || len(names) == 0 {
+				i.failf("remove the %d matches of %s on %s: %v", len(names), pattern, target.name, err)
+			}
+		}
+	})
+}
+
+// removeFilesOfVoter leaves a follower without its files together with one that lags.
+func (i injector) removeFilesOfVoter(patterns ...string) {
+	i.sleep(5 * time.Second)
+	partition := i.waitUntilRepaired().Partitions[0]
+	followers := slices.DeleteFunc(partition.Log, func(replica client.Replica) bool { return replica.Node == partition.Leader })
+	lagging, damaged := i.findMachine(followers[0].Node), i.findMachine(followers[1].Node)
+	startLagging := lagging.holdDown(stopKill)
+	i.sleep(8 * time.Second)
+	startLeader, startDamaged := i.findMachine(partition.Leader).holdDown(stopKill), damaged.holdDown(stopKill)
+	i.removeFiles(damaged, patterns...)
+	startLagging()
+	startDamaged()
+	i.sleep(15 * time.Second)
+	startLeader()
 }
 
 func (i injector) addPartitionDuringBackfill() {
