@@ -224,6 +224,9 @@ type APIError struct {
 	Message string `json:"message"`
 	// RetryAfter is the delay that the server asked for, or 0.
 	RetryAfter time.Duration `json:"-"`
+
+	// isUnstructured is set if the body is neither protobuf nor JSON, so no handler of a node wrote it.
+	isUnstructured bool
 }
 
 func (e *APIError) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.StatusCode) }
@@ -274,7 +277,9 @@ func readAPIError(response *http.Response) *APIError {
 	envelope := struct {
 		Error *APIError `json:"error"`
 	}{apiError}
-	switch contentType := response.Header.Get("Content-Type"); {
+	contentType := response.Header.Get("Content-Type")
+	apiError.isUnstructured = contentType != protobufContentType && !strings.HasPrefix(contentType, "application/json")
+	switch {
 	case contentType == protobufContentType:
 		// OTLP answers with a google.rpc.Status, whose field 2 is the message.
 		message, _ := findProtobufField(body, 2)

@@ -73,10 +73,13 @@ type Ack struct {
 }
 
 // IsRejected reports whether err means that the batch itself is unacceptable
-// (HTTP 400, 409, 413 or 415), so that no later attempt can succeed.
+// (HTTP 400, 409, 413 or 415), so that no later attempt can succeed. A 400 without
+// an OTLP status does not count: a TLS port gives it to every request without TLS.
 func IsRejected(err error) bool {
-	return HasStatus(err, http.StatusBadRequest) || HasStatus(err, http.StatusConflict) ||
-		HasStatus(err, http.StatusRequestEntityTooLarge) || HasStatus(err, http.StatusUnsupportedMediaType)
+	if apiError, ok := errors.AsType[*APIError](err); ok && apiError.StatusCode == http.StatusBadRequest {
+		return !apiError.isUnstructured
+	}
+	return HasStatus(err, http.StatusConflict) || HasStatus(err, http.StatusRequestEntityTooLarge) || HasStatus(err, http.StatusUnsupportedMediaType)
 }
 
 // SenderConfig configures a Sender.

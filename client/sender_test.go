@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	collectorlogs "go.opentelemetry.io/proto/otlp/collector/logs/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -111,6 +112,18 @@ func TestSendReturnsARejectionAtOnce(t *testing.T) {
 	ack, err := newTestSender(t, SenderConfig{URLs: []string{server.URL}}).Send(t.Context(), Batch{Signal: SignalTraces})
 	if !IsRejected(err) || err.Error() != "other payload (HTTP 409)" || ack.AttemptCount != 1 {
 		t.Fatalf("Send() = %+v, %v, expected HTTP 409 after one attempt", ack, err)
+	}
+}
+
+func TestBufferKeepsBatchesSentWithoutTLSToATLSPort(t *testing.T) {
+	server := httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	sender := newTestSender(t, SenderConfig{URLs: []string{"http://" + server.Listener.Addr().String()}})
+	buffer := openTestBuffer(t, vfs.NewMem(), BufferConfig{})
+	appendNumberedBatches(t, buffer, 0, 2)
+	result, err := buffer.Drain(t.Context(), sender.Deliver)
+	if !HasStatus(err, http.StatusBadRequest) || buffer.Len() != 3 {
+		t.Fatalf("Drain() = %+v, %v with %d batches left, expected HTTP 400 and 3", result, err, buffer.Len())
 	}
 }
 
