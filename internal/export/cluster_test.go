@@ -362,8 +362,7 @@ func (c *testCluster) checkDownload(id, directory string) *client.Export {
 
 // normalizeRow returns the flat record of row after a round trip through OTLP JSON.
 func normalizeRow(t testing.TB, row record.Row) string {
-	line, err := otlp.AppendRequestJSON(nil, row.Signal, []record.Row{row})
-	require.NoError(t, err)
+	line := otlp.AppendRequestJSON(nil, row.Signal, []record.Row{row})
 	body, err := otlp.ConvertJSON(row.Signal, line)
 	require.NoError(t, err)
 	var batch record.Batch

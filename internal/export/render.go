@@ -88,12 +88,9 @@ type jsonRenderer struct {
 	line   []byte
 }
 
-func (r *jsonRenderer) writeRows(rows []record.Row) (err error) {
-	if r.line, err = otlp.AppendRequestJSON(r.line[:0], r.signal, rows); err != nil {
-		return err
-	}
-	r.line = append(r.line, '\n')
-	_, err = r.output.Write(r.line)
+func (r *jsonRenderer) writeRows(rows []record.Row) error {
+	r.line = append(otlp.AppendRequestJSON(r.line[:0], r.signal, rows), '\n')
+	_, err := r.output.Write(r.line)
 	return err
 }
 

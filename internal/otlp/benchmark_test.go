@@ -94,9 +94,9 @@ func BenchmarkRecord(b *testing.B) {
 			_, err := request.MarshalProto()
 			return len(s.json), err
 		}},
-		{"json_out", func(s *sample) (sizeBytes int, err error) {
-			output, err = otlp.AppendRequestJSON(output[:0], s.signal, s.batch.Rows)
-			return len(output), err
+		{"json_out", func(s *sample) (int, error) {
+			output = otlp.AppendRequestJSON(output[:0], s.signal, s.batch.Rows)
+			return len(output), nil
 		}},
 		{"flat_json", func(s *sample) (int, error) {
 			output = output[:0]

@@ -70,7 +70,7 @@ func checkAgainstPdata(t *testing.T, signal record.Signal, body []byte) []byte {
 	if err := record.DecodeBatch(&decoded, record.AppendBatch(nil, batch.Rows)); err != nil || len(batch.Rows) > 0 && !reflect.DeepEqual(decoded.Rows, batch.Rows) {
 		t.Fatalf("the batch codec changed the rows; error %v", err)
 	}
-	line, _ := otlp.AppendRequestJSON(nil, signal, batch.Rows)
+	line := otlp.AppendRequestJSON(nil, signal, batch.Rows)
 	outputs := [][]byte{line}
 	for index := range batch.Rows {
 		outputs = append(outputs, otlp.AppendFlatJSON(nil, &batch.Rows[index]), otlp.AppendDetailsJSON(nil, &batch.Rows[index]))
@@ -112,7 +112,7 @@ func TestJSONMatchesPdata(t *testing.T) {
 		actual, err := describeProto(signal, otlp.AppendRequest(nil, signal, rows))
 		checkRecords(t, actual, err, expected)
 
-		line, _ := otlp.AppendRequestJSON(nil, signal, rows)
+		line := otlp.AppendRequestJSON(nil, signal, rows)
 		actual, err = describeJSON(signal, line)
 		checkRecords(t, actual, err, expected)
 	})
@@ -132,7 +132,7 @@ func FuzzParse(f *testing.F) {
 func FuzzConvertJSON(f *testing.F) {
 	forEachGeneratedRequest(generator{fitsJSON: true}, 40, func(signal record.Signal, body []byte) {
 		rows, _ := parseRows(f, signal, body)
-		if line, _ := otlp.AppendRequestJSON(nil, signal, rows); len(line) < 3000 {
+		if line := otlp.AppendRequestJSON(nil, signal, rows); len(line) < 3000 {
 			f.Add(uint8(signal-1), line)
 		}
 	})

@@ -14,9 +14,9 @@ import (
 )
 
 // AppendRequestJSON appends what AppendRequest does, as one line of OTLP JSON
-// without a newline. Each byte of invalid UTF-8 becomes U+FFFD. The error is nil.
-func AppendRequestJSON(dst []byte, signal record.Signal, rows []record.Row) ([]byte, error) {
-	return otlpStyle.appendObject(dst, signal.Envelope().Request, AppendRequest(nil, signal, rows)), nil
+// without a newline. Each byte of invalid UTF-8 becomes U+FFFD.
+func AppendRequestJSON(dst []byte, signal record.Signal, rows []record.Row) []byte {
+	return otlpStyle.appendObject(dst, signal.Envelope().Request, AppendRequest(nil, signal, rows))
 }
 
 // style is a mapping from canonical protobuf to JSON.

@@ -71,8 +71,8 @@ func formatV3Traces(traces [][]record.Row, err error) (any, error) {
 	if len(traces) == 0 {
 		return nil, status.Errorf(status.NotFound, "No traces found")
 	}
-	encoded, err := otlp.AppendRequestJSON(nil, record.Traces, slices.Concat(traces...))
-	return object{"result": json.RawMessage(encoded)}, err
+	encoded := otlp.AppendRequestJSON(nil, record.Traces, slices.Concat(traces...))
+	return object{"result": json.RawMessage(encoded)}, nil
 }
 
 func getServiceKey() query.Key { return query.Key{Name: "service.name", ResourceOnly: true} }

@@ -239,9 +239,5 @@ func (h *handlers) handleTrace(w http.ResponseWriter, r *http.Request) error {
 	if len(rows) == 0 {
 		return status.Errorf(status.NotFound, "no span has this trace ID")
 	}
-	body, err := otlp.AppendRequestJSON(nil, record.Traces, rows)
-	if err != nil {
-		return err
-	}
-	return api.WriteEncodedJSON(w, http.StatusOK, body)
+	return api.WriteEncodedJSON(w, http.StatusOK, otlp.AppendRequestJSON(nil, record.Traces, rows))
 }
