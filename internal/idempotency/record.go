@@ -12,6 +12,7 @@ import (
 	"errors"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/codec"
 )
 
 // Record is the first answer to an ingest ID.
@@ -62,23 +63,13 @@ func DecodeRecord(data []byte) (Record, []byte, error) {
 		return Record{}, nil, ErrMalformed
 	}
 	record := Record{ID: [16]byte(data), PayloadDigest: [16]byte(data[16:])}
-	data = data[32:]
-	var numbers [6]uint64
-	for index := range numbers {
-		number, length := binary.Uvarint(data)
-		if length <= 0 {
-			return Record{}, nil, ErrMalformed
-		}
-		numbers[index], data = number, data[length:]
-	}
-	causeBytes := numbers[5]
-	if causeBytes > uint64(len(data)) {
+	input := codec.Decoder{Data: data[32:]}
+	record.ArrivalSeconds, record.Partition, record.Offset = input.ReadUvarint(), cluster.PartitionID(input.ReadUvarint()), input.ReadUvarint()
+	record.ErasedCount, record.MalformedCount = uint32(input.ReadUvarint()), uint32(input.ReadUvarint())
+	if record.MalformedCause = string(input.ReadSized()); input.Failed {
 		return Record{}, nil, ErrMalformed
 	}
-	record.ArrivalSeconds, record.Partition, record.Offset = numbers[0], cluster.PartitionID(numbers[1]), numbers[2]
-	record.ErasedCount, record.MalformedCount = uint32(numbers[3]), uint32(numbers[4])
-	record.MalformedCause = string(data[:causeBytes])
-	return record, data[causeBytes:], nil
+	return record, input.Data, nil
 }
 
 // Drop states that the entry at LogOffset dropped Count arriving records for
