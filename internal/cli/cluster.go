@@ -14,7 +14,7 @@ import (
 func newClusterCommand() *cobra.Command {
 	command := newGroupCommand("cluster", "Show and change the nodes and partitions", "  tombline cluster\n  tombline cluster decommission n4")
 	options := addClientFlags(command)
-	command.RunE = func(command *cobra.Command, _ []string) error { return showCluster(command, options) }
+	command.RunE = options.withClient(options.showCluster)
 	command.AddCommand(
 		&cobra.Command{
 			Use: "status", Short: "Show the nodes, the partitions and the erasure progress",
@@ -27,16 +27,12 @@ func newClusterCommand() *cobra.Command {
 	return command
 }
 
-func showCluster(command *cobra.Command, options *clientOptions) error {
-	apiClient, err := options.newClient()
-	if err != nil {
-		return err
-	}
+func (o *clientOptions) showCluster(command *cobra.Command, apiClient *client.Client, _ []string) error {
 	cluster, err := apiClient.GetCluster(command.Context())
 	if err != nil {
 		return err
 	}
-	if options.json {
+	if o.json {
 		return printJSON(command.OutOrStdout(), cluster)
 	}
 	return printCluster(command.OutOrStdout(), cluster)
@@ -107,11 +103,7 @@ NODE is an ID, or the name of exactly one node that is not decommissioned. An at
 lets erasures complete without that disk, and their receipts cite it. It cannot be revoked.`,
 		Example: "  tombline cluster decommission n4\n  tombline cluster decommission 3f2a9c0d51e7b684 --disk-destroyed --attested-by 'YOUR NAME, TICKET'",
 		Args:    requireArguments,
-		RunE: func(command *cobra.Command, arguments []string) error {
-			apiClient, err := options.newClient()
-			if err != nil {
-				return err
-			}
+		RunE: options.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 			cluster, err := apiClient.GetCluster(command.Context())
 			if err != nil {
 				return err
@@ -125,7 +117,7 @@ lets erasures complete without that disk, and their receipts cite it. It cannot 
 				return err
 			}
 			return printResult(command, options, node, fmt.Sprintf("Node %s (%s) is %s.", node.Name, node.ID, node.State))
-		},
+		}),
 	}
 	command.ValidArgsFunction = options.completeFromCluster(listNodeNames)
 	command.Flags().BoolVar(&request.DiskDestroyed, "disk-destroyed", false, "attest that the data directory of the node no longer exists anywhere")
@@ -159,21 +151,17 @@ func newRecoverCommand(options *clientOptions) *cobra.Command {
 		Short:   "Re-form a partition from its survivors after attested losses; this may lose data",
 		Example: `  tombline cluster recover 3`,
 		Args:    requireArguments,
-		RunE: func(command *cobra.Command, arguments []string) error {
+		RunE: options.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 			id, err := strconv.ParseUint(arguments[0], 10, 32)
 			if err != nil {
 				return newUsageError("partition %q is not a number", arguments[0])
-			}
-			apiClient, err := options.newClient()
-			if err != nil {
-				return err
 			}
 			recovery, err := apiClient.RecoverPartition(command.Context(), uint32(id))
 			if err != nil {
 				return err
 			}
 			return printResult(command, options, recovery, fmt.Sprintf("Recovered partition %d: %s.", id, recovery.Description))
-		},
+		}),
 	}
 }
 
@@ -184,29 +172,16 @@ func newAddPartitionsCommand(options *clientOptions) *cobra.Command {
 		Short:   "Add partitions online until there are TOTAL",
 		Example: `  tombline cluster add-partitions --count 24`,
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: options.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
 			if request.Count < 1 {
 				return newUsageError("--count is required: the new total number of partitions")
-			}
-			apiClient, err := options.newClient()
-			if err != nil {
-				return err
 			}
 			if err := apiClient.SetPartitionCount(command.Context(), request.Count); err != nil {
 				return err
 			}
 			return printResult(command, options, request, fmt.Sprintf("The cluster has %d partitions. Slots move to the new ones in the background.", request.Count))
-		},
+		}),
 	}
 	command.Flags().IntVar(&request.Count, "count", 0, "the new total number of partitions")
 	return command
-}
-
-// printResult prints value with --json, and summary otherwise.
-func printResult(command *cobra.Command, options *clientOptions, value any, summary string) error {
-	if options.json {
-		return printJSON(command.OutOrStdout(), value)
-	}
-	_, err := fmt.Fprintln(command.OutOrStdout(), summary)
-	return err
 }

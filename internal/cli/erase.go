@@ -39,22 +39,18 @@ Running the same file twice files nothing twice. The exit code is 1 if a row was
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	options := addClientFlags(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	command.RunE = options.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 		switch {
 		case (flags.file == "") == (len(arguments) == 0):
 			return newUsageError("expected either KEY=VALUE arguments or --file")
 		case flags.file == "" && flags.resultsFile != "":
 			return newUsageError("--results needs --file")
 		}
-		apiClient, err := options.newClient()
-		if err != nil {
-			return err
-		}
 		if flags.file != "" {
 			return eraseFile(command, apiClient, options, flags)
 		}
 		return eraseSubjects(command, apiClient, options, flags, arguments)
-	}
+	})
 	flagSet := command.Flags()
 	flagSet.StringVar(&flags.reference, "reference", "", "case number for the receipt, which must not name the person; with --file, for rows without one")
 	flagSet.StringVar(&flags.idempotencyKey, "idempotency-key", "", "a repeated command with this key returns the first erasure")
@@ -95,11 +91,7 @@ func eraseSubjects(command *cobra.Command, apiClient *client.Client, options *cl
 		if err != nil {
 			return err
 		}
-		if options.json {
-			return printJSON(command.OutOrStdout(), map[string]uint64{"match_count": matchCount})
-		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "%s records match. Nothing was erased.\n", formatCount(matchCount))
-		return err
+		return printResult(command, options, map[string]uint64{"match_count": matchCount}, fmt.Sprintf("%s records match. Nothing was erased.", formatCount(matchCount)))
 	}
 	erasure, err := apiClient.FileErasure(ctx, request)
 	if err != nil {
@@ -202,11 +194,7 @@ func newEraseStatusCommand(options *clientOptions) *cobra.Command {
   tombline erase status er-17-3fa9c1d2 --drops`,
 		ValidArgsFunction: options.completeFromCluster(listErasureIDs),
 		Args:              requireArguments,
-		RunE: func(command *cobra.Command, arguments []string) error {
-			apiClient, err := options.newClient()
-			if err != nil {
-				return err
-			}
+		RunE: options.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 			if showsDrops {
 				return showDrops(command, apiClient, options, arguments[0])
 			}
@@ -215,7 +203,7 @@ func newEraseStatusCommand(options *clientOptions) *cobra.Command {
 				return err
 			}
 			return showErasure(command, apiClient, options, erasure, flags)
-		},
+		}),
 	}
 	command.Flags().BoolVar(&flags.wait, "wait", false, "return when the erasure is completed")
 	command.Flags().Var((*durationFlag)(&flags.timeout), "timeout", "stop waiting after this time (default: no limit)")
@@ -229,11 +217,7 @@ func showDrops(command *cobra.Command, apiClient *client.Client, options *client
 	if err != nil {
 		return err
 	}
-	if options.json {
-		return printJSON(command.OutOrStdout(), client.ErasureDrops{DroppedRecordCount: count})
-	}
-	_, err = fmt.Fprintf(command.OutOrStdout(), "%s later records were dropped.\n", formatCount(count))
-	return err
+	return printResult(command, options, client.ErasureDrops{DroppedRecordCount: count}, fmt.Sprintf("%s later records were dropped.", formatCount(count)))
 }
 
 func newEraseListCommand(options *clientOptions) *cobra.Command {
@@ -245,13 +229,9 @@ func newEraseListCommand(options *clientOptions) *cobra.Command {
 		Example: `  tombline erase list --state blocked
   tombline erase list --reference CASE-1042 --json`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: options.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
 			if limit < 1 {
 				return newUsageError("--limit is %d, expected at least 1", limit)
-			}
-			apiClient, err := options.newClient()
-			if err != nil {
-				return err
 			}
 			listed := client.ErasurePage{Erasures: []client.Erasure{}, NextCursor: &filter.Cursor}
 			for listed.NextCursor != nil && len(listed.Erasures) < limit {
@@ -269,11 +249,12 @@ func newEraseListCommand(options *clientOptions) *cobra.Command {
 			for _, erasure := range listed.Erasures {
 				rows.addRow(erasure.ID, erasure.State, erasure.Reference, formatRelativeTime(erasure.RequestedAt, time.Now()), erasure.Reason)
 			}
-			if err = rows.flush(); listed.NextCursor != nil {
+			err := rows.flush()
+			if listed.NextCursor != nil {
 				fmt.Fprintf(command.ErrOrStderr(), "There are more: continue with --cursor %s.\n", *listed.NextCursor)
 			}
 			return err
-		},
+		}),
 	}
 	command.Flags().StringVar(&filter.State, "state", "", "list only blocked or completed erasures")
 	command.Flags().StringVar(&filter.Reference, "reference", "", "list only erasures with this reference")

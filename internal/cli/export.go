@@ -98,16 +98,7 @@ fetched. The cluster keeps the export for 24 hours, or until it is deleted.
 }
 
 func newExportSubcommand(options *clientOptions, use, short, example string, run func(*cobra.Command, *client.Client, []string) error) *cobra.Command {
-	command := &cobra.Command{
-		Use: use, Short: short, Example: "  tombline export " + example, Args: requireArguments,
-		RunE: func(command *cobra.Command, arguments []string) error {
-			apiClient, err := options.newClient()
-			if err != nil {
-				return err
-			}
-			return run(command, apiClient, arguments)
-		},
-	}
+	command := &cobra.Command{Use: use, Short: short, Example: "  tombline export " + example, Args: requireArguments, RunE: options.withClient(run)}
 	if strings.HasSuffix(use, " ID") {
 		command.ValidArgsFunction = options.completeFromCluster(listExportIDs)
 	}

@@ -78,7 +78,7 @@ takes writes once it has 3 collectors and 2 storage nodes. Clients need TLS and 
 	flags.StringVar(&extra.logPath, "log-file", "", "file to append the log to (default: standard error)")
 	flags.BoolVar(&options.Dev, "dev", false, "serve clients without TLS and tokens; only on loopback addresses")
 	completeFlag(command, "roles", cluster.AllRoles...)
-	flags.BoolVar(&extra.recoversControllers, "recover-controllers", false, "make this stopped controller the only one, after a majority is lost for good, and exit")
+	flags.BoolVar(&extra.recoversControllers, "recover-controllers", false, "make this stopped controller the only one, after a majority is permanently lost, and exit")
 	command.MarkFlagsRequiredTogether("tls-cert-file", "tls-key-file")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	cobra.CheckErr(command.MarkFlagRequired("secret-file"))

@@ -48,9 +48,9 @@ func newQueryCommand() *cobra.Command {
   tombline query --signal logs 'severity>=WARN' 'body~timeout' --all --json
   tombline query --count --group-by service.name --step 5m --since 1h
   tombline query --trace 4bf92f3577b34da6a3ce929d0e0e4736`,
-		RunE: options.run,
 	}
 	options.clientOptions, options.selection = addClientFlags(command), addSelectionFlags(command)
+	command.RunE = options.withClient(options.runQuery)
 	flags := command.Flags()
 	flags.IntVarP(&options.limit, "limit", "n", 100, "number of records")
 	flags.BoolVar(&options.all, "all", false, "print every matching record; with --json, one record on each line")
@@ -66,12 +66,8 @@ func newQueryCommand() *cobra.Command {
 	return command
 }
 
-func (o *queryOptions) run(command *cobra.Command, arguments []string) error {
+func (o *queryOptions) runQuery(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 	selection, err := o.selection.parse(arguments)
-	if err != nil {
-		return err
-	}
-	apiClient, err := o.newClient()
 	if err != nil {
 		return err
 	}

@@ -22,17 +22,13 @@ func newReceiptCommand() *cobra.Command {
 	command := newGroupCommand("receipt", "Fetch and verify the signed receipts of erasures", receiptExample)
 	options := addClientFlags(command)
 	newFetchCommand := func(use, description string, fetch func(*cobra.Command, *client.Client, []string) (any, error)) *cobra.Command {
-		return &cobra.Command{Use: use, Short: description, Example: receiptExample, Args: requireArguments, RunE: func(command *cobra.Command, arguments []string) error {
-			apiClient, err := options.newClient()
-			if err != nil {
-				return err
-			}
+		return &cobra.Command{Use: use, Short: description, Example: receiptExample, Args: requireArguments, RunE: options.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 			document, err := fetch(command, apiClient, arguments)
 			if err != nil {
 				return err
 			}
 			return printJSON(command.OutOrStdout(), document)
-		}}
+		})}
 	}
 	get := newFetchCommand("get ID", "Print the receipt of a completed erasure as JSON", func(command *cobra.Command, apiClient *client.Client, arguments []string) (any, error) {
 		return apiClient.GetReceipt(command.Context(), arguments[0])

@@ -6,14 +6,12 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -152,41 +150,6 @@ func getExitCode(err error) int {
 		return exitUnavailable
 	}
 	return exitFailure
-}
-
-// clientOptions holds the flags that every client of the HTTP API shares.
-type clientOptions struct {
-	url       string
-	tokenFile string
-	caFile    string
-	json      bool
-}
-
-// addClientFlags adds --url, --token-file, --ca-file and --json to command and its subcommands.
-func addClientFlags(command *cobra.Command) *clientOptions {
-	options := &clientOptions{}
-	flags := command.PersistentFlags()
-	flags.StringVar(&options.url, "url", cmp.Or(os.Getenv("TOMBLINE_URL"), client.DefaultURL), "base URL of any node ($TOMBLINE_URL)")
-	flags.StringVar(&options.tokenFile, "token-file", os.Getenv("TOMBLINE_TOKEN_FILE"), "file that holds the bearer token ($TOMBLINE_TOKEN_FILE, or the token itself in $TOMBLINE_TOKEN)")
-	flags.StringVar(&options.caFile, "ca-file", os.Getenv("TOMBLINE_CA_FILE"), "PEM file with the CA certificates for https ($TOMBLINE_CA_FILE)")
-	flags.BoolVar(&options.json, "json", false, "print JSON instead of a table")
-	return options
-}
-
-// newClient returns a client for the parsed flags.
-func (o *clientOptions) newClient() (*client.Client, error) {
-	config := client.Config{URL: o.url, Token: os.Getenv("TOMBLINE_TOKEN"), CAFile: o.caFile}
-	if o.tokenFile != "" {
-		var err error
-		if config.Token, err = client.ReadTokenFile(o.tokenFile); err != nil {
-			return nil, newUsageError("%w", err)
-		}
-	}
-	apiClient, err := client.New(config)
-	if err != nil {
-		return nil, newUsageError("%w", err)
-	}
-	return apiClient, nil
 }
 
 func newVersionCommand() *cobra.Command {

@@ -126,11 +126,7 @@ func newTokenListCommand(options *clientOptions) *cobra.Command {
 		Short:   "List the tokens that the cluster created or revoked",
 		Example: `  tombline token list --json`,
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			apiClient, err := options.newClient()
-			if err != nil {
-				return err
-			}
+		RunE: options.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
 			var list struct {
 				Tokens []token.Info `json:"tokens"`
 			}
@@ -147,7 +143,7 @@ func newTokenListCommand(options *clientOptions) *cobra.Command {
 					formatRelativeTime(info.CreatedAt, now), formatRelativeTime(info.ExpiresAt, now), formatRelativeTime(info.RevokedAt, now))
 			}
 			return output.flush()
-		},
+		}),
 	}
 }
 
@@ -158,12 +154,8 @@ func newTokenRevokeCommand(options *clientOptions) *cobra.Command {
 		Example: `  tombline token revoke gateway.token
   tombline token revoke 5f1c09e2a7b3d846`,
 		Args: requireArguments,
-		RunE: func(command *cobra.Command, arguments []string) error {
+		RunE: options.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 			id, err := findTokenID(arguments[0])
-			if err != nil {
-				return err
-			}
-			apiClient, err := options.newClient()
 			if err != nil {
 				return err
 			}
@@ -179,7 +171,7 @@ func newTokenRevokeCommand(options *clientOptions) *cobra.Command {
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Revoked token %s. Every node that reaches the controllers refuses it within 10s.\n", id)
 			return err
-		},
+		}),
 	}
 }
 
