@@ -19,7 +19,7 @@ const (
 	exportDelay = 5 * time.Second
 	// activeBurstCount riders are active at a time in one Generator, so a burst is
 	// spread over millions of records. A small number would put each burst into
-	// one segment, which would flatter subject clustering.
+	// one segment, which would favor subject clustering.
 	activeBurstCount = 32768
 	// maxBurstTraceCount bounds the traces of one burst; the mean is a quarter of it.
 	maxBurstTraceCount = 32

@@ -97,7 +97,7 @@ func New(config Config) *Workload {
 
 const (
 	// riderZipfOffset flattens the head: without it one of 9 million riders would
-	// send 6% of all rider records, which would flatter subject clustering.
+	// send 6% of all rider records, which would favor subject clustering.
 	riderZipfOffset = 100
 	// serviceZipfOffset gives the first service the 11% that discrete Zipf gives it.
 	serviceZipfOffset = 0.58
