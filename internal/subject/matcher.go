@@ -115,6 +115,9 @@ func (m *Matcher) findSpelling(key []byte) *pattern {
 	if len(key) == 0 || m.spellingLengths[key[0]]&(1<<(len(key)%64)) == 0 {
 		return nil
 	}
+	if first := m.patternsByFirstByte[key[0]][0]; first.text == string(key) {
+		return first // Spellings precede markers, and the clustering key is the first.
+	}
 	return m.spellings[string(key)]
 }
 

@@ -26,6 +26,11 @@ type sharedField struct {
 	findings []finding
 }
 
+// isEmptyFor reports whether f is the result for the same slice as content, and has no finding.
+func (f *sharedField) isEmptyFor(content []byte) bool {
+	return len(content) == len(f.content) && (len(content) == 0 || &content[0] == &f.content[0]) && len(f.findings) == 0
+}
+
 // scanner holds the state of one call of a Matcher.
 type scanner struct {
 	matcher  *Matcher
@@ -71,10 +76,15 @@ func (s *scanner) appendSubjects(dst []record.SubjectDigest, row *record.Row) []
 	if len(row.Rest) > 0 {
 		s.scanMessage(row.RestMessage(), row.Rest)
 	}
-	envelope := row.Signal.Envelope()
-	s.scanShared(&s.name, nil, row.Name)
-	s.scanShared(&s.scope, envelope.ScopeGroup, row.Scope)
-	s.scanShared(&s.resource, envelope.ResourceGroup, row.Resource)
+	if !s.name.isEmptyFor(row.Name) {
+		s.scanShared(&s.name, nil, row.Name)
+	}
+	if !s.scope.isEmptyFor(row.Scope) {
+		s.scanShared(&s.scope, row.Signal.Envelope().ScopeGroup, row.Scope)
+	}
+	if !s.resource.isEmptyFor(row.Resource) {
+		s.scanShared(&s.resource, row.Signal.Envelope().ResourceGroup, row.Resource)
+	}
 	for _, found := range removeDuplicates(s.findings) {
 		dst = append(dst, found.digest)
 	}
@@ -136,32 +146,64 @@ func (s *scanner) scanMessage(message *wire.Message, data []byte) {
 	if message == nil {
 		return
 	}
-	for field := range wire.Fields(data) {
-		switch descriptor := message.FindDescriptor(field.Tag.Number()); {
-		case descriptor == nil:
-		case descriptor.Kind == wire.KindString:
-			s.scanText(field.Payload)
-		case descriptor.Message == wire.KeyValue:
-			s.scanKeyValue(field.Payload)
-		default:
-			s.scanMessage(descriptor.Message, field.Payload)
+	candidate := -1
+	for offset := 0; offset < len(data); {
+		tag, _, payload, size := wire.ReadField(data[offset:])
+		if size == 0 {
+			return
+		}
+		offset += size
+		descriptor := message.FindDescriptor(tag.Number())
+		if descriptor == nil {
+			continue
+		}
+		if descriptor.Kind != wire.KindString && descriptor.Message != wire.KeyValue {
+			s.scanMessage(descriptor.Message, payload)
+			continue
+		}
+		if start := offset - len(payload); candidate < start {
+			candidate = s.matcher.prefilter.findCandidate(data, start)
+		}
+		if descriptor.Kind == wire.KindString {
+			if candidate < offset {
+				s.scanLayers(payload)
+			}
+		} else if candidate < offset || !isScalarAttribute(payload) {
+			s.scanKeyValue(payload)
 		}
 	}
 }
 
+// isScalarAttribute recognizes the usual KeyValue: a short key, then a short value that
+// is neither an array nor a map. Outside a map it names a subject only if its bytes hold a candidate.
+func isScalarAttribute(keyValue []byte) bool {
+	const keyTag = 0x0a
+	if len(keyValue) < 2 || len(keyValue) >= 0x80 || keyValue[0] != keyTag {
+		return false
+	}
+	kindOffset := 4 + int(keyValue[1])
+	return kindOffset < len(keyValue) && record.ValueKind(keyValue[kindOffset]>>3) < record.ArrayValue
+}
+
+// scanKeyValueList searches all entries for candidates at once, with their framing.
 func (s *scanner) scanKeyValueList(data []byte) {
-	for len(data) >= 2 {
-		if size := 2 + int(data[1]); data[1] < 0x80 && size <= len(data) {
-			s.scanKeyValue(data[2:size])
-			data = data[size:]
-			continue
+	candidate := -1
+	for offset := 0; offset+2 <= len(data); {
+		start, end := offset+2, offset+2+int(data[offset+1])
+		if data[offset+1] >= 0x80 || end > len(data) {
+			_, _, keyValue, size := wire.ReadField(data[offset:])
+			if size == 0 {
+				return
+			}
+			start, end = offset+size-len(keyValue), offset+size
 		}
-		_, _, keyValue, size := wire.ReadField(data)
-		if size == 0 {
-			return
+		if candidate < start {
+			candidate = s.matcher.prefilter.findCandidate(data, start)
 		}
-		s.scanKeyValue(keyValue)
-		data = data[size:]
+		if candidate < end || len(s.path) > 0 || !isScalarAttribute(data[start:end]) {
+			s.scanKeyValue(data[start:end])
+		}
+		offset = end
 	}
 }
 
@@ -172,7 +214,10 @@ func (s *scanner) scanKeyValue(keyValue []byte) {
 		s.scanText(key)
 	}
 	const stringTag = 0x0a
-	if spelling == nil && len(s.path) == 0 && len(anyValue) >= 2 && anyValue[0] == stringTag && anyValue[1] < 0x80 {
+	if len(s.path) == 0 && len(anyValue) >= 2 && anyValue[0] == stringTag && anyValue[1] < 0x80 {
+		if spelling != nil {
+			s.probe(spelling, anyValue[2:], 0)
+		}
 		s.scanText(anyValue[2:]) // The usual attribute.
 		return
 	}

@@ -87,7 +87,7 @@ func skipClass(text []byte, offset int, class uint8) int {
 
 // scanText finds the subjects in free text.
 func (s *scanner) scanText(text []byte) {
-	if s.matcher.prefilter.mayMatch(text) {
+	if s.matcher.prefilter.findCandidate(text, 0) < len(text) {
 		s.scanLayers(text)
 	}
 }
@@ -108,14 +108,11 @@ func (s *scanner) scanLayers(text []byte) {
 }
 
 func (s *scanner) scanPatterns(l *layer) {
-	text, patterns := l.text, &s.matcher.patternsByFirstByte
-	var previousClass uint8
-	for offset, character := range text {
-		class := characterClasses[character]
-		isInsideWord := class&previousClass&classWord != 0
-		previousClass = class
-		if isInsideWord {
-			continue
+	text, patterns, filter := l.text, &s.matcher.patternsByFirstByte, &s.matcher.prefilter
+	for offset := filter.findCandidate(text, 0); offset < len(text); offset = filter.findCandidate(text, offset+1) {
+		character := text[offset]
+		if offset > 0 && characterClasses[character]&characterClasses[text[offset-1]]&classWord != 0 {
+			continue // It is inside a word.
 		}
 		for _, candidate := range patterns[character] {
 			// A value needs at least one more byte.
