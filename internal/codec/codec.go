@@ -5,10 +5,14 @@ package codec
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math/bits"
 )
 
 // ChecksumBytes is the encoded size of a checksum.
 const ChecksumBytes = crc32.Size
+
+// continuationBits has the bit of each byte of a varint that announces another byte.
+const continuationBits = 0x8080808080808080
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -24,6 +28,22 @@ func ComputeSeededChecksum(seed uint32, data []byte) uint32 {
 // AppendSized appends the length of value as a uvarint, then value.
 func AppendSized(dst, value []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(value))), value...)
+}
+
+// AppendZigzag is binary.AppendVarint for the two's complement value. It has no branch
+// on the length up to 8 bytes, and may overwrite that much spare capacity of dst.
+func AppendZigzag(dst []byte, value uint64) []byte {
+	code := value<<1 ^ uint64(int64(value)>>63)
+	if code >= 1<<56 || cap(dst)-len(dst) < 8 {
+		return binary.AppendUvarint(dst, code)
+	}
+	size := (bits.Len64(code|1) + 6) / 7
+	// Each step halves the groups of bits, until each byte holds 7.
+	code = code&0x0fffffff | code>>28<<32
+	code = code&0x00003fff00003fff | code&0x0fffc0000fffc000<<2
+	code = code&0x007f007f007f007f | code&0x3f803f803f803f80<<1
+	binary.LittleEndian.PutUint64(dst[len(dst):len(dst)+8], code|continuationBits&(1<<((8*size-8)&63)-1))
+	return dst[:len(dst)+size]
 }
 
 // EncodeBool returns 1 for true and 0 for false.

@@ -1,6 +1,9 @@
 package codec
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // Decoder consumes Data. A read past its end sets Failed, and it and every later
 // read return zero values, so a caller checks Failed once, after the last read.
@@ -14,6 +17,16 @@ func (d *Decoder) Fail() { d.Data, d.Failed = nil, true }
 
 // ReadUvarint reads an unsigned varint.
 func (d *Decoder) ReadUvarint() uint64 {
+	if len(d.Data) >= 8 {
+		word := binary.LittleEndian.Uint64(d.Data)
+		if ends := ^word & continuationBits; ends != 0 {
+			d.Data = d.Data[bits.TrailingZeros64(ends)/8+1:]
+			word &= ends ^ (ends - 1)
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x0fffffff | word>>32<<28
+		}
+	}
 	value, size := binary.Uvarint(d.Data)
 	if size <= 0 {
 		d.Fail()
@@ -31,10 +44,13 @@ func (d *Decoder) ReadZigzag() uint64 {
 
 // ReadUint8 reads one byte.
 func (d *Decoder) ReadUint8() byte {
-	if value := d.ReadBytes(1); value != nil {
-		return value[0]
+	if len(d.Data) == 0 {
+		d.Failed = true
+		return 0
 	}
-	return 0
+	value := d.Data[0]
+	d.Data = d.Data[1:]
+	return value
 }
 
 // ReadBytes returns the next size bytes of Data without spare capacity, or nil if size is 0.
@@ -52,4 +68,11 @@ func (d *Decoder) ReadBytes(size uint64) []byte {
 }
 
 // ReadSized reads what AppendSized appends.
-func (d *Decoder) ReadSized() []byte { return d.ReadBytes(d.ReadUvarint()) }
+func (d *Decoder) ReadSized() []byte {
+	if data := d.Data; len(data) > 0 && data[0]-1 < 0x7f && int(data[0]) < len(data) {
+		end := 1 + int(data[0])
+		d.Data = d.Data[end:]
+		return data[1:end:end]
+	}
+	return d.ReadBytes(d.ReadUvarint())
+}

@@ -81,9 +81,13 @@ func (p *parser) parseRequest(body []byte) error {
 // forEachPayload calls parse with each occurrence of field number, up to the first error.
 func forEachPayload(data []byte, number int, parse func([]byte) error) error {
 	for len(data) > 0 {
-		tag, _, payload, size := wire.ReadField(data)
-		if size == 0 {
-			return errMalformedField
+		tag := wire.MakeTag(number, wire.Bytes)
+		start, size := wire.MeasureShortField(data, tag)
+		payload := data[start:size]
+		if size == 0 || tag >= 0x80 {
+			if tag, _, payload, size = wire.ReadField(data); size == 0 {
+				return errMalformedField
+			}
 		}
 		if tag == wire.MakeTag(number, wire.Bytes) {
 			if err := parse(payload); err != nil {
@@ -115,15 +119,38 @@ func (p *parser) appendHeader(message *wire.Message, data []byte, omitted uint32
 // capacity: otherwise each failed record could copy the whole buffer.
 func (p *parser) discardAppended(extended []byte) { p.buffer = extended[:len(p.buffer)] }
 
+// readGroupHeader returns the canonical fields of a resource or scope group other than its
+// children. children is a part of data with all of those, and starts with one if hasChild.
+func (p *parser) readGroupHeader(message *wire.Message, data []byte) (header, children []byte, hasChild bool, err error) {
+	// The usual group is a canonical field 1, the children, and perhaps a schema URL.
+	first := message.FindDescriptor(1)
+	start, end := wire.MeasureShortField(data, first.Tag)
+	trailer, childCount := wire.SkipShortFields(data[end:], wire.MakeTag(childrenNumber, wire.Bytes))
+	hasURL := len(trailer) > 2 && len(trailer) < 0x80 && wire.Tag(trailer[0]) == wire.MakeTag(schemaURLNumber, wire.Bytes) && int(trailer[1]) == len(trailer)-2
+	headerStart := len(p.buffer)
+	if len(trailer) > 0 && !hasURL || end > 0 && (start == end || !isCanonicalValue(first, 0, data[start:end], end, 0)) {
+		err = p.appendHeader(message, data, 1<<childrenNumber)
+		return record.SliceFrom(p.buffer, headerStart), data, false, err
+	}
+	if header = record.SliceFrom(data[:end], 0); hasURL {
+		p.buffer = append(append(p.buffer, header...), trailer...)
+		header = record.SliceFrom(p.buffer, headerStart)
+	}
+	return header, data[end : len(data)-len(trailer)], childCount > 0, nil
+}
+
 func (p *parser) parseResourceGroup(data []byte) error {
 	p.inherited.cause = ""
-	start := len(p.buffer)
-	if err := p.appendHeader(p.inherited.signal.Envelope().ResourceGroup, data, 1<<childrenNumber); err != nil {
+	resource, data, hasChild, err := p.readGroupHeader(p.inherited.signal.Envelope().ResourceGroup, data)
+	if err != nil {
 		return err
 	}
-	p.inherited.resource = record.SliceFrom(p.buffer, start)
+	p.inherited.resource = resource
+	if !hasChild {
+		_, hasChild = wire.FindField(data, childrenNumber)
+	}
 	number := childrenNumber
-	if _, found := wire.FindField(data, childrenNumber); !found {
+	if !hasChild {
 		number = retiredChildrenNumber
 	}
 	resourceCause := p.inherited.cause
@@ -134,11 +161,11 @@ func (p *parser) parseResourceGroup(data []byte) error {
 }
 
 func (p *parser) parseScopeGroup(data []byte) error {
-	start := len(p.buffer)
-	if err := p.appendHeader(p.inherited.signal.Envelope().ScopeGroup, data, 1<<childrenNumber); err != nil {
+	scope, data, _, err := p.readGroupHeader(p.inherited.signal.Envelope().ScopeGroup, data)
+	if err != nil {
 		return err
 	}
-	scope, scopeCause := record.SliceFrom(p.buffer, start), p.inherited.cause
+	scopeCause := p.inherited.cause
 	if p.inherited.signal == record.Metrics {
 		return forEachPayload(data, childrenNumber, func(metric []byte) error {
 			p.inherited.cause = scopeCause
@@ -205,8 +232,9 @@ func (p *parser) parseRecord(layout *layout, data []byte) error {
 	if p.inheritedBytes += len(p.inherited.resource) + len(p.inherited.scope) + len(p.inherited.name); p.inheritedBytes > MaxInheritedBytes {
 		return errTooRepetitive
 	}
-	p.rows = append(p.rows, record.Row{})
+	p.rows = slices.Grow(p.rows, 1)[:len(p.rows)+1]
 	row := &p.rows[len(p.rows)-1]
+	*row = record.Row{}
 	if !p.splitRecord(row, layout, data) {
 		*row = record.Row{}
 		extended, err := appendCanonical(p.buffer, layout.message, data, 0, 0)

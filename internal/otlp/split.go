@@ -104,8 +104,9 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 		conflicts := uint32(1) << (remaining[0] >> 3)
 		switch {
 		case fieldRole == roleAttributes && isShort && isSimpleKeyValue(remaining[2:size]):
-			attributeCount, conflicts = attributeCount+1, 0
-			buffer = appendAttribute(buffer, remaining[:size])
+			var runLength int
+			buffer, size, runLength = appendSimpleAttributes(buffer, remaining)
+			attributeCount, conflicts = attributeCount+runLength, 0
 		case fieldRole == roleTraceID && isShort && second == 16:
 			row.TraceID = [16]byte(remaining[2:])
 		case fieldRole == roleSpanID && isShort && second == 8:
@@ -118,6 +119,8 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 			secondTime, size = binary.LittleEndian.Uint64(remaining[1:]), 9
 		case fieldRole == roleName && isShort:
 			row.Name = record.SliceFrom(remaining[:size], 2)
+		case fieldRole == roleBody && isShort && isSimpleValue(remaining[2:size]):
+			row.Body = remaining[2:size:size]
 		case fieldRole == roleKind && second < 0x80:
 			row.Kind, size = int32(second), 2
 		case second == 0 && emptiableRoles&(1<<fieldRole) != 0:
@@ -187,6 +190,24 @@ func appendAttribute(dst, field []byte) []byte {
 	dst = append(dst, field...)
 	dst[len(dst)-len(field)] = attributeTag
 	return dst
+}
+
+// appendSimpleAttributes is appendAttribute, in one copy, for the attribute that starts data
+// and the following ones that isSimpleKeyValue accepts. It returns their size and number.
+func appendSimpleAttributes(dst, data []byte) (extended []byte, size, count int) {
+	size, count = 2+int(data[1]), 1
+	for size+2 <= len(data) && data[size] == data[0] {
+		end := size + 2 + int(data[size+1])
+		if end > len(data) || !isSimpleKeyValue(data[size+2:end]) {
+			break
+		}
+		size, count = end, count+1
+	}
+	extended = append(dst, data[:size]...)
+	for offset := 0; offset < size; offset += 2 + int(data[offset+1]) {
+		extended[len(dst)+offset] = attributeTag
+	}
+	return extended, size, count
 }
 
 func splitStatus(data []byte) (code int32, message []byte) {

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"encoding/binary"
 	"errors"
 	"unsafe"
 )
@@ -54,9 +55,17 @@ const (
 // idCache holds the most recent ID for each value of an ID's last byte. The
 // encoder and the decoder update it alike, so a repeated ID costs one byte.
 type idCache struct {
-	traceIDs [256][16]byte
-	spanIDs  [256][8]byte
+	traceIDs [256][2]uint64
+	spanIDs  [256]uint64
 }
+
+// maxIDBytes is the size of the three IDs of a row.
+const maxIDBytes = 32
+
+func loadWord(data []byte) uint64 { return binary.LittleEndian.Uint64(data) }
+
+// selectWord returns ifSet if bit is 1, and ifClear if it is 0.
+func selectWord(bit, ifSet, ifClear uint64) uint64 { return ifClear ^ (ifSet^ifClear)&-bit }
 
 // RowBytes is the memory of a Row in a Batch with one subject digest, without its content.
 const RowBytes = int(unsafe.Sizeof(Row{})) + len(SubjectDigest{})

@@ -101,7 +101,8 @@ type decoder struct {
 }
 
 func (d *decoder) readRow(row, previous *Row, positioned bool) {
-	*row = Row{Signal: previous.Signal, Resource: previous.Resource, Scope: previous.Scope, Name: previous.Name}
+	*row = Row{}
+	row.Signal, row.Resource, row.Scope, row.Name = previous.Signal, previous.Resource, previous.Scope, previous.Name
 	flags := uint16(d.content.ReadUint8()) | uint16(d.content.ReadUint8())<<8
 	d.readNumbers(row, previous, flags, positioned)
 	row.Kind = int32(d.content.ReadUvarint())
@@ -138,20 +139,30 @@ func (d *decoder) readNumbers(row, previous *Row, flags uint16, positioned bool)
 	}
 	row.Time = previous.Time + d.numbers.ReadZigzag()
 	row.Duration = d.numbers.ReadZigzag()
-	if flags&isTraceIDCached != 0 {
-		row.TraceID = d.ids.traceIDs[d.numbers.ReadUint8()]
-	} else if flags&hasTraceID != 0 {
-		copy(row.TraceID[:], d.numbers.ReadBytes(16))
-		d.ids.traceIDs[row.TraceID[15]] = row.TraceID
+	var padded [maxIDBytes]byte
+	input := &padded
+	if len(d.numbers.Data) >= maxIDBytes {
+		input = (*[maxIDBytes]byte)(d.numbers.Data)
+	} else {
+		copy(padded[:], d.numbers.Data)
 	}
-	for index, id := range [...]*[8]byte{&row.SpanID, &row.ParentSpanID} {
-		if flags&(isSpanIDCached<<index) != 0 {
-			*id = d.ids.spanIDs[d.numbers.ReadUint8()]
-		} else if flags&(hasSpanID<<index) != 0 {
-			copy(id[:], d.numbers.ReadBytes(8))
-			d.ids.spanIDs[id[7]] = *id
-		}
+	var size uint64
+	if flags&hasTraceID != 0 {
+		isCached, cached := uint64(flags/isTraceIDCached&1), &d.ids.traceIDs[input[0]]
+		low, high := selectWord(isCached, cached[0], loadWord(input[:])), selectWord(isCached, cached[1], loadWord(input[8:]))
+		d.ids.traceIDs[high>>56], size = [2]uint64{low, high}, 16-15*isCached
+		binary.LittleEndian.PutUint64(row.TraceID[:], low)
+		binary.LittleEndian.PutUint64(row.TraceID[8:], high)
 	}
+	for index, field := range [...]*[8]byte{&row.SpanID, &row.ParentSpanID} {
+		isPresent := uint64(flags >> index / hasSpanID & 1)
+		isCached, word := uint64(flags>>index/isSpanIDCached)&isPresent, loadWord(input[size:])
+		id := selectWord(isCached, d.ids.spanIDs[byte(word)], word&-isPresent)
+		d.ids.spanIDs[id>>56] = selectWord(isPresent, id, d.ids.spanIDs[id>>56])
+		binary.LittleEndian.PutUint64(field[:], id)
+		size += 8*isPresent - 7*isCached
+	}
+	d.numbers.ReadBytes(size)
 }
 
 func (d *decoder) readShared() []byte {

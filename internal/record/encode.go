@@ -127,34 +127,31 @@ func (e *encoder) writeRow(row, previous *Row, positioned bool) {
 func (e *encoder) writeNumbers(row, previous *Row, positioned bool) (flags uint16) {
 	numbers := e.numbers
 	if positioned {
-		numbers = binary.AppendVarint(numbers, int64(row.Position.Offset-previous.Position.Offset))
+		numbers = codec.AppendZigzag(numbers, row.Position.Offset-previous.Position.Offset)
 		numbers = binary.AppendUvarint(numbers, uint64(row.Position.Ordinal))
 	}
-	numbers = binary.AppendVarint(numbers, int64(row.Time-previous.Time))
-	numbers = binary.AppendVarint(numbers, int64(row.Duration))
-	if row.TraceID != [16]byte{} {
-		flags |= hasTraceID
-		if cached := &e.ids.traceIDs[row.TraceID[15]]; *cached == row.TraceID {
-			flags |= isTraceIDCached
-			numbers = append(numbers, row.TraceID[15])
-		} else {
-			*cached = row.TraceID
-			numbers = append(numbers, row.TraceID[:]...)
-		}
+	numbers = codec.AppendZigzag(numbers, row.Time-previous.Time)
+	numbers = codec.AppendZigzag(numbers, row.Duration)
+	// Each ID is stored whole and then cut to its size, because branches on it are unpredictable.
+	numbers = slices.Grow(numbers, maxIDBytes)
+	output := (*[maxIDBytes]byte)(numbers[len(numbers):cap(numbers)])
+	low, high, cached := loadWord(row.TraceID[:]), loadWord(row.TraceID[8:]), &e.ids.traceIDs[row.TraceID[15]]
+	var size uint64
+	if low|high != 0 {
+		isCached := uint64(codec.EncodeBool((cached[0]^low)|(cached[1]^high) == 0))
+		*cached, flags, size = [2]uint64{low, high}, hasTraceID|uint16(isCached)*isTraceIDCached, 16-15*isCached
+		binary.LittleEndian.PutUint64(output[:], selectWord(isCached, high>>56, low))
+		binary.LittleEndian.PutUint64(output[8:], high)
 	}
-	for index, id := range [...]*[8]byte{&row.SpanID, &row.ParentSpanID} {
-		if *id == [8]byte{} {
-			continue
-		}
-		flags |= hasSpanID << index
-		if cached := &e.ids.spanIDs[id[7]]; *cached == *id {
-			flags |= isSpanIDCached << index
-			numbers = append(numbers, id[7])
-		} else {
-			*cached = *id
-			numbers = append(numbers, id[:]...)
-		}
+	for index, id := range [...]uint64{loadWord(row.SpanID[:]), loadWord(row.ParentSpanID[:])} {
+		cached, isPresent := &e.ids.spanIDs[id>>56], uint64(codec.EncodeBool(id != 0))
+		isCached := uint64(codec.EncodeBool(*cached == id)) & isPresent
+		*cached = selectWord(isPresent, id, *cached)
+		binary.LittleEndian.PutUint64(output[size:], selectWord(isCached, id>>56, id))
+		flags |= uint16(isPresent*hasSpanID|isCached*isSpanIDCached) << index
+		size += 8*isPresent - 7*isCached
 	}
+	numbers = numbers[:len(numbers)+int(size)]
 	e.numbers = numbers
 	return flags
 }

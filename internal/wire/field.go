@@ -82,6 +82,31 @@ func ReadField(data []byte) (tag Tag, scalar uint64, payload []byte, size int) {
 	return tag, scalar, payload, size
 }
 
+// MeasureShortField returns the bounds of the payload of the field at the start of data, if
+// that has tag, a one-byte tag of type Bytes, and a length of one or two bytes. Otherwise end is 0.
+// It has no branch on the size of the length.
+func MeasureShortField(data []byte, tag Tag) (start, end int) {
+	if len(data) < 3 || data[0] != byte(tag) || data[1]&data[2] >= 0x80 {
+		return 0, 0
+	}
+	isLong := int(data[1] >> 7)
+	if end = 2 + isLong + int(data[1]&0x7f) + int(data[2])<<7&-isLong; end > len(data) {
+		return 0, 0
+	}
+	return 2 + isLong, end
+}
+
+// SkipShortFields returns data without the leading fields that MeasureShortField accepts, and their number.
+func SkipShortFields(data []byte, tag Tag) (remaining []byte, fieldCount int) {
+	for ; ; fieldCount++ {
+		_, end := MeasureShortField(data, tag)
+		if end == 0 {
+			return data, fieldCount
+		}
+		data = data[end:]
+	}
+}
+
 // readToken is ReadField for any encoding, but returns the two tags of a group as fields.
 func readToken(data []byte) (tag Tag, scalar uint64, payload []byte, size int) {
 	key, size := binary.Uvarint(data)
