@@ -203,6 +203,7 @@ func (a *auditor) auditFile(path string, elements []string) error {
 		segment.AuditFile(a.FS, path, segment.AuditVisitor{
 			Row:                visitRow,
 			DictionaryEntry:    func(row *record.Row) { matches.DictionaryCount += countMatch(row) },
+			Service:            func(row *record.Row) { matches.DictionaryCount += countMatch(row) },
 			SubjectFingerprint: visitIndexEntry,
 		}))
 	if err != nil {

@@ -42,11 +42,11 @@ func (c *rowCounter) addTo(s *scan) error {
 	return s.takeGroups(&c.grouper.groups)
 }
 
-// count lets the store tally the rows of pages by dictionary ID where it can, and
-// then evaluates each distinct value of a segment once.
+// count lets the store tally rows from the count index or by dictionary ID where it
+// can, and then evaluates each distinct value once.
 func (s *scan) count(ctx context.Context, plans []plannedPart) error {
 	pages := listPages(plans)
-	err := s.runWorkers(ctx, len(pages), maxPagesPerTurn, func() worker {
+	err := s.runWorkers(ctx, len(pages), func() worker {
 		counter, tally := s.newRowCounter(), new(store.Tally)
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
@@ -70,19 +70,25 @@ func (s *scan) count(ctx context.Context, plans []plannedPart) error {
 	if err != nil {
 		return err
 	}
-	return s.runWorkers(ctx, len(plans), 1, func() worker {
-		counter := s.newRowCounter()
+	return s.runWorkers(ctx, len(plans), func() worker {
+		counter, tally := s.newRowCounter(), new(store.Tally)
 		return worker{
-			process: func(index int, _ *store.PageBuffer) error {
+			process: func(index int, buffer *store.PageBuffer) error {
 				counter.beginPage()
 				return s.collectGroups(&counter.grouper.groups, func() error {
-					if err := plans[index].plan.ForEachTallied(counter.addRows); err != nil {
+					if err := plans[index].plan.ForEachTallied(buffer, tally, counter.addRows); err != nil {
 						return fmt.Errorf("count partition %d: %w", plans[index].partition, err)
 					}
 					return nil
 				})
 			},
-			finish: func() error { return counter.addTo(s) },
+			finish: func() error {
+				counter.beginPage()
+				if err := s.chargeGroups(&counter.grouper.groups, func() error { return tally.ForEachService(counter.addRows) }); err != nil {
+					return err
+				}
+				return counter.addTo(s)
+			},
 		}
 	})
 }

@@ -106,13 +106,18 @@ func (s *scan) chargeResult() error {
 	return s.memory.add(s.resultBytes - previousBytes)
 }
 
-// collectGroups runs readPage, which adds to the groups of one worker, and charges their growth.
-func (s *scan) collectGroups(groups *groupCounts, readPage func() error) error {
+// chargeGroups runs addRows, which adds to the groups of one worker, and charges their growth.
+func (s *scan) chargeGroups(groups *groupCounts, addRows func() error) error {
 	previousBytes := groups.measure()
-	if err := readPage(); err != nil {
+	if err := addRows(); err != nil {
 		return err
 	}
-	if err := s.memory.add(groups.measure() - previousBytes); err != nil || groups.measure() < maxWorkerGroupBytes {
+	return s.memory.add(groups.measure() - previousBytes)
+}
+
+// collectGroups is chargeGroups, and then moves groups into the result if they are large.
+func (s *scan) collectGroups(groups *groupCounts, addRows func() error) error {
+	if err := s.chargeGroups(groups, addRows); err != nil || groups.measure() < maxWorkerGroupBytes {
 		return err
 	}
 	s.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/segment"
@@ -62,6 +63,9 @@ func compileTask(task *task, view *tombstone.View) (*program, error) {
 	if task.Operation == operationCount || task.Operation == operationKeys {
 		p.selection.OmitTime, p.selection.OmitPosition = task.Step == 0, true
 		p.selection.UsesTally = task.Operation == operationCount
+	}
+	if step := uint64(task.Step); step > 0 && step%uint64(time.Second) == 0 && task.StepOrigin%uint64(time.Second) == 0 {
+		p.selection.StepSeconds, p.selection.StepPhaseSeconds = step/uint64(time.Second), task.StepOrigin%step/uint64(time.Second)
 	}
 	if p.needsAllKeys {
 		p.selection.AttributeKeys = nil

@@ -4,12 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/record"
@@ -17,13 +14,8 @@ import (
 	"github.com/torvik/tombline/internal/store"
 )
 
-const (
-	// maxPagesPerTurn is the most pages that a worker reads before it gives its
-	// buffer to the next waiter and yields the CPU.
-	maxPagesPerTurn = 8
-	// maxPartsPerPlan bounds the segments whose page lists are in memory at once.
-	maxPartsPerPlan = 64
-)
+// maxPartsPerPlan bounds the segments whose page lists are in memory at once.
+const maxPartsPerPlan = 64
 
 // scan runs one request on the sources of one node.
 type scan struct {
@@ -33,6 +25,9 @@ type scan struct {
 	sources []source
 
 	memory reservation
+	// admission is the channel of the workerPool of which the scan holds an element, or nil.
+	admission       chan struct{}
+	busyNanoseconds atomic.Int64
 
 	// mutex guards result and resultBytes, its size in memory, while workers run.
 	mutex       sync.Mutex
@@ -56,6 +51,7 @@ func (s *scan) release() {
 }
 
 func (s *scan) run(ctx context.Context) error {
+	defer s.releaseAdmission()
 	task := s.program.task
 	var read func(context.Context, []plannedPart) error
 	switch task.Operation {
@@ -136,7 +132,7 @@ type plannedPart struct {
 
 func (s *scan) planParts(ctx context.Context, parts []sourcePart) ([]plannedPart, error) {
 	plans := make([]plannedPart, len(parts))
-	return plans, s.runWorkers(ctx, len(parts), 1, func() worker {
+	return plans, s.runWorkers(ctx, len(parts), func() worker {
 		return worker{process: func(index int, _ *store.PageBuffer) error {
 			part := &parts[index]
 			plan, err := part.source.snapshot.Plan(part.selection, s.program.view)
@@ -158,73 +154,6 @@ func listPages(plans []plannedPart) []page {
 		}
 	}
 	return pages
-}
-
-// worker is the state of one goroutine of runWorkers.
-type worker struct {
-	// process handles one item while the worker holds buffer.
-	process func(index int, buffer *store.PageBuffer) error
-	// isNeeded, if not nil, reports false once no item from index on is needed.
-	isNeeded func(index int) bool
-	// endTurn, if not nil, runs after the worker has returned its buffer. It may block.
-	endTurn func(ctx context.Context) error
-	// finish, if not nil, runs last, with scan.mutex held.
-	finish func() error
-}
-
-// runWorkers processes the items from 0 to itemCount, in about that order,
-// within the worker budget of the node.
-func (s *scan) runWorkers(ctx context.Context, itemCount, maxItemsPerTurn int, newWorker func() worker) error {
-	workerCount := min(cap(s.server.buffers), itemCount)
-	itemsPerTurn := min(max(itemCount/(4*cap(s.server.buffers)), 1), maxItemsPerTurn)
-	var nextIndex atomic.Int64
-	runWorker := func(ctx context.Context) error {
-		worker := newWorker()
-		for hasWork := true; hasWork; {
-			var buffer *store.PageBuffer
-			s.writer.queuedCount.Add(1)
-			select {
-			case buffer = <-s.server.buffers:
-			case <-ctx.Done():
-			}
-			if s.writer.queuedCount.Add(-1); buffer == nil {
-				return ctx.Err()
-			}
-			err := ctx.Err()
-			end := int(nextIndex.Add(int64(itemsPerTurn)))
-			for index := end - itemsPerTurn; index < end && hasWork && err == nil; index++ {
-				if hasWork = index < itemCount && (worker.isNeeded == nil || worker.isNeeded(index)); hasWork {
-					err = worker.process(index, buffer)
-				}
-			}
-			s.server.buffers <- buffer
-			s.server.turnCount.Add(1)
-			s.writer.noteProgress()
-			if err == nil && worker.endTurn != nil {
-				err = worker.endTurn(ctx)
-			}
-			if err != nil {
-				return err
-			}
-			if hasWork = hasWork && int(nextIndex.Load()) < itemCount; hasWork {
-				runtime.Gosched()
-			}
-		}
-		if worker.finish == nil {
-			return nil
-		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		return worker.finish()
-	}
-	if workerCount == 1 {
-		return runWorker(ctx)
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	for range workerCount {
-		group.Go(func() error { return runWorker(ctx) })
-	}
-	return group.Wait()
 }
 
 // readMatches calls visit for each row of page that passes evaluator.
@@ -255,7 +184,7 @@ func (s *scan) readPage(page page, buffer *store.PageBuffer, read func(store.Pag
 
 func (s *scan) collectKeys(ctx context.Context, plans []plannedPart) error {
 	pages := listPages(plans)
-	return s.runWorkers(ctx, len(pages), maxPagesPerTurn, func() worker {
+	return s.runWorkers(ctx, len(pages), func() worker {
 		evaluator, collector := s.program.newEvaluator(), new(keyCollector)
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
@@ -271,7 +200,7 @@ func (s *scan) collectKeys(ctx context.Context, plans []plannedPart) error {
 // slow receiver holds no buffer.
 func (s *scan) stream(ctx context.Context, plans []plannedPart) error {
 	pages := listPages(plans)
-	return s.runWorkers(ctx, len(pages), 1, func() worker {
+	return s.runWorkers(ctx, len(pages), func() worker {
 		var (
 			evaluator = s.program.newEvaluator()
 			matches   []record.Row

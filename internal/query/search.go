@@ -87,7 +87,7 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 		maxRank.Store(order.getRank(top.next.Time))
 	}
 
-	return s.runWorkers(ctx, len(pages), maxPagesPerTurn, func() worker {
+	return s.runWorkers(ctx, len(pages), func() worker {
 		evaluator := s.program.newEvaluator()
 		var candidates []topEntry
 		return worker{
@@ -146,7 +146,7 @@ func (s *scan) fetchTopRows(ctx context.Context) error {
 		keysByPage[entry.page][entry.key.Position] = entry.key
 	}
 	top.entries = nil
-	return s.runWorkers(ctx, len(pages), maxPagesPerTurn, func() worker {
+	return s.runWorkers(ctx, len(pages), func() worker {
 		return worker{process: func(index int, buffer *store.PageBuffer) error {
 			page, keys := pages[index], keysByPage[pages[index]]
 			rows, err := s.readPage(page, buffer, page.plan.ReadFullPage)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,13 +41,9 @@ type Server struct {
 	tombstones *tombstone.Set
 	replicas   Replicas
 	scans      chan struct{}
-	// buffers is the worker budget: a page is decoded only with one of its
-	// elements. Waiters are served in order, so a lookup passes a long scan.
-	buffers chan *store.PageBuffer
-	memory  memoryBudget
-	// turnCount rises whenever a worker returns an element of buffers.
-	turnCount atomic.Uint64
-	pageCount prometheus.Counter
+	workers    *workerPool
+	memory     memoryBudget
+	pageCount  prometheus.Counter
 }
 
 // NewServer registers the scan handler of a node. Its scans use at most three
@@ -59,13 +54,10 @@ func NewServer(env platform.Env, t *transport.Transport, tombstones *tombstone.S
 		replicas:   replicas,
 		memory:     memoryBudget{availableBytes: scanBudgetBytes},
 		scans:      make(chan struct{}, maxScanCount),
-		buffers:    make(chan *store.PageBuffer, max(1, (3*runtime.GOMAXPROCS(0)+2)/4)),
+		workers:    newWorkerPool(max(1, (3*runtime.GOMAXPROCS(0)+2)/4)),
 		pageCount: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "tombline_query_read_pages_total", Help: "Pages that queries and exports have read on this node.",
 		}),
-	}
-	for range cap(server.buffers) {
-		server.buffers <- new(store.PageBuffer)
 	}
 	scanMethod.Handle(t, server.handleScan)
 	return server
@@ -82,7 +74,7 @@ func (s *Server) handleScan(ctx context.Context, _ cluster.NodeID, request *scan
 		return status.Errorf(status.Unavailable, "the node is running its limit of %d scans", maxScanCount)
 	}
 	return respond(ctx, output, func(writer *frameWriter) error {
-		writer.turnCount.Store(&s.turnCount)
+		writer.turnCount.Store(&s.workers.turnCount)
 		view, err := s.waitForView(ctx, request.Task.Sequence)
 		if err != nil {
 			return err

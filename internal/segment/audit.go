@@ -19,6 +19,9 @@ type AuditVisitor struct {
 	// DictionaryEntry receives each dictionary entry, as a row that has only the
 	// Signal and one of Resource, Scope and Name.
 	DictionaryEntry func(row *record.Row)
+	// Service receives each service of a count index, as a row that has only the Signal
+	// and a Resource with that service.name.
+	Service func(row *record.Row)
 	// SubjectFingerprint receives each fingerprint in a subject index or a page.
 	// Compare it with FingerprintSubject; 1 in 2^40 other subjects is equal by chance.
 	SubjectFingerprint func(fingerprint uint64)
@@ -79,6 +82,15 @@ func auditBytes(data []byte, visitor AuditVisitor) {
 		p.dictionaries[column] = d
 	}
 	forEachFrame(data, frameDictionary, func(payload, _ []byte) { a.auditDictionaryBlock(payload) })
+	forEachFrame(data, frameServices, func(payload, _ []byte) {
+		var services stringList
+		p.codec.readStrings(&decoder{data: payload}, &services, serviceBlockSize)
+		for service := range uint32(len(services.spans)) {
+			if resource := encodeServiceResource(services.get(service)); resource != nil && visitor.Service != nil {
+				visitor.Service(&record.Row{Signal: record.Metrics, Resource: resource})
+			}
+		}
+	})
 
 	var index indexCodec
 	forEachFrame(data, frameSubjectIndex, func(payload, _ []byte) {

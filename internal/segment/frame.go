@@ -1,6 +1,6 @@
 // Package segment implements the segment file: the rows of one range of log
-// offsets in small columnar pages, with a subject index, a trace index and
-// three dictionaries. docs/format/segment.md has the byte layout.
+// offsets in small columnar pages, with a subject index, a trace index, a count
+// index and three dictionaries. docs/format/segment.md has the byte layout.
 //
 // Invariants:
 //   - Rows are clustered by signal and subject, so that a subject with few rows
@@ -12,6 +12,7 @@
 //     with its fingerprint. A hit is confirmed on the bytes of the row.
 //   - A dictionary entry is blank or used by its witness page, and by no page
 //     before that one.
+//   - The count index counts exactly the rows of the pages, and names only their services.
 //   - Page numbers and dictionary IDs never change.
 package segment
 
@@ -50,6 +51,7 @@ const (
 	frameSubjectIndex
 	frameTraceIndex
 	frameTransfer
+	frameServices
 )
 
 var (

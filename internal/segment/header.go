@@ -76,10 +76,11 @@ type Header struct {
 	SubjectIndex blockTable
 	TraceIndex   blockTable
 	Dictionaries [symbolColumnCount]blockTable
+	Counts       countIndex
 }
 
 // headerBytes is the encoded size of a Header with its frame.
-const headerBytes = frameHeaderBytes + 44 + 28 + 3*32 + 6*12
+const headerBytes = frameHeaderBytes + 44 + 28 + 3*32 + 13*12 + 3*4
 
 // RowCount returns the number of rows of all signals.
 func (h *Header) RowCount() int64 {
@@ -114,7 +115,7 @@ func decodeFixedFrame(frame []byte, kind frameKind, value any) error {
 // validate checks that each table of h lies within a file of fileBytes.
 func (h *Header) validate(fileBytes int64) error {
 	fits := func(table blockTable, entryBytes int64) bool {
-		return table.Offset >= headerBytes && table.Offset <= h.SizeBytes && int64(table.Count)*entryBytes <= h.SizeBytes-table.Offset
+		return table == blockTable{} || table.Offset >= headerBytes && table.Offset <= h.SizeBytes && int64(table.Count)*entryBytes <= h.SizeBytes-table.Offset
 	}
 	isValid := h.SizeBytes <= fileBytes && h.Offsets.After < h.Offsets.Through && h.TraceShift < fingerprintBits &&
 		h.Pages.Count <= maxPageCount && fits(h.Pages, pageEntryBytes) &&
@@ -122,8 +123,10 @@ func (h *Header) validate(fileBytes int64) error {
 	for _, table := range h.Dictionaries {
 		isValid = isValid && table.Count <= maxDictionaryEntryCount/dictionaryBlockSize && fits(table, blockEntryBytes)
 	}
-	for _, summary := range h.Signals {
-		isValid = isValid && summary.FirstPage <= summary.EndPage && summary.EndPage <= h.Pages.Count
+	isValid = isValid && h.Counts.Services.Count <= maxServiceCount/serviceBlockSize && fits(h.Counts.Services, blockEntryBytes)
+	for index, summary := range h.Signals {
+		isValid = isValid && summary.FirstPage <= summary.EndPage && summary.EndPage <= h.Pages.Count &&
+			fits(h.Counts.Totals[index], countBlockBytes) && fits(h.Counts.BySecond[index], countBlockBytes)
 	}
 	if !isValid {
 		return newCorruptionError("header of %d bytes of content does not fit a file of %d bytes", h.SizeBytes, fileBytes)
@@ -133,7 +136,7 @@ func (h *Header) validate(fileBytes int64) error {
 
 const (
 	blockEntryBytes = 20
-	pageEntryBytes  = 68
+	pageEntryBytes  = 116
 )
 
 // extent locates a block or a page. checksum is that of its first frame.
@@ -153,6 +156,8 @@ const (
 	// flagNoWitness is set only if the page is the witness of no dictionary entry, so
 	// that a scrub of it need not read the dictionaries.
 	flagNoWitness
+	// flagServiceAttribute is set if a row has the record attribute service.name.
+	flagServiceAttribute
 )
 
 // keyFilter is a Bloom filter of attribute keys.
@@ -166,20 +171,42 @@ func newKeyFilter(key []byte) keyFilter {
 	return filter
 }
 
-func newKeyFilters(keys []string) []keyFilter {
-	filters := make([]keyFilter, len(keys))
-	for index, key := range keys {
-		filters[index] = newKeyFilter([]byte(key))
+// keySet is a set of attribute keys in the form that a pageEntry is tested against.
+type keySet struct {
+	hasServiceName bool
+	// filters has an element for each other key.
+	filters []keyFilter
+}
+
+func newKeySet(keys ...string) (set keySet) {
+	for _, key := range keys {
+		if key == serviceNameKey {
+			set.hasServiceName = true
+		} else {
+			set.filters = append(set.filters, newKeyFilter([]byte(key)))
+		}
 	}
-	return filters
+	return set
 }
 
-// canContainAny reports whether f can hold the key of one of filters.
-func (f keyFilter) canContainAny(filters []keyFilter) bool {
-	return slices.ContainsFunc(filters, func(key keyFilter) bool { return f[0]&key[0] == key[0] && f[1]&key[1] == key[1] })
+// canHaveAttribute reports whether a row of the page can have a record attribute with one of keys.
+func (e *pageEntry) canHaveAttribute(keys keySet) bool {
+	stored := e.attributeKeys
+	return keys.hasServiceName && e.flags&flagServiceAttribute != 0 ||
+		slices.ContainsFunc(keys.filters, func(key keyFilter) bool { return stored[0]&key[0] == key[0] && stored[1]&key[1] == key[1] })
 }
 
-func getStatusFlag(status int32) uint8 { return 1 << min(uint32(status), 3) }
+// addAttributeKey notes that a row of the page has a record attribute with key.
+func (e *pageEntry) addAttributeKey(key []byte) {
+	filter := newKeyFilter(key)
+	e.attributeKeys[0] |= filter[0]
+	e.attributeKeys[1] |= filter[1]
+	if string(key) == serviceNameKey {
+		e.flags |= flagServiceAttribute
+	}
+}
+
+func getStatusFlag(status int32) uint8 { return 1 << getStatusClass(status) }
 
 // pageEntry is one element of the page table. It is zero for a page whose rows
 // are all erased.
@@ -191,6 +218,7 @@ type pageEntry struct {
 	flags                         uint8
 	minTime, maxTime, maxDuration uint64
 	attributeKeys                 keyFilter
+	seconds                       secondFilter
 }
 
 func appendExtent(dst []byte, e extent) []byte {
@@ -204,6 +232,12 @@ func sealEntry(dst []byte, entryBytes int, fileOffset int64) []byte {
 	return littleEndian.AppendUint32(dst, codec.ComputeSeededChecksum(uint32(fileOffset), dst[len(dst)-entryBytes+4:]))
 }
 
+// isSealed reports whether entry ends with the checksum that sealEntry appends.
+func isSealed(entry []byte, fileOffset int64) bool {
+	end := len(entry) - 4
+	return codec.ComputeSeededChecksum(uint32(fileOffset), entry[:end]) == littleEndian.Uint32(entry[end:])
+}
+
 func appendBlockEntry(dst []byte, e extent, fileOffset int64) []byte {
 	return sealEntry(appendExtent(dst, e), blockEntryBytes, fileOffset)
 }
@@ -213,15 +247,17 @@ func appendPageEntry(dst []byte, e *pageEntry, fileOffset int64) []byte {
 	dst = append(littleEndian.AppendUint16(dst, e.rowCount), byte(e.signal), e.flags)
 	dst = littleEndian.AppendUint64(littleEndian.AppendUint64(dst, e.minTime), e.maxTime)
 	dst = littleEndian.AppendUint64(littleEndian.AppendUint64(dst, e.maxDuration), e.attributeKeys[0])
-	return sealEntry(littleEndian.AppendUint64(dst, e.attributeKeys[1]), pageEntryBytes, fileOffset)
+	dst = littleEndian.AppendUint64(dst, e.attributeKeys[1])
+	for _, word := range e.seconds {
+		dst = littleEndian.AppendUint64(dst, word)
+	}
+	return sealEntry(dst, pageEntryBytes, fileOffset)
 }
 
 // parseExtent verifies entry, a block entry or a page entry, and returns its extent.
 func (h *Header) parseExtent(entry []byte, fileOffset int64) (extent, error) {
-	end := len(entry) - 4
 	e := extent{int64(littleEndian.Uint64(entry)), littleEndian.Uint32(entry[8:]), littleEndian.Uint32(entry[12:])}
-	if codec.ComputeSeededChecksum(uint32(fileOffset), entry[:end]) != littleEndian.Uint32(entry[end:]) ||
-		e.offset < 0 || e.offset > h.SizeBytes-int64(e.length) {
+	if !isSealed(entry, fileOffset) || e.offset < 0 || e.offset > h.SizeBytes-int64(e.length) {
 		return extent{}, newCorruptionError("invalid table entry at byte %d", fileOffset)
 	}
 	return e, nil
@@ -234,6 +270,9 @@ func (h *Header) parsePageEntry(entry []byte, fileOffset int64) (pageEntry, erro
 		signal: record.Signal(entry[22]), flags: entry[23],
 		minTime: littleEndian.Uint64(entry[24:]), maxTime: littleEndian.Uint64(entry[32:]), maxDuration: littleEndian.Uint64(entry[40:]),
 		attributeKeys: keyFilter{littleEndian.Uint64(entry[48:]), littleEndian.Uint64(entry[56:])},
+	}
+	for index := range e.seconds {
+		e.seconds[index] = littleEndian.Uint64(entry[64+8*index:])
 	}
 	if err == nil && (e.summaryLength > e.length || e.rowCount > 0 && !isValidSignal(e.signal)) {
 		err = newCorruptionError("invalid page entry at byte %d", fileOffset)

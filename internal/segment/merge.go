@@ -211,7 +211,7 @@ func (w *Writer) AddFiles(files []*File) error {
 func (w *Writer) addAnonymousPages(in *mergeInput, signal record.Signal) error {
 	p := &in.page
 	for _, number := range in.anonymousPages[signal-1] {
-		if err := in.readPage(number, 0); err != nil || w.err != nil {
+		if err := in.readPage(number, columnTime|ColumnStatus); err != nil || w.err != nil {
 			return err
 		}
 		if len(p.rows) > 0 && int(p.entry.length) >= w.options.PageBytes/2 {
@@ -242,7 +242,9 @@ func (w *Writer) copyPage(in *mergeInput) {
 	p, e := &in.page, &w.encoder
 	for index := range p.rows {
 		w.addSymbols(&p.rows[index].symbols, &p.inlineSymbols, nil)
+		e.times, e.statuses = append(e.times, p.rows[index].time), append(e.statuses, uint64(uint32(p.rows[index].status)))
 	}
+	w.countPage(p.signal)
 	columns := p.columns
 	e.entry = p.entry
 	e.encodeColumns(&columns, symbolColumnCount)

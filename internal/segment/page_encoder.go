@@ -208,13 +208,11 @@ func (e *pageEncoder) addSubjects(subjects []uint64) (isNew bool) {
 // finish returns the frames of the page, valid until the next call, and
 // completes e.entry except for its extent. The page must have a row.
 func (e *pageEncoder) finish() []byte {
-	e.entry.rowCount = uint16(e.getRowCount())
+	e.entry.rowCount, e.entry.seconds = uint16(e.getRowCount()), newSecondFilter(e.times, e.entry.maxTime)
 	for index := range e.attributes.values.spans {
 		for fields := e.attributes.values.get(uint32(index)); len(fields) > 0; {
 			_, size := measureField(fields)
-			filter := newKeyFilter(getAttributeKey(fields))
-			e.entry.attributeKeys[0] |= filter[0]
-			e.entry.attributeKeys[1] |= filter[1]
+			e.entry.addAttributeKey(getAttributeKey(fields))
 			fields = fields[size:]
 		}
 	}

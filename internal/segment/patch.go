@@ -112,6 +112,9 @@ func (f *File) applyExclusively(patch *Patch) error {
 	f.err = nil
 	f.header.Store(&patch.header)
 	f.cache.removeFile(f)
+	for index := range f.searchedPageCounts {
+		f.searchedPageCounts[index].Store(0)
+	}
 	f.recordPatch(patch)
 	return nil
 }

@@ -72,7 +72,7 @@ func (p *servicePostings) listPages(service string, isErrorOnly bool) []PageSumm
 
 // findPostings returns nil until searches without postings have read half as many
 // pages as building them does, so a search that is not repeated pays nothing.
-func (f *File) findPostings(signal record.Signal, table *serviceTable) (*servicePostings, error) {
+func (f *File) findPostings(signal record.Signal) (*servicePostings, error) {
 	key := cacheKey{f, int(signal)}
 	if cached := f.cache.services.get(key); cached != nil {
 		return cached.(*servicePostings), nil
@@ -82,8 +82,15 @@ func (f *File) findPostings(signal record.Signal, table *serviceTable) (*service
 	if count := searchedCount.Load(); 2*count < int64(summary.EndPage-summary.FirstPage) || !searchedCount.CompareAndSwap(count, 0) {
 		return nil, nil
 	}
+	var table *serviceTable
+	if err := f.withSharedLock(func() (err error) {
+		table, err = f.getServiceTable()
+		return err
+	}); err != nil {
+		return nil, err
+	}
 	postings := &servicePostings{table: table, minTime: summary.MinTime, maxTime: summary.MaxTime}
-	builder := postingsBuilder{postings: postings, lists: make([]postingList, 2*len(table.names.spans)), overridingKeys: newKeyFilters([]string{serviceNameKey})}
+	builder := postingsBuilder{postings: postings, lists: make([]postingList, 2*len(table.names.spans))}
 	for number := summary.FirstPage; number < summary.EndPage; number++ {
 		// The lock is taken for each page, so that a scrub does not wait for all of them.
 		if err := f.withSharedLock(func() error { return builder.addPage(f, number) }); err != nil {
@@ -115,10 +122,9 @@ func (l *postingList) add(number uint32, age uint16) {
 }
 
 type postingsBuilder struct {
-	postings       *servicePostings
-	lists          []postingList
-	overridingKeys []keyFilter
-	page           page
+	postings *servicePostings
+	lists    []postingList
+	page     page
 	// indexByName serves the resources that are stored in their page.
 	indexByName map[string]uint32
 }
@@ -129,7 +135,7 @@ func (b *postingsBuilder) addPage(f *File, number uint32) error {
 	if err := f.loadPage(p, number, 0); err != nil || len(p.rows) == 0 {
 		return err
 	}
-	if p.entry.attributeKeys.canContainAny(b.overridingKeys) {
+	if p.entry.flags&flagServiceAttribute != 0 {
 		b.addRow(noService, number, p.entry.maxTime, true)
 		return nil
 	}

@@ -34,6 +34,9 @@ type Selection struct {
 	// NeedsOnlyServiceName lets ForEachTallied report a row with another resource
 	// that has the same service.name.
 	NeedsOnlyServiceName bool
+	// StepSeconds, unless 0, lets ForEachTallied report a row with another time of its
+	// bucket. Buckets start at StepPhaseSeconds, which is lower, plus a multiple of it.
+	StepSeconds, StepPhaseSeconds uint64
 
 	// The fields below are hints: a scan may omit the rows that fail one.
 
@@ -90,11 +93,13 @@ type Scan struct {
 	subject, erased *Predicate
 
 	service, resource, name symbolFilter
-	attributeKeys           []keyFilter
+	attributeKeys           keySet
 	// serviceByTable, once ForEachPage has set it, replaces service.match.
 	serviceByTable *serviceFilter
 
 	tally scanTally
+	// indexed is set by ForEachPage if the count index answers a part of the scan.
+	indexed *indexedCount
 }
 
 // NewScan returns a scan of the rows of selection that subject matches and erased
@@ -103,30 +108,57 @@ func (f *File) NewScan(selection *Selection, subject, erased *Predicate) *Scan {
 	s := &Scan{file: f, selection: selection, subject: subject, erased: erased}
 	s.service.column, s.resource.column, s.name.column = symbolResource, symbolResource, symbolName
 	s.resource.match, s.name.match = selection.MatchResource, selection.MatchName
-	s.resource.overridingKeys, s.attributeKeys = newKeyFilters(selection.ResourceHintKeys), newKeyFilters(selection.AttributeKeys)
+	s.resource.overridingKeys, s.attributeKeys = newKeySet(selection.ResourceHintKeys...), newKeySet(selection.AttributeKeys...)
 	if selection.ServiceName != "" {
-		s.service.overridingKeys = newKeyFilters([]string{serviceNameKey})
+		s.service.overridingKeys = newKeySet(serviceNameKey)
 		s.service.match = func(resource []byte) bool { return string(record.ServiceName(resource)) == selection.ServiceName }
 	}
 	return s
 }
 
+// coversOffsets reports whether the selection has every offset of the file.
+func (s *Scan) coversOffsets() bool {
+	offsets, stored := s.selection.GetOffsets(), s.file.Header().Offsets
+	return offsets.After <= stored.After && offsets.Through >= stored.Through
+}
+
+// pageVisitor passes on the pages whose entries admit a selected row.
+type pageVisitor struct {
+	selection *Selection
+	visit     func(PageSummary)
+}
+
+func (v pageVisitor) visitEntry(number uint32, entry *pageEntry) {
+	v.visitEntryUntil(number, entry, math.MaxUint64)
+}
+
+// visitEntryUntil is visitEntry for a page whose selected rows are not after maxTime.
+func (v pageVisitor) visitEntryUntil(number uint32, entry *pageEntry, maxTime uint64) {
+	selection := v.selection
+	if entry.signal != selection.Signal || entry.maxDuration < selection.MinDuration || selection.Status != nil && entry.flags&getStatusFlag(*selection.Status) == 0 {
+		return
+	}
+	// An EndTime of 0 wraps around to the highest time.
+	if maxTime, isPossible := entry.narrowMaxTime(selection.StartTime, min(maxTime, selection.EndTime-1)); isPossible {
+		v.visit(PageSummary{Number: number, MinTime: entry.minTime, MaxTime: maxTime})
+	}
+}
+
 // ForEachPage visits the pages that can hold a selected row, in storage order. It
 // must not run at the same time as another method of s.
 func (s *Scan) ForEachPage(visit func(PageSummary)) error {
-	f, selection := s.file, s.selection
-	visitEntry := func(number uint32, entry *pageEntry) {
-		if entry.signal == selection.Signal && selection.overlapsTime(entry.minTime, entry.maxTime) && entry.maxDuration >= selection.MinDuration &&
-			(selection.Status == nil || entry.flags&getStatusFlag(*selection.Status) != 0) {
-			visit(PageSummary{Number: number, MinTime: entry.minTime, MaxTime: entry.maxTime})
+	f, selection, visitor := s.file, s.selection, pageVisitor{s.selection, visit}
+	if s.canUseCountIndex() {
+		if err := f.withSharedLock(func() error { return s.planIndexedCount(visitor.visitEntry) }); err != nil || s.indexed != nil {
+			return err
 		}
 	}
 	if s.isWholeCount() {
-		return s.forEachUncountedPage(visit, visitEntry)
+		return s.forEachUncountedPage(visit, visitor.visitEntry)
 	}
 	isTraceLookup := selection.TraceID != nil && *selection.TraceID != [16]byte{}
 	if selection.ServiceName != "" && !isTraceLookup && s.subject == nil && selection.CanMatch(f.Header()) {
-		return s.forEachServicePage(visit, visitEntry)
+		return s.forEachServicePage(visitor)
 	}
 	return f.withSharedLock(func() error {
 		header := f.Header()
@@ -135,12 +167,12 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 			return nil
 		case isTraceLookup:
 			fingerprint := fingerprintTrace(selection.TraceID[:], f.indexKey) >> header.TraceShift << header.TraceShift
-			return f.forEachIndexedPage(header.TraceIndex, frameTraceIndex, []uint64{fingerprint}, visitEntry)
+			return f.forEachIndexedPage(header.TraceIndex, frameTraceIndex, []uint64{fingerprint}, visitor.visitEntry)
 		case s.subject != nil:
-			return f.forEachCandidatePage(s.subject, visitEntry)
+			return f.forEachCandidatePage(s.subject, visitor.visitEntry)
 		}
 		summary := &header.Signals[selection.Signal-1]
-		return f.forEachPageEntry(summary.FirstPage, summary.EndPage, visitEntry)
+		return f.forEachPageEntry(summary.FirstPage, summary.EndPage, visitor.visitEntry)
 	})
 }
 
@@ -198,7 +230,7 @@ func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, 
 	if err != nil || len(selected) == 0 {
 		return nil, err
 	}
-	if attributeKeys != nil && !p.entry.attributeKeys.canContainAny(s.attributeKeys) {
+	if attributeKeys != nil && !p.entry.canHaveAttribute(s.attributeKeys) {
 		columns &^= ColumnAttributes
 	}
 	if tally != nil && columns&ColumnAttributes == 0 {
@@ -248,14 +280,12 @@ func (s *Scan) selectRows(buffer *PageBuffer) (selected []uint16, err error) {
 	}
 	for _, filter := range [...]*symbolFilter{&s.service, &s.resource, &s.name} {
 		switch {
-		case filter.match == nil || p.entry.attributeKeys.canContainAny(filter.overridingKeys):
+		case filter.match == nil || p.entry.canHaveAttribute(filter.overridingKeys):
 		case filter == &s.service && s.serviceByTable != nil && isDecoded(0):
 			if !s.serviceByTable.hasPostings {
 				f.searchedPageCounts[selection.Signal-1].Add(1)
 			}
-			if err = f.decodePage(p, ColumnResource); err == nil {
-				selected = s.serviceByTable.retainRows(p, selected)
-			}
+			selected, err = s.serviceByTable.retainRows(f, p, selected)
 		case isDecoded(1 << filter.column):
 			selected = filter.retainRows(p, selected)
 		}
@@ -278,7 +308,10 @@ func (s *Scan) selectRows(buffer *PageBuffer) (selected []uint16, err error) {
 	if p.entry.minTime < selection.StartTime || selection.EndTime != 0 && p.entry.maxTime >= selection.EndTime {
 		retain(columnTime, func(r *row) bool { return selection.overlapsTime(r.time, r.time) })
 	}
-	if offsets, stored := selection.GetOffsets(), f.Header().Offsets; offsets.After > stored.After || offsets.Through < stored.Through {
+	if s.indexed != nil {
+		retain(columnTime, func(r *row) bool { return !s.indexed.seconds.contains(r.time / nanosecondsPerSecond) })
+	}
+	if offsets := selection.GetOffsets(); !s.coversOffsets() {
 		retain(columnPosition, func(r *row) bool { return offsets.Contains(r.offset) })
 	}
 	if s.subject != nil && isDecoded(0) {
@@ -295,7 +328,7 @@ type symbolFilter struct {
 	column int
 	match  func(value []byte) bool
 	// overridingKeys disable the filter for a page with such a record attribute.
-	overridingKeys []keyFilter
+	overridingKeys keySet
 	allocate       sync.Once
 	// results holds two bits for each ID: resultKnown and resultMatch.
 	results []atomic.Uint32

@@ -75,6 +75,7 @@ type plan struct {
 	orphans [symbolColumnCount][]uint32
 	// isTimeBoundRemoved is true if a time bound in the header came from a removed row.
 	isTimeBoundRemoved bool
+	removedRows        countedRows
 }
 
 // patchPlanner computes one Patch under the read lock.
@@ -137,6 +138,9 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 	if err := n.findOrphans(number, retained); err != nil {
 		return err
 	}
+	if err := n.uncountRows(retained); err != nil {
+		return err
+	}
 	retainedSubjects := sortDistinct(e.subjects)
 	for _, fingerprint := range sortDistinct(p.subjects) {
 		if _, isRetained := slices.BinarySearch(retainedSubjects, fingerprint); !isRetained {
@@ -153,6 +157,9 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 	patch, entry := n.patch, &replacement.entry
 	entry.extent = patch.replaceExtent(p.entry.extent, frames)
 	patch.replacePageEntry(number, entry)
+	if p.entry.flags&^entry.flags&flagServiceAttribute != 0 {
+		patch.header.Counts.ServiceAttributePageCounts[p.signal-1]--
+	}
 
 	removedCount, summary := len(p.rows)-e.getRowCount(), &patch.header.Signals[p.signal-1]
 	patch.RemovedRowCount += removedCount
@@ -201,11 +208,14 @@ func (n *patchPlanner) markWitness(number uint32) {
 }
 
 // updateDerivedData removes what derives only from removed rows from the subject
-// index, the dictionaries and the header.
+// index, the count index, the dictionaries and the header.
 func (n *patchPlanner) updateDerivedData() error {
 	reader := acquireBlockReader()
 	defer releaseBlockReader(reader)
 	if err := n.updateSubjectIndex(reader); err != nil {
+		return err
+	}
+	if err := n.updateCountIndex(); err != nil {
 		return err
 	}
 	for column := range symbolColumnCount {

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/record"
 )
@@ -24,8 +25,6 @@ const (
 type serviceTable struct {
 	indexByID []uint32
 	names     stringList
-	// resources holds for each name one resource that has it.
-	resources stringList
 }
 
 // findIndex returns noService if no resource in the dictionary has name.
@@ -46,8 +45,8 @@ func (f *File) getServiceTable() (*serviceTable, error) {
 	}
 	blockCount := f.Header().Dictionaries[symbolResource].Count
 	t := &serviceTable{indexByID: make([]uint32, blockCount*dictionaryBlockSize)}
-	indexByName := map[string]uint32{"": t.names.add(nil)}
-	t.resources.add(nil)
+	var names interner
+	names.reset()
 	reader, block := acquireBlockReader(), new(dictionaryBlock)
 	defer releaseBlockReader(reader)
 	for id := range uint32(len(t.indexByID)) {
@@ -56,66 +55,126 @@ func (f *File) getServiceTable() (*serviceTable, error) {
 				return nil, err
 			}
 		}
-		name := record.ServiceName(block.get(id))
-		index, isKnown := indexByName[string(name)]
-		if !isKnown {
-			index = t.names.add(name)
-			t.resources.add(block.get(id))
-			indexByName[string(name)] = index
-		}
-		t.indexByID[id] = index
+		t.indexByID[id] = names.intern(record.ServiceName(block.get(id)))
 	}
-	t.resources.text = slices.Clone(t.resources.text)
-	sizeBytes := 4*len(t.indexByID) + cap(t.names.text) + cap(t.resources.text) + 16*cap(t.names.spans) + cacheEntryOverheadBytes
+	t.names = names.stringList
+	sizeBytes := 4*len(t.indexByID) + cap(t.names.text) + 8*cap(t.names.spans) + cacheEntryOverheadBytes
 	return f.cache.services.add(key, t, int64(sizeBytes)).(*serviceTable), nil
 }
 
 // serviceFilter selects the rows of one service without the resource dictionary.
 type serviceFilter struct {
-	name  string
-	table *serviceTable
-	index uint32
+	name string
 	// hasPostings is set if the pages of the scan come from postings.
 	hasPostings bool
+	// service is set by the first page that is read, so a segment without one costs no table.
+	service atomic.Pointer[tableService]
 }
 
-func (filter *serviceFilter) retainRows(p *page, selected []uint16) []uint16 {
-	retained, indexByID := selected[:0], filter.table.indexByID
+type tableService struct {
+	table *serviceTable
+	index uint32
+}
+
+// retainRows requires the read lock.
+func (filter *serviceFilter) retainRows(f *File, p *page, selected []uint16) ([]uint16, error) {
+	service := filter.service.Load()
+	if service == nil {
+		table, err := f.getServiceTable()
+		if err != nil {
+			return nil, err
+		}
+		service = &tableService{table, table.findIndex(filter.name)}
+		filter.service.Store(service)
+	}
+	if err := f.decodePage(p, ColumnResource); err != nil {
+		return nil, err
+	}
+	retained, indexByID := selected[:0], service.table.indexByID
 	for _, index := range selected {
 		if symbol := p.rows[index].symbols[symbolResource]; symbol&inlineSymbol != 0 {
 			if string(record.ServiceName(p.getSymbol(symbolResource, symbol))) == filter.name {
 				retained = append(retained, index)
 			}
-		} else if indexByID[symbol] == filter.index && filter.index != noService {
+		} else if indexByID[symbol] == service.index && service.index != noService {
 			retained = append(retained, index)
 		}
 	}
-	return retained
+	return retained, nil
 }
 
 // forEachServicePage is ForEachPage for a selection with a ServiceName and no index key.
-// It calls visit if the file has postings, and else visitEntry for every page.
-func (s *Scan) forEachServicePage(visit func(PageSummary), visitEntry func(number uint32, entry *pageEntry)) error {
-	f, selection, filter := s.file, s.selection, &serviceFilter{name: s.selection.ServiceName}
-	if err := f.withSharedLock(func() (err error) {
-		filter.table, err = f.getServiceTable()
-		return err
-	}); err != nil {
-		return err
-	}
-	postings, err := f.findPostings(selection.Signal, filter.table)
+func (s *Scan) forEachServicePage(visitor pageVisitor) error {
+	f, selection := s.file, s.selection
+	postings, err := f.findPostings(selection.Signal)
 	if err != nil {
 		return err
 	}
-	filter.index, filter.hasPostings, s.serviceByTable = filter.table.findIndex(filter.name), postings != nil, filter
-	summary := &f.Header().Signals[selection.Signal-1]
+	s.serviceByTable = &serviceFilter{name: selection.ServiceName, hasPostings: postings != nil}
 	if postings == nil {
-		return f.withSharedLock(func() error { return f.forEachPageEntry(summary.FirstPage, summary.EndPage, visitEntry) })
+		return f.withSharedLock(func() error { return s.forEachPageOfServiceSeconds(visitor) })
 	}
-	for _, page := range postings.listPages(filter.name, selection.Status != nil && *selection.Status == statusCodeError) {
+	for _, page := range postings.listPages(selection.ServiceName, selection.Status != nil && *selection.Status == statusCodeError) {
 		if selection.overlapsTime(page.MinTime, page.MaxTime) {
-			visit(page)
+			visitor.visit(page)
 		}
 	}
 	return nil
+}
+
+// forEachPageOfServiceSeconds visits the pages with a row in a second in which the count
+// index has a row of the selected service and status. It requires the read lock.
+func (s *Scan) forEachPageOfServiceSeconds(visitor pageVisitor) error {
+	f, signal := s.file, s.selection.Signal
+	index, summary := &f.Header().Counts, &f.Header().Signals[signal-1]
+	if index.Services.Count == 0 {
+		return f.forEachPageEntry(summary.FirstPage, summary.EndPage, visitor.visitEntry)
+	}
+	seconds, err := s.listServiceSeconds()
+	if err != nil || len(seconds) == 0 && index.ServiceAttributePageCounts[signal-1] == 0 {
+		return err
+	}
+	return f.forEachPageEntry(summary.FirstPage, summary.EndPage, func(number uint32, entry *pageEntry) {
+		if entry.flags&flagServiceAttribute != 0 {
+			visitor.visitEntry(number, entry)
+			return
+		}
+		end, _ := slices.BinarySearch(seconds, entry.maxTime/nanosecondsPerSecond+1)
+		for position, second := range slices.Backward(seconds[:end]) {
+			if end-position > maxSecondProbeCount || entry.canHaveSecond(second) {
+				start := second * nanosecondsPerSecond
+				visitor.visitEntryUntil(number, entry, start+min(entry.maxTime-start, nanosecondsPerSecond-1))
+				return
+			}
+		}
+	})
+}
+
+// listServiceSeconds returns the sorted seconds of the time range that have a row of
+// the selected service and status.
+func (s *Scan) listServiceSeconds() (seconds []uint64, _ error) {
+	selection, index, reader := s.selection, &s.file.Header().Counts, s.file.acquireCountReader()
+	defer reader.release()
+	service, err := reader.findService(encodeServiceName(selection.ServiceName))
+	if service == noService {
+		return nil, err
+	}
+	group, mask := uint64(service)<<statusBits, uint64(groupMask&^statusMask)
+	if selection.Status != nil {
+		group, mask = group|uint64(getStatusClass(*selection.Status)), groupMask
+	}
+	if hasRow, err := reader.hasCell(index.Totals[selection.Signal-1], allSeconds, func(cell countCell) bool { return cell.key&mask == group }); !hasRow || err != nil {
+		return nil, err
+	}
+	// An EndTime of 0 wraps around to the highest time.
+	timeRange := secondRange{selection.StartTime / nanosecondsPerSecond, (selection.EndTime-1)/nanosecondsPerSecond + 1}
+	err = reader.forEachCells(index.BySecond[selection.Signal-1], timeRange, func(cells []countCell) error {
+		for _, cell := range cells {
+			if cell.key&mask == group {
+				seconds = append(seconds, cell.key>>groupBits)
+			}
+		}
+		return nil
+	})
+	return slices.Compact(seconds), err
 }

@@ -130,36 +130,18 @@ func checkTally(t *testing.T, f *File, rows []record.Row, selection Selection, i
 	if isMasked {
 		erased = newRiderPredicate(listEveryThirdRider()...)
 	}
-	expected, actual := map[string]uint64{}, map[string]uint64{}
+	expected := map[string]uint64{}
 	for _, r := range rows {
 		if r.Signal == record.Traces && r.Time >= selection.StartTime && (selection.Status == nil || r.Status == *selection.Status) && (!isMasked || r.Kind < 0 || r.Kind%3 != 0) {
 			expected[getKey(&r)]++
 		}
 	}
-	var numbers []uint32
-	var buffer PageBuffer
-	var tallies [2]Tally
 	scan := f.NewScan(&selection, nil, erased)
-	require.NoError(t, scan.ForEachPage(func(page PageSummary) { numbers = append(numbers, page.Number) }))
-	for _, number := range numbers {
-		remaining, err := scan.TallyPage(number, &buffer, &tallies[number%2])
-		require.NoError(t, err)
-		for _, r := range remaining {
-			actual[getKey(&r)]++
-		}
+	actual, pageCount := tallyRows(t, scan, getKey, func() {})
+	if !maps.Equal(actual, expected) || !scan.HasTallied() {
+		t.Fatalf("selection %+v: HasTallied() = %t, and %d groups differ from the %d expected", selection, scan.HasTallied(), len(actual), len(expected))
 	}
-	tallies[0].Flush()
-	tallies[1].Flush()
-	var talliedCount uint64
-	require.NoError(t, scan.ForEachTallied(func(r *record.Row, count uint64) error {
-		actual[getKey(r)] += count
-		talliedCount += count
-		return nil
-	}))
-	if !maps.Equal(actual, expected) || talliedCount == 0 {
-		t.Fatalf("selection %+v: %d rows are tallied, and %d groups differ from the %d expected", selection, talliedCount, len(actual), len(expected))
-	}
-	return len(numbers)
+	return pageCount
 }
 
 func TestEncodedAgeIsACloseLowerBound(t *testing.T) {

@@ -16,6 +16,11 @@ import (
 type Tally struct {
 	scan   *Scan
 	counts []uint32
+
+	// serviceCounts holds the sums of count indexes, by element of services and by status.
+	signal        record.Signal
+	services      interner
+	serviceCounts [][1 << statusBits]uint64
 }
 
 // Flush hands the counts of t to their Scan.
@@ -67,11 +72,10 @@ func (s *Scan) isWholeCount() bool {
 	if columns, isPossible := s.getTallyColumns(); !isPossible || columns&^ColumnResource != 0 || !selection.CanMatch(header) {
 		return false
 	}
-	summary, offsets := &header.Signals[selection.Signal-1], selection.GetOffsets()
+	summary := &header.Signals[selection.Signal-1]
 	return s.subject == nil && s.erased == nil && s.service.match == nil && s.resource.match == nil && s.name.match == nil &&
 		selection.TraceID == nil && selection.Status == nil && selection.MinDuration == 0 && selection.MaxDuration == 0 &&
-		selection.overlapsTime(summary.MinTime, summary.MinTime) && selection.overlapsTime(summary.MaxTime, summary.MaxTime) &&
-		offsets.After <= header.Offsets.After && offsets.Through >= header.Offsets.Through
+		selection.overlapsTime(summary.MinTime, summary.MinTime) && selection.overlapsTime(summary.MaxTime, summary.MaxTime) && s.coversOffsets()
 }
 
 // forEachUncountedPage is ForEachPage if isWholeCount. It takes the counts from the
@@ -101,7 +105,7 @@ func (s *Scan) forEachUncountedPage(visit func(PageSummary), visitEntry func(num
 }
 
 // HasTallied reports whether ForEachPage has left out rows that ForEachTallied reports.
-func (s *Scan) HasTallied() bool { return s.tally.counts != nil }
+func (s *Scan) HasTallied() bool { return s.tally.counts != nil || s.indexed != nil }
 
 // cacheCounts requires the read lock.
 func (s *Scan) cacheCounts() {
@@ -180,9 +184,15 @@ func (s *Scan) tallyRows(p *page, selected []uint16, tally *Tally) ([]uint16, er
 
 // ForEachTallied calls visit with each distinct row that TallyPage has counted,
 // after every Tally is flushed, and at most once. The row is valid during the call, its slices for
-// ever. It may leave out rows that were scrubbed after they were counted.
-func (s *Scan) ForEachTallied(visit func(row *record.Row, count uint64) error) error {
+// ever. It may leave out rows that were scrubbed after they were counted. It adds some rows to
+// tally instead, whose ForEachService reports them.
+func (s *Scan) ForEachTallied(buffer *PageBuffer, tally *Tally, visit func(row *record.Row, count uint64) error) error {
 	counts, f := s.tally.counts, s.file
+	if s.indexed != nil {
+		if err := f.withSharedLock(func() error { return s.countFromIndex(buffer, tally, visit) }); err != nil {
+			return err
+		}
+	}
 	if counts == nil {
 		return nil
 	}
@@ -207,11 +217,7 @@ func (s *Scan) ForEachTallied(visit func(row *record.Row, count uint64) error) e
 		return visit(&row, uint64(count))
 	}
 	return f.withSharedLock(func() error {
-		if s.cacheCounts(); column == symbolResource && s.selection.NeedsOnlyServiceName {
-			if err := f.takeServiceCounts(counts, visitValue); err != nil {
-				return err
-			}
-		}
+		s.cacheCounts()
 		dictionary := f.getDictionary(column)
 		for id, count := range counts {
 			if count == 0 {
@@ -227,26 +233,4 @@ func (s *Scan) ForEachTallied(visit func(row *record.Row, count uint64) error) e
 		}
 		return nil
 	})
-}
-
-// takeServiceCounts visits one resource of each service with the sum of counts over
-// its resource IDs, and sets those counts to 0. It requires the read lock.
-func (f *File) takeServiceCounts(counts []uint32, visit func(resource []byte, count uint32) error) error {
-	table, err := f.getServiceTable()
-	if err != nil {
-		return err
-	}
-	sums := make([]uint32, len(table.names.spans))
-	for id, service := range table.indexByID {
-		if service != noService {
-			sums[service] += counts[id]
-			counts[id] = 0
-		}
-	}
-	for service, sum := range sums {
-		if err := visit(table.resources.get(uint32(service)), sum); err != nil {
-			return err
-		}
-	}
-	return nil
 }

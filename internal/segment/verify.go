@@ -49,10 +49,15 @@ func (f *File) Verify(pace func(readBytes int) error) error {
 	for first := uint32(0); err == nil && first < header.Pages.Count; first += verifyChunkCount / 4 {
 		err = v.verifyPages(first, min(first+verifyChunkCount/4, header.Pages.Count))
 	}
-	kinds := [...]frameKind{frameSubjectIndex, frameTraceIndex, frameDictionary, frameDictionary, frameDictionary}
-	for index, table := range append([]blockTable{header.SubjectIndex, header.TraceIndex}, header.Dictionaries[:]...) {
+	kinds := [...]frameKind{frameSubjectIndex, frameTraceIndex, frameServices, frameDictionary, frameDictionary, frameDictionary}
+	for index, table := range append([]blockTable{header.SubjectIndex, header.TraceIndex, header.Counts.Services}, header.Dictionaries[:]...) {
 		for first := uint32(0); err == nil && first < table.Count; first += verifyChunkCount {
 			err = v.verifyBlocks(table, kinds[index], first, min(verifyChunkCount, table.Count-first))
+		}
+	}
+	for _, table := range append(header.Counts.Totals[:], header.Counts.BySecond[:]...) {
+		for first := uint32(0); err == nil && first < table.Count; first += verifyChunkCount {
+			err = v.verifyCountBlocks(table.getEntryOffset(first, countBlockBytes), min(verifyChunkCount, table.Count-first))
 		}
 	}
 	return err
@@ -101,6 +106,18 @@ func (v *verifier) verifyPages(first, end uint32) error {
 			return err
 		}
 		return p.parseDetail(frames[p.entry.summaryLength:])
+	})
+}
+
+func (v *verifier) verifyCountBlocks(offset int64, count uint32) error {
+	return v.verifyPart(func() error {
+		v.extents = append(v.extents, extent{offset: offset, length: count * countBlockBytes})
+		return nil
+	}, func(_ int, blocks []byte) (err error) {
+		for start := 0; err == nil && start < len(blocks); start += countBlockBytes {
+			_, err = parseCountBlock(blocks[start:], offset+int64(start))
+		}
+		return err
 	})
 }
 

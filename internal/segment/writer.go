@@ -49,6 +49,7 @@ type Writer struct {
 	pages        []pageEntry
 	dictionaries [symbolColumnCount]dictionaryBuilder
 	index        indexCodec
+	counts       countBuilder
 
 	subjectEntries, traceEntries, scratch []uint64
 	symbols                               [symbolColumnCount]symbolTable
@@ -78,6 +79,7 @@ func NewWriter(ctx context.Context, output io.WriterAt, options WriterOptions) *
 	w.buffer, w.flushedBytes, w.header = w.buffer[:0], headerBytes, Header{IndexKeyCheck: computeIndexKeyCheck(options.IndexKey)}
 	w.pages, w.subjectEntries, w.traceEntries = w.pages[:0], w.subjectEntries[:0], w.traceEntries[:0]
 	w.encoder.reset(0)
+	w.counts.reset()
 	for column := range w.dictionaries {
 		w.dictionaries[column].reset()
 	}
@@ -96,6 +98,7 @@ func (w *Writer) Release() {
 			w.symbols[column] = symbolTable{}
 		}
 	}
+	w.counts.reset()
 	w.options.Pool.releaseWriter(w)
 }
 
@@ -225,6 +228,7 @@ func (w *Writer) flushPage() {
 	for _, fingerprint := range e.subjects {
 		w.subjectEntries = append(w.subjectEntries, fingerprint<<pageNumberBits|uint64(len(w.pages)))
 	}
+	w.countPage(e.entry.signal)
 	w.writePage(e.finish(), e.traceIDs)
 }
 
@@ -288,6 +292,7 @@ func (w *Writer) Finish(metadata Metadata) error {
 	if h.SubjectIndex == (blockTable{}) {
 		h.SubjectIndex = w.writeIndex(frameSubjectIndex, &w.subjectEntries, 0)
 	}
+	h.Counts = w.writeCountIndex()
 	h.Pages = blockTable{w.getOffset(), uint32(len(w.pages))}
 	for number := range w.pages {
 		w.buffer = appendPageEntry(w.buffer, &w.pages[number], w.getOffset())

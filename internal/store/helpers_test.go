@@ -219,8 +219,9 @@ func (l *ledger) auditDirectory(fs vfs.FS, view *tombstone.View, allRows []recor
 	t := l.t
 	t.Helper()
 	positions, values, fingerprints := map[record.Position]bool{}, map[string]bool{}, map[uint64]bool{}
+	services := map[string]bool{}
 	for _, row := range listSurvivors(t, view, allRows) {
-		positions[row.Position] = true
+		positions[row.Position], services[string(record.ServiceName(row.Resource))] = true, true
 		values[string(row.Resource)], values[string(row.Scope)], values[string(row.Name)] = true, true, true
 		// A file can be indexed under newer rules than those of view.
 		for _, digest := range l.set.View().Matcher().AppendSubjects(nil, &row) {
@@ -247,6 +248,11 @@ func (l *ledger) auditDirectory(fs vfs.FS, view *tombstone.View, allRows []recor
 			DictionaryEntry: func(row *record.Row) {
 				if value := slices.Concat(row.Resource, row.Scope, row.Name); !values[string(value)] {
 					t.Fatalf("%s holds the unused dictionary entry %q", name, value)
+				}
+			},
+			Service: func(row *record.Row) {
+				if service := record.ServiceName(row.Resource); !services[string(service)] {
+					t.Fatalf("%s counts the unused service %q", name, service)
 				}
 			},
 			SubjectFingerprint: func(fingerprint uint64) {

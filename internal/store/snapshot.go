@@ -183,9 +183,10 @@ func (p *Plan) TallyPage(page PageRef, buffer *PageBuffer, tally *Tally) ([]reco
 
 // ForEachTallied calls visit with the rows that TallyPage has counted, after every
 // Tally is flushed. Each row stands for count rows, and is valid during the call.
-func (p *Plan) ForEachTallied(visit func(row *record.Row, count uint64) error) error {
+// Some rows go to tally instead, for its ForEachService.
+func (p *Plan) ForEachTallied(buffer *PageBuffer, tally *Tally, visit func(row *record.Row, count uint64) error) error {
 	for index, scan := range p.scans {
-		if err := scan.ForEachTallied(visit); err != nil {
+		if err := scan.ForEachTallied(buffer, tally, visit); err != nil {
 			return p.store.checkReadError(p.entries[index], err)
 		}
 	}

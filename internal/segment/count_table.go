@@ -1,0 +1,280 @@
+package segment
+
+import (
+	"encoding/binary"
+	"math"
+	"sort"
+	"sync"
+
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/wire"
+)
+
+// The count index holds the number of rows of each signal by second, service and
+// status, so that a count reads no page (journal/count-index.md).
+//
+// A group is service<<statusBits | status class. A key is second<<groupBits | group.
+const (
+	statusBits      = 2
+	statusMask      = 1<<statusBits - 1
+	maxServiceCount = 1 << 16
+	groupBits       = 16 + statusBits
+	groupMask       = 1<<groupBits - 1
+	// otherStatusClass stands for every status that OTLP does not define.
+	otherStatusClass = 3
+
+	nanosecondsPerSecond = 1_000_000_000
+	// secondLimit exceeds the second of every time.
+	secondLimit = math.MaxUint64/nanosecondsPerSecond + 1
+
+	// A segment beyond maxServiceCount or one of these limits has no count index.
+	maxServiceTextBytes   = 2 << 20
+	maxIndexedSecondCount = 1 << 17
+
+	// A scrub rewrites one count block for each cell that it lowers, so they are small.
+	countBlockBytes   = 256
+	countPayloadBytes = countBlockBytes - 4
+	// countChunkBlockCount count blocks are read at a time.
+	countChunkBlockCount = 64
+	// serviceBlockSize service names form the unit that is read and rewritten.
+	serviceBlockSize = 512
+)
+
+// countIndex is the part of the Header that locates the count index.
+type countIndex struct {
+	// Services has no block if the segment has no count index.
+	Services blockTable
+	// The keys of Totals have second 0.
+	Totals, BySecond [len(record.Signals)]blockTable
+	// ServiceAttributePageCounts counts the pages with flagServiceAttribute.
+	ServiceAttributePageCounts [len(record.Signals)]uint32
+}
+
+func getStatusClass(status int32) uint32 { return min(uint32(status), otherStatusClass) }
+
+// emptyServiceValue stands for a service.name without a value, which differs from an absent one.
+var emptyServiceValue = []byte{0}
+
+// getServiceValue returns the encoded AnyValue of the service.name of resource, or nil.
+func getServiceValue(resource []byte) []byte {
+	for field := range wire.Fields(record.ResourceAttributes(resource)) {
+		if field.Tag.Number() != 1 {
+			continue
+		}
+		if key, value := record.SplitKeyValue(field.Payload); string(key) == serviceNameKey {
+			if len(value) == 0 {
+				return emptyServiceValue
+			}
+			return value
+		}
+	}
+	return nil
+}
+
+// encodeServiceName returns the result of getServiceValue for a service.name that is the string name.
+func encodeServiceName(name string) []byte {
+	return wire.AppendBytes(nil, int(record.StringValue), name)
+}
+
+// encodeServiceResource returns a new resource for which getServiceValue returns value.
+func encodeServiceResource(value []byte) []byte {
+	if len(value) == 0 {
+		return nil
+	}
+	const overheadBytes = 32
+	resource, outer := wire.BeginField(make([]byte, 0, len(value)+overheadBytes), 1, 0)
+	resource, attribute := wire.BeginField(resource, 1, 0)
+	resource = wire.AppendBytes(wire.AppendBytes(resource, 1, serviceNameKey), 2, value)
+	return wire.EndField(wire.EndField(resource, attribute), outer)
+}
+
+// countCell is the positive number of rows with one key.
+type countCell struct {
+	key   uint64
+	count uint32
+}
+
+// countBlock encodes cells with ascending keys. Lowering a count or removing a cell
+// never makes the encoding longer, so a scrub rewrites a block in place.
+type countBlock struct {
+	payload [countPayloadBytes + 2*binary.MaxVarintLen64]byte
+	size    int
+	lastKey uint64
+}
+
+// add reports whether cell fits.
+func (b *countBlock) add(cell countCell) bool {
+	size := b.size + binary.PutUvarint(b.payload[b.size:], cell.key-b.lastKey)
+	if size += binary.PutUvarint(b.payload[size:], uint64(cell.count)); size > countPayloadBytes {
+		return false
+	}
+	b.size, b.lastKey = size, cell.key
+	return true
+}
+
+// appendSealed appends the block as stored at fileOffset, and empties b.
+func (b *countBlock) appendSealed(dst []byte, fileOffset int64) []byte {
+	clear(b.payload[b.size:])
+	b.size, b.lastKey = 0, 0
+	return sealEntry(append(dst, b.payload[:countPayloadBytes]...), countBlockBytes, fileOffset)
+}
+
+// countReader reads the count index of one file under one read lock.
+type countReader struct {
+	file *File
+	blockReader
+	// services holds the results of getServiceValue. An erased one is empty.
+	services    stringList
+	chunk       []byte
+	chunkOffset int64
+	cells       [countPayloadBytes / 2]countCell
+	// sums is indexed by group; groups lists the elements that may not be 0.
+	sums, groups []uint32
+}
+
+var countReaderPool = sync.Pool{New: func() any { return new(countReader) }}
+
+func (f *File) acquireCountReader() *countReader {
+	r := countReaderPool.Get().(*countReader)
+	r.file, r.chunk, r.services = f, r.chunk[:0], stringList{r.services.text[:0], r.services.spans[:0]}
+	return r
+}
+
+func (r *countReader) release() {
+	r.file = nil
+	countReaderPool.Put(r)
+}
+
+// loadServiceBlock appends the next block to r.services, and reports whether there was one.
+func (r *countReader) loadServiceBlock() (bool, error) {
+	table, count := r.file.Header().Counts.Services, len(r.services.spans)
+	block := uint32((count + serviceBlockSize - 1) / serviceBlockSize)
+	if block == table.Count {
+		return false, nil
+	}
+	payload, _, err := r.file.readBlock(&r.blockReader, table, frameServices, block)
+	if err != nil {
+		return false, err
+	}
+	d := decoder{data: payload}
+	if r.columns.readStrings(&d, &r.services, serviceBlockSize); d.failed || count%serviceBlockSize != 0 || len(r.services.spans) == count {
+		return false, newCorruptionError("invalid service block %d", block)
+	}
+	return true, nil
+}
+
+func (r *countReader) loadServices() error {
+	for {
+		if isLoaded, err := r.loadServiceBlock(); !isLoaded {
+			return err
+		}
+	}
+}
+
+// findService returns the number of the service with value, or noService.
+func (r *countReader) findService(value []byte) (uint32, error) {
+	for service := uint32(0); ; service++ {
+		if int(service) == len(r.services.spans) {
+			if isLoaded, err := r.loadServiceBlock(); !isLoaded {
+				return noService, err
+			}
+		}
+		if string(r.services.get(service)) == string(value) {
+			return service, nil
+		}
+	}
+}
+
+func (c *columnCodec) appendServiceBlock(dst, text []byte, spans []span) []byte {
+	start := len(dst)
+	dst = c.appendStrings(beginFrame(dst, frameServices), text, spans)
+	endFrame(dst[start:])
+	return dst
+}
+
+// readPayload returns the verified payload of a count block, valid until the next read.
+func (r *countReader) readPayload(table blockTable, block uint32) ([]byte, error) {
+	offset := table.getEntryOffset(block, countBlockBytes)
+	if offset < r.chunkOffset || offset+countBlockBytes > r.chunkOffset+int64(len(r.chunk)) {
+		first := block - block%countChunkBlockCount
+		r.chunk = resize(r.chunk, int(min(table.Count-first, countChunkBlockCount))*countBlockBytes)
+		r.chunkOffset = table.getEntryOffset(first, countBlockBytes)
+		if err := r.file.readAt(r.chunk, r.chunkOffset); err != nil {
+			r.chunk = r.chunk[:0]
+			return nil, err
+		}
+	}
+	return parseCountBlock(r.chunk[offset-r.chunkOffset:], offset)
+}
+
+// parseCountBlock verifies the count block at the start of data and returns its payload.
+func parseCountBlock(data []byte, fileOffset int64) ([]byte, error) {
+	if !isSealed(data[:countBlockBytes], fileOffset) {
+		return nil, newCorruptionError("invalid count block at byte %d", fileOffset)
+	}
+	return data[:countPayloadBytes], nil
+}
+
+// readCells returns the cells of a block, valid until the next read.
+func (r *countReader) readCells(table blockTable, block uint32) ([]countCell, error) {
+	payload, err := r.readPayload(table, block)
+	cells := r.cells[:0]
+	for key := uint64(0); len(payload) >= 2; {
+		delta, count := uint64(payload[0]), uint64(payload[1])
+		if delta|count < 0x80 {
+			payload = payload[2:]
+		} else {
+			d := decoder{data: payload}
+			if delta, count = d.readUvarint(), d.readUvarint(); d.failed {
+				return nil, newCorruptionError("invalid cell in count block %d", block)
+			}
+			payload = d.data
+		}
+		if count == 0 {
+			break
+		}
+		key += delta
+		cells = append(cells, countCell{key, uint32(count)})
+	}
+	return cells, err
+}
+
+// findBlock returns the last block whose first key is at most key, or else block 0.
+func (r *countReader) findBlock(table blockTable, key uint64) (_ uint32, err error) {
+	if key == 0 {
+		return 0, nil
+	}
+	following := sort.Search(int(table.Count), func(index int) bool {
+		// A scrub can leave a block empty.
+		for block := uint32(index); block < table.Count && err == nil; block++ {
+			var cells []countCell
+			if cells, err = r.readCells(table, block); len(cells) > 0 {
+				return cells[0].key > key
+			}
+		}
+		return true
+	})
+	return uint32(max(following-1, 0)), err
+}
+
+// forEachCells visits in order the cells of table with a second in seconds, some at a time.
+func (r *countReader) forEachCells(table blockTable, seconds secondRange, visit func(cells []countCell) error) error {
+	if seconds.first >= seconds.end {
+		return nil
+	}
+	firstKey, endKey := seconds.first<<groupBits, seconds.end<<groupBits
+	block, err := r.findBlock(table, firstKey)
+	for isLast := false; err == nil && !isLast && block < table.Count; block++ {
+		var cells []countCell
+		for cells, err = r.readCells(table, block); len(cells) > 0 && cells[0].key < firstKey; {
+			cells = cells[1:]
+		}
+		for len(cells) > 0 && cells[len(cells)-1].key >= endKey {
+			cells, isLast = cells[:len(cells)-1], true
+		}
+		if len(cells) > 0 {
+			err = visit(cells)
+		}
+	}
+	return err
+}

@@ -1,0 +1,297 @@
+package segment
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/record/recordtest"
+	"github.com/torvik/tombline/internal/require"
+	"github.com/torvik/tombline/internal/wire"
+)
+
+const countTestEpoch = 1_800_000_000 * nanosecondsPerSecond
+
+// pickTime returns mostly a time of 20 busy seconds, and sometimes a whole second, a late
+// replay or an extreme.
+func pickTime(random *rand.Rand) uint64 {
+	switch random.IntN(40) {
+	case 0:
+		return [...]uint64{0, 1, math.MaxUint64}[random.IntN(3)]
+	case 1, 2, 3, 4:
+		return countTestEpoch - random.Uint64N(400*nanosecondsPerSecond)
+	case 5, 6, 7, 8, 9, 10:
+		return countTestEpoch + random.Uint64N(20)*nanosecondsPerSecond - random.Uint64N(2)
+	}
+	return countTestEpoch + random.Uint64N(20*nanosecondsPerSecond)
+}
+
+// generateCountedRows returns rows in which some services belong to one rider, are no
+// string, or are in a resource that its page stores. Only a seed of 0 modulo 4 gives rows
+// with the record attribute service.name or an undefined status.
+func generateCountedRows(seed uint64, count int) []record.Row {
+	rows, random := generateRows(seed, count), rand.New(rand.NewPCG(seed, 1))
+	for index := range rows {
+		r := &rows[index]
+		if r.Time = pickTime(random); seed%4 != 0 {
+			r.Status, r.Attributes = int32(random.IntN(3)), encodeAttribute("attempt", "1")
+		}
+		switch random.IntN(12) {
+		case 0:
+			r.Resource = [...][]byte{nil, wire.AppendBytes(nil, 1, encodeAttribute("host", "h"))}[random.IntN(2)]
+		case 1:
+			r.Resource = encodeServiceResource([...][]byte{{3 << 3, 7}, emptyServiceValue, encodeServiceName("")}[random.IntN(3)])
+		case 2, 3, 4, 5, 6, 7, 8:
+			r.Resource = encodeServiceResource(encodeServiceName(fmt.Sprint("rider-", r.Kind, "-", random.IntN(4))))
+		}
+	}
+	return rows
+}
+
+// tallyRows returns the counts of selection by getKey, and the number of pages read. It calls
+// interrupt between listing the pages and reading them.
+func tallyRows(t testing.TB, scan *Scan, getKey func(*record.Row) string, interrupt func()) (map[string]uint64, int) {
+	var numbers []uint32
+	var buffer PageBuffer
+	var tallies [2]Tally
+	counts := map[string]uint64{}
+	addRows := func(r *record.Row, count uint64) error {
+		counts[getKey(r)] += count
+		return nil
+	}
+	require.NoError(t, scan.ForEachPage(func(page PageSummary) { numbers = append(numbers, page.Number) }))
+	interrupt()
+	for _, number := range numbers {
+		remaining, err := scan.TallyPage(number, &buffer, &tallies[number%2])
+		require.NoError(t, err)
+		for index := range remaining {
+			counts[getKey(&remaining[index])]++
+		}
+	}
+	tallies[0].Flush()
+	tallies[1].Flush()
+	require.NoError(t, scan.ForEachTallied(&buffer, &tallies[0], addRows))
+	require.NoError(t, tallies[0].ForEachService(addRows))
+	return counts, len(numbers)
+}
+
+func newCountSelection(signal record.Signal) Selection {
+	return Selection{Signal: signal, UsesTally: true, OmitTime: true, OmitPosition: true, NeedsOnlyServiceName: true}
+}
+
+// checkRandomCount compares a random count of f, less the riders in masked, with rows.
+func checkRandomCount(t *testing.T, random *rand.Rand, f *File, rows []record.Row, masked []int, interrupt func()) {
+	t.Helper()
+	selection := newCountSelection(record.Signals[random.IntN(3)])
+	selection.StartTime, selection.EndTime = pickTime(random)*random.Uint64N(2), pickTime(random)*random.Uint64N(2)
+	selection.Columns = [...]Columns{0, ColumnResource, ColumnResource | ColumnAttributes}[random.IntN(3)] | ColumnStatus*Columns(random.IntN(2))
+	if selection.Columns&ColumnAttributes != 0 {
+		selection.AttributeKeys = []string{serviceNameKey}
+	}
+	if random.IntN(3) == 0 {
+		selection.OmitTime, selection.StepSeconds = false, 1+random.Uint64N(7)
+		selection.StepPhaseSeconds = random.Uint64N(selection.StepSeconds)
+	}
+	getKey := func(r *record.Row) (key string) {
+		if value, found := record.FindAttribute(r.Attributes, serviceNameKey); found && selection.Columns&ColumnAttributes != 0 {
+			key = string(value.Bytes())
+		} else if selection.Columns&ColumnResource != 0 {
+			key = string(getServiceValue(r.Resource))
+		}
+		if selection.Columns&ColumnStatus != 0 {
+			key += string(rune('a' + r.Status))
+		}
+		if step := selection.StepSeconds; step > 0 {
+			key += fmt.Sprint((r.Time/nanosecondsPerSecond + step - selection.StepPhaseSeconds) / step)
+		}
+		return key
+	}
+	expected := map[string]uint64{}
+	for index := range rows {
+		if r := &rows[index]; r.Signal == selection.Signal && selection.overlapsTime(r.Time, r.Time) && !slices.Contains(masked, int(r.Kind)) {
+			expected[getKey(r)]++
+		}
+	}
+	var erased *Predicate
+	if len(masked) > 0 {
+		erased = newRiderPredicate(masked...)
+		erased.Candidates = Candidates(max(random.IntN(9)-6, 0))
+	}
+	if actual, _ := tallyRows(t, f.NewScan(&selection, nil, erased), getKey, interrupt); !maps.Equal(actual, expected) {
+		t.Fatalf("selection %+v: %d groups differ from the %d expected", selection, len(actual), len(expected))
+	}
+}
+
+// checkRandomSearch compares the rows of a random service and time range, and the time
+// bounds of their pages, with rows.
+func checkRandomSearch(t *testing.T, random *rand.Rand, f *File, rows []record.Row) {
+	t.Helper()
+	sample := &rows[random.IntN(len(rows))]
+	selection := Selection{Signal: sample.Signal, Columns: AllColumns, ServiceName: string(record.ServiceName(sample.Resource))}
+	selection.StartTime, selection.EndTime = pickTime(random)*random.Uint64N(2), pickTime(random)*random.Uint64N(2)
+	if random.IntN(2) == 0 {
+		selection.Status = &sample.Status
+	}
+	isRequired := func(r *record.Row) bool {
+		_, hasAttribute := record.FindAttribute(r.Attributes, serviceNameKey)
+		return r.Signal == selection.Signal && selection.overlapsTime(r.Time, r.Time) && (selection.Status == nil || r.Status == sample.Status) &&
+			(selection.ServiceName == "" || hasAttribute || string(record.ServiceName(r.Resource)) == selection.ServiceName)
+	}
+	var pages []PageSummary
+	var buffer PageBuffer
+	var actual []record.Row
+	f.searchedPageCounts[sample.Signal-1].Store(0) // Postings would replace the count index.
+	scan := f.NewScan(&selection, nil, nil)
+	require.NoError(t, scan.ForEachPage(func(page PageSummary) { pages = append(pages, page) }))
+	for _, page := range pages {
+		pageRows, err := scan.ReadPage(page.Number, &buffer)
+		require.NoError(t, err)
+		for _, r := range filterRows(pageRows, isRequired) {
+			if actual = append(actual, r.Clone()); r.Time < page.MinTime || r.Time > page.MaxTime {
+				t.Fatalf("time %d is outside of %+v", r.Time, page)
+			}
+		}
+	}
+	recordtest.RequireSameRows(t, actual, filterRows(rows, isRequired))
+}
+
+// requireExactCountIndex checks that the cells and the raw bytes of f hold no more than rows.
+func requireExactCountIndex(t *testing.T, f *File, rows []record.Row) {
+	t.Helper()
+	reader := f.acquireCountReader()
+	defer reader.release()
+	require.NoError(t, reader.loadServices())
+	type cellKey struct {
+		signal  record.Signal
+		second  uint64
+		status  uint32
+		service string
+	}
+	expected, actual, services := map[cellKey]uint32{}, map[cellKey]uint32{}, map[string]bool{}
+	for _, r := range rows {
+		expected[cellKey{r.Signal, r.Time / nanosecondsPerSecond, getStatusClass(r.Status), string(getServiceValue(r.Resource))}]++
+		services[string(getServiceValue(r.Resource))] = true
+	}
+	for index, table := range f.Header().Counts.BySecond {
+		require.NoError(t, reader.forEachCells(table, allSeconds, func(cells []countCell) error {
+			for _, cell := range cells {
+				group := uint32(cell.key & groupMask)
+				actual[cellKey{record.Signals[index], cell.key >> groupBits, group & statusMask, string(reader.services.get(group >> statusBits))}] = cell.count
+			}
+			return nil
+		}))
+	}
+	if !maps.Equal(actual, expected) {
+		t.Fatalf("%d cells differ from the %d expected", len(actual), len(expected))
+	}
+	auditBytes(readFileBytes(t, f), AuditVisitor{Service: func(r *record.Row) {
+		if service := getServiceValue(r.Resource); !services[string(service)] {
+			t.Fatalf("service %q belongs to no row", service)
+		}
+	}})
+}
+
+func TestCountIndexFollowsMergesMasksAndScrubs(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 2))
+			rows := generateCountedRows(seed, 1000)
+			f, riders := mustOpenBytes(t, encodeRows(t, rows, 1500)), random.Perm(126)
+			for round, riderCount := range []int{1, 5, 20, 100} {
+				if round == 1 {
+					added := generateCountedRows(seed+8, 1000)
+					inputs := []*File{f, mustOpenBytes(t, encodeRows(t, added, 1500))}
+					f, rows = mustOpenBytes(t, encodeSegment(t, 1500, func(w *Writer) error { return w.AddFiles(inputs) })), append(rows, added...)
+				}
+				erased := riders[:riderCount]
+				riders = riders[riderCount:]
+				for range 12 {
+					checkRandomCount(t, random, f, rows, nil, func() {})
+					checkRandomCount(t, random, f, rows, erased, func() {})
+					checkRandomSearch(t, random, f, rows)
+				}
+				checkRandomCount(t, random, f, rows, erased, func() { require.NoError(t, scrubFile(f, newRiderPredicate(erased...))) })
+				rows = filterRows(rows, func(r *record.Row) bool { return !slices.Contains(erased, int(r.Kind)) })
+				require.NoError(t, f.Verify(nil))
+				requireExactCountIndex(t, f, rows)
+				requireZeroDeadBytes(t, f)
+			}
+		})
+	}
+}
+
+func TestCountReadsOnlyThePagesOfACutSecond(t *testing.T) {
+	rows := generateCountedRows(1, 3000)
+	rows[0].Signal, rows[0].Time = record.Traces, countTestEpoch-1000*nanosecondsPerSecond+5
+	f := mustOpenBytes(t, encodeRows(t, rows, 500))
+	for startTime, expectedCount := range map[uint64]int{0: 0, countTestEpoch + 7*nanosecondsPerSecond: 0, rows[0].Time + nanosecondsPerSecond: 0, rows[0].Time: 1} {
+		selection := newCountSelection(record.Traces)
+		selection.Columns, selection.StartTime = ColumnResource|ColumnStatus, startTime
+		if _, pageCount := tallyRows(t, f.NewScan(&selection, nil, nil), func(*record.Row) string { return "" }, func() {}); pageCount != expectedCount {
+			t.Fatalf("a count from %d read %d pages, expected %d", startTime, pageCount, expectedCount)
+		}
+	}
+}
+
+func TestCountIndexWithEmptiedBlocks(t *testing.T) {
+	rows, random := generateCountedRows(1, 3000), rand.New(rand.NewPCG(1, 3))
+	for index := range rows {
+		// Each rider has all rows of three adjacent seconds.
+		rider := int(rows[index].Time / (3 * nanosecondsPerSecond) % 5)
+		rows[index].Kind, rows[index].Subjects, rows[index].Signal = int32(rider), []record.SubjectDigest{digestRider(rider)}, record.Traces
+	}
+	f := mustOpenBytes(t, encodeRows(t, rows, 0))
+	for _, rider := range []int{1, 2, 0, 4, 3} {
+		require.NoError(t, scrubFile(f, newRiderPredicate(rider)))
+		rows = filterRows(rows, func(r *record.Row) bool { return int(r.Kind) != rider })
+		requireExactCountIndex(t, f, rows)
+		for range 40 {
+			checkRandomCount(t, random, f, rows, nil, func() {})
+		}
+	}
+}
+
+func TestSegmentBeyondTheLimitsHasNoCountIndex(t *testing.T) {
+	rows, random := generateCountedRows(1, 300), rand.New(rand.NewPCG(1, 4))
+	rows[0].Resource = encodeServiceResource(encodeServiceName(string(make([]byte, maxServiceTextBytes))))
+	f := mustOpenBytes(t, encodeRows(t, rows, 1500))
+	if count := f.Header().Counts.Services.Count; count != 0 {
+		t.Fatalf("service block count = %d, expected 0", count)
+	}
+	require.NoError(t, scrubFile(f, newRiderPredicate(1, 2)))
+	for range 10 {
+		checkRandomCount(t, random, f, rows, []int{1, 2, 3}, func() {})
+		checkRandomSearch(t, random, f, filterRows(rows, func(r *record.Row) bool { return r.Kind != 1 && r.Kind != 2 }))
+	}
+}
+
+// FuzzCountBlock replaces one block of each count table by a payload with a valid checksum.
+func FuzzCountBlock(f *testing.F) {
+	original := encodeRows(f, generateCountedRows(1, 600), 0)
+	index := mustOpenBytes(f, original).Header().Counts
+	f.Add(original[index.BySecond[0].Offset:][:countPayloadBytes], false)
+	f.Add(original[index.Totals[0].Offset:][:countPayloadBytes], true)
+	f.Fuzz(func(t *testing.T, payload []byte, isTotal bool) {
+		data, offset := slices.Clone(original), index.BySecond[0].Offset
+		if isTotal {
+			offset = index.Totals[0].Offset
+		}
+		copy(data[offset:][:countPayloadBytes], payload)
+		sealEntry(data[:offset+countPayloadBytes], countBlockBytes, offset)
+		file := mustOpenBytes(t, data)
+		for step := range uint64(2) {
+			selection := newCountSelection(record.Traces)
+			selection.Columns, selection.StartTime, selection.OmitTime, selection.StepSeconds = ColumnResource, countTestEpoch+1, step == 0, step
+			if scan := file.NewScan(&selection, nil, newRiderPredicate(1, 2)); scan.ForEachPage(func(PageSummary) {}) == nil {
+				_ = scan.ForEachTallied(new(PageBuffer), new(Tally), func(*record.Row, uint64) error { return nil })
+			}
+		}
+		if scrubFile(file, newRiderPredicate(0, 1, 2, 3)) == nil {
+			require.NoError(t, file.Verify(nil))
+		}
+	})
+}
