@@ -158,7 +158,11 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 	}
 
 	inspected := inspectionPool.Get().(*inspection)
-	defer inspected.release()
+	defer func() {
+		if inspected != nil {
+			inspected.release()
+		}
+	}()
 	if err := inspected.load(request); err != nil {
 		return nil, err
 	}
@@ -176,13 +180,17 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 		}
 	}
 	isClaimed = false // The proposal releases the claim, even if this call ends first.
+	rowCount := len(inspected.batch.Rows)
+	if rowCount > 0 {
+		proposed.rows.addBatch(r.host.Stores.GetPool(), proposed, inspected.batch.Rows)
+	}
+	// The next request finds these buffers in the CPU cache.
+	inspected.release()
+	inspected = nil
 	if err := r.waitForProposal(ctx, proposed); err != nil {
 		return nil, newUnknownOutcomeError(err)
 	}
-	if len(inspected.batch.Rows) > 0 {
-		proposed.target.addParsedRows(r.host.Stores.GetPool(), proposed.offset, inspected.batch.Rows)
-	}
-	r.host.metrics.countBatch(request.Signal, len(inspected.batch.Rows), inspected.erasedCount, inspected.parsed.RejectedCount)
+	r.host.metrics.countBatch(request.Signal, rowCount, int(first.ErasedCount), int(first.MalformedCount))
 	first.Partition, first.Offset = r.partition, proposed.offset
 	return newAppendResponse(&first, false), nil
 }
@@ -320,6 +328,9 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		return nil, err
 	}
 	proposed.claim = &answer.ID
+	if len(inspected.batch.Rows) > 0 {
+		proposed.rows = l.uncutRows
+	}
 	if l.uncutRowCount == 0 {
 		l.firstUncutAt = time.Now()
 	}

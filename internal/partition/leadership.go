@@ -20,8 +20,8 @@ type proposal struct {
 	// done is closed when the entry is applied at offset, or when leadership ends with offset 0.
 	done   chan struct{}
 	offset uint64
-	// target is the range that holds the rows of the entry.
-	target *segmentRange
+	// rows receives the rows of the entry, if it has any.
+	rows *proposedRows
 }
 
 // leadership is the state of a leader for one term, guarded by replica.mutex.
@@ -37,6 +37,7 @@ type leadership struct {
 	// The entries, rows and uncompressed bytes since the last cut, at cutAt.
 	uncutEntryCount, uncutRowCount, uncutBodyBytes int
 	cutAt, firstUncutAt                            time.Time
+	uncutRows                                      *proposedRows
 	// mustCut asks for a cut without delay.
 	mustCut bool
 
@@ -62,6 +63,7 @@ func (r *replica) newLeadership(term uint64) *leadership {
 	l := &leadership{
 		erased: r.state.Erased, openSlots: r.state.OpenSlots, durable: r.state.Durable,
 		mapVersion: r.state.MapVersion, recoveryCount: r.state.RecoveryCount,
+		uncutRows:       new(proposedRows),
 		mustCut:         true,
 		term:            term,
 		wake:            make(chan struct{}, 1),
@@ -100,7 +102,10 @@ func (l *leadership) completeProposal(offset uint64, target *segmentRange) {
 	oldest := l.proposals[0]
 	l.proposals[0], l.proposals = nil, l.proposals[1:]
 	l.proposedBytes -= oldest.size
-	oldest.offset, oldest.target = offset, target
+	oldest.offset = offset
+	if oldest.rows != nil && target != nil {
+		target.proposed = oldest.rows
+	}
 	if oldest.claim != nil {
 		l.releaseClaim(*oldest.claim)
 	}
@@ -136,6 +141,7 @@ func (r *replica) propose(l *leadership, data []byte) (*proposal, error) {
 	l.proposedBytes += len(data)
 	if isBoundary(data) {
 		l.uncutEntryCount, l.uncutRowCount, l.uncutBodyBytes, l.cutAt, l.mustCut = 0, 0, 0, time.Now(), false
+		l.uncutRows = new(proposedRows)
 	} else if l.uncutEntryCount++; l.uncutEntryCount == 1 {
 		l.firstUncutAt = time.Now()
 		l.wakeUp()

@@ -82,10 +82,10 @@ func (r *replica) discardBuilt(spillThrough uint64) {
 func (r *replica) measureUnbuilt() {
 	var byteCount int64
 	for _, cutRange := range r.unbuilt {
-		byteCount += int64(cutRange.payloadBytes) + cutRange.builderBytes.Load()
+		byteCount += cutRange.getMemoryBytes()
 	}
 	if r.uncut != nil {
-		byteCount += int64(r.uncut.payloadBytes) + r.uncut.builderBytes.Load()
+		byteCount += r.uncut.getMemoryBytes()
 	}
 	r.host.unbuiltBytes.Add(byteCount - r.unbuiltBytes)
 	r.unbuiltBytes = byteCount

@@ -4,12 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/record"
-	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/store"
 	"github.com/torvik/tombline/internal/watermark"
 )
@@ -31,14 +28,16 @@ type segmentRange struct {
 	arrivalSeconds uint64
 	// startedAt and cutAt are the times at which this replica applied the first batch and the cut.
 	startedAt, cutAt time.Time
+	// proposed, unless nil, has the rows of batches that this replica proposed.
+	proposed *proposedRows
+}
 
-	// builderBytes is the size of builder, which is read without builderMutex.
-	builderBytes atomic.Int64
-	// The leader adds each batch to builder while it still has the parsed rows.
-	builderMutex sync.Mutex
-	builder      *segment.Builder
-	addedOffsets map[uint64]struct{}
-	isSealed     bool
+// getMemoryBytes requires replica.mutex.
+func (s *segmentRange) getMemoryBytes() int64 {
+	if s.proposed == nil {
+		return int64(s.payloadBytes)
+	}
+	return int64(s.payloadBytes) + s.proposed.sizeBytes.Load()
 }
 
 func newSegmentRange(current state) *segmentRange {
@@ -57,34 +56,6 @@ func setPositions(rows []record.Row, offset uint64) {
 	}
 }
 
-// addParsedRows spares the build the decoding of the batch at offset.
-func (s *segmentRange) addParsedRows(pool *segment.Pool, offset uint64, rows []record.Row) {
-	setPositions(rows, offset)
-	s.builderMutex.Lock()
-	defer s.builderMutex.Unlock()
-	if s.isSealed {
-		return
-	}
-	if s.builder == nil {
-		s.builder, s.addedOffsets = pool.AcquireBuilder(), map[uint64]struct{}{}
-	}
-	s.builder.Add(rows)
-	s.addedOffsets[offset] = struct{}{}
-	s.builderBytes.Store(int64(s.builder.SizeBytes()))
-}
-
-// takeBuilder returns a builder with the batches at addedOffsets. A second call returns an empty one.
-func (s *segmentRange) takeBuilder(pool *segment.Pool) (builder *segment.Builder, addedOffsets map[uint64]struct{}) {
-	s.builderMutex.Lock()
-	defer s.builderMutex.Unlock()
-	builder, addedOffsets = s.builder, s.addedOffsets
-	s.builder, s.addedOffsets, s.isSealed = nil, nil, true
-	if builder == nil {
-		builder = pool.AcquireBuilder()
-	}
-	return builder, addedOffsets
-}
-
 // buildSegment durably appends the segment of cutRange to the spill.
 func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) error {
 	view, err := r.host.Tombstones.WaitFor(ctx, cutRange.filtered.Sequence)
@@ -98,7 +69,7 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 		defer r.host.largeBuildSlot.Release(1)
 	}
 	pool := r.host.Stores.GetPool()
-	builder, addedOffsets := cutRange.takeBuilder(pool)
+	builder, addedOffsets := cutRange.proposed.takeBuilder(pool)
 	defer pool.ReleaseBuilder(builder)
 	// The seed of a recovery may have copied a spill that is ahead of its log, for a
 	// snapshot that it never installed. The spill has the committed records.

@@ -11,6 +11,10 @@ const (
 	// maxBuilderRowCount lets an index share 64 bits with a fingerprint.
 	maxBuilderRowCount = 1 << pageNumberBits
 	maxBuilderBytes    = 3 << 30
+	// The arena grows by chunks, which are never copied. A larger row has a chunk of its own.
+	chunkBytes = 256 << 10
+	// rowAlignment is the unit of the addresses and sizes of packed rows.
+	rowAlignment = 8
 	// prefetchDistance is the number of rows that are loaded ahead of their use.
 	prefetchDistance = 12
 	// arenaPrefetchBytes is how far ahead of the last row the arena is loaded.
@@ -20,20 +24,26 @@ const (
 )
 
 // Builder collects the rows of one segment in arenas without pointers. Add only
-// appends: it runs on any core with cold caches, so every hash table lookup is left
-// to the Writer. The zero value is empty.
+// appends: it runs on any core, where a hash table would be cold, so every lookup is
+// left to the Writer. The zero value is empty.
 type Builder struct {
 	tables [len(record.Signals)]builderTable
 	// symbols holds a value for each change of Resource, Scope or Name, with duplicates.
 	symbols [symbolColumnCount]stringList
+	// offsets holds a value for each change of Position.Offset. A packed row has its index.
+	offsets []uint64
+	// pool, unless nil, supplies the chunks.
+	pool *Pool
 }
 
 // builderTable holds the rows of one signal.
 type builderTable struct {
 	rows []builderRow
-	// arena holds a packedRow and its variable-length fields for each row, so that
+	// chunks holds a packedRow and its variable-length fields for each row, so that
 	// reading a row in another order is one contiguous access.
-	arena []byte
+	chunks [][]byte
+	// packedBytes is the length of all chunks.
+	packedBytes int
 }
 
 // builderRow is what sorting needs to know about a row.
@@ -42,7 +52,7 @@ type builderRow struct {
 	key uint64
 	// traceHash is 0 for a row without a trace ID.
 	traceHash uint64
-	// start is the offset of the packedRow in the arena, a multiple of 8.
+	// start is the index of the chunk times chunkBytes plus the offset in it, divided by rowAlignment.
 	start   uint32
 	symbols [symbolColumnCount]uint32
 }
@@ -62,8 +72,11 @@ func NewBuilder() *Builder { return new(Builder) }
 func (b *Builder) Reset() {
 	for index := range b.tables {
 		t := &b.tables[index]
-		t.rows, t.arena = t.rows[:0], t.arena[:0]
+		b.pool.releaseChunks(t.chunks)
+		clear(t.chunks)
+		t.rows, t.chunks, t.packedBytes = t.rows[:0], t.chunks[:0], 0
 	}
+	b.offsets = b.offsets[:0]
 	for column := range b.symbols {
 		list := &b.symbols[column]
 		list.text, list.spans = list.text[:0], list.spans[:0]
@@ -83,7 +96,7 @@ func (b *Builder) RowCount() int {
 func (b *Builder) SizeBytes() int {
 	size := b.RowCount() * int(unsafe.Sizeof(builderRow{}))
 	for index := range b.tables {
-		size += len(b.tables[index].arena)
+		size += b.tables[index].packedBytes
 	}
 	for column := range b.symbols {
 		size += len(b.symbols[column].text) + 8*len(b.symbols[column].spans)
@@ -93,7 +106,7 @@ func (b *Builder) SizeBytes() int {
 
 func (b *Builder) getCapacityBytes() (size int) {
 	for index := range b.tables {
-		size += cap(b.tables[index].rows)*int(unsafe.Sizeof(builderRow{})) + cap(b.tables[index].arena)
+		size += cap(b.tables[index].rows) * int(unsafe.Sizeof(builderRow{}))
 	}
 	for column := range b.symbols {
 		size += cap(b.symbols[column].text) + 8*cap(b.symbols[column].spans)
@@ -106,38 +119,43 @@ func (b *Builder) Add(rows []record.Row) {
 	var values [symbolColumnCount][]byte
 	var symbols [symbolColumnCount]uint32
 	for index := range rows {
-		if ahead := index + 2*prefetchDistance; ahead < len(rows) {
-			prefetch(unsafe.Slice((*byte)(unsafe.Pointer(&rows[ahead])), unsafe.Sizeof(rows[ahead])))
-		}
-		if ahead := index + prefetchDistance; ahead < len(rows) {
-			prefetchValue(rows[ahead].Name)
-			prefetchValue(rows[ahead].Attributes)
-		}
 		source := &rows[index]
+		if len(b.offsets) == 0 || b.offsets[len(b.offsets)-1] != source.Position.Offset {
+			b.offsets = append(b.offsets, source.Position.Offset)
+		}
 		for column, value := range [...]*[]byte{&source.Resource, &source.Scope, &source.Name} {
 			// Rows of one resource or scope share its bytes.
 			if index == 0 || len(*value) != len(values[column]) || unsafe.SliceData(*value) != unsafe.SliceData(values[column]) {
 				values[column], symbols[column] = *value, b.symbols[column].add(*value)
 			}
 		}
-		b.tables[source.Signal-1].add(source, &symbols)
+		b.tables[source.Signal-1].add(source, &symbols, len(b.offsets)-1, b.pool)
+	}
+}
+
+// TranslateOffsets replaces the Position.Offset of each row, an index of offsets, with that element.
+func (b *Builder) TranslateOffsets(offsets []uint64) {
+	for index, provisional := range b.offsets {
+		b.offsets[index] = offsets[provisional]
 	}
 }
 
 func prefetchValue(value []byte) { prefetch(value[:min(len(value), maxPrefetchBytes)]) }
 
-func (t *builderTable) add(source *record.Row, symbols *[symbolColumnCount]uint32) {
-	start := len(t.arena)
-	size := (packedRowBytes + 8*len(source.Subjects) + len(source.Attributes) + len(source.Body) + len(source.Rest) + 7) &^ 7
-	if cap(t.arena)-start < size {
-		t.arena = growArena(t.arena, size)
+func (t *builderTable) add(source *record.Row, symbols *[symbolColumnCount]uint32, offsetIndex int, pool *Pool) {
+	size := (packedRowBytes + 8*len(source.Subjects) + len(source.Attributes) + len(source.Body) + len(source.Rest) + rowAlignment - 1) &^ (rowAlignment - 1)
+	if len(t.chunks) == 0 || len(t.chunks[len(t.chunks)-1])+size > chunkBytes {
+		t.chunks = append(t.chunks, pool.acquireChunk(size))
 	}
-	t.arena = t.arena[:start+size]
-	if ahead := start + arenaPrefetchBytes; ahead+size <= cap(t.arena) {
-		prefetchValue(t.arena[ahead : ahead+size])
+	chunk := &t.chunks[len(t.chunks)-1]
+	start := len(*chunk)
+	*chunk = (*chunk)[:start+size]
+	t.packedBytes += size
+	if ahead := start + arenaPrefetchBytes; ahead+size <= cap(*chunk) {
+		prefetchValue((*chunk)[ahead : ahead+size])
 	}
-	packed, tail := (*packedRow)(unsafe.Pointer(&t.arena[start])), t.arena[start+packedRowBytes:]
-	packed.time, packed.duration, packed.offset, packed.ordinal = source.Time, source.Duration, source.Position.Offset, source.Position.Ordinal
+	packed, tail := (*packedRow)(unsafe.Pointer(&(*chunk)[start])), (*chunk)[start+packedRowBytes:]
+	packed.time, packed.duration, packed.offset, packed.ordinal = source.Time, source.Duration, uint64(offsetIndex), source.Position.Ordinal
 	traceLow, traceHigh := littleEndian.Uint64(source.TraceID[:]), littleEndian.Uint64(source.TraceID[8:])
 	packed.traceID[0], packed.traceID[1] = traceLow, traceHigh
 	packed.spanID, packed.parentID = littleEndian.Uint64(source.SpanID[:]), littleEndian.Uint64(source.ParentSpanID[:])
@@ -160,7 +178,7 @@ func (t *builderTable) add(source *record.Row, symbols *[symbolColumnCount]uint3
 	}
 	t.rows = t.rows[:len(t.rows)+1]
 	r := &t.rows[len(t.rows)-1]
-	r.key, r.traceHash, r.start = key, (traceLow^traceHigh*0xD6E8FEB86659FD93)*0x9E3779B97F4A7C15, uint32(start)
+	r.key, r.traceHash, r.start = key, (traceLow^traceHigh*0xD6E8FEB86659FD93)*0x9E3779B97F4A7C15, uint32(((len(t.chunks)-1)*chunkBytes+start)/rowAlignment)
 	r.symbols[0], r.symbols[1], r.symbols[2] = symbols[0], symbols[1], symbols[2]
 }
 
@@ -171,9 +189,16 @@ func growArena[T any](arena []T, count int) []T {
 	return grown
 }
 
+// getBytesFrom returns the rest of the chunk from the row at start on.
+func (t *builderTable) getBytesFrom(start uint32) []byte {
+	address := uint64(start) * rowAlignment
+	return t.chunks[address/chunkBytes][address%chunkBytes:]
+}
+
 // unpack returns the row at start. text begins with its attributes, body and rest.
 func (t *builderTable) unpack(start uint32) (packed *packedRow, subjects []uint64, text []byte) {
-	packed, text = (*packedRow)(unsafe.Pointer(&t.arena[start])), t.arena[int(start)+packedRowBytes:]
+	data := t.getBytesFrom(start)
+	packed, text = (*packedRow)(unsafe.Pointer(&data[0])), data[packedRowBytes:]
 	if packed.subjectCount > 0 {
 		subjects = unsafe.Slice((*uint64)(unsafe.Pointer(&text[0])), packed.subjectCount)
 	}
@@ -186,10 +211,10 @@ func (r *packedRow) splitText(text []byte) (attributes, body, rest []byte) {
 	return text[:r.attributeBytes:r.attributeBytes], text[r.attributeBytes:bodyEnd:bodyEnd], text[bodyEnd:restEnd:restEnd]
 }
 
-// fillRow sets dst, except for Signal, the symbols and Subjects, from the row at start.
-func (t *builderTable) fillRow(dst *record.Row, start uint32) {
+// fillRow sets dst, except for Signal, the symbols and Subjects, from the row of t at start.
+func (b *Builder) fillRow(dst *record.Row, t *builderTable, start uint32) {
 	r, _, text := t.unpack(start)
-	dst.Position = record.Position{Offset: r.offset, Ordinal: r.ordinal}
+	dst.Position = record.Position{Offset: b.offsets[r.offset], Ordinal: r.ordinal}
 	dst.Time, dst.Duration, dst.Kind, dst.Status = r.time, r.duration, r.kind, r.status
 	littleEndian.PutUint64(dst.TraceID[:], r.traceID[0])
 	littleEndian.PutUint64(dst.TraceID[8:], r.traceID[1])
@@ -207,7 +232,7 @@ func (b *Builder) ForEachRow(visit func(row *record.Row) error) error {
 		for _, r := range t.rows {
 			decoded.Signal = signal
 			decoded.Resource, decoded.Scope, decoded.Name = b.symbols[0].get(r.symbols[0]), b.symbols[1].get(r.symbols[1]), b.symbols[2].get(r.symbols[2])
-			t.fillRow(&decoded, r.start)
+			b.fillRow(&decoded, t, r.start)
 			if err := visit(&decoded); err != nil {
 				return err
 			}

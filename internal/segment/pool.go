@@ -6,8 +6,10 @@ const (
 	// maxFreeCount covers a few partitions that each fill one Builder while they
 	// write another.
 	maxFreeCount = 4
-	// maxFreeBuilderBytes bounds the capacity of the unused Builders of a Pool.
-	maxFreeBuilderBytes = 160 << 20
+	// maxFreeBuilderBytes bounds the capacity of the unused Builders of a Pool, which have no chunks.
+	maxFreeBuilderBytes = 96 << 20
+	// maxFreeChunkCount covers the largest range of a partition and the start of the next.
+	maxFreeChunkCount = 96 << 20 / chunkBytes
 )
 
 // Pool keeps Builders and Writers for reuse. A sync.Pool does not: segments are
@@ -17,6 +19,7 @@ type Pool struct {
 	mutex    sync.Mutex
 	builders []*Builder
 	writers  []*Writer
+	chunks   [][]byte
 }
 
 func popOrAllocate[T any](p *Pool, free *[]*T) *T {
@@ -32,7 +35,39 @@ func popOrAllocate[T any](p *Pool, free *[]*T) *T {
 }
 
 // AcquireBuilder returns an empty Builder.
-func (p *Pool) AcquireBuilder() *Builder { return popOrAllocate(p, &p.builders) }
+func (p *Pool) AcquireBuilder() *Builder {
+	b := popOrAllocate(p, &p.builders)
+	b.pool = p
+	return b
+}
+
+// acquireChunk returns an empty chunk with room for size bytes. p may be nil.
+func (p *Pool) acquireChunk(size int) []byte {
+	if p != nil && size <= chunkBytes {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if last := len(p.chunks) - 1; last >= 0 {
+			chunk := p.chunks[last]
+			p.chunks[last], p.chunks = nil, p.chunks[:last]
+			return chunk
+		}
+	}
+	return make([]byte, 0, max(size, chunkBytes))
+}
+
+// releaseChunks takes ownership of the elements of chunks. p may be nil.
+func (p *Pool) releaseChunks(chunks [][]byte) {
+	if p == nil {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, chunk := range chunks {
+		if cap(chunk) == chunkBytes && len(p.chunks) < maxFreeChunkCount {
+			p.chunks = append(p.chunks, chunk[:0])
+		}
+	}
+}
 
 // ReleaseBuilder takes ownership of b.
 func (p *Pool) ReleaseBuilder(b *Builder) {

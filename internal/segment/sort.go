@@ -8,7 +8,7 @@ const traceSlotBits = 15
 type sortedRow struct {
 	// key is the clustering fingerprint, or 0 if the row has none.
 	key uint64
-	// The packed row is at [start, end) of the arena.
+	// start is that of builderRow, and end that of the next row, if any.
 	start, end uint32
 	// symbols index the values of the symbolTable.
 	symbols [symbolColumnCount]uint32
@@ -92,7 +92,7 @@ func (s *rowSorter) sortRows(t *builderTable, symbols *[symbolColumnCount][]uint
 		g, r := &s.groups[group], &t.rows[index]
 		sorted := &s.sorted[g.position]
 		g.position++
-		sorted.key, sorted.start, sorted.end = g.key, r.start, uint32(len(t.arena))
+		sorted.key, sorted.start, sorted.end = g.key, r.start, r.start
 		if index+1 < len(t.rows) {
 			sorted.end = t.rows[index+1].start
 		}

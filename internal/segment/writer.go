@@ -130,20 +130,21 @@ func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
 	for index := 0; err == nil && index < len(b.tables); index++ {
 		t, signal := &b.tables[index], record.Signals[index]
 		anonymous, clustered := w.sorter.sortRows(t, &w.builderSymbols)
-		if err = w.addSortedRows(t, signal, anonymous, erased); err == nil {
-			err = w.addSortedRows(t, signal, clustered, erased)
+		if err = w.addSortedRows(b, signal, anonymous, erased); err == nil {
+			err = w.addSortedRows(b, signal, clustered, erased)
 		}
 	}
 	return err
 }
 
-func (w *Writer) addSortedRows(t *builderTable, signal record.Signal, rows []sortedRow, erased *Predicate) error {
+func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRow, erased *Predicate) error {
 	var candidate record.Row
-	e, resources := &w.encoder, &w.symbols[symbolResource]
+	t, e, resources := &b.tables[signal-1], &w.encoder, &w.symbols[symbolResource]
 	for index := 0; index < len(rows) && w.err == nil; index++ {
 		if index+prefetchDistance < len(rows) {
 			ahead := &rows[index+prefetchDistance]
-			prefetchValue(t.arena[ahead.start:ahead.end])
+			data := t.getBytesFrom(ahead.start)
+			prefetchValue(data[:min(len(data), int(ahead.end-ahead.start)*rowAlignment)])
 			resources.prefetchNewValue(ahead.symbols[symbolResource])
 		}
 		r := &rows[index]
@@ -153,16 +154,18 @@ func (w *Writer) addSortedRows(t *builderTable, signal record.Signal, rows []sor
 			for column, value := range [...]*[]byte{&candidate.Resource, &candidate.Scope, &candidate.Name} {
 				*value = w.symbols[column].values.get(r.symbols[column])
 			}
-			t.fillRow(&candidate, r.start)
+			b.fillRow(&candidate, t, r.start)
 			if isErased, err := erased.Confirm(&candidate); err != nil {
 				return err
 			} else if isErased {
 				continue
 			}
 		}
-		w.beginRow(signal, &packed.rowValues, r.key)
+		values := packed.rowValues
+		values.offset = b.offsets[values.offset]
+		w.beginRow(signal, &values, r.key)
 		w.addSymbols(&r.symbols, nil, subjects)
-		e.addValues(&packed.rowValues, subjects)
+		e.addValues(&values, subjects)
 		attributes, body, rest := packed.splitText(text)
 		e.addAttributeList(attributes)
 		e.addBodyAndRest(body, rest)
