@@ -3,6 +3,7 @@ package segment
 import (
 	"cmp"
 	"maps"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -10,19 +11,25 @@ import (
 )
 
 const (
-	// The groups of one second are kept in chunks that double up to maxGroupChunkLength.
-	minGroupChunkLength = 8
-	maxGroupChunkLength = 1024
-	groupSlabLength     = 64 * maxGroupChunkLength
+	// The runs of one second are kept in chunks that double up to maxRunChunkLength.
+	minRunChunkLength = 8
+	maxRunChunkLength = 1024
+	runSlabLength     = 64 * maxRunChunkLength
 	// A Writer keeps retainedSlabCount slabs for its next segment.
 	retainedSlabCount = 8
 	// Up to maxSortedGroupCount groups are sorted by comparison, more with a bitmap.
 	maxSortedGroupCount = 32
 	secondSlotCount     = 1024
+
+	// A counted run is adjacent rows with the same second, source and status class. It is
+	// stored as (source<<statusBits | status class)<<runLengthBits | length-1. A source is the
+	// dictionary ID of a resource, or maxDictionaryEntryCount plus a service.
+	runLengthBits = 12
+	runKeyBits    = 32 - runLengthBits
 )
 
-// secondRows holds the group of each row of one signal in one second.
-type secondRows struct {
+// secondRuns holds the counted runs of one signal in one second.
+type secondRuns struct {
 	second uint64
 	// current is the last of chunks, cut to the elements that are set.
 	current []uint32
@@ -32,20 +39,24 @@ type secondRows struct {
 // countBuilder collects the count index of a Writer. Call reset before the first use.
 type countBuilder struct {
 	// isOverLimit is set if the segment gets no count index.
-	isOverLimit bool
-	services    interner
-	// serviceByID is indexed by the dictionary ID of a resource, and serviceByInline
-	// by the number of a distinct resource that the current page stores itself.
-	serviceByID, serviceByInline []uint16
-	rowsBySecond                 [len(record.Signals)]map[uint64]*secondRows
-	// slots caches elements of the rowsBySecond of slotSignal.
-	slots      [secondSlotCount]*secondRows
+	isOverLimit  bool
+	services     interner
+	runsBySecond [len(record.Signals)]map[uint64]*secondRuns
+	// slots caches elements of the runsBySecond of slotSignal.
+	slots      [secondSlotCount]*secondRuns
 	slotSignal record.Signal
 
 	slabs         [][]uint32
 	usedSlabCount int
 	// free is the end of the last used slab.
 	free []uint32
+
+	// serviceByIndex is the last result of listServices.
+	serviceByIndex []uint16
+	sources        []uint64
+	// runEnds holds the last row of each run of a page.
+	runKeys [maxPageRowCount]uint64
+	runEnds [maxPageRowCount]uint16
 
 	// counts and totals are indexed by group.
 	counts, totals, groups []uint32
@@ -55,92 +66,116 @@ type countBuilder struct {
 
 func (b *countBuilder) reset() {
 	b.services.reset()
-	b.isOverLimit, b.serviceByID, b.slotSignal = false, b.serviceByID[:0], 0
+	b.isOverLimit, b.slotSignal = false, 0
 	clear(b.slots[:])
-	for index := range b.rowsBySecond {
-		b.rowsBySecond[index] = map[uint64]*secondRows{}
+	for index := range b.runsBySecond {
+		b.runsBySecond[index] = map[uint64]*secondRuns{}
 	}
 	b.slabs, b.usedSlabCount, b.free = slices.Delete(b.slabs, min(len(b.slabs), retainedSlabCount), len(b.slabs)), 0, nil
 }
 
-// appendServices appends to dst the service of each resource from index len(dst) on.
-func (b *countBuilder) appendServices(dst []uint16, resources *stringList) []uint16 {
-	for index := len(dst); index < len(resources.spans); index++ {
-		dst = append(dst, uint16(b.services.intern(getServiceValue(resources.get(uint32(index))))))
+// listServices returns the service of each of resources, in the memory of dst.
+func (b *countBuilder) listServices(dst []uint16, resources *stringList) []uint16 {
+	dst = resize(dst, len(resources.spans))
+	for index := range dst {
+		dst[index] = uint16(b.services.intern(getServiceValue(resources.get(uint32(index)))))
 	}
 	b.isOverLimit = b.isOverLimit || len(b.services.spans) > maxServiceCount || len(b.services.text) > maxServiceTextBytes
 	return dst
 }
 
+// listSources returns the source of each row of a page.
+func (b *countBuilder) listSources(resources *symbolEncoder) []uint64 {
+	references, inlineCount := resources.inline.references, uint64(0)
+	if len(references) == 0 {
+		return resources.ids
+	}
+	b.serviceByIndex, b.sources = b.listServices(b.serviceByIndex, &resources.inline.values.stringList), append(b.sources[:0], resources.ids...)
+	for index, id := range resources.ids {
+		if id != 0 {
+			continue
+		}
+		number := max(references[0], 1) - 1
+		if references[0] == referenceNew {
+			inlineCount++
+			number = inlineCount
+		}
+		b.sources[index], references = maxDictionaryEntryCount+uint64(b.serviceByIndex[number]), references[1:]
+	}
+	return b.sources
+}
+
 // countPage adds the page in w.encoder to the count index. It reads the resources,
 // times and statuses of its rows.
 func (w *Writer) countPage(signal record.Signal) {
-	b, resources := &w.counts, &w.encoder.symbols[symbolResource]
+	b := &w.counts
 	if b.isOverLimit {
 		return
 	}
-	b.serviceByID = b.appendServices(b.serviceByID, &w.dictionaries[symbolResource].values.stringList)
-	b.serviceByInline = b.appendServices(b.serviceByInline[:0], &resources.inline.values.stringList)
 	if b.slotSignal != signal {
 		clear(b.slots[:])
 		b.slotSignal = signal
 	}
-	references, inlineCount := resources.inline.references, uint64(0)
-	serviceByID, ids := b.serviceByID, resources.ids
-	times, statuses := w.encoder.times[:len(ids)], w.encoder.statuses[:len(ids)]
-	for index, id := range ids {
-		service := serviceByID[id]
-		if id == 0 {
-			number := max(references[0], 1) - 1
-			if references[0] == referenceNew {
-				inlineCount++
-				number = inlineCount
-			}
-			service, references = b.serviceByInline[number], references[1:]
-		}
-		second := times[index] / nanosecondsPerSecond
-		rows := b.slots[second%secondSlotCount]
-		if rows == nil || rows.second != second || len(rows.current) == cap(rows.current) {
-			rows = b.prepareSecond(second)
-		}
-		rows.current = rows.current[:len(rows.current)+1]
-		rows.current[len(rows.current)-1] = uint32(service)<<statusBits | getStatusClass(int32(statuses[index]))
+	sources := b.listSources(&w.encoder.symbols[symbolResource])
+	times, statuses := w.encoder.times[:len(sources)], w.encoder.statuses[:len(sources)]
+	// Each row ends the current run or starts the next, which costs no branch.
+	last, previous := -1, uint64(math.MaxInt64)
+	for index, source := range sources {
+		key := times[index]/nanosecondsPerSecond<<runKeyBits | source<<statusBits | min(statuses[index], otherStatusClass)
+		last += int(-(key ^ previous) >> 63)
+		b.runKeys[last&(maxPageRowCount-1)], b.runEnds[last&(maxPageRowCount-1)], previous = key, uint16(index), key
 	}
-	b.isOverLimit = b.isOverLimit || len(b.rowsBySecond[signal-1]) > maxIndexedSecondCount
+	var start uint16
+	for index, key := range b.runKeys[:last+1] {
+		second := key >> runKeyBits
+		runs := b.slots[second%secondSlotCount]
+		if runs == nil || runs.second != second || len(runs.current) == cap(runs.current) {
+			runs = b.prepareSecond(second)
+		}
+		runs.current = runs.current[:len(runs.current)+1]
+		runs.current[len(runs.current)-1], start = uint32(key)<<runLengthBits|uint32(b.runEnds[index]-start), b.runEnds[index]+1
+	}
+	b.isOverLimit = b.isOverLimit || len(b.runsBySecond[signal-1]) > maxIndexedSecondCount
 }
 
-// prepareSecond returns the rows of second, with capacity for another.
-func (b *countBuilder) prepareSecond(second uint64) *secondRows {
-	rowsBySecond := b.rowsBySecond[b.slotSignal-1]
-	rows := rowsBySecond[second]
-	if rows == nil {
-		rows = &secondRows{second: second}
-		rowsBySecond[second] = rows
+// prepareSecond returns the runs of second, with capacity for another.
+func (b *countBuilder) prepareSecond(second uint64) *secondRuns {
+	runsBySecond := b.runsBySecond[b.slotSignal-1]
+	runs := runsBySecond[second]
+	if runs == nil {
+		runs = &secondRuns{second: second}
+		runsBySecond[second] = runs
 	}
-	if b.slots[second%secondSlotCount] = rows; len(rows.current) < cap(rows.current) {
-		return rows
+	if b.slots[second%secondSlotCount] = runs; len(runs.current) < cap(runs.current) {
+		return runs
 	}
-	length := min(max(2*cap(rows.current), minGroupChunkLength), maxGroupChunkLength)
+	length := min(max(2*cap(runs.current), minRunChunkLength), maxRunChunkLength)
 	if len(b.free) < length {
 		if b.usedSlabCount == len(b.slabs) {
-			b.slabs = append(b.slabs, make([]uint32, groupSlabLength))
+			b.slabs = append(b.slabs, make([]uint32, runSlabLength))
 		}
 		b.free = b.slabs[b.usedSlabCount]
 		b.usedSlabCount++
 	}
-	rows.current, rows.chunks, b.free = b.free[:0:length], append(rows.chunks, b.free[:length]), b.free[length:]
-	return rows
+	runs.current, runs.chunks, b.free = b.free[:0:length], append(runs.chunks, b.free[:length]), b.free[length:]
+	return runs
 }
 
-// countGroups adds rows to b.counts, which is zero, and returns their sorted distinct groups.
-func (b *countBuilder) countGroups(rows *secondRows) []uint32 {
-	rows.chunks[len(rows.chunks)-1] = rows.current
+// countGroups adds runs to b.counts, which is zero, and returns their sorted distinct groups.
+func (b *countBuilder) countGroups(runs *secondRuns) []uint32 {
+	runs.chunks[len(runs.chunks)-1] = runs.current
 	counts, groups, groupCount := b.counts, b.groups, uint32(0)
-	for _, chunk := range rows.chunks {
+	for _, chunk := range runs.chunks {
 		// Each group is written, and kept only if it is new, which costs no branch.
-		for _, group := range chunk {
+		for _, run := range chunk {
+			source := run >> (runLengthBits + statusBits)
+			service := source - maxDictionaryEntryCount
+			if int(source) < len(b.serviceByIndex) {
+				service = uint32(b.serviceByIndex[source])
+			}
+			group := service<<statusBits | run>>runLengthBits&statusMask
 			count := counts[group]
-			groups[groupCount], counts[group] = group, count+1
+			groups[groupCount], counts[group] = group, count+run%(1<<runLengthBits)+1
 			groupCount += (count - 1) >> 31
 		}
 	}
@@ -169,6 +204,7 @@ func (w *Writer) writeCountIndex() (index countIndex) {
 			index.ServiceAttributePageCounts[entry.signal-1]++
 		}
 	}
+	b.serviceByIndex = b.listServices(b.serviceByIndex, &w.dictionaries[symbolResource].values.stringList)
 	if b.isOverLimit || len(w.pages) == 0 {
 		return index
 	}
@@ -177,12 +213,12 @@ func (w *Writer) writeCountIndex() (index countIndex) {
 	b.groupBitmap = resize(b.groupBitmap, groupCount/64+1)
 	clear(b.counts)
 	clear(b.groupBitmap)
-	for signalIndex, rowsBySecond := range slices.Backward(b.rowsBySecond[:]) {
+	for signalIndex, runsBySecond := range slices.Backward(b.runsBySecond[:]) {
 		clear(b.totals)
 		start := w.getOffset()
-		for _, rows := range slices.SortedFunc(maps.Values(rowsBySecond), func(first, second *secondRows) int { return cmp.Compare(first.second, second.second) }) {
-			for _, group := range b.countGroups(rows) {
-				w.writeCell(countCell{rows.second<<groupBits | uint64(group), b.counts[group]})
+		for _, runs := range slices.SortedFunc(maps.Values(runsBySecond), func(first, second *secondRuns) int { return cmp.Compare(first.second, second.second) }) {
+			for _, group := range b.countGroups(runs) {
+				w.writeCell(countCell{runs.second<<groupBits | uint64(group), b.counts[group]})
 				b.totals[group] += b.counts[group]
 				b.counts[group] = 0
 			}
