@@ -50,7 +50,7 @@ func (s *scan) count(ctx context.Context, plans []plannedPart) error {
 		counter, tally := s.newRowCounter(), new(store.Tally)
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
-				rows, err := s.readPage(pages[index], buffer, func(ref store.PageRef, buffer *store.PageBuffer) ([]record.Row, error) {
+				rows, err := s.readPage(pages, index, buffer, func(ref store.PageRef, buffer *store.PageBuffer) ([]record.Row, error) {
 					return pages[index].plan.TallyPage(ref, buffer, tally)
 				})
 				counter.beginPage()

@@ -227,6 +227,25 @@ func TestGroupsTracesAndKeys(t *testing.T) {
 	})
 }
 
+func TestBothTiersAskEachNodeOnceForAnEvenShare(t *testing.T) {
+	runCluster(t, 4, func(c *testCluster) {
+		c.addSegments(1, 2)
+		// Two nodes are now first for two partitions each.
+		slices.Reverse(c.clusterMap.Partitions[3].Storage)
+		slices.Reverse(c.clusterMap.Partitions[1].Storage)
+		var targets []target
+		for id := range cluster.PartitionID(4) {
+			targets = append(targets, slices.Repeat([]target{{Partition: id}}, 5)...)
+		}
+		f := &fanOut{engine: c.engine}
+		for node, share := range f.groupByNode(targets, nil) {
+			if regrouped := f.groupByNode(share, nil); len(share) > 7 || len(regrouped[node]) != len(share) {
+				t.Fatalf("node %d has %d of 20 targets, and %d of them in the second tier", node, len(share), len(regrouped[node]))
+			}
+		}
+	})
+}
+
 func TestReplicaWithoutTombstoneIsNotRead(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.addSegments(2, 2)

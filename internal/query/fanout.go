@@ -51,18 +51,19 @@ type exclusion struct {
 // other branches have long finished.
 type branch func(ctx context.Context, straggling <-chan struct{}) (*partialResult, error)
 
-// groupByNode assigns each target to its preferred storage node outside
-// excluded, or to node 0 if there is none.
+// groupByNode assigns each target to a storage node outside excluded, or to node 0 if
+// there is none. The busiest node sets the time of a query, so it evens out their shares.
 func (f *fanOut) groupByNode(targets []target, excluded []cluster.NodeID) map[cluster.NodeID][]target {
 	targetsByNode := map[cluster.NodeID][]target{}
 	for _, target := range targets {
 		var chosen cluster.NodeID
 		for _, node := range f.engine.listStorageNodes(target.Partition) {
-			if !slices.Contains(excluded, node) {
+			isBetter := node == target.Node || chosen != target.Node && len(targetsByNode[node]) < len(targetsByNode[chosen])
+			if !slices.Contains(excluded, node) && (chosen == 0 || isBetter && !f.engine.isSuspected(node)) {
 				chosen = node
-				break
 			}
 		}
+		target.Node = chosen
 		targetsByNode[chosen] = append(targetsByNode[chosen], target)
 	}
 	return targetsByNode
@@ -197,7 +198,12 @@ func (f *fanOut) mergeBranches(ctx context.Context, branches []branch) (*partial
 				delay := max((stragglerFactor-1)*time.Since(started), 2*hedgeDelay)
 				stragglerTimer = time.AfterFunc(delay, func() { close(straggling) })
 			}
-			return merged.merge(result)
+			// The nodes mostly report the same groups, so merging frees most of a result.
+			separateBytes := merged.measure() + result.measure()
+			if err := merged.merge(result); err != nil {
+				return err
+			}
+			return f.memory.add(answerExpansionFactor * (merged.measure() - separateBytes))
 		})
 	}
 	err := group.Wait()

@@ -115,6 +115,7 @@ func BenchmarkStorageNode(b *testing.B) {
 	}
 	loaders.Wait()
 	runtime.GOMAXPROCS(previousCount)
+	n.reopenStores(b, false)
 	status := n.storage[0].Status()
 	fmt.Printf("each partition has %d segments and %.2f B/row\n", status.SegmentCount, float64(status.StoredBytes)/float64(*nodeSegmentCount*nodeSegmentRowCount))
 

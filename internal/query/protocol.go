@@ -79,6 +79,8 @@ type target struct {
 	// Through, unless 0, is the last offset to read, and equals MinThrough. With
 	// 0 the request reads all that the replica holds, so it must be current.
 	Through uint64 `json:"through,omitempty"`
+	// Node, unless 0, is the storage node that the first tier has chosen for the second to ask first.
+	Node cluster.NodeID `json:"node,omitempty"`
 }
 
 type scanRequest struct {

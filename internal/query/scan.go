@@ -17,6 +17,9 @@ import (
 // maxPartsPerPlan bounds the segments whose page lists are in memory at once.
 const maxPartsPerPlan = 64
 
+// prefetchPageCount disk reads of a scan can be in flight.
+const prefetchPageCount = 32
+
 // scan runs one request on the sources of one node.
 type scan struct {
 	server  *Server
@@ -156,9 +159,9 @@ func listPages(plans []plannedPart) []page {
 	return pages
 }
 
-// readMatches calls visit for each row of page that passes evaluator.
-func (s *scan) readMatches(page page, buffer *store.PageBuffer, evaluator *evaluator, visit func(*record.Row) error) error {
-	rows, err := s.readPage(page, buffer, page.plan.ReadPage)
+// readMatches calls visit for each row of pages[pageIndex] that passes evaluator.
+func (s *scan) readMatches(pages []page, pageIndex int, buffer *store.PageBuffer, evaluator *evaluator, visit func(*record.Row) error) error {
+	rows, err := s.readPage(pages, pageIndex, buffer, pages[pageIndex].plan.ReadPage)
 	if err != nil {
 		return err
 	}
@@ -173,7 +176,15 @@ func (s *scan) readMatches(page page, buffer *store.PageBuffer, evaluator *evalu
 	return nil
 }
 
-func (s *scan) readPage(page page, buffer *store.PageBuffer, read func(store.PageRef, *store.PageBuffer) ([]record.Row, error)) ([]record.Row, error) {
+// readPage reads pages[index], and prefetches the pages that follow.
+func (s *scan) readPage(pages []page, index int, buffer *store.PageBuffer, read func(store.PageRef, *store.PageBuffer) ([]record.Row, error)) ([]record.Row, error) {
+	first, page := index+prefetchPageCount, pages[index]
+	if index == 0 {
+		first = 1
+	}
+	for ahead := first; ahead <= index+prefetchPageCount && ahead < len(pages); ahead++ {
+		pages[ahead].plan.PrefetchPage(*pages[ahead].ref)
+	}
 	s.server.pageCount.Inc()
 	rows, err := read(*page.ref, buffer)
 	if err != nil {
@@ -189,7 +200,7 @@ func (s *scan) collectKeys(ctx context.Context, plans []plannedPart) error {
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
 				collector.resources.beginPage()
-				return s.collectGroups(&collector.groups, func() error { return s.readMatches(pages[index], buffer, evaluator, collector.addRow) })
+				return s.collectGroups(&collector.groups, func() error { return s.readMatches(pages, index, buffer, evaluator, collector.addRow) })
 			},
 			finish: func() error { return s.takeGroups(&collector.groups) },
 		}
@@ -209,7 +220,7 @@ func (s *scan) stream(ctx context.Context, plans []plannedPart) error {
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
 				matches = matches[:0]
-				err := s.readMatches(pages[index], buffer, evaluator, func(row *record.Row) error {
+				err := s.readMatches(pages, index, buffer, evaluator, func(row *record.Row) error {
 					matches = append(matches, *row)
 					return nil
 				})

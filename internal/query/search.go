@@ -94,7 +94,7 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 			isNeeded: func(index int) bool { return getFirstRank(pages[index]) <= maxRank.Load() },
 			process: func(index int, buffer *store.PageBuffer) error {
 				page := pages[index]
-				rows, err := s.readPage(page, buffer, page.plan.ReadPage)
+				rows, err := s.readPage(pages, index, buffer, page.plan.ReadPage)
 				if err != nil {
 					return err
 				}
@@ -149,7 +149,7 @@ func (s *scan) fetchTopRows(ctx context.Context) error {
 	return s.runWorkers(ctx, len(pages), func() worker {
 		return worker{process: func(index int, buffer *store.PageBuffer) error {
 			page, keys := pages[index], keysByPage[pages[index]]
-			rows, err := s.readPage(page, buffer, page.plan.ReadFullPage)
+			rows, err := s.readPage(pages, index, buffer, page.plan.ReadFullPage)
 			for rowIndex := range rows {
 				if key, isSelected := keys[rows[rowIndex].Position]; isSelected {
 					entry := topEntry{key: key, row: new(rows[rowIndex].Clone())}

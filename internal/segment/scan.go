@@ -81,9 +81,12 @@ func (s *Selection) CanMatch(header *Header) bool {
 
 // PageSummary describes one page.
 type PageSummary struct {
-	Number uint32
 	// MinTime and MaxTime bound the times of the rows that pass the hints, inclusive.
 	MinTime, MaxTime uint64
+	// offset and length locate the bytes that reading the page starts with. length is 0 if they are unknown.
+	offset int64
+	length uint32
+	Number uint32
 }
 
 // Scan reads the selected rows of one File. It is safe for concurrent use.
@@ -124,8 +127,9 @@ func (s *Scan) coversOffsets() bool {
 
 // pageVisitor passes on the pages whose entries admit a selected row.
 type pageVisitor struct {
-	selection *Selection
-	visit     func(PageSummary)
+	selection   *Selection
+	readsDetail bool
+	visit       func(PageSummary)
 }
 
 func (v pageVisitor) visitEntry(number uint32, entry *pageEntry) {
@@ -138,16 +142,20 @@ func (v pageVisitor) visitEntryUntil(number uint32, entry *pageEntry, maxTime ui
 	if entry.signal != selection.Signal || entry.maxDuration < selection.MinDuration || selection.Status != nil && entry.flags&getStatusFlag(*selection.Status) == 0 {
 		return
 	}
+	length := entry.summaryLength
+	if v.readsDetail {
+		length = entry.length
+	}
 	// An EndTime of 0 wraps around to the highest time.
 	if maxTime, isPossible := entry.narrowMaxTime(selection.StartTime, min(maxTime, selection.EndTime-1)); isPossible {
-		v.visit(PageSummary{Number: number, MinTime: entry.minTime, MaxTime: maxTime})
+		v.visit(PageSummary{Number: number, MinTime: entry.minTime, MaxTime: maxTime, offset: entry.offset, length: length})
 	}
 }
 
 // ForEachPage visits the pages that can hold a selected row, in storage order. It
 // must not run at the same time as another method of s.
 func (s *Scan) ForEachPage(visit func(PageSummary)) error {
-	f, selection, visitor := s.file, s.selection, pageVisitor{s.selection, visit}
+	f, selection, visitor := s.file, s.selection, pageVisitor{s.selection, s.getEagerColumns(s.getColumns(), s.selection.AttributeKeys)&detailColumns != 0, visit}
 	if s.canUseCountIndex() {
 		if err := f.withSharedLock(func() error { return s.planIndexedCount(visitor.visitEntry) }); err != nil || s.indexed != nil {
 			return err
@@ -203,6 +211,26 @@ func (s *Scan) getColumns() Columns {
 	return columns
 }
 
+// getEagerColumns returns those of columns that most pages will be asked for. The detail
+// frame is otherwise read on demand.
+func (s *Scan) getEagerColumns(columns Columns, attributeKeys []string) Columns {
+	switch {
+	case s.service.match != nil || s.resource.match != nil || s.name.match != nil:
+		return 0
+	case attributeKeys != nil:
+		return columns &^ ColumnAttributes
+	}
+	return columns
+}
+
+// PrefetchPage starts to read page from the disk, unless it is in the page cache.
+func (s *Scan) PrefetchPage(page PageSummary) {
+	if page.length > 0 {
+		// ReadPage reports any error.
+		_ = s.file.withSharedLock(func() error { return s.file.file.Prefetch(page.offset, int64(page.length)) })
+	}
+}
+
 // ReadFullPage is ReadPage with all columns and all attributes.
 func (s *Scan) ReadFullPage(number uint32, buffer *PageBuffer) ([]record.Row, error) {
 	return s.readPage(number, rowColumns, nil, buffer, nil)
@@ -215,14 +243,7 @@ func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, 
 	}
 	defer s.file.unlockShared()
 	p := &buffer.page
-	eagerColumns := columns
-	if attributeKeys != nil {
-		eagerColumns &^= ColumnAttributes
-	}
-	if s.service.match != nil || s.resource.match != nil || s.name.match != nil {
-		eagerColumns = 0 // Many pages fail the filter, so the detail frame is read on demand.
-	}
-	if err := s.file.loadPage(p, number, eagerColumns); err != nil {
+	if err := s.file.loadPage(p, number, s.getEagerColumns(columns, attributeKeys)); err != nil {
 		return nil, err
 	}
 	buffer.selected = selectAll(buffer.selected, p)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/segment"
@@ -10,8 +11,11 @@ import (
 	"github.com/torvik/tombline/internal/watermark"
 )
 
-// maxPlanPageCount bounds a Plan at 96 MiB, or about 1.5 billion rows.
+// maxPlanPageCount bounds a Plan at 160 MiB, or about 1.5 billion rows.
 const maxPlanPageCount = 4 << 20
+
+// A lookup that takes slowLookupDuration for each segment is waiting for the disk.
+const slowLookupDuration = 100 * time.Microsecond
 
 // Selection states which rows and fields a scan needs.
 type Selection = segment.Selection
@@ -94,10 +98,8 @@ func (s *Snapshot) findEntries(selection *Selection) ([]*entry, error) {
 
 // PageRef names one page of a Plan.
 type PageRef struct {
-	// MinTime and MaxTime bound Row.Time of the rows that pass the hints, inclusive.
-	MinTime, MaxTime uint64
-
-	scanIndex, number uint32
+	segment.PageSummary
+	scanIndex uint32
 }
 
 // Plan lists the pages that can hold rows of a Selection.
@@ -125,7 +127,7 @@ func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error
 	}
 	s.store.mutex.Unlock()
 
-	plan := &Plan{store: s.store}
+	scans := make([]plannedScan, len(entries))
 	masks := map[watermark.Stamp]*segment.Predicate{}
 	subjects := map[uint64]*segment.Predicate{}
 	for index, e := range entries {
@@ -138,46 +140,73 @@ func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error
 				subjects[stamp.Rules] = newSubjectPredicate(view, *selection.Subject, stamp.Rules)
 			}
 		}
-		if err := plan.addScan(e, e.file.NewScan(&selection, subjects[stamp.Rules], masks[stamp])); err != nil {
-			return nil, err
+		scans[index].scan = e.file.NewScan(&selection, subjects[stamp.Rules], masks[stamp])
+	}
+	plan, started := &Plan{store: s.store}, time.Now()
+	for first, end := 0, 1; first < len(scans); first, end = end, end+1 {
+		if first > 1 && time.Since(started) > time.Duration(first)*slowLookupDuration {
+			end = min(first+4*sweepConcurrency, len(scans))
+		}
+		runConcurrently(end-first, func(index int) { scans[first+index].listPages() })
+		for index := first; index < end; index++ {
+			if err := plan.addScan(entries[index], &scans[index]); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return plan, nil
 }
 
-func (p *Plan) addScan(e *entry, scan *segment.Scan) error {
-	previousCount := len(p.Pages)
-	err := scan.ForEachPage(func(page segment.PageSummary) {
-		p.Pages = append(p.Pages, PageRef{page.MinTime, page.MaxTime, uint32(len(p.scans)), page.Number})
-	})
-	if len(p.Pages) > maxPlanPageCount {
+type plannedScan struct {
+	scan  *segment.Scan
+	pages []PageRef
+	err   error
+}
+
+func (s *plannedScan) listPages() {
+	s.err = s.scan.ForEachPage(func(page segment.PageSummary) { s.pages = append(s.pages, PageRef{PageSummary: page}) })
+}
+
+func (p *Plan) addScan(e *entry, s *plannedScan) error {
+	for index := range s.pages {
+		s.pages[index].scanIndex = uint32(len(p.scans))
+	}
+	if len(s.pages) > 0 || s.scan.HasTallied() {
+		p.entries, p.scans = append(p.entries, e), append(p.scans, s.scan)
+	}
+	if p.Pages == nil {
+		p.Pages = s.pages
+	} else {
+		p.Pages = append(p.Pages, s.pages...)
+	}
+	if s.pages = nil; len(p.Pages) > maxPlanPageCount {
 		return status.Errorf(status.LimitExceeded, "query covers more than %d pages of one partition; narrow its time range", maxPlanPageCount)
 	}
-	if len(p.Pages) > previousCount || scan.HasTallied() {
-		p.entries, p.scans = append(p.entries, e), append(p.scans, scan)
-	}
-	return p.store.checkReadError(e, err)
+	return p.store.checkReadError(e, s.err)
 }
+
+// PrefetchPage starts to read page from the disk, unless it is in the page cache.
+func (p *Plan) PrefetchPage(page PageRef) { p.scans[page.scanIndex].PrefetchPage(page.PageSummary) }
 
 // ReadPage returns the rows of page that match the signal, offsets, time, TraceID
 // and Subject of the selection and that the view does not erase. They are valid
 // until the next use of buffer, and have no Subjects. Concurrent calls need one
 // buffer each. Equal Resource, Scope and Name values mostly share their memory.
 func (p *Plan) ReadPage(page PageRef, buffer *PageBuffer) ([]record.Row, error) {
-	rows, err := p.scans[page.scanIndex].ReadPage(page.number, buffer)
+	rows, err := p.scans[page.scanIndex].ReadPage(page.Number, buffer)
 	return rows, p.store.checkReadError(p.entries[page.scanIndex], err)
 }
 
 // ReadFullPage is ReadPage with all columns and all attributes.
 func (p *Plan) ReadFullPage(page PageRef, buffer *PageBuffer) ([]record.Row, error) {
-	rows, err := p.scans[page.scanIndex].ReadFullPage(page.number, buffer)
+	rows, err := p.scans[page.scanIndex].ReadFullPage(page.Number, buffer)
 	return rows, p.store.checkReadError(p.entries[page.scanIndex], err)
 }
 
 // TallyPage is ReadPage, except that it adds to tally the rows that it can count
 // without building them.
 func (p *Plan) TallyPage(page PageRef, buffer *PageBuffer, tally *Tally) ([]record.Row, error) {
-	rows, err := p.scans[page.scanIndex].TallyPage(page.number, buffer, tally)
+	rows, err := p.scans[page.scanIndex].TallyPage(page.Number, buffer, tally)
 	return rows, p.store.checkReadError(p.entries[page.scanIndex], err)
 }
 
