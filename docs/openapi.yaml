@@ -687,6 +687,7 @@ components:
         time: {type: string, format: date-time}
         seed: {type: string}
         may_be_lost_after_offset: {type: integer, format: int64}
+        idempotency_records_lost: {type: boolean}
         lost_through_offset: {type: integer, format: int64}
         description: {type: string}
     Routing:

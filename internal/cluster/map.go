@@ -109,11 +109,12 @@ type Partition struct {
 	Storage []Replica `json:"storage"`
 	// PreferredLeader is the log replica that the current leader hands over to.
 	PreferredLeader Epoch `json:"preferred_leader"`
-	// InitialVoters, InitialStamp and InitialSlots are the state before the first
-	// log entry. They never change. A partition that is added later has no slots.
+	// The Initial fields are the state before the first log entry. They change only
+	// if every log replica is lost. A partition that is added later has no slots.
 	InitialVoters []Epoch         `json:"initial_voters"`
 	InitialStamp  watermark.Stamp `json:"initial_stamp"`
 	InitialSlots  []SlotRange     `json:"initial_slots,omitempty"`
+	InitialOffset uint64          `json:"initial_offset,omitempty"`
 	// LogRecoveryCount counts recoveries from a lost quorum. When it rises, the
 	// replica LogRecoverySeed makes itself the only voter.
 	LogRecoveryCount uint64 `json:"log_recovery_count,omitempty"`

@@ -139,6 +139,11 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 			recovery.Seed, recovery.MayBeLostAfter = d.findNode(loss.Seed).Name, &loss.MayBeLostAfter
 			descriptions = append(descriptions, fmt.Sprintf("the log continues from %s; batches that were acknowledged above offset %d may be lost", recovery.Seed, loss.MayBeLostAfter))
 		}
+		if loss.IsLogLost {
+			recovery.IdempotencyRecordsLost, recovery.MayBeLostAfter = true, &loss.MayBeLostAfter
+			descriptions = append(descriptions, fmt.Sprintf("no log replica survives; batches that were acknowledged above offset %d may be lost; "+
+				"all idempotency records and drop counts of the partition are lost, so a retry of an earlier batch is stored again", loss.MayBeLostAfter))
+		}
 		if loss.LostThrough != 0 {
 			recovery.LostThrough = &loss.LostThrough
 			descriptions = append(descriptions, fmt.Sprintf("no storage replica survives; the records through offset %d are lost", loss.LostThrough))

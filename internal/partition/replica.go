@@ -100,7 +100,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		unwrittenByID:  map[Digest]idempotency.Record{},
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	initial := state{Version: stateVersion, Offset: multiraft.BootstrapIndex, Erased: partition.InitialStamp, OpenSlots: partition.InitialSlots}
+	initial := newInitialState(partition)
 	r.group, err = h.Raft.StartGroup(multiraft.GroupConfig{
 		GroupID:        uint64(partition.ID) + 1,
 		ReplicaID:      uint64(registration.Epoch),

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/multiraft"
 	"github.com/torvik/tombline/internal/watermark"
 )
 
@@ -42,6 +43,18 @@ type state struct {
 	RecoveryCount uint64 `json:"recovery_count"`
 	// OpenSlots is sorted. It is replaced, never modified.
 	OpenSlots slotSet `json:"open_slots"`
+}
+
+// newInitialState returns the state before the first entry of the log of partition.
+func newInitialState(partition *cluster.Partition) state {
+	initial := state{
+		Version: stateVersion, Offset: multiraft.BootstrapIndex, Erased: partition.InitialStamp,
+		CutOffset: partition.InitialOffset, ErasedCutOffset: partition.InitialOffset, Durable: partition.InitialOffset,
+	}
+	for _, slots := range partition.InitialSlots {
+		initial.OpenSlots = initial.OpenSlots.add(slots)
+	}
+	return initial
 }
 
 func (s *state) encode() []byte {

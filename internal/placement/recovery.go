@@ -10,9 +10,11 @@ import (
 
 // Loss states what a recovery gives up.
 type Loss struct {
-	// Seed is the node whose log is kept, or 0 if the log had a quorum.
+	// Seed is the node whose log is kept, or 0 if the log had a quorum or IsLogLost.
 	Seed cluster.NodeID
-	// MayBeLostAfter is, with Seed, the offset that Seed has applied.
+	// IsLogLost is set if no log replica survives, and so no idempotency record.
+	IsLogLost bool
+	// MayBeLostAfter is the offset that Seed has applied or, with IsLogLost, that storage holds.
 	MayBeLostAfter uint64
 	// LostThrough is the offset through which the records are gone, or 0 if a
 	// storage replica survives.
@@ -32,10 +34,9 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		return replica.State != cluster.ReplicaDestroying && !p.isFailed(replica)
 	}
 	for _, replica := range slices.Concat(partition.Log, partition.Storage) {
-		_, isReported := p.Replicas[replica.Epoch]
 		// A joining replica may be so new that its node does not know it yet.
 		needsReport := isSurvivor(replica) && replica.State != cluster.ReplicaJoining
-		if replica.State != cluster.ReplicaDestroying && (!p.Nodes[replica.Node].Up || (needsReport && !isReported)) {
+		if replica.State != cluster.ReplicaDestroying && (!p.Nodes[replica.Node].Up || (needsReport && !p.isReported(replica))) {
 			return Plan{}, Loss{}, status.Errorf(status.Conflict,
 				"node %s (%s) has not reported its replica of partition %d: start the node, or attest that its disk is destroyed", p.Map.FindNode(replica.Node).Name, replica.Node, id)
 		}
@@ -47,15 +48,19 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	}
 
 	var loss Loss
-	if _, hasLeader := p.Leaders[id]; !hasLeader && countIf(logSurvivors, p.isWorking) < LogReplicaCount {
+	if _, hasLeader := p.Leaders[id]; !hasLeader && !needsSeed(partition) && countIf(filter(logSurvivors, p.canVote), p.isWorking) < LogReplicaCount {
 		seed, found := p.selectSeed(logSurvivors)
-		if !found {
-			return Plan{}, Loss{}, status.Errorf(status.Conflict, "no log replica of partition %d survives", id)
-		}
+		switch report := p.Replicas[seed.Epoch]; {
+		case !found && countIf(logSurvivors, p.isReported) < len(logSurvivors):
+			return Plan{}, Loss{}, status.Errorf(status.Conflict, "a new log replica of partition %d has not reported yet: try again", id)
+		case !found:
+			loss.IsLogLost, loss.MayBeLostAfter = true, p.findDurableOffset(partition, storageSurvivors)
+			p.reformLog(partition, 0, loss.MayBeLostAfter)
+			logSurvivors = nil
 		// A group that has a quorum is merely electing, and may commit more at any moment.
 		// A report from before the last recovery says nothing about the present group.
-		if report := p.Replicas[seed.Epoch]; report.RecoveryCount == partition.LogRecoveryCount && !hasQuorum(report.Voters, filter(logSurvivors, p.canVote)) {
-			p.reformLog(partition, seed)
+		case report.RecoveryCount == partition.LogRecoveryCount && !hasQuorum(report.Voters, filter(logSurvivors, p.canVote)):
+			p.reformLog(partition, seed.Epoch, report.Through)
 			logSurvivors = []cluster.Replica{seed}
 			loss.Seed, loss.MayBeLostAfter = seed.Node, report.Through
 		}
@@ -79,6 +84,25 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	return p.buildPlan(), loss, nil
 }
 
+func (p *planner) isReported(replica cluster.Replica) bool {
+	_, found := p.Replicas[replica.Epoch]
+	return found
+}
+
+// findDurableOffset returns the offset that every active one of survivors holds.
+// Without an active one, it is that of the survivor that has copied the most.
+func (p *planner) findDurableOffset(partition *cluster.Partition, survivors []cluster.Replica) uint64 {
+	var active []uint64
+	highest := partition.LostThrough
+	for _, replica := range survivors {
+		through := max(p.Replicas[replica.Epoch].Through, partition.LostThrough)
+		if highest = max(highest, through); p.isWorking(replica) {
+			active = append(active, through)
+		}
+	}
+	return slices.Min(append(active, highest))
+}
+
 // canVote is false for an active replica that has reported an empty log: it has lost its files.
 func (p *planner) canVote(replica cluster.Replica) bool {
 	return replica.State != cluster.ReplicaActive || p.Replicas[replica.Epoch].LastIndex > 0
@@ -89,11 +113,12 @@ func hasQuorum(voters []cluster.Epoch, survivors []cluster.Replica) bool {
 	return countIf(survivors, func(replica cluster.Replica) bool { return slices.Contains(voters, replica.Epoch) }) > len(voters)/2
 }
 
-// selectSeed returns the member with the most recent log.
+// selectSeed returns the survivor with the most recent log, a member if one has a log.
 func (p *planner) selectSeed(survivors []cluster.Replica) (cluster.Replica, bool) {
-	candidates := filter(survivors, func(replica cluster.Replica) bool {
-		return isMember(replica) && p.Replicas[replica.Epoch].LastIndex > 0
-	})
+	candidates := filter(survivors, func(replica cluster.Replica) bool { return p.Replicas[replica.Epoch].LastIndex > 0 })
+	if slices.ContainsFunc(candidates, isMember) {
+		candidates = filter(candidates, isMember)
+	}
 	if len(candidates) == 0 {
 		return cluster.Replica{}, false
 	}
@@ -104,17 +129,36 @@ func (p *planner) selectSeed(survivors []cluster.Replica) (cluster.Replica, bool
 }
 
 // reformLog makes seed the only log replica. The logs of the others may diverge
-// from it, so they are destroyed and PlanStep registers new replicas.
-func (p *planner) reformLog(partition *cluster.Partition, seed cluster.Replica) {
+// from it, so they are destroyed and PlanStep registers new replicas. With the
+// seed 0 it registers a seed too, possibly on a node that must first destroy its log.
+func (p *planner) reformLog(partition *cluster.Partition, seed cluster.Epoch, mayBeLostAfter uint64) {
 	p.edit(partition)
 	partition.LogRecoveryCount++
-	partition.MayBeLostAfter = append(slices.Clone(partition.MayBeLostAfter), p.Replicas[seed.Epoch].Through)
-	partition.LogRecoverySeed, partition.PreferredLeader = seed.Epoch, seed.Epoch
+	partition.MayBeLostAfter = append(slices.Clone(partition.MayBeLostAfter), mayBeLostAfter)
+	partition.LogRecoverySeed, partition.PreferredLeader = seed, seed
 	for index := range partition.Log {
 		replica := &partition.Log[index]
 		replica.State = cluster.ReplicaDestroying
-		if replica.Epoch == seed.Epoch {
+		if replica.Epoch == seed {
 			replica.State = cluster.ReplicaActive
+		}
+	}
+}
+
+// needsSeed reports whether partition was recovered without a log and has no new one yet.
+func needsSeed(partition *cluster.Partition) bool {
+	return partition.LogRecoveryCount > 0 && partition.LogRecoverySeed == 0
+}
+
+// addSeed registers on node the replica that starts the log of partition again.
+func (p *planner) addSeed(pool *pool, partition *cluster.Partition, node cluster.NodeID) {
+	seed := p.NextEpoch
+	p.addReplica(pool, partition, node, cluster.ReplicaActive)
+	partition.LogRecoverySeed, partition.PreferredLeader, partition.InitialVoters = seed, seed, []cluster.Epoch{seed}
+	partition.InitialOffset, partition.InitialSlots = partition.MayBeLostAfter[len(partition.MayBeLostAfter)-1], nil
+	for _, assignment := range p.Map.Slots {
+		if assignment.Partition == partition.ID && assignment.MovingFrom == nil {
+			partition.InitialSlots = append(partition.InitialSlots, assignment.SlotRange)
 		}
 	}
 }

@@ -54,7 +54,11 @@ func (p *planner) repairReplicas(pool *pool) {
 	for _, partition := range incomplete {
 		retained := filter(*pool.selectReplicas(partition), p.isRetained)
 		target := p.selectTarget(pool, partition, retained, func(node cluster.NodeID) bool { return pool.joiningCount[node] < maxRepairsPerNode })
-		if target != nil {
+		switch {
+		case target == nil:
+		case pool.isLog() && needsSeed(partition):
+			p.addSeed(pool, partition, target.ID)
+		default:
 			p.addReplica(pool, partition, target.ID, cluster.ReplicaJoining)
 		}
 	}

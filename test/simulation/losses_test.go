@@ -40,6 +40,13 @@ func (l lossList) isInLostLog(position string) bool {
 	})
 }
 
+// hasLostAnswer reports whether a recovery has declared the idempotency record of position lost.
+func (l lossList) hasLostAnswer(position string) bool {
+	return l.isInLostLog(position) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
+		return recovery.IdempotencyRecordsLost && offset <= *recovery.MayBeLostAfter
+	})
+}
+
 func (l lossList) hasLostLog() bool {
 	return slices.ContainsFunc(l, func(recovery client.Recovery) bool { return recovery.MayBeLostAfter != nil })
 }
@@ -78,7 +85,7 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time, 
 			id := getID(operation.Batch)
 			precedesRecovery := !history.Epoch.Add(operation.Start).After(recoveredAt)
 			hasUnknownOutcome[id] = hasUnknownOutcome[id] || precedesRecovery && operation.Position == "" && operation.Status != http.StatusConflict
-			mayRepeat[id] = mayRepeat[id] || l.isInLostLog(operation.Position) || hasUnknownOutcome[id] && l.followsLostLog(operation.Position, initialPartitionCount)
+			mayRepeat[id] = mayRepeat[id] || l.hasLostAnswer(operation.Position) || hasUnknownOutcome[id] && l.followsLostLog(operation.Position, initialPartitionCount)
 			isExempt[id] = isExempt[id] || l.mayBeLost(operation.Position)
 		}
 	}

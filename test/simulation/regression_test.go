@@ -43,6 +43,21 @@ var scenarios = map[string]scenario{
 	},
 	// With this seed, the recovered log lacked the entry that opened its slots, and refused them for ever.
 	"lost-log-quorum": {seed: 16, run: injector.loseLogQuorum},
+	// Without a log replica there was no recovery, and erasures were blocked for ever.
+	"lost-all-log-disks": {
+		configure: func(c *config.Config) { c.Partitions, c.SpillQuota = 2, config.Default().SpillQuota },
+		run: func(i injector) {
+			i.sleep(15 * time.Second)
+			collectors := i.listMachinesWithRole(cluster.RoleCollector)
+			i.replaceDisks(i.waitUntilRepaired(), collectors)
+			i.recoverPartitions(len(collectors))
+		},
+	},
+	// Here the new log must wait until a collector has destroyed its failed replica.
+	"lost-all-log-directories": {
+		configure: func(c *config.Config) { c.SpillQuota = config.Default().SpillQuota },
+		run:       func(i injector) { i.removeEverywhereAndRecover(cluster.RoleCollector, datadir.Log) },
+	},
 	// A storage replica dropped every record when its clock was ahead, and both dropped those that a late clock had stamped.
 	// Every record expired when all nodes started with clocks that were ahead.
 	"wrong-clock": {
@@ -192,6 +207,19 @@ func (i injector) removeFiles(target *machine, patterns ...string) {
 			}
 		}
 	})
+}
+
+// removeEverywhereAndRecover removes the directory name from each node with role.
+func (i injector) removeEverywhereAndRecover(role cluster.Role, name string) {
+	i.sleep(15 * time.Second)
+	targets := i.listMachinesWithRole(role)
+	restorePower := cutPower(targets)
+	for _, target := range targets {
+		i.removeFiles(target, name)
+	}
+	restorePower()
+	i.sleep(10 * time.Second)
+	i.recoverPartitions(len(targets))
 }
 
 // removeFilesOfVoter leaves a follower without its files together with one that lags.
