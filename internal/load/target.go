@@ -7,10 +7,13 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/platform"
@@ -39,8 +42,12 @@ const (
 	// pollInterval is the resolution of the completion and freshness latencies.
 	// Each poll costs server CPU time, which the report includes.
 	pollInterval = 200 * time.Millisecond
-	// apiAttemptTimeout lets a call leave a paused node.
+	// apiAttemptTimeout is the time that a node allows a query.
 	apiAttemptTimeout = 30 * time.Second
+	// A destroyed machine or a paused node sends no reset. So a call that is still waiting
+	// checks its node every healthCheckInterval, and leaves it after healthCheckTimeout.
+	healthCheckInterval = 2 * time.Second
+	healthCheckTimeout  = 2 * time.Second
 )
 
 // connection sends batches and API calls to a Target.
@@ -94,10 +101,30 @@ func call[Response any](ctx context.Context, c *connection, request func(context
 	err = client.Backoff{Max: time.Second}.Retry(ctx, func() (err error) {
 		attemptContext, cancel := context.WithTimeout(ctx, apiAttemptTimeout)
 		defer cancel()
-		response, err = request(attemptContext, c.clients[c.callCount.Add(1)%uint64(len(c.clients))])
+		node := c.clients[c.callCount.Add(1)%uint64(len(c.clients))]
+		watcher, attemptContext := errgroup.WithContext(attemptContext)
+		watcher.Go(func() error { return watchNode(attemptContext, node) })
+		response, err = request(attemptContext, node)
+		cancel()
+		if watchError := watcher.Wait(); watchError != nil && err != nil {
+			return watchError
+		}
 		return err
 	})
 	return response, err
+}
+
+// watchNode returns nil when ctx ends, or an error once node does not answer at all.
+func watchNode(ctx context.Context, node *client.Client) error {
+	for platform.Sleep(ctx, healthCheckInterval) == nil {
+		checkContext, cancel := context.WithTimeout(ctx, healthCheckTimeout)
+		err := node.DoJSON(checkContext, http.MethodGet, "/healthz", nil, nil)
+		cancel()
+		if _, isAnswer := errors.AsType[*client.APIError](err); err != nil && !isAnswer && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // waitUntil polls condition until it holds, returns an error, or c.timeout has
