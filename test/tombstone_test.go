@@ -18,6 +18,10 @@ import (
 // periodicMethods are called by time or for each segment, whatever the records name.
 var periodicMethods = []string{"controller.heartbeat", "membership.probe", "token.revocations", "partition.poll", "spill.fetch", "storage.wait_for_merge", "storage.fetch"}
 
+// maxPeriodicCallRate is the calls a second that the cluster may make of each of them.
+// One call for each batch exceeds it, as long as a batch takes less than 40 ms.
+const maxPeriodicCallRate = 20
+
 func TestTombstoneCheckMakesNoRPC(t *testing.T) {
 	const tombstoneCount, batchCount = 30_000, 100
 	cluster := harness.StartCluster(t, harness.Options{})
@@ -37,6 +41,7 @@ func TestTombstoneCheckMakesNoRPC(t *testing.T) {
 	sent := newSentRecords(workload.Config{Seed: 5})
 	sent.startTraffic(t, cluster.Nodes, 32, 0).waitUntilSent()
 
+	startedAt := time.Now()
 	before := readCallCounts(t, cluster)
 	generator := load.NewGenerator(0)
 	var batch workload.Batch
@@ -54,11 +59,18 @@ func TestTombstoneCheckMakesNoRPC(t *testing.T) {
 	if rejectedCount != erasedCount || erasedCount < 5000 {
 		t.Fatalf("%d records were rejected, expected the %d of erased riders, and at least 5,000", rejectedCount, erasedCount)
 	}
-	for method, count := range readCallCounts(t, cluster) {
-		count -= before[method]
-		// Forwarding takes one call, or one for each log replica when the leader has changed.
-		if isForwarding := method == "partition.append" && count <= 3*attemptCount; count > 0 && !isForwarding && !slices.Contains(periodicMethods, method) {
-			t.Errorf("%s was called %d times while %d batches were checked", method, count, batchCount)
+	after := readCallCounts(t, cluster)
+	duration := time.Since(startedAt)
+	for method, count := range after {
+		var maxCount int64
+		if method == "partition.append" {
+			// Forwarding takes one call, or one for each log replica when the leader has changed.
+			maxCount = 3 * attemptCount
+		} else if slices.Contains(periodicMethods, method) {
+			maxCount = int64(maxPeriodicCallRate * (duration + time.Second).Seconds())
+		}
+		if count -= before[method]; count > maxCount {
+			t.Errorf("%s was called %d times while %d batches were checked in %v, expected at most %d", method, count, batchCount, duration, maxCount)
 		}
 	}
 }

@@ -63,6 +63,7 @@ type testNode struct {
 	agent         *membership.Agent
 	controlClient *control.Client
 	group         *control.Group
+	service       *erasure.Service
 	tombstones    *tombstone.Set
 	ledger        *erasure.Client
 	mux           *api.Mux
@@ -131,9 +132,8 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 		startControl = func(initialVoters []cluster.NodeID) error {
 			n.group = must(control.Open(n.env, raft, n.transport, directory+"/control"))
 			n.closers = append(n.closers, func() { _ = n.group.Close() })
-			var service *erasure.Service
-			service = erasure.NewService(n.env, n.group, controller.NewService(n.env, n.group, n.transport, controller.Config{
-				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: c.secret, LedgerHead: func() uint64 { return service.Head() },
+			n.service = erasure.NewService(n.env, n.group, controller.NewService(n.env, n.group, n.transport, controller.Config{
+				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: c.secret, LedgerHead: func() uint64 { return n.service.Head() },
 			}))
 			return n.group.Start(initialVoters)
 		}
