@@ -84,6 +84,8 @@ type ReplicaReport struct {
 	StoredBytes int64 `json:"stored_bytes"`
 	// CaughtUp is set by a storage replica that its leader has confirmed as current.
 	CaughtUp bool `json:"caught_up,omitempty"`
+	// NeedsPeer is set by a storage replica that lacks records which the log has dropped.
+	NeedsPeer bool `json:"needs_peer,omitempty"`
 	// Failure is set by a replica that cannot continue and must be replaced.
 	Failure string `json:"failure,omitempty"`
 	// Destroyed is set once a replica in state ReplicaDestroying has no file left.

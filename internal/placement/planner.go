@@ -96,10 +96,10 @@ func RemoveNode(input Input, node cluster.NodeID) Plan {
 }
 
 // IsUnderReplicated reports whether fewer replicas of partition are active, up
-// and working than it should have.
+// and complete than it should have.
 func IsUnderReplicated(input Input, partition *cluster.Partition) bool {
 	return slices.ContainsFunc(listKinds(), func(k kind) bool {
-		return countIf(*k.selectReplicas(partition), input.isWorking) < k.replicaCount
+		return countIf(*k.selectReplicas(partition), input.isComplete) < k.replicaCount
 	})
 }
 
@@ -141,6 +141,11 @@ func (i Input) isRetained(replica cluster.Replica) bool {
 // isWorking reports whether replica is active and runs.
 func (i Input) isWorking(replica cluster.Replica) bool {
 	return replica.State == cluster.ReplicaActive && i.Nodes[replica.Node].Up && !i.isFailed(replica)
+}
+
+// isComplete reports whether replica is working and has not lost files.
+func (i Input) isComplete(replica cluster.Replica) bool {
+	return i.isWorking(replica) && !i.Replicas[replica.Epoch].NeedsPeer
 }
 
 // findCurrentReport returns the report of the leader of partition if that leader

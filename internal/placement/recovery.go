@@ -71,7 +71,7 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	for _, replica := range logSurvivors {
 		logStart = max(logStart, p.Replicas[replica.Epoch].SpillStart)
 	}
-	if !slices.ContainsFunc(storageSurvivors, p.isWorking) && max(storageThrough, partition.LostThrough) < logStart {
+	if !slices.ContainsFunc(storageSurvivors, p.isComplete) && max(storageThrough, partition.LostThrough) < logStart {
 		p.edit(partition)
 		partition.LostThrough, loss.LostThrough = logStart, logStart
 		for index := range partition.Storage {

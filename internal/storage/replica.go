@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -45,6 +46,8 @@ type replica struct {
 	workers   sync.WaitGroup
 	// advanced is notified after each step of the pull loop.
 	advanced platform.Notifier
+	// spillStart is the start of the spill of the leader at the last poll.
+	spillStart atomic.Uint64
 
 	mutex sync.Mutex
 	// passed is the stamp of the last erasure entry that the replica has consumed.
@@ -115,7 +118,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	r.mutex.Lock()
 	passed, inputCause := r.passed, r.inputCause
 	r.mutex.Unlock()
-	acknowledged := r.store.Acknowledge(passed)
+	acknowledged, spillStart := r.store.Acknowledge(passed), r.spillStart.Load()
 	storeStatus := r.store.Status()
 	cause := replicaset.ExplainStore(storeStatus, !acknowledged.Covers(passed), inputCause)
 	for _, kind := range []cluster.ConsumerKind{cluster.ConsumerStorage, cluster.ConsumerIndex} {
@@ -123,6 +126,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	}
 	report.Replicas = append(report.Replicas, cluster.ReplicaReport{
 		Partition: r.partition, Epoch: r.epoch, Through: storeStatus.Through, StoredBytes: storeStatus.StoredBytes, CaughtUp: r.isCurrent(),
+		NeedsPeer: storeStatus.Through < spillStart,
 	})
 	report.StoredBytes += storeStatus.StoredBytes
 	report.PendingCompactionBytes += storeStatus.PendingCompactionBytes
@@ -195,6 +199,7 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 		return replicaset.CauseNoLeader, err
 	}
 	r.raisePassed(spill.Passed)
+	r.spillStart.Store(spill.Start)
 
 	if spill.Through > through {
 		if r.host.Disk.IsLow() {

@@ -121,14 +121,17 @@ func (m *machine) startIfDue() bool {
 	env := p.host.NewEnv(m.disk)
 	env.Now, env.Fail = m.readWallClock, p.fail
 	env.Logger = slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{ReplaceAttr: removeTime}))
-	options := node.Options{
+	m.logf("%s starts", m.name)
+	m.processes.Go(func() { p.handleExit(node.Run(ctx, env, m.getOptions())) })
+	return true
+}
+
+func (m *machine) getOptions() node.Options {
+	return node.Options{
 		Name: m.name, Roles: m.roles, DataDirectory: dataDirectory, Secret: m.secret, Config: m.config, Dev: true,
 		PeerListen: m.name + peerPort, HTTPListen: m.name + httpPort, GRPCListen: m.name + grpcPort,
 		PeerAdvertise: m.name + peerPort, HTTPAdvertise: m.name + httpPort, GRPCAdvertise: m.name + grpcPort,
 	}
-	m.logf("%s starts", m.name)
-	m.processes.Go(func() { p.handleExit(node.Run(ctx, env, options)) })
-	return true
 }
 
 func removeTime(_ []string, attribute slog.Attr) slog.Attr {

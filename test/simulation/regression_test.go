@@ -58,6 +58,11 @@ var scenarios = map[string]scenario{
 		configure: func(c *config.Config) { c.SpillQuota = config.Default().SpillQuota },
 		run:       func(i injector) { i.removeEverywhereAndRecover(cluster.RoleCollector, datadir.Log) },
 	},
+	// Two emptied storage replicas counted as survivors, so the recovery was refused.
+	"lost-all-storage-directories": {run: func(i injector) { i.removeEverywhereAndRecover(cluster.RoleStorage, datadir.Storage) }},
+	// No random operation recovers the controllers or bounds the duration of a query.
+	"lost-controller-quorum": {run: injector.loseControllerQuorum},
+	"destroyed-machines":     {run: injector.queryBesideDestroyedMachines},
 	// A storage replica dropped every record when its clock was ahead, and both dropped those that a late clock had stamped.
 	// Every record expired when all nodes started with clocks that were ahead.
 	"wrong-clock": {
