@@ -188,6 +188,9 @@ func (c *Client) expandStatuses(statuses *statusList) []client.Erasure {
 // dropped. The error is status.Unavailable if a partition cannot be read.
 func (c *Client) CountDrops(ctx context.Context, id string) (uint64, error) {
 	erasure, err := c.GetErasure(ctx, id)
+	if err == nil {
+		_, err = c.ReadHead(ctx) // The map then has every partition.
+	}
 	if err != nil {
 		return 0, err
 	}

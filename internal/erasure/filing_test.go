@@ -17,6 +17,8 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/controller"
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/status"
@@ -253,6 +255,19 @@ func TestReadHeadIsCurrentAndFailsClosed(t *testing.T) {
 		ctx, cancel = context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		must(reader.tombstones.WaitFor(ctx, missed.Sequence))
+	})
+}
+
+func TestReadHeadWaitsForNewPartitions(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		reader := c.nodes[4]
+		for expectedCount := partitionCount + 1; expectedCount < partitionCount+5; expectedCount++ {
+			must(control.Call(t.Context(), c.nodes[0].controlClient, controller.SetPartitionCountMethod, &client.PartitionCount{Count: expectedCount}))
+			must(reader.ledger.ReadHead(t.Context()))
+			if count := len(reader.agent.Map().Partitions); count != expectedCount {
+				t.Fatalf("the map has %d partitions after ReadHead, expected %d", count, expectedCount)
+			}
+		}
 	})
 }
 

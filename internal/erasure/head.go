@@ -2,9 +2,11 @@ package erasure
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
+	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/status"
 )
 
@@ -42,7 +44,8 @@ func (h *headReads) takeNext() *headRead {
 }
 
 // ReadHead returns a sequence that is at least that of every erasure filed before
-// the call. Without a controller quorum the error is status.Unavailable.
+// the call. On return the map of this node has every partition that existed at the
+// call (I11). Without a controller quorum the error is status.Unavailable.
 func (c *Client) ReadHead(ctx context.Context) (uint64, error) {
 	timeout := time.NewTimer(readTimeout)
 	defer timeout.Stop()
@@ -67,12 +70,29 @@ func (c *Client) runHeadReads(ctx context.Context) {
 			return
 		}
 		read := c.headReads.takeNext()
-		if response, err := callLeader(ctx, c, readTimeout, readHeadMethod, &struct{}{}); err != nil {
-			read.err = status.Errorf(status.Unavailable, "read the erasure ledger: %v", err)
-		} else {
-			read.sequence = response.Sequence
-			c.noteHead(response.Sequence)
+		if read.sequence, read.err = c.fetchHead(ctx); read.err != nil {
+			read.err = status.Errorf(status.Unavailable, "read the erasure ledger: %v", read.err)
 		}
 		close(read.done)
 	}
+}
+
+func (c *Client) fetchHead(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	response, err := control.Call(ctx, c.control, readHeadMethod, &struct{}{})
+	if err != nil {
+		return 0, err
+	}
+	c.noteHead(response.Sequence)
+	// A node that was paused or cut off can get this answer before that of a heartbeat.
+	for changed := c.agent.MapChanged(); len(c.agent.Map().Partitions) < response.PartitionCount; changed = c.agent.MapChanged() {
+		c.agent.ReportSoon()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return 0, fmt.Errorf("wait for a map with %d partitions: %w", response.PartitionCount, ctx.Err())
+		}
+	}
+	return response.Sequence, nil
 }

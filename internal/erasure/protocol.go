@@ -70,7 +70,8 @@ type fileResponse struct {
 }
 
 type headResponse struct {
-	Sequence uint64 `json:"sequence"`
+	Sequence       uint64 `json:"sequence"`
+	PartitionCount int    `json:"partition_count"`
 }
 
 type sequenceRequest struct {

@@ -63,7 +63,7 @@ func NewService(env platform.Env, group *control.Group, controllerService *contr
 			return nil, err
 		}
 		state, err := readState(group)
-		return &headResponse{Sequence: state.Head.Sequence}, err
+		return &headResponse{Sequence: state.Head.Sequence, PartitionCount: len(controllerService.Map().Partitions)}, err
 	})
 	control.HandleRead(group, getRulesMethod, func(reader control.Reader, _ *struct{}) (*client.RuleSet, error) { return readRuleSet(reader) })
 	control.HandleRead(group, getStatusMethod, func(reader control.Reader, request *sequenceRequest) (*statusList, error) {

@@ -78,6 +78,7 @@ func (c *Client) Create(ctx context.Context, request *Request) (*client.Export, 
 	if err := request.validate(); err != nil {
 		return nil, err
 	}
+	request.PartitionCount = len(c.cluster.Map().Partitions)
 	err := status.Errorf(status.Unavailable, "no node with the query role is up")
 	for _, candidate := range c.listCandidates() {
 		var created *entry

@@ -64,6 +64,8 @@ type testCluster struct {
 	// clockOffset is added to the clock of the controller.
 	clockOffset  atomic.Int64
 	isHolderDown atomic.Bool
+	// partitionCount is what the proxy knows. The holder learns of one more partition at each flush.
+	partitionCount, flushCount atomic.Int32
 
 	holderFS   *vfs.MemFS
 	holderHost *simnet.Host
@@ -87,11 +89,14 @@ func (c *testCluster) Completed() watermark.Stamp                     { return w
 func (c *testCluster) GuessLeader(cluster.PartitionID) cluster.NodeID { return 0 }
 func (c *testCluster) IsDown(cluster.NodeID) bool                     { return c.isHolderDown.Load() }
 func (c *testCluster) Map() *cluster.Map {
-	return &cluster.Map{Nodes: []cluster.Node{{ID: proxyID, Name: "proxy"}, {ID: holderID, Name: "holder", Roles: []cluster.Role{cluster.RoleQuery}}}}
+	return &cluster.Map{
+		Nodes:      []cluster.Node{{ID: proxyID, Name: "proxy"}, {ID: holderID, Name: "holder", Roles: []cluster.Role{cluster.RoleQuery}}},
+		Partitions: make([]cluster.Partition, c.partitionCount.Load()),
+	}
 }
 
 func (c *testCluster) FlushPartitions(context.Context, query.OutageFunc) ([]uint64, error) {
-	return []uint64{1}, nil
+	return slices.Repeat([]uint64{1}, int(c.flushCount.Add(1))), nil
 }
 
 func (c *testCluster) selectRows(signal record.Signal) []record.Row {
@@ -102,7 +107,10 @@ func (c *testCluster) Count(_ context.Context, _ *tombstone.View, request query.
 	return &query.CountResult{Count: uint64(len(c.selectRows(request.Signal)))}, nil
 }
 
-func (c *testCluster) ScanOffsets(ctx context.Context, _ *tombstone.View, selected query.Query, _ []uint64, reportOutage query.OutageFunc, visit func([]record.Row) error) error {
+func (c *testCluster) ScanOffsets(ctx context.Context, _ *tombstone.View, selected query.Query, offsets []uint64, reportOutage query.OutageFunc, visit func([]record.Row) error) error {
+	if expectedCount := int(c.partitionCount.Load()); len(offsets) < expectedCount {
+		return fmt.Errorf("the export reads %d partitions, expected %d", len(offsets), expectedCount)
+	}
 	rows, sentCount := c.selectRows(selected.Signal), 0
 	for chunk := range slices.Chunk(rows, 300) {
 		if sentCount += len(chunk); c.pauseScan != nil && sentCount > len(rows)/2 {

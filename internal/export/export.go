@@ -64,6 +64,8 @@ type Request struct {
 	RowsPerPart int `json:"rows_per_part"`
 	// Sequence is the ledger sequence of the reader that files the request.
 	Sequence uint64 `json:"sequence"`
+	// PartitionCount is the number of partitions that this reader knows. Client.Create sets it.
+	PartitionCount int `json:"partition_count"`
 	// Caller is the name of the token, for the audit log.
 	Caller string `json:"caller"`
 }

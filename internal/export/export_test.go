@@ -67,6 +67,12 @@ func TestErasureReplacesOnlyTouchedParts(t *testing.T) {
 	}
 }
 
+func TestHolderWithAnOldMapWaitsForNewPartitions(t *testing.T) {
+	c := newSmallCluster(t)
+	c.partitionCount.Store(2)
+	c.checkDownload(c.createExport("traces", client.FormatOTLPJSON, 400), t.TempDir())
+}
+
 func TestDownloadRecordsEverySubjectOnce(t *testing.T) {
 	// With 1,000 riders, the holder does not keep the fingerprints in memory.
 	for _, riderCount := range []int{10, 1000} {

@@ -65,6 +65,12 @@ type bucket struct {
 func (e *heldExport) write(request *Request, view *tombstone.View, offsetsFixed chan<- struct{}) error {
 	engine := e.manager.config.Engine
 	offsets, err := engine.FlushPartitions(e.ctx, e.noteOutage)
+	// The map of the holder can be older than that of the node that took the request.
+	for err == nil && len(offsets) < request.PartitionCount {
+		if err = platform.Sleep(e.ctx, retryDelay); err == nil {
+			offsets, err = engine.FlushPartitions(e.ctx, e.noteOutage)
+		}
+	}
 	close(offsetsFixed)
 	if err == nil {
 		err = platform.CreateDirectory(e.manager.env.FS, e.directory)

@@ -15,7 +15,9 @@ import (
 	"github.com/torvik/tombline/internal/config"
 	"github.com/torvik/tombline/internal/datadir"
 	"github.com/torvik/tombline/internal/inspect"
+	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/record"
 )
 
 // scenario replaces the random cluster and faults of a seed with those that once
@@ -129,6 +131,13 @@ var scenarios = map[string]scenario{
 	"partition-added-during-backfill": {
 		configure: func(c *config.Config) { c.Partitions, c.CutInterval = 1, 200*time.Millisecond },
 		run:       injector.addPartitionDuringBackfill,
+	},
+	// A node that had been cut off answered from its old map, without the records of the new partitions.
+	"partitions-added-during-isolation": {
+		configure: func(c *config.Config) {
+			c.Partitions, c.RepairDelay, c.SpillQuota = 1, config.Default().RepairDelay, config.Default().SpillQuota
+		},
+		run: injector.addPartitionsDuringIsolation,
 	},
 	// A log replica that had lost its spill still counted as a copy of it.
 	"missing-spill-directory": {
@@ -270,6 +279,44 @@ func (i injector) addPartitionDuringBackfill() {
 		current, err := c.GetRules(ctx)
 		if err == nil && current.BackfilledVersion < rules.Version {
 			err = fmt.Errorf("backfilled version is %d, expected %d", current.BackfilledVersion, rules.Version)
+		}
+		return err
+	})
+}
+
+// addPartitionsDuringIsolation counts new records through a node at the moment at which it is reconnected.
+func (i injector) addPartitionsDuringIsolation() {
+	const batchCount, eventName = 16, "sent-during-isolation"
+	i.waitUntilRepaired()
+	others := i.listMachines()
+	i.addMachine([]cluster.Role{cluster.RoleQuery})
+	i.waitUntilRepaired()
+	target, entry := i.listMachines()[len(others)], others[0]
+	sender, _ := client.NewSender(client.SenderConfig{URLs: []string{entry.getURL()}, HTTPClient: entry.httpClient}) // The URL is valid.
+	defer sender.Close()
+	body := otlp.AppendRequest(nil, record.Logs, []record.Row{{Signal: record.Logs, Time: 1, Name: []byte(eventName)}})
+	var request client.CountRequest
+	request.Signal, request.Filters = "logs", []client.Filter{{Key: "name", Op: "eq", Value: eventName}}
+
+	var ends []func()
+	for _, other := range others {
+		ends = append(ends, i.blockLink(target.name, other.name), i.blockLink(other.name, target.name))
+	}
+	i.sleep(10 * time.Second)
+	err := entry.newClient().SetPartitionCount(i.ctx, 2)
+	i.sleep(5 * time.Second)
+	for range batchCount {
+		err = errors.Join(err, sender.Deliver(i.ctx, client.Batch{Signal: client.SignalLogs, Body: body}))
+	}
+	if err != nil {
+		i.failf("add a partition and send batches: %v", err)
+	}
+	i.sleep(10 * time.Second)
+	time.AfterFunc(time.Second, combineEnds(ends))
+	i.retryUntilSuccess("the count", func(ctx context.Context, _ *client.Client) error {
+		response, err := target.newClient().Count(ctx, request)
+		if err == nil && response.Count != batchCount {
+			i.failf("%s counts %d records, expected %d", target.name, response.Count, batchCount)
 		}
 		return err
 	})
