@@ -15,12 +15,12 @@ package ingest
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/idempotency"
 	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/platform"
@@ -146,21 +146,13 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 
 // forward calls the leader of the partition that holds the slot of request.ID.
 func (s *Service) forward(ctx context.Context, request *partition.AppendRequest) (response *partition.AppendResponse, err error) {
-	slot := cluster.Slot(binary.BigEndian.Uint16(request.ID[:]))
+	slot := idempotency.GetSlot(request.ID)
 	for {
 		var isPlaced bool
 		if request.Partition, isPlaced = s.config.View.Map().RouteSlot(slot); !isPlaced {
 			return nil, status.Errorf(status.Unavailable, "the cluster has no partitions yet: it is waiting for nodes to join")
 		}
-		err = s.config.Router.CallLeader(ctx, request.Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
-			response, err = partition.AppendMethod.Call(ctx, s.config.Transport, transport.To(leader), request)
-			if transport.IsOutcomeUnknown(err) {
-				// Only the sender may repeat it. A second attempt here would count as a
-				// second arrival, and store twice a batch that is not deduplicated.
-				return status.Errorf(status.Unavailable, "the batch may have been stored: %v", err)
-			}
-			return err
-		})
+		response, err = partition.Append(ctx, s.config.Router, s.config.Transport, request)
 		if !status.Is(err, status.OutOfRange) || platform.Sleep(ctx, rerouteDelay) != nil {
 			return response, err
 		}

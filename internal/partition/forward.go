@@ -12,7 +12,9 @@ import (
 	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/routing"
 	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/transport"
 )
 
 const (
@@ -25,6 +27,20 @@ const (
 	// forwardedWaitTimeout is how long a request waits for room in that budget.
 	forwardedWaitTimeout = 500 * time.Millisecond
 )
+
+// Append calls AppendMethod on the leader of request.Partition. It does not repeat
+// an attempt whose outcome is unknown: that would count as a second arrival, and
+// store twice a batch that is not deduplicated.
+func Append(ctx context.Context, router *routing.Router, t *transport.Transport, request *AppendRequest) (response *AppendResponse, err error) {
+	err = router.CallLeader(ctx, request.Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
+		response, err = AppendMethod.Call(ctx, t, transport.To(leader), request)
+		if transport.IsOutcomeUnknown(err) {
+			return newUnknownOutcomeError(err)
+		}
+		return err
+	})
+	return response, err
+}
 
 // forwardedBatch is the body of a request between nodes. It travels in the
 // encoding of the log, which the leader reuses unless it drops a record.

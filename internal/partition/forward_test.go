@@ -4,14 +4,22 @@ import (
 	"bytes"
 	"context"
 	"reflect"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/idempotency"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/require"
+	"github.com/torvik/tombline/internal/routing"
+	"github.com/torvik/tombline/internal/security"
+	"github.com/torvik/tombline/internal/simnet"
 	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/transport"
 	"github.com/torvik/tombline/internal/workload"
 )
 
@@ -84,5 +92,40 @@ func FuzzForwardedRequest(f *testing.F) {
 			t.Fatalf("forwarding %+v gave %+v", request, again)
 		}
 		_ = new(inspection).load(&request)
+	})
+}
+
+// movingView has slot 256 on its way from partition 0, which node 2 leads, to partition 3.
+type movingView struct{ cluster.View }
+
+func (movingView) GuessLeader(cluster.PartitionID) cluster.NodeID { return 2 }
+func (movingView) IsDown(cluster.NodeID) bool                     { return false }
+func (movingView) Map() *cluster.Map {
+	return &cluster.Map{Slots: []cluster.SlotAssignment{{SlotRange: cluster.SlotRange{First: 256, Last: 256}, Partition: 3, MovingFrom: new(cluster.PartitionID)}}}
+}
+
+func TestBatchOfAMovingSlotIsNotResentAfterAReset(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, secret := simnet.New(1), security.GenerateSecret()
+		startTransport := func(id cluster.NodeID) *transport.Transport {
+			started, err := transport.New(network.AddHost(id.String()).NewEnv(nil), transport.Config{
+				LocalID: id, ListenAddress: id.String() + ":1", Secret: secret,
+				ResolveAddress: func(id cluster.NodeID) (string, bool) { return id.String() + ":1", true },
+			})
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = started.Close() })
+			return started
+		}
+		var arrivalCount atomic.Int32
+		AppendMethod.Handle(startTransport(2), func(context.Context, cluster.NodeID, *AppendRequest) (*AppendResponse, error) {
+			if arrivalCount.Add(1) == 1 {
+				network.ResetConnections(cluster.NodeID(2).String())
+			}
+			return &AppendResponse{}, nil
+		})
+		r := &replica{partition: 3, host: &Host{Config: Config{View: movingView{}, Router: routing.NewRouter(movingView{}), Transport: startTransport(1)}}}
+		if _, err := r.forwardMoving(t.Context(), newSampleRequest(), nil); !status.Is(err, status.Unavailable) || arrivalCount.Load() != 1 {
+			t.Fatalf("forwardMoving() = %v after %d arrivals, expected unavailable after 1", err, arrivalCount.Load())
+		}
 	})
 }

@@ -172,7 +172,7 @@ func (r *replica) importRecords(l *leadership, request releaseRequest, after uin
 
 // forwardMoving passes a batch whose slot is not open here yet to the partition
 // that the slot comes from. It returns closedError if the slot is not moving here.
-func (r *replica) forwardMoving(ctx context.Context, request *AppendRequest, closedError error) (response *AppendResponse, err error) {
+func (r *replica) forwardMoving(ctx context.Context, request *AppendRequest, closedError error) (*AppendResponse, error) {
 	slot := idempotency.GetSlot(request.ID)
 	assignments := r.host.View.Map().Slots
 	index := slices.IndexFunc(assignments, func(assignment cluster.SlotAssignment) bool { return assignment.Contains(slot) })
@@ -181,9 +181,5 @@ func (r *replica) forwardMoving(ctx context.Context, request *AppendRequest, clo
 	}
 	forwarded := *request
 	forwarded.Partition = *assignments[index].MovingFrom
-	err = r.host.Router.CallLeader(ctx, forwarded.Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
-		response, err = AppendMethod.Call(ctx, r.host.Transport, transport.To(leader), &forwarded)
-		return err
-	})
-	return response, err
+	return Append(ctx, r.host.Router, r.host.Transport, &forwarded)
 }
