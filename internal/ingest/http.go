@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/api"
-	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
@@ -103,23 +103,15 @@ func writeHTTPBody(w http.ResponseWriter, httpStatus int, contentType string, bo
 	_, _ = w.Write(body) // A sender that misses the answer retries.
 }
 
-type routingRange struct {
-	FirstSlot   cluster.Slot        `json:"first_slot"`
-	LastSlot    cluster.Slot        `json:"last_slot"`
-	Partition   cluster.PartitionID `json:"partition"`
-	HTTPURL     string              `json:"http_url"`
-	GRPCAddress string              `json:"grpc_address"`
-}
-
 func (s *Service) serveRouting(w http.ResponseWriter, _ *http.Request) error {
 	clusterMap := s.config.View.Map()
-	ranges := make([]routingRange, len(clusterMap.Slots))
+	ranges := make([]client.RoutingRange, len(clusterMap.Slots))
 	for index, slots := range clusterMap.Slots {
-		ranges[index] = routingRange{FirstSlot: slots.First, LastSlot: slots.Last, Partition: slots.Partition}
+		ranges[index] = client.RoutingRange{FirstSlot: uint16(slots.First), LastSlot: uint16(slots.Last), Partition: uint32(slots.Partition)}
 		if leader := clusterMap.FindNode(s.config.Router.GuessLeader(slots.Partition)); leader != nil {
 			ranges[index].HTTPURL, ranges[index].GRPCAddress = leader.HTTPURL, leader.GRPCAddress
 		}
 	}
 	w.Header().Set("Cache-Control", "no-store")
-	return api.WriteJSON(w, http.StatusOK, map[string]any{"version": clusterMap.Version, "ranges": ranges})
+	return api.WriteJSON(w, http.StatusOK, client.Routing{Version: clusterMap.Version, Ranges: ranges})
 }

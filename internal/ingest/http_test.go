@@ -259,8 +259,8 @@ func TestSlowSender(t *testing.T) {
 
 func TestRoutingTable(t *testing.T) {
 	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
-		expected := `{"ranges":[{"first_slot":0,"last_slot":32767,"partition":0,"http_url":"http://n1:4318","grpc_address":"n1:4317"},` +
-			`{"first_slot":32768,"last_slot":65535,"partition":1,"http_url":"http://n1:4318","grpc_address":"n1:4317"}],"version":5}` + "\n"
+		expected := `{"version":5,"ranges":[{"first_slot":0,"last_slot":32767,"partition":0,"http_url":"http://n1:4318","grpc_address":"n1:4317"},` +
+			`{"first_slot":32768,"last_slot":65535,"partition":1,"http_url":"http://n1:4318","grpc_address":"n1:4317"}]}` + "\n"
 		if answer := f.send(http.MethodGet, "/api/v1/routing", nil); string(answer.body) != expected {
 			t.Errorf("routing table = %s, expected %s", answer.body, expected)
 		}
