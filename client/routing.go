@@ -60,6 +60,12 @@ type endpoint struct {
 	avoidUntil time.Time
 }
 
+// partitionState is what a Sender has learned about one partition.
+type partitionState struct {
+	gate    gate
+	latency latencyEstimator
+}
+
 // router chooses the endpoint of each attempt. Routing is only an optimization:
 // any node accepts any batch, so a stale or missing table costs one hop.
 type router struct {
@@ -73,7 +79,7 @@ type router struct {
 
 	mutex        sync.Mutex
 	endpoints    map[string]*endpoint
-	gates        map[uint32]*gate
+	partitions   map[uint32]*partitionState
 	nextIndex    int
 	nextURLIndex int
 	routing      Routing
@@ -82,7 +88,7 @@ type router struct {
 }
 
 func newRouter(config SenderConfig, client *Client) (*router, error) {
-	r := &router{config: config, client: client, endpoints: map[string]*endpoint{}, gates: map[uint32]*gate{}}
+	r := &router{config: config, client: client, endpoints: map[string]*endpoint{}, partitions: map[uint32]*partitionState{}}
 	for _, rawURL := range config.URLs {
 		baseURL, err := normalizeURL(rawURL)
 		if err != nil {
@@ -113,18 +119,18 @@ func (r *router) getEndpoint(address string) *endpoint {
 	return r.endpoints[address]
 }
 
-// findGate returns the gate of the partition of ingestID, or nil without a routing table.
-func (r *router) findGate(ingestID string) *gate {
+// findPartition returns the state of the partition of ingestID, or nil without a routing table.
+func (r *router) findPartition(ingestID string) *partitionState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	route := r.routing.FindRange(ingestID)
 	if route == nil {
 		return nil
 	}
-	if r.gates[route.Partition] == nil {
-		r.gates[route.Partition] = new(gate)
+	if r.partitions[route.Partition] == nil {
+		r.partitions[route.Partition] = new(partitionState)
 	}
-	return r.gates[route.Partition]
+	return r.partitions[route.Partition]
 }
 
 // pickEndpoint returns the leader for ingestID, or else the next configured

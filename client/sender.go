@@ -155,6 +155,9 @@ func (s *Sender) Close() error {
 // sending it again with the same ID is safe. The caller must not modify
 // batch.Body afterwards, because an abandoned attempt may still read it.
 func (s *Sender) Send(ctx context.Context, batch Batch) (Ack, error) {
+	if batch.ID == "" {
+		batch.ID = s.NewIngestID()
+	}
 	if err := batch.prepare(); err != nil {
 		return Ack{}, err
 	}
@@ -169,7 +172,11 @@ func (s *Sender) Send(ctx context.Context, batch Batch) (Ack, error) {
 	var ack Ack
 	var target *endpoint
 	attemptCount := 0
-	ticket := gateTicket{gate: s.router.findGate(batch.ID)}
+	var ticket gateTicket
+	if partition := s.router.findPartition(batch.ID); partition != nil {
+		ticket.gate = &partition.gate
+		defer partition.latency.beginBatch()()
+	}
 	defer ticket.release()
 	err := s.config.Backoff.Retry(ctx, func() (err error) {
 		if err := ticket.wait(ctx); err != nil {

@@ -2,11 +2,9 @@ package load
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -29,7 +27,7 @@ const (
 	maxScheduleLag = time.Second
 )
 
-// sentBatch is a batch and, once it is in the history, its first answer.
+// sentBatch is a batch and, once it is in the history, its ID and its first answer.
 type sentBatch struct {
 	ingestID string
 	workload.Batch
@@ -53,7 +51,7 @@ func (h *history) add(batch *sentBatch) {
 	if h.sampleBytes < maxHistoryBytes {
 		h.sample = append(h.sample, batch)
 		h.sampleBytes += len(batch.Body)
-	} else if index := mathrand.IntN(h.addedCount); index < len(h.sample) {
+	} else if index := rand.IntN(h.addedCount); index < len(h.sample) {
 		h.sample[index] = batch
 	}
 }
@@ -64,7 +62,7 @@ func (h *history) pickBatch(isAnyAge bool) *sentBatch {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if isAnyAge && len(h.sample) > 0 {
-		return h.sample[mathrand.IntN(len(h.sample))]
+		return h.sample[rand.IntN(len(h.sample))]
 	}
 	return h.newest
 }
@@ -93,10 +91,9 @@ func (r *servicesRun) startGenerators(sending context.Context, group *errgroup.G
 }
 
 func generateBatches(sending context.Context, source func(*workload.Batch) bool, batches chan<- *sentBatch) {
-	idPrefix := rand.Text() + "-"
 	var scratch workload.Batch
-	for index := 0; source(&scratch); index++ {
-		batch := &sentBatch{ingestID: idPrefix + strconv.Itoa(index), Batch: scratch}
+	for source(&scratch) {
+		batch := &sentBatch{Batch: scratch}
 		batch.Body, batch.Riders = slices.Clone(scratch.Body), slices.Clone(scratch.Riders)
 		select {
 		case batches <- batch:
@@ -129,8 +126,8 @@ func (r *servicesRun) dispatchBatches(ctx, sending context.Context, group *errgr
 	}()
 	for recordCount := int64(0); sending.Err() == nil && (r.config.RecordLimit <= 0 || recordCount < r.config.RecordLimit); {
 		var batch *sentBatch
-		if mathrand.Float64() < r.config.RetryFraction {
-			batch = r.history.pickBatch(mathrand.Float64() < lateRetryFraction)
+		if rand.Float64() < r.config.RetryFraction {
+			batch = r.history.pickBatch(rand.Float64() < lateRetryFraction)
 		}
 		isRetry := batch != nil
 		if !isRetry {
@@ -145,7 +142,7 @@ func (r *servicesRun) dispatchBatches(ctx, sending context.Context, group *errgr
 			}
 		}
 		if requestRate > 0 {
-			scheduled = scheduled.Add(time.Duration(mathrand.ExpFloat64() / requestRate * float64(time.Second)))
+			scheduled = scheduled.Add(time.Duration(rand.ExpFloat64() / requestRate * float64(time.Second)))
 			if delay := time.Until(scheduled); delay > 0 && platform.Sleep(sending, delay) != nil {
 				return
 			}
@@ -170,6 +167,9 @@ func (r *servicesRun) sendBatch(ctx context.Context, batch *sentBatch, isRetry b
 	var minDroppedCount, maxDroppedCount int64
 	if r.riders != nil && !isRetry {
 		minDroppedCount = r.riders.countRecords(batch.Riders, erasureCompleted)
+	}
+	if !isRetry {
+		batch.ingestID = r.connection.sender.NewIngestID()
 	}
 	ack, err := r.connection.send(ctx, newClientBatch(batch.ingestID, &batch.Batch))
 	if err != nil {
@@ -227,7 +227,7 @@ func startAtRate(sending context.Context, group *errgroup.Group, rate float64, o
 	group.Go(func() error {
 		inFlight, start := make(chan struct{}, maxBackgroundConcurrency), time.Now()
 		for index := 0; ; index++ {
-			scheduled := start.Add(time.Duration((float64(index) + mathrand.Float64()) / rate * float64(time.Second)))
+			scheduled := start.Add(time.Duration((float64(index) + rand.Float64()) / rate * float64(time.Second)))
 			if platform.Sleep(sending, time.Until(scheduled)) != nil || sending.Err() != nil {
 				return nil
 			}
