@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torvik/tombline/internal/load"
+	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/workload"
 )
 
@@ -71,6 +72,7 @@ func newServicesCommand() *cobra.Command {
 			}
 		}
 		debug.SetGCPercent(gcPercent)
+		platform.TuneRuntime()
 		report, err := load.RunServices(command.Context(), config)
 		if err != nil {
 			return err

@@ -161,6 +161,7 @@ func runNode(command *cobra.Command, options node.Options, logPath string) error
 		env.Logger.Error("the node stops, because its durable state is unknown", "error", err)
 		os.Exit(exitFailure)
 	}
+	platform.TuneRuntime()
 	if _, err := memlimit.Set(memlimit.WithRatio(memoryLimitRatio), memlimit.WithLogger(slog.New(slog.DiscardHandler)),
 		memlimit.WithProvider(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem))); err != nil {
 		env.Logger.Warn("the heap has no limit; set GOMEMLIMIT", "error", err)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -54,7 +53,7 @@ func NewServer(env platform.Env, t *transport.Transport, tombstones *tombstone.S
 		replicas:   replicas,
 		memory:     memoryBudget{availableBytes: scanBudgetBytes},
 		scans:      make(chan struct{}, maxScanCount),
-		workers:    newWorkerPool(max(1, (3*runtime.GOMAXPROCS(0)+2)/4)),
+		workers:    newWorkerPool(max(1, (3*platform.GetCoreCount()+2)/4)),
 		pageCount: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "tombline_query_read_pages_total", Help: "Pages that queries and exports have read on this node.",
 		}),

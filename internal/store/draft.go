@@ -77,10 +77,12 @@ type draftOutput struct {
 	file            vfs.File
 	writtenBytes    prometheus.Counter
 	writebackOffset int64
+	pacer           *pacer
 }
 
 // WriteAt implements io.WriterAt.
 func (o *draftOutput) WriteAt(data []byte, offset int64) (int, error) {
+	o.pacer.waitForTurn(len(data))
 	count, err := o.file.WriteAt(data, offset)
 	o.writtenBytes.Add(float64(count))
 	if end := offset + int64(count); err == nil && end-o.writebackOffset >= writebackBytes {
@@ -130,6 +132,9 @@ func (s *Store) writeDraft(d *draft, operation string, write func(output *draftO
 // encodeDraft is writeDraft for the rows that addRows gives to a segment writer.
 func (s *Store) encodeDraft(ctx context.Context, d *draft, operation string, metadata segment.Metadata, addRows func(*segment.Writer) error) error {
 	return s.writeDraft(d, operation, func(output *draftOutput) error {
+		if operation == operationBuild {
+			output.pacer = s.newBuildPacer()
+		}
 		writer := segment.NewWriter(ctx, output, s.manager.writerOptions)
 		defer writer.Release()
 		if err := addRows(writer); err != nil {

@@ -17,7 +17,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -59,8 +58,10 @@ type Config struct {
 	// may be queued behind those of other partitions, and then for its copy. Default 2 minutes.
 	PeerMergeTimeout time.Duration
 	// MergeConcurrency is the number of merges at a time. Default a quarter of
-	// GOMAXPROCS, from 1 to 2.
+	// the cores, from 1 to 2.
 	MergeConcurrency int
+	// IsPaced spreads the build and the transfer of each fresh segment over time. It is set on one core.
+	IsPaced bool
 	// GroupSize is the number of segments that share a group index. Default 64.
 	GroupSize int
 	// ScrubBytesPerSecond limits the writes of scrubs. Default 64 MiB.
@@ -83,7 +84,8 @@ func (c Config) withDefaults() Config {
 	c.IdleMergeDelay = cmp.Or(c.IdleMergeDelay, 10*time.Second)
 	c.MaxMergeDelay = cmp.Or(c.MaxMergeDelay, 10*time.Second)
 	c.PeerMergeTimeout = cmp.Or(c.PeerMergeTimeout, 2*time.Minute)
-	c.MergeConcurrency = cmp.Or(c.MergeConcurrency, min(max(runtime.GOMAXPROCS(0)/4, 1), 2))
+	c.MergeConcurrency = cmp.Or(c.MergeConcurrency, min(max(platform.GetCoreCount()/4, 1), 2))
+	c.IsPaced = c.IsPaced || platform.GetCoreCount() == 1
 	c.GroupSize = cmp.Or(c.GroupSize, 64)
 	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, 64<<20)
 	c.VerifyBytesPerSecond = cmp.Or(c.VerifyBytesPerSecond, 8<<20)

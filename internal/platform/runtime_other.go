@@ -1,0 +1,6 @@
+//go:build !linux
+
+package platform
+
+// raiseTimerSlack does nothing: only Linux has a timer slack.
+func raiseTimerSlack() {}
