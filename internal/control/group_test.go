@@ -103,7 +103,7 @@ type testCluster struct {
 	client  *Client
 }
 
-func getHostName(id uint64) string { return fmt.Sprintf("node%d", id) }
+func getHostName(id uint64) string { return fmt.Sprintf("host%d", id) }
 
 func (c *testCluster) newTransport(env platform.Env, id uint64) *transport.Transport {
 	created, err := transport.New(env, transport.Config{
@@ -121,7 +121,7 @@ func runCluster(t *testing.T, seed uint64, test func(*testCluster)) {
 		clientTransport := c.newTransport(c.network.AddHost(getHostName(100)).NewEnv(vfs.NewMem()), 100)
 		defer clientTransport.Close()
 		c.client = NewClient(clientTransport, func() []transport.Target {
-			return []transport.Target{transport.To(1), transport.To(2), {Address: "node3:1"}}
+			return []transport.Target{transport.To(1), transport.To(2), {Address: "host3:1"}}
 		})
 		defer func() {
 			for id := range c.nodes {
