@@ -83,12 +83,23 @@ func (s *scan) count(ctx context.Context, plans []plannedPart) error {
 				})
 			},
 			finish: func() error {
-				counter.beginPage()
-				if err := s.chargeGroups(&counter.grouper.groups, func() error { return tally.ForEachService(counter.addRows) }); err != nil {
-					return err
+				if s.services.TakeServices(tally); s.services.MeasureServices() >= maxWorkerGroupBytes {
+					if err := s.countServices(); err != nil {
+						return err
+					}
 				}
 				return counter.addTo(s)
 			},
 		}
 	})
+}
+
+// countServices moves s.services into the result. The caller holds s.mutex if workers run.
+func (s *scan) countServices() error {
+	counter := s.newRowCounter()
+	counter.beginPage()
+	if err := s.chargeGroups(&counter.grouper.groups, func() error { return s.services.ForEachService(counter.addRows) }); err != nil {
+		return err
+	}
+	return counter.addTo(s)
 }

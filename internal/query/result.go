@@ -187,7 +187,9 @@ func (g *groupCounts) merge(other *groupCounts) error {
 		return nil
 	}
 	for key, counter := range other.counts {
-		if err := g.add([]byte(key), *counter); err != nil {
+		if existing := g.counts[key]; existing != nil {
+			*existing += *counter
+		} else if err := g.add([]byte(key), *counter); err != nil {
 			return err
 		}
 	}

@@ -32,10 +32,12 @@ type scan struct {
 	admission       chan struct{}
 	busyNanoseconds atomic.Int64
 
-	// mutex guards result and resultBytes, its size in memory, while workers run.
+	// mutex guards result, resultBytes, its size in memory, and services while workers run.
 	mutex       sync.Mutex
 	result      *partialResult
 	resultBytes int
+	// services holds what the count indexes have added to a count, until countServices.
+	services store.Tally
 	// sent serves task.Distinct.
 	sent rowSet
 }
@@ -81,6 +83,9 @@ func (s *scan) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+	}
+	if task.Operation == operationCount {
+		return s.countServices()
 	}
 	return nil
 }

@@ -249,33 +249,56 @@ func (s *Scan) countByStep(reader *countReader, mask uint64, maskedKeys []uint64
 
 // addServices adds reader.sums to the counts by service of t.
 func (t *Tally) addServices(signal record.Signal, reader *countReader) {
-	if t.serviceCounts == nil {
-		t.services.reset()
-	}
 	t.signal = signal
 	for service := range uint32(len(reader.sums) >> statusBits) {
-		sums := (*[1 << statusBits]uint32)(reader.sums[service<<statusBits:])
-		if *sums == [len(sums)]uint32{} {
+		sums := reader.sums[service<<statusBits:]
+		if sums[0]|sums[1]|sums[2] == 0 {
 			continue
 		}
-		var index uint32
+		var value []byte
 		if service != noService {
-			index = t.services.intern(reader.services.get(service))
+			value = reader.services.get(service)
 		}
-		for len(t.serviceCounts) <= int(index) {
-			t.serviceCounts = append(t.serviceCounts, [len(sums)]uint64{})
-		}
-		for status, sum := range sums {
-			t.serviceCounts[index][status] += uint64(sum)
-		}
+		t.addService(value, statusCounts{uint64(sums[0]), uint64(sums[1]), uint64(sums[2])})
 	}
 }
 
-// ForEachService calls visit with the rows that Scan.ForEachTallied has left in t: one for
-// each service and status of all those scans. The row is valid during the call, its slices for ever.
+// statusCounts is indexed by status. A count by an undefined status does not use the index.
+type statusCounts [otherStatusClass]uint64
+
+func (t *Tally) addService(value []byte, counts statusCounts) {
+	if len(t.serviceCounts) == 0 {
+		t.services.reset()
+	}
+	index := t.services.intern(value)
+	for len(t.serviceCounts) <= int(index) {
+		t.serviceCounts = append(t.serviceCounts, statusCounts{})
+	}
+	for status, count := range counts {
+		t.serviceCounts[index][status] += count
+	}
+}
+
+// TakeServices moves the counts by service of other into t.
+func (t *Tally) TakeServices(other *Tally) {
+	if len(t.serviceCounts) < len(other.serviceCounts) {
+		t.serviceTally, other.serviceTally = other.serviceTally, t.serviceTally
+	}
+	for service, counts := range other.serviceCounts {
+		t.addService(other.services.get(uint32(service)), counts)
+	}
+	other.serviceCounts = other.serviceCounts[:0]
+}
+
+// MeasureServices approximates the memory of the counts by service, in bytes.
+func (t *Tally) MeasureServices() int { return len(t.services.text) + 96*len(t.serviceCounts) }
+
+// ForEachService calls visit with the rows that Scan.ForEachTallied has left in t, one for each
+// service and status, and removes them. The row is valid during the call, its slices for ever.
 func (t *Tally) ForEachService(visit func(row *record.Row, count uint64) error) error {
-	row := record.Row{Signal: t.signal}
-	for service, counts := range t.serviceCounts {
+	row, serviceCounts := record.Row{Signal: t.signal}, t.serviceCounts
+	t.serviceCounts = t.serviceCounts[:0]
+	for service, counts := range serviceCounts {
 		row.Resource = encodeServiceResource(t.services.get(uint32(service)))
 		for status, count := range counts {
 			if row.Status = int32(status); count == 0 {

@@ -103,7 +103,7 @@ func checkRandomCount(t *testing.T, random *rand.Rand, f *File, rows []record.Ro
 			key = string(getServiceValue(r.Resource))
 		}
 		if selection.Columns&ColumnStatus != 0 {
-			key += string(rune('a' + r.Status))
+			key += string('a' + r.Status)
 		}
 		if step := selection.StepSeconds; step > 0 {
 			key += fmt.Sprint((r.Time/nanosecondsPerSecond + step - selection.StepPhaseSeconds) / step)

@@ -16,11 +16,14 @@ import (
 type Tally struct {
 	scan   *Scan
 	counts []uint32
+	serviceTally
+}
 
-	// serviceCounts holds the sums of count indexes, by element of services and by status.
+// serviceTally holds the sums of count indexes, for each element of services.
+type serviceTally struct {
 	signal        record.Signal
 	services      interner
-	serviceCounts [][1 << statusBits]uint64
+	serviceCounts []statusCounts
 }
 
 // Flush hands the counts of t to their Scan.
