@@ -85,12 +85,10 @@ func (d *draft) assignVersions() bool {
 // update calls prepare with a draft of the current state and commits the result,
 // unless prepare fails or changes nothing. Updates run one at a time.
 func (s *Service) update(ctx context.Context, prepare func(*draft) error) error {
-	select {
-	case s.updateSemaphore <- struct{}{}:
-		defer func() { <-s.updateSemaphore }()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := s.updateSemaphore.Acquire(ctx); err != nil {
+		return err
 	}
+	defer s.updateSemaphore.Release()
 	base := s.state.Load()
 	d := &draft{base: base, change: change{Header: base.header, Nodes: map[cluster.NodeID]*nodeRecord{}}}
 	if err := prepare(d); err != nil || !d.assignVersions() {

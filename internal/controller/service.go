@@ -57,7 +57,7 @@ type Service struct {
 	localID cluster.NodeID
 
 	changeCommand   control.Command[change, struct{}]
-	updateSemaphore chan struct{}
+	updateSemaphore platform.Semaphore
 
 	state     atomic.Pointer[state]
 	completed atomic.Pointer[watermark.Stamp]
@@ -71,7 +71,7 @@ type Service struct {
 func NewService(env platform.Env, group *control.Group, t *transport.Transport, config Config) *Service {
 	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
 	config.Clock = cmp.Or(config.Clock, clusterclock.New(0))
-	s := &Service{env: env, config: config, group: group, localID: t.LocalID(), updateSemaphore: make(chan struct{}, 1)}
+	s := &Service{env: env, config: config, group: group, localID: t.LocalID(), updateSemaphore: platform.NewSemaphore(1)}
 	s.state.Store(newEmptyState())
 	s.completed.Store(&watermark.Stamp{})
 	s.changeCommand = control.RegisterCommand(group, "controller.change", s.applyChange)

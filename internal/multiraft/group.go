@@ -41,7 +41,7 @@ type Group struct {
 	diskTasks  queue[diskTask]
 	applyTasks queue[applyTask]
 	// snapshotSlot is held from PrepareSnapshot until the snapshot is restored or refused.
-	snapshotSlot chan struct{}
+	snapshotSlot platform.Semaphore
 
 	changed, applied platform.Notifier
 
@@ -117,8 +117,8 @@ func (g *Group) Stop() {
 	g.cancel()
 	g.goroutines.Wait()
 	// The slot is free when no PrepareSnapshot is running.
-	g.snapshotSlot <- struct{}{}
-	<-g.snapshotSlot
+	g.snapshotSlot.AcquireUninterruptibly()
+	g.snapshotSlot.Release()
 	g.host.removeGroup(g)
 }
 

@@ -86,12 +86,10 @@ func (g *Group) receiveSnapshot(ctx context.Context, received envelope) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(g.ctx, cancel)()
-	select {
-	case g.snapshotSlot <- struct{}{}:
-		defer func() { <-g.snapshotSlot }()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := g.snapshotSlot.Acquire(ctx); err != nil {
+		return err
 	}
+	defer g.snapshotSlot.Release()
 	snapshot := received.message.Snapshot
 	index := snapshot.GetMetadata().GetIndex()
 	isNeeded := false

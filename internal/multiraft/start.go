@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/wal"
 )
 
@@ -42,7 +43,7 @@ func startGroup(h *Host, config GroupConfig) (*Group, error) {
 	}
 	g := &Group{
 		host: h, config: config, logger: h.env.Logger.With("group", config.GroupID, "replica", config.ReplicaID),
-		wake: make(chan struct{}, 1), snapshotSlot: make(chan struct{}, 1),
+		wake: make(chan struct{}, 1), snapshotSlot: platform.NewSemaphore(1),
 	}
 	g.diskTasks.wake, g.applyTasks.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	var r *replica

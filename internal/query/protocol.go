@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/status"
@@ -153,7 +154,7 @@ func decodeRowFrame(payload []byte, batch *record.Batch) (cluster.PartitionID, e
 // frameWriter sends the frames of one response. It is safe for concurrent use.
 type frameWriter struct {
 	output      io.Writer
-	semaphore   chan struct{}
+	semaphore   platform.Semaphore
 	hasProgress atomic.Bool
 	// queuedCount is the workers of the request that wait for the worker budget of the
 	// node. They progress while turnCount, if it is not nil, rises.
@@ -165,7 +166,7 @@ type frameWriter struct {
 
 // respond calls handle and sends heartbeats until it returns.
 func respond(ctx context.Context, output io.Writer, handle func(*frameWriter) error) error {
-	writer := &frameWriter{output: output, semaphore: make(chan struct{}, 1)}
+	writer := &frameWriter{output: output, semaphore: platform.NewSemaphore(1)}
 	handled, stopped := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(stopped)
@@ -211,12 +212,10 @@ func (w *frameWriter) noteProgress() {
 // writeFrame completes the header of frame, which beginFrame started, and sends it.
 func (w *frameWriter) writeFrame(ctx context.Context, frame []byte) error {
 	binary.LittleEndian.PutUint32(frame[1:], uint32(len(frame)-frameHeaderBytes))
-	select {
-	case w.semaphore <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := w.semaphore.Acquire(ctx); err != nil {
+		return err
 	}
-	defer func() { <-w.semaphore }()
+	defer w.semaphore.Release()
 	_, err := w.output.Write(frame)
 	return err
 }

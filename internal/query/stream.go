@@ -57,13 +57,13 @@ func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request ScanReq
 	}
 	task.Columns, task.Distinct = request.Columns, request.Distinct
 	var (
-		semaphore = make(chan struct{}, 1)
+		visitLock = platform.NewSemaphore(1)
 		rowCount  int
 		visitErr  error
 	)
 	visitSerially := func(rows []record.Row) error {
-		semaphore <- struct{}{}
-		defer func() { <-semaphore }()
+		visitLock.AcquireUninterruptibly()
+		defer visitLock.Release()
 		if rowCount += len(rows); visitErr == nil && request.MaxRowCount > 0 && rowCount > request.MaxRowCount {
 			visitErr = status.Errorf(status.LimitExceeded, "the query matches more than %d records: narrow the time range or add filters", request.MaxRowCount)
 		}

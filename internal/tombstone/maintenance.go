@@ -41,8 +41,8 @@ func (s *Set) growFilter(ctx context.Context, runs []*run, tombstoneCount int) e
 	if err := addRunsToFilter(ctx, grown, runs); err != nil {
 		return err
 	}
-	s.lockWrites()
-	defer s.unlockWrites()
+	s.writeLock.AcquireUninterruptibly()
+	defer s.writeLock.Release()
 	if err := addRunsToFilter(ctx, grown, s.index.runs[len(runs):]); err != nil {
 		return err
 	}
@@ -59,11 +59,11 @@ func (s *Set) replaceRuns(ctx context.Context, start int, inputs []*run) error {
 	if err := output.write(s.env.FS, mergeRuns(ctx, inputs)); err != nil {
 		return err
 	}
-	s.lockWrites()
+	s.writeLock.AcquireUninterruptibly()
 	s.index.mutex.Lock()
 	s.index.runs = slices.Concat(s.index.runs[:start], []*run{output}, s.index.runs[start+len(inputs):])
 	s.index.mutex.Unlock()
-	s.unlockWrites()
+	s.writeLock.Release()
 	releaseRuns(inputs)
 	for _, input := range inputs {
 		if err := s.env.FS.Remove(input.path); err != nil {

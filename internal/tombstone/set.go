@@ -36,9 +36,9 @@ type Set struct {
 	view      atomic.Pointer[View]
 	changed   platform.Notifier
 
-	// writeLock is a semaphore that serializes changes. It guards writeError,
+	// writeLock serializes changes. It guards writeError,
 	// which is set by Close or a failed fsync.
-	writeLock  chan struct{}
+	writeLock  platform.Semaphore
 	writeError error
 
 	// waiterMutex guards waiterCounts: the number of WaitFor calls for each sequence.
@@ -67,7 +67,7 @@ func open(env platform.Env, directory string, digestKey [32]byte, flushCount int
 	s := &Set{
 		env: env, digestKey: digestKey, journal: journal,
 		index:        index{env: env, directory: directory, flushCount: flushCount, memoryTable: map[record.SubjectDigest]uint64{}},
-		writeLock:    make(chan struct{}, 1),
+		writeLock:    platform.NewSemaphore(1),
 		waiterCounts: map[uint64]int{},
 	}
 	if err := s.load(); err != nil {
@@ -121,8 +121,8 @@ func (s *Set) load() error {
 // Close stops the background work and closes the files.
 func (s *Set) Close() error {
 	s.stopMaintenance()
-	s.lockWrites()
-	defer s.unlockWrites()
+	s.writeLock.AcquireUninterruptibly()
+	defer s.writeLock.Release()
 	if errors.Is(s.writeError, errClosed) {
 		return nil
 	}
@@ -134,9 +134,6 @@ func (s *Set) Close() error {
 	return s.journal.Close()
 }
 
-func (s *Set) lockWrites()   { s.writeLock <- struct{}{} }
-func (s *Set) unlockWrites() { <-s.writeLock }
-
 // Apply adds the part of delta that the set lacks. That part is durable and in
 // View on return. The error is status.OutOfRange if delta starts after a gap.
 func (s *Set) Apply(delta Delta) error {
@@ -146,8 +143,8 @@ func (s *Set) Apply(delta Delta) error {
 	if err := delta.validate(); err != nil {
 		return err
 	}
-	s.lockWrites()
-	defer s.unlockWrites()
+	s.writeLock.AcquireUninterruptibly()
+	defer s.writeLock.Release()
 	view := *s.View()
 	sequence := view.stamp.Sequence
 	switch {
