@@ -175,6 +175,14 @@ func (m *Map) FindNode(id NodeID) *Node {
 	return &m.Nodes[index]
 }
 
+// GetNodeName returns the name of the node with id, or id as text if m lacks it.
+func (m *Map) GetNodeName(id NodeID) string {
+	if node := m.FindNode(id); node != nil {
+		return node.Name
+	}
+	return id.String()
+}
+
 // FindPartition returns the partition with id, or nil.
 func (m *Map) FindPartition(id PartitionID) *Partition {
 	if int(id) >= len(m.Partitions) {

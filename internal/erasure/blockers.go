@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/controller"
+	"github.com/torvik/tombline/internal/replicaset"
 	"github.com/torvik/tombline/internal/watermark"
 )
 
@@ -56,18 +57,18 @@ type causeText struct {
 }
 
 var causeTexts = map[string]causeText{
-	causeReplaced:    {4, "is on a data directory that was replaced", "start a node on the old data directory, or, " + attestationHint},
-	causeUnreachable: {4, "is unreachable", "restart or reconnect the node, or, " + attestationHint},
-	causeQuarantined: {3, "is on a data directory that was rolled back", "keep the node running and bring up the other replicas of its partitions, so that it can wipe itself"},
-	"disk_full":      {3, "has a full disk", "free or add disk space on the node"},
-	"io_error":       {3, "has I/O errors", "repair the disk of the node, or decommission the node"},
-	"corrupt":        {3, "has corrupt data", "bring up another replica of the partition, from which it repairs itself"},
-	"no_leader":      {2, "has no partition leader", "bring up a majority of the log replicas of the partition"},
-	causeRecovering:  {1, "has not reported since it or the controller started", ""},
-	causeBackfill:    {0, "is scanning older data under the new matching rules", ""},
-	"lagging":        {0, "is catching up", ""},
-	"scrubbing":      {0, "is scrubbing", ""},
-	causeInProgress:  {0, "has not acknowledged yet", ""},
+	causeReplaced:             {4, "is on a data directory that was replaced", "start a node on the old data directory, or, " + attestationHint},
+	causeUnreachable:          {4, "is unreachable", "restart or reconnect the node, or, " + attestationHint},
+	causeQuarantined:          {3, "is on a data directory that was rolled back", "keep the node running and bring up the other replicas of its partitions, so that it can wipe itself"},
+	replicaset.CauseDiskFull:  {3, "has a full disk", "free or add disk space on the node"},
+	replicaset.CauseIOError:   {3, "has I/O errors", "repair the disk of the node, or decommission the node"},
+	replicaset.CauseCorrupt:   {3, "has corrupt data", "bring up another replica of the partition, from which it repairs itself"},
+	replicaset.CauseNoLeader:  {2, "has no partition leader", "bring up a majority of the log replicas of the partition"},
+	causeRecovering:           {1, "has not reported since it or the controller started", ""},
+	causeBackfill:             {0, "is scanning older data under the new matching rules", ""},
+	replicaset.CauseLagging:   {0, "is catching up", ""},
+	replicaset.CauseScrubbing: {0, "is scrubbing", ""},
+	causeInProgress:           {0, "has not acknowledged yet", ""},
 }
 
 // blockerSummaryKey is equal for two stamps that the same consumers fail to cover.
@@ -193,12 +194,9 @@ func (v *progressSnapshot) summarizeBlockers(required watermark.Stamp, limit int
 func (v *progressSnapshot) describeBlocker(d diagnosis) client.Blocker {
 	id := d.consumer.Node.String()
 	blocker := client.Blocker{
-		Consumer: string(d.consumer.Kind), Node: id, NodeID: id, Partition: (*uint32)(d.consumer.Partition),
+		Consumer: string(d.consumer.Kind), Node: v.clusterMap.GetNodeName(d.consumer.Node), NodeID: id, Partition: (*uint32)(d.consumer.Partition),
 		Cause: d.cause, Since: v.wallTime.Add(-d.stalledFor).Round(time.Millisecond).UTC(),
 		Action: strings.ReplaceAll(causeTexts[d.cause].action, "{id}", id),
-	}
-	if node := v.clusterMap.FindNode(d.consumer.Node); node != nil {
-		blocker.Node = node.Name
 	}
 	if blocker.Action == "" {
 		if blocker.Action = noAction; d.needsOperator() {

@@ -44,16 +44,9 @@ func callHolder[Request, Response any](ctx context.Context, c *Client, holder cl
 	defer cancel()
 	response, err := method.Call(ctx, c.transport, transport.To(holder), request)
 	if transport.IsUnreachable(err) {
-		err = fmt.Errorf("the holder of the export, node %s, does not answer: %w", c.getNodeName(holder), err)
+		err = fmt.Errorf("the holder of the export, node %s, does not answer: %w", c.cluster.Map().GetNodeName(holder), err)
 	}
 	return response, err
-}
-
-func (c *Client) getNodeName(id cluster.NodeID) string {
-	if node := c.cluster.Map().FindNode(id); node != nil {
-		return node.Name
-	}
-	return id.String()
 }
 
 // listCandidates returns query nodes that are up: the local one, then random ones.
@@ -135,7 +128,7 @@ func (c *Client) describe(ctx context.Context, stored *entry, sequence uint64) (
 func (c *Client) buildStatus(stored *entry, held *progress) *client.Export {
 	result := &client.Export{
 		ID: stored.ID, State: stored.State, Reason: cmp.Or(stored.Reason, held.Outage), Signal: stored.Signal, Format: stored.Format,
-		Node: c.getNodeName(stored.Holder), CreatedAt: stored.CreatedAt, ExpiresAt: stored.ExpiresAt,
+		Node: c.cluster.Map().GetNodeName(stored.Holder), CreatedAt: stored.CreatedAt, ExpiresAt: stored.ExpiresAt,
 		Revision: held.WithdrawnRevisionCount + 1, WithdrawnRevisionCount: held.WithdrawnRevisionCount,
 		RowCount: held.RowCount, EstimatedRowCount: held.EstimatedRowCount, Parts: []client.ExportPart{},
 	}

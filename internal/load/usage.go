@@ -76,7 +76,7 @@ func (r *servicesRun) readUsage(ctx context.Context) (usage, error) {
 }
 
 // recordUsage reports the difference of two readings. CPU time stays unknown
-// unless every process is in both, because a partial sum would flatter the cluster.
+// unless every process is in both, because a partial sum would overstate the efficiency.
 func (r *servicesRun) recordUsage(before, after usage) {
 	r.report.StoredBytes = after.storedBytes - before.storedBytes
 	total := 0.0

@@ -23,9 +23,8 @@ const (
 	generationSlotBytes = 32 << 10
 	slotHeaderBytes     = len(generationMagic) + 8 + 8 + 8 + 2 + 2
 	slotEntryBytes      = 16
-	checksumBytes       = 4
 	// maxEntryCount bounds each of the two lists of a slot.
-	maxEntryCount = (generationSlotBytes - slotHeaderBytes - checksumBytes) / slotEntryBytes / 2
+	maxEntryCount = (generationSlotBytes - slotHeaderBytes - codec.ChecksumBytes) / slotEntryBytes / 2
 
 	// latencySampleCount is how many updates in a row must be slow to count.
 	latencySampleCount = 4
@@ -79,7 +78,7 @@ func decodeGenerationSlot(data []byte) (generationSlot, bool) {
 	fields := data[len(generationMagic):]
 	witnessedEnd := slotHeaderBytes + int(binary.LittleEndian.Uint16(fields[24:]))*slotEntryBytes
 	end := witnessedEnd + int(binary.LittleEndian.Uint16(fields[26:]))*slotEntryBytes
-	if len(data) < end+checksumBytes || binary.LittleEndian.Uint32(data[end:]) != codec.ComputeChecksum(data[:end]) {
+	if len(data) < end+codec.ChecksumBytes || binary.LittleEndian.Uint32(data[end:]) != codec.ComputeChecksum(data[:end]) {
 		return generationSlot{}, false
 	}
 	return generationSlot{

@@ -68,7 +68,7 @@ func (e *Engine) execute(ctx context.Context, call call) (*partialResult, error)
 		err = cause
 	}
 	e.suspectNode(call.node)
-	return nil, fmt.Errorf("node %s: %w", e.getNodeName(call.node), err)
+	return nil, fmt.Errorf("node %s: %w", e.cluster.Map().GetNodeName(call.node), err)
 }
 
 func (e *Engine) readResponse(ctx context.Context, call call, cancel context.CancelCauseFunc) (*partialResult, error) {
@@ -156,13 +156,6 @@ func receiveSummary(payload []byte, result *partialResult, targetCount int, stre
 	// Reading to the end lets the transport reuse the connection.
 	_, err := io.Copy(io.Discard, stream)
 	return err
-}
-
-func (e *Engine) getNodeName(id cluster.NodeID) string {
-	if node := e.cluster.Map().FindNode(id); node != nil {
-		return node.Name
-	}
-	return id.String()
 }
 
 func (e *Engine) suspectNode(node cluster.NodeID) {

@@ -281,7 +281,7 @@ func (f *fanOut) hedge(ctx context.Context, primary call, straggling <-chan stru
 			straggling = nil
 			requestHedge(errNoProgress)
 		case <-stallTimer.C:
-			requestHedge(fmt.Errorf("node %s: %w", f.engine.getNodeName(primary.node), errSilent))
+			requestHedge(fmt.Errorf("node %s: %w", f.engine.cluster.Map().GetNodeName(primary.node), errSilent))
 		case done := <-fallbackDone:
 			releaseSlot()
 			if done.err != nil {

@@ -31,7 +31,6 @@ const (
 	blockBytes = 1 << 20
 	// maxContentBytes bounds what a decoder allocates for the compressed section.
 	maxContentBytes = 1 << 30
-	checksumBytes   = 4
 )
 
 // The bits of the flags that start each row.

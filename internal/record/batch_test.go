@@ -126,7 +126,7 @@ func TestCloneSharesNoMemory(t *testing.T) {
 func FuzzDecodeBatch(f *testing.F) {
 	for count := range 5 {
 		encoded := AppendPositionedBatch(nil, generateRows(1, count))
-		f.Add(encoded[:len(encoded)-checksumBytes])
+		f.Add(encoded[:len(encoded)-codec.ChecksumBytes])
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var batch, second Batch

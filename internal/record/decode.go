@@ -19,7 +19,7 @@ func DecodePositionedBatch(dst *Batch, data []byte) error { return decodeBatch(d
 
 func decodeBatch(dst *Batch, data []byte, positioned bool) error {
 	dst.Reset()
-	end := len(data) - checksumBytes
+	end := len(data) - codec.ChecksumBytes
 	if end < 2 || codec.ComputeChecksum(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
 		return fmt.Errorf("%w: checksum mismatch in %d bytes", ErrCorruptBatch, len(data))
 	}
@@ -55,10 +55,10 @@ func decodeBatch(dst *Batch, data []byte, positioned bool) error {
 
 // MeasureBatch returns the decompressed size that the output of AppendBatch declares. It validates nothing.
 func MeasureBatch(data []byte) int {
-	if len(data) < 2+checksumBytes {
+	if len(data) < 2+codec.ChecksumBytes {
 		return 0
 	}
-	sections := codec.Decoder{Data: data[2 : len(data)-checksumBytes]}
+	sections := codec.Decoder{Data: data[2 : len(data)-codec.ChecksumBytes]}
 	sections.ReadUvarint()
 	sections.ReadSized()
 	return measureBlocks(sections)
