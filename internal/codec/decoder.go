@@ -36,6 +36,16 @@ func (d *Decoder) ReadUvarint() uint64 {
 	return value
 }
 
+// ReadCount reads an unsigned varint, and fails if it exceeds limit.
+func (d *Decoder) ReadCount(limit int) int {
+	value := d.ReadUvarint()
+	if value > uint64(limit) {
+		d.Fail()
+		return 0
+	}
+	return int(value)
+}
+
 // ReadZigzag reads a zigzag-encoded varint and returns its two's complement.
 func (d *Decoder) ReadZigzag() uint64 {
 	value := d.ReadUvarint()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 )
@@ -84,7 +85,7 @@ func auditBytes(data []byte, visitor AuditVisitor) {
 	forEachFrame(data, frameDictionary, func(payload, _ []byte) { a.auditDictionaryBlock(payload) })
 	forEachFrame(data, frameServices, func(payload, _ []byte) {
 		var services stringList
-		p.codec.readStrings(&decoder{data: payload}, &services, serviceBlockSize)
+		p.codec.readStrings(&codec.Decoder{Data: payload}, &services, serviceBlockSize)
 		for service := range uint32(len(services.spans)) {
 			if resource := encodeServiceResource(services.get(service)); resource != nil && visitor.Service != nil {
 				visitor.Service(&record.Row{Signal: record.Metrics, Resource: resource})
@@ -114,7 +115,7 @@ func auditBytes(data []byte, visitor AuditVisitor) {
 		a.auditPage(columns)
 	})
 	forEachFrame(data, framePageDetail, func(payload, following []byte) {
-		p.reset(readPreamble(&decoder{data: payload}))
+		p.reset(readPreamble(&codec.Decoder{Data: payload}))
 		if !pairedDetails[len(following)] && p.loadDetail(payload) == nil {
 			a.auditPage(detailColumns)
 		}

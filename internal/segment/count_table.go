@@ -6,6 +6,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/wire"
 )
@@ -156,8 +157,8 @@ func (r *countReader) loadServiceBlock() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	d := decoder{data: payload}
-	if r.columns.readStrings(&d, &r.services, serviceBlockSize); d.failed || count%serviceBlockSize != 0 || len(r.services.spans) == count {
+	d := codec.Decoder{Data: payload}
+	if r.columns.readStrings(&d, &r.services, serviceBlockSize); d.Failed || count%serviceBlockSize != 0 || len(r.services.spans) == count {
 		return false, newCorruptionError("invalid service block %d", block)
 	}
 	return true, nil
@@ -224,11 +225,11 @@ func (r *countReader) readCells(table blockTable, block uint32) ([]countCell, er
 		if delta|count < 0x80 {
 			payload = payload[2:]
 		} else {
-			d := decoder{data: payload}
-			if delta, count = d.readUvarint(), d.readUvarint(); d.failed {
+			d := codec.Decoder{Data: payload}
+			if delta, count = d.ReadUvarint(), d.ReadUvarint(); d.Failed {
 				return nil, newCorruptionError("invalid cell in count block %d", block)
 			}
-			payload = d.data
+			payload = d.Data
 		}
 		if count == 0 {
 			break

@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/torvik/tombline/internal/codec"
 )
 
 const (
@@ -110,13 +112,13 @@ func (c *columnCodec) appendDictionaryBlock(dst []byte, column, block int, text 
 
 // decodeDictionaryBlock decodes payload into the memory of decoded.
 func (c *columnCodec) decodeDictionaryBlock(decoded *dictionaryBlock, payload []byte) (column, block int, err error) {
-	d := decoder{data: payload}
-	column, block = d.readCount(symbolColumnCount-1), d.readCount(maxDictionaryEntryCount/dictionaryBlockSize-1)
+	d := codec.Decoder{Data: payload}
+	column, block = d.ReadCount(symbolColumnCount-1), d.ReadCount(maxDictionaryEntryCount/dictionaryBlockSize-1)
 	list := stringList{text: decoded.text[:0], spans: decoded.spans[:0]}
 	c.readStrings(&d, &list, dictionaryBlockSize)
 	decoded.text, decoded.count = list.text, len(list.spans)
 	clear(decoded.spans[decoded.count:])
-	if c.references = d.readIntegers(c.references, decoded.count); d.failed {
+	if c.references = readIntegers(&d, c.references, decoded.count); d.Failed {
 		return 0, 0, newCorruptionError("invalid dictionary block")
 	}
 	for index, witness := range c.references {

@@ -97,49 +97,6 @@ func parseLinkedFrame(data []byte, kind frameKind, checksum uint32) ([]byte, err
 	return payload, err
 }
 
-// decoder reads a payload. After a failure it returns zero values.
-type decoder struct {
-	data   []byte
-	failed bool
-}
-
-func (d *decoder) fail() { d.data, d.failed = nil, true }
-
-func (d *decoder) readUvarint() uint64 {
-	value, size := binary.Uvarint(d.data)
-	if size <= 0 {
-		d.fail()
-		return 0
-	}
-	d.data = d.data[size:]
-	return value
-}
-
-// readCount reads a uvarint that must not exceed limit.
-func (d *decoder) readCount(limit int) int {
-	value := d.readUvarint()
-	if value > uint64(limit) {
-		d.fail()
-		return 0
-	}
-	return int(value)
-}
-
-func (d *decoder) readBytes(count int) []byte {
-	if count > len(d.data) {
-		d.fail()
-		return nil
-	}
-	data := d.data[:count:count]
-	d.data = d.data[count:]
-	return data
-}
-
-// readSized reads what appendSized appends.
-func (d *decoder) readSized() []byte { return d.readBytes(d.readCount(len(d.data))) }
-
-func appendSized(dst, data []byte) []byte { return append(appendCount(dst, len(data)), data...) }
-
 func appendCount(dst []byte, count int) []byte { return binary.AppendUvarint(dst, uint64(count)) }
 
 // resize returns a slice of length elements with unspecified content, in the

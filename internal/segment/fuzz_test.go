@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/require"
 )
 
@@ -72,8 +73,8 @@ func FuzzIntegersRoundTrip(f *testing.F) {
 		for ; len(data) >= 8; data = data[8:] {
 			values = append(values, littleEndian.Uint64(data)>>(shift%64))
 		}
-		d := decoder{data: appendIntegers(nil, values)}
-		if actual := d.readIntegers(nil, len(values)); d.failed || len(d.data) > 0 || !slices.Equal(actual, values) {
+		d := codec.Decoder{Data: appendIntegers(nil, values)}
+		if actual := readIntegers(&d, nil, len(values)); d.Failed || len(d.Data) > 0 || !slices.Equal(actual, values) {
 			t.Fatalf("readIntegers() = %v, expected %v", actual, values)
 		}
 	})
@@ -86,13 +87,13 @@ func FuzzText(f *testing.F) {
 	}
 	f.Add(new(textCodec).appendText(nil, seed), uint16(len(seed)))
 	f.Fuzz(func(t *testing.T, data []byte, size uint16) {
-		var codec textCodec
-		d := decoder{data: data}
-		if text := codec.readText(&d, nil, int(size)); !d.failed && len(text) != int(size) {
+		var compressor textCodec
+		d := codec.Decoder{Data: data}
+		if text := compressor.readText(&d, nil, int(size)); !d.Failed && len(text) != int(size) {
 			t.Fatalf("readText() returned %d bytes, expected %d", len(text), size)
 		}
-		d = decoder{data: codec.appendText(nil, data)}
-		if text := codec.readText(&d, nil, len(data)); d.failed || !bytes.Equal(text, data) {
+		d = codec.Decoder{Data: compressor.appendText(nil, data)}
+		if text := compressor.readText(&d, nil, len(data)); d.Failed || !bytes.Equal(text, data) {
 			t.Fatalf("readText() = %x, expected %x", text, data)
 		}
 	})

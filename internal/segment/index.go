@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/record"
 )
 
@@ -101,12 +102,12 @@ func (c *indexCodec) appendBlock(dst []byte, kind frameKind, entries []uint64, s
 
 // decodeBlock returns the entries of a block, valid until the next call.
 func (c *indexCodec) decodeBlock(payload []byte) ([]uint64, error) {
-	d := decoder{data: payload}
+	d := codec.Decoder{Data: payload}
 	// Distinct entries take at least one bit each, except in a run of equal
 	// differences, which uniform fingerprints make short.
-	count, shift := d.readCount(8*len(payload)+indexBlockEntryCount), d.readCount(fingerprintBits)
-	c.deltas, c.pages = d.readIntegers(c.deltas, count), d.readIntegers(c.pages, count)
-	if d.failed {
+	count, shift := d.ReadCount(8*len(payload)+indexBlockEntryCount), d.ReadCount(fingerprintBits)
+	c.deltas, c.pages = readIntegers(&d, c.deltas, count), readIntegers(&d, c.pages, count)
+	if d.Failed {
 		return nil, newCorruptionError("invalid index block")
 	}
 	c.entries = resize(c.entries, count)

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 	"unsafe"
+
+	"github.com/torvik/tombline/internal/codec"
 )
 
 const (
@@ -130,21 +132,21 @@ func appendPacked(dst []byte, values []uint64, base uint64, width uint) []byte {
 
 // readIntegers decodes count values into the memory of dst. It returns count
 // values even after a failure.
-func (d *decoder) readIntegers(dst []uint64, count int) []uint64 {
+func readIntegers(d *codec.Decoder, dst []uint64, count int) []uint64 {
 	dst = resize(dst, count)
 	if count == 0 {
 		return dst
 	}
-	base, width, exceptionCount := d.readUvarint(), d.readCount(maxPackedWidth), d.readCount(count)
-	remaining := d.data
-	if d.readBytes((count*width + 7) / 8); d.failed {
+	base, width, exceptionCount := d.ReadUvarint(), d.ReadCount(maxPackedWidth), d.ReadCount(count)
+	remaining := d.Data
+	if d.ReadBytes(uint64(count*width+7) / 8); d.Failed {
 		clear(dst)
 		return dst
 	}
 	unpack(dst, remaining, base, uint(width))
 	for index := 0; exceptionCount > 0; exceptionCount-- {
-		index += d.readCount(count - 1 - index)
-		dst[index] += d.readUvarint() << (width & 63)
+		index += d.ReadCount(count - 1 - index)
+		dst[index] += d.ReadUvarint() << (width & 63)
 	}
 	return dst
 }

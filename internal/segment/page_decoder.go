@@ -3,6 +3,7 @@ package segment
 import (
 	"math/bits"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/record"
 )
 
@@ -24,10 +25,10 @@ type page struct {
 }
 
 // readPreamble decodes the signal and the row count that start both frames.
-func readPreamble(d *decoder) (record.Signal, int) {
-	signal, rowCount := record.Signal(d.readCount(int(record.Metrics))), d.readCount(maxPageRowCount)
+func readPreamble(d *codec.Decoder) (record.Signal, int) {
+	signal, rowCount := record.Signal(d.ReadCount(int(record.Metrics))), d.ReadCount(maxPageRowCount)
 	if !isValidSignal(signal) || rowCount == 0 {
-		d.fail()
+		d.Fail()
 	}
 	return signal, rowCount
 }
@@ -40,26 +41,26 @@ func (p *page) reset(signal record.Signal, rowCount int) {
 
 // loadSummary starts a new page from the payload of its summary frame.
 func (p *page) loadSummary(payload []byte) error {
-	d := decoder{data: payload}
+	d := codec.Decoder{Data: payload}
 	p.reset(readPreamble(&d))
 	for column := range storedAttributes {
-		p.columns[column] = d.readSized()
+		p.columns[column] = d.ReadSized()
 	}
-	if len(d.data) != 4 {
+	if len(d.Data) != 4 {
 		return newCorruptionError("invalid page summary")
 	}
-	p.detailChecksum = littleEndian.Uint32(d.data)
+	p.detailChecksum = littleEndian.Uint32(d.Data)
 	return nil
 }
 
 // loadDetail adds the payload of the detail frame.
 func (p *page) loadDetail(payload []byte) error {
-	d := decoder{data: payload}
+	d := codec.Decoder{Data: payload}
 	signal, rowCount := readPreamble(&d)
 	for column := storedAttributes; column < storedColumnCount; column++ {
-		p.columns[column] = d.readSized()
+		p.columns[column] = d.ReadSized()
 	}
-	if d.failed || signal != p.signal || rowCount != len(p.rows) {
+	if d.Failed || signal != p.signal || rowCount != len(p.rows) {
 		return newCorruptionError("invalid page detail")
 	}
 	p.hasDetail = true
@@ -77,8 +78,8 @@ var storedColumnByBit = [...]int{
 func (p *page) decode(columns Columns) error {
 	for missing := columns &^ p.decoded; missing != 0; missing &= missing - 1 {
 		column := storedColumnByBit[bits.TrailingZeros16(uint16(missing))]
-		d := decoder{data: p.columns[column]}
-		if p.decodeColumn(&d, column); d.failed {
+		d := codec.Decoder{Data: p.columns[column]}
+		if p.decodeColumn(&d, column); d.Failed {
 			return newCorruptionError("invalid page column %d", column)
 		}
 	}
@@ -86,13 +87,13 @@ func (p *page) decode(columns Columns) error {
 	return nil
 }
 
-func (p *page) decodeColumn(d *decoder, column int) {
+func (p *page) decodeColumn(d *codec.Decoder, column int) {
 	rows := p.rows
 	switch column {
 	case storedSubjects:
 		p.decodeSubjects(d)
 	case storedTime:
-		unit := d.readUvarint()
+		unit := d.ReadUvarint()
 		for index, value := range p.readByRun(d) {
 			rows[index].time = value * unit
 		}
@@ -104,7 +105,7 @@ func (p *page) decodeColumn(d *decoder, column int) {
 			rows[index].ordinal = uint32(value)
 		}
 	case storedDuration:
-		unit := d.readUvarint()
+		unit := d.ReadUvarint()
 		for index, value := range p.readByRow(d) {
 			rows[index].duration = value * unit
 		}
@@ -138,40 +139,40 @@ func (p *page) decodeColumn(d *decoder, column int) {
 }
 
 // readByRow returns one integer for each row, valid until the next read.
-func (p *page) readByRow(d *decoder) []uint64 {
-	p.values = d.readIntegers(p.values, len(p.rows))
+func (p *page) readByRow(d *codec.Decoder) []uint64 {
+	p.values = readIntegers(d, p.values, len(p.rows))
 	return p.values
 }
 
 // getRunLengths returns lengths that add up to the row count, or fails d.
-func (p *page) getRunLengths(d *decoder) []uint64 {
+func (p *page) getRunLengths(d *codec.Decoder) []uint64 {
 	if len(p.runLengths) > 0 {
 		return p.runLengths
 	}
-	runs := decoder{data: p.columns[storedRuns]}
-	p.runLengths = runs.readIntegers(p.runLengths, runs.readCount(len(p.rows)))
+	runs := codec.Decoder{Data: p.columns[storedRuns]}
+	p.runLengths = readIntegers(&runs, p.runLengths, runs.ReadCount(len(p.rows)))
 	var total uint64
 	for _, length := range p.runLengths {
 		if total += length; length-1 >= maxPageRowCount {
-			runs.fail()
+			runs.Fail()
 		}
 	}
-	if runs.failed || total != uint64(len(p.rows)) {
-		d.fail()
+	if runs.Failed || total != uint64(len(p.rows)) {
+		d.Fail()
 		p.runLengths = p.runLengths[:0]
 	}
 	return p.runLengths
 }
 
 // readByRun decodes what appendByRun stored, valid until the next read.
-func (p *page) readByRun(d *decoder) []uint64 {
+func (p *page) readByRun(d *codec.Decoder) []uint64 {
 	lengths := p.getRunLengths(d)
-	if d.failed {
+	if d.Failed {
 		return nil
 	}
-	p.heads = d.readIntegers(p.heads, len(lengths))
+	p.heads = readIntegers(d, p.heads, len(lengths))
 	// The extra element lets the branch-free loop read past the last difference.
-	p.deltas = append(d.readIntegers(p.deltas, len(p.rows)-len(lengths)), 0)
+	p.deltas = append(readIntegers(d, p.deltas, len(p.rows)-len(lengths)), 0)
 	p.values = resize(p.values, len(p.rows))
 	heads, deltas, values := p.heads, p.deltas, p.values
 	run, nextStart, value := 0, lengths[0], heads[0]
@@ -191,7 +192,7 @@ func (p *page) readByRun(d *decoder) []uint64 {
 	return values
 }
 
-func (p *page) decodeSymbols(d *decoder, column int) {
+func (p *page) decodeSymbols(d *codec.Decoder, column int) {
 	entryCount := uint64(p.dictionaries[column].getIDLimit())
 	inlineCount := 0
 	rows := p.rows
@@ -200,7 +201,7 @@ func (p *page) decodeSymbols(d *decoder, column int) {
 			id = inlineSymbol | uint64(inlineCount)
 			inlineCount++
 		} else if id >= entryCount {
-			d.fail()
+			d.Fail()
 		}
 		rows[index].symbols[column] = uint32(id)
 	}
@@ -209,7 +210,7 @@ func (p *page) decodeSymbols(d *decoder, column int) {
 	inline.spans = p.codec.readStringColumn(d, &inline.text, inline.spans, inlineCount)
 }
 
-func (p *page) decodeSubjects(d *decoder) {
+func (p *page) decodeSubjects(d *codec.Decoder) {
 	codes := p.readByRow(d)
 	listCount := 0
 	for _, code := range codes {
@@ -217,7 +218,7 @@ func (p *page) decodeSubjects(d *decoder) {
 			listCount++
 		}
 	}
-	p.deltas = d.readIntegers(p.deltas, listCount)
+	p.deltas = readIntegers(d, p.deltas, listCount)
 	deltas := p.deltas
 	p.subjects = p.subjects[:0]
 	var primary uint64
@@ -229,15 +230,15 @@ func (p *page) decodeSubjects(d *decoder) {
 		}
 		if code > codeRepeat {
 			secondaryCount := code - codeRepeat - 1
-			if secondaryCount > uint64(len(d.data)/fingerprintBytes) {
-				d.fail()
+			if secondaryCount > uint64(len(d.Data)/fingerprintBytes) {
+				d.Fail()
 				return
 			}
 			primary, deltas = (primary+deltas[0])&fingerprintMask, deltas[1:]
 			list.start = uint32(len(p.subjects))
 			p.subjects = append(p.subjects, primary)
 			for range secondaryCount {
-				stored := d.readBytes(fingerprintBytes)
+				stored := d.ReadBytes(fingerprintBytes)
 				p.subjects = append(p.subjects, uint64(littleEndian.Uint32(stored))|uint64(stored[4])<<32)
 			}
 			list.end = uint32(len(p.subjects))
@@ -246,11 +247,11 @@ func (p *page) decodeSubjects(d *decoder) {
 	}
 }
 
-func (p *page) decodeAttributes(d *decoder) {
+func (p *page) decodeAttributes(d *codec.Decoder) {
 	var total uint32
 	for index, count := range p.readByRow(d) {
 		if count > maxAttributeCount {
-			d.fail()
+			d.Fail()
 			return
 		}
 		p.rows[index].attributes = span{total, total + uint32(count)}
@@ -262,26 +263,26 @@ func (p *page) decodeAttributes(d *decoder) {
 		decodedBytes += s.length()
 	}
 	if decodedBytes > maxTextBytes {
-		d.fail()
+		d.Fail()
 	}
 }
 
 // getStoredTraceIDs returns the concatenated trace IDs of the runs that have one.
 func (p *page) getStoredTraceIDs() []byte {
-	d := decoder{data: p.columns[storedTraceID]}
-	return d.readSized()
+	d := codec.Decoder{Data: p.columns[storedTraceID]}
+	return d.ReadSized()
 }
 
-func (p *page) decodeTraceIDs(d *decoder) {
+func (p *page) decodeTraceIDs(d *codec.Decoder) {
 	lengths := p.getRunLengths(d)
-	literals := d.readSized()
-	p.values = d.readIntegers(p.values, len(lengths))
+	literals := d.ReadSized()
+	p.values = readIntegers(d, p.values, len(lengths))
 	rows := p.rows
 	for run, length := range lengths {
 		var id [2]uint64
 		if p.values[run] != codeAbsent {
 			if len(literals) < 16 {
-				d.fail()
+				d.Fail()
 				return
 			}
 			id, literals = splitTraceID((*[16]byte)(literals)), literals[16:]
@@ -293,10 +294,10 @@ func (p *page) decodeTraceIDs(d *decoder) {
 	}
 }
 
-func (p *page) decodeSpanIDs(d *decoder) {
+func (p *page) decodeSpanIDs(d *codec.Decoder) {
 	rows := p.rows
 	for _, isParent := range [...]bool{false, true} {
-		literals := d.readSized()
+		literals := d.ReadSized()
 		var previous uint64
 		for index, code := range p.readByRow(d) {
 			var id uint64
@@ -306,7 +307,7 @@ func (p *page) decodeSpanIDs(d *decoder) {
 				id = previous
 			case codeLiteral:
 				if len(literals) < 8 {
-					d.fail()
+					d.Fail()
 					return
 				}
 				id, literals = littleEndian.Uint64(literals), literals[8:]
@@ -314,7 +315,7 @@ func (p *page) decodeSpanIDs(d *decoder) {
 			default:
 				parent := uint64(index) + decodeZigzag(code-codeRelative)
 				if !isParent || parent >= uint64(len(rows)) {
-					d.fail()
+					d.Fail()
 					return
 				}
 				id = rows[parent].spanID

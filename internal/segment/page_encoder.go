@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/record"
 )
 
@@ -254,7 +255,7 @@ func (e *pageEncoder) appendColumn(dst []byte, column int) []byte {
 	case storedRest:
 		return e.codec.appendStringColumn(dst, &e.rests)
 	case storedTraceID:
-		return appendIntegers(appendSized(dst, e.traceIDs), e.traceCodes)
+		return appendIntegers(codec.AppendSized(dst, e.traceIDs), e.traceCodes)
 	case storedSpanIDs:
 		return e.appendParentIDs(e.appendSpanIDs(dst))
 	}
@@ -301,7 +302,7 @@ func (e *pageEncoder) appendSpanIDs(dst []byte) []byte {
 		}
 	}
 	e.heads, e.literals = codes, literals
-	return appendIntegers(appendSized(dst, literals), codes)
+	return appendIntegers(codec.AppendSized(dst, literals), codes)
 }
 
 func (e *pageEncoder) appendParentIDs(dst []byte) []byte {
@@ -325,7 +326,7 @@ func (e *pageEncoder) appendParentIDs(dst []byte) []byte {
 		}
 	}
 	e.heads, e.literals = codes, literals
-	return appendIntegers(appendSized(dst, literals), codes)
+	return appendIntegers(codec.AppendSized(dst, literals), codes)
 }
 
 // assembleFrames returns the summary frame and the detail frame of columns, and
@@ -334,7 +335,7 @@ func (e *pageEncoder) assembleFrames(columns *[storedColumnCount][]byte) []byte 
 	appendPayload := func(dst []byte, kind frameKind, columns [][]byte) []byte {
 		dst = appendCount(appendCount(beginFrame(dst, kind), int(e.entry.signal)), int(e.entry.rowCount))
 		for _, column := range columns {
-			dst = appendSized(dst, column)
+			dst = codec.AppendSized(dst, column)
 		}
 		return dst
 	}

@@ -8,6 +8,8 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/codec"
 )
 
 // Patch is a set of in-place writes that takes a file from one consistent state
@@ -61,7 +63,7 @@ func (p *Patch) SizeBytes() int {
 func (p *Patch) AppendTo(dst []byte) []byte {
 	for _, writes := range [...][]write{p.appends, p.overwrites} {
 		for _, w := range writes {
-			dst = appendSized(appendCount(binary.AppendUvarint(dst, uint64(w.offset)), w.zeroCount), w.data)
+			dst = codec.AppendSized(appendCount(binary.AppendUvarint(dst, uint64(w.offset)), w.zeroCount), w.data)
 		}
 	}
 	return dst
@@ -70,12 +72,12 @@ func (p *Patch) AppendTo(dst []byte) []byte {
 // ReplayPatch applies the output of Patch.AppendTo to a file that is not open as
 // a File. It is idempotent and does not sync.
 func ReplayPatch(file io.WriterAt, encoded []byte) error {
-	d := decoder{data: encoded}
+	d := codec.Decoder{Data: encoded}
 	var writes []write
-	for len(d.data) > 0 {
-		writes = append(writes, write{offset: int64(d.readCount(math.MaxInt)), zeroCount: d.readCount(4 * maxTextBytes), data: d.readSized()})
+	for len(d.Data) > 0 {
+		writes = append(writes, write{offset: int64(d.ReadCount(math.MaxInt)), zeroCount: d.ReadCount(4 * maxTextBytes), data: d.ReadSized()})
 	}
-	if d.failed {
+	if d.Failed {
 		return newCorruptionError("invalid patch")
 	}
 	return applyWrites(file, writes)

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/record"
 )
 
@@ -51,9 +52,9 @@ func (p *servicePostings) listPages(service string, isErrorOnly bool) []PageSumm
 	var pages []PageSummary
 	appendList := func(service uint32) {
 		var number uint32
-		for d := (decoder{data: p.lists.get(getListIndex(service, isErrorOnly))}); len(d.data) > 0; {
-			number += uint32(d.readUvarint())
-			pages = append(pages, PageSummary{Number: number, MinTime: p.minTime, MaxTime: p.maxTime - decodeAge(littleEndian.Uint16(d.readBytes(2)))})
+		for d := (codec.Decoder{Data: p.lists.get(getListIndex(service, isErrorOnly))}); len(d.Data) > 0; {
+			number += uint32(d.ReadUvarint())
+			pages = append(pages, PageSummary{Number: number, MinTime: p.minTime, MaxTime: p.maxTime - decodeAge(littleEndian.Uint16(d.ReadBytes(2)))})
 		}
 	}
 	appendList(noService)

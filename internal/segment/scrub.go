@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/record"
 )
 
@@ -331,9 +332,9 @@ func (n *patchPlanner) readSymbolIDs(number uint32, column int) ([]uint64, error
 	if err := n.file.loadPage(&n.page, number, 0); err != nil {
 		return nil, err
 	}
-	d := decoder{data: n.page.columns[column]}
+	d := codec.Decoder{Data: n.page.columns[column]}
 	ids := n.page.readByRow(&d)
-	if d.failed {
+	if d.Failed {
 		return nil, newCorruptionError("invalid column %d in page %d", column, number)
 	}
 	return ids, nil

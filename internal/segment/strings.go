@@ -1,5 +1,7 @@
 package segment
 
+import "github.com/torvik/tombline/internal/codec"
+
 // maxTextBytes bounds the decoded text of one column of a page. It exceeds the
 // largest request, 64 MiB.
 const maxTextBytes = 256 << 20
@@ -83,19 +85,19 @@ func (c *columnCodec) appendStrings(dst, text []byte, spans []span) []byte {
 }
 
 // readStrings appends to list what appendStrings stored, at most maxCount strings.
-func (c *columnCodec) readStrings(d *decoder, list *stringList, maxCount int) {
-	c.lengths = d.readIntegers(c.lengths, d.readCount(maxCount))
+func (c *columnCodec) readStrings(d *codec.Decoder, list *stringList, maxCount int) {
+	c.lengths = readIntegers(d, c.lengths, d.ReadCount(maxCount))
 	start, spanCount := uint64(len(list.text)), len(list.spans)
 	end := start
 	for _, length := range c.lengths {
 		if length > maxTextBytes-(end-start) {
-			d.fail()
+			d.Fail()
 			break
 		}
 		list.spans = append(list.spans, span{uint32(end), uint32(end + length)})
 		end += length
 	}
-	if list.text = c.readText(d, list.text, int(end-start)); d.failed {
+	if list.text = c.readText(d, list.text, int(end-start)); d.Failed {
 		list.spans = list.spans[:spanCount]
 	}
 }
@@ -106,11 +108,11 @@ func (c *columnCodec) appendStringColumn(dst []byte, e *stringEncoder) []byte {
 
 // readStringColumn decodes a column of count strings. It appends their bytes to
 // text and returns their spans in the memory of dst.
-func (c *columnCodec) readStringColumn(d *decoder, text *[]byte, dst []span, count int) []span {
+func (c *columnCodec) readStringColumn(d *codec.Decoder, text *[]byte, dst []span, count int) []span {
 	list := stringList{text: *text, spans: append(c.distinct[:0], span{})}
 	c.readStrings(d, &list, count)
 	*text, c.distinct = list.text, list.spans
-	c.references = d.readIntegers(c.references, count)
+	c.references = readIntegers(d, c.references, count)
 	dst = resize(dst, count)
 	var newCount uint64
 	for index, reference := range c.references {
@@ -122,7 +124,7 @@ func (c *columnCodec) readStringColumn(d *decoder, text *[]byte, dst []span, cou
 		newCount += isNew
 		number := max(reference, 1) - 1 + newCount&-isNew
 		if number >= uint64(len(list.spans)) {
-			d.fail()
+			d.Fail()
 			number = 0
 		}
 		dst[index] = list.spans[number]

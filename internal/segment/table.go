@@ -3,6 +3,7 @@ package segment
 import (
 	"slices"
 
+	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/record"
 )
 
@@ -160,9 +161,9 @@ func measureField(data []byte) (headerSize, size int) {
 	if len(data) >= 2 && data[1] < 0x80 {
 		return 2, min(2+int(data[1]), len(data))
 	}
-	d := decoder{data: data[1:]}
-	payload := d.readSized()
-	size = len(data) - len(d.data)
+	d := codec.Decoder{Data: data[1:]}
+	payload := d.ReadSized()
+	size = len(data) - len(d.Data)
 	return size - len(payload), size
 }
 

@@ -5,6 +5,8 @@ import (
 
 	"github.com/klauspost/compress/huff0"
 	"github.com/minio/minlz"
+
+	"github.com/torvik/tombline/internal/codec"
 )
 
 // The bits of the mode of stored text.
@@ -46,41 +48,41 @@ func (c *textCodec) appendText(dst, text []byte) []byte {
 		c.huffman.Reuse, c.huffman.WantLogLess = huff0.ReusePolicyNone, 4
 		// An error means that entropy coding does not pay.
 		if coded, _, err := huff0.Compress4X(stored, c.huffman); err == nil {
-			return appendSized(appendCount(appendCount(dst, mode|textHuffman), len(stored)), coded)
+			return codec.AppendSized(appendCount(appendCount(dst, mode|textHuffman), len(stored)), coded)
 		}
 	}
-	return appendSized(appendCount(dst, mode), stored)
+	return codec.AppendSized(appendCount(dst, mode), stored)
 }
 
 // readText appends to dst the size bytes of text that appendText stored.
-func (c *textCodec) readText(d *decoder, dst []byte, size int) []byte {
+func (c *textCodec) readText(d *codec.Decoder, dst []byte, size int) []byte {
 	if size == 0 {
 		return dst
 	}
-	mode := d.readCount(textMinLZ | textHuffman)
+	mode := d.ReadCount(textMinLZ | textHuffman)
 	var stored []byte
 	if mode&textHuffman != 0 {
-		storedSize := d.readCount(huff0.BlockSizeMax)
-		stored = c.decodeHuffman(d.readSized(), storedSize)
+		storedSize := d.ReadCount(huff0.BlockSizeMax)
+		stored = c.decodeHuffman(d.ReadSized(), storedSize)
 	} else {
-		stored = d.readSized()
+		stored = d.ReadSized()
 	}
 	if mode&textMinLZ == 0 {
 		if len(stored) != size {
-			d.fail()
+			d.Fail()
 			return dst
 		}
 		return append(dst, stored...)
 	}
 	if isMinLZ, decodedSize, err := minlz.IsMinLZ(stored); err != nil || !isMinLZ || decodedSize != size {
-		d.fail()
+		d.Fail()
 		return dst
 	}
 	dst = slices.Grow(dst, size)
 	end := len(dst) + size
 	text, err := minlz.Decode(dst[len(dst):end:end], stored)
 	if err != nil || len(text) != size {
-		d.fail()
+		d.Fail()
 		return dst
 	}
 	return append(dst, text...)
