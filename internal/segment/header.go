@@ -164,11 +164,12 @@ const (
 type keyFilter [2]uint64
 
 func newKeyFilter(key []byte) keyFilter {
-	var filter keyFilter
+	var low, high uint64
 	for hash, probe := xxh3.Hash(key), 0; probe < 3; hash, probe = hash>>7, probe+1 {
-		filter[hash>>6&1] |= 1 << (hash & 63)
+		isHigh := hash >> 6 & 1
+		low, high = low|(1-isHigh)<<(hash&63), high|isHigh<<(hash&63)
 	}
-	return filter
+	return keyFilter{low, high}
 }
 
 // keySet is a set of attribute keys in the form that a pageEntry is tested against.
