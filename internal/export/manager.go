@@ -84,7 +84,7 @@ type Manager struct {
 // zero, and a part is not served, until the rows have been checked again.
 func Open(env platform.Env, config Config) (*Manager, error) {
 	m := &Manager{
-		env: env, config: config, workerCount: min((3*runtime.GOMAXPROCS(0)+2)/4, maxWorkerCount),
+		env: env, config: config, workerCount: min(runtime.GOMAXPROCS(0), maxWorkerCount),
 		exports: map[string]*heldExport{},
 	}
 	m.renderSlots = make(lock, m.workerCount)

@@ -180,15 +180,16 @@ func convertTime(row *record.Row) int64 { return int64(min(row.Time, math.MaxInt
 // textArena holds the strings of one batch of rows. They are valid until reset.
 type textArena struct {
 	buffer []byte
+	cache  otlp.FlatCache
 	// resourceJSON and serviceName are derived from resource.
-	resource     []byte
+	resource     *otlp.FlatResource
 	resourceJSON string
 	serviceName  *string
 	// optionals holds the strings that makeOptional points to.
 	optionals []string
 }
 
-func (a *textArena) reset() { *a = textArena{buffer: a.buffer[:0], optionals: a.optionals[:0]} }
+func (a *textArena) reset() { a.buffer, a.optionals = a.buffer[:0], a.optionals[:0] }
 
 // take returns as a string what extended, the new buffer, adds to the old one.
 func (a *textArena) take(extended []byte) string {
@@ -227,14 +228,12 @@ func (a *textArena) addAttributes(keyValueList []byte) string {
 }
 
 func (a *textArena) addDetails(row *record.Row) string {
-	return a.take(otlp.AppendDetailsJSON(a.buffer, row))
+	return a.take(a.cache.AppendDetailsJSON(a.buffer, row, a.resource))
 }
 
 func (a *textArena) selectResource(resource []byte) {
-	if a.resourceJSON == "" || !record.EqualBytes(resource, a.resource) {
-		a.resource = resource
-		a.resourceJSON, a.serviceName = a.addAttributes(record.ResourceAttributes(resource)), a.makeOptional(a.addString(record.ServiceName(resource)))
-	}
+	a.resource = a.cache.RenderResource(resource)
+	a.resourceJSON, a.serviceName = unsafe.String(&a.resource.Attributes[0], len(a.resource.Attributes)), a.makeOptional(a.addString(a.resource.ServiceName))
 }
 
 // pageCodec compresses the pages of one writer with one encoder whose window is
@@ -262,10 +261,12 @@ func newParquetRenderer[Columns any](output io.Writer, convert func(*textArena, 
 	// NewWriter fails only for an invalid option.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 		zstd.WithWindowSize(parquet.DefaultPageBufferSize), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true))
-	writer := parquet.NewGenericWriter[Columns](output,
-		parquet.Compression(&pageCodec{encoder: encoder}),
-		parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain),
-		parquet.SkipPageBounds("attributes"), parquet.SkipPageBounds("resource"), parquet.SkipPageBounds("details"), parquet.SkipPageBounds("body"))
+	options := []parquet.WriterOption{parquet.Compression(&pageCodec{encoder: encoder}), parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain)}
+	// The bounds of these columns would let a reader skip nothing.
+	for _, column := range []string{"trace_id", "span_id", "parent_span_id", "attributes", "resource", "details", "body"} {
+		options = append(options, parquet.SkipPageBounds(column), parquet.SkipPageStatistics(column))
+	}
+	writer := parquet.NewGenericWriter[Columns](output, options...)
 	return &parquetRenderer[Columns]{writer: writer, convert: convert}
 }
 
@@ -278,10 +279,10 @@ func (r *parquetRenderer[Columns]) writeRows(rows []record.Row) error {
 	if _, err := r.writer.Write(r.rows); err != nil {
 		return err
 	}
-	if r.groupBytes += len(r.text.buffer); r.groupBytes < rowGroupBytes {
+	if r.groupBytes += len(r.text.buffer); r.groupBytes+r.text.cache.SizeBytes() < rowGroupBytes {
 		return nil
 	}
-	r.groupBytes = 0
+	r.groupBytes, r.text.cache = 0, otlp.FlatCache{}
 	return r.writer.Flush()
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -88,6 +89,8 @@ func readSource(ctx context.Context, fs vfs.FS, path string, rowCount int64, vis
 		if err != nil {
 			return fmt.Errorf("read %s: %w", path, err)
 		}
+		// An export uses every CPU, so requests must not wait for its preemption.
+		runtime.Gosched()
 		rowCount -= int64(len(batch.Rows))
 		if err := visit(&batch, block); err != nil {
 			return err

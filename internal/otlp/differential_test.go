@@ -72,8 +72,15 @@ func checkAgainstPdata(t *testing.T, signal record.Signal, body []byte) []byte {
 	}
 	line := otlp.AppendRequestJSON(nil, signal, batch.Rows)
 	outputs := [][]byte{line}
+	var cache otlp.FlatCache
 	for index := range batch.Rows {
-		outputs = append(outputs, otlp.AppendFlatJSON(nil, &batch.Rows[index]), otlp.AppendDetailsJSON(nil, &batch.Rows[index]))
+		row := &batch.Rows[index]
+		resource := cache.RenderResource(row.Resource)
+		flat, details := otlp.AppendFlatJSON(nil, row), cache.AppendDetailsJSON(nil, row, resource)
+		if expected := slices.Concat([]byte(`"resource":`), resource.Attributes, []byte{','}, details[1:]); !bytes.HasSuffix(flat, expected) {
+			t.Fatalf("flat record %s does not end with %s", flat, expected)
+		}
+		outputs = append(outputs, flat, details)
 	}
 	for _, output := range outputs {
 		if !json.Valid(output) || !utf8.Valid(output) || bytes.ContainsRune(output, '\n') {

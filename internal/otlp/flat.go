@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"strconv"
-	"unicode/utf8"
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/wire"
@@ -41,37 +40,41 @@ func AppendFlatJSON(dst []byte, row *record.Row) []byte {
 	}
 	dst = AppendAttributesJSON(appendName(dst, "attributes"), row.Attributes)
 	dst = AppendAttributesJSON(appendName(dst, "resource"), record.ResourceAttributes(row.Resource))
-	return append(appendDetails(dst, row), '}')
+	return append(appendResourceDetails(appendScopeDetails(appendRowDetails(dst, row), row), row.Resource), '}')
 }
 
-// AppendDetailsJSON appends an object with the members of the flat record that
-// come after "resource": the second time, Row.Rest, the metric and the scope.
-func AppendDetailsJSON(dst []byte, row *record.Row) []byte {
-	return append(appendDetails(append(dst, '{'), row), '}')
-}
-
-func appendDetails(dst []byte, row *record.Row) []byte {
+func appendRowDetails(dst []byte, row *record.Row) []byte {
 	if layout := findLayout(row.Signal, row.Kind); layout != nil {
 		numbers := &layout.numbers
 		if _, secondTime := getTimes(row); secondTime != 0 {
 			dst = appendName(dst, flatStyle.getMemberName(layout.message.FindDescriptor(numbers[roleSecondTime])))
 			dst = appendTime(dst, secondTime)
 		}
+		// Only a data point has members that are written even if they are absent.
+		if len(row.Rest) == 0 && row.Signal != record.Metrics {
+			return dst
+		}
 		if _, message := splitStatus(wire.FindPayload(row.Rest, numbers[roleStatus])); len(message) > 0 {
 			dst = appendString(appendName(dst, "status_message"), message)
 		}
 		dst = flatStyle.appendMembers(dst, layout.message, row.Rest, 1<<numbers[roleStatus])
 	}
+	return dst
+}
+
+func appendScopeDetails(dst []byte, row *record.Row) []byte {
 	scopeFields, metric := splitScope(row.Scope)
 	if row.Signal == record.Metrics {
 		dst = appendMetricMembers(dst, row.Kind, metric)
 	}
 	dst = flatStyle.appendMembers(append(appendName(dst, "scope"), '{'), wire.InstrumentationScope, wire.FindPayload(scopeFields, 1), 0)
-	dst = append(appendSchemaURL(dst, "schema_url", scopeFields), '}')
+	return append(appendSchemaURL(dst, "schema_url", scopeFields), '}')
+}
 
-	dst = appendSchemaURL(dst, "resource_schema_url", row.Resource)
+func appendResourceDetails(dst, resourceFields []byte) []byte {
+	dst = appendSchemaURL(dst, "resource_schema_url", resourceFields)
 	const attributesNumber, droppedCountNumber = 1, 2
-	resource := record.ResourceAttributes(row.Resource)
+	resource := record.ResourceAttributes(resourceFields)
 	if dropped, _ := wire.FindField(resource, droppedCountNumber); dropped.Scalar != 0 {
 		dst = strconv.AppendUint(appendName(dst, "resource_dropped_attributes_count"), dropped.Scalar, 10)
 	}
@@ -139,33 +142,25 @@ func AppendAttributesJSON(dst, keyValueList []byte) []byte {
 
 // appendKeyValues is AppendAttributesJSON for the KeyValue messages in field number of data.
 func appendKeyValues(dst, data []byte, number int) []byte {
-	if !hasFewDistinctKeys(data, number) {
-		return appendGroupedKeyValues(dst, data, number)
-	}
+	start, keys := len(dst), make([][]byte, 0, 32)
 	dst = append(dst, '{')
-	for field := range wire.Fields(data) {
-		if field.Tag.Number() == number {
-			key, anyValue := record.SplitKeyValue(field.Payload)
-			dst = AppendValueJSON(append(appendString(appendComma(dst), key), ':'), record.ParseValue(anyValue))
-		}
-	}
-	return append(dst, '}')
-}
-
-// hasFewDistinctKeys reports whether the keys are few enough to compare in pairs, valid UTF-8, and distinct.
-func hasFewDistinctKeys(data []byte, number int) bool {
-	keys := make([][]byte, 0, 32)
 	for field := range wire.Fields(data) {
 		if field.Tag.Number() != number {
 			continue
 		}
-		key, _ := record.SplitKeyValue(field.Payload)
-		if len(keys) == cap(keys) || !utf8.Valid(key) || slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(key, other) }) {
-			return false
+		key, anyValue := record.SplitKeyValue(field.Payload)
+		dst = appendComma(dst)
+		keyStart := len(dst)
+		dst = appendString(dst, key)
+		quotedKey := dst[keyStart:]
+		// Few keys are compared in pairs.
+		if len(keys) == cap(keys) || slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(quotedKey, other) }) {
+			return appendGroupedKeyValues(dst[:start], data, number)
 		}
-		keys = append(keys, key)
+		keys = append(keys, quotedKey)
+		dst = AppendValueJSON(append(dst, ':'), record.ParseValue(anyValue))
 	}
-	return true
+	return append(dst, '}')
 }
 
 func appendGroupedKeyValues(dst, data []byte, number int) []byte {

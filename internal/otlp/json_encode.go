@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/hex"
 	"math"
 	"strconv"
@@ -163,7 +164,7 @@ func AppendStringJSON(dst []byte, text string) []byte { return appendString(dst,
 func appendString(dst, text []byte) []byte {
 	dst = append(dst, '"')
 	copied := 0
-	for offset := 0; offset < len(text); offset++ {
+	for offset := measurePlainPrefix(text); offset < len(text); offset++ {
 		character := text[offset]
 		if character >= utf8.RuneSelf {
 			if _, size := utf8.DecodeRune(text[offset:]); size > 1 {
@@ -206,6 +207,22 @@ func appendDouble(dst []byte, value float64) []byte {
 		return strconv.AppendFloat(dst, value, 'e', -1, 64)
 	}
 	return strconv.AppendFloat(dst, value, 'f', -1, 64)
+}
+
+// measurePlainPrefix returns the length of some prefix of text that needs no escape in JSON.
+func measurePlainPrefix(text []byte) int {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	length := 0
+	for len(text) >= 8 && length < len(text) {
+		// The last word overlaps the one before it.
+		end := min(length+8, len(text))
+		word := binary.LittleEndian.Uint64(text[end-8:])
+		if (word|(word-' '*ones)|((word^'"'*ones)-ones)|((word^'\\'*ones)-ones))&highBits != 0 {
+			break
+		}
+		length = end
+	}
+	return length
 }
 
 func appendTime(dst []byte, unixNanoseconds uint64) []byte {
