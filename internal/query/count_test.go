@@ -10,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/require"
+	"github.com/torvik/tombline/internal/wire"
 )
 
 // checkRandomQuery compares a count and a search by service, status and time with the model.
@@ -84,6 +86,32 @@ func TestRandomQueriesMatchModelDuringErasuresAndMerges(t *testing.T) {
 					t.Fatalf("segment count = %d, expected 1", count)
 				}
 			}
+		}
+	})
+}
+
+func TestCountOfMoreServicesThanAWorkerHolds(t *testing.T) {
+	const serviceCount = 600
+	padding := strings.Repeat("x", 2*maxWorkerGroupBytes/serviceCount)
+	runCluster(t, 1, func(c *testCluster) {
+		expected, actual := map[string]uint64{}, map[string]uint64{}
+		// Each segment has few enough services for a count index, and shares half of them with the next.
+		for firstService := 0; firstService < serviceCount; firstService += 50 {
+			spans := slices.DeleteFunc(c.generateRows(0, 10), func(row record.Row) bool { return row.Signal != record.Traces })[:100]
+			for index := range spans {
+				name := fmt.Sprint(padding, (firstService+index)%serviceCount)
+				spans[index].Resource = wire.AppendBytes(nil, 1, encodeAttribute("service.name", name))
+				expected[name]++
+			}
+			c.storeRows(0, spans, 2)
+		}
+		result, err := c.engine.Count(context.Background(), c.getView(), CountRequest{Query: Query{Signal: record.Traces}, GroupBy: []Key{{Name: "service.name"}}})
+		require.NoError(t, err)
+		for _, group := range result.Groups {
+			actual[group.Values[0].Text] = group.Count
+		}
+		if !maps.Equal(actual, expected) || result.Count != 2*serviceCount {
+			t.Fatalf("%d records in %d groups, expected 2 in each of %d", result.Count, len(actual), serviceCount)
 		}
 	})
 }
