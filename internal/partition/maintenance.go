@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -61,16 +60,6 @@ func (r *replica) runMaintenance() {
 	}
 }
 
-// lockSpill waits for spillSemaphore and returns the function that releases it.
-func (r *replica) lockSpill(ctx context.Context) (unlock func(), err error) {
-	select {
-	case r.spillSemaphore <- struct{}{}:
-		return func() { <-r.spillSemaphore }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
 // discardBuilt removes from r.unbuilt the ranges that storage or a spill through spillThrough holds.
 func (r *replica) discardBuilt(spillThrough uint64) {
 	covered := max(spillThrough, r.state.Durable)
@@ -107,11 +96,10 @@ func (r *replica) countUnbuiltBytes() (byteCount int) {
 
 // advanceSpill drops from the spill what storage holds, and adds the next range if it is due.
 func (r *replica) advanceSpill(copier *segmentCopier) (hasBuilt bool, err error) {
-	unlock, err := r.lockSpill(r.ctx)
-	if err != nil {
+	if err := r.spillSemaphore.Acquire(r.ctx); err != nil {
 		return false, err
 	}
-	defer unlock()
+	defer r.spillSemaphore.Release()
 	spillStatus := r.spill.Status()
 
 	r.mutex.Lock()

@@ -37,7 +37,7 @@ type replica struct {
 	spill         *store.Store
 	table         *idempotency.Table
 	// spillSemaphore admits one writer to the end of the spill.
-	spillSemaphore chan struct{}
+	spillSemaphore platform.Semaphore
 	ctx            context.Context
 	cancel         context.CancelFunc
 	workers        sync.WaitGroup
@@ -96,7 +96,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		recoveryCount:  partition.LogRecoveryCount,
 		spill:          spill,
 		table:          table,
-		spillSemaphore: make(chan struct{}, 1),
+		spillSemaphore: platform.NewSemaphore(1),
 		unwrittenByID:  map[Digest]idempotency.Record{},
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())

@@ -56,11 +56,10 @@ func (r *replica) PrepareSnapshot(ctx context.Context, from cluster.NodeID, _ ui
 	if snapshot.CutOffset <= snapshot.Durable {
 		return nil
 	}
-	unlock, err := r.lockSpill(ctx)
-	if err != nil {
+	if err := r.spillSemaphore.Acquire(ctx); err != nil {
 		return err
 	}
-	defer unlock()
+	defer r.spillSemaphore.Release()
 	if err := r.spill.DropThrough(snapshot.Durable); err != nil {
 		return err
 	}
