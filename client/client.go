@@ -125,9 +125,6 @@ func normalizeURL(rawURL string) (string, error) {
 	return strings.TrimRight(rawURL, "/"), nil
 }
 
-// BaseURL returns the URL of the node, without a trailing slash.
-func (c *Client) BaseURL() string { return c.baseURL }
-
 // withBaseURL returns a Client for another node that shares the connections of c.
 func (c *Client) withBaseURL(baseURL string) *Client {
 	return &Client{baseURL: baseURL, token: c.token, httpClient: c.httpClient}

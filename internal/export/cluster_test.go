@@ -60,6 +60,7 @@ type testCluster struct {
 	secret     security.Secret
 	tombstones *tombstone.Set
 	readers    *reader.Registry
+	url        string
 	client     *client.Client
 	// clockOffset is added to the clock of the controller.
 	clockOffset  atomic.Int64
@@ -164,7 +165,8 @@ func newTestCluster(t testing.TB, rows []record.Row) *testCluster {
 	require.NoError(t, err)
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(c.readers.WrapListener(listener)) })
-	c.client, err = client.New(client.Config{URL: "http://" + listener.Addr().String()})
+	c.url = "http://" + listener.Addr().String()
+	c.client, err = client.New(client.Config{URL: c.url})
 	require.NoError(t, err)
 
 	c.startHolder(vfs.NewCrashableMem())

@@ -354,7 +354,7 @@ func TestInvalidRequests(t *testing.T) {
 func TestExportCommand(t *testing.T) {
 	c, directory := newSmallCluster(t), t.TempDir()
 	var stdout, stderr bytes.Buffer
-	arguments := []string{"export", "--url", c.client.BaseURL(), "--since", "7d", "service.name", "--rows-per-part", "1000", "--output", directory}
+	arguments := []string{"export", "--url", c.url, "--since", "7d", "service.name", "--rows-per-part", "1000", "--output", directory}
 	exitCode := cli.Run(context.Background(), cli.NewRootCommand(), arguments, &stdout, &stderr)
 	if names, _ := vfs.Default.List(directory); exitCode != 0 || !strings.Contains(stdout.String(), fmt.Sprintf("%d parts", len(names))) || len(names) < 2 {
 		t.Fatalf("exit code %d with the files %v: %s%s", exitCode, names, &stdout, &stderr)
