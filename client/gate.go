@@ -87,7 +87,7 @@ func (t *gateTicket) release() {
 	}
 }
 
-// releaseLocked gives up the slot, if the batch has one, and grants the free slots in order.
+// releaseLocked frees the slot, if the batch has one, and grants the free slots in order.
 func (t *gateTicket) releaseLocked() {
 	g := t.gate
 	if t.isHolder {

@@ -122,7 +122,7 @@ type Partition struct {
 	// MayBeLostAfter holds, for each of those recoveries, the offset that its seed
 	// had applied. The later entries of that log may differ from what storage has.
 	MayBeLostAfter []uint64 `json:"may_be_lost_after,omitempty"`
-	// LostThrough is the offset through which a recovery gave up the records,
+	// LostThrough is the offset through which a recovery declared the records lost,
 	// because no storage replica was left. New storage replicas start after it.
 	LostThrough uint64 `json:"lost_through,omitempty"`
 }

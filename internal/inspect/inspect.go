@@ -118,19 +118,19 @@ func (a *auditor) prepareMatcher() error {
 	if a.matcher, err = subject.NewMatcher(digestKey, rules); err != nil {
 		return err
 	}
-	for _, sought := range a.Subjects {
-		if _, isKnown := a.matcher.ResolveKey(sought.Key); isKnown {
+	for _, target := range a.Subjects {
+		if _, isKnown := a.matcher.ResolveKey(target.Key); isKnown {
 			continue
 		}
-		if rules, _, err = rules.Extend(subject.Rules{Keys: []subject.KeyRule{{Key: sought.Key}}}); err != nil {
+		if rules, _, err = rules.Extend(subject.Rules{Keys: []subject.KeyRule{{Key: target.Key}}}); err != nil {
 			return err
 		}
 		if a.matcher, err = subject.NewMatcher(digestKey, rules); err != nil {
 			return err
 		}
 	}
-	for _, sought := range a.Subjects {
-		digest, err := a.matcher.DigestSubject(sought.Key, sought.Value)
+	for _, target := range a.Subjects {
+		digest, err := a.matcher.DigestSubject(target.Key, target.Value)
 		if err != nil {
 			return err
 		}

@@ -19,8 +19,8 @@ func countClearText(fs vfs.FS, path string, subjects []Subject) (matchCount int,
 	if err != nil {
 		return 0, err
 	}
-	for _, sought := range subjects {
-		value := []byte(strings.TrimSpace(sought.Value))
+	for _, target := range subjects {
+		value := []byte(strings.TrimSpace(target.Value))
 		for start := 0; len(value) >= minTextValueBytes; {
 			index := bytes.Index(data[start:], value)
 			if index < 0 {

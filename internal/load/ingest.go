@@ -23,7 +23,7 @@ const (
 	maxHistoryBytes = 32 << 20
 	// lateRetryFraction of the retries repeat a batch from any time in the run.
 	lateRetryFraction = 0.2
-	// maxScheduleLag is the backlog at the end of an open loop that earns a warning.
+	// maxScheduleLag is the backlog at the end of an open loop that causes a warning.
 	maxScheduleLag = time.Second
 )
 

@@ -93,7 +93,7 @@ func TestEmptyDirectoryReplacesNodeButBlocksUntilAttestation(t *testing.T) {
 		c.writePayload("n3")
 		oldDisk := c.crashNode("n3")
 		c.startNode("n3", vfs.NewCrashableMem())
-		c.waitUntil("the replicas and the vote of the old directory are given up", func(state *client.Cluster) bool {
+		c.waitUntil("the replicas and the vote of the old directory are released", func(state *client.Cluster) bool {
 			old := findNode(state, oldID)
 			return old.Replaced && !old.ControlVoter && slices.Equal(listReplicaStates(state, oldID), []string{"destroying"})
 		})

@@ -111,7 +111,7 @@ func (g *Group) receiveSnapshot(ctx context.Context, received envelope) error {
 	if err != nil {
 		return err
 	}
-	// The slot stays taken even if the sender gives up, so that no other
+	// The slot stays taken even if the sender cancels, so that no other
 	// PrepareSnapshot runs before Restore.
 	return g.waitUntilApplied(g.ctx, index)
 }

@@ -172,7 +172,7 @@ func (m *model) checkTransition(before, after *cluster.Partition, k kind) {
 				return isMember(other) && m.isRunning(other) && m.caughtUp[other.Epoch]
 			})
 			if report.MapVersion < before.Version || copyCount < 2 || (copyCount < k.replicaCount && !m.isFailed(old)) {
-				m.Fatalf("replica %+v was given up with %d other copies in %+v", old, copyCount, after)
+				m.Fatalf("replica %+v was released with %d other copies in %+v", old, copyCount, after)
 			}
 		}
 	}

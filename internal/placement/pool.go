@@ -17,7 +17,7 @@ type pool struct {
 	load map[cluster.NodeID]int
 	// joiningCount counts the replicas that are catching up on each node that is up.
 	joiningCount map[cluster.NodeID]int
-	// surplus holds the replica that a partition gives up once the others are synced.
+	// surplus holds the replica that a partition releases once the others are synced.
 	surplus map[cluster.PartitionID]cluster.Replica
 }
 

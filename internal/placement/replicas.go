@@ -36,7 +36,7 @@ func (p *planner) advanceReplicas(partition *cluster.Partition, k kind) {
 	})
 }
 
-// repairReplicas gives up the replicas that others have replaced, and registers
+// repairReplicas releases the replicas that others have replaced, and registers
 // the missing ones, first for the partitions that have the fewest.
 func (p *planner) repairReplicas(pool *pool) {
 	var incomplete []*cluster.Partition
@@ -64,7 +64,7 @@ func (p *planner) repairReplicas(pool *pool) {
 	}
 }
 
-// releaseReplica gives up at most one replica of partition, so that the next
+// releaseReplica destroys at most one replica of partition, so that the next
 // decision rests on a report that knows about this one.
 func (p *planner) releaseReplica(pool *pool, partition *cluster.Partition) {
 	report, isCurrent := p.findCurrentReport(partition)

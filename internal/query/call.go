@@ -199,7 +199,7 @@ func (e *Engine) listStorageNodes(id cluster.PartitionID) []cluster.NodeID {
 }
 
 // callSpill makes call, which has one target, at the leader of that partition.
-// It gives up after sourceTimeout without progress. The outcome is a success.
+// It fails after sourceTimeout without progress. The outcome is a success.
 func (e *Engine) callSpill(ctx context.Context, call call) (*partialResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -197,7 +197,7 @@ type partitionStream struct {
 	firstFrameTimeout time.Duration
 }
 
-// streamPartition gives up with a failed outcome when no copy has delivered a
+// streamPartition returns a failed outcome when no copy has delivered a
 // new row for timeout. It returns an error only if that is fatal or ctx has ended.
 func (e *Engine) streamPartition(ctx context.Context, task *task, target target, timeout time.Duration,
 	reportOutage OutageFunc, visit func([]record.Row) error,

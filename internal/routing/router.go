@@ -68,7 +68,7 @@ func (r *Router) GuessLeader(partition cluster.PartitionID) cluster.NodeID {
 // CallLeader runs call for one node after another until one neither answers
 // status.NotLeader nor is unreachable, and returns the result for that node. When
 // ctx ends first, it returns status.Unavailable. call must be safe to repeat,
-// and must pass its context to the transport, which then gives up on a paused or
+// and must pass its context to the transport, which then abandons a paused or
 // cut-off node but not on a slow one.
 func (r *Router) CallLeader(ctx context.Context, partition cluster.PartitionID, call func(ctx context.Context, leader cluster.NodeID) error) error {
 	callContext := transport.WithFailover(ctx)

@@ -175,7 +175,7 @@ func (p *mergePolicy) chooseInputs(run []*entry, isClosed bool) (first, end int)
 		return 0, 0
 	}
 	// The longest suffix in which no segment is over half of the total. Each merge
-	// of a row then doubles its segment, so a trickle is rewritten O(log n) times.
+	// of a row then doubles its segment, so at a low rate it is rewritten O(log n) times.
 	first = len(run)
 	var total, largest int64
 	for index := len(run) - 1; index >= 0; index-- {
