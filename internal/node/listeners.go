@@ -21,6 +21,9 @@ const (
 	readHeaderTimeout = 10 * time.Second
 	idleTimeout       = 2 * time.Minute
 	maxHeaderBytes    = 256 << 10
+	// readTimeout bounds a request whose handler sets no deadline for the body.
+	// net/http waits for the body before it sends a refusal such as 401.
+	readTimeout = 30 * time.Second
 	// shutdownTimeout is how long requests in flight may continue when the node stops.
 	shutdownTimeout = 2 * time.Second
 )
@@ -46,7 +49,7 @@ func (n *node) newClientTLSConfig() (*tls.Config, error) {
 
 func (n *node) newHTTPServer(handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(n.env.Logger.Handler(), slog.LevelWarn),
 	}
 }

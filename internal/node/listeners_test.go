@@ -3,10 +3,12 @@ package node
 import (
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	statuspb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -32,6 +34,27 @@ func TestJoiningNodeAnswersOTLPWithStatusMessage(t *testing.T) {
 		var failure statuspb.Status
 		if response.StatusCode != http.StatusServiceUnavailable || proto.Unmarshal(body, &failure) != nil || failure.GetMessage() != "node a is joining the cluster" {
 			t.Fatalf("answer = %d %q, expected 503 with a google.rpc.Status", response.StatusCode, body)
+		}
+	})
+}
+
+func TestRefusedRequestWithStalledBodyIsAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		env := simnet.New(1).AddHost("a").NewEnv(vfs.NewMem())
+		listener, err := env.Network.Listen(t.Context(), "a:4318")
+		require.NoError(t, err)
+		server := (&node{env: env}).newHTTPServer(http.NotFoundHandler())
+		defer server.Close()
+		go func() { _ = server.Serve(listener) }()
+
+		socket, err := env.Network.Dial(t.Context(), "a:4318")
+		require.NoError(t, err)
+		defer socket.Close()
+		require.NoError(t, socket.SetDeadline(time.Now().Add(time.Hour)))
+		_, err = io.WriteString(socket, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\n")
+		require.NoError(t, err)
+		if answer, err := io.ReadAll(socket); err != nil || !strings.HasPrefix(string(answer), "HTTP/1.1 404") {
+			t.Fatalf("answer = %q, %v, expected 404 and the end of the connection", answer, err)
 		}
 	})
 }
