@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/torvik/tombline/internal/load"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
@@ -35,7 +37,6 @@ func (r *runner) measureEfficiency(ctx context.Context, m metric, config load.Se
 // measurePair returns the cost of a span and of a log record of config.
 func (r *runner) measurePair(ctx context.Context, config load.ServicesConfig) (span, log cost, err error) {
 	if span, err = r.measurePeer(ctx, victoriaTraces, selectSignal(config, record.Traces)); err == nil {
-		config.Duration /= 2
 		log, err = r.measurePeer(ctx, victoriaLogs, selectSignal(config, record.Logs))
 	}
 	return span, log, err
@@ -86,7 +87,7 @@ func (r *runner) measureIngest(ctx context.Context) error {
 			return err
 		}
 		for _, signal := range record.Signals {
-			if _, err := r.measureEfficiency(ctx, signals[signal], selectSignal(newLoad(seed, r.scaleSeconds(10)), signal)); err != nil {
+			if _, err := r.measureEfficiency(ctx, signals[signal], selectSignal(newLoad(seed, r.scaleSeconds(20)), signal)); err != nil {
 				return err
 			}
 		}
@@ -98,7 +99,7 @@ func (r *runner) measureRichProfile(ctx context.Context) error {
 	efficiency := newEfficiencyMetric("Ingest, rich profile", pairName, 4)
 	size := metric{name: "Stored size, rich profile", unit: "B/record", reference: pairName}
 	for range r.config.RepeatCount {
-		config := newLoad(platform.RandomUint64(), r.scaleSeconds(20))
+		config := newLoad(platform.RandomUint64(), r.scaleSeconds(45))
 		config.Workload.Profile = workload.Rich
 		report, err := r.measureEfficiency(ctx, efficiency, config)
 		if err != nil {
@@ -106,6 +107,7 @@ func (r *runner) measureRichProfile(ctx context.Context) error {
 		}
 		r.addValue(size, computeBytesPerRecord(report))
 		if r.hasPeers() {
+			config.Duration = r.scaleSeconds(20)
 			span, log, err := r.measurePair(ctx, config)
 			if err != nil {
 				return err
@@ -155,7 +157,8 @@ func (r *runner) measureBatchShapes(ctx context.Context) error {
 	return nil
 }
 
-// measureTombstones loads two clusters alternately, only one of which has tombstones.
+// measureTombstones loads two clusters, only one of which has tombstones, at the same time
+// on the same cores. Between consecutive runs, the machine drifts by more than their cost.
 func (r *runner) measureTombstones(ctx context.Context) error {
 	return r.useCluster(ctx, clusterOptions{}, func(with *cluster) error {
 		preload := newLoad(platform.RandomUint64(), r.scaleSeconds(1))
@@ -177,20 +180,24 @@ func (r *runner) compareTombstoneCost(ctx context.Context, with, without *cluste
 	name := formatNumber(float64(r.config.TombstoneCount)) + " tombstones"
 	efficiency := newEfficiencyMetric("Ingest with "+name, "without", 0.95)
 	for range r.config.RepeatCount {
-		config := newLoad(platform.RandomUint64(), r.scaleSeconds(10))
+		if err := waitUntilIdle(ctx, append(with.listPIDs(), without.listPIDs()...)); err != nil {
+			return err
+		}
+		config := newLoad(platform.RandomUint64(), r.scaleSeconds(20))
 		var efficiencies, heapBytes [2]float64
+		var group errgroup.Group
 		for index, c := range []*cluster{with, without} {
-			if err := waitUntilIdle(ctx, append(with.listPIDs(), without.listPIDs()...)); err != nil {
+			group.Go(func() error {
+				report, err := c.measureLoad(ctx, config)
+				if err == nil {
+					efficiencies[index] = report.RecordsPerCPUSecond
+					heapBytes[index], err = c.readHeapBytes(ctx)
+				}
 				return err
-			}
-			report, err := c.measureLoad(ctx, config)
-			if err != nil {
-				return err
-			}
-			efficiencies[index] = report.RecordsPerCPUSecond
-			if heapBytes[index], err = c.readHeapBytes(ctx); err != nil {
-				return err
-			}
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
 		}
 		r.addValue(efficiency, efficiencies[0])
 		r.addReference(efficiency, efficiencies[1])
