@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/placement"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/status"
 )
@@ -178,7 +179,7 @@ func (l *leadership) quarantineNode(ctx context.Context, from cluster.NodeID, cr
 	return new(l.state.Load().nodes[from].getVerdict()), nil
 }
 
-func (l *leadership) confirmWipe(ctx context.Context, _ cluster.NodeID, request *ConfirmWipeRequest) (*struct{}, error) {
+func (l *leadership) confirmWipe(ctx context.Context, from cluster.NodeID, request *ConfirmWipeRequest) (*struct{}, error) {
 	return &struct{}{}, l.update(ctx, func(d *draft) error {
 		record, err := findCaller(d.base, request.Node, request.Credential)
 		switch {
@@ -187,8 +188,24 @@ func (l *leadership) confirmWipe(ctx context.Context, _ cluster.NodeID, request 
 		case !record.MayWipe:
 			// Only a deposed leader has not applied the permission.
 			return status.Errorf(status.Unavailable, "node %s has no permission to wipe its directory", request.Node)
+		case record.KeepsStorage:
+			return d.inheritStorage(record, from)
 		}
 		d.retireNode(request.Node)
 		return nil
 	})
+}
+
+// inheritStorage retires predecessor and registers its storage replicas for
+// successor in one step, so that their files always have a consumer (I6).
+func (d *draft) inheritStorage(predecessor *nodeRecord, successor cluster.NodeID) error {
+	if record := d.findNode(successor); record == nil || !record.HasRole(cluster.RoleStorage) {
+		return status.Errorf(status.InvalidArgument, "the data directory of %s holds storage replicas, so it must join with the storage role", predecessor.Name)
+	}
+	d.editNode(predecessor.ID).Decommissioned = true
+	if predecessor.Dismissed {
+		d.editNode(successor).Dismissed = true
+	}
+	d.setPlan(placement.InheritStorage(placement.Input{Map: d.base.clusterMap, NextEpoch: d.Header.NextEpoch}, predecessor.ID, successor))
+	return nil
 }

@@ -203,7 +203,8 @@ func selectControlMembers(current *state, input placement.Input, members []uint6
 }
 
 // permitWipes lets each draining or quarantined node wipe its directory once it has
-// left the control group and every replica on it has been given up (I4, I5).
+// left the control group and every replica on it has been given up (I4, I5). Without a
+// spare storage node that never happens, so a quarantined node then keeps its segments.
 func permitWipes(d *draft) {
 	for id, record := range d.base.nodes {
 		if (!record.Dismissed && !record.Quarantined) || record.MayWipe || record.Decommissioned || d.findNode(id).ControlMember {
@@ -212,10 +213,23 @@ func permitWipes(d *draft) {
 		isNeeded := func(replica cluster.Replica) bool {
 			return replica.Node == id && replica.State != cluster.ReplicaDestroying
 		}
-		if !slices.ContainsFunc(d.base.clusterMap.Partitions, func(partition cluster.Partition) bool {
-			return slices.ContainsFunc(partition.Log, isNeeded) || slices.ContainsFunc(partition.Storage, isNeeded)
-		}) {
-			d.editNode(id).MayWipe = true
+		var needsLog, needsStorage bool
+		for _, partition := range d.base.clusterMap.Partitions {
+			needsLog = needsLog || slices.ContainsFunc(partition.Log, isNeeded)
+			needsStorage = needsStorage || slices.ContainsFunc(partition.Storage, isNeeded)
+		}
+		if !needsLog && (!needsStorage || record.Quarantined && countUsableStorageNodes(d.base) < placement.StorageReplicaCount) {
+			edited := d.editNode(id)
+			edited.MayWipe, edited.KeepsStorage = true, needsStorage
 		}
 	}
+}
+
+func countUsableStorageNodes(current *state) (count int) {
+	for _, record := range current.nodes {
+		if record.HasRole(cluster.RoleStorage) && !record.Quarantined && !record.Dismissed && !record.Decommissioned && !record.Replaced {
+			count++
+		}
+	}
+	return count
 }

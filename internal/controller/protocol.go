@@ -60,6 +60,8 @@ const (
 	VerdictQuarantine Verdict = "quarantine"
 	// VerdictWipe makes the node wipe its directory and rejoin under a new ID.
 	VerdictWipe Verdict = "wipe"
+	// VerdictKeepStorage is VerdictWipe, except that the new ID inherits the storage replicas.
+	VerdictKeepStorage Verdict = "keep_storage"
 	// VerdictDecommission makes the node wipe its directory and exit.
 	VerdictDecommission Verdict = "decommission"
 )

@@ -53,11 +53,15 @@ type nodeRecord struct {
 	Dismissed bool `json:"dismissed,omitempty"`
 	// MayWipe is set once the cluster needs nothing that the directory holds.
 	MayWipe bool `json:"may_wipe,omitempty"`
+	// KeepsStorage exempts from MayWipe the storage replicas, which no other node can take.
+	KeepsStorage bool `json:"keeps_storage,omitempty"`
 }
 
 func (r *nodeRecord) getVerdict() Verdict {
 	mustWipe := r.MayWipe || r.Decommissioned
 	switch {
+	case r.KeepsStorage && !r.Decommissioned:
+		return VerdictKeepStorage
 	case mustWipe && r.Dismissed:
 		return VerdictDecommission
 	case mustWipe:

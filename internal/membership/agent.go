@@ -232,7 +232,8 @@ func (a *Agent) applyVerdict(verdict controller.Verdict) error {
 	err := a.identity.update(func(content *identityContent) {
 		content.Quarantined = true
 		content.Decommissioned = verdict == controller.VerdictDecommission
-		content.Wiping = content.Decommissioned || verdict == controller.VerdictWipe
+		content.KeepsStorage = verdict == controller.VerdictKeepStorage
+		content.Wiping = content.Decommissioned || content.KeepsStorage || verdict == controller.VerdictWipe
 	})
 	if err != nil {
 		return err

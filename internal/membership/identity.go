@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/clusterclock"
 	"github.com/torvik/tombline/internal/codec"
+	"github.com/torvik/tombline/internal/datadir"
 	"github.com/torvik/tombline/internal/multiraft"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/security"
@@ -42,6 +43,8 @@ type identityContent struct {
 	Quarantined bool           `json:"quarantined,omitempty"`
 	// Wiping is set from the decision to wipe until the successor has its identity.
 	Wiping bool `json:"wiping,omitempty"`
+	// KeepsStorage exempts the storage replicas from the wipe. It lasts as long as Predecessor.
+	KeepsStorage bool `json:"keeps_storage,omitempty"`
 	// Predecessor is the previous ID of the directory, until the controller knows
 	// that it was wiped.
 	Predecessor cluster.NodeID `json:"predecessor,omitempty"`
@@ -188,13 +191,16 @@ func (i *Identity) initialize() error {
 	return i.create(&identityContent{})
 }
 
-// deleteData durably deletes everything that other packages own.
-func (i *Identity) deleteData() error {
+// deleteData durably deletes everything that other packages own, except keptNames.
+func (i *Identity) deleteData(keptNames ...string) error {
 	names, err := i.listDataNames()
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
+		if slices.Contains(keptNames, name) {
+			continue
+		}
 		if err := i.env.FS.RemoveAll(i.getPath(name)); err != nil {
 			return fmt.Errorf("wipe: %w", err)
 		}
@@ -204,11 +210,16 @@ func (i *Identity) deleteData() error {
 
 // wipe deletes the data, then replaces the identity. A crash repeats it.
 func (i *Identity) wipe(previous *identityContent) error {
-	if err := i.deleteData(); err != nil {
+	successor := &identityContent{ClusterID: previous.ClusterID, Peers: previous.Peers, Predecessor: previous.ID, Decommissioned: previous.Decommissioned}
+	var keptNames []string
+	if previous.KeepsStorage {
+		successor.KeepsStorage, successor.WrappedKey, keptNames = true, previous.WrappedKey, []string{datadir.Storage}
+	}
+	if err := i.deleteData(keptNames...); err != nil {
 		return err
 	}
-	i.env.Logger.Info("wiped the data directory", "previous_id", previous.ID)
-	return i.create(&identityContent{ClusterID: previous.ClusterID, Peers: previous.Peers, Predecessor: previous.ID, Decommissioned: previous.Decommissioned})
+	i.env.Logger.Info("wiped the data directory", "previous_id", previous.ID, "kept", keptNames)
+	return i.create(successor)
 }
 
 // create stores content under a new ID. The identity file comes last, as the commit.

@@ -33,8 +33,11 @@ func (a *Agent) Join(ctx context.Context, t *transport.Transport, client *contro
 	if a.identity.content.Load().Quarantined {
 		return a.waitInQuarantine(ctx)
 	}
-	if err := a.confirmWipe(ctx); err != nil {
-		return err
+	// A node that inherits storage replicas confirms the wipe once it is registered.
+	if !a.identity.content.Load().KeepsStorage {
+		if err := a.confirmWipe(ctx); err != nil {
+			return err
+		}
 	}
 	if startControl != nil {
 		if err := a.bootController(ctx, startControl); err != nil {
@@ -45,6 +48,9 @@ func (a *Agent) Join(ctx context.Context, t *transport.Transport, client *contro
 		return err
 	}
 	if err := a.commitBoot(ctx); err != nil {
+		return err
+	}
+	if err := a.confirmWipe(ctx); err != nil {
 		return err
 	}
 	response, err := callController(ctx, a, controller.HeartbeatMethod, a.buildHeartbeat(nil))
@@ -81,7 +87,7 @@ func (a *Agent) waitInQuarantine(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if *verdict == controller.VerdictWipe || *verdict == controller.VerdictDecommission {
+		if *verdict == controller.VerdictWipe || *verdict == controller.VerdictKeepStorage || *verdict == controller.VerdictDecommission {
 			return a.applyVerdict(*verdict)
 		}
 		if err := platform.Sleep(ctx, controller.MinHeartbeatInterval); err != nil {
@@ -103,7 +109,7 @@ func (a *Agent) confirmWipe(ctx context.Context) error {
 	if content.Decommissioned {
 		return cmp.Or(a.identity.remove(), ErrDecommissioned)
 	}
-	return a.identity.update(func(content *identityContent) { content.Predecessor = 0 })
+	return a.identity.update(func(content *identityContent) { content.Predecessor, content.KeepsStorage = 0, false })
 }
 
 // bootController starts the control group, unless a peer proves that the directory

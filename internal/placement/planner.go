@@ -95,6 +95,25 @@ func RemoveNode(input Input, node cluster.NodeID) Plan {
 	return p.buildPlan()
 }
 
+// InheritStorage is RemoveNode, except that the storage replicas of node pass to
+// successor, which has the same directory. They count again once they have caught up.
+func InheritStorage(input Input, node, successor cluster.NodeID) Plan {
+	p := newPlanner(input)
+	isOnNode := func(replica cluster.Replica) bool { return replica.Node == node }
+	for index := range p.partitions {
+		partition := &p.partitions[index]
+		p.removeReplicas(partition, kind{role: cluster.RoleCollector}, isOnNode)
+		if replicaIndex := slices.IndexFunc(partition.Storage, isOnNode); replicaIndex >= 0 {
+			p.edit(partition)
+			replica := &partition.Storage[replicaIndex]
+			if replica.Node = successor; isMember(*replica) {
+				replica.State = cluster.ReplicaJoining
+			}
+		}
+	}
+	return p.buildPlan()
+}
+
 // IsUnderReplicated reports whether fewer replicas of partition are active, up
 // and complete than it should have.
 func IsUnderReplicated(input Input, partition *cluster.Partition) bool {

@@ -143,6 +143,12 @@ func (p *planner) reformLog(partition *cluster.Partition, seed cluster.Epoch, ma
 			replica.State = cluster.ReplicaActive
 		}
 	}
+	// Its peer continues without a quarantined storage replica, so the two could differ afterwards.
+	for index, replica := range partition.Storage {
+		if p.Nodes[replica.Node].Unusable {
+			partition.Storage[index].State = cluster.ReplicaDestroying
+		}
+	}
 }
 
 // needsSeed reports whether partition was recovered without a log and has no new one yet.

@@ -235,6 +235,10 @@ func (i injector) restoreOldDirectory() {
 	if target.hasRole(cluster.RoleStorage) && len(i.listMachinesWithRole(cluster.RoleStorage)) <= placement.StorageReplicaCount {
 		i.addMachine([]cluster.Role{cluster.RoleStorage})
 	}
+	i.rollBackDirectory(target)
+}
+
+func (i injector) rollBackDirectory(target *machine) {
 	i.waitUntilRepaired()
 	var backup *simdisk.Disk
 	target.update(func() { backup = target.disk.CrashClone(100, 0) })

@@ -28,6 +28,8 @@ type scenario struct {
 	seed      uint64
 	configure func(*config.Config)
 	run       func(injector)
+	// hasTwoStorageNodes leaves the storage role to one controller and one collector.
+	hasTwoStorageNodes bool
 }
 
 var scenarios = map[string]scenario{
@@ -65,6 +67,16 @@ var scenarios = map[string]scenario{
 	// No random operation recovers the controllers or bounds the duration of a query.
 	"lost-controller-quorum": {run: injector.loseControllerQuorum},
 	"destroyed-machines":     {run: injector.queryBesideDestroyedMachines},
+	// The quarantine lasted, and blocked erasures, until a third storage node joined.
+	"rollback-without-spare-storage": {
+		hasTwoStorageNodes: true,
+		run: func(i injector) {
+			i.sleep(10 * time.Second)
+			for _, target := range i.listMachinesWithRole(cluster.RoleStorage) {
+				i.rollBackDirectory(target)
+			}
+		},
+	},
 	// A storage replica dropped every record when its clock was ahead, and both dropped those that a late clock had stamped.
 	// Every record expired when all nodes started with clocks that were ahead.
 	"wrong-clock": {
@@ -331,10 +343,14 @@ func TestRegressions(t *testing.T) {
 	}
 }
 
-func listScenarioRoles() (roles [][]cluster.Role) {
+func (s scenario) listRoles() (roles [][]cluster.Role) {
 	for _, role := range []cluster.Role{cluster.RoleController, cluster.RoleCollector} {
-		for range 3 {
-			roles = append(roles, []cluster.Role{role, cluster.RoleStorage, cluster.RoleQuery})
+		for index := range 3 {
+			nodeRoles := []cluster.Role{role, cluster.RoleStorage, cluster.RoleQuery}
+			if s.hasTwoStorageNodes && index > 0 {
+				nodeRoles = []cluster.Role{role, cluster.RoleQuery}
+			}
+			roles = append(roles, nodeRoles)
 		}
 	}
 	return roles

@@ -159,7 +159,7 @@ func (i injector) startCluster() {
 	assignRole(cluster.RoleStorage, placement.StorageReplicaCount)
 	assignRole(cluster.RoleQuery, 1)
 	if i.scenario.run != nil {
-		roles = listScenarioRoles()
+		roles = i.scenario.listRoles()
 	}
 	for _, nodeRoles := range roles {
 		if nodeRoles == nil {
