@@ -264,9 +264,11 @@ func (r *replica) claimID(ctx context.Context, id Digest) (l *leadership, first 
 // have consumed those offsets from another log, so a retry must store the batch again.
 func (r *replica) mayBeLost(answer *idempotency.Record) bool {
 	origin := r.host.View.Map().FindPartition(answer.Partition)
-	return origin != nil && slices.ContainsFunc(origin.MayBeLostAfter, func(applied uint64) bool {
-		return answer.Offset > applied && GetRecoveryCount(answer.Offset) == GetRecoveryCount(applied)
-	})
+	if origin == nil {
+		return false
+	}
+	laterRecoveries := origin.MayBeLostAfter[min(GetRecoveryCount(answer.Offset), uint64(len(origin.MayBeLostAfter))):]
+	return slices.ContainsFunc(laterRecoveries, func(kept uint64) bool { return answer.Offset > kept })
 }
 
 // checkAdmission refuses a new batch while the partition cannot keep its promises for it.
