@@ -3,6 +3,7 @@ package ingest
 import (
 	"sync/atomic"
 
+	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/wire"
@@ -18,6 +19,9 @@ const (
 	// compressed form: in the encoder, in the proposal and in Raft's clone of that.
 	parseExpansionFactor = 4
 )
+
+// lowMemoryDivisor divides the budget while platform.IsMemoryLow.
+const lowMemoryDivisor = 4
 
 // budget counts the memory of the requests in flight.
 type budget struct {
@@ -44,6 +48,9 @@ func (r *reservation) grow(byteCount int) error {
 		usedBytes := r.budget.usedBytes.Load()
 		if usedBytes+charge > r.budget.limitBytes {
 			return status.Errorf(status.Unavailable, "the node is overloaded: its requests in flight have reached %d bytes", r.budget.limitBytes)
+		}
+		if charge > 0 && usedBytes+charge > r.budget.limitBytes/lowMemoryDivisor && platform.IsMemoryLow() {
+			return status.Errorf(status.Unavailable, "the node is overloaded: its heap is near its memory limit")
 		}
 		if r.budget.usedBytes.CompareAndSwap(usedBytes, usedBytes+charge) {
 			r.neededBytes += int64(byteCount)

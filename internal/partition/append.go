@@ -11,6 +11,7 @@ import (
 
 	"github.com/torvik/tombline/internal/idempotency"
 	"github.com/torvik/tombline/internal/otlp"
+	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/tombstone"
@@ -151,7 +152,7 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 	}
 
 	if request.getBodyBytes() > largeBatchBytes {
-		if r.host.unbuiltBytes.Load()+2*int64(request.getBodyBytes()) > maxLargeBatchUnbuiltBytes || !r.host.largeAppendSlot.TryAcquire(1) {
+		if r.host.unbuiltBytes.Load()+2*int64(request.getBodyBytes()) > maxLargeBatchUnbuiltBytes || platform.IsMemoryLow() || !r.host.largeAppendSlot.TryAcquire(1) {
 			return nil, status.Errorf(status.Unavailable, "the leader of partition %d has no memory for a batch above %d bytes now", r.partition, largeBatchBytes)
 		}
 		defer r.host.largeAppendSlot.Release(1)

@@ -11,6 +11,7 @@ import (
 const (
 	// maxHostUnbuiltBytes is the memory of the records of a node that are in no segment,
 	// above which its leaders refuse batches and its followers refuse log entries.
+	// It is halved while platform.IsMemoryLow.
 	maxHostUnbuiltBytes = 256 << 20
 	// Without an erasure, the log is truncated when a cut is this old or the log this large.
 	checkpointInterval = 10 * time.Second
@@ -84,7 +85,8 @@ func (r *replica) measureUnbuilt() {
 // isBacklogged reports whether r must build a segment before it takes more records.
 // It is false without a cut range, so a replica can always receive the next cut.
 func (r *replica) isBacklogged() bool {
-	return r.hasUnbuilt.Load() && r.host.unbuiltBytes.Load() > maxHostUnbuiltBytes
+	unbuiltBytes := r.host.unbuiltBytes.Load()
+	return r.hasUnbuilt.Load() && (unbuiltBytes > maxHostUnbuiltBytes || unbuiltBytes > maxHostUnbuiltBytes/2 && platform.IsMemoryLow())
 }
 
 func (r *replica) countUnbuiltBytes() (byteCount int) {
