@@ -1,8 +1,13 @@
 package erasure_test
 
 import (
+	"net/http"
+	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/tombstone"
@@ -33,6 +38,22 @@ func TestRecoveredLedgerAdoptsTombstonesAndRules(t *testing.T) {
 		}
 		if later := leader.waitForCompletion(leader.erase("driver.id", "d-2")); later.Sequence <= 1<<30 {
 			t.Fatalf("the next erasure has sequence %d, expected one above 2^30", later.Sequence)
+		}
+	})
+}
+
+func TestControllersOnEmptyDirectoriesAcceptNoErasure(t *testing.T) {
+	runCluster(t, controllerCount+1, func(t *testing.T, c *testCluster) {
+		for index := range controllerCount {
+			c.crashNode(index)
+		}
+		var starts sync.WaitGroup
+		for index := range controllerCount {
+			starts.Go(func() { c.startNode(index, vfs.NewCrashableMem(), "/data") })
+		}
+		starts.Wait()
+		if erasure, err := c.nodes[0].api.FileErasure(t.Context(), makeRequest("user.id", "r-1")); !client.HasStatus(err, http.StatusServiceUnavailable) {
+			t.Fatalf("FileErasure() = %+v, %v, expected a 503: the node with the records is not in this cluster", erasure, err)
 		}
 	})
 }

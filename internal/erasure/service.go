@@ -20,6 +20,7 @@ import (
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/controller"
 	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/tombstone"
 )
 
@@ -92,6 +93,11 @@ func (s *Service) publishState(state ledgerState) {
 }
 
 func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *fileRequest) (*fileResponse, error) {
+	// A sole controller that starts on an empty directory forms an empty cluster, which
+	// would complete the erasure while the nodes of the real one keep the records.
+	if len(s.controller.Map().Partitions) == 0 {
+		return nil, status.Errorf(status.Unavailable, "the cluster has no partitions yet: it is waiting for nodes to join")
+	}
 	outcome, err := s.fileCommand.Propose(ctx, request)
 	if err != nil {
 		return nil, err
