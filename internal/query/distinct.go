@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/wire"
 )
 
 // maxRowSetSize bounds a rowSet to about 8 MB. A full set lets duplicates pass.
@@ -40,6 +41,9 @@ func (s *rowSet) retainNew(rows []record.Row, columns segment.Columns) []record.
 		appendColumn(segment.ColumnScope, row.Scope)
 		appendColumn(segment.ColumnName, row.Name)
 		appendColumn(segment.ColumnAttributes, row.Attributes)
+		if columns&segment.ColumnRest != 0 && row.Signal == record.Metrics {
+			key = appendPointLayout(key, row)
+		}
 		hashes[index] = xxh3.Hash128(key)
 	}
 
@@ -58,4 +62,24 @@ func (s *rowSet) retainNew(rows []record.Row, columns segment.Columns) []record.
 		}
 	}
 	return retained
+}
+
+// appendPointLayout appends what decides which series the data point row has.
+func appendPointLayout(key []byte, row *record.Row) []byte {
+	const histogramSum, histogramBounds, summaryQuantiles, quantileRank = 5, 7, 6, 1
+	if row.Kind != record.MetricHistogram && row.Kind != record.MetricSummary {
+		return key
+	}
+	for field := range wire.Fields(row.Rest) {
+		switch number := field.Tag.Number(); {
+		case row.Kind == record.MetricHistogram && number == histogramSum:
+			key = append(key, histogramSum)
+		case row.Kind == record.MetricHistogram && number == histogramBounds:
+			key = append(append(key, histogramBounds), field.Payload...)
+		case row.Kind == record.MetricSummary && number == summaryQuantiles:
+			rank, _ := wire.FindField(field.Payload, quantileRank)
+			key = binary.LittleEndian.AppendUint64(key, rank.Scalar)
+		}
+	}
+	return key
 }

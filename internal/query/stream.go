@@ -40,7 +40,7 @@ type ScanRequest struct {
 	// Position are always set. Other fields may be set, Attributes only in part.
 	Columns segment.Columns
 	// Distinct lets the scan omit a row if it delivers another with the same
-	// Resource, Scope, Name, Kind and Attributes, as far as Columns has them.
+	// Resource, Scope, Name, Kind, Attributes, bucket bounds and quantiles, as far as Columns has them.
 	Distinct bool
 	// MaxRowCount, unless 0, is the number of rows above which the scan fails
 	// with status.LimitExceeded.
