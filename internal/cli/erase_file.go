@@ -298,13 +298,17 @@ func (j *fileJob) countRows(ctx context.Context) error {
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-// countMatches sums the records of each subject, so a record that names two of them counts twice.
+// countMatches counts the records that name one of subjects. Each count excludes
+// the earlier subjects that had a match, as far as the limit on filters allows.
 func countMatches(ctx context.Context, apiClient *client.Client, subjects []client.Subject) (uint64, error) {
+	const maxExclusionCount = 63
 	var total uint64
-	for _, subject := range subjects {
-		for _, signal := range record.Signals {
+	for _, signal := range record.Signals {
+		var exclusions []client.Filter
+		for _, subject := range subjects {
+			previousTotal := total
 			var request client.CountRequest
-			request.Signal, request.Filters = signal.String(), []client.Filter{{Key: subject.Key, Op: "eq", Value: subject.Value}}
+			request.Signal, request.Filters = signal.String(), append([]client.Filter{{Key: subject.Key, Op: "eq", Value: subject.Value}}, exclusions...)
 			err := retryWhileUnavailable(ctx, func(ctx context.Context) error {
 				response, err := apiClient.Count(ctx, request)
 				if err == nil {
@@ -314,6 +318,9 @@ func countMatches(ctx context.Context, apiClient *client.Client, subjects []clie
 			})
 			if err != nil {
 				return 0, err
+			}
+			if total > previousTotal && len(exclusions) < maxExclusionCount {
+				exclusions = append(exclusions, client.Filter{Key: subject.Key, Op: "ne", Value: subject.Value})
 			}
 		}
 	}

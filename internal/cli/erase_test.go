@@ -210,3 +210,23 @@ func TestVerifyReceiptOffline(t *testing.T) {
 	runErasureCommand(t, exitUsage, "receipt", "verify", receiptPath)
 	runErasureCommand(t, exitFailure, "receipt", "verify", writeErasureTestFile(t, strings.Replace(receiptText.String(), "D-1", "D-2", 1)), "--key-file", keyPath)
 }
+
+func TestDryRunCountsARecordWithTwoSubjectsOnce(t *testing.T) {
+	// The only record is a log record that names every subject.
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var count client.CountRequest
+		var response client.CountResponse
+		if json.NewDecoder(request.Body).Decode(&count) == nil && count.Signal == "logs" && count.Filters[len(count.Filters)-1].Op == "eq" {
+			response.Count = 1
+		}
+		_ = json.NewEncoder(writer).Encode(response)
+	}))
+	defer server.Close()
+	apiClient, err := client.New(client.Config{URL: server.URL})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count, err := countMatches(t.Context(), apiClient, []client.Subject{{Key: "user.id", Value: "r-1"}, {Key: "device.id", Value: "d-1"}}); count != 1 || err != nil {
+		t.Fatalf("countMatches() = %d, %v, expected 1", count, err)
+	}
+}
