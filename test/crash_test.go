@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/torvik/tombline/client"
@@ -87,4 +89,34 @@ func TestKillingAllNodesUnderLoadLosesAndRepeatsNothing(t *testing.T) {
 		}
 		waitForProgress(cluster.Nodes[0])
 	})
+}
+
+func TestIngestContinuesWithoutAControllerQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{})
+	entry := cluster.Nodes[0]
+	cluster.AddNodes(2, "controller")
+	harness.WaitUntil(t, "all 5 controllers vote", func() error {
+		if nodes := harness.Retry(t, entry.Client.GetCluster).Nodes; slices.ContainsFunc(nodes, func(node client.Node) bool { return !node.ControlVoter }) {
+			return fmt.Errorf("nodes = %+v", nodes)
+		}
+		return nil
+	})
+	waitUntilErased(t, entry, fileErasure(t, entry, "erased"))
+
+	// That leaves 2 of the 5 controllers and 2 of the 3 collectors.
+	for _, node := range cluster.Nodes[2:] {
+		node.Kill()
+	}
+	if _, err := entry.Client.Query(t.Context(), client.QueryRequest{Selection: client.Selection{Signal: "logs"}}); !client.HasStatus(err, http.StatusServiceUnavailable) {
+		t.Fatalf("query without a controller quorum: error = %v, expected 503", err)
+	}
+	const batchCount = 16
+	for index := range batchCount {
+		if ack := sendBatch(t, entry, newBatch(t, fmt.Sprint("batch-", index), client.SignalLogs, "erased", "kept")); ack.RejectedCount != 1 {
+			t.Fatalf("answer = %+v, expected 1 rejected record", ack)
+		}
+	}
+	cluster.Nodes[2].Restart()
+	waitForCount(t, entry, client.SignalLogs, "user.id", "kept", batchCount)
 }

@@ -8,6 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
 	"github.com/torvik/tombline/internal/verify"
 	"github.com/torvik/tombline/test/harness"
 )
@@ -15,8 +18,18 @@ import (
 func TestHistoryOfKillsAndPausesKeepsEveryPromise(t *testing.T) {
 	t.Parallel() // Most of its time is the wait for verify.QueryableDelay.
 	cluster := harness.StartCluster(t, harness.Options{})
+	var connections []*grpc.ClientConn
+	for _, node := range cluster.Nodes {
+		connection, err := grpc.NewClient(node.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer connection.Close()
+		connections = append(connections, connection)
+	}
 	recorder, err := verify.NewRecorder(verify.Config{
 		Name: "test", Seed: 1, URLs: cluster.ListURLs(), HTTPClient: http.DefaultClient, ErasureRate: 2, ExportRate: 1,
+		GRPCConnections: connections, SubjectsPerAlias: 24,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -55,6 +68,11 @@ func TestHistoryOfKillsAndPausesKeepsEveryPromise(t *testing.T) {
 		var text strings.Builder
 		err := report.WriteText(&text)
 		t.Fatalf("expected completed erasures, returned records and no violation (write error %v):\n%s", err, &text)
+	}
+	for _, kind := range []verify.Kind{"ingest_grpc", verify.KindHistogram, verify.KindRuleChange, verify.KindErasedCount} {
+		if counts := report.Operations[kind]; counts == nil || counts.Succeeded == 0 {
+			t.Errorf("outcomes of %s = %+v, expected a success", kind, counts)
+		}
 	}
 
 	// The commands audit every disk and merge the histories.

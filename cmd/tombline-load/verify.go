@@ -12,6 +12,10 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/devcluster"
@@ -32,7 +36,7 @@ func addRecorderFlags(command *cobra.Command) *recorderFlags {
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringSliceVar(&f.config.URLs, "url", []string{client.DefaultURL}, "base URLs of the nodes")
-	flags.StringVar(&f.clusterFile, "cluster-file", "", "cluster.json of \"tombline dev\": supplies the URLs")
+	flags.StringVar(&f.clusterFile, "cluster-file", "", "cluster.json of \"tombline dev\": supplies the addresses")
 	flags.StringVar(&f.tokenFile, "token-file", os.Getenv("TOMBLINE_TOKEN_FILE"), "file that holds the bearer token ($TOMBLINE_TOKEN_FILE)")
 	flags.StringVar(&f.caFile, "ca-file", os.Getenv("TOMBLINE_CA_FILE"), "PEM file with the CA certificates for https ($TOMBLINE_CA_FILE)")
 	flags.StringVar(&f.historyFile, "history", "", "file to write the history to, for \"verify check\"")
@@ -43,7 +47,7 @@ func addRecorderFlags(command *cobra.Command) *recorderFlags {
 	return f
 }
 
-func (f *recorderFlags) newRecorder() (_ *verify.Recorder, err error) {
+func (f *recorderFlags) newRecorder(grpcAddresses ...string) (_ *verify.Recorder, err error) {
 	if f.config.Seed == 0 {
 		f.config.Seed = platform.RandomUint64()
 	}
@@ -64,12 +68,44 @@ func (f *recorderFlags) newRecorder() (_ *verify.Recorder, err error) {
 		f.config.URLs = nil
 		for _, node := range description.Nodes {
 			f.config.URLs = append(f.config.URLs, node.HTTPURL)
+			grpcAddresses = append(grpcAddresses, node.GRPCAddress)
 		}
 	}
 	for index, url := range f.config.URLs {
 		f.config.URLs[index] = strings.TrimRight(url, "/")
 	}
+	for _, address := range grpcAddresses {
+		if err := f.addGRPCConnection(address); err != nil {
+			return nil, fmt.Errorf("gRPC address %s: %w", address, err)
+		}
+	}
 	return verify.NewRecorder(f.config)
+}
+
+// addGRPCConnection adds a connection that opens at its first call, with TLS if the URLs have it.
+func (f *recorderFlags) addGRPCConnection(address string) error {
+	transportCredentials := insecure.NewCredentials()
+	if len(f.config.URLs) > 0 && strings.HasPrefix(f.config.URLs[0], "https:") {
+		tlsConfig, err := client.LoadTLSConfig(f.caFile)
+		if err != nil {
+			return err
+		}
+		transportCredentials = credentials.NewTLS(tlsConfig)
+	}
+	// A short backoff lets calls reach a node that has just restarted.
+	parameters := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: f.config.RequestTimeout}
+	parameters.Backoff.BaseDelay, parameters.Backoff.MaxDelay = 100*time.Millisecond, 250*time.Millisecond
+	connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transportCredentials), grpc.WithConnectParams(parameters))
+	if err == nil {
+		f.config.GRPCConnections = append(f.config.GRPCConnections, connection)
+	}
+	return err
+}
+
+func (f *recorderFlags) closeGRPCConnections() {
+	for _, connection := range f.config.GRPCConnections {
+		_ = connection.Close() // Close fails only for a closed connection.
+	}
 }
 
 // report writes history to its file, checks it and prints the result.
@@ -100,9 +136,12 @@ every open batch and erasure, and reads everything back, which takes at least 30
 	flags.Float64Var(&f.config.ReadRate, "read-rate", 4, "searches, counts and trace lookups a second; negative for none")
 	flags.Float64Var(&f.config.ErasureRate, "erasure-rate", 0.5, "erasures a second; negative for none")
 	flags.Float64Var(&f.config.ExportRate, "export-rate", 0.1, "exports a second; negative for none")
+	flags.IntVar(&f.config.SubjectsPerAlias, "subjects-per-alias", 0, "permanently add an alias to the matching rules for each group of this many subjects (default: none)")
+	grpcAddresses := flags.StringSlice("grpc-address", nil, "HOST:PORT of the nodes, to send half of the protobuf batches over gRPC")
 	flags.Uint64Var(&f.config.Seed, "seed", 0, "seed of the random choices (default random)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		recorder, err := f.newRecorder()
+		defer f.closeGRPCConnections()
+		recorder, err := f.newRecorder(*grpcAddresses...)
 		if err != nil {
 			return err
 		}

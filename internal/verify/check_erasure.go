@@ -88,6 +88,29 @@ func (c *checker) checkAbsence(absence *Operation) {
 	}
 }
 
+// checkListedDownloads checks that a receipt lists each export of which a part with its subject was downloaded.
+func (c *checker) checkListedDownloads() {
+	exportsBySubject := map[int][]string{}
+	for _, download := range c.operations[KindDownload] {
+		for _, id := range download.Records {
+			if c.findProhibition(download, id) != "" {
+				continue
+			}
+			subjectIndex := c.history.Batches[id.batchIndex()].Subjects[id.ordinal()]
+			if exports := exportsBySubject[subjectIndex]; c.isMatchedAt(id, subjectIndex, download.Start) && !slices.Contains(exports, download.Export) {
+				exportsBySubject[subjectIndex] = append(exports, download.Export)
+			}
+		}
+	}
+	for _, receipt := range c.operations[KindReceipt] {
+		for _, export := range exportsBySubject[receipt.Subject] {
+			if receipt.isSuccess() && !slices.Contains(receipt.DownloadedExports, export) {
+				c.addViolation(RuleReceipt, receipt, "the receipt of subject %d lacks the downloaded export %s", receipt.Subject, export)
+			}
+		}
+	}
+}
+
 // checkDropCounts bounds each drop count by the arrivals that must and that can have been dropped.
 func (c *checker) checkDropCounts() {
 	// arrivals holds an attempt once for each of its records of a subject.

@@ -15,6 +15,11 @@ func (c *checker) checkReads() {
 	for _, creation := range c.operations[KindExportCreate] {
 		exportRequestedAt[creation.Export] = creation.Start
 	}
+	for _, read := range c.operations[KindErasedCount] {
+		if read.Count > 0 {
+			c.addViolation(RuleErasedRecord, read, "subject %d of a listed erasure has %d records", read.Subject, read.Count)
+		}
+	}
 	for _, read := range c.ordered {
 		isEmptyTrace := read.Kind == KindTrace && read.Status == http.StatusNotFound
 		if read.Selector == nil || !read.isSuccess() && !isEmptyTrace {
@@ -23,6 +28,8 @@ func (c *checker) checkReads() {
 		switch read.Kind {
 		case KindCount:
 			c.checkCount(read)
+		case KindHistogram:
+			c.checkHistogram(read)
 		case KindPage, KindDownload:
 			c.checkReturnedRecords(read)
 		case KindRevision:
@@ -62,6 +69,7 @@ func (c *checker) isRequired(read *Operation, id RecordID, acknowledgedBefore In
 	batch, facts := &c.history.Batches[id.batchIndex()], &c.batches[id.batchIndex()]
 	return facts.getAcknowledgedAt() < acknowledgedBefore && read.Selector.matches(id, batch) &&
 		c.getSubject(batch.Subjects[id.ordinal()]).requestedAt > read.End &&
+		(read.Selector.Subject == noSubject || c.isMatchedAt(id, read.Selector.Subject, read.Start)) &&
 		(len(read.MissingPartitions) == 0 || !slices.Contains(read.MissingPartitions, parsePartition(facts.answer.Position)))
 }
 
@@ -105,47 +113,6 @@ func (c *checker) checkCompleteness(read *Operation, isReturned map[RecordID]boo
 		answer := c.batches[missing[0].batchIndex()].answer
 		c.addViolation(RuleMissingRecord, read, "%d records, the first is %v, acknowledged at %v with position %s; selector %+v %s",
 			len(missing), missing[0], answer.End, answer.Position, *read.Selector, read.Export)
-	}
-}
-
-// checkCount bounds the count of each batch.
-func (c *checker) checkCount(read *Operation) {
-	for batchIndex := range read.BatchCounts {
-		if batchIndex < 0 || batchIndex >= len(c.batches) {
-			c.addViolation(RuleUnexpectedRecord, read, "batch %d is counted, but was never sent", batchIndex)
-			return
-		}
-	}
-	for batchIndex, batch := range c.history.Batches {
-		count := read.BatchCounts[batchIndex]
-		minimum, maximum, erasedCount := 0, 0, 0
-		for ordinal := range batch.Subjects {
-			id := newRecordID(batchIndex, ordinal)
-			if c.isRequired(read, id, read.Start-QueryableDelay) {
-				minimum++
-			}
-			switch c.findProhibition(read, id) {
-			case "":
-				maximum++
-			case RuleErasedRecord:
-				erasedCount++
-			}
-		}
-		var rule Rule
-		switch {
-		case count < minimum:
-			rule = RuleMissingRecord
-		case count <= maximum:
-			continue
-		case count <= maximum+erasedCount:
-			rule = RuleErasedRecord
-		case maximum == 0:
-			rule = RuleUnexpectedRecord
-		default:
-			rule = RuleDuplicateRecord
-		}
-		c.addViolation(rule, read, "batch %d has count %d, expected %d to %d", batchIndex, count, minimum, maximum)
-		return
 	}
 }
 

@@ -22,7 +22,7 @@ func newValidHistory() *History {
 	all := func() *Selector { return &Selector{Signal: signalLogs, EndBatch: unboundedBatch, Subject: noSubject} }
 	blocked := func() []ErasureState { return []ErasureState{{ID: "a", Sequence: 7}} }
 	completed := func() []ErasureState { return []ErasureState{{ID: "a", Sequence: 7, IsCompleted: true}} }
-	history := &History{Version: HistoryVersion, Name: "one", Batches: []Batch{
+	history := &History{Version: HistoryVersion, Name: "one", Epoch: time.Unix(1001, 980e6), Batches: []Batch{
 		{IngestID: "x", Signal: signalLogs, Subjects: []int{1, 4, noSubject}},
 		{IngestID: "y", Signal: signalLogs, Subjects: []int{1, 4}},
 		{IngestID: "x", Signal: signalLogs, Subjects: []int{4}},
@@ -47,8 +47,8 @@ func newValidHistory() *History {
 		28:  {Kind: KindIngest, Status: 200, Batch: 1, Position: "0:9", RejectedCount: 1},
 		30:  {Kind: KindIngest, Status: 200, Batch: 0, Position: "0:5", IsReplayed: true},
 		32:  {Kind: KindDrops, Status: 200, Subject: 1, Count: 2},
-		34:  {Kind: KindReceipt, Status: 200, Subject: 1, Digest: "r", Erasures: completed()},
-		36:  {Kind: KindReceipt, Status: 200, Subject: 1, Digest: "r", Erasures: completed()},
+		34:  {Kind: KindReceipt, Status: 200, Subject: 1, DownloadedExports: []string{"e"}, Digest: "r", Erasures: completed()},
+		36:  {Kind: KindReceipt, Status: 200, Subject: 1, DownloadedExports: []string{"e"}, Digest: "r", Erasures: completed()},
 		38:  {Kind: KindErase, Status: 202, Subject: 1, Erasures: completed()},
 		40:  {Kind: KindEraseConflict, Status: 409, Subject: 1},
 		42:  {Kind: KindIngest, Status: 0, Batch: 4},
@@ -58,6 +58,10 @@ func newValidHistory() *History {
 		50:  {Kind: KindExportStatus, Status: 200, Export: "e", ExportState: "ready", Revision: 2},
 		52:  {Kind: KindExportDelete, Status: 200, Export: "e", ExportState: "expired"},
 		54:  {Kind: KindDownload, Status: 410, Export: "e", Part: "q", Selector: all()},
+		56:  {Kind: KindErasedCount, Status: 200, Subject: 1},
+		94:  {Kind: KindHistogram, Status: 200, Selector: &Selector{Signal: signalTraces, EndBatch: unboundedBatch, Subject: noSubject, IsErrorOnly: true}, BucketCounts: map[int64]int{}},
+		96:  {Kind: KindHistogram, Status: 200, Selector: all(), BucketCounts: map[int64]int{0: 3}},
+		98:  {Kind: KindHistogram, Status: 200, Selector: all(), StepSeconds: 2, BucketCounts: map[int64]int{1000: 3, 1002: 1}},
 		100: {Kind: KindQuery, Status: 200, Selector: all(), Records: []RecordID{newestRecord, lateRecord, retainedRecord, anonymousRecord}},
 		102: {Kind: KindCount, Status: 200, Selector: all(), BatchCounts: map[int]int{0: 2, 1: 1}},
 		104: {Kind: KindCount, Status: 200, Selector: all(), MissingPartitions: []uint32{0}},
@@ -98,6 +102,9 @@ func TestCheckFindsEachViolation(t *testing.T) {
 	setBatchCount := func(batchIndex, count int) func(*Operation) {
 		return func(o *Operation) { o.BatchCounts[batchIndex] = count }
 	}
+	setBucketCount := func(bucket int64, count int) func(*Operation) {
+		return func(o *Operation) { o.BucketCounts[bucket] = count }
+	}
 	for _, test := range []struct {
 		name     string
 		second   int
@@ -134,6 +141,14 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		{"count is doubled", 102, setBatchCount(0, 4), RuleDuplicateRecord},
 		{"count has a refused batch", 102, setBatchCount(2, 1), RuleUnexpectedRecord},
 		{"partial count names another partition", 104, func(o *Operation) { o.MissingPartitions[0] = 1 }, RuleMissingRecord},
+		{"bucket is low", 98, setBucketCount(1000, 2), RuleMissingRecord},
+		{"bucket is absent", 98, func(o *Operation) { delete(o.BucketCounts, 1000) }, RuleMissingRecord},
+		{"bucket has an erased record", 98, setBucketCount(1000, 4), RuleErasedRecord},
+		{"bucket is doubled", 98, setBucketCount(1002, 2), RuleDuplicateRecord},
+		{"bucket is not aligned", 98, setBucketCount(1001, 1), RuleUnexpectedRecord},
+		{"count without a step is low", 96, setBucketCount(0, 2), RuleMissingRecord},
+		{"count of errors has another status", 94, setBucketCount(0, 1), RuleUnexpectedRecord},
+		{"subject of a listed erasure is counted", 56, setCount(1), RuleErasedRecord},
 		{"erasure is filed twice", 38, func(o *Operation) { o.Erasures[0] = ErasureState{ID: "b", Sequence: 8} }, RuleSequence},
 		{"sequence changes", 38, func(o *Operation) { o.Erasures[0].Sequence = 8 }, RuleSequence},
 		{"sequence goes back", 18, func(o *Operation) { o.HeadSequence, o.Erasures[0].Sequence = 9, 9 }, RuleSequence},
@@ -142,6 +157,7 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		{"completion during an absence, by sequence", 18, func(o *Operation) { o.HeadSequence = 5 }, RuleEarlyCompletion},
 		{"receipt changes", 36, func(o *Operation) { o.Digest = "other" }, RuleReceipt},
 		{"receipt is missing", 36, setStatus(409), RuleReceipt},
+		{"receipt lacks a download", 34, func(o *Operation) { o.DownloadedExports = nil }, RuleReceipt},
 		{"drop is not counted", 32, setCount(1), RuleDropCount},
 		{"drop is counted too often", 32, setCount(4), RuleDropCount},
 		{"export lacks a record", 12, func(o *Operation) { o.Records = o.Records[1:] }, RuleMissingRecord},
@@ -163,6 +179,26 @@ func TestCheckFindsEachViolation(t *testing.T) {
 				t.Fatalf("violations = %v, expected one of rule %s", report.Violations, test.expected)
 			}
 		})
+	}
+}
+
+func TestSubjectSearchMustFindAnAliasOnceItIsAdded(t *testing.T) {
+	for changeSecond, expectedCount := range map[time.Duration]int{50: 1, 70: 0} {
+		history := &History{
+			SubjectsPerAlias: 2,
+			Batches:          []Batch{{Signal: signalLogs, Subjects: []int{addedAliasVariant: 3}}},
+			Operations: []Operation{
+				{Kind: KindIngest, Status: 200, End: time.Second, Position: "0:1"},
+				{Kind: KindRuleChange, Status: 200, End: 2 * time.Second, Subject: 1},
+				{Kind: KindRuleChange, Status: 503, End: 3 * time.Second, Subject: 2},
+				{Kind: KindRuleChange, Status: 200, End: changeSecond * time.Second, Subject: 2},
+				{Kind: KindRuleChange, Status: 200, End: time.Hour, Subject: 3},
+				{Kind: KindQuery, Status: 200, Start: time.Minute, End: 2 * time.Minute, Selector: &Selector{Signal: signalLogs, EndBatch: 1, Subject: 3}},
+			},
+		}
+		if report := Check(history); report.ViolationCount != expectedCount || report.ViolationCounts[RuleMissingRecord] != expectedCount {
+			t.Errorf("violations with a rule change at second %d = %v, expected %d of rule %s", changeSecond, report.Violations, expectedCount, RuleMissingRecord)
+		}
 	}
 }
 

@@ -37,6 +37,8 @@ type History struct {
 	Epoch      time.Time   `json:"epoch"`
 	Batches    []Batch     `json:"batches"`
 	Operations []Operation `json:"operations"`
+	// SubjectsPerAlias is Config.SubjectsPerAlias.
+	SubjectsPerAlias int `json:"subjects_per_alias,omitempty"`
 }
 
 // noSubject is the subject index of a record that names nobody.
@@ -79,6 +81,8 @@ type Selector struct {
 	// History.Epoch. They apply unless they are equal.
 	StartTime time.Duration `json:"start_time,omitempty"`
 	EndTime   time.Duration `json:"end_time,omitempty"`
+	// IsErrorOnly selects the spans with the status error.
+	IsErrorOnly bool `json:"error_only,omitempty"`
 }
 
 // Kind is the kind of an Operation.
@@ -103,6 +107,12 @@ const (
 	KindExportStatus Kind = "export_status"
 	KindExportDelete Kind = "export_delete"
 	KindDownload     Kind = "download"
+	// KindHistogram is a count by service and time bucket, which needs no attribute of a record.
+	KindHistogram Kind = "histogram"
+	// KindErasedCount counts the records of the subject of a listed erasure, whichever recorder filed it.
+	KindErasedCount Kind = "erased_count"
+	// KindRuleChange adds the alias of Operation.Subject to the matching rules.
+	KindRuleChange Kind = "rule_change"
 	// KindRevision is the content of all parts that one ready status listed. It has
 	// the instants of that status request.
 	KindRevision Kind = "export_revision"
@@ -125,7 +135,7 @@ type ErasureState struct {
 // Operation is one request and its outcome. Kind decides which fields are set.
 type Operation struct {
 	Kind Kind `json:"kind"`
-	// Node is the URL that was called, or the name of an absent or audited node.
+	// Node is the URL or gRPC target that was called, or the name of an absent or audited node.
 	Node  string  `json:"node,omitempty"`
 	Start Instant `json:"start"`
 	End   Instant `json:"end"`
@@ -139,6 +149,7 @@ type Operation struct {
 
 	Batch         int    `json:"batch,omitempty"`
 	Position      string `json:"position,omitempty"`
+	IsGRPC        bool   `json:"grpc,omitempty"`
 	IsReplayed    bool   `json:"replayed,omitempty"`
 	RejectedCount int    `json:"rejected_count,omitempty"`
 	// Digest identifies the body of an ingest answer, a receipt or a part.
@@ -146,7 +157,9 @@ type Operation struct {
 
 	Subject  int            `json:"subject,omitempty"`
 	Erasures []ErasureState `json:"erasures,omitempty"`
-	// Count is a drop count or the match count of an audit.
+	// DownloadedExports holds the export IDs in a receipt.
+	DownloadedExports []string `json:"downloaded_exports,omitempty"`
+	// Count is a drop count, or the match count of an audit or a KindErasedCount.
 	Count int `json:"count,omitempty"`
 	// HeadSequence, unless it is 0, is the newest erasure's sequence as read during
 	// an absence. Erasures holds what was read later in the same absence.
@@ -157,6 +170,10 @@ type Operation struct {
 	// BatchCounts maps a batch index to its number of counted records.
 	BatchCounts       map[int]int `json:"batch_counts,omitempty"`
 	MissingPartitions []uint32    `json:"missing_partitions,omitempty"`
+	// BucketCounts maps the start of a time bucket, in Unix seconds, to its number of
+	// records. If StepSeconds is 0, the only bucket is 0.
+	BucketCounts map[int64]int `json:"bucket_counts,omitempty"`
+	StepSeconds  int64         `json:"step_seconds,omitempty"`
 
 	Export      string `json:"export,omitempty"`
 	ExportState string `json:"export_state,omitempty"`

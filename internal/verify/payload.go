@@ -67,10 +67,13 @@ func getEventTime(id RecordID) time.Duration {
 	return eventTime
 }
 
+// hasErrorStatus reports whether record id, if it is a span, has the status error.
+func hasErrorStatus(id RecordID) bool { return id%5 == 0 }
+
 func (s *Selector) matches(id RecordID, batch *Batch) bool {
 	eventTime := getEventTime(id)
 	return batch.Signal == s.Signal && s.FirstBatch <= id.batchIndex() && id.batchIndex() < s.EndBatch &&
-		(s.Subject == noSubject || s.Subject == batch.Subjects[id.ordinal()]) &&
+		(s.Subject == noSubject || s.Subject == batch.Subjects[id.ordinal()]) && (!s.IsErrorOnly || hasErrorStatus(id)) &&
 		(s.StartTime == s.EndTime || s.StartTime <= eventTime && eventTime < s.EndTime)
 }
 
@@ -91,6 +94,9 @@ func (r *Recorder) newSelection(s *Selector) client.Selection {
 	if s.EndBatch != unboundedBatch {
 		selection.Filters = append(selection.Filters,
 			client.Filter{Key: batchKey, Op: "ge", Value: s.FirstBatch}, client.Filter{Key: batchKey, Op: "lt", Value: s.EndBatch})
+	}
+	if s.IsErrorOnly {
+		selection.Filters = append(selection.Filters, client.Filter{Key: "status", Op: "eq", Value: "error"})
 	}
 	if s.StartTime != s.EndTime {
 		selection.Start, selection.End = r.epoch.Add(s.StartTime), r.epoch.Add(s.EndTime)
@@ -114,6 +120,9 @@ func (r *Recorder) encodeBatch(batchIndex int, batch Batch) (body []byte, conten
 			span.SetName("verify")
 			span.SetStartTimestamp(timestamp)
 			span.SetEndTimestamp(timestamp + 1000)
+			if hasErrorStatus(id) {
+				span.Status().SetCode(ptrace.StatusCodeError)
+			}
 			resource, attributes = resourceSpans.Resource().Attributes(), span.Attributes()
 		case signalLogs:
 			resourceLogs := logs.ResourceLogs().AppendEmpty()
@@ -134,7 +143,7 @@ func (r *Recorder) encodeBatch(batchIndex int, batch Batch) (body []byte, conten
 		attributes.PutInt(batchKey, int64(batchIndex))
 		attributes.PutInt(recordKey, int64(id))
 		if subjectIndex != noSubject {
-			putSubject(resource, attributes, formatSubject(r.config.Name, subjectIndex), batchIndex+ordinal)
+			r.putSubject(resource, attributes, id, subjectIndex)
 		}
 	}
 	isJSON := batchIndex%5 == 4
@@ -158,9 +167,24 @@ func (r *Recorder) encodeBatch(batchIndex int, batch Batch) (body []byte, conten
 	return body, "application/x-protobuf", err
 }
 
-// putSubject writes value to one of the locations that an erasure must find.
-func putSubject(resource, attributes pcommon.Map, value string, variant int) {
-	switch variant % 6 {
+// addedAliasVariant is the variant of the records that use the alias of Config.SubjectsPerAlias.
+const addedAliasVariant = 5
+
+// getSubjectVariant selects the location of the subject in record id.
+func getSubjectVariant(id RecordID) int { return (id.batchIndex() + id.ordinal()) % 6 }
+
+// getAlias returns the alias of a subject, or SubjectKey without Config.SubjectsPerAlias.
+func (r *Recorder) getAlias(subjectIndex int) string {
+	if r.config.SubjectsPerAlias == 0 {
+		return SubjectKey
+	}
+	return fmt.Sprintf("verify_%s_%d_id", r.config.Name, subjectIndex/r.config.SubjectsPerAlias)
+}
+
+// putSubject writes a subject to one of the locations that an erasure must find.
+func (r *Recorder) putSubject(resource, attributes pcommon.Map, id RecordID, subjectIndex int) {
+	value := formatSubject(r.config.Name, subjectIndex)
+	switch getSubjectVariant(id) {
 	case 0:
 		resource.PutStr(SubjectKey, value)
 	case 1:
@@ -169,6 +193,8 @@ func putSubject(resource, attributes pcommon.Map, value string, variant int) {
 		attributes.PutStr("url.full", "/trips?user_id="+value+"&page=2")
 	case 3:
 		attributes.PutEmptyMap("user").PutStr("id", value)
+	case addedAliasVariant:
+		attributes.PutStr(r.getAlias(subjectIndex), value)
 	default:
 		attributes.PutStr(SubjectKey, value)
 	}

@@ -37,6 +37,9 @@ func (r *Recorder) eraseNextSubject(ctx context.Context) {
 
 // fileErasure makes one attempt and reports whether its answer is definite.
 func (r *Recorder) fileErasure(ctx context.Context, e *erasure, kind Kind) bool {
+	if !r.addAlias(ctx, e.subjectIndex) {
+		return false
+	}
 	reference := formatReference(r.config.Name, e.subjectIndex)
 	input := client.ErasureRequest{
 		Subjects:  []client.Subject{{Key: SubjectKey, Value: formatSubject(r.config.Name, e.subjectIndex)}},
@@ -49,6 +52,26 @@ func (r *Recorder) fileErasure(ctx context.Context, e *erasure, kind Kind) bool 
 	post.idempotencyKey = reference
 	operation := r.callErasure(ctx, e, kind, post)
 	return !operation.isUnknown()
+}
+
+// addAlias makes at most one attempt, and reports whether the alias of a subject is a matching rule.
+func (r *Recorder) addAlias(ctx context.Context, subjectIndex int) bool {
+	alias := r.getAlias(subjectIndex)
+	r.mutex.Lock()
+	isAdded := alias == SubjectKey || r.addedAliases[alias]
+	r.mutex.Unlock()
+	if isAdded {
+		return true
+	}
+	operation := Operation{Kind: KindRuleChange, Subject: subjectIndex}
+	r.call(ctx, &operation, newPostRequest("/api/v1/rules", client.Rules{Keys: []client.KeyRule{{Key: SubjectKey, Aliases: []string{alias}}}}), nil)
+	if r.record(&operation); !operation.isSuccess() {
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.addedAliases[alias] = true
+	return true
 }
 
 // callErasure records a request whose answer is the status of e.
@@ -145,6 +168,25 @@ func (r *Recorder) listErasures(ctx context.Context, parameters url.Values) *cli
 	return &page
 }
 
+// countNewestErasedSubject looks for the subject of the newest erasure, which another machine may have filed.
+func (r *Recorder) countNewestErasedSubject(ctx context.Context) {
+	page := r.listErasures(ctx, url.Values{"limit": {"1"}})
+	if page == nil || len(page.Erasures) == 0 {
+		return
+	}
+	name, subjectIndex, ok := parseReference(page.Erasures[0].Reference)
+	if !ok {
+		return
+	}
+	operation := Operation{Kind: KindErasedCount, Subject: subjectIndex}
+	defer r.record(&operation)
+	var output client.CountResponse
+	r.call(ctx, &operation, newPostRequest("/api/v1/count", client.Selection{
+		Signal: signals[r.drawInt(len(signals))], Filters: []client.Filter{{Key: SubjectKey, Op: "eq", Value: formatSubject(name, subjectIndex)}},
+	}), &output)
+	operation.Count = int(output.Count)
+}
+
 func (r *Recorder) readDropCount(ctx context.Context, e *erasure, id string) bool {
 	operation := Operation{Kind: KindDrops, Subject: e.subjectIndex}
 	defer r.record(&operation)
@@ -171,6 +213,9 @@ func (r *Recorder) readReceipt(ctx context.Context, e *erasure, id string) bool 
 		operation.Defect = err.Error()
 	} else {
 		operation.Erasures = []ErasureState{{ID: receipt.ErasureID, Sequence: receipt.Sequence, IsCompleted: true}}
+		for _, downloaded := range receipt.DownloadedExports {
+			operation.DownloadedExports = append(operation.DownloadedExports, downloaded.ExportID)
+		}
 	}
 	return true
 }

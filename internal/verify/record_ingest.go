@@ -123,9 +123,15 @@ func (r *Recorder) sendBatch(ctx context.Context, batchIndex int) bool {
 	}
 	operation := Operation{Kind: KindIngest, Batch: batchIndex}
 	defer r.record(&operation)
-	header, body := r.call(ctx, &operation, request{
-		method: http.MethodPost, path: "/v1/" + batch.Signal, contentType: contentType, idempotencyKey: batch.IngestID, body: payload,
-	}, nil)
+	var header http.Header
+	var body []byte
+	if len(r.config.GRPCConnections) > 0 && contentType != jsonContentType && r.drawInt(2) == 0 {
+		header, body = r.callGRPC(ctx, &operation, batch, payload)
+	} else {
+		header, body = r.call(ctx, &operation, request{
+			method: http.MethodPost, path: "/v1/" + batch.Signal, contentType: contentType, idempotencyKey: batch.IngestID, body: payload,
+		}, nil)
+	}
 	if operation.isUnknown() {
 		return false
 	}

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"time"
@@ -116,12 +117,59 @@ func (r *Recorder) count(ctx context.Context, selector *Selector, allowPartial b
 	return operation.isSuccess()
 }
 
+// readRandomHistogram counts all records of a signal, or those of a time range that may end within a second.
+func (r *Recorder) readRandomHistogram(ctx context.Context) {
+	selector := &Selector{Signal: signals[r.drawInt(len(signals))], EndBatch: unboundedBatch, Subject: noSubject}
+	selector.IsErrorOnly = selector.Signal == signalTraces && r.drawInt(2) == 0
+	if alignment := []time.Duration{0, time.Nanosecond, time.Second}[r.drawInt(3)]; alignment != 0 {
+		end := r.epoch.Add(time.Duration(r.drawBatchIndex()) * batchTimeStep)
+		start := end.Add(-time.Duration(1+r.drawInt(1000)) * batchTimeStep)
+		selector.StartTime, selector.EndTime = start.Truncate(alignment).Sub(r.epoch), end.Truncate(alignment).Sub(r.epoch)
+	}
+	r.readHistogram(ctx, selector, []int64{0, 1, 3}[r.drawInt(3)])
+}
+
+// readHistogram counts the records of each time bucket, and reports whether it got an answer.
+func (r *Recorder) readHistogram(ctx context.Context, selector *Selector, stepSeconds int64) bool {
+	operation := Operation{Kind: KindHistogram, Selector: selector, StepSeconds: stepSeconds, BucketCounts: map[int64]int{}}
+	defer r.record(&operation)
+	input := client.CountRequest{QueryRequest: client.QueryRequest{Selection: r.newSelection(selector)}, GroupBy: []string{"service.name"}}
+	if stepSeconds != 0 {
+		input.Step = fmt.Sprintf("%ds", stepSeconds)
+	}
+	var output client.CountResponse
+	r.call(ctx, &operation, newPostRequest("/api/v1/count", input), &output)
+	var sum uint64
+	for _, group := range output.Groups {
+		var bucket int64
+		if group.Time != nil {
+			bucket = group.Time.Unix()
+		}
+		operation.BucketCounts[bucket] += int(group.Count)
+		if group.Keys["service.name"] == r.getServiceName() {
+			sum += group.Count
+		}
+	}
+	if sum != output.Count {
+		operation.Defect = fmt.Sprintf("count is %d, but the groups of the selected service add up to %d", output.Count, sum)
+	}
+	return operation.isSuccess()
+}
+
+// lookUpTrace uses the native API, or one time in four that of Jaeger.
 func (r *Recorder) lookUpTrace(ctx context.Context, batchIndex int) {
 	operation := Operation{Kind: KindTrace, Selector: &Selector{Signal: signalTraces, FirstBatch: batchIndex, EndBatch: batchIndex + 1, Subject: noSubject}}
 	defer r.record(&operation)
-	_, body := r.call(ctx, &operation, newGetRequest("/api/v1/traces/"+r.getTraceID(batchIndex).String()), nil)
+	var output struct {
+		Result json.RawMessage `json:"result"`
+	}
+	if traceID := r.getTraceID(batchIndex).String(); r.drawInt(4) == 0 {
+		r.call(ctx, &operation, newGetRequest("/jaeger/api/v3/traces/"+traceID), &output)
+	} else {
+		_, output.Result = r.call(ctx, &operation, newGetRequest("/api/v1/traces/"+traceID), nil)
+	}
 	if operation.isSuccess() {
-		records, err := decodeOTLPJSON(signalTraces, body)
+		records, err := decodeOTLPJSON(signalTraces, output.Result)
 		if r.addRecords(&operation, records); err != nil {
 			operation.Defect = "the answer cannot be decoded: " + err.Error()
 		}
@@ -137,5 +185,9 @@ func (r *Recorder) readEverything(ctx context.Context) {
 			selector := &Selector{Signal: signal, FirstBatch: first, EndBatch: first + batchesPerRead, Subject: noSubject}
 			retryUntil(ctx, func() bool { return r.searchPages(ctx, selector, 5000) && r.count(ctx, selector, false) })
 		}
+	}
+	for _, signal := range signals {
+		selector := &Selector{Signal: signal, EndBatch: unboundedBatch, Subject: noSubject}
+		retryUntil(ctx, func() bool { return r.readHistogram(ctx, selector, 1) })
 	}
 }

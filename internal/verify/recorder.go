@@ -19,6 +19,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/torvik/tombline/internal/platform"
 )
 
@@ -33,6 +35,8 @@ type Config struct {
 	// Token needs the scopes ingest, query, erase and export.
 	Token      string
 	HTTPClient *http.Client
+	// GRPCConnections, unless empty, carry half of the attempts of protobuf batches.
+	GRPCConnections []*grpc.ClientConn
 	// BatchRate is the number of new batches a second (default 20). Retries and
 	// conflicts add about a third.
 	BatchRate float64
@@ -42,6 +46,10 @@ type Config struct {
 	ErasureRate float64
 	// ExportRate is the number of exports a second (default 0.1).
 	ExportRate float64
+	// SubjectsPerAlias, unless 0, gives each group of that many subjects its own alias
+	// of SubjectKey. Records use it before it is a matching rule, which it becomes
+	// before the first erasure of the group.
+	SubjectsPerAlias int
 	// RequestTimeout bounds one request (default 10 s).
 	RequestTimeout time.Duration
 	// OnCompleted, if set, is called once for each erasure, as soon as an answer
@@ -74,6 +82,8 @@ type Recorder struct {
 	erasures    []*erasure
 	nextSubject int
 	receiptKey  ed25519.PublicKey
+	// addedAliases holds the aliases whose rule change has succeeded.
+	addedAliases map[string]bool
 }
 
 // NewRecorder returns a Recorder with an empty history. It sends nothing.
@@ -92,7 +102,7 @@ func NewRecorder(config Config) (*Recorder, error) {
 	now := time.Now()
 	return &Recorder{
 		config: config, origin: now, epoch: now.Round(0).UTC(),
-		random: rand.New(rand.NewPCG(config.Seed, 0)), openBatches: map[int]bool{},
+		random: rand.New(rand.NewPCG(config.Seed, 0)), openBatches: map[int]bool{}, addedAliases: map[string]bool{},
 	}, nil
 }
 
@@ -108,9 +118,11 @@ func (r *Recorder) Run(ctx context.Context) {
 		{r.config.BatchRate, 512, r.sendNewBatch},
 		{r.config.BatchRate / 4, 64, r.resendOldBatch},
 		{r.config.ReadRate, 32, r.readAtRandom},
+		{r.config.ReadRate / 2, 32, r.readRandomHistogram},
 		{r.config.ErasureRate, 64, r.eraseNextSubject},
 		{r.config.ErasureRate * 8, 32, r.pollOpenErasure},
 		{r.config.ErasureRate * 4, 32, r.revisitErasure},
+		{r.config.ErasureRate, 32, r.countNewestErasedSubject},
 		{r.config.ExportRate, 4, r.followNewExport},
 	} {
 		if activity.rate <= 0 {
@@ -171,7 +183,7 @@ func (r *Recorder) History() *History {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return &History{
-		Version: HistoryVersion, Name: r.config.Name, Epoch: r.epoch,
+		Version: HistoryVersion, Name: r.config.Name, Epoch: r.epoch, SubjectsPerAlias: r.config.SubjectsPerAlias,
 		Batches: slices.Clone(r.batches), Operations: slices.Clone(r.operations),
 	}
 }
@@ -231,11 +243,16 @@ func (r *Recorder) call(ctx context.Context, operation *Operation, input request
 			operation.Defect = "the answer cannot be decoded: " + err.Error()
 		}
 	}
+	r.checkEcho(operation, body)
+	return header, body
+}
+
+// checkEcho sets the Defect of operation if body, an answer without records, holds a subject value.
+func (r *Recorder) checkEcho(operation *Operation, body []byte) {
 	hasRecords := operation.isSuccess() && (operation.Selector != nil || operation.Kind == KindDownload)
 	if !hasRecords && bytes.Contains(body, []byte("rider-"+r.config.Name)) {
 		operation.Defect = "the answer echoes a subject value"
 	}
-	return header, body
 }
 
 func (r *Recorder) roundTrip(ctx context.Context, baseURL string, input request) (int, http.Header, []byte, error) {

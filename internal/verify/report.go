@@ -101,8 +101,12 @@ func (r *Report) summarize(checkers []*checker) {
 }
 
 func (r *Report) countOperation(operation *Operation) {
-	counts := cmp.Or(r.Operations[operation.Kind], new(OutcomeCounts))
-	r.Operations[operation.Kind] = counts
+	kind := operation.Kind
+	if operation.IsGRPC {
+		kind += "_grpc"
+	}
+	counts := cmp.Or(r.Operations[kind], new(OutcomeCounts))
+	r.Operations[kind] = counts
 	switch {
 	case operation.isSuccess():
 		counts.Succeeded++

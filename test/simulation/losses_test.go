@@ -95,6 +95,10 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time, 
 		if operation.Kind == verify.KindIngest && (isExempt[getID(operation.Batch)] || isRepeatable(operation.Batch)) || operation.Kind == verify.KindDrops && l.hasLostLog() {
 			operation.Status = 0
 		}
+		// A time bucket does not say which batch it counts twice.
+		if operation.Kind == verify.KindHistogram && l.hasLostLog() {
+			operation.Status = 0
+		}
 		isSeen := map[verify.RecordID]bool{}
 		operation.Records = slices.DeleteFunc(operation.Records, func(id verify.RecordID) bool {
 			isRepeated := isSeen[id]
