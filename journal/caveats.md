@@ -1,0 +1,100 @@
+# Caveats, warnings and safety options
+
+A model listed the caveats of the README and `docs/`, every `Warn` call and every Boolean flag. An item is a fault if, under default settings, it stands for a wrong result, a loss or a leak, or for a block that no operator can end. A name with hyphens is a scenario of `test/simulation`.
+
+## Faults
+
+| Item | Effect | Fix | Test | Seen without the fix |
+|---|---|---|---|---|
+| Most clocks are ahead at a start, or were behind | Retention deleted records early. | [Retention counts uptime](#the-clock-of-retention). | `wrong-clock`, `TestUptimeExcludesAnOutageAndReachesANewNode` | A record with one copy left |
+| `log/` and `idempotency/` are both lost | An empty log voted. | [The generation file records the end of each log](#lost-files). | `missing-log-and-idempotency-directories` | A record with one copy left |
+| Damage to the last batch of a log looks like a torn tail, and the loss of its last file like an older log | A log that lacked acknowledged entries voted. | The same | `TestLossOfTheSyncedEndIsCorruption` | It was documented. |
+| Not documented: Pebble opens without its newest file | A leader stored retries again. | A replica compares its table with its snapshot. | `missing-idempotency-file` | A retry with a new position |
+| No recovery without a log replica | Erasures and the slots of the partition were blocked for ever. | [A new log starts where storage ends](#a-log-without-a-survivor). | `lost-all-log-disks`, `lost-all-log-directories` | It was documented. |
+| Not documented: both storage replicas lose their files | The partition was shown as healthy, `recover` was refused, and erasures were blocked for ever. | A replica reports that it needs its peer. | `lost-all-storage-directories` | 10 of 10 seeds blocked |
+| A quarantine with 2 storage nodes | Erasures were blocked until a third joined. | [The new ID inherits the segments](#a-quarantine-without-a-spare-node). | `rollback-without-spare-storage` | It was documented. |
+| With one join address, an empty controller forms a second cluster | That cluster accepted erasures, which it would complete with a receipt while the real nodes kept the records. | No erasure is accepted before the first placement. | `TestControllersOnEmptyDirectoriesAcceptNoErasure` | The test fails. |
+| A flood peaked at 1,059 MiB | A node with 1 GiB would be killed. | [Budgets shrink near the limit](#memory-under-a-flood). | `TestBudgetShrinksWhileTheHeapIsNearItsLimit` | 878 MiB at most |
+| A freshness probe took 30 s | A wrong figure | [The load tool leaves a silent node](#the-probe-of-30-seconds). | `TestCallLeavesADestroyedMachineAndWaitsForASlowOne`, `destroyed-machines` | 30 s more for one call |
+| A Prometheus listing can miss `le` or `quantile` values | An incomplete answer without a sign | The key of a distinct row includes bounds and quantiles. | `TestDistinctKeepsEachLayoutOfBucketsAndQuantiles` | It was documented. |
+| A dry run counts a record with two subjects twice | A wrong count | Each count excludes the earlier subjects. Above 64 matching subjects in a row, the limit on filters leaves an upper bound. | `TestDryRunCountsARecordWithTwoSubjectsOnce` | It was documented. |
+| A receipt omits a downloaded export that was deleted | A copy that nobody pursues | See [export-parts.md](export-parts.md). | | |
+
+## Gaps in the tests
+
+| Gap | Result |
+|---|---|
+| Recovery of the controllers with a second survivor, and the adoption of tombstones | No bug. `lost-controller-quorum` passed 10 seeds. `TestRecoveredLedgerAdoptsTombstonesAndRules` fails if adoption is removed. |
+| No seed catches the removal of the admission floor (I7) | Store tests already failed for three deliberate breaks: no check on admission, no rise of the floor on acknowledgement, no cap by a copy in flight. Removing the floor at open passed the whole package. `TestOpenedStoreRefusesAStampBelowItsFloor` now fails for each of its two terms. No test checks that the two roles pass their registration floor to the store. |
+| `TestTombstoneCheckMakesNoRPC` allowed periodic methods without a cap | Each may be called 20 times a second, with one second of slack. One run made at most 4 calls, against a cap of 53 and 100 batches. |
+
+## No faults
+
+| Item | Why |
+|---|---|
+| A rollback is undetectable while every witness is down, for a copy under 250 ms old, and for all nodes together | No reachable machine holds the evidence. Waiting for every witness would keep a cluster down after a power cut. It takes a restore, which the manual forbids. |
+| The redo log of an interrupted scrub is deleted, or what a log received in its last 250 ms | Not detected. It takes a crash at that moment and then the loss of exactly those bytes. It stays an assumption. |
+| A dead disk blocks erasures; attestations are not checked; reads fail without controllers | These prevent wrong answers. |
+| `recover` and `--recover-controllers` can lose batches, idempotency records, erasure requests, revocations and joins | An operator runs them after more disks were destroyed than the replication covers, and they name the loss. |
+| Backups, proxies, phones, delivered files, blocks below the filesystem, no encryption at rest | Outside the process. The receipt does not claim them. |
+| Records that name nobody, encoded values, text beyond the limits of the matcher | The definition of a match. A query on a subject key shows exactly that set. |
+| A `reference` could name the person by something other than the request's values | The system cannot know such a name. |
+| The holder of the secret and a directory can test a value against the tombstones | Dropping later arrivals needs exactly that test. |
+| A batch without an ID, a time or a span ID is stored each time; JSON and protobuf forms differ | Two equal log lines may be two events. Merging them would lose one. |
+| After a 503 a batch may be stored, and its drops counted | The outcome is declared unknown, and a retry finds it. |
+| Paging is no snapshot; nodes differ by seconds; an export can hold later records | Each record is still read once, within the promised time. |
+| Listings without a start cover 24 hours; the first of duplicate keys counts in a filter; Jaeger tags omit event attributes; the other differences from Prometheus and Loki | Definitions of the query. Erasure matching depends on none of them. |
+| Truncated Prometheus listings, the waterfall of 5,000 spans | The answer says so. |
+| Exports and tokens expire by one wall clock; an export fails with its holder | An export can be made again. Token expiry by the wall clock is what TLS and JWT do, and revocation needs no clock. |
+| A revocation does not reach a node that is cut off | Such a node cannot read or erase. It can only ingest. |
+| The Collector discards a batch on 401, 409 and 413, and gives up after 5 minutes | Another product, and no batch was acknowledged. The supplied configuration retries without a limit. |
+| Mixed versions, Grafana and systemd are untested | An unknown format is refused. |
+| `--allow-partial`, `--dev`, `--literal`, `--ignore-other-columns`, `--allow-new-key`, `--disk-destroyed` | Each is off by default, and off is the safe setting. |
+| Warnings about heartbeats, cuts, snapshots, slot moves, placement, store tasks, fetching tombstones, compaction and the group index | The step is retried, and no watermark rises meanwhile. |
+| Warnings about the revocation cache, the stored peers or key, a tombstone run, the previous certificate, a heap without a limit | Each is fetched or derived again, or costs a restart at most. |
+
+## The clock of retention
+
+| Option | Result |
+|---|---|
+| The median of wall clocks, with a stored limit on its rise | To catch up after an outage it must run faster than time, by a tenth before. Wrong clocks would then still shorten 30 days to 27. |
+| Each store ages its own segments | A rebuilt replica starts at 0, so records stay up to twice as long. |
+| Every node counts uptime, and peers take the maximum | A node that ran alone for 10 days and returns later ages the newest records by 10 days. So does the merging of a group of new nodes that asked only each other. |
+| The controller leader counts uptime | Chosen. Expiry uses the confirmed value and an arrival its extrapolation. It adds 8 bytes to a write and a field to a message that exist already, and removes an RPC. |
+
+The first three were rejected by reasoning. The price is that an outage of the controllers extends retention by its length.
+
+## Lost files
+
+A marker of the bootstrap in the identity would have closed one case. The durable end of each log closes all of them, and costs no fsync, because the generation file is written 4 times a second anyway. The marker in the idempotency table stays for the first 250 ms of a log.
+
+`missing-other-directories` removes `tombstones/`, `exports/`, `storage/`, `control/state/` and `control/wal/` in turn. It passed before the change too. A missing `identity` or generation file stops the start.
+
+## A log without a survivor
+
+`recover` gives up all log replicas, and the planner registers a seed once a collector is free. With 3 collectors none is free until it has deleted its failed replica, so one step was not enough. The new log starts at the lowest offset of the active storage replicas. The highest would declare a smaller loss, but if that replica were lost next, its peer could never cross the gap.
+
+Segments hold no ingest IDs, so the idempotency records cannot be rebuilt. The answer says that they are lost, and the history check excuses a repeated batch only for a recovery that says so. Both scenarios passed 15 seeds.
+
+## A quarantine without a spare node
+
+Wiping with one other copy would have been two lines, but it gives up the second copy of every old record (I4, I5). A rolled-back store is a valid prefix with true stamps; only Raft state is dangerous. So the node keeps `storage/`, and one commit retires its old ID and registers the replicas for the new one. The scenario passed 15 seeds.
+
+## Memory under a flood
+
+A heap profile near a peak of 878 MiB had 242 MB of request bodies, 218 MB of received log entries and 227 MB of builders. Each was within its own budget, but the sum was above the Go limit of 614 MiB. Smaller budgets would also throttle nodes that have the memory. Instead, while the live heap is above four fifths of the limit, the request budget is a quarter, that of unbuilt records a half, and no leader takes a batch above 16 MiB.
+
+`go test ./test -v -run TestIngestFloods -flood.duration 5s -flood.clients 60`, both versions side by side, at a load average near 80 on 14 shared cores:
+
+| | Peak, MiB | Accepted bodies of 4 MB | Accepted highly compressed bodies |
+|---|---|---|---|
+| Before | 742, 784, 804 | 60, 56, 116 | 17, 25, 64 |
+| After | 691, 701, 706 | 52, 57, 104 | 14, 28, 35 |
+
+The 1,059 MiB did not recur in the runs before: they already had the [aliased Raft messages](ingest-cpu.md), and the machine was slower. One of them failed because an upload of 66 MB was reset instead of answered.
+
+## The probe of 30 seconds
+
+The load tool calls its nodes in turn, and gave each attempt 30 s. On the simulated network, a call on an open connection to a crashed host took 40.07 s instead of 10 s. The server does not wait: with each of 6 nodes crashed in turn, every other node answered a count within 10 s, in 10 seeds. The requests of the two runs on machines were not traced.
+
+A shorter timeout would cancel slow queries, and hedging would add load to the measurement. So a call that has waited 2 s asks its node for `/healthz`, and leaves it after 2 s of silence.
