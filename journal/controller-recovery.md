@@ -14,4 +14,4 @@ With two of three controllers destroyed, reads fail closed and nothing can be at
 
 The offline step adopts the tombstones of the survivor's own node, which has acknowledged every completed erasure. Then it skips 2^30 sequences and 2^24 map versions and epochs, so nothing that the lost controllers issued is issued again. Nodes that hold an older map restart and fetch the whole map. The price is that a request which only the lost controllers knew is forgotten; the command prints the last sequence that it kept.
 
-`TestControllersRecoverFromASurvivorThatMissedAnErasure` makes the survivor miss an erasure that other nodes have. It does not cover a second surviving controller, nor the adoption of tombstones that the survivor's node has and its ledger lacks.
+`TestControllersRecoverFromASurvivorThatMissedAnErasure` makes the survivor miss an erasure that other nodes have. The scenario `lost-controller-quorum` has a second surviving controller, and `TestRecoveredLedgerAdoptsTombstonesAndRules` covers the adoption.
