@@ -18,9 +18,11 @@ import (
 const (
 	// RetryDelay is the Retry-After of every 503.
 	RetryDelay = time.Second
-	// bodyTimeout bounds the time that a client may take to send a JSON body.
+	// bodyTimeout bounds the time that a client may take to send a JSON or form body.
 	bodyTimeout = 30 * time.Second
 )
+
+var errBodyTimeout = status.Errorf(status.Unavailable, "the body did not arrive within %s", bodyTimeout)
 
 // WriteJSON answers with httpStatus and value. It writes nothing if value cannot be encoded.
 func WriteJSON(w http.ResponseWriter, httpStatus int, value any) error {
@@ -130,7 +132,7 @@ func describeDecodeError(err error) error {
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		return status.Errorf(status.InvalidArgument, "the body ends inside a JSON value")
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return status.Errorf(status.Unavailable, "the body did not arrive within %s", bodyTimeout)
+		return errBodyTimeout
 	}
 	return status.Errorf(status.InvalidArgument, "a field of the body has an invalid value")
 }

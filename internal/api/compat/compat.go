@@ -10,7 +10,6 @@ package compat
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/url"
 	"time"
@@ -62,12 +61,8 @@ func (b Backend) Handle(mux *api.Mux, pattern string, formatError func(*status.E
 		_ = api.WriteJSON(w, httpStatus, body) // A failed write means that the client is gone.
 	}
 	mux.HandleWithErrorWriter(pattern, api.ScopeQuery, writeError, func(w http.ResponseWriter, r *http.Request) error {
-		r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
-		if err := r.ParseForm(); err != nil {
-			if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-				return status.Errorf(status.TooLarge, "the request body exceeds %d bytes", maxFormBytes)
-			}
-			return status.Errorf(status.InvalidArgument, "the parameters are not URL-encoded")
+		if err := api.ParseForm(w, r, maxFormBytes); err != nil {
+			return err
 		}
 		response, err := b.Readers.Begin(r)
 		if err != nil {
