@@ -43,7 +43,7 @@ type heldExport struct {
 	written chan struct{}
 	// manifestLock orders the writes of the manifest, and destroyLock the
 	// attempts to destroy the files.
-	manifestLock, destroyLock lock
+	manifestLock, destroyLock platform.Semaphore
 	// isDestroyed is guarded by destroyLock.
 	isDestroyed bool
 
@@ -83,7 +83,7 @@ func decodeManifest(data []byte) (*manifest, error) {
 func (m *Manager) newHeldExport(id string, signal record.Signal, format string) *heldExport {
 	e := &heldExport{
 		manager: m, id: id, directory: m.env.FS.PathJoin(m.config.Directory, id), signal: signal, format: format,
-		written: make(chan struct{}), manifestLock: newLock(), destroyLock: newLock(),
+		written: make(chan struct{}), manifestLock: platform.NewSemaphore(1), destroyLock: platform.NewSemaphore(1),
 	}
 	e.ctx, e.stop = context.WithCancelCause(m.ctx)
 	return e
@@ -105,7 +105,7 @@ func (m *Manager) loadExport(id string) (*heldExport, error) {
 	e.isPublished, e.withdrawnRevisionCount = true, content.WithdrawnRevisionCount
 	isListed := map[string]bool{manifestName: true}
 	for _, v := range content.Parts {
-		e.parts = append(e.parts, &part{lock: newLock(), version: v})
+		e.parts = append(e.parts, &part{lock: platform.NewSemaphore(1), version: v})
 		isListed[v.ID+sourceSuffix], isListed[v.ID+client.GetFileSuffix(e.format)] = true, true
 	}
 	return e, m.removeUnlistedFiles(e.directory, isListed)
@@ -142,10 +142,10 @@ func (m *Manager) removeExportDirectory(directory string) error {
 // writeManifest makes the current parts durable. Before the export is published
 // it does nothing, unless publish is set.
 func (e *heldExport) writeManifest(ctx context.Context, publish bool) error {
-	if err := e.manifestLock.acquire(ctx); err != nil {
+	if err := e.manifestLock.Acquire(ctx); err != nil {
 		return err
 	}
-	defer e.manifestLock.release()
+	defer e.manifestLock.Release()
 	e.mutex.Lock()
 	isNeeded := e.isPublished || publish
 	content := &manifest{Signal: e.signal, Format: e.format, WithdrawnRevisionCount: e.withdrawnRevisionCount}
@@ -218,10 +218,10 @@ func (e *heldExport) fail(cause error) {
 // checkPart examines p for a reader with view, and then calls use, unless that
 // is nil, with the lock of p held.
 func (e *heldExport) checkPart(ctx context.Context, p *part, view *tombstone.View, use func() error) error {
-	if err := p.lock.acquire(ctx); err != nil {
+	if err := p.lock.Acquire(ctx); err != nil {
 		return err
 	}
-	defer p.lock.release()
+	defer p.lock.Release()
 	if e.ctx.Err() != nil {
 		return errUnknownExport
 	}
@@ -347,10 +347,10 @@ func (e *heldExport) copyPart(partID string, offset int64, output io.Writer) err
 // destroy durably removes the files of e, which is stopped. It first reports
 // the downloaded parts that pending erasures touch.
 func (e *heldExport) destroy(ctx context.Context) error {
-	if err := e.destroyLock.acquire(ctx); err != nil {
+	if err := e.destroyLock.Acquire(ctx); err != nil {
 		return err
 	}
-	defer e.destroyLock.release()
+	defer e.destroyLock.Release()
 	if e.isDestroyed {
 		return nil
 	}
@@ -362,14 +362,14 @@ func (e *heldExport) destroy(ctx context.Context) error {
 	// Whoever takes the lock of a part after this sees that e is stopped.
 	view := e.manager.config.Tombstones.View()
 	for _, p := range e.listParts() {
-		if err := p.lock.acquire(ctx); err != nil {
+		if err := p.lock.Acquire(ctx); err != nil {
 			return err
 		}
 		// A part that cannot be read must still be destroyed.
 		if len(p.Downloads) > 0 && e.examine(ctx, p, view) == nil && p.isWithdrawn {
 			_ = e.filterSource(ctx, p, view, nil)
 		}
-		p.lock.release()
+		p.lock.Release()
 	}
 	if err := ctx.Err(); err != nil {
 		return err

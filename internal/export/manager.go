@@ -64,7 +64,7 @@ type Manager struct {
 	workerCount int
 	// renderSlots bounds the parts that all running exports render at once. A
 	// replacement takes no slot, so it never waits for them.
-	renderSlots lock
+	renderSlots platform.Semaphore
 
 	ctx             context.Context
 	cancel          context.CancelFunc
@@ -87,7 +87,7 @@ func Open(env platform.Env, config Config) (*Manager, error) {
 		env: env, config: config, workerCount: min(runtime.GOMAXPROCS(0), maxWorkerCount),
 		exports: map[string]*heldExport{},
 	}
-	m.renderSlots = make(lock, m.workerCount)
+	m.renderSlots = platform.NewSemaphore(m.workerCount)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	if err := m.loadExports(); err != nil {
 		m.cancel()
@@ -145,8 +145,8 @@ func (m *Manager) Close() error {
 	// A handler that is writing a manifest holds the lock of a part.
 	for _, e := range m.listExports() {
 		for _, p := range e.listParts() {
-			p.lock <- struct{}{}
-			p.lock.release()
+			p.lock.AcquireUninterruptibly()
+			p.lock.Release()
 		}
 	}
 	return nil

@@ -22,23 +22,6 @@ import (
 // instead of probing its filter: some probe would hit by chance.
 const maxProbeCount = 20_000
 
-// lock is a semaphore whose holder may wait for the disk or the network. That
-// of newLock admits one holder.
-type lock chan struct{}
-
-func newLock() lock { return make(lock, 1) }
-
-func (l lock) acquire(ctx context.Context) error {
-	select {
-	case l <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (l lock) release() { <-l }
-
 // version is the content of a part under one ID. The manifest stores it.
 type version struct {
 	// PartInfo has no SHA256 until the part is finished. A version without rows
@@ -51,7 +34,7 @@ type version struct {
 
 // part is one piece of an export.
 type part struct {
-	lock lock
+	lock platform.Semaphore
 	// A writer of version or isWithdrawn holds both lock and heldExport.mutex.
 	version
 	isWithdrawn bool

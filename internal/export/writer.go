@@ -50,7 +50,7 @@ type writer struct {
 
 // bucket is one unfinished part and the rows of its next block.
 type bucket struct {
-	lock      lock
+	lock      platform.Semaphore
 	part      *part
 	partBytes int
 	// pending is not on disk yet, and is filtered when it is written.
@@ -95,7 +95,7 @@ func (e *heldExport) write(request *Request, view *tombstone.View, offsetsFixed 
 	}
 	w.buckets = make([]bucket, bucketCount)
 	for index := range w.buckets {
-		w.buckets[index] = bucket{lock: newLock(), pendingRules: math.MaxUint64}
+		w.buckets[index] = bucket{lock: platform.NewSemaphore(1), pendingRules: math.MaxUint64}
 	}
 	if err := w.copyRows(view, offsets); err != nil {
 		return err
@@ -184,10 +184,10 @@ func (w *writer) addRows(ctx context.Context, rows []record.Row, indexesByBucket
 }
 
 func (w *writer) addToBucket(ctx context.Context, b *bucket, rows []record.Row, indexes []int, rules uint64) error {
-	if err := b.lock.acquire(ctx); err != nil {
+	if err := b.lock.Acquire(ctx); err != nil {
 		return err
 	}
-	defer b.lock.release()
+	defer b.lock.Release()
 	for _, index := range indexes {
 		b.pending.AppendCopy(&rows[index])
 		b.pendingRules = min(b.pendingRules, rules)
@@ -236,7 +236,7 @@ func (w *writer) flushBlock(ctx context.Context, b *bucket) error {
 func (w *writer) addPart(b *bucket) error {
 	e := w.export
 	b.partBytes, b.part = 0, &part{
-		lock: newLock(), version: version{PartInfo: PartInfo{ID: newPartID(e.id)}},
+		lock: platform.NewSemaphore(1), version: version{PartInfo: PartInfo{ID: newPartID(e.id)}},
 		stamp: e.manager.config.Tombstones.View().Stamp(), filter: newSubjectFilter(w.filterRowCount),
 	}
 	e.mutex.Lock()
@@ -251,10 +251,10 @@ func (w *writer) addPart(b *bucket) error {
 // appendBlock returns the new row count of the part of b.
 func (w *writer) appendBlock(ctx context.Context, b *bucket) (int64, error) {
 	e, p := w.export, b.part
-	if err := p.lock.acquire(ctx); err != nil {
+	if err := p.lock.Acquire(ctx); err != nil {
 		return 0, err
 	}
-	defer p.lock.release()
+	defer p.lock.Release()
 	// A sweep with a newer view than this one comes after this lock is released.
 	view := e.manager.config.Tombstones.View()
 	if b.pendingRules != view.Stamp().Rules {
@@ -285,15 +285,15 @@ func (w *writer) finishPart(ctx context.Context, b *bucket) error {
 	}
 	b.part = nil
 	if b.partBytes > smallPartBytes {
-		if err := e.manager.renderSlots.acquire(ctx); err != nil {
+		if err := e.manager.renderSlots.Acquire(ctx); err != nil {
 			return err
 		}
-		defer e.manager.renderSlots.release()
+		defer e.manager.renderSlots.Release()
 	}
-	if err := p.lock.acquire(ctx); err != nil {
+	if err := p.lock.Acquire(ctx); err != nil {
 		return err
 	}
-	defer p.lock.release()
+	defer p.lock.Release()
 	if p.RowCount == 0 {
 		return nil
 	}
