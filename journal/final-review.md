@@ -52,3 +52,53 @@ A storage replica that adopts the start of its peer is sound once the start rise
 | The simulated operator called `recover` after any lost disk | Stricter about losses, weaker about liveness, and it hid the `ENOSPC` fault. After one lost disk it is now called only if files were corrupted. |
 | A 409 no longer makes a batch's outcome unknown; a clean exit after a shutdown is accepted | Stricter; part of a new fault. |
 | The report omits gaps before a partition's first answer and after the end of the run | No check changes. The figure for outages misses one that is in progress at either end. |
+
+## Second review
+
+Another model read all non-test Go code, the console's scripts and the shared test helpers, against the design and the style guide. It did not read the `_test.go` files or the console's CSS; it searched the tests for everyday words. Other work went on meanwhile, and it read those changes as diffs, through commit `686bfc9`.
+
+### Faults
+
+Each test failed on the old code.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A node that was cut off while partitions were added answered from its old map once it reached the controllers again: a count of 6 or 8 for 16 records, with status 200, in 3 of 8 runs. Exports and drop counts used the same map. | The ledger head carries the partition count, and a read waits for such a map. | scenario `partitions-added-during-isolation`, `TestReadHeadWaitsForNewPartitions` |
+| The leader of a moving slot forwarded a batch again after a lost answer. That counts as a second arrival, and stores a batch twice that is not deduplicated. | Both forwarders use `partition.Append`. | `TestBatchOfAMovingSlotIsNotResentAfterAReset` |
+| `Buffer.Drain` deleted every batch when an `http://` URL named a TLS port, because Go's server answers that with 400. | Only a 400 with an OTLP body rejects a batch. | `TestBufferKeepsBatchesSentWithoutTLSToATLSPort` |
+| `inspect` reported no match in export parts when `--data-dir` was above the data directory, and panicked when it was a file. | Parts are decoded at any depth. | `TestExportPartIsDecodedAtAnyDepth` |
+| A 503 of the API held the peer address of a leader. | The field is left out. | `TestMuxAnswers` |
+| A stalled form body of a compatible API kept its handler for ever. | `api.ParseForm` has the timeout of a JSON body. | `TestStalledFormBodyTimesOut` |
+
+### Logic that was written more than once
+
+| Logic | Now in |
+|---|---|
+| Locks made of a channel | `platform.Semaphore` |
+| The decoders of segments and idempotency records | `codec.Decoder` |
+| Serving a command or a linearizable read of the control group, in four services | `control.HandleCommand`, `control.HandleRead` |
+| Decoding a search and a count; parsing `limit`; writing encoded JSON | `queryapi.decodeQuery`, `api.ParseLimit`, `api.WriteEncodedJSON` |
+| JSON calls of the client; creating the client of a command | `requestJSON`, `withClient` |
+| The name of a node; the causes of blockers; the type of the routing table | `Map.GetNodeName`, `replicaset`, `client.Routing` |
+
+The shared decoder costs nothing measurable. Both builds ran at the same time on one core of a busy machine; these are the median user CPU-seconds of 3 runs, setup included.
+
+| Benchmark | Own decoder | `codec.Decoder` |
+|---|--:|--:|
+| `BenchmarkStore/all-columns`, 200,000 rows, 300 times | 7.02 | 6.91 |
+| `BenchmarkStore/subject`, 60,000 times | 11.01 | 10.91 |
+| `BenchmarkWriter/merge`, 10 times | 16.72 | 16.73 |
+
+`TestImportsFollowTheDocumentedLayers` now checks every import against the table in `docs/architecture.md`.
+
+### Left
+
+| What | Why it stays |
+|---|---|
+| `client` imports `cluster`, `codec`, `platform` and `subject`. | Copies would repeat the slot hash, the checksum and the rules. The layer test bounds the list. |
+| Only tests call `Client.AddRules`, `Recorder.BeginAbsence` and `Mux.ListRoutes`. | The first is public API. The others let tests check early completion, the OpenAPI file and the scope of every route. |
+| `semaphore.Weighted` is used beside `platform.Semaphore`, also with weight 1. | It is a library, and differs: it refuses an ended context even if a slot is free. |
+| `workload` has its own protobuf encoder. | The generator stays independent of the parser that it tests. |
+| `dev`, `bench` and the test harness each check for free ports, and `tombline-load verify` declares three flags again. | Each copy is a few lines, with its own message. |
+| `inspect` above a data directory uses the default matching rules, not that directory's. | Its text search does not depend on them. |
+| Loki can answer 422 if a row of the answer is scrubbed during each of the two passes of a search. | Found by reading, not reproduced. It is an error, not a wrong answer. |
