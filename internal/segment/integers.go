@@ -162,8 +162,17 @@ func unpack(dst []uint64, packed []byte, base uint64, width uint) {
 	mask := uint64(1)<<width - 1
 	var bit uint
 	index := 0
-	for ; index < len(dst) && bit>>3+8 <= uint(len(packed)); index, bit = index+1, bit+width {
-		dst[index] = littleEndian.Uint64(packed[bit>>3:])>>(bit&7)&mask + base
+	if data := unsafe.SliceData(packed); width <= maxPackedWidth/4 {
+		for ; index+4 <= len(dst) && bit>>3+8 <= uint(len(packed)); index, bit = index+4, bit+4*width {
+			word, values := loadWord(data, int(bit>>3))>>(bit&7), (*[4]uint64)(dst[index:])
+			values[0], word = word&mask+base, word>>(width&63)
+			values[1], word = word&mask+base, word>>(width&63)
+			values[2], values[3] = word&mask+base, word>>(width&63)&mask+base
+		}
+	} else {
+		for ; index < len(dst) && bit>>3+8 <= uint(len(packed)); index, bit = index+1, bit+width {
+			dst[index] = loadWord(data, int(bit>>3))>>(bit&7)&mask + base
+		}
 	}
 	for ; index < len(dst); index, bit = index+1, bit+width {
 		var word [8]byte
