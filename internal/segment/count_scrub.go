@@ -113,7 +113,7 @@ func (n *patchPlanner) subtractKeys(reader *countReader, table blockTable, keys 
 		block, err := reader.findBlock(table, keys[0])
 		var cells []countCell
 		if err == nil && block < table.Count {
-			cells, err = reader.readCells(table, block)
+			cells, err = reader.readCells(table, block, probeChunkBlockCount)
 		}
 		if err != nil {
 			return nil, err

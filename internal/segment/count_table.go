@@ -35,8 +35,9 @@ const (
 	// A scrub rewrites one count block for each cell that it lowers, so they are small.
 	countBlockBytes   = 256
 	countPayloadBytes = countBlockBytes - 4
-	// countChunkBlockCount count blocks are read at a time.
+	// countChunkBlockCount count blocks are read at a time, or in a binary search probeChunkBlockCount.
 	countChunkBlockCount = 64
+	probeChunkBlockCount = 8
 	// serviceBlockSize service names form the unit that is read and rewritten.
 	serviceBlockSize = 512
 )
@@ -194,11 +195,12 @@ func (c *columnCodec) appendServiceBlock(dst, text []byte, spans []span) []byte 
 }
 
 // readPayload returns the verified payload of a count block, valid until the next read.
-func (r *countReader) readPayload(table blockTable, block uint32) ([]byte, error) {
+// It reads chunkBlockCount blocks unless an earlier call has read this one.
+func (r *countReader) readPayload(table blockTable, block, chunkBlockCount uint32) ([]byte, error) {
 	offset := table.getEntryOffset(block, countBlockBytes)
 	if offset < r.chunkOffset || offset+countBlockBytes > r.chunkOffset+int64(len(r.chunk)) {
-		first := block - block%countChunkBlockCount
-		r.chunk = resize(r.chunk, int(min(table.Count-first, countChunkBlockCount))*countBlockBytes)
+		first := block - block%chunkBlockCount
+		r.chunk = resize(r.chunk, int(min(table.Count-first, chunkBlockCount))*countBlockBytes)
 		r.chunkOffset = table.getEntryOffset(first, countBlockBytes)
 		if err := r.file.readAt(r.chunk, r.chunkOffset); err != nil {
 			r.chunk = r.chunk[:0]
@@ -217,8 +219,8 @@ func parseCountBlock(data []byte, fileOffset int64) ([]byte, error) {
 }
 
 // readCells returns the cells of a block, valid until the next read.
-func (r *countReader) readCells(table blockTable, block uint32) ([]countCell, error) {
-	payload, err := r.readPayload(table, block)
+func (r *countReader) readCells(table blockTable, block, chunkBlockCount uint32) ([]countCell, error) {
+	payload, err := r.readPayload(table, block, chunkBlockCount)
 	cells := r.cells[:0]
 	for key := uint64(0); len(payload) >= 2; {
 		delta, count := uint64(payload[0]), uint64(payload[1])
@@ -248,9 +250,10 @@ func (r *countReader) findBlock(table blockTable, key uint64) (_ uint32, err err
 	following := sort.Search(int(table.Count), func(index int) bool {
 		// A scrub can leave a block empty.
 		for block := uint32(index); block < table.Count && err == nil; block++ {
-			var cells []countCell
-			if cells, err = r.readCells(table, block); len(cells) > 0 {
-				return cells[0].key > key
+			var d codec.Decoder
+			d.Data, err = r.readPayload(table, block, probeChunkBlockCount)
+			if firstKey := d.ReadUvarint(); d.ReadUvarint() > 0 {
+				return firstKey > key
 			}
 		}
 		return true
@@ -267,7 +270,7 @@ func (r *countReader) forEachCells(table blockTable, seconds secondRange, visit 
 	block, err := r.findBlock(table, firstKey)
 	for isLast := false; err == nil && !isLast && block < table.Count; block++ {
 		var cells []countCell
-		for cells, err = r.readCells(table, block); len(cells) > 0 && cells[0].key < firstKey; {
+		for cells, err = r.readCells(table, block, countChunkBlockCount); len(cells) > 0 && cells[0].key < firstKey; {
 			cells = cells[1:]
 		}
 		for len(cells) > 0 && cells[len(cells)-1].key >= endKey {
