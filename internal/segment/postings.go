@@ -13,6 +13,8 @@ import (
 const (
 	statusCodeError = 2
 	ageMantissaBits = 10
+	// Adding a page to the postings takes about postingsCostFactor times as long as searching it.
+	postingsCostFactor = 2
 )
 
 // servicePostings lists the pages of one signal that hold a row of each service,
@@ -71,8 +73,8 @@ func (p *servicePostings) listPages(service string, isErrorOnly bool) []PageSumm
 	return slices.CompactFunc(pages, func(first, second PageSummary) bool { return first.Number == second.Number })
 }
 
-// findPostings returns nil until searches without postings have read half as many
-// pages as building them does, so a search that is not repeated pays nothing.
+// findPostings returns nil until searches without postings have cost about as
+// much as building them does, so a search that is not repeated pays nothing.
 func (f *File) findPostings(signal record.Signal) (*servicePostings, error) {
 	key := cacheKey{f, int(signal)}
 	if cached := f.cache.services.get(key); cached != nil {
@@ -80,7 +82,7 @@ func (f *File) findPostings(signal record.Signal) (*servicePostings, error) {
 	}
 	generation := f.Generation()
 	summary, searchedCount := &f.Header().Signals[signal-1], &f.searchedPageCounts[signal-1]
-	if count := searchedCount.Load(); 2*count < int64(summary.EndPage-summary.FirstPage) || !searchedCount.CompareAndSwap(count, 0) {
+	if count := searchedCount.Load(); count < postingsCostFactor*int64(summary.EndPage-summary.FirstPage) || !searchedCount.CompareAndSwap(count, 0) {
 		return nil, nil
 	}
 	var table *serviceTable
