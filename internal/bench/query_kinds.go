@@ -170,7 +170,7 @@ func (k *queryKind) checkCount(body []byte) error {
 	return k.checkGroups(counts, false)
 }
 
-// listPeerQueries returns the ways to ask p the query in LogsQL.
+// listPeerQueries returns the ways to ask p the query.
 func (k *queryKind) listPeerQueries(p *peer) []queryFunc {
 	serviceField, riderField := serviceKey, workload.RiderKey
 	if p.signal == record.Traces {
@@ -206,11 +206,34 @@ func (k *queryKind) listPeerQueries(p *peer) []queryFunc {
 			return duration, k.checkPeerAnswer(body, operand)
 		}
 	}
+	if k.key == "trace_id" && p.signal == record.Traces {
+		return []queryFunc{newQuery("", "0"), k.newJaegerQuery(p)}
+	}
 	if k.key != serviceKey && k.key != "body" {
 		return []queryFunc{newQuery("", "0")}
 	}
 	// The parameter "limit" finds the newest records by narrowing the time range.
 	return []queryFunc{newQuery("", strconv.Itoa(searchLimit)), newQuery(fmt.Sprintf(" | sort by (_time desc) limit %d", searchLimit), "0")}
+}
+
+// newJaegerQuery returns the lookup of a trace that uses the trace index of VictoriaTraces.
+func (k *queryKind) newJaegerQuery(p *peer) queryFunc {
+	return func(ctx context.Context, traceID string) (time.Duration, error) {
+		start := time.Now()
+		body, err := fetchBody(ctx, p.url+"/select/jaeger/api/traces/"+traceID)
+		if err != nil {
+			return 0, err
+		}
+		duration := time.Since(start)
+		var answer struct{ Data [1]struct{ Spans []struct{} } }
+		if err := json.Unmarshal(body, &answer); err != nil {
+			return 0, err
+		}
+		if count, expected := len(answer.Data[0].Spans), k.expected.getMatches([]byte(traceID)).peerCount; count != expected {
+			return 0, fmt.Errorf("the peer returned %d spans, expected %d", count, expected)
+		}
+		return duration, nil
+	}
 }
 
 // checkPeerAnswer checks the JSON lines of a LogsQL answer.
@@ -232,5 +255,7 @@ func (k *queryKind) checkPeerAnswer(body []byte, operand string) error {
 		}
 		counts[group.Service] += group.Count
 	}
+	// The rows of the trace index of VictoriaTraces have no service.
+	delete(counts, "")
 	return k.checkGroups(counts, true)
 }
