@@ -55,11 +55,17 @@ type branch func(ctx context.Context, straggling <-chan struct{}) (*partialResul
 // there is none. The busiest node sets the time of a query, so it evens out their shares.
 func (f *fanOut) groupByNode(targets []target, excluded []cluster.NodeID) map[cluster.NodeID][]target {
 	targetsByNode := map[cluster.NodeID][]target{}
+	getCost := func(target target, node cluster.NodeID) int {
+		// A request to another node costs more than a lookup does.
+		if node == target.Node || node == f.engine.cluster.LocalID() && f.task.isLookup() {
+			return -1
+		}
+		return len(targetsByNode[node])
+	}
 	for _, target := range targets {
 		var chosen cluster.NodeID
 		for _, node := range f.engine.listStorageNodes(target.Partition) {
-			isBetter := node == target.Node || chosen != target.Node && len(targetsByNode[node]) < len(targetsByNode[chosen])
-			if !slices.Contains(excluded, node) && (chosen == 0 || isBetter && !f.engine.isSuspected(node)) {
+			if !slices.Contains(excluded, node) && (chosen == 0 || getCost(target, node) < getCost(target, chosen) && !f.engine.isSuspected(node)) {
 				chosen = node
 			}
 		}

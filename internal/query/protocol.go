@@ -65,6 +65,12 @@ type task struct {
 	Distinct bool            `json:"distinct,omitempty"`
 }
 
+// isLookup reports whether t selects by trace or subject, without compiling it.
+func (t *task) isLookup() bool {
+	return len(t.TraceIDs) > 0 || slices.ContainsFunc(t.Subjects, func(subject subjectFilter) bool { return !subject.IsNegated }) ||
+		slices.ContainsFunc(t.Filters, func(filter Filter) bool { return filter.Key == Key{Name: fieldTraceID} && filter.Operator == Equal })
+}
+
 // subjectFilter is Equal or NotEqual on a subject key. The coordinator resolves
 // it, so that every replica evaluates the same condition.
 type subjectFilter struct {
@@ -130,6 +136,7 @@ const (
 	maxFrameBytes = 256 << 20
 	// rowFrameBytes is the size of the rows at which a frameRows ends.
 	rowFrameBytes     = 1 << 20
+	minWriteBytes     = 64 << 10
 	heartbeatInterval = 100 * time.Millisecond
 )
 
@@ -168,39 +175,45 @@ type frameWriter struct {
 func respond(ctx context.Context, output io.Writer, handle func(*frameWriter) error) error {
 	writer := &frameWriter{output: output, semaphore: platform.NewSemaphore(1)}
 	handled, stopped := make(chan struct{}), make(chan struct{})
-	go func() {
+	// Most requests end before the first heartbeat, and then start no goroutine.
+	firstHeartbeat := time.AfterFunc(heartbeatInterval, func() {
 		defer close(stopped)
-		ticker := time.NewTicker(heartbeatInterval)
-		defer ticker.Stop()
-		var seenTurnCount uint64
-		for {
-			select {
-			case <-handled:
-				return
-			case <-ticker.C:
-			}
-			if turnCount := writer.turnCount.Load(); turnCount != nil {
-				previous := seenTurnCount
-				if seenTurnCount = turnCount.Load(); seenTurnCount != previous && writer.queuedCount.Load() > 0 {
-					writer.noteProgress()
-				}
-			}
-			frameType := byte(frameAlive)
-			if writer.hasProgress.Swap(false) || writer.isAlwaysProgressing.Load() {
-				frameType = frameProgress
-			}
-			if writer.writeFrame(ctx, beginFrame(nil, frameType)) != nil {
-				return
-			}
-		}
-	}()
+		writer.sendHeartbeats(ctx, handled)
+	})
 	err := handle(writer)
-	close(handled)
-	<-stopped
+	if close(handled); !firstHeartbeat.Stop() {
+		<-stopped
+	}
 	if errors.Is(err, errMemoryExhausted) {
 		return writer.writeFrame(ctx, beginFrame(nil, frameOverload))
 	}
 	return err
+}
+
+// sendHeartbeats sends one heartbeat at once, and further ones until handled is closed.
+func (w *frameWriter) sendHeartbeats(ctx context.Context, handled <-chan struct{}) {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for seenTurnCount := uint64(0); ; {
+		if turnCount := w.turnCount.Load(); turnCount != nil {
+			previous := seenTurnCount
+			if seenTurnCount = turnCount.Load(); seenTurnCount != previous && w.queuedCount.Load() > 0 {
+				w.noteProgress()
+			}
+		}
+		frameType := byte(frameAlive)
+		if w.hasProgress.Swap(false) || w.isAlwaysProgressing.Load() {
+			frameType = frameProgress
+		}
+		if w.writeFrame(ctx, beginFrame(nil, frameType)) != nil {
+			return
+		}
+		select {
+		case <-handled:
+			return
+		case <-ticker.C:
+		}
+	}
 }
 
 func (w *frameWriter) noteProgress() {
@@ -209,14 +222,22 @@ func (w *frameWriter) noteProgress() {
 	}
 }
 
-// writeFrame completes the header of frame, which beginFrame started, and sends it.
-func (w *frameWriter) writeFrame(ctx context.Context, frame []byte) error {
+// endFrame completes the header of frame, which beginFrame started.
+func endFrame(frame []byte) []byte {
 	binary.LittleEndian.PutUint32(frame[1:], uint32(len(frame)-frameHeaderBytes))
+	return frame
+}
+
+func (w *frameWriter) writeFrame(ctx context.Context, frame []byte) error {
+	return w.writeBytes(ctx, endFrame(frame))
+}
+
+func (w *frameWriter) writeBytes(ctx context.Context, frames []byte) error {
 	if err := w.semaphore.Acquire(ctx); err != nil {
 		return err
 	}
 	defer w.semaphore.Release()
-	_, err := w.output.Write(frame)
+	_, err := w.output.Write(frames)
 	return err
 }
 
@@ -226,7 +247,14 @@ func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) er
 	for _, entry := range result.top.entries {
 		rowsByPartition[entry.key.Partition] = append(rowsByPartition[entry.key.Partition], *entry.row)
 	}
-	var frame []byte
+	// Each write wakes the receiver, so the frames of a small result share one.
+	var frame, pending []byte
+	addFrame := func() (err error) {
+		if pending = append(pending, endFrame(frame)...); len(pending) >= minWriteBytes || frame[0] == frameSummary {
+			err, pending = w.writeBytes(ctx, pending), pending[:0]
+		}
+		return err
+	}
 	for partition, rows := range rowsByPartition {
 		for len(rows) > 0 {
 			rowCount := 0
@@ -234,7 +262,7 @@ func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) er
 				sizeBytes += measureRow(&rows[rowCount])
 			}
 			frame = encodeRowFrame(frame, partition, rows[:rowCount])
-			if err := w.writeFrame(ctx, frame); err != nil {
+			if err := addFrame(); err != nil {
 				return err
 			}
 			rows = rows[rowCount:]
@@ -246,7 +274,7 @@ func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) er
 	for key, counter := range result.groups.counts {
 		frame = appendGroup(frame, key, *counter)
 		if remainingCount--; remainingCount == 0 || len(frame) >= rowFrameBytes {
-			if err := w.writeFrame(ctx, frame); err != nil {
+			if err := addFrame(); err != nil {
 				return err
 			}
 			frame = beginFrame(frame, frameGroups)
@@ -256,7 +284,8 @@ func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) er
 	if err != nil {
 		return err
 	}
-	return w.writeFrame(ctx, append(beginFrame(frame, frameSummary), payload...))
+	frame = append(beginFrame(frame, frameSummary), payload...)
+	return addFrame()
 }
 
 // readFrame reads one frame. The payload reuses buffer.

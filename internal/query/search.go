@@ -75,17 +75,37 @@ func (s *scan) search(ctx context.Context) error {
 	return s.fetchTopRows(ctx)
 }
 
+// sortPages returns those of pages whose rank is at most maxRank, in the order of their ranks.
+func sortPages(pages []page, getRank func(page) uint64, maxRank uint64) []page {
+	type rankedPage struct {
+		rank  uint64
+		index int
+	}
+	ranked := make([]rankedPage, 0, len(pages))
+	for index, page := range pages {
+		if rank := getRank(page); rank <= maxRank {
+			ranked = append(ranked, rankedPage{rank, index})
+		}
+	}
+	slices.SortFunc(ranked, func(first, second rankedPage) int { return cmp.Compare(first.rank, second.rank) })
+	sorted := make([]page, len(ranked))
+	for position, page := range ranked {
+		sorted[position] = pages[page.index]
+	}
+	return sorted
+}
+
 // findTopKeys adds the matches in pages to the result. It stops at the first
 // page whose rows all come after those that the result holds.
 func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 	task, top, order := s.program.task, &s.result.top, ranking{s.program.task.OldestFirst}
 	getFirstRank := func(page page) uint64 { return order.getFirstRank(page.ref.MinTime, page.ref.MaxTime) }
-	slices.SortFunc(pages, func(first, second page) int { return cmp.Compare(getFirstRank(first), getFirstRank(second)) })
 	var maxRank atomic.Uint64
 	maxRank.Store(math.MaxUint64)
 	if top.next != nil {
 		maxRank.Store(order.getRank(top.next.Time))
 	}
+	pages = sortPages(pages, getFirstRank, maxRank.Load())
 
 	return s.runWorkers(ctx, len(pages), func() worker {
 		evaluator := s.program.newEvaluator()
