@@ -72,13 +72,11 @@ func checkAgainstPdata(t *testing.T, signal record.Signal, body []byte) []byte {
 	}
 	line := otlp.AppendRequestJSON(nil, signal, batch.Rows)
 	outputs := [][]byte{line}
-	var cache otlp.FlatCache
 	for index := range batch.Rows {
 		row := &batch.Rows[index]
-		resource := cache.RenderResource(row.Resource)
-		flat, details := otlp.AppendFlatJSON(nil, row), cache.AppendDetailsJSON(nil, row, resource)
-		if expected := slices.Concat([]byte(`"resource":`), resource.Attributes, []byte{','}, details[1:]); !bytes.HasSuffix(flat, expected) {
-			t.Fatalf("flat record %s does not end with %s", flat, expected)
+		flat, details := otlp.AppendFlatJSON(nil, row), otlp.AppendDetailsJSON(nil, row, otlp.FormatScopeDetails(row), otlp.FormatResourceDetails(row.Resource))
+		if !bytes.HasSuffix(flat, details[1:]) {
+			t.Fatalf("flat record %s does not end with the details %s", flat, details)
 		}
 		outputs = append(outputs, flat, details)
 	}

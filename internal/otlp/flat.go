@@ -43,6 +43,24 @@ func AppendFlatJSON(dst []byte, row *record.Row) []byte {
 	return append(appendResourceDetails(appendScopeDetails(appendRowDetails(dst, row), row), row.Resource), '}')
 }
 
+// AppendDetailsJSON appends an object with the members of the flat record that
+// come after "resource": the second time, Row.Rest, the metric and the scope. It takes the
+// results of FormatScopeDetails and FormatResourceDetails, which many rows share.
+func AppendDetailsJSON(dst []byte, row *record.Row, scopeDetails, resourceDetails string) []byte {
+	dst = appendComma(appendRowDetails(append(dst, '{'), row))
+	return append(append(append(dst, scopeDetails...), resourceDetails...), '}')
+}
+
+// FormatScopeDetails returns the details that derive from row.Scope, and for a data point from row.Kind.
+func FormatScopeDetails(row *record.Row) string {
+	return string(appendScopeDetails([]byte{'{'}, row)[1:])
+}
+
+// FormatResourceDetails returns the details that derive from resource, each after a comma.
+func FormatResourceDetails(resource []byte) string {
+	return string(appendResourceDetails([]byte{'}'}, resource)[1:])
+}
+
 func appendRowDetails(dst []byte, row *record.Row) []byte {
 	if layout := findLayout(row.Signal, row.Kind); layout != nil {
 		numbers := &layout.numbers
