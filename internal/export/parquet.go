@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"hash/maphash"
 	"io"
 	"slices"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/parquet-go/parquet-go/encoding/rle"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
-	"github.com/zeebo/xxh3"
 )
 
 // The library supplies the metadata types and the encodings. Its writer takes no
@@ -30,33 +30,55 @@ const (
 type stringTable struct {
 	// encoded holds each string after its 4-byte length: the PLAIN encoding.
 	encoded []byte
-	// entries is keyed by the hash of a string, or after a collision by the next free number.
-	entries map[uint64]stringEntry
+	count   int32
+	// slots is a hash table with linear probing, at most half full.
+	slots []stringSlot
 }
 
-type stringEntry struct{ index, offset int32 }
+// stringSlot is empty if start, the offset of its string in stringTable.encoded, is 0.
+type stringSlot struct {
+	hash         uint32
+	index, start int32
+}
 
-// intern returns the index of value, which is len(t.entries)-1 if it is new.
+var hashSeed = maphash.MakeSeed()
+
+// intern returns the index of value. The indexes are consecutive.
 func (t *stringTable) intern(value []byte) int32 {
-	for hash := xxh3.Hash(value); ; hash++ {
-		entry, found := t.entries[hash]
-		if !found {
-			if t.entries == nil {
-				t.entries = map[uint64]stringEntry{}
-			}
-			entry = stringEntry{int32(len(t.entries)), int32(len(t.encoded))}
-			t.entries[hash], t.encoded = entry, append(binary.LittleEndian.AppendUint32(reserve(t.encoded, 4+len(value)), uint32(len(value))), value...)
-			return entry.index
+	if 2*int(t.count) >= len(t.slots) {
+		t.grow()
+	}
+	hash, mask := uint32(maphash.Bytes(hashSeed, value)), uint32(len(t.slots)-1)
+	for position := hash; ; position++ {
+		slot := &t.slots[position&mask]
+		if slot.start == 0 {
+			*slot = stringSlot{hash, t.count, int32(len(t.encoded) + 4)}
+			t.count++
+			t.encoded = append(binary.LittleEndian.AppendUint32(reserve(t.encoded, 4+len(value)), uint32(len(value))), value...)
+			return slot.index
 		}
-		if stored := t.encoded[entry.offset:]; bytes.Equal(stored[4:][:binary.LittleEndian.Uint32(stored)], value) {
-			return entry.index
+		if slot.hash == hash && bytes.Equal(t.encoded[slot.start:][:binary.LittleEndian.Uint32(t.encoded[slot.start-4:])], value) {
+			return slot.index
 		}
 	}
 }
 
+func (t *stringTable) grow() {
+	slots := make([]stringSlot, max(2*len(t.slots), 16))
+	mask := uint32(len(slots) - 1)
+	for _, slot := range t.slots {
+		position := slot.hash
+		for slots[position&mask].start != 0 {
+			position++
+		}
+		slots[position&mask] = slot
+	}
+	t.slots = slots
+}
+
 func (t *stringTable) reset() {
-	t.encoded = t.encoded[:0]
-	clear(t.entries)
+	t.encoded, t.count = t.encoded[:0], 0
+	clear(t.slots)
 }
 
 // reserve doubles buffer if it lacks room for byteCount more; append would add only a quarter.
@@ -250,7 +272,7 @@ func (w *parquetWriter) writeChunk(c *column) format.ColumnMetaData {
 	if c.encoding == format.RLEDictionary {
 		chunk.Encoding, chunk.DictionaryPageOffset = append(chunk.Encoding, format.Plain), start
 		w.page = w.appendPage(w.page[:0], c, c.dictionary.encoded, format.PageHeader{Type: format.DictionaryPage, DictionaryPageHeader: thrift.New(format.DictionaryPageHeader{
-			NumValues: int32(len(c.dictionary.entries)), Encoding: format.Plain,
+			NumValues: c.dictionary.count, Encoding: format.Plain,
 		})})
 		w.write(w.page)
 	}
