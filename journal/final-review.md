@@ -67,6 +67,7 @@ Each test failed on the old code.
 | The leader of a moving slot forwarded a batch again after a lost answer. That counts as a second arrival, and stores a batch twice that is not deduplicated. | Both forwarders use `partition.Append`. | `TestBatchOfAMovingSlotIsNotResentAfterAReset` |
 | `Buffer.Drain` deleted every batch when an `http://` URL named a TLS port, because Go's server answers that with 400. | Only a 400 with an OTLP body rejects a batch. | `TestBufferKeepsBatchesSentWithoutTLSToATLSPort` |
 | `inspect` reported no match in export parts when `--data-dir` was above the data directory, and panicked when it was a file. | Parts are decoded at any depth. | `TestExportPartIsDecodedAtAnyDepth` |
+| The JSON of a flat record took time exponential in the depth of maps with a duplicate key: 4 s at depth 22. One small record could stall every search and export that returns it. | A nested value is rendered once. | `TestDuplicateKeysAtEveryDepthRenderInLinearTime` |
 | A 503 of the API held the peer address of a leader. | The field is left out. | `TestMuxAnswers` |
 | A stalled form body of a compatible API kept its handler for ever. | `api.ParseForm` has the timeout of a JSON body. | `TestStalledFormBodyTimesOut` |
 

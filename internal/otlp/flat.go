@@ -170,13 +170,15 @@ func appendKeyValues(dst, data []byte, number int) []byte {
 		dst = appendComma(dst)
 		keyStart := len(dst)
 		dst = appendString(dst, key)
-		quotedKey := dst[keyStart:]
+		quotedKey, value := dst[keyStart:], record.ParseValue(anyValue)
+		// Starting over after a nested value would take time exponential in the depth.
+		isNested := value.Kind == record.MapValue || value.Kind == record.ArrayValue
 		// Few keys are compared in pairs.
-		if len(keys) == cap(keys) || slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(quotedKey, other) }) {
+		if isNested || len(keys) == cap(keys) || slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(quotedKey, other) }) {
 			return appendGroupedKeyValues(dst[:start], data, number)
 		}
 		keys = append(keys, quotedKey)
-		dst = AppendValueJSON(append(dst, ':'), record.ParseValue(anyValue))
+		dst = AppendValueJSON(append(dst, ':'), value)
 	}
 	return append(dst, '}')
 }
