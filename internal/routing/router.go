@@ -69,7 +69,7 @@ func (r *Router) GuessLeader(partition cluster.PartitionID) cluster.NodeID {
 // status.NotLeader nor is unreachable, and returns the result for that node. When
 // ctx ends first, it returns status.Unavailable. call must be safe to repeat,
 // and must pass its context to the transport, which then abandons a paused or
-// cut-off node but not on a slow one.
+// cut-off node but not a slow one.
 func (r *Router) CallLeader(ctx context.Context, partition cluster.PartitionID, call func(ctx context.Context, leader cluster.NodeID) error) error {
 	callContext := transport.WithFailover(ctx)
 	lastErr := status.Errorf(status.Unavailable, "it has no log replica yet")
