@@ -98,3 +98,9 @@ The 1,059 MiB did not recur in the runs before: they already had the [aliased Ra
 The load tool calls its nodes in turn, and gave each attempt 30 s. On the simulated network, a call on an open connection to a crashed host took 40.07 s instead of 10 s. The server does not wait: with each of 6 nodes crashed in turn, every other node answered a count within 10 s, in 10 seeds. The requests of the two runs on machines were not traced.
 
 A shorter timeout would cancel slow queries, and hedging would add load to the measurement. So a call that has waited 2 s asks its node for `/healthz`, and leaves it after 2 s of silence.
+
+## Checks after the fixes
+
+Seeds 17 to 216 passed. With an uncommitted overlay that runs the random transient faults during a scenario, 40 seeds each of the three `lost-all` scenarios and of `rollback-without-spare-storage` passed, with 235 recoveries. In a `tombline dev` cluster with a retention of 15 s, a record was present after 16 s and gone after 18 s.
+
+The stricter check of logs has a cost outside the assumptions. A disk that loses fsynced data in a power cut now fails its logs instead of continuing with shorter ones, and if that hits most controllers at once, they stay quarantined.
