@@ -136,7 +136,7 @@ func (r *runner) measureIdleQueries(ctx context.Context, c *cluster, peers []*pe
 			r.addReference(m, milliseconds)
 		}
 	}
-	r.addValue(metric{name: "Slowest service search of the warm-up, before postings are cached", unit: "ms"}, slowestWarmUp.Seconds()*1000)
+	r.addValue(metric{name: "Slowest service search of the warm-up", unit: "ms"}, slowestWarmUp.Seconds()*1000)
 	return nil
 }
 

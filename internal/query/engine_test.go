@@ -114,15 +114,13 @@ func TestPageIsFullWhenOnePartitionHasAllMatches(t *testing.T) {
 	})
 }
 
-func TestRepeatedServiceSearchPagesThroughPostings(t *testing.T) {
+func TestServiceSearchPagesInBothDirections(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.addSegment(0, 200)
 		service := c.workload.ServiceName(20)
 		expected := formatModel(c.selectRows(record.Traces, func(row *storedRow) bool { return getServiceName(row) == service }))
 		query := Query{Signal: record.Traces, Filters: []Filter{newFilter("service.name", Equal, service)}}
-		for range 2 {
-			c.requireLines("all pages", c.searchAll(SearchRequest{Query: query, Limit: 7}), expected)
-		}
+		c.requireLines("all pages", c.searchAll(SearchRequest{Query: query, Limit: 7}), expected)
 		slices.Reverse(expected)
 		c.requireLines("oldest first", c.searchAll(SearchRequest{Query: query, Limit: 7, OldestFirst: true}), expected)
 	})

@@ -26,7 +26,10 @@ import (
 	"github.com/torvik/tombline/internal/workload"
 )
 
-var nodeSegmentCount = flag.Int("node.segments", 192, "built segments of each partition in BenchmarkStorageNode; each 128 are merged")
+var (
+	nodeSegmentCount  = flag.Int("node.segments", 192, "built segments of each partition in BenchmarkStorageNode; each 128 are merged")
+	nodeWorkloadCount = flag.Int("node.workloads", 1, "workloads of 28,000 resources each; with more than 1, they overflow the dictionaries")
+)
 
 // A storage node of a cluster that takes 3.1 million records a second.
 const (
@@ -69,12 +72,16 @@ func (n *benchmarkNode) reopenStores(b *testing.B, isDiskCold bool) {
 func (n *benchmarkNode) loadPartition(b *testing.B, id cluster.PartitionID) {
 	var request workload.Batch
 	var batch record.Batch
-	generator, builder, random := n.cluster.workload.NewGenerator(uint64(id)), segment.NewBuilder(), rand.New(rand.NewPCG(1, uint64(id)))
+	var generators []*workload.Generator
+	for seed := range uint64(*nodeWorkloadCount) {
+		generators = append(generators, workload.New(workload.Config{Seed: 1 + seed, ReplayFraction: 0.02}).NewGenerator(uint64(id)))
+	}
+	builder, random := segment.NewBuilder(), rand.New(rand.NewPCG(1, uint64(id)))
 	var offsets store.Range
 	for index := range *nodeSegmentCount {
 		for builder.Reset(); builder.RowCount() < nodeSegmentRowCount; {
 			age := nodeSegmentInterval*time.Duration(*nodeSegmentCount-index) - nodeSegmentInterval*time.Duration(builder.RowCount())/nodeSegmentRowCount
-			if generator.Next(&request, testEpoch.Add(-age)); random.IntN(batchSampleInterval) != 0 {
+			if generators[offsets.Through%uint64(len(generators))].Next(&request, testEpoch.Add(-age)); random.IntN(batchSampleInterval) != 0 {
 				continue
 			}
 			_, err := otlp.Parse(&batch, request.Signal, request.Body)

@@ -13,7 +13,7 @@ type Cache struct {
 }
 
 // NewCache returns a Cache that holds at most capacityBytes of dictionaries, and
-// as much of service tables, postings and counts.
+// as much of service tables and counts.
 func NewCache(capacityBytes int64) *Cache {
 	return &Cache{
 		dictionaries: lruCache{capacityBytes: capacityBytes, elements: map[cacheKey]*list.Element{}},
@@ -26,9 +26,8 @@ func (c *Cache) removeFile(file *File) {
 	c.services.removeFile(file)
 }
 
-// cacheSlotCount bounds cacheKey.slot: a symbol column, a signal, serviceTableSlot,
-// or a result of getCountsSlot.
-const cacheSlotCount = 7
+// cacheSlotCount bounds cacheKey.slot: a symbol column, serviceTableSlot, or a result of getCountsSlot.
+const cacheSlotCount = 4
 
 type cacheKey struct {
 	file *File

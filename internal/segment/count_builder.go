@@ -22,18 +22,23 @@ const (
 	secondSlotCount     = 1024
 
 	// A counted run is adjacent rows with the same second, source and status class. It is
-	// stored as (source<<statusBits | status class)<<runLengthBits | length-1. A source is the
-	// dictionary ID of a resource, or maxDictionaryEntryCount plus a service.
+	// stored as page<<32 | (source<<statusBits | status class)<<runLengthBits | length-1. A
+	// source is the dictionary ID of a resource, or maxDictionaryEntryCount plus a service.
 	runLengthBits = 12
 	runKeyBits    = 32 - runLengthBits
+	runLengthMask = 1<<runLengthBits - 1
+
+	// A group is rare if the segment has rareGroupPageCount pages for each of its runs.
+	// A search for any other group finds a row in at least about one of so many pages.
+	rareGroupPageCount = 16
 )
 
 // secondRuns holds the counted runs of one signal in one second.
 type secondRuns struct {
 	second uint64
 	// current is the last of chunks, cut to the elements that are set.
-	current []uint32
-	chunks  [][]uint32
+	current []uint64
+	chunks  [][]uint64
 }
 
 // countBuilder collects the count index of a Writer. Call reset before the first use.
@@ -46,10 +51,10 @@ type countBuilder struct {
 	slots      [secondSlotCount]*secondRuns
 	slotSignal record.Signal
 
-	slabs         [][]uint32
+	slabs         [][]uint64
 	usedSlabCount int
 	// free is the end of the last used slab.
-	free []uint32
+	free []uint64
 
 	// serviceByIndex is the last result of listServices.
 	serviceByIndex []uint16
@@ -58,10 +63,16 @@ type countBuilder struct {
 	runKeys [maxPageRowCount]uint64
 	runEnds [maxPageRowCount]uint16
 
-	// counts and totals are indexed by group.
-	counts, totals, groups []uint32
-	groupBitmap            []uint64
-	block                  countBlock
+	// numbers holds the stored number of each of services, and members the inverse for each block.
+	numbers     []uint16
+	members     [][]uint16
+	blockValues stringList
+	// counts and totals hold for each group its runs<<32 | its rows.
+	counts, totals []uint64
+	groups         []uint32
+	rareRuns       []uint64
+	groupBitmap    []uint64
+	block          countBlock
 }
 
 func (b *countBuilder) reset() {
@@ -70,6 +81,9 @@ func (b *countBuilder) reset() {
 	clear(b.slots[:])
 	for index := range b.runsBySecond {
 		b.runsBySecond[index] = map[uint64]*secondRuns{}
+	}
+	if cap(b.rareRuns) > retainedSlabCount*runSlabLength {
+		b.rareRuns = nil
 	}
 	b.slabs, b.usedSlabCount, b.free = slices.Delete(b.slabs, min(len(b.slabs), retainedSlabCount), len(b.slabs)), 0, nil
 }
@@ -125,7 +139,7 @@ func (w *Writer) countPage(signal record.Signal) {
 		last += int(-(key ^ previous) >> 63)
 		b.runKeys[last&(maxPageRowCount-1)], b.runEnds[last&(maxPageRowCount-1)], previous = key, uint16(index), key
 	}
-	var start uint16
+	start, page := uint16(0), uint64(len(w.pages))<<32
 	for index, key := range b.runKeys[:last+1] {
 		second := key >> runKeyBits
 		runs := b.slots[second%secondSlotCount]
@@ -133,7 +147,7 @@ func (w *Writer) countPage(signal record.Signal) {
 			runs = b.prepareSecond(second)
 		}
 		runs.current = runs.current[:len(runs.current)+1]
-		runs.current[len(runs.current)-1], start = uint32(key)<<runLengthBits|uint32(b.runEnds[index]-start), b.runEnds[index]+1
+		runs.current[len(runs.current)-1], start = page|uint64(uint32(key)<<runLengthBits)|uint64(b.runEnds[index]-start), b.runEnds[index]+1
 	}
 	b.isOverLimit = b.isOverLimit || len(b.runsBySecond[signal-1]) > maxIndexedSecondCount
 }
@@ -152,7 +166,7 @@ func (b *countBuilder) prepareSecond(second uint64) *secondRuns {
 	length := min(max(2*cap(runs.current), minRunChunkLength), maxRunChunkLength)
 	if len(b.free) < length {
 		if b.usedSlabCount == len(b.slabs) {
-			b.slabs = append(b.slabs, make([]uint32, runSlabLength))
+			b.slabs = append(b.slabs, make([]uint64, runSlabLength))
 		}
 		b.free = b.slabs[b.usedSlabCount]
 		b.usedSlabCount++
@@ -162,21 +176,24 @@ func (b *countBuilder) prepareSecond(second uint64) *secondRuns {
 }
 
 // countGroups adds runs to b.counts, which is zero, and returns their sorted distinct groups.
+// It replaces the source of each run by the stored number of its service.
 func (b *countBuilder) countGroups(runs *secondRuns) []uint32 {
 	runs.chunks[len(runs.chunks)-1] = runs.current
 	counts, groups, groupCount := b.counts, b.groups, uint32(0)
 	for _, chunk := range runs.chunks {
 		// Each group is written, and kept only if it is new, which costs no branch.
-		for _, run := range chunk {
-			source := run >> (runLengthBits + statusBits)
-			service := source - maxDictionaryEntryCount
-			if int(source) < len(b.serviceByIndex) {
-				service = uint32(b.serviceByIndex[source])
+		for index, run := range chunk {
+			var service uint16
+			if source := int(uint32(run) >> (runLengthBits + statusBits)); source < len(b.serviceByIndex) {
+				service = b.serviceByIndex[source]
+			} else {
+				service = uint16(source - maxDictionaryEntryCount)
 			}
-			group := service<<statusBits | run>>runLengthBits&statusMask
+			group := uint32(b.numbers[service])<<statusBits | uint32(run)>>runLengthBits&statusMask
 			count := counts[group]
-			groups[groupCount], counts[group] = group, count+run%(1<<runLengthBits)+1
-			groupCount += (count - 1) >> 31
+			groups[groupCount], counts[group] = group, count+1<<32+run&runLengthMask+1
+			groupCount += uint32((count - 1) >> 63)
+			chunk[index] = run&^(math.MaxUint32-runLengthMask) | uint64(group)<<runLengthBits
 		}
 	}
 	if groups = groups[:groupCount]; groupCount <= maxSortedGroupCount {
@@ -205,39 +222,102 @@ func (w *Writer) writeCountIndex() (index countIndex) {
 		}
 	}
 	b.serviceByIndex = b.listServices(b.serviceByIndex, &w.dictionaries[symbolResource].values.stringList)
-	if b.isOverLimit || len(w.pages) == 0 {
+	if b.isOverLimit || len(w.pages) == 0 || !b.numberServices(w.options.IndexKey) {
 		return index
 	}
-	groupCount := len(b.services.spans) << statusBits
+	groupCount := len(b.members) * serviceBlockSize << statusBits
 	b.counts, b.totals, b.groups = resize(b.counts, groupCount), resize(b.totals, groupCount), resize(b.groups, groupCount+1)
-	b.groupBitmap = resize(b.groupBitmap, groupCount/64+1)
+	b.groupBitmap = resize(b.groupBitmap, groupCount/64)
 	clear(b.counts)
 	clear(b.groupBitmap)
 	for signalIndex, runsBySecond := range slices.Backward(b.runsBySecond[:]) {
-		clear(b.totals)
+		seconds := slices.SortedFunc(maps.Values(runsBySecond), func(first, second *secondRuns) int { return cmp.Compare(first.second, second.second) })
+		index.BySecond[signalIndex] = w.writeCountsBySecond(seconds)
+		index.ByPage[signalIndex] = w.writeCountsByPage(seconds)
 		start := w.getOffset()
-		for _, runs := range slices.SortedFunc(maps.Values(runsBySecond), func(first, second *secondRuns) int { return cmp.Compare(first.second, second.second) }) {
-			for _, group := range b.countGroups(runs) {
-				w.writeCell(countCell{runs.second<<groupBits | uint64(group), b.counts[group]})
-				b.totals[group] += b.counts[group]
-				b.counts[group] = 0
-			}
-		}
-		index.BySecond[signalIndex], start = w.finishCountTable(start), w.getOffset()
 		for group, count := range b.totals {
 			if count > 0 {
-				w.writeCell(countCell{uint64(group), count})
+				w.writeCell(countCell{uint64(group), uint32(count)})
 			}
 		}
 		index.Totals[signalIndex] = w.finishCountTable(start)
 	}
 	var extents []extent
-	for spans := range slices.Chunk(b.services.spans, serviceBlockSize) {
-		w.encoder.frame = w.encoder.codec.appendServiceBlock(w.encoder.frame[:0], b.services.text, spans)
+	for _, members := range b.members {
+		b.blockValues = stringList{b.blockValues.text[:0], b.blockValues.spans[:0]}
+		for _, service := range members {
+			b.blockValues.add(b.services.get(uint32(service)))
+		}
+		w.encoder.frame = w.encoder.codec.appendServiceBlock(w.encoder.frame[:0], b.blockValues.text, b.blockValues.spans)
 		extents = append(extents, w.writeFrames(w.encoder.frame))
 	}
 	index.Services = w.writeBlockTable(extents)
 	return index
+}
+
+// numberServices sets b.numbers and b.members, and reports whether each service fits its block.
+func (b *countBuilder) numberServices(indexKey uint64) bool {
+	b.numbers, b.members = resize(b.numbers, len(b.services.spans)), resize(b.members, len(b.services.spans)/meanServiceBlockSize+1)
+	for block := range b.members {
+		b.members[block] = b.members[block][:0]
+	}
+	for service := range b.numbers {
+		block := findServiceBlock(b.services.get(uint32(service)), uint32(len(b.members)), indexKey)
+		if len(b.members[block]) == serviceBlockSize {
+			return false
+		}
+		b.numbers[service] = uint16(block)*serviceBlockSize + uint16(len(b.members[block]))
+		b.members[block] = append(b.members[block], uint16(service))
+	}
+	return true
+}
+
+// writeCountsBySecond also sets w.counts.totals.
+func (w *Writer) writeCountsBySecond(seconds []*secondRuns) blockTable {
+	b, start := &w.counts, w.getOffset()
+	clear(b.totals)
+	for _, runs := range seconds {
+		for _, group := range b.countGroups(runs) {
+			w.writeCell(countCell{runs.second<<groupBits | uint64(group), uint32(b.counts[group])})
+			b.totals[group] += b.counts[group]
+			b.counts[group] = 0
+		}
+	}
+	return w.finishCountTable(start)
+}
+
+// writeCountsByPage follows writeCountsBySecond.
+func (w *Writer) writeCountsByPage(seconds []*secondRuns) blockTable {
+	b, start, pageCount := &w.counts, w.getOffset(), uint32(len(w.pages))
+	// An element of rareRuns is a key in the bits from shift up, and the length of a run less 1.
+	shift := uint(bits.LeadingZeros64(getPageKey(uint32(len(b.totals)), 0, pageCount)))
+	limit, rareCount := uint64(pageCount/rareGroupPageCount+1)<<32, uint64(0)
+	for _, total := range b.totals {
+		if total < limit {
+			rareCount += total >> 32
+		}
+	}
+	rareRuns, totals := resize(b.rareRuns, int(rareCount)+1), b.totals
+	rareCount = 0
+	for _, runs := range seconds {
+		for _, chunk := range runs.chunks {
+			// Each run is written, and kept only if its group is rare, which costs no branch.
+			for _, run := range chunk {
+				group := uint32(run) >> runLengthBits
+				rareRuns[rareCount] = getPageKey(group, uint32(run>>32), pageCount)<<(shift&63) | run&runLengthMask
+				rareCount += (totals[group] - limit) >> 63
+			}
+		}
+	}
+	b.rareRuns, w.scratch = sortByHighBits(rareRuns[:rareCount], w.scratch, shift)
+	var count uint32
+	for index, run := range b.rareRuns {
+		if count += uint32(run&runLengthMask) + 1; index+1 == len(b.rareRuns) || b.rareRuns[index+1]>>shift != run>>shift {
+			w.writeCell(countCell{run >> shift, count})
+			count = 0
+		}
+	}
+	return w.finishCountTable(start)
 }
 
 func (w *Writer) writeCell(cell countCell) {

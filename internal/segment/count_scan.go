@@ -151,7 +151,7 @@ func (s *Scan) listMaskedKeys(reader *countReader, buffer *PageBuffer) ([]uint64
 		buffer.selected = selectAll(buffer.selected, p)
 		selected, err := f.filterRows(&buffer.evaluator, p, buffer.selected, s.erased, true)
 		if err == nil {
-			err = masked.add(f, p, selected)
+			err = masked.add(f, p, number, selected)
 		}
 		if err != nil {
 			return nil, err

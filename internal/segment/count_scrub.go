@@ -8,13 +8,13 @@ import (
 
 // countedRows lists rows that have to be subtracted from a count index.
 type countedRows struct {
-	// services numbers the services in keys until resolveServices.
-	services interner
-	keys     [len(record.Signals)][]uint64
+	// Until resolveServices, services numbers the services in keys, and pageKeys holds page numbers.
+	services       interner
+	keys, pageKeys [len(record.Signals)][]uint64
 }
 
-// add adds the rows with the indexes selected of the loaded page p. It requires the read lock.
-func (c *countedRows) add(f *File, p *page, selected []uint16) error {
+// add adds the rows with the indexes selected of p, the loaded page with number. It requires the read lock.
+func (c *countedRows) add(f *File, p *page, number uint32, selected []uint16) error {
 	if len(selected) == 0 {
 		return nil
 	}
@@ -28,43 +28,47 @@ func (c *countedRows) add(f *File, p *page, selected []uint16) error {
 		r := &p.rows[index]
 		group := c.services.intern(getServiceValue(p.getSymbol(symbolResource, r.symbols[symbolResource])))<<statusBits | getStatusClass(r.status)
 		c.keys[p.signal-1] = append(c.keys[p.signal-1], r.time/nanosecondsPerSecond<<groupBits|uint64(group&groupMask))
+		c.pageKeys[p.signal-1] = append(c.pageKeys[p.signal-1], uint64(number))
 	}
 	return nil
 }
 
-// resolveServices gives c.keys the service numbers of the count index, and sorts them.
+// resolveServices makes c.keys and c.pageKeys sorted keys of the count index.
 func (c *countedRows) resolveServices(reader *countReader) error {
 	numbers := make([]uint32, len(c.services.spans))
-	for service, missingCount := uint32(0), len(numbers)-1; missingCount > 0; service++ {
-		if int(service) == len(reader.services.spans) {
-			if isLoaded, err := reader.loadServiceBlock(); err != nil {
-				return err
-			} else if !isLoaded {
-				return newCorruptionError("the count index lacks %d services that rows have", missingCount)
+	if len(numbers) > 1 {
+		if err := reader.loadServices(); err != nil {
+			return err
+		}
+		for service := range uint32(len(reader.services.spans)) {
+			if value := reader.services.get(service); len(value) > 0 {
+				if index, _ := c.services.find(value); index != 0 {
+					numbers[index] = service
+				}
 			}
 		}
-		if value := reader.services.get(service); len(value) > 0 {
-			if index, _ := c.services.find(value); index != 0 {
-				numbers[index] = service
-				missingCount--
-			}
+		if slices.Contains(numbers[1:], noService) {
+			return newCorruptionError("the count index lacks the service of a row")
 		}
 	}
-	for _, keys := range c.keys {
+	for signalIndex, keys := range c.keys {
+		pageKeys := c.pageKeys[signalIndex]
 		for index, key := range keys {
-			keys[index] = key&^groupMask | uint64(numbers[key&groupMask>>statusBits])<<statusBits | key&statusMask
+			group := numbers[key&groupMask>>statusBits]<<statusBits | uint32(key&statusMask)
+			keys[index], pageKeys[index] = key&^groupMask|uint64(group), getPageKey(group, uint32(pageKeys[index]), reader.file.Header().Pages.Count)
 		}
 		slices.Sort(keys)
+		slices.Sort(pageKeys)
 	}
 	return nil
 }
 
 // uncountRows notes the rows of the loaded page that are not in the sorted retained.
-func (n *patchPlanner) uncountRows(retained []uint16) error {
+func (n *patchPlanner) uncountRows(number uint32, retained []uint16) error {
 	if n.patch.header.Counts.Services.Count == 0 {
 		return nil
 	}
-	return n.removedRows.add(n.file, &n.page, slices.DeleteFunc(selectAll(nil, &n.page), func(index uint16) bool {
+	return n.removedRows.add(n.file, &n.page, number, slices.DeleteFunc(selectAll(nil, &n.page), func(index uint16) bool {
 		isRetained := len(retained) > 0 && retained[0] == index
 		if isRetained {
 			retained = retained[1:]
@@ -83,14 +87,17 @@ func (n *patchPlanner) updateCountIndex() error {
 	index := &n.patch.header.Counts
 	var candidates []uint32
 	for signalIndex, keys := range n.removedRows.keys {
-		if _, err := n.subtractKeys(reader, index.BySecond[signalIndex], keys); err != nil {
+		if _, err := n.subtractKeys(reader, index.BySecond[signalIndex], keys, true); err != nil {
+			return err
+		}
+		if _, err := n.subtractKeys(reader, index.ByPage[signalIndex], n.removedRows.pageKeys[signalIndex], false); err != nil {
 			return err
 		}
 		for keyIndex := range keys {
 			keys[keyIndex] &= groupMask
 		}
 		slices.Sort(keys)
-		emptiedGroups, err := n.subtractKeys(reader, index.Totals[signalIndex], keys)
+		emptiedGroups, err := n.subtractKeys(reader, index.Totals[signalIndex], keys, true)
 		if err != nil {
 			return err
 		}
@@ -105,11 +112,11 @@ func (n *patchPlanner) updateCountIndex() error {
 }
 
 // subtractKeys lowers a cell of table by 1 for each of the sorted keys, and returns the
-// keys of the cells that it has removed.
-func (n *patchPlanner) subtractKeys(reader *countReader, table blockTable, keys []uint64) (removedKeys []uint64, _ error) {
+// keys of the cells that it has removed. Unless isComplete, table may lack a key.
+func (n *patchPlanner) subtractKeys(reader *countReader, table blockTable, keys []uint64, isComplete bool) (removedKeys []uint64, _ error) {
 	var encoded countBlock
+	missingCount := 0
 	for len(keys) > 0 {
-		remainingCount := len(keys)
 		block, err := reader.findBlock(table, keys[0])
 		var cells []countCell
 		if err == nil && block < table.Count {
@@ -118,9 +125,19 @@ func (n *patchPlanner) subtractKeys(reader *countReader, table blockTable, keys 
 		if err != nil {
 			return nil, err
 		}
+		if !slices.ContainsFunc(cells, func(cell countCell) bool { return cell.key == keys[0] }) {
+			for key := keys[0]; len(keys) > 0 && keys[0] == key; keys = keys[1:] {
+				missingCount++
+			}
+			continue
+		}
 		for _, cell := range cells {
-			for ; len(keys) > 0 && keys[0] == cell.key && cell.count > 0; keys = keys[1:] {
-				cell.count--
+			for ; len(keys) > 0 && keys[0] <= cell.key; keys = keys[1:] {
+				if keys[0] == cell.key && cell.count > 0 {
+					cell.count--
+				} else {
+					missingCount++
+				}
 			}
 			if cell.count == 0 {
 				removedKeys = append(removedKeys, cell.key)
@@ -128,11 +145,11 @@ func (n *patchPlanner) subtractKeys(reader *countReader, table blockTable, keys 
 				encoded.add(cell)
 			}
 		}
-		if len(keys) == remainingCount {
-			return nil, newCorruptionError("the count table at byte %d lacks a row", table.Offset)
-		}
 		offset := table.getEntryOffset(block, countBlockBytes)
 		n.patch.overwrites = append(n.patch.overwrites, write{offset: offset, data: encoded.appendSealed(nil, offset)})
+	}
+	if isComplete && missingCount > 0 {
+		return nil, newCorruptionError("the count table at byte %d lacks %d rows", table.Offset, missingCount)
 	}
 	return removedKeys, nil
 }
@@ -160,12 +177,15 @@ func (n *patchPlanner) blankUnusedServices(reader *countReader, candidates []uin
 	}
 	for _, block := range sortDistinct(blocks) {
 		var values stringList
-		for service := uint32(block * serviceBlockSize); len(values.spans) < serviceBlockSize && int(service) < len(reader.services.spans); service++ {
+		for service := uint32(block * serviceBlockSize); len(values.spans) < serviceBlockSize; service++ {
 			if reader.sums[service<<statusBits] == 0 {
 				values.add(nil)
 			} else {
 				values.add(reader.services.get(service))
 			}
+		}
+		for len(values.spans) > 0 && values.spans[len(values.spans)-1].length() == 0 {
+			values.spans = values.spans[:len(values.spans)-1]
 		}
 		location, err := n.file.readBlockEntry(&reader.blockReader, index.Services, uint32(block))
 		if err != nil {

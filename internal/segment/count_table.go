@@ -3,8 +3,11 @@ package segment
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"sort"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/record"
@@ -12,15 +15,16 @@ import (
 )
 
 // The count index holds the number of rows of each signal by second, service and
-// status, so that a count reads no page (journal/count-index.md).
+// status, so that a count reads no page. For a rare service and status it also holds
+// the number by page, which leads a search to its pages (journal/count-index.md).
 //
-// A group is service<<statusBits | status class. A key is second<<groupBits | group.
+// A group is service<<statusBits | status class. A key is second<<groupBits | group,
+// or a result of getPageKey.
 const (
-	statusBits      = 2
-	statusMask      = 1<<statusBits - 1
-	maxServiceCount = 1 << 16
-	groupBits       = 16 + statusBits
-	groupMask       = 1<<groupBits - 1
+	statusBits = 2
+	statusMask = 1<<statusBits - 1
+	groupBits  = 16 + statusBits
+	groupMask  = 1<<groupBits - 1
 	// otherStatusClass stands for every status that OTLP does not define.
 	otherStatusClass = 3
 
@@ -28,7 +32,8 @@ const (
 	// secondLimit exceeds the second of every time.
 	secondLimit = math.MaxUint64/nanosecondsPerSecond + 1
 
-	// A segment beyond maxServiceCount or one of these limits has no count index.
+	// A segment beyond one of these limits has no count index.
+	maxServiceCount       = maxServiceBlockCount*meanServiceBlockSize - 1
 	maxServiceTextBytes   = 2 << 20
 	maxIndexedSecondCount = 1 << 17
 
@@ -38,18 +43,38 @@ const (
 	// countChunkBlockCount count blocks are read at a time, or in a binary search probeChunkBlockCount.
 	countChunkBlockCount = 64
 	probeChunkBlockCount = 8
-	// serviceBlockSize service names form the unit that is read and rewritten.
-	serviceBlockSize = 512
+	// A hash assigns each service name to a block, which has serviceBlockSize numbers.
+	// Under 1 in a billion blocks of the mean size overflows.
+	serviceBlockSize     = 512
+	meanServiceBlockSize = 384
+	maxServiceBlockCount = 1 << (groupBits - statusBits) / serviceBlockSize
 )
 
 // countIndex is the part of the Header that locates the count index.
 type countIndex struct {
 	// Services has no block if the segment has no count index.
 	Services blockTable
-	// The keys of Totals have second 0.
-	Totals, BySecond [len(record.Signals)]blockTable
+	// The keys of Totals have second 0. ByPage has all rows of a group or none.
+	Totals, BySecond, ByPage [len(record.Signals)]blockTable
 	// ServiceAttributePageCounts counts the pages with flagServiceAttribute.
 	ServiceAttributePageCounts [len(record.Signals)]uint32
+}
+
+func (c *countIndex) listCountTables() []blockTable {
+	return slices.Concat(c.Totals[:], c.BySecond[:], c.ByPage[:])
+}
+
+// getPageKey returns the key in countIndex.ByPage for a segment with pageCount pages.
+func getPageKey(group, page, pageCount uint32) uint64 {
+	return uint64(group)*uint64(pageCount) + uint64(page)
+}
+
+// findServiceBlock returns the block of a result of getServiceValue.
+func findServiceBlock(value []byte, blockCount uint32, indexKey uint64) uint32 {
+	if len(value) == 0 {
+		return 0
+	}
+	return uint32(xxh3.HashSeed(value, indexKey)) % blockCount
 }
 
 func getStatusClass(status int32) uint32 { return min(uint32(status), otherStatusClass) }
@@ -125,7 +150,7 @@ func (b *countBlock) appendSealed(dst []byte, fileOffset int64) []byte {
 type countReader struct {
 	file *File
 	blockReader
-	// services holds the results of getServiceValue. An erased one is empty.
+	// services holds the results of getServiceValue. An erased or unused number is empty.
 	services    stringList
 	chunk       []byte
 	chunkOffset int64
@@ -147,44 +172,40 @@ func (r *countReader) release() {
 	countReaderPool.Put(r)
 }
 
-// loadServiceBlock appends the next block to r.services, and reports whether there was one.
-func (r *countReader) loadServiceBlock() (bool, error) {
-	table, count := r.file.Header().Counts.Services, len(r.services.spans)
-	block := uint32((count + serviceBlockSize - 1) / serviceBlockSize)
-	if block == table.Count {
-		return false, nil
-	}
-	payload, _, err := r.file.readBlock(&r.blockReader, table, frameServices, block)
+// appendServiceBlock appends the serviceBlockSize numbers of a block to r.services.
+func (r *countReader) appendServiceBlock(block uint32) error {
+	payload, _, err := r.file.readBlock(&r.blockReader, r.file.Header().Counts.Services, frameServices, block)
 	if err != nil {
-		return false, err
+		return err
 	}
-	d := codec.Decoder{Data: payload}
-	if r.columns.readStrings(&d, &r.services, serviceBlockSize); d.Failed || count%serviceBlockSize != 0 || len(r.services.spans) == count {
-		return false, newCorruptionError("invalid service block %d", block)
+	d, end := codec.Decoder{Data: payload}, len(r.services.spans)+serviceBlockSize
+	if r.columns.readStrings(&d, &r.services, serviceBlockSize); d.Failed {
+		return newCorruptionError("invalid service block %d", block)
 	}
-	return true, nil
+	r.services.spans = append(r.services.spans, make([]span, end-len(r.services.spans))...)
+	return nil
 }
 
-func (r *countReader) loadServices() error {
-	for {
-		if isLoaded, err := r.loadServiceBlock(); !isLoaded {
-			return err
-		}
+// loadServices sets r.services, unless an earlier call has.
+func (r *countReader) loadServices() (err error) {
+	for block := uint32(len(r.services.spans) / serviceBlockSize); err == nil && block < r.file.Header().Counts.Services.Count; block++ {
+		err = r.appendServiceBlock(block)
 	}
+	return err
 }
 
-// findService returns the number of the service with value, or noService.
+// findService returns the number of the service with value, or noService. It takes the place of loadServices.
 func (r *countReader) findService(value []byte) (uint32, error) {
-	for service := uint32(0); ; service++ {
-		if int(service) == len(r.services.spans) {
-			if isLoaded, err := r.loadServiceBlock(); !isLoaded {
-				return noService, err
-			}
-		}
-		if string(r.services.get(service)) == string(value) {
-			return service, nil
+	block := findServiceBlock(value, r.file.Header().Counts.Services.Count, r.file.indexKey)
+	if err := r.appendServiceBlock(block); err != nil {
+		return noService, err
+	}
+	for index := range uint32(serviceBlockSize) {
+		if string(r.services.get(index)) == string(value) {
+			return block*serviceBlockSize + index, nil
 		}
 	}
+	return noService, nil
 }
 
 func (c *columnCodec) appendServiceBlock(dst, text []byte, spans []span) []byte {
@@ -263,10 +284,14 @@ func (r *countReader) findBlock(table blockTable, key uint64) (_ uint32, err err
 
 // forEachCells visits in order the cells of table with a second in seconds, some at a time.
 func (r *countReader) forEachCells(table blockTable, seconds secondRange, visit func(cells []countCell) error) error {
-	if seconds.first >= seconds.end {
+	return r.forEachCellsByKey(table, seconds.first<<groupBits, seconds.end<<groupBits, visit)
+}
+
+// forEachCellsByKey is forEachCells for the keys in [firstKey, endKey).
+func (r *countReader) forEachCellsByKey(table blockTable, firstKey, endKey uint64, visit func(cells []countCell) error) error {
+	if firstKey >= endKey {
 		return nil
 	}
-	firstKey, endKey := seconds.first<<groupBits, seconds.end<<groupBits
 	block, err := r.findBlock(table, firstKey)
 	for isLast := false; err == nil && !isLast && block < table.Count; block++ {
 		var cells []countCell

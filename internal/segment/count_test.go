@@ -144,7 +144,6 @@ func checkRandomSearch(t *testing.T, random *rand.Rand, f *File, rows []record.R
 	var pages []PageSummary
 	var buffer PageBuffer
 	var actual []record.Row
-	f.searchedPageCounts[sample.Signal-1].Store(0) // Postings would replace the count index.
 	scan := f.NewScan(&selection, nil, nil)
 	require.NoError(t, scan.ForEachPage(func(page PageSummary) { pages = append(pages, page) }))
 	for _, page := range pages {
@@ -188,6 +187,25 @@ func requireExactCountIndex(t *testing.T, f *File, rows []record.Row) {
 	if !maps.Equal(actual, expected) {
 		t.Fatalf("%d cells differ from the %d expected", len(actual), len(expected))
 	}
+	var p page
+	for signalIndex, table := range f.Header().Counts.ByPage {
+		require.NoError(t, reader.forEachCells(table, allSeconds, func(cells []countCell) error {
+			for _, cell := range cells {
+				group, count := uint32(cell.key/uint64(f.Header().Pages.Count)), uint32(0)
+				require.NoError(t, f.loadPage(&p, uint32(cell.key%uint64(f.Header().Pages.Count)), 0))
+				require.NoError(t, f.decodeRows(&p, ColumnResource|ColumnStatus, selectAll(nil, &p)))
+				for _, r := range p.rows {
+					if getStatusClass(r.status) == group&statusMask && slices.Equal(getServiceValue(p.getSymbol(symbolResource, r.symbols[symbolResource])), reader.services.get(group>>statusBits)) {
+						count++
+					}
+				}
+				if count != cell.count || p.signal != record.Signals[signalIndex] {
+					t.Fatalf("the page of cell %+v has %d such rows of signal %v", cell, count, p.signal)
+				}
+			}
+			return nil
+		}))
+	}
 	auditBytes(readFileBytes(t, f), AuditVisitor{Service: func(r *record.Row) {
 		if service := getServiceValue(r.Resource); !services[string(service)] {
 			t.Fatalf("service %q belongs to no row", service)
@@ -200,12 +218,12 @@ func TestCountIndexFollowsMergesMasksAndScrubs(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 2))
 			rows := generateCountedRows(seed, 1000)
-			f, riders := mustOpenBytes(t, encodeRows(t, rows, 1500)), random.Perm(126)
+			f, riders := mustOpenBytes(t, encodeRows(t, rows, 500)), random.Perm(126)
 			for round, riderCount := range []int{1, 5, 20, 100} {
 				if round == 1 {
 					added := generateCountedRows(seed+8, 1000)
-					inputs := []*File{f, mustOpenBytes(t, encodeRows(t, added, 1500))}
-					f, rows = mustOpenBytes(t, encodeSegment(t, 1500, func(w *Writer) error { return w.AddFiles(inputs) })), append(rows, added...)
+					inputs := []*File{f, mustOpenBytes(t, encodeRows(t, added, 500))}
+					f, rows = mustOpenBytes(t, encodeSegment(t, 500, func(w *Writer) error { return w.AddFiles(inputs) })), append(rows, added...)
 				}
 				erased := riders[:riderCount]
 				riders = riders[riderCount:]
@@ -233,6 +251,21 @@ func TestCountReadsOnlyThePagesOfACutSecond(t *testing.T) {
 		selection.Columns, selection.StartTime = ColumnResource|ColumnStatus, startTime
 		if _, pageCount := tallyRows(t, f.NewScan(&selection, nil, nil), func(*record.Row) string { return "" }, func() {}); pageCount != expectedCount {
 			t.Fatalf("a count from %d read %d pages, expected %d", startTime, pageCount, expectedCount)
+		}
+	}
+}
+
+func TestSearchReadsOnlyThePagesOfARareService(t *testing.T) {
+	rows := generateCountedRows(1, 3000)
+	for index := range maxUnorderedPageCount + 5 {
+		rows[index].Signal, rows[index].Resource = record.Logs, encodeServiceResource(encodeServiceName([...]string{"rare", "rarest"}[min(index/(maxUnorderedPageCount+2), 1)]))
+	}
+	f := mustOpenBytes(t, encodeRows(t, rows, 1))
+	for service, expectedCount := range map[string]int{"rare": maxUnorderedPageCount + 2, "rarest": 3, "absent": 0} {
+		pageCount := 0
+		require.NoError(t, f.NewScan(&Selection{Signal: record.Logs, ServiceName: service}, nil, nil).ForEachPage(func(PageSummary) { pageCount++ }))
+		if pageCount != expectedCount {
+			t.Fatalf("a search for %s lists %d pages of one row, expected %d", service, pageCount, expectedCount)
 		}
 	}
 }
@@ -269,17 +302,16 @@ func TestSegmentBeyondTheLimitsHasNoCountIndex(t *testing.T) {
 	}
 }
 
-// FuzzCountBlock replaces one block of each count table by a payload with a valid checksum.
+// FuzzCountBlock replaces one block of a count table by a payload with a valid checksum.
 func FuzzCountBlock(f *testing.F) {
-	original := encodeRows(f, generateCountedRows(1, 600), 0)
+	original := encodeRows(f, generateCountedRows(1, 600), 500)
 	index := mustOpenBytes(f, original).Header().Counts
-	f.Add(original[index.BySecond[0].Offset:][:countPayloadBytes], false)
-	f.Add(original[index.Totals[0].Offset:][:countPayloadBytes], true)
-	f.Fuzz(func(t *testing.T, payload []byte, isTotal bool) {
-		data, offset := slices.Clone(original), index.BySecond[0].Offset
-		if isTotal {
-			offset = index.Totals[0].Offset
-		}
+	offsets := []int64{index.BySecond[0].Offset, index.Totals[0].Offset, index.ByPage[0].Offset}
+	for table, offset := range offsets {
+		f.Add(original[offset:][:countPayloadBytes], uint8(table))
+	}
+	f.Fuzz(func(t *testing.T, payload []byte, table uint8) {
+		data, offset := slices.Clone(original), offsets[int(table)%len(offsets)]
 		copy(data[offset:][:countPayloadBytes], payload)
 		sealEntry(data[:offset+countPayloadBytes], countBlockBytes, offset)
 		file := mustOpenBytes(t, data)
@@ -290,6 +322,7 @@ func FuzzCountBlock(f *testing.F) {
 				_ = scan.ForEachTallied(new(PageBuffer), new(Tally), func(*record.Row, uint64) error { return nil })
 			}
 		}
+		_, _ = scanRows(file, Selection{ServiceName: "service-1"}, nil)
 		if scrubFile(file, newRiderPredicate(0, 1, 2, 3)) == nil {
 			require.NoError(t, file.Verify(nil))
 		}

@@ -12,8 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
-
-	"github.com/torvik/tombline/internal/record"
 )
 
 const (
@@ -32,9 +30,6 @@ type File struct {
 	header   atomic.Pointer[Header]
 	// generation counts the patches that were applied since Open.
 	generation atomic.Uint64
-	// searchedPageCounts holds for each signal the pages that service searches have
-	// read since its postings were last built.
-	searchedPageCounts [len(record.Signals)]atomic.Int64
 
 	// lock is a read-write lock on the bytes of the file and the fields below. It
 	// is a semaphore because it is held during I/O, which a test may delay.

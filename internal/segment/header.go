@@ -80,7 +80,7 @@ type Header struct {
 }
 
 // headerBytes is the encoded size of a Header with its frame.
-const headerBytes = frameHeaderBytes + 44 + 28 + 3*32 + 13*12 + 3*4
+const headerBytes = frameHeaderBytes + 44 + 28 + 3*32 + 16*12 + 3*4
 
 // RowCount returns the number of rows of all signals.
 func (h *Header) RowCount() int64 {
@@ -123,10 +123,12 @@ func (h *Header) validate(fileBytes int64) error {
 	for _, table := range h.Dictionaries {
 		isValid = isValid && table.Count <= maxDictionaryEntryCount/dictionaryBlockSize && fits(table, blockEntryBytes)
 	}
-	isValid = isValid && h.Counts.Services.Count <= maxServiceCount/serviceBlockSize && fits(h.Counts.Services, blockEntryBytes)
-	for index, summary := range h.Signals {
-		isValid = isValid && summary.FirstPage <= summary.EndPage && summary.EndPage <= h.Pages.Count &&
-			fits(h.Counts.Totals[index], countBlockBytes) && fits(h.Counts.BySecond[index], countBlockBytes)
+	isValid = isValid && h.Counts.Services.Count <= maxServiceBlockCount && fits(h.Counts.Services, blockEntryBytes)
+	for _, table := range h.Counts.listCountTables() {
+		isValid = isValid && fits(table, countBlockBytes)
+	}
+	for _, summary := range h.Signals {
+		isValid = isValid && summary.FirstPage <= summary.EndPage && summary.EndPage <= h.Pages.Count
 	}
 	if !isValid {
 		return newCorruptionError("header of %d bytes of content does not fit a file of %d bytes", h.SizeBytes, fileBytes)

@@ -114,9 +114,6 @@ func (f *File) applyExclusively(patch *Patch) error {
 	f.err = nil
 	f.header.Store(&patch.header)
 	f.cache.removeFile(f)
-	for index := range f.searchedPageCounts {
-		f.searchedPageCounts[index].Store(0)
-	}
 	f.recordPatch(patch)
 	return nil
 }

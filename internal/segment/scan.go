@@ -165,9 +165,6 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 		return s.forEachUncountedPage(visit, visitor.visitEntry)
 	}
 	isTraceLookup := selection.TraceID != nil && *selection.TraceID != [16]byte{}
-	if selection.ServiceName != "" && !isTraceLookup && s.subject == nil && selection.CanMatch(f.Header()) {
-		return s.forEachServicePage(visitor)
-	}
 	return f.withSharedLock(func() error {
 		header := f.Header()
 		switch {
@@ -178,6 +175,8 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 			return f.forEachIndexedPage(header.TraceIndex, frameTraceIndex, []uint64{fingerprint}, visitor.visitEntry)
 		case s.subject != nil:
 			return f.forEachCandidatePage(s.subject, visitor.visitEntry)
+		case selection.ServiceName != "":
+			return s.forEachServicePage(visitor)
 		}
 		summary := &header.Signals[selection.Signal-1]
 		return f.forEachPageEntry(summary.FirstPage, summary.EndPage, visitor.visitEntry)
@@ -299,20 +298,17 @@ func (s *Scan) selectRows(buffer *PageBuffer) (selected []uint16, err error) {
 		traceID := splitTraceID(selection.TraceID)
 		retain(ColumnTraceID, func(r *row) bool { return r.traceID == traceID })
 	}
+	if selection.Status != nil {
+		retain(ColumnStatus, func(r *row) bool { return r.status == *selection.Status })
+	}
 	for _, filter := range [...]*symbolFilter{&s.service, &s.resource, &s.name} {
 		switch {
 		case filter.match == nil || p.entry.canHaveAttribute(filter.overridingKeys):
 		case filter == &s.service && s.serviceByTable != nil && isDecoded(0):
-			if !s.serviceByTable.hasPostings {
-				f.searchedPageCounts[selection.Signal-1].Add(1)
-			}
 			selected, err = s.serviceByTable.retainRows(f, p, selected)
 		case isDecoded(1 << filter.column):
 			selected = filter.retainRows(p, selected)
 		}
-	}
-	if selection.Status != nil {
-		retain(ColumnStatus, func(r *row) bool { return r.status == *selection.Status })
 	}
 	if selection.MinDuration > 0 || selection.MaxDuration > 0 {
 		maxDuration := cmp.Or(selection.MaxDuration, math.MaxUint64)

@@ -139,7 +139,7 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 	if err := n.findOrphans(number, retained); err != nil {
 		return err
 	}
-	if err := n.uncountRows(retained); err != nil {
+	if err := n.uncountRows(number, retained); err != nil {
 		return err
 	}
 	retainedSubjects := sortDistinct(e.subjects)

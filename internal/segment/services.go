@@ -1,18 +1,16 @@
 package segment
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/record"
 )
 
-// Service tables and postings exist only in the Cache. They cost ingest nothing,
-// and a scrub has nothing of them to clean (journal/service-search.md).
-
 const (
-	serviceNameKey = "service.name"
-	// serviceTableSlot is no signal. The postings of a signal have its number as their slot.
+	serviceNameKey   = "service.name"
 	serviceTableSlot = 0
 	// noService is the index for a resource whose service.name is absent, empty or no string.
 	noService = 0
@@ -20,7 +18,7 @@ const (
 	cacheEntryOverheadBytes = 256
 )
 
-// serviceTable numbers the service names in the resource dictionary of a file. It
+// serviceTable exists only in the Cache. It numbers the service names in the resource dictionary of a file, and
 // stays valid for the rows that a patch leaves, because their IDs do not change.
 type serviceTable struct {
 	indexByID []uint32
@@ -65,8 +63,6 @@ func (f *File) getServiceTable() (*serviceTable, error) {
 // serviceFilter selects the rows of one service without the resource dictionary.
 type serviceFilter struct {
 	name string
-	// hasPostings is set if the pages of the scan come from postings.
-	hasPostings bool
 	// service is set by the first page that is read, so a segment without one costs no table.
 	service atomic.Pointer[tableService]
 }
@@ -91,9 +87,11 @@ func (filter *serviceFilter) retainRows(f *File, p *page, selected []uint16) ([]
 		return nil, err
 	}
 	retained, indexByID := selected[:0], service.table.indexByID
+	// One search of the resources that the page stores is far cheaper than parsing each.
+	hasInlineName := bytes.Contains(p.inlineSymbols[symbolResource].text, []byte(filter.name))
 	for _, index := range selected {
 		if symbol := p.rows[index].symbols[symbolResource]; symbol&inlineSymbol != 0 {
-			if string(record.ServiceName(p.getSymbol(symbolResource, symbol))) == filter.name {
+			if hasInlineName && string(record.ServiceName(p.getSymbol(symbolResource, symbol))) == filter.name {
 				retained = append(retained, index)
 			}
 		} else if indexByID[symbol] == service.index && service.index != noService {
@@ -103,78 +101,104 @@ func (filter *serviceFilter) retainRows(f *File, p *page, selected []uint16) ([]
 	return retained, nil
 }
 
+// A search reads up to maxUnorderedPageCount listed pages of a segment faster than
+// the counts by second that would tell which of them are the newest.
+const maxUnorderedPageCount = 128
+
 // forEachServicePage is ForEachPage for a selection with a ServiceName and no index key.
+// It requires the read lock.
 func (s *Scan) forEachServicePage(visitor pageVisitor) error {
 	f, selection := s.file, s.selection
-	postings, err := f.findPostings(selection.Signal)
+	index, summary := &f.Header().Counts, &f.Header().Signals[selection.Signal-1]
+	if s.serviceByTable = (&serviceFilter{name: selection.ServiceName}); index.Services.Count == 0 {
+		return f.forEachPageEntry(summary.FirstPage, summary.EndPage, visitor.visitEntry)
+	}
+	found, err := s.locateService()
 	if err != nil {
 		return err
 	}
-	s.serviceByTable = &serviceFilter{name: selection.ServiceName, hasPostings: postings != nil}
-	if postings == nil {
-		return f.withSharedLock(func() error { return s.forEachPageOfServiceSeconds(visitor) })
-	}
-	for _, page := range postings.listPages(selection.ServiceName, selection.Status != nil && *selection.Status == statusCodeError) {
-		if selection.overlapsTime(page.MinTime, page.MaxTime) {
-			visitor.visit(page)
-		}
-	}
-	return nil
-}
-
-// forEachPageOfServiceSeconds visits the pages with a row in a second in which the count
-// index has a row of the selected service and status. It requires the read lock.
-func (s *Scan) forEachPageOfServiceSeconds(visitor pageVisitor) error {
-	f, signal := s.file, s.selection.Signal
-	index, summary := &f.Header().Counts, &f.Header().Signals[signal-1]
-	if index.Services.Count == 0 {
-		return f.forEachPageEntry(summary.FirstPage, summary.EndPage, visitor.visitEntry)
-	}
-	seconds, err := s.listServiceSeconds()
-	if err != nil || len(seconds) == 0 && index.ServiceAttributePageCounts[signal-1] == 0 {
-		return err
-	}
-	return f.forEachPageEntry(summary.FirstPage, summary.EndPage, func(number uint32, entry *pageEntry) {
+	visitEntry := func(number uint32, entry *pageEntry) {
 		if entry.flags&flagServiceAttribute != 0 {
 			visitor.visitEntry(number, entry)
-			return
+		} else if maxTime, isPossible := found.boundMaxTime(number, entry); isPossible {
+			visitor.visitEntryUntil(number, entry, maxTime)
 		}
-		end, _ := slices.BinarySearch(seconds, entry.maxTime/nanosecondsPerSecond+1)
-		for position, second := range slices.Backward(seconds[:end]) {
-			if end-position > maxSecondProbeCount || entry.canHaveSecond(second) {
-				start := second * nanosecondsPerSecond
-				visitor.visitEntryUntil(number, entry, start+min(entry.maxTime-start, nanosecondsPerSecond-1))
-				return
-			}
-		}
-	})
+	}
+	if found.isListed && index.ServiceAttributePageCounts[selection.Signal-1] == 0 {
+		return f.forEachListedPage(found.pages, visitEntry)
+	}
+	return f.forEachPageEntry(summary.FirstPage, summary.EndPage, visitEntry)
 }
 
-// listServiceSeconds returns the sorted seconds of the time range that have a row of
-// the selected service and status.
-func (s *Scan) listServiceSeconds() (seconds []uint64, _ error) {
-	selection, index, reader := s.selection, &s.file.Header().Counts, s.file.acquireCountReader()
+// serviceLocation is what the count index knows about the rows of a service and status.
+type serviceLocation struct {
+	// If isListed, the sorted pages hold all of the rows.
+	isListed bool
+	pages    []uint32
+	// If hasSeconds, the sorted seconds are those of the rows in the selected time range.
+	hasSeconds bool
+	seconds    []uint64
+}
+
+// boundMaxTime returns an upper bound of the times of the rows in a page. isPossible is false if it has none.
+func (l *serviceLocation) boundMaxTime(number uint32, entry *pageEntry) (_ uint64, isPossible bool) {
+	if _, isFound := slices.BinarySearch(l.pages, number); l.isListed && !isFound {
+		return 0, false
+	}
+	end, _ := slices.BinarySearch(l.seconds, entry.maxTime/nanosecondsPerSecond+1)
+	for position, second := range slices.Backward(l.seconds[:end]) {
+		if end-position > maxSecondProbeCount || entry.canHaveSecond(second) {
+			start := second * nanosecondsPerSecond
+			return start + min(entry.maxTime-start, nanosecondsPerSecond-1), true
+		}
+	}
+	return entry.maxTime, !l.hasSeconds
+}
+
+func (s *Scan) locateService() (*serviceLocation, error) {
+	selection, header, reader := s.selection, s.file.Header(), s.file.acquireCountReader()
 	defer reader.release()
+	index, signalIndex, found := &header.Counts, selection.Signal-1, &serviceLocation{isListed: true}
 	service, err := reader.findService(encodeServiceName(selection.ServiceName))
 	if service == noService {
-		return nil, err
+		return found, err
 	}
-	group, mask := uint64(service)<<statusBits, uint64(groupMask&^statusMask)
+	firstGroup, groupCount := service<<statusBits, uint32(1<<statusBits)
 	if selection.Status != nil {
-		group, mask = group|uint64(getStatusClass(*selection.Status)), groupMask
+		firstGroup, groupCount = firstGroup+getStatusClass(*selection.Status), 1
 	}
-	if hasRow, err := reader.hasCell(index.Totals[selection.Signal-1], allSeconds, func(cell countCell) bool { return cell.key&mask == group }); !hasRow || err != nil {
-		return nil, err
+	var totalCount, listedCount uint32
+	forEachCell := func(table blockTable, firstKey, endKey uint64, visit func(countCell)) {
+		err = cmp.Or(err, reader.forEachCellsByKey(table, firstKey, endKey, func(cells []countCell) error {
+			for _, cell := range cells {
+				visit(cell)
+			}
+			return nil
+		}))
+	}
+	forEachCell(index.Totals[signalIndex], uint64(firstGroup), uint64(firstGroup+groupCount), func(cell countCell) { totalCount += cell.count })
+	if totalCount == 0 {
+		return found, err
+	}
+	pageCount := header.Pages.Count
+	forEachCell(index.ByPage[signalIndex], getPageKey(firstGroup, 0, pageCount), getPageKey(firstGroup+groupCount, 0, pageCount), func(cell countCell) {
+		found.pages, listedCount = append(found.pages, uint32(cell.key%uint64(pageCount))), listedCount+cell.count
+	})
+	slices.Sort(found.pages)
+	found.pages, found.isListed = slices.Compact(found.pages), listedCount == totalCount
+	if found.hasSeconds = !found.isListed || len(found.pages) > maxUnorderedPageCount; !found.hasSeconds || err != nil {
+		return found, err
 	}
 	// An EndTime of 0 wraps around to the highest time.
 	timeRange := secondRange{selection.StartTime / nanosecondsPerSecond, (selection.EndTime-1)/nanosecondsPerSecond + 1}
-	err = reader.forEachCells(index.BySecond[selection.Signal-1], timeRange, func(cells []countCell) error {
+	err = reader.forEachCells(index.BySecond[signalIndex], timeRange, func(cells []countCell) error {
 		for _, cell := range cells {
-			if cell.key&mask == group {
-				seconds = append(seconds, cell.key>>groupBits)
+			if uint32(cell.key&groupMask)-firstGroup < groupCount {
+				found.seconds = append(found.seconds, cell.key>>groupBits)
 			}
 		}
 		return nil
 	})
-	return slices.Compact(seconds), err
+	found.seconds = slices.Compact(found.seconds)
+	return found, err
 }

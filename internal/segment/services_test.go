@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
-	"math"
 	"testing"
 
 	"github.com/torvik/tombline/internal/record"
@@ -39,7 +38,7 @@ func listEveryThirdRider() (riders []int) {
 	return riders
 }
 
-func TestServicePostingsSkipPagesAndNoRow(t *testing.T) {
+func TestServiceSearchSkipsPagesAndNoRow(t *testing.T) {
 	rows := generateServiceRows()
 	f := mustOpenBytes(t, encodeRows(t, rows, 500))
 	countPages := func() (count int) {
@@ -47,10 +46,9 @@ func TestServicePostingsSkipPagesAndNoRow(t *testing.T) {
 		return count
 	}
 	for range 2 {
-		countWithoutPostings := countPages()
 		for index := range 41 {
 			name := fmt.Sprint("rare-", index)
-			for _, status := range []*int32{nil, new(int32(1)), new(int32(statusCodeError))} {
+			for _, status := range []*int32{nil, new(int32(1)), new(int32(2))} {
 				isRequired := func(r *record.Row) bool {
 					return (status == nil || r.Status == *status) && (string(record.ServiceName(r.Resource)) == name || bytes.Contains(r.Attributes, []byte("override")))
 				}
@@ -59,8 +57,8 @@ func TestServicePostingsSkipPagesAndNoRow(t *testing.T) {
 				recordtest.RequireSameRows(t, filterRows(actual, isRequired), filterRows(rows, isRequired))
 			}
 		}
-		if count := countPages(); count > countWithoutPostings/2 {
-			t.Fatalf("page count = %d, expected under half of the %d without postings", count, countWithoutPostings)
+		if count, totalCount := countPages(), int(f.Header().Signals[0].EndPage); count > totalCount/2 {
+			t.Fatalf("page count = %d, expected under half of %d", count, totalCount)
 		}
 		if len(rows) < 3000 {
 			break
@@ -142,14 +140,4 @@ func checkTally(t *testing.T, f *File, rows []record.Row, selection Selection, i
 		t.Fatalf("selection %+v: HasTallied() = %t, and %d groups differ from the %d expected", selection, scan.HasTallied(), len(actual), len(expected))
 	}
 	return pageCount
-}
-
-func TestEncodedAgeIsACloseLowerBound(t *testing.T) {
-	for shift := range 64 {
-		for _, age := range []uint64{1<<shift - 1, 1 << shift, 1<<shift + 1, math.MaxUint64 >> shift} {
-			if decoded := decodeAge(encodeAge(age)); decoded > age || age-decoded > age>>(ageMantissaBits-1) {
-				t.Fatalf("age %d is decoded as %d", age, decoded)
-			}
-		}
-	}
 }

@@ -67,7 +67,7 @@ type scanTally struct {
 	unreadPageCount int
 }
 
-func getCountsSlot(signal record.Signal) int { return len(record.Signals) + int(signal) }
+func getCountsSlot(signal record.Signal) int { return serviceTableSlot + int(signal) }
 
 // isWholeCount reports whether s tallies all rows of its signal, by resource or by nothing.
 func (s *Scan) isWholeCount() bool {

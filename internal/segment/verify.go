@@ -55,7 +55,7 @@ func (f *File) Verify(pace func(readBytes int) error) error {
 			err = v.verifyBlocks(table, kinds[index], first, min(verifyChunkCount, table.Count-first))
 		}
 	}
-	for _, table := range append(header.Counts.Totals[:], header.Counts.BySecond[:]...) {
+	for _, table := range header.Counts.listCountTables() {
 		for first := uint32(0); err == nil && first < table.Count; first += verifyChunkCount {
 			err = v.verifyCountBlocks(table.getEntryOffset(first, countBlockBytes), min(verifyChunkCount, table.Count-first))
 		}

@@ -70,7 +70,7 @@ type Config struct {
 	VerifyBytesPerSecond int
 	// VerifyInterval is the time between two verifications of a segment. Default 24 hours.
 	VerifyInterval time.Duration
-	// CacheBytes is the capacity of the dictionary cache. Service postings may take
+	// CacheBytes is the capacity of the dictionary cache. Service tables may take
 	// as much again. Default 64 MiB.
 	CacheBytes int64
 }
