@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/watermark"
@@ -25,7 +27,7 @@ var errNotAligned = errors.New("the merged segment of the peer does not match wh
 
 // WaitForMerge waits until one segment holds first and later offsets, and returns
 // the offsets of that segment. The error is status.OutOfRange if the store has
-// reached through and no merge is pending.
+// reached through and plans no merge of first.
 func (s *Store) WaitForMerge(ctx context.Context, first Range, through uint64) (merged Range, err error) {
 	waitErr := s.changed.WaitUntil(ctx, func() bool {
 		s.mutex.Lock()
@@ -34,12 +36,40 @@ func (s *Store) WaitForMerge(ctx context.Context, first Range, through uint64) (
 			merged = s.chain[index].offsets
 			return true
 		}
-		if s.through >= through && s.status.PendingCompactionBytes == 0 {
+		// The caller may have become idle a little earlier than this store.
+		isIdle := s.through == through || time.Since(s.lastAppendTime) >= s.manager.config.IdleMergeDelay/2
+		if s.through >= through && !s.isMergePlannedLocked(first, isIdle) {
 			err = status.Errorf(status.OutOfRange, "no merge of offsets (%d, %d] is pending", first.After, through)
 		}
 		return err != nil
 	})
 	return merged, errors.Join(err, waitErr)
+}
+
+func (s *Store) isMergePlannedLocked(offsets Range, isIdle bool) (isPlanned bool) {
+	s.newMergePolicyLocked(isIdle).forEachMerge(s.chain, func(inputs []*entry) bool {
+		isPlanned = getOffsets(inputs).Overlaps(offsets)
+		return !isPlanned
+	})
+	return isPlanned
+}
+
+// withRules returns a context that ends when the matching rules are newer than rules.
+// stop ends it too.
+func (s *Store) withRules(ctx context.Context, rules uint64) (rulesCtx context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		defer cancel()
+		view, err := s.manager.tombstones.View(), ctx.Err()
+		for err == nil && view.Stamp().Rules <= rules {
+			view, err = s.manager.tombstones.WaitFor(ctx, view.Stamp().Sequence+1)
+		}
+	})
+	return ctx, func() {
+		cancel()
+		watcher.Wait()
+	}
 }
 
 // findEntryLocked returns the index of the first entry of the chain that ends after offset.
@@ -70,6 +100,10 @@ func (s *Store) mergeOnPeer(ctx context.Context, inputs []*entry) (isReplaced bo
 	if peer == nil {
 		return false, Range{}
 	}
+	// Erasures can wait for a backfill, so a backfill must not wait for the peer.
+	stamp, _ := s.getEntryState(inputs[0])
+	ctx, stop := s.withRules(ctx, stamp.Rules)
+	defer stop()
 	waitCtx, cancel := context.WithTimeout(ctx, s.manager.config.PeerMergeTimeout)
 	defer cancel()
 	merged, err := peer.WaitForMerge(waitCtx, inputs[0].offsets, offsets.Through)

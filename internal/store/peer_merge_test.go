@@ -13,6 +13,8 @@ import (
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/record/recordtest"
 	"github.com/torvik/tombline/internal/require"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/watermark"
 	"github.com/torvik/tombline/internal/workload"
 )
@@ -104,6 +106,24 @@ func TestMergeIsCopiedFromThePeerOnlyIfItIsComplete(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPeerRefusesAMergeThatItDoesNotPlan(t *testing.T) {
+	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+		f.append(6, 1)
+		_, err := f.WaitForMerge(t.Context(), Range{Through: 1}, 4)
+		requireCode(t, err, status.OutOfRange)
+	})
+}
+
+func TestBackfillDoesNotWaitForTheMergeOfThePeer(t *testing.T) {
+	runWithStore(t, Config{FanIn: 4}, Options{ChooseMergePeer: func(Range) MergePeer { return silentPeer{} }}, func(_ *testing.T, f *fixture) {
+		f.append(4, 1)
+		time.Sleep(time.Second)
+		f.ledger.extendRules(subject.KeyRule{Key: "trip.id"})
+		time.Sleep(time.Second)
+		f.requireScrubbed()
+	})
 }
 
 func TestReplicasWithOtherMergeBoundariesConverge(t *testing.T) {
