@@ -26,6 +26,7 @@ import (
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/require"
+	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/subject/subjecttest"
 	"github.com/torvik/tombline/internal/wire"
 	"github.com/torvik/tombline/internal/workload"
@@ -95,6 +96,17 @@ func TestDownloadRecordsEverySubjectOnce(t *testing.T) {
 		if slices.Sort(expected); !slices.Equal(c.downloadedFingerprints, expected) {
 			t.Fatalf("the %d recorded subjects differ from the %d riders", len(c.downloadedFingerprints), riderCount)
 		}
+	}
+}
+
+func TestRuleChangeRecordsTheNewSubjectsOfADownload(t *testing.T) {
+	c := newTestCluster(t, []record.Row{{Signal: record.Logs, Time: 1, Body: wire.AppendBytes(nil, 1, "trip.id=t-1")}})
+	c.checkDownload(c.createExport("logs", client.FormatOTLPJSON, 0), t.TempDir())
+	c.extendRules(subject.Rules{Keys: []subject.KeyRule{{Key: "trip.id"}}})
+	c.waitForCompletion()
+	digest := c.digestSubject("trip.id", "t-1")
+	if expected := []uint64{binary.LittleEndian.Uint64(digest[:])}; !slices.Equal(c.downloadedFingerprints, expected) {
+		t.Fatalf("recorded fingerprints = %x, expected %x", c.downloadedFingerprints, expected)
 	}
 }
 

@@ -308,7 +308,9 @@ func (e *heldExport) admitPart(ctx context.Context, request *partRequest, view *
 			return err
 		}
 		e.mutex.Lock()
-		p.Downloads = append(p.Downloads, download)
+		if p.Downloads = append(p.Downloads, download); len(p.Downloads) == 1 {
+			p.RecordedRules = view.Stamp().Rules
+		}
 		e.mutex.Unlock()
 		err := e.writeManifest(e.ctx, false)
 		if err != nil {
@@ -366,6 +368,7 @@ func (e *heldExport) destroy(ctx context.Context) error {
 			return err
 		}
 		// A part that cannot be read must still be destroyed.
+		_ = e.recordNewSubjects(ctx, p, view)
 		if len(p.Downloads) > 0 && e.examine(ctx, p, view) == nil && p.isWithdrawn {
 			_ = e.filterSource(ctx, p, view, nil)
 		}

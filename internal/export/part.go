@@ -30,6 +30,8 @@ type version struct {
 	// Downloads lists the first download, by each caller, of this version or of
 	// one that it was filtered from. Its elements are never modified.
 	Downloads []client.DownloadedExport `json:"downloads,omitempty"`
+	// RecordedRules is the rule version under which the ledger has the subjects of Downloads.
+	RecordedRules uint64 `json:"recorded_rules,omitempty"`
 }
 
 // part is one piece of an export.
@@ -184,22 +186,18 @@ func (e *heldExport) filterSource(ctx context.Context, p *part, view *tombstone.
 	if err != nil || len(sequences) == 0 {
 		return err
 	}
-	return e.manager.retryUntilDone(ctx, "report a downloaded export", func(ctx context.Context) error {
-		for _, download := range p.Downloads {
-			if err := e.manager.config.RecordDownload(ctx, slices.Sorted(maps.Keys(sequences)), nil, download); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return e.reportDownloads(ctx, p, slices.Sorted(maps.Keys(sequences)), nil)
 }
 
 // replace filters the withdrawn part p into a new version and removes the files
 // of the old one. The caller holds the lock of p.
 func (e *heldExport) replace(ctx context.Context, p *part) error {
 	env, view := e.manager.env, e.manager.config.Tombstones.View()
+	if err := e.recordNewSubjects(ctx, p, view); err != nil {
+		return err
+	}
 	previous := p.version
-	next := version{PartInfo: PartInfo{ID: newPartID(e.id)}, Downloads: p.Downloads}
+	next := version{PartInfo: PartInfo{ID: newPartID(e.id)}, Downloads: p.Downloads, RecordedRules: p.RecordedRules}
 	filter, sourceBytes := p.makeEmptyFilter(), int64(0)
 	err := e.filterSource(ctx, p, view, func(rows []record.Row, block []byte) error {
 		filter.addRows(rows)
@@ -240,7 +238,7 @@ func (e *heldExport) replace(ctx context.Context, p *part) error {
 func (e *heldExport) scrub(p *part, view *tombstone.View) error {
 	return e.checkPart(e.ctx, p, view, func() error {
 		if !p.isWithdrawn {
-			return nil
+			return e.recordNewSubjects(e.ctx, p, view)
 		}
 		return e.replace(e.ctx, p)
 	})

@@ -84,20 +84,57 @@ func (f *subjectFilter) mayContain(digest record.SubjectDigest) bool {
 	return *word&mask == mask
 }
 
-// recordSubjects stores in the ledger that the subjects of p are in download, for the
-// receipts of erasures that come after the files are gone. The caller holds the lock
-// of p, which is checked to view.
-func (e *heldExport) recordSubjects(ctx context.Context, p *part, view *tombstone.View, download client.DownloadedExport) error {
-	list := p.filter.fingerprints
-	if list == nil {
-		list = new(fingerprintList)
-		if err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, _ []byte) error {
-			view.Matcher().FillSubjects(batch)
-			list.addRows(batch.Rows)
-			return nil
-		}); err != nil {
-			return err
-		}
+// listFingerprints returns those of the subjects of p under the rules of view, or under
+// newer ones. The caller holds the lock of p.
+func (e *heldExport) listFingerprints(ctx context.Context, p *part, view *tombstone.View) ([]uint64, error) {
+	if p.filter != nil && p.filter.fingerprints != nil && p.stamp.Rules >= view.Stamp().Rules {
+		return p.filter.fingerprints.compact(), nil
 	}
-	return e.manager.config.RecordDownload(ctx, nil, list.compact(), download)
+	var list fingerprintList
+	err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, _ []byte) error {
+		view.Matcher().FillSubjects(batch)
+		list.addRows(batch.Rows)
+		return nil
+	})
+	return list.compact(), err
+}
+
+// recordSubjects stores in the ledger that the subjects of p are in download, for the
+// receipts of erasures that come after the files are gone. The caller holds the lock of p.
+func (e *heldExport) recordSubjects(ctx context.Context, p *part, view *tombstone.View, download client.DownloadedExport) error {
+	fingerprints, err := e.listFingerprints(ctx, p, view)
+	if err != nil {
+		return err
+	}
+	return e.manager.config.RecordDownload(ctx, nil, fingerprints, download)
+}
+
+// recordNewSubjects records the subjects of the downloads of p again if view has newer
+// rules. The caller holds the lock of p.
+func (e *heldExport) recordNewSubjects(ctx context.Context, p *part, view *tombstone.View) error {
+	if len(p.Downloads) == 0 || p.RecordedRules >= view.Stamp().Rules {
+		return nil
+	}
+	fingerprints, err := e.listFingerprints(ctx, p, view)
+	if err == nil {
+		err = e.reportDownloads(ctx, p, nil, fingerprints)
+	}
+	if err == nil {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		p.RecordedRules = view.Stamp().Rules
+	}
+	return err
+}
+
+// reportDownloads calls Config.RecordDownload for each download of p until it succeeds.
+func (e *heldExport) reportDownloads(ctx context.Context, p *part, sequences, fingerprints []uint64) error {
+	return e.manager.retryUntilDone(ctx, "report a downloaded export", func(ctx context.Context) error {
+		for _, download := range p.Downloads {
+			if err := e.manager.config.RecordDownload(ctx, sequences, fingerprints, download); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
