@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -26,6 +27,9 @@ type diskTask struct {
 
 func (g *Group) runDisk(log *wal.Log) {
 	defer log.Close()
+	// removal deletes the files of a compaction, so that appends need not wait for that.
+	var removal sync.WaitGroup
+	defer removal.Wait()
 	for {
 		tasks := g.diskTasks.takeAll(g.ctx)
 		if tasks == nil {
@@ -34,13 +38,30 @@ func (g *Group) runDisk(log *wal.Log) {
 		for len(tasks) > 0 {
 			merged, count := mergeDiskTasks(tasks)
 			tasks = tasks[count:]
-			if err := g.writeTask(log, merged); err != nil {
+			if merged.finish != nil {
+				if removal.Wait(); g.ctx.Err() != nil {
+					return
+				}
+			}
+			switch removeFiles, err := g.writeTask(log, merged); {
+			case err != nil:
 				g.fail(err)
 				return
+			case removeFiles == nil:
+				g.postCommand(func(r *replica) { r.finishDiskTask(merged, count) })
+			default:
+				removal.Go(func() { g.finishCompaction(merged, removeFiles) })
 			}
-			g.postCommand(func(r *replica) { r.finishDiskTask(merged, count) })
 		}
 	}
+}
+
+func (g *Group) finishCompaction(task diskTask, removeFiles wal.Removal) {
+	if err := removeFiles(g.ctx); err != nil {
+		g.fail(err)
+		return
+	}
+	g.postCommand(func(r *replica) { r.finishDiskTask(task, 1) })
 }
 
 // mergeDiskTasks merges the leading appends of tasks, so that they share one
@@ -63,19 +84,19 @@ func mergeDiskTasks(tasks []diskTask) (diskTask, int) {
 	return merged, len(tasks)
 }
 
-func (g *Group) writeTask(log *wal.Log, task diskTask) error {
+func (g *Group) writeTask(log *wal.Log, task diskTask) (wal.Removal, error) {
 	if task.installed != nil {
-		return log.Reset(g.ctx, task.state, task.installed, task.entries)
+		return nil, log.Reset(g.ctx, task.state, task.installed, task.entries)
 	}
 	if task.writesState {
 		if err := log.Append(g.ctx, task.state, task.entries); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if task.compacted != nil {
 		return log.Compact(g.ctx, task.compacted, task.suffix)
 	}
-	return nil
+	return nil, nil
 }
 
 func (r *replica) finishDiskTask(task diskTask, count int) {

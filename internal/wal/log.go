@@ -6,8 +6,8 @@
 //   - A file is durable before the first byte of the next one is written, so
 //     only the last file with content can have a torn tail. Open zeroes it.
 //   - A file that held data is deleted, never reused.
-//   - When Compact or Reset returns, every file that was written before or with
-//     the snapshot's entry is durably deleted.
+//   - When Reset or the Removal of Compact returns, every file that was written
+//     before or with the snapshot's entry is durably deleted.
 package wal
 
 import (
@@ -105,10 +105,15 @@ func (l *Log) isBoundaryEntry(entry *raftpb.Entry) bool {
 	return l.isBoundary != nil && entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 && l.isBoundary(entry.Data)
 }
 
+// Removal durably deletes the files that a compaction has made obsolete. That can take
+// far longer than an append, so it may run concurrently with Append. It must return
+// before any other method of the Log is called.
+type Removal func(ctx context.Context) error
+
 // Compact durably replaces the entries through the index of snapshot with it.
 // suffix must be the stored entries after that index. It is written again
 // unless the snapshot's entry is the last one of a file.
-func (l *Log) Compact(ctx context.Context, snapshot *raftpb.Snapshot, suffix []*raftpb.Entry) error {
+func (l *Log) Compact(ctx context.Context, snapshot *raftpb.Snapshot, suffix []*raftpb.Entry) (Removal, error) {
 	index := snapshot.GetMetadata().GetIndex()
 	for position, file := range slices.Backward(l.files) {
 		if file.lastIndex == index {
@@ -119,33 +124,52 @@ func (l *Log) Compact(ctx context.Context, snapshot *raftpb.Snapshot, suffix []*
 			break
 		}
 	}
-	return l.Reset(ctx, l.state, snapshot, suffix)
+	return l.rewrite(ctx, l.state, snapshot, suffix)
 }
 
 // Reset atomically and durably replaces the whole log.
 func (l *Log) Reset(ctx context.Context, state State, snapshot *raftpb.Snapshot, entries []*raftpb.Entry) error {
+	removeFiles, err := l.rewrite(ctx, state, snapshot, entries)
+	if err != nil {
+		return err
+	}
+	return removeFiles(ctx)
+}
+
+// rewrite writes the whole log to a new file.
+func (l *Log) rewrite(ctx context.Context, state State, snapshot *raftpb.Snapshot, entries []*raftpb.Entry) (Removal, error) {
 	l.needsNewFile = true
 	return l.writeSnapshot(ctx, state, snapshot, entries, l.sequence+1)
 }
 
-// writeSnapshot writes a batch with snapshot and deletes the files below firstSequence.
-func (l *Log) writeSnapshot(ctx context.Context, state State, snapshot *raftpb.Snapshot, entries []*raftpb.Entry, firstSequence uint64) error {
+// writeSnapshot writes a batch with snapshot and returns the removal of the files below firstSequence.
+func (l *Log) writeSnapshot(ctx context.Context, state State, snapshot *raftpb.Snapshot, entries []*raftpb.Entry, firstSequence uint64) (Removal, error) {
 	payload, err := proto.MarshalOptions{}.MarshalAppend(appendUint64s(nil, firstSequence), snapshot)
 	if err != nil {
-		return fmt.Errorf("encode snapshot: %w", err)
+		return nil, fmt.Errorf("encode snapshot: %w", err)
 	}
 	if err := l.writeBatch(ctx, state, payload, entries, true); err != nil {
-		return err
+		return nil, err
 	}
+	var obsoleteSequences []uint64
 	for ; l.files[0].sequence < firstSequence; l.files = l.files[1:] {
-		if err := l.removeFile(ctx, l.files[0].sequence); err != nil {
-			return err
-		}
+		obsoleteSequences = append(obsoleteSequences, l.files[0].sequence)
 	}
-	// The next file shares this directory fsync. If it cannot be created now,
-	// startNextFile tries again.
-	_ = l.createSpareFile()
-	return l.syncDirectory()
+	// The next file shares the directory fsync of the removal. If it cannot be
+	// created now, startNextFile tries again.
+	hasSpare, spareSequence := l.createSpareFile() == nil, l.sequence+1
+	return func(ctx context.Context) error {
+		for _, sequence := range obsoleteSequences {
+			if err := l.removeFile(ctx, sequence); err != nil {
+				return err
+			}
+		}
+		err := l.syncDirectory()
+		if err == nil && hasSpare {
+			l.durableSpareSequence.Store(spareSequence)
+		}
+		return err
+	}, nil
 }
 
 func (l *Log) writeBatch(ctx context.Context, state State, snapshotPayload []byte, entries []*raftpb.Entry, mustSync bool) error {

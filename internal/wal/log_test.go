@@ -130,7 +130,7 @@ func (r *modelRun) compact() []string {
 	last := r.content.Entries[count-1]
 	r.content.Snapshot, r.content.Entries = newSnapshot(last.GetIndex()), r.content.Entries[count:]
 	r.allowed = append(r.allowed, newModel(r.content))
-	require.NoError(r.t, r.log.Compact(r.t.Context(), r.content.Snapshot, r.content.Entries))
+	require.NoError(r.t, compactAndRemove(r.t.Context(), r.log, r.content.Snapshot, r.content.Entries))
 	return r.labels[:slices.Index(r.labels, string(last.Data[:9]))+1]
 }
 
@@ -216,7 +216,31 @@ func TestSyncCounts(t *testing.T) {
 	expectSyncs("boundary", 1, log.Append(ctx, State{Term: 2, Commit: 4}, []*raftpb.Entry{newEntry(4, 2, "B")}))
 	suffix := []*raftpb.Entry{newEntry(5, 2, "D")}
 	expectSyncs("append to a new file", 1, log.Append(ctx, State{Term: 2, Commit: 4}, suffix))
-	expectSyncs("compaction", 2, log.Compact(ctx, newSnapshot(4), suffix))
+	expectSyncs("compaction", 2, compactAndRemove(ctx, log, newSnapshot(4), suffix))
+}
+
+func compactAndRemove(ctx context.Context, log *Log, snapshot *raftpb.Snapshot, suffix []*raftpb.Entry) error {
+	removeFiles, err := log.Compact(ctx, snapshot, suffix)
+	if err != nil {
+		return err
+	}
+	return removeFiles(ctx)
+}
+
+func TestAppendsAreDurableBeforeTheRemovalHasRun(t *testing.T) {
+	fs, ctx, state := vfs.NewCrashableMem(), t.Context(), State{Term: 1, Commit: 1}
+	log, _ := openLog(t, fs)
+	require.NoError(t, log.Append(ctx, state, []*raftpb.Entry{newEntry(1, 1, "B-compacted")}))
+	removeFiles, err := log.Compact(ctx, newSnapshot(1), nil)
+	require.NoError(t, err)
+	require.NoError(t, log.Append(ctx, state, []*raftpb.Entry{newEntry(2, 1, "B-second"), newEntry(3, 1, "D-in the spare file")}))
+	if _, content := openLog(t, fs.CrashClone(vfs.CrashCloneCfg{})); len(content.Entries) != 2 {
+		t.Errorf("the log has %d entries after a crash, expected 2", len(content.Entries))
+	}
+	require.NoError(t, removeFiles(ctx))
+	if containsText(t, fs.CrashClone(vfs.CrashCloneCfg{}), "compacted") {
+		t.Error("the compacted entry is on disk after the removal")
+	}
 }
 
 // writeSampleLog writes two files; the second has three batches.
@@ -358,7 +382,7 @@ func BenchmarkAppend(b *testing.B) {
 				}
 				require.NoError(b, log.Append(b.Context(), State{Term: 1}, entries))
 				if log.length > 16<<20 {
-					require.NoError(b, log.Compact(b.Context(), newSnapshot(index), nil))
+					require.NoError(b, compactAndRemove(b.Context(), log, newSnapshot(index), nil))
 				}
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,8 +35,10 @@ type writer struct {
 	// that file was written before Open.
 	sequence uint64
 	file     vfs.File
-	// spare, if not nil, is the empty and durably created file sequence+1.
-	spare vfs.File
+	// spare, if not nil, is the empty file sequence+1. Its creation is durable once
+	// durableSpareSequence has that number.
+	spare                vfs.File
+	durableSpareSequence atomic.Uint64
 	// length includes the frames in buffer.
 	length, syncedLength, previousLength uint64
 	// buffer holds the end of the file from a block boundary on.
@@ -152,7 +155,7 @@ func (w *writer) startNextFile(ctx context.Context) error {
 			return err
 		}
 	}
-	if w.spare == nil {
+	if w.spare == nil || w.durableSpareSequence.Load() != w.sequence+1 {
 		if err := w.retryOperation(ctx, w.createSpareFile); err != nil {
 			return err
 		}
