@@ -18,12 +18,6 @@ import (
 )
 
 const (
-	// Batches are refused while the oldest record that is in no segment is older
-	// than maxAdmissionLag, so that a 200 stays queryable in time.
-	maxAdmissionLag = 7 * time.Second
-	// These bound the memory of the ranges that wait for the builder and of the uncommitted log.
-	maxUnbuiltRangeCount = 3
-	maxProposedBytes     = 32 << 20
 	// maxPooledRowCount keeps the buffers of unusually large batches out of the pool.
 	maxPooledRowCount = 20_000
 	// A batch above largeBatchBytes exists in several copies on its way into a segment.
@@ -146,7 +140,7 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 		return nil, status.Errorf(status.Conflict, "the ingest ID was already used for another payload")
 	}
 	if !isDuplicate {
-		if err := r.checkAdmission(l); err != nil {
+		if err := r.waitForAdmission(ctx, l); err != nil {
 			return nil, err
 		}
 	}
@@ -270,30 +264,6 @@ func (r *replica) mayBeLost(answer *idempotency.Record) bool {
 	}
 	laterRecoveries := origin.MayBeLostAfter[min(GetRecoveryCount(answer.Offset), uint64(len(origin.MayBeLostAfter))):]
 	return slices.ContainsFunc(laterRecoveries, func(kept uint64) bool { return answer.Offset > kept })
-}
-
-// checkAdmission refuses a new batch while the partition cannot keep its promises for it.
-func (r *replica) checkAdmission(l *leadership) error {
-	if err := r.host.checkSpace(); err != nil {
-		return err
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.isBacklogged() || len(r.unbuilt) > maxUnbuiltRangeCount || r.getUnbuiltAge() > maxAdmissionLag || l.proposedBytes > maxProposedBytes || l.recoveryCount < r.recoveryCount {
-		return status.Errorf(status.Unavailable, "partition %d is overloaded", r.partition)
-	}
-	return nil
-}
-
-// getUnbuiltAge returns the age of the oldest batch that is in no segment. The caller holds r.mutex.
-func (r *replica) getUnbuiltAge() time.Duration {
-	switch {
-	case len(r.unbuilt) > 0:
-		return time.Since(r.unbuilt[0].startedAt)
-	case r.uncut != nil:
-		return time.Since(r.uncut.startedAt)
-	}
-	return 0
 }
 
 // filterAtLogStamp filters inspected against at least the tombstones that the log holds.

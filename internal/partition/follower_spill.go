@@ -31,14 +31,14 @@ const (
 )
 
 // getSpillUrgency requires r.mutex. While storage lags, a follower does not wait for
-// followerSpillDelay: the ranges that it held would make the node refuse batches.
+// followerSpillDelay: the ranges that it held would make the node delay batches.
 func (r *replica) getSpillUrgency(spillThrough uint64) spillUrgency {
 	switch {
 	case len(r.unbuilt) == 0:
 		return spillNotDue
-	case r.leadership != nil || r.isBacklogged() || time.Since(r.unbuilt[0].cutAt) > followerSpillDelay || r.countUnbuiltBytes() > maxFollowerLogBytes:
+	case r.leadership != nil || r.isBacklogged(followerHeadroomBytes) || time.Since(r.unbuilt[0].cutAt) > followerSpillDelay || r.countUnbuiltBytes() > maxFollowerLogBytes:
 		return spillRequired
-	case spillThrough > r.state.Durable || len(r.unbuilt) > 1 && r.host.unbuiltBytes.Load() > maxHostUnbuiltBytes/2:
+	case spillThrough > r.state.Durable || r.isBacklogged(0) || len(r.unbuilt) > 1 && r.host.unbuiltBytes.Load() > maxHostUnbuiltBytes/2:
 		return spillIfCopied
 	}
 	return spillNotDue

@@ -10,9 +10,12 @@ import (
 
 const (
 	// maxHostUnbuiltBytes is the memory of the records of a node that are in no segment,
-	// above which its leaders refuse batches and its followers refuse log entries.
+	// above which its leaders delay batches.
 	// It is halved while platform.IsMemoryLow.
 	maxHostUnbuiltBytes = 256 << 20
+	// Followers drop log entries only followerHeadroomBytes above that, because
+	// the leader takes a heartbeat to send them again.
+	followerHeadroomBytes = 32 << 20
 	// Without an erasure, the log is truncated when a cut is this old or the log this large.
 	checkpointInterval = 10 * time.Second
 	checkpointLogBytes = 32 << 20
@@ -84,8 +87,8 @@ func (r *replica) measureUnbuilt() {
 
 // isBacklogged reports whether r must build a segment before it takes more records.
 // It is false without a cut range, so a replica can always receive the next cut.
-func (r *replica) isBacklogged() bool {
-	unbuiltBytes := r.host.unbuiltBytes.Load()
+func (r *replica) isBacklogged(headroomBytes int64) bool {
+	unbuiltBytes := r.host.unbuiltBytes.Load() - headroomBytes
 	return r.hasUnbuilt.Load() && (unbuiltBytes > maxHostUnbuiltBytes || unbuiltBytes > maxHostUnbuiltBytes/2 && platform.IsMemoryLow())
 }
 

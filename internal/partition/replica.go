@@ -109,7 +109,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		InitialData:    initial.encode(),
 		ResolveNode:    r.resolveNode,
 		IsBoundary:     isBoundary,
-		IsBacklogged:   r.isBacklogged,
+		IsBacklogged:   func() bool { return r.isBacklogged(followerHeadroomBytes) },
 		RecoveryCount:  partition.LogRecoveryCount,
 		IsRecoverySeed: partition.LogRecoverySeed == registration.Epoch,
 		StateMachine:   r,
