@@ -1,9 +1,10 @@
 package segment
 
 import (
-	"container/heap"
 	"errors"
 	"fmt"
+	"math"
+	"unsafe"
 
 	"github.com/torvik/tombline/internal/record"
 )
@@ -11,6 +12,9 @@ import (
 // MaxMergeDictionaryBytes bounds the union of the dictionaries of a merge, counted
 // as in Header.DictionaryBytes. Inputs whose sum is within it always fit.
 const MaxMergeDictionaryBytes = 64 << 20
+
+// mergePrefetchRowCount is a little above the usual number of rows of one subject in one input.
+const mergePrefetchRowCount = 6
 
 // ErrDictionariesTooLarge is the error of a merge beyond MaxMergeDictionaryBytes.
 var ErrDictionariesTooLarge = errors.New("the distinct dictionary entries of the merge inputs exceed the memory limit")
@@ -33,6 +37,8 @@ type mergeInput struct {
 	page  page
 	// tables is Writer.symbols.
 	tables *[symbolColumnCount]symbolTable
+	// scratch is shared by the inputs, so that it stays in the CPU cache.
+	scratch *decodeScratch
 	// symbols maps the dictionary IDs of file to the symbols of the Writer.
 	symbols [symbolColumnCount][]uint32
 	// The pages without and with subjects that are not read yet, by signal.
@@ -42,6 +48,8 @@ type mergeInput struct {
 	rowIndex int
 	key      uint64
 	keys     []uint64
+	// attributeIndex is the first attribute of the next row.
+	attributeIndex uint32
 }
 
 // internDictionary adds the values of a dictionary to values. A concurrent scrub
@@ -90,7 +98,9 @@ func (in *mergeInput) readPage(number uint32, columns Columns) error {
 	p := &in.page
 	err := in.file.withSharedLock(func() error { return in.file.loadPage(p, number, everyColumn) })
 	if err == nil && len(p.rows) > 0 {
+		p.decodeScratch, *in.scratch = *in.scratch, p.decodeScratch
 		err = p.decode(columns | symbolColumns)
+		p.decodeScratch, *in.scratch = *in.scratch, p.decodeScratch
 	}
 	if err != nil {
 		return in.wrapError(err)
@@ -120,7 +130,7 @@ func (in *mergeInput) advance(signal record.Signal) (bool, error) {
 		if err := in.readPage((*pages)[0], everyColumn); err != nil {
 			return false, err
 		}
-		in.rowIndex = 0
+		in.rowIndex, in.attributeIndex = 0, 0
 		in.computeKeys()
 	}
 	in.key = in.keys[in.rowIndex]
@@ -149,19 +159,38 @@ func (in *mergeInput) computeKeys() {
 	}
 }
 
-// inputHeap orders inputs by their next key, then by age.
-type inputHeap []*mergeInput
+// tournament is a binary tree of minima that orders the inputs by their next key, then
+// by age. Unlike a heap, it takes no unpredictable branch. Its second half holds the leaves.
+type tournament []uint64
 
-func (h inputHeap) Len() int { return len(h) }
-func (h inputHeap) Less(i, j int) bool {
-	return h[i].key < h[j].key || h[i].key == h[j].key && h[i].index < h[j].index
+// exhaustedLeaf is the leaf of an input without rows.
+const exhaustedLeaf = math.MaxUint64
+
+// setKey sets the next key of the input with index.
+func (t tournament) setKey(index int, key uint64) {
+	t.setLeaf(index, key<<pageNumberBits|uint64(index))
 }
-func (h inputHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *inputHeap) Push(in any)  { *h = append(*h, in.(*mergeInput)) }
-func (h *inputHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+
+func (t tournament) setLeaf(index int, leaf uint64) {
+	for position := len(t)/2 + index; position > 0; position /= 2 {
+		t[position], leaf = leaf, min(leaf, t[position^1])
+	}
+}
+
+// getWinner returns the index of the input with the lowest key, or -1 if all are exhausted.
+func (t tournament) getWinner() int {
+	if len(t) == 0 || t[1] == exhaustedLeaf {
+		return -1
+	}
+	return int(t[1] % (1 << pageNumberBits))
+}
+
+// prefetchRows loads the next rows of the page and their attributes.
+func (in *mergeInput) prefetchRows() {
+	rows := in.page.rows[in.rowIndex:min(in.rowIndex+mergePrefetchRowCount, len(in.page.rows))]
+	attributes := in.page.attributes[in.attributeIndex:]
+	prefetch(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(rows))), len(rows)*int(unsafe.Sizeof(row{}))))
+	prefetch(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(attributes))), min(len(attributes), 4*mergePrefetchRowCount)*int(unsafe.Sizeof(span{}))))
 }
 
 // AddFiles writes the rows of files, which are in offset order and indexed under
@@ -169,9 +198,9 @@ func (h *inputHeap) Pop() any {
 // memory.
 // An error in reading a file is an *InputError.
 func (w *Writer) AddFiles(files []*File) error {
-	inputs := make([]*mergeInput, len(files))
+	inputs, scratch := make([]*mergeInput, len(files)), new(decodeScratch)
 	for index, file := range files {
-		inputs[index] = &mergeInput{file: file, index: index, tables: &w.symbols}
+		inputs[index] = &mergeInput{file: file, index: index, tables: &w.symbols, scratch: scratch}
 		if err := inputs[index].listPages(); err != nil {
 			return err
 		}
@@ -252,26 +281,42 @@ func (w *Writer) copyPage(in *mergeInput) {
 }
 
 func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal) error {
-	var pending inputHeap
+	pending := make(tournament, 2*len(inputs))
+	advance := func(in *mergeInput) error {
+		hasRow, err := in.advance(signal)
+		if hasRow {
+			pending.setKey(in.index, in.key)
+		} else {
+			pending.setLeaf(in.index, exhaustedLeaf)
+		}
+		return err
+	}
 	for _, in := range inputs {
 		in.rowIndex, in.key = len(in.page.rows), 0
-		if hasRow, err := in.advance(signal); err != nil {
+		if err := advance(in); err != nil {
 			return err
-		} else if hasRow {
-			heap.Push(&pending, in)
 		}
 	}
-	for len(pending) > 0 && w.err == nil {
-		in := pending[0]
-		for ; in.rowIndex < len(in.keys) && in.keys[in.rowIndex] == in.key; in.rowIndex++ {
-			w.addRow(&in.page.table, &in.page.rows[in.rowIndex], in.key)
+	for pending.getWinner() >= 0 && w.err == nil {
+		in := inputs[pending.getWinner()]
+		first, key := in.rowIndex, in.key
+		for in.rowIndex < len(in.keys) && in.keys[in.rowIndex] == key {
+			in.rowIndex++
 		}
-		if hasRow, err := in.advance(signal); err != nil {
-			return err
-		} else if hasRow {
-			heap.Fix(&pending, 0)
-		} else {
-			heap.Pop(&pending)
+		// Within a page the next winner is known now, and is loaded while these rows are added.
+		isPageEnd := in.rowIndex == len(in.keys)
+		if !isPageEnd {
+			in.key, in.attributeIndex = in.keys[in.rowIndex], in.page.rows[in.rowIndex-1].attributes.end
+			pending.setKey(in.index, in.key)
+			inputs[pending.getWinner()].prefetchRows()
+		}
+		for index := first; index < in.rowIndex; index++ {
+			w.addRow(&in.page.table, &in.page.rows[index], key)
+		}
+		if isPageEnd {
+			if err := advance(in); err != nil {
+				return err
+			}
 		}
 	}
 	return w.err

@@ -17,11 +17,16 @@ type page struct {
 	detailChecksum uint32
 	hasDetail      bool
 
-	codec                     columnCodec
-	frames                    []byte
-	runLengths, values, heads []uint64
-	deltas                    []uint64
-	spans                     []span
+	frames     []byte
+	runLengths []uint64
+	decodeScratch
+}
+
+// decodeScratch is the memory that holds nothing between two calls of page.decode.
+type decodeScratch struct {
+	codec                 columnCodec
+	values, heads, deltas []uint64
+	spans                 []span
 }
 
 // readPreamble decodes the signal and the row count that start both frames.
