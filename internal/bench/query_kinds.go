@@ -107,8 +107,17 @@ func (k *queryKind) checkGroups(counts map[string]int, isPeer bool) error {
 			expected[service] = m.count
 		}
 	}
-	if !maps.Equal(counts, expected) {
-		return fmt.Errorf("the counts of %d services differ from the expected counts of %d", len(counts), len(expected))
+	system := "Tombline"
+	if isPeer {
+		system = getPeerName(k.signal)
+	}
+	for service, count := range expected {
+		if counts[service] != count {
+			return fmt.Errorf("%s counts %d records of service %s, expected %d", system, counts[service], service, count)
+		}
+	}
+	if len(counts) != len(expected) {
+		return fmt.Errorf("%s counts %d services, expected %d", system, len(counts), len(expected))
 	}
 	return nil
 }
@@ -257,5 +266,9 @@ func (k *queryKind) checkPeerAnswer(body []byte, operand string) error {
 	}
 	// The rows of the trace index of VictoriaTraces have no service.
 	delete(counts, "")
+	// Newer versions of VictoriaTraces select a span by its start time, as Tombline does.
+	if k.checkGroups(counts, false) == nil {
+		return nil
+	}
 	return k.checkGroups(counts, true)
 }
