@@ -20,6 +20,12 @@ Nanoseconds a record for parse and match together: minimum / median / maximum of
 
 The cache of the last value gained nothing that could be told from noise, and was dropped. SipHash is about 2% of the profile, so there was little to gain. What does repeat (resource, scope, name) is scanned once for a run of rows.
 
+### Teddy replaces the grams
+
+The gram filter cost a call and a mispredicted loop for each key and each value. Teddy compares the first four bytes of every pattern at 32 offsets with AVX2, and returns the offset of the first candidate. One search therefore covers a whole attribute list, framing included, and the scalar attributes before the candidate are skipped. The exact scan also jumps from candidate to candidate. A length byte that equals `"` or `%` only costs a false candidate. Other processors run the same tables as a shift-and loop, whose speed was not measured.
+
+`BenchmarkStages`, side by side at a load average of 50, two runs: matching went from 339 and 410 to 192 and 219 ns a lean record, and from 1,291 and 1,444 to 644 and 657 ns a rich one. With many operator keys the six buckets fill up, and more offsets reach the exact comparison.
+
 ## Digest
 
 SipHash-2-4 with 128 bits of output, under a key derived for each subject key, so only the value is hashed. At 2% of the profile it left no reason to try AES-CMAC. The golden vectors come from a separate Python implementation.

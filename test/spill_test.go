@@ -122,6 +122,9 @@ func TestSpillIsQueryableWhileStorageIsFullAndRefusesAtItsQuota(t *testing.T) {
 	for index, node := range collectors {
 		expectOverload(t, node, newBatch(t, fmt.Sprint("over-quota-", index), client.SignalLogs, "rider-over-quota"), "spill quota")
 	}
+	if readCallCounts(t, collectors)["spill.fetch"] == 0 {
+		t.Error("no collector has fetched a segment, expected followers to copy those of their leaders")
+	}
 	erasureID := sent.eraseNextRider(t, entry)
 	erasure := waitUntilBlockedOnlyBy(t, entry, erasureID, storage)
 	if !slices.ContainsFunc(erasure.Blockers, func(blocker client.Blocker) bool { return blocker.Cause == "disk_full" }) {

@@ -42,7 +42,7 @@ func TestTombstoneCheckMakesNoRPC(t *testing.T) {
 	sent.startTraffic(t, cluster.Nodes, 32, 0).waitUntilSent()
 
 	startedAt := time.Now()
-	before := readCallCounts(t, cluster)
+	before := readCallCounts(t, cluster.Nodes)
 	generator := load.NewGenerator(0)
 	var batch workload.Batch
 	var erasedCount, rejectedCount, attemptCount int64
@@ -59,7 +59,7 @@ func TestTombstoneCheckMakesNoRPC(t *testing.T) {
 	if rejectedCount != erasedCount || erasedCount < 5000 {
 		t.Fatalf("%d records were rejected, expected the %d of erased riders, and at least 5,000", rejectedCount, erasedCount)
 	}
-	after := readCallCounts(t, cluster)
+	after := readCallCounts(t, cluster.Nodes)
 	duration := time.Since(startedAt)
 	for method, count := range after {
 		var maxCount int64
@@ -75,12 +75,12 @@ func TestTombstoneCheckMakesNoRPC(t *testing.T) {
 	}
 }
 
-// readCallCounts returns the number of calls between the nodes of cluster, by method.
-func readCallCounts(t *testing.T, cluster *harness.Cluster) map[string]int64 {
+// readCallCounts returns the number of calls that nodes have made, by method.
+func readCallCounts(t *testing.T, nodes []*harness.Node) map[string]int64 {
 	t.Helper()
 	counts := map[string]int64{}
 	pattern := regexp.MustCompile(`(?m)^tombline_transport_calls_total\{method="(.+)"\} (\d+)$`)
-	for _, node := range cluster.Nodes {
+	for _, node := range nodes {
 		text := harness.Retry(t, func(ctx context.Context) ([]byte, error) {
 			request, err := node.Client.NewRequest(ctx, http.MethodGet, "/metrics", nil)
 			if err != nil {

@@ -18,7 +18,7 @@ import (
 	"github.com/torvik/tombline/internal/wire"
 )
 
-// newMatchers returns matchers whose shortest patterns give the prefilter different strides.
+// newMatchers returns matchers whose shortest patterns are longer or shorter than the prefixes of the prefilter.
 func newMatchers(t testingT) []*subject.Matcher {
 	return []*subject.Matcher{
 		newMatcher(t), newMatcher(t, subjecttest.OperatorRules()),
