@@ -3,9 +3,11 @@ package query
 import (
 	"context"
 	"flag"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/store"
@@ -74,4 +76,34 @@ func BenchmarkQuery(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkFanOut runs queries through both tiers on 200 storage nodes in one process. With
+// "-cpu 1" its time is the CPU time of all nodes together.
+func BenchmarkFanOut(b *testing.B) {
+	const nodeCount = 200
+	c := newTestCluster(b, nodeCount, workload.Config{Seed: 1, Mix: workload.Mix{Spans: 1}}, store.Config{})
+	// One span of each service gives every node all groups.
+	services := map[string]bool{}
+	rows := slices.DeleteFunc(c.generateRows(0, 1000), func(row record.Row) bool {
+		isKnown := services[string(record.ServiceName(row.Resource))]
+		services[string(record.ServiceName(row.Resource))] = true
+		return isKnown
+	})
+	for id := range cluster.PartitionID(nodeCount) {
+		c.offsets[id] = c.offsets[0]
+		c.storeRows(id, rows, 2)
+	}
+	b.Run("trace", func(b *testing.B) {
+		for b.Loop() {
+			_, err := c.engine.GetTraces(b.Context(), c.getView(), [][16]byte{{1}})
+			require.NoError(b, err)
+		}
+	})
+	b.Run("count_by_service", func(b *testing.B) {
+		for b.Loop() {
+			_, err := c.engine.Count(context.Background(), c.getView(), CountRequest{Query: Query{Signal: record.Traces}, GroupBy: []Key{{Name: serviceNameKey}}})
+			require.NoError(b, err)
+		}
+	})
 }
