@@ -45,7 +45,7 @@ func (s *Store) flushRedo(ctx context.Context) error {
 	}
 	writtenBytes := s.manager.metrics.writtenBytes.WithLabelValues(operationScrub)
 	if !batch.isLogged {
-		var payload []byte
+		payload := make([]byte, 0, batch.sizeBytes+batch.sizeBytes/32)
 		for index, patch := range batch.patches {
 			start := len(payload)
 			payload = patch.AppendTo(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(payload, batch.entries[index].number), 0))
