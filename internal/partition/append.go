@@ -305,7 +305,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		proposed.rows = l.uncutRows
 	}
 	if l.uncutRowCount == 0 {
-		l.firstUncutAt = time.Now()
+		l.firstUncutAt, l.cutInterval = time.Now(), drawCutInterval(r.host.CutInterval, l.cutAt)
 	}
 	l.uncutRowCount += len(inspected.batch.Rows)
 	l.uncutBodyBytes += request.getBodyBytes()

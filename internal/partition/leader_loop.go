@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/multiraft"
+	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/watermark"
 )
 
@@ -77,6 +78,16 @@ func (r *replica) lead(l *leadership) {
 	}
 }
 
+// drawCutInterval returns the duration of a range that starts now. It is random so
+// that partitions do not build their segments at the same moments. Traffic resumes on
+// all of them at once, so after a pause the draw covers a whole period.
+func drawCutInterval(mean time.Duration, lastCutAt time.Time) time.Duration {
+	if time.Since(lastCutAt) > mean/4 {
+		return platform.AddJitter(mean) - mean/4
+	}
+	return (mean + platform.AddJitter(mean)) / 2
+}
+
 // cutIfDue commits a cut or an erasure entry if one is due, and returns the time
 // until the next may be. Under load an erasure waits for the next cut, so that
 // it does not make segments smaller.
@@ -90,7 +101,7 @@ func (r *replica) cutIfDue(l *leadership) (delay time.Duration, err error) {
 	switch {
 	case l.mustCut || needsRebase:
 	case l.uncutRowCount > 0 && knownSequence-min(knownSequence, erased.Sequence) < maxEntryTombstoneCount:
-		delay = r.host.CutInterval - time.Since(l.firstUncutAt)
+		delay = l.cutInterval - time.Since(l.firstUncutAt)
 	case hasErasure:
 		delay = minErasureInterval - time.Since(l.cutAt)
 	case l.uncutEntryCount > 0:

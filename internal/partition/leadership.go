@@ -38,6 +38,8 @@ type leadership struct {
 	uncutEntryCount, uncutRowCount, uncutBodyBytes int
 	cutAt, firstUncutAt                            time.Time
 	uncutRows                                      *proposedRows
+	// cutInterval is that of the open range.
+	cutInterval time.Duration
 	// mustCut asks for a cut without delay.
 	mustCut bool
 

@@ -195,7 +195,7 @@ func (s *Store) commitDrafts(ctx context.Context, drafts []*draft, isCurrent fun
 			delete(s.drafts, d)
 		}
 		if entries[0].offsets.After == s.through {
-			s.lastAppendTime = time.Now()
+			s.lastAppendTime, s.lastAppendBytes = time.Now(), entries[0].file.Header().SizeBytes
 		}
 		s.replaceLocked(entries...)
 	})

@@ -3,13 +3,16 @@ package store
 import (
 	"io"
 	"time"
+
+	"github.com/torvik/tombline/internal/segment"
 )
 
 const (
-	// pacedBytesPerSecond is above the rate of segments that one core can ingest.
-	pacedBytesPerSecond = 6 << 20
-	// maxPacedTime after its first write, an operation continues at full speed.
-	maxPacedTime = 700 * time.Millisecond
+	// An operation of the expected size is spread over pacedTime, or less if it has
+	// fewer than minPacedBytes. After maxPacedTime it continues at full speed.
+	pacedTime     = 1100 * time.Millisecond
+	maxPacedTime  = 1400 * time.Millisecond
+	minPacedBytes = 2 << 20
 	// A build that starts within backlogInterval of the last append is behind, and is not paced.
 	backlogInterval = 100 * time.Millisecond
 )
@@ -18,8 +21,8 @@ const (
 // either would otherwise delay every request of those 100 to 300 ms (journal/scaling.md).
 // A nil pacer never waits.
 type pacer struct {
-	start     time.Time
-	byteCount int64
+	start                    time.Time
+	byteCount, expectedBytes int64
 }
 
 // waitForTurn returns when the next byteCount bytes are due.
@@ -30,10 +33,10 @@ func (p *pacer) waitForTurn(byteCount int) {
 	if p.start.IsZero() {
 		p.start = time.Now()
 	}
-	if due := time.Duration(p.byteCount) * time.Second / pacedBytesPerSecond; due < maxPacedTime {
+	if due := time.Duration(p.byteCount) * pacedTime / time.Duration(max(p.expectedBytes, minPacedBytes)); due < maxPacedTime {
 		time.Sleep(due - time.Since(p.start))
-		p.byteCount += int64(byteCount)
 	}
+	p.byteCount += int64(byteCount)
 }
 
 // newBuildPacer returns the pacer of a build that starts now.
@@ -43,16 +46,16 @@ func (s *Store) newBuildPacer() *pacer {
 	if !s.manager.config.IsPaced || time.Since(s.lastAppendTime) < backlogInterval {
 		return nil
 	}
-	return new(pacer)
+	return &pacer{expectedBytes: s.lastAppendBytes}
 }
 
-// paceStream returns stream, paced if offsets are the newest of a spill. A receiver
+// paceStream returns stream, paced if header is that of the newest segment of a spill. A receiver
 // that asks for older ones is catching up.
-func (s *Store) paceStream(stream io.Writer, offsets Range) io.Writer {
-	if !s.manager.config.IsPaced || !s.options.Spill || offsets.Through < s.Status().Through {
+func (s *Store) paceStream(stream io.Writer, header *segment.Header) io.Writer {
+	if !s.manager.config.IsPaced || !s.options.Spill || header.Offsets.Through < s.Status().Through {
 		return stream
 	}
-	return &pacedWriter{stream: stream}
+	return &pacedWriter{pacer: pacer{expectedBytes: header.SizeBytes}, stream: stream}
 }
 
 type pacedWriter struct {

@@ -126,10 +126,11 @@ type Store struct {
 	// chain is in offset order. It is replaced, never modified.
 	chain []*entry
 	// retired holds the files that have left the chain and are not removed yet.
-	retired        []*entry
-	drafts         map[*draft]struct{}
-	lastDraftID    uint64
-	lastAppendTime time.Time
+	retired         []*entry
+	drafts          map[*draft]struct{}
+	lastDraftID     uint64
+	lastAppendTime  time.Time
+	lastAppendBytes int64
 	// slowMergeRowCount is the size of the last merge that was abandoned, at slowMergeTime.
 	slowMergeRowCount int64
 	slowMergeTime     time.Time

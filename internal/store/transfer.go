@@ -47,7 +47,7 @@ func (s *Store) Send(ctx context.Context, w io.Writer, offsets Range, minimum wa
 		// The floor of the receiver may have risen meanwhile.
 		stamp, _ = s.getEntryState(e)
 	}
-	return s.checkReadError(e, e.file.Send(s.paceStream(w, offsets), stamp, func() uint64 {
+	return s.checkReadError(e, e.file.Send(s.paceStream(w, e.file.Header()), stamp, func() uint64 {
 		current, _ := s.getEntryState(e)
 		return current.Sequence
 	}))
