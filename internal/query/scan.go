@@ -220,7 +220,9 @@ func (s *scan) stream(ctx context.Context, plans []plannedPart) error {
 		var (
 			evaluator = s.program.newEvaluator()
 			matches   []record.Row
-			frame     []byte
+			// frames holds those of one turn, which have frameBytes.
+			frames     [][]byte
+			frameBytes int
 		)
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
@@ -233,16 +235,26 @@ func (s *scan) stream(ctx context.Context, plans []plannedPart) error {
 					matches = s.sent.retainNew(matches, task.Columns)
 				}
 				if err == nil && len(matches) > 0 {
-					frame = encodeRowFrame(frame, pages[index].partition, matches)
+					frames = slices.Grow(frames, 1)[:len(frames)+1]
+					frame := &frames[len(frames)-1]
+					*frame = encodeRowFrame(*frame, pages[index].partition, matches)
+					frameBytes += cap(*frame)
 				}
 				return err
 			},
+			isFull: func() bool { return frameBytes >= rowFrameBytes/4 },
 			endTurn: func(ctx context.Context) error {
-				if len(frame) == 0 {
-					return nil
+				for _, frame := range frames {
+					if err := s.writer.writeFrame(ctx, frame); err != nil {
+						return err
+					}
 				}
-				defer func() { frame = frame[:0] }()
-				return s.writer.writeFrame(ctx, frame)
+				// Each frame could otherwise keep the memory of a large record.
+				if frameBytes > rowFrameBytes {
+					frames = nil
+				}
+				frames, frameBytes = frames[:0], 0
+				return nil
 			},
 		}
 	})

@@ -107,7 +107,9 @@ type worker struct {
 	process func(index int, buffer *store.PageBuffer) error
 	// isNeeded, if not nil, reports false once no item from index on is needed.
 	isNeeded func(index int) bool
-	// endTurn, if not nil, runs after each item, when the worker has returned its buffer. It may block.
+	// isFull, if not nil, reports true when the turn must end.
+	isFull func() bool
+	// endTurn, if not nil, runs after each turn, when the worker has returned its buffer. It may block.
 	endTurn func(ctx context.Context) error
 	// finish, if not nil, runs last, with scan.mutex held.
 	finish func() error
@@ -168,9 +170,6 @@ func (s *scan) runWorker(ctx context.Context, items *itemQueue, worker worker) e
 
 func (s *scan) runTurn(ctx context.Context, items *itemQueue, worker worker) error {
 	pool, maxDuration, maxItemCount := s.server.workers, lookupTurnDuration, maxTurnItemCount
-	if worker.endTurn != nil {
-		maxItemCount = 1
-	}
 	if !s.program.isLookup() {
 		if _, err := receiveQueued(ctx, s, pool.scanTurns); err != nil {
 			return err
@@ -189,7 +188,9 @@ func (s *scan) runTurn(ctx context.Context, items *itemQueue, worker worker) err
 			items.nextIndex.Store(items.count)
 			break
 		}
-		err = worker.process(int(index), buffer)
+		if err = worker.process(int(index), buffer); worker.isFull != nil && worker.isFull() {
+			break
+		}
 	}
 	s.busyNanoseconds.Add(int64(time.Since(started)))
 	pool.buffers <- buffer
