@@ -14,7 +14,7 @@ A binary heartbeat would save at most that quarter, so it was not built. The nod
 
 We expected 700,000 records/s a generator. At 220,000 they were saturated, mostly by the tunnel, and their backlog showed as a median acknowledgement of 1.9 s. Gzip moves work off the tunnel, but at its default level it kept a generator 45% busy at 60,000 records/s. At the fastest level (`93f12ef`) that is 43% at 72,000, a smaller gain than expected. At 140,000, several of 43 still fell seconds behind.
 
-## 3. The acknowledgement tail: not solved
+## 3. The acknowledgement tail: wrong guesses
 
 Our guess was Go's scheduler: with one P, a segment build holds it for 10 ms at each hop of a request. Four clusters of 24 nodes ran side by side at 660,000 records/s:
 
@@ -34,7 +34,7 @@ Two clusters of 100 nodes then compared the commit delay for 10 minutes:
 | 25 ms | 31 | 116 | 58% |
 | 8 ms | 21 | 126 | 65% |
 
-The delay sets the median and not the tail, so the default stays. The cause of the last 16 ms was not found.
+The delay sets the median and not the tail, so the default stays. Sections 7 and 8 have the causes.
 
 ## 4. Hedged queries multiplied an overload
 
@@ -57,11 +57,50 @@ Two changes (`269b11d`), measured only together:
 
 The repeat reached 144 GB, held 3.1M records/s throughout, and had no failed attempt from a minute after the limit was lifted.
 
-## 6. Storage CPU: not solved
+## 6. Storage CPU
 
 The first minute showed storage nodes 24 to 29% busy, so the 100-node run got only 18. That was before any merge. Over 10 minutes they were 77% busy, with 50 GB of merges pending, a grouped count every 30 s over a growing store, and exports. Ingest did not suffer, but erasures took up to 31 s, exports minutes, and counts of a billion spans passed the 30 s timeout even on the idle cluster. A run must outlast the first merges to say anything about storage.
 
-We did not go on to 1,000 machines, because the runs at 100 were not clean.
+The fixes have files of their own: [counts and rare services from an index](count-index.md), [erasures that pass a running merge](erasure-cost.md), and [exports that scan all nodes at once](export-parts.md).
+
+## 7. The acknowledgement tail on 18 nodes
+
+Section 3 had tried remedies without looking. This time we took execution traces of the collectors, the CPU time of each thread, and the gaps that a real-time process saw. They showed three causes.
+
+- **Bursts.** Every 2 s a leader spends about 70 ms of CPU on a build and then sends the segment twice. On top of 45% of steady load, that saturates the core for up to 300 ms.
+- **Go's monitor thread**, which no profile shows, took 1.3 s of every 20 s, a fifth of the process. It woke 2,700 times a second, because it polls at 20 µs after each system call, and each wake-up leaves the virtual machine.
+- **One slow machine.** The collectors were 38 to 75% busy with equal work. One leader among 77 has 1.3% of the batches, so it alone sets the p99.
+
+12 collectors at 600,000 records/s, on the same machines, one run of 27 s each:
+
+| Change | p50 ms | p99 ms | p99.9 ms | Process CPU of a collector |
+|---|--:|--:|--:|--:|
+| None | 32 | 145 | 413 | 37.8% |
+| Only a timer slack of 1 ms, with 2 Ps | 30 | 92 | 145 | 31.8% |
+| Only builds and transfers paced at 6 MiB/s | 33 | 112 | 360 | 39.3% |
+| Only the sender's choice between two ingest IDs | 31 | 119 | 191 | 37.3% |
+| **All three** | 30 | **69** | 112 | 32.1% |
+| All three, with a slack of 5 ms and 4 Ps | 31 | 67 | 107 | 30.7% |
+
+The last row gains too little for a slack that would delay every timer by 5 ms.
+
+What failed:
+
+- `cut_interval: 300ms`, to make the bursts smaller. The fixed cost of a cut pushed the slowest machine over its capacity, and the p99 was 5.4 s.
+- **Moving leadership off the slow node**, which the controller did in that run. With one partition a node, it doubles the load of a neighbor, which then falls behind too. Moving slots by weight would copy a month of idempotency records. So the sender steers instead: the ID of a new batch is free, and it selects the partition. A stock client cannot do that.
+- Our first three series. The script that waited for each variant polled `date`, which took up to 30% of each machine and less for each later variant.
+
+## 8. The same tail on 100 nodes
+
+With those changes 90 nodes still had a p99 of 247 ms, at 52,000 records/s a collector. The traces had stalls of 20 to 55 ms that all ended on a 100 ms grid, which looks like the host's CPU quota: it also pays for the network of the guest. A collector moves 308 bytes a record (40 in, 90 each way for Raft, 88 of segments), which we estimate at half of its core. A write and fdatasync of 64 KiB took only 0.21 ms, and 0.16 ms after `fallocate`, which would save 0.7% and was not built.
+
+The p99 of each single second then gave it away: it alternated between 75 and 200 ms. All partitions got their first batch in the same instant and so cut together for ever: all three replicas of a log, and all guests of a host. Cut intervals are now random, and the pacing spreads a segment of any size over 1.1 s (`300a568`). These two were measured only together, and along with more collectors and generators; the series that was to separate them ended its generators before they had written their reports.
+
+## 9. Queries that never recovered from a stall
+
+100 nodes (`54b7c44`) spilled 216 GB, lost four collectors, and drained in 215 s, all at 3.1M records/s. Followers now [copy the leader's segment](ingest-cpu.md), and no partition was overloaded.
+
+But the clients had kept retrying about 20 grouped counts and 60 lookups since the stall, and five minutes after the end of the load these still had no answer. Each count reserved memory as its answers came in, all ran out halfway, and all were retried: 4,305 of 5,310 counts failed on one query node. `verify` found no wrong answer, and one liveness violation: its exports were not ready. Once the retries were stopped, the same count took 1.2 s.
 
 ## Growth
 
