@@ -91,7 +91,7 @@ A heap profile near a peak of 878 MiB had 242 MB of request bodies, 218 MB of re
 | Before | 742, 784, 804 | 60, 56, 116 | 17, 25, 64 |
 | After | 691, 701, 706 | 52, 57, 104 | 14, 28, 35 |
 
-The 1,059 MiB did not recur in the runs before: they already had the [aliased Raft messages](ingest-cpu.md), and the machine was slower. One of them failed because an upload of 66 MB was reset instead of answered.
+The 1,059 MiB did not recur in the runs before: they already had the [aliased Raft messages](ingest-cpu.md), and the machine was slower. One of them failed because an upload of 66 MB was reset instead of answered. Three later runs with the change, at a load average near 50, peaked at 761, 741 and 714 MiB.
 
 ## The probe of 30 seconds
 
