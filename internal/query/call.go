@@ -71,7 +71,7 @@ func (e *Engine) execute(ctx context.Context, call call) (*partialResult, error)
 	return nil, fmt.Errorf("node %s: %w", e.cluster.Map().GetNodeName(call.node), err)
 }
 
-func (e *Engine) readResponse(ctx context.Context, call call, cancel context.CancelCauseFunc) (*partialResult, error) {
+func (e *Engine) readResponse(ctx context.Context, call call, cancel context.CancelCauseFunc) (_ *partialResult, err error) {
 	if call.firstFrameTimeout == 0 {
 		call.firstFrameTimeout = silenceTimeout
 	}
@@ -84,6 +84,12 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 	defer stream.Close()
 
 	result := newPartialResult(call.request.Task)
+	var chargedBytes int
+	defer func() {
+		if err != nil {
+			_ = call.memory.add(-chargedBytes) // Only growth can fail.
+		}
+	}()
 	lastProgress := time.Now()
 	var payload []byte
 	for {
@@ -93,7 +99,6 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 		}
 		// The time that call.visit takes is not the silence of the node.
 		silenceTimer.Stop()
-		previousBytes := result.measure()
 		switch frameType {
 		case frameAlive:
 			if time.Since(lastProgress) > progressTimeout {
@@ -112,7 +117,9 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 		if err != nil {
 			return nil, err
 		}
-		if err := call.memory.add(answerExpansionFactor * (result.measure() - previousBytes)); err != nil {
+		addedBytes := result.measure() - chargedBytes
+		chargedBytes += addedBytes
+		if err := call.memory.add(addedBytes); err != nil {
 			return nil, fatalError{err}
 		}
 		if frameType != frameAlive {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,10 +28,13 @@ const (
 	// Timeout is the longest time that one call of an Engine takes, apart from
 	// FlushPartitions and ScanOffsets.
 	Timeout = 30 * time.Second
-	// MaxInFlightCount is the number of queries that an Engine runs at once.
-	// Another one waits up to admissionTimeout and is then status.Unavailable.
-	MaxInFlightCount = 64
-	admissionTimeout = 2 * time.Second
+	// An Engine runs this many lookups and other queries at once for each CPU, up to
+	// maxScaledCPUCount. More would only make all of them late. Another one waits, in order
+	// of arrival and before its fan-out, up to admissionTimeout and is then status.Unavailable.
+	lookupsPerCPU     = 16
+	scansPerCPU       = 4
+	maxScaledCPUCount = 4
+	admissionTimeout  = 5 * time.Second
 	// maxNamedPartitionCount bounds the partitions that one error lists.
 	maxNamedPartitionCount = 32
 )
@@ -42,15 +46,15 @@ var errTimeout = status.Errorf(status.Unavailable, "the query exceeded its timeo
 // starts no goroutine that outlives a call. A large result counts against the
 // memory budget until the context of its call ends.
 type Engine struct {
-	transport       *transport.Transport
-	cluster         cluster.View
-	router          *routing.Router
-	inFlight        chan struct{}
-	hedgeSlots      chan struct{}
-	memory          memoryBudget
-	maxDirectFanOut int
-	hedgeCount      prometheus.Counter
-	duration        *prometheus.HistogramVec
+	transport              *transport.Transport
+	cluster                cluster.View
+	router                 *routing.Router
+	lookupSlots, scanSlots platform.Semaphore
+	hedgeSlots             chan struct{}
+	memory                 memoryBudget
+	maxDirectFanOut        int
+	hedgeCount             prometheus.Counter
+	duration               *prometheus.HistogramVec
 
 	mutex       sync.Mutex
 	suspectedAt map[cluster.NodeID]time.Time
@@ -73,12 +77,13 @@ func getHistory(partition *cluster.Partition) partitionHistory {
 
 // NewEngine returns the Engine of a node and registers its second-tier handler.
 func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, router *routing.Router) *Engine {
-	metrics := promauto.With(env.Metrics)
+	metrics, cpuCount := promauto.With(env.Metrics), min(platform.GetCoreCount(), maxScaledCPUCount)
 	engine := &Engine{
 		transport:       t,
 		cluster:         view,
 		router:          router,
-		inFlight:        make(chan struct{}, MaxInFlightCount),
+		lookupSlots:     platform.NewSemaphore(lookupsPerCPU * cpuCount),
+		scanSlots:       platform.NewSemaphore(scansPerCPU * cpuCount),
 		hedgeSlots:      make(chan struct{}, maxHedgeCount),
 		memory:          memoryBudget{availableBytes: answerBudgetBytes},
 		maxDirectFanOut: maxDirectFanOut,
@@ -215,7 +220,7 @@ func (e *Engine) run(ctx context.Context, task *task, allowPartial bool) (result
 		if result, err = (&fanOut{engine: e, task: task, memory: memory}).readAll(ctx, targets); err != nil {
 			return nil, err
 		}
-		return result.outcomes, nil
+		return result.outcomes, memory.add((answerExpansionFactor - 1) * result.measure())
 	})
 	return result, coverage, err
 }
@@ -232,12 +237,13 @@ func (e *Engine) coordinate(ctx context.Context, task *task, allowPartial bool,
 		}
 		e.duration.WithLabelValues(string(task.Operation), code).Observe(time.Since(started).Seconds())
 	}(time.Now())
-	if err := e.admit(ctx); err != nil {
-		return Coverage{}, err
-	}
-	defer func() { <-e.inFlight }()
 	ctx, cancel := context.WithTimeoutCause(ctx, Timeout, errTimeout)
 	defer cancel()
+	slots, err := e.admit(ctx, task)
+	if err != nil {
+		return Coverage{}, err
+	}
+	defer slots.Release()
 
 	clusterMap := e.cluster.Map()
 	if len(clusterMap.Partitions) == 0 {
@@ -256,15 +262,18 @@ func (e *Engine) coordinate(ctx context.Context, task *task, allowPartial bool,
 
 var errNoPartitions = status.Errorf(status.Unavailable, "the cluster has no partitions yet")
 
-func (e *Engine) admit(ctx context.Context) error {
-	select {
-	case e.inFlight <- struct{}{}:
-		return nil
-	case <-time.After(admissionTimeout):
-		return status.Errorf(status.Unavailable, "this node is running its limit of %d queries", MaxInFlightCount)
-	case <-ctx.Done():
-		return ctx.Err()
+// admit returns the semaphore that it has acquired for task.
+func (e *Engine) admit(ctx context.Context, task *task) (platform.Semaphore, error) {
+	slots := e.scanSlots
+	if task.isLookup() {
+		slots = e.lookupSlots
 	}
+	waitContext, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	if slots.Acquire(waitContext) != nil {
+		return slots, cmp.Or(ctx.Err(), status.Errorf(status.Unavailable, "this node has been running its limit of queries for %s", admissionTimeout))
+	}
+	return slots, nil
 }
 
 func (e *Engine) listTargets(clusterMap *cluster.Map) []target {

@@ -17,6 +17,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/status"
@@ -379,11 +380,9 @@ func TestLimits(t *testing.T) {
 				t.Errorf("filter on %q with op %q: %v", filter.Key.Name, filter.Operator, err)
 			}
 		}
-		for range MaxInFlightCount {
-			c.engine.inFlight <- struct{}{}
-		}
+		c.engine.scanSlots = platform.NewSemaphore(0)
 		if _, err := c.engine.Count(ctx, c.getView(), CountRequest{Query: spans}); !status.Is(err, status.Unavailable) {
-			t.Errorf("query beyond MaxInFlightCount: %v", err)
+			t.Errorf("query without a slot: %v", err)
 		}
 	})
 }

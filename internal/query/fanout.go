@@ -174,10 +174,20 @@ func (f *fanOut) readSpillAndStorage(ctx context.Context, lagging target, storag
 	prefix := target{Partition: lagging.Partition, MinThrough: start, Through: start}
 	stored, err := f.readStorage(ctx, []target{prefix}, exclusion{cause: errNoStorageReplica}, f.reportFailure)
 	if err != nil || stored.findFailure() != nil {
+		_ = f.memory.add(-result.measure()) // Only growth can fail.
 		return stored, err
 	}
 	stored.outcomes = nil
-	return result, result.merge(stored)
+	return result, f.merge(result, stored)
+}
+
+// merge adds other to result. The nodes mostly report the same groups, so that frees most of its memory.
+func (f *fanOut) merge(result, other *partialResult) error {
+	separateBytes := result.measure() + other.measure()
+	if err := result.merge(other); err != nil {
+		return err
+	}
+	return f.memory.add(result.measure() - separateBytes)
 }
 
 func (f *fanOut) mergeBranches(ctx context.Context, branches []branch) (*partialResult, error) {
@@ -204,12 +214,7 @@ func (f *fanOut) mergeBranches(ctx context.Context, branches []branch) (*partial
 				delay := max((stragglerFactor-1)*time.Since(started), 2*hedgeDelay)
 				stragglerTimer = time.AfterFunc(delay, func() { close(straggling) })
 			}
-			// The nodes mostly report the same groups, so merging frees most of a result.
-			separateBytes := merged.measure() + result.measure()
-			if err := merged.merge(result); err != nil {
-				return err
-			}
-			return f.memory.add(answerExpansionFactor * (merged.measure() - separateBytes))
+			return f.merge(merged, result)
 		})
 	}
 	err := group.Wait()
@@ -324,7 +329,7 @@ func (f *fanOut) hedge(ctx context.Context, primary call, straggling <-chan stru
 			if err != nil {
 				return nil, err
 			}
-			return done.result, done.result.merge(remainder)
+			return done.result, f.merge(done.result, remainder)
 		}
 	}
 	return fallbackResult, nil

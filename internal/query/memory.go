@@ -57,7 +57,7 @@ func (r *reservation) add(byteCount int) error {
 	defer b.mutex.Unlock()
 	r.usedBytes += byteCount
 	switch charge := r.usedBytes - unchargedBytes - r.chargedBytes; {
-	case charge <= 0 || b.exceededBy == r || r.isReleased:
+	case byteCount < 0 || charge <= 0 || b.exceededBy == r || r.isReleased:
 	case charge <= b.availableBytes:
 		b.availableBytes, r.chargedBytes = b.availableBytes-charge, r.chargedBytes+charge
 	case b.exceededBy == nil:
