@@ -162,7 +162,7 @@ func (r *runner) measureBatchShapes(ctx context.Context) error {
 func (r *runner) measureTombstones(ctx context.Context) error {
 	return r.useCluster(ctx, clusterOptions{}, func(with *cluster) error {
 		preload := newLoad(platform.RandomUint64(), r.scaleSeconds(1))
-		preload.TombstoneCount = r.config.TombstoneCount
+		preload.TombstoneCount, preload.Rate = r.config.TombstoneCount, 10_000
 		if _, err := with.applyLoad(ctx, preload); err != nil {
 			return err
 		}
@@ -179,19 +179,28 @@ func (r *runner) measureTombstones(ctx context.Context) error {
 func (r *runner) compareTombstoneCost(ctx context.Context, with, without *cluster) error {
 	name := formatNumber(float64(r.config.TombstoneCount)) + " tombstones"
 	efficiency := newEfficiencyMetric("Ingest with "+name, "without", 0.95)
+	// After a load, the pooled buffers of two clusters differ by tens of megabytes.
+	heapBytesWith, err := with.readHeapBytes(ctx)
+	if err != nil {
+		return err
+	}
+	heapBytesWithout, err := without.readHeapBytes(ctx)
+	if err != nil {
+		return err
+	}
+	r.addValue(metric{name: "Added heap of a node with " + name + " and their ledger", unit: "MB", limit: 64}, (heapBytesWith-heapBytesWithout)/1e6)
 	for range r.config.RepeatCount {
 		if err := waitUntilIdle(ctx, append(with.listPIDs(), without.listPIDs()...)); err != nil {
 			return err
 		}
 		config := newLoad(platform.RandomUint64(), r.scaleSeconds(20))
-		var efficiencies, heapBytes [2]float64
+		var efficiencies [2]float64
 		var group errgroup.Group
 		for index, c := range []*cluster{with, without} {
 			group.Go(func() error {
 				report, err := c.measureLoad(ctx, config)
 				if err == nil {
 					efficiencies[index] = report.RecordsPerCPUSecond
-					heapBytes[index], err = c.readHeapBytes(ctx)
 				}
 				return err
 			})
@@ -201,7 +210,6 @@ func (r *runner) compareTombstoneCost(ctx context.Context, with, without *cluste
 		}
 		r.addValue(efficiency, efficiencies[0])
 		r.addReference(efficiency, efficiencies[1])
-		r.addValue(metric{name: "Added heap of a node with " + name + " and their ledger", unit: "MB", limit: 64}, (heapBytes[0]-heapBytes[1])/1e6)
 	}
 	return nil
 }
