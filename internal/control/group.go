@@ -86,7 +86,9 @@ type leadership struct {
 // Open opens the state in directory. It can be read at once, but the replica
 // takes part in the group only after Start.
 func Open(env platform.Env, host *multiraft.Host, t *transport.Transport, directory string) (*Group, error) {
-	database, err := keystore.Open(env, env.FS.PathJoin(directory, "state"))
+	// Larger memtables take more heap and file erasures no faster.
+	const memTableBytes = 8 << 20
+	database, err := keystore.Open(env, env.FS.PathJoin(directory, "state"), memTableBytes)
 	if err != nil {
 		return nil, err
 	}

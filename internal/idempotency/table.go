@@ -25,6 +25,8 @@ const (
 	keyBootstrapped = 'b' // nothing: the byte 1
 	keyThrough      = 't' // nothing: the highest log offset written
 
+	// memTableBytes holds several seconds of the records of phone batches.
+	memTableBytes = 16 << 20
 	// expiryBatchRecordCount bounds the memory of one deletion.
 	expiryBatchRecordCount = 50_000
 )
@@ -32,7 +34,7 @@ const (
 // OpenDatabase opens the database of the tables of a node. It refuses one with a
 // key of a newer format version, whose records a table would not find.
 func OpenDatabase(env platform.Env, directory string) (*pebble.DB, error) {
-	database, err := keystore.Open(env, directory)
+	database, err := keystore.Open(env, directory, memTableBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -14,22 +14,21 @@ import (
 )
 
 const (
-	// Pebble charges its memtables to the cache, and a busy database has two.
-	cacheBytes       = 32<<20 + 2*memTableBytes
-	memTableBytes    = 16 << 20
+	blockCacheBytes  = 32 << 20
 	bloomBitsPerKey  = 10
 	storedFormat     = pebble.FormatValueSeparation
 	maxOpenFileCount = 500
 )
 
-// Open opens or creates the database in directory.
-func Open(env platform.Env, directory string) (*pebble.DB, error) {
+// Open opens or creates the database in directory. A busy database has two memtables
+// of memTableBytes, which Pebble charges to its cache.
+func Open(env platform.Env, directory string, memTableBytes uint64) (*pebble.DB, error) {
 	if err := platform.CreateDirectory(env.FS, directory); err != nil {
 		return nil, err
 	}
 	options := &pebble.Options{
 		FS:                 env.FS,
-		CacheSize:          cacheBytes,
+		CacheSize:          blockCacheBytes + 2*int64(memTableBytes),
 		MemTableSize:       memTableBytes,
 		MaxOpenFiles:       maxOpenFileCount,
 		FormatMajorVersion: storedFormat,
