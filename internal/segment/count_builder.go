@@ -73,6 +73,9 @@ type countBuilder struct {
 	rareRuns       []uint64
 	groupBitmap    []uint64
 	block          countBlock
+	// blockCount and fences describe the finished blocks of the current table.
+	blockCount uint32
+	fences     []countCell
 }
 
 func (b *countBuilder) reset() {
@@ -234,13 +237,12 @@ func (w *Writer) writeCountIndex() (index countIndex) {
 		seconds := slices.SortedFunc(maps.Values(runsBySecond), func(first, second *secondRuns) int { return cmp.Compare(first.second, second.second) })
 		index.BySecond[signalIndex] = w.writeCountsBySecond(seconds)
 		index.ByPage[signalIndex] = w.writeCountsByPage(seconds)
-		start := w.getOffset()
 		for group, count := range b.totals {
 			if count > 0 {
 				w.writeCell(countCell{uint64(group), uint32(count)})
 			}
 		}
-		index.Totals[signalIndex] = w.finishCountTable(start)
+		index.Totals[signalIndex] = w.finishCountTable()
 	}
 	var extents []extent
 	for _, members := range b.members {
@@ -273,8 +275,8 @@ func (b *countBuilder) numberServices(indexKey uint64) bool {
 }
 
 // writeCountsBySecond also sets w.counts.totals.
-func (w *Writer) writeCountsBySecond(seconds []*secondRuns) blockTable {
-	b, start := &w.counts, w.getOffset()
+func (w *Writer) writeCountsBySecond(seconds []*secondRuns) countTable {
+	b := &w.counts
 	clear(b.totals)
 	for _, runs := range seconds {
 		for _, group := range b.countGroups(runs) {
@@ -283,12 +285,12 @@ func (w *Writer) writeCountsBySecond(seconds []*secondRuns) blockTable {
 			b.counts[group] = 0
 		}
 	}
-	return w.finishCountTable(start)
+	return w.finishCountTable()
 }
 
 // writeCountsByPage follows writeCountsBySecond.
-func (w *Writer) writeCountsByPage(seconds []*secondRuns) blockTable {
-	b, start, pageCount := &w.counts, w.getOffset(), uint32(len(w.pages))
+func (w *Writer) writeCountsByPage(seconds []*secondRuns) countTable {
+	b, pageCount := &w.counts, uint32(len(w.pages))
 	// An element of rareRuns is a key in the bits from shift up, and the length of a run less 1.
 	shift := uint(bits.LeadingZeros64(getPageKey(uint32(len(b.totals)), 0, pageCount)))
 	limit, rareCount := uint64(pageCount/rareGroupPageCount+1)<<32, uint64(0)
@@ -317,19 +319,36 @@ func (w *Writer) writeCountsByPage(seconds []*secondRuns) blockTable {
 			count = 0
 		}
 	}
-	return w.finishCountTable(start)
+	return w.finishCountTable()
 }
 
 func (w *Writer) writeCell(cell countCell) {
-	for !w.counts.block.add(cell) {
-		w.buffer = w.counts.block.appendSealed(w.buffer, w.getOffset())
+	for b := &w.counts; !b.block.add(cell); {
+		w.buffer = b.block.appendSealed(w.buffer, w.getOffset())
+		if b.blockCount++; b.blockCount%probeChunkBlockCount == 0 {
+			b.fences = append(b.fences, countCell{cell.key, b.blockCount})
+		}
 	}
 }
 
-// finishCountTable ends the table whose first block is at offset start.
-func (w *Writer) finishCountTable(start int64) blockTable {
-	if w.counts.block.size > 0 {
-		w.buffer = w.counts.block.appendSealed(w.buffer, w.getOffset())
+// finishCountBlocks returns the blocks of the cells since its last call, and their fences.
+func (w *Writer) finishCountBlocks() (blockTable, []countCell) {
+	b := &w.counts
+	if b.block.size > 0 {
+		w.buffer = b.block.appendSealed(w.buffer, w.getOffset())
+		b.blockCount++
 	}
-	return blockTable{start, uint32((w.getOffset() - start) / countBlockBytes)}
+	table, fences := blockTable{w.getOffset() - int64(b.blockCount)*countBlockBytes, b.blockCount}, b.fences
+	b.blockCount, b.fences = 0, nil
+	return table, fences
+}
+
+func (w *Writer) finishCountTable() (table countTable) {
+	var fences []countCell
+	table.blockTable, fences = w.finishCountBlocks()
+	for _, fence := range fences {
+		w.writeCell(fence)
+	}
+	table.Fences, _ = w.finishCountBlocks()
+	return table
 }

@@ -84,7 +84,7 @@ func (s *Scan) planIndexedCount(visit func(number uint32, entry *pageEntry)) err
 	})
 }
 
-func (r *countReader) hasCell(table blockTable, seconds secondRange, isMatch func(countCell) bool) (isFound bool, err error) {
+func (r *countReader) hasCell(table countTable, seconds secondRange, isMatch func(countCell) bool) (isFound bool, err error) {
 	err = r.forEachCells(table, seconds, func(cells []countCell) error {
 		isFound = isFound || slices.ContainsFunc(cells, isMatch)
 		return nil
@@ -102,7 +102,7 @@ var errUnknownService = newCorruptionError("a count cell has an unknown service"
 
 // sumCells adds factor times each cell in seconds to the element of r.sums for the
 // bits of its group in mask. It does not maintain r.groups.
-func (r *countReader) sumCells(table blockTable, seconds secondRange, mask uint64, factor int32) error {
+func (r *countReader) sumCells(table countTable, seconds secondRange, mask uint64, factor int32) error {
 	sums := r.sums
 	return r.forEachCells(table, seconds, func(cells []countCell) error {
 		for _, cell := range cells {

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"math"
 	"slices"
 
 	"github.com/torvik/tombline/internal/record"
@@ -111,16 +112,25 @@ func (n *patchPlanner) updateCountIndex() error {
 	return n.blankUnusedServices(reader, candidates)
 }
 
-// subtractKeys lowers a cell of table by 1 for each of the sorted keys, and returns the
-// keys of the cells that it has removed. Unless isComplete, table may lack a key.
-func (n *patchPlanner) subtractKeys(reader *countReader, table blockTable, keys []uint64, isComplete bool) (removedKeys []uint64, _ error) {
+// subtractKeys is lowerCells by 1, and also removes the fence of each removed cell.
+func (n *patchPlanner) subtractKeys(reader *countReader, table countTable, keys []uint64, isComplete bool) ([]uint64, error) {
+	removedKeys, err := n.lowerCells(reader, table, keys, 1, isComplete)
+	if err == nil {
+		_, err = n.lowerCells(reader, countTable{blockTable: table.Fences}, removedKeys, math.MaxUint32, false)
+	}
+	return removedKeys, err
+}
+
+// lowerCells lowers a cell of table by up to amount for each of the sorted keys, and returns
+// the keys of the cells that it has removed. Unless isComplete, table may lack a key.
+func (n *patchPlanner) lowerCells(reader *countReader, table countTable, keys []uint64, amount uint32, isComplete bool) (removedKeys []uint64, _ error) {
 	var encoded countBlock
 	missingCount := 0
 	for len(keys) > 0 {
 		block, err := reader.findBlock(table, keys[0])
 		var cells []countCell
 		if err == nil && block < table.Count {
-			cells, err = reader.readCells(table, block, probeChunkBlockCount)
+			cells, err = reader.readCells(table.blockTable, block, probeChunkBlockCount)
 		}
 		if err != nil {
 			return nil, err
@@ -134,7 +144,7 @@ func (n *patchPlanner) subtractKeys(reader *countReader, table blockTable, keys 
 		for _, cell := range cells {
 			for ; len(keys) > 0 && keys[0] <= cell.key; keys = keys[1:] {
 				if keys[0] == cell.key && cell.count > 0 {
-					cell.count--
+					cell.count -= min(cell.count, amount)
 				} else {
 					missingCount++
 				}

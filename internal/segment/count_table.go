@@ -50,18 +50,29 @@ const (
 	maxServiceBlockCount = 1 << (groupBits - statusBits) / serviceBlockSize
 )
 
+// countTable locates count blocks.
+type countTable struct {
+	blockTable
+	// Fences has a cell with the first key and the number of every probeChunkBlockCount-th
+	// block but the first, until that key is removed. It only shortens a search.
+	Fences blockTable
+}
+
 // countIndex is the part of the Header that locates the count index.
 type countIndex struct {
 	// Services has no block if the segment has no count index.
 	Services blockTable
 	// The keys of Totals have second 0. ByPage has all rows of a group or none.
-	Totals, BySecond, ByPage [len(record.Signals)]blockTable
+	Totals, BySecond, ByPage [len(record.Signals)]countTable
 	// ServiceAttributePageCounts counts the pages with flagServiceAttribute.
 	ServiceAttributePageCounts [len(record.Signals)]uint32
 }
 
-func (c *countIndex) listCountTables() []blockTable {
-	return slices.Concat(c.Totals[:], c.BySecond[:], c.ByPage[:])
+func (c *countIndex) listCountTables() (tables []blockTable) {
+	for _, table := range slices.Concat(c.Totals[:], c.BySecond[:], c.ByPage[:]) {
+		tables = append(tables, table.blockTable, table.Fences)
+	}
+	return tables
 }
 
 // getPageKey returns the key in countIndex.ByPage for a segment with pageCount pages.
@@ -263,39 +274,62 @@ func (r *countReader) readCells(table blockTable, block, chunkBlockCount uint32)
 	return cells, err
 }
 
+// findFences returns a range of blocks that holds the result of findBlock.
+func (r *countReader) findFences(table countTable, key uint64) (first, end uint32, _ error) {
+	if end = table.Count; table.Fences.Count == 0 {
+		return 0, end, nil
+	}
+	block, err := r.findBlock(countTable{blockTable: table.Fences}, key)
+	if err != nil {
+		return 0, 0, err
+	}
+	fences, err := r.readCells(table.Fences, block, probeChunkBlockCount)
+	for _, fence := range fences {
+		if fence.count <= first || fence.count >= end {
+			return 0, 0, newCorruptionError("invalid fence in block %d at byte %d", block, table.Fences.Offset)
+		}
+		if fence.key > key {
+			return first, fence.count, nil
+		}
+		first = fence.count
+	}
+	return first, end, err
+}
+
 // findBlock returns the last block whose first key is at most key, or else block 0.
-func (r *countReader) findBlock(table blockTable, key uint64) (_ uint32, err error) {
+func (r *countReader) findBlock(table countTable, key uint64) (_ uint32, err error) {
 	if key == 0 {
 		return 0, nil
 	}
-	following := sort.Search(int(table.Count), func(index int) bool {
+	first, end, err := r.findFences(table, key)
+	following := sort.Search(int(end-first), func(index int) bool {
 		// A scrub can leave a block empty.
-		for block := uint32(index); block < table.Count && err == nil; block++ {
+		for block := first + uint32(index); block < end && err == nil; block++ {
 			var d codec.Decoder
-			d.Data, err = r.readPayload(table, block, probeChunkBlockCount)
+			d.Data, err = r.readPayload(table.blockTable, block, probeChunkBlockCount)
 			if firstKey := d.ReadUvarint(); d.ReadUvarint() > 0 {
 				return firstKey > key
 			}
 		}
 		return true
 	})
-	return uint32(max(following-1, 0)), err
+	return first + uint32(max(following-1, 0)), err
 }
 
 // forEachCells visits in order the cells of table with a second in seconds, some at a time.
-func (r *countReader) forEachCells(table blockTable, seconds secondRange, visit func(cells []countCell) error) error {
+func (r *countReader) forEachCells(table countTable, seconds secondRange, visit func(cells []countCell) error) error {
 	return r.forEachCellsByKey(table, seconds.first<<groupBits, seconds.end<<groupBits, visit)
 }
 
 // forEachCellsByKey is forEachCells for the keys in [firstKey, endKey).
-func (r *countReader) forEachCellsByKey(table blockTable, firstKey, endKey uint64, visit func(cells []countCell) error) error {
+func (r *countReader) forEachCellsByKey(table countTable, firstKey, endKey uint64, visit func(cells []countCell) error) error {
 	if firstKey >= endKey {
 		return nil
 	}
 	block, err := r.findBlock(table, firstKey)
 	for isLast := false; err == nil && !isLast && block < table.Count; block++ {
 		var cells []countCell
-		for cells, err = r.readCells(table, block, countChunkBlockCount); len(cells) > 0 && cells[0].key < firstKey; {
+		for cells, err = r.readCells(table.blockTable, block, countChunkBlockCount); len(cells) > 0 && cells[0].key < firstKey; {
 			cells = cells[1:]
 		}
 		for len(cells) > 0 && cells[len(cells)-1].key >= endKey {

@@ -187,6 +187,18 @@ func requireExactCountIndex(t *testing.T, f *File, rows []record.Row) {
 	if !maps.Equal(actual, expected) {
 		t.Fatalf("%d cells differ from the %d expected", len(actual), len(expected))
 	}
+	for _, table := range append(f.Header().Counts.BySecond[:], f.Header().Counts.ByPage[:]...) {
+		var fences []countCell
+		require.NoError(t, reader.forEachCells(countTable{blockTable: table.Fences}, allSeconds, func(cells []countCell) error {
+			fences = append(fences, cells...)
+			return nil
+		}))
+		for _, fence := range fences {
+			if cells, err := reader.readCells(table.blockTable, fence.count, 1); err != nil || len(cells) == 0 || cells[0].key != fence.key {
+				t.Fatalf("fence %+v is not the first cell of its block: %v", fence, err)
+			}
+		}
+	}
 	var p page
 	for signalIndex, table := range f.Header().Counts.ByPage {
 		require.NoError(t, reader.forEachCells(table, allSeconds, func(cells []countCell) error {
@@ -271,18 +283,21 @@ func TestSearchReadsOnlyThePagesOfARareService(t *testing.T) {
 }
 
 func TestCountIndexWithEmptiedBlocks(t *testing.T) {
-	rows, random := generateCountedRows(1, 3000), rand.New(rand.NewPCG(1, 3))
+	rows, random := generateCountedRows(1, 6000), rand.New(rand.NewPCG(1, 3))
 	for index := range rows {
 		// Each rider has all rows of three adjacent seconds.
 		rider := int(rows[index].Time / (3 * nanosecondsPerSecond) % 5)
 		rows[index].Kind, rows[index].Subjects, rows[index].Signal = int32(rider), []record.SubjectDigest{digestRider(rider)}, record.Traces
 	}
 	f := mustOpenBytes(t, encodeRows(t, rows, 0))
+	if f.Header().Counts.BySecond[0].Fences.Count == 0 {
+		t.Fatal("the counts by second have no fence, expected some")
+	}
 	for _, rider := range []int{1, 2, 0, 4, 3} {
 		require.NoError(t, scrubFile(f, newRiderPredicate(rider)))
 		rows = filterRows(rows, func(r *record.Row) bool { return int(r.Kind) != rider })
 		requireExactCountIndex(t, f, rows)
-		for range 40 {
+		for range 20 {
 			checkRandomCount(t, random, f, rows, nil, func() {})
 		}
 	}

@@ -80,7 +80,7 @@ type Header struct {
 }
 
 // headerBytes is the encoded size of a Header with its frame.
-const headerBytes = frameHeaderBytes + 44 + 28 + 3*32 + 16*12 + 3*4
+const headerBytes = frameHeaderBytes + 44 + 28 + 3*32 + 25*12 + 3*4
 
 // RowCount returns the number of rows of all signals.
 func (h *Header) RowCount() int64 {

@@ -168,7 +168,7 @@ func (s *Scan) locateService() (*serviceLocation, error) {
 		firstGroup, groupCount = firstGroup+getStatusClass(*selection.Status), 1
 	}
 	var totalCount, listedCount uint32
-	forEachCell := func(table blockTable, firstKey, endKey uint64, visit func(countCell)) {
+	forEachCell := func(table countTable, firstKey, endKey uint64, visit func(countCell)) {
 		err = cmp.Or(err, reader.forEachCellsByKey(table, firstKey, endKey, func(cells []countCell) error {
 			for _, cell := range cells {
 				visit(cell)
