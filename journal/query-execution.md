@@ -60,3 +60,55 @@ clustered by subject has few rows for each resource. The memo across pages (comm
 gained nothing: its map lookup took a third of the time instead. It was removed, and the fixed
 table for one page stays. Counting by dictionary ID inside the segment came
 next: see [service-search.md](service-search.md).
+
+## Sharing one core
+
+A worker called `runtime.Gosched` after at most eight pages, about 100 µs, and a merge on the same
+core then ran for its whole 10 ms. By that arithmetic a scan got 1% of the core during a merge. Turns
+now last 2 ms. All scans also shared the node equally, so twenty of 2 s each all took 40 s. They now
+run in two short queues, and a lookup waits for one turn. A test checks that order on a simulated
+clock; the gain on machines was not measured apart from that of the [count index](count-index.md).
+
+A page outside the page cache stopped the node's only worker until the disk answered. A scan now asks
+the kernel for the next 32 pages, and a lookup that is slow for its first segments reads the others 16
+at a time. On a disk that other jobs were using, five cold searches of the old code had not ended after
+four minutes. On an idle one (`BenchmarkStorageNode/evicted`, three runs, together with the count index):
+
+| Page cache evicted, ms | Before | After |
+|---|--:|--:|
+| Text search, which gains only from prefetching | 207–251 | 103–132 |
+| Errors of a service | 616–723 | 118–138 |
+| Count by service | 1,699–1,942 | 179–229 |
+| Trace; rider | 57–75; 91–104 | 61–66; 89–97 |
+
+So the concurrent lookups gained nothing on that disk, which answers in about 0.1 ms. They are kept
+for slower ones, where they have not been measured.
+
+## Queries that all failed together
+
+After a storage stall on 100 nodes, 4,305 of 5,310 grouped counts failed for memory, and their clients
+retried for minutes. The budget charged five times each node's answer, although only the merged one is
+ever decoded and rendered, and it kept the charge of every discarded attempt at a lagging partition. Up
+to 64 queries started, so each did most of its work before it failed.
+
+Now the parts are charged once and refunded, and a node coordinates four such queries for each core, in
+order of arrival. Waiting for memory was the alternative; a waiting query would hold the streams and
+results of every node. `TestConcurrentGroupedCountsOfLaggingStorageAllFinish` failed three of three
+times before and passed 45 of 45 after.
+
+## Fan-out
+
+`BenchmarkFanOut` asks 200 storage nodes through both tiers in one process on six cores. A trace lookup
+takes 8 to 9 ms, and a count of 4,000 services 185 to 214 ms, about 6 ms of CPU a node. Sizing the group
+maps in advance and allocating counters in slabs gave 179 to 214 ms in alternating runs, and was dropped.
+
+## The fixed cost of a lookup
+
+On three processes and four cores, a query that matches no segment took about 0.9 ms, which is already a
+fifth of VictoriaLogs' whole lookup. It is four round trips in a row: HTTP, the control leader, that
+leader's quorum, and storage. The profile is system calls and the scheduler.
+
+Reading the local replicas first, writing a small result once and starting heartbeats only after 100 ms
+took a trace lookup from 1.5 to 1.0 ms and left a rider lookup at 1.8 ms (one run each, busy machine,
+measured together). Scanning during the ledger read, and keeping the result if the head has not moved,
+would hide two round trips. It was not built, because invariant I9 puts the ledger read first.

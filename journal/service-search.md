@@ -1,5 +1,8 @@
 # Service search and grouped counts
 
+This is the first design. [count-index.md](count-index.md) tells why its cached postings failed on a
+cluster and what replaced them; commit `2888f2c` is the last that has them.
+
 ## Problem
 
 Pages are clustered by subject, so nearly every page has every time and about a third as many
