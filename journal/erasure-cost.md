@@ -32,6 +32,8 @@ In a loaded profile, 14% of a sweep was reading dictionary blocks: to confirm a 
 
 At 20M rows the two together show no gain in CPU: cold, 7.3–8.7 ms an erasure before and 4.8–7.8 ms after, with 6 and 3 segments. There, creating and syncing a redo log in each store dominates. Their effect on a large store, and on elapsed time, was not measured separately.
 
+A later profile, with the count index, had 49% in decoding and encoding pages, 16% in the indexes and dictionaries, 9% in lookups, 9% in growing the buffer of the redo log, and 8% in fsync. Sizing that buffer in advance showed no gain: 2.56–2.80 ms a changed segment, against 2.57–2.84 (loaded, three runs side by side).
+
 ## What is left
 
 The projection fell from 115 to 74 cores. The floor of this layout is the re-encoding of 44,000 pages a second, of about 400 rows at 0.4 µs each: 7 cores. Most of the rest is the kernel's cost of small reads, writes and one fsync for each segment on a virtual disk. Pages of 8 KiB cut the bytes by 44% and the CPU of a warm scrub by about a quarter, for 1.6 B a row and slower scans; see `segment-layout.md`.

@@ -10,6 +10,8 @@ An export counted its rows for up to 30 s, then read four partitions at a time, 
 
 With 600 partitions on 30 storage processes of one machine and almost no data, a small export took 1.0 s before and 0.7 s after (one run each). So the steps by themselves were cheap. They were slow on nodes that were merging: [merges-under-erasure.md](merges-under-erasure.md) has those runs.
 
+A later run on 100 machines still had exports that were not ready after five minutes, beside queries that were overloaded. A scan's turn on a storage node lasted 2 ms, but that of a stream one page. With turns of equal length, an export of 2,676 rows beside 30 looping searches on three one-core nodes took 3.7, 3.8 and 3.5 s instead of 41, 40 and 39 s (alternating runs, this change alone).
+
 ## Roofline
 
 A lean span is 284 bytes of Parquet values and 55 compressed. The roofline is an estimate from 390 MB/s for zstd, 980 and 2,550 MB/s for MinLZ, 1.5 GB/s for SHA-256 and 0.9 ns a byte for a buffered write. The profiles are of 10.1 million spans on three nodes that share four cores, at a load average of 50 to 60 from other jobs.

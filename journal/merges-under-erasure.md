@@ -21,7 +21,7 @@ A wrong guess: "50 GB of merges pending" looked like a backlog. That figure coun
 | Remove rows from the unfinished output | A second scrubber, for the writer's dictionaries, witnesses and indexes. Not built |
 | **Mask the pages** | Built |
 
-A page with the fingerprint of a new tombstone is moved to memory and zeroed on disk, so the draft is clean after one fsync. The finished file is then scrubbed by the ordinary scrubber, through a file wrapper that keeps the masked blocks and everything derived from them in memory. The writer needed one callback, and the count index, which was added at the same time, needed no change.
+A page with the fingerprint of a new tombstone is moved to memory and zeroed on disk, so the draft is clean after one fsync. The finished file is then scrubbed by the ordinary scrubber, through a file wrapper that keeps the masked blocks and everything derived from them in memory. The writer needed one callback, and the count index, which was added at the same time, needed no change. The rewrite of a backfill uses the same code.
 
 A copy could not use this, because the receiver does not know the pages before the end. But the donor already sent again what a scrub had changed. It now does so at once, and follows it with the new sequence.
 
@@ -49,4 +49,4 @@ The second commit also has changes to ingest and to scans, and the changes above
 
 ## What is left
 
-Writing a group index still delays the sweeps of its store by up to 10 s, once in 64 final segments. A backfill that rewrites a segment still holds the watermark back.
+Writing a group index still delays the sweeps of its store by up to 10 s, once in 64 final segments.

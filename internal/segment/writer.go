@@ -30,7 +30,7 @@ type WriterOptions struct {
 // Writer writes one segment: its content in ascending offsets, then its header.
 type Writer struct {
 	// OnPage, unless nil, receives the extent and the subject fingerprints of each page
-	// before a byte of it reaches the output. AddFiles reports all of its pages. An
+	// before a byte of it reaches the output. AddBuilder and AddFiles report all their pages. An
 	// error ends the writing.
 	OnPage func(offset int64, length int, fingerprints []uint64) error
 

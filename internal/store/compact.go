@@ -135,7 +135,7 @@ func (s *Store) merge(ctx context.Context, inputs []*entry) error {
 		return errSuperseded
 	}
 	defer s.finishDraft(d)
-	err := s.writeMerge(mergeCtx, d, inputs, metadata)
+	err := s.encodeMaskedDraft(mergeCtx, d, operationMerge, metadata, func(writer *segment.Writer) error { return writer.AddFiles(listFiles(inputs)) })
 	if err == nil {
 		err = s.commitDrafts(ctx, []*draft{d}, func() bool { return areLive(inputs) })
 	}
@@ -183,7 +183,7 @@ func (s *Store) backfill(ctx context.Context, e *entry) error {
 	defer s.finishDraft(d)
 	metadata := e.file.Header().Metadata
 	metadata.Stamp = view.Stamp()
-	if err := s.encodeDraft(ctx, d, operationBackfill, metadata, func(writer *segment.Writer) error {
+	if err := s.encodeMaskedDraft(ctx, d, operationBackfill, metadata, func(writer *segment.Writer) error {
 		return s.addReindexedSegment(ctx, writer, view, e.offsets, e)
 	}); err != nil {
 		return err

@@ -29,10 +29,10 @@ type writtenPage struct {
 	fingerprints []uint64
 }
 
-// mergeMask lets erasures complete while a merge runs. It keeps each page with a
+// mergeMask lets erasures complete while a merge or a backfill runs. It keeps each page with a
 // candidate of a new tombstone off the disk, so the stamp of the draft can rise.
 // The finished segment is scrubbed before those pages, and the dictionaries and
-// indexes that derive from them, are written (I7). Only the merge uses it.
+// indexes that derive from them, are written (I7). One goroutine uses it.
 type mergeMask struct {
 	store *Store
 	draft *draft
@@ -46,15 +46,15 @@ type mergeMask struct {
 	nextMaskTime, nextYieldTime time.Time
 }
 
-// writeMerge writes the rows of inputs to the draft d.
-func (s *Store) writeMerge(ctx context.Context, d *draft, inputs []*entry, metadata segment.Metadata) error {
-	return s.writeDraft(d, operationMerge, func(output *draftOutput) error {
+// encodeMaskedDraft is encodeDraft for a merge or a backfill, which erasures must not wait for.
+func (s *Store) encodeMaskedDraft(ctx context.Context, d *draft, operation string, metadata segment.Metadata, addRows func(*segment.Writer) error) error {
+	return s.writeDraft(d, operation, func(output *draftOutput) error {
 		file := &maskedFile{File: output.file, blocks: map[int64]*[maskBlockBytes]byte{}}
 		mask := &mergeMask{store: s, draft: d, file: file, inputStamp: metadata.Stamp, sequence: metadata.Stamp.Sequence}
 		writer := segment.NewWriter(ctx, &draftOutput{file: file, writtenBytes: output.writtenBytes}, s.manager.writerOptions)
 		defer writer.Release()
 		writer.OnPage = mask.addPage
-		if err := writer.AddFiles(listFiles(inputs)); err != nil {
+		if err := addRows(writer); err != nil {
 			return err
 		}
 		file.masksWrites = len(file.blocks) > 0

@@ -17,6 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/record/recordtest"
 	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/watermark"
 )
 
@@ -35,14 +36,20 @@ func (f *fixture) appendModelSegments(segmentCount, rowCount int) {
 	}
 }
 
-func TestErasuresPassAMergeInProgress(t *testing.T) {
+func TestErasuresPassAMergeInProgress(t *testing.T) { testErasuresPassRewrite(t, 4, func(*ledger) {}) }
+
+func TestErasuresPassABackfillInProgress(t *testing.T) {
+	testErasuresPassRewrite(t, 1, func(l *ledger) { l.extendRules(subject.KeyRule{Key: "trip.id"}) })
+}
+
+func testErasuresPassRewrite(t *testing.T, segmentCount int, startRewrite func(*ledger)) {
 	runWithStore(t, Config{PageBytes: 2048}, Options{}, func(t *testing.T, f *fixture) {
-		f.appendModelSegments(4, 6000)
+		f.appendModelSegments(segmentCount, 24_000/segmentCount)
 		// The merge stops before each write that extends its output.
 		resume := make(chan struct{})
 		lastOffset := int64(0)
 		f.interceptWrites(func(operation errorfs.Op) error {
-			isOutput := strings.HasSuffix(operation.Path, "/5"+segment.FileSuffix+platform.TemporarySuffix)
+			isOutput := strings.HasSuffix(operation.Path, fmt.Sprint("/", segmentCount+1)+segment.FileSuffix+platform.TemporarySuffix)
 			if isOutput && operation.Kind == errorfs.OpFileWriteAt && operation.Offset > lastOffset && operation.Offset%(256<<10) == 0 {
 				lastOffset = operation.Offset
 				<-resume
@@ -51,6 +58,7 @@ func TestErasuresPassAMergeInProgress(t *testing.T) {
 		})
 		func() {
 			defer close(resume)
+			startRewrite(f.ledger)
 			time.Sleep(11 * time.Second)
 			for round := range 4 {
 				for rider := round * 12; rider < (round+1)*12; rider++ {
@@ -58,10 +66,14 @@ func TestErasuresPassAMergeInProgress(t *testing.T) {
 				}
 				resume <- struct{}{}
 				time.Sleep(4 * time.Second)
-				f.requireScrubbed()
+				view := f.ledger.set.View()
+				if actual, expected := f.Status().Scrubbed.Sequence, view.Stamp().Sequence; actual != expected {
+					t.Fatalf("scrubbed sequence = %d, expected %d", actual, expected)
+				}
+				f.ledger.auditDirectory(f.fs.CrashClone(vfs.CrashCloneCfg{}), view, f.rows)
 			}
-			if segmentCount := f.Status().SegmentCount; segmentCount != 4 {
-				t.Fatalf("SegmentCount = %d, expected 4 while the merge runs", segmentCount)
+			if fileCount := len(listSegmentPaths(t, f.fs)); fileCount != segmentCount+1 {
+				t.Fatalf("%d segment files, expected %d inputs and the draft", fileCount, segmentCount)
 			}
 		}()
 		settle()
