@@ -65,6 +65,7 @@ func (s *Store) flushRedo(ctx context.Context) error {
 	runConcurrently(len(batch.patches), func(index int) {
 		if err := batch.entries[index].file.Apply(batch.patches[index], s.syncFile); err != nil {
 			errs[index] = fmt.Errorf("scrub %s: %w", s.getPath(batch.entries[index]), err)
+			s.update(func() { s.patchError = errs[index] })
 			return
 		}
 		writtenBytes.Add(float64(batch.patches[index].SizeBytes()))
@@ -82,7 +83,10 @@ func (s *Store) flushRedo(ctx context.Context) error {
 		s.manager.metrics.scrubbedRows.Add(float64(patch.RemovedRowCount))
 	}
 	s.pendingRedo = nil
-	s.update(func() { delete(s.drafts, batch.draft) })
+	s.update(func() {
+		s.patchError = nil
+		delete(s.drafts, batch.draft)
+	})
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -136,8 +137,10 @@ type Store struct {
 	slowMergeTime     time.Time
 	// largeDictionaryTime is when the dictionaries of a merge last exceeded their limit.
 	largeDictionaryTime time.Time
-	taskErrors          [taskCount]error
-	status              Status
+	// patchError is why a file may be unreadable until pendingRedo is applied.
+	patchError error
+	taskErrors [taskCount]error
+	status     Status
 }
 
 var errClosed = status.Errorf(status.Unavailable, "store is closed")
@@ -240,7 +243,7 @@ func (s *Store) update(change func()) {
 func (s *Store) computeStatus() Status {
 	current := Status{
 		Start: s.start, Through: s.through, Scrubbed: watermark.Unbounded, SegmentCount: len(s.chain),
-		PendingCompactionBytes: s.computePendingCompactionBytes(), Err: errors.Join(s.taskErrors[:]...),
+		PendingCompactionBytes: s.computePendingCompactionBytes(), Err: cmp.Or(errors.Join(s.taskErrors[:]...), s.patchError),
 	}
 	for _, entries := range [...][]*entry{s.chain, s.retired} {
 		for _, e := range entries {
