@@ -81,8 +81,9 @@ four minutes. On an idle one (`BenchmarkStorageNode/evicted`, three runs, togeth
 | Count by service | 1,699–1,942 | 179–229 |
 | Trace; rider | 57–75; 91–104 | 61–66; 89–97 |
 
-So the concurrent lookups gained nothing on that disk, which answers in about 0.1 ms. They are kept
-for slower ones, where they have not been measured.
+The concurrent lookups gained nothing there, with `GOMAXPROCS=1`. With the 2 that a one-core node now
+uses, on a shared disk and with spare cores, switching only them on took a cold trace lookup in 200
+segments from 59–97 to 33–41 ms, and a rider from 80–106 to 48–51 ms (three alternating runs).
 
 ## Queries that all failed together
 
