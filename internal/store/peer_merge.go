@@ -61,9 +61,13 @@ func (s *Store) withRules(ctx context.Context, rules uint64) (rulesCtx context.C
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		defer cancel()
-		view, err := s.manager.tombstones.View(), ctx.Err()
-		for err == nil && view.Stamp().Rules <= rules {
-			view, err = s.manager.tombstones.WaitFor(ctx, view.Stamp().Sequence+1)
+		// WaitFor would make the node fetch a sequence that does not exist yet, and back off.
+		tombstones := s.manager.tombstones
+		for changed := tombstones.Changed(); ctx.Err() == nil && tombstones.View().Stamp().Rules <= rules; changed = tombstones.Changed() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
 		}
 	})
 	return ctx, func() {

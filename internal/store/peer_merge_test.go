@@ -117,9 +117,12 @@ func TestPeerRefusesAMergeThatItDoesNotPlan(t *testing.T) {
 }
 
 func TestBackfillDoesNotWaitForTheMergeOfThePeer(t *testing.T) {
-	runWithStore(t, Config{FanIn: 4}, Options{ChooseMergePeer: func(Range) MergePeer { return silentPeer{} }}, func(_ *testing.T, f *fixture) {
+	runWithStore(t, Config{FanIn: 4}, Options{ChooseMergePeer: func(Range) MergePeer { return silentPeer{} }}, func(t *testing.T, f *fixture) {
 		f.append(4, 1)
 		time.Sleep(time.Second)
+		if sequence := f.ledger.set.RequestedSequence(); sequence != 0 {
+			t.Errorf("the waiting merge requests ledger sequence %d, which does not exist", sequence)
+		}
 		f.ledger.extendRules(subject.KeyRule{Key: "trip.id"})
 		time.Sleep(time.Second)
 		f.requireScrubbed()
