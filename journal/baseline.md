@@ -19,7 +19,7 @@ A few commits earlier, on a busy machine, both copies together took 68 bytes a r
 
 The first estimate was 2.5 µs a record; the baseline takes 7.4. [Ingest CPU](ingest-cpu.md) explains the difference.
 
-## Against the final code
+## Against `5fcdedb`
 
 `baseline` and `5fcdedb` ran alternately, `baseline` first, for 120 s each: 48 million lean records at 400,000 a second, or 18 million rich ones at 150,000. The method and the medians are in [Performance](../docs/performance.md#against-the-baseline). Every run passed the verification.
 
@@ -46,4 +46,4 @@ The first estimate was 2.5 µs a record; the baseline takes 7.4. [Ingest CPU](in
 
 A lean record sent round-robin costs 5.3 µs instead of 7.4, and the ranges do not overlap.
 
-The tail is unexplained. The loads of `baseline` ended after 120.0 to 120.1 s, as did the first of `5fcdedb`. Its second ended after 120.3 to 120.6 s, and its third after 121.0 to 122.5 s, with 64 failed attempts in the lean round-robin cluster. Three independent clusters that are late together suggest their shared disk, but disk latency was not recorded, and the final code may itself cause the contention. The host did not withhold CPU: the vCPUs waited 1.2 and 1.6 s in total in those two runs, against 28 s in the second run of `baseline`. The next experiment is one cluster alone, with `--json` for the latency of each second and with the disk's latency beside it.
+The tail was unexplained. The loads of `baseline` ended after 120.0 to 120.1 s, as did the first of `5fcdedb`. Its second ended after 120.3 to 120.6 s, and its third after 121.0 to 122.5 s, with 64 failed attempts in the lean round-robin cluster. Three independent clusters that are late together suggest their shared disk, but disk latency was not recorded, and the final code may itself cause the contention. The host did not withhold CPU: the vCPUs waited 1.2 and 1.6 s in total in those two runs, against 28 s in the second run of `baseline`. [Later experiments](ack-tail.md#the-run-with-876-ms) point to the disk.

@@ -43,6 +43,54 @@ One write and fsync of 160 KiB cost 425 to 671 µs of CPU buffered, and 227 to 4
 
 A forwarded body was first compressed with S2 (180 + 68 ns a record, 57 bytes). The fastest level of minlz took 142 + 63 ns, which is 0.5% of the whole path and not worth a change. Parsing at the receiver gains more: the leader then decodes 45 bytes in about 150 ns, and logs them as they are unless it drops a record. Its cost is that a batch which the leader refuses has already been parsed, and that an undecodable body under a used ID gets 400 from a forwarding node and 409 from the leader.
 
+## Second round
+
+Go's profiler sees neither the runtime's monitor thread nor what the kernel does. `perf record -g` showed 41% of the time in the kernel: 6.5% of all for the monitor thread, and 10% for fresh pages.
+
+Each row compares a commit with its parent. The two clusters ran at the same time on the same six cores of a busy machine, at 300,000 records/s for 20 s (250,000 for the timer slack and `GOMAXPROCS`). That cancels the drift which hid such gains before.
+
+| Change | Records/CPU-s | Kept |
+|---|---|---|
+| [Teddy prefilter](subject-matcher.md#teddy-replaces-the-grams) (`d71f6ef`) | +4.5%, +0.6%, +2.8% | Yes |
+| Varints and IDs without branches; the usual resource and scope groups walked once and not copied (`240135f`) | +1.9%, +2.0%, +1.4% | Yes |
+| Rows go to the builder when they are proposed, in pooled chunks (`4a4255e`) | +4.0%, +2.8%, +1.9% | Yes |
+| Timer slack of 1 ms, so that the monitor thread stops polling every 20 µs | +8.1%; on an idle machine at 400,000 records/s +18.7%, +15.6%, +13.3% | Yes |
+| Timer slack of 250 µs | +0.5% | No |
+| `GOMAXPROCS=1` instead of 4, before the slack | +18%, and four times the p99 | No |
+| `GOMAXPROCS=2`, after the slack, rich profile in a closed loop, on disjoint cores | +3.1%, +3.6%, +4.1%, at 5 to 9% less throughput | No |
+| Profile-guided optimization, again | +0.4%, -0.1%, +0.5% | No |
+| MinLZ's level "super fast" for entries | Encoding about 15% faster, entries 3.5 to 5% larger | No: each byte is sent and written five times |
+| Blocks of 64 KiB for entries, so that MinLZ's table is smaller | No faster, rich entries 9% larger | No |
+
+The builder's arenas had been larger than its pool kept, so they regrew for each segment. And `Add` ran after the commit, when the parsed rows had left the cache. A batch has no offset before its commit, so the builder now stores the number of the proposal. If leadership ends before one of them is applied, the leader discards the builder and decodes its log, as a follower would.
+
+The profile of `cf7ef45`, in a closed loop and through the last merge. Times are shares of the measured CPU time: 3.8 µs a lean record, 10.7 µs a rich one, and 246 µs a phone request. A record carries a tenth of a metric point.
+
+| Stage | Roofline, lean, ns | Lean, ns | Rich, ns | Phone request, µs |
+|---|--:|--:|--:|--:|
+| HTTP with its sockets, and the handler | 90 | 280 | 540 | 73 |
+| Payload digest | 40 | 40 | 170 | 1 |
+| Parse | 140 | 280 | 570 | 6 |
+| Find subjects | 60 | 170 | 610 | 4 |
+| Probe tombstones | 15 | 30 | 40 | 1 |
+| Encode the entry | 100 | 290 | 940 | 6 |
+| Decode two entries in three | 25 | 130 | 340 | 2 |
+| Idempotency table | 2 | 80 | 110 | 27 |
+| Claim, propose and call | 10 | 140 | 300 | 24 |
+| Peer connections | 130 | 490 | 1,500 | 26 |
+| Raft loops | 20 | 90 | 190 | 12 |
+| Write and fsync three logs | 150 | 180 | 480 | 10 |
+| Add to the builder | 60 | 100 | 190 | 3 |
+| Build | 140 | 610 | 2,330 | 7 |
+| Three copies, scrubs and other store tasks | 165 | 150 | 670 | 4 |
+| Merge | 150 | 490 | 1,170 | 6 |
+| Scheduler, monitor thread, garbage collector | 0 | 290 | 550 | 35 |
+| **Sum** | **1,300** | **3,840** | **10,700** | **247** |
+
+With gRPC and gzip together, inflating is 14% and HTTP/2 6% of 6.1 µs a record. Inflating runs in the fastest Go library, and nothing was changed for either.
+
+A phone request has no large item but HTTP, which alone takes three quarters of the target's 100 µs. Reaching it would take an HTTP server of our own and requests that share a call, a log entry and a table write. We did not attempt that.
+
 ## One log for each partition, or one for each node
 
 A node with three log replicas fsyncs three files. Commit `4f16331` lets them share one file set. It cannot be read back and does not make a compaction wait for the other partitions, so it shows the most that the design could gain.

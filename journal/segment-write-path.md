@@ -40,6 +40,16 @@ The changes within one row were not timed one by one. On the rich profile (loade
 - **The union of dictionaries did not speed up merging**, although I expected it to: it replaces cache misses in lookups by a second table of IDs. It stayed because it bounds the memory of a merge of 128 inputs.
 - **Huge pages gained nothing.** Prefetch instructions were 8% of the profile, and I took that for page table walks. Idle, build took 395–465 with `madvise` and 418–449 without (588–606 in a first round, in which every stage was slow).
 
+### Second round
+
+| Change | Result, side by side on a busy machine, four runs, ns a row | Kept |
+|---|---|---|
+| Merge of 64 inputs: a tournament tree for the heap, one decoding scratch for all inputs, prefetch of the next winner's rows | Lean 550–577 to 467–509, and 470–530 to 369–465 in another series. Rich 1,275–1,598 to 1,320–1,610: nothing. | Yes |
+| Also load the attribute values and dictionary IDs of a run in a loop of their own | Lean 376–480 against 467–509, rich nothing | No: too close to the noise |
+| Huge pages for the builder's chunks, tried again | 444–474 against 457–484 | No |
+
+[Adding rows at proposal time](ingest-cpu.md#second-round) took `Add` from 4.5% of a node to 2.2%.
+
 ## Merging once
 
 Three nodes on four cores, idle, 10M records, three alternating runs, every answer verified:

@@ -1,0 +1,44 @@
+# The slowest acknowledgements
+
+Two tails had no explanation: a p99 of 1.2 to 2.6 s while storage lagged, and [one run in three](baseline.md) with a p99 of 876 ms. All figures are from three collectors on four cores of a 32-vCPU AMD EPYC guest.
+
+## While storage lags
+
+We suspected CPU: both followers decoded, matched and built every segment again. That was half of it. The latencies of single seconds clustered at 1.1 s, which is `Retry-After`, and the runs had about 10,000 failed attempts.
+
+Commit `0277e61` had limited the records of a node that are in no segment to 192 MiB. A follower waited 5 s before it built a range, so it always held about 7 s of log. With the leader's builder of up to 100 MB, the node crossed the limit. Its leader then answered 503 and its followers dropped log entries.
+
+| Option | Result |
+|---|---|
+| Followers build after 5 s | The state up to `065a392`, and still the fallback |
+| **Followers copy the leader's segment, without the delay once their spill is not empty; the limit is 256 MiB** | Kept. It costs 38 B a record of network traffic to each follower while storage lags. |
+| Followers keep their log instead of a spill | Not built: the log cannot be scrubbed, and it is in memory |
+
+600,000 records/s for 25 s, the storage nodes paused 98% of the time, three alternating runs. Three other clusters loaded the same disk. The later commit has the CPU gains of [the other entry](ingest-cpu.md#second-round) too.
+
+| Commit | Ack p50, ms | Ack p99, ms | Failed attempts | Records/CPU-s |
+|---|---|---|---|---|
+| `065a392` | 1,437; 948; 162 | 4,534; 4,107; 2,553 | 10,756; 11,447; 9,197 | 122k, 130k, 137k |
+| `59d7ff0` | 25, 26, 26 | 89, 116, 89 | 0 | 197k, 214k, 213k |
+
+The copy by itself, in one pair of runs on a busy machine, took 82k records/CPU-s to 91k. In that profile copying for two followers was 4% and the leader's own build most of 30%.
+
+A wrong turn: our first script still showed 12 s after the fix. It also sent batches to the paused storage nodes, because every node accepts OTLP. The pair of runs just quoted has that flaw on both sides.
+
+## A refusal for a short overload
+
+The same limit made a tail without any lag. In a closed loop of the rich profile the build shares its cores with the requests and ends a little late. `065a392` had 382 to 470 refusals in 25 s and a p99 of 1.1 s; `59d7ff0` had 0 to 13. A batch now waits up to 0.5 s for the build, and followers drop entries only 32 MiB above the leader's limit. In one pair of 15 s runs, that took the refusals from 7 to 0 and the slowest answer from 1,150 to 186 ms.
+
+## The run with 876 ms
+
+Three independent clusters were late together, and one had 64 failed attempts. It has not recurred by itself, so we tried to provoke it, with a process beside the clusters that timed a 4 KiB write and fsync.
+
+| Suspect | Test | Result |
+|---|---|---|
+| Merge bursts | `perf trace` of calls over 15 ms in 38 s of the rich profile at 170,000 records/s | Not seen: the slowest fsync took 36 ms. A draft starts writeback every 4 MiB. |
+| Direct I/O, no preallocation | CPU of 160 KiB with fsync: appended, after `fallocate`, over zeroes, each also with `O_DSYNC` | No difference: 447 to 598 µs for all six |
+| Deleting log files | The same trace | A small part. This filesystem discards inside `unlink`, which took 5 ms for 20 MB and up to 30 ms. The log's writer did that itself, on all replicas at once. It now continues to append; the gain was not measured by itself. |
+| Memory that the host has not backed yet | The first run on a fresh machine | A p99 of 190 to 600 ms in its first 5 s, with no slow fsync. Touching fresh memory took about 4 s a GB. |
+| A saturated disk | Six `dd` writers for 7 s of a 26 s run, beside the same three workloads | **The same picture**: all three clusters late together, with up to 1,044 failed attempts |
+
+Under `dd` the slowest probe of a second took 60 to 400 ms. The p99 of the nine clusters of three runs was 0.7 to 3.8 s on `065a392` and 0.7 to 1.8 s on `4767d91`, so the changes above do not remove this tail. An answer takes several times the probe: a commit is a write and then an fsync, and a batch first waits for the commit before it. Only a disk of their own protects the logs. That the original run met a slow disk remains an inference from the matching symptoms.
