@@ -31,7 +31,7 @@ const (
 
 var (
 	separatorExpression  = regexp.MustCompile("^(?:/|[\"'`]?\\]?(?:" + spacePattern + "*(?:=>|==|:=|=|:|>)" + spacePattern + "*|" + spacePattern + "+))")
-	delimiterExpression  = regexp.MustCompile(`^[.!]{16}|^[.!]*(?:$|` + delimiterPattern + `)`)
+	delimiterExpression  = regexp.MustCompile(`^(?:[.!]{16}|[.!]*(?:$|` + delimiterPattern + `))`)
 	listStartExpression  = regexp.MustCompile(`^` + openingPattern + spacePattern + `*`)
 	listCommaExpression  = regexp.MustCompile(`^(?:` + spacePattern + `*,` + spacePattern + `*|` + spacePattern + `+)`)
 	listEndExpression    = regexp.MustCompile(`^(?:$|` + delimiterPattern + `)`)
