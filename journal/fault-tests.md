@@ -7,7 +7,7 @@ The problem: a simulation has a model of the disk and the network, and the serve
 | Choice | Alternative | Why |
 |---|---|---|
 | Bounds for each record: must, may, must not be returned | A linearizability search | Reads may lag by 30 s and a failed request may take effect at any time. Records are immutable and erasure is one-way, so three instants for a batch and three for a subject decide every read. |
-| Each recorder owns its subjects and its clock | One merged timeline | Clocks are skewed by hours on purpose. The cost: "machine B sees what machine A erased" is not checked as such. Each recorder sends every request to a random node, which covers the same server paths. |
+| Each recorder owns its subjects and its clock | One merged timeline | Clocks are skewed by hours on purpose. Recorders meet only through the list of erasures. |
 | An audit derives the subjects from the references of completed erasures | Ship histories to the servers | Any machine can audit its disk at any moment. So each disk is audited as a power loss left it, before the node can scrub again. |
 | Absence by sequence: read the head, wait, read the newest completed erasure, all while the node is down | Compare fault times with completion times | It needs no common clock. |
 | Open-loop activities | A fixed set of workers | A paused node would soon hold every worker, and hide the fault from the history. |
@@ -92,6 +92,19 @@ The 70 histories have 438,590 acknowledged records, 861,846 returned records tha
 - The restored controller was quarantined within 2 s and wiped itself 6 s later.
 - `services` reported a longest `queryable` time of 31.2 s. Its rider lookups again peaked at their 30 s timeout, so the likely cause is the same as above; I did not trace that request. No answer to either tool lacked a record 30 s after its 200, but at least one probe saw its record only later.
 
+## What the checker lacked
+
+A third reader listed the promises afresh and compared them with the checker and the tests. No rule was loosened.
+
+| Gap | Added |
+|---|---|
+| Every count grouped by a record attribute, so none used the count index | Counts by service, status and time bucket, with bounds for each bucket |
+| No gRPC | Half the attempts of protobuf batches, so retries cross protocols and must get the same bytes |
+| No rule change | Aliases that records use before they are rules. Each becomes a rule before the first erasure of its subjects, so every erasure bound applies unchanged. The other order would make a disk audit fail during the backfill, which is allowed. |
+| `downloaded_exports` was not read | A receipt must list each export from which the recorder got the subject |
+| "Machine B sees what machine A erased" | A count of the subject of the newest listed erasure, whoever filed it, must be 0 |
+| The test named for "ingest continues without a controller quorum" sent no batch | `TestIngestContinuesWithoutAControllerQuorum` |
+
 ## Earlier runs
 
 | Run | Faults | Violations |
@@ -103,7 +116,20 @@ In the second, a partition took no writes for 3.2 to 4.8 s on 5 occasions when a
 
 ## Bugs found
 
-None in the server. Three were in the test itself, and none changed a rule:
+Two in the server, both on 9 local processes with SIGKILL, SIGSTOP, lost disks and `cut_interval: 250ms`, in the first run that had rule changes:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A receipt lacked a downloaded export (3 and 16 violations in two runs) | The subjects of a part were recorded only at its first download. An alias that was added later found more, and deleting the export forgot them. | 5c44724 |
+| After a rule change, no erasure completed for 93 s, with 20 MB on each node | A rebuilt replica has other merge boundaries. It waited up to 2 minutes for a merge that its peer never planned, and its backfill was queued behind that. I first guessed that both replicas waited for each other; goroutine dumps showed only one waiting. | ef44c82 |
+
+With both fixes the same scenario had no violation, and its longest completion was 22 s. Three other local runs found nothing:
+
+- 100,000 records/s on 2 partitions with 5 erasures a second. A node was stopped 87 times in the middle of a merge or a copy, and 52 of those times its unfinished files were audited.
+- Storage nodes paused for 16 s at a time while collectors were killed and audited.
+- `retention: 140s` under kills and pauses. The first record was missed 142 s into the run, and the three shorter histories had no violation.
+
+Three bugs were in the test itself, and none changed a rule:
 
 - A power loss killed the job that empties a filled disk. The node then blocked erasures with the cause `disk_full` for over a minute, correctly, and recovered by itself when the file was removed.
 - The report showed an ingest outage of 8 minutes. It was one failed attempt whose late retry reached a partition that was added meanwhile. Waits now count from a partition's first answer.
