@@ -73,6 +73,10 @@ decodes one block instead of eight.
 | The same, reopened, with 43 workloads | 1,511–1,580 | 68–71 |
 | Errors of a busy service, reopened | 30–35 | 27–30 |
 
+In the next cluster run, queries were 21% of a storage node's profile, and a fifth of that was decoding
+all service names for counts of one service. Reading only its block took such a count of 100 fresh
+segments from 36–42 to 9–13 ms (three alternating runs on a busy machine).
+
 **The price is paid by busy services on an idle, warm store.** In `tombline-load bench` (one run of
 each design on a busy machine) their newest 100 spans went from 8.3 to 26 ms, errors from 6.9 to
 33 ms and log records from 12 to 16 ms. All three stay ahead of the peers.

@@ -153,6 +153,11 @@ func BenchmarkStorageNode(b *testing.B) {
 		}},
 		{"absent_text", func(int) *task { return newSearch(record.Logs, newFilter("body", Contains, "for trip xyz")) }},
 		{"count_hour", func(index int) *task { return newCount(time.Hour+time.Duration(index)*time.Minute, 0, byService) }},
+		{"count_service", func(index int) *task {
+			count := newCount(time.Hour, 0)
+			count.Filters = []Filter{selectService(index)}
+			return count
+		}},
 		{"count_half", func(int) *task { return newCount(duration/2, 0, byService) }},
 		{"count_steps", func(int) *task { return newCount(time.Hour, time.Minute) }},
 		{"count_by_run", func(int) *task { return newCount(time.Hour, 0, Key{Name: workload.RunKey}) }},

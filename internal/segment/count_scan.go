@@ -172,7 +172,11 @@ func (s *Scan) countFromIndex(buffer *PageBuffer, tally *Tally, visit func(row *
 		mask |= statusMask
 	}
 	if selection.Columns&ColumnResource != 0 {
-		if err := reader.loadServices(); err != nil {
+		loadServices := reader.loadServices
+		if selection.ServiceName != "" && len(s.indexed.maskedPages) == 0 {
+			loadServices = func() error { return reader.loadServicesNear(encodeServiceName(selection.ServiceName)) }
+		}
+		if err := loadServices(); err != nil {
 			return err
 		}
 		mask |= groupMask &^ statusMask
@@ -247,7 +251,7 @@ func (s *Scan) countByStep(reader *countReader, mask uint64, maskedKeys []uint64
 	return flushBucket()
 }
 
-// addServices adds reader.sums to the counts by service of t.
+// addServices adds reader.sums to the counts by service of t, without the services that are not loaded.
 func (t *Tally) addServices(signal record.Signal, reader *countReader) {
 	t.signal = signal
 	for service := range uint32(len(reader.sums) >> statusBits) {
@@ -257,7 +261,9 @@ func (t *Tally) addServices(signal record.Signal, reader *countReader) {
 		}
 		var value []byte
 		if service != noService {
-			value = reader.services.get(service)
+			if value = reader.services.get(service); len(value) == 0 {
+				continue
+			}
 		}
 		t.addService(value, statusCounts{uint64(sums[0]), uint64(sums[1]), uint64(sums[2])})
 	}

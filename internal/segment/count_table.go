@@ -189,11 +189,11 @@ func (r *countReader) appendServiceBlock(block uint32) error {
 	if err != nil {
 		return err
 	}
-	d, end := codec.Decoder{Data: payload}, len(r.services.spans)+serviceBlockSize
+	d, loadedCount := codec.Decoder{Data: payload}, uint32(len(r.services.spans)/serviceBlockSize)
 	if r.columns.readStrings(&d, &r.services, serviceBlockSize); d.Failed {
 		return newCorruptionError("invalid service block %d", block)
 	}
-	r.services.spans = append(r.services.spans, make([]span, end-len(r.services.spans))...)
+	r.padServices(loadedCount + 1)
 	return nil
 }
 
@@ -203,6 +203,21 @@ func (r *countReader) loadServices() (err error) {
 		err = r.appendServiceBlock(block)
 	}
 	return err
+}
+
+// loadServicesNear is loadServices, except that it leaves the services empty that are not in the block of value.
+func (r *countReader) loadServicesNear(value []byte) error {
+	blockCount := r.file.Header().Counts.Services.Count
+	block := findServiceBlock(value, blockCount, r.file.indexKey)
+	r.padServices(block)
+	err := r.appendServiceBlock(block)
+	r.padServices(blockCount)
+	return err
+}
+
+// padServices extends r.services with empty values to blockCount blocks.
+func (r *countReader) padServices(blockCount uint32) {
+	r.services.spans = append(r.services.spans, make([]span, int(blockCount)*serviceBlockSize-len(r.services.spans))...)
 }
 
 // findService returns the number of the service with value, or noService. It takes the place of loadServices.

@@ -267,6 +267,26 @@ func TestCountReadsOnlyThePagesOfACutSecond(t *testing.T) {
 	}
 }
 
+func TestCountOfOneServiceFindsItInAnyBlock(t *testing.T) {
+	rows := generateCountedRows(1, 3000)
+	f, expected := mustOpenBytes(t, encodeRows(t, rows, 0)), map[string]uint64{}
+	getService := func(r *record.Row) string { return string(getServiceValue(r.Resource)) }
+	spans := filterRows(rows, func(r *record.Row) bool { return r.Signal == record.Traces })
+	for index := range spans {
+		expected[getService(&spans[index])]++
+	}
+	for _, sample := range spans[:60] {
+		selection := newCountSelection(record.Traces)
+		selection.Columns, selection.ServiceName = ColumnResource, string(record.ServiceName(sample.Resource))
+		actual, _ := tallyRows(t, f.NewScan(&selection, nil, nil), getService, func() {})
+		for _, service := range []string{getService(&sample), ""} {
+			if actual[service] != expected[service] {
+				t.Fatalf("count of %q = %d, expected %d", service, actual[service], expected[service])
+			}
+		}
+	}
+}
+
 func TestSearchReadsOnlyThePagesOfARareService(t *testing.T) {
 	rows := generateCountedRows(1, 3000)
 	for index := range maxUnorderedPageCount + 5 {
