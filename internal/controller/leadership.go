@@ -203,7 +203,7 @@ func selectControlMembers(current *state, input placement.Input, members []uint6
 }
 
 // permitWipes lets each draining or quarantined node wipe its directory once it has
-// left the control group and every replica on it has been given up (I4, I5). Without a
+// left the control group and every replica on it has been released (I4, I5). Without a
 // spare storage node that never happens, so a quarantined node then keeps its segments.
 func permitWipes(d *draft) {
 	for id, record := range d.base.nodes {

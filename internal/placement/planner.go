@@ -4,7 +4,7 @@
 //
 // Invariants:
 //   - The replicas of one kind of a partition are on different nodes.
-//   - A replica is given up only when its leader, acting on the current version
+//   - A replica is released only when its leader, acting on the current version
 //     of the partition, lists enough other replicas as synced (I4).
 //   - A replica is unregistered only when it has reported that it is destroyed,
 //     or its node is removed (I6, I8).
@@ -29,7 +29,7 @@ type NodeCondition struct {
 	Up bool
 	// Stable nodes have been Up and not Slow for long enough to attract load.
 	Stable bool
-	// Slow nodes give up leadership.
+	// Slow nodes transfer leadership.
 	Slow     bool
 	Draining bool
 	// Lost nodes have been down for longer than the repair delay.
@@ -141,7 +141,7 @@ func (k kind) selectReplicas(partition *cluster.Partition) *[]cluster.Replica {
 	return &partition.Storage
 }
 
-// isMember reports whether replica has not been given up.
+// isMember reports whether replica has not been released.
 func isMember(replica cluster.Replica) bool {
 	return replica.State == cluster.ReplicaJoining || replica.State == cluster.ReplicaActive
 }

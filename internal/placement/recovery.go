@@ -8,7 +8,7 @@ import (
 	"github.com/torvik/tombline/internal/status"
 )
 
-// Loss states what a recovery gives up.
+// Loss states what a recovery discards.
 type Loss struct {
 	// Seed is the node whose log is kept, or 0 if the log had a quorum or IsLogLost.
 	Seed cluster.NodeID
@@ -23,7 +23,7 @@ type Loss struct {
 
 // RecoverPartition re-forms a partition that has lost its log quorum or all its
 // storage replicas (I8). It refuses while a replica that might return is down,
-// since that replica may hold what the recovery would give up.
+// since that replica may hold what the recovery would discard.
 func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	if input.Map.FindPartition(id) == nil {
 		return Plan{}, Loss{}, status.Errorf(status.NotFound, "partition %d does not exist", id)

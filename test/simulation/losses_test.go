@@ -32,7 +32,7 @@ func (l lossList) containsPosition(position string, matches func(recovery client
 	})
 }
 
-// isInLostLog reports whether position is in the part of a log that a recovery gave up.
+// isInLostLog reports whether position is in the part of a log that a recovery discarded.
 func (l lossList) isInLostLog(position string) bool {
 	return l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
 		after := recovery.MayBeLostAfter
