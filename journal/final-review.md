@@ -55,7 +55,7 @@ A storage replica that adopts the start of its peer is sound once the start rise
 
 ## Second review
 
-Another model read all non-test Go code, the console's scripts and the shared test helpers, against the design and the style guide. It did not read the `_test.go` files or the console's CSS; it searched the tests for everyday words. Other work went on meanwhile, and it read those changes as diffs, through commit `686bfc9`.
+Another model read all non-test Go code, the console's scripts and the shared test helpers, against the design and the style guide. It did not read the `_test.go` files or the console's CSS; it searched the tests for everyday words. Other work went on meanwhile, and it read those changes as diffs, through commit `d37f55d`.
 
 ### Faults
 
@@ -90,6 +90,8 @@ The shared decoder costs nothing measurable. Both builds ran at the same time on
 | `BenchmarkStore/subject`, 60,000 times | 11.01 | 10.91 |
 | `BenchmarkWriter/merge`, 10 times | 16.72 | 16.73 |
 
+PyArrow and DuckDB read equal rows, apart from the uncompared `time`, from Parquet exports of each signal with 1, 50,001 and 80,002 rows, including dictionary columns that are all null.
+
 `TestImportsFollowTheDocumentedLayers` now checks every import against the table in `docs/architecture.md`.
 
 ### Left
@@ -99,6 +101,7 @@ The shared decoder costs nothing measurable. Both builds ran at the same time on
 | `client` imports `cluster`, `codec`, `platform` and `subject`. | Copies would repeat the slot hash, the checksum and the rules. The layer test bounds the list. |
 | Only tests call `Client.AddRules`, `Recorder.BeginAbsence` and `Mux.ListRoutes`. | The first is public API. The others let tests check early completion, the OpenAPI file and the scope of every route. |
 | `semaphore.Weighted` is used beside `platform.Semaphore`, also with weight 1. | It is a library, and differs: it refuses an ended context even if a slot is free. |
+| `task.isLookup` and `program.isLookup` classify a query separately. | The coordinator does not compile a task. |
 | `workload` has its own protobuf encoder. | The generator stays independent of the parser that it tests. |
 | `dev`, `bench` and the test harness each check for free ports, and `tombline-load verify` declares three flags again. | Each copy is a few lines, with its own message. |
 | `inspect` above a data directory uses the default matching rules, not that directory's. | Its text search does not depend on them. |
