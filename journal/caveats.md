@@ -18,7 +18,7 @@ A model listed the caveats of the README and `docs/`, every `Warn` call and ever
 | A freshness probe took 30 s | A wrong figure | [The load tool leaves a silent node](#the-probe-of-30-seconds). | `TestCallLeavesADestroyedMachineAndWaitsForASlowOne`, `destroyed-machines` | 30 s more for one call |
 | A Prometheus listing can miss `le` or `quantile` values | An incomplete answer without a sign | The key of a distinct row includes bounds and quantiles. | `TestDistinctKeepsEachLayoutOfBucketsAndQuantiles` | It was documented. |
 | A dry run counts a record with two subjects twice | A wrong count | Each count excludes the earlier subjects. Above 64 matching subjects in a row, the limit on filters leaves an upper bound. | `TestDryRunCountsARecordWithTwoSubjectsOnce` | It was documented. |
-| A receipt omits a downloaded export that was deleted | A copy that nobody pursues | See [export-parts.md](export-parts.md). | | |
+| A receipt omits a downloaded export that was deleted | A copy that nobody pursues | See [export-speed.md](export-speed.md). | | |
 
 ## Gaps in the tests
 
@@ -101,6 +101,6 @@ A shorter timeout would cancel slow queries, and hedging would add load to the m
 
 ## Checks after the fixes
 
-Seeds 17 to 216 passed. With an uncommitted overlay that runs the random transient faults during a scenario, 40 seeds each of the three `lost-all` scenarios and of `rollback-without-spare-storage` passed, with 235 recoveries. In a `tombline dev` cluster with a retention of 15 s, a record was present after 16 s and gone after 18 s.
+Seeds 17 to 216 passed, and seeds 217 to 516 on commit 721f711. With an uncommitted overlay that runs the random transient faults during a scenario, 40 seeds each of the three `lost-all` scenarios and of `rollback-without-spare-storage` passed, with 235 recoveries. In a `tombline dev` cluster with a retention of 15 s, a record was present after 16 s and gone after 18 s.
 
 The stricter check of logs has a cost outside the assumptions. A disk that loses fsynced data in a power cut now fails its logs instead of continuing with shorter ones, and if that hits most controllers at once, they stay quarantined.

@@ -28,6 +28,8 @@ The interface check also covered ingest answers and headers over HTTP, each filt
 
 ## Left
 
+[caveats.md](caveats.md) has the later fixes of the first five.
+
 | Limit | Why it stays |
 |---|---|
 | If most clocks are far ahead when a node starts, it deletes what looks expired. If most are far behind, new records expire early. | A node cannot tell the first from a long outage without a trusted time source. |
