@@ -27,7 +27,7 @@ func Open(env platform.Env, directory string, memTableBytes uint64) (*pebble.DB,
 		return nil, err
 	}
 	options := &pebble.Options{
-		FS:                 env.FS,
+		FS:                 &markerSyncingFS{env.FS, logger{env}},
 		CacheSize:          blockCacheBytes + 2*int64(memTableBytes),
 		MemTableSize:       memTableBytes,
 		MaxOpenFiles:       maxOpenFileCount,
@@ -37,7 +37,7 @@ func Open(env platform.Env, directory string, memTableBytes uint64) (*pebble.DB,
 	// A simulated node stops on a full disk instead: its virtual clock would not
 	// advance while a goroutine waits for a mutex that the sleeping writer holds.
 	if env.FS == vfs.Default {
-		options.FS = retryingFS{env.FS, env.Logger}
+		options.FS = retryingFS{options.FS, env.Logger}
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	database, err := pebble.Open(directory, options)
