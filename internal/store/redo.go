@@ -31,7 +31,7 @@ type redoBatch struct {
 }
 
 // flushRedo makes the pending batch durable in the redo log, applies it in place
-// and removes the log. After an error the batch stays pending. The caller holds scrubSlot.
+// and clears the log. After an error the batch stays pending. The caller holds scrubSlot.
 func (s *Store) flushRedo(ctx context.Context) error {
 	batch := s.pendingRedo
 	if batch == nil {
@@ -73,10 +73,7 @@ func (s *Store) flushRedo(ctx context.Context) error {
 	if err := cmp.Or(errs...); err != nil {
 		return err
 	}
-	if err := s.removeFile(s.joinPath(redoFileName)); err != nil {
-		return err
-	}
-	if err := s.syncDirectory(); err != nil {
+	if err := s.clearRedoLog(); err != nil {
 		return err
 	}
 	for _, patch := range batch.patches {
@@ -115,18 +112,20 @@ func decodeRedoLog(data []byte) (map[uint64][]byte, error) {
 }
 
 // replayRedoLog completes an interrupted scrub of entries, which are not open yet,
-// and removes the log without syncing the directory.
+// and clears the log.
 func (s *Store) replayRedoLog(entries []*entry) error {
 	path := s.joinPath(redoFileName)
 	data, err := platform.ReadFile(s.env.FS, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
 	var patches map[uint64][]byte
 	if err == nil {
 		patches, err = decodeRedoLog(data)
 	}
-	if errors.Is(err, errDamaged) {
+	switch isMissing := errors.Is(err, fs.ErrNotExist); {
+	case err == nil && len(patches) == 0:
+		return nil
+	case isMissing && len(entries) == 0:
+		err = nil
+	case isMissing || errors.Is(err, errDamaged):
 		err = s.markSegmentsCorrupt()
 	}
 	if err != nil {
@@ -148,14 +147,18 @@ func (s *Store) replayRedoLog(entries []*entry) error {
 			return fmt.Errorf("replay %s: %w", path, err)
 		}
 	}
-	return s.removeFile(path)
+	return s.clearRedoLog()
 }
+
+// clearRedoLog durably replaces the redo log with one that has no patch. The file
+// exists before the first segment and is never removed, so its loss is detected.
+func (s *Store) clearRedoLog() error { return s.writeFile(redoFileName, sealPayload(redoMagic, nil)) }
 
 // markSegmentsCorrupt durably marks every segment as corrupt, so that each is repaired
 // from another copy. Without the redo log, a partly patched file, which may hold
 // erased bytes under a newer stamp, cannot be told from an intact one.
 func (s *Store) markSegmentsCorrupt() error {
-	s.env.Logger.Error("redo log is damaged; every segment will be repaired from another copy", "directory", s.directory)
+	s.env.Logger.Error("redo log is damaged or missing; every segment will be repaired from another copy", "directory", s.directory)
 	s.distrustedThrough = max(s.distrustedThrough, s.lastNumber)
 	return s.writeFile(fmt.Sprintf(distrustNameFormat, s.distrustedThrough), nil)
 }
