@@ -34,6 +34,17 @@ At 20M rows the two together show no gain in CPU: cold, 7.3–8.7 ms an erasure 
 
 A later profile, with the count index, had 49% in decoding and encoding pages, 16% in the indexes and dictionaries, 9% in lookups, 9% in growing the buffer of the redo log, and 8% in fsync. Sizing that buffer in advance showed no gain: 2.56–2.80 ms a changed segment, against 2.57–2.84 (loaded, three runs side by side).
 
+## The count index
+
+Before (`065a392`) and after (`721f711`) segments got a count index, alternately, cold, CPU and bytes for each changed segment:
+
+| Segments | Before | After |
+|---|---|---|
+| 20,000 rows | 2.24, 1.94, 2.00 ms | 2.07, 1.95, 2.29 ms |
+| 6.6M rows | 2.59, 2.73, 2.16 ms; 49–51 KB | 4.55, 5.05, 4.64 ms; 59–66 KB |
+
+The later runs had one more benchmark beside them, on other vCPUs. The projection had used the small segments, which was fair while both sizes cost the same. It now gives both. In a profile of the large ones, finding and subtracting the counts of the removed rows is 49% of the sweep. It was not optimized further.
+
 ## What is left
 
-The projection fell from 115 to 74 cores. The floor of this layout is the re-encoding of 44,000 pages a second, of about 400 rows at 0.4 µs each: 7 cores. Most of the rest is the kernel's cost of small reads, writes and one fsync for each segment on a virtual disk. Pages of 8 KiB cut the bytes by 44% and the CPU of a warm scrub by about a quarter, for 1.6 B a row and slower scans; see `segment-layout.md`.
+Group indexes took the projection from 115 to 74 cores, and it is now 87 to 186. A merge [no longer holds erasures back](merges-under-erasure.md), which removes one obstacle to segments of an hour. The floor of this layout is the re-encoding of 44,000 pages a second, of about 400 rows at 0.4 µs each: 7 cores. Most of the rest is the kernel's cost of small reads, writes and one fsync for each segment on a virtual disk. Pages of 8 KiB cut the bytes by 44% and the CPU of a warm scrub by about a quarter, for 1.6 B a row and slower scans; see `segment-layout.md`.
