@@ -21,9 +21,9 @@ Commit `0277e61` had limited the records of a node that are in no segment to 192
 | `065a392` | 1,437; 948; 162 | 4,534; 4,107; 2,553 | 10,756; 11,447; 9,197 | 122k, 130k, 137k |
 | `59d7ff0` | 25, 26, 26 | 89, 116, 89 | 0 | 197k, 214k, 213k |
 
-The copy by itself, in one pair of runs on a busy machine, took 82k records/CPU-s to 91k. In that profile copying for two followers was 4% and the leader's own build most of 30%.
+The gain of the copy by itself is not settled. In one overloaded pair of runs it took 82k records/CPU-s to 91k. Against its parent at only 200,000 records/s, at the same time on the same cores, it gave +13%, -3% and 0%, and neither side refused a batch; we did not check how far storage lagged at that rate.
 
-A wrong turn: our first script still showed 12 s after the fix. It also sent batches to the paused storage nodes, because every node accepts OTLP. The pair of runs just quoted has that flaw on both sides.
+A wrong turn: our first script still showed 12 s after the fix. It also sent batches to the paused storage nodes, because every node accepts OTLP. The overloaded pair has that flaw on both sides.
 
 ## A refusal for a short overload
 
@@ -38,7 +38,7 @@ Three independent clusters were late together, and one had 64 failed attempts. I
 | Merge bursts | `perf trace` of calls over 15 ms in 38 s of the rich profile at 170,000 records/s | Not seen: the slowest fsync took 36 ms. A draft starts writeback every 4 MiB. |
 | Direct I/O, no preallocation | CPU of 160 KiB with fsync: appended, after `fallocate`, over zeroes, each also with `O_DSYNC` | No difference: 447 to 598 µs for all six |
 | Deleting log files | The same trace | A small part. This filesystem discards inside `unlink`, which took 5 ms for 20 MB and up to 30 ms. The log's writer did that itself, on all replicas at once. It now continues to append; the gain was not measured by itself. |
-| Memory that the host has not backed yet | The first run on a fresh machine | A p99 of 190 to 600 ms in its first 5 s, with no slow fsync. Touching fresh memory took about 4 s a GB. |
+| Memory that the host has not backed yet | The first run on a fresh machine | A p99 of 190 to 600 ms in its first 5 s, with no slow fsync. Touching fresh memory took about 4 s a GB. A later first run, of `baseline`, had 2.9 to 6.6 s and failed attempts in all three clusters. |
 | A saturated disk | Six `dd` writers for 7 s of a 26 s run, beside the same three workloads | **The same picture**: all three clusters late together, with up to 1,044 failed attempts |
 
-Under `dd` the slowest probe of a second took 60 to 400 ms. The p99 of the nine clusters of three runs was 0.7 to 3.8 s on `065a392` and 0.7 to 1.8 s on `4767d91`, so the changes above do not remove this tail. An answer takes several times the probe: a commit is a write and then an fsync, and a batch first waits for the commit before it. Only a disk of their own protects the logs. That the original run met a slow disk remains an inference from the matching symptoms.
+Under `dd` the slowest probe of a second took 60 to 400 ms. The p99 of the nine clusters of three runs was 0.7 to 3.8 s on `065a392` and 0.7 to 1.8 s on `4767d91`, so the changes above do not remove this tail. An answer takes several times the probe: a commit is a write and then an fsync, and a batch first waits for the commit before it. Only a disk of their own protects the logs. Fresh memory gives the same symptoms, but the original run was the sixth on its machine. That it met a slow disk remains an inference.

@@ -21,7 +21,7 @@ The first estimate was 2.5 µs a record; the baseline takes 7.4. [Ingest CPU](in
 
 ## Against `5fcdedb`
 
-`baseline` and `5fcdedb` ran alternately, `baseline` first, for 120 s each: 48 million lean records at 400,000 a second, or 18 million rich ones at 150,000. The method and the medians are in [Performance](../docs/performance.md#against-the-baseline). Every run passed the verification.
+`baseline` and `5fcdedb` ran alternately, `baseline` first, for 120 s each: 48 million lean records at 400,000 a second, or 18 million rich ones at 150,000. The method is otherwise that of [Performance](../docs/performance.md#against-the-baseline). Every run passed the verification.
 
 | Workload | Commit | Run | Records/CPU-s | Ack p50, ms | Ack p99, ms | Ack p99.9, ms | Bytes a record or point, both copies | Queryable p50, s | Queryable, slowest of 60, s | Erasure p50, s | Erasure, slowest of about 30, s | Peak resident size of a node, MiB |
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -47,3 +47,28 @@ The first estimate was 2.5 µs a record; the baseline takes 7.4. [Ingest CPU](in
 A lean record sent round-robin costs 5.3 µs instead of 7.4, and the ranges do not overlap.
 
 The tail was unexplained. The loads of `baseline` ended after 120.0 to 120.1 s, as did the first of `5fcdedb`. Its second ended after 120.3 to 120.6 s, and its third after 121.0 to 122.5 s, with 64 failed attempts in the lean round-robin cluster. Three independent clusters that are late together suggest their shared disk, but disk latency was not recorded, and the final code may itself cause the contention. The host did not withhold CPU: the vCPUs waited 1.2 and 1.6 s in total in those two runs, against 28 s in the second run of `baseline`. [Later experiments](ack-tail.md#the-run-with-876-ms) point to the disk.
+
+## Against `aba2d96`
+
+The same for 70 s, after [the second round](ingest-cpu.md#second-round). A probe timed an fsync every 50 ms: only one took over 40 ms, 79 ms at the start of the first run. Only that run had failed attempts, 124 to 3,223 a cluster.
+
+| Workload | Commit | Run | Records/CPU-s | Ack p50, ms | Ack p99, ms | Ack p99.9, ms | Queryable, slowest, s | Erasure, slowest, s | Bytes a record or point, both copies | Peak resident size of a node, MiB |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Lean, round-robin | `baseline` | 1 | 124,713 | 15 | 3,575 | 5,006 | 7.5 | 12.8 | 69.0 | 1,701 |
+| Lean, round-robin | `aba2d96` | 1 | 235,827 | 18 | 35 | 46 | 2.4 | 2.6 | 70.2 | 759 |
+| Lean, round-robin | `baseline` | 2 | 122,428 | 15 | 90 | 156 | 3.0 | 10.4 | 68.9 | 866 |
+| Lean, round-robin | `aba2d96` | 2 | 222,362 | 18 | 36 | 56 | 2.6 | 2.6 | 70.1 | 667 |
+| Lean, round-robin | `baseline` | 3 | 130,008 | 13 | 74 | 126 | 2.7 | 10.5 | 68.9 | 899 |
+| Lean, round-robin | `aba2d96` | 3 | 236,712 | 18 | 35 | 46 | 2.4 | 2.9 | 70.1 | 655 |
+| Lean, direct | `baseline` | 1 | 132,367 | 13 | 2,876 | 4,189 | 8.4 | 13.2 | 68.8 | 1,639 |
+| Lean, direct | `aba2d96` | 1 | 261,283 | 17 | 34 | 47 | 2.7 | 2.8 | 70.1 | 725 |
+| Lean, direct | `baseline` | 2 | 136,504 | 13 | 64 | 107 | 2.4 | 8.6 | 68.8 | 880 |
+| Lean, direct | `aba2d96` | 2 | 246,713 | 17 | 35 | 43 | 2.5 | 2.9 | 70.1 | 643 |
+| Lean, direct | `baseline` | 3 | 144,680 | 12 | 74 | 128 | 2.7 | 6.7 | 68.9 | 784 |
+| Lean, direct | `aba2d96` | 3 | 261,235 | 17 | 33 | 46 | 2.6 | 2.4 | 70.1 | 709 |
+| Rich, round-robin | `baseline` | 1 | 50,239 | 15 | 6,606 | 10,012 | 10.4 | 14.6 | 188.6 | 2,404 |
+| Rich, round-robin | `aba2d96` | 1 | 99,373 | 17 | 34 | 43 | 2.6 | 2.4 | 189.5 | 500 |
+| Rich, round-robin | `baseline` | 2 | 51,280 | 14 | 114 | 191 | 2.6 | 7.0 | 187.5 | 790 |
+| Rich, round-robin | `aba2d96` | 2 | 96,120 | 18 | 36 | 55 | 2.5 | 2.8 | 189.8 | 485 |
+| Rich, round-robin | `baseline` | 3 | 54,095 | 13 | 110 | 195 | 2.5 | 8.2 | 187.8 | 688 |
+| Rich, round-robin | `aba2d96` | 3 | 101,860 | 17 | 35 | 44 | 2.6 | 2.7 | 190.3 | 502 |

@@ -124,11 +124,18 @@ Each message to a follower held its own copy of the entries, also while it waite
 
 ## Against the peers
 
-Two runs of the suite, each of three alternating rounds, both on a machine that other jobs shared. The second is of the later code and is the one in the docs.
+Three runs of the suite, each of three alternating rounds, on a machine that other jobs shared. The last is the one in the docs.
 
 | Commit | Round-robin | Direct routing | Log records alone | Victoria pair |
 |---|---|---|---|---|
 | `a65615f` | 136k, 4.5× | 181k, 6.0× | 162k, 2.6× | 30.1k |
 | `1e37cdd` | 149k, 4.2× | 179k, 5.0× | 170k, 1.9× | 35.6k |
+| `aba2d96` | 253k, 6.4× | 280k, 7.1× | 244k, 2.4× | 39.5k |
 
-The spread between rounds (114k to 169k) is larger than the distance to the target. The comparison needs an idle machine.
+The last run has a newer VictoriaTraces, `72182f2d`, because two module versions that `0297391d` pins were not available. The two builds could not be compared on one machine. The newer one took 34.5k spans a CPU-second, against 31.1k in the second run. The targets were set from a pair at 50k (29k on the rich profile) with few streams; 253k and 93k are 5.1 and 3.2 times those.
+
+## The cost of 10 million tombstones
+
+Consecutive runs had given +3%, -10% and -17%. Two clusters at the same time on the same cores gave -5.6%; then -0.7%, +1.2%, 0% and -0.7%; and in the final suite -0.9%, -3.8% and -3.9%. The mean is -1.8%. The probes are 1.0% of a profile with the tombstones and 0.7% without; a difference of two profiles showed nothing else.
+
+Without cgo, Pebble's memtables are on the Go heap. The ledger's two of 16 MiB took a controller's added heap to 71 and 72 MB, of which the filter is 20. With 8 MiB it is 57 and 59 MB, and filing took the same 107 s side by side.
