@@ -10,6 +10,7 @@ A model listed the caveats of the README and `docs/`, every `Warn` call and ever
 | `log/` and `idempotency/` are both lost | An empty log voted. | [The generation file records the end of each log](#lost-files). | `missing-log-and-idempotency-directories` | A record with one copy left |
 | Damage to the last batch of a log looks like a torn tail, and the loss of its last file like an older log | A log that lacked acknowledged entries voted. | The same | `TestLossOfTheSyncedEndIsCorruption` | It was documented. |
 | Not documented: Pebble opens without its newest file | A leader stored retries again. | A replica compares its table with its snapshot. | `missing-idempotency-file` | A retry with a new position |
+| The redo log of an interrupted scrub is lost | A store acknowledged an erasure with erased rows on its disk. | [The file always exists](#a-lost-redo-log). | `TestLostRedoLogBlocksTheErasure` | Erased rows after 12 of 400 power losses |
 | No recovery without a log replica | Erasures and the slots of the partition were blocked for ever. | [A new log starts where storage ends](#a-log-without-a-survivor). | `lost-all-log-disks`, `lost-all-log-directories` | It was documented. |
 | Not documented: both storage replicas lose their files | The partition was shown as healthy, `recover` was refused, and erasures were blocked for ever. | A replica reports that it needs its peer. | `lost-all-storage-directories` | 10 of 10 seeds blocked |
 | A quarantine with 2 storage nodes | Erasures were blocked until a third joined. | [The new ID inherits the segments](#a-quarantine-without-a-spare-node). | `rollback-without-spare-storage` | It was documented. |
@@ -33,7 +34,7 @@ A model listed the caveats of the README and `docs/`, every `Warn` call and ever
 | Item | Why |
 |---|---|
 | A rollback is undetectable while every witness is down, for a copy under 250 ms old, and for all nodes together | No reachable machine holds the evidence. Waiting for every witness would keep a cluster down after a power cut. It takes a restore, which the manual forbids. |
-| The redo log of an interrupted scrub is deleted, or what a log received in its last 250 ms | Not detected. It takes a crash at that moment and then the loss of exactly those bytes. It stays an assumption. |
+| What a log received in its last 250 ms is deleted | Not detected. It takes a crash at that moment and then the loss of exactly those bytes. It stays an assumption. |
 | A dead disk blocks erasures; attestations are not checked; reads fail without controllers | These prevent wrong answers. |
 | `recover` and `--recover-controllers` can lose batches, idempotency records, erasure requests, revocations and joins | An operator runs them after more disks were destroyed than the replication covers, and they name the loss. |
 | Backups, proxies, phones, delivered files, blocks below the filesystem, no encryption at rest | Outside the process. The receipt does not claim them. |
@@ -69,6 +70,19 @@ The first three were rejected by reasoning. The price is that an outage of the c
 A marker of the bootstrap in the identity would have closed one case. The durable end of each log closes all of them, and costs no fsync, because the generation file is written 4 times a second anyway. The marker in the idempotency table stays for the first 250 ms of a log.
 
 `missing-other-directories` removes `tombstones/`, `exports/`, `storage/`, `control/state/` and `control/wal/` in turn. It passed before the change too. A missing `identity` or generation file stops the start.
+
+## A lost redo log
+
+This was first kept as an assumption. An experiment cut the power before the fsync of a patched segment, kept 30% of its unsynced sectors and deleted `redo`. In 12 of 400 states the store then raised its watermark with erased rows on disk. A sweep trusts the subject index, which can be patched while the page is not.
+
+| Option | Result |
+|---|---|
+| A dirty flag in each patched segment | Three fsyncs for each segment instead of one |
+| A second file that marks a scrub in progress | Two more directory fsyncs for each batch, and the loss of both files is undetected. |
+| After a start, sweep without the index | Reads the whole store. |
+| `redo` always exists, without patches between scrubs | Chosen. A missing file is handled like a damaged one. |
+
+The first three were rejected by reasoning. The chosen one costs a write of 9 bytes and its fsync for each batch of patches, which was not timed. Losing an idle `redo` also causes a repair of the whole store, and so does a directory written before 3571c52; the fixture was written again.
 
 ## A log without a survivor
 

@@ -25,6 +25,17 @@ Every attempt on an earlier commit had failed within 800 seeds, mostly around `r
 
 A seed does not replay exactly, so a pass is a sample. Bug 12 appeared once in about 2,300 seeds, and one as rare can have escaped.
 
+### Later runs
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 721f711 | 1 to 600 | 1: seed 267, bug 13 |
+| 721f711 | 267, 80 times | 7, all bug 13 |
+| 3571c52 | 267, 200 times | 0 |
+| 3571c52 | 1 to 2,000, once | 0 |
+
+The last run had 19,441 transient faults, 699 recoveries, 2,312,614 acknowledged records, 29,588 completed erasures and 280,912 disk audits, and took 9 minutes on 14 cores.
+
 ## Choices
 
 **An own filesystem, `internal/simdisk`, instead of Pebble's `NewCrashableMem`.** Reading its source showed three gaps. Its only copy, `CrashClone`, makes everything that it keeps durable, so a kill followed later by a power loss cannot be modelled. An unsynced removal never survives a crash. And several disks cannot be read at one instant, which the two-copies check needs while segments move. The goroutines of a killed node finish on a copy that nobody observes.
@@ -51,12 +62,15 @@ A seed does not replay exactly, so a pass is a sample. Bug 12 appeared once in a
 | 10 | A 200 for records that are on no disk (seed 451) | The seed was a deposed leader. `recover` committed its divergent tail at offsets that storage had consumed from the true log, so the records were skipped, and their idempotency record answered the retry. Inferred from the log and the code. | Idempotency records above `may_be_lost_after_offset` are ignored, so a retry stores the batch again. | no test |
 | 11 | None; found by reasoning. The two storage replicas could differ after a log recovery. | A replica skipped a peer that was down, although it may hold records that the recovered log lacks. | It waits until the peer returns or is attested. A quarantined peer is skipped: it is released only after the others have caught up, so the wait would never end. | `TestLogRecoveryIsNotCrossedWhileAPeerIsDown` |
 | 12 | `inspect` could not decode an export after a power loss (aimed seed 12566) | A torn Parquet file survived without its source file, whose directory entry was not yet durable. No erased subject was found. | The source is durable before the output is created, and is removed after it. | `TestFilesCanBeAuditedAfterAnyPowerLoss` |
+| 13 | A controller cannot start after a power loss during its start (seed 267) | Pebble 2.1.7 creates a manifest, creates the marker that names it and removes the old marker, under one directory sync. The new marker survived without its manifest. | The directory is synced before a marker is created or removed. | `TestSyncedKeysSurviveAPowerLossAtAnyCall` |
 
 Bug 5 survived 900 passing seeds, because the simulation destroyed disks only in a cluster that had just been seen healthy. It was suspected from reading the code, and appeared as soon as the survivor was allowed to lag. Seed numbers belong to the fault lists of their time.
 
 Seeds 95 and 1416 passed when they were repeated without the fix of bug 8. Its scenario reproduced it only once the new rule matched every record, which makes the backfill slow.
 
 The wait of bug 11 has a cost: while that peer is down, the new records of the partition stay in the spill, and a full spill answers 503.
+
+Bug 13 was first attributed to the changes before 721f711, but lies in the library. The focused test cuts the power at each filesystem call of three starts. Without the fix, 17 states did not open, and 4 opened without their synced keys, as expected when only the removal of the old marker survives. No seed had shown the second form. Both need a filesystem that reorders the changes of one directory, which POSIX allows; neither was reproduced on a real one. The fix adds filesystem calls and so moves the point at which seed 267 cuts the power: the focused test is the evidence, more than the 200 repeats.
 
 ## Changed checks
 
