@@ -127,6 +127,16 @@ type Partition struct {
 	LostThrough uint64 `json:"lost_through,omitempty"`
 }
 
+// GetPreferredNode returns the node of PreferredLeader, or 0.
+func (p *Partition) GetPreferredNode() NodeID {
+	for _, replica := range p.Log {
+		if replica.Epoch == p.PreferredLeader {
+			return replica.Node
+		}
+	}
+	return 0
+}
+
 // Slot is a unit of ingest routing.
 type Slot uint16
 

@@ -16,10 +16,16 @@ import (
 const (
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = 400 * time.Millisecond
+	// maxRetryRate bounds the retries a second of a call that every node makes. Faster
+	// ones saturate the controllers of a large cluster, so that no leader lasts.
+	maxRetryRate = 200
 )
 
 // Client calls the leader of the control group from any node.
 type Client struct {
+	// CountNodes returns the size of the cluster. It may be replaced before the first call.
+	CountNodes func() int
+
 	transport       *transport.Transport
 	listControllers func() []transport.Target
 
@@ -30,7 +36,7 @@ type Client struct {
 
 // NewClient returns a client that looks for the leader among listControllers.
 func NewClient(t *transport.Transport, listControllers func() []transport.Target) *Client {
-	return &Client{transport: t, listControllers: listControllers}
+	return &Client{CountNodes: func() int { return 1 }, transport: t, listControllers: listControllers}
 }
 
 // Call calls method on the leader. It retries after status.NotLeader and
@@ -94,7 +100,8 @@ func (c *Client) callLeader(ctx context.Context, call func(context.Context, tran
 				pending = moveToFront(pending, leader)
 			}
 		}
-		if platform.Sleep(ctx, platform.AddJitter(delay)) != nil {
+		sharedDelay := time.Duration(c.CountNodes()) * time.Second / maxRetryRate
+		if platform.Sleep(ctx, platform.AddJitter(max(delay, sharedDelay))) != nil {
 			return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "no answer from the control leader (%v)", lastError), ctx.Err())
 		}
 	}

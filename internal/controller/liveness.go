@@ -169,7 +169,8 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 		if report.Term < hint.term && hint.recoveryCount == partition.LogRecoveryCount {
 			continue
 		}
-		if hint.node != id {
+		// A new leadership would otherwise send every leader to every node.
+		if hint.node != id && (hint.node != 0 || id != partition.GetPreferredNode()) {
 			l.version.Counter++
 			hint.counter = l.version.Counter
 		}
@@ -211,8 +212,8 @@ func (l *liveness) buildHints(known HintVersion) Hints {
 		}
 	}
 	for id, c := range l.contacts {
-		if c.downCounter > known.Counter {
-			hints.Down[id] = c.isDown || c.isQuarantined
+		if isDown := c.isDown || c.isQuarantined; c.downCounter > known.Counter && (isDown || known.Counter > 0) {
+			hints.Down[id] = isDown
 		}
 	}
 	return hints

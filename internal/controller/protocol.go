@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	// MinHeartbeatInterval is the time between two regular heartbeats in a cluster of up to 500 nodes.
+	// MinHeartbeatInterval is the time between two regular heartbeats in a cluster of up to 250 nodes.
 	MinHeartbeatInterval = time.Second
 	minHeartbeatGap      = 50 * time.Millisecond
 	// maxHeartbeatRate bounds the heartbeats a second of all nodes together, so that
 	// they cost the leader the same share of a core at any cluster size.
-	maxHeartbeatRate = 500
+	maxHeartbeatRate = 250
 )
 
 // GetHeartbeatTiming returns the least and the longest time between two
@@ -133,7 +133,8 @@ type HintVersion struct {
 }
 
 // Hints are the changes of uncommitted knowledge. If Version.Leadership differs
-// from that of the request, Down lists every node that is down.
+// from that of the request, Down lists every node that is down, and Leaders every
+// leader that is not the preferred one.
 type Hints struct {
 	Version HintVersion                            `json:"version"`
 	Leaders map[cluster.PartitionID]cluster.NodeID `json:"leaders,omitempty"`

@@ -135,6 +135,9 @@ func (a *Agent) ClusterKey() [32]byte { return a.clusterKey }
 func (a *Agent) GuessLeader(partition cluster.PartitionID) cluster.NodeID {
 	a.mutex.RLock()
 	defer a.mutex.RUnlock()
+	if placement := a.Map().FindPartition(partition); placement != nil && a.leaders[partition] == 0 {
+		return placement.GetPreferredNode()
+	}
 	return a.leaders[partition]
 }
 

@@ -36,7 +36,8 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 			return a.applyVerdict(controller.VerdictQuarantine)
 		}
 		start := time.Now()
-		callCtx, cancelCall := context.WithTimeout(ctx, heartbeatTimeout)
+		_, interval := controller.GetHeartbeatTiming(len(a.Map().Nodes))
+		callCtx, cancelCall := context.WithTimeout(ctx, max(heartbeatTimeout, 2*interval))
 		response, err := control.Call(callCtx, a.client, controller.HeartbeatMethod, a.buildHeartbeat(new(collect())))
 		cancelCall()
 		switch {
@@ -142,6 +143,7 @@ func (a *Agent) applyHints(hints controller.Hints) {
 	defer a.mutex.Unlock()
 	if hints.Version.Leadership != a.hintVersion.Leadership {
 		clear(a.down)
+		clear(a.leaders)
 	}
 	a.hintVersion = hints.Version
 	maps.Copy(a.down, hints.Down)

@@ -55,12 +55,8 @@ func (r *Router) GuessLeader(partition cluster.PartitionID) cluster.NodeID {
 	if guess != 0 && !r.view.IsDown(guess) {
 		return guess
 	}
-	if placement := r.view.Map().FindPartition(partition); placement != nil {
-		for _, replica := range placement.Log {
-			if replica.Epoch == placement.PreferredLeader && !r.view.IsDown(replica.Node) {
-				return replica.Node
-			}
-		}
+	if placement := r.view.Map().FindPartition(partition); placement != nil && !r.view.IsDown(placement.GetPreferredNode()) {
+		return placement.GetPreferredNode()
 	}
 	return 0
 }

@@ -96,9 +96,12 @@ func (c *connection) advanceMonitorLocked() error {
 	case !m.isProbing:
 		return errIdle
 	case !m.isEstablished || m.isExpecting || len(c.pending)+len(c.serving) > 0:
+		// TCP delivers the first ping. More would only add to the load of a slow peer.
+		if m.silence == 0 {
+			c.enqueueLocked(frame{kind: framePing})
+		}
 		m.silence += c.getProbeInterval()
 		m.isExpecting = true
-		c.enqueueLocked(frame{kind: framePing})
 	}
 	if m.silence >= deadPeerTimeout {
 		return errSilent
