@@ -135,10 +135,13 @@ func RunServices(ctx context.Context, config ServicesConfig) (*ServicesReport, e
 
 // prepare detects whether the target is a Tombline cluster and loads the tombstones.
 func (r *servicesRun) prepare(ctx context.Context) error {
-	_, err := r.connection.getCluster(ctx)
-	r.hasClusterAPI = err == nil
-	if err != nil && (r.config.Verify || client.IsTransient(err) || ctx.Err() != nil) {
-		return fmt.Errorf("read the cluster status: %w", err)
+	// The status of a large cluster is too big for hundreds of generators to read at once.
+	if !r.config.SkipUsage {
+		_, err := r.connection.getCluster(ctx)
+		r.hasClusterAPI = err == nil
+		if err != nil && (r.config.Verify || client.IsTransient(err) || ctx.Err() != nil) {
+			return fmt.Errorf("read the cluster status: %w", err)
+		}
 	}
 	if err := preloadTombstones(ctx, r.connection, r.workload, r.config.TombstoneCount, r.config.Progress); err != nil {
 		return err
