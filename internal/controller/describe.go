@@ -20,7 +20,11 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 	if err != nil {
 		return nil, err
 	}
+	if l.statusBandwidth.isExhausted() {
+		return nil, errBandwidthExhausted
+	}
 	current := l.state.Load()
+	l.statusBandwidth.charge(statusEntryBytes * (len(current.nodes) + len(current.clusterMap.Partitions)))
 	description := &client.Cluster{
 		Nodes:             []client.Node{},
 		Partitions:        []client.Partition{},

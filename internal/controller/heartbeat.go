@@ -31,6 +31,9 @@ func (l *leadership) receiveHeartbeat(_ context.Context, from cluster.NodeID, re
 	}
 	l.liveness.recordHeartbeat(current.clusterMap, from, request)
 	l.changed.Notify()
+	if l.mapBandwidth.isExhausted() {
+		return nil, errBandwidthExhausted
+	}
 	response := &HeartbeatResponse{Completed: completed, Hints: l.liveness.buildHints(request.HintVersion)}
 	response.Uptime = l.config.Clock.AdvanceUptime(request.Uptime)
 	if l.config.LedgerHead != nil {
@@ -39,6 +42,7 @@ func (l *leadership) receiveHeartbeat(_ context.Context, from cluster.NodeID, re
 	if request.MapVersion < current.MapVersion {
 		response.MapDelta, err = l.deltas.encodeDelta(current, request.MapVersion)
 	}
+	l.mapBandwidth.charge(len(response.MapDelta) + hintBytes*(len(response.Hints.Leaders)+len(response.Hints.Down)))
 	return response, err
 }
 

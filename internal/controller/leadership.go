@@ -32,6 +32,8 @@ type leadership struct {
 	liveness *liveness
 	joins    chan *pendingJoin
 	deltas   deltaCache
+	// mapBandwidth covers map deltas and hints; statusBandwidth, the cluster status.
+	mapBandwidth, statusBandwidth bandwidth
 	// planNow wakes the planner before planInterval has passed.
 	planNow chan struct{}
 }
@@ -50,6 +52,7 @@ func (s *Service) runLeadership(ctx context.Context) {
 		s.env.Logger.Error("cannot initialize the registry", "error", err)
 	}
 	l := &leadership{Service: s, ctx: ctx, liveness: newLiveness(), joins: make(chan *pendingJoin), planNow: make(chan struct{}, 1)}
+	l.mapBandwidth, l.statusBandwidth = newBandwidth(), newBandwidth()
 	s.leadership.Store(l)
 	defer s.leadership.CompareAndSwap(l, nil)
 	var workers sync.WaitGroup
@@ -97,7 +100,8 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 		if len(current.nodes) != nodeCount {
 			nodeCount, lastJoin = len(current.nodes), time.Now()
 		}
-		if !l.liveness.detectFailures(current) {
+		// The map changes no faster than it reaches the nodes.
+		if !l.liveness.detectFailures(current) || l.mapBandwidth.isBusy() {
 			continue
 		}
 		err := l.update(ctx, func(d *draft) error {

@@ -237,7 +237,7 @@ func (l *liveness) detectFailures(current *state) bool {
 	var latencies []time.Duration
 	for id, record := range current.nodes {
 		c := l.getContact(id)
-		if record.Decommissioned || l.getSilence(c) > interval+downDelay {
+		if record.Decommissioned || l.getSilence(c) > interval+max(downDelay, 3*interval) {
 			l.setDown(c, true)
 		}
 		if c.isUp() {
