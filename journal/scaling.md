@@ -6,7 +6,7 @@ The bottlenecks, in the order found. Unless stated, each figure is one run on on
 
 With 250 node processes on one machine, the idle controller leader used 14.5% of a core: 0.58 ms for each node and second, a quarter of it decoding JSON. The benchmark had predicted 0.04 ms, without system calls and with warm caches. Early heartbeats could double the rate, which is over one core at 1,000 nodes.
 
-A binary heartbeat would save at most that quarter, so it was not built. The nodes now share a budget of 500 heartbeats a second (`03b1486`). At 256 machines the leader's process used 21%. The longer interval above 500 nodes has not run on machines.
+A binary heartbeat would save at most that quarter, so it was not built. The nodes now share a budget of 500 heartbeats a second (`03b1486`). At 256 machines the leader's process used 21%. That was not enough: see section 11.
 
 100 processes on one machine idled at 2.9% of a core, 33 MiB and 32 sockets each. 250 under light load saturated the shared disk with fsyncs and lost leaders, which says nothing about machines.
 
@@ -61,7 +61,7 @@ The repeat reached 144 GB, held 3.1M records/s throughout, and had no failed att
 
 The first minute showed storage nodes 24 to 29% busy, so the 100-node run got only 18. That was before any merge. Over 10 minutes they were 77% busy, with 50 GB of merges pending, a grouped count every 30 s over a growing store, and exports. Ingest did not suffer, but erasures took up to 31 s, exports minutes, and counts of a billion spans passed the 30 s timeout even on the idle cluster. A run must outlast the first merges to say anything about storage.
 
-The fixes have files of their own: [counts and rare services from an index](count-index.md), [erasures that pass a running merge](erasure-cost.md), and [exports that scan all nodes at once](export-parts.md).
+The fixes have files of their own: [counts and rare services from an index](count-index.md), [erasures that pass a running merge](merges-under-erasure.md), and [exports that scan all nodes at once](export-speed.md).
 
 ## 7. The acknowledgement tail on 18 nodes
 
@@ -98,9 +98,33 @@ The p99 of each single second then gave it away: it alternated between 75 and 20
 
 ## 9. Queries that never recovered from a stall
 
-100 nodes (`54b7c44`) spilled 216 GB, lost four collectors, and drained in 215 s, all at 3.1M records/s. Followers now [copy the leader's segment](ingest-cpu.md), and no partition was overloaded.
+100 nodes (`54b7c44`) spilled 216 GB, lost four collectors, and drained in 215 s, all at 3.1M records/s. Followers now [copy the leader's segment](ack-tail.md), and no partition was overloaded.
 
 But the clients had kept retrying about 20 grouped counts and 60 lookups since the stall, and five minutes after the end of the load these still had no answer. Each count reserved memory as its answers came in, all ran out halfway, and all were retried: 4,305 of 5,310 counts failed on one query node. `verify` found no wrong answer, and one liveness violation: its exports were not ready. Once the retries were stopped, the same count took 1.2 s.
+
+A node now coordinates 4 scans and 16 lookups a core, in order, and refuses others before their fan-out (`c15c5f9`). The repeat had no violation, and every retried query was answered.
+
+## 10. A request for a tombstone that did not exist
+
+The storage nodes logged "fetching tombstones keeps failing" 500 times in 7 minutes. A merge that waited for its peer watched for rule changes by waiting for the next ledger sequence, which also asks the node to fetch it. The fetch loop backed off for up to 3 s, and the next real erasure waited behind that, and every query behind the erasure. After `11e3d7b` the lookup p99 was 346 ms on 80 nodes, against 1,824 ms on 100 before.
+
+One attempt at the 10-minute run ended early: a collector's machine vanished after two minutes, for a cause that we could not learn, and erasures were blocked, as they must be. No other collector had passed 455 MiB.
+
+## 11. The controllers at 752 nodes: fixed in part, not verified
+
+We went from 100 nodes to 752, trusting the earlier 50 s at 256, in which the leader's machine was already 43% busy. That was the mistake: a run of 300 nodes with a controller failover would have been far cheaper. We had also watched the leader's process, but it was a fifth of the machine; the network path took the rest.
+
+| Attempt | What happened | Change |
+|---|---|---|
+| 1 | No leader lasted: 25 terms in 3 minutes, with all three controllers saturated. Each node retried each call on every controller at least every 400 ms, and pinged every 250 ms while it had no answer. Each new leader sent all 555 partition leaders to every node. | Retries are spaced by the size of the cluster, a silent connection gets one ping, only unexpected leaders are hinted, and heartbeats are limited to 250 a second (`e285715`). |
+| 2 | The cluster formed in about 65 s and terms lasted minutes. Then the leader was saturated again, and sent 1.5 GB. Each of the 247 generators read the cluster status before it began, and retried when that timed out. | A generator with `--skip-usage` does not read it. We took this for the whole cause, wrongly. |
+| 3 | On the same cluster, ingest held 20.0M records/s for 225 s, while the leader stayed saturated. Late heartbeats made nodes look down. That moved replicas, and both went to every node as hints and map deltas, which made the heartbeats later. A deposed leader was still working through its queue three minutes later, at 1.5 GB. | Those answers and the cluster status are each limited to 1 MiB/s, placement pauses while the first limit is in use, and a node is down after three intervals (`2b279fa`). |
+
+The last change went to the three controllers of the running cluster. 13 s after their restart the status answered at each poll; after 38 s every node was up, except one whose machine had vanished; and the controllers were 51 to 56% busy. But the generators had finished within seconds of that restart, so this does not show that the change is enough. The changes of each row were not measured apart.
+
+Ingest never depended on the controllers, as designed. Reads failed closed, no erasure was reported completed, and the generators saw no wrong answer to a batch or a retry. `verify` could not finish, and the planned node failures did not take place in a healthy cluster.
+
+Still to do: a run at this size with failures. Heartbeat requests and tombstone fetches have no admission control, and every node fetches each erasure from the leader.
 
 ## Growth
 

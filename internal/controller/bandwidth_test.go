@@ -1,0 +1,45 @@
+package controller
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/torvik/tombline/internal/cluster"
+)
+
+func TestBandwidthBoundsTheBytesOfAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const answerBytes, secondCount = 100_000, 10
+		b, sentBytes := newBandwidth(), 0
+		for range secondCount * 1000 {
+			time.Sleep(time.Millisecond)
+			if !b.isExhausted() {
+				b.charge(answerBytes)
+				sentBytes += answerBytes
+			}
+		}
+		if expected := bandwidthBurstBytes + secondCount*bandwidthBytesPerSecond; sentBytes < expected-answerBytes || sentBytes > expected+answerBytes {
+			t.Errorf("sent %d bytes, expected about %d", sentBytes, expected)
+		}
+		wasBusy := b.isBusy()
+		if time.Sleep(2 * time.Second); !wasBusy || b.isBusy() {
+			t.Errorf("isBusy() = %v during the flood and %v after it, expected true and false", wasBusy, b.isBusy())
+		}
+	})
+}
+
+func TestNewLeadershipHintsOnlyAtUnexpectedLeadersAndDownNodes(t *testing.T) {
+	current, l := newPlacedState(t, 30)
+	for index, partition := range current.clusterMap.Partitions {
+		l.recordHeartbeat(current.clusterMap, partition.GetPreferredNode(), &HeartbeatRequest{
+			Boot: 1, Sequence: uint64(index), Report: &cluster.Report{Leaders: []cluster.LeaderReport{{Partition: partition.ID, Term: 1}}},
+		})
+	}
+	l.recordReplacement(1)
+	l.recordJoin(1)
+	l.recordReplacement(2)
+	if hints := l.buildHints(HintVersion{}); len(hints.Leaders) != 0 || len(hints.Down) != 1 || !hints.Down[2] {
+		t.Fatalf("hints = %+v, expected no leader, and only node 2 as down", hints)
+	}
+}
