@@ -118,3 +118,9 @@ Each break was compiled in with `go test -overlay` and never committed. Seeds ra
 Without the admission floor, a copy is dirty only if its donor is behind the receiver's watermark. That donor blocks the completion itself, and the receiver scrubs the copy within milliseconds, so the violation needs a repair whose donor acknowledges inside that window. The simulation did not produce one.
 
 A second reader checked the change of `8df232b`. It excuses a duplicate only after a log quorum was destroyed, for a batch whose first attempt had no answer and began before the recovery. It is wider than it need be in one way: it does not ask whether the slot came from the recovered partition.
+
+## A partition that looked repaired with a lost voter
+
+Seed 1954 of 2,000 failed on `2b279fa`, and not again in six repeats: `recover` was accepted after the loss of one disk. The node had lost a disk ten seconds earlier too. Its replacement had become a fourth voter and then stalled, so the log had not removed the old one. The attestation took the old replica out of the map, the status showed three active replicas, and the operator of the simulation went on. The second loss left two of four voters. We infer that from the event log: the leader lost its quorum while the third node was up.
+
+`recover` was right, and the status was wrong. A partition now counts as under-replicated while a replica reports a voter that the map lacks (`TestPartitionWithALostVoterIsUnderReplicated`).

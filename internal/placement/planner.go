@@ -115,8 +115,16 @@ func InheritStorage(input Input, node, successor cluster.NodeID) Plan {
 }
 
 // IsUnderReplicated reports whether fewer replicas of partition are active, up
-// and complete than it should have.
+// and complete than it should have, or its log still has a voter that is gone.
+// With such a fourth voter, one more loss takes the quorum.
 func IsUnderReplicated(input Input, partition *cluster.Partition) bool {
+	for _, replica := range filter(partition.Log, input.isComplete) {
+		for _, voter := range input.Replicas[replica.Epoch].Voters {
+			if !slices.ContainsFunc(partition.Log, func(member cluster.Replica) bool { return member.Epoch == voter }) {
+				return true
+			}
+		}
+	}
 	return slices.ContainsFunc(listKinds(), func(k kind) bool {
 		return countIf(*k.selectReplicas(partition), input.isComplete) < k.replicaCount
 	})
