@@ -49,8 +49,15 @@ func areLive(entries []*entry) bool {
 func (s *Store) chooseCompactionLocked() (inputs []*entry, delay time.Duration) {
 	delay = s.manager.config.IdleMergeDelay - time.Since(s.lastAppendTime)
 	policy := s.newMergePolicyLocked(delay <= 0)
-	if index := slices.IndexFunc(s.chain, func(e *entry) bool { return !e.isCorrupt && e.stamp.Rules < policy.rules }); index >= 0 {
-		return s.chain[index : index+1], 0
+	// The oldest rules go first. Otherwise each rule change restarts the backfill, and frequent ones starve it.
+	lowestRules := policy.rules
+	for index, e := range s.chain {
+		if !e.isCorrupt && e.stamp.Rules < lowestRules {
+			inputs, lowestRules = s.chain[index:index+1], e.stamp.Rules
+		}
+	}
+	if inputs != nil {
+		return inputs, 0
 	}
 	policy.forEachMerge(s.chain, func(group []*entry) bool {
 		inputs = group
