@@ -62,7 +62,7 @@ Waits of the long recording, as median / maximum in seconds. Ingest and query co
 
 ## Result at commit 5fcdedb
 
-The final code, checked by someone who wrote neither the server nor the checker. The setup, the fault schedule and its seed are those of the run above, and the rules of `verify` are unchanged. It ran once: 204 faults in 14.1 minutes, with the same count of each kind as in the table above, gave **no violation** in 157,010 operations. No node exited or panicked by itself.
+Checked by someone who wrote neither the server nor the checker. The setup, the fault schedule and its seed are those of the run above, and the rules of `verify` are unchanged. It ran once: 204 faults in 14.1 minutes, with the same count of each kind as in the table above, gave **no violation** in 157,010 operations. No node exited or panicked by itself.
 
 | Operation | Succeeded | Refused (4xx) | 503 | No answer |
 |---|---|---|---|---|
@@ -105,6 +105,68 @@ A third reader listed the promises afresh and compared them with the checker and
 | "Machine B sees what machine A erased" | A count of the subject of the newest listed erasure, whoever filed it, must be 0 |
 | The test named for "ingest continues without a controller quorum" sent no batch | `TestIngestContinuesWithoutAControllerQuorum` |
 
+## Result at commit 2b279fa
+
+It ran once: 192 faults in 13.1 minutes gave **one violation, of `liveness`**, in 137,242 operations. No other rule was violated. No node exited or panicked by itself, and no log or metric held a subject of `verify`. **The later commits, bc54a3d and the fix 060bb56 among them, have not been checked on separate machines.**
+
+### The violation
+
+After a rule change, no new erasure completed for 386 s. Each stayed `blocked`, with a reason. One 70 s recorder reached its timeout of 5 minutes, while faults were still running. Both long `services` runs ended with the same timeout, so **their stored counts were not verified**. All erasures were completed 21 s after the last fault, and the long recorders then read everything back.
+
+- For 213 s one node did not finish the backfill of its 3 replicas, about 800 MB. Its CPUs were saturated, its disk was filled twice, and it lost power 6 times.
+- The next rule change restarted the scan at the oldest segment, so the newest ones did not reach even the older version. 060bb56 changes that order.
+- The schedule then destroyed that machine, and the attestation came 45 s later. So the run does not show that backfill ending by itself.
+
+Two more findings break no rule and are open:
+
+- **During a backfill most searches and counts take over 10 s.** In each of its minutes 27 to 96% of them timed out, against under 1% otherwise. So reads were checked much less in the second half. I did not trace the cause.
+- A blocker kept the cause `disk_full` for about a minute after the space was freed. Two had `io_error` without an injected one, probably from the backfill error "segment was removed: file already closed".
+
+### Schedule
+
+The servers are as above, with `cut_interval: 250ms`. Nodes 0 to 2 have all roles, 3 and 4 all but controller, 5 and 6 are collectors, 7 and 8 storage nodes. Three client machines ran:
+
+```sh
+tombline-load verify --grpc-address ... --duration 1h --batch-rate 40 --read-rate 8 --erasure-rate 1 --export-rate 0.2
+tombline-load verify --grpc-address ... --duration 1h --batch-rate 10 --subjects-per-alias 140  # an alias every 215 s
+tombline-load verify --grpc-address ... --duration 70s                                          # repeatedly
+tombline-load services --routing direct --rate 30000 --duration 740s --erasure-rate 0.5 --lookup-rate 2 --search-rate 0.3 --timeout 5m
+tombline-load services --protocol grpc --rate 20000 --duration 740s --erasure-rate 0.25 --lookup-rate 1 --timeout 5m
+```
+
+The long recorders got SIGTERM after the last fault. After each failure of one node, a copy of its disk was audited against the erasures that were completed while it was down. Waits are median / maximum in seconds, as above.
+
+| Phase | Ingest, for each partition | Query | Erasure completion |
+|---|---|---|---|
+| 150 s: a power loss every 4 s, 3 of them of all nodes | 3.4 / 4.8 (50 waits) | 1.6 / 4.7 (9) | 2.6 / 40 |
+| 180 s: pauses and partitions of 2.5 to 5 s, 1 s apart | 1.6 / 12.1 (107) | 2.7 / 7.5 (41) | 55 / 95 |
+| 125 s: packet loss, slow and full disks, clocks, 1 s apart | 2.1 / 3.9 (34) | 2.3 / 7.2 (14) | 4.6 / 386 |
+| 115 s: overlapping faults, and 45 s of a closed loop with 128 batches in flight | 1.8 / 7.5 (52) | 2.4 / 13.2 (19) | 286 / 343 |
+| 210 s: power loss of 3 groups and 4 times of all, 2 added partitions, a partition of 40 s, a destroyed machine | 4.5 / 8.6 (67) | 3.0 / 38.4 (30) | 124 / 225 |
+
+During the second and third phase, node 3 was restored, 4 drained, 1 restored, 0 attested and started again, and 7 restored, each once the previous one was repaired. So these waits are not comparable with those of the earlier runs.
+
+| Fault | Count |
+|---|---|
+| Power loss of one node, of a group, of all | 46, 3, 7 |
+| SIGKILL during a merge or a copy | 7 |
+| Pause, 10 of them of the controller leader | 22 |
+| Symmetric, one-way partition | 36, 11 |
+| Packet loss | 13 |
+| Slow, full disk | 10, 18 |
+| Clock moved by +5 h or -3 h | 13 |
+| Directory replaced by a copy from 3 to 7 minutes earlier | 3 |
+| Drain; return of an attested disk. Each left only an empty lock file. | 1, 1 |
+| Machine of a controller destroyed, replaced and attested | 1 |
+
+The 65 histories have 324,131 acknowledged records, 80,274 ingest attempts (31,838 over gRPC), 572,193 returned records that were compared, 2,481 counts by time bucket, 1,337 completed erasures, 4 rule changes, 1,078 whole export revisions, 48 absences, 54 disk audits and 7 controls. Merges wrote 6 GB. The closed loop stored and verified 10.1 million records at 161,000 a second. Its longest `queryable` time was 35.6 s, but no answer lacked a record 30 s after its 200. The highest resident memory was 775 MiB.
+
+### `recover`
+
+A second cluster had 8 one-core servers: 1 controller, 4 collectors and 3 storage nodes. Under load, two collectors lost their disks at once, and later two storage nodes. Five recoveries followed.
+
+The raw history has 227 `missing_record` violations. With the exemptions of the simulation for what `recover` declared (1,620 of 6,097 ingest IDs may be lost, 63 may repeat, and drop counts and time buckets are not checked) it has none. Because the long `services` runs had failed, I then added 20 power losses at 35,000 records/s here, and `services` verified 3.2 million records. In all, this cluster had 28,056 operations, 35 disk audits and no other violation.
+
 ## Earlier runs
 
 | Run | Faults | Violations |
@@ -129,12 +191,13 @@ With both fixes the same scenario had no violation, and its longest completion w
 - Storage nodes paused for 16 s at a time while collectors were killed and audited.
 - `retention: 140s` under kills and pauses. The first record was missed 142 s into the run, and the three shorter histories had no violation.
 
-Three bugs were in the test itself, and none changed a rule:
+Four bugs were in the test itself, and none changed a rule:
 
 - A power loss killed the job that empties a filled disk. The node then blocked erasures with the cause `disk_full` for over a minute, correctly, and recovered by itself when the file was removed.
 - The report showed an ingest outage of 8 minutes. It was one failed attempt whose late retry reached a partition that was added meanwhile. Waits now count from a partition's first answer.
 - It showed a query outage of 32 s. It was one failed read just before the recorder's own final pause of 30 s. Waits now end with the run.
+- A local script stopped a second controller 1 s after the replacement of the first had joined, before it voted. The quorum was lost until that controller was started again. The script now waits for 3 voters.
 
 ## Not covered
 
-Peak load, gRPC, rule changes, retention, bit rot, a failing fsync, `recover`, draining a live node, and a disk that returns after its attestation. Most faults last a few seconds, so spill stayed small.
+On separate machines: retention, bit rot, a failing fsync, the loss of all 3 log replicas or of most controllers, and the Prometheus and Loki APIs. Most faults last a few seconds, so spill stayed small.
