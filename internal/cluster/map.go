@@ -220,7 +220,8 @@ type View interface {
 	MapChanged() <-chan struct{}
 	// Completed returns the newest known completed stamp.
 	Completed() watermark.Stamp
-	// GuessLeader returns the last reported leader of partition, or 0.
+	// GuessLeader returns the last reported leader of partition. It is 0 if none is
+	// known, and may be 0 for the preferred leader.
 	GuessLeader(partition PartitionID) NodeID
 	// IsDown reports whether the controller has stopped hearing from node.
 	IsDown(node NodeID) bool

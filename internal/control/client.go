@@ -16,18 +16,16 @@ import (
 const (
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = 400 * time.Millisecond
-	// maxRetryRate bounds the retries a second of a call that every node makes. Faster
-	// ones saturate the controllers of a large cluster, so that no leader lasts.
+	// maxRetryRate bounds the retries a second of one CallPaced on all nodes together.
+	// Faster ones saturate the controllers of a large cluster, so that no leader lasts.
 	maxRetryRate = 200
 )
 
 // Client calls the leader of the control group from any node.
 type Client struct {
-	// CountNodes returns the size of the cluster. It may be replaced before the first call.
-	CountNodes func() int
-
 	transport       *transport.Transport
 	listControllers func() []transport.Target
+	countNodes      func() int
 
 	mutex sync.Mutex
 	// leader answered the last call, or is the zero value.
@@ -35,16 +33,33 @@ type Client struct {
 }
 
 // NewClient returns a client that looks for the leader among listControllers.
-func NewClient(t *transport.Transport, listControllers func() []transport.Target) *Client {
-	return &Client{CountNodes: func() int { return 1 }, transport: t, listControllers: listControllers}
+// countNodes returns the size of the cluster.
+func NewClient(t *transport.Transport, listControllers func() []transport.Target, countNodes func() int) *Client {
+	return &Client{transport: t, listControllers: listControllers, countNodes: countNodes}
+}
+
+// GetSharedInterval returns the time between two calls of one node at which all
+// nodes together make callsPerSecond calls.
+func (c *Client) GetSharedInterval(callsPerSecond int) time.Duration {
+	return time.Duration(c.countNodes()) * time.Second / time.Duration(callsPerSecond)
 }
 
 // Call calls method on the leader. It retries after status.NotLeader and
 // status.Unavailable until ctx ends, so the method must be idempotent; the
 // error is then status.Unavailable. A paused or cut controller costs about 1.5 s.
 func Call[Request, Response any](ctx context.Context, c *Client, method transport.Method[Request, Response], request *Request) (*Response, error) {
+	return callMethod(ctx, c, 0, method, request)
+}
+
+// CallPaced is Call for a call that every node makes at about the same time. The
+// delay between its retries grows with the size of the cluster.
+func CallPaced[Request, Response any](ctx context.Context, c *Client, method transport.Method[Request, Response], request *Request) (*Response, error) {
+	return callMethod(ctx, c, c.GetSharedInterval(maxRetryRate), method, request)
+}
+
+func callMethod[Request, Response any](ctx context.Context, c *Client, minDelay time.Duration, method transport.Method[Request, Response], request *Request) (*Response, error) {
 	var response *Response
-	err := c.callLeader(transport.WithFailover(ctx), func(ctx context.Context, target transport.Target) (err error) {
+	err := c.callLeader(transport.WithFailover(ctx), minDelay, func(ctx context.Context, target transport.Target) (err error) {
 		response, err = method.Call(ctx, c.transport, target, request)
 		return err
 	})
@@ -57,7 +72,8 @@ func isRetryable(err error) bool {
 }
 
 // callLeader tries each controller once a round, the last leader and hinted ones first.
-func (c *Client) callLeader(ctx context.Context, call func(context.Context, transport.Target) error) error {
+// Rounds are on average at least minDelay apart.
+func (c *Client) callLeader(ctx context.Context, minDelay time.Duration, call func(context.Context, transport.Target) error) error {
 	lastError := status.Errorf(status.Unavailable, "no controller is known")
 	// unreachable is skipped for one round: others name it until they elect a successor.
 	var unreachable transport.Target
@@ -100,8 +116,7 @@ func (c *Client) callLeader(ctx context.Context, call func(context.Context, tran
 				pending = moveToFront(pending, leader)
 			}
 		}
-		sharedDelay := time.Duration(c.CountNodes()) * time.Second / maxRetryRate
-		if platform.Sleep(ctx, platform.AddJitter(max(delay, sharedDelay))) != nil {
+		if platform.Sleep(ctx, platform.AddJitter(max(delay, minDelay))) != nil {
 			return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "no answer from the control leader (%v)", lastError), ctx.Err())
 		}
 	}

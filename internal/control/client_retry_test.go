@@ -10,20 +10,22 @@ import (
 	"github.com/torvik/tombline/internal/transport"
 )
 
-func TestRetriesSlowDownWithTheClusterSize(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const nodeCount, secondCount = 1000, 600
-		client := NewClient(nil, func() []transport.Target { return []transport.Target{transport.To(1)} })
-		client.CountNodes = func() int { return nodeCount }
-		ctx, cancel := context.WithTimeout(t.Context(), secondCount*time.Second)
-		defer cancel()
-		callCount := 0
-		err := client.callLeader(ctx, func(context.Context, transport.Target) error {
-			callCount++
-			return status.Errorf(status.NotLeader, "no leader")
+func TestOnlyPacedRetriesSlowDownWithTheClusterSize(t *testing.T) {
+	const nodeCount, duration = 1000, 10 * time.Minute
+	type emptyMethod = transport.Method[struct{}, struct{}]
+	for expectedDelay, call := range map[time.Duration]func(context.Context, *Client, emptyMethod, *struct{}) (*struct{}, error){
+		maxRetryDelay:                          Call[struct{}, struct{}],
+		nodeCount * time.Second / maxRetryRate: CallPaced[struct{}, struct{}],
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			roundCount := 0
+			client := NewClient(nil, func() []transport.Target { roundCount++; return nil }, func() int { return nodeCount })
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			_, err := call(ctx, client, emptyMethod{}, &struct{}{})
+			if delay := duration / time.Duration(roundCount); !status.Is(err, status.Unavailable) || delay < expectedDelay/2 || delay > 2*expectedDelay {
+				t.Errorf("rounds are %s apart and end with %v, expected about %s and Unavailable", delay, err, expectedDelay)
+			}
 		})
-		if rate := callCount * nodeCount / secondCount; !status.Is(err, status.Unavailable) || rate < maxRetryRate/2 || rate > 2*maxRetryRate {
-			t.Fatalf("%d nodes make %d calls a second and get %v, expected about %d and Unavailable", nodeCount, rate, err, maxRetryRate)
-		}
-	})
+	}
 }

@@ -122,7 +122,7 @@ func runCluster(t *testing.T, seed uint64, test func(*testCluster)) {
 		defer clientTransport.Close()
 		c.client = NewClient(clientTransport, func() []transport.Target {
 			return []transport.Target{transport.To(1), transport.To(2), {Address: "host3:1"}}
-		})
+		}, func() int { return 1 })
 		defer func() {
 			for id := range c.nodes {
 				c.crashNode(id)
@@ -279,7 +279,7 @@ func TestClientFindsLeaderOutsideItsList(t *testing.T) {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 		defer cancel()
 		for id := range c.nodes {
-			client := NewClient(nonMember, func() []transport.Target { return []transport.Target{{Address: getHostName(id) + ":1"}} })
+			client := NewClient(nonMember, func() []transport.Target { return []transport.Target{{Address: getHostName(id) + ":1"}} }, func() int { return 1 })
 			if !c.nodes[id].group.Raft().Status().IsLeader {
 				_, err := Call(ctx, client, countMethod, &struct{}{})
 				require.NoError(t, err)

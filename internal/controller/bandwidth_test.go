@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,6 +26,31 @@ func TestBandwidthBoundsTheBytesOfAFlood(t *testing.T) {
 		wasBusy := b.isBusy()
 		if time.Sleep(2 * time.Second); !wasBusy || b.isBusy() {
 			t.Errorf("isBusy() = %v during the flood and %v after it, expected true and false", wasBusy, b.isBusy())
+		}
+	})
+}
+
+func TestHeartbeatsBeyondTheBandwidthAreRefusedButRecorded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount = 500
+		l := newTestLeadership(newPlacedState(t, nodeCount))
+		sentBytes, refusalCount := 0, 0
+		for id := cluster.NodeID(1); id <= nodeCount; id++ {
+			response, err := l.receiveHeartbeat(t.Context(), id, &HeartbeatRequest{Boot: 1, Sequence: 7})
+			switch {
+			case err == nil:
+				sentBytes += len(response.MapDelta)
+			case errors.Is(err, errBandwidthExhausted):
+				refusalCount++
+			default:
+				t.Fatal(err)
+			}
+			if sequence := l.liveness.getContactCopy(id).sequence; sequence != 7 {
+				t.Fatalf("node %s has heartbeat sequence %d, expected 7", id, sequence)
+			}
+		}
+		if refusalCount == 0 || sentBytes < bandwidthBurstBytes || sentBytes > bandwidthBurstBytes*11/10 {
+			t.Errorf("sent %d bytes and %d refusals, expected about %d bytes and some refusals", sentBytes, refusalCount, bandwidthBurstBytes)
 		}
 	})
 }

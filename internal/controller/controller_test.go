@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/clusterclock"
 	"github.com/torvik/tombline/internal/placement"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/transport"
@@ -43,6 +44,14 @@ func newPlacedState(t testing.TB, nodeCount int) (*state, *liveness) {
 		}
 		d.setPlan(plan)
 	}), l
+}
+
+// newTestLeadership returns a leadership without a control group, which can only receive heartbeats.
+func newTestLeadership(current *state, heard *liveness) *leadership {
+	l := &leadership{Service: &Service{config: Config{Clock: clusterclock.New(0)}}, liveness: heard, mapBandwidth: newBandwidth()}
+	l.state.Store(current)
+	l.completed.Store(&current.clusterMap.Partitions[0].InitialStamp)
+	return l
 }
 
 func TestDeltaFromEveryVersionYieldsCurrentMap(t *testing.T) {
@@ -154,9 +163,7 @@ func TestSelectControlMembers(t *testing.T) {
 // heartbeat with 5 replicas, including both codecs but not the network.
 func BenchmarkHeartbeat(b *testing.B) {
 	current, heard := newPlacedState(b, 1000)
-	l := &leadership{Service: &Service{}, liveness: heard}
-	l.state.Store(current)
-	l.completed.Store(&current.clusterMap.Partitions[0].InitialStamp)
+	l := newTestLeadership(current, heard)
 	report := &cluster.Report{
 		Acknowledgements: slices.Repeat([]cluster.Acknowledgement{{Kind: cluster.ConsumerStorage, Epoch: 1234}}, 12),
 		Replicas:         slices.Repeat([]cluster.ReplicaReport{{Epoch: 1234, Through: 1 << 30, StoredBytes: 1 << 30}}, 5),

@@ -39,6 +39,11 @@ func (l *leadership) receiveHeartbeat(_ context.Context, from cluster.NodeID, re
 	if l.config.LedgerHead != nil {
 		response.LedgerHead = l.config.LedgerHead()
 	}
+	if l.config.ReadRevocationVersion != nil {
+		if response.RevocationVersion, err = l.config.ReadRevocationVersion(l.group); err != nil {
+			return nil, err
+		}
+	}
 	if request.MapVersion < current.MapVersion {
 		response.MapDelta, err = l.deltas.encodeDelta(current, request.MapVersion)
 	}

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// downDelay is how long a heartbeat is overdue before its node is down. It allows
-	// for one heartbeat that times out and the search for a new leader.
-	downDelay = 3 * time.Second
+	// downIntervalCount is the heartbeat intervals of silence after which a node is down.
+	// It allows for one heartbeat that times out and the search for a new leader.
+	downIntervalCount = 4
 	// stableDelay is how long a node is up before load moves to it.
 	stableDelay = 5 * time.Second
 	// A node is slow while an fsync takes longer than both slowSyncLatency and
@@ -237,7 +237,7 @@ func (l *liveness) detectFailures(current *state) bool {
 	var latencies []time.Duration
 	for id, record := range current.nodes {
 		c := l.getContact(id)
-		if record.Decommissioned || l.getSilence(c) > interval+max(downDelay, 3*interval) {
+		if record.Decommissioned || l.getSilence(c) > downIntervalCount*interval {
 			l.setDown(c, true)
 		}
 		if c.isUp() {

@@ -123,6 +123,8 @@ type HeartbeatResponse struct {
 	Hints      Hints           `json:"hints"`
 	// Uptime is the uptime of the cluster; see package clusterclock.
 	Uptime time.Duration `json:"uptime"`
+	// RevocationVersion changes with each revocation of a token.
+	RevocationVersion uint64 `json:"revocation_version,omitempty"`
 }
 
 // HintVersion identifies a state of the hints of one leadership of the control group.

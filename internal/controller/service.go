@@ -45,6 +45,8 @@ type Config struct {
 	Secret      security.Secret
 	// LedgerHead returns the sequence of the newest entry of the erasure ledger.
 	LedgerHead func() uint64
+	// ReadRevocationVersion returns the version of the token revocations. It may be nil.
+	ReadRevocationVersion func(control.Reader) (uint64, error)
 	// Clock is the clock of retention on this node. The default starts at 0.
 	Clock *clusterclock.Clock
 }

@@ -125,7 +125,7 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 	}))
 	raft := multiraft.NewHost(n.env, n.transport, multiraft.Config{})
 	n.closers = append(n.closers, func() { _ = identity.Close() }, func() { raft.Close() })
-	n.controlClient = control.NewClient(n.transport, n.agent.ListControllers)
+	n.controlClient = control.NewClient(n.transport, n.agent.ListControllers, func() int { return len(c.nodes) })
 
 	var startControl func([]cluster.NodeID) error
 	if index < controllerCount {

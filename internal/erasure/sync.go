@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/tombstone"
 	"github.com/torvik/tombline/internal/transport"
@@ -22,10 +23,14 @@ const (
 	minRetryDelay   = 50 * time.Millisecond
 	maxRetryDelay   = 2 * time.Second
 
-	// A backlog of at least bulkSequenceCount entries spreads through a tree with
-	// treeFanOut children a node, so that the controller does not send it to every node.
+	// Entries spread through a tree with treeFanOut children a node, so that the controller
+	// does not send them to every node. Queries wait for them, so a node asks the controller
+	// after parentTimeout.
+	treeFanOut    = 16
+	parentTimeout = 250 * time.Millisecond
+	// A backlog of at least bulkSequenceCount entries has bulkTreeFanOut and fetchTimeout instead.
 	bulkSequenceCount = 2048
-	treeFanOut        = 4
+	bulkTreeFanOut    = 4
 	// fallbackPeerCount is the number of replicas of its own partitions that a node asks in one attempt.
 	fallbackPeerCount = 3
 )
@@ -76,18 +81,22 @@ func (c *Client) runSync(ctx context.Context) {
 // fetchDelta returns entries that follow sequence after, from the first source
 // that has some. Peers come first while the controller is down.
 func (c *Client) fetchDelta(ctx context.Context, after, target uint64, isControllerDown *bool) (*tombstone.Delta, error) {
+	fanOut, timeout := treeFanOut, parentTimeout
 	if target-after >= bulkSequenceCount {
-		if delta := c.fetchFromPeers(ctx, c.listTreeParent(), &deltaRequest{After: after, Wait: true}); delta != nil {
-			return delta, nil
-		}
+		fanOut, timeout = bulkTreeFanOut, fetchTimeout
+	}
+	if delta := c.fetchFromPeers(ctx, c.listTreeParent(fanOut), timeout, &deltaRequest{After: after, Wait: true}); delta != nil {
+		return delta, nil
 	}
 	request := &deltaRequest{After: after}
 	if *isControllerDown {
-		if delta := c.fetchFromPeers(ctx, c.selectPeers(), request); delta != nil {
+		if delta := c.fetchFromPeers(ctx, c.selectPeers(), fetchTimeout, request); delta != nil {
 			return delta, nil
 		}
 	}
-	delta, err := callLeader(ctx, c, fetchTimeout, readDeltaMethod, request)
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	delta, err := control.CallPaced(ctx, c.control, readDeltaMethod, request)
 	if err == nil && delta.Through <= after {
 		err = errNoNewEntries
 	}
@@ -95,9 +104,9 @@ func (c *Client) fetchDelta(ctx context.Context, after, target uint64, isControl
 	return delta, err
 }
 
-func (c *Client) fetchFromPeers(ctx context.Context, peers []cluster.NodeID, request *deltaRequest) *tombstone.Delta {
+func (c *Client) fetchFromPeers(ctx context.Context, peers []cluster.NodeID, timeout time.Duration, request *deltaRequest) *tombstone.Delta {
 	for _, peer := range peers {
-		callContext, cancel := context.WithTimeout(transport.WithFailover(ctx), fetchTimeout)
+		callContext, cancel := context.WithTimeout(transport.WithFailover(ctx), timeout)
 		delta, err := readPeerDeltaMethod.Call(callContext, c.transport, transport.To(peer), request)
 		cancel()
 		if err == nil && delta.Through > request.After {
@@ -120,13 +129,13 @@ func (c *Client) listUpNodes() []cluster.NodeID {
 
 // listTreeParent returns the parent of this node, or nothing if that is the
 // controller. A parent has a lower ID, so the tree has no cycle on any mix of maps.
-func (c *Client) listTreeParent() []cluster.NodeID {
+func (c *Client) listTreeParent(fanOut int) []cluster.NodeID {
 	ids := c.listUpNodes()
 	index := slices.Index(ids, c.agent.LocalID())
-	if index < treeFanOut {
+	if index < fanOut {
 		return nil
 	}
-	return ids[index/treeFanOut-1:][:1]
+	return ids[index/fanOut-1:][:1]
 }
 
 // selectPeers returns some log replicas of this node's partitions, which have the

@@ -136,7 +136,7 @@ func (c *testCluster) newEndpoint(env platform.Env, id cluster.NodeID) (*transpo
 		ResolveAddress: func(id cluster.NodeID) (string, bool) { return id.String() + ":1", true },
 	})
 	require.NoError(c.t, err)
-	return endpoint, control.NewClient(endpoint, func() []transport.Target { return []transport.Target{transport.To(proxyID)} })
+	return endpoint, control.NewClient(endpoint, func() []transport.Target { return []transport.Target{transport.To(proxyID)} }, func() int { return 1 })
 }
 
 func newTestCluster(t testing.TB, rows []record.Row) *testCluster {

@@ -60,17 +60,20 @@ type Agent struct {
 	boot       uint64
 	clusterKey [32]byte
 
-	// heartbeatSequence and hintVersion belong to the goroutine that sends heartbeats.
-	heartbeatSequence     uint64
-	hintVersion           controller.HintVersion
+	// These fields belong to the goroutine that sends heartbeats.
+	heartbeatSequence uint64
+	hintVersion       controller.HintVersion
+	revocationVersion uint64
+
 	reportSoon            chan struct{}
 	isQuarantineRequested atomic.Bool
 
-	clusterMap    atomic.Pointer[cluster.Map]
-	completed     atomic.Pointer[watermark.Stamp]
-	ledgerHead    atomic.Uint64
-	mapChanged    platform.Notifier
-	ledgerChanged platform.Notifier
+	clusterMap         atomic.Pointer[cluster.Map]
+	completed          atomic.Pointer[watermark.Stamp]
+	ledgerHead         atomic.Uint64
+	mapChanged         platform.Notifier
+	ledgerChanged      platform.Notifier
+	revocationsChanged platform.Notifier
 
 	mutex sync.RWMutex
 	peers []cluster.Peer
@@ -128,16 +131,17 @@ func (a *Agent) LedgerHead() uint64 { return a.ledgerHead.Load() }
 // LedgerChanged returns a channel that is closed when LedgerHead or Completed next rises.
 func (a *Agent) LedgerChanged() <-chan struct{} { return a.ledgerChanged.Changed() }
 
+// RevocationsChanged returns a channel that is closed when a heartbeat next brings
+// another version of the token revocations.
+func (a *Agent) RevocationsChanged() <-chan struct{} { return a.revocationsChanged.Changed() }
+
 // ClusterKey returns the key of the cluster. It is valid after Join.
 func (a *Agent) ClusterKey() [32]byte { return a.clusterKey }
 
-// GuessLeader returns the last reported leader of partition, or 0.
+// GuessLeader implements cluster.View.
 func (a *Agent) GuessLeader(partition cluster.PartitionID) cluster.NodeID {
 	a.mutex.RLock()
 	defer a.mutex.RUnlock()
-	if placement := a.Map().FindPartition(partition); placement != nil && a.leaders[partition] == 0 {
-		return placement.GetPreferredNode()
-	}
 	return a.leaders[partition]
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/membership"
 	"github.com/torvik/tombline/internal/require"
+	"github.com/torvik/tombline/internal/routing"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/watermark"
 )
@@ -45,7 +46,7 @@ func TestClusterFormsOnlyWithEveryController(t *testing.T) {
 			if storedKey == [32]byte{} || storedKey != agent.ClusterKey() || storedKey != leader.agent.ClusterKey() {
 				c.t.Errorf("%s has another cluster key", name)
 			}
-			if !reflect.DeepEqual(agent.Map(), leader.service.Map()) || agent.LedgerHead() != 42 || agent.GuessLeader(0) == 0 {
+			if !reflect.DeepEqual(agent.Map(), leader.service.Map()) || agent.LedgerHead() != 42 || routing.NewRouter(agent).GuessLeader(0) == 0 {
 				c.t.Errorf("%s has map %+v and ledger head %d, expected %+v and 42", name, agent.Map(), agent.LedgerHead(), leader.service.Map())
 			}
 		}
@@ -305,6 +306,24 @@ func TestDirectoryOfAnotherClusterIsRefusedAndKept(t *testing.T) {
 		c.waitUntilExited(node)
 		if !status.Is(node.err, status.PermissionDenied) || !hasPayload(disk) {
 			c.t.Fatalf("n4 ended with %v, expected a refusal that keeps its data", node.err)
+		}
+	})
+}
+
+func TestHeartbeatsAnnounceOnlyChangedRevocations(t *testing.T) {
+	runCluster(t, 4, func(c *testCluster) {
+		c.waitUntilHealthy(4)
+		for _, version := range []uint64{0, 9, 9, 4} {
+			changed, isExpected := c.getBoot("n4").agent.RevocationsChanged(), c.revocationVersion.Swap(version) != version
+			isAnnounced := false
+			select {
+			case <-changed:
+				isAnnounced = true
+			case <-time.After(2 * time.Second):
+			}
+			if isAnnounced != isExpected {
+				c.t.Fatalf("version %d is announced: %t, expected %t", version, isAnnounced, isExpected)
+			}
 		}
 	})
 }

@@ -51,6 +51,8 @@ type testCluster struct {
 	nodes   map[string]*testNode
 	// running holds the ID of each node that has joined and runs.
 	running sync.Map
+	// revocationVersion is what the controllers announce.
+	revocationVersion atomic.Uint64
 }
 
 // testNode is one process, which restarts itself on membership.ErrRestart.
@@ -97,6 +99,7 @@ func runEmptyCluster(t *testing.T, test func(*testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{t: t, network: simnet.New(1), secret: security.GenerateSecret(), start: time.Now(), nodes: map[string]*testNode{}}
 		c.config = controller.Config{RepairDelay: repairDelay, Secret: c.secret, LedgerHead: func() uint64 { return 42 }}
+		c.config.ReadRevocationVersion = func(control.Reader) (uint64, error) { return c.revocationVersion.Load(), nil }
 		defer func() {
 			for name := range c.nodes {
 				c.crashNode(name)
@@ -154,7 +157,7 @@ func (c *testCluster) runBoot(ctx context.Context, node *testNode) error {
 		return err
 	}
 	defer peers.Close()
-	controlClient := control.NewClient(peers, agent.ListControllers)
+	controlClient := control.NewClient(peers, agent.ListControllers, func() int { return 1 })
 	boot := &testBoot{agent: agent, identity: identity}
 
 	var startControl func([]cluster.NodeID) error

@@ -38,7 +38,7 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 		start := time.Now()
 		_, interval := controller.GetHeartbeatTiming(len(a.Map().Nodes))
 		callCtx, cancelCall := context.WithTimeout(ctx, max(heartbeatTimeout, 2*interval))
-		response, err := control.Call(callCtx, a.client, controller.HeartbeatMethod, a.buildHeartbeat(new(collect())))
+		response, err := control.CallPaced(callCtx, a.client, controller.HeartbeatMethod, a.buildHeartbeat(new(collect())))
 		cancelCall()
 		switch {
 		case ctx.Err() != nil:
@@ -110,6 +110,10 @@ func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) e
 	}
 	a.identity.Clock().ConfirmUptime(response.Uptime)
 	a.applyHints(response.Hints)
+	if response.RevocationVersion != a.revocationVersion {
+		a.revocationVersion = response.RevocationVersion
+		a.revocationsChanged.Notify()
+	}
 	completed := a.Completed().Max(response.Completed)
 	if completed != a.Completed() || response.LedgerHead > a.LedgerHead() {
 		a.ledgerHead.Store(max(a.LedgerHead(), response.LedgerHead))

@@ -64,7 +64,7 @@ func (a *Agent) Join(ctx context.Context, t *transport.Transport, client *contro
 func callController[Request, Response any](ctx context.Context, a *Agent, method transport.Method[Request, Response], request *Request) (*Response, error) {
 	for {
 		callCtx, cancel := context.WithTimeout(ctx, waitLogInterval)
-		response, err := control.Call(callCtx, a.client, method, request)
+		response, err := control.CallPaced(callCtx, a.client, method, request)
 		cancel()
 		if err == nil {
 			return response, nil

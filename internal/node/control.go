@@ -35,6 +35,7 @@ func (n *node) openControl() (*controllerRole, error) {
 	role.registry = controller.NewService(n.env, group, n.transport, controller.Config{
 		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, RepairDelay: n.Config.RepairDelay,
 		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() uint64 { return role.ledger.Head() },
+		ReadRevocationVersion: token.ReadRevocationVersion,
 	})
 	role.ledger = erasure.NewService(n.env, group, role.registry)
 	export.RegisterCatalog(n.env, group)

@@ -189,7 +189,6 @@ func (n *node) openMembership() error {
 	}
 	n.raft = multiraft.NewHost(n.env, n.transport, multiraft.Config{MaxCommitDelay: n.Config.CommitDelay, LogPositions: identity.LogPositions()})
 	n.onClose(func() error { n.raft.Close(); return nil })
-	n.controlClient = control.NewClient(n.transport, n.agent.ListControllers)
-	n.controlClient.CountNodes = func() int { return max(len(n.agent.Map().Nodes), n.Config.ExpectedNodes) }
+	n.controlClient = control.NewClient(n.transport, n.agent.ListControllers, func() int { return max(len(n.agent.Map().Nodes), n.Config.ExpectedNodes) })
 	return nil
 }

@@ -31,7 +31,7 @@ func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	authorizer := token.NewAuthorizer(n.env, n.Secret, n.controlClient, n.getPath(datadir.Revocations))
+	authorizer := token.NewAuthorizer(n.env, n.Secret, n.controlClient, n.agent.RevocationsChanged, n.getPath(datadir.Revocations))
 	n.onClose(authorizer.Close)
 	mux := api.NewMux(api.Config{Authorizer: authorizer, Dev: n.Dev})
 

@@ -45,14 +45,19 @@ func NewRouter(view cluster.View) *Router {
 
 // GuessLeader returns the most likely leader of partition, or 0.
 func (r *Router) GuessLeader(partition cluster.PartitionID) cluster.NodeID {
-	guess := r.view.GuessLeader(partition)
+	guess := r.guessFromView(partition)
 	r.mutex.RLock()
 	confirmed, ok := r.leaders[partition]
 	r.mutex.RUnlock()
 	if ok && (confirmed.guess == guess || guess == 0) && (confirmed.wasDown || !r.view.IsDown(confirmed.node)) {
 		return confirmed.node
 	}
-	if guess != 0 && !r.view.IsDown(guess) {
+	return guess
+}
+
+// guessFromView returns the reported leader, else the preferred one, or 0 if both are down.
+func (r *Router) guessFromView(partition cluster.PartitionID) cluster.NodeID {
+	if guess := r.view.GuessLeader(partition); guess != 0 && !r.view.IsDown(guess) {
 		return guess
 	}
 	if placement := r.view.Map().FindPartition(partition); placement != nil && !r.view.IsDown(placement.GetPreferredNode()) {
@@ -118,7 +123,7 @@ func (r *Router) selectNode(partition cluster.PartitionID, hint cluster.NodeID, 
 }
 
 func (r *Router) confirmLeader(partition cluster.PartitionID, node cluster.NodeID) {
-	confirmed := confirmedLeader{node: node, guess: r.view.GuessLeader(partition), wasDown: r.view.IsDown(node)}
+	confirmed := confirmedLeader{node: node, guess: r.guessFromView(partition), wasDown: r.view.IsDown(node)}
 	r.mutex.RLock()
 	isKnown := r.leaders[partition] == confirmed
 	r.mutex.RUnlock()

@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	// refreshInterval is the mean time between two reads of the revocation list.
-	// With jitter, a revocation reaches every node within 1.5 times that.
+	// A node reads the revocation list when a heartbeat announces a change. In case its
+	// heartbeats stall, it also does so every refreshInterval, or less often if all nodes
+	// together would make more than maxRefreshRate reads a second.
 	refreshInterval = 5 * time.Second
+	maxRefreshRate  = 10
 	// firstRefreshRetryDelay applies while the node has no list and answers 503.
 	firstRefreshRetryDelay = 200 * time.Millisecond
 	callTimeout            = 5 * time.Second
@@ -47,8 +49,9 @@ type Authorizer struct {
 }
 
 // NewAuthorizer loads the revocations that are cached in the file at cachePath,
-// whose directory must exist, and keeps them current until Close.
-func NewAuthorizer(env platform.Env, secret security.Secret, client *control.Client, cachePath string) *Authorizer {
+// whose directory must exist, and keeps them current until Close. watchRevocations
+// returns a channel that is closed when they next change.
+func NewAuthorizer(env platform.Env, secret security.Secret, client *control.Client, watchRevocations func() <-chan struct{}, cachePath string) *Authorizer {
 	a := &Authorizer{env: env, signer: NewSigner(secret), control: client, cachePath: cachePath, updateLock: platform.NewSemaphore(1)}
 	if cached, err := readCache(env, cachePath); err == nil {
 		a.revoked.Store(cached)
@@ -58,7 +61,7 @@ func NewAuthorizer(env platform.Env, secret security.Secret, client *control.Cli
 	}
 	var ctx context.Context
 	ctx, a.cancel = context.WithCancel(context.Background())
-	a.refresher.Go(func() { a.refreshUntilCanceled(ctx) })
+	a.refresher.Go(func() { a.refreshUntilCanceled(ctx, watchRevocations) })
 	return a
 }
 
@@ -93,16 +96,20 @@ func (a *Authorizer) Authorize(token string, scope api.Scope) (string, error) {
 	return claims.Name, nil
 }
 
-func (a *Authorizer) refreshUntilCanceled(ctx context.Context) {
+func (a *Authorizer) refreshUntilCanceled(ctx context.Context, watchRevocations func() <-chan struct{}) {
 	for {
+		changed, delay := watchRevocations(), max(refreshInterval, a.control.GetSharedInterval(maxRefreshRate))
 		if err := a.refresh(ctx); err != nil {
 			a.env.Logger.Debug("reading the token revocations failed", "error", err)
+			delay = refreshInterval
 		}
-		delay := refreshInterval
 		if !a.IsReady() {
 			delay = firstRefreshRetryDelay
 		}
-		if platform.Sleep(ctx, platform.AddJitter(delay)) != nil {
+		select {
+		case <-changed:
+		case <-time.After(platform.AddJitter(delay)):
+		case <-ctx.Done():
 			return
 		}
 	}
@@ -115,7 +122,7 @@ func (a *Authorizer) refresh(ctx context.Context) error {
 	if known := a.revoked.Load(); known != nil {
 		request.Version = known.Version
 	}
-	response, err := control.Call(ctx, a.control, revocationsMethod, request)
+	response, err := control.CallPaced(ctx, a.control, revocationsMethod, request)
 	if err == nil {
 		a.merge(response)
 	}

@@ -120,14 +120,20 @@ func listTokens(reader control.Reader, _ *struct{}) (*listResponse, error) {
 	return response, err
 }
 
-func listRevocations(reader control.Reader, known *revocationList) (*revocationList, error) {
-	response := new(revocationList)
-	version, found, err := reader.Get([]byte(versionKey))
+// ReadRevocationVersion returns a number that changes with each revocation. It is 0 before the first.
+func ReadRevocationVersion(reader control.Reader) (uint64, error) {
+	encoded, found, err := reader.Get([]byte(versionKey))
 	if err != nil || !found {
-		return response, err
+		return 0, err
 	}
-	if response.Version = binary.BigEndian.Uint64(version); response.Version == known.Version {
-		return response, nil
+	return binary.BigEndian.Uint64(encoded), nil
+}
+
+func listRevocations(reader control.Reader, known *revocationList) (*revocationList, error) {
+	version, err := ReadRevocationVersion(reader)
+	response := &revocationList{Version: version}
+	if err != nil || version == known.Version {
+		return response, err
 	}
 	return response, reader.Scan([]byte(revokedKeyPrefix), control.PrefixEnd([]byte(revokedKeyPrefix)), false, func(key, _ []byte) bool {
 		response.IDs = append(response.IDs, ID(binary.BigEndian.Uint64(key[len(revokedKeyPrefix):])))

@@ -30,6 +30,8 @@ type fixture struct {
 	network *simnet.Network
 	client  *control.Client
 	secret  security.Secret
+
+	revocationsChanged platform.Notifier
 }
 
 func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
@@ -44,7 +46,7 @@ func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 func (f *fixture) startAuthorizer(fs vfs.FS) *Authorizer {
 	env := platform.NewSystemEnv()
 	env.FS = fs
-	authorizer := NewAuthorizer(env, f.secret, f.client, cachePath)
+	authorizer := NewAuthorizer(env, f.secret, f.client, f.revocationsChanged.Changed, cachePath)
 	f.t.Cleanup(func() { _ = authorizer.Close() })
 	time.Sleep(5 * time.Second)
 	return authorizer
@@ -132,6 +134,23 @@ func TestRevocationSurvivesRestartWithoutControllers(t *testing.T) {
 		time.Sleep(2 * callTimeout)
 		requireResult(t, empty, valid, api.ScopeIngest, "")
 		requireResult(t, empty, created.Token, api.ScopeIngest, status.Unauthenticated)
+	})
+}
+
+func TestAnnouncedRevocationIsReadBeforeTheNextRefresh(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		serving, other := f.startAuthorizer(vfs.NewMem()), f.startAuthorizer(vfs.NewMem())
+		for range 3 {
+			token := f.sign(0, api.ScopeIngest)
+			claims, err := NewSigner(f.secret).Verify(token)
+			if err != nil {
+				t.Fatal(err)
+			}
+			f.request(serving, http.MethodDelete, "/api/v1/tokens/"+claims.ID.String(), "", 200)
+			f.revocationsChanged.Notify()
+			time.Sleep(refreshInterval / 20)
+			requireResult(t, other, token, api.ScopeIngest, status.Unauthenticated)
+		}
 	})
 }
 

@@ -276,6 +276,20 @@ func TestSilentCalleeIsDetected(t *testing.T) {
 	}
 }
 
+func TestSilentCalleeGetsOnePing(t *testing.T) {
+	runPair(t, func(t *testing.T, _ *testNetwork, caller, callee *testNode) {
+		require.NoError(t, caller.callEcho(t.Context(), To(2), nil))
+		time.Sleep(time.Second)
+		callee.host.Pause()
+		before := countWrites(caller.Transport)
+		requireUnreachable(t, caller.callSleep(t.Context(), 2, time.Hour))
+		if writeCount := countWrites(caller.Transport) - before; writeCount != 2 {
+			t.Errorf("the caller made %v writes, expected the request and one ping", writeCount)
+		}
+		callee.host.Resume()
+	})
+}
+
 func TestOutcomeIsUnknownOnlyIfRequestWasSent(t *testing.T) {
 	for _, isConnected := range []bool{false, true} {
 		runPair(t, func(t *testing.T, _ *testNetwork, caller, callee *testNode) {

@@ -47,5 +47,5 @@ func Start(t *testing.T, network *simnet.Network, register ...func(*control.Grou
 		registerService(group)
 	}
 	requireNoError(group.Start([]cluster.NodeID{1}))
-	return control.NewClient(caller, func() []transport.Target { return []transport.Target{{ID: 1, Address: server.Address()}} })
+	return control.NewClient(caller, func() []transport.Target { return []transport.Target{{ID: 1, Address: server.Address()}} }, func() int { return 1 })
 }
