@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"path/filepath"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,6 +22,10 @@ func newInspectCommand() *cobra.Command {
 manifests or indexes, and count what names the subject. It needs no running node, writes
 nothing, and works on a copy of the directory.
 
+DIR may also be above or within data directories. The matching rules of all of them apply,
+and "data_directories" in the output lists them. A node that was down during a rule change
+lacks the new rules: give each new alias as a further --subject.
+
 The exit code is 0 without a match, 1 with one, and 2 if the audit could not be done.`,
 		Example: "  tombline inspect --data-dir data/n1 --subject user.id=r-1 --secret-file data/secret",
 		Args:    cobra.NoArgs,
@@ -38,6 +43,11 @@ The exit code is 0 without a match, 1 with one, and 2 if the audit could not be 
 					return newUsageError("%w", err)
 				}
 				options.Secret = &secret
+			}
+			// The data directory may be above the working directory.
+			var err error
+			if options.DataDirectory, err = filepath.Abs(options.DataDirectory); err != nil {
+				return newUsageError("%w", err)
 			}
 			report, err := inspect.Run(options)
 			if err != nil {

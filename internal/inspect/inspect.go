@@ -19,13 +19,10 @@ import (
 
 	"github.com/torvik/tombline/internal/datadir"
 	"github.com/torvik/tombline/internal/export"
-	"github.com/torvik/tombline/internal/membership"
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/segment"
-	"github.com/torvik/tombline/internal/subject"
-	"github.com/torvik/tombline/internal/tombstone"
 	"github.com/torvik/tombline/internal/wal"
 )
 
@@ -66,100 +63,92 @@ type Report struct {
 	FileCount          int  `json:"file_count"`
 	DecodedRecordCount int  `json:"decoded_record_count"`
 	IndexesAudited     bool `json:"indexes_audited"`
+	// DataDirectories lists those whose matching rules were applied. Without one, the
+	// default rules were.
+	DataDirectories []string `json:"data_directories"`
 	// Files lists the files with a match.
 	Files []FileMatches `json:"files"`
 }
 
 type auditor struct {
 	Options
-	matcher      *subject.Matcher
-	digests      map[record.SubjectDigest]bool
-	fingerprints map[uint64]bool
-	files        errgroup.Group
-	// mutex guards report.
+	matchers []*subjectMatcher
+	// mutex guards the counts and the files of report.
 	mutex  sync.Mutex
 	report Report
 }
 
-// Run audits every file in options.DataDirectory.
+// Run audits every file in options.DataDirectory, which may also be above or within
+// a data directory. A row matches if it does under the rules of any of them.
 func Run(options Options) (*Report, error) {
 	if _, err := options.FS.Stat(options.DataDirectory); err != nil {
 		return nil, fmt.Errorf("data directory: %w", err)
 	}
-	a := &auditor{
-		Options: options, digests: map[record.SubjectDigest]bool{}, fingerprints: map[uint64]bool{},
-		report: Report{IndexesAudited: options.Secret != nil, Files: []FileMatches{}},
-	}
-	if err := a.prepareMatcher(); err != nil {
+	a := &auditor{Options: options, report: Report{IndexesAudited: options.Secret != nil, Files: []FileMatches{}}}
+	var err error
+	if a.report.DataDirectories, err = a.findDataDirectories(); err != nil {
 		return nil, err
 	}
-	a.files.SetLimit(min(runtime.GOMAXPROCS(0), maxConcurrentFileCount))
-	err := errors.Join(a.auditTree(nil), a.files.Wait())
+	if a.matchers, err = loadMatchers(options, a.report.DataDirectories); err != nil {
+		return nil, err
+	}
+	var files errgroup.Group
+	files.SetLimit(min(runtime.GOMAXPROCS(0), maxConcurrentFileCount))
+	err = a.walkTree(nil, func(path string, elements []string, isDirectory bool) {
+		if !isDirectory {
+			files.Go(func() error { return wrapAuditError(path, a.auditFile(path, elements)) })
+		}
+	})
+	err = errors.Join(err, files.Wait())
 	slices.SortFunc(a.report.Files, func(a, b FileMatches) int { return strings.Compare(a.Path, b.Path) })
 	return &a.report, err
 }
 
-func (a *auditor) prepareMatcher() error {
-	var digestKey [32]byte
-	if a.Secret != nil {
-		clusterKey, err := membership.ReadClusterKey(a.FS, a.DataDirectory, *a.Secret)
-		if err != nil {
-			return fmt.Errorf("read the cluster key: %w", err)
-		}
-		digestKey = datadir.DeriveDigestKey(clusterKey)
-	}
-	rules, err := tombstone.ReadRules(a.FS, a.FS.PathJoin(a.DataDirectory, datadir.Tombstones))
-	if errors.Is(err, fs.ErrNotExist) {
-		rules, err = subject.DefaultRules(), nil
-	}
-	if err != nil {
-		return fmt.Errorf("read the matching rules: %w", err)
-	}
-	if a.matcher, err = subject.NewMatcher(digestKey, rules); err != nil {
-		return err
-	}
-	for _, target := range a.Subjects {
-		if _, isKnown := a.matcher.ResolveKey(target.Key); isKnown {
-			continue
-		}
-		if rules, _, err = rules.Extend(subject.Rules{Keys: []subject.KeyRule{{Key: target.Key}}}); err != nil {
-			return err
-		}
-		if a.matcher, err = subject.NewMatcher(digestKey, rules); err != nil {
-			return err
-		}
-	}
-	for _, target := range a.Subjects {
-		digest, err := a.matcher.DigestSubject(target.Key, target.Value)
-		if err != nil {
-			return err
-		}
-		a.digests[digest], a.fingerprints[segment.FingerprintSubject(digest)] = true, true
-	}
-	return nil
-}
-
-// auditTree audits the file or directory at elements, a path within the data directory.
-func (a *auditor) auditTree(elements []string) error {
+// walkTree calls visit for the file or directory at elements, a path within
+// a.DataDirectory, and for everything below it.
+func (a *auditor) walkTree(elements []string, visit func(path string, elements []string, isDirectory bool)) error {
 	path := a.FS.PathJoin(append([]string{a.DataDirectory}, elements...)...)
 	info, err := a.FS.Stat(path)
-	var names []string
-	switch {
-	case err != nil:
-	case info.IsDir():
-		names, err = a.FS.List(path)
-	default:
-		a.files.Go(func() error { return wrapAuditError(path, a.auditFile(path, elements)) })
-	}
 	if err != nil {
 		return wrapAuditError(path, err)
 	}
+	if visit(path, elements, info.IsDir()); !info.IsDir() {
+		return nil
+	}
+	names, err := a.FS.List(path)
 	for _, name := range names {
-		if err := a.auditTree(append(slices.Clip(elements), name)); err != nil {
+		if err := a.walkTree(append(slices.Clip(elements), name), visit); err != nil {
 			return err
 		}
 	}
-	return nil
+	return wrapAuditError(path, err)
+}
+
+// findDataDirectories returns those at or below a.DataDirectory, or else the nearest above it.
+func (a *auditor) findDataDirectories() ([]string, error) {
+	directories := []string{}
+	addIfDataDirectory := func(path string) {
+		if info, err := a.FS.Stat(a.FS.PathJoin(path, datadir.Tombstones)); err == nil && info.IsDir() {
+			directories = append(directories, path)
+		}
+	}
+	err := a.walkTree(nil, func(path string, _ []string, isDirectory bool) {
+		if isDirectory {
+			addIfDataDirectory(path)
+		}
+	})
+	for path := a.DataDirectory; len(directories) == 0 && path != a.FS.PathDir(path); {
+		path = a.FS.PathDir(path)
+		addIfDataDirectory(path)
+	}
+	slices.Sort(directories)
+	return directories, err
+}
+
+// isBelow reports whether path is within the entry name of a data directory.
+func (a *auditor) isBelow(path, name string) bool {
+	containsPath := func(directory string) bool { return strings.HasPrefix(path, a.FS.PathJoin(directory, name)+"/") }
+	return containsPath(a.DataDirectory) || slices.ContainsFunc(a.report.DataDirectories, containsPath)
 }
 
 // wrapAuditError ignores a missing file, because a running node may delete one at any time.
@@ -176,9 +165,11 @@ func (a *auditor) auditFile(path string, elements []string) error {
 	var batch record.Batch
 	decodedCount := 0
 	countMatch := func(row *record.Row) int {
-		subjects = a.matcher.AppendSubjects(subjects[:0], row)
-		if slices.ContainsFunc(subjects, func(digest record.SubjectDigest) bool { return a.digests[digest] }) {
-			return 1
+		for _, matcher := range a.matchers {
+			subjects = matcher.AppendSubjects(subjects[:0], row)
+			if slices.ContainsFunc(subjects, func(digest record.SubjectDigest) bool { return matcher.digests[digest] }) {
+				return 1
+			}
 		}
 		return 0
 	}
@@ -187,7 +178,7 @@ func (a *auditor) auditFile(path string, elements []string) error {
 		matches.RecordCount += countMatch(row)
 	}
 	visitIndexEntry := func(fingerprint uint64) {
-		if a.Secret != nil && a.fingerprints[fingerprint] {
+		if a.Secret != nil && slices.ContainsFunc(a.matchers, func(matcher *subjectMatcher) bool { return matcher.fingerprints[fingerprint] }) {
 			matches.IndexCount++
 		}
 	}
@@ -209,11 +200,10 @@ func (a *auditor) auditFile(path string, elements []string) error {
 	if err != nil {
 		return err
 	}
-	// The data directory may be below DataDirectory, as in the copy of a whole disk.
-	switch topDirectory, _, _ := strings.Cut(matches.Path, "/"); {
-	case slices.Contains(elements, datadir.Exports):
+	switch {
+	case slices.Contains(elements, datadir.Exports), a.isBelow(path, datadir.Exports):
 		err = export.AuditFile(a.FS, path, visitRow)
-	case topDirectory == datadir.Log, topDirectory == datadir.Storage:
+	case a.isBelow(path, datadir.Log), a.isBelow(path, datadir.Storage):
 	default:
 		matches.TextCount, err = countClearText(a.FS, path, a.Subjects)
 	}

@@ -8,18 +8,47 @@ import (
 
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/require"
+	"github.com/torvik/tombline/internal/subject"
+	"github.com/torvik/tombline/internal/tombstone"
 )
 
+// writeExportPart writes a part whose only record has the attribute key with the value r-1.
+func writeExportPart(t *testing.T, fs vfs.FS, path, key string) {
+	part := `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"attributes":[{"key":"` + key + `","value":{"stringValue":"r-1"}}]}]}]}]}` + "\n"
+	require.NoError(t, platform.CreateDirectory(fs, fs.PathDir(path)))
+	require.NoError(t, platform.WriteFileAtomically(fs, path, []byte(part)))
+}
+
 func TestExportPartIsDecodedAtAnyDepth(t *testing.T) {
-	const part = `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"attributes":[{"key":"user.id","value":{"stringValue":"r-1"}}]}]}]}]}` + "\n"
 	for _, path := range []string{"exports/a/part.jsonl", "n1/exports/a/part.jsonl"} {
 		fs := vfs.NewMem()
-		require.NoError(t, platform.CreateDirectory(fs, fs.PathDir("/copy/"+path)))
-		require.NoError(t, platform.WriteFileAtomically(fs, "/copy/"+path, []byte(part)))
+		writeExportPart(t, fs, "/copy/"+path, "user.id")
 		report, err := Run(Options{FS: fs, DataDirectory: "/copy", Subjects: []Subject{{Key: "user.id", Value: "r-1"}}})
 		require.NoError(t, err)
 		if expected := []FileMatches{{Path: path, RecordCount: 1}}; !slices.Equal(report.Files, expected) {
 			t.Errorf("Files = %+v, expected %+v", report.Files, expected)
+		}
+	}
+}
+
+func TestRulesApplyAboveAndWithinADataDirectory(t *testing.T) {
+	env := platform.NewSystemEnv()
+	env.FS = vfs.NewMem()
+	rules, _, err := subject.DefaultRules().Extend(subject.Rules{Keys: []subject.KeyRule{{Key: "user.id", Aliases: []string{"rider_id"}}}})
+	require.NoError(t, err)
+	tombstones, err := tombstone.Open(env, "/copy/n2/tombstones", [32]byte{})
+	require.NoError(t, err)
+	require.NoError(t, tombstones.Apply(tombstone.Delta{Through: 1, RuleChanges: []tombstone.RuleChange{{Sequence: 1, Rules: rules}}}))
+	require.NoError(t, tombstones.Close())
+	// n1 has missed the rule change.
+	require.NoError(t, platform.CreateDirectory(env.FS, "/copy/n1/tombstones"))
+	writeExportPart(t, env.FS, "/copy/n1/exports/a/part.jsonl", "rider_id")
+	writeExportPart(t, env.FS, "/copy/n2/exports/a/part.jsonl", "rider_id")
+
+	for path, expectedCount := range map[string]int{"/copy": 2, "/copy/n2": 1, "/copy/n2/exports/a": 1, "/copy/n2/exports/a/part.jsonl": 1} {
+		report, err := Run(Options{FS: env.FS, DataDirectory: path, Subjects: []Subject{{Key: "user.id", Value: "r-1"}}})
+		if err != nil || report.MatchCount != expectedCount {
+			t.Errorf("Run(%s) = %+v, %v, expected %d matches", path, report, err, expectedCount)
 		}
 	}
 }
