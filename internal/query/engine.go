@@ -144,6 +144,36 @@ func (e *Engine) Search(ctx context.Context, view *tombstone.View, request Searc
 	return &SearchResult{Coverage: coverage, Next: result.top.next, Rows: result.top.takeRows()}, nil
 }
 
+// SearchToLimit is Search for an API without a cursor, whose client takes fewer than
+// request.Limit rows for all that there are. It fails if the rows exceed MaxResultBytes.
+func (e *Engine) SearchToLimit(ctx context.Context, view *tombstone.View, request SearchRequest) ([]record.Row, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, Timeout, errTimeout)
+	defer cancel()
+	return collectPages(request, func(request SearchRequest) (*SearchResult, error) { return e.Search(ctx, view, request) })
+}
+
+// collectPages continues after each page that is short because a row was scrubbed
+// between the two passes of a search.
+func collectPages(request SearchRequest, search func(SearchRequest) (*SearchResult, error)) ([]record.Row, error) {
+	var rows []record.Row
+	limit, sizeBytes := request.Limit, 0
+	for {
+		result, err := search(request)
+		if err != nil {
+			return nil, err
+		}
+		for index := range result.Rows {
+			if sizeBytes += measureRow(&result.Rows[index]); sizeBytes > MaxResultBytes && len(rows)+index > 0 {
+				return nil, status.Errorf(status.LimitExceeded, "%d records exceed %d bytes: lower limit to %d", limit, MaxResultBytes, len(rows)+index)
+			}
+		}
+		if rows = append(rows, result.Rows...); len(rows) == limit || result.Next == nil {
+			return rows, nil
+		}
+		request.Limit, request.From = limit-len(rows), result.Next
+	}
+}
+
 // GetTraces returns every span of the traces in traceIDs, oldest first, in one fan-out.
 func (e *Engine) GetTraces(ctx context.Context, view *tombstone.View, traceIDs [][16]byte) ([]record.Row, error) {
 	if len(traceIDs) > MaxTraceCount {

@@ -153,6 +153,33 @@ func TestSearchPageEndsAtResultBytes(t *testing.T) {
 	}
 }
 
+func TestShortPageIsContinuedWithinResultBytes(t *testing.T) {
+	runCluster(t, 2, func(c *testCluster) {
+		c.addSegments(1, 2)
+		request := SearchRequest{Query: Query{Signal: record.Traces}, Limit: 20}
+		// The first two pages each lose their last row, as to a concurrent scrub.
+		pageCount := 0
+		rows, err := collectPages(request, func(request SearchRequest) (*SearchResult, error) {
+			result, err := c.engine.Search(context.Background(), c.getView(), request)
+			require.NoError(c.t, err)
+			if pageCount++; pageCount <= 2 {
+				result.Rows = result.Rows[:len(result.Rows)-1]
+			}
+			return result, nil
+		})
+		require.NoError(c.t, err)
+		c.requireLines("collectPages", formatRows(rows), formatModel(slices.Delete(c.selectRows(record.Traces, nil), 19, 21)[:20]))
+
+		largeRow := record.Row{Body: make([]byte, MaxResultBytes/3)}
+		_, err = collectPages(request, func(SearchRequest) (*SearchResult, error) {
+			return &SearchResult{Rows: []record.Row{largeRow, largeRow}, Next: &Cursor{}}, nil
+		})
+		if !status.Is(err, status.LimitExceeded) || !strings.HasSuffix(err.Error(), "lower limit to 2") {
+			c.t.Fatalf("collectPages() of large rows = %v, expected an error that advises a limit of 2", err)
+		}
+	})
+}
+
 func TestGroupsOfResourcesAndNames(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		c.addSegments(2, 2)

@@ -124,18 +124,14 @@ func searchLogs(ctx context.Context, r *compat.Request, selection query.Query) (
 	if direction != "backward" && direction != "forward" {
 		return nil, status.Errorf(status.InvalidArgument, "direction must be backward or forward")
 	}
-	result, err := r.Engine.Search(ctx, r.View, query.SearchRequest{Query: selection, Limit: limit, OldestFirst: direction == "forward"})
+	rows, err := r.Engine.SearchToLimit(ctx, r.View, query.SearchRequest{Query: selection, Limit: limit, OldestFirst: direction == "forward"})
 	if err != nil {
 		return nil, err
 	}
-	// A client takes fewer lines than limit for all that there are.
-	if len(result.Rows) < limit && result.Next != nil {
-		return nil, status.Errorf(status.LimitExceeded, "%d lines exceed %d bytes: lower limit to %d", limit, query.MaxResultBytes, len(result.Rows))
-	}
 	isCategorized := strings.Contains(r.HTTP.Header.Get("X-Loki-Response-Encoding-Flags"), categorizeLabels)
 	streams, streamsByResource := map[string]*stream{}, map[string]*stream{}
-	for index := range result.Rows {
-		row := &result.Rows[index]
+	for index := range rows {
+		row := &rows[index]
 		entry, metadata := []any{strconv.FormatUint(row.Time, 10), compat.FormatValue(record.ParseValue(row.Body))}, getRecordLabels(row)
 		target := streamsByResource[string(row.Resource)]
 		if target == nil {
