@@ -33,9 +33,13 @@ type Receipt struct {
 	// RuleVersion is the version of the matching rules that every copy was scrubbed under.
 	RuleVersion uint64 `json:"rule_version"`
 	// Consumers counts the consumers that acknowledged, by kind.
-	Consumers         map[string]int     `json:"consumers"`
-	AttestedDisks     []AttestedDisk     `json:"attested_disks"`
+	Consumers     map[string]int `json:"consumers"`
+	AttestedDisks []AttestedDisk `json:"attested_disks"`
+	// DownloadedExports hold the subject in a downloaded part.
 	DownloadedExports []DownloadedExport `json:"downloaded_exports"`
+	// UncheckedExports were downloaded before a rule for one of SubjectKeys was added,
+	// so they may hold the subject in a form that only that rule matches.
+	UncheckedExports []DownloadedExport `json:"unchecked_exports,omitempty"`
 }
 
 // AttestedDisk is a disk that an operator declared destroyed before the erasure completed.
@@ -46,7 +50,7 @@ type AttestedDisk struct {
 	AttestedAt time.Time `json:"attested_at"`
 }
 
-// DownloadedExport is an export of which a part with the subject had left the cluster.
+// DownloadedExport is an export of which a part had left the cluster.
 type DownloadedExport struct {
 	ExportID     string    `json:"export_id"`
 	DownloadedAt time.Time `json:"downloaded_at"`

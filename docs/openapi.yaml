@@ -461,6 +461,7 @@ components:
         consumers: {type: object, additionalProperties: {type: integer, format: int64}}
         attested_disks: {type: array, items: {$ref: "#/components/schemas/AttestedDisk"}}
         downloaded_exports: {type: array, items: {$ref: "#/components/schemas/DownloadedExport"}}
+        unchecked_exports: {type: array, items: {$ref: "#/components/schemas/DownloadedExport"}}
     AttestedDisk:
       type: object
       required: [node_id, node, attested_by, attested_at]

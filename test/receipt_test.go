@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"os"
 	"os/exec"
@@ -11,7 +12,11 @@ import (
 	"slices"
 	"testing"
 
+	"go.opentelemetry.io/collector/pdata/plog"
+
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/datadir"
+	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/test/harness"
 )
 
@@ -87,5 +92,47 @@ func TestReceiptVerifiesOfflineAndNamesExportsAndAttestedDisks(t *testing.T) {
 	}
 	if output, exitCode := verify(bytes.Replace(signed, []byte("CASE-1042"), []byte("CASE-1043"), 1)); exitCode != 1 {
 		t.Errorf("receipt verify of a changed receipt: exit code %d, expected 1; output %s", exitCode, output)
+	}
+}
+
+func TestReceiptListsExportsDownloadedUnderOlderRules(t *testing.T) {
+	t.Parallel()
+	entry := harness.StartCluster(t, harness.Options{NodeCount: 3, Config: "cut_interval: 300ms\n"}).Nodes[0]
+	// Under the default rules the record has no subject.
+	logs := plog.NewLogs()
+	logs.ResourceLogs().AppendEmpty().ScopeLogs().AppendEmpty().LogRecords().AppendEmpty().Body().SetStr("trip.id=t-1")
+	body, err := (&plog.ProtoMarshaler{}).MarshalLogs(logs)
+	require.NoError(t, err)
+	sendBatch(t, entry, client.Batch{ID: "logs", Signal: client.SignalLogs, Body: body})
+	request := client.ExportRequest{Selection: client.Selection{Signal: "logs"}}
+	exportID := downloadExport(t, entry, createExport(t, entry, request), t.TempDir(), nil).ID
+	harness.Retry(t, func(ctx context.Context) (*client.Export, error) { return entry.Client.DeleteExport(ctx, exportID) })
+	harness.WaitUntil(t, "the files of the export are removed", func() error {
+		if _, err := os.Stat(filepath.Join(entry.DataDirectory, datadir.Exports, exportID)); !errors.Is(err, os.ErrNotExist) {
+			return errors.New("the export directory exists")
+		}
+		return nil
+	})
+
+	receiptKey := harness.Retry(t, entry.Client.GetReceiptKey)
+	eraseAndListUnchecked := func(key, value string) (exportIDs []string) {
+		request := client.ErasureRequest{Subjects: []client.Subject{{Key: key, Value: value}}, AllowNewKey: true, IdempotencyKey: value}
+		erasureID := harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) { return entry.Client.FileErasure(ctx, request) }).ID
+		waitUntilErased(t, entry, erasureID)
+		for _, export := range getVerifiedReceipt(t, entry, erasureID, receiptKey).UncheckedExports {
+			exportIDs = append(exportIDs, export.ExportID)
+		}
+		return exportIDs
+	}
+	if actual := eraseAndListUnchecked("trip.id", "t-1"); !slices.Equal(actual, []string{exportID}) {
+		t.Errorf("unchecked_exports for a new key = %q, expected only %s", actual, exportID)
+	}
+	sendBatch(t, entry, newBatch(t, "later-logs", client.SignalLogs, "other-rider"))
+	downloadExport(t, entry, createExport(t, entry, request), t.TempDir(), nil)
+	if actual := eraseAndListUnchecked("trip.id", "t-2"); !slices.Equal(actual, []string{exportID}) {
+		t.Errorf("unchecked_exports after a download under the new rules = %q, expected only %s", actual, exportID)
+	}
+	if actual := eraseAndListUnchecked("user.id", "r-1"); len(actual) != 0 {
+		t.Errorf("unchecked_exports for an unchanged key = %q, expected none", actual)
 	}
 }

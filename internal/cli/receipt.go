@@ -113,8 +113,12 @@ func printReceipt(output io.Writer, receipt *client.Receipt) error {
 	for _, disk := range receipt.AttestedDisks {
 		fields.addRow("Attested disk:", fmt.Sprintf("%s (%s), by %s at %s", disk.Node, disk.NodeID, disk.AttestedBy, disk.AttestedAt.Format(time.RFC3339)))
 	}
-	for _, export := range receipt.DownloadedExports {
-		fields.addRow("Downloaded export:", fmt.Sprintf("%s, by %s at %s", export.ExportID, export.Caller, export.DownloadedAt.Format(time.RFC3339)))
+	addExports := func(label string, exports []client.DownloadedExport) {
+		for _, export := range exports {
+			fields.addRow(label, fmt.Sprintf("%s, by %s at %s", export.ExportID, export.Caller, export.DownloadedAt.Format(time.RFC3339)))
+		}
 	}
+	addExports("Downloaded export:", receipt.DownloadedExports)
+	addExports("Unchecked export:", receipt.UncheckedExports)
 	return fields.flush()
 }

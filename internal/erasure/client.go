@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -243,27 +242,4 @@ func (c *Client) GetReceipt(ctx context.Context, id string) (*client.SignedRecei
 		return nil, fmt.Errorf("encode the receipt of sequence %d: %w", sequence, err)
 	}
 	return &client.SignedReceipt{Receipt: message, ReceiptKey: c.GetReceiptKey(), Signature: ed25519.Sign(c.signingKey, message)}, nil
-}
-
-// DownloadedExport is what a receipt says about an export that had left the cluster.
-type DownloadedExport = client.DownloadedExport
-
-// RecordDownloadedExport adds export to the receipts of the erasures with
-// sequences. An export consumer calls it before it acknowledges them; it has no
-// effect on a completed erasure. The first call for an ExportID and Caller counts.
-// It also adds export to the receipts of later erasures of each subject in
-// fingerprints, which are the first 8 bytes of digests as little-endian integers.
-func (c *Client) RecordDownloadedExport(ctx context.Context, sequences, fingerprints []uint64, export DownloadedExport) error {
-	export.DownloadedAt = export.DownloadedAt.UTC()
-	for part := range slices.Chunk(fingerprints, maxDownloadElementCount) {
-		if _, err := callLeader(ctx, c, writeTimeout, recordDownloadMethod, &downloadRequest{Fingerprints: part, Export: export}); err != nil {
-			return err
-		}
-	}
-	for part := range slices.Chunk(slices.Sorted(slices.Values(sequences)), maxDownloadElementCount) {
-		if _, err := callLeader(ctx, c, writeTimeout, recordDownloadMethod, &downloadRequest{Sequences: part, Export: export}); err != nil {
-			return err
-		}
-	}
-	return nil
 }

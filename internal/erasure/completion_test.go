@@ -16,6 +16,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/api/clusterapi"
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/erasure"
 	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/watermark"
@@ -102,33 +103,33 @@ func TestDeadDiskBlocksUntilAttested(t *testing.T) {
 
 		c.crashNode(4)
 		c.nodes[0].holdBack(cluster.ConsumerLog, watermark.Stamp{Sequence: 1})
-		erasure := node.erase("user.id", "r-1")
+		filed := node.erase("user.id", "r-1")
 		time.Sleep(10 * time.Second)
-		expectBlocker(t, node.getStatus(erasure), "n5", "unreachable", false)
+		expectBlocker(t, node.getStatus(filed), "n5", "unreachable", false)
 		c.nodes[0].setAdjustment(nil)
-		if _, err := node.api.GetReceipt(t.Context(), erasure.ID); !client.HasStatus(err, http.StatusConflict) {
+		if _, err := node.api.GetReceipt(t.Context(), filed.ID); !client.HasStatus(err, http.StatusConflict) {
 			t.Errorf("receipt of a blocked erasure: %v, expected 409", err)
 		}
 		c.startNode(4, vfs.NewCrashableMem(), "/data")
 		time.Sleep(3 * time.Second)
-		status := node.getStatus(erasure)
+		status := node.getStatus(filed)
 		expectBlocker(t, status, "n5", "replaced", true)
 
 		// A new leader has no report of the dead disk at all.
 		leaderIndex := c.findLeaderIndex()
 		c.startNode(leaderIndex, c.crashNode(leaderIndex), "/data")
 		time.Sleep(10 * time.Second)
-		expectBlocker(t, node.getStatus(erasure), "n5", "replaced", true)
+		expectBlocker(t, node.getStatus(filed), "n5", "replaced", true)
 
 		download := client.DownloadedExport{ExportID: "x-1", DownloadedAt: time.Now().UTC(), Caller: "analytics"}
 		for range 2 {
-			require.NoError(t, node.ledger.RecordDownloadedExport(t.Context(), []uint64{erasure.Sequence, earlier.Sequence, 99}, nil, download))
+			require.NoError(t, node.ledger.RecordDownload(t.Context(), erasure.DownloadReport{Export: download, Sequences: []uint64{filed.Sequence, earlier.Sequence, 99}}))
 		}
 		if response := node.send("POST", "/api/v1/nodes/"+status.Blockers[0].NodeID+"/decommission", `{"disk_destroyed": true, "attested_by": "ops"}`); response.Code/100 != 2 {
 			t.Fatalf("attestation: %s", response.Body)
 		}
-		completed := node.waitForCompletion(erasure)
-		receipt := must(must(c.nodes[4].api.GetReceipt(t.Context(), erasure.ID)).Verify(must(node.api.GetReceiptKey(t.Context())).PublicKey))
+		completed := node.waitForCompletion(filed)
+		receipt := must(must(c.nodes[4].api.GetReceipt(t.Context(), filed.ID)).Verify(must(node.api.GetReceiptKey(t.Context())).PublicKey))
 		if len(receipt.AttestedDisks) != 1 || receipt.AttestedDisks[0].AttestedBy != "ops" || !slices.Equal(receipt.DownloadedExports, []client.DownloadedExport{download}) ||
 			!receipt.CompletedAt.Equal(*completed.CompletedAt) || receipt.Consumers["reader"] != 5 || !slices.Equal(receipt.SubjectKeys, []string{"user.id"}) {
 			t.Errorf("receipt = %+v", receipt)
@@ -147,17 +148,17 @@ func TestReceiptListsDownloadsRecordedBeforeTheErasure(t *testing.T) {
 		recordDownload := func(exportID, rider string) client.DownloadedExport {
 			digest := must(node.tombstones.View().Matcher().DigestSubject("user.id", rider))
 			download := client.DownloadedExport{ExportID: exportID, DownloadedAt: time.Now().UTC(), Caller: "analytics"}
-			require.NoError(t, node.ledger.RecordDownloadedExport(t.Context(), nil, []uint64{7, binary.LittleEndian.Uint64(digest[:])}, download))
+			require.NoError(t, node.ledger.RecordDownload(t.Context(), erasure.DownloadReport{Export: download, Fingerprints: []uint64{7, binary.LittleEndian.Uint64(digest[:])}}))
 			return download
 		}
 		expected := []client.DownloadedExport{recordDownload("x-1", "r-1")}
 		recordDownload("x-2", "r-2")
-		erasure := node.erase("user.id", "r-1")
-		node.waitForCompletion(erasure)
+		filed := node.erase("user.id", "r-1")
+		node.waitForCompletion(filed)
 		// Neither a retry nor a delayed command changes the receipt.
 		recordDownload("x-1", "r-1")
 		recordDownload("x-3", "r-1")
-		receipt := must(must(node.api.GetReceipt(t.Context(), erasure.ID)).Verify(must(node.api.GetReceiptKey(t.Context())).PublicKey))
+		receipt := must(must(node.api.GetReceipt(t.Context(), filed.ID)).Verify(must(node.api.GetReceiptKey(t.Context())).PublicKey))
 		if !slices.Equal(receipt.DownloadedExports, expected) {
 			t.Errorf("DownloadedExports = %+v, expected %+v", receipt.DownloadedExports, expected)
 		}

@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"slices"
 
@@ -12,7 +13,39 @@ import (
 	"github.com/torvik/tombline/internal/status"
 )
 
-// recordedDownload is the value of a key with recordedDownloadPrefix.
+// DownloadReport tells the ledger which receipts must list a downloaded export.
+type DownloadReport struct {
+	Export client.DownloadedExport `json:"export"`
+	// Sequences lists the open erasures that match a downloaded row.
+	Sequences []uint64 `json:"sequences"`
+	// Fingerprints lists the subjects of the downloaded rows, for later erasures. Each is
+	// the first 8 bytes of a digest as a little-endian integer.
+	Fingerprints []uint64 `json:"fingerprints,omitempty"`
+	// Rules is the rule version under which the rows were matched.
+	Rules uint64 `json:"rules,omitempty"`
+}
+
+// RecordDownload commits report. An export consumer calls it before it acknowledges
+// report.Sequences; it has no effect on a completed erasure. The first call for an
+// ExportID and Caller sets the time of the download.
+func (c *Client) RecordDownload(ctx context.Context, report DownloadReport) error {
+	for {
+		request := report
+		request.Sequences, report.Sequences = splitElements(report.Sequences)
+		request.Fingerprints, report.Fingerprints = splitElements(report.Fingerprints)
+		_, err := callLeader(ctx, c, writeTimeout, recordDownloadMethod, &request)
+		if err != nil || len(report.Sequences)+len(report.Fingerprints) == 0 {
+			return err
+		}
+	}
+}
+
+func splitElements(elements []uint64) (first, rest []uint64) {
+	count := min(len(elements), maxDownloadElementCount)
+	return elements[:count], elements[count:]
+}
+
+// recordedDownload is the value of a key with recordedDownloadPrefix or downloadRulesPrefix.
 type recordedDownload struct {
 	Export client.DownloadedExport `json:"export"`
 	// After is the sequence that was completed when the download was recorded. Only
@@ -25,7 +58,7 @@ func formatDownloadID(export client.DownloadedExport) string {
 }
 
 // applyRecordDownload skips completed erasures, so that a receipt never changes.
-func applyRecordDownload(tx *control.Tx, request *downloadRequest) (*struct{}, error) {
+func applyRecordDownload(tx *control.Tx, request *DownloadReport) (*struct{}, error) {
 	state, err := readState(tx)
 	if err != nil {
 		return nil, err
@@ -40,15 +73,17 @@ func applyRecordDownload(tx *control.Tx, request *downloadRequest) (*struct{}, e
 			return nil, err
 		}
 	}
-	if len(request.Fingerprints) == 0 {
-		return &struct{}{}, nil
+	download := recordedDownload{Export: request.Export, After: state.Completed.Sequence}
+	_, err = writeIfAbsent(tx, append(makeKey(downloadRulesPrefix, request.Rules), formatDownloadID(request.Export)...), download)
+	if err != nil || len(request.Fingerprints) == 0 {
+		return &struct{}{}, err
 	}
 	content := []byte(formatDownloadID(request.Export))
 	for _, fingerprint := range request.Fingerprints {
 		content = binary.BigEndian.AppendUint64(content, fingerprint)
 	}
 	number := xxh3.Hash(content)
-	isNew, err := writeIfAbsent(tx, makeKey(recordedDownloadPrefix, number), recordedDownload{Export: request.Export, After: state.Completed.Sequence})
+	isNew, err := writeIfAbsent(tx, makeKey(recordedDownloadPrefix, number), download)
 	if isNew {
 		for _, fingerprint := range request.Fingerprints {
 			tx.Set(makeKey(downloadedSubjectPrefix, fingerprint, number), nil)
@@ -100,8 +135,37 @@ func listDownloads(reader control.Reader, sequence uint64) ([]client.DownloadedE
 			exports = append(exports, download.Export)
 		}
 	}
+	return selectFirstDownloads(exports), nil
+}
+
+// listUncheckedDownloads returns the downloads, other than those in matching, whose rows
+// were matched under older rules than erasure needs. Rows that were removed before the
+// rule change, by an erasure or with their export, cannot be matched again.
+func listUncheckedDownloads(reader control.Reader, erasure erasureRecord, matching []client.DownloadedExport) ([]client.DownloadedExport, error) {
+	if erasure.Rules == 0 {
+		return nil, nil
+	}
+	isMatching := map[string]bool{}
+	for _, export := range matching {
+		isMatching[formatDownloadID(export)] = true
+	}
+	var exports []client.DownloadedExport
+	var decodeError error
+	err := reader.Scan([]byte(downloadRulesPrefix), makeKey(downloadRulesPrefix, erasure.Rules), false, func(key, encoded []byte) bool {
+		var download recordedDownload
+		decodeError = decodeValue(key, encoded, &download)
+		if download.After < erasure.sequence && !isMatching[formatDownloadID(download.Export)] {
+			exports = append(exports, download.Export)
+		}
+		return decodeError == nil
+	})
+	return selectFirstDownloads(exports), cmp.Or(err, decodeError)
+}
+
+// selectFirstDownloads sorts exports and keeps the earliest for each ExportID and Caller.
+func selectFirstDownloads(exports []client.DownloadedExport) []client.DownloadedExport {
 	slices.SortFunc(exports, func(a, b client.DownloadedExport) int {
 		return cmp.Or(cmp.Compare(formatDownloadID(a), formatDownloadID(b)), a.DownloadedAt.Compare(b.DownloadedAt))
 	})
-	return slices.CompactFunc(exports, func(a, b client.DownloadedExport) bool { return formatDownloadID(a) == formatDownloadID(b) }), nil
+	return slices.CompactFunc(exports, func(a, b client.DownloadedExport) bool { return formatDownloadID(a) == formatDownloadID(b) })
 }

@@ -29,6 +29,7 @@ const (
 	downloadedSubjectPrefix = "e/s/"
 	referencePrefix         = "e/r/"
 	deltaPrefix             = "e/t/"
+	downloadRulesPrefix     = "e/v/"
 )
 
 const (

@@ -19,7 +19,7 @@ var (
 	getStatusMethod      = transport.NewMethod[sequenceRequest, statusList]("erasure.get_status")
 	listMethod           = transport.NewMethod[listRequest, listResponse]("erasure.list")
 	getReceiptMethod     = transport.NewMethod[sequenceRequest, client.Receipt]("erasure.get_receipt")
-	recordDownloadMethod = transport.NewMethod[downloadRequest, struct{}]("erasure.record_download")
+	recordDownloadMethod = transport.NewMethod[DownloadReport, struct{}]("erasure.record_download")
 )
 
 // readPeerDeltaMethod is served by every node from its own tombstone set.
@@ -122,12 +122,6 @@ type listResponse struct {
 	Statuses statusList `json:"statuses"`
 	// NextThrough is the Through of the next page, or 0.
 	NextThrough uint64 `json:"next_through"`
-}
-
-type downloadRequest struct {
-	Sequences    []uint64                `json:"sequences"`
-	Fingerprints []uint64                `json:"fingerprints,omitempty"`
-	Export       client.DownloadedExport `json:"export"`
 }
 
 func convertTime(unixNanoseconds int64) time.Time { return time.Unix(0, unixNanoseconds).UTC() }

@@ -157,6 +157,9 @@ func readReceipt(reader control.Reader, request *sequenceRequest) (*client.Recei
 		return true
 	})
 	slices.SortStableFunc(receipt.AttestedDisks, func(a, b client.AttestedDisk) int { return a.AttestedAt.Compare(b.AttestedAt) })
-	receipt.DownloadedExports, err = listDownloads(reader, erasure.sequence)
+	if receipt.DownloadedExports, err = listDownloads(reader, erasure.sequence); err != nil {
+		return nil, err
+	}
+	receipt.UncheckedExports, err = listUncheckedDownloads(reader, erasure, receipt.DownloadedExports)
 	return receipt, cmp.Or(attestationError, err)
 }

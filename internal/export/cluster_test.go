@@ -23,6 +23,7 @@ import (
 	"github.com/torvik/tombline/internal/audit"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/erasure"
 	"github.com/torvik/tombline/internal/export"
 	"github.com/torvik/tombline/internal/multiraft"
 	"github.com/torvik/tombline/internal/otlp"
@@ -195,12 +196,12 @@ func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
 	endpoint, controllers := c.newEndpoint(env, holderID)
 	manager, err := export.Open(env, export.Config{
 		Directory: exportsDirectory, Transport: endpoint, Control: controllers, Tombstones: c.tombstones, Engine: c,
-		RecordDownload: func(_ context.Context, sequences, fingerprints []uint64, download client.DownloadedExport) error {
+		RecordDownload: func(_ context.Context, report erasure.DownloadReport) error {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			c.downloadedFingerprints = append(c.downloadedFingerprints, fingerprints...)
-			for _, sequence := range sequences {
-				c.downloads[sequence] = download.ExportID
+			c.downloadedFingerprints = append(c.downloadedFingerprints, report.Fingerprints...)
+			for _, sequence := range report.Sequences {
+				c.downloads[sequence] = report.Export.ExportID
 			}
 			return nil
 		},

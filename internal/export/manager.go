@@ -18,6 +18,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/diskspace"
+	"github.com/torvik/tombline/internal/erasure"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/query"
 	"github.com/torvik/tombline/internal/record"
@@ -51,8 +52,8 @@ type Config struct {
 	Control    *control.Client
 	Tombstones *tombstone.Set
 	Engine     Engine
-	// RecordDownload is erasure.Client.RecordDownloadedExport.
-	RecordDownload func(ctx context.Context, sequences, fingerprints []uint64, download client.DownloadedExport) error
+	// RecordDownload is erasure.Client.RecordDownload.
+	RecordDownload func(context.Context, erasure.DownloadReport) error
 	// DiskSpace, unless nil, fails a running export when the disk is low.
 	DiskSpace *diskspace.Monitor
 }

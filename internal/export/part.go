@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/erasure"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/tombstone"
@@ -186,7 +187,7 @@ func (e *heldExport) filterSource(ctx context.Context, p *part, view *tombstone.
 	if err != nil || len(sequences) == 0 {
 		return err
 	}
-	return e.reportDownloads(ctx, p, slices.Sorted(maps.Keys(sequences)), nil)
+	return e.reportDownloads(ctx, p, erasure.DownloadReport{Sequences: slices.Sorted(maps.Keys(sequences)), Rules: view.Stamp().Rules})
 }
 
 // replace filters the withdrawn part p into a new version and removes the files

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/erasure"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/tombstone"
 )
@@ -106,7 +107,7 @@ func (e *heldExport) recordSubjects(ctx context.Context, p *part, view *tombston
 	if err != nil {
 		return err
 	}
-	return e.manager.config.RecordDownload(ctx, nil, fingerprints, download)
+	return e.manager.config.RecordDownload(ctx, erasure.DownloadReport{Export: download, Fingerprints: fingerprints, Rules: view.Stamp().Rules})
 }
 
 // recordNewSubjects records the subjects of the downloads of p again if view has newer
@@ -117,7 +118,7 @@ func (e *heldExport) recordNewSubjects(ctx context.Context, p *part, view *tombs
 	}
 	fingerprints, err := e.listFingerprints(ctx, p, view)
 	if err == nil {
-		err = e.reportDownloads(ctx, p, nil, fingerprints)
+		err = e.reportDownloads(ctx, p, erasure.DownloadReport{Fingerprints: fingerprints, Rules: view.Stamp().Rules})
 	}
 	if err == nil {
 		e.mutex.Lock()
@@ -127,11 +128,12 @@ func (e *heldExport) recordNewSubjects(ctx context.Context, p *part, view *tombs
 	return err
 }
 
-// reportDownloads calls Config.RecordDownload for each download of p until it succeeds.
-func (e *heldExport) reportDownloads(ctx context.Context, p *part, sequences, fingerprints []uint64) error {
+// reportDownloads calls Config.RecordDownload with report for each download of p until it succeeds.
+func (e *heldExport) reportDownloads(ctx context.Context, p *part, report erasure.DownloadReport) error {
 	return e.manager.retryUntilDone(ctx, "report a downloaded export", func(ctx context.Context) error {
 		for _, download := range p.Downloads {
-			if err := e.manager.config.RecordDownload(ctx, sequences, fingerprints, download); err != nil {
+			report.Export = download
+			if err := e.manager.config.RecordDownload(ctx, report); err != nil {
 				return err
 			}
 		}

@@ -70,7 +70,7 @@ func (n *node) startServices(ctx context.Context) (err error) {
 	if n.hasRole(cluster.RoleQuery) {
 		n.exports, err = export.Open(n.env, export.Config{
 			Directory: n.getPath(datadir.Exports), Transport: n.transport, Control: n.controlClient, Tombstones: n.tombstones,
-			Engine: n.engine, RecordDownload: n.erasures.RecordDownloadedExport, DiskSpace: n.disk,
+			Engine: n.engine, RecordDownload: n.erasures.RecordDownload, DiskSpace: n.disk,
 		})
 		if err != nil {
 			return err

@@ -70,6 +70,7 @@ function renderBlockers(erasure) {
 function renderReceipt({ receipt, signature, algorithm }, blob) {
   const fileName = `receipt-${receipt.erasure_id}.json`;
   const createList = (items) => (items.length > 0 ? items.map((item) => h("div", item)) : "None");
+  const createExportList = (items) => createList(items.map((item) => `${item.export_id}, by ${item.caller} at ${formatTime(item.downloaded_at)}`));
   return h("section.card", { id: "receipt" },
     h("div.heading", h("h2", "Receipt"), h("div.actions",
       createButton("button", "Print", () => print()), createButton("button.primary", "Download signed receipt", () => saveFile(fileName, blob)))),
@@ -77,7 +78,8 @@ function renderReceipt({ receipt, signature, algorithm }, blob) {
       h("p", "An erasure does not reach them. Ask the holders below to delete their copies.")),
     createFacts([
       ["Erased", `${formatQuantity(receipt.subject_count, "identifier")}: ${receipt.subject_keys.join(", ")}`],
-      ["Downloaded exports", createList(receipt.downloaded_exports.map((item) => `${item.export_id}, by ${item.caller} at ${formatTime(item.downloaded_at)}`))],
+      ["Downloaded exports", createExportList(receipt.downloaded_exports)],
+      ["Exports downloaded under older rules", createExportList(receipt.unchecked_exports ?? [])],
       ["Disks attested as destroyed", createList(receipt.attested_disks.map((disk) => `${disk.node} (${disk.node_id}), by ${disk.attested_by} at ${formatTime(disk.attested_at)}`))],
       ["Matching rules", `Version ${receipt.rule_version}`],
       [`Signature (${algorithm})`, h("span.code", signature)],
