@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -27,20 +28,22 @@ func TestHistoryOfKillsAndPausesKeepsEveryPromise(t *testing.T) {
 		defer connection.Close()
 		connections = append(connections, connection)
 	}
-	recorder, err := verify.NewRecorder(verify.Config{
-		Name: "test", Seed: 1, URLs: cluster.ListURLs(), HTTPClient: http.DefaultClient, ErasureRate: 2, ExportRate: 1,
-		GRPCConnections: connections, SubjectsPerAlias: 24,
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	var recorders []*verify.Recorder
+	var group sync.WaitGroup
 	runContext, stopRun := context.WithCancel(t.Context())
 	defer stopRun()
-	stopped := make(chan struct{})
-	go func() {
-		defer close(stopped)
-		recorder.Run(runContext)
-	}()
+	for _, config := range []verify.Config{
+		{Name: "test", Seed: 1, ErasureRate: 2, ExportRate: 1, SubjectsPerAlias: 24},
+		{Name: "late", Seed: 2, ErasureRate: 1, SubjectsPerAlias: 8, HasLateAliases: true},
+	} {
+		config.URLs, config.HTTPClient, config.GRPCConnections = cluster.ListURLs(), http.DefaultClient, connections
+		recorder, err := verify.NewRecorder(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		recorders = append(recorders, recorder)
+		group.Go(func() { recorder.Run(runContext) })
+	}
 
 	// The sleeps shape the faults. No check depends on their length.
 	const faultDuration = 3 * time.Second
@@ -52,18 +55,25 @@ func TestHistoryOfKillsAndPausesKeepsEveryPromise(t *testing.T) {
 		node := cluster.Nodes[index]
 		time.Sleep(faultDuration)
 		fault.begin(node)
-		endAbsence := recorder.BeginAbsence(node.Name)
+		endAbsence := recorders[0].BeginAbsence(node.Name)
 		time.Sleep(faultDuration)
 		endAbsence()
 		fault.end(node)
 	}
 	stopRun()
-	<-stopped
+	group.Wait()
 	finishContext, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
-	recorder.Finish(finishContext)
+	histories := make([]*verify.History, len(recorders))
+	for index, recorder := range recorders {
+		group.Go(func() {
+			recorder.Finish(finishContext)
+			histories[index] = recorder.History()
+		})
+	}
+	group.Wait()
 
-	report := verify.Check(recorder.History())
+	report := verify.Check(histories...)
 	if report.ViolationCount > 0 || report.CompletedErasureCount == 0 || report.ReturnedRecordCount == 0 {
 		var text strings.Builder
 		err := report.WriteText(&text)

@@ -137,6 +137,7 @@ every open batch and erasure, and reads everything back, which takes at least 30
 	flags.Float64Var(&f.config.ErasureRate, "erasure-rate", 0.5, "erasures a second; negative for none")
 	flags.Float64Var(&f.config.ExportRate, "export-rate", 0.1, "exports a second; negative for none")
 	flags.IntVar(&f.config.SubjectsPerAlias, "subjects-per-alias", 0, "permanently add an alias to the matching rules for each group of this many subjects (default: none)")
+	flags.BoolVar(&f.config.HasLateAliases, "late-aliases", false, "add each alias of --subjects-per-alias after the erasures of its subjects, with a text marker")
 	grpcAddresses := flags.StringSlice("grpc-address", nil, "HOST:PORT of the nodes, to send half of the protobuf batches over gRPC")
 	flags.Uint64Var(&f.config.Seed, "seed", 0, "seed of the random choices (default random)")
 	command.RunE = func(command *cobra.Command, _ []string) error {

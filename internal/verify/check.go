@@ -115,15 +115,15 @@ type checker struct {
 	subjects   map[int]subjectFacts
 	// completedAt maps the ID of any erasure to the end of the first answer that said completed.
 	completedAt map[string]Instant
-	// aliasAddedAt maps the index of an alias to the end of its first successful rule change.
-	aliasAddedAt map[int]Instant
+	// aliases maps the index of an alias to the instants of its rule change, which is completed with its backfill.
+	aliases map[int]subjectFacts
 }
 
 func newChecker(history *History, report *Report, shared *sharedFacts) *checker {
 	c := &checker{
 		history: history, report: report, shared: shared, operations: map[Kind][]*Operation{},
 		batches: make([]batchFacts, len(history.Batches)), subjects: map[int]subjectFacts{}, completedAt: map[string]Instant{},
-		aliasAddedAt: map[int]Instant{},
+		aliases: map[int]subjectFacts{},
 	}
 	for index := range history.Operations {
 		c.ordered = append(c.ordered, &history.Operations[index])
@@ -162,23 +162,17 @@ func newChecker(history *History, report *Report, shared *sharedFacts) *checker 
 		}
 		c.subjects[operation.Subject] = subject
 	}
-	for _, operation := range slices.Backward(c.operations[KindRuleChange]) {
-		if operation.isSuccess() && history.SubjectsPerAlias != 0 {
-			c.aliasAddedAt[operation.Subject/history.SubjectsPerAlias] = operation.End
-		}
-	}
+	c.collectAliasFacts()
 	return c
 }
 
-// isMatchedAt reports whether the matching rules certainly find the subject of record id at instant.
-func (c *checker) isMatchedAt(id RecordID, subjectIndex int, instant Instant) bool {
-	return c.history.SubjectsPerAlias == 0 || getSubjectVariant(id) != addedAliasVariant ||
-		cmp.Or(c.aliasAddedAt[subjectIndex/c.history.SubjectsPerAlias], never) < instant
+func (c *checker) getSubject(subjectIndex int) subjectFacts {
+	return getFacts(c.subjects, subjectIndex)
 }
 
-func (c *checker) getSubject(subjectIndex int) subjectFacts {
-	if subject, found := c.subjects[subjectIndex]; found {
-		return subject
+func getFacts(factsByIndex map[int]subjectFacts, index int) subjectFacts {
+	if facts, found := factsByIndex[index]; found {
+		return facts
 	}
 	return subjectFacts{requestedAt: never, acceptedAt: never, completedAt: never}
 }

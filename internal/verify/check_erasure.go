@@ -33,6 +33,7 @@ func (c *checker) checkErasures() {
 		}
 	}
 	c.checkSequenceOrder()
+	c.checkListHeads()
 	for _, absence := range c.operations[KindAbsence] {
 		c.checkAbsence(absence)
 	}
@@ -58,20 +59,36 @@ func (c *checker) checkSequenceOrder() {
 		if filing.End != subject.acceptedAt {
 			continue
 		}
-		var knownSequence uint64
-		for _, earlier := range c.ordered {
-			if earlier.End >= subject.requestedAt {
-				break
-			}
-			for _, state := range earlier.Erasures {
-				knownSequence = max(knownSequence, state.Sequence)
-			}
-		}
-		if subject.erasure.Sequence <= knownSequence {
+		if knownSequence := c.getKnownSequence(subject.requestedAt); subject.erasure.Sequence <= knownSequence {
 			c.addViolation(RuleSequence, filing, "erasure %s has sequence %d, but %d was known before its request",
 				subject.erasure.ID, subject.erasure.Sequence, knownSequence)
 		}
 	}
+}
+
+// checkListHeads checks that a list begins with no older erasure than was known before its request.
+func (c *checker) checkListHeads() {
+	for _, list := range c.operations[KindList] {
+		if !list.IsListHead || len(list.Erasures) == 0 {
+			continue
+		}
+		if knownSequence := c.getKnownSequence(list.Start); list.Erasures[0].Sequence < knownSequence {
+			c.addViolation(RuleSequence, list, "the newest listed sequence is %d, but %d was known before", list.Erasures[0].Sequence, knownSequence)
+		}
+	}
+}
+
+// getKnownSequence returns the highest sequence in an answer that ended before instant.
+func (c *checker) getKnownSequence(instant Instant) (knownSequence uint64) {
+	for _, earlier := range c.ordered {
+		if earlier.End >= instant {
+			break
+		}
+		for _, state := range earlier.Erasures {
+			knownSequence = max(knownSequence, state.Sequence)
+		}
+	}
+	return knownSequence
 }
 
 // checkAbsence checks that no erasure was both filed and completed during absence.
@@ -113,11 +130,10 @@ func (c *checker) checkListedDownloads() {
 
 // checkDropCounts bounds each drop count by the arrivals that must and that can have been dropped.
 func (c *checker) checkDropCounts() {
-	// arrivals holds an attempt once for each of its records of a subject.
-	arrivals := map[int][]*Operation{}
+	recordsBySubject := map[int][]RecordID{}
 	for batchIndex, batch := range c.history.Batches {
-		for _, subjectIndex := range batch.Subjects {
-			arrivals[subjectIndex] = append(arrivals[subjectIndex], c.batches[batchIndex].attempts...)
+		for ordinal, subjectIndex := range batch.Subjects {
+			recordsBySubject[subjectIndex] = append(recordsBySubject[subjectIndex], newRecordID(batchIndex, ordinal))
 		}
 	}
 	earlierReads := map[int][]*Operation{}
@@ -125,14 +141,16 @@ func (c *checker) checkDropCounts() {
 		if !read.isSuccess() {
 			continue
 		}
-		subject := c.getSubject(read.Subject)
 		minimum, maximum := 0, 0
-		for _, attempt := range arrivals[read.Subject] {
-			if attempt.isSuccess() && subject.completedAt < attempt.Start && attempt.End < read.Start {
-				minimum++
-			}
-			if attempt.Start < read.End && (attempt.isUnknown() || subject.requestedAt < attempt.End) {
-				maximum++
+		for _, id := range recordsBySubject[read.Subject] {
+			subject := c.getRecordSubject(id)
+			for _, attempt := range c.batches[id.batchIndex()].attempts {
+				if attempt.isSuccess() && subject.completedAt < attempt.Start && attempt.End < read.Start {
+					minimum++
+				}
+				if attempt.Start < read.End && (attempt.isUnknown() || subject.requestedAt < attempt.End) {
+					maximum++
+				}
 			}
 		}
 		for _, earlier := range earlierReads[read.Subject] {
@@ -143,7 +161,7 @@ func (c *checker) checkDropCounts() {
 		earlierReads[read.Subject] = append(earlierReads[read.Subject], read)
 		if read.Count < minimum || read.Count > maximum {
 			c.addViolation(RuleDropCount, read, "erasure %s of subject %d has dropped %d records, expected %d to %d",
-				subject.erasure.ID, read.Subject, read.Count, minimum, maximum)
+				c.getSubject(read.Subject).erasure.ID, read.Subject, read.Count, minimum, maximum)
 		}
 	}
 }

@@ -69,8 +69,8 @@ func (c *checker) checkRetries(batchIndex int) {
 func (c *checker) checkRejectedCount(batchIndex int) {
 	batch := &c.batches[batchIndex]
 	minimum, maximum := 0, 0
-	for _, subjectIndex := range c.history.Batches[batchIndex].Subjects {
-		subject := c.getSubject(subjectIndex)
+	for ordinal := range c.history.Batches[batchIndex].Subjects {
+		subject := c.getRecordSubject(newRecordID(batchIndex, ordinal))
 		if subject.completedAt < batch.sentAt {
 			minimum++
 		}

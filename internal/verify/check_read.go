@@ -57,7 +57,7 @@ func (c *checker) findProhibition(read *Operation, id RecordID) Rule {
 	if !read.Selector.matches(id, batch) || facts.sentAt > read.End || facts.isRefused {
 		return RuleUnexpectedRecord
 	}
-	if subject := c.getSubject(batch.Subjects[id.ordinal()]); subject.acceptedAt < read.Start || subject.completedAt < facts.sentAt {
+	if subject := c.getRecordSubject(id); subject.acceptedAt < read.Start || subject.completedAt < facts.sentAt {
 		return RuleErasedRecord
 	}
 	return ""
@@ -68,7 +68,7 @@ func (c *checker) findProhibition(read *Operation, id RecordID) Rule {
 func (c *checker) isRequired(read *Operation, id RecordID, acknowledgedBefore Instant) bool {
 	batch, facts := &c.history.Batches[id.batchIndex()], &c.batches[id.batchIndex()]
 	return facts.getAcknowledgedAt() < acknowledgedBefore && read.Selector.matches(id, batch) &&
-		c.getSubject(batch.Subjects[id.ordinal()]).requestedAt > read.End &&
+		c.getRecordSubject(id).requestedAt > read.End &&
 		(read.Selector.Subject == noSubject || c.isMatchedAt(id, read.Selector.Subject, read.Start)) &&
 		(len(read.MissingPartitions) == 0 || !slices.Contains(read.MissingPartitions, parsePartition(facts.answer.Position)))
 }
@@ -163,6 +163,6 @@ func (c *checker) isUntouched(refusal *Operation, all []*Operation) bool {
 	index := slices.IndexFunc(all, func(download *Operation) bool { return download.Part == refusal.Part && download.isSuccess() })
 	return index >= 0 && !slices.ContainsFunc(all[index].Records, func(id RecordID) bool {
 		return c.findProhibition(all[index], id) != "" ||
-			c.getSubject(c.history.Batches[id.batchIndex()].Subjects[id.ordinal()]).requestedAt < refusal.End
+			c.getRecordSubject(id).requestedAt < refusal.End
 	})
 }

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"encoding/json"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -59,6 +60,7 @@ func newValidHistory() *History {
 		52:  {Kind: KindExportDelete, Status: 200, Export: "e", ExportState: "expired"},
 		54:  {Kind: KindDownload, Status: 410, Export: "e", Part: "q", Selector: all()},
 		56:  {Kind: KindErasedCount, Status: 200, Subject: 1},
+		58:  {Kind: KindList, Status: 200, IsListHead: true, Erasures: completed()},
 		94:  {Kind: KindHistogram, Status: 200, Selector: &Selector{Signal: signalTraces, EndBatch: unboundedBatch, Subject: noSubject, IsErrorOnly: true}, BucketCounts: map[int64]int{}},
 		96:  {Kind: KindHistogram, Status: 200, Selector: all(), BucketCounts: map[int64]int{0: 3}},
 		98:  {Kind: KindHistogram, Status: 200, Selector: all(), StepSeconds: 2, BucketCounts: map[int64]int{1000: 3, 1002: 1}},
@@ -152,6 +154,7 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		{"erasure is filed twice", 38, func(o *Operation) { o.Erasures[0] = ErasureState{ID: "b", Sequence: 8} }, RuleSequence},
 		{"sequence changes", 38, func(o *Operation) { o.Erasures[0].Sequence = 8 }, RuleSequence},
 		{"sequence goes back", 18, func(o *Operation) { o.HeadSequence, o.Erasures[0].Sequence = 9, 9 }, RuleSequence},
+		{"list lacks the newest erasure", 58, func(o *Operation) { o.Erasures[0] = ErasureState{ID: "z", Sequence: 6, IsCompleted: true} }, RuleSequence},
 		{"state goes back", 38, func(o *Operation) { o.Erasures[0].IsCompleted = false }, RuleStateRegression},
 		{"completion during an absence", 18, func(o *Operation) { o.End = 28 * time.Second }, RuleEarlyCompletion},
 		{"completion during an absence, by sequence", 18, func(o *Operation) { o.HeadSequence = 5 }, RuleEarlyCompletion},
@@ -199,6 +202,53 @@ func TestSubjectSearchMustFindAnAliasOnceItIsAdded(t *testing.T) {
 		if report := Check(history); report.ViolationCount != expectedCount || report.ViolationCounts[RuleMissingRecord] != expectedCount {
 			t.Errorf("violations with a rule change at second %d = %v, expected %d of rule %s", changeSecond, report.Violations, expectedCount, RuleMissingRecord)
 		}
+	}
+}
+
+func TestLateAliasExtendsAnEarlierErasure(t *testing.T) {
+	for _, test := range []struct {
+		changeSecond time.Duration
+		changeStatus int
+		records      []RecordID
+		expected     map[Rule]int
+	}{
+		{50, 200, nil, nil},
+		{50, 200, []RecordID{addedAliasVariant}, map[Rule]int{RuleErasedRecord: 1}},
+		{50, 503, nil, nil},
+		{50, 503, []RecordID{addedAliasVariant}, nil},
+		{130, 200, nil, map[Rule]int{RuleMissingRecord: 1}},
+		{130, 200, []RecordID{addedAliasVariant}, nil},
+		{130, 200, []RecordID{0, addedAliasVariant}, map[Rule]int{RuleErasedRecord: 1}},
+	} {
+		history := &History{
+			SubjectsPerAlias: 2, HasLateAliases: true,
+			Batches: []Batch{{Signal: signalLogs, Subjects: slices.Repeat([]int{3}, addedAliasVariant+1)}},
+			Operations: []Operation{
+				{Kind: KindIngest, Status: 200, End: time.Second, Position: "0:1"},
+				{Kind: KindErase, Status: 202, Start: 2 * time.Second, End: 3 * time.Second, Subject: 3, Erasures: []ErasureState{{ID: "a", Sequence: 1, IsCompleted: true}}},
+				{Kind: KindRuleChange, Status: test.changeStatus, Start: test.changeSecond * time.Second, End: (test.changeSecond + 1) * time.Second, Subject: 2},
+				{
+					Kind: KindQuery, Status: 200, Start: time.Minute, End: 2 * time.Minute,
+					Selector: &Selector{Signal: signalLogs, EndBatch: 1, Subject: noSubject}, Records: test.records,
+				},
+			},
+		}
+		if report := Check(history); !maps.Equal(report.ViolationCounts, test.expected) {
+			t.Errorf("violations of case %+v = %v", test, report.Violations)
+		}
+	}
+}
+
+func TestAuditWaitsForTheBackfillOfALateAlias(t *testing.T) {
+	var completed []reference
+	for _, text := range []string{"verify/a/1", "verify/b/1/0", "verify/b/2/1", "verify/c/1/0", "CASE-1", "verify/a"} {
+		if parsed, ok := parseReference(text); ok {
+			completed = append(completed, parsed)
+		}
+	}
+	expected := []string{formatSubject("a", 1), formatSubject("b", 1)}
+	if subjectValues := listErasedSubjects(completed); !slices.Equal(subjectValues, expected) {
+		t.Errorf("listErasedSubjects() = %v, expected %v", subjectValues, expected)
 	}
 }
 

@@ -39,6 +39,8 @@ type History struct {
 	Operations []Operation `json:"operations"`
 	// SubjectsPerAlias is Config.SubjectsPerAlias.
 	SubjectsPerAlias int `json:"subjects_per_alias,omitempty"`
+	// HasLateAliases is Config.HasLateAliases.
+	HasLateAliases bool `json:"late_aliases,omitempty"`
 }
 
 // noSubject is the subject index of a record that names nobody.
@@ -157,6 +159,8 @@ type Operation struct {
 
 	Subject  int            `json:"subject,omitempty"`
 	Erasures []ErasureState `json:"erasures,omitempty"`
+	// IsListHead is set if a KindList asked for the newest erasures of any state.
+	IsListHead bool `json:"list_head,omitempty"`
 	// DownloadedExports holds the export IDs in a receipt.
 	DownloadedExports []string `json:"downloaded_exports,omitempty"`
 	// Count is a drop count, or the match count of an audit or a KindErasedCount.

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"strconv"
 	"strings"
 	"time"
 
@@ -28,7 +27,6 @@ const (
 	batchTimeStep = 10 * time.Millisecond
 	// controlInterval: a subject whose index is a multiple of it is never erased.
 	controlInterval = 4
-	referencePrefix = "verify/"
 	// unboundedBatch is the Selector.EndBatch of a read that has no batch filter.
 	unboundedBatch = math.MaxInt32
 )
@@ -45,16 +43,29 @@ func formatSubject(name string, subjectIndex int) string {
 	return fmt.Sprintf("rider-%s-%d-x", name, subjectIndex)
 }
 
-// formatReference returns a reference from which any machine can derive the subject.
-func formatReference(name string, subjectIndex int) string {
-	return fmt.Sprintf("%s%s/%d", referencePrefix, name, subjectIndex)
+// reference is the content of an erasure's reference, from which any machine can derive the subject.
+type reference struct {
+	name         string
+	subjectIndex int
+	// lateAliasIndex is the index of the subject's alias with Config.HasLateAliases, and otherwise noLateAlias.
+	lateAliasIndex int
 }
 
-func parseReference(reference string) (name string, subjectIndex int, ok bool) {
-	rest, hasPrefix := strings.CutPrefix(reference, referencePrefix)
-	name, index, _ := strings.Cut(rest, "/")
-	subjectIndex, err := strconv.Atoi(index)
-	return name, subjectIndex, hasPrefix && err == nil
+const noLateAlias = -1
+
+func (r *Recorder) formatReference(subjectIndex int) string {
+	text := fmt.Sprintf("verify/%s/%d", r.config.Name, subjectIndex)
+	if r.config.HasLateAliases {
+		text += fmt.Sprintf("/%d", subjectIndex/r.config.SubjectsPerAlias)
+	}
+	return text
+}
+
+func parseReference(text string) (parsed reference, ok bool) {
+	parsed.lateAliasIndex = noLateAlias
+	// The last field is optional, so fieldCount decides and not the error.
+	fieldCount, _ := fmt.Sscanf(strings.ReplaceAll(text, "/", " "), "verify %s %d %d", &parsed.name, &parsed.subjectIndex, &parsed.lateAliasIndex)
+	return parsed, fieldCount >= 2
 }
 
 // getEventTime returns the time of a record relative to History.Epoch. Times tie
@@ -194,9 +205,33 @@ func (r *Recorder) putSubject(resource, attributes pcommon.Map, id RecordID, sub
 	case 3:
 		attributes.PutEmptyMap("user").PutStr("id", value)
 	case addedAliasVariant:
-		attributes.PutStr(r.getAlias(subjectIndex), value)
+		r.putAlias(attributes, id, r.getAlias(subjectIndex), value)
 	default:
 		attributes.PutStr(SubjectKey, value)
+	}
+}
+
+// putAlias writes value to one of the locations that the rules of newAliasRules describe.
+func (r *Recorder) putAlias(attributes pcommon.Map, id RecordID, alias, value string) {
+	switch variant := id.ordinal() % 4; {
+	case variant == 0 || !r.config.HasLateAliases:
+		attributes.PutStr(alias, value)
+	case variant == 1:
+		attributes.PutEmptyMap("map_"+alias).PutStr("id", value)
+	case variant == 2:
+		attributes.PutStr("url.full", "/trips?"+strings.ReplaceAll(alias, "_", "%5F")+"%3D"+value)
+	default:
+		attributes.PutStr("url.full", "/path_"+alias+"/"+value+"/trips")
+	}
+}
+
+func (r *Recorder) newAliasRules(alias string) client.Rules {
+	if !r.config.HasLateAliases {
+		return client.Rules{Keys: []client.KeyRule{{Key: SubjectKey, Aliases: []string{alias}}}}
+	}
+	return client.Rules{
+		Keys:    []client.KeyRule{{Key: SubjectKey, Aliases: []string{alias, "map_" + alias + ".id"}}},
+		Markers: []client.Marker{{Key: SubjectKey, Kind: "after", Text: "/path_" + alias + "/"}},
 	}
 }
 

@@ -58,7 +58,7 @@ type InspectFunc func(subjectValues []string) (matchCount int, err error)
 // subjects that are never erased, which shows that inspect can find a subject.
 func (r *Recorder) Audit(ctx context.Context, node string, inspect InspectFunc, withControls bool) error {
 	const controlCount = 16
-	var erased []string
+	var completed []reference
 	controls := map[string]bool{}
 	parameters := url.Values{"state": {client.ErasureCompleted}, "limit": {"1000"}}
 	for hasMore := true; hasMore; {
@@ -67,15 +67,16 @@ func (r *Recorder) Audit(ctx context.Context, node string, inspect InspectFunc, 
 			return fmt.Errorf("list the completed erasures: %w", ctx.Err())
 		}
 		for _, status := range page.Erasures {
-			if name, subjectIndex, ok := parseReference(status.Reference); ok && status.State == client.ErasureCompleted {
-				erased = append(erased, formatSubject(name, subjectIndex))
-				controls[formatSubject(name, subjectIndex%controlCount*controlInterval)] = true
+			if parsed, ok := parseReference(status.Reference); ok && status.State == client.ErasureCompleted {
+				completed = append(completed, parsed)
+				controls[formatSubject(parsed.name, parsed.subjectIndex%controlCount*controlInterval)] = true
 			}
 		}
 		if hasMore = page.NextCursor != nil; hasMore {
 			parameters.Set("cursor", *page.NextCursor)
 		}
 	}
+	erased := listErasedSubjects(completed)
 	if len(erased) == 0 {
 		return nil
 	}
@@ -84,6 +85,25 @@ func (r *Recorder) Audit(ctx context.Context, node string, inspect InspectFunc, 
 		err = errors.Join(err, r.inspectDisk(KindControlAudit, node, inspect, slices.Sorted(maps.Keys(controls))))
 	}
 	return err
+}
+
+// listErasedSubjects returns the subjects that no disk may hold, given the completed erasures. A late
+// alias is known to be backfilled only once an erasure that was filed after it is completed.
+func listErasedSubjects(completed []reference) (subjectValues []string) {
+	type lateAlias struct {
+		name  string
+		index int
+	}
+	isBackfilled := map[lateAlias]bool{}
+	for _, erased := range completed {
+		isBackfilled[lateAlias{erased.name, erased.lateAliasIndex - 1}] = true
+	}
+	for _, erased := range completed {
+		if erased.lateAliasIndex == noLateAlias || isBackfilled[lateAlias{erased.name, erased.lateAliasIndex}] {
+			subjectValues = append(subjectValues, formatSubject(erased.name, erased.subjectIndex))
+		}
+	}
+	return subjectValues
 }
 
 func (r *Recorder) inspectDisk(kind Kind, node string, inspect InspectFunc, subjectValues []string) (err error) {

@@ -37,19 +37,22 @@ func (r *Recorder) eraseNextSubject(ctx context.Context) {
 
 // fileErasure makes one attempt and reports whether its answer is definite.
 func (r *Recorder) fileErasure(ctx context.Context, e *erasure, kind Kind) bool {
-	if !r.addAlias(ctx, e.subjectIndex) {
+	aliasSubjectIndex := e.subjectIndex
+	if r.config.HasLateAliases {
+		aliasSubjectIndex -= r.config.SubjectsPerAlias
+	}
+	if aliasSubjectIndex >= 0 && !r.addAlias(ctx, aliasSubjectIndex) {
 		return false
 	}
-	reference := formatReference(r.config.Name, e.subjectIndex)
 	input := client.ErasureRequest{
 		Subjects:  []client.Subject{{Key: SubjectKey, Value: formatSubject(r.config.Name, e.subjectIndex)}},
-		Reference: reference,
+		Reference: r.formatReference(e.subjectIndex),
 	}
 	if kind == KindEraseConflict {
 		input.Reference = "conflict"
 	}
 	post := newPostRequest(erasuresPath, input)
-	post.idempotencyKey = reference
+	post.idempotencyKey = r.formatReference(e.subjectIndex)
 	operation := r.callErasure(ctx, e, kind, post)
 	return !operation.isUnknown()
 }
@@ -64,7 +67,7 @@ func (r *Recorder) addAlias(ctx context.Context, subjectIndex int) bool {
 		return true
 	}
 	operation := Operation{Kind: KindRuleChange, Subject: subjectIndex}
-	r.call(ctx, &operation, newPostRequest("/api/v1/rules", client.Rules{Keys: []client.KeyRule{{Key: SubjectKey, Aliases: []string{alias}}}}), nil)
+	r.call(ctx, &operation, newPostRequest("/api/v1/rules", r.newAliasRules(alias)), nil)
 	if r.record(&operation); !operation.isSuccess() {
 		return false
 	}
@@ -156,7 +159,7 @@ func (r *Recorder) revisitErasure(ctx context.Context) {
 func (r *Recorder) listErasures(ctx context.Context, parameters url.Values) *client.ErasurePage {
 	// maxStateCount keeps the history small. The newest erasures are those whose state changes.
 	const maxStateCount = 10
-	operation := Operation{Kind: KindList}
+	operation := Operation{Kind: KindList, IsListHead: parameters.Get("state") == "" && !parameters.Has("cursor")}
 	defer r.record(&operation)
 	var page client.ErasurePage
 	if r.call(ctx, &operation, newGetRequest(erasuresPath+"?"+parameters.Encode()), &page); !operation.isSuccess() {
@@ -174,15 +177,15 @@ func (r *Recorder) countNewestErasedSubject(ctx context.Context) {
 	if page == nil || len(page.Erasures) == 0 {
 		return
 	}
-	name, subjectIndex, ok := parseReference(page.Erasures[0].Reference)
+	erased, ok := parseReference(page.Erasures[0].Reference)
 	if !ok {
 		return
 	}
-	operation := Operation{Kind: KindErasedCount, Subject: subjectIndex}
+	operation := Operation{Kind: KindErasedCount, Subject: erased.subjectIndex}
 	defer r.record(&operation)
 	var output client.CountResponse
 	r.call(ctx, &operation, newPostRequest("/api/v1/count", client.Selection{
-		Signal: signals[r.drawInt(len(signals))], Filters: []client.Filter{{Key: SubjectKey, Op: "eq", Value: formatSubject(name, subjectIndex)}},
+		Signal: signals[r.drawInt(len(signals))], Filters: []client.Filter{{Key: SubjectKey, Op: "eq", Value: formatSubject(erased.name, erased.subjectIndex)}},
 	}), &output)
 	operation.Count = int(output.Count)
 }

@@ -50,6 +50,10 @@ type Config struct {
 	// of SubjectKey. Records use it before it is a matching rule, which it becomes
 	// before the first erasure of the group.
 	SubjectsPerAlias int
+	// HasLateAliases delays each rule change until the first erasure of the next group, so
+	// that it applies to earlier erasures. Records then also use the alias in a nested
+	// map, in escaped text and as a text marker. It needs SubjectsPerAlias.
+	HasLateAliases bool
 	// RequestTimeout bounds one request (default 10 s).
 	RequestTimeout time.Duration
 	// OnCompleted, if set, is called once for each erasure, as soon as an answer
@@ -93,6 +97,9 @@ func NewRecorder(config Config) (*Recorder, error) {
 	}
 	if len(config.URLs) == 0 || config.HTTPClient == nil {
 		return nil, errors.New("a recorder needs URLs and an HTTPClient")
+	}
+	if config.HasLateAliases && config.SubjectsPerAlias <= 0 {
+		return nil, fmt.Errorf("late aliases need a positive number of subjects per alias, got %d", config.SubjectsPerAlias)
 	}
 	config.BatchRate = cmp.Or(config.BatchRate, 20)
 	config.ReadRate = cmp.Or(config.ReadRate, 4)
@@ -183,7 +190,8 @@ func (r *Recorder) History() *History {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return &History{
-		Version: HistoryVersion, Name: r.config.Name, Epoch: r.epoch, SubjectsPerAlias: r.config.SubjectsPerAlias,
+		Version: HistoryVersion, Name: r.config.Name, Epoch: r.epoch,
+		SubjectsPerAlias: r.config.SubjectsPerAlias, HasLateAliases: r.config.HasLateAliases,
 		Batches: slices.Clone(r.batches), Operations: slices.Clone(r.operations),
 	}
 }
