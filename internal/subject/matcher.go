@@ -28,9 +28,13 @@ const (
 // pattern is a spelling of a subject key, or the text of a marker.
 type pattern struct {
 	text string
+	// spelling is text, or the key of a marker.
+	spelling string
 	// markerKind is empty for a spelling.
 	markerKind MarkerKind
-	// digesters has the key that the pattern resolves to, then the keys merged into it.
+	// probedKeys has the key that the pattern resolves to, then the keys merged into it.
+	probedKeys []string
+	// digesters has an element for each of probedKeys.
 	digesters []digester
 	// holdsSubject is true for a spelling that, read as free text, names a subject.
 	holdsSubject bool
@@ -39,6 +43,7 @@ type pattern struct {
 // Matcher applies one version of the rules. It is immutable and safe for concurrent use.
 type Matcher struct {
 	rules     Rules
+	patterns  []*pattern
 	spellings map[string]*pattern
 	// spellingLengths has bit length%64 set at the first byte of each spelling.
 	spellingLengths     [256]uint64
@@ -52,36 +57,46 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 		return nil, err
 	}
 	m := &Matcher{rules: rules.clone(), spellings: map[string]*pattern{}}
-	var patterns []*pattern
-	digestersByKey := map[string][]digester{}
-	addPattern := func(spelling, text string, markerKind MarkerKind) *pattern {
+	probedKeysByKey, digestersByKey := map[string][]string{}, map[string][]digester{}
+	addPattern := func(spelling, text string, markerKind MarkerKind) {
 		key, _ := rules.resolveKey(spelling)
 		if digestersByKey[key] == nil {
-			for _, probedKey := range rules.listProbedKeys(key) {
+			probedKeysByKey[key] = rules.listProbedKeys(key)
+			for _, probedKey := range probedKeysByKey[key] {
 				digestersByKey[key] = append(digestersByKey[key], newDigester(digestKey, probedKey))
 			}
 		}
-		added := &pattern{text: text, markerKind: markerKind, digesters: digestersByKey[key]}
-		patterns = append(patterns, added)
-		m.patternsByFirstByte[text[0]] = append(m.patternsByFirstByte[text[0]], added)
-		return added
+		m.addPattern(pattern{text: text, spelling: spelling, markerKind: markerKind, probedKeys: probedKeysByKey[key], digesters: digestersByKey[key]})
 	}
 	for _, rule := range rules.Keys {
 		for _, spelling := range append([]string{rule.Key}, rule.Aliases...) {
 			if m.spellings[spelling] == nil {
-				m.spellings[spelling] = addPattern(spelling, spelling, "")
-				m.spellingLengths[spelling[0]] |= 1 << (len(spelling) % 64)
+				addPattern(spelling, spelling, "")
 			}
 		}
 	}
 	for _, marker := range rules.Markers {
 		addPattern(marker.Key, marker.Text, marker.Kind)
 	}
-	m.prefilter.build(patterns)
+	m.finishPatterns()
+	return m, nil
+}
+
+// addPattern takes all spellings before any marker.
+func (m *Matcher) addPattern(added pattern) {
+	first := added.text[0]
+	m.patterns, m.patternsByFirstByte[first] = append(m.patterns, &added), append(m.patternsByFirstByte[first], &added)
+	if added.markerKind == "" {
+		m.spellings[added.text] = &added
+		m.spellingLengths[first] |= 1 << (len(added.text) % 64)
+	}
+}
+
+func (m *Matcher) finishPatterns() {
+	m.prefilter.build(m.patterns)
 	for text, spelling := range m.spellings {
 		spelling.holdsSubject = len(m.AppendSubjects(nil, &record.Row{Name: []byte(text)})) > 0
 	}
-	return m, nil
 }
 
 // Rules returns a copy of the rules of m.

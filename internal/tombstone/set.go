@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -88,18 +89,16 @@ func (s *Set) load() error {
 	}
 	platform.EvictCleanPages(s.journal)
 	view := &View{set: s, checkpoints: []checkpoint{{}}}
-	rules := subject.DefaultRules()
+	ruleChanges := []RuleChange{{Rules: subject.DefaultRules()}}
 	err := scanValidPrefix(s.journal, func(delta Delta, frameBytes int) bool {
 		view.advance(delta, frameBytes)
-		for _, change := range delta.RuleChanges {
-			rules = change.Rules
-		}
+		ruleChanges = append(ruleChanges, delta.RuleChanges...)
 		return true
 	})
 	if err != nil {
 		return err
 	}
-	if view.matcher, err = subject.NewMatcher(s.digestKey, rules); err != nil {
+	if view.rules, err = compileRules(s.digestKey, ruleChanges); err != nil {
 		return err
 	}
 	s.index.filter.Store(newFilter(view.end.tombstoneCount))
@@ -161,7 +160,7 @@ func (s *Set) Apply(delta Delta) error {
 	}
 	if count := len(delta.RuleChanges); count > 0 {
 		var err error
-		if view.matcher, err = subject.NewMatcher(s.digestKey, delta.RuleChanges[count-1].Rules); err != nil {
+		if view.rules, err = compileRules(s.digestKey, slices.Concat(view.rules.changes, delta.RuleChanges)); err != nil {
 			return fmt.Errorf("compile rules of sequence %d: %w", delta.RuleChanges[count-1].Sequence, err)
 		}
 	}

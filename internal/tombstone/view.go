@@ -17,9 +17,9 @@ const prefetchRowCount = 128
 // View is the set as of one ledger sequence. It is immutable, safe for
 // concurrent use, pins no file and stays valid until the Set is closed.
 type View struct {
-	set     *Set
-	stamp   watermark.Stamp
-	matcher *subject.Matcher
+	set   *Set
+	stamp watermark.Stamp
+	rules *ruleVersions
 	// end is the end of the journal as of stamp.
 	end checkpoint
 	// checkpoints and recent are shared with later views, which only append to them.
@@ -32,7 +32,7 @@ type View struct {
 func (v *View) Stamp() watermark.Stamp { return v.stamp }
 
 // Matcher returns the matcher of the rules as of Stamp.
-func (v *View) Matcher() *subject.Matcher { return v.matcher }
+func (v *View) Matcher() *subject.Matcher { return v.rules.matcher }
 
 // Lookup returns the earliest erasure of digest, if its sequence is at most Stamp().Sequence.
 func (v *View) Lookup(digest record.SubjectDigest) (sequence uint64, found bool, err error) {
@@ -127,7 +127,7 @@ func (v *View) scanAfter(after uint64, visit func(Delta) bool) error {
 	return nil
 }
 
-// advance extends the unpublished view v by one journal frame. It leaves matcher to the caller.
+// advance extends the unpublished view v by one journal frame. It leaves rules to the caller.
 func (v *View) advance(delta Delta, frameBytes int) {
 	if v.end.offset-v.checkpoints[len(v.checkpoints)-1].offset >= checkpointIntervalBytes {
 		v.checkpoints = append(v.checkpoints, v.end)

@@ -1,0 +1,27 @@
+package subject
+
+import "slices"
+
+// Subtract returns a matcher with only those spellings and markers of m that older
+// lacks or probes under fewer keys. Each is matched independently of the others, so
+// in any record m finds exactly the subjects that older or the result finds.
+// The result must not be used to resolve a key or digest a subject.
+func (m *Matcher) Subtract(older Rules) *Matcher {
+	added := &Matcher{spellings: map[string]*pattern{}}
+	for _, current := range m.patterns {
+		_, isKnown := older.resolveKey(current.spelling)
+		if current.markerKind != "" {
+			isKnown = slices.Contains(older.Markers, Marker{Key: current.spelling, Kind: current.markerKind, Text: current.text})
+		}
+		if !isKnown || !slices.Equal(older.listProbedKeys(current.spelling), current.probedKeys) {
+			added.addPattern(*current)
+		}
+	}
+	added.finishPatterns()
+	return added
+}
+
+// ProbesKey reports whether m can find a subject that is digested under key.
+func (m *Matcher) ProbesKey(key string) bool {
+	return slices.ContainsFunc(m.patterns, func(p *pattern) bool { return slices.Contains(p.probedKeys, key) })
+}
