@@ -35,7 +35,7 @@ func newTask(operation operation, view *tombstone.View, query Query) (*task, err
 		if err != nil {
 			return nil, status.Errorf(status.InvalidArgument, "filters[%d]: %v", index, err)
 		}
-		_, isSubjectKey := view.Matcher().ResolveKey(filter.Key.Name)
+		subjectKey, isSubjectKey := view.Matcher().ResolveKey(filter.Key.Name)
 		if !isSubjectKey || condition.operator != Equal || filter.CompareText || filter.Key.IsLabel || filter.Key.ResourceOnly {
 			task.Filters = append(task.Filters, filter)
 			continue
@@ -48,7 +48,7 @@ func newTask(operation operation, view *tombstone.View, query Query) (*task, err
 		if err != nil {
 			return nil, status.Errorf(status.InvalidArgument, "filters[%d]: %v", index, err)
 		}
-		task.Subjects = append(task.Subjects, subjectFilter{Digest: digest, IsNegated: condition.isNegated})
+		task.Subjects = append(task.Subjects, subjectFilter{Key: subjectKey, Digest: digest, IsNegated: condition.isNegated})
 	}
 	return task, nil
 }

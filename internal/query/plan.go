@@ -42,7 +42,7 @@ func compileTask(task *task, view *tombstone.View) (*program, error) {
 	p.addHints()
 	for _, subject := range task.Subjects {
 		if p.selection.Subject == nil && !subject.IsNegated {
-			p.selection.Subject = &subject.Digest
+			p.selection.Subject, p.selection.SubjectKey = &subject.Digest, subject.Key
 		} else {
 			p.subjects = append(p.subjects, subject)
 		}

@@ -74,6 +74,7 @@ func (t *task) isLookup() bool {
 // subjectFilter is Equal or NotEqual on a subject key. The coordinator resolves
 // it, so that every replica evaluates the same condition.
 type subjectFilter struct {
+	Key       string               `json:"key"`
 	Digest    record.SubjectDigest `json:"digest"`
 	IsNegated bool                 `json:"is_negated,omitempty"`
 }

@@ -216,7 +216,7 @@ func (f *File) loadPage(p *page, number uint32, columns Columns) error {
 		return newCorruptionError("page %d is beyond the %d pages", number, header.Pages.Count)
 	}
 	offset := header.Pages.getEntryOffset(number, pageEntryBytes)
-	p.frames = resize(p.frames, pageEntryBytes)
+	p.number, p.frames = number, resize(p.frames, pageEntryBytes)
 	err := f.readAt(p.frames, offset)
 	if err == nil {
 		p.entry, err = header.parsePageEntry(p.frames, offset)

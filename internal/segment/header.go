@@ -28,8 +28,8 @@ func (r Range) Contains(offset uint64) bool { return offset > r.After && offset 
 // Metadata is what the creator of a segment states about it.
 type Metadata struct {
 	Offsets Range
-	// Stamp is the stamp at creation. Its Rules component names the rules that the
-	// subject index follows.
+	// Stamp is the stamp at creation or at the last backfill. Its Rules component names
+	// the rules that the subject index follows.
 	Stamp watermark.Stamp
 	// Arrival is the newest arrival time of a row, in Unix nanoseconds.
 	Arrival int64
@@ -160,6 +160,8 @@ const (
 	flagNoWitness
 	// flagServiceAttribute is set if a row has the record attribute service.name.
 	flagServiceAttribute
+	// flagUnclustered is set if the rows of the page may not be in the order of their first subjects.
+	flagUnclustered
 )
 
 // keyFilter is a Bloom filter of attribute keys.

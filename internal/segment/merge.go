@@ -138,7 +138,8 @@ func (in *mergeInput) advance(signal record.Signal) (bool, error) {
 }
 
 // computeKeys sets the clustering key of each row of the page. A row without a
-// subject takes the key of its trace, or else of the row before it.
+// subject takes the key of its trace, or else of the row before it. So does every row
+// of an unclustered page, where one high key would hold back the rest of the input.
 func (in *mergeInput) computeKeys() {
 	p := &in.page
 	in.keys = resize(in.keys, len(p.rows))
@@ -148,7 +149,7 @@ func (in *mergeInput) computeKeys() {
 		if index > 0 && r.traceID != p.rows[index-1].traceID {
 			unassigned = index
 		}
-		if r.subjects.length() > 0 {
+		if r.subjects.length() > 0 && p.entry.flags&flagUnclustered == 0 {
 			key = p.subjects[r.subjects.start]
 			for ; unassigned < index; unassigned++ {
 				in.keys[unassigned] = key
@@ -194,8 +195,8 @@ func (in *mergeInput) prefetchRows() {
 }
 
 // AddFiles writes the rows of files, which are in offset order and indexed under
-// the same rules. It holds one page of each file and the union of their dictionaries in
-// memory.
+// the same rules. No patch may add subjects to them meanwhile. It holds one page of each
+// file and the union of their dictionaries in memory.
 // An error in reading a file is an *InputError.
 func (w *Writer) AddFiles(files []*File) error {
 	inputs, scratch := make([]*mergeInput, len(files)), new(decodeScratch)
@@ -264,6 +265,9 @@ func (w *Writer) addRow(t *table, r *row, key uint64) {
 	w.beginRow(t.signal, &r.rowValues, key)
 	w.addSymbols(&r.symbols, &t.inlineSymbols, t.getSubjects(r))
 	w.encoder.addRow(t, r)
+	if r.subjects.length() > 0 && t.subjects[r.subjects.start] != key {
+		w.encoder.entry.flags |= flagUnclustered
+	}
 }
 
 func (w *Writer) copyPage(in *mergeInput) {

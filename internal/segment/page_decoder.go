@@ -11,6 +11,7 @@ import (
 // columns that are not decoded are unspecified.
 type page struct {
 	table
+	number         uint32
 	entry          pageEntry
 	columns        [storedColumnCount][]byte
 	decoded        Columns

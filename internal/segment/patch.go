@@ -20,6 +20,8 @@ type Patch struct {
 	RemovedRowCount int
 	// RemovedFingerprints holds the fingerprint of each subject index entry that it removes.
 	RemovedFingerprints []uint64
+	// AddsFingerprints is true if it adds an entry to the subject index.
+	AddsFingerprints bool
 
 	header Header
 	// appends extend the file, in order. overwrites replace live bytes.

@@ -15,8 +15,6 @@ const (
 	ListedSubjects Candidates = iota
 	// AnySubject is the rows that had a subject when they were indexed.
 	AnySubject
-	// AllRows is for a segment that is indexed under older matching rules.
-	AllRows
 )
 
 // Predicate selects rows by subject: fingerprints find candidates, and Confirm decides.
@@ -28,13 +26,14 @@ type Predicate struct {
 	// as a buffer. It may first receive the row without Resource, Scope and Name,
 	// and must then match only if it matches the complete row.
 	Confirm func(row *record.Row) (bool, error)
+	// Change is set for a file that is indexed under older matching rules. A row then also
+	// matches if MatchSubjects, from any goroutine, accepts the subjects that Change adds to it.
+	Change        *RuleChange
+	MatchSubjects func(subjects []record.SubjectDigest) (bool, error)
 }
 
 func (p *Predicate) isCandidate(subjects []uint64) bool {
-	switch p.Candidates {
-	case AllRows:
-		return true
-	case AnySubject:
+	if p.Candidates == AnySubject {
 		return len(subjects) > 0
 	}
 	for _, fingerprint := range subjects {
@@ -45,14 +44,11 @@ func (p *Predicate) isCandidate(subjects []uint64) bool {
 	return false
 }
 
-func (p *Predicate) canMatchPage(entry *pageEntry) bool {
-	return p.Candidates == AllRows || entry.flags&flagHasSubjects != 0
-}
-
-// predicateEvaluator holds the buffers for calling Predicate.Confirm.
+// predicateEvaluator holds the buffers for evaluating a Predicate.
 type predicateEvaluator struct {
 	row   record.Row
 	arena []byte
+	added addedSubjects
 }
 
 // confirm calls predicate for the row at selected[0] of the loaded page p. More
@@ -80,7 +76,10 @@ func (e *predicateEvaluator) confirm(predicate *Predicate, f *File, p *page, sel
 // filterRows returns those of selected, the row indexes of the loaded page p, for
 // which predicate is expected. It decodes all columns only if p has a candidate.
 func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, predicate *Predicate, expected bool) ([]uint16, error) {
-	if !predicate.canMatchPage(&p.entry) {
+	if err := e.added.find(predicate.Change, f, p); err != nil {
+		return nil, err
+	}
+	if p.entry.flags&flagHasSubjects == 0 && len(e.added.rows) == 0 {
 		if expected {
 			return selected[:0], nil
 		}
@@ -91,12 +90,16 @@ func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, pre
 	}
 	retained := selected[:0]
 	for position, index := range selected {
-		isMatch := predicate.isCandidate(p.getSubjects(&p.rows[index]))
-		if isMatch {
-			var err error
-			if isMatch, err = e.confirm(predicate, f, p, selected[position:position+1]); err != nil {
-				return nil, err
-			}
+		var isMatch bool
+		var err error
+		if added := e.added.get(index); len(added) > 0 {
+			isMatch, err = predicate.MatchSubjects(added)
+		}
+		if !isMatch && err == nil && predicate.isCandidate(p.getSubjects(&p.rows[index])) {
+			isMatch, err = e.confirm(predicate, f, p, selected[position:position+1])
+		}
+		if err != nil {
+			return nil, err
 		}
 		if isMatch == expected {
 			retained = append(retained, index)
@@ -118,11 +121,21 @@ func selectAll(dst []uint16, p *page) []uint16 {
 // in order. The caller holds the read lock.
 func (f *File) forEachCandidatePage(predicate *Predicate, visit func(number uint32, entry *pageEntry)) error {
 	header := f.Header()
+	listed, err := f.findPages(header.SubjectIndex, frameSubjectIndex, predicate.Fingerprints)
+	if err != nil {
+		return err
+	}
 	if predicate.Candidates == ListedSubjects {
-		return f.forEachIndexedPage(header.SubjectIndex, frameSubjectIndex, predicate.Fingerprints, visit)
+		for number := uint32(0); predicate.Change != nil && number < header.Pages.Count; number++ {
+			if predicate.Change.canAffect(number) {
+				listed = append(listed, number)
+			}
+		}
+		slices.Sort(listed)
+		return f.forEachListedPage(slices.Compact(listed), visit)
 	}
 	return f.forEachPageEntry(0, header.Pages.Count, func(number uint32, entry *pageEntry) {
-		if predicate.canMatchPage(entry) {
+		if entry.flags&flagHasSubjects != 0 || predicate.Change.canAffect(number) {
 			visit(number, entry)
 		}
 	})

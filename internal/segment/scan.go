@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/record"
 )
@@ -22,6 +22,8 @@ type Selection struct {
 	StartTime, EndTime uint64
 	TraceID            *[16]byte
 	Subject            *record.SubjectDigest
+	// SubjectKey, unless empty, is the subject key that Subject is digested under.
+	SubjectKey string
 	// Columns holds the fields to decode; the others are zero.
 	Columns Columns
 	// OmitTime and OmitPosition leave Row.Time and Row.Position zero in ReadPage.
@@ -100,6 +102,10 @@ type Scan struct {
 	// serviceByTable, once ForEachPage has set it, replaces service.match.
 	serviceByTable *serviceFilter
 
+	// indexedPages, once ForEachPage has set hasIndexedPages, holds the pages that the index lists for subject.
+	indexedPages    []uint32
+	hasIndexedPages bool
+
 	tally scanTally
 	// indexed is set by ForEachPage if the count index answers a part of the scan.
 	indexed *indexedCount
@@ -174,13 +180,29 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 			fingerprint := fingerprintTrace(selection.TraceID[:], f.indexKey) >> header.TraceShift << header.TraceShift
 			return f.forEachIndexedPage(header.TraceIndex, frameTraceIndex, []uint64{fingerprint}, visitor.visitEntry)
 		case s.subject != nil:
-			return f.forEachCandidatePage(s.subject, visitor.visitEntry)
+			return s.forEachSubjectPage(visitor)
 		case selection.ServiceName != "":
 			return s.forEachServicePage(visitor)
 		}
 		summary := &header.Signals[selection.Signal-1]
 		return f.forEachPageEntry(summary.FirstPage, summary.EndPage, visitor.visitEntry)
 	})
+}
+
+func (s *Scan) forEachSubjectPage(visitor pageVisitor) (err error) {
+	f, subject := s.file, s.subject
+	if s.hasIndexedPages = subject.Change != nil && subject.Candidates == ListedSubjects; s.hasIndexedPages {
+		if s.indexedPages, err = f.findPages(f.Header().SubjectIndex, frameSubjectIndex, subject.Fingerprints); err != nil {
+			return err
+		}
+	}
+	return f.forEachCandidatePage(subject, visitor.visitEntry)
+}
+
+// canSkipPage reports whether a page was listed only for a rule change, and has since been found unaffected.
+func (s *Scan) canSkipPage(number uint32) bool {
+	_, isIndexed := slices.BinarySearch(s.indexedPages, number)
+	return s.hasIndexedPages && !isIndexed && !s.subject.Change.canAffect(number)
 }
 
 // PageBuffer holds decoded rows. The zero value is ready for use.
@@ -224,7 +246,7 @@ func (s *Scan) getEagerColumns(columns Columns, attributeKeys []string) Columns 
 
 // PrefetchPage starts to read page from the disk, unless it is in the page cache.
 func (s *Scan) PrefetchPage(page PageSummary) {
-	if page.length > 0 {
+	if page.length > 0 && !s.canSkipPage(page.Number) {
 		// ReadPage reports any error.
 		_ = s.file.withSharedLock(func() error { return s.file.file.Prefetch(page.offset, int64(page.length)) })
 	}
@@ -237,6 +259,9 @@ func (s *Scan) ReadFullPage(number uint32, buffer *PageBuffer) ([]record.Row, er
 
 // readPage counts rows in tally instead of returning them, unless tally is nil.
 func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, buffer *PageBuffer, tally *Tally) ([]record.Row, error) {
+	if s.canSkipPage(number) {
+		return nil, nil
+	}
 	if err := s.file.lockShared(); err != nil {
 		return nil, err
 	}
@@ -347,44 +372,34 @@ type symbolFilter struct {
 	// overridingKeys disable the filter for a page with such a record attribute.
 	overridingKeys keySet
 	allocate       sync.Once
-	// results holds two bits for each ID: resultKnown and resultMatch.
-	results []atomic.Uint32
+	results        resultSet
 }
-
-const (
-	resultKnown = 1 << iota
-	resultMatch
-)
 
 func (filter *symbolFilter) retainRows(p *page, selected []uint16) []uint16 {
 	column := filter.column
-	filter.allocate.Do(func() { filter.results = make([]atomic.Uint32, p.dictionaries[column].getIDLimit()/16) })
+	filter.allocate.Do(func() { filter.results = newResultSet(p.dictionaries[column].getIDLimit()) })
 	retained := selected[:0]
 	for _, index := range selected {
 		symbol := p.rows[index].symbols[column]
-		var result uint32
-		if symbol&inlineSymbol == 0 {
-			result = filter.results[symbol/16].Load() >> (symbol % 16 * 2)
+		var isMatch bool
+		if symbol&inlineSymbol != 0 {
+			isMatch = filter.match(p.getSymbol(column, symbol))
+		} else if result := filter.results.get(symbol); result != 0 {
+			isMatch = result&resultMatch != 0
+		} else {
+			isMatch = filter.match(p.getSymbol(column, symbol))
+			filter.results.set(symbol, isMatch)
 		}
-		if result&resultKnown == 0 {
-			if result = resultKnown; filter.match(p.getSymbol(column, symbol)) {
-				result |= resultMatch
-			}
-			if symbol&inlineSymbol == 0 {
-				filter.results[symbol/16].Or(result << (symbol % 16 * 2))
-			}
-		}
-		if result&resultMatch != 0 {
+		if isMatch {
 			retained = append(retained, index)
 		}
 	}
 	return retained
 }
 
-// ForEachRow calls visit for each row with all columns, and with the subject
-// fingerprints that it is indexed under, until visit returns an error. Both are
-// valid during the call. visit may use row.Subjects as a buffer.
-func (f *File) ForEachRow(visit func(row *record.Row, fingerprints []uint64) error) error {
+// ForEachRow calls visit for each row with all columns, until visit returns an error.
+// The row is valid during the call. visit may use row.Subjects as a buffer.
+func (f *File) ForEachRow(visit func(row *record.Row) error) error {
 	var p page
 	var decoded record.Row
 	var arena []byte
@@ -395,11 +410,11 @@ func (f *File) ForEachRow(visit func(row *record.Row, fingerprints []uint64) err
 				return err
 			}
 			selected = selectAll(selected, &p)
-			return f.decodeRows(&p, everyColumn, selected)
+			return f.decodeRows(&p, rowColumns, selected)
 		})
 		for index := 0; err == nil && index < len(p.rows); index++ {
 			arena = p.fillRow(&decoded, &p.rows[index], rowColumns, nil, arena[:0])
-			err = visit(&decoded, p.getSubjects(&p.rows[index]))
+			err = visit(&decoded)
 		}
 		if err != nil {
 			return err

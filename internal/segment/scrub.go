@@ -6,15 +6,19 @@ import (
 
 	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/watermark"
 )
 
-// Scrub plans the removal of the rows that a Predicate matches from one File.
+// Scrub plans the removal of the rows that a Predicate matches from one File, and
+// indexes the other rows under the subjects that its Change adds.
 // At most one Scrub of a File may be in progress.
 type Scrub struct {
 	file   *File
 	erased *Predicate
 	// pages holds the candidate pages that are not examined yet.
 	pages []uint32
+	// stamp, unless nil, is not in a patch yet.
+	stamp *watermark.Stamp
 }
 
 // NewScrub finds the pages that can hold a row that erased matches.
@@ -28,23 +32,30 @@ func (f *File) NewScrub(erased *Predicate) (*Scrub, error) {
 // CountPages returns the number of candidate pages that are not examined yet.
 func (s *Scrub) CountPages() int { return len(s.pages) }
 
-// IsDone reports whether every candidate page is examined.
-func (s *Scrub) IsDone() bool { return len(s.pages) == 0 }
+// RecordStamp makes the last patch of s store stamp in the header.
+func (s *Scrub) RecordStamp(stamp watermark.Stamp) { s.stamp = &stamp }
+
+// IsDone reports whether no patch is left to plan.
+func (s *Scrub) IsDone() bool { return len(s.pages) == 0 && s.stamp == nil }
 
 // PlanPatch examines at most maxPageCount further pages and returns the patch
-// that removes their matching rows, or nil if there are none. The patch must be
+// that scrubs them, or nil if nothing changes. The patch must be
 // applied before the next call.
 func (s *Scrub) PlanPatch(maxPageCount int) (*Patch, error) {
 	planner := acquirePlanner(s.file)
 	defer planner.release()
 	count := min(maxPageCount, len(s.pages))
+	recordsStamp := s.stamp != nil && count == len(s.pages)
+	if recordsStamp {
+		planner.patch.header.Stamp = *s.stamp
+	}
 	err := s.file.withSharedLock(func() error {
 		for _, number := range s.pages[:count] {
 			if err := planner.scrubPage(number, s.erased); err != nil {
 				return err
 			}
 		}
-		if len(planner.replaced) == 0 {
+		if len(planner.replaced) == 0 && !recordsStamp {
 			return nil
 		}
 		return planner.updateDerivedData()
@@ -52,7 +63,9 @@ func (s *Scrub) PlanPatch(maxPageCount int) (*Patch, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.pages = s.pages[count:]; len(planner.replaced) == 0 {
+	if s.pages = s.pages[count:]; recordsStamp {
+		s.stamp = nil
+	} else if len(planner.replaced) == 0 {
 		return nil, nil
 	}
 	return planner.patch, nil
@@ -70,8 +83,9 @@ type plan struct {
 	file     *File
 	patch    *Patch
 	replaced map[uint32]*replacedPage
-	// obsoleteEntries holds the subject index entries that lose their last row.
-	obsoleteEntries []uint64
+	// obsoleteEntries holds the subject index entries that lose their last row, and
+	// addedEntries those that get their first.
+	obsoleteEntries, addedEntries []uint64
 	// orphans holds the dictionary IDs that their witness pages no longer use.
 	orphans [symbolColumnCount][]uint32
 	// isTimeBoundRemoved is true if a time bound in the header came from a removed row.
@@ -105,6 +119,14 @@ func sortDistinct(values []uint64) []uint64 {
 	return slices.Compact(slices.Sorted(slices.Values(values)))
 }
 
+// subtractSorted returns the elements of values that the sorted excluded lacks.
+func subtractSorted(values, excluded []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(values), func(value uint64) bool {
+		_, isExcluded := slices.BinarySearch(excluded, value)
+		return isExcluded
+	})
+}
+
 func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 	p, e := &n.page, &n.encoder
 	if err := n.file.loadPage(p, number, 0); err != nil {
@@ -112,11 +134,15 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 	}
 	n.selected = selectAll(n.selected, p)
 	retained, err := n.file.filterRows(&n.evaluator, p, n.selected, erased, false)
-	if err != nil || len(retained) == len(p.rows) {
+	if err != nil || len(retained) == len(p.rows) && len(n.evaluator.added.rows) == 0 {
 		return err
 	}
 	if err := n.file.decodePage(p, everyColumn); err != nil {
 		return err
+	}
+	storedSubjects := sortDistinct(p.subjects)
+	if !n.addSubjects(retained) && len(retained) == len(p.rows) {
+		return nil
 	}
 	e.reset(p.signal)
 	for _, index := range retained {
@@ -143,17 +169,18 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 		return err
 	}
 	retainedSubjects := sortDistinct(e.subjects)
-	for _, fingerprint := range sortDistinct(p.subjects) {
-		if _, isRetained := slices.BinarySearch(retainedSubjects, fingerprint); !isRetained {
-			n.obsoleteEntries = append(n.obsoleteEntries, fingerprint<<pageNumberBits|uint64(number))
-			n.patch.RemovedFingerprints = append(n.patch.RemovedFingerprints, fingerprint)
-		}
+	for _, fingerprint := range subtractSorted(storedSubjects, retainedSubjects) {
+		n.obsoleteEntries = append(n.obsoleteEntries, fingerprint<<pageNumberBits|uint64(number))
+		n.patch.RemovedFingerprints = append(n.patch.RemovedFingerprints, fingerprint)
+	}
+	for _, fingerprint := range subtractSorted(retainedSubjects, storedSubjects) {
+		n.addedEntries, n.patch.AddsFingerprints = append(n.addedEntries, fingerprint<<pageNumberBits|uint64(number)), true
 	}
 	var frames []byte
 	if e.getRowCount() > 0 {
 		frames = e.finish()
 		replacement.entry = e.entry
-		replacement.entry.flags |= p.entry.flags & flagNoWitness
+		replacement.entry.flags |= p.entry.flags & (flagNoWitness | flagUnclustered)
 	}
 	patch, entry := n.patch, &replacement.entry
 	entry.extent = patch.replaceExtent(p.entry.extent, frames)
@@ -244,23 +271,21 @@ func (n *patchPlanner) updateDerivedData() error {
 }
 
 func (n *patchPlanner) updateSubjectIndex(reader *blockReader) error {
-	index, obsolete := n.patch.header.SubjectIndex, sortDistinct(n.obsoleteEntries)
-	if index.Count == 0 && len(obsolete) > 0 {
+	index, obsolete, changed := n.patch.header.SubjectIndex, sortDistinct(n.obsoleteEntries), sortDistinct(slices.Concat(n.obsoleteEntries, n.addedEntries))
+	if index.Count == 0 && len(changed) > 0 {
 		return newCorruptionError("a page has subjects, but the subject index is empty")
 	}
-	for remaining := obsolete; len(remaining) > 0; {
-		block := findIndexBlock(remaining[0]>>pageNumberBits, index.Count)
-		for len(remaining) > 0 && findIndexBlock(remaining[0]>>pageNumberBits, index.Count) == block {
-			remaining = remaining[1:]
-		}
+	for len(changed) > 0 {
+		block := findIndexBlock(changed[0]>>pageNumberBits, index.Count)
 		entries, location, err := n.file.readIndexBlock(reader, index, frameSubjectIndex, block)
 		if err != nil {
 			return err
 		}
-		entries = slices.DeleteFunc(entries, func(entry uint64) bool {
-			_, isObsolete := slices.BinarySearch(obsolete, entry)
-			return isObsolete
-		})
+		for ; len(changed) > 0 && findIndexBlock(changed[0]>>pageNumberBits, index.Count) == block; changed = changed[1:] {
+			entries = append(entries, changed[0])
+		}
+		entries = subtractSorted(entries, obsolete)
+		slices.Sort(entries)
 		n.patch.replaceBlock(index, block, location, reader.index.appendBlock(nil, frameSubjectIndex, entries, 0))
 	}
 	return nil

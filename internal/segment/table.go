@@ -46,6 +46,11 @@ const (
 	symbolColumnCount
 )
 
+// getSymbolField returns the field of row for a symbol column.
+func getSymbolField(row *record.Row, column int) *[]byte {
+	return [symbolColumnCount]*[]byte{symbolResource: &row.Resource, symbolScope: &row.Scope, symbolName: &row.Name}[column]
+}
+
 // inlineSymbol marks a symbol that indexes table.inlineSymbols, not a dictionary.
 const inlineSymbol = 1 << 31
 

@@ -211,7 +211,7 @@ func (s *Scan) ForEachTallied(buffer *PageBuffer, tally *Tally, visit func(row *
 		return visit(&row, uint64(counts[0]))
 	}
 	column := bits.TrailingZeros16(uint16(columns))
-	field := [symbolColumnCount]*[]byte{symbolResource: &row.Resource, symbolScope: &row.Scope, symbolName: &row.Name}[column]
+	field := getSymbolField(&row, column)
 	visitValue := func(value []byte, count uint32) error {
 		if count == 0 || len(value) == 0 {
 			return nil

@@ -61,6 +61,7 @@ type replica struct {
 func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Replica, directory string) (*replica, error) {
 	segments, err := h.Stores.Open(directory, store.Options{
 		Floor: registration.Floor.Max(h.View.Completed()), Retention: h.Retention, GetExpiryTime: h.Clock.GetExpiryTime,
+		IsDiskLow:       h.Disk.IsLow,
 		MergeSeed:       uint64(placement.ID) + 1,
 		ChooseMergePeer: func(offsets store.Range) store.MergePeer { return h.chooseMergePeer(placement.ID, offsets) },
 	})

@@ -58,7 +58,7 @@ func (s *Store) Build(ctx context.Context, builder *segment.Builder, offsets Ran
 		if stamp.Rules < view.Stamp().Rules {
 			return addReindexedRows(ctx, writer, view, offsets, builder.ForEachRow)
 		}
-		erased, err := s.manager.newErasurePredicate(view, stamp)
+		erased, err := s.manager.newErasurePredicate(view, stamp.Sequence)
 		if err != nil {
 			return err
 		}
@@ -114,7 +114,5 @@ func addReindexedRows(ctx context.Context, writer *segment.Writer, view *tombsto
 
 // addReindexedSegment is addReindexedRows for the rows of the pinned entry e.
 func (s *Store) addReindexedSegment(ctx context.Context, writer *segment.Writer, view *tombstone.View, offsets Range, e *entry) error {
-	return s.checkReadError(e, addReindexedRows(ctx, writer, view, offsets, func(visit func(*record.Row) error) error {
-		return e.file.ForEachRow(func(row *record.Row, _ []uint64) error { return visit(row) })
-	}))
+	return s.checkReadError(e, addReindexedRows(ctx, writer, view, offsets, e.file.ForEachRow))
 }

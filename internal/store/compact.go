@@ -6,15 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/watermark"
 )
 
-var (
-	errMergeTooSlow    = errors.New("merge held back an erasure for too long")
-	errSubjectsChanged = errors.New("a row has other subjects under the new rules")
-)
+var errMergeTooSlow = errors.New("merge held back an erasure for too long")
 
 // mergeProgress relates a merge in progress to the scrubs of its inputs.
 type mergeProgress struct {
@@ -44,21 +40,10 @@ func areLive(entries []*entry) bool {
 	return !slices.ContainsFunc(entries, func(e *entry) bool { return !e.retiredAt.IsZero() })
 }
 
-// chooseCompactionLocked returns one segment to backfill or several to merge, or
-// else the time until the policy changes.
+// chooseCompactionLocked returns the segments to merge, or else the time until the policy changes.
 func (s *Store) chooseCompactionLocked() (inputs []*entry, delay time.Duration) {
 	delay = s.manager.config.IdleMergeDelay - time.Since(s.lastAppendTime)
 	policy := s.newMergePolicyLocked(delay <= 0)
-	// The oldest rules go first. Otherwise each rule change restarts the backfill, and frequent ones starve it.
-	lowestRules := policy.rules
-	for index, e := range s.chain {
-		if !e.isCorrupt && e.stamp.Rules < lowestRules {
-			inputs, lowestRules = s.chain[index:index+1], e.stamp.Rules
-		}
-	}
-	if inputs != nil {
-		return inputs, 0
-	}
 	policy.forEachMerge(s.chain, func(group []*entry) bool {
 		inputs = group
 		return false
@@ -71,7 +56,7 @@ func (s *Store) chooseCompactionLocked() (inputs []*entry, delay time.Duration) 
 	return inputs, delay
 }
 
-// runCompaction runs one backfill or merge.
+// runCompaction runs one merge.
 func (s *Store) runCompaction(ctx context.Context) (time.Duration, error) {
 	s.mutex.Lock()
 	inputs, delay := s.chooseCompactionLocked()
@@ -79,15 +64,13 @@ func (s *Store) runCompaction(ctx context.Context) (time.Duration, error) {
 	if len(inputs) == 0 {
 		return delay, nil
 	}
-	var peerSegment Range
-	if len(inputs) > 1 {
-		var isReplaced bool
-		if isReplaced, peerSegment = s.mergeOnPeer(ctx, inputs); isReplaced {
-			return 0, nil
-		}
-	}
-	if err := s.manager.mergeSlots.Acquire(ctx, 1); err != nil {
-		return 0, err
+	// Erasures can wait for the backfill of the inputs, so it must not wait for their merge.
+	stamp, _ := s.getEntryState(inputs[0])
+	ctx, stop := s.withRules(ctx, stamp.Rules)
+	defer stop()
+	isReplaced, peerSegment := s.mergeOnPeer(ctx, inputs)
+	if isReplaced || s.manager.mergeSlots.Acquire(ctx, 1) != nil {
+		return 0, nil
 	}
 	defer s.manager.mergeSlots.Release(1)
 	s.update(func() {
@@ -95,26 +78,19 @@ func (s *Store) runCompaction(ctx context.Context) (time.Duration, error) {
 		if last := slices.IndexFunc(inputs, func(e *entry) bool { return e.offsets.Through == peerSegment.Through }); last > 0 {
 			inputs = inputs[:last+1]
 		}
-		pinLocked(inputs)
+		if pinLocked(inputs); len(inputs) > 0 {
+			s.mergingOffsets = getOffsets(inputs)
+		}
 	})
+	if len(inputs) == 0 {
+		return 0, nil
+	}
 	defer s.unpin(inputs)
-	var err error
-	if len(inputs) == 1 {
-		err = s.backfill(ctx, inputs[0])
-	} else if len(inputs) > 1 {
-		err = s.merge(ctx, inputs)
+	defer s.update(func() { s.mergingOffsets = Range{} })
+	if err := s.merge(ctx, inputs); ctx.Err() == nil {
+		return 0, s.ignoreLostInput(inputs, err)
 	}
-	// Status.Corrupt reports damage, and the next choice avoids it.
-	if errors.Is(err, errSuperseded) || errors.Is(err, segment.ErrCorrupt) && s.hasCorruptEntry(inputs) {
-		err = nil
-	}
-	return 0, err
-}
-
-func (s *Store) hasCorruptEntry(entries []*entry) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.ContainsFunc(entries, func(e *entry) bool { return e.isCorrupt })
+	return 0, nil
 }
 
 // merge replaces the pinned inputs with one segment, which inherits their stamp.
@@ -159,41 +135,4 @@ func (s *Store) merge(ctx context.Context, inputs []*entry) error {
 		}
 	})
 	return err
-}
-
-// backfill brings the pinned entry e to the current rules. It rewrites e only if
-// a row has other subjects under them.
-func (s *Store) backfill(ctx context.Context, e *entry) error {
-	view, start := s.manager.tombstones.View(), time.Now()
-	err := e.file.ForEachRow(func(row *record.Row, fingerprints []uint64) error {
-		row.Subjects = view.Matcher().AppendSubjects(row.Subjects[:0], row)
-		for _, digest := range row.Subjects {
-			if !slices.Contains(fingerprints, segment.FingerprintSubject(digest)) {
-				return errSubjectsChanged
-			}
-		}
-		return ctx.Err()
-	})
-	s.manager.metrics.addBusyTime(operationBackfill, start)
-	if err == nil {
-		s.update(func() { e.stamp.Rules = view.Stamp().Rules })
-	}
-	if !errors.Is(err, errSubjectsChanged) {
-		return s.checkReadError(e, err)
-	}
-	// The newest view covers everything that the store has acknowledged.
-	var d *draft
-	s.update(func() {
-		view = s.manager.tombstones.View()
-		d = s.addDraftLocked(view.Stamp())
-	})
-	defer s.finishDraft(d)
-	metadata := e.file.Header().Metadata
-	metadata.Stamp = view.Stamp()
-	if err := s.encodeMaskedDraft(ctx, d, operationBackfill, metadata, func(writer *segment.Writer) error {
-		return s.addReindexedSegment(ctx, writer, view, e.offsets, e)
-	}); err != nil {
-		return err
-	}
-	return s.commitDrafts(ctx, []*draft{d}, func() bool { return areLive([]*entry{e}) })
 }

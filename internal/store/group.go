@@ -17,8 +17,8 @@ const groupPauseFactor = 10
 // segments, which spares a sweep two disk reads for each segment without the subject.
 //
 // The index is a cache. It stays a draft, so it holds back Status.Scrubbed like any
-// other file and is removed at start-up; after any error it is discarded. It lists a
-// superset of what its members hold, because scrubs only remove rows, and its stamp
+// other file and is removed at start-up; after any error, or a backfill that adds to a
+// member, it is discarded. It lists a superset of what its members hold, and its stamp
 // follows theirs once the entries of those rows are durably gone from it too.
 //
 // Store.scrubSlot guards every field, and entry.group.
@@ -60,6 +60,7 @@ func (e *entry) canSkip(erased *segment.Predicate) bool {
 func (e *entry) recordPatch(patch *segment.Patch) {
 	if g := e.group; g != nil {
 		g.removed[e.groupIndex] = append(g.removed[e.groupIndex], patch.RemovedFingerprints...)
+		g.isFailed = g.isFailed || patch.AddsFingerprints
 	}
 }
 

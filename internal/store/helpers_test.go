@@ -59,8 +59,12 @@ func (l *ledger) erase(digests ...record.SubjectDigest) {
 }
 
 func (l *ledger) extendRules(rule subject.KeyRule) {
+	l.addRules(subject.Rules{Keys: []subject.KeyRule{rule}})
+}
+
+func (l *ledger) addRules(addition subject.Rules) {
 	view := l.set.View()
-	rules, _, err := view.Matcher().Rules().Extend(subject.Rules{Keys: []subject.KeyRule{rule}})
+	rules, _, err := view.Matcher().Rules().Extend(addition)
 	require.NoError(l.t, err)
 	sequence := view.Stamp().Sequence + 1
 	require.NoError(l.t, l.set.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, RuleChanges: []tombstone.RuleChange{{Sequence: sequence, Rules: rules}}}))

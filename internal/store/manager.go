@@ -57,9 +57,12 @@ type Config struct {
 	// PeerMergeTimeout is how long a store waits for the merge of a MergePeer, which
 	// may be queued behind those of other partitions, and then for its copy. Default 2 minutes.
 	PeerMergeTimeout time.Duration
-	// MergeConcurrency is the number of merges at a time. Default a quarter of
-	// the cores, from 1 to 2.
+	// MergeConcurrency is the number of merges at a time, and that of backfills. Default
+	// a quarter of the cores, from 1 to 2.
 	MergeConcurrency int
+	// MaxBackfillGrowthPercent is how much a backfill may grow a segment by patching it.
+	// Beyond that it rewrites the segment. Default 12 (journal/backfill.md).
+	MaxBackfillGrowthPercent int64
 	// IsPaced spreads the build and the transfer of each fresh segment over time. It is set on one core.
 	IsPaced bool
 	// GroupSize is the number of segments that share a group index. Default 64.
@@ -85,6 +88,7 @@ func (c Config) withDefaults() Config {
 	c.MaxMergeDelay = cmp.Or(c.MaxMergeDelay, 10*time.Second)
 	c.PeerMergeTimeout = cmp.Or(c.PeerMergeTimeout, 2*time.Minute)
 	c.MergeConcurrency = cmp.Or(c.MergeConcurrency, min(max(platform.GetCoreCount()/4, 1), 2))
+	c.MaxBackfillGrowthPercent = cmp.Or(c.MaxBackfillGrowthPercent, 12)
 	c.IsPaced = c.IsPaced || platform.GetCoreCount() == 1
 	c.GroupSize = cmp.Or(c.GroupSize, 64)
 	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, 64<<20)
@@ -104,6 +108,7 @@ type Manager struct {
 	fingerprints  fingerprintCache
 	metrics       metrics
 	mergeSlots    *semaphore.Weighted
+	backfillSlots *semaphore.Weighted
 	scrubBudget   *rate.Limiter
 	verifyBudget  *rate.Limiter
 	changed       platform.Notifier
@@ -123,6 +128,7 @@ func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Man
 		fingerprints:  fingerprintCache{maxCount: maxListedTombstoneCount},
 		metrics:       newMetrics(env.Metrics),
 		mergeSlots:    semaphore.NewWeighted(int64(config.MergeConcurrency)),
+		backfillSlots: semaphore.NewWeighted(int64(config.MergeConcurrency)),
 		scrubBudget:   rate.NewLimiter(rate.Limit(config.ScrubBytesPerSecond), config.ScrubBytesPerSecond),
 		verifyBudget:  rate.NewLimiter(rate.Limit(config.VerifyBytesPerSecond), config.VerifyBytesPerSecond),
 		stores:        map[*Store]struct{}{},

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"time"
 
@@ -18,8 +17,6 @@ const (
 	maxMaskedBytes = 64 << 20
 	// maskInterval is the least time between two searches of all written pages.
 	maskInterval = 200 * time.Millisecond
-	// yieldInterval is how long a merge runs before it lets other goroutines run.
-	yieldInterval = time.Millisecond
 )
 
 // writtenPage is a page with subjects in the output of a merge.
@@ -43,7 +40,8 @@ type mergeMask struct {
 	inputStamp watermark.Stamp
 	sequence   uint64
 
-	nextMaskTime, nextYieldTime time.Time
+	nextMaskTime time.Time
+	scheduler    yielder
 }
 
 // encodeMaskedDraft is encodeDraft for a merge or a backfill, which erasures must not wait for.
@@ -76,12 +74,7 @@ func (m *mergeMask) addPage(offset int64, length int, fingerprints []uint64) err
 			return err
 		}
 	}
-	now := time.Now()
-	if now.After(m.nextYieldTime) {
-		runtime.Gosched()
-		m.nextYieldTime = time.Now().Add(yieldInterval)
-	}
-	if now.Before(m.nextMaskTime) {
+	if m.scheduler.yieldIfDue(); time.Now().Before(m.nextMaskTime) {
 		return nil
 	}
 	return m.followTombstones()
@@ -118,7 +111,7 @@ func (m *mergeMask) followTombstones() error {
 		return nil
 	}
 	defer func() { m.nextMaskTime = time.Now().Add(maskInterval) }()
-	erased, err := s.manager.newErasurePredicate(view, watermark.Stamp{Sequence: m.inputStamp.Sequence, Rules: view.Stamp().Rules})
+	erased, err := s.manager.newErasurePredicate(view, m.inputStamp.Sequence)
 	if err != nil || erased.Candidates != segment.ListedSubjects {
 		return err
 	}

@@ -30,7 +30,11 @@ var (
 	modelFirstSeed = flag.Int("store.first-seed", 1, "first seed of the model test")
 )
 
-const modelRiderCount = 150
+const (
+	modelRiderCount = 150
+	// unlimitedGrowthPercent makes a backfill patch every segment that has a subject index.
+	unlimitedGrowthPercent = 1 << 20
+)
 
 // encodeAttributes returns a KeyValueList of alternating keys and string values.
 func encodeAttributes(pairs ...string) (list []byte) {
@@ -321,6 +325,9 @@ func TestModel(t *testing.T) {
 					IdleMergeDelay: time.Second, MaxMergeDelay: time.Duration(1+m.random.IntN(100)) * time.Millisecond, CacheBytes: 1 << (8 + m.random.IntN(16)),
 				}
 				m.config.PeerMergeTimeout = 200 * time.Millisecond
+				if seed%3 != 0 {
+					m.config.MaxBackfillGrowthPercent = unlimitedGrowthPercent
+				}
 				if seed%2 == 0 {
 					// Most segments are final, and so join a group.
 					m.config.GroupSize, m.config.MaxSegmentRowCount = 2+int(seed/2%3), 100

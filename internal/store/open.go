@@ -39,6 +39,7 @@ func (m *Manager) Open(directory string, options Options) (*Store, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.operations.Go(func() { s.runTask(taskScrub, s.runSweep) })
 	s.operations.Go(func() { s.runTask(taskCompact, s.runCompaction) })
+	s.operations.Go(func() { s.runTask(taskBackfill, s.runBackfill) })
 	s.operations.Go(func() { s.runTask(taskMaintain, s.runMaintenance) })
 	s.operations.Go(func() { s.runTask(taskVerify, s.runVerification) })
 	return s, nil

@@ -2,6 +2,7 @@ package store
 
 import (
 	"io"
+	"runtime"
 	"time"
 
 	"github.com/torvik/tombline/internal/segment"
@@ -15,7 +16,19 @@ const (
 	minPacedBytes = 2 << 20
 	// A build that starts within backlogInterval of the last append is behind, and is not paced.
 	backlogInterval = 100 * time.Millisecond
+	// yieldInterval is how long a merge or a backfill runs before it lets other goroutines run.
+	yieldInterval = time.Millisecond
 )
+
+// yielder keeps long work from delaying requests. The zero value is ready for use.
+type yielder struct{ nextYieldTime time.Time }
+
+func (y *yielder) yieldIfDue() {
+	if time.Now().After(y.nextYieldTime) {
+		runtime.Gosched()
+		y.nextYieldTime = time.Now().Add(yieldInterval)
+	}
+}
 
 // pacer spreads the build or the transfer of a fresh segment over time. On one core,
 // either would otherwise delay every request of those 100 to 300 ms (journal/scaling.md).

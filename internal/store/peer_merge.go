@@ -104,10 +104,6 @@ func (s *Store) mergeOnPeer(ctx context.Context, inputs []*entry) (isReplaced bo
 	if peer == nil {
 		return false, Range{}
 	}
-	// Erasures can wait for a backfill, so a backfill must not wait for the peer.
-	stamp, _ := s.getEntryState(inputs[0])
-	ctx, stop := s.withRules(ctx, stamp.Rules)
-	defer stop()
 	waitCtx, cancel := context.WithTimeout(ctx, s.manager.config.PeerMergeTimeout)
 	defer cancel()
 	merged, err := peer.WaitForMerge(waitCtx, inputs[0].offsets, offsets.Through)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -31,7 +32,7 @@ const (
 )
 
 // mergePolicy chooses adjacent segments to merge. A run is a maximal sequence of
-// small segments with the same arrival window and matching rules.
+// small segments with the same arrival window. A merge waits for the backfill of its inputs.
 type mergePolicy struct {
 	fanIn                 int
 	maxRowCount, maxBytes int64
@@ -96,7 +97,7 @@ func (p *mergePolicy) scaleLimits(first *entry) mergePolicy {
 }
 
 func (p *mergePolicy) isMergeable(e *entry) bool {
-	if e.isCorrupt || e.offsets.After < p.start || e.stamp.Rules != p.rules {
+	if e.isCorrupt || e.offsets.After < p.start {
 		return false
 	}
 	header := e.file.Header()
@@ -128,7 +129,7 @@ func (p *mergePolicy) forEachMerge(chain []*entry, visit func(inputs []*entry) b
 			if end-first < 2 {
 				break
 			}
-			if !visit(run[first:end]) {
+			if !slices.ContainsFunc(run[first:end], func(e *entry) bool { return e.stamp.Rules != p.rules }) && !visit(run[first:end]) {
 				return
 			}
 			run = run[end:]

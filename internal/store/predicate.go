@@ -7,7 +7,6 @@ import (
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/tombstone"
-	"github.com/torvik/tombline/internal/watermark"
 )
 
 const (
@@ -59,40 +58,56 @@ func (c *fingerprintCache) getFingerprints(view *tombstone.View, after uint64) (
 // checkErased sets row.Subjects and reports whether a tombstone of view matches it.
 func checkErased(view *tombstone.View, row *record.Row) (bool, error) {
 	row.Subjects = view.Matcher().AppendSubjects(row.Subjects[:0], row)
-	sequence, err := view.FindErasure(row.Subjects)
+	return hasErasedSubject(view, row.Subjects)
+}
+
+func hasErasedSubject(view *tombstone.View, subjects []record.SubjectDigest) (bool, error) {
+	sequence, err := view.FindErasure(subjects)
 	return sequence != 0, err
 }
 
-// newErasurePredicate returns a predicate for the rows that view erases from a
-// copy with stamp, or nil if there can be none.
-func (m *Manager) newErasurePredicate(view *tombstone.View, stamp watermark.Stamp) (*segment.Predicate, error) {
+// newErasurePredicate returns a predicate for the rows that are indexed under a
+// tombstone of view after sequence, or nil if there is no such tombstone.
+func (m *Manager) newErasurePredicate(view *tombstone.View, sequence uint64) (*segment.Predicate, error) {
 	predicate := &segment.Predicate{Confirm: func(row *record.Row) (bool, error) { return checkErased(view, row) }}
 	var err error
 	switch {
-	case stamp.Covers(view.Stamp()):
+	case sequence >= view.Stamp().Sequence:
 		return nil, nil
-	case stamp.Rules < view.Stamp().Rules:
-		predicate.Candidates = segment.AllRows
-	case view.CountAfter(stamp.Sequence) > m.fingerprints.maxCount:
+	case view.CountAfter(sequence) > m.fingerprints.maxCount:
 		predicate.Candidates = segment.AnySubject
 	default:
-		predicate.Fingerprints, err = m.fingerprints.getFingerprints(view, stamp.Sequence)
+		predicate.Fingerprints, err = m.fingerprints.getFingerprints(view, sequence)
 	}
 	return predicate, err
 }
 
+// extendPredicate returns a predicate for the rows of indexed, which may be nil, and
+// those to which change adds subjects that match accepts.
+func extendPredicate(indexed *segment.Predicate, change ruleChange, match func([]record.SubjectDigest) (bool, error)) *segment.Predicate {
+	var extended segment.Predicate
+	if indexed != nil {
+		extended = *indexed
+	}
+	extended.Change, extended.MatchSubjects = change.RuleChange, match
+	return &extended
+}
+
+// extendErasurePredicate is extendPredicate for a result of newErasurePredicate. An added
+// subject has met no tombstone yet.
+func extendErasurePredicate(view *tombstone.View, indexed *segment.Predicate, change ruleChange) *segment.Predicate {
+	return extendPredicate(indexed, change, func(added []record.SubjectDigest) (bool, error) { return hasErasedSubject(view, added) })
+}
+
 // newSubjectPredicate returns a predicate for the rows that name the subject with
-// digest under the rules of view, in a segment that is indexed under indexRules.
-func newSubjectPredicate(view *tombstone.View, digest record.SubjectDigest, indexRules uint64) *segment.Predicate {
-	predicate := &segment.Predicate{
+// digest under the rules of view and are indexed under it.
+func newSubjectPredicate(view *tombstone.View, digest record.SubjectDigest) *segment.Predicate {
+	return &segment.Predicate{
 		Fingerprints: []uint64{segment.FingerprintSubject(digest)},
 		Confirm: func(row *record.Row) (bool, error) {
 			row.Subjects = view.Matcher().AppendSubjects(row.Subjects[:0], row)
 			return slices.Contains(row.Subjects, digest), nil
 		},
+		MatchSubjects: func(added []record.SubjectDigest) (bool, error) { return slices.Contains(added, digest), nil },
 	}
-	if indexRules < view.Stamp().Rules {
-		predicate.Candidates = segment.AllRows
-	}
-	return predicate
 }

@@ -94,6 +94,27 @@ func (s *Store) scrubEntry(ctx context.Context, e *entry, minimum watermark.Stam
 // by the subject index of each, and raises the Sequence of their stamps. It writes
 // nothing for a file without such a row.
 func (s *Store) sweep(ctx context.Context, entries []*entry, view *tombstone.View) error {
+	return s.withScrubSlot(ctx, func() error {
+		if len(entries) == 0 {
+			return nil
+		}
+		defer s.manager.metrics.addBusyTime(operationScrub, time.Now())
+		var run scrubRun
+		for chunk := range slices.Chunk(entries, lookaheadFileCount) {
+			scrubs, err := s.startScrubs(chunk, view)
+			if err == nil {
+				err = s.scrubFiles(ctx, &run, scrubs)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return s.finishScrubs(ctx, &run)
+	})
+}
+
+// withScrubSlot calls scrub while it holds scrubSlot and no redo batch is pending.
+func (s *Store) withScrubSlot(ctx context.Context, scrub func() error) error {
 	if err := s.scrubSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -103,46 +124,58 @@ func (s *Store) sweep(ctx context.Context, entries []*entry, view *tombstone.Vie
 			s.updateGroups()
 		}
 	}()
-	if err := s.flushRedo(ctx); err != nil || len(entries) == 0 {
+	if err := s.flushRedo(ctx); err != nil {
 		return err
 	}
-	defer s.manager.metrics.addBusyTime(operationScrub, time.Now())
-	var firstErr error
-	var scrubbed []*entry
-	for chunk := range slices.Chunk(entries, lookaheadFileCount) {
-		scrubs, err := s.startScrubs(chunk, view)
-		if err != nil {
-			return err
-		}
-		for index := range scrubs {
-			e := scrubs[index].entry
-			err := s.checkReadError(e, s.scrubFile(ctx, &scrubs[index]))
-			switch {
-			case err == nil:
-				scrubbed = append(scrubbed, e)
-			case ctx.Err() != nil || s.pendingRedo != nil && s.pendingRedo.draft != nil:
-				return err // No patch can be planned until the redo log is applied.
-			case firstErr == nil && !errors.Is(err, segment.ErrCorrupt):
-				firstErr = err
-			}
+	return scrub()
+}
+
+// scrubRun collects the results of scrubFiles.
+type scrubRun struct {
+	// Each of entries reaches its element of stamps once the pending redo batch is applied.
+	entries  []*entry
+	stamps   []watermark.Stamp
+	firstErr error
+}
+
+// scrubFiles runs scrubs. It returns only an error that prevents further scrubs.
+func (s *Store) scrubFiles(ctx context.Context, run *scrubRun, scrubs []fileScrub) error {
+	for index := range scrubs {
+		f := &scrubs[index]
+		switch err := s.checkReadError(f.entry, s.scrubFile(ctx, f)); {
+		case err == nil:
+			run.entries, run.stamps = append(run.entries, f.entry), append(run.stamps, f.stamp)
+		case ctx.Err() != nil || s.pendingRedo != nil && s.pendingRedo.draft != nil:
+			return err // No patch can be planned until the redo log is applied.
+		case run.firstErr == nil:
+			run.firstErr = s.ignoreLostInput([]*entry{f.entry}, err)
 		}
 	}
+	return nil
+}
+
+// finishScrubs makes the scrubs of run durable and raises their stamps.
+func (s *Store) finishScrubs(ctx context.Context, run *scrubRun) error {
 	if err := s.flushRedo(ctx); err != nil {
 		return err
 	}
 	s.update(func() {
-		for _, e := range scrubbed {
-			e.stamp.Sequence = view.Stamp().Sequence
+		for index, e := range run.entries {
+			if e.stamp = e.stamp.Max(run.stamps[index]); e.stamp.Rules >= e.change.rules {
+				e.change = ruleChange{}
+			}
 		}
 		s.watchDraftsLocked()
 	})
-	return firstErr
+	return run.firstErr
 }
 
 // fileScrub is the scrub of one file in a sweep.
 type fileScrub struct {
 	entry  *entry
 	erased *segment.Predicate
+	// stamp is what the scrub raises that of entry to.
+	stamp watermark.Stamp
 	// isSkipped is true if the group index lists no candidate in the file.
 	isSkipped bool
 	scrub     *segment.Scrub
@@ -155,22 +188,22 @@ type fileScrub struct {
 func (s *Store) startScrubs(entries []*entry, view *tombstone.View) ([]fileScrub, error) {
 	scrubs := make([]fileScrub, 0, len(entries))
 	var erased *segment.Predicate
-	var erasedStamp watermark.Stamp
+	var erasedSequence uint64
 	for _, e := range entries {
 		s.mutex.Lock()
-		isNeeded, stamp := needsSweep(e, view), watermark.Stamp{Sequence: e.stamp.Sequence, Rules: view.Stamp().Rules}
+		isNeeded, sequence := needsSweep(e, view), e.stamp.Sequence
 		s.mutex.Unlock()
 		if !isNeeded {
 			continue
 		}
-		if erased == nil || stamp != erasedStamp {
+		if erased == nil || sequence != erasedSequence {
 			var err error
-			if erased, err = s.manager.newErasurePredicate(view, stamp); err != nil {
+			if erased, err = s.manager.newErasurePredicate(view, sequence); err != nil {
 				return nil, err
 			}
-			erasedStamp = stamp
+			erasedSequence = sequence
 		}
-		scrubs = append(scrubs, fileScrub{entry: e, erased: erased, isSkipped: e.canSkip(erased)})
+		scrubs = append(scrubs, fileScrub{entry: e, erased: erased, stamp: watermark.Stamp{Sequence: view.Stamp().Sequence}, isSkipped: e.canSkip(erased)})
 	}
 	runConcurrently(len(scrubs), func(index int) {
 		f := &scrubs[index]

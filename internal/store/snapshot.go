@@ -8,7 +8,6 @@ import (
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/tombstone"
-	"github.com/torvik/tombline/internal/watermark"
 )
 
 // maxPlanPageCount bounds a Plan at 160 MiB, or about 1.5 billion rows.
@@ -120,27 +119,35 @@ func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error
 		return nil, err
 	}
 	// The stamps are read before the pages, so a page is at least as scrubbed.
-	stamps := make([]watermark.Stamp, len(entries))
+	sequences, changes := make([]uint64, len(entries)), make([]ruleChange, len(entries))
 	s.store.mutex.Lock()
 	for index, e := range entries {
-		stamps[index] = e.stamp
+		sequences[index], changes[index] = e.stamp.Sequence, e.getRuleChangeLocked(view)
 	}
 	s.store.mutex.Unlock()
 
 	scans := make([]plannedScan, len(entries))
-	masks := map[watermark.Stamp]*segment.Predicate{}
-	subjects := map[uint64]*segment.Predicate{}
+	masks := map[uint64]*segment.Predicate{}
+	var indexedSubject *segment.Predicate
+	if selection.Subject != nil {
+		indexedSubject = newSubjectPredicate(view, *selection.Subject)
+	}
 	for index, e := range entries {
-		stamp := stamps[index]
-		if _, isKnown := masks[stamp]; !isKnown {
-			if masks[stamp], err = s.store.manager.newErasurePredicate(view, stamp); err != nil {
+		mask, isKnown := masks[sequences[index]]
+		if !isKnown {
+			if mask, err = s.store.manager.newErasurePredicate(view, sequences[index]); err != nil {
 				return nil, err
 			}
-			if selection.Subject != nil {
-				subjects[stamp.Rules] = newSubjectPredicate(view, *selection.Subject, stamp.Rules)
+			masks[sequences[index]] = mask
+		}
+		subject := indexedSubject
+		if change := changes[index]; change.RuleChange != nil {
+			mask = extendErasurePredicate(view, mask, change)
+			if subject != nil && (selection.SubjectKey == "" || change.added.ProbesKey(selection.SubjectKey)) {
+				subject = extendPredicate(subject, change, subject.MatchSubjects)
 			}
 		}
-		scans[index].scan = e.file.NewScan(&selection, subjects[stamp.Rules], masks[stamp])
+		scans[index].scan = e.file.NewScan(&selection, subject, mask)
 	}
 	plan, started := &Plan{store: s.store}, time.Now()
 	for first, end := 0, 1; first < len(scans); first, end = end, end+1 {

@@ -29,6 +29,8 @@ type Options struct {
 	Retention time.Duration
 	// GetExpiryTime is the clock of Retention. It returns the zero time while it is unknown.
 	GetExpiryTime func() time.Time
+	// IsDiskLow, unless nil, reports whether a backfill must not let segments grow.
+	IsDiskLow func() bool
 	// Spill defers merges until the chain is long, and disables those of fewer than Config.FanIn segments on an idle
 	// store, because its segments are about to be dropped.
 	Spill bool
@@ -71,6 +73,8 @@ type entry struct {
 	pinCount   int
 	verifiedAt time.Time
 	retiredAt  time.Time
+	// change caches the result of getRuleChangeLocked until the backfill.
+	change ruleChange
 
 	// group, unless nil, has this entry at groupIndex. Store.scrubSlot guards both.
 	group      *group
@@ -83,6 +87,7 @@ type task int
 const (
 	taskScrub task = iota
 	taskCompact
+	taskBackfill
 	taskMaintain
 	taskVerify
 	taskCount
@@ -132,6 +137,8 @@ type Store struct {
 	lastDraftID     uint64
 	lastAppendTime  time.Time
 	lastAppendBytes int64
+	// mergingOffsets holds the inputs of the merge in progress.
+	mergingOffsets Range
 	// slowMergeRowCount is the size of the last merge that was abandoned, at slowMergeTime.
 	slowMergeRowCount int64
 	slowMergeTime     time.Time
@@ -337,9 +344,26 @@ func (s *Store) replaceLocked(replacements ...*entry) {
 const (
 	// retryDelay is the pause after a background task has failed.
 	retryDelay = time.Second
+	// errorExpiry is how long a retry runs before the error of the last attempt leaves the Status.
+	errorExpiry = 2 * time.Second
 	// never is the delay of a task that only a change can give work.
 	never = 24 * time.Hour
 )
+
+// startErrorExpiry clears the error of t after errorExpiry, because a retry can run or
+// wait for minutes. It changes nothing after stop has returned.
+func (s *Store) startErrorExpiry(t task) (stop func()) {
+	cleared := make(chan struct{})
+	timer := time.AfterFunc(errorExpiry, func() {
+		defer close(cleared)
+		s.update(func() { s.taskErrors[t] = nil })
+	})
+	return func() {
+		if !timer.Stop() {
+			<-cleared
+		}
+	}
+}
 
 // runTask calls step until the store closes. step returns how long it has no work
 // unless the store or the tombstones change.
@@ -349,7 +373,12 @@ func (s *Store) runTask(t task, step func(ctx context.Context) (time.Duration, e
 	hasFailed := false
 	for {
 		wakeup, tombstonesChanged := s.wakeup.Changed(), s.manager.tombstones.Changed()
+		stopExpiry := func() {}
+		if hasFailed {
+			stopExpiry = s.startErrorExpiry(t)
+		}
 		delay, err := step(s.ctx)
+		stopExpiry()
 		if s.ctx.Err() != nil {
 			return
 		}
