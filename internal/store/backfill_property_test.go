@@ -16,10 +16,11 @@ import (
 	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/subject/subjecttest"
+	"github.com/torvik/tombline/internal/wire"
 )
 
-// listCaseRows returns a row for each location and spelling of a subject, in which user.id
-// and its aliases are renamed so that only the rules of listCaseRules find them.
+// listCaseRows returns a row for each location and spelling of a subject, and a copy
+// with renamed keys that only the rules of listCaseRules find.
 func listCaseRows(t *testing.T) (rows []record.Row) {
 	for _, testCase := range subjecttest.ListCases(1, testEpoch) {
 		for _, request := range []string{string(testCase.Request), caseKeyReplacer.Replace(string(testCase.Request))} {
@@ -30,6 +31,19 @@ func listCaseRows(t *testing.T) (rows []record.Row) {
 		}
 	}
 	return rows
+}
+
+// varyRow sometimes makes the resource of row too large for a dictionary, and gives
+// a metric another kind, under which the same bytes are other fields.
+func varyRow(random *rand.Rand, row record.Row) record.Row {
+	if random.IntN(4) == 0 {
+		const schemaURLField = 3
+		row.Resource = wire.AppendBytes(slices.Clone(row.Resource), schemaURLField, strings.Repeat("x", 5000))
+	}
+	if row.Signal == record.Metrics && random.IntN(2) == 0 {
+		row.Kind = record.MetricGauge
+	}
+	return row
 }
 
 // caseKeyReplacer keeps the lengths, which the encoded requests hold.
@@ -102,7 +116,7 @@ func TestBackfillEqualsAFullScan(t *testing.T) {
 				for offset := uint64(1); offset <= 3; offset++ {
 					view, first := f.ledger.set.View(), len(f.rows)
 					for ordinal := range uint32(1 + random.IntN(500)) {
-						row := caseRows[random.IntN(len(caseRows))]
+						row := varyRow(random, caseRows[random.IntN(len(caseRows))])
 						row.Position, row.Subjects = record.Position{Offset: offset, Ordinal: ordinal}, view.Matcher().AppendSubjects(nil, &row)
 						f.rows = append(f.rows, row)
 					}

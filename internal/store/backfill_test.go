@@ -169,22 +169,37 @@ func TestReadsUseTheIndexesBeforeTheBackfill(t *testing.T) {
 	})
 }
 
-func TestMergesAndTheBackfillDoNotWaitForEachOther(t *testing.T) {
-	runWithStore(t, Config{FanIn: 4, MergeConcurrency: 1}, Options{}, func(t *testing.T, f *fixture) {
-		require.NoError(t, f.manager.mergeSlots.Acquire(t.Context(), 1))
-		f.append(4, 1)
-		settle()
+func TestRuleChangeEndsAMergeBeforeItsInputsArePatched(t *testing.T) {
+	runWithStore(t, Config{FanIn: 4, MaxMergeDelay: never}, Options{}, func(t *testing.T, f *fixture) {
+		resume := make(chan struct{})
+		defer close(resume)
+		f.interceptWrites(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "/5"+segment.FileSuffix) {
+				<-resume
+			}
+			return nil
+		})
+		f.appendModelSegments(4, 3000)
+		synctest.Wait()
 		f.ledger.extendRules(rareAlias)
+		if settle(); f.chain[0].stamp.Rules != 0 {
+			t.Fatalf("the stamp of a merge input is %v, expected the old rules", f.chain[0].stamp)
+		}
+		resume <- struct{}{}
 		settle()
 		f.requireScrubbed()
+	})
+}
 
+func TestNewSegmentsAreMergedDuringABackfill(t *testing.T) {
+	runWithStore(t, Config{FanIn: 4, MergeConcurrency: 1}, Options{}, func(t *testing.T, f *fixture) {
+		f.append(3, 1)
 		defer f.pauseBackfill()()
 		f.ledger.extendRules(subject.KeyRule{Key: "trip.id"})
 		time.Sleep(f.manager.config.MergeWindow)
-		f.manager.mergeSlots.Release(1)
 		f.append(4, 1)
-		if settle(); f.Status().SegmentCount != 5 {
-			t.Fatalf("SegmentCount = %d, expected 4 under the old rules and 1 merged", f.Status().SegmentCount)
+		if settle(); f.Status().SegmentCount != 4 {
+			t.Fatalf("SegmentCount = %d, expected 3 under the old rules and 1 merged", f.Status().SegmentCount)
 		}
 	})
 }
