@@ -1,18 +1,18 @@
 package controller
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/watermark"
 )
 
 func TestBandwidthBoundsTheBytesOfAFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const answerBytes, secondCount = 100_000, 10
-		b, sentBytes := newBandwidth(), 0
+		b, sentBytes := newBandwidth(statusBytesPerSecond), 0
 		for range secondCount * 1000 {
 			time.Sleep(time.Millisecond)
 			if !b.isExhausted() {
@@ -20,7 +20,7 @@ func TestBandwidthBoundsTheBytesOfAFlood(t *testing.T) {
 				sentBytes += answerBytes
 			}
 		}
-		if expected := bandwidthBurstBytes + secondCount*bandwidthBytesPerSecond; sentBytes < expected-answerBytes || sentBytes > expected+answerBytes {
+		if expected := bandwidthBurstBytes + secondCount*statusBytesPerSecond; sentBytes < expected-answerBytes || sentBytes > expected+answerBytes {
 			t.Errorf("sent %d bytes, expected about %d", sentBytes, expected)
 		}
 		wasBusy := b.isBusy()
@@ -30,27 +30,26 @@ func TestBandwidthBoundsTheBytesOfAFlood(t *testing.T) {
 	})
 }
 
-func TestHeartbeatsBeyondTheBandwidthAreRefusedButRecorded(t *testing.T) {
+func TestHeartbeatsBeyondTheBandwidthAreDeferredButRecorded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const nodeCount = 500
 		l := newTestLeadership(newPlacedState(t, nodeCount))
-		sentBytes, refusalCount := 0, 0
+		l.completed.Store(&watermark.Stamp{Sequence: 41})
+		sentBytes, deferralCount := 0, 0
 		for id := cluster.NodeID(1); id <= nodeCount; id++ {
 			response, err := l.receiveHeartbeat(t.Context(), id, &HeartbeatRequest{Boot: 1, Sequence: 7})
-			switch {
-			case err == nil:
-				sentBytes += len(response.MapDelta)
-			case errors.Is(err, errBandwidthExhausted):
-				refusalCount++
-			default:
-				t.Fatal(err)
+			if err != nil || response.LedgerHead != 42 || response.IsDeferred != (response.Completed.Sequence == 0) {
+				t.Fatalf("response = %+v, %v, expected the ledger head, and the completed stamp unless it is deferred", response, err)
+			}
+			if sentBytes += len(response.MapDelta); response.IsDeferred {
+				deferralCount++
 			}
 			if sequence := l.liveness.getContactCopy(id).sequence; sequence != 7 {
 				t.Fatalf("node %s has heartbeat sequence %d, expected 7", id, sequence)
 			}
 		}
-		if refusalCount == 0 || sentBytes < bandwidthBurstBytes || sentBytes > bandwidthBurstBytes*11/10 {
-			t.Errorf("sent %d bytes and %d refusals, expected about %d bytes and some refusals", sentBytes, refusalCount, bandwidthBurstBytes)
+		if deferralCount == 0 || sentBytes < bandwidthBurstBytes || sentBytes > bandwidthBurstBytes*11/10 {
+			t.Errorf("sent %d bytes and %d deferrals, expected about %d bytes and some deferrals", sentBytes, deferralCount, bandwidthBurstBytes)
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/placement"
+	"github.com/torvik/tombline/internal/status"
 )
 
 func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*client.Cluster, error) {
@@ -21,7 +22,7 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 		return nil, err
 	}
 	if l.statusBandwidth.isExhausted() {
-		return nil, errBandwidthExhausted
+		return nil, status.Errorf(status.Unavailable, "the control leader is sending its limit of %d bytes of cluster status a second", statusBytesPerSecond)
 	}
 	current := l.state.Load()
 	l.statusBandwidth.charge(statusEntryBytes * (len(current.nodes) + len(current.clusterMap.Partitions)))

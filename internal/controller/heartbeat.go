@@ -31,11 +31,7 @@ func (l *leadership) receiveHeartbeat(_ context.Context, from cluster.NodeID, re
 	}
 	l.liveness.recordHeartbeat(current.clusterMap, from, request)
 	l.changed.Notify()
-	if l.mapBandwidth.isExhausted() {
-		return nil, errBandwidthExhausted
-	}
-	response := &HeartbeatResponse{Completed: completed, Hints: l.liveness.buildHints(request.HintVersion)}
-	response.Uptime = l.config.Clock.AdvanceUptime(request.Uptime)
+	response := &HeartbeatResponse{Uptime: l.config.Clock.AdvanceUptime(request.Uptime)}
 	if l.config.LedgerHead != nil {
 		response.LedgerHead = l.config.LedgerHead()
 	}
@@ -44,6 +40,11 @@ func (l *leadership) receiveHeartbeat(_ context.Context, from cluster.NodeID, re
 			return nil, err
 		}
 	}
+	if l.mapBandwidth.isExhausted() {
+		response.IsDeferred, response.Hints.Version = true, request.HintVersion
+		return response, nil
+	}
+	response.Completed, response.Hints = completed, l.liveness.buildHints(request.HintVersion)
 	if request.MapVersion < current.MapVersion {
 		response.MapDelta, err = l.deltas.encodeDelta(current, request.MapVersion)
 	}

@@ -52,7 +52,7 @@ func (s *Service) runLeadership(ctx context.Context) {
 		s.env.Logger.Error("cannot initialize the registry", "error", err)
 	}
 	l := &leadership{Service: s, ctx: ctx, liveness: newLiveness(), joins: make(chan *pendingJoin), planNow: make(chan struct{}, 1)}
-	l.mapBandwidth, l.statusBandwidth = newBandwidth(), newBandwidth()
+	l.mapBandwidth, l.statusBandwidth = newBandwidth(mapBytesPerSecond), newBandwidth(statusBytesPerSecond)
 	s.leadership.Store(l)
 	defer s.leadership.CompareAndSwap(l, nil)
 	var workers sync.WaitGroup

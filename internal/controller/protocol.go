@@ -13,15 +13,15 @@ const (
 	// MinHeartbeatInterval is the time between two regular heartbeats in a cluster of up to 250 nodes.
 	MinHeartbeatInterval = time.Second
 	minHeartbeatGap      = 50 * time.Millisecond
-	// maxHeartbeatRate bounds the heartbeats a second of all nodes together, so that
+	// MaxHeartbeatRate bounds the heartbeats a second of all nodes together, so that
 	// they cost the leader the same share of a core at any cluster size.
-	maxHeartbeatRate = 250
+	MaxHeartbeatRate = 250
 )
 
 // GetHeartbeatTiming returns the least and the longest time between two
 // heartbeats of a node in a cluster of nodeCount nodes.
 func GetHeartbeatTiming(nodeCount int) (gap, interval time.Duration) {
-	gap = max(minHeartbeatGap, time.Duration(nodeCount)*time.Second/maxHeartbeatRate)
+	gap = max(minHeartbeatGap, time.Duration(nodeCount)*time.Second/MaxHeartbeatRate)
 	return gap, max(gap, MinHeartbeatInterval)
 }
 
@@ -116,6 +116,9 @@ type HeartbeatRequest struct {
 // HeartbeatResponse carries what has changed since the versions of the request.
 type HeartbeatResponse struct {
 	Verdict Verdict `json:"verdict,omitempty"`
+	// IsDeferred is set if the leader has no bandwidth left for MapDelta and Hints. Completed
+	// is then zero, because a node needs a map that is at least as new as that stamp.
+	IsDeferred bool `json:"is_deferred,omitempty"`
 	// MapDelta is an encoded cluster.Delta, or empty if the node has the current map.
 	MapDelta   []byte          `json:"map_delta,omitempty"`
 	LedgerHead uint64          `json:"ledger_head"`

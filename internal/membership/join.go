@@ -53,11 +53,24 @@ func (a *Agent) Join(ctx context.Context, t *transport.Transport, client *contro
 	if err := a.confirmWipe(ctx); err != nil {
 		return err
 	}
-	response, err := callController(ctx, a, controller.HeartbeatMethod, a.buildHeartbeat(nil))
-	if err != nil {
-		return err
+	return a.fetchMap(ctx)
+}
+
+// fetchMap sends heartbeats until one brings the map and the completed stamp.
+func (a *Agent) fetchMap(ctx context.Context) error {
+	for {
+		response, err := callController(ctx, a, controller.HeartbeatMethod, a.buildHeartbeat(nil))
+		if err != nil {
+			return err
+		}
+		if !response.IsDeferred {
+			return a.applyHeartbeatResponse(response)
+		}
+		delay := max(unplacedHeartbeatInterval, a.client.GetSharedInterval(controller.MaxHeartbeatRate))
+		if err := platform.Sleep(ctx, platform.AddJitter(delay)); err != nil {
+			return err
+		}
 	}
-	return a.applyHeartbeatResponse(response)
 }
 
 // callController calls method until it succeeds or fails permanently.
