@@ -26,7 +26,7 @@ A model listed the caveats of the README and `docs/`, every `Warn` call and ever
 | Gap | Result |
 |---|---|
 | Recovery of the controllers with a second survivor, and the adoption of tombstones | No bug. `lost-controller-quorum` passed 10 seeds. `TestRecoveredLedgerAdoptsTombstonesAndRules` fails if adoption is removed. |
-| No seed catches the removal of the admission floor (I7) | Store tests already failed for three deliberate breaks: no check on admission, no rise of the floor on acknowledgement, no cap by a copy in flight. Removing the floor at open passed the whole package. `TestOpenedStoreRefusesAStampBelowItsFloor` now fails for each of its two terms. No test checks that the two roles pass their registration floor to the store. |
+| No seed catches the removal of the admission floor (I7) | Store tests already failed for three deliberate breaks: no check on admission, no rise of the floor on acknowledgement, no cap by a copy in flight. Removing the floor at open passed the whole package. `TestOpenedStoreRefusesAStampBelowItsFloor` now fails for each of its two terms. The [third review](final-review.md#third-review) added tests that the two roles pass their floor to the store. |
 | `TestTombstoneCheckMakesNoRPC` allowed periodic methods without a cap | Each may be called 20 times a second, with one second of slack. One run made at most 4 calls, against a cap of 53 and 100 batches. |
 
 ## No faults
@@ -34,7 +34,7 @@ A model listed the caveats of the README and `docs/`, every `Warn` call and ever
 | Item | Why |
 |---|---|
 | A rollback is undetectable while every witness is down, for a copy under 250 ms old, and for all nodes together | No reachable machine holds the evidence. Waiting for every witness would keep a cluster down after a power cut. It takes a restore, which the manual forbids. |
-| What a log received in its last 250 ms is deleted | Not detected. It takes a crash at that moment and then the loss of exactly those bytes. It stays an assumption. |
+| What a log received in its last 250 ms is deleted | Not detected, and no kill, pause, partition or power loss causes it. [It stays an assumption](final-review.md#the-last-250-ms-of-a-log). |
 | A dead disk blocks erasures; attestations are not checked; reads fail without controllers | These prevent wrong answers. |
 | `recover` and `--recover-controllers` can lose batches, idempotency records, erasure requests, revocations and joins | An operator runs them after more disks were destroyed than the replication covers, and they name the loss. |
 | Backups, proxies, phones, delivered files, blocks below the filesystem, no encryption at rest | Outside the process. The receipt does not claim them. |

@@ -68,3 +68,16 @@ A holder found the subjects of a downloaded part by reading it, so a receipt omi
 The keys need no scrubbing: after the erasure, the ledger holds the whole digest as a tombstone, and the receipt holds its link to the export. They are never removed, like the audit log.
 
 The first version recorded a part only at its first download. The history checker then found a receipt that lacked an export whose rows named the rider by an alias added later. Each rule change now records the downloaded parts again.
+
+## Receipts after a rule change
+
+Rows that are gone, with their export or by an erasure, cannot be matched under a later rule. A receipt for the new key then showed no download although a downloaded file named the person. The manual said so, but the signed statement was wrong.
+
+| Option | Result |
+|---|---|
+| Record a digest of every value and word of a downloaded part | The ledger would grow with the text of each export, and markers can start inside a word. Not built |
+| Add every earlier download to `downloaded_exports` | The receipt would state that files hold the person when most do not. Not built |
+| One time, before which downloads are unchecked | Of constant size, but the reader has to search the audit log. Not built |
+| **Record the rule version of each download, and list the older ones as `unchecked_exports`** | Built. One key for each export, caller and rule version. A part without subjects now costs a commit too |
+
+The list has about 100 bytes for each download before the last rule change of the key, in every later receipt for that key. It includes exports that still existed at the change and were matched again, because their erased rows were not.

@@ -106,5 +106,36 @@ PyArrow and DuckDB read equal rows, apart from the uncompared `time`, from Parqu
 | `task.isLookup` and `program.isLookup` classify a query separately. | The coordinator does not compile a task. |
 | `workload` has its own protobuf encoder. | The generator stays independent of the parser that it tests. |
 | `dev`, `bench` and the test harness each check for free ports, and `tombline-load verify` declares three flags again. | Each copy is a few lines, with its own message. |
-| `inspect` above a data directory uses the default matching rules, not that directory's. | Its text search does not depend on them. |
-| Loki can answer 422 if a row of the answer is scrubbed during each of the two passes of a search. | Found by reading, not reproduced. It is an error, not a wrong answer. |
+
+## Third review
+
+A third model took up what the first two had left.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A receipt omitted a downloaded export whose rows only a later rule matches. | [`unchecked_exports`](export-speed.md#receipts-after-a-rule-change) | `TestReceiptListsExportsDownloadedUnderOlderRules` |
+| `inspect` above or within a data directory used the default rules, and reported no match for an added alias. The second review had relied on its text search, which misses compressed pages and values under 8 bytes. | It applies the rules of each data directory below its argument, or else of the nearest above, and lists them. A node that missed a rule change is then also audited under the rules of its peers. | `TestRulesApplyAboveAndWithinADataDirectory` |
+| Loki answered 422 if a row was scrubbed between the two passes of both attempts of a search, because a short page with a cursor was taken for the size limit. | It continues from the cursor, and measures the size. | `TestShortPageIsContinuedWithinResultBytes` shortens the pages itself. The race was not reproduced. |
+| No test checked that the roles pass their floor to the store. | None needed. | `TestStoreFloorCoversRegistrationAndCompletedStamp` and its twin for the spill fail without either term. |
+
+### The last 250 ms of a log
+
+A 200 follows the fsync of the log, so only a restore, a deletion or a disk that ignores fsync can shorten a log behind an acknowledgement. The generation file misses such a loss if it is confined to what was written after the last update of that file. The other copy is intact, and reaches the third replica. A batch is lost only if that other node fails first, and the shortened replica then votes for the third.
+
+| Option | Result |
+|---|---|
+| Record the end of the log before each acknowledgement | A second fsync in series on every commit. It finds a deletion, but no restore, which rolls back both files. |
+| After a restart, vote only once every other replica has answered | Closes both. One dead node and one restart would then stop a partition until an operator acts. |
+
+Both were rejected by reasoning. This is the case of a rollback without a witness: the only machine that knows of the lost entries is down.
+
+### Checks without a finding
+
+| Check | Result |
+|---|---|
+| `go test -count=1 ./...` on 2 cores of a shared machine, commit e857a9d | 5 min 29 s |
+| `go test -race ./internal/... ./client`, commit effd233 | Passed |
+| 32 fuzz targets, 20 s each | No failing input. `FuzzDecodeEnvelope` once ended with `context deadline exceeded` from the fuzzing engine at its time limit. Minimizing new inputs left `segment.FuzzText` 4 executions; with `-fuzzminimizetime 1x` it made 89,834. Nine targets ran again that way. |
+| Pairs of 6 or more equal or similar lines | Of the 200 longest of 215, nearly all are imports and declarations. The others are test setup or a few lines around different logic. |
+| The systemd unit | `systemd-analyze verify` (252) accepts it. `@system-service` has each system call that `strace` saw in the demo and an export. |
+| Grafana and `logcli` | Still untried: neither Debian 12 nor the conda-forge packages at hand have them. |
