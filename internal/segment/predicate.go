@@ -121,11 +121,11 @@ func selectAll(dst []uint16, p *page) []uint16 {
 // in order. The caller holds the read lock.
 func (f *File) forEachCandidatePage(predicate *Predicate, visit func(number uint32, entry *pageEntry)) error {
 	header := f.Header()
-	listed, err := f.findPages(header.SubjectIndex, frameSubjectIndex, predicate.Fingerprints)
-	if err != nil {
-		return err
-	}
 	if predicate.Candidates == ListedSubjects {
+		listed, err := f.findPages(header.SubjectIndex, frameSubjectIndex, predicate.Fingerprints)
+		if err != nil {
+			return err
+		}
 		for number := uint32(0); predicate.Change != nil && number < header.Pages.Count; number++ {
 			if predicate.Change.canAffect(number) {
 				listed = append(listed, number)

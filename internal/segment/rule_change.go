@@ -79,18 +79,18 @@ func (a *addedSubjects) find(change *RuleChange, f *File, p *page) error {
 	}
 	a.digests, a.part = a.digests[:0], record.Row{}
 	for index := 0; columns != 0 && index < len(p.rows); index++ {
-		r, rowColumns := &p.rows[index], columns|ColumnKind
+		r, examined := &p.rows[index], columns|ColumnKind
 		for column, symbol := range r.symbols {
 			if block := symbol / dictionaryBlockSize; columns&(1<<column) == 0 || symbol&inlineSymbol != 0 {
 				continue
 			} else if change.blocks[p.signal-1][column].get(block) == resultKnown {
-				rowColumns &^= 1 << column
+				examined &^= 1 << column
 			} else if _, err := f.loadDictionaryBlock(p.dictionaries[column], column, block); err != nil {
 				return err
 			}
 		}
 		a.part.Resource, a.part.Scope, a.part.Name = nil, nil, nil
-		a.arena = p.fillRow(&a.part, r, rowColumns, nil, a.arena[:0])
+		a.arena = p.fillRow(&a.part, r, examined, nil, a.arena[:0])
 		start := len(a.digests)
 		a.digests = change.appendAdded(a.digests, &a.part)
 		a.rows = append(a.rows, span{uint32(start), uint32(len(a.digests))})

@@ -102,8 +102,8 @@ func (w *Writer) Release() {
 	w.options.Pool.releaseWriter(w)
 }
 
-// loadSymbols fills w.symbols with the values that load interns. If w has earlier
-// rows, a value gets a second dictionary ID, which only costs space.
+// loadSymbols fills w.symbols with the values that load interns. A value that earlier
+// rows of w use keeps its dictionary ID.
 func (w *Writer) loadSymbols(load func(column int, values *interner) error) error {
 	for column := range w.symbols {
 		table := &w.symbols[column]
@@ -113,6 +113,12 @@ func (w *Writer) loadSymbols(load func(column int, values *interner) error) erro
 		}
 		table.ids = resize(table.ids, len(table.values.spans))
 		clear(table.ids)
+		admitted := &w.dictionaries[column].values
+		for id := uint32(1); id < uint32(len(admitted.spans)); id++ {
+			if symbol, _ := table.values.find(admitted.get(id)); symbol != 0 {
+				table.ids[symbol] = id
+			}
+		}
 	}
 	return nil
 }
