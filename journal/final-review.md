@@ -133,7 +133,10 @@ Both were rejected by reasoning. This is the case of a rollback without a witnes
 
 | Check | Result |
 |---|---|
-| `go test -count=1 ./...` on 2 cores of a shared machine, commit e857a9d | 5 min 29 s |
+| `go test -count=1 ./...` on 2 cores of a shared machine, commits e857a9d and 43bd454 | 5 min 29 s and 5 min 24 s |
+| The changes to the server from aba2d96 to 43bd454, read as diffs | An unused index lookup and a shadowed name |
+| Simulation seeds 3000 to 3399, commit 30c638d | Passed |
+| Seeds 4000 to 4599 and every scenario, with an uncommitted change that forces what small clusters rarely do: a tombstone tree with a fan-out of 1, half of all heartbeats deferred, and no growth limit for the patches of a backfill | Passed |
 | `go test -race ./internal/... ./client`, commit effd233 | Passed |
 | 32 fuzz targets, 20 s each | No failing input. `FuzzDecodeEnvelope` once ended with `context deadline exceeded` from the fuzzing engine at its time limit. Minimizing new inputs left `segment.FuzzText` 4 executions; with `-fuzzminimizetime 1x` it made 89,834. Nine targets ran again that way. |
 | Pairs of 6 or more equal or similar lines | Of the 200 longest of 215, nearly all are imports and declarations. The others are test setup or a few lines around different logic. |
