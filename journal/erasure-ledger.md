@@ -41,4 +41,4 @@ On an idle three-node `tombline dev`, four consecutive erasures completed 0.25 t
 
 ## Spreading tombstones
 
-Sending 170 MB from the controller to each of 1,000 nodes would be 170 GB from one machine. A node that is 2,048 or more entries behind therefore asks its parent in a tree of fan-out 4, and the controller only if that yields nothing. This is tested on seven nodes and has not been measured at scale.
+Sending 170 MB from the controller to each of 1,000 nodes would be 170 GB from one machine. A node that is 2,048 or more entries behind therefore asks its parent in a tree of fan-out 4, and the controller only if that yields nothing. Single erasures use a wider tree: see [section 12 of the scaling journal](scaling.md#12-the-controllers-at-1000-nodes).

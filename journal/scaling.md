@@ -110,7 +110,7 @@ The storage nodes logged "fetching tombstones keeps failing" 500 times in 7 minu
 
 One attempt at the 10-minute run ended early: a collector's machine vanished after two minutes, for a cause that we could not learn, and erasures were blocked, as they must be. No other collector had passed 455 MiB.
 
-## 11. The controllers at 752 nodes: fixed in part, not verified
+## 11. The controllers at 752 nodes
 
 We went from 100 nodes to 752, trusting the earlier 50 s at 256, in which the leader's machine was already 43% busy. That was the mistake: a run of 300 nodes with a controller failover would have been far cheaper. We had also watched the leader's process, but it was a fifth of the machine; the network path took the rest.
 
@@ -124,7 +124,52 @@ The last change went to the three controllers of the running cluster. 13 s after
 
 Ingest never depended on the controllers, as designed. Reads failed closed, no erasure was reported completed, and the generators saw no wrong answer to a batch or a retry. `verify` could not finish, and the planned node failures did not take place in a healthy cluster.
 
-Still to do: a run at this size with failures. Heartbeat requests and tombstone fetches have no admission control, and every node fetches each erasure from the leader.
+## 12. The controllers at 1,000 nodes
+
+Section 11 had bounded the heartbeats without counting the other calls. At 752 nodes the leader served 250 heartbeats a second, but also 150 polls of the token revocations, each with a Raft ReadIndex, and 250 tombstone fetches. Only the first did not grow with the cluster, and the last also grows with the erasure rate.
+
+| Option | Verdict |
+|---|---|
+| Poll revocations less often | 100 s at 1,000 nodes for a revoked token. Kept only as the fallback for a node whose heartbeats stall. |
+| Announce the revocation version in the heartbeat's answer | Chosen. It is also faster in small clusters: 1 s instead of 5. |
+| Put new tombstones in the heartbeat's answer | Not built. A query needs them on every storage node at once, up to 4 s before the heartbeat, so the burst of fetches would stay. |
+| Refuse fetches beyond a rate | Not built. A refusal costs the network path as much as an answer, and fails the query. |
+| Fetch every erasure through the tree of the backlogs | Chosen, with 16 children and a timeout of 250 ms, since queries wait for it. 32 would save a level at 1,000 nodes, but double the leader's calls. |
+
+The paced retries of section 11 had also applied to queries, which at 1,000 nodes would sleep 5 s of their 6 s timeout after a failover. Now only the calls that every node makes are paced.
+
+A rehearsal need not have 1,000 machines: the controllers got their own, and 995 nodes shared ten large ones. That cost 28 core-hours for three clusters, against about 350 for one on 1,000 machines. We should have done it before section 11. One run of 30 s each; the tree and the announcement were not measured apart:
+
+| 1,000 nodes | Before (`e857a9d`) | After |
+|---|--:|--:|
+| 0.33 erasures/s: leader's process / machine | 24 / 64% | 10 / 20% |
+| 20 erasures/s: leader's process / machine | 34 / 98% | 33 / 60% |
+| 20 erasures/s: erasure p99 | 17.1 s | 8.2 s |
+| 20 erasures/s: median lookup | 319 ms | 88 ms |
+
+The host took 12 and 28 points of the two machine figures before, and 0 and 3 after, so they overstate the gain. The run at 20 erasures/s after the change had another machine as its leader.
+
+**The bound of 1 MiB/s was the next bottleneck.** A map has tens of kilobytes, and while any node waited for one, every heartbeat was refused. No node then heard of erasures, and each took the refusal as a reason to try both followers. The leader was only 25 to 30% busy. Now such an answer only omits the map, and the bound is 4 MiB/s (`409b0a9`); these two were also measured together.
+
+| | Before (`edc63bc`) | After |
+|---|--:|--:|
+| 1,000 nodes form a cluster | about 115 s | 42 s |
+| 299 restarted nodes are up | over 57 s | 28 s |
+| The quieter follower's machine meanwhile | 20 to 47% | 3 to 4% |
+
+Formation now saturates the leader for about 10 s, so the bound should not rise further on one core.
+
+Two exports of that run had 2 and 3 rows instead of 15,000, and a count of their time range agreed. The total counts were exact, and the batches had been acknowledged at the usual rate. The generator gives a whole window of batches one event time, and now and then an old one; at 5,000 records/s a window lasts seconds.
+
+## 13. 400 machines
+
+The 100-node layout, multiplied by 2.6, took 8.1M records/s with four failures and found no new bottleneck. Collectors were as busy as at 100 nodes, and the acknowledgement p99 was the same.
+
+- The worst 30 s had a p99 of 119 ms. They were the last, in which we also listed the sockets of every node; we did not separate that from other causes.
+- 71 nodes logged one failed heartbeat at the failover. The status polls, 4 s apart, showed no node as down but the failed ones.
+- The query node that ran the exports was saturated throughout, as at every size.
+
+A second run on 1,000 machines was beyond our budget of machine time. What it could still find is what needs both the node count and the load, such as the cost of 1,000 tunnel peers on a controller.
 
 ## Growth
 
