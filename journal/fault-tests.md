@@ -107,7 +107,7 @@ A third reader listed the promises afresh and compared them with the checker and
 
 ## Result at commit 2b279fa
 
-It ran once: 192 faults in 13.1 minutes gave **one violation, of `liveness`**, in 137,242 operations. No other rule was violated. No node exited or panicked by itself, and no log or metric held a subject of `verify`. **The later commits, bc54a3d and the fix 060bb56 among them, have not been checked on separate machines.**
+It ran once: 192 faults in 13.1 minutes gave **one violation, of `liveness`**, in 137,242 operations. No other rule was violated. No node exited or panicked by itself, and no log or metric held a subject of `verify`. [The run at 520c4ad](#result-at-commit-520c4ad) checks the fixes.
 
 ### The violation
 
@@ -117,7 +117,7 @@ After a rule change, no new erasure completed for 386 s. Each stayed `blocked`, 
 - The next rule change restarted the scan at the oldest segment, so the newest ones did not reach even the older version. 060bb56 changes that order.
 - The schedule then destroyed that machine, and the attestation came 45 s later. So the run does not show that backfill ending by itself.
 
-Two more findings break no rule and are open:
+Two more findings broke no rule. [backfill.md](backfill.md) has their causes and fixes:
 
 - **During a backfill most searches and counts take over 10 s.** In each of its minutes 27 to 96% of them timed out, against under 1% otherwise. So reads were checked much less in the second half. I did not trace the cause.
 - A blocker kept the cause `disk_full` for about a minute after the space was freed. Two had `io_error` without an injected one, probably from the backfill error "segment was removed: file already closed".
@@ -167,6 +167,105 @@ A second cluster had 8 one-core servers: 1 controller, 4 collectors and 3 storag
 
 The raw history has 227 `missing_record` violations. With the exemptions of the simulation for what `recover` declared (1,620 of 6,097 ingest IDs may be lost, 63 may repeat, and drop counts and time buckets are not checked) it has none. Because the long `services` runs had failed, I then added 20 power losses at 35,000 records/s here, and `services` verified 3.2 million records. In all, this cluster had 28,056 operations, 35 disk audits and no other violation.
 
+## What the checker still lacked
+
+The promises were listed afresh once more, before the backfill was rewritten. No rule was loosened.
+
+| Gap | Added |
+|---|---|
+| Every alias became a rule before its subjects were erased, so nothing checked that a rule change applies to earlier erasures | `--late-aliases`. For such a record, each bound takes both the erasure and the rule change. An audit includes the subject once an erasure that was filed after the change is completed. The alias also occurs as a nested path, in escaped text and as a marker. |
+| A list from a deposed controller leader could lack the newest erasure | A list must begin with the newest known sequence, or a later one |
+| No fault stopped only the controllers | In the `recover` cluster, a pause of the only controller for 20 s |
+
+As a control, I built a server that ignores the subjects that a rule change adds. In 60 s the recorder with late aliases reported 89 `erased_record` violations, and 8 disk audits failed.
+
+## Result at commit 520c4ad
+
+It ran once: 212 faults and 7 rule changes in 13.0 minutes gave **no violation** in 180,091 operations. Both long `services` runs and the closed loop verified their stored counts, 43.7 million records in all. No node exited or panicked by itself, and no log or metric held a subject of `verify`.
+
+The machines, commands, timeouts and phases are those of [the run at 2b279fa](#schedule), with these differences:
+
+- One more recorder: `verify --batch-rate 10 --read-rate 2 --erasure-rate 0.25 --subjects-per-alias 80 --late-aliases`.
+- **The seed of the earlier fault schedule had not been kept.** I took the nodes and times of the first phase, the leader pauses, the full disks, the clock moves and the last phase from its logs. Partitions, packet loss and slow disks were drawn again, and the fourth phase was rebuilt with the same density. Each kind occurred at least as often, except for 6 kills during a merge instead of 7: the other attempts found no merge in time.
+- The long `services` runs counted 5 s before the machine was destroyed. Only the recorders read everything back after that.
+
+| Fault | Count |
+|---|---|
+| Power loss of one node, of a group, of all | 49, 3, 7 |
+| SIGKILL during a merge or a copy | 6 |
+| Pause, 11 of them of the controller leader | 24 |
+| Symmetric, one-way partition | 41, 12 |
+| Packet loss | 22 |
+| Slow, full disk | 11, 18 |
+| Clock moved by +5 h or -3 h | 13 |
+| Directory replaced by a copy from 3 to 5 minutes earlier | 3 |
+| Drain; return of an attested disk. Each left only an empty lock file. | 1, 1 |
+| Machine of a controller destroyed, replaced and attested | 1 |
+
+| Operation | Succeeded | Refused (4xx) | 503 | No answer |
+|---|---|---|---|---|
+| Ingest attempts | 69,698 | 5,469 | 23,598 | 5,951 |
+| Search pages, counts and trace lookups | 19,101 | 2,489 | 1,756 | 2,133 |
+| Erasure requests and rule changes | 4,048 | 756 | 370 | 351 |
+| Erasure status, lists, drop counts and receipts | 19,838 | 292 | 833 | 1,150 |
+| Export creation, status and deletion | 3,853 | 0 | 445 | 276 |
+| Part downloads | 4,731 | 1,652 | 407 | 371 |
+| Whole searches and whole export revisions, compared | 10,391 | 0 | 0 | 0 |
+| Disk audits, controls, absences and the final read | 130 | 0 | 0 | 2 |
+
+The 73 histories have 405,649 acknowledged records, 1,011,827 returned records that were compared, 1,659 completed erasures, 52 absences, 61 disk audits and 7 controls. The last receipt named both attested disks. The highest resident memory was 526 MiB.
+
+| Phase | Ingest, for each partition | Query | Erasure completion |
+|---|---|---|---|
+| Power losses | 1.5 / 4.9 (61 waits) | 4.3 / 4.9 (5) | 2.6 / 10.4 |
+| Pauses and partitions; 3 restores, the drain and the first attestation | 1.5 / 17.6 (75) | 3.2 / 18.5 (23) | 11.2 / 40.2 |
+| Packet loss, slow and full disks, clocks | 1.7 / 2.9 (30) | 1.1 / 1.1 (1) | 2.6 / 10.5 |
+| Overlapping faults and the closed loop | 2.0 / 7.4 (62) | 2.3 / 4.0 (10) | 8.8 / 24.8 |
+| Group failures, added partitions, a destroyed machine | 5.4 / 8.4 (53) | 6.4 / 6.7 (6) | 11.6 / 46.3 |
+
+- The waits of 18 s began when node 0 was attested. Node 2 was then needed for a quorum, and was cut off three times in a row.
+- The longest completion in any history was 58 s. That erasure was filed as the machine was destroyed, 43 s before the attestation.
+- The longest `queryable` time was 24.3 s.
+- 56 Raft snapshots failed and were retried, because the leader had dropped the start of its spill while the follower copied it. At most 4 failed in a row, within 4.1 s. That breaks no rule and is open.
+
+### Backfills
+
+Nodes held 250 to 850 MB from the third row on. The first rule change met an empty cluster. Reads are the search pages and counts that began before `backfilled_version` reached the change, and their timeout is 10 s.
+
+| Meanwhile | Seconds | Reads | Timed out | Median of the successes, s |
+|---|---|---|---|---|
+| Partitions | 11 | 299 | 2 | 1.4 |
+| An attestation, partitions, no controller quorum | 21 | 560 | 25 | 0.2 |
+| Packet loss | 6 | 133 | 0 | 0.3 |
+| The closed loop at 148,000 records/s, overlapping faults | 14 | 376 | 28 | 3.9 |
+| 3 power losses of all nodes | 30 | 1,087 | 160 | 1.1 |
+| The destroyed machine, until its attestation | 47 | 1,295 | 89 | 0.05 |
+| No backfill | | 17,323 | 153 | 0.09 |
+
+So 8.1% timed out during backfills, against 27 to 96% at 2b279fa, and 0.9% otherwise. The 160 were in flight at a power loss, which closes no connection, and the 89 were sent to the destroyed machine. Reads are still much slower during a backfill.
+
+### `recover`
+
+The same losses as before needed four recoveries. The raw history has 276 violations, all within what `recover` declared:
+
+- 233 `missing_record`, after both storage replicas of two partitions were destroyed.
+- 26 `duplicate_record` and 17 `erased_record`, all from one batch. It got a 503 when its log lost the quorum, and its retry after the recovery was stored a second time. The 17 are counts that were too high, which the checker attributes to erased records where a bucket has some. With the second copy subtracted, only the 233 remain.
+
+With the same exemptions as before (1,656 of 6,105 ingest IDs may be lost, 42 may repeat), this cluster had no violation in 29,169 operations and 26 disk audits. While its controller was paused, 385 batches were acknowledged, none got a 503, and no search succeeded. Under 20 power losses, `services` verified 3.1 million records.
+
+### Rehearsals on one machine
+
+None had a violation.
+
+| Run | Commit | Longest completion | Reads that timed out during backfills |
+|---|---|---|---|
+| 9 processes at 30,000 records/s, with kills, pauses, restores and a rule change about every 15 s | de68405, before the new backfill | 95 s | 44% |
+| The same | effd233 | 16.5 s | 0.1% |
+| 24 processes, so that tombstones pass through the tree, with kills and leader pauses | 30c638d | 13.2 s | |
+| 100,000 records/s on 2 partitions, with 8 rule changes and 87 audited stops during a merge | 43bd454 | 4.3 s | 0% |
+
+A first attempt at the last one completed no erasure for 232 s, by a bug of the script. It kept each stopped node stopped until its audit had listed the erasures, and two controllers were stopped at once, again and again.
+
 ## Earlier runs
 
 | Run | Faults | Violations |
@@ -200,4 +299,4 @@ Four bugs were in the test itself, and none changed a rule:
 
 ## Not covered
 
-On separate machines: retention, bit rot, a failing fsync, the loss of all 3 log replicas or of most controllers, and the Prometheus and Loki APIs. Most faults last a few seconds, so spill stayed small.
+On separate machines: retention, bit rot, a failing fsync, the loss of all 3 log replicas or of most controllers, and the Prometheus and Loki APIs. These clusters are too small for the tombstone tree and for deferred heartbeats; [scaling.md](scaling.md) has the failures of larger ones. Most faults last a few seconds, so spill stayed small.
