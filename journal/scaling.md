@@ -149,7 +149,7 @@ A rehearsal need not have 1,000 machines: the controllers got their own, and 995
 
 The host took 12 and 28 points of the two machine figures before, and 0 and 3 after, so they overstate the gain. The run at 20 erasures/s after the change had another machine as its leader.
 
-**The bound of 1 MiB/s was the next bottleneck.** A map has tens of kilobytes, and while any node waited for one, every heartbeat was refused. No node then heard of erasures, and each took the refusal as a reason to try both followers. The leader was only 25 to 30% busy. Now such an answer only omits the map, and the bound is 4 MiB/s (`409b0a9`); these two were also measured together.
+**The bound of 1 MiB/s was the next bottleneck.** A map has tens of kilobytes, and while any node waited for one, every heartbeat was refused. No node then heard of erasures, and each took the refusal as a reason to try both followers. The leader was only 25 to 30% busy. Now such an answer only omits the map, and the bound is 4 MiB/s (`409b0a9`); these two were also measured together. That build was the same change before a rebase, so it lacked the [backfill](backfill.md) and receipt changes that precede it in the history.
 
 | | Before (`edc63bc`) | After |
 |---|--:|--:|
