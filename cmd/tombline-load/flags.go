@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -48,6 +49,8 @@ func addCommonFlags(command *cobra.Command, defaultBatchSize int) *commonFlags {
 	flags.DurationVar(&f.target.AttemptTimeout, "attempt-timeout", 10*time.Second, "timeout of one ingest request")
 	flags.DurationVar(&f.target.Timeout, "timeout", 3*time.Minute, "timeout of each wait: retries, an erasure's completion, settling, verification")
 	flags.StringVar(&f.profile, "profile", string(workload.Lean), "lean (150 bytes a record) or rich (450 to 700)")
+	flags.StringVar((*string)(&f.workload.RiderIDs), "rider-ids", string(workload.PrefixedIDs), "form of the rider IDs: prefixed, uuid or number")
+	flags.BoolVar(&f.workload.RequestIDs, "request-ids", false, "add a request UUID to each lean span and log record; rich ones always have it")
 	flags.IntVar(&f.workload.BatchSize, "batch-size", defaultBatchSize, "records in a batch")
 	flags.Float64SliceVar(&f.mix, "mix", nil, "relative numbers of `SPANS,LOGS,POINTS` (default 81,19,10)")
 	flags.Uint64Var(&f.workload.Seed, "seed", 0, "seed of all IDs; verification needs one that the cluster has not seen (default random)")
@@ -65,6 +68,8 @@ func (f *commonFlags) resolve() (err error) {
 		return fmt.Errorf("--routing is %q, expected round-robin or direct", f.routing)
 	case f.workload.Profile != workload.Lean && f.workload.Profile != workload.Rich:
 		return fmt.Errorf("--profile is %q, expected lean or rich", f.profile)
+	case !slices.Contains([]workload.IDForm{workload.PrefixedIDs, workload.UUIDs, workload.NumericIDs}, f.workload.RiderIDs):
+		return fmt.Errorf("--rider-ids is %q, expected prefixed, uuid or number", f.workload.RiderIDs)
 	case f.workload.BatchSize < 1:
 		return fmt.Errorf("--batch-size is %d, expected at least 1", f.workload.BatchSize)
 	}

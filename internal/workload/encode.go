@@ -104,6 +104,8 @@ func (g *Generator) appendSpan(dst []byte, s *service, e *event) []byte {
 		} else {
 			dst = appendStringAttribute(dst, spanAttributesField, "user_agent.original", userAgents[e.traceID[1]%uint64(len(userAgents))])
 		}
+	} else if g.workload.config.RequestIDs {
+		dst = g.appendRequestID(dst, spanAttributesField, e)
 	}
 	if !e.isError {
 		return dst
@@ -148,8 +150,7 @@ func (g *Generator) appendRequestAttributes(dst []byte, field byte, s *service, 
 	g.text = strconv.AppendInt(append(g.text[:0], "10.4."...), int64(g.random.below(64)), 10)
 	g.text = strconv.AppendInt(append(g.text, '.'), int64(g.random.below(256)), 10)
 	dst = appendStringAttribute(dst, field, "network.peer.address", g.text)
-	g.text = appendUUID(g.text[:0], request, mixBits(e.traceID[1]))
-	dst = appendStringAttribute(dst, field, "request.id", g.text)
+	dst = g.appendRequestID(dst, field, e)
 	dst = appendIntAttribute(dst, field, "http.response.body.size", g.random.skewedBelow(20000))
 	if !e.namesRider() {
 		return appendIntAttribute(dst, field, "server.port", 8080)
@@ -158,6 +159,11 @@ func (g *Generator) appendRequestAttributes(dst []byte, field byte, s *service, 
 	session := g.workload.hashRider(e.rider) + e.start/uint64(sessionDuration)
 	g.text = appendHex(g.text[:0], mixBits(session), 16)
 	return appendStringAttribute(dst, field, "session.id", g.text)
+}
+
+func (g *Generator) appendRequestID(dst []byte, field byte, e *event) []byte {
+	g.text = appendUUID(g.text[:0], mixBits(e.traceID[0]), mixBits(e.traceID[1]))
+	return appendStringAttribute(dst, field, "request.id", g.text)
 }
 
 // logTemplate is a body with two variables: prefix, a number below limit, infix,
@@ -212,6 +218,8 @@ func (g *Generator) appendLog(dst []byte, s *service, e *event) []byte {
 		g.text = append(append(append(g.text[:0], "services/"...), s.name...), "/handler.go"...)
 		dst = appendStringAttribute(dst, logAttributesField, "code.file.path", g.text)
 		dst = appendIntAttribute(dst, logAttributesField, "code.line.number", 40+len(template.prefix)*7+int(e.operation))
+	} else if g.workload.config.RequestIDs {
+		dst = g.appendRequestID(dst, logAttributesField, e)
 	}
 	if e.spanID != 0 {
 		dst = appendSpanIDField(appendTraceIDField(dst, 9, e.traceID), 10, e.spanID)

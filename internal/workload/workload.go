@@ -10,6 +10,7 @@ package workload
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/torvik/tombline/internal/platform"
@@ -24,6 +25,19 @@ const (
 	Lean Profile = "lean"
 	// Rich is 450 to 700 bytes a record, with a dozen attributes.
 	Rich Profile = "rich"
+)
+
+// IDForm selects how the ID of a rider is written.
+type IDForm string
+
+// The forms of a rider ID.
+const (
+	// PrefixedIDs are "r-" and 16 hexadecimal digits.
+	PrefixedIDs IDForm = "prefixed"
+	// UUIDs have the form of the request and device IDs beside them.
+	UUIDs IDForm = "uuid"
+	// NumericIDs are decimal numbers, which match only near their key.
+	NumericIDs IDForm = "number"
 )
 
 const (
@@ -55,6 +69,10 @@ type Config struct {
 	Mix        Mix
 	BatchSize  int
 	RiderCount int
+	RiderIDs   IDForm
+	// RequestIDs adds a request UUID to each span and log record of the Lean
+	// profile. The Rich profile always has one.
+	RequestIDs bool
 	// Phones makes each batch come from one phone, with user.id and device.id in its resource.
 	Phones bool
 	// PaddingBytes random bytes are added to each span, so that fewer records fill a disk.
@@ -83,6 +101,7 @@ func New(config Config) *Workload {
 		config.Seed = platform.RandomUint64()
 	}
 	config.Profile = cmp.Or(config.Profile, Lean)
+	config.RiderIDs = cmp.Or(config.RiderIDs, PrefixedIDs)
 	config.Mix = cmp.Or(config.Mix, DefaultMix)
 	config.BatchSize = cmp.Or(config.BatchSize, DefaultBatchSize)
 	config.RiderCount = cmp.Or(config.RiderCount, DefaultRiderCount)
@@ -124,7 +143,15 @@ func (w *Workload) hashRider(rider Rider) uint64 {
 }
 
 func (w *Workload) appendRiderID(dst []byte, rider Rider) []byte {
-	return appendHex(append(dst, "r-"...), w.hashRider(rider), 16)
+	hash := w.hashRider(rider)
+	switch w.config.RiderIDs {
+	case UUIDs:
+		return appendUUID(dst, hash, mixBits(^hash))
+	case NumericIDs:
+		return strconv.AppendUint(dst, hash, 10)
+	default:
+		return appendHex(append(dst, "r-"...), hash, 16)
+	}
 }
 
 func (w *Workload) appendDeviceID(dst []byte, rider Rider) []byte {
