@@ -231,6 +231,7 @@ type attempt struct {
 
 // hedge makes the call primary. If that fails or stalls, it also runs fallback
 // on the same targets, and returns one of the two results, never a mixture.
+// An attempt that fails, even fatally, does not cancel the other one.
 func (f *fanOut) hedge(ctx context.Context, primary call, straggling <-chan struct{},
 	fallback func(ctx context.Context, targets []target, cause error) (*partialResult, error),
 ) (*partialResult, error) {
@@ -255,7 +256,7 @@ func (f *fanOut) hedge(ctx context.Context, primary call, straggling <-chan stru
 	primaryDone := startAttempt(func() (*partialResult, error) { return f.engine.execute(attemptContext, primary) })
 	var (
 		fallbackDone   <-chan attempt
-		fallbackResult *partialResult
+		failedFallback *attempt
 	)
 	startFallback := func(cause error) {
 		if fallbackDone == nil {
@@ -281,7 +282,7 @@ func (f *fanOut) hedge(ctx context.Context, primary call, straggling <-chan stru
 			hedgeSlots, hedgeCause = f.engine.hedgeSlots, cause
 		}
 	}
-	for primaryDone != nil || fallbackResult == nil {
+	for primaryDone != nil || failedFallback == nil {
 		select {
 		case hedgeSlots <- struct{}{}:
 			hedgeSlots, hasSlot = nil, true
@@ -295,21 +296,18 @@ func (f *fanOut) hedge(ctx context.Context, primary call, straggling <-chan stru
 			requestHedge(fmt.Errorf("node %s: %w", f.engine.cluster.Map().GetNodeName(primary.node), errSilent))
 		case done := <-fallbackDone:
 			releaseSlot()
-			if done.err != nil {
-				return nil, done.err
-			}
-			if done.result.findFailure() == nil {
+			if done.err == nil && done.result.findFailure() == nil {
 				if primaryDone != nil {
 					f.engine.suspectNode(primary.node)
 				}
 				return done.result, nil
 			}
-			fallbackResult = done.result
+			failedFallback = &done
 		case done := <-primaryDone:
 			primaryDone = nil
 			releaseSlot()
 			if done.err != nil {
-				if isFatal(done.err) {
+				if isFatal(done.err) && fallbackDone == nil {
 					return nil, done.err
 				}
 				startFallback(done.err)
@@ -332,5 +330,5 @@ func (f *fanOut) hedge(ctx context.Context, primary call, straggling <-chan stru
 			return done.result, f.merge(done.result, remainder)
 		}
 	}
-	return fallbackResult, nil
+	return failedFallback.result, failedFallback.err
 }
