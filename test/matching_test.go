@@ -27,7 +27,7 @@ func newCaseList(seed uint16, name string) *caseList {
 	return &caseList{name: name, cases: subjecttest.ListCases(seed, eventTime), eventTime: eventTime, exportIDs: map[client.Signal]string{}}
 }
 
-// casePredicate reports whether the record of a case is expected to be removed.
+// casePredicate reports whether the record or the exemplar of a case is expected to be removed.
 type casePredicate func(subjecttest.Case) bool
 
 func TestEveryLocationAndSpellingIsErased(t *testing.T) {
@@ -80,7 +80,7 @@ func (l *caseList) send(t *testing.T, node *harness.Node, isDropped casePredicat
 	t.Helper()
 	for _, c := range l.cases {
 		ack := sendBatch(t, node, client.Batch{Signal: client.Signal(c.Signal.String()), Body: c.Request})
-		if (ack.RejectedCount == 1) != isDropped(c) {
+		if (ack.RejectedCount == 1) != (isDropped(c) && c.RemovesRecord()) {
 			t.Errorf("%s, case %s: %d records were rejected on arrival", l.name, c.Name, ack.RejectedCount)
 		}
 	}
@@ -114,7 +114,7 @@ func (l *caseList) expectRemaining(t *testing.T, node *harness.Node, isRemoved c
 	t.Helper()
 	expected, exported, queried := map[string]int{}, map[string]int{}, map[string]int{}
 	for _, c := range l.cases {
-		if !isRemoved(c) {
+		if !isRemoved(c) || !c.RemovesRecord() {
 			expected[c.Name] = 1
 		}
 	}
@@ -164,7 +164,7 @@ func listDifferingKeys(a, b map[string]int) []string {
 func (l *caseList) expectLookupsToAgree(t *testing.T, entry, storage *harness.Node) {
 	t.Helper()
 	for _, c := range l.cases {
-		if count := countRecords(t, entry, client.Signal(c.Signal.String()), c.Key, c.Value); (count == 1) != c.IsErased {
+		if count := countRecords(t, entry, client.Signal(c.Signal.String()), c.Key, c.Value); (count == 1) != c.RemovesRecord() {
 			t.Errorf("case %s: a query for its subject counts %d records", c.Name, count)
 		}
 	}

@@ -185,7 +185,7 @@ func TestEverySpellingIsErasedInBothFormats(t *testing.T) {
 	c.waitForCompletion()
 	eraseKnownSubjects()
 	for signal, signalIDs := range ids {
-		survivorCount := len(slices.DeleteFunc(slices.Clone(cases), func(test subjecttest.Case) bool { return test.Signal != signal || test.IsErased }))
+		survivorCount := len(slices.DeleteFunc(slices.Clone(cases), func(test subjecttest.Case) bool { return test.Signal != signal || test.RemovesRecord() }))
 		for _, id := range signalIDs {
 			if ready := c.waitForState(id, client.ExportReady); ready.RowCount != int64(survivorCount) {
 				t.Errorf("the %s export of %s has %d rows, expected %d", ready.Format, signal, ready.RowCount, survivorCount)

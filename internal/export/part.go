@@ -57,8 +57,8 @@ func (e *heldExport) getOutputPath(v *version) string {
 	return e.manager.env.FS.PathJoin(e.directory, v.ID+client.GetFileSuffix(e.format))
 }
 
-// removeErasedRows returns the rows that no tombstone of view matches, in the
-// array of rows. It calls onErased, unless that is nil, for each other row.
+// removeErasedRows removes the rows and exemplars that a tombstone of view matches, in
+// the array of rows. It first calls onErased, unless that is nil, for each row with a match.
 func removeErasedRows(rows []record.Row, view *tombstone.View, onErased func(*record.Row) error) ([]record.Row, error) {
 	sequences, matchCount, err := view.FindErasures(nil, rows)
 	if err != nil || matchCount == 0 {
@@ -66,12 +66,18 @@ func removeErasedRows(rows []record.Row, view *tombstone.View, onErased func(*re
 	}
 	kept := rows[:0]
 	for index := range rows {
-		if sequences[index] == 0 {
+		sequence := sequences[index]
+		if sequence != 0 && onErased != nil {
+			err = onErased(&rows[index])
+		}
+		if sequence != 0 && err == nil {
+			sequence, err = view.RemoveErasedExemplars(&rows[index])
+		}
+		if err != nil {
+			return nil, err
+		}
+		if sequence == 0 {
 			kept = append(kept, rows[index])
-		} else if onErased != nil {
-			if err := onErased(&rows[index]); err != nil {
-				return nil, err
-			}
 		}
 	}
 	return kept, nil
@@ -159,7 +165,9 @@ func (e *heldExport) withdraw(p *part) {
 // matches a row. The caller holds the lock of p.
 func (e *heldExport) filterSource(ctx context.Context, p *part, view *tombstone.View, write func(rows []record.Row, block []byte) error) error {
 	sequences := map[uint64]struct{}{}
+	var isBlockModified bool
 	noteErasures := func(row *record.Row) error {
+		isBlockModified = true
 		for _, digest := range row.Subjects {
 			sequence, found, err := view.Lookup(digest)
 			if err != nil {
@@ -174,11 +182,12 @@ func (e *heldExport) filterSource(ctx context.Context, p *part, view *tombstone.
 	var encoded []byte
 	err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, block []byte) error {
 		view.Matcher().FillSubjects(batch)
+		isBlockModified = false
 		kept, err := removeErasedRows(batch.Rows, view, noteErasures)
 		if err != nil || len(kept) == 0 || write == nil {
 			return err
 		}
-		if len(kept) < len(batch.Rows) {
+		if isBlockModified {
 			encoded = encodeBlock(encoded, kept)
 			block = encoded
 		}

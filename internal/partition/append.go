@@ -38,8 +38,10 @@ type inspection struct {
 	view        *tombstone.View
 	drops       []dropCount
 	erasedCount int
-	sequences   []uint64
-	buffer      []byte
+	// isModified is true if filter has removed a row or an exemplar.
+	isModified bool
+	sequences  []uint64
+	buffer     []byte
 }
 
 var inspectionPool = sync.Pool{New: func() any { return new(inspection) }}
@@ -47,7 +49,7 @@ var inspectionPool = sync.Pool{New: func() any { return new(inspection) }}
 func (i *inspection) release() {
 	if cap(i.batch.Rows) <= maxPooledRowCount && cap(i.batch.Buffer) <= largeBatchBytes {
 		i.batch.Reset()
-		i.view, i.drops, i.erasedCount = nil, i.drops[:0], 0
+		i.view, i.drops, i.erasedCount, i.isModified = nil, i.drops[:0], 0, false
 		inspectionPool.Put(i)
 	}
 }
@@ -58,8 +60,8 @@ func (i *inspection) isRemembered(request *AppendRequest) bool {
 	return !request.IDIsDerived || !i.parsed.HasAnonymousRecord
 }
 
-// filter removes the rows that match a tombstone of view and counts them for
-// the earliest matching erasure. It makes no remote call (I3).
+// filter removes the rows and exemplars that match a tombstone of view, and counts
+// those rows for the earliest matching erasure. It makes no remote call (I3).
 func (i *inspection) filter(view *tombstone.View) error {
 	if i.view == nil || i.view.Stamp().Rules != view.Stamp().Rules {
 		if err := view.Matcher().FillSubjectsLimited(&i.batch); err != nil {
@@ -73,6 +75,11 @@ func (i *inspection) filter(view *tombstone.View) error {
 		return err
 	}
 	for index, sequence := range sequences {
+		if sequence != 0 && rows[index].Signal == record.Metrics {
+			if sequence, err = view.RemoveErasedExemplars(&rows[index]); err != nil {
+				return err
+			}
+		}
 		if sequence != 0 {
 			i.drops = append(i.drops, dropCount{sequence: sequence, count: 1})
 			continue
@@ -80,7 +87,8 @@ func (i *inspection) filter(view *tombstone.View) error {
 		rows[keptCount] = rows[index]
 		keptCount++
 	}
-	i.batch.Rows, i.erasedCount, i.drops = rows[:keptCount], i.erasedCount+matchCount, combineDrops(i.drops)
+	i.batch.Rows, i.erasedCount, i.drops = rows[:keptCount], i.erasedCount+len(rows)-keptCount, combineDrops(i.drops)
+	i.isModified = true
 	return nil
 }
 
@@ -89,7 +97,7 @@ func (i *inspection) encodeEntry(request *AppendRequest, answer *idempotency.Rec
 	i.buffer = appendBatchHeader(i.buffer[:0], answer, i.isRemembered(request), i.drops, len(i.batch.Rows))
 	switch {
 	case len(i.batch.Rows) == 0:
-	case request.forwarded != nil && i.erasedCount == 0:
+	case request.forwarded != nil && !i.isModified:
 		return bytes.Join([][]byte{i.buffer, request.forwarded.payload}, nil)
 	default:
 		i.buffer = record.AppendBatch(i.buffer, i.batch.Rows)
@@ -104,6 +112,9 @@ func (i *inspection) encodeEntry(request *AppendRequest, answer *idempotency.Rec
 
 // combineDrops returns one dropCount for each sequence of drops, reusing its memory.
 func combineDrops(drops []dropCount) []dropCount {
+	if len(drops) == 0 {
+		return drops
+	}
 	slices.SortFunc(drops, func(a, b dropCount) int { return cmp.Compare(a.sequence, b.sequence) })
 	combined := drops[:1]
 	for _, drop := range drops[1:] {

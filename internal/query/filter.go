@@ -281,7 +281,7 @@ func (e *evaluator) matchRow(row *record.Row) bool {
 		}
 	}
 	if len(e.subjects) > 0 {
-		e.digests = e.view.Matcher().AppendSubjects(e.digests[:0], row)
+		e.digests = e.view.Matcher().AppendSubjects(e.digests[:0], row.WithoutExemplars())
 		for _, subject := range e.subjects {
 			if slices.Contains(e.digests, subject.Digest) == subject.IsNegated {
 				return false

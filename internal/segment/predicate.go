@@ -24,10 +24,12 @@ type Predicate struct {
 	Fingerprints []uint64
 	// Confirm receives each candidate, from any goroutine, and may use row.Subjects
 	// as a buffer. It may first receive the row without Resource, Scope and Name,
-	// and must then match only if it matches the complete row.
+	// and must then match only if it matches the complete row. To remove only exemplars,
+	// it returns false with a shorter row.Rest and the remaining row.Subjects.
 	Confirm func(row *record.Row) (bool, error)
 	// Change is set for a file that is indexed under older matching rules. A row then also
 	// matches if MatchSubjects, from any goroutine, accepts the subjects that Change adds to it.
+	// For a data point, Confirm then decides.
 	Change        *RuleChange
 	MatchSubjects func(subjects []record.SubjectDigest) (bool, error)
 }
@@ -49,6 +51,36 @@ type predicateEvaluator struct {
 	row   record.Row
 	arena []byte
 	added addedSubjects
+	// hasEditedRow is true if the last filterRows has removed an exemplar from the loaded page.
+	hasEditedRow bool
+}
+
+// appendRemainingFingerprints appends to dst those of fingerprints that one of subjects has.
+func appendRemainingFingerprints(dst, fingerprints []uint64, subjects []record.SubjectDigest) []uint64 {
+	remaining := sortDistinct(appendFingerprints(nil, subjects))
+	for _, fingerprint := range fingerprints {
+		if _, found := slices.BinarySearch(remaining, fingerprint); found {
+			dst = append(dst, fingerprint)
+		}
+	}
+	return dst
+}
+
+// applyEdit gives the row of the loaded page p at rowIndex the Rest and the Subjects of e.row.
+func (e *predicateEvaluator) applyEdit(change *RuleChange, p *page, rowIndex uint16) {
+	r, textStart, subjectsStart := &p.rows[rowIndex], len(p.text), len(p.subjects)
+	previous := p.getSubjects(r)
+	p.text, p.subjects = append(p.text, e.row.Rest...), appendRemainingFingerprints(p.subjects, previous, e.row.Subjects)
+	r.rest, r.subjects = span{uint32(textStart), uint32(len(p.text))}, span{uint32(subjectsStart), uint32(len(p.subjects))}
+	if r.subjects.length() > 0 && p.subjects[subjectsStart] != previous[0] {
+		p.entry.flags |= flagUnclustered
+	}
+	if added := &e.added; len(added.get(rowIndex)) > 0 {
+		start := len(added.digests)
+		added.digests = change.appendAdded(added.digests, &e.row)
+		added.rows[rowIndex] = span{uint32(start), uint32(len(added.digests))}
+	}
+	e.hasEditedRow = true
 }
 
 // confirm calls predicate for the row at selected[0] of the loaded page p. More
@@ -70,12 +102,18 @@ func (e *predicateEvaluator) confirm(predicate *Predicate, f *File, p *page, sel
 		return false, err
 	}
 	e.arena = p.fillRow(&e.row, r, rowColumns, nil, e.arena[:0])
-	return predicate.Confirm(&e.row)
+	isMatch, err = predicate.Confirm(&e.row)
+	if !isMatch && err == nil && len(e.row.Rest) < r.rest.length() {
+		e.applyEdit(predicate.Change, p, selected[0])
+	}
+	return isMatch, err
 }
 
 // filterRows returns those of selected, the row indexes of the loaded page p, for
 // which predicate is expected. It decodes all columns only if p has a candidate.
+// The rows of p lose the exemplars that predicate removes.
 func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, predicate *Predicate, expected bool) ([]uint16, error) {
+	e.hasEditedRow = false
 	if err := e.added.find(predicate.Change, f, p); err != nil {
 		return nil, err
 	}
@@ -95,7 +133,8 @@ func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, pre
 		if added := e.added.get(index); len(added) > 0 {
 			isMatch, err = predicate.MatchSubjects(added)
 		}
-		if !isMatch && err == nil && predicate.isCandidate(p.getSubjects(&p.rows[index])) {
+		needsConfirmation := isMatch && p.signal == record.Metrics || !isMatch && predicate.isCandidate(p.getSubjects(&p.rows[index]))
+		if needsConfirmation && err == nil {
 			isMatch, err = e.confirm(predicate, f, p, selected[position:position+1])
 		}
 		if err != nil {

@@ -9,7 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/watermark"
 )
 
-// Scrub plans the removal of the rows that a Predicate matches from one File, and
+// Scrub plans the removal of the rows and exemplars that a Predicate matches from one File, and
 // indexes the other rows under the subjects that its Change adds.
 // At most one Scrub of a File may be in progress.
 type Scrub struct {
@@ -134,14 +134,15 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 	}
 	n.selected = selectAll(n.selected, p)
 	retained, err := n.file.filterRows(&n.evaluator, p, n.selected, erased, false)
-	if err != nil || len(retained) == len(p.rows) && len(n.evaluator.added.rows) == 0 {
+	isIntact := len(retained) == len(p.rows) && !n.evaluator.hasEditedRow
+	if err != nil || isIntact && len(n.evaluator.added.rows) == 0 {
 		return err
 	}
 	if err := n.file.decodePage(p, everyColumn); err != nil {
 		return err
 	}
 	storedSubjects := sortDistinct(p.subjects)
-	if !n.addSubjects(retained) && len(retained) == len(p.rows) {
+	if !n.addSubjects(retained) && isIntact {
 		return nil
 	}
 	e.reset(p.signal)

@@ -155,6 +155,7 @@ func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRo
 		}
 		r := &rows[index]
 		packed, subjects, text := t.unpack(r.start)
+		attributes, body, rest := packed.splitText(text)
 		if erased != nil && erased.isCandidate(subjects) {
 			candidate.Signal = signal
 			for column, value := range [...]*[]byte{&candidate.Resource, &candidate.Scope, &candidate.Name} {
@@ -166,13 +167,18 @@ func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRo
 			} else if isErased {
 				continue
 			}
+			if len(candidate.Rest) < len(rest) {
+				rest, subjects = candidate.Rest, appendRemainingFingerprints(nil, subjects, candidate.Subjects)
+			}
 		}
 		values := packed.rowValues
 		values.offset = b.offsets[values.offset]
 		w.beginRow(signal, &values, r.key)
+		if len(subjects) < int(packed.subjectCount) {
+			e.entry.flags |= flagUnclustered
+		}
 		w.addSymbols(&r.symbols, nil, subjects)
 		e.addValues(&values, subjects)
-		attributes, body, rest := packed.splitText(text)
 		e.addAttributeList(attributes)
 		e.addBodyAndRest(body, rest)
 	}

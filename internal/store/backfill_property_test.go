@@ -65,7 +65,7 @@ func requireFullScanResults(t *testing.T, s *Store, rows []record.Row) {
 	survivors := listSurvivors(t, view, rows)
 	rowsBySubject := map[record.SubjectDigest][]record.Row{}
 	for _, row := range survivors {
-		for _, digest := range view.Matcher().AppendSubjects(nil, &row) {
+		for _, digest := range view.Matcher().AppendSubjects(nil, row.WithoutExemplars()) {
 			rowsBySubject[digest] = append(rowsBySubject[digest], row)
 		}
 	}

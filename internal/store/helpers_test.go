@@ -70,14 +70,21 @@ func (l *ledger) addRules(addition subject.Rules) {
 	require.NoError(l.t, l.set.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, RuleChanges: []tombstone.RuleChange{{Sequence: sequence, Rules: rules}}}))
 }
 
-// listSurvivors returns the rows that view does not erase.
-func listSurvivors(t testing.TB, view *tombstone.View, rows []record.Row) []record.Row {
-	return slices.DeleteFunc(slices.Clone(rows), func(row record.Row) bool {
-		row.Subjects = nil
-		isErased, err := checkErased(view, &row)
+// listSurvivors returns the rows that view does not erase, without their erased exemplars.
+func listSurvivors(t testing.TB, view *tombstone.View, rows []record.Row) (survivors []record.Row) {
+	for _, row := range rows {
+		checked := row
+		checked.Subjects = nil
+		isErased, err := checkErased(view, &checked)
 		require.NoError(t, err)
-		return isErased
-	})
+		if len(checked.Rest) < len(row.Rest) {
+			row = checked
+		}
+		if !isErased {
+			survivors = append(survivors, row)
+		}
+	}
+	return survivors
 }
 
 // source produces rows of the standard workload at rising offsets.
@@ -244,7 +251,7 @@ func (l *ledger) auditDirectory(fs vfs.FS, view *tombstone.View, allRows []recor
 		require.NoError(t, segment.AuditFile(fs, fs.PathJoin(storeDirectory, name), segment.AuditVisitor{
 			Row: func(row *record.Row) {
 				// The detail frame of a torn page has no positions.
-				isErased, _ := checkErased(view, row)
+				isErased, _ := hasErasedSubject(view, view.Matcher().AppendSubjects(nil, row))
 				if isErased || row.Position.Offset != 0 && !positions[row.Position] {
 					t.Fatalf("%s holds the erased row %v at stamp %v", name, row.Position, view.Stamp())
 				}

@@ -55,10 +55,12 @@ func (c *fingerprintCache) getFingerprints(view *tombstone.View, after uint64) (
 	return fingerprints, nil
 }
 
-// checkErased sets row.Subjects and reports whether a tombstone of view matches it.
+// checkErased removes the erased exemplars of row, sets row.Subjects and reports
+// whether a tombstone of view matches the remainder.
 func checkErased(view *tombstone.View, row *record.Row) (bool, error) {
 	row.Subjects = view.Matcher().AppendSubjects(row.Subjects[:0], row)
-	return hasErasedSubject(view, row.Subjects)
+	sequence, err := view.RemoveErasedExemplars(row)
+	return sequence != 0, err
 }
 
 func hasErasedSubject(view *tombstone.View, subjects []record.SubjectDigest) (bool, error) {
@@ -96,16 +98,18 @@ func extendPredicate(indexed *segment.Predicate, change ruleChange, match func([
 // extendErasurePredicate is extendPredicate for a result of newErasurePredicate. An added
 // subject has met no tombstone yet.
 func extendErasurePredicate(view *tombstone.View, indexed *segment.Predicate, change ruleChange) *segment.Predicate {
-	return extendPredicate(indexed, change, func(added []record.SubjectDigest) (bool, error) { return hasErasedSubject(view, added) })
+	extended := extendPredicate(indexed, change, func(added []record.SubjectDigest) (bool, error) { return hasErasedSubject(view, added) })
+	extended.Confirm = func(row *record.Row) (bool, error) { return checkErased(view, row) }
+	return extended
 }
 
 // newSubjectPredicate returns a predicate for the rows that name the subject with
-// digest under the rules of view and are indexed under it.
+// digest outside their exemplars, under the rules of view, and are indexed under it.
 func newSubjectPredicate(view *tombstone.View, digest record.SubjectDigest) *segment.Predicate {
 	return &segment.Predicate{
 		Fingerprints: []uint64{segment.FingerprintSubject(digest)},
 		Confirm: func(row *record.Row) (bool, error) {
-			row.Subjects = view.Matcher().AppendSubjects(row.Subjects[:0], row)
+			row.Subjects = view.Matcher().AppendSubjects(row.Subjects[:0], row.WithoutExemplars())
 			return slices.Contains(row.Subjects, digest), nil
 		},
 		MatchSubjects: func(added []record.SubjectDigest) (bool, error) { return slices.Contains(added, digest), nil },
