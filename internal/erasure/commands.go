@@ -31,6 +31,8 @@ type batchRecord struct {
 	ReplayedThrough uint64 `json:"replayed_through"`
 	// Differences holds each sequence of the outcome minus the previous one, which compresses well.
 	Differences []int64 `json:"differences"`
+	// Refusals is nil in a record that does not tell which requests Differences belongs to.
+	Refusals *batchRefusals `json:"refusals,omitempty"`
 }
 
 // completeRequest proposes Stamp as the minimum over the registry of RegistryVersion.
@@ -194,7 +196,7 @@ func (s *Service) applyFile(tx *control.Tx, request *fileRequest) (*fileOutcome,
 		return nil, err
 	}
 	outcome := &fileOutcome{ReplayedThrough: writer.state.Head.Sequence}
-	batch = batchRecord{Payload: request.Token.Payload, AttemptID: request.AttemptID, ReplayedThrough: outcome.ReplayedThrough}
+	batch = batchRecord{Payload: request.Token.Payload, AttemptID: request.AttemptID, ReplayedThrough: outcome.ReplayedThrough, Refusals: request.Refusals}
 	var previous uint64
 	for _, item := range request.Filings {
 		sequence, err := writer.appendOnce(item)
@@ -214,10 +216,16 @@ func (s *Service) applyFile(tx *control.Tx, request *fileRequest) (*fileOutcome,
 }
 
 func (b *batchRecord) replay(request *fileRequest) (*fileOutcome, error) {
-	if !bytes.Equal(b.Payload, request.Token.Payload) || len(b.Differences) != len(request.Filings) {
+	isSame := bytes.Equal(b.Payload, request.Token.Payload)
+	if b.Refusals == nil || request.Refusals == nil {
+		isSame = isSame && len(b.Differences) == len(request.Filings)
+	} else if len(b.Refusals.Groups) > 0 {
+		isSame = isSame && bytes.Equal(b.Refusals.Content, request.Refusals.Content)
+	}
+	if !isSame {
 		return nil, newConflictError()
 	}
-	outcome := &fileOutcome{ReplayedThrough: math.MaxUint64}
+	outcome := &fileOutcome{ReplayedThrough: math.MaxUint64, Refusals: b.Refusals}
 	if b.AttemptID == request.AttemptID {
 		outcome.ReplayedThrough = b.ReplayedThrough
 	}

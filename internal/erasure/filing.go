@@ -74,16 +74,23 @@ func (c *Client) File(ctx context.Context, requests []client.ErasureRequest, bat
 		}
 		command.Filings, pending = append(command.Filings, item), append(pending, &results[index])
 	}
-	if len(pending) == 0 {
+	if batchKey != "" {
+		if command.Refusals, err = tokens.collectRefusals(batchKey, requests, results); err != nil {
+			return nil, err
+		}
+	} else if len(pending) == 0 {
 		return results, nil
 	}
 	response, err := callLeader(ctx, c, writeTimeout, fileMethod, command)
 	if err != nil {
 		return nil, err
 	}
-	c.noteHead(slices.Max(response.Sequences))
+	if response.Refusals != nil {
+		pending = response.Refusals.restoreResults(results)
+	}
 	erasures, newestSequence := c.expandStatuses(&response.Statuses), response.ReplayedThrough
 	for index, sequence := range response.Sequences {
+		c.noteHead(sequence)
 		if sequence == 0 {
 			pending[index].Err = newConflictError()
 			continue

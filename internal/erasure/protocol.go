@@ -48,6 +48,8 @@ type fileRequest struct {
 	AttemptID uint64   `json:"attempt_id"`
 	Filings   []filing `json:"filings"`
 	Caller    string   `json:"caller"`
+	// Refusals is set if the caller gave the batch a key.
+	Refusals *batchRefusals `json:"refusals,omitempty"`
 }
 
 type rulesRequest struct {
@@ -61,6 +63,8 @@ type fileOutcome struct {
 	Sequences []uint64 `json:"sequences"`
 	// ReplayedThrough is the highest sequence that an earlier call had filed.
 	ReplayedThrough uint64 `json:"replayed_through"`
+	// Refusals is set in a replay. Sequences then belongs to the filings of the first call.
+	Refusals *batchRefusals `json:"refusals,omitempty"`
 }
 
 type fileResponse struct {
