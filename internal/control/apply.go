@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/multiraft"
+	"github.com/torvik/tombline/internal/status"
 )
 
 const (
@@ -73,6 +75,9 @@ func (g *Group) applyEntry(entry multiraft.Entry) error {
 		return tx.storageError
 	}
 	if result.err = cmp.Or(result.err, tx.keyError); result.err != nil {
+		if !isRejection(result.err) {
+			return fmt.Errorf("command %s: %w", command.name, result.err)
+		}
 		tx.batch.Reset()
 		tx.hooks = nil
 	}
@@ -84,6 +89,16 @@ func (g *Group) applyEntry(entry multiraft.Entry) error {
 	}
 	g.deliverResult(command.proposalID, result)
 	return nil
+}
+
+// isRejection reports whether the only cause of err is a *status.Error. A joined
+// error is none: its other causes may be local to this replica.
+func isRejection(err error) bool {
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	_, isCoded := err.(*status.Error) //nolint:errorlint // errors.As would search joined errors.
+	return isCoded
 }
 
 // commitBatch needs no fsync: after a crash the Raft log supplies what is lost.

@@ -113,8 +113,11 @@ type Command[Request, Response any] struct {
 }
 
 // RegisterCommand registers apply under name, which is stored in the log and
-// must be unique and at most 255 bytes long. apply must be deterministic; its
-// error discards its writes. Requests are encoded by transport.AppendEncoded.
+// must be unique and at most 255 bytes long. Requests are encoded by transport.AppendEncoded.
+//
+// apply must be deterministic, also across versions of the program. It rejects a request
+// with a *status.Error, which discards its writes. Any other error, such as a value that
+// this replica cannot decode, halts the replica: the others may have applied the command.
 func RegisterCommand[Request, Response any](g *Group, name string, apply func(tx *Tx, request *Request) (*Response, error)) Command[Request, Response] {
 	if g.commands[name] != nil || len(name) > math.MaxUint8 {
 		panic(fmt.Sprintf("control command name %q is in use or too long", name))
@@ -122,7 +125,7 @@ func RegisterCommand[Request, Response any](g *Group, name string, apply func(tx
 	g.commands[name] = func(tx *Tx, encoded []byte) commandResult {
 		request, err := transport.Decode[Request](encoded)
 		if err != nil {
-			return commandResult{err: status.Errorf(status.InvalidArgument, "decode command %s: %v", name, err)}
+			return commandResult{err: fmt.Errorf("decode the request: %w", err)}
 		}
 		response, err := apply(tx, request)
 		return commandResult{response, err}

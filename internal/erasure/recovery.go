@@ -3,10 +3,10 @@ package erasure
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/tombstone"
 )
 
@@ -55,7 +55,7 @@ func (s *Service) applyAdopt(tx *control.Tx, delta *tombstone.Delta) (*struct{},
 		return nil, err
 	}
 	if delta.After != w.state.Head.Sequence {
-		return nil, fmt.Errorf("adopted entries start after sequence %d, but the ledger ends at %d", delta.After, w.state.Head.Sequence)
+		return nil, status.Errorf(status.Conflict, "adopted entries start after sequence %d, but the ledger ends at %d", delta.After, w.state.Head.Sequence)
 	}
 	w.state.Head.Sequence = delta.Through
 	for _, change := range delta.RuleChanges {
