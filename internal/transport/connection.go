@@ -122,6 +122,11 @@ func (c *connection) runIncoming(socket net.Conn) {
 	c.transport.handshakeCount.Add(-1)
 	if err != nil {
 		c.transport.env.Logger.Debug("peer handshake failed", "remote_address", socket.RemoteAddr(), "error", err)
+		if errors.Is(err, errOtherRelease) {
+			c.transport.releaseWarning.Do(func() {
+				c.transport.env.Logger.Error("peer refused", "remote_address", socket.RemoteAddr(), "error", err)
+			})
+		}
 		c.close(err)
 		return
 	}
@@ -158,11 +163,17 @@ func (c *connection) performHandshake(socket net.Conn) (*link, error) {
 		l.tls = tls.Client(l.socket, t.tlsConfig)
 		if err = writeHello(); err == nil {
 			c.peer, err = readHello(l.tls)
+			// A peer of protocol version 1 closes the connection without its hello frame.
+			if errors.Is(err, io.EOF) {
+				err = fmt.Errorf("the peer stopped, or runs a release with a protocol version below %d: %w", protocolVersion, err)
+			}
 		}
 	} else {
 		l.tls = tls.Server(l.socket, t.tlsConfig)
 		if c.peer, err = readHello(l.tls); err == nil {
 			err = writeHello()
+		} else if errors.Is(err, errOtherRelease) {
+			_ = writeHello() // The dialer then reports the version, not a closed connection.
 		}
 	}
 	if err != nil {

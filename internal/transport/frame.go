@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	headerBytes     = 13
 
 	// MaxPayloadBytes bounds an encoded request, response or message. It leaves
@@ -107,6 +107,8 @@ func readHeader(reader io.Reader, scratch *[headerBytes]byte) (frameHeader, erro
 	return frameHeader{length: int(length), kind: kind, id: binary.LittleEndian.Uint64(scratch[5:])}, nil
 }
 
+var errOtherRelease = fmt.Errorf("%w: the peer runs another release; stop every node and start all with one binary", errProtocol)
+
 // hello is the first frame in each direction.
 type hello struct {
 	class   trafficClass
@@ -121,8 +123,11 @@ func encodeHello(h hello) []byte {
 }
 
 func decodeHello(data []byte) (hello, error) {
-	if len(data) < 10 || data[0] != protocolVersion || trafficClass(data[1]) > classMessages {
-		return hello{}, fmt.Errorf("%w: hello frame is not of protocol version %d", errProtocol, protocolVersion)
+	if len(data) > 0 && data[0] != protocolVersion {
+		return hello{}, fmt.Errorf("%w: it has version %d, expected %d", errOtherRelease, data[0], protocolVersion)
+	}
+	if len(data) < 10 || trafficClass(data[1]) > classMessages {
+		return hello{}, fmt.Errorf("%w: hello frame is malformed", errProtocol)
 	}
 	address, rest, err := cutString(data[10:])
 	if err != nil {

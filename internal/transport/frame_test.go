@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -27,12 +28,16 @@ func encodeFrames(frames ...frame) []byte {
 func TestHelloEncoding(t *testing.T) {
 	localHello := hello{class: classMessages, id: 0x0102, address: "a:1", channel: "c"}
 	encoded := encodeFrames(frame{kind: frameHello, payload: encodeHello(localHello)})
-	expected := "\x10\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x00" + "\x01\x02\x02\x01\x00\x00\x00\x00\x00\x00\x03a:1\x01c"
+	expected := "\x10\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x00" + "\x02\x02\x02\x01\x00\x00\x00\x00\x00\x00\x03a:1\x01c"
 	if string(encoded) != expected {
 		t.Fatalf("hello frame = %q, expected %q", encoded, expected)
 	}
 	if decoded, err := readHello(bytes.NewReader(encoded)); err != nil || decoded != localHello {
 		t.Fatalf("readHello() = %+v, %v, expected %+v", decoded, err, localHello)
+	}
+	encoded[headerBytes] = 1
+	if _, err := readHello(bytes.NewReader(encoded)); !errors.Is(err, errOtherRelease) {
+		t.Fatalf("readHello() of version 1 = %v, expected %v", err, errOtherRelease)
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/platform"
@@ -89,6 +90,8 @@ type Transport struct {
 	config    Config
 	tlsConfig *tls.Config
 	listener  net.Listener
+	// releaseWarning limits the log lines about peers of another release.
+	releaseWarning rate.Sometimes
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -135,6 +138,7 @@ func New(env platform.Env, config Config) (*Transport, error) {
 		config:          config,
 		tlsConfig:       tlsConfig,
 		listener:        listener,
+		releaseWarning:  rate.Sometimes{Interval: time.Minute},
 		tasks:           make(chan func()),
 		sentBytes:       newCounter("sent_bytes_total", "Bytes written to peer connections."),
 		receivedBytes:   newCounter("received_bytes_total", "Bytes read from peer connections."),
