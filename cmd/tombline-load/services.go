@@ -38,6 +38,15 @@ func newServicesCommand() *cobra.Command {
 	flags.IntVar(&config.GeneratorCount, "generators", min(runtime.GOMAXPROCS(0), 4), "goroutines that generate batches")
 	flags.Uint64Var(&config.FirstStream, "first-stream", 0, "first stream index; machines that share --seed need disjoint ranges of --generators streams")
 	flags.IntVar(&common.workload.RiderCount, "riders", workload.DefaultRiderCount, "number of riders")
+	flags.StringVar((*string)(&common.workload.RiderModel), "rider-model", string(workload.Scattered), "scattered over the month, or rides of 20 minutes")
+	traits, realistic := &common.workload.Traits, workload.RealisticTraits
+	flags.BoolVar(&traits.NamesRootOnly, "name-root-only", realistic.NamesRootOnly, "name the rider in the root span only, not in two thirds of the spans")
+	flags.BoolVar(&traits.DeviceAndSessionIDs, "device-and-session-ids", realistic.DeviceAndSessionIDs, "add device.id and session.id to the riders' root spans")
+	flags.Float64Var(&traits.LateRootFraction, "late-root-fraction", realistic.LateRootFraction, "share of the riders' root spans that are sent after their trace")
+	flags.DurationVar(&traits.MaxLateRootDelay, "late-root-delay", realistic.MaxLateRootDelay, "longest delay of a late root span")
+	flags.Float64Var(&traits.TwoRiderFraction, "two-rider-fraction", realistic.TwoRiderFraction, "share of the riders' traces that name a second rider")
+	flags.Float64Var(&traits.SharedFraction, "shared-fraction", realistic.SharedFraction, "share of the traces that name 12 riders or more")
+	flags.Float64Var(&traits.WrongClockFraction, "wrong-clock-fraction", realistic.WrongClockFraction, "share of the riders whose clock is wrong by up to two years")
 	flags.BoolVar(&common.workload.Phones, "phone-batches", false, "each batch comes from one phone; use it with --batch-size 10")
 	flags.Float64Var(&common.workload.ReplayFraction, "replay-fraction", 0.02, "share of the records whose event time is up to six hours old")
 	flags.Float64Var(&config.RetryFraction, "retry-fraction", 0.05, "share of the requests that repeat an acknowledged batch")
@@ -57,6 +66,9 @@ func newServicesCommand() *cobra.Command {
 		}
 		if common.workload.RiderCount < 1 {
 			return fmt.Errorf("--riders is %d, expected at least 1", common.workload.RiderCount)
+		}
+		if model := common.workload.RiderModel; model != workload.Scattered && model != workload.Rides {
+			return fmt.Errorf("--rider-model is %q, expected scattered or rides", model)
 		}
 		config.Target, config.Workload, config.PIDs, config.Progress = common.target, common.workload, common.pids, command.ErrOrStderr()
 		if config.RecordLimit > 0 && !flags.Changed("duration") {

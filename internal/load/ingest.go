@@ -94,7 +94,7 @@ func generateBatches(sending context.Context, source func(*workload.Batch) bool,
 	var scratch workload.Batch
 	for source(&scratch) {
 		batch := &sentBatch{Batch: scratch}
-		batch.Body, batch.Riders = slices.Clone(scratch.Body), slices.Clone(scratch.Riders)
+		batch.Body, batch.Riders, batch.Traces = slices.Clone(scratch.Body), slices.Clone(scratch.Riders), slices.Clone(scratch.Traces)
 		select {
 		case batches <- batch:
 		case <-sending.Done():

@@ -28,8 +28,7 @@ func (g *Generator) appendResourceGroup(dst []byte, signal record.Signal, events
 	dst = append(dst, s.resourceAttributes...)
 	if rider := events[0].rider; events[0].service == phoneServiceIndex {
 		dst = g.appendRiderAttribute(dst, resourceAttributesField, rider)
-		g.text = g.workload.appendDeviceID(g.text[:0], rider)
-		dst = appendStringAttribute(dst, resourceAttributesField, "device.id", g.text)
+		dst = g.appendDeviceAttribute(dst, resourceAttributesField, rider)
 		dst = appendStringAttribute(dst, resourceAttributesField, "device.model.identifier", phoneModels[int(rider)%len(phoneModels)])
 	} else {
 		pod := uint64(events[0].service)<<32 | uint64(g.random.below(s.podCount))
@@ -65,6 +64,11 @@ func (g *Generator) appendRiderAttribute(dst []byte, field byte, rider Rider) []
 	return appendStringAttribute(dst, field, RiderKey, g.text)
 }
 
+func (g *Generator) appendDeviceAttribute(dst []byte, field byte, rider Rider) []byte {
+	g.text = g.workload.appendDeviceID(g.text[:0], rider)
+	return appendStringAttribute(dst, field, "device.id", g.text)
+}
+
 func (g *Generator) appendSpan(dst []byte, s *service, e *event) []byte {
 	dst = appendSpanIDField(appendTraceIDField(dst, 1, e.traceID), 2, e.spanID)
 	if e.parentID != 0 {
@@ -92,6 +96,11 @@ func (g *Generator) appendSpan(dst []byte, s *service, e *event) []byte {
 	dst = appendIntAttribute(dst, spanAttributesField, "thread.id", g.random.below(maxThreadCount))
 	if e.namesRider() {
 		dst = g.appendRiderAttribute(dst, spanAttributesField, e.rider)
+		if config := &g.workload.config; config.DeviceAndSessionIDs && e.parentID == 0 {
+			if dst = g.appendDeviceAttribute(dst, spanAttributesField, e.rider); config.Profile != Rich {
+				dst = g.appendSessionAttribute(dst, spanAttributesField, e)
+			}
+		}
 	}
 	if paddingBytes := g.workload.config.PaddingBytes; paddingBytes > 0 {
 		dst = g.appendPadding(dst, paddingBytes)
@@ -155,6 +164,10 @@ func (g *Generator) appendRequestAttributes(dst []byte, field byte, s *service, 
 	if !e.namesRider() {
 		return appendIntAttribute(dst, field, "server.port", 8080)
 	}
+	return g.appendSessionAttribute(dst, field, e)
+}
+
+func (g *Generator) appendSessionAttribute(dst []byte, field byte, e *event) []byte {
 	const sessionDuration = 30 * time.Minute
 	session := g.workload.hashRider(e.rider) + e.start/uint64(sessionDuration)
 	g.text = appendHex(g.text[:0], mixBits(session), 16)

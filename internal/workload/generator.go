@@ -42,6 +42,8 @@ type Batch struct {
 	Body []byte
 	// Riders holds, for each record in order, the rider that it names or NoRider.
 	Riders []Rider
+	// Traces holds the trace of each record. It has no riders for a record without a trace ID.
+	Traces []Trace
 	// TraceID is the trace of the first record, or zero if that has none.
 	TraceID [16]byte
 }
@@ -52,6 +54,7 @@ type event struct {
 	spanID, parentID uint64
 	start, duration  uint64
 	rider            Rider
+	traceRiders      [2]Rider
 	service          uint16
 	operation        uint8
 	kind             uint8
@@ -69,18 +72,14 @@ type queue struct {
 	sentCount int
 }
 
-type burst struct {
-	rider               Rider
-	remainingTraceCount int
-}
-
 // Generator produces the batches of one stream. It is not safe for concurrent use.
 type Generator struct {
 	workload *Workload
 	random   random
 	queues   [3]queue
 	// bursts is allocated on first use: NextFromPhone needs none.
-	bursts []burst
+	bursts    []burst
+	lateSpans []lateSpan
 	// spans, derived and text are scratch space.
 	spans, derived []event
 	text           []byte
@@ -106,13 +105,13 @@ func (w *Workload) NewGenerator(streamIndex uint64) *Generator {
 // times precede now, or the now of an earlier call in the same window.
 func (g *Generator) Next(batch *Batch, now time.Time) {
 	if g.workload.config.Phones {
-		g.NextFromPhone(batch, g.pickActiveRider(), g.pickEventTime(now))
+		g.NextFromPhone(batch, g.pickActiveRider(now), g.pickEventTime(now))
 		return
 	}
 	batchSize := g.workload.config.BatchSize
 	q := g.pickQueue()
 	for len(q.events)-q.sentCount < batchSize {
-		g.simulateWindow(g.pickEventTime(now))
+		g.simulateWindow(now, g.pickEventTime(now))
 	}
 	g.encodeBatch(batch, q.signal, q.events[q.sentCount:][:batchSize])
 	q.sentCount += batchSize
@@ -126,9 +125,10 @@ func (g *Generator) NextFromPhone(batch *Batch, rider Rider, eventTime time.Time
 	for len(g.spans) < batchSize {
 		g.simulateTrace(eventTime, NoRider)
 	}
-	events := g.spans[:batchSize]
+	events, clockError := g.spans[:batchSize], g.workload.getClockError(rider)
 	for index := range events {
 		events[index].service, events[index].rider = phoneServiceIndex, rider
+		events[index].start += clockError
 		if events[index].kind == kindServer || events[index].isQuery {
 			events[index].kind, events[index].isQuery = kindInternal, false
 		}
@@ -162,22 +162,10 @@ func (g *Generator) pickEventTime(now time.Time) time.Time {
 	return now
 }
 
-func (g *Generator) pickActiveRider() Rider {
-	if g.bursts == nil {
-		g.bursts = make([]burst, activeBurstCount)
-	}
-	active := &g.bursts[g.random.below(activeBurstCount)]
-	if active.remainingTraceCount == 0 {
-		*active = burst{Rider(g.workload.riderZipf.draw(&g.random)), 1 + g.random.skewedBelow(maxBurstTraceCount)}
-	}
-	active.remainingTraceCount--
-	return active.rider
-}
-
 func (g *Generator) pickService() uint16 { return uint16(g.workload.serviceZipf.draw(&g.random)) }
 
 // simulateWindow adds one window of events to each queue.
-func (g *Generator) simulateWindow(now time.Time) {
+func (g *Generator) simulateWindow(now, eventTime time.Time) {
 	batchSize := g.workload.config.BatchSize
 	windowSize := max(min(windowBatchCount*batchSize, maxWindowRecordCount), batchSize)
 	var counts [len(g.queues)]int
@@ -191,13 +179,12 @@ func (g *Generator) simulateWindow(now time.Time) {
 
 	g.spans = g.spans[:0]
 	for len(g.spans) < max(spanCount, logCount) {
-		rider := NoRider
-		if g.random.below(4) != 0 {
-			rider = g.pickActiveRider()
-		}
-		g.simulateTrace(now, rider)
+		g.simulateServiceTrace(now, eventTime)
 	}
 	g.queues[0].addGroupedByService(g.spans[:spanCount])
+	if g.derived = g.appendDueSpans(g.derived[:0], now); g.queues[0].share > 0 {
+		g.queues[0].addGroupedByService(g.derived)
+	}
 
 	g.derived = g.derived[:0]
 	for range logCount {
@@ -214,7 +201,7 @@ func (g *Generator) simulateWindow(now time.Time) {
 	var point event
 	for index := range pointCount {
 		if index%pointsPerExport == 0 {
-			point = event{service: g.pickService(), rider: NoRider, start: uint64(now.UnixNano()) - uint64(g.random.below(int(exportDelay)))}
+			point = event{service: g.pickService(), rider: NoRider, start: uint64(eventTime.UnixNano()) - uint64(g.random.below(int(exportDelay)))}
 		}
 		g.derived = append(g.derived, point)
 	}
@@ -266,6 +253,7 @@ func (g *Generator) deriveChild(parent *event) event {
 
 func (g *Generator) addSpan(span event, rider Rider) *event {
 	span.spanID, span.rider, span.isError = g.random.next()|1, rider, g.random.below(60) == 0
+	span.traceRiders = noRiders
 	if g.random.below(3) == 0 {
 		span.rider = NoRider
 	}
@@ -297,13 +285,17 @@ func (q *queue) addGroupedByService(events []event) {
 
 // encodeBatch writes one resource for each run of events of the same service.
 func (g *Generator) encodeBatch(batch *Batch, signal record.Signal, events []event) {
-	*batch = Batch{Signal: signal, Body: batch.Body[:0], Riders: batch.Riders[:0]}
+	*batch = Batch{Signal: signal, Body: batch.Body[:0], Riders: batch.Riders[:0], Traces: batch.Traces[:0]}
 	if signal != record.Metrics && events[0].spanID != 0 {
 		binary.BigEndian.PutUint64(batch.TraceID[:], events[0].traceID[0])
 		binary.BigEndian.PutUint64(batch.TraceID[8:], events[0].traceID[1])
 	}
 	for index := range events {
-		batch.Riders = append(batch.Riders, events[index].rider)
+		trace := Trace{Riders: noRiders}
+		if e := &events[index]; signal != record.Metrics && e.spanID != 0 {
+			trace = Trace{Key: e.traceID[0], Riders: e.traceRiders}
+		}
+		batch.Riders, batch.Traces = append(batch.Riders, events[index].rider), append(batch.Traces, trace)
 	}
 	for len(events) > 0 {
 		runLength := 1

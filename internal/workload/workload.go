@@ -70,6 +70,8 @@ type Config struct {
 	BatchSize  int
 	RiderCount int
 	RiderIDs   IDForm
+	RiderModel RiderModel
+	Traits
 	// RequestIDs adds a request UUID to each span and log record of the Lean
 	// profile. The Rich profile always has one.
 	RequestIDs bool
@@ -102,6 +104,7 @@ func New(config Config) *Workload {
 	}
 	config.Profile = cmp.Or(config.Profile, Lean)
 	config.RiderIDs = cmp.Or(config.RiderIDs, PrefixedIDs)
+	config.RiderModel = cmp.Or(config.RiderModel, Scattered)
 	config.Mix = cmp.Or(config.Mix, DefaultMix)
 	config.BatchSize = cmp.Or(config.BatchSize, DefaultBatchSize)
 	config.RiderCount = cmp.Or(config.RiderCount, DefaultRiderCount)
