@@ -1,0 +1,143 @@
+// Package layout defines where regrouped rows and link state live. The controllers
+// commit it, and every node follows it.
+//
+// Invariants (I12):
+//   - A row of partition P is in a shard if its offset is at most Frontier[P], and in the
+//     storage replicas or the spill of P otherwise. One commit moves the frontier.
+//   - A shard is a chain of segments whose offsets are rounds. A segment that ends above
+//     Layout.Committed belongs to an attempt, and no reader sees it.
+//   - Only the last window is open.
+package layout
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/cluster"
+)
+
+// Version counts the changes of the layout.
+type Version uint64
+
+// Round numbers one attempt to regroup. It is the epoch of that attempt, so the
+// numbers of committed rounds have gaps.
+type Round uint64
+
+// WindowID numbers the windows in order of creation, from 1.
+type WindowID uint64
+
+// ShardKind is what a shard holds.
+type ShardKind uint8
+
+// The kinds.
+const (
+	// RowShard holds the rows of one range of owner fingerprints.
+	RowShard ShardKind = iota
+	// LinkShard holds the link rows of one range of trace digests.
+	LinkShard
+)
+
+// ShardKinds lists every ShardKind.
+var ShardKinds = [...]ShardKind{RowShard, LinkShard}
+
+func (k ShardKind) String() string { return [...]string{"rows", "links"}[k] }
+
+// ShardID names one shard.
+type ShardID struct {
+	Window WindowID  `json:"window"`
+	Kind   ShardKind `json:"kind"`
+	Index  uint32    `json:"index"`
+}
+
+func (id ShardID) String() string { return fmt.Sprintf("%d.%v.%d", id.Window, id.Kind, id.Index) }
+
+// Shard is the placement of one shard.
+type Shard struct {
+	// Holders have every committed round durably. The first one builds the next round.
+	Holders []cluster.NodeID
+	// Joining nodes copy the shard from Holders. They answer no read.
+	Joining []cluster.NodeID
+	// SizeBytes is the size of one copy.
+	SizeBytes int64
+	// IsLost is set once a recovery has declared every copy lost. The shard then reads as empty.
+	IsLost bool
+}
+
+// Window is the rounds of about one hour of arrivals.
+type Window struct {
+	ID WindowID
+	// Version is that of the layout in which the window last changed.
+	Version Version
+	// Each shard holds the rounds in (After, Through].
+	After, Through Round
+	// OldestArrival and NewestArrival bound the arrival of the rows, in cluster uptime.
+	OldestArrival, NewestArrival time.Duration
+	// Shards is indexed by ShardKind. The shards of a kind divide its keys evenly.
+	Shards [len(ShardKinds)][]Shard
+	// IsClosed is set once the window takes no further round. Each shard is then merged into one block.
+	IsClosed bool
+	// HasExpiredLinks is set once the link shards need only their retained rows.
+	HasExpiredLinks bool
+}
+
+// RouteKey returns the index of the shard of kind for key, whose high bits are uniform.
+func (w *Window) RouteKey(kind ShardKind, key uint64) uint32 {
+	index, _ := bits.Mul64(key, uint64(len(w.Shards[kind])))
+	return uint32(index)
+}
+
+// Layout is one version of the layout. It is immutable once published, and shares
+// unchanged windows with other versions.
+type Layout struct {
+	Version Version
+	// Committed is the last committed round, or 0.
+	Committed Round
+	// Attempt is the last registered round. It is the only one that can still commit.
+	Attempt Round
+	// Frontier holds the last regrouped offset of each partition. Later partitions have 0.
+	Frontier []uint64
+	// Windows is sorted by ID.
+	Windows []*Window
+	// ExpiredThrough is the last window that retention has removed.
+	ExpiredThrough WindowID
+}
+
+// GetFrontier returns the last regrouped offset of partition.
+func (l *Layout) GetFrontier(partition cluster.PartitionID) uint64 {
+	if int(partition) >= len(l.Frontier) {
+		return 0
+	}
+	return l.Frontier[partition]
+}
+
+// FindWindow returns the window with id, or nil.
+func (l *Layout) FindWindow(id WindowID) *Window {
+	index, found := slices.BinarySearchFunc(l.Windows, id, func(w *Window, id WindowID) int { return cmp.Compare(w.ID, id) })
+	if !found {
+		return nil
+	}
+	return l.Windows[index]
+}
+
+// FindShard returns the shard with id, or nil.
+func (l *Layout) FindShard(id ShardID) *Shard {
+	window := l.FindWindow(id.Window)
+	if window == nil || int(id.Kind) >= len(window.Shards) || int(id.Index) >= len(window.Shards[id.Kind]) {
+		return nil
+	}
+	return &window.Shards[id.Kind][id.Index]
+}
+
+// View is a node's current knowledge of the layout.
+type View interface {
+	// Layout returns the newest known layout. It is never nil, and its Version never decreases.
+	Layout() *Layout
+	// LayoutChanged returns a channel that is closed when Layout next changes.
+	LayoutChanged() <-chan struct{}
+	// WaitForLayout returns a layout of at least version, or status.Unavailable if ctx ends first.
+	WaitForLayout(ctx context.Context, version Version) (*Layout, error)
+}
