@@ -49,6 +49,8 @@ type Authorizer interface {
 // Config configures a Mux. The zero value refuses every route with a scope.
 type Config struct {
 	Authorizer Authorizer
+	// CheckIngest, unless it is nil, can refuse an authorized request for ScopeIngest, also with Dev.
+	CheckIngest func() error
 	// Dev serves without tokens, but refuses cross-site browser requests and any
 	// Host header that names neither localhost nor a loopback address.
 	Dev bool
@@ -121,6 +123,14 @@ func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) { m.mux.ServeHTT
 // Authorize checks the value of an Authorization header, or of the gRPC
 // metadata of that name, and returns the caller.
 func (m *Mux) Authorize(authorization string, scope Scope) (string, error) {
+	caller, err := m.identifyCaller(authorization, scope)
+	if err == nil && scope == ScopeIngest && m.config.CheckIngest != nil {
+		err = m.config.CheckIngest()
+	}
+	return caller, err
+}
+
+func (m *Mux) identifyCaller(authorization string, scope Scope) (string, error) {
 	switch {
 	case m.config.Dev:
 		return DevCaller, nil

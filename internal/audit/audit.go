@@ -31,6 +31,9 @@ const (
 	ActionRecoverControllers Action = "controllers.recover"
 	ActionCreateToken        Action = "token.create"
 	ActionRevokeToken        Action = "token.revoke"
+	ActionExportLedger       Action = "ledger.export"
+	ActionRestoreLedger      Action = "ledger.restore"
+	ActionDeclareFreshStart  Action = "ledger.fresh_start"
 )
 
 // Event is one entry of the log.
@@ -58,11 +61,17 @@ func getEventKey(sequence uint64) []byte {
 
 // Append adds event to the log, atomically with the other writes of tx.
 func Append(tx *control.Tx, event Event) error {
+	event.Time = tx.Time().UTC()
+	return appendEvent(tx, event)
+}
+
+// appendEvent stores event under the next sequence.
+func appendEvent(tx *control.Tx, event Event) error {
 	head, found, err := tx.Get([]byte(headKey))
 	if err != nil {
 		return fmt.Errorf("read the head of the audit log: %w", err)
 	}
-	event.Sequence, event.Time = 1, tx.Time().UTC()
+	event.Sequence = 1
 	if found {
 		event.Sequence += binary.BigEndian.Uint64(head)
 	}

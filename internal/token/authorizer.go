@@ -1,6 +1,7 @@
 package token
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -29,8 +30,11 @@ const (
 	firstRefreshRetryDelay = 200 * time.Millisecond
 	callTimeout            = 5 * time.Second
 
-	cacheMagic = "TLRV\x01"
+	cacheMagic   = "TLRV"
+	cacheVersion = 2
 )
+
+var errNotLoaded = status.Errorf(status.Unavailable, "the node has not loaded the token revocations from the controllers yet")
 
 // Authorizer checks tokens on one node. It implements api.Authorizer.
 type Authorizer struct {
@@ -46,6 +50,8 @@ type Authorizer struct {
 	// updateLock guards changes of revoked, isSaved and the cache file.
 	updateLock platform.Semaphore
 	isSaved    bool
+
+	ledgerRefusalCount atomic.Uint64
 }
 
 // NewAuthorizer loads the revocations that are cached in the file at cachePath,
@@ -88,10 +94,13 @@ func (a *Authorizer) Authorize(token string, scope api.Scope) (string, error) {
 	case scope != api.ScopeAny && !slices.Contains(claims.Scopes, scope):
 		return "", status.Errorf(status.PermissionDenied, "token %s lacks the scope %s", claims.ID, scope)
 	case revoked == nil:
-		return "", status.Errorf(status.Unavailable, "the node has not loaded the token revocations from the controllers yet")
+		return "", errNotLoaded
 	}
 	if _, isRevoked := slices.BinarySearch(revoked.IDs, claims.ID); isRevoked {
 		return "", status.Errorf(status.Unauthenticated, "token %s is revoked", claims.ID)
+	}
+	if revoked.Origin.isEarlierToken(claims, scope) {
+		return "", a.countLedgerRefusal(errEarlierLedger)
 	}
 	return claims.Name, nil
 }
@@ -134,13 +143,13 @@ func (a *Authorizer) refresh(ctx context.Context) error {
 func (a *Authorizer) merge(update *revocationList) {
 	a.updateLock.AcquireUninterruptibly()
 	defer a.updateLock.Release()
-	if known := a.revoked.Load(); known == nil || known.Version != update.Version || len(update.IDs) > 0 {
-		ids := slices.Clone(update.IDs)
+	if known := a.revoked.Load(); known == nil || known.Version != update.Version || len(update.IDs) > 0 || known.Origin != update.Origin {
+		ids, origin := slices.Clone(update.IDs), update.Origin
 		if known != nil {
-			ids = append(ids, known.IDs...)
+			ids, origin = append(ids, known.IDs...), cmp.Or(origin, known.Origin)
 		}
 		slices.Sort(ids)
-		a.revoked.Store(&revocationList{Version: update.Version, IDs: slices.Compact(ids)})
+		a.revoked.Store(&revocationList{Version: update.Version, IDs: slices.Compact(ids), Origin: origin})
 		a.isSaved = false
 	}
 	if !a.isSaved {
@@ -152,7 +161,8 @@ func (a *Authorizer) merge(update *revocationList) {
 }
 
 func encodeCache(list *revocationList) []byte {
-	data := binary.BigEndian.AppendUint64([]byte(cacheMagic), list.Version)
+	data, _ := binary.Append(append([]byte(cacheMagic), cacheVersion), binary.BigEndian, list.Origin) // Origin has a fixed size.
+	data = binary.BigEndian.AppendUint64(data, list.Version)
 	for _, id := range list.IDs {
 		data = binary.BigEndian.AppendUint64(data, uint64(id))
 	}
@@ -168,14 +178,24 @@ func readCache(env platform.Env, path string) (*revocationList, error) {
 }
 
 func decodeCache(data []byte) (*revocationList, error) {
-	const headerBytes = len(cacheMagic) + 8
+	errDamaged := fmt.Errorf("revocation cache of %d bytes is damaged or has an unknown version", len(data))
 	end := len(data) - codec.ChecksumBytes
-	if end < headerBytes || (end-headerBytes)%8 != 0 || string(data[:len(cacheMagic)]) != cacheMagic ||
-		binary.BigEndian.Uint32(data[end:]) != codec.ComputeChecksum(data[:end]) {
-		return nil, fmt.Errorf("revocation cache of %d bytes is damaged or has an unknown version", len(data))
+	if end <= len(cacheMagic) || string(data[:len(cacheMagic)]) != cacheMagic || binary.BigEndian.Uint32(data[end:]) != codec.ComputeChecksum(data[:end]) {
+		return nil, errDamaged
 	}
-	list := &revocationList{Version: binary.BigEndian.Uint64(data[len(cacheMagic):])}
-	for encoded := range slices.Chunk(data[headerBytes:end], 8) {
+	list, body := &revocationList{Origin: Origin{ID: defaultOriginID}}, data[len(cacheMagic)+1:end]
+	if version := data[len(cacheMagic)]; version != 1 {
+		size, err := binary.Decode(body, binary.BigEndian, &list.Origin)
+		if err != nil || version != cacheVersion {
+			return nil, errDamaged
+		}
+		body = body[size:]
+	}
+	if len(body) == 0 || len(body)%8 != 0 {
+		return nil, errDamaged
+	}
+	list.Version = binary.BigEndian.Uint64(body)
+	for encoded := range slices.Chunk(body[8:], 8) {
 		list.IDs = append(list.IDs, ID(binary.BigEndian.Uint64(encoded)))
 	}
 	return list, nil

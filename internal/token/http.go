@@ -48,6 +48,11 @@ func (a *Authorizer) serveCreate(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	revoked := a.revoked.Load()
+	if revoked == nil {
+		return errNotLoaded
+	}
+	claims.OriginID = revoked.Origin.ID
 	ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 	defer cancel()
 	info, err := control.Call(ctx, a.control, createMethod, &changeRequest{Claims: claims, Caller: api.GetCaller(ctx)})

@@ -44,6 +44,7 @@ type listResponse struct {
 type revocationList struct {
 	Version uint64 `json:"version"`
 	IDs     []ID   `json:"ids,omitempty"`
+	Origin  Origin `json:"origin,omitzero"`
 }
 
 var (
@@ -57,6 +58,7 @@ var (
 func RegisterService(group *control.Group) {
 	control.HandleCommand(group, createMethod, applyCreation)
 	control.HandleCommand(group, revokeMethod, applyRevocation)
+	control.HandleCommand(group, freshStartMethod, applyFreshStart)
 	control.HandleRead(group, listMethod, listTokens)
 	control.HandleRead(group, revocationsMethod, listRevocations)
 }
@@ -99,10 +101,18 @@ func applyRevocation(tx *control.Tx, request *changeRequest) (*Info, error) {
 		return info, err
 	}
 	info.RevokedAt, info.RevokedBy = tx.Time().UTC(), request.Caller
-	tx.Set(getKey(revokedKeyPrefix, info.ID), nil)
-	// The log index alone could repeat after a recovery of the control group.
-	tx.Set([]byte(versionKey), binary.BigEndian.AppendUint64(nil, uint64(info.ID)^tx.Index()))
+	addRevocation(tx, info.ID)
 	return info, writeInfo(tx, info, audit.ActionRevokeToken, request.Caller)
+}
+
+func addRevocation(tx *control.Tx, id ID) {
+	tx.Set(getKey(revokedKeyPrefix, id), nil)
+	changeVersion(tx, uint64(id))
+}
+
+// changeVersion takes a random number: the log index alone could repeat after a recovery of the control group.
+func changeVersion(tx *control.Tx, random uint64) {
+	tx.Set([]byte(versionKey), binary.BigEndian.AppendUint64(nil, random^tx.Index()))
 }
 
 func listTokens(reader control.Reader, _ *struct{}) (*listResponse, error) {
@@ -132,6 +142,9 @@ func ReadRevocationVersion(reader control.Reader) (uint64, error) {
 func listRevocations(reader control.Reader, known *revocationList) (*revocationList, error) {
 	version, err := ReadRevocationVersion(reader)
 	response := &revocationList{Version: version}
+	if err == nil {
+		response.Origin, err = ReadOrigin(reader)
+	}
 	if err != nil || version == known.Version {
 		return response, err
 	}

@@ -28,7 +28,10 @@ import (
 
 const (
 	// prefix holds the format version, and lets secret scanners find a leaked token.
-	prefix       = "tombline1_"
+	prefix         = "tombline2_"
+	version1Prefix = "tombline1_"
+	// originBytes precede fixedBytes, except in version 1.
+	originBytes  = 8 + 8
 	fixedBytes   = 8 + 8 + 1
 	maxNameBytes = 64
 	macBytes     = 16
@@ -65,6 +68,11 @@ type Claims struct {
 	Scopes []api.Scope `json:"scopes"`
 	// ExpiresAt is zero for a token that does not expire.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// IssuedAt is zero in a token of version 1.
+	IssuedAt time.Time `json:"-"`
+	// OriginID is the Origin.ID of the cluster that created the token. It is 0 in a
+	// token that was signed offline or has version 1.
+	OriginID uint64 `json:"-"`
 }
 
 // NewClaims validates its arguments and returns claims with a new ID. A lifetime
@@ -79,7 +87,7 @@ func NewClaims(name string, scopes []api.Scope, now time.Time, lifetime time.Dur
 	if lifetime < 0 || lifetime > maxLifetime {
 		return Claims{}, status.Errorf(status.InvalidArgument, "the lifetime of a token must be from 0 (unlimited) to %s", maxLifetime)
 	}
-	claims := Claims{ID: ID(platform.RandomUint64()), Name: name, Scopes: decodeScopes(encodeScopes(scopes))}
+	claims := Claims{ID: ID(platform.RandomUint64()), Name: name, Scopes: decodeScopes(encodeScopes(scopes)), IssuedAt: now.Truncate(time.Second).UTC()}
 	if lifetime > 0 {
 		claims.ExpiresAt = now.Add(lifetime).Truncate(time.Second).UTC()
 	}
@@ -115,9 +123,14 @@ func NewSigner(secret security.Secret) Signer {
 	return Signer{key: secret.DeriveKey("tombline token v1")}
 }
 
+// computeMAC uses another key for each version, so that the bytes of one are no token of the other.
 func (s Signer) computeMAC(signed []byte) []byte {
-	mac := hmac.New(sha256.New, s.key[:])
-	mac.Write(signed)
+	key := s.key[:]
+	if string(signed[:len(prefix)]) == prefix {
+		key = append(key, prefix...)
+	}
+	mac := hmac.New(sha256.New, key)
+	mac.Write(signed[len(prefix):])
 	return mac.Sum(nil)[:macBytes]
 }
 
@@ -127,10 +140,12 @@ func (s Signer) Sign(claims Claims) string {
 	if !claims.ExpiresAt.IsZero() {
 		expiry = claims.ExpiresAt.Unix()
 	}
-	signed := binary.BigEndian.AppendUint64(nil, uint64(claims.ID))
+	signed := binary.BigEndian.AppendUint64([]byte(prefix), claims.OriginID)
+	signed = binary.BigEndian.AppendUint64(signed, uint64(claims.IssuedAt.Unix()))
+	signed = binary.BigEndian.AppendUint64(signed, uint64(claims.ID))
 	signed = binary.BigEndian.AppendUint64(signed, uint64(expiry))
 	signed = append(append(signed, encodeScopes(claims.Scopes)), claims.Name...)
-	return prefix + base64.RawURLEncoding.EncodeToString(append(signed, s.computeMAC(signed)...))
+	return prefix + base64.RawURLEncoding.EncodeToString(append(signed[len(prefix):], s.computeMAC(signed)...))
 }
 
 // Verify returns the claims of token if s signed it. It checks neither expiry nor revocation.
@@ -151,20 +166,31 @@ func ReadUnverifiedClaims(token string) (Claims, error) {
 	return decodeClaims(signed), nil
 }
 
+// splitToken returns the prefix of token followed by its decoded claims, and its MAC.
 func splitToken(token string) (signed, mac []byte, ok bool) {
-	encoded, ok := strings.CutPrefix(token, prefix)
-	if !ok || len(encoded) > base64.RawURLEncoding.EncodedLen(fixedBytes+maxNameBytes+macBytes) {
+	minBytes := fixedBytes + macBytes
+	if strings.HasPrefix(token, prefix) {
+		minBytes += originBytes
+	} else if !strings.HasPrefix(token, version1Prefix) {
 		return nil, nil, false
 	}
-	data, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
-	if err != nil || len(data) < fixedBytes+macBytes {
+	if len(token)-len(prefix) > base64.RawURLEncoding.EncodedLen(minBytes+maxNameBytes) {
+		return nil, nil, false
+	}
+	data, err := base64.RawURLEncoding.Strict().AppendDecode([]byte(token[:len(prefix)]), []byte(token[len(prefix):]))
+	if err != nil || len(data) < len(prefix)+minBytes {
 		return nil, nil, false
 	}
 	return data[:len(data)-macBytes], data[len(data)-macBytes:], true
 }
 
-func decodeClaims(signed []byte) Claims {
-	claims := Claims{ID: ID(binary.BigEndian.Uint64(signed)), Scopes: decodeScopes(signed[16]), Name: string(signed[fixedBytes:])}
+func decodeClaims(prefixed []byte) (claims Claims) {
+	signed := prefixed[len(prefix):]
+	if string(prefixed[:len(prefix)]) == prefix {
+		claims.OriginID, claims.IssuedAt = binary.BigEndian.Uint64(signed), time.Unix(int64(binary.BigEndian.Uint64(signed[8:])), 0).UTC()
+		signed = signed[originBytes:]
+	}
+	claims.ID, claims.Scopes, claims.Name = ID(binary.BigEndian.Uint64(signed)), decodeScopes(signed[16]), string(signed[fixedBytes:])
 	if expiry := int64(binary.BigEndian.Uint64(signed[8:])); expiry != 0 {
 		claims.ExpiresAt = time.Unix(expiry, 0).UTC()
 	}

@@ -173,13 +173,22 @@ const goldenToken = "tombline1_AAAAAAAAAAEAAAAAgAAAABFhFXTMXR8FiaQMPQKjxhgvUg"
 var goldenClaims = Claims{ID: 1, Name: "a", Scopes: []api.Scope{api.ScopeIngest, api.ScopeAdmin}, ExpiresAt: time.Unix(1<<31, 0).UTC()}
 
 func TestTokenFormat(t *testing.T) {
-	if token := (Signer{}).Sign(goldenClaims); token != goldenToken {
-		t.Fatalf("Sign() = %s, expected %s", token, goldenToken)
+	boundClaims := goldenClaims
+	boundClaims.OriginID, boundClaims.IssuedAt = 7, time.Unix(1<<30, 0).UTC()
+	const boundToken = "tombline2_AAAAAAAAAAcAAAAAQAAAAAAAAAAAAAABAAAAAIAAAAARYeJaZzTGqkOBNbO7CG8CuUw"
+	if token := (Signer{}).Sign(boundClaims); token != boundToken {
+		t.Fatalf("Sign() = %s, expected %s", token, boundToken)
 	}
-	for index := range goldenToken {
-		for _, damaged := range []string{goldenToken[:index], goldenToken[:index] + string(goldenToken[index]^1) + goldenToken[index+1:]} {
-			if _, err := (Signer{}).Verify(damaged); err == nil {
-				t.Errorf("Verify accepted the damaged token %s", damaged)
+	for token, expected := range map[string]Claims{goldenToken: goldenClaims, boundToken: boundClaims} {
+		if claims, err := (Signer{}).Verify(token); err != nil || !reflect.DeepEqual(claims, expected) {
+			t.Errorf("Verify(%s) = %+v, %v, expected %+v", token, claims, err, expected)
+		}
+		for index := range token {
+			// XOR 3 exchanges the digits of the two versions.
+			for _, damaged := range []string{token[:index], token[:index] + string(token[index]^1) + token[index+1:], token[:index] + string(token[index]^3) + token[index+1:]} {
+				if _, err := (Signer{}).Verify(damaged); err == nil {
+					t.Errorf("Verify accepted the damaged token %s", damaged)
+				}
 			}
 		}
 	}
@@ -192,7 +201,7 @@ func FuzzDecode(f *testing.F) {
 		if claims, err := (Signer{}).Verify(string(data)); err == nil && !reflect.DeepEqual(claims, goldenClaims) {
 			t.Errorf("Verify accepted the unsigned claims %+v", claims)
 		}
-		if list, err := decodeCache(data); err == nil && !bytes.Equal(encodeCache(list), data) {
+		if list, err := decodeCache(data); err == nil && data[len(cacheMagic)] == cacheVersion && !bytes.Equal(encodeCache(list), data) {
 			t.Errorf("cache %x decodes to %+v, which has another encoding", data, list)
 		}
 	})
