@@ -16,16 +16,18 @@ import (
 )
 
 const (
-	stateFileName = "state"
-	redoFileName  = "redo"
+	stateFileName        = "state"
+	redoFileName         = "redo"
+	verificationFileName = "verification"
 	// distrustNameFormat names an empty file. The segments through its number may be partly patched.
 	distrustNameFormat = "distrust-%d"
 	// segmentNameFormat holds After, Through and the file number.
 	segmentNameFormat = "%020d-%020d-%010d" + segment.FileSuffix
 
-	stateMagic    = "TLSS"
-	redoMagic     = "TLSR"
-	formatVersion = 1
+	stateMagic        = "TLSS"
+	redoMagic         = "TLSR"
+	verificationMagic = "TLSV"
+	formatVersion     = 1
 )
 
 var (
@@ -82,10 +84,10 @@ func decodeState(data []byte) (state, error) {
 	return decoded, err
 }
 
-// writeState durably records start and the current stamps. The caller holds commitSlot.
-func (s *Store) writeState(start uint64) error {
+// writeState durably records start, at least through, and the current stamps. The caller holds commitSlot.
+func (s *Store) writeState(start, through uint64) error {
 	s.mutex.Lock()
-	next := state{Start: start, Through: max(start, s.through), LastNumber: s.lastNumber, Stamp: s.status.Scrubbed}
+	next := state{Start: start, Through: max(through, s.through), LastNumber: s.lastNumber, Stamp: s.status.Scrubbed}
 	s.mutex.Unlock()
 	// An empty store says nothing about later files, so its stamp is never used.
 	next.Stamp = next.Stamp.Min(s.manager.tombstones.View().Stamp())

@@ -3,10 +3,7 @@ package store
 import (
 	"context"
 	"errors"
-	"os"
 	"time"
-
-	"github.com/torvik/tombline/internal/segment"
 )
 
 const (
@@ -17,8 +14,6 @@ const (
 	// The stamp in the state file only spares a restart a longer sweep, so it may
 	// lag by this many tombstones.
 	maxUnrecordedTombstoneCount = 64
-	// verifyPaceBytes are verified between two waits for the budget.
-	verifyPaceBytes = 1 << 20
 )
 
 // DropThrough raises Start and Through to at least offset, durably on return. It
@@ -32,24 +27,24 @@ func (s *Store) DropThrough(offset uint64) error {
 		return err
 	}
 	defer end()
-	if err := s.commitStart(ctx, offset); err != nil {
+	if err := s.commitBounds(ctx, offset, offset); err != nil {
 		return err
 	}
 	return s.collectGarbage()
 }
 
-// commitStart writes the state file with a start of at least offset.
-func (s *Store) commitStart(ctx context.Context, offset uint64) error {
+// commitBounds writes the state file, and raises Start to at least start and Through to at least through.
+func (s *Store) commitBounds(ctx context.Context, start, through uint64) error {
 	if err := s.commitSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.commitSlot.Release(1)
-	offset = max(offset, s.state.Start)
-	if err := s.writeState(offset); err != nil {
+	start = max(start, s.state.Start)
+	if err := s.writeState(start, through); err != nil {
 		return err
 	}
 	s.update(func() {
-		s.start, s.through = offset, max(s.through, offset)
+		s.start, s.through = start, max(s.through, through)
 		s.replaceLocked()
 	})
 	return nil
@@ -63,7 +58,7 @@ func (s *Store) runMaintenance(ctx context.Context) (time.Duration, error) {
 	s.mutex.Unlock()
 	err := errors.Join(s.DropThrough(expiredThrough), s.collectGarbage())
 	if err == nil && s.isStateStale(ctx) {
-		err = s.commitStart(ctx, 0)
+		err = s.commitBounds(ctx, 0, 0)
 	}
 	return min(delay, garbageDelay), err
 }
@@ -106,51 +101,4 @@ func (s *Store) isStateStale(ctx context.Context) bool {
 	stamp := current.Scrubbed.Min(view.Stamp())
 	return current.SegmentCount > 0 && (stamp.Rules > recorded.Rules ||
 		stamp.Sequence > recorded.Sequence && view.CountAfter(recorded.Sequence)-view.CountAfter(stamp.Sequence) > maxUnrecordedTombstoneCount)
-}
-
-// runVerification verifies the segment whose last verification is the oldest, if
-// it is due. The segments that Open found are due at once.
-func (s *Store) runVerification(ctx context.Context) (time.Duration, error) {
-	var oldest *entry
-	s.mutex.Lock()
-	for _, e := range s.chain {
-		if !e.isCorrupt && (oldest == nil || !oldest.verifiedAt.Before(e.verifiedAt)) {
-			oldest = e
-		}
-	}
-	delay := never
-	if oldest != nil {
-		delay = s.manager.config.VerifyInterval - time.Since(oldest.verifiedAt)
-	}
-	s.mutex.Unlock()
-	if delay > 0 {
-		return delay, nil
-	}
-	// The segment is not pinned: its removal ends the verification.
-	budget, unthrottledBytes := s.manager.verifyBudget, 0
-	pay := func() error {
-		count := min(unthrottledBytes, budget.Burst())
-		unthrottledBytes = 0
-		return budget.WaitN(ctx, count)
-	}
-	err := s.verifyEntry(oldest, func(readBytes int) error {
-		if unthrottledBytes += readBytes; unthrottledBytes < min(verifyPaceBytes, budget.Burst()) {
-			return nil
-		}
-		return pay()
-	})
-	if err == nil || errors.Is(err, segment.ErrCorrupt) || errors.Is(err, os.ErrClosed) {
-		err = pay()
-	}
-	return 0, err
-}
-
-func (s *Store) verifyEntry(e *entry, pace func(readBytes int) error) error {
-	if err := e.file.Verify(pace); err != nil {
-		return s.checkReadError(e, err)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	e.verifiedAt = time.Now()
-	return nil
 }

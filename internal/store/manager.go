@@ -69,7 +69,8 @@ type Config struct {
 	GroupSize int
 	// ScrubBytesPerSecond limits the writes of scrubs. Default 64 MiB.
 	ScrubBytesPerSecond int
-	// VerifyBytesPerSecond limits the reads of background verification. Default 8 MiB.
+	// VerifyBytesPerSecond is the rate of background verification, which a store exceeds if
+	// a pass would take longer than maxPassDuration. Default 8 MiB.
 	VerifyBytesPerSecond int
 	// VerifyInterval is the time between two verifications of a segment. Default 24 hours.
 	VerifyInterval time.Duration
@@ -110,7 +111,6 @@ type Manager struct {
 	mergeSlots    *semaphore.Weighted
 	backfillSlots *semaphore.Weighted
 	scrubBudget   *rate.Limiter
-	verifyBudget  *rate.Limiter
 	changed       platform.Notifier
 
 	mutex sync.Mutex
@@ -121,7 +121,7 @@ type Manager struct {
 // NewManager returns a Manager whose stores scrub themselves against tombstones.
 func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Manager {
 	config = config.withDefaults()
-	return &Manager{
+	m := &Manager{
 		env: env, tombstones: tombstones, config: config,
 		writerOptions: segment.WriterOptions{PageBytes: config.PageBytes, IndexKey: binary.LittleEndian.Uint64(config.IndexKey[:]), Pool: new(segment.Pool)},
 		cache:         segment.NewCache(config.CacheBytes),
@@ -130,9 +130,16 @@ func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Man
 		mergeSlots:    semaphore.NewWeighted(int64(config.MergeConcurrency)),
 		backfillSlots: semaphore.NewWeighted(int64(config.MergeConcurrency)),
 		scrubBudget:   rate.NewLimiter(rate.Limit(config.ScrubBytesPerSecond), config.ScrubBytesPerSecond),
-		verifyBudget:  rate.NewLimiter(rate.Limit(config.VerifyBytesPerSecond), config.VerifyBytesPerSecond),
 		stores:        map[*Store]struct{}{},
 	}
+	m.registerGauges()
+	return m
+}
+
+func (m *Manager) listStores() []*Store {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Collect(maps.Keys(m.stores))
 }
 
 // Close closes every store that is still open.
@@ -163,12 +170,13 @@ const (
 	operationBackfill = "backfill"
 	operationIndex    = "index"
 	operationScrub    = "scrub"
+	operationSalvage  = "salvage"
 )
 
 type metrics struct {
 	writtenBytes, busySeconds                                        *prometheus.CounterVec
 	scrubbedSegments, scrubbedRows, restartedMerges, corruptSegments prometheus.Counter
-	peerMerges, failedPeerMerges                                     prometheus.Counter
+	peerMerges, failedPeerMerges, verifiedBytes                      prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -178,7 +186,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 	}
 	newCounterByOperation := func(name, help string) *prometheus.CounterVec {
 		counters := factory.NewCounterVec(prometheus.CounterOpts{Name: "tombline_store_" + name, Help: help}, []string{"operation"})
-		for _, operation := range []string{operationBuild, operationReceive, operationMerge, operationBackfill, operationIndex, operationScrub} {
+		for _, operation := range []string{operationBuild, operationReceive, operationMerge, operationBackfill, operationIndex, operationScrub, operationSalvage} {
 			counters.WithLabelValues(operation)
 		}
 		return counters
@@ -192,7 +200,28 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		peerMerges:       newCounter("peer_merges_total", "Merged segments that were copied from another replica."),
 		failedPeerMerges: newCounter("failed_peer_merges_total", "Merges that ran here although it was another replica's turn."),
 		corruptSegments:  newCounter("corrupt_segments_total", "Segments that were found to be corrupt."),
+		verifiedBytes:    newCounter("verified_bytes_total", "Bytes that background verification has read."),
 	}
+}
+
+func (m *Manager) registerGauges() {
+	factory := promauto.With(m.env.Metrics)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tombline_store_verification_age_seconds", Help: "Longest time since the checksums of a segment were verified.",
+	}, func() (seconds float64) {
+		for _, s := range m.listStores() {
+			seconds = max(seconds, s.getVerificationAge().Seconds())
+		}
+		return seconds
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tombline_store_corrupt_ranges", Help: "Damaged or missing segments that are not repaired yet.",
+	}, func() (count float64) {
+		for _, s := range m.listStores() {
+			count += float64(len(s.Status().Corrupt))
+		}
+		return count
+	})
 }
 
 func (m *metrics) addBusyTime(operation string, start time.Time) {

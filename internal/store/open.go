@@ -88,6 +88,7 @@ func (s *Store) load() error {
 		}
 		s.chain, s.through = append(s.chain, e), max(s.through, e.offsets.Through)
 	}
+	s.loadVerification()
 	return s.syncDirectory()
 }
 

@@ -123,7 +123,8 @@ func (s *Store) replayRedoLog(entries []*entry) error {
 	switch isMissing := errors.Is(err, fs.ErrNotExist); {
 	case err == nil && len(patches) == 0:
 		return nil
-	case isMissing && len(entries) == 0:
+	// The log is replaced by a rename, so its length proves that a damaged one held no patch.
+	case isMissing && len(entries) == 0, errors.Is(err, errDamaged) && len(data) == len(sealPayload(redoMagic, nil)):
 		err = nil
 	case isMissing || errors.Is(err, errDamaged):
 		err = s.markSegmentsCorrupt()

@@ -67,9 +67,10 @@ func (s *Store) runSweep(ctx context.Context) (time.Duration, error) {
 }
 
 // needsSweep reports whether view has tombstones that e is not scrubbed against.
-// A file that is indexed under rules which view lacks waits for them.
+// A file that is indexed under rules which view lacks waits for them. A corrupt file
+// is swept until a tombstone needs one of its damaged parts.
 func needsSweep(e *entry, view *tombstone.View) bool {
-	return !e.isCorrupt && e.stamp.Sequence < view.Stamp().Sequence && e.stamp.Rules <= view.Stamp().Rules
+	return e.file != nil && !e.isUnscrubbable && e.stamp.Sequence < view.Stamp().Sequence && e.stamp.Rules <= view.Stamp().Rules
 }
 
 // scrubEntry scrubs the pinned entry e to at least the sequence of minimum.
@@ -147,6 +148,8 @@ func (s *Store) scrubFiles(ctx context.Context, run *scrubRun, scrubs []fileScru
 			run.entries, run.stamps = append(run.entries, f.entry), append(run.stamps, f.stamp)
 		case ctx.Err() != nil || s.pendingRedo != nil && s.pendingRedo.draft != nil:
 			return err // No patch can be planned until the redo log is applied.
+		case errors.Is(err, segment.ErrCorrupt):
+			s.update(func() { f.entry.isUnscrubbable = true })
 		case run.firstErr == nil:
 			run.firstErr = s.ignoreLostInput([]*entry{f.entry}, err)
 		}

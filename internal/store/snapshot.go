@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -77,12 +78,14 @@ func (s *Snapshot) ListSegments(selection Selection) ([]SegmentRef, error) {
 }
 
 // findEntries limits selection.Offsets to the snapshot and returns the segments
-// that can hold a selected row.
+// that can hold a selected row. A damaged segment with a header is among them: every
+// read is verified, so only one that needs a damaged part fails.
 func (s *Snapshot) findEntries(selection *Selection) ([]*entry, error) {
 	selection.Offsets = selection.GetOffsets()
 	selection.Offsets.After = max(selection.Offsets.After, s.start)
 	for _, corrupt := range s.corrupt {
-		if corrupt.Overlaps(selection.Offsets) {
+		hasHeader := func(e *entry) bool { return e.file != nil && e.offsets.Overlaps(corrupt) }
+		if corrupt.Overlaps(selection.Offsets) && !slices.ContainsFunc(s.chain, hasHeader) {
 			return nil, newCorruptRangeError(corrupt)
 		}
 	}
@@ -112,7 +115,7 @@ type Plan struct {
 }
 
 // Plan finds the pages for selection. Their rows are masked by view (I9). The error
-// is status.Unavailable if selection needs a corrupt range.
+// is status.Unavailable if selection needs offsets that are missing.
 func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error) {
 	entries, err := s.findEntries(&selection)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -48,8 +49,10 @@ type Status struct {
 	Start, Through uint64
 	// Scrubbed is the minimum stamp of everything on disk or in flight, or
 	// watermark.Unbounded if there is nothing.
-	Scrubbed    watermark.Stamp
-	StoredBytes int64
+	Scrubbed watermark.Stamp
+	// IntactScrubbed is the minimum stamp of the segments that are not corrupt.
+	IntactScrubbed watermark.Stamp
+	StoredBytes    int64
 	// PendingCompactionBytes is the input of the merges and backfills that would
 	// run if no further segment arrived. It is 0 once the store has settled.
 	PendingCompactionBytes int64
@@ -68,11 +71,12 @@ type entry struct {
 	// file is nil if the header is unreadable.
 	file *segment.File
 
-	stamp      watermark.Stamp
-	isCorrupt  bool
-	pinCount   int
-	verifiedAt time.Time
-	retiredAt  time.Time
+	stamp watermark.Stamp
+	// isCorrupt is set if any part of the file is damaged, and isUnscrubbable if a scrub needs such a part.
+	isCorrupt, isUnscrubbable bool
+	pinCount                  int
+	verifiedAt                time.Time
+	retiredAt                 time.Time
 	// change caches the result of getRuleChangeLocked until the backfill.
 	change ruleChange
 
@@ -124,6 +128,8 @@ type Store struct {
 	// These belong to the scrub task, which takes no newer view than sweptView before nextSweepTime.
 	sweptView                    *tombstone.View
 	nextSweepTime, nextGroupTime time.Time
+
+	verification verificationProgress
 
 	mutex          sync.Mutex
 	isClosed       bool
@@ -249,12 +255,15 @@ func (s *Store) update(change func()) {
 
 func (s *Store) computeStatus() Status {
 	current := Status{
-		Start: s.start, Through: s.through, Scrubbed: watermark.Unbounded, SegmentCount: len(s.chain),
+		Start: s.start, Through: s.through, Scrubbed: watermark.Unbounded, IntactScrubbed: watermark.Unbounded, SegmentCount: len(s.chain),
 		PendingCompactionBytes: s.computePendingCompactionBytes(), Err: cmp.Or(errors.Join(s.taskErrors[:]...), s.patchError),
 	}
 	for _, entries := range [...][]*entry{s.chain, s.retired} {
 		for _, e := range entries {
 			current.Scrubbed = current.Scrubbed.Min(e.stamp)
+			if !e.isCorrupt {
+				current.IntactScrubbed = current.IntactScrubbed.Min(e.stamp)
+			}
 			if e.file != nil {
 				current.StoredBytes += e.file.Header().SizeBytes
 			}
@@ -282,7 +291,7 @@ func (s *Store) computeStatus() Status {
 	return current
 }
 
-// checkReadError returns err, and marks e as corrupt if err says so.
+// checkReadError returns err. If err says that e is corrupt, it marks e and adds its offsets.
 func (s *Store) checkReadError(e *entry, err error) error {
 	if !errors.Is(err, segment.ErrCorrupt) {
 		return err
@@ -292,7 +301,7 @@ func (s *Store) checkReadError(e *entry, err error) error {
 	if isNew {
 		s.reportCorruption(e, err)
 	}
-	return err
+	return fmt.Errorf("%w: %w", newCorruptRangeError(e.offsets), err)
 }
 
 func (s *Store) reportCorruption(e *entry, err error) {

@@ -325,8 +325,10 @@ func TestFullDiskAdvancesNothingAndHeals(t *testing.T) {
 
 func TestDamageIsReportedBlocksErasureAndIsRepaired(t *testing.T) {
 	for name, damage := range map[string]func(t *testing.T, fs vfs.FS, path string){
-		"header":  func(t *testing.T, fs vfs.FS, path string) { damageFile(t, fs, path, 30) },
-		"page":    func(t *testing.T, fs vfs.FS, path string) { damageFile(t, fs, path, 500) },
+		"header": func(t *testing.T, fs vfs.FS, path string) { damageFile(t, fs, path, 30) },
+		"page": func(t *testing.T, fs vfs.FS, path string) {
+			flipBit(t, fs, path, findFrame(t, fs, path, kindPageDetail, 1)+15)
+		},
 		"missing": func(t *testing.T, fs vfs.FS, path string) { require.NoError(t, fs.Remove(path)) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -340,12 +342,16 @@ func TestDamageIsReportedBlocksErasureAndIsRepaired(t *testing.T) {
 					require.NoError(t, buildRows(damaged, rows, offsets.Through, watermark.Stamp{}))
 				}
 				require.NoError(t, damaged.Close())
-				damage(t, fs, listSegmentPaths(t, fs)[1])
+				corrupt, path := Range{After: 4, Through: 8}, listSegmentPaths(t, fs)[1]
+				damage(t, fs, path)
+				unreadable := filterRows(f.rows, func(row *record.Row) bool { return corrupt.Contains(row.Position.Offset) })
+				if name == "page" {
+					unreadable = listUnreadableRows(t, fs, path, unreadable)
+				}
 				damaged = openStore(t, fs, f.ledger, Config{}, Options{})
 				settle()
-				f.eraseStoredRider()
+				f.ledger.erase(findSubject(unreadable))
 				settle()
-				corrupt := Range{After: 4, Through: 8}
 				if current := damaged.Status(); !slices.Equal(current.Corrupt, []Range{corrupt}) || name != "missing" && current.Scrubbed.Sequence != 0 {
 					t.Fatalf("Status() = %+v, expected the corrupt range %v to hold sequence 0", current, corrupt)
 				}

@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/tombstone"
 	"github.com/torvik/tombline/internal/watermark"
 )
 
@@ -84,14 +85,20 @@ func (s *Store) sendReindexed(ctx context.Context, w io.Writer, e *entry, offset
 		return err
 	}
 	metadata := e.file.Header().Metadata
-	metadata.Offsets, metadata.Stamp = offsets, view.Stamp()
+	metadata.Offsets = offsets
+	return s.checkReadError(e, s.sendRows(ctx, w, view, metadata, e.file.ForEachRow))
+}
+
+// sendRows writes to w a segment with the stamp of view, and the rows of forEachRow that are in metadata.Offsets.
+func (s *Store) sendRows(ctx context.Context, w io.Writer, view *tombstone.View, metadata segment.Metadata, forEachRow func(func(*record.Row) error) error) error {
+	metadata.Stamp = view.Stamp()
 	output, err := segment.NewStreamWriter(w, metadata)
 	if err != nil {
 		return err
 	}
 	writer := segment.NewWriter(ctx, output, s.manager.writerOptions)
 	defer writer.Release()
-	if err := s.addReindexedSegment(ctx, writer, view, offsets, e); err != nil {
+	if err := addReindexedRows(ctx, writer, view, metadata.Offsets, forEachRow); err != nil {
 		return err
 	}
 	return writer.Finish(metadata)
@@ -169,53 +176,4 @@ func (s *Store) receiveDraft(ctx context.Context, r io.Reader, abandon func(), c
 		return nil, fmt.Errorf("receive segment (%d, %d]: %w", metadata.Offsets.After, metadata.Offsets.Through, err)
 	}
 	return d, nil
-}
-
-// Repair replaces offsets, an element of Status.Corrupt, with segments of another
-// copy. It calls open for one Send stream at a time. The damaged file stays until
-// all of its replacements are durable. Repair does nothing if offsets is intact.
-func (s *Store) Repair(ctx context.Context, offsets Range, open func(remaining Range, minimum watermark.Stamp) (io.ReadCloser, error)) error {
-	ctx, end, err := s.beginOperation(ctx)
-	if err != nil {
-		return err
-	}
-	defer end()
-	for _, corrupt := range s.Status().Corrupt {
-		if corrupt.Overlaps(offsets) {
-			if err := s.repairRange(ctx, corrupt, open); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (s *Store) repairRange(ctx context.Context, corrupt Range, open func(Range, watermark.Stamp) (io.ReadCloser, error)) error {
-	var drafts []*draft
-	defer func() {
-		for _, d := range drafts {
-			s.finishDraft(d)
-		}
-	}()
-	for remaining := corrupt; remaining.After < remaining.Through; {
-		stream, err := open(remaining, s.Floor())
-		if err != nil {
-			return err
-		}
-		d, err := s.receiveDraft(ctx, stream, nil, func(received Range) error {
-			if received.After != remaining.After || !remaining.Contains(received.Through) {
-				return status.Errorf(status.OutOfRange, "received offsets %v, expected a prefix of %v", received, remaining)
-			}
-			return nil
-		})
-		_ = stream.Close() // The content is verified, whatever the end of the stream says.
-		if err != nil {
-			return err
-		}
-		drafts, remaining.After = append(drafts, d), d.file.Header().Offsets.Through
-	}
-	if err := s.commitDrafts(ctx, drafts, func() bool { return slices.Contains(s.status.Corrupt, corrupt) }); err != nil {
-		return err
-	}
-	return s.collectGarbage()
 }
