@@ -39,8 +39,10 @@ type ErasureRequest struct {
 	// Reference is a case number. It is stored permanently, without the values of
 	// Subjects, and must not name the person otherwise.
 	Reference string `json:"reference,omitempty"`
-	// AllowNewKey makes each unknown key a subject key, permanently.
+	// AllowNewKey makes each unknown key a subject key, permanently. It needs the scope admin.
 	AllowNewKey bool `json:"allow_new_key,omitempty"`
+	// Literal accepts a value that looks like a placeholder, such as "null", or like a list.
+	Literal bool `json:"literal,omitempty"`
 	// IdempotencyKey makes a repeated request return the erasure of the first one.
 	IdempotencyKey string `json:"idempotency_key,omitempty"`
 }

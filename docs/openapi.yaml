@@ -53,6 +53,17 @@ paths:
       responses:
         "202": {description: Accepted, content: {application/json: {schema: {$ref: "#/components/schemas/ErasureBatchResponse"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/erasures/file:
+    post:
+      operationId: eraseFile
+      tags: [Erasures]
+      summary: Check, count or file the rows of a CSV or JSON Lines file
+      description: Each row is one erasure. Repeating the request files nothing twice. The answer names lines and no value.
+      x-scope: erase
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ErasureFileRequest"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ErasureFileResponse"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/erasures/{id}:
     get:
       operationId: getErasure
@@ -379,9 +390,46 @@ components:
       required: [subjects]
       properties:
         subjects: {type: array, items: {$ref: "#/components/schemas/Subject"}, description: "1 to 1,000 identifiers."}
-        reference: {type: string, description: "A case number. It is kept in clear text, so it must not name the person."}
-        allow_new_key: {type: boolean, description: "Makes each unknown key a subject key, permanently."}
+        reference: {type: string, description: "A case number. It is kept in clear text, so one that looks like an identifier of a person is refused."}
+        allow_new_key: {type: boolean, description: "Makes each unknown key a subject key, permanently. It needs the scope admin. Field names and keys that identify no single person are always refused."}
+        literal: {type: boolean, description: "Accepts a value that looks like a placeholder, such as null, or like a list."}
         idempotency_key: {type: string}
+    ErasureFileRequest:
+      type: object
+      required: [content]
+      properties:
+        content: {type: string, format: byte, description: "The file in base64: at most 16 MiB and 250,000 rows."}
+        columns: {type: object, additionalProperties: {type: string}, description: "Maps a column name to a subject key, reference or ignore."}
+        default_key: {type: string, description: "Permits content without a header: each line has a value of this key, optionally followed by a tab and a reference."}
+        ignore_other_columns: {type: boolean}
+        reference: {type: string, description: "For the rows that have none."}
+        literal: {type: boolean}
+        allow_new_key: {type: boolean}
+        dry_run: {type: boolean, description: "Files nothing."}
+        count_matches: {type: boolean, description: "Sets match_count. It needs dry_run and the scope query."}
+        offset: {type: integer, format: int64, description: "The index of the first row to process."}
+        limit: {type: integer, format: int64, description: "The number of rows to process, by default all that remain; at most 10,000."}
+    ErasureFileResponse:
+      type: object
+      required: [row_count, notes, rows]
+      properties:
+        row_count: {type: integer, format: int64, description: "The rows of the whole file."}
+        notes: {type: array, items: {type: string}, description: "What was skipped."}
+        rows: {type: array, items: {$ref: "#/components/schemas/ErasureFileRow"}}
+    ErasureFileRow:
+      type: object
+      required: [line, state]
+      properties:
+        line: {type: integer, format: int64}
+        state: {type: string, enum: [refused, dry_run, blocked, completed]}
+        id: {type: string}
+        sequence: {type: integer, format: int64}
+        replayed: {type: boolean}
+        reference: {type: string}
+        keys: {type: array, items: {type: string}}
+        duplicate_of_line: {type: integer, format: int64, description: "An earlier line with the same content. Both share one erasure."}
+        match_count: {type: integer, format: int64}
+        error: {type: string}
     Erasure:
       type: object
       required: [id, sequence, reference, state, requested_at, completed_at, reason, needs_operator, blockers, blocker_count]

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -15,11 +16,12 @@ import (
 )
 
 type eraseFlags struct {
-	reference, idempotencyKey string
-	allowNewKey, wait, dryRun bool
-	timeout                   time.Duration
-	file, resultsFile         string
-	format                    erasureFileOptions
+	reference, idempotencyKey   string
+	allowNewKey, wait, dryRun   bool
+	timeout                     time.Duration
+	file, resultsFile           string
+	columnMappings              []string
+	ignoreOtherColumns, literal bool
 }
 
 func newEraseCommand() *cobra.Command {
@@ -54,15 +56,15 @@ Running the same file twice files nothing twice. The exit code is 1 if a row was
 	flagSet := command.Flags()
 	flagSet.StringVar(&flags.reference, "reference", "", "case number for the receipt, which must not name the person; with --file, for rows without one")
 	flagSet.StringVar(&flags.idempotencyKey, "idempotency-key", "", "a repeated command with this key returns the first erasure")
-	flagSet.BoolVar(&flags.allowNewKey, "allow-new-key", false, "make an unknown key a subject key, permanently")
+	flagSet.BoolVar(&flags.allowNewKey, "allow-new-key", false, "make an unknown key a subject key, permanently; needs the scope admin")
 	flagSet.BoolVar(&flags.wait, "wait", false, "return when the erasures are completed")
 	flagSet.Var((*durationFlag)(&flags.timeout), "timeout", "stop waiting after this time (default: no limit)")
 	flagSet.BoolVar(&flags.dryRun, "dry-run", false, "count the matching records and erase nothing; needs the scope query")
 	flagSet.StringVar(&flags.file, "file", "", `CSV or JSON Lines file with one erasure a row, or "-" for standard input`)
 	flagSet.StringVar(&flags.resultsFile, "results", "", "write the result of each row to this CSV file instead of a table")
-	flagSet.StringArrayVar(&flags.format.columnMappings, "column", nil, `NAME=KEY: read column NAME as subject key KEY or as "reference", or skip it with "ignore"; repeatable`)
-	flagSet.BoolVar(&flags.format.ignoreOtherColumns, "ignore-other-columns", false, "skip the columns that are no subject key")
-	flagSet.BoolVar(&flags.format.literal, "literal", false, "accept values that look like the work of a spreadsheet, such as 1.23E+15 or N/A")
+	flagSet.StringArrayVar(&flags.columnMappings, "column", nil, `NAME=KEY: read column NAME as subject key KEY or as "reference", or skip it with "ignore"; repeatable`)
+	flagSet.BoolVar(&flags.ignoreOtherColumns, "ignore-other-columns", false, "skip the columns that are no subject key")
+	flagSet.BoolVar(&flags.literal, "literal", false, "accept values that look like a placeholder, a list or the work of a spreadsheet, such as null or 1.23E+15")
 	command.MarkFlagsMutuallyExclusive("dry-run", "wait")
 	command.MarkFlagsMutuallyExclusive("file", "idempotency-key")
 	command.AddCommand(newEraseStatusCommand(options), newEraseListCommand(options))
@@ -71,7 +73,7 @@ Running the same file twice files nothing twice. The exit code is 1 if a row was
 
 func eraseSubjects(command *cobra.Command, apiClient *client.Client, options *clientOptions, flags eraseFlags, arguments []string) error {
 	ctx := command.Context()
-	request := client.ErasureRequest{Reference: flags.reference, AllowNewKey: flags.allowNewKey, IdempotencyKey: flags.idempotencyKey}
+	request := client.ErasureRequest{Reference: flags.reference, AllowNewKey: flags.allowNewKey, Literal: flags.literal, IdempotencyKey: flags.idempotencyKey}
 	for index, argument := range arguments {
 		key, value, found := strings.Cut(argument, "=")
 		if !found || key == "" || strings.TrimSpace(value) == "" {
@@ -79,18 +81,12 @@ func eraseSubjects(command *cobra.Command, apiClient *client.Client, options *cl
 		}
 		request.Subjects = append(request.Subjects, client.Subject{Key: key, Value: value})
 	}
-	rules, err := apiClient.GetRules(ctx)
+	row, err := previewRequest(ctx, apiClient, request, flags.dryRun)
 	if err != nil {
 		return err
 	}
-	if err := checkSubjectKeys(listKeySpellings(rules.Rules), request); err != nil {
-		return newUsageError("%w", err)
-	}
 	if flags.dryRun {
-		matchCount, err := countMatches(ctx, apiClient, request.Subjects)
-		if err != nil {
-			return err
-		}
+		matchCount := *row.MatchCount
 		return printResult(command, options, map[string]uint64{"match_count": matchCount}, fmt.Sprintf("%s records match. Nothing was erased.", formatCount(matchCount)))
 	}
 	erasure, err := apiClient.FileErasure(ctx, request)
@@ -98,6 +94,24 @@ func eraseSubjects(command *cobra.Command, apiClient *client.Client, options *cl
 		return err
 	}
 	return showErasure(command, apiClient, options, erasure, flags)
+}
+
+// previewRequest passes request through the reader of files, which knows the mistakes of typed and pasted values.
+func previewRequest(ctx context.Context, apiClient *client.Client, request client.ErasureRequest, countMatches bool) (*client.ErasureFileRow, error) {
+	line, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	response, err := apiClient.EraseFile(ctx, client.ErasureFileRequest{Content: line, DryRun: true, CountMatches: countMatches})
+	switch {
+	case err != nil:
+		return nil, err
+	case len(response.Rows) != 1:
+		return nil, fmt.Errorf("the server returned %d rows, expected 1", len(response.Rows))
+	case response.Rows[0].State == client.RowRefused:
+		return nil, newUsageError("%s. Nothing was erased", response.Rows[0].Error)
+	}
+	return &response.Rows[0], nil
 }
 
 // showErasure prints erasure, after waiting for it if flags say so. It prints the last status even if the wait fails.

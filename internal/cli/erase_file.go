@@ -1,58 +1,34 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/record"
 )
 
 const (
-	// eraseBatchSize is far below the limit of the API, so that progress shows and rows may have many subjects.
-	eraseBatchSize = 2000
+	// The rows of one request. Counting a row takes three queries for each of its subjects.
+	filingPageRowCount   = client.MaxErasureBatchSize
+	countingPageRowCount = 200
+	blockedPageSize      = 1000
 	// eraseRetryTimeout bounds the retries of one call while the cluster is unavailable.
-	eraseRetryTimeout       = time.Minute
-	maxConcurrentCountCalls = 8
+	eraseRetryTimeout = time.Minute
 )
 
-// The states of a row, besides those of an erasure.
-const (
-	rowRefused  = "refused"
-	rowNotFiled = "not_filed"
-	rowDryRun   = "dry_run"
-)
-
-// rowResult is the outcome of one row. It holds no subject value.
-type rowResult struct {
-	Line       int     `json:"line"`
-	State      string  `json:"state"`
-	ID         string  `json:"id,omitempty"`
-	Sequence   uint64  `json:"sequence,omitempty"`
-	Replayed   bool    `json:"replayed,omitempty"`
-	Reference  string  `json:"reference,omitempty"`
-	MatchCount *uint64 `json:"match_count,omitempty"`
-	Error      string  `json:"error,omitempty"`
-}
-
-// fileJob erases the rows of one file. results has one element for each row.
+// fileJob erases the rows of one file. results has the rows that the cluster has answered.
 type fileJob struct {
 	client   *client.Client
 	messages io.Writer
-	rows     []erasureRow
-	results  []rowResult
+	results  []client.ErasureFileRow
 }
 
 func eraseFile(command *cobra.Command, apiClient *client.Client, options *clientOptions, flags eraseFlags) error {
@@ -61,30 +37,34 @@ func eraseFile(command *cobra.Command, apiClient *client.Client, options *client
 	if err != nil {
 		return err
 	}
-	rules, err := apiClient.GetRules(ctx)
+	request, err := flags.newFileRequest(content)
 	if err != nil {
 		return err
 	}
-	spellings := listKeySpellings(rules.Rules)
-	rows, notes, err := readErasureFile(content, spellings, flags.format)
-	if err != nil {
-		return newUsageError("%s: %w. Nothing was erased", flags.file, err)
+	if err := checkResultsPath(flags.resultsFile, flags.file); err != nil {
+		return err
 	}
-	job := &fileJob{client: apiClient, messages: command.ErrOrStderr(), rows: rows}
-	for _, note := range notes {
+	job := &fileJob{client: apiClient, messages: command.ErrOrStderr()}
+	// An unreadable file must not truncate the results of an earlier run.
+	probe := request
+	probe.DryRun, probe.CountMatches, probe.Limit = true, false, 1
+	summary, err := apiClient.EraseFile(ctx, probe)
+	if apiError, ok := errors.AsType[*client.APIError](err); ok && apiError.StatusCode == http.StatusBadRequest {
+		return newUsageError("%s: %s. Nothing was erased", flags.file, apiError.Message)
+	} else if err != nil {
+		return err
+	}
+	for _, note := range summary.Notes {
 		fmt.Fprintf(job.messages, "Note: %s.\n", note)
 	}
-	job.prepareRows(flags, spellings)
 	var resultsFile *os.File
 	if flags.resultsFile != "" {
-		if resultsFile, err = createResultsFile(flags.resultsFile, flags.file); err != nil {
-			return err
+		if resultsFile, err = os.Create(flags.resultsFile); err != nil {
+			return newUsageError("%w", err)
 		}
 	}
 
-	if flags.dryRun {
-		err = job.countRows(ctx)
-	} else if err = job.fileRows(ctx); err == nil && flags.wait {
+	if err = job.sendRows(ctx, request, summary.RowCount); err == nil && flags.wait {
 		waitContext, cancel := withOptionalTimeout(ctx, flags.timeout)
 		defer cancel()
 		err = job.waitForRows(waitContext)
@@ -98,10 +78,28 @@ func eraseFile(command *cobra.Command, apiClient *client.Client, options *client
 	} else if resultsFile == nil {
 		err = errors.Join(err, job.printTable(command.OutOrStdout(), flags.dryRun))
 	}
-	if refusedCount := job.printSummary(flags.dryRun); err == nil && refusedCount > 0 {
+	if refusedCount := job.printSummary(summary.RowCount, flags.dryRun); err == nil && refusedCount > 0 {
 		err = &exitError{code: exitFailure}
 	}
 	return err
+}
+
+func (f *eraseFlags) newFileRequest(content []byte) (client.ErasureFileRequest, error) {
+	request := client.ErasureFileRequest{
+		Content: content, Columns: map[string]string{}, IgnoreOtherColumns: f.ignoreOtherColumns, Reference: f.reference,
+		Literal: f.literal, AllowNewKey: f.allowNewKey, DryRun: f.dryRun, CountMatches: f.dryRun,
+	}
+	if len(content) > client.MaxErasureFileBytes {
+		return request, newUsageError("the file has %d bytes, expected at most %d: split it", len(content), client.MaxErasureFileBytes)
+	}
+	for _, mapping := range f.columnMappings {
+		separator := strings.LastIndex(mapping, "=")
+		if separator < 1 || separator == len(mapping)-1 {
+			return request, newUsageError("--column %q is not NAME=KEY", mapping)
+		}
+		request.Columns[mapping[:separator]] = mapping[separator+1:]
+	}
+	return request, nil
 }
 
 // readInputFile returns the content of the file at path, or of standard input if path is "-".
@@ -116,69 +114,12 @@ func readInputFile(command *cobra.Command, path string) ([]byte, error) {
 	return content, nil
 }
 
-func createResultsFile(path, inputPath string) (*os.File, error) {
+func checkResultsPath(path, inputPath string) error {
 	existing, existingError := os.Stat(path)
 	if input, err := os.Stat(inputPath); err == nil && existingError == nil && os.SameFile(input, existing) {
-		return nil, newUsageError("--results names the input file")
-	}
-	file, err := os.Create(path)
-	if err != nil {
-		return nil, newUsageError("%w", err)
-	}
-	return file, nil
-}
-
-func listKeySpellings(rules client.Rules) []string {
-	var spellings []string
-	for _, rule := range rules.Keys {
-		spellings = append(append(spellings, rule.Key), rule.Aliases...)
-	}
-	return spellings
-}
-
-func checkSubjectKeys(spellings []string, request client.ErasureRequest) error {
-	for index, subject := range request.Subjects {
-		if !request.AllowNewKey && !slices.Contains(spellings, subject.Key) {
-			return fmt.Errorf("the key of subject %d is none of %s; --allow-new-key adds it permanently", index+1, strings.Join(spellings, ", "))
-		}
+		return newUsageError("--results names the input file")
 	}
 	return nil
-}
-
-// prepareRows completes the requests and refuses the invalid ones.
-func (j *fileJob) prepareRows(flags eraseFlags, spellings []string) {
-	j.results = make([]rowResult, len(j.rows))
-	for index := range j.rows {
-		row := &j.rows[index]
-		row.request.AllowNewKey = row.request.AllowNewKey || flags.allowNewKey
-		row.request.Reference = cmp.Or(row.request.Reference, flags.reference)
-		// The order of the columns must not change the idempotency key or its payload.
-		slices.SortFunc(row.request.Subjects, func(a, b client.Subject) int { return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Value, b.Value)) })
-		if row.request.IdempotencyKey == "" {
-			row.request.IdempotencyKey = deriveIdempotencyKey(row.request)
-		}
-		j.results[index] = rowResult{Line: row.line, State: rowNotFiled, Reference: row.request.Reference}
-		if row.err = cmp.Or(row.err, checkSubjectKeys(spellings, row.request)); row.err != nil {
-			j.results[index].State, j.results[index].Error = rowRefused, row.err.Error()
-		}
-	}
-}
-
-// deriveIdempotencyKey depends on the content of a row and not on its position,
-// so that a corrected or extended file files only what is new.
-func deriveIdempotencyKey(request client.ErasureRequest) string {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%+q %+q", request.Reference, request.Subjects))
-	return "file-" + hex.EncodeToString(digest[:16])
-}
-
-func (j *fileJob) listPendingRows() []int {
-	var indexes []int
-	for index := range j.results {
-		if j.results[index].State == rowNotFiled {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
 }
 
 func retryWhileUnavailable(ctx context.Context, attempt func(context.Context) error) error {
@@ -187,33 +128,25 @@ func retryWhileUnavailable(ctx context.Context, attempt func(context.Context) er
 	return client.Backoff{}.Retry(ctx, func() error { return attempt(ctx) })
 }
 
-func (j *fileJob) fileRows(ctx context.Context) error {
-	pending, doneCount := j.listPendingRows(), 0
-	progress := newProgressBar(j.messages, "Filing")
+// sendRows files or counts the rowCount rows of request, one page at a time.
+func (j *fileJob) sendRows(ctx context.Context, request client.ErasureFileRequest, rowCount int) error {
+	label := "Filing"
+	if request.Limit = filingPageRowCount; request.DryRun {
+		label, request.Limit = "Counting", countingPageRowCount
+	}
+	progress := newProgressBar(j.messages, label)
 	defer progress.finish()
-	for indexes := range slices.Chunk(pending, eraseBatchSize) {
-		requests := make([]client.ErasureRequest, len(indexes))
-		for position, index := range indexes {
-			requests[position] = j.rows[index].request
-		}
-		var answers []client.ErasureResult
+	for ; request.Offset < rowCount; request.Offset += request.Limit {
+		var response *client.ErasureFileResponse
 		err := retryWhileUnavailable(ctx, func(ctx context.Context) (err error) {
-			answers, err = j.client.FileErasures(ctx, requests)
+			response, err = j.client.EraseFile(ctx, request)
 			return err
 		})
 		if err != nil {
-			return fmt.Errorf("file the rows from line %d on (it is safe to run the command again): %w", j.rows[indexes[0]].line, err)
+			return fmt.Errorf("the last %d rows have no result (it is safe to run the command again): %w", rowCount-request.Offset, err)
 		}
-		for position, answer := range answers {
-			result := &j.results[indexes[position]]
-			if answer.Error != nil {
-				result.State, result.Error = rowRefused, answer.Error.Message
-			} else if answer.Erasure != nil {
-				result.State, result.ID, result.Sequence, result.Replayed = answer.State, answer.ID, answer.Sequence, answer.Replayed
-			}
-		}
-		doneCount += len(indexes)
-		progress.update(int64(doneCount), int64(len(pending)))
+		j.results = append(j.results, response.Rows...)
+		progress.update(int64(len(j.results)), int64(rowCount))
 	}
 	return nil
 }
@@ -223,7 +156,7 @@ func (j *fileJob) fileRows(ctx context.Context) error {
 func (j *fileJob) waitForRows(ctx context.Context) error {
 	progress := newProgressBar(j.messages, "Completing")
 	defer progress.finish()
-	var newest rowResult
+	var newest client.ErasureFileRow
 	for _, result := range j.results {
 		if result.State == client.ErasureBlocked && result.Sequence > newest.Sequence {
 			newest = result
@@ -257,7 +190,7 @@ func (j *fileJob) waitForRows(ctx context.Context) error {
 
 func (j *fileJob) listBlockedIDs(ctx context.Context) (map[string]bool, error) {
 	blocked := map[string]bool{}
-	filter := client.ErasureFilter{State: client.ErasureBlocked, Limit: eraseBatchSize}
+	filter := client.ErasureFilter{State: client.ErasureBlocked, Limit: blockedPageSize}
 	for {
 		var page *client.ErasurePage
 		err := retryWhileUnavailable(ctx, func(ctx context.Context) (err error) {
@@ -275,54 +208,4 @@ func (j *fileJob) listBlockedIDs(ctx context.Context) (map[string]bool, error) {
 		}
 		filter.Cursor = *page.NextCursor
 	}
-}
-
-func (j *fileJob) countRows(ctx context.Context) error {
-	pending := j.listPendingRows()
-	progress := newProgressBar(j.messages, "Counting")
-	defer progress.finish()
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentCountCalls)
-	for position := 0; position < len(pending) && groupContext.Err() == nil; position++ {
-		row, result := &j.rows[pending[position]], &j.results[pending[position]]
-		group.Go(func() error {
-			matchCount, err := countMatches(groupContext, j.client, row.request.Subjects)
-			if err != nil {
-				return fmt.Errorf("count the records of line %d: %w", row.line, err)
-			}
-			result.State, result.MatchCount = rowDryRun, &matchCount
-			return nil
-		})
-		progress.update(int64(position), int64(len(pending)))
-	}
-	return cmp.Or(group.Wait(), ctx.Err())
-}
-
-// countMatches counts the records that name one of subjects. Each count excludes
-// the earlier subjects that had a match, as far as the limit on filters allows.
-func countMatches(ctx context.Context, apiClient *client.Client, subjects []client.Subject) (uint64, error) {
-	const maxExclusionCount = 63
-	var total uint64
-	for _, signal := range record.Signals {
-		var exclusions []client.Filter
-		for _, subject := range subjects {
-			previousTotal := total
-			var request client.CountRequest
-			request.Signal, request.Filters = signal.String(), append([]client.Filter{{Key: subject.Key, Op: "eq", Value: subject.Value}}, exclusions...)
-			err := retryWhileUnavailable(ctx, func(ctx context.Context) error {
-				response, err := apiClient.Count(ctx, request)
-				if err == nil {
-					total += response.Count
-				}
-				return err
-			})
-			if err != nil {
-				return 0, err
-			}
-			if total > previousTotal && len(exclusions) < maxExclusionCount {
-				exclusions = append(exclusions, client.Filter{Key: subject.Key, Op: "ne", Value: subject.Value})
-			}
-		}
-	}
-	return total, nil
 }

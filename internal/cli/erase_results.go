@@ -12,11 +12,11 @@ import (
 	"github.com/torvik/tombline/client"
 )
 
-func (r *rowResult) formatMatchCount() string {
-	if r.MatchCount == nil {
+func formatMatchCount(row client.ErasureFileRow) string {
+	if row.MatchCount == nil {
 		return ""
 	}
-	return strconv.FormatUint(*r.MatchCount, 10)
+	return strconv.FormatUint(*row.MatchCount, 10)
 }
 
 func (j *fileJob) printTable(output io.Writer, isDryRun bool) error {
@@ -26,7 +26,7 @@ func (j *fileJob) printTable(output io.Writer, isDryRun bool) error {
 	}
 	rows := newTable(output, "LINE", "STATE", header, "REFERENCE")
 	for _, result := range j.results {
-		rows.addRow(result.Line, result.State, cmp.Or(result.ID, result.formatMatchCount()), result.Reference)
+		rows.addRow(result.Line, result.State, cmp.Or(result.ID, formatMatchCount(result)), result.Reference)
 	}
 	return rows.flush()
 }
@@ -38,7 +38,7 @@ func (j *fileJob) writeCSV(output io.Writer) error {
 	for _, result := range j.results {
 		_ = writer.Write([]string{
 			strconv.Itoa(result.Line), result.State, result.ID, strconv.FormatBool(result.Replayed),
-			quoteSpreadsheetText(result.Reference), result.formatMatchCount(), quoteSpreadsheetText(result.Error),
+			quoteSpreadsheetText(result.Reference), formatMatchCount(result), quoteSpreadsheetText(result.Error),
 		})
 	}
 	writer.Flush()
@@ -57,14 +57,14 @@ func quoteSpreadsheetText(text string) string {
 }
 
 // printSummary names each refused row and counts the others.
-func (j *fileJob) printSummary(isDryRun bool) (refusedCount int) {
+func (j *fileJob) printSummary(rowCount int, isDryRun bool) (refusedCount int) {
 	counts := map[string]int{}
 	var replayedCount, unmatchedCount int
 	var matchCount uint64
 	for _, result := range j.results {
 		counts[result.State]++
 		switch {
-		case result.State == rowRefused:
+		case result.State == client.RowRefused:
 			fmt.Fprintf(j.messages, "Line %d was refused: %s.\n", result.Line, result.Error)
 		case result.Replayed:
 			replayedCount++
@@ -74,12 +74,12 @@ func (j *fileJob) printSummary(isDryRun bool) (refusedCount int) {
 			matchCount += *result.MatchCount
 		}
 	}
-	fmt.Fprintf(j.messages, "Rows: %s. Refused: %s. ", formatCount(len(j.results)), formatCount(counts[rowRefused]))
+	fmt.Fprintf(j.messages, "Rows: %s. Refused: %s. ", formatCount(rowCount), formatCount(counts[client.RowRefused]))
 	if isDryRun {
 		fmt.Fprintf(j.messages, "Matching records: %s. Rows without a match: %s. Nothing was erased.\n", formatCount(matchCount), formatCount(unmatchedCount))
 	} else {
 		fmt.Fprintf(j.messages, "Filed: %s (%s of them earlier). Completed: %s.\n",
 			formatCount(counts[client.ErasureBlocked]+counts[client.ErasureCompleted]), formatCount(replayedCount), formatCount(counts[client.ErasureCompleted]))
 	}
-	return counts[rowRefused]
+	return counts[client.RowRefused]
 }

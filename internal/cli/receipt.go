@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/codec"
 )
 
 const receiptExample = `  tombline receipt key > receipt-key.json
@@ -86,7 +87,7 @@ func readJSONFile(command *cobra.Command, path string, value any) error {
 	if err != nil {
 		return err
 	}
-	text, err := decodeText(content)
+	text, err := codec.DecodeText(content)
 	if err == nil {
 		err = json.Unmarshal([]byte(text), value)
 	}

@@ -108,5 +108,8 @@ func (c *Config) validate() error {
 	if _, _, err := subject.DefaultRules().Extend(c.Matching); err != nil {
 		return fmt.Errorf("matching: %w", err)
 	}
+	if err := subject.DefaultRules().CheckAddition(c.Matching); err != nil {
+		return fmt.Errorf("matching: %w", err)
+	}
 	return nil
 }

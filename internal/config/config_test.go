@@ -30,6 +30,8 @@ func TestLoadOverridesOnlyGivenFields(t *testing.T) {
 
 func TestLoadNamesCauseOfError(t *testing.T) {
 	for text, expectedCause := range map[string]string{
+		"matching: {keys: [{key: traceId}]}":                       "keys[0].key is the name of a record field",
+		"matching: {keys: [{key: user.id, aliases: [host.name]}]}": "keys[0].aliases[0] identifies no single person",
 		"retension: 1h":                 "retension",
 		"retention: 30":                 "time.Duration",
 		"retention: 0s":                 "retention is 0s",

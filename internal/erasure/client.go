@@ -106,9 +106,28 @@ func (c *Client) GetRules(ctx context.Context) (*client.RuleSet, error) {
 	return callLeader(ctx, c, readTimeout, getRulesMethod, &struct{}{})
 }
 
+// ReadMatcher returns a matcher with the current matching rules.
+func (c *Client) ReadMatcher(ctx context.Context) (*subject.Matcher, error) {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	rules, err := c.GetRules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	view, err := c.tombstones.WaitFor(ctx, rules.Version)
+	if err != nil {
+		return nil, err
+	}
+	return view.Matcher(), nil
+}
+
 // AddRules adds what is new in addition to the matching rules, as one ledger
-// entry. On return this node's tombstone set has the returned version.
+// entry. It refuses the keys that subject.CheckKey refuses.
+// On return this node's tombstone set has the returned version.
 func (c *Client) AddRules(ctx context.Context, addition subject.Rules) (*client.RuleSet, error) {
+	if err := c.tombstones.View().Matcher().Rules().CheckAddition(addition); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	rules, err := control.Call(ctx, c.control, addRulesMethod, &rulesRequest{Addition: addition, Caller: cmp.Or(api.GetCaller(ctx), configurationCaller)})

@@ -6,11 +6,10 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"hash"
 	"slices"
 	"strconv"
-	"strings"
-	"unicode"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/api"
@@ -43,7 +42,7 @@ func (c *Client) File(ctx context.Context, requests []client.ErasureRequest, bat
 	results := make([]Result, len(requests))
 	subjectCount := 0
 	for index := range requests {
-		results[index].Err = validateRequest(&requests[index])
+		results[index].Err = validateRequest(c.tombstones.View().Matcher(), &requests[index])
 		subjectCount += len(requests[index].Subjects)
 	}
 	if len(requests) > client.MaxErasureBatchSize || subjectCount > maxBatchSubjectCount {
@@ -83,6 +82,9 @@ func (c *Client) File(ctx context.Context, requests []client.ErasureRequest, bat
 	}
 	response, err := callLeader(ctx, c, writeTimeout, fileMethod, command)
 	if err != nil {
+		if !status.Is(err, status.Conflict) {
+			err = fmt.Errorf("the request may have been filed; with an idempotency key, sending it again files nothing twice: %w", err)
+		}
 		return nil, err
 	}
 	if response.Refusals != nil {
@@ -99,25 +101,6 @@ func (c *Client) File(ctx context.Context, requests []client.ErasureRequest, bat
 		erasures, newestSequence = erasures[1:], max(newestSequence, sequence)
 	}
 	return results, nil
-}
-
-// validateRequest checks all that does not depend on the matching rules.
-func validateRequest(request *client.ErasureRequest) error {
-	if count := len(request.Subjects); count == 0 || count > maxSubjectCount {
-		return status.Errorf(status.InvalidArgument, "subjects has %d elements, expected 1 to %d", count, maxSubjectCount)
-	}
-	if len(request.Reference) > maxReferenceBytes || strings.ContainsFunc(request.Reference, unicode.IsControl) {
-		return status.Errorf(status.InvalidArgument, "reference must have at most %d bytes and no control character", maxReferenceBytes)
-	}
-	for index, item := range request.Subjects {
-		if item.Key == "" {
-			return status.Errorf(status.InvalidArgument, "subjects[%d].key is empty", index)
-		}
-		if strings.TrimSpace(item.Value) == "" {
-			return status.Errorf(status.InvalidArgument, "subjects[%d].value is empty", index)
-		}
-	}
-	return nil
 }
 
 // prepareMatcher returns a matcher that knows each key of requests that is a
@@ -167,9 +150,7 @@ func digestRequest(matcher *subject.Matcher, request *client.ErasureRequest) (fi
 	for index, item := range request.Subjects {
 		key, isKnown := matcher.ResolveKey(item.Key)
 		if !isKnown {
-			// The key is not repeated, because it may be a misplaced value.
-			return filing{}, status.Errorf(status.InvalidArgument,
-				"subjects[%d].key is not a subject key (GET /api/v1/rules lists them); set allow_new_key to make it one permanently", index)
+			return filing{}, newUnknownKeyError(matcher, index)
 		}
 		digest, err := matcher.DigestSubject(key, item.Value)
 		if err != nil {

@@ -230,7 +230,7 @@ func TestReadHeadIsCurrentAndFailsClosed(t *testing.T) {
 			}
 		})
 		for index := range 60 {
-			erasure := c.nodes[c.findLeaderIndex()].erase("user.id", fmt.Sprint(index))
+			erasure := c.nodes[c.findLeaderIndex()].erase("user.id", fmt.Sprint(index+1))
 			if head := must(reader.ledger.ReadHead(ctx)); head < erasure.Sequence {
 				t.Fatalf("head = %d after erasure %d", head, erasure.Sequence)
 			}

@@ -4,8 +4,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/status"
 )
 
 const (
@@ -14,6 +16,29 @@ const (
 	// minRedactedDigitCount is the length below which a number is taken for a case number.
 	minRedactedDigitCount = 6
 )
+
+// ErrIdentifierInReference refuses a reference that seems to name a person.
+var ErrIdentifierInReference = status.Errorf(status.InvalidArgument,
+	"reference looks like an identifier of a person, which would stay unerased and in clear text: file it as a subject, and use a case number such as CASE-1042")
+
+// identifierInReferencePattern matches the identifiers that differ in form from a case number.
+var identifierInReferencePattern = regexp.MustCompile(strings.Join([]string{
+	emailExpression,
+	`(?:^|[\s(<\[{"',;=])` + uuidExpression, // A prefix, as in CASE-UUID, makes it a case number.
+	`(?:^|\s)\+\d(?:[ ()-]*\d){7}`,          // A telephone number.
+	`(?:^|[\s(<\[{"',;:=])(?:[rud]-\d|(?i:(?:usr|user|rider|driver|device|sess|session|cus|cust|customer)[-_][[:alnum:]]*\d))`,
+	`(?i)(?:user|rider|driver|device|session|customer)[ ._-]?(?:id|name|hash)"? ?[=:] ?"?[^\s"\[]`,
+}, "|"))
+
+func checkReference(request *client.ErasureRequest) error {
+	if len(request.Reference) > maxReferenceBytes || strings.ContainsFunc(request.Reference, unicode.IsControl) {
+		return status.Errorf(status.InvalidArgument, "reference must have at most %d bytes and no control character", maxReferenceBytes)
+	}
+	if identifierInReferencePattern.MatchString(redactReference(request)) {
+		return ErrIdentifierInReference
+	}
+	return nil
+}
 
 // redactReference returns the reference of request without the values of its
 // subjects, which must not reach the ledger (I10). A value counts in either letter
@@ -41,6 +66,6 @@ func redactReference(request *client.ErasureRequest) string {
 			reference = pattern.ReplaceAllString(reference, "${1}\x00${2}")
 		}
 	}
-	// validateRequest has refused control characters.
+	// checkReference has refused control characters.
 	return strings.ReplaceAll(reference, "\x00", redactedValue)
 }

@@ -38,6 +38,7 @@ type testCluster struct {
 	t       *testing.T
 	network *simnet.Network
 	first   *node
+	member  *node
 	client  *http.Client
 	token   string
 }
@@ -47,13 +48,13 @@ func startTestCluster(t *testing.T) *testCluster {
 	first := startSecuredNode(t, network, "a", cluster.AllRoles, secret)
 	startSecuredNode(t, network, "b", cluster.AllRoles, secret)
 	startSecuredNode(t, network, "c", cluster.AllRoles, secret)
-	startSecuredNode(t, network, "member", []cluster.Role{cluster.RoleQuery}, secret)
+	member := startSecuredNode(t, network, "member", []cluster.Role{cluster.RoleQuery}, secret)
 	time.Sleep(20 * time.Second)
 	claims, err := token.NewClaims("test", api.AllScopes, time.Now(), 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &testCluster{t: t, network: network, first: first, client: newTLSClient(t, network, secret), token: token.NewSigner(secret).Sign(claims)}
+	return &testCluster{t: t, network: network, first: first, member: member, client: newTLSClient(t, network, secret), token: token.NewSigner(secret).Sign(claims)}
 }
 
 // sendRequest returns the media type and the body of the answer of host, which must have expectedStatus.
@@ -191,9 +192,12 @@ func (c *apiChecker) checkErasures() {
 	c.callOperation("GET /api/v1/erasures", "", 200)
 	c.network.Isolate("member")
 	id := decodeJSON[client.Erasure](c.t, c.callOperation("POST /api/v1/erasures",
-		`{"subjects": [{"key": "user.id", "value": "r-1"}], "reference": "CASE-1", "allow_new_key": false, "idempotency_key": "first"}`, 202)).ID
+		`{"subjects": [{"key": "user.id", "value": "r-1"}], "reference": "CASE-1", "allow_new_key": false, "literal": false, "idempotency_key": "first"}`, 202)).ID
 	for range 2 {
 		c.callOperation("POST /api/v1/erasures/batch", `{"requests": [{"subjects": [{"key": "user.id", "value": 42}], "idempotency_key": "second"}, {"subjects": []}]}`, 202)
+		c.callOperation("POST /api/v1/erasures/file", `{"content": "`+encodeBase64("r-2\tCASE-2\nr-2\tCASE-2\nnull\n")+`", "default_key": "user.id"}`, 200)
+		c.callOperation("POST /api/v1/erasures/file", `{"content": "`+encodeBase64("Rider\nr-3\n")+`", "columns": {"Rider": "user.id"}, "ignore_other_columns": true,
+			"reference": "CASE-3", "literal": true, "allow_new_key": true, "dry_run": true, "count_matches": true, "offset": 0, "limit": 1}`, 200)
 	}
 	time.Sleep(10 * time.Second)
 	blocked := decodeJSON[client.Erasure](c.t, c.callOperation("GET /api/v1/erasures/{id}", "", 200, id))

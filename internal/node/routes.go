@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/api/compat"
 	"github.com/torvik/tombline/internal/api/console"
 	"github.com/torvik/tombline/internal/api/erasureapi"
+	"github.com/torvik/tombline/internal/api/erasurefile"
 	"github.com/torvik/tombline/internal/api/exportapi"
 	"github.com/torvik/tombline/internal/api/jaeger"
 	"github.com/torvik/tombline/internal/api/loki"
@@ -54,6 +55,7 @@ func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
 	auditClient.Register(mux)
 	clusterapi.Register(mux, n.controlClient)
 	erasureapi.Register(mux, n.erasures)
+	erasurefile.Register(mux, n.erasures, n.engine, n.readers)
 	queryapi.Register(mux, n.engine, n.readers)
 	backend := compat.Backend{Engine: n.engine, Readers: n.readers, Now: n.env.Now}
 	jaeger.Register(mux, backend)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/tombstone"
 )
 
@@ -36,6 +37,8 @@ func newTask(operation operation, view *tombstone.View, query Query) (*task, err
 			return nil, status.Errorf(status.InvalidArgument, "filters[%d]: %v", index, err)
 		}
 		subjectKey, isSubjectKey := view.Matcher().ResolveKey(filter.Key.Name)
+		// Stored rules can hold a key that is refused today, such as a field name.
+		isSubjectKey = isSubjectKey && subject.CheckKey(filter.Key.Name) == nil
 		if !isSubjectKey || condition.operator != Equal || filter.CompareText || filter.Key.IsLabel || filter.Key.ResourceOnly {
 			task.Filters = append(task.Filters, filter)
 			continue

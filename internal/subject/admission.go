@@ -31,8 +31,8 @@ var (
 
 	// keyCaseBoundary matches the change of case in serviceName and in HTTPRoute.
 	keyCaseBoundary = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\p{Lu})(\p{Lu}\p{Ll})`)
-	// identifierInKeyPattern matches a part of an email address, a long number or a UUID.
-	identifierInKeyPattern = regexp.MustCompile(`.@.|\d{5}|[[:xdigit:]]{8}-[[:xdigit:]]{4}-`)
+	// identifierInKeyPattern matches an email address, a number with an optional short prefix, or a UUID.
+	identifierInKeyPattern = regexp.MustCompile(`.@.|^(\pL{1,4}-)?\d+$|[[:xdigit:]]{8}-[[:xdigit:]]{4}-`)
 )
 
 // CheckKey returns an error if key, in any letter case and with any separators, must

@@ -17,7 +17,7 @@ func TestCheckKey(t *testing.T) {
 			t.Errorf("CheckKey(%q) = nil, expected an error", key)
 		}
 	}
-	keys := strings.Fields(`driver.id uid imei email phone user.full_name hostess.id oscar.id client.address http.request.header.x-user-id @usr.id oauth2.sub 用户`)
+	keys := strings.Fields(`driver.id uid imei email phone user.full_name hostess.id oscar.id client.address http.request.header.x-user-id @usr.id oauth2.sub rider_a12345f_3 用户`)
 	for _, rule := range subject.DefaultRules().Keys {
 		keys = append(append(keys, rule.Key), rule.Aliases...)
 	}

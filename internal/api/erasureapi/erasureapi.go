@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -32,13 +33,14 @@ const (
 )
 
 type handlers struct {
+	mux        *api.Mux
 	ledger     *erasure.Client
 	batchSlots platform.Semaphore
 }
 
 // Register adds the routes to mux.
 func Register(mux *api.Mux, ledger *erasure.Client) {
-	h := &handlers{ledger: ledger, batchSlots: platform.NewSemaphore(maxConcurrentBatchCount)}
+	h := &handlers{mux: mux, ledger: ledger, batchSlots: platform.NewSemaphore(maxConcurrentBatchCount)}
 	mux.Handle("POST /api/v1/erasures", api.ScopeErase, h.fileErasure)
 	mux.Handle("POST /api/v1/erasures/batch", api.ScopeErase, h.fileBatch)
 	mux.Handle("GET /api/v1/erasures", api.ScopeErase, h.listErasures)
@@ -90,6 +92,16 @@ func (r *erasureRequest) convert() (client.ErasureRequest, error) {
 	return request, nil
 }
 
+// fileRequests files requests. A new key changes the rules, so AllowNewKey counts only with the scope admin.
+func (h *handlers) fileRequests(r *http.Request, requests []client.ErasureRequest, batchKey string) ([]erasure.Result, error) {
+	if slices.ContainsFunc(requests, func(request client.ErasureRequest) bool { return request.AllowNewKey }) && !h.mux.HasScope(r, api.ScopeAdmin) {
+		for index := range requests {
+			requests[index].AllowNewKey = false
+		}
+	}
+	return h.ledger.File(r.Context(), requests, batchKey)
+}
+
 func (h *handlers) fileErasure(w http.ResponseWriter, r *http.Request) error {
 	var body erasureRequest
 	if err := api.DecodeJSON(w, r, maxRequestBytes, &body); err != nil {
@@ -105,7 +117,7 @@ func (h *handlers) fileErasure(w http.ResponseWriter, r *http.Request) error {
 		}
 		request.IdempotencyKey = key
 	}
-	results, err := h.ledger.File(r.Context(), []client.ErasureRequest{request}, "")
+	results, err := h.fileRequests(r, []client.ErasureRequest{request}, "")
 	if err != nil {
 		return err
 	}
@@ -139,7 +151,7 @@ func (h *handlers) fileBatch(w http.ResponseWriter, r *http.Request) error {
 	for index := range body.Requests {
 		requests[index], conversionErrors[index] = body.Requests[index].convert()
 	}
-	results, err := h.ledger.File(r.Context(), requests, r.Header.Get(idempotencyKeyHeader))
+	results, err := h.fileRequests(r, requests, r.Header.Get(idempotencyKeyHeader))
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// The limits of an erasure file.
+const (
+	MaxErasureFileBytes    = 16 << 20
+	MaxErasureFileRowCount = 250_000
+)
+
+// The states of an ErasureFileRow, besides those of an erasure.
+const (
+	RowRefused = "refused"
+	RowDryRun  = "dry_run"
+)
+
+// ErasureFileRequest is the body of POST /api/v1/erasures/file.
+type ErasureFileRequest struct {
+	// Content is a CSV or JSON Lines file with one erasure in each row.
+	Content []byte `json:"content"`
+	// Columns maps the name of a column to a subject key, "reference" or "ignore".
+	Columns map[string]string `json:"columns,omitempty"`
+	// DefaultKey permits Content without a header: each line then has a value of
+	// this key, optionally followed by a tab and a reference.
+	DefaultKey         string `json:"default_key,omitempty"`
+	IgnoreOtherColumns bool   `json:"ignore_other_columns,omitempty"`
+	// Reference applies to the rows that have none.
+	Reference string `json:"reference,omitempty"`
+	// Literal and AllowNewKey apply to each row, as in ErasureRequest.
+	Literal     bool `json:"literal,omitempty"`
+	AllowNewKey bool `json:"allow_new_key,omitempty"`
+	// DryRun files nothing. CountMatches needs DryRun and the scope query.
+	DryRun       bool `json:"dry_run,omitempty"`
+	CountMatches bool `json:"count_matches,omitempty"`
+	// Offset is the index of the first row to process. Limit is the number of rows, at
+	// most MaxErasureBatchSize; 0 selects all remaining rows.
+	Offset int `json:"offset,omitempty"`
+	Limit  int `json:"limit,omitempty"`
+}
+
+// ErasureFileResponse has the outcome of the rows that a request selected.
+type ErasureFileResponse struct {
+	// RowCount is the number of rows of the whole file.
+	RowCount int `json:"row_count"`
+	// Notes tells what was skipped.
+	Notes []string         `json:"notes"`
+	Rows  []ErasureFileRow `json:"rows"`
+}
+
+// ErasureFileRow is the outcome of one row. It holds no subject value.
+type ErasureFileRow struct {
+	Line      int    `json:"line"`
+	State     string `json:"state"`
+	ID        string `json:"id,omitempty"`
+	Sequence  uint64 `json:"sequence,omitempty"`
+	Replayed  bool   `json:"replayed,omitempty"`
+	Reference string `json:"reference,omitempty"`
+	// Keys has the key of each subject of a row that is not refused.
+	Keys []string `json:"keys,omitempty"`
+	// DuplicateOfLine is an earlier line with the same content. Both share one erasure.
+	DuplicateOfLine int     `json:"duplicate_of_line,omitempty"`
+	MatchCount      *uint64 `json:"match_count,omitempty"`
+	Error           string  `json:"error,omitempty"`
+}
+
+// EraseFile files the rows that request selects. Repeating it files nothing twice.
+func (c *Client) EraseFile(ctx context.Context, request ErasureFileRequest) (*ErasureFileResponse, error) {
+	return requestJSON[ErasureFileResponse](ctx, c, http.MethodPost, erasuresPath+"/file", request)
+}
