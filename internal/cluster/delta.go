@@ -17,8 +17,9 @@ const maxDeltaBytes = 64 << 20
 // Delta holds what differs between an earlier map and the map with Version.
 // Nodes and partitions never disappear from a map, so it only adds and replaces.
 type Delta struct {
-	Version uint64 `json:"version"`
-	Nodes   []Node `json:"nodes,omitempty"`
+	Version            uint64 `json:"version"`
+	ProvisionalVersion uint64 `json:"provisional_version,omitempty"`
+	Nodes              []Node `json:"nodes,omitempty"`
 	// Partitions is sorted by ID.
 	Partitions []Partition `json:"partitions,omitempty"`
 	// Slots replaces Map.Slots unless it is empty.
@@ -28,7 +29,7 @@ type Delta struct {
 // Apply returns the map that results from delta. It does not modify m.
 func (m *Map) Apply(delta Delta) (*Map, error) {
 	next := *m
-	next.Version = delta.Version
+	next.Version, next.ProvisionalVersion = delta.Version, delta.ProvisionalVersion
 	if len(delta.Nodes) > 0 {
 		// The stable sort keeps the node of delta in front of the one that it replaces.
 		next.Nodes = slices.Concat(delta.Nodes, m.Nodes)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sort"
 	"strconv"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -68,6 +69,9 @@ type Node struct {
 	Quarantined bool `json:"quarantined,omitempty"`
 	// Decommissioned nodes hold no copy and are no consumers.
 	Decommissioned bool `json:"decommissioned,omitempty"`
+	// AttestedBy and AttestedAt are set if an operator has attested that the disk is destroyed.
+	AttestedBy string    `json:"attested_by,omitempty"`
+	AttestedAt time.Time `json:"attested_at,omitzero"`
 }
 
 // HasRole reports whether n has role.
@@ -168,6 +172,9 @@ type SlotAssignment struct {
 // Map is one version of the cluster map. It is immutable once published.
 type Map struct {
 	Version uint64 `json:"version"`
+	// ProvisionalVersion is 0 unless recovered controllers still collect the maps of the nodes.
+	// It is then the version, as the lost controllers issued it, that the placement comes from.
+	ProvisionalVersion uint64 `json:"provisional_version,omitempty"`
 	// Nodes is sorted by ID.
 	Nodes []Node `json:"nodes"`
 	// Partitions is empty until enough nodes have joined.
@@ -175,6 +182,10 @@ type Map struct {
 	// Slots is sorted and covers every slot once Partitions is not empty.
 	Slots []SlotAssignment `json:"slots"`
 }
+
+// GetPlacementVersion returns the version by which two placements are ordered. A provisional
+// map can have an older placement than a map with a lower Version.
+func (m *Map) GetPlacementVersion() uint64 { return cmp.Or(m.ProvisionalVersion, m.Version) }
 
 // FindNode returns the node with id, or nil.
 func (m *Map) FindNode(id NodeID) *Node {

@@ -24,6 +24,8 @@ type change struct {
 	Attestation *Attestation                   `json:"attestation,omitempty"`
 	Recovery    *recoveryRecord                `json:"recovery,omitempty"`
 	AuditEvent  *audit.Event                   `json:"audit_event,omitempty"`
+	// AdoptedAttestations were made to lost controllers.
+	AdoptedAttestations []Attestation `json:"adopted_attestations,omitempty"`
 }
 
 // draft is a change in preparation.
@@ -67,7 +69,11 @@ func (d *draft) assignVersions() bool {
 		return false
 	}
 	d.Header.RegistryVersion++
-	mapVersion := d.base.MapVersion + 1
+	mapVersion := d.Header.MapVersion + 1
+	d.closeAdoptionIfComplete()
+	if d.Header.Adoption.getProvisionalVersion() != d.base.Adoption.getProvisionalVersion() {
+		d.Header.MapVersion = mapVersion
+	}
 	for id, record := range d.Nodes {
 		if previous := d.base.nodes[id]; previous == nil || !reflect.DeepEqual(previous.Node, record.Node) {
 			record.Version, d.Header.MapVersion = mapVersion, mapVersion
@@ -105,6 +111,9 @@ func (s *Service) applyChange(tx *control.Tx, change *change) (*struct{}, error)
 	if err != nil {
 		return nil, err
 	}
+	if err := change.Header.checkFormat(); err != nil {
+		return nil, err
+	}
 	version := change.Header.RegistryVersion
 	if version != previous.RegistryVersion+1 {
 		return nil, status.Errorf(status.Unavailable, "registry version %d does not follow the current version %d", version, previous.RegistryVersion)
@@ -137,6 +146,10 @@ func (s *Service) applyChange(tx *control.Tx, change *change) (*struct{}, error)
 	if change.Attestation != nil {
 		change.Attestation.CompletedSequence = completed.Sequence
 		values[formatKey(attestationPrefix, version)] = change.Attestation
+	}
+	for _, attestation := range change.AdoptedAttestations {
+		attestation.CompletedSequence = completed.Sequence
+		values[formatKey(formatKey(attestationPrefix, version), attestation.NodeID)] = attestation
 	}
 	if change.Recovery != nil {
 		values[formatKey(recoveryPrefix, version)] = change.Recovery

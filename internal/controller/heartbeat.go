@@ -12,11 +12,14 @@ import (
 // that send a heartbeat every second are only a few versions apart.
 const maxCachedDeltaCount = 32
 
-func (l *leadership) receiveHeartbeat(_ context.Context, from cluster.NodeID, request *HeartbeatRequest) (*HeartbeatResponse, error) {
+func (l *leadership) receiveHeartbeat(ctx context.Context, from cluster.NodeID, request *HeartbeatRequest) (*HeartbeatResponse, error) {
+	if err := l.recoverIfRolledBack(ctx, request.Credential, request.LedgerSequence); err != nil {
+		return nil, err
+	}
 	// The stamp is read first, so that the map is at least as new.
 	completed := l.Completed()
 	current := l.state.Load()
-	if request.MapVersion != 0 && request.MapVersion < current.RecoveredMapVersion {
+	if request.MapVersion != 0 && request.MapVersion < current.RecoveredMapVersion || current.needsAdoption(from, request.Credential) {
 		return &HeartbeatResponse{Verdict: VerdictRestart}, nil
 	}
 	record, err := findCaller(current, from, request.Credential)

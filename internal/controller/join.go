@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 // joinDelayPerNode spaces the commits of joins, by 250 ms at 1,000 nodes. Each
 // commit is a map version that every node fetches.
 const joinDelayPerNode = 250 * time.Microsecond
+
+var errNeedsAdoption = errors.New("the controllers were recovered during the boot of the node")
 
 // checkCredential refuses a directory of another cluster.
 func checkCredential(current *state, credential Credential) error {
@@ -38,9 +41,12 @@ func (l *leadership) checkNode(ctx context.Context, from cluster.NodeID, credent
 	if err := l.group.ReadIndex(ctx); err != nil {
 		return nil, err
 	}
-	current := l.state.Load()
-	if err := checkCredential(current, *credential); err != nil {
+	if err := l.recoverIfRolledBack(ctx, *credential, 0); err != nil {
 		return nil, err
+	}
+	current := l.state.Load()
+	if current.needsAdoption(from, *credential) {
+		return &CheckResponse{NeedsAdoption: true}, nil
 	}
 	record := current.nodes[from]
 	if record == nil {
@@ -69,10 +75,14 @@ func (l *leadership) joinNode(ctx context.Context, from cluster.NodeID, request 
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if err := <-join.result; err != nil {
+	err := <-join.result
+	current := l.state.Load()
+	if errors.Is(err, errNeedsAdoption) {
+		return &JoinResponse{Verdict: VerdictRestart, ClusterID: current.ClusterID, WrappedKey: current.WrappedKey}, nil
+	}
+	if err != nil {
 		return nil, err
 	}
-	current := l.state.Load()
 	return &JoinResponse{Verdict: current.nodes[from].getVerdict(), ClusterID: current.ClusterID, WrappedKey: current.WrappedKey}, nil
 }
 
@@ -129,6 +139,12 @@ func (l *leadership) prepareJoin(d *draft, request *JoinRequest, sameName []clus
 	if err := checkCredential(d.base, request.Credential); err != nil {
 		return err
 	}
+	if d.base.needsAdoption(request.Node.ID, request.Credential) {
+		return errNeedsAdoption
+	}
+	if err := d.base.checkHeldEpochs(request); err != nil {
+		return err
+	}
 	node := request.Node
 	node.Decommissioned, node.Quarantined, node.ControlMember = false, false, false
 	switch previous := d.findNode(node.ID); {
@@ -183,12 +199,14 @@ func (l *leadership) confirmWipe(ctx context.Context, from cluster.NodeID, reque
 	return &struct{}{}, l.update(ctx, func(d *draft) error {
 		record, err := findCaller(d.base, request.Node, request.Credential)
 		switch {
+		case status.Is(err, status.NotFound) && d.base.RecoveredMapVersion != 0 && !d.base.Adoption.IsOpen:
+			return nil // Only lost controllers knew the node.
 		case err != nil || record.Decommissioned:
 			return err
-		case !record.MayWipe:
-			// Only a deposed leader has not applied the permission.
+		case !record.MayWipe && !record.AwaitsAdoption:
+			// Only a deposed leader has not applied the permission, unless lost controllers gave it.
 			return status.Errorf(status.Unavailable, "node %s has no permission to wipe its directory", request.Node)
-		case record.KeepsStorage:
+		case request.KeepsStorage:
 			return d.inheritStorage(record, from)
 		}
 		d.retireNode(request.Node)

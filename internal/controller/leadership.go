@@ -73,7 +73,7 @@ func (s *Service) initializeHeader(d *draft) error {
 	if err != nil {
 		return fmt.Errorf("unwrap the cluster key: %w", err)
 	}
-	d.Header.WrappedKey = s.config.Secret.WrapKey(key)
+	d.Header.FormatVersion, d.Header.WrappedKey = formatVersion, s.config.Secret.WrapKey(key)
 	return nil
 }
 
@@ -107,6 +107,9 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 		err := l.update(ctx, func(d *draft) error {
 			input := l.buildInput(d.base)
 			l.reconcileControlGroup(d, input, term)
+			if d.Header.Adoption.IsOpen {
+				return nil
+			}
 			permitWipes(d)
 			if len(input.Map.Partitions) > 0 {
 				d.setPlan(placement.PlanStep(input))

@@ -74,6 +74,8 @@ func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest)
 	case request.DiskDestroyed:
 		d.retireNode(request.Node)
 		d.Attestation = &Attestation{NodeID: record.ID, NodeName: record.Name, AttestedBy: request.AttestedBy, Caller: request.Caller, Time: l.env.Now().UTC()}
+		attested := d.editNode(request.Node)
+		attested.AttestedBy, attested.AttestedAt = request.AttestedBy, d.Attestation.Time
 		event.Action, event.Details["attested_by"] = audit.ActionAttest, request.AttestedBy
 	case record.Dismissed && (record.MayWipe || c.isUp()):
 		return nil
@@ -130,6 +132,9 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 			*recovery = previous[index].Recovery
 			return nil
 		}
+		if err := d.base.checkAwaitedNodes(cluster.AllRoles...); err != nil {
+			return err
+		}
 		plan, loss, err := placement.RecoverPartition(l.buildInput(d.base), request.Partition)
 		if err != nil {
 			return err
@@ -172,6 +177,9 @@ func (l *leadership) setPartitionCount(ctx context.Context, _ cluster.NodeID, re
 		}
 	}
 	return request, l.update(ctx, func(d *draft) error {
+		if err := d.base.checkAwaitedNodes(cluster.AllRoles...); err != nil {
+			return err
+		}
 		plan, err := placement.AddPartitions(l.buildInput(d.base), request.Count)
 		d.setPlan(plan)
 		return err

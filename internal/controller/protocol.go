@@ -31,6 +31,8 @@ var (
 	// CheckMethod reads what the controller knows about the caller. It changes
 	// nothing, so a delayed call from an earlier boot is harmless.
 	CheckMethod = transport.NewMethod[Credential, CheckResponse]("controller.check")
+	// AdoptMethod offers the stored map of the caller to recovered controllers.
+	AdoptMethod = transport.NewMethod[AdoptRequest, struct{}]("controller.adopt")
 	// JoinMethod registers the caller if it is new, and commits its boot.
 	JoinMethod      = transport.NewMethod[JoinRequest, JoinResponse]("controller.join")
 	HeartbeatMethod = transport.NewMethod[HeartbeatRequest, HeartbeatResponse]("controller.heartbeat")
@@ -70,11 +72,21 @@ const (
 type Credential struct {
 	// ClusterID is 0 for a directory that has never joined a cluster.
 	ClusterID uint64 `json:"cluster_id"`
+	// StoredMapVersion is the version of the map in the directory, or 0.
+	StoredMapVersion uint64 `json:"stored_map_version,omitempty"`
+}
+
+// AdoptRequest carries the stored map of a node, which is empty if it has none.
+type AdoptRequest struct {
+	Credential
+	Map cluster.Map `json:"map"`
 }
 
 // CheckResponse is what the controller knows about a node before it boots.
 type CheckResponse struct {
-	Verdict Verdict `json:"verdict"`
+	// NeedsAdoption makes the node call AdoptMethod and check again. No other field is then set.
+	NeedsAdoption bool    `json:"needs_adoption,omitempty"`
+	Verdict       Verdict `json:"verdict"`
 	// Generation is the highest generation that the controller has seen.
 	Generation uint64 `json:"generation"`
 	// Peers lists the controllers and the witnesses of the node.
@@ -87,6 +99,8 @@ type JoinRequest struct {
 	Node cluster.Node `json:"node"`
 	// Boot is the generation of the directory at this boot. It rises with each boot.
 	Boot uint64 `json:"boot"`
+	// HeldEpochs lists the replicas that have a directory on the node.
+	HeldEpochs []cluster.Epoch `json:"held_epochs,omitempty"`
 }
 
 // JoinResponse confirms a committed boot, unless Verdict is not VerdictRun.
@@ -107,6 +121,8 @@ type HeartbeatRequest struct {
 	SyncLatency time.Duration `json:"sync_latency"`
 	// Uptime is the highest uptime of the cluster that the node knows.
 	Uptime time.Duration `json:"uptime"`
+	// LedgerSequence is the highest sequence of the erasure ledger that the node knows.
+	LedgerSequence uint64 `json:"ledger_sequence"`
 	// Report is nil until the node runs its roles.
 	Report      *cluster.Report `json:"report,omitempty"`
 	MapVersion  uint64          `json:"map_version"`
@@ -150,6 +166,8 @@ type Hints struct {
 type ConfirmWipeRequest struct {
 	Credential
 	Node cluster.NodeID `json:"node"`
+	// KeepsStorage is set if the storage replicas were exempt from the wipe.
+	KeepsStorage bool `json:"keeps_storage,omitempty"`
 }
 
 // DecommissionRequest drains Node, or attests that its disk is destroyed.

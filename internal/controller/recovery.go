@@ -2,23 +2,67 @@ package controller
 
 import (
 	"context"
+	"slices"
 
 	"github.com/torvik/tombline/internal/audit"
+	"github.com/torvik/tombline/internal/cluster"
 )
 
-// recoveryGap exceeds the number of registry changes and epochs that a surviving
-// controller can have missed. Skipping it keeps their numbers from being reused.
+// recoveryGap exceeds the number of map versions and epochs that a surviving
+// controller can have missed.
 const recoveryGap = 1 << 24
 
-// RecoverRegistry follows control.Group.Recover on the leader. It moves every
-// counter beyond those of the lost controllers, and makes each node that holds
-// an earlier map restart and fetch the whole map again.
+// RecoverRegistry follows control.Group.Recover on the leader. It moves every counter
+// beyond those of the lost controllers, makes each node restart, and opens an adoption.
 func (s *Service) RecoverRegistry(ctx context.Context) error {
 	return s.update(ctx, func(d *draft) error {
-		d.Header.MapVersion += recoveryGap
-		d.Header.NextEpoch += recoveryGap
-		d.Header.RecoveredMapVersion = d.Header.MapVersion
-		d.AuditEvent = &audit.Event{Action: audit.ActionRecoverControllers, Caller: "offline", Target: s.localID.String()}
+		s.prepareRecovery(d, 0, "offline")
 		return nil
+	})
+}
+
+// prepareRecovery opens an adoption in d. seenMapVersion is a version that a node holds, or 0.
+func (s *Service) prepareRecovery(d *draft, seenMapVersion uint64, caller string) {
+	// The time separates two recoveries that start from the same registry.
+	unused := max(max(d.Header.MapVersion, seenMapVersion, uint64(d.Header.NextEpoch))+recoveryGap, uint64(max(s.env.Now().UnixMilli(), 0)))
+	adoption := &d.Header.Adoption
+	if !adoption.IsOpen {
+		adoption.IsOpen, adoption.MapVersion, adoption.PartitionCount = true, d.Header.MapVersion, len(d.base.clusterMap.Partitions)
+	}
+	adoption.UnknownEpochs = append(slices.Clone(adoption.UnknownEpochs), epochRange{First: d.Header.NextEpoch, End: cluster.Epoch(unused)})
+	d.Header.MapVersion, d.Header.RecoveredMapVersion, d.Header.NextEpoch = unused, unused, cluster.Epoch(unused)
+	for id, record := range d.base.nodes {
+		if !record.Decommissioned {
+			d.editNode(id).AwaitsAdoption = true
+		}
+	}
+	d.AuditEvent = &audit.Event{Action: audit.ActionRecoverControllers, Caller: caller, Target: s.localID.String()}
+}
+
+// recoverIfRolledBack starts a recovery if a node holds a map version or a ledger sequence
+// that the control group has not committed. Its members then all run on older disks.
+func (l *leadership) recoverIfRolledBack(ctx context.Context, credential Credential, ledgerSequence uint64) error {
+	isBehind := func() bool {
+		return credential.StoredMapVersion > l.state.Load().MapVersion || l.config.RecoverLedger != nil && ledgerSequence > l.config.LedgerHead()
+	}
+	if err := checkCredential(l.state.Load(), credential); err != nil || !isBehind() {
+		return err
+	}
+	// A deposed leader is behind too.
+	if err := l.group.ReadIndex(ctx); err != nil {
+		return err
+	}
+	// The timeout of the caller must not separate the two steps.
+	return l.update(l.ctx, func(d *draft) error {
+		if !isBehind() {
+			return nil
+		}
+		l.env.Logger.Error("the controllers run on older disks than a node, so they adopt what the nodes hold",
+			"node_map_version", credential.StoredMapVersion, "map_version", d.Header.MapVersion, "node_ledger_sequence", ledgerSequence)
+		l.prepareRecovery(d, credential.StoredMapVersion, "rollback")
+		if l.config.RecoverLedger == nil {
+			return nil
+		}
+		return l.config.RecoverLedger(l.ctx, ledgerSequence)
 	})
 }

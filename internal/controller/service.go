@@ -9,6 +9,7 @@
 //     that is committed for its node (I5).
 //   - A node stays a consumer until its successor confirms the wipe of its
 //     directory, or an operator attests that its disk is destroyed (I8).
+//   - After a recovery, a node receives no map whose placement is older than its own.
 //   - Heartbeats are never committed, and liveness uses the monotonic clock only.
 package controller
 
@@ -45,6 +46,9 @@ type Config struct {
 	Secret      security.Secret
 	// LedgerHead returns the sequence of the newest entry of the erasure ledger.
 	LedgerHead func() uint64
+	// RecoverLedger makes the ledger skip the sequences that lost controllers may have issued,
+	// seenSequence among them. It may be nil.
+	RecoverLedger func(ctx context.Context, seenSequence uint64) error
 	// ReadRevocationVersion returns the version of the token revocations. It may be nil.
 	ReadRevocationVersion func(control.Reader) (uint64, error)
 	// Clock is the clock of retention on this node. The default starts at 0.
@@ -81,6 +85,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	group.RunWhileLeader(s.runLeadership)
 
 	handle(s, CheckMethod, (*leadership).checkNode)
+	handle(s, AdoptMethod, (*leadership).adoptMap)
 	handle(s, JoinMethod, (*leadership).joinNode)
 	handle(s, HeartbeatMethod, (*leadership).receiveHeartbeat)
 	handle(s, QuarantineMethod, (*leadership).quarantineNode)

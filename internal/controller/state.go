@@ -22,7 +22,7 @@ const (
 	attestationPrefix = "m/attestation/"
 	recoveryPrefix    = "m/recovery/"
 
-	formatVersion = 1
+	formatVersion = 2
 )
 
 // header holds the counters and constants of the cluster.
@@ -37,7 +37,15 @@ type header struct {
 	SlotsVersion uint64        `json:"slots_version"`
 	NextEpoch    cluster.Epoch `json:"next_epoch"`
 	// RecoveredMapVersion is the first map version after the last recovery of the control group.
-	RecoveredMapVersion uint64 `json:"recovered_map_version,omitempty"`
+	RecoveredMapVersion uint64   `json:"recovered_map_version,omitempty"`
+	Adoption            adoption `json:"adoption,omitzero"`
+}
+
+func (h *header) checkFormat() error {
+	if h.FormatVersion > formatVersion {
+		return fmt.Errorf("the registry has format version %d, expected at most %d", h.FormatVersion, formatVersion)
+	}
+	return nil
 }
 
 // nodeRecord is the committed state of one data directory.
@@ -55,6 +63,8 @@ type nodeRecord struct {
 	MayWipe bool `json:"may_wipe,omitempty"`
 	// KeepsStorage exempts from MayWipe the storage replicas, which no other node can take.
 	KeepsStorage bool `json:"keeps_storage,omitempty"`
+	// AwaitsAdoption is set from a recovery of the controllers until the node has offered its map.
+	AwaitsAdoption bool `json:"awaits_adoption,omitempty"`
 }
 
 func (r *nodeRecord) getVerdict() Verdict {
@@ -97,7 +107,7 @@ func newEmptyState() *state { return &state{clusterMap: &cluster.Map{}} }
 // apply returns the state that follows s after change.
 func (s *state) apply(change *change) (*state, error) {
 	next := &state{header: change.Header, nodes: s.nodes}
-	delta := cluster.Delta{Version: next.MapVersion, Partitions: change.Partitions, Slots: change.Slots}
+	delta := cluster.Delta{Version: next.MapVersion, ProvisionalVersion: next.Adoption.getProvisionalVersion(), Partitions: change.Partitions, Slots: change.Slots}
 	if len(change.Nodes) > 0 {
 		next.nodes = make(map[cluster.NodeID]*nodeRecord, len(s.nodes)+len(change.Nodes))
 		maps.Copy(next.nodes, s.nodes)
@@ -113,7 +123,7 @@ func (s *state) apply(change *change) (*state, error) {
 
 // buildDelta returns what has changed since the map with version.
 func (s *state) buildDelta(version uint64) cluster.Delta {
-	delta := cluster.Delta{Version: s.MapVersion}
+	delta := cluster.Delta{Version: s.MapVersion, ProvisionalVersion: s.clusterMap.ProvisionalVersion}
 	for _, node := range s.clusterMap.Nodes {
 		if s.nodes[node.ID].Version > version {
 			delta.Nodes = append(delta.Nodes, node)
@@ -137,8 +147,8 @@ func readState(reader control.Reader) (*state, error) {
 	if loaded.Header, err = readValue[header](reader, headerKey); err != nil {
 		return nil, err
 	}
-	if loaded.Header.FormatVersion > formatVersion {
-		return nil, fmt.Errorf("the registry has format version %d, expected at most %d", loaded.Header.FormatVersion, formatVersion)
+	if err := loaded.Header.checkFormat(); err != nil {
+		return nil, err
 	}
 	if loaded.Slots, err = readValue[[]cluster.SlotAssignment](reader, slotsKey); err != nil {
 		return nil, err

@@ -13,6 +13,7 @@
 package membership
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,6 +47,11 @@ type Config struct {
 	// controller that forms a cluster alone.
 	Join   []string
 	Secret security.Secret
+	// OfferLedger gives recovered controllers the tombstones, rules and revocations of the
+	// directory. Join calls it, unless it is nil.
+	OfferLedger func(context.Context) error
+	// GetTombstoneSequence returns the sequence of the local tombstone set. It may be nil.
+	GetTombstoneSequence func() uint64
 }
 
 // Agent is the membership of one boot of a node. It implements cluster.View.
@@ -64,6 +70,9 @@ type Agent struct {
 	heartbeatSequence uint64
 	hintVersion       controller.HintVersion
 	revocationVersion uint64
+	// storedMap is the content of the map file, unless isMapUnstored.
+	storedMap     *cluster.Map
+	isMapUnstored bool
 
 	reportSoon            chan struct{}
 	isQuarantineRequested atomic.Bool
@@ -107,6 +116,7 @@ func NewAgent(env platform.Env, identity *Identity, config Config) (*Agent, erro
 	for _, peer := range a.peers {
 		a.addresses[peer.ID] = peer.Address
 	}
+	a.loadStoredMap()
 	a.clusterMap.Store(&cluster.Map{})
 	a.completed.Store(&watermark.Stamp{})
 	return a, nil
@@ -224,7 +234,7 @@ func (a *Agent) setPeers(peers []cluster.Peer) {
 }
 
 func (a *Agent) getCredential() controller.Credential {
-	return controller.Credential{ClusterID: a.identity.content.Load().ClusterID}
+	return controller.Credential{ClusterID: a.identity.content.Load().ClusterID, StoredMapVersion: a.storedMap.Version}
 }
 
 // applyVerdict returns ErrRestart unless verdict is VerdictRun. It durably records a quarantine or wipe.
@@ -233,6 +243,9 @@ func (a *Agent) applyVerdict(verdict controller.Verdict) error {
 		return nil
 	}
 	if verdict == controller.VerdictRestart {
+		if a.Map().Version > a.storedMap.Version || a.isMapUnstored {
+			a.storeMap(a.Map())
+		}
 		return fmt.Errorf("the control group was recovered: %w", ErrRestart)
 	}
 	a.env.Logger.Warn("the node must stop serving from its data directory", "id", a.LocalID(), "verdict", verdict)

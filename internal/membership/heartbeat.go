@@ -91,16 +91,21 @@ func (a *Agent) waitForNextHeartbeat(ctx context.Context, previous time.Time) er
 
 func (a *Agent) buildHeartbeat(report *cluster.Report) *controller.HeartbeatRequest {
 	a.heartbeatSequence++
+	ledgerSequence := a.LedgerHead()
+	if a.config.GetTombstoneSequence != nil {
+		ledgerSequence = max(ledgerSequence, a.config.GetTombstoneSequence())
+	}
 	return &controller.HeartbeatRequest{
-		Credential:  a.getCredential(),
-		Boot:        a.boot,
-		Sequence:    a.heartbeatSequence,
-		Generation:  a.identity.generation.get(),
-		SyncLatency: a.identity.generation.getSyncLatency(),
-		Uptime:      a.identity.Clock().GetUptime(),
-		Report:      report,
-		MapVersion:  a.Map().Version,
-		HintVersion: a.hintVersion,
+		Credential:     a.getCredential(),
+		Boot:           a.boot,
+		Sequence:       a.heartbeatSequence,
+		Generation:     a.identity.generation.get(),
+		SyncLatency:    a.identity.generation.getSyncLatency(),
+		Uptime:         a.identity.Clock().GetUptime(),
+		Report:         report,
+		LedgerSequence: ledgerSequence,
+		MapVersion:     a.Map().Version,
+		HintVersion:    a.hintVersion,
 	}
 }
 
@@ -121,6 +126,9 @@ func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) e
 		a.ledgerChanged.Notify()
 	}
 	if len(response.MapDelta) == 0 {
+		if a.isMapUnstored {
+			a.storeMap(a.Map())
+		}
 		return nil
 	}
 	delta, err := cluster.DecodeDelta(response.MapDelta)
@@ -133,6 +141,9 @@ func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) e
 	}
 	for _, node := range delta.Nodes {
 		a.setAddress(node.ID, node.PeerAddress)
+	}
+	if a.isAffectedBy(delta) {
+		a.storeMap(next)
 	}
 	// The witnesses of a new group are stored before the node starts that group.
 	a.setPeers(next.ListPeers(a.LocalID()))

@@ -96,6 +96,9 @@ func callController[Request, Response any](ctx context.Context, a *Agent, method
 func (a *Agent) waitInQuarantine(ctx context.Context) error {
 	a.env.Logger.Warn("the data directory is quarantined until other nodes hold its data", "id", a.LocalID())
 	for {
+		if _, err := a.callCheck(ctx); err != nil {
+			return err
+		}
 		verdict, err := callController(ctx, a, controller.QuarantineMethod, new(a.getCredential()))
 		if err != nil {
 			return err
@@ -115,7 +118,7 @@ func (a *Agent) confirmWipe(ctx context.Context) error {
 	if content.Predecessor == 0 {
 		return nil
 	}
-	request := &controller.ConfirmWipeRequest{Credential: a.getCredential(), Node: content.Predecessor}
+	request := &controller.ConfirmWipeRequest{Credential: a.getCredential(), Node: content.Predecessor, KeepsStorage: content.KeepsStorage}
 	if _, err := callController(ctx, a, controller.ConfirmWipeMethod, request); err != nil {
 		return err
 	}
@@ -172,7 +175,7 @@ func (a *Agent) bootController(ctx context.Context, startControl func([]cluster.
 
 // checkForRollback asks the controller and the current witnesses.
 func (a *Agent) checkForRollback(ctx context.Context) error {
-	response, err := callController(ctx, a, controller.CheckMethod, new(a.getCredential()))
+	response, err := a.callCheck(ctx)
 	if err != nil {
 		return err
 	}
@@ -208,11 +211,14 @@ func (a *Agent) checkGeneration(witnessedGeneration uint64) error {
 // commitBoot registers a new generation as the boot of this node, which voids the
 // acknowledgements of earlier boots, and obtains the cluster key.
 func (a *Agent) commitBoot(ctx context.Context) error {
-	var err error
+	heldEpochs, err := a.listHeldEpochs()
+	if err != nil {
+		return err
+	}
 	if a.boot, err = a.identity.generation.advance(); err != nil {
 		return err
 	}
-	response, err := callController(ctx, a, controller.JoinMethod, &controller.JoinRequest{Credential: a.getCredential(), Node: a.config.Node, Boot: a.boot})
+	response, err := callController(ctx, a, controller.JoinMethod, &controller.JoinRequest{Credential: a.getCredential(), Node: a.config.Node, Boot: a.boot, HeldEpochs: heldEpochs})
 	if err != nil {
 		return err
 	}

@@ -149,7 +149,8 @@ func (r *replica) readErasureEntry(erased watermark.Stamp) ([]byte, watermark.St
 func (r *replica) publishProgress(l *leadership, clusterMap *cluster.Map) (isMapCurrent bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if clusterMap.Version < l.mapVersion {
+	mapVersion := clusterMap.GetPlacementVersion()
+	if mapVersion < l.mapVersion {
 		return false
 	}
 	durable, copyCount := uint64(math.MaxUint64), 0
@@ -164,11 +165,11 @@ func (r *replica) publishProgress(l *leadership, clusterMap *cluster.Map) (isMap
 	if copyCount < minStorageCopyCount || durable < l.durable || GetRecoveryCount(durable) < r.recoveryCount {
 		durable = l.durable
 	}
-	if durable > l.durable || placement.Version > l.mapVersion {
-		if _, err := r.propose(l, encodeUpdateEntry(kindUpdate, update{Durable: durable, MapVersion: clusterMap.Version})); err != nil {
+	if durable > l.durable || min(placement.Version, mapVersion) > l.mapVersion {
+		if _, err := r.propose(l, encodeUpdateEntry(kindUpdate, update{Durable: durable, MapVersion: mapVersion})); err != nil {
 			return false
 		}
-		l.durable, l.mapVersion = durable, clusterMap.Version
+		l.durable, l.mapVersion = durable, mapVersion
 	}
 	return true
 }

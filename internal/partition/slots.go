@@ -35,20 +35,20 @@ func (r *replica) releaseSlots(ctx context.Context, request *releaseRequest) (*F
 	}
 	clusterMap := r.host.View.Map()
 	r.mutex.Lock()
-	isMapCurrent := clusterMap.Version >= l.mapVersion
+	isMapCurrent := clusterMap.GetPlacementVersion() >= l.mapVersion
 	r.mutex.Unlock()
 	if request.Seal && (!isMapCurrent || !slices.ContainsFunc(clusterMap.Slots, func(assignment cluster.SlotAssignment) bool {
 		return assignment.SlotRange == request.Slots && isMovingFrom(assignment, r.partition)
 	})) {
 		return nil, status.Errorf(status.Unavailable, "map version %d does not move slots %d to %d out of partition %d",
-			clusterMap.Version, request.Slots.First, request.Slots.Last, r.partition)
+			clusterMap.GetPlacementVersion(), request.Slots.First, request.Slots.Last, r.partition)
 	}
 	if request.Seal {
 		// The map version keeps a later leader with an older map from opening the slots again.
-		data := encodeUpdateEntry(kindUpdate, update{MapVersion: clusterMap.Version, Seal: &request.Slots})
+		data := encodeUpdateEntry(kindUpdate, update{MapVersion: clusterMap.GetPlacementVersion(), Seal: &request.Slots})
 		if err := r.commit(ctx, l, data, func() {
-			l.openSlots, l.mapVersion = l.openSlots.remove(request.Slots), max(l.mapVersion, clusterMap.Version)
-			l.sealMapVersion = max(l.sealMapVersion, clusterMap.Version)
+			l.openSlots, l.mapVersion = l.openSlots.remove(request.Slots), max(l.mapVersion, clusterMap.GetPlacementVersion())
+			l.sealMapVersion = max(l.sealMapVersion, clusterMap.GetPlacementVersion())
 		}); err != nil {
 			return nil, err
 		}
@@ -85,7 +85,7 @@ func (r *replica) runSlotChanges(l *leadership) {
 func (r *replica) findPendingSlots(l *leadership, clusterMap *cluster.Map) (cluster.SlotAssignment, bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if clusterMap.Version < l.mapVersion {
+	if clusterMap.GetPlacementVersion() < l.mapVersion {
 		return cluster.SlotAssignment{}, false
 	}
 	for _, assignment := range clusterMap.Slots {
@@ -106,7 +106,7 @@ func (r *replica) changeSlots(l *leadership, clusterMap *cluster.Map, assignment
 	slots := assignment.SlotRange
 	switch {
 	case assignment.Partition != r.partition:
-		return r.commitSlots(l, update{MapVersion: clusterMap.Version, Seal: &slots})
+		return r.commitSlots(l, update{MapVersion: clusterMap.GetPlacementVersion(), Seal: &slots})
 	case assignment.MovingFrom != nil:
 		// Most records are copied before the old partition seals the slots, so that
 		// they are closed only for the remainder.
@@ -127,7 +127,7 @@ func (r *replica) changeSlots(l *leadership, clusterMap *cluster.Map, assignment
 	if err != nil {
 		return err
 	}
-	return r.commitSlots(l, update{MapVersion: clusterMap.Version, Open: &slots})
+	return r.commitSlots(l, update{MapVersion: clusterMap.GetPlacementVersion(), Open: &slots})
 }
 
 // commitSlots commits change, unless this leader has sealed slots under a newer map.

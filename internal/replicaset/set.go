@@ -7,11 +7,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/platform"
@@ -48,6 +51,26 @@ type key struct {
 }
 
 const directoryNameFormat = "%d-%d"
+
+func parseDirectoryName(name string) (replicaKey key, isReplica bool) {
+	_, err := fmt.Sscanf(name, directoryNameFormat, &replicaKey.partition, &replicaKey.epoch)
+	return replicaKey, err == nil
+}
+
+// ListEpochs returns the epochs of the replicas in directory, which need not exist.
+// A Set deletes those that its map lacks, so the controller checks them when the node joins.
+func ListEpochs(filesystem vfs.FS, directory string) (epochs []cluster.Epoch, err error) {
+	names, err := filesystem.List(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("list %s: %w", directory, err)
+	}
+	for _, name := range names {
+		if replicaKey, isReplica := parseDirectoryName(name); isReplica {
+			epochs = append(epochs, replicaKey.epoch)
+		}
+	}
+	return epochs, nil
+}
 
 // Set is the running replicas of one kind.
 type Set[T Instance] struct {
@@ -214,8 +237,8 @@ func (s *Set[T]) destroyUnassigned(assigned map[key]cluster.Replica, mustSync bo
 		return fmt.Errorf("list %s: %w", s.config.Directory, err)
 	}
 	for _, name := range names {
-		var replicaKey key
-		if _, err := fmt.Sscanf(name, directoryNameFormat, &replicaKey.partition, &replicaKey.epoch); err != nil {
+		replicaKey, isReplica := parseDirectoryName(name)
+		if !isReplica {
 			continue
 		}
 		if _, found := assigned[replicaKey]; found {
