@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/parquet-go/jsonlite"
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/torvik/tombline/client"
@@ -113,37 +113,10 @@ func auditParquet(data []byte, visit func(*record.Row)) error {
 // convertColumnText returns text as an AnyValue: its structure if it is JSON,
 // else a string.
 func convertColumnText(text []byte) []byte {
-	var value any = string(text)
 	if json.Valid(text) {
-		decoder := json.NewDecoder(bytes.NewReader(text))
-		decoder.UseNumber()
-		_ = decoder.Decode(&value) // text is valid.
+		if value, err := jsonlite.Parse(string(text)); err == nil {
+			return otlp.ConvertPlainJSON(value)
+		}
 	}
-	return convertJSONValue(value)
-}
-
-func convertJSONValue(value any) []byte {
-	var content []byte
-	switch value := value.(type) {
-	case string:
-		return wire.AppendBytes(nil, int(record.StringValue), value)
-	case bool:
-		return convertJSONValue(fmt.Sprint(value))
-	case json.Number:
-		if double, err := value.Float64(); err == nil && strings.ContainsAny(value.String(), ".eE") {
-			return wire.AppendScalar(nil, int(record.DoubleValue), wire.Fixed64, math.Float64bits(double))
-		}
-		return convertJSONValue(value.String())
-	case []any:
-		for _, element := range value {
-			content = wire.AppendBytes(content, 1, convertJSONValue(element))
-		}
-		return wire.AppendBytes(nil, int(record.ArrayValue), content)
-	case map[string]any:
-		for key, element := range value {
-			content = wire.AppendBytes(content, 1, wire.AppendBytes(wire.AppendBytes(nil, 1, key), 2, convertJSONValue(element)))
-		}
-		return wire.AppendBytes(nil, int(record.MapValue), content)
-	}
-	return nil
+	return wire.AppendBytes(nil, int(record.StringValue), text)
 }

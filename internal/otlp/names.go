@@ -27,6 +27,9 @@ func StatusName(code int32) string { return formatEnum(statusNames, code) }
 // SeverityName returns the name of a log severity number, such as "INFO" or "WARN2".
 func SeverityName(number int32) string { return formatEnum(severityNames, number) }
 
+// TemporalityName returns the name of an aggregation temporality, such as "delta".
+func TemporalityName(temporality int32) string { return formatEnum(temporalityNames, temporality) }
+
 // MetricTypeName returns the name of the Kind of a data point, such as "gauge".
 func MetricTypeName(metricType int32) string {
 	if wire.FindPointMessage(metricType) == nil {

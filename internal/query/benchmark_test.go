@@ -65,6 +65,8 @@ func BenchmarkQuery(b *testing.B) {
 		{"count_by_service", count([]Key{{Name: "service.name"}})},
 		{"count_by_name", count([]Key{{Name: "name"}})},
 		{"count_attribute", count(nil, newFilter("user.id", Contains, "77"))},
+		{"count_absent_key", count(nil, newFilter("exception.message", Equal, "timeout"))},
+		{"count_flat_member", count(nil, newFilter("status_message", Contains, "timeout"))},
 		{"stream", func() error {
 			_, err := engine.Scan(ctx, c.getView(), ScanRequest{Query: Query{Signal: record.Traces}}, func([]record.Row) error { return nil })
 			return err

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
@@ -39,7 +40,7 @@ func newTask(operation operation, view *tombstone.View, query Query) (*task, err
 		subjectKey, isSubjectKey := view.Matcher().ResolveKey(filter.Key.Name)
 		// Stored rules can hold a key that is refused today, such as a field name.
 		isSubjectKey = isSubjectKey && subject.CheckKey(filter.Key.Name) == nil
-		if !isSubjectKey || condition.operator != Equal || filter.CompareText || filter.Key.IsLabel || filter.Key.ResourceOnly {
+		if !isSubjectKey || condition.operator != Equal || filter.CompareText || condition.isPathOnly || filter.Key.IsLabel || filter.Key.ResourceOnly {
 			task.Filters = append(task.Filters, filter)
 			continue
 		}
@@ -70,12 +71,11 @@ type condition struct {
 	number    number
 	hasNumber bool
 	regex     *regexp.Regexp
+	// instant, unless nil, is the operand of a comparison of times.
+	instant *time.Time
 }
 
 const serviceNameKey = "service.name"
-
-// maxEnumValue is the highest named value of any enumerated field.
-const maxEnumValue = 24
 
 func splitNegation(operator Operator) (positive Operator, isNegated bool) {
 	switch operator {
@@ -91,7 +91,7 @@ func splitNegation(operator Operator) (positive Operator, isNegated bool) {
 	return operator, false
 }
 
-// compileFilter returns errors that hold neither the key nor the value of filter.
+// compileFilter returns errors that hold neither an attribute key nor the value of filter.
 func compileFilter(signal record.Signal, filter Filter) (*condition, error) {
 	if filter.Key.Name == "" {
 		return nil, errors.New("key is empty")
@@ -100,6 +100,9 @@ func compileFilter(signal record.Signal, filter Filter) (*condition, error) {
 		return nil, errors.New("key or value is longer than " + strconv.Itoa(MaxValueBytes) + " bytes")
 	}
 	c := &condition{accessor: newAccessor(signal, filter.Key), compareText: filter.CompareText, operandIsNumber: filter.IsNumber, text: []byte(filter.Value)}
+	if c.isPathOnly && c.path == nil {
+		return nil, errUnknownMember
+	}
 	c.operator, c.isNegated = splitNegation(filter.Operator)
 	c.number, c.hasNumber = parseNumber(c.text)
 	if filter.IsNumber && !c.hasNumber {
@@ -116,23 +119,7 @@ func compileFilter(signal record.Signal, filter Filter) (*condition, error) {
 	default:
 		return nil, errors.New("op must be eq, ne, lt, le, gt, ge, contains, not_contains, regex, not_regex, exists or not_exists")
 	}
-	switch {
-	case c.field == nil || c.compareText:
-	case c.field.formatEnum != nil:
-		for value := range int32(maxEnumValue + 1) {
-			if strings.EqualFold(c.field.formatEnum(value), filter.Value) {
-				c.number, c.hasNumber = number{isInteger: true, integer: int64(value)}, true
-			}
-		}
-		if !c.hasNumber && c.operator != Equal {
-			return nil, errors.New("value is neither a number nor a name of the field")
-		}
-	case c.key.Name == fieldDuration && !c.hasNumber:
-		return nil, errors.New("duration_ms needs a number")
-	case strings.HasSuffix(c.key.Name, "_id"):
-		c.text, c.hasNumber, c.operandIsNumber = bytes.ToLower(c.text), false, false
-	}
-	return c, nil
+	return c, c.parseOperand()
 }
 
 func compileRegex(expression string) (*regexp.Regexp, error) {
@@ -175,6 +162,11 @@ func (c *condition) testNumber(value number) bool {
 
 // testText evaluates the positive operator on a string.
 func (c *condition) testText(text []byte) bool {
+	if c.instant != nil {
+		if instant, err := time.Parse(time.RFC3339Nano, string(text)); err == nil {
+			return c.acceptsOrder(instant.Compare(*c.instant))
+		}
+	}
 	switch c.operator {
 	case Exists:
 		return !c.compareText || len(text) > 0
@@ -245,13 +237,20 @@ func (c *condition) testField(row *record.Row, scratch *[]byte) (isMatch, isDeci
 	return c.testText(text), true
 }
 
+// resourceResult is the outcome of a positive operator on a resource.
+type resourceResult struct {
+	isMatch bool
+	// needsFallback is true if the resource lacks the key, and findFallback decides.
+	needsFallback bool
+}
+
 // testResource evaluates the positive operator for a row without the record attribute.
-func (c *condition) testResource(resource []byte, scratch *[]byte) bool {
+func (c *condition) testResource(resource []byte, scratch *[]byte) resourceResult {
 	if c.selectsService() {
-		return bytes.Equal(record.ServiceName(resource), c.text)
+		return resourceResult{isMatch: bytes.Equal(record.ServiceName(resource), c.text)}
 	}
 	value, found := c.findResourceAttribute(resource)
-	return c.testValue(value, found, scratch)
+	return resourceResult{isMatch: c.testValue(value, found, scratch), needsFallback: !found && c.hasFallback()}
 }
 
 // selectsService reports whether the store's service index can serve c. That
@@ -263,7 +262,7 @@ func (c *condition) selectsService() bool {
 // evaluator applies the filters of a task to rows. One goroutine uses it.
 type evaluator struct {
 	conditions []*condition
-	memos      []resourceMemo[bool]
+	memos      []resourceMemo[resourceResult]
 	// subjects holds the subject filters that the store does not apply.
 	subjects []subjectFilter
 	view     *tombstone.View
@@ -301,12 +300,16 @@ func (e *evaluator) testCondition(index int, row *record.Row) bool {
 			return isMatch
 		}
 	}
-	if value, found := condition.findAttribute(row.Attributes); found {
+	if value, found := condition.findAttribute(row); found {
 		return condition.testValue(value, true, &e.scratch)
 	}
-	isMatch, isKnown := e.memos[index].find(row.Resource)
+	result, isKnown := e.memos[index].find(row.Resource)
 	if !isKnown {
-		*isMatch = condition.testResource(row.Resource, &e.scratch)
+		*result = condition.testResource(row.Resource, &e.scratch)
 	}
-	return *isMatch
+	if result.needsFallback {
+		value, found := condition.findFallback(row, &e.scratch)
+		return condition.testValue(value, found, &e.scratch)
+	}
+	return result.isMatch
 }

@@ -69,7 +69,7 @@ func TestFilterSemantics(t *testing.T) {
 		{&log, []Filter{
 			newFilter("severity", Equal, "WARN"), newFilter("severity", Greater, "info"), newFilter("body", Contains, "slow"),
 			newFilter("name", Equal, "db"), withNumber("status", Equal, "404"),
-		}, []Filter{newFilter("severity", GreaterOrEqual, "ERROR"), newFilter("severity", Equal, "unknown"), newFilter("body", NotRegex, "que")}},
+		}, []Filter{newFilter("severity", GreaterOrEqual, "ERROR"), newFilter("body", NotRegex, "que")}},
 	} {
 		for index, filter := range slices.Concat(test.matching, test.mismatched) {
 			program, err := compileTask(&task{Signal: test.row.Signal, Filters: []Filter{filter}}, nil)

@@ -37,6 +37,9 @@ func validateGrouping(request CountRequest) error {
 		if key.Name == "" || len(key.Name) > MaxValueBytes {
 			return status.Errorf(status.InvalidArgument, "group_by[%d] has %d bytes, expected 1 to %d", index, len(key.Name), MaxValueBytes)
 		}
+		if accessor := newAccessor(request.Signal, key); accessor.isPathOnly && accessor.path == nil {
+			return status.Errorf(status.InvalidArgument, "group_by[%d]: %v", index, errUnknownMember)
+		}
 	}
 	if request.Step < 0 {
 		return status.Errorf(status.InvalidArgument, "step is %s, expected a positive duration", request.Step)
@@ -54,13 +57,20 @@ const (
 // grouper counts rows by group. One goroutine uses it.
 type grouper struct {
 	accessors []accessor
-	memos     []resourceMemo[record.Value]
+	memos     []resourceMemo[resourceValue]
 	// counters serves rows whose group depends only on their resource and bucket.
 	counters    resourceMemo[bucketCounter]
 	hasNoField  bool
 	step, phase uint64
-	key         []byte
-	groups      groupCounts
+	// hasUsedFallback is true if the group of the current row depends on more than its resource.
+	hasUsedFallback bool
+	key, scratch    []byte
+	groups          groupCounts
+}
+
+type resourceValue struct {
+	value record.Value
+	found bool
 }
 
 type bucketCounter struct {
@@ -69,7 +79,7 @@ type bucketCounter struct {
 }
 
 func newGrouper(task *task) *grouper {
-	g := &grouper{step: uint64(task.Step), memos: make([]resourceMemo[record.Value], len(task.GroupBy)), hasNoField: true}
+	g := &grouper{step: uint64(task.Step), memos: make([]resourceMemo[resourceValue], len(task.GroupBy)), hasNoField: true}
 	if g.step > 0 {
 		g.phase = task.StepOrigin % g.step
 	}
@@ -97,12 +107,12 @@ func (g *grouper) addRows(row *record.Row, count uint64) error {
 	var memo *bucketCounter
 	if g.hasNoField && (len(g.accessors) == 0 || len(row.Attributes) == 0) {
 		var isKnown bool
-		if memo, isKnown = g.counters.find(row.Resource); isKnown && memo.bucket == bucket {
+		if memo, isKnown = g.counters.find(row.Resource); isKnown && memo.counter != nil && memo.bucket == bucket {
 			*memo.counter += count
 			return nil
 		}
 	}
-	g.key = binary.LittleEndian.AppendUint64(g.key[:0], bucket)
+	g.key, g.hasUsedFallback = binary.LittleEndian.AppendUint64(g.key[:0], bucket), false
 	for index := range g.accessors {
 		header := len(g.key)
 		g.key = append(g.key, 0, 0, 0, 0, 0)
@@ -115,7 +125,9 @@ func (g *grouper) addRows(row *record.Row, count uint64) error {
 		return err
 	}
 	*counter += count
-	if memo != nil {
+	if memo != nil && g.hasUsedFallback {
+		*memo = bucketCounter{}
+	} else if memo != nil {
 		*memo = bucketCounter{bucket, counter}
 	}
 	return nil
@@ -131,7 +143,7 @@ func (g *grouper) appendValue(index int, row *record.Row) ValueType {
 		start := len(g.key)
 		g.key = accessor.field.appendText(g.key, row)
 		switch {
-		case accessor.key.Name == fieldDuration:
+		case accessor.field.isNumber:
 			return TypeJSON
 		case len(g.key) > start:
 			return TypeString
@@ -139,14 +151,19 @@ func (g *grouper) appendValue(index int, row *record.Row) ValueType {
 			return TypeAbsent
 		}
 	}
-	if value, found := accessor.findAttribute(row.Attributes); found {
+	if value, found := accessor.findAttribute(row); found {
 		return g.appendAnyValue(value)
 	}
-	value, isKnown := g.memos[index].find(row.Resource)
+	memo, isKnown := g.memos[index].find(row.Resource)
 	if !isKnown {
-		*value, _ = accessor.findResourceAttribute(row.Resource)
+		memo.value, memo.found = accessor.findResourceAttribute(row.Resource)
 	}
-	return g.appendAnyValue(*value)
+	value := memo.value
+	if !memo.found && accessor.hasFallback() {
+		value, _ = accessor.findFallback(row, &g.scratch)
+		g.hasUsedFallback = true
+	}
+	return g.appendAnyValue(value)
 }
 
 func (g *grouper) appendAnyValue(value record.Value) ValueType {

@@ -30,13 +30,15 @@ func findDerivedField(name string) *field {
 	return nil
 }
 
+var levelNames = []string{"unknown", "trace", "debug", "info", "warn", "error", "fatal"}
+
 // GetLevel returns the lower-case name of the range of severity numbers that
 // holds the log record row, or "unknown".
 func GetLevel(row *record.Row) string {
 	if row.Kind < 1 || row.Kind > 24 {
-		return "unknown"
+		return levelNames[0]
 	}
-	return [...]string{"trace", "debug", "info", "warn", "error", "fatal"}[(row.Kind-1)/4]
+	return levelNames[1+(row.Kind-1)/4]
 }
 
 // GetSeverityText returns the severity text of the log record row.
@@ -61,14 +63,20 @@ func toLabelCharacter(character byte) byte {
 }
 
 func hasLabelName(key []byte, label string) bool {
+	remainder, hasPrefix := cutLabelPrefix(label, key)
+	return hasPrefix && remainder == ""
+}
+
+// cutLabelPrefix is strings.CutPrefix with the label form of key as the prefix.
+func cutLabelPrefix(label string, key []byte) (remainder string, hasPrefix bool) {
 	for _, character := range key {
 		if !utf8.RuneStart(character) {
 			continue
 		}
 		if label == "" || toLabelCharacter(character) != label[0] {
-			return false
+			return "", false
 		}
 		label = label[1:]
 	}
-	return label == ""
+	return label, true
 }

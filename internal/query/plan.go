@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/torvik/tombline/internal/record"
@@ -24,6 +25,10 @@ type program struct {
 	selection        store.Selection
 	needsAllKeys     bool
 	hasFullSelection bool
+	// needsTime is true if a key reads the flat record, whose times derive from Row.Time.
+	needsTime bool
+	// nestedKeys holds the keys that need nestedColumns if a resource lacks them.
+	nestedKeys []*accessor
 }
 
 func compileTask(task *task, view *tombstone.View) (*program, error) {
@@ -61,7 +66,7 @@ func compileTask(task *task, view *tombstone.View) (*program, error) {
 		p.requireColumns(segment.ColumnAttributes | segment.ColumnResource)
 	}
 	if task.Operation == operationCount || task.Operation == operationKeys {
-		p.selection.OmitTime, p.selection.OmitPosition = task.Step == 0, true
+		p.selection.OmitTime, p.selection.OmitPosition = task.Step == 0 && !p.needsTime, true
 		p.selection.UsesTally = task.Operation == operationCount
 	}
 	if step := uint64(task.Step); step > 0 && step%uint64(time.Second) == 0 && task.StepOrigin%uint64(time.Second) == 0 {
@@ -110,6 +115,38 @@ func (p *program) requireKey(accessor *accessor) {
 		p.selection.AttributeKeys = append(p.selection.AttributeKeys, accessor.key.Name)
 		p.needsAllKeys = p.needsAllKeys || accessor.key.IsLabel
 	}
+	if accessor.searchesNested {
+		p.requireNestedKey(accessor)
+	}
+	switch path := accessor.path; {
+	case path == nil || path.member == memberResource:
+	case path.member == memberAttributes:
+		p.requireColumns(segment.ColumnAttributes)
+	default:
+		p.requireColumns(segment.AllColumns &^ segment.ColumnAttributes)
+		p.needsTime = true
+	}
+}
+
+// maxKeyPrefixCount bounds the prefixes of one key that each stored attribute is compared with.
+const maxKeyPrefixCount = 8
+
+// requireNestedKey selects the map attributes and the columns that can hold key.
+func (p *program) requireNestedKey(key *accessor) {
+	name := key.key.Name
+	p.needsAllKeys = p.needsAllKeys || strings.Count(name, ".") > maxKeyPrefixCount
+	for index, character := range name {
+		if character == '.' && !p.needsAllKeys {
+			p.selection.AttributeKeys = append(p.selection.AttributeKeys, name[:index])
+		}
+	}
+	p.nestedKeys, p.selection.FallbackColumns = append(p.nestedKeys, key), nestedColumns
+	p.selection.NeedsFallback = func(resource []byte) bool {
+		return slices.ContainsFunc(p.nestedKeys, func(key *accessor) bool {
+			_, found := key.findResourceAttribute(resource)
+			return !found
+		})
+	}
 }
 
 // addHints lets the store skip rows that fail a condition. The conditions are
@@ -146,7 +183,10 @@ func (p *program) addHints() {
 	if len(onResource) > 0 {
 		p.selection.MatchResource = func(resource []byte) bool {
 			var scratch []byte
-			return !slices.ContainsFunc(onResource, func(c *condition) bool { return c.testResource(resource, &scratch) == c.isNegated })
+			return !slices.ContainsFunc(onResource, func(c *condition) bool {
+				result := c.testResource(resource, &scratch)
+				return !result.needsFallback && result.isMatch == c.isNegated
+			})
 		}
 	}
 	if len(onName) > 0 {
@@ -170,5 +210,5 @@ func ParseTraceID(text string) (id [16]byte, ok bool) {
 }
 
 func (p *program) newEvaluator() *evaluator {
-	return &evaluator{conditions: p.conditions, memos: make([]resourceMemo[bool], len(p.conditions)), subjects: p.subjects, view: p.view}
+	return &evaluator{conditions: p.conditions, memos: make([]resourceMemo[resourceResult], len(p.conditions)), subjects: p.subjects, view: p.view}
 }

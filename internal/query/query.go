@@ -67,15 +67,21 @@ const (
 )
 
 // Key names a value of a record: a field, else a record attribute, else a
-// resource attribute.
+// resource attribute, else any other value that the record displays. docs/query.md has the order.
 type Key struct {
 	Name string `json:"name"`
 	// IsLabel makes Name match each attribute key whose label form is Name; see
 	// AppendLabelName. A label is never a subject key.
 	IsLabel bool `json:"is_label,omitempty"`
-	// AttributesOnly skips the fields, so that Name can reach an attribute
-	// such as "status".
+	// AttributesOnly restricts Name to the attributes of the record and its resource, so
+	// that it can reach one such as "status". The next three fields extend it again.
 	AttributesOnly bool `json:"attributes_only,omitempty"`
+	// IncludesNested adds the entries of maps, and the attributes of events, links and the scope.
+	IncludesNested bool `json:"includes_nested,omitempty"`
+	// IsLogLabel adds the entries of maps, and lets a resource attribute win over a record attribute.
+	IsLogLabel bool `json:"is_log_label,omitempty"`
+	// FallbackPath, unless empty, is the path in the flat record to read if there is no such attribute.
+	FallbackPath string `json:"fallback_path,omitempty"`
 	// ResourceOnly skips the fields and the record attributes. Such a key is
 	// never a subject key.
 	ResourceOnly bool `json:"resource_only,omitempty"`

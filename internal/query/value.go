@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"math"
 	"strconv"
+	"strings"
 	"unsafe"
 
 	"github.com/torvik/tombline/internal/otlp"
@@ -100,7 +101,11 @@ type field struct {
 	columns segment.Columns
 	// appendText appends the text of the field, and nothing if it is absent.
 	appendText func(dst []byte, row *record.Row) []byte
-	// getEnum and formatEnum are set for a field whose text names a number.
+	// isNumber is true if the text is a number.
+	isNumber bool
+	// idBytes is the size of a field that is an ID, else 0.
+	idBytes int
+	// getEnum is set for an enumeration, and formatEnum if its text is a name.
 	getEnum    func(row *record.Row) int32
 	formatEnum func(int32) string
 	// yieldsIfAbsent lets an attribute with the same key stand in for an absent field.
@@ -142,19 +147,21 @@ func findField(signal record.Signal, name string) *field {
 	case name == fieldName:
 		return &field{columns: segment.ColumnName, yieldsIfAbsent: isLog, appendText: func(dst []byte, row *record.Row) []byte { return append(dst, row.Name...) }}
 	case name == fieldTraceID && (isSpan || isLog):
-		return &field{columns: segment.ColumnTraceID, appendText: func(dst []byte, row *record.Row) []byte { return AppendID(dst, row.TraceID[:]) }}
+		return &field{columns: segment.ColumnTraceID, idBytes: 16, appendText: func(dst []byte, row *record.Row) []byte { return AppendID(dst, row.TraceID[:]) }}
 	case name == "span_id" && (isSpan || isLog):
-		return &field{columns: segment.ColumnSpanIDs, appendText: func(dst []byte, row *record.Row) []byte { return AppendID(dst, row.SpanID[:]) }}
+		return &field{columns: segment.ColumnSpanIDs, idBytes: 8, appendText: func(dst []byte, row *record.Row) []byte { return AppendID(dst, row.SpanID[:]) }}
 	case name == "parent_span_id" && isSpan:
-		return &field{columns: segment.ColumnSpanIDs, appendText: func(dst []byte, row *record.Row) []byte { return AppendID(dst, row.ParentSpanID[:]) }}
+		return &field{columns: segment.ColumnSpanIDs, idBytes: 8, appendText: func(dst []byte, row *record.Row) []byte { return AppendID(dst, row.ParentSpanID[:]) }}
 	case name == "kind" && isSpan:
 		return newEnumField(segment.ColumnKind, getKind, otlp.KindName)
 	case name == fieldStatus && isSpan:
 		return newEnumField(segment.ColumnStatus, func(row *record.Row) int32 { return row.Status }, otlp.StatusName)
 	case name == "severity" && isLog:
 		return newEnumField(segment.ColumnKind, getKind, otlp.SeverityName)
+	case name == "severity_number" && isLog:
+		return &field{columns: segment.ColumnKind, isNumber: true, getEnum: getKind, appendText: func(dst []byte, row *record.Row) []byte { return strconv.AppendInt(dst, int64(row.Kind), 10) }}
 	case name == fieldDuration && isSpan:
-		return &field{columns: segment.ColumnDuration, appendText: func(dst []byte, row *record.Row) []byte { return appendDouble(dst, getDurationMilliseconds(row)) }}
+		return &field{columns: segment.ColumnDuration, isNumber: true, appendText: func(dst []byte, row *record.Row) []byte { return appendDouble(dst, getDurationMilliseconds(row)) }}
 	case name == fieldBody && isLog:
 		return &field{columns: segment.ColumnBody, appendText: func(dst []byte, row *record.Row) []byte { return AppendText(dst, record.ParseValue(row.Body)) }}
 	}
@@ -166,30 +173,47 @@ type accessor struct {
 	key Key
 	// field is nil if the key names only attributes.
 	field *field
+	// path, unless nil, is read if there is no such attribute, and always if isPathOnly is set.
+	path       *flatPath
+	isPathOnly bool
+	// searchesNested is true if the key also names entries of maps and of all other attribute lists.
+	searchesNested bool
 }
 
 func newAccessor(signal record.Signal, key Key) accessor {
-	if key.IsDerived {
+	// The indexes by service know only the attributes of the record and of the resource.
+	canBeNested := key.Name != serviceNameKey
+	switch {
+	case key.IsDerived:
 		return accessor{key: key, field: findDerivedField(key.Name)}
+	case key.AttributesOnly || key.ResourceOnly:
+		return accessor{key: key, path: parseFlatPath(signal, key.FallbackPath), searchesNested: key.IncludesNested && canBeNested}
+	case strings.HasPrefix(key.Name, "."):
+		return accessor{key: key, path: parseFlatPath(signal, key.Name[1:]), isPathOnly: true}
 	}
-	if key.AttributesOnly || key.ResourceOnly {
-		return accessor{key: key}
+	if field := findField(signal, key.Name); field != nil {
+		return accessor{key: key, field: field}
 	}
-	return accessor{key: key, field: findField(signal, key.Name)}
+	return accessor{key: key, path: parseFlatPath(signal, key.Name), searchesNested: canBeNested}
 }
 
 func (a *accessor) readsAttributes() bool { return a.field == nil || a.field.yieldsIfAbsent }
 
-// findAttribute looks in the attributes of a record.
-func (a *accessor) findAttribute(keyValueList []byte) (record.Value, bool) {
+// findAttribute returns the record attribute of row, if that decides the value of the key.
+func (a *accessor) findAttribute(row *record.Row) (record.Value, bool) {
 	if a.key.ResourceOnly {
 		return record.Value{}, false
 	}
-	return a.findInList(keyValueList)
+	value, found := a.findInList(row.Attributes)
+	if found && a.key.IsLogLabel {
+		_, isStreamLabel := a.findResourceAttribute(row.Resource)
+		return value, !isStreamLabel
+	}
+	return value, found
 }
 
 func (a *accessor) findInList(keyValueList []byte) (value record.Value, found bool) {
-	if len(keyValueList) == 0 {
+	if len(keyValueList) == 0 || a.isPathOnly {
 		return record.Value{}, false
 	}
 	if !a.key.IsLabel {

@@ -26,6 +26,10 @@ type Selection struct {
 	SubjectKey string
 	// Columns holds the fields to decode; the others are zero.
 	Columns Columns
+	// FallbackColumns holds further fields to decode for each row whose Resource
+	// NeedsFallback accepts. That runs about once for each distinct value, from any goroutine.
+	FallbackColumns Columns
+	NeedsFallback   func(resource []byte) bool
 	// OmitTime and OmitPosition leave Row.Time and Row.Position zero in ReadPage.
 	OmitTime, OmitPosition bool
 	// AttributeKeys lists the only keys needed in Row.Attributes; nil is all.
@@ -97,8 +101,8 @@ type Scan struct {
 	selection       *Selection
 	subject, erased *Predicate
 
-	service, resource, name symbolFilter
-	attributeKeys           keySet
+	service, resource, name, fallback symbolFilter
+	attributeKeys                     keySet
 	// serviceByTable, once ForEachPage has set it, replaces service.match.
 	serviceByTable *serviceFilter
 
@@ -118,6 +122,7 @@ func (f *File) NewScan(selection *Selection, subject, erased *Predicate) *Scan {
 	s.service.column, s.resource.column, s.name.column = symbolResource, symbolResource, symbolName
 	s.resource.match, s.name.match = selection.MatchResource, selection.MatchName
 	s.resource.overridingKeys, s.attributeKeys = newKeySet(selection.ResourceHintKeys...), newKeySet(selection.AttributeKeys...)
+	s.fallback.column, s.fallback.match = symbolResource, selection.NeedsFallback
 	if selection.ServiceName != "" {
 		s.service.overridingKeys = newKeySet(serviceNameKey)
 		s.service.match = func(resource []byte) bool { return string(record.ServiceName(resource)) == selection.ServiceName }
@@ -207,10 +212,10 @@ func (s *Scan) canSkipPage(number uint32) bool {
 
 // PageBuffer holds decoded rows. The zero value is ready for use.
 type PageBuffer struct {
-	page      page
-	evaluator predicateEvaluator
-	selected  []uint16
-	rows      []record.Row
+	page                   page
+	evaluator              predicateEvaluator
+	selected, fallbackRows []uint16
+	rows                   []record.Row
 	// columns holds the fields of rows that may not be zero.
 	columns Columns
 	arena   []byte
@@ -277,6 +282,14 @@ func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, 
 	}
 	if attributeKeys != nil && !p.entry.canHaveAttribute(s.attributeKeys) {
 		columns &^= ColumnAttributes
+	}
+	if s.fallback.match != nil {
+		if err := s.file.decodeRows(p, ColumnResource, selected); err != nil {
+			return nil, err
+		}
+		if buffer.fallbackRows = s.fallback.retainRows(p, append(buffer.fallbackRows[:0], selected...)); len(buffer.fallbackRows) > 0 {
+			columns, tally = columns|s.selection.FallbackColumns, nil
+		}
 	}
 	if tally != nil && columns&ColumnAttributes == 0 {
 		if selected, err = s.tallyRows(p, selected, tally); err != nil || len(selected) == 0 {

@@ -108,6 +108,7 @@ func (f *fixture) testJaeger(t *testing.T) {
 		{[]string{"service", "dispatch", "end", fmt.Sprint(f.start.UnixMicro() + 20_000)}, []int{1}},
 		{[]string{"service", "dispatch", "start", fmt.Sprint(f.start.UnixMicro() + 40_001)}, []int{2}},
 		{[]string{"tags", `{"error": "true", "http.status_code": "504", "span.kind": "client", "otel.status_code": "ERROR"}`}, []int{1}},
+		{[]string{"tags", `{"otel.scope.name": "rides", "otel.status_description": "timeout", "event": "retry", "delay": "0.5"}`}, []int{1}},
 		{[]string{"tags", `{"host.name": "host-1"}`}, []int{2, 1}},
 		{[]string{"service", "gateway", "tag", "user.id:" + retainedRider}, []int{1}},
 		{[]string{"service", "dispatch", "tag", "user.id:" + retainedRider}, nil},

@@ -54,6 +54,7 @@ func TestCompatibleAPIs(t *testing.T) {
 	t.Run("Jaeger", f.testJaeger)
 	t.Run("JaegerUI", f.testJaegerUI)
 	t.Run("Loki", f.testLoki)
+	t.Run("LokiContext", f.testLokiContext)
 	t.Run("Prometheus", f.testPrometheus)
 	t.Run("Promtool", f.testPromtool)
 	t.Run("RealPrometheus", func(t *testing.T) { f.testAgainstPrometheus(t, metrics) })
@@ -165,6 +166,7 @@ func (f *fixture) testErrors(t *testing.T) {
 		expectedMessage string
 	}{
 		{"/jaeger/api/traces/" + erasedRider, 400, "hexadecimal"},
+		{"/jaeger/api/operations?service=dispatch&spanKind=" + erasedRider, 400, "kind must be one of"},
 		{"/jaeger/api/traces/99", 404, "trace not found"},
 		{"/jaeger/api/v3/traces/99", 404, "httpCode"},
 		{buildPath("/jaeger/api/traces", "tags", `{"user.id": `+erasedRider), 400, "JSON object"},

@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
-	"strings"
 
 	"github.com/torvik/tombline/internal/api"
 	"github.com/torvik/tombline/internal/api/compat"
@@ -113,15 +112,16 @@ func listOperations(ctx context.Context, r *compat.Request, service, spanKind st
 		return nil, status.Errorf(status.InvalidArgument, "the parameter service is required")
 	}
 	selection := query.Query{Signal: record.Traces, Filters: []query.Filter{newServiceFilter(service)}}
+	if spanKind != "" {
+		selection.Filters = append(selection.Filters, query.Filter{Key: query.Key{Name: "kind"}, Operator: query.Equal, Value: spanKind})
+	}
 	if err := r.BoundListing(ctx, &selection); err != nil {
 		return nil, err
 	}
 	groups, err := r.ListGroups(ctx, selection, query.Key{Name: "name"}, query.Key{Name: "kind"})
 	operations := []operation{}
 	for _, group := range groups {
-		if kind := group.Values[1].Text; spanKind == "" || strings.EqualFold(spanKind, kind) {
-			operations = append(operations, operation{group.Values[0].Text, kind})
-		}
+		operations = append(operations, operation{group.Values[0].Text, group.Values[1].Text})
 	}
 	slices.SortFunc(operations, func(first, second operation) int {
 		return cmp.Or(cmp.Compare(first.Name, second.Name), cmp.Compare(first.SpanKind, second.SpanKind))

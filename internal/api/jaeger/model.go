@@ -15,10 +15,20 @@ import (
 
 // The tags that stand for fields of a span and that a search understands.
 const (
-	tagError      = "error"
-	tagStatusCode = "otel.status_code"
-	tagSpanKind   = "span.kind"
+	tagError         = "error"
+	tagEvent         = "event"
+	tagStatusMessage = "otel.status_description"
+	tagTraceState    = "w3c.tracestate"
+	tagScopeVersion  = "otel.scope.version"
+	tagScopeName     = "otel.scope.name"
+	tagStatusCode    = "otel.status_code"
+	tagSpanKind      = "span.kind"
 )
+
+// pathsByTag maps the tags that yield to an attribute with the same key to their paths in the flat record.
+var pathsByTag = map[string]string{
+	tagEvent: "events.name", tagStatusMessage: "status_message", tagTraceState: "trace_state", tagScopeName: "scope.name", tagScopeVersion: "scope.version",
+}
 
 // The field numbers in the OTLP messages Span, Event, Link, Status and InstrumentationScope.
 const (
@@ -120,8 +130,8 @@ func convertSpan(row *record.Row, traceID, processID string) span {
 		return true
 	})
 	scope := wire.FindPayload(row.Scope, 1)
-	addText("otel.scope.name", string(wire.FindPayload(scope, scopeName)))
-	addText("otel.scope.version", string(wire.FindPayload(scope, scopeVersion)))
+	addText(tagScopeName, string(wire.FindPayload(scope, scopeName)))
+	addText(tagScopeVersion, string(wire.FindPayload(scope, scopeVersion)))
 	if row.Kind != 0 {
 		addText(tagSpanKind, otlp.KindName(row.Kind))
 	}
@@ -134,9 +144,9 @@ func convertSpan(row *record.Row, traceID, processID string) span {
 	for field := range wire.Fields(row.Rest) {
 		switch field.Tag.Number() {
 		case spanTraceState:
-			addText("w3c.tracestate", string(field.Payload))
+			addText(tagTraceState, string(field.Payload))
 		case spanStatus:
-			addText("otel.status_description", string(wire.FindPayload(field.Payload, statusMessage)))
+			addText(tagStatusMessage, string(wire.FindPayload(field.Payload, statusMessage)))
 		case spanEvents:
 			converted.Logs = append(converted.Logs, convertEvent(field.Payload))
 		case spanLinks:
@@ -153,7 +163,7 @@ func convertSpan(row *record.Row, traceID, processID string) span {
 }
 
 func convertEvent(event []byte) spanLog {
-	converted := spanLog{Fields: []tag{{"event", "string", string(wire.FindPayload(event, eventName))}}}
+	converted := spanLog{Fields: []tag{{tagEvent, "string", string(wire.FindPayload(event, eventName))}}}
 	for field := range wire.Fields(event) {
 		switch field.Tag.Number() {
 		case eventTime:

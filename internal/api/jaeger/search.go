@@ -116,7 +116,8 @@ func parseSearch(r *compat.Request, names searchParameters) (query.Query, error)
 			addFieldFilter("kind", query.Equal, value)
 		default:
 			// On a subject key, the engine uses the subject index.
-			selection.Filters = append(selection.Filters, query.Filter{Key: query.Key{Name: key, AttributesOnly: true}, Operator: query.Equal, Value: value})
+			tagKey := query.Key{Name: key, AttributesOnly: true, IncludesNested: true, FallbackPath: pathsByTag[key]}
+			selection.Filters = append(selection.Filters, query.Filter{Key: tagKey, Operator: query.Equal, Value: value})
 		}
 	}
 	return selection, nil

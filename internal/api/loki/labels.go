@@ -6,21 +6,34 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/torvik/tombline/internal/api/compat"
 	"github.com/torvik/tombline/internal/query"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/wire"
 )
 
 // The labels that do not come from an attribute of the record.
 const (
-	labelService      = "service_name"
-	labelLevel        = "detected_level"
-	labelSeverityText = "severity_text"
-	labelTraceID      = "trace_id"
-	labelSpanID       = "span_id"
+	labelService        = "service_name"
+	labelLevel          = "detected_level"
+	labelSeverityText   = "severity_text"
+	labelTraceID        = "trace_id"
+	labelSpanID         = "span_id"
+	labelSeverityNumber = "severity_number"
 )
+
+// The labels of fields that yield to an attribute with the same label form, such as event.name.
+const (
+	labelEventName    = "event_name"
+	labelScopeName    = "scope_name"
+	labelScopeVersion = "scope_version"
+)
+
+// displacedSuffix renames a record attribute whose label has another source.
+const displacedSuffix = "_extracted"
 
 // maxSelectorCount bounds the parameters match[] of one request.
 const maxSelectorCount = 16
@@ -34,10 +47,16 @@ func getKey(label string) query.Key {
 		return query.Key{Name: query.DerivedLevel, IsDerived: true}
 	case labelSeverityText:
 		return query.Key{Name: query.DerivedSeverityText, IsDerived: true}
-	case labelTraceID, labelSpanID:
+	case labelTraceID, labelSpanID, labelSeverityNumber:
 		return query.Key{Name: label}
 	}
-	return compat.GetLabelKey(label)
+	key := compat.GetLabelKey(label)
+	key.IsLogLabel = true
+	key.FallbackPath = map[string]string{labelEventName: "event_name", labelScopeName: "scope.name", labelScopeVersion: "scope.version"}[label]
+	if displaced, hasSuffix := strings.CutSuffix(label, displacedSuffix); hasSuffix && displaced != "" {
+		key.FallbackPath = "attributes." + displaced
+	}
+	return key
 }
 
 // getStreamKey returns the key whose value getStreamLabels takes.
@@ -95,15 +114,25 @@ func getStreamLabels(resource []byte) labelSet {
 	return convertAttributes(record.ResourceAttributes(resource)).removeEmpty()
 }
 
-// getRecordLabels returns the structured metadata of row.
-func getRecordLabels(row *record.Row) labelSet {
-	labels := convertAttributes(row.Attributes)
+// getRecordLabels returns the structured metadata of row. resourceLabels is
+// convertAttributes of its resource, and the result has none of those names.
+func getRecordLabels(row *record.Row, resourceLabels labelSet) labelSet {
+	labels, scope := convertAttributes(row.Attributes), wire.FindPayload(row.Scope, 1)
 	// A label with another source moves aside, so that no attribute is hidden.
 	setLabel := func(name, value string) {
 		if displaced := labels[name]; displaced != "" && displaced != value {
-			labels[name+"_extracted"] = displaced
+			labels[name+displacedSuffix] = displaced
 		}
 		labels[name] = value
+	}
+	for name, value := range resourceLabels {
+		setLabel(name, value)
+		labels[name] = ""
+	}
+	for name, value := range map[string][]byte{labelEventName: row.Name, labelScopeName: wire.FindPayload(scope, 1), labelScopeVersion: wire.FindPayload(scope, 2)} {
+		if _, isAttribute := labels[name]; !isAttribute {
+			labels[name] = string(value)
+		}
 	}
 	setLabel(labelService, "")
 	setLabel(labelLevel, query.GetLevel(row))
@@ -126,6 +155,11 @@ func parseListing(ctx context.Context, r *compat.Request, selector string) (quer
 	if parsed.kind != kindLogs {
 		return query.Query{}, status.Errorf(status.InvalidArgument, "a listing takes a stream selector, not a metric query")
 	}
+	if start == end {
+		// Clients truncate the time of a line, so an instant stands for its whole second.
+		start -= start % int64(time.Second)
+		end = start + int64(time.Second)
+	}
 	selection := newSelection(r, parsed.conditions, start, end)
 	err = r.BoundListing(ctx, &selection)
 	return selection, err
@@ -140,10 +174,15 @@ func handleLabelNames(ctx context.Context, r *compat.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	// For the context of a line, Grafana lists the labels of one instant and filters by each
+	// that the line has. Structured metadata would hide the other lines of its stream.
+	listedKeys := keys.ResourceKeys
+	if start, end, _ := parseTimeRange(r, 0); start != end && len(keys.ResourceKeys)+len(keys.RecordKeys) > 0 {
+		listedKeys = slices.Concat(listedKeys, keys.RecordKeys, []string{labelLevel})
+	}
 	names := compat.StringSet{}
-	for _, key := range slices.Concat(keys.ResourceKeys, keys.RecordKeys) {
+	for _, key := range listedKeys {
 		names.Add(string(query.AppendLabelName(nil, []byte(key))))
-		names.Add(labelLevel)
 	}
 	return names.ListSorted(), nil
 }

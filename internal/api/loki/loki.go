@@ -130,9 +130,15 @@ func searchLogs(ctx context.Context, r *compat.Request, selection query.Query) (
 	}
 	isCategorized := strings.Contains(r.HTTP.Header.Get("X-Loki-Response-Encoding-Flags"), categorizeLabels)
 	streams, streamsByResource := map[string]*stream{}, map[string]*stream{}
+	labelsByResource := map[string]labelSet{}
 	for index := range rows {
 		row := &rows[index]
-		entry, metadata := []any{strconv.FormatUint(row.Time, 10), compat.FormatValue(record.ParseValue(row.Body))}, getRecordLabels(row)
+		resourceLabels := labelsByResource[string(row.Resource)]
+		if resourceLabels == nil {
+			resourceLabels = convertAttributes(record.ResourceAttributes(row.Resource))
+			labelsByResource[string(row.Resource)] = resourceLabels
+		}
+		entry, metadata := []any{strconv.FormatUint(row.Time, 10), compat.FormatValue(record.ParseValue(row.Body))}, getRecordLabels(row, resourceLabels)
 		target := streamsByResource[string(row.Resource)]
 		if target == nil {
 			labels := getStreamLabels(row.Resource)
