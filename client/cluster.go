@@ -78,6 +78,8 @@ type Replica struct {
 	Offset uint64 `json:"offset"`
 	// Failure is the reason why the replica cannot continue.
 	Failure string `json:"failure,omitempty"`
+	// Corrupt is set while a segment of the replica is damaged or missing.
+	Corrupt bool `json:"corrupt,omitempty"`
 }
 
 // SlotRange routes the slots from First to Last, both inclusive, to Partition.
@@ -111,8 +113,18 @@ type Recovery struct {
 	// LostThrough is set if no storage replica was left: the records through this
 	// offset are lost.
 	LostThrough *uint64 `json:"lost_through_offset,omitempty"`
+	// DamagedRanges lists the ranges with records that were damaged in every copy.
+	DamagedRanges []DamagedRange `json:"damaged_ranges,omitempty"`
 	// Description states the possible loss in words.
 	Description string `json:"description"`
+}
+
+// DamagedRange is the offsets (After, Through], of which a recovery destroys the unreadable records.
+type DamagedRange struct {
+	After   uint64 `json:"after_offset"`
+	Through uint64 `json:"through_offset"`
+	// MaxLostRecordCount is nil if no copy states how many records the range had.
+	MaxLostRecordCount *int64 `json:"max_lost_record_count,omitempty"`
 }
 
 // PartitionCount is the body and the answer of POST /api/v1/partitions.

@@ -85,6 +85,8 @@ func formatReplicas(replicas []client.Replica) string {
 		texts[index] = fmt.Sprintf("%s@%d", replica.Node, replica.Offset)
 		if replica.Failure != "" {
 			texts[index] += "(failed)"
+		} else if replica.Corrupt {
+			texts[index] += "(corrupt)"
 		} else if replica.State != "active" {
 			texts[index] += "(" + replica.State + ")"
 		}

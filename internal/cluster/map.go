@@ -129,6 +129,8 @@ type Partition struct {
 	// LostThrough is the offset through which a recovery declared the records lost,
 	// because no storage replica was left. New storage replicas start after it.
 	LostThrough uint64 `json:"lost_through,omitempty"`
+	// AcceptedDamage holds the Damage.ID of each loss that the last recovery has accepted.
+	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
 }
 
 // GetPreferredNode returns the node of PreferredLeader, or 0.

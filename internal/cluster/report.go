@@ -86,6 +86,9 @@ type ReplicaReport struct {
 	CaughtUp bool `json:"caught_up,omitempty"`
 	// NeedsPeer is set by a storage replica that lacks records which the log has dropped.
 	NeedsPeer bool `json:"needs_peer,omitempty"`
+	// IsCorrupt is set while a segment is damaged or missing. Damage lists those that the replica has failed to repair.
+	IsCorrupt bool     `json:"is_corrupt,omitempty"`
+	Damage    []Damage `json:"damage,omitempty"`
 	// Failure is set by a replica that cannot continue and must be replaced.
 	Failure string `json:"failure,omitempty"`
 	// Destroyed is set once a replica in state ReplicaDestroying has no file left.

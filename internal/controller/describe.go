@@ -98,6 +98,7 @@ func describeReplicas(input placement.Input, replicas []cluster.Replica) []clien
 		report := input.Replicas[replica.Epoch]
 		described[index] = client.Replica{
 			Node: input.Map.FindNode(replica.Node).Name, NodeID: replica.Node.String(), State: string(replica.State), Offset: report.Through, Failure: report.Failure,
+			Corrupt: report.IsCorrupt,
 		}
 	}
 	return described

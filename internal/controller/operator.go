@@ -153,6 +153,10 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 			recovery.LostThrough = &loss.LostThrough
 			descriptions = append(descriptions, fmt.Sprintf("no storage replica survives; the records through offset %d are lost", loss.LostThrough))
 		}
+		if len(loss.Damage) > 0 {
+			ranges, description := describeDamage(loss.Damage)
+			recovery.DamagedRanges, descriptions = ranges, append(descriptions, description)
+		}
 		recovery.Time, recovery.Description = l.env.Now().UTC(), strings.Join(descriptions, "; ")
 		d.setPlan(plan)
 		d.Recovery = &recoveryRecord{Recovery: *recovery, RequestID: request.RequestID}

@@ -35,6 +35,7 @@ type replica struct {
 	recoveryCount uint64
 	group         *multiraft.Group
 	spill         *store.Store
+	repairer      *transfer.Repairer
 	table         *idempotency.Table
 	// spillSemaphore admits one writer to the end of the spill.
 	spillSemaphore platform.Semaphore
@@ -130,11 +131,11 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	r.workers.Go(r.runMaintenance)
 	r.workers.Go(r.runLeadership)
 	r.workers.Go(r.runExpiry)
-	r.workers.Go(func() {
-		transfer.RunRepair(r.ctx, r.logger, r.spill, func() []transfer.Donor {
-			return transfer.Spill.ListDonors(h.Transport, r.partition, r.getPlacement().Log)
-		})
-	})
+	r.repairer = &transfer.Repairer{
+		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Spill, Partition: r.partition, Epoch: r.epoch,
+		Store: spill, GetRecoveryCount: GetRecoveryCount,
+	}
+	r.workers.Go(func() { r.repairer.Run(r.ctx) })
 	return r, nil
 }
 
@@ -229,6 +230,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	}
 	// Every range before the checkpoint is in the spill already or never will be.
 	spillWatermark := r.spill.Acknowledge(logWatermark)
+	r.repairer.AddToReport(&replicaReport)
 	report.Replicas = append(report.Replicas, replicaReport)
 	report.Acknowledgements = append(report.Acknowledgements,
 		cluster.Acknowledgement{Kind: cluster.ConsumerLog, Epoch: r.epoch, Watermark: logWatermark, Cause: logCause},
@@ -238,7 +240,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 		})
 	report.SpillBytes += spillStatus.StoredBytes
 	report.PendingCompactionBytes += spillStatus.PendingCompactionBytes
-	report.Serving = report.Serving && spillStatus.Scrubbed.Covers(r.host.View.Completed())
+	report.Serving = report.Serving && spillStatus.IntactScrubbed.Covers(r.host.View.Completed())
 }
 
 // erasurePosition states that every record above cutOffset was filtered to stamp.

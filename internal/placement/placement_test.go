@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -179,7 +180,7 @@ func TestRecoverPartition(t *testing.T) {
 	m.Replicas[partition.Log[1].Epoch] = cluster.ReplicaReport{LastTerm: 3, LastIndex: 80, Through: 78, SpillStart: 50}
 	m.Replicas[partition.Log[2].Epoch] = cluster.ReplicaReport{LastTerm: 2, LastIndex: 90, Through: 70, SpillStart: 40}
 	plan, loss, err := RecoverPartition(m.Input, 0)
-	if expected := (Loss{Seed: partition.Log[1].Node, MayBeLostAfter: 78, LostThrough: 50}); err != nil || loss != expected {
+	if expected := (Loss{Seed: partition.Log[1].Node, MayBeLostAfter: 78, LostThrough: 50}); err != nil || !reflect.DeepEqual(loss, expected) {
 		t.Fatalf("loss = %+v, %v, expected %+v", loss, err, expected)
 	}
 	recovered := plan.Partitions[0]

@@ -125,8 +125,9 @@ func IsUnderReplicated(input Input, partition *cluster.Partition) bool {
 			}
 		}
 	}
+	isIntact := func(replica cluster.Replica) bool { return input.isComplete(replica) && !input.isCorrupt(replica) }
 	return slices.ContainsFunc(listKinds(), func(k kind) bool {
-		return countIf(*k.selectReplicas(partition), input.isComplete) < k.replicaCount
+		return countIf(*k.selectReplicas(partition), isIntact) < k.replicaCount
 	})
 }
 

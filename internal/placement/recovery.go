@@ -19,10 +19,13 @@ type Loss struct {
 	// LostThrough is the offset through which the records are gone, or 0 if a
 	// storage replica survives.
 	LostThrough uint64
+	// Damage lists the ranges with rows that are damaged in every copy.
+	Damage []cluster.Damage
 }
 
 // RecoverPartition re-forms a partition that has lost its log quorum or all its
-// storage replicas (I8). It refuses while a replica that might return is down,
+// storage replicas (I8), and gives up the rows that are damaged in every copy.
+// It refuses while a replica that might return is down,
 // since that replica may hold what the recovery would discard.
 func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	if input.Map.FindPartition(id) == nil {
@@ -77,6 +80,11 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		for index := range partition.Storage {
 			partition.Storage[index].State = cluster.ReplicaDestroying
 		}
+	}
+	survivors := filter(slices.Concat(partition.Log, partition.Storage), func(replica cluster.Replica) bool { return isMember(replica) && isSurvivor(replica) })
+	loss.Damage = p.acceptDamage(partition, survivors)
+	if !p.isChanged[id] && slices.ContainsFunc(survivors, p.isCorrupt) {
+		return Plan{}, Loss{}, status.Errorf(status.Conflict, "partition %d is still repairing a corrupt segment from its other copies: try again if it stays corrupt", id)
 	}
 	if !p.isChanged[id] {
 		return Plan{}, Loss{}, status.Errorf(status.Conflict, "partition %d needs no recovery: it repairs itself from its surviving replicas", id)

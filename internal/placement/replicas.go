@@ -78,7 +78,7 @@ func (p *planner) releaseReplica(pool *pool, partition *cluster.Partition) {
 		}
 		others := filter(replicas, func(other cluster.Replica) bool { return other.Epoch != replica.Epoch && p.isRetained(other) })
 		syncedCount := countIf(others, func(other cluster.Replica) bool {
-			return p.isWorking(other) && slices.Contains(report.Synced, other.Epoch)
+			return p.isWorking(other) && !p.isCorrupt(other) && slices.Contains(report.Synced, other.Epoch)
 		})
 		requiredCount := pool.replicaCount
 		if pool.isLog() && p.isFailed(replica) && len(others) < pool.replicaCount && p.selectTarget(pool, partition, others, acceptAnyNode) == nil {

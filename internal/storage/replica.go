@@ -42,6 +42,7 @@ type replica struct {
 	partition cluster.PartitionID
 	epoch     cluster.Epoch
 	store     *store.Store
+	repairer  *transfer.Repairer
 	cancel    context.CancelFunc
 	workers   sync.WaitGroup
 	// advanced is notified after each step of the pull loop.
@@ -73,8 +74,12 @@ func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Re
 		host: h, logger: h.env.Logger.With("partition", placement.ID, "epoch", registration.Epoch),
 		partition: placement.ID, epoch: registration.Epoch, store: segments, cancel: cancel, inputCause: replicaset.CauseLagging,
 	}
+	r.repairer = &transfer.Repairer{
+		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Storage, Partition: r.partition, Epoch: r.epoch,
+		Store: segments, Limiter: h.rebuildLimiter, GetRecoveryCount: partition.GetRecoveryCount,
+	}
 	r.workers.Go(func() { r.runPull(ctx) })
-	r.workers.Go(func() { transfer.RunRepair(ctx, r.logger, segments, r.listPeers) })
+	r.workers.Go(func() { r.repairer.Run(ctx) })
 	return r, nil
 }
 
@@ -125,13 +130,15 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	for _, kind := range []cluster.ConsumerKind{cluster.ConsumerStorage, cluster.ConsumerIndex} {
 		report.Acknowledgements = append(report.Acknowledgements, cluster.Acknowledgement{Kind: kind, Epoch: r.epoch, Watermark: acknowledged, Cause: cause})
 	}
-	report.Replicas = append(report.Replicas, cluster.ReplicaReport{
+	replicaReport := cluster.ReplicaReport{
 		Partition: r.partition, Epoch: r.epoch, Through: storeStatus.Through, StoredBytes: storeStatus.StoredBytes, CaughtUp: r.isCurrent(),
 		NeedsPeer: storeStatus.Through < spillStart,
-	})
+	}
+	r.repairer.AddToReport(&replicaReport)
+	report.Replicas = append(report.Replicas, replicaReport)
 	report.StoredBytes += storeStatus.StoredBytes
 	report.PendingCompactionBytes += storeStatus.PendingCompactionBytes
-	report.Serving = report.Serving && storeStatus.Scrubbed.Covers(r.host.View.Completed())
+	report.Serving = report.Serving && storeStatus.IntactScrubbed.Covers(r.host.View.Completed())
 }
 
 func (r *replica) isCurrent() bool {
@@ -212,8 +219,7 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 			err = r.copyFromPeer(ctx, r.listPeers(), spill.Start > through)
 		}
 		if err == nil && r.store.Status().Through == through {
-			donor := transfer.Donor{Transport: r.host.Transport, Kind: transfer.Spill, Node: leader, Partition: r.partition}
-			err = donor.CopyNext(ctx, r.store, spill.Through, r.getPassed())
+			err = r.copyFromSpill(ctx, leader, spill.Through)
 		}
 	}
 	if spill.Current && r.store.Status().Through >= spill.Through {
@@ -239,6 +245,25 @@ func (r *replica) pollLeader(ctx context.Context, through uint64) (leader cluste
 	return leader, response, err
 }
 
+// copyFromSpill copies the next segment, which ends at or before through, from the spill of leader.
+func (r *replica) copyFromSpill(ctx context.Context, leader cluster.NodeID, through uint64) error {
+	donor := transfer.Donor{Transport: r.host.Transport, Kind: transfer.Spill, Node: leader, Partition: r.partition}
+	copyErr := donor.CopyNext(ctx, r.store, through, r.getPassed())
+	if copyErr == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxRetryDelay)
+	defer cancel()
+	// A corrupt segment may wait for an operator. The spill has passed the erasure entries
+	// through its floor, so those erasures need not wait too.
+	if description, err := donor.Describe(ctx); err == nil {
+		if _, isCorrupt := description.FindCorrupt(r.store.Status().Through + 1); isCorrupt {
+			r.raisePassed(description.Floor)
+		}
+	}
+	return copyErr
+}
+
 // copyFromPeer copies one segment from one of peers that is ahead. It fails if a
 // peer that may be ahead is down or cannot be read, or if isRequired and none is ahead.
 // A replica that crossed a log recovery without that peer would lack records that the peer returns.
@@ -254,7 +279,7 @@ func (r *replica) copyFromPeer(ctx context.Context, peers []transfer.Donor, isRe
 			errs = append(errs, fmt.Errorf("node %s is down and may hold records of partition %d after offset %d", peer.Node, r.partition, through))
 			continue
 		}
-		description, err := peer.Follow(ctx, r.store, r.getPassed())
+		description, err := peer.Follow(ctx, r.store, r.getPassed(), r.spillStart.Load())
 		if err != nil {
 			errs = append(errs, err)
 			continue

@@ -6,23 +6,16 @@ package transfer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/platform"
-	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/store"
 	"github.com/torvik/tombline/internal/transport"
 	"github.com/torvik/tombline/internal/watermark"
 )
-
-const repairRetryInterval = 3 * time.Second
 
 type describeRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
@@ -34,12 +27,42 @@ type Description struct {
 	Through uint64 `json:"through"`
 	// Floor is covered by everything that the donor holds or will receive.
 	Floor watermark.Stamp `json:"floor"`
+	// Corrupt is store.Status.Corrupt.
+	Corrupt []store.Range `json:"corrupt,omitempty"`
+}
+
+// FindCorrupt returns the corrupt range that contains offset.
+func (d *Description) FindCorrupt(offset uint64) (store.Range, bool) {
+	for _, corrupt := range d.Corrupt {
+		if corrupt.Contains(offset) {
+			return corrupt, true
+		}
+	}
+	return store.Range{}, false
+}
+
+// listIntact returns the parts of offsets that the donor holds and has not found corrupt.
+func (d *Description) listIntact(offsets store.Range) (parts []store.Range) {
+	after := max(offsets.After, d.Start)
+	addThrough := func(through uint64) {
+		if through = min(through, offsets.Through); after < through {
+			parts = append(parts, store.Range{After: after, Through: through})
+		}
+	}
+	for _, corrupt := range d.Corrupt {
+		addThrough(corrupt.After)
+		after = max(after, corrupt.Through)
+	}
+	addThrough(d.Through)
+	return parts
 }
 
 type fetchRequest struct {
 	Partition cluster.PartitionID `json:"partition"`
 	Range     store.Range         `json:"range"`
 	Minimum   watermark.Stamp     `json:"minimum"`
+	// IsSalvage selects store.Store.SendReadable.
+	IsSalvage bool `json:"is_salvage,omitempty"`
 }
 
 type mergeRequest struct {
@@ -79,7 +102,7 @@ func (k Kind) Serve(t *transport.Transport, find func(cluster.PartitionID) (*sto
 			return nil, err
 		}
 		sourceStatus := source.Status()
-		return &Description{Start: sourceStatus.Start, Through: sourceStatus.Through, Floor: source.Floor()}, nil
+		return &Description{Start: sourceStatus.Start, Through: sourceStatus.Through, Floor: source.Floor(), Corrupt: sourceStatus.Corrupt}, nil
 	})
 	k.merge.Handle(t, func(ctx context.Context, _ cluster.NodeID, request *mergeRequest) (*store.Range, error) {
 		source, err := find(request.Partition)
@@ -93,6 +116,9 @@ func (k Kind) Serve(t *transport.Transport, find func(cluster.PartitionID) (*sto
 		source, err := find(request.Partition)
 		if err != nil {
 			return err
+		}
+		if request.IsSalvage {
+			return source.SendReadable(ctx, destination, request.Range, request.Minimum)
 		}
 		return source.Send(ctx, destination, request.Range, request.Minimum)
 	})
@@ -147,7 +173,11 @@ func (d Donor) WaitForMerge(ctx context.Context, first store.Range, through uint
 
 // Open returns the stream of the segment of d that starts offsets, scrubbed to minimum.
 func (d Donor) Open(ctx context.Context, offsets store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
-	stream, err := d.Kind.fetch.Open(ctx, d.Transport, transport.To(d.Node), &fetchRequest{Partition: d.Partition, Range: offsets, Minimum: minimum})
+	return d.openStream(ctx, fetchRequest{Partition: d.Partition, Range: offsets, Minimum: minimum})
+}
+
+func (d Donor) openStream(ctx context.Context, request fetchRequest) (io.ReadCloser, error) {
+	stream, err := d.Kind.fetch.Open(ctx, d.Transport, transport.To(d.Node), &request)
 	if err != nil || d.Limiter == nil {
 		return stream, err
 	}
@@ -169,11 +199,17 @@ func (d Donor) CopyNext(ctx context.Context, destination *store.Store, through u
 	return nil
 }
 
+// Describe returns the state of the store of d.
+func (d Donor) Describe(ctx context.Context) (*Description, error) {
+	return d.Kind.describe.Call(ctx, d.Transport, transport.To(d.Node), &describeRequest{Partition: d.Partition})
+}
+
 // Follow makes one step towards the content of d, a store of the same kind as
-// destination: it skips what d has dropped and copies at most one segment. It
-// returns the description of d from before the step.
-func (d Donor) Follow(ctx context.Context, destination *store.Store, minimum watermark.Stamp) (*Description, error) {
-	description, err := d.Kind.describe.Call(ctx, d.Transport, transport.To(d.Node), &describeRequest{Partition: d.Partition})
+// destination: it skips what d has dropped and copies at most one segment. Offsets through
+// maxSkippedOffset that are corrupt on d become a gap, which the Repairer of destination fills.
+// It returns the description of d from before the step.
+func (d Donor) Follow(ctx context.Context, destination *store.Store, minimum watermark.Stamp, maxSkippedOffset uint64) (*Description, error) {
+	description, err := d.Describe(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -182,48 +218,11 @@ func (d Donor) Follow(ctx context.Context, destination *store.Store, minimum wat
 			return nil, err
 		}
 	}
-	if description.Through > destination.Status().Through {
+	through := destination.Status().Through
+	if corrupt, isCorrupt := description.FindCorrupt(through + 1); isCorrupt && through < maxSkippedOffset {
+		err = destination.SkipThrough(ctx, min(corrupt.Through, maxSkippedOffset))
+	} else if description.Through > through {
 		err = d.CopyNext(ctx, destination, description.Through, minimum)
 	}
 	return description, err
-}
-
-// repair replaces each corrupt range of destination from the first donor that can supply it.
-func repair(ctx context.Context, destination *store.Store, listDonors func() []Donor) error {
-	var errs []error
-	for _, corrupt := range destination.Status().Corrupt {
-		err := status.Errorf(status.Unavailable, "no other copy is registered")
-		for _, donor := range listDonors() {
-			err = destination.Repair(ctx, corrupt, func(remaining store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
-				return donor.Open(ctx, remaining, minimum)
-			})
-			if err == nil {
-				break
-			}
-		}
-		if err != nil {
-			errs = append(errs, fmt.Errorf("repair offsets (%d, %d]: %w", corrupt.After, corrupt.Through, err))
-		}
-	}
-	return errors.Join(errs...)
-}
-
-// RunRepair repairs destination from the donors that listDonors returns
-// whenever it has a corrupt range, until ctx ends.
-func RunRepair(ctx context.Context, logger *slog.Logger, destination *store.Store, listDonors func() []Donor) {
-	for {
-		changed := destination.Changed()
-		if err := repair(ctx, destination, listDonors); err != nil {
-			logger.Error("segment repair failed", "error", err)
-			if platform.Sleep(ctx, repairRetryInterval) != nil {
-				return
-			}
-			continue
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
-	}
 }
