@@ -63,6 +63,16 @@ type Export struct {
 	SizeBytes         int64 `json:"size_bytes"`
 	// Parts is empty unless State is ready.
 	Parts []ExportPart `json:"parts"`
+	// WithdrawnDownloads only grows, and remains after the export has ended.
+	WithdrawnDownloads []WithdrawnDownload `json:"withdrawn_downloads,omitempty"`
+}
+
+// WithdrawnDownload is a part that an erasure withdrew after a download of it had started.
+type WithdrawnDownload struct {
+	FileName string `json:"file_name"`
+	// Callers has the names of the tokens that downloaded the part.
+	Callers     []string  `json:"callers"`
+	WithdrawnAt time.Time `json:"withdrawn_at,omitzero"`
 }
 
 // ExportPart is one file of an export.

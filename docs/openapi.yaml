@@ -647,6 +647,14 @@ components:
         estimated_row_count: {type: integer, format: int64}
         size_bytes: {type: integer, format: int64}
         parts: {type: array, items: {$ref: "#/components/schemas/ExportPart"}, description: "Empty unless state is ready."}
+        withdrawn_downloads: {type: array, items: {$ref: "#/components/schemas/WithdrawnDownload"}, description: "The downloaded parts that erasures withdrew. It remains after the export has ended."}
+    WithdrawnDownload:
+      type: object
+      required: [file_name, callers, withdrawn_at]
+      properties:
+        file_name: {type: string}
+        callers: {type: array, items: {type: string}, description: "The names of the tokens that downloaded it."}
+        withdrawn_at: {type: string, format: date-time}
     ExportPart:
       type: object
       required: [url, row_count, size_bytes, sha256]
@@ -700,6 +708,7 @@ components:
         log_replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
         storage_replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
         under_replicated: {type: boolean}
+        unreadable: {type: boolean, description: "Set if no active storage replica is on a node that is up."}
         recoveries: {type: array, items: {$ref: "#/components/schemas/Recovery"}}
     Replica:
       type: object

@@ -152,8 +152,14 @@ func printExport(output io.Writer, options *clientOptions, export *client.Export
 	if options.json {
 		return printJSON(output, export)
 	}
-	if err := printExportTable(output, []client.Export{*export}); err != nil || len(export.Parts) == 0 {
+	if err := printExportTable(output, []client.Export{*export}); err != nil {
 		return err
+	}
+	for _, download := range export.WithdrawnDownloads {
+		fmt.Fprintf(output, "An erasure withdrew %s, which %s had downloaded: delete every copy.\n", download.FileName, strings.Join(download.Callers, ", "))
+	}
+	if len(export.Parts) == 0 {
+		return nil
 	}
 	fmt.Fprintln(output)
 	table := newTable(output, "PART", "ROWS", "SIZE")

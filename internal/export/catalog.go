@@ -76,6 +76,7 @@ var (
 
 // RegisterCatalog makes a controller serve the catalog. Call it before group.Start.
 func RegisterCatalog(env platform.Env, group *control.Group) {
+	registerDownloadedParts(group)
 	control.HandleCommand(group, createEntryMethod, applyCreate)
 	transition := control.HandleCommand(group, transitionMethod, applyTransition)
 	// An expiry is committed, so that a clock which goes back revives nothing.

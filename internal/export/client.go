@@ -91,7 +91,11 @@ func (c *Client) Get(ctx context.Context, id string, sequence uint64) (*client.E
 	if err != nil {
 		return nil, err
 	}
-	return c.describe(ctx, stored, sequence)
+	described, err := c.describe(ctx, stored, sequence)
+	if err != nil {
+		return nil, err
+	}
+	return described, c.fillWithdrawnDownloads(ctx, described)
 }
 
 func (c *Client) describe(ctx context.Context, stored *entry, sequence uint64) (*client.Export, error) {
@@ -155,9 +159,11 @@ func (c *Client) List(ctx context.Context, cursor string, limit int, sequence ui
 		return nil, err
 	}
 	list := &client.ExportList{Exports: make([]client.Export, len(page.Entries))}
+	exports := make([]*client.Export, len(page.Entries))
 	var group errgroup.Group
 	group.SetLimit(listConcurrency)
 	for index := range page.Entries {
+		exports[index] = &list.Exports[index]
 		group.Go(func() error {
 			described, err := c.describe(ctx, &page.Entries[index], sequence)
 			if err != nil {
@@ -172,7 +178,7 @@ func (c *Client) List(ctx context.Context, cursor string, limit int, sequence ui
 	if page.HasMore {
 		list.NextCursor = &page.Entries[len(page.Entries)-1].ID
 	}
-	return list, group.Wait()
+	return list, cmp.Or(group.Wait(), c.fillWithdrawnDownloads(ctx, exports...))
 }
 
 // Delete expires export id. Its files are gone on return if the holder answers;
@@ -183,7 +189,8 @@ func (c *Client) Delete(ctx context.Context, id, caller string) (*client.Export,
 		return nil, err
 	}
 	_, _ = callHolder(ctx, c, stored.Holder, destroyMethod, &exportRequest{ID: id})
-	return c.buildStatus(stored, &progress{}), nil
+	deleted := c.buildStatus(stored, &progress{})
+	return deleted, c.fillWithdrawnDownloads(ctx, deleted)
 }
 
 // Download reads one part from its holder. It is an io.ReadSeekCloser.
@@ -247,6 +254,9 @@ func (d *Download) IsUntouched(ctx context.Context, sequence uint64) (bool, erro
 
 func (d *Download) Read(buffer []byte) (int, error) {
 	if d.stream == nil {
+		if err := d.markDownloaded(); err != nil {
+			return 0, err
+		}
 		request := d.request
 		request.IsDownload, request.Offset = true, d.offset
 		stream, err := readMethod.Open(d.ctx, d.client.transport, transport.To(d.holder), &request)

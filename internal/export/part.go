@@ -164,6 +164,9 @@ func (e *heldExport) withdraw(p *part) {
 // erased rows. If p was downloaded, it then reports that to each erasure that
 // matches a row. The caller holds the lock of p.
 func (e *heldExport) filterSource(ctx context.Context, p *part, view *tombstone.View, write func(rows []record.Row, block []byte) error) error {
+	if err := e.markWithdrawn(ctx, p); err != nil {
+		return err
+	}
 	sequences := map[uint64]struct{}{}
 	var isBlockModified bool
 	noteErasures := func(row *record.Row) error {

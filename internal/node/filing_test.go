@@ -74,7 +74,7 @@ func TestRequestsThatNameNoSinglePersonAreRefused(t *testing.T) {
 		},
 		"swapped key and value": {
 			formatErasureRequest("ada@example.com", "contact", overrides):     "looks like an identifier",
-			formatErasureRequest("r-1", "user.id", `, "allow_new_key": true`): "set literal",
+			formatErasureRequest("ada", "user.id", `, "allow_new_key": true`): "set literal",
 		},
 		"placeholders": {
 			formatErasureRequest("user.id", "null", ""):                               "placeholder",

@@ -143,6 +143,32 @@ func (b *Browser) TypeKeys(keys ...string) {
 	b.postCommand("/actions", map[string]any{"actions": []any{map[string]any{"type": "key", "id": "keyboard", "actions": actions}}}, nil)
 }
 
+// PasteText inserts text, which may hold tabs, into the element that has the focus.
+func (b *Browser) PasteText(text string) {
+	b.t.Helper()
+	b.postCommand("/goog/cdp/execute", map[string]any{"cmd": "Input.insertText", "params": map[string]string{"text": text}}, nil)
+}
+
+// Reload loads the page again, which discards its memory.
+func (b *Browser) Reload() {
+	b.t.Helper()
+	b.postCommand("/refresh", struct{}{}, nil)
+}
+
+// SaveScreenshot writes NAME.png to the directory in TOMBLINE_SCREENSHOT_DIR, if that variable is set.
+func (b *Browser) SaveScreenshot(name string) {
+	b.t.Helper()
+	directory := os.Getenv("TOMBLINE_SCREENSHOT_DIR")
+	if directory == "" {
+		return
+	}
+	var image []byte
+	err := b.callDriver(http.MethodGet, "/screenshot", nil, &image)
+	if err := errors.Join(err, os.WriteFile(filepath.Join(directory, name+".png"), image, 0o600)); err != nil {
+		b.t.Fatalf("save screenshot %s: %v", name, err)
+	}
+}
+
 // The WebDriver codes of special keys.
 const (
 	KeyTab   = "\ue004"

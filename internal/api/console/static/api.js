@@ -4,6 +4,8 @@ import { createElement as h, createNotice, replaceContent } from "./dom.js";
 
 const tokenStorageKey = "tombline.token";
 const requestTimeoutMilliseconds = 60_000;
+// A poll that takes longer marks its view as out of date.
+const staleAfterMilliseconds = 3000;
 
 export const hasToken = () => sessionStorage.getItem(tokenStorageKey) !== null;
 export const setToken = (token) => sessionStorage.setItem(tokenStorageKey, token);
@@ -74,9 +76,16 @@ export class Page {
   }
 
   // Calls refresh now and then repeatedly, until it returns true or a 4xx answer arrives.
-  async pollUntilDone(intervalMilliseconds, refresh, container = this.errors) {
+  // Calls onStale when a refresh fails or is overdue.
+  async pollUntilDone(intervalMilliseconds, refresh, container = this.errors, onStale = () => {}) {
     for (let isDone = false; !isDone && !this.#controller.signal.aborted; ) {
+      const staleTimer = setTimeout(() => {
+        if (!container.hasChildNodes()) replaceContent(container, createNotice("warning", "This page is out of date", h("p", "The node has not answered for several seconds.")));
+        onStale();
+      }, staleAfterMilliseconds);
       const error = await this.runAction(async () => { isDone = await refresh(); }, container);
+      clearTimeout(staleTimer);
+      if (error) onStale();
       if (error?.status >= 400 && error.status < 500) return;
       do await new Promise((resolve) => setTimeout(resolve, intervalMilliseconds));
       while (document.hidden && !this.#controller.signal.aborted);

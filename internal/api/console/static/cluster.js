@@ -12,6 +12,7 @@ function getNodeHealth(node) {
 }
 
 function getPartitionHealth(partition) {
+  if (partition.unreadable) return ["bad", partition.leader ? "unreadable" : "unreadable, no leader"];
   if (!partition.leader) return ["bad", "no leader"];
   return partition.under_replicated ? ["warning", "under-replicated"] : ["good", "healthy"];
 }
@@ -34,6 +35,8 @@ function renderHealth({ nodes, partitions, erasure_sequence: head, completed_seq
   const members = nodes.filter((node) => node.state !== "decommissioned");
   const upCount = members.filter((node) => node.state === "up").length;
   const healthyCount = partitions.filter((partition) => getPartitionHealth(partition)[0] === "good").length;
+  const unreadableCount = partitions.filter((partition) => partition.unreadable).length;
+  const partitionTone = tonesBySeverity.find((tone) => partitions.some((partition) => getPartitionHealth(partition)[0] === tone));
   const downNodeIDs = new Set(nodes.filter((node) => node.state === "down").map((node) => node.id));
   const nodeRows = sortBySeverity(nodes, getNodeHealth).map((node) => [
     [h("strong", node.name), " ", h("span.code.muted", node.id)], createBadge(...getNodeHealth(node)), node.roles.join(", "), node.zone || "–",
@@ -45,9 +48,11 @@ function renderHealth({ nodes, partitions, erasure_sequence: head, completed_seq
     formatCount(Math.max(0, getMaxOffset(partition.log_replicas) - getMaxOffset(partition.storage_replicas))),
   ]);
   return [
+    unreadableCount > 0 && createNotice("bad", `${formatQuantity(unreadableCount, "partition is", "partitions are")} unreadable.`,
+      h("p", "Queries that need stored records fail until one storage replica of each returns.")),
     createTiles([
       ["Nodes up", `${upCount} of ${members.length}`, `Controller leader: ${leader}`, upCount === members.length ? "good" : "bad"],
-      ["Healthy partitions", `${healthyCount} of ${partitions.length}`, `${formatBytes(sumField(members, "stored_bytes"))} stored`, healthyCount === partitions.length ? "good" : "warning"],
+      ["Healthy partitions", `${healthyCount} of ${partitions.length}`, `${formatBytes(sumField(members, "stored_bytes"))} stored`, partitionTone],
       ["Spill", formatBytes(sumField(members, "spill_bytes")), "Queryable data that waits for storage"],
       ["Open ledger entries", formatCount(head - completed), `Completed through ${formatCount(completed)} of ${formatCount(head)}`],
     ]),
@@ -61,13 +66,8 @@ function renderHealth({ nodes, partitions, erasure_sequence: head, completed_seq
 
 export function renderCluster(page) {
   const content = h("div.page");
-  page.pollUntilDone(3000, async () => {
-    try {
-      replaceContent(content, renderHealth(await page.requestJSON("GET", "/cluster")));
-    } catch (error) {
-      replaceContent(content); // The last answer would show a failed cluster as healthy.
-      throw error;
-    }
-  });
+  const refresh = async () => replaceContent(content, renderHealth(await page.requestJSON("GET", "/cluster")));
+  // The last response would show a failed cluster as healthy.
+  page.pollUntilDone(2000, refresh, page.errors, () => replaceContent(content, createCard(null, createEmptyState("The state of the cluster is unknown. The console of another node may have it."))));
   return [createHeading("Cluster", "An erasure completes only when every node has confirmed it."), page.errors, content];
 }

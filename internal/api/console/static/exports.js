@@ -10,6 +10,16 @@ const pageSize = 50;
 const describeContent = (status) => `${Object.fromEntries(signals)[status.signal]}, ${formats[status.format].label}`;
 const getFileName = (status, part) => part.url.split("/").at(-1) + formats[status.format].suffix;
 
+function createStateBadge(status) {
+  const [tone, label] = states[status.state];
+  return status.withdrawn_downloads ? createBadge(tone === "bad" ? tone : "warning", `${label}, files withdrawn`) : createBadge(tone, label);
+}
+
+function renderWithdrawals(downloads) {
+  return createNotice("bad", "These downloaded files hold records of an erased person. Delete every copy:", downloads.map((download) =>
+    h("p", h("span.code", download.file_name), h("span.muted", ` downloaded by ${download.callers.join(", ")}; withdrawn ${formatTime(download.withdrawn_at)}`))));
+}
+
 function createProgress(status) {
   const max = status.estimated_row_count;
   return status.state === "running" && h("progress", { max, value: max && status.row_count, "aria-label": "Rows written" });
@@ -40,7 +50,7 @@ export function renderExportList(page) {
       cursor = answer.next_cursor;
     }
     const rows = exports.map((status) => [
-      h("a.code", { href: `#/exports/${status.id}` }, status.id), [createBadge(...states[status.state]), createProgress(status)], describeContent(status),
+      h("a.code", { href: `#/exports/${status.id}` }, status.id), [createStateBadge(status), createProgress(status)], describeContent(status),
       h("time", formatTime(status.created_at)), formatCount(status.row_count), formatBytes(status.size_bytes),
     ]);
     replaceContent(list, rows.length > 0 ? createTable(["Export", "State", "Content", "Created", ">Rows", ">Size"], rows) : createEmptyState("There are no exports."),
@@ -83,17 +93,12 @@ export function renderExport(page, id) {
   function showStatus() {
     const isLive = status.state === "running" || status.state === "ready";
     const listUnsavedParts = () => status.parts.filter((part) => !savedParts.has(part.url));
-    if (status.state === "ready") {
-      const currentURLs = new Set(status.parts.map((part) => part.url));
-      const withdrawnParts = [...savedParts.values()].filter((part) => !currentURLs.has(part.url));
-      replaceContent(withdrawals, withdrawnParts.length > 0 && createNotice("bad", "An erasure has withdrawn files that you downloaded. Delete them:",
-        withdrawnParts.map((part) => h("p.code", getFileName(status, part)))));
-    }
+    replaceContent(withdrawals, status.withdrawn_downloads && renderWithdrawals(status.withdrawn_downloads));
     replaceContent(actions, isLive && createButton("button", "Delete", deleteExport, { id: "delete" }),
       status.parts.length > 1 && createButton("button.primary", "Download all", () => downloadParts(listUnsavedParts()), { id: "download-all", disabled: listUnsavedParts().length === 0 }));
     replaceContent(content,
       createTiles([
-        ["State", createBadge(...states[status.state]), isLive ? `Expires ${formatTime(status.expires_at)}` : status.reason],
+        ["State", createStateBadge(status), isLive ? `Expires ${formatTime(status.expires_at)}` : status.reason],
         ["Rows", formatCount(status.row_count), describeContent(status)],
         ["Size", formatBytes(status.size_bytes), `Held by ${status.node}`],
         ["Revision", status.revision, `${formatCount(status.withdrawn_revision_count)} withdrawn by erasures`],
