@@ -145,18 +145,23 @@ type occurrences struct {
 	duplicated uint32
 	// The known fields that are not omitted are between keptStart and keptEnd.
 	keptStart, keptEnd int
+	// defect is set if the message has a field with defectNumber.
+	defect rejection
 }
 
 // scanOccurrences fills found from data, and checks the framing and the wire types of its fields.
 func scanOccurrences(found *occurrences, message *wire.Message, data []byte, omitted uint32) error {
 	for offset := 0; offset < len(data); {
-		tag, _, _, size := wire.ReadField(data[offset:])
+		tag, scalar, _, size := wire.ReadField(data[offset:])
 		if size == 0 {
 			return errMalformedField
 		}
 		offset += size
 		descriptor := message.FindDescriptor(tag.Number())
 		if descriptor == nil {
+			if tag == wire.MakeTag(defectNumber, wire.Varint) {
+				found.defect = describeDefect(message, scalar)
+			}
 			continue
 		}
 		if tag != descriptor.Tag && tag.Type() != descriptor.Kind.Type() {
@@ -193,6 +198,9 @@ func appendCanonical(dst []byte, message *wire.Message, data []byte, depth int, 
 	}
 	var found occurrences
 	err := scanOccurrences(&found, message, data, omitted)
+	if err == nil && found.defect != "" {
+		return dst, found.defect
+	}
 	for offset, attributeCount := found.keptStart, 0; offset < found.keptEnd && err == nil; {
 		tag, scalar, payload, size := wire.ReadField(data[offset:])
 		offset += size
@@ -255,7 +263,7 @@ func mergeOccurrences(descriptor *wire.Descriptor, data []byte) (merged []byte, 
 		}
 		if descriptor.Message != wire.AnyValue {
 			merged = append(merged, field.Payload...)
-		} else if found.lastEnd[0] != 0 {
+		} else if found.lastEnd[0] != 0 || found.defect != "" {
 			// AnyValue is one oneof, and recursive: a copy at each depth would multiply the memory.
 			merged = field.Payload
 		}

@@ -2,14 +2,9 @@ package otlp
 
 import (
 	"bytes"
-	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
-	"math"
-	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
@@ -17,8 +12,8 @@ import (
 )
 
 // ConvertJSON converts an OTLP JSON request of signal to protobuf for Parse.
-// A malformed ID or excessive nesting becomes protobuf with the same defect,
-// so that Parse rejects only its record. An error is status.InvalidArgument.
+// A malformed ID, excessive nesting or a value of the wrong type becomes protobuf with a defect,
+// so that Parse rejects only the records that it concerns. An error is status.InvalidArgument.
 func ConvertJSON(signal record.Signal, body []byte) ([]byte, error) {
 	body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff")))
 	if len(body) == 0 {
@@ -36,8 +31,11 @@ func ConvertJSON(signal record.Signal, body []byte) ([]byte, error) {
 		return nil, status.Errorf(status.InvalidArgument, "invalid OTLP JSON: the request is not an object")
 	}
 	c := converter{input: body, output: make([]byte, 0, len(body)/2)}
-	if err := c.convertObject(signal.Envelope().Request, 0); err != nil {
+	if err := c.convertEnvelope(signal.Envelope().Request); err != nil {
 		return nil, err
+	}
+	if c.firstDefect != nil && !c.hasIntactRecord {
+		return nil, c.firstDefect
 	}
 	return c.output, nil
 }
@@ -46,6 +44,10 @@ func ConvertJSON(signal record.Signal, body []byte) ([]byte, error) {
 type converter struct {
 	input, output []byte
 	offset        int
+	// defectCount counts the defect fields in output, and firstDefect describes the first.
+	defectCount     int
+	firstDefect     error
+	hasIntactRecord bool
 }
 
 // peekToken skips white space, commas and colons, and returns the first byte of the next token.
@@ -88,6 +90,13 @@ func (c *converter) readText() []byte {
 	return []byte(text)
 }
 
+// readValue returns the next value as it is written.
+func (c *converter) readValue() []byte {
+	start := c.offset
+	c.skipValue()
+	return c.input[start:c.offset]
+}
+
 func (c *converter) skipValue() {
 	for depth := 0; ; {
 		switch c.peekToken() {
@@ -106,32 +115,32 @@ func (c *converter) skipValue() {
 	}
 }
 
-func (c *converter) convertObject(message *wire.Message, depth int) error {
+func (c *converter) convertObject(message *wire.Message, depth int) {
 	if isContainer(message) {
 		if depth++; depth > MaxNestingDepth {
 			c.skipValue()
-			return nil
+			return
 		}
 	}
 	for c.offset++; c.peekToken() != '}'; {
-		descriptor := findDescriptorByName(message, c.readText())
-		var err error
-		switch first := c.peekToken(); {
-		case descriptor == nil || first == 'n' || descriptor.Kind == wire.KindProfileIndex:
-			c.skipValue()
-		case descriptor.Label != wire.Repeated && descriptor.Label != wire.Packed:
-			err = c.convertField(descriptor, depth)
-		case first == '[':
-			err = c.convertArray(descriptor, depth)
-		default:
-			err = c.newTypeError(descriptor)
-		}
-		if err != nil {
-			return err
-		}
+		c.convertMember(findDescriptorByName(message, c.readText()), depth)
 	}
 	c.offset++
-	return nil
+}
+
+// convertMember converts the value of the field descriptor, which is nil for an unknown field.
+func (c *converter) convertMember(descriptor *wire.Descriptor, depth int) {
+	switch first := c.peekToken(); {
+	case descriptor == nil || first == 'n' || descriptor.Kind == wire.KindProfileIndex:
+		c.skipValue()
+	case descriptor.Label != wire.Repeated && descriptor.Label != wire.Packed:
+		c.convertField(descriptor, depth)
+	case first == '[':
+		c.convertArray(descriptor, depth)
+	default:
+		c.skipValue()
+		c.appendTypeDefect(descriptor)
+	}
 }
 
 func findDescriptorByName(message *wire.Message, name []byte) *wire.Descriptor {
@@ -143,57 +152,50 @@ func findDescriptorByName(message *wire.Message, name []byte) *wire.Descriptor {
 	return nil
 }
 
-func (c *converter) convertArray(descriptor *wire.Descriptor, depth int) error {
+func (c *converter) convertArray(descriptor *wire.Descriptor, depth int) {
 	for c.offset++; c.peekToken() != ']'; {
-		if c.peekToken() == 'n' {
-			c.skipValue()
-			if descriptor.Message == wire.AnyValue {
-				c.output = wire.AppendBytes(c.output, descriptor.Number, "")
-			}
-		} else if err := c.convertField(descriptor, depth); err != nil {
-			return err
+		if c.peekToken() != 'n' {
+			c.convertField(descriptor, depth)
+			continue
+		}
+		c.skipValue()
+		if descriptor.Message == wire.AnyValue {
+			c.output = wire.AppendBytes(c.output, descriptor.Number, "")
 		}
 	}
 	c.offset++
-	return nil
 }
 
-func (c *converter) convertField(descriptor *wire.Descriptor, depth int) error {
-	first := c.peekToken()
+func (c *converter) convertField(descriptor *wire.Descriptor, depth int) {
+	first, isValid := c.peekToken(), true
 	switch kind := descriptor.Kind; {
 	case kind == wire.KindTraceID || kind == wire.KindSpanID:
 		c.convertID(descriptor)
 	case kind == wire.KindMessage && first == '{':
-		// With this hint a large message, which is costly to move, stays in place.
-		var field wire.OpenField
-		c.output, field = wire.BeginField(c.output, descriptor.Number, len(c.input)-c.offset)
-		if err := c.convertObject(descriptor.Message, depth); err != nil {
-			return err
-		}
+		field := c.beginMessage(descriptor)
+		c.convertObject(descriptor.Message, depth)
 		c.output = wire.EndField(c.output, field)
 	case kind == wire.KindString && first == '"':
 		c.output = wire.AppendBytes(c.output, descriptor.Number, c.readText())
-	case kind == wire.KindBytes && first == '"':
-		text := bytes.TrimRight(c.readText(), "=")
-		encoding := base64.RawStdEncoding
-		if bytes.ContainsAny(text, "-_") {
-			encoding = base64.RawURLEncoding
-		}
-		decoded, err := encoding.AppendDecode(nil, text)
-		if err != nil {
-			return c.newTypeError(descriptor)
-		}
-		c.output = wire.AppendBytes(c.output, descriptor.Number, decoded)
-	case kind.Type() == wire.Bytes || first == '{' || first == '[':
-		return c.newTypeError(descriptor)
+	case kind == wire.KindBytes:
+		isValid = c.convertBytes(descriptor)
+	case kind.Type() == wire.Bytes || first == '[':
+		c.skipValue()
+		isValid = false
+	case first == '{':
+		isValid = c.convertLong(descriptor)
 	default:
-		value, ok := parseScalar(descriptor, string(c.readText()))
-		if !ok {
-			return c.newTypeError(descriptor)
-		}
-		c.output = wire.AppendScalar(c.output, descriptor.Number, kind.Type(), value)
+		isValid = c.convertScalar(descriptor)
 	}
-	return nil
+	if !isValid {
+		c.appendTypeDefect(descriptor)
+	}
+}
+
+func (c *converter) beginMessage(descriptor *wire.Descriptor) (field wire.OpenField) {
+	// With this hint a large message, which is costly to move, stays in place.
+	c.output, field = wire.BeginField(c.output, descriptor.Number, len(c.input)-c.offset)
+	return field
 }
 
 // convertID converts a hex ID. Anything else becomes an ID of one byte, which Parse rejects.
@@ -214,63 +216,10 @@ func (c *converter) newTypeError(descriptor *wire.Descriptor) error {
 	return status.Errorf(status.InvalidArgument, "invalid OTLP JSON: field %s near byte %d has the wrong type or is out of range", descriptor.JSONName, c.offset)
 }
 
-// parseScalar returns the wire value of text, a JSON number or literal or the content of a string.
-func parseScalar(descriptor *wire.Descriptor, text string) (uint64, bool) {
-	switch descriptor.Kind {
-	case wire.KindBool:
-		if text == "true" {
-			return 1, true
-		}
-		return 0, text == "false"
-	case wire.KindDouble:
-		value, err := strconv.ParseFloat(text, 64)
-		return math.Float64bits(value), err == nil
-	case wire.KindEnum:
-		if text != "" && text[0] >= 'A' {
-			return parseEnumName(descriptor, text)
-		}
-		value, err := strconv.ParseInt(expandInteger(text), 10, 32)
-		return uint64(value), err == nil
-	case wire.KindSint32:
-		value, err := strconv.ParseInt(expandInteger(text), 10, 32)
-		return uint64(value<<1 ^ value>>63), err == nil
-	case wire.KindInt64, wire.KindSfixed64:
-		value, err := strconv.ParseInt(expandInteger(text), 10, 64)
-		return uint64(value), err == nil
-	case wire.KindUint32, wire.KindFixed32:
-		value, err := strconv.ParseUint(expandInteger(text), 10, 32)
-		return value, err == nil
+// appendTypeDefect marks the open message, whose field descriptor could not be converted.
+func (c *converter) appendTypeDefect(descriptor *wire.Descriptor) {
+	if c.defectCount++; c.firstDefect == nil {
+		c.firstDefect = c.newTypeError(descriptor)
 	}
-	value, err := strconv.ParseUint(expandInteger(text), 10, 64)
-	return value, err == nil
-}
-
-// expandInteger rewrites an integer such as 42.0 or 1.7e18 in plain digits.
-func expandInteger(text string) string {
-	if !strings.ContainsAny(text, ".eE") {
-		return text
-	}
-	if integer, fraction, _ := strings.Cut(text, "."); fraction != "" && strings.Trim(fraction, "0") == "" {
-		return integer
-	}
-	if value, err := strconv.ParseFloat(text, 64); err == nil {
-		return strconv.FormatFloat(value, 'f', -1, 64)
-	}
-	return text
-}
-
-// parseEnumName accepts the protobuf name of an enum value, which some senders write instead of its number.
-func parseEnumName(descriptor *wire.Descriptor, text string) (uint64, bool) {
-	prefix, names := "AGGREGATION_TEMPORALITY_", temporalityNames
-	switch descriptor.Name {
-	case "kind":
-		prefix, names = "SPAN_KIND_", kindNames
-	case "code":
-		prefix, names = "STATUS_CODE_", statusNames
-	case "severity_number":
-		prefix, names = "SEVERITY_NUMBER_", severityNames
-	}
-	suffix := strings.TrimPrefix(text, prefix)
-	index := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, suffix) })
-	return uint64(index), index >= 0
+	c.output = wire.AppendScalar(c.output, defectNumber, wire.Varint, uint64(descriptor.Number))
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/wire"
 )
 
 func wrapSpans(spans string) string {
@@ -105,5 +106,95 @@ func TestFlatJSON(t *testing.T) {
 		if actual := string(otlp.AppendFlatJSON(nil, &rows[0])); actual != testCase.expected {
 			t.Errorf("AppendFlatJSON =\n%s, expected\n%s", actual, testCase.expected)
 		}
+	}
+}
+
+// Most of these are how the JavaScript SDK, in some version, writes a value.
+func TestIrregularJSONValuesAreStored(t *testing.T) {
+	wrapBody := func(value string) string { return wrapLog(`{"body":` + value + `}`) }
+	for _, testCase := range []struct {
+		signal         record.Signal
+		body, expected string
+	}{
+		{record.Logs, wrapBody(`{"intValue":100000000000000000000}`), `"body":100000000000000000000`},
+		{record.Logs, wrapBody(`{"intValue":-1.7976931348623157e+308}`), `"body":-1.7976931348623157e+308,`},
+		{record.Logs, wrapBody(`{"intValue":1.5}`), `"body":1.5,`},
+		{record.Logs, wrapBody(`{"intValue":"18446744073709551615"}`), `"body":"18446744073709551615",`},
+		{record.Logs, wrapBody(`{"doubleValue":1e999}`), `"body":"Infinity",`},
+		{record.Logs, wrapBody(`{"bytesValue":{"0":104,"1":105}}`), `"body":"aGk=",`},
+		{record.Logs, wrapBody(`{"bytesValue":{"type":"Buffer","data":[104,105]}}`), `"body":"aGk=",`},
+		{record.Logs, wrapBody(`{"bytesValue":[104,105]}`), `"body":"aGk=",`},
+		{record.Logs, wrapLog(`{"timeUnixNano":{"low":-1,"high":1}}`), `"time":"1970-01-01T00:00:08.589934591Z"`},
+		{record.Metrics, wrapMetric(`{"sum":{"dataPoints":[{"asInt":1e+21}]}}`), `"value":1e+21,`},
+	} {
+		converted, err := otlp.ConvertJSON(testCase.signal, []byte(testCase.body))
+		if rows, _ := parseRows(t, testCase.signal, converted); len(rows) != 1 {
+			t.Errorf("%s has %d rows and error %v, expected 1 row", testCase.body, len(rows), err)
+		} else if actual := string(otlp.AppendFlatJSON(nil, &rows[0])); !strings.Contains(actual, testCase.expected) {
+			t.Errorf("%s is stored as %s, expected %s", testCase.body, actual, testCase.expected)
+		}
+	}
+}
+
+func TestWrongJSONTypeRejectsOnlyItsRecords(t *testing.T) {
+	for _, testCase := range []struct {
+		signal              record.Signal
+		body, expectedCause string
+	}{
+		{record.Traces, wrapSpans(`{"name":["secret"]},{"name":"a"}`), "name"},
+		{record.Traces, wrapSpans(`{"name":"a"},{"kind":"secret"}`), "kind"},
+		{record.Traces, wrapSpans(`{"startTimeUnixNano":-1},{"name":"a"}`), "startTimeUnixNano"},
+		{record.Traces, wrapSpans(`{"attributes":{"secret":1}},{"name":"a"}`), "attributes"},
+		{record.Traces, wrapSpans(`{"events":[{},"secret",{}]},{"name":"a"}`), "events"},
+		{record.Traces, wrapSpans(`{"attributes":[{"key":"k","value":{"stringValue":7}}]},{"name":"a"}`), "stringValue"},
+		{record.Traces, `{"resourceSpans":[{"resource":"secret","scopeSpans":[{"spans":[{}]}]},{"scopeSpans":[{"spans":[{"name":"a"}]}]}]}`, "resource"},
+		{record.Traces, `{"resourceSpans":[{"secret":[{"spans":[{}]}]},{"scopeSpans":[{"spans":[{"name":"a"}]}]}]}`, "unknown field"},
+		{record.Traces, `{"resourceLogs":[{"scopeLogs":[]}],` + wrapSpans(`{"name":"a"}`)[1:], "another signal"},
+		{record.Metrics, wrapMetric(`{"unit":1,"gauge":{"dataPoints":[{}]}},{"name":"a","gauge":{"dataPoints":[{}]}}`), "unit"},
+		{record.Metrics, wrapMetric(`{"sum":{"isMonotonic":1,"dataPoints":[{}]}},{"name":"a","gauge":{"dataPoints":[{}]}}`), "isMonotonic"},
+		{record.Metrics, wrapMetric(`{"intSum":{"dataPoints":[{}]}},{"name":"a","gauge":{"dataPoints":[{}]}}`), "unknown field"},
+	} {
+		converted, err := otlp.ConvertJSON(testCase.signal, []byte(testCase.body))
+		rows, result := parseRows(t, testCase.signal, converted)
+		if listNames(rows) != "a" || result.RejectedCount != 1 || !strings.Contains(result.RejectedCause, testCase.expectedCause) || strings.Contains(result.RejectedCause, "secret") {
+			t.Errorf("%s: rows %q with %+v and error %v, expected a and one rejection for %s", testCase.body, listNames(rows), result, err, testCase.expectedCause)
+		}
+	}
+}
+
+func TestRetiredJSONNamesAreStored(t *testing.T) {
+	const library = `"instrumentationLibrary":{"name":"library"}`
+	for body, signal := range map[string]record.Signal{
+		`{"resourceSpans":[{"instrumentationLibrarySpans":[{` + library + `,"spans":[{}]}]}]}`:                                          record.Traces,
+		`{"resourceSpans":[{"instrumentationLibrarySpans":[{"spans":[{}]}],"scopeSpans":[{"scope":{"name":"library"},"spans":[{}]}]}]}`: record.Traces,
+		`{"resource_logs":[{"instrumentation_library_logs":[{` + library + `,"logs":[{}]}]}]}`:                                          record.Logs,
+		`{"resourceMetrics":[{"instrumentationLibraryMetrics":[{` + library + `,"metrics":[{"sum":{"dataPoints":[{}]}}]}]}]}`:           record.Metrics,
+	} {
+		if rows, result := parseJSON(t, signal, body); len(rows) != 1 || result.RejectedCount != 0 || !strings.Contains(string(rows[0].Scope), "library") {
+			t.Errorf("%s has %d rows with %+v, expected 1 with its scope", body, len(rows), result)
+		}
+	}
+}
+
+func TestJSONWithOnlyUnreadableRecordsIsRefused(t *testing.T) {
+	for body, expectedCause := range map[string]string{
+		wrapLog(`{}`):    "/v1/logs",
+		wrapMetric(`{}`): "/v1/metrics",
+		`{"batches":[{"scopeSpans":[{"spans":[{}]}]}]}`:                      "resourceSpans",
+		`{"secret":"a log line"}`:                                            "resourceSpans",
+		`{"resourceSpans":[{"scopeLogs":[{"logRecords":[{}]}]}]}`:            "scopeSpans",
+		`{"resourceSpans":[{"scopeSpans":[{"Spans":[{"name":"secret"}]}]}]}`: "spans",
+	} {
+		if _, err := otlp.ConvertJSON(record.Traces, []byte(body)); !status.Is(err, status.InvalidArgument) || !strings.Contains(err.Error(), expectedCause) || strings.Contains(err.Error(), "secret") {
+			t.Errorf("ConvertJSON(%s): %v, expected invalid_argument that names %s", body, err, expectedCause)
+		}
+	}
+}
+
+func TestPointsOfUnknownMetricTypeAreRejected(t *testing.T) {
+	const intSumNumber = 6
+	metric := wire.AppendBytes(nil, intSumNumber, wire.AppendBytes(wire.AppendBytes(nil, 1, ""), 1, ""))
+	if rows, result := parseRows(t, record.Metrics, wire.AppendBytes(nil, 1, wire.AppendBytes(nil, 2, wire.AppendBytes(nil, 2, metric)))); len(rows) != 0 || result.RejectedCount != 2 {
+		t.Errorf("%d rows with %+v, expected 2 rejections", len(rows), result)
 	}
 }

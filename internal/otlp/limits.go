@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/wire"
 )
 
 // Limits of one record. A record beyond one is rejected, and the others are
@@ -35,8 +36,17 @@ type rejection string
 
 func (r rejection) Error() string { return string(r) }
 
+// describeDefect returns the rejection for a defect field with value in message.
+func describeDefect(message *wire.Message, value uint64) rejection {
+	if descriptor := message.FindDescriptor(int(value)); descriptor != nil {
+		return rejection("the JSON field " + descriptor.JSONName + " has the wrong type or is out of range")
+	}
+	return errUnknownField
+}
+
 var (
 	errMalformedID       = rejection("a trace ID is not 16 bytes or a span ID is not 8 bytes (32 and 16 hex digits in JSON)")
+	errUnknownField      = rejection("records are in an unknown field: they belong to another signal or another version of OTLP")
 	errTooDeep           = rejection(fmt.Sprintf("a value is nested in more than %d arrays and maps", MaxNestingDepth))
 	errTooManyAttributes = rejection(fmt.Sprintf("an attribute list or map has more than %d entries", MaxAttributeCount))
 	errRecordTooLarge    = rejection(fmt.Sprintf("a record, resource or scope is larger than %d bytes", MaxRecordBytes))

@@ -26,6 +26,10 @@ const (
 	dataPointsNumber      = 1
 )
 
+// defectNumber is the varint field by which ConvertJSON marks a message that it could not convert.
+// Its value is the number of the malformed field, or 0. Protobuf reserves 19999, so no sender uses it.
+const defectNumber = 19999
+
 // ParseResult describes a request that Parse could decode.
 type ParseResult struct {
 	// RejectedCount is the number of records with a malformed ID or beyond a limit.
@@ -193,6 +197,7 @@ func (p *parser) parseMetric(scope, metric []byte) error {
 		}
 	}
 	if dataDescriptor == nil {
+		p.rejectUnknownPoints(metric)
 		return nil
 	}
 	if p.metricScopeBytes += len(scope); p.metricScopeBytes > MaxMetricScopeBytes {
@@ -216,6 +221,16 @@ func (p *parser) parseMetric(scope, metric []byte) error {
 	p.inherited.metricType = int32(dataDescriptor.Number)
 	layout := findLayout(record.Metrics, p.inherited.metricType)
 	return forEachPayload(data, dataPointsNumber, func(point []byte) error { return p.parseRecord(layout, point) })
+}
+
+// rejectUnknownPoints counts the data points of a metric of an unknown type, such as the retired IntSum.
+func (p *parser) rejectUnknownPoints(metric []byte) {
+	for field := range wire.Fields(metric) {
+		if wire.Metric.FindDescriptor(field.Tag.Number()) == nil {
+			// An unknown field that is no message holds no points.
+			_ = forEachPayload(field.Payload, dataPointsNumber, func([]byte) error { return p.rejectRecord(errUnknownField) })
+		}
+	}
 }
 
 // parseRecord appends the row of a span, log record or data point, or counts its rejection.

@@ -253,12 +253,13 @@ func forEachGeneratedRequest(g generator, count int, visit func(signal record.Si
 // isComparable reports whether data is valid protobuf that pdata decodes as the
 // protobuf specification says. pdata accepts a varint or a tag that overflows,
 // keeps bit 32 of a sint32, leaves a group after its first field, and lets a
-// packed field of fixed-width numbers replace its earlier occurrences.
+// packed field of fixed-width numbers replace its earlier occurrences. It ignores the
+// reserved field by which ConvertJSON marks a defect.
 func isComparable(message protoreflect.MessageDescriptor, data []byte) bool {
 	isSeen := map[protowire.Number]bool{}
 	for len(data) > 0 {
 		number, wireType, size := protowire.ConsumeField(data)
-		if size < 0 || number > protowire.MaxValidNumber || wireType == protowire.StartGroupType {
+		if size < 0 || number > protowire.MaxValidNumber || number == protowire.LastReservedNumber || wireType == protowire.StartGroupType {
 			return false
 		}
 		_, _, tagSize := protowire.ConsumeTag(data)
