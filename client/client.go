@@ -222,8 +222,8 @@ type APIError struct {
 	// RetryAfter is the delay that the server asked for, or 0.
 	RetryAfter time.Duration `json:"-"`
 
-	// isUnstructured is set if the body is neither protobuf nor JSON, so no handler of a node wrote it.
-	isUnstructured bool
+	// isFromIntermediary is set if an ingest request got the status of a rejection from something other than a node.
+	isFromIntermediary bool
 }
 
 func (e *APIError) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.StatusCode) }
@@ -275,7 +275,6 @@ func readAPIError(response *http.Response) *APIError {
 		Error *APIError `json:"error"`
 	}{apiError}
 	contentType := response.Header.Get("Content-Type")
-	apiError.isUnstructured = contentType != protobufContentType && !strings.HasPrefix(contentType, "application/json")
 	switch {
 	case contentType == protobufContentType:
 		// OTLP answers with a google.rpc.Status, whose field 2 is the message.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -29,6 +30,7 @@ const (
 
 const (
 	positionHeader        = "Tombline-Position"
+	rejectedHeader        = "Tombline-Rejected"
 	replayedHeader        = "Idempotent-Replayed"
 	protobufContentType   = "application/x-protobuf"
 	defaultAttemptTimeout = 10 * time.Second
@@ -72,14 +74,22 @@ type Ack struct {
 	AttemptCount int
 }
 
-// IsRejected reports whether err means that the batch itself is unacceptable
-// (HTTP 400, 409, 413 or 415), so that no later attempt can succeed. A 400 without
-// an OTLP status does not count: a TLS port gives it to every request without TLS.
+// IsRejected reports whether err is a node's refusal of the batch itself (HTTP 400, 409 or 413),
+// so that no later attempt can succeed. The same status from a proxy does not count.
 func IsRejected(err error) bool {
-	if apiError, ok := errors.AsType[*APIError](err); ok && apiError.StatusCode == http.StatusBadRequest {
-		return !apiError.isUnstructured
+	apiError, ok := errors.AsType[*APIError](err)
+	return ok && !apiError.isFromIntermediary &&
+		slices.Contains([]int{http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge}, apiError.StatusCode)
+}
+
+// attributeRejection returns apiError, the error of an ingest request. If that resembles a rejection
+// but rejectionCode, the value of rejectedHeader, is empty, it marks it as not from a node.
+func attributeRejection(apiError *APIError, rejectionCode string) *APIError {
+	if rejectionCode == "" && IsRejected(apiError) {
+		apiError.isFromIntermediary = true
+		apiError.Message += "; no node has examined the batch: check the address and the limits of any proxy"
 	}
-	return HasStatus(err, http.StatusConflict) || HasStatus(err, http.StatusRequestEntityTooLarge) || HasStatus(err, http.StatusUnsupportedMediaType)
+	return apiError
 }
 
 // SenderConfig configures a Sender.
@@ -100,7 +110,8 @@ type SenderConfig struct {
 	DirectRouting bool
 	// Paths replaces the OTLP/HTTP path of a signal.
 	Paths map[Signal]string
-	// Headers are added to each ingest request, as metadata with gRPC.
+	// Headers are added to each ingest request, as metadata with gRPC. They
+	// cannot replace the ingest ID, the content type or the encoding of a batch.
 	Headers map[string]string
 	// AttemptTimeout bounds one request. The default is 10 s.
 	AttemptTimeout time.Duration
@@ -201,9 +212,13 @@ func (s *Sender) Send(ctx context.Context, batch Batch) (Ack, error) {
 	return ack, err
 }
 
-// Deliver is Send without the answer, for Buffer.Drain.
+// Deliver is Send for Buffer.Drain. It succeeds only if a node has stored the batch,
+// whereas Send accepts the success of any OTLP server.
 func (s *Sender) Deliver(ctx context.Context, batch Batch) error {
-	_, err := s.Send(ctx, batch)
+	ack, err := s.Send(ctx, batch)
+	if err == nil && ack.Position == "" {
+		return &APIError{StatusCode: http.StatusOK, Message: "the response has no " + positionHeader + " header: it is not from a node, or a proxy has removed the header"}
+	}
 	return err
 }
 
@@ -220,19 +235,23 @@ func (s *Sender) exportHTTP(ctx context.Context, baseURL string, batch Batch) (A
 	// net/http silently resends a request that has an Idempotency-Key and a
 	// GetBody. Without GetBody, Ack.AttemptCount bounds the number of arrivals.
 	request.GetBody = nil
+	for name, value := range s.config.Headers {
+		request.Header.Set(name, value)
+	}
+	request.Header.Del("Content-Encoding")
 	request.Header.Set("Content-Type", protobufContentType)
 	request.Header.Set(idempotencyKeyHeader, batch.ID)
 	if s.config.Gzip {
 		request.Header.Set("Content-Encoding", "gzip")
 	}
-	for name, value := range s.config.Headers {
-		request.Header.Set(name, value)
-	}
-	response, err := s.client.Do(request)
+	response, err := s.client.httpClient.Do(request)
 	if err != nil {
 		return Ack{}, err
 	}
 	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		return Ack{}, attributeRejection(readAPIError(response), response.Header.Get(rejectedHeader))
+	}
 	if strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") {
 		return Ack{}, &APIError{StatusCode: response.StatusCode, Message: "the answer is a web page, such as that of a captive portal, expected an OTLP response"}
 	}

@@ -71,6 +71,7 @@ func newGRPCExporter(config SenderConfig, usesTLS bool) (*grpcExporter, error) {
 			grpc.WithDefaultCallOptions(grpc.ForceCodec(rawCodec{})),
 		},
 	}
+	exporter.metadata.Delete(idempotencyKeyHeader)
 	if config.Token != "" {
 		exporter.metadata.Set("authorization", "Bearer "+config.Token)
 	}
@@ -112,9 +113,9 @@ func (e *grpcExporter) export(ctx context.Context, address string, batch Batch) 
 	}
 	ctx = metadata.AppendToOutgoingContext(metadata.NewOutgoingContext(ctx, e.metadata), idempotencyKeyHeader, batch.ID)
 	var body []byte
-	var header metadata.MD
-	if err := connection.Invoke(ctx, grpcMethods[batch.Signal], &batch.Body, &body, grpc.Header(&header)); err != nil {
-		return Ack{}, convertGRPCError(err)
+	var header, trailer metadata.MD
+	if err := connection.Invoke(ctx, grpcMethods[batch.Signal], &batch.Body, &body, grpc.Header(&header), grpc.Trailer(&trailer)); err != nil {
+		return Ack{}, attributeRejection(convertGRPCError(err), strings.Join(trailer.Get(rejectedHeader), ""))
 	}
 	return newAck(strings.Join(header.Get(positionHeader), ""), strings.Join(header.Get(replayedHeader), ""), body), nil
 }

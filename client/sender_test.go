@@ -106,6 +106,7 @@ func TestSendReturnsARejectionAtOnce(t *testing.T) {
 	server := startIngestServer(t, func(writer http.ResponseWriter, _ *http.Request) {
 		body, _ := proto.Marshal(status.New(codes.AlreadyExists, "other payload").Proto())
 		writer.Header().Set("Content-Type", protobufContentType)
+		writer.Header().Set(rejectedHeader, "conflict")
 		writer.WriteHeader(http.StatusConflict)
 		_, _ = writer.Write(body)
 	})

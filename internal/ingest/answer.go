@@ -28,6 +28,14 @@ func setResultHeaders(header http.Header, response *partition.AppendResponse) {
 	}
 }
 
+// setRejectionHeader marks an error that the batch itself has caused. By it a sender
+// tells the refusal of a node from the same status of a proxy, and may delete the batch.
+func setRejectionHeader(header http.Header, err error) {
+	if code := status.FromError(err).Code; code == status.InvalidArgument || code == status.Conflict || code == status.TooLarge {
+		header.Set("Tombline-Rejected", string(code))
+	}
+}
+
 // describeRejections returns the partial success of response. It depends only on
 // what the idempotency record holds, so a replay gets the same bytes.
 func describeRejections(response *partition.AppendResponse) (rejectedCount uint64, message string) {

@@ -69,14 +69,14 @@ func (r *reservation) release() { r.shrink(int(r.neededBytes)) }
 // countRecords counts the records of a protobuf request without reading them,
 // up to the first malformed field.
 func countRecords(signal record.Signal, body []byte) int {
-	const resourceField, scopeField, recordField = 1, 2, 2
+	const resourceField, scopeField, retiredScopeField, recordField = 1, 2, 1000, 2
 	recordCount := 0
 	for resource := range wire.Fields(body) {
 		if resource.Tag != wire.MakeTag(resourceField, wire.Bytes) {
 			continue
 		}
 		for scope := range wire.Fields(resource.Payload) {
-			if scope.Tag != wire.MakeTag(scopeField, wire.Bytes) {
+			if scope.Tag != wire.MakeTag(scopeField, wire.Bytes) && scope.Tag != wire.MakeTag(retiredScopeField, wire.Bytes) {
 				continue
 			}
 			for item := range wire.Fields(scope.Payload) {

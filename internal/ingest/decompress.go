@@ -42,13 +42,19 @@ const (
 	decoderBytes    = 256 << 10
 	lz4DecoderBytes = 16 << 20
 
+	// zstdBlockSpaceBytes is the space in which any zstd block can be decoded: its
+	// 128 KiB, and a margin for the decoder's wide copies.
+	zstdBlockSpaceBytes = 129 << 10
+	// zstdMaxWindowBytes is the largest window that the reference encoder declares.
+	zstdMaxWindowBytes = 2 << 30
+
 	snappyFrameMagic      = "\xff\x06\x00\x00sNaPpY"
 	snappyFrameBlockBytes = 64 << 10
 )
 
 func parseCompression(name string) (compression, error) {
 	switch encoding := compression(strings.ToLower(name)); encoding {
-	case "", compressionNone:
+	case "", "none", compressionNone:
 		return compressionNone, nil
 	case compressionGzip, compressionZstd, compressionZlib, compressionSnappy, compressionLZ4:
 		return encoding, nil
@@ -77,7 +83,7 @@ type gzipReader struct {
 
 func newDecompressors() (*decompressors, error) {
 	// DecodeAll uses its output as the window, so a large window costs nothing.
-	decoder, err := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(0))
+	decoder, err := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxWindow(zstdMaxWindowBytes))
 	if err != nil {
 		return nil, fmt.Errorf("create zstd decoder: %w", err)
 	}
@@ -109,15 +115,31 @@ func (d *decompressors) decompress(body *bodyBuffer, input []byte, encoding comp
 	case encoding == compressionSnappy:
 		return decompressSnappyBlock(body, input, limitBytes)
 	default:
-		var err error
-		// Some senders mean a raw stream by "deflate".
-		if source, err = zlib.NewReader(bytes.NewReader(input)); errors.Is(err, zlib.ErrHeader) {
+		compressed := bytes.NewReader(input)
+		switch decoder, err := zlib.NewReader(compressed); {
+		case err == nil:
+			source = zlibStreams{compressed, decoder}
+		case errors.Is(err, zlib.ErrHeader): // Some senders mean a raw stream by "deflate".
 			source = flate.NewReader(bytes.NewReader(input))
-		} else if err != nil {
+		default:
 			return err
 		}
 	}
 	return body.readAll(source, typicalRatio*len(input), limitBytes)
+}
+
+// zlibStreams reads concatenated streams. decoder alone would ignore all input after the first.
+type zlibStreams struct {
+	compressed *bytes.Reader
+	decoder    io.Reader
+}
+
+func (z zlibStreams) Read(destination []byte) (int, error) {
+	count, err := z.decoder.Read(destination)
+	if err == io.EOF && z.compressed.Len() > 0 {
+		err = z.decoder.(zlib.Resetter).Reset(z.compressed, nil)
+	}
+	return count, err
 }
 
 func (d *decompressors) decompressGzip(body *bodyBuffer, input []byte, limitBytes int) error {
@@ -140,7 +162,7 @@ func (d *decompressors) decompressGzip(body *bodyBuffer, input []byte, limitByte
 
 // decompressZstd starts again with a larger buffer each time the output does not fit.
 func (d *decompressors) decompressZstd(body *bodyBuffer, input []byte, limitBytes int) error {
-	capacity := min(typicalRatio*len(input), limitBytes)
+	capacity, maxCapacity := min(typicalRatio*len(input), limitBytes), limitBytes+zstdBlockSpaceBytes
 	var header zstd.Header
 	if header.Decode(input) == nil && header.HasFCS {
 		if header.FrameContentSize > uint64(limitBytes) {
@@ -153,15 +175,17 @@ func (d *decompressors) decompressZstd(body *bodyBuffer, input []byte, limitByte
 			return err
 		}
 		output, err := d.zstd.DecodeAll(input, body.pooled.Bytes)
-		isFull := errors.Is(err, zstd.ErrDecoderSizeExceeded)
+		// The assembly decoder reports a block that does not fit as corrupt input. So an
+		// error describes the input only if the buffer had space for any block.
+		isFull := errors.Is(err, zstd.ErrDecoderSizeExceeded) || (err != nil && cap(body.pooled.Bytes)-len(output) < zstdBlockSpaceBytes)
 		switch {
-		case len(output) > limitBytes || (isFull && cap(body.pooled.Bytes) >= limitBytes):
+		case len(output) > limitBytes || (isFull && cap(body.pooled.Bytes) >= maxCapacity):
 			return errLimitExceeded
 		case !isFull:
 			body.pooled.Bytes = output
 			return err
 		}
-		capacity = min(4*cap(body.pooled.Bytes), limitBytes)
+		capacity = min(4*cap(body.pooled.Bytes), maxCapacity)
 		body.release()
 	}
 }

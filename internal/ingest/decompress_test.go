@@ -3,6 +3,8 @@ package ingest
 import (
 	"bytes"
 	"io"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/klauspost/compress/flate"
@@ -37,6 +39,31 @@ func concatenate(encode func([]byte) []byte) func([]byte) []byte {
 	return func(data []byte) []byte { return append(encode(data[:len(data)/2]), encode(data[len(data)/2:])...) }
 }
 
+// newFlushingEncoder ends a block after each 40 kB, as a sender does that streams its records.
+func newFlushingEncoder[Writer interface {
+	io.WriteCloser
+	Flush() error
+}](newWriter func(io.Writer) Writer) func([]byte) []byte {
+	return func(data []byte) []byte {
+		var output bytes.Buffer
+		writer := newWriter(&output)
+		for chunk := range slices.Chunk(data, 40_000) {
+			_, _ = writer.Write(chunk)
+			_ = writer.Flush()
+		}
+		_ = writer.Close()
+		return output.Bytes()
+	}
+}
+
+// encodeLongZstd declares a window of 2 GiB, as "zstd --long=31" does on a pipe.
+func encodeLongZstd(data []byte) []byte {
+	const windowDescriptorIndex, windowLog = 5, 31
+	encoded := newFlushingEncoder(newZstdWriter)(data)
+	encoded[windowDescriptorIndex] = (windowLog - 10) << 3
+	return encoded
+}
+
 // encoders is keyed by a content encoding and, after a space, a variant of it.
 var encoders = map[string]func([]byte) []byte{
 	"identity":    bytes.Clone,
@@ -55,6 +82,15 @@ var encoders = map[string]func([]byte) []byte{
 	"snappy framed":   newEncoder(snappy.NewBufferedWriter),
 	"x-snappy-framed": newEncoder(snappy.NewBufferedWriter),
 	"lz4":             newEncoder(lz4.NewWriter),
+	"gzip flushed":    newFlushingEncoder(gzip.NewWriter),
+	"zlib flushed":    newFlushingEncoder(zlib.NewWriter),
+	"zlib halves":     concatenate(newEncoder(zlib.NewWriter)),
+	"zstd flushed":    newFlushingEncoder(newZstdWriter),
+	"zstd long":       encodeLongZstd,
+	"snappy flushed":  newFlushingEncoder(snappy.NewBufferedWriter),
+	"snappy halves":   concatenate(newEncoder(snappy.NewBufferedWriter)),
+	"lz4 flushed":     newFlushingEncoder(lz4.NewWriter),
+	"lz4 halves":      concatenate(newEncoder(lz4.NewWriter)),
 }
 
 func getEncodingName(variant string) string {
@@ -82,6 +118,33 @@ func TestEveryEncodingHasTheSamePayload(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The bodies cross the sizes of the buffers at compression ratios from 2 to several thousand.
+func TestCompressibleBodyOfAnySizeIsDecoded(t *testing.T) {
+	const limitBytes = 2 << 20
+	decoders, err := newDecompressors()
+	require.NoError(t, err)
+	s := &Service{config: Config{MaxBodyBytes: limitBytes}, decompressors: decoders, budget: budget{limitBytes: DefaultBudgetBytes}}
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, changeIntervalBytes := range []int{10, 200, 5000, limitBytes} {
+		data := bytes.Repeat([]byte("the trip was accepted by a driver\n"), limitBytes/32)
+		for index := 0; index < len(data); index += 1 + random.IntN(2*changeIntervalBytes) {
+			data[index] = byte(random.Uint32())
+		}
+		for _, length := range []int{2 + random.IntN(100_000), 256 << 10, random.IntN(limitBytes), limitBytes, limitBytes + 1} {
+			for variant, encode := range encoders {
+				encoding, err := parseCompression(getEncodingName(variant))
+				require.NoError(t, err)
+				body := &bodyBuffer{memory: &reservation{budget: &s.budget}}
+				err = s.readBody(body, bytes.NewReader(encode(data[:length])), -1, encoding)
+				if isDecoded := err == nil && bytes.Equal(body.getBytes(), data[:length]); isDecoded != (length <= limitBytes) || !isDecoded && !status.Is(err, status.TooLarge) {
+					t.Errorf("%s, %d bytes with a change every %d: decoded %d bytes, error %v", variant, length, changeIntervalBytes, len(body.getBytes()), err)
+				}
+				body.release()
+			}
+		}
 	}
 }
 

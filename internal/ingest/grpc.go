@@ -124,6 +124,7 @@ func (s *Service) serveGRPC(w http.ResponseWriter, r *http.Request, mux *api.Mux
 	s.metrics.recordRequest(signal, protocolGRPC, start, response, err)
 	if err != nil {
 		setGRPCError(header, err)
+		setRejectionHeader(header, err)
 		return
 	}
 	setResultHeaders(header, response)

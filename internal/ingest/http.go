@@ -37,6 +37,7 @@ func (s *Service) serveHTTP(w http.ResponseWriter, r *http.Request, signal recor
 	s.metrics.recordRequest(signal, protocolHTTP, start, response, err)
 	if err != nil {
 		source.discard()
+		setRejectionHeader(w.Header(), err)
 		return err
 	}
 	var body []byte
@@ -52,7 +53,7 @@ func (s *Service) serveHTTP(w http.ResponseWriter, r *http.Request, signal recor
 
 func (s *Service) receiveHTTP(source *requestBody, signal record.Signal, mediaType string) (*partition.AppendResponse, error) {
 	r := source.request
-	if mediaType != protobufContentType && mediaType != jsonContentType {
+	if !isProtobuf(mediaType) && mediaType != jsonContentType {
 		return nil, status.Errorf(status.UnsupportedMediaType, "the Content-Type is not supported, expected %s or %s", protobufContentType, jsonContentType)
 	}
 	encoding, err := parseCompression(r.Header.Get("Content-Encoding"))
@@ -84,12 +85,16 @@ func getMediaType(r *http.Request) string {
 	return strings.ToLower(strings.TrimSpace(mediaType))
 }
 
+func isProtobuf(mediaType string) bool {
+	return mediaType == protobufContentType || mediaType == "application/protobuf"
+}
+
 // WriteHTTPError answers with a google.rpc.Status, in JSON unless the request was protobuf.
 func WriteHTTPError(w http.ResponseWriter, r *http.Request, err error) {
 	failure := api.ConvertError(err)
 	api.SetErrorHeaders(w.Header(), failure.Code)
-	if getMediaType(r) == protobufContentType {
-		writeHTTPBody(w, failure.Code.HTTPStatus(), protobufContentType, encodeProtobufStatus(getGRPCCode(failure.Code), failure.Message))
+	if mediaType := getMediaType(r); isProtobuf(mediaType) {
+		writeHTTPBody(w, failure.Code.HTTPStatus(), mediaType, encodeProtobufStatus(getGRPCCode(failure.Code), failure.Message))
 	} else {
 		writeHTTPBody(w, failure.Code.HTTPStatus(), jsonContentType, encodeJSONStatus(failure))
 	}

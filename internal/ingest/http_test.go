@@ -274,3 +274,19 @@ func TestCountRecords(t *testing.T) {
 		}
 	}
 }
+
+func TestAlternativeHeaderSpellingsAreAccepted(t *testing.T) {
+	runSimulated(t, Config{}, func(_ *testing.T, f *fixture) {
+		f.requireStatus(200, "/v1/logs", generateBody(record.Logs, 1), "Content-Type", "application/protobuf")
+		f.requireStatus(200, "/v1/logs", generateBody(record.Logs, 1), "Content-Encoding", "none")
+	})
+}
+
+func TestRecordsUnderTheRetiredFieldAreCounted(t *testing.T) {
+	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+		f.requireStatus(200, "/v1/logs", []byte(strings.Replace(jsonLogs, "scopeLogs", "instrumentationLibraryLogs", 1)), "Content-Type", jsonContentType)
+		if recordCount := f.getLastRequest().RecordCount; recordCount != 1 {
+			t.Errorf("RecordCount = %d, expected 1", recordCount)
+		}
+	})
+}

@@ -37,7 +37,7 @@ receivers:
 exporters:
   %[2]s: {%[3]s}
 service:
-  telemetry: {metrics: {level: none}, logs: {level: warn}}
+  telemetry: {metrics: {level: none}, logs: {level: error}}
   pipelines:
     traces: {receivers: [otlp], exporters: [%[2]s]}
     logs: {receivers: [otlp], exporters: [%[2]s]}
@@ -52,11 +52,28 @@ func createFactories() (otelcol.Factories, error) {
 	return factories, errors.Join(receiverError, exporterError, extensionError)
 }
 
+var signals = []client.Signal{client.SignalTraces, client.SignalLogs, client.SignalMetrics}
+
+type exporterConfig struct{ exporterName, endpoint, options string }
+
+// listExporterConfigs returns an exporter to node for each protocol, compression and encoding that the Collector offers.
+func listExporterConfigs(node *harness.Node) []exporterConfig {
+	httpEndpoint, grpcEndpoint := fmt.Sprintf("endpoint: %q, ", node.HTTPURL), fmt.Sprintf("endpoint: %q, tls: {insecure: true}, ", node.GRPCAddress)
+	configs := []exporterConfig{{"otlp_http", httpEndpoint, "encoding: json"}, {"otlp_http", httpEndpoint, "encoding: json, compression: zstd"}}
+	for _, compression := range []string{"gzip", "none", "zstd", "zlib", "deflate", "lz4", "snappy", "x-snappy-framed"} {
+		configs = append(configs, exporterConfig{"otlp_http", httpEndpoint, "compression: " + compression})
+	}
+	for _, compression := range []string{"gzip", "none", "zstd", "snappy"} {
+		configs = append(configs, exporterConfig{"otlp_grpc", grpcEndpoint, "compression: " + compression})
+	}
+	return configs
+}
+
 // startCollector runs a Collector with one exporter and returns the address of its OTLP/HTTP receiver.
-func startCollector(t *testing.T, exporterName, exporterConfig string) string {
+func startCollector(t *testing.T, exporterName, exporterOptions string) string {
 	t.Helper()
 	address := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t, 1))
-	runCollector(t, "yaml:"+fmt.Sprintf(collectorConfig, address, exporterName, exporterConfig))
+	runCollector(t, "yaml:"+fmt.Sprintf(collectorConfig, address, exporterName, exporterOptions))
 	return address
 }
 
@@ -114,23 +131,7 @@ func getTraceID(caseIndex int) string {
 // holds the same records as /api/v1/query must return them.
 func TestCollectorDeliversEveryField(t *testing.T) {
 	node := harness.StartCluster(t, harness.Options{}).Nodes[0]
-	httpEndpoint, grpcEndpoint := fmt.Sprintf("endpoint: %q, ", node.HTTPURL), fmt.Sprintf("endpoint: %q, tls: {insecure: true}, ", node.GRPCAddress)
-	testCases := []struct{ exporterName, endpoint, options string }{
-		{"otlp_http", httpEndpoint, "compression: gzip"},
-		{"otlp_http", httpEndpoint, "compression: none"},
-		{"otlp_http", httpEndpoint, "compression: zstd"},
-		{"otlp_http", httpEndpoint, "compression: zlib"},
-		{"otlp_http", httpEndpoint, "compression: deflate"},
-		{"otlp_http", httpEndpoint, "compression: lz4"},
-		{"otlp_http", httpEndpoint, "compression: snappy"},
-		{"otlp_http", httpEndpoint, "compression: x-snappy-framed"},
-		{"otlp_http", httpEndpoint, "encoding: json"},
-		{"otlp_grpc", grpcEndpoint, "compression: gzip"},
-		{"otlp_grpc", grpcEndpoint, "compression: none"},
-		{"otlp_grpc", grpcEndpoint, "compression: zstd"},
-		{"otlp_grpc", grpcEndpoint, "compression: snappy"},
-	}
-	signals := []client.Signal{client.SignalTraces, client.SignalLogs, client.SignalMetrics}
+	testCases := listExporterConfigs(node)
 	// Everything is sent first, so that the cases share one wait for visibility.
 	for caseIndex, testCase := range testCases {
 		collector, err := client.New(client.Config{URL: "http://" + startCollector(t, testCase.exporterName, testCase.endpoint+testCase.options)})

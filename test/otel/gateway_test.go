@@ -14,30 +14,36 @@ import (
 	"github.com/torvik/tombline/test/harness"
 )
 
-// The gateway of deploy/collector queues records while its node is down, restarts,
-// and delivers them over TLS with a token, except those of a subject erased meanwhile.
-func TestGatewayReplaysItsQueue(t *testing.T) {
-	cluster := harness.StartCluster(t, harness.Options{})
-	node, upstream := cluster.Nodes[0], cluster.Nodes[2]
+// configureGateway restarts upstream with TLS and tokens. It returns the configuration of
+// deploy/collector/gateway.yaml for that node, and the address of its OTLP/HTTP receiver.
+func configureGateway(t *testing.T, upstream *harness.Node) (address string, configURIs []string) {
 	upstream.Kill()
 	url, credentialsDirectory := upstream.StartSecured()
-	upstream.Kill()
 	token, err := client.ReadTokenFile(filepath.Join(credentialsDirectory, "admin.token"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	port := harness.ReservePorts(t, 2)
-	address := fmt.Sprint("127.0.0.1:", port)
+	address = fmt.Sprint("127.0.0.1:", port)
 	for name, value := range map[string]string{
 		"TOMBLINE_URL": url, "TOMBLINE_TOKEN": token, "TOMBLINE_CA_FILE": filepath.Join(credentialsDirectory, "ca.pem"),
 		"GATEWAY_HTTP_ADDRESS": address, "GATEWAY_GRPC_ADDRESS": fmt.Sprint("127.0.0.1:", port+1), "GATEWAY_QUEUE_DIRECTORY": filepath.Join(t.TempDir(), "queue"),
 	} {
 		t.Setenv(name, value)
 	}
-	configURIs := []string{
+	return address, []string{
 		"file:../../deploy/collector/gateway.yaml",
 		"yaml:{service: {telemetry: {metrics: {level: none}, logs: {level: fatal}}}, exporters: {otlp_http: {retry_on_failure: {initial_interval: 200ms, max_interval: 200ms}}}}",
 	}
+}
+
+// The gateway of deploy/collector queues records while its node is down, restarts,
+// and delivers them over TLS with a token, except those of a subject erased meanwhile.
+func TestGatewayReplaysItsQueue(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{})
+	node, upstream := cluster.Nodes[0], cluster.Nodes[2]
+	address, configURIs := configureGateway(t, upstream)
+	upstream.Kill()
 	stop := runCollector(t, configURIs...)
 	gateway, err := client.New(client.Config{URL: "http://" + address})
 	if err != nil {
