@@ -53,6 +53,7 @@ func TestForwardedRequestBecomesTheSameEntry(t *testing.T) {
 		entries[index] = inspected.encodeEntry(request, &idempotency.Record{ID: request.ID, PayloadDigest: request.PayloadDigest})
 
 		inspected.batch.Rows, inspected.erasedCount = inspected.batch.Rows[1:], 1
+		inspected.isModified = true
 		var logged record.Batch
 		if err := DecodeEntryRows(&logged, inspected.encodeEntry(request, &idempotency.Record{})); err != nil || len(logged.Rows) != 19 {
 			t.Fatalf("the entry after a drop has %d rows and %v, expected 19", len(logged.Rows), err)
