@@ -84,7 +84,8 @@ type ReplicaReport struct {
 	StoredBytes int64 `json:"stored_bytes"`
 	// CaughtUp is set by a storage replica that its leader has confirmed as current.
 	CaughtUp bool `json:"caught_up,omitempty"`
-	// NeedsPeer is set by a storage replica that lacks records which the log has dropped.
+	// NeedsPeer is set by a storage replica that lacks records which the log has dropped,
+	// and by a log replica whose idempotency table is damaged or incomplete.
 	NeedsPeer bool `json:"needs_peer,omitempty"`
 	// IsCorrupt is set while a segment is damaged or missing. Damage lists those that the replica has failed to repair.
 	IsCorrupt bool     `json:"is_corrupt,omitempty"`

@@ -48,11 +48,13 @@ func (g stateMachine) Apply(entries []multiraft.Entry) {
 	}
 }
 
-// halt stops the node. The caller holds applyLock.
+// halt stops the node, unless that resets a damaged database. The caller holds applyLock.
 func (g *Group) halt(err error) {
 	g.isHalted = true
 	g.endLeadership()
-	g.env.Fail(err)
+	if !g.database.IsDamaged() {
+		g.env.Fail(err)
+	}
 }
 
 func (g *Group) applyEntry(entry multiraft.Entry) error {
@@ -107,7 +109,7 @@ func (g *Group) commitBatch(batch *pebble.Batch, index uint64) error {
 		return err
 	}
 	g.appliedIndex = index
-	return batch.Commit(pebble.NoSync)
+	return g.database.Commit(batch, pebble.NoSync)
 }
 
 // Restore only checks the state: PrepareSnapshot has installed it already.

@@ -18,8 +18,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/keystore"
 	"github.com/torvik/tombline/internal/multiraft"
@@ -40,7 +38,7 @@ type Group struct {
 	host      *multiraft.Host
 	transport *transport.Transport
 	directory string
-	database  *pebble.DB
+	database  *keystore.Database
 	// Tests lower these from their defaults.
 	maxTableBytes, checkpointBytes int
 
@@ -88,24 +86,26 @@ type leadership struct {
 func Open(env platform.Env, host *multiraft.Host, t *transport.Transport, directory string) (*Group, error) {
 	// Larger memtables take more heap and file erasures no faster.
 	const memTableBytes = 8 << 20
-	database, err := keystore.Open(env, env.FS.PathJoin(directory, "state"), memTableBytes)
+	var appliedIndex uint64
+	database, err := keystore.Open(env, env.FS.PathJoin(directory, "state"), memTableBytes, func(database *keystore.Database) (err error) {
+		appliedIndex, err = readAppliedIndex(database)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
 	g := &Group{
-		env: env, host: host, transport: t, directory: directory, database: database,
+		env: env, host: host, transport: t, directory: directory, database: database, appliedIndex: appliedIndex,
 		maxTableBytes: defaultMaxTableBytes, checkpointBytes: defaultCheckpointBytes,
 		commands: map[string]applyFunction{}, started: make(chan struct{}), applyLock: platform.NewSemaphore(1),
 		compactionRequests: make(chan []uint64, 1), lastProposalID: platform.RandomUint64(), waiters: map[uint64]chan commandResult{},
 	}
-	if g.appliedIndex, err = readAppliedIndex(database); err == nil {
-		err = env.FS.RemoveAll(g.getIncomingDirectory())
-	}
-	if err != nil {
+	if err := env.FS.RemoveAll(g.getIncomingDirectory()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open control state %s: %w", directory, err), database.Close())
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	stateMethod.Handle(t, g.sendState)
+	verifyMethod.Handle(t, g.verifyState)
 	return g, nil
 }
 
@@ -157,7 +157,7 @@ func (g *Group) startReplica(config multiraft.GroupConfig) error {
 	if current := replica.Status(); current.LastIndex == multiraft.BootstrapIndex && current.Voters[0] == config.ReplicaID {
 		replica.Campaign()
 	}
-	return nil
+	return g.database.RemoveDamagedFiles()
 }
 
 func (g *Group) runRestoreHooks() error {

@@ -122,7 +122,7 @@ func decodeAppliedIndex(value []byte) (uint64, error) {
 	return binary.LittleEndian.Uint64(value[1:]), nil
 }
 
-func readAppliedIndex(database *pebble.DB) (uint64, error) {
+func readAppliedIndex(database pebble.Reader) (uint64, error) {
 	value, found, err := pebbleReader{database}.Get([]byte(appliedKey))
 	if !found || err != nil {
 		return 0, err

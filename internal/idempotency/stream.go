@@ -55,14 +55,12 @@ func (t *Table) Send(destination io.Writer, selection Selection) error {
 			return writeItem(keyDropTotal, sequence, value)
 		})
 	}
-	if err != nil {
-		return err
-	}
-	return writer.Flush()
+	// The receiver can use the records before a damaged block.
+	return errors.Join(err, writer.Flush())
 }
 
-// ReadStream passes the output of Table.Send to consume in chunks. consume
-// must not keep the slices.
+// ReadStream passes the output of Table.Send to consume in chunks, also the items
+// before a read error. consume must not keep the slices.
 func ReadStream(source io.Reader, consume func(records []LoggedRecord, totals []Drop) error) error {
 	reader := bufio.NewReaderSize(source, streamBufferBytes)
 	var (
@@ -70,12 +68,18 @@ func ReadStream(source io.Reader, consume func(records []LoggedRecord, totals []
 		totals  []Drop
 		header  [itemHeaderBytes]byte
 	)
+	abort := func(err error) error {
+		if len(records) > 0 {
+			err = errors.Join(err, consume(records, nil))
+		}
+		return fmt.Errorf("read idempotency stream: %w", err)
+	}
 	buffer := make([]byte, maxItemValueBytes)
 	for {
 		if _, err := io.ReadFull(reader, header[:]); errors.Is(err, io.EOF) {
 			return consume(records, totals)
 		} else if err != nil {
-			return fmt.Errorf("read idempotency stream: %w", err)
+			return abort(err)
 		}
 		number, valueBytes := binary.BigEndian.Uint64(header[1:]), binary.BigEndian.Uint32(header[9:])
 		if valueBytes > maxItemValueBytes {
@@ -83,7 +87,7 @@ func ReadStream(source io.Reader, consume func(records []LoggedRecord, totals []
 		}
 		value := buffer[:valueBytes]
 		if _, err := io.ReadFull(reader, value); err != nil {
-			return fmt.Errorf("read idempotency stream: %w", err)
+			return abort(err)
 		}
 		switch header[0] {
 		case keyByOffset:
@@ -111,9 +115,9 @@ func ReadStream(source io.Reader, consume func(records []LoggedRecord, totals []
 }
 
 // Merge durably stores records and totals that another replica of the same
-// partition has sent. The newer of two totals wins.
+// partition has sent. The newer of two totals wins. Call RaiseThrough after the last chunk.
 func (t *Table) Merge(records []LoggedRecord, totals []Drop) error {
-	return t.write(records, totals, func(stored, received Drop) Drop {
+	return t.write(records, totals, 0, func(stored, received Drop) Drop {
 		if received.LogOffset > stored.LogOffset {
 			return received
 		}

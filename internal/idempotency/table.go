@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,7 +22,7 @@ const (
 	keyByOffset     = 'o' // log offset, ID: Record
 	keyDropTotal    = 'd' // erasure sequence: log offset, count
 	keyBootstrapped = 'b' // nothing: the byte 1
-	keyThrough      = 't' // nothing: the highest log offset written
+	keyThrough      = 't' // nothing: a log offset through which the table is complete
 
 	// memTableBytes holds several seconds of the records of phone batches.
 	memTableBytes = 16 << 20
@@ -33,35 +32,31 @@ const (
 
 // OpenDatabase opens the database of the tables of a node. It refuses one with a
 // key of a newer format version, whose records a table would not find.
-func OpenDatabase(env platform.Env, directory string) (*pebble.DB, error) {
-	database, err := keystore.Open(env, directory, memTableBytes)
-	if err != nil {
-		return nil, err
-	}
-	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{formatVersion + 1}})
-	if err == nil {
-		if iterator.First() {
-			err = fmt.Errorf("the idempotency records in %s have version %d, expected %d", directory, iterator.Key()[0], formatVersion)
+func OpenDatabase(env platform.Env, directory string) (*keystore.Database, error) {
+	return keystore.Open(env, directory, memTableBytes, func(database *keystore.Database) error {
+		iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{formatVersion + 1}})
+		if err != nil {
+			return err
 		}
-		err = errors.Join(err, iterator.Close())
-	}
-	if err != nil {
-		return nil, errors.Join(err, database.Close())
-	}
-	return database, nil
+		if iterator.First() {
+			err = fmt.Errorf("the idempotency records have version %d, expected %d", iterator.Key()[0], formatVersion)
+		}
+		// The refill of a reset database needs the space of its old files.
+		return errors.Join(err, iterator.Close(), database.RemoveDamagedFiles())
+	})
 }
 
 // Table is the part of a database that belongs to one log replica.
 type Table struct {
-	database *pebble.DB
+	database *keystore.Database
 	epoch    cluster.Epoch
-	// dropMutex serializes the updates of drop totals and of keyThrough.
-	dropMutex sync.Mutex
+	// dropLock serializes the updates of drop totals and of keyThrough.
+	dropLock platform.Semaphore
 }
 
 // NewTable returns the table of the log replica with epoch.
-func NewTable(database *pebble.DB, epoch cluster.Epoch) *Table {
-	return &Table{database: database, epoch: epoch}
+func NewTable(database *keystore.Database, epoch cluster.Epoch) *Table {
+	return &Table{database: database, epoch: epoch, dropLock: platform.NewSemaphore(1)}
 }
 
 func (t *Table) appendKey(dst []byte, kind byte) []byte {
@@ -92,10 +87,13 @@ func (t *Table) IsBootstrapped() (bool, error) {
 
 // MarkBootstrapped durably records that the replica has created its log.
 func (t *Table) MarkBootstrapped() error {
-	return t.database.Set(t.appendKey(nil, keyBootstrapped), []byte{1}, pebble.Sync)
+	batch := t.database.NewBatch()
+	defer batch.Close()
+	_ = batch.Set(t.appendKey(nil, keyBootstrapped), []byte{1}, nil)
+	return t.database.Commit(batch, pebble.Sync)
 }
 
-// ReadThrough returns the highest log offset that was written, which outlasts expiry.
+// ReadThrough returns the highest log offset given to Write or RaiseThrough. It outlasts expiry.
 func (t *Table) ReadThrough() (uint64, error) {
 	value, err := t.get(t.appendKey(nil, keyThrough))
 	if len(value) != 8 {
@@ -108,19 +106,19 @@ func (t *Table) ReadThrough() (uint64, error) {
 func (t *Table) RaiseThrough(logOffset uint64) error {
 	batch := t.database.NewBatch()
 	defer batch.Close()
-	t.dropMutex.Lock()
-	defer t.dropMutex.Unlock()
+	t.dropLock.AcquireUninterruptibly()
+	defer t.dropLock.Release()
 	return t.commitThrough(batch, logOffset)
 }
 
-// commitThrough commits batch, which reaches logOffset. The caller holds dropMutex.
+// commitThrough commits batch, which reaches logOffset. The caller holds dropLock.
 func (t *Table) commitThrough(batch *pebble.Batch, logOffset uint64) error {
 	stored, err := t.ReadThrough()
 	if err != nil {
 		return err
 	}
 	_ = batch.Set(t.appendKey(nil, keyThrough), binary.BigEndian.AppendUint64(nil, max(stored, logOffset)), nil)
-	return batch.Commit(pebble.Sync)
+	return t.database.Commit(batch, pebble.Sync)
 }
 
 // Find returns the record of id.
@@ -155,23 +153,30 @@ func decodeDropTotal(sequence uint64, value []byte) (Drop, error) {
 }
 
 // Write durably stores records and counts increments, which are in log order.
+// The table must hold everything before them.
 func (t *Table) Write(records []LoggedRecord, increments []Drop) error {
-	return t.write(records, increments, Drop.Add)
+	var through uint64
+	for index := range records {
+		through = max(through, records[index].LogOffset)
+	}
+	for _, increment := range increments {
+		through = max(through, increment.LogOffset)
+	}
+	return t.write(records, increments, through, Drop.Add)
 }
 
-// write durably stores records, and combines each of drops with its stored total.
-func (t *Table) write(records []LoggedRecord, drops []Drop, combine func(total, drop Drop) Drop) error {
+// write durably stores records, combines each of drops with its stored total, and
+// raises the result of ReadThrough to at least through.
+func (t *Table) write(records []LoggedRecord, drops []Drop, through uint64, combine func(total, drop Drop) Drop) error {
 	if len(records)+len(drops) == 0 {
 		return nil
 	}
 	batch := t.database.NewBatch()
 	defer batch.Close()
 	var key, value []byte
-	var through uint64
 	// Batch.Set fails only on an indexed batch.
 	for index := range records {
 		record := &records[index]
-		through = max(through, record.LogOffset)
 		key = append(t.appendKey(key[:0], keyByID), record.ID[:]...)
 		_ = batch.Set(key, binary.BigEndian.AppendUint64(value[:0], record.LogOffset), nil)
 		key = append(t.appendNumberKey(key[:0], keyByOffset, record.LogOffset), record.ID[:]...)
@@ -179,11 +184,10 @@ func (t *Table) write(records []LoggedRecord, drops []Drop, combine func(total, 
 		_ = batch.Set(key, value, nil)
 	}
 
-	t.dropMutex.Lock()
-	defer t.dropMutex.Unlock()
+	t.dropLock.AcquireUninterruptibly()
+	defer t.dropLock.Release()
 	totals := map[uint64]Drop{}
 	for _, drop := range drops {
-		through = max(through, drop.LogOffset)
 		total, known := totals[drop.Sequence]
 		if !known {
 			var err error
@@ -264,10 +268,13 @@ func (t *Table) expireBatch(arrivalSeconds uint64) (deletedCount int, err error)
 		return 0, err
 	}
 	_ = batch.DeleteRange(t.appendKey(nil, keyByOffset), append(key, 0), nil)
-	return deletedCount, batch.Commit(pebble.NoSync)
+	return deletedCount, t.database.Commit(batch, pebble.NoSync)
 }
 
 // Destroy durably deletes the table.
 func (t *Table) Destroy() error {
-	return t.database.DeleteRange(t.appendKey(nil, 0), t.appendKey(nil, math.MaxUint8), pebble.Sync)
+	batch := t.database.NewBatch()
+	defer batch.Close()
+	_ = batch.DeleteRange(t.appendKey(nil, 0), t.appendKey(nil, math.MaxUint8), nil)
+	return t.database.Commit(batch, pebble.Sync)
 }

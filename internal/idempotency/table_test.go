@@ -13,11 +13,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/keystore"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/require"
 )
 
-func openDatabase(t testing.TB, fs vfs.FS, directory string) *pebble.DB {
+func openDatabase(t testing.TB, fs vfs.FS, directory string) *keystore.Database {
 	env := platform.NewSystemEnv()
 	env.FS = fs
 	database, err := OpenDatabase(env, directory)

@@ -31,15 +31,15 @@ func (r callRecorder) Intercept(_ simdisk.OperationKind, path string) error {
 
 func (callRecorder) AvailableBytes() uint64 { return simdisk.TotalBytes }
 
-func openDatabase(disk *simdisk.Disk) (*pebble.DB, error) {
+func openOnDisk(disk *simdisk.Disk) (*Database, error) {
 	env := platform.NewSystemEnv()
 	env.FS = disk
-	return Open(env, "/state", 64<<10)
+	return Open(env, "/state", 64<<10, func(*Database) error { return nil })
 }
 
 // checkKeys returns an error unless the database on disk opens and holds the keys below keyCount.
 func checkKeys(disk *simdisk.Disk, keyCount byte) error {
-	database, err := openDatabase(disk)
+	database, err := openOnDisk(disk)
 	if err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func TestSyncedKeysSurviveAPowerLossAtAnyCall(t *testing.T) {
 	disk.SetFaults(recorder)
 	var seed uint64
 	for key := range byte(3) {
-		database, err := openDatabase(disk)
+		database, err := openOnDisk(disk)
 		require.NoError(t, err)
 		require.NoError(t, database.Set([]byte{key}, nil, pebble.Sync))
 		require.NoError(t, database.Close())

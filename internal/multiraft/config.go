@@ -76,6 +76,14 @@ var (
 	ErrSuperseded = errors.New("group was recovered from another replica")
 )
 
+// RestoreError is the error of StartGroup if the state machine refuses the stored snapshot at Index.
+type RestoreError struct {
+	error
+	Index, RecoveryCount uint64
+}
+
+func (e *RestoreError) Unwrap() error { return e.error }
+
 // BootstrapIndex is the index of the snapshot that a new group starts from.
 const BootstrapIndex = 1
 

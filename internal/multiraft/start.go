@@ -54,7 +54,9 @@ func startGroup(h *Host, config GroupConfig) (*Group, error) {
 		return err
 	})
 	if err == nil && content.Snapshot != nil {
-		err = config.StateMachine.Restore(r.compactedIndex, content.Snapshot.GetData())
+		if err = config.StateMachine.Restore(r.compactedIndex, content.Snapshot.GetData()); err != nil {
+			err = &RestoreError{error: err, Index: r.compactedIndex, RecoveryCount: r.state.RecoveryCount}
+		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, log.Close())

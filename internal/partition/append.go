@@ -253,6 +253,10 @@ func (r *replica) claimID(ctx context.Context, id Digest) (l *leadership, first 
 		r.mutex.Unlock()
 		return l, first, true, nil
 	}
+	if !r.isTableComplete() {
+		r.mutex.Unlock()
+		return nil, first, false, errTableIncomplete
+	}
 	l.claims[id] = nil
 	r.mutex.Unlock()
 

@@ -145,7 +145,13 @@ func (r *replica) Restore(_ uint64, data []byte) error {
 	r.boundaries, r.uncut, r.unbuilt = nil, nil, nil
 	r.measureUnbuilt()
 	r.erasures = []erasurePosition{{cutOffset: restored.ErasedCutOffset, stamp: restored.Erased}}
-	r.releaseWritten(restored.Offset)
+	// At open, the table itself shows whether it is complete. Later, PrepareSnapshot has completed it.
+	if r.openedTableThrough >= restored.TableOffset {
+		r.copiedThrough = max(r.copiedThrough, restored.Offset)
+	} else {
+		r.copiedThrough = max(r.copiedThrough, r.openedTableThrough)
+	}
+	r.releaseUnwritten(restored.Offset)
 	r.mutex.Unlock()
 	r.changed.Notify()
 	r.host.ReportSoon()

@@ -12,20 +12,18 @@ package partition
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/clusterclock"
 	"github.com/torvik/tombline/internal/diskspace"
 	"github.com/torvik/tombline/internal/idempotency"
+	"github.com/torvik/tombline/internal/keystore"
 	"github.com/torvik/tombline/internal/multiraft"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/replicaset"
@@ -64,7 +62,7 @@ type Config struct {
 type Host struct {
 	Config
 	env      platform.Env
-	database *pebble.DB
+	database *keystore.Database
 	replicas *replicaset.Set[*replica]
 	metrics  metrics
 	// forwardedBudget counts the bytes of the bodies from other nodes that are in flight.
@@ -79,9 +77,6 @@ type Host struct {
 
 // Start opens the log replicas of the node and serves their methods.
 func Start(env platform.Env, config Config) (*Host, error) {
-	if err := checkDatabaseExists(env, config); err != nil {
-		return nil, err
-	}
 	database, err := idempotency.OpenDatabase(env, config.IdempotencyDirectory)
 	if err != nil {
 		return nil, err
@@ -101,23 +96,6 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	h.registerMetrics()
 	h.registerMethods()
 	return h, nil
-}
-
-// checkDatabaseExists fails if there are logs without their idempotency records.
-// A leader with an empty database would store each retry again (I1).
-func checkDatabaseExists(env platform.Env, config Config) error {
-	logNames, logErr := env.FS.List(config.Directory)
-	databaseNames, databaseErr := env.FS.List(config.IdempotencyDirectory)
-	for _, err := range []error{logErr, databaseErr} {
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	if len(databaseNames) == 0 && slices.ContainsFunc(logNames, func(name string) bool { return name != "lost+found" }) {
-		return fmt.Errorf("%s is missing or empty although %s holds logs: mount it again, or start on an empty data directory",
-			config.IdempotencyDirectory, config.Directory)
-	}
-	return nil
 }
 
 // Close stops the replicas. The transport must be closed first, so that no method is running.
@@ -167,6 +145,7 @@ func (h *Host) registerMethods() {
 	handleOnReplica(h, DropCountMethod, func(request *DropCountRequest) cluster.PartitionID { return request.Partition }, (*replica).answerDropCount)
 	handleOnReplica(h, PollMethod, func(request *PollRequest) cluster.PartitionID { return request.Partition }, (*replica).answerPoll)
 	handleOnReplica(h, releaseMethod, func(request *releaseRequest) cluster.PartitionID { return request.Partition }, (*replica).releaseSlots)
+	repairMethod.Handle(h.Transport, h.answerRepair)
 	tableMethod.Handle(h.Transport, func(_ context.Context, _ cluster.NodeID, request *tableRequest, destination io.Writer) error {
 		r, err := h.findReplica(request.Partition)
 		if err != nil {

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -171,7 +172,8 @@ func (r *replica) truncateLog() error {
 		return nil
 	}
 
-	if _, err := r.writeTable(); err != nil {
+	// While the table is refilled, the other replicas supply these records too, so erasures need not wait.
+	if _, err := r.writeTable(); err != nil && !errors.Is(err, errTableIncomplete) {
 		return err
 	}
 	if err := r.group.Compact(target.index, target.state.encode()); err != nil {
@@ -190,24 +192,31 @@ func (r *replica) truncateLog() error {
 }
 
 // writeTable makes every applied idempotency record and drop durable in the
-// table, and returns the offset through which it holds them.
+// table, and returns the offset through which it holds them. If the table is
+// incomplete, it discards them and returns errTableIncomplete.
 func (r *replica) writeTable() (through uint64, err error) {
 	r.mutex.Lock()
-	// Apply only appends to these slices, and releaseWritten only shortens them.
+	// Apply only appends to these slices, and releaseUnwritten only shortens them.
 	records, drops, through := r.unwrittenRecords, r.unwrittenDrops, r.state.Offset
+	if !r.isTableComplete() {
+		defer r.mutex.Unlock()
+		r.releaseUnwritten(through)
+		return 0, errTableIncomplete
+	}
 	r.mutex.Unlock()
 	if err := r.table.Write(records, drops); err != nil {
 		return 0, err
 	}
 	r.mutex.Lock()
-	r.releaseWritten(through)
+	r.copiedThrough = max(r.copiedThrough, through)
+	r.releaseUnwritten(through)
 	r.mutex.Unlock()
 	return through, nil
 }
 
-// releaseWritten releases the records and drops through offset, which the table holds.
-func (r *replica) releaseWritten(offset uint64) {
-	r.copiedThrough = max(r.copiedThrough, offset)
+// releaseUnwritten releases the records and drops through offset from memory.
+func (r *replica) releaseUnwritten(offset uint64) {
+	r.releasedThrough = max(r.releasedThrough, offset)
 	for len(r.unwrittenRecords) > 0 && r.unwrittenRecords[0].LogOffset <= offset {
 		// A batch that a recovery may have lost can have a second, newer record.
 		if written := &r.unwrittenRecords[0]; r.unwrittenByID[written.ID] == written.Record {
@@ -225,6 +234,10 @@ func (r *replica) countDrops(sequence uint64) (uint64, error) {
 	// Reading memory first misses nothing that moves to the table meanwhile.
 	var increments []idempotency.Drop
 	r.mutex.Lock()
+	if !r.isTableComplete() {
+		r.mutex.Unlock()
+		return 0, errTableIncomplete
+	}
 	for _, drop := range r.unwrittenDrops {
 		if drop.Sequence == sequence {
 			increments = append(increments, drop)

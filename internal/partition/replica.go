@@ -37,6 +37,8 @@ type replica struct {
 	spill         *store.Store
 	repairer      *transfer.Repairer
 	table         *idempotency.Table
+	// openedTableThrough is the result of table.ReadThrough at open.
+	openedTableThrough uint64
 	// spillSemaphore admits one writer to the end of the spill.
 	spillSemaphore platform.Semaphore
 	ctx            context.Context
@@ -66,6 +68,9 @@ type replica struct {
 	unwrittenDrops   []idempotency.Drop
 	// copiedThrough is an offset through which table holds every record.
 	copiedThrough uint64
+	// releasedThrough is the offset through which the records have left memory. It
+	// exceeds copiedThrough only after table has lost writes; see isTableComplete.
+	releasedThrough uint64
 	// leadership is nil unless this replica leads and has applied all earlier terms.
 	leadership *leadership
 	// failure is an error that ends the replica; diskError one that may pass.
@@ -75,6 +80,10 @@ type replica struct {
 func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Replica, directory string) (*replica, error) {
 	fs, table := h.env.FS, idempotency.NewTable(h.database, registration.Epoch)
 	isBootstrapped, err := table.IsBootstrapped()
+	if err != nil {
+		return nil, err
+	}
+	tableThrough, err := table.ReadThrough()
 	if err != nil {
 		return nil, err
 	}
@@ -90,15 +99,16 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		return nil, err
 	}
 	r := &replica{
-		host:           h,
-		logger:         h.env.Logger.With("partition", partition.ID, "epoch", registration.Epoch),
-		partition:      partition.ID,
-		epoch:          registration.Epoch,
-		recoveryCount:  partition.LogRecoveryCount,
-		spill:          spill,
-		table:          table,
-		spillSemaphore: platform.NewSemaphore(1),
-		unwrittenByID:  map[Digest]idempotency.Record{},
+		host:               h,
+		logger:             h.env.Logger.With("partition", partition.ID, "epoch", registration.Epoch),
+		partition:          partition.ID,
+		epoch:              registration.Epoch,
+		recoveryCount:      partition.LogRecoveryCount,
+		spill:              spill,
+		table:              table,
+		openedTableThrough: tableThrough,
+		spillSemaphore:     platform.NewSemaphore(1),
+		unwrittenByID:      map[Digest]idempotency.Record{},
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	initial := newInitialState(partition)
@@ -119,7 +129,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		r.cancel()
 		return nil, errors.Join(err, spill.Close())
 	}
-	if err = errors.Join(r.checkSpill(), r.checkTable()); err == nil && initialVoters != nil {
+	if err = r.checkSpill(); err == nil && initialVoters != nil {
 		err = table.MarkBootstrapped()
 	}
 	if err != nil {
@@ -131,6 +141,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	r.workers.Go(r.runMaintenance)
 	r.workers.Go(r.runLeadership)
 	r.workers.Go(r.runExpiry)
+	r.workers.Go(r.refillTable)
 	r.repairer = &transfer.Repairer{
 		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Spill, Partition: r.partition, Epoch: r.epoch,
 		Store: spill, GetRecoveryCount: GetRecoveryCount,
@@ -147,18 +158,6 @@ func (r *replica) checkSpill() error {
 		return fmt.Errorf("the spill ends at offset %d, expected at least %d: its files are lost", through, r.checkpoint.CutOffset)
 	}
 	return nil
-}
-
-// checkTable fails if the table lacks idempotency records that the log has dropped (I1).
-func (r *replica) checkTable() error {
-	r.mutex.Lock()
-	expected := r.checkpoint.TableOffset
-	r.mutex.Unlock()
-	through, err := r.table.ReadThrough()
-	if err == nil && through < expected {
-		err = fmt.Errorf("the idempotency table ends at offset %d, expected at least %d: its files are lost", through, expected)
-	}
-	return err
 }
 
 func convertIDs[To, From ~uint64](ids []From) []To {
@@ -207,6 +206,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	raftStatus, spillStatus := r.group.Status(), r.spill.Status()
 	r.mutex.Lock()
 	current, logWatermark, failure, diskError := r.state, r.checkpoint.Erased, r.failure, r.diskError
+	isTableUsable := r.isTableComplete() && !r.host.database.IsDamaged()
 	if r.leadership != nil {
 		report.Leaders = append(report.Leaders, r.describeLeadership(raftStatus))
 	}
@@ -216,6 +216,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 		Partition: r.partition, Epoch: r.epoch, Through: current.Offset,
 		LastTerm: raftStatus.LastTerm, LastIndex: raftStatus.LastIndex, Voters: convertIDs[cluster.Epoch](raftStatus.Voters),
 		RecoveryCount: r.recoveryCount, SpillStart: max(current.Durable, spillStatus.Start), StoredBytes: spillStatus.StoredBytes,
+		NeedsPeer: !isTableUsable,
 	}
 	logCause := replicaset.CauseLagging
 	switch failure = errors.Join(failure, raftStatus.Failure); {

@@ -84,7 +84,12 @@ func (r *replica) copyTable(ctx context.Context, from cluster.NodeID, through ui
 	if err := r.readRemoteTable(ctx, from, request, r.table.Merge); err != nil {
 		return err
 	}
-	// The newest records of the sender may have expired.
+	return r.raiseCopiedThrough(through)
+}
+
+// raiseCopiedThrough records that the table is complete through the offset through.
+// Its content cannot show that: the newest records of the sender may have expired.
+func (r *replica) raiseCopiedThrough(through uint64) error {
 	if err := r.table.RaiseThrough(through); err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func (p *planner) planLeaders(firstNewPartition int) {
 	for index := range p.partitions {
 		partition := &p.partitions[index]
 		preferred := slices.IndexFunc(partition.Log, func(replica cluster.Replica) bool { return replica.Epoch == partition.PreferredLeader })
-		if preferred >= 0 && p.canLead(partition.Log[preferred]) {
+		if preferred >= 0 && p.isBestLeader(partition, partition.Log[preferred]) {
 			node := partition.Log[preferred].Node
 			b.led[node] = append(b.led[node], partition)
 		} else {
@@ -33,7 +33,7 @@ func (p *planner) planLeaders(firstNewPartition int) {
 		}
 	}
 	for _, partition := range unassigned {
-		candidates := filter(partition.Log, p.canLead)
+		candidates := filter(partition.Log, func(replica cluster.Replica) bool { return p.isBestLeader(partition, replica) })
 		if len(candidates) == 0 {
 			continue
 		}
@@ -68,6 +68,23 @@ func (p *planner) canLead(replica cluster.Replica) bool {
 	return p.isWorking(replica) && p.isRetained(replica) && !p.Nodes[replica.Node].Slow
 }
 
+// isBestLeader reports whether replica can lead partition, and no other replica could with fewer defects.
+func (p *planner) isBestLeader(partition *cluster.Partition, replica cluster.Replica) bool {
+	defectCount := p.countDefects(replica)
+	return p.canLead(replica) && (defectCount == 0 || !slices.ContainsFunc(partition.Log, func(other cluster.Replica) bool {
+		_, isReported := p.Replicas[other.Epoch]
+		return isReported && p.canLead(other) && p.countDefects(other) < defectCount
+	}))
+}
+
+// countDefects returns 1 for a log replica without a usable idempotency table.
+func (p *planner) countDefects(replica cluster.Replica) int {
+	if p.Replicas[replica.Epoch].NeedsPeer {
+		return 1
+	}
+	return 0
+}
+
 func (b *leaderBalancer) assign(partition *cluster.Partition, replica cluster.Replica) {
 	b.edit(partition)
 	partition.PreferredLeader = replica.Epoch
@@ -91,7 +108,7 @@ func (b *leaderBalancer) shiftLeadership(start cluster.NodeID, steps map[cluster
 		for _, partition := range b.led[queue[0]] {
 			for _, replica := range partition.Log {
 				_, isReached := steps[replica.Node]
-				if isReached || !b.canLead(replica) || (!b.Nodes[replica.Node].Stable && int(partition.ID) < b.firstNewPartition) {
+				if isReached || !b.isBestLeader(partition, replica) || (!b.Nodes[replica.Node].Stable && int(partition.ID) < b.firstNewPartition) {
 					continue
 				}
 				steps[replica.Node] = leaderStep{source: queue[0], partition: partition, replica: replica}
