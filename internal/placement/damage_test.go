@@ -30,8 +30,8 @@ func TestRecoveryAcceptsOnlyDamageForWhichEveryCopyWasConsulted(t *testing.T) {
 	if err != nil || len(loss.Damage) != 1 || loss.Damage[0].LostRowCount != 70 || loss.LostThrough != 0 {
 		t.Fatalf("loss = %+v, %v, expected only one range with 70 rows", loss, err)
 	}
-	if recovered := plan.Partitions[0]; !slices.Equal(recovered.AcceptedDamage, []uint64{2, 3}) || !slices.Equal(recovered.Storage, partition.Storage) {
-		t.Fatalf("partition = %+v, expected the same replicas and the accepted IDs 2 and 3", recovered)
+	if recovered := plan.Partitions[0]; !slices.Equal(recovered.AcceptedDamage, []uint64{3}) || !slices.Equal(recovered.Storage, partition.Storage) {
+		t.Fatalf("partition = %+v, expected the same replicas and consent only for the bounded loss", recovered)
 	}
 }
 
