@@ -2,10 +2,13 @@ package membership
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,9 +21,13 @@ import (
 
 // The generation file has two slots, which are overwritten alternately. An update
 // therefore costs one fdatasync, needs no free space, and survives a torn write.
+// Each slot has a mirror, without which damage to the newer one would look like a rollback.
 const (
-	generationMagic     = "TLGEN\x00\x00\x01"
+	generationMagic     = "TLGEN\x00\x00\x02"
+	generationMagicV1   = "TLGEN\x00\x00\x01"
 	generationSlotBytes = 32 << 10
+	mirrorOffset        = 2 * generationSlotBytes
+	generationFileBytes = 2 * mirrorOffset
 	slotHeaderBytes     = len(generationMagic) + 8 + 8 + 8 + 2 + 2
 	slotEntryBytes      = 16
 	// maxEntryCount bounds each of the two lists of a slot.
@@ -72,7 +79,7 @@ func decodeEntries[Key ~uint64](data []byte) map[Key]uint64 {
 
 // decodeGenerationSlot decodes the slot at the start of data, if it is intact.
 func decodeGenerationSlot(data []byte) (generationSlot, bool) {
-	if len(data) < slotHeaderBytes || string(data[:len(generationMagic)]) != generationMagic {
+	if len(data) < slotHeaderBytes || !slices.Contains([]string{generationMagic, generationMagicV1}, string(data[:len(generationMagic)])) {
 		return generationSlot{}, false
 	}
 	fields := data[len(generationMagic):]
@@ -92,9 +99,10 @@ func decodeGenerationSlot(data []byte) (generationSlot, bool) {
 
 // generationFile stores the generation of this directory and those of its peers.
 type generationFile struct {
-	env   platform.Env
-	file  vfs.File
-	clock *clusterclock.Clock
+	env        platform.Env
+	file       vfs.File
+	clock      *clusterclock.Clock
+	hasMirrors bool
 
 	mutex sync.Mutex
 	// slot.generation is durable. The other fields become durable with the next one.
@@ -104,25 +112,49 @@ type generationFile struct {
 	updateStart time.Time
 }
 
+// errNoIntactSlot is the error of a generation file that is missing or damaged throughout.
+var errNoIntactSlot = errors.New("no intact slot")
+
 func createGenerationFile(filesystem vfs.FS, path string, id cluster.NodeID) error {
-	data := make([]byte, 2*generationSlotBytes)
-	copy(data, generationSlot{id: id}.encode())
+	return writeGenerationFile(filesystem, path, generationSlot{id: id})
+}
+
+// writeGenerationFile replaces the file at path with one that holds only slot.
+func writeGenerationFile(filesystem vfs.FS, path string, slot generationSlot) error {
+	data := make([]byte, generationFileBytes)
+	copy(data[slot.getOffset():], slot.encode())
+	copy(data[mirrorOffset:], data[:mirrorOffset])
 	return platform.WriteFileAtomically(filesystem, path, data)
 }
 
 func openGenerationFile(env platform.Env, path string, id cluster.NodeID) (*generationFile, error) {
 	data, err := platform.ReadFile(env.FS, path)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	g := &generationFile{env: env}
+	hasNewerVersion := false
 	for slotData := range slices.Chunk(data, generationSlotBytes) {
+		const versionOffset = len(generationMagic) - 1
+		hasNewerVersion = hasNewerVersion || len(slotData) > versionOffset &&
+			string(slotData[:versionOffset]) == generationMagic[:versionOffset] && slotData[versionOffset] > generationMagic[versionOffset]
 		if slot, ok := decodeGenerationSlot(slotData); ok && slot.id == id && slot.generation >= g.slot.generation {
 			g.slot = slot
 		}
 	}
+	if g.slot.id != id && hasNewerVersion {
+		return nil, fmt.Errorf("%s has an unknown format version", path)
+	}
 	if g.slot.id != id {
-		return nil, fmt.Errorf("%s has no intact slot for node %s", path, id)
+		return nil, fmt.Errorf("%s has %w for node %s", path, errNoIntactSlot, id)
+	}
+	// On a full disk, a file of version 1 stays without mirrors until the next start.
+	g.hasMirrors = len(data) >= generationFileBytes
+	if !g.hasMirrors {
+		err := writeGenerationFile(env.FS, path, g.slot)
+		if g.hasMirrors = err == nil; err != nil && !errors.Is(err, syscall.ENOSPC) {
+			return nil, err
+		}
 	}
 	g.clock = clusterclock.New(g.slot.uptime)
 	if g.file, err = env.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
@@ -157,6 +189,9 @@ func (g *generationFile) advance() (uint64, error) {
 	g.mutex.Unlock()
 
 	_, err := g.file.WriteAt(data, next.getOffset())
+	if err == nil && g.hasMirrors {
+		_, err = g.file.WriteAt(data, mirrorOffset+next.getOffset())
+	}
 	if err == nil {
 		if err = g.file.SyncData(); err != nil {
 			g.env.Fail(fmt.Errorf("sync generation %d: %w", next.generation, err))

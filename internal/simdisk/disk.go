@@ -199,17 +199,20 @@ func appendDurableFiles(files []DurableFile, filePath string, n *inode) []Durabl
 	return files
 }
 
-// FlipByte inverts the durable byte at offset of the file at filePath, also for
+// FlipBits inverts the bits of mask in the durable byte at offset of the file at filePath, also for
 // open handles. It reports false if there is no such byte.
-func (d *Disk) FlipByte(filePath string, offset int) bool {
+func (d *Disk) FlipBits(filePath string, offset int, mask byte) bool {
 	d.group.mutex.Lock()
 	defer d.group.mutex.Unlock()
 	n := d.find(filePath)
 	if n == nil || offset >= len(n.syncedData) {
 		return false
 	}
-	n.writeAt([]byte{^n.data[offset]}, offset)
+	n.writeAt([]byte{n.data[offset] ^ mask}, offset)
 	n.syncedData = slices.Clone(n.syncedData)
-	n.syncedData[offset] = ^n.syncedData[offset]
+	n.syncedData[offset] ^= mask
 	return true
 }
+
+// FlipByte is FlipBits for all bits.
+func (d *Disk) FlipByte(filePath string, offset int) bool { return d.FlipBits(filePath, offset, 0xff) }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,6 +26,11 @@ const (
 )
 
 var errCorrupt = errors.New("checksum mismatch")
+
+// isDamage reports whether a read has failed on a checksum, a truncated file or an unreadable sector.
+func isDamage(err error) bool {
+	return errors.Is(err, errCorrupt) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.EIO)
+}
 
 // checkpoint is a frame boundary of the journal.
 type checkpoint struct {
@@ -93,7 +99,7 @@ func scanValidPrefix(file vfs.File, visit func(delta Delta, frameBytes int) bool
 	if err != nil {
 		return err
 	}
-	if err := scanJournal(file, checkpoint{}, info.Size(), visit); !errors.Is(err, errCorrupt) {
+	if err := scanJournal(file, checkpoint{}, info.Size(), visit); !isDamage(err) {
 		return err
 	}
 	return nil

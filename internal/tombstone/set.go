@@ -13,6 +13,7 @@
 package tombstone
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,16 +49,30 @@ type Set struct {
 	requested    platform.Notifier
 
 	stopMaintenance func()
-	failOnce        sync.Once
+	onCorruption    func(error)
+	corruptionOnce  sync.Once
 }
 
 // Open opens or creates the set in directory. A damaged run is rebuilt from the
 // journal. A damaged journal is cut at the damage, and Apply restores the rest.
 func Open(env platform.Env, directory string, digestKey [32]byte) (*Set, error) {
-	return open(env, directory, digestKey, defaultFlushCount)
+	return OpenWithOptions(env, directory, digestKey, Options{})
 }
 
-func open(env platform.Env, directory string, digestKey [32]byte, flushCount int) (*Set, error) {
+// Options tunes a Set. The zero value of a field selects its default.
+type Options struct {
+	// FlushCount is the number of tombstones at which the memory table becomes a run.
+	FlushCount int
+	// OnCorruption is called at the first read of a damaged file, and must not block. Such
+	// reads fail until the set is opened again, which repairs it. Default platform.Env.Fail.
+	OnCorruption func(error)
+}
+
+// OpenWithOptions is Open with options.
+func OpenWithOptions(env platform.Env, directory string, digestKey [32]byte, options Options) (*Set, error) {
+	if options.OnCorruption == nil {
+		options.OnCorruption = env.Fail
+	}
 	if err := platform.CreateDirectory(env.FS, directory); err != nil {
 		return nil, err
 	}
@@ -66,8 +81,8 @@ func open(env platform.Env, directory string, digestKey [32]byte, flushCount int
 		return nil, fmt.Errorf("open tombstone journal in %s: %w", directory, err)
 	}
 	s := &Set{
-		env: env, digestKey: digestKey, journal: journal,
-		index:        index{env: env, directory: directory, flushCount: flushCount, memoryTable: map[record.SubjectDigest]uint64{}},
+		env: env, digestKey: digestKey, journal: journal, onCorruption: options.OnCorruption,
+		index:        index{env: env, directory: directory, flushCount: cmp.Or(options.FlushCount, defaultFlushCount), memoryTable: map[record.SubjectDigest]uint64{}},
 		writeLock:    platform.NewSemaphore(1),
 		waiterCounts: map[uint64]int{},
 	}
@@ -199,11 +214,10 @@ func (s *Set) appendToJournal(view *View, delta Delta) error {
 	return s.writeError
 }
 
-// reportReadError returns err. If a file is corrupt it first stops the node,
-// because Open is what repairs the files.
+// reportReadError returns err, after it has called Options.OnCorruption if err says that a file is damaged.
 func (s *Set) reportReadError(err error) error {
-	if errors.Is(err, errCorrupt) {
-		s.failOnce.Do(func() { s.env.Fail(fmt.Errorf("tombstone set is corrupt, a restart repairs it: %w", err)) })
+	if isDamage(err) {
+		s.corruptionOnce.Do(func() { s.onCorruption(fmt.Errorf("tombstone set is corrupt: %w", err)) })
 	}
 	return err
 }

@@ -55,7 +55,7 @@ func newTestEnv(fs vfs.FS) platform.Env {
 
 func openTestSet(t testing.TB, env platform.Env) *Set {
 	t.Helper()
-	set, err := open(env, testDirectory, [32]byte{1}, testFlushCount)
+	set, err := OpenWithOptions(env, testDirectory, [32]byte{1}, Options{FlushCount: testFlushCount})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, set.Close()) })
 	return set
@@ -145,7 +145,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 }
 
 func TestViewMissesNothingDuringGrowthAndMerges(t *testing.T) {
-	set, err := open(newTestEnv(vfs.NewMem()), testDirectory, [32]byte{}, 1000)
+	set, err := OpenWithOptions(newTestEnv(vfs.NewMem()), testDirectory, [32]byte{}, Options{FlushCount: 1000})
 	require.NoError(t, err)
 	defer set.Close()
 	const lastSequence = 120_000
