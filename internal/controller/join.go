@@ -69,13 +69,17 @@ func (l *leadership) joinNode(ctx context.Context, from cluster.NodeID, request 
 	if request.Node.ID != from || request.Node.Name == "" {
 		return nil, status.Errorf(status.InvalidArgument, "node %s joins with ID %s and name %q, expected its own ID and a name", from, request.Node.ID, request.Node.Name)
 	}
+	restoredSequence, err := l.admitJoin()
+	if err != nil {
+		return nil, err
+	}
 	join := &pendingJoin{request: request, result: make(chan error, 1)}
 	select {
 	case l.joins <- join:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	err := <-join.result
+	err = <-join.result
 	current := l.state.Load()
 	if errors.Is(err, errNeedsAdoption) {
 		return &JoinResponse{Verdict: VerdictRestart, ClusterID: current.ClusterID, WrappedKey: current.WrappedKey}, nil
@@ -83,7 +87,7 @@ func (l *leadership) joinNode(ctx context.Context, from cluster.NodeID, request 
 	if err != nil {
 		return nil, err
 	}
-	return &JoinResponse{Verdict: current.nodes[from].getVerdict(), ClusterID: current.ClusterID, WrappedKey: current.WrappedKey}, nil
+	return &JoinResponse{Verdict: current.nodes[from].getVerdict(), ClusterID: current.ClusterID, WrappedKey: current.WrappedKey, RestoredSequence: restoredSequence}, nil
 }
 
 // commitJoins commits all waiting joins together, until ctx ends.

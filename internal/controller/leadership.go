@@ -42,7 +42,7 @@ type leadership struct {
 func (s *Service) runLeadership(ctx context.Context) {
 	term := s.group.Raft().Status().Term
 	for {
-		err := s.update(ctx, s.initializeHeader)
+		err := s.initializeRegistry(ctx)
 		if err == nil {
 			break
 		}
@@ -66,7 +66,7 @@ func (s *Service) runLeadership(ctx context.Context) {
 func (s *Service) initializeHeader(d *draft) error {
 	if d.Header.ClusterID == 0 {
 		key := security.GenerateSecret().DeriveKey("cluster key")
-		d.Header = header{FormatVersion: formatVersion, ClusterID: platform.RandomUint64() | 1, WrappedKey: s.config.Secret.WrapKey(key), NextEpoch: 1}
+		d.Header = newHeader(platform.RandomUint64()|1, s.config.Secret.WrapKey(key))
 		return nil
 	}
 	key, err := s.config.Secret.UnwrapKey(d.Header.WrappedKey)

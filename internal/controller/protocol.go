@@ -108,6 +108,8 @@ type JoinResponse struct {
 	Verdict    Verdict `json:"verdict"`
 	ClusterID  uint64  `json:"cluster_id"`
 	WrappedKey []byte  `json:"wrapped_key"`
+	// RestoredSequence is the end of the last restore of the ledger, or 0.
+	RestoredSequence uint64 `json:"restored_sequence,omitempty"`
 }
 
 // HeartbeatRequest carries the report of a node and says what the node knows.

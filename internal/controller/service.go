@@ -61,6 +61,8 @@ type Service struct {
 	config  Config
 	group   *control.Group
 	localID cluster.NodeID
+	// ledger may be nil.
+	ledger Ledger
 
 	changeCommand   control.Command[change, struct{}]
 	updateSemaphore platform.Semaphore

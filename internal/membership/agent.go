@@ -47,6 +47,9 @@ type Config struct {
 	// controller that forms a cluster alone.
 	Join   []string
 	Secret security.Secret
+	// RestoreLedger, unless it is nil, runs in Join before the node registers. A cluster
+	// that this controller helps to form then waits for a restore.
+	RestoreLedger func(context.Context) error
 	// OfferLedger gives recovered controllers the tombstones, rules and revocations of the
 	// directory. Join calls it, unless it is nil.
 	OfferLedger func(context.Context) error
@@ -61,10 +64,11 @@ type Agent struct {
 	config   Config
 
 	// Join sets these fields.
-	transport  *transport.Transport
-	client     *control.Client
-	boot       uint64
-	clusterKey [32]byte
+	transport        *transport.Transport
+	client           *control.Client
+	boot             uint64
+	clusterKey       [32]byte
+	restoredSequence uint64
 
 	// These fields belong to the goroutine that sends heartbeats.
 	heartbeatSequence uint64
@@ -147,6 +151,14 @@ func (a *Agent) RevocationsChanged() <-chan struct{} { return a.revocationsChang
 
 // ClusterKey returns the key of the cluster. It is valid after Join.
 func (a *Agent) ClusterKey() [32]byte { return a.clusterKey }
+
+// RestoredSequence returns the end of the last restore of the ledger before Join, or 0.
+func (a *Agent) RestoredSequence() uint64 { return a.restoredSequence }
+
+// AwaitsRestore reports whether the cluster may only be formed from a backup of the ledger.
+func (a *Agent) AwaitsRestore() bool {
+	return a.config.RestoreLedger != nil || a.identity.content.Load().AwaitsRestore
+}
 
 // GuessLeader implements cluster.View.
 func (a *Agent) GuessLeader(partition cluster.PartitionID) cluster.NodeID {

@@ -38,6 +38,8 @@ type identityContent struct {
 	WrappedKey []byte `json:"wrapped_key,omitempty"`
 	// InitialVoters is set on the controllers that formed the cluster.
 	InitialVoters []cluster.NodeID `json:"initial_voters,omitempty"`
+	// AwaitsRestore is set if a controller had a backup of the ledger to restore when this one first started.
+	AwaitsRestore bool `json:"awaits_restore,omitempty"`
 	// Peers is the part of the map that a boot needs before it has the map.
 	Peers       []cluster.Peer `json:"peers,omitempty"`
 	Quarantined bool           `json:"quarantined,omitempty"`

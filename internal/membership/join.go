@@ -44,6 +44,11 @@ func (a *Agent) Join(ctx context.Context, t *transport.Transport, client *contro
 			return err
 		}
 	}
+	if a.config.RestoreLedger != nil {
+		if err := a.config.RestoreLedger(ctx); err != nil {
+			return err
+		}
+	}
 	if err := a.checkForRollback(ctx); err != nil {
 		return err
 	}
@@ -132,9 +137,9 @@ func (a *Agent) confirmWipe(ctx context.Context) error {
 // must not vote. The controller cannot be asked yet: it may need this vote.
 func (a *Agent) bootController(ctx context.Context, startControl func([]cluster.NodeID) error) error {
 	if a.identity.content.Load().isFresh() {
-		voters, err := a.findInitialVoters(ctx)
-		if err == nil && voters != nil {
-			err = a.identity.update(func(content *identityContent) { content.InitialVoters = voters })
+		voters, awaitsRestore, err := a.findInitialVoters(ctx)
+		if err == nil && (voters != nil || awaitsRestore) {
+			err = a.identity.update(func(content *identityContent) { content.InitialVoters, content.AwaitsRestore = voters, awaitsRestore })
 		}
 		if err != nil {
 			return err
@@ -225,6 +230,7 @@ func (a *Agent) commitBoot(ctx context.Context) error {
 	if a.clusterKey, err = a.config.Secret.UnwrapKey(response.WrappedKey); err != nil {
 		return fmt.Errorf("unwrap the cluster key: %w", err)
 	}
+	a.restoredSequence = response.RestoredSequence
 	isFirstJoin := len(a.identity.content.Load().WrappedKey) == 0
 	err = a.identity.update(func(content *identityContent) {
 		content.ClusterID, content.WrappedKey = response.ClusterID, response.WrappedKey

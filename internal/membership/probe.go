@@ -43,6 +43,7 @@ type probeResponse struct {
 	IsFresh        bool             `json:"is_fresh"`
 	ProposedVoters []cluster.NodeID `json:"proposed_voters,omitempty"`
 	InitialVoters  []cluster.NodeID `json:"initial_voters,omitempty"`
+	AwaitsRestore  bool             `json:"awaits_restore,omitempty"`
 	// CallerGeneration is the highest generation that the caller has published here.
 	CallerGeneration       uint64 `json:"caller_generation"`
 	IsCallerDecommissioned bool   `json:"is_caller_decommissioned,omitempty"`
@@ -57,6 +58,7 @@ func (a *Agent) answerProbe(_ context.Context, from cluster.NodeID, request *pro
 		IsController:           a.config.Node.HasRole(cluster.RoleController),
 		IsFresh:                content.isFresh(),
 		InitialVoters:          content.InitialVoters,
+		AwaitsRestore:          a.AwaitsRestore(),
 		CallerGeneration:       a.identity.generation.getWitnessed(from),
 		IsCallerDecommissioned: isDecommissioned(a.Map(), from),
 	}
@@ -109,15 +111,17 @@ func (a *Agent) listJoinTargets() []transport.Target {
 // findInitialVoters runs on a fresh controller. It returns the voters that form a
 // new cluster with it, or nil if a cluster exists without it. A cluster forms only
 // when every join address answers as fresh and proposes the same voters.
-func (a *Agent) findInitialVoters(ctx context.Context) ([]cluster.NodeID, error) {
-	lastLog := time.Now()
+// awaitsRestore is set if AwaitsRestore is true on any of them.
+func (a *Agent) findInitialVoters(ctx context.Context) (voters []cluster.NodeID, awaitsRestore bool, err error) {
+	lastLog, awaitsRestore := time.Now(), a.AwaitsRestore()
 	for {
 		answers, silent := a.probeTargets(ctx, a.listJoinTargets())
+		awaitsRestore = awaitsRestore || slices.ContainsFunc(answers, func(answer *probeResponse) bool { return answer.AwaitsRestore })
 		proposal := []cluster.NodeID{a.LocalID()}
 		clusterExists := false
 		for _, answer := range answers {
 			if slices.Contains(answer.InitialVoters, a.LocalID()) {
-				return answer.InitialVoters, nil
+				return answer.InitialVoters, awaitsRestore, nil
 			}
 			clusterExists = clusterExists || !answer.IsFresh
 			if answer.IsController {
@@ -125,7 +129,7 @@ func (a *Agent) findInitialVoters(ctx context.Context) ([]cluster.NodeID, error)
 			}
 		}
 		if clusterExists {
-			return nil, nil
+			return nil, awaitsRestore, nil
 		}
 		if len(silent) == 0 {
 			slices.Sort(proposal)
@@ -136,7 +140,7 @@ func (a *Agent) findInitialVoters(ctx context.Context) ([]cluster.NodeID, error)
 			if !slices.ContainsFunc(answers, func(answer *probeResponse) bool {
 				return answer.IsController && answer.ID != a.LocalID() && !slices.Equal(answer.ProposedVoters, proposal)
 			}) {
-				return proposal, nil
+				return proposal, awaitsRestore, nil
 			}
 		}
 		if time.Since(lastLog) > waitLogInterval {
@@ -144,7 +148,7 @@ func (a *Agent) findInitialVoters(ctx context.Context) ([]cluster.NodeID, error)
 			a.env.Logger.Warn("waiting to form a cluster: every join address must answer, with the same secret and the same join addresses", "unreachable", silent)
 		}
 		if err := platform.Sleep(ctx, probeInterval); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
 }
