@@ -66,7 +66,7 @@ func newLedgerWriter(tx *control.Tx) (*ledgerWriter, error) {
 
 func (w *ledgerWriter) appendErasure(request filing) (sequence uint64, err error) {
 	if len(request.Digests) == 0 || len(request.Digests)%digestBytes != 0 {
-		return 0, fmt.Errorf("a filing has %d digest bytes, expected a positive multiple of %d", len(request.Digests), digestBytes)
+		return 0, status.Errorf(status.InvalidArgument, "a filing has %d digest bytes, expected a positive multiple of %d", len(request.Digests), digestBytes)
 	}
 	added := entry{Reference: request.Reference, Keys: request.Keys, SubjectCount: len(request.Digests) / digestBytes}
 	for _, key := range request.Keys {
@@ -157,7 +157,10 @@ func (w *ledgerWriter) appendOnce(request filing) (uint64, error) {
 	}
 	key := idempotencyPrefix + string(request.Token.Key)
 	if stored, found := w.tokens[key]; found {
-		if len(stored) != len(request.Token.Payload)+8 || !bytes.HasPrefix(stored, request.Token.Payload) {
+		if len(stored) != len(request.Token.Payload)+8 {
+			return 0, fmt.Errorf("an idempotency record of the ledger has %d bytes, expected %d", len(stored), len(request.Token.Payload)+8)
+		}
+		if !bytes.HasPrefix(stored, request.Token.Payload) {
 			return 0, nil
 		}
 		return getLastNumber(stored), nil

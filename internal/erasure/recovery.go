@@ -10,26 +10,20 @@ import (
 	"github.com/torvik/tombline/internal/tombstone"
 )
 
-const (
-	// recoveryGap exceeds the number of ledger entries that a surviving controller
-	// can have missed. Other nodes may know those sequences as scrubbed, so a new
-	// erasure under one of them would complete early.
-	recoveryGap = 1 << 30
-	// quorumCheckTimeout outlasts an election.
-	quorumCheckTimeout = 5 * time.Second
-)
+// quorumCheckTimeout outlasts an election.
+const quorumCheckTimeout = 5 * time.Second
 
 // HasQuorum reports whether the controllers that client reaches serve the ledger.
 func HasQuorum(ctx context.Context, client *control.Client) bool {
 	ctx, cancel := context.WithTimeout(ctx, quorumCheckTimeout)
 	defer cancel()
-	_, err := control.Call(ctx, client, readHeadMethod, &struct{}{})
+	_, err := control.Call(ctx, client, getRulesMethod, &struct{}{})
 	return err == nil
 }
 
 // RecoverLedger follows control.Group.Recover on the leader. It adds the
 // tombstones that the set of this node has and the ledger lacks, which include
-// those of every completed erasure, and then skips recoveryGap sequences. It
+// those of every completed erasure, and then calls SkipLostSequences. It
 // returns the last sequence whose request the ledger has kept.
 func (s *Service) RecoverLedger(ctx context.Context, tombstones *tombstone.Set) (keptSequence uint64, err error) {
 	keptSequence = s.Head()
@@ -38,14 +32,35 @@ func (s *Service) RecoverLedger(ctx context.Context, tombstones *tombstone.Set) 
 		if err != nil {
 			return 0, err
 		}
-		isLast := delta.Through <= s.Head()
-		if isLast {
-			delta = tombstone.Delta{After: s.Head(), Through: s.Head() + recoveryGap}
+		if delta.Through <= s.Head() {
+			return keptSequence, s.SkipLostSequences(ctx, 0)
 		}
-		if _, err := s.adoptCommand.Propose(ctx, &delta); err != nil || isLast {
-			return keptSequence, err
+		if _, err := s.adoptCommand.Propose(ctx, &delta); err != nil {
+			return 0, err
 		}
 	}
+}
+
+// SkipLostSequences moves the head beyond seenSequence and every other sequence that lost
+// controllers may have issued. Nodes may know those as scrubbed, so a new erasure under one
+// would complete early.
+func (s *Service) SkipLostSequences(ctx context.Context, seenSequence uint64) error {
+	_, err := s.skipCommand.Propose(ctx, &sequenceRequest{Sequence: seenSequence})
+	return err
+}
+
+// applySkip records a gap and repeats the rules after it. Segments and logs can carry a rule
+// version from the gap, and wait until the tombstone set has one that is at least as high.
+func (s *Service) applySkip(tx *control.Tx, seen *sequenceRequest) (*struct{}, error) {
+	gaps, gapsError := listGaps(tx, nil)
+	w, err := newLedgerWriter(tx)
+	if err := errors.Join(gapsError, err); err != nil {
+		return nil, err
+	}
+	gap := sequenceGap{After: w.state.Head.Sequence, Through: ComputeUnusedSequence(max(w.state.Head.Sequence, seen.Sequence), tx.Time())}
+	return &struct{}{}, errors.Join(
+		writeValue(tx, []byte(gapsKey), append(*gaps, gap)), w.skipSequences(gap.Through), w.appendRuleChange(w.rules.Rules, nil), s.commit(w),
+	)
 }
 
 // applyAdopt appends sequences that have tombstones or rules but no request.

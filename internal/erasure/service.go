@@ -35,6 +35,7 @@ type Service struct {
 	fileCommand     control.Command[fileRequest, fileOutcome]
 	addRulesCommand control.Command[rulesRequest, client.RuleSet]
 	completeCommand control.Command[completeRequest, bool]
+	skipCommand     control.Command[sequenceRequest, struct{}]
 	adoptCommand    control.Command[tombstone.Delta, struct{}]
 
 	// state is the applied value of stateKey.
@@ -50,11 +51,14 @@ func NewService(env platform.Env, group *control.Group, controllerService *contr
 	s.fileCommand = control.RegisterCommand(group, "erasure.file", s.applyFile)
 	s.addRulesCommand = control.RegisterCommand(group, "erasure.add_rules", s.applyAddRules)
 	s.completeCommand = control.RegisterCommand(group, "erasure.complete", s.applyComplete)
+	s.skipCommand = control.RegisterCommand(group, "erasure.skip", s.applySkip)
 	s.adoptCommand = control.RegisterCommand(group, "erasure.adopt", s.applyAdopt)
 
 	control.HandleOnLeader(group, fileMethod, s.handleFile)
 	control.HandleOnLeader(group, addRulesMethod, s.handleAddRules)
 	control.HandleCommand(group, recordDownloadMethod, applyRecordDownload)
+	control.HandleCommand(group, fillGapsMethod, s.applyFillGaps)
+	control.HandleRead(group, listGapsMethod, listGaps)
 	// Applied entries are committed and never change, so a delta needs no ReadIndex.
 	control.HandleOnLeader(group, readDeltaMethod, func(_ context.Context, _ cluster.NodeID, request *deltaRequest) (*tombstone.Delta, error) {
 		return readDelta(group, request.After)
@@ -63,8 +67,12 @@ func NewService(env platform.Env, group *control.Group, controllerService *contr
 		if err := group.ReadIndex(ctx); err != nil {
 			return nil, err
 		}
+		partitionCount, err := controllerService.CountPartitions()
+		if err != nil {
+			return nil, err
+		}
 		state, err := readState(group)
-		return &headResponse{Sequence: state.Head.Sequence, PartitionCount: len(controllerService.Map().Partitions)}, err
+		return &headResponse{Sequence: state.Head.Sequence, PartitionCount: partitionCount}, err
 	})
 	control.HandleRead(group, getRulesMethod, func(reader control.Reader, _ *struct{}) (*client.RuleSet, error) { return readRuleSet(reader) })
 	control.HandleRead(group, getStatusMethod, func(reader control.Reader, request *sequenceRequest) (*statusList, error) {

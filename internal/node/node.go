@@ -141,6 +141,7 @@ func (n *node) run(ctx context.Context) error {
 	if err := n.startServices(runCtx); err != nil {
 		return err
 	}
+	n.workers.Go(func() { n.offerLateTombstones(runCtx) })
 	stopPlaceholder()
 	stopServing, err := n.serveClients(runCtx, tlsConfig, cancel)
 	if err != nil {
@@ -175,6 +176,7 @@ func (n *node) openMembership() error {
 			ID: identity.ID(), Name: n.Name, Roles: n.Roles, Zone: n.Zone,
 			PeerAddress: n.PeerAdvertise, HTTPURL: scheme + n.HTTPAdvertise, GRPCAddress: n.GRPCAdvertise,
 		},
+		OfferLedger: n.offerLedger, GetTombstoneSequence: n.getTombstoneSequence,
 		Join: n.Config.Join, Secret: n.Secret,
 	})
 	if err != nil {

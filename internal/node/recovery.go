@@ -10,10 +10,8 @@ import (
 
 	"github.com/torvik/tombline/internal/datadir"
 	"github.com/torvik/tombline/internal/erasure"
-	"github.com/torvik/tombline/internal/membership"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/status"
-	"github.com/torvik/tombline/internal/tombstone"
 )
 
 const recoveryRetryDelay = 100 * time.Millisecond
@@ -40,11 +38,7 @@ func RecoverControllers(ctx context.Context, env platform.Env, options Options) 
 	if erasure.HasQuorum(ctx, n.controlClient) {
 		return 0, errors.New("the other controllers have a quorum, so the control group needs no recovery")
 	}
-	clusterKey, err := membership.ReadClusterKey(env.FS, options.DataDirectory, options.Secret)
-	if err != nil {
-		return 0, err
-	}
-	tombstones, err := tombstone.Open(n.env, n.getPath(datadir.Tombstones), datadir.DeriveDigestKey(clusterKey))
+	tombstones, err := n.openTombstonesBeforeJoin()
 	if err != nil {
 		return 0, err
 	}

@@ -38,7 +38,7 @@ func (r *replica) releaseSlots(ctx context.Context, request *releaseRequest) (*F
 	isMapCurrent := clusterMap.GetPlacementVersion() >= l.mapVersion
 	r.mutex.Unlock()
 	if request.Seal && (!isMapCurrent || !slices.ContainsFunc(clusterMap.Slots, func(assignment cluster.SlotAssignment) bool {
-		return assignment.SlotRange == request.Slots && isMovingFrom(assignment, r.partition)
+		return assignment.SlotRange == request.Slots && assignment.Partition != r.partition
 	})) {
 		return nil, status.Errorf(status.Unavailable, "map version %d does not move slots %d to %d out of partition %d",
 			clusterMap.GetPlacementVersion(), request.Slots.First, request.Slots.Last, r.partition)
@@ -81,7 +81,7 @@ func (r *replica) runSlotChanges(l *leadership) {
 }
 
 // findPendingSlots returns a range that moves to this partition, or one whose
-// finished move, in either direction, a recovery has lost from the log.
+// move, in either direction, a recovery has lost from the log or from the map.
 func (r *replica) findPendingSlots(l *leadership, clusterMap *cluster.Map) (cluster.SlotAssignment, bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -90,10 +90,10 @@ func (r *replica) findPendingSlots(l *leadership, clusterMap *cluster.Map) (clus
 	}
 	for _, assignment := range clusterMap.Slots {
 		if assignment.Partition == r.partition {
-			if (assignment.MovingFrom != nil || r.recoveryCount > 0) && !l.openSlots.covers(assignment.SlotRange) {
+			if !l.openSlots.covers(assignment.SlotRange) {
 				return assignment, true
 			}
-		} else if r.recoveryCount > 0 && !isMovingFrom(assignment, r.partition) && l.openSlots.overlaps(assignment.SlotRange) {
+		} else if !isMovingFrom(assignment, r.partition) && l.openSlots.overlaps(assignment.SlotRange) {
 			return assignment, true
 		}
 	}
@@ -117,10 +117,10 @@ func (r *replica) changeSlots(l *leadership, clusterMap *cluster.Map, assignment
 			_, err = r.importRecords(l, request, copiedThrough)
 		}
 	default:
-		// The map no longer names the old partition, but that still has the records.
+		// The map no longer names the old partition, but that still has the records and may accept more.
 		for _, source := range clusterMap.Partitions {
 			if source.ID != r.partition && err == nil {
-				_, err = r.importRecords(l, releaseRequest{Partition: source.ID, Slots: slots}, 0)
+				_, err = r.importRecords(l, releaseRequest{Partition: source.ID, Slots: slots, Seal: true}, 0)
 			}
 		}
 	}

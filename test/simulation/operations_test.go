@@ -31,6 +31,7 @@ var operations = []operation{
 	{"empty disk", injector.replaceOneDisk},
 	{"restore an old directory", injector.restoreOldDirectory},
 	{"flip bytes", injector.flipBytes},
+	{"recover the controllers from a stale survivor", injector.recoverFromStaleSurvivor},
 	{"lose a log quorum", injector.loseLogQuorum},
 	{"lose both storage replicas", func(i injector) { i.loseReplicas(func(p client.Partition) []client.Replica { return p.Storage }) }},
 }
@@ -130,15 +131,26 @@ func (i injector) replaceOneDisk() {
 }
 
 // replaceDisks restarts targets on empty disks and, later, attests that the old ones are destroyed.
-func (i injector) replaceDisks(description *client.Cluster, targets []*machine) (removedDisks []*auditedDisk) {
+func (i injector) replaceDisks(description *client.Cluster, targets []*machine) []*auditedDisk {
+	restorePower, removedDisks := i.removeDisks(targets)
+	i.sleep(drawDuration(i.random, 0, 5*time.Second))
+	restorePower()
+	i.attestDisks(description, targets, removedDisks)
+	return removedDisks
+}
+
+// removeDisks cuts the power of targets and gives them empty disks.
+func (i injector) removeDisks(targets []*machine) (restorePower func(), removedDisks []*auditedDisk) {
 	var releases []func()
 	for _, target := range targets {
 		i.logf("operation: %s loses its disk", target.name)
 		releases = append(releases, target.holdDown(stopPowerLoss))
 		removedDisks = append(removedDisks, i.swapDisk(target, i.disks.NewDisk(), false))
 	}
-	i.sleep(drawDuration(i.random, 0, 5*time.Second))
-	combineEnds(releases)()
+	return combineEnds(releases), removedDisks
+}
+
+func (i injector) attestDisks(description *client.Cluster, targets []*machine, removedDisks []*auditedDisk) {
 	i.sleep(drawDuration(i.random, 0, 15*time.Second))
 	for index, target := range targets {
 		i.logf("operation: attest the old disk of %s", target.name)
@@ -148,7 +160,6 @@ func (i injector) replaceDisks(description *client.Cluster, targets []*machine) 
 			return err
 		})
 	}
-	return removedDisks
 }
 
 func (i injector) loseLogQuorum() {

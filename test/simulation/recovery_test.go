@@ -8,7 +8,6 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/node"
 )
 
 // loseControllerQuorum destroys three of five controllers and recovers one of the
@@ -25,11 +24,7 @@ func (i injector) loseControllerQuorum() {
 	i.sleep(8 * time.Second)
 	restoreLast, startRecovered := cutPower(lost[:1]), recovered.holdDown(stopKill)
 
-	host := i.network.AddHost(recovered.name)
-	if _, err := node.RecoverControllers(i.ctx, host.NewEnv(recovered.disk), recovered.getOptions()); err != nil {
-		i.failf("recover the controllers on %s: %v", recovered.name, err)
-	}
-	host.Kill()
+	i.recoverControllers(recovered)
 	startRecovered()
 	time.AfterFunc(time.Millisecond, combineEnds([]func(){restoreFirst, restoreLast}))
 	i.replaceDisks(description, lost)

@@ -64,7 +64,9 @@ var scenarios = map[string]scenario{
 	},
 	// Two emptied storage replicas counted as survivors, so the recovery was refused.
 	"lost-all-storage-directories": {run: func(i injector) { i.removeEverywhereAndRecover(cluster.RoleStorage, datadir.Storage) }},
-	// No random operation recovers the controllers or bounds the duration of a query.
+	// The nodes deleted the partitions that the survivor had missed, and a new node waited for lost rules.
+	"stale-surviving-controller": {run: injector.recoverFromStaleSurvivor},
+	// Few seeds have five controllers, and no random operation bounds the duration of a query.
 	"lost-controller-quorum": {run: injector.loseControllerQuorum},
 	"destroyed-machines":     {run: injector.queryBesideDestroyedMachines},
 	// The quarantine lasted, and blocked erasures, until a third storage node joined.

@@ -22,22 +22,28 @@ type ruleChange struct {
 	// addition is empty if attribute becomes a subject key through an erasure.
 	addition client.Rules
 	key      string
+	// loseRequests, if set, makes the controllers lose the rule change and the erasures. Only the nodes keep them.
+	loseRequests func()
 }
 
 func (i injector) changeRules(count int) {
 	for index := range count {
-		change := ruleChange{injector: i, index: index, attribute: fmt.Sprintf("field%d", index), key: verify.SubjectKey}
-		switch i.random.IntN(3) {
-		case 0:
-			change.addition.Keys = []client.KeyRule{{Key: change.key, Aliases: []string{change.attribute}}}
-		case 1:
-			change.prefix = fmt.Sprintf("/riders%d/", index)
-			change.addition.Markers = []client.Marker{{Key: change.key, Kind: "after", Text: change.prefix}}
-		default:
-			change.key = change.attribute
-		}
-		change.run()
+		i.drawRuleChange(index).run()
 	}
+}
+
+func (i injector) drawRuleChange(index int) ruleChange {
+	change := ruleChange{injector: i, index: index, attribute: fmt.Sprintf("field%d", index), key: verify.SubjectKey}
+	switch i.random.IntN(3) {
+	case 0:
+		change.addition.Keys = []client.KeyRule{{Key: change.key, Aliases: []string{change.attribute}}}
+	case 1:
+		change.prefix = fmt.Sprintf("/riders%d/", index)
+		change.addition.Markers = []client.Marker{{Key: change.key, Kind: "after", Text: change.prefix}}
+	default:
+		change.key = change.attribute
+	}
+	return change
 }
 
 func (c ruleChange) run() {
@@ -64,6 +70,12 @@ func (c ruleChange) run() {
 	id := c.fileErasure(erasedAfter)
 	c.checkInvisible(erased)
 	c.sendBatch(3, subjects)
+	if c.loseRequests != nil {
+		c.loseRequests()
+		c.checkInvisible(erased)
+		// A subject without records shows when the adopted tombstones are scrubbed.
+		id = c.fileErasure(inspect.Subject{Key: c.key, Value: fmt.Sprintf("rider-rules-%d9-x", c.index)})
+	}
 	// This erasure waits for the backfill, which also covers the one before the change.
 	c.retryUntilSuccess("the erasure after a rule change", func(ctx context.Context, node *client.Client) error {
 		erasure, err := node.GetErasure(ctx, id)

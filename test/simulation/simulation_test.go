@@ -8,8 +8,10 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,6 +61,8 @@ type simulation struct {
 	// recoveredAt is when the cluster was last repaired after the loss of two disks
 	// together. While it is zero, no recovery may lose a record.
 	recoveredAt time.Time
+	// ledgerReservation, unless nil, matches the only requests that may write to the ledger.
+	ledgerReservation atomic.Pointer[regexp.Regexp]
 	*auditState
 
 	// mutex guards the fields below. No other lock is taken under it.

@@ -45,6 +45,9 @@ func (t auditingTransport) RoundTrip(original *http.Request) (*http.Response, er
 		body, _ = io.ReadAll(request.Body) // Every body is in memory.
 		request.Body = io.NopCloser(bytes.NewReader(body))
 	}
+	if err := t.checkLedgerReservation(request, body); err != nil {
+		return nil, err
+	}
 	if request.URL.Path == "/api/v1/erasures" {
 		for _, value := range subjectPattern.FindAll(body, -1) {
 			t.noteErasureRequest(string(value))
