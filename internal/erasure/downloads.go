@@ -100,8 +100,9 @@ func writeIfAbsent(tx *control.Tx, key []byte, value any) (isNew bool, err error
 }
 
 // listDownloads returns the first download by each caller of each export that held a
-// subject of the completed erasure with sequence.
-func listDownloads(reader control.Reader, sequence uint64) ([]client.DownloadedExport, error) {
+// subject of the completed erasure.
+func listDownloads(reader control.Reader, erasure erasureRecord) ([]client.DownloadedExport, error) {
+	sequence, tombstoneSequence := erasure.sequence, erasure.getRequiredStamp().Sequence
 	exports, key := []client.DownloadedExport{}, makeKey(downloadPrefix, sequence)
 	if err := scanValues(reader, key, key, func(export *client.DownloadedExport) bool {
 		exports = append(exports, *export)
@@ -109,13 +110,13 @@ func listDownloads(reader control.Reader, sequence uint64) ([]client.DownloadedE
 	}); err != nil {
 		return nil, err
 	}
-	delta, err := readDelta(reader, sequence-1)
+	delta, err := readDelta(reader, tombstoneSequence-1)
 	if err != nil {
 		return nil, err
 	}
 	var numbers []uint64
 	for _, erased := range delta.Tombstones {
-		if erased.Sequence != sequence {
+		if erased.Sequence != tombstoneSequence {
 			continue
 		}
 		prefix := makeKey(downloadedSubjectPrefix, binary.LittleEndian.Uint64(erased.Digest[:]))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
@@ -46,6 +47,11 @@ type ledgerState struct {
 	// Head holds the newest sequence and the newest rule version.
 	Head      watermark.Stamp `json:"head"`
 	Completed watermark.Stamp `json:"completed"`
+	// IsRestoring is set from BeginRestore to FinishRestore.
+	IsRestoring bool `json:"is_restoring,omitempty"`
+	// RestoredSequence is the head at the end of the last restore. Completed does not
+	// advance to less, which would precede a restored completion and change its receipts.
+	RestoredSequence uint64 `json:"restored_sequence,omitempty"`
 }
 
 // ruleState is the value of rulesKey.
@@ -59,9 +65,10 @@ type ruleState struct {
 
 // chunk holds consecutive erasures of one command. Its key ends in its last sequence.
 type chunk struct {
-	After       uint64  `json:"after"`
-	RequestedAt int64   `json:"requested_at"`
-	Entries     []entry `json:"entries"`
+	After       uint64      `json:"after"`
+	RequestedAt int64       `json:"requested_at"`
+	Entries     []entry     `json:"entries"`
+	Relocation  *relocation `json:"relocation,omitempty"`
 }
 
 type entry struct {
@@ -77,10 +84,14 @@ type erasureRecord struct {
 	entry
 	sequence    uint64
 	requestedAt int64
+	relocation  *relocation
 }
 
 // getRequiredStamp returns what the completed stamp must cover.
 func (e erasureRecord) getRequiredStamp() watermark.Stamp {
+	if e.relocation != nil {
+		return watermark.Stamp{Sequence: e.sequence + e.relocation.Shift, Rules: e.relocation.Rules}
+	}
 	return watermark.Stamp{Sequence: e.sequence, Rules: e.Rules}
 }
 
@@ -91,7 +102,7 @@ func (c *chunk) contains(sequence uint64) bool {
 }
 
 func (c *chunk) getRecord(sequence uint64) erasureRecord {
-	return erasureRecord{entry: c.Entries[sequence-c.After-1], sequence: sequence, requestedAt: c.RequestedAt}
+	return erasureRecord{entry: c.Entries[sequence-c.After-1], sequence: sequence, requestedAt: c.RequestedAt, relocation: c.Relocation}
 }
 
 // completion is one advance of the completed stamp, which is also its key.
@@ -212,10 +223,12 @@ func (f *recordFinder) find(sequence uint64) (erasureRecord, error) {
 	return f.current.getRecord(sequence), nil
 }
 
-// findCompletion returns the first completion that covers required, which the completed stamp must cover.
-func findCompletion(reader control.Reader, required watermark.Stamp) (result completion, err error) {
-	decodeError := fmt.Errorf("the ledger has no completion for sequence %d", required.Sequence)
-	err = reader.Scan(makeKey(completionPrefix, required.Sequence), control.PrefixEnd([]byte(completionPrefix)), false, func(key, encoded []byte) bool {
+var errNoCompletion = errors.New("the ledger has no completion")
+
+// findCompletion returns the first completion under prefix that covers required, or errNoCompletion.
+func findCompletion(reader control.Reader, prefix string, required watermark.Stamp) (result completion, err error) {
+	decodeError := fmt.Errorf("%w for sequence %d", errNoCompletion, required.Sequence)
+	err = reader.Scan(makeKey(prefix, required.Sequence), control.PrefixEnd([]byte(prefix)), false, func(key, encoded []byte) bool {
 		if getLastNumber(key) < required.Rules {
 			return true
 		}

@@ -43,7 +43,7 @@ func (s *Service) describeErasures(reader control.Reader, erasures []erasureReco
 	for index, erasure := range erasures {
 		item := entryStatus{Sequence: erasure.sequence, Reference: erasure.Reference, RequestedAt: erasure.requestedAt, BlockerSummaryIndex: -1}
 		if required := erasure.getRequiredStamp(); state.Completed.Covers(required) {
-			first, err := findCompletion(reader, required)
+			first, err := findFirstCompletion(reader, erasure)
 			if err != nil {
 				return nil, err
 			}
@@ -140,7 +140,7 @@ func readReceipt(reader control.Reader, request *sequenceRequest) (*client.Recei
 	if !state.Completed.Covers(erasure.getRequiredStamp()) {
 		return nil, status.Errorf(status.Conflict, "the erasure is not completed, so it has no receipt yet")
 	}
-	first, err := findCompletion(reader, erasure.getRequiredStamp())
+	first, err := findFirstCompletion(reader, erasure)
 	if err != nil {
 		return nil, err
 	}
@@ -157,7 +157,7 @@ func readReceipt(reader control.Reader, request *sequenceRequest) (*client.Recei
 		return true
 	})
 	slices.SortStableFunc(receipt.AttestedDisks, func(a, b client.AttestedDisk) int { return a.AttestedAt.Compare(b.AttestedAt) })
-	if receipt.DownloadedExports, err = listDownloads(reader, erasure.sequence); err != nil {
+	if receipt.DownloadedExports, err = listDownloads(reader, erasure); err != nil {
 		return nil, err
 	}
 	receipt.UncheckedExports, err = listUncheckedDownloads(reader, erasure, receipt.DownloadedExports)

@@ -49,18 +49,23 @@ func (s *Service) SkipLostSequences(ctx context.Context, seenSequence uint64) er
 	return err
 }
 
-// applySkip records a gap and repeats the rules after it. Segments and logs can carry a rule
-// version from the gap, and wait until the tombstone set has one that is at least as high.
 func (s *Service) applySkip(tx *control.Tx, seen *sequenceRequest) (*struct{}, error) {
-	gaps, gapsError := listGaps(tx, nil)
 	w, err := newLedgerWriter(tx)
-	if err := errors.Join(gapsError, err); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	gap := sequenceGap{After: w.state.Head.Sequence, Through: ComputeUnusedSequence(max(w.state.Head.Sequence, seen.Sequence), tx.Time())}
-	return &struct{}{}, errors.Join(
-		writeValue(tx, []byte(gapsKey), append(*gaps, gap)), w.skipSequences(gap.Through), w.appendRuleChange(w.rules.Rules, nil), s.commit(w),
-	)
+	return &struct{}{}, errors.Join(w.appendGap(seen.Sequence), s.commit(w))
+}
+
+// appendGap records a gap beyond seenSequence and repeats the rules after it. Segments and logs can carry
+// a rule version from the gap, and wait until the tombstone set has one that is at least as high.
+func (w *ledgerWriter) appendGap(seenSequence uint64) error {
+	gaps, err := listGaps(w.tx, nil)
+	if err != nil {
+		return err
+	}
+	gap := sequenceGap{After: w.state.Head.Sequence, Through: ComputeUnusedSequence(max(w.state.Head.Sequence, seenSequence), w.tx.Time())}
+	return errors.Join(writeValue(w.tx, []byte(gapsKey), append(*gaps, gap)), w.skipSequences(gap.Through), w.appendRuleChange(w.rules.Rules, nil))
 }
 
 // applyAdopt appends sequences that have tombstones or rules but no request.
@@ -72,6 +77,11 @@ func (s *Service) applyAdopt(tx *control.Tx, delta *tombstone.Delta) (*struct{},
 	if delta.After != w.state.Head.Sequence {
 		return nil, status.Errorf(status.Conflict, "adopted entries start after sequence %d, but the ledger ends at %d", delta.After, w.state.Head.Sequence)
 	}
+	return &struct{}{}, errors.Join(w.adoptDelta(*delta), s.commit(w))
+}
+
+// adoptDelta appends delta, which starts at the head, under its own sequences.
+func (w *ledgerWriter) adoptDelta(delta tombstone.Delta) (err error) {
 	w.state.Head.Sequence = delta.Through
 	for _, change := range delta.RuleChanges {
 		w.state.Head.Rules = change.Sequence
@@ -79,6 +89,7 @@ func (s *Service) applyAdopt(tx *control.Tx, delta *tombstone.Delta) (*struct{},
 		for _, rule := range change.Rules.Keys {
 			w.rules.KeyVersions[rule.Key] = change.Sequence
 		}
+		err = writeValue(w.tx, []byte(rulesKey), w.rules)
 	}
-	return &struct{}{}, errors.Join(writeValue(tx, []byte(rulesKey), w.rules), w.writeDelta(*delta), s.commit(w))
+	return errors.Join(err, w.writeDelta(delta))
 }
