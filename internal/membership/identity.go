@@ -24,6 +24,7 @@ import (
 // The files of this package in the data directory; see docs/format/identity.md.
 const (
 	identityFileName   = "identity"
+	mirrorFileName     = "identity.mirror"
 	generationFileName = "identity.generation"
 	lockFileName       = "identity.lock"
 
@@ -75,19 +76,6 @@ func decodeIdentity(data []byte) (*identityContent, error) {
 		return nil, errors.New("the node ID is 0")
 	}
 	return &content, nil
-}
-
-func readIdentity(filesystem vfs.FS, directory string) (*identityContent, error) {
-	path := filesystem.PathJoin(directory, identityFileName)
-	data, err := platform.ReadFile(filesystem, path)
-	if err != nil {
-		return nil, err
-	}
-	content, err := decodeIdentity(data)
-	if err != nil {
-		return nil, fmt.Errorf("decode %s: %w", path, err)
-	}
-	return content, nil
 }
 
 // ReadClusterKey returns the cluster key that is stored in dataDirectory. It
@@ -162,20 +150,20 @@ func (i *Identity) load() error {
 		err = i.wipe(content)
 	case err == nil:
 		i.content.Store(content)
+		err = i.repairIdentityFiles()
 	}
 	if err != nil {
 		return err
 	}
-	i.generation, err = openGenerationFile(i.env, i.getPath(generationFileName), i.ID())
-	return err
+	return i.openGeneration()
 }
 
 // listDataNames returns the entries of the directory that other packages own.
 func (i *Identity) listDataNames() ([]string, error) {
 	names, err := i.env.FS.List(i.directory)
 	ignored := []string{
-		lockFileName, identityFileName, generationFileName, "lost+found",
-		identityFileName + platform.TemporarySuffix, generationFileName + platform.TemporarySuffix,
+		lockFileName, identityFileName, mirrorFileName, generationFileName, "lost+found",
+		identityFileName + platform.TemporarySuffix, mirrorFileName + platform.TemporarySuffix, generationFileName + platform.TemporarySuffix,
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(ignored, name) }), err
 }
@@ -238,7 +226,7 @@ func (i *Identity) create(content *identityContent) error {
 func (i *Identity) store(content *identityContent) error {
 	data, err := encodeIdentity(content)
 	if err == nil {
-		err = platform.WriteFileAtomically(i.env.FS, i.getPath(identityFileName), data)
+		err = i.writeIdentityFiles(data)
 	}
 	if err == nil {
 		i.content.Store(content)
@@ -256,6 +244,9 @@ func (i *Identity) update(modify func(*identityContent)) error {
 // remove empties the directory, also of what this boot has created before Join.
 func (i *Identity) remove() error {
 	if err := i.deleteData(); err != nil {
+		return err
+	}
+	if err := i.removeMirror(); err != nil {
 		return err
 	}
 	if err := i.env.FS.Remove(i.getPath(identityFileName)); err != nil {
