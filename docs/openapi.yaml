@@ -255,13 +255,13 @@ paths:
     post:
       operationId: recoverPartition
       tags: [Cluster]
-      summary: Re-form a partition after attested losses
+      summary: Re-form a partition after attested losses, or give up records that are damaged in every copy
       x-scope: admin
       parameters:
         - {$ref: "#/components/parameters/ID"}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}}
-        "409": {description: "A node is down and not attested, or the partition needs no recovery.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
+        "409": {description: "A node is down and not attested, a repair is in progress, or the partition needs no recovery.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/routing:
     get:
@@ -719,6 +719,7 @@ components:
         state: {type: string, enum: [joining, active, leaving, destroying]}
         offset: {type: integer, format: int64}
         failure: {type: string}
+        corrupt: {type: boolean, description: A segment is damaged or missing.}
     SlotRange:
       type: object
       required: [first, last, partition]
@@ -747,6 +748,16 @@ components:
         may_be_lost_after_offset: {type: integer, format: int64}
         idempotency_records_lost: {type: boolean}
         lost_through_offset: {type: integer, format: int64}
+        damaged_ranges:
+          type: array
+          description: The segments whose unreadable records are destroyed.
+          items:
+            type: object
+            required: [after_offset, through_offset]
+            properties:
+              after_offset: {type: integer, format: int64}
+              through_offset: {type: integer, format: int64}
+              max_lost_record_count: {type: integer, format: int64, description: Absent if no copy states how many records the segment had.}
         description: {type: string}
     Routing:
       type: object

@@ -107,3 +107,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found corrupt segments."
           runbook: docs/runbook.md#tomblinecorruptsegments
+
+      - alert: TomblineUnrepairedSegments
+        expr: tombline_store_corrupt_ranges > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has corrupt segments that it cannot repair."
+          runbook: docs/runbook.md#tomblineunrepairedsegments
+
+      - alert: TomblineVerificationOverdue
+        expr: tombline_store_verification_age_seconds > 6 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not verified a segment for 6 days."
+          runbook: docs/runbook.md#tomblineverificationoverdue

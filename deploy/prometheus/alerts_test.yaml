@@ -174,3 +174,25 @@ tests:
             exp_annotations:
               summary: "a has found corrupt segments."
               runbook: docs/runbook.md#tomblinecorruptsegments
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_store_corrupt_ranges{instance="a"}', values: 1x5 0x5 1x60}
+      - {series: 'tombline_store_verification_age_seconds{instance="a"}', values: 259200x20 520000x60}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TomblineUnrepairedSegments}
+      - {eval_time: 20m, alertname: TomblineVerificationOverdue}
+      - eval_time: 30m
+        alertname: TomblineUnrepairedSegments
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: "a has corrupt segments that it cannot repair."
+              runbook: docs/runbook.md#tomblineunrepairedsegments
+      - eval_time: 30m
+        alertname: TomblineVerificationOverdue
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "a has not verified a segment for 6 days."
+              runbook: docs/runbook.md#tomblineverificationoverdue
