@@ -62,6 +62,8 @@ type Partition struct {
 	Log             []Replica `json:"log_replicas"`
 	Storage         []Replica `json:"storage_replicas"`
 	UnderReplicated bool      `json:"under_replicated"`
+	// Unreadable is set if no active storage replica is on a node that is up.
+	Unreadable bool `json:"unreadable,omitempty"`
 	// Recoveries lists the recoveries of the partition, oldest first.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 }

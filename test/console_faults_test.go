@@ -18,25 +18,17 @@ import (
 
 func TestConsoleReportsMistakesAndFaults(t *testing.T) {
 	t.Parallel()
+	browser := harness.StartBrowser(t)
 	cluster := harness.StartCluster(t, harness.Options{StorageNodeCount: 2, PartitionCount: 1})
 	sendBatch(t, cluster.Nodes[0], newConsoleBatch(t, "first"))
 	waitForCount(t, cluster.Nodes[0], client.SignalTraces, "service.name", markupText, 3)
-	for _, step := range []struct {
-		name string
-		run  func(*testing.T, *harness.Browser, *harness.Cluster)
-	}{
-		{"pasted list", testPastedList},
-		{"withdrawn download", testWithdrawnDownload},
-		{"unconfirmed filing", testUnconfirmedFiling},
-		{"paused node", testPausedServingNode},
-	} {
-		t.Run(step.name, func(t *testing.T) {
-			browser := harness.StartBrowser(t)
-			step.run(t, browser, cluster)
-			if messages := browser.ListScriptErrors(); len(messages) > 0 {
-				t.Errorf("the browser reports %q", messages)
-			}
-		})
+	testPastedList(t, browser, cluster)
+	testWithdrawnDownload(t, browser, cluster)
+	testUnconfirmedFiling(t, browser, cluster)
+	testPausedServingNode(t, browser, cluster)
+	testUnreadablePartition(t, browser, cluster)
+	if messages := browser.ListScriptErrors(); len(messages) > 0 {
+		t.Errorf("the browser reports %q", messages)
 	}
 }
 
@@ -152,4 +144,19 @@ func testPausedServingNode(t *testing.T, browser *harness.Browser, cluster *harn
 		browser.SaveScreenshot("cluster-stale")
 	}()
 	browser.WaitForText("5 of 5")
+}
+
+func testUnreadablePartition(t *testing.T, browser *harness.Browser, cluster *harness.Cluster) {
+	browser.Open(cluster.Nodes[0].HTTPURL + "/console/#/cluster")
+	browser.WaitForText("5 of 5")
+	cluster.Nodes[3].Kill()
+	browser.WaitForText("4 of 5", "n4 down", "under-replicated")
+	expectTextAbsent(t, browser, "unreadable")
+	cluster.Nodes[4].Kill()
+	browser.WaitForText("1 partition is unreadable")
+	expectTextAbsent(t, browser, "under-replicated")
+	browser.SaveScreenshot("cluster-unreadable")
+	if output, _ := runCommand(t, "cluster", "--url", cluster.Nodes[0].HTTPURL); !strings.Contains(string(output), "unreadable") {
+		t.Errorf("tombline cluster printed\n%s\nexpected an unreadable partition", output)
+	}
 }

@@ -55,15 +55,23 @@ func printCluster(output io.Writer, cluster *client.Cluster) error {
 	}
 	partitions := newTable(output, "PARTITION", "HEALTH", "LEADER", "LOG REPLICAS", "STORAGE REPLICAS")
 	for _, partition := range cluster.Partitions {
-		health := "ok"
-		if partition.Leader == "" {
-			health = "no leader"
-		} else if partition.UnderReplicated {
-			health = "under-replicated"
-		}
-		partitions.addRow(partition.ID, health, partition.Leader, formatReplicas(partition.Log), formatReplicas(partition.Storage))
+		partitions.addRow(partition.ID, formatPartitionHealth(partition), partition.Leader, formatReplicas(partition.Log), formatReplicas(partition.Storage))
 	}
 	return partitions.flush()
+}
+
+func formatPartitionHealth(partition client.Partition) string {
+	switch {
+	case partition.Unreadable && partition.Leader == "":
+		return "unreadable, no leader"
+	case partition.Unreadable:
+		return "unreadable"
+	case partition.Leader == "":
+		return "no leader"
+	case partition.UnderReplicated:
+		return "under-replicated"
+	}
+	return "ok"
 }
 
 func formatNodeState(node client.Node) string {

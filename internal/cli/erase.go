@@ -109,7 +109,7 @@ func previewRequest(ctx context.Context, apiClient *client.Client, request clien
 	case len(response.Rows) != 1:
 		return nil, fmt.Errorf("the server returned %d rows, expected 1", len(response.Rows))
 	case response.Rows[0].State == client.RowRefused:
-		return nil, newUsageError("%s. Nothing was erased", response.Rows[0].Error)
+		return nil, newUsageError("%s. Nothing was erased", optionsAsFlags.Replace(response.Rows[0].Error))
 	}
 	return &response.Rows[0], nil
 }

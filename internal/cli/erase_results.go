@@ -12,6 +12,9 @@ import (
 	"github.com/torvik/tombline/client"
 )
 
+// optionsAsFlags rewrites the names of request fields in the error of a row.
+var optionsAsFlags = strings.NewReplacer("set literal", "pass --literal", "allow_new_key", "--allow-new-key")
+
 func formatMatchCount(row client.ErasureFileRow) string {
 	if row.MatchCount == nil {
 		return ""
@@ -65,7 +68,7 @@ func (j *fileJob) printSummary(rowCount int, isDryRun bool) (refusedCount int) {
 		counts[result.State]++
 		switch {
 		case result.State == client.RowRefused:
-			fmt.Fprintf(j.messages, "Line %d was refused: %s.\n", result.Line, result.Error)
+			fmt.Fprintf(j.messages, "Line %d was refused: %s.\n", result.Line, optionsAsFlags.Replace(result.Error))
 		case result.Replayed:
 			replayedCount++
 		case result.MatchCount != nil && *result.MatchCount == 0:

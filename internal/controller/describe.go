@@ -57,6 +57,7 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 			Log:             describeReplicas(input, partition.Log),
 			Storage:         describeReplicas(input, partition.Storage),
 			UnderReplicated: placement.IsUnderReplicated(input, &partition),
+			Unreadable:      placement.IsUnreadable(input, &partition),
 		}
 		if leader, found := input.Leaders[partition.ID]; found {
 			described.Leader = current.nodes[leader.Node].Name

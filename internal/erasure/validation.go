@@ -78,10 +78,10 @@ func validateRequest(matcher *subject.Matcher, request *client.ErasureRequest) e
 		}
 		// With AllowNewKey, a swapped pair would store the identifier in the rules.
 		if _, isKey := matcher.ResolveKey(value); isKey && !request.Literal && GetIdentifierForm(value) == "" {
-			return status.Errorf(status.InvalidArgument, "subjects[%d].value is the name of a subject key; set literal to erase exactly this text", index)
+			return status.Errorf(status.InvalidArgument, "subjects[%d].value is the name of a subject key; if it is a real identifier, set literal", index)
 		}
 		if err := CheckValue(value); err != nil && !request.Literal {
-			return status.Errorf(status.InvalidArgument, "subjects[%d].value %v; set literal to erase exactly this text", index, err)
+			return status.Errorf(status.InvalidArgument, "subjects[%d].value %v; if it is a real identifier, set literal", index, err)
 		}
 	}
 	return checkReference(request)
@@ -95,6 +95,8 @@ func CheckValue(value string) error {
 		return errors.New("is a placeholder or a spreadsheet error, which the records of many people can hold")
 	case decoratedAddressPattern.MatchString(value):
 		return errors.New("has a display name, brackets or mailto:, expected the email address alone")
+	case strings.ContainsAny(value, "\ufffd\ufeff\u200b"):
+		return errors.New("has a replacement character, a byte order mark or a zero-width space: retype it, and send it in UTF-8")
 	case isIdentifierList(value):
 		return errors.New("holds several identifiers, expected one")
 	case !norm.NFC.IsNormalString(value):

@@ -9,7 +9,7 @@ import (
 func TestCheckValue(t *testing.T) {
 	for isRefused, values := range map[bool][]string{
 		true: {"null", "NULL", "(null)", "<nil>", "undefined", "None", "N/A", "#N/A", "#REF!", "anonymous", "anonymousUser", "guest", "[object Object]", "[REDACTED]",
-			"-", "***", `""`, "0", "-1", "00000000-0000-0000-0000-000000000000", "${userId}", "%s",
+			"-", "***", `""`, "0", "-1", "00000000-0000-0000-0000-000000000000", "${userId}", "%s", "Zo\ufffd", "\ufeffr-1",
 			"Ada <ada@example.com>", "MAILTO:ada@example.com", "r-2; r-3", "r-2 and r-31", "17,18", "a@example.com b@example.com"},
 		false: {"r-1", "007", "10", "-2", "nullah", "guest-17", "auth0|77", "Berg, Ada", "Åse Lind", "+47 912 34 567", "o'neil@example.com", "🙂"},
 	} {

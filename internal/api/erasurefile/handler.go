@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/api"
@@ -18,7 +19,7 @@ import (
 const (
 	// maxRequestBytes leaves room for the options beside the content, which is in base64.
 	maxRequestBytes = client.MaxErasureFileBytes/3*4 + 1<<20
-	// maxConcurrentFileCount bounds the memory of parsed files, up to about 200 MB each. Others wait.
+	// maxConcurrentFileCount bounds the memory of files that are being parsed. Others wait.
 	maxConcurrentFileCount = 4
 	// filingBatchSize is far below the limit of a batch, so that rows may have many subjects.
 	filingBatchSize = 2000
@@ -49,7 +50,8 @@ func (h *handler) processFile(w http.ResponseWriter, r *http.Request) (*client.E
 	if err := h.fileSlots.Acquire(ctx); err != nil {
 		return nil, err
 	}
-	defer h.fileSlots.Release()
+	releaseSlot := sync.OnceFunc(h.fileSlots.Release)
+	defer releaseSlot()
 	request, err := h.decodeRequest(w, r)
 	if err != nil {
 		return nil, err
@@ -62,6 +64,9 @@ func (h *handler) processFile(w http.ResponseWriter, r *http.Request) (*client.E
 	if err != nil {
 		return nil, status.Errorf(status.InvalidArgument, "%v", err)
 	}
+	// Only the selected rows remain in memory, so slow counts need not delay another filing.
+	request.Content = nil
+	releaseSlot()
 	mayAddKeys := slices.ContainsFunc(file.rows, func(row fileRow) bool { return row.request.AllowNewKey }) && h.mux.HasScope(r, api.ScopeAdmin)
 
 	response := &client.ErasureFileResponse{RowCount: file.rowCount, Notes: file.notes, Rows: make([]client.ErasureFileRow, len(file.rows))}

@@ -98,7 +98,7 @@ func readFile(request *client.ErasureFileRequest, matcher *subject.Matcher) (*pa
 			firstLines[contentKey] = row.line
 		}
 	}
-	return &parsedFile{rows: rows[start:end], rowCount: len(rows), notes: reader.notes}, nil
+	return &parsedFile{rows: slices.Clone(rows[start:end]), rowCount: len(rows), notes: reader.notes}, nil
 }
 
 func newFileReader(request *client.ErasureFileRequest, matcher *subject.Matcher) *fileReader {

@@ -77,7 +77,7 @@ func TestReadFile(t *testing.T) {
 			expected: "2 refused; 3 refused; 4 refused; 5 refused; 6 refused; 7 refused; 8 refused; 10 user.id=auth0|77"},
 		{name: "text around an address", content: "user.email\t\nAda <a@x.org>\nmailto:a@x.org\n<a@x.org>\na@x.org.\n'a@x.org'\na at x.org\nr-1\na+b@x.org\n",
 			expected: "2 refused; 3 refused; 4 refused; 5 refused; 6 refused; 7 refused; 8 refused; 9 user.email=a+b@x.org"},
-		{name: "names", content: "user.name\t\nBerg, Ada\nAda Berg; Bo Lind\nBo Lind Jr.\n", expected: "2 user.name=Berg, Ada; 3 refused; 4 user.name=Bo Lind Jr."},
+		{name: "names", content: "user.name\t\nBerg, Ada\nAda Berg; Bo Lind\nBo Lind Jr.\n**Cy** Dahl\n", expected: "2 user.name=Berg, Ada; 3 refused; 4 user.name=Bo Lind Jr.; 5 refused"},
 		{name: "key in a value", content: "user.id\nuser_id=r-1\nUser ID\n", expected: "2 refused; 3 refused"},
 		{name: "identifier above the header", content: "r-1\nuser.id\nr-2\n", expected: "1 refused; 3 user.id=r-2"},
 		{name: "pasted with a header and a duplicate", content: "User ID\tCase\nr-1\tCASE-1\nr-1\tCASE-1\n", options: pasted, expected: "2 user.id=r-1 [CASE-1]; 3 repeats 2"},

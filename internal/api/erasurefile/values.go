@@ -24,6 +24,8 @@ var (
 	substitutedCharacter = regexp.MustCompile(`[\p{Cc}\p{Cf}\x{a0}\x{2000}-\x{201f}\x{202f}\x{ff10}-\x{ff19}]`)
 	// surroundingPunctuation matches what remains of the sentence, list or code that a value was copied from.
 	surroundingPunctuation = regexp.MustCompile("^[\"'`<(\\[«=*•,;]|[\"'`>)\\]».,;:]$")
+	// markup matches the emphasis, links, tags and entities of Markdown and HTML.
+	markup = regexp.MustCompile(`\*\*|\]\(|</?[[:alpha:]]+ ?/?>|&[#[:alnum:]]+;`)
 	// columnTitle matches the folded titles of columns with identifiers or references.
 	columnTitle = regexp.MustCompile(`^(user|rider|driver|passenger|customer|client|account|member|person|subject|device|session|case|ticket|full)?` +
 		`(id|identifier|uuid|number|e?mail|emailaddress|name|value|reference)?s?$`)
@@ -44,7 +46,7 @@ func (r *fileReader) checkRow(request *client.ErasureRequest) error {
 			if slices.Contains(r.spellings, item.Key) {
 				name = "the value of " + item.Key
 			}
-			return fmt.Errorf("%s %w; set literal to erase exactly this text", name, err)
+			return fmt.Errorf("%s %w; if it is a real identifier, set literal", name, err)
 		}
 	}
 	switch {
@@ -84,6 +86,8 @@ func (r *fileReader) checkValue(item client.Subject, reference string) error {
 	switch {
 	case substitutedCharacter.MatchString(value):
 		return fmt.Errorf("has the invisible or typographic character %U: retype it", []rune(substitutedCharacter.FindString(value))[0])
+	case markup.MatchString(value):
+		return errors.New("has Markdown or HTML markup")
 	case r.findMeaning(value) != "" || columnTitle.MatchString(foldName(value)):
 		return errors.New("is the title of a column")
 	case caseReference.MatchString(value) || r.isHeaderless && reference != "" && ticketNumber.MatchString(value) && !ticketNumber.MatchString(reference):

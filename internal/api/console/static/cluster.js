@@ -1,5 +1,5 @@
 // The health of the nodes and partitions.
-import { createBadge, createCard, createElement as h, createEmptyState, createHeading, createTable, createTiles, replaceContent } from "./dom.js";
+import { createBadge, createCard, createElement as h, createEmptyState, createHeading, createNotice, createTable, createTiles, replaceContent } from "./dom.js";
 import { formatBytes, formatCount, formatQuantity } from "./format.js";
 
 // The tables list the most severe tone first.

@@ -15,7 +15,8 @@ export const sendFile = (page, { text, ...options }) => page.requestJSON("POST",
 
 // Returns the entered text of row, and why it is not filed, if so.
 function describeRow(row, lines) {
-  const cause = row.error?.replace("set literal", "select “Take the values literally”").replace("subjects[0].", "the ");
+  // The form explains the option literal, with its risk.
+  const cause = row.error?.replace(/[;,] (if it is a real identifier,|or) set literal$/, "").replace("subjects[0].", "the ");
   return [
     h("div.code.entered", lines[row.line - 1]),
     isRefused(row) && h("div", createBadge("bad", "Refused"), " ", h("small", `${cause[0].toUpperCase()}${cause.slice(1)}.`)),
