@@ -15,6 +15,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/require"
+	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/test/harness"
 )
 
@@ -95,8 +96,9 @@ func TestFixtureOpensWithItsData(t *testing.T) {
 	if dropCount != manifest.DropCount || dropCount == 0 {
 		t.Errorf("drop count = %d, expected %d and more than 0", dropCount, manifest.DropCount)
 	}
-	if rules := harness.Retry(t, entry.Client.GetRules).Rules; !reflect.DeepEqual(rules, manifest.Rules) {
-		t.Errorf("rules = %+v, expected %+v", rules, manifest.Rules)
+	rules := harness.Retry(t, entry.Client.GetRules)
+	if expected := manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: rules.Version, ErasedKeys: []string{"user.id"}}); !reflect.DeepEqual(rules.Rules, expected) {
+		t.Errorf("rules = %+v, expected %+v", rules, expected)
 	}
 	if receipt := getVerifiedReceipt(t, entry, manifest.CompletedErasureID, manifest.ReceiptKey); !reflect.DeepEqual(receipt, manifest.Receipt) {
 		t.Errorf("receipt = %+v, expected %+v", receipt, manifest.Receipt)

@@ -26,6 +26,9 @@ DIR may also be above or within data directories. The matching rules of all of t
 and "data_directories" in the output lists them. A node that was down during a rule change
 lacks the new rules: give each new alias as a further --subject.
 
+"occurrences" lists, by field and attribute key, each occurrence of the value in the
+decoded data in any letter case, whether or not the matching rules find it there.
+
 The exit code is 0 without a match, 1 with one, and 2 if the audit could not be done.`,
 		Example: "  tombline inspect --data-dir data/n1 --subject user.id=r-1 --secret-file data/secret",
 		Args:    cobra.NoArgs,

@@ -18,7 +18,16 @@ type Ledger interface {
 func (s *Service) SetLedger(ledger Ledger) { s.ledger = ledger }
 
 func newHeader(clusterID uint64, wrappedKey []byte) header {
-	return header{FormatVersion: formatVersion, ClusterID: clusterID, WrappedKey: wrappedKey, NextEpoch: 1}
+	return header{FormatVersion: formatVersion, ClusterID: clusterID, WrappedKey: wrappedKey, NextEpoch: 1, MatcherVersion: matcherVersion}
+}
+
+// matcherVersion rises when the subject matcher starts to find more under the same rules.
+const matcherVersion = 2
+
+// WasFormedWithOlderMatcher reports whether the first data of the cluster was indexed by an older subject matcher.
+func WasFormedWithOlderMatcher(reader control.Reader) (bool, error) {
+	current, err := readValue[header](reader, headerKey)
+	return current.ClusterID != 0 && current.MatcherVersion < matcherVersion, err
 }
 
 // FormCluster initializes the empty registry with an existing cluster key.

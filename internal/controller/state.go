@@ -37,8 +37,10 @@ type header struct {
 	SlotsVersion uint64        `json:"slots_version"`
 	NextEpoch    cluster.Epoch `json:"next_epoch"`
 	// RecoveredMapVersion is the first map version after the last recovery of the control group.
-	RecoveredMapVersion uint64   `json:"recovered_map_version,omitempty"`
-	Adoption            adoption `json:"adoption,omitzero"`
+	RecoveredMapVersion uint64 `json:"recovered_map_version,omitempty"`
+	// MatcherVersion is that of the subject matcher with which the cluster was formed. It is absent for version 1.
+	MatcherVersion int      `json:"matcher_version,omitempty"`
+	Adoption       adoption `json:"adoption,omitzero"`
 }
 
 func (h *header) checkFormat() error {

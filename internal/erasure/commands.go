@@ -68,7 +68,7 @@ func (w *ledgerWriter) appendErasure(request filing) (sequence uint64, err error
 	if len(request.Digests) == 0 || len(request.Digests)%digestBytes != 0 {
 		return 0, status.Errorf(status.InvalidArgument, "a filing has %d digest bytes, expected a positive multiple of %d", len(request.Digests), digestBytes)
 	}
-	added := entry{Reference: request.Reference, Keys: request.Keys, SubjectCount: len(request.Digests) / digestBytes}
+	added := entry{Reference: request.Reference, Keys: request.Keys, SubjectCount: len(request.Digests)/digestBytes - request.KeylessCount}
 	for _, key := range request.Keys {
 		added.Rules = max(added.Rules, w.rules.KeyVersions[key])
 	}

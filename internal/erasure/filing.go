@@ -146,19 +146,27 @@ func listUnknownKeys(matcher *subject.Matcher, request *client.ErasureRequest) (
 
 func digestRequest(matcher *subject.Matcher, request *client.ErasureRequest) (filing, error) {
 	result := filing{Reference: redactReference(request)}
-	digests := make([]record.SubjectDigest, 0, 4)
+	var digests, keylessDigests []record.SubjectDigest
 	for index, item := range request.Subjects {
 		key, isKnown := matcher.ResolveKey(item.Key)
 		if !isKnown {
 			return filing{}, newUnknownKeyError(matcher, index)
 		}
-		digest, err := matcher.DigestSubject(key, item.Value)
+		added, err := matcher.ListTombstones(key, item.Value)
 		if err != nil {
 			return filing{}, err
 		}
-		if !slices.Contains(digests, digest) {
-			digests, result.Keys, result.Digests = append(digests, digest), append(result.Keys, key), append(result.Digests, digest[:]...)
+		if !slices.Contains(digests, added[0]) {
+			digests, keylessDigests, result.Keys = append(digests, added[0]), append(keylessDigests, added[1:]...), append(result.Keys, key)
 		}
+	}
+	for _, digest := range keylessDigests {
+		if !slices.Contains(digests, digest) {
+			digests, result.KeylessCount = append(digests, digest), result.KeylessCount+1
+		}
+	}
+	for _, digest := range digests {
+		result.Digests = append(result.Digests, digest[:]...)
 	}
 	slices.Sort(result.Keys)
 	result.Keys = slices.Compact(result.Keys)

@@ -177,8 +177,9 @@ func readState(reader control.Reader) (state ledgerState, err error) {
 func readRuleState(reader control.Reader) (ruleState, error) {
 	var rules ruleState
 	found, err := readValue(reader, []byte(rulesKey), &rules)
-	if !found {
-		rules = ruleState{Rules: subject.DefaultRules(), KeyVersions: map[string]uint64{}}
+	if !found && err == nil {
+		rules.KeyVersions = map[string]uint64{}
+		rules.Rules, err = readInitialRules(reader)
 	}
 	return rules, err
 }

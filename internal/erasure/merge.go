@@ -30,10 +30,13 @@ func (w *ledgerWriter) skipSequences(through uint64) error {
 // mergeRules appends a rule change with what is new in rules, if anything is.
 func (w *ledgerWriter) mergeRules(rules subject.Rules) error {
 	extended, changedKeys, err := w.rules.Rules.Extend(rules)
-	if err != nil || len(changedKeys) == 0 {
+	if err == nil && len(changedKeys) > 0 {
+		err = w.appendRuleChange(extended, changedKeys)
+	}
+	if err != nil {
 		return err
 	}
-	return w.appendRuleChange(extended, changedKeys)
+	return w.mergeUpgrade(rules.Upgrade)
 }
 
 // mergeDelta appends the rules and tombstones of delta, which another copy of the ledger holds, under

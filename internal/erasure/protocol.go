@@ -37,8 +37,10 @@ type filing struct {
 	// Keys is sorted and distinct.
 	Keys []string `json:"keys"`
 	// Digests is the concatenation of the distinct subject digests.
-	Digests []byte            `json:"digests"`
-	Token   *idempotencyToken `json:"token,omitempty"`
+	Digests []byte `json:"digests"`
+	// KeylessCount of them are the second digest of a subject, for its value without a key.
+	KeylessCount int               `json:"keyless_count,omitempty"`
+	Token        *idempotencyToken `json:"token,omitempty"`
 }
 
 // fileRequest is a batch of filings. Its Token is random unless the caller gave the batch a key.

@@ -37,6 +37,11 @@ type Service struct {
 	completeCommand control.Command[completeRequest, bool]
 	skipCommand     control.Command[sequenceRequest, struct{}]
 	adoptCommand    control.Command[tombstone.Delta, struct{}]
+	upgradeCommand  control.Command[upgradeRequest, struct{}]
+
+	// isUpgraded caches the result of ensureUpgraded, which upgradeSlot serializes.
+	isUpgraded  atomic.Bool
+	upgradeSlot platform.Semaphore
 
 	// state is the applied value of stateKey.
 	state        atomic.Pointer[ledgerState]
@@ -53,6 +58,7 @@ func NewService(env platform.Env, group *control.Group, controllerService *contr
 	s.completeCommand = control.RegisterCommand(group, "erasure.complete", s.applyComplete)
 	s.skipCommand = control.RegisterCommand(group, "erasure.skip", s.applySkip)
 	s.adoptCommand = control.RegisterCommand(group, "erasure.adopt", s.applyAdopt)
+	s.upgradeCommand, s.upgradeSlot = control.RegisterCommand(group, "erasure.upgrade_matcher", s.applyUpgrade), platform.NewSemaphore(1)
 
 	control.HandleOnLeader(group, fileMethod, s.handleFile)
 	control.HandleOnLeader(group, addRulesMethod, s.handleAddRules)
@@ -64,6 +70,9 @@ func NewService(env platform.Env, group *control.Group, controllerService *contr
 		return readDelta(group, request.After)
 	})
 	control.HandleOnLeader(group, readHeadMethod, func(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*headResponse, error) {
+		if err := s.ensureUpgraded(ctx); err != nil {
+			return nil, err
+		}
 		if err := group.ReadIndex(ctx); err != nil {
 			return nil, err
 		}
@@ -74,7 +83,9 @@ func NewService(env platform.Env, group *control.Group, controllerService *contr
 		state, err := readState(group)
 		return &headResponse{Sequence: state.Head.Sequence, PartitionCount: partitionCount}, err
 	})
-	control.HandleRead(group, getRulesMethod, func(reader control.Reader, _ *struct{}) (*client.RuleSet, error) { return readRuleSet(reader) })
+	control.HandleOnLeader(group, getRulesMethod, func(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*client.RuleSet, error) {
+		return s.readCurrentRules(ctx)
+	})
 	control.HandleRead(group, getStatusMethod, func(reader control.Reader, request *sequenceRequest) (*statusList, error) {
 		return s.readStatuses(reader, []uint64{request.Sequence})
 	})
@@ -89,6 +100,7 @@ func NewService(env platform.Env, group *control.Group, controllerService *contr
 		return err
 	})
 	group.RunWhileLeader(s.runCompletion)
+	group.RunWhileLeader(s.runUpgrade)
 	return s
 }
 
@@ -105,6 +117,9 @@ func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *fil
 	// would complete the erasure while the nodes of the real one keep the records.
 	if len(s.controller.Map().Partitions) == 0 {
 		return nil, status.Errorf(status.Unavailable, "the cluster has no partitions yet: it is waiting for nodes to join")
+	}
+	if err := s.ensureUpgraded(ctx); err != nil {
+		return nil, err
 	}
 	outcome, err := s.fileCommand.Propose(ctx, request)
 	if err != nil {
@@ -128,9 +143,16 @@ func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *fil
 	return response, err
 }
 
+func (s *Service) readCurrentRules(ctx context.Context) (*client.RuleSet, error) {
+	if err := s.ensureUpgraded(ctx); err != nil {
+		return nil, err
+	}
+	return control.ReadLinearizably(ctx, s.group, readRuleSet)
+}
+
 // handleAddRules proposes only what is new, since every node sends its configured rules at each boot.
 func (s *Service) handleAddRules(ctx context.Context, _ cluster.NodeID, request *rulesRequest) (*client.RuleSet, error) {
-	current, err := control.ReadLinearizably(ctx, s.group, readRuleSet)
+	current, err := s.readCurrentRules(ctx)
 	if err != nil {
 		return nil, err
 	}

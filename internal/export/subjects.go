@@ -48,9 +48,9 @@ type subjectFilter struct {
 	fingerprints *fingerprintList
 }
 
-// newSubjectFilter returns a filter of 2 bytes for each of rowCount rows.
+// newSubjectFilter returns a filter of 4 bytes for each of rowCount rows.
 func newSubjectFilter(rowCount int64) *subjectFilter {
-	return &subjectFilter{words: make([]uint64, rowCount/4+64), fingerprints: new(fingerprintList)}
+	return &subjectFilter{words: make([]uint64, rowCount/2+64), fingerprints: new(fingerprintList)}
 }
 
 // cloneEmpty returns an empty filter of the size of f.

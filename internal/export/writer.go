@@ -161,11 +161,11 @@ func (w *writer) copyRows(view *tombstone.View, offsets []uint64) error {
 func (w *writer) addRows(ctx context.Context, rows []record.Row, indexesByBucket [][]int) error {
 	view := w.export.manager.config.Tombstones.View()
 	view.Matcher().FillSubjects(&record.Batch{Rows: rows})
-	// Rows without a subject stay together, which keeps their order for compression.
+	// Rows without a named subject stay together, which keeps their order for compression.
 	batchHash := w.batchCount.Add(1)
 	for index := range rows {
 		hash := batchHash
-		if subjects := rows[index].Subjects; len(subjects) > 0 {
+		if subjects := rows[index].NamedSubjects(); len(subjects) > 0 {
 			hash = uint64(binary.LittleEndian.Uint16(subjects[0][14:]))
 		}
 		indexes := &indexesByBucket[hash%uint64(len(w.buckets))]

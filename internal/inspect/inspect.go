@@ -68,14 +68,20 @@ type Report struct {
 	DataDirectories []string `json:"data_directories"`
 	// Files lists the files with a match.
 	Files []FileMatches `json:"files"`
+	// Occurrences lists where the values are in decoded records and dictionaries, whether
+	// or not they match. They are no part of MatchCount: a number may also name a trip.
+	OccurrenceCount int          `json:"occurrence_count"`
+	Occurrences     []Occurrence `json:"occurrences"`
 }
 
 type auditor struct {
 	Options
 	matchers []*subjectMatcher
-	// mutex guards the counts and the files of report.
-	mutex  sync.Mutex
-	report Report
+	values   *valueSet
+	// mutex guards occurrences, and the counts and the files of report.
+	mutex       sync.Mutex
+	report      Report
+	occurrences occurrenceTable
 }
 
 // Run audits every file in options.DataDirectory, which may also be above or within
@@ -85,6 +91,7 @@ func Run(options Options) (*Report, error) {
 		return nil, fmt.Errorf("data directory: %w", err)
 	}
 	a := &auditor{Options: options, report: Report{IndexesAudited: options.Secret != nil, Files: []FileMatches{}}}
+	a.values, a.occurrences = newValueSet(options.Subjects), occurrenceTable{}
 	var err error
 	if a.report.DataDirectories, err = a.findDataDirectories(); err != nil {
 		return nil, err
@@ -101,6 +108,7 @@ func Run(options Options) (*Report, error) {
 	})
 	err = errors.Join(err, files.Wait())
 	slices.SortFunc(a.report.Files, func(a, b FileMatches) int { return strings.Compare(a.Path, b.Path) })
+	a.report.Occurrences = a.occurrences.listSorted()
 	return &a.report, err
 }
 
@@ -164,11 +172,19 @@ func (a *auditor) auditFile(path string, elements []string) error {
 	var subjects []record.SubjectDigest
 	var batch record.Batch
 	decodedCount := 0
+	counter := occurrenceCounter{values: a.values, table: occurrenceTable{}}
+	// The index entries of a value that stays under an exempt key stay too.
+	indexCounts, isExempt := map[uint64]int{}, map[uint64]bool{}
 	countMatch := func(row *record.Row) int {
+		counter.addRow(row)
 		for _, matcher := range a.matchers {
-			subjects = matcher.AppendSubjects(subjects[:0], row)
-			if slices.ContainsFunc(subjects, func(digest record.SubjectDigest) bool { return matcher.digests[digest] }) {
+			if subjects = matcher.selectAudited(matcher.AppendSubjects(subjects[:0], row)); len(subjects) > 0 {
 				return 1
+			}
+			if matcher.withoutExemptions != nil {
+				for _, digest := range matcher.selectAudited(matcher.withoutExemptions.AppendSubjects(subjects, row)) {
+					isExempt[segment.FingerprintSubject(digest)] = true
+				}
 			}
 		}
 		return 0
@@ -179,7 +195,7 @@ func (a *auditor) auditFile(path string, elements []string) error {
 	}
 	visitIndexEntry := func(fingerprint uint64) {
 		if a.Secret != nil && slices.ContainsFunc(a.matchers, func(matcher *subjectMatcher) bool { return matcher.fingerprints[fingerprint] }) {
-			matches.IndexCount++
+			indexCounts[fingerprint]++
 		}
 	}
 	err := errors.Join(
@@ -207,8 +223,17 @@ func (a *auditor) auditFile(path string, elements []string) error {
 	default:
 		matches.TextCount, err = countClearText(a.FS, path, a.Subjects)
 	}
+	for fingerprint, count := range indexCounts {
+		if !isExempt[fingerprint] {
+			matches.IndexCount += count
+		}
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	for _, occurrence := range counter.table {
+		a.occurrences.add(occurrence)
+		a.report.OccurrenceCount += occurrence.Count
+	}
 	a.report.FileCount++
 	a.report.DecodedRecordCount += decodedCount
 	if matches.sum() > 0 {

@@ -22,9 +22,11 @@ type matcherConfig struct {
 // subjectMatcher holds the audited subjects under one matcherConfig.
 type subjectMatcher struct {
 	*subject.Matcher
-	config       matcherConfig
-	digests      map[record.SubjectDigest]bool
-	fingerprints map[uint64]bool
+	// withoutExemptions is nil unless the rules have exempt keys.
+	withoutExemptions *subject.Matcher
+	config            matcherConfig
+	digests           map[record.SubjectDigest]bool
+	fingerprints      map[uint64]bool
 }
 
 // loadMatchers returns a matcher for each distinct matcherConfig of dataDirectories.
@@ -74,11 +76,22 @@ func newSubjectMatcher(config matcherConfig, subjects []Subject) (m *subjectMatc
 		}
 	}
 	for _, target := range subjects {
-		digest, err := m.DigestSubject(target.Key, target.Value)
+		digests, err := m.ListTombstones(target.Key, target.Value)
 		if err != nil {
 			return nil, err
 		}
-		m.digests[digest], m.fingerprints[segment.FingerprintSubject(digest)] = true, true
+		for _, digest := range digests {
+			m.digests[digest], m.fingerprints[segment.FingerprintSubject(digest)] = true, true
+		}
 	}
-	return m, nil
+	if len(rules.ExemptKeys) > 0 {
+		rules.ExemptKeys = nil
+		m.withoutExemptions, err = subject.NewMatcher(config.digestKey, rules)
+	}
+	return m, err
+}
+
+// selectAudited removes from digests those of other subjects.
+func (m *subjectMatcher) selectAudited(digests []record.SubjectDigest) []record.SubjectDigest {
+	return slices.DeleteFunc(digests, func(digest record.SubjectDigest) bool { return !m.digests[digest] })
 }

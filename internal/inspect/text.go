@@ -26,14 +26,16 @@ func countClearText(fs vfs.FS, path string, subjects []Subject) (matchCount int,
 			if index < 0 {
 				break
 			}
-			before := start + index - 1
-			start += index + len(value)
-			if (before < 0 || !isTokenByte(data[before])) && (start == len(data) || !isTokenByte(data[start])) {
+			if start += index + len(value); isWholeToken(data, start-len(value), start) {
 				matchCount++
 			}
 		}
 	}
 	return matchCount, nil
+}
+
+func isWholeToken(data []byte, start, end int) bool {
+	return (start == 0 || !isTokenByte(data[start-1])) && (end == len(data) || !isTokenByte(data[end]))
 }
 
 func isTokenByte(character byte) bool {

@@ -78,7 +78,7 @@ func (n *node) startServices(ctx context.Context) (err error) {
 		n.onClose(n.exports.Close)
 	}
 
-	if n.hasRole(cluster.RoleController) && len(n.Config.Matching.Keys)+len(n.Config.Matching.Markers) > 0 {
+	if n.hasRole(cluster.RoleController) && len(n.Config.Matching.Keys)+len(n.Config.Matching.Markers)+len(n.Config.Matching.ExemptKeys) > 0 {
 		n.workers.Go(func() { n.ensureRules(ctx) })
 	}
 	n.isStarted.Store(true)

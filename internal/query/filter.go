@@ -48,7 +48,7 @@ func newTask(operation operation, view *tombstone.View, query Query) (*task, err
 		if operand := condition.number; filter.IsNumber && strings.ContainsAny(value, ".eE") {
 			value = string(appendDouble(nil, operand.double))
 		}
-		digest, err := view.Matcher().DigestSubject(filter.Key.Name, value)
+		digest, err := view.Matcher().DigestLookup(filter.Key.Name, value)
 		if err != nil {
 			return nil, status.Errorf(status.InvalidArgument, "filters[%d]: %v", index, err)
 		}

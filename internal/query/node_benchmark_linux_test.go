@@ -91,7 +91,7 @@ func (n *benchmarkNode) loadPartition(b *testing.B, id cluster.PartitionID) {
 			for ordinal := range batch.Rows {
 				row := &batch.Rows[ordinal]
 				row.Position = record.Position{Offset: offsets.Through, Ordinal: uint32(ordinal)}
-				if id == 0 && len(n.samples) == index && row.Signal == record.Traces && len(row.Subjects) > 0 {
+				if id == 0 && len(n.samples) == index && row.Signal == record.Traces && len(row.NamedSubjects()) > 0 {
 					n.samples = append(n.samples, row.Clone())
 				}
 			}
@@ -143,7 +143,7 @@ func BenchmarkStorageNode(b *testing.B) {
 			return &task{Operation: operationSearch, Signal: record.Traces, TraceIDs: [][16]byte{n.samples[index*37%len(n.samples)].TraceID}, Limit: 100}
 		}},
 		{"rider", func(index int) *task {
-			return &task{Operation: operationSearch, Signal: record.Traces, Subjects: []subjectFilter{{Digest: n.samples[index*37%len(n.samples)].Subjects[0]}}, Limit: 100}
+			return &task{Operation: operationSearch, Signal: record.Traces, Subjects: []subjectFilter{{Digest: n.samples[index*37%len(n.samples)].NamedSubjects()[0]}}, Limit: 100}
 		}},
 		{"errors", func(index int) *task { return newSearch(record.Traces, selectService(99-index*11%100), isError) }},
 		{"rare_service", func(index int) *task { return newSearch(record.Traces, selectService(3000+index%1000)) }},

@@ -98,8 +98,18 @@ type Row struct {
 	// not above.
 	Rest []byte
 
-	// Subjects holds the digest of each subject that the record names, without
-	// duplicates. The first one is the clustering key. It is derived from the
-	// other fields and the matching rules.
+	// Subjects holds the digest of each subject that the record matches, without
+	// duplicates: the named subjects, the mentions and the inherited tokens, in that
+	// order. It is derived from the other fields and the matching rules.
 	Subjects []SubjectDigest
+	// MentionCount counts the subjects that the record matches without naming them under
+	// their key: keyless values, longer readings of a text, and those of span links and
+	// exemplars. InheritedTokenCount counts instead those that only occur without a key in Resource or Scope.
+	MentionCount, InheritedTokenCount uint32
+}
+
+// NamedSubjects returns the subjects that the record names under their key, in an
+// attribute or as the shortest reading of a text. The first is the clustering key.
+func (r *Row) NamedSubjects() []SubjectDigest {
+	return r.Subjects[:len(r.Subjects)-int(r.MentionCount+r.InheritedTokenCount)]
 }

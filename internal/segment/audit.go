@@ -134,9 +134,7 @@ func (a *auditor) auditDictionaryBlock(payload []byte) {
 		if len(value) == 0 {
 			continue
 		}
-		// The scope of a data point has every field that another scope has.
-		a.row = record.Row{Signal: record.Metrics}
-		*[...]*[]byte{&a.row.Resource, &a.row.Scope, &a.row.Name}[column] = value
+		a.row = makeSymbolRow(column, value, nil)
 		a.visitor.DictionaryEntry(&a.row)
 	}
 }

@@ -48,7 +48,7 @@ type builderTable struct {
 
 // builderRow is what sorting needs to know about a row.
 type builderRow struct {
-	// key is the fingerprint of the first subject plus 1, or 0.
+	// key is the fingerprint of the first named subject plus 1, or 0.
 	key uint64
 	// traceHash is 0 for a row without a trace ID.
 	traceHash uint64
@@ -60,7 +60,7 @@ type builderRow struct {
 // packedRow is followed by the subject fingerprints, attributes, body and rest.
 type packedRow struct {
 	rowValues
-	subjectCount, attributeBytes, bodyBytes, restBytes uint32
+	subjectCount, namedCount, attributeBytes, bodyBytes, restBytes uint32
 }
 
 const packedRowBytes = int(unsafe.Sizeof(packedRow{}))
@@ -143,7 +143,8 @@ func (b *Builder) TranslateOffsets(offsets []uint64) {
 func prefetchValue(value []byte) { prefetch(value[:min(len(value), maxPrefetchBytes)]) }
 
 func (t *builderTable) add(source *record.Row, symbols *[symbolColumnCount]uint32, offsetIndex int, pool *Pool) {
-	size := (packedRowBytes + 8*len(source.Subjects) + len(source.Attributes) + len(source.Body) + len(source.Rest) + rowAlignment - 1) &^ (rowAlignment - 1)
+	subjects := source.Subjects[:len(source.Subjects)-int(source.InheritedTokenCount)]
+	size := (packedRowBytes + 8*len(subjects) + len(source.Attributes) + len(source.Body) + len(source.Rest) + rowAlignment - 1) &^ (rowAlignment - 1)
 	if len(t.chunks) == 0 || len(t.chunks[len(t.chunks)-1])+size > chunkBytes {
 		t.chunks = append(t.chunks, pool.acquireChunk(size))
 	}
@@ -160,15 +161,17 @@ func (t *builderTable) add(source *record.Row, symbols *[symbolColumnCount]uint3
 	packed.traceID[0], packed.traceID[1] = traceLow, traceHigh
 	packed.spanID, packed.parentID = littleEndian.Uint64(source.SpanID[:]), littleEndian.Uint64(source.ParentSpanID[:])
 	packed.kind, packed.status = source.Kind, source.Status
-	packed.subjectCount, packed.attributeBytes = uint32(len(source.Subjects)), uint32(len(source.Attributes))
+	packed.subjectCount, packed.namedCount, packed.attributeBytes = uint32(len(subjects)), uint32(len(subjects))-source.MentionCount, uint32(len(source.Attributes))
 	packed.bodyBytes, packed.restBytes = uint32(len(source.Body)), uint32(len(source.Rest))
 
 	var key uint64
-	for index := len(source.Subjects) - 1; index >= 0; index-- {
-		fingerprint := FingerprintSubject(source.Subjects[index])
-		*(*uint64)(unsafe.Pointer(&tail[8*index])), key = fingerprint, fingerprint+1
+	if packed.namedCount > 0 {
+		key = FingerprintSubject(subjects[0]) + 1
 	}
-	tail = tail[8*len(source.Subjects):]
+	for index := range subjects {
+		*(*uint64)(unsafe.Pointer(&tail[8*index])) = FingerprintSubject(subjects[index])
+	}
+	tail = tail[8*len(subjects):]
 	tail = tail[copy(tail, source.Attributes):]
 	if len(source.Body)+len(source.Rest) > 0 {
 		copy(tail[copy(tail, source.Body):], source.Rest)

@@ -24,10 +24,11 @@ var errPartlyPatched = errors.New("segment is unreadable until its interrupted s
 
 // File is an open segment. It is safe for concurrent use.
 type File struct {
-	file     vfs.File
-	cache    *Cache
-	indexKey uint64
-	header   atomic.Pointer[Header]
+	file       vfs.File
+	cache      *Cache
+	indexKey   uint64
+	findTokens TokenFinder
+	header     atomic.Pointer[Header]
 	// generation counts the patches that were applied since Open.
 	generation atomic.Uint64
 
@@ -42,8 +43,9 @@ type File struct {
 }
 
 // Open reads the header of file, and takes ownership of file if it succeeds.
-func Open(file vfs.File, cache *Cache, indexKey uint64) (*File, error) {
-	f := &File{file: file, cache: cache, indexKey: indexKey, lock: semaphore.NewWeighted(exclusiveWeight)}
+// indexKey and findTokens are those of its WriterOptions.
+func Open(file vfs.File, cache *Cache, indexKey uint64, findTokens TokenFinder) (*File, error) {
+	f := &File{file: file, cache: cache, indexKey: indexKey, findTokens: findTokens, lock: semaphore.NewWeighted(exclusiveWeight)}
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err

@@ -9,7 +9,8 @@
 //     error that wraps ErrCorrupt.
 //   - Every byte of a file is live or zero, once its last Patch is applied.
 //   - A subject index entry exists if and only if a row of its page has a subject
-//     with its fingerprint. A hit is confirmed on the bytes of the row.
+//     with its fingerprint, or an entry of its dictionary block has an inherited token
+//     that the rows do not list. A hit is confirmed on the bytes of the row.
 //   - A dictionary entry is blank or used by its witness page, and by no page
 //     before that one.
 //   - The count index counts exactly the rows of the pages, and names only their services.
@@ -36,7 +37,7 @@ func newCorruptionError(format string, arguments ...any) error {
 
 const (
 	frameMagic       = "TLSG"
-	formatVersion    = 1
+	formatVersion    = 2
 	frameHeaderBytes = 14
 )
 
@@ -81,8 +82,8 @@ func parseFrame(data []byte, kind frameKind) ([]byte, error) {
 	if end > int64(len(data)) || codec.ComputeChecksum(data[8:end]) != getFrameChecksum(data) {
 		return nil, newCorruptionError("checksum mismatch in a frame of kind %d", kind)
 	}
-	if data[12] != formatVersion {
-		return nil, fmt.Errorf("segment format version is %d, expected %d", data[12], formatVersion)
+	if data[12] == 0 || data[12] > formatVersion {
+		return nil, fmt.Errorf("segment format version is %d, expected 1 to %d", data[12], formatVersion)
 	}
 	return data[frameHeaderBytes:end], nil
 }

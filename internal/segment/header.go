@@ -118,7 +118,7 @@ func (h *Header) validate(fileBytes int64) error {
 		return table == blockTable{} || table.Offset >= headerBytes && table.Offset <= h.SizeBytes && int64(table.Count)*entryBytes <= h.SizeBytes-table.Offset
 	}
 	isValid := h.SizeBytes <= fileBytes && h.Offsets.After < h.Offsets.Through && h.TraceShift < fingerprintBits &&
-		h.Pages.Count <= maxPageCount && fits(h.Pages, pageEntryBytes) &&
+		h.Pages.Count <= firstBlockNumber && fits(h.Pages, pageEntryBytes) &&
 		fits(h.SubjectIndex, blockEntryBytes) && fits(h.TraceIndex, blockEntryBytes)
 	for _, table := range h.Dictionaries {
 		isValid = isValid && table.Count <= maxDictionaryEntryCount/dictionaryBlockSize && fits(table, blockEntryBytes)
@@ -154,6 +154,7 @@ func newExtent(offset int64, frames []byte) extent {
 
 // The bits of pageEntry.flags. The low four are those of getStatusFlag.
 const (
+	// flagHasSubjects is set if a row has a named subject.
 	flagHasSubjects uint8 = 1 << (4 + iota)
 	// flagNoWitness is set only if the page is the witness of no dictionary entry, so
 	// that a scrub of it need not read the dictionaries.
@@ -161,8 +162,12 @@ const (
 	// flagServiceAttribute is set if a row has the record attribute service.name.
 	flagServiceAttribute
 	// flagUnclustered is set if the rows of the page may not be in the order of their first subjects.
+	// Without flagHasSubjects it means that a row has a mention.
 	flagUnclustered
 )
+
+// hasFingerprints reports whether a row of the page can have a named subject or a mention.
+func (e *pageEntry) hasFingerprints() bool { return e.flags&(flagHasSubjects|flagUnclustered) != 0 }
 
 // keyFilter is a Bloom filter of attribute keys.
 type keyFilter [2]uint64

@@ -149,7 +149,7 @@ func (in *mergeInput) computeKeys() {
 		if index > 0 && r.traceID != p.rows[index-1].traceID {
 			unassigned = index
 		}
-		if r.subjects.length() > 0 && p.entry.flags&flagUnclustered == 0 {
+		if r.namedCount > 0 && p.entry.flags&flagUnclustered == 0 {
 			key = p.subjects[r.subjects.start]
 			for ; unassigned < index; unassigned++ {
 				in.keys[unassigned] = key
@@ -236,12 +236,12 @@ func (w *Writer) AddFiles(files []*File) error {
 	return w.err
 }
 
-// addAnonymousPages concatenates the pages without subjects. A page that is at
-// least half full keeps every column except the symbols as stored.
+// addAnonymousPages concatenates the pages without named subjects. A page that is at
+// least half full keeps every column except the symbols and the mentions as stored.
 func (w *Writer) addAnonymousPages(in *mergeInput, signal record.Signal) error {
 	p := &in.page
 	for _, number := range in.anonymousPages[signal-1] {
-		if err := in.readPage(number, columnTime|ColumnStatus); err != nil || w.err != nil {
+		if err := in.readPage(number, columnTime|ColumnStatus|columnSubjects); err != nil || w.err != nil {
 			return err
 		}
 		if len(p.rows) > 0 && int(p.entry.length) >= w.options.PageBytes/2 {
@@ -263,9 +263,8 @@ func (w *Writer) addAnonymousPages(in *mergeInput, signal record.Signal) error {
 // addRow appends r, whose clustering fingerprint is key.
 func (w *Writer) addRow(t *table, r *row, key uint64) {
 	w.beginRow(t.signal, &r.rowValues, key)
-	w.addSymbols(&r.symbols, &t.inlineSymbols, t.getSubjects(r))
-	w.encoder.addRow(t, r)
-	if r.subjects.length() > 0 && t.subjects[r.subjects.start] != key {
+	w.encoder.addRow(t, r, w.addSymbols(&r.symbols, &t.inlineSymbols, t.getSubjectList(r)))
+	if r.namedCount > 0 && t.subjects[r.subjects.start] != key {
 		w.encoder.entry.flags |= flagUnclustered
 	}
 }
@@ -274,13 +273,15 @@ func (w *Writer) copyPage(in *mergeInput) {
 	w.flushPage()
 	p, e := &in.page, &w.encoder
 	for index := range p.rows {
-		w.addSymbols(&p.rows[index].symbols, &p.inlineSymbols, nil)
+		e.mentions.addRow(w.addSymbols(&p.rows[index].symbols, &p.inlineSymbols, p.getSubjectList(&p.rows[index])).getMentions())
 		e.times, e.statuses = append(e.times, p.rows[index].time), append(e.statuses, uint64(uint32(p.rows[index].status)))
 	}
 	w.countPage(p.signal)
 	columns := p.columns
 	e.entry = p.entry
 	e.encodeColumns(&columns, symbolColumnCount)
+	e.literals = e.mentions.appendColumn(e.literals[:0])
+	columns[storedMentions] = e.literals
 	w.writePage(e.assembleFrames(&columns), p.getStoredTraceIDs())
 }
 

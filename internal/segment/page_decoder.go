@@ -49,8 +49,11 @@ func (p *page) reset(signal record.Signal, rowCount int) {
 func (p *page) loadSummary(payload []byte) error {
 	d := codec.Decoder{Data: payload}
 	p.reset(readPreamble(&d))
-	for column := range storedAttributes {
+	for column := range storedMentions {
 		p.columns[column] = d.ReadSized()
+	}
+	if len(d.Data) > 4 { // Version 1 lacks the column.
+		p.columns[storedMentions] = d.ReadSized()
 	}
 	if len(d.Data) != 4 {
 		return newCorruptionError("invalid page summary")
@@ -97,7 +100,9 @@ func (p *page) decodeColumn(d *codec.Decoder, column int) {
 	rows := p.rows
 	switch column {
 	case storedSubjects:
-		p.decodeSubjects(d)
+		if p.decodeSubjects(d); !d.Failed && !p.decodeMentions() {
+			d.Fail()
+		}
 	case storedTime:
 		unit := d.ReadUvarint()
 		for index, value := range p.readByRun(d) {
@@ -231,7 +236,7 @@ func (p *page) decodeSubjects(d *codec.Decoder) {
 	var list span
 	for index, code := range codes {
 		if code == codeAbsent {
-			p.rows[index].subjects = span{}
+			p.rows[index].subjects, p.rows[index].namedCount = span{}, 0
 			continue
 		}
 		if code > codeRepeat {
@@ -244,12 +249,11 @@ func (p *page) decodeSubjects(d *codec.Decoder) {
 			list.start = uint32(len(p.subjects))
 			p.subjects = append(p.subjects, primary)
 			for range secondaryCount {
-				stored := d.ReadBytes(fingerprintBytes)
-				p.subjects = append(p.subjects, uint64(littleEndian.Uint32(stored))|uint64(stored[4])<<32)
+				p.subjects = append(p.subjects, loadFingerprint(d.ReadBytes(fingerprintBytes)))
 			}
 			list.end = uint32(len(p.subjects))
 		}
-		p.rows[index].subjects = list
+		p.rows[index].subjects, p.rows[index].namedCount = list, list.end-list.start
 	}
 }
 

@@ -29,6 +29,7 @@ const (
 	storedDuration
 	storedKind
 	storedStatus
+	storedMentions
 	storedAttributes
 	storedBody
 	storedRest
@@ -70,7 +71,8 @@ type pageEncoder struct {
 	runTraceID                          [2]uint64
 	subjectCodes, primaryDeltas         []uint64
 	secondarySubjects                   []byte
-	// subjects holds each stored subject list; lastSubjects is the last of them.
+	mentions                            mentionEncoder
+	// subjects holds each stored list of named subjects; lastSubjects is the last of them.
 	subjects, lastSubjects []uint64
 	// textBytes and decodedBytes count the strings without and with repetitions.
 	textBytes, decodedBytes int
@@ -92,6 +94,7 @@ func (e *pageEncoder) reset(signal record.Signal) {
 	e.attributes.reset()
 	e.bodies.reset()
 	e.rests.reset()
+	e.mentions.reset()
 	for _, column := range [...]*[]uint64{
 		&e.times, &e.durations, &e.offsets, &e.ordinals, &e.kinds, &e.statuses, &e.attributeCounts, &e.spanIDs, &e.parentIDs,
 		&e.runLengths, &e.traceCodes, &e.subjectCodes, &e.primaryDeltas, &e.subjects,
@@ -106,7 +109,7 @@ func (e *pageEncoder) getRowCount() int { return len(e.times) }
 
 // estimateBytes approximates the encoded size from typical column sizes.
 func (e *pageEncoder) estimateBytes() int {
-	return 26*len(e.times) + len(e.attributes.references) + len(e.traceIDs) + len(e.secondarySubjects) + e.textBytes/3
+	return 26*len(e.times) + len(e.attributes.references) + len(e.traceIDs) + len(e.secondarySubjects) + fingerprintBytes*len(e.mentions.values) + e.textBytes/3
 }
 
 func (e *pageEncoder) isAtLimit() bool {
@@ -121,9 +124,9 @@ func (e *pageEncoder) addString(column *stringEncoder, value []byte) (isNew bool
 	return isNew
 }
 
-// addRow appends r, except for its symbols.
-func (e *pageEncoder) addRow(t *table, r *row) {
-	e.addValues(&r.rowValues, t.getSubjects(r))
+// addRow appends r with subjects, except for its symbols.
+func (e *pageEncoder) addRow(t *table, r *row, subjects subjectList) {
+	e.addValues(&r.rowValues, subjects)
 	attributes := t.getAttributes(r)
 	e.attributeCounts = append(e.attributeCounts, uint64(len(attributes)))
 	for _, s := range attributes {
@@ -156,8 +159,9 @@ func (e *pageEncoder) addBodyAndRest(body, rest []byte) {
 }
 
 // addValues starts a row.
-func (e *pageEncoder) addValues(r *rowValues, subjects []uint64) {
-	hasNewSubjects := e.addSubjects(subjects)
+func (e *pageEncoder) addValues(r *rowValues, subjects subjectList) {
+	hasNewSubjects := e.addSubjects(subjects.getNamed())
+	e.mentions.addRow(subjects.getMentions())
 	hasTrace := r.traceID != [2]uint64{}
 	count := len(e.times)
 	if count > 0 && r.traceID == e.runTraceID && (hasTrace || !hasNewSubjects) {
@@ -181,7 +185,7 @@ func (e *pageEncoder) addValues(r *rowValues, subjects []uint64) {
 	entry.flags |= getStatusFlag(r.status)
 }
 
-// addSubjects appends the subject list of one row and reports whether it had to be stored.
+// addSubjects appends the named subjects of one row and reports whether they had to be stored.
 func (e *pageEncoder) addSubjects(subjects []uint64) (isNew bool) {
 	if len(subjects) == 0 {
 		e.subjectCodes = append(e.subjectCodes, codeAbsent)
@@ -198,7 +202,7 @@ func (e *pageEncoder) addSubjects(subjects []uint64) (isNew bool) {
 	e.subjectCodes = append(e.subjectCodes, uint64(len(subjects))+codeRepeat)
 	e.primaryDeltas = append(e.primaryDeltas, (subjects[0]-previous)&fingerprintMask)
 	for _, fingerprint := range subjects[1:] {
-		e.secondarySubjects = append(littleEndian.AppendUint32(e.secondarySubjects, uint32(fingerprint)), byte(fingerprint>>32))
+		e.secondarySubjects = appendFingerprint(e.secondarySubjects, fingerprint)
 	}
 	e.subjects = append(e.subjects, subjects...)
 	e.lastSubjects = e.subjects[len(e.subjects)-len(subjects):]
@@ -248,6 +252,8 @@ func (e *pageEncoder) appendColumn(dst []byte, column int) []byte {
 		return appendIntegers(dst, e.kinds)
 	case storedStatus:
 		return appendIntegers(dst, e.statuses)
+	case storedMentions:
+		return e.mentions.appendColumn(dst)
 	case storedAttributes:
 		return e.codec.appendStringColumn(appendIntegers(dst, e.attributeCounts), &e.attributes)
 	case storedBody:
@@ -330,8 +336,11 @@ func (e *pageEncoder) appendParentIDs(dst []byte) []byte {
 }
 
 // assembleFrames returns the summary frame and the detail frame of columns, and
-// sets e.entry.summaryLength. The summary ends with the checksum of the detail.
+// completes e.entry. The summary ends with the checksum of the detail.
 func (e *pageEncoder) assembleFrames(columns *[storedColumnCount][]byte) []byte {
+	if len(e.mentions.values) > 0 && e.entry.flags&flagHasSubjects == 0 {
+		e.entry.flags |= flagUnclustered
+	}
 	appendPayload := func(dst []byte, kind frameKind, columns [][]byte) []byte {
 		dst = appendCount(appendCount(beginFrame(dst, kind), int(e.entry.signal)), int(e.entry.rowCount))
 		for _, column := range columns {

@@ -23,7 +23,7 @@ type Predicate struct {
 	// Fingerprints is sorted.
 	Fingerprints []uint64
 	// Confirm receives each candidate, from any goroutine, and may use row.Subjects
-	// as a buffer. It may first receive the row without Resource, Scope and Name,
+	// as a buffer. It may first receive the row without Resource, Scope and Name, or only one of those,
 	// and must then match only if it matches the complete row. To remove only exemplars,
 	// it returns false with a shorter row.Rest and the remaining row.Subjects.
 	Confirm func(row *record.Row) (bool, error)
@@ -55,24 +55,14 @@ type predicateEvaluator struct {
 	hasEditedRow bool
 }
 
-// appendRemainingFingerprints appends to dst those of fingerprints that one of subjects has.
-func appendRemainingFingerprints(dst, fingerprints []uint64, subjects []record.SubjectDigest) []uint64 {
-	remaining := sortDistinct(appendFingerprints(nil, subjects))
-	for _, fingerprint := range fingerprints {
-		if _, found := slices.BinarySearch(remaining, fingerprint); found {
-			dst = append(dst, fingerprint)
-		}
-	}
-	return dst
-}
-
 // applyEdit gives the row of the loaded page p at rowIndex the Rest and the Subjects of e.row.
 func (e *predicateEvaluator) applyEdit(change *RuleChange, p *page, rowIndex uint16) {
 	r, textStart, subjectsStart := &p.rows[rowIndex], len(p.text), len(p.subjects)
-	previous := p.getSubjects(r)
-	p.text, p.subjects = append(p.text, e.row.Rest...), appendRemainingFingerprints(p.subjects, previous, e.row.Subjects)
+	retained := p.getSubjectList(r).retain(e.row.Subjects)
+	p.text, p.subjects = append(p.text, e.row.Rest...), append(p.subjects, retained.fingerprints...)
 	r.rest, r.subjects = span{uint32(textStart), uint32(len(p.text))}, span{uint32(subjectsStart), uint32(len(p.subjects))}
-	if r.subjects.length() > 0 && p.subjects[subjectsStart] != previous[0] {
+	if retained.namedCount < r.namedCount {
+		r.namedCount = retained.namedCount
 		p.entry.flags |= flagUnclustered
 	}
 	if added := &e.added; len(added.get(rowIndex)) > 0 {
@@ -112,18 +102,25 @@ func (e *predicateEvaluator) confirm(predicate *Predicate, f *File, p *page, sel
 // filterRows returns those of selected, the row indexes of the loaded page p, for
 // which predicate is expected. It decodes all columns only if p has a candidate.
 // The rows of p lose the exemplars that predicate removes.
-func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, predicate *Predicate, expected bool) ([]uint16, error) {
+func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, predicate *filePredicate, expected bool) ([]uint16, error) {
 	e.hasEditedRow = false
 	if err := e.added.find(predicate.Change, f, p); err != nil {
 		return nil, err
 	}
-	if p.entry.flags&flagHasSubjects == 0 && len(e.added.rows) == 0 {
+	entries, err := f.getMatchingEntries(predicate)
+	if err != nil {
+		return nil, err
+	}
+	columns := columnSubjects
+	if !entries.isEmpty() {
+		columns |= ColumnResource | ColumnScope
+	} else if !p.entry.hasFingerprints() && len(e.added.rows) == 0 {
 		if expected {
 			return selected[:0], nil
 		}
 		return selected, nil
 	}
-	if err := f.decodePage(p, columnSubjects); err != nil {
+	if err := f.decodePage(p, columns); err != nil {
 		return nil, err
 	}
 	retained := selected[:0]
@@ -133,9 +130,10 @@ func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, pre
 		if added := e.added.get(index); len(added) > 0 {
 			isMatch, err = predicate.MatchSubjects(added)
 		}
-		needsConfirmation := isMatch && p.signal == record.Metrics || !isMatch && predicate.isCandidate(p.getSubjects(&p.rows[index]))
+		needsConfirmation := isMatch && p.signal == record.Metrics ||
+			!isMatch && (predicate.isCandidate(p.getSubjects(&p.rows[index])) || columns != columnSubjects && entries.isUsedBy(&p.rows[index]))
 		if needsConfirmation && err == nil {
-			isMatch, err = e.confirm(predicate, f, p, selected[position:position+1])
+			isMatch, err = e.confirm(predicate.Predicate, f, p, selected[position:position+1])
 		}
 		if err != nil {
 			return nil, err
@@ -158,10 +156,10 @@ func selectAll(dst []uint16, p *page) []uint16 {
 
 // forEachCandidatePage visits the pages that can hold a candidate of predicate,
 // in order. The caller holds the read lock.
-func (f *File) forEachCandidatePage(predicate *Predicate, visit func(number uint32, entry *pageEntry)) error {
+func (f *File) forEachCandidatePage(predicate *filePredicate, visit func(number uint32, entry *pageEntry)) error {
 	header := f.Header()
 	if predicate.Candidates == ListedSubjects {
-		listed, err := f.findPages(header.SubjectIndex, frameSubjectIndex, predicate.Fingerprints)
+		listed, err := f.findIndexedPages(predicate)
 		if err != nil {
 			return err
 		}
@@ -173,8 +171,12 @@ func (f *File) forEachCandidatePage(predicate *Predicate, visit func(number uint
 		slices.Sort(listed)
 		return f.forEachListedPage(slices.Compact(listed), visit)
 	}
+	entries, err := f.getMatchingEntries(predicate)
+	if err != nil {
+		return err
+	}
 	return f.forEachPageEntry(0, header.Pages.Count, func(number uint32, entry *pageEntry) {
-		if entry.flags&flagHasSubjects != 0 || predicate.Change.canAffect(number) {
+		if entry.hasFingerprints() || number >= entries.firstPage || predicate.Change.canAffect(number) {
 			visit(number, entry)
 		}
 	})

@@ -208,7 +208,7 @@ func appendFingerprints(dst []uint64, digests []record.SubjectDigest) []uint64 {
 	return dst
 }
 
-// addSubjects extends the fingerprints of the rows of the page with the indexes retained by those
+// addSubjects extends the mentions of the rows of the page with the indexes retained by those
 // that the last filterRows has found, and reports whether a row lacked one.
 func (n *patchPlanner) addSubjects(retained []uint16) (hasChanged bool) {
 	p := &n.page
@@ -220,9 +220,6 @@ func (n *patchPlanner) addSubjects(retained []uint16) (hasChanged bool) {
 		missing := subtractSorted(sortDistinct(appendFingerprints(nil, digests)), sortDistinct(p.getSubjects(r)))
 		if len(missing) == 0 {
 			continue
-		}
-		if r.subjects.length() == 0 {
-			p.entry.flags |= flagUnclustered
 		}
 		start := len(p.subjects)
 		p.subjects = append(append(p.subjects, p.getSubjects(r)...), missing...)

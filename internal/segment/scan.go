@@ -99,7 +99,7 @@ type PageSummary struct {
 type Scan struct {
 	file            *File
 	selection       *Selection
-	subject, erased *Predicate
+	subject, erased *filePredicate
 
 	service, resource, name, fallback symbolFilter
 	attributeKeys                     keySet
@@ -118,7 +118,7 @@ type Scan struct {
 // NewScan returns a scan of the rows of selection that subject matches and erased
 // does not. Either may be nil. subject takes the place of selection.Subject.
 func (f *File) NewScan(selection *Selection, subject, erased *Predicate) *Scan {
-	s := &Scan{file: f, selection: selection, subject: subject, erased: erased}
+	s := &Scan{file: f, selection: selection, subject: bindPredicate(subject), erased: bindPredicate(erased)}
 	s.service.column, s.resource.column, s.name.column = symbolResource, symbolResource, symbolName
 	s.resource.match, s.name.match = selection.MatchResource, selection.MatchName
 	s.resource.overridingKeys, s.attributeKeys = newKeySet(selection.ResourceHintKeys...), newKeySet(selection.AttributeKeys...)
@@ -197,7 +197,7 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 func (s *Scan) forEachSubjectPage(visitor pageVisitor) (err error) {
 	f, subject := s.file, s.subject
 	if s.hasIndexedPages = subject.Change != nil && subject.Candidates == ListedSubjects; s.hasIndexedPages {
-		if s.indexedPages, err = f.findPages(f.Header().SubjectIndex, frameSubjectIndex, subject.Fingerprints); err != nil {
+		if s.indexedPages, err = f.findIndexedPages(subject); err != nil {
 			return err
 		}
 	}

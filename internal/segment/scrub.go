@@ -14,7 +14,7 @@ import (
 // At most one Scrub of a File may be in progress.
 type Scrub struct {
 	file   *File
-	erased *Predicate
+	erased *filePredicate
 	// pages holds the candidate pages that are not examined yet.
 	pages []uint32
 	// stamp, unless nil, is not in a patch yet.
@@ -23,9 +23,9 @@ type Scrub struct {
 
 // NewScrub finds the pages that can hold a row that erased matches.
 func (f *File) NewScrub(erased *Predicate) (*Scrub, error) {
-	s := &Scrub{file: f, erased: erased}
+	s := &Scrub{file: f, erased: bindPredicate(erased)}
 	return s, f.withSharedLock(func() error {
-		return f.forEachCandidatePage(erased, func(number uint32, _ *pageEntry) { s.pages = append(s.pages, number) })
+		return f.forEachCandidatePage(s.erased, func(number uint32, _ *pageEntry) { s.pages = append(s.pages, number) })
 	})
 }
 
@@ -127,7 +127,7 @@ func subtractSorted(values, excluded []uint64) []uint64 {
 	})
 }
 
-func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
+func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 	p, e := &n.page, &n.encoder
 	if err := n.file.loadPage(p, number, 0); err != nil {
 		return err
@@ -156,7 +156,7 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 			}
 			encoder.ids = append(encoder.ids, uint64(symbol))
 		}
-		e.addRow(&p.table, r)
+		e.addRow(&p.table, r, p.getSubjectList(r))
 	}
 	replacement := &replacedPage{}
 	n.replaced[number] = replacement
@@ -169,7 +169,7 @@ func (n *patchPlanner) scrubPage(number uint32, erased *Predicate) error {
 	if err := n.uncountRows(number, retained); err != nil {
 		return err
 	}
-	retainedSubjects := sortDistinct(e.subjects)
+	retainedSubjects := sortDistinct(slices.Concat(e.subjects, e.mentions.values))
 	for _, fingerprint := range subtractSorted(storedSubjects, retainedSubjects) {
 		n.obsoleteEntries = append(n.obsoleteEntries, fingerprint<<pageNumberBits|uint64(number))
 		n.patch.RemovedFingerprints = append(n.patch.RemovedFingerprints, fingerprint)
@@ -241,9 +241,6 @@ func (n *patchPlanner) markWitness(number uint32) {
 func (n *patchPlanner) updateDerivedData() error {
 	reader := acquireBlockReader()
 	defer releaseBlockReader(reader)
-	if err := n.updateSubjectIndex(reader); err != nil {
-		return err
-	}
 	if err := n.updateCountIndex(); err != nil {
 		return err
 	}
@@ -251,6 +248,9 @@ func (n *patchPlanner) updateDerivedData() error {
 		if err := n.updateDictionary(reader, column); err != nil {
 			return err
 		}
+	}
+	if err := n.updateSubjectIndex(reader); err != nil {
+		return err
 	}
 	header := &n.patch.header
 	if n.isTimeBoundRemoved {
@@ -332,6 +332,7 @@ func (n *patchPlanner) updateDictionary(reader *blockReader, column int) error {
 		if entries == nil {
 			continue
 		}
+		n.removeBlockEntries(column, uint32(block), entries, isOrphan[block*dictionaryBlockSize:])
 		var values stringList
 		for index := range entries.count {
 			value := entries.get(uint32(index))

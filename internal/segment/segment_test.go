@@ -111,7 +111,7 @@ func openBytes(data []byte) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Open(file, NewCache(1<<20), testIndexKey)
+	return Open(file, NewCache(1<<20), testIndexKey, nil)
 }
 
 func mustOpenBytes(t testing.TB, data []byte) *File {
@@ -468,7 +468,7 @@ func TestAuditReadsAFileWithoutHeaderTablesOrSummaries(t *testing.T) {
 
 func TestOpenRefusesAnotherIndexKey(t *testing.T) {
 	f := mustOpenBytes(t, encodeRows(t, nil, 0))
-	if _, err := Open(f.file, NewCache(0), testIndexKey+1); err == nil || errors.Is(err, io.EOF) {
+	if _, err := Open(f.file, NewCache(0), testIndexKey+1, nil); err == nil || errors.Is(err, io.EOF) {
 		t.Fatalf("Open() error = %v, expected a key mismatch", err)
 	}
 }

@@ -66,7 +66,9 @@ type rowValues struct {
 // row is a record.Row without pointers. Its spans index the arenas of a table.
 type row struct {
 	rowValues
-	symbols              [symbolColumnCount]uint32
+	symbols [symbolColumnCount]uint32
+	// namedCount is that of the subjectList.
+	namedCount           uint32
 	body, rest           span
 	attributes, subjects span
 }
@@ -78,7 +80,7 @@ type table struct {
 	text   []byte
 	// attributes holds the fields of each Row.Attributes, as spans of text.
 	attributes []span
-	// subjects holds the fingerprints of each Row.Subjects.
+	// subjects holds the fingerprints of each Row.Subjects, without most inherited tokens.
 	subjects      []uint64
 	inlineSymbols [symbolColumnCount]stringList
 	dictionaries  [symbolColumnCount]*dictionary
@@ -87,6 +89,10 @@ type table struct {
 func (t *table) getText(s span) []byte { return t.text[s.start:s.end:s.end] }
 
 func (t *table) getSubjects(r *row) []uint64 { return t.subjects[r.subjects.start:r.subjects.end] }
+
+func (t *table) getSubjectList(r *row) subjectList {
+	return subjectList{t.getSubjects(r), r.namedCount}
+}
 
 func (t *table) getAttributes(r *row) []span {
 	return t.attributes[r.attributes.start:r.attributes.end]

@@ -23,16 +23,18 @@ type WriterOptions struct {
 	PageBytes int
 	// IndexKey keys the trace fingerprints. Readers need the same one.
 	IndexKey uint64
+	// FindTokens finds the inherited tokens. Readers need the same one.
+	FindTokens TokenFinder
 	// Pool, unless nil, supplies the buffers.
 	Pool *Pool
 }
 
 // Writer writes one segment: its content in ascending offsets, then its header.
 type Writer struct {
-	// OnPage, unless nil, receives the extent and the subject fingerprints of each page
+	// OnPage, unless nil, receives the extent and the content of each page
 	// before a byte of it reaches the output. AddBuilder and AddFiles report all their pages. An
 	// error ends the writing.
-	OnPage func(offset int64, length int, fingerprints []uint64) error
+	OnPage func(offset int64, length int, content PageContent) error
 
 	ctx     context.Context
 	output  io.WriterAt
@@ -56,6 +58,11 @@ type Writer struct {
 	// builderSymbols maps the symbols of a Builder to those of symbols.
 	builderSymbols [symbolColumnCount][]uint32
 	sorter         rowSorter
+
+	tokens           [symbolColumnCount]columnTokens
+	symbolRow        record.Row
+	extendedSubjects []uint64
+	pageContent      PageContent
 }
 
 // symbolTable holds the distinct values of one symbol column of the input.
@@ -82,6 +89,7 @@ func NewWriter(ctx context.Context, output io.WriterAt, options WriterOptions) *
 	w.counts.reset()
 	for column := range w.dictionaries {
 		w.dictionaries[column].reset()
+		w.tokens[column].reset()
 	}
 	return w
 }
@@ -95,7 +103,7 @@ func (w *Writer) Release() {
 	}
 	for column := range w.symbols {
 		if cap(w.symbols[column].values.text) > 4*maxDictionaryBytes {
-			w.symbols[column] = symbolTable{}
+			w.symbols[column], w.tokens[column] = symbolTable{}, columnTokens{}
 		}
 	}
 	w.counts.reset()
@@ -113,6 +121,7 @@ func (w *Writer) loadSymbols(load func(column int, values *interner) error) erro
 		}
 		table.ids = resize(table.ids, len(table.values.spans))
 		clear(table.ids)
+		w.tokens[column].bySymbol.reset(len(table.ids))
 		admitted := &w.dictionaries[column].values
 		for id := uint32(1); id < uint32(len(admitted.spans)); id++ {
 			if symbol, _ := table.values.find(admitted.get(id)); symbol != 0 {
@@ -154,9 +163,10 @@ func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRo
 			resources.prefetchNewValue(ahead.symbols[symbolResource])
 		}
 		r := &rows[index]
-		packed, subjects, text := t.unpack(r.start)
+		packed, fingerprints, text := t.unpack(r.start)
+		subjects := subjectList{fingerprints, packed.namedCount}
 		attributes, body, rest := packed.splitText(text)
-		if erased != nil && erased.isCandidate(subjects) {
+		if erased != nil && (erased.isCandidate(fingerprints) || w.hasCandidateSymbol(erased, &r.symbols)) {
 			candidate.Signal = signal
 			for column, value := range [...]*[]byte{&candidate.Resource, &candidate.Scope, &candidate.Name} {
 				*value = w.symbols[column].values.get(r.symbols[column])
@@ -168,17 +178,16 @@ func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRo
 				continue
 			}
 			if len(candidate.Rest) < len(rest) {
-				rest, subjects = candidate.Rest, appendRemainingFingerprints(nil, subjects, candidate.Subjects)
+				rest, subjects = candidate.Rest, subjects.retain(candidate.Subjects)
 			}
 		}
 		values := packed.rowValues
 		values.offset = b.offsets[values.offset]
 		w.beginRow(signal, &values, r.key)
-		if len(subjects) < int(packed.subjectCount) {
+		if subjects.namedCount < packed.namedCount {
 			e.entry.flags |= flagUnclustered
 		}
-		w.addSymbols(&r.symbols, nil, subjects)
-		e.addValues(&values, subjects)
+		e.addValues(&values, w.addSymbols(&r.symbols, nil, subjects))
 		e.addAttributeList(attributes)
 		e.addBodyAndRest(body, rest)
 	}
@@ -209,39 +218,50 @@ func (w *Writer) beginRow(signal record.Signal, r *rowValues, key uint64) {
 }
 
 // addSymbols appends the symbols of a row with subjects. Each indexes w.symbols,
-// or with the bit inlineSymbol a value of inline that w.symbols lacks.
-func (w *Writer) addSymbols(symbols *[symbolColumnCount]uint32, inline *[symbolColumnCount]stringList, subjects []uint64) {
+// or with the bit inlineSymbol a value of inline that w.symbols lacks. It returns
+// subjects with the inherited tokens that the row has to list itself.
+func (w *Writer) addSymbols(symbols *[symbolColumnCount]uint32, inline *[symbolColumnCount]stringList, subjects subjectList) subjectList {
 	for column, symbol := range symbols {
-		table, encoder := &w.symbols[column], &w.encoder.symbols[column]
+		encoder := &w.encoder.symbols[column]
 		var id uint32
 		if symbol < inlineSymbol {
-			id = table.ids[symbol]
+			id = w.symbols[column].ids[symbol]
 		}
 		if id == 0 {
-			var value []byte
-			if symbol < inlineSymbol {
-				value = table.values.get(symbol)
-				id = w.dictionaries[column].admit(value, true, subjects, len(w.pages))
-				table.ids[symbol] = id
-			} else {
-				value = inline[column].get(symbol - inlineSymbol)
-				id = w.dictionaries[column].admit(value, false, subjects, len(w.pages))
-			}
-			if id == 0 {
-				w.encoder.addString(&encoder.inline, value)
-			}
+			id, subjects = w.admitSymbol(column, symbol, inline, subjects)
+		} else if listedByID := w.tokens[column].listedByID; listedByID != nil {
+			subjects = w.addMentions(subjects, listedByID[id])
 		}
 		encoder.ids = append(encoder.ids, uint64(id))
 	}
+	return subjects
+}
+
+// admitSymbol adds a symbol without an ID to the dictionary, or else to the page with the ID 0.
+func (w *Writer) admitSymbol(column int, symbol uint32, inline *[symbolColumnCount]stringList, subjects subjectList) (uint32, subjectList) {
+	var value []byte
+	var tokens []uint64
+	if symbol < inlineSymbol {
+		value, tokens = w.symbols[column].values.get(symbol), w.getSymbolTokens(column, symbol)
+	} else {
+		value = inline[column].get(symbol - inlineSymbol)
+		tokens = w.getInlineTokens(column, value)
+	}
+	id := w.dictionaries[column].admit(value, symbol < inlineSymbol, subjects.getNamed(), len(w.pages))
+	if id == 0 {
+		w.encoder.addString(&w.encoder.symbols[column].inline, value)
+		return 0, w.addMentions(subjects, tokens)
+	}
+	if w.tokens[column].addEntryTokens(id, tokens, subjects); symbol < inlineSymbol {
+		w.symbols[column].ids[symbol] = id
+	}
+	return id, subjects
 }
 
 func (w *Writer) flushPage() {
 	e := &w.encoder
 	if e.getRowCount() == 0 {
 		return
-	}
-	for _, fingerprint := range e.subjects {
-		w.subjectEntries = append(w.subjectEntries, fingerprint<<pageNumberBits|uint64(len(w.pages)))
 	}
 	w.countPage(e.entry.signal)
 	w.writePage(e.finish(), e.traceIDs)
@@ -250,8 +270,13 @@ func (w *Writer) flushPage() {
 // writePage writes the frames that w.encoder assembled and resets it.
 func (w *Writer) writePage(frames, traceIDs []byte) {
 	number, entry := len(w.pages), w.encoder.entry
-	if number == maxPageCount && w.err == nil {
-		w.err = fmt.Errorf("segment has more than %d pages", maxPageCount)
+	if number == firstBlockNumber && w.err == nil {
+		w.err = fmt.Errorf("segment has more than %d pages", firstBlockNumber)
+	}
+	for _, fingerprints := range [...][]uint64{w.encoder.subjects, w.encoder.mentions.values} {
+		for _, fingerprint := range fingerprints {
+			w.subjectEntries = append(w.subjectEntries, fingerprint<<pageNumberBits|uint64(number))
+		}
 	}
 	for ; len(traceIDs) >= 16; traceIDs = traceIDs[16:] {
 		w.traceEntries = append(w.traceEntries, fingerprintTrace(traceIDs[:16], w.options.IndexKey)<<pageNumberBits|uint64(number))
@@ -263,7 +288,7 @@ func (w *Writer) writePage(frames, traceIDs []byte) {
 		}
 	}
 	if w.OnPage != nil && w.err == nil {
-		w.err = w.OnPage(w.getOffset(), len(frames), w.encoder.subjects)
+		w.err = w.OnPage(w.getOffset(), len(frames), w.listPageContent())
 	}
 	entry.extent = w.writeFrames(frames)
 	w.pages = append(w.pages, entry)
@@ -305,6 +330,7 @@ func (w *Writer) Finish(metadata Metadata) error {
 	h.TraceShift = chooseTraceShift(len(w.traceEntries))
 	h.TraceIndex = w.writeIndex(frameTraceIndex, &w.traceEntries, h.TraceShift)
 	if h.SubjectIndex == (blockTable{}) {
+		w.addBlockEntries()
 		h.SubjectIndex = w.writeIndex(frameSubjectIndex, &w.subjectEntries, 0)
 	}
 	h.Counts = w.writeCountIndex()

@@ -28,7 +28,7 @@ func TestBuildersOfOneSegmentShareDictionaryEntries(t *testing.T) {
 		t.Errorf("the name dictionary has %d entries, expected 3", entryCount)
 	}
 	require.NoError(t, writer.Finish(Metadata{Offsets: Range{Through: 3}}))
-	file, err := Open(output, NewCache(1<<20), 0)
+	file, err := Open(output, NewCache(1<<20), 0, nil)
 	require.NoError(t, err)
 	var actual []record.Row
 	require.NoError(t, file.ForEachRow(func(row *record.Row) error {

@@ -117,7 +117,8 @@ func TestBackfillEqualsAFullScan(t *testing.T) {
 					view, first := f.ledger.set.View(), len(f.rows)
 					for ordinal := range uint32(1 + random.IntN(500)) {
 						row := varyRow(random, caseRows[random.IntN(len(caseRows))])
-						row.Position, row.Subjects = record.Position{Offset: offset, Ordinal: ordinal}, view.Matcher().AppendSubjects(nil, &row)
+						row.Position = record.Position{Offset: offset, Ordinal: ordinal}
+						view.Matcher().SetSubjects(&row)
 						f.rows = append(f.rows, row)
 					}
 					require.NoError(t, buildRows(f.Store, f.rows[first:], offset, view.Stamp()))

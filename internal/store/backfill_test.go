@@ -52,7 +52,7 @@ func (f *fixture) appendRareAlias(rider string) {
 	rows := f.source.nextRows(view, 60)
 	hasSubject := map[[16]byte]bool{}
 	for _, row := range rows {
-		hasSubject[row.TraceID] = hasSubject[row.TraceID] || len(row.Subjects) > 0
+		hasSubject[row.TraceID] = hasSubject[row.TraceID] || len(row.NamedSubjects()) > 0
 	}
 	index := slices.IndexFunc(rows, func(row record.Row) bool { return row.Signal == record.Traces && !hasSubject[row.TraceID] })
 	rows[index].Attributes = encodeAttributes(rareAlias.Aliases[0], rider)
@@ -140,9 +140,9 @@ func TestMergeOfPatchedSegmentsStaysClustered(t *testing.T) {
 			settle()
 			isCounted := map[record.SubjectDigest]bool{}
 			for _, row := range f.rows {
-				if len(row.Subjects) > 0 && !isCounted[row.Subjects[0]] {
-					isCounted[row.Subjects[0]] = true
-					pageCount += f.countPlannedPages(Selection{Subject: &row.Subjects[0]})
+				if len(row.NamedSubjects()) > 0 && !isCounted[row.NamedSubjects()[0]] {
+					isCounted[row.NamedSubjects()[0]] = true
+					pageCount += f.countPlannedPages(Selection{Subject: &row.NamedSubjects()[0]})
 				}
 			}
 		})

@@ -106,7 +106,7 @@ func loadBenchmarkStore(b *testing.B) *benchmarkStore {
 				s.traceIDs = append(s.traceIDs, rows[0].TraceID)
 			}
 			for index := range rows {
-				if digests := rows[index].Subjects; len(digests) > 0 && digests[0][15]%16 == 0 && !subjects[digests[0]] {
+				if digests := rows[index].NamedSubjects(); len(digests) > 0 && digests[0][15]%16 == 0 && !subjects[digests[0]] {
 					subjects[digests[0]], s.subjects = true, append(s.subjects, digests[0])
 				}
 			}

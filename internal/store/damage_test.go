@@ -56,8 +56,8 @@ func listUnreadableRows(t *testing.T, fs vfs.FS, path string, rows []record.Row)
 
 // findSubject returns a subject from the middle of rows.
 func findSubject(rows []record.Row) record.SubjectDigest {
-	rows = filterRows(rows, func(row *record.Row) bool { return len(row.Subjects) > 0 })
-	return rows[len(rows)/2].Subjects[0]
+	rows = filterRows(rows, func(row *record.Row) bool { return len(row.NamedSubjects()) > 0 })
+	return rows[len(rows)/2].NamedSubjects()[0]
 }
 
 func TestDamagedPageStopsOnlyTheQueriesAndErasuresThatNeedIt(t *testing.T) {
@@ -74,11 +74,11 @@ func TestDamagedPageStopsOnlyTheQueriesAndErasuresThatNeedIt(t *testing.T) {
 			snapshot.Release()
 		}
 		unrelated := findSubject(filterRows(f.rows, func(row *record.Row) bool {
-			return len(row.Subjects) > 0 && !slices.ContainsFunc(unreadable, func(lost record.Row) bool { return slices.Contains(lost.Subjects, row.Subjects[0]) })
+			return len(row.NamedSubjects()) > 0 && !slices.ContainsFunc(unreadable, func(lost record.Row) bool { return slices.Contains(lost.NamedSubjects(), row.NamedSubjects()[0]) })
 		}))
 		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{EndTime: 1}), nil)
 		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{Subject: &unrelated}),
-			filterRows(f.rows, func(row *record.Row) bool { return slices.Contains(row.Subjects, unrelated) }))
+			filterRows(f.rows, func(row *record.Row) bool { return slices.Contains(row.NamedSubjects(), unrelated) }))
 
 		f.ledger.erase(unrelated)
 		settle()

@@ -125,7 +125,7 @@ func (s *Store) writeDraft(d *draft, operation string, write func(output *draftO
 	if err := s.syncTemporaryFile(file); err != nil {
 		return err
 	}
-	d.file, err = segment.Open(file, s.manager.cache, s.manager.writerOptions.IndexKey)
+	d.file, err = s.manager.openSegment(file)
 	return err
 }
 

@@ -54,7 +54,7 @@ func (p *partitionLoader) addBatch(b *testing.B, rows []record.Row) error {
 	p.offset++
 	for index := range rows {
 		rows[index].Position = record.Position{Offset: p.offset, Ordinal: uint32(index)}
-		if digests := rows[index].Subjects; len(digests) > 0 && digests[0][15]%riderSampleFactor == 0 {
+		if digests := rows[index].NamedSubjects(); len(digests) > 0 && digests[0][15]%riderSampleFactor == 0 {
 			p.riders[digests[0]] = true
 		}
 	}

@@ -54,7 +54,7 @@ func TestGroupIndexSparesReadsAndIsScrubbed(t *testing.T) {
 			t.Fatalf("a sweep without a match made %d reads, expected 2 for each of 2 groups", count)
 		}
 		for index := 0; index < len(rows); index += 800 {
-			l.erase(rows[index].Subjects[0])
+			l.erase(rows[index].NamedSubjects()[0])
 			check(2)
 		}
 
@@ -66,7 +66,7 @@ func TestGroupIndexSparesReadsAndIsScrubbed(t *testing.T) {
 		_, err = file.WriteAt(make([]byte, info.Size()), 0)
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
-		l.erase(rows[10].Subjects[0], rows[len(rows)-1].Subjects[0])
+		l.erase(rows[10].NamedSubjects()[0], rows[len(rows)-1].NamedSubjects()[0])
 		check(2)
 
 		// An index goes with the first member that is dropped.

@@ -123,7 +123,10 @@ func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Man
 	config = config.withDefaults()
 	m := &Manager{
 		env: env, tombstones: tombstones, config: config,
-		writerOptions: segment.WriterOptions{PageBytes: config.PageBytes, IndexKey: binary.LittleEndian.Uint64(config.IndexKey[:]), Pool: new(segment.Pool)},
+		writerOptions: segment.WriterOptions{
+			PageBytes: config.PageBytes, IndexKey: binary.LittleEndian.Uint64(config.IndexKey[:]), Pool: new(segment.Pool),
+			FindTokens: tombstones.BaseMatcher().SetSubjects,
+		},
 		cache:         segment.NewCache(config.CacheBytes),
 		fingerprints:  fingerprintCache{maxCount: maxListedTombstoneCount},
 		metrics:       newMetrics(env.Metrics),

@@ -21,9 +21,9 @@ const (
 
 // writtenPage is a page with subjects in the output of a merge.
 type writtenPage struct {
-	offset       int64
-	length       int
-	fingerprints []uint64
+	offset  int64
+	length  int
+	content segment.PageContent
 }
 
 // mergeMask lets erasures complete while a merge or a backfill runs. It keeps each page with a
@@ -31,10 +31,11 @@ type writtenPage struct {
 // The finished segment is scrubbed before those pages, and the dictionaries and
 // indexes that derive from them, are written (I7). One goroutine uses it.
 type mergeMask struct {
-	store *Store
-	draft *draft
-	file  *maskedFile
-	pages []writtenPage
+	store  *Store
+	draft  *draft
+	file   *maskedFile
+	writer *segment.Writer
+	pages  []writtenPage
 	// erased, unless nil, matches the tombstones after inputStamp through sequence.
 	erased     *segment.Predicate
 	inputStamp watermark.Stamp
@@ -51,7 +52,7 @@ func (s *Store) encodeMaskedDraft(ctx context.Context, d *draft, operation strin
 		mask := &mergeMask{store: s, draft: d, file: file, inputStamp: metadata.Stamp, sequence: metadata.Stamp.Sequence}
 		writer := segment.NewWriter(ctx, &draftOutput{file: file, writtenBytes: output.writtenBytes}, s.manager.writerOptions)
 		defer writer.Release()
-		writer.OnPage = mask.addPage
+		mask.writer, writer.OnPage = writer, mask.addPage
 		if err := addRows(writer); err != nil {
 			return err
 		}
@@ -67,9 +68,9 @@ func (s *Store) encodeMaskedDraft(ctx context.Context, d *draft, operation strin
 }
 
 // addPage is the Writer.OnPage of the merge.
-func (m *mergeMask) addPage(offset int64, length int, fingerprints []uint64) error {
-	if len(fingerprints) > 0 {
-		m.pages = append(m.pages, writtenPage{offset, length, slices.Clone(fingerprints)})
+func (m *mergeMask) addPage(offset int64, length int, content segment.PageContent) error {
+	if len(content) > 0 {
+		m.pages = append(m.pages, writtenPage{offset, length, slices.Clone(content)})
 		if err := m.maskCandidates(m.pages[len(m.pages)-1:]); err != nil {
 			return err
 		}
@@ -84,12 +85,8 @@ func (m *mergeMask) maskCandidates(pages []writtenPage) error {
 	if m.erased == nil {
 		return nil
 	}
-	isCandidate := func(fingerprint uint64) bool {
-		_, isListed := slices.BinarySearch(m.erased.Fingerprints, fingerprint)
-		return isListed
-	}
 	for _, page := range pages {
-		if !slices.ContainsFunc(page.fingerprints, isCandidate) {
+		if !m.writer.HasCandidate(page.content, m.erased) {
 			continue
 		}
 		if len(m.file.blocks)*maskBlockBytes > maxMaskedBytes {
@@ -128,8 +125,7 @@ func (m *mergeMask) followTombstones() error {
 // scrub removes the erased rows from the finished file. Its patches change only
 // masked blocks, so they need no redo log.
 func (m *mergeMask) scrub() error {
-	manager := m.store.manager
-	file, err := segment.Open(m.file, manager.cache, manager.writerOptions.IndexKey)
+	file, err := m.store.manager.openSegment(m.file)
 	if err != nil {
 		return err
 	}

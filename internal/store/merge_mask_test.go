@@ -19,6 +19,7 @@ import (
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/watermark"
+	"github.com/torvik/tombline/internal/wire"
 )
 
 // appendModelSegments appends rows whose riders are in dictionaries as well as in pages.
@@ -29,7 +30,10 @@ func (f *fixture) appendModelSegments(segmentCount, rowCount int) {
 		for ordinal := range uint32(rowCount) {
 			row := generateRow(random, record.Position{Offset: offset, Ordinal: ordinal})
 			row.Attributes = append(row.Attributes, encodeAttributes("padding", fmt.Sprint(random.Perm(40)))...)
-			row.Subjects = f.ledger.set.View().Matcher().AppendSubjects(nil, &row)
+			if ordinal%500 == 0 {
+				row.Resource = wire.AppendBytes(nil, 1, encodeAttributes("owner", formatKeylessID(random.IntN(48))))
+			}
+			f.ledger.set.View().Matcher().SetSubjects(&row)
 			f.rows = append(f.rows, row)
 		}
 		require.NoError(f.t, buildRows(f.Store, f.rows[first:], offset, watermark.Stamp{}))
@@ -62,7 +66,7 @@ func testErasuresPassRewrite(t *testing.T, segmentCount int, startRewrite func(*
 			time.Sleep(11 * time.Second)
 			for round := range 4 {
 				for rider := round * 12; rider < (round+1)*12; rider++ {
-					f.ledger.erase(f.ledger.digestSubject("user.id", fmt.Sprint("r-", rider)))
+					f.ledger.erase(f.ledger.digestSubject("user.id", fmt.Sprint("r-", rider)), f.ledger.digestSubject("user.id", formatKeylessID(rider)))
 				}
 				resume <- struct{}{}
 				time.Sleep(4 * time.Second)

@@ -124,7 +124,7 @@ func (s *Store) openEntry(e *entry) error {
 	if err != nil {
 		return err
 	}
-	opened, err := segment.Open(file, s.manager.cache, s.manager.writerOptions.IndexKey)
+	opened, err := s.manager.openSegment(file)
 	if err == nil && opened.Header().Offsets != e.offsets {
 		err = fmt.Errorf("%w: its offsets differ from its name", segment.ErrCorrupt)
 	}
@@ -175,4 +175,9 @@ func chooseChain(entries []*entry, start uint64) (chain, obsolete []*entry) {
 		}
 	}
 	return chain, obsolete
+}
+
+// openSegment takes ownership of file if it succeeds.
+func (m *Manager) openSegment(file vfs.File) (*segment.File, error) {
+	return segment.Open(file, m.cache, m.writerOptions.IndexKey, m.writerOptions.FindTokens)
 }

@@ -59,7 +59,7 @@ func TestMergeIsCopiedFromThePeerOnlyIfItIsComplete(t *testing.T) {
 		"healthy": {expectedPeerMerges: 1, newPeer: func(_ *ledger, source *Store, _ []record.Row) MergePeer { return localPeer{Store: source} }},
 		"erasure during the copy": {expectedPeerMerges: 1, newPeer: func(l *ledger, source *Store, rows []record.Row) MergePeer {
 			return localPeer{source, func(_ context.Context, stream []byte) io.Reader {
-				l.erase(filterRows(rows, func(row *record.Row) bool { return len(row.Subjects) > 0 })[0].Subjects[0])
+				l.erase(filterRows(rows, func(row *record.Row) bool { return len(row.NamedSubjects()) > 0 })[0].NamedSubjects()[0])
 				return bytes.NewReader(stream)
 			}}
 		}},

@@ -58,7 +58,7 @@ func (c *fingerprintCache) getFingerprints(view *tombstone.View, after uint64) (
 // checkErased removes the erased exemplars of row, sets row.Subjects and reports
 // whether a tombstone of view matches the remainder.
 func checkErased(view *tombstone.View, row *record.Row) (bool, error) {
-	row.Subjects = view.Matcher().AppendSubjects(row.Subjects[:0], row)
+	view.Matcher().SetSubjects(row)
 	sequence, err := view.RemoveErasedExemplars(row)
 	return sequence != 0, err
 }

@@ -37,7 +37,7 @@ func TestLostRedoLogBlocksTheErasure(t *testing.T) {
 		// The handle of a new segment keeps its temporary path until the store is reopened.
 		require.NoError(t, original.Close())
 		openStore(t, disk, l, Config{}, Options{})
-		l.erase(filterRows(rows, func(row *record.Row) bool { return len(row.Subjects) > 0 })[0].Subjects[0])
+		l.erase(filterRows(rows, func(row *record.Row) bool { return len(row.NamedSubjects()) > 0 })[0].NamedSubjects()[0])
 		if settle(); len(recorder.states) != 1 {
 			t.Fatalf("the scrub synced %d segments, expected 1", len(recorder.states))
 		}

@@ -50,7 +50,7 @@ func TestRowsSurviveTransferMergeErasureAndRestart(t *testing.T) {
 
 				var digests []record.SubjectDigest
 				for index := 0; len(digests) < 10; index += 97 {
-					digests = append(digests, rows[index].Subjects...)
+					digests = append(digests, rows[index].NamedSubjects()...)
 				}
 				l.erase(digests...)
 				survivors := listSurvivors(t, l.set.View(), rows)
@@ -103,8 +103,8 @@ func (f *fixture) interceptWrites(onWrite func(errorfs.Op) error) { f.onWrite.St
 
 // eraseStoredRider erases the first rider that still has a row.
 func (f *fixture) eraseStoredRider() {
-	rows := filterRows(f.listSurvivors(), func(row *record.Row) bool { return len(row.Subjects) > 0 })
-	f.ledger.erase(rows[0].Subjects[0])
+	rows := filterRows(f.listSurvivors(), func(row *record.Row) bool { return len(row.NamedSubjects()) > 0 })
+	f.ledger.erase(rows[0].NamedSubjects()[0])
 }
 
 func (f *fixture) listSurvivors() []record.Row {
@@ -159,9 +159,9 @@ func TestScrubWritesAtMost128KBForALightRiderAndNothingOtherwise(t *testing.T) {
 		}
 		rowCounts := map[record.SubjectDigest]int{}
 		var riders []record.SubjectDigest
-		for _, row := range filterRows(f.rows, func(row *record.Row) bool { return len(row.Subjects) > 0 }) {
-			if rowCounts[row.Subjects[0]]++; rowCounts[row.Subjects[0]] == 10 {
-				riders = append(riders, row.Subjects[0])
+		for _, row := range filterRows(f.rows, func(row *record.Row) bool { return len(row.NamedSubjects()) > 0 }) {
+			if rowCounts[row.NamedSubjects()[0]]++; rowCounts[row.NamedSubjects()[0]] == 10 {
+				riders = append(riders, row.NamedSubjects()[0])
 			}
 		}
 		for _, rider := range slices.DeleteFunc(riders, func(rider record.SubjectDigest) bool { return rowCounts[rider] > 50 })[:30] {
@@ -490,7 +490,7 @@ func TestSweepHandlesMoreTombstonesThanItLists(t *testing.T) {
 		f.manager.fingerprints.maxCount = 10
 		var digests []record.SubjectDigest
 		for _, row := range f.rows[:300] {
-			digests = append(digests, row.Subjects...)
+			digests = append(digests, row.NamedSubjects()...)
 		}
 		f.ledger.erase(digests...)
 		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())

@@ -7,7 +7,7 @@ import "slices"
 // in any record m finds exactly the subjects that older or the result finds.
 // The result must not be used to resolve a key or digest a subject.
 func (m *Matcher) Subtract(older Rules) *Matcher {
-	added := &Matcher{spellings: map[string]*pattern{}}
+	added := &Matcher{spellings: map[string]*pattern{}, tokenDigester: m.tokenDigester}
 	for _, current := range m.patterns {
 		_, isKnown := older.resolveKey(current.spelling)
 		if current.markerKind != "" {

@@ -21,17 +21,23 @@ import (
 
 const derivationLabel = "tombline subject digest v1\x00"
 
+// tokenKey is the subject key under which a distinctive value is digested when it has
+// no key. It is the clustering key, so a rider's ID has one digest with and without its key.
+const tokenKey = clusteringKey
+
 // digester digests the values of one subject key.
 type digester struct {
 	key0, key1      uint64
 	isClusteringKey bool
+	// keyIndex is the index of the subject key in Rules.Keys.
+	keyIndex uint16
 }
 
 func newDigester(digestKey [32]byte, subjectKey string) digester {
 	mac := hmac.New(sha256.New, digestKey[:])
 	mac.Write([]byte(derivationLabel + subjectKey))
 	derived := mac.Sum(nil)
-	return digester{binary.LittleEndian.Uint64(derived), binary.LittleEndian.Uint64(derived[8:]), subjectKey == clusteringKey}
+	return digester{key0: binary.LittleEndian.Uint64(derived), key1: binary.LittleEndian.Uint64(derived[8:]), isClusteringKey: subjectKey == clusteringKey}
 }
 
 func (d *digester) digestValue(normalized []byte) (digest record.SubjectDigest) {
@@ -45,7 +51,7 @@ func (d *digester) digestValue(normalized []byte) (digest record.SubjectDigest) 
 // address. The result aliases value or *buffer.
 func normalizeValue(value []byte, buffer *[]byte) []byte {
 	value = bytes.TrimSpace(value)
-	if !isUUID(value) && !isEmailAddress(value) {
+	if isLowerASCII(value) || !isUUID(value) && !isEmailAddress(value) {
 		return value
 	}
 	lowered := (*buffer)[:0]
@@ -60,6 +66,21 @@ func normalizeValue(value []byte, buffer *[]byte) []byte {
 	}
 	*buffer = lowered
 	return lowered
+}
+
+// isLowerASCII reports whether value has neither a capital letter nor a byte outside of ASCII.
+func isLowerASCII(value []byte) bool {
+	var flags uint64
+	for ; len(value) >= 8; value = value[8:] {
+		word := binary.LittleEndian.Uint64(value)
+		flags |= word | (word+(0x80-'A')*lowBits)&^(word+(0x7f-'Z')*lowBits)
+	}
+	for _, character := range value {
+		if character >= utf8.RuneSelf || isUpper(character) {
+			return false
+		}
+	}
+	return flags&highBits == 0
 }
 
 func isUUID(value []byte) bool {

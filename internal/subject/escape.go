@@ -2,13 +2,14 @@ package subject
 
 import (
 	"bytes"
+	"html"
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
 )
 
 // maxEscapeDepth is the most layers of escapes that are decoded, such as a URL in JSON in JSON.
-const maxEscapeDepth = 6
+const maxEscapeDepth = 16
 
 // layer is a text after some passes of decoding.
 type layer struct {
@@ -16,6 +17,8 @@ type layer struct {
 	// depths has, for each byte of text, the pass that decoded it, or 0. It is
 	// nil for the original text. It tells an escaped quote from a closing one.
 	depths []byte
+	// character is the buffer for one decoded escape.
+	character [utf8.UTFMax]byte
 }
 
 func (l *layer) getDepth(offset int) byte {
@@ -25,23 +28,50 @@ func (l *layer) getDepth(offset int) byte {
 	return l.depths[offset]
 }
 
-// decodeFrom sets l to source with one layer of JSON escapes decoded or, if it
-// has none, one layer of percent escapes. It reports whether there was any.
-func (l *layer) decodeFrom(source *layer, depth byte) bool {
-	return l.decodeEscapes(source, depth, '\\') || l.decodeEscapes(source, depth, '%')
+// escapeKind is one syntax of escapes.
+type escapeKind struct {
+	introducer string
+	// decode appends what the escape at offset of text stands for. size is 0 if there is no valid one.
+	decode func(dst, text []byte, offset int) (decoded []byte, size int)
 }
 
-func (l *layer) decodeEscapes(source *layer, depth, introducer byte) bool {
+// escapeKinds is in order of precedence. A new kind goes last: it then only adds layers after the existing ones.
+var escapeKinds = [...]escapeKind{
+	{`\`, decodeJSONEscape},
+	{"%", decodePercentEscape},
+	{`\`, decodeSourceEscape},
+	{"&", decodeCharacterReference},
+	{"#0", decodeSyslogEscape},
+	{"\x1b[", decodeColorCode},
+	{"^[[", decodeColorCode},
+	{`""`, decodeDoubledQuote},
+	{"''", decodeDoubledQuote},
+}
+
+// decodeFrom sets l to source with one layer of the first kind of escapes that it
+// has decoded. It reports whether there was any.
+func (l *layer) decodeFrom(source *layer, depth byte) bool {
+	for index := range escapeKinds {
+		if l.decodeEscapes(source, depth, &escapeKinds[index]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *layer) decodeEscapes(source *layer, depth byte, kind *escapeKind) bool {
 	l.text, l.depths = l.text[:0], l.depths[:0]
+	if characterClasses[kind.introducer[0]]&classQuote != 0 && !hasDoubledQuotes(source.text, kind.introducer) {
+		return false
+	}
 	copied := 0
 	for offset := 0; ; {
-		distance := bytes.IndexByte(source.text[offset:], introducer)
+		distance := bytes.Index(source.text[offset:], []byte(kind.introducer))
 		if distance < 0 {
 			break
 		}
 		offset += distance
-		var buffer [utf8.UTFMax]byte
-		decoded, size := decodeEscape(buffer[:0], source.text[offset:])
+		decoded, size := kind.decode(l.character[:0], source.text, offset)
 		if size == 0 {
 			offset++
 			continue
@@ -60,6 +90,24 @@ func (l *layer) decodeEscapes(source *layer, depth, introducer byte) bool {
 	return copied > 0
 }
 
+// hasEscape reports whether an escape starts in [start, end] of text, other than one
+// of a delimiter at end. A later layer then reads the value in that range differently.
+func hasEscape(text []byte, start, end int, buffer []byte) bool {
+	for offset := start; offset <= end && offset < len(text); offset++ {
+		if characterClasses[text[offset]]&(classWord|classQuote|classSpace) != 0 {
+			continue
+		}
+		for index := range escapeKinds {
+			if kind := &escapeKinds[index]; hasPrefixAt(text, offset, kind.introducer) {
+				if decoded, size := kind.decode(buffer[:0], text, offset); size > 0 && (offset < end || !hasClass(decoded, 0, classDelimiter)) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 func (l *layer) appendRange(source *layer, start, end int) {
 	l.text = append(l.text, source.text[start:end]...)
 	if source.depths == nil {
@@ -69,14 +117,118 @@ func (l *layer) appendRange(source *layer, start, end int) {
 	}
 }
 
-// decodeEscape appends what the escape at the start of text stands for. size is 0 if it is invalid.
-func decodeEscape(dst, text []byte) (decoded []byte, size int) {
-	if text[0] == '%' {
-		if value := decodeHex(text[1:], 2); value >= 0 {
-			return append(dst, byte(value)), 3
+func decodePercentEscape(dst, text []byte, offset int) (decoded []byte, size int) {
+	if value := decodeHex(text[offset+1:], 2); value >= 0 {
+		return append(dst, byte(value)), 3
+	}
+	return nil, 0
+}
+
+// decodeSourceEscape decodes what programming languages and shells have beyond JSON:
+// \x22, \042, \u{22}, \x{22}, \U00000022, \e, and a backslash before a space or punctuation.
+func decodeSourceEscape(dst, text []byte, offset int) (decoded []byte, size int) {
+	const maxBracedDigitCount = 6
+	text = text[offset:]
+	switch letter := getByte(text, 1); {
+	case (letter == 'u' || letter == 'x') && getByte(text, 2) == '{':
+		if digitCount := bytes.IndexByte(text[3:min(len(text), 4+maxBracedDigitCount)], '}'); digitCount > 0 && decodeHex(text[3:], digitCount) >= 0 {
+			return utf8.AppendRune(dst, decodeHex(text[3:], digitCount)), 4 + digitCount
 		}
+	case letter == 'x' && decodeHex(text[2:], 2) >= 0:
+		return append(dst, byte(decodeHex(text[2:], 2))), 4
+	case letter == 'U' && decodeHex(text[2:], 8) >= 0:
+		return utf8.AppendRune(dst, decodeHex(text[2:], 8)), 10
+	case letter == 'e':
+		return append(dst, '\x1b'), 2
+	case ' ' <= letter && letter <= '~' && !isAlphanumeric(letter):
+		// In \&quot; the backslash escapes the quote.
+		if _, size := decodeCharacterReference(dst, text, 1); letter == '&' && size > 0 {
+			return nil, 0
+		}
+		return append(dst, letter), 2
+	}
+	return decodeOctalEscape(dst, text)
+}
+
+// decodeOctalEscape decodes the three octal digits after the first byte of text.
+func decodeOctalEscape(dst, text []byte) (decoded []byte, size int) {
+	if len(text) < 4 || text[1]-'0' > 3 || text[2]-'0' > 7 || text[3]-'0' > 7 {
 		return nil, 0
 	}
+	return append(dst, (text[1]-'0')<<6|(text[2]-'0')<<3|(text[3]-'0')), 4
+}
+
+// decodeSyslogEscape decodes the tab, the line ends and the escape character as rsyslog writes them.
+func decodeSyslogEscape(dst, text []byte, offset int) (decoded []byte, size int) {
+	if decoded, size = decodeOctalEscape(dst, text[offset:]); !bytes.ContainsAny(decoded, "\t\n\r\x1b") {
+		return nil, 0
+	}
+	return decoded, size
+}
+
+// decodeCharacterReference decodes &quot;, &#34;, &#x22; and the other references of HTML.
+func decodeCharacterReference(dst, text []byte, offset int) (decoded []byte, size int) {
+	const maxNameBytes = 10
+	end := offset + 1
+	for end <= offset+maxNameBytes && (isAlphanumeric(getByte(text, end)) || getByte(text, end) == '#') {
+		end++
+	}
+	if getByte(text, end) != ';' {
+		return nil, 0
+	}
+	// UnescapeString leaves the rest of a name of which it knows only a prefix, or nothing.
+	character := html.UnescapeString(string(text[offset : end+1]))
+	if utf8.RuneCountInString(character) != 1 {
+		return nil, 0
+	}
+	return append(dst, character...), end + 1 - offset
+}
+
+// decodeColorCode removes an ANSI control sequence. Between two words it leaves a space.
+func decodeColorCode(dst, text []byte, offset int) (decoded []byte, size int) {
+	const maxCodeBytes = 64
+	end := offset
+	for {
+		final := end + len("\x1b[")
+		if hasPrefixAt(text, end, "^[[") {
+			final++
+		} else if !hasPrefixAt(text, end, "\x1b[") {
+			break
+		}
+		for final < end+maxCodeBytes && '0' <= getByte(text, final) && getByte(text, final) <= '?' {
+			final++
+		}
+		if !isLetter(getByte(text, final)) {
+			break
+		}
+		end = final + 1
+	}
+	if isAlphanumeric(getByte(text, offset-1)) && isAlphanumeric(getByte(text, end)) {
+		dst = append(dst, ' ')
+	}
+	return dst, end - offset
+}
+
+// decodeDoubledQuote decodes a quote inside a string of CSV or SQL.
+func decodeDoubledQuote(dst, text []byte, offset int) (decoded []byte, size int) {
+	return append(dst, text[offset]), 2
+}
+
+// hasDoubledQuotes reports whether pair is followed by a letter or a digit, which an empty string is not.
+func hasDoubledQuotes(text []byte, pair string) bool {
+	for {
+		offset := bytes.Index(text, []byte(pair))
+		if offset < 0 {
+			return false
+		}
+		if text = text[offset+1:]; isAlphanumeric(getByte(text, 1)) {
+			return true
+		}
+	}
+}
+
+func decodeJSONEscape(dst, text []byte, offset int) (decoded []byte, size int) {
+	text = text[offset:]
 	if len(text) < 2 {
 		return nil, 0
 	}

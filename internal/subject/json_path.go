@@ -6,7 +6,8 @@ import "bytes"
 const maxJSONDepth = 64
 
 // scanJSONPaths finds dotted paths in nested JSON objects, such as
-// {"user": {"id": 7}}. It tolerates surrounding text and truncation.
+// {"user": {"id": 7}}. It tolerates surrounding text and truncation. Unlike
+// readObject it needs no lookahead, so it is exact for objects of any size.
 func (s *scanner) scanJSONPaths(l *layer) {
 	text := l.text
 	offset := bytes.IndexByte(text, '{')
@@ -30,7 +31,9 @@ func (s *scanner) scanJSONPaths(l *layer) {
 				key, last := text[offset+1:end], len(s.path)-1
 				s.path[last] = key
 				s.forEachPathSpelling(s.path[base:last], key, func(spelling *pattern) {
-					s.probeTextValue(l, spelling, valueStart, readJSONNumber)
+					if s.isSelected(spelling) {
+						reader{scanner: s, layer: l, source: spelling, rank: rankInText}.readSeparatedValue(valueStart, valueStart, false)
+					}
 				})
 			}
 			offset = end

@@ -2,12 +2,16 @@
 //
 // One Matcher serves ingest, queries, scrubbing, exports and audits, so they
 // agree on what an erasure removes. Normalization and the digest are a stored
-// format and never change. A rule change only adds digests to a record.
+// format and never change. No rule change takes a match from a tombstone.
 // docs/matching.md states what matches.
 package subject
 
 import (
 	"math"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
@@ -36,8 +40,12 @@ type pattern struct {
 	probedKeys []string
 	// digesters has an element for each of probedKeys.
 	digesters []digester
-	// holdsSubject is true for a spelling that, read as free text, names a subject.
-	holdsSubject bool
+	// words is nil for a pattern that matches only as it is written: a marker, or a key that CheckKey refuses.
+	words []string
+	// impliesToken is true if a distinctive value also gets the digest under tokenKey, which digesters lacks.
+	impliesToken bool
+	// isUnambiguous is true for a spelling that, as an attribute key, matches no other subject key and holds no subject.
+	isUnambiguous bool
 }
 
 // Matcher applies one version of the rules. It is immutable and safe for concurrent use.
@@ -49,6 +57,15 @@ type Matcher struct {
 	spellingLengths     [256]uint64
 	patternsByFirstByte [256][]*pattern
 	prefilter           prefilter
+	// hasIrregularPath is true if a spelling has a dot that does not separate two words.
+	hasIrregularPath bool
+
+	// findsTokens is false for the result of Subtract.
+	findsTokens   bool
+	tokenDigester digester
+	// upgradeDigesters are those of Upgrade.ErasedKeys.
+	upgradeDigesters []digester
+	history          History
 }
 
 // NewMatcher returns the matcher for rules, with digests keyed by digestKey.
@@ -56,17 +73,34 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 	if err := rules.validate(); err != nil {
 		return nil, err
 	}
-	m := &Matcher{rules: rules.clone(), spellings: map[string]*pattern{}}
-	probedKeysByKey, digestersByKey := map[string][]string{}, map[string][]digester{}
+	m := &Matcher{rules: rules.clone(), spellings: map[string]*pattern{}, findsTokens: true}
+	digesterByKey := map[string]digester{tokenKey: newDigester(digestKey, tokenKey)}
+	for index, rule := range rules.Keys {
+		added := newDigester(digestKey, rule.Key)
+		added.keyIndex = uint16(index)
+		digesterByKey[rule.Key] = added
+		if rules.Upgrade != nil && slices.Contains(rules.Upgrade.ErasedKeys, rule.Key) && rule.Key != tokenKey && CheckKey(rule.Key) == nil {
+			m.upgradeDigesters = append(m.upgradeDigesters, added)
+		}
+	}
+	m.tokenDigester = digesterByKey[tokenKey]
+	patternByKey := map[string]pattern{}
 	addPattern := func(spelling, text string, markerKind MarkerKind) {
 		key, _ := rules.resolveKey(spelling)
-		if digestersByKey[key] == nil {
-			probedKeysByKey[key] = rules.listProbedKeys(key)
-			for _, probedKey := range probedKeysByKey[key] {
-				digestersByKey[key] = append(digestersByKey[key], newDigester(digestKey, probedKey))
+		added, isKnown := patternByKey[key]
+		if !isKnown {
+			added.probedKeys = rules.listProbedKeys(key)
+			for _, probedKey := range added.probedKeys {
+				added.digesters = append(added.digesters, digesterByKey[probedKey])
 			}
+			added.impliesToken = rules.matchesWithoutKey(key) && !slices.Contains(added.probedKeys, tokenKey)
+			patternByKey[key] = added
 		}
-		m.addPattern(pattern{text: text, spelling: spelling, markerKind: markerKind, probedKeys: probedKeysByKey[key], digesters: digestersByKey[key]})
+		added.text, added.spelling, added.markerKind = text, spelling, markerKind
+		if markerKind == "" && CheckKey(text) == nil {
+			added.words = splitWords(text)
+		}
+		m.addPattern(added)
 	}
 	for _, rule := range rules.Keys {
 		for _, spelling := range append([]string{rule.Key}, rule.Aliases...) {
@@ -85,44 +119,96 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 // addPattern takes all spellings before any marker.
 func (m *Matcher) addPattern(added pattern) {
 	first := added.text[0]
-	m.patterns, m.patternsByFirstByte[first] = append(m.patterns, &added), append(m.patternsByFirstByte[first], &added)
+	m.patterns = append(m.patterns, &added)
 	if added.markerKind == "" {
 		m.spellings[added.text] = &added
 		m.spellingLengths[first] |= 1 << (len(added.text) % 64)
+		m.hasIrregularPath = m.hasIrregularPath || strings.Contains(added.text, ".") && (added.words == nil || strings.Contains(strings.Join(added.words, ""), "."))
+	}
+	// user.id already matches user_id and userId.
+	if added.words != nil && !strings.Contains(added.text, " ") && slices.ContainsFunc(m.patternsByFirstByte[first], func(other *pattern) bool {
+		return slices.Equal(other.words, added.words) && other.probedKeys[0] == added.probedKeys[0]
+	}) {
+		return
+	}
+	m.patternsByFirstByte[first] = append(m.patternsByFirstByte[first], &added)
+	if added.words != nil && isLetter(first) {
+		m.patternsByFirstByte[first^0x20] = append(m.patternsByFirstByte[first^0x20], &added)
 	}
 }
 
 func (m *Matcher) finishPatterns() {
 	m.prefilter.build(m.patterns)
 	for text, spelling := range m.spellings {
-		spelling.holdsSubject = len(m.AppendSubjects(nil, &record.Row{Name: []byte(text)})) > 0
+		isUnambiguous := len(m.AppendSubjects(nil, &record.Row{Name: []byte(text)})) == 0
+		m.forEachKeyMatch([]byte(text), len(text), func(other *pattern, _ keyMatch) {
+			isUnambiguous = isUnambiguous && other.probedKeys[0] == spelling.probedKeys[0]
+		})
+		spelling.isUnambiguous = isUnambiguous
 	}
 }
 
 // Rules returns a copy of the rules of m.
 func (m *Matcher) Rules() Rules { return m.rules.clone() }
 
-// ResolveKey returns the subject key that key is, or is an alias of.
+// ResolveKey returns the subject key that key is a spelling or an alias of.
 func (m *Matcher) ResolveKey(key string) (canonicalKey string, ok bool) {
-	if m.spellings[key] == nil {
+	spelling := m.resolveSpelling(key)
+	if spelling == nil {
 		return "", false
 	}
-	return m.rules.resolveKey(key)
+	return spelling.probedKeys[0], true
+}
+
+// resolveSpelling returns the spelling that equals key or else has its words, or nil.
+func (m *Matcher) resolveSpelling(key string) *pattern {
+	if exact := m.spellings[key]; exact != nil || key == "" {
+		return exact
+	}
+	for _, candidate := range m.patternsByFirstByte[key[0]] {
+		if _, end, isComplete := candidate.matchKeyAt([]byte(key), 0); isComplete && end == len(key) && candidate.words != nil {
+			return candidate
+		}
+	}
+	return nil
 }
 
 // DigestSubject returns the digest of the normalized value under key, which
 // may be an alias. Its errors name neither: a mistyped key may be a value.
 func (m *Matcher) DigestSubject(key, value string) (record.SubjectDigest, error) {
-	spelling := m.spellings[key]
+	digests, err := m.ListTombstones(key, value)
+	if err != nil {
+		return record.SubjectDigest{}, err
+	}
+	return digests[0], nil
+}
+
+// ListTombstones returns the digests that erase a subject: that of DigestSubject and,
+// if it differs, that under which a distinctive value matches without its key.
+// A record that has the first also has the last.
+func (m *Matcher) ListTombstones(key, value string) ([]record.SubjectDigest, error) {
+	spelling := m.resolveSpelling(key)
 	if spelling == nil {
-		return record.SubjectDigest{}, status.Errorf(status.InvalidArgument, "the key is not a subject key")
+		return nil, status.Errorf(status.InvalidArgument, "the key is not a subject key")
 	}
-	var buffer []byte
-	normalized := normalizeValue([]byte(value), &buffer)
+	normalized := normalizeValue(norm.NFC.Bytes([]byte(value)), new([]byte))
 	if len(normalized) == 0 {
-		return record.SubjectDigest{}, status.Errorf(status.InvalidArgument, "the subject value is empty")
+		return nil, status.Errorf(status.InvalidArgument, "the subject value is empty")
 	}
-	return spelling.digesters[0].digestValue(normalized), nil
+	digests := []record.SubjectDigest{spelling.digesters[0].digestValue(normalized)}
+	if key = spelling.probedKeys[0]; key != tokenKey && isDistinctive(normalized, new([]span)) && m.rules.matchesWithoutKey(key) {
+		digests = append(digests, m.tokenDigester.digestValue(normalized))
+	}
+	return digests, nil
+}
+
+// DigestLookup returns the digest that exactly those records have which erasing the subject would match.
+func (m *Matcher) DigestLookup(key, value string) (record.SubjectDigest, error) {
+	digests, err := m.ListTombstones(key, value)
+	if err != nil {
+		return record.SubjectDigest{}, err
+	}
+	return digests[len(digests)-1], nil
 }
 
 // findSpelling returns the spelling that equals key, or nil.
@@ -136,16 +222,45 @@ func (m *Matcher) findSpelling(key []byte) *pattern {
 	return m.spellings[string(key)]
 }
 
-// AppendSubjects appends the digest of each subject that row names, once, and
-// the best clustering key first. It does not read row.Subjects.
+// AppendSubjects appends the digest of each subject that row matches, once, in the
+// order of Row.Subjects. It does not read row.Subjects.
 func (m *Matcher) AppendSubjects(dst []record.SubjectDigest, row *record.Row) []record.SubjectDigest {
 	s := acquireScanner(m, math.MaxInt)
 	defer s.release()
-	return s.appendSubjects(dst, row)
+	for _, found := range s.scanRow(row) {
+		dst = append(dst, found.digest)
+	}
+	return dst
 }
 
-// FillSubjects sets the Subjects of each row of batch to what AppendSubjects
-// yields. It scans a resource, scope or name once for a run of rows that share it.
+// SetSubjects sets the Subjects of row, in their own memory, and their counts.
+func (m *Matcher) SetSubjects(row *record.Row) {
+	s := acquireScanner(m, math.MaxInt)
+	defer s.release()
+	row.Subjects = s.appendAndCountSubjects(row.Subjects[:0], row)
+}
+
+// NamedSubject is a subject that a record names under its key.
+type NamedSubject struct {
+	// Key is the subject key that Digest is computed under. A value of two merged keys has a NamedSubject for each.
+	Key    string
+	Digest record.SubjectDigest
+}
+
+// AppendNamedSubjects appends the subjects of Row.NamedSubjects with their keys. It does not read row.Subjects.
+func (m *Matcher) AppendNamedSubjects(dst []NamedSubject, row *record.Row) []NamedSubject {
+	s := acquireScanner(m, math.MaxInt)
+	defer s.release()
+	for _, found := range s.scanRow(row) {
+		if found.rank < rankMention {
+			dst = append(dst, NamedSubject{m.rules.Keys[found.keyIndex].Key, found.digest})
+		}
+	}
+	return dst
+}
+
+// FillSubjects is SetSubjects for each row of batch, in the memory of batch.
+// It scans a resource, scope or name once for a run of rows that share it.
 func (m *Matcher) FillSubjects(batch *record.Batch) { m.fillSubjects(batch, math.MaxInt) }
 
 // FillSubjectsLimited is FillSubjects for a batch from a client. It returns
@@ -164,7 +279,7 @@ func (m *Matcher) fillSubjects(batch *record.Batch, probeLimit int) (isComplete 
 	digests := batch.Digests[:0]
 	for index := 0; index < len(batch.Rows) && s.remainingProbes >= 0; index++ {
 		start := len(digests)
-		digests = s.appendSubjects(digests, &batch.Rows[index])
+		digests = s.appendAndCountSubjects(digests, &batch.Rows[index])
 		batch.Rows[index].Subjects = record.SliceFrom(digests, start)
 	}
 	batch.Digests = digests

@@ -75,7 +75,7 @@ func TestEachLocationAndSpelling(t *testing.T) {
 			t.Fatalf("%s: Parse yields %d rows, error %v", testCase.Name, len(batch.Rows), err)
 		}
 		row := &batch.Rows[0]
-		digest := digestSubject(t, operatorMatcher, testCase.Key, testCase.Value)
+		digest, _ := operatorMatcher.DigestLookup(testCase.Key, testCase.Value)
 		for matcher, expected := range map[*subject.Matcher]bool{
 			defaultMatcher:  testCase.IsErased && !testCase.NeedsOperatorRules,
 			operatorMatcher: testCase.IsErased,

@@ -7,8 +7,8 @@ const (
 	patternBucketCount = 6
 )
 
-// prefilter finds the offsets of a text at which a pattern, an escape or a key of a
-// JSON object may start. It is the Teddy algorithm: a bucket matches if, for each of
+// prefilter finds the offsets of a text at which a pattern, in any letter case, or an
+// escape may start. It is the Teddy algorithm: a bucket matches if, for each of
 // prefixBytes bytes, it has a prefix with the same low nibble and one with the same high nibble.
 type prefilter struct {
 	// nibbleMasks[index][half][nibble] has the buckets that accept nibble as the low
@@ -21,14 +21,15 @@ type prefilter struct {
 func (f *prefilter) build(patterns []*pattern) {
 	bucketByPrefix := map[string]int{}
 	for _, pattern := range patterns {
-		prefix := pattern.text[:min(len(pattern.text), prefixBytes)]
+		prefix := pattern.getFirstWord()
+		prefix = prefix[:min(len(prefix), prefixBytes)]
 		if _, found := bucketByPrefix[prefix]; !found {
 			bucketByPrefix[prefix] = len(bucketByPrefix) % patternBucketCount
 		}
 		f.addPrefix(prefix, bucketByPrefix[prefix])
 	}
 	// The first two have the same high nibble, so their bucket matches nothing else.
-	f.addPrefix(`"`, patternBucketCount)
+	f.addPrefix(`&`, patternBucketCount)
 	f.addPrefix(`%`, patternBucketCount)
 	f.addPrefix(`\`, patternBucketCount+1)
 	for character := range f.byteMasks {
@@ -38,12 +39,12 @@ func (f *prefilter) build(patterns []*pattern) {
 	}
 }
 
-// addPrefix makes bucket accept prefix followed by any bytes.
+// addPrefix makes bucket accept prefix, with its letters in either case, followed by any bytes.
 func (f *prefilter) addPrefix(prefix string, bucket int) {
 	for index := range f.nibbleMasks {
 		for half := range 2 {
 			for nibble := range byte(16) {
-				if index >= len(prefix) || prefix[index]>>(4*half)&15 == nibble {
+				if index >= len(prefix) || prefix[index]>>(4*half)&15 == nibble || isLetter(prefix[index]) && (prefix[index]^0x20)>>(4*half)&15 == nibble {
 					f.nibbleMasks[index][half][nibble] |= 1 << bucket
 				}
 			}

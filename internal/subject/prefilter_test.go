@@ -10,7 +10,7 @@ import (
 // FuzzPrefilter checks that neither implementation skips an occurrence, at any position in a memory page.
 func FuzzPrefilter(f *testing.F) {
 	for position := range uint16(120) {
-		f.Add("user.id,ab,session.id,é,c,device,fghi,jklm", []byte(`text before the first occurrence: user.id=7 é \ 5% "x" session.id ab`), 4000+position)
+		f.Add("user.id,ab,session.id,é,c,device,fghi,jklm", []byte(`text before the first occurrence: user.id=7 é \ 5% &x session.id ab`), 4000+position)
 	}
 	f.Fuzz(func(t *testing.T, patternList string, content []byte, position uint16) {
 		texts := strings.FieldsFunc(patternList, func(character rune) bool { return character == ',' })
@@ -20,7 +20,7 @@ func FuzzPrefilter(f *testing.F) {
 		}
 		var filter prefilter
 		filter.build(patterns)
-		texts = append(texts, `"`, `%`, `\`)
+		texts = append(texts, `&`, `%`, `\`)
 		text := append(make([]byte, position, 1<<17), content...)[position:]
 		expected := len(text)
 		for offset := len(text); offset >= 0; offset-- {

@@ -2,7 +2,6 @@ package subject_test
 
 import (
 	"encoding/json"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -77,24 +76,19 @@ func encodeValue(value any) []byte {
 	return wire.AppendBytes(nil, int(record.MapValue), content)
 }
 
-// checkAgainstReference compares the subjects of body. In nested JSON text, matcher may find more than the reference.
+// checkAgainstReference checks that matcher finds each subject that the reference finds in body.
 func checkAgainstReference(t testingT, matcher *subject.Matcher, body any) {
 	t.Helper()
 	naive := reference{rules: matcher.Rules(), found: map[[2]string]bool{}}
 	naive.scanValue(nil, body)
 	actual := matcher.AppendSubjects(nil, &record.Row{Signal: record.Logs, Body: encodeValue(body)})
-	expected := map[record.SubjectDigest]bool{}
 	for found := range naive.found {
-		if strings.TrimSpace(found[1]) == "" {
-			continue
+		tombstones, _ := matcher.ListTombstones(found[0], found[1]) // A blank value has none.
+		for _, digest := range tombstones {
+			if !slices.Contains(actual, digest) {
+				t.Fatalf("the matcher misses %q in %q", found, body)
+			}
 		}
-		digest := digestSubject(t, matcher, found[0], found[1])
-		if expected[digest] = true; !slices.Contains(actual, digest) {
-			t.Fatalf("the matcher misses %q in %q", found, body)
-		}
-	}
-	if len(actual) != len(expected) && !naive.hasNestedJSON {
-		t.Fatalf("the matcher finds %d subjects in %q, expected %d: %q", len(actual), body, len(expected), slices.Collect(maps.Keys(naive.found)))
 	}
 }
 
@@ -212,6 +206,9 @@ func FuzzText(f *testing.F) {
 		if body := record.ParseValue(batch.Rows[0].Body); body.Kind == record.StringValue {
 			f.Add(string(body.Bytes()), uint8(len(body.Bytes())))
 		}
+	}
+	for index, text := range slices.Concat(keyedFormats, unrelatedFormats, keylessFormats) {
+		f.Add(strings.ReplaceAll(text, "$V", []string{"48213007", "r-1000050"}[index%2]), uint8(0))
 	}
 	matchers := newMatchers(f)
 	f.Fuzz(func(t *testing.T, text string, matcherIndex uint8) {

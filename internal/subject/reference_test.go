@@ -12,15 +12,13 @@ import (
 	"github.com/torvik/tombline/internal/subject"
 )
 
-// reference is a naive matcher that follows docs/matching.md with regular
-// expressions and strings. It shares no code with Matcher. It does not match
-// dotted paths in JSON text.
+// reference is a naive matcher for a key as it is written, a separator and a value,
+// built from regular expressions and strings. It shares no code with Matcher, which
+// must find at least the same: tombstones of every release rely on these matches.
 type reference struct {
 	rules subject.Rules
 	// found has the key or alias and the value, not normalized, of each subject.
 	found map[[2]string]bool
-	// hasNestedJSON is set by a text that may hold a dotted path.
-	hasNestedJSON bool
 }
 
 const (
@@ -37,7 +35,6 @@ var (
 	listEndExpression    = regexp.MustCompile(`^(?:$|` + delimiterPattern + `)`)
 	wordPairExpression   = regexp.MustCompile(`^\w\w`)
 	jsonNumberExpression = regexp.MustCompile(`^([-0-9]*)\.0+$`)
-	nestedJSONExpression = regexp.MustCompile(`(?s)\{.*".*".*:.*\{.*".*".*:`)
 	escapeExpressions    = []*regexp.Regexp{
 		regexp.MustCompile(`\\u[dD][89abAB][[:xdigit:]]{2}\\u[dD][c-fC-F][[:xdigit:]]{2}|\\u[[:xdigit:]]{4}|\\["'\\/bfnrt]`),
 		regexp.MustCompile(`%[[:xdigit:]]{2}`),
@@ -93,7 +90,6 @@ type decodedText struct {
 func (r *reference) scanText(text string) {
 	current := decodedText{text, make([]int, len(text))}
 	for pass := 1; pass <= 7; pass++ {
-		r.hasNestedJSON = r.hasNestedJSON || nestedJSONExpression.MatchString(current.text)
 		for offset := range len(current.text) {
 			if offset == 0 || !wordPairExpression.MatchString(current.text[offset-1:]) {
 				r.matchAt(current, offset)

@@ -21,6 +21,10 @@ const (
 type Rules struct {
 	Keys    []KeyRule `json:"keys" yaml:"keys"`
 	Markers []Marker  `json:"markers,omitempty" yaml:"markers,omitempty"`
+	// ExemptKeys lists the attribute keys in whose values a distinctive value does not match without its key.
+	ExemptKeys []string `json:"exempt_keys,omitempty" yaml:"exempt_keys,omitempty"`
+	// Upgrade is nil in a cluster that has had the current matcher from its start. Extend ignores that of an addition.
+	Upgrade *Upgrade `json:"upgrade,omitempty" yaml:"-"`
 }
 
 // KeyRule is a subject key with its other spellings. A key that later became
@@ -52,7 +56,28 @@ type Marker struct {
 const clusteringKey = "user.id"
 
 // DefaultRules returns the rules of a new cluster.
-func DefaultRules() Rules {
+func DefaultRules() Rules { return BaseRules().addSynonyms() }
+
+// addSynonyms returns r with each default alias that is not already one of another key.
+func (r Rules) addSynonyms() Rules {
+	for _, synonyms := range []KeyRule{
+		{Key: clusteringKey, Aliases: []string{"usr.id", "user.uuid"}},
+		{Key: "user.email", Aliases: []string{"email", "email.address", "usr.email"}},
+		{Key: "user.name", Aliases: []string{"usr.name"}},
+		{Key: "session.id", Aliases: []string{"session.previous_id"}},
+		{Key: "app.installation.id", Aliases: []string{"installation.id"}},
+	} {
+		for _, alias := range synonyms.Aliases {
+			if extended, _, err := r.Extend(Rules{Keys: []KeyRule{{Key: synonyms.Key, Aliases: []string{alias}}}}); err == nil {
+				r = extended
+			}
+		}
+	}
+	return r
+}
+
+// BaseRules returns the keys and aliases that every cluster has. They are part of the format of the ledger.
+func BaseRules() Rules {
 	return Rules{Keys: []KeyRule{
 		{Key: clusteringKey, Aliases: []string{"enduser.id", "user_id", "userId"}},
 		{Key: "user.email"},
@@ -65,9 +90,9 @@ func DefaultRules() Rules {
 	}}
 }
 
-// Extend returns r with the keys, aliases and markers of addition that it
-// lacks, and the sorted keys that gained probes: none if nothing is new. Every
-// digest that r finds in a record, extended finds too. An alias that is a key
+// Extend returns r with what it lacks of addition, and the sorted keys that gained probes
+// or became exempt: none if nothing is new. Every tombstone that matches a record
+// under r does so under extended. An alias that is a key
 // of r merges the two keys; one that is an alias of another key is an error.
 func (r Rules) Extend(addition Rules) (extended Rules, changedKeys []string, err error) {
 	extended = r.clone()
@@ -106,6 +131,14 @@ func (r Rules) Extend(addition Rules) (extended Rules, changedKeys []string, err
 			return Rules{}, nil, err
 		}
 	}
+	for _, key := range addition.ExemptKeys {
+		if !slices.Contains(extended.ExemptKeys, key) {
+			extended.ExemptKeys, changedKeys = append(extended.ExemptKeys, key), append(changedKeys, key)
+		}
+		if err := extended.checkPatternCount(); err != nil {
+			return Rules{}, nil, err
+		}
+	}
 	if err := extended.validate(); err != nil {
 		return Rules{}, nil, err
 	}
@@ -118,7 +151,7 @@ func (r Rules) Extend(addition Rules) (extended Rules, changedKeys []string, err
 }
 
 func (r Rules) clone() Rules {
-	clone := Rules{Keys: slices.Clone(r.Keys), Markers: slices.Clone(r.Markers)}
+	clone := Rules{Keys: slices.Clone(r.Keys), Markers: slices.Clone(r.Markers), ExemptKeys: slices.Clone(r.ExemptKeys), Upgrade: r.Upgrade}
 	for index := range clone.Keys {
 		clone.Keys[index].Aliases = slices.Clone(clone.Keys[index].Aliases)
 	}
@@ -156,8 +189,13 @@ func (r Rules) listProbedKeys(spelling string) []string {
 	return keys
 }
 
+// matchesWithoutKey reports whether the distinctive values of the subject key match under any other key.
+func (r Rules) matchesWithoutKey(key string) bool {
+	return !slices.Contains(r.ExemptKeys, key) && CheckKey(key) == nil
+}
+
 func (r Rules) checkPatternCount() error {
-	count := len(r.Keys) + len(r.Markers)
+	count := len(r.Keys) + len(r.Markers) + len(r.ExemptKeys)
 	for _, rule := range r.Keys {
 		count += len(rule.Aliases)
 	}
@@ -198,6 +236,11 @@ func (r Rules) validate() error {
 		}
 		if !isValidPattern(marker.Text) || strings.TrimSpace(marker.Text) == "" {
 			return status.Errorf(status.InvalidArgument, "the text of marker %d must be 1 to %d bytes of printable UTF-8", index, MaxPatternBytes)
+		}
+	}
+	for index, key := range r.ExemptKeys {
+		if !isValidPattern(key) || key == tokenKey {
+			return status.Errorf(status.InvalidArgument, "exempt key %d must be 1 to %d bytes of printable UTF-8, and not %s", index, MaxPatternBytes, tokenKey)
 		}
 	}
 	return nil

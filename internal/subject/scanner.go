@@ -1,24 +1,11 @@
 package subject
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/wire"
 )
-
-// A rank orders candidates for the clustering key; the lowest is the best.
-const (
-	rankInText   = 1
-	rankOtherKey = 2
-)
-
-// finding is one occurrence of a subject.
-type finding struct {
-	digest record.SubjectDigest
-	rank   uint8
-}
 
 // sharedField caches the findings in a field that neighboring rows share.
 type sharedField struct {
@@ -40,34 +27,50 @@ type scanner struct {
 	name, scope, resource sharedField
 	// path has the keys of the enclosing maps. Those of JSON in a text follow those around the text.
 	path [][]byte
+	// minRank and tokenRank are the best rank of a finding and the rank of a keyless one in the current field.
+	minRank, tokenRank rank
+	// exemptSince, unless 0, is the rule version from which the current attribute is exempt.
+	exemptSince uint64
+	// inertKeys holds, by length, attribute keys that are known to match and to hold nothing.
+	inertKeys [8][]byte
+
+	// selected, unless nil, is the only pattern that the current text is scanned for.
+	selected *pattern
+	// The state of the current text.
+	original           layer
+	layers             [2]layer
+	remainingLookahead int
+	parameters         parameters
+
 	// Scratch buffers.
-	dottedPath, normalized, converted []byte
-	layers                            [2]layer
+	dottedPath, normalized, composed, converted, assignment []byte
+	tokens, valueTokens                                     []span
 }
 
 var scannerPool = sync.Pool{New: func() any { return new(scanner) }}
 
 func acquireScanner(matcher *Matcher, probeLimit int) *scanner {
 	s := scannerPool.Get().(*scanner)
-	s.matcher, s.remainingProbes = matcher, probeLimit
+	s.matcher, s.remainingProbes, s.tokenRank = matcher, probeLimit, rankMention
 	return s
 }
 
 // release returns s to the pool, unless an unusual record has grown its buffers.
 func (s *scanner) release() {
 	const maxPooledElements = 1 << 17
-	if cap(s.findings)+cap(s.normalized)+cap(s.layers[0].text) > maxPooledElements {
+	if cap(s.findings)+cap(s.normalized)+cap(s.composed)+cap(s.layers[0].text)+cap(s.assignment)+cap(s.tokens)+cap(s.parameters.positional)+cap(s.parameters.bindings) > maxPooledElements {
 		return
 	}
 	for _, field := range [...]*sharedField{&s.name, &s.scope, &s.resource} {
 		field.content, field.findings = nil, field.findings[:0]
 	}
 	clear(s.path[:cap(s.path)])
-	s.matcher = nil
+	s.matcher, s.original.text, s.inertKeys = nil, nil, [len(s.inertKeys)][]byte{}
 	scannerPool.Put(s)
 }
 
-func (s *scanner) appendSubjects(dst []record.SubjectDigest, row *record.Row) []record.SubjectDigest {
+// scanRow returns the distinct findings of row in order of rank, valid until the next call.
+func (s *scanner) scanRow(row *record.Row) []finding {
 	s.findings = s.findings[:0]
 	s.scanKeyValueList(row.Attributes)
 	if len(row.Body) > 0 {
@@ -85,40 +88,7 @@ func (s *scanner) appendSubjects(dst []record.SubjectDigest, row *record.Row) []
 	if !s.resource.isEmptyFor(row.Resource) {
 		s.scanShared(&s.resource, row.Signal.Envelope().ResourceGroup, row.Resource)
 	}
-	for _, found := range removeDuplicates(s.findings) {
-		dst = append(dst, found.digest)
-	}
-	return dst
-}
-
-// removeDuplicates keeps one finding of each digest, starting with the first one of the lowest rank.
-func removeDuplicates(findings []finding) []finding {
-	if len(findings) < 2 {
-		return findings
-	}
-	best := 0
-	for index := range findings {
-		if findings[index].rank < findings[best].rank {
-			best = index
-		}
-	}
-	findings[0], findings[best] = findings[best], findings[0]
-	// A search of kept takes quadratic time, so many findings use a map.
-	const maxSearchCount = 32
-	var isKept map[record.SubjectDigest]bool
-	if len(findings) > maxSearchCount {
-		isKept = map[record.SubjectDigest]bool{findings[0].digest: true}
-	}
-	kept := findings[:1]
-	for _, found := range findings[1:] {
-		if isKept == nil && slices.ContainsFunc(kept, func(other finding) bool { return other.digest == found.digest }) || isKept[found.digest] {
-			continue
-		}
-		if kept = append(kept, found); isKept != nil {
-			isKept[found.digest] = true
-		}
-	}
-	return kept
+	return orderFindings(s.findings)
 }
 
 // scanShared scans content as a message, or as text if message is nil, unless field has its findings.
@@ -135,9 +105,11 @@ func (s *scanner) scanShared(field *sharedField, message *wire.Message, content 
 	if message == nil {
 		s.scanText(content)
 	} else {
+		s.tokenRank = rankInheritedToken
 		s.scanMessage(message, content)
+		s.tokenRank = rankMention
 	}
-	s.findings = s.findings[:start+len(removeDuplicates(s.findings[start:]))]
+	s.findings = s.findings[:start+len(orderFindings(s.findings[start:]))]
 	field.content, field.findings = content, append(field.findings[:0], s.findings[start:]...)
 }
 
@@ -158,7 +130,12 @@ func (s *scanner) scanMessage(message *wire.Message, data []byte) {
 			continue
 		}
 		if descriptor.Kind != wire.KindString && descriptor.Message != wire.KeyValue {
+			outerRank := s.minRank
+			if descriptor.Message == wire.Link || descriptor.Message == wire.Exemplar {
+				s.minRank = rankMention // Their attributes describe another record.
+			}
 			s.scanMessage(descriptor.Message, payload)
+			s.minRank = outerRank
 			continue
 		}
 		if start := offset - len(payload); candidate < start {
@@ -167,15 +144,19 @@ func (s *scanner) scanMessage(message *wire.Message, data []byte) {
 		if descriptor.Kind == wire.KindString {
 			if candidate < offset {
 				s.scanLayers(payload)
+			} else {
+				s.scanKeylessText(payload)
 			}
 		} else if candidate < offset || !isScalarAttribute(payload) {
 			s.scanKeyValue(payload)
+		} else if mayHoldToken(payload) {
+			s.scanKeylessAttribute(payload)
 		}
 	}
 }
 
 // isScalarAttribute recognizes the usual KeyValue: a short key, then a short value that
-// is neither an array nor a map. Outside a map it names a subject only if its bytes hold a candidate.
+// is neither an array nor a map. Outside a map it has a keyed subject only if its bytes hold a candidate.
 func isScalarAttribute(keyValue []byte) bool {
 	const keyTag = 0x0a
 	if len(keyValue) < 2 || len(keyValue) >= 0x80 || keyValue[0] != keyTag {
@@ -202,106 +183,9 @@ func (s *scanner) scanKeyValueList(data []byte) {
 		}
 		if candidate < end || len(s.path) > 0 || !isScalarAttribute(data[start:end]) {
 			s.scanKeyValue(data[start:end])
+		} else if mayHoldToken(data[start:end]) {
+			s.scanKeylessAttribute(data[start:end])
 		}
 		offset = end
-	}
-}
-
-func (s *scanner) scanKeyValue(keyValue []byte) {
-	key, anyValue := record.SplitKeyValue(keyValue)
-	spelling := s.matcher.findSpelling(key)
-	if spelling == nil || spelling.holdsSubject {
-		s.scanText(key)
-	}
-	const stringTag = 0x0a
-	if len(s.path) == 0 && len(anyValue) >= 2 && anyValue[0] == stringTag && anyValue[1] < 0x80 {
-		if spelling != nil {
-			s.probe(spelling, anyValue[2:], 0)
-		}
-		s.scanText(anyValue[2:]) // The usual attribute.
-		return
-	}
-	value := record.ParseValue(anyValue)
-	if spelling != nil {
-		s.probeValue(spelling, value)
-	}
-	if len(s.path) > 0 {
-		s.forEachPathSpelling(s.path, key, func(spelling *pattern) { s.probeValue(spelling, value) })
-	}
-	switch value.Kind {
-	case record.StringValue, record.BytesValue:
-		s.scanText(value.Bytes())
-	case record.ArrayValue, record.MapValue:
-		s.path = append(s.path, key)
-		s.scanValue(value)
-		s.path = s.path[:len(s.path)-1]
-	}
-}
-
-func (s *scanner) scanValue(value record.Value) {
-	switch value.Kind {
-	case record.StringValue, record.BytesValue:
-		s.scanText(value.Bytes())
-	case record.MapValue:
-		s.scanKeyValueList(value.Bytes())
-	case record.ArrayValue:
-		value.ForEachElement(func(element record.Value) bool {
-			s.scanValue(element)
-			return true
-		})
-	}
-}
-
-// forEachPathSpelling visits each spelling that equals a non-empty suffix of path and key, joined by dots.
-func (s *scanner) forEachPathSpelling(path [][]byte, key []byte, visit func(*pattern)) {
-	start := MaxPatternBytes - len(key)
-	if start < 0 {
-		return
-	}
-	s.dottedPath = slices.Grow(s.dottedPath[:0], MaxPatternBytes)[:MaxPatternBytes]
-	copy(s.dottedPath[start:], key)
-	for _, outerKey := range slices.Backward(path) {
-		if start -= len(outerKey) + 1; start < 0 {
-			return
-		}
-		copy(s.dottedPath[start:], outerKey)
-		s.dottedPath[start+len(outerKey)] = '.'
-		if spelling := s.matcher.findSpelling(s.dottedPath[start:]); spelling != nil {
-			visit(spelling)
-		}
-	}
-}
-
-// probeValue records value, or each element of it, as a value of spelling.
-func (s *scanner) probeValue(spelling *pattern, value record.Value) {
-	switch value.Kind {
-	case record.StringValue, record.BytesValue:
-		s.probe(spelling, value.Bytes(), 0)
-	case record.BoolValue, record.IntValue, record.DoubleValue:
-		s.converted = appendScalarText(s.converted[:0], value)
-		s.probe(spelling, s.converted, 0)
-	case record.ArrayValue:
-		value.ForEachElement(func(element record.Value) bool {
-			s.probeValue(spelling, element)
-			return true
-		})
-	}
-}
-
-// probe records value as a value of each key of source.
-func (s *scanner) probe(source *pattern, value []byte, rank uint8) {
-	if s.remainingProbes -= len(source.digesters) * (1 + len(value)/bytesPerProbe); s.remainingProbes < 0 {
-		return
-	}
-	if value = normalizeValue(value, &s.normalized); len(value) == 0 {
-		return
-	}
-	for index := range source.digesters {
-		digester := &source.digesters[index]
-		found := finding{digester.digestValue(value), rank}
-		if !digester.isClusteringKey {
-			found.rank += rankOtherKey
-		}
-		s.findings = append(s.findings, found)
 	}
 }

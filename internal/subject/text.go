@@ -2,6 +2,7 @@ package subject
 
 import (
 	"bytes"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 )
@@ -67,7 +68,7 @@ func classify(text []byte, offset int) (class uint8, size int) {
 }
 
 func hasClass(text []byte, offset int, class uint8) bool {
-	return offset < len(text) && characterClasses[text[offset]]&class != 0
+	return characterClasses[getByte(text, offset)]&class != 0
 }
 
 func hasPrefixAt(text []byte, offset int, prefix string) bool {
@@ -85,20 +86,42 @@ func skipClass(text []byte, offset int, class uint8) int {
 	}
 }
 
+func skipSpace(text []byte, offset int) int { return skipClass(text, offset, classSpace) }
+
 // scanText finds the subjects in free text.
 func (s *scanner) scanText(text []byte) {
 	if s.matcher.prefilter.findCandidate(text, 0) < len(text) {
 		s.scanLayers(text)
+	} else {
+		s.scanKeylessText(text)
+	}
+}
+
+// scanKeylessText is scanText for a text without a candidate of the prefilter.
+func (s *scanner) scanKeylessText(text []byte) {
+	if !s.matcher.findsTokens || !mayHoldToken(text) {
+		return
+	}
+	// The prefilter does not report color codes and the escapes of rsyslog.
+	if bytes.IndexByte(text, '[') >= 0 || bytes.IndexByte(text, '#') >= 0 {
+		s.scanLayers(text)
+	} else {
+		s.scanTokens(text)
 	}
 }
 
 // scanLayers scans text as it is, and again after each layer of escapes is decoded.
 func (s *scanner) scanLayers(text []byte) {
-	original := layer{text: text}
-	current := &original
-	for depth := byte(1); ; depth++ {
-		s.scanPatterns(current)
-		s.scanJSONPaths(current)
+	s.original.text = text
+	current := &s.original
+	for depth := byte(1); s.remainingProbes >= 0; depth++ {
+		s.remainingLookahead, s.parameters.isResolved = minLookaheadBytes+lookaheadFactor*len(current.text), false
+		if s.scanPatterns(current) {
+			s.scanJSONPaths(current)
+		}
+		if s.matcher.findsTokens && s.selected == nil && mayHoldToken(current.text) {
+			s.scanTokens(current.text)
+		}
 		next := &s.layers[(depth-1)%2]
 		if depth > maxEscapeDepth || !next.decodeFrom(current, depth) {
 			return
@@ -107,43 +130,32 @@ func (s *scanner) scanLayers(text []byte) {
 	}
 }
 
-func (s *scanner) scanPatterns(l *layer) {
+// scanPatterns reads the value of each key and marker in l. It reports whether a
+// spelling may continue in a nested object of JSON.
+func (s *scanner) scanPatterns(l *layer) (mayHavePath bool) {
 	text, patterns, filter := l.text, &s.matcher.patternsByFirstByte, &s.matcher.prefilter
 	for offset := filter.findCandidate(text, 0); offset < len(text); offset = filter.findCandidate(text, offset+1) {
-		character := text[offset]
-		if offset > 0 && characterClasses[character]&characterClasses[text[offset-1]]&classWord != 0 {
-			continue // It is inside a word.
-		}
-		for _, candidate := range patterns[character] {
+		for _, candidate := range patterns[text[offset]] {
+			wordCount, end, isComplete := candidate.matchKeyAt(text, offset)
 			// A value needs at least one more byte.
-			if len(text)-offset > len(candidate.text) && hasPrefixAt(text, offset, candidate.text) && s.remainingProbes >= 0 {
-				s.probePattern(l, candidate, offset)
+			if wordCount == 0 && !isComplete || end >= len(text) || s.remainingProbes < 0 || !s.isSelected(candidate) {
+				continue
+			}
+			r := reader{scanner: s, layer: l, source: candidate, rank: rankInText}
+			switch mayHavePath = true; {
+			case !isComplete:
+				r.readOwner(offset, end, wordCount)
+			case candidate.markerKind == MarkerAfter:
+				start := skipSpace(text, end)
+				r.readSeparatedValue(start, start, false)
+			case candidate.markerKind == MarkerPrefix:
+				r.probeUnquoted(text, offset, end)
+			default:
+				r.readKey(offset, end)
 			}
 		}
 	}
-}
-
-// probePattern reads the value that belongs to the occurrence of source at offset.
-func (s *scanner) probePattern(l *layer, source *pattern, offset int) {
-	end := offset + len(source.text)
-	switch source.markerKind {
-	case MarkerAfter:
-		s.probeTextValue(l, source, skipClass(l.text, end, classSpace), 0)
-	case MarkerPrefix:
-		s.probeUnquoted(l.text, source, offset, end, 0)
-	default:
-		start := skipSeparator(l.text, end)
-		if start < 0 {
-			return
-		}
-		var options readingOptions
-		if l.text[end] == '"' {
-			options = readJSONNumber
-		} else if offset > 0 && (l.text[offset-1] == '?' || l.text[offset-1] == '&') {
-			options = readFormValue
-		}
-		s.probeTextValue(l, source, start, options)
-	}
+	return mayHavePath || s.matcher.hasIrregularPath
 }
 
 // skipSeparator returns the offset of the value after a key that ends at offset, or -1 if no separator follows.
@@ -169,29 +181,20 @@ func skipSeparator(text []byte, offset int) int {
 	return -1
 }
 
-// readingOptions selects further readings of an unquoted value.
-type readingOptions uint8
-
-const (
-	// readJSONNumber also reads 42.0 as 42.
-	readJSONNumber readingOptions = 1 + iota
-	// readFormValue also reads each plus sign as a space.
-	readFormValue
-)
-
 // probeTextValue reads the quoted value, unquoted value or list of values at start.
-func (s *scanner) probeTextValue(l *layer, source *pattern, start int, options readingOptions) {
-	s.probeElement(l, source, start, options)
+func (r reader) probeTextValue(start int) {
+	l := r.layer
+	r.probeElement(start)
 	class, size := classify(l.text, start)
 	if class&classOpeningBracket == 0 {
 		return
 	}
-	for offset := start + size; s.remainingProbes >= 0; {
+	for offset := start + size; r.remainingProbes >= 0; {
 		offset = skipClass(l.text, offset, classSpace)
 		if class, _ := classify(l.text, offset); class&(classDelimiter|classQuote) == classDelimiter {
 			return
 		}
-		end := s.probeElement(l, source, offset, options)
+		end := r.probeElement(offset)
 		if end < 0 {
 			return
 		}
@@ -204,15 +207,15 @@ func (s *scanner) probeTextValue(l *layer, source *pattern, start int, options r
 }
 
 // probeElement reads one value at start. It returns the offset after its first reading, or -1.
-func (s *scanner) probeElement(l *layer, source *pattern, start int, options readingOptions) int {
-	if hasClass(l.text, start, classQuote) {
-		if end := findClosingQuote(l, start, MaxTextValueBytes); end >= 0 {
-			s.probe(source, l.text[start+1:end], rankInText)
-			return end + 1
+func (r reader) probeElement(start int) int {
+	if hasClass(r.text, start, classQuote) {
+		if end := r.skipQuoted(start); end >= 0 {
+			r.probeShortest(start+1, end-1)
+			return end
 		}
 		start++ // The text was truncated.
 	}
-	return s.probeUnquoted(l.text, source, start, start, options)
+	return r.probeUnquoted(r.text, start, start)
 }
 
 // findClosingQuote returns the offset of the quote that closes the one at
@@ -233,8 +236,8 @@ func findClosingQuote(l *layer, start, maxBytes int) int {
 }
 
 // probeUnquoted reads the value at start up to each of the first delimiters
-// from offset on. It returns the offset of the first delimiter, or -1.
-func (s *scanner) probeUnquoted(text []byte, source *pattern, start, offset int, options readingOptions) (firstEnd int) {
+// from offset on. text is a prefix of r.text. It returns the offset of the first delimiter, or -1.
+func (r reader) probeUnquoted(text []byte, start, offset int) (firstEnd int) {
 	firstEnd = -1
 	limit := start + MaxTextValueBytes
 	for readingCount := 0; readingCount < maxReadingCount; {
@@ -242,7 +245,7 @@ func (s *scanner) probeUnquoted(text []byte, source *pattern, start, offset int,
 			offset++
 		}
 		if offset > limit {
-			s.remainingProbes -= MaxTextValueBytes / bytesPerProbe
+			r.remainingProbes -= MaxTextValueBytes / bytesPerProbe
 			break
 		}
 		class, size := classify(text, offset)
@@ -257,8 +260,10 @@ func (s *scanner) probeUnquoted(text []byte, source *pattern, start, offset int,
 		if class&classDelimiter != 0 {
 			if readingCount++; readingCount == 1 {
 				firstEnd = offset
+			} else {
+				r.rank = rankMention
 			}
-			s.probeReading(source, text[start:offset], options)
+			r.probeReading(start, offset)
 			if size == 0 {
 				break
 			}
@@ -268,23 +273,46 @@ func (s *scanner) probeUnquoted(text []byte, source *pattern, start, offset int,
 	return firstEnd
 }
 
-func (s *scanner) probeReading(source *pattern, value []byte, options readingOptions) {
-	s.probe(source, value, rankInText)
-	switch options {
-	case readJSONNumber:
-		integer, fraction, _ := bytes.Cut(value, []byte("."))
-		if len(fraction) > 0 && len(bytes.TrimLeft(fraction, "0"))+len(bytes.TrimLeft(integer, "-0123456789")) == 0 {
-			s.probe(source, integer, rankInText)
-		}
-	case readFormValue:
-		if bytes.IndexByte(value, '+') >= 0 {
-			s.converted = append(s.converted[:0], value...)
-			for index, character := range s.converted {
-				if character == '+' {
-					s.converted[index] = ' '
-				}
+// probeReading records the unquoted value in [start, end), and what it stands for as a number or in a form.
+func (r reader) probeReading(start, end int) {
+	value := r.text[start:end]
+	if r.converted = appendInteger(r.converted[:0], value); r.isInForm && len(r.converted) == 0 && bytes.IndexByte(value, '+') >= 0 {
+		r.converted = append(r.converted, value...)
+		for index, character := range r.converted {
+			if character == '+' {
+				r.converted[index] = ' '
 			}
-			s.probe(source, s.converted, rankInText)
 		}
 	}
+	if len(r.converted) > 0 && (bytes.IndexByte(value, '@') >= 0 || hasPrefixAt(value, 0, "0x")) {
+		// An address keeps its plus sign, and an ID may be hexadecimal.
+		r.probe(r.source, r.converted, rankMention)
+	} else if len(r.converted) > 0 {
+		r.probe(r.source, r.converted, r.rankValue(start, end))
+		r.rank = rankMention
+	}
+	r.probeShortest(start, end)
+}
+
+// probeShortest records the value in [start, end), which no shorter reading precedes.
+func (r reader) probeShortest(start, end int) {
+	r.probe(r.source, r.text[start:end], r.rankValue(start, end))
+}
+
+// absentValues are what languages print for a variable without a value.
+var absentValues = wordSet{"null", "nil", "none", "undefined", "unknown", "anonymous", "nan", "true", "false"}
+
+// rankValue returns r.rank, or rankMention if the text in [start, end) is unlikely to be the value as it was logged.
+func (r reader) rankValue(start, end int) rank {
+	value := bytes.TrimSpace(r.text[start:end])
+	if r.rank == rankMention || len(value) == 0 {
+		return rankMention
+	}
+	isTemplate := value[0] < utf8.RuneSelf && !isAlphanumeric(value[0]) && (len(value) == 1 || strings.IndexByte("-_+", value[0]) < 0)
+	isNextField := bytes.IndexByte(bytes.TrimRight(value, "="), '=') >= 0
+	isProse := r.isLoose && !bytes.ContainsAny(value, "0123456789@")
+	if isTemplate || isNextField || isProse || absentValues.contains(value) || hasEscape(r.text, start, end, r.character[:]) {
+		return rankMention
+	}
+	return r.rank
 }

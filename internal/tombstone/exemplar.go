@@ -22,6 +22,7 @@ func (v *View) RemoveErasedExemplars(row *record.Row) (sequence uint64, err erro
 	if err != nil || !hasRemoved {
 		return sequence, err
 	}
-	row.Subjects = v.Matcher().AppendSubjects(subjects[:0], row)
+	row.Subjects = subjects
+	v.Matcher().SetSubjects(row)
 	return v.FindErasure(row.Subjects)
 }

@@ -113,7 +113,7 @@ func (s *Set) load() error {
 	if err != nil {
 		return err
 	}
-	if view.rules, err = compileRules(s.digestKey, ruleChanges); err != nil {
+	if view.rules, err = s.compileRules(ruleChanges); err != nil {
 		return err
 	}
 	s.index.filter.Store(newFilter(view.end.tombstoneCount))
@@ -175,7 +175,7 @@ func (s *Set) Apply(delta Delta) error {
 	}
 	if count := len(delta.RuleChanges); count > 0 {
 		var err error
-		if view.rules, err = compileRules(s.digestKey, slices.Concat(view.rules.changes, delta.RuleChanges)); err != nil {
+		if view.rules, err = s.compileRules(slices.Concat(view.rules.changes, delta.RuleChanges)); err != nil {
 			return fmt.Errorf("compile rules of sequence %d: %w", delta.RuleChanges[count-1].Sequence, err)
 		}
 	}

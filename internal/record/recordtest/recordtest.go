@@ -14,7 +14,7 @@ func NormalizeRows(rows []record.Row) []record.Row {
 	rows = slices.Clone(rows)
 	for index := range rows {
 		row := &rows[index]
-		row.Subjects = nil
+		row.Subjects, row.MentionCount, row.InheritedTokenCount = nil, 0, 0
 		for _, field := range []*[]byte{&row.Resource, &row.Scope, &row.Name, &row.Attributes, &row.Body, &row.Rest} {
 			if len(*field) == 0 {
 				*field = nil

@@ -40,7 +40,7 @@ type Case struct {
 // OperatorRules returns the addition to the default rules that some cases need.
 func OperatorRules() subject.Rules {
 	return subject.Rules{
-		Keys: []subject.KeyRule{{Key: "user.id", Aliases: []string{"uid"}}, {Key: "driver.id", Aliases: []string{"driverId"}}},
+		Keys: []subject.KeyRule{{Key: "user.id", Aliases: []string{"uid"}}, {Key: "driver.id", Aliases: []string{"chauffeur"}}},
 		Markers: []subject.Marker{
 			{Key: "user.id", Kind: subject.MarkerAfter, Text: "/riders/"},
 			{Key: "user.id", Kind: subject.MarkerPrefix, Text: "rider_"},
@@ -56,6 +56,7 @@ func ListCases(seed uint16, eventTime time.Time) []Case {
 	b.addValues()
 	b.addStructures()
 	b.addTexts()
+	b.addKeylessValues()
 	b.addOperatorRules()
 	return b.cases
 }
@@ -72,10 +73,11 @@ type builder struct {
 // getNumber returns a number of 10 digits that only the next case uses.
 func (b *builder) getNumber() int64 { return 1e9 + int64(b.seed)*1e4 + int64(len(b.cases)) }
 
-// expand replaces $N in template with getNumber, and $V with "r-" and that number.
+// expand replaces $N in template with getNumber, $V with the distinctive ID "r-$N", and $W
+// with "7-$N", which needs its key.
 func (b *builder) expand(template string) string {
 	number := strconv.FormatInt(b.getNumber(), 10)
-	return strings.NewReplacer("$N", number, "$V", "r-"+number).Replace(template)
+	return strings.NewReplacer("$N", number, "$V", "r-"+number, "$W", "7-"+number).Replace(template)
 }
 
 func (b *builder) addCase(name string, isErased bool, key, valueTemplate string, r *request) {
@@ -154,8 +156,13 @@ func (b *builder) addKeys() {
 		b.addAttributes("alias_in_erasure/"+alias, erased, alias, "$V", "user.id", "$V")
 		b.addBody("alias_in_text/"+alias, erased, "user.id", "$V", alias+"=$V")
 	}
-	for _, key := range []string{"device.id", "trip.id", "id", "user.ids", "parent_user_id", "User.Id", "app.user.id"} {
-		b.addAttributes("other_key/"+key, survives, "user.id", "$V", key, "$V")
+	for _, key := range []string{"User.Id", "USER_ID", "userid", "usr.id", "app.user.id", "parent_user_id", "currentUserID", "http.request.header.x-user-id", "user[id]", "users.0.id", "user"} {
+		b.addAttributes("spelling/"+key, erased, "user.id", "$N", key, "$N")
+	}
+	b.addAttributes("spelling_in_erasure", erased, "SessionId", "$N", "session.previous_id", "$N")
+	for _, key := range []string{"device.id", "trip.id", "id", "user.ids", "superuser_id", "user.id.length", "cpu.user", "users", "use_rid"} {
+		b.addAttributes("other_key/"+key, survives, "user.id", "$N", key, "$N")
+		b.addAttributes("other_key/"+key, erased, "user.id", "$V", key, "$V")
 	}
 }
 
@@ -177,7 +184,10 @@ func (b *builder) addValues() {
 	b.addAttributes("value/letter_case", survives, "user.id", "$V", "user.id", "R-$N")
 	b.addAttributes("value/hex_letter_case", survives, "user.hash", "abcdef$N", "user.hash", "ABCDEF$N")
 	b.addAttributes("value/prefix", survives, "user.id", "$V", "user.id", "x$V")
-	b.addAttributes("value/two_words", survives, "user.id", "$V", "user.id", "$V x")
+	b.addAttributes("value/two_words", survives, "user.id", "$N", "user.id", "$N x")
+	b.addAttributes("value/decomposed_in_record", erased, "user.name", "\u00c5sa $N", "user.name", "A\u030asa $N")
+	b.addAttributes("value/wrapped", erased, "user.id", "$N", "user.id", "Optional[$N]")
+	b.addAttributes("value/object_as_text", erased, "user.id", "$N", "current_user", "{Name:Ada ID:$N}")
 }
 
 func (b *builder) addStructures() {
@@ -186,55 +196,57 @@ func (b *builder) addStructures() {
 		isErased bool
 		entries  entries
 	}{
-		{"duplicate_first", erased, entries{"user.id", "$V", "user.id", "other"}},
-		{"duplicate_last", erased, entries{"user.id", "other", "user.id", "$V"}},
-		{"array_element", erased, entries{"user.id", []any{"other", "$V"}}},
-		{"nested_array_element", erased, entries{"user.id", []any{[]any{"other", "$V"}}}},
-		{"inner_key", erased, entries{"context", entries{"user.id", "$V"}}},
-		{"dotted_path", erased, entries{"user", entries{"id", "$V"}}},
-		{"inner_dotted_path", erased, entries{"request", entries{"user", entries{"id", "$V"}}}},
-		{"path_through_array", erased, entries{"user", []any{entries{"id", "other"}, entries{"id", "$V"}}}},
-		{"map_in_array", erased, entries{"passengers", []any{entries{"userId", "$V"}}}},
-		{"text_in_value", erased, entries{"url.full", "https://example.com/trips?user_id=$V&page=2"}},
-		{"text_in_array", erased, entries{"http.request.header.cookie", []any{"a=b; userId=$V; c=d"}}},
-		{"text_in_bytes", erased, entries{"payload", []byte("\xff\x00 user_id=$V")}},
-		{"text_in_key", erased, entries{"cache/user_id=$V", "hit"}},
-		{"other_path", survives, entries{"trip", entries{"id", "$V"}}},
-		{"longer_path", survives, entries{"user", entries{"trip", entries{"id", "$V"}}}},
-		{"sibling_of_path", survives, entries{"user", entries{"age", "30"}, "id", "$V"}},
-		{"other_array", survives, entries{"trips", []any{"user.id", "$V"}}},
+		{"duplicate_first", erased, entries{"user.id", "$N", "user.id", "other"}},
+		{"duplicate_last", erased, entries{"user.id", "other", "user.id", "$N"}},
+		{"array_element", erased, entries{"user.id", []any{"other", "$N"}}},
+		{"nested_array_element", erased, entries{"user.id", []any{[]any{"other", "$N"}}}},
+		{"inner_key", erased, entries{"context", entries{"user.id", "$N"}}},
+		{"dotted_path", erased, entries{"user", entries{"id", "$N"}}},
+		{"inner_dotted_path", erased, entries{"request", entries{"user", entries{"id", "$N"}}}},
+		{"path_through_array", erased, entries{"user", []any{entries{"id", "other"}, entries{"id", "$N"}}}},
+		{"map_in_array", erased, entries{"passengers", []any{entries{"userId", "$N"}}}},
+		{"text_in_value", erased, entries{"url.full", "https://example.com/trips?user_id=$N&page=2"}},
+		{"text_in_array", erased, entries{"http.request.header.cookie", []any{"a=b; userId=$N; c=d"}}},
+		{"text_in_bytes", erased, entries{"payload", []byte("\xff\x00 user_id=$N")}},
+		{"text_in_key", erased, entries{"cache/user_id=$N", "hit"}},
+		{"other_path", survives, entries{"trip", entries{"id", "$N"}}},
+		{"longer_path", survives, entries{"user", entries{"trip", entries{"id", "$N"}}}},
+		{"sibling_of_path", survives, entries{"user", entries{"age", "30"}, "id", "$N"}},
+		{"pair", erased, entries{"headers", []any{"host", "a", "x-user-id", "$N"}}},
+		{"labeled_pair", erased, entries{"tag", entries{"key", "user.id", "value", entries{"intValue", "$N"}}}},
+		{"other_array", survives, entries{"trips", []any{"user.id", "other", "$N"}}},
 	} {
-		b.addAttributes("attributes/"+structure.name, structure.isErased, "user.id", "$V", structure.entries...)
-		b.addBody("body/"+structure.name, structure.isErased, "user.id", "$V", structure.entries)
+		b.addAttributes("attributes/"+structure.name, structure.isErased, "user.id", "$N", structure.entries...)
+		b.addBody("body/"+structure.name, structure.isErased, "user.id", "$N", structure.entries)
 	}
-	b.addBody("body/array", erased, "user.id", "$V", []any{"first", entries{"user.id", "$V"}})
-	b.addBody("body/three_part_path", erased, "app.installation.id", "$V", entries{"app", entries{"installation", entries{"id", "$V"}}})
+	b.addBody("body/array", erased, "user.id", "$N", []any{"first", entries{"user.id", "$N"}})
+	b.addBody("body/three_part_path", erased, "app.installation.id", "$N", entries{"app", entries{"installation", entries{"id", "$N"}}})
 }
 
 func (b *builder) addTexts() {
 	matches := []string{
-		`user.id=$V`, `GET /trips?user_id=$V&page=2`, `{"userId": "$V"}`, `{"userId":"$V","a":1}`, `{'user_id': '$V'}`,
-		`user_id = $V`, `user_id: $V`, `user_id="$V"`, `user_id=" $V "`, `user_id $V`, `user_id => "$V"`, `params["user_id"]=$V`,
-		`<userId>$V</userId>`, `/user_id/$V/trips`, `--user_id=$V`, `request.userId=$V`, `user_id=[$V]`, `user_id=“$V”`,
-		`"user_id": ["other", "$V"]`, `user_id=[other, $V]`, `user_id="$V`, `user_id=other user_id=$V`,
-		`{"user": {"name": "x", "id": "$V"}}`, `request {"a": {"user": [{"id": "$V"}]}`,
-		`user_id=$V.`, `user_id=$V. Next`, `user_id=$V!`, `user_id=$V...`, `user_id=$V................done`, `(user_id=$V.)`, "user_id=$V\u00a0next",
-		`{\"userId\":\"$V\"}`, `{\\\"userId\\\":\\\"$V\\\"}`, `"user\u005fid":"r\u002d$N"`, `line\nuser_id=$V\nline`,
-		`?user_id=r%2D$N`, `next=%2Ftrips%3Fuser_id%3D$V%26a`, `user_id%253D$V`, `%7B%22userId%22%3A%22$V%22%7D`,
-		`{"url":"\/trips?a=1\u0026user_id=r%2d$N"}`, `100% \ user_id=$V`,
+		`user.id=$W`, `GET /trips?user_id=$W&page=2`, `{"userId": "$W"}`, `{"userId":"$W","a":1}`, `{'user_id': '$W'}`,
+		`user_id = $W`, `user_id: $W`, `user_id="$W"`, `user_id=" $W "`, `user_id $W`, `user_id => "$W"`, `params["user_id"]=$W`,
+		`<userId>$W</userId>`, `/user_id/$W/trips`, `--user_id=$W`, `request.userId=$W`, `user_id=[$W]`, `user_id=“$W”`,
+		`"user_id": ["other", "$W"]`, `user_id=[other, $W]`, `user_id="$W`, `user_id=other user_id=$W`,
+		`{"user": {"name": "x", "id": "$W"}}`, `request {"a": {"user": [{"id": "$W"}]}`,
+		`user_id=$W.`, `user_id=$W. Next`, `user_id=$W!`, `user_id=$W...`, `user_id=$W................done`, `(user_id=$W.)`, "user_id=$W\u00a0next",
+		`{\"userId\":\"$W\"}`, `{\\\"userId\\\":\\\"$W\\\"}`, `"user\u005fid":"7\u002d$N"`, `line\nuser_id=$W\nline`,
+		`?user_id=7%2D$N`, `next=%2Ftrips%3Fuser_id%3D$W%26a`, `user_id%253D$W`, `%7B%22userId%22%3A%22$W%22%7D`,
+		`{"url":"\/trips?a=1\u0026user_id=7%2d$N"}`, `100% \ user_id=$W`,
 	}
 	for _, delimiter := range " \t\n()[]{}<>\"',;:&/?#|" {
-		matches = append(matches, "user_id=$V"+string(delimiter)+"next")
+		matches = append(matches, "user_id=$W"+string(delimiter)+"next")
 	}
 	for index, text := range matches {
-		b.addBody(fmt.Sprintf("text/%d", index), erased, "user.id", "$V", text)
+		b.addBody(fmt.Sprintf("text/%d", index), erased, "user.id", "$W", text)
 	}
 	for index, text := range []string{
-		`$V`, `rider $V arrived`, `user_id=$V0`, `user_id=x$V`, `user_id=$V-2`, `user_id=$V_2`, `user_id=$V@x`, `user_id=$V.2`, `user_id=$V!2`,
-		`user_id=R-$N`, `device.id=$V`, `parent_user_id=$V`, `xuser.id=$V`, `user_ids=$V`, `user_id$V`, `user_id=other $V`,
-		`user_id=other&trip=$V`, `user_id="$V x"`, `user_id="$V,x"`, `"userId":"$V\"x"`, `user_id=$V%30`, `{"trip": {"id": "$V"}, "user": {}}`,
+		`$N`, `rider $N arrived`, `user_id=$N0`, `user_id=x$N`, `user_id=$N-2`, `user_id=$N_2`, `user_id=$N@x`, `user_id=$N.2`, `user_id=$N!2`,
+		`user_id=R-$N`, `device.id=$N`, `xuser.id=$N`, `user_ids=$N`, `user_id$N`, `user_id=other $N`,
+		`user_id=other&trip=$N`, `user_id="$N x"`, `user_id="$N,x"`, `"userId":"$N\"x"`, `user_id=$N%30`, `{"trip": {"id": "$N"}, "user": {}}`,
 	} {
-		b.addBody(fmt.Sprintf("text/%d", index), survives, "user.id", "$V", text)
+		b.addBody(fmt.Sprintf("text/%d", index), survives, "user.id", "$N", text)
 	}
 	for index, text := range []struct {
 		isErased         bool
@@ -242,8 +254,8 @@ func (b *builder) addTexts() {
 	}{
 		{erased, "user.id", "auth0|$N", "user_id=auth0|$N signed in"},
 		{erased, "user.id", "urn:torvik:rider:$N", "user_id=urn:torvik:rider:$N signed in"},
-		{survives, "user.id", "a:b:c:d:$N", "user_id=a:b:c:d:$N"},
-		{erased, "user.id", "a:b:c:d:$N", `user_id="a:b:c:d:$N"`},
+		{survives, "user.id", "1:2:3:4:$N", "user_id=1:2:3:4:$N"},
+		{erased, "user.id", "1:2:3:4:$N", `user_id="1:2:3:4:$N"`},
 		{erased, "user.id", `a"$N`, `"userId":"a\"$N"`},
 		{erased, "user.id", "$N", `{"userId":$N}`},
 		{erased, "user.id", "$N", `{"userId":$N.0}`},
@@ -260,18 +272,37 @@ func (b *builder) addTexts() {
 	}
 }
 
+func (b *builder) addKeylessValues() {
+	for _, requestType := range requestTypes {
+		for index, location := range newRequest(requestType, 0).attributeLocations {
+			r := newRequest(requestType, b.eventTime)
+			attributes := r.attributeLocations[index].attributes
+			*attributes = append(*attributes, newAttributes("owner", b.expand("$V"))...)
+			b.addCase("keyless/"+requestType+"/"+location.name, erased, "device.id", "$V", r)
+		}
+		for index, location := range newRequest(requestType, 0).textLocations {
+			r := newRequest(requestType, b.eventTime)
+			*r.textLocations[index].text = b.expand("for $V")
+			b.addCase("keyless/"+requestType+"/"+location.name, erased, "user.id", "$V", r)
+		}
+	}
+	b.addAttributes("keyless/attribute_key", erased, "user.id", "$V", "balance.$V", "7")
+	b.addBody("keyless/email", erased, "user.email", "ada.$N@example.com", "sent to <Ada.$N@Example.com>")
+	b.addBody("keyless/email", survives, "user.email", "ada.$N@example.com", "sent to <b.ada.$N@example.com>")
+}
+
 func (b *builder) addOperatorRules() {
 	b.needsOperatorRules = true
-	b.addAttributes("operator/key", erased, "driver.id", "$V", "driver.id", "$V")
-	b.addAttributes("operator/key", survives, "driver.id", "$V", "user.id", "$V")
-	b.addAttributes("operator/alias", erased, "user.id", "$V", "uid", "$V")
-	b.addBody("operator/alias_in_text", erased, "driver.id", "$V", "driverId=$V")
-	b.addBody("operator/short_alias_in_text", erased, "user.id", "$V", "?uid=$V")
-	b.addBody("operator/short_alias_in_text", survives, "user.id", "$V", "?uuid=$V")
-	b.addAttributes("operator/after", erased, "user.id", "$V", "url.path", "/v1/riders/$V/trips")
-	b.addAttributes("operator/after", survives, "user.id", "$V", "url.path", "/v1/riders/other/$V")
-	b.addBody("operator/after_escaped", erased, "user.id", "$V", "next=%2Friders%2F$V")
-	b.addBody("operator/prefix", erased, "user.id", "rider_$N", "charged rider_$N, twice")
-	b.addBody("operator/prefix", survives, "user.id", "rider_$N", "charged outrider_$N")
-	b.addAttributes("operator/prefix_as_value", erased, "user.id", "rider_$N", "messaging.kafka.message.key", "rider_$N")
+	b.addAttributes("operator/key", erased, "driver.id", "$N", "driver.id", "$N")
+	b.addAttributes("operator/key", survives, "driver.id", "$N", "user.id", "$N")
+	b.addAttributes("operator/alias", erased, "user.id", "$N", "uid", "$N")
+	b.addBody("operator/alias_in_text", erased, "driver.id", "$N", "chauffeur=$N")
+	b.addBody("operator/short_alias_in_text", erased, "user.id", "$N", "?uid=$N")
+	b.addBody("operator/short_alias_in_text", survives, "user.id", "$N", "?uuid=$N")
+	b.addAttributes("operator/after", erased, "user.id", "$N", "url.path", "/v1/riders/$N/trips")
+	b.addAttributes("operator/after", survives, "user.id", "$N", "url.path", "/v1/riders/other/$N")
+	b.addBody("operator/after_escaped", erased, "user.id", "$N", "next=%2Friders%2F$N")
+	b.addBody("operator/prefix", erased, "user.id", "rider_~$N", "charged rider_~$N, twice")
+	b.addBody("operator/prefix", survives, "user.id", "rider_~$N", "charged outrider_~$N")
+	b.addAttributes("operator/prefix_as_value", erased, "user.id", "rider_~$N", "messaging.kafka.message.key", "rider_~$N")
 }

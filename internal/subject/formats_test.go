@@ -1,0 +1,71 @@
+package subject_test
+
+// Each format has $V in place of a value.
+
+// keyedFormats have the key user.id near the value.
+var keyedFormats = []string{
+	// Spellings.
+	`UserId=$V`, `USER_ID: $V`, `userid=$V`, `X-User-Id: $V`, `HTTP_X_USER_ID=$V`, `XUserId=$V`, `app.user.id=$V`, `currentUserID=$V`, `User ID: $V`,
+	`no user with id $V found`, `Couldn't find User with 'id'=$V`, `msg="user id $V is blocked"`, `user[id]=$V&a=1`, `user%5Bid%5D=$V`, `$user->id = $V`,
+	`params["user"]["id"] = "$V"`, `usr.id:$V`, `users[0].id=$V`, `user_id[]=$V`, `user_ids=[7, $V]`, `?userIds=7,$V&a`, `getUserId()=$V`, `@user_id=$V`,
+	`user_id is $V`, `user_id -> $V`, `user_id === $V`, `user_id eq $V`, `**user_id**: $V`, `| user_id | $V |`, `userId (Long): $V`, `val userId: Long = $V`,
+	// Colors.
+	"\x1b[36muser_id=\x1b[0m$V\n", "\x1b[35muserId\x1b[39m: \x1b[32m'$V'\x1b[39m", "INFO\x1b[0m\x1b[1;34m\"user_id\"\x1b[0m\x1b[1;39m: \x1b[0m$V\x1b[0m",
+	"\x1b[3muser_id\x1b[0m\x1b[2m=\x1b[0m$V", `\033[36muser_id\033[0m=$V`, `\e[36muser_id\e[0m=$V`, `#033[36muser_id#033[0m=$V#012`, `^[[36muser_id^[[0m=$V`, `\u{1b}[3muser_id\u{1b}[0m=$V`,
+	// Wrappers.
+	`user_id: Some("$V")`, `user_id: Some(UserId($V))`, "user_id: Some(\n    $V,\n),", `userId=Optional[$V]`, `userId=Optional.of($V)`, `userId = Just $V`, `'user_id': UUID('$V')`,
+	`{b'user_id': b'$V'}`, `userId: new ObjectId("$V")`, `"user_id":[]string{"$V"}`, `"user_id":[]interface {}{"7", "$V"}`, `map[X-User-Id:[$V]]`, `UserID:{String:$V Valid:true}`,
+	`UserID:sql.NullInt64{Int64:$V, Valid:true}`, `user_id { value: $V }`, `UserId(value=$V)`, `userId=RiderId[value=$V]`, `setUserId($V)`, `{"user_id": {"$in": [7, $V]}}`,
+	`"userId": {"N": "$V"}`, `UserID: (int64) $V,`, `UserID: (string) (len=9) "$V",`, `UserID: (*int)(0xc000012345)($V)`, "[\"user_id\"]=>\n  string(9) \"$V\"", "[\"user_id\"]=>\n  int($V)",
+	`[userId:protected] => $V`, `s:7:"user_id";i:$V;`, `s:7:"user_id";s:9:"$V";`, `<<"user_id">> => <<"$V">>`, `-> user.id: Str($V)`, `user_id #$V`, `user_id=<$V>`, `"user_id": [["$V"]]`,
+	`<user_id type="integer">$V</user_id>`, `<userId><![CDATA[$V]]></userId>`, "user_id:\n  - 7\n  - $V\n", `userIds=List(7, $V)`, `user_id = @"$V";`, `user_id: !!str $V`,
+	// Pairs.
+	`[('user_id', '$V')]`, `[["user_id", $V], ["LIMIT", 1]]`, `{:user_id, $V}`, `List((user_id,$V))`, `[UserId, $V]`, `{Key:user_id Value:$V}`, `[(b'x-user-id', b'$V')]`,
+	`{"key":"user.id","value":{"intValue":"$V"}}`, `{"Key":"user.id","Value":{"Type":"INT64","Value":$V}}`, `key:"user.id" value:{string_value:"$V"}`, "key: \"user.id\"\nvalue {\n  int_value: $V\n}",
+	`<input name="user_id" type="hidden" value="$V">`, `<entry key="user_id">$V</entry>`, `<key>user_id</key> <string>$V</string>`, "- name: USER_ID\n  value: \"$V\"", "city,Oslo\nuser_id,$V\n",
+	`{"key":"user.id","type":"int64","value":$V}`, `[ 'Host', 'a', 'X-User-Id', '$V' ]`, `{<<"user_id">>,<<"$V">>}`, `{"value":"$V","key":"user.id"}`,
+	// Nested objects.
+	`user={ID:$V}`, `{User:{Name:Ada Trip:{ID:7} ID:$V}}`, `&main.User{ID:"$V", City:"Oslo"}`, `map[user:map[city:Oslo id:$V]]`, `"user":map[string]interface {}{"id":$V}`,
+	`{user={id=$V}}`, `{ user: { name: 'O\'Brien }', id: '$V' } }`, `{'user': {'id': $V}}`, `{"user"=>{"id"=>"$V"}}`, `{:user=>{:id=>$V}}`, `{:user {:name "a" :id $V}}`, `User(name=O'Brien, id=$V)`,
+	`UserDto[id=$V]`, `com.torvik.User@1b6d3586[id=$V]`, `user: Some(Rider { id: $V })`, `User { Id = $V }`, `user { id: $V }`, `user:<id:$V >`, `%User{id: $V}`, `%{user: %{id: $V}}`,
+	`#<User id: $V, name: "a">`, `#<Models::User:0x000055d0 @trip=#<Trip @id=7>, @id=$V>`, `#<struct User id=$V>`, `user=#<Rider id: $V>`, `<user name="a" id="$V"/>`, `<user><trip><id>7</id></trip><id>$V</id></user>`,
+	"user:\n  trip:\n    id: 7\n  id: $V\n", "users:\n- name: a\n  id: $V\n", "[user]\nname = a\nid = $V\n", "[user] => Array\n    (\n        [name] => a\n        [id] => $V\n    )",
+	"[\"user\"]=>\n  array(1) {\n    [\"id\"]=>\n    int($V)\n  }", "User Object\n(\n    [id] => $V\n)", `'user' => bless( { 'id' => $V }, 'Rider' )`, `OrderedDict([('user', OrderedDict([('id', $V)]))])`,
+	`{"users": [{"id": 7}, {"id": $V}]}`, `{ user: [Object: null prototype] { id: '$V' } }`, `"user"=>#<ActionController::Parameters {"id"=>"$V"} permitted: false>`, `user: { _id: $V }`, `Map(user -> Map(id -> $V))`,
+	// SQL.
+	`WHERE user_id IN (7, '$V')`, `WHERE "t"."user_id" NOT IN ($V)`, `WHERE user_id <> '$V'`, `WHERE user_id LIKE '$V'`, `WHERE [user_id] = N'$V'`, `user_id = ANY('{7,$V}')`, `user_id = ANY (ARRAY['7'::text, '$V'::text])`,
+	`user_id = CAST('$V' AS text)`, `((user_id)::text = '$V'::text)`, `Key (user_id)=($V) already exists.`, `Key (city, user_id)=(Oslo, $V) is not present`,
+	`INSERT INTO t (note, user_id, fare) VALUES ('a, b', 7, 1), (f(1, 2), '$V', 2)`, `SELECT * FROM users WHERE id = '$V'`, `UPDATE users SET a = 1 WHERE b AND id IN ($V)`, `FROM users u WHERE u.id = $V`, `WHERE "users"."id" = $V`,
+	"[SQL: SELECT 1 WHERE a = ? AND user_id = ?]\n[parameters: (7, '$V')]", "WHERE a = $1 AND user_id = $2\nDETAIL:  parameters: $1 = '7', $2 = '$V'", `WHERE user_id = %s; args=('$V',)`,
+	`{"sql":"select 1 where user_id = $2 and a = $1","bindings":[7,"$V"]}`, "WHERE user_id = ?\n==> Parameters: $V(String)", `WHERE a = ? AND user_id = ? [7 $V]`, `{'user_id_1': '$V'}`,
+	"INSERT INTO t (a, user_id) VALUES (?, ?)]\n[parameters: [(1, 7), (2, '$V')]]", `[Parameters=[@__userId_0='$V']]`, `Executed DbCommand [Parameters=[@p0='$V' (Size = 9)]] SELECT 1 WHERE [t].[UserId] = @p0`,
+	// Tables.
+	"city,user_id\n\"a,b\",7\nOslo,$V\n", " user_id | city\n---------+-----\n $V | Oslo\n(1 row)",
+	// Escapes.
+	`{&quot;user_id&quot;: &quot;$V&quot;}`, `&amp;#34;user_id&amp;#34;&#x3A;$V`, `{\x22user_id\x22:\x22$V\x22}`, `"{""user"":{""id"":""$V""}}"`, `'user_id=''$V'''`, `user_id\=$V`, `%7B%22user_id%22%3A+%22$V%22%7D`,
+	// The owner without the rest of its key.
+	`GET /users/$V/trips`, `"GET /api/users/$V HTTP/1.1"`, `name: users/$V`, `/user/$V?a=1`, `gid://app/User/$V`, `GET user:$V:profile`, `cache:user:{$V}:a`, `app:users:$V`, `user=$V a=1`, `{"user": "$V"}`, `User($V)`, `User#$V`, `<User: $V>`,
+}
+
+// keylessFormats have no key.
+var keylessFormats = []string{
+	`$V`, `charged $V.`, `rider=$V&a`, `{$V=3}`, `/riders/$V/trips`, `<$V>`, `b'$V'`, "\x1b[1m$V\x1b[0m", `a%20$V%20b`, `a\n$V\nb`, `&quot;$V&quot;`, `用户$V登录`, `lock:$V:1`, `a|$V|b`, `Oslo,$V,7`, `C:\$V`,
+}
+
+// unrelatedFormats have a number that is no user.id, most of them near one that is.
+var unrelatedFormats = []string{
+	`sent $V bytes`, `trip_id=$V`, `user_id=7 trip_id=$V`, `user_id=7 $V`, `user_id=7, $V bytes`, `$V user_id=7`, `user_id= bytes=$V`, `user_id="" bytes=$V`, `user_id=null count($V)`, `user_id=(none) $V`,
+	`user_id=7 [$V]`, `user_id=ada ($V)`, `missing user_id, $V retries left`, `invalid user_id in trip $V`, `invalid user_id Trip($V)`, `user_id_count=$V`, `user_ids=$V`, `superuser_id=$V`, `user_idle=$V`, `user.trip.id=$V`,
+	`count(user_id) = $V`, `len(user_id)=$V`, `role=user id=$V`, `{Role:user ID:$V}`, `GET /users id=$V`, `Unknown user. ID: $V`, `users: $V`, `active_users:$V|g`, `cpu.user=$V`, `superuser:$V`, `user_count=$V`,
+	`/users/7/trips/$V`, `/trips/$V`, `/users?limit=$V`, `/superusers/$V`, `"GET /users/7 HTTP/1.1" 200 $V`, `GET /users $V`, `user:7:trip:$V`, `/users/$V.5`, `findByUserId(7, $V)`, `User(7, $V)`,
+	`user={trip={id=$V}}`, `user={name:a} id=$V`, `user={trip_id:$V}`, `User(id=7, trip=Trip(id=$V))`, `user { trip { id: $V } }`, `{:user {:trip {:id $V}}}`, `user={note:"id=$V"}`, `user=ada Trip(id=$V)`,
+	`{"user":"ada","id":$V}`, `{"user":null,"trip":{"id":$V}}`, `{"user":{"id":7},"id":$V}`, `{"user":{"trips":[{"id":$V}]}}`, `{User:{Trip:{ID:$V}}}`, `#<User id: 7, trip: #<Trip id: $V>>`, `#<User name: "a"> id: $V`,
+	`<user><trip><id>$V</id></trip></user>`, `<user id="7"/><id>$V</id>`, `<user>a</user><id>$V</id>`, "user:\n  trip:\n    id: $V", "user:\n  trips:\n  - id: $V", "user:\n  name: a\nid: $V", "user:\nid: $V",
+	"[user]\nname = a\n[trip]\nid = $V", "[user] => Array\n(\n[trip] => Array\n(\n[id] => $V\n)\n)", `OrderedDict([('user', OrderedDict([('trip', OrderedDict([('id', $V)]))]))])`,
+	`{"user_id": {"count": $V}}`, `{"user_id":7,"value":$V}`, `{"group_by":"user_id","value":$V}`, `[{"key":"user.id","value":7},{"key":"trip.id","value":$V}]`, `key=user_id key=trip_id value=$V`,
+	`[('user_id', 7), ('trip_id', $V)]`, `["user_id", "trip_id", $V]`, `user_id: Some(7), trip: Some($V)`, `user_id: None, trip: Some($V)`, `[{"value":$V,"key":"trip.id"},{"value":7,"key":"user.id"}]`,
+	`key=trip.id value=$V key=user.id value=7`, `WHERE user_id = 7 AND trip_id = $V`, `WHERE user_id IN (7) LIMIT $V`, `WHERE user_id IN (SELECT id FROM t LIMIT $V)`, `ORDER BY user_id LIMIT $V`, `SELECT user_id, $V FROM t`,
+	`INSERT INTO t (trip_id, user_id) VALUES ($V, 7)`, `Key (user_id, trip_id)=(7, $V)`, "WHERE user_id = ? AND trip_id = ?]\n[parameters: (7, $V)]", "WHERE trip_id = $1 AND user_id = $2\nparameters: $1 = '$V', $2 = '7'",
+	`WHERE user_id = ? AND trip_id IN ($V)`, `WHERE user_id = ? took $V ns`, `WHERE user_id = ? ($V rows)`, `WHERE user_id = ? [$V ns]`, `FROM users JOIN trips t WHERE t.id = $V`, `FROM users WHERE trip_id = $V`,
+	"user_id,trip_id\n7,$V\n", " user_id | trip_id\n---+---\n 7 | $V", "\x1b[36muser_id=\x1b[0m7 \x1b[36mbytes=\x1b[0m$V",
+}

@@ -1,0 +1,301 @@
+package subject
+
+import (
+	"bytes"
+	"strings"
+)
+
+// The readers of one text look at no more than minLookaheadBytes plus lookaheadFactor
+// times its length. That keeps the time linear where brackets and quotes never close.
+const (
+	minLookaheadBytes = 4096
+	lookaheadFactor   = 32
+)
+
+// reader reads the values that belong to one occurrence of source in a layer.
+type reader struct {
+	*scanner
+	*layer
+	source *pattern
+	// rank is that of the shortest reading of a value.
+	rank rank
+	// isInForm also reads each plus sign as a space.
+	isInForm bool
+	// isLoose is set if no operator precedes the value, which may then be any word of a sentence.
+	isLoose bool
+	// depth counts the wrappers and objects around the value.
+	depth uint8
+}
+
+// consumeLookahead counts byteCount against the lookahead of the text, and reports whether some is left.
+func (s *scanner) consumeLookahead(byteCount int) bool {
+	s.remainingLookahead -= byteCount
+	return s.remainingLookahead >= 0 && s.remainingProbes >= 0
+}
+
+// readKey reads the values of the key in [start, end).
+func (r reader) readKey(start, end int) {
+	text, before := r.text, getByte(r.text, findKeyStart(r.text, start)-1)
+	r.isInForm = before == '?' || before == '&'
+	if toLower(text[end]) == 's' && r.source.words != nil {
+		if valueStart, _ := r.skipOperator(skipIndex(text, end+1)); valueStart >= 0 {
+			r.readPlural(valueStart, skipIndex(text, end+1) > end+1)
+		}
+		return
+	}
+	valueStart, isLoose := r.skipOperator(skipIndex(text, end))
+	if (valueStart < 0 || isLoose) && (r.readLabeledPair(start, end) || r.readTuple(start, end)) {
+		valueStart = -1
+	}
+	if valueStart < 0 && isOpeningBracket(text[end]) {
+		r.readGroup(end, text[end] != '(')
+	}
+	r.readSeparatedValue(valueStart, skipSeparator(text, end), isLoose)
+	r.readTableColumn(start, end)
+}
+
+// readSeparatedValue reads the value at start through its wrappers, and the text at
+// literalStart as it stands. Either offset may be -1.
+func (r reader) readSeparatedValue(start, literalStart int, isLoose bool) {
+	if r.isLoose = isLoose; start >= 0 && r.readWrapped(start) < 0 {
+		if r.probeElement(start); start == literalStart && !hasClass(r.text, start, classOpeningBracket|classNonASCII) {
+			return
+		}
+	}
+	if r.rank = rankMention; literalStart >= 0 {
+		r.probeTextValue(literalStart)
+	}
+}
+
+// readPlural reads the list after a key such as user_ids. A single unindexed value may be a count.
+func (r reader) readPlural(start int, hasIndex bool) {
+	if r.readWrapped(start) >= 0 {
+		return
+	}
+	if end := r.skipScalar(start); hasIndex || getByte(r.text, end) == ',' && isAlphanumeric(getByte(r.text, end+1)) {
+		for end = r.readScalar(start); getByte(r.text, end) == ',' && r.consumeLookahead(1); {
+			end = r.readScalar(end + 1)
+		}
+	}
+}
+
+var (
+	// operators has each one before its prefixes.
+	operators = []string{"===", "=>", "==", ":=", "->", "=", ":", "!=", "<>", "<=", ">=", "< ", ">", "| ", "│", "→", "："}
+	// wordOperators are those of SQL, OData and prose.
+	wordOperators = wordSet{"in", "not", "is", "was", "eq", "equals", "like", "ilike", "between"}
+)
+
+// skipOperator returns the offset of the value after a key that ends at offset, or -1.
+// isLoose is true if only white space or words lie between them.
+func (r reader) skipOperator(offset int) (valueStart int, isLoose bool) {
+	text := r.text
+	if getByte(text, offset) == '/' {
+		return offset + 1, true
+	}
+	if start := skipSerializedType(text, offset); start >= 0 {
+		return start, false
+	}
+	isQuoted := hasClass(text, offset, classQuote)
+	offset = skipKeyClosing(text, offset)
+	start := skipSpace(text, offset)
+	// The type of "userId (Long): 7".
+	if end := skipName(text, start+1); getByte(text, start) == '(' && getByte(text, end) == ')' && isScalarType(text[start+1:end]) {
+		start = skipSpace(text, end+1)
+	}
+	if !isAlphanumeric(getByte(text, start)) {
+		for _, operator := range operators {
+			if hasPrefixAt(text, start, operator) {
+				// Form encoding turns the space of `"user_id": 7` into a plus sign.
+				if start += len(operator); isQuoted && operator == ":" && getByte(text, start) == '+' {
+					start++
+				}
+				return skipSpace(text, start), operator == "| " || operator == "│"
+			}
+		}
+	}
+	if start == offset {
+		return -1, false
+	}
+	isLoose = true
+	for range 2 {
+		if end := skipName(text, start); wordOperators.contains(text[start:end]) {
+			start = skipSpace(text, end)
+			isLoose = !isOpeningBracket(getByte(text, start))
+		}
+	}
+	return start, isLoose
+}
+
+// erlangClosing ends a binary such as <<"user_id">>.
+const erlangClosing = `">>`
+
+// skipKeyClosing returns the offset after what closes a key that ends at offset:
+// a quote, a bracket, the parentheses of a getter, or the visibility in PHP.
+func skipKeyClosing(text []byte, offset int) int {
+	if hasPrefixAt(text, offset, "()") || hasPrefixAt(text, offset, "**") {
+		return offset + 2
+	}
+	if hasPrefixAt(text, offset, erlangClosing) {
+		return offset + len(erlangClosing)
+	}
+	if hasClass(text, offset, classQuote) {
+		offset++
+	}
+	// The cast of "(user_id)::text = '7'".
+	if hasPrefixAt(text, offset, ")::") {
+		offset++
+	}
+	if getByte(text, offset) == ':' {
+		const maxVisibilityBytes = 64
+		if end := skipName(text, offset+2); hasPrefixAt(text, offset, "::") && isScalarType(text[offset+2:end]) {
+			return end
+		}
+		visibility, _, isClosed := bytes.Cut(text[offset:min(len(text), offset+maxVisibilityBytes)], []byte("]"))
+		if isClosed && (bytes.HasSuffix(visibility, []byte(":private")) || bytes.HasSuffix(visibility, []byte(":protected"))) && bytes.IndexByte(visibility, ' ') < 0 {
+			offset += len(visibility)
+		}
+	}
+	if getByte(text, offset) == ']' {
+		offset++
+	}
+	return offset
+}
+
+// skipSerializedType returns the offset after `";i:` or `";s:8:`, which PHP's serialize puts between a key and its value, or -1.
+func skipSerializedType(text []byte, offset int) int {
+	if hasPrefixAt(text, offset, `";i:`) {
+		return offset + 4
+	}
+	if end := skipDigits(text, offset+4); hasPrefixAt(text, offset, `";s:`) && getByte(text, end) == ':' {
+		return end + 1
+	}
+	return -1
+}
+
+// skipDigits returns the offset after at most MaxPatternBytes digits from offset on.
+func skipDigits(text []byte, offset int) int {
+	for limit := offset + MaxPatternBytes; offset < limit && isDigit(getByte(text, offset)); {
+		offset++
+	}
+	return offset
+}
+
+// skipName returns the offset after at most MaxPatternBytes of an unquoted key or a type name from offset on.
+func skipName(text []byte, offset int) int {
+	for limit := offset + MaxPatternBytes; offset < limit && (isKeyByte(getByte(text, offset)) || getByte(text, offset) == '$'); {
+		offset++
+	}
+	return offset
+}
+
+func isOpeningBracket(character byte) bool {
+	return character == '(' || character == '[' || character == '{'
+}
+
+func isClosingBracket(character byte) bool {
+	return character == ')' || character == ']' || character == '}'
+}
+
+// skipQuoted returns the offset after the string that starts at offset, or -1 if it does not close within MaxTextValueBytes.
+func (r reader) skipQuoted(offset int) int {
+	end := findClosingQuote(r.layer, offset, MaxTextValueBytes)
+	if end < 0 {
+		r.consumeLookahead(min(len(r.text)-offset, MaxTextValueBytes))
+		return -1
+	}
+	r.consumeLookahead(end - offset)
+	return end + 1
+}
+
+// skipString returns the offset after the string of any length that starts at
+// offset, or after that byte if none does. The apostrophe of O'Brien starts none.
+func (r reader) skipString(offset int) int {
+	if !hasClass(r.text, offset, classQuote) || isAlphanumeric(getByte(r.text, offset-1)) {
+		return offset + 1
+	}
+	end := findClosingQuote(r.layer, offset, max(r.remainingLookahead, 0))
+	if end < 0 {
+		r.consumeLookahead(len(r.text) - offset)
+		return offset + 1
+	}
+	r.consumeLookahead(end - offset)
+	return end + 1
+}
+
+// opensGroup reports whether a bracket opens at offset. "<" does so in #<Trip id: 7> and <Trip 7>, unlike in a comparison.
+func opensGroup(text []byte, offset int) bool {
+	return isOpeningBracket(getByte(text, offset)) || getByte(text, offset) == '<' && isLetter(getByte(text, offset+1))
+}
+
+// closesGroup reports whether the byte at offset ends a group that opening started.
+func closesGroup(text []byte, offset int, opening byte) bool {
+	return isClosingBracket(text[offset]) || opening == '<' && text[offset] == '>' && strings.IndexByte("=-", text[offset-1]) < 0
+}
+
+// skipClosing returns the offset after the bracket at offset, unless that closes a group around an unclosed "<".
+func skipClosing(text []byte, offset int, opening byte) int {
+	if opening == '<' && text[offset] != '>' {
+		return offset
+	}
+	return offset + 1
+}
+
+// skipGroupRest returns the offset after the bracket that closes the group which
+// opening started and offset is in, or the end of the text.
+func (r reader) skipGroupRest(offset int, opening byte) int {
+	text := r.text
+	if r.depth++; r.depth > maxJSONDepth {
+		return len(text)
+	}
+	for offset < len(text) && r.consumeLookahead(1) {
+		switch {
+		case characterClasses[text[offset]]&classDelimiter == 0:
+			offset++
+		case closesGroup(text, offset, opening):
+			return skipClosing(text, offset, opening)
+		case opensGroup(text, offset):
+			offset = r.skipGroup(offset)
+		default:
+			offset = r.skipString(offset)
+		}
+	}
+	return len(text)
+}
+
+// skipGroup returns the offset after the group whose opening bracket is at offset.
+func (r reader) skipGroup(offset int) int { return r.skipGroupRest(offset+1, r.text[offset]) }
+
+// findLabel returns the name of the field that starts at offset, as in `name=`, `"name":`,
+// `:name =>` and `[0] =>`, and the offset of its value. valueStart is -1 if no field starts there.
+func findLabel(text []byte, offset int) (name []byte, valueStart int) {
+	isBracketed := getByte(text, offset) == '['
+	if isBracketed || getByte(text, offset) == ':' || getByte(text, offset) == '@' {
+		offset++
+	}
+	isQuoted := hasClass(text, offset, classQuote)
+	if isQuoted {
+		offset++
+	}
+	end := skipName(text, offset)
+	if end == offset || isQuoted != hasClass(text, end, classQuote) {
+		return nil, -1
+	}
+	if name, offset = text[offset:end], end; isQuoted {
+		offset++
+	}
+	if isBracketed != (getByte(text, offset) == ']') {
+		return nil, -1
+	}
+	if isBracketed {
+		offset++
+	}
+	switch offset = skipSpace(text, offset); {
+	case hasPrefixAt(text, offset, "=>"):
+		return name, skipSpace(text, offset+2)
+	case hasPrefixAt(text, offset, "::"), hasPrefixAt(text, offset, "=="):
+	case getByte(text, offset) == ':' || getByte(text, offset) == '=':
+		return name, skipSpace(text, offset+1)
+	}
+	return nil, -1
+}

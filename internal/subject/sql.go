@@ -1,0 +1,114 @@
+package subject
+
+import "bytes"
+
+// maxClauseBytes bounds the distance from a table name to a condition on it.
+const maxClauseBytes = 512
+
+// readColumn reads the values for the column whose name ends at end, in
+// "(a, user_id) VALUES (1, 7), (2, 8)" or "(a, user_id)=(1, 7)". It reports whether the text has that shape.
+func (r reader) readColumn(start, end int) bool {
+	text, columnIndex := r.text, 0
+	isInColumnList := func(offset int) bool {
+		character := getByte(text, offset)
+		return (isKeyByte(character) || hasClass(text, offset, classSpace|classQuote) || character == ',' || character == '[' || character == ']') && r.consumeLookahead(1)
+	}
+	for isInColumnList(end) {
+		end++
+	}
+	if getByte(text, end) != ')' {
+		return false
+	}
+	offset := skipSpace(text, end+1)
+	switch {
+	case getByte(text, offset) == '=':
+		offset++
+	case hasFoldedPrefixAt(text, offset, "values"):
+		offset += len("values")
+	case hasFoldedPrefixAt(text, offset, "in (("):
+		offset += len("in (")
+	default:
+		return false
+	}
+	for start--; isInColumnList(start); start-- {
+		if text[start] == ',' {
+			columnIndex++
+		}
+	}
+	if offset = skipSpace(text, offset); getByte(text, start) != '(' || getByte(text, offset) != '(' {
+		return false
+	}
+	for getByte(text, offset) == '(' && r.consumeLookahead(1) {
+		for index := 0; index == 0 || getByte(text, offset) == ','; index++ {
+			if offset = skipSpace(text, offset+1); index == columnIndex {
+				r.readValue(offset)
+			}
+			offset = r.skipElement(offset, false)
+		}
+		if offset = skipSpace(text, offset+1); getByte(text, offset) != ',' {
+			break
+		}
+		offset = skipSpace(text, offset+1)
+	}
+	return true
+}
+
+// skipElement returns the offset of the comma or the closing bracket after the list element at
+// offset, or of the end of the text or, if endsAtLine is set, of the line.
+func (r reader) skipElement(offset int, endsAtLine bool) int {
+	for offset < len(r.text) && r.consumeLookahead(1) {
+		switch character := r.text[offset]; {
+		case character == ',' || isClosingBracket(character) || endsAtLine && character == '\n':
+			return offset
+		case isOpeningBracket(character):
+			offset = r.skipGroup(offset)
+		default:
+			offset = r.skipString(offset)
+		}
+	}
+	return len(r.text)
+}
+
+var (
+	// tableKeywords precede the table that an unqualified column belongs to.
+	tableKeywords = wordSet{"from", "update"}
+	// otherTableKeywords bring another table into a statement.
+	otherTableKeywords = wordSet{"join", "from", "select", "using", "update"}
+	// conditionKeywords precede a condition.
+	conditionKeywords = wordSet{"where", "and", "or"}
+)
+
+// readWhereClause finds the column with words in "FROM users u WHERE u.id = 7". The table name includes start, and offset is after it.
+func (r reader) readWhereClause(start, offset int, words []string) {
+	text := r.text
+	keywordEnd := len(bytes.TrimRight(text[:findKeyStart(text, start)], "\"`[")) - 1
+	if keywordEnd < 0 || !tableKeywords.contains(text[findKeyStart(text, keywordEnd):keywordEnd]) || !r.consumeLookahead(min(maxClauseBytes, len(text)-offset)) {
+		return
+	}
+	alias := text[offset:skipName(text, offset)]
+	if hasFoldedPrefixAt(text, offset, "as ") {
+		alias = text[offset+len("as ") : skipName(text, offset+len("as "))]
+	}
+	depth, isCondition := 0, false
+	for limit := min(len(text), offset+maxClauseBytes); offset < limit && text[offset] != ';' && depth >= 0; {
+		end := skipName(text, offset)
+		switch name := text[offset:end]; {
+		case text[offset] == '\'':
+			end = r.skipString(offset)
+		case text[offset] == '(':
+			depth++
+		case text[offset] == ')':
+			depth--
+		case otherTableKeywords.contains(name):
+			return
+		case len(name) > 0:
+			if qualifier, column, isQualified := bytes.Cut(name, []byte(".")); isCondition && !isQualified {
+				r.readField(offset, words)
+			} else if isCondition && bytes.Equal(qualifier, alias) {
+				r.readField(end-len(column), words)
+			}
+			isCondition = conditionKeywords.contains(name)
+		}
+		offset = max(end, offset+1)
+	}
+}

@@ -1,0 +1,208 @@
+package subject
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// skipPlaceholder returns the offset after the placeholder at offset, or -1. name is
+// empty for "?" and "%s", and else what follows the "$", ":" or "@", or is in "%(name)s".
+func skipPlaceholder(text []byte, offset int) (end int, name []byte) {
+	previous := getByte(text, offset-1)
+	if previous != ' ' && previous != '\n' && strings.IndexByte("=(,<>", previous) < 0 {
+		return -1, nil
+	}
+	start := offset + 1
+	if hasPrefixAt(text, offset, "%(") {
+		start++
+	}
+	for end = start; hasClass(text, end, classWord) && end < start+MaxPatternBytes; {
+		end++
+	}
+	switch name = text[start:end]; {
+	case text[offset] == '?' && (len(name) == 0 || isIndex(name)), strings.IndexByte("$:@", text[offset]) >= 0 && len(name) > 0:
+		return end, name
+	case text[offset] == '%' && start == offset+1 && (string(name) == "s" || string(name) == "d"):
+		return end, nil
+	case start > offset+1 && hasPrefixAt(text, end, ")s"):
+		return end + len(")s"), name
+	}
+	return -1, nil
+}
+
+// binding gives the placeholder at an offset of a text the value at another.
+type binding struct{ placeholder, value int }
+
+// parameters holds the bindings of one text, in the order of their placeholders.
+type parameters struct {
+	isResolved bool
+	bindings   []binding
+	// positional and named hold the offsets of the placeholders that no list has followed yet.
+	positional []int
+	named      map[string][]int
+}
+
+// readPlaceholder reads the parameters that are logged for the placeholder at start.
+// It returns the offset after the placeholder, or -1 if it has no value or is none.
+func (r reader) readPlaceholder(start int) int {
+	if strings.IndexByte(placeholderSigns, r.text[start]) < 0 {
+		return -1
+	}
+	end, _ := skipPlaceholder(r.text, start)
+	if end < 0 {
+		return -1
+	}
+	if !r.parameters.isResolved {
+		r.resolveParameters()
+	}
+	bindings := r.parameters.bindings
+	index, isBound := slices.BinarySearchFunc(bindings, start, func(b binding, offset int) int { return b.placeholder - offset })
+	if !isBound {
+		return -1
+	}
+	for r.isLoose = false; index < len(bindings) && bindings[index].placeholder == start && r.consumeLookahead(1); index++ {
+		// MyBatis puts the type after the value: r-7(String).
+		value := bindings[index].value
+		if typeStart := r.skipScalar(value) + 1; getByte(r.text, typeStart-1) == '(' && isScalarType(r.text[typeStart:skipName(r.text, typeStart)]) {
+			r.readScalar(value)
+		} else {
+			r.readValue(value)
+		}
+	}
+	return end
+}
+
+const placeholderSigns = "?$:@%"
+
+// parameterLabels end the word before the parameters of a statement.
+var parameterLabels = wordSet{"parameters", "params", "args", "arguments", "bind", "binds", "bindings", "values", "vars", "replacements"}
+
+// resolveParameters binds each placeholder of the text to the first list of parameters after it.
+// Such a list follows one of parameterLabels, or is in brackets at the end of a line.
+func (r reader) resolveParameters() {
+	text, p := r.text, &r.parameters
+	p.isResolved, p.bindings, p.positional, p.named = true, p.bindings[:0], p.positional[:0], nil
+	// Entity Framework logs "[@name=value]" before the statement.
+	earlierList, lastPlaceholder := -1, 0
+	for offset := 0; offset < len(text) && r.consumeLookahead(1); {
+		character, isPending, next := text[offset], len(p.positional)+len(p.named) > 0, offset+1
+		switch {
+		case strings.IndexByte(placeholderSigns, character) >= 0:
+			if end, name := skipPlaceholder(text, offset); end >= 0 {
+				if p.addPlaceholder(offset, name); character == '@' && earlierList >= 0 {
+					r.bindList(earlierList)
+				}
+				lastPlaceholder, next = offset, end
+			}
+		case isLetter(character):
+			if next = skipName(text, offset); !parameterLabels.containsLastWord(text[offset:next]) {
+				break
+			}
+			// VALUES without an operator belongs to the statement.
+			if start, isLoose := r.skipOperator(next); start >= 0 && (!isLoose || isOpeningBracket(getByte(text, start)) && toLower(character) != 'v') {
+				if hasPrefixAt(text, start, "[@") {
+					earlierList = start
+				}
+				if isPending {
+					next = r.bindList(start)
+				}
+			}
+		case isPending && isOpeningBracket(character) && strings.IndexByte(" \n,", text[offset-1]) >= 0:
+			if r.isUnlabeledList(offset) && r.consumeLookahead(offset-lastPlaceholder) && bytes.Count(text[lastPlaceholder:offset], []byte("\n")) <= 1 {
+				next = r.bindList(offset)
+			}
+		}
+		offset = next
+	}
+	slices.SortStableFunc(p.bindings, func(a, b binding) int { return a.placeholder - b.placeholder })
+	p.named = nil
+}
+
+// isUnlabeledList reports whether the brackets that open at offset hold parameters, unlike "(3 rows)" and "[parameters: ...]".
+func (r reader) isUnlabeledList(offset int) bool {
+	text, end, firstEnd := r.text, r.skipGroup(offset), skipName(r.text, offset+1)
+	isQuantity := isDigit(getByte(text, offset+1)) && getByte(text, firstEnd) == ' ' && isLetter(getByte(text, firstEnd+1)) && skipName(text, firstEnd+1) == end-1
+	return (isLineEnd(text, end) || text[end] == '"') && !isQuantity && !parameterLabels.containsLastWord(text[offset+1:firstEnd]) &&
+		!bytes.ContainsAny(text[offset:end], "?$%") && (text[offset] != '(' || getByte(text, firstEnd) != ' ' && !followsKeyword(text, offset))
+}
+
+// groupKeywords precede parentheses that are part of a statement.
+var groupKeywords = wordSet{"in", "and", "or", "not", "values", "any", "on", "by", "limit", "offset", "exists", "where", "returning"}
+
+func followsKeyword(text []byte, offset int) bool {
+	return groupKeywords.contains(text[findKeyStart(text, offset-1):offset-1]) || strings.IndexByte("=<>+-*/", getByte(text, offset-2)) >= 0
+}
+
+func (p *parameters) addPlaceholder(offset int, name []byte) {
+	if len(name) == 0 {
+		p.positional = append(p.positional, offset)
+		return
+	}
+	if p.named == nil {
+		p.named = map[string][]int{}
+	}
+	p.named[string(name)] = append(p.named[string(name)], offset)
+}
+
+// bindList binds the pending placeholders to the list at start, and returns the offset after it.
+func (r reader) bindList(start int) int {
+	end := r.bindElements(start)
+	r.parameters.positional, r.parameters.named = r.parameters.positional[:0], nil
+	return end
+}
+
+func (r reader) bindElements(offset int) int {
+	text, p := r.text, &r.parameters
+	if hasClass(text, offset, classQuote) && isOpeningBracket(getByte(text, offset+1)) {
+		offset++
+	}
+	isBracketed := isOpeningBracket(getByte(text, offset))
+	if isBracketed {
+		offset++
+	}
+	// findSeparator returns the offset after the element at start, and whether another follows.
+	findSeparator := func(start int) (int, bool) {
+		// Go separates the elements of a slice by spaces.
+		if end := r.skipValue(start); isBracketed && getByte(text, end) == ' ' && isAlphanumeric(getByte(text, end+1)) && !startsLabel(text, start) {
+			return end, true
+		}
+		end := r.skipElement(start, !isBracketed)
+		return end, getByte(text, end) == ',' && !isClosingBracket(getByte(text, end+1)) && r.consumeLookahead(1)
+	}
+	// Any surplus placeholders belong to earlier statements.
+	elementCount := 0
+	for end, hasNext := offset-1, true; hasNext; elementCount++ {
+		end, hasNext = findSeparator(skipSpace(text, end+1))
+	}
+	positional := p.positional[max(len(p.positional)-elementCount, 0):]
+	for index := 0; ; index, offset = index+1, offset+1 {
+		offset = skipSpace(text, offset)
+		name, value := findLabel(text, offset)
+		var placeholders []int
+		switch {
+		case value >= 0:
+			placeholders = p.named[string(bytes.TrimPrefix(name, []byte("$")))]
+		case getByte(text, offset) == '(' && r.depth < maxWrapperDepth:
+			// A statement that runs for several rows has a list of lists.
+			inner := r
+			inner.depth = maxWrapperDepth
+			inner.bindElements(offset)
+		case p.named["1"] != nil:
+			placeholders, value = p.named[strconv.Itoa(index+1)], offset
+		case index < len(positional):
+			placeholders, value = positional[index:index+1], offset
+		}
+		for _, placeholder := range placeholders {
+			if !r.consumeLookahead(1) {
+				break
+			}
+			p.bindings = append(p.bindings, binding{placeholder, value})
+		}
+		end, hasNext := findSeparator(offset)
+		if offset = end; !hasNext {
+			return offset
+		}
+	}
+}
