@@ -74,12 +74,12 @@ func (s *Service) CountPartitions() (int, error) {
 
 // checkHeldEpochs refuses a node with a replica that the registry has never heard of.
 // The node would delete it, since the map does not list it.
-func (s *state) checkHeldEpochs(request *JoinRequest) error {
-	for _, epoch := range request.HeldEpochs {
+func (s *state) checkHeldEpochs(heldEpochs []cluster.Epoch) error {
+	for _, epoch := range heldEpochs {
 		isUnknown := epoch >= s.NextEpoch || slices.ContainsFunc(s.Adoption.UnknownEpochs, func(epochs epochRange) bool { return epochs.First <= epoch && epoch < epochs.End })
 		if isUnknown && !slices.ContainsFunc(s.clusterMap.ListConsumers(), func(consumer cluster.Consumer) bool { return consumer.Epoch == epoch }) {
-			return status.Errorf(status.Conflict, "node %s holds the replica with epoch %d, which only lost controllers registered and which may be a last copy: "+
-				"it joins once another node has supplied a map with that replica", request.Node.Name, epoch)
+			return status.Errorf(status.Conflict, "this node holds the replica with epoch %d, which only lost controllers registered and which may be a last copy: "+
+				"it joins once another node has supplied a map with that replica", epoch)
 		}
 	}
 	return nil
@@ -101,25 +101,38 @@ func (d *draft) closeAdoptionIfComplete() {
 }
 
 func (l *leadership) adoptMap(ctx context.Context, from cluster.NodeID, request *AdoptRequest) (*struct{}, error) {
+	err := l.update(ctx, func(d *draft) error {
+		if d.base.needsAdoption(from, request.Credential) {
+			d.mergeMap(&request.Map)
+		}
+		return checkCredential(d.base, request.Credential)
+	})
+	if err != nil {
+		return nil, err
+	}
+	// A node whose map lacks one of its replicas stays awaited: it proves that a newer map exists.
 	return &struct{}{}, l.update(ctx, func(d *draft) error {
-		if err := checkCredential(d.base, request.Credential); err != nil || !d.base.needsAdoption(from, request.Credential) {
+		if record, err := findCaller(d.base, from, request.Credential); err != nil || !record.isAwaited() {
 			return err
 		}
-		d.adoptNodes(&request.Map)
-		if version := request.Map.GetPlacementVersion(); version > d.Header.Adoption.MapVersion {
-			l.env.Logger.Info("adopting the cluster map of a node", "node", request.Map.GetNodeName(from), "map_version", version, "partition_count", len(request.Map.Partitions))
-			if d.Header.Adoption.MapVersion = version; d.Header.Adoption.IsOpen {
-				d.replacePlacement(&request.Map)
-			} else {
-				d.extendPlacement(&request.Map)
-			}
-		}
-		if d.findNode(from) == nil {
-			return status.Errorf(status.InvalidArgument, "the map of version %d lacks its own node %s", request.Map.Version, from)
-		}
 		d.editNode(from).AwaitsAdoption = false
-		return nil
+		return d.base.checkHeldEpochs(request.HeldEpochs)
 	})
+}
+
+// mergeMap adds to d what is new in offered. It may modify offered.
+func (d *draft) mergeMap(offered *cluster.Map) {
+	d.adoptNodes(offered)
+	adoption := &d.Header.Adoption
+	if offered.GetPlacementVersion() <= adoption.MapVersion {
+		return
+	}
+	adoption.MapVersion = offered.GetPlacementVersion()
+	if adoption.IsOpen {
+		d.replacePlacement(offered)
+	} else {
+		d.extendPlacement(offered)
+	}
 }
 
 // adoptNodes registers the unknown nodes of offered, and takes over what is permanent for the others.

@@ -146,7 +146,7 @@ func (l *leadership) prepareJoin(d *draft, request *JoinRequest, sameName []clus
 	if d.base.needsAdoption(request.Node.ID, request.Credential) {
 		return errNeedsAdoption
 	}
-	if err := d.base.checkHeldEpochs(request); err != nil {
+	if err := d.base.checkHeldEpochs(request.HeldEpochs); err != nil {
 		return err
 	}
 	node := request.Node

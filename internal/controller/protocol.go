@@ -80,6 +80,8 @@ type Credential struct {
 type AdoptRequest struct {
 	Credential
 	Map cluster.Map `json:"map"`
+	// HeldEpochs is as in JoinRequest.
+	HeldEpochs []cluster.Epoch `json:"held_epochs,omitempty"`
 }
 
 // CheckResponse is what the controller knows about a node before it boots.

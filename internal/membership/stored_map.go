@@ -88,7 +88,11 @@ func (a *Agent) callCheck(ctx context.Context) (*controller.CheckResponse, error
 				return nil, err
 			}
 		}
-		if _, err := callController(ctx, a, controller.AdoptMethod, &controller.AdoptRequest{Credential: a.getCredential(), Map: *a.storedMap}); err != nil {
+		request := &controller.AdoptRequest{Credential: a.getCredential(), Map: *a.storedMap}
+		if request.HeldEpochs, err = a.listHeldEpochs(); err != nil {
+			return nil, err
+		}
+		if _, err := callController(ctx, a, controller.AdoptMethod, request); err != nil {
 			return nil, err
 		}
 	}

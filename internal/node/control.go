@@ -36,6 +36,9 @@ func (n *node) openControl() (*controllerRole, error) {
 		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, RepairDelay: n.Config.RepairDelay,
 		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() uint64 { return role.ledger.Head() },
 		ReadRevocationVersion: token.ReadRevocationVersion,
+		RecoverLedger: func(ctx context.Context, seenSequence uint64) error {
+			return role.ledger.SkipLostSequences(ctx, seenSequence)
+		},
 	})
 	role.ledger = erasure.NewService(n.env, group, role.registry)
 	export.RegisterCatalog(n.env, group)

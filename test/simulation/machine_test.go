@@ -127,8 +127,12 @@ func (m *machine) startIfDue() bool {
 }
 
 func (m *machine) getOptions() node.Options {
+	nodeConfig := m.config
+	if join := m.join.Load(); join != nil {
+		nodeConfig.Join = *join
+	}
 	return node.Options{
-		Name: m.name, Roles: m.roles, DataDirectory: dataDirectory, Secret: m.secret, Config: m.config, Dev: true,
+		Name: m.name, Roles: m.roles, DataDirectory: dataDirectory, Secret: m.secret, Config: nodeConfig, Dev: true,
 		PeerListen: m.name + peerPort, HTTPListen: m.name + httpPort, GRPCListen: m.name + grpcPort,
 		PeerAdvertise: m.name + peerPort, HTTPAdvertise: m.name + httpPort, GRPCAdvertise: m.name + grpcPort,
 	}

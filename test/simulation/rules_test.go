@@ -22,8 +22,8 @@ type ruleChange struct {
 	// addition is empty if attribute becomes a subject key through an erasure.
 	addition client.Rules
 	key      string
-	// loseRequests, if set, makes the controllers lose the rule change and the erasures. Only the nodes keep them.
-	loseRequests func()
+	// Of what follows beginLoss, endLoss leaves only what the nodes hold. Both may be nil.
+	beginLoss, endLoss func()
 }
 
 func (i injector) changeRules(count int) {
@@ -61,6 +61,11 @@ func (c ruleChange) run() {
 		c.fileErasure(erasedBefore)
 		c.sleep(drawDuration(c.random, 0, 3*time.Second))
 		c.sendBatch(2, subjects)
+	}
+	if c.beginLoss != nil {
+		c.beginLoss()
+	}
+	if c.key == verify.SubjectKey {
 		c.retryUntilSuccess("the rule change", func(ctx context.Context, node *client.Client) error {
 			_, err := node.AddRules(ctx, c.addition)
 			return err
@@ -69,13 +74,13 @@ func (c ruleChange) run() {
 	c.logf("rule change %d: %+v", c.index, c.addition)
 	id := c.fileErasure(erasedAfter)
 	c.checkInvisible(erased)
-	c.sendBatch(3, subjects)
-	if c.loseRequests != nil {
-		c.loseRequests()
+	if c.endLoss != nil {
+		c.endLoss()
 		c.checkInvisible(erased)
 		// A subject without records shows when the adopted tombstones are scrubbed.
 		id = c.fileErasure(inspect.Subject{Key: c.key, Value: fmt.Sprintf("rider-rules-%d9-x", c.index)})
 	}
+	c.sendBatch(3, subjects)
 	// This erasure waits for the backfill, which also covers the one before the change.
 	c.retryUntilSuccess("the erasure after a rule change", func(ctx context.Context, node *client.Client) error {
 		erasure, err := node.GetErasure(ctx, id)

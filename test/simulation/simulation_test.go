@@ -61,6 +61,8 @@ type simulation struct {
 	// recoveredAt is when the cluster was last repaired after the loss of two disks
 	// together. While it is zero, no recovery may lose a record.
 	recoveredAt time.Time
+	// join, unless nil, replaces config.Join for the nodes that start.
+	join atomic.Pointer[[]string]
 	// ledgerReservation, unless nil, matches the only requests that may write to the ledger.
 	ledgerReservation atomic.Pointer[regexp.Regexp]
 	*auditState

@@ -22,19 +22,24 @@ var (
 	errLedgerReserved = errors.New("the request is not sent while an operation has reserved the ledger")
 )
 
-// checkLedgerReservation refuses a write to the ledger by another client than the one that has reserved it.
+// checkLedgerReservation keeps the other clients from writing to a reserved ledger, and from listing it.
 func (s *simulation) checkLedgerReservation(request *http.Request, body []byte) error {
-	if allowed := s.ledgerReservation.Load(); allowed != nil && request.Method != http.MethodGet && ledgerPathPattern.MatchString(request.URL.Path) && !allowed.Match(body) {
+	isReserved := request.URL.Path == "/api/v1/erasures" || request.Method != http.MethodGet && ledgerPathPattern.MatchString(request.URL.Path)
+	if allowed := s.ledgerReservation.Load(); allowed != nil && isReserved && !allowed.Match(body) {
 		return errLedgerReserved
 	}
 	return nil
 }
 
-// reserveLedger returns a rule change that alone may write to the ledger, and calls capture once
+// drawLostRuleChange returns a rule change whose index no other has: each operation adds a machine.
+func (i injector) drawLostRuleChange() ruleChange {
+	return i.drawRuleChange(100 + len(i.listAllMachines()))
+}
+
+// reserveLedger lets only change write to the ledger, and calls capture once
 // every controller has all earlier erasures completed. A recovery keeps the tombstones that its
 // survivor has missed but not their request IDs, which the history of the other clients needs.
-func (i injector) reserveLedger(capture func()) ruleChange {
-	change := i.drawRuleChange(100 + len(i.listAllMachines()))
+func (i injector) reserveLedger(change ruleChange, capture func()) {
 	i.runWithoutFaults(func(*client.Cluster) {
 		i.ledgerReservation.Store(regexp.MustCompile(fmt.Sprint(`(field|riders|rules-)`, change.index)))
 		i.sleep(2 * time.Second)
@@ -51,7 +56,6 @@ func (i injector) reserveLedger(capture func()) ruleChange {
 		i.sleep(time.Second)
 		capture()
 	})
-	return change
 }
 
 func (s *simulation) waitForCluster(awaited string, isReached func(*client.Cluster) bool) *client.Cluster {
@@ -103,7 +107,7 @@ func (i injector) recoverControllers(survivor *machine) {
 }
 
 // recoverFromStaleSurvivor stops one controller, which then misses a new node, new partitions,
-// a rule change and erasures. It destroys a majority of the controllers and recovers that one.
+// a rule change and an erasure. It destroys a majority of the controllers and recovers that one.
 func (i injector) recoverFromStaleSurvivor() {
 	for len(i.listMachinesWithRole(cluster.RoleController)) < 3 {
 		i.addMachine([]cluster.Role{cluster.RoleController})
@@ -111,26 +115,31 @@ func (i injector) recoverFromStaleSurvivor() {
 	controllers := i.listMachinesWithRole(cluster.RoleController)
 	i.random.Shuffle(len(controllers), func(a, b int) { controllers[a], controllers[b] = controllers[b], controllers[a] })
 	// A machine with an empty disk finds the cluster only through a join address.
-	survivorIndex := slices.IndexFunc(controllers, func(m *machine) bool { return slices.Contains(i.config.Join, m.name+peerPort) })
-	if survivorIndex < 0 {
-		return
+	var join []string
+	for _, m := range controllers {
+		join = append(join, m.name+peerPort)
 	}
-	survivor, lostCount := controllers[survivorIndex], (len(controllers)+1)/2
-	lost := slices.Delete(controllers, survivorIndex, survivorIndex+1)[:lostCount]
+	i.waitUntilRepaired()
+	i.join.Store(&join)
+	survivor, lost := controllers[0], controllers[1:][:(len(controllers)+1)/2]
 
 	startSurvivor := func() {}
-	change := i.reserveLedger(func() { startSurvivor = survivor.holdDown(stopKill) })
-	added := i.growCluster()
-	change.loseRequests = func() {
+	var added *machine
+	change := i.drawLostRuleChange()
+	change.beginLoss = func() {
+		i.reserveLedger(change, func() { startSurvivor = survivor.holdDown(stopKill) })
+		added = i.growCluster()
+		i.sleep(drawDuration(i.random, 0, 15*time.Second))
+	}
+	change.endLoss = func() {
 		i.waitForTombstones(added)
 		if i.random.IntN(2) == 0 {
 			i.growCluster()
 			i.sleep(drawDuration(i.random, 0, 4*time.Second))
 		}
 		description := i.waitUntilRegistered(i.listMachines())
-		var restorePower func()
-		var removedDisks []*auditedDisk
-		if restorePower, removedDisks = i.removeDisks(lost); i.faultSlots.Acquire(i.ctx, maxInjectorCount) != nil {
+		restorePower, removedDisks := i.removeDisks(lost)
+		if i.faultSlots.Acquire(i.ctx, maxInjectorCount) != nil {
 			return
 		}
 		i.recoverControllers(survivor)
