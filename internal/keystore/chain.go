@@ -30,6 +30,9 @@ func encodeLinkKey(number uint64) []byte {
 
 // openChain checks the write chain, or starts it in a database that has none.
 func (d *Database) openChain() error {
+	if err := d.checkSequenceNumbers(); err != nil {
+		return err
+	}
 	iterator, err := d.NewIter(&pebble.IterOptions{LowerBound: []byte(linkPrefix), UpperBound: []byte(linkEnd)})
 	if err != nil {
 		return err
@@ -56,6 +59,21 @@ func (d *Database) openChain() error {
 	}
 	d.linkNumber = numbers[1]
 	return nil
+}
+
+// checkSequenceNumbers fails if the manifest has lost the last sequence number. Pebble
+// then numbers writes from the start again, which hides the stored keys, the chain too.
+func (d *Database) checkSequenceNumbers() error {
+	snapshot := d.NewSnapshot()
+	defer snapshot.Close()
+	next := d.Metrics().Snapshots.EarliestSeqNum
+	levels, err := d.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= next {
+			return fmt.Errorf("%w: table %s has the sequence number %d, expected less than %d", pebble.ErrCorruption, table.FileNum, table.LargestSeqNum, next)
+		}
+	}
+	return err
 }
 
 // Commit replaces Batch.Commit.

@@ -100,6 +100,22 @@ func TestDamagedOrMissingFileLeavesAPrefixOrIsReported(t *testing.T) {
 	}
 }
 
+func TestManifestWithoutItsSequenceNumberResetsTheDatabase(t *testing.T) {
+	disk := new(simdisk.Group).NewDisk()
+	// After the second Open, the log is empty and the last of two records of the manifest has that number.
+	for range 2 {
+		require.NoError(t, checkPrefix(disk))
+	}
+	description, err := pebble.Peek("/state", disk)
+	require.NoError(t, err)
+	manifest, err := platform.ReadFile(disk, description.ManifestFilename)
+	require.NoError(t, err)
+	disk.FlipByte(description.ManifestFilename, len(manifest)-1)
+	require.NoError(t, checkPrefix(disk))
+	_, err = disk.Stat("/state/" + damagedPrefix + path.Base(description.ManifestFilename))
+	require.NoError(t, err)
+}
+
 func TestDamageIsReportedWithoutAReadAndResetEmptiesTheDatabase(t *testing.T) {
 	for name, detect := range map[string]func(*testing.T, *Database){
 		"verifier":   func(*testing.T, *Database) { time.Sleep(2 * verificationInterval) },

@@ -63,6 +63,8 @@ type node struct {
 	// closers run in reverse order, after the transport has ended every handler.
 	closers []func() error
 	workers sync.WaitGroup
+	// stopRun ends the run as a shutdown does, but with an error.
+	stopRun context.CancelCauseFunc
 }
 
 // Run runs a node until ctx ends. It replaces env.Metrics with a registry of its own.
@@ -70,7 +72,7 @@ type node struct {
 func Run(ctx context.Context, env platform.Env, options Options) error {
 	for {
 		n := newNode(env, options)
-		err := n.run(ctx)
+		err := n.runUntilStopped(ctx)
 		n.isSuperseded = errors.Is(err, multiraft.ErrSuperseded)
 		closeError := n.close()
 		switch {
@@ -107,6 +109,14 @@ func (n *node) hasRole(role cluster.Role) bool { return slices.Contains(n.Roles,
 
 func (n *node) getPath(name string) string { return n.env.FS.PathJoin(n.DataDirectory, name) }
 
+// runUntilStopped is run, which stopRun can end.
+func (n *node) runUntilStopped(ctx context.Context) error {
+	ctx, n.stopRun = context.WithCancelCause(ctx)
+	defer n.stopRun(nil)
+	err := n.run(ctx)
+	return errors.Join(err, context.Cause(ctx))
+}
+
 func (n *node) run(ctx context.Context) error {
 	if err := n.openMembership(); err != nil {
 		return err
@@ -123,7 +133,7 @@ func (n *node) run(ctx context.Context) error {
 
 	var startControl func([]cluster.NodeID) error
 	if n.hasRole(cluster.RoleController) {
-		startControl = n.startControl
+		startControl = func(initialVoters []cluster.NodeID) error { return n.startAndRepairControl(ctx, initialVoters) }
 	}
 	if err := n.agent.Join(ctx, n.transport, n.controlClient, startControl); err != nil {
 		return err
@@ -142,6 +152,9 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	n.workers.Go(func() { n.offerLateTombstones(runCtx) })
+	if n.collector != nil {
+		n.watchDatabase(ctx, n.collector)
+	}
 	stopPlaceholder()
 	stopServing, err := n.serveClients(runCtx, tlsConfig, cancel)
 	if err != nil {

@@ -79,12 +79,12 @@ type replica struct {
 
 func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Replica, directory string) (*replica, error) {
 	fs, table := h.env.FS, idempotency.NewTable(h.database, registration.Epoch)
-	isBootstrapped, err := table.IsBootstrapped()
-	if err != nil {
-		return nil, err
-	}
+	isBootstrapped, markerError := table.IsBootstrapped()
 	tableThrough, err := table.ReadThrough()
-	if err != nil {
+	if err = errors.Join(markerError, err); err != nil && h.database.IsDamaged() {
+		// The log is intact, so the replica runs with a table that counts as lost.
+		isBootstrapped, tableThrough = true, 0
+	} else if err != nil {
 		return nil, err
 	}
 	// A log that is missing after its bootstrap is lost. Created anew, it would vote

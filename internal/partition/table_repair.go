@@ -119,7 +119,7 @@ func (r *replica) readFromAnyPeer(ctx context.Context, request *repairRequest, c
 			err = idempotency.ReadStream(stream, func(records []idempotency.LoggedRecord, totals []idempotency.Drop) error {
 				err := consume(records, totals)
 				if err == nil && len(records) > 0 {
-					reached = records[len(records)-1].LogOffset - 1 // One entry can hold several records.
+					reached = r.getCompleteOffset(&records[len(records)-1])
 				}
 				return err
 			})
@@ -133,6 +133,15 @@ func (r *replica) readFromAnyPeer(ctx context.Context, request *repairRequest, c
 		}
 	}
 	return errors.Join(append(errs, lostError)...)
+}
+
+// getCompleteOffset returns the offset through which a stream that ends with last is
+// complete. The entry of an imported record can hold further ones.
+func (r *replica) getCompleteOffset(last *idempotency.LoggedRecord) uint64 {
+	if last.Partition == r.partition && last.Offset == last.LogOffset {
+		return last.LogOffset
+	}
+	return last.LogOffset - 1
 }
 
 // refillTable copies from the other replicas what the table has lost, if anything.
