@@ -49,6 +49,8 @@ type Authorizer interface {
 // Config configures a Mux. The zero value refuses every route with a scope.
 type Config struct {
 	Authorizer Authorizer
+	// RecordRefusal, unless it is nil, receives each error of a token, or of its absence.
+	RecordRefusal func(Scope, error)
 	// CheckIngest, unless it is nil, can refuse an authorized request for ScopeIngest, also with Dev.
 	CheckIngest func() error
 	// Dev serves without tokens, but refuses cross-site browser requests and any
@@ -124,6 +126,9 @@ func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) { m.mux.ServeHTT
 // metadata of that name, and returns the caller.
 func (m *Mux) Authorize(authorization string, scope Scope) (string, error) {
 	caller, err := m.identifyCaller(authorization, scope)
+	if err != nil && m.config.RecordRefusal != nil {
+		m.config.RecordRefusal(scope, err)
+	}
 	if err == nil && scope == ScopeIngest && m.config.CheckIngest != nil {
 		err = m.config.CheckIngest()
 	}
@@ -138,7 +143,7 @@ func (m *Mux) identifyCaller(authorization string, scope Scope) (string, error) 
 		return "", nil
 	}
 	scheme, token, _ := strings.Cut(authorization, " ")
-	if !strings.EqualFold(scheme, "Bearer") || m.config.Authorizer == nil {
+	if !strings.EqualFold(scheme, "Bearer") || token == "" || m.config.Authorizer == nil {
 		return "", status.Errorf(status.Unauthenticated, "the request needs the header \"Authorization: Bearer TOKEN\" (scope: %s)", scope)
 	}
 	return m.config.Authorizer.Authorize(strings.TrimSpace(token), scope)

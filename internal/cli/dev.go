@@ -60,7 +60,9 @@ Started again on the same DIR, the cluster reopens its data.`,
 }
 
 func runDevCluster(command *cobra.Command, options dev.Options, runsDemo bool) (err error) {
-	ctx, output := command.Context(), command.OutOrStdout()
+	ctx, stop := cancelOnHangup(command.Context())
+	defer stop()
+	output := command.OutOrStdout()
 	cluster, err := dev.Start(ctx, options)
 	if err != nil {
 		return err

@@ -146,6 +146,7 @@ func recoverControllers(command *cobra.Command, options node.Options) error {
 }
 
 func runNode(command *cobra.Command, options node.Options, logPath string) error {
+	ignoreTerminalSignals()
 	logOutput := command.ErrOrStderr()
 	if logPath != "" {
 		logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)

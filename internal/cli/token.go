@@ -137,9 +137,9 @@ func newTokenListCommand(options *clientOptions) *cobra.Command {
 				return printJSON(command.OutOrStdout(), list)
 			}
 			now := time.Now()
-			output := newTable(command.OutOrStdout(), "ID", "NAME", "SCOPES", "CREATED", "EXPIRES", "REVOKED")
+			output := newTable(command.OutOrStdout(), "ID", "NAME", "STATE", "SCOPES", "CREATED", "EXPIRES", "REVOKED")
 			for _, info := range list.Tokens {
-				output.addRow(info.ID, info.Name, token.FormatScopes(info.Scopes),
+				output.addRow(info.ID, info.Name, info.State, token.FormatScopes(info.Scopes),
 					formatRelativeTime(info.CreatedAt, now), formatRelativeTime(info.ExpiresAt, now), formatRelativeTime(info.RevokedAt, now))
 			}
 			return output.flush()

@@ -3,11 +3,16 @@ package config
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"os"
+	"regexp"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -22,6 +27,8 @@ const maxCutInterval = 5 * time.Second
 
 // maxCommitDelay is one Raft tick.
 const maxCommitDelay = 100 * time.Millisecond
+
+var dnsName = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
 
 // ByteCount is a size such as "512GiB" or "10 MB".
 type ByteCount int64
@@ -43,6 +50,8 @@ type Config struct {
 	// Partitions and ExpectedNodes apply to the first placement. 0 is automatic.
 	Partitions    int `yaml:"partitions"`
 	ExpectedNodes int `yaml:"expected_nodes"`
+	// TLSNames are further DNS names and IP addresses of the default certificate, such as a load balancer's.
+	TLSNames []string `yaml:"tls_names"`
 
 	Retention   time.Duration `yaml:"retention"`
 	CutInterval time.Duration `yaml:"cut_interval"`
@@ -81,7 +90,7 @@ func Load(path string) (Config, error) {
 	if err != nil {
 		return config, fmt.Errorf("read configuration: %w", err)
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	decoder := yaml.NewDecoder(bytes.NewReader(convertJSONToYAML(data)))
 	decoder.KnownFields(true)
 	if err = decoder.Decode(&config); err == nil || errors.Is(err, io.EOF) {
 		err = config.validate()
@@ -90,6 +99,24 @@ func Load(path string) (Config, error) {
 		return config, fmt.Errorf("configuration %s: %w", path, err)
 	}
 	return config, nil
+}
+
+// jsonString matches a string of a valid JSON document and, after a member name, its colon.
+var jsonString = regexp.MustCompile(`("(?:[^"\\]|\\.)*")(?:(\s*)(:))?`)
+
+// convertJSONToYAML rewrites what YAML lacks of JSON: the escape \/, surrogate pairs, and a line break
+// before a colon. It keeps the line numbers, and returns anything other than JSON unchanged.
+func convertJSONToYAML(data []byte) []byte {
+	if !json.Valid(bytes.TrimPrefix(data, []byte("\ufeff"))) {
+		return data
+	}
+	return jsonString.ReplaceAllFunc(data, func(match []byte) []byte {
+		parts := jsonString.FindSubmatch(match)
+		quoted, space, colon := parts[1], parts[2], parts[3]
+		var text string
+		_ = json.Unmarshal(quoted, &text) // quoted is a valid string.
+		return slices.Concat(strconv.AppendQuoteToASCII(nil, text), colon, space)
+	})
 }
 
 func (c *Config) validate() error {
@@ -104,6 +131,11 @@ func (c *Config) validate() error {
 		return fmt.Errorf("commit_delay is %s, expected 0s to %s", c.CommitDelay, maxCommitDelay)
 	case c.SpillQuota <= 0 || c.RebuildRate <= 0:
 		return fmt.Errorf("spill_quota is %d and rebuild_rate is %d, expected positive sizes", c.SpillQuota, c.RebuildRate)
+	}
+	for _, name := range c.TLSNames {
+		if net.ParseIP(name) == nil && !dnsName.MatchString(name) {
+			return fmt.Errorf("tls_names has %q, expected a DNS name or an IP address, without a scheme or a port", name)
+		}
 	}
 	if _, _, err := subject.DefaultRules().Extend(c.Matching); err != nil {
 		return fmt.Errorf("matching: %w", err)

@@ -44,3 +44,26 @@ func TestLoadNamesCauseOfError(t *testing.T) {
 		}
 	}
 }
+
+func TestLoadAcceptsEveryJSONEscape(t *testing.T) {
+	for encoded, expected := range map[string]string{`\/riders\/`: "/riders/", `rider \ud83d\ude95`: "rider \U0001f695", `\\/ \u003c`: `\/ <`} {
+		for _, prefix := range []string{"", "\ufeff"} {
+			config, err := loadText(t, prefix+"{\n\t\"spill_quota\"\n: 9007199254740992,"+`"matching":{"markers":[{"key":"user.id","kind":"after","text":"`+encoded+`"}]}}`)
+			if err != nil || config.Matching.Markers[0].Text != expected || config.SpillQuota != 1<<53 {
+				t.Errorf("Load() with the text %s = %+v, %v, expected %q", encoded, config, err, expected)
+			}
+		}
+	}
+}
+
+func TestLoadRefusesInvisibleCharactersInRules(t *testing.T) {
+	for rules, expectedCause := range map[string]string{
+		"markers: [{key: user.id, kind: after, text: paid\u00a0by}]": "U+00A0",
+		"keys: [{key: \u200brider.id}]":                              "U+200B",
+		"keys: [{key: user.id, aliases: [rider\u00adid]}]":           "U+00AD",
+	} {
+		if _, err := loadText(t, "matching: {"+rules+"}"); err == nil || !strings.Contains(err.Error(), expectedCause) {
+			t.Errorf("Load(%q) = %v, expected an error with %s", rules, err, expectedCause)
+		}
+	}
+}

@@ -136,7 +136,7 @@ type zlibStreams struct {
 
 func (z zlibStreams) Read(destination []byte) (int, error) {
 	count, err := z.decoder.Read(destination)
-	if err == io.EOF && z.compressed.Len() > 0 {
+	if errors.Is(err, io.EOF) && z.compressed.Len() > 0 {
 		err = z.decoder.(zlib.Resetter).Reset(z.compressed, nil)
 	}
 	return count, err

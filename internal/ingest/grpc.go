@@ -82,6 +82,11 @@ func (s *Service) NewGRPCServer(mux *api.Mux, tlsConfig *tls.Config) *GRPCServer
 	return g
 }
 
+// SetConnectionStateHook sets http.Server.ConnState. Call it before Serve.
+func (g *GRPCServer) SetConnectionStateHook(hook func(net.Conn, http.ConnState)) {
+	g.server.ConnState = hook
+}
+
 // Serve serves the TCP connections of listener. It returns nil after Shutdown or Close.
 func (g *GRPCServer) Serve(listener net.Listener) error {
 	if g.server.Protocols.HTTP2() {

@@ -87,7 +87,7 @@ func openDatabase(env platform.Env, directory string, memTableBytes uint64, load
 	}
 	// A simulated node stops on a full disk instead: its virtual clock would not
 	// advance while a goroutine waits for a mutex that the sleeping writer holds.
-	if env.FS == vfs.Default {
+	if env.FS.Unwrap() == vfs.Default {
 		options.FS = retryingFS{options.FS, env.Logger}
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)

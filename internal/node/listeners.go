@@ -8,8 +8,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/torvik/tombline/internal/api"
 	"github.com/torvik/tombline/internal/ingest"
@@ -33,10 +37,20 @@ func (n *node) newClientTLSConfig() (*tls.Config, error) {
 	if n.Dev {
 		return nil, nil
 	}
+	tlsConfig, err := n.loadCertificate()
+	if err == nil {
+		promauto.With(n.env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "tombline_tls_certificate_expiry_timestamp_seconds", Help: "Earliest expiry in the certificate chain of the client ports.",
+		}, func() float64 { return float64(security.GetCertificateExpiry(tlsConfig).Unix()) })
+	}
+	return tlsConfig, err
+}
+
+func (n *node) loadCertificate() (*tls.Config, error) {
 	if n.CertificateFile != "" {
 		return security.LoadServerTLSConfig(n.CertificateFile, n.KeyFile, n.env.Logger)
 	}
-	var hosts []string
+	hosts := slices.Clone(n.Config.TLSNames)
 	for _, address := range []string{n.HTTPAdvertise, n.GRPCAdvertise} {
 		host, _, err := net.SplitHostPort(address)
 		if err != nil {
@@ -77,11 +91,12 @@ func (n *node) servePlaceholder(ctx context.Context, tlsConfig *tls.Config) (sto
 	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) { ingest.WriteHTTPError(w, r, notReady) })
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { api.WriteError(w, r, notReady) })
 
-	server := n.newHTTPServer(mux)
+	server, limiter := n.newHTTPServer(mux), newConnectionLimiter(nil)
+	server.ConnState = limiter.recordState
 	// No client keeps a connection that the switch to the real server would cut.
 	server.SetKeepAlivesEnabled(false)
 	var serving sync.WaitGroup
-	serving.Go(func() { _ = server.Serve(addTLS(listener, tlsConfig)) })
+	serving.Go(func() { _ = server.Serve(addTLS(limiter.wrapListener(listener), tlsConfig)) })
 	return sync.OnceFunc(func() {
 		shutDown(server)
 		serving.Wait()
@@ -148,6 +163,10 @@ func (n *node) serveClients(ctx context.Context, tlsConfig *tls.Config, fail fun
 	httpServer := n.newHTTPServer(handlers.wrap(mux))
 	n.readers.ConfigureServer(httpServer)
 	grpcServer := ingestService.NewGRPCServer(mux, tlsConfig)
+	limiter := newConnectionLimiter(n.env.Metrics)
+	httpListener, grpcListener = limiter.wrapListener(httpListener), limiter.wrapListener(grpcListener)
+	httpServer.ConnState = limiter.recordState
+	grpcServer.SetConnectionStateHook(limiter.recordState)
 
 	var serving sync.WaitGroup
 	serving.Go(func() {

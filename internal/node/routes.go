@@ -19,6 +19,7 @@ import (
 	prometheusapi "github.com/torvik/tombline/internal/api/prometheus"
 	"github.com/torvik/tombline/internal/api/queryapi"
 	"github.com/torvik/tombline/internal/audit"
+	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/datadir"
 	"github.com/torvik/tombline/internal/export"
 	"github.com/torvik/tombline/internal/ingest"
@@ -34,7 +35,10 @@ func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
 	}
 	authorizer := token.NewAuthorizer(n.env, n.Secret, n.controlClient, n.agent.RevocationsChanged, n.getPath(datadir.Revocations))
 	n.onClose(authorizer.Close)
-	mux := api.NewMux(api.Config{Authorizer: authorizer, Dev: n.Dev})
+	if n.hasRole(cluster.RoleController) && !n.Dev {
+		authorizer.WatchListedTokens()
+	}
+	mux := api.NewMux(api.Config{Authorizer: authorizer, RecordRefusal: authorizer.RecordRefusal, Dev: n.Dev})
 
 	n.registerOperations(mux, func() error {
 		switch {

@@ -38,7 +38,7 @@ type Env struct {
 // registry and no log output. Its Fail panics.
 func NewSystemEnv() Env {
 	return Env{
-		FS:      vfs.Default,
+		FS:      descriptorWaitingFS{vfs.Default},
 		Network: tcpNetwork{},
 		Now:     time.Now,
 		Logger:  slog.New(slog.DiscardHandler),

@@ -73,11 +73,15 @@ func CreateDirectory(fs vfs.FS, directory string) error {
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return fmt.Errorf("create directory %s: %w", directory, err)
 	}
-	return SyncDirectory(fs, parent)
+	if err := SyncDirectory(fs, parent); !isForeignDirectoryError(err) {
+		return err
+	}
+	// Usually an operator has made directory. If not, a journaling filesystem commits its entry with it.
+	return SyncDirectory(fs, directory)
 }
 
 // isForeignDirectoryError reports whether err shows that a directory cannot be
-// synced at all, so that this process has created nothing in it.
+// synced at all: it is unreadable, as with mode 0711, or read-only.
 func isForeignDirectoryError(err error) bool {
 	return errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
 }

@@ -8,17 +8,10 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
-	"errors"
 	"fmt"
-	"log/slog"
 	"math/big"
 	"net"
-	"sync"
-	"time"
 )
-
-// certificateReloadInterval is how often the operator's certificate files are read again.
-const certificateReloadInterval = time.Minute
 
 // authority is the certificate authority that signs the default server certificates.
 type authority struct {
@@ -99,40 +92,4 @@ func (s Secret) NewServerTLSConfig(hosts []string) (*tls.Config, error) {
 		MinVersion:   tls.VersionTLS12,
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 	}, nil
-}
-
-// LoadServerTLSConfig returns the configuration of the client-facing ports with
-// the operator's PEM files. Renewed files take effect within a minute; while
-// they cannot be read, the previous certificate stays.
-func LoadServerTLSConfig(certificateFile, keyFile string, logger *slog.Logger) (*tls.Config, error) {
-	if certificateFile == "" || keyFile == "" {
-		return nil, errors.New("a TLS certificate needs both a certificate file and a key file")
-	}
-	load := func() (*tls.Certificate, error) {
-		certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
-		if err != nil {
-			return nil, fmt.Errorf("load the TLS certificate %s with key %s: %w", certificateFile, keyFile, err)
-		}
-		return &certificate, nil
-	}
-	current, err := load()
-	if err != nil {
-		return nil, err
-	}
-	var mutex sync.Mutex
-	loadTime := time.Now()
-	getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if time.Since(loadTime) >= certificateReloadInterval {
-			loadTime = time.Now()
-			if renewed, err := load(); err != nil {
-				logger.Warn("keeping the previous TLS certificate", "error", err)
-			} else {
-				current = renewed
-			}
-		}
-		return current, nil
-	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: getCertificate}, nil
 }

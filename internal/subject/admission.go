@@ -78,8 +78,8 @@ func listKeyWords(key string) []string {
 }
 
 // CheckAddition returns status.InvalidArgument if addition would add a key or an alias
-// that CheckKey refuses to r, or would extend such a key. Extend does not check this,
-// because it must keep its result for the commands of existing logs.
+// that CheckKey refuses to r, would extend such a key, or has an invisible character. Extend does
+// not check this, because it must keep its result for the commands of existing logs.
 func (r Rules) CheckAddition(addition Rules) error {
 	isNew := func(spelling string) bool {
 		return !slices.ContainsFunc(r.Keys, func(rule KeyRule) bool { return rule.Key == spelling || slices.Contains(rule.Aliases, spelling) })
@@ -100,5 +100,5 @@ func (r Rules) CheckAddition(addition Rules) error {
 			return status.Errorf(status.InvalidArgument, "markers[%d].key %v", index, err)
 		}
 	}
-	return nil
+	return addition.checkVisibility()
 }

@@ -42,8 +42,11 @@ type Authorizer struct {
 	signer    Signer
 	control   *control.Client
 	cachePath string
+	// ctx ends with Close.
+	ctx       context.Context
 	cancel    context.CancelFunc
 	refresher sync.WaitGroup
+	monitor   *monitor
 
 	// revoked has sorted IDs. It is nil until a list has been loaded.
 	revoked atomic.Pointer[revocationList]
@@ -59,15 +62,15 @@ type Authorizer struct {
 // returns a channel that is closed when they next change.
 func NewAuthorizer(env platform.Env, secret security.Secret, client *control.Client, watchRevocations func() <-chan struct{}, cachePath string) *Authorizer {
 	a := &Authorizer{env: env, signer: NewSigner(secret), control: client, cachePath: cachePath, updateLock: platform.NewSemaphore(1)}
+	a.monitor = newMonitor(env, a.isRevoked)
 	if cached, err := readCache(env, cachePath); err == nil {
 		a.revoked.Store(cached)
 		a.isSaved = true
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		env.Logger.Warn("ignoring the cached token revocations", "error", err)
 	}
-	var ctx context.Context
-	ctx, a.cancel = context.WithCancel(context.Background())
-	a.refresher.Go(func() { a.refreshUntilCanceled(ctx, watchRevocations) })
+	a.ctx, a.cancel = context.WithCancel(context.Background())
+	a.refresher.Go(func() { a.refreshUntilCanceled(a.ctx, watchRevocations) })
 	return a
 }
 
@@ -85,24 +88,32 @@ func (a *Authorizer) IsReady() bool { return a.revoked.Load() != nil }
 func (a *Authorizer) Authorize(token string, scope api.Scope) (string, error) {
 	claims, err := a.signer.Verify(token)
 	if err != nil {
-		return "", err
+		return "", refusalError{err, reasonInvalid}
 	}
 	revoked := a.revoked.Load()
 	switch {
-	case !claims.ExpiresAt.IsZero() && !a.env.Now().Before(claims.ExpiresAt):
-		return "", status.Errorf(status.Unauthenticated, "token %s expired at %s", claims.ID, claims.ExpiresAt.Format(time.RFC3339))
+	case claims.isExpired(a.env.Now()):
+		return "", refusalError{status.Errorf(status.Unauthenticated, "token %s expired at %s", claims.ID, claims.ExpiresAt.Format(time.RFC3339)), reasonExpired}
 	case scope != api.ScopeAny && !slices.Contains(claims.Scopes, scope):
-		return "", status.Errorf(status.PermissionDenied, "token %s lacks the scope %s", claims.ID, scope)
+		return "", refusalError{status.Errorf(status.PermissionDenied, "token %s lacks the scope %s", claims.ID, scope), reasonScope}
 	case revoked == nil:
 		return "", errNotLoaded
 	}
-	if _, isRevoked := slices.BinarySearch(revoked.IDs, claims.ID); isRevoked {
-		return "", status.Errorf(status.Unauthenticated, "token %s is revoked", claims.ID)
+	if a.isRevoked(claims.ID) {
+		return "", refusalError{status.Errorf(status.Unauthenticated, "token %s is revoked", claims.ID), reasonRevoked}
 	}
 	if revoked.Origin.isEarlierToken(claims, scope) {
 		return "", a.countLedgerRefusal(errEarlierLedger)
 	}
+	a.monitor.recordToken(claims)
 	return claims.Name, nil
+}
+
+func (a *Authorizer) isRevoked(id ID) (isFound bool) {
+	if revoked := a.revoked.Load(); revoked != nil {
+		_, isFound = slices.BinarySearch(revoked.IDs, id)
+	}
+	return isFound
 }
 
 func (a *Authorizer) refreshUntilCanceled(ctx context.Context, watchRevocations func() <-chan struct{}) {

@@ -55,7 +55,7 @@ func (a *Authorizer) serveCreate(w http.ResponseWriter, r *http.Request) error {
 	claims.OriginID = revoked.Origin.ID
 	ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 	defer cancel()
-	info, err := control.Call(ctx, a.control, createMethod, &changeRequest{Claims: claims, Caller: api.GetCaller(ctx)})
+	info, err := control.Call(ctx, a.control, createMethod, &changeRequest{Claims: claims, Caller: api.GetCaller(ctx), SignerID: a.signer.computeID()})
 	if err != nil {
 		return err
 	}
@@ -63,14 +63,12 @@ func (a *Authorizer) serveCreate(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *Authorizer) serveList(w http.ResponseWriter, r *http.Request) error {
-	ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
-	defer cancel()
-	response, err := control.Call(ctx, a.control, listMethod, &struct{}{})
+	tokens, err := a.fetchTokens(r.Context())
 	if err != nil {
 		return err
 	}
-	slices.SortStableFunc(response.Tokens, func(left, right Info) int { return left.CreatedAt.Compare(right.CreatedAt) })
-	return api.WriteJSON(w, http.StatusOK, response)
+	slices.SortStableFunc(tokens, func(left, right Info) int { return left.CreatedAt.Compare(right.CreatedAt) })
+	return api.WriteJSON(w, http.StatusOK, listResponse{tokens})
 }
 
 func (a *Authorizer) serveRevoke(w http.ResponseWriter, r *http.Request) error {

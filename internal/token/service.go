@@ -27,12 +27,17 @@ type Info struct {
 	CreatedBy string    `json:"created_by,omitempty"`
 	RevokedAt time.Time `json:"revoked_at,omitzero"`
 	RevokedBy string    `json:"revoked_by,omitempty"`
+	// SignerID is a fingerprint of the key that signed the token. It is empty for a token of version 1.
+	SignerID string `json:"signer_id,omitempty"`
+	// State is set in a listing, and is not stored.
+	State State `json:"state,omitempty"`
 }
 
 type changeRequest struct {
 	// Claims has only an ID in a revocation.
-	Claims Claims `json:"claims"`
-	Caller string `json:"caller"`
+	Claims   Claims `json:"claims"`
+	Caller   string `json:"caller"`
+	SignerID string `json:"signer_id,omitempty"`
 }
 
 type listResponse struct {
@@ -91,7 +96,7 @@ func applyCreation(tx *control.Tx, request *changeRequest) (*Info, error) {
 	if err != nil || found {
 		return info, err
 	}
-	info = &Info{Claims: request.Claims, CreatedAt: tx.Time().UTC(), CreatedBy: request.Caller}
+	info = &Info{Claims: request.Claims, CreatedAt: tx.Time().UTC(), CreatedBy: request.Caller, SignerID: request.SignerID}
 	return info, writeInfo(tx, info, audit.ActionCreateToken, request.Caller)
 }
 

@@ -75,6 +75,10 @@ type Claims struct {
 	OriginID uint64 `json:"-"`
 }
 
+func (c Claims) isExpired(now time.Time) bool {
+	return !c.ExpiresAt.IsZero() && !now.Before(c.ExpiresAt)
+}
+
 // NewClaims validates its arguments and returns claims with a new ID. A lifetime
 // of 0 is unlimited.
 func NewClaims(name string, scopes []api.Scope, now time.Time, lifetime time.Duration) (Claims, error) {

@@ -209,6 +209,7 @@ func FuzzDecode(f *testing.F) {
 
 func BenchmarkAuthorize(b *testing.B) {
 	authorizer := &Authorizer{env: platform.NewSystemEnv()}
+	authorizer.monitor = newMonitor(authorizer.env, authorizer.isRevoked)
 	authorizer.revoked.Store(new(revocationList))
 	for b.Loop() {
 		if _, err := authorizer.Authorize(goldenToken, api.ScopeIngest); err != nil {

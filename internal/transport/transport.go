@@ -36,7 +36,9 @@ const (
 	maxIdleWorkerCount = 128
 	// maxHandshakeCount bounds the connections that have not authenticated yet.
 	maxHandshakeCount = 2048
-	acceptRetryDelay  = 100 * time.Millisecond
+	// handshakeDescriptorDivisor bounds their share of the descriptors of the process.
+	handshakeDescriptorDivisor = 8
+	acceptRetryDelay           = 100 * time.Millisecond
 )
 
 // Config configures a Transport.
@@ -262,7 +264,7 @@ func (t *Transport) acceptConnections() {
 func (t *Transport) startIncoming(socket net.Conn) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isClosed || t.handshakeCount.Load() >= maxHandshakeCount {
+	if t.isClosed || t.handshakeCount.Load() >= maxHandshakeCount || int(t.handshakeCount.Load()) >= platform.GetDescriptorLimit()/handshakeDescriptorDivisor {
 		return false
 	}
 	t.handshakeCount.Add(1)
