@@ -39,6 +39,8 @@ type Options struct {
 	Dev bool
 	// CertificateFile and KeyFile replace the certificate that derives from Secret.
 	CertificateFile, KeyFile string
+	// TombstoneFlushCount is tombstone.Options.FlushCount.
+	TombstoneFlushCount int
 }
 
 // node is one run of a node, from joining to closing.
@@ -148,7 +150,7 @@ func (n *node) run(ctx context.Context) error {
 		n.workers.Go(func() { n.watchControl(runCtx, cancel) })
 	}
 	n.workers.Go(func() { cancel(n.agent.Run(runCtx, n.collectReport)) })
-	if err := n.startServices(runCtx); err != nil {
+	if err := n.startServices(runCtx, cancel); err != nil {
 		return err
 	}
 	n.workers.Go(func() { n.offerLateTombstones(runCtx) })

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/diskspace"
 	"github.com/torvik/tombline/internal/erasure"
 	"github.com/torvik/tombline/internal/export"
+	"github.com/torvik/tombline/internal/membership"
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/query"
@@ -47,12 +49,16 @@ type services struct {
 	isServing atomic.Bool
 }
 
-func (n *node) startServices(ctx context.Context) (err error) {
+func (n *node) startServices(ctx context.Context, stop func(error)) (err error) {
 	clusterKey := n.agent.ClusterKey()
 	n.disk = diskspace.NewMonitor(n.env.FS, n.DataDirectory, int64(n.Config.DiskReserve))
 	n.registerDiskMetrics()
 	n.router = routing.NewRouter(n.agent)
-	if n.tombstones, err = tombstone.Open(n.env, n.getPath(datadir.Tombstones), datadir.DeriveDigestKey(clusterKey)); err != nil {
+	tombstoneOptions := tombstone.Options{
+		FlushCount:   n.TombstoneFlushCount,
+		OnCorruption: func(err error) { stop(fmt.Errorf("%w: %w", err, membership.ErrRestart)) },
+	}
+	if n.tombstones, err = tombstone.OpenWithOptions(n.env, n.getPath(datadir.Tombstones), datadir.DeriveDigestKey(clusterKey), tombstoneOptions); err != nil {
 		return err
 	}
 	n.onClose(n.tombstones.Close)

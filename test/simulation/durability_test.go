@@ -33,6 +33,8 @@ type durabilityState struct {
 	recordIDs map[uint64][]int64
 	// hasCorruption is set once a byte is flipped, which may stay unnoticed for a day.
 	hasCorruption bool
+	// isCorruptionExposed is set if the nodes have since read the damaged logs and segments.
+	isCorruptionExposed bool
 }
 
 func isRecordPath(path string) bool {

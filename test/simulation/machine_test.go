@@ -135,6 +135,7 @@ func (m *machine) getOptions() node.Options {
 		Name: m.name, Roles: m.roles, DataDirectory: dataDirectory, Secret: m.secret, Config: nodeConfig, Dev: true,
 		PeerListen: m.name + peerPort, HTTPListen: m.name + httpPort, GRPCListen: m.name + grpcPort,
 		PeerAdvertise: m.name + peerPort, HTTPAdvertise: m.name + httpPort, GRPCAdvertise: m.name + grpcPort,
+		TombstoneFlushCount: m.getTombstoneFlushCount(),
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/torvik/tombline/client"
@@ -13,7 +12,6 @@ import (
 	"github.com/torvik/tombline/internal/placement"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/simdisk"
-	"github.com/torvik/tombline/internal/wal"
 )
 
 // operation is a loss of durable state or a change of the cluster, with the
@@ -30,7 +28,8 @@ var operations = []operation{
 	{"decommission a node", injector.decommission},
 	{"empty disk", injector.replaceOneDisk},
 	{"restore an old directory", injector.restoreOldDirectory},
-	{"flip bytes", injector.flipBytes},
+	{"flip bits", injector.flipBits},
+	{"flip bits", injector.flipBits},
 	{"recover the controllers from a stale survivor", injector.recoverFromStaleSurvivor},
 	{"lose a log quorum", injector.loseLogQuorum},
 	{"lose both storage replicas", func(i injector) { i.loseReplicas(func(p client.Partition) []client.Replica { return p.Storage }) }},
@@ -268,34 +267,5 @@ func (i injector) rollBackDirectory(target *machine) {
 			}
 			return err
 		})
-	})
-}
-
-// flipBytes damages segment files or log files of one node, and may restart it.
-func (i injector) flipBytes() {
-	target, suffix := i.drawExpendableMachines()[0], pick(i.random, ".seg", ".seg", wal.FileSuffix)
-	if target.hasRole(cluster.RoleStorage) && len(i.listMachinesWithRole(cluster.RoleStorage)) <= placement.StorageReplicaCount {
-		i.addMachine([]cluster.Role{cluster.RoleStorage})
-	}
-	i.waitUntilRepaired()
-	i.corruptFiles(target, suffix, 1+i.random.IntN(3))
-	if i.random.IntN(2) == 0 {
-		target.holdDown(stopKill)()
-	}
-}
-
-// corruptFiles flips flipCount random bytes in the files of target whose names end in suffix.
-func (i injector) corruptFiles(target *machine, suffix string, flipCount int) {
-	i.noteCorruption(target)
-	target.update(func() {
-		files := slices.DeleteFunc(i.disks.ListDurableFiles(target.disk)[0], func(file simdisk.DurableFile) bool {
-			return !strings.HasSuffix(file.Path, suffix) || len(file.Data) == 0
-		})
-		for ; flipCount > 0 && len(files) > 0; flipCount-- {
-			file := pick(i.random, files...)
-			offset := i.random.IntN(len(file.Data))
-			i.logf("operation: flip byte %d of %d in %s on %s", offset, len(file.Data), file.Path, target.name)
-			target.disk.FlipByte(file.Path, offset)
-		}
 	})
 }

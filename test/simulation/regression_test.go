@@ -200,11 +200,19 @@ var scenarios = map[string]scenario{
 			i.sleep(20 * time.Second)
 		},
 	},
+	// Random flips damage only one node, so an intact copy is always left.
+	"different-damage-in-both-copies": {configure: configureForLargeBatch, run: injector.damageDifferentPages},
+	"damage-in-the-last-storage-copy": {configure: configureForLargeBatch, run: injector.damageLastStorageCopy},
+	"damage-in-every-spill-copy":      {configure: configureForLargeBatch, run: injector.damageEverySpillCopy},
+	"damage-in-every-header":          {configure: configureForLargeBatch, run: injector.damageEveryHeader},
+	// A few seeds draw only some kinds of files.
+	"bit-flip-in-every-kind-of-file": {run: injector.flipEveryKindOfFile},
+	"damaged-tombstone-runs":         {run: injector.damageTombstoneRuns},
 	// Few random flips hit a page that a query reads before a merge or a scrub does.
 	"corrupt-storage-replica": {
 		run: func(i injector) {
 			i.sleep(20 * time.Second)
-			i.corruptFiles(i.findMachine(i.waitUntilRepaired().Partitions[0].Storage[0].Node), ".seg", 50)
+			i.corruptFiles(i.findMachine(i.waitUntilRepaired().Partitions[0].Storage[0].Node), isSegmentPath, 50)
 			i.sleep(20 * time.Second)
 		},
 	},

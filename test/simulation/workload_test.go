@@ -71,7 +71,7 @@ func (i injector) runWorkload() {
 		losses = listLosses(description)
 	}
 	i.checkHistory(recorder.History(), losses)
-	if !i.hasCorruption {
+	if !i.hasCorruption || i.isCorruptionExposed {
 		i.checkTwoCopies(losses.mayBeLost)
 	}
 	i.auditFinalState(i.listRetainedSubjects())

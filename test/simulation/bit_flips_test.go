@@ -1,0 +1,155 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/datadir"
+	"github.com/torvik/tombline/internal/inspect"
+	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/simdisk"
+)
+
+// variablePathPart matches the numbers and IDs in a path.
+var variablePathPart = regexp.MustCompile(`[0-9a-f]{8,}|[0-9]+`)
+
+// getFileKind returns a pattern such as storage/*-*/state for path.
+func getFileKind(path string) string {
+	return variablePathPart.ReplaceAllString(strings.TrimPrefix(path, dataDirectory+"/"), "*")
+}
+
+// listFileKinds returns the kinds of the non-empty files of target that the cluster can repair.
+// They come from the disk, so a new kind of file is drawn without a change here.
+func (i injector) listFileKinds(target *machine) []string {
+	hasControlPeers := len(i.listMachinesWithRole(cluster.RoleController)) >= 3
+	kinds := map[string]bool{}
+	target.update(func() {
+		for _, file := range i.disks.ListDurableFiles(target.disk)[0] {
+			if len(file.Data) > 0 && (hasControlPeers || !strings.HasPrefix(file.Path, getDirectoryPath(datadir.Control))) {
+				kinds[getFileKind(file.Path)] = true
+			}
+		}
+	})
+	return slices.Sorted(maps.Keys(kinds))
+}
+
+// flipBits damages files of a few kinds on one node, which runs or is down.
+func (i injector) flipBits() {
+	target := pick(i.random, i.listMachines()...)
+	i.waitUntilRepaired()
+	if i.random.IntN(4) == 0 {
+		time.AfterFunc(12*time.Second, i.stallEverywhere(datadir.Storage))
+		i.sleep(8 * time.Second) // The spill fills meanwhile.
+	}
+	start := func() {}
+	if i.random.IntN(2) == 0 {
+		start = target.holdDown(pick(i.random, stopKill, stopPowerLoss))
+	}
+	kinds := i.listFileKinds(target)
+	for range 1 + i.random.IntN(4) {
+		kind := pick(i.random, kinds...)
+		i.corruptFiles(target, func(path string) bool { return getFileKind(path) == kind }, 1)
+		// A file and its mirror are the only two copies.
+		kinds = slices.DeleteFunc(kinds, func(other string) bool {
+			return strings.HasPrefix(kind, "identity") && strings.HasPrefix(other, "identity")
+		})
+	}
+	start()
+	if i.random.IntN(3) > 0 {
+		i.sleep(drawDuration(i.random, 0, 15*time.Second))
+		i.exposeCorruption(target)
+	}
+}
+
+// exposeCorruption restarts target, which then reads its logs and verifies its segments, and waits
+// for the repair. Every record must have two intact copies again afterwards.
+func (i injector) exposeCorruption(target *machine) {
+	target.holdDown(stopKill)()
+	i.sleep(5 * time.Second)
+	i.waitUntilRepaired()
+	i.isCorruptionExposed = true
+}
+
+// corruptFiles flips flipCount random bits in the files of target whose paths isSelected accepts.
+func (i injector) corruptFiles(target *machine, isSelected func(path string) bool, flipCount int) {
+	i.noteCorruption(target)
+	target.update(func() {
+		files := slices.DeleteFunc(i.disks.ListDurableFiles(target.disk)[0], func(file simdisk.DurableFile) bool {
+			return !isSelected(file.Path) || len(file.Data) == 0
+		})
+		for ; flipCount > 0 && len(files) > 0; flipCount-- {
+			file := pick(i.random, files...)
+			offset, bit := i.random.IntN(len(file.Data)), i.random.IntN(8)
+			// Several kinds of files are mostly zero padding, in which few flips should land.
+			isPadding := func() bool { return len(bytes.Trim(file.Data[offset:min(offset+16, len(file.Data))], "\x00")) == 0 }
+			for attemptCount := pick(i.random, 0, 1e4, 1e4, 1e4, 1e4); attemptCount > 0 && isPadding(); attemptCount-- {
+				offset = i.random.IntN(len(file.Data))
+			}
+			i.logf("operation: flip bit %d of byte %d of %d in %s on %s", bit, offset, len(file.Data), file.Path, target.name)
+			i.addToTotal("bit flips in "+getFileKind(file.Path), 1)
+			target.disk.FlipBits(file.Path, offset, 1<<bit)
+		}
+	})
+}
+
+// flipEveryKindOfFile damages one kind after the other, each on a stopped node.
+func (i injector) flipEveryKindOfFile() {
+	i.sleep(25 * time.Second)
+	// A restart turns the logs of the databases into tables.
+	cutPower(i.listMachines())()
+	i.sleep(5 * time.Second)
+	i.waitUntilRepaired()
+	isFlipped := map[string]bool{}
+	for _, target := range i.listMachines() {
+		for _, kind := range i.listFileKinds(target) {
+			if isFlipped[kind] || i.ctx.Err() != nil {
+				continue
+			}
+			start := target.holdDown(stopKill)
+			isFlipped[kind] = slices.Contains(i.listFileKinds(target), kind)
+			i.corruptFiles(target, func(path string) bool { return getFileKind(path) == kind }, 1)
+			start()
+			i.exposeCorruption(target)
+		}
+	}
+	for _, kind := range []string{"identity", "identity.generation", "revocations", "tombstones/journal", "tombstones/*-*.run", "storage/*-*/redo", "storage/*-*/*-*-*.seg"} {
+		if !isFlipped[kind] {
+			i.failf("no file of the kind %s was damaged, only %v", kind, isFlipped)
+		}
+	}
+}
+
+// damageTombstoneRuns damages every run of each running node. One that then reads a run must not exit.
+func (i injector) damageTombstoneRuns() {
+	i.sleep(15 * time.Second)
+	var batch []record.Row
+	for index := range 8 {
+		value := fmt.Sprint("d-", index)
+		ruleChange{injector: i}.fileErasure(inspect.Subject{Key: "device.id", Value: value})
+		batch = append(batch, record.Row{Signal: record.Logs, Time: 1, Name: []byte("device.id=" + value)})
+	}
+	i.sleep(5 * time.Second)
+	for _, target := range i.listMachines() {
+		i.corruptFiles(target, func(path string) bool { return strings.HasSuffix(path, ".run") }, 21)
+	}
+	i.deliverLogs(batch)
+	i.sleep(10 * time.Second)
+	var request client.CountRequest
+	request.Signal, request.Filters = "logs", []client.Filter{{Key: "name", Op: "contains", Value: "device.id="}}
+	i.requireCount(request, 0)
+}
+
+// getTombstoneFlushCount gives the scenarios and two of three seeds runs, despite their few tombstones.
+func (s *simulation) getTombstoneFlushCount() int {
+	if s.scenario.run != nil {
+		return 2
+	}
+	return [...]int{2, 4, 0}[s.seed%3]
+}
