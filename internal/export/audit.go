@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/parquet-go/jsonlite"
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/otlp"
@@ -23,8 +25,8 @@ import (
 // in the directory of a Manager. It trusts no manifest. The row is valid during
 // the call. A Parquet row arrives as a log record whose body lists its values.
 //
-// An unfinished Parquet or JSON file may be undecodable. That is an error only
-// if its source file, which holds the same rows and is audited too, is missing.
+// A Parquet or JSON file may be unfinished or damaged. That is an error only
+// if its source file, which holds the same rows and is audited too, is missing or damaged.
 func AuditFile(fs vfs.FS, path string, visit func(*record.Row)) error {
 	data, err := platform.ReadFile(fs, path)
 	if err != nil {
@@ -33,7 +35,11 @@ func AuditFile(fs vfs.FS, path string, visit func(*record.Row)) error {
 	for format, audit := range map[string]func([]byte, func(*record.Row)) error{client.FormatParquet: auditParquet, client.FormatOTLPJSON: auditJSONLines} {
 		if stem, hasSuffix := strings.CutSuffix(path, client.GetFileSuffix(format)); hasSuffix {
 			err := audit(data, visit)
-			if _, statErr := fs.Stat(stem + sourceSuffix); err != nil && statErr != nil {
+			// A damaged file can still decode, to other values.
+			if _, statErr := fs.Stat(stem + sourceSuffix); err == nil && statErr == nil && !isChecksumListed(fs, path, data) {
+				err = errDamagedOutput
+			}
+			if err != nil && !isSourceIntact(fs, stem+sourceSuffix) {
 				return fmt.Errorf("decode %s: %w", path, err)
 			}
 			return nil
@@ -41,6 +47,24 @@ func AuditFile(fs vfs.FS, path string, visit func(*record.Row)) error {
 	}
 	auditBlocks(data, visit)
 	return nil
+}
+
+// isChecksumListed reports whether the manifest next to path has the SHA-256 of data.
+func isChecksumListed(fs vfs.FS, path string, data []byte) bool {
+	content, err := platform.ReadFile(fs, fs.PathJoin(fs.PathDir(path), manifestName))
+	return err == nil && bytes.Contains(content, fmt.Appendf(nil, "%x", sha256.Sum256(data)))
+}
+
+func isSourceIntact(fs vfs.FS, path string) bool {
+	data, err := platform.ReadFile(fs, path)
+	var batch record.Batch
+	for err == nil && len(data) > 0 {
+		if err = decodeBlock(&batch, data); err == nil {
+			size, _ := measureBlock(data) // decodeBlock has validated it.
+			data = data[size:]
+		}
+	}
+	return err == nil
 }
 
 func visitRows(rows []record.Row, visit func(*record.Row)) {
@@ -64,34 +88,53 @@ func auditBlocks(data []byte, visit func(*record.Row)) {
 	}
 }
 
-func auditJSONLines(data []byte, visit func(*record.Row)) error {
+// auditJSONLines continues after a line that is a request of no signal, and then returns an error.
+func auditJSONLines(data []byte, visit func(*record.Row)) (lineErr error) {
 	var batch record.Batch
 	for line := range bytes.Lines(data) {
-		// A request of another signal parses as an empty one.
+		isDecoded := false
 		for _, signal := range record.Signals {
 			body, err := otlp.ConvertJSON(signal, line)
 			if err == nil {
 				_, err = otlp.Parse(&batch, signal, body)
 			}
-			if err != nil {
-				return err
+			if err == nil {
+				isDecoded = true
+				visitRows(batch.Rows, visit)
 			}
-			visitRows(batch.Rows, visit)
+		}
+		if !isDecoded {
+			lineErr = errors.New("a line is not an OTLP JSON request")
 		}
 	}
-	return nil
+	return lineErr
 }
 
-func auditParquet(data []byte, visit func(*record.Row)) error {
+func auditParquet(data []byte, visit func(*record.Row)) (err error) {
+	// The footer and the page headers have no checksum, and the library panics on some damage to them.
+	defer func() {
+		if recover() != nil {
+			err = errors.New("the Parquet metadata is damaged")
+		}
+	}()
 	file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
 	if err != nil {
 		return err
 	}
+	for _, group := range file.Metadata().RowGroups {
+		for _, chunk := range group.Columns {
+			// The LZ4 decoder of the library allocates without bound for data of another codec.
+			if codec := chunk.MetaData.Codec; codec != format.Zstd {
+				return fmt.Errorf("a Parquet column has the codec %s, expected %s", codec, format.Zstd)
+			}
+		}
+	}
 	reader := parquet.NewGenericReader[any](file)
 	defer reader.Close()
 	rows := make([]parquet.Row, blockRowCount)
-	for {
+	for unreadCount := file.NumRows(); ; {
 		rowCount, err := reader.ReadRows(rows)
+		unreadCount -= int64(rowCount)
 		for _, row := range rows[:rowCount] {
 			var elements []byte
 			for _, value := range row {
@@ -101,7 +144,7 @@ func auditParquet(data []byte, visit func(*record.Row)) error {
 			}
 			visit(&record.Row{Signal: record.Logs, Body: wire.AppendBytes(nil, int(record.ArrayValue), elements)})
 		}
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) && unreadCount == 0 {
 			return nil
 		}
 		if err != nil {

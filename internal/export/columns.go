@@ -24,8 +24,8 @@ type parquetRenderer struct {
 	*parquetWriter
 	signal record.Signal
 
-	time, traceID, spanID, parentSpanID, serviceName, name, kind, status *column
-	duration, severityNumber, body, value, attributes, resource, details *column
+	time, timeUnixNano, traceID, spanID, parentSpanID, serviceName, name, kind, status *column
+	duration, severityNumber, body, value, attributes, resource, details               *column
 
 	// resources and scopes number the distinct Row.Resource and Row.Scope of the row group.
 	resources, scopes stringTable
@@ -43,7 +43,9 @@ type renderedResource struct {
 func newParquetRenderer(output io.Writer, signal record.Signal) *parquetRenderer {
 	r := &parquetRenderer{parquetWriter: newParquetWriter(output), signal: signal}
 	text, optionalText, double := parquet.String(), parquet.Optional(parquet.String()), parquet.Leaf(parquet.DoubleType)
-	r.time = r.addColumn("time", parquet.Timestamp(parquet.Nanosecond), format.DeltaBinaryPacked)
+	// Spark refuses a file that has a timestamp column in nanoseconds.
+	r.time = r.addColumn("time", parquet.Timestamp(parquet.Microsecond), format.DeltaBinaryPacked)
+	r.timeUnixNano = r.addColumn("time_unix_nano", parquet.Int(64), format.DeltaBinaryPacked)
 	if signal != record.Metrics {
 		r.traceID = r.addColumn("trace_id", optionalText, format.Plain)
 		r.spanID = r.addColumn("span_id", optionalText, format.Plain)
@@ -81,8 +83,9 @@ func (r *parquetRenderer) writeRows(rows []record.Row) error {
 		if index == 0 || !record.EqualBytes(row.Resource, rows[index-1].Resource) {
 			resource = r.renderResource(row.Resource)
 		}
-		// Parquet cannot hold a time after the year 2262.
-		r.time.integers = append(r.time.integers, int64(min(row.Time, math.MaxInt64-1)))
+		r.time.integers = append(r.time.integers, int64(row.Time/1000))
+		// An int64 of nanoseconds cannot hold a time after the year 2262.
+		r.timeUnixNano.integers = append(r.timeUnixNano.integers, int64(min(row.Time, math.MaxInt64-1)))
 		r.traceID.addID(row.TraceID[:])
 		r.spanID.addID(row.SpanID[:])
 		r.parentSpanID.addID(row.ParentSpanID[:])

@@ -173,7 +173,7 @@ func TestEverySpellingIsErasedInBothFormats(t *testing.T) {
 	eraseKnownSubjects := func() {
 		var digests []record.SubjectDigest
 		for _, test := range cases {
-			if digest, err := c.tombstones.View().Matcher().DigestSubject(test.Key, test.Value); err == nil {
+			if digest, err := c.tombstones.View().Matcher().DigestLookup(test.Key, test.Value); err == nil {
 				digests = append(digests, digest)
 			}
 		}
@@ -202,7 +202,7 @@ func TestParquetColumnsAndAudit(t *testing.T) {
 	data, err := c.fetchPart(ready.Parts[0], "")
 	require.NoError(t, err)
 	type columns struct {
-		Time        int64  `parquet:"time,timestamp(nanosecond)"`
+		Time        int64  `parquet:"time_unix_nano"`
 		SpanID      string `parquet:"span_id,optional"`
 		ServiceName string `parquet:"service_name,optional"`
 		Name        string `parquet:"name"`

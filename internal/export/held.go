@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -24,8 +23,6 @@ import (
 const (
 	manifestName  = "manifest"
 	manifestMagic = "TXM1"
-	// readChunkBytes is what a download reads between two checks for withdrawal.
-	readChunkBytes = 256 << 10
 )
 
 // heldExport is an export on its holder.
@@ -318,32 +315,6 @@ func (e *heldExport) admitPart(ctx context.Context, request *partRequest, view *
 		}
 		return err
 	})
-}
-
-// copyPart writes the file of a part from offset on, until the part is withdrawn.
-// It holds the file open only while it reads, so a stalled receiver keeps no
-// removed file on the disk.
-func (e *heldExport) copyPart(partID string, offset int64, output io.Writer) error {
-	buffer := make([]byte, readChunkBytes)
-	for {
-		_, v, err := e.findPart(partID)
-		if err != nil || offset >= v.SizeBytes {
-			return err
-		}
-		file, err := e.manager.env.FS.Open(e.getOutputPath(&v))
-		if err != nil {
-			return err
-		}
-		chunk := buffer[:min(readChunkBytes, v.SizeBytes-offset)]
-		_, err = file.ReadAt(chunk, offset)
-		if err = errors.Join(err, file.Close()); err == nil {
-			_, err = output.Write(chunk)
-		}
-		if err != nil {
-			return err
-		}
-		offset += int64(len(chunk))
-	}
 }
 
 // destroy durably removes the files of e, which is stopped. It first reports

@@ -2,11 +2,7 @@ package export
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
-	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"slices"
@@ -33,6 +29,9 @@ type version struct {
 	Downloads []client.DownloadedExport `json:"downloads,omitempty"`
 	// RecordedRules is the rule version under which the ledger has the subjects of Downloads.
 	RecordedRules uint64 `json:"recorded_rules,omitempty"`
+	// chunkChecksums has the CRC-32 of each chunkBytes of the downloadable file. It is not
+	// stored: verifyOutput recomputes it before a loaded part is served.
+	chunkChecksums []uint32
 }
 
 // part is one piece of an export.
@@ -114,7 +113,7 @@ func (e *heldExport) examine(ctx context.Context, p *part, view *tombstone.View)
 			return nil
 		}
 		if err == nil && p.filter == nil {
-			err = e.verifyOutput(&p.version)
+			err = e.verifyOutput(p)
 		}
 		if err != nil {
 			return err
@@ -131,22 +130,6 @@ func (p *part) makeEmptyFilter() *subjectFilter {
 		return p.filter.cloneEmpty()
 	}
 	return newSubjectFilter(p.RowCount)
-}
-
-func (e *heldExport) verifyOutput(v *version) error {
-	file, err := e.manager.env.FS.Open(e.getOutputPath(v))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	hash := sha256.New()
-	if _, err := io.Copy(hash, file); err != nil {
-		return err
-	}
-	if hex.EncodeToString(hash.Sum(nil)) != v.SHA256 {
-		return fmt.Errorf("%s does not have its checksum", e.getOutputPath(v))
-	}
-	return nil
 }
 
 func (e *heldExport) withdraw(p *part) {

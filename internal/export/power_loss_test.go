@@ -42,8 +42,8 @@ func TestFilesCanBeAuditedAfterAnyPowerLoss(t *testing.T) {
 	// The holder removes this unfinished export at its start.
 	disk := new(simdisk.Group).NewDisk()
 	require.NoError(t, platform.CreateDirectory(disk, exportsDirectory+"/unfinished"))
-	for _, name := range []string{"part.rows", "part.parquet"} {
-		require.NoError(t, platform.WriteFileAtomically(disk, exportsDirectory+"/unfinished/"+name, []byte("torn")))
+	for name, content := range map[string]string{"part.rows": "", "part.parquet": "torn"} {
+		require.NoError(t, platform.WriteFileAtomically(disk, exportsDirectory+"/unfinished/"+name, []byte(content)))
 	}
 	disk.SetFaults(powerLossAuditor{t: t, disk: disk})
 	c.startHolderOnDisk(disk)

@@ -3,8 +3,6 @@ package export
 import (
 	"bufio"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"io"
 
@@ -30,7 +28,7 @@ func newRenderer(output io.Writer, signal record.Signal, format string) renderer
 }
 
 // render durably writes the downloadable file of v from its source file, and
-// sets its size and checksum. The caller synchronizes the directory.
+// sets its size and checksums. The caller synchronizes the directory.
 func (e *heldExport) render(ctx context.Context, v *version) error {
 	fs := e.manager.env.FS
 	// A power loss must not leave a torn file without the source from which an audit reads its rows.
@@ -41,14 +39,14 @@ func (e *heldExport) render(ctx context.Context, v *version) error {
 	if err != nil {
 		return err
 	}
-	hash, counter := sha256.New(), &offsetWriter{file: file}
-	output := bufio.NewWriterSize(io.MultiWriter(hash, counter), 256<<10)
+	hasher := newOutputHasher()
+	output := bufio.NewWriterSize(io.MultiWriter(hasher, &offsetWriter{file: file}), 256<<10)
 	renderer := newRenderer(output, e.signal, e.format)
 	err = readSource(ctx, fs, e.getSourcePath(v), v.RowCount, func(batch *record.Batch, _ []byte) error { return renderer.writeRows(batch.Rows) })
 	if err == nil {
 		err = errors.Join(renderer.close(), output.Flush(), file.SyncData())
 	}
-	v.SizeBytes, v.SHA256 = counter.offset, hex.EncodeToString(hash.Sum(nil))
+	v.SizeBytes, v.SHA256, v.chunkChecksums = hasher.sizeBytes, hasher.formatSHA256(), hasher.chunkChecksums
 	return errors.Join(err, file.Close())
 }
 

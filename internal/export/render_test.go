@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +33,7 @@ func listExpectedColumns(t *testing.T, row *record.Row) map[string]any {
 			delete(flat, name)
 		}
 	}
+	expected["time_unix_nano"], expected["time"] = expected["time"], time.Unix(0, int64(row.Time)).UnixMicro()
 	if value, found := flat["value"]; found {
 		expected["value"] = value
 	}
@@ -44,6 +46,8 @@ func listExpectedColumns(t *testing.T, row *record.Row) map[string]any {
 func decodeColumn(t *testing.T, name string, value parquet.Value) (decoded any) {
 	switch {
 	case name == "time":
+		return value.Int64()
+	case name == "time_unix_nano":
 		return time.Unix(0, value.Int64()).UTC().Format(time.RFC3339Nano)
 	case value.Kind() == parquet.Int32:
 		return float64(value.Int32())
@@ -80,6 +84,9 @@ func TestParquetColumnsEqualTheFlatRecords(t *testing.T) {
 		require.NoError(t, err)
 		if len(file.RowGroups()) != 2 || file.NumRows() != int64(len(rows)) {
 			t.Fatalf("%s: %d rows in %d row groups, expected %d in 2", signal, file.NumRows(), len(file.RowGroups()), len(rows))
+		}
+		if schema := file.Schema().String(); !strings.Contains(schema, "unit=MICROS") || strings.Contains(schema, "unit=NANOS") {
+			t.Fatalf("%s: schema = %s, expected timestamps in microseconds only", signal, schema)
 		}
 		reader, decoded := parquet.NewGenericReader[any](file), make([]parquet.Row, 1)
 		for index := range rows {

@@ -173,7 +173,7 @@ func decodePart(export *followedExport, body []byte) (records []returnedRecord, 
 		return records, nil
 	}
 	rows, err := parquet.Read[struct {
-		Time       int64  `parquet:"time,timestamp(nanosecond)"`
+		Time       int64  `parquet:"time_unix_nano"`
 		Attributes []byte `parquet:"attributes"`
 		Resource   []byte `parquet:"resource"`
 	}](bytes.NewReader(body), int64(len(body)))
