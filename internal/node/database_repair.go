@@ -80,7 +80,7 @@ func (n *node) retryRepair(ctx context.Context, attempt func() error) error {
 			return err
 		}
 		n.env.Logger.Error("a damaged database cannot be repaired yet", "error", err)
-		if err := platform.Sleep(ctx, delay); err != nil {
+		if err := platform.Sleep(ctx, platform.AddJitter(delay)); err != nil {
 			return err
 		}
 	}

@@ -73,6 +73,8 @@ type Host struct {
 	unbuiltBytes atomic.Int64
 	// isOverQuota is refreshed with each report, about once a second.
 	isOverQuota atomic.Bool
+	// isResetting is set while VerifyOtherCopies runs, and after it has succeeded.
+	isResetting atomic.Bool
 }
 
 // Start opens the log replicas of the node and serves their methods.

@@ -47,7 +47,10 @@ func (r *replica) isTableComplete() bool { return r.copiedThrough >= r.releasedT
 func (h *Host) Database() *keystore.Database { return h.database }
 
 // VerifyOtherCopies returns nil if other nodes can supply every table of Database.
-func (h *Host) VerifyOtherCopies(ctx context.Context) error {
+// The caller must then reset it.
+func (h *Host) VerifyOtherCopies(ctx context.Context) (err error) {
+	h.isResetting.Store(true)
+	defer func() { h.isResetting.Store(err == nil) }()
 	for _, r := range h.replicas.List() {
 		r.mutex.Lock()
 		through := r.checkpoint.TableOffset // The log holds the later records.
@@ -62,7 +65,7 @@ func (h *Host) VerifyOtherCopies(ctx context.Context) error {
 	return nil
 }
 
-func (h *Host) answerRepair(_ context.Context, from cluster.NodeID, request *repairRequest, destination io.Writer) error {
+func (h *Host) answerRepair(_ context.Context, _ cluster.NodeID, request *repairRequest, destination io.Writer) error {
 	r, err := h.findReplica(request.Partition)
 	if err != nil {
 		return err
@@ -76,9 +79,9 @@ func (h *Host) answerRepair(_ context.Context, from cluster.NodeID, request *rep
 		return status.Errorf(status.Unavailable, "partition %d is applied through offset %d, expected %d", r.partition, through, request.AppliedOffset)
 	}
 	err = r.table.Send(destination, request.Selection)
-	// Two damaged nodes must not rely on each other, so the one with the lower ID resets first.
-	if request.PrecedesReset && h.database.IsDamaged() && from > h.View.LocalID() {
-		return status.Errorf(status.Gone, "the database of node %s is damaged too", h.View.LocalID())
+	// Two damaged nodes must not rely on each other.
+	if request.PrecedesReset && h.isResetting.Load() {
+		return status.Errorf(status.Gone, "the database of node %s may be reset too", h.View.LocalID())
 	}
 	return err
 }
