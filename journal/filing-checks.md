@@ -20,7 +20,7 @@ Dropping such a key from the matcher would end the silence of a service. But `na
 
 ## Refuse or repair a value
 
-`r-2; r-3` could be split and `Ada <...>` unwrapped. But a wrong guess is permanent, and a refusal costs a minute. Values are refused, with `literal` as the override. There are two tiers. Every request gets the checks that almost no real identifier fails. Text that people type also gets those that a real one sometimes fails, such as a space in an ID.
+`r-2; r-3` could be split and `Ada <...>` unwrapped. But a wrong guess is permanent, and a refusal costs a minute. Values are refused, with `literal` as the override. There are two tiers. Every request gets the checks that almost no real identifier fails. Text that people type also gets those that a real one sometimes fails, such as a space in an ID. A decomposed accent needs no guess, so the matcher compares composed forms instead.
 
 A reference cannot be tested with the matcher's definition of a distinctive value, because `CASE-1042` is one. Looking it up in stored telemetry would give a token without the scope `query` an oracle. So it is checked by form, and a name or a plain number passes.
 

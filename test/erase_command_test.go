@@ -20,9 +20,11 @@ func TestEraseCommandRefusesWhatWouldMissThePerson(t *testing.T) {
 	const logs = `{"resourceLogs": [{"resource": {"attributes": [{"key": "service.name", "value": {"stringValue": "billing"}}]}, "scopeLogs": [{"logRecords": [
 		{"timeUnixNano": "1", "attributes": [{"key": "user.id", "value": {"stringValue": "007"}}, {"key": "device.id", "value": {"stringValue": "d-1"}}]},
 		{"timeUnixNano": "2", "attributes": [{"key": "user.id", "value": {"stringValue": "r-2"}}]},
+		{"timeUnixNano": "2", "attributes": [{"key": "user.name", "value": {"stringValue": "Zo\u00eb Dahl"}}]},
+		{"timeUnixNano": "2", "attributes": [{"key": "user.name", "value": {"stringValue": "Rene\u0301 Moe"}}]},
 		{"timeUnixNano": "3", "body": {"stringValue": "{\"userId\":null}"}}]}]}]}`
 	sendBatch(t, node, client.Batch{ID: "logs", Signal: client.SignalLogs, Body: convertLogsToProtobuf(t, logs)})
-	waitForCount(t, node, client.SignalLogs, "service.name", "billing", 3)
+	waitForCount(t, node, client.SignalLogs, "service.name", "billing", 5)
 
 	inputPath, resultsPath := filepath.Join(t.TempDir(), "input.csv"), filepath.Join(t.TempDir(), "results.csv")
 	runErase := func(expectedExitCode int, expectedText string, arguments ...string) {
@@ -41,9 +43,9 @@ func TestEraseCommandRefusesWhatWouldMissThePerson(t *testing.T) {
 	require.NoError(t, os.WriteFile(inputPath, []byte(content), 0o600))
 	runErase(1, `"match_count": 1`, "--file", inputPath, "--dry-run", "--json")
 	runErase(2, "", "--file", inputPath, "--results", inputPath)
-	waitForCount(t, node, client.SignalLogs, "service.name", "billing", 3)
+	waitForCount(t, node, client.SignalLogs, "service.name", "billing", 5)
 	runErase(1, "several identifiers", "--file", inputPath, "--json")
-	waitForCount(t, node, client.SignalLogs, "service.name", "billing", 2)
+	waitForCount(t, node, client.SignalLogs, "service.name", "billing", 4)
 
 	require.NoError(t, os.WriteFile(inputPath, []byte(strings.NewReplacer("; r-3", "", "grace@example.com", "C").Replace(content)), 0o600))
 	runErase(0, "", "--file", inputPath, "--wait", "--results", resultsPath)
@@ -54,8 +56,13 @@ func TestEraseCommandRefusesWhatWouldMissThePerson(t *testing.T) {
 	if actual := regexp.MustCompile(`(er-\d+)-\w+`).ReplaceAllString(string(results), "$1"); actual != expected {
 		t.Errorf("results = %q, expected %q", actual, expected)
 	}
-	waitForCount(t, node, client.SignalLogs, "service.name", "billing", 1)
+	waitForCount(t, node, client.SignalLogs, "service.name", "billing", 3)
 	runErase(0, "er-5-", "user.id=guest", "--literal")
+
+	// Each name has the other normalization form than its record.
+	require.NoError(t, os.WriteFile(inputPath, []byte("user.name\nZoe\u0308 Dahl\nRen\u00e9 Moe\n"), 0o600))
+	runErase(0, "", "--file", inputPath)
+	waitForCount(t, node, client.SignalLogs, "service.name", "billing", 1)
 }
 
 func convertLogsToProtobuf(t *testing.T, logsJSON string) []byte {

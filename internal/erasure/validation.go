@@ -6,8 +6,6 @@ import (
 	"strings"
 	"unicode"
 
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/subject"
@@ -99,8 +97,6 @@ func CheckValue(value string) error {
 		return errors.New("has a replacement character, a byte order mark or a zero-width space: retype it, and send it in UTF-8")
 	case isIdentifierList(value):
 		return errors.New("holds several identifiers, expected one")
-	case !norm.NFC.IsNormalString(value):
-		return errors.New("has a letter and its accent as separate characters (it is not in Unicode NFC): retype it")
 	}
 	return nil
 }
