@@ -19,7 +19,7 @@ const filterSyntax = `Filters are ANDed. Quote those with characters that the sh
   KEY         !KEY          exists, does not exist
 
 KEY is a field (trace_id, span_id, name, kind, status, duration_ms, severity,
-body) or an attribute of the record or of its resource. Equality on a subject
+body), an attribute or a path such as events.name. Equality on a subject
 key, such as user.id, selects the records that erasing that subject would remove.`
 
 // filterOperators lists each operator before any that is a prefix of it.
