@@ -21,6 +21,9 @@ const (
 	verificationFileName = "verification"
 	// distrustNameFormat names an empty file. The segments through its number may be partly patched.
 	distrustNameFormat = "distrust-%d"
+	// gapNameFormat names an empty file. Offsets after its number were skipped, which the
+	// segments alone would not show if the state file were damaged.
+	gapNameFormat = "gap-%d"
 	// segmentNameFormat holds After, Through and the file number.
 	segmentNameFormat = "%020d-%020d-%010d" + segment.FileSuffix
 

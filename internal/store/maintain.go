@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -40,6 +41,12 @@ func (s *Store) commitBounds(ctx context.Context, start, through uint64) error {
 	}
 	defer s.commitSlot.Release(1)
 	start = max(start, s.state.Start)
+	if end := max(start, s.Status().Through); through > end {
+		s.gapStarts = append(s.gapStarts, end)
+		if err := s.writeFile(fmt.Sprintf(gapNameFormat, end), nil); err != nil {
+			return err
+		}
+	}
 	if err := s.writeState(start, through); err != nil {
 		return err
 	}
@@ -56,11 +63,29 @@ func (s *Store) runMaintenance(ctx context.Context) (time.Duration, error) {
 	expiredThrough, delay := s.findExpiredLocked()
 	_, _, garbageDelay := s.listGarbageLocked()
 	s.mutex.Unlock()
-	err := errors.Join(s.DropThrough(expiredThrough), s.collectGarbage())
+	err := errors.Join(s.DropThrough(expiredThrough), s.collectGarbage(), s.removeGapFiles(ctx))
 	if err == nil && s.isStateStale(ctx) {
 		err = s.commitBounds(ctx, 0, 0)
 	}
 	return min(delay, garbageDelay), err
+}
+
+// removeGapFiles removes the files with gapNameFormat once no offsets are corrupt.
+func (s *Store) removeGapFiles(ctx context.Context) error {
+	if err := s.commitSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.commitSlot.Release(1)
+	if len(s.gapStarts) == 0 || len(s.Status().Corrupt) > 0 {
+		return nil
+	}
+	for _, start := range s.gapStarts {
+		if err := s.removeFile(s.joinPath(fmt.Sprintf(gapNameFormat, start))); err != nil {
+			return err
+		}
+	}
+	s.gapStarts = nil
+	return s.syncDirectory()
 }
 
 // findExpiredLocked returns the end of the prefix of the chain that has expired,

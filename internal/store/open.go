@@ -69,6 +69,8 @@ func (s *Store) load() error {
 			}
 		} else if _, err := fmt.Sscanf(name, distrustNameFormat, &number); err == nil {
 			s.distrustedThrough, s.lastNumber = max(s.distrustedThrough, number), max(s.lastNumber, number)
+		} else if _, err := fmt.Sscanf(name, gapNameFormat, &number); err == nil {
+			s.gapStarts = append(s.gapStarts, number)
 		}
 	}
 	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.offsets.After, b.offsets.After) })
@@ -106,7 +108,7 @@ func (s *Store) loadState(entries []*entry) error {
 	// The segments prove everything but the start, and sweeps restore their stamps.
 	s.env.Logger.Error("store state is damaged; deriving it from the segments", "directory", s.directory)
 	if len(entries) > 0 {
-		s.state.Start, s.state.Through = entries[0].offsets.After, entries[0].offsets.After
+		s.state.Start, s.state.Through = slices.Min(append(slices.Clone(s.gapStarts), entries[0].offsets.After)), entries[0].offsets.After
 	}
 	return nil
 }

@@ -190,3 +190,20 @@ func TestSkippedOffsetsAreCorruptUntilTheyAreFilled(t *testing.T) {
 		recordtest.RequireSameRows(t, scanStore(t, rebuilt, Selection{}), f.rows)
 	})
 }
+
+func TestDamagedStateFileDoesNotHideSkippedOffsets(t *testing.T) {
+	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.SkipThrough(t.Context(), 4))
+		require.NoError(t, buildRows(f.Store, nil, 6, watermark.Stamp{}))
+		for _, expected := range [][]Range{{{Through: 4}}, nil} {
+			require.NoError(t, f.Close())
+			damageFile(t, f.fs, f.joinPath(stateFileName), 8)
+			f.Store = openStore(t, f.fs, f.ledger, Config{}, Options{})
+			if corrupt := f.Status().Corrupt; !slices.Equal(corrupt, expected) {
+				t.Fatalf("Corrupt = %v, expected %v", corrupt, expected)
+			}
+			require.NoError(t, f.DropThrough(4))
+			settle()
+		}
+	})
+}

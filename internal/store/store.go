@@ -112,10 +112,12 @@ type Store struct {
 	changed, wakeup platform.Notifier
 	closed          chan struct{}
 
-	// commitSlot serializes the additions to the directory, and guards lastNumber and state.
+	// commitSlot serializes the additions to the directory, and guards lastNumber, state and gapStarts.
 	commitSlot *semaphore.Weighted
 	lastNumber uint64
 	state      state
+	// gapStarts holds the number of each file with gapNameFormat.
+	gapStarts []uint64
 	// The segments with a number of at most distrustedThrough are corrupt. Only Open uses it.
 	distrustedThrough uint64
 	// garbageSlot serializes the removals, so that no commit waits for them.
