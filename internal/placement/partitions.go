@@ -68,11 +68,15 @@ func (p *planner) planSlots() {
 	isChanged := false
 	for index, assignment := range slots {
 		slotCounts[assignment.Partition] += countSlots(assignment.SlotRange)
+		report, isCurrent := p.findCurrentReport(&p.partitions[assignment.Partition])
+		isOpen := isCurrent && coversSlots(report.OpenSlots, assignment.SlotRange)
 		if assignment.MovingFrom == nil {
+			// After a recovery, a partition can lack the idempotency records of its own slots.
+			isBusy[assignment.Partition] = isBusy[assignment.Partition] || !isOpen
 			continue
 		}
 		isBusy[assignment.Partition], isBusy[*assignment.MovingFrom] = true, true
-		if report, isCurrent := p.findCurrentReport(&p.partitions[assignment.Partition]); isCurrent && coversSlots(report.OpenSlots, assignment.SlotRange) {
+		if isOpen {
 			editPartitions(assignment)
 			slots[index].MovingFrom, isChanged = nil, true
 		}
