@@ -30,6 +30,8 @@ type scenario struct {
 	run       func(injector)
 	// hasTwoStorageNodes leaves the storage role to one controller and one collector.
 	hasTwoStorageNodes bool
+	// hasDedicatedControllers leaves the controllers without another role.
+	hasDedicatedControllers bool
 }
 
 var scenarios = map[string]scenario{
@@ -66,6 +68,10 @@ var scenarios = map[string]scenario{
 	"lost-all-storage-directories": {run: func(i injector) { i.removeEverywhereAndRecover(cluster.RoleStorage, datadir.Storage) }},
 	// The nodes deleted the partitions that the survivor had missed, and a new node waited for lost rules.
 	"stale-surviving-controller": {run: injector.recoverFromStaleSurvivor},
+	// No witness detects this rollback. The nodes followed the old map, and sequences were issued again.
+	"rolled-back-controllers": {hasDedicatedControllers: true, run: injector.rollBackControllers},
+	// The old partition had sealed slots that the recovered map still routed to it.
+	"lost-slot-move": {hasDedicatedControllers: true, configure: func(c *config.Config) { c.Partitions = 1 }, run: injector.loseSlotMove},
 	// Few seeds have five controllers, and no random operation bounds the duration of a query.
 	"lost-controller-quorum": {run: injector.loseControllerQuorum},
 	"destroyed-machines":     {run: injector.queryBesideDestroyedMachines},
@@ -359,6 +365,9 @@ func (s scenario) listRoles() (roles [][]cluster.Role) {
 			nodeRoles := []cluster.Role{role, cluster.RoleStorage, cluster.RoleQuery}
 			if s.hasTwoStorageNodes && index > 0 {
 				nodeRoles = []cluster.Role{role, cluster.RoleQuery}
+			}
+			if s.hasDedicatedControllers && role == cluster.RoleController {
+				nodeRoles = nodeRoles[:1]
 			}
 			roles = append(roles, nodeRoles)
 		}
