@@ -24,7 +24,7 @@ func generateRows(seed uint64, count int) []Row {
 	for index := range rows {
 		row := &rows[index]
 		*row = Row{
-			Position: Position{random.Uint64() >> random.IntN(64), random.Uint32()},
+			Position: Position{Offset: random.Uint64() >> random.IntN(64), Ordinal: random.Uint32()},
 			Time:     random.Uint64() >> random.IntN(64), Duration: random.Uint64() >> random.IntN(64),
 			Kind: random.Int32N(5) - 1, Status: random.Int32N(4) - 1, Signal: Signals[random.IntN(len(Signals))],
 			Resource: generateBytes(), Scope: generateBytes(), Name: generateBytes(),

@@ -47,15 +47,17 @@ func ParseSignal(name string) (Signal, bool) {
 // SubjectDigest is the keyed digest of a subject key and a normalized value.
 type SubjectDigest [16]byte
 
-// Position identifies a row within its partition. It never changes.
+// Position identifies a row. It never changes.
 type Position struct {
 	// Offset is the log index of the entry that holds the row.
 	Offset uint64
 	// Ordinal is the index of the row within that entry.
 	Ordinal uint32
+	// Partition is the partition of the log. A store of one partition leaves it 0.
+	Partition uint32
 }
 
-// Compare orders positions by Offset, then by Ordinal.
+// Compare orders the positions of one partition by Offset, then by Ordinal.
 func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Offset, other.Offset), cmp.Compare(p.Ordinal, other.Ordinal))
 }
@@ -106,6 +108,9 @@ type Row struct {
 	// their key: keyless values, longer readings of a text, and those of span links and
 	// exemplars. InheritedTokenCount counts instead those that only occur without a key in Resource or Scope.
 	MentionCount, InheritedTokenCount uint32
+	// Owners holds the subjects that the trace of the row names, as far as regrouping
+	// has resolved them. Unlike Subjects it is stored, and cannot be derived from the row.
+	Owners []Owner
 }
 
 // NamedSubjects returns the subjects that the record names under their key, in an
