@@ -2,6 +2,7 @@ package subject
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 
 	"github.com/torvik/tombline/internal/record"
@@ -51,12 +52,19 @@ func (m *Matcher) forEachKeyMatch(key []byte, limit int, visit func(*pattern, ke
 	}
 }
 
-// scanKeylessAttribute is scanKeyValue for a scalar attribute without a candidate of the prefilter.
-func (s *scanner) scanKeylessAttribute(keyValue []byte) {
-	key, anyValue := record.SplitKeyValue(keyValue)
-	s.scanKeylessText(key)
-	outer := s.enterAttribute(key)
-	s.scanKeylessText(record.ParseValue(anyValue).Bytes())
+// scanKeylessAttribute is scanKeyValue for the scalar attribute data[start:], which has no
+// candidate of the prefilter. run is its first, and may include bytes of the framing.
+func (s *scanner) scanKeylessAttribute(data []byte, start int, run tokenRun) {
+	key, anyValue := record.SplitKeyValue(data[start:])
+	outer, text := s.enterAttribute(key), record.ParseValue(anyValue).Bytes()
+	if run.start < len(data)-len(anyValue) {
+		s.scanKeylessText(key)
+	}
+	if run.isToken && run.start >= len(data)-len(text) && run.end == len(data) {
+		s.probeToken(data[run.start:])
+	} else {
+		s.scanKeylessText(text)
+	}
 	s.exemptSince = outer
 }
 
@@ -94,8 +102,12 @@ func (s *scanner) isSelected(p *pattern) bool { return s.selected == nil || s.se
 
 // isPlainID reports whether text can hold no token but itself.
 func isPlainID(text []byte) bool {
-	end, _ := skipTokenPart(text, 0)
-	return end == len(text) && isAlphanumeric(getByte(text, 0)) && isAlphanumeric(text[end-1])
+	if len(text) == 0 || !isAlphanumeric(text[0]) || !isAlphanumeric(text[len(text)-1]) {
+		return false
+	}
+	var w window
+	w.classify(text)
+	return bits.OnesCount64(w[setDigit]|w[setLetter]|w[setDash]) == len(text)
 }
 
 // endsInWrapper reports whether text ends in a bracket, a quote or a percent escape, as a wrapped value and an object do.

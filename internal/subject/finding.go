@@ -133,7 +133,7 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 
 // probeToken records a distinctive value without a key.
 func (s *scanner) probeToken(token []byte) {
-	if s.remainingProbes--; s.remainingProbes < 0 {
+	if s.remainingProbes--; s.remainingProbes < 0 || !s.matcher.findsTokens {
 		return
 	}
 	if isLowerASCII(token) {

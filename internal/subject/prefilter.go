@@ -3,12 +3,12 @@ package subject
 const (
 	// prefixBytes of each pattern are compared.
 	prefixBytes = 4
-	// Each bit of a mask is a bucket of prefixes. The last two hold the special bytes.
-	patternBucketCount = 6
+	// Each bit of a mask is a bucket of prefixes.
+	bucketCount = 8
 )
 
-// prefilter finds the offsets of a text at which a pattern, in any letter case, or an
-// escape may start. It is the Teddy algorithm: a bucket matches if, for each of
+// prefilter finds the offsets of a text at which a pattern, in any letter case, may start.
+// It is the Teddy algorithm: a bucket matches if, for each of
 // prefixBytes bytes, it has a prefix with the same low nibble and one with the same high nibble.
 type prefilter struct {
 	// nibbleMasks[index][half][nibble] has the buckets that accept nibble as the low
@@ -24,14 +24,10 @@ func (f *prefilter) build(patterns []*pattern) {
 		prefix := pattern.getFirstWord()
 		prefix = prefix[:min(len(prefix), prefixBytes)]
 		if _, found := bucketByPrefix[prefix]; !found {
-			bucketByPrefix[prefix] = len(bucketByPrefix) % patternBucketCount
+			bucketByPrefix[prefix] = len(bucketByPrefix) % bucketCount
 		}
 		f.addPrefix(prefix, bucketByPrefix[prefix])
 	}
-	// The first two have the same high nibble, so their bucket matches nothing else.
-	f.addPrefix(`&`, patternBucketCount)
-	f.addPrefix(`%`, patternBucketCount)
-	f.addPrefix(`\`, patternBucketCount+1)
 	for character := range f.byteMasks {
 		for index, masks := range f.nibbleMasks {
 			f.byteMasks[character] |= uint32(masks[0][character&15]&masks[1][character>>4]) << (8 * index)

@@ -3,7 +3,7 @@ package subject
 import "golang.org/x/sys/cpu"
 
 // findCandidate returns an offset from offset to len(text), such that no pattern
-// and no special byte starts between the two.
+// starts between the two.
 func (f *prefilter) findCandidate(text []byte, offset int) int {
 	if cpu.X86.HasAVX2 {
 		return findCandidateAVX2(f, text, offset)

@@ -20,7 +20,6 @@ func FuzzPrefilter(f *testing.F) {
 		}
 		var filter prefilter
 		filter.build(patterns)
-		texts = append(texts, `&`, `%`, `\`)
 		text := append(make([]byte, position, 1<<17), content...)[position:]
 		expected := len(text)
 		for offset := len(text); offset >= 0; offset-- {

@@ -118,7 +118,7 @@ func (s *scanner) scanMessage(message *wire.Message, data []byte) {
 	if message == nil {
 		return
 	}
-	candidate := -1
+	candidate, run := -1, tokenRun{}
 	for offset := 0; offset < len(data); {
 		tag, _, payload, size := wire.ReadField(data[offset:])
 		if size == 0 {
@@ -144,19 +144,19 @@ func (s *scanner) scanMessage(message *wire.Message, data []byte) {
 		if descriptor.Kind == wire.KindString {
 			if candidate < offset {
 				s.scanLayers(payload)
-			} else {
+			} else if run.advance(data, offset-len(payload)) < offset {
 				s.scanKeylessText(payload)
 			}
 		} else if candidate < offset || !isScalarAttribute(payload) {
 			s.scanKeyValue(payload)
-		} else if mayHoldToken(payload) {
-			s.scanKeylessAttribute(payload)
+		} else if run.advance(data, offset-len(payload)) < offset {
+			s.scanKeylessAttribute(data[:offset], offset-len(payload), run)
 		}
 	}
 }
 
 // isScalarAttribute recognizes the usual KeyValue: a short key, then a short value that
-// is neither an array nor a map. Outside a map it has a keyed subject only if its bytes hold a candidate.
+// is neither an array nor a map. Outside a map it has a keyed subject only if its bytes hold a candidate or an escape.
 func isScalarAttribute(keyValue []byte) bool {
 	const keyTag = 0x0a
 	if len(keyValue) < 2 || len(keyValue) >= 0x80 || keyValue[0] != keyTag {
@@ -168,7 +168,7 @@ func isScalarAttribute(keyValue []byte) bool {
 
 // scanKeyValueList searches all entries for candidates at once, with their framing.
 func (s *scanner) scanKeyValueList(data []byte) {
-	candidate := -1
+	candidate, run := -1, tokenRun{}
 	for offset := 0; offset+2 <= len(data); {
 		start, end := offset+2, offset+2+int(data[offset+1])
 		if data[offset+1] >= 0x80 || end > len(data) {
@@ -183,8 +183,8 @@ func (s *scanner) scanKeyValueList(data []byte) {
 		}
 		if candidate < end || len(s.path) > 0 || !isScalarAttribute(data[start:end]) {
 			s.scanKeyValue(data[start:end])
-		} else if mayHoldToken(data[start:end]) {
-			s.scanKeylessAttribute(data[start:end])
+		} else if run.advance(data, start) < end {
+			s.scanKeylessAttribute(data[:end], start, run)
 		}
 		offset = end
 	}

@@ -99,14 +99,14 @@ func (s *scanner) scanText(text []byte) {
 
 // scanKeylessText is scanText for a text without a candidate of the prefilter.
 func (s *scanner) scanKeylessText(text []byte) {
-	if !s.matcher.findsTokens || !mayHoldToken(text) {
-		return
-	}
-	// The prefilter does not report color codes and the escapes of rsyslog.
-	if bytes.IndexByte(text, '[') >= 0 || bytes.IndexByte(text, '#') >= 0 {
+	switch run := findTokenRun(text, 0, true); {
+	case run.start == run.end:
+	case run.isToken && run.end == len(text):
+		s.probeToken(text[run.start:])
+	case mayHoldEscape(text[run.start:]):
 		s.scanLayers(text)
-	} else {
-		s.scanTokens(text)
+	default:
+		s.scanTokens(text[run.start:])
 	}
 }
 
@@ -119,11 +119,11 @@ func (s *scanner) scanLayers(text []byte) {
 		if s.scanPatterns(current) {
 			s.scanJSONPaths(current)
 		}
-		if s.matcher.findsTokens && s.selected == nil && mayHoldToken(current.text) {
+		if s.selected == nil {
 			s.scanTokens(current.text)
 		}
 		next := &s.layers[(depth-1)%2]
-		if depth > maxEscapeDepth || !next.decodeFrom(current, depth) {
+		if depth > maxEscapeDepth || !mayHoldEscape(current.text) || !next.decodeFrom(current, depth) {
 			return
 		}
 		current = next

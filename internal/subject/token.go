@@ -1,8 +1,6 @@
 package subject
 
 import (
-	"encoding/binary"
-	"math/bits"
 	"unicode"
 	"unicode/utf8"
 )
@@ -13,30 +11,10 @@ const (
 	minTokenDigitCount = 4
 	// maxVersionDigitCount bounds a suffix such as ".2", which makes another ID of what precedes it.
 	maxVersionDigitCount = 3
-	// minEmailBytes is the length of "a@b.c".
-	minEmailBytes = 5
 )
 
 // The lowest and the highest bit of each byte of a word.
 const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
-
-// mayHoldToken reports whether data has an "@" or minTokenDigitCount digits.
-func mayHoldToken(data []byte) bool {
-	if len(data) < 8 {
-		return len(data) >= minEmailBytes && isEmailAddress(data)
-	}
-	digitCount := 0
-	for offset := 0; offset < len(data); offset += 8 {
-		start := min(offset, len(data)-8)
-		word := binary.LittleEndian.Uint64(data[start:]) >> (8 * (offset - start) & 63)
-		low := word &^ highBits
-		digitCount += bits.OnesCount64(^((low ^ '0'*lowBits) + (0x80-10)*lowBits | word) & highBits)
-		if digitCount >= minTokenDigitCount || ^((low^'@'*lowBits)+0x7f*lowBits|word)&highBits != 0 {
-			return true
-		}
-	}
-	return false
-}
 
 // tokenCounts holds the number of characters, digits and letters of a token in 21 bits each.
 type tokenCounts uint64
@@ -103,6 +81,18 @@ type span struct{ start, end int }
 
 // appendTokens appends the distinctive tokens of text, which may overlap, in linear time.
 func appendTokens(tokens []span, text []byte) []span {
+	for run := findTokenRun(text, 0, false); run.start < run.end; run = findTokenRun(text, run.end, false) {
+		if run.isToken {
+			tokens = append(tokens, run.span)
+		} else {
+			tokens = appendRunTokens(tokens, text[:run.end], run.start)
+		}
+	}
+	return tokens
+}
+
+// appendRunTokens is appendTokens from offset on, one byte at a time.
+func appendRunTokens(tokens []span, text []byte, offset int) []span {
 	// Element N is the run of parts that the first N+1 joiners connect, through the current part.
 	var runs [len(tokenJoiners)]struct {
 		start  int
@@ -110,7 +100,7 @@ func appendTokens(tokens []span, text []byte) []span {
 	}
 	// The runs from this index on continue in the next part.
 	joinerIndex := len(tokenJoiners)
-	for offset := 0; offset < len(text); offset++ {
+	for ; offset < len(text); offset++ {
 		if character := text[offset]; countsByByte[character] == 0 && character < utf8.RuneSelf {
 			continue
 		}
@@ -150,7 +140,7 @@ func appendTokens(tokens []span, text []byte) []span {
 
 // appendPart appends part if it is distinctive, and again without any dashes and underscores around it.
 func appendPart(tokens []span, text []byte, part span, counts tokenCounts) []span {
-	if counts.isDistinctive() || isUUID(text[part.start:part.end]) {
+	if counts.isDistinctive() || isUUID(text[part.start:part.end]) && (counts+oneLetter).isDistinctive() {
 		tokens = append(tokens, part)
 	}
 	inner := part
@@ -214,7 +204,7 @@ func appendEmailAddress(tokens []span, text []byte, offset int) []span {
 
 // isDistinctive reports whether value as a whole is a token that matches without its key.
 func isDistinctive(value []byte, buffer *[]span) bool {
-	if len(value) > MaxTextValueBytes || !mayHoldToken(value) {
+	if len(value) > MaxTextValueBytes {
 		return false
 	}
 	*buffer = appendTokens((*buffer)[:0], value)
