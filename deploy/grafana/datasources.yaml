@@ -32,5 +32,9 @@ datasources:
     type: prometheus
     access: proxy
     url: $TOMBLINE_URL/prometheus
-    jsonData: *settings
+    jsonData:
+      httpHeaderName1: Authorization
+      tlsAuthWithCACert: true
+      # The export interval of the SDKs. At Grafana's default of 15s, the window of rate() holds one point.
+      timeInterval: 60s
     secureJsonData: *secrets

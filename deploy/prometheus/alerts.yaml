@@ -122,3 +122,41 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not verified a segment for 6 days."
           runbook: docs/runbook.md#tomblineverificationoverdue
+
+      - alert: TomblineSenderTokenRefused
+        expr: sum by (reason) (increase(tombline_auth_refusals_total{scope="ingest"}[15m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Senders get 401 or 403 ({{ $labels.reason }}) and discard their batches."
+          runbook: docs/runbook.md#tomblinesendertokenrefused
+
+      - alert: TomblineBatchesRejected
+        expr: sum by (result) (increase(tombline_ingest_requests_total{result!~"stored|replayed|unavailable"}[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Batches are rejected as {{ $labels.result }}, and their senders discard them."
+          runbook: docs/runbook.md#tomblinebatchesrejected
+
+      - alert: TomblineTokenExpiresSoon
+        expr: min by (id) (tombline_token_expiry_timestamp_seconds) - time() < 14 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Token {{ $labels.id }} expires within 14 days."
+          runbook: docs/runbook.md#tomblinetokenexpiressoon
+
+      - alert: TomblineCertificateExpiresSoon
+        expr: tombline_tls_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 21 days, or has expired."
+          runbook: docs/runbook.md#tomblinecertificateexpiressoon
+
+      - alert: TomblineConnectionsNearLimit
+        expr: tombline_client_connections / tombline_client_connections_limit > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has used over 80% of its client connections."
+          runbook: docs/runbook.md#tomblineconnectionsnearlimit

@@ -196,3 +196,71 @@ tests:
             exp_annotations:
               summary: "a has not verified a segment for 6 days."
               runbook: docs/runbook.md#tomblineverificationoverdue
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_auth_refusals_total{instance="a", scope="ingest", reason="expired"}', values: 0+0x25 1x45}
+      - {series: 'tombline_auth_refusals_total{instance="a", scope="query", reason="missing"}', values: 0+1x70}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineSenderTokenRefused}
+      - eval_time: 30m
+        alertname: TomblineSenderTokenRefused
+        exp_alerts:
+          - exp_labels: {severity: critical, reason: expired}
+            exp_annotations:
+              summary: "Senders get 401 or 403 (expired) and discard their batches."
+              runbook: docs/runbook.md#tomblinesendertokenrefused
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_ingest_requests_total{instance="a", result="too_large"}', values: 0+0x25 1x45}
+      - {series: 'tombline_ingest_requests_total{instance="a", result="unavailable"}', values: 0+1x70}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineBatchesRejected}
+      - eval_time: 30m
+        alertname: TomblineBatchesRejected
+        exp_alerts:
+          - exp_labels: {severity: warning, result: too_large}
+            exp_annotations:
+              summary: "Batches are rejected as too_large, and their senders discard them."
+              runbook: docs/runbook.md#tomblinebatchesrejected
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_token_expiry_timestamp_seconds{instance="a", id="5f1c09e2a7b3d846"}', values: 1210200x70}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineTokenExpiresSoon}
+      - eval_time: 30m
+        alertname: TomblineTokenExpiresSoon
+        exp_alerts:
+          - exp_labels: {severity: warning, id: 5f1c09e2a7b3d846}
+            exp_annotations:
+              summary: "Token 5f1c09e2a7b3d846 expires within 14 days."
+              runbook: docs/runbook.md#tomblinetokenexpiressoon
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_tls_certificate_expiry_timestamp_seconds{instance="a"}', values: 1815000x70}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineCertificateExpiresSoon}
+      - eval_time: 30m
+        alertname: TomblineCertificateExpiresSoon
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "The certificate of a expires within 21 days, or has expired."
+              runbook: docs/runbook.md#tomblinecertificateexpiressoon
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_client_connections{instance="a"}', values: 10x9 500x60}
+      - {series: 'tombline_client_connections_limit{instance="a"}', values: 512x70}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineConnectionsNearLimit}
+      - eval_time: 30m
+        alertname: TomblineConnectionsNearLimit
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "a has used over 80% of its client connections."
+              runbook: docs/runbook.md#tomblineconnectionsnearlimit

@@ -59,6 +59,10 @@ func newMetrics(env platform.Env, b *budget) *metrics {
 		series.duration = durations.WithLabelValues(name)
 		for index, protocolName := range protocolNames {
 			series.storedRequests[index] = m.requests.WithLabelValues(name, protocolName, "stored")
+			// increase() misses the first errors of a series that did not start at 0.
+			for _, code := range []status.Code{status.InvalidArgument, status.Conflict, status.TooLarge, status.UnsupportedMediaType} {
+				m.requests.WithLabelValues(name, protocolName, string(code))
+			}
 		}
 	}
 	return m

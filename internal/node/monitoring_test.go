@@ -27,6 +27,9 @@ func TestNodesExportTheMonitoredMetrics(t *testing.T) {
 		// A labeled metric appears with its first observation.
 		c.sendRequest("a", http.MethodPost, "/v1/traces", testSpan, http.StatusOK)
 		c.sendRequest("a", http.MethodPost, "/api/v1/count", `{"signal": "traces"}`, http.StatusOK)
+		_, body := c.sendRequest("a", http.MethodPost, "/api/v1/tokens", `{"name": "expiring", "scopes": ["query"], "lifetime": "1h"}`, http.StatusCreated)
+		c.token = decodeJSON[struct{ Token string }](t, body).Token
+		c.sendRequest("a", http.MethodGet, "/api/v1/cluster", "", http.StatusOK)
 		time.Sleep(time.Second)
 		var exported string
 		for _, host := range []string{"a", "b", "c"} {
