@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -40,6 +41,13 @@ Started again on the same DIR, the cluster reopens its data.`,
 			if err := errors.Join(options.Validate(), configError); err != nil {
 				return newUsageError("%w", err)
 			}
+			if options.LedgerBackupPath != "" {
+				description, err := verifyLedgerBackup(options.LedgerBackupPath, filepath.Join(options.Directory, dev.SecretFileName))
+				if err != nil {
+					return fmt.Errorf("--restore-ledger: %w", err)
+				}
+				printRestoreNotice(command, description)
+			}
 			err = runDevCluster(command, options, runsDemo)
 			if command.Context().Err() != nil {
 				return nil // A signal is the normal way to stop.
@@ -54,6 +62,7 @@ Started again on the same DIR, the cluster reopens its data.`,
 	flags.IntVar(&options.PartitionCount, "partitions", 0, "number of partitions of a new cluster (default: one for each collector)")
 	flags.IntVar(&options.BasePort, "base-port", 4317, "gRPC port of the first node; HTTP is on the next, and each node takes ten ports")
 	flags.StringVar(&options.ConfigPath, "config", "", "configuration file for all nodes")
+	flags.StringVar(&options.LedgerBackupPath, "restore-ledger", "", restoreLedgerUsage+"; DIR/secret must be that of its cluster")
 	flags.BoolVar(&runsDemo, "demo", false, "send sample traffic, erase a rider and replay that rider's phone buffer")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	return command
@@ -76,7 +85,9 @@ func runDevCluster(command *cobra.Command, options dev.Options, runsDemo bool) (
 	if err := nodes.flush(); err != nil {
 		return err
 	}
-	if runsDemo {
+	if cluster.IsLedgerMissing {
+		fmt.Fprintln(command.ErrOrStderr(), missingLedgerNotice)
+	} else if runsDemo {
 		if err := cluster.RunDemo(ctx, output); err != nil {
 			return fmt.Errorf("demo: %w", err)
 		}

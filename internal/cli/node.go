@@ -10,8 +10,10 @@ import (
 	"slices"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/torvik/tombline/internal/backup"
 	"github.com/torvik/tombline/internal/buildinfo"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/config"
@@ -31,6 +33,7 @@ type nodeFlags struct {
 	secretPath, configPath, logPath, advertiseHost string
 	partitionCount, expectedNodeCount              int
 	recoversControllers                            bool
+	ledgerBackupPath                               string
 }
 
 func newNodeCommand() *cobra.Command {
@@ -52,6 +55,15 @@ takes writes once it has 3 collectors and 2 storage nodes. Clients need TLS and 
 			}
 			if extra.recoversControllers {
 				return recoverControllers(command, options)
+			}
+			if extra.ledgerBackupPath != "" {
+				file, err := backup.OpenFile(vfs.Default, extra.ledgerBackupPath, options.Secret)
+				if err != nil {
+					return fmt.Errorf("--restore-ledger: %w", err)
+				}
+				defer file.Close()
+				options.LedgerBackup = file
+				printRestoreNotice(command, file.LedgerBackup)
 			}
 			return runNode(command, options, extra.logPath)
 		},
@@ -79,6 +91,8 @@ takes writes once it has 3 collectors and 2 storage nodes. Clients need TLS and 
 	flags.BoolVar(&options.Dev, "dev", false, "serve clients without TLS and tokens; only on loopback addresses")
 	completeFlag(command, "roles", cluster.AllRoles...)
 	flags.BoolVar(&extra.recoversControllers, "recover-controllers", false, "make this stopped controller the only one, after a majority is permanently lost, and exit")
+	flags.StringVar(&extra.ledgerBackupPath, "restore-ledger", "", restoreLedgerUsage)
+	command.MarkFlagsMutuallyExclusive("restore-ledger", "recover-controllers")
 	command.MarkFlagsRequiredTogether("tls-cert-file", "tls-key-file")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	cobra.CheckErr(command.MarkFlagRequired("secret-file"))
@@ -93,6 +107,7 @@ func (f *nodeFlags) complete(options *node.Options) (err error) {
 	if options.Secret, err = security.LoadSecret(f.secretPath); err != nil {
 		return err
 	}
+	options.SecretMarkerPath = f.secretPath + ".used"
 	options.Config.Partitions = cmp.Or(f.partitionCount, options.Config.Partitions)
 	options.Config.ExpectedNodes = cmp.Or(f.expectedNodeCount, options.Config.ExpectedNodes)
 	if len(f.join) > 0 {

@@ -41,11 +41,16 @@ type Options struct {
 	PartitionCount int
 	BasePort       int
 	ConfigPath     string
+	// LedgerBackupPath is passed to the controllers at this start, and is not part of their commands.
+	LedgerBackupPath string
 }
 
 // Cluster is a running development cluster.
 type Cluster struct {
 	devcluster.Description
+	// IsLedgerMissing is set if the cluster has formed again without its ledger, and so refuses batches.
+	IsLedgerMissing bool
+
 	directory string
 	lock      io.Closer
 	stop      context.CancelFunc
@@ -68,7 +73,11 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{Description: devcluster.Description{Nodes: nodes}, directory: options.Directory, lock: lock, stop: stop, exits: make(chan error, len(nodes))}
 	err = options.checkPortsFree(len(nodes))
 	for index := 0; index < len(nodes) && err == nil; index++ {
-		err = c.startNode(processCtx, &nodes[index])
+		var extraArguments []string
+		if options.LedgerBackupPath != "" && index < controllerCount {
+			extraArguments = []string{"--restore-ledger", options.LedgerBackupPath}
+		}
+		err = c.startNode(processCtx, &nodes[index], extraArguments)
 	}
 	if err == nil {
 		err = c.waitUntilReady(ctx)
@@ -112,14 +121,14 @@ func prepareDirectory(options *Options) (lock io.Closer, err error) {
 	return lock, nil
 }
 
-func (c *Cluster) startNode(ctx context.Context, node *devcluster.Node) error {
+func (c *Cluster) startNode(ctx context.Context, node *devcluster.Node, extraArguments []string) error {
 	logPath := getLogPath(c.directory, node.Name)
 	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
 		return err
 	}
 	defer logFile.Close()
-	command := exec.CommandContext(ctx, node.Command[0], node.Command[1:]...)
+	command := exec.CommandContext(ctx, node.Command[0], slices.Concat(node.Command[1:], extraArguments)...)
 	command.Stdout, command.Stderr, command.WaitDelay = logFile, logFile, stopTimeout
 	command.Cancel = func() error {
 		// A paused node handles SIGTERM only after SIGCONT.
@@ -159,7 +168,7 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 		}
 	}
 	for {
-		err := checkReady(ctx, clients)
+		err := c.checkReady(ctx, clients)
 		if err == nil {
 			return nil
 		}
@@ -173,8 +182,8 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 	}
 }
 
-// checkReady returns nil if every node is ready and every partition has a leader.
-func checkReady(ctx context.Context, clients []*client.Client) error {
+// checkReady returns nil if every node is ready and every partition has a leader. It sets IsLedgerMissing.
+func (c *Cluster) checkReady(ctx context.Context, clients []*client.Client) error {
 	for _, nodeClient := range clients {
 		if err := nodeClient.DoJSON(ctx, http.MethodGet, "/readyz", nil, nil); err != nil {
 			return err

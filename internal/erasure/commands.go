@@ -195,6 +195,9 @@ func (s *Service) applyFile(tx *control.Tx, request *fileRequest) (*fileOutcome,
 	if err != nil {
 		return nil, err
 	}
+	if writer.state.IsRestoring {
+		return nil, errRestoring
+	}
 	if err := writer.loadTokens(request.Filings); err != nil {
 		return nil, err
 	}
@@ -245,6 +248,9 @@ func (s *Service) applyAddRules(tx *control.Tx, request *rulesRequest) (*client.
 	if err != nil {
 		return nil, err
 	}
+	if writer.state.IsRestoring {
+		return nil, errRestoring
+	}
 	extended, changedKeys, err := writer.rules.Rules.Extend(request.Addition)
 	if err != nil {
 		return nil, err
@@ -267,6 +273,9 @@ func (s *Service) applyComplete(tx *control.Tx, request *completeRequest) (*bool
 	writer, err := newLedgerWriter(tx)
 	if err != nil {
 		return nil, err
+	}
+	if writer.state.IsRestoring || request.Stamp.Sequence < writer.state.RestoredSequence {
+		return new(false), nil
 	}
 	if !isAdvance(writer.state.Completed, request.Stamp) || !writer.state.Head.Covers(request.Stamp) {
 		return new(false), nil

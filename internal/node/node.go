@@ -5,6 +5,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/torvik/tombline/internal/api"
+	"github.com/torvik/tombline/internal/backup"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/config"
 	"github.com/torvik/tombline/internal/control"
@@ -39,6 +41,12 @@ type Options struct {
 	Dev bool
 	// CertificateFile and KeyFile replace the certificate that derives from Secret.
 	CertificateFile, KeyFile string
+
+	// LedgerBackup, unless it is nil, is restored before the node joins.
+	LedgerBackup *backup.File
+	// SecretMarkerPath, unless it is empty, names a file outside DataDirectory that
+	// records that Secret has formed a cluster.
+	SecretMarkerPath string
 	// TombstoneFlushCount is tombstone.Options.FlushCount.
 	TombstoneFlushCount int
 }
@@ -141,6 +149,7 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	n.env.Logger.Info("joined the cluster", "id", n.agent.LocalID(), "roles", n.Roles)
+	n.writeSecretMarker()
 
 	// The heartbeats outlast ctx, until leadership is handed over.
 	runCtx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -150,8 +159,12 @@ func (n *node) run(ctx context.Context) error {
 		n.workers.Go(func() { n.watchControl(runCtx, cancel) })
 	}
 	n.workers.Go(func() { cancel(n.agent.Run(runCtx, n.collectReport)) })
-	if err := n.startServices(runCtx, cancel); err != nil {
-		return err
+	// startServices can wait for tombstones.
+	stopWatching := context.AfterFunc(ctx, func() { cancel(nil) })
+	err = n.startServices(runCtx, cancel)
+	stopWatching()
+	if err != nil {
+		return cmp.Or(context.Cause(runCtx), err)
 	}
 	n.workers.Go(func() { n.offerLateTombstones(runCtx) })
 	if n.collector != nil {
@@ -192,7 +205,7 @@ func (n *node) openMembership() error {
 			PeerAddress: n.PeerAdvertise, HTTPURL: scheme + n.HTTPAdvertise, GRPCAddress: n.GRPCAdvertise,
 		},
 		OfferLedger: n.offerLedger, GetTombstoneSequence: n.getTombstoneSequence,
-		Join: n.Config.Join, Secret: n.Secret,
+		Join: n.Config.Join, Secret: n.Secret, RestoreLedger: n.getLedgerRestorer(),
 	})
 	if err != nil {
 		return err

@@ -38,6 +38,8 @@ type Options struct {
 	// Directory replaces a new temporary directory, and BasePort a reserved block of ports.
 	Directory string
 	BasePort  int
+	// LedgerBackupPath is the --restore-ledger file.
+	LedgerBackupPath string
 }
 
 // Cluster is a running "tombline dev".
@@ -64,6 +66,9 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 		"--nodes", strconv.Itoa(options.NodeCount), "--storage-nodes", strconv.Itoa(options.StorageNodeCount)}
 	if options.PartitionCount > 0 {
 		arguments = append(arguments, "--partitions", strconv.Itoa(options.PartitionCount))
+	}
+	if options.LedgerBackupPath != "" {
+		arguments = append(arguments, "--restore-ledger", options.LedgerBackupPath)
 	}
 	if options.Config != "" {
 		configPath := filepath.Join(directory, "test-config.yaml")
