@@ -556,7 +556,7 @@ components:
       type: object
       required: [key, op]
       properties:
-        key: {type: string, description: "A field, else an attribute of the record, else one of its resource."}
+        key: {type: string, description: "A field, else an attribute of the record, else one of its resource, else any other value that the record displays. A key with a leading dot is a path in the flat record."}
         op: {type: string, enum: [eq, ne, lt, le, gt, ge, contains, not_contains, regex, not_regex, exists, not_exists]}
         value: {oneOf: [{type: string}, {type: number}, {type: boolean}]}
     QueryRequest:
