@@ -34,8 +34,8 @@ const (
 )
 
 const (
-	// valueVersion is the first byte of every JSON value of the ledger.
-	valueVersion = 1
+	// valueVersion is the first byte of every JSON value of the ledger. Version 1 only lacks some fields.
+	valueVersion = 2
 	// maxChunkEntryCount trades the number of keys against the cost of reading one entry.
 	maxChunkEntryCount = 128
 	// maxDeltaTombstoneCount keeps a delta near 0.5 MB.
@@ -140,8 +140,8 @@ func writeValue(tx *control.Tx, key []byte, value any) error {
 }
 
 func decodeValue(key, encoded []byte, value any) error {
-	if len(encoded) == 0 || encoded[0] != valueVersion {
-		return fmt.Errorf("ledger value %q does not have version %d", key, valueVersion)
+	if len(encoded) == 0 || encoded[0] == 0 || encoded[0] > valueVersion {
+		return fmt.Errorf("ledger value %q does not have a version from 1 to %d", key, valueVersion)
 	}
 	if err := json.Unmarshal(encoded[1:], value); err != nil {
 		return fmt.Errorf("decode ledger value %q: %w", key, err)
