@@ -11,27 +11,35 @@ type Peer struct {
 	IsWitness bool `json:"is_witness,omitempty"`
 }
 
+// ControlWitnessCount is the number of nodes outside the control group that witness its commits.
+const ControlWitnessCount = 2
+
 // ListPeers returns the members of the control group and the witnesses of the node with id, sorted
-// by ID and without that node. Its witnesses share a group with it: the log
-// replicas of a partition, its storage replicas, or the control group.
+// by ID and without that node. Its witnesses share a partition or the control group
+// with it. For a member of that group, the list includes ControlWitnessCount nodes outside it.
 func (m *Map) ListPeers(id NodeID) []Peer {
 	isWitness := map[NodeID]bool{}
 	for index := range m.Partitions {
-		for _, replicas := range [][]Replica{m.Partitions[index].Log, m.Partitions[index].Storage} {
-			if slices.ContainsFunc(replicas, func(replica Replica) bool { return replica.Node == id }) {
-				for _, replica := range replicas {
-					isWitness[replica.Node] = true
-				}
+		replicas := slices.Concat(m.Partitions[index].Log, m.Partitions[index].Storage)
+		if slices.ContainsFunc(replicas, func(replica Replica) bool { return replica.Node == id }) {
+			for _, replica := range replicas {
+				isWitness[replica.Node] = true
 			}
 		}
 	}
 	local := m.FindNode(id)
 	var peers []Peer
+	otherNodeCount := 0
 	for index := range m.Nodes {
 		node := &m.Nodes[index]
 		peer := Peer{ID: node.ID, Address: node.PeerAddress, IsController: node.ControlMember}
-		peer.IsWitness = isWitness[node.ID] || (peer.IsController && local != nil && local.ControlMember)
-		if node.ID != id && !node.Decommissioned && (peer.IsController || peer.IsWitness) {
+		isControlPeer := local != nil && local.ControlMember && !node.Decommissioned
+		if isControlPeer && !node.ControlMember {
+			otherNodeCount++
+			isControlPeer = otherNodeCount <= ControlWitnessCount
+		}
+		peer.IsWitness = isWitness[node.ID] || (peer.IsController && isControlPeer)
+		if node.ID != id && !node.Decommissioned && (peer.IsController || peer.IsWitness || isControlPeer) {
 			peers = append(peers, peer)
 		}
 	}

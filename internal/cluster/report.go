@@ -90,8 +90,12 @@ type ReplicaReport struct {
 	// IsCorrupt is set while a segment is damaged or missing. Damage lists those that the replica has failed to repair.
 	IsCorrupt bool     `json:"is_corrupt,omitempty"`
 	Damage    []Damage `json:"damage,omitempty"`
+	// UnreachableStorage lists the storage nodes of the partition that a log replica cannot reach.
+	UnreachableStorage []NodeID `json:"unreachable_storage,omitempty"`
 	// Failure is set by a replica that cannot continue and must be replaced.
 	Failure string `json:"failure,omitempty"`
+	// HoldsOnlyCopy is set with Failure by a diverged log replica that must not be destroyed yet.
+	HoldsOnlyCopy bool `json:"holds_only_copy,omitempty"`
 	// Destroyed is set once a replica in state ReplicaDestroying has no file left.
 	Destroyed bool `json:"destroyed,omitempty"`
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/torvik/tombline/internal/multiraft"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/transport"
 )
@@ -181,4 +182,15 @@ func (g *Group) deliverResult(proposalID uint64, result commandResult) {
 		delete(g.waiters, proposalID)
 		results <- result
 	}
+}
+
+// ListDivergedCommands returns the names of the commands that only the diverged replica holds.
+func ListDivergedCommands(divergence *multiraft.DivergenceError) (names []string) {
+	for _, entry := range divergence.Entries {
+		if entry.Index >= divergence.ConflictIndex {
+			command, _ := decodeCommandEntry(entry.Data) // An undecodable command has the empty name.
+			names = append(names, command.name)
+		}
+	}
+	return names
 }

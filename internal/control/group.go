@@ -34,6 +34,9 @@ var errClosed = status.Errorf(status.Unavailable, "control group is closed")
 // Group is the local replica of the control group. RegisterCommand, OnRestore
 // and RunWhileLeader must be called before Start.
 type Group struct {
+	// ListWitnesses may be set before Start; see multiraft.GroupConfig.
+	ListWitnesses func() []cluster.NodeID
+
 	env       platform.Env
 	host      *multiraft.Host
 	transport *transport.Transport
@@ -147,6 +150,7 @@ func (g *Group) startReplica(config multiraft.GroupConfig) error {
 	config.GroupID, config.ReplicaID = groupID, uint64(g.transport.LocalID())
 	config.Directory, config.StateMachine = g.env.FS.PathJoin(g.directory, "wal"), stateMachine{g}
 	config.ResolveNode = func(replicaID uint64) (cluster.NodeID, bool) { return cluster.NodeID(replicaID), true }
+	config.ListWitnesses, config.SurvivesCommonRollback = g.ListWitnesses, true
 	replica, err := g.host.StartGroup(config)
 	if err != nil {
 		return err

@@ -287,9 +287,11 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 		Replicas:  make(map[cluster.Epoch]cluster.ReplicaReport, len(current.clusterMap.Partitions)*(placement.LogReplicaCount+placement.StorageReplicaCount)),
 		Leaders:   make(map[cluster.PartitionID]placement.Leader, len(current.clusterMap.Partitions)),
 	}
+	_, interval := GetHeartbeatTiming(len(current.nodes))
 	for id, record := range current.nodes {
 		c := l.getContact(id)
 		condition := placement.NodeCondition{
+			Overdue:  c.isUp() && l.getSilence(c) > interval*3/2,
 			Up:       c.isUp(),
 			Slow:     !c.lastSlow.IsZero() && time.Since(c.lastSlow) < slowHoldTime,
 			Draining: record.Dismissed,

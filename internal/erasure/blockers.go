@@ -63,6 +63,7 @@ var causeTexts = map[string]causeText{
 	replicaset.CauseDiskFull:  {3, "has a full disk", "free or add disk space on the node"},
 	replicaset.CauseIOError:   {3, "has I/O errors", "repair the disk of the node, or decommission the node"},
 	replicaset.CauseCorrupt:   {3, "has corrupt data", "bring up another replica of the partition, from which it repairs itself"},
+	replicaset.CauseDiverged:  {3, "has diverged and holds batches that the other replicas lack", "decommission the node, which discards those batches"},
 	replicaset.CauseNoLeader:  {2, "has no partition leader", "bring up a majority of the log replicas of the partition"},
 	causeRecovering:           {1, "has not reported since it or the controller started", ""},
 	causeBackfill:             {0, "is scanning older data under the new matching rules", ""},

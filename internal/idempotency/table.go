@@ -136,6 +136,21 @@ func (t *Table) Find(id [16]byte) (Record, bool, error) {
 	return record, err == nil, err
 }
 
+// FindLast returns the record with the highest log offset that is at most through.
+func (t *Table) FindLast(through uint64) (last LoggedRecord, found bool, err error) {
+	prefix := t.appendKey(nil, keyByOffset)
+	iterator, err := t.database.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: t.appendNumberKey(nil, keyByOffset, through+1)})
+	if err != nil {
+		return last, false, err
+	}
+	if found = iterator.Last(); found {
+		last.LogOffset = binary.BigEndian.Uint64(iterator.Key()[len(prefix):])
+		last.Record, _, err = DecodeRecord(iterator.Value())
+	}
+	err = errors.Join(err, iterator.Close())
+	return last, found && err == nil, err
+}
+
 // ReadDropTotal returns the written total of the erasure with sequence.
 func (t *Table) ReadDropTotal(sequence uint64) (Drop, error) {
 	value, err := t.get(t.appendNumberKey(nil, keyDropTotal, sequence))

@@ -197,3 +197,13 @@ func listWitnessTargets(peers []cluster.Peer) []transport.Target {
 	}
 	return targets
 }
+
+// ListControlWitnesses returns the witnesses of the commits of the control group.
+func (a *Agent) ListControlWitnesses() (ids []cluster.NodeID) {
+	for _, peer := range a.listPeers() {
+		if !peer.IsController && len(ids) < cluster.ControlWitnessCount {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return ids
+}

@@ -46,6 +46,12 @@ type GroupConfig struct {
 	// ResolveNode returns the node of a replica. It must not block. A replica
 	// that it does not know is answered at the node that its message came from.
 	ResolveNode func(replicaID uint64) (cluster.NodeID, bool)
+	// ListWitnesses, if set, returns nodes outside the group that remember which replicas
+	// hold each commit. A replica asks them before it votes. It must not block.
+	ListWitnesses func() []cluster.NodeID
+	// SurvivesCommonRollback lets a replica run although it lacks a witnessed entry, if
+	// every other voter lacks it too. The state machine must then recover by itself.
+	SurvivesCommonRollback bool
 	// IsBoundary, if set, selects the entries after which the log starts a new
 	// file, which makes Compact at their indexes cheap.
 	IsBoundary func(entryData []byte) bool

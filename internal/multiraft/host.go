@@ -79,6 +79,10 @@ func NewHost(env platform.Env, t *transport.Transport, config Config) *Host {
 	h := &Host{env: env, transport: t, config: config, metrics: newMetrics(env.Metrics), stopTicker: cancel, groups: map[uint64]*Group{}}
 	t.HandleMessages(messageChannel, h.handleMessage)
 	snapshotMethod.Handle(t, h.handleSnapshot)
+	commits := &witness{indexes: map[groupHistory]map[uint64]uint64{}}
+	t.HandleMessages(witnessChannel, commits.recordIndexes)
+	witnessMethod.Handle(t, commits.getIndex)
+	lastIndexMethod.Handle(t, h.getLastIndex)
 	h.ticker.Go(func() { h.runTicker(ctx) })
 	return h
 }

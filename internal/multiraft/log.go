@@ -142,6 +142,9 @@ func (r *replica) dispatchApply(m *raftpb.Message) error {
 	if l := r.leadership; l != nil && l.firstIndex == 0 && last.Term == l.term {
 		l.firstIndex, task.leaderTerm, task.isUrgent = last.Index, l.term, true
 	}
+	if r.leadership != nil {
+		r.publishCommit()
+	}
 	// The state machine may read Status, or propose again, as soon as it has the task.
 	r.publishStatus()
 	r.applyTasks.push(task)

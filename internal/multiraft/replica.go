@@ -67,6 +67,9 @@ func (r *replica) run() {
 }
 
 func (r *replica) runLoop() error {
+	if err := r.checkWitnesses(); err != nil {
+		return err
+	}
 	flushTimer := time.NewTimer(0)
 	defer flushTimer.Stop()
 	r.postCommand((*replica).campaignIfOnlyVoter)
@@ -152,6 +155,9 @@ func (r *replica) receive(received envelope) error {
 			return fmt.Errorf("%w: last index is %d, but %d was acknowledged", ErrLogLost, r.lastIndex, m.GetCommit())
 		}
 	case raftpb.MsgApp:
+		if err := r.checkAppend(m); err != nil {
+			return err
+		}
 		isBacklogged := r.backlogBytes > maxBacklogBytes && r.dispatchedIndex < r.state.Commit
 		if isBacklogged || r.diskTaskCount > maxDiskTaskCount {
 			return nil

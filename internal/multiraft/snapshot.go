@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -93,17 +94,26 @@ func (g *Group) receiveSnapshot(ctx context.Context, received envelope) error {
 	snapshot := received.message.Snapshot
 	index := snapshot.GetMetadata().GetIndex()
 	isNeeded := false
+	var dispatchedIndex uint64
 	err := g.callLoop(func(r *replica, result chan<- error) {
 		// With a matching entry, the log already leads to the snapshot's state.
 		term, _ := r.storage.Term(index)
 		isNeeded = index > r.state.Commit && term != snapshot.GetMetadata().GetTerm()
+		dispatchedIndex = r.dispatchedIndex
 		result <- r.checkSnapshot(received)
 	})
 	if err != nil {
 		return err
 	}
 	if isNeeded {
+		// PrepareSnapshot may compare the applied state with that of the sender.
+		if err := g.waitUntilApplied(ctx, dispatchedIndex); err != nil {
+			return err
+		}
 		if err := g.config.StateMachine.PrepareSnapshot(ctx, received.node, index, snapshot.GetData()); err != nil {
+			if errors.Is(err, ErrDiverged) {
+				g.postCommand(func(r *replica) { r.fail(r.newDivergenceError(index)) })
+			}
 			return fmt.Errorf("prepare snapshot %d: %w", index, err)
 		}
 	}
@@ -125,7 +135,11 @@ func (r *replica) checkSnapshot(received envelope) error {
 	if term := received.message.GetTerm(); !isAdmitted || term < r.state.Term {
 		return fmt.Errorf("snapshot of term %d is obsolete or for another replica", term)
 	}
-	return nil
+	metadata := received.message.Snapshot.GetMetadata()
+	if err = r.checkLeaderEntry(metadata.GetIndex(), metadata.GetTerm()); err != nil {
+		r.fail(err)
+	}
+	return err
 }
 
 // stepSnapshot returns nil if the index of the snapshot is committed afterwards.

@@ -53,6 +53,7 @@ func (n *node) startControl(initialVoters []cluster.NodeID) error {
 		return err
 	}
 	n.controlGroup = role.group
+	role.group.ListWitnesses = n.agent.ListControlWitnesses
 	return role.group.Start(initialVoters)
 }
 
@@ -60,11 +61,15 @@ func (n *node) startControl(initialVoters []cluster.NodeID) error {
 func (n *node) watchControl(ctx context.Context, stop func(error)) {
 	for {
 		changed := n.controlGroup.Raft().Changed()
+		var divergence *multiraft.DivergenceError
 		switch err := n.controlGroup.Raft().Status().Failure; {
 		case errors.Is(err, multiraft.ErrSuperseded):
 			stop(err)
 		case errors.Is(err, multiraft.ErrLogLost):
 			n.agent.RequestQuarantine(err)
+		case errors.As(err, &divergence):
+			n.handleControlDivergence(ctx, divergence)
+			return
 		case err != nil:
 			// A quarantine is permanent, so it is not the answer to a failure that a
 			// restart may cure or that may hit every controller at once.

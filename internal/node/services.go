@@ -77,6 +77,9 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	}
 	query.NewServer(n.env, n.transport, n.tombstones, n)
 	n.engine = query.NewEngine(n.env, n.transport, n.agent, n.router)
+	if n.collector != nil {
+		n.engine.FindRelay = n.collector.FindRelay
+	}
 	if n.hasRole(cluster.RoleQuery) {
 		n.exports, err = export.Open(n.env, export.Config{
 			Directory: n.getPath(datadir.Exports), Transport: n.transport, Control: n.controlClient, Tombstones: n.tombstones,
@@ -101,7 +104,7 @@ func (n *node) startReplicas() (err error) {
 		n.collector, err = partition.Start(n.env, partition.Config{
 			Directory: n.getPath(datadir.Log), IdempotencyDirectory: n.getPath(datadir.Idempotency),
 			CutInterval: n.Config.CutInterval, Retention: n.Config.Retention, SpillQuotaBytes: int64(n.Config.SpillQuota),
-			View: n.agent, Transport: n.transport, Router: n.router, Raft: n.raft, Stores: n.stores,
+			View: n.agent, Transport: n.transport, Router: n.router, Raft: n.raft, Stores: n.stores, RequestQuarantine: n.agent.RequestQuarantine,
 			Tombstones: n.tombstones, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
 		})
 		if err != nil {

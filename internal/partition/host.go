@@ -13,7 +13,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,6 +56,8 @@ type Config struct {
 	Clock      *clusterclock.Clock
 	// ReportSoon asks for an early heartbeat.
 	ReportSoon func()
+	// RequestQuarantine has the whole data directory replaced.
+	RequestQuarantine func(cause error)
 }
 
 // Host runs the log replicas that the cluster map assigns to this node.
@@ -74,7 +76,10 @@ type Host struct {
 	// isOverQuota is refreshed with each report, about once a second.
 	isOverQuota atomic.Bool
 	// isResetting is set while VerifyOtherCopies runs, and after it has succeeded.
-	isResetting atomic.Bool
+	isResetting  atomic.Bool
+	failedProbes atomic.Pointer[failedProbeCounts]
+	stopProbes   context.CancelFunc
+	prober       sync.WaitGroup
 }
 
 // Start opens the log replicas of the node and serves their methods.
@@ -85,6 +90,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	}
 	h := &Host{Config: config, env: env, database: database, forwardedBudget: semaphore.NewWeighted(maxForwardedBytes)}
 	h.largeAppendSlot, h.largeBuildSlot = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+	h.failedProbes.Store(&failedProbeCounts{})
 	h.replicas, err = replicaset.Start(env, config.View, replicaset.Config[*replica]{
 		Directory:  config.Directory,
 		List:       func(partition *cluster.Partition) []cluster.Replica { return partition.Log },
@@ -97,11 +103,16 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	}
 	h.registerMetrics()
 	h.registerMethods()
+	ctx, cancel := context.WithCancel(context.Background())
+	h.stopProbes = cancel
+	h.prober.Go(func() { h.runProbes(ctx) })
 	return h, nil
 }
 
 // Close stops the replicas. The transport must be closed first, so that no method is running.
 func (h *Host) Close() error {
+	h.stopProbes()
+	h.prober.Wait()
 	return errors.Join(h.replicas.Close(), h.database.Close())
 }
 
@@ -147,6 +158,7 @@ func (h *Host) registerMethods() {
 	handleOnReplica(h, DropCountMethod, func(request *DropCountRequest) cluster.PartitionID { return request.Partition }, (*replica).answerDropCount)
 	handleOnReplica(h, PollMethod, func(request *PollRequest) cluster.PartitionID { return request.Partition }, (*replica).answerPoll)
 	handleOnReplica(h, releaseMethod, func(request *releaseRequest) cluster.PartitionID { return request.Partition }, (*replica).releaseSlots)
+	handleOnReplica(h, handoverMethod, func(request *handoverRequest) cluster.PartitionID { return request.Partition }, (*replica).answerHandover)
 	repairMethod.Handle(h.Transport, h.answerRepair)
 	tableMethod.Handle(h.Transport, func(_ context.Context, _ cluster.NodeID, request *tableRequest, destination io.Writer) error {
 		r, err := h.findReplica(request.Partition)
@@ -205,11 +217,7 @@ func (h *Host) HandOver(ctx context.Context) {
 	var transferring []*replica
 	for _, r := range h.replicas.List() {
 		raftStatus := r.group.Status()
-		index := slices.IndexFunc(raftStatus.Voters, func(voter uint64) bool {
-			return voter != uint64(r.epoch) && slices.Contains(raftStatus.CaughtUp, voter)
-		})
-		if raftStatus.IsLeader && index >= 0 {
-			r.group.TransferLeadership(raftStatus.Voters[index])
+		if raftStatus.IsLeader && r.transferToAnyVoter(raftStatus) {
 			transferring = append(transferring, r)
 		}
 	}

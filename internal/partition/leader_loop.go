@@ -59,11 +59,8 @@ func (r *replica) lead(l *leadership) {
 		if r.publishProgress(l, clusterMap) {
 			placement := clusterMap.FindPartition(r.partition)
 			raftStatus := r.reconcileMembers(l, placement)
-			preferred := uint64(placement.PreferredLeader)
-			if placement.PreferredLeader != r.epoch && time.Since(handoverAt) > handoverInterval &&
-				slices.Contains(raftStatus.Voters, preferred) && slices.Contains(raftStatus.CaughtUp, preferred) {
+			if placement.PreferredLeader != r.epoch && time.Since(handoverAt) > handoverInterval && r.transferTowards(placement.PreferredLeader, raftStatus) {
 				handoverAt = time.Now()
-				r.group.TransferLeadership(preferred)
 			}
 		}
 		timer.Reset(delay)
@@ -76,6 +73,27 @@ func (r *replica) lead(l *leadership) {
 		case <-timer.C:
 		}
 	}
+}
+
+// transferTowards starts a handover to preferred and reports whether it did. A leader that
+// is cut off from storage may be cut off from preferred too, and then hands over to any voter.
+func (r *replica) transferTowards(preferred cluster.Epoch, raftStatus multiraft.Status) bool {
+	if slices.Contains(raftStatus.Voters, uint64(preferred)) && slices.Contains(raftStatus.CaughtUp, uint64(preferred)) {
+		r.group.TransferLeadership(uint64(preferred))
+		return true
+	}
+	return len(r.listUnreachableStorage()) > 0 && r.transferToAnyVoter(raftStatus)
+}
+
+// transferToAnyVoter starts a handover to a voter that has caught up, and reports whether there is one.
+func (r *replica) transferToAnyVoter(raftStatus multiraft.Status) bool {
+	index := slices.IndexFunc(raftStatus.Voters, func(voter uint64) bool {
+		return voter != uint64(r.epoch) && slices.Contains(raftStatus.CaughtUp, voter)
+	})
+	if index >= 0 {
+		r.group.TransferLeadership(raftStatus.Voters[index])
+	}
+	return index >= 0
 }
 
 // drawCutInterval returns the duration of a range that starts now. It is random so

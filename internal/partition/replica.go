@@ -46,6 +46,9 @@ type replica struct {
 	workers        sync.WaitGroup
 	// changed is notified for every change of the fields below except a batch.
 	changed platform.Notifier
+	// isResent is set once the leader has every batch of a replica that has diverged,
+	// and isReplaceable once runDivergenceRepair has finished too.
+	isResent, isReplaceable atomic.Bool
 
 	mutex sync.Mutex
 	state state
@@ -119,6 +122,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		InitialVoters:  initialVoters,
 		InitialData:    initial.encode(),
 		ResolveNode:    r.resolveNode,
+		ListWitnesses:  r.listWitnesses,
 		IsBoundary:     isBoundary,
 		IsBacklogged:   func() bool { return r.isBacklogged(followerHeadroomBytes) },
 		RecoveryCount:  partition.LogRecoveryCount,
@@ -142,6 +146,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	r.workers.Go(r.runLeadership)
 	r.workers.Go(r.runExpiry)
 	r.workers.Go(r.refillTable)
+	r.workers.Go(r.runDivergenceRepair)
 	r.repairer = &transfer.Repairer{
 		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Spill, Partition: r.partition, Epoch: r.epoch,
 		Store: spill, GetRecoveryCount: GetRecoveryCount,
@@ -216,10 +221,12 @@ func (r *replica) AddToReport(report *cluster.Report) {
 		Partition: r.partition, Epoch: r.epoch, Through: current.Offset,
 		LastTerm: raftStatus.LastTerm, LastIndex: raftStatus.LastIndex, Voters: convertIDs[cluster.Epoch](raftStatus.Voters),
 		RecoveryCount: r.recoveryCount, SpillStart: max(current.Durable, spillStatus.Start), StoredBytes: spillStatus.StoredBytes,
-		NeedsPeer: !isTableUsable,
+		NeedsPeer: !isTableUsable, UnreachableStorage: r.listUnreachableStorage(),
 	}
 	logCause := replicaset.CauseLagging
 	switch failure = errors.Join(failure, raftStatus.Failure); {
+	case errors.Is(failure, multiraft.ErrDiverged) && !r.isReplaceable.Load():
+		replicaReport.Failure, replicaReport.HoldsOnlyCopy, logCause = failure.Error(), true, replicaset.CauseDiverged
 	case failure != nil:
 		replicaReport.Failure, logCause = failure.Error(), replicaset.CauseCorrupt
 	case diskError != nil:

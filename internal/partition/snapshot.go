@@ -50,6 +50,9 @@ func (r *replica) PrepareSnapshot(ctx context.Context, from cluster.NodeID, _ ui
 	if err != nil {
 		return err
 	}
+	if err := r.checkHistory(ctx, from); err != nil {
+		return err
+	}
 	if err := r.copyTable(ctx, from, snapshot.Offset); err != nil {
 		return fmt.Errorf("copy the idempotency records of partition %d: %w", r.partition, err)
 	}

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/torvik/tombline/internal/cluster"
@@ -77,12 +78,14 @@ func (p *planner) isBestLeader(partition *cluster.Partition, replica cluster.Rep
 	}))
 }
 
-// countDefects returns 1 for a log replica without a usable idempotency table.
+// countDefects counts the storage nodes that reach the controller but not the log replica.
+// An unusable idempotency table outweighs them all, because it stops ingest.
 func (p *planner) countDefects(replica cluster.Replica) int {
-	if p.Replicas[replica.Epoch].NeedsPeer {
-		return 1
+	report := p.Replicas[replica.Epoch]
+	if report.NeedsPeer {
+		return math.MaxInt
 	}
-	return 0
+	return countIf(report.UnreachableStorage, func(node cluster.NodeID) bool { return p.Nodes[node].Stable && !p.Nodes[node].Overdue })
 }
 
 func (b *leaderBalancer) assign(partition *cluster.Partition, replica cluster.Replica) {

@@ -27,6 +27,8 @@ const (
 // been down for a short time.
 type NodeCondition struct {
 	Up bool
+	// Overdue nodes have missed a heartbeat, and may soon count as down.
+	Overdue bool
 	// Stable nodes have been Up and not Slow for long enough to attract load.
 	Stable bool
 	// Slow nodes transfer leadership.

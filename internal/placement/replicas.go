@@ -76,6 +76,9 @@ func (p *planner) releaseReplica(pool *pool, partition *cluster.Partition) {
 		if !isMember(replica) || (p.isRetained(replica) && pool.surplus[partition.ID].Epoch != replica.Epoch) {
 			continue
 		}
+		if p.Replicas[replica.Epoch].HoldsOnlyCopy && !p.Nodes[replica.Node].Draining {
+			continue
+		}
 		others := filter(replicas, func(other cluster.Replica) bool { return other.Epoch != replica.Epoch && p.isRetained(other) })
 		syncedCount := countIf(others, func(other cluster.Replica) bool {
 			return p.isWorking(other) && !p.isCorrupt(other) && slices.Contains(report.Synced, other.Epoch)

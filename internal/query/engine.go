@@ -46,6 +46,10 @@ var errTimeout = status.Errorf(status.Unavailable, "the query exceeded its timeo
 // starts no goroutine that outlives a call. A large result counts against the
 // memory budget until the context of its call ends.
 type Engine struct {
+	// FindRelay may be set before the first query. It returns 0, or the node through
+	// which to read because this one is cut off from storage.
+	FindRelay func() cluster.NodeID
+
 	transport              *transport.Transport
 	cluster                cluster.View
 	router                 *routing.Router
@@ -79,6 +83,7 @@ func getHistory(partition *cluster.Partition) partitionHistory {
 func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, router *routing.Router) *Engine {
 	metrics, cpuCount := promauto.With(env.Metrics), min(platform.GetCoreCount(), maxScaledCPUCount)
 	engine := &Engine{
+		FindRelay:       func() cluster.NodeID { return 0 },
 		transport:       t,
 		cluster:         view,
 		router:          router,

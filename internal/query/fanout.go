@@ -77,6 +77,9 @@ func (f *fanOut) groupByNode(targets []target, excluded []cluster.NodeID) map[cl
 
 // readAll reads targets, through a second tier if they span many nodes.
 func (f *fanOut) readAll(ctx context.Context, targets []target) (*partialResult, error) {
+	if relay := f.engine.FindRelay(); relay != 0 {
+		return f.readThrough(ctx, relay, targets, nil)
+	}
 	targetsByNode := f.groupByNode(targets, nil)
 	if len(targetsByNode) <= f.engine.maxDirectFanOut {
 		return f.readDirectly(ctx, targets)
@@ -92,13 +95,18 @@ func (f *fanOut) readAll(ctx context.Context, targets []target) (*partialResult,
 		// the work of merging is spread. Node 0 is first if it is present.
 		delegate := nodes[len(nodes)-1-int(uint64(f.engine.cluster.LocalID())%uint64(max(len(nodes)-1, 1)))]
 		branches = append(branches, func(ctx context.Context, straggling <-chan struct{}) (*partialResult, error) {
-			primary := call{node: delegate, method: delegateMethod, request: scanRequest{Task: f.task, Targets: groupTargets}}
-			return f.hedge(ctx, primary, straggling, func(ctx context.Context, targets []target, _ error) (*partialResult, error) {
-				return f.readDirectly(ctx, targets)
-			})
+			return f.readThrough(ctx, delegate, groupTargets, straggling)
 		})
 	}
 	return f.mergeBranches(ctx, branches)
+}
+
+// readThrough has delegate read targets, and reads them directly if it fails or stalls.
+func (f *fanOut) readThrough(ctx context.Context, delegate cluster.NodeID, targets []target, straggling <-chan struct{}) (*partialResult, error) {
+	primary := call{node: delegate, method: delegateMethod, request: scanRequest{Task: f.task, Targets: targets}}
+	return f.hedge(ctx, primary, straggling, func(ctx context.Context, targets []target, _ error) (*partialResult, error) {
+		return f.readDirectly(ctx, targets)
+	})
 }
 
 func (f *fanOut) readDirectly(ctx context.Context, targets []target) (*partialResult, error) {

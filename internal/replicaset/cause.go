@@ -14,6 +14,7 @@ const (
 	CauseScrubbing = "scrubbing"
 	CauseDiskFull  = "disk_full"
 	CauseCorrupt   = "corrupt"
+	CauseDiverged  = "diverged"
 	CauseIOError   = "io_error"
 )
 

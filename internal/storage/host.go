@@ -17,6 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/clusterclock"
 	"github.com/torvik/tombline/internal/diskspace"
+	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/replicaset"
 	"github.com/torvik/tombline/internal/routing"
@@ -65,6 +66,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	partition.ServeProbes(config.Transport)
 	transfer.Storage.Serve(config.Transport, func(partition cluster.PartitionID) (*store.Store, error) {
 		r, err := h.findReplica(partition)
 		if err != nil {

@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"strings"
 	"time"
 
@@ -40,12 +42,14 @@ type batchSeries struct {
 	injector
 	entry     *machine
 	positions []string
+	// httpClient replaces that of the simulation, unless it is nil.
+	httpClient *http.Client
 }
 
 const seriesEventName = "numbered-batch"
 
 func (b *batchSeries) sendBatch(number int) (ack client.Ack) {
-	sender, _ := client.NewSender(client.SenderConfig{URLs: []string{b.entry.getURL()}, HTTPClient: b.httpClient}) // The URL is valid.
+	sender, _ := client.NewSender(client.SenderConfig{URLs: []string{b.entry.getURL()}, HTTPClient: cmp.Or(b.httpClient, b.injector.httpClient)}) // The URL is valid.
 	defer sender.Close()
 	body := otlp.AppendRequest(nil, record.Logs, []record.Row{{Signal: record.Logs, Time: uint64(1 + number), Name: []byte(seriesEventName)}})
 	b.retryUntilSuccess("a numbered batch", func(ctx context.Context, _ *client.Client) (err error) {
@@ -67,6 +71,17 @@ func (b *batchSeries) checkRetries() {
 			b.failf("the retry of batch %d is answered with %+v, expected a replay of position %s", number, ack, expected)
 		}
 	}
+}
+
+// checkCount returns an error unless m counts each batch once.
+func (b *batchSeries) checkCount(ctx context.Context, m *machine) error {
+	var request client.CountRequest
+	request.Signal, request.Filters = "logs", []client.Filter{{Key: "name", Op: "eq", Value: seriesEventName}}
+	response, err := m.newClient().Count(ctx, request)
+	if err == nil && int(response.Count) != len(b.positions) {
+		err = fmt.Errorf("%s counts %d records, expected %d", m.name, response.Count, len(b.positions))
+	}
+	return err
 }
 
 // flipInLargestFile flips the byte at fraction of the largest file in directory whose name contains namePart.

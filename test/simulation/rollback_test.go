@@ -1,0 +1,95 @@
+package simulation
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/simdisk"
+)
+
+func init() {
+	maps.Copy(scenarios, map[string]scenario{
+		// A follower on a copy from just before a batch elected a replica that lacked the batch too.
+		"short-log-rollback": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.rollBackOneBatch},
+		// Likewise in the control group.
+		"short-control-rollback": {configure: configureOnePartition, run: injector.rollBackOneRuleChange},
+		// The old leader stalled for ever, with the only copy of the batch.
+		"unwitnessed-rollback": {configure: configureOnePartition, hasTwoStorageNodes: true, run: func(i injector) { i.rollBackWithoutWitnesses(5 * time.Second) }},
+		// Or it installed a snapshot over that copy.
+		"unwitnessed-rollback-and-snapshot": {configure: configureOnePartition, hasTwoStorageNodes: true, run: func(i injector) { i.rollBackWithoutWitnesses(19 * time.Second) }},
+	})
+}
+
+// rollBackOneWrite restores one follower among voters to its state before write,
+// and starts it beside the other follower, which has missed write. The leader stays down.
+func (i injector) rollBackOneWrite(voters []*machine, leader *machine, write func()) (startLeader func()) {
+	followers := slices.DeleteFunc(voters, func(m *machine) bool { return m == leader })
+	restored, startLagging := followers[0], followers[1].holdDown(stopKill)
+	var backup *simdisk.Disk
+	restored.update(func() { backup = restored.disk.CrashClone(100, 0) })
+	write()
+	i.sleep(i.maxNetworkLatency)
+	startLeader, startRestored := leader.holdDown(stopKill), restored.holdDown(stopKill)
+	i.markDestroyed(i.swapDisk(restored, backup, true))
+	startRestored()
+	startLagging()
+	return startLeader
+}
+
+func (i injector) rollBackOneBatch() {
+	i.sleep(8 * time.Second)
+	leader := i.findMachine(i.waitUntilRepaired().Partitions[0].Leader)
+	series := &batchSeries{injector: i, entry: leader}
+	startLeader := i.rollBackOneWrite(i.listMachinesWithRole(cluster.RoleCollector), leader, func() { series.sendNewBatches(1) })
+	i.sleep(12 * time.Second)
+	startLeader()
+	series.checkRetries()
+}
+
+func (i injector) rollBackOneRuleChange() {
+	i.sleep(8 * time.Second)
+	leader := i.findMachine(i.waitUntilRepaired().ControllerLeader)
+	const key = "rider.alias"
+	startLeader := i.rollBackOneWrite(i.listMachinesWithRole(cluster.RoleController), leader, func() {
+		if _, err := leader.newClient().AddRules(i.ctx, client.Rules{Keys: []client.KeyRule{{Key: key}}}); err != nil {
+			i.failf("add a rule: %v", err)
+		}
+	})
+	i.sleep(12 * time.Second)
+	startLeader()
+	i.retryUntilSuccess("reading the rules", func(ctx context.Context, c *client.Client) error {
+		rules, err := c.GetRules(ctx)
+		if err == nil && !slices.ContainsFunc(rules.Keys, func(rule client.KeyRule) bool { return rule.Key == key }) {
+			i.failf("the acknowledged rule for %s is lost", key)
+		}
+		return err
+	})
+}
+
+// rollBackWithoutWitnesses starts the old leader leaderDelay after its followers.
+func (i injector) rollBackWithoutWitnesses(leaderDelay time.Duration) {
+	i.sleep(8 * time.Second)
+	leader := i.findMachine(i.waitUntilRepaired().Partitions[0].Leader)
+	series := &batchSeries{injector: i, entry: leader}
+	// A resent batch gets a new position, so the workload must have none among them.
+	var reconnects []func()
+	for _, m := range i.listMachines() {
+		reconnects = append(reconnects, i.blockLink(clientHostName, m.name))
+	}
+	series.httpClient = i.newHTTPClient("second-client")
+	i.sleep(3 * time.Second)
+	startControllers := cutPower(i.listMachinesWithRole(cluster.RoleController))
+	startLeader := i.rollBackOneWrite(i.listMachinesWithRole(cluster.RoleCollector), leader, func() {
+		series.sendNewBatches(3)
+		i.sleep(300 * time.Millisecond)
+	})
+	startControllers()
+	combineEnds(reconnects)()
+	i.sleep(leaderDelay)
+	startLeader()
+	i.retryUntilSuccess("the count", func(ctx context.Context, _ *client.Client) error { return series.checkCount(ctx, leader) })
+}
