@@ -49,3 +49,7 @@ The first design assumed that a survivor misses milliseconds. One that was down 
 ## Errors in a command
 
 A control command's error used to discard its writes and continue, so a follower that could not decode a value skipped an erasure. An explicit marker for rejections was the alternative to the chosen rule, under which only a `*status.Error` rejects: no read or decode error has a code, so a forgotten case halts instead of diverging. A joined error halts too, since one of its causes may be local. The partition state machine already stopped at an undecodable entry.
+
+## Filing after a rollback
+
+Restored controllers could issue a sequence again before the first heartbeat arrived. The heads were then equal, nothing proved the rollback, and the erasure completed without a tombstone on the other nodes (`rolled-back-ledger`). A hash chain over the ledger would detect this at any later time, but changes the tombstone format and detects it only after the wrong answer. A controller that leads since its own start now waits for every node's report, at most 4 heartbeat intervals. An ordinary failover waits only for the leader's own heartbeat. If every node with the lost entries stays silent for longer, the rollback can still go unnoticed.

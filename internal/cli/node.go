@@ -153,9 +153,9 @@ func recoverControllers(command *cobra.Command, options node.Options) error {
 		return err
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), `Node %s is now the only controller. Its ledger has the erasure requests through sequence %d.
-1. Start it without --recover-controllers.
-2. Attest the lost disks with "tombline cluster decommission --disk-destroyed".
-3. File again every erasure with a higher sequence, and revoke again any token revoked just before the loss.
+1. Start it without --recover-controllers, and every other surviving node. It adopts what they hold.
+2. Once "tombline cluster" lists them all, attest the lost disks with "tombline cluster decommission --disk-destroyed".
+3. File again every erasure with a higher sequence: its status and receipt are lost.
 `, options.Name, keptSequence)
 	return err
 }

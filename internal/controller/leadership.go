@@ -32,6 +32,8 @@ type leadership struct {
 	liveness *liveness
 	joins    chan *pendingJoin
 	deltas   deltaCache
+	// initialState is the registry at the start of the leadership.
+	initialState *state
 	// mapBandwidth covers map deltas and hints; statusBandwidth, the cluster status.
 	mapBandwidth, statusBandwidth bandwidth
 	// planNow wakes the planner before planInterval has passed.
@@ -51,7 +53,7 @@ func (s *Service) runLeadership(ctx context.Context) {
 		}
 		s.env.Logger.Error("cannot initialize the registry", "error", err)
 	}
-	l := &leadership{Service: s, ctx: ctx, liveness: newLiveness(), joins: make(chan *pendingJoin), planNow: make(chan struct{}, 1)}
+	l := &leadership{Service: s, ctx: ctx, initialState: s.state.Load(), liveness: newLiveness(), joins: make(chan *pendingJoin), planNow: make(chan struct{}, 1)}
 	l.mapBandwidth, l.statusBandwidth = newBandwidth(mapBytesPerSecond), newBandwidth(statusBytesPerSecond)
 	s.leadership.Store(l)
 	defer s.leadership.CompareAndSwap(l, nil)

@@ -3,9 +3,11 @@ package controller
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/torvik/tombline/internal/audit"
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/platform"
 )
 
 // recoveryGap exceeds the number of map versions and epochs that a surviving
@@ -65,4 +67,35 @@ func (l *leadership) recoverIfRolledBack(ctx context.Context, credential Credent
 		}
 		return l.config.RecoverLedger(l.ctx, ledgerSequence)
 	})
+}
+
+// WaitForRollbackCheck returns once the ledger may issue sequences. A controller that leads since
+// its own start may run on an older disk, so it first lets the nodes report their sequences, for
+// at most the time after which a silent node is down.
+func (s *Service) WaitForRollbackCheck(ctx context.Context) error {
+	for s.config.RecoverLedger != nil {
+		if l := s.leadership.Load(); l != nil && l.ctx.Err() == nil && l.isRollbackChecked() {
+			break
+		}
+		if err := platform.Sleep(ctx, verdictPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *leadership) isRollbackChecked() bool {
+	current := l.state.Load()
+	_, interval := GetHeartbeatTiming(len(current.nodes))
+	local := l.initialState.nodes[l.localID]
+	if time.Since(l.liveness.start) > downIntervalCount*interval || local != nil && l.liveness.getContactCopy(l.localID).boot == local.Boot {
+		return true
+	}
+	for id, record := range current.nodes {
+		// A node acknowledges nothing before it has opened its tombstone set.
+		if report := l.liveness.getContactCopy(id).report; record.getVerdict() == VerdictRun && (report == nil || len(report.Acknowledgements) == 0) {
+			return false
+		}
+	}
+	return true
 }

@@ -121,6 +121,9 @@ func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *fil
 	if err := s.ensureUpgraded(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.controller.WaitForRollbackCheck(ctx); err != nil {
+		return nil, err
+	}
 	outcome, err := s.fileCommand.Propose(ctx, request)
 	if err != nil {
 		return nil, err
@@ -158,6 +161,9 @@ func (s *Service) handleAddRules(ctx context.Context, _ cluster.NodeID, request 
 	}
 	if _, changedKeys, err := current.Extend(request.Addition); err != nil || len(changedKeys) == 0 {
 		return current, err
+	}
+	if err := s.controller.WaitForRollbackCheck(ctx); err != nil {
+		return nil, err
 	}
 	return s.addRulesCommand.Propose(ctx, request)
 }

@@ -3,12 +3,15 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/inspect"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/simdisk"
+	"github.com/torvik/tombline/internal/verify"
 )
 
 // snapshotControllers copies the disk of every controller. restore restarts them all on those
@@ -82,4 +85,45 @@ func (i injector) loseSlotMove() {
 	i.waitUntilRepaired()
 	i.ledgerReservation.Store(nil)
 	i.sleep(15 * time.Second)
+}
+
+// eraseAfterLedgerRollback files an erasure with controllers that have forgotten the previous one,
+// before any other node can tell them so. The nodes know the next sequence as scrubbed.
+func (i injector) eraseAfterLedgerRollback() {
+	change := i.drawLostRuleChange()
+	change.attribute, change.prefix = verify.SubjectKey, ""
+	var subjects []inspect.Subject
+	for ordinal := range 2 {
+		subjects = append(subjects, inspect.Subject{Key: verify.SubjectKey, Value: fmt.Sprintf("rider-rules-%d%d-x", change.index, ordinal)})
+	}
+	restore := func() {}
+	i.reserveLedger(change, func() { restore = i.snapshotControllers() })
+	change.fileErasure(subjects[0])
+	isCompleted := func(description *client.Cluster) bool {
+		return description.CompletedSequence == description.ErasureSequence
+	}
+	i.waitForCluster("the first erasure", isCompleted)
+
+	controllers := i.listMachinesWithRole(cluster.RoleController)
+	var unblocks []func()
+	for _, collector := range i.listMachinesWithRole(cluster.RoleCollector) {
+		for _, controller := range controllers {
+			unblocks = append(unblocks, i.blockLink(collector.name, controller.name))
+		}
+	}
+	restore()
+	i.retryUntilSuccess("the start of the controllers", func(ctx context.Context, _ *client.Client) error {
+		_, err := controllers[0].newClient().GetRules(ctx)
+		return err
+	})
+	time.AfterFunc(1500*time.Millisecond, combineEnds(unblocks))
+	i.retryUntilSuccess("filing the second erasure", func(ctx context.Context, _ *client.Client) error {
+		_, err := controllers[0].newClient().FileErasure(ctx, client.ErasureRequest{Subjects: []client.Subject{client.Subject(subjects[1])}})
+		return err
+	})
+	i.waitForCluster("the second erasure", isCompleted)
+	i.ledgerReservation.Store(nil)
+	if rejectedCount := change.sendBatch(0, subjects); rejectedCount != len(subjects) {
+		i.failf("%d records of erased subjects are rejected, expected %d", rejectedCount, len(subjects))
+	}
 }

@@ -70,6 +70,8 @@ var scenarios = map[string]scenario{
 	"stale-surviving-controller": {run: injector.recoverFromStaleSurvivor},
 	// No witness detects this rollback. The nodes followed the old map, and sequences were issued again.
 	"rolled-back-controllers": {hasDedicatedControllers: true, run: injector.rollBackControllers},
+	// The erasure got a sequence that the nodes had acknowledged, and completed without a tombstone.
+	"rolled-back-ledger": {hasDedicatedControllers: true, run: injector.eraseAfterLedgerRollback},
 	// The old partition had sealed slots that the recovered map still routed to it.
 	"lost-slot-move": {hasDedicatedControllers: true, configure: func(c *config.Config) { c.Partitions = 1 }, run: injector.loseSlotMove},
 	// Few seeds have five controllers, and no random operation bounds the duration of a query.
