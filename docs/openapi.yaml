@@ -272,6 +272,44 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Routing"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/ledger:
+    get:
+      operationId: getLedger
+      tags: [Cluster]
+      summary: Show whether the newest backup of the ledger lacks erasures
+      x-scope: admin
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Ledger"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/ledger/backup:
+    get:
+      operationId: exportLedger
+      tags: [Cluster]
+      summary: Download a new backup of the ledger
+      x-scope: admin
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/ledger/backup/confirm:
+    post:
+      operationId: confirmLedgerBackup
+      tags: [Cluster]
+      summary: Record that a backup is stored, given the fields of its header
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/LedgerBackup"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Ledger"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/ledger/fresh-start:
+    post:
+      operationId: declareFreshStart
+      tags: [Cluster]
+      summary: Give up every lost ledger and accept its senders, for ever
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/FreshStart"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/FreshStart"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/tokens:
     post:
       operationId: createToken
@@ -775,6 +813,29 @@ components:
         http_url: {type: string}
         grpc_address: {type: string}
     Scope: {type: string, enum: [ingest, query, export, erase, admin]}
+    LedgerBackup:
+      type: object
+      required: [id, ledger_id, created_at, sequence, last_erasure_at]
+      properties:
+        id: {type: string}
+        ledger_id: {type: string}
+        created_at: {type: string, format: date-time}
+        sequence: {type: integer, format: int64}
+        last_erasure_at: {type: string, format: date-time, nullable: true}
+    Ledger:
+      type: object
+      required: [ledger_id, sequence, missing, oldest_unsaved_erasure_at]
+      properties:
+        ledger_id: {type: string}
+        sequence: {type: integer, format: int64}
+        missing: {type: boolean, description: The cluster formed again without its ledger and refuses every batch.}
+        last_backup: {$ref: "#/components/schemas/LedgerBackup"}
+        oldest_unsaved_erasure_at: {type: string, format: date-time, nullable: true}
+    FreshStart:
+      type: object
+      required: [declared_by]
+      properties:
+        declared_by: {type: string, maxLength: 256}
     TokenRequest:
       type: object
       required: [name, scopes]

@@ -160,3 +160,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has used over 80% of its client connections."
           runbook: docs/runbook.md#tomblineconnectionsnearlimit
+
+      - alert: TomblineLedgerBackupStale
+        expr: max(tombline_ledger_oldest_unsaved_erasure_age_seconds) > 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "An erasure has been in no backup of the ledger for over an hour."
+          runbook: docs/runbook.md#tomblineledgerbackupstale
+
+      - alert: TomblineLedgerMissing
+        expr: sum(increase(tombline_ledger_missing_refusals_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Senders get 503 because the cluster was formed without their ledger."
+          runbook: docs/runbook.md#tomblineledgermissing

@@ -264,3 +264,29 @@ tests:
             exp_annotations:
               summary: "a has used over 80% of its client connections."
               runbook: docs/runbook.md#tomblineconnectionsnearlimit
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_ledger_oldest_unsaved_erasure_age_seconds{instance="a"}', values: 0+60x70}
+    alert_rule_test:
+      - {eval_time: 59m, alertname: TomblineLedgerBackupStale}
+      - eval_time: 65m
+        alertname: TomblineLedgerBackupStale
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "An erasure has been in no backup of the ledger for over an hour."
+              runbook: docs/runbook.md#tomblineledgerbackupstale
+
+  - interval: 1m
+    input_series:
+      - {series: 'tombline_ledger_missing_refusals_total{instance="a"}', values: 0x60 1+1x10}
+    alert_rule_test:
+      - {eval_time: 59m, alertname: TomblineLedgerMissing}
+      - eval_time: 65m
+        alertname: TomblineLedgerMissing
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "Senders get 503 because the cluster was formed without their ledger."
+              runbook: docs/runbook.md#tomblineledgermissing

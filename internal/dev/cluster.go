@@ -196,5 +196,7 @@ func (c *Cluster) checkReady(ctx context.Context, clients []*client.Client) erro
 	if slices.ContainsFunc(state.Partitions, func(partition client.Partition) bool { return partition.Leader == "" }) {
 		return errors.New("a partition has no leader")
 	}
-	return nil
+	ledger, err := clients[0].GetLedger(ctx)
+	c.IsLedgerMissing = ledger.Missing
+	return err
 }

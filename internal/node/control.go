@@ -44,6 +44,7 @@ func (n *node) openControl() (*controllerRole, error) {
 	export.RegisterCatalog(n.env, group)
 	audit.RegisterService(group)
 	token.RegisterService(group)
+	n.registerBackupService(role)
 	return role, nil
 }
 

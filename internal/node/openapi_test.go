@@ -241,6 +241,7 @@ func TestOpenAPIDocumentMatchesHandlers(t *testing.T) {
 		c.callOperation("GET /api/v1/exports/{id}/parts/{part}", "", 410, exportID, partID)
 		c.callOperation("DELETE /api/v1/exports/{id}", "", 200, exportID)
 		c.checkAdministration()
+		c.checkLedger()
 		for _, pattern := range slices.Sorted(maps.Keys(operations)) {
 			if !c.calledPatterns[pattern] {
 				t.Errorf("no answer of %s was validated", pattern)

@@ -38,7 +38,7 @@ func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
 	if n.hasRole(cluster.RoleController) && !n.Dev {
 		authorizer.WatchListedTokens()
 	}
-	mux := api.NewMux(api.Config{Authorizer: authorizer, RecordRefusal: authorizer.RecordRefusal, Dev: n.Dev})
+	mux := api.NewMux(api.Config{Authorizer: authorizer, RecordRefusal: authorizer.RecordRefusal, CheckIngest: authorizer.CheckIngest, Dev: n.Dev})
 
 	n.registerOperations(mux, func() error {
 		switch {
@@ -46,7 +46,7 @@ func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
 			return status.Errorf(status.Unavailable, "node %s is catching up with completed erasures", n.Name)
 		case len(n.agent.Map().Partitions) == 0:
 			return status.Errorf(status.Unavailable, "the cluster has no partitions yet: it needs 3 collectors and 2 storage nodes")
-		case !n.Dev && !authorizer.IsReady():
+		case !authorizer.IsReady():
 			return status.Errorf(status.Unavailable, "node %s has not read the token revocations yet", n.Name)
 		}
 		return nil
@@ -55,6 +55,7 @@ func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
 	console.Register(mux)
 	ingestService.Register(mux)
 	authorizer.Register(mux)
+	n.registerLedgerRoutes(mux, authorizer)
 	auditClient := audit.NewClient(n.controlClient)
 	auditClient.Register(mux)
 	clusterapi.Register(mux, n.controlClient)
