@@ -29,6 +29,9 @@ const (
 	NotLeader Code = "not_leader"
 	// OutOfRange means that the callee does not hold the requested offsets or slot.
 	OutOfRange Code = "out_of_range"
+	// StaleLayout means that the callee no longer has the round or the frontier of the
+	// caller's layout. The caller starts again under a newer layout.
+	StaleLayout Code = "stale_layout"
 )
 
 var httpStatusByCode = map[Code]int{

@@ -1,12 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"os"
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/tombstone"
@@ -41,40 +41,52 @@ func (e *entry) getRuleChangeLocked(view *tombstone.View) ruleChange {
 	return change
 }
 
+func (c stampClass) needsBackfill(rules uint64) bool {
+	return !c.isCorrupt && !c.isRetired && c.stamp.Rules < rules
+}
+
 // chooseBackfillLocked returns a batch of the segments with the oldest rules, so that frequent
 // rule changes starve none. The newest of them go first, because most queries read those.
-func (s *Store) chooseBackfillLocked() (entries []*entry) {
+func (s *Set) chooseBackfillLocked() (entries []*entry) {
 	rules := s.manager.tombstones.View().Stamp().Rules
-	var sizeBytes int64
-	for _, e := range slices.Backward(s.chain) {
-		// A merge relies on the subjects of its inputs. It ends at a rule change.
-		if e.isCorrupt || e.stamp.Rules >= rules || e.offsets.Overlaps(s.mergingOffsets) {
+	for class, members := range s.classes {
+		if !class.needsBackfill(rules) {
 			continue
 		}
-		if len(entries) > 0 && e.stamp.Rules < entries[0].stamp.Rules {
-			entries, sizeBytes = entries[:0], 0
+		for e := range members.entries {
+			// A merge relies on the subjects of its inputs. It ends at a rule change.
+			if !e.offsets.Overlaps(e.chain.mergingOffsets) {
+				entries = append(entries, e)
+			}
 		}
-		if len(entries) == 0 || e.stamp.Rules == entries[0].stamp.Rules && sizeBytes < backfillBatchBytes {
-			entries, sizeBytes = append(entries, e), sizeBytes+e.file.Header().SizeBytes
+	}
+	slices.SortFunc(entries, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.stamp.Rules, b.stamp.Rules), cmp.Compare(b.offsets.Through, a.offsets.Through), cmp.Compare(b.id, a.id))
+	})
+	var sizeBytes int64
+	for index, e := range entries {
+		if e.stamp.Rules != entries[0].stamp.Rules || sizeBytes >= backfillBatchBytes {
+			return entries[:index]
 		}
+		sizeBytes += e.sizeBytes
 	}
 	return entries
 }
 
 // runBackfill brings one batch of segments to the current rules.
-func (s *Store) runBackfill(ctx context.Context) (time.Duration, error) {
-	if s.Status().Scrubbed.Rules >= s.manager.tombstones.View().Stamp().Rules {
+func (s *Set) runBackfill(ctx context.Context) (time.Duration, error) {
+	if s.Status().IntactScrubbed.Rules >= s.manager.tombstones.View().Stamp().Rules {
 		return never, nil
 	}
 	if err := s.manager.backfillSlots.Acquire(ctx, 1); err != nil {
 		return never, err
 	}
 	defer s.manager.backfillSlots.Release(1)
-	// Its progress changes the store, which starts the next batch.
+	// Its progress changes the set, which starts the next batch.
 	return never, s.backfillBatch(ctx)
 }
 
-func (s *Store) backfillBatch(ctx context.Context) error {
+func (s *Set) backfillBatch(ctx context.Context) error {
 	s.mutex.Lock()
 	entries := s.chooseBackfillLocked()
 	pinLocked(entries)
@@ -99,27 +111,15 @@ func (s *Store) backfillBatch(ctx context.Context) error {
 	return s.ignoreLostInput(entries, err)
 }
 
-// ignoreLostInput returns err, unless it says that one of inputs has left the chain or
-// is damaged. Status.Corrupt reports damage, and the next choice of inputs avoids both.
-func (s *Store) ignoreLostInput(inputs []*entry, err error) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if errors.Is(err, errSuperseded) || errors.Is(err, os.ErrClosed) && !areLive(inputs) ||
-		errors.Is(err, segment.ErrCorrupt) && slices.ContainsFunc(inputs, func(e *entry) bool { return e.isCorrupt }) {
-		return nil
-	}
-	return err
-}
-
 // examineEntry finds the pages of the pinned entry e that the current rules affect,
 // unless they are too many to patch.
-func (s *Store) examineEntry(ctx context.Context, e *entry) (change ruleChange, canPatch bool, err error) {
+func (s *Set) examineEntry(ctx context.Context, e *entry) (change ruleChange, canPatch bool, err error) {
 	defer s.manager.metrics.addBusyTime(operationBackfill, time.Now())
 	s.mutex.Lock()
 	change = e.getRuleChangeLocked(s.manager.tombstones.View())
 	s.mutex.Unlock()
 	maxGrowthBytes := e.file.Header().SizeBytes * s.manager.config.MaxBackfillGrowthPercent / 100
-	if s.options.IsDiskLow != nil && s.options.IsDiskLow() {
+	if s.isDiskLow != nil && s.isDiskLow() {
 		maxGrowthBytes = 0
 	}
 	var scheduler yielder
@@ -132,7 +132,7 @@ func (s *Store) examineEntry(ctx context.Context, e *entry) (change ruleChange, 
 
 // patchEntries applies changes to the pinned entries in place: it removes the rows
 // with an added subject that is erased, indexes the others, and records the new stamps.
-func (s *Store) patchEntries(ctx context.Context, entries []*entry, changes []ruleChange) error {
+func (s *Set) patchEntries(ctx context.Context, entries []*entry, changes []ruleChange) error {
 	if len(entries) == 0 {
 		return nil
 	}
@@ -146,30 +146,38 @@ func (s *Store) patchEntries(ctx context.Context, entries []*entry, changes []ru
 	return s.withScrubSlot(ctx, func() error {
 		defer s.manager.metrics.addBusyTime(operationBackfill, time.Now())
 		// No sweep can pass a view that is taken in the slot.
-		view, scrubs := s.manager.tombstones.View(), make([]fileScrub, len(entries))
+		view, scrubs := s.manager.tombstones.View(), make([]*fileScrub, len(entries))
 		for index, e := range entries {
 			stamp, _ := s.getEntryState(e)
 			erased, err := s.manager.newErasurePredicate(view, stamp.Sequence)
 			if err != nil {
 				return err
 			}
-			f := &scrubs[index]
-			f.entry, f.stamp = e, watermark.Stamp{Sequence: view.Stamp().Sequence, Rules: changes[index].rules}
-			if f.scrub, f.err = e.file.NewScrub(extendErasurePredicate(view, erased, changes[index])); f.err == nil {
-				f.scrub.RecordStamp(f.stamp)
+			scrubs[index] = &fileScrub{
+				entry: e, erased: extendErasurePredicate(view, erased, changes[index]),
+				stamp: watermark.Stamp{Sequence: view.Stamp().Sequence, Rules: changes[index].rules}, storesStamp: true,
 			}
 		}
-		var run scrubRun
-		if err := s.scrubFiles(ctx, &run, scrubs); err != nil {
-			return err
+		run := scrubRun{pending: scrubs}
+		for len(run.pending) > 0 {
+			if err := s.applyNextPatches(ctx, &run); err != nil {
+				return err
+			}
 		}
-		return s.finishScrubs(ctx, &run)
+		return run.firstErr
 	})
 }
 
 // rewriteEntry replaces the pinned entry e with a segment that is clustered and indexed under the current rules.
-func (s *Store) rewriteEntry(ctx context.Context, e *entry) error {
-	// The newest view covers everything that the store has acknowledged.
+func (s *Set) rewriteEntry(ctx context.Context, e *entry) error {
+	return e.chain.rewriteRows(ctx, []*entry{e}, operationBackfill, e.file.Header().Metadata, nil)
+}
+
+// rewriteRows replaces the pinned inputs with one segment that has metadata, except for its
+// stamp. It holds those of their rows that isRetained, unless nil, accepts.
+func (c *Chain) rewriteRows(ctx context.Context, inputs []*entry, operation string, metadata segment.Metadata, isRetained func(*record.Row) bool) error {
+	s := c.set
+	// The newest view covers everything that the set has acknowledged.
 	var view *tombstone.View
 	var d *draft
 	s.update(func() {
@@ -177,12 +185,24 @@ func (s *Store) rewriteEntry(ctx context.Context, e *entry) error {
 		d = s.addDraftLocked(view.Stamp())
 	})
 	defer s.finishDraft(d)
-	metadata := e.file.Header().Metadata
 	metadata.Stamp = view.Stamp()
-	if err := s.encodeMaskedDraft(ctx, d, operationBackfill, metadata, func(writer *segment.Writer) error {
-		return s.addReindexedSegment(ctx, writer, view, e.offsets, e)
+	forEachRow := func(visit func(*record.Row) error) error {
+		for _, e := range inputs {
+			if err := e.file.ForEachRow(func(row *record.Row) error {
+				if isRetained != nil && !isRetained(row) {
+					return ctx.Err()
+				}
+				return visit(row)
+			}); err != nil {
+				return s.checkReadError(e, err)
+			}
+		}
+		return nil
+	}
+	if err := s.encodeMaskedDraft(ctx, d, operation, metadata, func(writer *segment.Writer) error {
+		return addReindexedRows(ctx, writer, view, c.getRowOffsets(metadata.Offsets), forEachRow)
 	}); err != nil {
 		return err
 	}
-	return s.commitDrafts(ctx, []*draft{d}, func() bool { return areLive([]*entry{e}) })
+	return s.publishDrafts(ctx, c, []*draft{d}, func() bool { return areLiveLocked(inputs) }, c.installLocked)
 }

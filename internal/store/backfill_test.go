@@ -118,7 +118,7 @@ func TestBackfillWaitsForTheTombstonesOfASegment(t *testing.T) {
 	runWithStore(t, Config{PageBytes: 2048}, Options{}, func(_ *testing.T, f *fixture) {
 		f.appendRareAlias("r-1")
 		// This is the stamp of a copy from a node that has swept sequence 2 and not yet backfilled.
-		f.update(func() { f.chain[0].stamp.Sequence = 2 })
+		f.update(func() { f.reclassifyLocked(f.entries[0], func() { f.entries[0].stamp.Sequence = 2 }) })
 		f.ledger.extendRules(rareAlias)
 		settle()
 		f.ledger.erase(f.ledger.digestSubject("user.id", "r-1"))
@@ -182,8 +182,8 @@ func TestRuleChangeEndsAMergeBeforeItsInputsArePatched(t *testing.T) {
 		f.appendModelSegments(4, 3000)
 		synctest.Wait()
 		f.ledger.extendRules(rareAlias)
-		if settle(); f.chain[0].stamp.Rules != 0 {
-			t.Fatalf("the stamp of a merge input is %v, expected the old rules", f.chain[0].stamp)
+		if settle(); f.entries[0].stamp.Rules != 0 {
+			t.Fatalf("the stamp of a merge input is %v, expected the old rules", f.entries[0].stamp)
 		}
 		resume <- struct{}{}
 		settle()
@@ -235,6 +235,6 @@ func TestRemovalOfASegmentInUseIsNoError(t *testing.T) {
 		f.scrubSlot.Release(1)
 		synctest.Wait()
 		require.NoError(t, f.Status().Err)
-		require.NoError(t, f.sweep(t.Context(), snapshot.chain, f.ledger.set.View()))
+		require.NoError(t, f.sweep(t.Context(), snapshot.entries, f.ledger.set.View()))
 	})
 }

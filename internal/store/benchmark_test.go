@@ -25,9 +25,9 @@ var (
 	benchmarkPageBytes      = flag.Int("store.page-bytes", 0, "Config.PageBytes")
 	benchmarkFanIn          = flag.Int("store.fan-in", 0, "Config.FanIn")
 	benchmarkMaxSegmentRows = flag.Int64("store.max-segment-rows", 0, "Config.MaxSegmentRowCount")
-	benchmarkGroupSize      = flag.Int("store.group-size", 0, "Config.GroupSize")
-	benchmarkPhones         = flag.Bool("store.phones", false, "send batches of 10 records from phones")
-	benchmarkProfile        = flag.String("store.profile", string(workload.Lean), "workload profile")
+
+	benchmarkPhones  = flag.Bool("store.phones", false, "send batches of 10 records from phones")
+	benchmarkProfile = flag.String("store.profile", string(workload.Lean), "workload profile")
 )
 
 // getCPUTime returns the user and system time of the process.

@@ -14,28 +14,16 @@ import (
 // reindexChunkBytes of rows are sorted at a time when subjects are recomputed.
 const reindexChunkBytes = 64 << 20
 
-// Build appends the rows of builder as the segment of offsets, durably on return.
-// offsets.After must equal Through, else the error is status.OutOfRange. The rows
-// are filtered, and their Subjects computed, at least to stamp; Build drops those
-// that the tombstone set matches now. arrival is the newest arrival time of a row.
-// builder may be nil, and keeps its rows.
-func (s *Store) Build(ctx context.Context, builder *segment.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time) error {
-	ctx, end, err := s.beginOperation(ctx)
-	if err != nil {
-		return err
-	}
-	defer end()
-	if err := s.checkAppend(offsets); err != nil {
-		return err
-	}
-	var d *draft
+// buildDraft writes the rows of builder to a draft, as Store.Build describes. pace may be nil.
+func (c *Chain) buildDraft(ctx context.Context, builder *segment.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time, pace *pacer) (d *draft, err error) {
+	s := c.set
 	var view *tombstone.View
 	var result watermark.Stamp
 	for d == nil {
 		floor := s.Floor()
 		if view = s.manager.tombstones.View(); !stamp.Covers(floor) {
 			if view, err = s.waitForStamp(ctx, floor); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		if result = view.Stamp(); stamp.Rules >= result.Rules {
@@ -46,17 +34,16 @@ func (s *Store) Build(ctx context.Context, builder *segment.Builder, offsets Ran
 			stamp = stamp.Min(view.Stamp())
 		}
 	}
-	defer s.finishDraft(d)
 	if arrival.IsZero() {
 		arrival = s.env.Now()
 	}
 	metadata := segment.Metadata{Offsets: offsets, Stamp: result, Arrival: arrival.UnixNano()}
-	err = s.encodeDraft(ctx, d, operationBuild, metadata, func(writer *segment.Writer) error {
+	err = s.encodeDraft(ctx, d, pace, metadata, func(writer *segment.Writer) error {
 		if builder == nil {
 			return nil
 		}
 		if stamp.Rules < view.Stamp().Rules {
-			return addReindexedRows(ctx, writer, view, offsets, builder.ForEachRow)
+			return addReindexedRows(ctx, writer, view, c.getRowOffsets(offsets), builder.ForEachRow)
 		}
 		erased, err := s.manager.newErasurePredicate(view, stamp.Sequence)
 		if err != nil {
@@ -65,20 +52,14 @@ func (s *Store) Build(ctx context.Context, builder *segment.Builder, offsets Ran
 		return writer.AddBuilder(builder, erased)
 	})
 	if err != nil {
-		return err
+		s.finishDraft(d)
+		return nil, err
 	}
-	return s.commitDrafts(ctx, []*draft{d}, func() bool { return s.through == offsets.After })
-}
-
-func (s *Store) checkAppend(offsets Range) error {
-	if through := s.Status().Through; offsets.After != through || offsets.Through <= through {
-		return status.Errorf(status.OutOfRange, "segment (%d, %d] does not continue the store, which ends at %d", offsets.After, offsets.Through, through)
-	}
-	return nil
+	return d, nil
 }
 
 // waitForStamp returns a view whose stamp covers stamp.
-func (s *Store) waitForStamp(ctx context.Context, stamp watermark.Stamp) (*tombstone.View, error) {
+func (s *Set) waitForStamp(ctx context.Context, stamp watermark.Stamp) (*tombstone.View, error) {
 	view, err := s.manager.tombstones.WaitFor(ctx, max(stamp.Sequence, stamp.Rules))
 	if err == nil && !view.Stamp().Covers(stamp) {
 		err = status.Errorf(status.InvalidArgument, "rules version %d is not a rule change of the ledger", stamp.Rules)
@@ -110,9 +91,4 @@ func addReindexedRows(ctx context.Context, writer *segment.Writer, view *tombsto
 		return err
 	}
 	return writer.AddBuilder(builder, nil)
-}
-
-// addReindexedSegment is addReindexedRows for the rows of the pinned entry e.
-func (s *Store) addReindexedSegment(ctx context.Context, writer *segment.Writer, view *tombstone.View, offsets Range, e *entry) error {
-	return s.checkReadError(e, addReindexedRows(ctx, writer, view, offsets, e.file.ForEachRow))
 }

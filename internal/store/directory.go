@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,7 +13,6 @@ import (
 	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/segment"
-	"github.com/torvik/tombline/internal/watermark"
 )
 
 const (
@@ -24,8 +24,9 @@ const (
 	// gapNameFormat names an empty file. Offsets after its number were skipped, which the
 	// segments alone would not show if the state file were damaged.
 	gapNameFormat = "gap-%d"
-	// segmentNameFormat holds After, Through and the file number.
+	// segmentNameFormat holds After, Through and the SegmentID. The name of a shard and chainSeparator precede it.
 	segmentNameFormat = "%020d-%020d-%010d" + segment.FileSuffix
+	chainSeparator    = "_"
 
 	stateMagic        = "TLSS"
 	redoMagic         = "TLSR"
@@ -37,29 +38,35 @@ var (
 	errDamaged = errors.New("checksum mismatch")
 )
 
-// state is the content of the state file.
-type state struct {
-	Start uint64
-	// Through is a lower bound, which reveals the loss of the newest files.
-	Through uint64
-	// Stamp holds for every file with a number of at most LastNumber.
-	LastNumber uint64
-	Stamp      watermark.Stamp
+// segmentName is the content of the file name of a segment.
+type segmentName struct {
+	chain   string
+	offsets Range
+	id      SegmentID
 }
 
-func formatSegmentName(offsets Range, number uint64) string {
-	return fmt.Sprintf(segmentNameFormat, offsets.After, offsets.Through, number)
+func (n segmentName) String() string {
+	name := fmt.Sprintf(segmentNameFormat, n.offsets.After, n.offsets.Through, n.id)
+	if n.chain == "" {
+		return name
+	}
+	return n.chain + chainSeparator + name
 }
 
-func parseSegmentName(name string) (*entry, bool) {
-	e := new(entry)
-	_, err := fmt.Sscanf(name, segmentNameFormat, &e.offsets.After, &e.offsets.Through, &e.number)
-	return e, err == nil && e.offsets.After < e.offsets.Through && name == formatSegmentName(e.offsets, e.number)
+func parseSegmentName(name string) (parsed segmentName, isSegment bool) {
+	numbers := name
+	if chain, rest, hasChain := strings.Cut(name, chainSeparator); hasChain {
+		parsed.chain, numbers = chain, rest
+	}
+	_, err := fmt.Sscanf(numbers, segmentNameFormat, &parsed.offsets.After, &parsed.offsets.Through, &parsed.id)
+	return parsed, err == nil && parsed.offsets.After < parsed.offsets.Through && name == parsed.String()
 }
 
-func (s *Store) joinPath(name string) string { return s.env.FS.PathJoin(s.directory, name) }
+func (s *Set) joinPath(name string) string { return s.env.FS.PathJoin(s.directory, name) }
 
-func (s *Store) getPath(e *entry) string { return s.joinPath(formatSegmentName(e.offsets, e.number)) }
+func (s *Set) getPath(e *entry) string {
+	return s.joinPath(segmentName{e.chain.name, e.offsets, e.id}.String())
+}
 
 // sealPayload returns magic, the version, payload and the checksum of the three.
 func sealPayload(magic string, payload []byte) []byte {
@@ -78,34 +85,8 @@ func unsealPayload(magic string, data []byte) ([]byte, error) {
 	return data[len(magic)+1 : end], nil
 }
 
-func decodeState(data []byte) (state, error) {
-	var decoded state
-	payload, err := unsealPayload(stateMagic, data)
-	if err == nil {
-		_, err = binary.Decode(payload, binary.LittleEndian, &decoded)
-	}
-	return decoded, err
-}
-
-// writeState durably records start, at least through, and the current stamps. The caller holds commitSlot.
-func (s *Store) writeState(start, through uint64) error {
-	s.mutex.Lock()
-	next := state{Start: start, Through: max(through, s.through), LastNumber: s.lastNumber, Stamp: s.status.Scrubbed}
-	s.mutex.Unlock()
-	// An empty store says nothing about later files, so its stamp is never used.
-	next.Stamp = next.Stamp.Min(s.manager.tombstones.View().Stamp())
-	payload, err := binary.Append(nil, binary.LittleEndian, &next)
-	if err == nil {
-		err = s.writeFile(stateFileName, sealPayload(stateMagic, payload))
-	}
-	if err == nil {
-		s.state = next
-	}
-	return err
-}
-
 // writeFile atomically and durably replaces the file with name.
-func (s *Store) writeFile(name string, data []byte) error {
+func (s *Set) writeFile(name string, data []byte) error {
 	temporaryPath := s.joinPath(name + platform.TemporarySuffix)
 	file, err := s.env.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -123,17 +104,17 @@ func (s *Store) writeFile(name string, data []byte) error {
 	return s.syncDirectory()
 }
 
-func (s *Store) failOnError(err error) error {
+func (s *Set) failOnError(err error) error {
 	if err != nil {
 		s.env.Fail(fmt.Errorf("sync in store %s: %w", s.directory, err))
 	}
 	return err
 }
 
-func (s *Store) syncFile(file vfs.File) error { return s.failOnError(file.SyncData()) }
+func (s *Set) syncFile(file vfs.File) error { return s.failOnError(file.SyncData()) }
 
 // syncTemporaryFile tolerates a full disk, because the caller then discards the file.
-func (s *Store) syncTemporaryFile(file vfs.File) error {
+func (s *Set) syncTemporaryFile(file vfs.File) error {
 	err := file.SyncData()
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return err
@@ -141,12 +122,12 @@ func (s *Store) syncTemporaryFile(file vfs.File) error {
 	return s.failOnError(err)
 }
 
-func (s *Store) syncDirectory() error {
+func (s *Set) syncDirectory() error {
 	return s.failOnError(platform.SyncDirectory(s.env.FS, s.directory))
 }
 
 // removeFile removes the file at path if it exists. It does not sync the directory.
-func (s *Store) removeFile(path string) error {
+func (s *Set) removeFile(path string) error {
 	if err := s.env.FS.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -69,7 +69,7 @@ func loadBenchmarkNode(b *testing.B) *benchmarkNode {
 	n := &benchmarkNode{ledger: newLedger(b)}
 	config := Config{
 		PageBytes: *benchmarkPageBytes, FanIn: *benchmarkFanIn, MaxSegmentRowCount: *benchmarkMaxSegmentRows,
-		IdleMergeDelay: 5 * time.Second, MergeConcurrency: *benchmarkStoreCount, GroupSize: *benchmarkGroupSize,
+		IdleMergeDelay: 5 * time.Second, MergeConcurrency: *benchmarkStoreCount,
 	}
 	manager := NewManager(platform.NewSystemEnv(), n.ledger.set, config)
 	loaders := make([]partitionLoader, *benchmarkStoreCount)
@@ -105,7 +105,6 @@ func loadBenchmarkNode(b *testing.B) *benchmarkNode {
 	for index, s := range n.stores {
 		n.rowCount.Add(-int64(loaders[index].builder.RowCount()))
 		waitForStatus(b, s, func(current Status) bool { return current.PendingCompactionBytes == 0 })
-		waitForGroups(b, s)
 		require.NoError(b, s.collectGarbage())
 		for rider := range loaders[index].riders {
 			if !riders[rider] {
@@ -115,16 +114,6 @@ func loadBenchmarkNode(b *testing.B) *benchmarkNode {
 	}
 	rand.Shuffle(len(n.riders), func(i, j int) { n.riders[i], n.riders[j] = n.riders[j], n.riders[i] })
 	return n
-}
-
-func waitForGroups(b *testing.B, s *Store) {
-	waitForStatus(b, s, func(Status) bool {
-		require.NoError(b, s.scrubSlot.Acquire(b.Context(), 1))
-		defer s.scrubSlot.Release(1)
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		return s.chooseMembersLocked() == nil
-	})
 }
 
 // countHits returns the number of segments and of pages that hold rider.

@@ -1,10 +1,12 @@
-// Package store keeps the chain of segments of one partition on one node: a spill
-// or a storage replica. docs/format/store.md describes its directory.
+// Package store keeps segments on one node. A Set is the files of one directory, with their
+// stamps. A Chain orders some of them by offset. A Store (a spill or a storage replica) is
+// a set with one chain; the Shards of a node are thousands of chains in one set.
+// docs/format/store.md describes the directory.
 //
 // Invariants:
-//   - The chain holds the offsets (Start, Through] exactly once. Offsets that it
-//     cannot read are in Status.Corrupt.
-//   - Every file that can hold a row counts toward Status.Scrubbed from before its
+//   - A chain holds the offsets (Start, Through] exactly once. Offsets that it
+//     cannot read are in ChainStatus.Corrupt.
+//   - Every file that can hold a row counts toward SetStatus.Scrubbed from before its
 //     first byte is written until its removal is durable.
 //   - No file is started with a stamp below the floor, and Acknowledge raises the
 //     floor atomically with reading the watermark (I7).
@@ -65,9 +67,7 @@ type Config struct {
 	MaxBackfillGrowthPercent int64
 	// IsPaced spreads the build and the transfer of each fresh segment over time. It is set on one core.
 	IsPaced bool
-	// GroupSize is the number of segments that share a group index. Default 64.
-	GroupSize int
-	// ScrubBytesPerSecond limits the writes of scrubs. Default 64 MiB.
+	// ScrubBytesPerSecond limits the writes of scrubs. Default 64 MiB for each core, more than a core produces.
 	ScrubBytesPerSecond int
 	// VerifyBytesPerSecond is the rate of background verification, which a store exceeds if
 	// a pass would take longer than maxPassDuration. Default 8 MiB.
@@ -91,8 +91,7 @@ func (c Config) withDefaults() Config {
 	c.MergeConcurrency = cmp.Or(c.MergeConcurrency, min(max(platform.GetCoreCount()/4, 1), 2))
 	c.MaxBackfillGrowthPercent = cmp.Or(c.MaxBackfillGrowthPercent, 12)
 	c.IsPaced = c.IsPaced || platform.GetCoreCount() == 1
-	c.GroupSize = cmp.Or(c.GroupSize, 64)
-	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, 64<<20)
+	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, platform.GetCoreCount()*(64<<20))
 	c.VerifyBytesPerSecond = cmp.Or(c.VerifyBytesPerSecond, 8<<20)
 	c.VerifyInterval = cmp.Or(c.VerifyInterval, 24*time.Hour)
 	c.CacheBytes = cmp.Or(c.CacheBytes, 64<<20)
@@ -110,12 +109,14 @@ type Manager struct {
 	metrics       metrics
 	mergeSlots    *semaphore.Weighted
 	backfillSlots *semaphore.Weighted
-	scrubBudget   *rate.Limiter
-	changed       platform.Notifier
+	// planSlots leaves a quarter of the cores to other work while sweeps plan patches.
+	planSlots   *semaphore.Weighted
+	scrubBudget *rate.Limiter
+	changed     platform.Notifier
 
 	mutex sync.Mutex
-	// stores is nil after Close.
-	stores map[*Store]struct{}
+	// sets is nil after Close.
+	sets map[*Set]struct{}
 }
 
 // NewManager returns a Manager whose stores scrub themselves against tombstones.
@@ -132,34 +133,35 @@ func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Man
 		metrics:       newMetrics(env.Metrics),
 		mergeSlots:    semaphore.NewWeighted(int64(config.MergeConcurrency)),
 		backfillSlots: semaphore.NewWeighted(int64(config.MergeConcurrency)),
+		planSlots:     semaphore.NewWeighted(int64(max(platform.GetCoreCount()*3/4, 2))),
 		scrubBudget:   rate.NewLimiter(rate.Limit(config.ScrubBytesPerSecond), config.ScrubBytesPerSecond),
-		stores:        map[*Store]struct{}{},
+		sets:          map[*Set]struct{}{},
 	}
 	m.registerGauges()
 	return m
 }
 
-func (m *Manager) listStores() []*Store {
+func (m *Manager) listSets() []*Set {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return slices.Collect(maps.Keys(m.stores))
+	return slices.Collect(maps.Keys(m.sets))
 }
 
-// Close closes every store that is still open.
+// Close closes every set that is still open.
 func (m *Manager) Close() error {
 	m.mutex.Lock()
-	stores := slices.Collect(maps.Keys(m.stores))
-	m.stores = nil
+	sets := slices.Collect(maps.Keys(m.sets))
+	m.sets = nil
 	m.mutex.Unlock()
 	var err error
-	for _, s := range stores {
+	for _, s := range sets {
 		err = errors.Join(err, s.Close())
 	}
 	return err
 }
 
-// Changed returns a channel that is closed when Scrubbed, Corrupt or Err next
-// changes in the Status of some store.
+// Changed returns a channel that is closed when Scrubbed, CorruptRangeCount or Err next
+// changes in the status of some set.
 func (m *Manager) Changed() <-chan struct{} { return m.changed.Changed() }
 
 // GetPool returns the pool of the node's segment builders.
@@ -212,7 +214,7 @@ func (m *Manager) registerGauges() {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tombline_store_verification_age_seconds", Help: "Longest time since the checksums of a segment were verified.",
 	}, func() (seconds float64) {
-		for _, s := range m.listStores() {
+		for _, s := range m.listSets() {
 			seconds = max(seconds, s.getVerificationAge().Seconds())
 		}
 		return seconds
@@ -220,8 +222,8 @@ func (m *Manager) registerGauges() {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tombline_store_corrupt_ranges", Help: "Damaged or missing segments that are not repaired yet.",
 	}, func() (count float64) {
-		for _, s := range m.listStores() {
-			count += float64(len(s.Status().Corrupt))
+		for _, s := range m.listSets() {
+			count += float64(s.Status().CorruptRangeCount)
 		}
 		return count
 	})

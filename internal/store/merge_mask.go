@@ -31,7 +31,7 @@ type writtenPage struct {
 // The finished segment is scrubbed before those pages, and the dictionaries and
 // indexes that derive from them, are written (I7). One goroutine uses it.
 type mergeMask struct {
-	store  *Store
+	set    *Set
 	draft  *draft
 	file   *maskedFile
 	writer *segment.Writer
@@ -46,10 +46,10 @@ type mergeMask struct {
 }
 
 // encodeMaskedDraft is encodeDraft for a merge or a backfill, which erasures must not wait for.
-func (s *Store) encodeMaskedDraft(ctx context.Context, d *draft, operation string, metadata segment.Metadata, addRows func(*segment.Writer) error) error {
+func (s *Set) encodeMaskedDraft(ctx context.Context, d *draft, operation string, metadata segment.Metadata, addRows func(*segment.Writer) error) error {
 	return s.writeDraft(d, operation, func(output *draftOutput) error {
 		file := &maskedFile{File: output.file, blocks: map[int64]*[maskBlockBytes]byte{}}
-		mask := &mergeMask{store: s, draft: d, file: file, inputStamp: metadata.Stamp, sequence: metadata.Stamp.Sequence}
+		mask := &mergeMask{set: s, draft: d, file: file, inputStamp: metadata.Stamp, sequence: metadata.Stamp.Sequence}
 		writer := segment.NewWriter(ctx, &draftOutput{file: file, writtenBytes: output.writtenBytes}, s.manager.writerOptions)
 		defer writer.Release()
 		mask.writer, writer.OnPage = writer, mask.addPage
@@ -90,7 +90,7 @@ func (m *mergeMask) maskCandidates(pages []writtenPage) error {
 			continue
 		}
 		if len(m.file.blocks)*maskBlockBytes > maxMaskedBytes {
-			return errMergeTooSlow
+			return ErrMergeTooSlow
 		}
 		if err := m.file.maskRange(page.offset, page.length); err != nil {
 			return err
@@ -102,7 +102,7 @@ func (m *mergeMask) maskCandidates(pages []writtenPage) error {
 // followTombstones raises the stamp of the draft to that of the tombstone set,
 // unless there are too many new tombstones to list.
 func (m *mergeMask) followTombstones() error {
-	s := m.store
+	s := m.set
 	view := s.manager.tombstones.View()
 	if view.Stamp().Sequence <= m.sequence {
 		return nil
@@ -125,7 +125,7 @@ func (m *mergeMask) followTombstones() error {
 // scrub removes the erased rows from the finished file. Its patches change only
 // masked blocks, so they need no redo log.
 func (m *mergeMask) scrub() error {
-	file, err := m.store.manager.openSegment(m.file)
+	file, err := m.set.manager.openSegment(m.file)
 	if err != nil {
 		return err
 	}

@@ -329,8 +329,8 @@ func TestModel(t *testing.T) {
 					m.config.MaxBackfillGrowthPercent = unlimitedGrowthPercent
 				}
 				if seed%2 == 0 {
-					// Most segments are final, and so join a group.
-					m.config.GroupSize, m.config.MaxSegmentRowCount = 2+int(seed/2%3), 100
+					// Most segments are final.
+					m.config.MaxSegmentRowCount = 100
 				}
 				m.views = append(m.views, m.ledger.set.View())
 				m.spill = openStore(t, vfs.NewMem(), m.ledger, m.config, Options{Spill: true})

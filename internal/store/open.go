@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
@@ -17,84 +16,86 @@ import (
 	"github.com/torvik/tombline/internal/segment"
 )
 
-// Open opens or creates the store in directory. It completes an interrupted scrub,
-// removes orphans and reads only the header of each segment.
-func (m *Manager) Open(directory string, options Options) (*Store, error) {
-	s := &Store{
-		manager: m, env: m.env, directory: directory, options: options, closed: make(chan struct{}),
-		commitSlot: semaphore.NewWeighted(1), garbageSlot: semaphore.NewWeighted(1), scrubSlot: semaphore.NewWeighted(1),
-		floor: options.Floor.Max(m.tombstones.View().Stamp()), drafts: map[*draft]struct{}{},
-		lastAppendTime: time.Now(),
+// OpenSet opens or creates the set of shards in directory.
+func (m *Manager) OpenSet(directory string, options SetOptions) (*Set, error) {
+	s, _, err := m.loadSet(directory, options)
+	if err != nil {
+		return nil, err
 	}
-	if err := s.load(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), s.closeFiles())
-	}
-	s.update(func() {})
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.stores == nil {
-		return nil, errors.Join(errClosed, s.closeFiles())
-	}
-	m.stores[s] = struct{}{}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.operations.Go(func() { s.runTask(taskScrub, s.runSweep) })
-	s.operations.Go(func() { s.runTask(taskCompact, s.runCompaction) })
-	s.operations.Go(func() { s.runTask(taskBackfill, s.runBackfill) })
-	s.operations.Go(func() { s.runTask(taskMaintain, s.runMaintenance) })
-	s.operations.Go(func() { s.runTask(taskVerify, s.runVerification) })
-	return s, nil
+	return s, s.startTasks(nil)
 }
 
-func (s *Store) load() error {
+// directoryListing is what the file names of a set state.
+type directoryListing struct {
+	// entries is sorted by After.
+	entries []*entry
+	// gapStarts holds the number of each file with gapNameFormat.
+	gapStarts []uint64
+	// The segments through corruptThrough may be partly patched.
+	corruptThrough SegmentID
+}
+
+// loadSet returns a set that runs no task yet. It completes an interrupted scrub,
+// removes orphans and reads only the header of each segment.
+func (m *Manager) loadSet(directory string, options SetOptions) (*Set, *directoryListing, error) {
+	s := &Set{
+		manager: m, env: m.env, directory: directory, isDiskLow: options.IsDiskLow, closed: make(chan struct{}),
+		commitSlot: semaphore.NewWeighted(1), garbageSlot: semaphore.NewWeighted(1), scrubSlot: semaphore.NewWeighted(1),
+		floor:    options.Floor.Max(m.tombstones.View().Stamp()),
+		segments: map[SegmentID]*entry{}, classes: map[stampClass]*classMembers{}, retired: map[*entry]struct{}{}, drafts: map[*draft]struct{}{},
+		chains: map[string]*Chain{}, corruptChains: map[*Chain]struct{}{},
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	files, err := s.listDirectory()
+	if err == nil {
+		err = errors.Join(s.loadState(files), s.replayRedoLog(files))
+	}
+	if err == nil {
+		err = s.loadChains(files)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), s.Close())
+	}
+	return s, files, nil
+}
+
+// listDirectory creates the directory if it is missing, and removes the temporary files.
+func (s *Set) listDirectory() (*directoryListing, error) {
 	if err := platform.CreateDirectory(s.env.FS, s.directory); err != nil {
-		return err
+		return nil, err
 	}
 	// A process that was killed may have left renames and removals that are not
 	// durable. Nothing may depend on them before they are.
 	if err := s.syncDirectory(); err != nil {
-		return err
+		return nil, err
 	}
 	names, err := s.env.FS.List(s.directory)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var entries []*entry
+	files := new(directoryListing)
 	for _, name := range names {
 		var number uint64
-		if e, isSegment := parseSegmentName(name); isSegment {
-			entries, s.lastNumber = append(entries, e), max(s.lastNumber, e.number)
+		if parsed, isSegment := parseSegmentName(name); isSegment {
+			s.mutex.Lock()
+			e := &entry{id: parsed.id, chain: s.getChainLocked(parsed.chain), offsets: parsed.offsets}
+			s.mutex.Unlock()
+			files.entries, s.lastID = append(files.entries, e), max(s.lastID, e.id)
 		} else if strings.HasSuffix(name, platform.TemporarySuffix) {
 			if err := s.removeFile(s.joinPath(name)); err != nil {
-				return err
+				return nil, err
 			}
 		} else if _, err := fmt.Sscanf(name, distrustNameFormat, &number); err == nil {
-			s.distrustedThrough, s.lastNumber = max(s.distrustedThrough, number), max(s.lastNumber, number)
+			files.corruptThrough, s.lastID = max(files.corruptThrough, SegmentID(number)), max(s.lastID, SegmentID(number))
 		} else if _, err := fmt.Sscanf(name, gapNameFormat, &number); err == nil {
-			s.gapStarts = append(s.gapStarts, number)
+			files.gapStarts = append(files.gapStarts, number)
 		}
 	}
-	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.offsets.After, b.offsets.After) })
-	if err := errors.Join(s.loadState(entries), s.replayRedoLog(entries)); err != nil {
-		return err
-	}
-	s.start, s.through, s.lastNumber = s.state.Start, s.state.Through, max(s.lastNumber, s.state.LastNumber)
-	chain, obsolete := chooseChain(entries, s.start)
-	for _, e := range obsolete {
-		if err := s.removeFile(s.getPath(e)); err != nil {
-			return err
-		}
-	}
-	for _, e := range chain {
-		if err := s.openEntry(e); err != nil {
-			return err
-		}
-		s.chain, s.through = append(s.chain, e), max(s.through, e.offsets.Through)
-	}
-	s.loadVerification()
-	return s.syncDirectory()
+	slices.SortFunc(files.entries, func(a, b *entry) int { return cmp.Compare(a.offsets.After, b.offsets.After) })
+	return files, nil
 }
 
-func (s *Store) loadState(entries []*entry) error {
+func (s *Set) loadState(files *directoryListing) error {
 	data, err := platform.ReadFile(s.env.FS, s.joinPath(stateFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -103,21 +104,69 @@ func (s *Store) loadState(entries []*entry) error {
 		s.state, err = decodeState(data)
 	}
 	if !errors.Is(err, errDamaged) {
+		s.lastID = max(s.lastID, s.state.LastID)
 		return err
 	}
 	// The segments prove everything but the start, and sweeps restore their stamps.
 	s.env.Logger.Error("store state is damaged; deriving it from the segments", "directory", s.directory)
-	if len(entries) > 0 {
-		s.state.Start, s.state.Through = slices.Min(append(slices.Clone(s.gapStarts), entries[0].offsets.After)), entries[0].offsets.After
+	if len(files.entries) > 0 && files.entries[0].chain.name == "" {
+		first := files.entries[0].offsets.After
+		s.state.Start, s.state.Through = slices.Min(append(slices.Clone(files.gapStarts), first)), first
 	}
 	return nil
 }
 
-func (s *Store) openEntry(e *entry) error {
-	if e.number <= s.state.LastNumber {
+// loadChains removes the obsolete segments of files and opens the others.
+func (s *Set) loadChains(files *directoryListing) error {
+	for _, e := range files.entries {
+		e.chain.entries = append(e.chain.entries, e)
+	}
+	var entries []*entry
+	for _, c := range s.chains {
+		var obsolete []*entry
+		c.entries, obsolete = chooseChain(c.entries, s.state.Start)
+		entries = append(entries, c.entries...)
+		for _, e := range obsolete {
+			if err := s.removeFile(s.getPath(e)); err != nil {
+				return err
+			}
+		}
+	}
+	errs := make([]error, len(entries))
+	runConcurrently(len(entries), func(index int) { errs[index] = s.openEntry(entries[index], files) })
+	s.loadVerification(entries)
+	s.update(func() {
+		for _, e := range entries {
+			e.isUnscrubbable = e.file == nil
+			s.addEntryLocked(e)
+		}
+		for _, c := range s.chains {
+			c.deriveBoundsLocked()
+		}
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return err
+	}
+	return s.syncDirectory()
+}
+
+// deriveBoundsLocked sets the bounds that the entries prove. Only the layout can prove
+// that the last segment of a shard is committed.
+func (c *Chain) deriveBoundsLocked() {
+	if last := len(c.entries) - 1; last >= 0 {
+		c.start, c.through = c.entries[0].offsets.After, c.entries[last].offsets.Through
+		if e := c.entries[last]; c.name != "" && (e.file == nil || e.file.Header().Level == 0) {
+			c.entries, c.attempt, c.through = c.entries[:last], e, e.offsets.After
+		}
+	}
+	c.publishLocked()
+}
+
+func (s *Set) openEntry(e *entry, files *directoryListing) error {
+	if e.id <= s.state.LastID {
 		e.stamp = s.state.Stamp
 	}
-	if e.number <= s.distrustedThrough {
+	if e.id <= files.corruptThrough {
 		e.isCorrupt = true
 		s.reportCorruption(e, fmt.Errorf("%w: a damaged redo log may have patched a part of it", segment.ErrCorrupt))
 		return nil
@@ -144,32 +193,37 @@ func (s *Store) openEntry(e *entry) error {
 
 // chooseChain splits entries, which are sorted by After, into those that form the
 // chain above start and those that a crash has left behind. A file is obsolete if
-// newer files cover its offsets: it is the input of a merge or a repaired segment.
-// Newer files that cover only a part of it are an incomplete repair.
+// newer files cover its offsets: it is the input of a merge, a repaired segment or the
+// run of a failed attempt. Newer files that cover only a part of it are an incomplete repair.
 func chooseChain(entries []*entry, start uint64) (chain, obsolete []*entry) {
 	for len(entries) > 0 {
 		count, end := 1, entries[0].offsets.Through
 		for ; count < len(entries) && entries[count].offsets.After < end; count++ {
 			end = max(end, entries[count].offsets.Through)
 		}
-		group := entries[:count]
+		group := slices.Clone(entries[:count])
 		entries = entries[count:]
-		var needed []*entry
-		for _, e := range group {
+		isCovered := func(e *entry) bool {
 			covered := max(e.offsets.After, start)
 			for _, other := range group {
-				if other.number > e.number && other.offsets.After <= covered {
+				if other.id > e.id && other.offsets.After <= covered {
 					covered = max(covered, other.offsets.Through)
 				}
 			}
-			if covered >= e.offsets.Through {
-				obsolete = append(obsolete, e)
-			} else {
-				needed = append(needed, e)
-			}
+			return covered >= e.offsets.Through
 		}
-		for _, e := range needed {
-			if slices.ContainsFunc(needed, func(other *entry) bool { return other.number < e.number && other.offsets.Overlaps(e.offsets) }) {
+		isIncomplete := func(e *entry) bool {
+			return !isCovered(e) && slices.ContainsFunc(group, func(older *entry) bool {
+				return older.id < e.id && older.offsets.Overlaps(e.offsets) && !isCovered(older)
+			})
+		}
+		// A file of an incomplete repair covers nothing.
+		for index := slices.IndexFunc(group, isIncomplete); index >= 0; index = slices.IndexFunc(group, isIncomplete) {
+			obsolete = append(obsolete, group[index])
+			group = slices.Delete(group, index, index+1)
+		}
+		for _, e := range group {
+			if isCovered(e) {
 				obsolete = append(obsolete, e)
 			} else {
 				chain = append(chain, e)

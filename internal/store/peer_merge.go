@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/torvik/tombline/internal/status"
@@ -32,8 +31,8 @@ func (s *Store) WaitForMerge(ctx context.Context, first Range, through uint64) (
 	waitErr := s.changed.WaitUntil(ctx, func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if index := s.findEntryLocked(first.Through); index < len(s.chain) && s.chain[index].offsets.After <= first.After {
-			merged = s.chain[index].offsets
+		if index := s.findEntryLocked(first.Through); index < len(s.entries) && s.entries[index].offsets.After <= first.After {
+			merged = s.entries[index].offsets
 			return true
 		}
 		// The caller may have become idle a little earlier than this store.
@@ -47,48 +46,11 @@ func (s *Store) WaitForMerge(ctx context.Context, first Range, through uint64) (
 }
 
 func (s *Store) isMergePlannedLocked(offsets Range, isIdle bool) (isPlanned bool) {
-	s.newMergePolicyLocked(isIdle).forEachMerge(s.chain, func(inputs []*entry) bool {
+	s.newMergePolicyLocked(isIdle).forEachMerge(s.entries, func(inputs []*entry) bool {
 		isPlanned = getOffsets(inputs).Overlaps(offsets)
 		return !isPlanned
 	})
 	return isPlanned
-}
-
-// withRules returns a context that ends when the matching rules are newer than rules.
-// stop ends it too.
-func (s *Store) withRules(ctx context.Context, rules uint64) (rulesCtx context.Context, stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
-		defer cancel()
-		// WaitFor would make the node fetch a sequence that does not exist yet, and back off.
-		tombstones := s.manager.tombstones
-		for changed := tombstones.Changed(); ctx.Err() == nil && tombstones.View().Stamp().Rules <= rules; changed = tombstones.Changed() {
-			select {
-			case <-changed:
-			case <-ctx.Done():
-			}
-		}
-	})
-	return ctx, func() {
-		cancel()
-		watcher.Wait()
-	}
-}
-
-// findEntryLocked returns the index of the first entry of the chain that ends after offset.
-func (s *Store) findEntryLocked(offset uint64) int {
-	index, _ := slices.BinarySearchFunc(s.chain, offset, func(e *entry, offset uint64) int {
-		if e.offsets.Through > offset {
-			return 1
-		}
-		return -1
-	})
-	return index
-}
-
-func getOffsets(entries []*entry) Range {
-	return Range{After: entries[0].offsets.After, Through: entries[len(entries)-1].offsets.Through}
 }
 
 // mergeOnPeer replaces inputs, or a longer or shorter run with the same start, with
@@ -114,7 +76,7 @@ func (s *Store) mergeOnPeer(ctx context.Context, inputs []*entry) (isReplaced bo
 		err = s.changed.WaitUntil(waitCtx, func() bool { return s.Status().Through >= merged.Through })
 	}
 	if err == nil {
-		err = s.receiveMerge(ctx, peer, merged)
+		err = s.receiveMerge(ctx, merged, peer.Open)
 	}
 	if err != nil {
 		s.manager.metrics.failedPeerMerges.Inc()
@@ -125,60 +87,49 @@ func (s *Store) mergeOnPeer(ctx context.Context, inputs []*entry) (isReplaced bo
 	return true, merged
 }
 
-// pinMergeInputs pins the entries that hold exactly offsets, if they are several and intact.
-func (s *Store) pinMergeInputs(offsets Range) ([]*entry, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	inputs := s.chain[s.findEntryLocked(offsets.After):]
+// pinMergeInputs pins the entries that hold exactly offsets, if they are intact and at least minCount.
+func (c *Chain) pinMergeInputs(offsets Range, minCount int) ([]*entry, error) {
+	c.set.mutex.Lock()
+	defer c.set.mutex.Unlock()
+	inputs := c.entries[c.findEntryLocked(offsets.After):]
 	inputs = inputs[:max(slices.IndexFunc(inputs, func(e *entry) bool { return e.offsets.Through == offsets.Through })+1, 0)]
-	if len(inputs) < 2 || getOffsets(inputs) != offsets || offsets.After < s.start || slices.ContainsFunc(s.status.Corrupt, offsets.Overlaps) {
+	if len(inputs) < minCount || getOffsets(inputs) != offsets || offsets.After < c.start || slices.ContainsFunc(c.published.Corrupt, offsets.Overlaps) {
 		return nil, errNotAligned
 	}
 	pinLocked(inputs)
 	return inputs, nil
 }
 
-// receiveMerge replaces the segments in offsets with the one of peer. Like any copy
+// receiveMerge replaces the segments in offsets with the one of a peer. Like any copy
 // it must cover the floor, and holds the watermark back at the stamp that the peer has
 // scrubbed it to (I7). It ends if that holds an erasure back for Config.MaxMergeDelay.
-func (s *Store) receiveMerge(ctx context.Context, peer MergePeer, offsets Range) error {
-	inputs, err := s.pinMergeInputs(offsets)
+func (c *Chain) receiveMerge(ctx context.Context, offsets Range, open OpenStream) error {
+	inputs, err := c.pinMergeInputs(offsets, 2)
 	if err != nil {
 		return err
 	}
-	defer s.unpin(inputs)
-	transferCtx, cancel := context.WithTimeout(ctx, s.manager.config.PeerMergeTimeout)
+	defer c.set.unpin(inputs)
+	transferCtx, cancel := context.WithTimeout(ctx, c.set.manager.config.PeerMergeTimeout)
 	defer cancel()
-	// The floor rises only to the stamp of the tombstone set, so it rarely passes this minimum.
-	stream, err := peer.Open(transferCtx, offsets, s.manager.tombstones.View().Stamp().Max(s.Floor()))
+	d, err := c.set.fetchDraft(transferCtx, offsets, open, cancel, expectOffsets(offsets))
 	if err != nil {
 		return err
 	}
-	d, err := s.receiveDraft(transferCtx, stream, cancel, func(received Range) error {
-		if received != offsets {
-			return errNotAligned
-		}
-		return nil
-	})
-	_ = stream.Close() // The content is verified, whatever the end of the stream says.
-	if err != nil {
-		return err
-	}
-	defer s.finishDraft(d)
+	defer c.set.finishDraft(d)
 	if checkRowCounts(d, inputs) != nil {
 		// The peer may have applied erasures that the inputs still wait for.
-		s.mutex.Lock()
+		c.set.mutex.Lock()
 		stamp := d.stamp
-		s.mutex.Unlock()
-		view, err := s.waitForStamp(transferCtx, stamp)
+		c.set.mutex.Unlock()
+		view, err := c.set.waitForStamp(transferCtx, stamp)
 		if err == nil {
-			err = s.sweep(ctx, inputs, view)
+			err = c.set.sweep(ctx, inputs, view)
 		}
 		if err := errors.Join(err, checkRowCounts(d, inputs)); err != nil {
 			return err
 		}
 	}
-	return s.commitDrafts(ctx, []*draft{d}, func() bool { return areLive(inputs) })
+	return c.commitDrafts(ctx, []*draft{d}, func() bool { return areLiveLocked(inputs) })
 }
 
 // checkRowCounts fails if d has fewer rows of a signal than inputs.

@@ -19,9 +19,9 @@ const (
 	dictionaryOverlapFactor = 5
 	// minIdleMergeCount is the fewest segments that an idle store merges.
 	minIdleMergeCount = 4
-	// A spill merges only while it has spillFanInFactor times Config.FanIn segments. All
+	// A store that defers merges starts them only while it has deferredFanInFactor times Config.FanIn segments. All
 	// three log replicas would merge the same rows, with CPU time that ingest needs.
-	spillFanInFactor = 8
+	deferredFanInFactor = 8
 	// segmentWeight is added to the row count in comparing sizes, so that empty
 	// segments have one.
 	segmentWeight = 1000
@@ -66,15 +66,15 @@ func (s *Store) newMergePolicyLocked(isIdle bool) *mergePolicy {
 		maxDictionaryBytes *= dictionaryOverlapFactor
 	}
 	minSegmentCount := 0
-	if s.options.Spill {
-		minSegmentCount = spillFanInFactor * config.FanIn
+	if s.options.DefersMerges {
+		minSegmentCount = deferredFanInFactor * config.FanIn
 	}
 	policy := &mergePolicy{
 		seed:               s.options.MergeSeed,
 		minSegmentCount:    minSegmentCount,
 		maxDictionaryBytes: maxDictionaryBytes,
 		fanIn:              config.FanIn, maxRowCount: s.getMergeRowLimitLocked(), maxBytes: config.MaxSegmentBytes, window: window,
-		start: s.start, rules: s.manager.tombstones.View().Stamp().Rules, isIdle: isIdle && !s.options.Spill,
+		start: s.start, rules: s.manager.tombstones.View().Stamp().Rules, isIdle: isIdle && !s.options.DefersMerges,
 	}
 	if policy.seed != 0 {
 		policy.windowShift = int64(xxh3.HashSeed(nil, policy.seed) % uint64(window))
@@ -189,15 +189,10 @@ func (p *mergePolicy) chooseInputs(run []*entry, isClosed bool) (first, end int)
 	return first, first + p.countFitting(run[first:])
 }
 
-func (s *Store) computePendingCompactionBytes() int64 {
+func (s *Store) sumMergeInputsLocked() int64 {
 	policy := s.newMergePolicyLocked(true)
 	var sizeBytes int64
-	for _, e := range s.chain {
-		if !e.isCorrupt && e.stamp.Rules < policy.rules {
-			sizeBytes += e.file.Header().SizeBytes
-		}
-	}
-	policy.forEachMerge(s.chain, func(inputs []*entry) bool {
+	policy.forEachMerge(s.entries, func(inputs []*entry) bool {
 		for _, e := range inputs {
 			sizeBytes += e.file.Header().SizeBytes
 		}

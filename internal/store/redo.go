@@ -15,7 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/segment"
 )
 
-// redoRecordHeaderBytes is the file number and the length that precede a patch.
+// redoRecordHeaderBytes is the SegmentID and the length that precede a patch.
 const redoRecordHeaderBytes = 12
 
 // redoBatch is patches, at most one for each file, that share one redo log.
@@ -32,15 +32,15 @@ type redoBatch struct {
 
 // flushRedo makes the pending batch durable in the redo log, applies it in place
 // and clears the log. After an error the batch stays pending. The caller holds scrubSlot.
-func (s *Store) flushRedo(ctx context.Context) error {
+func (s *Set) flushRedo(ctx context.Context) error {
 	batch := s.pendingRedo
 	if batch == nil {
 		return nil
 	}
 	if batch.draft == nil {
 		s.update(func() {
-			batch.dropRemovedFiles(s)
-			batch.draft = s.addDraftLocked(computeMinimumStamp(batch.entries))
+			batch.dropRemovedFilesLocked(s)
+			batch.draft = s.addDraftLocked(computeMinimumStampLocked(batch.entries))
 		})
 	}
 	writtenBytes := s.manager.metrics.writtenBytes.WithLabelValues(operationScrub)
@@ -48,7 +48,7 @@ func (s *Store) flushRedo(ctx context.Context) error {
 		payload := make([]byte, 0, batch.sizeBytes+batch.sizeBytes/32)
 		for index, patch := range batch.patches {
 			start := len(payload)
-			payload = patch.AppendTo(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(payload, batch.entries[index].number), 0))
+			payload = patch.AppendTo(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(payload, uint64(batch.entries[index].id)), 0))
 			binary.LittleEndian.PutUint32(payload[start+8:], uint32(len(payload)-start-redoRecordHeaderBytes))
 		}
 		budget := s.manager.scrubBudget
@@ -82,41 +82,44 @@ func (s *Store) flushRedo(ctx context.Context) error {
 	s.pendingRedo = nil
 	s.update(func() {
 		s.patchError = nil
+		for _, e := range batch.entries {
+			s.reclassifyLocked(e, func() {}) // A patch can grow its file.
+		}
 		delete(s.drafts, batch.draft)
 	})
 	return nil
 }
 
-// dropRemovedFiles drops the patches of files whose stamps no longer count, so that
-// the redo log brings no row back to the disk. The caller holds the mutex.
-func (b *redoBatch) dropRemovedFiles(s *Store) {
+// dropRemovedFilesLocked drops the patches of files whose stamps no longer count, so that
+// the redo log brings no row back to the disk.
+func (b *redoBatch) dropRemovedFilesLocked(s *Set) {
 	for index := len(b.entries) - 1; index >= 0; index-- {
-		if e := b.entries[index]; !e.retiredAt.IsZero() && !slices.Contains(s.retired, e) {
+		if e := b.entries[index]; s.segments[e.id] != e {
 			b.entries, b.patches = slices.Delete(b.entries, index, index+1), slices.Delete(b.patches, index, index+1)
 		}
 	}
 }
 
-// decodeRedoLog returns the encoded patches by file number.
-func decodeRedoLog(data []byte) (map[uint64][]byte, error) {
+// decodeRedoLog returns the encoded patches by segment.
+func decodeRedoLog(data []byte) (map[SegmentID][]byte, error) {
 	payload, err := unsealPayload(redoMagic, data)
-	patches := map[uint64][]byte{}
+	patches := map[SegmentID][]byte{}
 	for err == nil && len(payload) > 0 {
 		if len(payload) < redoRecordHeaderBytes || int64(binary.LittleEndian.Uint32(payload[8:])) > int64(len(payload)-redoRecordHeaderBytes) {
 			return nil, errors.New("truncated record")
 		}
 		end := redoRecordHeaderBytes + int(binary.LittleEndian.Uint32(payload[8:]))
-		patches[binary.LittleEndian.Uint64(payload)], payload = payload[redoRecordHeaderBytes:end], payload[end:]
+		patches[SegmentID(binary.LittleEndian.Uint64(payload))], payload = payload[redoRecordHeaderBytes:end], payload[end:]
 	}
 	return patches, err
 }
 
-// replayRedoLog completes an interrupted scrub of entries, which are not open yet,
+// replayRedoLog completes an interrupted scrub of files, which are not open yet,
 // and clears the log.
-func (s *Store) replayRedoLog(entries []*entry) error {
+func (s *Set) replayRedoLog(files *directoryListing) error {
 	path := s.joinPath(redoFileName)
 	data, err := platform.ReadFile(s.env.FS, path)
-	var patches map[uint64][]byte
+	var patches map[SegmentID][]byte
 	if err == nil {
 		patches, err = decodeRedoLog(data)
 	}
@@ -124,16 +127,16 @@ func (s *Store) replayRedoLog(entries []*entry) error {
 	case err == nil && len(patches) == 0:
 		return nil
 	// The log is replaced by a rename, so its length proves that a damaged one held no patch.
-	case isMissing && len(entries) == 0, errors.Is(err, errDamaged) && len(data) == len(sealPayload(redoMagic, nil)):
+	case isMissing && len(files.entries) == 0, errors.Is(err, errDamaged) && len(data) == len(sealPayload(redoMagic, nil)):
 		err = nil
 	case isMissing || errors.Is(err, errDamaged):
-		err = s.markSegmentsCorrupt()
+		err = s.markSegmentsCorrupt(files)
 	}
 	if err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
-	for _, e := range entries {
-		patch, isPatched := patches[e.number]
+	for _, e := range files.entries {
+		patch, isPatched := patches[e.id]
 		if !isPatched {
 			continue
 		}
@@ -153,13 +156,13 @@ func (s *Store) replayRedoLog(entries []*entry) error {
 
 // clearRedoLog durably replaces the redo log with one that has no patch. The file
 // exists before the first segment and is never removed, so its loss is detected.
-func (s *Store) clearRedoLog() error { return s.writeFile(redoFileName, sealPayload(redoMagic, nil)) }
+func (s *Set) clearRedoLog() error { return s.writeFile(redoFileName, sealPayload(redoMagic, nil)) }
 
 // markSegmentsCorrupt durably marks every segment as corrupt, so that each is repaired
 // from another copy. Without the redo log, a partly patched file, which may hold
 // erased bytes under a newer stamp, cannot be told from an intact one.
-func (s *Store) markSegmentsCorrupt() error {
+func (s *Set) markSegmentsCorrupt(files *directoryListing) error {
 	s.env.Logger.Error("redo log is damaged or missing; every segment will be repaired from another copy", "directory", s.directory)
-	s.distrustedThrough = max(s.distrustedThrough, s.lastNumber)
-	return s.writeFile(fmt.Sprintf(distrustNameFormat, s.distrustedThrough), nil)
+	files.corruptThrough = max(files.corruptThrough, s.lastID)
+	return s.writeFile(fmt.Sprintf(distrustNameFormat, files.corruptThrough), nil)
 }

@@ -2,15 +2,10 @@ package store
 
 import (
 	"context"
-	"io"
 	"slices"
 
 	"github.com/torvik/tombline/internal/status"
-	"github.com/torvik/tombline/internal/watermark"
 )
-
-// OpenStream returns the stream of Send or SendReadable for offsets on another copy.
-type OpenStream func(offsets Range, minimum watermark.Stamp) (io.ReadCloser, error)
 
 // Repair replaces the corrupt offsets within offsets with segments of another copy, which it
 // opens one at a time. A damaged file stays until all of its replacements are durable, and
@@ -36,16 +31,6 @@ func (s *Store) Repair(ctx context.Context, offsets Range, open OpenStream) erro
 		}
 	}
 	return nil
-}
-
-// listOverlappingLocked returns the entries of the chain that overlap the non-empty offsets.
-func (s *Store) listOverlappingLocked(offsets Range) []*entry {
-	first := s.findEntryLocked(offsets.After)
-	end := first
-	for end < len(s.chain) && s.chain[end].offsets.After < offsets.Through {
-		end++
-	}
-	return s.chain[first:end]
 }
 
 func (s *Store) fillGap(ctx context.Context, gap Range, open OpenStream) error {
@@ -79,21 +64,16 @@ func (s *Store) replaceDamagedFile(ctx context.Context, corrupt Range, open Open
 }
 
 // commitRepair replaces corrupt, an element of Status.Corrupt, with drafts.
-func (s *Store) commitRepair(ctx context.Context, corrupt Range, drafts []*draft) error {
-	if err := s.commitDrafts(ctx, drafts, func() bool { return slices.Contains(s.status.Corrupt, corrupt) }); err != nil {
+func (c *Chain) commitRepair(ctx context.Context, corrupt Range, drafts []*draft) error {
+	if err := c.commitDrafts(ctx, drafts, func() bool { return slices.Contains(c.published.Corrupt, corrupt) }); err != nil {
 		return err
 	}
-	return s.collectGarbage()
+	return c.set.collectGarbage()
 }
 
 // receivePrefix receives the segment that starts offsets.
 func (s *Store) receivePrefix(ctx context.Context, offsets Range, open OpenStream) (*draft, error) {
-	stream, err := open(offsets, s.Floor())
-	if err != nil {
-		return nil, err
-	}
-	defer stream.Close() // The content is verified, whatever the end of the stream says.
-	return s.receiveDraft(ctx, stream, nil, func(received Range) error {
+	return s.fetchDraft(ctx, offsets, open, nil, func(received Range) error {
 		if received.After != offsets.After || !offsets.Contains(received.Through) {
 			return status.Errorf(status.OutOfRange, "received offsets %v, expected a prefix of %v", received, offsets)
 		}

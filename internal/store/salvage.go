@@ -9,7 +9,6 @@ import (
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/segment"
-	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/watermark"
 )
 
@@ -20,10 +19,10 @@ const maxDamageReportBytes = 64 << 20
 var ErrLossRefused = errors.New("the copies do not hold all rows between them")
 
 // pinOverlapping pins the entries that overlap offsets, and returns the highest of their stamps.
-func (s *Store) pinOverlapping(offsets Range) (entries []*entry, highest watermark.Stamp) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	entries = s.listOverlappingLocked(offsets)
+func (c *Chain) pinOverlapping(offsets Range) (entries []*entry, highest watermark.Stamp) {
+	c.set.mutex.Lock()
+	defer c.set.mutex.Unlock()
+	entries = c.listOverlappingLocked(offsets)
 	pinLocked(entries)
 	for _, e := range entries {
 		highest = highest.Max(e.stamp)
@@ -32,7 +31,7 @@ func (s *Store) pinOverlapping(offsets Range) (entries []*entry, highest waterma
 }
 
 // openForSalvage returns the file of the pinned entry e, also if its header is unreadable.
-func (s *Store) openForSalvage(e *entry) (file *segment.File, release func(), err error) {
+func (s *Set) openForSalvage(e *entry) (file *segment.File, release func(), err error) {
 	if e.file != nil {
 		return e.file, func() {}, nil
 	}
@@ -54,19 +53,19 @@ func findNewestArrival(entries []*entry) (arrival int64) {
 }
 
 // SendReadable writes to w one segment for offsets, scrubbed to at least minimum, with the
-// rows that the store can read. They may be none. A segment.DamageReport in JSON follows it.
-func (s *Store) SendReadable(ctx context.Context, w io.Writer, offsets Range, minimum watermark.Stamp) error {
-	entries, highest := s.pinOverlapping(offsets)
-	defer s.unpin(entries)
-	view, err := s.waitForStamp(ctx, minimum.Max(highest))
+// rows that the chain can read. They may be none. A segment.DamageReport in JSON follows it.
+func (c *Chain) SendReadable(ctx context.Context, w io.Writer, offsets Range, minimum watermark.Stamp) error {
+	entries, highest := c.pinOverlapping(offsets)
+	defer c.set.unpin(entries)
+	view, err := c.set.waitForStamp(ctx, minimum.Max(highest))
 	if err != nil {
 		return err
 	}
 	var report segment.DamageReport
 	metadata := segment.Metadata{Offsets: offsets, Arrival: findNewestArrival(entries)}
-	err = s.sendRows(ctx, w, view, metadata, func(visit func(*record.Row) error) error {
+	err = c.sendRows(ctx, w, view, metadata, func(visit func(*record.Row) error) error {
 		for _, e := range entries {
-			file, release, err := s.openForSalvage(e)
+			file, release, err := c.set.openForSalvage(e)
 			if err != nil {
 				return err
 			}
@@ -95,20 +94,20 @@ type SalvageResult struct {
 	SourceErrors []error
 }
 
-// Salvage rebuilds corrupt, an element of Status.Corrupt, from the readable rows of this copy and
+// Salvage rebuilds corrupt, an element of ChainStatus.Corrupt, from the readable rows of this copy and
 // of sources, which open streams of SendReadable. If rows may be lost it calls isLossAccepted,
 // and unless that returns true it changes nothing and returns ErrLossRefused.
-func (s *Store) Salvage(ctx context.Context, corrupt Range, sources []OpenStream, isLossAccepted func(SalvageResult) bool) error {
-	ctx, end, err := s.beginOperation(ctx)
+func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream, isLossAccepted func(SalvageResult) bool) error {
+	ctx, end, err := c.set.beginOperation(ctx)
 	if err != nil {
 		return err
 	}
 	defer end()
-	entries, minimum := s.pinOverlapping(corrupt)
-	defer s.unpin(entries)
+	entries, minimum := c.pinOverlapping(corrupt)
+	defer c.set.unpin(entries)
 	var damaged *segment.File
 	if len(entries) > 0 {
-		file, release, err := s.openForSalvage(entries[0])
+		file, release, err := c.set.openForSalvage(entries[0])
 		if err != nil {
 			return err
 		}
@@ -119,32 +118,32 @@ func (s *Store) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 	result := SalvageResult{SourceErrors: make([]error, len(sources))}
 	var copies []segment.SalvagedCopy
 	for index, open := range sources {
-		d, report, err := s.receiveReadable(ctx, corrupt, open)
+		d, report, err := c.set.receiveReadable(ctx, corrupt, open)
 		if result.SourceErrors[index] = err; err != nil {
 			continue
 		}
-		defer s.finishDraft(d)
+		defer c.set.finishDraft(d)
 		header := d.file.Header()
 		copies = append(copies, segment.SalvagedCopy{Rows: d.file, Report: report})
 		minimum, metadata.Arrival = minimum.Max(header.Stamp), max(metadata.Arrival, header.Arrival)
 	}
 	if metadata.Arrival == 0 {
-		metadata.Arrival = s.env.Now().UnixNano()
+		metadata.Arrival = c.set.env.Now().UnixNano()
 	}
-	view, err := s.waitForStamp(ctx, minimum.Max(s.Floor()))
+	view, err := c.set.waitForStamp(ctx, minimum.Max(c.set.Floor()))
 	if err != nil {
 		return err
 	}
 	metadata.Stamp = view.Stamp()
-	d := s.admitDraft(metadata.Stamp)
+	d := c.set.admitDraft(metadata.Stamp)
 	if d == nil {
 		return errSuperseded
 	}
-	defer s.finishDraft(d)
+	defer c.set.finishDraft(d)
 	// Sweeps of damaged continue meanwhile, so view may lack a tombstone that they have applied.
-	isErased := func(row *record.Row) (bool, error) { return checkErased(s.manager.tombstones.View(), row) }
-	err = s.encodeMaskedDraft(ctx, d, operationSalvage, metadata, func(writer *segment.Writer) error {
-		return addReindexedRows(ctx, writer, view, corrupt, func(visit func(*record.Row) error) (err error) {
+	isErased := func(row *record.Row) (bool, error) { return checkErased(c.set.manager.tombstones.View(), row) }
+	err = c.set.encodeMaskedDraft(ctx, d, operationSalvage, metadata, func(writer *segment.Writer) error {
+		return addReindexedRows(ctx, writer, view, c.getRowOffsets(corrupt), func(visit func(*record.Row) error) (err error) {
 			result.LostRowCount, err = segment.CombineCopies(damaged, copies, isErased, visit)
 			return err
 		})
@@ -155,22 +154,17 @@ func (s *Store) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 	if result.LostRowCount > 0 && !isLossAccepted(result) {
 		return errors.Join(ErrLossRefused, errors.Join(result.SourceErrors...))
 	}
-	return s.commitRepair(ctx, corrupt, []*draft{d})
+	return c.commitRepair(ctx, corrupt, []*draft{d})
 }
 
 // receiveReadable receives the stream of SendReadable for offsets.
-func (s *Store) receiveReadable(ctx context.Context, offsets Range, open OpenStream) (d *draft, report segment.DamageReport, err error) {
-	stream, err := open(offsets, s.Floor())
+func (s *Set) receiveReadable(ctx context.Context, offsets Range, open OpenStream) (d *draft, report segment.DamageReport, err error) {
+	stream, err := open(ctx, offsets, s.Floor())
 	if err != nil {
 		return nil, report, err
 	}
 	defer stream.Close()
-	d, err = s.receiveDraft(ctx, stream, nil, func(received Range) error {
-		if received != offsets {
-			return status.Errorf(status.OutOfRange, "received offsets %v, expected %v", received, offsets)
-		}
-		return nil
-	})
+	d, err = s.receiveDraft(ctx, stream, expectOffsets(offsets), nil)
 	if err != nil {
 		return nil, report, err
 	}

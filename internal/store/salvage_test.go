@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -61,7 +62,7 @@ func (c *damagedCopy) restart() {
 func (c *damagedCopy) salvageFrom(isLossAccepted bool, donors ...*damagedCopy) (lostRowCount int64) {
 	var sources []OpenStream
 	for _, donor := range donors {
-		sources = append(sources, func(offsets Range, minimum watermark.Stamp) (io.ReadCloser, error) {
+		sources = append(sources, func(_ context.Context, offsets Range, minimum watermark.Stamp) (io.ReadCloser, error) {
 			var stream bytes.Buffer
 			return io.NopCloser(&stream), donor.SendReadable(c.t.Context(), &stream, offsets, minimum)
 		})
@@ -183,7 +184,7 @@ func TestSkippedOffsetsAreCorruptUntilTheyAreFilled(t *testing.T) {
 			if corrupt := rebuilt.Status().Corrupt; !slices.Equal(corrupt, []Range{gap}) {
 				t.Fatalf("Corrupt = %v, expected %v", corrupt, gap)
 			}
-			require.NoError(t, rebuilt.Repair(t.Context(), Range{After: gap.Through - 2, Through: 6}, func(offsets Range, minimum watermark.Stamp) (io.ReadCloser, error) {
+			require.NoError(t, rebuilt.Repair(t.Context(), Range{After: gap.Through - 2, Through: 6}, func(_ context.Context, offsets Range, minimum watermark.Stamp) (io.ReadCloser, error) {
 				return openStream(f.Store, offsets, minimum)
 			}))
 		}

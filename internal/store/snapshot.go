@@ -26,22 +26,31 @@ type PageBuffer = segment.PageBuffer
 // Tally holds the counts of one goroutine for Plan.TallyPage.
 type Tally = segment.Tally
 
-// Snapshot pins the segments of a Store at one time. It never holds back an
+// Snapshot pins the segments of a Chain at one time. It never holds back an
 // erasure: its files are still scrubbed. It is safe for concurrent use.
 type Snapshot struct {
-	store          *Store
+	chain          *Chain
 	start, through uint64
-	chain          []*entry
+	entries        []*entry
 	corrupt        []Range
 	isReleased     atomic.Bool
 }
 
 // Snapshot returns the current segments. The caller must call Release.
-func (s *Store) Snapshot() *Snapshot {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	pinLocked(s.chain)
-	return &Snapshot{store: s, start: s.start, through: s.through, chain: s.chain, corrupt: s.status.Corrupt}
+func (c *Chain) Snapshot() *Snapshot {
+	c.set.mutex.Lock()
+	defer c.set.mutex.Unlock()
+	return c.newSnapshotLocked(c.through)
+}
+
+// newSnapshotLocked pins the segments that end at or before through.
+func (c *Chain) newSnapshotLocked(through uint64) *Snapshot {
+	entries, corrupt := c.entries[:c.findEntryLocked(through)], c.published.Corrupt
+	for len(corrupt) > 0 && corrupt[len(corrupt)-1].After >= through {
+		corrupt = corrupt[:len(corrupt)-1]
+	}
+	pinLocked(entries)
+	return &Snapshot{chain: c, start: c.start, through: through, entries: entries, corrupt: corrupt}
 }
 
 // Start returns the offset after which the snapshot starts.
@@ -53,7 +62,7 @@ func (s *Snapshot) Through() uint64 { return s.through }
 // Release ends the use of the snapshot and its plans. Further calls do nothing.
 func (s *Snapshot) Release() {
 	if !s.isReleased.Swap(true) {
-		s.store.unpin(s.chain)
+		s.chain.set.unpin(s.entries)
 	}
 }
 
@@ -85,12 +94,12 @@ func (s *Snapshot) findEntries(selection *Selection) ([]*entry, error) {
 	selection.Offsets.After = max(selection.Offsets.After, s.start)
 	for _, corrupt := range s.corrupt {
 		hasHeader := func(e *entry) bool { return e.file != nil && e.offsets.Overlaps(corrupt) }
-		if corrupt.Overlaps(selection.Offsets) && !slices.ContainsFunc(s.chain, hasHeader) {
+		if corrupt.Overlaps(selection.Offsets) && !slices.ContainsFunc(s.entries, hasHeader) {
 			return nil, newCorruptRangeError(corrupt)
 		}
 	}
 	var entries []*entry
-	for _, e := range s.chain {
+	for _, e := range s.entries {
 		if e.offsets.Overlaps(selection.Offsets) && selection.CanMatch(e.file.Header()) {
 			entries = append(entries, e)
 		}
@@ -109,25 +118,27 @@ type Plan struct {
 	// Pages is in storage order. The caller may reorder it.
 	Pages []PageRef
 
-	store   *Store
+	set     *Set
 	entries []*entry
 	scans   []*segment.Scan
 }
 
 // Plan finds the pages for selection. Their rows are masked by view (I9). The error
-// is status.Unavailable if selection needs offsets that are missing.
+// is status.Unavailable if selection needs offsets that are missing. In a Shard,
+// selection.Offsets is rounds, and selects the whole segments that it overlaps.
 func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error) {
 	entries, err := s.findEntries(&selection)
 	if err != nil {
 		return nil, err
 	}
+	selection.Offsets = s.chain.getRowOffsets(selection.Offsets)
 	// The stamps are read before the pages, so a page is at least as scrubbed.
 	sequences, changes := make([]uint64, len(entries)), make([]ruleChange, len(entries))
-	s.store.mutex.Lock()
+	s.chain.set.mutex.Lock()
 	for index, e := range entries {
 		sequences[index], changes[index] = e.stamp.Sequence, e.getRuleChangeLocked(view)
 	}
-	s.store.mutex.Unlock()
+	s.chain.set.mutex.Unlock()
 
 	scans := make([]plannedScan, len(entries))
 	masks := map[uint64]*segment.Predicate{}
@@ -138,7 +149,7 @@ func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error
 	for index, e := range entries {
 		mask, isKnown := masks[sequences[index]]
 		if !isKnown {
-			if mask, err = s.store.manager.newErasurePredicate(view, sequences[index]); err != nil {
+			if mask, err = s.chain.set.manager.newErasurePredicate(view, sequences[index]); err != nil {
 				return nil, err
 			}
 			masks[sequences[index]] = mask
@@ -152,7 +163,7 @@ func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error
 		}
 		scans[index].scan = e.file.NewScan(&selection, subject, mask)
 	}
-	plan, started := &Plan{store: s.store}, time.Now()
+	plan, started := &Plan{set: s.chain.set}, time.Now()
 	for first, end := 0, 1; first < len(scans); first, end = end, end+1 {
 		if first > 1 && time.Since(started) > time.Duration(first)*slowLookupDuration {
 			end = min(first+4*sweepConcurrency, len(scans))
@@ -192,7 +203,7 @@ func (p *Plan) addScan(e *entry, s *plannedScan) error {
 	if s.pages = nil; len(p.Pages) > maxPlanPageCount {
 		return status.Errorf(status.LimitExceeded, "query covers more than %d pages of one partition; narrow its time range", maxPlanPageCount)
 	}
-	return p.store.checkReadError(e, s.err)
+	return p.set.checkReadError(e, s.err)
 }
 
 // PrefetchPage starts to read page from the disk, unless it is in the page cache.
@@ -204,20 +215,20 @@ func (p *Plan) PrefetchPage(page PageRef) { p.scans[page.scanIndex].PrefetchPage
 // buffer each. Equal Resource, Scope and Name values mostly share their memory.
 func (p *Plan) ReadPage(page PageRef, buffer *PageBuffer) ([]record.Row, error) {
 	rows, err := p.scans[page.scanIndex].ReadPage(page.Number, buffer)
-	return rows, p.store.checkReadError(p.entries[page.scanIndex], err)
+	return rows, p.set.checkReadError(p.entries[page.scanIndex], err)
 }
 
 // ReadFullPage is ReadPage with all columns and all attributes.
 func (p *Plan) ReadFullPage(page PageRef, buffer *PageBuffer) ([]record.Row, error) {
 	rows, err := p.scans[page.scanIndex].ReadFullPage(page.Number, buffer)
-	return rows, p.store.checkReadError(p.entries[page.scanIndex], err)
+	return rows, p.set.checkReadError(p.entries[page.scanIndex], err)
 }
 
 // TallyPage is ReadPage, except that it adds to tally the rows that it can count
 // without building them.
 func (p *Plan) TallyPage(page PageRef, buffer *PageBuffer, tally *Tally) ([]record.Row, error) {
 	rows, err := p.scans[page.scanIndex].TallyPage(page.Number, buffer, tally)
-	return rows, p.store.checkReadError(p.entries[page.scanIndex], err)
+	return rows, p.set.checkReadError(p.entries[page.scanIndex], err)
 }
 
 // ForEachTallied calls visit with the rows that TallyPage has counted, after every
@@ -226,7 +237,7 @@ func (p *Plan) TallyPage(page PageRef, buffer *PageBuffer, tally *Tally) ([]reco
 func (p *Plan) ForEachTallied(buffer *PageBuffer, tally *Tally, visit func(row *record.Row, count uint64) error) error {
 	for index, scan := range p.scans {
 		if err := scan.ForEachTallied(buffer, tally, visit); err != nil {
-			return p.store.checkReadError(p.entries[index], err)
+			return p.set.checkReadError(p.entries[index], err)
 		}
 	}
 	return nil

@@ -363,7 +363,7 @@ func TestDamageIsReportedBlocksErasureAndIsRepaired(t *testing.T) {
 				require.NoError(t, err)
 				requireCode(t, damaged.Send(context.Background(), io.Discard, corrupt, watermark.Stamp{}), status.Unavailable)
 
-				require.NoError(t, damaged.Repair(context.Background(), corrupt, func(remaining Range, minimum watermark.Stamp) (io.ReadCloser, error) {
+				require.NoError(t, damaged.Repair(context.Background(), corrupt, func(_ context.Context, remaining Range, minimum watermark.Stamp) (io.ReadCloser, error) {
 					return openStream(f.Store, remaining, minimum)
 				}))
 				recordtest.RequireSameRows(t, scanStore(t, damaged, Selection{}), f.listSurvivors())
@@ -391,22 +391,23 @@ func TestDamagedStateFileIsDerivedFromTheSegments(t *testing.T) {
 
 func TestChooseChainResolvesInterruptedReplacements(t *testing.T) {
 	newEntry := func(after, through, number uint64) *entry {
-		return &entry{offsets: Range{After: after, Through: through}, number: number}
+		return &entry{offsets: Range{After: after, Through: through}, id: SegmentID(number)}
 	}
 	for name, test := range map[string]struct {
 		entries  []*entry
 		start    uint64
 		expected []uint64
 	}{
-		"merge":             {[]*entry{newEntry(0, 2, 1), newEntry(0, 4, 4), newEntry(2, 4, 2), newEntry(4, 5, 3)}, 0, []uint64{4, 3}},
-		"complete repair":   {[]*entry{newEntry(0, 4, 1), newEntry(1, 2, 2), newEntry(2, 4, 3)}, 1, []uint64{2, 3}},
-		"incomplete repair": {[]*entry{newEntry(0, 4, 1), newEntry(2, 4, 3)}, 0, []uint64{1}},
-		"dropped":           {[]*entry{newEntry(0, 4, 1), newEntry(4, 6, 2)}, 5, []uint64{2}},
+		"merge":                    {[]*entry{newEntry(0, 2, 1), newEntry(0, 4, 4), newEntry(2, 4, 2), newEntry(4, 5, 3)}, 0, []uint64{4, 3}},
+		"complete repair":          {[]*entry{newEntry(0, 4, 1), newEntry(1, 2, 2), newEntry(2, 4, 3)}, 1, []uint64{2, 3}},
+		"incomplete repair":        {[]*entry{newEntry(0, 4, 1), newEntry(2, 4, 3)}, 0, []uint64{1}},
+		"dropped":                  {[]*entry{newEntry(0, 4, 1), newEntry(4, 6, 2)}, 5, []uint64{2}},
+		"incomplete repair of two": {[]*entry{newEntry(0, 10, 1), newEntry(0, 15, 3), newEntry(10, 20, 2)}, 0, []uint64{1, 2}},
 	} {
 		chain, obsolete := chooseChain(test.entries, test.start)
 		var actual []uint64
 		for _, e := range chain {
-			actual = append(actual, e.number)
+			actual = append(actual, uint64(e.id))
 		}
 		if !slices.Equal(actual, test.expected) || len(chain)+len(obsolete) != len(test.entries) {
 			t.Errorf("%s: chain = %v with %d obsolete files, expected %v", name, actual, len(obsolete), test.expected)

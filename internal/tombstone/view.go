@@ -31,6 +31,22 @@ type View struct {
 // Stamp returns the sequence of v and that of its newest rule change.
 func (v *View) Stamp() watermark.Stamp { return v.stamp }
 
+// Truncate returns v without the tombstones after sequence. It keeps the rules of v.
+func (v *View) Truncate(sequence uint64) *View {
+	if sequence >= v.stamp.Sequence {
+		return v
+	}
+	truncated := *v
+	truncated.stamp.Sequence, truncated.recent = sequence, Delta{After: sequence, Through: sequence}
+	if sequence > v.recent.After {
+		truncated.recent = v.recent.slice(v.recent.After, sequence)
+	}
+	if index := sort.Search(len(v.checkpoints), func(index int) bool { return v.checkpoints[index].sequence >= sequence }); index < len(v.checkpoints) {
+		truncated.end = v.checkpoints[index]
+	}
+	return &truncated
+}
+
 // Matcher returns the matcher of the rules as of Stamp.
 func (v *View) Matcher() *subject.Matcher { return v.rules.matcher }
 
@@ -119,7 +135,8 @@ func (v *View) scanAfter(after uint64, visit func(Delta) bool) error {
 		return nil
 	}
 	err := scanJournal(v.set.journal, v.findCheckpoint(after), v.end.offset, func(delta Delta, _ int) bool {
-		return delta.Through <= after || visit(delta.slice(max(after, delta.After), delta.Through))
+		through := min(delta.Through, v.stamp.Sequence)
+		return through <= after || visit(delta.slice(max(after, delta.After), through)) && through < v.stamp.Sequence
 	})
 	if err != nil {
 		return v.set.reportReadError(fmt.Errorf("read tombstone journal after sequence %d: %w", after, err))

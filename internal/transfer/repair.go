@@ -163,9 +163,7 @@ func (r *Repairer) repairRange(ctx context.Context, offsets store.Range, state *
 		}
 		holders = append(holders, p)
 		for _, intact := range description.listIntact(offsets) {
-			copyErr = errors.Join(copyErr, r.Store.Repair(ctx, intact, func(remaining store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
-				return p.Open(ctx, remaining, minimum)
-			}))
+			copyErr = errors.Join(copyErr, r.Store.Repair(ctx, intact, p.Open))
 		}
 		if !slices.Contains(r.Store.Status().Corrupt, offsets) {
 			return true
@@ -192,7 +190,7 @@ func (r *Repairer) repairRange(ctx context.Context, offsets store.Range, state *
 func (r *Repairer) salvage(ctx context.Context, offsets store.Range, holders []peer, consulted []cluster.Epoch, isAccepted func(cluster.Damage) bool) error {
 	sources := make([]store.OpenStream, len(holders))
 	for index, p := range holders {
-		sources[index] = func(offsets store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
+		sources[index] = func(ctx context.Context, offsets store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
 			return p.openStream(ctx, fetchRequest{Partition: r.Partition, Range: offsets, Minimum: minimum, IsSalvage: true})
 		}
 	}

@@ -12,9 +12,6 @@ const (
 	maxRetentionCheckDelay = time.Minute
 	// maxArrivalLead is how far in the future an arrival may be before it counts as unknown.
 	maxArrivalLead = 24 * time.Hour
-	// The stamp in the state file only spares a restart a longer sweep, so it may
-	// lag by this many tombstones.
-	maxUnrecordedTombstoneCount = 64
 )
 
 // DropThrough raises Start and Through to at least offset, durably on return. It
@@ -57,17 +54,12 @@ func (s *Store) commitBounds(ctx context.Context, start, through uint64) error {
 	return nil
 }
 
-// runMaintenance applies the retention, removes obsolete files and records the stamp.
-func (s *Store) runMaintenance(ctx context.Context) (time.Duration, error) {
+// runRetention drops the expired segments and the obsolete gap files.
+func (s *Store) runRetention(ctx context.Context) (time.Duration, error) {
 	s.mutex.Lock()
 	expiredThrough, delay := s.findExpiredLocked()
-	_, _, garbageDelay := s.listGarbageLocked()
 	s.mutex.Unlock()
-	err := errors.Join(s.DropThrough(expiredThrough), s.collectGarbage(), s.removeGapFiles(ctx))
-	if err == nil && s.isStateStale(ctx) {
-		err = s.commitBounds(ctx, 0, 0)
-	}
-	return min(delay, garbageDelay), err
+	return delay, errors.Join(s.DropThrough(expiredThrough), s.removeGapFiles(ctx))
 }
 
 // removeGapFiles removes the files with gapNameFormat once no offsets are corrupt.
@@ -99,7 +91,7 @@ func (s *Store) findExpiredLocked() (through uint64, delay time.Duration) {
 		return 0, retryDelay
 	}
 	delay = never
-	for _, e := range s.chain {
+	for _, e := range s.entries {
 		if e.file == nil {
 			continue // It expires with the next segment whose arrival is known.
 		}
@@ -114,16 +106,4 @@ func (s *Store) findExpiredLocked() (through uint64, delay time.Duration) {
 		through = e.offsets.Through
 	}
 	return through, delay
-}
-
-func (s *Store) isStateStale(ctx context.Context) bool {
-	if s.commitSlot.Acquire(ctx, 1) != nil {
-		return false
-	}
-	recorded := s.state.Stamp
-	s.commitSlot.Release(1)
-	current, view := s.Status(), s.manager.tombstones.View()
-	stamp := current.Scrubbed.Min(view.Stamp())
-	return current.SegmentCount > 0 && (stamp.Rules > recorded.Rules ||
-		stamp.Sequence > recorded.Sequence && view.CountAfter(recorded.Sequence)-view.CountAfter(stamp.Sequence) > maxUnrecordedTombstoneCount)
 }

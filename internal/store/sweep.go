@@ -1,0 +1,167 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/watermark"
+)
+
+const (
+	// After a sweep, newer tombstones wait sweepPauseFactor times as long, up to
+	// maxSweepPause, so that frequent erasures share a sweep. A new segment does not wait.
+	sweepPauseFactor = 3
+	maxSweepPause    = 2 * time.Second
+	// A sweep takes at most initialSweepLength ledger entries. While more are waiting, that
+	// length is adapted so that a sweep takes targetSweepTime, and each one completes erasures.
+	initialSweepLength = 128
+	targetSweepTime    = 20 * time.Second
+)
+
+// sweepProgress belongs to the scrub task.
+type sweepProgress struct {
+	// The task takes no newer view than view before nextTime.
+	view     *tombstone.View
+	nextTime time.Time
+	// length is the number of ledger entries in the next sweep, or 0 for initialSweepLength.
+	length uint64
+}
+
+// needsSweep reports whether view has tombstones that the class is not scrubbed against.
+// A file that is indexed under rules which view lacks waits for them. A corrupt file
+// is swept until a tombstone needs one of its damaged parts.
+func (c stampClass) needsSweep(view *tombstone.View) bool {
+	return !c.isUnscrubbable && c.stamp.Sequence < view.Stamp().Sequence && c.stamp.Rules <= view.Stamp().Rules
+}
+
+// findSweptSequenceLocked returns the lowest sequence among view and the segments of chains that need a sweep.
+func (s *Set) findSweptSequenceLocked(view *tombstone.View) uint64 {
+	sequence := view.Stamp().Sequence
+	for class := range s.classes {
+		if !class.isRetired && class.needsSweep(view) {
+			sequence = min(sequence, class.stamp.Sequence)
+		}
+	}
+	return sequence
+}
+
+// runSweep scrubs every file against the oldest ledger entries that one of them lacks.
+func (s *Set) runSweep(ctx context.Context) (time.Duration, error) {
+	progress, start := &s.sweeps, time.Now()
+	isPaused := start.Before(progress.nextTime)
+	if !isPaused {
+		progress.view = s.manager.tombstones.View()
+	}
+	length := cmp.Or(progress.length, initialSweepLength)
+	var entries []*entry
+	s.mutex.Lock()
+	view := progress.view.Truncate(s.findSweptSequenceLocked(progress.view) + length)
+	for class, members := range s.classes {
+		if !class.needsSweep(view) {
+			continue
+		}
+		for e := range members.entries {
+			// A retired file without a pin is about to be removed.
+			if !e.isRetired || e.pinCount > 0 {
+				entries = append(entries, e)
+			}
+		}
+	}
+	pinLocked(entries)
+	s.mutex.Unlock()
+	err := s.sweep(ctx, entries, view)
+	s.unpin(entries)
+	elapsed := time.Since(start)
+	switch {
+	case err != nil:
+		return never, err
+	case view != progress.view:
+		progress.length = max(length*uint64(targetSweepTime)/uint64(max(elapsed, targetSweepTime/4)), 1)
+		return 0, nil
+	case !isPaused && len(entries) > 0:
+		progress.nextTime = time.Now().Add(min(sweepPauseFactor*elapsed, maxSweepPause))
+	}
+	progress.length = 0
+	if view.Stamp() != s.manager.tombstones.View().Stamp() {
+		return time.Until(progress.nextTime), nil
+	}
+	return never, nil
+}
+
+// scrubEntry scrubs the pinned entry e to at least the sequence of minimum.
+func (s *Set) scrubEntry(ctx context.Context, e *entry, minimum watermark.Stamp) (watermark.Stamp, error) {
+	ctx, end, err := s.beginOperation(ctx)
+	if err != nil {
+		return watermark.Stamp{}, err
+	}
+	defer end()
+	view, err := s.waitForStamp(ctx, minimum)
+	if err == nil {
+		err = s.sweep(ctx, []*entry{e}, view.Truncate(minimum.Sequence+initialSweepLength))
+	}
+	stamp, _ := s.getEntryState(e)
+	if err == nil && !stamp.Covers(minimum) {
+		err = status.Errorf(status.Unavailable, "segment (%d, %d] cannot be scrubbed to sequence %d", e.offsets.After, e.offsets.Through, minimum.Sequence)
+	}
+	return stamp, err
+}
+
+// sweep removes the rows that view erases from the pinned entries, finding them
+// by the subject index of each, and raises the Sequence of each stamp when its file is done.
+// It writes nothing for a file without such a row.
+//
+// It releases scrubSlot after each redo batch, so sweeps of one file can interleave. That
+// is safe: a patch is planned on the current content, and only a backfill adds candidate
+// pages, which it scrubs to a view that is at least as new.
+func (s *Set) sweep(ctx context.Context, entries []*entry, view *tombstone.View) error {
+	if len(entries) > 0 {
+		defer s.manager.metrics.addBusyTime(operationScrub, time.Now())
+	}
+	scrubs, unaffected, err := s.listScrubs(entries, view)
+	if err != nil {
+		return err
+	}
+	run := scrubRun{pending: scrubs}
+	// A pending redo batch is retried even if there is nothing else to do.
+	err = s.withScrubSlot(ctx, func() error {
+		s.raiseStamps(unaffected)
+		return nil
+	})
+	for err == nil && len(run.pending) > 0 {
+		err = s.withScrubSlot(ctx, func() error { return s.applyNextPatches(ctx, &run) })
+	}
+	return cmp.Or(err, run.firstErr)
+}
+
+// listScrubs returns a scrub for each of entries that needs a sweep to view. Those in
+// unaffected are known to have no candidate, so their files need not be read.
+func (s *Set) listScrubs(entries []*entry, view *tombstone.View) (scrubs, unaffected []*fileScrub, err error) {
+	bySequence := map[uint64][]*entry{}
+	s.mutex.Lock()
+	for _, e := range entries {
+		if e.needsSweep(view) {
+			bySequence[e.stamp.Sequence] = append(bySequence[e.stamp.Sequence], e)
+		}
+	}
+	s.mutex.Unlock()
+	for _, sequence := range slices.Sorted(maps.Keys(bySequence)) {
+		erased, err := s.manager.newErasurePredicate(view, sequence)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, e := range bySequence[sequence] {
+			f := &fileScrub{entry: e, erased: erased, stamp: watermark.Stamp{Sequence: view.Stamp().Sequence}}
+			if erased == nil {
+				unaffected = append(unaffected, f)
+			} else {
+				scrubs = append(scrubs, f)
+			}
+		}
+	}
+	return scrubs, unaffected, nil
+}
