@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/url"
+	"strconv"
 	"time"
 )
 
@@ -17,6 +19,8 @@ type LedgerBackup struct {
 	CreatedAt time.Time `json:"created_at"`
 	// Sequence is the newest sequence in the backup.
 	Sequence uint64 `json:"sequence"`
+	// HeadDigest identifies the entry at Sequence. It is empty if Sequence is 0.
+	HeadDigest string `json:"head_digest"`
 	// LastErasureAt is when the newest erasure in the backup was filed, or nil if it has none.
 	LastErasureAt *time.Time `json:"last_erasure_at"`
 }
@@ -45,8 +49,13 @@ func (c *Client) GetLedger(ctx context.Context) (*Ledger, error) {
 }
 
 // OpenLedgerBackup starts the download of a new backup. The caller closes the result.
-func (c *Client) OpenLedgerBackup(ctx context.Context) (io.ReadCloser, error) {
-	request, err := c.NewRequest(ctx, http.MethodGet, ledgerPath+"/backup", nil)
+// If replaced is not nil and the cluster lacks its newest entry, the error has status 409.
+func (c *Client) OpenLedgerBackup(ctx context.Context, replaced *LedgerBackup) (io.ReadCloser, error) {
+	path := ledgerPath + "/backup"
+	if replaced != nil {
+		path += "?" + url.Values{"ledger_id": {replaced.LedgerID}, "sequence": {strconv.FormatUint(replaced.Sequence, 10)}, "head_digest": {replaced.HeadDigest}}.Encode()
+	}
+	request, err := c.NewRequest(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return nil, err
 	}

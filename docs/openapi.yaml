@@ -286,6 +286,11 @@ paths:
       operationId: exportLedger
       tags: [Cluster]
       summary: Download a new backup of the ledger
+      description: The parameters describe a backup that this one is to replace. The answer is 409 if the cluster lacks its newest entry.
+      parameters:
+        - {name: ledger_id, in: query, schema: {type: string}}
+        - {name: sequence, in: query, schema: {type: integer, format: int64}}
+        - {name: head_digest, in: query, schema: {type: string}}
       x-scope: admin
       responses:
         "200": {description: OK, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
@@ -815,12 +820,13 @@ components:
     Scope: {type: string, enum: [ingest, query, export, erase, admin]}
     LedgerBackup:
       type: object
-      required: [id, ledger_id, created_at, sequence, last_erasure_at]
+      required: [id, ledger_id, created_at, sequence, head_digest, last_erasure_at]
       properties:
         id: {type: string}
         ledger_id: {type: string}
         created_at: {type: string, format: date-time}
         sequence: {type: integer, format: int64}
+        head_digest: {type: string}
         last_erasure_at: {type: string, format: date-time, nullable: true}
     Ledger:
       type: object

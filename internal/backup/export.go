@@ -23,7 +23,8 @@ import (
 
 var (
 	// prepareExportMethod returns a controller whose state has every command committed before the call.
-	prepareExportMethod = transport.NewMethod[struct{}, cluster.NodeID]("backup.prepare_export")
+	// Its request describes the backup to be replaced, or is the zero value.
+	prepareExportMethod = transport.NewMethod[client.LedgerBackup, cluster.NodeID]("backup.prepare_export")
 	exportMethod        = transport.NewStreamMethod[struct{}]("backup.export")
 	confirmMethod       = transport.NewMethod[confirmRequest, struct{}]("backup.confirm")
 	describeMethod      = transport.NewMethod[struct{}, client.Ledger]("backup.describe")
@@ -60,8 +61,22 @@ func checkExportable(reader control.Reader) error {
 	return checkNotRestoring(reader)
 }
 
-func (s *Service) prepareExport(reader control.Reader, _ *struct{}) (*cluster.NodeID, error) {
-	return new(s.transport.LocalID()), checkExportable(reader)
+func (s *Service) prepareExport(reader control.Reader, replaced *client.LedgerBackup) (*cluster.NodeID, error) {
+	if err := checkExportable(reader); err != nil || replaced.LedgerID == "" {
+		return new(s.transport.LocalID()), err
+	}
+	clusterKey, err := s.readClusterKey(reader)
+	if err != nil {
+		return nil, err
+	}
+	if ledgerID := computeLedgerID(clusterKey); replaced.LedgerID != ledgerID {
+		return nil, status.Errorf(status.Conflict, "the cluster has another ledger, %s", ledgerID)
+	}
+	hasHead, err := erasure.HasDelta(reader, replaced.Sequence, replaced.HeadDigest)
+	if err == nil && !hasHead {
+		err = status.Errorf(status.Conflict, "the cluster has lost the entry with sequence %d of that backup: add it with --restore-ledger", replaced.Sequence)
+	}
+	return new(s.transport.LocalID()), err
 }
 
 func (s *Service) handleExport(_ context.Context, _ cluster.NodeID, _ *struct{}, output io.Writer) error {
@@ -77,8 +92,13 @@ func (s *Service) handleExport(_ context.Context, _ cluster.NodeID, _ *struct{},
 		if err != nil {
 			return err
 		}
+		headDigest, err := erasure.ReadDeltaDigest(reader, summary.Sequence)
+		if err != nil {
+			return err
+		}
 		w, err := newWriter(output, header{WrappedKey: s.config.Secret.WrapKey(clusterKey), LedgerBackup: client.LedgerBackup{
-			ID: rand.Text(), LedgerID: computeLedgerID(clusterKey), CreatedAt: s.env.Now().UTC(), Sequence: summary.Sequence, LastErasureAt: summary.LastErasureAt,
+			ID: rand.Text(), LedgerID: computeLedgerID(clusterKey), CreatedAt: s.env.Now().UTC(),
+			Sequence: summary.Sequence, HeadDigest: headDigest, LastErasureAt: summary.LastErasureAt,
 		}}, clusterKey)
 		if err != nil {
 			return err

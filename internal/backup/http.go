@@ -1,12 +1,16 @@
 package backup
 
 import (
+	"cmp"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/api"
 	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/token"
 	"github.com/torvik/tombline/internal/transport"
 )
@@ -42,7 +46,13 @@ func (h *handlers) serveDescription(w http.ResponseWriter, r *http.Request) erro
 }
 
 func (h *handlers) serveBackup(w http.ResponseWriter, r *http.Request) error {
-	source, err := callLeader(r.Context(), h.control, callTimeout, prepareExportMethod, &struct{}{})
+	query := r.URL.Query()
+	sequence, err := strconv.ParseUint(cmp.Or(query.Get("sequence"), "0"), 10, 64)
+	if err != nil {
+		return status.Errorf(status.InvalidArgument, "sequence must be a non-negative integer")
+	}
+	replaced := &client.LedgerBackup{LedgerID: query.Get("ledger_id"), Sequence: sequence, HeadDigest: query.Get("head_digest")}
+	source, err := callLeader(r.Context(), h.control, callTimeout, prepareExportMethod, replaced)
 	if err != nil {
 		return err
 	}

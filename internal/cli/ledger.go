@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -40,7 +41,7 @@ func newLedgerExportCommand(options *clientOptions) *cobra.Command {
 		Long: `Write a backup of the tombstones, rules, receipts, tokens and audit log, while the cluster runs.
 It needs the scope admin. The file is encrypted: --restore-ledger needs the cluster secret too.
 
-An existing FILE is replaced atomically, and only if it is a backup of the same ledger that is not newer.`,
+An existing FILE is replaced atomically, and only if it is a backup whose tombstones the cluster still has.`,
 		Example: "  tombline ledger export --output /mnt/backup/ledger.backup",
 		Args:    cobra.NoArgs,
 		RunE: options.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
@@ -61,8 +62,15 @@ An existing FILE is replaced atomically, and only if it is a backup of the same 
 
 // downloadLedgerBackup durably replaces the file at path with a complete backup, or leaves it unchanged.
 func downloadLedgerBackup(ctx context.Context, apiClient *client.Client, path string) (description client.LedgerBackup, err error) {
-	body, err := apiClient.OpenLedgerBackup(ctx)
+	replaced, err := readReplacedBackup(path)
 	if err != nil {
+		return description, fmt.Errorf("%s is not replaced: %w", path, err)
+	}
+	// A scheduled export of an empty or rolled-back cluster must not destroy the backup that it needs.
+	body, err := apiClient.OpenLedgerBackup(ctx, replaced)
+	if client.HasStatus(err, http.StatusConflict) {
+		return description, fmt.Errorf("%s is not replaced: %w", path, err)
+	} else if err != nil {
 		return description, err
 	}
 	defer body.Close()
@@ -75,42 +83,32 @@ func downloadLedgerBackup(ctx context.Context, apiClient *client.Client, path st
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return description, fmt.Errorf("download the backup: %w", err)
 	}
-	if err := checkReplaceable(path, description); err != nil {
-		return description, err
-	}
 	if err := os.Rename(file.Name(), path); err != nil {
 		return description, err
 	}
 	return description, platform.SyncDirectory(vfs.Default, filepath.Dir(path))
 }
 
-// checkReplaceable keeps a scheduled export of an empty or rolled-back cluster from destroying the backup that it needs.
-func checkReplaceable(path string, replacement client.LedgerBackup) error {
+// readReplacedBackup returns nil if the file at path is absent or empty.
+func readReplacedBackup(path string) (*client.LedgerBackup, error) {
 	info, err := os.Stat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil
+		return nil, nil
 	case err != nil:
-		return err
+		return nil, err
 	case !info.Mode().IsRegular():
-		return newUsageError("--output %s is not a regular file", path)
+		return nil, newUsageError("--output must name a regular file")
 	case info.Size() == 0:
-		return nil
+		return nil, nil
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
-	existing, err := backup.ReadDescription(file)
-	if err != nil {
-		return fmt.Errorf("%s exists and is not replaced: %w", path, err)
-	}
-	if existing.LedgerID != replacement.LedgerID || existing.Sequence > replacement.Sequence {
-		return fmt.Errorf("%s is not replaced: it holds %s, and the cluster has only ledger %s through sequence %d",
-			path, backup.Describe(existing), replacement.LedgerID, replacement.Sequence)
-	}
-	return nil
+	description, err := backup.ReadDescription(file)
+	return &description, err
 }
 
 func newLedgerStatusCommand(options *clientOptions) *cobra.Command {

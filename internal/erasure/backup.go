@@ -3,6 +3,8 @@ package erasure
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
 	"time"
 
@@ -33,6 +35,26 @@ func ReadSummary(reader control.Reader) (Summary, error) {
 		return false
 	})
 	return summary, cmp.Or(stateError, err, decodeError)
+}
+
+// ReadDeltaDigest returns the hexadecimal SHA-256 of the delta that ends at sequence, or "" if there is none.
+func ReadDeltaDigest(reader control.Reader, sequence uint64) (string, error) {
+	encoded, found, err := reader.Get(makeKey(deltaPrefix, sequence))
+	if !found {
+		return "", err
+	}
+	digest := sha256.Sum256(encoded)
+	return hex.EncodeToString(digest[:]), nil
+}
+
+// HasDelta reports whether the ledger has the delta for which ReadDeltaDigest of some copy of it returned digest.
+func HasDelta(reader control.Reader, sequence uint64, digest string) (bool, error) {
+	if current, err := ReadDeltaDigest(reader, sequence); err != nil || current == digest {
+		return err == nil, err
+	}
+	var moved movedDelta
+	found, err := readValue(reader, makeKey(movedDeltaPrefix, sequence), &moved)
+	return found && hex.EncodeToString(moved.Digest) == digest, err
 }
 
 // FindRequestTimeAfter returns when the first erasure above sequence was filed, or nil if there is none.

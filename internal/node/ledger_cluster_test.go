@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,31 @@ type restorableCluster struct {
 	// exits receives the result of each Run.
 	exits      chan error
 	batchCount int
+	// journalDelay is the duration of each write of tombstones, from the next start.
+	journalDelay time.Duration
+}
+
+type slowJournalFS struct {
+	vfs.FS
+	delay time.Duration
+}
+
+func (f slowJournalFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(path, category, options...)
+	if err != nil || !strings.HasSuffix(path, "tombstones/journal") {
+		return file, err
+	}
+	return slowJournalFile{file, f.delay}, nil
+}
+
+type slowJournalFile struct {
+	vfs.File
+	delay time.Duration
+}
+
+func (f slowJournalFile) WriteAt(data []byte, offset int64) (int, error) {
+	time.Sleep(f.delay)
+	return f.File.WriteAt(data, offset)
 }
 
 func runRestorableCluster(t *testing.T, test func(*testing.T, *restorableCluster)) {
@@ -106,7 +132,7 @@ func (c *restorableCluster) start(disks []*vfs.MemFS, encodedBackup []byte, rest
 			options.LedgerBackup, err = backup.OpenFile(backupDisk, "/backup", c.secret)
 			require.NoError(c.t, err)
 		}
-		env := c.network.AddHost(name).NewEnv(c.disks[index])
+		env := c.network.AddHost(name).NewEnv(slowJournalFS{c.disks[index], c.journalDelay})
 		go func() { c.exits <- Run(ctx, env, options) }()
 	}
 }
@@ -164,6 +190,19 @@ func (c *restorableCluster) fetchBody(path string) []byte {
 }
 
 func (c *restorableCluster) exportLedger() []byte { return c.fetchBody("/api/v1/ledger/backup") }
+
+func (c *restorableCluster) requireReplaceable(encodedBackup []byte, expected bool) {
+	c.t.Helper()
+	description, err := backup.ReadDescription(bytes.NewReader(encodedBackup))
+	require.NoError(c.t, err)
+	body, err := c.admin.OpenLedgerBackup(c.t.Context(), &description)
+	if err == nil {
+		err = body.Close()
+	}
+	if expected && err != nil || !expected && !client.HasStatus(err, http.StatusConflict) {
+		c.t.Fatalf("an export that replaces the backup returned %v, expected success: %t", err, expected)
+	}
+}
 
 func (c *restorableCluster) createToken(scopes ...api.Scope) (created token.Created) {
 	require.NoError(c.t, c.admin.DoJSON(c.t.Context(), http.MethodPost, "/api/v1/tokens", token.CreateRequest{Name: "gateway", Scopes: scopes}, &created))

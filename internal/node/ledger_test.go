@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -91,6 +92,7 @@ func TestRestoreAddsWhatAnOlderClusterLacks(t *testing.T) {
 			c.requireIngest(c.adminToken, "user.id", "r-2", false)
 			c.requireIngest(c.adminToken, "courier.id", "c-1", false)
 			c.requireRefusal(revoked.Token, http.StatusUnauthorized)
+			c.requireReplaceable(encoded, true)
 			for id, receipt := range receipts {
 				c.requireReceipt(id, receipt)
 			}
@@ -111,6 +113,7 @@ func TestRestoreAddsWhatAnOlderClusterLacks(t *testing.T) {
 		t.Log("The cluster has skipped the sequences of the backup.")
 		c.restart(newEmptyDisks(), olderBackup)
 		c.requireIngest(c.adminToken, "user.id", "r-2", true)
+		c.requireReplaceable(encoded, false)
 		c.restart(c.copyDisks(), encoded)
 		requireMerged(0)
 		if replayed := c.eraseSubject("user.id", "r-2", "CASE-B"); replayed.ID != second.ID {
@@ -160,20 +163,46 @@ func TestMergedErasureWaitsForEveryDisk(t *testing.T) {
 	})
 }
 
+func TestNodesLoadRestoredTombstonesBeforeTheyServe(t *testing.T) {
+	runRestorableCluster(t, func(t *testing.T, c *restorableCluster) {
+		olderDisks := c.copyDisks()
+		// The isolated node keeps the erasures open, so the restored cluster completes them.
+		c.network.Isolate("c")
+		time.Sleep(10 * time.Second)
+		var ids []string
+		for _, key := range []string{"user.id", "courier.id"} {
+			erasure, err := c.admin.FileErasure(t.Context(), client.ErasureRequest{Subjects: []client.Subject{{Key: key, Value: "r-1"}}, AllowNewKey: true})
+			require.NoError(t, err)
+			ids = append(ids, erasure.ID)
+		}
+		openBackup := c.exportLedger()
+		c.network.Heal()
+		c.restart(newEmptyDisks(), openBackup)
+		receipt, encoded := c.waitForReceipt(ids[0]), c.exportLedger()
+
+		c.journalDelay = 20 * time.Second
+		c.restart(olderDisks, encoded)
+		c.requireIngest(c.adminToken, "courier.id", "r-1", false)
+		c.requireReceipt(ids[0], receipt)
+	})
+}
+
 func TestInterruptedRestoreAcceptsNoBatch(t *testing.T) {
 	runRestorableCluster(t, func(t *testing.T, c *restorableCluster) {
 		const requestCount, subjectCount = 160, 1000
 		olderDisks := c.copyDisks()
+		var firstID string
 		for requestIndex := range requestCount {
 			var request client.ErasureRequest
 			for index := range subjectCount {
 				request.Subjects = append(request.Subjects, client.Subject{Key: "user.id", Value: fmt.Sprint("r-", requestIndex, "-", index)})
 			}
-			_, err := c.admin.FileErasure(t.Context(), request)
+			erasure, err := c.admin.FileErasure(t.Context(), request)
 			require.NoError(t, err)
+			firstID = cmp.Or(firstID, erasure.ID)
 		}
-		last := c.eraseSubject("user.id", "r-1", "CASE-A")
-		receipt, encoded := c.waitForReceipt(last.ID), c.exportLedger()
+		c.eraseSubject("user.id", "r-1", "CASE-A")
+		receipt, encoded := c.waitForReceipt(firstID), c.exportLedger()
 
 		for _, disks := range [][]*vfs.MemFS{newEmptyDisks(), olderDisks} {
 			c.start(disks, encoded, restorableHosts...)
@@ -190,7 +219,7 @@ func TestInterruptedRestoreAcceptsNoBatch(t *testing.T) {
 			c.waitUntilReady()
 			c.requireIngest(c.adminToken, "user.id", "r-1", false)
 			c.requireIngest(c.adminToken, "user.id", "r-0-0", false)
-			c.requireReceipt(last.ID, receipt)
+			c.requireReceipt(firstID, receipt)
 		}
 	})
 }
