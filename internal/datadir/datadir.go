@@ -19,3 +19,8 @@ const (
 func DeriveDigestKey(clusterKey [32]byte) [32]byte {
 	return security.DeriveKey(clusterKey, "subject digest")
 }
+
+// DeriveIndexKey returns the key of the trace indexes and trace digests.
+func DeriveIndexKey(clusterKey [32]byte) [32]byte {
+	return security.DeriveKey(clusterKey, "trace index")
+}

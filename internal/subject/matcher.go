@@ -60,6 +60,9 @@ type Matcher struct {
 	// hasIrregularPath is true if a spelling has a dot that does not separate two words.
 	hasIrregularPath bool
 
+	// keyIDs has the ID of each of Rules.Keys.
+	keyIDs, otherPartyKeyIDs []record.KeyID
+
 	// findsTokens is false for the result of Subtract.
 	findsTokens   bool
 	tokenDigester digester
@@ -78,10 +81,13 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 	for index, rule := range rules.Keys {
 		added := newDigester(digestKey, rule.Key)
 		added.keyIndex = uint16(index)
-		digesterByKey[rule.Key] = added
+		digesterByKey[rule.Key], m.keyIDs = added, append(m.keyIDs, ComputeKeyID(rule.Key))
 		if rules.Upgrade != nil && slices.Contains(rules.Upgrade.ErasedKeys, rule.Key) && rule.Key != tokenKey && CheckKey(rule.Key) == nil {
 			m.upgradeDigesters = append(m.upgradeDigesters, added)
 		}
+	}
+	for _, key := range rules.OtherPartyKeys {
+		m.otherPartyKeyIDs = append(m.otherPartyKeyIDs, ComputeKeyID(key))
 	}
 	m.tokenDigester = digesterByKey[tokenKey]
 	patternByKey := map[string]pattern{}
@@ -240,47 +246,39 @@ func (m *Matcher) SetSubjects(row *record.Row) {
 	row.Subjects = s.appendAndCountSubjects(row.Subjects[:0], row)
 }
 
-// NamedSubject is a subject that a record names under its key.
-type NamedSubject struct {
-	// Key is the subject key that Digest is computed under. A value of two merged keys has a NamedSubject for each.
-	Key    string
-	Digest record.SubjectDigest
-}
-
-// AppendNamedSubjects appends the subjects of Row.NamedSubjects with their keys. It does not read row.Subjects.
-func (m *Matcher) AppendNamedSubjects(dst []NamedSubject, row *record.Row) []NamedSubject {
-	s := acquireScanner(m, math.MaxInt)
-	defer s.release()
-	for _, found := range s.scanRow(row) {
-		if found.rank < rankMention {
-			dst = append(dst, NamedSubject{m.rules.Keys[found.keyIndex].Key, found.digest})
-		}
-	}
-	return dst
-}
-
 // FillSubjects is SetSubjects for each row of batch, in the memory of batch.
 // It scans a resource, scope or name once for a run of rows that share it.
-func (m *Matcher) FillSubjects(batch *record.Batch) { m.fillSubjects(batch, math.MaxInt) }
+func (m *Matcher) FillSubjects(batch *record.Batch) { m.fillSubjects(batch, nil, math.MaxInt) }
 
-// FillSubjectsLimited is FillSubjects for a batch from a client. It returns
-// status.TooLarge, with Subjects incomplete, beyond MaxProbeCount occurrences:
-// the subjects of a resource count once for each of its rows.
+// FillSubjectsLimited is FillSubjects for a batch from a client, with the limit MaxProbeCount of FillNamings.
 func (m *Matcher) FillSubjectsLimited(batch *record.Batch) error {
-	if !m.fillSubjects(batch, MaxProbeCount) {
-		return status.Errorf(status.TooLarge, "the records name subjects more than %d times; send smaller batches", MaxProbeCount)
+	return m.FillNamings(batch, nil, MaxProbeCount)
+}
+
+// FillNamings is FillSubjects that also replaces *namings, unless namings is nil, with the named
+// subjects of the rows that can link, in row order. It returns status.TooLarge, with both incomplete,
+// beyond probeLimit occurrences: the subjects of a resource count once for each of its rows.
+func (m *Matcher) FillNamings(batch *record.Batch, namings *[]record.Naming, probeLimit int) error {
+	if namings != nil {
+		*namings = (*namings)[:0]
+	}
+	if !m.fillSubjects(batch, namings, probeLimit) {
+		return status.Errorf(status.TooLarge, "the records name subjects more than %d times; send smaller batches", probeLimit)
 	}
 	return nil
 }
 
-func (m *Matcher) fillSubjects(batch *record.Batch, probeLimit int) (isComplete bool) {
+func (m *Matcher) fillSubjects(batch *record.Batch, namings *[]record.Naming, probeLimit int) (isComplete bool) {
 	s := acquireScanner(m, probeLimit)
 	defer s.release()
 	digests := batch.Digests[:0]
 	for index := 0; index < len(batch.Rows) && s.remainingProbes >= 0; index++ {
-		start := len(digests)
-		digests = s.appendAndCountSubjects(digests, &batch.Rows[index])
-		batch.Rows[index].Subjects = record.SliceFrom(digests, start)
+		row, start := &batch.Rows[index], len(digests)
+		digests = s.appendAndCountSubjects(digests, row)
+		row.Subjects = record.SliceFrom(digests, start)
+		if namings != nil && len(digests) > start {
+			*namings = s.appendNamings(*namings, row, index)
+		}
 	}
 	batch.Digests = digests
 	return s.remainingProbes >= 0

@@ -1,6 +1,7 @@
 package subject
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode"
@@ -23,6 +24,9 @@ type Rules struct {
 	Markers []Marker  `json:"markers,omitempty" yaml:"markers,omitempty"`
 	// ExemptKeys lists the attribute keys in whose values a distinctive value does not match without its key.
 	ExemptKeys []string `json:"exempt_keys,omitempty" yaml:"exempt_keys,omitempty"`
+	// OtherPartyKeys lists the subject keys that name another party, such as a driver. A record that
+	// names a value of one is not erased through its trace. Extend adds those that Keys lacks.
+	OtherPartyKeys []string `json:"other_party_keys,omitempty" yaml:"other_party_keys,omitempty"`
 	// Upgrade is nil in a cluster that has had the current matcher from its start. Extend ignores that of an addition.
 	Upgrade *Upgrade `json:"upgrade,omitempty" yaml:"-"`
 }
@@ -91,13 +95,17 @@ func BaseRules() Rules {
 }
 
 // Extend returns r with what it lacks of addition, and the sorted keys that gained probes
-// or became exempt: none if nothing is new. Every tombstone that matches a record
+// or became exempt or another party's: none if nothing is new. Every tombstone that matches a record
 // under r does so under extended. An alias that is a key
 // of r merges the two keys; one that is an alias of another key is an error.
 func (r Rules) Extend(addition Rules) (extended Rules, changedKeys []string, err error) {
 	extended = r.clone()
 	var changed []string
-	for _, rule := range addition.Keys {
+	addedKeys := slices.Clone(addition.Keys)
+	for _, key := range addition.OtherPartyKeys {
+		addedKeys = append(addedKeys, KeyRule{Key: key})
+	}
+	for _, rule := range addedKeys {
 		if _, found := extended.resolveKey(rule.Key); !found {
 			extended.Keys = append(extended.Keys, KeyRule{Key: rule.Key})
 			changed = append(changed, rule.Key)
@@ -139,7 +147,12 @@ func (r Rules) Extend(addition Rules) (extended Rules, changedKeys []string, err
 			return Rules{}, nil, err
 		}
 	}
-	if err := extended.validate(); err != nil {
+	for _, spelling := range addition.OtherPartyKeys {
+		if key, _ := extended.resolveKey(spelling); !slices.Contains(extended.OtherPartyKeys, key) && !slices.Contains(extended.OtherPartyKeys, spelling) {
+			extended.OtherPartyKeys, changedKeys = append(extended.OtherPartyKeys, key), append(changedKeys, key)
+		}
+	}
+	if err := cmp.Or(extended.validate(), extended.checkKeyIDs(len(r.Keys))); err != nil {
 		return Rules{}, nil, err
 	}
 	slices.Sort(changed)
@@ -152,6 +165,7 @@ func (r Rules) Extend(addition Rules) (extended Rules, changedKeys []string, err
 
 func (r Rules) clone() Rules {
 	clone := Rules{Keys: slices.Clone(r.Keys), Markers: slices.Clone(r.Markers), ExemptKeys: slices.Clone(r.ExemptKeys), Upgrade: r.Upgrade}
+	clone.OtherPartyKeys = slices.Clone(r.OtherPartyKeys)
 	for index := range clone.Keys {
 		clone.Keys[index].Aliases = slices.Clone(clone.Keys[index].Aliases)
 	}
@@ -241,6 +255,11 @@ func (r Rules) validate() error {
 	for index, key := range r.ExemptKeys {
 		if !isValidPattern(key) || key == tokenKey {
 			return status.Errorf(status.InvalidArgument, "exempt key %d must be 1 to %d bytes of printable UTF-8, and not %s", index, MaxPatternBytes, tokenKey)
+		}
+	}
+	for index, key := range r.OtherPartyKeys {
+		if r.findKey(key) < 0 || key == clusteringKey {
+			return status.Errorf(status.InvalidArgument, "other party's key %d must be a subject key, and not %s", index, clusteringKey)
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -151,7 +152,7 @@ func (x *index) flushIfFull(through uint64) error {
 }
 
 // load opens the longest chain of intact runs that ends at or before sequence
-// through, and removes every other file but the journal.
+// through, and removes every other file but the journal and the link files.
 func (x *index) load(through uint64) error {
 	fs := x.env.FS
 	names, err := fs.List(x.directory)
@@ -164,7 +165,7 @@ func (x *index) load(through uint64) error {
 		var after, last uint64
 		if _, err := fmt.Sscanf(name, runNameFormat, &after, &last); err == nil && name == fmt.Sprintf(runNameFormat, after, last) {
 			candidates = append(candidates, newRun(fs, x.directory, after, last))
-		} else if name != journalName {
+		} else if name != journalName && !strings.HasSuffix(name, linkFileSuffix) {
 			if err := fs.Remove(fs.PathJoin(x.directory, name)); err != nil {
 				return err
 			}

@@ -53,7 +53,7 @@ func appendFrame(dst []byte, delta Delta) ([]byte, error) {
 }
 
 // scanJournal calls visit for each frame between start and endOffset until visit
-// returns false. The Tombstones of delta are valid during the call only. It
+// returns false. The lists of delta are valid during the call only. It
 // returns errCorrupt at the first frame that is torn, damaged or out of sequence.
 func scanJournal(file io.ReaderAt, start checkpoint, endOffset int64, visit func(delta Delta, frameBytes int) bool) error {
 	remainingBytes := endOffset - start.offset
@@ -93,13 +93,13 @@ func scanJournal(file io.ReaderAt, start checkpoint, endOffset int64, visit func
 	return nil
 }
 
-// scanValidPrefix calls visit for each frame of file before the first invalid one.
-func scanValidPrefix(file vfs.File, visit func(delta Delta, frameBytes int) bool) error {
+// scanValidPrefix calls visit for each frame of file before the first invalid one. The first frame starts after sequence.
+func scanValidPrefix(file vfs.File, sequence uint64, visit func(delta Delta, frameBytes int) bool) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
 	}
-	if err := scanJournal(file, checkpoint{}, info.Size(), visit); !isDamage(err) {
+	if err := scanJournal(file, checkpoint{sequence: sequence}, info.Size(), visit); !isDamage(err) {
 		return err
 	}
 	return nil
@@ -115,7 +115,7 @@ func ReadRules(fs vfs.FS, directory string) (subject.Rules, error) {
 	}
 	if err == nil {
 		defer file.Close()
-		err = scanValidPrefix(file, func(delta Delta, _ int) bool {
+		err = scanValidPrefix(file, 0, func(delta Delta, _ int) bool {
 			for _, change := range delta.RuleChanges {
 				rules = change.Rules
 			}

@@ -10,8 +10,8 @@ import (
 
 const maintenanceRetryDelay = 10 * time.Second
 
-// runMaintenance grows the filter and merges runs until ctx ends. It is the only
-// goroutine that removes runs, so it reads them without a reference.
+// runMaintenance grows the filter, merges runs and rebuilds the link table until ctx ends.
+// It is the only goroutine that removes runs, so it reads them without a reference.
 func (s *Set) runMaintenance(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := s.Changed()
@@ -21,6 +21,8 @@ func (s *Set) runMaintenance(ctx context.Context) {
 			err = s.growFilter(ctx, runs, tombstoneCount)
 		} else if start := findMergeStart(runs); start < len(runs) {
 			err = s.replaceRuns(ctx, start, runs[start:])
+		} else if s.links.state.Load().needsRebuild() {
+			err = s.rebuildLinkTable(ctx)
 		} else {
 			select {
 			case <-changed:

@@ -4,6 +4,8 @@
 // Invariants:
 //   - The journal is a gapless prefix of the ledger. The sorted runs and the Bloom
 //     filter are derived from it.
+//   - Link tombstones expire, so they are in files of their own, which are written
+//     before the journal. The journal ends before the first link entry that they lack.
 //   - A View is published only after its tombstones are durable and indexed, so it
 //     never misses a tombstone at or below its stamp. It reports none above.
 //   - A hit of the filter is confirmed exactly. A read error is an error, never a miss.
@@ -17,12 +19,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/link"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
@@ -35,6 +39,8 @@ type Set struct {
 	digestKey [32]byte
 	journal   vfs.File
 	index     index
+	links     linkLog
+	digester  link.Digester
 	view      atomic.Pointer[View]
 	changed   platform.Notifier
 
@@ -63,6 +69,8 @@ func Open(env platform.Env, directory string, digestKey [32]byte) (*Set, error) 
 type Options struct {
 	// FlushCount is the number of tombstones at which the memory table becomes a run.
 	FlushCount int
+	// IndexKey is the key of the trace indexes of the cluster, from which trace digests are derived.
+	IndexKey [32]byte
 	// OnCorruption is called at the first read of a damaged file, and must not block. Such
 	// reads fail until the set is opened again, which repairs it. Default platform.Env.Fail.
 	OnCorruption func(error)
@@ -83,11 +91,14 @@ func OpenWithOptions(env platform.Env, directory string, digestKey [32]byte, opt
 	s := &Set{
 		env: env, digestKey: digestKey, journal: journal, onCorruption: options.OnCorruption,
 		index:        index{env: env, directory: directory, flushCount: cmp.Or(options.FlushCount, defaultFlushCount), memoryTable: map[record.SubjectDigest]uint64{}},
+		links:        linkLog{env: env, directory: directory},
+		digester:     link.NewDigester(options.IndexKey),
 		writeLock:    platform.NewSemaphore(1),
 		waiterCounts: map[uint64]int{},
 	}
 	if err := s.load(); err != nil {
 		releaseRuns(s.index.runs)
+		s.links.close()
 		return nil, errors.Join(fmt.Errorf("load tombstones from %s: %w", directory, err), journal.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -103,17 +114,8 @@ func (s *Set) load() error {
 		return err
 	}
 	platform.EvictCleanPages(s.journal)
-	view := &View{set: s, checkpoints: []checkpoint{{}}}
-	ruleChanges := []RuleChange{{Rules: subject.DefaultRules()}}
-	err := scanValidPrefix(s.journal, func(delta Delta, frameBytes int) bool {
-		view.advance(delta, frameBytes)
-		ruleChanges = append(ruleChanges, delta.RuleChanges...)
-		return true
-	})
+	view, err := s.loadJournalAndLinks()
 	if err != nil {
-		return err
-	}
-	if view.rules, err = s.compileRules(ruleChanges); err != nil {
 		return err
 	}
 	s.index.filter.Store(newFilter(view.end.tombstoneCount))
@@ -132,6 +134,49 @@ func (s *Set) load() error {
 	})
 }
 
+// loadJournal returns the view of the intact frames that end below the sequence before, and what they say of link entries.
+func (s *Set) loadJournal(before uint64) (view *View, summary Delta, err error) {
+	view = &View{set: s, checkpoints: []checkpoint{{}}}
+	ruleChanges := []RuleChange{{Rules: subject.DefaultRules()}}
+	err = scanValidPrefix(s.journal, 0, func(delta Delta, frameBytes int) bool {
+		if delta.Through >= before {
+			return false
+		}
+		view.advance(delta, frameBytes)
+		ruleChanges = append(ruleChanges, delta.RuleChanges...)
+		summary.linkEntries, summary.LinksExpiredThrough = append(summary.linkEntries, delta.linkEntries...), max(summary.LinksExpiredThrough, delta.LinksExpiredThrough)
+		for len(summary.linkEntries) > 0 && summary.linkEntries[0].sequence <= summary.LinksExpiredThrough {
+			summary.linkEntries = summary.linkEntries[1:]
+		}
+		return true
+	})
+	if err == nil {
+		view.rules, err = s.compileRules(ruleChanges)
+	}
+	return view, summary, err
+}
+
+// loadJournalAndLinks returns the view of the longest prefix of the journal whose link entries are intact.
+func (s *Set) loadJournalAndLinks() (*View, error) {
+	view, summary, err := s.loadJournal(math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	linkCount := 0
+	for _, entry := range summary.linkEntries {
+		linkCount += entry.linkCount
+	}
+	if err := s.links.load(summary.LinksExpiredThrough, view.stamp.Sequence, len(summary.linkEntries), linkCount); err != nil {
+		return nil, err
+	}
+	loadedThrough := s.links.state.Load().getLastEntry().sequence
+	if index := slices.IndexFunc(summary.linkEntries, func(entry linkEntrySize) bool { return entry.sequence > loadedThrough }); index >= 0 {
+		s.env.Logger.Warn("fetching the ledger again from an unreadable link entry on", "sequence", summary.linkEntries[index].sequence)
+		view, _, err = s.loadJournal(summary.linkEntries[index].sequence)
+	}
+	return view, err
+}
+
 // Close stops the background work and closes the files.
 func (s *Set) Close() error {
 	s.stopMaintenance()
@@ -145,6 +190,7 @@ func (s *Set) Close() error {
 	defer s.index.mutex.Unlock()
 	s.index.isClosed = true
 	releaseRuns(s.index.runs)
+	s.links.close()
 	return s.journal.Close()
 }
 
@@ -179,9 +225,14 @@ func (s *Set) Apply(delta Delta) error {
 			return fmt.Errorf("compile rules of sequence %d: %w", delta.RuleChanges[count-1].Sequence, err)
 		}
 	}
+	delta.LinksExpiredThrough = max(delta.LinksExpiredThrough, view.ExpiredLinkSequence())
+	if err := s.links.appendLinks(delta.Links, delta.LinksExpiredThrough); err != nil {
+		return err
+	}
 	if err := s.appendToJournal(&view, delta); err != nil {
 		return err
 	}
+	s.links.expire(delta.LinksExpiredThrough)
 	s.index.add(delta.Tombstones)
 	s.view.Store(&view)
 	s.changed.Notify()
@@ -198,7 +249,7 @@ func (s *Set) appendToJournal(view *View, delta Delta) error {
 	for delta.After < delta.Through {
 		part, start := delta.limit(maxFrameTombstoneCount), len(frames)
 		var err error
-		if frames, err = appendFrame(frames, part); err != nil {
+		if frames, err = appendFrame(frames, part.summarizeLinks()); err != nil {
 			return err
 		}
 		view.advance(part, len(frames)-start)
@@ -223,11 +274,11 @@ func (s *Set) reportReadError(err error) error {
 }
 
 // ReadDelta returns the ledger entries that follow sequence after: whole entries
-// with at most maxTombstoneCount tombstones, but at least one entry if there is
-// one. Through equals After if there is none.
+// with at most maxTombstoneCount tombstones and as many link tombstones, but at least
+// one entry if there is one. Through equals After if there is none.
 func (s *Set) ReadDelta(after uint64, maxTombstoneCount int) (Delta, error) {
-	result := Delta{After: after, Through: after}
-	err := s.View().scanAfter(after, func(delta Delta) bool {
+	view, result := s.View(), Delta{After: after, Through: after}
+	err := view.scanAfter(after, func(delta Delta) bool {
 		part := delta.limit(maxTombstoneCount - len(result.Tombstones))
 		result.Through = part.Through
 		result.Tombstones = append(result.Tombstones, part.Tombstones...)
@@ -237,7 +288,18 @@ func (s *Set) ReadDelta(after uint64, maxTombstoneCount int) (Delta, error) {
 	if err != nil {
 		return Delta{}, err
 	}
-	return result.limit(maxTombstoneCount), nil
+	result = result.limit(maxTombstoneCount)
+	err = view.Truncate(result.Through).scanLinksAfter(after, func(entry []Link) bool {
+		if len(result.Links) > 0 && len(result.Links)+len(entry) > maxTombstoneCount {
+			result = result.slice(after, entry[0].Sequence-1)
+			return false
+		}
+		result.Links = append(result.Links, entry...)
+		return true
+	})
+	// This is read last, so that it covers an entry that expired during the scan.
+	result.LinksExpiredThrough = view.ExpiredLinkSequence()
+	return result, err
 }
 
 // View returns the current view. It takes no lock.

@@ -280,7 +280,7 @@ func TestWaitForRequestsItsSequence(t *testing.T) {
 // and every other test runs here with an Env whose Network is never used.
 func TestCheckMakesNoRemoteCall(t *testing.T) {
 	const prefix = "github.com/torvik/tombline/internal/"
-	allowed := []string{"platform", "record", "status", "subject", "watermark", "wire", "codec"}
+	allowed := []string{"platform", "record", "status", "subject", "watermark", "wire", "codec", "link", "layout", "cluster"}
 	for _, name := range append([]string{"tombstone"}, allowed...) {
 		info, err := build.ImportDir("../"+name, 0)
 		require.NoError(t, err)

@@ -1,0 +1,89 @@
+package tombstone
+
+import (
+	"math/bits"
+	"sync/atomic"
+)
+
+const (
+	// A table is built with initialLoadPercent of its slots used, and is full at maxLoadPercent.
+	// That is 5 to 6 bytes for each link tombstone, and a miss reads 5 to 16 slots.
+	initialLoadPercent = 65
+	maxLoadPercent     = 82
+	minTableSlotCount  = 1 << 12
+	minTableEntryCount = 1 << 8
+)
+
+// linkTable maps trace hashes to the numbers of the link entries that may hold them. It
+// is a hash table with linear probing for one writer and any number of readers.
+type linkTable struct {
+	// A slot is 0, or the low bits of a hash in which entryMask is replaced by 1 + the entry number - firstEntry.
+	slots      []atomic.Uint32
+	entryMask  uint32
+	firstEntry int
+	// usedCount is accessed by the writer only.
+	usedCount int
+}
+
+// newLinkTable has room for more than linkCount tombstones in entryCount entries from firstEntry on.
+func newLinkTable(firstEntry, entryCount, linkCount int) *linkTable {
+	return &linkTable{
+		slots:      make([]atomic.Uint32, max(minTableSlotCount, linkCount*100/initialLoadPercent)),
+		entryMask:  1<<bits.Len(uint(max(minTableEntryCount, entryCount*3/2))) - 1,
+		firstEntry: firstEntry,
+	}
+}
+
+func (t *linkTable) hasCapacity(entryNumber, linkCount int) bool {
+	return entryNumber-t.firstEntry < int(t.entryMask) && (t.usedCount+linkCount)*100 <= len(t.slots)*maxLoadPercent
+}
+
+func (t *linkTable) findFirstSlot(hash uint64) int {
+	index, _ := bits.Mul64(hash, uint64(len(t.slots)))
+	return int(index)
+}
+
+func (t *linkTable) findNextSlot(index int) int {
+	if index+1 == len(t.slots) {
+		return 0
+	}
+	return index + 1
+}
+
+// prefetch loads the first slots of hashes into the cache, with overlapping misses.
+func (t *linkTable) prefetch(hashes []uint64) {
+	for _, hash := range hashes {
+		t.slots[t.findFirstSlot(hash)].Load()
+	}
+}
+
+// addEntry requires hasCapacity.
+func (t *linkTable) addEntry(entryNumber int, links []Link) {
+	var buffer [MaxEntryLinkCount]uint64
+	hashes := buffer[:len(links)]
+	for index := range links {
+		hashes[index] = getHash(links[index].Trace)
+	}
+	t.prefetch(hashes)
+	for _, hash := range hashes {
+		index := t.findFirstSlot(hash)
+		for t.slots[index].Load() != 0 {
+			index = t.findNextSlot(index)
+		}
+		t.slots[index].Store(uint32(hash)&^t.entryMask | uint32(1+entryNumber-t.firstEntry))
+	}
+	t.usedCount += len(links)
+}
+
+// appendEntryNumbers appends the number of each entry that may hold a trace with hash.
+func (t *linkTable) appendEntryNumbers(dst []int, hash uint64) []int {
+	for index := t.findFirstSlot(hash); ; index = t.findNextSlot(index) {
+		slot := t.slots[index].Load()
+		if slot == 0 {
+			return dst
+		}
+		if slot^uint32(hash) <= t.entryMask {
+			dst = append(dst, t.firstEntry+int(slot&t.entryMask)-1)
+		}
+	}
+}
