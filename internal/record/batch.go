@@ -13,12 +13,14 @@ type Batch struct {
 	Buffer []byte
 	// Digests backs the Subjects of Rows.
 	Digests []SubjectDigest
+	// Owners backs the Owners of Rows. Adjacent rows may share elements.
+	Owners []Owner
 }
 
 // Reset empties b and keeps its buffers. Its former rows become invalid.
 func (b *Batch) Reset() {
 	clear(b.Rows)
-	b.Rows, b.Buffer, b.Digests = b.Rows[:0], b.Buffer[:0], b.Digests[:0]
+	b.Rows, b.Buffer, b.Digests, b.Owners = b.Rows[:0], b.Buffer[:0], b.Digests[:0], b.Owners[:0]
 }
 
 // ErrCorruptBatch is wrapped by every error of DecodeBatch and DecodePositionedBatch.
@@ -26,7 +28,7 @@ var ErrCorruptBatch = errors.New("corrupt batch")
 
 // The batch format is described in docs/format/batch.md.
 const (
-	batchVersion = 1
+	batchVersion = 2
 	// blockBytes is the most that one compressed block decodes to.
 	blockBytes = 1 << 20
 	// maxContentBytes bounds what a decoder allocates for the compressed section.
@@ -49,6 +51,8 @@ const (
 	hasBody
 	hasRest
 	hasStatus
+	hasNewOwners
+	hasNewPartition
 )
 
 // idCache holds the most recent ID for each value of an ID's last byte. The
@@ -57,6 +61,9 @@ type idCache struct {
 	traceIDs [256][2]uint64
 	spanIDs  [256]uint64
 }
+
+// ownerBytes is the encoded size of an Owner.
+const ownerBytes = 20
 
 // maxIDBytes is the size of the three IDs of a row.
 const maxIDBytes = 32

@@ -24,11 +24,14 @@ func generateRows(seed uint64, count int) []Row {
 	for index := range rows {
 		row := &rows[index]
 		*row = Row{
-			Position: Position{Offset: random.Uint64() >> random.IntN(64), Ordinal: random.Uint32()},
+			Position: Position{Offset: random.Uint64() >> random.IntN(64), Ordinal: random.Uint32(), Partition: random.Uint32N(3) << 30},
 			Time:     random.Uint64() >> random.IntN(64), Duration: random.Uint64() >> random.IntN(64),
-			Kind: random.Int32N(5) - 1, Status: random.Int32N(4) - 1, Signal: Signals[random.IntN(len(Signals))],
+			Kind: random.Int32N(5) - 1, Status: random.Int32N(4) - 1, Signal: StoredSignals[random.IntN(len(StoredSignals))],
 			Resource: generateBytes(), Scope: generateBytes(), Name: generateBytes(),
 			Attributes: generateBytes(), Body: generateBytes(), Rest: generateBytes(),
+		}
+		for range random.IntN(3) {
+			row.Owners = append(row.Owners, Owner{SubjectDigest{15: byte(random.IntN(2))}, KeyID(random.Uint32N(2) << 31)})
 		}
 		generateID(row.TraceID[:])
 		generateID(row.SpanID[:])
@@ -116,6 +119,7 @@ func TestCloneSharesNoMemory(t *testing.T) {
 		row.Subjects, expected[index].Subjects = []SubjectDigest{{1}}, []SubjectDigest{{1}}
 		rows[index] = row.Clone()
 		clear(row.Subjects)
+		clear(row.Owners)
 		for _, field := range [][]byte{row.Resource, row.Scope, row.Name, row.Attributes, row.Body, row.Rest} {
 			clear(field)
 		}

@@ -23,8 +23,8 @@ func decodeBatch(dst *Batch, data []byte, positioned bool) error {
 	if end < 2 || codec.ComputeChecksum(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
 		return fmt.Errorf("%w: checksum mismatch in %d bytes", ErrCorruptBatch, len(data))
 	}
-	if data[0] != batchVersion || data[1] != codec.EncodeBool(positioned) {
-		return fmt.Errorf("%w: version %d and position flag %d, expected %d and %d",
+	if data[0] == 0 || data[0] > batchVersion || data[1] != codec.EncodeBool(positioned) {
+		return fmt.Errorf("%w: version %d and position flag %d, expected 1 to %d and %d",
 			ErrCorruptBatch, data[0], data[1], batchVersion, codec.EncodeBool(positioned))
 	}
 	sections := codec.Decoder{Data: data[2:end]}
@@ -38,7 +38,7 @@ func decodeBatch(dst *Batch, data []byte, positioned bool) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrCorruptBatch, err)
 	}
-	dst.Buffer, d.content.Data = content, content
+	dst.Buffer, d.content.Data, d.owners = content, content, dst.Owners
 
 	dst.Rows = slices.Grow(dst.Rows, int(rowCount))[:rowCount]
 	previous := &Row{}
@@ -46,6 +46,7 @@ func decodeBatch(dst *Batch, data []byte, positioned bool) error {
 		d.readRow(&dst.Rows[index], previous, positioned)
 		previous = &dst.Rows[index]
 	}
+	dst.Owners = d.owners
 	if d.content.Failed || d.numbers.Failed || len(d.content.Data)+len(d.numbers.Data) > 0 {
 		dst.Reset()
 		return fmt.Errorf("%w: the sections do not hold exactly %d rows", ErrCorruptBatch, rowCount)
@@ -97,6 +98,7 @@ func decompressBlocks(content []byte, blocks *codec.Decoder) ([]byte, error) {
 type decoder struct {
 	content, numbers codec.Decoder
 	shared           [][]byte
+	owners           []Owner
 	ids              idCache
 }
 
@@ -130,10 +132,26 @@ func (d *decoder) readRow(row, previous *Row, positioned bool) {
 	if flags&hasRest != 0 {
 		row.Rest = d.content.ReadSized()
 	}
+	if flags&hasNewOwners != 0 {
+		row.Owners = d.readOwners()
+	} else if previous.Owners != nil {
+		row.Owners = previous.Owners
+	}
+}
+
+func (d *decoder) readOwners() []Owner {
+	start := len(d.owners)
+	for data := d.content.ReadBytes(uint64(d.content.ReadCount(len(d.content.Data))) * ownerBytes); len(data) >= ownerBytes; data = data[ownerBytes:] {
+		d.owners = append(d.owners, Owner{SubjectDigest(data), KeyID(binary.LittleEndian.Uint32(data[len(SubjectDigest{}):]))})
+	}
+	return SliceFrom(d.owners, start)
 }
 
 func (d *decoder) readNumbers(row, previous *Row, flags uint16, positioned bool) {
 	if positioned {
+		if row.Position.Partition = previous.Position.Partition; flags&hasNewPartition != 0 {
+			row.Position.Partition = uint32(d.numbers.ReadUvarint())
+		}
 		row.Position.Offset = previous.Position.Offset + d.numbers.ReadZigzag()
 		row.Position.Ordinal = uint32(d.numbers.ReadUvarint())
 	}

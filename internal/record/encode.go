@@ -119,6 +119,13 @@ func (e *encoder) writeRow(row, previous *Row, positioned bool) {
 		flags |= hasRest
 		content = codec.AppendSized(content, row.Rest)
 	}
+	if !slices.Equal(row.Owners, previous.Owners) {
+		flags |= hasNewOwners
+		content = binary.AppendUvarint(content, uint64(len(row.Owners)))
+		for index := range row.Owners {
+			content = binary.LittleEndian.AppendUint32(append(content, row.Owners[index].Digest[:]...), uint32(row.Owners[index].Key))
+		}
+	}
 	binary.LittleEndian.PutUint16(content[flagsOffset:], flags)
 	e.content = content
 }
@@ -127,6 +134,9 @@ func (e *encoder) writeRow(row, previous *Row, positioned bool) {
 func (e *encoder) writeNumbers(row, previous *Row, positioned bool) (flags uint16) {
 	numbers := e.numbers
 	if positioned {
+		if row.Position.Partition != previous.Position.Partition {
+			flags, numbers = hasNewPartition, binary.AppendUvarint(numbers, uint64(row.Position.Partition))
+		}
 		numbers = codec.AppendZigzag(numbers, row.Position.Offset-previous.Position.Offset)
 		numbers = binary.AppendUvarint(numbers, uint64(row.Position.Ordinal))
 	}
@@ -139,7 +149,7 @@ func (e *encoder) writeNumbers(row, previous *Row, positioned bool) (flags uint1
 	var size uint64
 	if low|high != 0 {
 		isCached := uint64(codec.EncodeBool((cached[0]^low)|(cached[1]^high) == 0))
-		*cached, flags, size = [2]uint64{low, high}, hasTraceID|uint16(isCached)*isTraceIDCached, 16-15*isCached
+		*cached, flags, size = [2]uint64{low, high}, flags|hasTraceID|uint16(isCached)*isTraceIDCached, 16-15*isCached
 		binary.LittleEndian.PutUint64(output[:], selectWord(isCached, high>>56, low))
 		binary.LittleEndian.PutUint64(output[8:], high)
 	}

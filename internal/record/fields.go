@@ -86,7 +86,7 @@ func (r *Row) hasMarker(number int) bool {
 func (r *Row) Clone() Row {
 	clone := *r
 	clone.moveFields(make([]byte, 0, len(r.Resource)+len(r.Scope)+len(r.Name)+len(r.Attributes)+len(r.Body)+len(r.Rest)))
-	clone.Subjects = slices.Clone(r.Subjects)
+	clone.Subjects, clone.Owners = slices.Clone(r.Subjects), slices.Clone(r.Owners)
 	return clone
 }
 
@@ -104,9 +104,9 @@ func (r *Row) moveFields(buffer []byte) []byte {
 // AppendCopy appends a copy of row that is backed by the buffers of b.
 func (b *Batch) AppendCopy(row *Row) {
 	b.Rows = append(b.Rows, *row)
-	copied, firstDigest := &b.Rows[len(b.Rows)-1], len(b.Digests)
-	b.Buffer, b.Digests = copied.moveFields(b.Buffer), append(b.Digests, row.Subjects...)
-	copied.Subjects = SliceFrom(b.Digests, firstDigest)
+	copied, firstDigest, firstOwner := &b.Rows[len(b.Rows)-1], len(b.Digests), len(b.Owners)
+	b.Buffer, b.Digests, b.Owners = copied.moveFields(b.Buffer), append(b.Digests, row.Subjects...), append(b.Owners, row.Owners...)
+	copied.Subjects, copied.Owners = SliceFrom(b.Digests, firstDigest), SliceFrom(b.Owners, firstOwner)
 }
 
 // SliceFrom returns buffer[start:] without spare capacity, or nil if that is empty.

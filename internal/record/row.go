@@ -30,6 +30,8 @@ func (s Signal) String() string {
 		return "logs"
 	case Metrics:
 		return "metrics"
+	case Links:
+		return "links"
 	}
 	return "unknown"
 }
@@ -114,7 +116,7 @@ type Row struct {
 }
 
 // NamedSubjects returns the subjects that the record names under their key, in an
-// attribute or as the shortest reading of a text. The first is the clustering key.
+// attribute or as the shortest reading of a text.
 func (r *Row) NamedSubjects() []SubjectDigest {
 	return r.Subjects[:len(r.Subjects)-int(r.MentionCount+r.InheritedTokenCount)]
 }

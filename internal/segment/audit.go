@@ -14,7 +14,8 @@ import (
 // AuditVisitor receives what AuditFile finds. A nil field is skipped. Arguments
 // are valid during the call only.
 type AuditVisitor struct {
-	// Row receives each row of each page. A field is empty if its dictionary entry
+	// Row receives each row of each page with its Owners, link rows included.
+	// A field is empty if its dictionary entry
 	// or its frame is not in the file.
 	Row func(row *record.Row)
 	// DictionaryEntry receives each dictionary entry, as a row that has only the
@@ -152,6 +153,9 @@ func (a *auditor) auditPage(columns Columns) {
 		for _, fingerprint := range p.subjects {
 			a.visitor.SubjectFingerprint(fingerprint)
 		}
+	}
+	for index := 0; p.decoded&ColumnOwners != 0 && index < len(p.owners); index++ {
+		a.visitor.SubjectFingerprint(FingerprintSubject(p.owners[index].Digest))
 	}
 	for index := range p.rows {
 		a.row = record.Row{}

@@ -28,6 +28,7 @@ const (
 // left to the Writer. The zero value is empty.
 type Builder struct {
 	tables [len(record.Signals)]builderTable
+	links  linkTable
 	// symbols holds a value for each change of Resource, Scope or Name, with duplicates.
 	symbols [symbolColumnCount]stringList
 	// offsets holds a value for each change of Position.Offset. A packed row has its index.
@@ -48,7 +49,7 @@ type builderTable struct {
 
 // builderRow is what sorting needs to know about a row.
 type builderRow struct {
-	// key is the fingerprint of the first named subject plus 1, or 0.
+	// key is the clustering key plus 1, or 0.
 	key uint64
 	// traceHash is 0 for a row without a trace ID.
 	traceHash uint64
@@ -57,10 +58,10 @@ type builderRow struct {
 	symbols [symbolColumnCount]uint32
 }
 
-// packedRow is followed by the subject fingerprints, attributes, body and rest.
+// packedRow is followed by the subject fingerprints, owners, attributes, body and rest.
 type packedRow struct {
 	rowValues
-	subjectCount, namedCount, attributeBytes, bodyBytes, restBytes uint32
+	subjectCount, namedCount, ownerCount, attributeBytes, bodyBytes, restBytes uint32
 }
 
 const packedRowBytes = int(unsafe.Sizeof(packedRow{}))
@@ -77,15 +78,16 @@ func (b *Builder) Reset() {
 		t.rows, t.chunks, t.packedBytes = t.rows[:0], t.chunks[:0], 0
 	}
 	b.offsets = b.offsets[:0]
+	b.links.reset()
 	for column := range b.symbols {
 		list := &b.symbols[column]
 		list.text, list.spans = list.text[:0], list.spans[:0]
 	}
 }
 
-// RowCount returns the number of rows in b.
+// RowCount returns the number of rows in b, link rows included.
 func (b *Builder) RowCount() int {
-	rowCount := 0
+	rowCount := len(b.links.rows)
 	for index := range b.tables {
 		rowCount += len(b.tables[index].rows)
 	}
@@ -94,9 +96,9 @@ func (b *Builder) RowCount() int {
 
 // SizeBytes returns the memory that the rows of b occupy.
 func (b *Builder) SizeBytes() int {
-	size := b.RowCount() * int(unsafe.Sizeof(builderRow{}))
+	size := len(b.links.rows)*linkRowBytes + len(b.links.owners)*ownerBytes
 	for index := range b.tables {
-		size += b.tables[index].packedBytes
+		size += len(b.tables[index].rows)*int(unsafe.Sizeof(builderRow{})) + b.tables[index].packedBytes
 	}
 	for column := range b.symbols {
 		size += len(b.symbols[column].text) + 8*len(b.symbols[column].spans)
@@ -104,7 +106,8 @@ func (b *Builder) SizeBytes() int {
 	return size
 }
 
-func (b *Builder) getCapacityBytes() (size int) {
+func (b *Builder) getCapacityBytes() int {
+	size := cap(b.links.rows)*linkRowBytes + cap(b.links.owners)*ownerBytes
 	for index := range b.tables {
 		size += cap(b.tables[index].rows) * int(unsafe.Sizeof(builderRow{}))
 	}
@@ -114,21 +117,27 @@ func (b *Builder) getCapacityBytes() (size int) {
 	return size
 }
 
-// Add copies rows, which have Position, Subjects and a valid Signal.
+// Add copies rows, which have Position, Subjects, Owners and a valid Signal.
 func (b *Builder) Add(rows []record.Row) {
 	var values [symbolColumnCount][]byte
 	var symbols [symbolColumnCount]uint32
+	hasSymbols := false
 	for index := range rows {
 		source := &rows[index]
 		if len(b.offsets) == 0 || b.offsets[len(b.offsets)-1] != source.Position.Offset {
 			b.offsets = append(b.offsets, source.Position.Offset)
 		}
+		if source.Signal == record.Links {
+			b.links.add(linkRow{digest: splitTraceID(&source.TraceID), time: source.Time, offset: uint64(len(b.offsets) - 1), ordinal: source.Position.Ordinal, partition: source.Position.Partition}, source.Owners)
+			continue
+		}
 		for column, value := range [...]*[]byte{&source.Resource, &source.Scope, &source.Name} {
 			// Rows of one resource or scope share its bytes.
-			if index == 0 || len(*value) != len(values[column]) || unsafe.SliceData(*value) != unsafe.SliceData(values[column]) {
+			if !hasSymbols || len(*value) != len(values[column]) || unsafe.SliceData(*value) != unsafe.SliceData(values[column]) {
 				values[column], symbols[column] = *value, b.symbols[column].add(*value)
 			}
 		}
+		hasSymbols = true
 		b.tables[source.Signal-1].add(source, &symbols, len(b.offsets)-1, b.pool)
 	}
 }
@@ -144,7 +153,7 @@ func prefetchValue(value []byte) { prefetch(value[:min(len(value), maxPrefetchBy
 
 func (t *builderTable) add(source *record.Row, symbols *[symbolColumnCount]uint32, offsetIndex int, pool *Pool) {
 	subjects := source.Subjects[:len(source.Subjects)-int(source.InheritedTokenCount)]
-	size := (packedRowBytes + 8*len(subjects) + len(source.Attributes) + len(source.Body) + len(source.Rest) + rowAlignment - 1) &^ (rowAlignment - 1)
+	size := (packedRowBytes + 8*len(subjects) + ownerBytes*len(source.Owners) + len(source.Attributes) + len(source.Body) + len(source.Rest) + rowAlignment - 1) &^ (rowAlignment - 1)
 	if len(t.chunks) == 0 || len(t.chunks[len(t.chunks)-1])+size > chunkBytes {
 		t.chunks = append(t.chunks, pool.acquireChunk(size))
 	}
@@ -160,18 +169,21 @@ func (t *builderTable) add(source *record.Row, symbols *[symbolColumnCount]uint3
 	traceLow, traceHigh := littleEndian.Uint64(source.TraceID[:]), littleEndian.Uint64(source.TraceID[8:])
 	packed.traceID[0], packed.traceID[1] = traceLow, traceHigh
 	packed.spanID, packed.parentID = littleEndian.Uint64(source.SpanID[:]), littleEndian.Uint64(source.ParentSpanID[:])
-	packed.kind, packed.status = source.Kind, source.Status
+	packed.kind, packed.status, packed.partition, packed.ownerCount = source.Kind, source.Status, source.Position.Partition, uint32(len(source.Owners))
 	packed.subjectCount, packed.namedCount, packed.attributeBytes = uint32(len(subjects)), uint32(len(subjects))-source.MentionCount, uint32(len(source.Attributes))
 	packed.bodyBytes, packed.restBytes = uint32(len(source.Body)), uint32(len(source.Rest))
 
-	var key uint64
-	if packed.namedCount > 0 {
-		key = FingerprintSubject(subjects[0]) + 1
+	key, hasKey := FindClusteringKey(source)
+	if hasKey {
+		key++
 	}
 	for index := range subjects {
 		*(*uint64)(unsafe.Pointer(&tail[8*index])) = FingerprintSubject(subjects[index])
 	}
 	tail = tail[8*len(subjects):]
+	for _, owner := range source.Owners {
+		*(*record.Owner)(unsafe.Pointer(&tail[0])), tail = owner, tail[ownerBytes:]
+	}
 	tail = tail[copy(tail, source.Attributes):]
 	if len(source.Body)+len(source.Rest) > 0 {
 		copy(tail[copy(tail, source.Body):], source.Rest)
@@ -199,13 +211,16 @@ func (t *builderTable) getBytesFrom(start uint32) []byte {
 }
 
 // unpack returns the row at start. text begins with its attributes, body and rest.
-func (t *builderTable) unpack(start uint32) (packed *packedRow, subjects []uint64, text []byte) {
+func (t *builderTable) unpack(start uint32) (packed *packedRow, subjects []uint64, owners []record.Owner, text []byte) {
 	data := t.getBytesFrom(start)
 	packed, text = (*packedRow)(unsafe.Pointer(&data[0])), data[packedRowBytes:]
 	if packed.subjectCount > 0 {
 		subjects = unsafe.Slice((*uint64)(unsafe.Pointer(&text[0])), packed.subjectCount)
 	}
-	return packed, subjects, text[8*len(subjects):]
+	if text = text[8*len(subjects):]; packed.ownerCount > 0 {
+		owners = unsafe.Slice((*record.Owner)(unsafe.Pointer(&text[0])), packed.ownerCount)
+	}
+	return packed, subjects, owners, text[ownerBytes*len(owners):]
 }
 
 func (r *packedRow) splitText(text []byte) (attributes, body, rest []byte) {
@@ -216,11 +231,10 @@ func (r *packedRow) splitText(text []byte) (attributes, body, rest []byte) {
 
 // fillRow sets dst, except for Signal, the symbols and Subjects, from the row of t at start.
 func (b *Builder) fillRow(dst *record.Row, t *builderTable, start uint32) {
-	r, _, text := t.unpack(start)
-	dst.Position = record.Position{Offset: b.offsets[r.offset], Ordinal: r.ordinal}
+	r, _, owners, text := t.unpack(start)
+	dst.Position, dst.Owners = record.Position{Offset: b.offsets[r.offset], Ordinal: r.ordinal, Partition: r.partition}, owners
 	dst.Time, dst.Duration, dst.Kind, dst.Status = r.time, r.duration, r.kind, r.status
-	littleEndian.PutUint64(dst.TraceID[:], r.traceID[0])
-	littleEndian.PutUint64(dst.TraceID[8:], r.traceID[1])
+	storeTraceID(&dst.TraceID, r.traceID)
 	littleEndian.PutUint64(dst.SpanID[:], r.spanID)
 	littleEndian.PutUint64(dst.ParentSpanID[:], r.parentID)
 	dst.Attributes, dst.Body, dst.Rest = r.splitText(text)
@@ -239,6 +253,13 @@ func (b *Builder) ForEachRow(visit func(row *record.Row) error) error {
 			if err := visit(&decoded); err != nil {
 				return err
 			}
+		}
+	}
+	for _, link := range b.links.rows {
+		link.offset = b.offsets[link.offset]
+		link.fillRow(&decoded, b.links.getOwners(&link))
+		if err := visit(&decoded); err != nil {
+			return err
 		}
 	}
 	return nil

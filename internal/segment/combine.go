@@ -20,17 +20,17 @@ func CombineCopies(damaged *File, copies []SalvagedCopy, isErased func(row *reco
 	for _, other := range copies {
 		reports = append(reports, other.Report)
 	}
-	visited, report := positionSet{}, DamageReport{UnreadableRowCount: UnknownRowCount}
+	visited, report := newRowSet(), DamageReport{UnreadableRowCount: UnknownRowCount}
 	if damaged != nil {
 		report, err = damaged.Salvage(reports, func(row *record.Row) error {
-			visited.add(row.Position)
+			visited.add(row)
 			return visit(row)
 		})
 	}
 	var restoredCount int64
 	for index := 0; err == nil && report.UnreadableRowCount > 0 && index < len(copies); index++ {
 		err = copies[index].Rows.ForEachRow(func(row *record.Row) error {
-			if !visited.add(row.Position) {
+			if !visited.add(row) {
 				return nil
 			}
 			if erased, err := isErased(row); erased || err != nil {

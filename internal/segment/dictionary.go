@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/codec"
+	"github.com/torvik/tombline/internal/record"
 )
 
 const (
@@ -176,7 +177,7 @@ func (f *File) loadDictionaryBlock(d *dictionary, column int, block uint32) (*di
 // decodeRows decodes columns of the loaded page p, and reads the dictionary blocks
 // that the rows with the indexes selected use in them.
 func (f *File) decodeRows(p *page, columns Columns, selected []uint16) error {
-	if err := f.decodePage(p, columns); err != nil || len(selected) == 0 {
+	if err := f.decodePage(p, columns); err != nil || len(selected) == 0 || p.signal == record.Links {
 		return err
 	}
 	for column, d := range p.dictionaries {

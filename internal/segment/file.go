@@ -50,12 +50,12 @@ func Open(file vfs.File, cache *Cache, indexKey uint64, findTokens TokenFinder) 
 	if err != nil {
 		return nil, err
 	}
-	frame := make([]byte, headerBytes)
+	frame := make([]byte, min(headerBytes, info.Size()))
 	if err := f.readAt(frame, 0); err != nil {
 		return nil, err
 	}
-	header := new(Header)
-	if err := decodeFixedFrame(frame, frameHeader, header); err != nil {
+	header, err := decodeHeader(frame)
+	if err != nil {
 		return nil, err
 	}
 	if err := header.validate(info.Size()); err != nil {

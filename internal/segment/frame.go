@@ -8,7 +8,7 @@
 //   - Every byte that a reader uses is covered by a checksum. A mismatch is an
 //     error that wraps ErrCorrupt.
 //   - Every byte of a file is live or zero, once its last Patch is applied.
-//   - A subject index entry exists if and only if a row of its page has a subject
+//   - A subject index entry exists if and only if a row of its page has a subject or an owner
 //     with its fingerprint, or an entry of its dictionary block has an inherited token
 //     that the rows do not list. A hit is confirmed on the bytes of the row.
 //   - A dictionary entry is blank or used by its witness page, and by no page

@@ -33,6 +33,7 @@ func resealFrames(data []byte) {
 func FuzzFile(f *testing.F) {
 	f.Add(encodeRows(f, generateRows(1, 12), 0))
 	f.Add(encodeRows(f, generateRows(2, 60), 700))
+	f.Add(encodeRows(f, generateRegroupedRows(3, 12), 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		data = slices.Clone(data)
 		resealFrames(data)

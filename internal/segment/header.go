@@ -60,7 +60,7 @@ type blockTable struct {
 	Count  uint32
 }
 
-// Header is the first frame of a file. Its fields are stored in this order.
+// Header is the first frame of a file.
 type Header struct {
 	Metadata
 	// SizeBytes is the end of the last extent.
@@ -71,18 +71,55 @@ type Header struct {
 	IndexKeyCheck uint32
 	// TraceShift is the number of low bits that are zero in each trace fingerprint.
 	TraceShift   uint32
-	Signals      [len(record.Signals)]SignalSummary
+	Signals      [len(record.StoredSignals)]SignalSummary
 	Pages        blockTable
 	SubjectIndex blockTable
 	TraceIndex   blockTable
 	Dictionaries [symbolColumnCount]blockTable
 	Counts       countIndex
+	// LinkIndex and LinkShift are TraceIndex and TraceShift for the link rows.
+	LinkIndex blockTable
+	LinkShift uint32
+
+	// isVersion1 is set if the file has room only for the fields of version 1.
+	isVersion1 bool
 }
 
-// headerBytes is the encoded size of a Header with its frame.
-const headerBytes = frameHeaderBytes + 44 + 28 + 3*32 + 25*12 + 3*4
+// The encoded sizes of a Header with its frame.
+const (
+	version1HeaderBytes = frameHeaderBytes + 44 + 28 + 3*32 + 25*12 + 3*4
+	headerBytes         = version1HeaderBytes + 32 + 12 + 4
+)
 
-// RowCount returns the number of rows of all signals.
+// getFrameBytes returns the offset of the first byte after h.
+func (h *Header) getFrameBytes() int64 {
+	if h.isVersion1 {
+		return version1HeaderBytes
+	}
+	return headerBytes
+}
+
+// listFields returns the fields of h in stored order.
+func (h *Header) listFields() []any {
+	fields := []any{
+		&h.Metadata, &h.SizeBytes, &h.DictionaryBytes, &h.IndexKeyCheck, &h.TraceShift, h.Signals[:len(record.Signals)],
+		&h.Pages, &h.SubjectIndex, &h.TraceIndex, &h.Dictionaries, &h.Counts,
+	}
+	if h.isVersion1 {
+		return fields
+	}
+	return append(fields, &h.Signals[record.Links-1], &h.LinkIndex, &h.LinkShift)
+}
+
+func (h *Header) encodeFrame() []byte { return encodeFixedFrame(frameHeader, h.listFields()...) }
+
+// decodeHeader decodes the header at the start of data.
+func decodeHeader(data []byte) (*Header, error) {
+	h := &Header{isVersion1: len(data) >= frameHeaderBytes && littleEndian.Uint32(data[8:]) == version1HeaderBytes-frameHeaderBytes}
+	return h, decodeFixedFrame(data, frameHeader, h.listFields()...)
+}
+
+// RowCount returns the number of rows of all signals, link rows included.
 func (h *Header) RowCount() int64 {
 	var rowCount uint64
 	for _, summary := range h.Signals {
@@ -91,23 +128,31 @@ func (h *Header) RowCount() int64 {
 	return int64(rowCount)
 }
 
-// encodeFixedFrame returns a frame that holds value, a fixed-size struct.
-func encodeFixedFrame(kind frameKind, value any) []byte {
-	frame, err := binary.Append(beginFrame(nil, kind), littleEndian, value)
-	if err != nil {
-		panic(err) // Append fails only for a type without a fixed size.
+// encodeFixedFrame returns a frame that holds values, which have fixed sizes.
+func encodeFixedFrame(kind frameKind, values ...any) []byte {
+	frame := beginFrame(make([]byte, 0, headerBytes), kind)
+	for _, value := range values {
+		var err error
+		if frame, err = binary.Append(frame, littleEndian, value); err != nil {
+			panic(err) // Append fails only for a type without a fixed size.
+		}
 	}
 	endFrame(frame)
 	return frame
 }
 
-func decodeFixedFrame(frame []byte, kind frameKind, value any) error {
+func decodeFixedFrame(frame []byte, kind frameKind, values ...any) error {
 	payload, err := parseFrame(frame, kind)
 	if err != nil {
 		return err
 	}
-	if _, err := binary.Decode(payload, littleEndian, value); err != nil {
-		return newCorruptionError("frame of kind %d has only %d bytes", kind, len(payload))
+	offset := 0
+	for _, value := range values {
+		size, err := binary.Decode(payload[offset:], littleEndian, value)
+		if err != nil {
+			return newCorruptionError("frame of kind %d has only %d bytes", kind, len(payload))
+		}
+		offset += size
 	}
 	return nil
 }
@@ -115,11 +160,11 @@ func decodeFixedFrame(frame []byte, kind frameKind, value any) error {
 // validate checks that each table of h lies within a file of fileBytes.
 func (h *Header) validate(fileBytes int64) error {
 	fits := func(table blockTable, entryBytes int64) bool {
-		return table == blockTable{} || table.Offset >= headerBytes && table.Offset <= h.SizeBytes && int64(table.Count)*entryBytes <= h.SizeBytes-table.Offset
+		return table == blockTable{} || table.Offset >= h.getFrameBytes() && table.Offset <= h.SizeBytes && int64(table.Count)*entryBytes <= h.SizeBytes-table.Offset
 	}
-	isValid := h.SizeBytes <= fileBytes && h.Offsets.After < h.Offsets.Through && h.TraceShift < fingerprintBits &&
+	isValid := h.SizeBytes <= fileBytes && h.Offsets.After < h.Offsets.Through && max(h.TraceShift, h.LinkShift) < fingerprintBits &&
 		h.Pages.Count <= firstBlockNumber && fits(h.Pages, pageEntryBytes) &&
-		fits(h.SubjectIndex, blockEntryBytes) && fits(h.TraceIndex, blockEntryBytes)
+		fits(h.SubjectIndex, blockEntryBytes) && fits(h.TraceIndex, blockEntryBytes) && fits(h.LinkIndex, blockEntryBytes)
 	for _, table := range h.Dictionaries {
 		isValid = isValid && table.Count <= maxDictionaryEntryCount/dictionaryBlockSize && fits(table, blockEntryBytes)
 	}
@@ -154,19 +199,19 @@ func newExtent(offset int64, frames []byte) extent {
 
 // The bits of pageEntry.flags. The low four are those of getStatusFlag.
 const (
-	// flagHasSubjects is set if a row has a named subject.
+	// flagHasSubjects is set if a row has a named subject or an owner.
 	flagHasSubjects uint8 = 1 << (4 + iota)
 	// flagNoWitness is set only if the page is the witness of no dictionary entry, so
 	// that a scrub of it need not read the dictionaries.
 	flagNoWitness
 	// flagServiceAttribute is set if a row has the record attribute service.name.
 	flagServiceAttribute
-	// flagUnclustered is set if the rows of the page may not be in the order of their first subjects.
+	// flagUnclustered is set if the rows of the page may not be in the order of their clustering keys.
 	// Without flagHasSubjects it means that a row has a mention.
 	flagUnclustered
 )
 
-// hasFingerprints reports whether a row of the page can have a named subject or a mention.
+// hasFingerprints reports whether a row of the page can have a named subject, an owner or a mention.
 func (e *pageEntry) hasFingerprints() bool { return e.flags&(flagHasSubjects|flagUnclustered) != 0 }
 
 // keyFilter is a Bloom filter of attribute keys.
@@ -291,7 +336,7 @@ func (h *Header) parsePageEntry(entry []byte, fileOffset int64) (pageEntry, erro
 }
 
 func isValidSignal(signal record.Signal) bool {
-	return signal >= record.Traces && signal <= record.Metrics
+	return signal >= record.Traces && signal <= record.Links
 }
 
 func (t blockTable) getEntryOffset(index uint32, entryBytes int64) int64 {

@@ -4,8 +4,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/record"
 )
@@ -22,6 +20,8 @@ const (
 	maxTraceBits = 32
 	// extraTraceBits gives a trace lookup at most one false page in 256 segments.
 	extraTraceBits = 8
+	// extraLinkBits is for a join, which looks up millions of absent traces.
+	extraLinkBits = 18
 	// indexBlockEntryCount is the mean entry count of a block, at most. It keeps
 	// a block, which is the unit of a lookup and of a scrub, near 1 KiB.
 	indexBlockEntryCount = 256
@@ -32,17 +32,21 @@ func FingerprintSubject(digest record.SubjectDigest) uint64 {
 	return littleEndian.Uint64(digest[:]) & fingerprintMask
 }
 
-// fingerprintTrace returns the key of a 16-byte trace ID, before Header.TraceShift applies.
-func fingerprintTrace(traceID []byte, indexKey uint64) uint64 {
-	return xxh3.HashSeed(traceID, indexKey) >> (64 - maxTraceBits) << (fingerprintBits - maxTraceBits)
+// fingerprintTrace returns the key of a trace hash in an index that drops the low shift bits.
+func fingerprintTrace(hash uint64, shift uint32) uint64 {
+	return hash >> pageNumberBits &^ (1<<(shift&63) - 1)
 }
 
 func computeIndexKeyCheck(indexKey uint64) uint32 {
-	return uint32(fingerprintTrace(make([]byte, 16), indexKey) >> (fingerprintBits - maxTraceBits))
+	return uint32(record.HashTrace(new([16]byte), indexKey) >> 32)
 }
 
 func chooseTraceShift(entryCount int) uint32 {
 	return uint32(fingerprintBits - min(bits.Len(uint(entryCount))+extraTraceBits, maxTraceBits))
+}
+
+func chooseLinkShift(entryCount int) uint32 {
+	return uint32(max(fingerprintBits-bits.Len(uint(entryCount))-extraLinkBits, 0))
 }
 
 // findIndexBlock returns the block that holds fingerprint. Blocks divide the
@@ -122,22 +126,70 @@ func (c *indexCodec) decodeBlock(payload []byte) ([]uint64, error) {
 // findPages returns the sorted numbers of the pages that an index lists for the
 // sorted fingerprints. The caller holds the read lock.
 func (f *File) findPages(index blockTable, kind frameKind, fingerprints []uint64) ([]uint32, error) {
+	return f.searchIndex(index, kind, fingerprints, func(fingerprint uint64) uint64 { return fingerprint })
+}
+
+// findTracePages is findPages for the sorted hashes, in the index of the link rows or in that of the other rows.
+func (f *File) findTracePages(isLinks bool, hashes []uint64) ([]uint32, error) {
+	index, shift := f.Header().TraceIndex, f.Header().TraceShift
+	if isLinks {
+		index, shift = f.Header().LinkIndex, f.Header().LinkShift
+	}
+	return f.searchIndex(index, frameTraceIndex, hashes, func(hash uint64) uint64 { return fingerprintTrace(hash, shift) })
+}
+
+// searchIndex reads no block twice, and nearby blocks together.
+func (f *File) searchIndex(index blockTable, kind frameKind, keys []uint64, getFingerprint func(key uint64) uint64) ([]uint32, error) {
+	// Copying maxGap blocks takes as long as another read.
+	const maxGap, maxBlockCount = 8, 256
 	if index.Count == 0 {
 		return nil, nil
 	}
 	reader := acquireBlockReader()
 	defer releaseBlockReader(reader)
-	var pages []uint32
-	for len(fingerprints) > 0 {
-		block := findIndexBlock(fingerprints[0], index.Count)
-		entries, _, err := f.readIndexBlock(reader, index, kind, block)
+	window := readWindow{file: f, data: reader.buffer[:0]}
+	defer func() { reader.buffer = window.data }()
+	findBlock := func(key uint64) uint32 { return findIndexBlock(getFingerprint(key), index.Count) }
+	var pages, blocks []uint32
+	var extents []extent
+	for len(keys) > 0 {
+		blocks, extents = append(blocks[:0], findBlock(keys[0])), extents[:0]
+		for _, key := range keys {
+			if block, last := findBlock(key), blocks[len(blocks)-1]; block-last > maxGap || block-blocks[0] >= maxBlockCount {
+				break
+			} else if block != last {
+				blocks = append(blocks, block)
+			}
+		}
+		table, err := window.read([]extent{{offset: index.getEntryOffset(blocks[0], blockEntryBytes), length: (blocks[len(blocks)-1] - blocks[0] + 1) * blockEntryBytes}})
 		if err != nil {
 			return nil, err
 		}
-		for ; len(fingerprints) > 0 && findIndexBlock(fingerprints[0], index.Count) == block; fingerprints = fingerprints[1:] {
-			start, _ := slices.BinarySearch(entries, fingerprints[0]<<pageNumberBits)
-			for entries = entries[start:]; len(entries) > 0 && entries[0]>>pageNumberBits == fingerprints[0]; entries = entries[1:] {
-				pages = append(pages, uint32(entries[0]%maxPageCount))
+		for _, block := range blocks {
+			location, err := f.Header().parseExtent(table[(block-blocks[0])*blockEntryBytes:][:blockEntryBytes], index.getEntryOffset(block, blockEntryBytes))
+			if err != nil {
+				return nil, err
+			}
+			extents = append(extents, location)
+		}
+		for position, block := range blocks {
+			payload, err := window.read(extents[position:])
+			if err == nil {
+				payload, err = parseLinkedFrame(payload, kind, extents[position].checksum)
+			}
+			if err != nil {
+				return nil, err
+			}
+			entries, err := reader.index.decodeBlock(payload)
+			if err != nil {
+				return nil, err
+			}
+			for ; len(keys) > 0 && findBlock(keys[0]) == block; keys = keys[1:] {
+				fingerprint := getFingerprint(keys[0])
+				start, _ := slices.BinarySearch(entries, fingerprint<<pageNumberBits)
+				for entries = entries[start:]; len(entries) > 0 && entries[0]>>pageNumberBits == fingerprint; entries = entries[1:] {
+					pages = append(pages, uint32(entries[0]%maxPageCount))
+				}
 			}
 		}
 	}

@@ -19,8 +19,6 @@ const (
 	firstBlockNumber        = maxPageCount - tokenColumnCount*maxDictionaryBlockCount
 	// Testing the entries of a dictionary block takes as long as reading this many index blocks.
 	indexBlocksPerDictionaryBlock = 16
-	// symbolMark distinguishes a dictionary entry from a fingerprint in the argument of Writer.OnPage.
-	symbolMark = 1 << fingerprintBits
 )
 
 // TokenFinder sets the Subjects of row and their counts. It must give the same inherited
@@ -154,45 +152,15 @@ func (w *Writer) addBlockEntries() {
 	}
 }
 
-// listPageContent returns the argument of OnPage for the page of w.encoder.
-func (w *Writer) listPageContent() PageContent {
-	content := append(w.pageContent[:0], w.encoder.subjects...)
-	content = append(content, w.encoder.mentions.values...)
-	for column := range tokenColumnCount {
-		spans, previous := w.tokens[column].byID.spans, uint64(0)
-		for _, id := range w.encoder.symbols[column].ids {
-			if id != previous && spans[id].length() > 0 {
-				content = append(content, symbolMark|uint64(column)<<32|id)
-			}
-			previous = id
-		}
-	}
-	w.pageContent = content
-	return content
-}
-
-// PageContent identifies the subjects of the rows of a page to Writer.HasCandidate.
-type PageContent []uint64
-
-// HasCandidate reports whether a page of w with content can hold a row that erased matches.
-func (w *Writer) HasCandidate(content PageContent, erased *Predicate) bool {
-	for index, element := range content {
-		fingerprints := content[index : index+1]
-		if element&symbolMark != 0 {
-			fingerprints = w.tokens[element>>32&1].byID.get(uint32(element))
-		}
-		if erased.isCandidate(fingerprints) {
-			return true
-		}
-	}
-	return false
-}
-
 // filePredicate is a Predicate with the dictionary entries of one File that it matches.
 // A scrub only blanks entries that no row uses, so they stay valid.
 type filePredicate struct {
 	*Predicate
 	entries atomic.Pointer[matchingEntries]
+	// tracePages, once it is set, holds the sorted pages that the indexes list for TraceHashes.
+	// Until then detailReadCount counts the detail frames that were read instead.
+	tracePages      atomic.Pointer[[]uint32]
+	detailReadCount atomic.Int64
 }
 
 type matchingEntries struct {
@@ -225,8 +193,8 @@ func (e *matchingEntries) isUsedBy(r *row) bool {
 
 // The methods below require the read lock.
 
-// findIndexedPages returns the sorted pages with a row that lists or inherits one of predicate.Fingerprints.
-func (f *File) findIndexedPages(predicate *filePredicate) ([]uint32, error) {
+// findSubjectPages returns the sorted pages with a row that lists or inherits one of predicate.Fingerprints.
+func (f *File) findSubjectPages(predicate *filePredicate) ([]uint32, error) {
 	numbers, err := f.findPages(f.Header().SubjectIndex, frameSubjectIndex, predicate.Fingerprints)
 	if err != nil {
 		return nil, err

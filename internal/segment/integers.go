@@ -185,11 +185,11 @@ func encodeZigzag(difference uint64) uint64 { return difference<<1 ^ uint64(int6
 
 func decodeZigzag(code uint64) uint64 { return code>>1 ^ -(code & 1) }
 
-// divideByUnit divides values by 1, 1000 or 1000000, the largest that divides
+// divideByUnit divides values by the largest power of 1000 up to 10^9 that divides
 // them all, and returns it. Many clocks count microseconds or milliseconds.
 func divideByUnit(values []uint64) uint64 {
 	unit := uint64(1)
-	for unit < 1e6 && !slices.ContainsFunc(values, func(value uint64) bool { return value%1000 != 0 }) {
+	for unit < 1e9 && !slices.ContainsFunc(values, func(value uint64) bool { return value%1000 != 0 }) {
 		for index := range values {
 			values[index] /= 1000
 		}

@@ -41,8 +41,8 @@ type mergeInput struct {
 	scratch *decodeScratch
 	// symbols maps the dictionary IDs of file to the symbols of the Writer.
 	symbols [symbolColumnCount][]uint32
-	// The pages without and with subjects that are not read yet, by signal.
-	anonymousPages, subjectPages [len(record.Signals)][]uint32
+	// The pages without and with clustering keys that are not read yet, by signal.
+	anonymousPages, subjectPages [len(record.StoredSignals)][]uint32
 
 	// rowIndex is the next row of page, and key its clustering fingerprint.
 	rowIndex int
@@ -76,7 +76,7 @@ func (in *mergeInput) listPages() error {
 	err := f.withSharedLock(func() error {
 		return f.forEachPageEntry(0, f.Header().Pages.Count, func(number uint32, entry *pageEntry) {
 			pages := &in.anonymousPages[entry.signal-1]
-			if entry.flags&flagHasSubjects != 0 {
+			if entry.flags&flagHasSubjects != 0 || entry.signal == record.Links {
 				pages = &in.subjectPages[entry.signal-1]
 			}
 			*pages = append(*pages, number)
@@ -102,7 +102,7 @@ func (in *mergeInput) readPage(number uint32, columns Columns) error {
 		err = p.decode(columns | symbolColumns)
 		p.decodeScratch, *in.scratch = *in.scratch, p.decodeScratch
 	}
-	if err != nil {
+	if err != nil || p.signal == record.Links {
 		return in.wrapError(err)
 	}
 	for column, symbols := range in.symbols {
@@ -137,8 +137,8 @@ func (in *mergeInput) advance(signal record.Signal) (bool, error) {
 	return true, nil
 }
 
-// computeKeys sets the clustering key of each row of the page. A row without a
-// subject takes the key of its trace, or else of the row before it. So does every row
+// computeKeys sets the clustering key of each row of the page. A row without
+// one takes the key of its trace, or else of the row before it. So does every row
 // of an unclustered page, where one high key would hold back the rest of the input.
 func (in *mergeInput) computeKeys() {
 	p := &in.page
@@ -146,11 +146,15 @@ func (in *mergeInput) computeKeys() {
 	key, unassigned := in.key, 0
 	for index := range p.rows {
 		r := &p.rows[index]
+		if p.signal == record.Links {
+			in.keys[index] = fingerprintTrace(getDigestHash(r.traceID), 0)
+			continue
+		}
 		if index > 0 && r.traceID != p.rows[index-1].traceID {
 			unassigned = index
 		}
-		if r.namedCount > 0 && p.entry.flags&flagUnclustered == 0 {
-			key = p.subjects[r.subjects.start]
+		if ownKey, hasKey := p.findClusteringKey(r); hasKey && p.entry.flags&flagUnclustered == 0 {
+			key = ownKey
 			for ; unassigned < index; unassigned++ {
 				in.keys[unassigned] = key
 			}
@@ -228,12 +232,12 @@ func (w *Writer) AddFiles(files []*File) error {
 			}
 		}
 		w.flushPage()
-		if err := w.mergeSubjectPages(inputs, signal); err != nil {
+		if err := w.mergeSubjectPages(inputs, signal, w.addRow); err != nil {
 			return err
 		}
 		w.flushPage()
 	}
-	return w.err
+	return w.mergeLinks(inputs)
 }
 
 // addAnonymousPages concatenates the pages without named subjects. A page that is at
@@ -264,7 +268,7 @@ func (w *Writer) addAnonymousPages(in *mergeInput, signal record.Signal) error {
 func (w *Writer) addRow(t *table, r *row, key uint64) {
 	w.beginRow(t.signal, &r.rowValues, key)
 	w.encoder.addRow(t, r, w.addSymbols(&r.symbols, &t.inlineSymbols, t.getSubjectList(r)))
-	if r.namedCount > 0 && t.subjects[r.subjects.start] != key {
+	if ownKey, hasKey := t.findClusteringKey(r); hasKey && ownKey != key {
 		w.encoder.entry.flags |= flagUnclustered
 	}
 }
@@ -285,7 +289,8 @@ func (w *Writer) copyPage(in *mergeInput) {
 	w.writePage(e.assembleFrames(&columns), p.getStoredTraceIDs())
 }
 
-func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal) error {
+// mergeSubjectPages calls addRow for the rows with signal, in the order of their keys.
+func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal, addRow func(t *table, r *row, key uint64)) error {
 	pending := make(tournament, 2*len(inputs))
 	advance := func(in *mergeInput) error {
 		hasRow, err := in.advance(signal)
@@ -316,7 +321,7 @@ func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal) e
 			inputs[pending.getWinner()].prefetchRows()
 		}
 		for index := first; index < in.rowIndex; index++ {
-			w.addRow(&in.page.table, &in.page.rows[index], key)
+			addRow(&in.page.table, &in.page.rows[index], key)
 		}
 		if isPageEnd {
 			if err := advance(in); err != nil {

@@ -17,6 +17,8 @@ type page struct {
 	decoded        Columns
 	detailChecksum uint32
 	hasDetail      bool
+	// storedOwnerCount counts the owners that were decoded. Edits append others.
+	storedOwnerCount int
 
 	frames     []byte
 	runLengths []uint64
@@ -28,11 +30,12 @@ type decodeScratch struct {
 	codec                 columnCodec
 	values, heads, deltas []uint64
 	spans                 []span
+	keys                  []uint64
 }
 
 // readPreamble decodes the signal and the row count that start both frames.
 func readPreamble(d *codec.Decoder) (record.Signal, int) {
-	signal, rowCount := record.Signal(d.ReadCount(int(record.Metrics))), d.ReadCount(maxPageRowCount)
+	signal, rowCount := record.Signal(d.ReadCount(int(record.Links))), d.ReadCount(maxPageRowCount)
 	if !isValidSignal(signal) || rowCount == 0 {
 		d.Fail()
 	}
@@ -52,8 +55,8 @@ func (p *page) loadSummary(payload []byte) error {
 	for column := range storedMentions {
 		p.columns[column] = d.ReadSized()
 	}
-	if len(d.Data) > 4 { // Version 1 lacks the column.
-		p.columns[storedMentions] = d.ReadSized()
+	for column := storedMentions; column < storedAttributes && len(d.Data) > 4; column++ { // Version 1 lacks these columns.
+		p.columns[column] = d.ReadSized()
 	}
 	if len(d.Data) != 4 {
 		return newCorruptionError("invalid page summary")
@@ -79,12 +82,15 @@ func (p *page) loadDetail(payload []byte) error {
 // storedColumnByBit maps the bit index of a member of Columns to its stored column.
 var storedColumnByBit = [...]int{
 	storedResource, storedScope, storedName, storedDuration, storedKind, storedStatus, storedAttributes,
-	storedBody, storedRest, storedTraceID, storedSpanIDs, storedTime, storedPosition, storedSubjects,
+	storedBody, storedRest, storedTraceID, storedSpanIDs, storedTime, storedPosition, storedOwners, storedSubjects,
 }
 
 // decode decodes those of columns that are not decoded yet. Their frames and
 // dictionaries must be loaded.
 func (p *page) decode(columns Columns) error {
+	if p.signal == record.Links && p.decoded == 0 && columns != 0 {
+		p.clearContent()
+	}
 	for missing := columns &^ p.decoded; missing != 0; missing &= missing - 1 {
 		column := storedColumnByBit[bits.TrailingZeros16(uint16(missing))]
 		d := codec.Decoder{Data: p.columns[column]}
@@ -97,8 +103,14 @@ func (p *page) decode(columns Columns) error {
 }
 
 func (p *page) decodeColumn(d *codec.Decoder, column int) {
+	if p.signal == record.Links {
+		p.decodeLinkColumn(d, column)
+		return
+	}
 	rows := p.rows
 	switch column {
+	case storedOwners:
+		p.decodeOwners(d)
 	case storedSubjects:
 		if p.decodeSubjects(d); !d.Failed && !p.decodeMentions() {
 			d.Fail()
@@ -109,12 +121,7 @@ func (p *page) decodeColumn(d *codec.Decoder, column int) {
 			rows[index].time = value * unit
 		}
 	case storedPosition:
-		for index, value := range p.readByRun(d) {
-			rows[index].offset = value
-		}
-		for index, value := range p.readByRun(d) {
-			rows[index].ordinal = uint32(value)
-		}
+		p.decodePositions(d)
 	case storedDuration:
 		unit := d.ReadUvarint()
 		for index, value := range p.readByRow(d) {

@@ -30,6 +30,7 @@ const (
 	storedKind
 	storedStatus
 	storedMentions
+	storedOwners
 	storedAttributes
 	storedBody
 	storedRest
@@ -72,6 +73,8 @@ type pageEncoder struct {
 	subjectCodes, primaryDeltas         []uint64
 	secondarySubjects                   []byte
 	mentions                            mentionEncoder
+	owners                              ownerEncoder
+	partitions                          partitionEncoder
 	// subjects holds each stored list of named subjects; lastSubjects is the last of them.
 	subjects, lastSubjects []uint64
 	// textBytes and decodedBytes count the strings without and with repetitions.
@@ -95,9 +98,10 @@ func (e *pageEncoder) reset(signal record.Signal) {
 	e.bodies.reset()
 	e.rests.reset()
 	e.mentions.reset()
+	e.owners.reset()
 	for _, column := range [...]*[]uint64{
 		&e.times, &e.durations, &e.offsets, &e.ordinals, &e.kinds, &e.statuses, &e.attributeCounts, &e.spanIDs, &e.parentIDs,
-		&e.runLengths, &e.traceCodes, &e.subjectCodes, &e.primaryDeltas, &e.subjects,
+		&e.runLengths, &e.traceCodes, &e.subjectCodes, &e.primaryDeltas, &e.subjects, &e.partitions.byRow,
 	} {
 		*column = (*column)[:0]
 	}
@@ -109,7 +113,7 @@ func (e *pageEncoder) getRowCount() int { return len(e.times) }
 
 // estimateBytes approximates the encoded size from typical column sizes.
 func (e *pageEncoder) estimateBytes() int {
-	return 26*len(e.times) + len(e.attributes.references) + len(e.traceIDs) + len(e.secondarySubjects) + fingerprintBytes*len(e.mentions.values) + e.textBytes/3
+	return 26*len(e.times) + len(e.attributes.references) + len(e.traceIDs) + len(e.secondarySubjects) + fingerprintBytes*len(e.mentions.values) + digestBytes*len(e.owners.values) + e.textBytes/3
 }
 
 func (e *pageEncoder) isAtLimit() bool {
@@ -126,7 +130,7 @@ func (e *pageEncoder) addString(column *stringEncoder, value []byte) (isNew bool
 
 // addRow appends r with subjects, except for its symbols.
 func (e *pageEncoder) addRow(t *table, r *row, subjects subjectList) {
-	e.addValues(&r.rowValues, subjects)
+	e.addValues(&r.rowValues, subjects, t.getOwners(r))
 	attributes := t.getAttributes(r)
 	e.attributeCounts = append(e.attributeCounts, uint64(len(attributes)))
 	for _, s := range attributes {
@@ -159,7 +163,8 @@ func (e *pageEncoder) addBodyAndRest(body, rest []byte) {
 }
 
 // addValues starts a row.
-func (e *pageEncoder) addValues(r *rowValues, subjects subjectList) {
+func (e *pageEncoder) addValues(r *rowValues, subjects subjectList, owners []record.Owner) {
+	e.owners.addRow(owners)
 	hasNewSubjects := e.addSubjects(subjects.getNamed())
 	e.mentions.addRow(subjects.getMentions())
 	hasTrace := r.traceID != [2]uint64{}
@@ -178,6 +183,7 @@ func (e *pageEncoder) addValues(r *rowValues, subjects subjectList) {
 	}
 	e.times, e.durations = append(e.times, r.time), append(e.durations, r.duration)
 	e.offsets, e.ordinals = append(e.offsets, r.offset), append(e.ordinals, uint64(r.ordinal))
+	e.partitions.byRow = append(e.partitions.byRow, uint64(r.partition))
 	e.kinds, e.statuses = append(e.kinds, uint64(uint32(r.kind))), append(e.statuses, uint64(uint32(r.status)))
 	e.spanIDs, e.parentIDs = append(e.spanIDs, r.spanID), append(e.parentIDs, r.parentID)
 	entry := &e.entry
@@ -214,6 +220,9 @@ func (e *pageEncoder) addSubjects(subjects []uint64) (isNew bool) {
 // completes e.entry except for its extent. The page must have a row.
 func (e *pageEncoder) finish() []byte {
 	e.entry.rowCount, e.entry.seconds = uint16(e.getRowCount()), newSecondFilter(e.times, e.entry.maxTime)
+	if len(e.owners.values) > 0 {
+		e.entry.flags |= flagHasSubjects
+	}
 	for index := range e.attributes.values.spans {
 		for fields := e.attributes.values.get(uint32(index)); len(fields) > 0; {
 			_, size := measureField(fields)
@@ -237,7 +246,12 @@ func (e *pageEncoder) encodeColumns(columns *[storedColumnCount][]byte, count in
 }
 
 func (e *pageEncoder) appendColumn(dst []byte, column int) []byte {
+	if e.entry.signal == record.Links {
+		return e.appendLinkColumn(dst, column)
+	}
 	switch column {
+	case storedOwners:
+		return e.owners.appendColumn(dst)
 	case storedRuns:
 		return appendIntegers(appendCount(dst, len(e.runLengths)), e.runLengths)
 	case storedSubjects:
@@ -245,7 +259,7 @@ func (e *pageEncoder) appendColumn(dst []byte, column int) []byte {
 	case storedTime:
 		return e.appendByRun(binary.AppendUvarint(dst, divideByUnit(e.times)), e.times)
 	case storedPosition:
-		return e.appendByRun(e.appendByRun(dst, e.offsets), e.ordinals)
+		return e.appendPositions(dst)
 	case storedDuration:
 		return appendIntegers(binary.AppendUvarint(dst, divideByUnit(e.durations)), e.durations)
 	case storedKind:

@@ -73,6 +73,10 @@ func (a *addedSubjects) find(change *RuleChange, f *File, p *page) error {
 	if a.rows = a.rows[:0]; len(p.rows) == 0 || !change.canAffect(p.number) {
 		return nil
 	}
+	if p.signal == record.Links {
+		change.pages.set(p.number, false)
+		return nil
+	}
 	columns, err := a.findAffectedColumns(change, f, p)
 	if err != nil {
 		return err

@@ -54,18 +54,36 @@ func (h *Header) computeLayout() uint64 {
 		Metadata: Metadata{Offsets: h.Offsets, Level: h.Level}, DictionaryBytes: h.DictionaryBytes,
 		Pages: h.Pages, SubjectIndex: h.SubjectIndex, TraceIndex: h.TraceIndex, Dictionaries: h.Dictionaries,
 	}
-	return xxh3.Hash(encodeFixedFrame(frameHeader, &immutable)) | 1
+	return xxh3.Hash(immutable.encodeFrame()) | 1
 }
 
-// positionSet maps each position with an Ordinal that is a multiple of 64 to a bit for it and each of the next 63.
-type positionSet map[record.Position]uint64
+// rowSet identifies rows across the copies of a segment.
+type rowSet struct {
+	// positions maps each position with an Ordinal that is a multiple of 64 to a bit for it and each of the next 63.
+	positions map[record.Position]uint64
+	links     map[linkIdentity]struct{}
+}
 
-// add reports whether position is new to s.
-func (s positionSet) add(position record.Position) bool {
+type linkIdentity struct {
+	digest   record.TraceDigest
+	time     uint64
+	position record.Position
+}
+
+func newRowSet() rowSet { return rowSet{map[record.Position]uint64{}, map[linkIdentity]struct{}{}} }
+
+// add reports whether row is new to s.
+func (s rowSet) add(row *record.Row) bool {
+	position := row.Position
+	if row.Signal == record.Links {
+		count := len(s.links)
+		s.links[linkIdentity{row.TraceID, row.Time, position}] = struct{}{}
+		return len(s.links) > count
+	}
 	bit := uint64(1) << (position.Ordinal % 64)
 	position.Ordinal -= position.Ordinal % 64
-	previous := s[position]
-	s[position] = previous | bit
+	previous := s.positions[position]
+	s.positions[position] = previous | bit
 	return previous&bit == 0
 }
 
@@ -75,7 +93,7 @@ type salvager struct {
 	visit  func(row *record.Row) error
 	report DamageReport
 	// readable holds the readableCount rows that were visited or found to be erased.
-	readable      positionSet
+	readable      rowSet
 	readableCount int64
 	// hasDamagedTable is set if an intact page may have no intact table entry.
 	hasDamagedTable bool
@@ -90,7 +108,7 @@ type salvager struct {
 // dictionary blocks that f lacks from those of peers that have the same layout.
 func (f *File) Salvage(peers []DamageReport, visit func(row *record.Row) error) (DamageReport, error) {
 	header := f.Header()
-	s := &salvager{file: f, visit: visit, readable: positionSet{}}
+	s := &salvager{file: f, visit: visit, readable: newRowSet()}
 	s.report = DamageReport{Layout: header.computeLayout(), UnreadableRowCount: UnknownRowCount, UnreadableRowCounts: map[uint32]int64{}}
 	s.hasDamagedTable = s.report.Layout == 0
 	err := s.loadDictionaries(peers)
@@ -227,7 +245,7 @@ func (s *salvager) visitPageRows() (unreadableCount int64, err error) {
 			unreadableCount++
 			continue
 		}
-		if !s.readable.add(record.Position{Offset: r.offset, Ordinal: r.ordinal}) {
+		if p.fillRow(&s.row, r, columnPosition|columnTime|ColumnTraceID, nil, nil); !s.readable.add(&s.row) {
 			continue
 		}
 		s.readableCount++
@@ -243,7 +261,7 @@ func (s *salvager) visitPageRows() (unreadableCount int64, err error) {
 // checksum. frame and payload stay valid until the call after the next.
 func (f *File) forEachIntactFrame(visit func(kind frameKind, frame, payload []byte) error) error {
 	var frame, previous []byte
-	for offset := int64(headerBytes); offset+frameHeaderBytes <= f.Header().SizeBytes; {
+	for offset := int64(version1HeaderBytes); offset+frameHeaderBytes <= f.Header().SizeBytes; {
 		var payload []byte
 		err := f.withSharedLock(func() (err error) {
 			if frame, err = f.readFrame(frame, offset); err == nil {

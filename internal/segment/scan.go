@@ -18,10 +18,15 @@ type Selection struct {
 	Signal record.Signal
 	// Offsets restricts the rows to a range; Through 0 is unbounded.
 	Offsets Range
+	// PartitionOffsets, unless nil, restricts the rows of each Position.Partition to a range, and
+	// selects none of a partition beyond it. A count then has to read the pages.
+	PartitionOffsets []Range
 	// StartTime and EndTime restrict Row.Time to [StartTime, EndTime); EndTime 0 is unbounded.
 	StartTime, EndTime uint64
 	TraceID            *[16]byte
-	Subject            *record.SubjectDigest
+	// TraceDigests, unless nil, is sorted, and restricts a scan of link rows to these traces.
+	TraceDigests []record.TraceDigest
+	Subject      *record.SubjectDigest
 	// SubjectKey, unless empty, is the subject key that Subject is digested under.
 	SubjectKey string
 	// Columns holds the fields to decode; the others are zero.
@@ -133,7 +138,7 @@ func (f *File) NewScan(selection *Selection, subject, erased *Predicate) *Scan {
 // coversOffsets reports whether the selection has every offset of the file.
 func (s *Scan) coversOffsets() bool {
 	offsets, stored := s.selection.GetOffsets(), s.file.Header().Offsets
-	return offsets.After <= stored.After && offsets.Through >= stored.Through
+	return offsets.After <= stored.After && offsets.Through >= stored.Through && s.selection.PartitionOffsets == nil
 }
 
 // pageVisitor passes on the pages whose entries admit a selected row.
@@ -167,7 +172,7 @@ func (v pageVisitor) visitEntryUntil(number uint32, entry *pageEntry, maxTime ui
 // must not run at the same time as another method of s.
 func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 	f, selection, visitor := s.file, s.selection, pageVisitor{s.selection, s.getEagerColumns(s.getColumns(), s.selection.AttributeKeys)&detailColumns != 0, visit}
-	if s.canUseCountIndex() {
+	if selection.Signal != record.Links && s.canUseCountIndex() {
 		if err := f.withSharedLock(func() error { return s.planIndexedCount(visitor.visitEntry) }); err != nil || s.indexed != nil {
 			return err
 		}
@@ -175,18 +180,17 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 	if s.isWholeCount() {
 		return s.forEachUncountedPage(visit, visitor.visitEntry)
 	}
-	isTraceLookup := selection.TraceID != nil && *selection.TraceID != [16]byte{}
+	isTraceLookup := selection.TraceID != nil && *selection.TraceID != [16]byte{} || selection.TraceDigests != nil
 	return f.withSharedLock(func() error {
 		header := f.Header()
 		switch {
 		case !selection.CanMatch(header):
 			return nil
 		case isTraceLookup:
-			fingerprint := fingerprintTrace(selection.TraceID[:], f.indexKey) >> header.TraceShift << header.TraceShift
-			return f.forEachIndexedPage(header.TraceIndex, frameTraceIndex, []uint64{fingerprint}, visitor.visitEntry)
+			return s.forEachTracePage(visitor)
 		case s.subject != nil:
 			return s.forEachSubjectPage(visitor)
-		case selection.ServiceName != "":
+		case selection.ServiceName != "" && selection.Signal != record.Links:
 			return s.forEachServicePage(visitor)
 		}
 		summary := &header.Signals[selection.Signal-1]
@@ -227,7 +231,7 @@ func (s *Scan) ReadPage(number uint32, buffer *PageBuffer) ([]record.Row, error)
 }
 
 func (s *Scan) getColumns() Columns {
-	columns := s.selection.Columns & AllColumns
+	columns := s.selection.Columns & (AllColumns | ColumnOwners)
 	if !s.selection.OmitTime {
 		columns |= columnTime
 	}
@@ -336,6 +340,9 @@ func (s *Scan) selectRows(buffer *PageBuffer) (selected []uint16, err error) {
 		traceID := splitTraceID(selection.TraceID)
 		retain(ColumnTraceID, func(r *row) bool { return r.traceID == traceID })
 	}
+	if selection.TraceDigests != nil && isDecoded(ColumnTraceID) {
+		selected = p.retainListedLinks(selected, selection.TraceDigests)
+	}
 	if selection.Status != nil {
 		retain(ColumnStatus, func(r *row) bool { return r.status == *selection.Status })
 	}
@@ -367,7 +374,10 @@ func (s *Scan) selectRows(buffer *PageBuffer) (selected []uint16, err error) {
 		retain(columnTime, func(r *row) bool { return !s.indexed.seconds.contains(r.time / nanosecondsPerSecond) })
 	}
 	if offsets := selection.GetOffsets(); !s.coversOffsets() {
-		retain(columnPosition, func(r *row) bool { return offsets.Contains(r.offset) })
+		byPartition := selection.PartitionOffsets
+		retain(columnPosition, func(r *row) bool {
+			return offsets.Contains(r.offset) && (byPartition == nil || int(r.partition) < len(byPartition) && byPartition[r.partition].Contains(r.offset))
+		})
 	}
 	if s.subject != nil && isDecoded(0) {
 		selected, err = f.filterRows(&buffer.evaluator, p, selected, s.subject, true)
@@ -410,7 +420,7 @@ func (filter *symbolFilter) retainRows(p *page, selected []uint16) []uint16 {
 	return retained
 }
 
-// ForEachRow calls visit for each row with all columns, until visit returns an error.
+// ForEachRow calls visit for each row and link row, with all columns and Owners, until visit returns an error.
 // The row is valid during the call. visit may use row.Subjects as a buffer.
 func (f *File) ForEachRow(visit func(row *record.Row) error) error {
 	var p page

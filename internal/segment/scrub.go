@@ -141,13 +141,17 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 	if err := n.file.decodePage(p, everyColumn); err != nil {
 		return err
 	}
-	storedSubjects := sortDistinct(p.subjects)
+	storedSubjects := sortDistinct(appendOwnerFingerprints(slices.Clip(p.subjects), p.owners[:p.storedOwnerCount]))
 	if !n.addSubjects(retained) && isIntact {
 		return nil
 	}
 	e.reset(p.signal)
 	for _, index := range retained {
 		r := &p.rows[index]
+		if p.signal == record.Links {
+			e.addLink(new(r.getLink()), p.getOwners(r))
+			continue
+		}
 		for column, symbol := range r.symbols {
 			encoder := &e.symbols[column]
 			if symbol&inlineSymbol != 0 {
@@ -166,10 +170,12 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 	if err := n.findOrphans(number, retained); err != nil {
 		return err
 	}
-	if err := n.uncountRows(number, retained); err != nil {
-		return err
+	if p.signal != record.Links {
+		if err := n.uncountRows(number, retained); err != nil {
+			return err
+		}
 	}
-	retainedSubjects := sortDistinct(slices.Concat(e.subjects, e.mentions.values))
+	retainedSubjects := sortDistinct(e.appendFingerprints(nil))
 	for _, fingerprint := range subtractSorted(storedSubjects, retainedSubjects) {
 		n.obsoleteEntries = append(n.obsoleteEntries, fingerprint<<pageNumberBits|uint64(number))
 		n.patch.RemovedFingerprints = append(n.patch.RemovedFingerprints, fingerprint)
@@ -254,7 +260,7 @@ func (n *patchPlanner) updateDerivedData() error {
 	}
 	header := &n.patch.header
 	if n.isTimeBoundRemoved {
-		header.Signals = [len(record.Signals)]SignalSummary{}
+		clear(header.Signals[:])
 		err := n.file.forEachPageEntry(0, header.Pages.Count, func(number uint32, entry *pageEntry) {
 			if replacement := n.replaced[number]; replacement != nil {
 				entry = &replacement.entry
@@ -267,7 +273,7 @@ func (n *patchPlanner) updateDerivedData() error {
 			return err
 		}
 	}
-	n.patch.overwrites = append(n.patch.overwrites, write{data: encodeFixedFrame(frameHeader, header)})
+	n.patch.overwrites = append(n.patch.overwrites, write{data: header.encodeFrame()})
 	return nil
 }
 
@@ -356,7 +362,7 @@ func (n *patchPlanner) readSymbolIDs(number uint32, column int) ([]uint64, error
 	if replacement := n.replaced[number]; replacement != nil {
 		return replacement.symbolIDs[column], nil
 	}
-	if err := n.file.loadPage(&n.page, number, 0); err != nil {
+	if err := n.file.loadPage(&n.page, number, 0); err != nil || n.page.signal == record.Links {
 		return nil, err
 	}
 	d := codec.Decoder{Data: n.page.columns[column]}

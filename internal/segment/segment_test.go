@@ -126,10 +126,14 @@ func readFileBytes(t testing.TB, f *File) []byte {
 	return data
 }
 
-func scanRows(f *File, selection Selection, subject *Predicate) (rows []record.Row, err error) {
+func scanRows(f *File, selection Selection, subject *Predicate) ([]record.Row, error) {
+	return scanMaskedRows(f, selection, subject, nil)
+}
+
+func scanMaskedRows(f *File, selection Selection, subject, erased *Predicate) (rows []record.Row, err error) {
 	var buffer PageBuffer
-	for _, selection.Signal = range record.Signals {
-		scan := f.NewScan(&selection, subject, nil)
+	for _, selection.Signal = range record.StoredSignals {
+		scan := f.NewScan(&selection, subject, erased)
 		var numbers []uint32
 		if err := scan.ForEachPage(func(page PageSummary) { numbers = append(numbers, page.Number) }); err != nil {
 			return nil, err
@@ -150,7 +154,7 @@ func scanRows(f *File, selection Selection, subject *Predicate) (rows []record.R
 func requireContent(t testing.TB, f *File, expected []record.Row) {
 	t.Helper()
 	require.NoError(t, f.Verify(nil))
-	actual, err := scanRows(f, Selection{Columns: AllColumns}, nil)
+	actual, err := scanRows(f, Selection{Columns: AllColumns | ColumnOwners}, nil)
 	require.NoError(t, err)
 	recordtest.RequireSameRows(t, actual, expected)
 }
@@ -228,20 +232,25 @@ func checkSelections(t *testing.T, f *File, rows []record.Row) {
 	t.Helper()
 	check := func(selection Selection, subject *Predicate, isSelected func(r *record.Row) bool) {
 		t.Helper()
-		selection.Columns = AllColumns
+		selection.Columns = AllColumns | ColumnOwners
 		actual, err := scanRows(f, selection, subject)
 		require.NoError(t, err)
 		recordtest.RequireSameRows(t, actual, filterRows(rows, isSelected))
 	}
 	for _, sample := range rows[:20] {
 		check(Selection{TraceID: &sample.TraceID}, nil, func(r *record.Row) bool { return r.TraceID == sample.TraceID })
-		check(Selection{}, newRiderPredicate(int(sample.Kind)), func(r *record.Row) bool { return r.Kind == sample.Kind && r.Kind >= 0 })
+		named := newRiderPredicate(int(sample.Kind))
+		named.IgnoresOwners = true
+		check(Selection{}, named, func(r *record.Row) bool { return r.Kind == sample.Kind && len(r.Subjects) > 0 })
 	}
 	check(Selection{StartTime: 1e18 + 2e8, EndTime: 1e18 + 3e8, Offsets: Range{After: 13, Through: 25}}, nil, func(r *record.Row) bool {
 		return r.Time >= 1e18+2e8 && r.Time < 1e18+3e8 && r.Position.Offset > 13 && r.Position.Offset <= 25
 	})
 	check(Selection{Status: new(int32(2)), MinDuration: 5e5, MaxDuration: 8e5}, nil, func(r *record.Row) bool {
 		return r.Status == 2 && r.Duration >= 5e5 && r.Duration <= 8e5
+	})
+	check(Selection{PartitionOffsets: []Range{{After: 12, Through: 15}}}, nil, func(r *record.Row) bool {
+		return r.Position.Partition == 0 && r.Position.Offset > 12 && r.Position.Offset <= 15
 	})
 	isShort := func(name []byte) bool { return len(name) == len("name-1") }
 	check(Selection{MatchName: isShort}, nil, func(r *record.Row) bool { return isShort(r.Name) })
@@ -312,13 +321,13 @@ func listDerivedData(data []byte) (rows []record.Row, values map[string]bool, fi
 func requireZeroDeadBytes(t *testing.T, f *File) {
 	data, header := readFileBytes(t, f), f.Header()
 	clearExtent := func(offset, length int64) { clear(data[offset : offset+length]) }
-	clearExtent(0, headerBytes)
+	clearExtent(0, header.getFrameBytes())
 	clearExtent(header.Pages.Offset, int64(header.Pages.Count)*pageEntryBytes)
 	require.NoError(t, f.forEachPageEntry(0, header.Pages.Count, func(_ uint32, entry *pageEntry) { clearExtent(entry.offset, int64(entry.length)) }))
 	for _, table := range header.Counts.listCountTables() {
 		clearExtent(table.Offset, int64(table.Count)*countBlockBytes)
 	}
-	for _, table := range append([]blockTable{header.SubjectIndex, header.TraceIndex, header.Counts.Services}, header.Dictionaries[:]...) {
+	for _, table := range append([]blockTable{header.SubjectIndex, header.TraceIndex, header.LinkIndex, header.Counts.Services}, header.Dictionaries[:]...) {
 		clearExtent(table.Offset, int64(table.Count)*blockEntryBytes)
 		for block := range table.Count {
 			location, err := f.readBlockEntry(new(blockReader), table, block)
@@ -349,7 +358,7 @@ func TestScrubLeavesNothingDerivedFromRemovedRows(t *testing.T) {
 
 		audited, values, fingerprints := listDerivedData(data)
 		recordtest.RequireSameRows(t, audited, rows)
-		var summaries [len(record.Signals)]SignalSummary
+		var summaries [len(record.StoredSignals)]SignalSummary
 		for _, r := range rows {
 			for _, value := range [][]byte{r.Resource, r.Scope, r.Name} {
 				delete(values, string(value))
@@ -363,7 +372,7 @@ func TestScrubLeavesNothingDerivedFromRemovedRows(t *testing.T) {
 			t.Fatalf("the dictionary entries %v and fingerprints %v belong to no row", values, fingerprints)
 		}
 		for index, actual := range f.Header().Signals {
-			if actual.FirstPage, actual.EndPage = 0, 1; actual != summaries[index] {
+			if actual.FirstPage, actual.EndPage = 0, min(actual.EndPage, 1); actual != summaries[index] {
 				t.Fatalf("summary = %+v, expected %+v", actual, summaries[index])
 			}
 		}

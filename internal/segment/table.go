@@ -27,12 +27,14 @@ const (
 	ColumnSpanIDs
 	columnTime
 	columnPosition
+	// ColumnOwners selects Owners, as the mask of the scan leaves them.
+	ColumnOwners
 	columnSubjects
 
-	// AllColumns selects every field except Subjects.
+	// AllColumns selects every field except Subjects and Owners.
 	AllColumns = columnTime - 1
 
-	rowColumns    = AllColumns | columnTime | columnPosition
+	rowColumns    = AllColumns | columnTime | columnPosition | ColumnOwners
 	everyColumn   = columnSubjects<<1 - 1
 	detailColumns = ColumnAttributes | ColumnBody | ColumnRest | ColumnTraceID | ColumnSpanIDs
 	symbolColumns = ColumnResource | ColumnScope | ColumnName
@@ -59,8 +61,12 @@ type rowValues struct {
 	time, duration, offset uint64
 	traceID                [2]uint64
 	spanID, parentID       uint64
-	ordinal                uint32
+	ordinal, partition     uint32
 	kind, status           int32
+}
+
+func (r *rowValues) getPosition() record.Position {
+	return record.Position{Offset: r.offset, Ordinal: r.ordinal, Partition: r.partition}
 }
 
 // row is a record.Row without pointers. Its spans index the arenas of a table.
@@ -68,9 +74,9 @@ type row struct {
 	rowValues
 	symbols [symbolColumnCount]uint32
 	// namedCount is that of the subjectList.
-	namedCount           uint32
-	body, rest           span
-	attributes, subjects span
+	namedCount                   uint32
+	body, rest                   span
+	attributes, subjects, owners span
 }
 
 // table holds rows of one signal: a decoded page.
@@ -82,6 +88,7 @@ type table struct {
 	attributes []span
 	// subjects holds the fingerprints of each Row.Subjects, without most inherited tokens.
 	subjects      []uint64
+	owners        []record.Owner
 	inlineSymbols [symbolColumnCount]stringList
 	dictionaries  [symbolColumnCount]*dictionary
 }
@@ -92,6 +99,10 @@ func (t *table) getSubjects(r *row) []uint64 { return t.subjects[r.subjects.star
 
 func (t *table) getSubjectList(r *row) subjectList {
 	return subjectList{t.getSubjects(r), r.namedCount}
+}
+
+func (t *table) getOwners(r *row) []record.Owner {
+	return record.SliceFrom(t.owners[:r.owners.end], int(r.owners.start))
 }
 
 func (t *table) getAttributes(r *row) []span {
@@ -113,7 +124,10 @@ func (t *table) fillRow(dst *record.Row, r *row, columns Columns, attributeKeys 
 		dst.Time = r.time
 	}
 	if columns&columnPosition != 0 {
-		dst.Position = record.Position{Offset: r.offset, Ordinal: r.ordinal}
+		dst.Position = r.getPosition()
+	}
+	if columns&ColumnOwners != 0 {
+		dst.Owners = t.getOwners(r)
 	}
 	if columns&ColumnDuration != 0 {
 		dst.Duration = r.duration
@@ -137,8 +151,7 @@ func (t *table) fillRow(dst *record.Row, r *row, columns Columns, attributeKeys 
 		return arena
 	}
 	if columns&ColumnTraceID != 0 {
-		littleEndian.PutUint64(dst.TraceID[:], r.traceID[0])
-		littleEndian.PutUint64(dst.TraceID[8:], r.traceID[1])
+		storeTraceID(&dst.TraceID, r.traceID)
 	}
 	if columns&ColumnSpanIDs != 0 {
 		littleEndian.PutUint64(dst.SpanID[:], r.spanID)
@@ -190,4 +203,9 @@ func getAttributeKey(field []byte) []byte {
 
 func splitTraceID(id *[16]byte) [2]uint64 {
 	return [2]uint64{littleEndian.Uint64(id[:]), littleEndian.Uint64(id[8:])}
+}
+
+func storeTraceID(dst *[16]byte, id [2]uint64) {
+	littleEndian.PutUint64(dst[:], id[0])
+	littleEndian.PutUint64(dst[8:], id[1])
 }

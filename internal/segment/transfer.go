@@ -108,7 +108,7 @@ func (f *File) Send(stream io.Writer, stamp watermark.Stamp, getSequence func() 
 	read := func(chunk []byte, offset int64) error {
 		return f.withSharedLock(func() error { return f.readAt(chunk, offset) })
 	}
-	sentBytes, sentSequence := int64(headerBytes), stamp.Sequence
+	sentBytes, sentSequence := header.getFrameBytes(), stamp.Sequence
 	for {
 		// The sequence is read first, so changed holds every patch that it covers.
 		sequence := sentSequence
@@ -125,7 +125,7 @@ func (f *File) Send(stream io.Writer, stamp watermark.Stamp, getSequence func() 
 		}
 		if len(changed) == 0 && sentBytes == header.SizeBytes {
 			header.Stamp = stamp
-			_, err := output.WriteAt(encodeFixedFrame(frameHeader, &header), 0)
+			_, err := output.WriteAt(header.encodeFrame(), 0)
 			return err
 		}
 		for _, location := range changed {

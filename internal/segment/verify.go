@@ -39,7 +39,7 @@ func (f *File) Verify(pace func(readBytes int) error) error {
 	v := verifier{window: readWindow{file: f, data: reader.buffer}, pace: pace}
 	defer func() { reader.buffer = v.window.data }()
 	err := v.verifyPart(func() error {
-		v.extents = append(v.extents, extent{length: headerBytes})
+		v.extents = append(v.extents, extent{length: uint32(f.Header().getFrameBytes())})
 		return nil
 	}, func(_ int, frame []byte) error {
 		_, err := parseFrame(frame, frameHeader)
@@ -49,8 +49,8 @@ func (f *File) Verify(pace func(readBytes int) error) error {
 	for first := uint32(0); err == nil && first < header.Pages.Count; first += verifyChunkCount / 4 {
 		err = v.verifyPages(first, min(first+verifyChunkCount/4, header.Pages.Count))
 	}
-	kinds := [...]frameKind{frameSubjectIndex, frameTraceIndex, frameServices, frameDictionary, frameDictionary, frameDictionary}
-	for index, table := range append([]blockTable{header.SubjectIndex, header.TraceIndex, header.Counts.Services}, header.Dictionaries[:]...) {
+	kinds := [...]frameKind{frameSubjectIndex, frameTraceIndex, frameTraceIndex, frameServices, frameDictionary, frameDictionary, frameDictionary}
+	for index, table := range append([]blockTable{header.SubjectIndex, header.TraceIndex, header.LinkIndex, header.Counts.Services}, header.Dictionaries[:]...) {
 		for first := uint32(0); err == nil && first < table.Count; first += verifyChunkCount {
 			err = v.verifyBlocks(table, kinds[index], first, min(verifyChunkCount, table.Count-first))
 		}

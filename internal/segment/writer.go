@@ -53,8 +53,10 @@ type Writer struct {
 	index        indexCodec
 	counts       countBuilder
 
-	subjectEntries, traceEntries, scratch []uint64
-	symbols                               [symbolColumnCount]symbolTable
+	subjectEntries, traceEntries, linkEntries, scratch []uint64
+	// pageEntryRanges locates the index entries of each page until Finish sorts them.
+	pageEntryRanges []entryRanges
+	symbols         [symbolColumnCount]symbolTable
 	// builderSymbols maps the symbols of a Builder to those of symbols.
 	builderSymbols [symbolColumnCount][]uint32
 	sorter         rowSorter
@@ -85,6 +87,7 @@ func NewWriter(ctx context.Context, output io.WriterAt, options WriterOptions) *
 	w.ctx, w.output, w.options, w.err = ctx, output, options, nil
 	w.buffer, w.flushedBytes, w.header = w.buffer[:0], headerBytes, Header{IndexKeyCheck: computeIndexKeyCheck(options.IndexKey)}
 	w.pages, w.subjectEntries, w.traceEntries = w.pages[:0], w.subjectEntries[:0], w.traceEntries[:0]
+	w.linkEntries, w.pageEntryRanges = w.linkEntries[:0], w.pageEntryRanges[:0]
 	w.encoder.reset(0)
 	w.counts.reset()
 	for column := range w.dictionaries {
@@ -98,8 +101,8 @@ func NewWriter(ctx context.Context, output io.WriterAt, options WriterOptions) *
 func (w *Writer) Release() {
 	w.ctx, w.output, w.OnPage = nil, nil, nil
 	// The index buffers of a large merge would stay alive for every small build.
-	if cap(w.traceEntries)+cap(w.subjectEntries)+cap(w.scratch) > 1<<21 {
-		w.traceEntries, w.subjectEntries, w.scratch = nil, nil, nil
+	if cap(w.traceEntries)+cap(w.subjectEntries)+cap(w.linkEntries)+cap(w.scratch) > 1<<21 {
+		w.traceEntries, w.subjectEntries, w.linkEntries, w.scratch = nil, nil, nil, nil
 	}
 	for column := range w.symbols {
 		if cap(w.symbols[column].values.text) > 4*maxDictionaryBytes {
@@ -149,11 +152,15 @@ func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
 			err = w.addSortedRows(b, signal, clustered, erased)
 		}
 	}
+	if err == nil {
+		err = w.addBuilderLinks(b, erased)
+	}
 	return err
 }
 
 func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRow, erased *Predicate) error {
-	var candidate record.Row
+	var evaluator predicateEvaluator
+	candidate := &evaluator.row
 	t, e, resources := &b.tables[signal-1], &w.encoder, &w.symbols[symbolResource]
 	for index := 0; index < len(rows) && w.err == nil; index++ {
 		if index+prefetchDistance < len(rows) {
@@ -163,16 +170,18 @@ func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRo
 			resources.prefetchNewValue(ahead.symbols[symbolResource])
 		}
 		r := &rows[index]
-		packed, fingerprints, text := t.unpack(r.start)
+		packed, fingerprints, owners, text := t.unpack(r.start)
 		subjects := subjectList{fingerprints, packed.namedCount}
 		attributes, body, rest := packed.splitText(text)
-		if erased != nil && (erased.isCandidate(fingerprints) || w.hasCandidateSymbol(erased, &r.symbols)) {
+		isKeyChanged := false
+		if erased != nil && (erased.isCandidate(fingerprints) || erased.hasCandidateOwner(owners) ||
+			erased.isCandidateTrace(signal, packed.traceID, w.options.IndexKey) || w.hasCandidateSymbol(erased, &r.symbols)) {
 			candidate.Signal = signal
 			for column, value := range [...]*[]byte{&candidate.Resource, &candidate.Scope, &candidate.Name} {
 				*value = w.symbols[column].values.get(r.symbols[column])
 			}
-			b.fillRow(&candidate, t, r.start)
-			if isErased, err := erased.Confirm(&candidate); err != nil {
+			b.fillRow(candidate, t, r.start)
+			if isErased, err := evaluator.confirmCompleteRow(erased); err != nil {
 				return err
 			} else if isErased {
 				continue
@@ -180,14 +189,15 @@ func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRo
 			if len(candidate.Rest) < len(rest) {
 				rest, subjects = candidate.Rest, subjects.retain(candidate.Subjects)
 			}
+			isKeyChanged, owners = subjects.namedCount < packed.namedCount || !slices.Equal(owners, candidate.Owners), candidate.Owners
 		}
 		values := packed.rowValues
 		values.offset = b.offsets[values.offset]
 		w.beginRow(signal, &values, r.key)
-		if subjects.namedCount < packed.namedCount {
+		if isKeyChanged {
 			e.entry.flags |= flagUnclustered
 		}
-		e.addValues(&values, w.addSymbols(&r.symbols, nil, subjects))
+		e.addValues(&values, w.addSymbols(&r.symbols, nil, subjects), owners)
 		e.addAttributeList(attributes)
 		e.addBodyAndRest(body, rest)
 	}
@@ -263,7 +273,9 @@ func (w *Writer) flushPage() {
 	if e.getRowCount() == 0 {
 		return
 	}
-	w.countPage(e.entry.signal)
+	if e.entry.signal != record.Links {
+		w.countPage(e.entry.signal)
+	}
 	w.writePage(e.finish(), e.traceIDs)
 }
 
@@ -273,14 +285,7 @@ func (w *Writer) writePage(frames, traceIDs []byte) {
 	if number == firstBlockNumber && w.err == nil {
 		w.err = fmt.Errorf("segment has more than %d pages", firstBlockNumber)
 	}
-	for _, fingerprints := range [...][]uint64{w.encoder.subjects, w.encoder.mentions.values} {
-		for _, fingerprint := range fingerprints {
-			w.subjectEntries = append(w.subjectEntries, fingerprint<<pageNumberBits|uint64(number))
-		}
-	}
-	for ; len(traceIDs) >= 16; traceIDs = traceIDs[16:] {
-		w.traceEntries = append(w.traceEntries, fingerprintTrace(traceIDs[:16], w.options.IndexKey)<<pageNumberBits|uint64(number))
-	}
+	w.indexPage(traceIDs)
 	entry.flags |= flagNoWitness
 	for column := range w.dictionaries {
 		if witnesses := w.dictionaries[column].witnesses; len(witnesses) > 1 && witnesses[len(witnesses)-1] == uint32(number) {
@@ -327,7 +332,8 @@ func (w *Writer) Finish(metadata Metadata) error {
 		h.Dictionaries[column] = w.writeDictionary(column)
 		h.DictionaryBytes[column] = uint32(w.dictionaries[column].values.getDictionaryBytes()+1023) &^ 1023
 	}
-	h.TraceShift = chooseTraceShift(len(w.traceEntries))
+	h.TraceShift, h.LinkShift = chooseTraceShift(len(w.traceEntries)), chooseLinkShift(len(w.linkEntries))
+	h.LinkIndex = w.writeIndex(frameTraceIndex, &w.linkEntries, h.LinkShift)
 	h.TraceIndex = w.writeIndex(frameTraceIndex, &w.traceEntries, h.TraceShift)
 	if h.SubjectIndex == (blockTable{}) {
 		w.addBlockEntries()
@@ -340,7 +346,7 @@ func (w *Writer) Finish(metadata Metadata) error {
 	}
 	h.SizeBytes = w.getOffset()
 	if w.flushBuffer(h.SizeBytes); w.err == nil {
-		_, w.err = w.output.WriteAt(encodeFixedFrame(frameHeader, h), 0)
+		_, w.err = w.output.WriteAt(h.encodeFrame(), 0)
 	}
 	return w.err
 }

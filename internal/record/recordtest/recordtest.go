@@ -2,6 +2,8 @@
 package recordtest
 
 import (
+	"bytes"
+	"cmp"
 	"reflect"
 	"slices"
 	"testing"
@@ -15,13 +17,17 @@ func NormalizeRows(rows []record.Row) []record.Row {
 	for index := range rows {
 		row := &rows[index]
 		row.Subjects, row.MentionCount, row.InheritedTokenCount = nil, 0, 0
+		row.Owners = record.SliceFrom(row.Owners, 0)
 		for _, field := range []*[]byte{&row.Resource, &row.Scope, &row.Name, &row.Attributes, &row.Body, &row.Rest} {
 			if len(*field) == 0 {
 				*field = nil
 			}
 		}
 	}
-	slices.SortFunc(rows, func(a, b record.Row) int { return a.Position.Compare(b.Position) })
+	slices.SortFunc(rows, func(a, b record.Row) int {
+		return cmp.Or(a.Position.Compare(b.Position), cmp.Compare(a.Position.Partition, b.Position.Partition), cmp.Compare(a.Signal, b.Signal),
+			bytes.Compare(a.TraceID[:], b.TraceID[:]), cmp.Compare(a.Time, b.Time))
+	})
 	return rows
 }
 
