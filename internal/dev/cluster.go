@@ -29,6 +29,8 @@ import (
 const (
 	startTimeout      = 3 * time.Minute
 	startPollInterval = 100 * time.Millisecond
+	// restoreTimeout replaces startTimeout with a backup: 10 million erasures take a minute on a fast machine.
+	restoreTimeout = time.Hour
 	// stopTimeout is how long a node has between SIGTERM and SIGKILL.
 	stopTimeout  = 10 * time.Second
 	logTailBytes = 2000
@@ -80,7 +82,11 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		err = c.startNode(processCtx, &nodes[index], extraArguments)
 	}
 	if err == nil {
-		err = c.waitUntilReady(ctx)
+		timeout := startTimeout
+		if options.LedgerBackupPath != "" {
+			timeout = restoreTimeout
+		}
+		err = c.waitUntilReady(ctx, timeout)
 	}
 	if err == nil {
 		err = writeJSONFile(filepath.Join(options.Directory, devcluster.FileName), c.Description)
@@ -157,8 +163,8 @@ func (c *Cluster) Stop() error {
 	return c.lock.Close()
 }
 
-func (c *Cluster) waitUntilReady(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+func (c *Cluster) waitUntilReady(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	clients := make([]*client.Client, len(c.Nodes))
 	for index, node := range c.Nodes {
