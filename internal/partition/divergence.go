@@ -183,6 +183,33 @@ func (r *replica) resendBatch(ctx context.Context, decoded *entry) error {
 	return err
 }
 
+// HasDiverged reports whether the log replica of partition on this node has diverged.
+func (h *Host) HasDiverged(partition cluster.PartitionID) bool {
+	r, found := h.replicas.Find(partition)
+	return found && errors.Is(r.group.Status().Failure, multiraft.ErrDiverged)
+}
+
+// MayHaveDiverged is HasDiverged, but also true from the start of the replica until it has met a leader.
+func (h *Host) MayHaveDiverged(partition cluster.PartitionID) bool {
+	r, found := h.replicas.Find(partition)
+	if !found {
+		return false
+	}
+	raftStatus := r.group.Status()
+	isActive := slices.ContainsFunc(r.getPlacement().Log, func(member cluster.Replica) bool {
+		return member.Epoch == r.epoch && member.State == cluster.ReplicaActive
+	})
+	if raftStatus.Failure != nil || !isActive {
+		return errors.Is(raftStatus.Failure, multiraft.ErrDiverged)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leaderSeenAt.IsZero() && raftStatus.Leader != 0 {
+		r.leaderSeenAt = time.Now()
+	}
+	return r.leaderSeenAt.IsZero() || raftStatus.LastTerm < raftStatus.Term && time.Since(r.leaderSeenAt) < leaderContactTime
+}
+
 // WaitUntilRedundant waits until no log replica of the node holds a batch that its leader lacks.
 func (h *Host) WaitUntilRedundant(ctx context.Context) error {
 	for since := time.Now(); time.Since(since) < leaderContactTime; {

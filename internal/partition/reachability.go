@@ -19,14 +19,14 @@ const (
 
 var (
 	probeMethod = transport.NewMethod[struct{}, struct{}]("partition.probe_storage")
-	// handoverMethod asks the leader to pass the leadership to the preferred leader.
+	// handoverMethod asks the leader to pass the leadership to the caller.
 	handoverMethod = transport.NewMethod[handoverRequest, struct{}]("partition.hand_over")
 )
 
 type handoverRequest struct {
-	Partition       cluster.PartitionID `json:"partition"`
-	PreferredLeader cluster.Epoch       `json:"preferred_leader"`
-	MapVersion      uint64              `json:"map_version"`
+	Partition  cluster.PartitionID `json:"partition"`
+	Epoch      cluster.Epoch       `json:"epoch"`
+	MapVersion uint64              `json:"map_version"`
 }
 
 // ServeProbes makes a storage node answer the probes of collectors.
@@ -91,33 +91,41 @@ func (r *replica) listUnreachableStorage() []cluster.NodeID {
 
 // FindRelay returns 0, or, if this node reaches no storage replica of one of
 // its partitions, another node that can run its queries.
-func (h *Host) FindRelay() cluster.NodeID {
-	if len(*h.failedProbes.Load()) == 0 {
+func (h *Host) FindRelay() (relay cluster.NodeID) {
+	counts := *h.failedProbes.Load()
+	if len(counts) == 0 {
 		return 0
 	}
 	for _, r := range h.replicas.List() {
-		unreachableCount, preferred := len(r.listUnreachableStorage()), r.getPlacement().GetPreferredNode()
-		if unreachableCount > 0 && unreachableCount == len(r.listStorageNodes()) && preferred != h.View.LocalID() {
-			return preferred
+		if unreachableCount := len(r.listUnreachableStorage()); unreachableCount == 0 || unreachableCount < len(r.listStorageNodes()) {
+			continue
+		}
+		placement := r.getPlacement()
+		for _, peer := range placement.Log {
+			isUsable := peer.Epoch != r.epoch && counts[peer.Node] == 0 && !h.View.IsDown(peer.Node)
+			// The controller prefers a leader that reaches storage.
+			if isUsable && (relay == 0 || peer.Epoch == placement.PreferredLeader) {
+				relay = peer.Node
+			}
 		}
 	}
-	return 0
+	return relay
 }
 
 // requestHandover takes the leadership from a leader that is cut off from the
-// controllers, and so does not learn that r is preferred.
+// controllers, and so does not learn that another is preferred. That one may not reach it either.
 func (r *replica) requestHandover(ctx context.Context) {
 	clusterMap := r.host.View.Map()
 	leader, isKnown := r.resolveNode(r.group.Status().Leader)
-	if isKnown && r.host.View.IsDown(leader) && clusterMap.FindPartition(r.partition).PreferredLeader == r.epoch {
-		request := &handoverRequest{Partition: r.partition, PreferredLeader: r.epoch, MapVersion: clusterMap.GetPlacementVersion()}
+	if isKnown && r.host.View.IsDown(leader) && clusterMap.FindPartition(r.partition).GetPreferredNode() != leader {
+		request := &handoverRequest{Partition: r.partition, Epoch: r.epoch, MapVersion: clusterMap.GetPlacementVersion()}
 		_, _ = handoverMethod.Call(ctx, r.host.Transport, transport.To(leader), request) // The next probe repeats it.
 	}
 }
 
 func (r *replica) answerHandover(_ context.Context, request *handoverRequest) (*struct{}, error) {
 	if request.MapVersion > r.host.View.Map().GetPlacementVersion() {
-		r.group.TransferLeadership(uint64(request.PreferredLeader))
+		r.group.TransferLeadership(uint64(request.Epoch))
 	}
 	return &struct{}{}, nil
 }

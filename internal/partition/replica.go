@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/idempotency"
@@ -74,6 +75,8 @@ type replica struct {
 	// releasedThrough is the offset through which the records have left memory. It
 	// exceeds copiedThrough only after table has lost writes; see isTableComplete.
 	releasedThrough uint64
+	// leaderSeenAt is when MayHaveDiverged first saw a leader.
+	leaderSeenAt time.Time
 	// leadership is nil unless this replica leads and has applied all earlier terms.
 	leadership *leadership
 	// failure is an error that ends the replica; diskError one that may pass.

@@ -76,7 +76,9 @@ func (p *planner) releaseReplica(pool *pool, partition *cluster.Partition) {
 		if !isMember(replica) || (p.isRetained(replica) && pool.surplus[partition.ID].Epoch != replica.Epoch) {
 			continue
 		}
-		if p.Replicas[replica.Epoch].HoldsOnlyCopy && !p.Nodes[replica.Node].Draining {
+		// Only a drain discards a diverged log. It goes after the storage replica of its node, which it holds back.
+		isOnSameNode := func(storage cluster.Replica) bool { return storage.Node == replica.Node && isMember(storage) }
+		if p.Replicas[replica.Epoch].HoldsOnlyCopy && (!p.Nodes[replica.Node].Draining || slices.ContainsFunc(partition.Storage, isOnSameNode)) {
 			continue
 		}
 		others := filter(replicas, func(other cluster.Replica) bool { return other.Epoch != replica.Epoch && p.isRetained(other) })

@@ -43,6 +43,8 @@ type Config struct {
 	Clock     *clusterclock.Clock
 	// ReportSoon asks for an early heartbeat.
 	ReportSoon func()
+	// MayHaveDiverged, if set, reports whether the segments of partition may come from a diverged log.
+	MayHaveDiverged func(partition cluster.PartitionID) bool
 }
 
 // Host runs the storage replicas that the cluster map assigns to this node.

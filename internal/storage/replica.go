@@ -195,6 +195,10 @@ func (r *replica) runPull(ctx context.Context) {
 // pull reports the durable offset to the leader and copies at most one segment.
 // It returns the cause that holds the replica back if it is behind.
 func (r *replica) pull(ctx context.Context) (cause string, err error) {
+	// The leader would take the offset of another history for a copy of its own records (I4).
+	if r.host.MayHaveDiverged != nil && r.host.MayHaveDiverged(r.partition) {
+		return replicaset.CauseNoLeader, errors.New("no leader has confirmed the local log replica")
+	}
 	placement := r.host.View.Map().FindPartition(r.partition)
 	if r.store.Status().Through < placement.LostThrough {
 		if err := r.store.DropThrough(placement.LostThrough); err != nil {
