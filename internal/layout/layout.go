@@ -104,6 +104,8 @@ type Layout struct {
 	Windows []*Window
 	// ExpiredThrough is the last window that retention has removed.
 	ExpiredThrough WindowID
+	// AcceptedDamage lists the IDs of the ShardReport.Damage whose loss an operator has accepted.
+	AcceptedDamage []uint64
 }
 
 // GetFrontier returns the last regrouped offset of partition.

@@ -30,7 +30,7 @@ func ClassifyError(err error) string {
 // storeStatus, or inputCause if it only waits for its input.
 func ExplainStore(storeStatus store.Status, isScrubbing bool, inputCause string) string {
 	switch {
-	case len(storeStatus.Corrupt) > 0:
+	case storeStatus.CorruptRangeCount > 0:
 		return CauseCorrupt
 	case storeStatus.Err != nil:
 		return ClassifyError(storeStatus.Err)

@@ -160,7 +160,9 @@ func (s *Set) checkReadError(e *entry, err error) error {
 	s.update(func() {
 		isNew = !e.isCorrupt
 		s.reclassifyLocked(e, func() { e.isCorrupt = true })
-		s.verification.isUnsaved = s.verification.isUnsaved || isNew
+		if isNew {
+			s.verification.isUnsaved, s.damagedNames[e.chain.name] = true, struct{}{}
+		}
 		e.chain.publishLocked()
 	})
 	if isNew {

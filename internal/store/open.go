@@ -43,7 +43,7 @@ func (m *Manager) loadSet(directory string, options SetOptions) (*Set, *director
 		commitSlot: semaphore.NewWeighted(1), garbageSlot: semaphore.NewWeighted(1), scrubSlot: semaphore.NewWeighted(1),
 		floor:    options.Floor.Max(m.tombstones.View().Stamp()),
 		segments: map[SegmentID]*entry{}, classes: map[stampClass]*classMembers{}, retired: map[*entry]struct{}{}, drafts: map[*draft]struct{}{},
-		chains: map[string]*Chain{}, corruptChains: map[*Chain]struct{}{},
+		chains: map[string]*Chain{}, corruptChains: map[*Chain]struct{}{}, damagedNames: map[string]struct{}{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	files, err := s.listDirectory()

@@ -57,6 +57,9 @@ func findNewestArrival(entries []*entry) (arrival int64) {
 func (c *Chain) SendReadable(ctx context.Context, w io.Writer, offsets Range, minimum watermark.Stamp) error {
 	entries, highest := c.pinOverlapping(offsets)
 	defer c.set.unpin(entries)
+	if c.name != "" && !areWithin(entries, offsets) {
+		return errNotAligned
+	}
 	view, err := c.set.waitForStamp(ctx, minimum.Max(highest))
 	if err != nil {
 		return err

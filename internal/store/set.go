@@ -87,6 +87,8 @@ type Set struct {
 	chains      map[string]*Chain
 	// corruptChains holds the chains that count toward SetStatus.CorruptRangeCount.
 	corruptChains map[*Chain]struct{}
+	// damagedNames is the next result of TakeDamagedShardNames.
+	damagedNames map[string]struct{}
 	// hasChainChanged is set between a change of a ChainStatus and its notification.
 	hasChainChanged bool
 	// computeMergeBytesLocked, unless nil, returns the input of the pending merges.

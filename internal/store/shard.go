@@ -35,14 +35,12 @@ func (s *Set) ListShardNames() []string {
 	return slices.Collect(maps.Keys(s.chains))
 }
 
-// ListCorruptShardNames returns the shards that count toward SetStatus.CorruptRangeCount.
-func (s *Set) ListCorruptShardNames() (names []string) {
+// TakeDamagedShardNames returns the shards in which a read has found a corrupt segment since the last call.
+func (s *Set) TakeDamagedShardNames() []string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for c := range s.corruptChains {
-		names = append(names, c.name)
-	}
-	return names
+	defer clear(s.damagedNames)
+	return slices.Collect(maps.Keys(s.damagedNames))
 }
 
 // SetCommitted records that the shard consists of at least rounds. Those that it lacks
@@ -58,7 +56,10 @@ func (c Shard) SetCommitted(rounds Range, isJoining bool) {
 		if c.set.chains[c.name] != c.Chain {
 			return
 		}
-		c.start, c.through, c.isJoining = rounds.After, max(c.through, rounds.Through), isJoining
+		if rounds.After < c.start || len(c.listWithAttemptLocked()) == 0 {
+			c.start = rounds.After
+		}
+		c.through, c.isJoining = max(c.through, rounds.Through), isJoining
 		// If the attempt has failed, a gap follows it, and the repair of that gap replaces it.
 		if run := c.attempt; run != nil && run.offsets.Through <= c.through {
 			c.attempt = nil
@@ -254,8 +255,7 @@ func (c Shard) CopySegments(ctx context.Context, parts []Range, open OpenStream)
 	}
 	rounds := Range{After: parts[0].After, Through: parts[len(parts)-1].Through}
 	return c.set.publishDrafts(ctx, c.Chain, drafts, func() bool {
-		return rounds.After >= c.start && rounds.Through <= c.through &&
-			!slices.ContainsFunc(c.listOverlappingLocked(rounds), func(e *entry) bool { return e.offsets.After < rounds.After || e.offsets.Through > rounds.Through })
+		return rounds.After >= c.start && rounds.Through <= c.through && areWithin(c.listOverlappingLocked(rounds), rounds)
 	}, c.installLocked)
 }
 
@@ -317,4 +317,9 @@ func (c Shard) withMergeInputs(ctx context.Context, rounds Range, replace func(c
 	ctx, stop := s.withRules(ctx, rules)
 	defer stop()
 	return replace(ctx, inputs)
+}
+
+// areWithin reports whether rounds contains each of entries. A segment cannot be cut at a round.
+func areWithin(entries []*entry, rounds Range) bool {
+	return !slices.ContainsFunc(entries, func(e *entry) bool { return e.offsets.After < rounds.After || e.offsets.Through > rounds.Through })
 }

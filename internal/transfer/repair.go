@@ -3,7 +3,6 @@ package transfer
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"maps"
 	"slices"
@@ -13,19 +12,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/store"
 	"github.com/torvik/tombline/internal/transport"
-	"github.com/torvik/tombline/internal/watermark"
 )
 
 const (
 	repairRetryInterval = 3 * time.Second
 	describeTimeout     = 5 * time.Second
-	// A salvage reads every copy, so the next one of its range waits salvagePauseFactor times as long as it took.
-	salvagePauseFactor = 10
-	// maxDamageHistory bounds the outcomes of one range for which consent is still honored.
-	maxDamageHistory = 16
 	// maxReportedDamageCount bounds a heartbeat. The other ranges follow once these are repaired.
 	maxReportedDamageCount = 256
 )
@@ -49,15 +42,6 @@ type Repairer struct {
 	unrepaired atomic.Pointer[[]cluster.Damage]
 }
 
-// salvageState is what the salvages of one corrupt range have found.
-type salvageState struct {
-	// history holds their distinct outcomes, the newest last.
-	history []cluster.Damage
-	// The next salvage waits until nextTime, unless accepted differs from Partition.AcceptedDamage.
-	nextTime time.Time
-	accepted []uint64
-}
-
 // AddToReport adds the corruption of the store to report.
 func (r *Repairer) AddToReport(report *cluster.ReplicaReport) {
 	corrupt := r.Store.Status().Corrupt
@@ -73,23 +57,23 @@ func (r *Repairer) AddToReport(report *cluster.ReplicaReport) {
 
 // Run repairs the store whenever it has a corrupt range, until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
-	states := map[store.Range]*salvageState{}
+	states := map[store.Range]*Salvager{}
 	for ctx.Err() == nil {
 		changed, corrupt := r.Store.Changed(), r.Store.Status().Corrupt
-		maps.DeleteFunc(states, func(offsets store.Range, _ *salvageState) bool { return !slices.Contains(corrupt, offsets) })
+		maps.DeleteFunc(states, func(offsets store.Range, _ *Salvager) bool { return !slices.Contains(corrupt, offsets) })
 		var unrepaired []cluster.Damage
 		var retry <-chan time.Time
 		for _, offsets := range corrupt {
 			if states[offsets] == nil {
-				states[offsets] = new(salvageState)
+				states[offsets] = new(Salvager)
 			}
 			if r.repairRange(ctx, offsets, states[offsets]) {
 				delete(states, offsets)
 				continue
 			}
 			changed, retry = nil, time.After(repairRetryInterval)
-			if history := states[offsets].history; len(history) > 0 && len(unrepaired) < maxReportedDamageCount {
-				unrepaired = append(unrepaired, history[len(history)-1])
+			if damage, found := states[offsets].GetDamage(); found && len(unrepaired) < maxReportedDamageCount {
+				unrepaired = append(unrepaired, damage)
 			}
 		}
 		r.unrepaired.Store(&unrepaired)
@@ -143,25 +127,21 @@ func (r *Repairer) describePeer(ctx context.Context, p peer, placement *cluster.
 }
 
 // repairRange reports whether it has replaced all of the corrupt offsets, or a part of them.
-func (r *Repairer) repairRange(ctx context.Context, offsets store.Range, state *salvageState) bool {
+func (r *Repairer) repairRange(ctx context.Context, offsets store.Range, state *Salvager) bool {
 	placement := r.View.Map().FindPartition(r.Partition)
 	if placement == nil {
 		return false
 	}
-	var holders []peer
-	var consulted []cluster.Epoch
 	var copyErr error
 	peers := r.listPeers(placement)
-	for _, p := range peers {
+	copies := make([]Copy, len(peers))
+	for index, p := range peers {
 		description := r.describePeer(ctx, p, placement, offsets)
-		if description == nil {
+		copies[index] = Copy{Epoch: p.epoch, IsReachable: description != nil}
+		if description == nil || !offsets.Overlaps(store.Range{After: description.Start, Through: description.Through}) {
 			continue
 		}
-		if !offsets.Overlaps(store.Range{After: description.Start, Through: description.Through}) {
-			consulted = append(consulted, p.epoch)
-			continue
-		}
-		holders = append(holders, p)
+		copies[index].OpenReadable = p.openReadable
 		for _, intact := range description.listIntact(offsets) {
 			copyErr = errors.Join(copyErr, r.Store.Repair(ctx, intact, p.Open))
 		}
@@ -172,56 +152,10 @@ func (r *Repairer) repairRange(ctx context.Context, offsets store.Range, state *
 	// A donor that has failed to send an intact segment succeeds later, or finds it corrupt.
 	err := copyErr
 	if err == nil {
-		if time.Now().Before(state.nextTime) && slices.Equal(state.accepted, placement.AcceptedDamage) {
-			return false
-		}
-		start := time.Now()
-		state.accepted = placement.AcceptedDamage
-		err = r.salvage(ctx, offsets, holders, consulted, func(damage cluster.Damage) bool { return state.recordDamage(damage, peers) })
-		state.nextTime = time.Now().Add(salvagePauseFactor * time.Since(start))
+		err = state.Salvage(ctx, r.Logger, r.Store.Chain, offsets, copies, placement.AcceptedDamage)
 	}
-	if err != nil && ctx.Err() == nil {
+	if err != nil && !errors.Is(err, ErrSalvagePaused) && ctx.Err() == nil {
 		r.Logger.Error("segment repair failed", "after", offsets.After, "through", offsets.Through, "error", err)
 	}
 	return err == nil
-}
-
-// salvage combines the copies of offsets on holders. consulted lists the peers that hold none.
-func (r *Repairer) salvage(ctx context.Context, offsets store.Range, holders []peer, consulted []cluster.Epoch, isAccepted func(cluster.Damage) bool) error {
-	sources := make([]store.OpenStream, len(holders))
-	for index, p := range holders {
-		sources[index] = func(ctx context.Context, offsets store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
-			return p.openStream(ctx, fetchRequest{Partition: r.Partition, Range: offsets, Minimum: minimum, IsSalvage: true})
-		}
-	}
-	return r.Store.Salvage(ctx, offsets, sources, func(result store.SalvageResult) bool {
-		damage := cluster.Damage{After: offsets.After, Through: offsets.Through, LostRowCount: result.LostRowCount, Consulted: consulted}
-		for index, err := range result.SourceErrors {
-			if err == nil {
-				damage.Consulted = append(damage.Consulted, holders[index].epoch)
-			}
-		}
-		slices.Sort(damage.Consulted)
-		if !isAccepted(damage) {
-			return false
-		}
-		r.Logger.Warn("destroying the unreadable rows of a segment, as a recovery has accepted", "after", offsets.After, "through", offsets.Through)
-		return true
-	})
-}
-
-// recordDamage adds damage to the history, and reports whether an operator has accepted an
-// outcome that is at least as bad: no fewer rows lost, and no other of peers consulted.
-func (s *salvageState) recordDamage(damage cluster.Damage, peers []peer) (isAccepted bool) {
-	last := len(s.history) - 1
-	if last < 0 || s.history[last].LostRowCount != damage.LostRowCount || !slices.Equal(s.history[last].Consulted, damage.Consulted) {
-		damage.ID = platform.RandomUint64()
-		s.history = append(s.history[max(len(s.history)+1-maxDamageHistory, 0):], damage)
-	}
-	return slices.ContainsFunc(s.history, func(reported cluster.Damage) bool {
-		return slices.Contains(s.accepted, reported.ID) && damage.LostRowCount <= reported.LostRowCount &&
-			!slices.ContainsFunc(peers, func(p peer) bool {
-				return slices.Contains(reported.Consulted, p.epoch) && !slices.Contains(damage.Consulted, p.epoch)
-			})
-	})
 }

@@ -7,13 +7,13 @@ import (
 )
 
 func TestConsentCoversNoLargerLoss(t *testing.T) {
-	peers := []peer{{epoch: 1}, {epoch: 2}}
+	copies := []Copy{{Epoch: 1}, {Epoch: 2}}
 	reported := cluster.Damage{LostRowCount: 70, Consulted: []cluster.Epoch{1, 2, 3}}
-	var state salvageState
-	if state.recordDamage(reported, peers) {
+	var state Salvager
+	if state.recordDamage(reported, copies, nil) {
 		t.Fatal("recordDamage() = true without consent")
 	}
-	state.accepted = []uint64{state.history[0].ID}
+	accepted := []uint64{state.history[0].ID}
 	for name, test := range map[string]struct {
 		damage   cluster.Damage
 		expected bool
@@ -23,7 +23,7 @@ func TestConsentCoversNoLargerLoss(t *testing.T) {
 		"unreachable replica": {cluster.Damage{LostRowCount: 70, Consulted: []cluster.Epoch{1, 3}}, false},
 		"removed replica":     {cluster.Damage{LostRowCount: 60, Consulted: []cluster.Epoch{1, 2}}, true},
 	} {
-		if actual := state.recordDamage(test.damage, peers); actual != test.expected {
+		if actual := state.recordDamage(test.damage, copies, accepted); actual != test.expected {
 			t.Errorf("%s: recordDamage() = %t, expected %t", name, actual, test.expected)
 		}
 	}

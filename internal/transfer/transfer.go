@@ -137,6 +137,14 @@ type Donor struct {
 // LimiterBurstBytes is the largest read from a donor with a Limiter.
 const LimiterBurstBytes = 1 << 20
 
+// LimitStream returns stream, slowed to the bytes per second of limiter unless that is nil.
+func LimitStream(ctx context.Context, stream io.ReadCloser, limiter *rate.Limiter) io.ReadCloser {
+	if limiter == nil {
+		return stream
+	}
+	return limitedStream{ReadCloser: stream, ctx: ctx, limiter: limiter}
+}
+
 type limitedStream struct {
 	io.ReadCloser
 	ctx     context.Context
@@ -176,12 +184,17 @@ func (d Donor) Open(ctx context.Context, offsets store.Range, minimum watermark.
 	return d.openStream(ctx, fetchRequest{Partition: d.Partition, Range: offsets, Minimum: minimum})
 }
 
+// openReadable returns the stream of store.Chain.SendReadable on d.
+func (d Donor) openReadable(ctx context.Context, offsets store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
+	return d.openStream(ctx, fetchRequest{Partition: d.Partition, Range: offsets, Minimum: minimum, IsSalvage: true})
+}
+
 func (d Donor) openStream(ctx context.Context, request fetchRequest) (io.ReadCloser, error) {
 	stream, err := d.Kind.fetch.Open(ctx, d.Transport, transport.To(d.Node), &request)
-	if err != nil || d.Limiter == nil {
-		return stream, err
+	if err != nil {
+		return nil, err
 	}
-	return limitedStream{ReadCloser: stream, ctx: ctx, limiter: d.Limiter}, nil
+	return LimitStream(ctx, stream, d.Limiter), nil
 }
 
 // CopyNext appends the next segment of d to destination. The segment ends at or

@@ -1,0 +1,53 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+)
+
+// releaseShard removes a copy that the layout does not name, once every holder has all of its
+// rounds. The layout alone is no proof: controllers that were recovered may have an old one.
+func (h *Host) releaseShard(ctx context.Context, held *heldShard, assigned assignment) error {
+	segments, attempt := held.chain.ListSegments()
+	if attempt > uint64(h.config.Layouts.Layout().Attempt) {
+		return fmt.Errorf("the layout does not know round %d", attempt)
+	}
+	if len(segments) == 0 {
+		return h.removeShard(ctx, held)
+	}
+	if len(assigned.placement.Holders) == 0 {
+		held.isNeededElsewhere = true
+		return errNotReady
+	}
+	for _, holder := range assigned.placement.Holders {
+		other, err := h.describeCopy(ctx, holder, held.id)
+		if err != nil {
+			return err
+		}
+		held.isNeededElsewhere = !other.hasIntact(getRounds(segments))
+		if held.isNeededElsewhere {
+			return errNotReady
+		}
+	}
+	return h.removeShard(ctx, held)
+}
+
+// removeShard deletes the local copy, unless the layout has named this node again.
+func (h *Host) removeShard(ctx context.Context, held *heldShard) error {
+	isListed := func() bool { return h.findAssignment(h.config.Layouts.Layout(), held.id).isListed() }
+	if isListed() {
+		return nil
+	}
+	if err := held.chain.Remove(ctx); err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.shards, held.id)
+	delete(h.scheduled, held.id)
+	delete(h.reports, held.id)
+	if isListed() {
+		h.planLocked(h.addShardLocked(held.id))
+	}
+	return nil
+}
