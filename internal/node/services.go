@@ -100,7 +100,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 }
 
 func (n *node) startReplicas() (err error) {
-	var mayHaveDiverged func(cluster.PartitionID) bool
+	var hasDiverged, mayHaveDiverged func(cluster.PartitionID) bool
 	if n.hasRole(cluster.RoleCollector) {
 		n.collector, err = partition.Start(n.env, partition.Config{
 			Directory: n.getPath(datadir.Log), IdempotencyDirectory: n.getPath(datadir.Idempotency),
@@ -112,11 +112,11 @@ func (n *node) startReplicas() (err error) {
 			return err
 		}
 		n.onClose(n.collector.Close)
-		mayHaveDiverged = n.collector.MayHaveDiverged
+		hasDiverged, mayHaveDiverged = n.collector.HasDiverged, n.collector.MayHaveDiverged
 	}
 	if n.hasRole(cluster.RoleStorage) {
 		n.storage, err = storage.Start(n.env, storage.Config{
-			Directory: n.getPath(datadir.Storage), Retention: n.Config.Retention, RebuildBytesPerSecond: int64(n.Config.RebuildRate), MayHaveDiverged: mayHaveDiverged,
+			Directory: n.getPath(datadir.Storage), Retention: n.Config.Retention, RebuildBytesPerSecond: int64(n.Config.RebuildRate), HasDiverged: hasDiverged, MayHaveDiverged: mayHaveDiverged,
 			View: n.agent, Transport: n.transport, Router: n.router, Stores: n.stores, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
 		})
 		if err != nil {
@@ -153,9 +153,6 @@ func (n *node) handOver(ctx context.Context) {
 func (n *node) OpenStorage(ctx context.Context, id cluster.PartitionID, minThrough uint64) (*store.Snapshot, bool, error) {
 	if n.storage == nil {
 		return nil, false, status.Errorf(status.Unavailable, "node %s has no storage role", n.Name)
-	}
-	if n.collector != nil && n.collector.HasDiverged(id) {
-		return nil, false, status.Errorf(status.Unavailable, "node %s may hold segments of a diverged log", n.Name)
 	}
 	return n.storage.OpenStorage(ctx, id, minThrough)
 }

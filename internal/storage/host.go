@@ -43,8 +43,9 @@ type Config struct {
 	Clock     *clusterclock.Clock
 	// ReportSoon asks for an early heartbeat.
 	ReportSoon func()
-	// MayHaveDiverged, if set, reports whether the segments of partition may come from a diverged log.
-	MayHaveDiverged func(partition cluster.PartitionID) bool
+	// HasDiverged and MayHaveDiverged, if set, describe the log replica of partition on this
+	// node. The storage replica beside a diverged one may hold segments of its history.
+	HasDiverged, MayHaveDiverged func(partition cluster.PartitionID) bool
 }
 
 // Host runs the storage replicas that the cluster map assigns to this node.
@@ -93,6 +94,9 @@ func (h *Host) Close() error { return h.replicas.Close() }
 func (h *Host) AddToReport(report *cluster.Report) { h.replicas.AddToReport(report) }
 
 func (h *Host) findReplica(partition cluster.PartitionID) (*replica, error) {
+	if h.HasDiverged != nil && h.HasDiverged(partition) {
+		return nil, status.Errorf(status.Unavailable, "the storage replica of partition %d may hold segments of a diverged log", partition)
+	}
 	r, found := h.replicas.Find(partition)
 	if !found {
 		return nil, status.Errorf(status.Unavailable, "partition %d has no storage replica on this node", partition)

@@ -1,13 +1,18 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"maps"
+	"net/http"
 	"slices"
 	"time"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/inspect"
 	"github.com/torvik/tombline/internal/simdisk"
 )
 
@@ -18,9 +23,11 @@ func init() {
 		// Likewise in the control group.
 		"short-control-rollback": {configure: configureOnePartition, run: injector.rollBackOneRuleChange},
 		// The old leader stalled for ever, with the only copy of the batch.
-		"unwitnessed-rollback": {configure: configureOnePartition, hasTwoStorageNodes: true, run: func(i injector) { i.rollBackWithoutWitnesses(5 * time.Second) }},
+		"unwitnessed-rollback": {configure: configureOnePartition, hasTwoStorageNodes: true, run: func(i injector) { i.repairDivergedLog(5 * time.Second) }},
 		// Or it installed a snapshot over that copy.
-		"unwitnessed-rollback-and-snapshot": {configure: configureOnePartition, hasTwoStorageNodes: true, run: func(i injector) { i.rollBackWithoutWitnesses(19 * time.Second) }},
+		"unwitnessed-rollback-and-snapshot": {configure: configureOnePartition, hasTwoStorageNodes: true, run: func(i injector) { i.repairDivergedLog(19 * time.Second) }},
+		// The batches have left its log, so it cannot resend them.
+		"long-unwitnessed-rollback": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.keepDivergedSpill},
 	})
 }
 
@@ -70,11 +77,11 @@ func (i injector) rollBackOneRuleChange() {
 	})
 }
 
-// rollBackWithoutWitnesses starts the old leader leaderDelay after its followers.
-func (i injector) rollBackWithoutWitnesses(leaderDelay time.Duration) {
+// rollBackWithoutWitnesses restores a copy that is copyAge old. The entry of the series is the old leader.
+func (i injector) rollBackWithoutWitnesses(copyAge time.Duration) (series *batchSeries, startLeader func()) {
 	i.sleep(8 * time.Second)
 	leader := i.findMachine(i.waitUntilRepaired().Partitions[0].Leader)
-	series := &batchSeries{injector: i, entry: leader}
+	series = &batchSeries{injector: i, entry: leader}
 	// A resent batch gets a new position, so the workload must have none among them.
 	var reconnects []func()
 	for _, m := range i.listMachines() {
@@ -83,13 +90,41 @@ func (i injector) rollBackWithoutWitnesses(leaderDelay time.Duration) {
 	series.httpClient = i.newHTTPClient("second-client")
 	i.sleep(3 * time.Second)
 	startControllers := cutPower(i.listMachinesWithRole(cluster.RoleController))
-	startLeader := i.rollBackOneWrite(i.listMachinesWithRole(cluster.RoleCollector), leader, func() {
+	startLeader = i.rollBackOneWrite(i.listMachinesWithRole(cluster.RoleCollector), leader, func() {
 		series.sendNewBatches(3)
-		i.sleep(300 * time.Millisecond)
+		i.sleep(copyAge)
 	})
 	startControllers()
 	combineEnds(reconnects)()
+	return series, startLeader
+}
+
+// repairDivergedLog starts the old leader leaderDelay after its followers.
+func (i injector) repairDivergedLog(leaderDelay time.Duration) {
+	series, startLeader := i.rollBackWithoutWitnesses(300 * time.Millisecond)
 	i.sleep(leaderDelay)
 	startLeader()
-	i.retryUntilSuccess("the count", func(ctx context.Context, _ *client.Client) error { return series.checkCount(ctx, leader) })
+	i.retryUntilSuccess("the count", func(ctx context.Context, _ *client.Client) error { return series.checkCount(ctx, series.entry) })
+}
+
+func (i injector) keepDivergedSpill() {
+	series, startLeader := i.rollBackWithoutWitnesses(24 * time.Second)
+	i.sleep(5 * time.Second)
+	startLeader()
+	i.addSpareFor(series.entry)
+	ruleChange{injector: i}.fileErasure(inspect.Subject{Key: "device.id", Value: "unknown"})
+	i.sleep(15 * time.Second)
+	i.retryUntilSuccess("the report of the divergence", func(ctx context.Context, c *client.Client) error {
+		var blocked json.RawMessage
+		description, err := c.GetCluster(ctx)
+		if err = errors.Join(err, c.DoJSON(ctx, http.MethodGet, "/api/v1/erasures?state=blocked", nil, &blocked)); err != nil {
+			return err
+		}
+		if !bytes.Contains(blocked, []byte(series.entry.name+" has diverged")) {
+			return errors.New("no erasure names the diverged replica")
+		}
+		_, err = c.DecommissionNode(ctx, findNodeID(description, series.entry.name), client.DecommissionRequest{})
+		return err
+	})
+	i.waitForDecommission(series.entry)
 }
