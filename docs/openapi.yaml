@@ -497,7 +497,7 @@ components:
         node: {type: string}
         node_id: {type: string}
         partition: {type: integer, format: int64, nullable: true}
-        cause: {type: string, enum: [unreachable, replaced, quarantined, disk_full, io_error, corrupt, no_leader, recovering, rule_backfill, lagging, scrubbing, in_progress]}
+        cause: {type: string, enum: [unreachable, replaced, quarantined, disk_full, io_error, corrupt, diverged, no_leader, recovering, rule_backfill, lagging, scrubbing, in_progress]}
         since: {type: string, format: date-time}
         action: {type: string}
     ConsumerProgress:

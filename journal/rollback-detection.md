@@ -41,3 +41,23 @@ The overwrite is about 4 times faster and needs no free space. The witnessed gen
 ## With real processes
 
 A 3-node `tombline dev` cluster, one run each, 100 and 50 records: with an old directory, the old ID was retired 2.5 s after the start and all replicas were back 4.1 s later. With an empty directory, an erasure stayed blocked until the attestation. Both clusters then counted every record once.
+
+## The window of the generation
+
+A restore of a follower to 0.3 s earlier lost an acknowledged batch, when the leader died with it and the third replica lagged. Its only running witness was the controller, which hears a generation once a second. With running witnesses, a copy 19 ms old still lost one.
+
+| Option | Result |
+|---|---|
+| A restarted replica votes only after it has heard from every voter | Closes the window, but a power cut after which one node stays down would need an operator. Rejected by reasoning. |
+| The storage nodes of a partition witness its collectors too | Kept: 250 ms, on disk. |
+| Before it acknowledges, the leader sends to nodes outside the group who holds the commit | Chosen. The window is the latency of one message. |
+
+Cost of that message with 2,000 sequential one-record batches, one commit each, on a shared machine, alternately. CPU of all nodes for each batch: 2.47, 3.18, 2.27 ms without and 2.55, 3.08, 2.32 ms with it. The difference is within the noise.
+
+Wrong guess: that nodes outside the control group should witness its generations too. A restore of all controllers then quarantined all of them for good. They witness only commits, and a controller that lacks one runs if every other voter lacks it too.
+
+## Divergence
+
+Raft compares no entry below the commit index. The old leader therefore acknowledged entries that it did not hold and stalled, or installed a snapshot over the only copy. The first is found by terms, the second by asking the sender for the last idempotency record.
+
+The storage replica beside a diverged log took three attempts. It reported an offset of the old history, which the leader counted as a copy of the new records; it resumed once the log was destroyed; and it donated its segments to its replacement. A storage replica on another node has no such check. That needs the term of a segment in the stored format.
