@@ -239,6 +239,7 @@ func TestDevClusterWaitsForItsLedger(t *testing.T) {
 		if err := node.Client.DoJSON(t.Context(), http.MethodPost, "/v1/logs", struct{}{}, nil); !client.HasStatus(err, http.StatusServiceUnavailable) {
 			t.Fatalf("ingest without the ledger returned %v, expected 503", err)
 		}
+		requireOutput(t, "without its erasure ledger", "ledger", "export", "--output", backupPath, "--url", node.HTTPURL)
 		requireOutput(t, "now accepts", "ledger", "fresh-start", "--declared-by", "operator", "--url", node.HTTPURL)
 		sendBatch(t, node, newBatch(t, "late", client.SignalLogs, "rider-kept"))
 	})

@@ -52,11 +52,11 @@ func (s *Service) readClusterKey(reader control.Reader) ([32]byte, error) {
 // checkExportable refuses a ledger that is known to be incomplete: its backup could replace a whole one.
 func checkExportable(reader control.Reader) error {
 	origin, err := token.ReadOrigin(reader)
-	if err == nil {
-		err = origin.CheckLedger()
-	}
 	if err != nil {
 		return err
+	}
+	if err := origin.CheckLedger(); err != nil {
+		return status.Errorf(status.Conflict, "%v", err)
 	}
 	return checkNotRestoring(reader)
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -85,6 +86,8 @@ func (c *Client) callLeader(ctx context.Context, minDelay time.Duration, call fu
 		}
 		c.mutex.Unlock()
 		var tried []transport.Target
+		// refusal is the reason that a controller gave in this round, which tells more than that another does not lead.
+		var refusal error
 		if len(pending) > 1 && unreachable != (transport.Target{}) {
 			tried = append(tried, unreachable)
 		}
@@ -107,7 +110,9 @@ func (c *Client) callLeader(ctx context.Context, minDelay time.Duration, call fu
 			c.clearLeader(target)
 			if transport.IsUnreachable(err) {
 				unreachable = target
-			} else if hint := status.FromError(err); hint.Leader != 0 {
+			} else if hint := status.FromError(err); hint.Code != status.NotLeader {
+				refusal = err
+			} else if hint.Leader != 0 {
 				leader := transport.To(cluster.NodeID(hint.Leader))
 				// The leader may be a controller that was added after the join addresses were written.
 				if _, err := c.transport.ResolveAddress(leader); err != nil {
@@ -117,7 +122,7 @@ func (c *Client) callLeader(ctx context.Context, minDelay time.Duration, call fu
 			}
 		}
 		if platform.Sleep(ctx, platform.AddJitter(max(delay, minDelay))) != nil {
-			return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "no answer from the control leader (%v)", lastError), ctx.Err())
+			return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "no answer from the control leader (%v)", cmp.Or(refusal, lastError)), ctx.Err())
 		}
 	}
 }
