@@ -57,6 +57,8 @@ func (l *tokenLists) get(index uint32) []uint64 {
 	return l.fingerprints[l.spans[index].start:l.spans[index].end]
 }
 
+func (l *tokenLists) isEmpty() bool { return len(l.fingerprints) == 1 }
+
 // reset leaves count empty lists. The zero span of each tells it from a computed one.
 func (l *tokenLists) reset(count int) {
 	l.fingerprints, l.spans = append(l.fingerprints[:0], 0), resize(l.spans, count)

@@ -44,9 +44,12 @@ func (w *Writer) indexPage(traceIDs []byte) {
 func (w *Writer) listPageContent() PageContent {
 	content := append(w.pageContent[:0], uint64(len(w.pages)))
 	for column := range tokenColumnCount {
-		spans, previous := w.tokens[column].byID.spans, uint64(0)
+		if w.tokens[column].byID.isEmpty() {
+			continue
+		}
+		var previous uint64
 		for _, id := range w.encoder.symbols[column].ids {
-			if id != previous && spans[id].length() > 0 {
+			if id != previous {
 				content = append(content, uint64(column)<<32|id)
 			}
 			previous = id

@@ -1,6 +1,7 @@
 package subject
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/torvik/tombline/internal/record"
@@ -13,9 +14,13 @@ type sharedField struct {
 	findings []finding
 }
 
-// isEmptyFor reports whether f is the result for the same slice as content, and has no finding.
 func (f *sharedField) isEmptyFor(content []byte) bool {
-	return len(content) == len(f.content) && (len(content) == 0 || &content[0] == &f.content[0]) && len(f.findings) == 0
+	return len(f.findings) == 0 && f.isFor(content)
+}
+
+// isFor reports whether f is the result for the same slice as content.
+func (f *sharedField) isFor(content []byte) bool {
+	return len(content) == len(f.content) && (len(content) == 0 || &content[0] == &f.content[0])
 }
 
 // scanner holds the state of one call of a Matcher.
@@ -32,7 +37,7 @@ type scanner struct {
 	// exemptSince, unless 0, is the rule version from which the current attribute is exempt.
 	exemptSince uint64
 	// inertKeys holds, by length, attribute keys that are known to match and to hold nothing.
-	inertKeys [8][]byte
+	inertKeys [inertKeyCount][]byte
 
 	// selected, unless nil, is the only pattern that the current text is scanned for.
 	selected *pattern
@@ -86,6 +91,10 @@ func (s *scanner) scanRow(row *record.Row) []finding {
 		s.scanShared(&s.scope, row.Signal.Envelope().ScopeGroup, row.Scope)
 	}
 	if !s.resource.isEmptyFor(row.Resource) {
+		if len(s.findings) == 0 && s.resource.isFor(row.Resource) {
+			s.remainingProbes -= len(s.resource.findings)
+			return s.resource.findings
+		}
 		s.scanShared(&s.resource, row.Signal.Envelope().ResourceGroup, row.Resource)
 	}
 	return orderFindings(s.findings)
@@ -166,6 +175,29 @@ func isScalarAttribute(keyValue []byte) bool {
 	return kindOffset < len(keyValue) && record.ValueKind(keyValue[kindOffset]>>3) < record.ArrayValue
 }
 
+// inertKeyCount is large enough that few numeric attributes of one record share an element.
+const inertKeyCount = 16
+
+// isInertNumber reports whether keyValue has one of s.inertKeys, then a number or a boolean.
+func (s *scanner) isInertNumber(keyValue []byte) bool {
+	if !isScalarAttribute(keyValue) {
+		return false
+	}
+	key := keyValue[2 : 2+keyValue[1]]
+	if record.ValueKind(keyValue[4+len(key)]>>3) <= record.StringValue {
+		return false
+	}
+	inertKey := &s.inertKeys[len(key)%inertKeyCount]
+	if bytes.Equal(*inertKey, key) {
+		return true
+	}
+	if s.matcher.prefilter.findCandidate(key, 0) < len(key) || findTokenRun(key, 0, true).start < len(key) {
+		return false
+	}
+	*inertKey = key
+	return true
+}
+
 // scanKeyValueList searches all entries for candidates at once, with their framing.
 func (s *scanner) scanKeyValueList(data []byte) {
 	candidate, run := -1, tokenRun{}
@@ -177,6 +209,10 @@ func (s *scanner) scanKeyValueList(data []byte) {
 				return
 			}
 			start, end = offset+size-len(keyValue), offset+size
+		}
+		if (candidate < end || run.start < end) && len(s.path) == 0 && s.isInertNumber(data[start:end]) {
+			offset = end
+			continue
 		}
 		if candidate < start {
 			candidate = s.matcher.prefilter.findCandidate(data, start)

@@ -62,6 +62,18 @@ func (f *filter) mayContain(digest *record.SubjectDigest) bool {
 		(block[7].Load()>>(digest[15]&63))&1 != 0
 }
 
+// trimRepeatedTokens returns the subjects of row, without its inherited tokens if previous ends in them too.
+func trimRepeatedTokens(row, previous *record.Row) []record.SubjectDigest {
+	subjects, earlier := row.Subjects, previous.Subjects
+	for range row.InheritedTokenCount {
+		if len(earlier) == 0 || subjects[len(subjects)-1] != earlier[len(earlier)-1] {
+			break
+		}
+		subjects, earlier = subjects[:len(subjects)-1], earlier[:len(earlier)-1]
+	}
+	return subjects
+}
+
 // prefetch loads the blocks of the subjects of rows into the cache. The loads are
 // in a loop of their own, so that as many as possible miss at the same time.
 func (f *filter) prefetch(rows []record.Row) {
@@ -69,6 +81,9 @@ func (f *filter) prefetch(rows []record.Row) {
 	count := 0
 	for rowIndex := range rows {
 		subjects := rows[rowIndex].Subjects
+		if rowIndex > 0 {
+			subjects = trimRepeatedTokens(&rows[rowIndex], &rows[rowIndex-1])
+		}
 		for index := 0; index < len(subjects) && count < len(blocks); index++ {
 			blocks[count] = f.findBlock(&subjects[index])
 			count++

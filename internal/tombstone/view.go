@@ -87,7 +87,11 @@ func (v *View) FindErasures(buffer []uint64, rows []record.Row) (sequences []uin
 		chunk := rows[start:min(start+prefetchRowCount, len(rows))]
 		current.prefetch(chunk)
 		for rowIndex := range chunk {
-			sequence, err := v.findErasure(current, chunk[rowIndex].Subjects)
+			subjects := chunk[rowIndex].Subjects
+			if rowIndex > 0 && sequences[start+rowIndex-1] == 0 {
+				subjects = trimRepeatedTokens(&chunk[rowIndex], &chunk[rowIndex-1])
+			}
+			sequence, err := v.findErasure(current, subjects)
 			if err != nil {
 				return nil, 0, err
 			}
