@@ -11,6 +11,9 @@ import (
 // maxEscapeDepth is the most layers of escapes that are decoded, such as a URL in JSON in JSON.
 const maxEscapeDepth = 16
 
+// usualLayerCount layers, the original included, do not count against MaxProbeCount.
+const usualLayerCount = 7
+
 // layer is a text after some passes of decoding.
 type layer struct {
 	text []byte
@@ -188,7 +191,7 @@ func decodeCharacterReference(dst, text []byte, offset int) (decoded []byte, siz
 func decodeColorCode(dst, text []byte, offset int) (decoded []byte, size int) {
 	const maxCodeBytes = 64
 	end := offset
-	for {
+	for end < offset+maxCodeBytes {
 		final := end + len("\x1b[")
 		if hasPrefixAt(text, end, "^[[") {
 			final++

@@ -189,3 +189,14 @@ func TestFillSubjectsLimitedBoundsOverlappingValues(t *testing.T) {
 		t.Fatalf("200,000 overlapping values: error %v, expected too_large", err)
 	}
 }
+
+// Each text exhausts a bound on the lookahead, without which its time would be quadratic.
+func TestUnclosedSyntaxDoesNotHideALaterKey(t *testing.T) {
+	matcher := newMatcher(t)
+	for _, fragment := range []string{`User{"`, `<user><a>`, `user_id=Some(`, `user_id,`, "user:\n ", `FROM users WHERE `, `user_id = ? (`, `user_id = $1 `, `a@`, `a1.`} {
+		text := strings.Repeat(fragment, (128<<10)/len(fragment)) + "params: $1 = a" + strings.Repeat(" ", 128<<10) + "user_id=7"
+		if !isErasedFromText(t, matcher, "user.id", "7", text) {
+			t.Errorf("the key after the repeated %q does not match", fragment)
+		}
+	}
+}

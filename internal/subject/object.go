@@ -27,7 +27,11 @@ func (r reader) readOwnerObject(start, end int, words []string) {
 		r.readSection(end, words)
 	case getByte(text, closing) == ':' && isLineEnd(text, skipYAMLTag(text, closing+1)) && !opensGroup(text, valueStart):
 		r.readBlock(start, closing, words)
-	case getByte(text, closing) == ',' && closing > end && isOpeningBracket(getByte(text, start-2)):
+	case hasPrefixAt(text, end, ")#"):
+		r.readTypedObject(end, words)
+	case hasPrefixAt(text, end, phpConstructor):
+		r.readTypedObject(end+len(phpConstructor), words)
+	case getByte(text, closing) == ',' && (isOpeningBracket(getByte(text, start-1)) || isOpeningBracket(getByte(text, start-2)) && !isKeyByte(text[start-1])):
 		r.readTypedObject(skipSpace(text, closing+1), words)
 	case valueStart < 0:
 	case !isLoose:
@@ -35,7 +39,7 @@ func (r reader) readOwnerObject(start, end int, words []string) {
 	case isUnquotedValue(text, start):
 	case hasPrefixAt(text, valueStart, "Object\n"):
 		r.readTypedObject(valueStart, words)
-	case isOpeningBracket(getByte(text, valueStart)) && closing == end:
+	case isOpeningBracket(getByte(text, valueStart)) && (closing == end || wordSet{"into"}.contains(findKeywordBefore(text, start))):
 		r.readObject(valueStart+1, text[valueStart], words, false)
 	default:
 		r.readWhereClause(start, valueStart, words)
@@ -67,10 +71,12 @@ func (r reader) readTypedObject(offset int, words []string) {
 		switch next := skipSpace(text, end); {
 		case getByte(text, offset) == '(' && r.skipCast(offset) >= 0:
 			offset = r.skipCast(offset)
+		case hasClass(text, offset, classQuote) && endsInWrapper(text[offset:r.skipString(offset)-1]):
+			offset++
 		case hasPrefixAt(text, offset, nullPrototype):
 			offset += len(nullPrototype)
-		case hasPrefixAt(text, offset, "object("):
-			// PHP's var_dump: object(stdClass)#1 (2) {
+		case hasPrefixAt(text, offset, "object(") || hasPrefixAt(text, offset, ")#"):
+			// PHP's var_dump: object(User)#1 (2) {
 			offset += max(bytes.IndexByte(text[offset:min(len(text), offset+MaxPatternBytes)], '{'), 1)
 		case getByte(text, end) == '(' && skipLength(text, end) > end:
 			offset = skipLength(text, end)
@@ -79,7 +85,7 @@ func (r reader) readTypedObject(offset int, words []string) {
 			return
 		case end > offset && getByte(text, end) == '@':
 			offset = skipName(text, end+1)
-		case end > offset && isUpper(text[offset]) && (getByte(text, next) == '{' || phpContainers.contains(text[offset:end])), hasPrefixAt(text, end, " Object\n"):
+		case end > offset && isUpper(text[offset]) && getByte(text, next) == '{', phpContainers.contains(text[offset:end]), hasPrefixAt(text, end, " Object\n"):
 			offset = next
 		default:
 			return
@@ -87,10 +93,13 @@ func (r reader) readTypedObject(offset int, words []string) {
 	}
 }
 
+// phpConstructor follows the class in the output of var_export.
+const phpConstructor = "::__set_state("
+
 // nullPrototype precedes the parameters of a request in Node.js.
 const nullPrototype = "[Object: null prototype] "
 
-// phpContainers are followed by their fields on the next line.
+// phpContainers have white space before their opening bracket.
 var phpContainers = wordSet{"array", "object"}
 
 // readObject finds the field with words from offset to the end of the group that opening
@@ -234,7 +243,7 @@ func (r reader) readBlock(start, offset int, words []string) {
 			return
 		} else if !isLineEnd(text, content) && (fieldColumn < 0 || column == fieldColumn) {
 			fieldColumn = column
-			if hasClass(text, content, classQuote) {
+			if hasClass(text, content, classQuote) || text[content] == ':' {
 				content++
 			}
 			r.readField(content, words)

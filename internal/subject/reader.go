@@ -8,8 +8,9 @@ import (
 // The readers of one text look at no more than minLookaheadBytes plus lookaheadFactor
 // times its length. That keeps the time linear where brackets and quotes never close.
 const (
-	minLookaheadBytes = 4096
-	lookaheadFactor   = 32
+	minLookaheadBytes    = 4096
+	lookaheadFactor      = 32
+	usualLookaheadFactor = 8
 )
 
 // reader reads the values that belong to one occurrence of source in a layer.
@@ -50,8 +51,12 @@ func (r reader) readKey(start, end int) {
 	if valueStart < 0 && isOpeningBracket(text[end]) {
 		r.readGroup(end, text[end] != '(')
 	}
-	r.readSeparatedValue(valueStart, skipSeparator(text, end), isLoose)
 	r.readTableColumn(start, end)
+	// A key at the end of a line is more often the name of a column, or part of a sentence.
+	if isLoose && isLineEnd(text, end) {
+		r.rank = rankMention
+	}
+	r.readSeparatedValue(valueStart, skipSeparator(text, end), isLoose)
 }
 
 // readSeparatedValue reads the value at start through its wrappers, and the text at
@@ -162,12 +167,12 @@ func skipKeyClosing(text []byte, offset int) int {
 	return offset
 }
 
-// skipSerializedType returns the offset after `";i:` or `";s:8:`, which PHP's serialize puts between a key and its value, or -1.
+// skipSerializedType returns the offset after `";i:`, `";s:8:` or `";a:2:`, which PHP's serialize puts between a key and its value, or -1.
 func skipSerializedType(text []byte, offset int) int {
 	if hasPrefixAt(text, offset, `";i:`) {
 		return offset + 4
 	}
-	if end := skipDigits(text, offset+4); hasPrefixAt(text, offset, `";s:`) && getByte(text, end) == ':' {
+	if end := skipDigits(text, offset+4); (hasPrefixAt(text, offset, `";s:`) || hasPrefixAt(text, offset, `";a:`)) && getByte(text, end) == ':' {
 		return end + 1
 	}
 	return -1

@@ -78,11 +78,17 @@ var (
 	conditionKeywords = wordSet{"where", "and", "or"}
 )
 
+// findKeywordBefore returns the word before the table name, with its schema and its quotes, that includes offset.
+func findKeywordBefore(text []byte, offset int) []byte {
+	windowStart := max(offset-MaxPatternBytes, 0)
+	end := windowStart + max(bytes.LastIndexByte(text[windowStart:offset], ' '), 0)
+	return text[findKeyStart(text, end):end]
+}
+
 // readWhereClause finds the column with words in "FROM users u WHERE u.id = 7". The table name includes start, and offset is after it.
 func (r reader) readWhereClause(start, offset int, words []string) {
 	text := r.text
-	keywordEnd := len(bytes.TrimRight(text[:findKeyStart(text, start)], "\"`[")) - 1
-	if keywordEnd < 0 || !tableKeywords.contains(text[findKeyStart(text, keywordEnd):keywordEnd]) || !r.consumeLookahead(min(maxClauseBytes, len(text)-offset)) {
+	if !tableKeywords.contains(findKeywordBefore(text, start)) || !r.consumeLookahead(min(maxClauseBytes, len(text)-offset)) {
 		return
 	}
 	alias := text[offset:skipName(text, offset)]

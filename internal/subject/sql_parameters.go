@@ -67,6 +67,10 @@ func (r reader) readPlaceholder(start int) int {
 		value := bindings[index].value
 		if typeStart := r.skipScalar(value) + 1; getByte(r.text, typeStart-1) == '(' && isScalarType(r.text[typeStart:skipName(r.text, typeStart)]) {
 			r.readScalar(value)
+		} else if nameEnd := r.skipString(value + 1); hasPrefixAt(r.text, value, `["`) && hasPrefixAt(r.text, nameEnd, ", ") && !bytes.ContainsAny(r.text[value:nameEnd], "0123456789@") {
+			// Active Record puts the column before it: ["user_id", 7].
+			r.probe(r.source, r.text[value+2:max(nameEnd-1, value+2)], rankMention)
+			r.readGroup(nameEnd, true)
 		} else {
 			r.readValue(value)
 		}

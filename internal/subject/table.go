@@ -2,58 +2,70 @@ package subject
 
 import "bytes"
 
+var cellSeparators = [...]string{",", "\t", ";", "|", "│"}
+
 // readTableColumn reads the column under the key in [start, end), if that is a cell of a
-// line of names that commas, tabs, semicolons or vertical bars separate, as in CSV and psql.
+// line of names with one of cellSeparators between them, as in CSV and psql.
 func (r reader) readTableColumn(start, end int) {
-	text, separator := r.text, byte(0)
-	// countSeparators moves offset by step to the end of the header line, or returns -1 if the line is none.
-	countSeparators := func(offset, step int) (count, lineEnd int) {
-		for ; offset >= 0 && !isLineEnd(text, offset); offset += step {
-			switch character := text[offset]; {
-			case !r.consumeLookahead(1):
-				return -1, 0
-			case isKeyByte(character) && (count > 0 || step < 0), character == ' ' || character == '"':
-			case (character == ',' || character == '\t' || character == ';' || character == '|') && (separator == 0 || separator == character):
-				separator, count = character, count+1
-			case step < 0 && text[offset+1] == '"':
-				return count, offset // The table starts a string.
-			default:
-				return -1, 0
-			}
-		}
-		return count, offset
+	text := r.text
+	// Only a separator or the end of the line can follow the name of a column.
+	for limit := end + MaxPatternBytes; end < limit && (getByte(text, end) == ' ' || getByte(text, end) == '"'); {
+		end++
 	}
-	followingCount, offset := countSeparators(end, 1)
-	if followingCount < 0 || offset == len(text) {
+	if hasClass(text, end, classWord) {
 		return
 	}
-	columnIndex, _ := countSeparators(start-1, -1)
-	if columnIndex < 0 || separator == 0 {
+	isInHeader := func(offset int) bool {
+		character := getByte(text, offset)
+		return (isKeyByte(character) || hasClass(text, offset, classNonASCII) || bytes.IndexByte([]byte(" \"(),\t;|"), character) >= 0) && r.consumeLookahead(1)
+	}
+	lineStart, offset := start, end
+	for isInHeader(offset) {
+		offset++
+	}
+	if offset == len(text) || !isLineEnd(text, offset) {
 		return
 	}
-	r.isLoose = true
-	for offset = skipLine(text, offset); offset < len(text); {
-		lineEnd, count, cellStart := skipLine(text, offset), 0, offset
-		if !r.consumeLookahead(lineEnd - offset) {
+	for isInHeader(lineStart - 1) {
+		lineStart--
+	}
+	// The table may also start a string.
+	if lineStart > 0 && text[lineStart-1] != '\n' && text[lineStart] != '"' {
+		return
+	}
+	for _, separator := range cellSeparators {
+		if separatorCount := bytes.Count(text[lineStart:offset], []byte(separator)); separatorCount > 0 {
+			r.readCells(skipLine(text, offset), separator, bytes.Count(text[lineStart:start], []byte(separator)), separatorCount)
 			return
 		}
-		isRule := text[offset] != '\n' && len(bytes.Trim(text[offset:lineEnd], "-+|=: \r\n")) == 0
+	}
+}
+
+// readCells reads the cell with columnIndex of each line from offset on, until one has other than separatorCount separators.
+func (r reader) readCells(offset int, separator string, columnIndex, separatorCount int) {
+	text := r.text
+	for r.isLoose = true; offset < len(text); {
+		lineEnd, count, cellStart, hasContent := skipLine(text, offset), 0, offset, false
+		if isLineEnd(text, offset) || !r.consumeLookahead(lineEnd-offset) {
+			return
+		}
 		for isQuoted := false; offset < lineEnd; offset++ {
-			if isQuoted = isQuoted != (text[offset] == '"'); text[offset] == separator && !isQuoted {
+			isQuoted, hasContent = isQuoted != (text[offset] == '"'), hasContent || isAlphanumeric(text[offset])
+			if !isQuoted && hasPrefixAt(text, offset, separator) {
 				if count++; count == columnIndex {
-					cellStart = offset + 1
+					cellStart = offset + len(separator)
 				}
 			}
 		}
-		if isRule {
-			continue
+		if !hasContent {
+			continue // It is the rule under the header.
 		}
-		if count != columnIndex+followingCount {
+		if count != separatorCount {
 			return
 		}
-		cell, _, _ := bytes.Cut(text[cellStart:lineEnd], []byte{separator})
+		cell, _, _ := bytes.Cut(text[cellStart:lineEnd], []byte(separator))
 		if value := bytes.Trim(cell, "\" \r\n"); len(value) <= MaxTextValueBytes {
-			cellStart += len(cell) - len(bytes.TrimLeft(cell, "\" "))
+			cellStart += len(cell) - len(bytes.TrimLeft(cell, "\" \r\n"))
 			r.probeShortest(cellStart, cellStart+len(value))
 		}
 	}

@@ -86,7 +86,11 @@ func skipClass(text []byte, offset int, class uint8) int {
 	}
 }
 
-func skipSpace(text []byte, offset int) int { return skipClass(text, offset, classSpace) }
+// skipSpace skips at most maxSpaceBytes, because several readers can reach the same white space.
+func skipSpace(text []byte, offset int) int {
+	const maxSpaceBytes = 256
+	return skipClass(text[:min(len(text), offset+maxSpaceBytes)], offset, classSpace)
+}
 
 // scanText finds the subjects in free text.
 func (s *scanner) scanText(text []byte) {
@@ -122,6 +126,13 @@ func (s *scanner) scanLayers(text []byte) {
 		if s.selected == nil {
 			s.scanTokens(current.text)
 		}
+		// Lookahead and layers beyond what any logger needs count against the limit of the batch.
+		if unusualBytes := minLookaheadBytes + (lookaheadFactor-usualLookaheadFactor)*len(current.text) - max(s.remainingLookahead, 0); unusualBytes > 0 {
+			s.remainingProbes -= unusualBytes / bytesPerProbe
+		}
+		if depth > usualLayerCount {
+			s.remainingProbes -= len(current.text) / 2
+		}
 		next := &s.layers[(depth-1)%2]
 		if depth > maxEscapeDepth || !mayHoldEscape(current.text) || !next.decodeFrom(current, depth) {
 			return
@@ -146,7 +157,7 @@ func (s *scanner) scanPatterns(l *layer) (mayHavePath bool) {
 			case !isComplete:
 				r.readOwner(offset, end, wordCount)
 			case candidate.markerKind == MarkerAfter:
-				start := skipSpace(text, end)
+				start := skipClass(text, end, classSpace)
 				r.readSeparatedValue(start, start, false)
 			case candidate.markerKind == MarkerPrefix:
 				r.probeUnquoted(text, offset, end)

@@ -18,6 +18,8 @@ var (
 	prefixWrappers = wordSet{"some", "just", "new"}
 	// listTypes end the name of a wrapper whose arguments are all values.
 	listTypes = wordSet{"list", "set", "seq", "array", "vector", "tuple", "of", "frozenset", "deque", "any", "values"}
+	// sizedContainers end a type that is followed by its length in parentheses.
+	sizedContainers = wordSet{"array", "map", "set"}
 	// valueLabels end the name of a field that holds the value of the object around it.
 	valueLabels = wordSet{"value", "values", "val"}
 	// shortValueLabels are the whole name of such a field in MongoDB, DynamoDB, Prisma and Elasticsearch.
@@ -144,10 +146,10 @@ func (r reader) readTyped(name []byte, offset int) int {
 	return -1
 }
 
-// skipLength returns the offset of the value after the parentheses of PHP's `string(8) "` or `array(2) {` at offset, or offset.
+// skipLength returns the offset of the value after the parentheses of `string(8) "` or `Map(2) {` at offset, or offset.
 func skipLength(text []byte, offset int) int {
 	if end := skipDigits(text, offset+1); (hasPrefixAt(text, end, `) "`) && hasFoldedPrefixAt(text, offset-len("string"), "string")) ||
-		(hasPrefixAt(text, end, ") {") && hasFoldedPrefixAt(text, offset-len("array"), "array")) {
+		(hasPrefixAt(text, end, ") {") && sizedContainers.containsLastWord(text[:offset])) {
 		return end + len(") ")
 	}
 	return offset
@@ -162,7 +164,7 @@ func (r reader) skipCast(offset int) int {
 	}
 	end := offset + len(content) + 2
 	isQualifiedType := isLower(content[0]) && skipName(content, 0) == len(content) && isUpper(getByte(content, bytes.IndexByte(content, '.')+1))
-	isCast := isScalarType(content) || isQualifiedType || content[0] == '*' || hasPrefixAt(content, 0, "[]") || hasPrefixAt(content, 0, "len=") ||
+	isCast := isScalarType(content) || isQualifiedType || content[0] == '*' || hasPrefixAt(content, 0, "[]") || hasPrefixAt(content, 0, "len=") || hasPrefixAt(content, 0, "map[") ||
 		hasPrefixAt(content, 0, "0x") && getByte(text, end) == '('
 	if !isCast {
 		return -1
