@@ -59,6 +59,14 @@ type Config struct {
 	// CommitDelay of 0 is the default of package multiraft.
 	CommitDelay time.Duration `yaml:"commit_delay"`
 
+	// RegroupInterval of 0 starts no rounds.
+	RegroupInterval time.Duration `yaml:"regroup_interval"`
+	RegroupDelay    time.Duration `yaml:"regroup_delay"`
+	// Window is read with GetWindow.
+	Window        time.Duration `yaml:"window"`
+	LinkHorizon   time.Duration `yaml:"link_horizon"`
+	StorageCopies int           `yaml:"storage_copies"`
+
 	SpillQuota ByteCount `yaml:"spill_quota"`
 	// DiskReserve of 0 is a tenth of the disk, at most 4 GiB.
 	DiskReserve ByteCount `yaml:"disk_reserve"`
@@ -76,9 +84,17 @@ func Default() Config {
 		CutInterval: 2 * time.Second,
 		RepairDelay: 5 * time.Minute,
 		SpillQuota:  1 << 40,
-		RebuildRate: 32 << 20,
+		RebuildRate: 64 << 20,
+
+		RegroupDelay:  30 * time.Second,
+		Window:        time.Hour,
+		LinkHorizon:   12 * time.Hour,
+		StorageCopies: 2,
 	}
 }
+
+// GetWindow returns Window, but at most a tenth of the retention, because a window expires as a whole.
+func (c *Config) GetWindow() time.Duration { return min(c.Window, c.Retention/10) }
 
 // Load reads the YAML or JSON file at path over the defaults. An empty path gives the defaults.
 func Load(path string) (Config, error) {
@@ -129,6 +145,12 @@ func (c *Config) validate() error {
 		return fmt.Errorf("cut_interval is %s, expected more than 0s and at most %s", c.CutInterval, maxCutInterval)
 	case c.CommitDelay < 0 || c.CommitDelay > maxCommitDelay:
 		return fmt.Errorf("commit_delay is %s, expected 0s to %s", c.CommitDelay, maxCommitDelay)
+	case c.RegroupInterval < 0 || c.RegroupDelay < 0:
+		return fmt.Errorf("regroup_interval is %s and regroup_delay is %s, expected 0s or more", c.RegroupInterval, c.RegroupDelay)
+	case c.Window <= 0 || c.LinkHorizon <= 0:
+		return fmt.Errorf("window is %s and link_horizon is %s, expected positive durations", c.Window, c.LinkHorizon)
+	case c.StorageCopies != 2 && c.StorageCopies != 3:
+		return fmt.Errorf("storage_copies is %d, expected 2 or 3", c.StorageCopies)
 	case c.SpillQuota <= 0 || c.RebuildRate <= 0:
 		return fmt.Errorf("spill_quota is %d and rebuild_rate is %d, expected positive sizes", c.SpillQuota, c.RebuildRate)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/torvik/tombline/internal/catalog"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/status"
 )
@@ -16,6 +17,9 @@ type adoption struct {
 	// IsOpen is set until every registered node has offered its map or is decommissioned.
 	// Meanwhile no placement is planned, so a newer map can replace the whole placement.
 	IsOpen bool `json:"is_open,omitempty"`
+	// MustSkipLayoutNumbers is set until the first change of the layout after the adoption. Until then
+	// the layout keeps the version that the lost controllers gave it, so that a newer one can replace it.
+	MustSkipLayoutNumbers bool `json:"must_skip_layout_numbers,omitempty"`
 	// MapVersion and PartitionCount describe the newest map of the lost controllers that is known.
 	MapVersion     uint64 `json:"map_version"`
 	PartitionCount int    `json:"partition_count"`
@@ -104,6 +108,7 @@ func (l *leadership) adoptMap(ctx context.Context, from cluster.NodeID, request 
 	err := l.update(ctx, func(d *draft) error {
 		if d.base.needsAdoption(from, request.Credential) {
 			d.mergeMap(&request.Map)
+			d.adoptLayout(request.Layout)
 		}
 		return checkCredential(d.base, request.Credential)
 	})
@@ -118,6 +123,15 @@ func (l *leadership) adoptMap(ctx context.Context, from cluster.NodeID, request 
 		d.editNode(from).AwaitsAdoption = false
 		return d.base.checkHeldEpochs(request.HeldEpochs)
 	})
+}
+
+// adoptLayout takes offered, which may be nil, if it continues the layout of d.
+func (d *draft) adoptLayout(offered *catalog.Delta) {
+	if offered != nil && offered.Header.Version > d.base.layout.Version {
+		if _, err := d.base.layout.Apply(offered); err == nil {
+			d.Layout, d.Header.Adoption.MustSkipLayoutNumbers = offered, true
+		}
+	}
 }
 
 // mergeMap adds to d what is new in offered. It may modify offered.

@@ -8,6 +8,7 @@ import (
 
 const (
 	mapBytesPerSecond    = 4 << 20
+	layoutBytesPerSecond = 16 << 20
 	statusBytesPerSecond = 1 << 20
 	bandwidthBurstBytes  = 2 << 20
 	// The approximate sizes of a hint, and of a node or a partition in the cluster status.

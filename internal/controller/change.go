@@ -6,6 +6,7 @@ import (
 	"reflect"
 
 	"github.com/torvik/tombline/internal/audit"
+	"github.com/torvik/tombline/internal/catalog"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/placement"
@@ -21,6 +22,7 @@ type change struct {
 	Nodes       map[cluster.NodeID]*nodeRecord `json:"nodes,omitempty"`
 	Partitions  []cluster.Partition            `json:"partitions,omitempty"`
 	Slots       []cluster.SlotAssignment       `json:"slots,omitempty"`
+	Layout      *catalog.Delta                 `json:"layout,omitempty"`
 	Attestation *Attestation                   `json:"attestation,omitempty"`
 	Recovery    *recoveryRecord                `json:"recovery,omitempty"`
 	AuditEvent  *audit.Event                   `json:"audit_event,omitempty"`
@@ -65,7 +67,7 @@ func (d *draft) retireNode(id cluster.NodeID) {
 
 // assignVersions sets the versions of d, and reports whether d changes anything.
 func (d *draft) assignVersions() bool {
-	if len(d.Nodes) == 0 && len(d.Partitions) == 0 && reflect.DeepEqual(d.Header, d.base.header) {
+	if len(d.Nodes) == 0 && len(d.Partitions) == 0 && d.Layout == nil && reflect.DeepEqual(d.Header, d.base.header) {
 		return false
 	}
 	d.Header.RegistryVersion++
@@ -159,12 +161,19 @@ func (s *Service) applyChange(tx *control.Tx, change *change) (*struct{}, error)
 			return nil, err
 		}
 	}
+	nextLayout := s.state.Load().layout
+	if change.Layout != nil {
+		if nextLayout, err = nextLayout.WriteDelta(tx, change.Layout); err != nil {
+			return nil, err
+		}
+	}
 	tx.AfterCommit(func() {
 		next, err := s.state.Load().apply(change)
 		if err != nil {
 			s.env.Fail(fmt.Errorf("apply registry version %d: %w", version, err))
 			return
 		}
+		next.layout = nextLayout
 		s.state.Store(next)
 		s.changed.Notify()
 	})

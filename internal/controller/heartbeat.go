@@ -13,7 +13,7 @@ import (
 const maxCachedDeltaCount = 32
 
 func (l *leadership) receiveHeartbeat(ctx context.Context, from cluster.NodeID, request *HeartbeatRequest) (*HeartbeatResponse, error) {
-	if err := l.recoverIfRolledBack(ctx, request.Credential, request.LedgerSequence); err != nil {
+	if err := l.recoverIfRolledBack(ctx, from, request.Credential, request.LedgerSequence); err != nil {
 		return nil, err
 	}
 	// The stamp is read first, so that the map is at least as new.
@@ -34,7 +34,7 @@ func (l *leadership) receiveHeartbeat(ctx context.Context, from cluster.NodeID, 
 	}
 	l.liveness.recordHeartbeat(current.clusterMap, from, request)
 	l.changed.Notify()
-	response := &HeartbeatResponse{Uptime: l.config.Clock.AdvanceUptime(request.Uptime)}
+	response := &HeartbeatResponse{Uptime: l.config.Clock.AdvanceUptime(request.Uptime), LayoutVersion: current.layout.Version}
 	if l.config.LedgerHead != nil {
 		response.LedgerHead = l.config.LedgerHead()
 	}

@@ -41,12 +41,12 @@ func (l *leadership) checkNode(ctx context.Context, from cluster.NodeID, credent
 	if err := l.group.ReadIndex(ctx); err != nil {
 		return nil, err
 	}
-	if err := l.recoverIfRolledBack(ctx, *credential, 0); err != nil {
+	if err := l.recoverIfRolledBack(ctx, from, *credential, 0); err != nil {
 		return nil, err
 	}
 	current := l.state.Load()
 	if current.needsAdoption(from, *credential) {
-		return &CheckResponse{NeedsAdoption: true}, nil
+		return &CheckResponse{NeedsAdoption: true, LayoutVersion: current.layout.Version}, nil
 	}
 	record := current.nodes[from]
 	if record == nil {
@@ -224,7 +224,8 @@ func (d *draft) inheritStorage(predecessor *nodeRecord, successor cluster.NodeID
 	if record := d.findNode(successor); record == nil || !record.HasRole(cluster.RoleStorage) {
 		return status.Errorf(status.InvalidArgument, "the data directory of %s holds storage replicas, so it must join with the storage role", predecessor.Name)
 	}
-	d.editNode(predecessor.ID).Decommissioned = true
+	retired := d.editNode(predecessor.ID)
+	retired.Decommissioned, retired.Successor = true, successor
 	if predecessor.Dismissed {
 		d.editNode(successor).Dismissed = true
 	}

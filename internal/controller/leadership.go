@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/torvik/tombline/internal/catalog"
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/placement"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/security"
@@ -35,9 +38,14 @@ type leadership struct {
 	// initialState is the registry at the start of the leadership.
 	initialState *state
 	// mapBandwidth covers map deltas and hints; statusBandwidth, the cluster status.
-	mapBandwidth, statusBandwidth bandwidth
+	mapBandwidth, statusBandwidth, layoutBandwidth bandwidth
 	// planNow wakes the planner before planInterval has passed.
 	planNow chan struct{}
+	// regroupedThrough is the last argument of NoteRegrouped.
+	regroupedThrough atomic.Int64
+	// exportRound caches Config.ReadExportRound for the planner.
+	exportRound      layout.Round
+	exportsCheckedAt time.Time
 }
 
 // runLeadership serves as the leader until ctx ends.
@@ -55,6 +63,7 @@ func (s *Service) runLeadership(ctx context.Context) {
 	}
 	l := &leadership{Service: s, ctx: ctx, initialState: s.state.Load(), liveness: newLiveness(), joins: make(chan *pendingJoin), planNow: make(chan struct{}, 1)}
 	l.mapBandwidth, l.statusBandwidth = newBandwidth(mapBytesPerSecond), newBandwidth(statusBytesPerSecond)
+	l.layoutBandwidth = newBandwidth(layoutBytesPerSecond)
 	s.leadership.Store(l)
 	defer s.leadership.CompareAndSwap(l, nil)
 	var workers sync.WaitGroup
@@ -112,7 +121,9 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 			if d.Header.Adoption.IsOpen {
 				return nil
 			}
-			permitWipes(d)
+			layoutInput := l.buildLayoutInput(d.base, input)
+			permitWipes(d, layoutInput)
+			l.planLayout(d, layoutInput)
 			if len(input.Map.Partitions) > 0 {
 				d.setPlan(placement.PlanStep(input))
 				return nil
@@ -212,9 +223,9 @@ func selectControlMembers(current *state, input placement.Input, members []uint6
 }
 
 // permitWipes lets each draining or quarantined node wipe its directory once it has
-// left the control group and every replica on it has been released (I4, I5). Without a
-// spare storage node that never happens, so a quarantined node then keeps its segments.
-func permitWipes(d *draft) {
+// left the control group and every replica and shard on it has been released (I4, I5). Without a spare
+// storage node or a second copy that never happens, so a quarantined node then keeps its segments.
+func permitWipes(d *draft, layoutInput catalog.Input) {
 	for id, record := range d.base.nodes {
 		if (!record.Dismissed && !record.Quarantined) || record.MayWipe || record.Decommissioned || d.findNode(id).ControlMember {
 			continue
@@ -222,12 +233,13 @@ func permitWipes(d *draft) {
 		isNeeded := func(replica cluster.Replica) bool {
 			return replica.Node == id && replica.State != cluster.ReplicaDestroying
 		}
-		var needsLog, needsStorage bool
+		needsLog := false
+		needsStorage, holdsLastCopy := catalog.CheckNodeUse(layoutInput, id)
 		for _, partition := range d.base.clusterMap.Partitions {
 			needsLog = needsLog || slices.ContainsFunc(partition.Log, isNeeded)
 			needsStorage = needsStorage || slices.ContainsFunc(partition.Storage, isNeeded)
 		}
-		if !needsLog && (!needsStorage || record.Quarantined && countUsableStorageNodes(d.base) < placement.StorageReplicaCount) {
+		if !needsLog && (!needsStorage || record.Quarantined && (holdsLastCopy || countUsableStorageNodes(d.base) < layoutInput.CopyCount)) {
 			edited := d.editNode(id)
 			edited.MayWipe, edited.KeepsStorage = true, needsStorage
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/catalog"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/placement"
 	"github.com/torvik/tombline/internal/platform"
@@ -50,6 +51,7 @@ type NodeStatus struct {
 type contact struct {
 	boot, sequence, generation uint64
 	report                     *cluster.Report
+	shardReport                *catalog.NodeReport
 	syncLatency                time.Duration
 	// lastHeard is zero until the first call; upSince is the end of the last outage.
 	lastHeard, upSince, lastSlow time.Time
@@ -155,7 +157,7 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 	}
 	l.markHeard(c, request.Report != nil && request.Report.Serving)
 	c.boot, c.sequence, c.report, c.syncLatency = request.Boot, request.Sequence, request.Report, request.SyncLatency
-	c.generation = max(c.generation, request.Generation)
+	c.generation, c.shardReport = max(c.generation, request.Generation), request.ShardReport
 	if request.Report == nil {
 		return
 	}

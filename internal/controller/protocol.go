@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/catalog"
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/transport"
 	"github.com/torvik/tombline/internal/watermark"
 )
@@ -74,21 +76,26 @@ type Credential struct {
 	ClusterID uint64 `json:"cluster_id"`
 	// StoredMapVersion is the version of the map in the directory, or 0.
 	StoredMapVersion uint64 `json:"stored_map_version,omitempty"`
+	// LayoutVersion is the version of the layout that the node has.
+	LayoutVersion layout.Version `json:"layout_version,omitempty"`
 }
 
 // AdoptRequest carries the stored map of a node, which is empty if it has none.
 type AdoptRequest struct {
 	Credential
 	Map cluster.Map `json:"map"`
+	// Layout is the whole layout of the node, unless CheckResponse.LayoutVersion covers it.
+	Layout *catalog.Delta `json:"layout,omitempty"`
 	// HeldEpochs is as in JoinRequest.
 	HeldEpochs []cluster.Epoch `json:"held_epochs,omitempty"`
 }
 
 // CheckResponse is what the controller knows about a node before it boots.
 type CheckResponse struct {
-	// NeedsAdoption makes the node call AdoptMethod and check again. No other field is then set.
-	NeedsAdoption bool    `json:"needs_adoption,omitempty"`
-	Verdict       Verdict `json:"verdict"`
+	// NeedsAdoption makes the node call AdoptMethod and check again. Only LayoutVersion is then set.
+	NeedsAdoption bool           `json:"needs_adoption,omitempty"`
+	LayoutVersion layout.Version `json:"layout_version,omitempty"`
+	Verdict       Verdict        `json:"verdict"`
 	// Generation is the highest generation that the controller has seen.
 	Generation uint64 `json:"generation"`
 	// Peers lists the controllers and the witnesses of the node.
@@ -131,6 +138,8 @@ type HeartbeatRequest struct {
 	Report      *cluster.Report `json:"report,omitempty"`
 	MapVersion  uint64          `json:"map_version"`
 	HintVersion HintVersion     `json:"hint_version"`
+	// ShardReport is nil unless the node has opened its shards.
+	ShardReport *catalog.NodeReport `json:"shard_report,omitempty"`
 }
 
 // HeartbeatResponse carries what has changed since the versions of the request.
@@ -140,10 +149,11 @@ type HeartbeatResponse struct {
 	// is then zero, because a node needs a map that is at least as new as that stamp.
 	IsDeferred bool `json:"is_deferred,omitempty"`
 	// MapDelta is an encoded cluster.Delta, or empty if the node has the current map.
-	MapDelta   []byte          `json:"map_delta,omitempty"`
-	LedgerHead uint64          `json:"ledger_head"`
-	Completed  watermark.Stamp `json:"completed"`
-	Hints      Hints           `json:"hints"`
+	MapDelta      []byte          `json:"map_delta,omitempty"`
+	LedgerHead    uint64          `json:"ledger_head"`
+	Completed     watermark.Stamp `json:"completed"`
+	LayoutVersion layout.Version  `json:"layout_version,omitempty"`
+	Hints         Hints           `json:"hints"`
 	// Uptime is the uptime of the cluster; see package clusterclock.
 	Uptime time.Duration `json:"uptime"`
 	// RevocationVersion changes with each revocation of a token.

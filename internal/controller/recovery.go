@@ -10,7 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/platform"
 )
 
-// recoveryGap exceeds the number of map versions and epochs that a surviving
+// recoveryGap exceeds the number of map versions, layout versions and epochs that a surviving
 // controller can have missed.
 const recoveryGap = 1 << 24
 
@@ -23,11 +23,17 @@ func (s *Service) RecoverRegistry(ctx context.Context) error {
 	})
 }
 
+// skipLostNumbers returns a value that the counter of lost controllers has not reached from last.
+// The time separates two recoveries that start from the same registry.
+func (s *Service) skipLostNumbers(last uint64) uint64 {
+	return max(last+recoveryGap, uint64(max(s.env.Now().UnixMilli(), 0)))
+}
+
 // prepareRecovery opens an adoption in d. seenMapVersion is a version that a node holds, or 0.
 func (s *Service) prepareRecovery(d *draft, seenMapVersion uint64, caller string) {
-	// The time separates two recoveries that start from the same registry.
-	unused := max(max(d.Header.MapVersion, seenMapVersion, uint64(d.Header.NextEpoch))+recoveryGap, uint64(max(s.env.Now().UnixMilli(), 0)))
+	unused := s.skipLostNumbers(max(d.Header.MapVersion, seenMapVersion, uint64(d.Header.NextEpoch)))
 	adoption := &d.Header.Adoption
+	adoption.MustSkipLayoutNumbers = true
 	if !adoption.IsOpen {
 		adoption.IsOpen, adoption.MapVersion, adoption.PartitionCount = true, d.Header.MapVersion, len(d.base.clusterMap.Partitions)
 	}
@@ -41,11 +47,13 @@ func (s *Service) prepareRecovery(d *draft, seenMapVersion uint64, caller string
 	d.AuditEvent = &audit.Event{Action: audit.ActionRecoverControllers, Caller: caller, Target: s.localID.String()}
 }
 
-// recoverIfRolledBack starts a recovery if a node holds a map version or a ledger sequence
+// recoverIfRolledBack starts a recovery if a node holds a map version, a layout version or a ledger sequence
 // that the control group has not committed. Its members then all run on older disks.
-func (l *leadership) recoverIfRolledBack(ctx context.Context, credential Credential, ledgerSequence uint64) error {
+func (l *leadership) recoverIfRolledBack(ctx context.Context, from cluster.NodeID, credential Credential, ledgerSequence uint64) error {
 	isBehind := func() bool {
-		return credential.StoredMapVersion > l.state.Load().MapVersion || l.config.RecoverLedger != nil && ledgerSequence > l.config.LedgerHead()
+		current := l.state.Load()
+		return credential.StoredMapVersion > current.MapVersion || credential.LayoutVersion > current.layout.Version && !current.needsAdoption(from, credential) ||
+			l.config.RecoverLedger != nil && ledgerSequence > l.config.LedgerHead()
 	}
 	if err := checkCredential(l.state.Load(), credential); err != nil || !isBehind() {
 		return err

@@ -1,9 +1,9 @@
-// Package controller keeps the node registry, the cluster map and the completed
+// Package controller keeps the node registry, the cluster map, the layout and the completed
 // stamp in the control group, follows the heartbeats of the nodes, and commits
-// the plans of package placement.
+// the plans of the packages placement and catalog.
 //
 // Invariants:
-//   - Every change of the map and every boot raises the registry version, and the
+//   - Every change of the map or the layout and every boot raises the registry version, and the
 //     completed stamp advances only under an unchanged version (I6).
 //   - A report counts only if the current leadership received it from the boot
 //     that is committed for its node (I5).
@@ -19,9 +19,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/torvik/tombline/internal/catalog"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/clusterclock"
 	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/layout"
+	"github.com/torvik/tombline/internal/placement"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/status"
@@ -53,6 +56,11 @@ type Config struct {
 	ReadRevocationVersion func(control.Reader) (uint64, error)
 	// Clock is the clock of retention on this node. The default starts at 0.
 	Clock *clusterclock.Clock
+	// Layout.CopyCount also applies to the storage replicas of partitions. Its default is 2.
+	Layout catalog.Config
+	// ReadExportRound returns the lowest committed round at the start of an export that
+	// is still alive, or 0 if it fails. It may be nil.
+	ReadExportRound func(context.Context) layout.Round
 }
 
 // Service is the controller on one node. Its methods are safe for concurrent use.
@@ -79,6 +87,7 @@ type Service struct {
 func NewService(env platform.Env, group *control.Group, t *transport.Transport, config Config) *Service {
 	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
 	config.Clock = cmp.Or(config.Clock, clusterclock.New(0))
+	config.Layout.CopyCount = cmp.Or(config.Layout.CopyCount, placement.StorageReplicaCount)
 	s := &Service{env: env, config: config, group: group, localID: t.LocalID(), updateSemaphore: platform.NewSemaphore(1)}
 	s.state.Store(newEmptyState())
 	s.completed.Store(&watermark.Stamp{})
@@ -96,6 +105,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	handle(s, DecommissionMethod, (*leadership).decommissionNode)
 	handle(s, RecoverMethod, (*leadership).recoverPartition)
 	handle(s, SetPartitionCountMethod, (*leadership).setPartitionCount)
+	handle(s, catalog.ReadDeltaMethod, (*leadership).readLayoutDelta)
 	env.Metrics.MustRegister(newCollector(s))
 	return s
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/catalog"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/watermark"
@@ -63,8 +64,10 @@ type nodeRecord struct {
 	Dismissed bool `json:"dismissed,omitempty"`
 	// MayWipe is set once the cluster needs nothing that the directory holds.
 	MayWipe bool `json:"may_wipe,omitempty"`
-	// KeepsStorage exempts from MayWipe the storage replicas, which no other node can take.
+	// KeepsStorage exempts from MayWipe the storage replicas and the shards, which no other node can take.
 	KeepsStorage bool `json:"keeps_storage,omitempty"`
+	// Successor is the node that has inherited the storage replicas and the shards.
+	Successor cluster.NodeID `json:"successor,omitempty"`
 	// AwaitsAdoption is set from a recovery of the controllers until the node has offered its map.
 	AwaitsAdoption bool `json:"awaits_adoption,omitempty"`
 }
@@ -102,13 +105,14 @@ type state struct {
 	header
 	nodes      map[cluster.NodeID]*nodeRecord
 	clusterMap *cluster.Map
+	layout     *catalog.Snapshot
 }
 
-func newEmptyState() *state { return &state{clusterMap: &cluster.Map{}} }
+func newEmptyState() *state { return &state{clusterMap: &cluster.Map{}, layout: &catalog.Snapshot{}} }
 
-// apply returns the state that follows s after change.
+// apply returns the state that follows s after change, except for its layout.
 func (s *state) apply(change *change) (*state, error) {
-	next := &state{header: change.Header, nodes: s.nodes}
+	next := &state{header: change.Header, nodes: s.nodes, layout: s.layout}
 	delta := cluster.Delta{Version: next.MapVersion, ProvisionalVersion: next.Adoption.getProvisionalVersion(), Partitions: change.Partitions, Slots: change.Slots}
 	if len(change.Nodes) > 0 {
 		next.nodes = make(map[cluster.NodeID]*nodeRecord, len(s.nodes)+len(change.Nodes))
@@ -165,7 +169,11 @@ func readState(reader control.Reader) (*state, error) {
 	for _, record := range records {
 		loaded.Nodes[record.ID] = record
 	}
-	return newEmptyState().apply(&loaded)
+	base := newEmptyState()
+	if base.layout, err = catalog.ReadSnapshot(reader); err != nil {
+		return nil, err
+	}
+	return base.apply(&loaded)
 }
 
 // ListAttestations returns every attestation, oldest first.

@@ -11,6 +11,7 @@ const (
 	Idempotency = "idempotency"
 	Log         = "log"
 	Storage     = "storage"
+	Layout      = "layout"
 	Exports     = "exports"
 	Revocations = "revocations"
 )

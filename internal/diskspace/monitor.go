@@ -52,6 +52,9 @@ func (m *Monitor) readUsage() vfs.DiskUsage {
 // AvailableBytes returns the free space, the reserve included.
 func (m *Monitor) AvailableBytes() int64 { return int64(m.readUsage().AvailBytes) }
 
+// TotalBytes returns the size of the filesystem.
+func (m *Monitor) TotalBytes() int64 { return int64(m.readUsage().TotalBytes) }
+
 // ReserveBytes returns the free space below which new records are refused.
 func (m *Monitor) ReserveBytes() int64 {
 	if m.reserveBytes != 0 {

@@ -45,7 +45,7 @@ func (h *headReads) takeNext() *headRead {
 
 // ReadHead returns a sequence that is at least that of every erasure filed before
 // the call. On return the map of this node has every partition that existed at the
-// call (I11). Without a controller quorum the error is status.Unavailable.
+// call (I11), and its layout every commit (I12). Without a controller quorum the error is status.Unavailable.
 func (c *Client) ReadHead(ctx context.Context) (uint64, error) {
 	timeout := time.NewTimer(readTimeout)
 	defer timeout.Stop()
@@ -94,5 +94,6 @@ func (c *Client) fetchHead(ctx context.Context) (uint64, error) {
 			return 0, fmt.Errorf("wait for a map with %d partitions: %w", response.PartitionCount, ctx.Err())
 		}
 	}
-	return response.Sequence, nil
+	_, err = c.agent.Layouts().WaitForLayout(ctx, response.LayoutVersion)
+	return response.Sequence, err
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/tombstone"
 	"github.com/torvik/tombline/internal/transport"
@@ -76,8 +77,9 @@ type fileResponse struct {
 }
 
 type headResponse struct {
-	Sequence       uint64 `json:"sequence"`
-	PartitionCount int    `json:"partition_count"`
+	Sequence       uint64         `json:"sequence"`
+	PartitionCount int            `json:"partition_count"`
+	LayoutVersion  layout.Version `json:"layout_version"`
 }
 
 type sequenceRequest struct {

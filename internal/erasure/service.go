@@ -80,8 +80,12 @@ func NewService(env platform.Env, group *control.Group, controllerService *contr
 		if err != nil {
 			return nil, err
 		}
+		layoutVersion, err := controllerService.GetLayoutVersion()
+		if err != nil {
+			return nil, err
+		}
 		state, err := readState(group)
-		return &headResponse{Sequence: state.Head.Sequence, PartitionCount: partitionCount}, err
+		return &headResponse{Sequence: state.Head.Sequence, PartitionCount: partitionCount, LayoutVersion: layoutVersion}, err
 	})
 	control.HandleOnLeader(group, getRulesMethod, func(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*client.RuleSet, error) {
 		return s.readCurrentRules(ctx)

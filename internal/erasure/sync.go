@@ -85,7 +85,7 @@ func (c *Client) fetchDelta(ctx context.Context, after, target uint64, isControl
 	if target-after >= bulkSequenceCount {
 		fanOut, timeout = bulkTreeFanOut, fetchTimeout
 	}
-	if delta := c.fetchFromPeers(ctx, c.listTreeParent(fanOut), timeout, &deltaRequest{After: after, Wait: true}); delta != nil {
+	if delta := c.fetchFromPeers(ctx, cluster.ListTreeParent(c.agent, fanOut), timeout, &deltaRequest{After: after, Wait: true}); delta != nil {
 		return delta, nil
 	}
 	request := &deltaRequest{After: after}
@@ -116,28 +116,6 @@ func (c *Client) fetchFromPeers(ctx context.Context, peers []cluster.NodeID, tim
 	return nil
 }
 
-// listUpNodes returns the nodes that can serve tombstones, this one included, sorted by ID.
-func (c *Client) listUpNodes() []cluster.NodeID {
-	var ids []cluster.NodeID
-	for _, node := range c.agent.Map().Nodes {
-		if !node.Decommissioned && (node.ID == c.agent.LocalID() || !c.agent.IsDown(node.ID)) {
-			ids = append(ids, node.ID)
-		}
-	}
-	return ids
-}
-
-// listTreeParent returns the parent of this node, or nothing if that is the
-// controller. A parent has a lower ID, so the tree has no cycle on any mix of maps.
-func (c *Client) listTreeParent(fanOut int) []cluster.NodeID {
-	ids := c.listUpNodes()
-	index := slices.Index(ids, c.agent.LocalID())
-	if index < fanOut {
-		return nil
-	}
-	return ids[index/fanOut-1:][:1]
-}
-
 // selectPeers returns some log replicas of this node's partitions, which have the
 // entries that their logs name, and one other node.
 func (c *Client) selectPeers() []cluster.NodeID {
@@ -161,7 +139,7 @@ func (c *Client) selectPeers() []cluster.NodeID {
 	for range fallbackPeerCount {
 		addRandomPeer(neighbors)
 	}
-	addRandomPeer(c.listUpNodes())
+	addRandomPeer(cluster.ListUpNodes(c.agent))
 	return peers
 }
 

@@ -13,11 +13,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/watermark"
 )
 
 // Version counts the changes of the layout.
@@ -27,7 +29,7 @@ type Version uint64
 // numbers of committed rounds have gaps.
 type Round uint64
 
-// WindowID numbers the windows in order of creation, from 1.
+// WindowID numbers the windows in order of creation, from 1. A recovery of the controllers leaves a gap.
 type WindowID uint64
 
 // ShardKind is what a shard holds.
@@ -35,9 +37,9 @@ type ShardKind uint8
 
 // The kinds.
 const (
-	// RowShard holds the rows of one range of owner fingerprints.
+	// RowShard holds the rows of one class of owner fingerprints.
 	RowShard ShardKind = iota
-	// LinkShard holds the link rows of one range of trace digests.
+	// LinkShard holds the link rows of one class of trace digests.
 	LinkShard
 )
 
@@ -57,6 +59,8 @@ func (id ShardID) String() string { return fmt.Sprintf("%d.%v.%d", id.Window, id
 
 // Shard is the placement of one shard.
 type Shard struct {
+	// Version is that of the layout in which Holders or Joining last changed.
+	Version Version
 	// Holders have every committed round durably. The first one builds the next round.
 	Holders []cluster.NodeID
 	// Joining nodes copy the shard from Holders. They answer no read.
@@ -76,6 +80,10 @@ type Window struct {
 	After, Through Round
 	// OldestArrival and NewestArrival bound the arrival of the rows, in cluster uptime.
 	OldestArrival, NewestArrival time.Duration
+	// FirstRoundArrival is the NewestArrival of the first round, and OpenedAt the uptime at the creation.
+	FirstRoundArrival, OpenedAt time.Duration
+	// RowCount does not count link rows, nor does it fall with erasures.
+	RoundCount, RowCount int64
 	// Shards is indexed by ShardKind. The shards of a kind divide its keys evenly.
 	Shards [len(ShardKinds)][]Shard
 	// IsClosed is set once the window takes no further round. Each shard is then merged into one block.
@@ -84,28 +92,49 @@ type Window struct {
 	HasExpiredLinks bool
 }
 
-// RouteKey returns the index of the shard of kind for key, whose high bits are uniform.
+// RouteKey returns the index of the shard of kind for key. A shard is a hash class, not a
+// range of keys: the indexes of its segments need keys whose high bits are uniform.
 func (w *Window) RouteKey(kind ShardKind, key uint64) uint32 {
-	index, _ := bits.Mul64(key, uint64(len(w.Shards[kind])))
+	index, _ := bits.Mul64(key*0x9E3779B97F4A7C15, uint64(len(w.Shards[kind])))
 	return uint32(index)
+}
+
+// IsEmpty reports whether w has no committed round. Its shards may then have no holder.
+func (w *Window) IsEmpty() bool { return w.Through == w.After }
+
+// AllShards iterates over the shards of every kind.
+func (w *Window) AllShards() iter.Seq2[ShardID, *Shard] {
+	return func(yield func(ShardID, *Shard) bool) {
+		for _, kind := range ShardKinds {
+			for index := range w.Shards[kind] {
+				if !yield(ShardID{Window: w.ID, Kind: kind, Index: uint32(index)}, &w.Shards[kind][index]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Layout is one version of the layout. It is immutable once published, and shares
 // unchanged windows with other versions.
 type Layout struct {
-	Version Version
+	Version Version `json:"version"`
 	// Committed is the last committed round, or 0.
-	Committed Round
+	Committed Round `json:"committed"`
 	// Attempt is the last registered round. It is the only one that can still commit.
-	Attempt Round
+	Attempt Round `json:"attempt"`
+	// AttemptFloor is the completed stamp at the registration of Attempt.
+	AttemptFloor watermark.Stamp `json:"attempt_floor"`
 	// Frontier holds the last regrouped offset of each partition. Later partitions have 0.
-	Frontier []uint64
+	Frontier []uint64 `json:"frontier"`
 	// Windows is sorted by ID.
-	Windows []*Window
+	Windows []*Window `json:"-"`
+	// LastWindow is the highest ID that may have been used.
+	LastWindow WindowID `json:"last_window"`
 	// ExpiredThrough is the last window that retention has removed.
-	ExpiredThrough WindowID
+	ExpiredThrough WindowID `json:"expired_through"`
 	// AcceptedDamage lists the IDs of the ShardReport.Damage whose loss an operator has accepted.
-	AcceptedDamage []uint64
+	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
 }
 
 // GetFrontier returns the last regrouped offset of partition.
@@ -123,6 +152,14 @@ func (l *Layout) FindWindow(id WindowID) *Window {
 		return nil
 	}
 	return l.Windows[index]
+}
+
+// FindOpenWindow returns the window that takes the next round, or nil.
+func (l *Layout) FindOpenWindow() *Window {
+	if len(l.Windows) == 0 || l.Windows[len(l.Windows)-1].IsClosed {
+		return nil
+	}
+	return l.Windows[len(l.Windows)-1]
 }
 
 // FindShard returns the shard with id, or nil.

@@ -20,9 +20,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/torvik/tombline/internal/catalog"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/controller"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/transport"
@@ -55,6 +57,10 @@ type Config struct {
 	OfferLedger func(context.Context) error
 	// GetTombstoneSequence returns the sequence of the local tombstone set. It may be nil.
 	GetTombstoneSequence func() uint64
+	// Layouts is run by the Agent. The default stores nothing.
+	Layouts *catalog.Follower
+	// ReportShards returns controller.HeartbeatRequest.ShardReport. It may be nil.
+	ReportShards func() *catalog.NodeReport
 }
 
 // Agent is the membership of one boot of a node. It implements cluster.View.
@@ -109,6 +115,9 @@ func NewAgent(env platform.Env, identity *Identity, config Config) (*Agent, erro
 	if len(config.Join) == 0 && !config.Node.HasRole(cluster.RoleController) {
 		return nil, errors.New("a node without the controller role needs the addresses of the controllers to join")
 	}
+	if config.Layouts == nil {
+		config.Layouts = catalog.OpenFollower(env, "")
+	}
 	a := &Agent{
 		env: env, identity: identity, config: config,
 		reportSoon: make(chan struct{}, 1),
@@ -134,6 +143,9 @@ func (a *Agent) Map() *cluster.Map { return a.clusterMap.Load() }
 
 // MapChanged returns a channel that is closed when Map next changes.
 func (a *Agent) MapChanged() <-chan struct{} { return a.mapChanged.Changed() }
+
+// Layouts returns the layout as this node knows it.
+func (a *Agent) Layouts() layout.View { return a.config.Layouts }
 
 // Completed returns the newest known completed stamp. After Join it covers every
 // completion that was committed before this boot.
@@ -246,7 +258,7 @@ func (a *Agent) setPeers(peers []cluster.Peer) {
 }
 
 func (a *Agent) getCredential() controller.Credential {
-	return controller.Credential{ClusterID: a.identity.content.Load().ClusterID, StoredMapVersion: a.storedMap.Version}
+	return controller.Credential{ClusterID: a.identity.content.Load().ClusterID, StoredMapVersion: a.storedMap.Version, LayoutVersion: a.Layouts().Layout().Version}
 }
 
 // applyVerdict returns ErrRestart unless verdict is VerdictRun. It durably records a quarantine or wipe.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/torvik/tombline/internal/catalog"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/controller"
@@ -26,10 +27,11 @@ const (
 // ctx ends (it then returns nil) or the node must restart (ErrRestart).
 func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 	ctx, cancel := context.WithCancel(ctx)
-	var publisher sync.WaitGroup
-	defer publisher.Wait()
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	defer cancel()
-	publisher.Go(func() { a.publishGenerations(ctx) })
+	workers.Go(func() { a.publishGenerations(ctx) })
+	workers.Go(func() { a.config.Layouts.Run(ctx, a, a.transport, a.client) })
 
 	for isConnected := true; ; {
 		if a.isQuarantineRequested.Load() {
@@ -95,6 +97,10 @@ func (a *Agent) buildHeartbeat(report *cluster.Report) *controller.HeartbeatRequ
 	if a.config.GetTombstoneSequence != nil {
 		ledgerSequence = max(ledgerSequence, a.config.GetTombstoneSequence())
 	}
+	var shardReport *catalog.NodeReport
+	if a.config.ReportShards != nil {
+		shardReport = a.config.ReportShards()
+	}
 	return &controller.HeartbeatRequest{
 		Credential:     a.getCredential(),
 		Boot:           a.boot,
@@ -103,6 +109,7 @@ func (a *Agent) buildHeartbeat(report *cluster.Report) *controller.HeartbeatRequ
 		SyncLatency:    a.identity.generation.getSyncLatency(),
 		Uptime:         a.identity.Clock().GetUptime(),
 		Report:         report,
+		ShardReport:    shardReport,
 		LedgerSequence: ledgerSequence,
 		MapVersion:     a.Map().Version,
 		HintVersion:    a.hintVersion,
@@ -115,6 +122,7 @@ func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) e
 	}
 	a.identity.Clock().ConfirmUptime(response.Uptime)
 	a.applyHints(response.Hints)
+	a.config.Layouts.Announce(response.LayoutVersion)
 	if response.RevocationVersion != a.revocationVersion {
 		a.revocationVersion = response.RevocationVersion
 		a.revocationsChanged.Notify()

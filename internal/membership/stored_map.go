@@ -2,9 +2,7 @@ package membership
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 
@@ -18,22 +16,21 @@ import (
 
 // A node never runs on its stored map. It only offers it to recovered controllers.
 const (
-	mapFileName    = "map"
-	mapMagic       = "TLMAP\x01"
-	mapHeaderBytes = len(mapMagic) + codec.ChecksumBytes
+	mapFileName = "map"
+	mapMagic    = "TLMAP\x01"
 )
 
 func encodeStoredMap(clusterMap *cluster.Map) ([]byte, error) {
 	body, err := cluster.EncodeDelta(cluster.Delta(*clusterMap))
-	return append(binary.LittleEndian.AppendUint32([]byte(mapMagic), codec.ComputeChecksum(body)), body...), err
+	return codec.EncodeEnvelope(mapMagic, body), err
 }
 
 func decodeStoredMap(data []byte) (*cluster.Map, error) {
-	if len(data) < mapHeaderBytes || string(data[:len(mapMagic)]) != mapMagic ||
-		binary.LittleEndian.Uint32(data[len(mapMagic):]) != codec.ComputeChecksum(data[mapHeaderBytes:]) {
-		return nil, fmt.Errorf("the stored map of %d bytes is damaged or has an unknown version", len(data))
+	body, err := codec.DecodeEnvelope(mapMagic, data)
+	if err != nil {
+		return nil, err
 	}
-	delta, err := cluster.DecodeDelta(data[mapHeaderBytes:])
+	delta, err := cluster.DecodeDelta(body)
 	if err != nil {
 		return nil, err
 	}
@@ -89,6 +86,9 @@ func (a *Agent) callCheck(ctx context.Context) (*controller.CheckResponse, error
 			}
 		}
 		request := &controller.AdoptRequest{Credential: a.getCredential(), Map: *a.storedMap}
+		if snapshot := a.config.Layouts.GetSnapshot(); snapshot.Version > response.LayoutVersion {
+			request.Layout = snapshot.BuildDelta(0)
+		}
 		if request.HeldEpochs, err = a.listHeldEpochs(); err != nil {
 			return nil, err
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/torvik/tombline/internal/api"
 	"github.com/torvik/tombline/internal/backup"
+	"github.com/torvik/tombline/internal/catalog"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/config"
 	"github.com/torvik/tombline/internal/control"
@@ -59,6 +60,7 @@ type node struct {
 
 	identity      *membership.Identity
 	agent         *membership.Agent
+	layouts       *catalog.Follower
 	transport     *transport.Transport
 	raft          *multiraft.Host
 	controlClient *control.Client
@@ -159,9 +161,11 @@ func (n *node) run(ctx context.Context) error {
 		n.workers.Go(func() { n.watchControl(runCtx, cancel) })
 	}
 	n.workers.Go(func() { cancel(n.agent.Run(runCtx, n.collectReport)) })
-	// startServices can wait for tombstones.
+	// The start can wait for the layout and for tombstones.
 	stopWatching := context.AfterFunc(ctx, func() { cancel(nil) })
-	err = n.startServices(runCtx, cancel)
+	if err = n.layouts.WaitForAnnounced(runCtx); err == nil {
+		err = n.startServices(runCtx, cancel)
+	}
 	stopWatching()
 	if err != nil {
 		return cmp.Or(context.Cause(runCtx), err)
@@ -199,11 +203,13 @@ func (n *node) openMembership() error {
 	if n.Dev {
 		scheme = "http://"
 	}
+	n.openLayouts()
 	n.agent, err = membership.NewAgent(n.env, identity, membership.Config{
 		Node: cluster.Node{
 			ID: identity.ID(), Name: n.Name, Roles: n.Roles, Zone: n.Zone,
 			PeerAddress: n.PeerAdvertise, HTTPURL: scheme + n.HTTPAdvertise, GRPCAddress: n.GRPCAdvertise,
 		},
+		Layouts: n.layouts, ReportShards: n.reportShards,
 		OfferLedger: n.offerLedger, GetTombstoneSequence: n.getTombstoneSequence,
 		Join: n.Config.Join, Secret: n.Secret, RestoreLedger: n.getLedgerRestorer(),
 	})
