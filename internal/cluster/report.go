@@ -6,8 +6,8 @@ import "github.com/torvik/tombline/internal/watermark"
 type ConsumerKind string
 
 // The kinds. A log replica registration covers ConsumerLog and ConsumerSpill, a
-// storage replica ConsumerStorage and ConsumerIndex, and a node ConsumerReader
-// and, with the query role, ConsumerExport.
+// storage replica ConsumerStorage and ConsumerIndex, and a node ConsumerReader, with the
+// query role ConsumerExport, and with the storage role ConsumerStorage and ConsumerIndex for its shards.
 const (
 	ConsumerLog     ConsumerKind = "log_replica"
 	ConsumerSpill   ConsumerKind = "spill"
@@ -22,7 +22,7 @@ type Consumer struct {
 	Kind  ConsumerKind
 	Epoch Epoch
 	Node  NodeID
-	// Partition is nil for ConsumerReader and ConsumerExport.
+	// Partition is nil for the consumers of a node.
 	Partition *PartitionID
 }
 
@@ -37,6 +37,9 @@ func (m *Map) ListConsumers() []Consumer {
 		consumers = append(consumers, Consumer{Kind: ConsumerReader, Epoch: node.Epoch, Node: node.ID})
 		if node.HasRole(RoleQuery) {
 			consumers = append(consumers, Consumer{Kind: ConsumerExport, Epoch: node.Epoch, Node: node.ID})
+		}
+		if node.HasRole(RoleStorage) {
+			consumers = append(consumers, Consumer{Kind: ConsumerStorage, Epoch: node.Epoch, Node: node.ID}, Consumer{Kind: ConsumerIndex, Epoch: node.Epoch, Node: node.ID})
 		}
 	}
 	for index := range m.Partitions {

@@ -12,6 +12,7 @@ const (
 	Log         = "log"
 	Storage     = "storage"
 	Layout      = "layout"
+	Shards      = "shards"
 	Exports     = "exports"
 	Revocations = "revocations"
 )

@@ -83,8 +83,8 @@ func TestBlockersAreBoundedWithUnreachableNodesFirst(t *testing.T) {
 	registry.nodes[900] = controller.NodeStatus{State: controller.StateDown, LastHeard: time.Now().Add(-time.Hour)}
 	head := watermark.Stamp{Sequence: 1}
 	result := (&tracker{registry: registry, now: time.Now}).takeProgressSnapshot(head).summarizeBlockers(head, maxBlockerCount)
-	if len(result.Blockers) != maxBlockerCount || result.BlockerCount != 12_000 || !result.NeedsOperator ||
-		result.Reason != "log replica of partition 897 on n900 is unreachable" || result.Blockers[11].Node != "n900" {
+	if len(result.Blockers) != maxBlockerCount || result.BlockerCount != 14_000 || !result.NeedsOperator ||
+		result.Reason != "log replica of partition 897 on n900 is unreachable" || result.Blockers[13].Node != "n900" {
 		t.Errorf("%d of %d blockers, reason %q, needs operator %t", len(result.Blockers), result.BlockerCount, result.Reason, result.NeedsOperator)
 	}
 }

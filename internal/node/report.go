@@ -6,7 +6,27 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/watermark"
 )
+
+// watermarkConsumer is a consumer under the epoch of the node that has no state but its watermark.
+type watermarkConsumer struct {
+	view         cluster.View
+	kind         cluster.ConsumerKind
+	getWatermark func() watermark.Stamp
+}
+
+// Acknowledge implements replicaset.Consumer.
+func (c watermarkConsumer) Acknowledge() []cluster.Acknowledgement {
+	self := c.view.Map().FindNode(c.view.LocalID())
+	if self == nil {
+		return nil
+	}
+	return []cluster.Acknowledgement{{Kind: c.kind, Epoch: self.Epoch, Watermark: c.getWatermark()}}
+}
+
+// AddToReport implements replicaset.Consumer.
+func (watermarkConsumer) AddToReport(*cluster.Report) {}
 
 // collectReport returns the content of a heartbeat. A consumer that is not
 // running acknowledges nothing, which blocks erasures.
@@ -17,19 +37,9 @@ func (n *node) collectReport() cluster.Report {
 	}
 	report.DiskAvailableBytes = n.disk.AvailableBytes()
 	report.Serving = n.tombstones.View().Stamp().Covers(n.agent.Completed())
-	if self := n.agent.Map().FindNode(n.agent.LocalID()); self != nil {
-		report.Acknowledgements = append(report.Acknowledgements,
-			cluster.Acknowledgement{Kind: cluster.ConsumerReader, Epoch: self.Epoch, Watermark: n.readers.Watermark()})
-		if n.exports != nil {
-			report.Acknowledgements = append(report.Acknowledgements,
-				cluster.Acknowledgement{Kind: cluster.ConsumerExport, Epoch: self.Epoch, Watermark: n.exports.Watermark()})
-		}
-	}
-	if n.collector != nil {
-		n.collector.AddToReport(&report)
-	}
-	if n.storage != nil {
-		n.storage.AddToReport(&report)
+	for _, consumer := range n.consumers {
+		report.Acknowledgements = append(report.Acknowledgements, consumer.Acknowledge()...)
+		consumer.AddToReport(&report)
 	}
 	// A running node is behind no later completion, since each one waits for it.
 	if report.Serving {

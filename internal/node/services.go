@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/datadir"
 	"github.com/torvik/tombline/internal/diskspace"
@@ -16,12 +18,15 @@ import (
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/query"
 	"github.com/torvik/tombline/internal/reader"
+	"github.com/torvik/tombline/internal/replicaset"
 	"github.com/torvik/tombline/internal/routing"
 	"github.com/torvik/tombline/internal/security"
+	"github.com/torvik/tombline/internal/shard"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/storage"
 	"github.com/torvik/tombline/internal/store"
 	"github.com/torvik/tombline/internal/tombstone"
+	"github.com/torvik/tombline/internal/transfer"
 )
 
 const (
@@ -41,7 +46,9 @@ type services struct {
 	// These are nil without their role.
 	collector *partition.Host
 	storage   *storage.Host
+	shards    *shard.Host
 	exports   *export.Manager
+	consumers []replicaset.Consumer
 
 	// isStarted is set once the fields above are.
 	isStarted atomic.Bool
@@ -70,6 +77,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	}
 	n.readers = reader.NewRegistry(n.env, n.tombstones, n.erasures.ReadHead)
 	n.onClose(n.readers.Close)
+	n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerReader, n.readers.Watermark})
 	n.stores = store.NewManager(n.env, n.tombstones, store.Config{IndexKey: security.DeriveKey(clusterKey, "trace index")})
 	n.onClose(n.stores.Close)
 	if err := n.startReplicas(); err != nil {
@@ -89,6 +97,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 			return err
 		}
 		n.onClose(n.exports.Close)
+		n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerExport, n.exports.Watermark})
 	}
 
 	if n.hasRole(cluster.RoleController) && len(n.Config.Matching.Keys)+len(n.Config.Matching.Markers)+len(n.Config.Matching.ExemptKeys) > 0 {
@@ -112,17 +121,29 @@ func (n *node) startReplicas() (err error) {
 			return err
 		}
 		n.onClose(n.collector.Close)
+		n.consumers = append(n.consumers, n.collector)
 		hasDiverged, mayHaveDiverged = n.collector.HasDiverged, n.collector.MayHaveDiverged
 	}
 	if n.hasRole(cluster.RoleStorage) {
+		rebuildLimiter := rate.NewLimiter(rate.Limit(n.Config.RebuildRate), transfer.LimiterBurstBytes)
 		n.storage, err = storage.Start(n.env, storage.Config{
-			Directory: n.getPath(datadir.Storage), Retention: n.Config.Retention, RebuildBytesPerSecond: int64(n.Config.RebuildRate), HasDiverged: hasDiverged, MayHaveDiverged: mayHaveDiverged,
+			Directory: n.getPath(datadir.Storage), Retention: n.Config.Retention, RebuildLimiter: rebuildLimiter, Layouts: n.layouts,
+			IsRegrouping: n.Config.RegroupInterval > 0, HasDiverged: hasDiverged, MayHaveDiverged: mayHaveDiverged,
 			View: n.agent, Transport: n.transport, Router: n.router, Stores: n.stores, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
 		})
 		if err != nil {
 			return err
 		}
 		n.onClose(n.storage.Close)
+		n.shards, err = shard.Start(n.env, shard.Config{
+			Directory: n.getPath(datadir.Shards), View: n.agent, Layouts: n.layouts, Transport: n.transport, Stores: n.stores,
+			Tombstones: n.tombstones, IsDiskLow: n.disk.IsLow, RebuildLimiter: rebuildLimiter, ReportSoon: n.agent.ReportSoon,
+		})
+		if err != nil {
+			return err
+		}
+		n.onClose(n.shards.Close)
+		n.consumers = append(n.consumers, n.storage, n.shards)
 	}
 	return nil
 }

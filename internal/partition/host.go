@@ -73,7 +73,7 @@ type Host struct {
 	largeAppendSlot, largeBuildSlot *semaphore.Weighted
 	// unbuiltBytes is the sum of replica.unbuiltBytes.
 	unbuiltBytes atomic.Int64
-	// isOverQuota is refreshed with each report, about once a second.
+	// isOverQuota is refreshed with each heartbeat, about once a second.
 	isOverQuota atomic.Bool
 	// isResetting is set while VerifyOtherCopies runs, and after it has succeeded.
 	isResetting  atomic.Bool
@@ -187,11 +187,14 @@ func (h *Host) OpenSpill(ctx context.Context, partition cluster.PartitionID) (*s
 	return r.openSpill(ctx)
 }
 
-// AddToReport adds the state and the acknowledgements of each log replica to report.
-func (h *Host) AddToReport(report *cluster.Report) {
-	h.replicas.AddToReport(report)
-	h.isOverQuota.Store(report.SpillBytes >= h.SpillQuotaBytes)
+// Acknowledge implements replicaset.Consumer. It also applies the spill quota.
+func (h *Host) Acknowledge() []cluster.Acknowledgement {
+	h.isOverQuota.Store(h.countSpillBytes() >= h.SpillQuotaBytes)
+	return h.replicas.Acknowledge()
 }
+
+// AddToReport implements replicaset.Consumer.
+func (h *Host) AddToReport(report *cluster.Report) { h.replicas.AddToReport(report) }
 
 func (h *Host) countSpillBytes() (byteCount int64) {
 	for _, r := range h.replicas.List() {

@@ -209,11 +209,37 @@ func (r *replica) Close() error {
 	return nil
 }
 
-// AddToReport implements replicaset.Instance.
+// Acknowledge implements replicaset.Consumer.
+func (r *replica) Acknowledge() []cluster.Acknowledgement {
+	raftStatus := r.group.Status()
+	r.mutex.Lock()
+	logWatermark, failure, diskError := r.checkpoint.Erased, r.failure, r.diskError
+	r.mutex.Unlock()
+	logCause := replicaset.CauseLagging
+	switch {
+	case failure != nil || raftStatus.Failure != nil:
+		logCause = replicaset.CauseCorrupt
+	case diskError != nil:
+		logCause = replicaset.ClassifyError(diskError)
+	case r.host.Disk.IsLow():
+		logCause = replicaset.CauseDiskFull
+	case raftStatus.Leader == 0:
+		logCause = replicaset.CauseNoLeader
+	}
+	// Every range before the checkpoint is in the spill already or never will be.
+	spillWatermark := r.spill.Acknowledge(logWatermark)
+	spillCause := replicaset.ExplainStore(r.spill.Set.Status(), !spillWatermark.Covers(logWatermark), logCause)
+	return []cluster.Acknowledgement{
+		{Kind: cluster.ConsumerLog, Epoch: r.epoch, Watermark: logWatermark, Cause: logCause},
+		{Kind: cluster.ConsumerSpill, Epoch: r.epoch, Watermark: spillWatermark, Cause: spillCause},
+	}
+}
+
+// AddToReport implements replicaset.Consumer.
 func (r *replica) AddToReport(report *cluster.Report) {
 	raftStatus, spillStatus := r.group.Status(), r.spill.Status()
 	r.mutex.Lock()
-	current, logWatermark, failure, diskError := r.state, r.checkpoint.Erased, r.failure, r.diskError
+	current, failure := r.state, errors.Join(r.failure, raftStatus.Failure)
 	isTableUsable := r.isTableComplete() && !r.host.database.IsDamaged()
 	if r.leadership != nil {
 		report.Leaders = append(report.Leaders, r.describeLeadership(raftStatus))
@@ -226,29 +252,11 @@ func (r *replica) AddToReport(report *cluster.Report) {
 		RecoveryCount: r.recoveryCount, SpillStart: max(current.Durable, spillStatus.Start), StoredBytes: spillStatus.StoredBytes,
 		NeedsPeer: !isTableUsable, UnreachableStorage: r.listUnreachableStorage(),
 	}
-	logCause := replicaset.CauseLagging
-	switch failure = errors.Join(failure, raftStatus.Failure); {
-	case errors.Is(failure, multiraft.ErrDiverged) && !r.isReplaceable.Load():
-		replicaReport.Failure, replicaReport.HoldsOnlyCopy, logCause = failure.Error(), true, replicaset.CauseDiverged
-	case failure != nil:
-		replicaReport.Failure, logCause = failure.Error(), replicaset.CauseCorrupt
-	case diskError != nil:
-		logCause = replicaset.ClassifyError(diskError)
-	case r.host.Disk.IsLow():
-		logCause = replicaset.CauseDiskFull
-	case raftStatus.Leader == 0:
-		logCause = replicaset.CauseNoLeader
+	if failure != nil {
+		replicaReport.Failure = failure.Error()
 	}
-	// Every range before the checkpoint is in the spill already or never will be.
-	spillWatermark := r.spill.Acknowledge(logWatermark)
 	r.repairer.AddToReport(&replicaReport)
 	report.Replicas = append(report.Replicas, replicaReport)
-	report.Acknowledgements = append(report.Acknowledgements,
-		cluster.Acknowledgement{Kind: cluster.ConsumerLog, Epoch: r.epoch, Watermark: logWatermark, Cause: logCause},
-		cluster.Acknowledgement{
-			Kind: cluster.ConsumerSpill, Epoch: r.epoch, Watermark: spillWatermark,
-			Cause: replicaset.ExplainStore(spillStatus, !spillWatermark.Covers(logWatermark), logCause),
-		})
 	report.SpillBytes += spillStatus.StoredBytes
 	report.PendingCompactionBytes += spillStatus.PendingCompactionBytes
 	report.Serving = report.Serving && spillStatus.IntactScrubbed.Covers(r.host.View.Completed())

@@ -28,7 +28,7 @@ func ClassifyError(err error) string {
 
 // ExplainStore returns what holds back the watermark of a store in
 // storeStatus, or inputCause if it only waits for its input.
-func ExplainStore(storeStatus store.Status, isScrubbing bool, inputCause string) string {
+func ExplainStore(storeStatus store.SetStatus, isScrubbing bool, inputCause string) string {
 	switch {
 	case storeStatus.CorruptRangeCount > 0:
 		return CauseCorrupt

@@ -18,7 +18,7 @@ type Consumer interface {
 // index that are registered under epoch. inputCause says why limit is not higher.
 func AcknowledgeSegments(set *store.Set, epoch cluster.Epoch, limit watermark.Stamp, inputCause string) []cluster.Acknowledgement {
 	acknowledged := set.Acknowledge(limit)
-	cause := ExplainStore(store.Status{SetStatus: set.Status()}, !acknowledged.Covers(limit), inputCause)
+	cause := ExplainStore(set.Status(), !acknowledged.Covers(limit), inputCause)
 	return []cluster.Acknowledgement{
 		{Kind: cluster.ConsumerStorage, Epoch: epoch, Watermark: acknowledged, Cause: cause},
 		{Kind: cluster.ConsumerIndex, Epoch: epoch, Watermark: acknowledged, Cause: cause},

@@ -27,8 +27,7 @@ const retryInterval = 5 * time.Second
 type Instance interface {
 	// IsOutdated reports whether the replica must be reopened to follow partition.
 	IsOutdated(partition *cluster.Partition) bool
-	// AddToReport adds the state and the acknowledgements of the replica to report.
-	AddToReport(report *cluster.Report)
+	Consumer
 	Close() error
 }
 
@@ -145,6 +144,16 @@ func (s *Set[T]) List() []T {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return slices.Collect(maps.Values(s.instances))
+}
+
+// Acknowledge implements Consumer for the running replicas.
+func (s *Set[T]) Acknowledge() (acknowledgements []cluster.Acknowledgement) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, instance := range s.instances {
+		acknowledgements = append(acknowledgements, instance.Acknowledge()...)
+	}
+	return acknowledgements
 }
 
 // AddToReport adds every assigned replica to report.

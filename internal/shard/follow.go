@@ -89,12 +89,9 @@ func (h *Host) planChangedWindows(previous, current *layout.Layout) {
 func (h *Host) planWindow(current *layout.Layout, window *layout.Window) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for _, kind := range layout.ShardKinds {
-		for index := range window.Shards[kind] {
-			id := layout.ShardID{Window: window.ID, Kind: kind, Index: uint32(index)}
-			if h.shards[id] != nil || h.findAssignment(current, id).isListed() {
-				h.planLocked(h.addShardLocked(id))
-			}
+	for id := range window.AllShards() {
+		if h.shards[id] != nil || h.findAssignment(current, id).isListed() {
+			h.planLocked(h.addShardLocked(id))
 		}
 	}
 }

@@ -42,6 +42,8 @@ type Config struct {
 	IsDiskLow func() bool
 	// RebuildLimiter limits the copying of missing shards. Its burst is transfer.LimiterBurstBytes.
 	RebuildLimiter *rate.Limiter
+	// ReportSoon asks for an early heartbeat.
+	ReportSoon func()
 }
 
 // Host is the shards of one node. It is safe for concurrent use.
@@ -51,8 +53,8 @@ type Host struct {
 	set     *store.Set
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
-	// jobsChanged fires when a job is planned, and reportsChanged when reports changes.
-	jobsChanged, reportsChanged platform.Notifier
+	// jobsChanged fires when a job is planned.
+	jobsChanged platform.Notifier
 
 	// mutex is taken before the locks of set, and is not held during I/O.
 	mutex  sync.Mutex
@@ -156,7 +158,7 @@ func (h *Host) admitRun(ctx context.Context, id layout.ShardID, rounds store.Ran
 // status.StaleLayout if the node no longer has the shard, or cannot cut it at that round.
 func (h *Host) OpenShard(ctx context.Context, id layout.ShardID, through layout.Round) (*store.Snapshot, error) {
 	current, err := h.waitForLayout(ctx, func(l *layout.Layout) bool {
-		return l.Committed >= through && (id.Window <= l.ExpiredThrough || len(l.Windows) > 0 && id.Window <= l.Windows[len(l.Windows)-1].ID)
+		return l.Committed >= through && id.Window <= l.LastWindow
 	})
 	if err != nil {
 		return nil, err

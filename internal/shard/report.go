@@ -51,9 +51,6 @@ func (h *Host) ListReports() []layout.ShardReport {
 	return reports
 }
 
-// ReportsChanged returns a channel that is closed when ListReports next gains a shard.
-func (h *Host) ReportsChanged() <-chan struct{} { return h.reportsChanged.Changed() }
-
 // updateReportLocked derives the report of held from its planned job.
 func (h *Host) updateReportLocked(held *heldShard, sizeBytes int64, corrupt []store.Range) {
 	_, wasReported := h.reports[held.id]
@@ -82,7 +79,7 @@ func (h *Host) updateReportLocked(held *heldShard, sizeBytes int64, corrupt []st
 	}
 	h.reports[held.id] = report
 	if !wasReported {
-		h.reportsChanged.Notify()
+		h.config.ReportSoon()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/clusterclock"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/routing"
 	"github.com/torvik/tombline/internal/simnet"
@@ -36,7 +37,7 @@ func TestStoreFloorCoversRegistrationAndCompletedStamp(t *testing.T) {
 	defer stores.Close()
 
 	view := leaderlessView{completed: watermark.Stamp{Sequence: 5, Rules: 3}}
-	host := &Host{env: env, Config: Config{View: view, Router: routing.NewRouter(view), Stores: stores, Clock: clusterclock.New(0)}}
+	host := &Host{env: env, Config: Config{View: view, Layouts: new(layout.Publisher), Router: routing.NewRouter(view), Stores: stores, Clock: clusterclock.New(0)}}
 	r, err := host.openReplica(&cluster.Partition{}, cluster.Replica{Epoch: 1, Floor: watermark.Stamp{Sequence: 7}}, "/replica")
 	require.NoError(t, err)
 	defer r.Close()

@@ -1,6 +1,6 @@
 // Package storage is the storage role: it runs the storage replicas of a node,
-// which pull the segments of a partition in log order and keep them for the
-// retention period.
+// which pull the segments of a partition in log order and keep them until
+// their rows are regrouped or expire.
 //
 // A replica acknowledges an erasure only after it has consumed the partition
 // through the erasure entry and scrubbed every segment, indexes included.
@@ -17,6 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/clusterclock"
 	"github.com/torvik/tombline/internal/diskspace"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/replicaset"
@@ -32,10 +33,13 @@ type Config struct {
 	Directory string
 	// Retention is how long a record is kept after its arrival.
 	Retention time.Duration
-	// RebuildBytesPerSecond limits the copying from other storage replicas, for the whole node.
-	RebuildBytesPerSecond int64
+	// RebuildLimiter limits the copying from other storage replicas. Its burst is transfer.LimiterBurstBytes.
+	RebuildLimiter *rate.Limiter
+	// IsRegrouping states that rounds move the rows to shards, which makes most merges useless.
+	IsRegrouping bool
 
 	View      cluster.View
+	Layouts   layout.View
 	Transport *transport.Transport
 	Router    *routing.Router
 	Stores    *store.Manager
@@ -51,14 +55,13 @@ type Config struct {
 // Host runs the storage replicas that the cluster map assigns to this node.
 type Host struct {
 	Config
-	env            platform.Env
-	replicas       *replicaset.Set[*replica]
-	rebuildLimiter *rate.Limiter
+	env      platform.Env
+	replicas *replicaset.Set[*replica]
 }
 
 // Start opens the storage replicas of the node.
 func Start(env platform.Env, config Config) (*Host, error) {
-	h := &Host{Config: config, env: env, rebuildLimiter: rate.NewLimiter(rate.Limit(config.RebuildBytesPerSecond), transfer.LimiterBurstBytes)}
+	h := &Host{Config: config, env: env}
 	var err error
 	h.replicas, err = replicaset.Start(env, config.View, replicaset.Config[*replica]{
 		Directory:  config.Directory,
@@ -90,7 +93,10 @@ func Start(env platform.Env, config Config) (*Host, error) {
 // Close stops the replicas.
 func (h *Host) Close() error { return h.replicas.Close() }
 
-// AddToReport adds the state and the acknowledgements of each storage replica to report.
+// Acknowledge implements replicaset.Consumer.
+func (h *Host) Acknowledge() []cluster.Acknowledgement { return h.replicas.Acknowledge() }
+
+// AddToReport implements replicaset.Consumer.
 func (h *Host) AddToReport(report *cluster.Report) { h.replicas.AddToReport(report) }
 
 func (h *Host) findReplica(partition cluster.PartitionID) (*replica, error) {
@@ -121,4 +127,13 @@ func (h *Host) OpenStorage(ctx context.Context, partition cluster.PartitionID, m
 	isCurrent = r.isCurrent()
 	snapshot = r.store.Snapshot()
 	return snapshot, isCurrent && snapshot.Through() >= minThrough, nil
+}
+
+// CheckFrontier returns status.StaleLayout if snapshot, a result of OpenStorage, may lack rows
+// after frontier because a later round has taken them. Otherwise whatever it lacks has expired or is lost.
+func (h *Host) CheckFrontier(snapshot *store.Snapshot, partition cluster.PartitionID, frontier uint64) error {
+	if snapshot.Start() > frontier && h.Layouts.Layout().GetFrontier(partition) > frontier {
+		return status.Errorf(status.StaleLayout, "partition %d is regrouped through offset %d, not %d", partition, snapshot.Start(), frontier)
+	}
+	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/replicaset"
@@ -63,6 +64,7 @@ func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Re
 	segments, err := h.Stores.Open(directory, store.Options{
 		Floor: registration.Floor.Max(h.View.Completed()), Retention: h.Retention, GetExpiryTime: h.Clock.GetExpiryTime,
 		IsDiskLow:       h.Disk.IsLow,
+		DefersMerges:    h.IsRegrouping,
 		MergeSeed:       uint64(placement.ID) + 1,
 		ChooseMergePeer: func(offsets store.Range) store.MergePeer { return h.chooseMergePeer(placement.ID, offsets) },
 	})
@@ -76,9 +78,10 @@ func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Re
 	}
 	r.repairer = &transfer.Repairer{
 		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Storage, Partition: r.partition, Epoch: r.epoch,
-		Store: segments, Limiter: h.rebuildLimiter, GetRecoveryCount: partition.GetRecoveryCount,
+		Store: segments, Limiter: h.RebuildLimiter, GetRecoveryCount: partition.GetRecoveryCount,
 	}
 	r.workers.Go(func() { r.runPull(ctx) })
+	r.workers.Go(func() { r.followFrontier(ctx) })
 	r.workers.Go(func() { r.repairer.Run(ctx) })
 	return r, nil
 }
@@ -118,18 +121,17 @@ func (r *replica) Close() error {
 	return r.store.Close()
 }
 
-// AddToReport implements replicaset.Instance. The indexes are part of the
-// segments, so both consumers have the same watermark.
-func (r *replica) AddToReport(report *cluster.Report) {
+// Acknowledge implements replicaset.Consumer.
+func (r *replica) Acknowledge() []cluster.Acknowledgement {
 	r.mutex.Lock()
 	passed, inputCause := r.passed, r.inputCause
 	r.mutex.Unlock()
-	acknowledged, spillStart := r.store.Acknowledge(passed), r.spillStart.Load()
-	storeStatus := r.store.Status()
-	cause := replicaset.ExplainStore(storeStatus, !acknowledged.Covers(passed), inputCause)
-	for _, kind := range []cluster.ConsumerKind{cluster.ConsumerStorage, cluster.ConsumerIndex} {
-		report.Acknowledgements = append(report.Acknowledgements, cluster.Acknowledgement{Kind: kind, Epoch: r.epoch, Watermark: acknowledged, Cause: cause})
-	}
+	return replicaset.AcknowledgeSegments(r.store.Set, r.epoch, passed, inputCause)
+}
+
+// AddToReport implements replicaset.Consumer.
+func (r *replica) AddToReport(report *cluster.Report) {
+	spillStart, storeStatus := r.spillStart.Load(), r.store.Status()
 	replicaReport := cluster.ReplicaReport{
 		Partition: r.partition, Epoch: r.epoch, Through: storeStatus.Through, StoredBytes: storeStatus.StoredBytes, CaughtUp: r.isCurrent(),
 		NeedsPeer: storeStatus.Through < spillStart,
@@ -166,9 +168,20 @@ func (r *replica) raisePassed(stamp watermark.Stamp) {
 func (r *replica) listPeers() []transfer.Donor {
 	peers := transfer.Storage.ListDonors(r.host.Transport, r.partition, r.host.View.Map().FindPartition(r.partition).Storage)
 	for index := range peers {
-		peers[index].Limiter = r.host.rebuildLimiter
+		peers[index].Limiter = r.host.RebuildLimiter
 	}
 	return peers
+}
+
+// followFrontier drops the rows that the shards hold, until ctx ends.
+func (r *replica) followFrontier(ctx context.Context) {
+	layout.FollowAfterGrace(ctx, r.host.Layouts, func(settled *layout.Layout) {
+		for r.store.DropThrough(settled.GetFrontier(r.partition)) != nil {
+			if platform.Sleep(ctx, maxRetryDelay) != nil {
+				return
+			}
+		}
+	})
 }
 
 func (r *replica) runPull(ctx context.Context) {
@@ -200,8 +213,10 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 		return replicaset.CauseNoLeader, errors.New("no leader has confirmed the local log replica")
 	}
 	placement := r.host.View.Map().FindPartition(r.partition)
-	if r.store.Status().Through < placement.LostThrough {
-		if err := r.store.DropThrough(placement.LostThrough); err != nil {
+	// A replica copies neither lost rows nor those that the shards hold.
+	start := max(placement.LostThrough, r.host.Layouts.Layout().GetFrontier(r.partition))
+	if r.store.Status().Through < start {
+		if err := r.store.DropThrough(start); err != nil {
 			return replicaset.ClassifyError(err), err
 		}
 	}

@@ -177,6 +177,9 @@ func (s *Set) rewriteEntry(ctx context.Context, e *entry) error {
 // stamp. It holds those of their rows that isRetained, unless nil, accepts.
 func (c *Chain) rewriteRows(ctx context.Context, inputs []*entry, operation string, metadata segment.Metadata, isRetained func(*record.Row) bool) error {
 	s := c.set
+	if err := s.checkLinksApplied(inputs...); err != nil {
+		return err
+	}
 	// The newest view covers everything that the set has acknowledged.
 	var view *tombstone.View
 	var d *draft

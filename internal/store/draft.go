@@ -177,6 +177,12 @@ func (s *Set) publishDrafts(ctx context.Context, c *Chain, drafts []*draft, isCu
 	for index, d := range drafts {
 		s.lastID++
 		entries[index] = &entry{id: s.lastID, chain: c, offsets: d.file.Header().Offsets, file: d.file, verifiedAt: time.Now()}
+	}
+	storedSequence, err := s.storeDraftStamps(drafts)
+	if err != nil {
+		return err
+	}
+	for index, d := range drafts {
 		d.paths = append(d.paths, s.getPath(entries[index]))
 		if err := s.env.FS.Rename(d.paths[0], d.paths[1]); err != nil {
 			return err
@@ -186,6 +192,9 @@ func (s *Set) publishDrafts(ctx context.Context, c *Chain, drafts []*draft, isCu
 		return err
 	}
 	s.update(func() {
+		if len(s.segments) == 0 || storedSequence < s.storedSequence {
+			s.storedSequence = storedSequence
+		}
 		for index, d := range drafts {
 			entries[index].stamp = d.stamp
 			s.addEntryLocked(entries[index])

@@ -171,6 +171,19 @@ func (s *Set) checkReadError(e *entry, err error) error {
 	return fmt.Errorf("%w: %w", newCorruptRangeError(e.offsets), err)
 }
 
+// checkLinksApplied marks the first of entries whose stamp is below an expired link entry as
+// corrupt, and then fails. Only a file that was rolled back has such a stamp, and no scrub can raise it.
+func (s *Set) checkLinksApplied(entries ...*entry) error {
+	expired := s.manager.tombstones.View().ExpiredLinkSequence()
+	for _, e := range entries {
+		if stamp, _ := s.getEntryState(e); stamp.Sequence < expired {
+			s.update(func() { s.reclassifyLocked(e, func() { e.isUnscrubbable = true }) })
+			return s.checkReadError(e, fmt.Errorf("%w: its sequence is %d, but link entries have expired through %d", segment.ErrCorrupt, stamp.Sequence, expired))
+		}
+	}
+	return nil
+}
+
 func (s *Set) reportCorruption(e *entry, err error) {
 	s.manager.metrics.corruptSegments.Inc()
 	s.env.Logger.Error("segment is corrupt", "path", s.getPath(e), "error", err)

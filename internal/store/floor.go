@@ -6,13 +6,19 @@ import (
 	"github.com/torvik/tombline/internal/watermark"
 )
 
-// Acknowledge returns the minimum of limit, SetStatus.Scrubbed and the stamp of the
-// tombstone set, and atomically raises the floor to it.
+// Acknowledge atomically raises the floor to the minimum of limit, SetStatus.Scrubbed and the
+// stamp of the tombstone set. It returns that stamp, or a lower one until the stored stamps
+// cover its link entries: those expire, so a restart could not apply them again.
 func (s *Set) Acknowledge(limit watermark.Stamp) watermark.Stamp {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	acknowledged := limit.Min(s.status.Scrubbed).Min(s.manager.tombstones.View().Stamp())
+	view := s.manager.tombstones.View()
+	acknowledged := limit.Min(s.status.Scrubbed).Min(view.Stamp())
 	s.floor = s.floor.Max(acknowledged)
+	if s.hasUnstoredLinksLocked(view.Truncate(acknowledged.Sequence)) {
+		acknowledged.Sequence = min(acknowledged.Sequence, max(s.storedSequence, s.acknowledgedSequence))
+	}
+	s.acknowledgedSequence = max(s.acknowledgedSequence, acknowledged.Sequence)
 	return acknowledged
 }
 

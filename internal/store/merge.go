@@ -39,6 +39,9 @@ func combineMetadata(inputs []*entry) segment.Metadata {
 // merge replaces the pinned inputs with one segment, which inherits their stamp.
 func (c *Chain) merge(ctx context.Context, inputs []*entry) error {
 	s := c.set
+	if err := s.checkLinksApplied(inputs...); err != nil {
+		return err
+	}
 	mergeCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	progress, metadata := &mergeProgress{inputs: inputs}, combineMetadata(inputs)

@@ -109,6 +109,8 @@ func (s *Set) loadState(files *directoryListing) error {
 	}
 	// The segments prove everything but the start, and sweeps restore their stamps.
 	s.env.Logger.Error("store state is damaged; deriving it from the segments", "directory", s.directory)
+	// This consumer has acknowledged each link entry that has expired.
+	s.state.LastID, s.state.Stamp.Sequence = s.lastID, s.manager.tombstones.View().ExpiredLinkSequence()
 	if len(files.entries) > 0 && files.entries[0].chain.name == "" {
 		first := files.entries[0].offsets.After
 		s.state.Start, s.state.Through = slices.Min(append(slices.Clone(files.gapStarts), first)), first
@@ -140,6 +142,7 @@ func (s *Set) loadChains(files *directoryListing) error {
 			e.isUnscrubbable = e.file == nil
 			s.addEntryLocked(e)
 		}
+		s.storedSequence = computeMinimumStampLocked(entries).Min(s.floor).Sequence
 		for _, c := range s.chains {
 			c.deriveBoundsLocked()
 		}

@@ -135,6 +135,7 @@ func (s *Set) addToRedoBatch(f *fileScrub) {
 
 // raiseStamps publishes the stamps of scrubs, whose patches are durable.
 func (s *Set) raiseStamps(scrubs []*fileScrub) {
+	scrubs = slices.DeleteFunc(scrubs, func(f *fileScrub) bool { return s.checkLinksApplied(f.entry) != nil })
 	if len(scrubs) == 0 {
 		return
 	}

@@ -77,6 +77,9 @@ type Set struct {
 	mutex    sync.Mutex
 	isClosed bool
 	floor    watermark.Stamp
+	// storedSequence is at most the sequence that a restart would find for each segment.
+	// acknowledgedSequence is the highest that Acknowledge has returned.
+	storedSequence, acknowledgedSequence uint64
 	// segments holds every committed file until its removal is durable, and classes groups them by stamp.
 	segments map[SegmentID]*entry
 	classes  map[stampClass]*classMembers

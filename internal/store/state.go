@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"math"
 
+	"github.com/torvik/tombline/internal/tombstone"
 	"github.com/torvik/tombline/internal/watermark"
 )
 
@@ -30,24 +32,43 @@ func decodeState(data []byte) (state, error) {
 	return decoded, err
 }
 
-// writeState durably records start, through and the current stamp. The caller holds commitSlot.
+// writeState durably records start, at least through, and the current stamp. The caller holds commitSlot.
 func (s *Set) writeState(start, through uint64) error {
 	s.mutex.Lock()
+	view := s.manager.tombstones.View()
 	next := state{Start: start, Through: through, LastID: s.lastID, Stamp: s.status.Scrubbed}
 	if c := s.chains[""]; c != nil {
 		next.Through = max(through, c.through)
 	}
+	if next.Stamp == watermark.Unbounded {
+		next.Stamp = view.Stamp() // It applies to no file.
+	}
+	storedSequence, unblocksLinks := next.Stamp.Sequence, s.hasUnstoredLinksLocked(view.Truncate(next.Stamp.Sequence))
+	// A damaged file without a stamp must not lower those of the others.
+	if storedSequence < min(s.state.Stamp.Sequence, s.floor.Sequence) {
+		next.LastID, next.Stamp = s.state.LastID, s.state.Stamp
+	}
 	s.mutex.Unlock()
-	// An empty store says nothing about later files, so its stamp is never used.
-	next.Stamp = next.Stamp.Min(s.manager.tombstones.View().Stamp())
 	payload, err := binary.Append(nil, binary.LittleEndian, &next)
 	if err == nil {
 		err = s.writeFile(stateFileName, sealPayload(stateMagic, payload))
 	}
-	if err == nil {
-		s.state = next
+	if err != nil {
+		return err
 	}
-	return err
+	s.state = next
+	s.mutex.Lock()
+	s.storedSequence = storedSequence
+	s.mutex.Unlock()
+	if unblocksLinks {
+		s.manager.changed.Notify()
+	}
+	return nil
+}
+
+// hasUnstoredLinksLocked reports whether a restart could find a file whose stamp is below a link entry of view.
+func (s *Set) hasUnstoredLinksLocked(view *tombstone.View) bool {
+	return len(s.segments)+len(s.drafts) > 0 && view.LastLinkSequence() > s.storedSequence
 }
 
 // recordStamp writes the state file if its stamp is too old.
@@ -56,12 +77,33 @@ func (s *Set) recordStamp(ctx context.Context) error {
 		return err
 	}
 	defer s.commitSlot.Release(1)
-	current, view, recorded := s.Status(), s.manager.tombstones.View(), s.state.Stamp
-	stamp := current.Scrubbed.Min(view.Stamp())
-	isStale := stamp.Rules > recorded.Rules ||
+	s.mutex.Lock()
+	view, recorded := s.manager.tombstones.View(), s.state.Stamp
+	stamp := s.status.Scrubbed.Min(view.Stamp())
+	isBehind := stamp.Rules > recorded.Rules ||
 		stamp.Sequence > recorded.Sequence && view.CountAfter(recorded.Sequence)-view.CountAfter(stamp.Sequence) > maxUnrecordedTombstoneCount
-	if current.SegmentCount == 0 || !isStale {
+	isDue := isBehind && stamp.Sequence >= recorded.Sequence && s.status.SegmentCount > 0 || s.hasUnstoredLinksLocked(view.Truncate(stamp.Sequence))
+	s.mutex.Unlock()
+	if !isDue {
 		return nil
 	}
 	return s.writeState(s.state.Start, s.state.Through)
+}
+
+// storeDraftStamps writes the state file if drafts, whose IDs are assigned, have passed a link entry that
+// their headers lack. It returns the sequence that a restart would find for them. The caller holds commitSlot.
+func (s *Set) storeDraftStamps(drafts []*draft) (sequence uint64, err error) {
+	sequence = math.MaxUint64
+	isNeeded := false
+	s.mutex.Lock()
+	for _, d := range drafts {
+		stored := d.file.Header().Stamp.Sequence
+		sequence, isNeeded = min(sequence, stored), isNeeded || s.manager.tombstones.View().Truncate(d.stamp.Sequence).LastLinkSequence() > stored
+	}
+	s.mutex.Unlock()
+	if !isNeeded {
+		return sequence, nil
+	}
+	err = s.writeState(s.state.Start, s.state.Through)
+	return max(sequence, s.state.Stamp.Sequence), err
 }

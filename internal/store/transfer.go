@@ -24,6 +24,9 @@ const maxFloorHold = 5 * time.Second
 // sendEntry writes to w the offsets of the pinned entry e as one segment that is scrubbed to at least minimum.
 func (c *Chain) sendEntry(ctx context.Context, w io.Writer, e *entry, offsets Range, minimum watermark.Stamp) (err error) {
 	s := c.set
+	if err := s.checkLinksApplied(e); err != nil {
+		return err
+	}
 	stamp, verifiedAt := s.getEntryState(e)
 	if offsets != e.offsets || stamp.Rules < minimum.Rules {
 		return c.sendReindexed(ctx, w, e, offsets, minimum.Max(watermark.Stamp{Rules: stamp.Rules}))
