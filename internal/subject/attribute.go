@@ -126,7 +126,7 @@ func (s *scanner) probeAttribute(key []byte, value record.Value) (hasProbedToken
 		s.probeValue(spelling, value, rankAttribute)
 		return spelling.impliesToken || spelling.digesters[0].isClusteringKey, true
 	}
-	inertKey := &s.inertKeys[len(key)%len(s.inertKeys)]
+	inertKey := s.locateInertKey(key)
 	if bytes.Equal(*inertKey, key) {
 		return false, false
 	}

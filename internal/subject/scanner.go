@@ -36,7 +36,7 @@ type scanner struct {
 	minRank, tokenRank rank
 	// exemptSince, unless 0, is the rule version from which the current attribute is exempt.
 	exemptSince uint64
-	// inertKeys holds, by length, attribute keys that are known to match and to hold nothing.
+	// inertKeys holds attribute keys that are known to match and to hold nothing.
 	inertKeys [inertKeyCount][]byte
 
 	// selected, unless nil, is the only pattern that the current text is scanned for.
@@ -176,7 +176,12 @@ func isScalarAttribute(keyValue []byte) bool {
 }
 
 // inertKeyCount is large enough that few numeric attributes of one record share an element.
-const inertKeyCount = 16
+const inertKeyCount = 32
+
+// locateInertKey returns the element of s.inertKeys that can hold key.
+func (s *scanner) locateInertKey(key []byte) *[]byte {
+	return &s.inertKeys[(3*uint(len(key))+uint(getByte(key, 0))+uint(getByte(key, len(key)-1)))%inertKeyCount]
+}
 
 // isInertNumber reports whether keyValue has one of s.inertKeys, then a number or a boolean.
 func (s *scanner) isInertNumber(keyValue []byte) bool {
@@ -187,7 +192,7 @@ func (s *scanner) isInertNumber(keyValue []byte) bool {
 	if record.ValueKind(keyValue[4+len(key)]>>3) <= record.StringValue {
 		return false
 	}
-	inertKey := &s.inertKeys[len(key)%inertKeyCount]
+	inertKey := s.locateInertKey(key)
 	if bytes.Equal(*inertKey, key) {
 		return true
 	}
