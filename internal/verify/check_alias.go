@@ -22,12 +22,24 @@ func (c *checker) collectAliasFacts() {
 	}
 }
 
-// findAlias returns the alias by which record id names a subject, if it uses one.
+// findAlias returns the alias by which record id names a subject, if it needs one.
 func (c *checker) findAlias(id RecordID, subjectIndex int) (alias subjectFacts, found bool) {
-	if c.history.SubjectsPerAlias == 0 || getSubjectVariant(id) != addedAliasVariant {
+	if c.history.SubjectsPerAlias == 0 || getSubjectVariant(id) != addedAliasVariant || matchesWithoutKey(formatSubject(c.history.Name, subjectIndex)) {
 		return alias, false
 	}
 	return getFacts(c.aliases, subjectIndex/c.history.SubjectsPerAlias), true
+}
+
+// matchesWithoutKey reports whether the ID of a subject has enough digits to be distinctive.
+func matchesWithoutKey(value string) bool {
+	const minDigitCount = 4
+	digitCount := 0
+	for _, character := range value {
+		if '0' <= character && character <= '9' {
+			digitCount++
+		}
+	}
+	return digitCount >= minDigitCount
 }
 
 // isMatchedAt reports whether the matching rules certainly find the subject of record id at instant.
