@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,8 +24,10 @@ var (
 )
 
 // checkLedgerReservation keeps the other clients from writing to a reserved ledger, and from listing it.
+// A download writes to it too.
 func (s *simulation) checkLedgerReservation(request *http.Request, body []byte) error {
-	isReserved := request.URL.Path == "/api/v1/erasures" || request.Method != http.MethodGet && ledgerPathPattern.MatchString(request.URL.Path)
+	isReserved := request.URL.Path == "/api/v1/erasures" || strings.Contains(request.URL.Path, "/parts/") ||
+		request.Method != http.MethodGet && ledgerPathPattern.MatchString(request.URL.Path)
 	if allowed := s.ledgerReservation.Load(); allowed != nil && isReserved && !allowed.Match(body) {
 		return errLedgerReserved
 	}
