@@ -25,7 +25,9 @@ type draft struct {
 	// paths holds each name that the file may have.
 	paths  []string
 	output *draftOutput
+	// file reads through handle.
 	file   *segment.File
+	handle *cachedFile
 
 	// The fields below are guarded by Set.mutex.
 	stamp       watermark.Stamp
@@ -123,7 +125,8 @@ func (s *Set) writeDraft(d *draft, operation string, write func(output *draftOut
 	if err := s.syncTemporaryFile(file); err != nil {
 		return err
 	}
-	d.file, err = s.manager.openSegment(file)
+	d.handle = &cachedFile{cache: s.manager.descriptors, file: file}
+	d.file, err = s.manager.openSegment(d.handle)
 	return err
 }
 
@@ -190,6 +193,9 @@ func (s *Set) publishDrafts(ctx context.Context, c *Chain, drafts []*draft, isCu
 	}
 	if err := s.syncDirectory(); err != nil {
 		return err
+	}
+	for _, d := range drafts {
+		d.handle.commit(d.paths[1])
 	}
 	s.update(func() {
 		if len(s.segments) == 0 || storedSequence < s.storedSequence {

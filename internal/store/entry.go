@@ -178,6 +178,7 @@ func (s *Set) checkLinksApplied(entries ...*entry) error {
 	for _, e := range entries {
 		if stamp, _ := s.getEntryState(e); stamp.Sequence < expired {
 			s.update(func() { s.reclassifyLocked(e, func() { e.isUnscrubbable = true }) })
+			_ = e.file.Close() // Every later read fails, because no mask could hide the linked rows.
 			return s.checkReadError(e, fmt.Errorf("%w: its sequence is %d, but link entries have expired through %d", segment.ErrCorrupt, stamp.Sequence, expired))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -134,16 +135,14 @@ func (n *benchmarkNode) countHits(b *testing.B, rider record.SubjectDigest) (seg
 	return segmentCount, pageCount
 }
 
-// evictPageCache makes the next reads of the segments go to the disk.
-func (n *benchmarkNode) evictPageCache(b *testing.B) {
-	for _, s := range n.stores {
-		names, err := s.env.FS.List(s.directory)
-		require.NoError(b, err)
-		for _, name := range names {
-			// The state file can be in the middle of its replacement.
-			if file, err := os.Open(s.joinPath(name)); err == nil {
-				require.NoError(b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
-			}
+// evictDirectory makes the next reads of the files in directory go to the disk.
+func evictDirectory(b *testing.B, directory string) {
+	files, err := os.ReadDir(directory)
+	require.NoError(b, err)
+	for _, listed := range files {
+		// The state file can be in the middle of its replacement.
+		if file, err := os.Open(filepath.Join(directory, listed.Name())); err == nil {
+			require.NoError(b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
 		}
 	}
 }
@@ -161,7 +160,9 @@ func (n *benchmarkNode) runSweeps(b *testing.B, isCold bool, next func() []recor
 			totalPageCount += pageCount
 		}
 		if isCold {
-			n.evictPageCache(b)
+			for _, s := range n.stores {
+				evictDirectory(b, s.directory)
+			}
 		}
 		// The scrubber pauses after a sweep.
 		time.Sleep(min(sweepPauseFactor*elapsed, maxSweepPause))

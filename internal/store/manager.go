@@ -74,6 +74,8 @@ type Config struct {
 	VerifyBytesPerSecond int
 	// VerifyInterval is the time between two verifications of a segment. Default 24 hours.
 	VerifyInterval time.Duration
+	// MaxOpenFileCount bounds the descriptors of idle segments. Default a quarter of the limit of the process.
+	MaxOpenFileCount int
 	// CacheBytes is the capacity of the dictionary cache. Service tables may take
 	// as much again. Default 64 MiB.
 	CacheBytes int64
@@ -94,6 +96,7 @@ func (c Config) withDefaults() Config {
 	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, platform.GetCoreCount()*(64<<20))
 	c.VerifyBytesPerSecond = cmp.Or(c.VerifyBytesPerSecond, 8<<20)
 	c.VerifyInterval = cmp.Or(c.VerifyInterval, 24*time.Hour)
+	c.MaxOpenFileCount = cmp.Or(c.MaxOpenFileCount, platform.GetDescriptorLimit()/4)
 	c.CacheBytes = cmp.Or(c.CacheBytes, 64<<20)
 	return c
 }
@@ -107,6 +110,7 @@ type Manager struct {
 	cache         *segment.Cache
 	fingerprints  fingerprintCache
 	metrics       metrics
+	descriptors   *descriptorCache
 	mergeSlots    *semaphore.Weighted
 	backfillSlots *semaphore.Weighted
 	// planSlots leaves a quarter of the cores to other work while sweeps plan patches.
@@ -131,6 +135,7 @@ func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Man
 		cache:         segment.NewCache(config.CacheBytes),
 		fingerprints:  fingerprintCache{maxCount: maxListedTombstoneCount},
 		metrics:       newMetrics(env.Metrics),
+		descriptors:   &descriptorCache{filesystem: env.FS, maxCount: config.MaxOpenFileCount},
 		mergeSlots:    semaphore.NewWeighted(int64(config.MergeConcurrency)),
 		backfillSlots: semaphore.NewWeighted(int64(config.MergeConcurrency)),
 		planSlots:     semaphore.NewWeighted(int64(max(platform.GetCoreCount()*3/4, 2))),

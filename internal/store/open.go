@@ -174,10 +174,7 @@ func (s *Set) openEntry(e *entry, files *directoryListing) error {
 		s.reportCorruption(e, fmt.Errorf("%w: a damaged redo log may have patched a part of it", segment.ErrCorrupt))
 		return nil
 	}
-	file, err := s.env.FS.OpenReadWrite(s.getPath(e), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
+	file := &cachedFile{cache: s.manager.descriptors, path: s.getPath(e)}
 	opened, err := s.manager.openSegment(file)
 	if err == nil && opened.Header().Offsets != e.offsets {
 		err = fmt.Errorf("%w: its offsets differ from its name", segment.ErrCorrupt)
