@@ -30,6 +30,61 @@ type Cluster struct {
 	MapVersion        uint64      `json:"map_version"`
 	// ControllerLeader is the name of the node that leads the control group.
 	ControllerLeader string `json:"controller_leader"`
+	Layout           Layout `json:"layout"`
+}
+
+// ShardCounts describes a set of shards. The sizes are those of one copy.
+type ShardCounts struct {
+	ShardCount int   `json:"shard_count"`
+	SizeBytes  int64 `json:"size_bytes"`
+	// An under-replicated shard has fewer intact copies on running nodes than it should.
+	UnderReplicatedCount int   `json:"under_replicated_shard_count"`
+	UnderReplicatedBytes int64 `json:"under_replicated_bytes"`
+	// UnreadableCount counts those of them that have none.
+	UnreadableCount int `json:"unreadable_shard_count"`
+	// LostCount counts the shards that a recovery has declared lost.
+	LostCount int `json:"lost_shard_count"`
+}
+
+// Layout describes the regrouped records.
+type Layout struct {
+	Version        uint64 `json:"version"`
+	CommittedRound uint64 `json:"committed_round"`
+	WindowCount    int    `json:"window_count"`
+	ShardCounts
+	// Windows lists the 5 newest windows and up to 20 older ones with under-replicated or lost shards, newest first.
+	Windows []Window `json:"windows"`
+}
+
+// WindowPeriod names a window and bounds the arrival of its records. The times
+// are too late by the outages of the controllers since then.
+type WindowPeriod struct {
+	ID            uint64    `json:"id"`
+	OldestArrival time.Time `json:"oldest_arrival"`
+	NewestArrival time.Time `json:"newest_arrival"`
+}
+
+// Window is the regrouped records of about one hour of arrivals.
+type Window struct {
+	WindowPeriod
+	ShardCounts
+	Open         bool `json:"open"`
+	LinksExpired bool `json:"links_expired"`
+	// RecordCount includes the records that were erased after they were regrouped.
+	RecordCount int64 `json:"record_count"`
+}
+
+// WindowLoss is what a recovery has discarded of one window.
+type WindowLoss struct {
+	WindowPeriod
+	// LostShardCount counts the shards without a copy.
+	LostShardCount           int   `json:"lost_shard_count,omitempty"`
+	EstimatedLostRecordCount int64 `json:"estimated_lost_record_count,omitempty"`
+	// DamagedShardCount counts the shards with a part that is damaged in every copy.
+	DamagedShardCount     int   `json:"damaged_shard_count,omitempty"`
+	MaxDamagedRecordCount int64 `json:"max_damaged_record_count,omitempty"`
+	// LinksLost is set if one of those shards holds links of traces to subjects.
+	LinksLost bool `json:"links_lost,omitempty"`
 }
 
 // Node is one data directory. Its sizes are those of its last heartbeat.
@@ -58,11 +113,14 @@ type Node struct {
 type Partition struct {
 	ID uint32 `json:"id"`
 	// Leader is the name of the leading node, or empty if none is known.
-	Leader          string    `json:"leader"`
-	Log             []Replica `json:"log_replicas"`
-	Storage         []Replica `json:"storage_replicas"`
-	UnderReplicated bool      `json:"under_replicated"`
-	// Unreadable is set if no active storage replica is on a node that is up.
+	Leader  string    `json:"leader"`
+	Log     []Replica `json:"log_replicas"`
+	Storage []Replica `json:"storage_replicas"`
+	// RegroupedThrough is the last offset whose records are in shards.
+	RegroupedThrough uint64 `json:"regrouped_through_offset"`
+	// UnderReplicated covers the replicas and, once the partition has records in them, the shards.
+	UnderReplicated bool `json:"under_replicated"`
+	// Unreadable is set if no active storage replica is on a node that is up, or such a shard is unreadable.
 	Unreadable bool `json:"unreadable,omitempty"`
 	// Recoveries lists the recoveries of the partition, oldest first.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
@@ -112,11 +170,14 @@ type Recovery struct {
 	// IdempotencyRecordsLost is set if no log replica was left: a retry of any
 	// earlier batch of the partition is stored again, and its drop counts restart.
 	IdempotencyRecordsLost bool `json:"idempotency_records_lost,omitempty"`
-	// LostThrough is set if no storage replica was left: the records through this
-	// offset are lost.
+	// LostThrough is set if no storage replica was left: the records above LostAfter
+	// and through this offset are lost.
 	LostThrough *uint64 `json:"lost_through_offset,omitempty"`
+	LostAfter   uint64  `json:"lost_after_offset,omitempty"`
 	// DamagedRanges lists the ranges with records that were damaged in every copy.
 	DamagedRanges []DamagedRange `json:"damaged_ranges,omitempty"`
+	// WindowLosses lists the losses of regrouped records, which belong to all partitions.
+	WindowLosses []WindowLoss `json:"window_losses,omitempty"`
 	// Description states the possible loss in words.
 	Description string `json:"description"`
 }

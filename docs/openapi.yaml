@@ -714,7 +714,7 @@ components:
         next_cursor: {type: string, nullable: true, description: "Null on the last page. An earlier page can be short or empty."}
     Cluster:
       type: object
-      required: [nodes, partitions, slots, erasure_sequence, completed_sequence, map_version, controller_leader]
+      required: [nodes, partitions, slots, erasure_sequence, completed_sequence, map_version, controller_leader, layout]
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
@@ -723,6 +723,50 @@ components:
         completed_sequence: {type: integer, format: int64}
         map_version: {type: integer, format: int64}
         controller_leader: {type: string}
+        layout: {$ref: "#/components/schemas/Layout"}
+    Layout:
+      type: object
+      description: The regrouped records. Sizes are those of one copy.
+      required: [version, committed_round, window_count, shard_count, size_bytes, under_replicated_shard_count, under_replicated_bytes, unreadable_shard_count, lost_shard_count, windows]
+      properties:
+        version: {type: integer, format: int64}
+        committed_round: {type: integer, format: int64}
+        window_count: {type: integer, format: int64}
+        shard_count: {type: integer, format: int64}
+        size_bytes: {type: integer, format: int64}
+        under_replicated_shard_count: {type: integer, format: int64}
+        under_replicated_bytes: {type: integer, format: int64}
+        unreadable_shard_count: {type: integer, format: int64}
+        lost_shard_count: {type: integer, format: int64}
+        windows: {type: array, items: {$ref: "#/components/schemas/Window"}, description: "The 5 newest, and up to 20 older ones with under-replicated or lost shards."}
+    Window:
+      type: object
+      required: [id, oldest_arrival, newest_arrival, shard_count, size_bytes, under_replicated_shard_count, under_replicated_bytes, unreadable_shard_count, lost_shard_count, open, links_expired, record_count]
+      properties:
+        id: {type: integer, format: int64}
+        oldest_arrival: {type: string, format: date-time}
+        newest_arrival: {type: string, format: date-time}
+        shard_count: {type: integer, format: int64}
+        size_bytes: {type: integer, format: int64}
+        under_replicated_shard_count: {type: integer, format: int64}
+        under_replicated_bytes: {type: integer, format: int64}
+        unreadable_shard_count: {type: integer, format: int64}
+        lost_shard_count: {type: integer, format: int64}
+        open: {type: boolean}
+        links_expired: {type: boolean}
+        record_count: {type: integer, format: int64, description: "Includes the records that were erased after they were regrouped."}
+    WindowLoss:
+      type: object
+      required: [id, oldest_arrival, newest_arrival]
+      properties:
+        id: {type: integer, format: int64}
+        oldest_arrival: {type: string, format: date-time}
+        newest_arrival: {type: string, format: date-time}
+        lost_shard_count: {type: integer, format: int64}
+        estimated_lost_record_count: {type: integer, format: int64}
+        damaged_shard_count: {type: integer, format: int64}
+        max_damaged_record_count: {type: integer, format: int64}
+        links_lost: {type: boolean}
     Node:
       type: object
       required: [id, name, roles, state, zone, http_url, grpc_address, spill_bytes, pending_compaction_bytes, stored_bytes, disk_available_bytes, cpu_seconds]
@@ -744,14 +788,15 @@ components:
         quarantined: {type: boolean}
     Partition:
       type: object
-      required: [id, leader, log_replicas, storage_replicas, under_replicated]
+      required: [id, leader, log_replicas, storage_replicas, regrouped_through_offset, under_replicated]
       properties:
         id: {type: integer, format: int64}
         leader: {type: string, description: "The name of a node, or empty."}
         log_replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
         storage_replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
-        under_replicated: {type: boolean}
-        unreadable: {type: boolean, description: "Set if no active storage replica is on a node that is up."}
+        regrouped_through_offset: {type: integer, format: int64}
+        under_replicated: {type: boolean, description: "Covers the shards too, once the partition has records in them."}
+        unreadable: {type: boolean, description: "Set if no active storage replica is on a node that is up, or such a shard is unreadable."}
         recoveries: {type: array, items: {$ref: "#/components/schemas/Recovery"}}
     Replica:
       type: object
@@ -790,6 +835,8 @@ components:
         seed: {type: string}
         may_be_lost_after_offset: {type: integer, format: int64}
         idempotency_records_lost: {type: boolean}
+        window_losses: {type: array, items: {$ref: "#/components/schemas/WindowLoss"}, description: "Regrouped records, which belong to all partitions."}
+        lost_after_offset: {type: integer, format: int64}
         lost_through_offset: {type: integer, format: int64}
         damaged_ranges:
           type: array

@@ -61,6 +61,22 @@ groups:
           summary: "Partitions have fewer than 3 log replicas or 2 storage replicas."
           runbook: docs/runbook.md#tomblinepartitionsunderreplicated
 
+      - alert: TomblineShardsUnderReplicated
+        expr: max(tombline_controller_shards{state="under_replicated"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shards have fewer intact copies than storage_copies."
+          runbook: docs/runbook.md#tomblineshardsunderreplicated
+
+      - alert: TomblineShardsUnreadable
+        expr: max(tombline_controller_shards{state="unreadable"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shards have no intact copy on a running node, so queries fail."
+          runbook: docs/runbook.md#tomblineshardsunreadable
+
       - alert: TomblinePartitionsWithoutLeader
         expr: max(tombline_controller_leaderless_partitions) > 0
         for: 1m

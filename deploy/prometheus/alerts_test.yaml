@@ -97,6 +97,29 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tombline_controller_shards{instance="a",state="healthy"}', values: 9x70}
+      - {series: 'tombline_controller_shards{instance="a",state="under_replicated"}', values: 0x19 2x50}
+      - {series: 'tombline_controller_shards{instance="a",state="unreadable"}', values: 0x49 1x20}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: TomblineShardsUnderReplicated}
+      - {eval_time: 45m, alertname: TomblineShardsUnreadable}
+      - eval_time: 45m
+        alertname: TomblineShardsUnderReplicated
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "Shards have fewer intact copies than storage_copies."
+              runbook: docs/runbook.md#tomblineshardsunderreplicated
+      - eval_time: 55m
+        alertname: TomblineShardsUnreadable
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "Shards have no intact copy on a running node, so queries fail."
+              runbook: docs/runbook.md#tomblineshardsunreadable
+
+  - interval: 1m
+    input_series:
       - {series: 'tombline_controller_leaderless_partitions{instance="a"}', values: 0x9 1x60}
     alert_rule_test:
       - {eval_time: 9m, alertname: TomblinePartitionsWithoutLeader}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/layout"
@@ -25,6 +26,8 @@ type encodedWindow struct {
 	*layout.Window
 	data []byte
 	hash uint64
+	// counts lacks what depends on the state of the nodes.
+	counts client.ShardCounts
 	// nodes lists the holders and the joining nodes.
 	nodes []cluster.NodeID
 	// The holder counts are those of the shards that are not lost.
@@ -103,7 +106,11 @@ func decodeWindow(data []byte) (*encodedWindow, error) {
 				Holders: readNodes(), Joining: readNodes(),
 			}
 			window.Shards[kind][index] = shard
-			if !shard.IsLost {
+			window.counts.ShardCount++
+			if shard.IsLost {
+				window.counts.LostCount++
+			} else {
+				window.counts.SizeBytes += shard.SizeBytes
 				window.minHolderCount, window.maxHolderCount = min(window.minHolderCount, len(shard.Holders)), max(window.maxHolderCount, len(shard.Holders))
 				window.hasJoining = window.hasJoining || len(shard.Joining) > 0
 			}

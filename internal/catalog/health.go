@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/layout"
 )
@@ -59,20 +60,12 @@ func filterNodes(nodes []cluster.NodeID, matches func(cluster.NodeID) bool) []cl
 	return slices.Clip(nodes)
 }
 
-// WindowHealth counts the shards of one window by state.
-type WindowHealth struct {
-	// An under-replicated shard has fewer than Config.CopyCount intact holders that are up.
-	// An unreadable one, which is under-replicated too, has none.
-	UnderReplicatedCount, UnreadableCount int
-	// UnderReplicatedBytes is the size of one copy of the under-replicated shards.
-	UnderReplicatedBytes int64
-}
-
 // CheckHealth returns an element for each window of the layout.
-func CheckHealth(input Input) []WindowHealth {
-	v, healths := newInventory(&input), make([]WindowHealth, len(input.Layout.encoded))
+func CheckHealth(input Input) []client.ShardCounts {
+	v, healths := newInventory(&input), make([]client.ShardCounts, len(input.Layout.encoded))
 	isDown := func(id cluster.NodeID) bool { return !v.getNode(id).isWorking() }
 	for index, window := range input.Layout.encoded {
+		healths[index] = window.counts
 		if window.IsEmpty() || window.minHolderCount >= v.CopyCount && !v.isWindowReported[window.ID] && !slices.ContainsFunc(window.nodes, isDown) {
 			continue
 		}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -40,11 +41,11 @@ type pool struct {
 	members map[cluster.NodeID]*member
 	// candidates lists the members that accept shards.
 	candidates []*member
+	random     *rand.Rand
 }
 
 func newPool(input *Input) *pool {
-	p := &pool{members: map[cluster.NodeID]*member{}}
-	random := rand.New(rand.NewPCG(uint64(input.Layout.Version), 0))
+	p := &pool{members: map[cluster.NodeID]*member{}, random: rand.New(rand.NewPCG(uint64(input.Layout.Version), 0))}
 	zoneSizes, ranks := map[string]int{}, map[*member]int{}
 	var spareBytes, capacityBytes float64
 	for _, id := range slices.Sorted(maps.Keys(input.Nodes)) {
@@ -52,7 +53,7 @@ func newPool(input *Input) *pool {
 		if node.Decommissioned {
 			continue
 		}
-		added := &member{Node: node, load: random.Float64()}
+		added := &member{Node: node, load: p.random.Float64()}
 		p.ring, p.members[id], ranks[added] = append(p.ring, added), added, zoneSizes[node.Zone]
 		zoneSizes[node.Zone]++
 		if node.acceptsShards() {
@@ -71,6 +72,9 @@ func newPool(input *Input) *pool {
 	}
 	return p
 }
+
+// addLoad counts one more shard on node. The fraction changes, or the same pairs would recur.
+func (p *pool) addLoad(node *member) { node.load = math.Floor(node.load) + 1 + p.random.Float64() }
 
 // listPartners returns the nearest members on each side of node that are not in its zone.
 func (p *pool) listPartners(node *member) []*member {

@@ -14,6 +14,8 @@ import (
 const (
 	maxJoiningCount = 128
 	maxJoiningBytes = 4 << 30
+	// maxSendBytes keeps one source from occupying its partners while other sources are idle.
+	maxSendBytes = 2 * maxJoiningBytes
 )
 
 // backlog is what one node has yet to copy.
@@ -27,12 +29,14 @@ type repairer struct {
 	inventory
 	draft    *draft
 	backlogs map[cluster.NodeID]backlog
+	// pendingSendBytes is what each node has yet to send.
+	pendingSendBytes map[cluster.NodeID]int64
 	// pool is nil until a shard needs a further copy.
 	pool *pool
 }
 
 func newRepairer(input *Input, d *draft) *repairer {
-	return &repairer{inventory: newInventory(input), draft: d, backlogs: map[cluster.NodeID]backlog{}}
+	return &repairer{inventory: newInventory(input), draft: d, backlogs: map[cluster.NodeID]backlog{}, pendingSendBytes: map[cluster.NodeID]int64{}}
 }
 
 // shardLocation is a shard with the index of its window in the layout.
@@ -58,6 +62,8 @@ func (d *draft) setNodes(location shardLocation, holders, joining []cluster.Node
 }
 
 func (r *repairer) isRetained(id cluster.NodeID) bool { return r.getNode(id).isRetained() }
+
+func (r *repairer) isWorking(id cluster.NodeID) bool { return r.getNode(id).isWorking() }
 
 // isSettled reports whether no shard of window can need a change.
 func (r *repairer) isSettled(window *encodedWindow) bool {
@@ -86,8 +92,8 @@ func (r *repairer) repairShards() {
 			r.removeRetiredNodes(location)
 			r.releaseNodes(location)
 			shard = r.draft.getShard(location)
-			for _, node := range shard.Joining {
-				r.addBacklog(node, shard.SizeBytes)
+			for _, node := range filterNodes(shard.Joining, r.isWorking) {
+				r.addBacklog(node, location)
 			}
 			if count := len(filterNodes(shard.Holders, r.isRetained)) + len(filterNodes(shard.Joining, r.isRetained)); count < r.CopyCount {
 				incomplete[count] = append(incomplete[count], location)
@@ -99,8 +105,16 @@ func (r *repairer) repairShards() {
 	}
 }
 
-func (r *repairer) addBacklog(node cluster.NodeID, sizeBytes int64) {
-	r.backlogs[node] = backlog{r.backlogs[node].shardCount + 1, r.backlogs[node].sizeBytes + sizeBytes}
+// addBacklog ignores a copy that has no source now, because it would hold up the others.
+func (r *repairer) addBacklog(node cluster.NodeID, location shardLocation) {
+	shard := r.draft.getShard(location)
+	sources := r.listIntactHolders(location.ShardID, shard)
+	if len(sources) > 0 {
+		r.backlogs[node] = backlog{r.backlogs[node].shardCount + 1, r.backlogs[node].sizeBytes + shard.SizeBytes}
+	}
+	for _, source := range sources {
+		r.pendingSendBytes[source] += shard.SizeBytes / int64(len(sources))
+	}
 }
 
 // applyReports records what the nodes state about the current placement of a shard.
@@ -178,7 +192,7 @@ func (r *repairer) releaseNodes(location shardLocation) {
 // addJoiningNode starts a further copy of a shard, unless the suitable nodes are busy.
 func (r *repairer) addJoiningNode(location shardLocation) {
 	shard := r.draft.getShard(location)
-	if !slices.ContainsFunc(shard.Holders, func(id cluster.NodeID) bool { return r.getNode(id).isWorking() }) {
+	if !slices.ContainsFunc(r.listIntactHolders(location.ShardID, shard), func(id cluster.NodeID) bool { return r.pendingSendBytes[id] < maxSendBytes }) {
 		return
 	}
 	if r.pool == nil {
@@ -199,7 +213,7 @@ func (r *repairer) addJoiningNode(location shardLocation) {
 	}
 	selected := r.pool.selectNode(others, hasSpace, func(first, second *member) int { return cmp.Compare(getCost(first), getCost(second)) })
 	if selected != nil && !math.IsInf(getCost(selected), 1) {
-		r.addBacklog(selected.ID, shard.SizeBytes)
+		r.addBacklog(selected.ID, location)
 		r.draft.setNodes(location, shard.Holders, append(slices.Clip(shard.Joining), selected.ID))
 	}
 }

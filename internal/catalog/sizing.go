@@ -71,11 +71,15 @@ func (i *Input) countShards(round Registration, previous *layout.Window, nodeCou
 	return rowShardCount, linkShardCount
 }
 
-// isOutgrown reports whether round needs more than twice the row shards of window.
+// isOutgrown reports whether round needs more than twice the row shards of window, or
+// a node has become available that is newer than all which were available to it.
 func (i *Input) isOutgrown(window *layout.Window, round Registration) bool {
 	nodeCount := 0
 	for _, node := range i.Nodes {
 		if node.acceptsShards() {
+			if node.Stable && node.Epoch > i.Layout.NewestNodeEpoch {
+				return true
+			}
 			nodeCount++
 		}
 	}

@@ -26,6 +26,9 @@ func (d *draft) openWindow(input *Input, round Registration) error {
 	rowShardCount, linkShardCount := input.countShards(round, previous, len(p.candidates))
 	copyCount := min(input.CopyCount, len(p.candidates))
 
+	for _, candidate := range p.candidates {
+		d.NewestNodeEpoch = max(d.NewestNodeEpoch, candidate.Epoch)
+	}
 	d.LastWindow++
 	window := &layout.Window{ID: d.LastWindow, Version: d.Version, After: d.Committed, Through: d.Committed, OpenedAt: input.Uptime}
 	window.Shards[layout.RowShard] = p.assignRowShards(rowShardCount, copyCount)
@@ -57,7 +60,7 @@ func (p *pool) assignRowShards(shardCount, copyCount int) []layout.Shard {
 		var holders []*member
 		for range copyCount {
 			selected := p.selectNode(holders, acceptAnyMember, compareLoads)
-			selected.load++
+			p.addLoad(selected)
 			holders = append(holders, selected)
 		}
 		shards[index].Holders = listIDs(holders)

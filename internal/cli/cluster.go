@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +19,7 @@ func newClusterCommand() *cobra.Command {
 	command.RunE = options.withClient(options.showCluster)
 	command.AddCommand(
 		&cobra.Command{
-			Use: "status", Short: "Show the nodes, the partitions and the erasure progress",
+			Use: "status", Short: "Show the nodes, the partitions, the windows and the erasure progress",
 			Example: "  tombline cluster status --json", Args: cobra.NoArgs, RunE: command.RunE,
 		},
 		newDecommissionCommand(options),
@@ -57,7 +59,37 @@ func printCluster(output io.Writer, cluster *client.Cluster) error {
 	for _, partition := range cluster.Partitions {
 		partitions.addRow(partition.ID, formatPartitionHealth(partition), partition.Leader, formatReplicas(partition.Log), formatReplicas(partition.Storage))
 	}
-	return partitions.flush()
+	if err := partitions.flush(); err != nil || cluster.Layout.WindowCount == 0 {
+		return err
+	}
+	return printLayout(output, cluster.Layout)
+}
+
+func printLayout(output io.Writer, layout client.Layout) error {
+	fmt.Fprintln(output)
+	windows := newTable(output, "WINDOW", "HEALTH", "STATE", "NEWEST ARRIVAL", "SHARDS", "SIZE")
+	for _, window := range layout.Windows {
+		state := "closed"
+		if window.Open {
+			state = "open"
+		}
+		windows.addRow(window.ID, formatShardHealth(window.ShardCounts), state, window.NewestArrival.Format(time.RFC3339), window.ShardCount, formatBytes(window.SizeBytes))
+	}
+	windows.addRow(fmt.Sprintf("all %d", layout.WindowCount), formatShardHealth(layout.ShardCounts), "", "", layout.ShardCount, formatBytes(layout.SizeBytes))
+	return windows.flush()
+}
+
+func formatShardHealth(counts client.ShardCounts) string {
+	var parts []string
+	addCount := func(count int, state string) {
+		if count > 0 {
+			parts = append(parts, fmt.Sprint(count, " ", state))
+		}
+	}
+	addCount(counts.UnreadableCount, "unreadable")
+	addCount(counts.UnderReplicatedCount-counts.UnreadableCount, "under-replicated")
+	addCount(counts.LostCount, "lost")
+	return cmp.Or(strings.Join(parts, ", "), "ok")
 }
 
 func formatPartitionHealth(partition client.Partition) string {

@@ -109,7 +109,7 @@ func TestSilentAndSlowNodesAreDetected(t *testing.T) {
 			}
 			l.detectFailures(current)
 		}
-		expected := map[cluster.NodeID]placement.NodeCondition{1: {Up: true, Stable: true}, 2: {Up: true, Stable: true}, 3: {Up: true, Slow: true}, 4: {Lost: true}}
+		expected := map[cluster.NodeID]placement.NodeCondition{1: {Up: true, Stable: true}, 2: {Up: true, Stable: true}, 3: {Up: true, Slow: true}, 4: {Down: true, Lost: true}}
 		if actual := l.buildInput(current, 8*time.Second).Nodes; !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("conditions = %+v, expected %+v", actual, expected)
 		}
@@ -121,7 +121,7 @@ func TestDrainCountsAReplacedNodeOnlyWhileItIsUp(t *testing.T) {
 		placed, l := newPlacedState(t, 4)
 		// Node 4 has booted under the name of node 3.
 		current := commitDraft(t, placed, func(d *draft) { d.editNode(3).Replaced = true })
-		if err := checkRemainingNodes(current, l.listStatuses(current), current.nodes[4]); err != nil {
+		if err := checkRemainingNodes(current, l.listStatuses(current), current.nodes[4], 2); err != nil {
 			t.Fatalf("drain while node 3 is up: %v", err)
 		}
 		for sequence := range uint64(10) {
@@ -131,7 +131,7 @@ func TestDrainCountsAReplacedNodeOnlyWhileItIsUp(t *testing.T) {
 			}
 			l.detectFailures(current)
 		}
-		if err := checkRemainingNodes(current, l.listStatuses(current), current.nodes[4]); !status.Is(err, status.Conflict) {
+		if err := checkRemainingNodes(current, l.listStatuses(current), current.nodes[4], 2); !status.Is(err, status.Conflict) {
 			t.Fatalf("drain while node 3 is down: error = %v, expected a conflict", err)
 		}
 	})

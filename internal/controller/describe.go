@@ -51,13 +51,16 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 	}
 
 	input := l.buildInput(current)
+	description.Layout = l.describeLayout(l.buildLayoutInput(current, input))
 	for _, partition := range current.clusterMap.Partitions {
+		frontier := current.layout.GetFrontier(partition.ID)
 		described := client.Partition{
-			ID:              uint32(partition.ID),
-			Log:             describeReplicas(input, partition.Log),
-			Storage:         describeReplicas(input, partition.Storage),
-			UnderReplicated: placement.IsUnderReplicated(input, &partition),
-			Unreadable:      placement.IsUnreadable(input, &partition),
+			ID:               uint32(partition.ID),
+			Log:              describeReplicas(input, partition.Log),
+			Storage:          describeReplicas(input, partition.Storage),
+			UnderReplicated:  placement.IsUnderReplicated(input, &partition) || frontier > 0 && description.Layout.UnderReplicatedCount > 0,
+			Unreadable:       placement.IsUnreadable(input, &partition) || frontier > 0 && description.Layout.UnreadableCount > 0,
+			RegroupedThrough: frontier,
 		}
 		if leader, found := input.Leaders[partition.ID]; found {
 			described.Leader = current.nodes[leader.Node].Name
@@ -109,14 +112,19 @@ func describeReplicas(input placement.Input, replicas []cluster.Replica) []clien
 type collector struct {
 	service                               *Service
 	nodes, underReplicated, withoutLeader *prometheus.Desc
+	windows, shards, underReplicatedBytes *prometheus.Desc
 }
 
 func newCollector(service *Service) *collector {
 	return &collector{
 		service:         service,
 		nodes:           prometheus.NewDesc("tombline_controller_nodes", "Registered nodes by state.", []string{"state"}, nil),
-		underReplicated: prometheus.NewDesc("tombline_controller_under_replicated_partitions", "Partitions with fewer than 3 log replicas or 2 storage replicas that are active and up.", nil, nil),
+		underReplicated: prometheus.NewDesc("tombline_controller_under_replicated_partitions", "Partitions with fewer than 3 log replicas or storage_copies storage replicas that are active and up.", nil, nil),
 		withoutLeader:   prometheus.NewDesc("tombline_controller_leaderless_partitions", "Partitions for which no node reports leadership.", nil, nil),
+
+		windows:              prometheus.NewDesc("tombline_controller_windows", "Windows with regrouped records.", nil, nil),
+		shards:               prometheus.NewDesc("tombline_controller_shards", "Shards by state.", []string{"state"}, nil),
+		underReplicatedBytes: prometheus.NewDesc("tombline_controller_under_replicated_shard_bytes", "Size of one copy of the shards that lack a copy.", nil, nil),
 	}
 }
 
@@ -124,6 +132,9 @@ func (c *collector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- c.nodes
 	descriptions <- c.underReplicated
 	descriptions <- c.withoutLeader
+	descriptions <- c.windows
+	descriptions <- c.shards
+	descriptions <- c.underReplicatedBytes
 }
 
 func (c *collector) Collect(metrics chan<- prometheus.Metric) {
@@ -148,4 +159,16 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	metrics <- prometheus.MustNewConstMetric(c.underReplicated, prometheus.GaugeValue, underReplicatedCount)
 	metrics <- prometheus.MustNewConstMetric(c.withoutLeader, prometheus.GaugeValue, float64(len(input.Map.Partitions)-len(input.Leaders)))
+
+	described := l.describeLayout(l.buildLayoutInput(current, input))
+	metrics <- prometheus.MustNewConstMetric(c.windows, prometheus.GaugeValue, float64(described.WindowCount))
+	metrics <- prometheus.MustNewConstMetric(c.underReplicatedBytes, prometheus.GaugeValue, float64(described.UnderReplicatedBytes))
+	for shardState, count := range map[string]int{
+		"healthy":          described.ShardCount - described.UnderReplicatedCount - described.LostCount,
+		"under_replicated": described.UnderReplicatedCount - described.UnreadableCount,
+		"unreadable":       described.UnreadableCount,
+		"lost":             described.LostCount,
+	} {
+		metrics <- prometheus.MustNewConstMetric(c.shards, prometheus.GaugeValue, float64(count), shardState)
+	}
 }

@@ -14,6 +14,8 @@ import (
 // exportCheckInterval spaces the scans of the export catalog while an export holds links back.
 const exportCheckInterval = 5 * time.Second
 
+var errLayoutNotCurrent = status.Errorf(status.Unavailable, "the controller leader has not compared its layout with those of the nodes yet")
+
 // Layout returns the applied layout. It is never nil.
 func (s *Service) Layout() *layout.Layout { return &s.state.Load().layout.Layout }
 
@@ -61,7 +63,7 @@ func (s *Service) updateLayout(ctx context.Context, plan func(catalog.Input) (*c
 	var next *catalog.Snapshot
 	err := s.update(ctx, func(d *draft) (err error) {
 		if !l.liveness.detectFailures(d.base) || d.Header.Adoption.IsOpen || d.Header.Adoption.MustSkipLayoutNumbers {
-			return status.Errorf(status.Unavailable, "the controller leader has not heard from every node yet")
+			return errLayoutNotCurrent
 		}
 		next = d.base.layout
 		if d.Layout, err = plan(l.buildLayoutInput(d.base, l.buildInput(d.base))); d.Layout != nil {
@@ -105,7 +107,12 @@ func (l *leadership) planLayout(d *draft, input catalog.Input) {
 		if time.Since(l.exportsCheckedAt) >= exportCheckInterval {
 			l.exportRound, l.exportsCheckedAt = input.Layout.Committed, time.Now()
 			if l.config.ReadExportRound != nil {
-				l.exportRound = min(l.exportRound, l.config.ReadExportRound(l.ctx))
+				round, err := l.config.ReadExportRound(l.group, d.base.clusterMap)
+				if err != nil {
+					l.env.Logger.Warn("cannot read the export catalog, so no links expire", "error", err)
+					round = 0
+				}
+				l.exportRound = min(l.exportRound, round)
 			}
 		}
 		return l.exportRound

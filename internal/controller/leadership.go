@@ -148,7 +148,9 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 }
 
 func (l *leadership) buildInput(current *state) placement.Input {
-	return l.liveness.buildInput(current, l.config.RepairDelay)
+	input := l.liveness.buildInput(current, l.config.RepairDelay)
+	input.Layout, input.StorageCopyCount, input.IsRegrouping = current.layout.Layout, l.config.Layout.CopyCount, l.config.Layout.RoundInterval > 0
+	return input
 }
 
 // logReplicaChanges logs each step in the life of a replica of an existing partition.

@@ -295,6 +295,7 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 		condition := placement.NodeCondition{
 			Overdue:  c.isUp() && l.getSilence(c) > interval*3/2,
 			Up:       c.isUp(),
+			Down:     c.isDown,
 			Slow:     !c.lastSlow.IsZero() && time.Since(c.lastSlow) < slowHoldTime,
 			Draining: record.Dismissed,
 			Lost:     c.isDown && l.getSilence(c) > repairDelay,

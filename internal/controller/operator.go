@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/audit"
+	"github.com/torvik/tombline/internal/catalog"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/placement"
 	"github.com/torvik/tombline/internal/platform"
@@ -82,7 +84,7 @@ func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest)
 	case !c.isUp():
 		return status.Errorf(status.Conflict, `node %s is down and cannot wipe its disk: start it, or attest with {"disk_destroyed": true, "attested_by": "..."}`, record.Name)
 	default:
-		if err := checkRemainingNodes(d.base, l.liveness.listStatuses(d.base), record); err != nil {
+		if err := checkRemainingNodes(d.base, l.liveness.listStatuses(d.base), record, l.config.Layout.CopyCount); err != nil {
 			return err
 		}
 	}
@@ -93,10 +95,10 @@ func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest)
 
 // checkRemainingNodes refuses to drain a node whose work the others cannot take over.
 // A node whose name another directory has taken counts as long as it is up.
-func checkRemainingNodes(current *state, statuses map[cluster.NodeID]NodeStatus, leaving *nodeRecord) error {
+func checkRemainingNodes(current *state, statuses map[cluster.NodeID]NodeStatus, leaving *nodeRecord, storageCopyCount int) error {
 	requiredCounts := map[cluster.Role]int{cluster.RoleController: 1}
 	if len(current.clusterMap.Partitions) > 0 {
-		requiredCounts[cluster.RoleCollector], requiredCounts[cluster.RoleStorage] = placement.LogReplicaCount, placement.StorageReplicaCount
+		requiredCounts[cluster.RoleCollector], requiredCounts[cluster.RoleStorage] = placement.LogReplicaCount, storageCopyCount
 	}
 	for _, role := range leaving.Roles {
 		remainingCount := 0
@@ -119,6 +121,11 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 			nodes = append(nodes, replica.Node)
 		}
 	}
+	for _, node := range l.Map().Nodes {
+		if node.HasRole(cluster.RoleStorage) && len(l.Layout().Windows) > 0 {
+			nodes = append(nodes, node.ID)
+		}
+	}
 	if err := l.waitForLiveness(ctx, nodes...); err != nil {
 		return nil, err
 	}
@@ -135,8 +142,17 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 		if err := d.base.checkAwaitedNodes(cluster.AllRoles...); err != nil {
 			return err
 		}
-		plan, loss, err := placement.RecoverPartition(l.buildInput(d.base), request.Partition)
-		if err != nil {
+		input := l.buildInput(d.base)
+		var shardLosses []catalog.ShardLoss
+		d.Layout, shardLosses = catalog.RecoverShards(l.buildLayoutInput(d.base, input))
+		if d.Layout != nil && d.Header.Adoption.MustSkipLayoutNumbers {
+			return errLayoutNotCurrent
+		}
+		// Shards hold records of every partition, so the request for any partition covers them.
+		plan, loss, err := placement.RecoverPartition(input, request.Partition)
+		if err == nil {
+			d.setPlan(plan)
+		} else if d.Layout == nil || !errors.Is(err, placement.ErrNothingToRecover) {
 			return err
 		}
 		var descriptions []string
@@ -150,15 +166,18 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 				"all idempotency records and drop counts of the partition are lost, so a retry of an earlier batch is stored again", loss.MayBeLostAfter))
 		}
 		if loss.LostThrough != 0 {
-			recovery.LostThrough = &loss.LostThrough
-			descriptions = append(descriptions, fmt.Sprintf("no storage replica survives; the records through offset %d are lost", loss.LostThrough))
+			recovery.LostAfter, recovery.LostThrough = d.base.layout.GetFrontier(request.Partition), &loss.LostThrough
+			descriptions = append(descriptions, fmt.Sprintf("no storage replica survives; the records above offset %d and through offset %d are lost", recovery.LostAfter, loss.LostThrough))
 		}
 		if len(loss.Damage) > 0 {
 			ranges, description := describeDamage(loss.Damage)
 			recovery.DamagedRanges, descriptions = ranges, append(descriptions, description)
 		}
+		if len(shardLosses) > 0 {
+			windows, description := l.describeShardLosses(&d.base.layout.Layout, shardLosses)
+			recovery.WindowLosses, descriptions = windows, append(descriptions, description)
+		}
 		recovery.Time, recovery.Description = l.env.Now().UTC(), strings.Join(descriptions, "; ")
-		d.setPlan(plan)
 		d.Recovery = &recoveryRecord{Recovery: *recovery, RequestID: request.RequestID}
 		d.AuditEvent = &audit.Event{Action: audit.ActionRecover, Caller: request.Caller, Target: fmt.Sprint(request.Partition), Details: map[string]string{"loss": recovery.Description}}
 		return nil

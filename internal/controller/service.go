@@ -58,9 +58,8 @@ type Config struct {
 	Clock *clusterclock.Clock
 	// Layout.CopyCount also applies to the storage replicas of partitions. Its default is 2.
 	Layout catalog.Config
-	// ReadExportRound returns the lowest committed round at the start of an export that
-	// is still alive, or 0 if it fails. It may be nil.
-	ReadExportRound func(context.Context) layout.Round
+	// ReadExportRound returns the lowest committed round at the start of a live export. It may be nil.
+	ReadExportRound func(control.Reader, *cluster.Map) (layout.Round, error)
 }
 
 // Service is the controller on one node. Its methods are safe for concurrent use.

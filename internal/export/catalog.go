@@ -9,8 +9,10 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/audit"
+	"github.com/torvik/tombline/internal/catalog"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/transport"
 )
@@ -32,6 +34,8 @@ type entry struct {
 	Reason    string         `json:"reason,omitempty"`
 	CreatedAt time.Time      `json:"created_at"`
 	ExpiresAt time.Time      `json:"expires_at"`
+	// CommittedRound is Layout.Committed at the creation.
+	CommittedRound layout.Round `json:"committed_round,omitempty"`
 }
 
 // hasFiles reports whether the holder should have the files of e.
@@ -140,7 +144,12 @@ func applyCreate(tx *control.Tx, command *createCommand) (*entry, error) {
 	if stored, err := readEntry(tx, command.Entry.ID); !errors.Is(err, errUnknownExport) {
 		return stored, err
 	}
+	committedRound, err := catalog.ReadCommittedRound(tx)
+	if err != nil {
+		return nil, err
+	}
 	created := command.Entry
+	created.CommittedRound = committedRound
 	created.State, created.CreatedAt = client.ExportRunning, tx.Time().UTC()
 	created.ExpiresAt = created.CreatedAt.Add(Lifetime)
 	details := map[string]string{"signal": created.Signal, "format": created.Format}

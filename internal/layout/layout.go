@@ -131,6 +131,8 @@ type Layout struct {
 	Windows []*Window `json:"-"`
 	// LastWindow is the highest ID that may have been used.
 	LastWindow WindowID `json:"last_window"`
+	// NewestNodeEpoch is the highest epoch of the nodes that a window could have used.
+	NewestNodeEpoch cluster.Epoch `json:"newest_node_epoch"`
 	// ExpiredThrough is the last window that retention has removed.
 	ExpiredThrough WindowID `json:"expired_through"`
 	// AcceptedDamage lists the IDs of the ShardReport.Damage whose loss an operator has accepted.

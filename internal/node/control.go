@@ -35,7 +35,7 @@ func (n *node) openControl() (*controllerRole, error) {
 	role.registry = controller.NewService(n.env, group, n.transport, controller.Config{
 		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, RepairDelay: n.Config.RepairDelay,
 		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() uint64 { return role.ledger.Head() },
-		Layout: n.getLayoutConfig(), ReadRevocationVersion: token.ReadRevocationVersion,
+		Layout: n.getLayoutConfig(), ReadExportRound: export.ReadOldestRound, ReadRevocationVersion: token.ReadRevocationVersion,
 		RecoverLedger: func(ctx context.Context, seenSequence uint64) error {
 			return role.ledger.SkipLostSequences(ctx, seenSequence)
 		},

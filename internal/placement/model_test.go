@@ -122,7 +122,7 @@ func (m *model) step(probability float64) bool {
 		m.Fatal("PlanStep is not deterministic")
 	}
 	for _, partition := range plan.Partitions {
-		for _, k := range listKinds() {
+		for _, k := range (Input{}).listKinds() {
 			m.checkTransition(&m.Map.Partitions[partition.ID], &partition, k)
 		}
 	}
@@ -242,7 +242,7 @@ func (m *model) checkComplete() {
 	m.Helper()
 	p := newPlanner(m.Input)
 	for _, partition := range m.Map.Partitions {
-		for _, k := range listKinds() {
+		for _, k := range (Input{}).listKinds() {
 			members := filter(*k.selectReplicas(&partition), isMember)
 			if len(members) != k.replicaCount || countIf(members, m.isWorking) != k.replicaCount || countIf(members, m.isRetained) != k.replicaCount {
 				m.Fatalf("partition %+v is incomplete", partition)

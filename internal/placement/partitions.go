@@ -17,7 +17,7 @@ func AddPartitions(input Input, count int) (Plan, error) {
 	p := newPlanner(input)
 	oldCount := len(p.partitions)
 	var pools []*pool
-	for _, k := range listKinds() {
+	for _, k := range p.listKinds() {
 		pool := p.newPool(k)
 		if len(pool.candidates) < k.replicaCount {
 			return Plan{}, status.Errorf(status.Conflict, "a partition needs %d nodes with the %s role, but %d are available", k.replicaCount, k.role, len(pool.candidates))

@@ -12,12 +12,14 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/layout"
 )
 
-// The number of replicas of a partition.
+// The default number of replicas of a partition.
 const (
 	LogReplicaCount     = 3
 	StorageReplicaCount = 2
@@ -26,7 +28,8 @@ const (
 // NodeCondition is the health of one node. Its zero value is a node that has
 // been down for a short time.
 type NodeCondition struct {
-	Up bool
+	// A node is neither Up nor Down until a new controller leader has waited for its heartbeat.
+	Up, Down bool
 	// Overdue nodes have missed a heartbeat, and may soon count as down.
 	Overdue bool
 	// Stable nodes have been Up and not Slow for long enough to attract load.
@@ -57,6 +60,15 @@ type Input struct {
 	// Replicas and Leaders hold the current reports of the nodes that are Up.
 	Replicas map[cluster.Epoch]cluster.ReplicaReport
 	Leaders  map[cluster.PartitionID]Leader
+	// Layout supplies the frontier, at or below which no replica holds a needed record.
+	Layout layout.Layout
+	// StorageCopyCount of 0 means StorageReplicaCount.
+	StorageCopyCount int
+	// IsRegrouping is set if rounds keep the storage replicas short.
+	IsRegrouping bool
+
+	// isReplacedEarly holds the result of findReplacedEarly while a plan is computed.
+	isReplacedEarly map[cluster.Epoch]bool
 }
 
 // Plan is a change of the map. The caller sets Partition.Version, and the Floor
@@ -72,8 +84,9 @@ type Plan struct {
 // PlanStep returns the next step towards a repaired and balanced cluster. The
 // plan has no Partitions if there is nothing to do.
 func PlanStep(input Input) Plan {
+	input.isReplacedEarly = input.findReplacedEarly()
 	p := newPlanner(input)
-	for _, k := range listKinds() {
+	for _, k := range p.listKinds() {
 		for index := range p.partitions {
 			p.advanceReplicas(&p.partitions[index], k)
 		}
@@ -90,7 +103,7 @@ func PlanStep(input Input) Plan {
 func RemoveNode(input Input, node cluster.NodeID) Plan {
 	p := newPlanner(input)
 	for index := range p.partitions {
-		for _, k := range listKinds() {
+		for _, k := range p.listKinds() {
 			p.removeReplicas(&p.partitions[index], k, func(replica cluster.Replica) bool { return replica.Node == node })
 		}
 	}
@@ -128,7 +141,7 @@ func IsUnderReplicated(input Input, partition *cluster.Partition) bool {
 		}
 	}
 	isIntact := func(replica cluster.Replica) bool { return input.isComplete(replica) && !input.isCorrupt(replica) }
-	return slices.ContainsFunc(listKinds(), func(k kind) bool {
+	return slices.ContainsFunc(input.listKinds(), func(k kind) bool {
 		return countIf(*k.selectReplicas(partition), isIntact) < k.replicaCount
 	})
 }
@@ -139,8 +152,8 @@ type kind struct {
 	replicaCount int
 }
 
-func listKinds() []kind {
-	return []kind{{cluster.RoleCollector, LogReplicaCount}, {cluster.RoleStorage, StorageReplicaCount}}
+func (i Input) listKinds() []kind {
+	return []kind{{cluster.RoleCollector, LogReplicaCount}, {cluster.RoleStorage, cmp.Or(i.StorageCopyCount, StorageReplicaCount)}}
 }
 
 func (k kind) isLog() bool { return k.role == cluster.RoleCollector }
@@ -165,7 +178,7 @@ func (i Input) isFailed(replica cluster.Replica) bool {
 // isRetained reports whether replica is a member that needs no replacement.
 func (i Input) isRetained(replica cluster.Replica) bool {
 	condition := i.Nodes[replica.Node]
-	return isMember(replica) && !i.isFailed(replica) && !condition.Lost && !condition.Draining
+	return isMember(replica) && !i.isFailed(replica) && !condition.Lost && !condition.Draining && !i.isReplacedEarly[replica.Epoch]
 }
 
 // isWorking reports whether replica is active and runs.

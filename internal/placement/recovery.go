@@ -2,11 +2,15 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/status"
 )
+
+// ErrNothingToRecover is wrapped by the error for a partition whose replicas need no recovery.
+var ErrNothingToRecover = status.Errorf(status.Conflict, "it repairs itself from its surviving replicas")
 
 // Loss states what a recovery discards.
 type Loss struct {
@@ -16,7 +20,7 @@ type Loss struct {
 	IsLogLost bool
 	// MayBeLostAfter is the offset that Seed has applied or, with IsLogLost, that storage holds.
 	MayBeLostAfter uint64
-	// LostThrough is the offset through which the records are gone, or 0 if a
+	// LostThrough is the offset through which the records above the frontier are gone, or 0 if a
 	// storage replica survives.
 	LostThrough uint64
 	// Damage lists the ranges with rows that are damaged in every copy.
@@ -74,7 +78,7 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	for _, replica := range logSurvivors {
 		logStart = max(logStart, p.Replicas[replica.Epoch].SpillStart)
 	}
-	if !slices.ContainsFunc(storageSurvivors, p.isComplete) && max(storageThrough, partition.LostThrough) < logStart {
+	if !slices.ContainsFunc(storageSurvivors, p.isComplete) && max(storageThrough, p.getStorageStart(partition)) < logStart {
 		p.edit(partition)
 		partition.LostThrough, loss.LostThrough = logStart, logStart
 		for index := range partition.Storage {
@@ -87,9 +91,14 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		return Plan{}, Loss{}, status.Errorf(status.Conflict, "partition %d is still repairing a corrupt segment from its other copies: try again if it stays corrupt", id)
 	}
 	if !p.isChanged[id] {
-		return Plan{}, Loss{}, status.Errorf(status.Conflict, "partition %d needs no recovery: it repairs itself from its surviving replicas", id)
+		return Plan{}, Loss{}, fmt.Errorf("partition %d needs no recovery: %w", id, ErrNothingToRecover)
 	}
 	return p.buildPlan(), loss, nil
+}
+
+// getStorageStart returns the offset after which a new storage replica of partition starts.
+func (p *planner) getStorageStart(partition *cluster.Partition) uint64 {
+	return max(partition.LostThrough, p.Layout.GetFrontier(partition.ID))
 }
 
 func (p *planner) isReported(replica cluster.Replica) bool {
@@ -101,9 +110,9 @@ func (p *planner) isReported(replica cluster.Replica) bool {
 // Without an active one, it is that of the survivor that has copied the most.
 func (p *planner) findDurableOffset(partition *cluster.Partition, survivors []cluster.Replica) uint64 {
 	var active []uint64
-	highest := partition.LostThrough
+	highest := p.getStorageStart(partition)
 	for _, replica := range survivors {
-		through := max(p.Replicas[replica.Epoch].Through, partition.LostThrough)
+		through := max(p.Replicas[replica.Epoch].Through, p.getStorageStart(partition))
 		if highest = max(highest, through); p.isWorking(replica) {
 			active = append(active, through)
 		}

@@ -15,7 +15,27 @@ const (
 	// at least minRebalanceCount.
 	rebalanceNodeDivisor = 4
 	minRebalanceCount    = 2
+	// maxEarlyReplacementBytes takes about a minute to copy, which is less than the repair delay.
+	maxEarlyReplacementBytes = 4 << 30
 )
+
+// findReplacedEarly returns the storage replicas that are replaced as soon as their node is
+// down, because the spill grows until then and another replica has few bytes to copy.
+func (i Input) findReplacedEarly() map[cluster.Epoch]bool {
+	isReplaced := map[cluster.Epoch]bool{}
+	isSmallSource := func(replica cluster.Replica) bool {
+		report, isReported := i.Replicas[replica.Epoch]
+		return isReported && i.isComplete(replica) && report.StoredBytes <= maxEarlyReplacementBytes
+	}
+	for _, partition := range i.Map.Partitions {
+		for _, replica := range partition.Storage {
+			if i.IsRegrouping && i.Nodes[replica.Node].Down && slices.ContainsFunc(partition.Storage, isSmallSource) {
+				isReplaced[replica.Epoch] = true
+			}
+		}
+	}
+	return isReplaced
+}
 
 // advanceReplicas takes the steps in the life of a replica that only record what
 // a report states.
