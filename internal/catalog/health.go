@@ -85,22 +85,23 @@ func CheckHealth(input Input) []client.ShardCounts {
 }
 
 // CheckNodeUse reports whether a shard needs the disk of the node with id, and whether one of
-// those has no holder that is usable.
+// those has no usable holder without damage that it has failed to repair.
 func CheckNodeUse(input Input, id cluster.NodeID) (isNeeded, holdsLastCopy bool) {
 	if report := input.getNode(id).Report; report != nil {
 		isNeeded = slices.ContainsFunc(report.Shards, func(shard layout.ShardReport) bool { return shard.IsUnlisted })
 	}
-	isUsable := func(holder cluster.NodeID) bool { return !input.getNode(holder).Unusable }
+	v := newInventory(&input)
 	for _, window := range input.Layout.encoded {
 		if !slices.Contains(window.nodes, id) {
 			continue
 		}
 		isNeeded = true
-		if len(window.nodes)-len(filterNodes(window.nodes, isUsable)) < window.minHolderCount || window.IsEmpty() {
-			continue
-		}
-		for _, shard := range window.AllShards() {
-			if slices.Contains(shard.Holders, id) && !slices.ContainsFunc(shard.Holders, isUsable) {
+		for shardID, shard := range window.AllShards() {
+			hasCopy := func(holder cluster.NodeID) bool {
+				return !v.getNode(holder).Unusable && len(v.getReport(shardID, holder).Damage) == 0
+			}
+			isListed := slices.Contains(shard.Holders, id) || slices.Contains(shard.Joining, id)
+			if isListed && !window.IsEmpty() && !slices.ContainsFunc(shard.Holders, hasCopy) {
 				return true, true
 			}
 		}

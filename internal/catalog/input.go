@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
@@ -43,6 +44,8 @@ type Node struct {
 	Successor cluster.NodeID
 	// Report is nil unless the node is up and has opened its shards.
 	Report *NodeReport
+
+	isAvoided bool
 }
 
 // Input is what a change of the layout is computed from. No function modifies it.
@@ -77,4 +80,27 @@ func (n *Node) getSpareBytes() int64 {
 }
 
 // acceptsShards reports whether n can take new rows.
-func (n *Node) acceptsShards() bool { return n.isWorking() && n.isRetained() && n.getSpareBytes() > 0 }
+func (n *Node) acceptsShards() bool {
+	return n.isWorking() && n.isRetained() && !n.isAvoided && n.getSpareBytes() > 0
+}
+
+func (i *Input) countAcceptingNodes() (count int) {
+	for _, node := range i.Nodes {
+		if node.acceptsShards() {
+			count++
+		}
+	}
+	return count
+}
+
+// avoidNodes replaces i.Nodes with a map in which the first of ids accept no shards, while CopyCount others do.
+func (i *Input) avoidNodes(ids []cluster.NodeID) {
+	i.Nodes = maps.Clone(i.Nodes)
+	spareCount := i.countAcceptingNodes() - i.CopyCount
+	for _, id := range ids {
+		if node := *i.getNode(id); spareCount > 0 && node.acceptsShards() {
+			node.isAvoided, i.Nodes[id] = true, &node
+			spareCount--
+		}
+	}
+}

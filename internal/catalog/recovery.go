@@ -58,16 +58,16 @@ func (v inventory) mayHaveCopy(id layout.ShardID, shard *layout.Shard) bool {
 		slices.ContainsFunc(v.reports[id], func(report copyReport) bool { return report.IsCopied || report.IsUnlisted })
 }
 
-// listUnrepairable returns the damage of shard for which a holder has consulted all other holders.
+// listUnrepairable returns the damage of shard for which a holder has consulted all other nodes of it.
 func (v inventory) listUnrepairable(id layout.ShardID, shard *layout.Shard) []cluster.Damage {
 	var reported []cluster.Damage
 	for _, report := range v.reports[id] {
 		for _, damage := range report.Damage {
-			mayHoldRows := func(holder cluster.NodeID) bool {
-				other := v.findSuccessor(holder)
+			mayHoldRows := func(listed cluster.NodeID) bool {
+				other := v.findSuccessor(listed)
 				return other != 0 && other != report.node && !slices.Contains(damage.Consulted, v.getNode(other).Epoch)
 			}
-			if slices.Contains(shard.Holders, report.node) && !slices.ContainsFunc(shard.Holders, mayHoldRows) {
+			if slices.Contains(shard.Holders, report.node) && !slices.ContainsFunc(slices.Concat(shard.Holders, shard.Joining), mayHoldRows) {
 				reported = append(reported, damage)
 			}
 		}

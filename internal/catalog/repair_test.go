@@ -75,7 +75,6 @@ func TestRandomFailuresReleaseNoNeededHolder(t *testing.T) {
 				node.NodeCondition = upCondition
 			}
 		}
-		m.applyDelta(CloseWindow(m.Layout), nil)
 		m.settle()
 		for _, window := range m.Layout.encoded {
 			if window.minHolderCount != m.CopyCount || window.maxHolderCount != m.CopyCount || window.hasJoining || len(filterNodes(window.nodes, isWorking)) != len(window.nodes) {
@@ -174,5 +173,14 @@ func TestRecoveryAcceptsTheLeastDamageOfAllHolders(t *testing.T) {
 	m.applyDelta(delta, nil)
 	if repeated, _ := RecoverShards(m.Input); repeated != nil || !slices.Equal(m.Layout.AcceptedDamage, []uint64{uint64(second)}) {
 		t.Fatalf("the accepted damage is %v, expected that of node %d, once", m.Layout.AcceptedDamage, second)
+	}
+}
+
+func TestQuarantinedNodeKeepsAShardWhoseOtherCopyIsDamaged(t *testing.T) {
+	m, quarantined, damaged := newClosedModel(t, 4)
+	m.Nodes[quarantined].Unusable = true
+	m.setReport(damaged, layout.ShardReport{IsCorrupt: true, Damage: []cluster.Damage{{ID: 1, Through: 1}}})
+	if _, holdsLastCopy := CheckNodeUse(m.Input, quarantined); !holdsLastCopy {
+		t.Fatal("the node neither keeps its copy nor can be replaced, so its quarantine never ends")
 	}
 }

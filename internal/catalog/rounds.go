@@ -16,6 +16,9 @@ type Registration struct {
 	After layout.Round
 	// RowCount and SizeBytes estimate its rows, and their size in segments.
 	RowCount, SizeBytes int64
+	// SuspectNodes have made recent attempts fail, the most suspect one first. The round
+	// avoids as many of them as the cluster can spare.
+	SuspectNodes []cluster.NodeID
 }
 
 // Run is what a round has written to one shard.
@@ -47,6 +50,7 @@ func RegisterRound(input Input, registration Registration, completed watermark.S
 	if registration.After != d.Committed {
 		return nil, status.Errorf(status.Conflict, "the round was planned after round %d, but round %d is committed", registration.After, d.Committed)
 	}
+	input.avoidNodes(registration.SuspectNodes)
 	if open := d.FindOpenWindow(); open == nil || input.mustCloseWindow() || input.isOutgrown(open, registration) {
 		d.closeWindow()
 		if err := d.openWindow(&input, registration); err != nil {

@@ -77,6 +77,16 @@ func TestWindowCloses(t *testing.T) {
 	}
 }
 
+func TestFailedRoundIsRepeatedOnOtherNodes(t *testing.T) {
+	m := newModel(t, 3, 1)
+	round := smallRound
+	round.SuspectNodes = m.runRound(round).Shards[layout.RowShard][0].Holders
+	window := m.runRound(round)
+	if _, isHolder := sumBytesByNode(window)[round.SuspectNodes[0]]; isHolder || m.runRound(round).ID != window.ID {
+		t.Fatalf("the windows are %+v, expected one more, without the first of %v", m.Layout.Windows, round.SuspectNodes)
+	}
+}
+
 func TestRoundThatOutlastsItsWindowCommits(t *testing.T) {
 	m := newModel(t, 3, 1)
 	commit := m.registerRound(smallRound)

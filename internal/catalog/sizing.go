@@ -74,25 +74,25 @@ func (i *Input) countShards(round Registration, previous *layout.Window, nodeCou
 // isOutgrown reports whether round needs more than twice the row shards of window, or
 // a node has become available that is newer than all which were available to it.
 func (i *Input) isOutgrown(window *layout.Window, round Registration) bool {
-	nodeCount := 0
 	for _, node := range i.Nodes {
-		if node.acceptsShards() {
-			if node.Stable && node.Epoch > i.Layout.NewestNodeEpoch {
-				return true
-			}
-			nodeCount++
+		if node.acceptsShards() && node.Stable && node.Epoch > i.Layout.NewestNodeEpoch {
+			return true
 		}
 	}
-	return countRuns(round, nodeCount) > 2*len(window.Shards[layout.RowShard])
+	return countRuns(round, i.countAcceptingNodes()) > 2*len(window.Shards[layout.RowShard])
 }
 
-// mustCloseWindow reports whether a window is open that is old or large, or has a node that takes no more rows.
+// mustCloseWindow reports whether a window is open that is old or large, has a node that takes
+// no more rows, or lacks a copy that it could have.
 func (i *Input) mustCloseWindow() bool {
 	if i.Layout.FindOpenWindow() == nil {
 		return false
 	}
 	window := i.Layout.encoded[len(i.Layout.encoded)-1]
 	if i.hasFailedNode(window) || i.Uptime-window.OpenedAt >= i.Window || window.NewestArrival-window.FirstRoundArrival >= i.Window {
+		return true
+	}
+	if window.minHolderCount < min(i.CopyCount, i.countAcceptingNodes()) {
 		return true
 	}
 	maxShardBytes := int64(targetShardBytes * 5 / 4)
