@@ -199,6 +199,7 @@ func (c *testCluster) commitAttempt() {
 	for id, rows := range c.attempted {
 		c.committed[id] = append(c.committed[id], rows...)
 	}
+	c.removeErasedRows()
 }
 
 func (c *testCluster) commitRounds(count int) {
@@ -214,9 +215,15 @@ func (c *testCluster) eraseRider(index int) {
 	require.NoError(c.t, err)
 	sequence := c.tombstones.View().Stamp().Sequence + 1
 	require.NoError(c.t, c.tombstones.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, Tombstones: []tombstone.Tombstone{{Sequence: sequence, Digest: digest}}}))
-	for _, rows := range []map[layout.ShardID][]record.Row{c.committed, c.attempted} {
-		rows[rowShard] = slices.DeleteFunc(rows[rowShard], func(row record.Row) bool { return slices.Contains(row.Subjects, digest) })
-	}
+	c.removeErasedRows()
+}
+
+func (c *testCluster) removeErasedRows() {
+	c.committed[rowShard] = slices.DeleteFunc(c.committed[rowShard], func(row record.Row) bool {
+		sequence, err := c.tombstones.View().FindErasure(row.Subjects)
+		require.NoError(c.t, err)
+		return sequence != 0
+	})
 }
 
 func (n *testNode) readShard(id layout.ShardID, through layout.Round) (rows []record.Row, err error) {

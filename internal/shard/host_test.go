@@ -2,6 +2,8 @@ package shard
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +15,8 @@ import (
 	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/subject"
+	"github.com/torvik/tombline/internal/tombstone"
 	"github.com/torvik/tombline/internal/watermark"
 )
 
@@ -290,4 +294,87 @@ func FuzzParseShardID(f *testing.F) {
 			t.Fatalf("parseShardID(%q) = %v, %t", expected, actual, isValid)
 		}
 	})
+}
+
+// Recovered controllers close the window at an earlier round, and continue with far higher round numbers.
+func TestRoundsBeyondTheLayoutAreNeitherMergedNorDropped(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *testCluster) {
+		c.commitRounds(4)
+		n := c.nodes[1]
+		n.crash()
+		c.changeLayout(func(l *layout.Layout, window *layout.Window) {
+			l.Committed, l.Attempt, window.Through, window.IsClosed = 1000, 1000, 2, true
+		})
+		n.start(c.layout)
+		finishBackgroundWork()
+		c.committed[rowShard] = c.committed[rowShard][:80]
+		n.requireRows(rowShard, 4)
+	})
+}
+
+func (c *testCluster) addSubjectKey(key string) {
+	view := c.tombstones.View()
+	rules, _, err := view.Matcher().Rules().Extend(subject.Rules{Keys: []subject.KeyRule{{Key: key}}})
+	require.NoError(c.t, err)
+	sequence := view.Stamp().Sequence + 1
+	require.NoError(c.t, c.tombstones.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, RuleChanges: []tombstone.RuleChange{{Sequence: sequence, Rules: rules}}}))
+}
+
+func TestRandomHistoriesKeepTheCommittedRows(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *testCluster) {
+				random := rand.New(rand.NewPCG(seed, 1))
+				getHolders := func() []cluster.NodeID { return c.layout.FindShard(rowShard).Holders }
+				disturb := func() {
+					switch n := c.nodes[cluster.NodeID(1+random.IntN(3))]; random.IntN(8) {
+					case 0:
+						c.eraseRider(random.IntN(20))
+					case 1:
+						c.addSubjectKey([]string{"padding", fmt.Sprint("key", c.layout.Version)}[random.IntN(2)])
+					case 2, 3:
+						n.crash()
+						time.Sleep(100 * time.Millisecond)
+						n.start(c.layout)
+					case 4:
+						time.Sleep(time.Duration(random.IntN(12_000)) * time.Millisecond)
+					}
+				}
+				for range 20 {
+					c.runAttempt()
+					disturb()
+					if random.IntN(4) > 0 {
+						c.commitAttempt()
+					}
+					disturb()
+					rows, err := c.nodes[getHolders()[random.IntN(2)]].readShard(rowShard, c.layout.Committed)
+					require.NoError(t, err)
+					recordtest.RequireSameRows(t, rows, c.committed[rowShard])
+				}
+				c.closeWindow()
+				for range 3 {
+					holders := getHolders()
+					joining := c.nodes[6-holders[0]-holders[1]]
+					c.placeRows(layout.Shard{Holders: holders, Joining: []cluster.NodeID{joining.id}})
+					disturb()
+					require.WaitUntil(t, time.Minute, time.Second, "the copy", func() bool {
+						report := joining.findReport(rowShard)
+						return report.IsCopied && report.Version == c.layout.Version
+					})
+					c.placeRows(layout.Shard{Holders: []cluster.NodeID{holders[1], joining.id}})
+					disturb()
+				}
+				finishBackgroundWork()
+				for id, placement := range c.layout.Windows[0].AllShards() {
+					for _, holder := range placement.Holders {
+						n := c.nodes[holder]
+						n.requireRows(id, 1)
+						if actual, expected := n.Acknowledge()[0].Watermark, c.tombstones.View().Stamp(); actual != expected || n.getPendingBytes() != 0 {
+							t.Fatalf("watermark = %v with %d pending bytes, expected %v and 0", actual, n.getPendingBytes(), expected)
+						}
+					}
+				}
+			})
+		})
+	}
 }

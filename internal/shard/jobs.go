@@ -97,6 +97,8 @@ func (h *Host) planLocked(held *heldShard) {
 		next.kind = jobRelease
 	case len(corrupt) > 0:
 		next.kind = jobRepair
+	case held.chain.Status().Through > uint64(next.window.Through):
+		// The layout is older than the copy, and its readers need the cut at its last round.
 	case attempt != 0 && attempt <= findLastFailedAttempt(current, next.window):
 		next.kind, next.failedAttempt = jobDropAttempt, attempt
 	default:
