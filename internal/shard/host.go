@@ -201,7 +201,7 @@ func (h *Host) getAssignedChain(id layout.ShardID) (store.Shard, error) {
 // addShardLocked returns the state of shard id, which it creates if the node has none.
 func (h *Host) addShardLocked(id layout.ShardID) *heldShard {
 	if h.shards[id] == nil {
-		h.shards[id] = &heldShard{id: id, chain: h.set.GetShard(id.String()), maxMergeBytes: maxBlockBytes}
+		h.shards[id] = &heldShard{id: id, chain: h.set.GetShard(id.String())}
 	}
 	return h.shards[id]
 }

@@ -5,15 +5,19 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/layout"
+	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/record/recordtest"
 	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/simdisk"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/tombstone"
@@ -377,4 +381,36 @@ func TestRandomHistoriesKeepTheCommittedRows(t *testing.T) {
 			})
 		})
 	}
+}
+
+// draftStall delays each write of a draft while isEnabled is set.
+type draftStall struct{ isEnabled atomic.Bool }
+
+func (s *draftStall) Intercept(kind simdisk.OperationKind, path string) error {
+	if kind == simdisk.Allocate && strings.HasSuffix(path, segment.FileSuffix+platform.TemporarySuffix) && s.isEnabled.Load() {
+		time.Sleep(30 * time.Second)
+	}
+	return nil
+}
+
+func (*draftStall) AvailableBytes() uint64 { return simdisk.TotalBytes }
+
+func TestAbandonedMergeIsRepeated(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.commitRounds(3)
+		n, stall := c.nodes[1], new(draftStall)
+		n.crash()
+		stall.isEnabled.Store(true)
+		n.disk.SetFaults(stall)
+		c.closeWindow()
+		n.start(c.layout)
+		time.Sleep(2 * layout.GracePeriod)
+		c.eraseRider(1)
+		stall.isEnabled.Store(false)
+		finishBackgroundWork()
+		n.requireRows(rowShard, 1)
+		if actual := n.shards[rowShard].fullMergeDelay; actual != minFullMergeDelay {
+			t.Fatalf("fullMergeDelay = %v, expected %v after one abandoned merge", actual, minFullMergeDelay)
+		}
+	})
 }

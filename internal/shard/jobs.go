@@ -46,6 +46,7 @@ type job struct {
 	inputs store.Range
 	// failedAttempt is the round of the run to drop.
 	failedAttempt uint64
+	earliestTime  time.Time
 }
 
 func (j job) isMerge() bool { return j.kind == jobMerge || j.kind == jobFilter }
@@ -63,8 +64,10 @@ type heldShard struct {
 	owedMergeBytes int64
 
 	// The running job owns these fields. Host.mutex guards them while there is none.
-	// maxMergeBytes is halved by each merge that is too large.
-	maxMergeBytes int64
+	// Merges have at most reducedMergeBytes until fullMergeTime, which is fullMergeDelay after one that was too slow.
+	reducedMergeBytes int64
+	fullMergeTime     time.Time
+	fullMergeDelay    time.Duration
 	// peerWaitStart is when the node began to wait for a merge of the first holder.
 	// mergesLocally is set once it has stopped waiting.
 	peerWaitStart time.Time
@@ -150,7 +153,7 @@ func (h *Host) startDueJobs(ctx context.Context) (delay time.Duration) {
 	var due []*heldShard
 	now := time.Now()
 	for _, held := range h.scheduled {
-		switch remaining := held.nextTime.Sub(now); {
+		switch remaining := max(held.nextTime.Sub(now), held.job.earliestTime.Sub(now)); {
 		case held.isRunning:
 			freeCounts[held.job.isMerge()]--
 		case remaining > 0:

@@ -10,7 +10,6 @@ import (
 	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/link"
 	"github.com/torvik/tombline/internal/record"
-	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/store"
 )
 
@@ -23,8 +22,10 @@ const (
 	linkFanIn = 12
 	// maxBlockBytes bounds the output of a merge, at four times the size that placement aims at.
 	maxBlockBytes = 8 << 30
-	// minSlowMergeBytes is the lowest limit after a merge that was too slow.
+	// After a merge that was too slow, merges have half its size, but at least minSlowMergeBytes,
+	// for a time that starts at minFullMergeDelay and doubles with each such merge.
 	minSlowMergeBytes = 64 << 20
+	minFullMergeDelay = 5 * time.Minute
 	// peerMergeTimeout is how long a node waits for a merge that the first holder has planned.
 	// That merge may be queued behind all others of its window.
 	peerMergeTimeout = 30 * time.Minute
@@ -74,16 +75,24 @@ func (h *Host) planMerge(held *heldShard, next *job, segments []store.SegmentInf
 		next.kind, next.inputs, held.owedMergeBytes = jobFilter, getRounds(segments), sumSizes(segments)
 		return
 	}
-	inputs := findFitting(segments, held.maxMergeBytes)
-	if inputs != nil {
+	if findFitting(segments, maxBlockBytes) != nil {
 		held.owedMergeBytes = sumSizes(segments)
 	}
-	switch {
-	case next.window.IsClosed:
-	case isLinkShard:
-		inputs = findFullTier(segments, linkFanIn, held.maxMergeBytes)
-	default:
-		inputs = findFullTier(segments, maxMergeInputCount, held.maxMergeBytes)
+	chooseInputs := func(maxBytes int64) []store.SegmentInfo {
+		switch {
+		case next.window.IsClosed:
+			return findFitting(segments, maxBytes)
+		case isLinkShard:
+			return findFullTier(segments, linkFanIn, maxBytes)
+		}
+		return findFullTier(segments, maxMergeInputCount, maxBytes)
+	}
+	var inputs []store.SegmentInfo
+	if time.Now().Before(held.fullMergeTime) {
+		inputs = chooseInputs(held.reducedMergeBytes)
+	}
+	if inputs == nil {
+		inputs, next.earliestTime = chooseInputs(maxBlockBytes), held.fullMergeTime
 	}
 	if inputs == nil {
 		return
@@ -136,13 +145,11 @@ func (h *Host) mergeLocally(ctx context.Context, held *heldShard, started job) e
 		return errDiskLow
 	}
 	err := held.chain.Merge(ctx, started.inputs)
-	if errors.Is(err, store.ErrMergeTooSlow) || errors.Is(err, segment.ErrDictionariesTooLarge) {
-		segments, _ := held.chain.ListSegments()
-		held.maxMergeBytes = sumSizes(slices.DeleteFunc(segments, func(member store.SegmentInfo) bool { return !member.Offsets.Overlaps(started.inputs) })) / 2
-	}
-	// A stalled disk says nothing about the size of a small merge.
 	if errors.Is(err, store.ErrMergeTooSlow) {
-		held.maxMergeBytes = max(held.maxMergeBytes, minSlowMergeBytes)
+		segments, _ := held.chain.ListSegments()
+		inputs := slices.DeleteFunc(segments, func(member store.SegmentInfo) bool { return !member.Offsets.Overlaps(started.inputs) })
+		held.reducedMergeBytes, held.fullMergeDelay = max(sumSizes(inputs)/2, minSlowMergeBytes), max(2*held.fullMergeDelay, minFullMergeDelay)
+		held.fullMergeTime = time.Now().Add(held.fullMergeDelay)
 	}
 	held.mergesLocally = held.mergesLocally && err != nil
 	return err
