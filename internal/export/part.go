@@ -56,34 +56,35 @@ func (e *heldExport) getOutputPath(v *version) string {
 	return e.manager.env.FS.PathJoin(e.directory, v.ID+client.GetFileSuffix(e.format))
 }
 
-// removeErasedRows removes the rows and exemplars that a tombstone of view matches, in
-// the array of rows. It first calls onErased, unless that is nil, for each row with a match.
-func removeErasedRows(rows []record.Row, view *tombstone.View, onErased func(*record.Row) error) ([]record.Row, error) {
-	sequences, matchCount, err := view.FindErasures(nil, rows)
-	if err != nil || matchCount == 0 {
-		return rows, err
+// removeErasedRows removes the rows and exemplars that view erases, in the array of rows.
+func removeErasedRows(rows []record.Row, view *tombstone.View) (kept []record.Row, isChanged bool, err error) {
+	sequences, isChanged, err := view.CheckRows(nil, rows)
+	if err != nil || !isChanged {
+		return rows, false, err
 	}
-	kept := rows[:0]
+	kept = rows[:0]
 	for index := range rows {
-		sequence := sequences[index]
-		if sequence != 0 && onErased != nil {
-			err = onErased(&rows[index])
-		}
-		if sequence != 0 && err == nil {
-			sequence, err = view.RemoveErasedExemplars(&rows[index])
-		}
-		if err != nil {
-			return nil, err
-		}
-		if sequence == 0 {
+		if sequences[index] == 0 {
 			kept = append(kept, rows[index])
 		}
 	}
-	return kept, nil
+	return kept, true, nil
 }
 
 // errErasedRow ends the reading of a part at its first erased row.
 var errErasedRow = errors.New("the part holds an erased row")
+
+// mayBeTouched reports false only if view erases nothing of p. The caller holds the lock of p.
+func (p *part) mayBeTouched(view *tombstone.View) (mayMatch bool, err error) {
+	if p.filter == nil || p.stamp.Rules != view.Stamp().Rules || view.CountAfter(p.stamp.Sequence) > maxProbeCount {
+		return true, nil
+	}
+	err = view.ForEachAfter(p.stamp.Sequence, func(digest record.SubjectDigest) { mayMatch = mayMatch || p.filter.mayContain(digest) })
+	if mayMatch || err != nil {
+		return mayMatch, err
+	}
+	return p.mayHaveErasedTrace(view)
+}
 
 // examine either raises the stamp of p to that of view or withdraws p. The
 // caller holds the lock of p.
@@ -91,21 +92,19 @@ func (e *heldExport) examine(ctx context.Context, p *part, view *tombstone.View)
 	if p.isWithdrawn || (p.filter != nil && p.stamp.Covers(view.Stamp())) {
 		return nil
 	}
-	mayBeTouched := p.filter == nil || p.stamp.Rules != view.Stamp().Rules || view.CountAfter(p.stamp.Sequence) > maxProbeCount
-	if !mayBeTouched {
-		err := view.ForEachAfter(p.stamp.Sequence, func(digest record.SubjectDigest) {
-			mayBeTouched = mayBeTouched || p.filter.mayContain(digest)
-		})
-		if err != nil {
-			return err
-		}
+	mayBeTouched, err := p.mayBeTouched(view)
+	if err != nil {
+		return err
 	}
 	if mayBeTouched {
 		filter := p.makeEmptyFilter()
 		err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, _ []byte) error {
 			view.Matcher().FillSubjects(batch)
-			filter.addRows(batch.Rows)
-			_, err := removeErasedRows(batch.Rows, view, func(*record.Row) error { return errErasedRow })
+			filter.addRows(view, batch.Rows)
+			_, isChanged, err := removeErasedRows(batch.Rows, view)
+			if isChanged {
+				return errErasedRow
+			}
 			return err
 		})
 		if errors.Is(err, errErasedRow) {
@@ -151,29 +150,19 @@ func (e *heldExport) filterSource(ctx context.Context, p *part, view *tombstone.
 		return err
 	}
 	sequences := map[uint64]struct{}{}
-	var isBlockModified bool
-	noteErasures := func(row *record.Row) error {
-		isBlockModified = true
-		for _, digest := range row.Subjects {
-			sequence, found, err := view.Lookup(digest)
-			if err != nil {
-				return err
-			}
-			if found {
-				sequences[sequence] = struct{}{}
-			}
-		}
-		return nil
-	}
 	var encoded []byte
+	var unfiltered []record.Row
 	err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, block []byte) error {
 		view.Matcher().FillSubjects(batch)
-		isBlockModified = false
-		kept, err := removeErasedRows(batch.Rows, view, noteErasures)
+		unfiltered = append(unfiltered[:0], batch.Rows...)
+		kept, isChanged, err := removeErasedRows(batch.Rows, view)
+		for index := 0; isChanged && err == nil && len(p.Downloads) > 0 && index < len(unfiltered); index++ {
+			err = view.ForEachErasure(&unfiltered[index], func(sequence uint64) { sequences[sequence] = struct{}{} })
+		}
 		if err != nil || len(kept) == 0 || write == nil {
 			return err
 		}
-		if isBlockModified {
+		if isChanged {
 			encoded = encodeBlock(encoded, kept)
 			block = encoded
 		}
@@ -196,7 +185,7 @@ func (e *heldExport) replace(ctx context.Context, p *part) error {
 	next := version{PartInfo: PartInfo{ID: newPartID(e.id)}, Downloads: p.Downloads, RecordedRules: p.RecordedRules}
 	filter, sourceBytes := p.makeEmptyFilter(), int64(0)
 	err := e.filterSource(ctx, p, view, func(rows []record.Row, block []byte) error {
-		filter.addRows(rows)
+		filter.addRows(view, rows)
 		next.RowCount += int64(len(rows))
 		sourceBytes += int64(len(block))
 		return writeBlock(env.FS, e.getSourcePath(&next), sourceBytes-int64(len(block)), block)

@@ -11,21 +11,37 @@ import (
 	"github.com/torvik/tombline/internal/tombstone"
 )
 
-// fingerprintList collects the first 8 bytes of subject digests.
+// fingerprintList collects the first 8 bytes of subject digests or of trace digests.
 type fingerprintList struct {
 	values []uint64
 	// sortedCount is the length of values after the last compact.
 	sortedCount int
 }
 
-func (l *fingerprintList) addRows(rows []record.Row) {
+// forEachDigest visits the subjects and the owners of rows.
+func forEachDigest(rows []record.Row, visit func(record.SubjectDigest)) {
 	for index := range rows {
 		for _, digest := range rows[index].Subjects {
-			if value := binary.LittleEndian.Uint64(digest[:]); len(l.values) == 0 || l.values[len(l.values)-1] != value {
-				l.values = append(l.values, value)
-			}
+			visit(digest)
+		}
+		for _, owner := range rows[index].Owners {
+			visit(owner.Digest)
 		}
 	}
+}
+
+func (l *fingerprintList) add(value uint64) {
+	if len(l.values) == 0 || l.values[len(l.values)-1] != value {
+		l.values = append(l.values, value)
+	}
+}
+
+func (l *fingerprintList) addRows(rows []record.Row) {
+	forEachDigest(rows, func(digest record.SubjectDigest) { l.add(binary.LittleEndian.Uint64(digest[:])) })
+	l.compactIfDoubled()
+}
+
+func (l *fingerprintList) compactIfDoubled() {
 	if len(l.values) > 2*l.sortedCount {
 		l.compact()
 	}
@@ -33,9 +49,11 @@ func (l *fingerprintList) addRows(rows []record.Row) {
 
 // compact returns the distinct values in order.
 func (l *fingerprintList) compact() []uint64 {
-	slices.Sort(l.values)
-	l.values = slices.Compact(l.values)
-	l.sortedCount = len(l.values)
+	if len(l.values) > l.sortedCount {
+		slices.Sort(l.values)
+		l.values = slices.Clone(slices.Compact(l.values))
+		l.sortedCount = len(l.values)
+	}
 	return l.values
 }
 
@@ -46,6 +64,8 @@ type subjectFilter struct {
 	// fingerprints spares a download the reading of the part. It is nil once it
 	// has outgrown words.
 	fingerprints *fingerprintList
+	// traces is exact, because one erasure probes it with thousands of link tombstones.
+	traces fingerprintList
 }
 
 // newSubjectFilter returns a filter of 4 bytes for each of rowCount rows.
@@ -65,13 +85,12 @@ func (f *subjectFilter) locate(digest record.SubjectDigest) (word *uint64, mask 
 	return &f.words[binary.LittleEndian.Uint64(digest[:])%uint64(len(f.words))], mask
 }
 
-func (f *subjectFilter) addRows(rows []record.Row) {
-	for index := range rows {
-		for _, digest := range rows[index].Subjects {
-			word, mask := f.locate(digest)
-			*word |= mask
-		}
-	}
+func (f *subjectFilter) addRows(view *tombstone.View, rows []record.Row) {
+	forEachDigest(rows, func(digest record.SubjectDigest) {
+		word, mask := f.locate(digest)
+		*word |= mask
+	})
+	f.traces.addTraces(view.Digester(), rows)
 	if f.fingerprints == nil {
 		return
 	}

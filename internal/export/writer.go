@@ -2,7 +2,6 @@ package export
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -16,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/query"
 	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/tombstone"
 )
 
@@ -38,11 +38,13 @@ const (
 var errDiskLow = errors.New("the disk of the holder has reached its reserve")
 
 // writer produces the parts of one export. It sends each row to a bucket by its
-// first subject, so that an erasure touches the parts of one bucket only.
+// clustering key, so that an erasure touches the parts of one bucket only.
 type writer struct {
 	export  *heldExport
 	request *Request
 	buckets []bucket
+	// readSequence is the sequence through which the scan masks every row.
+	readSequence uint64
 	// filterRowCount is the number of rows that the filter of a new part is sized for.
 	filterRowCount int64
 	batchCount     atomic.Uint64
@@ -78,7 +80,7 @@ func (e *heldExport) write(request *Request, view *tombstone.View, offsetsFixed 
 	if err != nil {
 		return err
 	}
-	w := &writer{export: e, request: request, filterRowCount: int64(request.RowsPerPart)}
+	w := &writer{export: e, request: request, readSequence: view.Stamp().Sequence, filterRowCount: int64(request.RowsPerPart)}
 	bucketCount := unknownBucketCount
 	// The count only sizes the parts, so an export does not fail with it.
 	countContext, cancel := context.WithTimeout(e.ctx, countTimeout)
@@ -160,17 +162,21 @@ func (w *writer) copyRows(view *tombstone.View, offsets []uint64) error {
 // addRows adds rows to their buckets. indexesByBucket is a reusable buffer.
 func (w *writer) addRows(ctx context.Context, rows []record.Row, indexesByBucket [][]int) error {
 	view := w.export.manager.config.Tombstones.View()
-	view.Matcher().FillSubjects(&record.Batch{Rows: rows})
-	// Rows without a named subject stay together, which keeps their order for compression.
+	var namings []record.Naming
+	if err := view.Matcher().FillNamings(&record.Batch{Rows: rows}, &namings, math.MaxInt); err != nil {
+		return err
+	}
+	// Rows without a clustering key stay together, which keeps their order for compression.
 	batchHash := w.batchCount.Add(1)
 	for index := range rows {
 		hash := batchHash
-		if subjects := rows[index].NamedSubjects(); len(subjects) > 0 {
-			hash = uint64(binary.LittleEndian.Uint16(subjects[0][14:]))
+		if fingerprint, isFound := segment.FindClusteringKey(&rows[index]); isFound {
+			hash = fingerprint
 		}
 		indexes := &indexesByBucket[hash%uint64(len(w.buckets))]
 		*indexes = append(*indexes, index)
 	}
+	removeUnlinkedOwners(view.Matcher(), rows, namings)
 	for bucketIndex, indexes := range indexesByBucket {
 		if len(indexes) == 0 {
 			continue
@@ -260,7 +266,10 @@ func (w *writer) appendBlock(ctx context.Context, b *bucket) (int64, error) {
 	if b.pendingRules != view.Stamp().Rules {
 		view.Matcher().FillSubjects(&b.pending)
 	}
-	rows, err := removeErasedRows(b.pending.Rows, view, nil)
+	rows, _, err := removeErasedRows(b.pending.Rows, view)
+	if err == nil && e.signal != record.Metrics && view.ExpiredLinkSequence() > w.readSequence {
+		err = errLinksExpired
+	}
 	if err != nil || len(rows) == 0 {
 		return p.RowCount, err
 	}
@@ -269,7 +278,7 @@ func (w *writer) appendBlock(ctx context.Context, b *bucket) (int64, error) {
 		return 0, err
 	}
 	p.sourceBytes += int64(len(b.block))
-	p.filter.addRows(rows)
+	p.filter.addRows(view, rows)
 	e.manager.heldRowCount.Add(int64(len(rows)))
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -38,7 +38,7 @@ type Options struct {
 	DataDirectory string
 	// Subjects lists what to look for. A key that is no subject key is treated as one.
 	Subjects []Subject
-	// Secret, if set, adds the keyed indexes to the audit.
+	// Secret, if set, adds the keyed indexes, the owners and the link rows to the audit.
 	Secret *security.Secret
 }
 
@@ -49,12 +49,14 @@ type FileMatches struct {
 	RecordCount     int    `json:"record_count"`
 	DictionaryCount int    `json:"dictionary_count"`
 	IndexCount      int    `json:"index_count"`
+	// LinkCount counts the link rows and the records that have a subject as an owner. It needs Options.Secret.
+	LinkCount int `json:"link_count"`
 	// TextCount counts the clear-text values in a file that should hold no record.
 	TextCount int `json:"text_count"`
 }
 
 func (m *FileMatches) sum() int {
-	return m.RecordCount + m.DictionaryCount + m.IndexCount + m.TextCount
+	return m.RecordCount + m.DictionaryCount + m.IndexCount + m.LinkCount + m.TextCount
 }
 
 // Report is the result of an audit.
@@ -190,8 +192,16 @@ func (a *auditor) auditFile(path string, elements []string) error {
 		return 0
 	}
 	visitRow := func(row *record.Row) {
-		decodedCount++
-		matches.RecordCount += countMatch(row)
+		if row.Signal != record.Links {
+			decodedCount++
+			if countMatch(row) > 0 {
+				matches.RecordCount++
+				return
+			}
+		}
+		if slices.ContainsFunc(a.matchers, func(matcher *subjectMatcher) bool { return matcher.hasAuditedOwner(row) }) {
+			matches.LinkCount++
+		}
 	}
 	visitIndexEntry := func(fingerprint uint64) {
 		if a.Secret != nil && slices.ContainsFunc(a.matchers, func(matcher *subjectMatcher) bool { return matcher.fingerprints[fingerprint] }) {
@@ -219,7 +229,7 @@ func (a *auditor) auditFile(path string, elements []string) error {
 	switch {
 	case slices.Contains(elements, datadir.Exports), a.isBelow(path, datadir.Exports):
 		err = export.AuditFile(a.FS, path, visitRow)
-	case a.isBelow(path, datadir.Log), a.isBelow(path, datadir.Storage):
+	case a.isBelow(path, datadir.Log), a.isBelow(path, datadir.Storage), a.isBelow(path, datadir.Shards):
 	default:
 		matches.TextCount, err = countClearText(a.FS, path, a.Subjects)
 	}

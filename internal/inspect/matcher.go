@@ -95,3 +95,7 @@ func newSubjectMatcher(config matcherConfig, subjects []Subject) (m *subjectMatc
 func (m *subjectMatcher) selectAudited(digests []record.SubjectDigest) []record.SubjectDigest {
 	return slices.DeleteFunc(digests, func(digest record.SubjectDigest) bool { return !m.digests[digest] })
 }
+
+func (m *subjectMatcher) hasAuditedOwner(row *record.Row) bool {
+	return slices.ContainsFunc(row.Owners, func(owner record.Owner) bool { return m.digests[owner.Digest] })
+}

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/dchest/siphash"
-	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/record"
 )
@@ -45,7 +44,7 @@ func NewDigester(indexKey [32]byte) Digester {
 }
 
 // HashTrace returns DigestTrace(traceID).Hash() at a fraction of its cost.
-func (d Digester) HashTrace(traceID *[16]byte) uint64 { return xxh3.HashSeed(traceID[:], d.indexKey) }
+func (d Digester) HashTrace(traceID *[16]byte) uint64 { return record.HashTrace(traceID, d.indexKey) }
 
 // DigestTrace returns the digest of traceID.
 func (d Digester) DigestTrace(traceID *[16]byte) (digest record.TraceDigest) {

@@ -2,64 +2,17 @@ package store
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/tombstone"
 )
 
-const (
-	// maxListedTombstoneCount bounds a fingerprint list at 8 MiB. Beyond it, each
-	// row with a subject is checked against the tombstone set.
-	maxListedTombstoneCount    = 1 << 20
-	cachedFingerprintListCount = 4
-)
-
-// fingerprintList holds the sorted fingerprints of the tombstones in (after, through].
-type fingerprintList struct {
-	after, through uint64
-	fingerprints   []uint64
-}
-
-// fingerprintCache shares the newest lists between the stores and readers of a node.
-type fingerprintCache struct {
-	// maxCount is maxListedTombstoneCount, or less in a test.
-	maxCount int
-
-	mutex sync.Mutex
-	lists []fingerprintList
-}
-
-func (c *fingerprintCache) getFingerprints(view *tombstone.View, after uint64) ([]uint64, error) {
-	through := view.Stamp().Sequence
-	c.mutex.Lock()
-	for _, list := range c.lists {
-		if list.after == after && list.through == through {
-			c.mutex.Unlock()
-			return list.fingerprints, nil
-		}
-	}
-	c.mutex.Unlock()
-	var fingerprints []uint64
-	if err := view.ForEachAfter(after, func(digest record.SubjectDigest) {
-		fingerprints = append(fingerprints, segment.FingerprintSubject(digest))
-	}); err != nil {
-		return nil, err
-	}
-	slices.Sort(fingerprints)
-	fingerprints = slices.Compact(fingerprints)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.lists = slices.Insert(c.lists[:min(len(c.lists), cachedFingerprintListCount-1)], 0, fingerprintList{after, through, fingerprints})
-	return fingerprints, nil
-}
-
-// checkErased removes the erased exemplars of row, sets row.Subjects and reports
-// whether a tombstone of view matches the remainder.
+// checkErased removes the erased exemplars and owners of row, sets row.Subjects and
+// reports whether view erases the remainder.
 func checkErased(view *tombstone.View, row *record.Row) (bool, error) {
 	view.Matcher().SetSubjects(row)
-	sequence, err := view.RemoveErasedExemplars(row)
+	sequence, err := view.CheckRow(row)
 	return sequence != 0, err
 }
 
@@ -68,20 +21,70 @@ func hasErasedSubject(view *tombstone.View, subjects []record.SubjectDigest) (bo
 	return sequence != 0, err
 }
 
-// newErasurePredicate returns a predicate for the rows that are indexed under a
-// tombstone of view after sequence, or nil if there is no such tombstone.
-func (m *Manager) newErasurePredicate(view *tombstone.View, sequence uint64) (*segment.Predicate, error) {
-	predicate := &segment.Predicate{Confirm: func(row *record.Row) (bool, error) { return checkErased(view, row) }}
-	var err error
-	switch {
-	case sequence >= view.Stamp().Sequence:
+// erasureScope makes the predicates for the tombstones of a view after one sequence.
+// A nil *erasureScope stands for no tombstones. It is not safe for concurrent use.
+type erasureScope struct {
+	view       *tombstone.View
+	list       *tombstoneList
+	predicates map[*hashList]*segment.Predicate
+}
+
+// noTraces is the selection for a file in which no row has to be found by its trace.
+var noTraces hashList
+
+func (m *Manager) newErasureScope(view *tombstone.View, sequence uint64) (*erasureScope, error) {
+	if sequence >= view.Stamp().Sequence {
 		return nil, nil
-	case view.CountAfter(sequence) > m.fingerprints.maxCount:
-		predicate.Candidates = segment.AnySubject
-	default:
-		predicate.Fingerprints, err = m.fingerprints.getFingerprints(view, sequence)
 	}
-	return predicate, err
+	list, err := m.fingerprints.getList(view, sequence)
+	if err != nil {
+		return nil, err
+	}
+	return &erasureScope{view: view, list: list, predicates: map[*hashList]*segment.Predicate{}}, nil
+}
+
+// getEntryPredicate returns the predicate for the file of e, or nil if s is nil. Link
+// rows are found by their owners, and so is a regrouped row unless its link was late.
+func (s *erasureScope) getEntryPredicate(e *entry) *segment.Predicate {
+	switch {
+	case s == nil:
+		return nil
+	case e.chain.name == "":
+		return s.getPredicate(&s.list.traces)
+	case int64(e.file.Header().Signals[record.Links-1].RowCount) == e.file.Header().RowCount():
+		return s.getPredicate(&noTraces)
+	}
+	return s.getPredicate(s.list.selectTraces(e.offsets))
+}
+
+func (s *erasureScope) getPredicate(traces *hashList) *segment.Predicate {
+	if len(traces.hashes) == 0 && !traces.isOverflowed {
+		traces = &noTraces
+	}
+	if predicate := s.predicates[traces]; predicate != nil {
+		return predicate
+	}
+	predicate := &segment.Predicate{
+		Fingerprints: s.list.subjects.hashes, TraceHashes: traces.hashes,
+		Confirm: func(row *record.Row) (bool, error) { return checkErased(s.view, row) },
+	}
+	if traces.isOverflowed {
+		predicate.Candidates = segment.AnySubjectOrTrace
+	} else if s.list.subjects.isOverflowed {
+		predicate.Candidates = segment.AnySubject
+	}
+	s.predicates[traces] = predicate
+	return predicate
+}
+
+// newErasurePredicate returns a predicate for the rows of any file that are indexed under a
+// tombstone or link tombstone of view after sequence, or nil if view has no later sequence.
+func (m *Manager) newErasurePredicate(view *tombstone.View, sequence uint64) (*segment.Predicate, error) {
+	scope, err := m.newErasureScope(view, sequence)
+	if scope == nil {
+		return nil, err
+	}
+	return scope.getPredicate(&scope.list.traces), nil
 }
 
 // extendPredicate returns a predicate for the rows of indexed, which may be nil, and
@@ -107,7 +110,8 @@ func extendErasurePredicate(view *tombstone.View, indexed *segment.Predicate, ch
 // digest outside their exemplars, under the rules of view, and are indexed under it.
 func newSubjectPredicate(view *tombstone.View, digest record.SubjectDigest) *segment.Predicate {
 	return &segment.Predicate{
-		Fingerprints: []uint64{segment.FingerprintSubject(digest)},
+		Fingerprints:  []uint64{segment.FingerprintSubject(digest)},
+		IgnoresOwners: true,
 		Confirm: func(row *record.Row) (bool, error) {
 			row.Subjects = view.Matcher().AppendSubjects(row.Subjects[:0], row.WithoutExemplars())
 			return slices.Contains(row.Subjects, digest), nil

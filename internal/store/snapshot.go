@@ -141,20 +141,20 @@ func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error
 	s.chain.set.mutex.Unlock()
 
 	scans := make([]plannedScan, len(entries))
-	masks := map[uint64]*segment.Predicate{}
+	scopes := map[uint64]*erasureScope{}
 	var indexedSubject *segment.Predicate
 	if selection.Subject != nil {
 		indexedSubject = newSubjectPredicate(view, *selection.Subject)
 	}
 	for index, e := range entries {
-		mask, isKnown := masks[sequences[index]]
+		scope, isKnown := scopes[sequences[index]]
 		if !isKnown {
-			if mask, err = s.chain.set.manager.newErasurePredicate(view, sequences[index]); err != nil {
+			if scope, err = s.chain.set.manager.newErasureScope(view, sequences[index]); err != nil {
 				return nil, err
 			}
-			masks[sequences[index]] = mask
+			scopes[sequences[index]] = scope
 		}
-		subject := indexedSubject
+		subject, mask := indexedSubject, scope.getEntryPredicate(e)
 		if change := changes[index]; change.RuleChange != nil {
 			mask = extendErasurePredicate(view, mask, change)
 			if subject != nil && (selection.SubjectKey == "" || change.added.ProbesKey(selection.SubjectKey)) {

@@ -497,7 +497,7 @@ func TestSweepHandlesMoreTombstonesThanItLists(t *testing.T) {
 		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
 		settle()
 		f.requireScrubbed()
-		if len(f.manager.fingerprints.lists) > 0 {
+		if slices.ContainsFunc(f.manager.fingerprints.lists, func(list *tombstoneList) bool { return len(list.subjects.hashes) > 0 }) {
 			t.Fatalf("%d tombstones were listed, expected a scan of the rows with subjects", len(digests))
 		}
 	})

@@ -60,7 +60,8 @@ func (s *Set) runSweep(ctx context.Context) (time.Duration, error) {
 	length := cmp.Or(progress.length, initialSweepLength)
 	var entries []*entry
 	s.mutex.Lock()
-	view := progress.view.Truncate(s.findSweptSequenceLocked(progress.view) + length)
+	swept := s.findSweptSequenceLocked(progress.view)
+	view := progress.view.Truncate(swept + length).LimitLinks(swept, s.manager.fingerprints.maxCount)
 	for class, members := range s.classes {
 		if !class.needsSweep(view) {
 			continue
@@ -150,13 +151,13 @@ func (s *Set) listScrubs(entries []*entry, view *tombstone.View) (scrubs, unaffe
 	}
 	s.mutex.Unlock()
 	for _, sequence := range slices.Sorted(maps.Keys(bySequence)) {
-		erased, err := s.manager.newErasurePredicate(view, sequence)
+		scope, err := s.manager.newErasureScope(view, sequence)
 		if err != nil {
 			return nil, nil, err
 		}
 		for _, e := range bySequence[sequence] {
-			f := &fileScrub{entry: e, erased: erased, stamp: watermark.Stamp{Sequence: view.Stamp().Sequence}}
-			if erased == nil {
+			f := &fileScrub{entry: e, erased: scope.getEntryPredicate(e), stamp: watermark.Stamp{Sequence: view.Stamp().Sequence}}
+			if scope == nil {
 				unaffected = append(unaffected, f)
 			} else {
 				scrubs = append(scrubs, f)

@@ -131,6 +131,34 @@ func (v *View) FindLinkedErasure(row *record.Row, owners []record.Owner) (earlie
 	return earliestSequence
 }
 
+// ForEachErasure visits each erasure that matches row or to which it is linked, some
+// more than once. It does not edit row, whose Subjects must be set.
+func (v *View) ForEachErasure(row *record.Row, visit func(sequence uint64)) (err error) {
+	digests := slices.Clip(row.Subjects)
+	if row.CanLink() {
+		var links []Link
+		links, err = v.findTraceLinks(&row.TraceID, v.set.digester.HashTrace(&row.TraceID))
+		named := v.Matcher().AppendNamedSubjects(nil, row)
+		for _, owner := range row.Owners {
+			if !v.Matcher().PreventsLink(named, owner.Key) {
+				digests = append(digests, owner.Digest)
+			}
+		}
+		for _, found := range links {
+			if !found.IsShared && !v.Matcher().PreventsLink(named, found.Owner.Key) {
+				visit(found.Erasure)
+			}
+		}
+	}
+	for index := 0; err == nil && index < len(digests); index++ {
+		var sequence uint64
+		if sequence, _, err = v.Lookup(digests[index]); sequence != 0 {
+			visit(sequence)
+		}
+	}
+	return err
+}
+
 // settleOwners removes from a link row the owners that a link tombstone settles, and
 // reports whether there were any. The tombstone of a shared trace leaves the shared marker.
 func (v *View) settleOwners(row *record.Row) (isChanged bool, err error) {

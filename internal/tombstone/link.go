@@ -101,5 +101,3 @@ func readLinks(dst []Link, input *codec.Decoder) []Link {
 func countLinksThrough(links []Link, sequence uint64) int {
 	return sort.Search(len(links), func(index int) bool { return links[index].Sequence > sequence })
 }
-
-func getHash(trace record.TraceDigest) uint64 { return binary.BigEndian.Uint64(trace[:]) }

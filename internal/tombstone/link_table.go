@@ -62,7 +62,7 @@ func (t *linkTable) addEntry(entryNumber int, links []Link) {
 	var buffer [MaxEntryLinkCount]uint64
 	hashes := buffer[:len(links)]
 	for index := range links {
-		hashes[index] = getHash(links[index].Trace)
+		hashes[index] = links[index].Trace.Hash()
 	}
 	t.prefetch(hashes)
 	for _, hash := range hashes {

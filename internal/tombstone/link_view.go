@@ -3,6 +3,7 @@ package tombstone
 import (
 	"errors"
 	"slices"
+	"sort"
 
 	"github.com/torvik/tombline/internal/link"
 	"github.com/torvik/tombline/internal/record"
@@ -35,6 +36,15 @@ func (v *View) LastLinkSequence() uint64 {
 // CountLinksAfter returns the number of unexpired link tombstones in (sequence, Stamp().Sequence].
 func (v *View) CountLinksAfter(sequence uint64) int {
 	return countLinks(v.set.links.state.Load().sliceEntries(sequence, v.stamp.Sequence))
+}
+
+// LimitLinks returns v truncated to at most maxCount link tombstones after sequence, or to one link entry.
+func (v *View) LimitLinks(sequence uint64, maxCount int) *View {
+	entries := v.set.links.state.Load().sliceEntries(sequence, v.stamp.Sequence)
+	if count := max(1, sort.Search(len(entries), func(index int) bool { return countLinks(entries[:index+1]) > maxCount })); count < len(entries) {
+		return v.Truncate(entries[count].sequence - 1)
+	}
+	return v
 }
 
 // ForEachLinkAfter calls visit for each unexpired link tombstone in (sequence,
@@ -72,7 +82,7 @@ func (v *View) readEntry(reader *entryReader, entry *linkEntry, required []byte)
 
 // FindLinks returns the unexpired link tombstones of trace in ledger order. The caller must not modify them.
 func (v *View) FindLinks(trace record.TraceDigest) ([]Link, error) {
-	return v.findLinks(getHash(trace), func() record.TraceDigest { return trace })
+	return v.findLinks(trace.Hash(), func() record.TraceDigest { return trace })
 }
 
 // findTraceLinks is FindLinks for the trace with traceID and hash.
