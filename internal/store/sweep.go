@@ -82,7 +82,7 @@ func (s *Set) runSweep(ctx context.Context) (time.Duration, error) {
 	case err != nil:
 		return never, err
 	case view != progress.view:
-		progress.length = max(length*uint64(targetSweepTime)/uint64(max(elapsed, targetSweepTime/4)), 1)
+		progress.length = adaptSweepLength(length, elapsed)
 		return 0, nil
 	case !isPaused && len(entries) > 0:
 		progress.nextTime = time.Now().Add(min(sweepPauseFactor*elapsed, maxSweepPause))
@@ -92,6 +92,13 @@ func (s *Set) runSweep(ctx context.Context) (time.Duration, error) {
 		return time.Until(progress.nextTime), nil
 	}
 	return never, nil
+}
+
+// adaptSweepLength returns the length of the sweep after one of length that took elapsed.
+// It must be able to grow across the 2^51 sequences that a recovery of the ledger skips.
+func adaptSweepLength(length uint64, elapsed time.Duration) uint64 {
+	const maxSweepLength = 1 << 60
+	return uint64(min(max(float64(length)*float64(targetSweepTime)/float64(max(elapsed, targetSweepTime/4)), 1), maxSweepLength))
 }
 
 // scrubEntry scrubs the pinned entry e to at least the sequence of minimum.
