@@ -28,6 +28,10 @@ type Cluster struct {
 	ErasureSequence   uint64      `json:"erasure_sequence"`
 	CompletedSequence uint64      `json:"completed_sequence"`
 	MapVersion        uint64      `json:"map_version"`
+	// LateLinkAgeSeconds is how long records that a late arrival links to an erased subject may
+	// have waited for their removal. LateLinksOverdue is set from two hours on.
+	LateLinkAgeSeconds int64 `json:"late_link_age_seconds"`
+	LateLinksOverdue   bool  `json:"late_links_overdue"`
 	// ControllerLeader is the name of the node that leads the control group.
 	ControllerLeader string `json:"controller_leader"`
 	Layout           Layout `json:"layout"`

@@ -40,6 +40,11 @@ type Receipt struct {
 	// UncheckedExports were downloaded before a rule for one of SubjectKeys was added,
 	// so they may hold the subject in a form that only that rule matches.
 	UncheckedExports []DownloadedExport `json:"unchecked_exports,omitempty"`
+	// LinkedSince is the arrival after which the records that share a trace with a subject were
+	// erased too. It is nil if the erasure covered only the records that name a subject.
+	LinkedSince *time.Time `json:"linked_since,omitempty"`
+	// LateLinks states what happens to records that are linked after CompletedAt.
+	LateLinks string `json:"late_links,omitempty"`
 }
 
 // AttestedDisk is a disk that an operator declared destroyed before the erasure completed.

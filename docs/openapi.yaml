@@ -497,7 +497,7 @@ components:
         node: {type: string}
         node_id: {type: string}
         partition: {type: integer, format: int64, nullable: true}
-        cause: {type: string, enum: [unreachable, replaced, quarantined, disk_full, io_error, corrupt, diverged, no_leader, recovering, rule_backfill, lagging, scrubbing, in_progress]}
+        cause: {type: string, enum: [unreachable, replaced, quarantined, disk_full, io_error, corrupt, diverged, no_leader, links_unreadable, recovering, rule_backfill, discovery, lagging, scrubbing, in_progress]}
         since: {type: string, format: date-time}
         action: {type: string}
     ConsumerProgress:
@@ -553,6 +553,8 @@ components:
         attested_disks: {type: array, items: {$ref: "#/components/schemas/AttestedDisk"}}
         downloaded_exports: {type: array, items: {$ref: "#/components/schemas/DownloadedExport"}}
         unchecked_exports: {type: array, items: {$ref: "#/components/schemas/DownloadedExport"}}
+        linked_since: {type: string, format: date-time, description: "Linked records that arrived after this time were erased too."}
+        late_links: {type: string, description: "What happens to records that are linked after the completion."}
     AttestedDisk:
       type: object
       required: [node_id, node, attested_by, attested_at]
@@ -714,13 +716,15 @@ components:
         next_cursor: {type: string, nullable: true, description: "Null on the last page. An earlier page can be short or empty."}
     Cluster:
       type: object
-      required: [nodes, partitions, slots, erasure_sequence, completed_sequence, map_version, controller_leader, layout]
+      required: [nodes, partitions, slots, erasure_sequence, completed_sequence, late_link_age_seconds, late_links_overdue, map_version, controller_leader, layout]
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
         slots: {type: array, items: {$ref: "#/components/schemas/SlotRange"}}
         erasure_sequence: {type: integer, format: int64}
         completed_sequence: {type: integer, format: int64}
+        late_link_age_seconds: {type: integer, format: int64, description: "How long records that a late arrival links to an erased subject may have waited for their removal."}
+        late_links_overdue: {type: boolean, description: "True from two hours on."}
         map_version: {type: integer, format: int64}
         controller_leader: {type: string}
         layout: {$ref: "#/components/schemas/Layout"}

@@ -110,6 +110,10 @@ func printReceipt(output io.Writer, receipt *client.Receipt) error {
 	fields.addRow("Completed:", receipt.CompletedAt.Format(time.RFC3339))
 	fields.addRow("Subject keys:", strings.Join(receipt.SubjectKeys, ", "))
 	fields.addRow("Rule version:", receipt.RuleVersion)
+	if receipt.LinkedSince != nil {
+		fields.addRow("Linked since:", receipt.LinkedSince.Format(time.RFC3339))
+		fields.addRow("Late links:", receipt.LateLinks)
+	}
 	fields.addRow("Consumers:", strings.Join(consumers, ", "))
 	for _, disk := range receipt.AttestedDisks {
 		fields.addRow("Attested disk:", fmt.Sprintf("%s (%s), by %s at %s", disk.Node, disk.NodeID, disk.AttestedBy, disk.AttestedAt.Format(time.RFC3339)))

@@ -36,6 +36,11 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 	if l.config.LedgerHead != nil {
 		description.ErasureSequence = l.config.LedgerHead()
 	}
+	if l.config.DescribeLedger != nil {
+		if err := l.config.DescribeLedger(description); err != nil {
+			return nil, err
+		}
+	}
 	if local := current.nodes[l.localID]; local != nil {
 		description.ControllerLeader = local.Name
 	}

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/catalog"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/clusterclock"
@@ -49,6 +50,8 @@ type Config struct {
 	Secret      security.Secret
 	// LedgerHead returns the sequence of the newest entry of the erasure ledger.
 	LedgerHead func() uint64
+	// DescribeLedger sets the fields of a cluster status that the ledger decides. It may be nil.
+	DescribeLedger func(*client.Cluster) error
 	// RecoverLedger makes the ledger skip the sequences that lost controllers may have issued,
 	// seenSequence among them. It may be nil.
 	RecoverLedger func(ctx context.Context, seenSequence uint64) error
@@ -140,7 +143,10 @@ func (s *Service) reloadState() error {
 // Map returns the applied map. It is never nil.
 func (s *Service) Map() *cluster.Map { return s.state.Load().clusterMap }
 
-// Completed returns the applied completed stamp.
+// LocalID returns the ID of this node.
+func (s *Service) LocalID() cluster.NodeID { return s.localID }
+
+// Completed returns the stamp that every consumer has acknowledged. An erasure also waits for its link entries.
 func (s *Service) Completed() watermark.Stamp { return *s.completed.Load() }
 
 // RegistryVersion rises with each change of the map and each boot of a node. Read

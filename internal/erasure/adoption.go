@@ -37,6 +37,11 @@ func (g sequenceGap) selectEntries(delta tombstone.Delta) tombstone.Delta {
 			selected.RuleChanges, selected.Through = append(selected.RuleChanges, change), max(selected.Through, change.Sequence)
 		}
 	}
+	for _, erased := range delta.Links {
+		if g.After < erased.Sequence && erased.Sequence <= g.Through {
+			selected.Links, selected.Through = append(selected.Links, erased), max(selected.Through, erased.Sequence)
+		}
+	}
 	return selected
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -20,12 +21,14 @@ const operatorDelay = time.Minute
 
 // The causes that the controller determines. A consumer reports the others itself.
 const (
-	causeReplaced    = "replaced"
-	causeUnreachable = "unreachable"
-	causeQuarantined = "quarantined"
-	causeRecovering  = "recovering"
-	causeBackfill    = "rule_backfill"
-	causeInProgress  = "in_progress"
+	causeReplaced        = "replaced"
+	causeUnreachable     = "unreachable"
+	causeQuarantined     = "quarantined"
+	causeRecovering      = "recovering"
+	causeBackfill        = "rule_backfill"
+	causeInProgress      = "in_progress"
+	causeDiscovery       = "discovery"
+	causeLinksUnreadable = "links_unreadable"
 )
 
 const (
@@ -65,15 +68,20 @@ var causeTexts = map[string]causeText{
 	replicaset.CauseCorrupt:   {3, "has corrupt data", "bring up another replica of the partition, from which it repairs itself"},
 	replicaset.CauseDiverged:  {3, "has diverged and holds batches that the other replicas lack", "decommission the node, which discards those batches"},
 	replicaset.CauseNoLeader:  {2, "has no partition leader", "bring up a majority of the log replicas of the partition"},
+	causeLinksUnreadable:      {1, "does not supply its links to the search for the traces of the subject", ""},
 	causeRecovering:           {1, "has not reported since it or the controller started", ""},
 	causeBackfill:             {0, "is scanning older data under the new matching rules", ""},
+	causeDiscovery:            {0, "is searching for the traces of the subject", ""},
 	replicaset.CauseLagging:   {0, "is catching up", ""},
 	replicaset.CauseScrubbing: {0, "is scrubbing", ""},
 	causeInProgress:           {0, "has not acknowledged yet", ""},
 }
 
-// blockerSummaryKey is equal for two stamps that the same consumers fail to cover.
-type blockerSummaryKey struct{ sequenceRank, rulesRank int }
+// blockerSummaryKey is equal for two requirements that the same consumers fail to meet.
+type blockerSummaryKey struct {
+	sequenceRank, rulesRank int
+	needsDiscovery          bool
+}
 
 func (v *progressSnapshot) sortWatermarks() (sequences, rules []uint64) {
 	for index := range v.consumers {
@@ -85,10 +93,11 @@ func (v *progressSnapshot) sortWatermarks() (sequences, rules []uint64) {
 	return sequences, rules
 }
 
-func (v *progressSnapshot) getBlockerSummaryKey(required watermark.Stamp) (key blockerSummaryKey) {
+func (v *progressSnapshot) getBlockerSummaryKey(required requirement) (key blockerSummaryKey) {
 	sequences, rules := v.sortedWatermarks()
-	key.sequenceRank, _ = slices.BinarySearch(sequences, required.Sequence)
-	key.rulesRank, _ = slices.BinarySearch(rules, required.Rules)
+	key.sequenceRank, _ = slices.BinarySearch(sequences, required.stamp.Sequence)
+	key.rulesRank, _ = slices.BinarySearch(rules, required.stamp.Rules)
+	key.needsDiscovery = required.discovery != nil
 	return key
 }
 
@@ -114,7 +123,7 @@ func (v *progressSnapshot) diagnose(consumer *consumerProgress, required waterma
 		}
 	}
 	if !since.IsZero() {
-		result.stalledFor = v.takenAt.Sub(since)
+		result.stalledFor = max(v.takenAt.Sub(since), 0)
 	}
 	switch node := v.nodes[consumer.Node]; {
 	case node.Replaced:
@@ -132,15 +141,29 @@ func (v *progressSnapshot) diagnose(consumer *consumerProgress, required waterma
 	return result
 }
 
-// listDiagnoses returns a diagnosis for each consumer that does not cover required.
-func (v *progressSnapshot) listDiagnoses(required watermark.Stamp) []diagnosis {
+// listDiagnoses returns a diagnosis for each consumer that does not meet required.
+func (v *progressSnapshot) listDiagnoses(required requirement) []diagnosis {
 	var diagnoses []diagnosis
 	for index := range v.consumers {
-		if consumer := &v.consumers[index]; !consumer.watermark.Covers(required) {
-			diagnoses = append(diagnoses, v.diagnose(consumer, required))
+		if consumer := &v.consumers[index]; !consumer.watermark.Covers(required.stamp) {
+			diagnoses = append(diagnoses, v.diagnose(consumer, required.stamp))
+		}
+	}
+	// A discovery that has not failed is named only if nothing else is left.
+	if required.discovery != nil && (len(diagnoses) == 0 || required.discovery.cause == causeLinksUnreadable) {
+		added := v.diagnose(required.discovery, required.stamp)
+		if !slices.ContainsFunc(diagnoses, added.isRepeatedBy) {
+			diagnoses = append(diagnoses, added)
 		}
 	}
 	return diagnoses
+}
+
+// isRepeatedBy reports whether other names the same consumer, with a cause that is at least as urgent.
+func (d diagnosis) isRepeatedBy(other diagnosis) bool {
+	first, second := d.consumer, other.consumer
+	return first.Kind == second.Kind && first.Node == second.Node && reflect.DeepEqual(first.Partition, second.Partition) &&
+		causeTexts[other.cause].urgency >= causeTexts[d.cause].urgency
 }
 
 // countAcknowledgements counts, for each kind, the consumers and those that cover required.
@@ -158,8 +181,8 @@ func (v *progressSnapshot) countAcknowledgements(required watermark.Stamp) map[s
 	return countsByKind
 }
 
-// summarizeBlockers lists at most limit of the consumers that do not cover required, the most urgent first.
-func (v *progressSnapshot) summarizeBlockers(required watermark.Stamp, limit int) blockerSummary {
+// summarizeBlockers lists at most limit of the consumers that do not meet required, the most urgent first.
+func (v *progressSnapshot) summarizeBlockers(required requirement, limit int) blockerSummary {
 	diagnoses := v.listDiagnoses(required)
 	result := blockerSummary{
 		Reason:        "every consumer has acknowledged; the controller is committing the completion",

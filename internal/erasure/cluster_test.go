@@ -20,6 +20,7 @@ import (
 	"github.com/torvik/tombline/internal/api"
 	"github.com/torvik/tombline/internal/api/erasureapi"
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/clusterclock"
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/controller"
 	"github.com/torvik/tombline/internal/erasure"
@@ -59,6 +60,7 @@ type testNode struct {
 	name          string
 	env           platform.Env
 	host          *simnet.Host
+	clock         *clusterclock.Clock
 	transport     *transport.Transport
 	agent         *membership.Agent
 	controlClient *control.Client
@@ -79,6 +81,7 @@ type testCluster struct {
 	network *simnet.Network
 	secret  security.Secret
 	nodes   []*testNode
+	finder  fakeFinder
 }
 
 // runCluster runs test in virtual time. The first controllerCount nodes are the controllers.
@@ -114,6 +117,7 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 	n.host = c.network.AddHost(n.name)
 	n.env = n.host.NewEnv(fs)
 	identity := must(membership.OpenIdentity(n.env, directory))
+	n.clock = identity.Clock()
 	description := cluster.Node{ID: identity.ID(), Name: n.name, Roles: cluster.AllRoles, PeerAddress: n.name + ":7000"}
 	if index >= controllerCount {
 		description.Roles = cluster.AllRoles[1:]
@@ -134,7 +138,8 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 			n.closers = append(n.closers, func() { _ = n.group.Close() })
 			n.service = erasure.NewService(n.env, n.group, controller.NewService(n.env, n.group, n.transport, controller.Config{
 				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: c.secret, LedgerHead: func() uint64 { return n.service.Head() },
-			}))
+				Clock: identity.Clock(),
+			}), erasure.LinkConfig{Finder: &c.finder, Clock: identity.Clock(), Horizon: linkHorizon})
 			return n.group.Start(initialVoters)
 		}
 	}

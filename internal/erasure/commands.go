@@ -40,6 +40,9 @@ type completeRequest struct {
 	Stamp           watermark.Stamp `json:"stamp"`
 	RegistryVersion uint64          `json:"registry_version"`
 	Consumers       map[string]int  `json:"consumers"`
+	// LogsHash is hashLogs of that registry. It is 0 in a logged command that did not wait for
+	// linked records, whose replay must complete the same erasures.
+	LogsHash uint64 `json:"logs_hash,omitempty"`
 }
 
 // ledgerWriter appends entries within one command.
@@ -70,7 +73,7 @@ func (w *ledgerWriter) appendErasure(request filing) (sequence uint64, err error
 	}
 	added := entry{Reference: request.Reference, Keys: request.Keys, SubjectCount: len(request.Digests)/digestBytes - request.KeylessCount}
 	for _, key := range request.Keys {
-		added.Rules = max(added.Rules, w.rules.KeyVersions[key])
+		added.Rules, added.LinkedSince = max(added.Rules, w.rules.KeyVersions[key]), max(added.LinkedSince, w.rules.KeyTimes[key])
 	}
 	w.state.Head.Sequence++
 	w.chunk.Entries = append(w.chunk.Entries, added)
@@ -119,12 +122,23 @@ func (w *ledgerWriter) appendRuleChange(rules subject.Rules, changedKeys []strin
 	w.state.Head = watermark.Stamp{Sequence: version, Rules: version}
 	w.rules.Rules, w.rules.Versions = rules, append(w.rules.Versions, version)
 	for _, key := range changedKeys {
-		w.rules.KeyVersions[key] = version
+		w.setKeyVersion(key, version)
 	}
 	return errors.Join(
 		writeValue(w.tx, []byte(rulesKey), w.rules),
 		w.writeDelta(tombstone.Delta{After: version - 1, Through: version, RuleChanges: []tombstone.RuleChange{{Sequence: version, Rules: rules}}}),
 	)
+}
+
+// setKeyVersion records that the rule change with version has added probes to key.
+func (w *ledgerWriter) setKeyVersion(key string, version uint64) {
+	if w.rules.KeyVersions[key] = version; w.state.Links.Since == 0 {
+		return
+	}
+	if w.rules.KeyTimes == nil {
+		w.rules.KeyTimes = map[string]int64{}
+	}
+	w.rules.KeyTimes[key] = w.tx.Time().UnixNano()
 }
 
 // loadTokens reads the idempotency records of filings into w.tokens.
@@ -267,8 +281,8 @@ func (s *Service) applyAddRules(tx *control.Tx, request *rulesRequest) (*client.
 	return readRuleSet(tx)
 }
 
-// applyComplete commits a completion, unless the registry has changed since the
-// leader computed it (I6). The response tells whether the stamp advanced.
+// applyComplete commits the minimum over the consumers and the completion that follows from it, unless
+// the registry has changed since the leader computed it (I6). The response tells whether a stamp advanced.
 func (s *Service) applyComplete(tx *control.Tx, request *completeRequest) (*bool, error) {
 	writer, err := newLedgerWriter(tx)
 	if err != nil {
@@ -277,17 +291,27 @@ func (s *Service) applyComplete(tx *control.Tx, request *completeRequest) (*bool
 	if writer.state.IsRestoring || request.Stamp.Sequence < writer.state.RestoredSequence {
 		return new(false), nil
 	}
-	if !isAdvance(writer.state.Completed, request.Stamp) || !writer.state.Head.Covers(request.Stamp) {
+	if !request.Stamp.Covers(writer.state.getAcknowledged()) || request.Stamp == writer.state.Completed || !writer.state.Head.Covers(request.Stamp) {
 		return new(false), nil
 	}
 	if isAccepted, err := controller.AdvanceCompleted(tx, s.controller, request.Stamp, request.RegistryVersion); err != nil || !isAccepted {
 		return new(false), err
 	}
-	writer.state.Completed = request.Stamp
+	writer.state.Acknowledged = request.Stamp
 	added := completion{Stamp: request.Stamp, CompletedAt: tx.Time().UnixNano(), Consumers: request.Consumers}
+	if request.LogsHash != 0 {
+		added.LinkedSince = writer.state.Links.Since
+		if added.Stamp, err = computeCompleted(tx, writer.state, request.Stamp, request.LogsHash); err != nil {
+			return nil, err
+		}
+	}
+	if added.Stamp == writer.state.Completed {
+		return new(true), s.commit(writer)
+	}
+	writer.state.Completed = added.Stamp
 	return new(true), errors.Join(
-		writeValue(tx, makeKey(completionPrefix, request.Stamp.Sequence, request.Stamp.Rules), added),
-		recordAttestations(tx, request.Stamp),
+		writeValue(tx, makeKey(completionPrefix, added.Stamp.Sequence, added.Stamp.Rules), added),
+		recordAttestations(tx, added.Stamp),
 		s.commit(writer),
 	)
 }

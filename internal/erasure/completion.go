@@ -51,13 +51,22 @@ func (s *Service) runCompletion(ctx context.Context) {
 }
 
 func (s *Service) advanceCompleted(ctx context.Context, before ledgerState, progress *progressSnapshot) error {
-	if isAdvance(before.Completed, progress.minimum) {
-		request := &completeRequest{Stamp: progress.minimum, RegistryVersion: progress.registryVersion, Consumers: progress.countConsumers()}
-		if _, err := s.completeCommand.Propose(ctx, request); err != nil {
+	if acknowledged := before.getAcknowledged(); progress.minimum.Covers(acknowledged) {
+		request := &completeRequest{Stamp: progress.minimum, RegistryVersion: progress.registryVersion, LogsHash: hashLogs(progress.clusterMap)}
+		completed, err := computeCompleted(s.group, before, request.Stamp, request.LogsHash)
+		if err == nil && (isAdvance(acknowledged, request.Stamp) || completed != before.Completed) {
+			request.Consumers = progress.countConsumers()
+			_, err = s.completeCommand.Propose(ctx, request)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return s.metrics.update(s.group, before, *s.state.Load(), progress)
+	requirements, err := s.newRequirementFinder(s.group, *s.state.Load(), progress)
+	if err != nil {
+		return err
+	}
+	return s.metrics.update(s.group, before, requirements, progress)
 }
 
 // serviceMetrics holds the metrics that only the leader sets.
@@ -66,6 +75,8 @@ type serviceMetrics struct {
 	oldestOpenAge     prometheus.Gauge
 	needsOperator     prometheus.Gauge
 	completionLatency prometheus.Histogram
+	passDuration      prometheus.Histogram
+	linkCount         prometheus.Counter
 	// oldestOpen is the oldest open erasure as of scannedState, or nil.
 	oldestOpen   *erasureRecord
 	scannedState ledgerState
@@ -75,10 +86,26 @@ func newServiceMetrics(s *Service) *serviceMetrics {
 	factory := promauto.With(s.env.Metrics)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tombline_erasure_head_sequence", Help: "Newest sequence of the erasure ledger."},
 		func() float64 { return float64(s.Head()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tombline_erasure_completed_sequence", Help: "Sequence that every consumer has acknowledged."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tombline_erasure_completed_sequence", Help: "Sequence through which every erasure is completed."},
 		func() float64 { return float64(s.state.Load().Completed.Sequence) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tombline_erasure_late_link_age_seconds", Help: "How long a late link may have waited for the removal of its records. Only the controller leader sets it.",
+	}, func() float64 {
+		if s.discoveryStatus.Load() == nil {
+			return 0
+		}
+		age, _ := s.measureLateLinkAge() // The cluster status reports the error.
+		return age.Seconds()
+	})
 	return &serviceMetrics{
 		now: s.env.Now,
+		passDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "tombline_erasure_discovery_seconds", Help: "Duration of a search for the traces of erased subjects.",
+			Buckets: []float64{0.1, 1, 4, 15, 60, 300},
+		}),
+		linkCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tombline_erasure_link_tombstones_total", Help: "Link tombstones that this controller has appended to the ledger.",
+		}),
 		oldestOpenAge: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "tombline_erasure_oldest_open_age_seconds", Help: "Age of the oldest erasure that is not completed. Only the controller leader sets it.",
 		}),
@@ -97,9 +124,9 @@ func (m *serviceMetrics) clearOpen() {
 	m.needsOperator.Set(0)
 }
 
-// update observes the erasures that completed between the states before and after.
-func (m *serviceMetrics) update(reader control.Reader, before, after ledgerState, progress *progressSnapshot) error {
-	now := m.now()
+// update observes the erasures that completed between the state before and that of requirements.
+func (m *serviceMetrics) update(reader control.Reader, before ledgerState, requirements *requirementFinder, progress *progressSnapshot) error {
+	now, after := m.now(), requirements.state
 	if before.Completed != after.Completed {
 		sampleCount := 0
 		err := scanOpenErasures(reader, before, func(erasure erasureRecord) bool {
@@ -125,7 +152,7 @@ func (m *serviceMetrics) update(reader control.Reader, before, after ledgerState
 		return nil
 	}
 	m.oldestOpenAge.Set(max(now.Sub(convertTime(m.oldestOpen.requestedAt)).Seconds(), 0))
-	if slices.ContainsFunc(progress.listDiagnoses(m.oldestOpen.getRequiredStamp().Max(after.Completed)), diagnosis.needsOperator) {
+	if slices.ContainsFunc(progress.listDiagnoses(requirements.findRequirement(*m.oldestOpen)), diagnosis.needsOperator) {
 		m.needsOperator.Set(1)
 	} else {
 		m.needsOperator.Set(0)

@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/tombstone"
 )
 
 // DownloadReport tells the ledger which receipts must list a downloaded export.
@@ -110,12 +111,15 @@ func listDownloads(reader control.Reader, erasure erasureRecord) ([]client.Downl
 	}); err != nil {
 		return nil, err
 	}
-	delta, err := readDelta(reader, tombstoneSequence-1)
-	if err != nil {
+	var tombstones []tombstone.Tombstone
+	if err := scanDeltas(reader, tombstoneSequence-1, func(first *tombstone.Delta) (bool, error) {
+		tombstones = first.Tombstones
+		return false, nil
+	}); err != nil {
 		return nil, err
 	}
 	var numbers []uint64
-	for _, erased := range delta.Tombstones {
+	for _, erased := range tombstones {
 		if erased.Sequence != tombstoneSequence {
 			continue
 		}

@@ -45,8 +45,12 @@ const (
 // ledgerState is the value of stateKey.
 type ledgerState struct {
 	// Head holds the newest sequence and the newest rule version.
-	Head      watermark.Stamp `json:"head"`
-	Completed watermark.Stamp `json:"completed"`
+	Head watermark.Stamp `json:"head"`
+	// Acknowledged is the minimum over the consumers, which sets their floors. Completed
+	// is the part of it whose link entries are acknowledged too.
+	Acknowledged watermark.Stamp `json:"acknowledged,omitzero"`
+	Completed    watermark.Stamp `json:"completed"`
+	Links        linkState       `json:"links,omitzero"`
 	// IsRestoring is set from BeginRestore to FinishRestore.
 	IsRestoring bool `json:"is_restoring,omitempty"`
 	// RestoredSequence is the head at the end of the last restore. Completed does not
@@ -61,6 +65,8 @@ type ruleState struct {
 	Versions []uint64 `json:"versions"`
 	// KeyVersions holds the newest version that added probes to each key.
 	KeyVersions map[string]uint64 `json:"key_versions"`
+	// KeyTimes holds the time of that version in Unix nanoseconds, unless it preceded linkState.Since.
+	KeyTimes map[string]int64 `json:"key_times,omitempty"`
 }
 
 // chunk holds consecutive erasures of one command. Its key ends in its last sequence.
@@ -77,6 +83,8 @@ type entry struct {
 	SubjectCount int      `json:"count"`
 	// Rules is the rule version that the erasure needs backfilled.
 	Rules uint64 `json:"rules,omitempty"`
+	// LinkedSince is the latest of the ruleState.KeyTimes of Keys.
+	LinkedSince int64 `json:"linked_since,omitempty"`
 }
 
 // erasureRecord is an entry with the fields that its chunk holds for it.
@@ -110,6 +118,8 @@ type completion struct {
 	Stamp       watermark.Stamp `json:"stamp"`
 	CompletedAt int64           `json:"completed_at"`
 	Consumers   map[string]int  `json:"consumers"`
+	// LinkedSince is linkState.Since, or 0 in a completion that did not wait for linked records.
+	LinkedSince int64 `json:"linked_since,omitempty"`
 }
 
 // citedAttestation is an attestation with the first completion that relied on it.
@@ -253,20 +263,37 @@ func findOpenStart(reader control.Reader, state ledgerState) (uint64, error) {
 	return 0, err
 }
 
-// readDelta returns whole chunks and rule changes that follow sequence after. The
+// scanDeltas visits the stored deltas that end above the sequence after, in order, until visit returns false. They have no links.
+func scanDeltas(reader control.Reader, after uint64, visit func(*tombstone.Delta) (bool, error)) error {
+	var visitError error
+	err := reader.Scan(makeKey(deltaPrefix, after+1), control.PrefixEnd([]byte(deltaPrefix)), false, func(_, encoded []byte) (continues bool) {
+		var part tombstone.Delta
+		if visitError = part.UnmarshalBinary(encoded); visitError == nil && part.After > after {
+			visitError = fmt.Errorf("the ledger has a gap after sequence %d", after)
+		}
+		if after = part.Through; visitError == nil {
+			continues, visitError = visit(&part)
+		}
+		return continues && visitError == nil
+	})
+	return cmp.Or(err, visitError)
+}
+
+// readDelta returns whole chunks, link entries and rule changes that follow sequence after. The
 // result can start before after.
 func readDelta(reader control.Reader, after uint64) (*tombstone.Delta, error) {
 	result := &tombstone.Delta{After: after, Through: after}
-	var decodeError error
-	err := reader.Scan(makeKey(deltaPrefix, after+1), control.PrefixEnd([]byte(deltaPrefix)), false, func(_, encoded []byte) bool {
-		var part tombstone.Delta
-		if decodeError = part.UnmarshalBinary(encoded); decodeError == nil && part.After > result.Through {
-			decodeError = fmt.Errorf("the ledger has a gap after sequence %d", result.Through)
-		}
+	scanError := scanDeltas(reader, after, func(part *tombstone.Delta) (continues bool, err error) {
 		result.After, result.Through = min(result.After, part.After), part.Through
 		result.Tombstones = append(result.Tombstones, part.Tombstones...)
 		result.RuleChanges = append(result.RuleChanges, part.RuleChanges...)
-		return decodeError == nil && len(result.Tombstones) < maxDeltaTombstoneCount && len(part.RuleChanges) == 0
+		if len(part.Tombstones) == 0 {
+			result.Links, err = appendStoredLinks(result.Links, reader, part.Through)
+		}
+		return result.CountTombstones() < maxDeltaTombstoneCount && len(part.RuleChanges) == 0, err
 	})
-	return result, cmp.Or(err, decodeError)
+	// This is read last, so that it covers an entry that expired during the scan.
+	state, err := readState(reader)
+	result.LinksExpiredThrough = state.Links.ExpiredThrough
+	return result, cmp.Or(scanError, err)
 }

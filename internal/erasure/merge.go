@@ -42,6 +42,9 @@ func (w *ledgerWriter) mergeRules(rules subject.Rules) error {
 // mergeDelta appends the rules and tombstones of delta, which another copy of the ledger holds, under
 // new sequences: consumers may have acknowledged its own ones. Each sequence with a tombstone takes one.
 func (w *ledgerWriter) mergeDelta(delta tombstone.Delta) error {
+	if err := enqueueLinks(w.tx, delta.Links); err != nil {
+		return err
+	}
 	for _, change := range delta.RuleChanges {
 		if err := w.mergeRules(change.Rules); err != nil {
 			return err

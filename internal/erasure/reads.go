@@ -18,6 +18,10 @@ const (
 	maxListScanCount = 100_000
 )
 
+// lateLinksStatement is part of signed receipts, so it never changes.
+const lateLinksStatement = "Records that only a later arrival links to a subject are removed within minutes of that arrival on a healthy cluster, " +
+	"and reported as overdue after two hours."
+
 // readStatuses returns the status of each of sequences, or status.NotFound.
 func (s *Service) readStatuses(reader control.Reader, sequences []uint64) (*statusList, error) {
 	finder := recordFinder{reader: reader}
@@ -39,10 +43,11 @@ func (s *Service) describeErasures(reader control.Reader, erasures []erasureReco
 	list := &statusList{Entries: make([]entryStatus, len(erasures))}
 	blockerLimit := min(max(maxAnswerBlockerCount/max(len(erasures), 1), 1), maxBlockerCount)
 	var progress *progressSnapshot
+	var requirements *requirementFinder
 	blockerSummaryIndexes := map[blockerSummaryKey]int{}
 	for index, erasure := range erasures {
 		item := entryStatus{Sequence: erasure.sequence, Reference: erasure.Reference, RequestedAt: erasure.requestedAt, BlockerSummaryIndex: -1}
-		if required := erasure.getRequiredStamp(); state.Completed.Covers(required) {
+		if state.Completed.Covers(erasure.getRequiredStamp()) {
 			first, err := findFirstCompletion(reader, erasure)
 			if err != nil {
 				return nil, err
@@ -51,16 +56,18 @@ func (s *Service) describeErasures(reader control.Reader, erasures []erasureReco
 		} else {
 			if progress == nil {
 				progress = s.tracker.getRecentProgressSnapshot(state.Head)
+				if requirements, err = s.newRequirementFinder(reader, state, progress); err != nil {
+					return nil, err
+				}
 			}
-			// A consumer that has fallen behind the completed stamp holds every erasure back.
-			required = required.Max(state.Completed)
+			required := requirements.findRequirement(erasure)
 			key := progress.getBlockerSummaryKey(required)
 			if _, found := blockerSummaryIndexes[key]; !found {
 				blockerSummaryIndexes[key] = len(list.BlockerSummaries)
 				list.BlockerSummaries = append(list.BlockerSummaries, progress.summarizeBlockers(required, blockerLimit))
 			}
 			if len(erasures) == 1 {
-				list.BlockerSummaries[0].Progress = progress.countAcknowledgements(required)
+				list.BlockerSummaries[0].Progress = progress.countAcknowledgements(required.stamp)
 			}
 			item.BlockerSummaryIndex = blockerSummaryIndexes[key]
 		}
@@ -149,6 +156,9 @@ func readReceipt(reader control.Reader, request *sequenceRequest) (*client.Recei
 		RequestedAt: convertTime(erasure.requestedAt), CompletedAt: convertTime(getCompletionTime(erasure, first)),
 		SubjectKeys: erasure.Keys, SubjectCount: erasure.SubjectCount, RuleVersion: first.Stamp.Rules, Consumers: first.Consumers,
 		AttestedDisks: []client.AttestedDisk{},
+	}
+	if first.LinkedSince != 0 {
+		receipt.LinkedSince, receipt.LateLinks = new(convertTime(max(first.LinkedSince, erasure.LinkedSince))), lateLinksStatement
 	}
 	attestationError := scanValues(reader, []byte(attestationPrefix), []byte(attestationPrefix), func(attestation *citedAttestation) bool {
 		if first.Stamp.Covers(attestation.Stamp) {

@@ -80,16 +80,19 @@ func (s *Service) applyAdopt(tx *control.Tx, delta *tombstone.Delta) (*struct{},
 	return &struct{}{}, errors.Join(w.adoptDelta(*delta), s.commit(w))
 }
 
-// adoptDelta appends delta, which starts at the head, under its own sequences.
+// adoptDelta appends delta, which starts at the head, under its own sequences. Only its link tombstones get new ones.
 func (w *ledgerWriter) adoptDelta(delta tombstone.Delta) (err error) {
 	w.state.Head.Sequence = delta.Through
 	for _, change := range delta.RuleChanges {
 		w.state.Head.Rules = change.Sequence
 		w.rules.Rules, w.rules.Versions = change.Rules, append(w.rules.Versions, change.Sequence)
 		for _, rule := range change.Rules.Keys {
-			w.rules.KeyVersions[rule.Key] = change.Sequence
+			w.setKeyVersion(rule.Key, change.Sequence)
 		}
 		err = writeValue(w.tx, []byte(rulesKey), w.rules)
 	}
-	return errors.Join(err, w.writeDelta(delta))
+	links := delta.Links
+	w.state.Links.ExpiredThrough = max(w.state.Links.ExpiredThrough, min(delta.LinksExpiredThrough, delta.Through))
+	delta.Links, delta.LinksExpiredThrough = nil, 0
+	return errors.Join(err, enqueueLinks(w.tx, links), w.writeDelta(delta))
 }

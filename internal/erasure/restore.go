@@ -140,6 +140,10 @@ func (r *restorer) mergePair(pair control.Pair) error {
 		}
 	case hasPrefix(completionPrefix):
 		return r.restoreCompletion(pair)
+	case hasPrefix(linkPrefix), hasPrefix(linkQueuePrefix):
+		return r.restoreLinks(pair)
+	case hasPrefix(linkBatchPrefix):
+		return nil
 	case r.IsAhead:
 		r.tx.Set(pair.Key, pair.Value)
 		return nil
@@ -167,6 +171,21 @@ func (r *restorer) restoreDelta(pair control.Pair) error {
 		return r.adoptDelta(delta)
 	}
 	return r.moveDelta(delta, pair.Value)
+}
+
+// restoreLinks queues link tombstones, unless the ledger has them or has expired them.
+func (r *restorer) restoreLinks(pair control.Pair) error {
+	if current, _, err := r.tx.Get(pair.Key); err != nil || bytes.Equal(current, pair.Value) {
+		return err
+	}
+	if r.Fork == nil && bytes.HasPrefix(pair.Key, []byte(linkPrefix)) && getLastNumber(pair.Key) <= r.state.Links.ExpiredThrough {
+		return nil
+	}
+	var stored tombstone.Delta
+	if err := stored.UnmarshalBinary(pair.Value); err != nil {
+		return rejectUndecodable(err)
+	}
+	return enqueueLinks(r.tx, stored.Links)
 }
 
 // restoreCompletion never puts a completion before one that a receipt already cites.

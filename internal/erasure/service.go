@@ -2,11 +2,12 @@
 // an erasure is completed. Service runs on the controllers, Client on every node.
 //
 // Invariants:
-//   - An entry is an erasure or a rule change. Only a recovery skips sequences.
+//   - An entry is an erasure, a rule change, link tombstones or their expiry. Only a recovery skips sequences.
 //   - A subject value and an idempotency key become keyed digests on the node
 //     that received them. Neither reaches a controller or an error (I10).
-//   - The completed stamp is the minimum over every registered consumer, checked
+//   - The acknowledged stamp is the minimum over every registered consumer, checked
 //     against the registry when it commits (I6). It only advances.
+//   - An erasure is completed when that stamp covers it and the link entries of its discovery.
 //   - Every status is read linearizably, so a state never goes back.
 //   - Nothing that a receipt holds changes after its erasure has completed.
 package erasure
@@ -31,6 +32,7 @@ type Service struct {
 	controller *controller.Service
 	metrics    *serviceMetrics
 	tracker    *tracker
+	links      LinkConfig
 
 	fileCommand     control.Command[fileRequest, fileOutcome]
 	addRulesCommand control.Command[rulesRequest, client.RuleSet]
@@ -38,6 +40,14 @@ type Service struct {
 	skipCommand     control.Command[sequenceRequest, struct{}]
 	adoptCommand    control.Command[tombstone.Delta, struct{}]
 	upgradeCommand  control.Command[upgradeRequest, struct{}]
+
+	startLinksCommand  control.Command[struct{}, struct{}]
+	appendLinksCommand control.Command[appendLinksRequest, struct{}]
+	discoveredCommand  control.Command[discoveredRequest, struct{}]
+	unscannedCommand   control.Command[uptimeRequest, struct{}]
+	expireLinksCommand control.Command[uptimeRequest, struct{}]
+	// discoveryStatus is nil on a follower.
+	discoveryStatus atomic.Pointer[discoveryStatus]
 
 	// isUpgraded caches the result of ensureUpgraded, which upgradeSlot serializes.
 	isUpgraded  atomic.Bool
@@ -49,8 +59,8 @@ type Service struct {
 }
 
 // NewService registers the commands and methods of the ledger. Call it before group.Start.
-func NewService(env platform.Env, group *control.Group, controllerService *controller.Service) *Service {
-	s := &Service{env: env, group: group, controller: controllerService, tracker: &tracker{registry: controllerService, now: env.Now}}
+func NewService(env platform.Env, group *control.Group, controllerService *controller.Service, links LinkConfig) *Service {
+	s := &Service{env: env, group: group, controller: controllerService, links: links, tracker: &tracker{registry: controllerService, now: env.Now}}
 	s.state.Store(&ledgerState{})
 	s.metrics = newServiceMetrics(s)
 	s.fileCommand = control.RegisterCommand(group, "erasure.file", s.applyFile)
@@ -59,6 +69,11 @@ func NewService(env platform.Env, group *control.Group, controllerService *contr
 	s.skipCommand = control.RegisterCommand(group, "erasure.skip", s.applySkip)
 	s.adoptCommand = control.RegisterCommand(group, "erasure.adopt", s.applyAdopt)
 	s.upgradeCommand, s.upgradeSlot = control.RegisterCommand(group, "erasure.upgrade_matcher", s.applyUpgrade), platform.NewSemaphore(1)
+	s.startLinksCommand = registerLinkCommand(s, "erasure.start_links", (*ledgerWriter).startLinks)
+	s.appendLinksCommand = registerLinkCommand(s, "erasure.append_links", (*ledgerWriter).appendLinks)
+	s.discoveredCommand = registerLinkCommand(s, "erasure.advance_discovered", (*ledgerWriter).advanceDiscovered)
+	s.unscannedCommand = registerLinkCommand(s, "erasure.set_unscanned_since", (*ledgerWriter).setUnscannedSince)
+	s.expireLinksCommand = registerLinkCommand(s, "erasure.expire_links", (*ledgerWriter).expireLinks)
 
 	control.HandleOnLeader(group, fileMethod, s.handleFile)
 	control.HandleOnLeader(group, addRulesMethod, s.handleAddRules)
@@ -105,6 +120,7 @@ func NewService(env platform.Env, group *control.Group, controllerService *contr
 	})
 	group.RunWhileLeader(s.runCompletion)
 	group.RunWhileLeader(s.runUpgrade)
+	group.RunWhileLeader(s.runDiscovery)
 	return s
 }
 

@@ -82,7 +82,7 @@ func TestBlockersAreBoundedWithUnreachableNodesFirst(t *testing.T) {
 	registry := newFixedRegistry(1000, watermark.Stamp{})
 	registry.nodes[900] = controller.NodeStatus{State: controller.StateDown, LastHeard: time.Now().Add(-time.Hour)}
 	head := watermark.Stamp{Sequence: 1}
-	result := (&tracker{registry: registry, now: time.Now}).takeProgressSnapshot(head).summarizeBlockers(head, maxBlockerCount)
+	result := (&tracker{registry: registry, now: time.Now}).takeProgressSnapshot(head).summarizeBlockers(requirement{stamp: head}, maxBlockerCount)
 	if len(result.Blockers) != maxBlockerCount || result.BlockerCount != 14_000 || !result.NeedsOperator ||
 		result.Reason != "log replica of partition 897 on n900 is unreachable" || result.Blockers[13].Node != "n900" {
 		t.Errorf("%d of %d blockers, reason %q, needs operator %t", len(result.Blockers), result.BlockerCount, result.Reason, result.NeedsOperator)
@@ -100,7 +100,7 @@ func BenchmarkProgressSnapshotThousandNodes(b *testing.B) {
 	b.Run("Blockers", func(b *testing.B) {
 		latest := progress.takeProgressSnapshot(head)
 		for b.Loop() {
-			latest.summarizeBlockers(head, maxBlockerCount)
+			latest.summarizeBlockers(requirement{stamp: head}, maxBlockerCount)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/audit"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/control"
@@ -36,11 +37,12 @@ func (n *node) openControl() (*controllerRole, error) {
 		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, RepairDelay: n.Config.RepairDelay,
 		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() uint64 { return role.ledger.Head() },
 		Layout: n.getLayoutConfig(), ReadExportRound: export.ReadOldestRound, ReadRevocationVersion: token.ReadRevocationVersion,
+		DescribeLedger: func(description *client.Cluster) error { return role.ledger.DescribeLedger(description) },
 		RecoverLedger: func(ctx context.Context, seenSequence uint64) error {
 			return role.ledger.SkipLostSequences(ctx, seenSequence)
 		},
 	})
-	role.ledger = erasure.NewService(n.env, group, role.registry)
+	role.ledger = erasure.NewService(n.env, group, role.registry, n.newLinkConfig(role.registry))
 	export.RegisterCatalog(n.env, group)
 	audit.RegisterService(group)
 	token.RegisterService(group)

@@ -11,7 +11,10 @@ import (
 )
 
 // recomputedCommands are those that the leader of the control group issues again by itself.
-var recomputedCommands = []string{"controller.change", "erasure.complete"}
+var recomputedCommands = []string{
+	"controller.change", "erasure.complete",
+	"erasure.start_links", "erasure.append_links", "erasure.advance_discovered", "erasure.set_unscanned_since", "erasure.expire_links",
+}
 
 // handleControlDivergence stops the node if only its control log holds a request of a
 // user. Its tombstones may then differ from the ledger, and a wipe would lose the request.

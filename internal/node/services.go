@@ -10,9 +10,11 @@ import (
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/datadir"
+	"github.com/torvik/tombline/internal/discovery"
 	"github.com/torvik/tombline/internal/diskspace"
 	"github.com/torvik/tombline/internal/erasure"
 	"github.com/torvik/tombline/internal/export"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/membership"
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/platform"
@@ -83,6 +85,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	if err := n.startReplicas(); err != nil {
 		return err
 	}
+	discovery.Serve(n.transport, n.tombstones, n.layouts, n)
 	query.NewServer(n.env, n.transport, n.tombstones, n)
 	n.engine = query.NewEngine(n.env, n.transport, n.agent, n.router)
 	if n.collector != nil {
@@ -176,6 +179,14 @@ func (n *node) OpenStorage(ctx context.Context, id cluster.PartitionID, minThrou
 		return nil, false, status.Errorf(status.Unavailable, "node %s has no storage role", n.Name)
 	}
 	return n.storage.OpenStorage(ctx, id, minThrough)
+}
+
+// OpenShard implements discovery.Copies.
+func (n *node) OpenShard(ctx context.Context, id layout.ShardID, through layout.Round) (*store.Snapshot, error) {
+	if n.shards == nil {
+		return nil, status.Errorf(status.Unavailable, "node %s has no storage role", n.Name)
+	}
+	return n.shards.OpenShard(ctx, id, through)
 }
 
 // OpenSpill implements query.Replicas.

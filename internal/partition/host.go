@@ -155,6 +155,7 @@ func (h *Host) registerMethods() {
 		})
 	handleOnReplica(h, FlushMethod, func(request *FlushRequest) cluster.PartitionID { return request.Partition },
 		func(r *replica, ctx context.Context, _ *FlushRequest) (*FlushResponse, error) { return r.flush(ctx) })
+	handleOnReplica(h, WaitForErasureMethod, func(request *WaitForErasureRequest) cluster.PartitionID { return request.Partition }, (*replica).waitForErasure)
 	handleOnReplica(h, DropCountMethod, func(request *DropCountRequest) cluster.PartitionID { return request.Partition }, (*replica).answerDropCount)
 	handleOnReplica(h, PollMethod, func(request *PollRequest) cluster.PartitionID { return request.Partition }, (*replica).answerPoll)
 	handleOnReplica(h, releaseMethod, func(request *releaseRequest) cluster.PartitionID { return request.Partition }, (*replica).releaseSlots)
