@@ -27,6 +27,12 @@ const (
 // appends: it runs on any core, where a hash table would be cold, so every lookup is
 // left to the Writer. The zero value is empty.
 type Builder struct {
+	// Pace, unless nil, is called about every thousand rows that a SliceReader adds or a Writer takes.
+	Pace func()
+	// Refill, unless nil, replaces the rows with the next part of a segment that is too large for
+	// the memory, and reports whether there was one. Whoever writes the rows calls it afterwards.
+	Refill func() (bool, error)
+
 	tables [len(record.Signals)]builderTable
 	links  linkTable
 	// symbols holds a value for each change of Resource, Scope or Name, with duplicates.
@@ -34,7 +40,8 @@ type Builder struct {
 	// offsets holds a value for each change of Position.Offset. A packed row has its index.
 	offsets []uint64
 	// pool, unless nil, supplies the chunks.
-	pool *Pool
+	pool         *Pool
+	fingerprints []uint64
 }
 
 // builderTable holds the rows of one signal.
@@ -121,14 +128,13 @@ func (b *Builder) getCapacityBytes() int {
 func (b *Builder) Add(rows []record.Row) {
 	var values [symbolColumnCount][]byte
 	var symbols [symbolColumnCount]uint32
+	var fixed rowValues
 	hasSymbols := false
 	for index := range rows {
 		source := &rows[index]
-		if len(b.offsets) == 0 || b.offsets[len(b.offsets)-1] != source.Position.Offset {
-			b.offsets = append(b.offsets, source.Position.Offset)
-		}
+		offsetIndex := b.addOffset(source.Position.Offset)
 		if source.Signal == record.Links {
-			b.links.add(linkRow{digest: splitTraceID(&source.TraceID), time: source.Time, offset: uint64(len(b.offsets) - 1), ordinal: source.Position.Ordinal, partition: source.Position.Partition}, source.Owners)
+			b.links.add(linkRow{digest: splitTraceID(&source.TraceID), time: source.Time, offset: offsetIndex, ordinal: source.Position.Ordinal, partition: source.Position.Partition}, source.Owners)
 			continue
 		}
 		for column, value := range [...]*[]byte{&source.Resource, &source.Scope, &source.Name} {
@@ -138,8 +144,22 @@ func (b *Builder) Add(rows []record.Row) {
 			}
 		}
 		hasSymbols = true
-		b.tables[source.Signal-1].add(source, &symbols, len(b.offsets)-1, b.pool)
+		fixed.time, fixed.duration, fixed.offset, fixed.ordinal = source.Time, source.Duration, offsetIndex, source.Position.Ordinal
+		fixed.traceID[0], fixed.traceID[1] = littleEndian.Uint64(source.TraceID[:]), littleEndian.Uint64(source.TraceID[8:])
+		fixed.spanID, fixed.parentID = littleEndian.Uint64(source.SpanID[:]), littleEndian.Uint64(source.ParentSpanID[:])
+		fixed.kind, fixed.status, fixed.partition = source.Kind, source.Status, source.Position.Partition
+		b.fingerprints = appendFingerprints(b.fingerprints[:0], source.Subjects[:len(source.Subjects)-int(source.InheritedTokenCount)])
+		subjects := subjectList{b.fingerprints, uint32(len(b.fingerprints)) - source.MentionCount}
+		b.tables[source.Signal-1].add(&fixed, &symbols, subjects, source.Owners, source.Attributes, source.Body, source.Rest, b.pool)
 	}
+}
+
+// addOffset returns the index in b.offsets for the next row, which has offset.
+func (b *Builder) addOffset(offset uint64) uint64 {
+	if len(b.offsets) == 0 || b.offsets[len(b.offsets)-1] != offset {
+		b.offsets = append(b.offsets, offset)
+	}
+	return uint64(len(b.offsets) - 1)
 }
 
 // TranslateOffsets replaces the Position.Offset of each row, an index of offsets, with that element.
@@ -151,9 +171,8 @@ func (b *Builder) TranslateOffsets(offsets []uint64) {
 
 func prefetchValue(value []byte) { prefetch(value[:min(len(value), maxPrefetchBytes)]) }
 
-func (t *builderTable) add(source *record.Row, symbols *[symbolColumnCount]uint32, offsetIndex int, pool *Pool) {
-	subjects := source.Subjects[:len(source.Subjects)-int(source.InheritedTokenCount)]
-	size := (packedRowBytes + 8*len(subjects) + ownerBytes*len(source.Owners) + len(source.Attributes) + len(source.Body) + len(source.Rest) + rowAlignment - 1) &^ (rowAlignment - 1)
+func (t *builderTable) add(values *rowValues, symbols *[symbolColumnCount]uint32, subjects subjectList, owners []record.Owner, attributes, body, rest []byte, pool *Pool) {
+	size := (packedRowBytes + 8*len(subjects.fingerprints) + ownerBytes*len(owners) + len(attributes) + len(body) + len(rest) + rowAlignment - 1) &^ (rowAlignment - 1)
 	if len(t.chunks) == 0 || len(t.chunks[len(t.chunks)-1])+size > chunkBytes {
 		t.chunks = append(t.chunks, pool.acquireChunk(size))
 	}
@@ -165,28 +184,30 @@ func (t *builderTable) add(source *record.Row, symbols *[symbolColumnCount]uint3
 		prefetchValue((*chunk)[ahead : ahead+size])
 	}
 	packed, tail := (*packedRow)(unsafe.Pointer(&(*chunk)[start])), (*chunk)[start+packedRowBytes:]
-	packed.time, packed.duration, packed.offset, packed.ordinal = source.Time, source.Duration, uint64(offsetIndex), source.Position.Ordinal
-	traceLow, traceHigh := littleEndian.Uint64(source.TraceID[:]), littleEndian.Uint64(source.TraceID[8:])
-	packed.traceID[0], packed.traceID[1] = traceLow, traceHigh
-	packed.spanID, packed.parentID = littleEndian.Uint64(source.SpanID[:]), littleEndian.Uint64(source.ParentSpanID[:])
-	packed.kind, packed.status, packed.partition, packed.ownerCount = source.Kind, source.Status, source.Position.Partition, uint32(len(source.Owners))
-	packed.subjectCount, packed.namedCount, packed.attributeBytes = uint32(len(subjects)), uint32(len(subjects))-source.MentionCount, uint32(len(source.Attributes))
-	packed.bodyBytes, packed.restBytes = uint32(len(source.Body)), uint32(len(source.Rest))
+	// Copying the struct would load 16 bytes at a time, which waits for the narrower stores of the caller.
+	traceLow, traceHigh := values.traceID[0], values.traceID[1]
+	packed.time, packed.duration, packed.offset, packed.ordinal = values.time, values.duration, values.offset, values.ordinal
+	packed.traceID[0], packed.traceID[1], packed.spanID, packed.parentID = traceLow, traceHigh, values.spanID, values.parentID
+	packed.kind, packed.status, packed.partition, packed.ownerCount = values.kind, values.status, values.partition, uint32(len(owners))
+	packed.subjectCount, packed.namedCount, packed.attributeBytes = uint32(len(subjects.fingerprints)), subjects.namedCount, uint32(len(attributes))
+	packed.bodyBytes, packed.restBytes = uint32(len(body)), uint32(len(rest))
 
-	key, hasKey := FindClusteringKey(source)
-	if hasKey {
-		key++
+	var key uint64
+	if len(owners) > 0 {
+		key = FingerprintSubject(owners[0].Digest) + 1
+	} else if subjects.namedCount > 0 {
+		key = subjects.fingerprints[0] + 1
 	}
-	for index := range subjects {
-		*(*uint64)(unsafe.Pointer(&tail[8*index])) = FingerprintSubject(subjects[index])
+	for index, fingerprint := range subjects.fingerprints {
+		*(*uint64)(unsafe.Pointer(&tail[8*index])) = fingerprint
 	}
-	tail = tail[8*len(subjects):]
-	for _, owner := range source.Owners {
+	tail = tail[8*len(subjects.fingerprints):]
+	for _, owner := range owners {
 		*(*record.Owner)(unsafe.Pointer(&tail[0])), tail = owner, tail[ownerBytes:]
 	}
-	tail = tail[copy(tail, source.Attributes):]
-	if len(source.Body)+len(source.Rest) > 0 {
-		copy(tail[copy(tail, source.Body):], source.Rest)
+	tail = tail[copy(tail, attributes):]
+	if len(body)+len(rest) > 0 {
+		copy(tail[copy(tail, body):], rest)
 	}
 	if len(t.rows) == cap(t.rows) {
 		t.rows = growArena(t.rows, 1)

@@ -15,6 +15,7 @@ const (
 	DefaultPageBytes = 16 << 10
 	// Writes end at multiples of writeBufferBytes, which lets the page cache use large folios.
 	writeBufferBytes = 256 << 10
+	paceRowCount     = 512
 )
 
 // WriterOptions are the parameters of a new segment.
@@ -168,6 +169,9 @@ func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRo
 			data := t.getBytesFrom(ahead.start)
 			prefetchValue(data[:min(len(data), int(ahead.end-ahead.start)*rowAlignment)])
 			resources.prefetchNewValue(ahead.symbols[symbolResource])
+		}
+		if index%paceRowCount == 0 && b.Pace != nil {
+			b.Pace()
 		}
 		r := &rows[index]
 		packed, fingerprints, owners, text := t.unpack(r.start)

@@ -39,23 +39,34 @@ func (c *Chain) buildDraft(ctx context.Context, builder *segment.Builder, offset
 	}
 	metadata := segment.Metadata{Offsets: offsets, Stamp: result, Arrival: arrival.UnixNano()}
 	err = s.encodeDraft(ctx, d, pace, metadata, func(writer *segment.Writer) error {
-		if builder == nil {
-			return nil
+		for hasRows := builder != nil; hasRows; {
+			err := c.addBuilder(ctx, writer, builder, offsets, stamp, view)
+			if hasRows = false; err == nil && builder.Refill != nil {
+				hasRows, err = builder.Refill()
+			}
+			if err != nil {
+				return err
+			}
 		}
-		if stamp.Rules < view.Stamp().Rules {
-			return addReindexedRows(ctx, writer, view, c.getRowOffsets(offsets), builder.ForEachRow)
-		}
-		erased, err := s.manager.newErasurePredicate(view, stamp.Sequence)
-		if err != nil {
-			return err
-		}
-		return writer.AddBuilder(builder, erased)
+		return nil
 	})
 	if err != nil {
 		s.finishDraft(d)
 		return nil, err
 	}
 	return d, nil
+}
+
+// addBuilder writes the rows of builder, which have stamp, at the stamp of view.
+func (c *Chain) addBuilder(ctx context.Context, writer *segment.Writer, builder *segment.Builder, offsets Range, stamp watermark.Stamp, view *tombstone.View) error {
+	if stamp.Rules < view.Stamp().Rules {
+		return addReindexedRows(ctx, writer, view, c.getRowOffsets(offsets), builder.ForEachRow)
+	}
+	erased, err := c.set.manager.newErasurePredicate(view, stamp.Sequence)
+	if err != nil {
+		return err
+	}
+	return writer.AddBuilder(builder, erased)
 }
 
 // waitForStamp returns a view whose stamp covers stamp.
