@@ -209,15 +209,22 @@ func (r *replica) Close() error {
 	return nil
 }
 
+// mustBeKept reports whether failure is a divergence of a replica that must not be destroyed yet.
+func (r *replica) mustBeKept(failure error) bool {
+	return errors.Is(failure, multiraft.ErrDiverged) && !r.isReplaceable.Load()
+}
+
 // Acknowledge implements replicaset.Consumer.
 func (r *replica) Acknowledge() []cluster.Acknowledgement {
 	raftStatus := r.group.Status()
 	r.mutex.Lock()
-	logWatermark, failure, diskError := r.checkpoint.Erased, r.failure, r.diskError
+	logWatermark, failure, diskError := r.checkpoint.Erased, errors.Join(r.failure, raftStatus.Failure), r.diskError
 	r.mutex.Unlock()
 	logCause := replicaset.CauseLagging
 	switch {
-	case failure != nil || raftStatus.Failure != nil:
+	case r.mustBeKept(failure):
+		logCause = replicaset.CauseDiverged
+	case failure != nil:
 		logCause = replicaset.CauseCorrupt
 	case diskError != nil:
 		logCause = replicaset.ClassifyError(diskError)
@@ -253,7 +260,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 		NeedsPeer: !isTableUsable, UnreachableStorage: r.listUnreachableStorage(),
 	}
 	if failure != nil {
-		replicaReport.Failure = failure.Error()
+		replicaReport.Failure, replicaReport.HoldsOnlyCopy = failure.Error(), r.mustBeKept(failure)
 	}
 	r.repairer.AddToReport(&replicaReport)
 	report.Replicas = append(report.Replicas, replicaReport)
