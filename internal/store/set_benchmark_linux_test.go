@@ -68,7 +68,7 @@ func BenchmarkLargeSet(b *testing.B) {
 	burstCount := groupCount * ridersPerFile / 2
 	start, startCPU := time.Now(), getCPUTime(b)
 	eraseRiders(burstCount)
-	waitForSequence(erasedCount - burstCount + initialSweepLength/2)
+	waitForSequence(erasedCount - burstCount + minSweepWeight/2)
 	b.ReportMetric(time.Since(start).Seconds(), "first-64-s")
 	waitForSequence(erasedCount)
 	b.ReportMetric(float64(burstCount)/time.Since(start).Seconds(), "erasures/s")

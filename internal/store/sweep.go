@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/torvik/tombline/internal/status"
@@ -17,10 +18,10 @@ const (
 	// maxSweepPause, so that frequent erasures share a sweep. A new segment does not wait.
 	sweepPauseFactor = 3
 	maxSweepPause    = 2 * time.Second
-	// A sweep takes at most initialSweepLength ledger entries. While more are waiting, that
-	// length is adapted so that a sweep takes targetSweepTime, and each one completes erasures.
-	initialSweepLength = 128
-	targetSweepTime    = 20 * time.Second
+	// A sweep ends at a weight of minSweepWeight. While more is waiting, that weight grows until
+	// a sweep takes targetSweepTime. It never shrinks below, because each sweep has a fixed cost.
+	minSweepWeight  = 128
+	targetSweepTime = 20 * time.Second
 )
 
 // sweepProgress belongs to the scrub task.
@@ -28,8 +29,8 @@ type sweepProgress struct {
 	// The task takes no newer view than view before nextTime.
 	view     *tombstone.View
 	nextTime time.Time
-	// length is the number of ledger entries in the next sweep, or 0 for initialSweepLength.
-	length uint64
+	// weight is that of the next sweep, unless it is below minSweepWeight.
+	weight int
 }
 
 // needsSweep reports whether view has tombstones that the class is not scrubbed against.
@@ -57,11 +58,11 @@ func (s *Set) runSweep(ctx context.Context) (time.Duration, error) {
 	if !isPaused {
 		progress.view = s.manager.tombstones.View()
 	}
-	length := cmp.Or(progress.length, initialSweepLength)
+	weight := min(max(progress.weight, minSweepWeight), maxListedTombstoneCount)
 	var entries []*entry
 	s.mutex.Lock()
 	swept := s.findSweptSequenceLocked(progress.view)
-	view := progress.view.Truncate(swept + length).LimitLinks(swept, s.manager.fingerprints.maxCount)
+	view := limitSweep(progress.view, swept, weight).LimitLinks(swept, s.manager.fingerprints.maxCount)
 	for class, members := range s.classes {
 		if !class.needsSweep(view) {
 			continue
@@ -82,23 +83,30 @@ func (s *Set) runSweep(ctx context.Context) (time.Duration, error) {
 	case err != nil:
 		return never, err
 	case view != progress.view:
-		progress.length = adaptSweepLength(length, elapsed)
+		progress.weight = int(time.Duration(weight) * targetSweepTime / max(elapsed, targetSweepTime/4))
 		return 0, nil
 	case !isPaused && len(entries) > 0:
 		progress.nextTime = time.Now().Add(min(sweepPauseFactor*elapsed, maxSweepPause))
 	}
-	progress.length = 0
+	progress.weight = 0
 	if view.Stamp() != s.manager.tombstones.View().Stamp() {
 		return time.Until(progress.nextTime), nil
 	}
 	return never, nil
 }
 
-// adaptSweepLength returns the length of the sweep after one of length that took elapsed.
-// It must be able to grow across the 2^51 sequences that a recovery of the ledger skips.
-func adaptSweepLength(length uint64, elapsed time.Duration) uint64 {
-	const maxSweepLength = 1 << 60
-	return uint64(min(max(float64(length)*float64(targetSweepTime)/float64(max(elapsed, targetSweepTime/4)), 1), maxSweepLength))
+// limitSweep truncates view at the first ledger entry that brings those after sequence to weight.
+// A tombstone and a full link entry each weigh 1. Sequences do not count, because they have gaps.
+func limitSweep(view *tombstone.View, sequence uint64, weight int) *tombstone.View {
+	weighAfter := func(after uint64) int {
+		return view.CountAfter(after) + view.CountLinksAfter(after)/tombstone.MaxEntryLinkCount
+	}
+	excess := weighAfter(sequence) - weight
+	if excess <= 0 {
+		return view
+	}
+	index := sort.Search(int(view.Stamp().Sequence-sequence), func(index int) bool { return weighAfter(sequence+uint64(index)) <= excess })
+	return view.Truncate(sequence + uint64(index))
 }
 
 // scrubEntry scrubs the pinned entry e to at least the sequence of minimum.
@@ -110,7 +118,7 @@ func (s *Set) scrubEntry(ctx context.Context, e *entry, minimum watermark.Stamp)
 	defer end()
 	view, err := s.waitForStamp(ctx, minimum)
 	if err == nil {
-		err = s.sweep(ctx, []*entry{e}, view.Truncate(minimum.Sequence+initialSweepLength))
+		err = s.sweep(ctx, []*entry{e}, limitSweep(view, minimum.Sequence, minSweepWeight))
 	}
 	stamp, _ := s.getEntryState(e)
 	if err == nil && !stamp.Covers(minimum) {

@@ -11,8 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/record/recordtest"
 	"github.com/torvik/tombline/internal/require"
+	"github.com/torvik/tombline/internal/tombstone"
 )
 
 func TestBurstOfErasuresCompletesInOrderAndBlocksNoCopy(t *testing.T) {
@@ -24,7 +26,7 @@ func TestBurstOfErasuresCompletesInOrderAndBlocksNoCopy(t *testing.T) {
 			}
 			return nil
 		})
-		const erasureCount = 6 * initialSweepLength
+		const erasureCount = 6 * minSweepWeight
 		require.NoError(t, f.scrubSlot.Acquire(t.Context(), 1))
 		for index := range erasureCount {
 			if index%32 == 0 {
@@ -38,12 +40,28 @@ func TestBurstOfErasuresCompletesInOrderAndBlocksNoCopy(t *testing.T) {
 		stream, err := openStream(f.Store, Range{Through: math.MaxUint64}, f.ledger.set.View().Stamp())
 		require.NoError(t, errors.Join(err, stream.Close()))
 		sequence := f.Status().Scrubbed.Sequence
-		if sequence < initialSweepLength || sequence == erasureCount {
+		if sequence < minSweepWeight || sequence == erasureCount {
 			t.Fatalf("scrubbed sequence = %d after the copy, expected a part of the %d erasures", sequence, erasureCount)
 		}
 		f.ledger.auditDirectory(f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger.set.View().Truncate(sequence), f.rows)
 		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
 		time.Sleep(10 * time.Minute)
+		f.requireScrubbed()
+	})
+}
+
+// A recovery of the controllers continues at a far higher sequence.
+func TestSweepCrossesAGapOfSequences(t *testing.T) {
+	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+		f.append(1, 4)
+		require.NoError(t, f.ledger.set.Apply(tombstone.Delta{Through: 1 << 50}))
+		for index := range 2 * minSweepWeight {
+			f.ledger.erase(record.SubjectDigest{byte(index)})
+		}
+		if actual, expected := limitSweep(f.ledger.set.View(), 0, minSweepWeight).Stamp().Sequence, uint64(1<<50+minSweepWeight); actual != expected {
+			t.Fatalf("the first sweep ends at sequence %d, expected %d", actual, expected)
+		}
+		settle()
 		f.requireScrubbed()
 	})
 }
