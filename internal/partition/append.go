@@ -1,25 +1,17 @@
 package partition
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/torvik/tombline/internal/idempotency"
-	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/platform"
-	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
-	"github.com/torvik/tombline/internal/tombstone"
 )
 
 const (
-	// maxPooledRowCount keeps the buffers of unusually large batches out of the pool.
-	maxPooledRowCount = 20_000
 	// A batch above largeBatchBytes exists in several copies on its way into a segment.
 	// A node inspects one such batch at a time, and builds one segment with any at a time.
 	largeBatchBytes = 16 << 20
@@ -29,103 +21,6 @@ const (
 
 // errStaleFilter means that an erasure entry overtook a batch.
 var errStaleFilter = errors.New("batch was filtered at an older stamp than the log")
-
-// inspection is one batch on its way into the log.
-type inspection struct {
-	batch  record.Batch
-	parsed otlp.ParseResult
-	// view is the tombstones that batch was filtered against.
-	view        *tombstone.View
-	drops       []dropCount
-	erasedCount int
-	// isModified is true if filter has removed a row or an exemplar.
-	isModified bool
-	sequences  []uint64
-	buffer     []byte
-}
-
-var inspectionPool = sync.Pool{New: func() any { return new(inspection) }}
-
-func (i *inspection) release() {
-	if cap(i.batch.Rows) <= maxPooledRowCount && cap(i.batch.Buffer) <= largeBatchBytes {
-		i.batch.Reset()
-		i.view, i.drops, i.erasedCount, i.isModified = nil, i.drops[:0], 0, false
-		inspectionPool.Put(i)
-	}
-}
-
-// isRemembered reports whether the batch gets an idempotency record. Without an
-// ID, equal payloads are the same batch only if each record has a time or a span ID.
-func (i *inspection) isRemembered(request *AppendRequest) bool {
-	return !request.IDIsDerived || !i.parsed.HasAnonymousRecord
-}
-
-// filter removes the rows and exemplars that match a tombstone of view, and counts
-// those rows for the earliest matching erasure. It makes no remote call (I3).
-func (i *inspection) filter(view *tombstone.View) error {
-	if i.view == nil || i.view.Stamp().Rules != view.Stamp().Rules {
-		if err := view.Matcher().FillSubjectsLimited(&i.batch); err != nil {
-			return err
-		}
-	}
-	i.view = view
-	rows, keptCount := i.batch.Rows, 0
-	sequences, matchCount, err := view.FindErasures(i.sequences, rows)
-	if i.sequences = sequences; err != nil || matchCount == 0 {
-		return err
-	}
-	for index, sequence := range sequences {
-		if sequence != 0 && rows[index].Signal == record.Metrics {
-			if sequence, err = view.RemoveErasedExemplars(&rows[index]); err != nil {
-				return err
-			}
-		}
-		if sequence != 0 {
-			i.drops = append(i.drops, dropCount{sequence: sequence, count: 1})
-			continue
-		}
-		rows[keptCount] = rows[index]
-		keptCount++
-	}
-	i.batch.Rows, i.erasedCount, i.drops = rows[:keptCount], i.erasedCount+len(rows)-keptCount, combineDrops(i.drops)
-	i.isModified = true
-	return nil
-}
-
-// encodeEntry returns the log entry of the rows that are left. It aliases neither i nor request.
-func (i *inspection) encodeEntry(request *AppendRequest, answer *idempotency.Record) []byte {
-	i.buffer = appendBatchHeader(i.buffer[:0], answer, i.isRemembered(request), i.drops, len(i.batch.Rows))
-	switch {
-	case len(i.batch.Rows) == 0:
-	case request.forwarded != nil && !i.isModified:
-		return bytes.Join([][]byte{i.buffer, request.forwarded.payload}, nil)
-	default:
-		i.buffer = record.AppendBatch(i.buffer, i.batch.Rows)
-	}
-	data := i.buffer
-	if len(data) > largeBatchBytes {
-		i.buffer = nil
-		return data
-	}
-	return bytes.Clone(data)
-}
-
-// combineDrops returns one dropCount for each sequence of drops, reusing its memory.
-func combineDrops(drops []dropCount) []dropCount {
-	if len(drops) == 0 {
-		return drops
-	}
-	slices.SortFunc(drops, func(a, b dropCount) int { return cmp.Compare(a.sequence, b.sequence) })
-	combined := drops[:1]
-	for _, drop := range drops[1:] {
-		if last := &combined[len(combined)-1]; last.sequence == drop.sequence {
-			last.count += drop.count
-		} else {
-			combined = append(combined, drop)
-		}
-	}
-	return combined
-}
 
 // appendBatch stores the batch of request once, and answers when two disks hold it (I1).
 func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
@@ -178,6 +73,12 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 
 	var proposed *proposal
 	for proposed == nil {
+		if inspected.isModified {
+			inspected.reset()
+			if err := inspected.load(request); err != nil {
+				return nil, err
+			}
+		}
 		if err := r.filterAtLogStamp(ctx, l, inspected); err != nil {
 			return nil, err
 		}
@@ -187,8 +88,9 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 	}
 	isClaimed = false // The proposal releases the claim, even if this call ends first.
 	rowCount := len(inspected.batch.Rows)
-	if rowCount > 0 {
-		proposed.rows.addBatch(r.host.Stores.GetPool(), proposed, inspected.batch.Rows)
+	// The build decodes an entry that is not added here, and reports its error.
+	if inspected.hasContent() && inspected.fillLinkRows(inspected.view.Digester(), first.ArrivalSeconds, inspected.droppedLinks) == nil {
+		proposed.rows.addBatch(r.host.Stores.GetPool(), proposed, &inspected.linkedBatch)
 	}
 	// The next request finds these buffers in the CPU cache.
 	inspected.release()
@@ -292,13 +194,15 @@ func (r *replica) filterAtLogStamp(ctx context.Context, l *leadership, inspected
 			return err
 		}
 	}
-	return inspected.filter(view)
+	return inspected.filter(view, time.Duration(r.getArrivalSeconds())*time.Second)
 }
+
+func (r *replica) getArrivalSeconds() uint64 { return uint64(max(r.host.Clock.Now().Unix(), 0)) }
 
 // proposeBatch fills answer and proposes the entry of inspected. The proposal takes over the claim.
 func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected *inspection, answer *idempotency.Record) (*proposal, error) {
 	*answer = idempotency.Record{
-		ID: request.ID, PayloadDigest: request.PayloadDigest, ArrivalSeconds: uint64(max(r.host.Clock.Now().Unix(), 0)),
+		ID: request.ID, PayloadDigest: request.PayloadDigest, ArrivalSeconds: r.getArrivalSeconds(),
 		ErasedCount: uint32(inspected.erasedCount), MalformedCount: uint32(inspected.parsed.RejectedCount), MalformedCause: inspected.parsed.RejectedCause,
 	}
 	data := inspected.encodeEntry(request, answer)
@@ -316,13 +220,13 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		return nil, err
 	}
 	proposed.claim = &answer.ID
-	if len(inspected.batch.Rows) > 0 {
-		proposed.rows = l.uncutRows
-	}
 	if l.uncutRowCount == 0 {
 		l.firstUncutAt, l.cutInterval = time.Now(), drawCutInterval(r.host.CutInterval, l.cutAt)
 	}
-	l.uncutRowCount += len(inspected.batch.Rows)
+	if inspected.hasContent() {
+		proposed.rows = l.uncutRows
+		l.uncutRowCount += max(len(inspected.batch.Rows), 1)
+	}
 	l.uncutBodyBytes += request.getBodyBytes()
 	if l.uncutRowCount >= maxRangeRowCount || l.uncutBodyBytes >= maxRangeBodyBytes {
 		l.mustCut = true

@@ -72,7 +72,7 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 			decoded.answer.Partition, decoded.answer.Offset = r.partition, offset
 			r.recordAnswer(decoded.answer)
 		}
-		if decoded.rowCount > 0 {
+		if decoded.rowCount > 0 || len(decoded.droppedLinks) > 0 {
 			if r.uncut == nil {
 				r.uncut = newSegmentRange(r.state)
 			}
@@ -101,7 +101,7 @@ func (r *replica) applyCut(index uint64, decoded *entry) {
 	if recoveryCount := decoded.update.RecoveryCount; recoveryCount > r.state.RecoveryCount {
 		if r.uncut == nil {
 			r.uncut = newSegmentRange(r.state)
-			r.uncut.arrivalSeconds = uint64(max(r.host.Clock.Now().Unix(), 0))
+			r.uncut.arrivalSeconds = r.getArrivalSeconds()
 		}
 		r.state.Offset = recoveryCount<<recoveryShift + index
 	}

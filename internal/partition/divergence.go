@@ -160,15 +160,18 @@ func (r *replica) resendBatches(divergence *multiraft.DivergenceError) error {
 // resendBatch sends decoded as its client would retry it, so the leader filters it again (I2).
 func (r *replica) resendBatch(ctx context.Context, decoded *entry) error {
 	var batch record.Batch
-	if decoded.rowCount == 0 {
+	signal := record.Traces
+	if decoded.rowCount > 0 {
+		if err := record.DecodeBatch(&batch, decoded.payload); err != nil {
+			return err
+		}
+		signal = batch.Rows[0].Signal
+	} else if len(decoded.droppedLinks) == 0 {
 		return nil
-	} else if err := record.DecodeBatch(&batch, decoded.payload); err != nil {
-		return err
 	}
-	signal := batch.Rows[0].Signal
 	request := &AppendRequest{
 		RecordCount: uint32(len(batch.Rows)), Signal: signal, ID: decoded.answer.ID, PayloadDigest: decoded.answer.PayloadDigest,
-		Body: otlp.AppendRequest(nil, signal, batch.Rows),
+		Body: otlp.AppendRequest(nil, signal, batch.Rows), resentLinks: decoded.droppedLinks,
 	}
 	request.Partition, _ = r.host.View.Map().RouteSlot(idempotency.GetSlot(request.ID)) // A map with a partition routes every slot.
 	if decoded.isRemembered {

@@ -15,7 +15,7 @@ import (
 )
 
 // entryVersion is the first byte of every entry; docs/format/partition-log.md has the layout.
-const entryVersion = 1
+const entryVersion = 2
 
 type entryKind byte
 
@@ -62,6 +62,8 @@ type entry struct {
 	isRemembered bool
 	drops        []dropCount
 	rowCount     uint64
+	// droppedLinks is the encoded link rows of the dropped records of a batch, or empty.
+	droppedLinks []byte
 	// payload is the encoded rows of a batch, or the tombstone.Delta of an erasure.
 	payload []byte
 
@@ -83,10 +85,10 @@ func appendDrops(dst []byte, drops []dropCount) []byte {
 }
 
 // appendBatchHeader appends a batch entry up to its encoded rows.
-func appendBatchHeader(dst []byte, answer *idempotency.Record, isRemembered bool, drops []dropCount, rowCount int) []byte {
+func appendBatchHeader(dst []byte, answer *idempotency.Record, isRemembered bool, drops []dropCount, droppedLinks []byte, rowCount int) []byte {
 	dst = append(dst, entryVersion, byte(kindBatch), codec.EncodeBool(isRemembered))
 	dst = appendDrops(idempotency.AppendRecord(dst, answer), drops)
-	return binary.AppendUvarint(dst, uint64(rowCount))
+	return binary.AppendUvarint(codec.AppendSized(dst, droppedLinks), uint64(rowCount))
 }
 
 func encodeDropsEntry(drops []dropCount) []byte {
@@ -130,8 +132,8 @@ func decodeEntry(data []byte) (entry, error) {
 	if len(data) < 2 {
 		return entry{}, errMalformedEntry
 	}
-	if data[0] != entryVersion {
-		return entry{}, fmt.Errorf("log entry has version %d, expected %d", data[0], entryVersion)
+	if data[0] == 0 || data[0] > entryVersion {
+		return entry{}, fmt.Errorf("log entry has version %d, expected 1 to %d", data[0], entryVersion)
 	}
 	decoded := entry{kind: entryKind(data[1])}
 	decoder := codec.Decoder{Data: data[2:]}
@@ -140,6 +142,9 @@ func decodeEntry(data []byte) (entry, error) {
 		decoded.isRemembered = decoder.ReadUvarint() != 0
 		decoded.answer = readRecord(&decoder)
 		decoded.drops = readDrops(&decoder)
+		if data[0] > 1 {
+			decoded.droppedLinks = decoder.ReadSized()
+		}
 		decoded.rowCount = decoder.ReadUvarint()
 		decoded.payload = decoder.Data
 	case kindDrops:
@@ -164,13 +169,18 @@ func decodeEntry(data []byte) (entry, error) {
 	return decoded, nil
 }
 
-// DecodeEntryRows replaces the rows of batch with those of a log entry, for an
-// offline audit. An entry that is no batch has none.
+// DecodeEntryRows replaces the rows of batch with the rows and link rows of a log entry, for
+// an offline audit. An entry that is no batch has none.
 func DecodeEntryRows(batch *record.Batch, entryData []byte) error {
 	batch.Reset()
 	decoded, err := decodeEntry(entryData)
-	if err != nil || decoded.rowCount == 0 {
-		return err
+	if err == nil && decoded.rowCount > 0 {
+		err = record.DecodeBatch(batch, decoded.payload)
 	}
-	return record.DecodeBatch(batch, decoded.payload)
+	if err == nil && len(decoded.droppedLinks) > 0 {
+		var links record.Batch
+		err = record.DecodeBatch(&links, decoded.droppedLinks)
+		batch.Rows = append(batch.Rows, links.Rows...)
+	}
+	return err
 }

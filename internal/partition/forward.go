@@ -73,7 +73,7 @@ func (r *AppendRequest) appendSummary(dst []byte, parsed otlp.ParseResult) []byt
 	} {
 		dst = binary.AppendUvarint(dst, uint64(number))
 	}
-	return append(dst, parsed.RejectedCause...)
+	return codec.AppendSized(append(dst, parsed.RejectedCause...), r.resentLinks)
 }
 
 // UnmarshalBinary decodes the output of AppendBinary, except for the rows. r aliases data.
@@ -90,7 +90,7 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 		bodyBytes: int(uint32(decoder.ReadUvarint())),
 		parsed:    otlp.ParseResult{HasAnonymousRecord: decoder.ReadUvarint() != 0, RejectedCount: int(uint32(decoder.ReadUvarint()))},
 	}
-	r.forwarded.parsed.RejectedCause = string(decoder.ReadSized())
+	r.forwarded.parsed.RejectedCause, r.resentLinks = string(decoder.ReadSized()), decoder.ReadSized()
 	if r.forwarded.payload = decoder.Data; decoder.Failed {
 		return errTruncatedMessage
 	}
@@ -123,6 +123,7 @@ func (r *AppendRequest) reserveMemory(ctx context.Context, budget *semaphore.Wei
 
 // load sets the rows of i from request.
 func (i *inspection) load(request *AppendRequest) (err error) {
+	i.resentLinks = request.resentLinks
 	if request.forwarded != nil {
 		i.parsed = request.forwarded.parsed
 		return record.DecodeBatch(&i.batch, request.forwarded.payload)

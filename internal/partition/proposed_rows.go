@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/segment"
 )
 
@@ -22,7 +21,7 @@ type proposedRows struct {
 }
 
 // addBatch copies the rows of proposed, which need not be committed yet.
-func (p *proposedRows) addBatch(pool *segment.Pool, proposed *proposal, rows []record.Row) {
+func (p *proposedRows) addBatch(pool *segment.Pool, proposed *proposal, batch *linkedBatch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isSealed {
@@ -31,8 +30,7 @@ func (p *proposedRows) addBatch(pool *segment.Pool, proposed *proposal, rows []r
 	if p.builder == nil {
 		p.builder = pool.AcquireBuilder()
 	}
-	setPositions(rows, uint64(len(p.proposals)))
-	p.builder.Add(rows)
+	batch.addToBuilder(p.builder, uint64(len(p.proposals)))
 	p.proposals = append(p.proposals, proposed)
 	p.sizeBytes.Store(int64(p.builder.SizeBytes()))
 }

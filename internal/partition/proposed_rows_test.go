@@ -10,6 +10,9 @@ import (
 )
 
 func TestOnlyAppliedProposalsReachTheBuilder(t *testing.T) {
+	makeBatch := func(name string) *linkedBatch {
+		return &linkedBatch{batch: record.Batch{Rows: []record.Row{{Signal: record.Logs, Name: []byte(name)}}}}
+	}
 	for _, testCase := range []struct{ offsets, expected map[string]uint64 }{
 		{offsets: map[string]uint64{"first": 7, "second": 9}, expected: map[string]uint64{"first": 7, "second": 9}},
 		{offsets: map[string]uint64{"first": 7, "not applied": 0}},
@@ -17,10 +20,10 @@ func TestOnlyAppliedProposalsReachTheBuilder(t *testing.T) {
 		var pool segment.Pool
 		var rows proposedRows
 		for name, offset := range testCase.offsets {
-			rows.addBatch(&pool, &proposal{offset: offset}, []record.Row{{Signal: record.Logs, Name: []byte(name)}})
+			rows.addBatch(&pool, &proposal{offset: offset}, makeBatch(name))
 		}
 		builder, addedOffsets := rows.takeBuilder(&pool)
-		rows.addBatch(&pool, &proposal{offset: 10}, []record.Row{{Signal: record.Logs, Name: []byte("after the build")}})
+		rows.addBatch(&pool, &proposal{offset: 10}, makeBatch("after the build"))
 		actual := map[string]uint64{}
 		require.NoError(t, builder.ForEachRow(func(row *record.Row) error {
 			actual[string(row.Name)] = row.Position.Offset

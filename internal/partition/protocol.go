@@ -25,6 +25,8 @@ type AppendRequest struct {
 
 	// forwarded replaces Body in a request from another node.
 	forwarded *forwardedBatch
+	// resentLinks is entry.droppedLinks of a batch that is sent again from a diverged log.
+	resentLinks []byte
 }
 
 // AppendResponse is the answer to an AppendRequest. A replayed one repeats the

@@ -3,18 +3,20 @@ package partition
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/store"
+	"github.com/torvik/tombline/internal/tombstone"
 	"github.com/torvik/tombline/internal/watermark"
 )
 
 // loggedBatch is the encoded rows of one entry.
 type loggedBatch struct {
-	offset  uint64
-	payload []byte
+	offset, arrivalSeconds uint64
+	payload, droppedLinks  []byte
 }
 
 // segmentRange is the batches between two cuts, which become one segment.
@@ -45,15 +47,22 @@ func newSegmentRange(current state) *segmentRange {
 }
 
 func (s *segmentRange) appendBatch(offset uint64, decoded *entry) {
-	s.batches = append(s.batches, loggedBatch{offset: offset, payload: decoded.payload})
-	s.payloadBytes += len(decoded.payload)
+	s.batches = append(s.batches, loggedBatch{offset: offset, arrivalSeconds: decoded.answer.ArrivalSeconds, payload: decoded.payload, droppedLinks: decoded.droppedLinks})
+	s.payloadBytes += len(decoded.payload) + len(decoded.droppedLinks)
 	s.arrivalSeconds = max(s.arrivalSeconds, decoded.answer.ArrivalSeconds)
 }
 
-func setPositions(rows []record.Row, offset uint64) {
-	for ordinal := range rows {
-		rows[ordinal].Position = record.Position{Offset: offset, Ordinal: uint32(ordinal)}
+// decode replaces the content of dst with the rows of l, matched under view, and their link rows.
+func (l *loggedBatch) decode(dst *linkedBatch, view *tombstone.View) error {
+	if len(l.payload) == 0 {
+		dst.batch.Reset()
+	} else if err := record.DecodeBatch(&dst.batch, l.payload); err != nil {
+		return err
 	}
+	if err := view.Matcher().FillNamings(&dst.batch, &dst.namings, math.MaxInt); err != nil {
+		return err
+	}
+	return dst.fillLinkRows(view.Digester(), l.arrivalSeconds, l.droppedLinks)
 }
 
 // buildSegment durably appends the segment of cutRange to the spill.
@@ -75,17 +84,15 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 	// snapshot that it never installed. The spill has the committed records.
 	offsets := cutRange.offsets
 	offsets.After = max(offsets.After, r.spill.Status().Through)
-	var batch record.Batch
+	var batch linkedBatch
 	for _, logged := range cutRange.batches {
 		if _, added := addedOffsets[logged.offset]; added || logged.offset <= offsets.After {
 			continue
 		}
-		if err := record.DecodeBatch(&batch, logged.payload); err != nil {
+		if err := logged.decode(&batch, view); err != nil {
 			return fmt.Errorf("decode the batch at offset %d: %w", logged.offset, err)
 		}
-		view.Matcher().FillSubjects(&batch)
-		setPositions(batch.Rows, logged.offset)
-		builder.Add(batch.Rows)
+		batch.addToBuilder(builder, logged.offset)
 	}
 	return r.spill.Build(ctx, builder, offsets, cutRange.filtered, time.Unix(int64(cutRange.arrivalSeconds), 0))
 }
