@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/workload"
 	"github.com/torvik/tombline/test/harness"
 )
@@ -115,8 +116,8 @@ type sentRecords struct {
 	streamCount int
 	// The riders below erasedRiderCount, who are the most active, are erased.
 	erasedRiderCount workload.Rider
-	// counts and totals may be read only while no traffic runs.
-	counts map[client.Signal]*[checkedRiderCount]int
+	// tally and totals may be read only while no traffic runs.
+	tally  *workload.Tally
 	totals map[client.Signal]int
 }
 
@@ -124,11 +125,8 @@ type sentRecords struct {
 const checkedRiderCount = 10
 
 func newSentRecords(config workload.Config) *sentRecords {
-	sent := &sentRecords{load: workload.New(config), counts: map[client.Signal]*[checkedRiderCount]int{}, totals: map[client.Signal]int{}}
-	for _, signal := range allSignals {
-		sent.counts[signal] = new([checkedRiderCount]int)
-	}
-	return sent
+	tally := workload.NewTally(func(rider workload.Rider) bool { return rider < checkedRiderCount })
+	return &sentRecords{load: workload.New(config), tally: tally, totals: map[client.Signal]int{}}
 }
 
 // startTraffic sends and records batchCount more batches. Earlier traffic must have ended.
@@ -139,11 +137,7 @@ func (s *sentRecords) startTraffic(t *testing.T, nodes []*harness.Node, batchCou
 		onAck: func(batch *workload.Batch) {
 			signal := client.Signal(batch.Signal.String())
 			s.totals[signal] += len(batch.Riders)
-			for _, rider := range batch.Riders {
-				if rider < checkedRiderCount {
-					s.counts[signal][rider]++
-				}
-			}
+			s.tally.AddBatch(batch)
 		},
 	})
 }
@@ -165,14 +159,16 @@ func (s *sentRecords) listErasedIDs() (riderIDs []string) {
 // expectCounts waits until node counts exactly the acknowledged records less those of the erased riders.
 func (s *sentRecords) expectCounts(t *testing.T, node *harness.Node) {
 	t.Helper()
-	for _, signal := range allSignals {
-		total, counts := s.totals[signal], *s.counts[signal]
-		for rider := range s.erasedRiderCount {
-			total, counts[rider] = total-counts[rider], 0
-		}
-		waitForCount(t, node, signal, workload.RunKey, s.load.RunID(), total)
-		for rider, count := range counts {
-			waitForCount(t, node, signal, workload.RiderKey, s.load.RiderID(workload.Rider(rider)), count)
+	for _, stored := range record.Signals {
+		signal := client.Signal(stored.String())
+		erasedCount := s.tally.CountErased(stored, func(rider workload.Rider) bool { return rider < s.erasedRiderCount })
+		waitForCount(t, node, signal, workload.RunKey, s.load.RunID(), s.totals[signal]-int(erasedCount))
+		for rider := range workload.Rider(checkedRiderCount) {
+			expectedCount := 0
+			if rider >= s.erasedRiderCount {
+				expectedCount = int(s.tally.CountNamed(stored, rider))
+			}
+			waitForCount(t, node, signal, workload.RiderKey, s.load.RiderID(rider), expectedCount)
 		}
 	}
 }

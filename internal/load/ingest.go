@@ -166,7 +166,7 @@ func (r *servicesRun) dispatchBatches(ctx, sending context.Context, group *errgr
 func (r *servicesRun) sendBatch(ctx context.Context, batch *sentBatch, isRetry bool, start time.Time) error {
 	var minDroppedCount, maxDroppedCount int64
 	if r.riders != nil && !isRetry {
-		minDroppedCount = r.riders.countRecords(batch.Riders, erasureCompleted)
+		minDroppedCount = r.riders.countRequiredDrops(&batch.Batch)
 	}
 	if !isRetry {
 		batch.ingestID = r.connection.sender.NewIngestID()
@@ -185,8 +185,8 @@ func (r *servicesRun) sendBatch(ctx context.Context, batch *sentBatch, isRetry b
 		}
 	} else {
 		if r.riders != nil {
-			r.riders.addRecords(batch.Signal, batch.Riders)
-			maxDroppedCount = r.riders.countRecords(batch.Riders, erasureRequested)
+			r.riders.addBatch(&batch.Batch)
+			maxDroppedCount = r.riders.countAllowedDrops(&batch.Batch)
 		}
 		if ack.RejectedCount < minDroppedCount || ack.RejectedCount > maxDroppedCount {
 			r.addViolation("batch %s had %d records rejected (%s), expected %d to %d", batch.ingestID, ack.RejectedCount, ack.Message, minDroppedCount, maxDroppedCount)

@@ -2,6 +2,7 @@ package load
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -11,58 +12,71 @@ import (
 
 // The states of a rider after the initial 0. They only go forward.
 const (
-	riderActive uint32 = iota + 1
-	erasureRequested
+	erasureRequested uint32 = iota + 1
 	erasureCompleted
 )
 
-// riderTable counts the acknowledged records of each rider. Whatever the order
-// of batches and erasures, the cluster must end up with all acknowledged records
-// but those of the erased riders, so the expected count is exact.
+// minErasableRiderCount riders, evenly spread over the ranks, can be erased. Only their traces are kept in memory.
+const minErasableRiderCount = 100_000
+
+// riderTable knows which acknowledged records the erasures of a run must remove.
 type riderTable struct {
-	entries []riderEntry
+	stride workload.Rider
+	// states has an element for each erasable rider.
+	states []atomic.Uint32
 
-	mutex          sync.Mutex
-	active, erased []workload.Rider
-}
-
-type riderEntry struct {
-	state        atomic.Uint32
-	recordCounts [len(record.Signals)]atomic.Uint32
+	mutex  sync.Mutex
+	tally  *workload.Tally
+	active []workload.Rider
 }
 
 func newRiderTable(riderCount int) *riderTable {
-	return &riderTable{entries: make([]riderEntry, riderCount)}
+	stride := max(riderCount/minErasableRiderCount, 1)
+	t := &riderTable{stride: workload.Rider(stride), states: make([]atomic.Uint32, riderCount/stride+1)}
+	t.tally = workload.NewTally(t.isErasable)
+	return t
 }
 
-func (t *riderTable) addRecords(signal record.Signal, riders []workload.Rider) {
-	var newRiders []workload.Rider
-	for _, rider := range riders {
-		if rider == workload.NoRider {
-			continue
-		}
-		entry := &t.entries[rider]
-		if entry.recordCounts[signal-record.Traces].Add(1) == 1 && entry.state.CompareAndSwap(0, riderActive) {
-			newRiders = append(newRiders, rider)
-		}
-	}
+func (t *riderTable) isErasable(rider workload.Rider) bool {
+	return rider != workload.NoRider && rider%t.stride == t.stride/2
+}
+
+func (t *riderTable) hasReached(rider workload.Rider, state uint32) bool {
+	return t.isErasable(rider) && t.states[rider/t.stride].Load() >= state
+}
+
+func (t *riderTable) isRequested(rider workload.Rider) bool {
+	return t.hasReached(rider, erasureRequested)
+}
+
+func (t *riderTable) addBatch(batch *workload.Batch) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.active = append(t.active, newRiders...)
+	t.active = append(t.active, t.tally.AddBatch(batch)...)
 }
 
-// countRecords returns how many elements of riders have reached minState.
-func (t *riderTable) countRecords(riders []workload.Rider, minState uint32) (count int64) {
-	for _, rider := range riders {
-		if rider != workload.NoRider && t.entries[rider].state.Load() >= minState {
+// countRequiredDrops returns how many records of batch name a rider whose erasure is completed.
+func (t *riderTable) countRequiredDrops(batch *workload.Batch) (count int64) {
+	for _, rider := range batch.Riders {
+		if t.hasReached(rider, erasureCompleted) {
 			count++
 		}
 	}
 	return count
 }
 
-// startErasure picks a rider uniformly among those that have records, so that
-// every erasure has work to do. It returns false if there is none.
+// countAllowedDrops returns how many records of batch name, or can be linked to, a rider whose erasure is requested.
+func (t *riderTable) countAllowedDrops(batch *workload.Batch) (count int64) {
+	for index, rider := range batch.Riders {
+		if t.isRequested(rider) || rider == workload.NoRider && slices.ContainsFunc(batch.Traces[index].Riders[:], t.isRequested) {
+			count++
+		}
+	}
+	return count
+}
+
+// startErasure picks a rider uniformly among the erasable ones that have records, so
+// that every erasure has work to do. It returns false if there is none.
 func (t *riderTable) startErasure() (workload.Rider, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -72,19 +86,15 @@ func (t *riderTable) startErasure() (workload.Rider, bool) {
 	index, lastIndex := rand.IntN(len(t.active)), len(t.active)-1
 	rider := t.active[index]
 	t.active[index], t.active = t.active[lastIndex], t.active[:lastIndex]
-	t.erased = append(t.erased, rider)
-	t.entries[rider].state.Store(erasureRequested)
+	t.states[rider/t.stride].Store(erasureRequested)
 	return rider, true
 }
 
 func (t *riderTable) completeErasure(rider workload.Rider) {
-	t.entries[rider].state.Store(erasureCompleted)
+	t.states[rider/t.stride].Store(erasureCompleted)
 }
 
 // countErasedRecords requires that no other call is in progress.
-func (t *riderTable) countErasedRecords(signal record.Signal) (count int64) {
-	for _, rider := range t.erased {
-		count += int64(t.entries[rider].recordCounts[signal-record.Traces].Load())
-	}
-	return count
+func (t *riderTable) countErasedRecords(signal record.Signal) int64 {
+	return t.tally.CountErased(signal, t.isRequested)
 }
