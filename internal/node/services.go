@@ -22,7 +22,6 @@ import (
 	"github.com/torvik/tombline/internal/reader"
 	"github.com/torvik/tombline/internal/replicaset"
 	"github.com/torvik/tombline/internal/routing"
-	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/shard"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/storage"
@@ -65,6 +64,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.router = routing.NewRouter(n.agent)
 	tombstoneOptions := tombstone.Options{
 		FlushCount:   n.TombstoneFlushCount,
+		IndexKey:     datadir.DeriveIndexKey(clusterKey),
 		OnCorruption: func(err error) { stop(fmt.Errorf("%w: %w", err, membership.ErrRestart)) },
 	}
 	if n.tombstones, err = tombstone.OpenWithOptions(n.env, n.getPath(datadir.Tombstones), datadir.DeriveDigestKey(clusterKey), tombstoneOptions); err != nil {
@@ -80,7 +80,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.readers = reader.NewRegistry(n.env, n.tombstones, n.erasures.ReadHead)
 	n.onClose(n.readers.Close)
 	n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerReader, n.readers.Watermark})
-	n.stores = store.NewManager(n.env, n.tombstones, store.Config{IndexKey: security.DeriveKey(clusterKey, "trace index")})
+	n.stores = store.NewManager(n.env, n.tombstones, store.Config{IndexKey: datadir.DeriveIndexKey(clusterKey)})
 	n.onClose(n.stores.Close)
 	if err := n.startReplicas(); err != nil {
 		return err
@@ -103,7 +103,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 		n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerExport, n.exports.Watermark})
 	}
 
-	if n.hasRole(cluster.RoleController) && len(n.Config.Matching.Keys)+len(n.Config.Matching.Markers)+len(n.Config.Matching.ExemptKeys) > 0 {
+	if n.hasRole(cluster.RoleController) && len(n.Config.Matching.Keys)+len(n.Config.Matching.Markers)+len(n.Config.Matching.ExemptKeys)+len(n.Config.Matching.OtherPartyKeys) > 0 {
 		n.workers.Go(func() { n.ensureRules(ctx) })
 	}
 	n.isStarted.Store(true)

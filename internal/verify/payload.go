@@ -156,6 +156,10 @@ func (r *Recorder) encodeBatch(batchIndex int, batch Batch) (body []byte, conten
 		if subjectIndex != noSubject {
 			r.putSubject(resource, attributes, id, subjectIndex)
 		}
+		// The spans of a batch share a trace, so one that names nobody would be linked to its subjects.
+		if batch.Signal == signalTraces && (subjectIndex == noSubject || getSubjectVariant(id) == addedAliasVariant) {
+			attributes.PutStr("userId", "never-erased")
+		}
 	}
 	isJSON := batchIndex%5 == 4
 	switch {
