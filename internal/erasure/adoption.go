@@ -105,6 +105,9 @@ func addCompatibleRules(current, lost subject.Rules) subject.Rules {
 	for _, marker := range lost.Markers {
 		additions = append(additions, subject.Rules{Markers: []subject.Marker{marker}})
 	}
+	for _, key := range lost.OtherPartyKeys {
+		additions = append(additions, subject.Rules{OtherPartyKeys: []string{key}})
+	}
 	for index, addition := range additions {
 		if extended, _, err := current.Extend(addition); err == nil {
 			if current = extended; index == 0 {

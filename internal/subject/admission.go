@@ -100,5 +100,10 @@ func (r Rules) CheckAddition(addition Rules) error {
 			return status.Errorf(status.InvalidArgument, "markers[%d].key %v", index, err)
 		}
 	}
+	for index, key := range addition.OtherPartyKeys {
+		if err := r.CheckAddition(Rules{Keys: []KeyRule{{Key: key}}}); err != nil {
+			return status.Errorf(status.InvalidArgument, "other_party_keys[%d] cannot be a subject key: %v", index, err)
+		}
+	}
 	return addition.checkVisibility()
 }

@@ -77,10 +77,9 @@ func sortByRank(findings []finding) {
 	}
 }
 
-// appendAndCountSubjects appends the subjects of row to dst, and sets their counts in row.
-func (s *scanner) appendAndCountSubjects(dst []record.SubjectDigest, row *record.Row) []record.SubjectDigest {
+// appendAndCountSubjects appends the digests of findings, those of row, to dst, and sets their counts in row.
+func appendAndCountSubjects(dst []record.SubjectDigest, row *record.Row, findings []finding) []record.SubjectDigest {
 	row.MentionCount, row.InheritedTokenCount = 0, 0
-	findings := s.scanRow(row)
 	for index := range findings {
 		dst = append(dst, findings[index].digest)
 		switch findings[index].rank {

@@ -243,7 +243,7 @@ func (m *Matcher) AppendSubjects(dst []record.SubjectDigest, row *record.Row) []
 func (m *Matcher) SetSubjects(row *record.Row) {
 	s := acquireScanner(m, math.MaxInt)
 	defer s.release()
-	row.Subjects = s.appendAndCountSubjects(row.Subjects[:0], row)
+	row.Subjects = appendAndCountSubjects(row.Subjects[:0], row, s.scanRow(row))
 }
 
 // FillSubjects is SetSubjects for each row of batch, in the memory of batch.
@@ -274,10 +274,11 @@ func (m *Matcher) fillSubjects(batch *record.Batch, namings *[]record.Naming, pr
 	digests := batch.Digests[:0]
 	for index := 0; index < len(batch.Rows) && s.remainingProbes >= 0; index++ {
 		row, start := &batch.Rows[index], len(digests)
-		digests = s.appendAndCountSubjects(digests, row)
+		findings := s.scanRow(row)
+		digests = appendAndCountSubjects(digests, row, findings)
 		row.Subjects = record.SliceFrom(digests, start)
-		if namings != nil && len(digests) > start {
-			*namings = s.appendNamings(*namings, row, index)
+		if namings != nil && len(findings) > 0 && row.CanLink() {
+			*namings = m.appendNamings(*namings, findings, index)
 		}
 	}
 	batch.Digests = digests

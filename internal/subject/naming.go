@@ -54,13 +54,10 @@ func (m *Matcher) PreventsLink(named []record.Owner, key record.KeyID) bool {
 	})
 }
 
-// appendNamings appends the named subjects of row, which s has just scanned.
-func (s *scanner) appendNamings(dst []record.Naming, row *record.Row, rowIndex int) []record.Naming {
-	if namedCount := len(row.NamedSubjects()); namedCount > 0 && row.CanLink() {
-		for index := range s.findings[:namedCount] {
-			found := &s.findings[index]
-			dst = append(dst, record.Naming{Owner: record.Owner{Digest: found.digest, Key: s.matcher.keyIDs[found.keyIndex]}, RowIndex: uint32(rowIndex)})
-		}
+// appendNamings appends the named subjects among findings, which are in order of rank.
+func (m *Matcher) appendNamings(dst []record.Naming, findings []finding, rowIndex int) []record.Naming {
+	for index := 0; index < len(findings) && findings[index].rank < rankMention; index++ {
+		dst = append(dst, record.Naming{Owner: record.Owner{Digest: findings[index].digest, Key: m.keyIDs[findings[index].keyIndex]}, RowIndex: uint32(rowIndex)})
 	}
 	return dst
 }
