@@ -134,7 +134,9 @@ func (b *Builder) Add(rows []record.Row) {
 		source := &rows[index]
 		offsetIndex := b.addOffset(source.Position.Offset)
 		if source.Signal == record.Links {
-			b.links.add(linkRow{digest: splitTraceID(&source.TraceID), time: source.Time, offset: offsetIndex, ordinal: source.Position.Ordinal, partition: source.Position.Partition}, source.Owners)
+			link := b.links.add(source.Owners)
+			link.traceID[0], link.traceID[1] = littleEndian.Uint64(source.TraceID[:]), littleEndian.Uint64(source.TraceID[8:])
+			link.time, link.offset, link.ordinal, link.partition = source.Time, offsetIndex, source.Position.Ordinal, source.Position.Partition
 			continue
 		}
 		for column, value := range [...]*[]byte{&source.Resource, &source.Scope, &source.Name} {
@@ -170,6 +172,10 @@ func (b *Builder) TranslateOffsets(offsets []uint64) {
 }
 
 func prefetchValue(value []byte) { prefetch(value[:min(len(value), maxPrefetchBytes)]) }
+
+func prefetchElements[T any](elements []T) {
+	prefetch(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), len(elements)*int(unsafe.Sizeof(elements[0]))))
+}
 
 func (t *builderTable) add(values *rowValues, symbols *[symbolColumnCount]uint32, subjects subjectList, owners []record.Owner, attributes, body, rest []byte, pool *Pool) {
 	size := (packedRowBytes + 8*len(subjects.fingerprints) + ownerBytes*len(owners) + len(attributes) + len(body) + len(rest) + rowAlignment - 1) &^ (rowAlignment - 1)

@@ -28,7 +28,9 @@ type dictionaryBlock struct {
 	spans [dictionaryBlockSize]span
 	// witnesses holds for each entry the number of the first page that uses it.
 	witnesses [dictionaryBlockSize]uint32
-	count     int
+	// gaps is empty, or has an element for each entry.
+	gaps  []useGaps
+	count int
 }
 
 func (b *dictionaryBlock) get(id uint32) []byte {
@@ -53,6 +55,7 @@ func (d *dictionary) get(id uint32) []byte { return d.blocks[id/dictionaryBlockS
 type dictionaryBuilder struct {
 	values    interner
 	witnesses []uint32
+	useTracker
 	// candidates remembers values that only one subject has used, as the high
 	// half of their hash and the low half of the fingerprint of that subject.
 	candidates [candidateSlotCount]uint64
@@ -64,6 +67,7 @@ func (l *stringList) getDictionaryBytes() int { return len(l.text) + 16*len(l.sp
 func (b *dictionaryBuilder) reset() {
 	b.values.reset()
 	b.witnesses = append(b.witnesses[:0], 0)
+	b.useTracker = useTracker{}
 	clear(b.candidates[:])
 }
 
@@ -99,14 +103,14 @@ func (b *dictionaryBuilder) admit(value []byte, isDistinct bool, subjects []uint
 
 // appendDictionaryBlock appends a frame with the entries of a block, whose spans
 // are adjacent in text.
-func (c *columnCodec) appendDictionaryBlock(dst []byte, column, block int, text []byte, spans []span, witnesses []uint32) []byte {
+func (c *columnCodec) appendDictionaryBlock(dst []byte, column, block int, text []byte, spans []span, witnesses []uint32, gaps []useGaps) []byte {
 	c.references = c.references[:0]
 	for _, witness := range witnesses {
 		c.references = append(c.references, uint64(witness))
 	}
 	start := len(dst)
 	dst = appendCount(appendCount(beginFrame(dst, frameDictionary), column), block)
-	dst = appendIntegers(c.appendStrings(dst, text, spans), c.references)
+	dst = c.appendGaps(appendIntegers(c.appendStrings(dst, text, spans), c.references), witnesses, gaps)
 	endFrame(dst[start:])
 	return dst
 }
@@ -119,11 +123,12 @@ func (c *columnCodec) decodeDictionaryBlock(decoded *dictionaryBlock, payload []
 	c.readStrings(&d, &list, dictionaryBlockSize)
 	decoded.text, decoded.count = list.text, len(list.spans)
 	clear(decoded.spans[decoded.count:])
-	if c.references = readIntegers(&d, c.references, decoded.count); d.Failed {
-		return 0, 0, newCorruptionError("invalid dictionary block")
-	}
+	c.references = readIntegers(&d, c.references, decoded.count)
 	for index, witness := range c.references {
 		decoded.witnesses[index] = uint32(witness)
+	}
+	if c.readGaps(&d, decoded); d.Failed {
+		return 0, 0, newCorruptionError("invalid dictionary block")
 	}
 	return column, block, nil
 }
@@ -132,7 +137,9 @@ func (c *columnCodec) decodeDictionaryBlock(decoded *dictionaryBlock, payload []
 
 func (f *File) newDictionary(column int) *dictionary {
 	header := f.Header()
-	return &dictionary{blocks: make([]atomic.Pointer[dictionaryBlock], header.Dictionaries[column].Count), sizeBytes: int64(header.DictionaryBytes[column]) + 256}
+	d := &dictionary{blocks: make([]atomic.Pointer[dictionaryBlock], header.Dictionaries[column].Count)}
+	d.sizeBytes = int64(header.DictionaryBytes[column]) + int64(d.getIDLimit()*4*len(useGaps{})) + 256
+	return d
 }
 
 // getDictionary returns the shared dictionary of column. A patch discards it.

@@ -53,6 +53,7 @@ const (
 	frameTraceIndex
 	frameTransfer
 	frameServices
+	frameLinkIndex
 )
 
 var (

@@ -80,6 +80,8 @@ type Header struct {
 	// LinkIndex and LinkShift are TraceIndex and TraceShift for the link rows.
 	LinkIndex blockTable
 	LinkShift uint32
+	// HasOutdatedNamings is set if a row may name a subject that the rules did not name when it was first written.
+	HasOutdatedNamings bool
 
 	// isVersion1 is set if the file has room only for the fields of version 1.
 	isVersion1 bool
@@ -88,7 +90,7 @@ type Header struct {
 // The encoded sizes of a Header with its frame.
 const (
 	version1HeaderBytes = frameHeaderBytes + 44 + 28 + 3*32 + 25*12 + 3*4
-	headerBytes         = version1HeaderBytes + 32 + 12 + 4
+	headerBytes         = version1HeaderBytes + 32 + 12 + 4 + 1
 )
 
 // getFrameBytes returns the offset of the first byte after h.
@@ -108,7 +110,7 @@ func (h *Header) listFields() []any {
 	if h.isVersion1 {
 		return fields
 	}
-	return append(fields, &h.Signals[record.Links-1], &h.LinkIndex, &h.LinkShift)
+	return append(fields, &h.Signals[record.Links-1], &h.LinkIndex, &h.LinkShift, &h.HasOutdatedNamings)
 }
 
 func (h *Header) encodeFrame() []byte { return encodeFixedFrame(frameHeader, h.listFields()...) }

@@ -20,8 +20,8 @@ const (
 	maxTraceBits = 32
 	// extraTraceBits gives a trace lookup at most one false page in 256 segments.
 	extraTraceBits = 8
-	// extraLinkBits is for a join, which looks up millions of absent traces.
-	extraLinkBits = 18
+	// extraLinkBits is for a join, which looks up millions of absent traces. It keeps an entry within 3 bytes.
+	extraLinkBits = 15
 	// indexBlockEntryCount is the mean entry count of a block, at most. It keeps
 	// a block, which is the unit of a lookup and of a scrub, near 1 KiB.
 	indexBlockEntryCount = 256
@@ -123,23 +123,35 @@ func (c *indexCodec) decodeBlock(payload []byte) ([]uint64, error) {
 	return c.entries, nil
 }
 
+// searchBlock appends the pages that a block lists for the sorted fingerprints.
+func (c *indexCodec) searchBlock(pages []uint32, payload []byte, fingerprints []uint64) ([]uint32, error) {
+	entries, err := c.decodeBlock(payload)
+	for _, fingerprint := range fingerprints {
+		start, _ := slices.BinarySearch(entries, fingerprint<<pageNumberBits)
+		for entries = entries[start:]; len(entries) > 0 && entries[0]>>pageNumberBits == fingerprint; entries = entries[1:] {
+			pages = append(pages, uint32(entries[0]%maxPageCount))
+		}
+	}
+	return pages, err
+}
+
 // findPages returns the sorted numbers of the pages that an index lists for the
 // sorted fingerprints. The caller holds the read lock.
 func (f *File) findPages(index blockTable, kind frameKind, fingerprints []uint64) ([]uint32, error) {
-	return f.searchIndex(index, kind, fingerprints, func(fingerprint uint64) uint64 { return fingerprint })
+	return f.searchIndex(index, kind, fingerprints, 0, 0)
 }
 
 // findTracePages is findPages for the sorted hashes, in the index of the link rows or in that of the other rows.
 func (f *File) findTracePages(isLinks bool, hashes []uint64) ([]uint32, error) {
-	index, shift := f.Header().TraceIndex, f.Header().TraceShift
+	header := f.Header()
 	if isLinks {
-		index, shift = f.Header().LinkIndex, f.Header().LinkShift
+		return f.searchIndex(header.LinkIndex, frameLinkIndex, hashes, pageNumberBits, header.LinkShift)
 	}
-	return f.searchIndex(index, frameTraceIndex, hashes, func(hash uint64) uint64 { return fingerprintTrace(hash, shift) })
+	return f.searchIndex(header.TraceIndex, frameTraceIndex, hashes, pageNumberBits, header.TraceShift)
 }
 
-// searchIndex reads no block twice, and nearby blocks together.
-func (f *File) searchIndex(index blockTable, kind frameKind, keys []uint64, getFingerprint func(key uint64) uint64) ([]uint32, error) {
+// searchIndex looks up each key>>keyShift without its low shift bits. It reads no block twice, and nearby blocks together.
+func (f *File) searchIndex(index blockTable, kind frameKind, keys []uint64, keyShift, shift uint32) ([]uint32, error) {
 	// Copying maxGap blocks takes as long as another read.
 	const maxGap, maxBlockCount = 8, 256
 	if index.Count == 0 {
@@ -149,9 +161,11 @@ func (f *File) searchIndex(index blockTable, kind frameKind, keys []uint64, getF
 	defer releaseBlockReader(reader)
 	window := readWindow{file: f, data: reader.buffer[:0]}
 	defer func() { reader.buffer = window.data }()
+	getFingerprint := func(key uint64) uint64 { return key >> (keyShift & 63) &^ (1<<(shift&63) - 1) }
 	findBlock := func(key uint64) uint32 { return findIndexBlock(getFingerprint(key), index.Count) }
 	var pages, blocks []uint32
 	var extents []extent
+	var fingerprints []uint64
 	for len(keys) > 0 {
 		blocks, extents = append(blocks[:0], findBlock(keys[0])), extents[:0]
 		for _, key := range keys {
@@ -180,16 +194,16 @@ func (f *File) searchIndex(index blockTable, kind frameKind, keys []uint64, getF
 			if err != nil {
 				return nil, err
 			}
-			entries, err := reader.index.decodeBlock(payload)
+			for fingerprints = fingerprints[:0]; len(keys) > 0 && findBlock(keys[0]) == block; keys = keys[1:] {
+				fingerprints = append(fingerprints, getFingerprint(keys[0]))
+			}
+			if kind == frameLinkIndex {
+				pages, err = reader.index.searchLinkBlock(pages, payload, fingerprints)
+			} else {
+				pages, err = reader.index.searchBlock(pages, payload, fingerprints)
+			}
 			if err != nil {
 				return nil, err
-			}
-			for ; len(keys) > 0 && findBlock(keys[0]) == block; keys = keys[1:] {
-				fingerprint := getFingerprint(keys[0])
-				start, _ := slices.BinarySearch(entries, fingerprint<<pageNumberBits)
-				for entries = entries[start:]; len(entries) > 0 && entries[0]>>pageNumberBits == fingerprint; entries = entries[1:] {
-					pages = append(pages, uint32(entries[0]%maxPageCount))
-				}
 			}
 		}
 	}

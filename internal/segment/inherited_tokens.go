@@ -148,7 +148,7 @@ func (w *Writer) addBlockEntries() {
 		lists := &w.tokens[column].byID
 		for id := range uint32(len(lists.spans)) {
 			for _, token := range lists.get(id) {
-				w.subjectEntries = append(w.subjectEntries, makeBlockEntry(token, column, id/dictionaryBlockSize))
+				w.subjectEntries.current = append(w.subjectEntries.current, makeBlockEntry(token, column, id/dictionaryBlockSize))
 			}
 		}
 	}
@@ -170,6 +170,8 @@ type matchingEntries struct {
 	ids [tokenColumnCount][]uint32
 	// firstPage is the first page that uses one of ids, or the page count.
 	firstPage uint32
+	// ranges covers the pages that use one of ids.
+	ranges []span
 }
 
 func bindPredicate(predicate *Predicate) *filePredicate {
@@ -207,7 +209,7 @@ func (f *File) findSubjectPages(predicate *filePredicate) ([]uint32, error) {
 		return numbers, err
 	}
 	var p page
-	for number := entries.firstPage; number < f.Header().Pages.Count; number++ {
+	for number := range f.Header().listDataPages(entries.ranges) {
 		if err := f.loadPage(&p, number, 0); err != nil {
 			return nil, err
 		}
@@ -274,7 +276,7 @@ func (f *File) matchEntries(predicate *filePredicate, numbers []uint32) (*matchi
 				return nil, err
 			} else if isMatch {
 				entries.ids[column] = append(entries.ids[column], blockIndex*dictionaryBlockSize+index)
-				entries.firstPage = min(entries.firstPage, block.witnesses[index])
+				entries.firstPage, entries.ranges = min(entries.firstPage, block.witnesses[index]), block.appendUseRanges(entries.ranges, index)
 			}
 		}
 	}

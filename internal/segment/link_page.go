@@ -18,11 +18,14 @@ const (
 )
 
 // addLink appends a row to a page of link rows.
-func (e *pageEncoder) addLink(link *linkRow, owners []record.Owner) {
-	e.owners.addRow(owners)
-	e.traceIDs = littleEndian.AppendUint64(littleEndian.AppendUint64(e.traceIDs, link.digest[0]), link.digest[1])
-	e.times, e.offsets = append(e.times, link.time), append(e.offsets, link.offset)
-	e.ordinals, e.partitions.byRow = append(e.ordinals, uint64(link.ordinal)), append(e.partitions.byRow, uint64(link.partition))
+func (e *pageEncoder) addLink(link *linkValues, owners []record.Owner) {
+	e.owners.counts = append(e.owners.counts, uint64(len(owners)))
+	e.owners.values = appendOwners(e.owners.values, owners)
+	e.traceIDs = littleEndian.AppendUint64(littleEndian.AppendUint64(e.traceIDs, link.traceID[0]), link.traceID[1])
+	e.times = append(e.times, link.time)
+	e.offsets = append(e.offsets, link.offset)
+	e.ordinals = append(e.ordinals, uint64(link.ordinal))
+	e.partitions.byRow = append(e.partitions.byRow, uint64(link.partition))
 	e.entry.minTime, e.entry.maxTime = min(e.entry.minTime, link.time), max(e.entry.maxTime, link.time)
 }
 
@@ -33,14 +36,15 @@ func (e *pageEncoder) appendLinkColumn(dst []byte, column int) []byte {
 	case storedPosition:
 		return appendIntegers(appendIntegers(appendIntegers(dst, e.offsets), e.ordinals), e.partitions.byRow)
 	case storedOwners:
-		return e.owners.appendColumn(dst)
+		return appendIntegers(e.owners.appendValues(dst), e.owners.counts)
 	case storedTraceID:
 		previous := binary.BigEndian.Uint32(e.traceIDs)
 		dst, e.deltas = binary.AppendUvarint(dst, uint64(previous)), resize(e.deltas, e.getRowCount())
 		for index := range e.deltas {
 			digest := (*[16]byte)(e.traceIDs[16*index:])
 			prefix := binary.BigEndian.Uint32(digest[:])
-			dst, e.deltas[index], previous = append(dst, digest[4:]...), uint64(prefix-previous), prefix
+			dst = littleEndian.AppendUint64(littleEndian.AppendUint32(dst, littleEndian.Uint32(digest[4:])), littleEndian.Uint64(digest[8:]))
+			e.deltas[index], previous = uint64(prefix-previous), prefix
 		}
 		return appendIntegers(dst, e.deltas)
 	}
@@ -73,7 +77,15 @@ func (p *page) decodeLinkColumn(d *codec.Decoder, column int) {
 			rows[index].offset, rows[index].ordinal, rows[index].partition = p.heads[index], uint32(p.deltas[index]), uint32(partition)
 		}
 	case storedOwners:
-		p.decodeOwners(d)
+		isValid, end := p.decodeOwnerValues(d), uint64(0)
+		for index, count := range p.readByRow(d) {
+			rows[index].owners = span{uint32(end), uint32(end + count)}
+			end += min(count, maxPageOwnerCount)
+			isValid = isValid && count < maxPageOwnerCount
+		}
+		if p.storedOwnerCount = len(p.owners); !isValid || end != uint64(len(p.owners)) {
+			d.Fail()
+		}
 	case storedTraceID:
 		prefix, suffixes := uint32(d.ReadUvarint()), d.ReadBytes(uint64(len(rows)*digestSuffixBytes))
 		if d.Failed {

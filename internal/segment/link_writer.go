@@ -15,25 +15,19 @@ const (
 	linkRowBytes    = int(unsafe.Sizeof(linkRow{}))
 )
 
-// linkRow is the fields that a row of record.Links has.
+// linkRow is a row of a linkTable.
 type linkRow struct {
-	digest             [2]uint64
-	time, offset       uint64
-	ordinal, partition uint32
-	owners             span
-}
-
-func (r *row) getLink() linkRow {
-	return linkRow{digest: r.traceID, time: r.time, offset: r.offset, ordinal: r.ordinal, partition: r.partition}
+	linkValues
+	owners span
 }
 
 // fillRow keeps only the buffer dst.Subjects.
 func (l *linkRow) fillRow(dst *record.Row, owners []record.Owner) {
 	*dst = record.Row{
-		Signal: record.Links, Time: l.time, Position: record.Position{Offset: l.offset, Ordinal: l.ordinal, Partition: l.partition},
+		Signal: record.Links, Time: l.time, Position: l.getPosition(),
 		Owners: owners, Subjects: dst.Subjects[:0],
 	}
-	storeTraceID(&dst.TraceID, l.digest)
+	storeTraceID(&dst.TraceID, l.traceID)
 }
 
 // getDigestHash is record.TraceDigest.Hash.
@@ -55,9 +49,13 @@ type linkTable struct {
 
 func (t *linkTable) reset() { t.rows, t.owners = t.rows[:0], t.owners[:0] }
 
-func (t *linkTable) add(link linkRow, owners []record.Owner) {
+// add appends a row with owners, whose values the caller sets.
+func (t *linkTable) add(owners []record.Owner) *linkValues {
+	t.rows = slices.Grow(t.rows, 1)[:len(t.rows)+1]
+	link := &t.rows[len(t.rows)-1]
 	link.owners = span{uint32(len(t.owners)), uint32(len(t.owners) + len(owners))}
-	t.rows, t.owners = append(t.rows, link), append(t.owners, owners...)
+	t.owners = appendOwners(t.owners, owners)
+	return &link.linkValues
 }
 
 func (t *linkTable) getOwners(link *linkRow) []record.Owner {
@@ -68,18 +66,16 @@ func (t *linkTable) getOwners(link *linkRow) []record.Owner {
 func (s *rowSorter) sortLinks(rows []linkRow) []uint64 {
 	s.order = resize(s.order, len(rows))
 	for index := range rows {
-		s.order[index] = getDigestHash(rows[index].digest)&^(maxBuilderRowCount-1) | uint64(index)
+		s.order[index] = getDigestHash(rows[index].traceID)&^(maxBuilderRowCount-1) | uint64(index)
 	}
-	// The radix sort leaves few ties.
-	lowBit := uint(64 - 5 - bits.Len(uint(len(rows))))
-	s.order, s.scratch = sortByHighBits(s.order, s.scratch, lowBit)
+	s.order, s.scratch = sortHashes(s.order, s.scratch)
 	for start, end := 0, 1; start < len(rows); start, end = end, end+1 {
-		for end < len(rows) && (s.order[end]^s.order[start])>>(lowBit&63) == 0 {
+		for end < len(rows) && s.order[end]^s.order[start] < maxBuilderRowCount {
 			end++
 		}
 		if end-start > 1 {
 			slices.SortStableFunc(s.order[start:end], func(first, second uint64) int {
-				return compareDigests(rows[first%maxBuilderRowCount].digest, rows[second%maxBuilderRowCount].digest)
+				return compareDigests(rows[first%maxBuilderRowCount].traceID, rows[second%maxBuilderRowCount].traceID)
 			})
 		}
 	}
@@ -91,10 +87,14 @@ func (w *Writer) addBuilderLinks(b *Builder, erased *Predicate) error {
 	var evaluator predicateEvaluator
 	t, order := &b.links, w.sorter.sortLinks(b.links.rows)
 	for index := 0; index < len(order) && w.err == nil; index++ {
+		if index+2*prefetchDistance < len(order) {
+			prefetchElements(t.rows[order[index+2*prefetchDistance]%maxBuilderRowCount:][:1])
+			prefetchElements(t.getOwners(&t.rows[order[index+prefetchDistance]%maxBuilderRowCount]))
+		}
 		link := t.rows[order[index]%maxBuilderRowCount]
 		link.offset = b.offsets[link.offset]
 		owners := t.getOwners(&link)
-		if erased != nil && (erased.hasCandidateOwner(owners) || erased.isCandidateTrace(record.Links, link.digest, 0)) {
+		if erased != nil && (erased.hasCandidateOwner(owners) || erased.isCandidateTrace(record.Links, link.traceID, 0)) {
 			link.fillRow(&evaluator.row, owners)
 			if isErased, err := evaluator.confirmCompleteRow(erased); err != nil {
 				return err
@@ -103,21 +103,21 @@ func (w *Writer) addBuilderLinks(b *Builder, erased *Predicate) error {
 			}
 			owners = evaluator.row.Owners
 		}
-		w.addLink(&link, owners)
+		w.addLink(&link.linkValues, owners)
 	}
 	w.flushPage()
 	return w.err
 }
 
 // addLink appends a link row. The rows of a page are sorted, even if those of an input are not.
-func (w *Writer) addLink(link *linkRow, owners []record.Owner) {
+func (w *Writer) addLink(link *linkValues, owners []record.Owner) {
 	e := &w.encoder
-	if e.entry.signal != record.Links || e.isAtLimit() || compareDigests(link.digest, e.runTraceID) < 0 ||
+	if e.entry.signal != record.Links || e.isAtLimit() || compareDigests(link.traceID, e.runTraceID) < 0 ||
 		len(e.traceIDs)+digestBytes*len(e.owners.values) >= w.options.PageBytes/linkPageDivisor {
 		w.flushPage()
 		e.entry.signal = record.Links
 	}
-	e.runTraceID = link.digest
+	e.runTraceID = link.traceID
 	e.addLink(link, owners)
 }
 
@@ -128,10 +128,10 @@ func (w *Writer) mergeLinks(inputs []*mergeInput) error {
 	var tiedKey uint64
 	flushTied := func() {
 		if len(tied.rows) > 1 {
-			slices.SortStableFunc(tied.rows, func(first, second linkRow) int { return compareDigests(first.digest, second.digest) })
+			slices.SortStableFunc(tied.rows, func(first, second linkRow) int { return compareDigests(first.traceID, second.traceID) })
 		}
 		for index := range tied.rows {
-			w.addLink(&tied.rows[index], tied.getOwners(&tied.rows[index]))
+			w.addLink(&tied.rows[index].linkValues, tied.getOwners(&tied.rows[index]))
 		}
 		tied.reset()
 	}
@@ -140,7 +140,7 @@ func (w *Writer) mergeLinks(inputs []*mergeInput) error {
 			flushTied()
 		}
 		tiedKey = key
-		tied.add(r.getLink(), t.getOwners(r))
+		*tied.add(t.getOwners(r)) = r.linkValues
 	})
 	if err != nil {
 		return err

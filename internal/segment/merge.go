@@ -1,23 +1,14 @@
 package segment
 
 import (
-	"errors"
 	"fmt"
 	"math"
-	"unsafe"
 
 	"github.com/torvik/tombline/internal/record"
 )
 
-// MaxMergeDictionaryBytes bounds the union of the dictionaries of a merge, counted
-// as in Header.DictionaryBytes. Inputs whose sum is within it always fit.
-const MaxMergeDictionaryBytes = 64 << 20
-
 // mergePrefetchRowCount is a little above the usual number of rows of one subject in one input.
 const mergePrefetchRowCount = 6
-
-// ErrDictionariesTooLarge is the error of a merge beyond MaxMergeDictionaryBytes.
-var ErrDictionariesTooLarge = errors.New("the distinct dictionary entries of the merge inputs exceed the memory limit")
 
 // InputError is an error in reading one input of a merge.
 type InputError struct {
@@ -39,8 +30,10 @@ type mergeInput struct {
 	tables *[symbolColumnCount]symbolTable
 	// scratch is shared by the inputs, so that it stays in the CPU cache.
 	scratch *decodeScratch
-	// symbols maps the dictionary IDs of file to the symbols of the Writer.
+	// symbols maps the dictionary IDs of file to the symbols of the Writer, or to unloadedSymbol.
 	symbols [symbolColumnCount][]uint32
+	// blocks, which the inputs share, caches the dictionary blocks with an unloadedSymbol.
+	blocks *lruCache
 	// The pages without and with clustering keys that are not read yet, by signal.
 	anonymousPages, subjectPages [len(record.StoredSignals)][]uint32
 
@@ -50,25 +43,6 @@ type mergeInput struct {
 	keys     []uint64
 	// attributeIndex is the first attribute of the next row.
 	attributeIndex uint32
-}
-
-// internDictionary adds the values of a dictionary to values. A concurrent scrub
-// only blanks dictionary entries, so these copies stay valid for every page.
-func (in *mergeInput) internDictionary(column int, values *interner) error {
-	f, reader := in.file, acquireBlockReader()
-	defer releaseBlockReader(reader)
-	d := f.newDictionary(column)
-	in.page.dictionaries[column], in.symbols[column] = d, make([]uint32, 0, d.getIDLimit())
-	var decoded dictionaryBlock
-	return in.wrapError(f.withSharedLock(func() error {
-		for block := range uint32(len(d.blocks)) {
-			if err := f.readDictionaryBlock(reader, &decoded, column, block); err != nil {
-				return err
-			}
-			in.symbols[column] = values.internAll(in.symbols[column], decoded.text, decoded.spans[:])
-		}
-		return nil
-	}))
 }
 
 func (in *mergeInput) listPages() error {
@@ -96,28 +70,18 @@ func (in *mergeInput) wrapError(err error) error {
 // to those of the Writer.
 func (in *mergeInput) readPage(number uint32, columns Columns) error {
 	p := &in.page
-	err := in.file.withSharedLock(func() error { return in.file.loadPage(p, number, everyColumn) })
-	if err == nil && len(p.rows) > 0 {
-		p.decodeScratch, *in.scratch = *in.scratch, p.decodeScratch
-		err = p.decode(columns | symbolColumns)
-		p.decodeScratch, *in.scratch = *in.scratch, p.decodeScratch
-	}
-	if err != nil || p.signal == record.Links {
-		return in.wrapError(err)
-	}
-	for column, symbols := range in.symbols {
-		for index := range p.rows {
-			symbol := &p.rows[index].symbols[column]
-			if *symbol < inlineSymbol {
-				*symbol = symbols[*symbol]
-			} else if value := p.getSymbol(column, *symbol); len(value) == 0 {
-				*symbol = 0
-			} else if known, _ := in.tables[column].values.find(value); known != 0 {
-				*symbol = known
-			}
+	// A scrub blanks the dictionary entries of the rows that it removes, so one lock covers the page and its entries.
+	return in.wrapError(in.file.withSharedLock(func() error {
+		if err := in.file.loadPage(p, number, everyColumn); err != nil || len(p.rows) == 0 {
+			return err
 		}
-	}
-	return nil
+		p.decodeScratch, *in.scratch = *in.scratch, p.decodeScratch
+		err := p.decode(columns | symbolColumns)
+		if p.decodeScratch, *in.scratch = *in.scratch, p.decodeScratch; err != nil || p.signal == record.Links {
+			return err
+		}
+		return in.translateSymbols()
+	}))
 }
 
 // advance moves to the next subject page if the current one is consumed, and
@@ -194,8 +158,8 @@ func (t tournament) getWinner() int {
 func (in *mergeInput) prefetchRows() {
 	rows := in.page.rows[in.rowIndex:min(in.rowIndex+mergePrefetchRowCount, len(in.page.rows))]
 	attributes := in.page.attributes[in.attributeIndex:]
-	prefetch(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(rows))), len(rows)*int(unsafe.Sizeof(row{}))))
-	prefetch(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(attributes))), min(len(attributes), 4*mergePrefetchRowCount)*int(unsafe.Sizeof(span{}))))
+	prefetchElements(rows)
+	prefetchElements(attributes[:min(len(attributes), 4*mergePrefetchRowCount)])
 }
 
 // AddFiles writes the rows of files, which are in offset order and indexed under
@@ -204,25 +168,17 @@ func (in *mergeInput) prefetchRows() {
 // An error in reading a file is an *InputError.
 func (w *Writer) AddFiles(files []*File) error {
 	inputs, scratch := make([]*mergeInput, len(files)), new(decodeScratch)
+	var rowCount int64
 	for index, file := range files {
+		rowCount += file.Header().RowCount()
+		w.header.HasOutdatedNamings = w.header.HasOutdatedNamings || file.Header().HasOutdatedNamings
 		inputs[index] = &mergeInput{file: file, index: index, tables: &w.symbols, scratch: scratch}
 		if err := inputs[index].listPages(); err != nil {
 			return err
 		}
 	}
-	unionBytes := 0
-	if err := w.loadSymbols(func(column int, values *interner) error {
-		for _, in := range inputs {
-			if err := in.internDictionary(column, values); err != nil {
-				return err
-			}
-			if unionBytes+values.getDictionaryBytes() > MaxMergeDictionaryBytes {
-				return ErrDictionariesTooLarge
-			}
-		}
-		unionBytes += values.getDictionaryBytes()
-		return nil
-	}); err != nil {
+	w.expectRows(rowCount)
+	if err := w.internDictionaries(inputs); err != nil {
 		return err
 	}
 	for _, signal := range record.Signals {
@@ -318,7 +274,9 @@ func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal, a
 		if !isPageEnd {
 			in.key, in.attributeIndex = in.keys[in.rowIndex], in.page.rows[in.rowIndex-1].attributes.end
 			pending.setKey(in.index, in.key)
-			inputs[pending.getWinner()].prefetchRows()
+			if signal != record.Links {
+				inputs[pending.getWinner()].prefetchRows()
+			}
 		}
 		for index := first; index < in.rowIndex; index++ {
 			addRow(&in.page.table, &in.page.rows[index], key)

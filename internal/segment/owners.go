@@ -55,6 +55,31 @@ func (p *Predicate) hasCandidateOwner(owners []record.Owner) bool {
 	return false
 }
 
+// matchOwners is hasCandidateOwner, narrowed by MatchOwner.
+func (p *Predicate) matchOwners(signal record.Signal, owners []record.Owner) (isMatch bool, err error) {
+	for index := 0; index < len(owners) && !isMatch && err == nil; index++ {
+		if isMatch = p.hasCandidateOwner(owners[index : index+1]); isMatch && p.MatchOwner != nil && signal != record.Links {
+			isMatch, err = p.MatchOwner(owners[index])
+		}
+	}
+	return isMatch, err
+}
+
+// appendOwners is append, which is slow for one or two elements of 20 bytes.
+func appendOwners(dst, owners []record.Owner) []record.Owner {
+	start := len(dst)
+	dst = slices.Grow(dst, len(owners))[:start+len(owners)]
+	for index := range owners {
+		dst[start+index].Digest = owners[index].Digest
+		dst[start+index].Key = owners[index].Key
+	}
+	return dst
+}
+
+func isSameOwner(first, second *record.Owner) bool {
+	return first.Digest == second.Digest && first.Key == second.Key
+}
+
 // ownerEncoder collects the owner column of one page. An owner run is adjacent rows with equal owners.
 type ownerEncoder struct {
 	// lengths and counts hold the rows and the owners of each run. references has an element
@@ -71,20 +96,24 @@ func (e *ownerEncoder) reset() {
 }
 
 func (e *ownerEncoder) addRow(owners []record.Owner) {
-	if len(e.lengths) > 0 && slices.Equal(owners, e.last) {
+	isRepeated := len(e.lengths) > 0 && len(owners) == len(e.last)
+	for index := 0; isRepeated && index < len(owners); index++ {
+		isRepeated = isSameOwner(&owners[index], &e.last[index])
+	}
+	if isRepeated {
 		e.lengths[len(e.lengths)-1]++
 		return
 	}
-	e.lengths, e.counts, e.last = append(e.lengths, 1), append(e.counts, uint64(len(owners))), e.last[:0]
+	e.lengths, e.counts, e.last = append(e.lengths, 1), append(e.counts, uint64(len(owners))), appendOwners(e.last[:0], owners)
 	for index := range owners {
 		owner, reference := &owners[index], uint64(0)
 		slot := &e.slots[(littleEndian.Uint64(owner.Digest[:])^littleEndian.Uint64(owner.Digest[8:]))%ownerSlotCount]
-		if int(*slot) < len(e.values) && e.values[*slot].Digest == owner.Digest && e.values[*slot].Key == owner.Key {
+		if int(*slot) < len(e.values) && isSameOwner(&e.values[*slot], owner) {
 			reference = uint64(len(e.values) - int(*slot))
 		} else {
 			*slot, e.values = uint32(len(e.values)), append(e.values, *owner)
 		}
-		e.references, e.last = append(e.references, reference), append(e.last, *owner)
+		e.references = append(e.references, reference)
 	}
 }
 
@@ -93,6 +122,10 @@ func (e *ownerEncoder) appendColumn(dst []byte) []byte {
 	if len(e.values) == 0 {
 		return dst
 	}
+	return appendIntegers(appendIntegers(appendIntegers(appendCount(e.appendValues(dst), len(e.lengths)), e.lengths), e.counts), e.references)
+}
+
+func (e *ownerEncoder) appendValues(dst []byte) []byte {
 	dst, e.keys, e.keyIndexes = appendCount(dst, len(e.values)), e.keys[:0], resize(e.keyIndexes, len(e.values))
 	for index := range e.values {
 		owner := &e.values[index]
@@ -102,8 +135,7 @@ func (e *ownerEncoder) appendColumn(dst []byte) []byte {
 		}
 		dst, e.keyIndexes[index] = append(dst, owner.Digest[:]...), uint64(keyIndex)
 	}
-	dst = appendIntegers(appendIntegers(appendCount(dst, len(e.keys)), e.keys), e.keyIndexes)
-	return appendIntegers(appendIntegers(appendIntegers(appendCount(dst, len(e.lengths)), e.lengths), e.counts), e.references)
+	return appendIntegers(appendIntegers(appendCount(dst, len(e.keys)), e.keys), e.keyIndexes)
 }
 
 // decodeOwners fills p.owners with the stored values, and then with the list of each run that has several.

@@ -6,53 +6,76 @@ import (
 	"github.com/torvik/tombline/internal/record"
 )
 
-// entryRanges locates the entries of one page in the index buffers of a Writer.
-type entryRanges struct{ subjects, traces span }
+const prefilterBits = 20
+
+// pageIndexEntries holds the entries of one page in the indexBuilders of a Writer.
+type pageIndexEntries struct{ subjects, traces []uint64 }
 
 // PageContent identifies the subjects, owners and traces of the rows of a page to Writer.HasCandidate. It is
-// the page number, and then column<<32 | ID for each dictionary entry with an inherited token.
-type PageContent []uint64
+// the page number, and then ID*tokenColumnCount+column for each dictionary entry that can have an inherited token.
+type PageContent []uint32
+
+// candidatePrefilter has a bit for the high bits of each fingerprint and trace hash of predicate. Each new
+// erasure tests all the millions of entries that a merge has written.
+type candidatePrefilter struct {
+	predicate *Predicate
+	bitmap    *[1 << prefilterBits / 64]uint64
+}
+
+func newCandidatePrefilter(predicate *Predicate) candidatePrefilter {
+	filter := candidatePrefilter{predicate, new([1 << prefilterBits / 64]uint64)}
+	set := func(bit uint64) { filter.bitmap[bit/64] |= 1 << (bit % 64) }
+	for _, fingerprint := range predicate.Fingerprints {
+		set(fingerprint << pageNumberBits >> (64 - prefilterBits))
+	}
+	for _, hash := range predicate.TraceHashes {
+		set(hash >> (64 - prefilterBits))
+	}
+	return filter
+}
+
+func (f candidatePrefilter) canContain(entry uint64) bool {
+	bit := entry >> (64 - prefilterBits)
+	return f.bitmap[bit/64]>>(bit%64)&1 != 0
+}
 
 // appendFingerprints appends the fingerprints under which the subject index lists the page, with duplicates.
 func (e *pageEncoder) appendFingerprints(dst []uint64) []uint64 {
 	return appendOwnerFingerprints(append(append(dst, e.subjects...), e.mentions.values...), e.owners.values)
 }
 
-func (w *Writer) getTraceEntries(signal record.Signal) *[]uint64 {
-	if signal == record.Links {
-		return &w.linkEntries
-	}
-	return &w.traceEntries
-}
-
-// indexPage adds the page of w.encoder, with its concatenated traceIDs, to the index buffers.
+// indexPage adds the page of w.encoder, with its concatenated traceIDs, to the indexes.
 func (w *Writer) indexPage(traceIDs []byte) {
 	number, signal := uint64(len(w.pages)), w.encoder.entry.signal
-	traceEntries := w.getTraceEntries(signal)
-	subjectStart, traceStart := len(w.subjectEntries), len(*traceEntries)
-	w.subjectEntries = w.encoder.appendFingerprints(w.subjectEntries)
-	for index := subjectStart; index < len(w.subjectEntries); index++ {
-		w.subjectEntries[index] = w.subjectEntries[index]<<pageNumberBits | number
+	subjects, traces := &w.subjectEntries, &w.traceEntries
+	if signal == record.Links {
+		traces = &w.linkEntries
+	}
+	subjectStart, traceStart := len(subjects.current), len(traces.current)
+	subjects.current = w.encoder.appendFingerprints(subjects.current)
+	for index, fingerprint := range subjects.current[subjectStart:] {
+		subjects.current[subjectStart+index] = fingerprint<<pageNumberBits | number
 	}
 	for ; len(traceIDs) >= 16; traceIDs = traceIDs[16:] {
-		*traceEntries = append(*traceEntries, fingerprintTrace(hashRowTrace(signal, (*[16]byte)(traceIDs), w.options.IndexKey), 0)<<pageNumberBits|number)
+		traces.current = append(traces.current, fingerprintTrace(hashRowTrace(signal, (*[16]byte)(traceIDs), w.options.IndexKey), 0)<<pageNumberBits|number)
 	}
-	w.pageEntryRanges = append(w.pageEntryRanges, entryRanges{span{uint32(subjectStart), uint32(len(w.subjectEntries))}, span{uint32(traceStart), uint32(len(*traceEntries))}})
+	if entries := (pageIndexEntries{subjects.endPage(subjectStart), traces.endPage(traceStart)}); w.OnPage != nil {
+		w.entriesByPage = append(w.entriesByPage, entries)
+	}
 }
 
 // listPageContent returns the argument of OnPage for the page of w.encoder.
 func (w *Writer) listPageContent() PageContent {
-	content := append(w.pageContent[:0], uint64(len(w.pages)))
-	for column := range tokenColumnCount {
+	content := append(w.pageContent[:0], uint32(len(w.entriesByPage)-1))
+	for column := range uint32(tokenColumnCount) {
 		if w.tokens[column].byID.isEmpty() {
 			continue
 		}
-		var previous uint64
+		var listed [512]uint32
 		for _, id := range w.encoder.symbols[column].ids {
-			if id != previous {
-				content = append(content, uint64(column)<<32|id)
+			if slot := &listed[id%uint64(len(listed))]; *slot != uint32(id) {
+				content, *slot = append(content, uint32(id)*tokenColumnCount+column), uint32(id)
 			}
-			previous = id
 		}
 	}
 	w.pageContent = content
@@ -61,31 +84,28 @@ func (w *Writer) listPageContent() PageContent {
 
 // HasCandidate reports, until Finish, whether a page of w with content can hold a row that erased matches.
 func (w *Writer) HasCandidate(content PageContent, erased *Predicate) bool {
-	ranges := w.pageEntryRanges[content[0]]
-	for _, entry := range w.subjectEntries[ranges.subjects.start:ranges.subjects.end] {
-		if erased.isCandidate([]uint64{entry >> pageNumberBits}) {
-			return true
-		}
+	entries := w.entriesByPage[content[0]]
+	if erased.Candidates != ListedSubjects && len(entries.subjects)+len(content) > 1 || erased.Candidates == AnySubjectOrTrace && len(entries.traces) > 0 {
+		return true
+	}
+	if w.prefilter.predicate != erased {
+		w.prefilter = newCandidatePrefilter(erased)
+	}
+	isListedSubject := func(entry uint64) bool {
+		return w.prefilter.canContain(entry) && erased.isCandidate([]uint64{entry >> pageNumberBits})
 	}
 	for _, element := range content[1:] {
-		if erased.isCandidate(w.tokens[element>>32].byID.get(uint32(element))) {
-			return true
+		for _, token := range w.tokens[element%tokenColumnCount].byID.get(element / tokenColumnCount) {
+			if isListedSubject(token << pageNumberBits) {
+				return true
+			}
 		}
 	}
-	traceEntries := (*w.getTraceEntries(w.getPageSignal(content[0])))[ranges.traces.start:ranges.traces.end]
-	if erased.Candidates == AnySubjectOrTrace {
-		return len(traceEntries) > 0
-	}
-	return len(erased.TraceHashes) > 0 && slices.ContainsFunc(traceEntries, func(entry uint64) bool {
+	return slices.ContainsFunc(entries.subjects, isListedSubject) || len(erased.TraceHashes) > 0 && slices.ContainsFunc(entries.traces, func(entry uint64) bool {
+		if !w.prefilter.canContain(entry) {
+			return false
+		}
 		index, _ := slices.BinarySearch(erased.TraceHashes, entry&^(maxPageCount-1))
 		return index < len(erased.TraceHashes) && erased.TraceHashes[index]>>pageNumberBits == entry>>pageNumberBits
 	})
-}
-
-// getPageSignal returns the signal of a written page, or of the one that is being written.
-func (w *Writer) getPageSignal(number uint64) record.Signal {
-	if number == uint64(len(w.pages)) {
-		return w.encoder.entry.signal
-	}
-	return w.pages[number].signal
 }

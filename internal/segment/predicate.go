@@ -34,6 +34,9 @@ type Predicate struct {
 	// it returns false with a shorter row.Rest and the remaining row.Subjects. To change
 	// the owners, it returns false with other row.Owners, which it may edit in place.
 	Confirm func(row *record.Row) (bool, error)
+	// MatchOwner, unless nil, narrows the candidate owners of spans and log records, from any goroutine. Confirm
+	// must match each row that has an accepted owner and names no subject, so it may not be called for those.
+	MatchOwner func(owner record.Owner) (bool, error)
 	// Change is set for a file that is indexed under older matching rules. A row then also
 	// matches if MatchSubjects, from any goroutine, accepts the subjects that Change adds to it.
 	// For a data point, Confirm then decides.
@@ -157,11 +160,15 @@ func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, pre
 	var owners span
 	var traceID [2]uint64
 	var hasOwner, hasTrace bool
+	isOwnerDecisive := predicate.MatchOwner != nil && predicate.Change == nil && p.signal != record.Links && !f.Header().HasOutdatedNamings
 	retained := selected[:0]
 	for position, index := range selected {
 		r := &p.rows[index]
 		if r.owners != owners {
-			owners, hasOwner = r.owners, predicate.hasCandidateOwner(p.getOwners(r))
+			owners = r.owners
+			if hasOwner, err = predicate.matchOwners(p.signal, p.getOwners(r)); err != nil {
+				return nil, err
+			}
 		}
 		if checksTraces && r.traceID != traceID {
 			traceID, hasTrace = r.traceID, predicate.isCandidateTrace(p.signal, r.traceID, f.indexKey)
@@ -173,6 +180,8 @@ func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, pre
 		switch {
 		case isMatch || err != nil:
 			needsConfirmation = p.signal == record.Metrics
+		case hasOwner && isOwnerDecisive && r.namedCount == 0:
+			isMatch = true
 		case predicate.isCandidate(p.getSubjects(r)):
 			if predicate.Candidates == ListedSubjects {
 				isMatch, err = e.confirmWithoutSymbols(predicate.Predicate, f, p, r)

@@ -47,7 +47,8 @@ func (s *Scrub) PlanPatch(maxPageCount int) (*Patch, error) {
 	count := min(maxPageCount, len(s.pages))
 	recordsStamp := s.stamp != nil && count == len(s.pages)
 	if recordsStamp {
-		planner.patch.header.Stamp = *s.stamp
+		header := &planner.patch.header
+		header.HasOutdatedNamings, header.Stamp = header.HasOutdatedNamings || s.stamp.Rules != header.Stamp.Rules, *s.stamp
 	}
 	err := s.file.withSharedLock(func() error {
 		for _, number := range s.pages[:count] {
@@ -138,7 +139,11 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 	if err != nil || isIntact && len(n.evaluator.added.rows) == 0 {
 		return err
 	}
-	if err := n.file.decodePage(p, everyColumn); err != nil {
+	columns := everyColumn
+	if len(retained) == 0 {
+		columns = symbolColumns | columnSubjects | ColumnOwners
+	}
+	if err := n.file.decodePage(p, columns); err != nil {
 		return err
 	}
 	storedSubjects := sortDistinct(appendOwnerFingerprints(slices.Clip(p.subjects), p.owners[:p.storedOwnerCount]))
@@ -149,7 +154,7 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 	for _, index := range retained {
 		r := &p.rows[index]
 		if p.signal == record.Links {
-			e.addLink(new(r.getLink()), p.getOwners(r))
+			e.addLink(&r.linkValues, p.getOwners(r))
 			continue
 		}
 		for column, symbol := range r.symbols {
@@ -199,7 +204,9 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 	removedCount, summary := len(p.rows)-e.getRowCount(), &patch.header.Signals[p.signal-1]
 	patch.RemovedRowCount += removedCount
 	summary.RowCount -= uint64(removedCount)
-	if p.entry.minTime == summary.MinTime && entry.minTime != summary.MinTime || p.entry.maxTime == summary.MaxTime && entry.maxTime != summary.MaxTime || summary.RowCount == 0 {
+	// Thousands of link rows share each arrival time, so their bounds are not worth a pass over the page table.
+	hasLostBound := p.entry.minTime == summary.MinTime && entry.minTime != summary.MinTime || p.entry.maxTime == summary.MaxTime && entry.maxTime != summary.MaxTime
+	if hasLostBound && p.signal != record.Links || summary.RowCount == 0 {
 		n.isTimeBoundRemoved = true
 	}
 	return nil
@@ -282,18 +289,27 @@ func (n *patchPlanner) updateSubjectIndex(reader *blockReader) error {
 	if index.Count == 0 && len(changed) > 0 {
 		return newCorruptionError("a page has subjects, but the subject index is empty")
 	}
+	var updated []uint64
 	for len(changed) > 0 {
 		block := findIndexBlock(changed[0]>>pageNumberBits, index.Count)
 		entries, location, err := n.file.readIndexBlock(reader, index, frameSubjectIndex, block)
 		if err != nil {
 			return err
 		}
-		for ; len(changed) > 0 && findIndexBlock(changed[0]>>pageNumberBits, index.Count) == block; changed = changed[1:] {
-			entries = append(entries, changed[0])
+		for updated = updated[:0]; len(changed) > 0 && findIndexBlock(changed[0]>>pageNumberBits, index.Count) == block; changed = changed[1:] {
+			position, isStored := slices.BinarySearch(entries, changed[0])
+			if updated, entries = append(updated, entries[:position]...), entries[position:]; isStored {
+				entries = entries[1:]
+			}
+			if len(obsolete) > 0 && obsolete[0] == changed[0] {
+				obsolete = obsolete[1:]
+			} else {
+				updated = append(updated, changed[0])
+			}
 		}
-		entries = subtractSorted(entries, obsolete)
-		slices.Sort(entries)
-		n.patch.replaceBlock(index, block, location, reader.index.appendBlock(nil, frameSubjectIndex, entries, 0))
+		updated = append(updated, entries...)
+		n.encoder.frame = reader.index.appendBlock(n.encoder.frame[:0], frameSubjectIndex, updated, 0)
+		n.patch.replaceBlock(index, block, location, n.encoder.frame)
 	}
 	return nil
 }
@@ -307,7 +323,7 @@ func (n *patchPlanner) updateDictionary(reader *blockReader, column int) error {
 	// changed holds a copy of each block with an orphan.
 	changed := make([]*dictionaryBlock, len(current.blocks))
 	isOrphan := make([]bool, current.getIDLimit())
-	orphanCount, firstPage := 0, n.patch.header.Pages.Count
+	orphanCount, ranges := 0, []span(nil)
 	for _, id := range n.orphans[column] {
 		block := id / dictionaryBlockSize
 		if changed[block] == nil {
@@ -316,12 +332,16 @@ func (n *patchPlanner) updateDictionary(reader *blockReader, column int) error {
 				return err
 			}
 			changed[block] = new(*loaded)
+			changed[block].gaps = slices.Clone(loaded.gaps)
 		}
 		if !isOrphan[id] {
-			isOrphan[id], orphanCount, firstPage = true, orphanCount+1, min(firstPage, changed[block].witnesses[id%dictionaryBlockSize])
+			isOrphan[id], orphanCount, ranges = true, orphanCount+1, changed[block].appendUseRanges(ranges, id%dictionaryBlockSize)
 		}
 	}
-	for number := firstPage; number < n.patch.header.Pages.Count && orphanCount > 0; number++ {
+	for number := range n.file.Header().listDataPages(ranges) {
+		if orphanCount == 0 {
+			break
+		}
 		ids, err := n.readSymbolIDs(number, column)
 		if err != nil {
 			return err
@@ -343,7 +363,9 @@ func (n *patchPlanner) updateDictionary(reader *blockReader, column int) error {
 		for index := range entries.count {
 			value := entries.get(uint32(index))
 			if isOrphan[block*dictionaryBlockSize+index] {
-				value, entries.witnesses[index] = nil, 0
+				if value, entries.witnesses[index] = nil, 0; len(entries.gaps) > 0 {
+					entries.gaps[index] = useGaps{}
+				}
 			}
 			values.add(value)
 		}
@@ -351,7 +373,7 @@ func (n *patchPlanner) updateDictionary(reader *blockReader, column int) error {
 		if err != nil {
 			return err
 		}
-		frame := reader.columns.appendDictionaryBlock(nil, column, block, values.text, values.spans, entries.witnesses[:entries.count])
+		frame := reader.columns.appendDictionaryBlock(nil, column, block, values.text, values.spans, entries.witnesses[:entries.count], entries.gaps)
 		n.patch.replaceBlock(blocks, uint32(block), location, frame)
 	}
 	return nil

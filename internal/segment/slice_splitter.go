@@ -2,6 +2,7 @@ package segment
 
 import (
 	"io"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -96,7 +97,7 @@ func (s *Splitter) SizeBytes() int64 { return s.sizeBytes }
 func (s *Splitter) AddFile(input *SplitInput) error {
 	f, translation := input.File, mergeInput{file: input.File}
 	for column := range s.symbols {
-		if err := translation.internDictionary(column, &s.symbols[column]); err != nil {
+		if err := input.File.withSharedLock(func() error { return translation.internDictionary(column, &s.symbols[column], math.MaxInt) }); err != nil {
 			return err
 		}
 		for index := range s.shards {

@@ -56,16 +56,21 @@ func getSymbolField(row *record.Row, column int) *[]byte {
 // inlineSymbol marks a symbol that indexes table.inlineSymbols, not a dictionary.
 const inlineSymbol = 1 << 31
 
-// rowValues is the fixed-size fields of a record.Row.
-type rowValues struct {
-	time, duration, offset uint64
-	traceID                [2]uint64
-	spanID, parentID       uint64
-	ordinal, partition     uint32
-	kind, status           int32
+// linkValues is the fixed-size fields of a link row.
+type linkValues struct {
+	traceID            [2]uint64
+	time, offset       uint64
+	ordinal, partition uint32
 }
 
-func (r *rowValues) getPosition() record.Position {
+// rowValues is the fixed-size fields of a record.Row.
+type rowValues struct {
+	linkValues
+	duration, spanID, parentID uint64
+	kind, status               int32
+}
+
+func (r *linkValues) getPosition() record.Position {
 	return record.Position{Offset: r.offset, Ordinal: r.ordinal, Partition: r.partition}
 }
 

@@ -49,7 +49,7 @@ func (f *File) Verify(pace func(readBytes int) error) error {
 	for first := uint32(0); err == nil && first < header.Pages.Count; first += verifyChunkCount / 4 {
 		err = v.verifyPages(first, min(first+verifyChunkCount/4, header.Pages.Count))
 	}
-	kinds := [...]frameKind{frameSubjectIndex, frameTraceIndex, frameTraceIndex, frameServices, frameDictionary, frameDictionary, frameDictionary}
+	kinds := [...]frameKind{frameSubjectIndex, frameTraceIndex, frameLinkIndex, frameServices, frameDictionary, frameDictionary, frameDictionary}
 	for index, table := range append([]blockTable{header.SubjectIndex, header.TraceIndex, header.LinkIndex, header.Counts.Services}, header.Dictionaries[:]...) {
 		for first := uint32(0); err == nil && first < table.Count; first += verifyChunkCount {
 			err = v.verifyBlocks(table, kinds[index], first, min(verifyChunkCount, table.Count-first))

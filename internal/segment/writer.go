@@ -28,6 +28,8 @@ type WriterOptions struct {
 	FindTokens TokenFinder
 	// Pool, unless nil, supplies the buffers.
 	Pool *Pool
+	// unionBytes, unless 0, replaces maxUnionBytes in a test.
+	unionBytes int
 }
 
 // Writer writes one segment: its content in ascending offsets, then its header.
@@ -54,10 +56,12 @@ type Writer struct {
 	index        indexCodec
 	counts       countBuilder
 
-	subjectEntries, traceEntries, linkEntries, scratch []uint64
-	// pageEntryRanges locates the index entries of each page until Finish sorts them.
-	pageEntryRanges []entryRanges
-	symbols         [symbolColumnCount]symbolTable
+	subjectEntries, traceEntries, linkEntries indexBuilder
+	scratch, indexSlice                       []uint64
+	// entriesByPage holds the index entries of each page that OnPage has received, until Finish sorts them.
+	entriesByPage []pageIndexEntries
+	prefilter     candidatePrefilter
+	symbols       [symbolColumnCount]symbolTable
 	// builderSymbols maps the symbols of a Builder to those of symbols.
 	builderSymbols [symbolColumnCount][]uint32
 	sorter         rowSorter
@@ -87,8 +91,7 @@ func NewWriter(ctx context.Context, output io.WriterAt, options WriterOptions) *
 	w := popOrAllocate(options.Pool, &options.Pool.writers)
 	w.ctx, w.output, w.options, w.err = ctx, output, options, nil
 	w.buffer, w.flushedBytes, w.header = w.buffer[:0], headerBytes, Header{IndexKeyCheck: computeIndexKeyCheck(options.IndexKey)}
-	w.pages, w.subjectEntries, w.traceEntries = w.pages[:0], w.subjectEntries[:0], w.traceEntries[:0]
-	w.linkEntries, w.pageEntryRanges = w.linkEntries[:0], w.pageEntryRanges[:0]
+	w.pages = w.pages[:0]
 	w.encoder.reset(0)
 	w.counts.reset()
 	for column := range w.dictionaries {
@@ -101,9 +104,12 @@ func NewWriter(ctx context.Context, output io.WriterAt, options WriterOptions) *
 // Release returns the buffers of w to a pool.
 func (w *Writer) Release() {
 	w.ctx, w.output, w.OnPage = nil, nil, nil
-	// The index buffers of a large merge would stay alive for every small build.
-	if cap(w.traceEntries)+cap(w.subjectEntries)+cap(w.linkEntries)+cap(w.scratch) > 1<<21 {
-		w.traceEntries, w.subjectEntries, w.linkEntries, w.scratch = nil, nil, nil, nil
+	w.entriesByPage, w.prefilter = nil, candidatePrefilter{}
+	for _, entries := range [...]*indexBuilder{&w.subjectEntries, &w.traceEntries, &w.linkEntries} {
+		entries.reset()
+	}
+	if cap(w.scratch) > maxRetainedEntryCount {
+		w.scratch, w.indexSlice, w.pages = nil, nil, nil
 	}
 	for column := range w.symbols {
 		if cap(w.symbols[column].values.text) > 4*maxDictionaryBytes {
@@ -138,6 +144,7 @@ func (w *Writer) loadSymbols(load func(column int, values *interner) error) erro
 
 // AddBuilder writes the rows of b, except those that erased matches. erased may be nil.
 func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
+	w.expectRows(int64(b.RowCount() - len(b.links.rows)))
 	err := b.checkLimits()
 	if err == nil {
 		err = w.loadSymbols(func(column int, values *interner) error {
@@ -292,6 +299,7 @@ func (w *Writer) writePage(frames, traceIDs []byte) {
 	w.indexPage(traceIDs)
 	entry.flags |= flagNoWitness
 	for column := range w.dictionaries {
+		w.dictionaries[column].addUses(w.encoder.symbols[column].ids, uint32(number))
 		if witnesses := w.dictionaries[column].witnesses; len(witnesses) > 1 && witnesses[len(witnesses)-1] == uint32(number) {
 			entry.flags &^= flagNoWitness
 		}
@@ -309,10 +317,15 @@ func (w *Writer) getOffset() int64 { return w.flushedBytes + int64(len(w.buffer)
 
 func (w *Writer) writeFrames(frames []byte) extent {
 	location := newExtent(w.getOffset(), frames)
-	if w.buffer = append(w.buffer, frames...); w.getOffset()/writeBufferBytes > w.flushedBytes/writeBufferBytes {
+	w.buffer = append(w.buffer, frames...)
+	w.flushFullBuffer()
+	return location
+}
+
+func (w *Writer) flushFullBuffer() {
+	if w.getOffset()/writeBufferBytes > w.flushedBytes/writeBufferBytes {
 		w.flushBuffer(w.getOffset() &^ (writeBufferBytes - 1))
 	}
-	return location
 }
 
 // flushBuffer writes the buffered bytes before offset end.
@@ -336,17 +349,16 @@ func (w *Writer) Finish(metadata Metadata) error {
 		h.Dictionaries[column] = w.writeDictionary(column)
 		h.DictionaryBytes[column] = uint32(w.dictionaries[column].values.getDictionaryBytes()+1023) &^ 1023
 	}
-	h.TraceShift, h.LinkShift = chooseTraceShift(len(w.traceEntries)), chooseLinkShift(len(w.linkEntries))
-	h.LinkIndex = w.writeIndex(frameTraceIndex, &w.linkEntries, h.LinkShift)
+	h.TraceShift, h.LinkShift = chooseTraceShift(w.traceEntries.countEntries()), chooseLinkShift(w.linkEntries.countEntries())
+	h.LinkIndex = w.writeIndex(frameLinkIndex, &w.linkEntries, h.LinkShift)
 	h.TraceIndex = w.writeIndex(frameTraceIndex, &w.traceEntries, h.TraceShift)
-	if h.SubjectIndex == (blockTable{}) {
-		w.addBlockEntries()
-		h.SubjectIndex = w.writeIndex(frameSubjectIndex, &w.subjectEntries, 0)
-	}
+	w.addBlockEntries()
+	h.SubjectIndex = w.writeIndex(frameSubjectIndex, &w.subjectEntries, 0)
 	h.Counts = w.writeCountIndex()
 	h.Pages = blockTable{w.getOffset(), uint32(len(w.pages))}
 	for number := range w.pages {
 		w.buffer = appendPageEntry(w.buffer, &w.pages[number], w.getOffset())
+		w.flushFullBuffer()
 	}
 	h.SizeBytes = w.getOffset()
 	if w.flushBuffer(h.SizeBytes); w.err == nil {
@@ -369,36 +381,8 @@ func (w *Writer) writeDictionary(column int) blockTable {
 	var extents []extent
 	for first := 0; first < len(spans) && len(spans) > 1; first += dictionaryBlockSize {
 		e, end := &w.encoder, min(first+dictionaryBlockSize, len(spans))
-		e.frame = e.codec.appendDictionaryBlock(e.frame[:0], column, len(extents), builder.values.text, spans[first:end], builder.witnesses[first:end])
+		e.frame = e.codec.appendDictionaryBlock(e.frame[:0], column, len(extents), builder.values.text, spans[first:end], builder.witnesses[first:end], builder.getGaps(first, end))
 		extents = append(extents, w.writeFrames(e.frame))
 	}
 	return w.writeBlockTable(extents)
-}
-
-// writeIndex writes the entries of buffer, which are in page order, without the
-// low shift bits of their fingerprints.
-func (w *Writer) writeIndex(kind frameKind, buffer *[]uint64, shift uint32) blockTable {
-	if shift > 0 {
-		for index := range *buffer {
-			(*buffer)[index] &^= (1<<shift - 1) << pageNumberBits
-		}
-	}
-	*buffer, w.scratch = sortByHighBits(*buffer, w.scratch, pageNumberBits+uint(shift))
-	entries := slices.Compact(*buffer)
-	blockCount := uint32((len(entries) + indexBlockEntryCount - 1) / indexBlockEntryCount)
-	return w.writeBlockTable(w.writeIndexBlocks(make([]extent, 0, blockCount), blockCount, blockCount, kind, entries, shift))
-}
-
-// writeIndexBlocks writes the blocks from len(extents) to before end of an index with
-// blockCount blocks, and appends their extents. entries holds their content, sorted.
-func (w *Writer) writeIndexBlocks(extents []extent, end, blockCount uint32, kind frameKind, entries []uint64, shift uint32) []extent {
-	for block := uint32(len(extents)); block < end; block++ {
-		count := 0
-		for count < len(entries) && findIndexBlock(entries[count]>>pageNumberBits, blockCount) == block {
-			count++
-		}
-		w.encoder.frame = w.index.appendBlock(w.encoder.frame[:0], kind, entries[:count], shift)
-		extents, entries = append(extents, w.writeFrames(w.encoder.frame)), entries[count:]
-	}
-	return extents
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 	"time"
-
-	"github.com/torvik/tombline/internal/segment"
 )
 
 // chooseCompactionLocked returns the segments to merge, or else the time until the policy changes.
@@ -63,8 +61,6 @@ func (s *Store) runCompaction(ctx context.Context) (time.Duration, error) {
 			rowCount += e.file.Header().RowCount()
 		}
 		s.update(func() { s.slowMergeRowCount, s.slowMergeTime = rowCount, time.Now() })
-	case errors.Is(err, segment.ErrDictionariesTooLarge):
-		s.update(func() { s.largeDictionaryTime = time.Now() })
 	case ctx.Err() == nil:
 		return 0, s.ignoreLostInput(inputs, err)
 	}

@@ -6,17 +6,11 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/torvik/tombline/internal/segment"
 )
 
 const (
 	// maxMergeInputCount bounds the pages that one merge holds in memory.
 	maxMergeInputCount = 160
-	// The dictionaries of a merge mostly hold the same values, and it keeps only their
-	// union. So their sum may be dictionaryOverlapFactor times the limit of the union,
-	// except for slowMergeBackoff after a union has exceeded it.
-	dictionaryOverlapFactor = 5
 	// minIdleMergeCount is the fewest segments that an idle store merges.
 	minIdleMergeCount = 4
 	// A store that defers merges starts them only while it has deferredFanInFactor times Config.FanIn segments. All
@@ -36,7 +30,6 @@ const (
 type mergePolicy struct {
 	fanIn                 int
 	maxRowCount, maxBytes int64
-	maxDictionaryBytes    int64
 	window                time.Duration
 	windowShift           int64
 	start, rules, seed    uint64
@@ -61,19 +54,14 @@ func (s *Store) newMergePolicyLocked(isIdle bool) *mergePolicy {
 	if s.options.Retention > 0 {
 		window = max(min(window, s.options.Retention/10), 1)
 	}
-	maxDictionaryBytes := int64(segment.MaxMergeDictionaryBytes)
-	if time.Since(s.largeDictionaryTime) >= slowMergeBackoff {
-		maxDictionaryBytes *= dictionaryOverlapFactor
-	}
 	minSegmentCount := 0
 	if s.options.DefersMerges {
 		minSegmentCount = deferredFanInFactor * config.FanIn
 	}
 	policy := &mergePolicy{
-		seed:               s.options.MergeSeed,
-		minSegmentCount:    minSegmentCount,
-		maxDictionaryBytes: maxDictionaryBytes,
-		fanIn:              config.FanIn, maxRowCount: s.getMergeRowLimitLocked(), maxBytes: config.MaxSegmentBytes, window: window,
+		seed:            s.options.MergeSeed,
+		minSegmentCount: minSegmentCount,
+		fanIn:           config.FanIn, maxRowCount: s.getMergeRowLimitLocked(), maxBytes: config.MaxSegmentBytes, window: window,
 		start: s.start, rules: s.manager.tombstones.View().Stamp().Rules, isIdle: isIdle && !s.options.DefersMerges,
 	}
 	if policy.seed != 0 {
@@ -139,14 +127,11 @@ func (p *mergePolicy) forEachMerge(chain []*entry, visit func(inputs []*entry) b
 
 // countFitting returns the length of the longest prefix of run that fits one merge.
 func (p *mergePolicy) countFitting(run []*entry) int {
-	var rowCount, sizeBytes, dictionaryBytes int64
+	var rowCount, sizeBytes int64
 	for count, e := range run {
 		header := e.file.Header()
 		rowCount, sizeBytes = rowCount+header.RowCount(), sizeBytes+header.SizeBytes
-		for _, size := range header.DictionaryBytes {
-			dictionaryBytes += int64(size)
-		}
-		if count == min(4*p.fanIn, maxMergeInputCount) || rowCount > p.maxRowCount || sizeBytes > p.maxBytes || dictionaryBytes > p.maxDictionaryBytes {
+		if count == min(4*p.fanIn, maxMergeInputCount) || rowCount > p.maxRowCount || sizeBytes > p.maxBytes {
 			return count
 		}
 	}

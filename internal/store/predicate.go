@@ -67,6 +67,9 @@ func (s *erasureScope) getPredicate(traces *hashList) *segment.Predicate {
 	predicate := &segment.Predicate{
 		Fingerprints: s.list.subjects.hashes, TraceHashes: traces.hashes,
 		Confirm: func(row *record.Row) (bool, error) { return checkErased(s.view, row) },
+		MatchOwner: func(owner record.Owner) (bool, error) {
+			return hasErasedSubject(s.view, []record.SubjectDigest{owner.Digest})
+		},
 	}
 	if traces.isOverflowed {
 		predicate.Candidates = segment.AnySubjectOrTrace

@@ -115,7 +115,7 @@ func (s *Snapshot) SplitRows(splitter *segment.Splitter, partition uint32, offse
 			return status.Errorf(status.Unavailable, "a segment has rules version %d, expected at most %d", stamp.Rules, view.Stamp().Rules)
 		}
 		input := &segment.SplitInput{
-			File: e.file, Offsets: offsets, Partition: partition, ChecksAllRows: stamp.Rules < view.Stamp().Rules,
+			File: e.file, Offsets: offsets, Partition: partition, ChecksAllRows: stamp.Rules < view.Stamp().Rules || e.file.Header().HasOutdatedNamings,
 			Check: func(row *record.Row) (bool, error) { return checkErased(view, row) },
 		}
 		if !e.file.Header().PrecedesLinks() {

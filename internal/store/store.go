@@ -52,8 +52,6 @@ type Store struct {
 	// slowMergeRowCount is the size of the last merge that was abandoned, at slowMergeTime.
 	slowMergeRowCount int64
 	slowMergeTime     time.Time
-	// largeDictionaryTime is when the dictionaries of a merge last exceeded their limit.
-	largeDictionaryTime time.Time
 }
 
 // Open opens or creates the store in directory.

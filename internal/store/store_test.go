@@ -538,7 +538,7 @@ type failingWriter struct{}
 
 func (failingWriter) WriteAt([]byte, int64) (int, error) { return 0, io.ErrShortWrite }
 
-func TestMergeWithTooManyDistinctSymbolsIsSplit(t *testing.T) {
+func TestMergeWithMoreDistinctSymbolsThanFitItsMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const segmentCount, rowCount = 18, 1000
 		s := openStore(t, vfs.NewMem(), newLedger(t), Config{FanIn: segmentCount, IdleMergeDelay: never}, Options{})
@@ -551,8 +551,8 @@ func TestMergeWithTooManyDistinctSymbolsIsSplit(t *testing.T) {
 			require.NoError(t, buildRows(s, rows, offset, watermark.Stamp{}))
 		}
 		settle()
-		if current := s.Status(); current.SegmentCount != 3 || current.Err != nil {
-			t.Fatalf("Status() = %+v, expected 16 of the %d segments to be merged", current, segmentCount)
+		if current := s.Status(); current.SegmentCount != 1 || current.Err != nil {
+			t.Fatalf("Status() = %+v, expected all %d segments to be merged", current, segmentCount)
 		}
 	})
 }

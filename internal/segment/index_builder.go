@@ -1,0 +1,115 @@
+package segment
+
+import (
+	"math/bits"
+	"slices"
+	"sort"
+)
+
+const (
+	// An indexBuilder grows by chunks of about indexChunkEntryCount entries, so that neither growing nor sorting doubles it.
+	indexChunkEntryCount = 1 << 18
+	// maxRetainedEntryCount keeps the buffers of a large merge from staying alive for every small build.
+	maxRetainedEntryCount = 1 << 19
+)
+
+// indexBuilder collects the entries of one index in page order.
+type indexBuilder struct {
+	full    [][]uint64
+	current []uint64
+}
+
+func (b *indexBuilder) reset() {
+	if b.full, b.current = nil, b.current[:0]; cap(b.current) > maxRetainedEntryCount {
+		b.current = nil
+	}
+}
+
+// endPage returns the entries from current[start] on, which are those of one page.
+func (b *indexBuilder) endPage(start int) []uint64 {
+	entries := b.current[start:]
+	if len(b.current)+2*len(entries) >= indexChunkEntryCount {
+		b.full, b.current = append(b.full, b.current), make([]uint64, 0, indexChunkEntryCount)
+	}
+	return entries
+}
+
+func (b *indexBuilder) countEntries() int {
+	count := len(b.current)
+	for _, chunk := range b.full {
+		count += len(chunk)
+	}
+	return count
+}
+
+// sortHashes sorts values, which are about uniform between their bounds. Its results are those of sortByHighBits.
+func sortHashes(values, scratch []uint64) (sorted, spare []uint64) {
+	if slices.IsSorted(values) {
+		return values, scratch
+	}
+	lowest, highest := findBounds(values)
+	scale := uint(bits.LeadingZeros64(highest - lowest))
+	for index, value := range values {
+		values[index] = (value - lowest) << (scale & 63)
+	}
+	// The radix sort leaves few ties.
+	lowBit := uint(64 - 3 - bits.Len(uint(len(values))))
+	values, scratch = sortByHighBits(values, scratch, lowBit)
+	for index := 1; index < len(values); index++ {
+		if values[index] >= values[index-1] {
+			continue
+		}
+		start, prefix := index-1, values[index]>>lowBit
+		for start > 0 && values[start-1]>>lowBit == prefix {
+			start--
+		}
+		for index < len(values) && values[index]>>lowBit == prefix {
+			index++
+		}
+		slices.Sort(values[start:index])
+	}
+	for index, value := range values {
+		values[index] = value>>(scale&63) + lowest
+	}
+	return values, scratch
+}
+
+// writeIndex writes the entries of b without the low shift bits of their fingerprints.
+func (w *Writer) writeIndex(kind frameKind, b *indexBuilder, shift uint32) blockTable {
+	chunks, entryCount := append(slices.Clip(b.full), b.current), 0
+	for number, chunk := range chunks {
+		for index := 0; shift > 0 && index < len(chunk); index++ {
+			chunk[index] &^= (1<<shift - 1) << pageNumberBits
+		}
+		b.current, w.scratch = sortHashes(chunk, w.scratch)
+		chunks[number] = slices.Compact(b.current)
+		entryCount += len(chunks[number])
+	}
+	blockCount := uint32((entryCount + indexBlockEntryCount - 1) / indexBlockEntryCount)
+	// takeEntries removes from the sorted entries those of the blocks before end.
+	takeEntries := func(entries *[]uint64, end uint32) (taken []uint64) {
+		count := sort.Search(len(*entries), func(index int) bool { return findIndexBlock((*entries)[index]>>pageNumberBits, blockCount) >= end })
+		taken, *entries = (*entries)[:count], (*entries)[count:]
+		return taken
+	}
+	const sliceBlockCount = indexChunkEntryCount / indexBlockEntryCount / 4
+	extents, entries := make([]extent, blockCount), chunks[0]
+	for block := range blockCount {
+		if len(chunks) > 1 && block%sliceBlockCount == 0 {
+			entries = w.indexSlice[:0]
+			for number := range chunks {
+				entries = append(entries, takeEntries(&chunks[number], block+sliceBlockCount)...)
+			}
+			w.indexSlice, w.scratch = sortHashes(entries, w.scratch)
+			entries = w.indexSlice
+		}
+		if kind == frameLinkIndex {
+			w.encoder.frame = w.index.appendLinkBlock(w.encoder.frame[:0], takeEntries(&entries, block+1), shift)
+		} else {
+			w.encoder.frame = w.index.appendBlock(w.encoder.frame[:0], kind, takeEntries(&entries, block+1), shift)
+		}
+		extents[block] = w.writeFrames(w.encoder.frame)
+	}
+	b.reset()
+	return w.writeBlockTable(extents)
+}
