@@ -221,3 +221,9 @@ func (c *Client) RecoverPartition(ctx context.Context, partitionID uint32) (*Rec
 func (c *Client) SetPartitionCount(ctx context.Context, count int) error {
 	return c.DoJSON(ctx, http.MethodPost, "/api/v1/partitions", PartitionCount{Count: count}, new(PartitionCount))
 }
+
+// RequestCompaction starts every pass that the acknowledged records still need. They
+// have finished when the PendingCompactionBytes of every node is 0.
+func (c *Client) RequestCompaction(ctx context.Context) error {
+	return c.DoJSON(ctx, http.MethodPost, "/api/v1/compact", nil, nil)
+}

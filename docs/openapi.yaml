@@ -263,6 +263,15 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}}
         "409": {description: "A node is down and not attested, a repair is in progress, or the partition needs no recovery.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/compact:
+    post:
+      operationId: requestCompaction
+      tags: [Cluster]
+      summary: Regroup every acknowledged record now, close the open window and merge its runs
+      x-scope: admin
+      responses:
+        "202": {description: "The work has finished when `pending_compaction_bytes` is 0 on every node.", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/routing:
     get:
       operationId: getRouting

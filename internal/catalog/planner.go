@@ -40,8 +40,13 @@ func (d *draft) expireWindows(input *Input) {
 	}
 }
 
+// ComputeLinkExpiry returns the highest NewestArrival of a window whose links may expire.
+func ComputeLinkExpiry(regroupedThrough, horizon time.Duration) time.Duration {
+	return regroupedThrough - horizon - max(horizon/linkSlackDivisor, minLinkSlack)
+}
+
 func (d *draft) expireLinks(input *Input, getExportRound func() layout.Round) {
-	threshold := input.RegroupedThrough - input.LinkHorizon - max(input.LinkHorizon/linkSlackDivisor, minLinkSlack)
+	threshold := ComputeLinkExpiry(input.RegroupedThrough, input.LinkHorizon)
 	for index, window := range d.Windows {
 		if window.HasExpiredLinks || window.IsEmpty() {
 			continue

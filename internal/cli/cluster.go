@@ -25,6 +25,7 @@ func newClusterCommand() *cobra.Command {
 		newDecommissionCommand(options),
 		newRecoverCommand(options),
 		newAddPartitionsCommand(options),
+		newCompactCommand(options),
 	)
 	return command
 }
@@ -226,4 +227,19 @@ func newAddPartitionsCommand(options *clientOptions) *cobra.Command {
 	}
 	command.Flags().IntVar(&request.Count, "count", 0, "the new total number of partitions")
 	return command
+}
+
+func newCompactCommand(options *clientOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "compact",
+		Short:   "Regroup and merge all stored records now",
+		Example: `  tombline cluster compact`,
+		Args:    cobra.NoArgs,
+		RunE: options.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
+			if err := apiClient.RequestCompaction(command.Context()); err != nil {
+				return err
+			}
+			return printResult(command, options, struct{}{}, "Compaction has started. `tombline cluster` shows the bytes that are left.")
+		}),
+	}
 }

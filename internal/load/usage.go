@@ -3,11 +3,14 @@ package load
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"strconv"
 	"time"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/platform"
 )
 
@@ -93,12 +96,23 @@ func (r *servicesRun) recordUsage(before, after usage) {
 	}
 }
 
-// waitUntilSettled waits for SettleTime, then until no node has had spill or
-// pending compaction for quietPeriod.
+// requestCompaction starts the remaining passes. A release without that request has none that it defers.
+func (r *servicesRun) requestCompaction(ctx context.Context) {
+	_, err := call(ctx, r.connection, func(ctx context.Context, node *client.Client) (struct{}, error) {
+		return struct{}{}, node.RequestCompaction(ctx)
+	})
+	if response, isResponse := errors.AsType[*client.APIError](err); err != nil && (!isResponse || response.StatusCode != http.StatusNotFound) {
+		r.addWarning("the request for compaction has failed, so the cluster settles by itself: %v", err)
+	}
+}
+
+// waitUntilSettled waits for SettleTime, requests a compaction, and waits until no node
+// has had spill or pending compaction for quietPeriod.
 func (r *servicesRun) waitUntilSettled(ctx context.Context) error {
 	if err := platform.Sleep(ctx, r.config.SettleTime); err != nil || !r.hasClusterAPI {
 		return err
 	}
+	r.requestCompaction(ctx)
 	lastBusy := time.Now()
 	isSettled, err := r.connection.waitUntil(ctx, func() (bool, error) {
 		cluster, err := r.connection.getCluster(ctx)

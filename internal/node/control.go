@@ -47,6 +47,7 @@ func (n *node) openControl() (*controllerRole, error) {
 	audit.RegisterService(group)
 	token.RegisterService(group)
 	n.registerBackupService(role)
+	n.registerRegroupDriver(role)
 	return role, nil
 }
 

@@ -170,6 +170,9 @@ func (n *node) run(ctx context.Context) error {
 	if err != nil {
 		return cmp.Or(context.Cause(runCtx), err)
 	}
+	if n.hasRole(cluster.RoleStorage) {
+		n.startRegroupHost()
+	}
 	n.workers.Go(func() { n.offerLateTombstones(runCtx) })
 	if n.collector != nil {
 		n.watchDatabase(ctx, n.collector)

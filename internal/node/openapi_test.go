@@ -218,6 +218,7 @@ func (c *apiChecker) checkAdministration() {
 	created := decodeJSON[token.Created](c.t, c.callOperation("POST /api/v1/tokens", `{"name": "gateway", "scopes": ["ingest"], "lifetime": "1h"}`, 201))
 	c.callOperation("DELETE /api/v1/tokens/{id}", "", 200, created.ID)
 	c.callOperation("DELETE /api/v1/tokens/{id}", "", 200, created.ID^1)
+	c.callOperation("POST /api/v1/compact", "", 202)
 	c.callOperation("POST /api/v1/partitions", `{"count": 4}`, 200)
 
 	// A recovery needs lost replicas, so its answer is checked on the type that the handler encodes.

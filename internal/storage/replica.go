@@ -140,6 +140,10 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	report.Replicas = append(report.Replicas, replicaReport)
 	report.StoredBytes += storeStatus.StoredBytes
 	report.PendingCompactionBytes += storeStatus.PendingCompactionBytes
+	if r.host.IsRegrouping {
+		// Each segment awaits its round or its removal.
+		report.PendingCompactionBytes += storeStatus.StoredBytes
+	}
 	report.Serving = report.Serving && storeStatus.IntactScrubbed.Covers(r.host.View.Completed())
 }
 

@@ -25,7 +25,7 @@ type LinkSelection struct {
 func (s *Snapshot) ScanLinks(ctx context.Context, links LinkSelection, buffer *PageBuffer, visit func(rows []record.Row, offsets Range) error) error {
 	selection := Selection{
 		Signal: record.Links, Offsets: Range{After: links.After}, TraceDigests: links.Traces,
-		Columns: segment.ColumnTraceID | segment.ColumnOwners, OmitPosition: true,
+		Columns: segment.ColumnTraceID | segment.ColumnOwners,
 	}
 	entries, err := s.findEntries(&selection)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/control"
 	"github.com/torvik/tombline/internal/controller"
 	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/regroup"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/transport"
 )
@@ -34,6 +35,7 @@ func Register(mux *api.Mux, controlClient *control.Client) {
 	mux.Handle("POST /api/v1/nodes/{id}/decommission", api.ScopeAdmin, h.decommissionNode)
 	mux.Handle("POST /api/v1/partitions/{id}/recover", api.ScopeAdmin, h.recoverPartition)
 	mux.Handle("POST /api/v1/partitions", api.ScopeAdmin, h.setPartitionCount)
+	mux.Handle("POST /api/v1/compact", api.ScopeAdmin, h.requestCompaction)
 }
 
 // forward answers r with the response of the controller.
@@ -83,4 +85,14 @@ func (h handlers) setPartitionCount(w http.ResponseWriter, r *http.Request) erro
 		return err
 	}
 	return forward(h, w, r, controller.SetPartitionCountMethod, &request)
+}
+
+func (h handlers) requestCompaction(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel := context.WithTimeout(r.Context(), writeTimeout)
+	defer cancel()
+	response, err := control.Call(ctx, h.client, regroup.CompactMethod, &struct{}{})
+	if err != nil {
+		return err
+	}
+	return api.WriteJSON(w, http.StatusAccepted, response)
 }

@@ -1,0 +1,64 @@
+package regroup
+
+import (
+	"context"
+
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/transport"
+)
+
+// CompactMethod calls Driver.RequestCompaction on the control leader.
+var CompactMethod = transport.NewMethod[struct{}, struct{}]("regroup.compact")
+
+// compaction is a request to regroup each partition through its element of targets, and to close the window.
+type compaction struct{ targets []uint64 }
+
+// RequestCompaction returns once every acknowledged row is in a segment. Rounds then take
+// those rows without a delay, and their window closes.
+func (d *Driver) RequestCompaction(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*struct{}, error) {
+	targets, err := d.flushPartitions(ctx, len(d.Registry.Map().Partitions))
+	if err != nil {
+		return nil, status.Errorf(status.Unavailable, "flush the partitions: %v", err)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.compaction != nil {
+		for partition, offset := range d.compaction.targets[:min(len(targets), len(d.compaction.targets))] {
+			targets[partition] = max(targets[partition], offset)
+		}
+	}
+	if d.Interval > 0 {
+		d.compaction = &compaction{targets}
+		d.requested.Notify()
+	}
+	return &struct{}{}, nil
+}
+
+func (d *Driver) getCompaction() *compaction {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.compaction
+}
+
+// finishCompaction closes the window if committed has reached the targets of request.
+func (d *Driver) finishCompaction(ctx context.Context, request *compaction, committed *plan) error {
+	for partition, offset := range request.targets {
+		switch {
+		case committed.reaches(partition, offset):
+		case committed.hasBacklog:
+			return nil
+		default:
+			return status.Errorf(status.Unavailable, "no storage replica of partition %d is intact through offset %d", partition, offset)
+		}
+	}
+	if _, err := d.Registry.CloseWindow(ctx); err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.compaction == request {
+		d.compaction = nil
+	}
+	return nil
+}
