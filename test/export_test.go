@@ -62,7 +62,7 @@ func parseExportedSpan(spanID, userID string) exportedSpan {
 func TestExportUnderErasures(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{})
 	holder, entry := cluster.Nodes[0], cluster.Nodes[1]
-	sent := sendSpans(t, cluster, *exportRowCount)
+	sent, ridersBySpan := sendSpans(t, cluster, *exportRowCount)
 	request := client.ExportRequest{Selection: client.Selection{Signal: "traces"}, RowsPerPart: min(len(sent)/16, 125_000)}
 
 	startedAt := time.Now()
@@ -96,7 +96,7 @@ func TestExportUnderErasures(t *testing.T) {
 	export = downloadExport(t, entry, exportID, directory, recordStatus)
 	isErased[eraseDuringDownloads(t, cluster, export, directory)] = true
 	export = downloadExport(t, entry, exportID, directory, recordStatus)
-	expectExportedSpans(t, directory, export, slices.DeleteFunc(sent, func(span exportedSpan) bool { return isErased[span.riderID] }))
+	expectExportedSpans(t, directory, export, slices.DeleteFunc(sent, func(span exportedSpan) bool { return isErased[*ridersBySpan[span]] }))
 	for _, part := range export.Parts {
 		delete(listedURLs, part.URL)
 	}
@@ -111,10 +111,11 @@ func TestExportUnderErasures(t *testing.T) {
 	t.Logf("revision %d has %d rows; %d withdrawn parts answer 410", export.Revision, export.RowCount, len(listedURLs))
 }
 
-// sendSpans sends spanCount spans and returns them sorted.
-func sendSpans(t *testing.T, cluster *harness.Cluster, spanCount int) []exportedSpan {
+// sendSpans sends spanCount spans and returns them sorted, with the one rider whom the trace of each names, or 0.
+func sendSpans(t *testing.T, cluster *harness.Cluster, spanCount int) (sent []exportedSpan, ridersBySpan map[exportedSpan]*uint64) {
 	t.Helper()
-	sent := make([]exportedSpan, 0, spanCount)
+	ridersBySpan = map[exportedSpan]*uint64{}
+	ridersByTrace := map[[16]byte]*uint64{}
 	load := workload.New(workload.Config{Seed: 1, Mix: workload.Mix{Spans: 1}})
 	startTraffic(t, cluster.Nodes, load, trafficOptions{batchCount: spanCount / workload.DefaultBatchSize, onAck: func(batch *workload.Batch) {
 		traces, err := (&ptrace.ProtoUnmarshaler{}).UnmarshalTraces(batch.Body)
@@ -129,12 +130,14 @@ func sendSpans(t *testing.T, cluster *harness.Cluster, spanCount int) []exported
 				if userID, found := span.Attributes().Get(workload.RiderKey); found {
 					row.riderID = parseRiderID(userID.Str())
 				}
-				sent = append(sent, row)
+				traceRider := cmp.Or(ridersByTrace[span.TraceID()], new(uint64))
+				*traceRider = cmp.Or(*traceRider, row.riderID)
+				sent, ridersBySpan[row], ridersByTrace[span.TraceID()] = append(sent, row), traceRider, traceRider
 			}
 		}
 	}}).waitUntilSent()
 	slices.SortFunc(sent, compareSpans)
-	return sent
+	return sent, ridersBySpan
 }
 
 // startErasures erases one rider at each interval, three of four from spans. The

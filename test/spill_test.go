@@ -1,6 +1,7 @@
 package test
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/inspect"
 	"github.com/torvik/tombline/internal/workload"
 	"github.com/torvik/tombline/test/harness"
 )
@@ -64,9 +66,7 @@ func TestSpillSurvivesCrashesAndErasures(t *testing.T) {
 	startedAt = time.Now()
 	waitUntilBlockedOnlyBy(t, collectors[0], erasureIDs[len(erasureIDs)-1], storage)
 	t.Logf("the spills were scrubbed %v later", time.Since(startedAt))
-	if matchCount, report := collectors[2].Inspect(workload.RiderKey, sent.listErasedIDs()...); matchCount != 0 {
-		t.Fatalf("inspect finds erased riders in a spill that has acknowledged: %s", report)
-	}
+	expectOnlyLinkRows(t, collectors[2], sent.listErasedIDs())
 	for _, erasureID := range erasureIDs {
 		if erasure := getErasure(t, collectors[0], erasureID); erasure.State != client.ErasureBlocked {
 			t.Fatalf("erasure = %+v while storage is paused, expected blocked", erasure)
@@ -100,6 +100,19 @@ func TestSpillSurvivesCrashesAndErasures(t *testing.T) {
 	expectNoBytes(t, cluster, sent.listErasedIDs()...)
 }
 
+// expectOnlyLinkRows requires that node holds nothing of riderIDs but link rows and their
+// index entries, which an open erasure keeps until it has found the traces (I13).
+func expectOnlyLinkRows(t *testing.T, node *harness.Node, riderIDs []string) {
+	t.Helper()
+	var report inspect.Report
+	_, output := node.Inspect(workload.RiderKey, riderIDs...)
+	if json.Unmarshal([]byte(output), &report) != nil || slices.ContainsFunc(report.Files, func(file inspect.FileMatches) bool {
+		return file.LinkCount == 0 || file.RecordCount+file.DictionaryCount+file.TextCount > 0
+	}) {
+		t.Fatalf("inspect finds erased riders on %s, which has acknowledged: %s", node.Name, output)
+	}
+}
+
 func TestSpillIsQueryableWhileStorageIsFullAndRefusesAtItsQuota(t *testing.T) {
 	t.Parallel()
 	cluster, collectors, storage := startClusterWithStorageNodes(t, "spill_quota: 4MiB\ncut_interval: 500ms\n")
@@ -131,9 +144,7 @@ func TestSpillIsQueryableWhileStorageIsFullAndRefusesAtItsQuota(t *testing.T) {
 		t.Fatalf("blockers = %+v, expected the cause disk_full", erasure.Blockers)
 	}
 	for _, node := range collectors {
-		if matchCount, report := node.Inspect(workload.RiderKey, sent.listErasedIDs()...); matchCount != 0 {
-			t.Fatalf("inspect finds the rider on %s, which has acknowledged: %s", node.Name, report)
-		}
+		expectOnlyLinkRows(t, node, sent.listErasedIDs())
 	}
 
 	for _, node := range storage {

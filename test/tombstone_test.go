@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/workload"
 	"github.com/torvik/tombline/test/harness"
 )
@@ -46,18 +47,24 @@ func TestTombstoneCheckMakesNoRPC(t *testing.T) {
 	generator := load.NewGenerator(0)
 	var batch workload.Batch
 	var erasedCount, rejectedCount, attemptCount int64
+	isErased := func(rider workload.Rider) bool { return rider < tombstoneCount }
+	total := workload.NewTally(isErased)
 	for range batchCount {
 		generator.Next(&batch, time.Now())
-		for _, rider := range batch.Riders {
-			if rider < tombstoneCount {
-				erasedCount++
-			}
-		}
+		single := workload.NewTally(isErased)
+		single.AddBatch(&batch)
+		total.AddBatch(&batch)
+		erasedCount += single.CountErased(batch.Signal, isErased)
 		ack := sendBatch(t, entry, client.Batch{Signal: client.Signal(batch.Signal.String()), Body: batch.Body})
 		rejectedCount, attemptCount = rejectedCount+ack.RejectedCount, attemptCount+int64(ack.AttemptCount)
 	}
-	if rejectedCount != erasedCount || erasedCount < 5000 {
-		t.Fatalf("%d records were rejected, expected the %d of erased riders, and at least 5,000", rejectedCount, erasedCount)
+	// A record that only an earlier batch links is rejected once that link is discovered.
+	var linkedCount int64
+	for _, signal := range record.Signals {
+		linkedCount += total.CountErased(signal, isErased)
+	}
+	if rejectedCount < erasedCount || rejectedCount > linkedCount || erasedCount < 5000 {
+		t.Fatalf("%d records were rejected, expected the %d to %d of erased riders, and at least 5,000", rejectedCount, erasedCount, linkedCount)
 	}
 	after := readCallCounts(t, cluster.Nodes)
 	duration := time.Since(startedAt)

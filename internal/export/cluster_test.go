@@ -23,6 +23,7 @@ import (
 	"github.com/torvik/tombline/internal/audit"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/discovery"
 	"github.com/torvik/tombline/internal/erasure"
 	"github.com/torvik/tombline/internal/export"
 	"github.com/torvik/tombline/internal/multiraft"
@@ -196,6 +197,9 @@ func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
 	endpoint, controllers := c.newEndpoint(env, holderID)
 	manager, err := export.Open(env, export.Config{
 		Directory: exportsDirectory, Transport: endpoint, Control: controllers, Tombstones: c.tombstones, Engine: c,
+		NewOwnerResolver: func([]uint64) discovery.OwnerResolver {
+			return func(context.Context, *tombstone.View, [][]record.Row) error { return nil }
+		},
 		RecordDownload: func(_ context.Context, report erasure.DownloadReport) error {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()

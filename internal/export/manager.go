@@ -17,6 +17,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/discovery"
 	"github.com/torvik/tombline/internal/diskspace"
 	"github.com/torvik/tombline/internal/erasure"
 	"github.com/torvik/tombline/internal/platform"
@@ -52,6 +53,8 @@ type Config struct {
 	Control    *control.Client
 	Tombstones *tombstone.Set
 	Engine     Engine
+	// NewOwnerResolver is discovery.Finder.NewOwnerResolver.
+	NewOwnerResolver func(offsets []uint64) discovery.OwnerResolver
 	// RecordDownload is erasure.Client.RecordDownload.
 	RecordDownload func(context.Context, erasure.DownloadReport) error
 	// DiskSpace, unless nil, fails a running export when the disk is low.

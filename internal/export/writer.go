@@ -140,15 +140,20 @@ func (w *writer) copyRows(view *tombstone.View, offsets []uint64) error {
 			return nil
 		})
 	}
+	scanned, resolve := make(chan []record.Row, maxResolvedChunkCount), manager.config.NewOwnerResolver(offsets)
 	group.Go(func() error {
 		defer close(batches)
+		return w.resolveOwners(ctx, resolve, scanned, batches)
+	})
+	group.Go(func() error {
+		defer close(scanned)
 		return manager.config.Engine.ScanOffsets(ctx, view, w.request.Query, offsets, w.export.noteOutage, func(rows []record.Row) error {
 			for chunk := range slices.Chunk(rows, chunkRowCount) {
 				if err := limiter.WaitN(ctx, len(chunk)); err != nil {
 					return err
 				}
 				select {
-				case batches <- chunk:
+				case scanned <- chunk:
 				case <-ctx.Done():
 					return ctx.Err()
 				}

@@ -95,6 +95,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 		n.exports, err = export.Open(n.env, export.Config{
 			Directory: n.getPath(datadir.Exports), Transport: n.transport, Control: n.controlClient, Tombstones: n.tombstones,
 			Engine: n.engine, RecordDownload: n.erasures.RecordDownload, DiskSpace: n.disk,
+			NewOwnerResolver: discovery.NewFinder(discovery.Config{Transport: n.transport, View: n.agent, GetLayout: n.layouts.Layout}).NewOwnerResolver,
 		})
 		if err != nil {
 			return err

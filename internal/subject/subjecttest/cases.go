@@ -4,6 +4,7 @@
 package subjecttest
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strconv"
 	"strings"
@@ -86,6 +87,7 @@ func (b *builder) addCase(name string, isErased bool, key, valueTemplate string,
 	}
 	attributes := r.attributeLocations[0].attributes
 	*attributes = append(*attributes, newAttributes(NameKey, name)...)
+	binary.BigEndian.PutUint64(r.traceID[8:], uint64(b.getNumber()))
 	body, err := proto.Marshal(r.message)
 	if err != nil {
 		panic(fmt.Errorf("marshal case %s: %w", name, err))

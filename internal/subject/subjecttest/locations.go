@@ -32,6 +32,8 @@ type request struct {
 	textLocations      []textLocation
 	// log is the record of a logs request.
 	log *logspb.LogRecord
+	// traceID is that of a span. Each case has its own, so that no case is linked to another.
+	traceID [16]byte
 }
 
 // requestTypes has one entry for each record message.
@@ -74,7 +76,8 @@ func newRequest(requestType string, eventTime uint64) *request {
 }
 
 func (r *request) newSpan(eventTime uint64) *tracepb.Span {
-	traceID, spanID := []byte("subjecttest-case"), []byte("one-span")
+	r.traceID = [16]byte([]byte("subjecttest-case"))
+	traceID, spanID := r.traceID[:], []byte("one-span")
 	event, link := &tracepb.Span_Event{TimeUnixNano: eventTime, Name: "event"}, &tracepb.Span_Link{TraceId: traceID, SpanId: spanID}
 	span := &tracepb.Span{
 		TraceId: traceID, SpanId: spanID, Name: "operation", StartTimeUnixNano: eventTime, EndTimeUnixNano: eventTime + 1e6,
