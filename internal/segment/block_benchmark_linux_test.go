@@ -344,7 +344,8 @@ func BenchmarkLinks(b *testing.B) {
 		selection.TraceDigests = append(selection.TraceDigests, row.TraceID)
 	}
 	slices.SortFunc(selection.TraceDigests, compareTraceDigests)
-	for _, f := range []*File{runs[0], block} {
+	// The first lookup fills the filter.
+	for _, f := range []*File{runs[0], runs[0], block, block} {
 		pageCount := 0
 		cpuTime = measureCPU(b, func() {
 			require.NoError(b, f.NewScan(&selection, nil, nil).ForEachPage(func(PageSummary) { pageCount++ }))

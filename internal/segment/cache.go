@@ -10,6 +10,8 @@ import (
 type Cache struct {
 	// The dictionaries have a budget of their own, because one scan can replace them all.
 	dictionaries, services lruCache
+	// No patch invalidates these.
+	linkFilters linkFilters
 }
 
 // NewCache returns a Cache that holds at most capacityBytes of dictionaries, and

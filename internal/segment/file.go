@@ -77,6 +77,7 @@ func (f *File) Close() error {
 	}
 	f.err = fmt.Errorf("segment was removed: %w", os.ErrClosed)
 	f.cache.removeFile(f)
+	f.cache.linkFilters.removeFile(f)
 	return f.file.Close()
 }
 

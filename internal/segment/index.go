@@ -157,6 +157,12 @@ func (f *File) searchIndex(index blockTable, kind frameKind, keys []uint64, keyS
 	if index.Count == 0 {
 		return nil, nil
 	}
+	var filter *linkFilter
+	if kind == frameLinkIndex {
+		if filter = f.cache.linkFilters.getFilter(f, len(keys)); filter != nil {
+			keys = filter.retainPossible(keys, shift)
+		}
+	}
 	reader := acquireBlockReader()
 	defer releaseBlockReader(reader)
 	window := readWindow{file: f, data: reader.buffer[:0]}
@@ -198,7 +204,7 @@ func (f *File) searchIndex(index blockTable, kind frameKind, keys []uint64, keyS
 				fingerprints = append(fingerprints, getFingerprint(keys[0]))
 			}
 			if kind == frameLinkIndex {
-				pages, err = reader.index.searchLinkBlock(pages, payload, fingerprints)
+				pages, err = reader.index.searchLinkBlock(pages, payload, fingerprints, filter, block)
 			} else {
 				pages, err = reader.index.searchBlock(pages, payload, fingerprints)
 			}

@@ -30,12 +30,15 @@ func (c *indexCodec) appendLinkBlock(dst []byte, entries []uint64, shift uint32)
 	return dst
 }
 
-// searchLinkBlock is searchBlock for the link index.
-func (c *indexCodec) searchLinkBlock(pages []uint32, payload []byte, fingerprints []uint64) ([]uint32, error) {
+// searchLinkBlock is searchBlock for the link index. It adds the keys of the block to filter, unless that is nil.
+func (c *indexCodec) searchLinkBlock(pages []uint32, payload []byte, fingerprints []uint64, filter *linkFilter, block uint32) ([]uint32, error) {
 	d := codec.Decoder{Data: payload}
 	count, shift, first, width := d.ReadCount(8*len(payload)), d.ReadCount(fingerprintBits), d.ReadUvarint(), d.ReadCount(fingerprintBytes)
 	keys, mask := d.ReadBytes(uint64(count*width+linkKeyPaddingBytes)), uint64(1)<<(8*width)-1
 	c.pages = c.pages[:0]
+	if filter != nil && !d.Failed {
+		filter.addBlock(block, count, func(index int) uint64 { return (first + loadWord(&keys[0], index*width)&mask) << (shift & 63) })
+	}
 	// Many lookups first test a bitmap of the low bits of the keys.
 	var bitmap [256]uint64
 	usesBitmap := len(fingerprints) > count/16 && !d.Failed
