@@ -11,6 +11,8 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/control"
+	"github.com/torvik/tombline/internal/controller"
 	"github.com/torvik/tombline/internal/discovery"
 	"github.com/torvik/tombline/internal/erasure"
 	"github.com/torvik/tombline/internal/record"
@@ -167,6 +169,68 @@ func TestLateLinkIsOverdueUntilAcknowledgedAndThenExpires(t *testing.T) {
 		c.waitUntilLedgerIsCompleted()
 		if description := c.describeLedger(); description.LateLinksOverdue || c.nodes[3].findTombstone("user.id", "r-1") != filed.Sequence {
 			t.Errorf("status = %+v, expected no overdue link and the tombstone of the subject", description)
+		}
+	})
+}
+
+func TestDiscoveryIsRepeatedForAnAddedPartition(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		node := c.nodes[0]
+		node.holdBack(cluster.ConsumerReader, watermark.Stamp{})
+		filed := node.erase("user.id", "r-1")
+		time.Sleep(2 * time.Second)
+		c.finder.update(func() { c.finder.failure = errors.New("the added partition is unreadable") })
+		must(control.Call(t.Context(), node.controlClient, controller.SetPartitionCountMethod, &client.PartitionCount{Count: partitionCount + 1}))
+		waitUntil(t, "the partition is added", func() bool { return len(node.agent.Map().Partitions) > partitionCount })
+		node.setAdjustment(nil)
+		time.Sleep(5 * time.Second)
+		if open := node.getStatus(filed); len(open.Blockers) != 1 || open.Blockers[0].Cause != "discovery" {
+			t.Fatalf("status = %+v, expected the discovery as the only blocker", open)
+		}
+		c.finder.update(func() { c.finder.failure = nil })
+		node.waitForCompletion(filed)
+	})
+}
+
+func TestOpenErasureWaitsForLinksOfLostControllers(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader := c.nodes[c.findLeaderIndex()]
+		leader.holdBack(cluster.ConsumerReader, watermark.Stamp{})
+		open := leader.erase("user.id", "r-1")
+		ahead := must(tombstone.Open(leader.env, "/ahead", leader.agent.ClusterKey()))
+		defer ahead.Close()
+		must(0, ahead.Apply(tombstone.Delta{Through: 2, Links: []tombstone.Link{{Sequence: 2, Erasure: open.Sequence, Trace: makeTrace(0), CommittedRound: 9}}}))
+		must(0, leader.service.SkipLostSequences(t.Context(), 0))
+		time.Sleep(2 * time.Second)
+		// The link entry of a later erasure precedes the adopted one.
+		c.finder.addLinks(leader.service.Head()+1, 1, 1)
+		later := leader.erase("user.id", "r-2")
+		time.Sleep(2 * time.Second)
+		must(0, erasure.OfferTombstones(t.Context(), leader.controlClient, ahead))
+		leader.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: later.Sequence, Rules: later.Sequence})
+		time.Sleep(5 * time.Second)
+		if state := leader.getStatus(open).State; state != client.ErasureBlocked {
+			t.Fatalf("the erasure is %s before its adopted link entry is acknowledged", state)
+		}
+		leader.setAdjustment(nil)
+		leader.waitForCompletion(open)
+		for _, node := range c.nodes {
+			if links := must(node.tombstones.View().FindLinks(makeTrace(0))); len(links) != 1 || !links[0].MayMatchRounds(0, 1) {
+				t.Errorf("%s has the link tombstones %+v, expected the adopted one for every round", node.name, links)
+			}
+		}
+	})
+}
+
+func TestBacklogCompletesInSeveralPasses(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		const erasureCount = 3000
+		c.finder.addLinks(erasureCount, 0, 1)
+		c.nodes[0].holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: erasureCount})
+		must(c.nodes[0].api.FileErasures(t.Context(), makeRequests(0, erasureCount)))
+		time.Sleep(5 * time.Second)
+		if completed := c.describeLedger().CompletedSequence; completed == 0 || completed >= erasureCount {
+			t.Fatalf("completed_sequence = %d, expected the end of the first pass", completed)
 		}
 	})
 }
