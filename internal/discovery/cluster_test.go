@@ -141,6 +141,7 @@ func (c *testCluster) appendSegment(id copyID, through uint64, rows []record.Row
 	if c.copies[id] == nil {
 		opened, err := c.stores.Open(fmt.Sprint("/copy-", len(c.copies)), store.Options{})
 		require.NoError(c.t, err)
+		require.NoError(c.t, opened.DropThrough(through-1))
 		c.mutex.Lock()
 		c.copies[id] = opened
 		c.mutex.Unlock()
