@@ -19,6 +19,14 @@ groups:
           summary: "The oldest open erasure was filed over an hour ago."
           runbook: docs/runbook.md#tomblineerasureopentoolong
 
+      - alert: TomblineLateLinksOverdue
+        expr: max(tombline_erasure_late_link_age_seconds) >= 7200
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Records that are linked to an erased person may have waited over two hours for their removal."
+          runbook: docs/runbook.md#tomblinelatelinksoverdue
+
       - alert: TomblineRecordsNotQueryable
         expr: tombline_log_unqueryable_seconds > 30
         for: 1m

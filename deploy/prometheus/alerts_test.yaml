@@ -30,6 +30,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tombline_erasure_late_link_age_seconds{instance="a"}', values: 6600+60x70}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TomblineLateLinksOverdue}
+      - eval_time: 30m
+        alertname: TomblineLateLinksOverdue
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "Records that are linked to an erased person may have waited over two hours for their removal."
+              runbook: docs/runbook.md#tomblinelatelinksoverdue
+
+  - interval: 1m
+    input_series:
       - {series: 'tombline_log_unqueryable_seconds{instance="a"}', values: 2x9 45x60}
     alert_rule_test:
       - {eval_time: 9m, alertname: TomblineRecordsNotQueryable}

@@ -43,6 +43,9 @@ func (o *clientOptions) showCluster(command *cobra.Command, apiClient *client.Cl
 
 func printCluster(output io.Writer, cluster *client.Cluster) error {
 	fmt.Fprintf(output, "Controller leader: %s\nErasure sequence: %d, completed through %d\n\n", cluster.ControllerLeader, cluster.ErasureSequence, cluster.CompletedSequence)
+	if cluster.LateLinksOverdue {
+		fmt.Fprintf(output, "Overdue: records that are linked to an erased person may have waited %d minutes for their removal.\n\n", cluster.LateLinkAgeSeconds/60)
+	}
 	nodes := newTable(output, "NAME", "ID", "STATE", "ROLES", "ZONE", "STORED", "SPILL", "PENDING COMPACTION")
 	for _, node := range cluster.Nodes {
 		nodes.addRow(node.Name, node.ID, formatNodeState(node), strings.Join(node.Roles, ","), node.Zone,
