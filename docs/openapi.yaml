@@ -590,6 +590,7 @@ components:
       properties:
         keys: {type: array, items: {$ref: "#/components/schemas/KeyRule"}}
         markers: {type: array, items: {$ref: "#/components/schemas/Marker"}}
+        other_party_keys: {type: array, items: {type: string}, description: "Subject keys, such as driver.id, whose records are not erased through their trace."}
         version: {type: integer, format: int64, description: "Ignored in a request."}
         backfilled_version: {type: integer, format: int64, description: "Ignored in a request."}
     KeyRule:

@@ -10,13 +10,14 @@ A span or log record is *linked* to a subject if another record of its trace nam
 
 ### Link rows
 
-Link state is rows of a fourth, hidden signal in ordinary segments. A link row has a keyed trace digest, a list of owners and the arrival time of the evidence. An owner is a key ID and one of three digests:
+Link state is rows of a fourth, hidden signal in ordinary segments. A link row has a keyed trace digest, a list of owners and the arrival time of the evidence. An owner is a key ID and one of four digests:
 
 | Digest | Meaning |
 |---|---|
 | a subject digest | The trace names this value. A row has at most 8 for one key. |
 | the *shared* marker | The trace names more than 8 values of the key. |
 | a *pending* marker with an erasure's sequence | A record that named an erased subject was dropped. All pending markers have one fingerprint, so one index lookup finds them. They do not count as values. |
+| a *late* marker with a round | Rows of the trace were regrouped, from that round on, without one of its subjects. |
 
 Link rows are derived from each batch when it is added to a cut segment. The links of a dropped record cannot be derived later, so its log entry carries them: a pending marker for the erased subject, and the digests of its other subjects. Scrubbing a naming record leaves its link row alone. That is all of I13: a link has the durability of the rows beside it, and never depends on its evidence.
 
@@ -47,7 +48,7 @@ The rounds of a link tombstone are a hint that spares lookups. Applying a tombst
 |---|---|
 | It matches a tombstone. | Removed. |
 | An owner is erased, or its trace has a link tombstone that is not shared. | Removed, unless it names a value under that key or under another party's key. A row that stays loses the erased owner. |
-| A link row with an erased owner or a pending marker | The owner is *settled* once a link tombstone for the trace and key expires at least 12 hours after the row's arrival. It is then removed, or replaced by the shared marker if the tombstone is shared. |
+| A link row with an erased owner or a pending marker | The owner is *settled* once a link tombstone for the trace and that owner (for a pending marker: its key) expires at least 12 hours after the row's arrival. It is then removed, or replaced by the shared marker if the tombstone is shared. |
 
 Ingest drops a record by the same check, and also one that a dropped record of its own batch links. It logs no pending marker that is settled already.
 

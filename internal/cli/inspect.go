@@ -65,7 +65,7 @@ The exit code is 0 without a match, 1 with one, and 2 if the audit could not be 
 	flags := command.Flags()
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "data directory of the node")
 	flags.StringArrayVar(&subjects, "subject", nil, "subject as KEY=VALUE; may be repeated")
-	flags.StringVar(&secretPath, "secret-file", "", "cluster secret, to audit the keyed indexes too")
+	flags.StringVar(&secretPath, "secret-file", "", "cluster secret, to audit the keyed indexes, owners and link rows too")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	cobra.CheckErr(command.MarkFlagRequired("subject"))
 	return command

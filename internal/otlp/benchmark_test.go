@@ -76,10 +76,10 @@ func BenchmarkRecord(b *testing.B) {
 		{"parse", func(s *sample) (int, error) { return len(s.body), parse(s.signal, s.body) }},
 		{"parse_pdata_order", func(s *sample) (int, error) { return len(s.pdataBody), parse(s.signal, s.pdataBody) }},
 		{"parse_match", func(s *sample) (int, error) {
-			return len(s.body), errors.Join(parse(s.signal, s.body), matcher.FillSubjectsLimited(&batch))
+			return len(s.body), errors.Join(parse(s.signal, s.body), matcher.FillNamings(&batch, nil, subject.MaxProbeCount))
 		}},
 		{"parse_match_encode", func(s *sample) (int, error) {
-			err := errors.Join(parse(s.signal, s.body), matcher.FillSubjectsLimited(&batch))
+			err := errors.Join(parse(s.signal, s.body), matcher.FillNamings(&batch, nil, subject.MaxProbeCount))
 			output = record.AppendBatch(output[:0], batch.Rows)
 			return len(output), err
 		}},

@@ -34,7 +34,7 @@ func BenchmarkStages(b *testing.B) {
 				_, err := otlp.Parse(&parsed, batch.Signal, batch.Body)
 				return err
 			}},
-			{"match", func(*workload.Batch) error { return matcher.FillSubjectsLimited(&parsed) }},
+			{"match", func(*workload.Batch) error { return matcher.FillNamings(&parsed, nil, subject.MaxProbeCount) }},
 			{"encode", func(*workload.Batch) error {
 				buffer = record.AppendBatch(buffer[:0], parsed.Rows)
 				return nil

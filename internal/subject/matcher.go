@@ -23,7 +23,7 @@ const (
 	// An attribute's value may have any length.
 	MaxTextValueBytes = 1024
 	// MaxProbeCount is the most subject occurrences, inherited ones included,
-	// that FillSubjectsLimited accepts in a batch: 64 MiB of digests.
+	// that ingest accepts in a batch: 64 MiB of digests.
 	MaxProbeCount = 4 << 20
 	// bytesPerProbe makes a long value count as several occurrences, so that the limit also bounds time.
 	bytesPerProbe = 32
@@ -249,11 +249,6 @@ func (m *Matcher) SetSubjects(row *record.Row) {
 // FillSubjects is SetSubjects for each row of batch, in the memory of batch.
 // It scans a resource, scope or name once for a run of rows that share it.
 func (m *Matcher) FillSubjects(batch *record.Batch) { m.fillSubjects(batch, nil, math.MaxInt) }
-
-// FillSubjectsLimited is FillSubjects for a batch from a client, with the limit MaxProbeCount of FillNamings.
-func (m *Matcher) FillSubjectsLimited(batch *record.Batch) error {
-	return m.FillNamings(batch, nil, MaxProbeCount)
-}
 
 // FillNamings is FillSubjects that also replaces *namings, unless namings is nil, with the named
 // subjects of the rows that can link, in row order. It returns status.TooLarge, with both incomplete,

@@ -171,21 +171,21 @@ func TestFillSubjectsLimitedBoundsInheritedSubjects(t *testing.T) {
 		batch.Rows[index].Name = []byte("user_id=other")
 	}
 	matcher := newMatcher(t)
-	if err := matcher.FillSubjectsLimited(&batch); err != nil || len(batch.Rows[0].Subjects) != 3 || len(batch.Rows[5].Subjects) != 2 {
+	if err := matcher.FillNamings(&batch, nil, subject.MaxProbeCount); err != nil || len(batch.Rows[0].Subjects) != 3 || len(batch.Rows[5].Subjects) != 2 {
 		t.Fatalf("a resource with 2 distinct subjects: error %v", err)
 	}
 	for index := range 10_000 {
 		attributes = append(attributes, encodeAttribute("device.id", encodeString(fmt.Sprint(index)))...)
 	}
 	batch.Rows = slices.Repeat([]record.Row{{Resource: wire.AppendBytes(nil, 1, attributes)}}, 100_000)
-	if err := matcher.FillSubjectsLimited(&batch); !status.Is(err, status.TooLarge) {
+	if err := matcher.FillNamings(&batch, nil, subject.MaxProbeCount); !status.Is(err, status.TooLarge) {
 		t.Fatalf("a resource with 10,000 distinct subjects: error %v, expected too_large", err)
 	}
 }
 
 func TestFillSubjectsLimitedBoundsOverlappingValues(t *testing.T) {
 	batch := record.Batch{Rows: []record.Row{{Name: []byte(strings.Repeat("user_id=", 200_000))}}}
-	if err := newMatcher(t).FillSubjectsLimited(&batch); !status.Is(err, status.TooLarge) {
+	if err := newMatcher(t).FillNamings(&batch, nil, subject.MaxProbeCount); !status.Is(err, status.TooLarge) {
 		t.Fatalf("200,000 overlapping values: error %v, expected too_large", err)
 	}
 }

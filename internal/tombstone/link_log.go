@@ -243,19 +243,24 @@ func indexEntries(ctx context.Context, target, source *linkState, firstEntry int
 }
 
 // rebuildLinkTable builds one table beside the current ones. Readers never wait for
-// it, and Apply only while it adds the entries that came after the start.
+// it, and Apply only while it adds the entries that came during the second pass.
 func (s *Set) rebuildLinkTable(ctx context.Context) error {
 	start := s.links.state.Load()
 	rebuilt := *start
 	rebuilt.tables = []*linkTable{newLinkTable(start.firstEntry, len(start.entries), countLinks(start.entries))}
-	if err := indexEntries(ctx, &rebuilt, start, start.firstEntry); err != nil {
-		return err
+	nextEntry := start.firstEntry
+	for range 2 {
+		source := s.links.state.Load()
+		if err := indexEntries(ctx, &rebuilt, source, nextEntry); err != nil {
+			return err
+		}
+		nextEntry = source.firstEntry + len(source.entries)
 	}
 	s.writeLock.AcquireUninterruptibly()
 	defer s.writeLock.Release()
 	current := *s.links.state.Load()
 	current.tables = rebuilt.tables
-	if err := indexEntries(ctx, &current, &current, start.firstEntry+len(start.entries)); err != nil {
+	if err := indexEntries(ctx, &current, &current, nextEntry); err != nil {
 		return err
 	}
 	s.links.state.Store(&current)
