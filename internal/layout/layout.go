@@ -102,6 +102,24 @@ func (w *Window) RouteKey(kind ShardKind, key uint64) uint32 {
 // IsEmpty reports whether w has no committed round. Its shards may then have no holder.
 func (w *Window) IsEmpty() bool { return w.Through == w.After }
 
+const (
+	// IdleDelay is the time by which a round is overdue when the cluster counts as idle.
+	IdleDelay = 10 * time.Second
+	// Merging maxSmallShardBytes takes half a second.
+	maxSmallShardBytes = 32 << 20
+)
+
+// IsSmall reports whether w stays open on an idle cluster, and has its runs merged anyway.
+// A larger window closes, so that a trickle of rows does not merge it again.
+func (w *Window) IsSmall() bool {
+	for _, shard := range w.AllShards() {
+		if shard.SizeBytes > maxSmallShardBytes {
+			return false
+		}
+	}
+	return true
+}
+
 // AllShards iterates over the shards of every kind.
 func (w *Window) AllShards() iter.Seq2[ShardID, *Shard] {
 	return func(yield func(ShardID, *Shard) bool) {

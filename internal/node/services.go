@@ -142,6 +142,7 @@ func (n *node) startReplicas() (err error) {
 		n.shards, err = shard.Start(n.env, shard.Config{
 			Directory: n.getPath(datadir.Shards), View: n.agent, Layouts: n.layouts, Transport: n.transport, Stores: n.stores,
 			Tombstones: n.tombstones, IsDiskLow: n.disk.IsLow, RebuildLimiter: rebuildLimiter, ReportSoon: n.agent.ReportSoon,
+			RoundInterval: n.Config.RegroupInterval,
 		})
 		if err != nil {
 			return err

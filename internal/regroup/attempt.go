@@ -70,7 +70,7 @@ func newAttempt(h *Host, request *prepareRequest, registered *layout.Layout) *at
 		startedAt: time.Now(), joins: map[uint32]*join{}, expectedStreams: map[streamKey]bool{},
 	}
 	a.ctx, a.cancel = context.WithCancelCause(h.ctx)
-	a.executionTimer = time.AfterFunc(2*prepareTimeout, func() { a.cancel(errNotExecuted) })
+	a.executionTimer = time.AfterFunc(prepareTimeout+time.Second, func() { a.cancel(errNotExecuted) })
 	for id, placement := range a.window.AllShards() {
 		switch builder := placement.Holders[0]; {
 		case len(a.Ranges) == 0:

@@ -99,19 +99,22 @@ func NewDriver(env platform.Env, config DriverConfig) *Driver {
 	}
 }
 
+func (d *Driver) startTerm() *term {
+	return &term{Driver: d, limitDivisor: 1, suspects: map[cluster.NodeID]suspicion{}}
+}
+
 // Run drives rounds until ctx, that of a leadership, ends.
 func (d *Driver) Run(ctx context.Context) {
 	if d.Interval == 0 {
 		return
 	}
-	t := &term{Driver: d, limitDivisor: 1, suspects: map[cluster.NodeID]suspicion{}}
+	t := d.startTerm()
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
 		requested, startedAt := d.requested.Changed(), time.Now()
 		hasBacklog, err := t.runStep(ctx)
 		delay := d.Interval - time.Since(startedAt)
 		switch {
 		case err != nil && ctx.Err() == nil:
-			t.noteFailure(err)
 			// One line for each run of failures, once it is more than a passing race.
 			if retryDelay < maxRetryDelay && 2*retryDelay >= maxRetryDelay {
 				d.logger.Warn("rounds of regrouping fail", "error", err)
@@ -134,6 +137,11 @@ func (d *Driver) Run(ctx context.Context) {
 
 // runStep runs at most one round, and reports whether the next is due at once.
 func (t *term) runStep(ctx context.Context) (hasBacklog bool, err error) {
+	defer func() {
+		if err != nil && ctx.Err() == nil {
+			t.noteFailure(err)
+		}
+	}()
 	request, current := t.getCompaction(), t.Registry.Layout()
 	input := &planInput{limitDivisor: t.limitDivisor, suspects: t.listSuspects(), dueOrder: t.Clock.GetUptime() - t.Delay, maxSpan: t.Window}
 	if request != nil {
@@ -155,9 +163,15 @@ func (t *term) runStep(ctx context.Context) (hasBacklog bool, err error) {
 	return next.hasBacklog, err
 }
 
-// runIdleStep lets links expire while no round does.
+// runIdleStep closes a large window once no row is waiting, and lets links expire while no round does.
 func (t *term) runIdleStep(ctx context.Context, current *layout.Layout, idle *plan) error {
-	now := t.Clock.GetUptime()
+	now, open := t.Clock.GetUptime(), current.FindOpenWindow()
+	hasRows := slices.ContainsFunc(idle.replicas, func(replica *replicaDescription) bool { return len(replica.Parts) > 0 })
+	if open != nil && !open.IsSmall() && !hasRows && now-open.NewestArrival > layout.IdleDelay {
+		if _, err := t.Registry.CloseWindow(ctx); err != nil {
+			return err
+		}
+	}
 	if !slices.ContainsFunc(current.Windows, func(w *layout.Window) bool {
 		return w.IsClosed && !w.IsEmpty() && !w.HasExpiredLinks && w.NewestArrival+t.LinkHorizon < now
 	}) {

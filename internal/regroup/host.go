@@ -21,7 +21,7 @@ import (
 	"github.com/torvik/tombline/internal/watermark"
 )
 
-// prepareTimeout bounds each call before an execution. A node that has prepared an attempt waits twice as long for it.
+// prepareTimeout bounds each call before an execution. A node that has prepared an attempt waits a second longer for that.
 const prepareTimeout = 4 * time.Second
 
 // Replicas is the storage replicas of a node, as storage.Host describes them.

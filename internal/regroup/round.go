@@ -2,6 +2,7 @@ package regroup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	// executionTimeout bounds the time for which an attempt that makes progress holds erasures back.
 	executionTimeout = time.Minute
 )
+
+var errInconsistent = errors.New("the counts of the senders and the receivers differ")
 
 // callConcurrently returns the result of call for each index below count, or the first error.
 func callConcurrently[Result any](ctx context.Context, count int, call func(ctx context.Context, index int) (Result, error)) ([]Result, error) {
@@ -204,7 +207,7 @@ func buildCommit(registered *layout.Layout, next *plan, results []*result) (*cat
 		}
 	}
 	if commit.RowCount = received.RowCount; received != sent {
-		return nil, fmt.Errorf("round %d has received %+v, expected %+v", commit.Round, received, sent)
+		return nil, fmt.Errorf("%w: round %d has received %+v, expected %+v", errInconsistent, commit.Round, received, sent)
 	}
 	return commit, nil
 }

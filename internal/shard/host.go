@@ -44,6 +44,8 @@ type Config struct {
 	RebuildLimiter *rate.Limiter
 	// ReportSoon asks for an early heartbeat.
 	ReportSoon func()
+	// RoundInterval is 0 if no rounds run.
+	RoundInterval time.Duration
 }
 
 // Host is the shards of one node. It is safe for concurrent use.

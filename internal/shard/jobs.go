@@ -62,6 +62,9 @@ type heldShard struct {
 	retryDelay     time.Duration
 	nextTime       time.Time
 	owedMergeBytes int64
+	// The window is idle from idleTime on, unless it gets a round after lastRound.
+	lastRound layout.Round
+	idleTime  time.Time
 
 	// The running job owns these fields. Host.mutex guards them while there is none.
 	// Merges have at most reducedMergeBytes until fullMergeTime, which is fullMergeDelay after one that was too slow.

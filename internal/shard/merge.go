@@ -94,6 +94,12 @@ func (h *Host) planMerge(held *heldShard, next *job, segments []store.SegmentInf
 	if inputs == nil {
 		inputs, next.earliestTime = chooseInputs(maxBlockBytes), held.fullMergeTime
 	}
+	if held.lastRound != next.window.Through {
+		held.lastRound, held.idleTime = next.window.Through, time.Now().Add(h.config.RoundInterval+layout.IdleDelay)
+	}
+	if inputs == nil && h.config.RoundInterval > 0 && next.window.IsSmall() {
+		inputs, next.earliestTime = findFitting(segments, maxBlockBytes), held.idleTime
+	}
 	if inputs == nil {
 		return
 	}
