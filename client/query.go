@@ -45,6 +45,8 @@ type QueryRequest struct {
 type Coverage struct {
 	Partial           bool     `json:"partial"`
 	MissingPartitions []uint32 `json:"missing_partitions,omitempty"`
+	// MissingShards names unreadable shards. Each has records of every partition.
+	MissingShards []string `json:"missing_shards,omitempty"`
 }
 
 // QueryResponse is one page of records, newest first.

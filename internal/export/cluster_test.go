@@ -110,17 +110,17 @@ func (c *testCluster) Count(_ context.Context, _ *tombstone.View, request query.
 	return &query.CountResult{Count: uint64(len(c.selectRows(request.Signal)))}, nil
 }
 
-func (c *testCluster) ScanOffsets(ctx context.Context, _ *tombstone.View, selected query.Query, offsets []uint64, reportOutage query.OutageFunc, visit func([]record.Row) error) error {
-	if expectedCount := int(c.partitionCount.Load()); len(offsets) < expectedCount {
-		return fmt.Errorf("the export reads %d partitions, expected %d", len(offsets), expectedCount)
+func (c *testCluster) ScanOffsets(ctx context.Context, _ *tombstone.View, selected query.OffsetScanRequest, reportOutage query.OutageFunc, visit func([]record.Row) error) error {
+	if expectedCount := int(c.partitionCount.Load()); len(selected.Offsets) < expectedCount {
+		return fmt.Errorf("the export reads %d partitions, expected %d", len(selected.Offsets), expectedCount)
 	}
 	rows, sentCount := c.selectRows(selected.Signal), 0
 	for chunk := range slices.Chunk(rows, 300) {
 		if sentCount += len(chunk); c.pauseScan != nil && sentCount > len(rows)/2 {
-			reportOutage(7, errors.New("the scan is paused"))
+			reportOutage("partition 7", errors.New("the scan is paused"))
 			select {
 			case <-c.pauseScan:
-				reportOutage(7, nil)
+				reportOutage("partition 7", nil)
 			case <-ctx.Done():
 				return ctx.Err()
 			}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/tombstone"
 )
@@ -35,15 +36,18 @@ func (m *Manager) handleStart(ctx context.Context, _ cluster.NodeID, request *Re
 	created, err := callCatalog(ctx, m.config.Control, createEntryMethod, &createCommand{
 		Entry: entry{ID: e.id, Holder: m.config.Transport.LocalID(), Signal: e.signal.String(), Format: e.format}, Caller: request.Caller,
 	})
+	var committedRound layout.Round
 	if err != nil {
 		e.stop(err)
+	} else {
+		committedRound = created.CommittedRound
 	}
 	offsetsFixed := make(chan struct{})
 	// admit has counted this goroutine.
 	go func() {
 		defer m.goroutines.Done()
 		m.goroutines.Go(func() { m.supervise(e) })
-		if err := e.write(request, view, offsetsFixed); err != nil {
+		if err := e.write(request, view, committedRound, offsetsFixed); err != nil {
 			e.fail(err)
 		}
 		m.mutex.Lock()

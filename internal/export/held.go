@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
@@ -52,8 +51,8 @@ type heldExport struct {
 	replacingCount         int
 	withdrawnRevisionCount int
 	estimatedRowCount      int64
-	// outages holds the cause for each partition that the export waits for.
-	outages map[cluster.PartitionID]error
+	// outages holds the cause for each partition or shard that the export waits for.
+	outages map[string]error
 }
 
 // manifest lists the parts of a published export.
@@ -191,17 +190,17 @@ func (e *heldExport) countRows() (rowCount int64) {
 }
 
 // noteOutage is a query.OutageFunc.
-func (e *heldExport) noteOutage(partition cluster.PartitionID, cause error) {
+func (e *heldExport) noteOutage(source string, cause error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if cause == nil {
-		delete(e.outages, partition)
+		delete(e.outages, source)
 		return
 	}
 	if e.outages == nil {
-		e.outages = map[cluster.PartitionID]error{}
+		e.outages = map[string]error{}
 	}
-	e.outages[partition] = cause
+	e.outages[source] = cause
 }
 
 // fail stops e with cause as its reason, unless it is stopped already.
@@ -257,8 +256,8 @@ func (e *heldExport) describe(ctx context.Context, view *tombstone.View) *progre
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	result.WithdrawnRevisionCount, result.EstimatedRowCount = e.withdrawnRevisionCount, e.estimatedRowCount
-	if partitions := slices.Sorted(maps.Keys(e.outages)); len(partitions) > 0 {
-		result.Outage = fmt.Sprintf("it waits for partition %d, which cannot be read: %v", partitions[0], e.outages[partitions[0]])
+	if sources := slices.Sorted(maps.Keys(e.outages)); len(sources) > 0 {
+		result.Outage = fmt.Sprintf("it waits for %s, which cannot be read: %v", sources[0], e.outages[sources[0]])
 	}
 	if result.IsReady = isChecked && e.replacingCount == 0; result.IsReady {
 		result.RowCount = 0

@@ -42,7 +42,7 @@ const (
 type Engine interface {
 	FlushPartitions(ctx context.Context, reportOutage query.OutageFunc) ([]uint64, error)
 	Count(ctx context.Context, view *tombstone.View, request query.CountRequest) (*query.CountResult, error)
-	ScanOffsets(ctx context.Context, view *tombstone.View, query query.Query, offsets []uint64, reportOutage query.OutageFunc, visit func([]record.Row) error) error
+	ScanOffsets(ctx context.Context, view *tombstone.View, request query.OffsetScanRequest, reportOutage query.OutageFunc, visit func([]record.Row) error) error
 }
 
 // Config holds the dependencies of a Manager.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/query"
 	"github.com/torvik/tombline/internal/record"
@@ -63,8 +64,9 @@ type bucket struct {
 }
 
 // write reads the rows of request and publishes e. It closes offsetsFixed once
-// later records are certain to be left out.
-func (e *heldExport) write(request *Request, view *tombstone.View, offsetsFixed chan<- struct{}) error {
+// later records are certain to be left out. Links are kept for e only after committedRound,
+// so the rows through that round must come with their owners.
+func (e *heldExport) write(request *Request, view *tombstone.View, committedRound layout.Round, offsetsFixed chan<- struct{}) error {
 	engine := e.manager.config.Engine
 	offsets, err := engine.FlushPartitions(e.ctx, e.noteOutage)
 	// The map of the holder can be older than that of the node that took the request.
@@ -99,7 +101,7 @@ func (e *heldExport) write(request *Request, view *tombstone.View, offsetsFixed 
 	for index := range w.buckets {
 		w.buckets[index] = bucket{lock: platform.NewSemaphore(1), pendingRules: math.MaxUint64}
 	}
-	if err := w.copyRows(view, offsets); err != nil {
+	if err := w.copyRows(view, query.OffsetScanRequest{Query: request.Query, Offsets: offsets, MinRound: committedRound}); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(e.ctx)
@@ -120,7 +122,7 @@ func (e *heldExport) write(request *Request, view *tombstone.View, offsetsFixed 
 
 // copyRows scans the rows and adds them on several goroutines. It waits for the
 // rate limit without a lock, so a slow export delays no erasure.
-func (w *writer) copyRows(view *tombstone.View, offsets []uint64) error {
+func (w *writer) copyRows(view *tombstone.View, scan query.OffsetScanRequest) error {
 	manager := w.export.manager
 	limiter, chunkRowCount := rate.NewLimiter(rate.Inf, 0), math.MaxInt
 	if rowsPerSecond := w.request.RowsPerSecond; rowsPerSecond > 0 {
@@ -140,14 +142,14 @@ func (w *writer) copyRows(view *tombstone.View, offsets []uint64) error {
 			return nil
 		})
 	}
-	scanned, resolve := make(chan []record.Row, maxResolvedChunkCount), manager.config.NewOwnerResolver(offsets)
+	scanned, resolve := make(chan []record.Row, maxResolvedChunkCount), manager.config.NewOwnerResolver(scan.Offsets)
 	group.Go(func() error {
 		defer close(batches)
 		return w.resolveOwners(ctx, resolve, scanned, batches)
 	})
 	group.Go(func() error {
 		defer close(scanned)
-		return manager.config.Engine.ScanOffsets(ctx, view, w.request.Query, offsets, w.export.noteOutage, func(rows []record.Row) error {
+		return manager.config.Engine.ScanOffsets(ctx, view, scan, w.export.noteOutage, func(rows []record.Row) error {
 			for chunk := range slices.Chunk(rows, chunkRowCount) {
 				if err := limiter.WaitN(ctx, len(chunk)); err != nil {
 					return err

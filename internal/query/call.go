@@ -42,8 +42,9 @@ type call struct {
 	firstFrameTimeout time.Duration
 	// onProgress, if not nil, is called for each frame other than frameAlive.
 	onProgress func()
-	// visit receives the rows of operationStream, and owns them.
-	visit func([]record.Row) error
+	// receiver gets the rows of operationStream. onRows, if not nil, is called before it does.
+	receiver *rowReceiver
+	onRows   func()
 }
 
 // fatalError marks an error that another replica cannot cure.
@@ -53,13 +54,16 @@ func (e fatalError) Unwrap() error { return e.error }
 
 func isFatal(err error) bool {
 	_, isMarked := errors.AsType[fatalError](err)
-	return isMarked || status.Is(err, status.InvalidArgument) || status.Is(err, status.LimitExceeded)
+	return isMarked || status.Is(err, status.InvalidArgument) || status.Is(err, status.LimitExceeded) || status.Is(err, status.StaleLayout)
 }
 
-// execute makes the call. The result has an outcome for each target.
+// execute makes the call. The result has an outcome for each partition.
 func (e *Engine) execute(ctx context.Context, call call) (*partialResult, error) {
 	callContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	if call.receiver != nil {
+		call.receiver.beginCall()
+	}
 	result, err := e.readResponse(callContext, call, cancel)
 	if err == nil || isFatal(err) || ctx.Err() != nil {
 		return result, err
@@ -97,7 +101,7 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 		if frameType, payload, err = readFrame(stream, payload); err != nil {
 			return nil, err
 		}
-		// The time that call.visit takes is not the silence of the node.
+		// The time that call.receiver takes is not the silence of the node.
 		silenceTimer.Stop()
 		switch frameType {
 		case frameAlive:
@@ -105,14 +109,14 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 				return nil, errNoProgress
 			}
 		case frameRows:
-			err = receiveRows(payload, result, call.visit)
+			err = call.receiveRows(payload, result)
 		case frameGroups:
 			err = result.groups.addBinary(payload)
 		case frameOverload:
 			err = fatalError{errMemoryExhausted}
 		case frameSummary:
 			silenceTimer.Reset(silenceTimeout)
-			return result, receiveSummary(payload, result, len(call.request.Targets), stream)
+			return result, receiveSummary(payload, result, call.request.Targets, stream)
 		}
 		if err != nil {
 			return nil, err
@@ -132,28 +136,44 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 	}
 }
 
-func receiveRows(payload []byte, result *partialResult, visit func([]record.Row) error) error {
+func (c *call) receiveRows(payload []byte, result *partialResult) error {
 	var batch record.Batch
-	partition, err := decodeRowFrame(payload, &batch)
-	if err != nil {
+	if err := record.DecodePositionedBatch(&batch, payload); err != nil {
 		return err
 	}
-	if visit != nil {
-		if err := visit(batch.Rows); err != nil {
+	if c.receiver != nil {
+		if c.onRows != nil {
+			c.onRows()
+		}
+		if err := c.receiver.deliverRows(batch.Rows); err != nil {
 			return fatalError{err}
 		}
 		return nil
 	}
 	for index := range batch.Rows {
 		row := &batch.Rows[index]
-		result.top.add(topEntry{key: Cursor{Time: row.Time, Partition: partition, Position: row.Position}, row: row})
+		result.top.add(topEntry{key: getSortKey(row), row: row})
 	}
 	return nil
 }
 
-func receiveSummary(payload []byte, result *partialResult, targetCount int, stream io.Reader) error {
+func receiveSummary(payload []byte, result *partialResult, targets []target, stream io.Reader) error {
 	var summary summary
-	if err := json.Unmarshal(payload, &summary); err != nil || len(summary.Outcomes) != targetCount {
+	if err := json.Unmarshal(payload, &summary); err != nil {
+		return errMalformedResponse
+	}
+	missingCount := 0
+	for _, target := range targets {
+		if target.isPartition() {
+			missingCount++
+		}
+	}
+	for _, outcome := range summary.Outcomes {
+		if len(outcome.Shards) == 0 {
+			missingCount--
+		}
+	}
+	if missingCount != 0 {
 		return errMalformedResponse
 	}
 	result.outcomes, result.count = summary.Outcomes, summary.Count
@@ -214,12 +234,7 @@ func (e *Engine) callSpill(ctx context.Context, call call) (*partialResult, erro
 	defer timer.Stop()
 	call.method, call.request.FromSpill = scanMethod, true
 	call.onProgress = func() { timer.Reset(sourceTimeout) }
-	if visit := call.visit; visit != nil {
-		call.visit = func(rows []record.Row) error {
-			timer.Stop()
-			return visit(rows)
-		}
-	}
+	call.onRows = func() { timer.Stop() }
 	var result *partialResult
 	err := e.router.CallLeader(ctx, call.request.Targets[0].Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
 		call.node = leader

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/record"
@@ -19,6 +20,7 @@ import (
 	"github.com/torvik/tombline/internal/routing"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/shard"
 	"github.com/torvik/tombline/internal/simnet"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/store"
@@ -39,9 +41,13 @@ type testNode struct {
 	engine     *Engine
 	storage    map[cluster.PartitionID]*store.Store
 	spills     map[cluster.PartitionID]*store.Store
+	layouts    layout.Publisher
+	shards     *shard.Host
 	isLagging  atomic.Bool
 	// openCount counts the storage snapshots that the node has opened.
 	openCount atomic.Int64
+	// shardOpenCount counts the snapshots of shards.
+	shardOpenCount atomic.Int64
 }
 
 func (n *testNode) OpenStorage(_ context.Context, id cluster.PartitionID, _ uint64) (*store.Snapshot, bool, error) {
@@ -77,7 +83,7 @@ type storedRow struct {
 	partition cluster.PartitionID
 }
 
-func (r *storedRow) getKey() Cursor { return Cursor{r.Time, r.partition, r.Position} }
+func (r *storedRow) getKey() Cursor { return getSortKey(&r.Row) }
 
 type testCluster struct {
 	t          testing.TB
@@ -91,6 +97,7 @@ type testCluster struct {
 	rows []storedRow
 	// offsets holds the last offset of each partition.
 	offsets []uint64
+	layout  layout.Layout
 }
 
 var testEpoch = time.Unix(1_800_000_000, 0)
@@ -137,13 +144,19 @@ func (c *testCluster) addNode(id cluster.NodeID, secret security.Secret, storeCo
 		ResolveAddress: func(id cluster.NodeID) (string, bool) { return getHostName(id) + ":1", true },
 	})
 	require.NoError(c.t, err)
+	n.shards, err = shard.Start(env, shard.Config{
+		Directory: "/shards", View: n, Layouts: &n.layouts, Transport: endpoint, Stores: n.stores, Tombstones: n.tombstones,
+		IsDiskLow: func() bool { return false }, ReportSoon: func() {},
+	})
+	require.NoError(c.t, err)
 	c.t.Cleanup(func() {
 		n.host.Resume()
 		require.NoError(c.t, endpoint.Close())
+		require.NoError(c.t, n.shards.Close())
 		require.NoError(c.t, n.stores.Close())
 		require.NoError(c.t, n.tombstones.Close())
 	})
-	n.server, n.engine = NewServer(env, endpoint, n.tombstones, n), NewEngine(env, endpoint, n, routing.NewRouter(n))
+	n.server, n.engine = NewServer(env, endpoint, n.tombstones, n), NewEngine(env, endpoint, n, &n.layouts, routing.NewRouter(n))
 	partition.FlushMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *partition.FlushRequest) (*partition.FlushResponse, error) {
 		return &partition.FlushResponse{Offset: n.spills[request.Partition].Status().Through}, nil
 	})
@@ -173,7 +186,7 @@ func (c *testCluster) generateRows(id cluster.PartitionID, batchCount int) []rec
 		require.NoError(c.t, err)
 		c.getView().Matcher().FillSubjects(&batch)
 		for index := range batch.Rows {
-			batch.Rows[index].Position = record.Position{Offset: c.offsets[id], Ordinal: uint32(index)}
+			batch.Rows[index].Position = record.Position{Offset: c.offsets[id], Ordinal: uint32(index), Partition: uint32(id)}
 			rows = append(rows, batch.Rows[index].Clone())
 		}
 	}
@@ -184,6 +197,11 @@ func (c *testCluster) generateRows(id cluster.PartitionID, batchCount int) []rec
 // and in its first replicaCount storage replicas. With 2, the spill drops it.
 func (c *testCluster) storeRows(id cluster.PartitionID, rows []record.Row, replicaCount int) {
 	spill := c.nodes[leaderID].spills[id]
+	// A store of one partition has no Position.Partition.
+	rows = slices.Clone(rows)
+	for index := range rows {
+		rows[index].Position.Partition = 0
+	}
 	var stores []*store.Store
 	for _, replica := range c.clusterMap.Partitions[id].Storage[:replicaCount] {
 		stores = append(stores, c.nodes[replica.Node].storage[id])

@@ -77,7 +77,7 @@ func (s *scan) count(ctx context.Context, plans []plannedPart) error {
 				counter.beginPage()
 				return s.collectGroups(&counter.grouper.groups, func() error {
 					if err := plans[index].plan.ForEachTallied(buffer, tally, counter.addRows); err != nil {
-						return fmt.Errorf("count partition %d: %w", plans[index].partition, err)
+						return fmt.Errorf("count %v: %w", plans[index].source, err)
 					}
 					return nil
 				})

@@ -5,17 +5,18 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/routing"
@@ -35,8 +36,6 @@ const (
 	scansPerCPU       = 4
 	maxScaledCPUCount = 4
 	admissionTimeout  = 5 * time.Second
-	// maxNamedPartitionCount bounds the partitions that one error lists.
-	maxNamedPartitionCount = 32
 )
 
 var errTimeout = status.Errorf(status.Unavailable, "the query exceeded its timeout of %s: narrow the time range or add filters", Timeout)
@@ -52,6 +51,8 @@ type Engine struct {
 
 	transport              *transport.Transport
 	cluster                cluster.View
+	layouts                layout.View
+	assignment             atomic.Pointer[shardAssignment]
 	router                 *routing.Router
 	lookupSlots, scanSlots platform.Semaphore
 	hedgeSlots             chan struct{}
@@ -80,12 +81,13 @@ func getHistory(partition *cluster.Partition) partitionHistory {
 }
 
 // NewEngine returns the Engine of a node and registers its second-tier handler.
-func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, router *routing.Router) *Engine {
+func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, layouts layout.View, router *routing.Router) *Engine {
 	metrics, cpuCount := promauto.With(env.Metrics), min(platform.GetCoreCount(), maxScaledCPUCount)
 	engine := &Engine{
 		FindRelay:       func() cluster.NodeID { return 0 },
 		transport:       t,
 		cluster:         view,
+		layouts:         layouts,
 		router:          router,
 		lookupSlots:     platform.NewSemaphore(lookupsPerCPU * cpuCount),
 		scanSlots:       platform.NewSemaphore(scansPerCPU * cpuCount),
@@ -115,7 +117,11 @@ func (e *Engine) handleDelegate(ctx context.Context, _ cluster.NodeID, request *
 		writer.isAlwaysProgressing.Store(true)
 		memory := &reservation{budget: &e.memory}
 		defer memory.release()
-		result, err := (&fanOut{engine: e, task: request.Task, memory: memory}).readDirectly(ctx, request.Targets)
+		read := &fanOut{engine: e, task: request.Task, memory: memory}
+		if request.Task.Operation == operationStream {
+			read.receiver = &rowReceiver{visit: func(rows []record.Row, _ int) error { return writer.writeFrame(ctx, encodeRowFrame(nil, rows)) }}
+		}
+		result, err := read.readDirectly(ctx, request.Targets)
 		if err != nil {
 			return err
 		}
@@ -251,8 +257,18 @@ func (e *Engine) ListKeys(ctx context.Context, view *tombstone.View, query Query
 func (e *Engine) run(ctx context.Context, task *task, allowPartial bool) (result *partialResult, coverage Coverage, err error) {
 	memory := &reservation{budget: &e.memory, done: ctx.Done()}
 	defer memory.releaseAfter(ctx)
-	coverage, err = e.coordinate(ctx, task, allowPartial, func(ctx context.Context, targets []target) (outcomes []outcome, err error) {
-		if result, err = (&fanOut{engine: e, task: task, memory: memory}).readAll(ctx, targets); err != nil {
+	coverage, err = e.coordinate(ctx, task, allowPartial, func(ctx context.Context, pinned *layout.Layout, partitions []target) (outcomes []outcome, err error) {
+		for index := range partitions {
+			partitions[index].After = pinned.GetFrontier(partitions[index].Partition)
+		}
+		read := &fanOut{engine: e, task: task.withLayout(pinned), memory: memory}
+		if until := read.probeOwnerShards(ctx, pinned); until != nil {
+			// A cancelled request can still read the task of the probe.
+			read.task = task.withLayout(pinned)
+			read.task.Until = until
+		}
+		if result, err = read.readAll(ctx, append(partitions, e.listShardTargets(pinned)...)); err != nil {
+			memory.discardUsage()
 			return nil, err
 		}
 		return result.outcomes, memory.add((answerExpansionFactor - 1) * result.measure())
@@ -260,10 +276,11 @@ func (e *Engine) run(ctx context.Context, task *task, allowPartial bool) (result
 	return result, coverage, err
 }
 
-// coordinate calls read with a target for every partition, within the limits
-// of a query, and turns the failed outcomes into a Coverage or an error.
+// coordinate calls read with a layout and a target for every partition, within the limits
+// of a query, and turns the failed outcomes into a Coverage or an error. After
+// status.StaleLayout it calls read again with a newer layout.
 func (e *Engine) coordinate(ctx context.Context, task *task, allowPartial bool,
-	read func(context.Context, []target) ([]outcome, error),
+	read func(context.Context, *layout.Layout, []target) ([]outcome, error),
 ) (coverage Coverage, err error) {
 	defer func(started time.Time) {
 		code := "ok"
@@ -280,19 +297,32 @@ func (e *Engine) coordinate(ctx context.Context, task *task, allowPartial bool,
 	}
 	defer slots.Release()
 
-	clusterMap := e.cluster.Map()
-	if len(clusterMap.Partitions) == 0 {
-		return Coverage{}, errNoPartitions
-	}
-	outcomes, err := read(ctx, e.listTargets(clusterMap))
-	if err != nil {
-		if errors.Is(context.Cause(ctx), errTimeout) {
-			err = errTimeout
+	// The ledger read of the caller has brought the layout up to date.
+	for pinned := e.layouts.Layout(); err == nil; {
+		clusterMap := e.cluster.Map()
+		if len(clusterMap.Partitions) == 0 {
+			return Coverage{}, errNoPartitions
 		}
-		return Coverage{}, err
+		var outcomes []outcome
+		if outcomes, err = read(ctx, pinned, e.listTargets(clusterMap)); err == nil {
+			e.noteOutcomes(clusterMap, outcomes)
+			return checkCoverage(outcomes, len(clusterMap.Partitions), allowPartial)
+		}
+		if status.Is(err, status.StaleLayout) {
+			pinned, err = e.waitForNewerLayout(ctx, pinned.Version)
+		}
 	}
-	e.noteOutcomes(clusterMap, outcomes)
-	return checkCoverage(outcomes, allowPartial)
+	if errors.Is(context.Cause(ctx), errTimeout) {
+		err = errTimeout
+	}
+	return Coverage{}, err
+}
+
+// waitForNewerLayout returns a layout after version stale, which another node has reported to exist.
+func (e *Engine) waitForNewerLayout(ctx context.Context, stale layout.Version) (*layout.Layout, error) {
+	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
+	defer cancel()
+	return e.layouts.WaitForLayout(ctx, stale+1)
 }
 
 var errNoPartitions = status.Errorf(status.Unavailable, "the cluster has no partitions yet")
@@ -338,28 +368,4 @@ func (e *Engine) noteOutcomes(clusterMap *cluster.Map, outcomes []outcome) {
 			e.readOffsets[outcome.Partition] = readOffset{history, outcome.Through}
 		}
 	}
-}
-
-func checkCoverage(outcomes []outcome, allowPartial bool) (Coverage, error) {
-	var (
-		missing []cluster.PartitionID
-		first   outcome
-	)
-	for _, outcome := range outcomes {
-		if outcome.Error != nil {
-			missing = append(missing, outcome.Partition)
-			if first.Error == nil || outcome.Partition < first.Partition {
-				first = outcome
-			}
-		}
-	}
-	slices.Sort(missing)
-	if len(missing) == 0 || allowPartial {
-		return Coverage{MissingPartitions: missing}, nil
-	}
-	message := fmt.Sprintf("partition %d cannot be read: %s", first.Partition, first.Error.Message)
-	if len(missing) > 1 {
-		message += fmt.Sprintf("; %d partitions are unreadable, among them %v", len(missing), missing[:min(len(missing), maxNamedPartitionCount)])
-	}
-	return Coverage{}, status.Errorf(status.Unavailable, "%s", message)
 }

@@ -353,7 +353,7 @@ func TestScanOffsetsSurvivesFailures(t *testing.T) {
 		c.addSegments(40, 2)
 		c.addSegments(3, 0)
 		var causes []error
-		reportOutage := func(_ cluster.PartitionID, cause error) { causes = append(causes, cause) }
+		reportOutage := func(_ string, cause error) { causes = append(causes, cause) }
 		offsets, err := c.engine.FlushPartitions(context.Background(), reportOutage)
 		require.NoError(t, err)
 		expected := formatModel(c.selectRows(record.Traces, nil))
@@ -362,7 +362,7 @@ func TestScanOffsetsSurvivesFailures(t *testing.T) {
 			scanned []string
 			outage  sync.Once
 		)
-		require.NoError(t, c.engine.ScanOffsets(context.Background(), c.getView(), Query{Signal: record.Traces}, offsets, reportOutage, func(rows []record.Row) error {
+		require.NoError(t, c.engine.ScanOffsets(context.Background(), c.getView(), OffsetScanRequest{Query: Query{Signal: record.Traces}, Offsets: offsets}, reportOutage, func(rows []record.Row) error {
 			if scanned = append(scanned, formatRows(rows)...); len(scanned) > 200 {
 				outage.Do(func() {
 					c.nodes[firstStorageID].host.Kill()

@@ -19,7 +19,7 @@ import (
 const (
 	// maxDirectFanOut is the number of nodes above which a second tier is used.
 	maxDirectFanOut = 32
-	// sourceTimeout is how long a query looks for a readable copy of a partition.
+	// sourceTimeout is how long a query looks for a readable copy of a partition or a shard.
 	// It spans a leader election.
 	sourceTimeout = 3 * time.Second
 	retryDelay    = 100 * time.Millisecond
@@ -39,6 +39,17 @@ type fanOut struct {
 	engine *Engine
 	task   *task
 	memory *reservation
+	// receiver gets the rows of operationStream. Such a task is not hedged: it leaves a
+	// node once the call has failed, which firstFrameTimeout, unless 0, brings about early.
+	receiver          *rowReceiver
+	firstFrameTimeout time.Duration
+}
+
+func (f *fanOut) newCall(node cluster.NodeID, targets []target) call {
+	return call{
+		node: node, method: scanMethod, request: scanRequest{Task: f.task, Targets: targets},
+		memory: f.memory, receiver: f.receiver, firstFrameTimeout: f.firstFrameTimeout,
+	}
 }
 
 // exclusion lists the nodes that were already asked, and why they did not do.
@@ -50,30 +61,6 @@ type exclusion struct {
 // branch is one concurrent part of a fan-out. straggling is closed when most
 // other branches have long finished.
 type branch func(ctx context.Context, straggling <-chan struct{}) (*partialResult, error)
-
-// groupByNode assigns each target to a storage node outside excluded, or to node 0 if
-// there is none. The busiest node sets the time of a query, so it evens out their shares.
-func (f *fanOut) groupByNode(targets []target, excluded []cluster.NodeID) map[cluster.NodeID][]target {
-	targetsByNode := map[cluster.NodeID][]target{}
-	getCost := func(target target, node cluster.NodeID) int {
-		// A request to another node costs more than a lookup does.
-		if node == target.Node || node == f.engine.cluster.LocalID() && f.task.isLookup() {
-			return -1
-		}
-		return len(targetsByNode[node])
-	}
-	for _, target := range targets {
-		var chosen cluster.NodeID
-		for _, node := range f.engine.listStorageNodes(target.Partition) {
-			if !slices.Contains(excluded, node) && (chosen == 0 || getCost(target, node) < getCost(target, chosen) && !f.engine.isSuspected(node)) {
-				chosen = node
-			}
-		}
-		target.Node = chosen
-		targetsByNode[chosen] = append(targetsByNode[chosen], target)
-	}
-	return targetsByNode
-}
 
 // readAll reads targets, through a second tier if they span many nodes.
 func (f *fanOut) readAll(ctx context.Context, targets []target) (*partialResult, error) {
@@ -103,14 +90,15 @@ func (f *fanOut) readAll(ctx context.Context, targets []target) (*partialResult,
 
 // readThrough has delegate read targets, and reads them directly if it fails or stalls.
 func (f *fanOut) readThrough(ctx context.Context, delegate cluster.NodeID, targets []target, straggling <-chan struct{}) (*partialResult, error) {
-	primary := call{node: delegate, method: delegateMethod, request: scanRequest{Task: f.task, Targets: targets}}
+	primary := f.newCall(delegate, targets)
+	primary.method = delegateMethod
 	return f.hedge(ctx, primary, straggling, func(ctx context.Context, targets []target, _ error) (*partialResult, error) {
 		return f.readDirectly(ctx, targets)
 	})
 }
 
 func (f *fanOut) readDirectly(ctx context.Context, targets []target) (*partialResult, error) {
-	return f.readStorage(ctx, targets, exclusion{cause: errNoStorageReplica}, f.readLagging)
+	return f.readStorage(ctx, targets, exclusion{cause: errNoStorageReplica}, f.retryTarget)
 }
 
 // readStorage sends one request to each storage node that targets need. It calls
@@ -129,8 +117,7 @@ func (f *fanOut) readStorage(ctx context.Context, targets []target, excluded exc
 			continue
 		}
 		branches = append(branches, func(ctx context.Context, straggling <-chan struct{}) (*partialResult, error) {
-			primary := call{node: node, method: scanMethod, request: scanRequest{Task: f.task, Targets: nodeTargets}}
-			return f.hedge(ctx, primary, straggling, func(ctx context.Context, targets []target, cause error) (*partialResult, error) {
+			return f.hedge(ctx, f.newCall(node, nodeTargets), straggling, func(ctx context.Context, targets []target, cause error) (*partialResult, error) {
 				return f.readStorage(ctx, targets, exclusion{append(slices.Clip(excluded.nodes), node), cause}, readFallback)
 			})
 		})
@@ -142,44 +129,51 @@ func (f *fanOut) reportFailure(_ context.Context, failed target, cause error) (*
 	return newFailedResult(f.task, []target{failed}, cause), nil
 }
 
-// readLagging reads a partition that has no current storage replica. Until
-// sourceTimeout it alternates between the spill and the storage replicas.
-func (f *fanOut) readLagging(ctx context.Context, lagging target, cause error) (*partialResult, error) {
-	started := time.Now()
-	for {
-		result, err := f.readSpillAndStorage(ctx, lagging, cause)
-		if err != nil || result.findFailure() == nil || time.Since(started) > sourceTimeout {
-			return result, err
+// retryTarget reads a target that no storage node could serve. Until sourceTimeout it
+// asks them again, and for a partition it alternates between them and the spill.
+func (f *fanOut) retryTarget(ctx context.Context, failed target, cause error) (*partialResult, error) {
+	retry := *f
+	retry.firstFrameTimeout = 0
+	// A list of shards can succeed in parts, which completed collects.
+	completed, remaining := newPartialResult(f.task), []target{failed}
+	for started := time.Now(); ; {
+		if failed.isPartition() {
+			result, err := f.readSpillAndStorage(ctx, failed, cause)
+			if err != nil || result.findFailure() == nil || time.Since(started) > sourceTimeout {
+				return result, err
+			}
 		}
 		if err := platform.Sleep(ctx, platform.AddJitter(retryDelay)); err != nil {
 			return nil, err
 		}
-		result, err = f.readStorage(ctx, []target{lagging}, exclusion{cause: errNoStorageReplica}, f.reportFailure)
-		if err != nil {
-			return nil, err
+		f = &retry
+		result, err := f.readStorage(ctx, remaining, exclusion{cause: errNoStorageReplica}, f.reportFailure)
+		if err == nil {
+			err = f.merge(completed, result)
 		}
-		if cause = result.findFailure(); cause == nil || time.Since(started) > sourceTimeout {
-			return result, nil
+		if cause = completed.findFailure(); err != nil || cause == nil || time.Since(started) > sourceTimeout {
+			return completed, err
 		}
+		remaining = completed.takeFailedTargets(remaining)
 	}
 }
 
 // readSpillAndStorage reads the offsets (Start, Through] from the spill of the
-// leader and then exactly (0, Start] from a storage replica. The spill drops a
+// leader and then exactly (After, Start] from a storage replica. The spill drops a
 // segment only after storage has it, so this order misses nothing.
 func (f *fanOut) readSpillAndStorage(ctx context.Context, lagging target, storageFailure error) (*partialResult, error) {
-	result, err := f.engine.callSpill(ctx, call{memory: f.memory, request: scanRequest{Task: f.task, Targets: []target{lagging}}})
+	result, err := f.engine.callSpill(ctx, f.newCall(0, []target{lagging}))
 	if err != nil {
 		if isFatal(err) || ctx.Err() != nil {
 			return nil, err
 		}
 		return f.reportFailure(ctx, lagging, fmt.Errorf("%w; %w", storageFailure, err))
 	}
-	start := result.outcomes[0].Start
-	if start == 0 {
+	start := min(result.outcomes[0].Start, result.outcomes[0].Through)
+	if start <= lagging.After {
 		return result, nil
 	}
-	prefix := target{Partition: lagging.Partition, MinThrough: start, Through: start}
+	prefix := target{Partition: lagging.Partition, After: lagging.After, MinThrough: start, Through: start}
 	stored, err := f.readStorage(ctx, []target{prefix}, exclusion{cause: errNoStorageReplica}, f.reportFailure)
 	if err != nil || stored.findFailure() != nil {
 		_ = f.memory.add(-result.measure()) // Only growth can fail.
@@ -259,7 +253,6 @@ func (f *fanOut) hedge(ctx context.Context, primary call, straggling <-chan stru
 	stallTimer := time.NewTimer(hedgeDelay)
 	defer stallTimer.Stop()
 	primary.onProgress = func() { stallTimer.Reset(hedgeDelay) }
-	primary.memory = f.memory
 	targets := primary.request.Targets
 	primaryDone := startAttempt(func() (*partialResult, error) { return f.engine.execute(attemptContext, primary) })
 	var (
@@ -286,7 +279,7 @@ func (f *fanOut) hedge(ctx context.Context, primary call, straggling <-chan stru
 	}
 	defer releaseSlot()
 	requestHedge := func(cause error) {
-		if fallbackDone == nil {
+		if fallbackDone == nil && f.receiver == nil {
 			hedgeSlots, hedgeCause = f.engine.hedgeSlots, cause
 		}
 	}
@@ -326,7 +319,7 @@ func (f *fanOut) hedge(ctx context.Context, primary call, straggling <-chan stru
 				return done.result, nil
 			}
 			failedTargets := done.result.takeFailedTargets(targets)
-			if len(failedTargets) == len(targets) {
+			if countSources(failedTargets) == countSources(targets) {
 				startFallback(cause)
 				continue
 			}

@@ -68,6 +68,13 @@ func (r *reservation) add(byteCount int) error {
 	return nil
 }
 
+// discardUsage records that the request has dropped all of its results.
+func (r *reservation) discardUsage() {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	r.usedBytes = 0
+}
+
 func (r *reservation) release() {
 	b := r.budget
 	b.mutex.Lock()

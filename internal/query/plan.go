@@ -34,6 +34,7 @@ type program struct {
 func compileTask(task *task, view *tombstone.View) (*program, error) {
 	p := &program{task: task, view: view, selection: store.Selection{Signal: task.Signal, StartTime: task.StartTime, EndTime: task.EndTime}}
 	p.selection.NeedsOnlyServiceName = true
+	p.narrowTimeRange()
 	for index, filter := range task.Filters {
 		condition, err := compileFilter(task.Signal, filter)
 		if err != nil {
@@ -58,7 +59,7 @@ func compileTask(task *task, view *tombstone.View) (*program, error) {
 	}
 	switch {
 	case len(p.subjects) > 0, task.Operation == operationSearch && p.isLookup(), task.Operation == operationStream && task.Columns == 0:
-		p.requireColumns(segment.AllColumns)
+		p.requireColumns(segment.AllColumns | segment.ColumnOwners)
 		p.hasFullSelection = true
 	case task.Operation == operationStream:
 		p.requireColumns(task.Columns)
@@ -76,6 +77,20 @@ func compileTask(task *task, view *tombstone.View) (*program, error) {
 		p.selection.AttributeKeys = nil
 	}
 	return p, nil
+}
+
+// narrowTimeRange limits the selection to the times from task.From through task.Until.
+func (p *program) narrowTimeRange() {
+	oldest, newest := p.task.Until, p.task.From
+	if p.task.OldestFirst {
+		oldest, newest = newest, oldest
+	}
+	if oldest != nil {
+		p.selection.StartTime = max(p.selection.StartTime, oldest.Time)
+	}
+	if endTime := p.selection.EndTime; newest != nil && newest.Time < math.MaxUint64 && (endTime == 0 || newest.Time < endTime) {
+		p.selection.EndTime = newest.Time + 1
+	}
 }
 
 func estimateCost(c *condition) int {

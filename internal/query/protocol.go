@@ -12,10 +12,12 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/status"
+	"github.com/torvik/tombline/internal/store"
 	"github.com/torvik/tombline/internal/transport"
 )
 
@@ -33,9 +35,11 @@ const (
 	operationCount  operation = "count"
 	operationKeys   operation = "keys"
 	operationStream operation = "stream"
+	// operationWindows returns a group for each window that can hold a match, and reads no page.
+	operationWindows operation = "windows"
 )
 
-// task is the part of a request that is the same for every partition.
+// task is the part of a request that is the same for every target.
 type task struct {
 	Operation operation `json:"operation"`
 	// Sequence is the ledger sequence that the mask must cover.
@@ -49,11 +53,19 @@ type task struct {
 	// TraceIDs, if not empty, has no duplicates and selects the rows of any of them.
 	TraceIDs [][16]byte `json:"trace_ids,omitempty"`
 
+	// LayoutVersion is that of the pinned layout, and Rounds is what to read of each shard.
+	LayoutVersion layout.Version `json:"layout_version,omitempty"`
+	Rounds        store.Range    `json:"rounds,omitzero"`
+	// PartitionOffsets, unless nil, restricts the rows of shards to a range for each partition.
+	PartitionOffsets []store.Range `json:"partition_offsets,omitempty"`
+
 	Limit       int     `json:"limit,omitempty"`
 	OldestFirst bool    `json:"oldest_first,omitempty"`
 	From        *Cursor `json:"from,omitempty"`
+	// Until, unless nil, is the first key to leave out.
+	Until *Cursor `json:"until,omitempty"`
 	// PartitionCount, unless 0, lets a node return only a little more than the share
-	// of Limit that its targets have among that many partitions.
+	// of Limit that its targets have among that many partitions, or among the shards of a window.
 	PartitionCount int `json:"partition_count,omitempty"`
 
 	GroupBy    []Key         `json:"group_by,omitempty"`
@@ -63,6 +75,13 @@ type task struct {
 	// Columns is what operationStream returns.
 	Columns  segment.Columns `json:"columns,omitempty"`
 	Distinct bool            `json:"distinct,omitempty"`
+}
+
+// withLayout returns a copy of t that reads the shards through the committed round of pinned.
+func (t *task) withLayout(pinned *layout.Layout) *task {
+	copied := *t
+	copied.LayoutVersion, copied.Rounds.Through = pinned.Version, uint64(pinned.Committed)
+	return &copied
 }
 
 // isLookup reports whether t selects by trace or subject, without compiling it.
@@ -79,16 +98,30 @@ type subjectFilter struct {
 	IsNegated bool                 `json:"is_negated,omitempty"`
 }
 
-// target is the part of one partition that a request reads.
+// target is the part of one partition, or the shards, that a request reads.
 type target struct {
+	// Shards, unless empty, replaces every other field but Node.
+	Shards    shardList           `json:"shards,omitempty"`
 	Partition cluster.PartitionID `json:"partition"`
+	// After is the frontier of the pinned layout. The request reads only higher offsets.
+	After uint64 `json:"after,omitempty"`
 	// MinThrough is an offset that the replica must have reached.
 	MinThrough uint64 `json:"min_through,omitempty"`
 	// Through, unless 0, is the last offset to read, and equals MinThrough. With
 	// 0 the request reads all that the replica holds, so it must be current.
 	Through uint64 `json:"through,omitempty"`
-	// Node, unless 0, is the storage node that the first tier has chosen for the second to ask first.
+	// Node, unless 0, is the storage node to ask first.
 	Node cluster.NodeID `json:"node,omitempty"`
+}
+
+func (t target) isPartition() bool { return len(t.Shards) == 0 }
+
+// String names the partition or the first shard.
+func (t target) String() string {
+	if t.isPartition() {
+		return fmt.Sprintf("partition %d", t.Partition)
+	}
+	return fmt.Sprintf("shard %v", t.Shards.getFirst())
 }
 
 type scanRequest struct {
@@ -99,8 +132,10 @@ type scanRequest struct {
 }
 
 // outcome states that the offsets (Start, Through] of Partition were read, or
-// why none was.
+// why none was. If Shards is not empty, it states why these were not read. A shard
+// that was read has no outcome.
 type outcome struct {
+	Shards    shardList           `json:"shards,omitempty"`
 	Partition cluster.PartitionID `json:"partition"`
 	Start     uint64              `json:"start,omitempty"`
 	Through   uint64              `json:"through,omitempty"`
@@ -122,7 +157,7 @@ const (
 	// request or for one that it is queued behind.
 	frameAlive = iota + 1
 	frameProgress
-	// frameRows holds a partition ID (4 bytes) and a positioned batch.
+	// frameRows holds a positioned batch.
 	frameRows
 	// frameGroups holds groups: key size (uvarint), key, count (uvarint).
 	frameGroups
@@ -147,16 +182,8 @@ func beginFrame(buffer []byte, frameType byte) []byte {
 	return append(buffer[:0], frameType, 0, 0, 0, 0)
 }
 
-func encodeRowFrame(buffer []byte, partition cluster.PartitionID, rows []record.Row) []byte {
-	buffer = binary.LittleEndian.AppendUint32(beginFrame(buffer, frameRows), uint32(partition))
-	return record.AppendPositionedBatch(buffer, rows)
-}
-
-func decodeRowFrame(payload []byte, batch *record.Batch) (cluster.PartitionID, error) {
-	if len(payload) < 4 {
-		return 0, errMalformedResponse
-	}
-	return cluster.PartitionID(binary.LittleEndian.Uint32(payload)), record.DecodePositionedBatch(batch, payload[4:])
+func encodeRowFrame(buffer []byte, rows []record.Row) []byte {
+	return record.AppendPositionedBatch(beginFrame(buffer, frameRows), rows)
 }
 
 // frameWriter sends the frames of one response. It is safe for concurrent use.
@@ -244,9 +271,9 @@ func (w *frameWriter) writeBytes(ctx context.Context, frames []byte) error {
 
 // writeResult sends all of result.
 func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) error {
-	rowsByPartition := map[cluster.PartitionID][]record.Row{}
-	for _, entry := range result.top.entries {
-		rowsByPartition[entry.key.Partition] = append(rowsByPartition[entry.key.Partition], *entry.row)
+	rows := make([]record.Row, len(result.top.entries))
+	for index, entry := range result.top.entries {
+		rows[index] = *entry.row
 	}
 	// Each write wakes the receiver, so the frames of a small result share one.
 	var frame, pending []byte
@@ -256,18 +283,16 @@ func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) er
 		}
 		return err
 	}
-	for partition, rows := range rowsByPartition {
-		for len(rows) > 0 {
-			rowCount := 0
-			for sizeBytes := 0; rowCount < len(rows) && sizeBytes < rowFrameBytes; rowCount++ {
-				sizeBytes += measureRow(&rows[rowCount])
-			}
-			frame = encodeRowFrame(frame, partition, rows[:rowCount])
-			if err := addFrame(); err != nil {
-				return err
-			}
-			rows = rows[rowCount:]
+	for len(rows) > 0 {
+		rowCount := 0
+		for sizeBytes := 0; rowCount < len(rows) && sizeBytes < rowFrameBytes; rowCount++ {
+			sizeBytes += measureRow(&rows[rowCount])
 		}
+		frame = encodeRowFrame(frame, rows[:rowCount])
+		if err := addFrame(); err != nil {
+			return err
+		}
+		rows = rows[rowCount:]
 	}
 	// Small frames let the receiver refuse a result before it holds all of it.
 	frame = beginFrame(frame, frameGroups)

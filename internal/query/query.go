@@ -1,11 +1,13 @@
 // Package query plans, scans and merges reads of the stored records. An Engine
-// fans a query out to one replica of each partition; a Server scans the
-// replicas of its node.
+// fans a query out to one copy of each partition and of each row shard; a Server
+// scans the copies of its node.
 //
 // Invariants:
 //   - Every replica masks its rows with a tombstone view that covers the
 //     sequence of the caller's view.
-//   - Each record is read exactly once, or the partition is reported as missing.
+//   - Each record is read exactly once, or its partition or shard is reported as missing.
+//     A result has the partitions above the frontier and the shards through the
+//     committed round of one layout (I12).
 //     A merged result is accepted or discarded whole, never in part.
 //   - No error message and no cursor holds a filter value.
 package query
@@ -116,12 +118,6 @@ type Query struct {
 	AllowPartial bool
 }
 
-// Coverage states which partitions a result lacks.
-type Coverage struct {
-	// MissingPartitions is sorted, and empty unless Query.AllowPartial is set.
-	MissingPartitions []cluster.PartitionID
-}
-
 // SearchRequest asks for the first Limit rows of Query in time order.
 type SearchRequest struct {
 	Query
@@ -186,6 +182,11 @@ const (
 	cursorVersion = 1
 	cursorBytes   = 1 + 8 + 4 + 8 + 4
 )
+
+func getSortKey(row *record.Row) Cursor {
+	position := row.Position
+	return Cursor{row.Time, cluster.PartitionID(position.Partition), record.Position{Offset: position.Offset, Ordinal: position.Ordinal}}
+}
 
 func (c Cursor) isLess(other Cursor) bool {
 	if c.Time != other.Time {

@@ -9,7 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/status"
 )
 
-// partialResult is the result of a task over some partitions.
+// partialResult is the result of a task over some targets.
 type partialResult struct {
 	outcomes []outcome
 	top      topRows
@@ -25,7 +25,7 @@ func newPartialResult(task *task) *partialResult {
 func newFailedResult(task *task, targets []target, err error) *partialResult {
 	result := newPartialResult(task)
 	for _, target := range targets {
-		result.outcomes = append(result.outcomes, outcome{Partition: target.Partition, Error: status.FromError(err)})
+		result.outcomes = append(result.outcomes, outcome{Shards: target.Shards, Partition: target.Partition, Error: status.FromError(err)})
 	}
 	return result
 }
@@ -54,11 +54,32 @@ func (r *partialResult) findFailure() error {
 }
 
 // takeFailedTargets removes the failed outcomes and returns their targets.
-func (r *partialResult) takeFailedTargets(targets []target) []target {
+func (r *partialResult) takeFailedTargets(targets []target) (failed []target) {
+	for _, outcome := range r.outcomes {
+		if len(outcome.Shards) > 0 {
+			failed = append(failed, target{Shards: outcome.Shards})
+		}
+	}
 	r.outcomes = slices.DeleteFunc(r.outcomes, func(outcome outcome) bool { return outcome.Error != nil })
-	return slices.DeleteFunc(slices.Clone(targets), func(target target) bool {
-		return slices.ContainsFunc(r.outcomes, func(outcome outcome) bool { return outcome.Partition == target.Partition })
-	})
+	for _, target := range targets {
+		if target.isPartition() && !slices.ContainsFunc(r.outcomes, func(outcome outcome) bool { return outcome.Partition == target.Partition }) {
+			failed = append(failed, target)
+		}
+	}
+	return failed
+}
+
+// countSources returns the number of partitions and shards in targets.
+func countSources(targets []target) (count int) {
+	for _, target := range targets {
+		if target.isPartition() {
+			count++
+		}
+		for range target.Shards.All() {
+			count++
+		}
+	}
+	return count
 }
 
 // rowOverheadBytes approximates the size of a Row without its slices' content.

@@ -8,14 +8,16 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/store"
 )
 
-// maxPartsPerPlan bounds the segments whose page lists are in memory at once.
-const maxPartsPerPlan = 64
+// These bound the segments whose page lists are in memory at once. A single segment may have more pages.
+const (
+	maxPartsPerPlan = 64
+	maxPagesPerPlan = 1 << 20
+)
 
 // prefetchPageCount disk reads of a scan can be in flight.
 const prefetchPageCount = 32
@@ -68,15 +70,19 @@ func (s *scan) run(ctx context.Context) error {
 		read = s.collectKeys
 	case operationStream:
 		read = s.stream
+	case operationWindows:
+		return s.listWindows()
 	default:
 		return status.Errorf(status.InvalidArgument, "operation %q is unknown", task.Operation)
 	}
-	allParts, err := s.splitSources(task.StartTime, task.EndTime)
+	parts, err := s.splitSources()
 	if err != nil {
 		return err
 	}
-	for parts := range slices.Chunk(allParts, maxPartsPerPlan) {
-		plans, err := s.planParts(ctx, parts)
+	for len(parts) > 0 {
+		batchSize := limitBatchSize(parts, maxPartsPerPlan)
+		plans, err := s.planParts(ctx, parts[:batchSize])
+		parts = parts[batchSize:]
 		if err == nil {
 			err = read(ctx, plans)
 		}
@@ -90,41 +96,49 @@ func (s *scan) run(ctx context.Context) error {
 	return nil
 }
 
-// sourcePart is what one Plan covers.
-type sourcePart struct {
-	source    *source
-	selection store.Selection
-	// minTime and maxTime bound the times of its rows, inclusive.
-	minTime, maxTime uint64
+func (s *scan) listWindows() error {
+	for _, source := range s.sources {
+		if err := s.result.groups.add(encodeWindowKey(source.shard.Window), 1); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// splitSources returns disjoint parts that hold every match in [startTime,
-// endTime): one for each segment, or for a lookup one for each source and trace.
-func (s *scan) splitSources(startTime, endTime uint64) ([]sourcePart, error) {
+// sourcePart is what one Plan covers.
+type sourcePart struct {
+	source  *source
+	traceID *[16]byte
+	// SegmentRef has no PageCount and no bounds of time if the part is a whole source.
+	store.SegmentRef
+}
+
+// splitSources returns disjoint parts that hold every match: one for each segment, or for a
+// lookup one for each source and trace. A search by subject can stop between the segments of shards.
+func (s *scan) splitSources() ([]sourcePart, error) {
 	var parts []sourcePart
+	task, selection := s.program.task, s.program.selection
 	for index := range s.sources {
 		source := &s.sources[index]
-		if source.Through <= source.Start || (endTime != 0 && startTime >= endTime) {
+		if source.offsets.Through <= source.offsets.After || (selection.EndTime != 0 && selection.StartTime >= selection.EndTime) {
 			continue
 		}
-		part := sourcePart{source: source, selection: s.program.selection, maxTime: math.MaxUint64}
-		part.selection.StartTime, part.selection.EndTime = startTime, endTime
-		part.selection.Offsets = store.Range{After: source.Start, Through: source.Through}
-		switch traceIDs := s.program.task.TraceIDs; {
-		case len(traceIDs) > 0:
-			for index := range traceIDs {
-				part.selection.TraceID = &traceIDs[index]
+		part := sourcePart{source, selection.TraceID, store.SegmentRef{Offsets: source.offsets, MaxTime: math.MaxUint64}}
+		switch {
+		case len(task.TraceIDs) > 0:
+			for index := range task.TraceIDs {
+				part.traceID = &task.TraceIDs[index]
 				parts = append(parts, part)
 			}
-		case s.program.isLookup():
+		case s.program.isLookup() && (source.isPartition() || task.Operation != operationSearch || selection.TraceID != nil):
 			parts = append(parts, part)
 		default:
-			segments, err := source.snapshot.ListSegments(part.selection)
+			selection.Offsets = source.offsets
+			segments, err := source.snapshot.ListSegments(selection)
 			if err != nil {
-				return nil, fmt.Errorf("plan partition %d: %w", source.Partition, err)
+				return nil, fmt.Errorf("plan %v: %w", source, err)
 			}
-			for _, ref := range segments {
-				part.selection.Offsets, part.minTime, part.maxTime = ref.Offsets, ref.MinTime, ref.MaxTime
+			for _, part.SegmentRef = range segments {
 				parts = append(parts, part)
 			}
 		}
@@ -132,22 +146,37 @@ func (s *scan) splitSources(startTime, endTime uint64) ([]sourcePart, error) {
 	return parts, nil
 }
 
+// limitBatchSize returns how many of the first parts to plan at once: from 1 to maxCount.
+func limitBatchSize(parts []sourcePart, maxCount int) int {
+	count, pageCount := 1, parts[0].PageCount
+	for ; count < min(maxCount, len(parts)); count++ {
+		if pageCount += parts[count].PageCount; pageCount > maxPagesPerPlan {
+			break
+		}
+	}
+	return count
+}
+
 // plannedPart is the Plan of a sourcePart.
 type plannedPart struct {
-	partition cluster.PartitionID
-	plan      *store.Plan
+	source *source
+	plan   *store.Plan
 }
 
 func (s *scan) planParts(ctx context.Context, parts []sourcePart) ([]plannedPart, error) {
 	plans := make([]plannedPart, len(parts))
 	return plans, s.runWorkers(ctx, len(parts), func() worker {
 		return worker{process: func(index int, _ *store.PageBuffer) error {
-			part := &parts[index]
-			plan, err := part.source.snapshot.Plan(part.selection, s.program.view)
-			if err != nil {
-				return fmt.Errorf("plan partition %d: %w", part.source.Partition, err)
+			part, selection := &parts[index], s.program.selection
+			selection.Offsets, selection.TraceID = part.Offsets, part.traceID
+			if !part.source.isPartition() {
+				selection.PartitionOffsets = s.program.task.PartitionOffsets
 			}
-			plans[index] = plannedPart{part.source.Partition, plan}
+			plan, err := part.source.snapshot.Plan(selection, s.program.view)
+			if err != nil {
+				return fmt.Errorf("plan %v: %w", part.source, err)
+			}
+			plans[index] = plannedPart{part.source, plan}
 			return nil
 		}}
 	})
@@ -193,7 +222,12 @@ func (s *scan) readPage(pages []page, index int, buffer *store.PageBuffer, read 
 	s.server.pageCount.Inc()
 	rows, err := read(*page.ref, buffer)
 	if err != nil {
-		return nil, fmt.Errorf("read partition %d: %w", page.partition, err)
+		return nil, fmt.Errorf("read %v: %w", page.source, err)
+	}
+	if page.source.isPartition() && !s.program.selection.OmitPosition {
+		for index := range rows {
+			rows[index].Position.Partition = uint32(page.source.partition)
+		}
 	}
 	return rows, nil
 }
@@ -237,7 +271,7 @@ func (s *scan) stream(ctx context.Context, plans []plannedPart) error {
 				if err == nil && len(matches) > 0 {
 					frames = slices.Grow(frames, 1)[:len(frames)+1]
 					frame := &frames[len(frames)-1]
-					*frame = encodeRowFrame(*frame, pages[index].partition, matches)
+					*frame = encodeRowFrame(*frame, matches)
 					frameBytes += cap(*frame)
 				}
 				return err

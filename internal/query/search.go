@@ -3,11 +3,12 @@ package query
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
 
-	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/store"
 )
 
@@ -25,41 +26,76 @@ func (r ranking) getFirstRank(minTime, maxTime uint64) uint64 {
 	return min(r.getRank(minTime), r.getRank(maxTime))
 }
 
-// getNodeLimit returns the number of rows that a search of targetCount partitions
-// returns. Fetching a row decodes its page, which is most of the cost of a search.
-func (p *program) getNodeLimit(targetCount int) int {
-	// The margin covers the rows of one batch, which are in one partition.
+// computeRowLimits returns the number of rows that a search returns from each window, and
+// under window 0 from the partitions. Fetching a row decodes its page, which is most of the
+// cost of a search. The result is nil if only task.Limit applies.
+func (s *scan) computeRowLimits() map[layout.WindowID]int {
+	// The margin covers the rows of one batch or one trace, which are in one source.
 	const marginRowCount = 10
-	if p.task.PartitionCount == 0 || p.isLookup() {
-		return p.task.Limit
+	task := s.program.task
+	if task.PartitionCount == 0 || s.program.isLookup() {
+		return nil
 	}
-	share := float64(p.task.Limit*targetCount) / float64(p.task.PartitionCount)
-	return min(p.task.Limit, int(1.1*share+2*math.Sqrt(share))+marginRowCount)
+	shares, limits := map[layout.WindowID]float64{}, map[layout.WindowID]int{}
+	for _, source := range s.sources {
+		shares[source.shard.Window] += float64(task.Limit) / float64(source.peerCount)
+	}
+	for window, share := range shares {
+		limits[window] = min(task.Limit, int(1.1*share+2*math.Sqrt(share))+marginRowCount)
+	}
+	return limits
+}
+
+// applyRowLimits ends the result before the first key that exceeds one of limits, which it modifies.
+func (s *scan) applyRowLimits(limits map[layout.WindowID]int) {
+	top := &s.result.top
+	for _, entry := range slices.SortedFunc(slices.Values(top.entries), func(first, second topEntry) int {
+		if top.precedes(first.key, second.key) {
+			return -1
+		}
+		return 1
+	}) {
+		window := entry.page.source.shard.Window
+		if limits[window]--; limits[window] < 0 {
+			top.exclude(entry.key)
+			return
+		}
+	}
 }
 
 // search finds the keys of the first rows, reading only the columns that the
 // filters need, and then fetches those rows. A lookup does both at once.
 func (s *scan) search(ctx context.Context) error {
-	task := s.program.task
-	startTime, endTime := task.StartTime, task.EndTime
-	if from := task.From; from != nil && task.OldestFirst {
-		startTime = max(startTime, from.Time)
-	} else if from != nil && from.Time < math.MaxUint64 && (endTime == 0 || from.Time < endTime) {
-		endTime = from.Time + 1
+	task, top, limits := s.program.task, &s.result.top, s.computeRowLimits()
+	if len(limits) > 0 {
+		top.limit = slices.Max(slices.Collect(maps.Values(limits)))
+	}
+	if task.Until != nil {
+		top.exclude(*task.Until)
 	}
 	order := ranking{task.OldestFirst}
-	getFirstRank := func(part sourcePart) uint64 { return order.getFirstRank(part.minTime, part.maxTime) }
-	parts, err := s.splitSources(startTime, endTime)
+	getFirstRank := func(part sourcePart) uint64 { return order.getFirstRank(part.MinTime, part.MaxTime) }
+	parts, err := s.splitSources()
 	if err != nil {
 		return err
 	}
 	slices.SortFunc(parts, func(first, second sourcePart) int { return cmp.Compare(getFirstRank(first), getFirstRank(second)) })
+	// The first batch has a segment for each source of the first window, or for each partition.
+	batchSize := 0
+	for index := 0; index < len(s.sources) && len(parts) > 0; index++ {
+		if s.sources[index].shard.Window == parts[0].source.shard.Window {
+			batchSize++
+		}
+	}
 	// The batches grow, so a search that the first segments satisfy plans no others.
-	for batchSize := len(s.sources); len(parts) > 0; batchSize *= 2 {
-		if next := s.result.top.next; next != nil && getFirstRank(parts[0]) > order.getRank(next.Time) {
+	for ; ; batchSize *= 2 {
+		for top.next != nil && len(parts) > 0 && getFirstRank(parts[len(parts)-1]) > order.getRank(top.next.Time) {
+			parts = parts[:len(parts)-1]
+		}
+		if len(parts) == 0 {
 			break
 		}
-		batchSize = min(batchSize, maxPartsPerPlan, len(parts))
+		batchSize = limitBatchSize(parts, min(batchSize, maxPartsPerPlan))
 		plans, err := s.planParts(ctx, parts[:batchSize])
 		if err != nil {
 			return err
@@ -68,6 +104,9 @@ func (s *scan) search(ctx context.Context) error {
 			return err
 		}
 		parts = parts[batchSize:]
+	}
+	if len(limits) > 1 {
+		s.applyRowLimits(limits)
 	}
 	if s.program.hasFullSelection {
 		return nil
@@ -126,7 +165,7 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 					if order.getRank(row.Time) > rankLimit || !evaluator.matchRow(row) {
 						continue
 					}
-					entry := topEntry{key: Cursor{row.Time, page.partition, row.Position}, page: page}
+					entry := topEntry{key: getSortKey(row), page: page}
 					if task.From != nil && top.precedes(entry.key, *task.From) {
 						continue
 					}
@@ -156,14 +195,14 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 // scrubbed since findTopKeys is left out.
 func (s *scan) fetchTopRows(ctx context.Context) error {
 	top := &s.result.top
-	keysByPage := map[page]map[record.Position]Cursor{}
+	keysByPage := map[page]map[Cursor]bool{}
 	var pages []page
 	for _, entry := range top.entries {
 		if keysByPage[entry.page] == nil {
-			keysByPage[entry.page] = map[record.Position]Cursor{}
+			keysByPage[entry.page] = map[Cursor]bool{}
 			pages = append(pages, entry.page)
 		}
-		keysByPage[entry.page][entry.key.Position] = entry.key
+		keysByPage[entry.page][entry.key] = true
 	}
 	top.entries = nil
 	return s.runWorkers(ctx, len(pages), func() worker {
@@ -171,7 +210,7 @@ func (s *scan) fetchTopRows(ctx context.Context) error {
 			page, keys := pages[index], keysByPage[pages[index]]
 			rows, err := s.readPage(pages, index, buffer, page.plan.ReadFullPage)
 			for rowIndex := range rows {
-				if key, isSelected := keys[rows[rowIndex].Position]; isSelected {
+				if key := getSortKey(&rows[rowIndex]); keys[key] {
 					entry := topEntry{key: key, row: new(rows[rowIndex].Clone())}
 					s.mutex.Lock()
 					top.add(entry)

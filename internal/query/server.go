@@ -2,14 +2,15 @@ package query
 
 import (
 	"context"
-	"fmt"
 	"io"
+	"iter"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/store"
@@ -26,13 +27,22 @@ type Replicas interface {
 	// OpenSpill returns a snapshot of the spill of partition if this node leads
 	// it and the spill is current, else status.NotLeader or status.Unavailable.
 	OpenSpill(ctx context.Context, partition cluster.PartitionID) (*store.Snapshot, error)
+	// CheckFrontier returns status.StaleLayout if a later round has taken rows after
+	// frontier from snapshot, which is a result of OpenStorage.
+	CheckFrontier(snapshot *store.Snapshot, partition cluster.PartitionID, frontier uint64) error
+	// OpenShards calls visit for each of ids that is unreadable or can hold a row of
+	// selection, under the layout with version.
+	OpenShards(ctx context.Context, ids iter.Seq[layout.ShardID], version layout.Version, selection *store.ShardSelection, visit ShardVisitor)
 }
+
+// ShardVisitor receives either err or the snapshot of shard id, whose window has shardCount row shards.
+type ShardVisitor = func(id layout.ShardID, shardCount int, snapshot *store.Snapshot, err error)
 
 const (
 	// maxScanCount is the number of requests that a Server handles at once.
 	maxScanCount = 1024
-	// tombstoneTimeout bounds the wait for the tombstones that a request needs.
-	tombstoneTimeout = 2 * time.Second
+	// catchUpTimeout bounds the wait for the tombstones, and for the layout, that a request needs.
+	catchUpTimeout = 2 * time.Second
 )
 
 // Server scans the replicas of one node. The transport owns its goroutines.
@@ -84,15 +94,8 @@ func (s *Server) handleScan(ctx context.Context, _ cluster.NodeID, request *scan
 		}
 		scan := &scan{server: s, program: program, writer: writer, memory: reservation{budget: &s.memory}, result: newPartialResult(request.Task)}
 		defer scan.release()
-		scan.result.top.limit = program.getNodeLimit(len(request.Targets))
-		for _, target := range request.Targets {
-			opened, err := s.openSource(ctx, target, request.FromSpill)
-			if err != nil {
-				scan.result.outcomes = append(scan.result.outcomes, outcome{Partition: target.Partition, Error: status.FromError(err)})
-				continue
-			}
-			scan.sources = append(scan.sources, opened)
-			scan.result.outcomes = append(scan.result.outcomes, opened.outcome)
+		if err := scan.openSources(ctx, request); err != nil {
+			return err
 		}
 		if err := scan.run(ctx); err != nil {
 			return err
@@ -102,38 +105,7 @@ func (s *Server) handleScan(ctx context.Context, _ cluster.NodeID, request *scan
 }
 
 func (s *Server) waitForView(ctx context.Context, sequence uint64) (*tombstone.View, error) {
-	ctx, cancel := context.WithTimeout(ctx, tombstoneTimeout)
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	return s.tombstones.WaitFor(ctx, sequence)
-}
-
-// source is a snapshot and the offsets to read from it.
-type source struct {
-	outcome
-	snapshot *store.Snapshot
-}
-
-func (s *Server) openSource(ctx context.Context, target target, fromSpill bool) (source, error) {
-	var (
-		snapshot  *store.Snapshot
-		isCurrent = true
-		err       error
-	)
-	if fromSpill {
-		snapshot, err = s.replicas.OpenSpill(ctx, target.Partition)
-	} else {
-		snapshot, isCurrent, err = s.replicas.OpenStorage(ctx, target.Partition, target.MinThrough)
-	}
-	if err != nil {
-		return source{}, err
-	}
-	through := snapshot.Through()
-	if through < target.MinThrough || (target.Through == 0 && !isCurrent) {
-		snapshot.Release()
-		return source{}, fmt.Errorf("the replica lags at offset %d", through)
-	}
-	if target.Through != 0 {
-		through = target.Through
-	}
-	return source{outcome{Partition: target.Partition, Start: snapshot.Start(), Through: through}, snapshot}, nil
 }

@@ -207,13 +207,20 @@ func (c Shard) ListSegments() (segments []SegmentInfo, attempt uint64) {
 func (c Shard) SnapshotThrough(round uint64) (*Snapshot, error) {
 	c.set.mutex.Lock()
 	defer c.set.mutex.Unlock()
-	if round > c.through {
-		return nil, status.Errorf(status.Unavailable, "shard %s is committed through round %d, not %d", c.name, c.through, round)
-	}
-	if index := c.findEntryLocked(round); index < len(c.entries) && c.entries[index].offsets.After < round {
-		return nil, status.Errorf(status.StaleLayout, "shard %s has merged round %d with later ones", c.name, round)
+	if err := c.checkCutLocked(round); err != nil {
+		return nil, err
 	}
 	return c.newSnapshotLocked(round), nil
+}
+
+func (c Shard) checkCutLocked(round uint64) error {
+	if round > c.through {
+		return status.Errorf(status.Unavailable, "shard %s is committed through round %d, not %d", c.name, c.through, round)
+	}
+	if index := c.findEntryLocked(round); index < len(c.entries) && c.entries[index].offsets.After < round {
+		return status.Errorf(status.StaleLayout, "shard %s has merged round %d with later ones", c.name, round)
+	}
+	return nil
 }
 
 // NewEmptySnapshot returns a snapshot of rounds without any row.

@@ -71,6 +71,7 @@ type SegmentRef struct {
 	Offsets Range
 	// MinTime and MaxTime bound Row.Time, inclusive.
 	MinTime, MaxTime uint64
+	PageCount        int
 }
 
 // ListSegments returns the segments that can hold a row of selection, in offset
@@ -81,7 +82,7 @@ func (s *Snapshot) ListSegments(selection Selection) ([]SegmentRef, error) {
 	for index, e := range entries {
 		summary := &e.file.Header().Signals[selection.Signal-1]
 		offsets := Range{After: max(e.offsets.After, selection.Offsets.After), Through: min(e.offsets.Through, selection.Offsets.Through)}
-		segments[index] = SegmentRef{Offsets: offsets, MinTime: summary.MinTime, MaxTime: summary.MaxTime}
+		segments[index] = SegmentRef{Offsets: offsets, MinTime: summary.MinTime, MaxTime: summary.MaxTime, PageCount: int(summary.EndPage - summary.FirstPage)}
 	}
 	return segments, err
 }

@@ -92,6 +92,9 @@ func convertCoverage(coverage query.Coverage) client.Coverage {
 	for _, partition := range coverage.MissingPartitions {
 		converted.MissingPartitions = append(converted.MissingPartitions, uint32(partition))
 	}
+	for _, id := range coverage.MissingShards {
+		converted.MissingShards = append(converted.MissingShards, id.String())
+	}
 	return converted
 }
 

@@ -1,0 +1,44 @@
+package store
+
+import (
+	"github.com/torvik/tombline/internal/tombstone"
+)
+
+// ShardSelection states which segments of many shards one read needs.
+type ShardSelection struct {
+	// Selection.Offsets is rounds.
+	Selection
+	// TraceIDs, unless empty, restricts the rows to these traces.
+	TraceIDs [][16]byte
+	// View is the one that the snapshots are planned with.
+	View *tombstone.View
+}
+
+// ShardSelector opens the snapshots of one ShardSelection. One goroutine uses it.
+type ShardSelector struct {
+	selection  Selection
+	afterRound uint64
+}
+
+// NewShardSelector returns the selector for the shards of s.
+func (s *Set) NewShardSelector(selection *ShardSelection) *ShardSelector {
+	return &ShardSelector{selection: selection.Selection, afterRound: selection.Offsets.After}
+}
+
+// OpenSnapshot is Shard.SnapshotThrough for only the segments that can hold a selected row.
+// It returns nil if there is none, and then does not allocate.
+func (s *ShardSelector) OpenSnapshot(c Shard, round uint64) (*Snapshot, error) {
+	c.set.mutex.Lock()
+	defer c.set.mutex.Unlock()
+	if err := c.checkCutLocked(round); err != nil {
+		return nil, err
+	}
+	unpinned := Snapshot{start: c.start, entries: c.entries, corrupt: c.published.Corrupt}
+	s.selection.Offsets = Range{After: s.afterRound, Through: round}
+	entries, err := unpinned.findEntries(&s.selection)
+	if len(entries) == 0 {
+		return nil, err
+	}
+	pinLocked(entries)
+	return &Snapshot{chain: c.Chain, start: c.start, through: round, entries: entries}, nil
+}
