@@ -131,12 +131,15 @@ func TestExemptKeyAppliesToLaterErasuresOnly(t *testing.T) {
 				record.Row{Attributes: encodeAttributes("owner", id)}, record.Row{Attributes: encodeAttributes("trip.id", "user_id="+id)})
 		}
 		f.appendRows(rows, true)
-		// The store sweeps the first erasure only after the exemption, as a slow replica would.
-		require.NoError(t, f.scrubSlot.Acquire(t.Context(), 1))
-		f.ledger.erase(f.ledger.digestSubject("user.id", formatKeylessID(0)))
-		f.ledger.addRules(subject.Rules{ExemptKeys: []string{"trip.id"}})
-		f.ledger.erase(f.ledger.digestSubject("user.id", formatKeylessID(1)))
-		f.scrubSlot.Release(1)
+		// The store learns of the first erasure only together with the exemption, as a slow replica would.
+		rules, _, err := subject.DefaultRules().Extend(subject.Rules{ExemptKeys: []string{"trip.id"}})
+		require.NoError(t, err)
+		require.NoError(t, f.ledger.set.Apply(tombstone.Delta{
+			Through: 3, RuleChanges: []tombstone.RuleChange{{Sequence: 2, Rules: rules}},
+			Tombstones: []tombstone.Tombstone{
+				{Sequence: 1, Digest: f.ledger.digestSubject("user.id", formatKeylessID(0))}, {Sequence: 3, Digest: f.ledger.digestSubject("user.id", formatKeylessID(1))},
+			},
+		}))
 		settle()
 		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), rows[4:6])
 	})
