@@ -49,9 +49,6 @@ func (c *Client) File(ctx context.Context, requests []client.ErasureRequest, bat
 		return nil, status.Errorf(status.InvalidArgument, "the batch has %d requests with %d subjects, and the limits are %d and %d",
 			len(requests), subjectCount, client.MaxErasureBatchSize, maxBatchSubjectCount)
 	}
-	if err := c.addForms(ctx, requests); err != nil {
-		return nil, err
-	}
 	matcher, err := c.prepareMatcher(ctx, requests, results)
 	if err != nil {
 		return nil, err
@@ -208,17 +205,4 @@ func (h *tokenHasher) addFields(fields ...string) {
 func (h *tokenHasher) finish() []byte {
 	defer h.mac.Reset()
 	return h.mac.Sum(nil)[:tokenBytes]
-}
-
-// addForms makes the form of each distinctive value in requests a matching rule.
-func (c *Client) addForms(ctx context.Context, requests []client.ErasureRequest) error {
-	var addition subject.Rules
-	for _, request := range requests {
-		for _, item := range request.Subjects {
-			if form, isFound := subject.FindForm(item.Value); isFound && !slices.Contains(addition.Forms, form) {
-				addition.Forms = append(addition.Forms, form)
-			}
-		}
-	}
-	return c.EnsureRules(ctx, addition)
 }

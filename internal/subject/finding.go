@@ -125,14 +125,14 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 		}
 		s.findings = append(s.findings, found)
 	}
-	if source.impliesToken && slices.Contains(s.matcher.rules.Forms, computeForm(value)) && isDistinctive(value, &s.valueTokens) {
+	if source.impliesToken && isDistinctive(value, &s.valueTokens) {
 		s.findings = append(s.findings, finding{digest: s.matcher.tokenDigester.digestValue(value), rank: rankMention})
 	}
 }
 
 // probeToken records a distinctive value without a key.
 func (s *scanner) probeToken(token []byte) {
-	if s.remainingProbes--; s.remainingProbes < 0 || !slices.Contains(s.matcher.rules.Forms, computeForm(token)) {
+	if s.remainingProbes--; s.remainingProbes < 0 || !s.matcher.findsTokens {
 		return
 	}
 	if isLowerASCII(token) {
@@ -147,7 +147,7 @@ func (s *scanner) probeToken(token []byte) {
 func (s *scanner) probeNormalizedToken(token []byte) {
 	m := s.matcher
 	if digest := m.tokenDigester.digestValue(token); s.exemptSince == 0 || m.history.wasErased(digest, s.exemptSince) {
-		s.findings = append(s.findings, finding{digest: digest, rank: min(s.tokenRank, rankMention)})
+		s.findings = append(s.findings, finding{digest: digest, rank: s.tokenRank})
 	}
 	for index := range m.upgradeDigesters {
 		digester := &m.upgradeDigesters[index]

@@ -27,8 +27,6 @@ type Rules struct {
 	// OtherPartyKeys lists the subject keys that name another party, such as a driver. A record that
 	// names a value of one is not erased through its trace. Extend adds those that Keys lacks.
 	OtherPartyKeys []string `json:"other_party_keys,omitempty" yaml:"other_party_keys,omitempty"`
-	// Forms lists the forms of the values that match without their key.
-	Forms []Form `json:"forms,omitempty" yaml:"-"`
 	// Upgrade is nil in a cluster that has had the current matcher from its start. Extend ignores that of an addition.
 	Upgrade *Upgrade `json:"upgrade,omitempty" yaml:"-"`
 }
@@ -141,14 +139,6 @@ func (r Rules) Extend(addition Rules) (extended Rules, changedKeys []string, err
 			return Rules{}, nil, err
 		}
 	}
-	for _, form := range addition.Forms {
-		if !slices.Contains(extended.Forms, form) {
-			extended.Forms = append(extended.Forms, form)
-			for _, rule := range extended.Keys {
-				changed = append(changed, rule.Key)
-			}
-		}
-	}
 	for _, key := range addition.ExemptKeys {
 		if !slices.Contains(extended.ExemptKeys, key) {
 			extended.ExemptKeys, changedKeys = append(extended.ExemptKeys, key), append(changedKeys, key)
@@ -174,7 +164,7 @@ func (r Rules) Extend(addition Rules) (extended Rules, changedKeys []string, err
 }
 
 func (r Rules) clone() Rules {
-	clone := Rules{Keys: slices.Clone(r.Keys), Markers: slices.Clone(r.Markers), ExemptKeys: slices.Clone(r.ExemptKeys), Forms: slices.Clone(r.Forms), Upgrade: r.Upgrade}
+	clone := Rules{Keys: slices.Clone(r.Keys), Markers: slices.Clone(r.Markers), ExemptKeys: slices.Clone(r.ExemptKeys), Upgrade: r.Upgrade}
 	clone.OtherPartyKeys = slices.Clone(r.OtherPartyKeys)
 	for index := range clone.Keys {
 		clone.Keys[index].Aliases = slices.Clone(clone.Keys[index].Aliases)

@@ -59,7 +59,7 @@ func (v *View) MatcherAfter(version uint64) *subject.Matcher {
 	added := v.rules.matcher
 	upgrade := v.rules.changes[len(v.rules.changes)-1].Rules.Upgrade
 	for _, change := range v.rules.changes {
-		if change.Sequence == version && len(change.Rules.Forms) == len(v.rules.changes[len(v.rules.changes)-1].Rules.Forms) && (upgrade == nil || version >= upgrade.Version) {
+		if change.Sequence == version && (upgrade == nil || version >= upgrade.Version) {
 			added = added.Subtract(change.Rules)
 		}
 	}
