@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -38,8 +39,10 @@ type durabilityState struct {
 }
 
 func isRecordPath(path string) bool {
-	return strings.HasPrefix(path, getDirectoryPath(datadir.Log)) || strings.HasPrefix(path, getDirectoryPath(datadir.Storage))
+	return strings.HasPrefix(path, getDirectoryPath(datadir.Log)) || strings.HasPrefix(path, getDirectoryPath(datadir.Storage)) || isShardPath(path)
 }
+
+func isShardPath(path string) bool { return strings.HasPrefix(path, getDirectoryPath(datadir.Shards)) }
 
 func findRecordID(row *record.Row) (int64, bool) {
 	value, found := record.FindAttribute(row.Attributes, recordIDKey)
@@ -143,6 +146,27 @@ func (s *simulation) decodeRecordIDs(file simdisk.DurableFile) (ids []int64) {
 		s.failf("decode %s: %v", file.Path, err)
 	}
 	return ids
+}
+
+// listDestroyedShardPositions returns the positions of the batches with a record that is in a shard on two destroyed disks.
+func (s *simulation) listDestroyedShardPositions() map[string]bool {
+	s.auditMutex.Lock()
+	defer s.auditMutex.Unlock()
+	firstHolders, positions := map[int64]*auditedDisk{}, map[string]bool{}
+	for _, removed := range s.removedDisks {
+		for _, file := range s.disks.ListDurableFiles(removed.disk)[0] {
+			if !removed.isDestroyed || !isShardPath(file.Path) {
+				continue
+			}
+			for _, id := range s.decodeRecordIDs(file) {
+				firstHolders[id] = cmp.Or(firstHolders[id], removed)
+				if acknowledged, found := s.acknowledged[id]; found && firstHolders[id] != removed {
+					positions[acknowledged.position] = true
+				}
+			}
+		}
+	}
+	return positions
 }
 
 // noteCorruption lets the present content of target count as a copy from now on.

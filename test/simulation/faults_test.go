@@ -60,6 +60,7 @@ var transientFaults = []transientFault{
 		return setFault(target, &target.faults.stalledDirectory, i.drawDirectory())
 	}},
 	{"stalled storage", func(i injector, _ *machine) func() { return i.stallEverywhere(datadir.Storage) }},
+	{"stalled shards", func(i injector, _ *machine) func() { return i.stallEverywhere(datadir.Shards) }},
 	{"stalled exports", func(i injector, _ *machine) func() { return i.stallEverywhere(datadir.Exports) }},
 	{"disk below the reserve", func(_ injector, target *machine) func() { return setFault(target, &target.faults.isLow, true) }},
 	{"full disk", func(_ injector, target *machine) func() { return setFault(target, &target.faults.isFull, true) }},
@@ -113,6 +114,7 @@ func (i injector) drawSide(target *machine) []*machine {
 
 func (i injector) drawDirectory() string {
 	directory := pick(i.random, dataDirectory, getDirectoryPath(datadir.Log), getDirectoryPath(datadir.Storage),
+		getDirectoryPath(datadir.Shards), getDirectoryPath(datadir.Shards), dataDirectory+"/"+datadir.Layout,
 		getDirectoryPath(datadir.Tombstones), getDirectoryPath(datadir.Exports), getDirectoryPath(datadir.Control))
 	i.logf("fault: the directory is %s", directory)
 	return directory

@@ -12,11 +12,18 @@ import (
 )
 
 // lossList is what the recoveries of a cluster have declared.
-type lossList []client.Recovery
+type lossList struct {
+	recoveries []client.Recovery
+	// shardPositions holds the positions of the batches that had a record in a lost shard.
+	shardPositions map[string]bool
+}
 
-func listLosses(description *client.Cluster) (losses lossList) {
+func (s *simulation) listLosses(description *client.Cluster) (losses lossList) {
 	for _, described := range description.Partitions {
-		losses = append(losses, described.Recoveries...)
+		losses.recoveries = append(losses.recoveries, described.Recoveries...)
+	}
+	if slices.ContainsFunc(losses.recoveries, func(recovery client.Recovery) bool { return len(recovery.WindowLosses) > 0 }) {
+		losses.shardPositions = s.listDestroyedShardPositions()
 	}
 	return losses
 }
@@ -27,7 +34,7 @@ func (l lossList) containsPosition(position string, matches func(recovery client
 	if _, err := fmt.Sscanf(position, "%d:%d", &partitionID, &offset); err != nil {
 		return false
 	}
-	return slices.ContainsFunc(l, func(recovery client.Recovery) bool {
+	return slices.ContainsFunc(l.recoveries, func(recovery client.Recovery) bool {
 		return recovery.Partition == partitionID && matches(recovery, offset)
 	})
 }
@@ -48,7 +55,7 @@ func (l lossList) hasLostAnswer(position string) bool {
 }
 
 func (l lossList) hasLostLog() bool {
-	return slices.ContainsFunc(l, func(recovery client.Recovery) bool { return recovery.MayBeLostAfter != nil })
+	return slices.ContainsFunc(l.recoveries, func(recovery client.Recovery) bool { return recovery.MayBeLostAfter != nil })
 }
 
 // followsLostLog reports whether position was written after a recovery of its log,
@@ -63,8 +70,8 @@ func (l lossList) followsLostLog(position string, initialPartitionCount int) boo
 
 // mayBeLost reports whether a recovery has declared that the records at position may be lost.
 func (l lossList) mayBeLost(position string) bool {
-	return l.isInLostLog(position) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
-		return recovery.LostThrough != nil && offset <= *recovery.LostThrough
+	return l.shardPositions[position] || l.isInLostLog(position) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
+		return recovery.LostThrough != nil && recovery.LostAfter < offset && offset <= *recovery.LostThrough
 	})
 }
 

@@ -67,7 +67,7 @@ func (i injector) addPartitions() {
 // addSpareFor adds a machine if the others cannot take over the work of leaving.
 func (i injector) addSpareFor(leaving *machine) {
 	for role, requiredCount := range map[cluster.Role]int{
-		cluster.RoleCollector: placement.LogReplicaCount, cluster.RoleStorage: placement.StorageReplicaCount,
+		cluster.RoleCollector: placement.LogReplicaCount, cluster.RoleStorage: i.config.StorageCopies,
 		cluster.RoleController: len(i.config.Join), cluster.RoleQuery: 1,
 	} {
 		if leaving.hasRole(role) && len(i.listMachinesWithRole(role)) <= requiredCount {
@@ -242,7 +242,7 @@ func (i injector) runWithoutFaults(run func(description *client.Cluster)) {
 // old. The witnesses are up meanwhile: without them, a rollback is undetectable.
 func (i injector) restoreOldDirectory() {
 	target := i.drawExpendableMachines()[0]
-	if target.hasRole(cluster.RoleStorage) && len(i.listMachinesWithRole(cluster.RoleStorage)) <= placement.StorageReplicaCount {
+	if target.hasRole(cluster.RoleStorage) && len(i.listMachinesWithRole(cluster.RoleStorage)) <= i.config.StorageCopies {
 		i.addMachine([]cluster.Role{cluster.RoleStorage})
 	}
 	i.rollBackDirectory(target)

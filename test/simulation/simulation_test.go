@@ -147,6 +147,9 @@ func (i injector) startCluster() {
 	i.maxSyncLatency = pick(i.random, 100*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond)
 	i.maxNetworkLatency = pick(i.random, 500*time.Microsecond, 5*time.Millisecond)
 	i.network.SetLatency(minNetworkLatency, i.maxNetworkLatency)
+	if i.scenario.run == nil {
+		i.newInjector(102).drawRoundConfig()
+	}
 	if i.scenario.configure != nil {
 		i.scenario.configure(&i.config)
 	}
@@ -162,7 +165,7 @@ func (i injector) startCluster() {
 		}
 	}
 	assignRole(cluster.RoleCollector, placement.LogReplicaCount)
-	assignRole(cluster.RoleStorage, placement.StorageReplicaCount)
+	assignRole(cluster.RoleStorage, i.config.StorageCopies)
 	assignRole(cluster.RoleQuery, 1)
 	if i.scenario.run != nil {
 		roles = i.scenario.listRoles()
@@ -308,7 +311,7 @@ func (s *simulation) checkRepaired(description *client.Cluster) error {
 	}
 	for _, partition := range description.Partitions {
 		replicas := slices.Concat(partition.Log, partition.Storage)
-		if partition.UnderReplicated || partition.Leader == "" || len(replicas) != placement.LogReplicaCount+placement.StorageReplicaCount {
+		if partition.UnderReplicated || partition.Leader == "" || len(replicas) != placement.LogReplicaCount+s.config.StorageCopies {
 			encoded, _ := json.Marshal(partition) // It was decoded from JSON.
 			problems = append(problems, fmt.Errorf("partition %s", encoded))
 		}

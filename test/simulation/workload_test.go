@@ -50,6 +50,7 @@ func (i injector) runWorkload() {
 		}
 	})
 	clients.Go(func() { i.newInjector(101).readOverStalledLink(clientCtx) })
+	clients.Go(func() { i.newInjector(103).requestCompactions(clientCtx) })
 	if changeCount := i.random.IntN(3); changeCount > 0 {
 		clients.Go(func() { i.newInjector(100).changeRules(changeCount) })
 	}
@@ -67,8 +68,13 @@ func (i injector) runWorkload() {
 		i.logBlockers()
 	}
 	var losses lossList
-	if description := i.waitUntilRepaired(); !i.recoveredAt.IsZero() {
-		losses = listLosses(description)
+	description := i.waitUntilRepaired()
+	if !i.recoveredAt.IsZero() {
+		losses = i.listLosses(description)
+	}
+	i.addToTotal("windows", description.Layout.WindowCount)
+	if i.scenario.run == nil && i.config.RegroupInterval > 0 && description.Layout.CommittedRound == 0 {
+		i.failf("liveness: no round is committed")
 	}
 	i.checkHistory(recorder.History(), losses)
 	if !i.hasCorruption || i.isCorruptionExposed {
@@ -141,7 +147,7 @@ func (s *simulation) checkHistory(history *verify.History, losses lossList) {
 	}
 	s.addToTotal("acknowledged records", report.AcknowledgedRecordCount)
 	s.addToTotal("completed erasures", report.CompletedErasureCount)
-	s.addToTotal("recoveries", len(losses))
+	s.addToTotal("recoveries", len(losses.recoveries))
 	for kind, counts := range report.Operations {
 		s.addToTotal("successful requests: "+string(kind), counts.Succeeded)
 	}
