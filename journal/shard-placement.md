@@ -4,7 +4,7 @@
 
 [Regrouping](regrouping.md) needs a committed layout of about 160,000 shards that every node follows, that survives a recovery of the controllers, and whose placement fills unequal disks evenly and rebuilds 25 TB in 8 hours. Partition placement counts replicas, and rebuilds each from one source.
 
-The numbers are from the model in `internal/catalog`, whose nodes do what the layout says. None is from real disks.
+The numbers are from the model in `internal/catalog`, whose nodes do what the layout says. Only the section that says so is from real processes.
 
 ## Where the state lives
 
@@ -39,6 +39,10 @@ The time to rebuild 25 TB from 12 partners, with 100 MB/s a source and 64 MiB/s 
 My first guess was too little work in flight. The larger cause was that one order of ties repeated the same pairs throughout a window, so partners held 72 to 138 of a node's shards instead of 96 to 120.
 
 A step of the planner takes 0.35 ms on a healthy layout, because it skips each window by a summary of its nodes, and 27 ms during a rebuild.
+
+## On real processes
+
+One run on one shared machine: 3 collectors, 6 storage nodes, 300,000 records a second, rounds of 3 s and a repair delay of 20 s. After a storage node was killed, the highest sample of the spill was 59 MiB, and it was empty 11 s after the kill. The 16 shards of the node (125 MiB) had two copies 23 s after it.
 
 ## Left out
 

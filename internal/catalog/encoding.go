@@ -95,6 +95,9 @@ func decodeWindow(data []byte) (*encodedWindow, error) {
 		}
 		for index := range listed {
 			listed[index] = window.nodes[d.ReadCount(len(window.nodes)-1)]
+			if slices.Contains(listed[:index], listed[index]) {
+				d.Fail()
+			}
 		}
 		return listed
 	}

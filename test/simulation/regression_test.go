@@ -72,6 +72,10 @@ var scenarios = map[string]scenario{
 	"rolled-back-controllers": {hasDedicatedControllers: true, run: injector.rollBackControllers},
 	// The erasure got a sequence that the nodes had acknowledged, and completed without a tombstone.
 	"rolled-back-ledger": {hasDedicatedControllers: true, run: injector.eraseAfterLedgerRollback},
+	// Only the layout of the nodes shows this rollback.
+	"rolled-back-layout":   {hasDedicatedControllers: true, configure: configureShortWindows, run: injector.rollBackLayout},
+	"stopped-storage-node": {configure: configureShortWindows, run: injector.stopStorageNode},
+	"three-copies":         {configure: func(c *config.Config) { configureShortWindows(c); c.StorageCopies = 3 }, run: injector.loseTwoOfThreeCopies},
 	// The old partition had sealed slots that the recovered map still routed to it.
 	"lost-slot-move": {hasDedicatedControllers: true, configure: func(c *config.Config) { c.Partitions = 1 }, run: injector.loseSlotMove},
 	// Few seeds have five controllers, and no random operation bounds the duration of a query.
