@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -197,7 +196,7 @@ func (a *attempt) getResult() *result {
 	if err := context.Cause(a.ctx); !errors.Is(err, errFinished) {
 		return &result{Failure: asFailure(a.host.localID, err)}
 	}
-	return &result{Sent: a.result.Sent, Received: a.result.Received, Runs: slices.Clone(a.result.Runs)}
+	return new(a.result)
 }
 
 func (a *attempt) updateResult(update func(*result)) {

@@ -219,10 +219,10 @@ func (t *term) noteFailure(err error) {
 }
 
 // adjustLimit follows a round that took duration.
-func (t *term) adjustLimit(duration time.Duration) {
+func (t *term) adjustLimit(duration time.Duration, isNearLimit bool) {
 	if duration > targetRoundDuration && t.limitDivisor < maxSlowDivisor {
 		t.limitDivisor *= 2
-	} else if duration < targetRoundDuration/2 {
+	} else if duration < targetRoundDuration/2 && !isNearLimit {
 		t.limitDivisor = max(t.limitDivisor/2, 1)
 	}
 }

@@ -76,10 +76,13 @@ func planRound(input *planInput) (*plan, error) {
 	slices.SortStableFunc(due, func(first, second candidate) int { return cmp.Compare(first.Order, second.Order) })
 
 	// The joins are on the nodes that have free space.
-	var totalWeight, maxTotalWeight int64
+	var totalWeight, maxTotalWeight, maxNodeWeight int64
 	for _, described := range input.descriptions {
-		maxTotalWeight = max(maxTotalWeight+described.MaxWeight*int64(codec.EncodeBool(!described.IsDiskLow)), described.MaxWeight)
+		if maxNodeWeight = max(maxNodeWeight, described.MaxWeight); !described.IsDiskLow {
+			maxTotalWeight += described.MaxWeight
+		}
 	}
+	maxTotalWeight = max(maxTotalWeight, maxNodeWeight)
 	weights, isFull := map[cluster.NodeID]int64{}, make([]bool, len(p.ranges))
 	for _, next := range due {
 		node, weight := p.sources[next.partition], next.getWeight()

@@ -144,7 +144,9 @@ type result struct {
 	Sent     counts     `json:"sent"`
 	Received counts     `json:"received"`
 	Runs     []builtRun `json:"runs"`
-	Failure  *failure   `json:"failure,omitempty"`
+	// IsNearLimit is set if the slices of a round of twice the size would not fit.
+	IsNearLimit bool     `json:"is_near_limit,omitempty"`
+	Failure     *failure `json:"failure,omitempty"`
 }
 
 // failure is an error with the node that has probably caused it.

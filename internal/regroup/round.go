@@ -133,7 +133,7 @@ func (t *term) runRound(ctx context.Context, current *layout.Layout, next *plan,
 		return err
 	}
 	t.noteRegrouped(next, flushed, flushedAt)
-	t.adjustLimit(time.Since(startedAt))
+	t.adjustLimit(time.Since(startedAt), slices.ContainsFunc(results, func(outcome *result) bool { return outcome.IsNearLimit }))
 	t.rounds.WithLabelValues("committed").Inc()
 	t.rows.Add(float64(commit.RowCount))
 	t.roundDuration.Observe(time.Since(startedAt).Seconds())

@@ -276,7 +276,7 @@ func (s *source) splitRows(snapshots []*store.Snapshot, rowCount int64) error {
 	for index := range s.peers {
 		s.peers[index].response.Data = nil
 	}
-	s.updateResult(func(r *result) { r.Sent = s.sent })
+	s.updateResult(func(r *result) { r.Sent, r.IsNearLimit = s.sent, s.splitter.SizeBytes() > maxBytes/2 })
 	close(s.isSplit)
 	return nil
 }

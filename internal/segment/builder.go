@@ -37,7 +37,8 @@ type Builder struct {
 	links  linkTable
 	// symbols holds a value for each change of Resource, Scope or Name, with duplicates.
 	symbols [symbolColumnCount]stringList
-	// offsets holds a value for each change of Position.Offset. A packed row has its index.
+	// offsets holds a value for each change of Position.Offset. A packed row has its index, or
+	// the offset itself if the rows come from a SliceReader, which leaves this empty.
 	offsets []uint64
 	// pool, unless nil, supplies the chunks.
 	pool         *Pool
@@ -164,6 +165,13 @@ func (b *Builder) addOffset(offset uint64) uint64 {
 	return uint64(len(b.offsets) - 1)
 }
 
+func (b *Builder) getOffset(packed *rowValues) uint64 {
+	if len(b.offsets) == 0 {
+		return packed.offset
+	}
+	return b.offsets[packed.offset]
+}
+
 // TranslateOffsets replaces the Position.Offset of each row, an index of offsets, with that element.
 func (b *Builder) TranslateOffsets(offsets []uint64) {
 	for index, provisional := range b.offsets {
@@ -259,7 +267,7 @@ func (r *packedRow) splitText(text []byte) (attributes, body, rest []byte) {
 // fillRow sets dst, except for Signal, the symbols and Subjects, from the row of t at start.
 func (b *Builder) fillRow(dst *record.Row, t *builderTable, start uint32) {
 	r, _, owners, text := t.unpack(start)
-	dst.Position, dst.Owners = record.Position{Offset: b.offsets[r.offset], Ordinal: r.ordinal, Partition: r.partition}, owners
+	dst.Position, dst.Owners = record.Position{Offset: b.getOffset(&r.rowValues), Ordinal: r.ordinal, Partition: r.partition}, owners
 	dst.Time, dst.Duration, dst.Kind, dst.Status = r.time, r.duration, r.kind, r.status
 	storeTraceID(&dst.TraceID, r.traceID)
 	littleEndian.PutUint64(dst.SpanID[:], r.spanID)

@@ -230,9 +230,8 @@ func (r *SliceReader) addBlock(block []byte, stream *sliceStream) error {
 		subjects := s.readSubjects(d, flags>>sliceSubjectsShift)
 		values.spanID, values.parentID = s.readID(d, flags>>sliceSpanIDShift), s.readID(d, flags>>sliceParentIDShift)
 		if flags&sliceHasNewOffset != 0 {
-			s.offset += d.ReadZigzag()
+			values.offset += d.ReadZigzag()
 		}
-		values.offset = b.addOffset(s.offset)
 		values.ordinal += uint32(d.ReadZigzag())
 		values.time += d.ReadZigzag()
 		if values.duration, values.kind, values.status = d.ReadZigzag(), int32(d.ReadUvarint()), 0; flags&sliceHasStatus != 0 {

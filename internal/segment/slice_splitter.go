@@ -74,7 +74,7 @@ type splitShard struct {
 
 // NewSplitter returns an empty Splitter. Call Release when it is no longer needed.
 func NewSplitter(options SplitterOptions) *Splitter {
-	s := &Splitter{options: options, shards: make([]splitShard, options.ShardCount)}
+	s := &Splitter{options: options, shards: make([]splitShard, options.ShardCount), compressor: textCodec{omitsHuffman: true}}
 	for column := range s.symbols {
 		s.symbols[column].reset()
 	}

@@ -27,6 +27,8 @@ const (
 type textCodec struct {
 	block   []byte
 	huffman *huff0.Scratch
+	// omitsHuffman is set for text that is read once.
+	omitsHuffman bool
 }
 
 // appendText appends text without its length.
@@ -41,7 +43,7 @@ func (c *textCodec) appendText(dst, text []byte) []byte {
 			mode, stored = textMinLZ, block
 		}
 	}
-	if len(stored) >= minHuffmanBytes && len(stored) <= huff0.BlockSizeMax {
+	if len(stored) >= minHuffmanBytes && len(stored) <= huff0.BlockSizeMax && !c.omitsHuffman {
 		if c.huffman == nil {
 			c.huffman = &huff0.Scratch{}
 		}

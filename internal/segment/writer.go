@@ -203,7 +203,7 @@ func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRo
 			isKeyChanged, owners = subjects.namedCount < packed.namedCount || !slices.Equal(owners, candidate.Owners), candidate.Owners
 		}
 		values := packed.rowValues
-		values.offset = b.offsets[values.offset]
+		values.offset = b.getOffset(&values)
 		w.beginRow(signal, &values, r.key)
 		if isKeyChanged {
 			e.entry.flags |= flagUnclustered
