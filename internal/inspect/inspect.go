@@ -19,7 +19,9 @@ import (
 
 	"github.com/torvik/tombline/internal/datadir"
 	"github.com/torvik/tombline/internal/export"
+	"github.com/torvik/tombline/internal/locator"
 	"github.com/torvik/tombline/internal/partition"
+	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/segment"
@@ -208,30 +210,40 @@ func (a *auditor) auditFile(path string, elements []string) error {
 			indexCounts[fingerprint]++
 		}
 	}
-	err := errors.Join(
-		wal.AuditFile(a.FS, path, func(entryData []byte) {
-			// An entry that does not decode is torn or belongs to the control group.
-			if partition.DecodeEntryRows(&batch, entryData) == nil {
-				for index := range batch.Rows {
-					visitRow(&batch.Rows[index])
+	auditRecords := func() error {
+		err := errors.Join(
+			wal.AuditFile(a.FS, path, func(entryData []byte) {
+				// An entry that does not decode is torn or belongs to the control group.
+				if partition.DecodeEntryRows(&batch, entryData) == nil {
+					for index := range batch.Rows {
+						visitRow(&batch.Rows[index])
+					}
 				}
-			}
-		}),
-		segment.AuditFile(a.FS, path, segment.AuditVisitor{
-			Row:                visitRow,
-			DictionaryEntry:    func(row *record.Row) { matches.DictionaryCount += countMatch(row) },
-			Service:            func(row *record.Row) { matches.DictionaryCount += countMatch(row) },
-			SubjectFingerprint: visitIndexEntry,
-		}))
-	if err != nil {
+			}),
+			segment.AuditFile(a.FS, path, segment.AuditVisitor{
+				Row:                visitRow,
+				DictionaryEntry:    func(row *record.Row) { matches.DictionaryCount += countMatch(row) },
+				Service:            func(row *record.Row) { matches.DictionaryCount += countMatch(row) },
+				SubjectFingerprint: visitIndexEntry,
+			}))
+		if err != nil {
+			return err
+		}
+		switch {
+		case slices.Contains(elements, datadir.Exports), a.isBelow(path, datadir.Exports):
+			err = export.AuditFile(a.FS, path, visitRow)
+		case a.isBelow(path, datadir.Log), a.isBelow(path, datadir.Storage), a.isBelow(path, datadir.Shards):
+		default:
+			matches.TextCount, err = countClearText(a.FS, path, a.Subjects)
+		}
 		return err
 	}
-	switch {
-	case slices.Contains(elements, datadir.Exports), a.isBelow(path, datadir.Exports):
-		err = export.AuditFile(a.FS, path, visitRow)
-	case a.isBelow(path, datadir.Log), a.isBelow(path, datadir.Storage), a.isBelow(path, datadir.Shards):
-	default:
-		matches.TextCount, err = countClearText(a.FS, path, a.Subjects)
+	var err error
+	// A locator run can be larger than the memory, and the other audits read a whole file.
+	if strings.HasSuffix(strings.TrimSuffix(path, platform.TemporarySuffix), locator.FileSuffix) && (a.isBelow(path, datadir.Storage) || a.isBelow(path, datadir.Shards)) {
+		err = locator.AuditFile(a.FS, path, visitIndexEntry)
+	} else {
+		err = auditRecords()
 	}
 	for fingerprint, count := range indexCounts {
 		if !isExempt[fingerprint] {

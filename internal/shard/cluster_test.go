@@ -111,7 +111,7 @@ func (n *testNode) start(known *layout.Layout) {
 	require.NoError(t, err)
 	n.Host, err = Start(env, Config{
 		Directory: shardDirectory, View: n, Layouts: n.layouts, Transport: endpoint, Tombstones: n.owner.tombstones,
-		Stores: store.NewManager(env, n.owner.tombstones, store.Config{PageBytes: 1024}), IsDiskLow: func() bool { return false }, ReportSoon: func() {},
+		Stores: store.NewManager(env, n.owner.tombstones, store.Config{PageBytes: 1024, MinLocatorSegmentCount: 1}), IsDiskLow: func() bool { return false }, ReportSoon: func() {},
 	})
 	require.NoError(t, err)
 	n.stop = func() { require.NoError(t, errors.Join(endpoint.Close(), n.Close())) }

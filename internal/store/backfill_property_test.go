@@ -108,7 +108,7 @@ func TestBackfillEqualsAFullScan(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 3))
-			config := Config{PageBytes: 256 << random.IntN(3), MaxSegmentRowCount: 1}
+			config := Config{PageBytes: 256 << random.IntN(3), MaxSegmentRowCount: 1, MinLocatorSegmentCount: 1}
 			if seed%3 != 0 {
 				config.MaxBackfillGrowthPercent = unlimitedGrowthPercent
 			}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/locator"
 	"github.com/torvik/tombline/internal/segment"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/watermark"
@@ -46,7 +47,8 @@ type entry struct {
 	pinCount              int
 	verifiedAt, retiredAt time.Time
 	// queued is the element of verificationProgress.queue, while the segment is intact and in a chain.
-	queued *list.Element
+	queued  *list.Element
+	located [locator.KindCount]runMember
 	// change caches the result of getRuleChangeLocked until the backfill.
 	change ruleChange
 }
@@ -54,12 +56,16 @@ type entry struct {
 // addEntryLocked makes the committed file of e count toward the status.
 func (s *Set) addEntryLocked(e *entry) {
 	s.segments[e.id], e.queued = e, s.verification.queue.PushBack(e)
+	for _, uncovered := range s.locator.uncovered {
+		uncovered[e] = struct{}{}
+	}
 	s.joinClassLocked(e)
 }
 
 // removeEntryLocked forgets e, whose file is durably removed.
 func (s *Set) removeEntryLocked(e *entry) {
 	s.leaveClassLocked(e)
+	s.removeMemberLocked(e)
 	delete(s.segments, e.id)
 	delete(s.retired, e)
 }

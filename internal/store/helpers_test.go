@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/locator"
 	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
@@ -248,6 +249,12 @@ func (l *ledger) auditDirectory(fs vfs.FS, view *tombstone.View, allRows []recor
 	names, err := fs.List(storeDirectory)
 	require.NoError(t, err)
 	for _, name := range names {
+		checkFingerprint := func(fingerprint uint64) {
+			if erasedFingerprints[fingerprint] {
+				t.Fatalf("%s holds the fingerprint %x of erased rows", name, fingerprint)
+			}
+		}
+		require.NoError(t, locator.AuditFile(fs, fs.PathJoin(storeDirectory, name), checkFingerprint))
 		require.NoError(t, segment.AuditFile(fs, fs.PathJoin(storeDirectory, name), segment.AuditVisitor{
 			Row: func(row *record.Row) {
 				// The detail frame of a torn page has no positions.
@@ -266,11 +273,7 @@ func (l *ledger) auditDirectory(fs vfs.FS, view *tombstone.View, allRows []recor
 					t.Fatalf("%s counts the unused service %q", name, service)
 				}
 			},
-			SubjectFingerprint: func(fingerprint uint64) {
-				if erasedFingerprints[fingerprint] {
-					t.Fatalf("%s holds the fingerprint %x of erased rows", name, fingerprint)
-				}
-			},
+			SubjectFingerprint: checkFingerprint,
 		}))
 	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 
+	"github.com/torvik/tombline/internal/locator"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/segment"
 )
@@ -16,7 +17,7 @@ type LinkSelection struct {
 	After uint64
 	// Traces, unless nil, is sorted.
 	Traces []record.TraceDigest
-	// Owners, unless nil, must confirm a row.
+	// Owners, unless nil, must confirm a row. It cannot ask for a shared marker, which a scrub adds without the locator.
 	Owners *segment.Predicate
 }
 
@@ -30,6 +31,9 @@ func (s *Snapshot) ScanLinks(ctx context.Context, links LinkSelection, buffer *P
 	entries, err := s.findEntries(&selection)
 	if err != nil {
 		return err
+	}
+	if owners := links.Owners; owners != nil && owners.Candidates == segment.ListedSubjects && len(owners.TraceHashes) == 0 {
+		entries = s.chain.set.removeExcluded(entries, keyFilter{kind: locator.Subjects, keys: owners.Fingerprints})
 	}
 	selection.Offsets = s.chain.getRowOffsets(selection.Offsets)
 	var pages []segment.PageSummary

@@ -74,6 +74,8 @@ type Config struct {
 	VerifyBytesPerSecond int
 	// VerifyInterval is the time between two verifications of a segment. Default 24 hours.
 	VerifyInterval time.Duration
+	// MinLocatorSegmentCount is the number of segments from which a set writes locator runs. Default 64.
+	MinLocatorSegmentCount int
 	// MaxOpenFileCount bounds the descriptors of idle segments. Default a quarter of the limit of the process.
 	MaxOpenFileCount int
 	// CacheBytes is the capacity of the dictionary cache. Service tables may take
@@ -97,6 +99,7 @@ func (c Config) withDefaults() Config {
 	c.VerifyBytesPerSecond = cmp.Or(c.VerifyBytesPerSecond, 8<<20)
 	c.VerifyInterval = cmp.Or(c.VerifyInterval, 24*time.Hour)
 	c.MaxOpenFileCount = cmp.Or(c.MaxOpenFileCount, platform.GetDescriptorLimit()/4)
+	c.MinLocatorSegmentCount = cmp.Or(c.MinLocatorSegmentCount, 64)
 	c.CacheBytes = cmp.Or(c.CacheBytes, 64<<20)
 	return c
 }

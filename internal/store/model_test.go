@@ -324,7 +324,7 @@ func TestModel(t *testing.T) {
 					PageBytes: 256 << m.random.IntN(6), FanIn: 2 + m.random.IntN(4), MaxSegmentRowCount: 1000 << m.random.IntN(4),
 					IdleMergeDelay: time.Second, MaxMergeDelay: time.Duration(1+m.random.IntN(100)) * time.Millisecond, CacheBytes: 1 << (8 + m.random.IntN(16)),
 				}
-				m.config.PeerMergeTimeout = 200 * time.Millisecond
+				m.config.PeerMergeTimeout, m.config.MinLocatorSegmentCount = 200*time.Millisecond, 1
 				if seed%3 != 0 {
 					m.config.MaxBackfillGrowthPercent = unlimitedGrowthPercent
 				}

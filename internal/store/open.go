@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 
@@ -33,6 +34,9 @@ type directoryListing struct {
 	gapStarts []uint64
 	// The segments through corruptThrough may be partly patched.
 	corruptThrough SegmentID
+	runNumbers     []uint64
+	// removedSubjects is what the redo log still has to take out of the subject runs.
+	removedSubjects []removedSubject
 }
 
 // loadSet returns a set that runs no task yet. It completes an interrupted scrub,
@@ -44,6 +48,10 @@ func (m *Manager) loadSet(directory string, options SetOptions) (*Set, *director
 		floor:    options.Floor.Max(m.tombstones.View().Stamp()),
 		segments: map[SegmentID]*entry{}, classes: map[stampClass]*classMembers{}, retired: map[*entry]struct{}{}, drafts: map[*draft]struct{}{},
 		chains: map[string]*Chain{}, corruptChains: map[*Chain]struct{}{}, damagedNames: map[string]struct{}{},
+		locator: locatorState{
+			maxRewrittenBytes: maxRewrittenRunBytes, uncovered: [...]map[*entry]struct{}{{}, {}},
+			removedSequence: math.MaxUint64, passSequence: math.MaxUint64,
+		},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	files, err := s.listDirectory()
@@ -52,6 +60,9 @@ func (m *Manager) loadSet(directory string, options SetOptions) (*Set, *director
 	}
 	if err == nil {
 		err = s.loadChains(files)
+	}
+	if err == nil {
+		err = s.loadRuns(files)
 	}
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), s.Close())
@@ -89,6 +100,8 @@ func (s *Set) listDirectory() (*directoryListing, error) {
 			files.corruptThrough, s.lastID = max(files.corruptThrough, SegmentID(number)), max(s.lastID, SegmentID(number))
 		} else if _, err := fmt.Sscanf(name, gapNameFormat, &number); err == nil {
 			files.gapStarts = append(files.gapStarts, number)
+		} else if _, err := fmt.Sscanf(name, runNameFormat, &number); err == nil {
+			files.runNumbers = append(files.runNumbers, number)
 		}
 	}
 	slices.SortFunc(files.entries, func(a, b *entry) int { return cmp.Compare(a.offsets.After, b.offsets.After) })

@@ -18,6 +18,9 @@ import (
 // redoRecordHeaderBytes is the SegmentID and the length that precede a patch.
 const redoRecordHeaderBytes = 12
 
+// locatorRecordID, which no segment has, marks the record with redoBatch.removedSubjects.
+const locatorRecordID SegmentID = 0
+
 // redoBatch is patches, at most one for each file, that share one redo log.
 type redoBatch struct {
 	entries   []*entry
@@ -26,6 +29,8 @@ type redoBatch struct {
 	// draft accounts for the redo log, which holds the surviving rows of the
 	// replaced pages. It is nil until the log may exist.
 	draft *draft
+	// removedSubjects is set with draft.
+	removedSubjects []removedSubject
 	// isLogged is true once the redo log is durable.
 	isLogged bool
 }
@@ -41,6 +46,7 @@ func (s *Set) flushRedo(ctx context.Context) error {
 		s.update(func() {
 			batch.dropRemovedFilesLocked(s)
 			batch.draft = s.addDraftLocked(computeMinimumStampLocked(batch.entries))
+			batch.removedSubjects = s.listRemovedSubjectsLocked(batch)
 		})
 	}
 	writtenBytes := s.manager.metrics.writtenBytes.WithLabelValues(operationScrub)
@@ -51,6 +57,7 @@ func (s *Set) flushRedo(ctx context.Context) error {
 			payload = patch.AppendTo(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(payload, uint64(batch.entries[index].id)), 0))
 			binary.LittleEndian.PutUint32(payload[start+8:], uint32(len(payload)-start-redoRecordHeaderBytes))
 		}
+		payload = appendLocatorRecord(payload, batch.removedSubjects)
 		budget := s.manager.scrubBudget
 		if err := budget.WaitN(ctx, min(len(payload)+batch.sizeBytes, budget.Burst())); err != nil {
 			return err
@@ -71,6 +78,9 @@ func (s *Set) flushRedo(ctx context.Context) error {
 		writtenBytes.Add(float64(batch.patches[index].SizeBytes()))
 	})
 	if err := cmp.Or(errs...); err != nil {
+		return err
+	}
+	if err := s.scrubRuns(batch.removedSubjects, nil); err != nil {
 		return err
 	}
 	if err := s.clearRedoLog(); err != nil {
@@ -100,6 +110,15 @@ func (b *redoBatch) dropRemovedFilesLocked(s *Set) {
 	}
 }
 
+func appendLocatorRecord(payload []byte, removed []removedSubject) []byte {
+	if len(removed) == 0 {
+		return payload
+	}
+	payload = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(payload, uint64(locatorRecordID)), uint32(binary.Size(removed)))
+	payload, _ = binary.Append(payload, binary.LittleEndian, removed) // Append fails only for a type without a fixed size.
+	return payload
+}
+
 // decodeRedoLog returns the encoded patches by segment.
 func decodeRedoLog(data []byte) (map[SegmentID][]byte, error) {
 	payload, err := unsealPayload(redoMagic, data)
@@ -115,7 +134,7 @@ func decodeRedoLog(data []byte) (map[SegmentID][]byte, error) {
 }
 
 // replayRedoLog completes an interrupted scrub of files, which are not open yet,
-// and clears the log.
+// and leaves in the log only what loadRuns needs.
 func (s *Set) replayRedoLog(files *directoryListing) error {
 	path := s.joinPath(redoFileName)
 	data, err := platform.ReadFile(s.env.FS, path)
@@ -151,7 +170,9 @@ func (s *Set) replayRedoLog(files *directoryListing) error {
 			return fmt.Errorf("replay %s: %w", path, err)
 		}
 	}
-	return s.clearRedoLog()
+	files.removedSubjects = make([]removedSubject, len(patches[locatorRecordID])/binary.Size(removedSubject{}))
+	_, _ = binary.Decode(patches[locatorRecordID], binary.LittleEndian, files.removedSubjects) // The record has that many.
+	return s.writeFile(redoFileName, sealPayload(redoMagic, appendLocatorRecord(nil, files.removedSubjects)))
 }
 
 // clearRedoLog durably replaces the redo log with one that has no patch. The file

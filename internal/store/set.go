@@ -73,6 +73,7 @@ type Set struct {
 
 	sweeps       sweepProgress
 	verification verificationProgress
+	locator      locatorState
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -122,6 +123,9 @@ func (s *Set) Close() error {
 	delete(s.manager.sets, s)
 	s.manager.mutex.Unlock()
 	var err error
+	for _, r := range s.locator.runs {
+		err = errors.Join(err, r.Close())
+	}
 	for _, e := range s.segments {
 		if e.file != nil {
 			err = errors.Join(err, e.file.Close())
@@ -192,6 +196,10 @@ func (s *Set) computeStatusLocked() SetStatus {
 	}
 	for d := range s.drafts {
 		current.Scrubbed = current.Scrubbed.Min(d.stamp)
+	}
+	current.Scrubbed.Sequence = min(current.Scrubbed.Sequence, s.locator.removedSequence, s.locator.passSequence)
+	for _, r := range s.locator.runs {
+		current.StoredBytes += r.GetSizeBytes()
 	}
 	for c := range s.corruptChains {
 		current.CorruptRangeCount += len(c.published.Corrupt)

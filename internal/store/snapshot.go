@@ -77,7 +77,7 @@ type SegmentRef struct {
 // ListSegments returns the segments that can hold a row of selection, in offset
 // order, so that a caller can plan a large store one range of offsets at a time.
 func (s *Snapshot) ListSegments(selection Selection) ([]SegmentRef, error) {
-	entries, err := s.findEntries(&selection)
+	entries, err := s.locateEntries(&selection)
 	segments := make([]SegmentRef, len(entries))
 	for index, e := range entries {
 		summary := &e.file.Header().Signals[selection.Signal-1]
@@ -85,6 +85,12 @@ func (s *Snapshot) ListSegments(selection Selection) ([]SegmentRef, error) {
 		segments[index] = SegmentRef{Offsets: offsets, MinTime: summary.MinTime, MaxTime: summary.MaxTime, PageCount: int(summary.EndPage - summary.FirstPage)}
 	}
 	return segments, err
+}
+
+// locateEntries is findEntries without the segments that the locator excludes.
+func (s *Snapshot) locateEntries(selection *Selection) ([]*entry, error) {
+	entries, err := s.findEntries(selection)
+	return s.chain.set.removeExcluded(entries, s.chain.set.newSelectionFilter(selection, nil)), err
 }
 
 // findEntries limits selection.Offsets to the snapshot and returns the segments
@@ -128,7 +134,7 @@ type Plan struct {
 // is status.Unavailable if selection needs offsets that are missing. In a Shard,
 // selection.Offsets is rounds, and selects the whole segments that it overlaps.
 func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error) {
-	entries, err := s.findEntries(&selection)
+	entries, err := s.locateEntries(&selection)
 	if err != nil {
 		return nil, err
 	}

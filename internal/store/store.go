@@ -22,7 +22,7 @@ type Options struct {
 	// DefersMerges delays merges until the chain is long, and disables those of fewer than Config.FanIn
 	// segments on an idle store, because its segments are about to be dropped.
 	DefersMerges bool
-	// Spill implies DefersMerges, and lets Config.IsPaced apply to Send.
+	// Spill implies DefersMerges, disables the locator, and lets Config.IsPaced apply to Send.
 	Spill bool
 	// MergeSeed, unless 0, varies the size of each merge and shifts the arrival windows,
 	// so that partitions merge at different times. The replicas of one need the same seed.
@@ -66,6 +66,7 @@ func (m *Manager) Open(directory string, options Options) (*Store, error) {
 		s.Chain = s.getChainLocked("")
 		s.start, s.through = s.state.Start, max(s.through, s.state.Through)
 		s.computeMergeBytesLocked = s.sumMergeInputsLocked
+		s.locator.isDisabled = options.Spill
 		s.publishLocked()
 	})
 	return s, s.startTasks(map[task]taskStep{taskCompact: s.runCompaction, taskRetention: s.runRetention})

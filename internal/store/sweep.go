@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sort"
@@ -78,6 +79,8 @@ func (s *Set) runSweep(ctx context.Context) (time.Duration, error) {
 	s.mutex.Unlock()
 	err := s.sweep(ctx, entries, view)
 	s.unpin(entries)
+	delay, locatorErr := s.scrubRemovedMembers(ctx, view)
+	err = errors.Join(err, locatorErr)
 	elapsed := time.Since(start)
 	switch {
 	case err != nil:
@@ -90,9 +93,9 @@ func (s *Set) runSweep(ctx context.Context) (time.Duration, error) {
 	}
 	progress.weight = 0
 	if view.Stamp() != s.manager.tombstones.View().Stamp() {
-		return time.Until(progress.nextTime), nil
+		delay = min(delay, time.Until(progress.nextTime))
 	}
-	return never, nil
+	return delay, nil
 }
 
 // limitSweep truncates view at the first ledger entry that brings those after sequence to weight.
@@ -128,7 +131,7 @@ func (s *Set) scrubEntry(ctx context.Context, e *entry, minimum watermark.Stamp)
 }
 
 // sweep removes the rows that view erases from the pinned entries, finding them
-// by the subject index of each, and raises the Sequence of each stamp when its file is done.
+// by the locator and their indexes, and raises the Sequence of each stamp when its file is done.
 // It writes nothing for a file without such a row.
 //
 // It releases scrubSlot after each redo batch, so sweeps of one file can interleave. That
@@ -165,14 +168,15 @@ func (s *Set) listScrubs(entries []*entry, view *tombstone.View) (scrubs, unaffe
 		}
 	}
 	s.mutex.Unlock()
+	filter := predicateFilter{set: s, results: map[listLookup]map[int][]uint64{}}
 	for _, sequence := range slices.Sorted(maps.Keys(bySequence)) {
 		scope, err := s.manager.newErasureScope(view, sequence)
 		if err != nil {
 			return nil, nil, err
 		}
 		for _, e := range bySequence[sequence] {
-			f := &fileScrub{entry: e, erased: scope.getEntryPredicate(e), stamp: watermark.Stamp{Sequence: view.Stamp().Sequence}}
-			if scope == nil {
+			f := &fileScrub{entry: e, erased: filter.narrowPredicate(e, scope.getEntryPredicate(e)), stamp: watermark.Stamp{Sequence: view.Stamp().Sequence}}
+			if f.erased == nil {
 				unaffected = append(unaffected, f)
 			} else {
 				scrubs = append(scrubs, f)

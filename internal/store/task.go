@@ -5,6 +5,8 @@ import (
 	"errors"
 	"maps"
 	"time"
+
+	"github.com/torvik/tombline/internal/locator"
 )
 
 // task is one kind of background work.
@@ -17,6 +19,8 @@ const (
 	taskMaintain
 	taskVerify
 	taskRetention
+	taskLocateSubjects
+	taskLocateTraces
 	taskCount
 )
 
@@ -50,6 +54,8 @@ type taskStep func(ctx context.Context) (time.Duration, error)
 // startTasks starts the tasks of every set and those of extra. It closes the set if it fails.
 func (s *Set) startTasks(extra map[task]taskStep) error {
 	steps := map[task]taskStep{taskScrub: s.runSweep, taskBackfill: s.runBackfill, taskMaintain: s.runMaintenance, taskVerify: s.runVerification}
+	steps[taskLocateSubjects] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Subjects) }
+	steps[taskLocateTraces] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Traces) }
 	maps.Copy(steps, extra)
 	s.manager.mutex.Lock()
 	isOpen := s.manager.sets != nil
