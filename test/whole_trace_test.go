@@ -1,7 +1,6 @@
 package test
 
 import (
-	"context"
 	"fmt"
 	"regexp"
 	"slices"
@@ -43,6 +42,22 @@ func sendTraceBatch(t *testing.T, node *harness.Node, ingestID, trace string, us
 func TestErasureRemovesWholeTracesFromCutSegments(t *testing.T) {
 	t.Parallel()
 	testWholeTraceErasure(t, "regroup_interval: 0s\n", func(*harness.Node) {})
+}
+
+func TestErasureRemovesWholeTracesFromShards(t *testing.T) {
+	t.Parallel()
+	testWholeTraceErasure(t, "regroup_interval: 30s\n", func(node *harness.Node) {
+		earlier := harness.Retry(t, node.Client.GetCluster).Layout.CommittedRound
+		require.NoError(t, node.Client.RequestCompaction(t.Context()))
+		harness.WaitUntil(t, "the records are regrouped", func() error {
+			description := harness.Retry(t, node.Client.GetCluster)
+			isPending := func(node client.Node) bool { return node.PendingCompactionBytes > 0 }
+			if description.Layout.CommittedRound == earlier || slices.ContainsFunc(description.Nodes, isPending) {
+				return fmt.Errorf("a compaction is pending at round %d", description.Layout.CommittedRound)
+			}
+			return nil
+		})
+	})
 }
 
 // testWholeTraceErasure calls settle whenever the records so far should reach their final stage.
@@ -114,7 +129,7 @@ func testWholeTraceErasure(t *testing.T, config string, settle func(*harness.Nod
 	sendTraceBatch(t, entry, "later-root", "offline-trace", erasedRider)
 	harness.WaitUntil(t, "the late link is completed", func() error {
 		count := countRecords(t, entry, client.SignalTraces, "session.id", "offline-trace")
-		description := harness.Retry(t, func(ctx context.Context) (*client.Cluster, error) { return entry.Client.GetCluster(ctx) })
+		description := harness.Retry(t, entry.Client.GetCluster)
 		if count > 0 || description.CompletedSequence < description.ErasureSequence {
 			return fmt.Errorf("%d spans remain, and %d of %d sequences are completed", count, description.CompletedSequence, description.ErasureSequence)
 		}

@@ -73,7 +73,7 @@ func (w *ledgerWriter) appendErasure(request filing) (sequence uint64, err error
 	}
 	added := entry{Reference: request.Reference, Keys: request.Keys, SubjectCount: len(request.Digests)/digestBytes - request.KeylessCount}
 	for _, key := range request.Keys {
-		added.Rules, added.LinkedSince = max(added.Rules, w.rules.KeyVersions[key]), max(added.LinkedSince, w.rules.KeyTimes[key])
+		added.Rules = max(added.Rules, w.rules.KeyVersions[key])
 	}
 	w.state.Head.Sequence++
 	w.chunk.Entries = append(w.chunk.Entries, added)
@@ -122,23 +122,12 @@ func (w *ledgerWriter) appendRuleChange(rules subject.Rules, changedKeys []strin
 	w.state.Head = watermark.Stamp{Sequence: version, Rules: version}
 	w.rules.Rules, w.rules.Versions = rules, append(w.rules.Versions, version)
 	for _, key := range changedKeys {
-		w.setKeyVersion(key, version)
+		w.rules.KeyVersions[key] = version
 	}
 	return errors.Join(
 		writeValue(w.tx, []byte(rulesKey), w.rules),
 		w.writeDelta(tombstone.Delta{After: version - 1, Through: version, RuleChanges: []tombstone.RuleChange{{Sequence: version, Rules: rules}}}),
 	)
-}
-
-// setKeyVersion records that the rule change with version has added probes to key.
-func (w *ledgerWriter) setKeyVersion(key string, version uint64) {
-	if w.rules.KeyVersions[key] = version; w.state.Links.Since == 0 {
-		return
-	}
-	if w.rules.KeyTimes == nil {
-		w.rules.KeyTimes = map[string]int64{}
-	}
-	w.rules.KeyTimes[key] = w.tx.Time().UnixNano()
 }
 
 // loadTokens reads the idempotency records of filings into w.tokens.
@@ -300,7 +289,7 @@ func (s *Service) applyComplete(tx *control.Tx, request *completeRequest) (*bool
 	writer.state.Acknowledged = request.Stamp
 	added := completion{Stamp: request.Stamp, CompletedAt: tx.Time().UnixNano(), Consumers: request.Consumers}
 	if request.LogsHash != 0 {
-		added.LinkedSince = writer.state.Links.Since
+		added.LinkedSince, added.KeyTimes = writer.state.Links.Since, writer.rules.KeyTimes
 		if added.Stamp, err = computeCompleted(tx, writer.state, request.Stamp, request.LogsHash); err != nil {
 			return nil, err
 		}

@@ -153,10 +153,11 @@ func (d *discoverer) waitUntilCurrent(ctx context.Context) error {
 }
 
 // selectPassRange returns the end of the first deltas above the sequence after that reach maxTombstoneCount, or of all.
+// A rule change counts as a tombstone, so that a pass confirms that every partition has logged it.
 func selectPassRange(reader control.Reader, after uint64, maxTombstoneCount int) (through uint64, tombstoneCount int, err error) {
 	through = after
 	err = scanDeltas(reader, after, func(part *tombstone.Delta) (bool, error) {
-		through, tombstoneCount = part.Through, tombstoneCount+len(part.Tombstones)
+		through, tombstoneCount = part.Through, tombstoneCount+len(part.Tombstones)+len(part.RuleChanges)
 		return tombstoneCount < maxTombstoneCount, nil
 	})
 	return through, tombstoneCount, err

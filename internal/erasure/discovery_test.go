@@ -239,8 +239,11 @@ func TestLinkedSinceFollowsTheRulesOfTheErasedKey(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		node, formedAt := c.nodes[0], time.Now()
 		earlier := node.waitForCompletion(node.erase("user.id", "r-1"))
-		changedAt := time.Now()
+		c.finder.update(func() { c.finder.failure = errors.New("a partition has not logged the rule change") })
 		must(node.ledger.AddRules(t.Context(), subject.Rules{Keys: []subject.KeyRule{{Key: "user.id", Aliases: []string{"passenger.number"}}}}))
+		time.Sleep(20 * time.Second)
+		changedAt := time.Now()
+		c.finder.update(func() { c.finder.failure = nil })
 		later, otherKey := node.waitForCompletion(node.erase("user.id", "r-2")), node.waitForCompletion(node.erase("device.id", "d-1"))
 		for _, unaffected := range []*client.Erasure{earlier, otherKey} {
 			if receipt := node.verifyReceipt(unaffected); receipt.LinkedSince.After(formedAt) || receipt.LateLinks == "" {
@@ -248,7 +251,7 @@ func TestLinkedSinceFollowsTheRulesOfTheErasedKey(t *testing.T) {
 			}
 		}
 		if since := node.verifyReceipt(later).LinkedSince; since.Before(changedAt) {
-			t.Errorf("linked_since = %v, expected the rule change at %v", since, changedAt)
+			t.Errorf("linked_since = %v, expected at least %v, when every partition had the rule change", since, changedAt)
 		}
 	})
 }

@@ -65,7 +65,8 @@ type ruleState struct {
 	Versions []uint64 `json:"versions"`
 	// KeyVersions holds the newest version that added probes to each key.
 	KeyVersions map[string]uint64 `json:"key_versions"`
-	// KeyTimes holds the time of that version in Unix nanoseconds, unless it preceded linkState.Since.
+	// KeyTimes holds a time, in Unix nanoseconds, by which every partition had logged the newest
+	// version of each key through linkState.Discovered.
 	KeyTimes map[string]int64 `json:"key_times,omitempty"`
 }
 
@@ -83,8 +84,6 @@ type entry struct {
 	SubjectCount int      `json:"count"`
 	// Rules is the rule version that the erasure needs backfilled.
 	Rules uint64 `json:"rules,omitempty"`
-	// LinkedSince is the latest of the ruleState.KeyTimes of Keys.
-	LinkedSince int64 `json:"linked_since,omitempty"`
 }
 
 // erasureRecord is an entry with the fields that its chunk holds for it.
@@ -120,6 +119,8 @@ type completion struct {
 	Consumers   map[string]int  `json:"consumers"`
 	// LinkedSince is linkState.Since, or 0 in a completion that did not wait for linked records.
 	LinkedSince int64 `json:"linked_since,omitempty"`
+	// KeyTimes is ruleState.KeyTimes.
+	KeyTimes map[string]int64 `json:"key_times,omitempty"`
 }
 
 // citedAttestation is an attestation with the first completion that relied on it.

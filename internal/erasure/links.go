@@ -211,8 +211,25 @@ func (w *ledgerWriter) advanceDiscovered(request *discoveredRequest) error {
 	if request.After < w.state.Links.HighestAfter {
 		w.state.Links.BlockingSequence = w.state.Head.Sequence
 	}
+	err := w.updateKeyTimes()
 	w.state.Links.Discovered, w.state.Links.LogsHash = max(discovered, request.Through), request.LogsHash
-	return nil
+	return err
+}
+
+// updateKeyTimes sets the current time for each key that has changed since the last discovery.
+func (w *ledgerWriter) updateKeyTimes() error {
+	if w.state.Head.Rules <= w.state.Links.Discovered {
+		return nil
+	}
+	if w.rules.KeyTimes == nil {
+		w.rules.KeyTimes = map[string]int64{}
+	}
+	for key, version := range w.rules.KeyVersions {
+		if version > w.state.Links.Discovered {
+			w.rules.KeyTimes[key] = w.tx.Time().UnixNano()
+		}
+	}
+	return writeValue(w.tx, []byte(rulesKey), w.rules)
 }
 
 func (w *ledgerWriter) setUnscannedSince(request *uptimeRequest) error {

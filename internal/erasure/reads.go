@@ -158,7 +158,11 @@ func readReceipt(reader control.Reader, request *sequenceRequest) (*client.Recei
 		AttestedDisks: []client.AttestedDisk{},
 	}
 	if first.LinkedSince != 0 {
-		receipt.LinkedSince, receipt.LateLinks = new(convertTime(max(first.LinkedSince, erasure.LinkedSince))), lateLinksStatement
+		linkedSince := first.LinkedSince
+		for _, key := range erasure.Keys {
+			linkedSince = max(linkedSince, first.KeyTimes[key])
+		}
+		receipt.LinkedSince, receipt.LateLinks = new(convertTime(linkedSince)), lateLinksStatement
 	}
 	attestationError := scanValues(reader, []byte(attestationPrefix), []byte(attestationPrefix), func(attestation *citedAttestation) bool {
 		if first.Stamp.Covers(attestation.Stamp) {

@@ -87,7 +87,7 @@ func (w *ledgerWriter) adoptDelta(delta tombstone.Delta) (err error) {
 		w.state.Head.Rules = change.Sequence
 		w.rules.Rules, w.rules.Versions = change.Rules, append(w.rules.Versions, change.Sequence)
 		for _, rule := range change.Rules.Keys {
-			w.setKeyVersion(rule.Key, change.Sequence)
+			w.rules.KeyVersions[rule.Key] = change.Sequence
 		}
 		err = writeValue(w.tx, []byte(rulesKey), w.rules)
 	}
