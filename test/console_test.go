@@ -107,10 +107,10 @@ func TestConsoleFollowsErasureToReceipt(t *testing.T) {
 	dropCount := harness.Retry(t, func(ctx context.Context) (uint64, error) {
 		return node.Client.GetDroppedRecordCount(ctx, receipt.ErasureID)
 	})
-	browser.WaitForText(fmt.Sprintf("Later arrivals dropped\n%d\n", max(dropCount, 2)))
+	browser.WaitForText(fmt.Sprintf("Later arrivals dropped\n%d\n", max(dropCount, 3)))
 	browser.Click("Search")
-	browser.WaitForText("anonymous span")
-	if text := browser.GetText(); strings.Contains(text, "root span") || strings.Contains(text, "child span") {
+	browser.WaitForText("0 spans")
+	if text := browser.GetText(); strings.Contains(text, "root span") || strings.Contains(text, "child span") || strings.Contains(text, "anonymous span") {
 		t.Errorf("the search shows an erased span:\n%s", text)
 	}
 	eraseSeveralPeople(t, browser)
@@ -196,7 +196,7 @@ func eraseSeveralPeople(t *testing.T, browser *harness.Browser) {
 	browser.Click("Review")
 	retryUntilText(t, browser, "Erase 2 people", "2 erasures filed")
 	browser.Click("Follow the erasures")
-	browser.WaitForText("er-3-", "er-2-", markupText)
+	browser.WaitForText("er-4-", "er-3-", markupText)
 }
 
 func signIn(t *testing.T, browser *harness.Browser, url, secretPath string) {

@@ -38,8 +38,10 @@ func (t *linkTable) hasCapacity(entryNumber, linkCount int) bool {
 	return entryNumber-t.firstEntry < int(t.entryMask) && (t.usedCount+linkCount)*100 <= len(t.slots)*maxLoadPercent
 }
 
+// findFirstSlot scrambles hash, because a discovery appends one range of hashes after another.
+// The factor differs from that of layout.Window.RouteKey, under which a link shard is a range.
 func (t *linkTable) findFirstSlot(hash uint64) int {
-	index, _ := bits.Mul64(hash, uint64(len(t.slots)))
+	index, _ := bits.Mul64(hash*0xBF58476D1CE4E5B9, uint64(len(t.slots)))
 	return int(index)
 }
 
