@@ -33,12 +33,12 @@ If a link arrives after rows of its trace were regrouped without that owner, it 
 
 An erasure has two ledger entries. After the first, the controller leader:
 
-1. Flushes every partition through that entry.
+1. Waits until every partition has cut a segment at that entry.
 2. Reads the link rows that have a newly erased owner or a pending marker, from cut segments and link shards under one layout.
 3. Reads all link rows of those traces, and counts the values of the key.
 4. Appends a *link tombstone* for each trace and erased owner: trace digest, key ID, the erasure's sequence, the owner's fingerprint, an expiry 13 hours ahead, whether the trace is shared, and the rounds that hold rows of the trace without that owner.
 
-A link entry takes the next ledger sequence, so partition logs, stamps, floors, merges, transfers, readers and exports treat it like any erasure. An erasure is completed when its discovery has ended and every consumer has passed the ledger head as of then. A discovery that finds nothing takes no sequence. The same loop looks for pending markers while no erasure is open.
+A link entry takes the next ledger sequence, so partition logs, stamps, floors, merges, transfers, readers and exports treat it like any erasure. An erasure is completed when its discovery has ended and every consumer has passed its link entries ([details](discovery.md)). A discovery that finds nothing takes no sequence. The same loop looks for pending markers while no erasure is open.
 
 The rounds of a link tombstone are a hint that spares lookups. Applying a tombstone to any other row of its trace is correct too.
 
