@@ -590,6 +590,13 @@ components:
       properties:
         keys: {type: array, items: {$ref: "#/components/schemas/KeyRule"}}
         markers: {type: array, items: {$ref: "#/components/schemas/Marker"}}
+        exempt_keys: {type: array, items: {type: string}, description: "Attribute keys in whose values later erasures do not match a value without its key."}
+        upgrade:
+          type: object
+          description: "The rule change that brought the current matcher to older data, if any. Ignored in a request."
+          properties:
+            version: {type: integer, format: int64}
+            erased_keys: {type: array, items: {type: string}}
         other_party_keys: {type: array, items: {type: string}, description: "Subject keys, such as driver.id, whose records are not erased through their trace."}
         version: {type: integer, format: int64, description: "Ignored in a request."}
         backfilled_version: {type: integer, format: int64, description: "Ignored in a request."}

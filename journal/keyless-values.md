@@ -1,0 +1,53 @@
+# Finding a value without its key
+
+## Problem
+
+`GET /users/r-1000050` and `sent to <ada@example.com>` survived a completed erasure. A distinctive value has to match anywhere, and stored rows must still be found by an index: a rewrite of 25 TB is projected at 5.5 days. Tombstones hold a digest for one key, so those of e9dc277 reveal neither a form nor a key-independent digest.
+
+## Designs
+
+**Every token** (6cf6ea7, chosen). Each distinctive token is digested under `user.id`, so a rider's ID has one digest with and without its key, and old rider tombstones work as they are. Other keys file a second tombstone.
+
+**By form** (2e5e5c3, reverted). A form is a length and the offsets of the punctuation. Only forms that an erasure has had are indexed, and a new one is a rule change. I did not build the learning of forms from keyed values, lookups of an unknown form, or old tombstones for it. All three would add to its cost.
+
+| Against 8024783 | Every token | By form |
+|---|--:|--:|
+| Lean CPU, quiet host | +6.4, 5.2, 9.0, 10.1, 6.9, 7.9% | not run |
+| Lean CPU, contended host, overloaded | +17.5, 10.0, 24.8, 6.4% | +0.5, 1.8, 5.3, 5.3% |
+| Lean bytes | +2.1% | none measurable |
+| Rich CPU with UUID riders, contended host | +13.4, 14.3, 12.5, 11.6% | +12.2, 8.3, 11.4, 9.7% |
+| Rich bytes | +6.3% | +3.6% |
+| Erasing an ID, and one with a digit missing, 3 million records, one run | 0.4 and 0.4 s | 0.4 and 2.1 s |
+
+Each cluster had three nodes on four cores of a 32-vCPU EPYC guest, and the generator of 8024783. The measured builds were 6cf6ea7 plus only the matcher's later changes, without the other work that landed between them.
+
+By form is cheaper, but one mistyped value rewrites all data while later erasures wait. With UUID riders it indexes every request UUID anyway. **The chosen design misses the 5% of CPU on the lean workload**, and meets the other three limits.
+
+My first runs alternated the builds. The host's load changed more than the code did (4,293 to 9,316 ns a record for the same build), so the table has builds that ran at the same time, with rotating cores.
+
+## What the chosen design needed
+
+| Problem | Choice | Rejected |
+|---|---|---|
+| Rows must not be sorted by a token | A separate column of mentions, deduplicated in each page | A marker in the subject list, which breaks its repeats and differences |
+| Every resource has tokens, such as `host.id` | One index entry for each dictionary block. A hit reads the page summaries from the entry's witness on. | Listing them in each row, estimated at 5 B of 34 |
+| Old tombstones of other keys | The upgrade lists the erased keys. Tokens are also digested under those, and the digest is kept only if it has a tombstone, so it is never indexed. | All 8 keys for every token |
+| An exemption removes matches, so a slow replica would keep what a fast one erased | It applies to later erasures only | Refusing it while any erasure is open, which is always |
+| A new cluster should not start with a rule change | The registry records the matcher version at formation | Keeping the old matcher for rule version 0 |
+
+## Speed
+
+| Change | Effect |
+|---|---|
+| First version, one byte at a time | Parse and match: lean 572 to 632 ns against 331 to 393, rich 1,818 to 2,176 against 574 to 711 |
+| Classify 64 bytes with AVX2 | Rich 1,237 to 1,703 ns; lean within the noise |
+| Escapes out of the key prefilter, where length bytes and `espo` were false candidates | Rich 1,126 to 1,546 ns |
+| Skip numeric attributes with a known key | Nothing at first (1,440 to 1,467 samples in the matcher): the two commonest keys shared a cache slot. With a better hash 1,146, against 518 for the old matcher. |
+| Probe the tokens of a resource once for a run of rows | 186 to 152 samples in the tombstone check |
+
+The samples are from `perf` on a loaded machine, of about 25,000 in all. The largest remainders are the scans of each resource and span name at ingest, and of each dictionary entry again in every build and merge. Carrying the tokens of a resource from ingest to the build would remove the latter; it is not built.
+
+## Left
+
+- The upgrade rewrites every segment, and erasures filed meanwhile wait for it.
+- A download records the fingerprint of each distinct token in the ledger, request UUIDs included.

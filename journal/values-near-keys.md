@@ -1,0 +1,23 @@
+# Reading a value near its key
+
+## Problem
+
+A plain number is a person only near a subject key, and loggers put colors, types, objects and SQL between the two. `user_id=7 bytes=48213007` must not be erased for rider 48213007.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Every token within some bytes of the key | Not built: it takes the neighboring field. |
+| A parser for each format | Not built: lines mix formats and are truncated. |
+| Small readers that start at the key: wrappers, objects, pairs, SQL, tables | Chosen. The reading of e9dc277 still runs beside them, and new kinds of escapes come after the old ones, so nothing stops matching. |
+
+Only the shortest plausible reading *names* a subject. Placeholders, prose, still-escaped text, `/users/7` and `user:7` merely match, or `/users/me` would name another person and unlink a record from its trace.
+
+## What the tests found
+
+- My own list of formats passed, and then 13 of 106 outputs of real libraries and servers missed a numeric ID: slog quotes its structs, Node prints `Map(2) {`, PHP has four dump formats. All matched with a distinctive ID. They now pass with both.
+- The near-miss property found `user_id = ? [48213007 ns]` bound as a parameter, `</user><id>` read as an opening tag, and `user={note:&#34;id=7&#34;}` parsed before its quotes were decoded.
+- A CSV header that ends in `user_id` matches the first cell of the next line. e9dc277 did so too, and a match cannot be taken back, so it stays.
+- 16,161 texts of repeated fragments took up to 4 µs a byte at 32 KiB. At 128 KiB the slowest took about the same for each byte, on a machine whose noise was a factor of 2.5. That is 17 layers times the lookahead, so both now count against the probe limit of a batch.
+- `FuzzText` ran 1,933,435 times and `FuzzTokenRuns` 325,111 times without a failure.
