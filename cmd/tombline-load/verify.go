@@ -138,6 +138,8 @@ every open batch and erasure, and reads everything back, which takes at least 30
 	flags.Float64Var(&f.config.ExportRate, "export-rate", 0.1, "exports a second; negative for none")
 	flags.IntVar(&f.config.SubjectsPerAlias, "subjects-per-alias", 0, "permanently add an alias to the matching rules for each group of this many subjects (default: none)")
 	flags.BoolVar(&f.config.HasLateAliases, "late-aliases", false, "add each alias of --subjects-per-alias after the erasures of its subjects, with a text marker")
+	flags.BoolVar(&f.config.HasOtherParty, "other-party", false, "permanently add another party's key to the matching rules")
+	flags.DurationVar(&f.config.LinkHorizon, "link-horizon", verify.DefaultLinkHorizon, "link_horizon of the cluster")
 	grpcAddresses := flags.StringSlice("grpc-address", nil, "HOST:PORT of the nodes, to send half of the protobuf batches over gRPC")
 	flags.Uint64Var(&f.config.Seed, "seed", 0, "seed of the random choices (default random)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -189,8 +191,8 @@ func newAuditCommand() *cobra.Command {
 		if *absence > 0 {
 			recorder.WatchAbsence(ctx, *node, *absence)
 		}
-		err = recorder.Audit(ctx, *node, func(subjectValues []string) (int, error) {
-			return runInspect(command, *binary, *dataDirectory, *secretFile, subjectValues)
+		err = recorder.Audit(ctx, *node, func(subjects []client.Subject) (int, error) {
+			return runInspect(command, *binary, *dataDirectory, *secretFile, subjects)
 		}, *withControls)
 		return errors.Join(err, f.report(command, recorder.History()))
 	}
@@ -198,10 +200,10 @@ func newAuditCommand() *cobra.Command {
 }
 
 // runInspect returns the match count of "tombline inspect". The output of a run with a match goes to stderr.
-func runInspect(command *cobra.Command, binary, dataDirectory, secretFile string, subjectValues []string) (int, error) {
+func runInspect(command *cobra.Command, binary, dataDirectory, secretFile string, subjects []client.Subject) (int, error) {
 	arguments := []string{"inspect", "--data-dir", dataDirectory, "--secret-file", secretFile}
-	for _, value := range subjectValues {
-		arguments = append(arguments, "--subject="+verify.SubjectKey+"="+value)
+	for _, subject := range subjects {
+		arguments = append(arguments, "--subject="+subject.Key+"="+subject.Value)
 	}
 	process := exec.CommandContext(command.Context(), binary, arguments...)
 	process.Stderr = command.ErrOrStderr()

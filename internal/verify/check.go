@@ -11,6 +11,9 @@ import (
 // QueryableDelay is the promised time from a 200 until queries return the batch.
 const QueryableDelay = 30 * time.Second
 
+// LateLinkDelay bounds the time in which a healthy cluster removes the records of a late link.
+const LateLinkDelay = 2 * time.Minute
+
 // Rule names the promise that a Violation breaks.
 type Rule string
 
@@ -26,6 +29,7 @@ const (
 	RuleDuplicateRecord  Rule = "duplicate_record"
 	RuleUnexpectedRecord Rule = "unexpected_record"
 	RuleErasedRecord     Rule = "erased_record"
+	RuleLinkedRecord     Rule = "linked_record"
 	RuleOrder            Rule = "record_order"
 	RuleSequence         Rule = "erasure_sequence"
 	RuleStateRegression  Rule = "state_regression"
@@ -52,7 +56,7 @@ var definiteStatuses = map[Kind][]int{
 
 // Check returns what histories, all of one cluster, show. It does not change them.
 func Check(histories ...*History) *Report {
-	report := &Report{ViolationCounts: map[Rule]int{}}
+	report := newReport()
 	shared := &sharedFacts{positions: map[string]string{}, erasureIDs: map[uint64]string{}, sequences: map[string]uint64{}}
 	checkers := make([]*checker, len(histories))
 	for index, history := range histories {
@@ -87,6 +91,8 @@ type batchFacts struct {
 	answer *Operation
 	// isRefused is set if the batch got a 409, so that it is never stored.
 	isRefused bool
+	// removals is indexed by the ordinal of a record.
+	removals []removalList
 }
 
 func (b *batchFacts) getAcknowledgedAt() Instant {
@@ -117,13 +123,18 @@ type checker struct {
 	completedAt map[string]Instant
 	// aliases maps the index of an alias to the instants of its rule change, which is completed with its backfill.
 	aliases map[int]subjectFacts
+	// otherParty holds the instants of the KindOtherParty.
+	otherParty subjectFacts
+	// lateRecords lists, in ascending order, the records that must be hidden after lateLinksRemovedAt.
+	lateRecords        []RecordID
+	lateLinksRemovedAt Instant
 }
 
 func newChecker(history *History, report *Report, shared *sharedFacts) *checker {
 	c := &checker{
 		history: history, report: report, shared: shared, operations: map[Kind][]*Operation{},
 		batches: make([]batchFacts, len(history.Batches)), subjects: map[int]subjectFacts{}, completedAt: map[string]Instant{},
-		aliases: map[int]subjectFacts{},
+		aliases: map[int]subjectFacts{}, otherParty: getFacts(nil, 0), lateLinksRemovedAt: never,
 	}
 	for index := range history.Operations {
 		c.ordered = append(c.ordered, &history.Operations[index])
@@ -162,7 +173,14 @@ func newChecker(history *History, report *Report, shared *sharedFacts) *checker 
 		}
 		c.subjects[operation.Subject] = subject
 	}
+	for _, change := range c.operations[KindOtherParty] {
+		c.otherParty.addRuleChange(change)
+	}
+	for _, wait := range c.operations[KindLateLinks] {
+		c.lateLinksRemovedAt = wait.End
+	}
 	c.collectAliasFacts()
+	c.collectRemovals()
 	return c
 }
 

@@ -8,13 +8,10 @@ func (c *checker) collectAliasFacts() {
 	for _, change := range c.operations[KindRuleChange] {
 		aliasIndex := change.Subject / c.history.SubjectsPerAlias
 		alias := getFacts(c.aliases, aliasIndex)
-		alias.requestedAt = min(alias.requestedAt, change.Start)
-		if change.isSuccess() {
-			alias.acceptedAt = min(alias.acceptedAt, change.End)
-		}
-		// An erasure that follows a rule change waits for its backfill.
-		for _, subject := range c.subjects {
-			if alias.acceptedAt < subject.requestedAt {
+		alias.addRuleChange(change)
+		// An erasure that follows a rule change for its key waits for the backfill.
+		for subjectIndex, subject := range c.subjects {
+			if getSubjectKey(subjectIndex) == SubjectKey && alias.acceptedAt < subject.requestedAt {
 				alias.completedAt = min(alias.completedAt, subject.completedAt)
 			}
 		}
@@ -22,12 +19,24 @@ func (c *checker) collectAliasFacts() {
 	}
 }
 
-// findAlias returns the alias by which record id names a subject, if it needs one.
-func (c *checker) findAlias(id RecordID, subjectIndex int) (alias subjectFacts, found bool) {
-	if c.history.SubjectsPerAlias == 0 || getSubjectVariant(id) != addedAliasVariant || matchesWithoutKey(formatSubject(c.history.Name, subjectIndex)) {
+func (f *subjectFacts) addRuleChange(change *Operation) {
+	if f.requestedAt = min(f.requestedAt, change.Start); change.isSuccess() {
+		f.acceptedAt = min(f.acceptedAt, change.End)
+	}
+}
+
+// findSpelling returns the alias under which record id names a subject, if it uses one.
+func (c *checker) findSpelling(id RecordID, subjectIndex int) (alias subjectFacts, found bool) {
+	if c.history.SubjectsPerAlias == 0 || getSubjectVariant(id) != addedAliasVariant || getSubjectKey(subjectIndex) != SubjectKey {
 		return alias, false
 	}
 	return getFacts(c.aliases, subjectIndex/c.history.SubjectsPerAlias), true
+}
+
+// findAlias is findSpelling for a record that does not match its subject without that alias.
+func (c *checker) findAlias(id RecordID, subjectIndex int) (alias subjectFacts, found bool) {
+	alias, found = c.findSpelling(id, subjectIndex)
+	return alias, found && !matchesWithoutKey(formatSubject(c.history.Name, subjectIndex))
 }
 
 // matchesWithoutKey reports whether the ID of a subject has enough digits to be distinctive.
@@ -48,10 +57,9 @@ func (c *checker) isMatchedAt(id RecordID, subjectIndex int, instant Instant) bo
 	return !found || alias.acceptedAt < instant
 }
 
-// getRecordSubject returns the instants at which the erasure of its subject reaches record id.
+// getMatchFacts returns the instants at which the erasure of one of its subjects reaches record id.
 // With a late alias, each takes both the erasure and the rule change.
-func (c *checker) getRecordSubject(id RecordID) subjectFacts {
-	subjectIndex := c.history.Batches[id.batchIndex()].Subjects[id.ordinal()]
+func (c *checker) getMatchFacts(id RecordID, subjectIndex int) subjectFacts {
 	subject := c.getSubject(subjectIndex)
 	if alias, found := c.findAlias(id, subjectIndex); found && c.history.HasLateAliases {
 		subject.requestedAt = max(subject.requestedAt, alias.requestedAt)

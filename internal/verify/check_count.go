@@ -54,8 +54,8 @@ func (c *checker) checkHistogram(read *Operation) {
 	}
 }
 
-// countBounds counts the records that a count must and may include, and the erased ones that it must not.
-type countBounds struct{ minimum, maximum, erasedCount int }
+// countBounds counts the records that a count must and may include, and the erased and linked ones that it must not.
+type countBounds struct{ minimum, maximum, erasedCount, linkedCount int }
 
 func (c *checker) addToBounds(bounds countBounds, read *Operation, id RecordID) countBounds {
 	if c.isRequired(read, id, read.Start-QueryableDelay) {
@@ -66,6 +66,8 @@ func (c *checker) addToBounds(bounds countBounds, read *Operation, id RecordID) 
 		bounds.maximum++
 	case RuleErasedRecord:
 		bounds.erasedCount++
+	case RuleLinkedRecord:
+		bounds.linkedCount++
 	}
 	return bounds
 }
@@ -77,7 +79,9 @@ func (b countBounds) findViolatedRule(count int) Rule {
 		return RuleMissingRecord
 	case count <= b.maximum:
 		return ""
-	case count <= b.maximum+b.erasedCount:
+	case count <= b.maximum+b.linkedCount:
+		return RuleLinkedRecord
+	case count <= b.maximum+b.linkedCount+b.erasedCount:
 		return RuleErasedRecord
 	case b.maximum == 0:
 		return RuleUnexpectedRecord

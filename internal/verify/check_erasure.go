@@ -4,6 +4,8 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+
+	"github.com/torvik/tombline/client"
 )
 
 func (c *checker) checkErasures() {
@@ -105,24 +107,43 @@ func (c *checker) checkAbsence(absence *Operation) {
 	}
 }
 
-// checkListedDownloads checks that a receipt lists each export of which a part with its subject was downloaded.
+// checkListedDownloads checks that a receipt lists each export of which a part with a record of its subject
+// was downloaded. A link that is newer than the record counts only while the export has that record.
 func (c *checker) checkListedDownloads() {
-	exportsBySubject := map[int][]string{}
+	liveAt := map[string]Instant{}
+	for _, status := range c.operations[KindExportStatus] {
+		if status.ExportState == client.ExportReady || status.ExportState == client.ExportRunning {
+			liveAt[status.Export] = max(liveAt[status.Export], status.Start)
+		}
+	}
+	type subjectDownload struct {
+		subjectIndex int
+		export       string
+	}
+	recordsByDownload := map[subjectDownload]RecordID{}
 	for _, download := range c.operations[KindDownload] {
 		for _, id := range download.Records {
 			if c.findProhibition(download, id) != "" {
 				continue
 			}
-			subjectIndex := c.history.Batches[id.batchIndex()].Subjects[id.ordinal()]
-			if exports := exportsBySubject[subjectIndex]; c.isMatchedAt(id, subjectIndex, download.Start) && !slices.Contains(exports, download.Export) {
-				exportsBySubject[subjectIndex] = append(exports, download.Export)
+			for _, r := range c.getRemovals(id) {
+				isListed := c.isMatchedAt(id, r.subjectIndex, download.Start)
+				if r.isLinked {
+					isListed = r.isOwnedOnArrival || r.dropsFrom < liveAt[download.Export] && !slices.ContainsFunc(c.getRemovals(id), func(other removal) bool {
+						return other.subjectIndex != r.subjectIndex && other.allowedAt < r.dropsFrom
+					})
+				}
+				if isListed {
+					recordsByDownload[subjectDownload{r.subjectIndex, download.Export}] = id
+				}
 			}
 		}
 	}
 	for _, receipt := range c.operations[KindReceipt] {
-		for _, export := range exportsBySubject[receipt.Subject] {
-			if receipt.isSuccess() && !slices.Contains(receipt.DownloadedExports, export) {
-				c.addViolation(RuleReceipt, receipt, "the receipt of subject %d lacks the downloaded export %s", receipt.Subject, export)
+		for _, creation := range c.operations[KindExportCreate] {
+			id, found := recordsByDownload[subjectDownload{receipt.Subject, creation.Export}]
+			if found && receipt.isSuccess() && !slices.Contains(receipt.DownloadedExports, creation.Export) {
+				c.addViolation(RuleReceipt, receipt, "the receipt of subject %d lacks export %s, of which record %v was downloaded", receipt.Subject, creation.Export, id)
 			}
 		}
 	}
@@ -131,9 +152,13 @@ func (c *checker) checkListedDownloads() {
 // checkDropCounts bounds each drop count by the arrivals that must and that can have been dropped.
 func (c *checker) checkDropCounts() {
 	recordsBySubject := map[int][]RecordID{}
-	for batchIndex, batch := range c.history.Batches {
-		for ordinal, subjectIndex := range batch.Subjects {
-			recordsBySubject[subjectIndex] = append(recordsBySubject[subjectIndex], newRecordID(batchIndex, ordinal))
+	for batchIndex, batch := range c.batches {
+		for ordinal, removals := range batch.removals {
+			for _, r := range removals {
+				if ids, id := recordsBySubject[r.subjectIndex], newRecordID(batchIndex, ordinal); len(ids) == 0 || ids[len(ids)-1] != id {
+					recordsBySubject[r.subjectIndex] = append(ids, id)
+				}
+			}
 		}
 	}
 	earlierReads := map[int][]*Operation{}
@@ -143,12 +168,20 @@ func (c *checker) checkDropCounts() {
 		}
 		minimum, maximum := 0, 0
 		for _, id := range recordsBySubject[read.Subject] {
-			subject := c.getRecordSubject(id)
+			var own, others removalList
+			for _, r := range c.getRemovals(id) {
+				if r.subjectIndex == read.Subject {
+					own = append(own, r)
+				} else if len(own) == 0 || own[0].isLinked || !r.isLinked {
+					others = append(others, r)
+				}
+			}
 			for _, attempt := range c.batches[id.batchIndex()].attempts {
-				if attempt.isSuccess() && subject.completedAt < attempt.Start && attempt.End < read.Start {
+				// A drop counts for one erasure, and a match precedes a link.
+				if attempt.isSuccess() && own.findRule(0, attempt.Start, attempt.End) != "" && !others.mayBeRemovedBy(attempt.End) && attempt.End < read.Start {
 					minimum++
 				}
-				if attempt.Start < read.End && (attempt.isUnknown() || subject.requestedAt < attempt.End) {
+				if attempt.Start < read.End && (attempt.isUnknown() || own.mayBeRemovedBy(attempt.End)) {
 					maximum++
 				}
 			}

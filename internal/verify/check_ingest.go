@@ -69,12 +69,11 @@ func (c *checker) checkRetries(batchIndex int) {
 func (c *checker) checkRejectedCount(batchIndex int) {
 	batch := &c.batches[batchIndex]
 	minimum, maximum := 0, 0
-	for ordinal := range c.history.Batches[batchIndex].Subjects {
-		subject := c.getRecordSubject(newRecordID(batchIndex, ordinal))
-		if subject.completedAt < batch.sentAt {
+	for _, removals := range batch.removals {
+		if removals.findRule(0, batch.sentAt, batch.answer.End) != "" {
 			minimum++
 		}
-		if subject.requestedAt < batch.answer.End {
+		if removals.mayBeRemovedBy(batch.answer.End) {
 			maximum++
 		}
 	}

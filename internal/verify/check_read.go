@@ -57,10 +57,7 @@ func (c *checker) findProhibition(read *Operation, id RecordID) Rule {
 	if !read.Selector.matches(id, batch) || facts.sentAt > read.End || facts.isRefused {
 		return RuleUnexpectedRecord
 	}
-	if subject := c.getRecordSubject(id); subject.acceptedAt < read.Start || subject.completedAt < facts.sentAt {
-		return RuleErasedRecord
-	}
-	return ""
+	return c.getRemovals(id).findRule(read.Start, facts.sentAt, c.getLoggedBy(facts))
 }
 
 // isRequired reports whether read must return record id, given that it covers the
@@ -68,7 +65,7 @@ func (c *checker) findProhibition(read *Operation, id RecordID) Rule {
 func (c *checker) isRequired(read *Operation, id RecordID, acknowledgedBefore Instant) bool {
 	batch, facts := &c.history.Batches[id.batchIndex()], &c.batches[id.batchIndex()]
 	return facts.getAcknowledgedAt() < acknowledgedBefore && read.Selector.matches(id, batch) &&
-		c.getRecordSubject(id).requestedAt > read.End &&
+		!c.getRemovals(id).mayBeRemovedBy(read.End) &&
 		(read.Selector.Subject == noSubject || c.isMatchedAt(id, read.Selector.Subject, read.Start)) &&
 		(len(read.MissingPartitions) == 0 || !slices.Contains(read.MissingPartitions, parsePartition(facts.answer.Position)))
 }
@@ -158,11 +155,11 @@ func (c *checker) compareExportAnswers(earlier, later *Operation, all []*Operati
 }
 
 // isUntouched reports whether the part that refusal asked for is known to hold no
-// subject whose erasure was requested before refusal ended.
+// record that an erasure may have removed before refusal ended.
 func (c *checker) isUntouched(refusal *Operation, all []*Operation) bool {
 	index := slices.IndexFunc(all, func(download *Operation) bool { return download.Part == refusal.Part && download.isSuccess() })
 	return index >= 0 && !slices.ContainsFunc(all[index].Records, func(id RecordID) bool {
 		return c.findProhibition(all[index], id) != "" ||
-			c.getRecordSubject(id).requestedAt < refusal.End
+			c.getRemovals(id).mayBeRemovedBy(refusal.End)
 	})
 }

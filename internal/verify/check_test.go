@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/torvik/tombline/client"
 )
 
 // Record IDs of the valid history. Subject 1 is erased, and subject 4 is not.
@@ -246,9 +248,9 @@ func TestAuditWaitsForTheBackfillOfALateAlias(t *testing.T) {
 			completed = append(completed, parsed)
 		}
 	}
-	expected := []string{formatSubject("a", 1), formatSubject("b", 1)}
-	if subjectValues := listErasedSubjects(completed); !slices.Equal(subjectValues, expected) {
-		t.Errorf("listErasedSubjects() = %v, expected %v", subjectValues, expected)
+	expected := []client.Subject{newSubject("a", 1), newSubject("b", 1)}
+	if subjects := listErasedSubjects(completed); !slices.Equal(subjects, expected) {
+		t.Errorf("listErasedSubjects() = %v, expected %v", subjects, expected)
 	}
 }
 

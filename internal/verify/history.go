@@ -41,6 +41,11 @@ type History struct {
 	SubjectsPerAlias int `json:"subjects_per_alias,omitempty"`
 	// HasLateAliases is Config.HasLateAliases.
 	HasLateAliases bool `json:"late_aliases,omitempty"`
+	// LinkHorizon is Config.LinkHorizon.
+	LinkHorizon time.Duration `json:"link_horizon,omitempty"`
+	// LinksLostBefore is the end of the last recovery that has reported lost links. The
+	// batches that were sent before it need not link. A Recorder leaves it 0.
+	LinksLostBefore Instant `json:"links_lost_before,omitempty"`
 }
 
 // noSubject is the subject index of a record that names nobody.
@@ -52,8 +57,42 @@ type Batch struct {
 	// an ID conflict.
 	IngestID string `json:"ingest_id,omitempty"`
 	Signal   string `json:"signal"`
-	// Subjects holds the subject index of each record.
+	// Subjects holds the subject index of the rider of each record.
 	Subjects []int `json:"subjects"`
+	// Contexts is parallel to Subjects. Missing elements are zero.
+	Contexts []Context `json:"contexts,omitempty"`
+}
+
+// Context relates a record to other records and subjects.
+type Context struct {
+	// Trace numbers the traces from 1. It is 0 for the zero trace ID and for a data point.
+	Trace int `json:"trace,omitempty"`
+	// ReferencedTrace, unless 0, is the trace of a span link or an exemplar.
+	ReferencedTrace int `json:"referenced_trace,omitempty"`
+	// Session, unless 0, is the subject index of a session that the record names.
+	Session int `json:"session,omitempty"`
+	// IsKeyless is set if the record mentions its rider without a key.
+	IsKeyless bool `json:"keyless,omitempty"`
+	// HasDriver is set if the record has the attribute that a KindOtherParty marks.
+	HasDriver bool `json:"driver,omitempty"`
+}
+
+func (b *Batch) getContext(ordinal int) Context {
+	if ordinal >= len(b.Contexts) {
+		return Context{}
+	}
+	return b.Contexts[ordinal]
+}
+
+// listSubjects returns the indexes of the subjects that occur in a record.
+func (b *Batch) listSubjects(ordinal int) (subjectIndexes []int) {
+	if rider := b.Subjects[ordinal]; rider != noSubject {
+		subjectIndexes = append(subjectIndexes, rider)
+	}
+	if session := b.getContext(ordinal).Session; session != 0 {
+		subjectIndexes = append(subjectIndexes, session)
+	}
+	return subjectIndexes
 }
 
 // maxBatchSize bounds the records of a Batch.
@@ -83,6 +122,8 @@ type Selector struct {
 	// History.Epoch. They apply unless they are equal.
 	StartTime time.Duration `json:"start_time,omitempty"`
 	EndTime   time.Duration `json:"end_time,omitempty"`
+	// Trace, unless 0, selects the records with that Context.Trace.
+	Trace int `json:"trace,omitempty"`
 	// IsErrorOnly selects the spans with the status error.
 	IsErrorOnly bool `json:"error_only,omitempty"`
 }
@@ -115,6 +156,10 @@ const (
 	KindErasedCount Kind = "erased_count"
 	// KindRuleChange adds the alias of Operation.Subject to the matching rules.
 	KindRuleChange Kind = "rule_change"
+	// KindOtherParty marks the key of Context.HasDriver as another party's.
+	KindOtherParty Kind = "other_party"
+	// KindLateLinks is the wait, on a healthy cluster, for the removal of the records of late links.
+	KindLateLinks Kind = "late_links"
 	// KindRevision is the content of all parts that one ready status listed. It has
 	// the instants of that status request.
 	KindRevision Kind = "export_revision"

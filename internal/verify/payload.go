@@ -3,6 +3,7 @@ package verify
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -17,7 +18,7 @@ import (
 	"github.com/torvik/tombline/client"
 )
 
-// SubjectKey is the key of every subject that a Recorder sends and erases.
+// SubjectKey is the key of the riders that a Recorder sends and erases.
 const SubjectKey = "user.id"
 
 const (
@@ -27,6 +28,9 @@ const (
 	batchTimeStep = 10 * time.Millisecond
 	// controlInterval: a subject whose index is a multiple of it is never erased.
 	controlInterval = 4
+	// A subject whose index has sessionRemainder modulo sessionInterval is a session, and any other a rider.
+	sessionInterval, sessionRemainder = 8, 5
+	sessionKey                        = "session.id"
 	// unboundedBatch is the Selector.EndBatch of a read that has no batch filter.
 	unboundedBatch = math.MaxInt32
 )
@@ -39,7 +43,28 @@ const (
 
 var signals = []string{signalTraces, signalLogs, signalMetrics}
 
+func getSubjectKey(subjectIndex int) string {
+	if subjectIndex%sessionInterval == sessionRemainder {
+		return sessionKey
+	}
+	return SubjectKey
+}
+
+func newSubject(name string, subjectIndex int) client.Subject {
+	return client.Subject{Key: getSubjectKey(subjectIndex), Value: formatSubject(name, subjectIndex)}
+}
+
+// ParseSubject returns the subject of the erasure with the reference text, if a Recorder has filed it.
+func ParseSubject(text string) (subject client.Subject, ok bool) {
+	parsed, ok := parseReference(text)
+	return newSubject(parsed.name, parsed.subjectIndex), ok
+}
+
+// formatSubject gives every third subject enough digits to match without a key, whatever name is.
 func formatSubject(name string, subjectIndex int) string {
+	if subjectIndex%3 == 1 {
+		return fmt.Sprintf("rider-%s-%04d-x", name, subjectIndex)
+	}
 	return fmt.Sprintf("rider-%s-%d-x", name, subjectIndex)
 }
 
@@ -82,16 +107,22 @@ func getEventTime(id RecordID) time.Duration {
 func hasErrorStatus(id RecordID) bool { return id%5 == 0 }
 
 func (s *Selector) matches(id RecordID, batch *Batch) bool {
-	eventTime := getEventTime(id)
+	eventTime, context := getEventTime(id), batch.getContext(id.ordinal())
 	return batch.Signal == s.Signal && s.FirstBatch <= id.batchIndex() && id.batchIndex() < s.EndBatch &&
-		(s.Subject == noSubject || s.Subject == batch.Subjects[id.ordinal()]) && (!s.IsErrorOnly || hasErrorStatus(id)) &&
+		(s.Subject == noSubject || s.Subject == batch.Subjects[id.ordinal()] || s.Subject == context.Session && context.Session != 0) &&
+		(s.Trace == 0 || s.Trace == context.Trace) && (!s.IsErrorOnly || hasErrorStatus(id)) &&
 		(s.StartTime == s.EndTime || s.StartTime <= eventTime && eventTime < s.EndTime)
 }
 
 func (r *Recorder) getServiceName() string { return "verify-" + r.config.Name }
 
-func (r *Recorder) getTraceID(batchIndex int) pcommon.TraceID {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", r.config.Name, batchIndex))
+func (r *Recorder) getDriverKey() string { return "verify_" + r.config.Name + "_driver" }
+
+func (r *Recorder) getTraceID(trace int) pcommon.TraceID {
+	if trace == 0 {
+		return pcommon.TraceID{}
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", r.config.Name, trace))
 	return pcommon.TraceID(digest[:16])
 }
 
@@ -99,7 +130,7 @@ func (r *Recorder) newSelection(s *Selector) client.Selection {
 	selection := client.Selection{Signal: s.Signal}
 	filter := client.Filter{Key: "service.name", Op: "eq", Value: r.getServiceName()}
 	if s.Subject != noSubject {
-		filter = client.Filter{Key: SubjectKey, Op: "eq", Value: formatSubject(r.config.Name, s.Subject)}
+		filter = client.Filter{Key: getSubjectKey(s.Subject), Op: "eq", Value: formatSubject(r.config.Name, s.Subject)}
 	}
 	selection.Filters = append(selection.Filters, filter)
 	if s.EndBatch != unboundedBatch {
@@ -119,15 +150,21 @@ func (r *Recorder) newSelection(s *Selector) client.Selection {
 func (r *Recorder) encodeBatch(batchIndex int, batch Batch) (body []byte, contentType string, err error) {
 	traces, logs, metrics := ptrace.NewTraces(), plog.NewLogs(), pmetric.NewMetrics()
 	for ordinal, subjectIndex := range batch.Subjects {
-		id := newRecordID(batchIndex, ordinal)
+		id, context := newRecordID(batchIndex, ordinal), batch.getContext(ordinal)
+		spanID := pcommon.SpanID(binary.BigEndian.AppendUint64(nil, uint64(id)+1))
 		timestamp := pcommon.NewTimestampFromTime(r.epoch.Add(getEventTime(id)))
 		var resource, attributes pcommon.Map
 		switch batch.Signal {
 		case signalTraces:
 			resourceSpans := traces.ResourceSpans().AppendEmpty()
 			span := resourceSpans.ScopeSpans().AppendEmpty().Spans().AppendEmpty()
-			span.SetTraceID(r.getTraceID(batchIndex))
-			span.SetSpanID(pcommon.SpanID{7: byte(ordinal + 1)})
+			span.SetTraceID(r.getTraceID(context.Trace))
+			span.SetSpanID(spanID)
+			if context.ReferencedTrace != 0 {
+				link := span.Links().AppendEmpty()
+				link.SetTraceID(r.getTraceID(context.ReferencedTrace))
+				link.SetSpanID(spanID)
+			}
 			span.SetName("verify")
 			span.SetStartTimestamp(timestamp)
 			span.SetEndTimestamp(timestamp + 1000)
@@ -139,6 +176,7 @@ func (r *Recorder) encodeBatch(batchIndex int, batch Batch) (body []byte, conten
 			resourceLogs := logs.ResourceLogs().AppendEmpty()
 			logRecord := resourceLogs.ScopeLogs().AppendEmpty().LogRecords().AppendEmpty()
 			logRecord.SetTimestamp(timestamp)
+			logRecord.SetTraceID(r.getTraceID(context.Trace))
 			logRecord.Body().SetStr("verify")
 			resource, attributes = resourceLogs.Resource().Attributes(), logRecord.Attributes()
 		default:
@@ -148,17 +186,26 @@ func (r *Recorder) encodeBatch(batchIndex int, batch Batch) (body []byte, conten
 			point := metric.SetEmptyGauge().DataPoints().AppendEmpty()
 			point.SetTimestamp(timestamp)
 			point.SetIntValue(int64(id))
+			if context.ReferencedTrace != 0 {
+				exemplar := point.Exemplars().AppendEmpty()
+				exemplar.SetIntValue(1)
+				exemplar.SetTraceID(r.getTraceID(context.ReferencedTrace))
+			}
 			resource, attributes = resourceMetrics.Resource().Attributes(), point.Attributes()
 		}
 		resource.PutStr("service.name", r.getServiceName())
 		attributes.PutInt(batchKey, int64(batchIndex))
 		attributes.PutInt(recordKey, int64(id))
-		if subjectIndex != noSubject {
+		if context.IsKeyless {
+			attributes.PutStr("note", "charged "+formatSubject(r.config.Name, subjectIndex))
+		} else if subjectIndex != noSubject {
 			r.putSubject(resource, attributes, id, subjectIndex)
 		}
-		// The spans of a batch share a trace, so one that names nobody would be linked to its subjects.
-		if batch.Signal == signalTraces && (subjectIndex == noSubject || getSubjectVariant(id) == addedAliasVariant) {
-			attributes.PutStr("userId", "never-erased")
+		if context.Session != 0 {
+			attributes.PutStr(sessionKey, formatSubject(r.config.Name, context.Session))
+		}
+		if context.HasDriver {
+			attributes.PutStr(r.getDriverKey(), "driver")
 		}
 	}
 	isJSON := batchIndex%5 == 4
@@ -267,7 +314,7 @@ func (r *Recorder) addRecords(operation *Operation, records []returnedRecord) {
 		if expected := r.epoch.Add(getEventTime(id)); !record.Time.Equal(expected) {
 			operation.Defect = fmt.Sprintf("record %v has time %v, expected %v", id, record.Time, expected)
 		}
-		if subjectIndex := batch.Subjects[id.ordinal()]; subjectIndex != noSubject {
+		for _, subjectIndex := range batch.listSubjects(id.ordinal()) {
 			value := []byte(formatSubject(r.config.Name, subjectIndex))
 			if !bytes.Contains(record.Attributes, value) && !bytes.Contains(record.Resource, value) {
 				operation.Defect = fmt.Sprintf("record %v lacks subject %d", id, subjectIndex)

@@ -50,8 +50,8 @@ func (r *Recorder) WatchAbsence(ctx context.Context, node string, duration time.
 }
 
 // InspectFunc returns the match count of "tombline inspect" on one data directory
-// for subjectValues, whose key is SubjectKey.
-type InspectFunc func(subjectValues []string) (matchCount int, err error)
+// for subjects.
+type InspectFunc func(subjects []client.Subject) (matchCount int, err error)
 
 // Audit searches the disk of node for the subjects of all recorders whose erasure
 // the cluster reports as completed. With withControls it also searches for
@@ -59,7 +59,7 @@ type InspectFunc func(subjectValues []string) (matchCount int, err error)
 func (r *Recorder) Audit(ctx context.Context, node string, inspect InspectFunc, withControls bool) error {
 	const controlCount = 16
 	var completed []reference
-	controls := map[string]bool{}
+	controls := map[client.Subject]bool{}
 	parameters := url.Values{"state": {client.ErasureCompleted}, "limit": {"1000"}}
 	for hasMore := true; hasMore; {
 		var page *client.ErasurePage
@@ -69,7 +69,7 @@ func (r *Recorder) Audit(ctx context.Context, node string, inspect InspectFunc, 
 		for _, status := range page.Erasures {
 			if parsed, ok := parseReference(status.Reference); ok && status.State == client.ErasureCompleted {
 				completed = append(completed, parsed)
-				controls[formatSubject(parsed.name, parsed.subjectIndex%controlCount*controlInterval)] = true
+				controls[newSubject(parsed.name, parsed.subjectIndex%controlCount*controlInterval)] = true
 			}
 		}
 		if hasMore = page.NextCursor != nil; hasMore {
@@ -82,34 +82,36 @@ func (r *Recorder) Audit(ctx context.Context, node string, inspect InspectFunc, 
 	}
 	err := r.inspectDisk(KindAudit, node, inspect, erased)
 	if withControls {
-		err = errors.Join(err, r.inspectDisk(KindControlAudit, node, inspect, slices.Sorted(maps.Keys(controls))))
+		err = errors.Join(err, r.inspectDisk(KindControlAudit, node, inspect, slices.Collect(maps.Keys(controls))))
 	}
 	return err
 }
 
 // listErasedSubjects returns the subjects that no disk may hold, given the completed erasures. A late
-// alias is known to be backfilled only once an erasure that was filed after it is completed.
-func listErasedSubjects(completed []reference) (subjectValues []string) {
+// alias is known to be backfilled only once a later erasure of a rider is completed.
+func listErasedSubjects(completed []reference) (subjects []client.Subject) {
 	type lateAlias struct {
 		name  string
 		index int
 	}
 	isBackfilled := map[lateAlias]bool{}
 	for _, erased := range completed {
-		isBackfilled[lateAlias{erased.name, erased.lateAliasIndex - 1}] = true
+		if getSubjectKey(erased.subjectIndex) == SubjectKey {
+			isBackfilled[lateAlias{erased.name, erased.lateAliasIndex - 1}] = true
+		}
 	}
 	for _, erased := range completed {
 		if erased.lateAliasIndex == noLateAlias || isBackfilled[lateAlias{erased.name, erased.lateAliasIndex}] {
-			subjectValues = append(subjectValues, formatSubject(erased.name, erased.subjectIndex))
+			subjects = append(subjects, newSubject(erased.name, erased.subjectIndex))
 		}
 	}
-	return subjectValues
+	return subjects
 }
 
-func (r *Recorder) inspectDisk(kind Kind, node string, inspect InspectFunc, subjectValues []string) (err error) {
+func (r *Recorder) inspectDisk(kind Kind, node string, inspect InspectFunc, subjects []client.Subject) (err error) {
 	operation := Operation{Kind: kind, Node: node, Start: r.readClock(), Status: http.StatusOK}
 	defer r.record(&operation)
-	operation.Count, err = inspect(subjectValues)
+	operation.Count, err = inspect(subjects)
 	operation.End = r.readClock()
 	if err != nil {
 		operation.Status, operation.Error = 0, err.Error()

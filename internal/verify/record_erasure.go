@@ -45,7 +45,7 @@ func (r *Recorder) fileErasure(ctx context.Context, e *erasure, kind Kind) bool 
 		return false
 	}
 	input := client.ErasureRequest{
-		Subjects:  []client.Subject{{Key: SubjectKey, Value: formatSubject(r.config.Name, e.subjectIndex)}},
+		Subjects:  []client.Subject{newSubject(r.config.Name, e.subjectIndex)},
 		Reference: r.formatReference(e.subjectIndex),
 	}
 	if kind == KindEraseConflict {
@@ -93,7 +93,7 @@ func (r *Recorder) callErasure(ctx context.Context, e *erasure, kind Kind, input
 	e.id, e.isCompleted = status.ID, e.isCompleted || isNewlyCompleted
 	r.mutex.Unlock()
 	if isNewlyCompleted && r.config.OnCompleted != nil {
-		r.config.OnCompleted(formatSubject(r.config.Name, e.subjectIndex))
+		r.config.OnCompleted(newSubject(r.config.Name, e.subjectIndex))
 	}
 	return operation
 }
@@ -185,7 +185,7 @@ func (r *Recorder) countNewestErasedSubject(ctx context.Context) {
 	defer r.record(&operation)
 	var output client.CountResponse
 	r.call(ctx, &operation, newPostRequest("/api/v1/count", client.Selection{
-		Signal: signals[r.drawInt(len(signals))], Filters: []client.Filter{{Key: SubjectKey, Op: "eq", Value: formatSubject(erased.name, erased.subjectIndex)}},
+		Signal: signals[r.drawInt(len(signals))], Filters: []client.Filter{{Key: getSubjectKey(erased.subjectIndex), Op: "eq", Value: formatSubject(erased.name, erased.subjectIndex)}},
 	}), &output)
 	operation.Count = int(output.Count)
 }
@@ -214,6 +214,8 @@ func (r *Recorder) readReceipt(ctx context.Context, e *erasure, id string) bool 
 	operation.Digest = computeDigest(body)
 	if receipt, err := signed.Verify(key); err != nil {
 		operation.Defect = err.Error()
+	} else if receipt.LinkedSince == nil || receipt.LateLinks == "" {
+		operation.Defect = "the receipt lacks linked_since or late_links"
 	} else {
 		operation.Erasures = []ErasureState{{ID: receipt.ErasureID, Sequence: receipt.Sequence, IsCompleted: true}}
 		for _, downloaded := range receipt.DownloadedExports {

@@ -22,13 +22,8 @@ func (r *Recorder) addBatch(ingestID string) (batchIndex int, batch Batch) {
 	if ingestID == "" && r.random.IntN(10) != 0 {
 		ingestID = fmt.Sprintf("verify-%s-%d", r.config.Name, batchIndex)
 	}
-	batch = Batch{IngestID: ingestID, Signal: signals[r.random.IntN(5)/2], Subjects: make([]int, 1+r.random.IntN(maxBatchSize/2))}
-	for ordinal := range batch.Subjects {
-		batch.Subjects[ordinal] = noSubject
-		if r.random.IntN(5) != 0 {
-			batch.Subjects[ordinal] = r.drawSubjectLocked()
-		}
-	}
+	batch = Batch{IngestID: ingestID, Signal: signals[r.random.IntN(5)/2]}
+	r.fillBatchLocked(&batch)
 	r.batches = append(r.batches, batch)
 	r.openBatches[batchIndex] = true
 	return batchIndex, batch
@@ -45,6 +40,18 @@ func (r *Recorder) drawSubjectLocked() int {
 	default:
 		return max(r.nextSubject-4, 0) + r.random.IntN(16)
 	}
+}
+
+func (r *Recorder) drawRiderLocked() int {
+	subjectIndex := r.drawSubjectLocked()
+	if getSubjectKey(subjectIndex) != SubjectKey {
+		subjectIndex++
+	}
+	return subjectIndex
+}
+
+func (r *Recorder) drawSessionLocked() int {
+	return r.drawSubjectLocked()/sessionInterval*sessionInterval + sessionRemainder
 }
 
 func (r *Recorder) getBatch(batchIndex int) (Batch, bool) {

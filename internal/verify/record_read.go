@@ -47,7 +47,10 @@ func (r *Recorder) readAtRandom(ctx context.Context) {
 	case 3:
 		r.count(ctx, r.drawRangeSelector(400), r.drawInt(2) == 0)
 	default:
-		r.lookUpTrace(ctx, r.drawBatchIndex())
+		r.mutex.Lock()
+		trace := max(r.drawOldTraceLocked(), 1)
+		r.mutex.Unlock()
+		r.lookUpTrace(ctx, trace)
 	}
 }
 
@@ -55,8 +58,8 @@ func (r *Recorder) search(ctx context.Context, selector *Selector) {
 	r.searchPages(ctx, selector, []int{37, 100, 10_000}[r.drawInt(3)])
 }
 
-// searchPages reads each page from another node, and reports whether it reached the end.
-func (r *Recorder) searchPages(ctx context.Context, selector *Selector, limit int) bool {
+// searchPages reads each page from another node, and returns the records if it reached the end.
+func (r *Recorder) searchPages(ctx context.Context, selector *Selector, limit int) (records []RecordID, isWhole bool) {
 	const maxFailureCount = 3
 	input := client.QueryRequest{Selection: r.newSelection(selector), Limit: limit}
 	whole := Operation{Kind: KindQuery, Selector: selector, Start: r.readClock(), Status: http.StatusOK}
@@ -81,11 +84,11 @@ func (r *Recorder) searchPages(ctx context.Context, selector *Selector, limit in
 		if output.NextCursor == nil {
 			whole.Node, whole.End = page.Node, page.End
 			r.record(&whole)
-			return true
+			return whole.Records, true
 		}
 		input.Cursor = *output.NextCursor
 	}
-	return false
+	return nil, false
 }
 
 // count counts the records of each batch, and reports whether it got an answer.
@@ -157,13 +160,13 @@ func (r *Recorder) readHistogram(ctx context.Context, selector *Selector, stepSe
 }
 
 // lookUpTrace uses the native API, or one time in four that of Jaeger.
-func (r *Recorder) lookUpTrace(ctx context.Context, batchIndex int) {
-	operation := Operation{Kind: KindTrace, Selector: &Selector{Signal: signalTraces, FirstBatch: batchIndex, EndBatch: batchIndex + 1, Subject: noSubject}}
+func (r *Recorder) lookUpTrace(ctx context.Context, trace int) {
+	operation := Operation{Kind: KindTrace, Selector: &Selector{Signal: signalTraces, EndBatch: unboundedBatch, Subject: noSubject, Trace: trace}}
 	defer r.record(&operation)
 	var output struct {
 		Result json.RawMessage `json:"result"`
 	}
-	if traceID := r.getTraceID(batchIndex).String(); r.drawInt(4) == 0 {
+	if traceID := r.getTraceID(trace).String(); r.drawInt(4) == 0 {
 		r.call(ctx, &operation, newGetRequest("/jaeger/api/v3/traces/"+traceID), &output)
 	} else {
 		_, output.Result = r.call(ctx, &operation, newGetRequest("/api/v1/traces/"+traceID), nil)
@@ -183,7 +186,10 @@ func (r *Recorder) readEverything(ctx context.Context) {
 	for first := 0; first < batchCount; first += batchesPerRead {
 		for _, signal := range signals {
 			selector := &Selector{Signal: signal, FirstBatch: first, EndBatch: first + batchesPerRead, Subject: noSubject}
-			retryUntil(ctx, func() bool { return r.searchPages(ctx, selector, 5000) && r.count(ctx, selector, false) })
+			retryUntil(ctx, func() bool {
+				_, isWhole := r.searchPages(ctx, selector, 5000)
+				return isWhole && r.count(ctx, selector, false)
+			})
 		}
 	}
 	for _, signal := range signals {

@@ -21,6 +21,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/platform"
 )
 
@@ -54,11 +55,15 @@ type Config struct {
 	// that it applies to earlier erasures. Records then also use the alias in a nested
 	// map, in escaped text and as a text marker. It needs SubjectsPerAlias.
 	HasLateAliases bool
+	// HasOtherParty makes Run mark an attribute of some records as another party's key, permanently.
+	HasOtherParty bool
+	// LinkHorizon is the link_horizon of the cluster (default 12 h).
+	LinkHorizon time.Duration
 	// RequestTimeout bounds one request (default 10 s).
 	RequestTimeout time.Duration
 	// OnCompleted, if set, is called once for each erasure, as soon as an answer
 	// says that it is completed. Calls may be concurrent.
-	OnCompleted func(subjectValue string)
+	OnCompleted func(subject client.Subject)
 }
 
 const (
@@ -80,6 +85,8 @@ type Recorder struct {
 	clock      Instant
 	batches    []Batch
 	operations []Operation
+	// traces holds the plan of each trace, at its number minus 1.
+	traces []tracePlan
 	// openBatches holds the indexes of the batches that have no definite answer.
 	openBatches map[int]bool
 	// erasures is in order of subject index. nextSubject is the first index after them.
@@ -117,6 +124,9 @@ func NewRecorder(config Config) (*Recorder, error) {
 // Activities start on a schedule, so a stalled node does not slow the others.
 func (r *Recorder) Run(ctx context.Context) {
 	var group sync.WaitGroup
+	if r.config.HasOtherParty {
+		group.Go(func() { retryUntil(ctx, func() bool { return r.addOtherParty(ctx) }) })
+	}
 	for _, activity := range []struct {
 		rate        float64
 		concurrency int
@@ -155,7 +165,7 @@ func (r *Recorder) Run(ctx context.Context) {
 
 // Finish is called after Run, once the faults have ended. It gets a definite
 // answer for every batch, waits until every erasure is completed and every batch
-// must be queryable, and then reads everything back. If ctx ends first, the
+// must be queryable and late links are applied, and then reads everything back. If ctx ends first, the
 // history has a liveness violation.
 func (r *Recorder) Finish(ctx context.Context) {
 	operation := Operation{Kind: KindFinish, Start: r.readClock(), Status: http.StatusOK}
@@ -172,6 +182,7 @@ func (r *Recorder) Finish(ctx context.Context) {
 		{"exports were not ready", r.exportEverything},
 		{"records could not be read", func(ctx context.Context) {
 			sleep(ctx, time.Until(queryableAt))
+			r.waitForLateLinks(ctx)
 			r.readEverything(ctx)
 		}},
 	} {
@@ -191,7 +202,7 @@ func (r *Recorder) History() *History {
 	defer r.mutex.Unlock()
 	return &History{
 		Version: HistoryVersion, Name: r.config.Name, Epoch: r.epoch,
-		SubjectsPerAlias: r.config.SubjectsPerAlias, HasLateAliases: r.config.HasLateAliases,
+		SubjectsPerAlias: r.config.SubjectsPerAlias, HasLateAliases: r.config.HasLateAliases, LinkHorizon: r.config.LinkHorizon,
 		Batches: slices.Clone(r.batches), Operations: slices.Clone(r.operations),
 	}
 }

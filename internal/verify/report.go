@@ -58,17 +58,21 @@ type Gap struct {
 
 // Report is the result of Check.
 type Report struct {
-	HistoryCount            int                     `json:"history_count"`
-	AcknowledgedRecordCount int                     `json:"acknowledged_record_count"`
-	ReturnedRecordCount     int                     `json:"returned_record_count"`
-	CompletedErasureCount   int                     `json:"completed_erasure_count"`
-	Operations              map[Kind]*OutcomeCounts `json:"operations"`
-	Gaps                    []Gap                   `json:"gaps"`
-	ViolationCount          int                     `json:"violation_count"`
-	ViolationCounts         map[Rule]int            `json:"violation_counts"`
+	HistoryCount            int `json:"history_count"`
+	AcknowledgedRecordCount int `json:"acknowledged_record_count"`
+	ReturnedRecordCount     int `json:"returned_record_count"`
+	CompletedErasureCount   int `json:"completed_erasure_count"`
+	// LinkedRecordCount counts the acknowledged records that must be removed only because of a link.
+	LinkedRecordCount int                     `json:"linked_record_count"`
+	Operations        map[Kind]*OutcomeCounts `json:"operations"`
+	Gaps              []Gap                   `json:"gaps"`
+	ViolationCount    int                     `json:"violation_count"`
+	ViolationCounts   map[Rule]int            `json:"violation_counts"`
 	// Violations holds the first few of each rule.
 	Violations []Violation `json:"violations"`
 }
+
+func newReport() *Report { return &Report{ViolationCounts: map[Rule]int{}} }
 
 func (r *Report) addViolation(violation Violation) {
 	r.ViolationCount++
@@ -86,6 +90,11 @@ func (r *Report) summarize(checkers []*checker) {
 		for batchIndex, batch := range c.batches {
 			if batch.answer != nil {
 				r.AcknowledgedRecordCount += len(c.history.Batches[batchIndex].Subjects) - batch.answer.RejectedCount
+				for _, removals := range batch.removals {
+					if removals.findRule(never, 0, never) == RuleLinkedRecord {
+						r.LinkedRecordCount++
+					}
+				}
 			}
 		}
 		for _, subject := range c.subjects {
@@ -182,8 +191,8 @@ func (c *checker) findGaps() (gaps []Gap) {
 // WriteText writes the report as tables.
 func (r *Report) WriteText(output io.Writer) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d histories: %d records acknowledged, %d returned and compared, %d erasures completed\n",
-		r.HistoryCount, r.AcknowledgedRecordCount, r.ReturnedRecordCount, r.CompletedErasureCount)
+	fmt.Fprintf(&text, "%d histories: %d records acknowledged, %d returned and compared, %d erasures completed with %d linked records\n",
+		r.HistoryCount, r.AcknowledgedRecordCount, r.ReturnedRecordCount, r.CompletedErasureCount, r.LinkedRecordCount)
 	text.WriteString("\nOPERATION\tSUCCEEDED\tREFUSED\t503\tNO ANSWER\n")
 	for _, kind := range slices.Sorted(maps.Keys(r.Operations)) {
 		counts := r.Operations[kind]

@@ -43,13 +43,15 @@ type auditState struct {
 	// value, and completedAt the time at which it was seen completed.
 	requestedAt, completedAt map[string]time.Time
 	erasedSubjects           []inspect.Subject
+	occurrences              map[occurrenceKey]occurrence
 	durabilityState
 }
 
 func newAuditState() *auditState {
 	return &auditState{
 		restoredAt: map[*machine]time.Time{}, requestedAt: map[string]time.Time{}, completedAt: map[string]time.Time{},
-		durabilityState: durabilityState{acknowledged: map[int64]acknowledgedRecord{}},
+		durabilityState: durabilityState{acknowledged: map[int64]string{}, missingCopies: map[int64]missingCopy{}, recordIDs: map[uint64][]int64{}},
+		occurrences:     map[occurrenceKey]occurrence{},
 	}
 }
 
@@ -131,7 +133,8 @@ func (s *simulation) auditErasedSubjects() {
 		subjects := slices.DeleteFunc(slices.Clone(s.erasedSubjects), func(subject inspect.Subject) bool {
 			return !s.requestedAt[subject.Value].After(audited.restoredAt)
 		})
-		for state, disk := range map[string]*simdisk.Disk{"live": audited.disk, "durable": audited.disk.CrashClone(0, 0)} {
+		for state, disk := range map[string]*simdisk.Disk{"live": audited.disk.CrashClone(100, 0), "durable": audited.disk.CrashClone(0, 0)} {
+			s.noteDiskRecords("the "+state+" state of "+audited.name, disk, audited.restoredAt)
 			if report := s.inspectDisk(audited.name, disk, subjects); report.MatchCount > 0 {
 				s.failf("erased on disk: the %s state of %s holds subjects whose erasure is completed: %+v", state, audited.name, report.Files)
 			}
@@ -195,6 +198,7 @@ func (s *simulation) checkNoSubjectValue(source string, text []byte) {
 func (s *simulation) checkNoErasedValue(source fmt.Stringer, data []byte) {
 	s.auditMutex.Lock()
 	defer s.auditMutex.Unlock()
+	s.noteDeliveredRecords(source, data)
 	for _, value := range subjectPattern.FindAll(data, -1) {
 		if completedAt, found := s.completedAt[string(value)]; found && completedAt.Before(time.Now()) {
 			s.failf("erased in flight: %s delivers %s, %s after its erasure was completed", source, value, time.Since(completedAt))

@@ -2,13 +2,17 @@ package simulation
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/datadir"
+	"github.com/torvik/tombline/internal/export"
 	"github.com/torvik/tombline/internal/otlp"
 	"github.com/torvik/tombline/internal/partition"
 	"github.com/torvik/tombline/internal/platform"
@@ -21,16 +25,18 @@ import (
 // recordIDKey is the attribute in which package verify numbers its records.
 const recordIDKey = "verify.record"
 
-// acknowledgedRecord is a record of a batch that got a 200.
-type acknowledgedRecord struct {
-	// subjectValue is empty if the record names nobody.
-	subjectValue, position string
+// missingCopy is the first time that an acknowledged record had fewer than two copies.
+type missingCopy struct {
+	noticedAt   time.Time
+	description string
 }
 
 // durabilityState is guarded by auditMutex.
 type durabilityState struct {
-	acknowledged map[int64]acknowledgedRecord
-	// recordIDs caches the content of the files of the last check, by their hash.
+	// acknowledged holds the position of each record of a batch that got a 200.
+	acknowledged  map[int64]string
+	missingCopies map[int64]missingCopy
+	// recordIDs caches the content of files, by their hash.
 	recordIDs map[uint64][]int64
 	// hasCorruption is set once a byte is flipped, which may stay unnoticed for a day.
 	hasCorruption bool
@@ -60,14 +66,14 @@ func (s *simulation) noteAcknowledgement(signal record.Signal, body []byte, posi
 	for index := range batch.Rows {
 		row := &batch.Rows[index]
 		if id, found := findRecordID(row); found {
-			s.acknowledged[id] = acknowledgedRecord{subjectValue: string(subjectPattern.Find(slices.Concat(row.Resource, row.Attributes))), position: position}
+			s.acknowledged[id] = position
 		}
 	}
 	s.checkTwoCopiesLocked(nil)
 }
 
-// checkTwoCopies checks I4: each acknowledged record would be on two disks after
-// a power loss at this instant, unless its subject is being erased. With isLost,
+// checkTwoCopies notes, for checkOutcomes, each acknowledged record that would not
+// be on two disks after a power loss at this instant (I4). With isLost,
 // destroyed disks do not count, and the records at the positions that it accepts are exempt.
 func (s *simulation) checkTwoCopies(isLost func(position string) bool) {
 	s.auditMutex.Lock()
@@ -90,44 +96,40 @@ func (s *simulation) checkTwoCopiesLocked(isLost func(position string) bool) {
 
 	// holders has one bit for each disk that holds the record with that ID.
 	holders := make([]uint64, slices.Max(append(slices.Collect(maps.Keys(s.acknowledged)), 0))+1)
-	cache := make(map[uint64][]int64, len(s.recordIDs))
 	for diskIndex := range files {
 		for _, file := range files[diskIndex] {
 			if !isRecordPath(file.Path) || strings.HasSuffix(file.Path, platform.TemporarySuffix) {
 				continue
 			}
-			hash := xxh3.Hash(file.Data)
-			ids, found := s.recordIDs[hash]
-			if !found {
-				ids = s.decodeRecordIDs(file)
-			}
-			cache[hash] = ids
-			for _, id := range ids {
+			for _, id := range s.listRecordIDs(file) {
 				if id < int64(len(holders)) {
 					holders[id] |= 1 << diskIndex
 				}
 			}
 		}
 	}
-	s.recordIDs = cache
 
-	for id, acknowledged := range s.acknowledged {
-		if mask := holders[id]; mask&(mask-1) == 0 && s.requestedAt[acknowledged.subjectValue].IsZero() && (isLost == nil || !isLost(acknowledged.position)) {
-			s.failf("two copies: record %d at position %s is durable only on the disks %b, counted from the right, of %q", id, acknowledged.position, mask, names)
-			return
+	for id, position := range s.acknowledged {
+		if mask := holders[id]; mask&(mask-1) == 0 && s.missingCopies[id].noticedAt.IsZero() && (isLost == nil || !isLost(position)) {
+			s.missingCopies[id] = missingCopy{time.Now(), fmt.Sprintf("durable only on the disks %b, counted from the right, of %q", mask, names)}
 		}
 	}
 	s.addToTotal("checks for two durable copies", 1)
 }
 
-// decodeRecordIDs returns the IDs of the records in a log file or a segment file.
-func (s *simulation) decodeRecordIDs(file simdisk.DurableFile) (ids []int64) {
+// listRecordIDs returns the IDs of the records in a log file, a segment file or a file of an export.
+func (s *simulation) listRecordIDs(file simdisk.DurableFile) []int64 {
+	hash := xxh3.HashSeed(file.Data, xxh3.HashString(filepath.Ext(file.Path)))
+	ids, found := s.recordIDs[hash]
+	if found {
+		return ids
+	}
 	visit := func(row *record.Row) {
 		if id, found := findRecordID(row); found {
 			ids = append(ids, id)
 		}
 	}
-	const path = "/file"
+	path := "/" + filepath.Base(file.Path)
 	scratch := new(simdisk.Group).NewDisk()
 	err := platform.WriteFileAtomically(scratch, path, file.Data)
 	if err == nil && strings.HasSuffix(file.Path, wal.FileSuffix) {
@@ -139,12 +141,15 @@ func (s *simulation) decodeRecordIDs(file simdisk.DurableFile) (ids []int64) {
 				}
 			}
 		})
+	} else if err == nil && !isRecordPath(file.Path) {
+		_ = export.AuditFile(scratch, path, visit) // A part may be unfinished, which inspectDisk checks.
 	} else if err == nil {
 		err = segment.AuditFile(scratch, path, segment.AuditVisitor{Row: visit})
 	}
 	if err != nil {
 		s.failf("decode %s: %v", file.Path, err)
 	}
+	s.recordIDs[hash] = ids
 	return ids
 }
 
@@ -158,10 +163,10 @@ func (s *simulation) listDestroyedShardPositions() map[string]bool {
 			if !removed.isDestroyed || !isShardPath(file.Path) {
 				continue
 			}
-			for _, id := range s.decodeRecordIDs(file) {
+			for _, id := range s.listRecordIDs(file) {
 				firstHolders[id] = cmp.Or(firstHolders[id], removed)
-				if acknowledged, found := s.acknowledged[id]; found && firstHolders[id] != removed {
-					positions[acknowledged.position] = true
+				if position, found := s.acknowledged[id]; found && firstHolders[id] != removed {
+					positions[position] = true
 				}
 			}
 		}

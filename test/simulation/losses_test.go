@@ -80,6 +80,11 @@ func (l lossList) mayBeLost(position string) bool {
 // storage may keep the records: a retry of such a batch can store it again.
 // An attempt that starts after recoveredAt cannot be in a lost log.
 func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time, initialPartitionCount int) {
+	for _, recovery := range l.recoveries {
+		if slices.ContainsFunc(recovery.WindowLosses, func(loss client.WindowLoss) bool { return loss.LinksLost }) {
+			history.LinksLostBefore = recoveredAt.Sub(history.Epoch)
+		}
+	}
 	getID := func(batchIndex int) string {
 		if id := history.Batches[batchIndex].IngestID; id != "" {
 			return id

@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
-	"fmt"
+	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
+	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -33,7 +35,8 @@ func (i injector) runWorkload() {
 	recorder, err := verify.NewRecorder(verify.Config{
 		Name: recorderName, Seed: i.seed, URLs: urls, HTTPClient: i.httpClient,
 		BatchRate: pick(i.random, 0.5, 3, 3, 8), ReadRate: 3, ErasureRate: pick(i.random, 0.15, 0.5), ExportRate: 0.1,
-		OnCompleted: func(value string) { i.auditCompletion(inspect.Subject{Key: verify.SubjectKey, Value: value}) },
+		HasOtherParty: i.seed%4 != 0, LinkHorizon: i.config.LinkHorizon,
+		OnCompleted: func(subject client.Subject) { i.auditCompletion(inspect.Subject(subject)) },
 	})
 	if err != nil {
 		i.failf("create the recorder: %v", err)
@@ -76,12 +79,24 @@ func (i injector) runWorkload() {
 	if i.scenario.run == nil && i.config.RegroupInterval > 0 && description.Layout.CommittedRound == 0 {
 		i.failf("liveness: no round is committed")
 	}
-	i.checkHistory(recorder.History(), losses)
+	history := recorder.History()
+	defer i.logHistoryOfFailure(history)
+	i.checkHistory(history, losses)
+	i.waitForLinkEntries()
 	if !i.hasCorruption || i.isCorruptionExposed {
 		i.checkTwoCopies(losses.mayBeLost)
 	}
 	i.auditFinalState(i.listRetainedSubjects())
+	i.checkOutcomes(history, time.Now())
 	i.checkMetrics()
+}
+
+// logHistoryOfFailure writes history beside the event log.
+func (s *simulation) logHistoryOfFailure(history *verify.History) {
+	if s.t.Failed() {
+		encoded, err := json.Marshal(history)
+		s.logf("the history starts at %s, and is saved: %v", history.Epoch.Sub(s.start), errors.Join(err, os.WriteFile(*workerLog+".json", encoded, 0o600)))
+	}
 }
 
 // readOverStalledLink keeps one answer after the other in the send queue of a node
@@ -120,8 +135,8 @@ func (s *simulation) watchCompletions() {
 		}
 		var subjects []inspect.Subject
 		for _, erasure := range page.Erasures {
-			if index, found := strings.CutPrefix(erasure.Reference, "verify/"+recorderName+"/"); found {
-				subjects = append(subjects, inspect.Subject{Key: verify.SubjectKey, Value: fmt.Sprintf("rider-%s-%s-x", recorderName, index)})
+			if subject, ok := verify.ParseSubject(erasure.Reference); ok {
+				subjects = append(subjects, inspect.Subject(subject))
 			}
 		}
 		s.auditCompletion(subjects...)
@@ -146,6 +161,7 @@ func (s *simulation) checkHistory(history *verify.History, losses lossList) {
 		s.failf("history, which starts at %s: %v", history.Epoch.Sub(s.start), report.Violations)
 	}
 	s.addToTotal("acknowledged records", report.AcknowledgedRecordCount)
+	s.addToTotal("linked records that must be erased", report.LinkedRecordCount)
 	s.addToTotal("completed erasures", report.CompletedErasureCount)
 	s.addToTotal("recoveries", len(losses.recoveries))
 	for kind, counts := range report.Operations {
@@ -161,7 +177,8 @@ func (s *simulation) listRetainedSubjects() (subjects []inspect.Subject) {
 			return err
 		}
 		for _, returned := range response.Records {
-			if subject := (inspect.Subject{Key: verify.SubjectKey, Value: string(subjectPattern.Find(returned))}); subject.Value != "" && !slices.Contains(subjects, subject) {
+			subject := inspect.Subject{Key: verify.SubjectKey, Value: string(subjectPattern.Find(returned))}
+			if subject.Value != "" && !bytes.Contains(returned, []byte("session.id")) && !slices.Contains(subjects, subject) {
 				subjects = append(subjects, subject)
 			}
 		}

@@ -1,0 +1,89 @@
+package simulation
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/datadir"
+	"github.com/torvik/tombline/internal/inspect"
+	"github.com/torvik/tombline/internal/simdisk"
+	"github.com/torvik/tombline/internal/verify"
+)
+
+// Whether a record must be gone depends on batches that are sent later. So the audits note
+// where they find each record, and checkOutcomes compares that with the whole history.
+
+// recordIDPattern matches the ID of a record in a query response.
+var recordIDPattern = regexp.MustCompile(`"verify\.record":(\d+)[,}]`)
+
+type occurrenceKey struct {
+	recordID int64
+	// restoredAt is that of the disk.
+	restoredAt time.Time
+}
+
+// occurrence is the last time that a record was found.
+type occurrence struct {
+	source, path string
+	foundAt      time.Time
+	// completedCount is the number of auditState.erasedSubjects that were completed by then.
+	completedCount int
+}
+
+// noteDiskRecords notes the records in the durable state of disk. The caller holds auditMutex.
+func (s *simulation) noteDiskRecords(source string, disk *simdisk.Disk, restoredAt time.Time) {
+	for _, file := range s.disks.ListDurableFiles(disk)[0] {
+		if isRecordPath(file.Path) || strings.HasPrefix(file.Path, getDirectoryPath(datadir.Exports)) {
+			for _, id := range s.listRecordIDs(file) {
+				s.occurrences[occurrenceKey{id, restoredAt}] = occurrence{source, file.Path, time.Now(), len(s.erasedSubjects)}
+			}
+		}
+	}
+}
+
+// noteDeliveredRecords notes the records in data, which has just arrived at a client. The caller holds auditMutex.
+func (s *simulation) noteDeliveredRecords(source fmt.Stringer, data []byte) {
+	delivered := occurrence{source: "a response", path: source.String(), foundAt: time.Now(), completedCount: len(s.erasedSubjects)}
+	for delivered.completedCount > 0 && s.completedAt[s.erasedSubjects[delivered.completedCount-1].Value].Equal(delivered.foundAt) {
+		delivered.completedCount--
+	}
+	for _, match := range recordIDPattern.FindAllSubmatch(data, -1) {
+		id, _ := strconv.ParseInt(string(match[1]), 10, 64) // The pattern matches only digits.
+		s.occurrences[occurrenceKey{recordID: id}] = delivered
+	}
+}
+
+// waitForLinkEntries returns once every consumer has applied the ledger, which includes the late links.
+func (i injector) waitForLinkEntries() {
+	head := i.waitUntilRepaired().ErasureSequence
+	i.waitForCluster("the link entries", func(description *client.Cluster) bool { return description.CompletedSequence >= head })
+}
+
+// checkOutcomes follows the final audit. It fails if a record lacked a second copy
+// before it could be erased, or was found after it had to be gone.
+func (s *simulation) checkOutcomes(history *verify.History, finalAuditAt time.Time) {
+	outcomes := verify.ListOutcomes(history)
+	s.auditMutex.Lock()
+	defer s.auditMutex.Unlock()
+	for id, missing := range s.missingCopies {
+		if missing.noticedAt.Sub(history.Epoch) < outcomes[verify.RecordID(id)].RemovableAt {
+			s.failf("two copies: record %v at position %s was, at %s, %s", verify.RecordID(id), s.acknowledged[id], missing.noticedAt.Sub(s.start), missing.description)
+		}
+	}
+	for key, found := range s.occurrences {
+		id := verify.RecordID(key.recordID)
+		if outcomes[id].IsErased && !found.foundAt.Before(finalAuditAt) {
+			s.failf("erased record: record %v is in %s, %s, at the end", id, found.source, found.path)
+		}
+		for _, subject := range outcomes[id].Subjects {
+			if slices.Contains(s.erasedSubjects[:found.completedCount], inspect.Subject(subject)) && s.requestedAt[subject.Value].After(key.restoredAt) {
+				s.failf("erased record: record %v is in %s, %s, at %s, after the completion for %v", id, found.source, found.path, found.foundAt.Sub(s.start), subject)
+			}
+		}
+	}
+}
