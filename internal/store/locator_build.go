@@ -212,8 +212,14 @@ func (s *Set) writeRun(ctx context.Context, content runContent, replaced []*loca
 		r, writer, err = s.startRun(content)
 		return err
 	})
-	for ; err == nil && !writer.IsDone(); scheduler.yieldIfDue() {
-		err = s.withRunAccess(ctx, content.kind, writer.WriteStep)
+	for err == nil && !writer.IsDone() {
+		// Beside a sweep, a run gets about half of the time.
+		err = s.withRunAccess(ctx, content.kind, func() (err error) {
+			for start := time.Now(); err == nil && !writer.IsDone() && time.Since(start) < maxPlanningTime; scheduler.yieldIfDue() {
+				err = writer.WriteStep()
+			}
+			return err
+		})
 	}
 	if err == nil {
 		err = s.withRunAccess(ctx, content.kind, func() error {

@@ -2,12 +2,14 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -245,4 +247,28 @@ func TestRunLosesTheOtherSubjectsOfErasedRowsInRemovedSegments(t *testing.T) {
 			f.ledger.auditDirectory(f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger.set.View(), f.rows)
 		})
 	}
+}
+
+func TestShardSelectorOpensOnlyTheShardsOfATrace(t *testing.T) {
+	runWithStore(t, locatorConfig, Options{}, func(t *testing.T, f *fixture) {
+		set, err := f.manager.OpenSet("/shards", SetOptions{})
+		require.NoError(t, err)
+		shards := make([]Shard, 4)
+		for index := range shards {
+			builder := segment.NewBuilder()
+			builder.Add([]record.Row{{Signal: record.Logs, TraceID: [16]byte{1, byte(index)}}})
+			shards[index] = set.GetShard(fmt.Sprint(index))
+			_, err := shards[index].BuildRun(t.Context(), builder, Range{Through: 1}, watermark.Stamp{}, time.Now())
+			require.NoError(t, err)
+			shards[index].SetCommitted(Range{Through: 1}, false)
+		}
+		settle()
+		selector := set.NewShardSelector(&ShardSelection{Selection: Selection{Signal: record.Logs}, TraceIDs: [][16]byte{{1, 3}, {1, 1}}, View: f.ledger.set.View()})
+		for index, shard := range shards {
+			snapshot, err := selector.OpenSnapshot(shard, 1)
+			if expected := index%2 == 1; err != nil || (snapshot != nil) != expected {
+				t.Fatalf("shard %d: OpenSnapshot() = %v, %v, expected a snapshot: %t", index, snapshot, err, expected)
+			}
+		}
+	})
 }

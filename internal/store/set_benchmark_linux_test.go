@@ -15,7 +15,10 @@ import (
 	"github.com/torvik/tombline/internal/workload"
 )
 
-var benchmarkFileCount = flag.Int("store.files", 12_000, "files in the set of BenchmarkLargeSet")
+var (
+	benchmarkFileCount    = flag.Int("store.files", 12_000, "files in the set of BenchmarkLargeSet")
+	benchmarkLocatorCount = flag.Int("store.locator-segments", 0, "Config.MinLocatorSegmentCount")
+)
 
 // BenchmarkLargeSet restarts a set with as many files as a storage node has on day 30, from a
 // cold page cache, and then erases a burst. Each rider has as many files and rows in each file as
@@ -24,7 +27,7 @@ func BenchmarkLargeSet(b *testing.B) {
 	const filesPerRider, rowsPerRider, ridersPerFile = 43, 800, 8
 	l, directory, groupCount := newLedger(b), b.TempDir(), *benchmarkFileCount/filesPerRider
 	openSet := func() *Set {
-		set, err := NewManager(platform.NewSystemEnv(), l.set, Config{}).OpenSet(directory, SetOptions{})
+		set, err := NewManager(platform.NewSystemEnv(), l.set, Config{MinLocatorSegmentCount: *benchmarkLocatorCount}).OpenSet(directory, SetOptions{})
 		require.NoError(b, err)
 		return set
 	}
@@ -44,6 +47,7 @@ func BenchmarkLargeSet(b *testing.B) {
 			require.NoError(b, err)
 		}
 	}
+	time.Sleep(2 * locatorBuildInterval)
 	require.NoError(b, set.Close())
 	erasedCount := 0
 	eraseRiders := func(count int) {
@@ -63,6 +67,13 @@ func BenchmarkLargeSet(b *testing.B) {
 	b.ReportMetric(time.Since(start).Seconds(), "open-s")
 	waitForSequence(erasedCount)
 	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
+
+	time.Sleep(maxSweepPause)
+	evictDirectory(b, directory)
+	start = time.Now()
+	eraseRiders(1)
+	waitForSequence(erasedCount)
+	b.ReportMetric(time.Since(start).Seconds(), "one-erasure-s")
 
 	evictDirectory(b, directory)
 	burstCount := groupCount * ridersPerFile / 2
