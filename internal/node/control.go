@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/export"
 	"github.com/torvik/tombline/internal/multiraft"
 	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/regroup"
 	"github.com/torvik/tombline/internal/token"
 )
 
@@ -23,6 +24,7 @@ type controllerRole struct {
 	group    *control.Group
 	registry *controller.Service
 	ledger   *erasure.Service
+	rounds   *regroup.Driver
 }
 
 // openControl returns the controller role with a group that is not started yet.
@@ -37,7 +39,10 @@ func (n *node) openControl() (*controllerRole, error) {
 		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, RepairDelay: n.Config.RepairDelay,
 		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() uint64 { return role.ledger.Head() },
 		Layout: n.getLayoutConfig(), ReadExportRound: export.ReadOldestRound, ReadRevocationVersion: token.ReadRevocationVersion,
-		DescribeLedger: func(description *client.Cluster) error { return role.ledger.DescribeLedger(description) },
+		DescribeLedger: func(description *client.Cluster) error {
+			role.rounds.AddPendingWork(description)
+			return role.ledger.DescribeLedger(description)
+		},
 		RecoverLedger: func(ctx context.Context, seenSequence uint64) error {
 			return role.ledger.SkipLostSequences(ctx, seenSequence)
 		},

@@ -12,15 +12,15 @@ import (
 
 func (n *node) registerRegroupDriver(role *controllerRole) {
 	router := routing.NewRouter(n.agent)
-	driver := regroup.NewDriver(n.env, regroup.DriverConfig{
+	role.rounds = regroup.NewDriver(n.env, regroup.DriverConfig{
 		Transport: n.transport, Registry: role.registry, Clock: n.identity.Clock(),
 		Interval: n.Config.RegroupInterval, Delay: n.Config.RegroupDelay, Window: n.Config.GetWindow(), LinkHorizon: n.Config.LinkHorizon,
 		FlushPartition: func(ctx context.Context, id cluster.PartitionID) (uint64, error) {
 			return partition.Flush(ctx, router, n.transport, id)
 		},
 	})
-	control.HandleOnLeader(role.group, regroup.CompactMethod, driver.RequestCompaction)
-	role.group.RunWhileLeader(driver.Run)
+	control.HandleOnLeader(role.group, regroup.CompactMethod, role.rounds.RequestCompaction)
+	role.group.RunWhileLeader(role.rounds.Run)
 }
 
 func (n *node) startRegroupHost() {

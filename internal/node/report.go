@@ -41,6 +41,9 @@ func (n *node) collectReport() cluster.Report {
 		report.Acknowledgements = append(report.Acknowledgements, consumer.Acknowledge()...)
 		consumer.AddToReport(&report)
 	}
+	if n.Config.RegroupInterval > 0 {
+		report.PendingCompactionBytes += report.SpillBytes
+	}
 	// A running node is behind no later completion, since each one waits for it.
 	if report.Serving {
 		n.isServing.Store(true)

@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	// A run beyond maxBuilderBytes, about 2 million lean rows, is sorted in several parts.
-	maxBuilderBytes = 384 << 20
-	// A node builds one run for each coresPerBuild cores at a time, up to maxBuildCount.
+	// A run beyond the weight limit times builderWeightFactor, or 2 million lean rows, is sorted in several parts.
+	builderWeightFactor = 2
+	maxBuilderBytes     = 384 << 20
+	// A node builds one run for each coresPerBuild cores at a time, as far as they fit that size together.
 	coresPerBuild = 3
-	maxBuildCount = 4
 	// minCopyBytesPerSecond extends the timeout of a copy.
 	minCopyBytesPerSecond = 8 << 20
 )
@@ -43,7 +43,7 @@ func (a *attempt) buildRowShards() error {
 	if err != nil {
 		return err
 	}
-	slots := platform.NewSemaphore(min(max(platform.GetCoreCount()/coresPerBuild, 1), maxBuildCount))
+	slots := platform.NewSemaphore(max(min(platform.GetCoreCount()/coresPerBuild, int(a.host.maxWeight)*builderWeightFactor/maxBuilderBytes), 1))
 	for _, index := range indexes {
 		if err := slots.Acquire(a.ctx); err != nil {
 			return err

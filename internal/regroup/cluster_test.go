@@ -43,12 +43,12 @@ const (
 // testNode is one storage node. Partition P has its replicas on nodes P%3+1 and (P+1)%3+1.
 type testNode struct {
 	cluster.View
-	owner                    *testCluster
-	id                       cluster.NodeID
-	machine                  *simnet.Host
-	host                     *Host
-	replicas                 map[cluster.PartitionID]*store.Store
-	isDiskLow, isDiskStalled atomic.Bool
+	owner                                      *testCluster
+	id                                         cluster.NodeID
+	machine                                    *simnet.Host
+	host                                       *Host
+	replicas                                   map[cluster.PartitionID]*store.Store
+	isDiskLow, isDiskStalled, isStorageStalled atomic.Bool
 }
 
 func (n *testNode) LocalID() cluster.NodeID  { return n.id }
@@ -58,7 +58,7 @@ func (*testNode) IsDown(cluster.NodeID) bool { return false }
 func (*testNode) AvailableBytes() uint64     { return 1 << 40 }
 
 func (n *testNode) Intercept(_ simdisk.OperationKind, path string) error {
-	for n.isDiskStalled.Load() && strings.HasPrefix(path, "/shards") {
+	for n.isDiskStalled.Load() && strings.HasPrefix(path, "/shards") || n.isStorageStalled.Load() && strings.HasPrefix(path, "/storage") {
 		time.Sleep(time.Second)
 	}
 	return nil
@@ -163,6 +163,7 @@ func (c *testCluster) startNode(id cluster.NodeID, pageBytes int) {
 	})
 	c.t.Cleanup(func() {
 		n.isDiskStalled.Store(false)
+		n.isStorageStalled.Store(false)
 		require.NoError(c.t, errors.Join(n.host.Close(), shards.Close(), stores.Close()))
 	})
 }

@@ -2,8 +2,12 @@ package regroup
 
 import (
 	"context"
+	"slices"
+	"time"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/status"
 	"github.com/torvik/tombline/internal/transport"
 )
@@ -61,4 +65,24 @@ func (d *Driver) finishCompaction(ctx context.Context, request *compaction, comm
 		d.compaction = nil
 	}
 	return nil
+}
+
+func (d *Driver) noteCommit(sizeBytes int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.lastRoundBytes, d.lastCommitTime = sizeBytes, time.Now()
+}
+
+// AddPendingWork shows on the leader the work that no heartbeat has reported yet, so that
+// a client which polls right after its request does not take the compaction for finished.
+func (d *Driver) AddPendingWork(described *client.Cluster) {
+	leader := slices.IndexFunc(described.Nodes, func(node client.Node) bool { return node.ID == d.Transport.LocalID().String() })
+	if leader < 0 || slices.ContainsFunc(described.Nodes, func(node client.Node) bool { return node.PendingCompactionBytes > 0 }) {
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.compaction != nil || time.Since(d.lastCommitTime) < layout.GracePeriod {
+		described.Nodes[leader].PendingCompactionBytes = max(d.lastRoundBytes, 1)
+	}
 }

@@ -2,6 +2,7 @@ package regroup
 
 import (
 	"context"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -15,11 +16,15 @@ const (
 	// A source reads maxCoreWeight for each of at most two cores in a round. Its slices
 	// take about 1.5 times that, and a join or a builder no more.
 	maxCoreWeight = 192 << 20
+	// On a node with little memory it reads this share of the Go memory limit.
+	weightMemoryDivisor = 12
 	// A segment above 1/partsPerRound of the limit is divided.
 	partsPerRound = 4
 	// maxDescribedPartCount bounds the segments of one partition in a round.
 	maxDescribedPartCount = 512
 	catchUpTimeout        = 2 * time.Second
+	// No stamp is held while a source waits lookaheadTimeout for the segments of a flush.
+	lookaheadTimeout = 20 * time.Second
 	// A lookahead is complete unless it is longer than maxLookaheadRoundCount rounds of its
 	// source, or storage lags. It then ends lookaheadMargin after the newest arrival of the round.
 	maxLookaheadRoundCount = 8
@@ -28,7 +33,9 @@ const (
 	maxClockSkew = 10 * time.Second
 )
 
-func getMaxWeight() int64 { return maxCoreWeight * int64(min(platform.GetCoreCount(), 2)) }
+func getMaxWeight() int64 {
+	return min(maxCoreWeight*int64(min(platform.GetCoreCount(), 2)), debug.SetMemoryLimit(-1)/weightMemoryDivisor)
+}
 
 // openReplica returns a snapshot of a storage replica. It waits for request.MinThrough until deadline.
 func (h *Host) openReplica(ctx context.Context, request replicaRequest, deadline time.Time) (snapshot *store.Snapshot, isCurrent bool, err error) {
@@ -109,14 +116,18 @@ func (h *Host) describeReplica(ctx context.Context, request replicaRequest, maxW
 
 // findLookahead returns the offset through which the source of a partition sends link rows.
 func (h *Host) findLookahead(ctx context.Context, _ cluster.NodeID, request *lookaheadRequest) (*uint64, error) {
-	snapshot, _, err := h.openReplica(ctx, request.replicaRequest, time.Now().Add(catchUpTimeout))
+	snapshot, _, err := h.openReplica(ctx, request.replicaRequest, time.Now().Add(lookaheadTimeout))
 	if err != nil {
 		return nil, err
 	}
 	defer snapshot.Release()
-	through, isFound := selectLookahead(orderParts(snapshot.ListParts(request.Frontier), h.getUptime()), snapshot.Through(), request)
+	parts, intactThrough := orderParts(snapshot.ListParts(request.Frontier), h.getUptime()), max(snapshot.Start(), min(request.Frontier, snapshot.Through()))
+	if len(parts) > 0 {
+		intactThrough = parts[len(parts)-1].Offsets.Through
+	}
+	through, isFound := selectLookahead(parts, intactThrough, request)
 	if !isFound {
-		return nil, status.Errorf(status.Unavailable, "the storage replica of partition %d ends at offset %d, expected at least %d", request.Partition, snapshot.Through(), request.MinThrough)
+		return nil, status.Errorf(status.Unavailable, "the storage replica of partition %d is intact through offset %d, expected at least %d", request.Partition, intactThrough, request.MinThrough)
 	}
 	return &through, nil
 }

@@ -29,9 +29,11 @@ const (
 	targetRoundDuration = 15 * time.Second
 	maxSlowDivisor      = 8
 	maxLimitDivisor     = 1 << 10
-	// A node is avoided after minSuspectCount failures, each within suspectPeriod of the last.
-	minSuspectCount = 2
-	suspectPeriod   = 2 * time.Minute
+	// A node is avoided after minSuspectCount failures without a commit that it has held,
+	// for minSuspectPeriod. Each further failure doubles that, at most maxDoublingCount times.
+	minSuspectCount  = 2
+	minSuspectPeriod = 2 * time.Minute
+	maxDoublingCount = 5
 )
 
 // Registry is the state of the control leader, as controller.Service describes it.
@@ -68,6 +70,9 @@ type Driver struct {
 	// compaction, unless nil, is the last request that is not finished.
 	compaction *compaction
 	requested  platform.Notifier
+	// The sources keep the lastRoundBytes for layout.GracePeriod after lastCommitTime.
+	lastRoundBytes int64
+	lastCommitTime time.Time
 }
 
 // term is the state of a Driver for one leadership.
@@ -229,9 +234,20 @@ func (t *term) adjustLimit(duration time.Duration, isNearLimit bool) {
 
 // listSuspects returns the nodes that have made recent attempts fail, the most frequent first.
 func (t *term) listSuspects() []cluster.NodeID {
-	maps.DeleteFunc(t.suspects, func(_ cluster.NodeID, s suspicion) bool { return time.Since(s.lastFailure) > suspectPeriod })
 	nodes := slices.SortedFunc(maps.Keys(t.suspects), func(first, second cluster.NodeID) int {
 		return cmp.Or(t.suspects[second].failureCount-t.suspects[first].failureCount, cmp.Compare(first, second))
 	})
-	return slices.DeleteFunc(nodes, func(node cluster.NodeID) bool { return t.suspects[node].failureCount < minSuspectCount })
+	return slices.DeleteFunc(nodes, func(node cluster.NodeID) bool {
+		excess := t.suspects[node].failureCount - minSuspectCount
+		return excess < 0 || time.Since(t.suspects[node].lastFailure) > minSuspectPeriod<<min(excess, maxDoublingCount)
+	})
+}
+
+// clearSuspects forgets the failures of the holders of window, which has got a round.
+func (t *term) clearSuspects(window *layout.Window) {
+	for _, placement := range window.AllShards() {
+		for _, holder := range placement.Holders {
+			delete(t.suspects, holder)
+		}
+	}
 }

@@ -64,7 +64,8 @@ type Host struct {
 
 // StartHost serves the calls of the driver and of other hosts.
 func StartHost(env platform.Env, config HostConfig) *Host {
-	h := &Host{HostConfig: config, localID: config.Transport.LocalID(), slot: platform.NewSemaphore(1), maxWeight: getMaxWeight(), maxBuilderBytes: maxBuilderBytes}
+	h := &Host{HostConfig: config, localID: config.Transport.LocalID(), slot: platform.NewSemaphore(1), maxWeight: getMaxWeight()}
+	h.maxBuilderBytes = min(int(h.maxWeight)*builderWeightFactor, maxBuilderBytes)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.sentBytes = promauto.With(env.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "tombline_regroup_sent_bytes_total", Help: "Bytes that the node has sent in rounds, also to itself.",

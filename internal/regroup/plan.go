@@ -132,8 +132,13 @@ func (p *plan) selectSources(input *planInput) error {
 			loads[node]++
 		}
 	}
-	getPenalty := func(c candidate) byte {
-		return 4*codec.EncodeBool(c.IsCorrupt) + 2*codec.EncodeBool(!c.IsCurrent) + codec.EncodeBool(slices.Contains(input.suspects, c.node))
+	getPenalty := func(c candidate) int {
+		penalty := (len(input.suspects) + 1) * int(2*codec.EncodeBool(c.IsCorrupt)+codec.EncodeBool(!c.IsCurrent))
+		// The catalog avoids the first suspect too, so that a cut link loses one of its ends.
+		if rank := slices.Index(input.suspects, c.node); rank >= 0 {
+			penalty += len(input.suspects) - rank
+		}
+		return penalty
 	}
 	for partition, candidates := range byPartition {
 		if len(candidates) == 0 {

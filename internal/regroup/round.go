@@ -83,7 +83,7 @@ func (d *Driver) flushPartitions(ctx context.Context, partitionCount int) ([]uin
 // setLookaheads completes the ranges of next. Their rows were logged before the flush that
 // returned flushed, so that covers whatever was acknowledged before one of them was sent.
 func (d *Driver) setLookaheads(ctx context.Context, next *plan, flushed []uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	ctx, cancel := context.WithTimeout(ctx, lookaheadTimeout+prepareTimeout)
 	defer cancel()
 	newestOrder := slices.Max(next.orders)
 	_, err := callConcurrently(ctx, len(next.ranges), func(ctx context.Context, partition int) (*uint64, error) {
@@ -132,6 +132,8 @@ func (t *term) runRound(ctx context.Context, current *layout.Layout, next *plan,
 	if _, err := t.Registry.CommitRound(ctx, commit); err != nil {
 		return err
 	}
+	t.clearSuspects(registered.FindOpenWindow())
+	t.noteCommit(next.sizeBytes)
 	t.noteRegrouped(next, flushed, flushedAt)
 	t.adjustLimit(time.Since(startedAt), slices.ContainsFunc(results, func(outcome *result) bool { return outcome.IsNearLimit }))
 	t.rounds.WithLabelValues("committed").Inc()

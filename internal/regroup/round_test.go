@@ -8,12 +8,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/codec"
 	"github.com/torvik/tombline/internal/layout"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/subject"
+	"github.com/torvik/tombline/internal/tombstone"
 	"github.com/torvik/tombline/internal/wire"
 )
 
@@ -265,6 +268,61 @@ func TestLinksExpireOnlyBehindEveryPartition(t *testing.T) {
 		c.advanceTime(time.Hour)
 		if _, err := c.term.runStep(t.Context()); err != nil || c.term.notedUptime != arrival {
 			t.Fatalf("runStep() = %v and noted %v, expected %v", err, c.term.notedUptime, arrival)
+		}
+	})
+}
+
+func TestRoundsAvoidACutLink(t *testing.T) {
+	for seed := range uint64(3) {
+		runWithCluster(t, seed, func(_ *testing.T, c *testCluster) {
+			c.logRandomBatches(20)
+			c.network.Partition([]string{getHostName(c.nodes[seed].id)}, []string{getHostName(c.nodes[(seed+1)%nodeCount].id)})
+			c.compact()
+			c.requireAllRegrouped()
+		})
+	}
+}
+
+func TestCompactionIsPendingBeforeAnyHeartbeat(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		requirePending := func(expected bool) {
+			t.Helper()
+			described := &client.Cluster{Nodes: []client.Node{{ID: cluster.NodeID(driverID).String()}}}
+			if c.term.AddPendingWork(described); described.Nodes[0].PendingCompactionBytes > 0 != expected {
+				t.Fatalf("%d bytes are pending, expected some: %t", described.Nodes[0].PendingCompactionBytes, expected)
+			}
+		}
+		c.logRandomBatches(1)
+		_, err := c.term.RequestCompaction(t.Context(), 0, nil)
+		require.NoError(t, err)
+		requirePending(true)
+		c.compact()
+		requirePending(true)
+		c.advanceTime(layout.GracePeriod)
+		requirePending(false)
+	})
+}
+
+func TestRoundAppliesRulesThatItsSourcesLack(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		c.logBatch([]modelRecord{{trace: 1}, {trace: 2}, {trace: 3}}, nil)
+		_, err := c.term.flushPartitions(t.Context(), partitionCount)
+		require.NoError(t, err)
+		for _, n := range c.nodes {
+			n.isStorageStalled.Store(true)
+		}
+		rules, _, err := c.tombstones.View().Matcher().Rules().Extend(subject.Rules{Keys: []subject.KeyRule{{Key: "badge"}}})
+		require.NoError(t, err)
+		require.NoError(t, c.tombstones.Apply(tombstone.Delta{Through: 1, RuleChanges: []tombstone.RuleChange{{Sequence: 1, Rules: rules}}}))
+		// The first erasure precedes the round, and the second needs the index of the run.
+		for index, value := range []string{"b1", "b2"} {
+			digest, err := c.tombstones.View().Matcher().DigestSubject("badge", value)
+			require.NoError(t, err)
+			c.applyTombstone(digest)
+			c.compact()
+			if rows := c.readShards(0, record.Traces, record.Logs); len(rows) != 2-index {
+				t.Fatalf("the shards have %d rows, expected %d", len(rows), 2-index)
+			}
 		}
 	})
 }

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"math/bits"
+	"runtime/debug"
 	"sync"
 	"time"
 	"unsafe"
@@ -18,6 +19,8 @@ const (
 	minFilterBlockCount = 256
 	// coreFilterBytes for each of 8 cores hold 600 million link rows, which is 13 hours of a full node.
 	coreFilterBytes = 128 << 20
+	// Filters take at most this share of the Go memory limit.
+	filterMemoryDivisor = 10
 	// maxFilterIdleTime is the time without a lookup after which a filter yields its memory to another.
 	maxFilterIdleTime = 10 * time.Minute
 )
@@ -112,7 +115,7 @@ func (c *linkFilters) reserveLocked(sizeBytes int) bool {
 			c.removeLocked(file)
 		}
 	}
-	if c.sizeBytes+sizeBytes > coreFilterBytes*platform.GetCoreCount() {
+	if c.sizeBytes+sizeBytes > min(coreFilterBytes*platform.GetCoreCount(), int(debug.SetMemoryLimit(-1)/filterMemoryDivisor)) {
 		return false
 	}
 	if c.sizeBytes += sizeBytes; c.byFile == nil {
