@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -82,10 +83,11 @@ type auditor struct {
 	Options
 	matchers []*subjectMatcher
 	values   *valueSet
-	// mutex guards occurrences, and the counts and the files of report.
-	mutex       sync.Mutex
-	report      Report
-	occurrences occurrenceTable
+	// mutex guards occurrences, exemptFingerprints, and the counts and the files of report.
+	mutex              sync.Mutex
+	report             Report
+	occurrences        occurrenceTable
+	exemptFingerprints map[uint64]bool
 }
 
 // Run audits every file in options.DataDirectory, which may also be above or within
@@ -103,14 +105,23 @@ func Run(options Options) (*Report, error) {
 	if a.matchers, err = loadMatchers(options, a.report.DataDirectories); err != nil {
 		return nil, err
 	}
+	// A locator run has no rows, so it needs the exempt values of all other files.
+	var locatorAudits []func() error
+	a.exemptFingerprints = map[uint64]bool{}
 	var files errgroup.Group
 	files.SetLimit(min(runtime.GOMAXPROCS(0), maxConcurrentFileCount))
 	err = a.walkTree(nil, func(path string, elements []string, isDirectory bool) {
-		if !isDirectory {
-			files.Go(func() error { return wrapAuditError(path, a.auditFile(path, elements)) })
+		audit := func() error { return wrapAuditError(path, a.auditFile(path, elements)) }
+		if a.isLocatorRun(path) {
+			locatorAudits = append(locatorAudits, audit)
+		} else if !isDirectory {
+			files.Go(audit)
 		}
 	})
 	err = errors.Join(err, files.Wait())
+	for _, audit := range locatorAudits {
+		err = errors.Join(err, audit())
+	}
 	slices.SortFunc(a.report.Files, func(a, b FileMatches) int { return strings.Compare(a.Path, b.Path) })
 	a.report.Occurrences = a.occurrences.listSorted()
 	return &a.report, err
@@ -240,7 +251,8 @@ func (a *auditor) auditFile(path string, elements []string) error {
 	}
 	var err error
 	// A locator run can be larger than the memory, and the other audits read a whole file.
-	if strings.HasSuffix(strings.TrimSuffix(path, platform.TemporarySuffix), locator.FileSuffix) && (a.isBelow(path, datadir.Storage) || a.isBelow(path, datadir.Shards)) {
+	if a.isLocatorRun(path) {
+		isExempt = maps.Clone(a.exemptFingerprints)
 		err = locator.AuditFile(a.FS, path, visitIndexEntry)
 	} else {
 		err = auditRecords()
@@ -256,6 +268,7 @@ func (a *auditor) auditFile(path string, elements []string) error {
 		a.occurrences.add(occurrence)
 		a.report.OccurrenceCount += occurrence.Count
 	}
+	maps.Copy(a.exemptFingerprints, isExempt)
 	a.report.FileCount++
 	a.report.DecodedRecordCount += decodedCount
 	if matches.sum() > 0 {
@@ -263,4 +276,8 @@ func (a *auditor) auditFile(path string, elements []string) error {
 		a.report.Files = append(a.report.Files, matches)
 	}
 	return err
+}
+
+func (a *auditor) isLocatorRun(path string) bool {
+	return strings.HasSuffix(strings.TrimSuffix(path, platform.TemporarySuffix), locator.FileSuffix) && (a.isBelow(path, datadir.Storage) || a.isBelow(path, datadir.Shards))
 }

@@ -1,13 +1,17 @@
 package inspect
 
 import (
+	"errors"
+	"maps"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/locator"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/require"
+	"github.com/torvik/tombline/internal/security"
 	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/tombstone"
 )
@@ -50,5 +54,25 @@ func TestRulesApplyAboveAndWithinADataDirectory(t *testing.T) {
 		if err != nil || report.MatchCount != expectedCount {
 			t.Errorf("Run(%s) = %+v, %v, expected %d matches", path, report, err, expectedCount)
 		}
+	}
+}
+
+func TestLocatorEntryMatchesUnlessItsValueIsExempt(t *testing.T) {
+	const path = "/data/shards/1.loc.tmp"
+	a := &auditor{Options: Options{FS: vfs.NewMem(), DataDirectory: "/data", Subjects: []Subject{{Key: "user.id", Value: "r-1"}}}, exemptFingerprints: map[uint64]bool{}}
+	var err error
+	a.matchers, err = loadMatchers(a.Options, nil)
+	require.NoError(t, errors.Join(err, platform.CreateDirectory(a.FS, "/data/shards")))
+	a.Secret, a.report.DataDirectories = new(security.Secret), []string{"/data"}
+	fingerprint := slices.Min(slices.Collect(maps.Keys(a.matchers[0].fingerprints)))
+	file, err := a.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	writer := locator.NewWriter(file, locator.Subjects, 0, []uint64{1}, 1, []locator.Source{func(dst []locator.Entry, _, _ uint64) ([]locator.Entry, error) {
+		return append(dst, locator.NewEntry(fingerprint, 0)), nil
+	}})
+	require.NoError(t, errors.Join(writer.WriteStep(), a.auditFile(path, nil)))
+	a.exemptFingerprints[fingerprint] = true
+	if err := a.auditFile(path, nil); err != nil || a.report.MatchCount != 1 {
+		t.Fatalf("two audits found %d matches and %v, expected 1 by the first", a.report.MatchCount, err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torvik/tombline/internal/locator"
 	"github.com/torvik/tombline/internal/platform"
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/require"
@@ -84,4 +85,39 @@ func BenchmarkLargeSet(b *testing.B) {
 	waitForSequence(erasedCount)
 	b.ReportMetric(float64(burstCount)/time.Since(start).Seconds(), "erasures/s")
 	b.ReportMetric((getCPUTime(b)-startCPU).Seconds()*1000/float64(burstCount*filesPerRider), "cpu-ms/file")
+}
+
+// BenchmarkLocator covers 32 runs of 400,000 rows one at a time, and reports the CPU time of that and of the merges.
+func BenchmarkLocator(b *testing.B) {
+	l, rows, builder := newLedger(b), newSource(b, workload.Config{Seed: 1, Profile: workload.Profile(*benchmarkProfile)}), segment.NewBuilder()
+	// The set runs no task.
+	set, _, err := NewManager(platform.NewSystemEnv(), l.set, Config{MinLocatorSegmentCount: 1}).loadSet(b.TempDir(), SetOptions{})
+	require.NoError(b, err)
+	defer set.Close()
+	var cpuTimes [locator.KindCount]time.Duration
+	var rowCount float64
+	for index := range 32 {
+		for builder.Reset(); builder.RowCount() < 400_000; {
+			builder.Add(rows.nextBatch(l.set.View()))
+		}
+		run, err := set.GetShard(fmt.Sprint(index)).BuildRun(b.Context(), builder, Range{Through: 1}, watermark.Stamp{}, time.Now())
+		require.NoError(b, err)
+		rowCount += float64(run.RowCount)
+		for kind := range locator.KindCount {
+			start := getCPUTime(b)
+			set.locator.nextBuildTimes[kind] = time.Time{}
+			for delay := time.Duration(0); delay == 0; require.NoError(b, err) {
+				delay, err = set.runLocator(b.Context(), kind)
+			}
+			cpuTimes[kind] += getCPUTime(b) - start
+		}
+	}
+	for kind := range locator.KindCount {
+		var entryCount int64
+		for _, r := range set.listRunsLocked(kind) {
+			entryCount += r.liveEntryCount
+		}
+		b.ReportMetric(float64(cpuTimes[kind])/rowCount, fmt.Sprint(kind, "-ns/row"))
+		b.ReportMetric(float64(entryCount)/rowCount, fmt.Sprint(kind, "/row"))
+	}
 }
