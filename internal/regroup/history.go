@@ -179,6 +179,9 @@ func (h *Host) readHistory(ctx context.Context, _ cluster.NodeID, request *histo
 	err = snapshot.ScanLinks(ctx, store.LinkSelection{Traces: request.digests}, new(store.PageBuffer), func(rows []record.Row, _ store.Range) error {
 		for index := range rows {
 			row := &rows[index]
+			if row.Position.Partition != 0 {
+				continue // It is one of traceTable.appendDisplacedRows.
+			}
 			if _, err := view.CheckRow(row); err != nil {
 				return err
 			}

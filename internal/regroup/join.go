@@ -131,6 +131,11 @@ func (a *attempt) runJoin(linkShard uint32, j *join) error {
 				j.table.fillLinkRow(&rows[index], j.table.findTrace(&batch[index]), a.Round, a.OldestArrival)
 			}
 			builder.Add(rows[:len(batch)])
+			for index := 0; index < len(batch) && len(j.table.displaced) > 0; index++ {
+				if j.table.displaced[batch[index]] != nil {
+					builder.Add(j.table.appendDisplacedRows(nil, rows[index]))
+				}
+			}
 		}
 		digests = digests[count:]
 		builder.Pace()

@@ -170,10 +170,17 @@ func (c *testCluster) checkAgainstModel() {
 	for _, row := range c.readShards(rank, record.Traces, record.Logs) {
 		rows[row.Position] = append(rows[row.Position], row)
 	}
+	linkedRiders := map[record.TraceDigest][]int{}
 	for _, row := range c.readShards(rank, record.Links) {
-		links[row.TraceID] = append(links[row.TraceID], row)
+		if linkedRiders[row.TraceID] = append(linkedRiders[row.TraceID], listRiders(row.Owners)...); row.Position.Partition == 0 {
+			links[row.TraceID] = append(links[row.TraceID], row)
+		}
 	}
 	for _, r := range c.records {
+		digest := c.tombstones.View().Digester().DigestTrace(new(getTraceID(r.trace)))
+		if r.round != 0 && r.trace != 0 && r.rider != 0 && !slices.Contains(linkedRiders[digest], r.rider) {
+			t.Fatalf("no link row has the rider of %+v, so discovery would leave it in the source", r)
+		}
 		owners, isShared := c.listOwners(r.trace, r.visibleCount)
 		stored := rows[r.position]
 		if delete(rows, r.position); r.round == 0 || c.isErased(r.rider) || r.rider == 0 && slices.ContainsFunc(owners, c.isErased) {
@@ -188,7 +195,7 @@ func (c *testCluster) checkAgainstModel() {
 		if r.trace == 0 {
 			continue
 		}
-		traceLinks := links[c.tombstones.View().Digester().DigestTrace(&stored[0].TraceID)]
+		traceLinks := links[digest]
 		if !slices.ContainsFunc(traceLinks, func(row record.Row) bool {
 			return row.Position.Offset == uint64(r.round) && slices.Equal(listRiders(row.Owners), owners) && link.IsShared(row.Owners, c.getOwner(0).Key) == isShared
 		}) {

@@ -2,6 +2,8 @@ package regroup
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -26,6 +28,8 @@ type traceTable struct {
 	traces []traceState
 	// owners holds the owner lists. A list that changes is appended again.
 	owners, scratch []record.Owner
+	// displaced holds the subjects of the partitions' link rows that a shared marker has replaced.
+	displaced map[record.TraceDigest]map[record.Owner]struct{}
 	// loadedBits keeps the compiler from removing the loads of prefetch.
 	loadedBits uint64
 	// hasHistory is set once a trace has a roundSpan.
@@ -41,7 +45,9 @@ type traceState struct {
 	roundSpan uint32
 }
 
-func newTraceTable() *traceTable { return &traceTable{slots: make([]uint64, minSlotCount)} }
+func newTraceTable() *traceTable {
+	return &traceTable{slots: make([]uint64, minSlotCount), displaced: map[record.TraceDigest]map[record.Owner]struct{}{}}
+}
 
 func (t *traceTable) getHomeSlot(hash uint64) uint64 {
 	index, _ := bits.Mul64(hash&^math.MaxUint32, uint64(len(t.slots)))
@@ -109,10 +115,29 @@ func (t *traceTable) getOwners(trace *traceState) []record.Owner {
 	return t.owners[trace.ownerStart:trace.ownerEnd]
 }
 
-func (t *traceTable) setOwners(trace *traceState, owners []record.Owner) {
+// setOwners replaces the owner list of trace with owners, into which that list and added were merged.
+func (t *traceTable) setOwners(trace *traceState, owners, added []record.Owner) {
+	for _, marker := range owners {
+		if link.GetKind(marker) == link.Shared {
+			t.addDisplaced(trace, marker.Key, t.getOwners(trace))
+			t.addDisplaced(trace, marker.Key, added)
+		}
+	}
 	if t.scratch = owners; !slices.Equal(owners, t.getOwners(trace)) {
 		trace.ownerStart, t.owners = uint32(len(t.owners)), append(t.owners, owners...)
 		trace.ownerEnd = uint32(len(t.owners))
+	}
+}
+
+func (t *traceTable) addDisplaced(trace *traceState, key record.KeyID, owners []record.Owner) {
+	for _, owner := range owners {
+		if owner.Key != key || link.GetKind(owner) != link.Subject {
+			continue
+		}
+		if t.displaced[trace.digest] == nil {
+			t.displaced[trace.digest] = map[record.Owner]struct{}{}
+		}
+		t.displaced[trace.digest][owner] = struct{}{}
 	}
 }
 
@@ -130,7 +155,7 @@ func (trace *traceState) noteArrival(owners []record.Owner, arrivalSeconds uint3
 // addLink adds a link row of a partition.
 func (t *traceTable) addLink(trace *traceState, owners []record.Owner, arrivalSeconds uint32) {
 	trace.noteArrival(owners, arrivalSeconds)
-	t.setOwners(trace, link.MergeOwners(append(t.scratch[:0], t.getOwners(trace)...), owners))
+	t.setOwners(trace, link.MergeOwners(append(t.scratch[:0], t.getOwners(trace)...), owners), owners)
 }
 
 // addHistory adds the newest link row of trace in the link shards, after all other link rows. Its
@@ -144,7 +169,7 @@ func (t *traceTable) addHistory(trace *traceState, previous *historyRow, round l
 	}
 	trace.noteArrival(previous.owners, previous.arrivalSeconds)
 	trace.roundSpan, t.hasHistory = uint32(min(round-previous.firstRound, math.MaxUint32)), true
-	t.setOwners(trace, merged)
+	t.setOwners(trace, merged, nil)
 }
 
 // fillLinkRow sets the fields that the link row of trace has in round. A link tombstone must not
@@ -156,6 +181,20 @@ func (t *traceTable) fillLinkRow(row *record.Row, trace *traceState, round layou
 		seconds = uint64(trace.pendingSeconds)
 	}
 	row.Time, row.Position = seconds*uint64(time.Second), record.Position{Offset: uint64(round), Ordinal: trace.roundSpan}
+}
+
+// appendDisplacedRows appends link rows with the displaced subjects of the trace of row, a result of
+// fillLinkRow. Sources and abandoned runs still have those subjects, and lose one only by a link
+// tombstone, so discovery must find it here. Position.Partition numbers these rows from 1.
+func (t *traceTable) appendDisplacedRows(dst []record.Row, row record.Row) []record.Row {
+	subjects := slices.SortedFunc(maps.Keys(t.displaced[row.TraceID]), func(first, second record.Owner) int {
+		return cmp.Or(cmp.Compare(first.Key, second.Key), bytes.Compare(first.Digest[:], second.Digest[:]))
+	})
+	for row.Owners = range slices.Chunk(subjects, link.MaxValueCount) {
+		row.Position.Partition++
+		dst = append(dst, row)
+	}
+	return dst
 }
 
 // listDigests returns the sorted digests. The insertion sort takes linear time, because the hash is keyed.
