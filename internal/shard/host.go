@@ -61,6 +61,8 @@ type Host struct {
 	// mutex is taken before the locks of set, and is not held during I/O.
 	mutex  sync.Mutex
 	shards map[layout.ShardID]*heldShard
+	// heldWindows caches the chains that OpenShards needs.
+	heldWindows map[layout.WindowID]heldWindow
 	// scheduled holds the shards that have a job.
 	scheduled map[layout.ShardID]*heldShard
 	reports   map[layout.ShardID]layout.ShardReport
@@ -78,7 +80,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	h := &Host{
-		config: config, logger: env.Logger, set: set, cancel: cancel,
+		config: config, logger: env.Logger, set: set, cancel: cancel, heldWindows: map[layout.WindowID]heldWindow{},
 		shards: map[layout.ShardID]*heldShard{}, scheduled: map[layout.ShardID]*heldShard{}, reports: map[layout.ShardID]layout.ShardReport{},
 	}
 	for _, name := range set.ListShardNames() {
