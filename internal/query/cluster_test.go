@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/torvik/tombline/internal/cluster"
 	"github.com/torvik/tombline/internal/layout"
@@ -98,6 +99,8 @@ type testCluster struct {
 	// offsets holds the last offset of each partition.
 	offsets []uint64
 	layout  layout.Layout
+	// fileReadCount counts the calls of ReadAt on all nodes.
+	fileReadCount atomic.Int64
 }
 
 var testEpoch = time.Unix(1_800_000_000, 0)
@@ -134,7 +137,12 @@ func getHostName(id cluster.NodeID) string { return fmt.Sprintf("n%d", uint64(id
 
 func (c *testCluster) addNode(id cluster.NodeID, secret security.Secret, storeConfig store.Config) {
 	n := &testNode{id: id, cluster: c, host: c.network.AddHost(getHostName(id)), storage: map[cluster.PartitionID]*store.Store{}, spills: map[cluster.PartitionID]*store.Store{}}
-	env := n.host.NewEnv(vfs.NewMem())
+	env := n.host.NewEnv(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			c.fileReadCount.Add(1)
+		}
+		return nil
+	})))
 	var err error
 	n.tombstones, err = tombstone.Open(env, "/tombstones", [32]byte{1})
 	require.NoError(c.t, err)
