@@ -1,6 +1,7 @@
 package query
 
 import (
+	"sync"
 	"context"
 	"fmt"
 
@@ -42,6 +43,9 @@ func (c *rowCounter) addTo(s *scan) error {
 	return s.takeGroups(&c.grouper.groups)
 }
 
+// tallyPool holds empty tallies. Growing a new one to 4,000 services costs more than counting ten runs.
+var tallyPool = sync.Pool{New: func() any { return new(store.Tally) }}
+
 // count lets the store tally rows from the count index or by dictionary ID where it
 // can, and then evaluates each distinct value once.
 func (s *scan) count(ctx context.Context, plans []plannedPart) error {
@@ -71,7 +75,7 @@ func (s *scan) count(ctx context.Context, plans []plannedPart) error {
 		return err
 	}
 	return s.runWorkers(ctx, len(plans), func() worker {
-		counter, tally := s.newRowCounter(), new(store.Tally)
+		counter, tally := s.newRowCounter(), tallyPool.Get().(*store.Tally)
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
 				counter.beginPage()
@@ -83,7 +87,9 @@ func (s *scan) count(ctx context.Context, plans []plannedPart) error {
 				})
 			},
 			finish: func() error {
-				if s.services.TakeServices(tally); s.services.MeasureServices() >= maxWorkerGroupBytes {
+				s.services.TakeServices(tally)
+				tallyPool.Put(tally)
+				if s.services.MeasureServices() >= maxWorkerGroupBytes {
 					if err := s.countServices(); err != nil {
 						return err
 					}
