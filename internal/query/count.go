@@ -1,9 +1,9 @@
 package query
 
 import (
-	"sync"
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/torvik/tombline/internal/record"
 	"github.com/torvik/tombline/internal/store"

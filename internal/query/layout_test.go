@@ -2,10 +2,12 @@ package query
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/torvik/tombline/internal/cluster"
@@ -36,6 +38,37 @@ func TestRowsOfPartitionsAndShardsAreReadOnce(t *testing.T) {
 		// The spill now starts below the frontier.
 		c.commitRound()
 		c.checkAllSpans()
+	})
+}
+
+func TestCursorSurvivesCommits(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.addSegments(2, 2)
+		expected := formatModel(c.selectRows(record.Traces, nil))
+		request := SearchRequest{Query: Query{Signal: record.Traces}, Limit: 97}
+		first, err := c.engine.Search(context.Background(), c.getView(), request)
+		require.NoError(c.t, err)
+		c.openWindow(4)
+		c.commitRound()
+		c.dropRegroupedRows()
+		request.From = first.Next
+		c.requireLines("pages", append(formatRows(first.Rows), c.searchAll(request)...), expected)
+	})
+}
+
+func TestLargeTargetWaitsForASlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := &rowStream{visit: func([]record.Row) error { return nil }, reportOutage: func(string, error) {}, largeSlots: platform.NewSemaphore(1)}
+		first, second := &targetStream{rowStream: stream, lock: platform.NewSemaphore(1)}, &targetStream{rowStream: stream, lock: platform.NewSemaphore(1)}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		rows := make([]record.Row, 1)
+		require.NoError(t, first.visitRows(ctx, rows, largeTargetRowCount+1))
+		require.NoError(t, first.visitRows(ctx, rows, largeTargetRowCount+2))
+		require.NoError(t, second.visitRows(ctx, rows, largeTargetRowCount))
+		if err := second.visitRows(ctx, rows, largeTargetRowCount+1); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("visitRows() = %v while another target has the only slot, expected a timeout", err)
+		}
 	})
 }
 
