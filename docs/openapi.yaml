@@ -631,7 +631,7 @@ components:
         filters: {type: array, items: {$ref: "#/components/schemas/Filter"}, description: "All must match."}
         limit: {type: integer, format: int64, description: "1 to 10,000. The default is 100."}
         cursor: {type: string, nullable: true}
-        allow_partial: {type: boolean, description: "Answer without the partitions that cannot be read."}
+        allow_partial: {type: boolean, description: "Answer without the partitions and shards that cannot be read."}
     QueryResponse:
       type: object
       required: [records, next_cursor, partial]
@@ -640,6 +640,7 @@ components:
         next_cursor: {type: string, nullable: true, description: "Null on the last page. An earlier page can be short or empty."}
         partial: {type: boolean}
         missing_partitions: {type: array, items: {type: integer, format: int64}}
+        missing_shards: {type: array, maxItems: 1000, items: {type: string}, description: "Unreadable shards. With one, missing_partitions lists every partition."}
     Record:
       type: object
       description: One span, log record or data point. records.md lists the fields of each signal.
@@ -668,6 +669,7 @@ components:
         groups: {type: array, items: {$ref: "#/components/schemas/CountGroup"}}
         partial: {type: boolean}
         missing_partitions: {type: array, items: {type: integer, format: int64}}
+        missing_shards: {type: array, maxItems: 1000, items: {type: string}, description: "Unreadable shards. With one, missing_partitions lists every partition."}
     CountGroup:
       type: object
       required: [keys, time, count]

@@ -86,7 +86,9 @@ func (o *queryOptions) runQuery(command *cobra.Command, apiClient *client.Client
 }
 
 func warnIfPartial(command *cobra.Command, coverage client.Coverage) {
-	if coverage.Partial {
+	if len(coverage.MissingShards) > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: the answer lacks the shards %v, which have records of every partition.\n", coverage.MissingShards)
+	} else if coverage.Partial {
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: the answer lacks the partitions %v.\n", coverage.MissingPartitions)
 	}
 }

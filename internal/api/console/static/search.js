@@ -31,7 +31,8 @@ const layouts = {
 };
 
 function renderPartialNotice(answer) {
-  return answer.partial && createNotice("warning", "This answer is incomplete.", h("p", `These partitions could not be read: ${answer.missing_partitions.join(", ")}.`));
+  const [kind, missing] = answer.missing_shards ? ["shards", answer.missing_shards] : ["partitions", answer.missing_partitions];
+  return answer.partial && createNotice("warning", "This answer is incomplete.", h("p", `These ${kind} could not be read: ${missing.join(", ")}.`));
 }
 
 function renderCounts(page, selection, selectRange) {
