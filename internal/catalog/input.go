@@ -24,6 +24,8 @@ type Config struct {
 	CopyCount int
 	// RoundInterval is 0 if no rounds run.
 	RoundInterval, Window, LinkHorizon, Retention time.Duration
+	// MinRunRowCount, unless 0, replaces minRunRowCount.
+	MinRunRowCount int64
 }
 
 // NodeReport is the part of the heartbeat of a storage node that concerns its shards.

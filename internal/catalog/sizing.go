@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -37,13 +38,13 @@ func sumSizes(shards []layout.Shard) (sizeBytes int64) {
 }
 
 // countWorkers returns the number of nodes, at most nodeCount, that should share round.
-func countWorkers(round Registration, nodeCount int) int {
-	return max(1, min(nodeCount, int(round.RowCount/minRunRowCount)))
+func (i *Input) countWorkers(round Registration, nodeCount int) int {
+	return max(1, min(nodeCount, int(round.RowCount/cmp.Or(i.MinRunRowCount, minRunRowCount))))
 }
 
 // countRuns returns the number of row shards that round needs by itself.
-func countRuns(round Registration, nodeCount int) int {
-	return min(maxShardCount, max(countWorkers(round, nodeCount), divideUp(round.RowCount, targetRunRowCount), divideUp(round.SizeBytes, targetRunBytes)))
+func (i *Input) countRuns(round Registration, nodeCount int) int {
+	return min(maxShardCount, max(i.countWorkers(round, nodeCount), divideUp(round.RowCount, targetRunRowCount), divideUp(round.SizeBytes, targetRunBytes)))
 }
 
 // countShards returns the size of a window that starts with round. previous may be nil.
@@ -55,13 +56,13 @@ func (i *Input) countShards(round Registration, previous *layout.Window, nodeCou
 	}
 	roundCount := float64(i.Window) / float64(max(period, i.RoundInterval, 1))
 	blockCount := roundCount * max(float64(typical.RowCount)/targetBlockRowCount, float64(typical.SizeBytes)/targetShardBytes)
-	rowShardCount = max(countRuns(round, nodeCount), countRuns(typical, nodeCount), int(math.Ceil(min(blockCount, maxShardCount))))
+	rowShardCount = max(i.countRuns(round, nodeCount), i.countRuns(typical, nodeCount), int(math.Ceil(min(blockCount, maxShardCount))))
 	if rowShardCount > nodeCount {
 		// Every node builds the same number of runs.
 		rowShardCount = min(maxShardCount, nodeCount*divideUp(int64(rowShardCount), int64(nodeCount)))
 	}
 
-	linkShardCount = max(countWorkers(round, nodeCount), countWorkers(typical, nodeCount))
+	linkShardCount = max(i.countWorkers(round, nodeCount), i.countWorkers(typical, nodeCount))
 	if previous != nil {
 		// With an unchanged count, the earlier link rows of a trace are on the node that joins it.
 		if kept := len(previous.Shards[layout.LinkShard]); 2*linkShardCount <= 3*kept && kept <= 4*linkShardCount {
@@ -79,7 +80,7 @@ func (i *Input) isOutgrown(window *layout.Window, round Registration) bool {
 			return true
 		}
 	}
-	return countRuns(round, i.countAcceptingNodes()) > 2*len(window.Shards[layout.RowShard])
+	return i.countRuns(round, i.countAcceptingNodes()) > 2*len(window.Shards[layout.RowShard])
 }
 
 // mustCloseWindow reports whether a window is open that is old or large, has a node that takes

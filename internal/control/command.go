@@ -139,6 +139,8 @@ func RegisterCommand[Request, Response any](g *Group, name string, apply func(tx
 // status.NotLeader. In the second case, and if ctx ends, the command may still commit.
 func (c Command[Request, Response]) Propose(ctx context.Context, request *Request) (*Response, error) {
 	g := c.group
+	g.env.BeginStep(c.name)
+	defer g.env.EndStep(c.name)
 	current, err := g.getLeadership()
 	if err != nil {
 		return nil, err

@@ -30,6 +30,9 @@ func (s *Service) GetLayoutVersion() (layout.Version, error) {
 // open. The error is status.Conflict if registration.After is outdated, and status.Unavailable
 // or status.NotLeader if no round can start now.
 func (s *Service) RegisterRound(ctx context.Context, registration catalog.Registration) (*layout.Layout, error) {
+	const step = "layout.register_round"
+	s.env.BeginStep(step)
+	defer s.env.EndStep(step)
 	return s.updateLayout(ctx, func(input catalog.Input) (*catalog.Delta, error) {
 		return catalog.RegisterRound(input, registration, s.Completed())
 	})
@@ -38,6 +41,9 @@ func (s *Service) RegisterRound(ctx context.Context, registration catalog.Regist
 // CommitRound moves the frontier. The error is status.Conflict if the round must be repeated.
 // After another error it may have committed: register the next one after Layout().Committed.
 func (s *Service) CommitRound(ctx context.Context, commit *catalog.Commit) (*layout.Layout, error) {
+	const step = "layout.commit_round"
+	s.env.BeginStep(step)
+	defer s.env.EndStep(step)
 	return s.updateLayout(ctx, func(input catalog.Input) (*catalog.Delta, error) { return catalog.CommitRound(input, commit) })
 }
 

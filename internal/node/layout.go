@@ -18,7 +18,7 @@ func (n *node) openLayouts() {
 func (n *node) getLayoutConfig() catalog.Config {
 	return catalog.Config{
 		CopyCount: n.Config.StorageCopies, RoundInterval: n.Config.RegroupInterval, Window: n.Config.GetWindow(),
-		LinkHorizon: n.Config.LinkHorizon, Retention: n.Config.Retention,
+		LinkHorizon: n.Config.LinkHorizon, Retention: n.Config.Retention, MinRunRowCount: n.MinRunRowCount,
 	}
 }
 

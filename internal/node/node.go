@@ -50,6 +50,9 @@ type Options struct {
 	SecretMarkerPath string
 	// TombstoneFlushCount is tombstone.Options.FlushCount.
 	TombstoneFlushCount int
+	// MinRunRowCount is that of catalog.Config, and MinLocatorSegmentCount that of store.Config.
+	MinRunRowCount         int64
+	MinLocatorSegmentCount int
 }
 
 // node is one run of a node, from joining to closing.

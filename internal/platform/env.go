@@ -32,6 +32,23 @@ type Env struct {
 	// Fail stops the node after an error that makes its durable state unknown,
 	// such as a failed fsync. It may return; the caller then acknowledges nothing.
 	Fail func(error)
+	// ObserveStep, unless nil, is called before and after each peer method and control
+	// command, on its goroutine, so that a simulation can inject a fault there.
+	ObserveStep func(name string, isFinished bool)
+}
+
+// BeginStep reports the start of the step name to e.ObserveStep.
+func (e *Env) BeginStep(name string) {
+	if e.ObserveStep != nil {
+		e.ObserveStep(name, false)
+	}
+}
+
+// EndStep reports the end of the step name to e.ObserveStep.
+func (e *Env) EndStep(name string) {
+	if e.ObserveStep != nil {
+		e.ObserveStep(name, true)
+	}
 }
 
 // NewSystemEnv returns the environment of this machine with a new metrics

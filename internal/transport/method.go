@@ -28,6 +28,13 @@ func (m Method[Request, Response]) Name() string { return m.name }
 // ends when the caller cancels, times out or becomes unreachable. In a local
 // call, handle shares the request and the response with the caller.
 func (m Method[Request, Response]) Handle(t *Transport, handle func(ctx context.Context, from cluster.NodeID, request *Request) (*Response, error)) {
+	if inner := handle; t.env.ObserveStep != nil {
+		handle = func(ctx context.Context, from cluster.NodeID, request *Request) (*Response, error) {
+			t.env.BeginStep(m.name)
+			defer t.env.EndStep(m.name)
+			return inner(ctx, from, request)
+		}
+	}
 	responseSize := new(sizeHint)
 	serve := func(ctx context.Context, from cluster.NodeID, payload *bufferpool.Buffer, body []byte, _ io.Writer) (*bufferpool.Buffer, error) {
 		request, err := decodeRequestBody[Request](m.name, body)
@@ -105,6 +112,13 @@ func NewStreamMethod[Request any](name string) StreamMethod[Request] {
 // to w is sent at once, and blocks while the reader is a window behind. w is not
 // safe for concurrent use.
 func (m StreamMethod[Request]) Handle(t *Transport, handle func(ctx context.Context, from cluster.NodeID, request *Request, w io.Writer) error) {
+	if inner := handle; t.env.ObserveStep != nil {
+		handle = func(ctx context.Context, from cluster.NodeID, request *Request, w io.Writer) error {
+			t.env.BeginStep(m.name)
+			defer t.env.EndStep(m.name)
+			return inner(ctx, from, request, w)
+		}
+	}
 	serve := func(ctx context.Context, from cluster.NodeID, payload *bufferpool.Buffer, body []byte, stream io.Writer) (*bufferpool.Buffer, error) {
 		request, err := decodeRequestBody[Request](m.name, body)
 		if err != nil {

@@ -210,8 +210,8 @@ func countValues(namings []naming, key string, isCounted func(naming) bool) int 
 // Outcome is what the erasures of a history allow and require for one record. It
 // lets a caller check what no request shows, such as the content of disks.
 type Outcome struct {
-	// RemovableAt is the first instant at which the record may be removed.
-	RemovableAt Instant
+	// SentAt is the start of its first attempt, and RemovableAt the first instant at which an erasure may remove it.
+	SentAt, RemovableAt Instant
 	// Subjects lists those at whose completion it must be gone.
 	Subjects []client.Subject
 	// IsErased is set if it must be gone in the end, which includes the records of late links.
@@ -223,7 +223,7 @@ func ListOutcomes(history *History) map[RecordID]Outcome {
 	outcomes := map[RecordID]Outcome{}
 	for batchIndex, batch := range newChecker(history, newReport(), nil).batches {
 		for ordinal, removals := range batch.removals {
-			outcome := Outcome{RemovableAt: never, IsErased: removals.findRule(never, 0, never) != ""}
+			outcome := Outcome{SentAt: batch.sentAt, RemovableAt: never, IsErased: removals.findRule(never, 0, never) != ""}
 			for _, r := range removals {
 				if outcome.RemovableAt = min(outcome.RemovableAt, r.allowedAt); r.dropsFrom != never && (r.isLinked || !history.HasLateAliases) {
 					outcome.Subjects = append(outcome.Subjects, newSubject(history.Name, r.subjectIndex))

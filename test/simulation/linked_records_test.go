@@ -71,7 +71,7 @@ func (s *simulation) checkOutcomes(history *verify.History, finalAuditAt time.Ti
 	s.auditMutex.Lock()
 	defer s.auditMutex.Unlock()
 	for id, missing := range s.missingCopies {
-		if missing.noticedAt.Sub(history.Epoch) < outcomes[verify.RecordID(id)].RemovableAt {
+		if outcome := outcomes[verify.RecordID(id)]; missing.noticedAt.Sub(history.Epoch) < min(outcome.RemovableAt, outcome.SentAt+s.config.Retention) {
 			s.failf("two copies: record %v at position %s was, at %s, %s", verify.RecordID(id), s.acknowledged[id], missing.noticedAt.Sub(s.start), missing.description)
 		}
 	}

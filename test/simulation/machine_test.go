@@ -119,7 +119,7 @@ func (m *machine) startIfDue() bool {
 	m.process = p
 	m.disk.SetFaults(p)
 	env := p.host.NewEnv(m.disk)
-	env.Now, env.Fail = m.readWallClock, p.fail
+	env.Now, env.Fail, env.ObserveStep = m.readWallClock, p.fail, p.observeStep
 	env.Logger = slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{ReplaceAttr: removeTime}))
 	m.logf("%s starts", m.name)
 	m.processes.Go(func() { p.handleExit(node.Run(ctx, env, m.getOptions())) })
@@ -135,7 +135,7 @@ func (m *machine) getOptions() node.Options {
 		Name: m.name, Roles: m.roles, DataDirectory: dataDirectory, Secret: m.secret, Config: nodeConfig, Dev: true,
 		PeerListen: m.name + peerPort, HTTPListen: m.name + httpPort, GRPCListen: m.name + grpcPort,
 		PeerAdvertise: m.name + peerPort, HTTPAdvertise: m.name + httpPort, GRPCAdvertise: m.name + grpcPort,
-		TombstoneFlushCount: m.getTombstoneFlushCount(),
+		TombstoneFlushCount: m.getTombstoneFlushCount(), MinRunRowCount: m.getMinRunRowCount(), MinLocatorSegmentCount: m.getMinLocatorSegmentCount(),
 	}
 }
 

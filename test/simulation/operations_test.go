@@ -27,7 +27,9 @@ var operations = []operation{
 	{"add partitions", injector.addPartitions},
 	{"decommission a node", injector.decommission},
 	{"empty disk", injector.replaceOneDisk},
+	{"empty disk at a step", injector.loseDiskAtStep},
 	{"restore an old directory", injector.restoreOldDirectory},
+	{"restore an old directory at a step", injector.rollBackAtStep},
 	{"flip bits", injector.flipBits},
 	{"flip bits", injector.flipBits},
 	{"recover the controllers from a stale survivor", injector.recoverFromStaleSurvivor},
@@ -249,16 +251,25 @@ func (i injector) restoreOldDirectory() {
 }
 
 func (i injector) rollBackDirectory(target *machine) {
+	i.rollBackSelectedDirectory([]*machine{target}, func(_ []*machine, stop func(*machine)) { stop(target) })
+}
+
+// rollBackSelectedDirectory rolls back the one of candidates for which selectTarget calls stop.
+func (i injector) rollBackSelectedDirectory(candidates []*machine, selectTarget func(candidates []*machine, stop func(*machine))) {
 	i.waitUntilRepaired()
-	var backup *simdisk.Disk
-	target.update(func() { backup = target.disk.CrashClone(100, 0) })
+	backups := map[*machine]*simdisk.Disk{}
+	for _, m := range candidates {
+		m.update(func() { backups[m] = m.disk.CrashClone(100, 0) })
+	}
 	i.sleep(drawDuration(i.random, 0, 10*time.Second))
 	i.runWithoutFaults(func(description *client.Cluster) {
 		i.sleep(2 * time.Second)
+		var target *machine
+		var release func()
+		selectTarget(candidates, func(m *machine) { target, release = m, m.holdDown(stopKill) })
 		id := findNodeID(description, target.name)
 		i.logf("operation: %s restarts on an old directory", target.name)
-		release := target.holdDown(stopKill)
-		i.markDestroyed(i.swapDisk(target, backup, true))
+		i.markDestroyed(i.swapDisk(target, backups[target], true))
 		release()
 		i.retryUntilSuccess("the quarantine of "+target.name, func(ctx context.Context, c *client.Client) error {
 			description, err := c.GetCluster(ctx)

@@ -28,6 +28,10 @@ type scenario struct {
 	seed      uint64
 	configure func(*config.Config)
 	run       func(injector)
+	// finish, unless nil, follows the final audit.
+	finish func(injector)
+	// clientDuration, unless 0, replaces the limit on the time for which clients run.
+	clientDuration time.Duration
 	// hasTwoStorageNodes leaves the storage role to one controller and one collector.
 	hasTwoStorageNodes bool
 	// hasDedicatedControllers leaves the controllers without another role.

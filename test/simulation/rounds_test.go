@@ -2,8 +2,15 @@ package simulation
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/config"
 	"github.com/torvik/tombline/internal/platform"
 )
 
@@ -17,6 +24,9 @@ func (i injector) drawRoundConfig() {
 	i.config.RegroupDelay = pick(i.random, 0, time.Second, 5*time.Second)
 	i.config.Window = pick(i.random, 4*time.Second, 15*time.Second, time.Hour)
 	i.config.StorageCopies = pick(i.random, 2, 2, 2, 3)
+	if i.random.IntN(4) == 0 {
+		i.config.LinkHorizon = 15 * time.Second
+	}
 }
 
 // requestCompactions calls POST /api/v1/compact until ctx ends, in one of three seeds.
@@ -31,4 +41,83 @@ func (i injector) requestCompactions(ctx context.Context) {
 		}
 		cancel()
 	}
+}
+
+// getMinRunRowCount gives the windows of two of three seeds several shards, despite their few rows.
+func (s *simulation) getMinRunRowCount() int64 { return [...]int64{8, 32, 0}[s.seed/2%3] }
+
+// getMinLocatorSegmentCount gives the nodes of half of the seeds locator runs, despite their few segments.
+func (s *simulation) getMinLocatorSegmentCount() int { return [...]int{2, 0}[s.seed/3%2] }
+
+func configureShortHorizon(c *config.Config) {
+	configureShortWindows(c)
+	c.Partitions, c.Window, c.LinkHorizon = 2, 6*time.Second, 20*time.Second
+}
+
+// expireLinksAmongFaults runs until link rows and link tombstones have expired.
+func (i injector) expireLinksAmongFaults() {
+	ctx, cancel := context.WithTimeout(i.ctx, faultDuration)
+	defer cancel()
+	i.injectTransientFaults(ctx, transientFaults)
+	i.waitForCluster("the expiry of links", func(description *client.Cluster) bool {
+		i.stepMutex.Lock()
+		defer i.stepMutex.Unlock()
+		return i.stepCounts[linkExpiryStep] > 0 && slices.ContainsFunc(description.Layout.Windows, func(w client.Window) bool { return w.LinksExpired })
+	})
+	i.sleep(10 * time.Second)
+}
+
+// waitForRetention follows the workload. Among faults, each record must keep two copies for the
+// retention after it was sent, and then leave every query and every disk.
+func (i injector) waitForRetention() {
+	i.sleep(i.config.Retention - 10*time.Second - time.Since(i.start))
+	ctx, cancel := context.WithTimeout(i.ctx, faultDuration)
+	defer cancel()
+	var faults sync.WaitGroup
+	faults.Go(func() { i.injectTransientFaults(ctx, transientFaults) })
+	for platform.Sleep(ctx, copyCheckInterval) == nil {
+		i.checkTwoCopies(nil)
+	}
+	faults.Wait()
+	i.waitForCluster("the expiry of all windows", func(description *client.Cluster) bool { return description.Layout.WindowCount == 0 })
+	for _, signal := range []string{"traces", "logs", "metrics"} {
+		i.requireCount(client.CountRequest{QueryRequest: client.QueryRequest{Selection: client.Selection{Signal: signal}}}, 0)
+	}
+	i.retryUntilSuccess("the removal of expired records", func(context.Context, *client.Client) error {
+		i.auditMutex.Lock()
+		defer i.auditMutex.Unlock()
+		for _, audited := range i.cloneIntactDisks() {
+			for _, file := range i.disks.ListDurableFiles(audited.disk)[0] {
+				if isRecordPath(file.Path) && len(i.listRecordIDs(file)) > 0 || isShardPath(file.Path) && isSegmentPath(file.Path) {
+					return fmt.Errorf("%s still has %s", audited.name, file.Path)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// loseBothShardCopies destroys the disks of the only two storage nodes, which recover must report.
+func (i injector) loseBothShardCopies() {
+	i.waitForWindows(3)
+	targets := i.listMachinesWithRole(cluster.RoleStorage)
+	i.replaceDisks(i.waitUntilRepaired(), targets)
+	i.recoverPartitions(len(targets))
+	if description := i.waitUntilRepaired(); description.Layout.LostCount == 0 || len(i.listLosses(description).shardPositions) == 0 {
+		i.failf("no shard is reported as lost: %+v", description)
+	}
+	i.sleep(15 * time.Second)
+}
+
+func init() {
+	maps.Copy(scenarios, map[string]scenario{
+		"expiring-links-and-records": {
+			configure: func(c *config.Config) {
+				configureShortHorizon(c)
+				c.Retention = 4 * time.Minute
+			},
+			run: injector.expireLinksAmongFaults, finish: injector.waitForRetention,
+		},
+		"lost-shards": {configure: configureShortWindows, hasTwoStorageNodes: true, run: injector.loseBothShardCopies},
+	})
 }

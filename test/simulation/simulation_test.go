@@ -66,6 +66,7 @@ type simulation struct {
 	// ledgerReservation, unless nil, matches the only requests that may write to the ledger.
 	ledgerReservation atomic.Pointer[regexp.Regexp]
 	*auditState
+	stepState
 
 	// mutex guards the fields below. No other lock is taken under it.
 	mutex    sync.Mutex
@@ -114,6 +115,7 @@ func runSeed(t *testing.T, seed uint64, fixed scenario, eventLog io.Writer) map[
 	s := &simulation{
 		t: t, seed: seed, scenario: fixed, start: time.Now(), secret: security.GenerateSecret(), network: simnet.New(seed),
 		auditState: newAuditState(), faultSlots: semaphore.NewWeighted(maxInjectorCount), eventLog: eventLog, totals: map[string]int{},
+		stepState: stepState{stepCounts: map[string]int{}},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.httpClient = s.newHTTPClient(clientHostName)

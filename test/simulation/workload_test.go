@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,10 +33,14 @@ func (i injector) runWorkload() {
 	for index := range maxMachineCount {
 		urls = append(urls, "http://"+getMachineName(index)+httpPort)
 	}
+	subjectsPerAlias := 0
+	if i.scenario.run == nil && i.seed%7 == 0 {
+		subjectsPerAlias = 12
+	}
 	recorder, err := verify.NewRecorder(verify.Config{
 		Name: recorderName, Seed: i.seed, URLs: urls, HTTPClient: i.httpClient,
 		BatchRate: pick(i.random, 0.5, 3, 3, 8), ReadRate: 3, ErasureRate: pick(i.random, 0.15, 0.5), ExportRate: 0.1,
-		HasOtherParty: i.seed%4 != 0, LinkHorizon: i.config.LinkHorizon,
+		HasOtherParty: i.seed%4 != 0, LinkHorizon: i.config.LinkHorizon, SubjectsPerAlias: subjectsPerAlias,
 		OnCompleted: func(subject client.Subject) { i.auditCompletion(inspect.Subject(subject)) },
 	})
 	if err != nil {
@@ -58,7 +63,7 @@ func (i injector) runWorkload() {
 		clients.Go(func() { i.newInjector(100).changeRules(changeCount) })
 	}
 	// Clients continue through a long operation, but not up to its liveness timeout.
-	timer := time.AfterFunc(2*faultDuration, stopClients)
+	timer := time.AfterFunc(cmp.Or(i.scenario.clientDuration, 2*faultDuration), stopClients)
 	i.injectFaults()
 	timer.Stop()
 	stopClients()
@@ -75,6 +80,7 @@ func (i injector) runWorkload() {
 	if !i.recoveredAt.IsZero() {
 		losses = i.listLosses(description)
 	}
+	i.addToTotal("shards", description.Layout.ShardCount)
 	i.addToTotal("windows", description.Layout.WindowCount)
 	if i.scenario.run == nil && i.config.RegroupInterval > 0 && description.Layout.CommittedRound == 0 {
 		i.failf("liveness: no round is committed")
@@ -87,7 +93,11 @@ func (i injector) runWorkload() {
 		i.checkTwoCopies(losses.mayBeLost)
 	}
 	i.auditFinalState(i.listRetainedSubjects())
-	i.checkOutcomes(history, time.Now())
+	finalAuditAt := time.Now()
+	if i.scenario.finish != nil {
+		i.scenario.finish(i)
+	}
+	i.checkOutcomes(history, finalAuditAt)
 	i.checkMetrics()
 }
 
