@@ -86,10 +86,11 @@ func Default() Config {
 		SpillQuota:  1 << 40,
 		RebuildRate: 64 << 20,
 
-		RegroupDelay:  30 * time.Second,
-		Window:        time.Hour,
-		LinkHorizon:   12 * time.Hour,
-		StorageCopies: 2,
+		RegroupInterval: 30 * time.Second,
+		RegroupDelay:    30 * time.Second,
+		Window:          time.Hour,
+		LinkHorizon:     12 * time.Hour,
+		StorageCopies:   2,
 	}
 }
 
