@@ -111,6 +111,8 @@ type sourcePart struct {
 	traceID *[16]byte
 	// SegmentRef has no PageCount and no bounds of time if the part is a whole source.
 	store.SegmentRef
+	// slice is nil unless a search plans the segment in several steps.
+	slice *timeSlice
 }
 
 // splitSources returns disjoint parts that hold every match: one for each segment, or for a
@@ -123,7 +125,8 @@ func (s *scan) splitSources() ([]sourcePart, error) {
 		if source.offsets.Through <= source.offsets.After || (selection.EndTime != 0 && selection.StartTime >= selection.EndTime) {
 			continue
 		}
-		part := sourcePart{source, selection.TraceID, store.SegmentRef{Offsets: source.offsets, MaxTime: math.MaxUint64}}
+		part := sourcePart{source: source, traceID: selection.TraceID}
+		part.Offsets, part.MaxTime = source.offsets, math.MaxUint64
 		switch {
 		case len(task.TraceIDs) > 0:
 			for index := range task.TraceIDs {
@@ -134,7 +137,7 @@ func (s *scan) splitSources() ([]sourcePart, error) {
 			parts = append(parts, part)
 		default:
 			selection.Offsets = source.offsets
-			segments, err := source.snapshot.ListSegments(selection)
+			segments, err := source.snapshot.ListSegments(selection, s.program.view)
 			if err != nil {
 				return nil, fmt.Errorf("plan %v: %w", source, err)
 			}
@@ -172,9 +175,15 @@ func (s *scan) planParts(ctx context.Context, parts []sourcePart) ([]plannedPart
 			if !part.source.isPartition() {
 				selection.PartitionOffsets = s.program.task.PartitionOffsets
 			}
+			if part.slice != nil {
+				selection.PageTimes = &part.slice.times
+			}
 			plan, err := part.source.snapshot.Plan(selection, s.program.view)
 			if err != nil {
 				return fmt.Errorf("plan %v: %w", part.source, err)
+			}
+			if part.slice != nil {
+				plan.Pages = part.slice.retainNewPages(plan.Pages)
 			}
 			plans[index] = plannedPart{part.source, plan}
 			return nil

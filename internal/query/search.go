@@ -74,36 +74,34 @@ func (s *scan) search(ctx context.Context) error {
 		top.exclude(*task.Until)
 	}
 	order := ranking{task.OldestFirst}
-	getFirstRank := func(part sourcePart) uint64 { return order.getFirstRank(part.MinTime, part.MaxTime) }
 	parts, err := s.splitSources()
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(parts, func(first, second sourcePart) int { return cmp.Compare(getFirstRank(first), getFirstRank(second)) })
+	queue := newPartQueue(parts, order)
 	// The first batch has a segment for each source of the first window, or for each partition.
 	batchSize := 0
 	for index := 0; index < len(s.sources) && len(parts) > 0; index++ {
-		if s.sources[index].shard.Window == parts[0].source.shard.Window {
+		if s.sources[index].shard.Window == queue.parts[0].source.shard.Window {
 			batchSize++
 		}
 	}
 	// The batches grow, so a search that the first segments satisfy plans no others.
-	for ; ; batchSize *= 2 {
-		for top.next != nil && len(parts) > 0 && getFirstRank(parts[len(parts)-1]) > order.getRank(top.next.Time) {
-			parts = parts[:len(parts)-1]
+	for ; ; batchSize = 2 * len(parts) {
+		maxRank := uint64(math.MaxUint64)
+		if top.next != nil {
+			maxRank = order.getRank(top.next.Time)
 		}
-		if len(parts) == 0 {
+		if parts = queue.takeBatch(min(batchSize, maxPartsPerPlan), maxRank); len(parts) == 0 {
 			break
 		}
-		batchSize = limitBatchSize(parts, min(batchSize, maxPartsPerPlan))
-		plans, err := s.planParts(ctx, parts[:batchSize])
+		plans, err := s.planParts(ctx, parts)
 		if err != nil {
 			return err
 		}
 		if err := s.findTopKeys(ctx, listPages(plans)); err != nil {
 			return err
 		}
-		parts = parts[batchSize:]
 	}
 	if len(limits) > 1 {
 		s.applyRowLimits(limits)

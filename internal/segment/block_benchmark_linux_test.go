@@ -56,7 +56,7 @@ type shardWorkload struct {
 func newShardWorkload(b *testing.B) *shardWorkload {
 	matcher, err := subject.NewMatcher([32]byte{1}, subject.DefaultRules())
 	require.NoError(b, err)
-	s := &shardWorkload{Workload: workload.New(workload.Config{Seed: 1, Profile: workload.Profile(*benchmarkProfile), Traits: workload.RealisticTraits}), matcher: matcher}
+	s := &shardWorkload{Workload: workload.New(workload.Config{Seed: 1, Profile: workload.Profile(*benchmarkProfile), Traits: workload.RealisticTraits, ReplayFraction: 0.02}), matcher: matcher}
 	for rider := range workload.Rider(shardRiderCount) {
 		row := record.Row{Signal: record.Traces, Attributes: encodeAttribute(workload.RiderKey, s.RiderID(rider))}
 		matcher.SetSubjects(&row)
@@ -250,7 +250,7 @@ func logColumnSizes(b *testing.B, f *File) {
 func logScrubCost(b *testing.B, name string, f *File, count int, newPredicate func(rank int) *Predicate) {
 	var times []time.Duration
 	var total time.Duration
-	var rowCount, pageCount, writeCount, patchBytes int
+	var rowCount, pageCount, writeCount, patchBytes, indexWriteCount, indexBytes int
 	for _, rank := range rand.New(rand.NewPCG(1, 1)).Perm(shardRiderCount)[:count] {
 		f.cache.removeFile(f)
 		pageCountBefore := pageCount
@@ -262,6 +262,8 @@ func logScrubCost(b *testing.B, name string, f *File, count int, newPredicate fu
 				if require.NoError(b, err); patch != nil {
 					require.NoError(b, f.Apply(patch, func(vfs.File) error { return nil }))
 					rowCount, writeCount, patchBytes = rowCount+patch.RemovedRowCount, writeCount+len(patch.overwrites), patchBytes+patch.SizeBytes()
+					count, sizeBytes := measureCountWrites(patch)
+					indexWriteCount, indexBytes = indexWriteCount+count, indexBytes+sizeBytes
 				}
 			}
 		})
@@ -273,6 +275,7 @@ func logScrubCost(b *testing.B, name string, f *File, count int, newPredicate fu
 	if present := len(times); present > 0 {
 		b.Logf("scrub of %s: %d of %d riders present, with a mean of %d rows, %d pages, %d writes and %d bytes; CPU mean %v, median %v, maximum %v", name, present, count,
 			rowCount/present, pageCount/present, writeCount/present, patchBytes/present, total/time.Duration(present), times[present/2], times[present-1])
+		b.Logf("the count index has %d of the writes and %d of the bytes", indexWriteCount/present, indexBytes/present)
 	}
 }
 
@@ -287,7 +290,9 @@ func BenchmarkBlock(b *testing.B) {
 	block := mergeRuns(b, options, runs)
 	logColumnSizes(b, block)
 	if !*benchmarkScrubsCounts {
-		runs[0].Header().Counts, block.Header().Counts = countIndex{}, countIndex{}
+		for _, f := range []*File{runs[0], block} {
+			f.Header().Counts, f.Header().Times = countIndex{}, timeIndex{}
+		}
 	}
 	logScrubCost(b, "a run", runs[0], 3000, shard.newPredicate)
 	logScrubCost(b, "the block", block, 3000, shard.newPredicate)

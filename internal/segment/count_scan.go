@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/torvik/tombline/internal/record"
@@ -37,7 +38,7 @@ func (s *Scan) canUseCountIndex() bool {
 
 // planIndexedCount sets s.indexed and visits the pages that it does not cover, unless the
 // content of the file rules that out. It requires the read lock and canUseCountIndex.
-func (s *Scan) planIndexedCount(visit func(number uint32, entry *pageEntry)) error {
+func (s *Scan) planIndexedCount(visitor pageVisitor) error {
 	f, selection, count := s.file, s.selection, &indexedCount{seconds: allSeconds}
 	index, summary := &f.Header().Counts, &f.Header().Signals[selection.Signal-1]
 	reader := f.acquireCountReader()
@@ -64,24 +65,16 @@ func (s *Scan) planIndexedCount(visit func(number uint32, entry *pageEntry)) err
 	if selection.EndTime != 0 && selection.EndTime <= summary.MaxTime {
 		count.seconds.end, cutTimes = max(selection.EndTime/nanosecondsPerSecond, count.seconds.first), append(cutTimes, selection.EndTime)
 	}
-	var cutSeconds []uint64
+	var cutSeconds []secondRange
 	for _, time := range cutTimes {
-		if second := time / nanosecondsPerSecond; time%nanosecondsPerSecond != 0 {
-			if hasRow, err := reader.hasCell(index.BySecond[selection.Signal-1], secondRange{second, second + 1}, func(countCell) bool { return true }); err != nil {
-				return err
-			} else if hasRow {
-				cutSeconds = append(cutSeconds, second)
-			}
+		if second := (TimeRange{time, time}).getSeconds(); time%nanosecondsPerSecond != 0 && !f.Header().narrowTimes(selection.Signal, second.getTimes()).IsEmpty() {
+			cutSeconds = append(cutSeconds, second)
 		}
 	}
 	if s.indexed = count; len(cutSeconds) == 0 {
 		return nil
 	}
-	return f.forEachPageEntry(summary.FirstPage, summary.EndPage, func(number uint32, entry *pageEntry) {
-		if slices.ContainsFunc(cutSeconds, entry.canHaveSecond) {
-			visit(number, entry)
-		}
-	})
+	return s.forEachCountedPage(slices.Compact(cutSeconds), visitor)
 }
 
 func (r *countReader) hasCell(table countTable, seconds secondRange, isMatch func(countCell) bool) (isFound bool, err error) {
@@ -100,50 +93,81 @@ func (r *countReader) resetSums() {
 
 var errUnknownService = newCorruptionError("a count cell has an unknown service")
 
-// sumCells adds factor times each cell in seconds to the element of r.sums for the
+// sumTotalsPart adds each cell of one part of the totals to the element of r.sums for the
 // bits of its group in mask. It does not maintain r.groups.
-func (r *countReader) sumCells(table countTable, seconds secondRange, mask uint64, factor int32) error {
+func (r *countReader) sumTotalsPart(signal record.Signal, part uint64, mask uint32) error {
 	sums := r.sums
-	return r.forEachCells(table, seconds, func(cells []countCell) error {
+	return r.forEachCells(r.file.Header().Counts.Totals[signal-1], secondRange{part, part + 1}, func(cells []countCell) error {
 		for _, cell := range cells {
-			if cell.key&mask >= uint64(len(sums)) {
+			if int(uint32(cell.key)&mask) >= len(sums) {
 				return errUnknownService
 			}
-			sums[cell.key&mask] += uint32(factor) * cell.count
+			sums[uint32(cell.key)&mask] += cell.count
 		}
 		return nil
 	})
 }
 
-// sumRange is sumCells for the rows of signal in seconds. It reads either their cells
-// or the totals and the other cells, whichever are fewer.
-func (r *countReader) sumRange(signal record.Signal, seconds secondRange, mask uint64) error {
-	index := &r.file.Header().Counts
-	table := index.BySecond[signal-1]
-	firstBlock, err := r.findBlock(table, seconds.first<<groupBits)
-	endBlock := table.Count
-	if err == nil && seconds.end < secondLimit {
-		endBlock, err = r.findBlock(table, seconds.end<<groupBits)
-	}
-	if err != nil {
-		return err
-	}
-	if 2*(endBlock-firstBlock) <= table.Count {
-		return r.sumCells(table, seconds, mask, 1)
-	}
-	for _, outside := range [...]secondRange{{0, seconds.first}, {seconds.end, secondLimit}} {
-		if err := r.sumCells(table, outside, mask, -1); err != nil {
-			return err
+// sumTimeCells adds factor times each of the encoded cells to the element of sums for the bits of its group in mask.
+func sumTimeCells(sums []uint32, cells []byte, mask uint32, factor int32) error {
+	for ; len(cells) >= timeCellBytes; cells = cells[timeCellBytes:] {
+		cell := littleEndian.Uint32(cells)
+		index := int(cell >> cellGroupShift & mask)
+		if index >= len(sums) {
+			return errUnknownService
 		}
+		sums[index] += uint32(factor) * (cell & cellCountMask)
 	}
-	return r.sumCells(index.Totals[signal-1], allSeconds, mask, 1)
+	return nil
 }
 
-// listMaskedKeys returns the sorted keys of the rows that the index still counts in
-// s.indexed.seconds and that s.erased matches.
-func (s *Scan) listMaskedKeys(reader *countReader, buffer *PageBuffer) ([]uint64, error) {
+// sumRange is sumTotalsPart for the rows of signal in seconds.
+func (r *countReader) sumRange(signal record.Signal, seconds secondRange, mask uint32) error {
+	table := &r.file.Header().Times.Tables[signal-1]
+	dense := table.getDenseSeconds()
+	err := r.sumPart(signal, 0, []secondRange{{0, dense.first}, {dense.end, secondLimit}}, seconds, mask)
+	for first := dense.first; err == nil && first < dense.end; first += periodSeconds {
+		err = r.sumPart(signal, table.getTotalsPart(first), []secondRange{{first, first + periodSeconds}}, seconds, mask)
+	}
+	return err
+}
+
+// sumPart is sumRange for the part of the totals that counts partRanges. It reads either the
+// cells in seconds or the totals and the other cells, whichever are fewer.
+func (r *countReader) sumPart(signal record.Signal, part uint64, partRanges []secondRange, seconds secondRange, mask uint32) (err error) {
+	var inside, outside []secondRange
+	for _, counted := range partRanges {
+		inside = append(inside, counted.intersect(seconds))
+		outside = append(outside, counted.intersect(secondRange{0, seconds.first}), counted.intersect(secondRange{seconds.end, secondLimit}))
+	}
+	hasNoRow := func(seconds secondRange) bool {
+		return r.file.Header().narrowTimes(signal, seconds.getTimes()).IsEmpty()
+	}
+	if inside, outside = slices.DeleteFunc(inside, hasNoRow), slices.DeleteFunc(outside, hasNoRow); len(inside) == 0 {
+		return nil
+	}
+	ranges, factor := outside, int32(-1)
+	if len(outside) > 0 {
+		insideCount, insideErr := r.countSectionBlocks(signal, inside)
+		outsideCount, outsideErr := r.countSectionBlocks(signal, outside)
+		if err = cmp.Or(insideErr, outsideErr); insideCount <= outsideCount {
+			ranges, factor = inside, 1
+		}
+	}
+	if err == nil && factor < 0 {
+		err = r.sumTotalsPart(signal, part, mask)
+	}
+	for index := 0; err == nil && index < len(ranges); index++ {
+		err = r.forEachSection(signal, ranges[index], func(_ uint64, _ uint32, cells []byte) error { return sumTimeCells(r.sums, cells, mask, factor) })
+	}
+	return err
+}
+
+// listMaskedRuns returns the rows that the index still counts in s.indexed.seconds and
+// that s.erased matches, in the order of their seconds.
+func (s *Scan) listMaskedRuns(reader *countReader, buffer *PageBuffer) ([]countedRun, error) {
 	f, p := s.file, &buffer.page
-	var masked countedRows
+	var masked []countedRun
 	for _, number := range s.indexed.maskedPages {
 		if err := f.loadPage(p, number, 0); err != nil {
 			return nil, err
@@ -151,14 +175,15 @@ func (s *Scan) listMaskedKeys(reader *countReader, buffer *PageBuffer) ([]uint64
 		buffer.selected = selectAll(buffer.selected, p)
 		selected, err := f.filterRows(&buffer.evaluator, p, buffer.selected, s.erased, true)
 		if err == nil {
-			err = masked.add(f, p, number, selected)
+			masked, err = reader.appendCountedRuns(masked, p, selected)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	err := masked.resolveServices(reader)
-	return slices.DeleteFunc(masked.keys[s.selection.Signal-1], func(key uint64) bool { return !s.indexed.seconds.contains(key >> groupBits) }), err
+	masked = slices.DeleteFunc(masked, func(run countedRun) bool { return !s.indexed.seconds.contains(run.second) })
+	slices.SortFunc(masked, func(first, second countedRun) int { return cmp.Compare(first.second, second.second) })
+	return masked, nil
 }
 
 // countFromIndex reports the rows of s.indexed: to visit if they are counted by time,
@@ -167,7 +192,7 @@ func (s *Scan) listMaskedKeys(reader *countReader, buffer *PageBuffer) ([]uint64
 func (s *Scan) countFromIndex(buffer *PageBuffer, tally *Tally, visit func(row *record.Row, count uint64) error) error {
 	selection, reader := s.selection, s.file.acquireCountReader()
 	defer reader.release()
-	var mask uint64
+	var mask uint32
 	if selection.Columns&ColumnStatus != 0 {
 		mask |= statusMask
 	}
@@ -181,74 +206,21 @@ func (s *Scan) countFromIndex(buffer *PageBuffer, tally *Tally, visit func(row *
 		}
 		mask |= groupMask &^ statusMask
 	}
-	maskedKeys, err := s.listMaskedKeys(reader, buffer)
+	masked, err := s.listMaskedRuns(reader, buffer)
 	if err != nil {
 		return err
 	}
 	if reader.resetSums(); !selection.OmitTime {
-		return s.countByStep(reader, mask, maskedKeys, visit)
+		return s.countByStep(reader, mask, masked, visit)
 	}
 	if err := reader.sumRange(selection.Signal, s.indexed.seconds, mask); err != nil {
 		return err
 	}
-	for _, key := range maskedKeys {
-		reader.sums[key&mask]--
+	for _, run := range masked {
+		reader.sums[run.group&mask] -= run.rowCount
 	}
 	tally.addServices(selection.Signal, reader)
 	return nil
-}
-
-// countByStep visits a row for each time bucket and each group within mask.
-func (s *Scan) countByStep(reader *countReader, mask uint64, maskedKeys []uint64, visit func(row *record.Row, count uint64) error) error {
-	selection, sums := s.selection, reader.sums
-	row, resources := record.Row{Signal: selection.Signal}, make([][]byte, len(sums)>>statusBits)
-	selectedValue := encodeServiceName(selection.ServiceName)
-	// The current bucket ends before endKey.
-	var endKey uint64
-	flushBucket := func() error {
-		for ; len(maskedKeys) > 0 && maskedKeys[0] < endKey; maskedKeys = maskedKeys[1:] {
-			sums[maskedKeys[0]&mask]--
-		}
-		for _, group := range reader.groups {
-			service, count := group>>statusBits, sums[group]
-			if sums[group] = 0; count == 0 || service != noService && selection.ServiceName != "" && string(reader.services.get(service)) != string(selectedValue) {
-				continue
-			}
-			if resources[service] == nil && service != noService {
-				resources[service] = encodeServiceResource(reader.services.get(service))
-			}
-			row.Resource, row.Status = resources[service], int32(group&statusMask)
-			if err := visit(&row, uint64(count)); err != nil {
-				return err
-			}
-		}
-		reader.groups = reader.groups[:0]
-		return nil
-	}
-	err := reader.forEachCells(s.file.Header().Counts.BySecond[selection.Signal-1], s.indexed.seconds, func(cells []countCell) error {
-		for _, cell := range cells {
-			if cell.key >= endKey {
-				if err := flushBucket(); err != nil {
-					return err
-				}
-				second, step := cell.key>>groupBits, selection.StepSeconds
-				row.Time, endKey = second*nanosecondsPerSecond, (second+step-(second+step-selection.StepPhaseSeconds)%step)<<groupBits
-			}
-			group := cell.key & mask
-			if group >= uint64(len(sums)) {
-				return errUnknownService
-			}
-			if sums[group] == 0 {
-				reader.groups = append(reader.groups, uint32(group))
-			}
-			sums[group] += cell.count
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return flushBucket()
 }
 
 // addServices adds reader.sums to the counts by service of t, without the services that are not loaded.

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -14,12 +15,12 @@ import (
 	"github.com/torvik/tombline/internal/wire"
 )
 
-// The count index holds the number of rows of each signal by second, service and
-// status, so that a count reads no page. For a rare service and status it also holds
-// the number by page, which leads a search to its pages (journal/count-index.md).
+// The count index holds the number of rows of each signal by second, page, service and
+// status, so that a count reads no page and a search only those with a match. Totals and,
+// for a rare service and status, counts by page shorten that (journal/time-tables.md).
 //
 // A group is service<<statusBits | status class. A key is second<<groupBits | group,
-// or a result of getPageKey.
+// the same with a result of getTotalsPart, or a result of getPageKey.
 const (
 	statusBits = 2
 	statusMask = 1<<statusBits - 1
@@ -35,7 +36,9 @@ const (
 	// A segment beyond one of these limits has no count index.
 	maxServiceCount       = maxServiceBlockCount*meanServiceBlockSize - 1
 	maxServiceTextBytes   = 2 << 20
-	maxIndexedSecondCount = 1 << 17
+	maxIndexedSecondCount = 1 << 19
+	// A group with at most maxRareRowCount rows is rare.
+	maxRareRowCount = 128
 
 	// A scrub rewrites one count block for each cell that it lowers, so they are small.
 	countBlockBytes   = 256
@@ -43,6 +46,10 @@ const (
 	// countChunkBlockCount count blocks are read at a time, or in a binary search probeChunkBlockCount.
 	countChunkBlockCount = 64
 	probeChunkBlockCount = 8
+	// A scrub reads a table of up to maxPreloadedBlockCount blocks at once.
+	maxPreloadedBlockCount = 1024
+	// A count block holds the services of resourceServiceBlockSize resources.
+	resourceServiceBlockSize = countPayloadBytes / 2
 	// A hash assigns each service name to a block, which has serviceBlockSize numbers.
 	// Under 1 in a billion blocks of the mean size overflows.
 	serviceBlockSize     = 512
@@ -62,17 +69,30 @@ type countTable struct {
 type countIndex struct {
 	// Services has no block if the segment has no count index.
 	Services blockTable
-	// The keys of Totals have second 0. ByPage has all rows of a group or none.
+	// Only version 1 has BySecond. ByPage has all rows of a group or none.
 	Totals, BySecond, ByPage [len(record.Signals)]countTable
 	// ServiceAttributePageCounts counts the pages with flagServiceAttribute.
 	ServiceAttributePageCounts [len(record.Signals)]uint32
 }
 
-func (c *countIndex) listCountTables() (tables []blockTable) {
-	for _, table := range slices.Concat(c.Totals[:], c.BySecond[:], c.ByPage[:]) {
-		tables = append(tables, table.blockTable, table.Fences)
+// listCountTables returns the tables of count blocks.
+func (h *Header) listCountTables() []blockTable {
+	tables := []blockTable{h.Times.Summary, h.Times.ResourceServices}
+	for index := range record.Signals {
+		tables = append(tables, h.Times.Tables[index].Blocks)
+		for _, table := range [...]countTable{h.Counts.Totals[index], h.Counts.BySecond[index], h.Counts.ByPage[index], h.Times.Tables[index].Fences} {
+			tables = append(tables, table.blockTable, table.Fences)
+		}
 	}
 	return tables
+}
+
+// getMaxRareRowCount bounds the rows of a group that has counts by page.
+func (h *Header) getMaxRareRowCount() uint64 {
+	if h.isVersion1 {
+		return math.MaxUint32
+	}
+	return maxRareRowCount
 }
 
 // getPageKey returns the key in countIndex.ByPage for a segment with pageCount pages.
@@ -132,6 +152,27 @@ type countCell struct {
 	count uint32
 }
 
+func compareCells(first, second countCell) int { return cmp.Compare(first.key, second.key) }
+
+// appendCell appends cell, or adds it to the last of cells if that has its key.
+func appendCell(cells []countCell, cell countCell) []countCell {
+	if last := len(cells) - 1; last >= 0 && cells[last].key == cell.key {
+		cells[last].count += cell.count
+		return cells
+	}
+	return append(cells, cell)
+}
+
+// mergeCells sorts cells in place and sums those with equal keys.
+func mergeCells(cells []countCell) []countCell {
+	slices.SortFunc(cells, compareCells)
+	merged := cells[:0]
+	for _, cell := range cells {
+		merged = appendCell(merged, cell)
+	}
+	return merged
+}
+
 // countBlock encodes cells with ascending keys. Lowering a count or removing a cell
 // never makes the encoding longer, so a scrub rewrites a block in place.
 type countBlock struct {
@@ -168,6 +209,16 @@ type countReader struct {
 	cells       [countPayloadBytes / 2]countCell
 	// sums is indexed by group; groups lists the elements that may not be 0.
 	sums, groups []uint32
+	// numberByValue holds the results of resolveService.
+	numberByValue map[string]uint32
+
+	// fences holds the cells of the timeTable.Fences at fencesOffset.
+	fences       []countCell
+	fencesOffset int64
+	keyRanges    []keyRange
+	blockSpans   []span
+	timeChunk    []byte
+	foundIndexes []uint32
 }
 
 var countReaderPool = sync.Pool{New: func() any { return new(countReader) }}
@@ -175,11 +226,12 @@ var countReaderPool = sync.Pool{New: func() any { return new(countReader) }}
 func (f *File) acquireCountReader() *countReader {
 	r := countReaderPool.Get().(*countReader)
 	r.file, r.chunk, r.services = f, r.chunk[:0], stringList{r.services.text[:0], r.services.spans[:0]}
+	r.fences, r.fencesOffset = r.fences[:0], 0
 	return r
 }
 
 func (r *countReader) release() {
-	r.file = nil
+	r.file, r.numberByValue = nil, nil
 	countReaderPool.Put(r)
 }
 
@@ -226,12 +278,39 @@ func (r *countReader) findService(value []byte) (uint32, error) {
 	if err := r.appendServiceBlock(block); err != nil {
 		return noService, err
 	}
-	for index := range uint32(serviceBlockSize) {
-		if string(r.services.get(index)) == string(value) {
-			return block*serviceBlockSize + index, nil
-		}
+	if index, isFound := r.searchServiceBlock(0, value); isFound {
+		return block*serviceBlockSize + index, nil
 	}
 	return noService, nil
+}
+
+// searchServiceBlock returns the index of value in one block of r.services.
+func (r *countReader) searchServiceBlock(block uint32, value []byte) (_ uint32, isFound bool) {
+	for index := block * serviceBlockSize; index < (block+1)*serviceBlockSize; index++ {
+		if string(r.services.get(index)) == string(value) {
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+// resolveService returns the number of the service of a stored row. It calls loadServices.
+func (r *countReader) resolveService(value []byte) (uint32, error) {
+	if number, isKnown := r.numberByValue[string(value)]; isKnown || len(value) == 0 {
+		return number, nil
+	}
+	if err := r.loadServices(); err != nil {
+		return noService, err
+	}
+	number, isFound := r.searchServiceBlock(findServiceBlock(value, r.file.Header().Counts.Services.Count, r.file.indexKey), value)
+	if !isFound {
+		return noService, newCorruptionError("the count index lacks the service of a row")
+	}
+	if r.numberByValue == nil {
+		r.numberByValue = map[string]uint32{}
+	}
+	r.numberByValue[string(value)] = number
+	return number, nil
 }
 
 func (c *columnCodec) appendServiceBlock(dst, text []byte, spans []span) []byte {
@@ -247,22 +326,66 @@ func (r *countReader) readPayload(table blockTable, block, chunkBlockCount uint3
 	offset := table.getEntryOffset(block, countBlockBytes)
 	if offset < r.chunkOffset || offset+countBlockBytes > r.chunkOffset+int64(len(r.chunk)) {
 		first := block - block%chunkBlockCount
-		r.chunk = resize(r.chunk, int(min(table.Count-first, chunkBlockCount))*countBlockBytes)
-		r.chunkOffset = table.getEntryOffset(first, countBlockBytes)
-		if err := r.file.readAt(r.chunk, r.chunkOffset); err != nil {
-			r.chunk = r.chunk[:0]
+		if err := r.readChunk(table.getEntryOffset(first, countBlockBytes), min(table.Count-first, chunkBlockCount)); err != nil {
 			return nil, err
 		}
 	}
-	return parseCountBlock(r.chunk[offset-r.chunkOffset:], offset)
-}
-
-// parseCountBlock verifies the count block at the start of data and returns its payload.
-func parseCountBlock(data []byte, fileOffset int64) ([]byte, error) {
-	if !isSealed(data[:countBlockBytes], fileOffset) {
-		return nil, newCorruptionError("invalid count block at byte %d", fileOffset)
+	data := r.chunk[offset-r.chunkOffset:]
+	if err := verifyCountBlock(data, offset); err != nil {
+		return nil, err
 	}
 	return data[:countPayloadBytes], nil
+}
+
+func (r *countReader) readChunk(offset int64, blockCount uint32) error {
+	r.chunk, r.chunkOffset = resize(r.chunk, int(blockCount)*countBlockBytes), offset
+	err := r.file.readAt(r.chunk, offset)
+	if err != nil {
+		r.chunk = r.chunk[:0]
+	}
+	return err
+}
+
+// preloadTable reads a small table and its fences, which follow it, for many searches.
+func (r *countReader) preloadTable(table countTable) error {
+	if table.Count > maxPreloadedBlockCount || table.Fences.Count > table.Count {
+		return nil
+	}
+	return r.readChunk(table.Offset, table.Count+table.Fences.Count)
+}
+
+// verifyCountBlock checks the count block at the start of data.
+func verifyCountBlock(data []byte, fileOffset int64) error {
+	if !isSealed(data[:countBlockBytes], fileOffset) {
+		return newCorruptionError("invalid count block at byte %d", fileOffset)
+	}
+	return nil
+}
+
+func (r *countReader) appendAllCells(dst []countCell, table blockTable) ([]countCell, error) {
+	for block := range table.Count {
+		cells, err := r.readCells(table, block, maxPreloadedBlockCount)
+		if dst = append(dst, cells...); err != nil {
+			return dst, err
+		}
+	}
+	return dst, nil
+}
+
+// sumTotals returns the rows of signal with a group in [firstGroup, endGroup), or any number
+// above limit if there are more.
+func (r *countReader) sumTotals(signal record.Signal, firstGroup, endGroup uint32, limit uint64) (rowCount uint64, err error) {
+	header := r.file.Header()
+	partCount := header.Times.Tables[signal-1].getDenseSeconds().countSeconds()/periodSeconds + 1
+	for part := uint64(0); part < partCount && rowCount <= limit && err == nil; part++ {
+		err = r.forEachCellsByKey(header.Counts.Totals[signal-1], part<<groupBits+uint64(firstGroup), part<<groupBits+uint64(endGroup), func(cells []countCell) error {
+			for _, cell := range cells {
+				rowCount += uint64(cell.count)
+			}
+			return nil
+		})
+	}
+	return rowCount, err
 }
 
 // readCells returns the cells of a block, valid until the next read.
@@ -271,14 +394,20 @@ func (r *countReader) readCells(table blockTable, block, chunkBlockCount uint32)
 	cells := r.cells[:0]
 	for key := uint64(0); len(payload) >= 2; {
 		delta, count := uint64(payload[0]), uint64(payload[1])
-		if delta|count < 0x80 {
+		switch {
+		case delta|count < 0x80:
 			payload = payload[2:]
-		} else {
-			d := codec.Decoder{Data: payload}
-			if delta, count = d.ReadUvarint(), d.ReadUvarint(); d.Failed {
+		case len(payload) > 2 && delta|uint64(payload[2]) < 0x80:
+			count, payload = count&0x7f|uint64(payload[2])<<7, payload[3:]
+		default:
+			var deltaBytes, countBytes int
+			if delta, deltaBytes = binary.Uvarint(payload); deltaBytes > 0 {
+				count, countBytes = binary.Uvarint(payload[deltaBytes:])
+			}
+			if countBytes <= 0 {
 				return nil, newCorruptionError("invalid cell in count block %d", block)
 			}
-			payload = d.Data
+			payload = payload[deltaBytes+countBytes:]
 		}
 		if count == 0 {
 			break

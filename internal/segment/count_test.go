@@ -17,13 +17,17 @@ import (
 const countTestEpoch = 1_800_000_000 * nanosecondsPerSecond
 
 // pickTime returns mostly a time of 20 busy seconds, and sometimes a whole second, a late
-// replay or an extreme.
+// replay, that of a wrong clock or an extreme.
 func pickTime(random *rand.Rand) uint64 {
 	switch random.IntN(40) {
 	case 0:
 		return [...]uint64{0, 1, math.MaxUint64}[random.IntN(3)]
 	case 1, 2, 3, 4:
 		return countTestEpoch - random.Uint64N(400*nanosecondsPerSecond)
+	case 11, 12, 13, 14, 15, 16, 17, 18:
+		return countTestEpoch - random.Uint64N(3*periodSeconds*nanosecondsPerSecond)
+	case 19:
+		return countTestEpoch + random.Uint64N(1<<(30+random.IntN(26)))*(2*random.Uint64N(2)-1)
 	case 5, 6, 7, 8, 9, 10:
 		return countTestEpoch + random.Uint64N(20)*nanosecondsPerSecond - random.Uint64N(2)
 	}
@@ -93,7 +97,7 @@ func checkRandomCount(t *testing.T, random *rand.Rand, f *File, rows []record.Ro
 		selection.AttributeKeys = []string{serviceNameKey}
 	}
 	if random.IntN(3) == 0 {
-		selection.OmitTime, selection.StepSeconds = false, 1+random.Uint64N(7)
+		selection.OmitTime, selection.StepSeconds = false, (1+random.Uint64N(7))*[...]uint64{1, 60, periodSeconds}[random.IntN(3)]
 		selection.StepPhaseSeconds = random.Uint64N(selection.StepSeconds)
 	}
 	getKey := func(r *record.Row) (key string) {
@@ -136,22 +140,34 @@ func checkRandomSearch(t *testing.T, random *rand.Rand, f *File, rows []record.R
 	if random.IntN(2) == 0 {
 		selection.Status = &sample.Status
 	}
+	if random.IntN(4) == 0 {
+		selection.ServiceName = ""
+	}
 	isRequired := func(r *record.Row) bool {
 		_, hasAttribute := record.FindAttribute(r.Attributes, serviceNameKey)
 		return r.Signal == selection.Signal && selection.overlapsTime(r.Time, r.Time) && (selection.Status == nil || r.Status == sample.Status) &&
 			(selection.ServiceName == "" || hasAttribute || string(record.ServiceName(r.Resource)) == selection.ServiceName)
 	}
-	var pages []PageSummary
 	var buffer PageBuffer
 	var actual []record.Row
-	scan := f.NewScan(&selection, nil, nil)
-	require.NoError(t, scan.ForEachPage(func(page PageSummary) { pages = append(pages, page) }))
-	for _, page := range pages {
-		pageRows, err := scan.ReadPage(page.Number, &buffer)
-		require.NoError(t, err)
-		for _, r := range filterRows(pageRows, isRequired) {
-			if actual = append(actual, r.Clone()); r.Time < page.MinTime || r.Time > page.MaxTime {
-				t.Fatalf("time %d is outside of %+v", r.Time, page)
+	isRead, oldestFirst := map[uint32]bool{}, random.IntN(2) == 0
+	for cursor := selection.NewTimeCursor(f.Header(), true); selection.CanMatch(f.Header()) && !cursor.IsEmpty(); {
+		var pages []PageSummary
+		bounds := cursor.TimeRange
+		selection.PageTimes = new(cursor.CutSlice(10, oldestFirst))
+		scan := f.NewScan(&selection, nil, nil)
+		require.NoError(t, scan.ForEachPage(func(page PageSummary) {
+			if !isRead[page.Number] {
+				pages, isRead[page.Number] = append(pages, page), true
+			}
+		}))
+		for _, page := range pages {
+			pageRows, err := scan.ReadPage(page.Number, &buffer)
+			require.NoError(t, err)
+			for _, r := range filterRows(pageRows, isRequired) {
+				if actual = append(actual, r.Clone()); oldestFirst && r.Time < max(page.MinTime, bounds.MinTime) || !oldestFirst && r.Time > min(page.MaxTime, bounds.MaxTime) {
+					t.Fatalf("time %d is outside of page %+v or cursor %+v", r.Time, page, bounds)
+				}
 			}
 		}
 	}
@@ -175,19 +191,25 @@ func requireExactCountIndex(t *testing.T, f *File, rows []record.Row) {
 		expected[cellKey{r.Signal, r.Time / nanosecondsPerSecond, getStatusClass(r.Status), string(getServiceValue(r.Resource))}]++
 		services[string(getServiceValue(r.Resource))] = true
 	}
-	for index, table := range f.Header().Counts.BySecond {
-		require.NoError(t, reader.forEachCells(table, allSeconds, func(cells []countCell) error {
-			for _, cell := range cells {
-				group := uint32(cell.key & groupMask)
-				actual[cellKey{record.Signals[index], cell.key >> groupBits, group & statusMask, string(reader.services.get(group >> statusBits))}] = cell.count
+	for index, signal := range record.Signals {
+		table, keys := &f.Header().Times.Tables[index], map[uint64]bool{}
+		require.NoError(t, reader.forEachSection(signal, allSeconds, func(second uint64, zone uint32, cells []byte) error {
+			for keys[table.getSectionKey(second, zone)] = true; len(cells) > 0; cells = cells[timeCellBytes:] {
+				cell := littleEndian.Uint32(cells)
+				group := cell >> cellGroupShift
+				actual[cellKey{signal, second, group & statusMask, string(reader.services.get(group >> statusBits))}] += cell & cellCountMask
 			}
 			return nil
 		}))
+		fences, err := reader.appendAllCells(nil, table.Fences.blockTable)
+		if require.NoError(t, err); slices.ContainsFunc(fences, func(fence countCell) bool { return !keys[fence.key] }) {
+			t.Fatalf("a fence of the time table of %v has the key of no section", signal)
+		}
 	}
 	if !maps.Equal(actual, expected) {
 		t.Fatalf("%d cells differ from the %d expected", len(actual), len(expected))
 	}
-	for _, table := range append(f.Header().Counts.BySecond[:], f.Header().Counts.ByPage[:]...) {
+	for _, table := range slices.Concat(f.Header().Counts.BySecond[:], f.Header().Counts.ByPage[:], f.Header().Counts.Totals[:]) {
 		var fences []countCell
 		require.NoError(t, reader.forEachCells(countTable{blockTable: table.Fences}, allSeconds, func(cells []countCell) error {
 			fences = append(fences, cells...)
@@ -218,6 +240,17 @@ func requireExactCountIndex(t *testing.T, f *File, rows []record.Row) {
 			return nil
 		}))
 	}
+	if !f.Header().isVersion1 {
+		requireExactTimeSummary(t, f, rows)
+		stored, err := f.getServiceTable()
+		require.NoError(t, err)
+		for id, service := range stored.indexByID {
+			block, err := f.loadDictionaryBlock(f.getDictionary(symbolResource), symbolResource, uint32(id/dictionaryBlockSize))
+			if require.NoError(t, err); service != noService && len(getServiceValue(block.get(uint32(id)))) == 0 {
+				t.Fatalf("resource %d has service %d, expected none", id, service)
+			}
+		}
+	}
 	auditBytes(readFileBytes(t, f), AuditVisitor{Service: func(r *record.Row) {
 		if service := getServiceValue(r.Resource); !services[string(service)] {
 			t.Fatalf("service %q belongs to no row", service)
@@ -230,12 +263,14 @@ func TestCountIndexFollowsMergesMasksAndScrubs(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 2))
 			rows := generateCountedRows(seed, 1000)
-			f, riders := mustOpenBytes(t, encodeRows(t, rows, 500)), random.Perm(126)
+			// Pages of one row make several zones and dense periods.
+			pageBytes := [...]int{500, 1}[seed%2]
+			f, riders := mustOpenBytes(t, encodeRows(t, rows, pageBytes)), random.Perm(126)
 			for round, riderCount := range []int{1, 5, 20, 100} {
 				if round == 1 {
 					added := generateCountedRows(seed+8, 1000)
 					inputs := []*File{f, mustOpenBytes(t, encodeRows(t, added, 500))}
-					f, rows = mustOpenBytes(t, encodeSegment(t, 500, func(w *Writer) error { return w.AddFiles(inputs) })), append(rows, added...)
+					f, rows = mustOpenBytes(t, encodeSegment(t, pageBytes, func(w *Writer) error { return w.AddFiles(inputs) })), append(rows, added...)
 				}
 				erased := riders[:riderCount]
 				riders = riders[riderCount:]
@@ -310,8 +345,8 @@ func TestCountIndexWithEmptiedBlocks(t *testing.T) {
 		rows[index].Kind, rows[index].Subjects, rows[index].Signal = int32(rider), []record.SubjectDigest{digestRider(rider)}, record.Traces
 	}
 	f := mustOpenBytes(t, encodeRows(t, rows, 0))
-	if f.Header().Counts.BySecond[0].Fences.Count == 0 {
-		t.Fatal("the counts by second have no fence, expected some")
+	if f.Header().Times.Tables[0].Fences.Count == 0 {
+		t.Fatal("the time table has no fence, expected some")
 	}
 	for _, rider := range []int{1, 2, 0, 4, 3} {
 		require.NoError(t, scrubFile(f, newRiderPredicate(rider)))
@@ -339,9 +374,10 @@ func TestSegmentBeyondTheLimitsHasNoCountIndex(t *testing.T) {
 
 // FuzzCountBlock replaces one block of a count table by a payload with a valid checksum.
 func FuzzCountBlock(f *testing.F) {
-	original := encodeRows(f, generateCountedRows(1, 600), 500)
-	index := mustOpenBytes(f, original).Header().Counts
-	offsets := []int64{index.BySecond[0].Offset, index.Totals[0].Offset, index.ByPage[0].Offset}
+	original := encodeRows(f, generateCountedRows(1, 1500), 2)
+	header := mustOpenBytes(f, original).Header()
+	times := &header.Times
+	offsets := []int64{times.Tables[0].Blocks.Offset, times.Tables[0].Fences.Offset, times.Summary.Offset, times.ResourceServices.Offset, header.Counts.Totals[0].Offset, header.Counts.ByPage[0].Offset}
 	for table, offset := range offsets {
 		f.Add(original[offset:][:countPayloadBytes], uint8(table))
 	}
@@ -358,6 +394,9 @@ func FuzzCountBlock(f *testing.F) {
 			}
 		}
 		_, _ = scanRows(file, Selection{ServiceName: "service-1"}, nil)
+		for cursor := (&Selection{Signal: record.Traces}).NewTimeCursor(file.Header(), true); !cursor.IsEmpty(); {
+			cursor.CutSlice(10, table >= 128)
+		}
 		if scrubFile(file, newRiderPredicate(0, 1, 2, 3)) == nil {
 			require.NoError(t, file.Verify(nil))
 		}

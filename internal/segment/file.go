@@ -64,6 +64,7 @@ func Open(file vfs.File, cache *Cache, indexKey uint64, findTokens TokenFinder) 
 	if header.IndexKeyCheck != computeIndexKeyCheck(indexKey) {
 		return nil, errors.New("segment was written with another index key")
 	}
+	header.summary = f.readTimeSummary(header.Times.Summary)
 	f.header.Store(header)
 	return f, nil
 }

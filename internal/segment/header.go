@@ -54,6 +54,8 @@ func (s *SignalSummary) addPage(number uint32, entry *pageEntry) {
 	s.MinTime, s.MaxTime, s.EndPage = min(s.MinTime, entry.minTime), max(s.MaxTime, entry.maxTime), number+1
 }
 
+func (s *SignalSummary) getTimes() TimeRange { return TimeRange{s.MinTime, s.MaxTime} }
+
 // blockTable locates an array of fixed-size entries.
 type blockTable struct {
 	Offset int64
@@ -82,7 +84,10 @@ type Header struct {
 	LinkShift uint32
 	// HasOutdatedNamings is set if a row may name a subject that the rules did not name when it was first written.
 	HasOutdatedNamings bool
+	Times              timeIndex
 
+	// summary is the content of Times.Summary, or nil.
+	summary *timeSummary
 	// isVersion1 is set if the file has room only for the fields of version 1.
 	isVersion1 bool
 }
@@ -90,7 +95,7 @@ type Header struct {
 // The encoded sizes of a Header with its frame.
 const (
 	version1HeaderBytes = frameHeaderBytes + 44 + 28 + 3*32 + 25*12 + 3*4
-	headerBytes         = version1HeaderBytes + 32 + 12 + 4 + 1
+	headerBytes         = version1HeaderBytes + 32 + 12 + 4 + 1 + 3*52 + 2*12 + 1
 )
 
 // getFrameBytes returns the offset of the first byte after h.
@@ -110,7 +115,7 @@ func (h *Header) listFields() []any {
 	if h.isVersion1 {
 		return fields
 	}
-	return append(fields, &h.Signals[record.Links-1], &h.LinkIndex, &h.LinkShift, &h.HasOutdatedNamings)
+	return append(fields, &h.Signals[record.Links-1], &h.LinkIndex, &h.LinkShift, &h.HasOutdatedNamings, &h.Times)
 }
 
 func (h *Header) encodeFrame() []byte { return encodeFixedFrame(frameHeader, h.listFields()...) }
@@ -171,7 +176,11 @@ func (h *Header) validate(fileBytes int64) error {
 		isValid = isValid && table.Count <= maxDictionaryEntryCount/dictionaryBlockSize && fits(table, blockEntryBytes)
 	}
 	isValid = isValid && h.Counts.Services.Count <= maxServiceBlockCount && fits(h.Counts.Services, blockEntryBytes)
-	for _, table := range h.Counts.listCountTables() {
+	isValid = isValid && (h.Counts.Services.Count > 0 || h.Times == timeIndex{})
+	for _, table := range h.Times.Tables {
+		isValid = isValid && table.FirstDensePeriod <= table.EndDensePeriod && table.EndDensePeriod-table.FirstDensePeriod <= maxDensePeriodCount
+	}
+	for _, table := range h.listCountTables() {
 		isValid = isValid && fits(table, countBlockBytes)
 	}
 	for _, summary := range h.Signals {

@@ -59,9 +59,7 @@ func (w *Writer) indexPage(traceIDs []byte) {
 	for ; len(traceIDs) >= 16; traceIDs = traceIDs[16:] {
 		traces.current = append(traces.current, fingerprintTrace(hashRowTrace(signal, (*[16]byte)(traceIDs), w.options.IndexKey), 0)<<pageNumberBits|number)
 	}
-	if entries := (pageIndexEntries{subjects.endPage(subjectStart), traces.endPage(traceStart)}); w.OnPage != nil {
-		w.entriesByPage = append(w.entriesByPage, entries)
-	}
+	w.entriesByPage = append(w.entriesByPage, pageIndexEntries{subjects.endPage(subjectStart), traces.endPage(traceStart)})
 }
 
 // listPageContent returns the argument of OnPage for the page of w.encoder.

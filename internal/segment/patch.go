@@ -40,9 +40,11 @@ func (w write) getLength() int { return len(w.data) + w.zeroCount }
 func applyWrites(file io.WriterAt, writes []write) error {
 	for _, w := range writes {
 		for start := 0; start < w.getLength(); start += maxChunkBytes {
-			padded := make([]byte, min(w.getLength()-start, maxChunkBytes))
-			copy(padded, w.data[min(start, len(w.data)):])
-			if _, err := file.WriteAt(padded, w.offset+int64(start)); err != nil {
+			padded, length := w.data[min(start, len(w.data)):], min(w.getLength()-start, maxChunkBytes)
+			if len(padded) < length {
+				padded = append(make([]byte, 0, length), padded...)
+			}
+			if _, err := file.WriteAt(padded[:length], w.offset+int64(start)); err != nil {
 				return err
 			}
 		}
@@ -113,8 +115,10 @@ func (f *File) applyExclusively(patch *Patch) error {
 	if err := applyWrites(f.file, patch.overwrites); err != nil {
 		return err
 	}
+	header := patch.header
+	header.summary = f.readTimeSummary(header.Times.Summary)
 	f.err = nil
-	f.header.Store(&patch.header)
+	f.header.Store(&header)
 	f.cache.removeFile(f)
 	f.recordPatch(patch)
 	return nil

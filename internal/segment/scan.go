@@ -23,7 +23,10 @@ type Selection struct {
 	PartitionOffsets []Range
 	// StartTime and EndTime restrict Row.Time to [StartTime, EndTime); EndTime 0 is unbounded.
 	StartTime, EndTime uint64
-	TraceID            *[16]byte
+	// PageTimes, unless nil, lets ForEachPage omit the pages without a selected row in it, and
+	// a PageSummary bound only the rows in it. ReadPage ignores it.
+	PageTimes *TimeRange
+	TraceID   *[16]byte
 	// TraceDigests, unless nil, is sorted, and restricts a scan of link rows to these traces.
 	TraceDigests []record.TraceDigest
 	Subject      *record.SubjectDigest
@@ -76,6 +79,9 @@ func (s *Selection) GetOffsets() Range {
 	return s.Offsets
 }
 
+// getTimes returns the selected times. An EndTime of 0 wraps around to the highest time.
+func (s *Selection) getTimes() TimeRange { return TimeRange{s.StartTime, s.EndTime - 1} }
+
 // overlapsTime reports whether a time in [minTime, maxTime] can be selected.
 func (s *Selection) overlapsTime(minTime, maxTime uint64) bool {
 	return maxTime >= s.StartTime && (s.EndTime == 0 || minTime < s.EndTime)
@@ -86,8 +92,7 @@ func (s *Selection) CanMatch(header *Header) bool {
 	if !isValidSignal(s.Signal) {
 		return false
 	}
-	summary := &header.Signals[s.Signal-1]
-	return summary.RowCount > 0 && s.overlapsTime(summary.MinTime, summary.MaxTime) && s.GetOffsets().Overlaps(header.Offsets)
+	return header.Signals[s.Signal-1].RowCount > 0 && s.GetOffsets().Overlaps(header.Offsets) && !header.narrowTimes(s.Signal, s.getTimes()).IsEmpty()
 }
 
 // PageSummary describes one page.
@@ -149,11 +154,11 @@ type pageVisitor struct {
 }
 
 func (v pageVisitor) visitEntry(number uint32, entry *pageEntry) {
-	v.visitEntryUntil(number, entry, math.MaxUint64)
+	v.visitEntryWithin(number, entry, allTimes)
 }
 
-// visitEntryUntil is visitEntry for a page whose selected rows are not after maxTime.
-func (v pageVisitor) visitEntryUntil(number uint32, entry *pageEntry, maxTime uint64) {
+// visitEntryWithin is visitEntry for a page whose selected rows are within times.
+func (v pageVisitor) visitEntryWithin(number uint32, entry *pageEntry, times TimeRange) {
 	selection := v.selection
 	if entry.signal != selection.Signal || entry.maxDuration < selection.MinDuration || selection.Status != nil && entry.flags&getStatusFlag(*selection.Status) == 0 {
 		return
@@ -162,9 +167,9 @@ func (v pageVisitor) visitEntryUntil(number uint32, entry *pageEntry, maxTime ui
 	if v.readsDetail {
 		length = entry.length
 	}
-	// An EndTime of 0 wraps around to the highest time.
-	if maxTime, isPossible := entry.narrowMaxTime(selection.StartTime, min(maxTime, selection.EndTime-1)); isPossible {
-		v.visit(PageSummary{Number: number, MinTime: entry.minTime, MaxTime: maxTime, offset: entry.offset, length: length})
+	times = times.intersect(selection.getTimes())
+	if maxTime, isPossible := entry.narrowMaxTime(times.MinTime, times.MaxTime); isPossible {
+		v.visit(PageSummary{Number: number, MinTime: max(entry.minTime, times.MinTime), MaxTime: maxTime, offset: entry.offset, length: length})
 	}
 }
 
@@ -172,17 +177,23 @@ func (v pageVisitor) visitEntryUntil(number uint32, entry *pageEntry, maxTime ui
 // must not run at the same time as another method of s.
 func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 	f, selection, visitor := s.file, s.selection, pageVisitor{s.selection, s.getEagerColumns(s.getColumns(), s.selection.AttributeKeys)&detailColumns != 0, visit}
+	isTraceLookup := selection.TraceID != nil && *selection.TraceID != [16]byte{} || selection.TraceDigests != nil
+	if selection.ServiceName != "" && selection.Signal != record.Links && s.subject == nil && !isTraceLookup {
+		s.serviceByTable = &serviceFilter{name: selection.ServiceName}
+	}
 	if selection.Signal != record.Links && s.canUseCountIndex() {
-		if err := f.withSharedLock(func() error { return s.planIndexedCount(visitor.visitEntry) }); err != nil || s.indexed != nil {
+		if err := f.withSharedLock(func() error { return s.planIndexedCount(visitor) }); err != nil || s.indexed != nil {
 			return err
 		}
 	}
 	if s.isWholeCount() {
 		return s.forEachUncountedPage(visit, visitor.visitEntry)
 	}
-	isTraceLookup := selection.TraceID != nil && *selection.TraceID != [16]byte{} || selection.TraceDigests != nil
 	return f.withSharedLock(func() error {
-		header := f.Header()
+		header, times := f.Header(), selection.getTimes()
+		if selection.PageTimes != nil {
+			times = times.intersect(*selection.PageTimes)
+		}
 		switch {
 		case !selection.CanMatch(header):
 			return nil
@@ -190,8 +201,8 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 			return s.forEachTracePage(visitor)
 		case s.subject != nil:
 			return s.forEachSubjectPage(visitor)
-		case selection.ServiceName != "" && selection.Signal != record.Links:
-			return s.forEachServicePage(visitor)
+		case selection.ServiceName != "" && selection.Signal != record.Links && header.Counts.Services.Count > 0, header.isSelectiveRange(selection.Signal, times):
+			return s.forEachCountedPage([]secondRange{times.getSeconds()}, visitor)
 		}
 		summary := &header.Signals[selection.Signal-1]
 		return f.forEachPageEntry(summary.FirstPage, summary.EndPage, visitor.visitEntry)

@@ -91,7 +91,14 @@ type plan struct {
 	orphans [symbolColumnCount][]uint32
 	// isTimeBoundRemoved is true if a time bound in the header came from a removed row.
 	isTimeBoundRemoved bool
-	removedRows        countedRows
+
+	counts      *countReader
+	removedRuns [len(record.Signals)][]countedRun
+	// futureFingerprints has an element for each use that a subject of the time summary loses.
+	futureFingerprints []uint64
+	blankedResources   []uint32
+	// countWrites holds the changed count blocks and time blocks.
+	countWrites []write
 }
 
 // patchPlanner computes one Patch under the read lock.
@@ -107,11 +114,12 @@ var plannerPool = sync.Pool{New: func() any { return new(patchPlanner) }}
 
 func acquirePlanner(f *File) *patchPlanner {
 	planner := plannerPool.Get().(*patchPlanner)
-	planner.plan = plan{file: f, patch: &Patch{header: *f.Header()}, replaced: map[uint32]*replacedPage{}}
+	planner.plan = plan{file: f, patch: &Patch{header: *f.Header()}, replaced: map[uint32]*replacedPage{}, counts: f.acquireCountReader()}
 	return planner
 }
 
 func (n *patchPlanner) release() {
+	n.counts.release()
 	n.plan = plan{}
 	plannerPool.Put(n)
 }
@@ -176,7 +184,7 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 		return err
 	}
 	if p.signal != record.Links {
-		if err := n.uncountRows(number, retained); err != nil {
+		if err := n.uncountRows(retained); err != nil {
 			return err
 		}
 	}
@@ -195,6 +203,7 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 		replacement.entry.flags |= p.entry.flags & (flagNoWitness | flagUnclustered)
 	}
 	patch, entry := n.patch, &replacement.entry
+	n.uncountFutureSubjects(entry, storedSubjects, retainedSubjects)
 	entry.extent = patch.replaceExtent(p.entry.extent, frames)
 	patch.replacePageEntry(number, entry)
 	if p.entry.flags&^entry.flags&flagServiceAttribute != 0 {
@@ -254,13 +263,13 @@ func (n *patchPlanner) markWitness(number uint32) {
 func (n *patchPlanner) updateDerivedData() error {
 	reader := acquireBlockReader()
 	defer releaseBlockReader(reader)
-	if err := n.updateCountIndex(); err != nil {
-		return err
-	}
 	for column := range symbolColumnCount {
 		if err := n.updateDictionary(reader, column); err != nil {
 			return err
 		}
+	}
+	if err := n.updateCountIndex(); err != nil {
+		return err
 	}
 	if err := n.updateSubjectIndex(reader); err != nil {
 		return err
@@ -362,7 +371,13 @@ func (n *patchPlanner) updateDictionary(reader *blockReader, column int) error {
 		var values stringList
 		for index := range entries.count {
 			value := entries.get(uint32(index))
-			if isOrphan[block*dictionaryBlockSize+index] {
+			if id := uint32(block*dictionaryBlockSize + index); isOrphan[id] {
+				switch column {
+				case symbolResource:
+					n.blankedResources = append(n.blankedResources, id)
+				case symbolScope:
+					n.uncountFutureTokens(column, value)
+				}
 				if value, entries.witnesses[index] = nil, 0; len(entries.gaps) > 0 {
 					entries.gaps[index] = useGaps{}
 				}

@@ -7,6 +7,24 @@ var allSeconds = secondRange{0, secondLimit}
 
 func (r secondRange) contains(second uint64) bool { return second >= r.first && second < r.end }
 
+func (r secondRange) isEmpty() bool { return r.first >= r.end }
+
+func (r secondRange) countSeconds() uint64 { return r.end - min(r.first, r.end) }
+
+func (r secondRange) intersect(other secondRange) secondRange {
+	return secondRange{max(r.first, other.first), min(r.end, other.end)}
+}
+
+func (r secondRange) getTimes() TimeRange {
+	switch {
+	case r.isEmpty() || r.first >= secondLimit:
+		return noTimes
+	case r.end >= secondLimit:
+		return TimeRange{r.first * nanosecondsPerSecond, allTimes.MaxTime}
+	}
+	return TimeRange{r.first * nanosecondsPerSecond, r.end*nanosecondsPerSecond - 1}
+}
+
 // recentSecondCount is about the span of a merged segment of a busy partition.
 const recentSecondCount = 256
 

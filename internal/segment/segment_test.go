@@ -324,7 +324,7 @@ func requireZeroDeadBytes(t *testing.T, f *File) {
 	clearExtent(0, header.getFrameBytes())
 	clearExtent(header.Pages.Offset, int64(header.Pages.Count)*pageEntryBytes)
 	require.NoError(t, f.forEachPageEntry(0, header.Pages.Count, func(_ uint32, entry *pageEntry) { clearExtent(entry.offset, int64(entry.length)) }))
-	for _, table := range header.Counts.listCountTables() {
+	for _, table := range header.listCountTables() {
 		clearExtent(table.Offset, int64(table.Count)*countBlockBytes)
 	}
 	for _, table := range append([]blockTable{header.SubjectIndex, header.TraceIndex, header.LinkIndex, header.Counts.Services}, header.Dictionaries[:]...) {

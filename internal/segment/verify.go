@@ -55,7 +55,7 @@ func (f *File) Verify(pace func(readBytes int) error) error {
 			err = v.verifyBlocks(table, kinds[index], first, min(verifyChunkCount, table.Count-first))
 		}
 	}
-	for _, table := range header.Counts.listCountTables() {
+	for _, table := range header.listCountTables() {
 		for first := uint32(0); err == nil && first < table.Count; first += verifyChunkCount {
 			err = v.verifyCountBlocks(table.getEntryOffset(first, countBlockBytes), min(verifyChunkCount, table.Count-first))
 		}
@@ -115,7 +115,7 @@ func (v *verifier) verifyCountBlocks(offset int64, count uint32) error {
 		return nil
 	}, func(_ int, blocks []byte) (err error) {
 		for start := 0; err == nil && start < len(blocks); start += countBlockBytes {
-			_, err = parseCountBlock(blocks[start:], offset+int64(start))
+			err = verifyCountBlock(blocks[start:], offset+int64(start))
 		}
 		return err
 	})

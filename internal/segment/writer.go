@@ -58,7 +58,7 @@ type Writer struct {
 
 	subjectEntries, traceEntries, linkEntries indexBuilder
 	scratch, indexSlice                       []uint64
-	// entriesByPage holds the index entries of each page that OnPage has received, until Finish sorts them.
+	// entriesByPage holds the index entries of each page, until Finish sorts them.
 	entriesByPage []pageIndexEntries
 	prefilter     candidatePrefilter
 	symbols       [symbolColumnCount]symbolTable
@@ -349,12 +349,12 @@ func (w *Writer) Finish(metadata Metadata) error {
 		h.Dictionaries[column] = w.writeDictionary(column)
 		h.DictionaryBytes[column] = uint32(w.dictionaries[column].values.getDictionaryBytes()+1023) &^ 1023
 	}
+	w.writeCountIndex()
 	h.TraceShift, h.LinkShift = chooseTraceShift(w.traceEntries.countEntries()), chooseLinkShift(w.linkEntries.countEntries())
 	h.LinkIndex = w.writeIndex(frameLinkIndex, &w.linkEntries, h.LinkShift)
 	h.TraceIndex = w.writeIndex(frameTraceIndex, &w.traceEntries, h.TraceShift)
 	w.addBlockEntries()
 	h.SubjectIndex = w.writeIndex(frameSubjectIndex, &w.subjectEntries, 0)
-	h.Counts = w.writeCountIndex()
 	h.Pages = blockTable{w.getOffset(), uint32(len(w.pages))}
 	for number := range w.pages {
 		w.buffer = appendPageEntry(w.buffer, &w.pages[number], w.getOffset())

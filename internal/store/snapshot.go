@@ -69,20 +69,24 @@ func (s *Snapshot) Release() {
 // SegmentRef describes the rows of one signal in one segment.
 type SegmentRef struct {
 	Offsets Range
-	// MinTime and MaxTime bound Row.Time, inclusive.
-	MinTime, MaxTime uint64
-	PageCount        int
+	segment.TimeCursor
+	PageCount int
 }
 
-// ListSegments returns the segments that can hold a row of selection, in offset
-// order, so that a caller can plan a large store one range of offsets at a time.
-func (s *Snapshot) ListSegments(selection Selection) ([]SegmentRef, error) {
+// ListSegments returns the segments that can hold a row of selection under the rules of view, in
+// offset order, so that a caller can plan a large store one range of offsets at a time.
+func (s *Snapshot) ListSegments(selection Selection, view *tombstone.View) ([]SegmentRef, error) {
 	entries, err := s.locateEntries(&selection)
-	segments := make([]SegmentRef, len(entries))
-	for index, e := range entries {
-		summary := &e.file.Header().Signals[selection.Signal-1]
-		offsets := Range{After: max(e.offsets.After, selection.Offsets.After), Through: min(e.offsets.Through, selection.Offsets.Through)}
-		segments[index] = SegmentRef{Offsets: offsets, MinTime: summary.MinTime, MaxTime: summary.MaxTime, PageCount: int(summary.EndPage - summary.FirstPage)}
+	segments := make([]SegmentRef, 0, len(entries))
+	for _, e := range entries {
+		// The stamp is read before the header, so the header is at least as backfilled.
+		isSubjectIndexed := selection.Subject != nil && s.getRules(e) >= view.Stamp().Rules
+		header := e.file.Header()
+		if times := selection.NewTimeCursor(header, isSubjectIndexed); !times.IsEmpty() {
+			summary := &header.Signals[selection.Signal-1]
+			offsets := Range{After: max(e.offsets.After, selection.Offsets.After), Through: min(e.offsets.Through, selection.Offsets.Through)}
+			segments = append(segments, SegmentRef{Offsets: offsets, TimeCursor: times, PageCount: int(summary.EndPage - summary.FirstPage)})
+		}
 	}
 	return segments, err
 }
@@ -91,6 +95,12 @@ func (s *Snapshot) ListSegments(selection Selection) ([]SegmentRef, error) {
 func (s *Snapshot) locateEntries(selection *Selection) ([]*entry, error) {
 	entries, err := s.findEntries(selection)
 	return s.chain.set.removeExcluded(entries, s.chain.set.newSelectionFilter(selection, nil)), err
+}
+
+func (s *Snapshot) getRules(e *entry) uint64 {
+	s.chain.set.mutex.Lock()
+	defer s.chain.set.mutex.Unlock()
+	return e.stamp.Rules
 }
 
 // findEntries limits selection.Offsets to the snapshot and returns the segments

@@ -1,0 +1,130 @@
+package segment
+
+import "slices"
+
+// A search reads up to maxUnorderedPageCount listed pages of a segment faster than
+// the cells that would tell which of them are the newest.
+const maxUnorderedPageCount = 128
+
+// groupSet is the groups whose bits in mask equal value.
+type groupSet struct{ mask, value uint32 }
+
+func (s groupSet) contains(group uint32) bool { return group&s.mask == s.value }
+
+// boundedPageVisitor receives a page whose selected rows are within times.
+type boundedPageVisitor func(number uint32, entry *pageEntry, times TimeRange)
+
+// forEachCountedPage visits the pages that have a row with the selected service and status in
+// one of the sorted ranges. It requires the read lock and a count index.
+func (s *Scan) forEachCountedPage(ranges []secondRange, visitor pageVisitor) error {
+	f, selection := s.file, s.selection
+	if selection.ServiceName == "" || f.Header().Counts.ServiceAttributePageCounts[selection.Signal-1] == 0 {
+		return s.forEachGroupPage(ranges, visitor.visitEntryWithin)
+	}
+	// The count index does not know the record attribute service.name.
+	timesByPage, summary := map[uint32]TimeRange{}, &f.Header().Signals[selection.Signal-1]
+	if err := s.forEachGroupPage(ranges, func(number uint32, _ *pageEntry, times TimeRange) { timesByPage[number] = times }); err != nil {
+		return err
+	}
+	return f.forEachPageEntry(summary.FirstPage, summary.EndPage, func(number uint32, entry *pageEntry) {
+		if entry.flags&flagServiceAttribute != 0 {
+			visitor.visitEntry(number, entry)
+		} else if times, isFound := timesByPage[number]; isFound {
+			visitor.visitEntryWithin(number, entry, times)
+		}
+	})
+}
+
+// forEachGroupPage is forEachCountedPage for the service of the resource alone.
+func (s *Scan) forEachGroupPage(ranges []secondRange, visit boundedPageVisitor) error {
+	f, selection, reader := s.file, s.selection, s.file.acquireCountReader()
+	defer reader.release()
+	var groups groupSet
+	var rarePages []uint32
+	if selection.Status != nil {
+		groups = groupSet{statusMask, getStatusClass(*selection.Status)}
+	}
+	if selection.ServiceName != "" {
+		service, err := reader.findService(encodeServiceName(selection.ServiceName))
+		if service == noService {
+			return err
+		}
+		groups = groupSet{groups.mask | groupMask&^statusMask, groups.value | service<<statusBits}
+		if rarePages, err = s.listRarePages(reader, groups); err != nil {
+			return err
+		}
+	}
+	switch {
+	case rarePages != nil && len(rarePages) <= maxUnorderedPageCount && (len(rarePages) == 0 || s.indexed == nil):
+		return f.forEachListedPage(rarePages, func(number uint32, entry *pageEntry) { visit(number, entry, allTimes) })
+	case f.Header().isVersion1:
+		return s.forEachVersion1Page(reader, groups, ranges, rarePages, visit)
+	}
+	return s.forEachTimeTablePage(reader, groups, ranges, visit)
+}
+
+// listRarePages returns the sorted pages with a row of groups, which have one service, or nil
+// if the counts by page lack some of those rows.
+func (s *Scan) listRarePages(reader *countReader, groups groupSet) ([]uint32, error) {
+	header, signal := s.file.Header(), s.selection.Signal
+	endGroup, pageCount, pages := groups.value+(statusMask&^groups.mask)+1, header.Pages.Count, []uint32{}
+	unlistedCount, err := reader.sumTotals(signal, groups.value, endGroup, header.getMaxRareRowCount()*uint64(endGroup-groups.value))
+	if err == nil && unlistedCount > header.getMaxRareRowCount()*uint64(endGroup-groups.value) {
+		return nil, nil
+	}
+	if err == nil && unlistedCount > 0 {
+		err = reader.forEachCellsByKey(header.Counts.ByPage[signal-1], getPageKey(groups.value, 0, pageCount), getPageKey(endGroup, 0, pageCount), func(cells []countCell) error {
+			for _, cell := range cells {
+				pages, unlistedCount = append(pages, uint32(cell.key%uint64(pageCount))), unlistedCount-uint64(cell.count)
+			}
+			return nil
+		})
+	}
+	if slices.Sort(pages); unlistedCount != 0 {
+		return nil, err
+	}
+	return slices.Compact(pages), err
+}
+
+// foundPage holds the first and the last second of the selected rows of a page.
+type foundPage struct {
+	seconds secondRange
+	number  uint32
+}
+
+func (s *Scan) forEachTimeTablePage(reader *countReader, groups groupSet, ranges []secondRange, visit boundedPageVisitor) error {
+	// A stale element of foundIndexes refers to another page or to none, so it needs no clearing.
+	reader.foundIndexes = resize(reader.foundIndexes, int(s.file.Header().Pages.Count))
+	found, foundIndexes := []foundPage(nil), reader.foundIndexes
+	for _, seconds := range ranges {
+		if err := reader.forEachSection(s.selection.Signal, seconds, func(second uint64, zone uint32, cells []byte) error {
+			for groups := groups; len(cells) >= timeCellBytes; cells = cells[timeCellBytes:] {
+				cell := littleEndian.Uint32(cells)
+				if !groups.contains(cell >> cellGroupShift) {
+					continue
+				}
+				number := zone<<zonePageBits | cell>>cellCountBits&zonePageMask
+				if int(number) >= len(foundIndexes) {
+					return newCorruptionError("a time cell has page %d of %d", number, len(foundIndexes))
+				}
+				// The seconds of one page ascend.
+				if index := foundIndexes[number]; int(index) < len(found) && found[index].number == number {
+					found[index].seconds.end = second + 1
+				} else {
+					foundIndexes[number], found = uint32(len(found)), append(found, foundPage{secondRange{second, second + 1}, number})
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	numbers := make([]uint32, len(found))
+	for index := range found {
+		numbers[index] = found[index].number
+	}
+	slices.Sort(numbers)
+	return s.file.forEachListedPage(numbers, func(number uint32, entry *pageEntry) {
+		visit(number, entry, found[foundIndexes[number]].seconds.getTimes())
+	})
+}
