@@ -107,8 +107,8 @@ func TestDamagedLocatorIsRebuiltAndCausesNoMiss(t *testing.T) {
 					damageFile(t, f.fs, path, offset)
 				}
 				f.Store = openStore(t, f.fs, f.ledger, locatorConfig, f.options)
-				f.eraseStoredRider()
 				f.requireLookups()
+				f.eraseStoredRider()
 				settle()
 				f.requireScrubbed()
 				if paths := listRunPaths(t, f.fs); len(paths) != 2 || slices.Contains(damaged, paths[0]) || slices.Contains(damaged, paths[1]) {
@@ -128,7 +128,12 @@ func TestLargeRunLosesTheErasedSubjectsOfRemovedSegments(t *testing.T) {
 				f.Store = openStore(t, f.fs, f.ledger, locatorConfig, f.options)
 			}
 			f.update(func() { f.locator.maxRewrittenBytes = 0 })
-			digest := filterRows(f.rows, func(row *record.Row) bool { return len(row.NamedSubjects()) > 0 })[0].Subjects[0]
+			// No remaining segment has this subject, so no patch removes its fingerprint.
+			digest := filterRows(f.rows, func(row *record.Row) bool {
+				return len(row.NamedSubjects()) > 0 && !slices.ContainsFunc(f.rows, func(other record.Row) bool {
+					return other.Position.Offset > 4 && slices.Contains(other.Subjects, row.Subjects[0])
+				})
+			})[0].Subjects[0]
 			countEntries := func() (count int) {
 				crashed := f.fs.CrashClone(vfs.CrashCloneCfg{})
 				for _, path := range listRunPaths(t, crashed) {
