@@ -16,7 +16,7 @@ A *window* is about an hour of arrivals. It has *row shards*, which divide the o
 
 ### A round
 
-About every 30 s, the controller leader registers a round and drives it. The number of a round is its epoch.
+About every 30 s, the controller leader registers a round and drives it. The number of a round is its epoch. [rounds.md](rounds.md) has the details and the measurements.
 
 1. **Plan.** For each partition it picks one storage replica as the source, and an end offset that every active replica has. Rows wait about 30 s, because a root span is exported after its children. The *lookahead* of a partition reaches past everything that was acknowledged before the last of those rows. A round needs every partition, and has a limit of bytes.
 2. **Join.** Each source sends the trace digests of its rows, and its link rows through the lookahead, to the first holder of each link shard. That node looks the traces up in the link shards of the last 12 hours, writes the round's link rows, and returns the [owners](whole-traces.md) of each trace.
