@@ -37,6 +37,8 @@ type Predicate struct {
 	// MatchOwner, unless nil, narrows the candidate owners of spans and log records, from any goroutine. Confirm
 	// must match each row that has an accepted owner and names no subject, so it may not be called for those.
 	MatchOwner func(owner record.Owner) (bool, error)
+	// Rules is the version of the rules of Confirm. In a file with older ones, any row may name a subject.
+	Rules uint64
 	// Change is set for a file that is indexed under older matching rules. A row then also
 	// matches if MatchSubjects, from any goroutine, accepts the subjects that Change adds to it.
 	// For a data point, Confirm then decides.
@@ -160,7 +162,8 @@ func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, pre
 	var owners span
 	var traceID [2]uint64
 	var hasOwner, hasTrace bool
-	isOwnerDecisive := predicate.MatchOwner != nil && predicate.Change == nil && p.signal != record.Links && !f.Header().HasOutdatedNamings
+	hasCurrentNamings := predicate.Change == nil && f.Header().Stamp.Rules >= predicate.Rules && !f.Header().HasOutdatedNamings
+	isOwnerDecisive := predicate.MatchOwner != nil && p.signal != record.Links && hasCurrentNamings
 	retained := selected[:0]
 	for position, index := range selected {
 		r := &p.rows[index]

@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/record/recordtest"
 	"github.com/torvik/tombline/internal/require"
 	"github.com/torvik/tombline/internal/segment"
+	"github.com/torvik/tombline/internal/subject"
 	"github.com/torvik/tombline/internal/tombstone"
 )
 
@@ -113,6 +114,25 @@ func TestLinkTombstoneProbesOnlyTheRunsOfItsRounds(t *testing.T) {
 		}
 		if expected := []int{1, 0, 0, 1, 1, 0}; !slices.Equal(rowCounts, expected) {
 			t.Fatalf("the runs have %v rows, expected %v", rowCounts, expected)
+		}
+	})
+}
+
+func TestRowThatNamesAnotherRiderUnderANewAliasSurvivesItsOwner(t *testing.T) {
+	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+		owner := record.Owner{Digest: f.ledger.digestSubject("user.id", "rider")}
+		row := record.Row{
+			Signal: record.Traces, TraceID: [16]byte{1}, Time: 1, Position: record.Position{Offset: 1},
+			Attributes: encodeAttributes("passenger", "companion"), Owners: []record.Owner{owner},
+		}
+		require.NoError(t, buildRows(f.Store, []record.Row{row}, 1, f.ledger.set.View().Stamp()))
+		// The sweep overtakes the backfill.
+		require.NoError(t, f.manager.backfillSlots.Acquire(t.Context(), int64(f.manager.config.MergeConcurrency)))
+		f.ledger.extendRules(subject.KeyRule{Key: "user.id", Aliases: []string{"passenger"}})
+		f.ledger.erase(owner.Digest)
+		settle()
+		if spanCount, ownerCount := f.countStoredRows(storeDirectory); spanCount != 1 || ownerCount != 0 {
+			t.Fatalf("%d spans and %d owners remain, expected 1 and 0", spanCount, ownerCount)
 		}
 	})
 }

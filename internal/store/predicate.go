@@ -65,7 +65,7 @@ func (s *erasureScope) getPredicate(traces *hashList) *segment.Predicate {
 		return predicate
 	}
 	predicate := &segment.Predicate{
-		Fingerprints: s.list.subjects.hashes, TraceHashes: traces.hashes,
+		Fingerprints: s.list.subjects.hashes, TraceHashes: traces.hashes, Rules: s.view.Stamp().Rules,
 		Confirm: func(row *record.Row) (bool, error) { return checkErased(s.view, row) },
 		MatchOwner: func(owner record.Owner) (bool, error) {
 			return hasErasedSubject(s.view, []record.SubjectDigest{owner.Digest})
