@@ -178,10 +178,10 @@ func (c *checker) checkDropCounts() {
 			}
 			for _, attempt := range c.batches[id.batchIndex()].attempts {
 				// A drop counts for one erasure, and a match precedes a link.
-				if attempt.isSuccess() && own.findRule(0, attempt.Start, attempt.End) != "" && !others.mayBeRemovedBy(attempt.End) && attempt.End < read.Start {
+				if attempt.isSuccess() && own.findRule(0, attempt.Start, attempt.End) != "" && !others.mayBeDroppedBy(attempt.End) && attempt.End < read.Start {
 					minimum++
 				}
-				if attempt.Start < read.End && (attempt.isUnknown() || own.mayBeRemovedBy(attempt.End)) {
+				if attempt.Start < read.End && (attempt.isUnknown() || own.mayBeDroppedBy(attempt.End)) {
 					maximum++
 				}
 			}

@@ -20,8 +20,9 @@ type removal struct {
 	subjectIndex int
 	// The record may be absent after allowedAt, and no read that starts after hiddenAt returns it.
 	allowedAt, hiddenAt Instant
-	// An attempt that starts after dropsFrom and ends before dropsUntil must drop it.
-	dropsFrom, dropsUntil Instant
+	// An attempt that starts after dropsFrom and ends before dropsUntil must drop it. One that
+	// ends after mayDropFrom may, also a retry of a record that must stay.
+	mayDropFrom, dropsFrom, dropsUntil Instant
 	// isLinked is set if the record does not match the subject itself.
 	isLinked bool
 	// isOwnedOnArrival is set if the link certainly existed when the record arrived.
@@ -33,6 +34,10 @@ type removalList []removal
 
 func (l removalList) mayBeRemovedBy(instant Instant) bool {
 	return slices.ContainsFunc(l, func(r removal) bool { return r.allowedAt < instant })
+}
+
+func (l removalList) mayBeDroppedBy(instant Instant) bool {
+	return slices.ContainsFunc(l, func(r removal) bool { return r.mayDropFrom < instant })
 }
 
 func (r removal) mustDrop(sentAt, loggedBy Instant) bool {
@@ -95,7 +100,8 @@ func (c *checker) collectRemovals() {
 			for _, subjectIndex := range matched {
 				subject := c.getMatchFacts(id, subjectIndex)
 				removals = append(removals, removal{
-					subjectIndex: subjectIndex, allowedAt: subject.requestedAt, hiddenAt: subject.acceptedAt, dropsFrom: subject.completedAt, dropsUntil: never,
+					subjectIndex: subjectIndex, allowedAt: subject.requestedAt, hiddenAt: subject.acceptedAt,
+					mayDropFrom: subject.requestedAt, dropsFrom: subject.completedAt, dropsUntil: never,
 				})
 			}
 			for _, link := range namings {
@@ -118,10 +124,14 @@ func (c *checker) computeLinkRemoval(id RecordID, link naming, namings []naming)
 	subject, key := c.getSubject(link.subjectIndex), getSubjectKey(link.subjectIndex)
 	batch, namingBatch := &c.batches[id.batchIndex()], &c.batches[link.id.batchIndex()]
 	mayNameOther, namesOther := c.checkOtherValues(id, link.subjectIndex)
-	if subject.requestedAt == never || link.id == id || namingBatch.isRefused && namingBatch != batch || namesOther || c.mustStayShared(id, link.subjectIndex, namings) {
+	if subject.requestedAt == never || link.id == id || namingBatch.isRefused && namingBatch != batch || namesOther {
 		return removal{}, false
 	}
 	linked := removal{subjectIndex: link.subjectIndex, isLinked: true, allowedAt: max(subject.requestedAt, namingBatch.sentAt), hiddenAt: never, dropsFrom: never}
+	linked.mayDropFrom = linked.allowedAt
+	if c.mustStayShared(id, link.subjectIndex, namings) {
+		linked.allowedAt = never
+	}
 	if mayNameOther || !link.isCertain || countValues(namings, key, func(naming) bool { return true }) > maxValueCount {
 		return linked, true
 	}

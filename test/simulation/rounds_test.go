@@ -60,11 +60,25 @@ func (i injector) expireLinksAmongFaults() {
 	defer cancel()
 	i.injectTransientFaults(ctx, transientFaults)
 	i.waitForCluster("the expiry of links", func(description *client.Cluster) bool {
+		i.deleteExports(i.listMachines()[0].newClient())
 		i.stepMutex.Lock()
 		defer i.stepMutex.Unlock()
 		return i.stepCounts[linkExpiryStep] > 0 && slices.ContainsFunc(description.Layout.Windows, func(w client.Window) bool { return w.LinksExpired })
 	})
 	i.sleep(10 * time.Second)
+}
+
+// deleteExports makes one attempt to end the exports, which keep the links of their rows from expiring.
+func (i injector) deleteExports(c *client.Client) {
+	page, err := c.ListExports(i.ctx, "")
+	if err != nil {
+		return
+	}
+	for _, listed := range page.Exports {
+		if listed.State == client.ExportReady {
+			_, _ = c.DeleteExport(i.ctx, listed.ID)
+		}
+	}
 }
 
 // waitForRetention follows the workload. Among faults, each record must keep two copies for the
