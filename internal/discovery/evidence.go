@@ -98,6 +98,23 @@ func findMissingLinks(pinned *layout.Layout, horizon time.Duration) missingLinks
 	return missing
 }
 
+// GetUnreadThrough returns the newest arrival of a link row that has expired or is lost, or 0.
+// A pass that has ended has not read such rows, although a node may still hold a copy.
+func (f *Finder) GetUnreadThrough() (arrival time.Duration) {
+	current := f.GetLayout()
+	if current.ExpiredThrough > 0 {
+		arrival = f.Clock.GetUptime()
+		if index := slices.IndexFunc(current.Windows, func(window *layout.Window) bool { return !window.IsEmpty() }); index >= 0 {
+			arrival = current.Windows[index].NewestArrival
+		}
+	}
+	missing := findMissingLinks(current, f.Horizon)
+	for _, window := range slices.Concat(missing.expired, missing.damaged) {
+		arrival = max(arrival, window.NewestArrival)
+	}
+	return arrival
+}
+
 // findUnknownRounds returns the rounds that can hold linked records of trace without a link row.
 func (m *missingLinks) findUnknownRounds(trace record.TraceDigest, known *evidence) (rounds roundRange) {
 	for _, window := range m.damaged {

@@ -43,6 +43,7 @@ const (
 // LinkFinder is the interface of discovery.Finder.
 type LinkFinder interface {
 	FindLinks(ctx context.Context, request discovery.Request) (discovery.Cursor, error)
+	GetUnreadThrough() time.Duration
 }
 
 // LinkConfig is what a Service needs to erase linked records.
@@ -178,6 +179,9 @@ func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tom
 	if d.cursor, err = d.links.Finder.FindLinks(ctx, request); err != nil {
 		return err
 	}
+	if err := d.settleUnreadRows(ctx, request); err != nil {
+		return err
+	}
 	d.recordProgress()
 	d.metrics.passDuration.Observe(time.Since(startedAt).Seconds())
 	d.scannedAt = uptime
@@ -196,9 +200,30 @@ func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tom
 	return nil
 }
 
+// settleUnreadRows removes the subjects of request from the link rows that its pass has not read.
+func (d *discoverer) settleUnreadRows(ctx context.Context, request discovery.Request) error {
+	unreadThrough := d.links.Finder.GetUnreadThrough()
+	if unreadThrough == 0 || request.After == request.Through {
+		return nil
+	}
+	var found discovery.Findings
+	err := scanDeltas(d.group, request.After, func(part *tombstone.Delta) (bool, error) {
+		for _, erased := range part.Tombstones {
+			if erased.Sequence > request.After {
+				found.Links = append(found.Links, tombstone.NewSubjectLink(erased, unreadThrough))
+			}
+		}
+		return part.Through < request.Through, nil
+	})
+	if err == nil {
+		_, err = request.Commit(ctx, found)
+	}
+	return err
+}
+
 // proposeLinks completes request with links, which have one SettledThrough, and commits it.
 func (d *discoverer) proposeLinks(ctx context.Context, links []tombstone.Link, request *appendLinksRequest) (err error) {
-	request.Batch.ExpiresAt = links[0].SettledThrough + d.links.Horizon
+	request.Batch.ExpiresAt = max(links[0].SettledThrough, d.links.Clock.GetUptime()) + d.links.Horizon
 	if request.Links, request.EntryCount, err = encodeLinks(links); err != nil {
 		return err
 	}

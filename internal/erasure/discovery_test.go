@@ -25,9 +25,9 @@ const linkHorizon = 2 * time.Minute
 
 // fakeFinder reports each of links once, in the first pass that reaches its erasure.
 type fakeFinder struct {
-	mutex         sync.Mutex
-	links         []tombstone.Link
-	oldestPending time.Duration
+	mutex                        sync.Mutex
+	links                        []tombstone.Link
+	oldestPending, unreadThrough time.Duration
 	// failure is the result of each pass, after it has committed links.
 	failure error
 }
@@ -66,6 +66,11 @@ func (f *fakeFinder) FindLinks(ctx context.Context, request discovery.Request) (
 		f.update(func() { f.links = slices.DeleteFunc(f.links, isReached) })
 	}
 	return discovery.Cursor{}, err
+}
+
+func (f *fakeFinder) GetUnreadThrough() (arrival time.Duration) {
+	f.update(func() { arrival = f.unreadThrough })
+	return arrival
 }
 
 func (c *testCluster) describeLedger() (description client.Cluster) {
@@ -107,6 +112,21 @@ func TestErasureWaitsForItsLinkEntries(t *testing.T) {
 		}
 		if receipt := c.nodes[1].verifyReceipt(filed); len(receipt.DownloadedExports) != 1 {
 			t.Errorf("the receipt lists the downloads %v, expected the one that a link entry matched", receipt.DownloadedExports)
+		}
+	})
+}
+
+func TestErasureSettlesExpiredLinkRowsThatDiscoveryHasNotRead(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		c.finder.update(func() { c.finder.unreadThrough = time.Second })
+		c.nodes[0].waitForCompletion(c.nodes[0].erase("user.id", "r-1"))
+		view := c.nodes[3].tombstones.View()
+		other, erased := record.Owner{Digest: record.SubjectDigest{1}, Key: 7}, record.Owner{Digest: must(view.Matcher().ListTombstones("user.id", "r-1"))[0], Key: 7}
+		for arrival, expected := range map[time.Duration][]record.Owner{time.Second: {other}, time.Second + 1: {erased, other}} {
+			row := record.Row{Signal: record.Links, TraceID: makeTrace(0), Time: uint64(arrival), Owners: []record.Owner{erased, other}}
+			if _, err := view.CheckRow(&row); err != nil || !slices.Equal(row.Owners, expected) {
+				t.Errorf("a link row of arrival %v has the owners %v with error %v, expected %v", arrival, row.Owners, err, expected)
+			}
 		}
 	})
 }

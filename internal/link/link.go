@@ -5,7 +5,8 @@
 //   - An owner list is sorted by key, and the subjects of one key are in the order in
 //     which they were added. The first subject is therefore the clustering key.
 //   - For each key it holds either the shared marker alone, or at most MaxValueCount
-//     subjects, one pending marker and one late marker.
+//     subjects, one pending marker and one late marker. In a stored link row, InsertSharedMarker
+//     can put the shared marker before those. MergeOwners drops them.
 package link
 
 import (

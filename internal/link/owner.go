@@ -112,6 +112,15 @@ func AddOwner(owners []record.Owner, added record.Owner) []record.Owner {
 	return slices.Insert(owners, end, added)
 }
 
+// InsertSharedMarker is AddOwner for the Shared marker of key, but keeps the subjects of key behind it.
+func InsertSharedMarker(owners []record.Owner, key record.KeyID) []record.Owner {
+	if IsShared(owners, key) {
+		return owners
+	}
+	start, _ := findKey(owners, key)
+	return slices.Insert(owners, start, NewSharedMarker(key))
+}
+
 // MergeOwners is AddOwner for each of added, which must not alias owners.
 func MergeOwners(owners, added []record.Owner) []record.Owner {
 	for _, owner := range added {

@@ -161,7 +161,7 @@ func (t *traceTable) addLink(trace *traceState, owners []record.Owner, arrivalSe
 // addHistory adds the newest link row of trace in the link shards, after all other link rows. Its
 // owners come first, so that the trace keeps its clustering key. Any other owner is late.
 func (t *traceTable) addHistory(trace *traceState, previous *historyRow, round layout.Round) {
-	merged := append(t.scratch[:0], previous.owners...)
+	merged := link.MergeOwners(t.scratch[:0], previous.owners)
 	for _, owner := range t.getOwners(trace) {
 		if merged = link.AddOwner(merged, owner); !slices.Contains(previous.owners, owner) {
 			merged = link.AddOwner(merged, link.NewLateMarker(owner.Key, uint64(previous.firstRound)))

@@ -174,7 +174,16 @@ func (v *View) settleOwners(row *record.Row) (isChanged bool, err error) {
 		}
 		row.Owners, isChanged = slices.DeleteFunc(slices.Clone(row.Owners), isSettled), true
 		if current.IsShared {
-			row.Owners = link.AddOwner(row.Owners, link.NewSharedMarker(current.Owner.Key))
+			// Other rows, which discovery does not read, may have the remaining subjects too.
+			row.Owners = link.InsertSharedMarker(row.Owners, current.Owner.Key)
+		}
+	}
+	for index := len(row.Owners) - 1; index >= 0 && err == nil; index-- {
+		// A result of NewSubjectLink has no key.
+		keyless := record.Owner{Digest: row.Owners[index].Digest}
+		links, err = v.FindLinks(record.TraceDigest(keyless.Digest))
+		if slices.ContainsFunc(links, func(found Link) bool { return found.settles(keyless, time.Duration(row.Time)) }) {
+			row.Owners, isChanged = slices.Concat(row.Owners[:index], row.Owners[index+1:]), true
 		}
 	}
 	return isChanged, err

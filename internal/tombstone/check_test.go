@@ -58,7 +58,7 @@ func TestCheckRowAppliesOwnersAndLinkTombstones(t *testing.T) {
 		"link row before discovery":    {makeLinkRow(oldTrace, 0, rider, pending), 0, owners{rider, pending}},
 		"settled link row":             {makeLinkRow(erasedTrace, time.Hour, rider, pending, other, device), 0, owners{other, device}},
 		"link row that arrived later":  {makeLinkRow(erasedTrace, time.Hour+1, pending), 0, owners{pending}},
-		"link row of the shared trace": {makeLinkRow(sharedTrace, 0, other, rider, device), 0, owners{link.NewSharedMarker(0), device}},
+		"link row of the shared trace": {makeLinkRow(sharedTrace, 0, other, rider, device), 0, owners{link.NewSharedMarker(0), other, device}},
 	} {
 		set.View().Matcher().SetSubjects(&test.row)
 		single, rows, original := test.row, []record.Row{makeLog(oldTrace, ""), test.row}, slices.Clone(test.row.Owners)

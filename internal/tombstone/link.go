@@ -37,6 +37,14 @@ type Link struct {
 	IsShared bool
 }
 
+// NewSubjectLink returns the link tombstone that removes the digest of erased, under any key, from the link rows
+// of all traces that arrived through settledThrough. It has that digest as its Trace, and erases no record.
+func NewSubjectLink(erased Tombstone, settledThrough time.Duration) Link {
+	return Link{
+		Erasure: erased.Sequence, Owner: record.Owner{Digest: erased.Digest}, SettledThrough: settledThrough, Trace: record.TraceDigest(erased.Digest), IsShared: true,
+	}
+}
+
 // MayMatchRounds reports whether the rounds in (after, through] can hold a record of the trace that lacks Owner.
 func (l *Link) MayMatchRounds(after, through layout.Round) bool {
 	return through > l.CommittedRound || l.FirstRound <= through && l.LastRound > after
