@@ -71,5 +71,5 @@ func (s *ShardSelector) tryOpenSnapshot(c Shard, round uint64) (_ *Snapshot, uns
 		return nil, unsearched, err
 	}
 	pinLocked(entries)
-	return &Snapshot{chain: c.Chain, start: c.start, through: round, entries: entries}, nil, nil
+	return &Snapshot{chain: c.Chain, start: c.start, through: round, entries: entries, isLocated: len(s.filter.keys) == 1}, nil, nil
 }

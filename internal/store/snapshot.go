@@ -34,6 +34,8 @@ type Snapshot struct {
 	entries        []*entry
 	corrupt        []Range
 	isReleased     atomic.Bool
+	// isLocated is set if the locator has chosen entries for the only key that is read from them.
+	isLocated bool
 }
 
 // Snapshot returns the current segments. The caller must call Release.
@@ -94,6 +96,9 @@ func (s *Snapshot) ListSegments(selection Selection, view *tombstone.View) ([]Se
 // locateEntries is findEntries without the segments that the locator excludes.
 func (s *Snapshot) locateEntries(selection *Selection) ([]*entry, error) {
 	entries, err := s.findEntries(selection)
+	if s.isLocated {
+		return entries, err
+	}
 	return s.chain.set.removeExcluded(entries, s.chain.set.newSelectionFilter(selection, nil)), err
 }
 
