@@ -15,8 +15,9 @@ import (
 
 // These bound the segments whose page lists are in memory at once. A single segment may have more pages.
 const (
-	maxPartsPerPlan = 64
-	maxPagesPerPlan = 1 << 20
+	maxPartsPerPlan    = 64
+	maxCountPlanFactor = 8
+	maxPagesPerPlan    = 1 << 20
 )
 
 // prefetchPageCount disk reads of a scan can be in flight.
@@ -79,8 +80,13 @@ func (s *scan) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	maxPartCount := maxPartsPerPlan
+	if task.Operation == operationCount && s.program.selection.NeedsOnlyServiceName {
+		// The count index answers for a run in less time than a worker takes to start and finish a batch.
+		maxPartCount *= min(cap(s.server.workers.buffers), maxCountPlanFactor)
+	}
 	for len(parts) > 0 {
-		batchSize := limitBatchSize(parts, maxPartsPerPlan)
+		batchSize := limitBatchSize(parts, maxPartCount)
 		plans, err := s.planParts(ctx, parts[:batchSize])
 		parts = parts[batchSize:]
 		if err == nil {
