@@ -14,8 +14,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/torvik/tombline/internal/codec"
-	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/platform"
 )
 
 // The format is described in docs/format/sender-buffer.md.

@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/torvik/tombline/internal/codec"
-	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/platform"
 )
 
 func openTestBuffer(t *testing.T, fs vfs.FS, config BufferConfig) *Buffer {

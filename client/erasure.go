@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/torvik/tombline/internal/platform"
-	"github.com/torvik/tombline/internal/subject"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/subject"
 )
 
 // The states of an erasure. A state never goes back.

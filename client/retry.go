@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/base/platform"
 )
 
 // Backoff is an exponential retry delay with jitter.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/base/cluster"
 )
 
 const (

@@ -26,7 +26,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/base/cluster"
 )
 
 func startIngestServer(t *testing.T, handler http.HandlerFunc) *httptest.Server {

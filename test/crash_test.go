@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/load"
-	"github.com/torvik/tombline/internal/workload"
+	"github.com/torvik/tombline/internal/loadtools/load"
+	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/test/harness"
 )
 

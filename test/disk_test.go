@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/workload"
+	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/test/harness"
 )
 

@@ -30,7 +30,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/workload"
+	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/test/harness"
 )
 

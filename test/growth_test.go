@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/test/harness"
 )
 

@@ -3,22 +3,21 @@ package test
 import (
 	"os"
 	"os/exec"
-	"path"
 	"regexp"
 	"strings"
 	"testing"
 
-	"github.com/torvik/tombline/internal/require"
+	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// readLayers returns the row index of each package in the table of docs/architecture.md.
+// readLayers returns the row index of each layer in the table of docs/architecture.md.
 func readLayers(t *testing.T) map[string]int {
 	document, err := os.ReadFile("../docs/architecture.md")
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(document), "## Packages")
 	layers := map[string]int{}
 	for rowIndex, row := range regexp.MustCompile(`(?m)^\|.*`).FindAllString(section, -1) {
-		for _, match := range regexp.MustCompile("`(.+?)`").FindAllStringSubmatch(row, -1) {
+		for _, match := range regexp.MustCompile("^\\| `(.+?)`").FindAllStringSubmatch(row, -1) {
 			layers[match[1]] = rowIndex
 		}
 	}
@@ -29,14 +28,12 @@ func TestImportsFollowTheDocumentedLayers(t *testing.T) {
 	const modulePrefix = "github.com/torvik/tombline/"
 	layers := readLayers(t)
 	findLayer := func(importPath string) int {
-		name := strings.TrimPrefix(strings.TrimPrefix(importPath, modulePrefix), "internal/")
-		for _, pattern := range []string{name, path.Dir(name) + "/*"} {
-			if layer, found := layers[pattern]; found {
-				return layer
-			}
+		name, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(importPath, modulePrefix), "internal/"), "/")
+		layer, found := layers[name]
+		if !found {
+			t.Fatalf("layer %s is missing from the table in docs/architecture.md", name)
 		}
-		t.Fatalf("package %s is missing from the table in docs/architecture.md", name)
-		return 0
+		return layer
 	}
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "../client", "../internal/...").Output()
 	require.NoError(t, err)

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/torvik/tombline/internal/load"
+	"github.com/torvik/tombline/internal/loadtools/load"
 	"github.com/torvik/tombline/test/harness"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/subject/subjecttest"
+	"github.com/torvik/tombline/internal/records/subject/subjecttest"
 	"github.com/torvik/tombline/test/harness"
 )
 

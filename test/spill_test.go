@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/inspect"
-	"github.com/torvik/tombline/internal/workload"
+	"github.com/torvik/tombline/internal/commands/inspect"
+	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/test/harness"
 )
 

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/record"
-	"github.com/torvik/tombline/internal/workload"
+	"github.com/torvik/tombline/internal/loadtools/workload"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/test/harness"
 )
 

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/torvik/tombline/internal/verify"
+	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/test/harness"
 )
 

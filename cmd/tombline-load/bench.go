@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/torvik/tombline/internal/bench"
+	"github.com/torvik/tombline/internal/loadtools/bench"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/devcluster"
-	"github.com/torvik/tombline/internal/load"
-	"github.com/torvik/tombline/internal/workload"
+	"github.com/torvik/tombline/internal/loadtools/devcluster"
+	"github.com/torvik/tombline/internal/loadtools/load"
+	"github.com/torvik/tombline/internal/loadtools/workload"
 )
 
 // defaultGRPCAddress is the gRPC address of the first node of "tombline dev".

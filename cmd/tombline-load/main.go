@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/torvik/tombline/internal/buildinfo"
-	"github.com/torvik/tombline/internal/load"
+	"github.com/torvik/tombline/internal/base/buildinfo"
+	"github.com/torvik/tombline/internal/loadtools/load"
 )
 
 func main() {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/torvik/tombline/internal/load"
+	"github.com/torvik/tombline/internal/loadtools/load"
 )
 
 const (

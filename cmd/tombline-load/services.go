@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/torvik/tombline/internal/load"
-	"github.com/torvik/tombline/internal/platform"
-	"github.com/torvik/tombline/internal/workload"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/loadtools/load"
+	"github.com/torvik/tombline/internal/loadtools/workload"
 )
 
 const (

@@ -18,9 +18,9 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/devcluster"
-	"github.com/torvik/tombline/internal/platform"
-	"github.com/torvik/tombline/internal/verify"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/loadtools/devcluster"
+	"github.com/torvik/tombline/internal/loadtools/verify"
 )
 
 // recorderFlags are the flags of the commands that record a history.

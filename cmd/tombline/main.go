@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/torvik/tombline/internal/cli"
+	"github.com/torvik/tombline/internal/commands/cli"
 )
 
 func main() {

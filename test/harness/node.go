@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/devcluster"
+	"github.com/torvik/tombline/internal/loadtools/devcluster"
 )
 
 // Node is one process of a Cluster. PID follows restarts.

@@ -12,9 +12,9 @@ import (
 	"go.opentelemetry.io/collector/pdata/plog"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/record"
-	"github.com/torvik/tombline/internal/require"
-	"github.com/torvik/tombline/internal/workload"
+	"github.com/torvik/tombline/internal/loadtools/workload"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
 

@@ -12,10 +12,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/torvik/tombline/internal/datadir"
-	"github.com/torvik/tombline/internal/inspect"
-	"github.com/torvik/tombline/internal/membership"
-	"github.com/torvik/tombline/internal/simdisk"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/commands/inspect"
+	"github.com/torvik/tombline/internal/roles/membership"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
 )
 
 // subjectPattern matches every subject value that a client sends.

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/datadir"
-	"github.com/torvik/tombline/internal/inspect"
-	"github.com/torvik/tombline/internal/record"
-	"github.com/torvik/tombline/internal/simdisk"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/commands/inspect"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
 )
 
 // variablePathPart matches the numbers and IDs in a path.

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/inspect"
-	"github.com/torvik/tombline/internal/platform"
-	"github.com/torvik/tombline/internal/simdisk"
-	"github.com/torvik/tombline/internal/verify"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/commands/inspect"
+	"github.com/torvik/tombline/internal/loadtools/verify"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
 )
 
 // snapshotControllers copies the disk of every controller. restore restarts them all on those

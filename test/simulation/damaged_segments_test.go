@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/config"
-	"github.com/torvik/tombline/internal/datadir"
-	"github.com/torvik/tombline/internal/inspect"
-	"github.com/torvik/tombline/internal/otlp"
-	"github.com/torvik/tombline/internal/record"
-	"github.com/torvik/tombline/internal/segment"
-	"github.com/torvik/tombline/internal/simdisk"
+	"github.com/torvik/tombline/internal/assembly/config"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/commands/inspect"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
 )
 
 // The large batch fills several pages, which hold no record of the other clients.

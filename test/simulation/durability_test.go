@@ -11,15 +11,15 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/torvik/tombline/internal/datadir"
-	"github.com/torvik/tombline/internal/export"
-	"github.com/torvik/tombline/internal/otlp"
-	"github.com/torvik/tombline/internal/partition"
-	"github.com/torvik/tombline/internal/platform"
-	"github.com/torvik/tombline/internal/record"
-	"github.com/torvik/tombline/internal/segment"
-	"github.com/torvik/tombline/internal/simdisk"
-	"github.com/torvik/tombline/internal/wal"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/export"
+	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/wal"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
 )
 
 // recordIDKey is the attribute in which package verify numbers its records.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/torvik/tombline/internal/datadir"
-	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/platform"
 )
 
 // injector draws faults from its own random stream.

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/datadir"
-	"github.com/torvik/tombline/internal/inspect"
-	"github.com/torvik/tombline/internal/simdisk"
-	"github.com/torvik/tombline/internal/verify"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/commands/inspect"
+	"github.com/torvik/tombline/internal/loadtools/verify"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
 )
 
 // Whether a record must be gone depends on batches that are sent later. So the audits note

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/config"
-	"github.com/torvik/tombline/internal/datadir"
-	"github.com/torvik/tombline/internal/otlp"
-	"github.com/torvik/tombline/internal/record"
-	"github.com/torvik/tombline/internal/simdisk"
+	"github.com/torvik/tombline/internal/assembly/config"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
 )
 
 func init() {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/partition"
-	"github.com/torvik/tombline/internal/verify"
+	"github.com/torvik/tombline/internal/loadtools/verify"
+	"github.com/torvik/tombline/internal/roles/partition"
 )
 
 // lossList is what the recoveries of a cluster have declared.

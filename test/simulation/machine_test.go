@@ -12,13 +12,13 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/datadir"
-	"github.com/torvik/tombline/internal/membership"
-	"github.com/torvik/tombline/internal/node"
-	"github.com/torvik/tombline/internal/platform"
-	"github.com/torvik/tombline/internal/simdisk"
-	"github.com/torvik/tombline/internal/simnet"
+	"github.com/torvik/tombline/internal/assembly/node"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/roles/membership"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
+	"github.com/torvik/tombline/internal/testsupport/simnet"
 )
 
 const (

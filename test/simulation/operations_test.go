@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/placement"
-	"github.com/torvik/tombline/internal/platform"
-	"github.com/torvik/tombline/internal/simdisk"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/roles/placement"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
 )
 
 // operation is a loss of durable state or a change of the cluster, with the

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/cluster"
+	"github.com/torvik/tombline/internal/base/cluster"
 )
 
 // loseControllerQuorum destroys three of five controllers and recovers one of the

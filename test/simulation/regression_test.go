@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/config"
-	"github.com/torvik/tombline/internal/datadir"
-	"github.com/torvik/tombline/internal/inspect"
-	"github.com/torvik/tombline/internal/otlp"
-	"github.com/torvik/tombline/internal/platform"
-	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/assembly/config"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/commands/inspect"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
 )
 
 // scenario replaces the random cluster and faults of a seed with those that once

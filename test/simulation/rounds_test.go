@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/config"
-	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/assembly/config"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
 )
 
 // drawRoundConfig gives seven of eight seeds several rounds and windows.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/inspect"
-	"github.com/torvik/tombline/internal/verify"
+	"github.com/torvik/tombline/internal/commands/inspect"
+	"github.com/torvik/tombline/internal/loadtools/verify"
 )
 
 // ruleChange is one client that stores records whose subjects no rule finds, and then adds that rule.

@@ -18,13 +18,13 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/config"
-	"github.com/torvik/tombline/internal/placement"
-	"github.com/torvik/tombline/internal/platform"
-	"github.com/torvik/tombline/internal/security"
-	"github.com/torvik/tombline/internal/simdisk"
-	"github.com/torvik/tombline/internal/simnet"
+	"github.com/torvik/tombline/internal/assembly/config"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/roles/placement"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
+	"github.com/torvik/tombline/internal/testsupport/simnet"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/cluster"
-	"github.com/torvik/tombline/internal/node"
+	"github.com/torvik/tombline/internal/assembly/node"
+	"github.com/torvik/tombline/internal/base/cluster"
 )
 
 var (

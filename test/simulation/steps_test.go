@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/platform"
+	"github.com/torvik/tombline/internal/base/platform"
 )
 
 // protocolSteps lists the peer methods and the control commands of regrouping and discovery.

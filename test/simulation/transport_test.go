@@ -10,9 +10,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/torvik/tombline/internal/otlp"
-	"github.com/torvik/tombline/internal/platform"
-	"github.com/torvik/tombline/internal/record"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
 )
 
 // auditingTransport carries the requests of all clients and tells the audits about them.

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/inspect"
-	"github.com/torvik/tombline/internal/platform"
-	"github.com/torvik/tombline/internal/verify"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/commands/inspect"
+	"github.com/torvik/tombline/internal/loadtools/verify"
 )
 
 const (

@@ -1,0 +1,170 @@
+// Package config reads the configuration file that all nodes of a cluster share.
+package config
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/torvik/tombline/internal/records/subject"
+)
+
+// maxCutInterval leaves room for building and copying a segment within the 30
+// seconds in which a record must become queryable.
+const maxCutInterval = 5 * time.Second
+
+// maxCommitDelay is one Raft tick.
+const maxCommitDelay = 100 * time.Millisecond
+
+var dnsName = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
+
+// ByteCount is a size such as "512GiB" or "10 MB".
+type ByteCount int64
+
+// UnmarshalText parses a size with an optional unit.
+func (b *ByteCount) UnmarshalText(text []byte) error {
+	byteCount, err := humanize.ParseBytes(string(text))
+	if err != nil || byteCount > math.MaxInt64 {
+		return fmt.Errorf("size %q is invalid: expected a number with a unit, such as 512GiB", text)
+	}
+	*b = ByteCount(byteCount)
+	return nil
+}
+
+// Config is the content of the file. docs/configuration.md describes each field.
+type Config struct {
+	// Join lists the peer addresses of the controllers.
+	Join []string `yaml:"join"`
+	// Partitions and ExpectedNodes apply to the first placement. 0 is automatic.
+	Partitions    int `yaml:"partitions"`
+	ExpectedNodes int `yaml:"expected_nodes"`
+	// TLSNames are further DNS names and IP addresses of the default certificate, such as a load balancer's.
+	TLSNames []string `yaml:"tls_names"`
+
+	Retention   time.Duration `yaml:"retention"`
+	CutInterval time.Duration `yaml:"cut_interval"`
+	RepairDelay time.Duration `yaml:"repair_delay"`
+	// CommitDelay of 0 is the default of package multiraft.
+	CommitDelay time.Duration `yaml:"commit_delay"`
+
+	// RegroupInterval of 0 starts no rounds.
+	RegroupInterval time.Duration `yaml:"regroup_interval"`
+	RegroupDelay    time.Duration `yaml:"regroup_delay"`
+	// Window is read with GetWindow.
+	Window        time.Duration `yaml:"window"`
+	LinkHorizon   time.Duration `yaml:"link_horizon"`
+	StorageCopies int           `yaml:"storage_copies"`
+
+	SpillQuota ByteCount `yaml:"spill_quota"`
+	// DiskReserve of 0 is a tenth of the disk, at most 4 GiB.
+	DiskReserve ByteCount `yaml:"disk_reserve"`
+	// RebuildRate is per second and per node.
+	RebuildRate ByteCount `yaml:"rebuild_rate"`
+
+	// Matching is added to the matching rules of the cluster when a controller starts.
+	Matching subject.Rules `yaml:"matching"`
+}
+
+// Default returns the configuration of a node without a file.
+func Default() Config {
+	return Config{
+		Retention:   30 * 24 * time.Hour,
+		CutInterval: 2 * time.Second,
+		RepairDelay: 5 * time.Minute,
+		SpillQuota:  1 << 40,
+		RebuildRate: 64 << 20,
+
+		RegroupInterval: 30 * time.Second,
+		RegroupDelay:    30 * time.Second,
+		Window:          time.Hour,
+		LinkHorizon:     12 * time.Hour,
+		StorageCopies:   2,
+	}
+}
+
+// GetWindow returns Window, but at most a tenth of the retention, because a window expires as a whole.
+func (c *Config) GetWindow() time.Duration { return min(c.Window, c.Retention/10) }
+
+// Load reads the YAML or JSON file at path over the defaults. An empty path gives the defaults.
+func Load(path string) (Config, error) {
+	config := Default()
+	if path == "" {
+		return config, nil
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return config, fmt.Errorf("read configuration: %w", err)
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(convertJSONToYAML(data)))
+	decoder.KnownFields(true)
+	if err = decoder.Decode(&config); err == nil || errors.Is(err, io.EOF) {
+		err = config.validate()
+	}
+	if err != nil {
+		return config, fmt.Errorf("configuration %s: %w", path, err)
+	}
+	return config, nil
+}
+
+// jsonString matches a string of a valid JSON document and, after a member name, its colon.
+var jsonString = regexp.MustCompile(`("(?:[^"\\]|\\.)*")(?:(\s*)(:))?`)
+
+// convertJSONToYAML rewrites what YAML lacks of JSON: the escape \/, surrogate pairs, and a line break
+// before a colon. It keeps the line numbers, and returns anything other than JSON unchanged.
+func convertJSONToYAML(data []byte) []byte {
+	if !json.Valid(bytes.TrimPrefix(data, []byte("\ufeff"))) {
+		return data
+	}
+	return jsonString.ReplaceAllFunc(data, func(match []byte) []byte {
+		parts := jsonString.FindSubmatch(match)
+		quoted, space, colon := parts[1], parts[2], parts[3]
+		var text string
+		_ = json.Unmarshal(quoted, &text) // quoted is a valid string.
+		return slices.Concat(strconv.AppendQuoteToASCII(nil, text), colon, space)
+	})
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.Partitions < 0 || c.ExpectedNodes < 0:
+		return fmt.Errorf("partitions is %d and expected_nodes is %d, expected 0 or more", c.Partitions, c.ExpectedNodes)
+	case c.Retention <= 0 || c.RepairDelay <= 0:
+		return fmt.Errorf("retention is %s and repair_delay is %s, expected positive durations", c.Retention, c.RepairDelay)
+	case c.CutInterval <= 0 || c.CutInterval > maxCutInterval:
+		return fmt.Errorf("cut_interval is %s, expected more than 0s and at most %s", c.CutInterval, maxCutInterval)
+	case c.CommitDelay < 0 || c.CommitDelay > maxCommitDelay:
+		return fmt.Errorf("commit_delay is %s, expected 0s to %s", c.CommitDelay, maxCommitDelay)
+	case c.RegroupInterval < 0 || c.RegroupDelay < 0:
+		return fmt.Errorf("regroup_interval is %s and regroup_delay is %s, expected 0s or more", c.RegroupInterval, c.RegroupDelay)
+	case c.Window <= 0 || c.LinkHorizon <= 0:
+		return fmt.Errorf("window is %s and link_horizon is %s, expected positive durations", c.Window, c.LinkHorizon)
+	case c.StorageCopies != 2 && c.StorageCopies != 3:
+		return fmt.Errorf("storage_copies is %d, expected 2 or 3", c.StorageCopies)
+	case c.SpillQuota <= 0 || c.RebuildRate <= 0:
+		return fmt.Errorf("spill_quota is %d and rebuild_rate is %d, expected positive sizes", c.SpillQuota, c.RebuildRate)
+	}
+	for _, name := range c.TLSNames {
+		if net.ParseIP(name) == nil && !dnsName.MatchString(name) {
+			return fmt.Errorf("tls_names has %q, expected a DNS name or an IP address, without a scheme or a port", name)
+		}
+	}
+	if _, _, err := subject.DefaultRules().Extend(c.Matching); err != nil {
+		return fmt.Errorf("matching: %w", err)
+	}
+	if err := subject.DefaultRules().CheckAddition(c.Matching); err != nil {
+		return fmt.Errorf("matching: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/interfaces/token"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/roles/audit"
+	"github.com/torvik/tombline/internal/roles/controller"
+	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/export"
+	"github.com/torvik/tombline/internal/roles/regroup"
+)
+
+// controllerRole is the control group with its services.
+type controllerRole struct {
+	group    *control.Group
+	registry *controller.Service
+	ledger   *erasure.Service
+	rounds   *regroup.Driver
+}
+
+// openControl returns the controller role with a group that is not started yet.
+func (n *node) openControl() (*controllerRole, error) {
+	group, err := control.Open(n.env, n.raft, n.transport, n.getPath(datadir.Control))
+	if err != nil {
+		return nil, err
+	}
+	n.onClose(group.Close)
+	role := &controllerRole{group: group}
+	role.registry = controller.NewService(n.env, group, n.transport, controller.Config{
+		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, RepairDelay: n.Config.RepairDelay,
+		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() uint64 { return role.ledger.Head() },
+		Layout: n.getLayoutConfig(), ReadExportRound: export.ReadOldestRound, ReadRevocationVersion: token.ReadRevocationVersion,
+		DescribeLedger: func(description *client.Cluster) error {
+			role.rounds.AddPendingWork(description)
+			return role.ledger.DescribeLedger(description)
+		},
+		RecoverLedger: func(ctx context.Context, seenSequence uint64) error {
+			return role.ledger.SkipLostSequences(ctx, seenSequence)
+		},
+	})
+	role.ledger = erasure.NewService(n.env, group, role.registry, n.newLinkConfig(role.registry))
+	export.RegisterCatalog(n.env, group)
+	audit.RegisterService(group)
+	token.RegisterService(group)
+	n.registerBackupService(role)
+	n.registerRegroupDriver(role)
+	return role, nil
+}
+
+func (n *node) startControl(initialVoters []cluster.NodeID) error {
+	role, err := n.openControl()
+	if err != nil {
+		return err
+	}
+	n.controlGroup = role.group
+	role.group.ListWitnesses = n.agent.ListControlWitnesses
+	return role.group.Start(initialVoters)
+}
+
+// watchControl acts on a failure of the replica of the control group, until ctx ends.
+func (n *node) watchControl(ctx context.Context, stop func(error)) {
+	for {
+		changed := n.controlGroup.Raft().Changed()
+		var divergence *multiraft.DivergenceError
+		switch err := n.controlGroup.Raft().Status().Failure; {
+		case errors.Is(err, multiraft.ErrSuperseded):
+			stop(err)
+		case errors.Is(err, multiraft.ErrLogLost):
+			n.agent.RequestQuarantine(err)
+		case errors.As(err, &divergence):
+			n.handleControlDivergence(ctx, divergence)
+			return
+		case err != nil:
+			// A quarantine is permanent, so it is not the answer to a failure that a
+			// restart may cure or that may hit every controller at once.
+			n.env.Fail(fmt.Errorf("the replica of the control group has stopped: %w", err))
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// removeSupersededControl deletes the closed replica of the control group if another
+// controller was recovered. That one adds this node again, with an empty log.
+func (n *node) removeSupersededControl() error {
+	if !n.isSuperseded {
+		return nil
+	}
+	if err := n.identity.ResetControlLogPosition(); err != nil {
+		return err
+	}
+	return platform.RemoveDirectory(n.env.FS, n.getPath(datadir.Control))
+}

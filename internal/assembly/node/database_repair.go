@@ -1,0 +1,87 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/roles/membership"
+	"github.com/torvik/tombline/internal/stores/keystore"
+)
+
+// The delay between two attempts to repair a database doubles within these bounds.
+const (
+	minRepairRetryDelay = 500 * time.Millisecond
+	maxRepairRetryDelay = 15 * time.Second
+)
+
+var errDatabaseReset = fmt.Errorf("a damaged database is reset: %w", membership.ErrRestart)
+
+// databaseOwner is a role that refills its database from other nodes at startup.
+type databaseOwner interface {
+	Database() *keystore.Database
+	VerifyOtherCopies(ctx context.Context) error
+}
+
+// watchDatabase restarts the node with an empty database once that of owner is
+// damaged. Until other nodes can replace its content, its intact part stays in use.
+func (n *node) watchDatabase(ctx context.Context, owner databaseOwner) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	n.onClose(func() error { cancel(); watcher.Wait(); return nil })
+	watcher.Go(func() {
+		select {
+		case <-owner.Database().Damaged():
+		case <-ctx.Done():
+			return
+		}
+		if n.retryRepair(ctx, func() error {
+			if err := owner.VerifyOtherCopies(ctx); err != nil {
+				return err
+			}
+			return owner.Database().RequestReset()
+		}) == nil {
+			n.stopRun(errDatabaseReset)
+		}
+	})
+}
+
+// startAndRepairControl is startControl that also replaces a damaged or lost state.
+func (n *node) startAndRepairControl(ctx context.Context, initialVoters []cluster.NodeID) error {
+	err := n.startControl(initialVoters)
+	group := n.controlGroup
+	if group == nil {
+		return err
+	}
+	if lost, isLost := errors.AsType[*multiraft.RestoreError](err); isLost {
+		n.env.Logger.Error("the control state is lost, and is copied from another controller", "error", err)
+		if err = n.retryRepair(ctx, func() error { return group.RefillState(ctx, lost, n.agent.ListControllers()) }); err == nil {
+			err = group.Start(initialVoters)
+		}
+	}
+	if err == nil {
+		n.watchDatabase(ctx, group)
+	} else if group.Database().IsDamaged() && group.Database().RequestReset() == nil {
+		return errDatabaseReset
+	}
+	return err
+}
+
+// retryRepair calls attempt until it succeeds, the control group is superseded or ctx ends.
+func (n *node) retryRepair(ctx context.Context, attempt func() error) error {
+	for delay := minRepairRetryDelay; ; delay = min(2*delay, maxRepairRetryDelay) {
+		err := attempt()
+		if err == nil || ctx.Err() != nil || errors.Is(err, multiraft.ErrSuperseded) {
+			return err
+		}
+		n.env.Logger.Error("a damaged database cannot be repaired yet", "error", err)
+		if err := platform.Sleep(ctx, platform.AddJitter(delay)); err != nil {
+			return err
+		}
+	}
+}

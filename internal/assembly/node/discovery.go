@@ -1,0 +1,13 @@
+package node
+
+import (
+	"github.com/torvik/tombline/internal/roles/controller"
+	"github.com/torvik/tombline/internal/roles/discovery"
+	"github.com/torvik/tombline/internal/roles/erasure"
+)
+
+func (n *node) newLinkConfig(registry *controller.Service) erasure.LinkConfig {
+	clock, horizon := n.identity.Clock(), n.Config.LinkHorizon
+	finder := discovery.NewFinder(discovery.Config{Transport: n.transport, View: n.agent, GetLayout: registry.Layout, Clock: clock, Horizon: horizon})
+	return erasure.LinkConfig{Finder: finder, Clock: clock, Horizon: horizon}
+}

@@ -1,0 +1,188 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/interfaces/ingest"
+)
+
+const (
+	readHeaderTimeout = 10 * time.Second
+	idleTimeout       = 2 * time.Minute
+	maxHeaderBytes    = 256 << 10
+	// readTimeout bounds a request whose handler sets no deadline for the body.
+	// net/http waits for the body before it sends a refusal such as 401.
+	readTimeout = 30 * time.Second
+	// shutdownTimeout is how long requests in flight may continue when the node stops.
+	shutdownTimeout = 2 * time.Second
+)
+
+// newClientTLSConfig returns the TLS configuration of the client ports, or nil with Dev.
+func (n *node) newClientTLSConfig() (*tls.Config, error) {
+	if n.Dev {
+		return nil, nil
+	}
+	tlsConfig, err := n.loadCertificate()
+	if err == nil {
+		promauto.With(n.env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "tombline_tls_certificate_expiry_timestamp_seconds", Help: "Earliest expiry in the certificate chain of the client ports.",
+		}, func() float64 { return float64(security.GetCertificateExpiry(tlsConfig).Unix()) })
+	}
+	return tlsConfig, err
+}
+
+func (n *node) loadCertificate() (*tls.Config, error) {
+	if n.CertificateFile != "" {
+		return security.LoadServerTLSConfig(n.CertificateFile, n.KeyFile, n.env.Logger)
+	}
+	hosts := slices.Clone(n.Config.TLSNames)
+	for _, address := range []string{n.HTTPAdvertise, n.GRPCAdvertise} {
+		host, _, err := net.SplitHostPort(address)
+		if err != nil {
+			return nil, err
+		}
+		hosts = append(hosts, host)
+	}
+	return n.Secret.NewServerTLSConfig(hosts)
+}
+
+func (n *node) newHTTPServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(n.env.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+func addTLS(listener net.Listener, tlsConfig *tls.Config) net.Listener {
+	if tlsConfig == nil {
+		return listener
+	}
+	return tls.NewListener(listener, tlsConfig)
+}
+
+// servePlaceholder answers liveness probes and metrics, and everything else with
+// 503, until stop is called. It bridges the time in which the node joins.
+func (n *node) servePlaceholder(ctx context.Context, tlsConfig *tls.Config) (stop func(), err error) {
+	listener, err := n.env.Network.Listen(ctx, n.HTTPListen)
+	if err != nil {
+		return nil, fmt.Errorf("listen for HTTP: %w", err)
+	}
+	notReady := status.Errorf(status.Unavailable, "node %s is joining the cluster", n.Name)
+	operations := api.NewMux(api.Config{Dev: n.Dev})
+	n.registerOperations(operations, func() error { return notReady })
+	mux := http.NewServeMux()
+	mux.Handle("/healthz", operations)
+	mux.Handle("/metrics", operations)
+	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) { ingest.WriteHTTPError(w, r, notReady) })
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { api.WriteError(w, r, notReady) })
+
+	server, limiter := n.newHTTPServer(mux), newConnectionLimiter(nil)
+	server.ConnState = limiter.recordState
+	// No client keeps a connection that the switch to the real server would cut.
+	server.SetKeepAlivesEnabled(false)
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(addTLS(limiter.wrapListener(listener), tlsConfig)) })
+	return sync.OnceFunc(func() {
+		shutDown(server)
+		serving.Wait()
+	}), nil
+}
+
+type gracefulServer interface {
+	Shutdown(ctx context.Context) error
+	Close() error
+}
+
+func shutDown(server gracefulServer) {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(ctx) != nil {
+		_ = server.Close()
+	}
+}
+
+// handlerGroup counts running HTTP handlers, for which http.Server.Close does not wait.
+type handlerGroup struct {
+	mutex    sync.Mutex
+	isClosed bool
+	running  sync.WaitGroup
+}
+
+func (g *handlerGroup) wrap(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		g.mutex.Lock()
+		if g.isClosed {
+			g.mutex.Unlock()
+			panic(http.ErrAbortHandler)
+		}
+		g.running.Add(1)
+		g.mutex.Unlock()
+		defer g.running.Done()
+		handler.ServeHTTP(w, r)
+	})
+}
+
+func (g *handlerGroup) close() {
+	g.mutex.Lock()
+	g.isClosed = true
+	g.mutex.Unlock()
+	g.running.Wait()
+}
+
+// serveClients serves HTTP and gRPC until stop is called. It calls fail if a listener fails.
+func (n *node) serveClients(ctx context.Context, tlsConfig *tls.Config, fail func(error)) (stop func(), err error) {
+	mux, ingestService, err := n.newMux()
+	if err != nil {
+		return nil, err
+	}
+	n.mux = mux
+	grpcListener, err := n.env.Network.Listen(ctx, n.GRPCListen)
+	if err != nil {
+		return nil, fmt.Errorf("listen for gRPC: %w", err)
+	}
+	httpListener, err := n.env.Network.Listen(ctx, n.HTTPListen)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("listen for HTTP: %w", err), grpcListener.Close())
+	}
+	var handlers handlerGroup
+	httpServer := n.newHTTPServer(handlers.wrap(mux))
+	n.readers.ConfigureServer(httpServer)
+	grpcServer := ingestService.NewGRPCServer(mux, tlsConfig)
+	limiter := newConnectionLimiter(n.env.Metrics)
+	httpListener, grpcListener = limiter.wrapListener(httpListener), limiter.wrapListener(grpcListener)
+	httpServer.ConnState = limiter.recordState
+	grpcServer.SetConnectionStateHook(limiter.recordState)
+
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if err := httpServer.Serve(addTLS(n.readers.WrapListener(httpListener), tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
+			fail(fmt.Errorf("serve HTTP: %w", err))
+		}
+	})
+	serving.Go(func() {
+		if err := grpcServer.Serve(grpcListener); err != nil {
+			fail(fmt.Errorf("serve gRPC: %w", err))
+		}
+	})
+	return func() {
+		serving.Go(func() { shutDown(grpcServer) })
+		shutDown(httpServer)
+		serving.Wait()
+		handlers.close()
+	}, nil
+}

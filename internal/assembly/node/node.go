@@ -1,0 +1,236 @@
+// Package node assembles the roles of one node and runs them.
+//
+// A node opens no Raft group and no store before it has joined, so a rolled-back
+// or decommissioned data directory neither votes nor answers (I5).
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/torvik/tombline/internal/assembly/config"
+	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/interfaces/backup"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/catalog"
+	"github.com/torvik/tombline/internal/roles/membership"
+)
+
+// Options describes one node.
+type Options struct {
+	Name, Zone    string
+	Roles         []cluster.Role
+	DataDirectory string
+	Secret        security.Secret
+	Config        config.Config
+
+	// The listen addresses, and the addresses under which peers and clients reach them.
+	PeerListen, HTTPListen, GRPCListen          string
+	PeerAdvertise, HTTPAdvertise, GRPCAdvertise string
+
+	// Dev serves clients without TLS and tokens.
+	Dev bool
+	// CertificateFile and KeyFile replace the certificate that derives from Secret.
+	CertificateFile, KeyFile string
+
+	// LedgerBackup, unless it is nil, is restored before the node joins.
+	LedgerBackup *backup.File
+	// SecretMarkerPath, unless it is empty, names a file outside DataDirectory that
+	// records that Secret has formed a cluster.
+	SecretMarkerPath string
+	// TombstoneFlushCount is tombstone.Options.FlushCount.
+	TombstoneFlushCount int
+	// MinRunRowCount is that of catalog.Config, and MinLocatorSegmentCount that of store.Config.
+	MinRunRowCount         int64
+	MinLocatorSegmentCount int
+}
+
+// node is one run of a node, from joining to closing.
+type node struct {
+	Options
+	env      platform.Env
+	registry *prometheus.Registry
+
+	identity      *membership.Identity
+	agent         *membership.Agent
+	layouts       *catalog.Follower
+	transport     *transport.Transport
+	raft          *multiraft.Host
+	controlClient *control.Client
+	// controlGroup is nil without the controller role.
+	controlGroup *control.Group
+	// isSuperseded is set if another controller was recovered.
+	isSuperseded bool
+	services
+	// mux holds the routes once the node serves clients.
+	mux *api.Mux
+
+	// closers run in reverse order, after the transport has ended every handler.
+	closers []func() error
+	workers sync.WaitGroup
+	// stopRun ends the run as a shutdown does, but with an error.
+	stopRun context.CancelCauseFunc
+}
+
+// Run runs a node until ctx ends. It replaces env.Metrics with a registry of its own.
+// It returns membership.ErrDecommissioned once a decommissioned node has wiped itself.
+func Run(ctx context.Context, env platform.Env, options Options) error {
+	for {
+		n := newNode(env, options)
+		err := n.runUntilStopped(ctx)
+		n.isSuperseded = errors.Is(err, multiraft.ErrSuperseded)
+		closeError := n.close()
+		switch {
+		case ctx.Err() != nil:
+			return closeError
+		case n.isSuperseded && closeError == nil:
+		case !errors.Is(err, membership.ErrRestart):
+			return errors.Join(err, closeError)
+		}
+		env.Logger.Info("the node restarts", "cause", err, "close_error", closeError)
+	}
+}
+
+func newNode(env platform.Env, options Options) *node {
+	registry := newRegistry()
+	env.Metrics = registry
+	return &node{Options: options, env: env, registry: registry}
+}
+
+func (n *node) onClose(closer func() error) { n.closers = append(n.closers, closer) }
+
+func (n *node) close() error {
+	var errs []error
+	if n.transport != nil {
+		errs = append(errs, n.transport.Close())
+	}
+	for _, closer := range slices.Backward(n.closers) {
+		errs = append(errs, closer())
+	}
+	return errors.Join(errs...)
+}
+
+func (n *node) hasRole(role cluster.Role) bool { return slices.Contains(n.Roles, role) }
+
+func (n *node) getPath(name string) string { return n.env.FS.PathJoin(n.DataDirectory, name) }
+
+// runUntilStopped is run, which stopRun can end.
+func (n *node) runUntilStopped(ctx context.Context) error {
+	ctx, n.stopRun = context.WithCancelCause(ctx)
+	defer n.stopRun(nil)
+	err := n.run(ctx)
+	return errors.Join(err, context.Cause(ctx))
+}
+
+func (n *node) run(ctx context.Context) error {
+	if err := n.openMembership(); err != nil {
+		return err
+	}
+	tlsConfig, err := n.newClientTLSConfig()
+	if err != nil {
+		return err
+	}
+	stopPlaceholder, err := n.servePlaceholder(ctx, tlsConfig)
+	if err != nil {
+		return err
+	}
+	defer stopPlaceholder()
+
+	var startControl func([]cluster.NodeID) error
+	if n.hasRole(cluster.RoleController) {
+		startControl = func(initialVoters []cluster.NodeID) error { return n.startAndRepairControl(ctx, initialVoters) }
+	}
+	if err := n.agent.Join(ctx, n.transport, n.controlClient, startControl); err != nil {
+		return err
+	}
+	n.env.Logger.Info("joined the cluster", "id", n.agent.LocalID(), "roles", n.Roles)
+	n.writeSecretMarker()
+
+	// The heartbeats outlast ctx, until leadership is handed over.
+	runCtx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer n.workers.Wait()
+	defer cancel(nil)
+	if n.controlGroup != nil {
+		n.workers.Go(func() { n.watchControl(runCtx, cancel) })
+	}
+	n.workers.Go(func() { cancel(n.agent.Run(runCtx, n.collectReport)) })
+	// The start can wait for the layout and for tombstones.
+	stopWatching := context.AfterFunc(ctx, func() { cancel(nil) })
+	if err = n.layouts.WaitForAnnounced(runCtx); err == nil {
+		err = n.startServices(runCtx, cancel)
+	}
+	stopWatching()
+	if err != nil {
+		return cmp.Or(context.Cause(runCtx), err)
+	}
+	if n.hasRole(cluster.RoleStorage) {
+		n.startRegroupHost()
+	}
+	n.workers.Go(func() { n.offerLateTombstones(runCtx) })
+	if n.collector != nil {
+		n.watchDatabase(ctx, n.collector)
+	}
+	stopPlaceholder()
+	stopServing, err := n.serveClients(runCtx, tlsConfig, cancel)
+	if err != nil {
+		return err
+	}
+	defer stopServing()
+
+	select {
+	case <-ctx.Done():
+		n.handOver(runCtx)
+		return nil
+	case <-runCtx.Done():
+		return context.Cause(runCtx)
+	}
+}
+
+// openMembership opens what a node needs to join.
+func (n *node) openMembership() error {
+	identity, err := membership.OpenIdentity(n.env, n.DataDirectory)
+	if err != nil {
+		return err
+	}
+	n.identity = identity
+	n.onClose(identity.Close)
+	n.onClose(n.removeSupersededControl)
+	scheme := "https://"
+	if n.Dev {
+		scheme = "http://"
+	}
+	n.openLayouts()
+	n.agent, err = membership.NewAgent(n.env, identity, membership.Config{
+		Node: cluster.Node{
+			ID: identity.ID(), Name: n.Name, Roles: n.Roles, Zone: n.Zone,
+			PeerAddress: n.PeerAdvertise, HTTPURL: scheme + n.HTTPAdvertise, GRPCAddress: n.GRPCAdvertise,
+		},
+		Layouts: n.layouts, ReportShards: n.reportShards,
+		OfferLedger: n.offerLedger, GetTombstoneSequence: n.getTombstoneSequence,
+		Join: n.Config.Join, Secret: n.Secret, RestoreLedger: n.getLedgerRestorer(),
+	})
+	if err != nil {
+		return err
+	}
+	n.transport, err = transport.New(n.env, transport.Config{
+		LocalID: identity.ID(), ListenAddress: n.PeerListen, AdvertiseAddress: n.PeerAdvertise,
+		Secret: n.Secret, ResolveAddress: n.agent.ResolveAddress,
+	})
+	if err != nil {
+		return err
+	}
+	n.raft = multiraft.NewHost(n.env, n.transport, multiraft.Config{MaxCommitDelay: n.Config.CommitDelay, LogPositions: identity.LogPositions()})
+	n.onClose(func() error { n.raft.Close(); return nil })
+	n.controlClient = control.NewClient(n.transport, n.agent.ListControllers, func() int { return max(len(n.agent.Map().Nodes), n.Config.ExpectedNodes) })
+	return nil
+}

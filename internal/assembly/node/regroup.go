@@ -1,0 +1,31 @@
+package node
+
+import (
+	"context"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/routing"
+	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/regroup"
+)
+
+func (n *node) registerRegroupDriver(role *controllerRole) {
+	router := routing.NewRouter(n.agent)
+	role.rounds = regroup.NewDriver(n.env, regroup.DriverConfig{
+		Transport: n.transport, Registry: role.registry, Clock: n.identity.Clock(),
+		Interval: n.Config.RegroupInterval, Delay: n.Config.RegroupDelay, Window: n.Config.GetWindow(), LinkHorizon: n.Config.LinkHorizon,
+		FlushPartition: func(ctx context.Context, id cluster.PartitionID) (uint64, error) {
+			return partition.Flush(ctx, router, n.transport, id)
+		},
+	})
+	control.HandleOnLeader(role.group, regroup.CompactMethod, role.rounds.RequestCompaction)
+	role.group.RunWhileLeader(role.rounds.Run)
+}
+
+func (n *node) startRegroupHost() {
+	n.onClose(regroup.StartHost(n.env, regroup.HostConfig{
+		Transport: n.transport, Layouts: n.layouts, Replicas: n.storage, Shards: n.shards, Stores: n.stores, Tombstones: n.tombstones,
+		Clock: n.identity.Clock(), IsDiskLow: n.disk.IsLow, IsDown: n.agent.IsDown, HasCollector: n.hasRole(cluster.RoleCollector),
+	}).Close)
+}

@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"syscall"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/watermark"
+)
+
+// watermarkConsumer is a consumer under the epoch of the node that has no state but its watermark.
+type watermarkConsumer struct {
+	view         cluster.View
+	kind         cluster.ConsumerKind
+	getWatermark func() watermark.Stamp
+}
+
+// Acknowledge implements replicaset.Consumer.
+func (c watermarkConsumer) Acknowledge() []cluster.Acknowledgement {
+	self := c.view.Map().FindNode(c.view.LocalID())
+	if self == nil {
+		return nil
+	}
+	return []cluster.Acknowledgement{{Kind: c.kind, Epoch: self.Epoch, Watermark: c.getWatermark()}}
+}
+
+// AddToReport implements replicaset.Consumer.
+func (watermarkConsumer) AddToReport(*cluster.Report) {}
+
+// collectReport returns the content of a heartbeat. A consumer that is not
+// running acknowledges nothing, which blocks erasures.
+func (n *node) collectReport() cluster.Report {
+	report := cluster.Report{CPUSeconds: readCPUSeconds()}
+	if !n.isStarted.Load() {
+		return report
+	}
+	report.DiskAvailableBytes = n.disk.AvailableBytes()
+	report.Serving = n.tombstones.View().Stamp().Covers(n.agent.Completed())
+	for _, consumer := range n.consumers {
+		report.Acknowledgements = append(report.Acknowledgements, consumer.Acknowledge()...)
+		consumer.AddToReport(&report)
+	}
+	if n.Config.RegroupInterval > 0 {
+		report.PendingCompactionBytes += report.SpillBytes
+	}
+	// A running node is behind no later completion, since each one waits for it.
+	if report.Serving {
+		n.isServing.Store(true)
+	}
+	report.Serving = n.isServing.Load()
+	return report
+}
+
+// reportWatermarks asks for an early heartbeat when a watermark may have risen
+// while an erasure is open.
+func (n *node) reportWatermarks(ctx context.Context) {
+	n.agent.ReportSoon()
+	for {
+		var exportsChanged <-chan struct{}
+		if n.exports != nil {
+			exportsChanged = n.exports.Changed()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.readers.Changed():
+		case <-n.stores.Changed():
+		case <-exportsChanged:
+		}
+		if !n.agent.Completed().Covers(n.tombstones.View().Stamp()) {
+			n.agent.ReportSoon()
+		}
+	}
+}
+
+func readCPUSeconds() float64 {
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
+		return 0
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+}

@@ -1,0 +1,103 @@
+package node
+
+import (
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/interfaces/clusterapi"
+	"github.com/torvik/tombline/internal/interfaces/compat"
+	"github.com/torvik/tombline/internal/interfaces/console"
+	"github.com/torvik/tombline/internal/interfaces/erasureapi"
+	"github.com/torvik/tombline/internal/interfaces/erasurefile"
+	"github.com/torvik/tombline/internal/interfaces/exportapi"
+	"github.com/torvik/tombline/internal/interfaces/ingest"
+	"github.com/torvik/tombline/internal/interfaces/jaeger"
+	"github.com/torvik/tombline/internal/interfaces/loki"
+	prometheusapi "github.com/torvik/tombline/internal/interfaces/prometheus"
+	"github.com/torvik/tombline/internal/interfaces/queryapi"
+	"github.com/torvik/tombline/internal/interfaces/token"
+	"github.com/torvik/tombline/internal/roles/audit"
+	"github.com/torvik/tombline/internal/roles/export"
+)
+
+// newMux returns the routes of a node that has joined, and its ingest service.
+func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
+	ingestService, err := ingest.New(n.env, ingest.Config{ClusterKey: n.agent.ClusterKey(), View: n.agent, Router: n.router, Transport: n.transport})
+	if err != nil {
+		return nil, nil, err
+	}
+	authorizer := token.NewAuthorizer(n.env, n.Secret, n.controlClient, n.agent.RevocationsChanged, n.getPath(datadir.Revocations))
+	n.onClose(authorizer.Close)
+	if n.hasRole(cluster.RoleController) && !n.Dev {
+		authorizer.WatchListedTokens()
+	}
+	mux := api.NewMux(api.Config{Authorizer: authorizer, RecordRefusal: authorizer.RecordRefusal, CheckIngest: authorizer.CheckIngest, Dev: n.Dev})
+
+	n.registerOperations(mux, func() error {
+		switch {
+		case !n.isServing.Load():
+			return status.Errorf(status.Unavailable, "node %s is catching up with completed erasures", n.Name)
+		case len(n.agent.Map().Partitions) == 0:
+			return status.Errorf(status.Unavailable, "the cluster has no partitions yet: it needs 3 collectors and 2 storage nodes")
+		case !authorizer.IsReady():
+			return status.Errorf(status.Unavailable, "node %s has not read the token revocations yet", n.Name)
+		}
+		return nil
+	})
+	mux.Handle("GET /debug/pprof/{profile}", api.ScopeAdmin, serveProfile)
+	console.Register(mux)
+	ingestService.Register(mux)
+	authorizer.Register(mux)
+	n.registerLedgerRoutes(mux, authorizer)
+	auditClient := audit.NewClient(n.controlClient)
+	auditClient.Register(mux)
+	clusterapi.Register(mux, n.controlClient)
+	erasureapi.Register(mux, n.erasures)
+	erasurefile.Register(mux, n.erasures, n.engine, n.readers)
+	queryapi.Register(mux, n.engine, n.readers)
+	backend := compat.Backend{Engine: n.engine, Readers: n.readers, Now: n.env.Now}
+	jaeger.Register(mux, backend)
+	loki.Register(mux, backend)
+	prometheusapi.Register(mux, backend)
+	exportapi.Register(mux, export.NewClient(n.transport, n.agent, n.controlClient), n.readers, auditClient)
+	return mux, ingestService, nil
+}
+
+// registerOperations adds the routes that need no token.
+func (n *node) registerOperations(mux *api.Mux, checkReady func() error) {
+	answerOK := func(w http.ResponseWriter) error {
+		return api.WriteJSON(w, http.StatusOK, map[string]string{"status": "ok"})
+	}
+	mux.Handle("GET /healthz", api.ScopeNone, func(w http.ResponseWriter, _ *http.Request) error { return answerOK(w) })
+	mux.Handle("GET /readyz", api.ScopeNone, func(w http.ResponseWriter, _ *http.Request) error {
+		if err := checkReady(); err != nil {
+			return err
+		}
+		return answerOK(w)
+	})
+	metrics := promhttp.HandlerFor(prometheus.Gatherers{n.registry, newReadinessRegistry(checkReady)}, promhttp.HandlerOpts{})
+	mux.Handle("GET /metrics", api.ScopeNone, func(w http.ResponseWriter, r *http.Request) error {
+		metrics.ServeHTTP(w, r)
+		return nil
+	})
+}
+
+// serveProfile serves the runtime profiles and the execution trace, which hold call stacks and no data.
+func serveProfile(w http.ResponseWriter, r *http.Request) error {
+	switch name := r.PathValue("profile"); name {
+	case "profile":
+		pprof.Profile(w, r)
+	case "trace":
+		pprof.Trace(w, r)
+	default:
+		pprof.Handler(name).ServeHTTP(w, r)
+	}
+	return nil
+}

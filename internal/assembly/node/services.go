@@ -1,0 +1,200 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/diskspace"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/interfaces/reader"
+	"github.com/torvik/tombline/internal/replication/replicaset"
+	"github.com/torvik/tombline/internal/replication/routing"
+	"github.com/torvik/tombline/internal/replication/transfer"
+	"github.com/torvik/tombline/internal/roles/discovery"
+	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/export"
+	"github.com/torvik/tombline/internal/roles/membership"
+	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/roles/shard"
+	"github.com/torvik/tombline/internal/roles/storage"
+	"github.com/torvik/tombline/internal/stores/store"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+const (
+	handOverTimeout = 2 * time.Second
+	rulesRetryDelay = time.Second
+)
+
+// services is what a node runs after it has joined.
+type services struct {
+	disk       *diskspace.Monitor
+	tombstones *tombstone.Set
+	router     *routing.Router
+	erasures   *erasure.Client
+	readers    *reader.Registry
+	stores     *store.Manager
+	engine     *query.Engine
+	// These are nil without their role.
+	collector *partition.Host
+	storage   *storage.Host
+	shards    *shard.Host
+	exports   *export.Manager
+	consumers []replicaset.Consumer
+
+	// isStarted is set once the fields above are.
+	isStarted atomic.Bool
+	// isServing is set once every local copy is scrubbed to the completed stamp.
+	isServing atomic.Bool
+}
+
+func (n *node) startServices(ctx context.Context, stop func(error)) (err error) {
+	clusterKey := n.agent.ClusterKey()
+	n.disk = diskspace.NewMonitor(n.env.FS, n.DataDirectory, int64(n.Config.DiskReserve))
+	n.registerDiskMetrics()
+	n.router = routing.NewRouter(n.agent)
+	tombstoneOptions := tombstone.Options{
+		FlushCount:   n.TombstoneFlushCount,
+		IndexKey:     datadir.DeriveIndexKey(clusterKey),
+		OnCorruption: func(err error) { stop(fmt.Errorf("%w: %w", err, membership.ErrRestart)) },
+	}
+	if n.tombstones, err = tombstone.OpenWithOptions(n.env, n.getPath(datadir.Tombstones), datadir.DeriveDigestKey(clusterKey), tombstoneOptions); err != nil {
+		return err
+	}
+	n.onClose(n.tombstones.Close)
+	n.erasures = erasure.NewClient(n.env, n.controlClient, n.agent, n.transport, n.tombstones, n.router)
+	n.onClose(func() error { n.erasures.Close(); return nil })
+	// No partition log has the restored tombstones yet, so nothing else would make ingest wait for them.
+	if _, err := n.tombstones.WaitFor(ctx, n.agent.RestoredSequence()); err != nil {
+		return err
+	}
+	n.readers = reader.NewRegistry(n.env, n.tombstones, n.erasures.ReadHead)
+	n.onClose(n.readers.Close)
+	n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerReader, n.readers.Watermark})
+	n.stores = store.NewManager(n.env, n.tombstones, store.Config{IndexKey: datadir.DeriveIndexKey(clusterKey), MinLocatorSegmentCount: n.MinLocatorSegmentCount})
+	n.onClose(n.stores.Close)
+	if err := n.startReplicas(); err != nil {
+		return err
+	}
+	discovery.Serve(n.transport, n.tombstones, n.layouts, n)
+	query.NewServer(n.env, n.transport, n.tombstones, n)
+	n.engine = query.NewEngine(n.env, n.transport, n.agent, n.layouts, n.router)
+	if n.collector != nil {
+		n.engine.FindRelay = n.collector.FindRelay
+	}
+	if n.hasRole(cluster.RoleQuery) {
+		n.exports, err = export.Open(n.env, export.Config{
+			Directory: n.getPath(datadir.Exports), Transport: n.transport, Control: n.controlClient, Tombstones: n.tombstones,
+			Engine: n.engine, RecordDownload: n.erasures.RecordDownload, DiskSpace: n.disk,
+			NewOwnerResolver: discovery.NewFinder(discovery.Config{Transport: n.transport, View: n.agent, GetLayout: n.layouts.Layout}).NewOwnerResolver,
+		})
+		if err != nil {
+			return err
+		}
+		n.onClose(n.exports.Close)
+		n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerExport, n.exports.Watermark})
+	}
+
+	if n.hasRole(cluster.RoleController) && len(n.Config.Matching.Keys)+len(n.Config.Matching.Markers)+len(n.Config.Matching.ExemptKeys)+len(n.Config.Matching.OtherPartyKeys) > 0 {
+		n.workers.Go(func() { n.ensureRules(ctx) })
+	}
+	n.isStarted.Store(true)
+	n.workers.Go(func() { n.reportWatermarks(ctx) })
+	return nil
+}
+
+func (n *node) startReplicas() (err error) {
+	var hasDiverged, mayHaveDiverged func(cluster.PartitionID) bool
+	if n.hasRole(cluster.RoleCollector) {
+		n.collector, err = partition.Start(n.env, partition.Config{
+			Directory: n.getPath(datadir.Log), IdempotencyDirectory: n.getPath(datadir.Idempotency),
+			CutInterval: n.Config.CutInterval, Retention: n.Config.Retention, SpillQuotaBytes: int64(n.Config.SpillQuota),
+			View: n.agent, Transport: n.transport, Router: n.router, Raft: n.raft, Stores: n.stores, RequestQuarantine: n.agent.RequestQuarantine,
+			Tombstones: n.tombstones, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
+		})
+		if err != nil {
+			return err
+		}
+		n.onClose(n.collector.Close)
+		n.consumers = append(n.consumers, n.collector)
+		hasDiverged, mayHaveDiverged = n.collector.HasDiverged, n.collector.MayHaveDiverged
+	}
+	if n.hasRole(cluster.RoleStorage) {
+		rebuildLimiter := rate.NewLimiter(rate.Limit(n.Config.RebuildRate), transfer.LimiterBurstBytes)
+		n.storage, err = storage.Start(n.env, storage.Config{
+			Directory: n.getPath(datadir.Storage), Retention: n.Config.Retention, RebuildLimiter: rebuildLimiter, Layouts: n.layouts,
+			IsRegrouping: n.Config.RegroupInterval > 0, HasDiverged: hasDiverged, MayHaveDiverged: mayHaveDiverged,
+			View: n.agent, Transport: n.transport, Router: n.router, Stores: n.stores, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
+		})
+		if err != nil {
+			return err
+		}
+		n.onClose(n.storage.Close)
+		n.shards, err = shard.Start(n.env, shard.Config{
+			Directory: n.getPath(datadir.Shards), View: n.agent, Layouts: n.layouts, Transport: n.transport, Stores: n.stores,
+			Tombstones: n.tombstones, IsDiskLow: n.disk.IsLow, RebuildLimiter: rebuildLimiter, ReportSoon: n.agent.ReportSoon,
+			RoundInterval: n.Config.RegroupInterval,
+		})
+		if err != nil {
+			return err
+		}
+		n.onClose(n.shards.Close)
+		n.consumers = append(n.consumers, n.storage, n.shards)
+	}
+	return nil
+}
+
+// ensureRules adds the matching rules of the configuration file to the ledger.
+func (n *node) ensureRules(ctx context.Context) {
+	for {
+		err := n.erasures.EnsureRules(ctx, n.Config.Matching)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		n.env.Logger.Error("the matching rules of the configuration are not in effect", "error", err)
+		if status.Is(err, status.InvalidArgument) || platform.Sleep(ctx, rulesRetryDelay) != nil {
+			return
+		}
+	}
+}
+
+func (n *node) handOver(ctx context.Context) {
+	if n.collector != nil {
+		ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+		defer cancel()
+		n.collector.HandOver(ctx)
+	}
+}
+
+// OpenStorage implements query.Replicas.
+func (n *node) OpenStorage(ctx context.Context, id cluster.PartitionID, minThrough uint64) (*store.Snapshot, bool, error) {
+	if n.storage == nil {
+		return nil, false, status.Errorf(status.Unavailable, "node %s has no storage role", n.Name)
+	}
+	return n.storage.OpenStorage(ctx, id, minThrough)
+}
+
+// OpenShard implements discovery.Copies.
+func (n *node) OpenShard(ctx context.Context, id layout.ShardID, through layout.Round) (*store.Snapshot, error) {
+	if n.shards == nil {
+		return nil, status.Errorf(status.Unavailable, "node %s has no storage role", n.Name)
+	}
+	return n.shards.OpenShard(ctx, id, through)
+}
+
+// OpenSpill implements query.Replicas.
+func (n *node) OpenSpill(ctx context.Context, id cluster.PartitionID) (*store.Snapshot, error) {
+	if n.collector == nil {
+		return nil, status.Errorf(status.NotLeader, "node %s has no collector role", n.Name)
+	}
+	return n.collector.OpenSpill(ctx, id)
+}

@@ -1,0 +1,43 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"net/url"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/status"
+)
+
+// DefaultLimit is the page size of a request that has no limit.
+const DefaultLimit = 100
+
+// ParseLimit returns the parameter limit, from 1 to maxLimit, or DefaultLimit if it is absent.
+func ParseLimit(parameters url.Values, maxLimit int) (int, error) {
+	limit, err := strconv.Atoi(cmp.Or(parameters.Get("limit"), strconv.Itoa(DefaultLimit)))
+	if err != nil || limit < 1 || limit > maxLimit {
+		return 0, status.Errorf(status.InvalidArgument, "limit must be an integer from 1 to %d", maxLimit)
+	}
+	return limit, nil
+}
+
+// ParseForm fills r.Form from the URL and from a form body of at most maxBytes.
+func ParseForm(w http.ResponseWriter, r *http.Request, maxBytes int64) error {
+	controller := http.NewResponseController(w)
+	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // A test recorder has no deadlines.
+	r.Body = http.MaxBytesReader(w, r.Body, maxBytes)
+	err := r.ParseForm()
+	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
+	case isTooLarge:
+		return status.Errorf(status.TooLarge, "the request body exceeds %d bytes", maxBytes)
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return errBodyTimeout
+	case err != nil:
+		return status.Errorf(status.InvalidArgument, "the parameters are not URL-encoded")
+	}
+	_ = controller.SetReadDeadline(time.Time{})
+	return nil
+}

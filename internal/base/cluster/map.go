@@ -1,0 +1,241 @@
+// Package cluster defines the cluster map, which the controller commits and
+// every node follows, and the reports that nodes send back. The map is also the
+// consumer registry: see Map.ListConsumers.
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"strconv"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/torvik/tombline/internal/base/watermark"
+)
+
+// NodeID names one data directory. It is random and never 0.
+type NodeID uint64
+
+func (id NodeID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// MarshalText returns id as 16 hexadecimal digits.
+func (id NodeID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText parses the output of MarshalText.
+func (id *NodeID) UnmarshalText(text []byte) error {
+	value, err := strconv.ParseUint(string(text), 16, 64)
+	*id = NodeID(value)
+	return err
+}
+
+// PartitionID is the index of a partition in Map.Partitions.
+type PartitionID uint32
+
+// Epoch identifies one registration of a consumer. It is unique in the cluster
+// and never 0. The Epoch of a log replica is also its Raft ID.
+type Epoch uint64
+
+// Role is a part of the work that a node can take.
+type Role string
+
+// The roles.
+const (
+	RoleController Role = "controller"
+	RoleCollector  Role = "collector"
+	RoleStorage    Role = "storage"
+	RoleQuery      Role = "query"
+)
+
+// AllRoles lists every Role.
+var AllRoles = []Role{RoleController, RoleCollector, RoleStorage, RoleQuery}
+
+// Node is one registered data directory.
+type Node struct {
+	ID          NodeID `json:"id"`
+	Name        string `json:"name"`
+	Roles       []Role `json:"roles"`
+	Zone        string `json:"zone,omitempty"`
+	PeerAddress string `json:"peer_address"`
+	HTTPURL     string `json:"http_url,omitempty"`
+	GRPCAddress string `json:"grpc_address,omitempty"`
+	// Epoch is the registration of the reader and export consumers of the node.
+	Epoch Epoch `json:"epoch"`
+	// ControlMember is set for a controller that is in the control group or is being added.
+	ControlMember bool `json:"control_member,omitempty"`
+	// Quarantined nodes have a rolled-back directory. Their replicas never run again.
+	Quarantined bool `json:"quarantined,omitempty"`
+	// Decommissioned nodes hold no copy and are no consumers.
+	Decommissioned bool `json:"decommissioned,omitempty"`
+	// AttestedBy and AttestedAt are set if an operator has attested that the disk is destroyed.
+	AttestedBy string    `json:"attested_by,omitempty"`
+	AttestedAt time.Time `json:"attested_at,omitzero"`
+}
+
+// HasRole reports whether n has role.
+func (n *Node) HasRole(role Role) bool { return slices.Contains(n.Roles, role) }
+
+// ReplicaState is a step in the life of a replica. The steps only go forward.
+type ReplicaState string
+
+// The states. A replica is a consumer in each of them.
+const (
+	// ReplicaJoining is catching up: a Raft learner, or a storage replica that
+	// neither answers queries nor counts towards the durable offset.
+	ReplicaJoining ReplicaState = "joining"
+	ReplicaActive  ReplicaState = "active"
+	// ReplicaLeaving is a log replica that its leader removes from the Raft group.
+	ReplicaLeaving ReplicaState = "leaving"
+	// ReplicaDestroying deletes its files. It is unregistered once its node has
+	// reported that, or an operator has attested that the disk is destroyed.
+	ReplicaDestroying ReplicaState = "destroying"
+)
+
+// Replica is one log replica with its spill, or one storage replica with its indexes.
+type Replica struct {
+	Node  NodeID       `json:"node"`
+	Epoch Epoch        `json:"epoch"`
+	State ReplicaState `json:"state"`
+	// Floor is the completed stamp at registration (I7).
+	Floor watermark.Stamp `json:"floor"`
+}
+
+// Partition is the placement of one partition.
+type Partition struct {
+	ID PartitionID `json:"id"`
+	// Version is the version of the map in which the partition, or a slot
+	// assignment that names it, last changed. The controller acts on a
+	// LeaderReport only if its MapVersion is at least Version.
+	Version uint64    `json:"version"`
+	Log     []Replica `json:"log"`
+	Storage []Replica `json:"storage"`
+	// PreferredLeader is the log replica that the current leader hands over to.
+	PreferredLeader Epoch `json:"preferred_leader"`
+	// The Initial fields are the state before the first log entry. They change only
+	// if every log replica is lost. A partition that is added later has no slots.
+	InitialVoters []Epoch         `json:"initial_voters"`
+	InitialStamp  watermark.Stamp `json:"initial_stamp"`
+	InitialSlots  []SlotRange     `json:"initial_slots,omitempty"`
+	InitialOffset uint64          `json:"initial_offset,omitempty"`
+	// LogRecoveryCount counts recoveries from a lost quorum. When it rises, the
+	// replica LogRecoverySeed makes itself the only voter.
+	LogRecoveryCount uint64 `json:"log_recovery_count,omitempty"`
+	LogRecoverySeed  Epoch  `json:"log_recovery_seed,omitempty"`
+	// MayBeLostAfter holds, for each of those recoveries, the offset that its seed
+	// had applied. The later entries of that log may differ from what storage has.
+	MayBeLostAfter []uint64 `json:"may_be_lost_after,omitempty"`
+	// LostThrough is the offset through which a recovery declared the records lost,
+	// because no storage replica was left. New storage replicas start after it.
+	LostThrough uint64 `json:"lost_through,omitempty"`
+	// AcceptedDamage holds the Damage.ID of each loss that the last recovery has accepted.
+	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
+}
+
+// GetPreferredNode returns the node of PreferredLeader, or 0.
+func (p *Partition) GetPreferredNode() NodeID {
+	for _, replica := range p.Log {
+		if replica.Epoch == p.PreferredLeader {
+			return replica.Node
+		}
+	}
+	return 0
+}
+
+// Slot is a unit of ingest routing.
+type Slot uint16
+
+// SlotCount is the number of slots.
+const SlotCount = 1 << 16
+
+// HashIngestID returns the slot of an Idempotency-Key. The hash has no key, so
+// that a client can route a batch.
+func HashIngestID(ingestID string) Slot { return Slot(xxh3.HashString(ingestID) >> 48) }
+
+// SlotRange is the slots from First to Last, both inclusive.
+type SlotRange struct {
+	First Slot `json:"first"`
+	Last  Slot `json:"last"`
+}
+
+// Contains reports whether slot is in r.
+func (r SlotRange) Contains(slot Slot) bool { return r.First <= slot && slot <= r.Last }
+
+// SlotAssignment routes a range of slots to a partition.
+type SlotAssignment struct {
+	SlotRange
+	Partition PartitionID `json:"partition"`
+	// MovingFrom is set until Partition has copied the idempotency records of the
+	// range from this partition and opened the range.
+	MovingFrom *PartitionID `json:"moving_from,omitempty"`
+}
+
+// Map is one version of the cluster map. It is immutable once published.
+type Map struct {
+	Version uint64 `json:"version"`
+	// ProvisionalVersion is 0 unless recovered controllers still collect the maps of the nodes.
+	// It is then the version, as the lost controllers issued it, that the placement comes from.
+	ProvisionalVersion uint64 `json:"provisional_version,omitempty"`
+	// Nodes is sorted by ID.
+	Nodes []Node `json:"nodes"`
+	// Partitions is empty until enough nodes have joined.
+	Partitions []Partition `json:"partitions"`
+	// Slots is sorted and covers every slot once Partitions is not empty.
+	Slots []SlotAssignment `json:"slots"`
+}
+
+// GetPlacementVersion returns the version by which two placements are ordered. A provisional
+// map can have an older placement than a map with a lower Version.
+func (m *Map) GetPlacementVersion() uint64 { return cmp.Or(m.ProvisionalVersion, m.Version) }
+
+// FindNode returns the node with id, or nil.
+func (m *Map) FindNode(id NodeID) *Node {
+	index, found := sort.Find(len(m.Nodes), func(index int) int { return cmp.Compare(id, m.Nodes[index].ID) })
+	if !found {
+		return nil
+	}
+	return &m.Nodes[index]
+}
+
+// GetNodeName returns the name of the node with id, or id as text if m lacks it.
+func (m *Map) GetNodeName(id NodeID) string {
+	if node := m.FindNode(id); node != nil {
+		return node.Name
+	}
+	return id.String()
+}
+
+// FindPartition returns the partition with id, or nil.
+func (m *Map) FindPartition(id PartitionID) *Partition {
+	if int(id) >= len(m.Partitions) {
+		return nil
+	}
+	return &m.Partitions[id]
+}
+
+// RouteSlot returns the partition of slot, or false before the first placement.
+func (m *Map) RouteSlot(slot Slot) (PartitionID, bool) {
+	index := sort.Search(len(m.Slots), func(index int) bool { return m.Slots[index].Last >= slot })
+	if index == len(m.Slots) {
+		return 0, false
+	}
+	return m.Slots[index].Partition, true
+}
+
+// View is a node's current knowledge of the cluster.
+type View interface {
+	// LocalID returns the ID of this node.
+	LocalID() NodeID
+	// Map returns the newest known map. It is never nil.
+	Map() *Map
+	// MapChanged returns a channel that is closed when Map next changes.
+	MapChanged() <-chan struct{}
+	// Completed returns the newest known completed stamp.
+	Completed() watermark.Stamp
+	// GuessLeader returns the last reported leader of partition. It is 0 if none is
+	// known, and may be 0 for the preferred leader.
+	GuessLeader(partition PartitionID) NodeID
+	// IsDown reports whether the controller has stopped hearing from node.
+	IsDown(node NodeID) bool
+}

@@ -1,0 +1,134 @@
+package cluster
+
+import "github.com/torvik/tombline/internal/base/watermark"
+
+// ConsumerKind is a kind of holder of a copy, as the public API names it.
+type ConsumerKind string
+
+// The kinds. A log replica registration covers ConsumerLog and ConsumerSpill, a
+// storage replica ConsumerStorage and ConsumerIndex, and a node ConsumerReader, with the
+// query role ConsumerExport, and with the storage role ConsumerStorage and ConsumerIndex for its shards.
+const (
+	ConsumerLog     ConsumerKind = "log_replica"
+	ConsumerSpill   ConsumerKind = "spill"
+	ConsumerStorage ConsumerKind = "storage_replica"
+	ConsumerIndex   ConsumerKind = "index"
+	ConsumerExport  ConsumerKind = "export"
+	ConsumerReader  ConsumerKind = "reader"
+)
+
+// Consumer is one entry of the consumer registry.
+type Consumer struct {
+	Kind  ConsumerKind
+	Epoch Epoch
+	Node  NodeID
+	// Partition is nil for the consumers of a node.
+	Partition *PartitionID
+}
+
+// ListConsumers returns the consumer registry as of m (I6).
+func (m *Map) ListConsumers() []Consumer {
+	var consumers []Consumer
+	for index := range m.Nodes {
+		node := &m.Nodes[index]
+		if node.Decommissioned {
+			continue
+		}
+		consumers = append(consumers, Consumer{Kind: ConsumerReader, Epoch: node.Epoch, Node: node.ID})
+		if node.HasRole(RoleQuery) {
+			consumers = append(consumers, Consumer{Kind: ConsumerExport, Epoch: node.Epoch, Node: node.ID})
+		}
+		if node.HasRole(RoleStorage) {
+			consumers = append(consumers, Consumer{Kind: ConsumerStorage, Epoch: node.Epoch, Node: node.ID}, Consumer{Kind: ConsumerIndex, Epoch: node.Epoch, Node: node.ID})
+		}
+	}
+	for index := range m.Partitions {
+		partition := &m.Partitions[index]
+		appendReplicas := func(replicas []Replica, kinds ...ConsumerKind) {
+			for _, replica := range replicas {
+				for _, kind := range kinds {
+					consumers = append(consumers, Consumer{Kind: kind, Epoch: replica.Epoch, Node: replica.Node, Partition: &partition.ID})
+				}
+			}
+		}
+		appendReplicas(partition.Log, ConsumerLog, ConsumerSpill)
+		appendReplicas(partition.Storage, ConsumerStorage, ConsumerIndex)
+	}
+	return consumers
+}
+
+// Acknowledgement is the durable watermark of one consumer.
+type Acknowledgement struct {
+	Kind      ConsumerKind    `json:"kind"`
+	Epoch     Epoch           `json:"epoch"`
+	Watermark watermark.Stamp `json:"watermark"`
+	// Cause says what holds Watermark back, if the consumer knows: one of
+	// no_leader, lagging, scrubbing, disk_full, corrupt and io_error.
+	Cause string `json:"cause,omitempty"`
+}
+
+// ReplicaReport is the state of one log replica or storage replica.
+type ReplicaReport struct {
+	Partition PartitionID `json:"partition"`
+	Epoch     Epoch       `json:"epoch"`
+	// Through is the applied offset of a log replica, or the durable offset of a
+	// storage replica.
+	Through uint64 `json:"through"`
+	// LastTerm and LastIndex identify the last entry of a log replica.
+	LastTerm  uint64 `json:"last_term,omitempty"`
+	LastIndex uint64 `json:"last_index,omitempty"`
+	// Voters is the Raft configuration that a log replica has applied, and
+	// RecoveryCount the Partition.LogRecoveryCount that it runs under.
+	Voters        []Epoch `json:"voters,omitempty"`
+	RecoveryCount uint64  `json:"recovery_count,omitempty"`
+	// SpillStart is the offset after which the spill and log of a log replica start.
+	SpillStart uint64 `json:"spill_start,omitempty"`
+	// StoredBytes is the size of the spill or of the stored segments.
+	StoredBytes int64 `json:"stored_bytes"`
+	// CaughtUp is set by a storage replica that its leader has confirmed as current.
+	CaughtUp bool `json:"caught_up,omitempty"`
+	// NeedsPeer is set by a storage replica that lacks records which the log has dropped,
+	// and by a log replica whose idempotency table is damaged or incomplete.
+	NeedsPeer bool `json:"needs_peer,omitempty"`
+	// IsCorrupt is set while a segment is damaged or missing. Damage lists those that the replica has failed to repair.
+	IsCorrupt bool     `json:"is_corrupt,omitempty"`
+	Damage    []Damage `json:"damage,omitempty"`
+	// UnreachableStorage lists the storage nodes of the partition that a log replica cannot reach.
+	UnreachableStorage []NodeID `json:"unreachable_storage,omitempty"`
+	// Failure is set by a replica that cannot continue and must be replaced.
+	Failure string `json:"failure,omitempty"`
+	// HoldsOnlyCopy is set with Failure by a diverged log replica that must not be destroyed yet.
+	HoldsOnlyCopy bool `json:"holds_only_copy,omitempty"`
+	// Destroyed is set once a replica in state ReplicaDestroying has no file left.
+	Destroyed bool `json:"destroyed,omitempty"`
+}
+
+// LeaderReport is what the leader of a partition knows.
+type LeaderReport struct {
+	Partition PartitionID `json:"partition"`
+	Term      uint64      `json:"term"`
+	// MapVersion is committed in the partition log: no later leader acts on an older map.
+	MapVersion uint64 `json:"map_version"`
+	// Members lists the voters and learners of the applied Raft configuration.
+	Members []Epoch `json:"members"`
+	// Synced lists the voters that are caught up, spill included, and the active
+	// storage replicas that hold every record that the log has dropped (I4).
+	Synced []Epoch `json:"synced"`
+	// OpenSlots lists the slots for which the partition accepts batches.
+	OpenSlots []SlotRange `json:"open_slots"`
+}
+
+// Report is the content of one heartbeat.
+type Report struct {
+	Acknowledgements       []Acknowledgement `json:"acknowledgements"`
+	Replicas               []ReplicaReport   `json:"replicas"`
+	Leaders                []LeaderReport    `json:"leaders"`
+	SpillBytes             int64             `json:"spill_bytes"`
+	StoredBytes            int64             `json:"stored_bytes"`
+	PendingCompactionBytes int64             `json:"pending_compaction_bytes"`
+	DiskAvailableBytes     int64             `json:"disk_available_bytes"`
+	// CPUSeconds is the CPU time that the process has used.
+	CPUSeconds float64 `json:"cpu_seconds"`
+	// Serving is false until the node has scrubbed to the completed stamp (I5).
+	Serving bool `json:"serving"`
+}

@@ -1,0 +1,28 @@
+// Package datadir names the parts of the data directory of a node, for the node
+// and for the offline audit. docs/format/README.md describes them.
+package datadir
+
+import "github.com/torvik/tombline/internal/base/security"
+
+// The entries of a data directory, beside those of package membership.
+const (
+	Control     = "control"
+	Tombstones  = "tombstones"
+	Idempotency = "idempotency"
+	Log         = "log"
+	Storage     = "storage"
+	Layout      = "layout"
+	Shards      = "shards"
+	Exports     = "exports"
+	Revocations = "revocations"
+)
+
+// DeriveDigestKey returns the key of the subject digests in tombstones and indexes.
+func DeriveDigestKey(clusterKey [32]byte) [32]byte {
+	return security.DeriveKey(clusterKey, "subject digest")
+}
+
+// DeriveIndexKey returns the key of the trace indexes and trace digests.
+func DeriveIndexKey(clusterKey [32]byte) [32]byte {
+	return security.DeriveKey(clusterKey, "trace index")
+}

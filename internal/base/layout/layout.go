@@ -1,0 +1,202 @@
+// Package layout defines where regrouped rows and link state live. The controllers
+// commit it, and every node follows it.
+//
+// Invariants (I12):
+//   - A row of partition P is in a shard if its offset is at most Frontier[P], and in the
+//     storage replicas or the spill of P otherwise. One commit moves the frontier.
+//   - A shard is a chain of segments whose offsets are rounds. A segment that ends above
+//     Layout.Committed belongs to an attempt, and no reader sees it.
+//   - Only the last window is open.
+package layout
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/watermark"
+)
+
+// Version counts the changes of the layout.
+type Version uint64
+
+// Round numbers one attempt to regroup. It is the epoch of that attempt, so the
+// numbers of committed rounds have gaps.
+type Round uint64
+
+// WindowID numbers the windows in order of creation, from 1. A recovery of the controllers leaves a gap.
+type WindowID uint64
+
+// ShardKind is what a shard holds.
+type ShardKind uint8
+
+// The kinds.
+const (
+	// RowShard holds the rows of one class of owner fingerprints.
+	RowShard ShardKind = iota
+	// LinkShard holds the link rows of one class of trace digests.
+	LinkShard
+)
+
+// ShardKinds lists every ShardKind.
+var ShardKinds = [...]ShardKind{RowShard, LinkShard}
+
+func (k ShardKind) String() string { return [...]string{"rows", "links"}[k] }
+
+// ShardID names one shard.
+type ShardID struct {
+	Window WindowID  `json:"window"`
+	Kind   ShardKind `json:"kind"`
+	Index  uint32    `json:"index"`
+}
+
+func (id ShardID) String() string { return fmt.Sprintf("%d.%v.%d", id.Window, id.Kind, id.Index) }
+
+// Shard is the placement of one shard.
+type Shard struct {
+	// Version is that of the layout in which Holders or Joining last changed.
+	Version Version
+	// Holders have every committed round durably. The first one builds the next round.
+	Holders []cluster.NodeID
+	// Joining nodes copy the shard from Holders. They answer no read.
+	Joining []cluster.NodeID
+	// SizeBytes is the size of one copy.
+	SizeBytes int64
+	// IsLost is set once a recovery has declared every copy lost. The shard then reads as empty.
+	IsLost bool
+}
+
+// Window is the rounds of about one hour of arrivals.
+type Window struct {
+	ID WindowID
+	// Version is that of the layout in which the window last changed.
+	Version Version
+	// Each shard holds the rounds in (After, Through].
+	After, Through Round
+	// OldestArrival and NewestArrival bound the arrival of the rows, in cluster uptime.
+	OldestArrival, NewestArrival time.Duration
+	// FirstRoundArrival is the NewestArrival of the first round, and OpenedAt the uptime at the creation.
+	FirstRoundArrival, OpenedAt time.Duration
+	// RowCount does not count link rows, nor does it fall with erasures.
+	RoundCount, RowCount int64
+	// Shards is indexed by ShardKind. The shards of a kind divide its keys evenly.
+	Shards [len(ShardKinds)][]Shard
+	// IsClosed is set once the window takes no further round. Each shard is then merged into one block.
+	IsClosed bool
+	// HasExpiredLinks is set once the link shards need only their retained rows.
+	HasExpiredLinks bool
+}
+
+// RouteKey returns the index of the shard of kind for key. A shard is a hash class, not a
+// range of keys: the indexes of its segments need keys whose high bits are uniform.
+func (w *Window) RouteKey(kind ShardKind, key uint64) uint32 {
+	index, _ := bits.Mul64(key*0x9E3779B97F4A7C15, uint64(len(w.Shards[kind])))
+	return uint32(index)
+}
+
+// IsEmpty reports whether w has no committed round. Its shards may then have no holder.
+func (w *Window) IsEmpty() bool { return w.Through == w.After }
+
+const (
+	// IdleDelay is the time by which a round is overdue when the cluster counts as idle.
+	IdleDelay = 10 * time.Second
+	// Merging maxSmallShardBytes takes half a second.
+	maxSmallShardBytes = 32 << 20
+)
+
+// IsSmall reports whether w stays open on an idle cluster, and has its runs merged anyway.
+// A larger window closes, so that a trickle of rows does not merge it again.
+func (w *Window) IsSmall() bool {
+	for _, shard := range w.AllShards() {
+		if shard.SizeBytes > maxSmallShardBytes {
+			return false
+		}
+	}
+	return true
+}
+
+// AllShards iterates over the shards of every kind.
+func (w *Window) AllShards() iter.Seq2[ShardID, *Shard] {
+	return func(yield func(ShardID, *Shard) bool) {
+		for _, kind := range ShardKinds {
+			for index := range w.Shards[kind] {
+				if !yield(ShardID{Window: w.ID, Kind: kind, Index: uint32(index)}, &w.Shards[kind][index]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Layout is one version of the layout. It is immutable once published, and shares
+// unchanged windows with other versions.
+type Layout struct {
+	Version Version `json:"version"`
+	// Committed is the last committed round, or 0.
+	Committed Round `json:"committed"`
+	// Attempt is the last registered round. It is the only one that can still commit.
+	Attempt Round `json:"attempt"`
+	// AttemptFloor is the completed stamp at the registration of Attempt.
+	AttemptFloor watermark.Stamp `json:"attempt_floor"`
+	// Frontier holds the last regrouped offset of each partition. Later partitions have 0.
+	Frontier []uint64 `json:"frontier"`
+	// Windows is sorted by ID.
+	Windows []*Window `json:"-"`
+	// LastWindow is the highest ID that may have been used.
+	LastWindow WindowID `json:"last_window"`
+	// NewestNodeEpoch is the highest epoch of the nodes that a window could have used.
+	NewestNodeEpoch cluster.Epoch `json:"newest_node_epoch"`
+	// ExpiredThrough is the last window that retention has removed.
+	ExpiredThrough WindowID `json:"expired_through"`
+	// AcceptedDamage lists the IDs of the ShardReport.Damage whose loss an operator has accepted.
+	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
+}
+
+// GetFrontier returns the last regrouped offset of partition.
+func (l *Layout) GetFrontier(partition cluster.PartitionID) uint64 {
+	if int(partition) >= len(l.Frontier) {
+		return 0
+	}
+	return l.Frontier[partition]
+}
+
+// FindWindow returns the window with id, or nil.
+func (l *Layout) FindWindow(id WindowID) *Window {
+	index, found := slices.BinarySearchFunc(l.Windows, id, func(w *Window, id WindowID) int { return cmp.Compare(w.ID, id) })
+	if !found {
+		return nil
+	}
+	return l.Windows[index]
+}
+
+// FindOpenWindow returns the window that takes the next round, or nil.
+func (l *Layout) FindOpenWindow() *Window {
+	if len(l.Windows) == 0 || l.Windows[len(l.Windows)-1].IsClosed {
+		return nil
+	}
+	return l.Windows[len(l.Windows)-1]
+}
+
+// FindShard returns the shard with id, or nil.
+func (l *Layout) FindShard(id ShardID) *Shard {
+	window := l.FindWindow(id.Window)
+	if window == nil || int(id.Kind) >= len(window.Shards) || int(id.Index) >= len(window.Shards[id.Kind]) {
+		return nil
+	}
+	return &window.Shards[id.Kind][id.Index]
+}
+
+// View is a node's current knowledge of the layout.
+type View interface {
+	// Layout returns the newest known layout. It is never nil, and its Version never decreases.
+	Layout() *Layout
+	// LayoutChanged returns a channel that is closed when Layout next changes.
+	LayoutChanged() <-chan struct{}
+	// WaitForLayout returns a layout of at least version, or status.Unavailable if ctx ends first.
+	WaitForLayout(ctx context.Context, version Version) (*Layout, error)
+}

@@ -1,0 +1,128 @@
+// Package security derives every credential of a cluster from one secret: the
+// TLS identity of its nodes, the certificate authority for clients, and the key
+// that wraps the cluster key. Each use has its own derived key, and no
+// credential between nodes depends on a clock.
+package security
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/platform"
+)
+
+const wrappedKeyVersion = 1
+
+// Secret is the shared secret of a cluster.
+type Secret struct {
+	key [32]byte
+	// retiredKeys are earlier secrets. Only UnwrapKey uses them.
+	retiredKeys [][32]byte
+}
+
+// GenerateSecret returns a new random secret.
+func GenerateSecret() Secret {
+	var secret Secret
+	_, _ = rand.Read(secret.key[:]) // rand.Read never returns an error.
+	return secret
+}
+
+// LoadSecret reads a file with 64 hexadecimal digits on each line: the current
+// secret, then any retired ones.
+func LoadSecret(path string) (Secret, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return Secret{}, fmt.Errorf("read secret file: %w", err)
+	}
+	var keys [][32]byte
+	for index, line := range strings.Fields(string(content)) {
+		key, err := hex.DecodeString(line)
+		if err != nil || len(key) != 32 || [32]byte(key) == [32]byte{} {
+			return Secret{}, fmt.Errorf("secret file %s: entry %d is not 64 random hexadecimal digits; create the file with `tombline init`", path, index+1)
+		}
+		keys = append(keys, [32]byte(key))
+	}
+	if len(keys) == 0 {
+		return Secret{}, fmt.Errorf("secret file %s is empty; create it with `tombline init`", path)
+	}
+	return Secret{key: keys[0], retiredKeys: keys[1:]}, nil
+}
+
+// WriteFile durably creates a file with mode 0600 that LoadSecret reads. It
+// fails if path exists, because a lost secret cannot be recovered.
+func (s Secret) WriteFile(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return fmt.Errorf("create secret file: %w", err)
+	}
+	var content []byte
+	for _, key := range s.listKeys() {
+		content = append(hex.AppendEncode(content, key[:]), '\n')
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(fmt.Errorf("write secret file: %w", err), os.Remove(path))
+	}
+	return platform.SyncDirectory(vfs.Default, filepath.Dir(path))
+}
+
+// String hides the value of s from formatted output.
+func (s Secret) String() string { return "security.Secret(redacted)" }
+
+// DeriveKey returns the key for purpose. It changes when the secret is rotated;
+// keys of stored digests derive from the cluster key instead.
+func (s Secret) DeriveKey(purpose string) [32]byte { return DeriveKey(s.key, purpose) }
+
+// WrapKey encrypts and authenticates key under s.
+func (s Secret) WrapKey(key [32]byte) []byte {
+	version := []byte{wrappedKeyVersion}
+	return newWrappingCipher(s.key).Seal([]byte{wrappedKeyVersion}, nil, key[:], version)
+}
+
+// UnwrapKey reverses WrapKey. It fails if wrapped is damaged or was wrapped
+// under neither s nor one of its retired secrets.
+func (s Secret) UnwrapKey(wrapped []byte) ([32]byte, error) {
+	if len(wrapped) == 0 || wrapped[0] != wrappedKeyVersion {
+		return [32]byte{}, errors.New("unwrap key: unknown format version")
+	}
+	for _, secretKey := range s.listKeys() {
+		key, err := newWrappingCipher(secretKey).Open(nil, nil, wrapped[1:], wrapped[:1])
+		if err == nil && len(key) == 32 {
+			return [32]byte(key), nil
+		}
+	}
+	return [32]byte{}, errors.New("unwrap key: the key is damaged or belongs to a cluster with another secret")
+}
+
+func (s Secret) listKeys() [][32]byte { return append([][32]byte{s.key}, s.retiredKeys...) }
+
+// DeriveKey returns an independent key for each purpose: HMAC-SHA-256(key, purpose).
+func DeriveKey(key [32]byte, purpose string) [32]byte {
+	mac := hmac.New(sha256.New, key[:])
+	mac.Write([]byte(purpose))
+	return [32]byte(mac.Sum(nil))
+}
+
+func newWrappingCipher(secretKey [32]byte) cipher.AEAD {
+	key := DeriveKey(secretKey, "tombline key wrapping v1")
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // The key length is constant.
+	}
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	if err != nil {
+		panic(err) // The block cipher is AES.
+	}
+	return aead
+}

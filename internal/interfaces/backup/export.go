@@ -1,0 +1,196 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"io"
+	"math"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/interfaces/token"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/audit"
+	"github.com/torvik/tombline/internal/roles/controller"
+	"github.com/torvik/tombline/internal/roles/erasure"
+)
+
+var (
+	// prepareExportMethod returns a controller whose state has every command committed before the call.
+	// Its request describes the backup to be replaced, or is the zero value.
+	prepareExportMethod = transport.NewMethod[client.LedgerBackup, cluster.NodeID]("backup.prepare_export")
+	exportMethod        = transport.NewStreamMethod[struct{}]("backup.export")
+	confirmMethod       = transport.NewMethod[confirmRequest, struct{}]("backup.confirm")
+	describeMethod      = transport.NewMethod[struct{}, client.Ledger]("backup.describe")
+
+	errNotFormed = status.Errorf(status.Unavailable, "the cluster is not formed yet")
+)
+
+type confirmRequest struct {
+	Backup client.LedgerBackup `json:"backup"`
+	Caller string              `json:"caller"`
+}
+
+// readClusterKey returns errNotFormed if there is none yet.
+func (s *Service) readClusterKey(reader control.Reader) ([32]byte, error) {
+	wrappedKey, err := controller.ReadWrappedKey(reader)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	if wrappedKey == nil {
+		return [32]byte{}, errNotFormed
+	}
+	return s.config.Secret.UnwrapKey(wrappedKey)
+}
+
+// checkExportable refuses a ledger that is known to be incomplete: its backup could replace a whole one.
+func checkExportable(reader control.Reader) error {
+	origin, err := token.ReadOrigin(reader)
+	if err != nil {
+		return err
+	}
+	if err := origin.CheckLedger(); err != nil {
+		return status.Errorf(status.Conflict, "%v", err)
+	}
+	return checkNotRestoring(reader)
+}
+
+func (s *Service) prepareExport(reader control.Reader, replaced *client.LedgerBackup) (*cluster.NodeID, error) {
+	if err := checkExportable(reader); err != nil || replaced.LedgerID == "" {
+		return new(s.transport.LocalID()), err
+	}
+	clusterKey, err := s.readClusterKey(reader)
+	if err != nil {
+		return nil, err
+	}
+	if ledgerID := computeLedgerID(clusterKey); replaced.LedgerID != ledgerID {
+		return nil, status.Errorf(status.Conflict, "the cluster has another ledger, %s", ledgerID)
+	}
+	hasHead, err := erasure.HasDelta(reader, replaced.Sequence, replaced.HeadDigest)
+	if err == nil && !hasHead {
+		err = status.Errorf(status.Conflict, "the cluster has lost the entry with sequence %d of that backup: add it with --restore-ledger", replaced.Sequence)
+	}
+	return new(s.transport.LocalID()), err
+}
+
+func (s *Service) handleExport(_ context.Context, _ cluster.NodeID, _ *struct{}, output io.Writer) error {
+	return s.group.View(func(reader control.Reader) error {
+		if err := checkExportable(reader); err != nil {
+			return err
+		}
+		clusterKey, err := s.readClusterKey(reader)
+		if err != nil {
+			return err
+		}
+		summary, err := erasure.ReadSummary(reader)
+		if err != nil {
+			return err
+		}
+		headDigest, err := erasure.ReadDeltaDigest(reader, summary.Sequence)
+		if err != nil {
+			return err
+		}
+		w, err := newWriter(output, header{WrappedKey: s.config.Secret.WrapKey(clusterKey), LedgerBackup: client.LedgerBackup{
+			ID: rand.Text(), LedgerID: computeLedgerID(clusterKey), CreatedAt: s.env.Now().UTC(),
+			Sequence: summary.Sequence, HeadDigest: headDigest, LastErasureAt: summary.LastErasureAt,
+		}}, clusterKey)
+		if err != nil {
+			return err
+		}
+		for _, section := range s.sections {
+			if err := section.scan(reader, w.writePair); err != nil {
+				return err
+			}
+		}
+		return w.flushBlock(true)
+	})
+}
+
+func (s *Service) handleConfirm(ctx context.Context, _ cluster.NodeID, request *confirmRequest) (*struct{}, error) {
+	ledger, err := control.ReadLinearizably(ctx, s.group, s.describeLedger)
+	if err != nil {
+		return nil, err
+	}
+	if request.Backup.LedgerID != ledger.LedgerID || request.Backup.Sequence > ledger.Sequence {
+		return nil, status.Errorf(status.InvalidArgument, "the backup is not one of ledger %s, which ends at sequence %d", ledger.LedgerID, ledger.Sequence)
+	}
+	return s.confirmCommand.Propose(ctx, request)
+}
+
+func applyConfirm(tx *control.Tx, request *confirmRequest) (*struct{}, error) {
+	last, err := readValue[client.LedgerBackup](tx, lastBackupKey)
+	if err != nil || last != nil && (last.ID == request.Backup.ID || last.Sequence > request.Backup.Sequence) {
+		return &struct{}{}, err
+	}
+	if err := writeValue(tx, lastBackupKey, request.Backup); err != nil {
+		return nil, err
+	}
+	return &struct{}{}, audit.Append(tx, makeEvent(audit.ActionExportLedger, request.Caller, request.Backup))
+}
+
+func makeEvent(action audit.Action, caller string, backup client.LedgerBackup) audit.Event {
+	return audit.Event{Action: action, Caller: caller, Target: backup.ID, Details: map[string]string{"last_sequence": strconv.FormatUint(backup.Sequence, 10)}}
+}
+
+func (s *Service) describeLedger(reader control.Reader) (*client.Ledger, error) {
+	clusterKey, err := s.readClusterKey(reader)
+	if err != nil {
+		return nil, err
+	}
+	summary, err := erasure.ReadSummary(reader)
+	if err != nil {
+		return nil, err
+	}
+	origin, err := token.ReadOrigin(reader)
+	if err != nil {
+		return nil, err
+	}
+	ledger := &client.Ledger{LedgerID: computeLedgerID(clusterKey), Sequence: summary.Sequence, Missing: origin.IsLedgerMissing}
+	if ledger.LastBackup, err = readValue[client.LedgerBackup](reader, lastBackupKey); err != nil {
+		return nil, err
+	}
+	var savedSequence uint64
+	if ledger.LastBackup != nil {
+		savedSequence = ledger.LastBackup.Sequence
+	}
+	ledger.OldestUnsavedErasureAt, err = erasure.FindRequestTimeAfter(reader, savedSequence)
+	return ledger, err
+}
+
+func (s *Service) registerMetrics() {
+	s.group.RunWhileLeader(func(ctx context.Context) {
+		s.isLeader.Store(true)
+		<-ctx.Done()
+		s.isLeader.Store(false)
+	})
+	addGauge := func(name, help string, getValue func(*client.Ledger) float64) {
+		promauto.With(s.env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help + " Only the controller leader sets it."}, func() float64 {
+			if !s.isLeader.Load() {
+				return 0
+			}
+			ledger, err := s.describeLedger(s.group)
+			if err != nil {
+				return math.NaN()
+			}
+			return getValue(ledger)
+		})
+	}
+	addGauge("tombline_ledger_oldest_unsaved_erasure_age_seconds", "Age of the oldest erasure that the newest backup lacks, or 0.", func(ledger *client.Ledger) float64 {
+		if ledger.OldestUnsavedErasureAt == nil {
+			return 0
+		}
+		return max(s.env.Now().Sub(*ledger.OldestUnsavedErasureAt).Seconds(), 0)
+	})
+	addGauge("tombline_ledger_last_backup_timestamp_seconds", "Unix time of the newest confirmed backup of the ledger, or 0.", func(ledger *client.Ledger) float64 {
+		if ledger.LastBackup == nil {
+			return 0
+		}
+		return float64(ledger.LastBackup.CreatedAt.Unix())
+	})
+}

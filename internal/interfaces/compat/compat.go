@@ -1,0 +1,131 @@
+// Package compat holds what the Jaeger, Prometheus and Loki APIs share: the
+// masked reader of one response, request parameters and label matchers.
+//
+// Invariants:
+//   - A handler reaches records only through its Request, so every answer is
+//     registered with the reader consumer and masked by one tombstone view (I9).
+//   - Nothing that was read outlives the response.
+//   - No error message holds the value of a parameter (I10).
+package compat
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/interfaces/reader"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+const (
+	// maxFormBytes bounds a request body.
+	maxFormBytes = 256 << 10
+	// ListingWindow is how far a listing without a start time reaches back from the newest record.
+	ListingWindow = 24 * time.Hour
+)
+
+// Backend is what the compatible APIs read from.
+type Backend struct {
+	Engine  *query.Engine
+	Readers *reader.Registry
+	Now     func() time.Time
+}
+
+// Request is one request whose response is registered with the reader consumer.
+type Request struct {
+	HTTP *http.Request
+	// Form holds the parameters of the URL and of a form body.
+	Form   url.Values
+	Engine *query.Engine
+	// View masks everything that the response holds.
+	View *tombstone.View
+	// Now is when the request arrived.
+	Now time.Time
+}
+
+// Handler returns the value to send as JSON.
+type Handler = func(context.Context, *Request) (any, error)
+
+// Handle registers handler for pattern with the query scope. formatError returns
+// the HTTP status and the JSON value that report an error.
+func (b Backend) Handle(mux *api.Mux, pattern string, formatError func(*status.Error) (int, any), handler Handler) {
+	writeError := func(w http.ResponseWriter, _ *http.Request, err error) {
+		converted := api.ConvertError(err)
+		api.SetErrorHeaders(w.Header(), converted.Code)
+		httpStatus, body := formatError(converted)
+		_ = api.WriteJSON(w, httpStatus, body) // A failed write means that the client is gone.
+	}
+	mux.HandleWithErrorWriter(pattern, api.ScopeQuery, writeError, func(w http.ResponseWriter, r *http.Request) error {
+		if err := api.ParseForm(w, r, maxFormBytes); err != nil {
+			return err
+		}
+		response, err := b.Readers.Begin(r)
+		if err != nil {
+			return err
+		}
+		// One timeout covers all the engine calls of a request.
+		errTimeout := status.Errorf(status.Unavailable, "the request exceeded its timeout of %s: narrow the time range or add filters", query.Timeout)
+		ctx, cancel := context.WithTimeoutCause(r.Context(), query.Timeout, errTimeout)
+		defer cancel()
+		body, err := handler(ctx, &Request{HTTP: r, Form: r.Form, Engine: b.Engine, View: response.View(), Now: b.Now()})
+		if err != nil && ctx.Err() != nil {
+			return context.Cause(ctx)
+		} else if err != nil {
+			return err
+		}
+		return api.WriteJSON(w, http.StatusOK, body)
+	})
+}
+
+// BoundListing gives selection, unless it has a start time, one that is
+// ListingWindow before the newest record of its signal that is not in the future.
+func (r *Request) BoundListing(ctx context.Context, selection *query.Query) error {
+	if selection.StartTime != 0 {
+		return nil
+	}
+	past := query.Query{Signal: selection.Signal, EndTime: uint64(r.Now.UnixNano())}
+	if selection.EndTime != 0 {
+		past.EndTime = min(past.EndTime, selection.EndTime)
+	}
+	result, err := r.Engine.Search(ctx, r.View, query.SearchRequest{Query: past, Limit: 1})
+	if err == nil && len(result.Rows) > 0 {
+		selection.StartTime = max(result.Rows[0].Time, uint64(ListingWindow)) - uint64(ListingWindow)
+	}
+	return err
+}
+
+// ListGroups returns the distinct combinations of the values of keys in selection.
+func (r *Request) ListGroups(ctx context.Context, selection query.Query, keys ...query.Key) ([]query.Group, error) {
+	result, err := r.Engine.Count(ctx, r.View, query.CountRequest{Query: selection, GroupBy: keys})
+	if status.Is(err, status.LimitExceeded) {
+		return nil, status.Errorf(status.LimitExceeded, "the listing has more than %d values or %d bytes: narrow the time range or add a selector",
+			query.MaxGroupCount, query.MaxResultBytes)
+	} else if err != nil {
+		return nil, err
+	}
+	return result.Groups, nil
+}
+
+// FormatValue returns the text that filters see of value.
+func FormatValue(value record.Value) string {
+	if value.Kind == record.StringValue {
+		return string(value.Bytes())
+	}
+	return string(query.AppendText(nil, value))
+}
+
+// Success is the envelope of a successful answer of Prometheus and Loki.
+type Success struct {
+	Status   string   `json:"status"`
+	Data     any      `json:"data"`
+	Warnings []string `json:"warnings,omitempty"`
+	Infos    []string `json:"infos,omitempty"`
+}
+
+// NewSuccess returns the envelope of data.
+func NewSuccess(data any) *Success { return &Success{Status: "success", Data: data} }

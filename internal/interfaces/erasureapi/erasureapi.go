@@ -1,0 +1,214 @@
+// Package erasureapi serves the HTTP API for erasures, receipts and matching rules.
+//
+// An erasure is answered with 202 only after the ledger has committed it. No
+// answer and no error repeats a subject's value (I10).
+package erasureapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/roles/erasure"
+)
+
+const (
+	maxRequestBytes = 1 << 20
+	maxBatchBytes   = 16 << 20
+	// maxConcurrentBatchCount bounds the memory of batches, about 30 MB each. Others wait.
+	maxConcurrentBatchCount = 4
+	batchWriteTimeout       = time.Minute
+
+	idempotencyKeyHeader = "Idempotency-Key"
+	replayedHeader       = "Idempotent-Replayed"
+)
+
+type handlers struct {
+	mux        *api.Mux
+	ledger     *erasure.Client
+	batchSlots platform.Semaphore
+}
+
+// Register adds the routes to mux.
+func Register(mux *api.Mux, ledger *erasure.Client) {
+	h := &handlers{mux: mux, ledger: ledger, batchSlots: platform.NewSemaphore(maxConcurrentBatchCount)}
+	mux.Handle("POST /api/v1/erasures", api.ScopeErase, h.fileErasure)
+	mux.Handle("POST /api/v1/erasures/batch", api.ScopeErase, h.fileBatch)
+	mux.Handle("GET /api/v1/erasures", api.ScopeErase, h.listErasures)
+	mux.Handle("GET /api/v1/erasures/{id}", api.ScopeErase, serveByID(ledger.GetErasure))
+	mux.Handle("GET /api/v1/erasures/{id}/receipt", api.ScopeErase, serveByID(ledger.GetReceipt))
+	mux.Handle("GET /api/v1/erasures/{id}/drops", api.ScopeErase, serveByID(func(ctx context.Context, id string) (client.ErasureDrops, error) {
+		count, err := ledger.CountDrops(ctx, id)
+		return client.ErasureDrops{DroppedRecordCount: count}, err
+	}))
+	mux.Handle("GET /api/v1/receipt-key", api.ScopeNone, func(w http.ResponseWriter, _ *http.Request) error {
+		return api.WriteJSON(w, http.StatusOK, ledger.GetReceiptKey())
+	})
+	mux.Handle("GET /api/v1/rules", api.ScopeAny, h.getRules)
+	mux.Handle("POST /api/v1/rules", api.ScopeAdmin, h.addRules)
+}
+
+func serveByID[Response any](get func(ctx context.Context, id string) (Response, error)) api.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		response, err := get(r.Context(), r.PathValue("id"))
+		if err != nil {
+			return err
+		}
+		return api.WriteJSON(w, http.StatusOK, response)
+	}
+}
+
+// erasureRequest is a client.ErasureRequest whose values may be JSON integers.
+type erasureRequest struct {
+	client.ErasureRequest
+	Subjects []struct {
+		Key   string `json:"key"`
+		Value any    `json:"value"`
+	} `json:"subjects"`
+}
+
+// convert keeps the digits of an integer as they were sent, at any length.
+func (r *erasureRequest) convert() (client.ErasureRequest, error) {
+	request := r.ErasureRequest
+	for index, item := range r.Subjects {
+		value, isValid := item.Value.(string)
+		if number, isNumber := item.Value.(json.Number); isNumber {
+			value, isValid = number.String(), !strings.ContainsAny(number.String(), ".eE")
+		}
+		if !isValid {
+			return client.ErasureRequest{}, status.Errorf(status.InvalidArgument, "subjects[%d].value must be a string or an integer", index)
+		}
+		request.Subjects = append(request.Subjects, client.Subject{Key: item.Key, Value: value})
+	}
+	return request, nil
+}
+
+// fileRequests files requests. A new key changes the rules, so AllowNewKey counts only with the scope admin.
+func (h *handlers) fileRequests(r *http.Request, requests []client.ErasureRequest, batchKey string) ([]erasure.Result, error) {
+	if slices.ContainsFunc(requests, func(request client.ErasureRequest) bool { return request.AllowNewKey }) && !h.mux.HasScope(r, api.ScopeAdmin) {
+		for index := range requests {
+			requests[index].AllowNewKey = false
+		}
+	}
+	return h.ledger.File(r.Context(), requests, batchKey)
+}
+
+func (h *handlers) fileErasure(w http.ResponseWriter, r *http.Request) error {
+	var body erasureRequest
+	if err := api.DecodeJSON(w, r, maxRequestBytes, &body); err != nil {
+		return err
+	}
+	request, err := body.convert()
+	if err != nil {
+		return err
+	}
+	if key := r.Header.Get(idempotencyKeyHeader); key != "" {
+		if request.IdempotencyKey != "" && request.IdempotencyKey != key {
+			return status.Errorf(status.InvalidArgument, "the %s header and the field idempotency_key differ", idempotencyKeyHeader)
+		}
+		request.IdempotencyKey = key
+	}
+	results, err := h.fileRequests(r, []client.ErasureRequest{request}, "")
+	if err != nil {
+		return err
+	}
+	result := results[0]
+	if result.Err != nil {
+		return result.Err
+	}
+	if result.Replayed {
+		w.Header().Set(replayedHeader, "true")
+	}
+	w.Header().Set("Location", "/api/v1/erasures/"+result.Erasure.ID)
+	return api.WriteJSON(w, http.StatusAccepted, result.Erasure)
+}
+
+func (h *handlers) fileBatch(w http.ResponseWriter, r *http.Request) error {
+	if err := h.batchSlots.Acquire(r.Context()); err != nil {
+		return err
+	}
+	defer h.batchSlots.Release()
+	var body struct {
+		Requests []erasureRequest `json:"requests"`
+	}
+	if err := api.DecodeJSON(w, r, maxBatchBytes, &body); err != nil {
+		return err
+	}
+	if count := len(body.Requests); count == 0 || count > client.MaxErasureBatchSize {
+		return status.Errorf(status.InvalidArgument, "requests has %d elements, expected 1 to %d", count, client.MaxErasureBatchSize)
+	}
+	// A request that cannot be converted is passed on without subjects, which File refuses.
+	requests, conversionErrors := make([]client.ErasureRequest, len(body.Requests)), make([]error, len(body.Requests))
+	for index := range body.Requests {
+		requests[index], conversionErrors[index] = body.Requests[index].convert()
+	}
+	results, err := h.fileRequests(r, requests, r.Header.Get(idempotencyKeyHeader))
+	if err != nil {
+		return err
+	}
+	answers := make([]client.ErasureResult, len(results))
+	hasReplayed, hasFiled := false, false
+	for index, result := range results {
+		answers[index] = client.ErasureResult{Erasure: result.Erasure, Replayed: result.Replayed}
+		if err := cmp.Or(conversionErrors[index], result.Err); err != nil {
+			converted := api.ConvertError(err)
+			answers[index].Error = &client.APIError{Code: string(converted.Code), Message: converted.Message}
+			continue
+		}
+		hasReplayed, hasFiled = hasReplayed || result.Replayed, hasFiled || !result.Replayed
+	}
+	if hasReplayed && !hasFiled {
+		w.Header().Set(replayedHeader, "true")
+	}
+	// A client that stops reading must not keep its slot. A test recorder has no deadlines.
+	controller := http.NewResponseController(w)
+	_ = controller.SetWriteDeadline(time.Now().Add(batchWriteTimeout))
+	defer func() { _ = controller.SetWriteDeadline(time.Time{}) }()
+	return api.WriteJSON(w, http.StatusAccepted, map[string]any{"results": answers})
+}
+
+func (h *handlers) listErasures(w http.ResponseWriter, r *http.Request) error {
+	parameters := r.URL.Query()
+	filter := client.ErasureFilter{State: parameters.Get("state"), Reference: parameters.Get("reference"), Cursor: parameters.Get("cursor")}
+	if text := parameters.Get("limit"); text != "" {
+		var err error
+		if filter.Limit, err = strconv.Atoi(text); err != nil || filter.Limit < 1 {
+			return status.Errorf(status.InvalidArgument, "limit must be a positive integer")
+		}
+	}
+	page, err := h.ledger.ListErasures(r.Context(), filter)
+	if err != nil {
+		return err
+	}
+	return api.WriteJSON(w, http.StatusOK, page)
+}
+
+func (h *handlers) getRules(w http.ResponseWriter, r *http.Request) error {
+	rules, err := h.ledger.GetRules(r.Context())
+	if err != nil {
+		return err
+	}
+	return api.WriteJSON(w, http.StatusOK, rules)
+}
+
+func (h *handlers) addRules(w http.ResponseWriter, r *http.Request) error {
+	// The type accepts an edited answer of getRules; its versions are ignored.
+	var addition client.RuleSet
+	if err := api.DecodeJSON(w, r, maxRequestBytes, &addition); err != nil {
+		return err
+	}
+	rules, err := h.ledger.AddRules(r.Context(), addition.Rules)
+	if err != nil {
+		return err
+	}
+	return api.WriteJSON(w, http.StatusOK, rules)
+}

@@ -1,0 +1,60 @@
+package erasurefile
+
+import (
+	"context"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+const maxConcurrentCountCalls = 4
+
+// countRows sets the MatchCount of each of rows.
+func (h *handler) countRows(r *http.Request, rows []acceptedRow) error {
+	response, err := h.readers.Begin(r)
+	if err != nil {
+		return err
+	}
+	// The response holds no record, so a concurrent erasure need not abort it.
+	response.SetRecheck(func(context.Context, *tombstone.View) (bool, error) { return true, nil })
+	group, ctx := errgroup.WithContext(r.Context())
+	group.SetLimit(maxConcurrentCountCalls)
+	for _, row := range rows {
+		group.Go(func() error {
+			matchCount, err := h.countMatches(ctx, response.View(), row.request.Subjects)
+			row.result.MatchCount = &matchCount
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// countMatches counts the records that name one of subjects. Each count excludes
+// the earlier subjects that had a match, as far as the limit on filters allows.
+func (h *handler) countMatches(ctx context.Context, view *tombstone.View, subjects []client.Subject) (uint64, error) {
+	var total uint64
+	for _, signal := range record.Signals {
+		var exclusions []query.Filter
+		for _, item := range subjects {
+			if err := ctx.Err(); err != nil {
+				return 0, err
+			}
+			filter := query.Filter{Key: query.Key{Name: item.Key}, Operator: query.Equal, Value: item.Value}
+			result, err := h.engine.Count(ctx, view, query.CountRequest{Query: query.Query{Signal: signal, Filters: append([]query.Filter{filter}, exclusions...)}})
+			if err != nil {
+				return 0, err
+			}
+			total += result.Count
+			if result.Count > 0 && len(exclusions) < query.MaxFilterCount-1 {
+				filter.Operator = query.NotEqual
+				exclusions = append(exclusions, filter)
+			}
+		}
+	}
+	return total, nil
+}

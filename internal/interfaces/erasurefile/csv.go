@@ -1,0 +1,185 @@
+package erasurefile
+
+import (
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/roles/erasure"
+)
+
+// maxTitleRowCount is the most rows that may precede the header of a CSV file.
+const maxTitleRowCount = 10
+
+var (
+	csvDelimiters = []rune{',', ';', '\t', '|'}
+	// quotedText matches the two ways to keep a spreadsheet from reading digits as a number.
+	quotedText = regexp.MustCompile(`^(?:="(.*)"|'(\d+))$`)
+)
+
+// titleRow is a row above the header. It has no fields if it is not valid CSV.
+type titleRow struct {
+	line   int
+	fields []string
+}
+
+func newCSVReader(text string, delimiter rune) *csv.Reader {
+	input := csv.NewReader(strings.NewReader(text))
+	input.Comma, input.FieldsPerRecord, input.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
+	return input
+}
+
+func (r *fileReader) isHeader(fields []string) bool {
+	return slices.ContainsFunc(fields, func(name string) bool {
+		return !slices.Contains([]string{"", columnKey, columnReference, columnIdempotencyKey, columnIgnored}, r.findMeaning(name))
+	})
+}
+
+func isBlank(fields []string) bool { return strings.TrimSpace(strings.Join(fields, "")) == "" }
+
+// findHeader returns a reader that has consumed the header. The delimiter is the
+// one that yields the earliest header, then the one that yields the most columns.
+func (r *fileReader) findHeader(text string) (input *csv.Reader, header []string, titleRows []titleRow) {
+	headerLine, maxSkippedCount := 0, maxTitleRowCount
+	if r.DefaultKey != "" {
+		maxSkippedCount = 0 // Without a header, each line is a row.
+	}
+	for _, delimiter := range csvDelimiters {
+		candidate := newCSVReader(text, delimiter)
+		var skipped []titleRow
+		for len(skipped) <= maxSkippedCount {
+			fields, err := candidate.Read()
+			if errors.Is(err, io.EOF) {
+				break
+			}
+			if err == nil && r.isHeader(fields) {
+				if line, _ := candidate.FieldPos(0); input == nil || line < headerLine || (line == headerLine && len(fields) > len(header)) {
+					input, header, titleRows, headerLine = candidate, fields, skipped, line
+				}
+				break
+			}
+			if err != nil {
+				skipped = append(skipped, titleRow{})
+			} else if !isBlank(fields) {
+				line, _ := candidate.FieldPos(0)
+				skipped = append(skipped, titleRow{line, fields})
+			}
+		}
+	}
+	return input, header, titleRows
+}
+
+func (r *fileReader) readCSV(text string) ([]fileRow, error) {
+	input, header, titleRows := r.findHeader(text)
+	if r.isHeaderless = input == nil && r.DefaultKey != ""; r.isHeaderless {
+		return r.readHeaderless(text)
+	}
+	if input == nil {
+		return nil, fmt.Errorf(`found no header row: expected columns named "key" and "value", or named after subject keys (%s); `+
+			`--column NAME=KEY maps another name. A JSON Lines file must start with an object`, strings.Join(r.spellings, ", "))
+	}
+	headerLine, _ := input.FieldPos(0)
+	if len(titleRows) > 0 {
+		r.notes = append(r.notes, fmt.Sprintf("skipped the text above the header on line %d", headerLine))
+	}
+	if err := r.checkHeader(header); err != nil {
+		return nil, fmt.Errorf("line %d: %w", headerLine, err)
+	}
+	columnCount := len(header)
+	for strings.TrimSpace(header[columnCount-1]) == "" {
+		columnCount--
+	}
+	rows, err := r.readRecords(input, header, columnCount)
+	return append(listMisplacedRows(titleRows, rows), rows...), err
+}
+
+// listMisplacedRows returns a refused row for each of titleRows that has a field of
+// the same form as a value of the first of rows.
+func listMisplacedRows(titleRows []titleRow, rows []fileRow) (misplaced []fileRow) {
+	for _, title := range titleRows {
+		if len(rows) > 0 && slices.ContainsFunc(title.fields, func(field string) bool { return hasFormOfSubject(&rows[0].request, strings.TrimSpace(field)) }) {
+			misplaced = append(misplaced, fileRow{line: title.line, err: errors.New("it seems to hold an identifier, but precedes the header: move or remove it")})
+		}
+	}
+	return misplaced
+}
+
+// readHeaderless splits only at tabs: without a header, a comma may separate two
+// people, a person and a reference, or the parts of a name.
+func (r *fileReader) readHeaderless(text string) ([]fileRow, error) {
+	if !r.isSubjectKey(r.DefaultKey) {
+		return nil, errors.New("default_key is not a subject key")
+	}
+	r.meanings[foldName(r.DefaultKey)] = r.DefaultKey
+	rows, err := r.readRecords(newCSVReader(text, '\t'), []string{r.DefaultKey, columnReference}, 1)
+	hasForm := func(row fileRow) bool {
+		return len(row.request.Subjects) > 0 && erasure.GetIdentifierForm(row.request.Subjects[0].Value) != ""
+	}
+	if !r.Literal && len(rows) > 1 && !hasForm(rows[0]) && hasForm(rows[1]) {
+		rows[0].err = cmp.Or(rows[0].err, r.checkRow(&rows[0].request), errors.New("it looks like a header, but names no subject key: remove it, or set literal"))
+	}
+	return rows, err
+}
+
+// readRecords reads the rest of input. A row needs the first minFieldCount columns of header.
+func (r *fileReader) readRecords(input *csv.Reader, header []string, minFieldCount int) ([]fileRow, error) {
+	var rows []fileRow
+	for len(rows) <= client.MaxErasureFileRowCount {
+		fields, err := input.Read()
+		if errors.Is(err, io.EOF) {
+			return rows, nil
+		} else if err != nil {
+			return nil, err
+		}
+		// A header repeats where two files were concatenated.
+		if isBlank(fields) || slices.Equal(fields, header) {
+			continue
+		}
+		row := fileRow{}
+		row.line, _ = input.FieldPos(0)
+		if len(fields) < minFieldCount || !isBlank(fields[min(len(fields), len(header)):]) {
+			row.err = fmt.Errorf("its field count is %d and the column count is %d", len(fields), len(header))
+		} else {
+			cells := make([]cell, min(len(fields), len(header)))
+			for index := range cells {
+				cells[index] = cell{name: header[index], text: r.unquoteText(fields[index])}
+			}
+			row.err = r.addCells(&row.request, cells)
+		}
+		rows = append(rows, row)
+	}
+	return nil, errTooManyRows
+}
+
+func (r *fileReader) unquoteText(field string) string {
+	if match := quotedText.FindStringSubmatch(strings.TrimSpace(field)); match != nil && !r.Literal {
+		return strings.ReplaceAll(match[1], `""`, `"`) + match[2]
+	}
+	return field
+}
+
+func (r *fileReader) checkHeader(header []string) error {
+	var unknownNames []string
+	counts := map[string]int{}
+	for _, name := range header {
+		meaning := r.findMeaning(name)
+		if counts[meaning]++; meaning == "" && strings.TrimSpace(name) != "" {
+			unknownNames = append(unknownNames, name)
+		}
+	}
+	switch {
+	case counts[columnKey] != counts[columnValue] || counts[columnKey] > 1 || counts[columnReference] > 1:
+		return errors.New(`the columns "key" and "value" must come together, and they and "reference" at most once`)
+	case len(unknownNames) > 0 && !r.IgnoreOtherColumns:
+		return newUnknownColumnError(unknownNames...)
+	case len(unknownNames) > 0:
+		r.notes = append(r.notes, "skipped the columns "+formatColumnNames(unknownNames))
+	}
+	return nil
+}

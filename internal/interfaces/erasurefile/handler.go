@@ -1,0 +1,145 @@
+package erasurefile
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/interfaces/reader"
+	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/query"
+)
+
+const (
+	// maxRequestBytes leaves room for the options beside the content, which is in base64.
+	maxRequestBytes = client.MaxErasureFileBytes/3*4 + 1<<20
+	// maxConcurrentFileCount bounds the memory of files that are being parsed. Others wait.
+	maxConcurrentFileCount = 4
+	// filingBatchSize is far below the limit of a batch, so that rows may have many subjects.
+	filingBatchSize = 2000
+)
+
+type handler struct {
+	mux       *api.Mux
+	ledger    *erasure.Client
+	engine    *query.Engine
+	readers   *reader.Registry
+	fileSlots platform.Semaphore
+}
+
+// Register adds the route to mux.
+func Register(mux *api.Mux, ledger *erasure.Client, engine *query.Engine, readers *reader.Registry) {
+	h := &handler{mux: mux, ledger: ledger, engine: engine, readers: readers, fileSlots: platform.NewSemaphore(maxConcurrentFileCount)}
+	mux.Handle("POST /api/v1/erasures/file", api.ScopeErase, func(w http.ResponseWriter, r *http.Request) error {
+		response, err := h.processFile(w, r)
+		if err != nil {
+			return err
+		}
+		return api.WriteJSON(w, http.StatusOK, response)
+	})
+}
+
+func (h *handler) processFile(w http.ResponseWriter, r *http.Request) (*client.ErasureFileResponse, error) {
+	ctx := r.Context()
+	if err := h.fileSlots.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	releaseSlot := sync.OnceFunc(h.fileSlots.Release)
+	defer releaseSlot()
+	request, err := h.decodeRequest(w, r)
+	if err != nil {
+		return nil, err
+	}
+	matcher, err := h.ledger.ReadMatcher(ctx)
+	if err != nil {
+		return nil, err
+	}
+	file, err := readFile(request, matcher)
+	if err != nil {
+		return nil, status.Errorf(status.InvalidArgument, "%v", err)
+	}
+	// Only the selected rows remain in memory, so slow counts need not delay another filing.
+	request.Content = nil
+	releaseSlot()
+	mayAddKeys := slices.ContainsFunc(file.rows, func(row fileRow) bool { return row.request.AllowNewKey }) && h.mux.HasScope(r, api.ScopeAdmin)
+
+	response := &client.ErasureFileResponse{RowCount: file.rowCount, Notes: file.notes, Rows: make([]client.ErasureFileRow, len(file.rows))}
+	var accepted []acceptedRow
+	for index, row := range file.rows {
+		result := &response.Rows[index]
+		row.request.AllowNewKey = row.request.AllowNewKey && mayAddKeys
+		reference, err := erasure.PreviewRequest(matcher, &row.request)
+		if err = cmp.Or(row.err, err); err != nil {
+			*result = newRefusal(row.line, err)
+			continue
+		}
+		*result = client.ErasureFileRow{Line: row.line, State: client.RowDryRun, Reference: reference, DuplicateOfLine: row.duplicateOfLine}
+		for _, item := range row.request.Subjects {
+			result.Keys = append(result.Keys, item.Key)
+		}
+		accepted = append(accepted, acceptedRow{row.request, result})
+	}
+	switch {
+	case request.CountMatches:
+		err = h.countRows(r, accepted)
+	case !request.DryRun:
+		err = h.fileRows(ctx, accepted)
+	}
+	return response, err
+}
+
+func (h *handler) decodeRequest(w http.ResponseWriter, r *http.Request) (*client.ErasureFileRequest, error) {
+	request := new(client.ErasureFileRequest)
+	if err := api.DecodeJSON(w, r, maxRequestBytes, request); err != nil {
+		return nil, err
+	}
+	switch {
+	case len(request.Content) > client.MaxErasureFileBytes:
+		return nil, status.Errorf(status.TooLarge, "content has %d bytes, expected at most %d", len(request.Content), client.MaxErasureFileBytes)
+	case request.Offset < 0 || request.Limit < 0 || request.Limit > client.MaxErasureBatchSize:
+		return nil, status.Errorf(status.InvalidArgument, "offset is %d and limit is %d, expected 0 or more and 0 to %d", request.Offset, request.Limit, client.MaxErasureBatchSize)
+	case request.CountMatches && !request.DryRun:
+		return nil, status.Errorf(status.InvalidArgument, "count_matches needs dry_run")
+	case request.CountMatches && !h.mux.HasScope(r, api.ScopeQuery):
+		return nil, status.Errorf(status.PermissionDenied, "counting the matching records needs the scope %s", api.ScopeQuery)
+	}
+	return request, nil
+}
+
+// acceptedRow is a valid request with its element of the response.
+type acceptedRow struct {
+	request client.ErasureRequest
+	result  *client.ErasureFileRow
+}
+
+func newRefusal(line int, err error) client.ErasureFileRow {
+	return client.ErasureFileRow{Line: line, State: client.RowRefused, Error: status.FromError(err).Message}
+}
+
+func (h *handler) fileRows(ctx context.Context, rows []acceptedRow) error {
+	for batch := range slices.Chunk(rows, filingBatchSize) {
+		requests := make([]client.ErasureRequest, len(batch))
+		for index, row := range batch {
+			requests[index] = row.request
+		}
+		outcomes, err := h.ledger.File(ctx, requests, "")
+		if err != nil {
+			return err
+		}
+		for index, outcome := range outcomes {
+			result := batch[index].result
+			if outcome.Err != nil {
+				*result = newRefusal(result.Line, outcome.Err)
+				continue
+			}
+			result.State, result.ID, result.Sequence, result.Replayed = outcome.Erasure.State, outcome.Erasure.ID, outcome.Erasure.Sequence, outcome.Replayed
+		}
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package erasurefile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/roles/erasure"
+)
+
+// spreadsheetDigitCount is the number of significant digits that a spreadsheet keeps.
+const spreadsheetDigitCount = 15
+
+var (
+	// formattedNumber matches 1.23E+15, 1234.0 and 1,234,567, but not the hexadecimal 12e45.
+	formattedNumber = regexp.MustCompile(`^[-+]?(\d+([.,]\d+)?[eE][-+]\d+|\d[.,]\d+[eE]\d+|\d+[.,]0+|\d{1,3}([,'’ \x{a0}\x{202f}]\d{3})+([.,]0+)?|[1-9]\d{0,2}(\.\d{3}){1,2})$`)
+	// substitutedCharacter matches what is invisible, or what a word processor puts in place of a space, a hyphen, a quote or a digit.
+	substitutedCharacter = regexp.MustCompile(`[\p{Cc}\p{Cf}\x{a0}\x{2000}-\x{201f}\x{202f}\x{ff10}-\x{ff19}]`)
+	// surroundingPunctuation matches what remains of the sentence, list or code that a value was copied from.
+	surroundingPunctuation = regexp.MustCompile("^[\"'`<(\\[«=*•,;]|[\"'`>)\\]».,;:]$")
+	// markup matches the emphasis, links, tags and entities of Markdown and HTML.
+	markup = regexp.MustCompile(`\*\*|\]\(|</?[[:alpha:]]+ ?/?>|&[#[:alnum:]]+;`)
+	// columnTitle matches the folded titles of columns with identifiers or references.
+	columnTitle = regexp.MustCompile(`^(user|rider|driver|passenger|customer|client|account|member|person|subject|device|session|case|ticket|full)?` +
+		`(id|identifier|uuid|number|e?mail|emailaddress|name|value|reference)?s?$`)
+	// caseReference matches the usual numbers of cases, and ticketNumber those of any issue tracker.
+	caseReference = regexp.MustCompile(`(?i)^(case|ticket|request|req|ref|dsar|dsr|sar|gdpr|ccpa|rtbf|privacy)[-_ #/:]*\d`)
+	ticketNumber  = regexp.MustCompile(`^[A-Z]{2,}-\d+$`)
+)
+
+// checkRow refuses a row whose values are probably not the identifiers that were meant,
+// or whose own reference is probably a further identifier.
+func (r *fileReader) checkRow(request *client.ErasureRequest) error {
+	for _, item := range request.Subjects {
+		if strings.ContainsRune(item.Value, utf8.RuneError) {
+			return errors.New("a value has a character that was lost in an earlier conversion")
+		}
+		if err := r.checkValue(item, request.Reference); err != nil && !request.Literal {
+			name := "a value"
+			if slices.Contains(r.spellings, item.Key) {
+				name = "the value of " + item.Key
+			}
+			return fmt.Errorf("%s %w; if it is a real identifier, set literal", name, err)
+		}
+	}
+	switch {
+	case !ticketNumber.MatchString(request.Reference) && hasFormOfSubject(request, request.Reference) &&
+		(r.isHeaderless || erasure.GetIdentifierForm(request.Reference) != erasure.NumberForm):
+		return erasure.ErrIdentifierInReference
+	case r.isHeaderless && request.Reference != "" && !strings.ContainsFunc(request.Reference, unicode.IsDigit):
+		return erasure.ErrIdentifierInReference // A case number has a digit, and a name has none.
+	}
+	return nil
+}
+
+// hasFormOfSubject reports whether text is another identifier of the kind of a value of request.
+func hasFormOfSubject(request *client.ErasureRequest, text string) bool {
+	form := erasure.GetIdentifierForm(text)
+	return form != "" && slices.ContainsFunc(request.Subjects, func(item client.Subject) bool {
+		return item.Value != text && erasure.GetIdentifierForm(item.Value) == form && (form != erasure.NumberForm || len(text) == len(item.Value))
+	})
+}
+
+// checkValue extends erasure.CheckValue with the mistakes of people and spreadsheets.
+func (r *fileReader) checkValue(item client.Subject, reference string) error {
+	value, foldedKey := item.Value, foldName(item.Key)
+	if formattedNumber.MatchString(value) {
+		return errors.New("is a number as a spreadsheet formats it, which may have lost digits: export the column as text")
+	}
+	if err := erasure.CheckValue(value); err != nil {
+		return err
+	}
+	if !r.isSubjectKey(item.Key) && erasure.CheckValue(item.Key) != nil {
+		return errors.New("has a placeholder as its key")
+	}
+	isEmailKey, hasForm := strings.HasSuffix(foldedKey, "email"), erasure.GetIdentifierForm(value) != ""
+	isSingleToken := isEmailKey || strings.HasSuffix(foldedKey, "id") || strings.HasSuffix(foldedKey, "hash")
+	first, second, isPair := cutAny(value, "/|+&")
+	prefix, _, hasPrefix := cutAny(value, "=:")
+	switch {
+	case substitutedCharacter.MatchString(value):
+		return fmt.Errorf("has the invisible or typographic character %U: retype it", []rune(substitutedCharacter.FindString(value))[0])
+	case markup.MatchString(value):
+		return errors.New("has Markdown or HTML markup")
+	case r.findMeaning(value) != "" || columnTitle.MatchString(foldName(value)):
+		return errors.New("is the title of a column")
+	case caseReference.MatchString(value) || r.isHeaderless && reference != "" && ticketNumber.MatchString(value) && !ticketNumber.MatchString(reference):
+		return errors.New("looks like a case reference: check the order of the columns")
+	case hasPrefix && r.isSubjectKey(r.findMeaning(prefix)):
+		return errors.New("starts with a key, expected the identifier alone")
+	case strings.Contains(value, ";") || hasForm && strings.Contains(value, ",") || isSingleToken && strings.Contains(value, " ") ||
+		isPair && hasForm && erasure.GetIdentifierForm(first) == erasure.GetIdentifierForm(second):
+		return errors.New("has several parts, expected one identifier: give each identifier and the reference a cell of its own")
+	case (isSingleToken || hasForm) && surroundingPunctuation.MatchString(value):
+		return errors.New("starts or ends with a quote, a bracket or punctuation")
+	case isEmailKey && !strings.Contains(value, "@"):
+		return errors.New("is not an email address: check the order of the columns")
+	}
+	return nil
+}
+
+// cutAny is strings.Cut at the first of the ASCII characters in separators.
+func cutAny(text, separators string) (before, after string, found bool) {
+	index := strings.IndexAny(text, separators)
+	if index < 0 {
+		return text, "", false
+	}
+	return text[:index], text[index+1:], true
+}
+
+// checkRounding looks for long numbers whose last digits a spreadsheet has set to
+// zero. One such value can be real, so it takes four zeros in the file to refuse them.
+func (r *fileReader) checkRounding(rows []fileRow) {
+	var suspects []*fileRow
+	zeroCount := 0
+	for index := range rows {
+		for _, subject := range rows[index].request.Subjects {
+			digits := strings.TrimLeft(subject.Value, "0")
+			if len(digits) <= spreadsheetDigitCount || strings.Trim(digits, "0123456789") != "" {
+				continue
+			}
+			if r.Literal || rows[index].request.Literal || digits != subject.Value || strings.Trim(digits[spreadsheetDigitCount:], "0") != "" {
+				return // The file keeps long numbers exact.
+			}
+			suspects, zeroCount = append(suspects, &rows[index]), zeroCount+len(digits)-spreadsheetDigitCount
+		}
+	}
+	for _, row := range suspects {
+		if zeroCount < 4 {
+			r.notes = append(r.notes, fmt.Sprintf("line %d has a number with only zeros after digit %d; check that no spreadsheet rounded it", row.line, spreadsheetDigitCount))
+		} else {
+			row.err = cmp.Or(row.err, fmt.Errorf("every long number in the file has only zeros after digit %d, as a spreadsheet rounds them: export the column as text, or set literal", spreadsheetDigitCount))
+		}
+	}
+}

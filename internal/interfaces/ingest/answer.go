@@ -1,0 +1,115 @@
+package ingest
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/roles/partition"
+)
+
+// setResultHeaders sets the headers, or gRPC metadata, of a success.
+func setResultHeaders(header http.Header, response *partition.AppendResponse) {
+	if response == nil {
+		return
+	}
+	position := strconv.AppendUint(make([]byte, 0, 32), uint64(response.Partition), 10)
+	header["Tombline-Position"] = []string{string(strconv.AppendUint(append(position, ':'), response.Offset, 10))}
+	if response.Replayed {
+		header["Idempotent-Replayed"] = []string{"true"}
+	}
+}
+
+// setRejectionHeader marks an error that the batch itself has caused. By it a sender
+// tells the refusal of a node from the same status of a proxy, and may delete the batch.
+func setRejectionHeader(header http.Header, err error) {
+	if code := status.FromError(err).Code; code == status.InvalidArgument || code == status.Conflict || code == status.TooLarge {
+		header.Set("Tombline-Rejected", string(code))
+	}
+}
+
+// describeRejections returns the partial success of response. It depends only on
+// what the idempotency record holds, so a replay gets the same bytes.
+func describeRejections(response *partition.AppendResponse) (rejectedCount uint64, message string) {
+	if response == nil {
+		return 0, ""
+	}
+	var causes []string
+	if response.ErasedCount > 0 {
+		causes = append(causes, fmt.Sprintf("%d dropped because they match an erased subject", response.ErasedCount))
+	}
+	if response.MalformedCount > 0 {
+		causes = append(causes, fmt.Sprintf("%d rejected as malformed (%s)", response.MalformedCount, response.MalformedCause))
+	}
+	if len(causes) == 0 {
+		return 0, ""
+	}
+	return uint64(response.ErasedCount) + uint64(response.MalformedCount), "some records were not stored: " + strings.Join(causes, "; ")
+}
+
+// appendProtobufResponse appends an Export*ServiceResponse, which is empty after a full success.
+func appendProtobufResponse(dst []byte, response *partition.AppendResponse) []byte {
+	rejectedCount, message := describeRejections(response)
+	if rejectedCount == 0 {
+		return dst
+	}
+	partialSuccess := wire.AppendBytes(wire.AppendScalar(nil, 1, wire.Varint, rejectedCount), 2, message)
+	return wire.AppendBytes(dst, 1, partialSuccess)
+}
+
+func encodeJSONResponse(signal record.Signal, response *partition.AppendResponse) []byte {
+	rejectedCount, message := describeRejections(response)
+	if rejectedCount == 0 {
+		return []byte("{}")
+	}
+	countField := [...]string{record.Traces: "rejectedSpans", record.Logs: "rejectedLogRecords", record.Metrics: "rejectedDataPoints"}[signal]
+	return fmt.Appendf(nil, `{"partialSuccess":{"%s":"%d","errorMessage":%s}}`, countField, rejectedCount, quoteJSON(message))
+}
+
+func quoteJSON(text string) []byte {
+	quoted, _ := json.Marshal(text) // Every string can be encoded.
+	return quoted
+}
+
+func getGRPCCode(code status.Code) codes.Code {
+	switch code {
+	case status.InvalidArgument:
+		return codes.InvalidArgument
+	case status.Unauthenticated:
+		return codes.Unauthenticated
+	case status.PermissionDenied:
+		return codes.PermissionDenied
+	case status.Conflict:
+		return codes.AlreadyExists
+	case status.TooLarge:
+		return codes.ResourceExhausted
+	case status.UnsupportedMediaType, status.NotFound, status.MethodNotAllowed:
+		return codes.Unimplemented
+	}
+	return codes.Unavailable
+}
+
+const retryInfoType = "type.googleapis.com/google.rpc.RetryInfo"
+
+// encodeProtobufStatus returns a google.rpc.Status. Only UNAVAILABLE has a RetryInfo.
+func encodeProtobufStatus(code codes.Code, message string) []byte {
+	encoded := wire.AppendScalar(nil, 1, wire.Varint, uint64(code))
+	encoded = wire.AppendBytes(encoded, 2, strings.ToValidUTF8(message, "?"))
+	if code == codes.Unavailable {
+		retryInfo := wire.AppendBytes(nil, 1, wire.AppendScalar(nil, 1, wire.Varint, uint64(api.RetryDelay.Seconds())))
+		encoded = wire.AppendBytes(encoded, 3, wire.AppendBytes(wire.AppendBytes(nil, 1, retryInfoType), 2, retryInfo))
+	}
+	return encoded
+}
+
+func encodeJSONStatus(failure *status.Error) []byte {
+	return fmt.Appendf(nil, `{"code":%d,"message":%s}`, getGRPCCode(failure.Code), quoteJSON(failure.Message))
+}

@@ -1,0 +1,176 @@
+package ingest
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/bufferpool"
+	"github.com/torvik/tombline/internal/base/status"
+)
+
+const (
+	// A body must arrive within readTimeout plus one second for each
+	// minBytesPerSecond received, and never pause for longer than readTimeout.
+	readTimeout       = 30 * time.Second
+	minBytesPerSecond = 8 << 10
+	// maxInitialBytes bounds what a declared length reserves before any byte has arrived.
+	maxInitialBytes = 256 << 10
+	// defaultInitialBytes is the first buffer for a body of unknown length.
+	defaultInitialBytes = 32 << 10
+	// A buffer above largeBufferBytes is charged largeBufferFactor times. Otherwise several
+	// would be filled at once, although the budget lets only one of them be parsed.
+	largeBufferBytes  = 32 << 20
+	largeBufferFactor = 3
+	// The unread body of a refused request is discarded within these bounds, so
+	// that a sender which is still writing receives the answer and not a reset.
+	// discardTimeout applies to each chunk.
+	discardTimeout    = 2 * time.Second
+	discardChunkBytes = 4 << 20
+	maxDiscardBytes   = 4 * MaxBodyBytes
+)
+
+var errLimitExceeded = errors.New("the body exceeds its limit")
+
+// bodyBuffer is a growing pooled buffer whose capacity is reserved.
+type bodyBuffer struct {
+	memory *reservation
+	pooled *bufferpool.Buffer
+	// reservedBytes is the charge for pooled.
+	reservedBytes int
+}
+
+func (b *bodyBuffer) getBytes() []byte {
+	if b.pooled == nil {
+		return nil
+	}
+	return b.pooled.Bytes
+}
+
+// resize gives b at least capacity and keeps its content.
+func (b *bodyBuffer) resize(capacity int) error {
+	reservedBytes := bufferpool.RoundUp(capacity)
+	if reservedBytes > largeBufferBytes {
+		reservedBytes *= largeBufferFactor
+	}
+	if err := b.memory.grow(reservedBytes); err != nil {
+		return err
+	}
+	larger := bufferpool.GetEmpty(capacity)
+	larger.Bytes = append(larger.Bytes, b.getBytes()...)
+	b.release()
+	b.pooled, b.reservedBytes = larger, reservedBytes
+	return nil
+}
+
+func (b *bodyBuffer) release() {
+	b.pooled.Release()
+	b.memory.shrink(b.reservedBytes)
+	b.pooled, b.reservedBytes = nil, 0
+}
+
+// readAll reads source to its end. It starts with a buffer for initialBytes, and
+// fails with errLimitExceeded after limitBytes.
+func (b *bodyBuffer) readAll(source io.Reader, initialBytes, limitBytes int) error {
+	// One spare byte lets the last read see the end of the input, or its excess.
+	for capacity := min(initialBytes, limitBytes) + 1; ; capacity = min(4*cap(b.pooled.Bytes), limitBytes+1) {
+		if err := b.resize(capacity); err != nil {
+			return err
+		}
+		for data := b.pooled.Bytes; len(data) < cap(data); {
+			count, err := source.Read(data[len(data):cap(data)])
+			data = data[:len(data)+count]
+			b.pooled.Bytes = data
+			switch {
+			case len(data) > limitBytes:
+				return errLimitExceeded
+			case err == io.EOF:
+				return nil
+			case err != nil:
+				return err
+			}
+		}
+	}
+}
+
+// requestBody reads the body of a request and times out a slow sender.
+type requestBody struct {
+	request    *http.Request
+	controller *http.ResponseController
+	start      time.Time
+	readBytes  int
+	// err is the first error of the body, io.EOF included.
+	err error
+}
+
+func newRequestBody(w http.ResponseWriter, r *http.Request, start time.Time) *requestBody {
+	return &requestBody{request: r, controller: http.NewResponseController(w), start: start}
+}
+
+func (b *requestBody) Read(destination []byte) (count int, err error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	// Without a body, net/http is already watching the connection, and a
+	// deadline would cancel the request. It clears the deadline at the end of a body.
+	if b.request.Body != http.NoBody {
+		deadline := b.start.Add(readTimeout)
+		if b.readBytes > 0 {
+			credit := time.Duration(b.readBytes/minBytesPerSecond) * time.Second
+			deadline = deadline.Add(min(credit, time.Since(b.start)))
+		}
+		_ = b.controller.SetReadDeadline(deadline) // A test recorder has no deadlines.
+	}
+	count, b.err = b.request.Body.Read(destination)
+	b.readBytes += count
+	return count, b.err
+}
+
+// discard consumes what the sender is still writing.
+func (b *requestBody) discard() {
+	if b.err != nil || b.request.Body == http.NoBody || (b.readBytes == 0 && b.request.Header.Get("Expect") != "") {
+		return
+	}
+	for range maxDiscardBytes / discardChunkBytes {
+		_ = b.controller.SetReadDeadline(time.Now().Add(discardTimeout))
+		if _, err := io.CopyN(io.Discard, b.request.Body, discardChunkBytes); err != nil {
+			return // Unless that is the end of the body, the connection closes after the answer.
+		}
+	}
+}
+
+// readBody reads a body of declaredBytes, or -1 if that is unknown, from source
+// and decompresses it into body.
+func (s *Service) readBody(body *bodyBuffer, source io.Reader, declaredBytes int64, encoding compression) error {
+	if declaredBytes > int64(s.config.MaxBodyBytes) {
+		return s.newTooLargeError("the body")
+	}
+	initialBytes, limitBytes := defaultInitialBytes, s.config.MaxBodyBytes
+	if declaredBytes >= 0 {
+		initialBytes, limitBytes = maxInitialBytes, int(declaredBytes)
+	}
+	received := body
+	if encoding != compressionNone {
+		received = &bodyBuffer{memory: body.memory}
+		defer received.release()
+	}
+	switch err := received.readAll(source, initialBytes, limitBytes); {
+	case errors.Is(err, errLimitExceeded) && declaredBytes < 0:
+		return s.newTooLargeError("the body")
+	case errors.Is(err, errLimitExceeded) || (err == nil && int64(len(received.getBytes())) < declaredBytes):
+		return status.Errorf(status.InvalidArgument, "the body does not have its declared length of %d bytes", declaredBytes)
+	case err != nil:
+		return status.Errorf(status.Unavailable, "read the body: %v", err)
+	case encoding == compressionNone || len(received.getBytes()) == 0:
+		return nil
+	}
+	switch err := s.decompressors.decompress(body, received.getBytes(), encoding, s.config.MaxBodyBytes); {
+	case errors.Is(err, errLimitExceeded):
+		return s.newTooLargeError("the decompressed body")
+	case err == nil || status.Is(err, status.Unavailable):
+		return err
+	default:
+		return status.Errorf(status.InvalidArgument, "the body is not valid %s data: %v", encoding, err)
+	}
+}

@@ -1,0 +1,207 @@
+package ingest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/flate"
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zlib"
+	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
+
+	"github.com/torvik/tombline/internal/base/status"
+)
+
+// compression is a content encoding.
+type compression string
+
+const (
+	compressionNone   compression = "identity"
+	compressionGzip   compression = "gzip"
+	compressionZstd   compression = "zstd"
+	compressionZlib   compression = "zlib"
+	compressionSnappy compression = "snappy"
+	compressionLZ4    compression = "lz4"
+
+	acceptedEncodings = "gzip, zstd, zlib, deflate, snappy, x-snappy-framed, lz4, identity"
+)
+
+const (
+	// typicalRatio sizes the first buffer when a format does not state its size.
+	typicalRatio = 6
+	// maxDeflateRatio is the most that deflate can expand.
+	maxDeflateRatio = 1032
+	// The memory of a decoder besides its output. An LZ4 block has up to 8 MiB.
+	decoderBytes    = 256 << 10
+	lz4DecoderBytes = 16 << 20
+
+	// zstdBlockSpaceBytes is the space in which any zstd block can be decoded: its
+	// 128 KiB, and a margin for the decoder's wide copies.
+	zstdBlockSpaceBytes = 129 << 10
+	// zstdMaxWindowBytes is the largest window that the reference encoder declares.
+	zstdMaxWindowBytes = 2 << 30
+
+	snappyFrameMagic      = "\xff\x06\x00\x00sNaPpY"
+	snappyFrameBlockBytes = 64 << 10
+)
+
+func parseCompression(name string) (compression, error) {
+	switch encoding := compression(strings.ToLower(name)); encoding {
+	case "", "none", compressionNone:
+		return compressionNone, nil
+	case compressionGzip, compressionZstd, compressionZlib, compressionSnappy, compressionLZ4:
+		return encoding, nil
+	case "x-gzip":
+		return compressionGzip, nil
+	case "deflate":
+		return compressionZlib, nil
+	case "x-snappy-framed":
+		return compressionSnappy, nil
+	}
+	return "", status.Errorf(status.UnsupportedMediaType, "the content encoding is not supported, expected one of: %s", acceptedEncodings)
+}
+
+// decompressors holds the reusable decoders of a Service.
+type decompressors struct {
+	// zstd is used only through DecodeAll, so it starts no goroutine.
+	zstd        *zstd.Decoder
+	gzipReaders sync.Pool
+}
+
+// gzipReader keeps its source, so that a pooled decoder refers to no request.
+type gzipReader struct {
+	source  bytes.Reader
+	decoder gzip.Reader
+}
+
+func newDecompressors() (*decompressors, error) {
+	// DecodeAll uses its output as the window, so a large window costs nothing.
+	decoder, err := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxWindow(zstdMaxWindowBytes))
+	if err != nil {
+		return nil, fmt.Errorf("create zstd decoder: %w", err)
+	}
+	return &decompressors{zstd: decoder, gzipReaders: sync.Pool{New: func() any { return new(gzipReader) }}}, nil
+}
+
+// decompress decodes input into the empty body. It fails with errLimitExceeded
+// after limitBytes, and with status.Unavailable if the budget is exhausted.
+func (d *decompressors) decompress(body *bodyBuffer, input []byte, encoding compression, limitBytes int) error {
+	stateBytes := decoderBytes
+	if encoding == compressionLZ4 {
+		stateBytes = lz4DecoderBytes
+	}
+	if err := body.memory.grow(stateBytes); err != nil {
+		return err
+	}
+	defer body.memory.shrink(stateBytes)
+
+	var source io.Reader
+	switch {
+	case encoding == compressionGzip:
+		return d.decompressGzip(body, input, limitBytes)
+	case encoding == compressionZstd:
+		return d.decompressZstd(body, input, limitBytes)
+	case encoding == compressionLZ4:
+		source = lz4.NewReader(bytes.NewReader(input))
+	case encoding == compressionSnappy && bytes.HasPrefix(input, []byte(snappyFrameMagic)):
+		source = s2.NewReader(bytes.NewReader(input), s2.ReaderMaxBlockSize(snappyFrameBlockBytes))
+	case encoding == compressionSnappy:
+		return decompressSnappyBlock(body, input, limitBytes)
+	default:
+		compressed := bytes.NewReader(input)
+		switch decoder, err := zlib.NewReader(compressed); {
+		case err == nil:
+			source = zlibStreams{compressed, decoder}
+		case errors.Is(err, zlib.ErrHeader): // Some senders mean a raw stream by "deflate".
+			source = flate.NewReader(bytes.NewReader(input))
+		default:
+			return err
+		}
+	}
+	return body.readAll(source, typicalRatio*len(input), limitBytes)
+}
+
+// zlibStreams reads concatenated streams. decoder alone would ignore all input after the first.
+type zlibStreams struct {
+	compressed *bytes.Reader
+	decoder    io.Reader
+}
+
+func (z zlibStreams) Read(destination []byte) (int, error) {
+	count, err := z.decoder.Read(destination)
+	if errors.Is(err, io.EOF) && z.compressed.Len() > 0 {
+		err = z.decoder.(zlib.Resetter).Reset(z.compressed, nil)
+	}
+	return count, err
+}
+
+func (d *decompressors) decompressGzip(body *bodyBuffer, input []byte, limitBytes int) error {
+	reader := d.gzipReaders.Get().(*gzipReader)
+	defer func() {
+		reader.source.Reset(nil)
+		d.gzipReaders.Put(reader)
+	}()
+	reader.source.Reset(input)
+	if err := reader.decoder.Reset(&reader.source); err != nil {
+		return err
+	}
+	// The trailer states the size of the last member. The header was longer than it.
+	statedBytes := int(binary.LittleEndian.Uint32(input[len(input)-4:]))
+	if statedBytes > maxDeflateRatio*len(input) {
+		statedBytes = typicalRatio * len(input)
+	}
+	return body.readAll(&reader.decoder, statedBytes, limitBytes)
+}
+
+// decompressZstd starts again with a larger buffer each time the output does not fit.
+func (d *decompressors) decompressZstd(body *bodyBuffer, input []byte, limitBytes int) error {
+	capacity, maxCapacity := min(typicalRatio*len(input), limitBytes), limitBytes+zstdBlockSpaceBytes
+	var header zstd.Header
+	if header.Decode(input) == nil && header.HasFCS {
+		if header.FrameContentSize > uint64(limitBytes) {
+			return errLimitExceeded
+		}
+		capacity = int(header.FrameContentSize)
+	}
+	for {
+		if err := body.resize(capacity); err != nil {
+			return err
+		}
+		output, err := d.zstd.DecodeAll(input, body.pooled.Bytes)
+		// The assembly decoder reports a block that does not fit as corrupt input. So an
+		// error describes the input only if the buffer had space for any block.
+		isFull := errors.Is(err, zstd.ErrDecoderSizeExceeded) || (err != nil && cap(body.pooled.Bytes)-len(output) < zstdBlockSpaceBytes)
+		switch {
+		case len(output) > limitBytes || (isFull && cap(body.pooled.Bytes) >= maxCapacity):
+			return errLimitExceeded
+		case !isFull:
+			body.pooled.Bytes = output
+			return err
+		}
+		capacity = min(4*cap(body.pooled.Bytes), maxCapacity)
+		body.release()
+	}
+}
+
+func decompressSnappyBlock(body *bodyBuffer, input []byte, limitBytes int) error {
+	length, err := s2.DecodedLen(input)
+	if err != nil {
+		return err
+	}
+	if length > limitBytes {
+		return errLimitExceeded
+	}
+	if err := body.resize(length); err != nil {
+		return err
+	}
+	body.pooled.Bytes = body.pooled.Bytes[:length]
+	_, err = s2.Decode(body.pooled.Bytes, input)
+	return err
+}

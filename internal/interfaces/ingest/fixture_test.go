@@ -1,0 +1,197 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/loadtools/workload"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/routing"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/testsupport/require"
+	"github.com/torvik/tombline/internal/testsupport/simnet"
+)
+
+const testToken = "secret-token"
+
+type tokenAuthorizer struct{}
+
+func (tokenAuthorizer) Authorize(token string, scope api.Scope) (string, error) {
+	if token != testToken || scope != api.ScopeIngest {
+		return "", status.Errorf(status.PermissionDenied, "wrong token")
+	}
+	return "sender", nil
+}
+
+// testView has two partitions, both led by node 1.
+type testView struct {
+	cluster.View
+	clusterMap cluster.Map
+}
+
+func (v *testView) Map() *cluster.Map                            { return &v.clusterMap }
+func (*testView) GuessLeader(cluster.PartitionID) cluster.NodeID { return 1 }
+func (*testView) IsDown(cluster.NodeID) bool                     { return false }
+
+// fixture is a node with a mock partition leader.
+type fixture struct {
+	t                    testing.TB
+	env                  platform.Env
+	secret               security.Secret
+	service              *Service
+	mux                  *api.Mux
+	client               *http.Client
+	baseURL, grpcAddress string
+
+	mutex sync.Mutex
+	// requests holds what the leader received.
+	requests []partition.AppendRequest
+	// answer replaces the default answer of the leader, offset 7.
+	answer func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error)
+}
+
+func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
+	f := &fixture{t: t, env: env, mux: api.NewMux(api.Config{Authorizer: tokenAuthorizer{}})}
+	f.secret = security.GenerateSecret()
+	node, err := transport.New(env, transport.Config{LocalID: 1, ListenAddress: "127.0.0.1:0", Secret: f.secret})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = node.Close() })
+	partition.AppendMethod.Handle(node, f.serveAppend)
+
+	config.View = &testView{clusterMap: cluster.Map{
+		Version:    5,
+		Nodes:      []cluster.Node{{ID: 1, HTTPURL: "http://n1:4318", GRPCAddress: "n1:4317"}},
+		Partitions: []cluster.Partition{{ID: 0}, {ID: 1}},
+		Slots: []cluster.SlotAssignment{
+			{SlotRange: cluster.SlotRange{First: 0, Last: 32767}, Partition: 0},
+			{SlotRange: cluster.SlotRange{First: 32768, Last: 65535}, Partition: 1},
+		},
+	}}
+	config.Router, config.Transport = routing.NewRouter(config.View), node
+	f.service, err = New(env, config)
+	require.NoError(t, err)
+	f.service.Register(f.mux)
+
+	listener, server := f.listen(), &http.Server{Handler: f.mux}
+	go func() { _ = server.Serve(listener) }()
+	f.baseURL = "http://" + listener.Addr().String()
+	f.client = &http.Client{Transport: &http.Transport{
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return env.Network.Dial(ctx, address) },
+	}}
+	f.grpcAddress = f.startGRPCServer(nil)
+	t.Cleanup(func() {
+		f.client.CloseIdleConnections()
+		require.NoError(t, server.Close())
+	})
+	return f
+}
+
+func (f *fixture) listen() net.Listener {
+	listener, err := f.env.Network.Listen(f.t.Context(), "127.0.0.1:0")
+	require.NoError(f.t, err)
+	return listener
+}
+
+func (f *fixture) startGRPCServer(tlsConfig *tls.Config) (address string) {
+	listener, server := f.listen(), f.service.NewGRPCServer(f.mux, tlsConfig)
+	go func() { _ = server.Serve(listener) }()
+	f.t.Cleanup(func() { _ = server.Close() })
+	return listener.Addr().String()
+}
+
+// runSimulated also checks that test leaves no memory reserved.
+func runSimulated(t *testing.T, config Config, test func(t *testing.T, f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, simnet.New(1).AddHost("n1").NewEnv(vfs.NewMem()), config)
+		test(t, f)
+		time.Sleep(time.Second)
+		if usedBytes := f.service.budget.usedBytes.Load(); usedBytes != 0 {
+			t.Errorf("%d bytes are still reserved, expected 0", usedBytes)
+		}
+	})
+}
+
+func (f *fixture) serveAppend(ctx context.Context, _ cluster.NodeID, request *partition.AppendRequest) (*partition.AppendResponse, error) {
+	f.mutex.Lock()
+	answer := f.answer
+	if _, isBenchmark := f.t.(*testing.B); !isBenchmark {
+		received := *request
+		received.Body = bytes.Clone(request.Body)
+		f.requests = append(f.requests, received)
+	}
+	f.mutex.Unlock()
+	if answer != nil {
+		return answer(ctx, request)
+	}
+	return &partition.AppendResponse{Partition: request.Partition, Offset: 7}, nil
+}
+
+func (f *fixture) setAnswer(response *partition.AppendResponse, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.answer = func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error) {
+		return response, err
+	}
+}
+
+func (f *fixture) getLastRequest() partition.AppendRequest {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.requests[len(f.requests)-1]
+}
+
+type httpAnswer struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+// send makes a request with a valid token and the protobuf content type, unless
+// headers, pairs of name and value, replace them.
+func (f *fixture) send(method, path string, body io.Reader, headers ...string) httpAnswer {
+	f.t.Helper()
+	request, err := http.NewRequestWithContext(f.t.Context(), method, f.baseURL+path, body)
+	require.NoError(f.t, err)
+	headers = append([]string{"Authorization", "Bearer " + testToken, "Content-Type", protobufContentType}, headers...)
+	for index := 0; index < len(headers); index += 2 {
+		request.Header.Set(headers[index], headers[index+1])
+	}
+	response, err := f.client.Do(request)
+	require.NoError(f.t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(f.t, err)
+	return httpAnswer{status: response.StatusCode, header: response.Header, body: content}
+}
+
+func (f *fixture) requireStatus(expectedStatus int, path string, body []byte, headers ...string) httpAnswer {
+	f.t.Helper()
+	answer := f.send(http.MethodPost, path, bytes.NewReader(body), headers...)
+	if answer.status != expectedStatus {
+		f.t.Fatalf("POST %s with %d bytes and %q = %d %q, expected %d", path, len(body), headers, answer.status, answer.body, expectedStatus)
+	}
+	return answer
+}
+
+func generateBody(signal record.Signal, recordCount int) []byte {
+	mix := map[record.Signal]workload.Mix{record.Traces: {Spans: 1}, record.Logs: {Logs: 1}, record.Metrics: {Points: 1}}[signal]
+	var batch workload.Batch
+	workload.New(workload.Config{Seed: 1, Mix: mix, BatchSize: recordCount, RiderCount: 1000}).NewGenerator(0).Next(&batch, time.Unix(1_800_000_000, 0))
+	return batch.Body
+}

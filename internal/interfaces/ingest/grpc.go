@@ -1,0 +1,186 @@
+package ingest
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partition"
+)
+
+const (
+	grpcContentType = "application/grpc"
+	// grpcPrefixBytes precede a message: a compression flag and a big-endian length.
+	grpcPrefixBytes = 5
+
+	// grpcWindowBytes bounds the unread data of a connection, which the budget does not count.
+	grpcWindowBytes    = 2 << 20
+	grpcFrameBytes     = 256 << 10
+	grpcMaxStreamCount = 256
+	grpcMaxHeaderBytes = 64 << 10
+	grpcIdleTimeout    = 5 * time.Minute
+)
+
+var grpcAcceptedEncodings = strings.ReplaceAll(acceptedEncodings, " ", "")
+
+// errCompressionFlag has the gRPC code INTERNAL, as the protocol requires.
+var errCompressionFlag = status.Errorf(status.InvalidArgument, "the compression flag of the message does not agree with grpc-encoding")
+
+var signalByGRPCPath = map[string]record.Signal{
+	"/opentelemetry.proto.collector.trace.v1.TraceService/Export":     record.Traces,
+	"/opentelemetry.proto.collector.logs.v1.LogsService/Export":       record.Logs,
+	"/opentelemetry.proto.collector.metrics.v1.MetricsService/Export": record.Metrics,
+}
+
+// GRPCServer serves OTLP/gRPC. It speaks the unary gRPC protocol on the HTTP/2
+// server of net/http, so that it sees the length of a message before it
+// allocates for it: see journal/ingest-admission.md.
+type GRPCServer struct {
+	server http.Server
+}
+
+// NewGRPCServer returns a server that checks tokens as mux does. It serves TLS
+// with tlsConfig, or plaintext if that is nil.
+func (s *Service) NewGRPCServer(mux *api.Mux, tlsConfig *tls.Config) *GRPCServer {
+	g := &GRPCServer{server: http.Server{
+		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveGRPC(w, r, mux) }),
+		TLSConfig:         tlsConfig.Clone(),
+		Protocols:         new(http.Protocols),
+		ReadHeaderTimeout: readTimeout,
+		IdleTimeout:       grpcIdleTimeout,
+		MaxHeaderBytes:    grpcMaxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          grpcMaxStreamCount,
+			MaxReadFrameSize:              grpcFrameBytes,
+			MaxReceiveBufferPerConnection: grpcWindowBytes,
+			MaxReceiveBufferPerStream:     grpcWindowBytes,
+			WriteByteTimeout:              readTimeout,
+		},
+	}}
+	if tlsConfig == nil {
+		g.server.Protocols.SetUnencryptedHTTP2(true)
+	} else {
+		g.server.Protocols.SetHTTP2(true)
+		g.server.TLSConfig.NextProtos = []string{"h2"}
+	}
+	return g
+}
+
+// SetConnectionStateHook sets http.Server.ConnState. Call it before Serve.
+func (g *GRPCServer) SetConnectionStateHook(hook func(net.Conn, http.ConnState)) {
+	g.server.ConnState = hook
+}
+
+// Serve serves the TCP connections of listener. It returns nil after Shutdown or Close.
+func (g *GRPCServer) Serve(listener net.Listener) error {
+	if g.server.Protocols.HTTP2() {
+		listener = tls.NewListener(listener, g.server.TLSConfig)
+	}
+	if err := g.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Shutdown closes the listener, sends GOAWAY, and waits until the requests in flight or ctx end.
+func (g *GRPCServer) Shutdown(ctx context.Context) error { return g.server.Shutdown(ctx) }
+
+// Close closes the listener and the connections, which cancels their requests.
+func (g *GRPCServer) Close() error { return g.server.Close() }
+
+func (s *Service) serveGRPC(w http.ResponseWriter, r *http.Request, mux *api.Mux) {
+	if mediaType := getMediaType(r); r.Method != http.MethodPost || (mediaType != grpcContentType && mediaType != grpcContentType+"+proto") {
+		api.WriteError(w, r, status.Errorf(status.UnsupportedMediaType, "this port serves OTLP/gRPC: send OTLP/HTTP to the HTTP port"))
+		return
+	}
+	header := w.Header()
+	header["Content-Type"] = []string{grpcContentType}
+	header["Date"], header["Content-Length"] = nil, nil
+	if r.Header["Grpc-Encoding"] != nil {
+		header["Grpc-Accept-Encoding"] = []string{grpcAcceptedEncodings}
+	}
+	if _, err := mux.Authorize(r.Header.Get("Authorization"), api.ScopeIngest); err != nil {
+		setGRPCError(header, err)
+		return
+	}
+	signal, isKnown := signalByGRPCPath[r.URL.Path]
+	if !isKnown {
+		setGRPCError(header, status.Errorf(status.NotFound, "this port serves only the Export methods of OTLP traces, logs and metrics"))
+		return
+	}
+	start := time.Now()
+	response, err := s.receiveGRPC(newRequestBody(w, r, start), signal)
+	s.metrics.recordRequest(signal, protocolGRPC, start, response, err)
+	if err != nil {
+		setGRPCError(header, err)
+		setRejectionHeader(header, err)
+		return
+	}
+	setResultHeaders(header, response)
+	header[http.TrailerPrefix+"Grpc-Status"] = []string{"0"}
+	message := appendProtobufResponse(make([]byte, grpcPrefixBytes), response)
+	binary.BigEndian.PutUint32(message[1:], uint32(len(message)-grpcPrefixBytes))
+	_, _ = w.Write(message) // A sender that misses the answer retries.
+}
+
+func (s *Service) receiveGRPC(source *requestBody, signal record.Signal) (*partition.AppendResponse, error) {
+	header := source.request.Header
+	encoding, err := parseCompression(header.Get("Grpc-Encoding"))
+	if err != nil {
+		return nil, err
+	}
+	var prefix [grpcPrefixBytes]byte
+	switch _, err := io.ReadFull(source, prefix[:]); {
+	case err != nil && errors.Is(source.err, io.EOF):
+		return nil, status.Errorf(status.InvalidArgument, "the request has no message")
+	case err != nil:
+		return nil, status.Errorf(status.Unavailable, "read the message: %v", err)
+	case prefix[0] == 0:
+		encoding = compressionNone
+	case prefix[0] != 1 || encoding == compressionNone:
+		return nil, errCompressionFlag
+	}
+	length := int64(binary.BigEndian.Uint32(prefix[1:]))
+	return s.receive(source, length, encoding, submission{signal: signal, ingestID: header.Get(ingestIDHeader)})
+}
+
+// setGRPCError makes header a trailers-only response.
+func setGRPCError(header http.Header, err error) {
+	failure := api.ConvertError(err)
+	code := getGRPCCode(failure.Code)
+	if errors.Is(err, errCompressionFlag) {
+		code = codes.Internal
+	}
+	header.Set("Grpc-Status", strconv.Itoa(int(code)))
+	header.Set("Grpc-Message", escapeGRPCMessage(failure.Message))
+	header.Set("Grpc-Status-Details-Bin", base64.RawStdEncoding.EncodeToString(encodeProtobufStatus(code, failure.Message)))
+}
+
+// escapeGRPCMessage percent-encodes what a header value cannot hold.
+func escapeGRPCMessage(message string) string {
+	var escaped strings.Builder
+	for _, character := range []byte(message) {
+		if character < ' ' || character > '~' || character == '%' {
+			fmt.Fprintf(&escaped, "%%%02X", character)
+		} else {
+			escaped.WriteByte(character)
+		}
+	}
+	return escaped.String()
+}

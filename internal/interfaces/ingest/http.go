@@ -1,0 +1,122 @@
+package ingest
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partition"
+)
+
+const (
+	protobufContentType = "application/x-protobuf"
+	jsonContentType     = "application/json"
+	ingestIDHeader      = "Idempotency-Key"
+)
+
+// Register adds OTLP/HTTP and GET /api/v1/routing to mux.
+func (s *Service) Register(mux *api.Mux) {
+	for _, signal := range record.Signals {
+		mux.HandleWithErrorWriter("POST /v1/"+signal.String(), api.ScopeIngest, WriteHTTPError, func(w http.ResponseWriter, r *http.Request) error {
+			return s.serveHTTP(w, r, signal)
+		})
+	}
+	mux.Handle("GET /api/v1/routing", api.ScopeIngest, s.serveRouting)
+}
+
+func (s *Service) serveHTTP(w http.ResponseWriter, r *http.Request, signal record.Signal) error {
+	start := time.Now()
+	source := newRequestBody(w, r, start)
+	mediaType := getMediaType(r)
+	response, err := s.receiveHTTP(source, signal, mediaType)
+	s.metrics.recordRequest(signal, protocolHTTP, start, response, err)
+	if err != nil {
+		source.discard()
+		setRejectionHeader(w.Header(), err)
+		return err
+	}
+	var body []byte
+	if mediaType == jsonContentType {
+		body = encodeJSONResponse(signal, response)
+	} else {
+		body = appendProtobufResponse(nil, response)
+	}
+	setResultHeaders(w.Header(), response)
+	writeHTTPBody(w, http.StatusOK, mediaType, body)
+	return nil
+}
+
+func (s *Service) receiveHTTP(source *requestBody, signal record.Signal, mediaType string) (*partition.AppendResponse, error) {
+	r := source.request
+	if !isProtobuf(mediaType) && mediaType != jsonContentType {
+		return nil, status.Errorf(status.UnsupportedMediaType, "the Content-Type is not supported, expected %s or %s", protobufContentType, jsonContentType)
+	}
+	encoding, err := parseCompression(r.Header.Get("Content-Encoding"))
+	if err != nil {
+		return nil, err
+	}
+	request := submission{signal: signal, isJSON: mediaType == jsonContentType, ingestID: r.Header.Get(ingestIDHeader)}
+	return s.receive(source, r.ContentLength, encoding, request)
+}
+
+// receive reads the body of request from source and submits it.
+func (s *Service) receive(source *requestBody, declaredBytes int64, encoding compression, request submission) (*partition.AppendResponse, error) {
+	memory := &reservation{budget: &s.budget}
+	defer memory.release()
+	if err := memory.grow(requestOverheadBytes); err != nil {
+		return nil, err
+	}
+	body := &bodyBuffer{memory: memory}
+	defer body.release()
+	if err := s.readBody(body, source, declaredBytes, encoding); err != nil {
+		return nil, err
+	}
+	request.body = body.getBytes()
+	return s.submit(source.request.Context(), memory, request)
+}
+
+func getMediaType(r *http.Request) string {
+	mediaType, _, _ := strings.Cut(r.Header.Get("Content-Type"), ";")
+	return strings.ToLower(strings.TrimSpace(mediaType))
+}
+
+func isProtobuf(mediaType string) bool {
+	return mediaType == protobufContentType || mediaType == "application/protobuf"
+}
+
+// WriteHTTPError answers with a google.rpc.Status, in JSON unless the request was protobuf.
+func WriteHTTPError(w http.ResponseWriter, r *http.Request, err error) {
+	failure := api.ConvertError(err)
+	api.SetErrorHeaders(w.Header(), failure.Code)
+	if mediaType := getMediaType(r); isProtobuf(mediaType) {
+		writeHTTPBody(w, failure.Code.HTTPStatus(), mediaType, encodeProtobufStatus(getGRPCCode(failure.Code), failure.Message))
+	} else {
+		writeHTTPBody(w, failure.Code.HTTPStatus(), jsonContentType, encodeJSONStatus(failure))
+	}
+}
+
+func writeHTTPBody(w http.ResponseWriter, httpStatus int, contentType string, body []byte) {
+	header := w.Header()
+	header["Content-Type"] = []string{contentType}
+	header["Content-Length"] = []string{strconv.Itoa(len(body))}
+	w.WriteHeader(httpStatus)
+	_, _ = w.Write(body) // A sender that misses the answer retries.
+}
+
+func (s *Service) serveRouting(w http.ResponseWriter, _ *http.Request) error {
+	clusterMap := s.config.View.Map()
+	ranges := make([]client.RoutingRange, len(clusterMap.Slots))
+	for index, slots := range clusterMap.Slots {
+		ranges[index] = client.RoutingRange{FirstSlot: uint16(slots.First), LastSlot: uint16(slots.Last), Partition: uint32(slots.Partition)}
+		if leader := clusterMap.FindNode(s.config.Router.GuessLeader(slots.Partition)); leader != nil {
+			ranges[index].HTTPURL, ranges[index].GRPCAddress = leader.HTTPURL, leader.GRPCAddress
+		}
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	return api.WriteJSON(w, http.StatusOK, client.Routing{Version: clusterMap.Version, Ranges: ranges})
+}

@@ -1,0 +1,292 @@
+package ingest
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.opentelemetry.io/collector/pdata/plog/plogotlp"
+	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
+	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+const jsonLogs = `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":"1","body":{"stringValue":"text"}}]}]}]}`
+
+func TestRequestIsRoutedByItsID(t *testing.T) {
+	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+		body := generateBody(record.Logs, 10)
+		for _, key := range []string{"a", "b", "c", "d"} {
+			answer, request := f.requireStatus(200, "/v1/logs", body, ingestIDHeader, key), f.getLastRequest()
+			slot := cluster.HashIngestID(key)
+			if binary.BigEndian.Uint16(request.ID[:]) != uint16(slot) || request.IDIsDerived || request.Signal != record.Logs || !bytes.Equal(request.Body, body) {
+				t.Errorf("the leader received %+v, expected slot %d and the body", request, slot)
+			}
+			if expected := fmt.Sprintf("%d:7", slot>>15); answer.header.Get("Tombline-Position") != expected || answer.header["Idempotent-Replayed"] != nil || len(answer.body) != 0 {
+				t.Errorf("answer = %+v, expected position %s and nothing else", answer, expected)
+			}
+		}
+		keyedDigest := f.getLastRequest().PayloadDigest
+		f.requireStatus(200, "/v1/logs", body)
+		if request := f.getLastRequest(); !request.IDIsDerived || request.ID != keyedDigest || request.PayloadDigest != keyedDigest {
+			t.Errorf("without a key the leader received %+v, expected the payload digest %x as the ID", request, keyedDigest)
+		}
+	})
+}
+
+func TestJSONIsDigestedBeforeConversion(t *testing.T) {
+	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+		answer := f.requireStatus(200, "/v1/logs", []byte(jsonLogs), "Content-Type", "Application/JSON; charset=utf-8")
+		if string(answer.body) != "{}" || answer.header.Get("Content-Type") != jsonContentType {
+			t.Errorf("answer = %+v, expected an empty JSON object", answer)
+		}
+		request := f.getLastRequest()
+		if request.PayloadDigest != f.service.digester.digestPayload(record.Logs, []byte(jsonLogs)) || countRecords(record.Logs, request.Body) != 1 {
+			t.Errorf("the leader received %+v, expected the digest of the JSON and one record in protobuf", request)
+		}
+	})
+}
+
+func TestEmptyRequestsSucceed(t *testing.T) {
+	runSimulated(t, Config{}, func(_ *testing.T, f *fixture) {
+		f.requireStatus(200, "/v1/traces", nil)
+		f.requireStatus(200, "/v1/traces", nil, "Content-Encoding", "gzip")
+		f.requireStatus(200, "/v1/traces", nil, "Content-Type", jsonContentType)
+		f.requireStatus(200, "/v1/traces", []byte("{}"), "Content-Type", jsonContentType)
+		f.setAnswer(nil, status.Errorf(status.Conflict, "conflict"))
+		f.requireStatus(409, "/v1/traces", nil, ingestIDHeader, "used")
+	})
+}
+
+func TestPartialSuccessIsIdenticalOnReplay(t *testing.T) {
+	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+		traces, logs, metrics := ptraceotlp.NewExportResponse(), plogotlp.NewExportResponse(), pmetricotlp.NewExportResponse()
+		type decoder interface {
+			UnmarshalProto([]byte) error
+			UnmarshalJSON([]byte) error
+		}
+		for path, response := range map[string]decoder{"/v1/traces": traces, "/v1/logs": logs, "/v1/metrics": metrics} {
+			for contentType, decode := range map[string]func([]byte) error{protobufContentType: response.UnmarshalProto, jsonContentType: response.UnmarshalJSON} {
+				var answers [2]httpAnswer
+				for index := range answers {
+					f.setAnswer(&partition.AppendResponse{Offset: 9, Replayed: index == 1, ErasedCount: 2, MalformedCount: 1, MalformedCause: `bad "ID"`}, nil)
+					answers[index] = f.requireStatus(200, path, nil, "Content-Type", contentType, ingestIDHeader, "key")
+				}
+				if !bytes.Equal(answers[0].body, answers[1].body) || answers[1].header.Get("Idempotent-Replayed") != "true" || answers[1].header.Get("Tombline-Position") != "0:9" {
+					t.Errorf("answers = %+v, expected the same body and a replay", answers)
+				}
+				require.NoError(t, decode(answers[0].body))
+				rejectedCount := traces.PartialSuccess().RejectedSpans() + logs.PartialSuccess().RejectedLogRecords() + metrics.PartialSuccess().RejectedDataPoints()
+				if rejectedCount != 3 || !bytes.Contains(answers[0].body, []byte("2 dropped because they match an erased subject")) {
+					t.Errorf("%s as %s rejected %d in %q, expected 3 and the cause", path, contentType, rejectedCount, answers[0].body)
+				}
+				traces.PartialSuccess().SetRejectedSpans(0)
+				logs.PartialSuccess().SetRejectedLogRecords(0)
+				metrics.PartialSuccess().SetRejectedDataPoints(0)
+			}
+		}
+	})
+}
+
+// leaderFailures maps each error of a leader to what a sender must see.
+var leaderFailures = []struct {
+	err             error
+	expectedStatus  int
+	expectedCode    codes.Code
+	expectedMessage string
+}{
+	{status.Errorf(status.Conflict, "conflict"), 409, codes.AlreadyExists, "static header configuration"},
+	{status.Errorf(status.InvalidArgument, "100%% ü"), 400, codes.InvalidArgument, "100% ü"},
+	{status.Errorf(status.TooLarge, "rows"), 413, codes.ResourceExhausted, "rows"},
+	{status.Errorf(status.Unavailable, "quota"), 503, codes.Unavailable, "quota"},
+	{status.Errorf(status.NotFound, "replica"), 503, codes.Unavailable, "replica"},
+	{io.ErrShortWrite, 503, codes.Unavailable, "short write"},
+	{status.Errorf(status.NotLeader, "follower"), 503, codes.Unavailable, "no reachable leader"},
+	{status.Errorf(status.OutOfRange, "slot"), 503, codes.Unavailable, ""},
+}
+
+func TestLeaderFailuresOverHTTP(t *testing.T) {
+	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+		for _, test := range leaderFailures {
+			f.setAnswer(nil, test.err)
+			for contentType, decode := range map[string]func([]byte, proto.Message) error{protobufContentType: proto.Unmarshal, jsonContentType: protojson.Unmarshal} {
+				answer := f.requireStatus(test.expectedStatus, "/v1/logs", nil, ingestIDHeader, "key", "Content-Type", contentType)
+				decoded := grpcstatus.New(codes.OK, "").Proto()
+				require.NoError(t, decode(answer.body, decoded))
+				if codes.Code(decoded.GetCode()) != test.expectedCode || !strings.Contains(decoded.GetMessage(), test.expectedMessage) ||
+					answer.header.Get("Content-Type") != contentType || (answer.header.Get("Retry-After") == "1") != (answer.status == 503) {
+					t.Errorf("answer to %v = %v with %v, expected %s and %q", test.err, decoded, answer.header, test.expectedCode, test.expectedMessage)
+				}
+			}
+		}
+	})
+}
+
+func TestMovingSlotIsRetried(t *testing.T) {
+	runSimulated(t, Config{}, func(_ *testing.T, f *fixture) {
+		f.setAnswer(nil, status.Errorf(status.OutOfRange, "slot is sealed"))
+		time.AfterFunc(time.Second, func() { f.setAnswer(&partition.AppendResponse{}, nil) })
+		f.requireStatus(200, "/v1/logs", generateBody(record.Logs, 1))
+	})
+}
+
+// The first leader, node 2, takes the request and dies. The second is the mock on node 1.
+func TestRequestWithUnknownOutcomeIsNotRepeated(t *testing.T) {
+	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+		env := f.env
+		env.Metrics = prometheus.NewRegistry()
+		leader, err := transport.New(env, transport.Config{LocalID: 2, ListenAddress: "n1:2", Secret: f.secret})
+		require.NoError(t, err)
+		// The call announces the address of node 2.
+		_, _ = partition.FlushMethod.Call(t.Context(), leader, transport.Target{Address: f.service.config.Transport.Address()}, nil)
+		partition.AppendMethod.Handle(leader, func(ctx context.Context, _ cluster.NodeID, _ *partition.AppendRequest) (*partition.AppendResponse, error) {
+			return nil, platform.Sleep(ctx, time.Hour)
+		})
+		f.setAnswer(nil, &status.Error{Code: status.NotLeader, Leader: 2})
+		time.AfterFunc(time.Second, func() {
+			f.setAnswer(&partition.AppendResponse{}, nil)
+			_ = leader.Close()
+		})
+		body := generateBody(record.Logs, 1)
+		f.requireStatus(503, "/v1/logs", body)
+		f.requireStatus(200, "/v1/logs", body)
+	})
+}
+
+func TestInvalidRequestsReachNoLeader(t *testing.T) {
+	runSimulated(t, Config{MaxBodyBytes: 1 << 20}, func(t *testing.T, f *fixture) {
+		body := generateBody(record.Logs, 1)
+		f.requireStatus(401, "/v1/logs", body, "Authorization", "")
+		f.requireStatus(403, "/v1/logs", body, "Authorization", "Bearer other")
+		f.requireStatus(415, "/v1/logs", body, "Content-Type", "text/plain")
+		f.requireStatus(415, "/v1/logs", body, "Content-Encoding", "br")
+		f.requireStatus(400, "/v1/logs", body, "Content-Encoding", "gzip")
+		f.requireStatus(400, "/v1/logs", []byte("{"), "Content-Type", jsonContentType)
+		f.requireStatus(413, "/v1/logs", make([]byte, 5<<20))
+		if answer := f.send(http.MethodPost, "/v1/logs", io.MultiReader(bytes.NewReader(make([]byte, 1<<20+1)))); answer.status != 413 {
+			t.Errorf("status of a large chunked body = %d, expected 413", answer.status)
+		}
+		if answer := f.send(http.MethodGet, "/v1/logs", nil); answer.status != 405 {
+			t.Errorf("status of GET = %d, expected 405", answer.status)
+		}
+		if len(f.requests) != 0 {
+			t.Errorf("the leader received %d requests, expected 0", len(f.requests))
+		}
+	})
+}
+
+func TestOverloadIsRefusedWithoutWaiting(t *testing.T) {
+	const budgetBytes, senderCount, commitTime = 8 << 20, 40, 3 * time.Second
+	runSimulated(t, Config{MaxBodyBytes: 4 << 20, BudgetBytes: budgetBytes}, func(t *testing.T, f *fixture) {
+		f.answer = func(ctx context.Context, _ *partition.AppendRequest) (*partition.AppendResponse, error) {
+			return nil, platform.Sleep(ctx, commitTime)
+		}
+		body := generateBody(record.Traces, 2000)
+		compressed := encoders["gzip"](body)
+		var senders sync.WaitGroup
+		for range senderCount {
+			senders.Go(func() {
+				start := time.Now()
+				answer := f.send(http.MethodPost, "/v1/traces", bytes.NewReader(compressed), "Content-Encoding", "gzip")
+				if elapsed := time.Since(start); answer.status != 200 && (answer.status != 503 || elapsed > 100*time.Millisecond) {
+					t.Errorf("status = %d after %s, expected 200 or a quick 503", answer.status, elapsed)
+				}
+			})
+		}
+		senders.Wait()
+		if maxCount := budgetBytes / (3 * len(body)); len(f.requests) == 0 || len(f.requests) > maxCount {
+			t.Errorf("%d requests were admitted, expected 1 to %d", len(f.requests), maxCount)
+		}
+		f.requireStatus(200, "/v1/traces", make([]byte, 4<<20)) // Its cost exceeds the whole budget.
+	})
+}
+
+func TestSlowSender(t *testing.T) {
+	const bodyBytes = 4 << 20
+	for name, test := range map[string]struct {
+		chunkBytes     int
+		pause          time.Duration
+		expectedStatus int
+	}{
+		"steady":    {2 * minBytesPerSecond, time.Second, 200},
+		"trickling": {1, time.Second, 503},
+		"stalled":   {bodyBytes / 2, time.Minute, 503},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+				socket, err := f.env.Network.Dial(t.Context(), strings.TrimPrefix(f.baseURL, "http://"))
+				require.NoError(t, err)
+				defer socket.Close()
+				go func() {
+					_, err := fmt.Fprintf(socket, "POST /v1/logs HTTP/1.1\r\nHost: n1\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n", testToken, protobufContentType, bodyBytes)
+					for sentBytes := 0; err == nil && sentBytes < bodyBytes; sentBytes += test.chunkBytes {
+						if _, err = socket.Write(make([]byte, test.chunkBytes)); err == nil {
+							err = platform.Sleep(t.Context(), test.pause)
+						}
+					}
+				}()
+				start := time.Now()
+				response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+				require.NoError(t, err)
+				defer response.Body.Close()
+				if elapsed := time.Since(start); response.StatusCode != test.expectedStatus || (test.expectedStatus == 503 && elapsed > readTimeout+time.Second) {
+					t.Errorf("status = %d after %s, expected %d", response.StatusCode, elapsed, test.expectedStatus)
+				}
+			})
+		})
+	}
+}
+
+func TestRoutingTable(t *testing.T) {
+	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+		expected := `{"version":5,"ranges":[{"first_slot":0,"last_slot":32767,"partition":0,"http_url":"http://n1:4318","grpc_address":"n1:4317"},` +
+			`{"first_slot":32768,"last_slot":65535,"partition":1,"http_url":"http://n1:4318","grpc_address":"n1:4317"}]}` + "\n"
+		if answer := f.send(http.MethodGet, "/api/v1/routing", nil); string(answer.body) != expected {
+			t.Errorf("routing table = %s, expected %s", answer.body, expected)
+		}
+	})
+}
+
+func TestCountRecords(t *testing.T) {
+	for _, signal := range record.Signals {
+		if count := countRecords(signal, generateBody(signal, 123)); count != 123 {
+			t.Errorf("countRecords(%s) = %d, expected 123", signal, count)
+		}
+	}
+}
+
+func TestAlternativeHeaderSpellingsAreAccepted(t *testing.T) {
+	runSimulated(t, Config{}, func(_ *testing.T, f *fixture) {
+		f.requireStatus(200, "/v1/logs", generateBody(record.Logs, 1), "Content-Type", "application/protobuf")
+		f.requireStatus(200, "/v1/logs", generateBody(record.Logs, 1), "Content-Encoding", "none")
+	})
+}
+
+func TestRecordsUnderTheRetiredFieldAreCounted(t *testing.T) {
+	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+		f.requireStatus(200, "/v1/logs", []byte(strings.Replace(jsonLogs, "scopeLogs", "instrumentationLibraryLogs", 1)), "Content-Type", jsonContentType)
+		if recordCount := f.getLastRequest().RecordCount; recordCount != 1 {
+			t.Errorf("RecordCount = %d, expected 1", recordCount)
+		}
+	})
+}

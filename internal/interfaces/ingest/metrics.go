@@ -1,0 +1,89 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partition"
+)
+
+type protocol int
+
+const (
+	protocolHTTP protocol = iota
+	protocolGRPC
+)
+
+var protocolNames = [...]string{protocolHTTP: "http", protocolGRPC: "grpc"}
+
+// signalMetrics holds the series of one signal, so that a success looks up no label.
+type signalMetrics struct {
+	storedRequests  [len(protocolNames)]prometheus.Counter
+	acceptedRecords prometheus.Counter
+	acceptedBytes   prometheus.Counter
+	duration        prometheus.Observer
+}
+
+type metrics struct {
+	requests *prometheus.CounterVec
+	bySignal [len(record.Signals) + 1]signalMetrics
+}
+
+func newMetrics(env platform.Env, b *budget) *metrics {
+	factory := promauto.With(env.Metrics)
+	newCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
+	}
+	m := &metrics{requests: newCounters("tombline_ingest_requests_total",
+		"Authorized OTLP requests that this node received, by result: stored, replayed or an error code.", "signal", "protocol", "result")}
+	acceptedRecords := newCounters("tombline_ingest_accepted_records_total", "Records stored for requests that this node received, without replays.", "signal")
+	acceptedBytes := newCounters("tombline_ingest_accepted_bytes_total", "Decompressed bytes of stored requests that this node received, without replays.", "signal")
+	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "tombline_ingest_request_duration_seconds",
+		Help:    "Time from the headers of a successful OTLP request to its answer.",
+		Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5},
+	}, []string{"signal"})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tombline_ingest_in_flight_bytes", Help: "Memory reserved for the OTLP requests in flight.",
+	}, func() float64 { return float64(b.usedBytes.Load()) })
+
+	for _, signal := range record.Signals {
+		name, series := signal.String(), &m.bySignal[signal]
+		series.acceptedRecords = acceptedRecords.WithLabelValues(name)
+		series.acceptedBytes = acceptedBytes.WithLabelValues(name)
+		series.duration = durations.WithLabelValues(name)
+		for index, protocolName := range protocolNames {
+			series.storedRequests[index] = m.requests.WithLabelValues(name, protocolName, "stored")
+			// increase() misses the first errors of a series that did not start at 0.
+			for _, code := range []status.Code{status.InvalidArgument, status.Conflict, status.TooLarge, status.UnsupportedMediaType} {
+				m.requests.WithLabelValues(name, protocolName, string(code))
+			}
+		}
+	}
+	return m
+}
+
+func (m *metrics) recordRequest(signal record.Signal, carrier protocol, start time.Time, response *partition.AppendResponse, err error) {
+	switch {
+	case err != nil:
+		m.requests.WithLabelValues(signal.String(), protocolNames[carrier], string(status.FromError(err).Code)).Inc()
+		return
+	case response != nil && response.Replayed:
+		m.requests.WithLabelValues(signal.String(), protocolNames[carrier], "replayed").Inc()
+	default:
+		m.bySignal[signal].storedRequests[carrier].Inc()
+	}
+	m.bySignal[signal].duration.Observe(time.Since(start).Seconds())
+}
+
+func (m *metrics) recordResponse(signal record.Signal, recordCount, bodyBytes int, response *partition.AppendResponse) {
+	if !response.Replayed {
+		m.bySignal[signal].acceptedRecords.Add(float64(max(recordCount-int(response.ErasedCount)-int(response.MalformedCount), 0)))
+		m.bySignal[signal].acceptedBytes.Add(float64(bodyBytes))
+	}
+}

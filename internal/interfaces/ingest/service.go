@@ -1,0 +1,178 @@
+// Package ingest receives OTLP over HTTP and gRPC, and forwards each request to
+// the leader of the partition that its ingest ID routes to.
+//
+// Invariants:
+//   - The payload digest covers the signal and the decompressed body as they
+//     arrived, before any conversion or filtering (I1).
+//   - A success is answered only with the answer of a partition leader, except
+//     for an empty request without an ingest ID.
+//   - Every transient fault is status.Unavailable, because senders discard a
+//     batch on most other answers.
+//   - Memory is reserved from one budget before it is allocated. Nothing waits
+//     for the budget, and no byte of a request outlives its handler.
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/routing"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/stores/idempotency"
+)
+
+const (
+	// MaxBodyBytes is the default and the maximum of Config.MaxBodyBytes.
+	MaxBodyBytes = 64 << 20
+	// DefaultBudgetBytes is the default of Config.BudgetBytes.
+	DefaultBudgetBytes = 256 << 20
+
+	// appendTimeout covers a failover of the leader. A large body gets one more
+	// second for each appendBytesPerSecond.
+	appendTimeout        = 5 * time.Second
+	appendBytesPerSecond = 4 << 20
+	// rerouteDelay spaces the attempts while a slot moves between partitions.
+	rerouteDelay = 50 * time.Millisecond
+)
+
+// Config configures a Service.
+type Config struct {
+	// ClusterKey keys the digests of payloads and ingest IDs.
+	ClusterKey [32]byte
+	View       cluster.View
+	Router     *routing.Router
+	Transport  *transport.Transport
+	// MaxBodyBytes bounds a body, both before and after decompression.
+	MaxBodyBytes int
+	// BudgetBytes bounds the memory of the requests in flight.
+	BudgetBytes int64
+}
+
+// Service serves ingest on one node. It runs no goroutine of its own.
+type Service struct {
+	config        Config
+	logger        *slog.Logger
+	digester      *digester
+	budget        budget
+	decompressors *decompressors
+	metrics       *metrics
+}
+
+// New returns a Service. A zero limit in config takes its default.
+func New(env platform.Env, config Config) (*Service, error) {
+	config.MaxBodyBytes = cmp.Or(config.MaxBodyBytes, MaxBodyBytes)
+	config.BudgetBytes = cmp.Or(config.BudgetBytes, DefaultBudgetBytes)
+	if config.MaxBodyBytes < 0 || config.MaxBodyBytes > MaxBodyBytes {
+		return nil, fmt.Errorf("ingest body limit is %d bytes, expected 1 to %d", config.MaxBodyBytes, MaxBodyBytes)
+	}
+	if config.BudgetBytes < int64(config.MaxBodyBytes) {
+		return nil, fmt.Errorf("ingest budget is %d bytes, expected at least the body limit of %d", config.BudgetBytes, config.MaxBodyBytes)
+	}
+	decompressors, err := newDecompressors()
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{config: config, logger: env.Logger, digester: newDigester(config.ClusterKey), decompressors: decompressors}
+	s.budget.limitBytes = config.BudgetBytes
+	s.metrics = newMetrics(env, &s.budget)
+	return s, nil
+}
+
+// submission is one request, whichever protocol carried it.
+type submission struct {
+	signal record.Signal
+	isJSON bool
+	// ingestID is empty if the sender gave none.
+	ingestID string
+	// body is decompressed.
+	body []byte
+}
+
+// submit stores the records of request. The response is nil for an empty
+// request without an ingest ID.
+func (s *Service) submit(ctx context.Context, memory *reservation, request submission) (*partition.AppendResponse, error) {
+	if len(request.body) == 0 && request.ingestID == "" {
+		return nil, nil
+	}
+	forwarded := &partition.AppendRequest{
+		Signal:        request.signal,
+		IDIsDerived:   request.ingestID == "",
+		PayloadDigest: s.digester.digestPayload(request.signal, request.body),
+		Body:          request.body,
+	}
+	forwarded.ID = forwarded.PayloadDigest
+	if !forwarded.IDIsDerived {
+		forwarded.ID = s.digester.digestIngestID(request.ingestID)
+	}
+	if request.isJSON && len(request.body) > 0 {
+		err := memory.grow(jsonExpansionFactor * len(request.body))
+		if err != nil {
+			return nil, err
+		}
+		if forwarded.Body, err = otlp.ConvertJSON(request.signal, request.body); err != nil {
+			return nil, err
+		}
+		if len(forwarded.Body) > s.config.MaxBodyBytes {
+			return nil, s.newTooLargeError("converted to protobuf, the body")
+		}
+	}
+	recordCount := countRecords(request.signal, forwarded.Body)
+	if recordCount > otlp.MaxRowCount {
+		return nil, otlp.ErrTooManyRows
+	}
+	forwarded.RecordCount = uint32(recordCount)
+	if err := memory.grow(parseExpansionFactor*len(forwarded.Body) + record.RowBytes*recordCount); err != nil {
+		return nil, err
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, appendTimeout+time.Duration(len(forwarded.Body)/appendBytesPerSecond)*time.Second)
+	defer cancel()
+	response, err := s.forward(ctx, forwarded)
+	if err != nil {
+		return nil, convertAppendError(err, forwarded.IDIsDerived)
+	}
+	s.metrics.recordResponse(request.signal, recordCount, len(request.body), response)
+	return response, nil
+}
+
+// forward calls the leader of the partition that holds the slot of request.ID.
+func (s *Service) forward(ctx context.Context, request *partition.AppendRequest) (response *partition.AppendResponse, err error) {
+	slot := idempotency.GetSlot(request.ID)
+	for {
+		var isPlaced bool
+		if request.Partition, isPlaced = s.config.View.Map().RouteSlot(slot); !isPlaced {
+			return nil, status.Errorf(status.Unavailable, "the cluster has no partitions yet: it is waiting for nodes to join")
+		}
+		response, err = partition.Append(ctx, s.config.Router, s.config.Transport, request)
+		if !status.Is(err, status.OutOfRange) || platform.Sleep(ctx, rerouteDelay) != nil {
+			return response, err
+		}
+	}
+}
+
+// convertAppendError lets through only the codes that blame the request.
+func convertAppendError(err error, isIDDerived bool) error {
+	switch converted := status.FromError(err); {
+	case converted.Code == status.InvalidArgument || converted.Code == status.TooLarge:
+		return converted
+	case converted.Code == status.Conflict && !isIDDerived:
+		return status.Errorf(status.Conflict, "this Idempotency-Key was already used for another payload, so nothing was stored. "+
+			"Each batch needs its own key: if the key is in the static header configuration of an exporter, remove it there; "+
+			"without a key, retries are recognized by their payload")
+	default:
+		return status.Errorf(status.Unavailable, "%s", converted.Message)
+	}
+}
+
+func (s *Service) newTooLargeError(subject string) error {
+	return status.Errorf(status.TooLarge, "%s exceeds the limit of %d bytes: send smaller batches", subject, s.config.MaxBodyBytes)
+}

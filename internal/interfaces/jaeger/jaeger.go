@@ -1,0 +1,139 @@
+// Package jaeger serves the HTTP query API of Jaeger under /jaeger, in its
+// classic form and as version 3. The invariants of package compat hold.
+package jaeger
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+
+	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/interfaces/compat"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/query"
+)
+
+// unnamedService is what Jaeger calls a resource without service.name.
+const unnamedService = "OTLPResourceNoServiceName"
+
+type object = map[string]any
+
+// Register adds the routes to mux.
+func Register(mux *api.Mux, backend compat.Backend) {
+	handleClassic := func(path string, handler compat.Handler) {
+		backend.Handle(mux, "GET /jaeger/api"+path, formatClassicError, func(ctx context.Context, r *compat.Request) (any, error) {
+			data, err := handler(ctx, r)
+			return object{"data": data, "total": 0, "limit": 0, "offset": 0, "errors": nil}, err
+		})
+	}
+	handleClassic("/services", func(ctx context.Context, r *compat.Request) (any, error) { return listServices(ctx, r) })
+	handleClassic("/services/{service}/operations", handleOperationNames)
+	handleClassic("/operations", func(ctx context.Context, r *compat.Request) (any, error) {
+		return listOperations(ctx, r, r.Form.Get("service"), r.Form.Get("spanKind"))
+	})
+	handleClassic("/traces", func(ctx context.Context, r *compat.Request) (any, error) { return convertTraces(searchClassic(ctx, r)) })
+	handleClassic("/traces/{trace_id}", func(ctx context.Context, r *compat.Request) (any, error) { return convertTraces(getTrace(ctx, r)) })
+	handleClassic("/dependencies", handleDependencies)
+
+	handleV3 := func(path string, handler compat.Handler) {
+		backend.Handle(mux, "GET /jaeger/api/v3"+path, formatV3Error, handler)
+	}
+	handleV3("/services", func(ctx context.Context, r *compat.Request) (any, error) {
+		services, err := listServices(ctx, r)
+		return object{"services": services}, err
+	})
+	handleV3("/operations", func(ctx context.Context, r *compat.Request) (any, error) {
+		operations, err := listOperations(ctx, r, r.Form.Get("service"), cmp.Or(r.Form.Get("span_kind"), r.Form.Get("spanKind")))
+		return object{"operations": operations}, err
+	})
+	handleV3("/traces", func(ctx context.Context, r *compat.Request) (any, error) { return formatV3Traces(searchV3(ctx, r)) })
+	handleV3("/traces/{trace_id}", func(ctx context.Context, r *compat.Request) (any, error) { return formatV3Traces(getTrace(ctx, r)) })
+}
+
+func formatClassicError(err *status.Error) (int, any) {
+	httpStatus := err.Code.HTTPStatus()
+	return httpStatus, object{"data": nil, "errors": []object{{"code": httpStatus, "msg": err.Message}}}
+}
+
+func formatV3Error(err *status.Error) (int, any) {
+	httpStatus := err.Code.HTTPStatus()
+	return httpStatus, object{"error": object{"httpCode": httpStatus, "message": err.Message}}
+}
+
+func formatV3Traces(traces [][]record.Row, err error) (any, error) {
+	if err != nil {
+		return nil, err
+	}
+	if len(traces) == 0 {
+		return nil, status.Errorf(status.NotFound, "No traces found")
+	}
+	encoded := otlp.AppendRequestJSON(nil, record.Traces, slices.Concat(traces...))
+	return object{"result": json.RawMessage(encoded)}, nil
+}
+
+func getServiceKey() query.Key { return query.Key{Name: "service.name", ResourceOnly: true} }
+
+func newServiceFilter(service string) query.Filter {
+	if service == unnamedService {
+		service = ""
+	}
+	return query.Filter{Key: getServiceKey(), Operator: query.Equal, Value: service, CompareText: true}
+}
+
+func getServiceName(resource []byte) string {
+	value, _ := record.FindAttribute(record.ResourceAttributes(resource), "service.name")
+	return cmp.Or(compat.FormatValue(value), unnamedService)
+}
+
+func listServices(ctx context.Context, r *compat.Request) ([]string, error) {
+	selection := query.Query{Signal: record.Traces}
+	if err := r.BoundListing(ctx, &selection); err != nil {
+		return nil, err
+	}
+	groups, err := r.ListGroups(ctx, selection, getServiceKey())
+	services := compat.StringSet{}
+	for _, group := range groups {
+		services.Add(cmp.Or(group.Values[0].Text, unnamedService))
+	}
+	return services.ListSorted(), err
+}
+
+type operation struct {
+	Name     string `json:"name"`
+	SpanKind string `json:"spanKind"`
+}
+
+// listOperations returns the operations of service, only those of spanKind unless it is empty.
+func listOperations(ctx context.Context, r *compat.Request, service, spanKind string) ([]operation, error) {
+	if service == "" {
+		return nil, status.Errorf(status.InvalidArgument, "the parameter service is required")
+	}
+	selection := query.Query{Signal: record.Traces, Filters: []query.Filter{newServiceFilter(service)}}
+	if spanKind != "" {
+		selection.Filters = append(selection.Filters, query.Filter{Key: query.Key{Name: "kind"}, Operator: query.Equal, Value: spanKind})
+	}
+	if err := r.BoundListing(ctx, &selection); err != nil {
+		return nil, err
+	}
+	groups, err := r.ListGroups(ctx, selection, query.Key{Name: "name"}, query.Key{Name: "kind"})
+	operations := []operation{}
+	for _, group := range groups {
+		operations = append(operations, operation{group.Values[0].Text, group.Values[1].Text})
+	}
+	slices.SortFunc(operations, func(first, second operation) int {
+		return cmp.Or(cmp.Compare(first.Name, second.Name), cmp.Compare(first.SpanKind, second.SpanKind))
+	})
+	return operations, err
+}
+
+func handleOperationNames(ctx context.Context, r *compat.Request) (any, error) {
+	operations, err := listOperations(ctx, r, r.HTTP.PathValue("service"), "")
+	names := compat.StringSet{}
+	for _, operation := range operations {
+		names.Add(operation.Name)
+	}
+	return names.ListSorted(), err
+}

@@ -1,0 +1,182 @@
+package jaeger
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/interfaces/compat"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/query"
+)
+
+const (
+	defaultTraceCount = 100
+	// maxSearchedSpanCount bounds the matching spans that a search reads to find its traces.
+	maxSearchedSpanCount = 100_000
+)
+
+// searchParameters holds the names of the parameters of one form of the API.
+type searchParameters struct {
+	service, operation, tags, start, end, minDuration, maxDuration, limit string
+}
+
+func searchClassic(ctx context.Context, r *compat.Request) ([][]record.Row, error) {
+	if texts := r.Form["traceID"]; len(texts) > 0 {
+		return getTracesByText(ctx, r, texts)
+	}
+	return searchTraces(ctx, r, searchParameters{"service", "operation", "tags", "start", "end", "minDuration", "maxDuration", "limit"})
+}
+
+func searchV3(ctx context.Context, r *compat.Request) ([][]record.Row, error) {
+	// Releases of Jaeger differ in their spelling.
+	pickName := func(names ...string) string {
+		return "query." + names[max(0, slices.IndexFunc(names, func(name string) bool { return r.Form.Has("query." + name) }))]
+	}
+	return searchTraces(ctx, r, searchParameters{
+		pickName("service_name", "serviceName"), pickName("operation_name", "operationName"), pickName("attributes"),
+		pickName("start_time_min", "startTimeMin"), pickName("start_time_max", "startTimeMax"),
+		pickName("duration_min", "durationMin"), pickName("duration_max", "durationMax"),
+		pickName("search_depth", "searchDepth", "num_traces", "numTraces"),
+	})
+}
+
+// searchTraces returns the traces with the newest matching spans, newest first.
+func searchTraces(ctx context.Context, r *compat.Request, names searchParameters) ([][]record.Row, error) {
+	selection, err := parseSearch(r, names)
+	if err != nil {
+		return nil, err
+	}
+	limit, err := r.GetCount(names.limit, defaultTraceCount, query.MaxTraceCount)
+	if err != nil {
+		return nil, err
+	}
+	var traceIDs [][16]byte
+	isFound := map[[16]byte]bool{{}: true}
+	request := query.SearchRequest{Query: selection, Limit: min(4*limit, query.MaxLimit)}
+	for spanCount := 0; spanCount < maxSearchedSpanCount; request.Limit = min(4*request.Limit, query.MaxLimit) {
+		result, err := r.Engine.Search(ctx, r.View, request)
+		if err != nil {
+			return nil, err
+		}
+		for index := range result.Rows {
+			if id := result.Rows[index].TraceID; !isFound[id] && len(traceIDs) < limit {
+				isFound[id], traceIDs = true, append(traceIDs, id)
+			}
+		}
+		if len(traceIDs) == limit || result.Next == nil {
+			return getTraces(ctx, r, traceIDs)
+		}
+		spanCount, request.From = spanCount+len(result.Rows), result.Next
+	}
+	return nil, status.Errorf(status.LimitExceeded, "the newest %d matching spans belong to fewer than %d traces: lower %s", maxSearchedSpanCount, limit, names.limit)
+}
+
+func parseSearch(r *compat.Request, names searchParameters) (query.Query, error) {
+	start, startErr := r.GetTime(names.start, time.Microsecond, 0)
+	end, endErr := r.GetTime(names.end, time.Microsecond, compat.MaxTime)
+	minDuration, minErr := r.GetDuration(names.minDuration, 0)
+	maxDuration, maxErr := r.GetDuration(names.maxDuration, 0)
+	tags, tagsErr := parseTags(r, names.tags)
+	if err := cmp.Or(startErr, endErr, minErr, maxErr, tagsErr, compat.CheckOrder(start, end)); err != nil {
+		return query.Query{}, err
+	}
+	// The end is inclusive, at the resolution of Jaeger.
+	selection := query.Query{Signal: record.Traces, StartTime: uint64(start), EndTime: uint64(end) + uint64(time.Microsecond)}
+	addFieldFilter := func(field string, operator query.Operator, value string) {
+		selection.Filters = append(selection.Filters, query.Filter{Key: query.Key{Name: field}, Operator: operator, Value: value})
+	}
+	formatMilliseconds := func(duration time.Duration) string { return strconv.FormatFloat(float64(duration)/1e6, 'f', -1, 64) }
+	if service := r.Form.Get(names.service); service != "" {
+		selection.Filters = append(selection.Filters, newServiceFilter(service))
+	}
+	if operation := r.Form.Get(names.operation); operation != "" {
+		addFieldFilter("name", query.Equal, operation)
+	}
+	if minDuration > 0 {
+		addFieldFilter("duration_ms", query.GreaterOrEqual, formatMilliseconds(minDuration))
+	}
+	if maxDuration > 0 {
+		addFieldFilter("duration_ms", query.LessOrEqual, formatMilliseconds(maxDuration))
+	}
+	for _, tag := range tags {
+		switch key, value := tag[0], tag[1]; {
+		case key == tagError && value == "true":
+			addFieldFilter("status", query.Equal, "error")
+		case key == tagError && value == "false":
+			addFieldFilter("status", query.NotEqual, "error")
+		case key == tagStatusCode:
+			addFieldFilter("status", query.Equal, value)
+		case key == tagSpanKind:
+			addFieldFilter("kind", query.Equal, value)
+		default:
+			// On a subject key, the engine uses the subject index.
+			tagKey := query.Key{Name: key, AttributesOnly: true, IncludesNested: true, FallbackPath: pathsByTag[key]}
+			selection.Filters = append(selection.Filters, query.Filter{Key: tagKey, Operator: query.Equal, Value: value})
+		}
+	}
+	return selection, nil
+}
+
+// parseTags returns the keys and values of the JSON objects in the parameter
+// name, and of the parameters tag=KEY:VALUE.
+func parseTags(r *compat.Request, name string) (tags [][2]string, err error) {
+	for _, text := range r.Form[name] {
+		var values map[string]string
+		if text != "" && json.Unmarshal([]byte(text), &values) != nil {
+			return nil, status.Errorf(status.InvalidArgument, "%s is not a JSON object of strings", name)
+		}
+		for key, value := range values {
+			tags = append(tags, [2]string{key, value})
+		}
+	}
+	for _, text := range r.Form["tag"] {
+		key, value, found := strings.Cut(text, ":")
+		if !found {
+			return nil, status.Errorf(status.InvalidArgument, "tag is not KEY:VALUE")
+		}
+		tags = append(tags, [2]string{key, value})
+	}
+	return tags, nil
+}
+
+func getTrace(ctx context.Context, r *compat.Request) ([][]record.Row, error) {
+	traces, err := getTracesByText(ctx, r, []string{r.HTTP.PathValue("trace_id")})
+	if err == nil && len(traces) == 0 {
+		err = status.Errorf(status.NotFound, "trace not found")
+	}
+	return traces, err
+}
+
+// getTracesByText is getTraces for hexadecimal IDs, whose leading zeros are optional.
+func getTracesByText(ctx context.Context, r *compat.Request, texts []string) ([][]record.Row, error) {
+	traceIDs := make([][16]byte, len(texts))
+	for index, text := range texts {
+		var ok bool
+		if traceIDs[index], ok = query.ParseTraceID(strings.Repeat("0", max(0, 32-len(text))) + text); !ok {
+			return nil, status.Errorf(status.InvalidArgument, "a trace ID must be at most 32 hexadecimal digits")
+		}
+	}
+	return getTraces(ctx, r, traceIDs)
+}
+
+// getTraces returns the spans of each trace that has any, in the order of traceIDs.
+func getTraces(ctx context.Context, r *compat.Request, traceIDs [][16]byte) (traces [][]record.Row, err error) {
+	rows, err := r.Engine.GetTraces(ctx, r.View, traceIDs)
+	spansByTrace := map[[16]byte][]record.Row{}
+	for _, row := range rows {
+		spansByTrace[row.TraceID] = append(spansByTrace[row.TraceID], row)
+	}
+	for _, id := range traceIDs {
+		if spans := spansByTrace[id]; len(spans) > 0 {
+			traces = append(traces, spans)
+			delete(spansByTrace, id)
+		}
+	}
+	return traces, err
+}

@@ -1,0 +1,238 @@
+package loki
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/interfaces/compat"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/roles/query"
+)
+
+// The labels that do not come from an attribute of the record.
+const (
+	labelService        = "service_name"
+	labelLevel          = "detected_level"
+	labelSeverityText   = "severity_text"
+	labelTraceID        = "trace_id"
+	labelSpanID         = "span_id"
+	labelSeverityNumber = "severity_number"
+)
+
+// The labels of fields that yield to an attribute with the same label form, such as event.name.
+const (
+	labelEventName    = "event_name"
+	labelScopeName    = "scope_name"
+	labelScopeVersion = "scope_version"
+)
+
+// displacedSuffix renames a record attribute whose label has another source.
+const displacedSuffix = "_extracted"
+
+// maxSelectorCount bounds the parameters match[] of one request.
+const maxSelectorCount = 16
+
+// getKey returns the key that holds the value of label.
+func getKey(label string) query.Key {
+	switch label {
+	case labelService:
+		return query.Key{Name: label, IsLabel: true, ResourceOnly: true}
+	case labelLevel:
+		return query.Key{Name: query.DerivedLevel, IsDerived: true}
+	case labelSeverityText:
+		return query.Key{Name: query.DerivedSeverityText, IsDerived: true}
+	case labelTraceID, labelSpanID, labelSeverityNumber:
+		return query.Key{Name: label}
+	}
+	key := compat.GetLabelKey(label)
+	key.IsLogLabel = true
+	key.FallbackPath = map[string]string{labelEventName: "event_name", labelScopeName: "scope.name", labelScopeVersion: "scope.version"}[label]
+	if displaced, hasSuffix := strings.CutSuffix(label, displacedSuffix); hasSuffix && displaced != "" {
+		key.FallbackPath = "attributes." + displaced
+	}
+	return key
+}
+
+// getStreamKey returns the key whose value getStreamLabels takes.
+func getStreamKey() query.Key { return query.Key{Name: query.DerivedResource, IsDerived: true} }
+
+// newSelection returns the query for conditions in [start, end).
+func newSelection(r *compat.Request, conditions []condition, start, end int64) query.Query {
+	// An EndTime of 0 would be unbounded.
+	selection := query.Query{Signal: record.Logs, StartTime: uint64(max(start, 0)), EndTime: uint64(max(end, 1))}
+	for _, c := range conditions {
+		filter := query.Filter{Key: query.Key{Name: "body"}, Operator: c.operator, Value: c.value, IsNumber: c.isNumber, CompareText: !c.isNumber}
+		if c.label != "" {
+			filter.Key = getKey(c.label)
+		}
+		selection.Filters = append(selection.Filters, filter)
+		if c.label != "" && c.operator == query.Equal && !c.isNumber {
+			selection.Filters = compat.AppendSubjectFilter(selection.Filters, r.View, c.label, c.value)
+		}
+	}
+	return selection
+}
+
+// labelSet has no empty value.
+type labelSet map[string]string
+
+// format returns a text that identifies s.
+func (s labelSet) format() string {
+	var text []byte
+	for _, name := range slices.Sorted(maps.Keys(s)) {
+		text = strconv.AppendQuote(append(text, name...), strings.ToValidUTF8(s[name], "\uFFFD"))
+	}
+	return string(text)
+}
+
+func (s labelSet) removeEmpty() labelSet {
+	maps.DeleteFunc(s, func(name, value string) bool { return name == "" || value == "" })
+	return s
+}
+
+// convertAttributes keeps, as the engine does, the first attribute of each label form.
+func convertAttributes(keyValueList []byte) labelSet {
+	labels := labelSet{}
+	var name []byte
+	record.ForEachAttribute(keyValueList, func(key []byte, value record.Value) bool {
+		name = query.AppendLabelName(name[:0], key)
+		if _, isSet := labels[string(name)]; !isSet {
+			labels[string(name)] = compat.FormatValue(value)
+		}
+		return true
+	})
+	return labels
+}
+
+func getStreamLabels(resource []byte) labelSet {
+	return convertAttributes(record.ResourceAttributes(resource)).removeEmpty()
+}
+
+// getRecordLabels returns the structured metadata of row. resourceLabels is
+// convertAttributes of its resource, and the result has none of those names.
+func getRecordLabels(row *record.Row, resourceLabels labelSet) labelSet {
+	labels, scope := convertAttributes(row.Attributes), wire.FindPayload(row.Scope, 1)
+	// A label with another source moves aside, so that no attribute is hidden.
+	setLabel := func(name, value string) {
+		if displaced := labels[name]; displaced != "" && displaced != value {
+			labels[name+displacedSuffix] = displaced
+		}
+		labels[name] = value
+	}
+	for name, value := range resourceLabels {
+		setLabel(name, value)
+		labels[name] = ""
+	}
+	for name, value := range map[string][]byte{labelEventName: row.Name, labelScopeName: wire.FindPayload(scope, 1), labelScopeVersion: wire.FindPayload(scope, 2)} {
+		if _, isAttribute := labels[name]; !isAttribute {
+			labels[name] = string(value)
+		}
+	}
+	setLabel(labelService, "")
+	setLabel(labelLevel, query.GetLevel(row))
+	setLabel(labelSeverityText, string(query.GetSeverityText(row)))
+	setLabel(labelTraceID, string(query.AppendID(nil, row.TraceID[:])))
+	setLabel(labelSpanID, string(query.AppendID(nil, row.SpanID[:])))
+	return labels.removeEmpty()
+}
+
+// parseListing returns the query of a listing for selector, which may be empty.
+func parseListing(ctx context.Context, r *compat.Request, selector string) (query.Query, error) {
+	var parsed expression
+	start, end, err := parseTimeRange(r, 0)
+	if err == nil && selector != "" {
+		parsed, err = parseQuery(selector)
+	}
+	if err != nil {
+		return query.Query{}, err
+	}
+	if parsed.kind != kindLogs {
+		return query.Query{}, status.Errorf(status.InvalidArgument, "a listing takes a stream selector, not a metric query")
+	}
+	if start == end {
+		// Clients truncate the time of a line, so an instant stands for its whole second.
+		start -= start % int64(time.Second)
+		end = start + int64(time.Second)
+	}
+	selection := newSelection(r, parsed.conditions, start, end)
+	err = r.BoundListing(ctx, &selection)
+	return selection, err
+}
+
+func handleLabelNames(ctx context.Context, r *compat.Request) (any, error) {
+	selection, err := parseListing(ctx, r, r.Form.Get("query"))
+	if err != nil {
+		return nil, err
+	}
+	keys, err := r.Engine.ListKeys(ctx, r.View, selection)
+	if err != nil {
+		return nil, err
+	}
+	// For the context of a line, Grafana lists the labels of one instant and filters by each
+	// that the line has. Structured metadata would hide the other lines of its stream.
+	listedKeys := keys.ResourceKeys
+	if start, end, _ := parseTimeRange(r, 0); start != end && len(keys.ResourceKeys)+len(keys.RecordKeys) > 0 {
+		listedKeys = slices.Concat(listedKeys, keys.RecordKeys, []string{labelLevel})
+	}
+	names := compat.StringSet{}
+	for _, key := range listedKeys {
+		names.Add(string(query.AppendLabelName(nil, []byte(key))))
+	}
+	return names.ListSorted(), nil
+}
+
+func handleLabelValues(ctx context.Context, r *compat.Request) (any, error) {
+	selection, err := parseListing(ctx, r, r.Form.Get("query"))
+	if err != nil {
+		return nil, err
+	}
+	groups, err := r.ListGroups(ctx, selection, getKey(r.HTTP.PathValue("name")))
+	values := compat.StringSet{}
+	for _, group := range groups {
+		values.Add(group.Values[0].Text)
+	}
+	return values.ListSorted(), err
+}
+
+func handleSeries(ctx context.Context, r *compat.Request) (any, error) {
+	selectors := slices.Concat(r.Form["match[]"], r.Form["match"])
+	if len(selectors) > maxSelectorCount {
+		return nil, status.Errorf(status.InvalidArgument, "the request has %d selectors, expected at most %d", len(selectors), maxSelectorCount)
+	} else if len(selectors) == 0 {
+		selectors = []string{""}
+	}
+	streams := map[string]labelSet{}
+	for _, selector := range selectors {
+		selection, err := parseListing(ctx, r, selector)
+		if err != nil {
+			return nil, err
+		}
+		groups, err := r.ListGroups(ctx, selection, getStreamKey())
+		if err != nil {
+			return nil, err
+		}
+		for _, group := range groups {
+			labels := getStreamLabels([]byte(group.Values[0].Text))
+			streams[labels.format()] = labels
+		}
+		if len(streams) > query.MaxGroupCount {
+			return nil, status.Errorf(status.LimitExceeded, "the selectors match more than %d streams", query.MaxGroupCount)
+		}
+	}
+	return listByKey(streams), nil
+}
+
+// listByKey returns the values of items in the order of their keys. The result is never nil.
+func listByKey[Item any](items map[string]Item) []Item {
+	sorted := make([]Item, 0, len(items))
+	for _, key := range slices.Sorted(maps.Keys(items)) {
+		sorted = append(sorted, items[key])
+	}
+	return sorted
+}

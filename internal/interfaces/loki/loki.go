@@ -1,0 +1,164 @@
+// Package loki serves the HTTP query API of Loki under /loki, for a subset of
+// LogQL. A stream is a resource. Every condition of a query runs on the
+// replicas. The invariants of package compat hold.
+package loki
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/interfaces/compat"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/query"
+)
+
+const (
+	defaultLimit = 100
+	defaultRange = time.Hour
+	// categorizeLabels asks for structured metadata apart from the stream labels.
+	categorizeLabels = "categorize-labels"
+)
+
+type object = map[string]any
+
+// queryResult keeps the order of its members, because a streaming decoder needs
+// resultType and encodingFlags before result.
+type queryResult struct {
+	ResultType    string   `json:"resultType"`
+	EncodingFlags []string `json:"encodingFlags,omitempty"`
+	Result        any      `json:"result"`
+	Stats         struct{} `json:"stats"`
+}
+
+// Register adds the routes to mux.
+func Register(mux *api.Mux, backend compat.Backend) {
+	for path, handler := range map[string]compat.Handler{
+		"query": handleInstantQuery, "query_range": handleRangeQuery,
+		"labels": handleLabelNames, "label": handleLabelNames, "label/{name}/values": handleLabelValues, "series": handleSeries,
+	} {
+		wrap := func(ctx context.Context, r *compat.Request) (any, error) {
+			data, err := handler(ctx, r)
+			return compat.NewSuccess(data), err
+		}
+		backend.Handle(mux, "GET /loki/api/v1/"+path, formatError, wrap)
+		backend.Handle(mux, "POST /loki/api/v1/"+path, formatError, wrap)
+	}
+}
+
+func formatError(err *status.Error) (int, any) {
+	return err.Code.HTTPStatus(), object{"status": "error", "message": err.Message}
+}
+
+// getTime reads an integer of up to 10 digits as seconds, and a longer one as nanoseconds.
+func getTime(r *compat.Request, name string, fallback int64) (int64, error) {
+	if len(r.Form.Get(name)) <= 10 {
+		return r.GetTime(name, time.Second, fallback)
+	}
+	return r.GetTime(name, time.Nanosecond, fallback)
+}
+
+// parseTimeRange reads start, end and since. Without start and since, start is
+// defaultSince before end, or 0 if defaultSince is 0.
+func parseTimeRange(r *compat.Request, defaultSince time.Duration) (start, end int64, err error) {
+	end, endErr := getTime(r, "end", r.Now.UnixNano())
+	since, sinceErr := r.GetDuration("since", defaultSince)
+	if since > 0 {
+		start = max(0, end-int64(since))
+	}
+	start, startErr := getTime(r, "start", start)
+	return start, end, cmp.Or(endErr, sinceErr, startErr, compat.CheckOrder(start, end))
+}
+
+func handleInstantQuery(ctx context.Context, r *compat.Request) (any, error) {
+	parsed, parseErr := parseQuery(r.Form.Get("query"))
+	instant, timeErr := getTime(r, "time", r.Now.UnixNano())
+	if err := cmp.Or(parseErr, timeErr); err != nil {
+		return nil, err
+	}
+	if parsed.kind == kindLogs {
+		return nil, status.Errorf(status.InvalidArgument, "a log query is not supported as an instant query: use query_range")
+	}
+	matrix, err := evaluateMetric(ctx, r, parsed, steps{start: instant, count: 1})
+	vector := make([]object, len(matrix))
+	for index, series := range matrix {
+		vector[index] = object{"metric": series.Metric, "value": series.Values[0]}
+	}
+	return queryResult{ResultType: "vector", Result: vector}, err
+}
+
+func handleRangeQuery(ctx context.Context, r *compat.Request) (any, error) {
+	parsed, parseErr := parseQuery(r.Form.Get("query"))
+	start, end, timeErr := parseTimeRange(r, defaultRange)
+	if err := cmp.Or(parseErr, timeErr); err != nil {
+		return nil, err
+	}
+	if parsed.kind == kindLogs {
+		return searchLogs(ctx, r, newSelection(r, parsed.conditions, start, end))
+	}
+	step, err := r.GetDuration("step", max(time.Duration((end-start)/250).Truncate(time.Second), time.Second))
+	if err := cmp.Or(err, compat.CheckSteps(start, end, step)); err != nil {
+		return nil, err
+	}
+	matrix, err := evaluateMetric(ctx, r, parsed, steps{start: start, interval: int64(step), count: (end-start)/int64(step) + 1})
+	return queryResult{ResultType: "matrix", Result: matrix}, err
+}
+
+type stream struct {
+	Stream labelSet `json:"stream"`
+	// Each value is a time in Unix nanoseconds, a line and optionally the categorized labels.
+	Values [][]any `json:"values"`
+}
+
+func searchLogs(ctx context.Context, r *compat.Request, selection query.Query) (any, error) {
+	limit, err := r.GetCount("limit", defaultLimit, query.MaxLimit)
+	if err != nil {
+		return nil, err
+	}
+	direction := strings.ToLower(cmp.Or(r.Form.Get("direction"), "backward"))
+	if direction != "backward" && direction != "forward" {
+		return nil, status.Errorf(status.InvalidArgument, "direction must be backward or forward")
+	}
+	rows, err := r.Engine.SearchToLimit(ctx, r.View, query.SearchRequest{Query: selection, Limit: limit, OldestFirst: direction == "forward"})
+	if err != nil {
+		return nil, err
+	}
+	isCategorized := strings.Contains(r.HTTP.Header.Get("X-Loki-Response-Encoding-Flags"), categorizeLabels)
+	streams, streamsByResource := map[string]*stream{}, map[string]*stream{}
+	labelsByResource := map[string]labelSet{}
+	for index := range rows {
+		row := &rows[index]
+		resourceLabels := labelsByResource[string(row.Resource)]
+		if resourceLabels == nil {
+			resourceLabels = convertAttributes(record.ResourceAttributes(row.Resource))
+			labelsByResource[string(row.Resource)] = resourceLabels
+		}
+		entry, metadata := []any{strconv.FormatUint(row.Time, 10), compat.FormatValue(record.ParseValue(row.Body))}, getRecordLabels(row, resourceLabels)
+		target := streamsByResource[string(row.Resource)]
+		if target == nil {
+			labels := getStreamLabels(row.Resource)
+			if !isCategorized {
+				maps.Copy(labels, metadata)
+			}
+			key := labels.format()
+			if target = streams[key]; target == nil {
+				target = &stream{Stream: labels}
+				streams[key] = target
+			}
+		}
+		if isCategorized {
+			streamsByResource[string(row.Resource)], entry = target, append(entry, object{"structuredMetadata": metadata})
+		}
+		target.Values = append(target.Values, entry)
+	}
+	data := queryResult{ResultType: "streams", Result: listByKey(streams)}
+	if isCategorized {
+		data.EncodingFlags = []string{categorizeLabels}
+	}
+	return data, nil
+}

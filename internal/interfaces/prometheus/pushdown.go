@@ -1,0 +1,98 @@
+package prometheus
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/torvik/tombline/internal/interfaces/compat"
+	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// maxPatternBytes keeps a pushed regular expression within query.MaxRegexInstructions.
+const maxPatternBytes = 2048
+
+// buildFilters returns filters that every data point passes whose series matchers
+// select. They may pass others too, so the matchers still apply afterwards.
+// isTargetInfo selects the points whose resource gives such a target_info series.
+func buildFilters(view *tombstone.View, matchers []*labels.Matcher, isTargetInfo bool) (filters []query.Filter) {
+	addPattern := func(key query.Key, pattern string) {
+		if len(pattern) <= maxPatternBytes {
+			filters = append(filters, query.Filter{Key: key, Operator: query.Regex, Value: "^(?s:" + pattern + ")$", CompareText: true})
+		}
+	}
+	for _, matcher := range matchers {
+		values := listValues(matcher)
+		pattern := joinPatterns(values, regexp.QuoteMeta)
+		switch label := matcher.Name; {
+		// A filter travels as JSON, which carries only UTF-8.
+		case len(values) == 0 || !utf8.ValidString(pattern+label):
+		case label == "" || len(label) > query.MaxValueBytes || len(filters)+2 > query.MaxFilterCount:
+		case label == model.MetricNameLabel:
+			if !isTargetInfo {
+				addPattern(query.Key{Name: "name"}, joinPatterns(values, buildNamePattern))
+			}
+		case label == model.JobLabel:
+			// Without service.name, the label comes from an attribute "job".
+			addPattern(query.Key{Name: keyServiceName, ResourceOnly: true}, "|"+joinPatterns(values, buildServicePattern))
+		case label == model.InstanceLabel:
+			addPattern(query.Key{Name: keyServiceInstance, ResourceOnly: true}, "|"+pattern)
+		case label == model.BucketLabel || label == model.QuantileLabel || strings.HasPrefix(label, renamedLabelPrefix) || translateKey(label) != label:
+		// The engine sees one of the attributes that share a label, and not their joined values.
+		case !strings.Contains(pattern, collisionSeparator):
+			key := compat.GetLabelKey(label)
+			key.ResourceOnly = isTargetInfo
+			if addPattern(key, pattern); matcher.Type == labels.MatchEqual && matcher.Value != "" {
+				filters = compat.AppendSubjectFilter(filters, view, label, matcher.Value)
+			}
+		}
+	}
+	return filters
+}
+
+// listValues returns every value that matcher accepts, or nil if they are not few.
+func listValues(matcher *labels.Matcher) []string {
+	switch matcher.Type {
+	case labels.MatchEqual:
+		return []string{matcher.Value}
+	case labels.MatchRegexp:
+		return matcher.SetMatches()
+	}
+	return nil
+}
+
+func joinPatterns(values []string, buildPattern func(string) string) string {
+	patterns := make([]string, len(values))
+	for index, value := range values {
+		patterns[index] = buildPattern(value)
+	}
+	return strings.Join(patterns, "|")
+}
+
+// buildServicePattern matches each service.name that can give job.
+func buildServicePattern(job string) string {
+	names := []string{job}
+	for _, rest, found := strings.Cut(job, "/"); found && len(names) <= maxPatternBytes; _, rest, found = strings.Cut(rest, "/") {
+		names = append(names, rest)
+	}
+	return joinPatterns(names, regexp.QuoteMeta)
+}
+
+// buildNamePattern matches each OTLP name that can give the series name. The
+// translation keeps the words of a name in order, except "total" and "ratio",
+// and appends others.
+func buildNamePattern(name string) string {
+	const separators = "(?:[^a-zA-Z0-9:]|total|ratio)*"
+	words := slices.DeleteFunc(strings.Split(name, "_"), func(word string) bool { return word == "" || word == "total" || word == "ratio" })
+	var pattern strings.Builder
+	pattern.WriteString(separators)
+	for _, word := range words {
+		pattern.WriteString("(?:" + regexp.QuoteMeta(word) + separators)
+	}
+	return pattern.String() + strings.Repeat(")?", len(words))
+}

@@ -1,0 +1,212 @@
+package prometheus
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+
+	"github.com/torvik/tombline/internal/interfaces/compat"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/stores/segment"
+)
+
+const (
+	// maxPointCount bounds the data points that the replicas send for one selector.
+	maxPointCount = 10_000_000
+	// maxMemoBytes bounds the approximate size of a memo.
+	maxMemoBytes = 32 << 20
+	// memoEntryBytes is the approximate size of an entry without what its value refers to.
+	memoEntryBytes = 64
+
+	familyColumns = segment.ColumnName | segment.ColumnScope | segment.ColumnKind
+	labelColumns  = segment.ColumnResource | segment.ColumnAttributes
+)
+
+// memo remembers what one scan has computed from byte strings, by their hash. It
+// forgets everything when it is full. The zero value is empty.
+type memo[Value any] struct {
+	values    map[xxh3.Uint128]Value
+	key       []byte
+	sizeBytes int
+}
+
+func (m *memo[Value]) find(compute func() (value Value, sizeBytes int), parts ...[]byte) Value {
+	m.key = m.key[:0]
+	for _, part := range parts {
+		m.key = append(binary.AppendUvarint(m.key, uint64(len(part))), part...)
+	}
+	hash := xxh3.Hash128(m.key)
+	if value, isKnown := m.values[hash]; isKnown {
+		return value
+	}
+	if m.values == nil || m.sizeBytes > maxMemoBytes {
+		m.values, m.sizeBytes = map[xxh3.Uint128]Value{}, 0
+	}
+	value, sizeBytes := compute()
+	m.values[hash], m.sizeBytes = value, m.sizeBytes+memoEntryBytes+sizeBytes
+	return value
+}
+
+// source is what a visitor remembers of the data points of one metric, resource
+// and attribute list.
+type source struct {
+	// bindings holds the result for each index of dataPoint.samples that has occurred.
+	bindings []binding
+}
+
+type binding struct {
+	component component
+	// series is nil unless queryable.load has selected it.
+	series *series
+}
+
+const bindingBytes = 48
+
+// isBound reports whether bind was last called for index with c.
+func (s *source) isBound(index int, c component) bool {
+	return index < len(s.bindings) && s.bindings[index].component == c
+}
+
+// bind takes an index of at most len(s.bindings).
+func (s *source) bind(index int, c component, target *series) {
+	if index == len(s.bindings) {
+		s.bindings = append(s.bindings, binding{})
+	}
+	s.bindings[index] = binding{c, target}
+}
+
+// dataPoint is valid during one call of a visitor.
+type dataPoint struct {
+	source *source
+	family *family
+	// time is in Unix nanoseconds.
+	time    uint64
+	samples []sample
+
+	row     *record.Row
+	targets *memo[target]
+	// shared is what the series of the point have in common, if hasShared is set.
+	shared    labels.Labels
+	hasShared bool
+}
+
+func (p *dataPoint) findTarget() target {
+	return p.targets.find(func() (target, int) { return translateResource(p.row.Resource), 2 * len(p.row.Resource) }, p.row.Resource)
+}
+
+// buildLabels returns the labels of the series of c.
+func (p *dataPoint) buildLabels(c component) labels.Labels {
+	if !p.hasShared {
+		p.shared, p.hasShared = p.findTarget().translateAttributes(p.row.Attributes), true
+	}
+	return c.buildLabels(p.family.name, p.shared)
+}
+
+// selector reads the data points whose series may match.
+type selector struct {
+	request  *compat.Request
+	matchers []*labels.Matcher
+	// selection has no filters.
+	selection query.Query
+	// isDistinct lets the scan omit all but one data point of each source.
+	isDistinct bool
+	// omittedColumns holds the labelColumns whose labels the caller does not read.
+	omittedColumns segment.Columns
+}
+
+// newSelection returns the query for the milliseconds from start to end, inclusive.
+func newSelection(start, end int64) query.Query {
+	clamp := func(milliseconds int64) uint64 {
+		return uint64(min(max(milliseconds, 0), compat.MaxTime/1_000_000)) * 1e6
+	}
+	// An EndTime of 0 would be unbounded.
+	return query.Query{Signal: record.Metrics, StartTime: clamp(start), EndTime: max(clamp(end+1), 1)}
+}
+
+func (s *selector) matchLabels(set labels.Labels) bool {
+	return !slices.ContainsFunc(s.matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches(set.Get(matcher.Name)) })
+}
+
+func (s *selector) matchName(name string) bool {
+	return !slices.ContainsFunc(s.matchers, func(matcher *labels.Matcher) bool {
+		return matcher.Name == model.MetricNameLabel && !matcher.Matches(name)
+	})
+}
+
+// scan calls visit for each data point, and with target_info for the resource of
+// each. visit must still apply matchLabels.
+func (s *selector) scan(ctx context.Context, visit func(*dataPoint) error) error {
+	var (
+		families memo[*family]
+		targets  memo[target]
+		sources  memo[*source]
+		point    dataPoint
+	)
+	newSource := func() (*source, int) {
+		return &source{make([]binding, 0, len(point.samples))}, len(point.samples) * bindingBytes
+	}
+	if s.matchName(targetInfo) {
+		info, samples := &family{name: targetInfo}, []sample{{value: 1}}
+		errFound := errors.New("a target_info series exists")
+		err := s.scanRows(ctx, segment.ColumnResource, true, func(row *record.Row) error {
+			point = dataPoint{family: info, time: row.Time, samples: samples, row: row, targets: &targets, hasShared: true}
+			resource := point.findTarget()
+			if !resource.hasInfo {
+				return nil
+			}
+			if point.source = sources.find(newSource, row.Resource); s.omittedColumns&segment.ColumnResource != 0 {
+				return cmp.Or(visit(&point), errFound)
+			}
+			point.shared = resource.labels
+			return visit(&point)
+		})
+		if err != nil && !errors.Is(err, errFound) {
+			return err
+		}
+	}
+	return s.scanRows(ctx, (familyColumns|labelColumns|segment.ColumnRest)&^s.omittedColumns, false, func(row *record.Row) error {
+		// Scope determines Kind.
+		metric := families.find(func() (*family, int) { return s.matchFamily(row), len(row.Name) + len(row.Scope) }, row.Name, row.Scope)
+		if metric == nil {
+			return nil
+		}
+		samples, err := appendSamples(point.samples[:0], row)
+		if err != nil && !s.isDistinct {
+			return err
+		}
+		point = dataPoint{family: metric, time: row.Time, samples: samples, row: row, targets: &targets}
+		point.source = sources.find(newSource, row.Name, row.Scope, row.Resource, row.Attributes)
+		return visit(&point)
+	})
+}
+
+// matchFamily returns the family of row, or nil if none of its series names can match.
+func (s *selector) matchFamily(row *record.Row) *family {
+	metric := translateMetric(row)
+	canMatch := func(suffix string) bool { return s.matchName(metric.name + suffix) }
+	if metric.name == "" || !slices.ContainsFunc([]string{"", suffixSum, suffixCount, suffixBucket}, canMatch) {
+		return nil
+	}
+	return &metric
+}
+
+func (s *selector) scanRows(ctx context.Context, columns segment.Columns, isTargetInfo bool, visit func(*record.Row) error) error {
+	request := query.ScanRequest{Query: s.selection, Columns: columns, Distinct: s.isDistinct, MaxRowCount: maxPointCount}
+	request.Filters = buildFilters(s.request.View, s.matchers, isTargetInfo)
+	_, err := s.request.Engine.Scan(ctx, s.request.View, request, func(rows []record.Row) error {
+		for index := range rows {
+			if err := visit(&rows[index]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,207 @@
+package prometheus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/interfaces/compat"
+)
+
+const (
+	// maxLoadedBytes bounds the labels and samples that one request holds.
+	maxLoadedBytes = 96 << 20
+	// seriesOverheadBytes and floatBytes approximate the memory of an empty series and of one sample.
+	seriesOverheadBytes, floatBytes = 200, 16
+)
+
+// budget counts the bytes that a request has loaded.
+type budget int
+
+func (b *budget) charge(sizeBytes int) error {
+	if *b += budget(sizeBytes); *b > maxLoadedBytes {
+		return status.Errorf(status.LimitExceeded, "the request loads more than %d bytes of series and samples: narrow the time range or add matchers", maxLoadedBytes)
+	}
+	return nil
+}
+
+// series has its times in Unix nanoseconds and in any order until normalize.
+type series struct {
+	promql.Series
+	isDelta bool
+}
+
+// queryable is the storage of one request.
+type queryable struct {
+	// The PromQL engine lists no labels.
+	storage.LabelQuerier
+	request *compat.Request
+	budget  budget
+	// loaded holds the result of each selector, which rewriteForDeltas repeats.
+	loaded map[string][]*series
+	// slotCount is slotsPerSeries for each series that the current evaluation has selected.
+	slotCount, slotsPerSeries int64
+}
+
+func newQueryable(r *compat.Request) *queryable {
+	return &queryable{LabelQuerier: storage.NoopQuerier(), request: r, loaded: map[string][]*series{}}
+}
+
+// Querier returns q, whose Select takes its time range from the hints.
+func (q *queryable) Querier(_, _ int64) (storage.Querier, error) { return q, nil }
+
+// Select returns the matching series in the order of their labels.
+func (q *queryable) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	temporality := ""
+	matchers = slices.DeleteFunc(slices.Clone(matchers), func(matcher *labels.Matcher) bool {
+		if matcher.Name == temporalityLabel {
+			temporality = matcher.Value
+		}
+		return matcher.Name == temporalityLabel
+	})
+	// The order of the matchers does not survive rewriteForDeltas.
+	slices.SortFunc(matchers, func(first, second *labels.Matcher) int { return cmp.Compare(first.String(), second.String()) })
+	key := fmt.Sprint(hints.Start, hints.End, matchers)
+	loaded, isLoaded := q.loaded[key]
+	if !isLoaded {
+		var err error
+		if loaded, err = q.load(ctx, &selector{request: q.request, matchers: matchers, selection: newSelection(hints.Start, hints.End)}); err != nil {
+			return storage.ErrSeriesSet(status.FromError(err))
+		}
+		q.loaded[key] = loaded
+	}
+	set := new(seriesSet)
+	for _, s := range loaded {
+		switch {
+		case s.isDelta && temporality == "":
+			return storage.ErrSeriesSet(errDelta)
+		case !s.isDelta && temporality == requireDelta:
+			return storage.ErrSeriesSet(errMixed)
+		case s.isDelta && temporality != selectCumulative, !s.isDelta && temporality != selectDelta:
+			set.remaining = append(set.remaining, s)
+		}
+	}
+	if q.slotCount += int64(len(set.remaining)) * q.slotsPerSeries; q.slotCount > maxSlotCount {
+		return storage.ErrSeriesSet(errTooManySlots)
+	}
+	return set
+}
+
+func (q *queryable) load(ctx context.Context, selector *selector) ([]*series, error) {
+	var loaded []*series
+	seriesByLabels := map[string]*series{}
+	findSeries := func(point *dataPoint, c component) (*series, error) {
+		set := point.buildLabels(c)
+		if !selector.matchLabels(set) {
+			return nil, nil
+		}
+		key := set.Bytes(nil)
+		found := seriesByLabels[string(key)]
+		if found == nil {
+			found = &series{promql.Series{Metric: set}, point.family.isDelta}
+			seriesByLabels[string(key)], loaded = found, append(loaded, found)
+			return found, q.budget.charge(seriesOverheadBytes + 2*len(key))
+		}
+		if found.isDelta != point.family.isDelta {
+			return nil, status.Errorf(status.LimitExceeded, "a series has both delta and cumulative points in the time range")
+		}
+		return found, nil
+	}
+	err := selector.scan(ctx, func(point *dataPoint) (err error) {
+		for index, sample := range point.samples {
+			if !point.source.isBound(index, sample.component) {
+				found, err := findSeries(point, sample.component)
+				if err != nil {
+					return err
+				}
+				point.source.bind(index, sample.component, found)
+			}
+			switch target := point.source.bindings[index].series; {
+			case target == nil, target.isDelta && value.IsStaleNaN(sample.value):
+			case sample.histogram != nil:
+				target.Histograms = append(target.Histograms, promql.HPoint{T: int64(point.time), H: sample.histogram})
+				err = q.budget.charge(floatBytes + sample.histogram.Size())
+			default:
+				target.Floats = append(target.Floats, promql.FPoint{T: int64(point.time), F: sample.value})
+				err = q.budget.charge(floatBytes)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	for index := 0; err == nil && index < len(loaded); index++ {
+		err = loaded[index].normalize()
+	}
+	slices.SortFunc(loaded, func(first, second *series) int { return labels.Compare(first.Metric, second.Metric) })
+	return loaded, err
+}
+
+// normalize sorts the samples and leaves one for each millisecond: the sum of
+// deltas, else the latest, else the greatest. The order of arrival plays no part.
+func (s *series) normalize() error {
+	slices.SortFunc(s.Floats, func(first, second promql.FPoint) int {
+		return cmp.Or(cmp.Compare(first.T, second.T), cmp.Compare(first.F, second.F))
+	})
+	floats := s.Floats[:0]
+	for _, point := range s.Floats {
+		point.T /= 1e6
+		switch last := len(floats) - 1; {
+		case last < 0 || floats[last].T != point.T:
+			floats = append(floats, point)
+		case s.isDelta:
+			floats[last].F += point.F
+		default:
+			floats[last] = point
+		}
+	}
+	slices.SortFunc(s.Histograms, func(first, second promql.HPoint) int {
+		return cmp.Or(cmp.Compare(first.T, second.T), cmp.Compare(first.H.Count, second.H.Count), cmp.Compare(first.H.Sum, second.H.Sum))
+	})
+	histograms := s.Histograms[:0]
+	for _, point := range s.Histograms {
+		if point.T /= 1e6; s.isDelta {
+			point.H.CounterResetHint = histogram.GaugeType
+		}
+		switch last := len(histograms) - 1; {
+		case last < 0 || histograms[last].T != point.T:
+			histograms = append(histograms, point)
+		case s.isDelta:
+			if _, _, _, err := histograms[last].H.Add(point.H); err != nil {
+				return errors.Join(status.Errorf(status.LimitExceeded, "two delta histograms of one millisecond cannot be added"), err)
+			}
+		default:
+			histograms[last] = point
+		}
+	}
+	s.Floats, s.Histograms = floats, histograms
+	return nil
+}
+
+type seriesSet struct {
+	current   *series
+	remaining []*series
+}
+
+func (s *seriesSet) Next() bool {
+	if len(s.remaining) == 0 {
+		return false
+	}
+	s.current, s.remaining = s.remaining[0], s.remaining[1:]
+	return true
+}
+
+func (s *seriesSet) At() storage.Series              { return promql.NewStorageSeries(s.current.Series) }
+func (*seriesSet) Err() error                        { return nil }
+func (*seriesSet) Warnings() annotations.Annotations { return nil }

@@ -1,0 +1,175 @@
+package prometheus
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/otlptranslator"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/torvik/tombline/internal/interfaces/compat"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/roles/query"
+)
+
+const targetInfo = "target_info"
+
+// The resource attributes that make the labels job and instance.
+const (
+	keyServiceName      = "service.name"
+	keyServiceNamespace = "service.namespace"
+	keyServiceInstance  = "service.instance.id"
+)
+
+// The field numbers in the OTLP message Metric and in its data.
+const (
+	metricDescription, metricUnit    = 2, 3
+	dataTemporality, dataIsMonotonic = 2, 3
+	// temporalityDelta is a value of dataTemporality.
+	temporalityDelta = 1
+)
+
+// family describes the metric of a data point.
+type family struct {
+	// name is empty if the metric has no Prometheus name.
+	name    string
+	isDelta bool
+	metadata
+}
+
+type metadata struct {
+	Type model.MetricType `json:"type"`
+	Help string           `json:"help"`
+	Unit string           `json:"unit"`
+}
+
+// translateMetric reads the Name, Scope and Kind of row.
+func translateMetric(row *record.Row) family {
+	metric := wire.FindPayload(row.Scope, 2)
+	data := wire.FindPayload(metric, int(row.Kind))
+	temporality, _ := wire.FindField(data, dataTemporality)
+	isMonotonic, _ := wire.FindField(data, dataIsMonotonic)
+	input := otlptranslator.Metric{Name: string(row.Name), Unit: string(wire.FindPayload(metric, metricUnit)), Type: otlptranslator.MetricTypeGauge}
+	result := family{isDelta: temporality.Scalar == temporalityDelta}
+	result.metadata = metadata{model.MetricTypeGauge, string(wire.FindPayload(metric, metricDescription)), new(otlptranslator.UnitNamer).Build(input.Unit)}
+	switch row.Kind {
+	case record.MetricSum:
+		if input.Type = otlptranslator.MetricTypeNonMonotonicCounter; isMonotonic.Scalar != 0 {
+			input.Type, result.Type = otlptranslator.MetricTypeMonotonicCounter, model.MetricTypeCounter
+		}
+	case record.MetricHistogram:
+		input.Type, result.Type = otlptranslator.MetricTypeHistogram, model.MetricTypeHistogram
+	case record.MetricExponentialHistogram:
+		input.Type, result.Type = otlptranslator.MetricTypeExponentialHistogram, model.MetricTypeHistogram
+	case record.MetricSummary:
+		input.Type, result.Type = otlptranslator.MetricTypeSummary, model.MetricTypeSummary
+	}
+	if name, err := (&otlptranslator.MetricNamer{WithMetricSuffixes: true}).Build(input); err == nil {
+		result.name = name
+	}
+	return result
+}
+
+// renamedLabelPrefix starts each label that is not the plain label form of its key.
+const renamedLabelPrefix = "key"
+
+func translateKey(key string) string {
+	label := string(query.AppendLabelName(nil, []byte(key)))
+	namer := otlptranslator.LabelNamer{UnderscoreLabelSanitization: true, PreserveMultipleUnderscores: true} //nolint:staticcheck // It is the default of Prometheus.
+	if translated, err := namer.Build(label); err == nil {
+		return translated
+	}
+	return renamedLabelPrefix + "_" + label
+}
+
+// collisionSeparator joins the values of the attributes that have the same label.
+const collisionSeparator = ";"
+
+// setAttributes sets a label for each attribute of keyValueList.
+func setAttributes(builder *labels.Builder, keyValueList []byte) {
+	type attribute struct{ label, key, value string }
+	attributes := make([]attribute, 0, 16)
+	record.ForEachAttribute(keyValueList, func(key []byte, value record.Value) bool {
+		attributes = append(attributes, attribute{translateKey(string(key)), string(key), compat.FormatValue(value)})
+		return true
+	})
+	slices.SortStableFunc(attributes, func(first, second attribute) int {
+		return cmp.Or(cmp.Compare(first.label, second.label), cmp.Compare(first.key, second.key))
+	})
+	var values []string
+	for index, current := range attributes {
+		if values = append(values, current.value); index+1 == len(attributes) || attributes[index+1].label != current.label {
+			builder.Set(current.label, strings.Join(values, collisionSeparator))
+			values = values[:0]
+		}
+	}
+}
+
+// target is a translated resource.
+type target struct {
+	labels        labels.Labels
+	job, instance string
+	// hasInfo is set if the resource has a target_info series.
+	hasInfo bool
+}
+
+func translateResource(resource []byte) target {
+	attributes := record.ResourceAttributes(resource)
+	var result target
+	if name, found := record.FindAttribute(attributes, keyServiceName); found {
+		result.job = compat.FormatValue(name)
+		if namespace, found := record.FindAttribute(attributes, keyServiceNamespace); found {
+			result.job = compat.FormatValue(namespace) + "/" + result.job
+		}
+	}
+	instance, _ := record.FindAttribute(attributes, keyServiceInstance)
+	result.instance = compat.FormatValue(instance)
+	builder := labels.NewBuilder(labels.EmptyLabels())
+	setAttributes(builder, attributes)
+	result.setIdentity(builder)
+	result.labels = builder.Labels()
+	if result.labels.Has(model.JobLabel) || result.labels.Has(model.InstanceLabel) {
+		record.ForEachAttribute(attributes, func(key []byte, _ record.Value) bool {
+			result.hasInfo = string(key) != keyServiceName && string(key) != keyServiceNamespace && string(key) != keyServiceInstance
+			return !result.hasInfo
+		})
+	}
+	return result
+}
+
+func (t target) setIdentity(builder *labels.Builder) {
+	if t.job != "" {
+		builder.Set(model.JobLabel, t.job)
+	}
+	if t.instance != "" {
+		builder.Set(model.InstanceLabel, t.instance)
+	}
+}
+
+// translateAttributes returns the labels that all the series of a data point have.
+func (t target) translateAttributes(keyValueList []byte) labels.Labels {
+	builder := labels.NewBuilder(t.labels)
+	setAttributes(builder, keyValueList)
+	t.setIdentity(builder)
+	return builder.Labels()
+}
+
+// component is one of the series of a data point.
+type component struct {
+	suffix string
+	// label is le, quantile or empty, and bound is its value.
+	label string
+	bound float64
+}
+
+func (c component) buildLabels(familyName string, shared labels.Labels) labels.Labels {
+	builder := labels.NewBuilder(shared).Set(model.MetricNameLabel, familyName+c.suffix)
+	if c.label != "" {
+		builder.Set(c.label, strconv.FormatFloat(c.bound, 'f', -1, 64))
+	}
+	return builder.Labels()
+}

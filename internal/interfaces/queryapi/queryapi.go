@@ -1,0 +1,246 @@
+// Package queryapi serves /api/v1/query, /api/v1/count and /api/v1/traces/{id}.
+// Each answer is registered with the reader consumer and masked by its view.
+package queryapi
+
+import (
+	"cmp"
+	"encoding/json"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/interfaces/reader"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/query"
+)
+
+// MaxRequestBytes bounds a request body that holds a client.Selection.
+const MaxRequestBytes = 1 << 20
+
+type handlers struct {
+	engine  *query.Engine
+	readers *reader.Registry
+}
+
+// Register adds the routes to mux.
+func Register(mux *api.Mux, engine *query.Engine, readers *reader.Registry) {
+	h := &handlers{engine: engine, readers: readers}
+	mux.Handle("POST /api/v1/query", api.ScopeQuery, h.handleQuery)
+	mux.Handle("POST /api/v1/count", api.ScopeQuery, h.handleCount)
+	mux.Handle("GET /api/v1/traces/{trace_id}", api.ScopeQuery, h.handleTrace)
+}
+
+// ConvertSelection converts a selection that api.DecodeJSON has decoded.
+func ConvertSelection(selection client.Selection) (query.Query, error) {
+	signal, ok := record.ParseSignal(selection.Signal)
+	if !ok {
+		return query.Query{}, status.Errorf(status.InvalidArgument, "signal must be traces, logs or metrics")
+	}
+	converted := query.Query{Signal: signal, StartTime: convertTime(selection.Start)}
+	if end := selection.End; !end.IsZero() {
+		if end.Before(selection.Start) {
+			return query.Query{}, status.Errorf(status.InvalidArgument, "end is before start")
+		}
+		if converted.EndTime = convertTime(end); converted.EndTime == 0 {
+			// No record precedes 1970, and an EndTime of 0 would be unbounded.
+			converted.StartTime, converted.EndTime = 1, 1
+		}
+	}
+	for index, filter := range selection.Filters {
+		result := query.Filter{Key: query.Key{Name: filter.Key}, Operator: query.Operator(filter.Op)}
+		switch value := filter.Value.(type) {
+		case string:
+			result.Value = value
+		case json.Number:
+			result.Value, result.IsNumber = value.String(), true
+		case bool:
+			if result.Operator == query.Exists && !value {
+				result.Operator = query.NotExists
+			} else {
+				result.Value = strconv.FormatBool(value)
+			}
+		default:
+			if value != nil || (result.Operator != query.Exists && result.Operator != query.NotExists) {
+				return query.Query{}, status.Errorf(status.InvalidArgument, "filters[%d]: value must be a string, a number or a Boolean", index)
+			}
+		}
+		converted.Filters = append(converted.Filters, result)
+	}
+	return converted, nil
+}
+
+// convertTime returns instant in Unix nanoseconds, clamped to the range of uint64.
+func convertTime(instant time.Time) uint64 {
+	seconds := instant.Unix()
+	switch {
+	case seconds < 0:
+		return 0
+	case uint64(seconds) >= math.MaxUint64/uint64(time.Second):
+		return math.MaxUint64
+	}
+	return uint64(seconds)*uint64(time.Second) + uint64(instant.Nanosecond())
+}
+
+func convertCoverage(coverage query.Coverage) client.Coverage {
+	converted := client.Coverage{Partial: len(coverage.MissingPartitions) > 0}
+	for _, partition := range coverage.MissingPartitions {
+		converted.MissingPartitions = append(converted.MissingPartitions, uint32(partition))
+	}
+	for _, id := range coverage.MissingShards {
+		converted.MissingShards = append(converted.MissingShards, id.String())
+	}
+	return converted
+}
+
+// decodeQuery decodes the body of r into body and converts request, which is body or a part of it.
+func decodeQuery(w http.ResponseWriter, r *http.Request, body any, request *client.QueryRequest) (query.Query, error) {
+	if err := api.DecodeJSON(w, r, MaxRequestBytes, body); err != nil {
+		return query.Query{}, err
+	}
+	selected, err := ConvertSelection(request.Selection)
+	selected.AllowPartial = request.AllowPartial
+	return selected, err
+}
+
+func (h *handlers) handleQuery(w http.ResponseWriter, r *http.Request) error {
+	var body client.QueryRequest
+	selected, err := decodeQuery(w, r, &body, &body)
+	if err != nil {
+		return err
+	}
+	request := query.SearchRequest{Query: selected, Limit: cmp.Or(body.Limit, api.DefaultLimit)}
+	if body.Cursor != "" {
+		if request.From, err = query.ParseCursor(body.Cursor); err != nil {
+			return err
+		}
+	}
+	response, err := h.readers.Begin(r)
+	if err != nil {
+		return err
+	}
+	result, err := h.engine.Search(r.Context(), response.View(), request)
+	if err != nil {
+		return err
+	}
+	trailer := struct {
+		NextCursor *string `json:"next_cursor"`
+		client.Coverage
+	}{Coverage: convertCoverage(result.Coverage)}
+	if result.Next != nil {
+		trailer.NextCursor = new(result.Next.String())
+	}
+	encodedTrailer, err := json.Marshal(trailer)
+	if err != nil {
+		return err
+	}
+	// The records are already JSON; encoding/json would parse each of them again.
+	output := []byte(`{"records":[`)
+	for index := range result.Rows {
+		if index > 0 {
+			output = append(output, ',')
+		}
+		output = otlp.AppendFlatJSON(output, &result.Rows[index])
+	}
+	return api.WriteEncodedJSON(w, http.StatusOK, append(append(output, "],"...), encodedTrailer[1:]...))
+}
+
+func (h *handlers) handleCount(w http.ResponseWriter, r *http.Request) error {
+	var body client.CountRequest
+	selected, err := decodeQuery(w, r, &body, &body.QueryRequest)
+	if err != nil {
+		return err
+	}
+	request := query.CountRequest{Query: selected}
+	for _, key := range body.GroupBy {
+		request.GroupBy = append(request.GroupBy, query.Key{Name: key})
+	}
+	if body.Step != "" {
+		if request.Step, err = time.ParseDuration(body.Step); err != nil || request.Step <= 0 {
+			return status.Errorf(status.InvalidArgument, "step must be a positive duration such as 30s or 1h")
+		}
+	}
+	response, err := h.readers.Begin(r)
+	if err != nil {
+		return err
+	}
+	result, err := h.engine.Count(r.Context(), response.View(), request)
+	if err != nil {
+		return err
+	}
+	output, err := encodeCount(result, body.GroupBy, request.Step > 0)
+	if err != nil {
+		return err
+	}
+	return api.WriteEncodedJSON(w, http.StatusOK, output)
+}
+
+// encodeCount returns a client.CountResponse in JSON. With a map for each group,
+// encoding/json would take as long as the count itself.
+func encodeCount(result *query.CountResult, keys []string, hasTime bool) ([]byte, error) {
+	encodedKeys := make([][]byte, len(keys))
+	for index, key := range keys {
+		if slices.Index(keys, key) == index {
+			encodedKeys[index] = otlp.AppendStringJSON(nil, key)
+		}
+	}
+	output := append(strconv.AppendUint([]byte(`{"count":`), result.Count, 10), `,"groups":[`...)
+	for groupIndex, group := range result.Groups {
+		if groupIndex > 0 {
+			output = append(output, ',')
+		}
+		output = append(output, `{"keys":{`...)
+		for index, value := range group.Values {
+			if encodedKeys[index] == nil {
+				continue // The key is repeated.
+			}
+			if index > 0 {
+				output = append(output, ',')
+			}
+			output = append(append(output, encodedKeys[index]...), ':')
+			switch value.Type {
+			case query.TypeString:
+				output = otlp.AppendStringJSON(output, value.Text)
+			case query.TypeJSON:
+				output = append(output, value.Text...)
+			default:
+				output = append(output, "null"...)
+			}
+		}
+		if output = append(output, `},"time":`...); hasTime {
+			output = time.Unix(int64(group.Time/1e9), int64(group.Time%1e9)).UTC().AppendFormat(output, `"`+time.RFC3339Nano+`"`)
+		} else {
+			output = append(output, "null"...)
+		}
+		output = append(strconv.AppendUint(append(output, `,"count":`...), group.Count, 10), '}')
+	}
+	trailer, err := json.Marshal(convertCoverage(result.Coverage))
+	if err != nil {
+		return nil, err
+	}
+	return append(append(output, "],"...), trailer[1:]...), nil
+}
+
+func (h *handlers) handleTrace(w http.ResponseWriter, r *http.Request) error {
+	traceID, ok := query.ParseTraceID(r.PathValue("trace_id"))
+	if !ok {
+		return status.Errorf(status.InvalidArgument, "trace_id must be 32 hexadecimal digits")
+	}
+	response, err := h.readers.Begin(r)
+	if err != nil {
+		return err
+	}
+	rows, err := h.engine.GetTraces(r.Context(), response.View(), [][16]byte{traceID})
+	if err != nil {
+		return err
+	}
+	if len(rows) == 0 {
+		return status.Errorf(status.NotFound, "no span has this trace ID")
+	}
+	return api.WriteEncodedJSON(w, http.StatusOK, otlp.AppendRequestJSON(nil, record.Traces, rows))
+}

@@ -1,0 +1,71 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/loadtools/workload"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// measureExports erases riders of the data set in its last export, after which o is out of date.
+func (r *runner) measureExports(ctx context.Context, c *cluster, o *oracle) error {
+	name := "Export of " + formatNumber(float64(o.exportRowCount)) + " spans as Parquet, downloaded"
+	for range r.config.RepeatCount {
+		rowCount, duration, err := r.exportSpans(ctx, c, o.exportEnd)
+		if err != nil {
+			return err
+		}
+		if rowCount != o.exportRowCount {
+			return fmt.Errorf("the export has %d rows, expected %d", rowCount, o.exportRowCount)
+		}
+		r.addValue(metric{name: name, unit: "s", limit: 20}, duration.Seconds())
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	erasing, stopErasing := context.WithCancel(groupContext)
+	defer stopErasing()
+	group.Go(func() error {
+		for riderID := range o.signals[record.Traces].riders {
+			_, err := c.client.FileErasure(groupContext, client.ErasureRequest{Subjects: []client.Subject{{Key: workload.RiderKey, Value: riderID}}})
+			if err != nil || platform.Sleep(erasing, time.Second) != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	group.Go(func() error {
+		defer stopErasing()
+		_, duration, err := r.exportSpans(groupContext, c, o.exportEnd)
+		if err == nil {
+			r.addValue(metric{name: name + " during an erasure a second", unit: "s", limit: 20}, duration.Seconds())
+		}
+		return err
+	})
+	return group.Wait()
+}
+
+// exportSpans returns the time from the request until every part is downloaded and
+// has its checksum.
+func (r *runner) exportSpans(ctx context.Context, c *cluster, end time.Time) (rowCount int64, duration time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
+	defer cancel()
+	start, directory := time.Now(), filepath.Join(r.directory, "export")
+	export, err := c.client.CreateExport(ctx, client.ExportRequest{Selection: client.Selection{Signal: record.Traces.String(), End: end}})
+	if err == nil {
+		export, err = c.client.DownloadExport(ctx, export.ID, directory, client.DownloadOptions{})
+	}
+	if err != nil {
+		return 0, 0, fmt.Errorf("export: %w", err)
+	}
+	duration = time.Since(start)
+	_, err = c.client.DeleteExport(ctx, export.ID)
+	return export.RowCount, duration, errors.Join(err, os.RemoveAll(directory))
+}

@@ -1,0 +1,100 @@
+package load
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/torvik/tombline/internal/loadtools/workload"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// The states of a rider after the initial 0. They only go forward.
+const (
+	erasureRequested uint32 = iota + 1
+	erasureCompleted
+)
+
+// minErasableRiderCount riders, evenly spread over the ranks, can be erased. Only their traces are kept in memory.
+const minErasableRiderCount = 100_000
+
+// riderTable knows which acknowledged records the erasures of a run must remove.
+type riderTable struct {
+	stride workload.Rider
+	// states has an element for each erasable rider.
+	states []atomic.Uint32
+
+	mutex  sync.Mutex
+	tally  *workload.Tally
+	active []workload.Rider
+}
+
+func newRiderTable(riderCount int) *riderTable {
+	stride := max(riderCount/minErasableRiderCount, 1)
+	t := &riderTable{stride: workload.Rider(stride), states: make([]atomic.Uint32, riderCount/stride+1)}
+	t.tally = workload.NewTally(t.isErasable)
+	return t
+}
+
+func (t *riderTable) isErasable(rider workload.Rider) bool {
+	return rider != workload.NoRider && rider%t.stride == t.stride/2
+}
+
+func (t *riderTable) hasReached(rider workload.Rider, state uint32) bool {
+	return t.isErasable(rider) && t.states[rider/t.stride].Load() >= state
+}
+
+func (t *riderTable) isRequested(rider workload.Rider) bool {
+	return t.hasReached(rider, erasureRequested)
+}
+
+func (t *riderTable) addBatch(batch *workload.Batch) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.active = append(t.active, t.tally.AddBatch(batch)...)
+}
+
+// countRequiredDrops returns how many records of batch name a rider whose erasure is completed.
+func (t *riderTable) countRequiredDrops(batch *workload.Batch) (count int64) {
+	for _, rider := range batch.Riders {
+		if t.hasReached(rider, erasureCompleted) {
+			count++
+		}
+	}
+	return count
+}
+
+// countAllowedDrops returns how many records of batch name, or can be linked to, a rider whose erasure is requested.
+func (t *riderTable) countAllowedDrops(batch *workload.Batch) (count int64) {
+	for index, rider := range batch.Riders {
+		if t.isRequested(rider) || rider == workload.NoRider && slices.ContainsFunc(batch.Traces[index].Riders[:], t.isRequested) {
+			count++
+		}
+	}
+	return count
+}
+
+// startErasure picks a rider uniformly among the erasable ones that have records, so
+// that every erasure has work to do. It returns false if there is none.
+func (t *riderTable) startErasure() (workload.Rider, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.active) == 0 {
+		return 0, false
+	}
+	index, lastIndex := rand.IntN(len(t.active)), len(t.active)-1
+	rider := t.active[index]
+	t.active[index], t.active = t.active[lastIndex], t.active[:lastIndex]
+	t.states[rider/t.stride].Store(erasureRequested)
+	return rider, true
+}
+
+func (t *riderTable) completeErasure(rider workload.Rider) {
+	t.states[rider/t.stride].Store(erasureCompleted)
+}
+
+// countErasedRecords requires that no other call is in progress.
+func (t *riderTable) countErasedRecords(signal record.Signal) int64 {
+	return t.tally.CountErased(signal, t.isRequested)
+}

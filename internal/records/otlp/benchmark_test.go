@@ -1,0 +1,128 @@
+package otlp_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/internal/loadtools/workload"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+)
+
+// sample is one request of the standard workload in each of its forms.
+type sample struct {
+	signal                          record.Signal
+	body, pdataBody, json, logEntry []byte
+	batch                           record.Batch
+}
+
+func generateSamples(t testing.TB, profile workload.Profile, count int) []sample {
+	generator := workload.New(workload.Config{Seed: 1, Profile: profile}).NewGenerator(0)
+	samples := make([]sample, count)
+	for index := range samples {
+		var generated workload.Batch
+		generator.Next(&generated, time.Unix(1.8e9, 0))
+		s := &samples[index]
+		s.signal, s.body = generated.Signal, slices.Clone(generated.Body)
+		request := newPdataRequest(s.signal)
+		if err := request.UnmarshalProto(s.body); err != nil {
+			t.Fatal(err)
+		}
+		s.pdataBody, _ = request.MarshalProto()
+		s.json, _ = request.MarshalJSON()
+		s.batch.Rows, _ = parseRows(t, s.signal, s.body)
+		s.logEntry = record.AppendBatch(nil, s.batch.Rows)
+	}
+	return samples
+}
+
+func TestParseDoesNotAllocate(t *testing.T) {
+	var batch record.Batch
+	for _, s := range generateSamples(t, workload.Rich, 12) {
+		for _, body := range [][]byte{s.body, s.pdataBody} {
+			if count := testing.AllocsPerRun(2, func() { _, _ = otlp.Parse(&batch, s.signal, body) }); count != 0 {
+				t.Fatalf("Parse of %s allocates %v times, expected 0", s.signal, count)
+			}
+			// A re-encoded record would be in the buffer twice.
+			if len(batch.Rows) != len(s.batch.Rows) || len(batch.Buffer) > len(body) {
+				t.Fatalf("%d rows of %s take %d bytes for a body of %d", len(batch.Rows), s.signal, len(batch.Buffer), len(body))
+			}
+		}
+	}
+}
+
+// BenchmarkRecord times each step of the ingest path and of the encoders on the standard workload.
+func BenchmarkRecord(b *testing.B) {
+	matcher, err := subject.NewMatcher([32]byte{1}, subject.DefaultRules())
+	if err != nil {
+		b.Fatal(err)
+	}
+	var batch record.Batch
+	var received, output []byte
+	// The copy puts the body in the CPU cache, as receiving it does.
+	parse := func(signal record.Signal, body []byte) error {
+		received = append(received[:0], body...)
+		_, err := otlp.Parse(&batch, signal, received)
+		return err
+	}
+	// Each step returns the size of its input or output.
+	steps := []struct {
+		name string
+		run  func(s *sample) (sizeBytes int, err error)
+	}{
+		{"parse", func(s *sample) (int, error) { return len(s.body), parse(s.signal, s.body) }},
+		{"parse_pdata_order", func(s *sample) (int, error) { return len(s.pdataBody), parse(s.signal, s.pdataBody) }},
+		{"parse_match", func(s *sample) (int, error) {
+			return len(s.body), errors.Join(parse(s.signal, s.body), matcher.FillNamings(&batch, nil, subject.MaxProbeCount))
+		}},
+		{"parse_match_encode", func(s *sample) (int, error) {
+			err := errors.Join(parse(s.signal, s.body), matcher.FillNamings(&batch, nil, subject.MaxProbeCount))
+			output = record.AppendBatch(output[:0], batch.Rows)
+			return len(output), err
+		}},
+		{"decode", func(s *sample) (int, error) { return len(s.logEntry), record.DecodeBatch(&batch, s.logEntry) }},
+		{"pdata_unmarshal", func(s *sample) (int, error) { return len(s.body), newPdataRequest(s.signal).UnmarshalProto(s.body) }},
+		{"json_in", func(s *sample) (int, error) { _, err := otlp.ConvertJSON(s.signal, s.json); return len(s.json), err }},
+		{"pdata_json_in", func(s *sample) (int, error) {
+			request := newPdataRequest(s.signal)
+			if err := request.UnmarshalJSON(s.json); err != nil {
+				return 0, err
+			}
+			_, err := request.MarshalProto()
+			return len(s.json), err
+		}},
+		{"json_out", func(s *sample) (int, error) {
+			output = otlp.AppendRequestJSON(output[:0], s.signal, s.batch.Rows)
+			return len(output), nil
+		}},
+		{"flat_json", func(s *sample) (int, error) {
+			output = output[:0]
+			for index := range s.batch.Rows {
+				output = otlp.AppendFlatJSON(output, &s.batch.Rows[index])
+			}
+			return len(output), nil
+		}},
+	}
+	for _, profile := range []workload.Profile{workload.Lean, workload.Rich} {
+		samples := generateSamples(b, profile, 110)
+		for _, step := range steps {
+			b.Run(string(profile)+"/"+step.name, func(b *testing.B) {
+				b.ReportAllocs()
+				var rowCount, totalBytes int
+				for index := 0; b.Loop(); index++ {
+					s := &samples[index%len(samples)]
+					sizeBytes, err := step.run(s)
+					if err != nil {
+						b.Fatal(err)
+					}
+					rowCount, totalBytes = rowCount+len(s.batch.Rows), totalBytes+sizeBytes
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(rowCount), "ns/record")
+				b.ReportMetric(float64(totalBytes)/float64(rowCount), "B/record")
+			})
+		}
+	}
+}

@@ -1,0 +1,240 @@
+package subject
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// keyMatch tells how a key ends in a spelling.
+type keyMatch uint8
+
+const (
+	// matchWhole: app.user.id, user[id], user_id.0.
+	matchWhole keyMatch = iota
+	// matchPlural: user_ids, whose value counts if it is a list.
+	matchPlural
+	// matchOwner: user, whose value may be the ID or an object with it.
+	matchOwner
+	// matchPrefix: current_user, whose value may be an object with the remaining words.
+	matchPrefix
+)
+
+// forEachKeyMatch visits each spelling that starts before offset limit of key and reaches its end.
+func (m *Matcher) forEachKeyMatch(key []byte, limit int, visit func(*pattern, keyMatch)) {
+	for offset := m.prefilter.findCandidate(key, 0); offset < limit; offset = m.prefilter.findCandidate(key, offset+1) {
+		for _, candidate := range m.patternsByFirstByte[key[offset]] {
+			wordCount, end, isComplete := candidate.matchKeyAt(key, offset)
+			if candidate.words == nil {
+				if isComplete && candidate.markerKind == "" && end == len(key) && (offset == 0 || limit < len(key) && key[offset-1] == '.') {
+					visit(candidate, matchWhole)
+				}
+				continue
+			}
+			isPlural := toLower(getByte(key, end)) == 's'
+			if isPlural {
+				end++
+			}
+			switch indexEnd := skipIndex(key, end); {
+			case wordCount == 0 || skipKeyClosing(key, indexEnd) != len(key):
+			case isComplete && (!isPlural || indexEnd > end):
+				visit(candidate, matchWhole)
+			case isComplete:
+				visit(candidate, matchPlural)
+			case offset == 0 && !isPlural && candidate.identifiesOwner(wordCount):
+				visit(candidate, matchOwner)
+			default:
+				visit(candidate, matchPrefix)
+			}
+		}
+	}
+}
+
+// scanKeylessAttribute is scanKeyValue for the scalar attribute data[start:], which has no
+// candidate of the prefilter. run is its first, and may include bytes of the framing.
+func (s *scanner) scanKeylessAttribute(data []byte, start int, run tokenRun) {
+	key, anyValue := record.SplitKeyValue(data[start:])
+	outer, text := s.enterAttribute(key), record.ParseValue(anyValue).Bytes()
+	if run.start < len(data)-len(anyValue) {
+		s.scanKeylessText(key)
+	}
+	if run.isToken && run.start >= len(data)-len(text) && run.end == len(data) {
+		s.probeToken(data[run.start:])
+	} else {
+		s.scanKeylessText(text)
+	}
+	s.exemptSince = outer
+}
+
+func (s *scanner) scanKeyValue(keyValue []byte) {
+	key, anyValue := record.SplitKeyValue(keyValue)
+	value, outer := record.ParseValue(anyValue), s.enterAttribute(key)
+	hasProbedToken, isMatched := s.probeAttribute(key, value)
+	switch text := value.Bytes(); value.Kind {
+	case record.StringValue, record.BytesValue:
+		if hasProbedToken && s.exemptSince == 0 && isPlainID(text) && s.matcher.prefilter.findCandidate(text, 0) == len(text) {
+			break
+		}
+		if s.scanText(text); isMatched && endsInWrapper(text) {
+			s.scanAssignment(key, text)
+		}
+	case record.ArrayValue, record.MapValue:
+		s.path = append(s.path, key)
+		s.scanValue(value)
+		s.path = s.path[:len(s.path)-1]
+	}
+	s.exemptSince = outer
+}
+
+// scanAssignment reads an attribute whose value is wrapped, or is an object as text, like the text key=value.
+func (s *scanner) scanAssignment(key, value []byte) {
+	s.assignment = append(append(append(s.assignment[:0], key...), '='), value...)
+	s.matcher.forEachKeyMatch(key, len(key), func(spelling *pattern, _ keyMatch) {
+		s.selected = spelling
+		s.scanLayers(s.assignment)
+	})
+	s.selected = nil
+}
+
+func (s *scanner) isSelected(p *pattern) bool { return s.selected == nil || s.selected == p }
+
+// isPlainID reports whether text can hold no token but itself.
+func isPlainID(text []byte) bool {
+	if len(text) == 0 || !isAlphanumeric(text[0]) || !isAlphanumeric(text[len(text)-1]) {
+		return false
+	}
+	var w window
+	w.classify(text)
+	return bits.OnesCount64(w[setDigit]|w[setLetter]|w[setDash]) == len(text)
+}
+
+// endsInWrapper reports whether text ends in a bracket, a quote or a percent escape, as a wrapped value and an object do.
+func endsInWrapper(text []byte) bool {
+	last := len(bytes.TrimRight(text, " \r\n")) - 1
+	return isClosingBracket(getByte(text, last)) || getByte(text, last) == '>' || hasClass(text, last, classQuote) || getByte(text, last-2) == '%'
+}
+
+// probeAttribute records value under each spelling that key, or its path, ends in, and scans key as a text.
+// hasProbedToken is true if that has digested a distinctive value as a token, and isMatched if key ends in any part of a spelling.
+func (s *scanner) probeAttribute(key []byte, value record.Value) (hasProbedToken, isMatched bool) {
+	if len(s.path) > 0 {
+		s.forEachPathSpelling(s.path, key, func(spelling *pattern) { s.probeValue(spelling, value, rankAttribute) })
+	}
+	if spelling := s.matcher.findSpelling(key); spelling != nil && spelling.isUnambiguous {
+		s.probeValue(spelling, value, rankAttribute)
+		return spelling.impliesToken || spelling.digesters[0].isClusteringKey, true
+	}
+	inertKey := s.locateInertKey(key)
+	if bytes.Equal(*inertKey, key) {
+		return false, false
+	}
+	s.matcher.forEachKeyMatch(key, len(key), func(spelling *pattern, match keyMatch) {
+		switch isMatched = true; {
+		case match == matchWhole, match == matchPlural && value.Kind == record.ArrayValue:
+			s.probeValue(spelling, value, rankAttribute)
+		case match == matchOwner && value.Kind != record.MapValue && value.Kind != record.ArrayValue:
+			s.probeValue(spelling, value, rankMention)
+		}
+	})
+	remainingProbes := s.remainingProbes
+	if s.scanText(key); !isMatched && s.remainingProbes == remainingProbes {
+		*inertKey = key
+	}
+	return false, isMatched
+}
+
+func (s *scanner) scanValue(value record.Value) {
+	switch value.Kind {
+	case record.StringValue, record.BytesValue:
+		s.scanText(value.Bytes())
+	case record.MapValue:
+		s.scanKeyValueList(value.Bytes())
+		s.probeLabeledPair(value.Bytes())
+	case record.ArrayValue:
+		var previous record.Value
+		value.ForEachElement(func(element record.Value) bool {
+			s.scanValue(element)
+			s.probePair(previous, element, rankMention)
+			previous = element
+			return true
+		})
+	}
+}
+
+// probePair records value if key is a string that ends in a spelling.
+func (s *scanner) probePair(key, value record.Value, valueRank rank) {
+	if text := key.Bytes(); key.Kind == record.StringValue && skipName(text, 0) == len(text) {
+		s.matcher.forEachKeyMatch(text, len(text), func(spelling *pattern, match keyMatch) {
+			if match == matchWhole {
+				s.probeValue(spelling, value, valueRank)
+			}
+		})
+	}
+}
+
+// probeLabeledPair records the value of a map such as {"key": "user.id", "value": 7}.
+func (s *scanner) probeLabeledPair(keyValueList []byte) {
+	var keys [1 + maxPairFieldCount]record.Value
+	var value record.Value
+	fieldCount := 0
+	record.ForEachAttribute(keyValueList, func(label []byte, field record.Value) bool {
+		if isPairValueLabel(label) {
+			value = field
+		} else if keyLabels.containsLastWord(label) {
+			keys[fieldCount] = field
+		}
+		fieldCount++
+		return fieldCount < len(keys)
+	})
+	for index := 0; index < fieldCount && value.Kind != record.EmptyValue; index++ {
+		s.probePair(keys[index], value, rankAttribute)
+	}
+}
+
+// forEachPathSpelling visits each spelling that starts in path and ends with key, if they are joined by dots.
+func (s *scanner) forEachPathSpelling(path [][]byte, key []byte, visit func(*pattern)) {
+	// The extra byte tells whether a spelling starts inside a word.
+	const capacity = MaxPatternBytes + 1
+	start := capacity - len(key)
+	if start <= 0 {
+		return
+	}
+	s.dottedPath = slices.Grow(s.dottedPath[:0], capacity)[:capacity]
+	copy(s.dottedPath[start:], key)
+	for index := len(path) - 1; index >= 0 && start > 0; index-- {
+		s.dottedPath[start-1] = '.'
+		outerKey := path[index][max(len(path[index])-(start-1), 0):]
+		start -= len(outerKey) + 1
+		copy(s.dottedPath[start:], outerKey)
+	}
+	s.matcher.forEachKeyMatch(s.dottedPath[start:], capacity-start-len(key), func(spelling *pattern, match keyMatch) {
+		if match == matchWhole {
+			visit(spelling)
+		}
+	})
+}
+
+// probeValue records value, each element of it, or what it wraps, as a value of spelling.
+func (s *scanner) probeValue(spelling *pattern, value record.Value, valueRank rank) {
+	switch value.Kind {
+	case record.StringValue, record.BytesValue:
+		s.probe(spelling, value.Bytes(), valueRank)
+	case record.BoolValue, record.IntValue, record.DoubleValue:
+		s.converted = appendScalarText(s.converted[:0], value)
+		s.probe(spelling, s.converted, valueRank)
+	case record.ArrayValue:
+		value.ForEachElement(func(element record.Value) bool {
+			s.probeValue(spelling, element, valueRank)
+			return true
+		})
+	case record.MapValue:
+		record.ForEachAttribute(value.Bytes(), func(label []byte, field record.Value) bool {
+			if isValueLabel(label) {
+				s.probeValue(spelling, field, valueRank)
+			}
+			return true
+		})
+	}
+}

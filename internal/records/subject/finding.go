@@ -1,0 +1,160 @@
+package subject
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// rank orders the subjects of a row. Those below rankMention are named, and the lowest is the clustering key.
+type rank uint8
+
+const (
+	rankAttribute rank = 0
+	rankInText    rank = 1
+	// rankOtherKey is added to the two above for a key other than the clustering key.
+	rankOtherKey       rank = 2
+	rankMention        rank = 4
+	rankInheritedToken rank = 5
+)
+
+// finding is one occurrence of a subject.
+type finding struct {
+	digest   record.SubjectDigest
+	keyIndex uint16
+	rank     rank
+}
+
+// orderFindings sorts findings stably by rank, and keeps the first of each digest.
+func orderFindings(findings []finding) []finding {
+	if len(findings) < 2 {
+		return findings
+	}
+	for index := 1; index < len(findings); index++ {
+		if findings[index].rank < findings[index-1].rank {
+			sortByRank(findings)
+			break
+		}
+	}
+	// A search of kept takes quadratic time, so many findings use a map.
+	const maxSearchCount = 32
+	if len(findings) > maxSearchCount {
+		isKept := map[record.SubjectDigest]bool{}
+		return slices.DeleteFunc(findings, func(found finding) bool {
+			isDuplicate := isKept[found.digest]
+			isKept[found.digest] = true
+			return isDuplicate
+		})
+	}
+	keptCount := 1
+	for index := 1; index < len(findings); index++ {
+		earlier := 0
+		for earlier < keptCount && findings[earlier].digest != findings[index].digest {
+			earlier++
+		}
+		if earlier == keptCount {
+			findings[keptCount] = findings[index]
+			keptCount++
+		}
+	}
+	return findings[:keptCount]
+}
+
+// sortByRank is a stable sort in linear time.
+func sortByRank(findings []finding) {
+	var buffer [16]finding
+	unsorted, sorted := append(buffer[:0], findings...), findings[:0]
+	for current := range rankInheritedToken + 1 {
+		for index := range unsorted {
+			if unsorted[index].rank == current {
+				sorted = append(sorted, unsorted[index])
+			}
+		}
+	}
+}
+
+// appendAndCountSubjects appends the digests of findings, those of row, to dst, and sets their counts in row.
+func appendAndCountSubjects(dst []record.SubjectDigest, row *record.Row, findings []finding) []record.SubjectDigest {
+	row.MentionCount, row.InheritedTokenCount = 0, 0
+	for index := range findings {
+		dst = append(dst, findings[index].digest)
+		switch findings[index].rank {
+		case rankMention:
+			row.MentionCount++
+		case rankInheritedToken:
+			row.InheritedTokenCount++
+		}
+	}
+	return dst
+}
+
+// probe records value as a value of each key of source.
+func (s *scanner) probe(source *pattern, value []byte, valueRank rank) {
+	if s.remainingProbes -= len(source.digesters) * (1 + len(value)/bytesPerProbe); s.remainingProbes < 0 {
+		return
+	}
+	if s.composeValue(value) {
+		s.probeNormalized(source, normalizeValue(s.composed, &s.normalized), valueRank)
+		valueRank = rankMention
+	}
+	s.probeNormalized(source, normalizeValue(value, &s.normalized), valueRank)
+}
+
+// composeValue sets s.composed to the Unicode form NFC of value, in which erasures are filed, and reports whether that differs.
+func (s *scanner) composeValue(value []byte) bool {
+	if isLowerASCII(value) || norm.NFC.IsNormal(value) {
+		return false
+	}
+	s.composed = norm.NFC.Append(s.composed[:0], value...)
+	return true
+}
+
+func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank) {
+	if len(value) == 0 {
+		return
+	}
+	for index := range source.digesters {
+		digester := &source.digesters[index]
+		found := finding{digester.digestValue(value), digester.keyIndex, max(valueRank, s.minRank)}
+		if !digester.isClusteringKey && found.rank < rankMention {
+			found.rank += rankOtherKey
+		}
+		s.findings = append(s.findings, found)
+	}
+	if source.impliesToken && isDistinctive(value, &s.valueTokens) {
+		s.findings = append(s.findings, finding{digest: s.matcher.tokenDigester.digestValue(value), rank: rankMention})
+	}
+}
+
+// probeToken records a distinctive value without a key.
+func (s *scanner) probeToken(token []byte) {
+	if s.remainingProbes--; s.remainingProbes < 0 || !s.matcher.findsTokens {
+		return
+	}
+	if isLowerASCII(token) {
+		s.probeNormalizedToken(token)
+		return
+	}
+	if s.probeNormalizedToken(normalizeValue(token, &s.normalized)); s.composeValue(token) {
+		s.probeNormalizedToken(normalizeValue(s.composed, &s.normalized))
+	}
+}
+
+func (s *scanner) probeNormalizedToken(token []byte) {
+	m := s.matcher
+	if digest := m.tokenDigester.digestValue(token); s.exemptSince == 0 || m.history.wasErased(digest, s.exemptSince) {
+		s.findings = append(s.findings, finding{digest: digest, rank: s.tokenRank})
+	}
+	for index := range m.upgradeDigesters {
+		digester := &m.upgradeDigesters[index]
+		through := min(cmp.Or(s.exemptSince, math.MaxUint64), cmp.Or(m.history.ExemptSince[m.rules.Keys[digester.keyIndex].Key], math.MaxUint64))
+		// No index lists these digests: a record with one is erased as soon as it is matched.
+		if digest := digester.digestValue(token); m.history.wasErased(digest, through) {
+			s.findings = append(s.findings, finding{digest: digest, rank: rankMention})
+		}
+	}
+}

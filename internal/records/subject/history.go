@@ -1,0 +1,60 @@
+package subject
+
+import (
+	"math"
+	"slices"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// Upgrade describes the rule change that brought the current matcher to a cluster with older data.
+type Upgrade struct {
+	// Version is the ledger sequence of the change. Data that is indexed under an earlier version is matched again in full.
+	Version uint64 `json:"version"`
+	// ErasedKeys lists the subject keys of the earlier erasures. Those have no tombstone for
+	// a value without its key, so each distinctive value is also digested under these keys.
+	ErasedKeys []string `json:"erased_keys"`
+}
+
+// ApplyUpgrade returns r with upgrade and the default aliases that it lacks.
+func (r Rules) ApplyUpgrade(upgrade Upgrade) Rules {
+	upgraded := r.addSynonyms()
+	upgraded.Upgrade = &upgrade
+	return upgraded
+}
+
+// History tells a Matcher about the erasures that precede an exemption or an Upgrade.
+type History struct {
+	// ExemptSince holds the version that added each of Rules.ExemptKeys. The
+	// erasures before it keep matching, because some copies have already lost their records.
+	ExemptSince map[string]uint64
+	// HasTombstone reports whether digest may have a tombstone with at most sequence. nil stands for no tombstones.
+	HasTombstone func(digest record.SubjectDigest, sequence uint64) bool
+}
+
+func (h *History) wasErased(digest record.SubjectDigest, sequence uint64) bool {
+	return h.HasTombstone != nil && h.HasTombstone(digest, sequence)
+}
+
+// WithHistory returns a copy of m that also finds the digests which only the erasures of history need.
+func (m *Matcher) WithHistory(history History) *Matcher {
+	extended := *m
+	extended.history = history
+	return &extended
+}
+
+// enterAttribute applies the exemption of key, if it has one, and returns the value
+// that s.exemptSince is set to again after the attribute.
+func (s *scanner) enterAttribute(key []byte) (outerExemptSince uint64) {
+	outerExemptSince = s.exemptSince
+	if exemptKeys := s.matcher.rules.ExemptKeys; len(exemptKeys) > 0 && slices.Contains(exemptKeys, string(key)) {
+		version, isKnown := s.matcher.history.ExemptSince[string(key)]
+		if !isKnown {
+			version = math.MaxUint64
+		}
+		if s.exemptSince == 0 || version < s.exemptSince {
+			s.exemptSince = version
+		}
+	}
+	return outerExemptSince
+}

@@ -1,0 +1,123 @@
+package subject_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"html"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/torvik/tombline/internal/records/subject"
+)
+
+// sampleIDs has one value that needs its key, then distinctive ones.
+var sampleIDs = []string{"48213007", "r-1000050", "usr_9f3a71c2", "7c9e6679-7425-40de-944b-e07fc1f90ae7"}
+
+func isErasedFromText(t testingT, matcher *subject.Matcher, key, value, text string) bool {
+	t.Helper()
+	digest, err := matcher.DigestLookup(key, value)
+	if err != nil {
+		t.Fatalf("DigestLookup(%q, %q): %v", key, value, err)
+	}
+	return slices.Contains(findTextSubjects(matcher, text), digest)
+}
+
+func TestEachFormat(t *testing.T) {
+	matcher := newMatcher(t)
+	check := func(formats, values []string, expected bool) {
+		for _, format := range formats {
+			for _, value := range values {
+				if text := strings.ReplaceAll(format, "$V", value); isErasedFromText(t, matcher, "user.id", value, text) != expected {
+					t.Errorf("match of %q = %t, expected %t", text, !expected, expected)
+				}
+			}
+		}
+	}
+	check(keyedFormats, sampleIDs, true)
+	check(keylessFormats, slices.Concat(sampleIDs[1:], []string{"Ada+1@example.com", "åsa@example.no"}), true)
+	check(slices.Concat(keylessFormats, unrelatedFormats), sampleIDs[:1], false)
+}
+
+func TestTokenBoundaries(t *testing.T) {
+	matcher := newMatcher(t)
+	for _, test := range []struct {
+		value           string
+		matches, misses []string
+	}{
+		{"r-1000050", []string{"/a/$V.png", "rider.$V.trips", "to+$V+now", "--$V", "r-\x1b[1;36m1000050\x1b[0m", "r%2D1000050", "@$V"}, []string{"$V.2", "$V@a", "a-$V", "$V%30", "R-1000050", "é$V"}},
+		{"ada@example.com", []string{"mailto:$V?a", "ADA@EXAMPLE.COM", "ada%40example.com", "...$V"}, []string{"b.$V", "b+$V", "o'$V", "å$V", "$V.au", "$V-a.b"}},
+		{"o'brien@example.com", []string{"to <$V>"}, nil},
+		{"7c9e6679-7425-40de-944b-e07fc1f90ae7", []string{"{7C9E6679-7425-40DE-944B-E07FC1F90AE7}", "topic user-$V-events"}, []string{"$V0", "0$V"}},
+		{"00000000-0000-4000-8000-000001000370", []string{"for $V"}, nil},
+		{"auth0|5f7c8ec7c33c", []string{"sub $V", "lock:$V:1"}, []string{"google|5f7c8ec7c33c"}},
+		{"urn:rider:482130", []string{"for $V."}, []string{"urn:driver:482130"}},
+		{"ada.l1815", []string{"for $V."}, []string{"b.$V"}},
+		{"r-10005", []string{"user_id=$V"}, []string{"for $V"}},
+		{"rider-abc-123", []string{"user_id=$V"}, []string{"for $V"}},
+		{"48213007", []string{"user_id=$VL", "user_id: $Vn", "user_id=$V.0", "user_id:4.8213007e+07", "UserID:0x2dfac0f", "/users/$V.json", "paid by user $V."}, []string{"user_id=$Vms", "user_id=-$V", "user_id=0$V"}},
+	} {
+		for index, format := range slices.Concat(test.matches, test.misses) {
+			if text, expected := strings.ReplaceAll(format, "$V", test.value), index < len(test.matches); isErasedFromText(t, matcher, "user.id", test.value, text) != expected {
+				t.Errorf("match of %q in %q = %t, expected %t", test.value, text, !expected, expected)
+			}
+		}
+	}
+}
+
+// encoders are what pipelines do to a log line.
+var encoders = []func(string) string{
+	func(text string) string {
+		encoded, _ := json.Marshal(map[string]string{"log": text})
+		return string(encoded)
+	},
+	strconv.Quote, url.PathEscape, html.EscapeString,
+	strings.NewReplacer(`\`, `\x5C`, `"`, `\x22`, "\n", `\x0A`, "\x1b", `\x1B`).Replace,
+}
+
+func generateID(random *rand.Rand, kind int) string {
+	switch kind {
+	case 0:
+		return strconv.Itoa(1e7 + random.IntN(9e7))
+	case 1:
+		return fmt.Sprint("r-", 1e6+random.IntN(9e6))
+	case 2:
+		return fmt.Sprintf("usr_%04x%04d", random.IntN(1<<16), random.IntN(1e4))
+	}
+	return fmt.Sprintf("%08x-7425-40de-944b-%012x", random.Uint32(), random.Uint64()>>16)
+}
+
+// TestErasureRemovesOnlyItsSubject joins lines about other people, near misses and, for
+// a number, lines with that number under other keys. Half of the texts also get one line of the subject.
+func TestErasureRemovesOnlyItsSubject(t *testing.T) {
+	matcher, anyFormats := newMatcher(t), slices.Concat(keyedFormats, keylessFormats)
+	for seed := range uint64(10_000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		choose := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+		kind := random.IntN(6) % 4 * random.IntN(2)
+		value := generateID(random, kind)
+		var lines []string
+		for range 1 + random.IntN(3) {
+			other := choose(generateID(random, kind), value+"0", "1"+value, "x"+value, value+"x", value+"-2", value+"_2", value+".2", value[1:], value[:len(value)-1])
+			if kind == 0 && random.IntN(2) == 0 {
+				lines = append(lines, strings.ReplaceAll(choose(unrelatedFormats...), "$V", value))
+			} else {
+				lines = append(lines, strings.ReplaceAll(choose(anyFormats...), "$V", other))
+			}
+		}
+		expected := random.IntN(2) == 0
+		if expected {
+			lines = slices.Insert(lines, random.IntN(len(lines)+1), strings.ReplaceAll(choose(keyedFormats...), "$V", value))
+		}
+		text := strings.Join(lines, "\nINFO next entry\n")
+		for range random.IntN(4) {
+			text = encoders[random.IntN(len(encoders))](text)
+		}
+		if isErasedFromText(t, matcher, "user.id", value, text) != expected {
+			t.Errorf("seed %d: match of %s = %t, expected %t in %q", seed, value, !expected, expected, text)
+		}
+	}
+}

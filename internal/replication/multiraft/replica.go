@@ -1,0 +1,298 @@
+package multiraft
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/stores/wal"
+)
+
+const (
+	// A candidate's clock runs twice as fast for the first fastElectionTicks
+	// without a leader, so that a split vote costs at most one more second.
+	fastElectionTicks = 30
+	// maxDiskTaskCount bounds the disk queue of a follower whose disk is stalled.
+	maxDiskTaskCount = 4096
+)
+
+// replica is the state that only the loop touches.
+type replica struct {
+	*Group
+	node *raft.RawNode
+	// storage holds every entry that was given to the disk goroutine. Raft
+	// itself tracks which of them are durable.
+	storage *raft.MemoryStorage
+
+	// state is the newest hard state; queuedState is the last one that the disk
+	// goroutine was told to write.
+	state, queuedState wal.State
+	// snapshotIndex starts storage; compactedIndex follows it once the disk has.
+	snapshotIndex, compactedIndex uint64
+	lastIndex, lastTerm           uint64
+	// dispatchedIndex is the last index that was given to the apply goroutine.
+	dispatchedIndex uint64
+	// logBytes is the data in storage; backlogBytes is its part after dispatchedIndex.
+	logBytes, backlogBytes int64
+	// configurations starts with the one of the snapshot.
+	configurations []configuration
+
+	// peerNodes tells where each replica's last message came from.
+	peerNodes map[uint64]cluster.NodeID
+	// leadership is nil unless Raft is in the leader state.
+	leadership     *leadership
+	minActiveMatch uint64
+
+	tickCount, leaderlessTicks uint64
+	// diskTaskCount counts unfinished tasks; diskStallTicks, the ticks since one finished.
+	diskTaskCount, diskStallTicks int
+}
+
+func (r *replica) run() {
+	if err := runRecovering(r.runLoop); err != nil {
+		r.fail(err)
+	}
+	r.endLeadership()
+	r.mutex.Lock()
+	r.inbox = inbox{}
+	r.status.Leader, r.status.IsLeader, r.status.CaughtUp, r.status.MinActiveMatch = raft.None, false, nil, math.MaxUint64
+	r.mutex.Unlock()
+	r.changed.Notify()
+}
+
+func (r *replica) runLoop() error {
+	if err := r.checkWitnesses(); err != nil {
+		return err
+	}
+	flushTimer := time.NewTimer(0)
+	defer flushTimer.Stop()
+	r.postCommand((*replica).campaignIfOnlyVoter)
+	for {
+		select {
+		case <-r.wake:
+		case <-flushTimer.C:
+		case <-r.ctx.Done():
+			return nil
+		}
+		r.mutex.Lock()
+		box := r.inbox
+		r.inbox = inbox{}
+		r.mutex.Unlock()
+
+		for _, response := range box.responses {
+			r.deliver(response)
+		}
+		for _, received := range box.messages {
+			if err := r.receive(received); err != nil {
+				return err
+			}
+		}
+		if err := r.processReady(); err != nil {
+			return err
+		}
+		for _, command := range box.commands {
+			command(r)
+			if err := r.processReady(); err != nil {
+				return err
+			}
+		}
+		if box.hasTick {
+			r.tick()
+			if err := r.processReady(); err != nil {
+				return err
+			}
+		}
+		if r.leadership != nil {
+			if delay := r.flushProposals(false); delay > 0 {
+				flushTimer.Reset(delay)
+			}
+			r.startReadRound()
+			if err := r.processReady(); err != nil {
+				return err
+			}
+		}
+		r.publishStatus()
+	}
+}
+
+// step ignores Raft's errors, which only say that it dropped m.
+func (r *replica) step(m *raftpb.Message) { _ = r.node.Step(m) }
+
+// admit reports whether a peer's message belongs to this replica's group.
+func (r *replica) admit(received envelope) (bool, error) {
+	if received.message.GetTo() != r.config.ReplicaID || received.recoveryCount < r.state.RecoveryCount {
+		return false, nil
+	}
+	if received.recoveryCount > r.state.RecoveryCount {
+		if r.snapshotIndex > 0 {
+			return false, ErrSuperseded
+		}
+		r.state.RecoveryCount = received.recoveryCount
+	}
+	r.peerNodes[received.message.GetFrom()] = received.node
+	return true, nil
+}
+
+func (r *replica) receive(received envelope) error {
+	if isAdmitted, err := r.admit(received); !isAdmitted {
+		return err
+	}
+	m := received.message
+	switch m.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if r.snapshotIndex == 0 {
+			return nil
+		}
+	case raftpb.MsgHeartbeat:
+		// A heartbeat's commit index is at most what this replica has acknowledged.
+		if m.GetTerm() >= r.state.Term && m.GetCommit() > r.lastIndex {
+			return fmt.Errorf("%w: last index is %d, but %d was acknowledged", ErrLogLost, r.lastIndex, m.GetCommit())
+		}
+	case raftpb.MsgApp:
+		if err := r.checkAppend(m); err != nil {
+			return err
+		}
+		isBacklogged := r.backlogBytes > maxBacklogBytes && r.dispatchedIndex < r.state.Commit
+		if isBacklogged || r.diskTaskCount > maxDiskTaskCount {
+			return nil
+		}
+	}
+	if r.leadership != nil {
+		r.leadership.getFollower(m.GetFrom()).heardTick = r.tickCount
+	}
+	r.step(m)
+	return nil
+}
+
+// deliver steps m if it is for this replica, and sends it otherwise.
+func (r *replica) deliver(m *raftpb.Message) {
+	if m.GetTo() == r.config.ReplicaID {
+		r.step(m)
+	} else {
+		r.send(m)
+	}
+}
+
+func (r *replica) resolveNode(replicaID uint64) (cluster.NodeID, bool) {
+	if node, ok := r.config.ResolveNode(replicaID); ok {
+		return node, true
+	}
+	node, ok := r.peerNodes[replicaID]
+	return node, ok
+}
+
+func (r *replica) send(m *raftpb.Message) {
+	node, ok := r.resolveNode(m.GetTo())
+	sent := envelope{groupID: r.config.GroupID, recoveryCount: r.state.RecoveryCount, message: m}
+	if parts := sent.encodeParts(); ok && r.host.transport.Send(transport.To(node), messageChannel, parts[0], parts[1:]...) {
+		r.host.metrics.messages.Inc()
+	} else {
+		r.node.ReportUnreachable(m.GetTo())
+	}
+}
+
+func (r *replica) campaign() {
+	if slices.Contains(r.getConfiguration().GetVoters(), r.config.ReplicaID) {
+		_ = r.node.Campaign() // Stepping MsgHup returns no error.
+	}
+}
+
+func (r *replica) campaignIfOnlyVoter() {
+	if len(r.getConfiguration().GetVoters()) == 1 && r.node.BasicStatus().RaftState == raft.StateFollower {
+		r.campaign()
+	}
+}
+
+func (r *replica) tick() {
+	r.tickCount++
+	if r.diskTaskCount > 0 {
+		r.diskStallTicks++
+	} else if r.state != r.queuedState {
+		r.queueDiskTask(diskTask{writesState: true})
+	}
+	basic := r.node.BasicStatus()
+	if r.leaderlessTicks++; basic.Lead != raft.None {
+		r.leaderlessTicks = 0
+	}
+	switch basic.RaftState {
+	case raft.StateLeader:
+		r.tickLeader()
+	case raft.StateCandidate, raft.StatePreCandidate:
+		if r.diskStallTicks > 1 {
+			return // The candidate's own vote is not durable yet; a new term would discard it.
+		}
+		if r.leaderlessTicks < fastElectionTicks {
+			r.node.Tick()
+		}
+	case raft.StateFollower:
+		r.campaignIfOnlyVoter()
+	}
+	r.node.Tick()
+}
+
+// processReady carries out Raft's output until there is none.
+func (r *replica) processReady() error {
+	for r.node.HasReady() {
+		ready := r.node.Ready()
+		if !raft.IsEmptyHardState(ready.HardState) {
+			r.state.Term, r.state.Vote, r.state.Commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
+		}
+		r.updateLeadership()
+		// Appends leave before the local write starts, and run in parallel with it.
+		for _, m := range ready.Messages {
+			var err error
+			switch m.GetType() {
+			case raftpb.MsgStorageAppend:
+				err = r.dispatchAppend(m)
+			case raftpb.MsgStorageApply:
+				err = r.dispatchApply(m)
+			case raftpb.MsgSnap:
+				r.sendSnapshot(m)
+			case raftpb.MsgApp:
+				r.sendAppend(m)
+			default:
+				r.send(m)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		for _, read := range ready.ReadStates {
+			r.finishReadRound(read)
+		}
+	}
+	return nil
+}
+
+func (r *replica) publishStatus() {
+	basic, members := r.node.BasicStatus(), r.getConfiguration()
+	var buffer [8]uint64
+	caughtUp := r.measureProgress(buffer[:0])
+
+	r.mutex.Lock()
+	s := &r.status
+	isLeaderChanged := s.Leader != basic.Lead
+	isChanged := isLeaderChanged || s.Term != r.state.Term || s.Compacted != r.compactedIndex ||
+		!slices.Equal(s.Voters, members.Voters) || !slices.Equal(s.Learners, members.Learners)
+	if !slices.Equal(s.CaughtUp, caughtUp) {
+		s.CaughtUp, isChanged = append([]uint64(nil), caughtUp...), true
+	}
+	s.Term, s.Leader, s.IsLeader, s.RecoveryCount = r.state.Term, basic.Lead, r.leadership != nil, r.state.RecoveryCount
+	s.Compacted, s.LastIndex, s.LastTerm, s.LogBytes = r.compactedIndex, r.lastIndex, r.lastTerm, r.logBytes
+	s.Voters, s.Learners, s.MinActiveMatch = members.Voters, members.Learners, r.minActiveMatch
+	r.proposals.backlogBytes, r.proposals.backlogCount = r.backlogBytes, int(r.lastIndex-r.dispatchedIndex)
+	r.mutex.Unlock()
+
+	if isLeaderChanged {
+		r.logger.Info("Raft leader changed", "leader", basic.Lead, "term", r.state.Term)
+	}
+	if isChanged {
+		r.changed.Notify()
+	}
+}

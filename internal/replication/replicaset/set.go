@@ -1,0 +1,271 @@
+// Package replicaset runs the replicas of one kind that the cluster map assigns
+// to this node. A directory is created only for a registered epoch and is
+// reported as destroyed only after it is durably gone (I6).
+package replicaset
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+)
+
+// retryInterval is the delay before a failed open or removal is tried again.
+const retryInterval = 5 * time.Second
+
+// Instance is a running replica.
+type Instance interface {
+	// IsOutdated reports whether the replica must be reopened to follow partition.
+	IsOutdated(partition *cluster.Partition) bool
+	Consumer
+	Close() error
+}
+
+// Config describes one kind of replica.
+type Config[T Instance] struct {
+	// Directory holds one directory for each replica.
+	Directory string
+	// List returns the replicas of this kind in partition.
+	List func(partition *cluster.Partition) []cluster.Replica
+	Open func(partition *cluster.Partition, replica cluster.Replica, directory string) (T, error)
+	// Destroy, if set, deletes what a replica keeps outside its directory.
+	Destroy func(epoch cluster.Epoch) error
+	// ReportSoon asks for an early heartbeat.
+	ReportSoon func()
+}
+
+type key struct {
+	partition cluster.PartitionID
+	epoch     cluster.Epoch
+}
+
+const directoryNameFormat = "%d-%d"
+
+func parseDirectoryName(name string) (replicaKey key, isReplica bool) {
+	_, err := fmt.Sscanf(name, directoryNameFormat, &replicaKey.partition, &replicaKey.epoch)
+	return replicaKey, err == nil
+}
+
+// ListEpochs returns the epochs of the replicas in directory, which need not exist.
+// A Set deletes those that its map lacks, so the controller checks them when the node joins.
+func ListEpochs(filesystem vfs.FS, directory string) (epochs []cluster.Epoch, err error) {
+	names, err := filesystem.List(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("list %s: %w", directory, err)
+	}
+	for _, name := range names {
+		if replicaKey, isReplica := parseDirectoryName(name); isReplica {
+			epochs = append(epochs, replicaKey.epoch)
+		}
+	}
+	return epochs, nil
+}
+
+// Set is the running replicas of one kind.
+type Set[T Instance] struct {
+	env    platform.Env
+	view   cluster.View
+	config Config[T]
+	cancel context.CancelFunc
+	done   chan struct{}
+
+	// Only reconcile and Close write the fields below.
+	mutex     sync.RWMutex
+	instances map[key]T
+	// inactive describes the assigned replicas that are destroyed or failed to open.
+	inactive []cluster.ReplicaReport
+}
+
+// Start opens the replicas of the current map and then follows view.
+func Start[T Instance](env platform.Env, view cluster.View, config Config[T]) (*Set[T], error) {
+	if err := platform.CreateDirectory(env.FS, config.Directory); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Set[T]{env: env, view: view, config: config, cancel: cancel, done: make(chan struct{}), instances: map[key]T{}}
+	changed := view.MapChanged()
+	err := s.reconcile()
+	go func() {
+		defer close(s.done)
+		for {
+			var retry <-chan time.Time
+			if err != nil {
+				env.Logger.Error("replicas do not match the cluster map", "error", err)
+				retry = time.After(retryInterval)
+			}
+			select {
+			case <-ctx.Done():
+				return
+			case <-changed:
+			case <-retry:
+			}
+			changed = view.MapChanged()
+			err = s.reconcile()
+		}
+	}()
+	return s, nil
+}
+
+// Close stops every replica.
+func (s *Set[T]) Close() error {
+	s.cancel()
+	<-s.done
+	var errs []error
+	for replicaKey := range maps.Clone(s.instances) {
+		errs = append(errs, s.stop(replicaKey))
+	}
+	return errors.Join(errs...)
+}
+
+// Find returns the running replica of partition.
+func (s *Set[T]) Find(partition cluster.PartitionID) (instance T, found bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for replicaKey, candidate := range s.instances {
+		if replicaKey.partition == partition {
+			return candidate, true
+		}
+	}
+	return instance, false
+}
+
+// List returns the running replicas.
+func (s *Set[T]) List() []T {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Collect(maps.Values(s.instances))
+}
+
+// Acknowledge implements Consumer for the running replicas.
+func (s *Set[T]) Acknowledge() (acknowledgements []cluster.Acknowledgement) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, instance := range s.instances {
+		acknowledgements = append(acknowledgements, instance.Acknowledge()...)
+	}
+	return acknowledgements
+}
+
+// AddToReport adds every assigned replica to report.
+func (s *Set[T]) AddToReport(report *cluster.Report) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	report.Replicas = append(report.Replicas, s.inactive...)
+	for _, instance := range s.instances {
+		instance.AddToReport(report)
+	}
+}
+
+func (s *Set[T]) stop(replicaKey key) error {
+	s.mutex.Lock()
+	instance := s.instances[replicaKey]
+	delete(s.instances, replicaKey)
+	s.mutex.Unlock()
+	return instance.Close()
+}
+
+func (s *Set[T]) getDirectory(replicaKey key) string {
+	return s.env.FS.PathJoin(s.config.Directory, fmt.Sprintf(directoryNameFormat, replicaKey.partition, replicaKey.epoch))
+}
+
+// reconcile stops, destroys and opens replicas, in that order, to match the map.
+func (s *Set[T]) reconcile() error {
+	clusterMap := s.view.Map()
+	assigned := map[key]cluster.Replica{}
+	var destroying []key
+	for index := range clusterMap.Partitions {
+		partition := &clusterMap.Partitions[index]
+		for _, replica := range s.config.List(partition) {
+			switch {
+			case replica.Node != s.view.LocalID():
+			case replica.State == cluster.ReplicaDestroying:
+				destroying = append(destroying, key{partition.ID, replica.Epoch})
+			default:
+				assigned[key{partition.ID, replica.Epoch}] = replica
+			}
+		}
+	}
+
+	var errs []error
+	for replicaKey, instance := range maps.Clone(s.instances) {
+		if _, found := assigned[replicaKey]; !found || instance.IsOutdated(clusterMap.FindPartition(replicaKey.partition)) {
+			errs = append(errs, s.stop(replicaKey))
+		}
+	}
+
+	var inactive []cluster.ReplicaReport
+	if err := s.destroyUnassigned(assigned, len(destroying) > 0); err != nil {
+		errs = append(errs, err)
+	} else {
+		for _, replicaKey := range destroying {
+			inactive = append(inactive, cluster.ReplicaReport{Partition: replicaKey.partition, Epoch: replicaKey.epoch, Destroyed: true})
+		}
+	}
+
+	for replicaKey, replica := range assigned {
+		if _, running := s.instances[replicaKey]; running {
+			continue
+		}
+		instance, err := s.config.Open(clusterMap.FindPartition(replicaKey.partition), replica, s.getDirectory(replicaKey))
+		if err != nil {
+			errs = append(errs, fmt.Errorf("open %s: %w", s.getDirectory(replicaKey), err))
+			// A full disk passes and the files are intact. A failure would have the replica
+			// destroyed, which can leave a log with two voters.
+			if ClassifyError(err) != CauseDiskFull {
+				inactive = append(inactive, cluster.ReplicaReport{Partition: replicaKey.partition, Epoch: replicaKey.epoch, Failure: err.Error()})
+			}
+			continue
+		}
+		s.mutex.Lock()
+		s.instances[replicaKey] = instance
+		s.mutex.Unlock()
+	}
+
+	s.mutex.Lock()
+	s.inactive = inactive
+	s.mutex.Unlock()
+	s.config.ReportSoon()
+	return errors.Join(errs...)
+}
+
+// destroyUnassigned removes the directory of each replica that is not in
+// assigned. mustSync also makes the removals of an earlier process durable.
+func (s *Set[T]) destroyUnassigned(assigned map[key]cluster.Replica, mustSync bool) error {
+	names, err := s.env.FS.List(s.config.Directory)
+	if err != nil {
+		return fmt.Errorf("list %s: %w", s.config.Directory, err)
+	}
+	for _, name := range names {
+		replicaKey, isReplica := parseDirectoryName(name)
+		if !isReplica {
+			continue
+		}
+		if _, found := assigned[replicaKey]; found {
+			continue
+		}
+		if s.config.Destroy != nil {
+			if err := s.config.Destroy(replicaKey.epoch); err != nil {
+				return err
+			}
+		}
+		directory := s.env.FS.PathJoin(s.config.Directory, name)
+		if err := platform.RemoveDirectory(s.env.FS, directory); err != nil {
+			return err
+		}
+		s.env.Logger.Info("destroyed replica", slog.String("directory", directory))
+	}
+	if mustSync {
+		return platform.SyncDirectory(s.env.FS, s.config.Directory)
+	}
+	return nil
+}

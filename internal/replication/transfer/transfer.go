@@ -1,0 +1,241 @@
+// Package transfer copies segments between the stores of one partition on
+// different nodes: from spill to storage, to a new replica, for repair, and
+// from the replica that has merged them. The receiver names its floor and the donor
+// scrubs to it before sending (I7).
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"golang.org/x/time/rate"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/stores/store"
+)
+
+type describeRequest struct {
+	Partition cluster.PartitionID `json:"partition"`
+}
+
+// Description is the state of the store of a donor, which holds (Start, Through].
+type Description struct {
+	Start   uint64 `json:"start"`
+	Through uint64 `json:"through"`
+	// Floor is covered by everything that the donor holds or will receive.
+	Floor watermark.Stamp `json:"floor"`
+	// Corrupt is store.Status.Corrupt.
+	Corrupt []store.Range `json:"corrupt,omitempty"`
+}
+
+// FindCorrupt returns the corrupt range that contains offset.
+func (d *Description) FindCorrupt(offset uint64) (store.Range, bool) {
+	for _, corrupt := range d.Corrupt {
+		if corrupt.Contains(offset) {
+			return corrupt, true
+		}
+	}
+	return store.Range{}, false
+}
+
+// listIntact returns the parts of offsets that the donor holds and has not found corrupt.
+func (d *Description) listIntact(offsets store.Range) (parts []store.Range) {
+	after := max(offsets.After, d.Start)
+	addThrough := func(through uint64) {
+		if through = min(through, offsets.Through); after < through {
+			parts = append(parts, store.Range{After: after, Through: through})
+		}
+	}
+	for _, corrupt := range d.Corrupt {
+		addThrough(corrupt.After)
+		after = max(after, corrupt.Through)
+	}
+	addThrough(d.Through)
+	return parts
+}
+
+type fetchRequest struct {
+	Partition cluster.PartitionID `json:"partition"`
+	Range     store.Range         `json:"range"`
+	Minimum   watermark.Stamp     `json:"minimum"`
+	// IsSalvage selects store.Store.SendReadable.
+	IsSalvage bool `json:"is_salvage,omitempty"`
+}
+
+type mergeRequest struct {
+	Partition cluster.PartitionID `json:"partition"`
+	First     store.Range         `json:"first"`
+	Through   uint64              `json:"through"`
+}
+
+// Kind is a kind of store that can donate segments.
+type Kind struct {
+	name     string
+	describe transport.Method[describeRequest, Description]
+	fetch    transport.StreamMethod[fetchRequest]
+	merge    transport.Method[mergeRequest, store.Range]
+}
+
+func newKind(name string) Kind {
+	return Kind{
+		name:     name,
+		describe: transport.NewMethod[describeRequest, Description](name + ".describe"),
+		fetch:    transport.NewStreamMethod[fetchRequest](name + ".fetch"),
+		merge:    transport.NewMethod[mergeRequest, store.Range](name + ".wait_for_merge"),
+	}
+}
+
+// The kinds.
+var (
+	Spill   = newKind("spill")
+	Storage = newKind("storage")
+)
+
+// Serve donates the segments of the stores that find returns.
+func (k Kind) Serve(t *transport.Transport, find func(cluster.PartitionID) (*store.Store, error)) {
+	k.describe.Handle(t, func(_ context.Context, _ cluster.NodeID, request *describeRequest) (*Description, error) {
+		source, err := find(request.Partition)
+		if err != nil {
+			return nil, err
+		}
+		sourceStatus := source.Status()
+		return &Description{Start: sourceStatus.Start, Through: sourceStatus.Through, Floor: source.Floor(), Corrupt: sourceStatus.Corrupt}, nil
+	})
+	k.merge.Handle(t, func(ctx context.Context, _ cluster.NodeID, request *mergeRequest) (*store.Range, error) {
+		source, err := find(request.Partition)
+		if err != nil {
+			return nil, err
+		}
+		merged, err := source.WaitForMerge(ctx, request.First, request.Through)
+		return &merged, err
+	})
+	k.fetch.Handle(t, func(ctx context.Context, _ cluster.NodeID, request *fetchRequest, destination io.Writer) error {
+		source, err := find(request.Partition)
+		if err != nil {
+			return err
+		}
+		if request.IsSalvage {
+			return source.SendReadable(ctx, destination, request.Range, request.Minimum)
+		}
+		return source.Send(ctx, destination, request.Range, request.Minimum)
+	})
+}
+
+// Donor is a store on another node, or another store on this one.
+type Donor struct {
+	Transport *transport.Transport
+	Kind      Kind
+	Node      cluster.NodeID
+	Partition cluster.PartitionID
+	// Limiter, if set, limits the bytes per second. Its burst is LimiterBurstBytes.
+	Limiter *rate.Limiter
+}
+
+// LimiterBurstBytes is the largest read from a donor with a Limiter.
+const LimiterBurstBytes = 1 << 20
+
+// LimitStream returns stream, slowed to the bytes per second of limiter unless that is nil.
+func LimitStream(ctx context.Context, stream io.ReadCloser, limiter *rate.Limiter) io.ReadCloser {
+	if limiter == nil {
+		return stream
+	}
+	return limitedStream{ReadCloser: stream, ctx: ctx, limiter: limiter}
+}
+
+type limitedStream struct {
+	io.ReadCloser
+	ctx     context.Context
+	limiter *rate.Limiter
+}
+
+func (s limitedStream) Read(buffer []byte) (int, error) {
+	byteCount, err := s.ReadCloser.Read(buffer[:min(len(buffer), LimiterBurstBytes)])
+	if err != nil {
+		return byteCount, err
+	}
+	return byteCount, s.limiter.WaitN(s.ctx, byteCount)
+}
+
+// ListDonors returns a donor for each of replicas that is active and not on this node.
+func (k Kind) ListDonors(t *transport.Transport, partition cluster.PartitionID, replicas []cluster.Replica) []Donor {
+	var donors []Donor
+	for _, replica := range replicas {
+		if replica.State == cluster.ReplicaActive && replica.Node != t.LocalID() {
+			donors = append(donors, Donor{Transport: t, Kind: k, Node: replica.Node, Partition: partition})
+		}
+	}
+	return donors
+}
+
+// WaitForMerge implements store.MergePeer.
+func (d Donor) WaitForMerge(ctx context.Context, first store.Range, through uint64) (store.Range, error) {
+	merged, err := d.Kind.merge.Call(transport.WithFailover(ctx), d.Transport, transport.To(d.Node), &mergeRequest{Partition: d.Partition, First: first, Through: through})
+	if err != nil {
+		return store.Range{}, err
+	}
+	return *merged, nil
+}
+
+// Open returns the stream of the segment of d that starts offsets, scrubbed to minimum.
+func (d Donor) Open(ctx context.Context, offsets store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
+	return d.openStream(ctx, fetchRequest{Partition: d.Partition, Range: offsets, Minimum: minimum})
+}
+
+// openReadable returns the stream of store.Chain.SendReadable on d.
+func (d Donor) openReadable(ctx context.Context, offsets store.Range, minimum watermark.Stamp) (io.ReadCloser, error) {
+	return d.openStream(ctx, fetchRequest{Partition: d.Partition, Range: offsets, Minimum: minimum, IsSalvage: true})
+}
+
+func (d Donor) openStream(ctx context.Context, request fetchRequest) (io.ReadCloser, error) {
+	stream, err := d.Kind.fetch.Open(ctx, d.Transport, transport.To(d.Node), &request)
+	if err != nil {
+		return nil, err
+	}
+	return LimitStream(ctx, stream, d.Limiter), nil
+}
+
+// CopyNext appends the next segment of d to destination. The segment ends at or
+// before through and is scrubbed to minimum and to the floor of destination.
+func (d Donor) CopyNext(ctx context.Context, destination *store.Store, through uint64, minimum watermark.Stamp) error {
+	offsets := store.Range{After: destination.Status().Through, Through: through}
+	stream, err := d.Open(ctx, offsets, minimum.Max(destination.Floor()))
+	if err == nil {
+		defer stream.Close()
+		err = destination.Receive(ctx, stream)
+	}
+	if err != nil {
+		return fmt.Errorf("copy partition %d after offset %d from the %s of node %s: %w", d.Partition, offsets.After, d.Kind.name, d.Node, err)
+	}
+	return nil
+}
+
+// Describe returns the state of the store of d.
+func (d Donor) Describe(ctx context.Context) (*Description, error) {
+	return d.Kind.describe.Call(ctx, d.Transport, transport.To(d.Node), &describeRequest{Partition: d.Partition})
+}
+
+// Follow makes one step towards the content of d, a store of the same kind as
+// destination: it skips what d has dropped and copies at most one segment. Offsets through
+// maxSkippedOffset that are corrupt on d become a gap, which the Repairer of destination fills.
+// It returns the description of d from before the step.
+func (d Donor) Follow(ctx context.Context, destination *store.Store, minimum watermark.Stamp, maxSkippedOffset uint64) (*Description, error) {
+	description, err := d.Describe(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if description.Start > destination.Status().Through {
+		if err := destination.DropThrough(description.Start); err != nil {
+			return nil, err
+		}
+	}
+	through := destination.Status().Through
+	if corrupt, isCorrupt := description.FindCorrupt(through + 1); isCorrupt && through < maxSkippedOffset {
+		err = destination.SkipThrough(ctx, min(corrupt.Through, maxSkippedOffset))
+	} else if description.Through > through {
+		err = d.CopyNext(ctx, destination, description.Through, minimum)
+	}
+	return description, err
+}

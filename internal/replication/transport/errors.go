@@ -1,0 +1,75 @@
+package transport
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/torvik/tombline/internal/base/status"
+)
+
+var (
+	errClosed    = errors.New("the transport is closed")
+	errIdle      = errors.New("the connection was idle")
+	errSilent    = errors.New("the peer does not answer pings")
+	errOtherNode = errors.New("another node answers")
+	errProtocol  = errors.New("protocol violation")
+)
+
+// unreachableError is a status.Unavailable that no handler returned.
+type unreachableError struct {
+	cause error
+	// wasSent is set if the request may have left this node.
+	wasSent bool
+}
+
+func (e unreachableError) Error() string { return e.cause.Error() }
+func (e unreachableError) Unwrap() error { return e.cause }
+
+func newUnreachableError(target Target, cause error) unreachableError {
+	return unreachableError{cause: status.Errorf(status.Unavailable, "node %s is unreachable: %v", target, cause)}
+}
+
+// newAbandonedErrorLocked returns the error of the pending calls of c.
+func (c *connection) newAbandonedErrorLocked(cause error) error {
+	err := newUnreachableError(c.route.target, cause)
+	err.wasSent = c.monitor.isEstablished
+	return err
+}
+
+func newUnknownMethodError(target Target, name string) error {
+	return newUnreachableError(target, fmt.Errorf("it does not serve method %s", name))
+}
+
+// IsUnreachable reports whether a call failed without an answer from its
+// handler: the callee is down, paused or cut off, has another ID, or does not
+// serve the method. Such an error has the code status.Unavailable.
+func IsUnreachable(err error) bool {
+	_, ok := errors.AsType[unreachableError](err)
+	return ok
+}
+
+// IsOutcomeUnknown reports whether err is that of an unreachable callee whose
+// handler may have run, or may still run.
+func IsOutcomeUnknown(err error) bool {
+	unreachable, _ := errors.AsType[unreachableError](err)
+	return unreachable.wasSent
+}
+
+// newContextError returns a status.Unavailable that also wraps contextError.
+func newContextError(target Target, name string, contextError error) error {
+	return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "call %s on node %s", name, target), contextError)
+}
+
+func encodeError(err error) []byte {
+	encoded, _ := json.Marshal(status.FromError(err)) // A status.Error holds only strings and a number.
+	return encoded
+}
+
+func decodeError(encoded []byte) error {
+	decoded := new(status.Error)
+	if err := json.Unmarshal(encoded, decoded); err != nil {
+		return status.Errorf(status.Unavailable, "decode the error of a peer: %v", err)
+	}
+	return decoded
+}

@@ -1,0 +1,165 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/bufferpool"
+	"github.com/torvik/tombline/internal/base/cluster"
+)
+
+const (
+	protocolVersion = 2
+	headerBytes     = 13
+
+	// MaxPayloadBytes bounds an encoded request, response or message. It leaves
+	// room for an incompressible OTLP request of 64 MiB.
+	MaxPayloadBytes = 96 << 20
+	// maxChunkBytes bounds a data frame, so that streams take turns on a connection.
+	maxChunkBytes = 128 << 10
+	maxHelloBytes = 4 << 10
+)
+
+// frameKind values are part of the wire format.
+type frameKind uint8
+
+const (
+	frameHello frameKind = iota + 1
+	framePing
+	framePong
+	frameMessage
+	frameRequest
+	frameCancel
+	frameCredit
+	frameData
+	frameResponse
+	frameError
+	frameUnknownMethod
+)
+
+// trafficClass values are part of the wire format.
+type trafficClass uint8
+
+const (
+	classCalls trafficClass = iota
+	// classBulk carries streams and large requests.
+	classBulk
+	classMessages
+)
+
+type frameHeader struct {
+	length int
+	kind   frameKind
+	// id identifies a call or a stream within its connection.
+	id uint64
+}
+
+// frame is a queued outgoing frame.
+type frame struct {
+	kind    frameKind
+	id      uint64
+	payload []byte
+	// buffer, if not nil, backs payload and is released after the write.
+	buffer *bufferpool.Buffer
+	// tail continues payload in a frame that is being sent.
+	tail [][]byte
+}
+
+func (f *frame) countPayloadBytes() int {
+	byteCount := len(f.payload)
+	for _, part := range f.tail {
+		byteCount += len(part)
+	}
+	return byteCount
+}
+
+func appendHeader(dst []byte, f *frame) []byte {
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(f.countPayloadBytes()))
+	dst = append(dst, byte(f.kind))
+	return binary.LittleEndian.AppendUint64(dst, f.id)
+}
+
+// readHeader reads a header into scratch and checks its length against its kind.
+func readHeader(reader io.Reader, scratch *[headerBytes]byte) (frameHeader, error) {
+	if _, err := io.ReadFull(reader, scratch[:]); err != nil {
+		return frameHeader{}, err
+	}
+	length, kind := binary.LittleEndian.Uint32(scratch[:]), frameKind(scratch[4])
+	var maxLength uint32
+	switch kind {
+	case framePing, framePong, frameCancel, frameUnknownMethod:
+	case frameCredit:
+		maxLength = 4
+	case frameHello:
+		maxLength = maxHelloBytes
+	case frameData:
+		maxLength = maxChunkBytes
+	case frameMessage, frameRequest, frameResponse, frameError:
+		maxLength = MaxPayloadBytes
+	default:
+		return frameHeader{}, fmt.Errorf("%w: unknown frame kind %d", errProtocol, kind)
+	}
+	if length > maxLength {
+		return frameHeader{}, fmt.Errorf("%w: frame of kind %d has length %d, maximum %d", errProtocol, kind, length, maxLength)
+	}
+	return frameHeader{length: int(length), kind: kind, id: binary.LittleEndian.Uint64(scratch[5:])}, nil
+}
+
+var errOtherRelease = fmt.Errorf("%w: the peer runs another release; stop every node and start all with one binary", errProtocol)
+
+// hello is the first frame in each direction.
+type hello struct {
+	class   trafficClass
+	id      cluster.NodeID
+	address string
+	channel string
+}
+
+func encodeHello(h hello) []byte {
+	encoded := binary.LittleEndian.AppendUint64([]byte{protocolVersion, byte(h.class)}, uint64(h.id))
+	return appendString(appendString(encoded, h.address), h.channel)
+}
+
+func decodeHello(data []byte) (hello, error) {
+	if len(data) > 0 && data[0] != protocolVersion {
+		return hello{}, fmt.Errorf("%w: it has version %d, expected %d", errOtherRelease, data[0], protocolVersion)
+	}
+	if len(data) < 10 || trafficClass(data[1]) > classMessages {
+		return hello{}, fmt.Errorf("%w: hello frame is malformed", errProtocol)
+	}
+	address, rest, err := cutString(data[10:])
+	if err != nil {
+		return hello{}, err
+	}
+	channel, _, err := cutString(rest)
+	id := cluster.NodeID(binary.LittleEndian.Uint64(data[2:]))
+	return hello{class: trafficClass(data[1]), id: id, address: string(address), channel: string(channel)}, err
+}
+
+// appendRequestPrefix starts the payload of a request. A timeout of 0 is none.
+func appendRequestPrefix(dst []byte, timeout time.Duration, name string) []byte {
+	return appendString(binary.LittleEndian.AppendUint64(dst, uint64(timeout)), name)
+}
+
+func decodeRequest(payload []byte) (timeout time.Duration, name, body []byte, err error) {
+	if len(payload) < 8 {
+		return 0, nil, nil, fmt.Errorf("%w: request of %d bytes has no timeout", errProtocol, len(payload))
+	}
+	name, body, err = cutString(payload[8:])
+	return time.Duration(binary.LittleEndian.Uint64(payload)), name, body, err
+}
+
+func appendString(dst []byte, value string) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(value))), value...)
+}
+
+func cutString(data []byte) (value, rest []byte, err error) {
+	length, prefixLength := binary.Uvarint(data)
+	if prefixLength <= 0 || length > uint64(len(data)-prefixLength) {
+		return nil, nil, fmt.Errorf("%w: truncated string", errProtocol)
+	}
+	data = data[prefixLength:]
+	return data[:length], data[length:], nil
+}

@@ -1,0 +1,53 @@
+package audit
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/replication/control"
+)
+
+const (
+	// KeyPrefix starts every key of this package in the control group.
+	KeyPrefix = "a/"
+	// renumberedKeyPrefix is followed by the SHA-256 of an event of a backup that has another sequence here.
+	renumberedKeyPrefix = "a/renumbered/"
+)
+
+// ScanBackup visits every event, oldest first.
+func ScanBackup(reader control.Reader, visit func(control.Pair) error) error {
+	return control.ScanPrefix(reader, eventKeyPrefix, visit)
+}
+
+// MergeBackup appends the events of pairs that the log lacks, with their times.
+// They keep their sequences unless the log has used those for other events.
+func MergeBackup(tx *control.Tx, pairs []control.Pair) error {
+	for _, pair := range pairs {
+		if err := mergeEvent(tx, pair); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func mergeEvent(tx *control.Tx, pair control.Pair) error {
+	current, isUsed, err := tx.Get(pair.Key)
+	if err != nil || bytes.Equal(current, pair.Value) {
+		return err
+	}
+	if isUsed {
+		digest := sha256.Sum256(pair.Value)
+		key := append([]byte(renumberedKeyPrefix), digest[:]...)
+		if _, found, err := tx.Get(key); err != nil || found {
+			return err
+		}
+		tx.Set(key, nil)
+	}
+	var event Event
+	if err := json.Unmarshal(pair.Value, &event); err != nil {
+		return status.Errorf(status.InvalidArgument, "decode an audit event of the backup: %v", err)
+	}
+	return appendEvent(tx, event)
+}

@@ -1,0 +1,59 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/torvik/tombline/internal/base/layout"
+)
+
+const (
+	// Links are kept longer than the horizon by this share of it, and at least by minLinkSlack.
+	linkSlackDivisor = 12
+	minLinkSlack     = 5 * time.Second
+	// roundTimeout is how long a window that is due to close waits for the registered round.
+	roundTimeout = 5 * time.Minute
+)
+
+// PlanStep returns the next step towards a layout that is repaired and has nothing overdue, or nil. It
+// calls getExportRound, which returns the lowest Layout.Committed at the start of a live export, only if links are due to expire.
+func PlanStep(input Input, getExportRound func() layout.Round) *Delta {
+	d := newDraft(input.Layout)
+	if input.mustCloseWindow() {
+		// A round that is slower than a window must still commit, unless it has lost a holder.
+		open := input.Layout.encoded[len(d.Windows)-1]
+		if d.Attempt == d.Committed || input.hasFailedNode(open) || input.Uptime-open.OpenedAt >= input.Window+roundTimeout {
+			d.closeWindow()
+		}
+	}
+	d.expireWindows(&input)
+	d.expireLinks(&input, getExportRound)
+	newRepairer(&input, d).repairShards()
+	return d.buildDelta()
+}
+
+func (d *draft) expireWindows(input *Input) {
+	for _, window := range d.Windows {
+		if !window.IsClosed || !window.IsEmpty() && input.Uptime-window.NewestArrival < input.Retention {
+			return
+		}
+		d.ExpiredThrough, d.isChanged = window.ID, true
+	}
+}
+
+// ComputeLinkExpiry returns the highest NewestArrival of a window whose links may expire.
+func ComputeLinkExpiry(regroupedThrough, horizon time.Duration) time.Duration {
+	return regroupedThrough - horizon - max(horizon/linkSlackDivisor, minLinkSlack)
+}
+
+func (d *draft) expireLinks(input *Input, getExportRound func() layout.Round) {
+	threshold := ComputeLinkExpiry(input.RegroupedThrough, input.LinkHorizon)
+	for index, window := range d.Windows {
+		if window.HasExpiredLinks || window.IsEmpty() {
+			continue
+		}
+		if !window.IsClosed || window.NewestArrival > threshold || window.Through > getExportRound() {
+			return
+		}
+		d.editWindow(index).HasExpiredLinks = true
+	}
+}

@@ -1,0 +1,76 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/roles/placement"
+)
+
+// ShardLoss states what a recovery discards of one shard.
+type ShardLoss struct {
+	ID layout.ShardID
+	// Damage lists the rounds with rows that are damaged in every copy. It is empty if no copy is left.
+	Damage []cluster.Damage
+}
+
+// RecoverShards declares lost each shard whose nodes are all decommissioned or have no complete copy
+// (I8), and gives up the rows that are damaged in every copy. It leaves a shard alone while a
+// node of it may return. The delta is nil if there is no loss.
+func RecoverShards(input Input) (*Delta, []ShardLoss) {
+	v, d := newInventory(&input), newDraft(input.Layout)
+	var losses []ShardLoss
+	var acceptedIDs []uint64
+	for index, window := range input.Layout.Windows {
+		for id, shard := range window.AllShards() {
+			if shard.IsLost || window.IsEmpty() {
+				continue
+			}
+			if !v.mayHaveCopy(id, shard) {
+				location := shardLocation{id, index}
+				d.setNodes(location, nil, nil)
+				d.editWindow(index).IsClosed = true
+				d.editShard(location).IsLost = true
+				losses = append(losses, ShardLoss{ID: id})
+				continue
+			}
+			var newDamage []cluster.Damage
+			for _, damage := range v.listUnrepairable(id, shard) {
+				acceptedIDs = append(acceptedIDs, damage.ID)
+				if !slices.Contains(d.AcceptedDamage, damage.ID) {
+					newDamage = append(newDamage, damage)
+				}
+			}
+			if len(newDamage) > 0 {
+				losses = append(losses, ShardLoss{ID: id, Damage: newDamage})
+			}
+		}
+	}
+	d.AcceptedDamage, d.isChanged = acceptedIDs, len(losses) > 0
+	return d.buildDelta(), losses
+}
+
+func (v inventory) mayHaveCopy(id layout.ShardID, shard *layout.Shard) bool {
+	hasDirectory := func(node cluster.NodeID) bool { return v.findSuccessor(node) != 0 }
+	isSilent := func(node cluster.NodeID) bool { return hasDirectory(node) && !v.getNode(node).isWorking() }
+	return slices.ContainsFunc(shard.Holders, hasDirectory) || slices.ContainsFunc(shard.Joining, isSilent) ||
+		slices.ContainsFunc(v.reports[id], func(report copyReport) bool { return report.IsCopied || report.IsUnlisted })
+}
+
+// listUnrepairable returns the damage of shard for which a holder has consulted all other nodes of it.
+func (v inventory) listUnrepairable(id layout.ShardID, shard *layout.Shard) []cluster.Damage {
+	var reported []cluster.Damage
+	for _, report := range v.reports[id] {
+		for _, damage := range report.Damage {
+			mayHoldRows := func(listed cluster.NodeID) bool {
+				other := v.findSuccessor(listed)
+				return other != 0 && other != report.node && !slices.Contains(damage.Consulted, v.getNode(other).Epoch)
+			}
+			if slices.Contains(shard.Holders, report.node) && !slices.ContainsFunc(slices.Concat(shard.Holders, shard.Joining), mayHoldRows) {
+				reported = append(reported, damage)
+			}
+		}
+	}
+	return placement.SelectLeastDamage(reported)
+}

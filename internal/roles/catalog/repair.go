@@ -1,0 +1,219 @@
+package catalog
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+)
+
+// A node is given no further shard to copy while it has maxJoiningCount or maxJoiningBytes
+// left to copy. Each is enough work for many heartbeats.
+const (
+	maxJoiningCount = 128
+	maxJoiningBytes = 4 << 30
+	// maxSendBytes keeps one source from occupying its partners while other sources are idle.
+	maxSendBytes = 2 * maxJoiningBytes
+)
+
+// backlog is what one node has yet to copy.
+type backlog struct {
+	shardCount int
+	sizeBytes  int64
+}
+
+// repairer changes the nodes of the shards of closed windows.
+type repairer struct {
+	inventory
+	draft    *draft
+	backlogs map[cluster.NodeID]backlog
+	// pendingSendBytes is what each node has yet to send.
+	pendingSendBytes map[cluster.NodeID]int64
+	// pool is nil until a shard needs a further copy.
+	pool *pool
+}
+
+func newRepairer(input *Input, d *draft) *repairer {
+	return &repairer{inventory: newInventory(input), draft: d, backlogs: map[cluster.NodeID]backlog{}, pendingSendBytes: map[cluster.NodeID]int64{}}
+}
+
+// shardLocation is a shard with the index of its window in the layout.
+type shardLocation struct {
+	layout.ShardID
+	windowIndex int
+}
+
+func (d *draft) getShard(location shardLocation) *layout.Shard {
+	return &d.Windows[location.windowIndex].Shards[location.Kind][location.Index]
+}
+
+func (d *draft) editShard(location shardLocation) *layout.Shard {
+	d.editWindow(location.windowIndex)
+	return d.getShard(location)
+}
+
+func (d *draft) setNodes(location shardLocation, holders, joining []cluster.NodeID) {
+	if shard := d.getShard(location); !slices.Equal(shard.Holders, holders) || !slices.Equal(shard.Joining, joining) {
+		shard = d.editShard(location)
+		shard.Holders, shard.Joining, shard.Version = holders, joining, d.Version
+	}
+}
+
+func (r *repairer) isRetained(id cluster.NodeID) bool { return r.getNode(id).isRetained() }
+
+func (r *repairer) isWorking(id cluster.NodeID) bool { return r.getNode(id).isWorking() }
+
+// isSettled reports whether no shard of window can need a change.
+func (r *repairer) isSettled(window *encodedWindow) bool {
+	hasCopies := window.IsEmpty() || window.minHolderCount >= r.CopyCount && window.maxHolderCount <= r.CopyCount
+	return hasCopies && !window.hasJoining && !r.isWindowReported[window.ID] && len(filterNodes(window.nodes, r.isRetained)) == len(window.nodes)
+}
+
+// repairShards takes one step for each shard. Those with the fewest copies get new ones first.
+func (r *repairer) repairShards() {
+	incomplete := make([][]shardLocation, r.CopyCount)
+	for index, window := range r.Layout.encoded {
+		if !r.draft.Windows[index].IsClosed || window.ID <= r.draft.ExpiredThrough || r.isSettled(window) {
+			continue
+		}
+		for id, shard := range window.AllShards() {
+			location := shardLocation{id, index}
+			retained := filterNodes(shard.Holders, r.isRetained)
+			if window.IsEmpty() {
+				r.draft.setNodes(location, retained, nil)
+				continue
+			}
+			if shard.IsLost || len(retained) == r.CopyCount && len(shard.Holders)+len(shard.Joining) == r.CopyCount && len(r.reports[id]) == 0 {
+				continue
+			}
+			r.applyReports(location)
+			r.removeRetiredNodes(location)
+			r.releaseNodes(location)
+			shard = r.draft.getShard(location)
+			for _, node := range filterNodes(shard.Joining, r.isWorking) {
+				r.addBacklog(node, location)
+			}
+			if count := len(filterNodes(shard.Holders, r.isRetained)) + len(filterNodes(shard.Joining, r.isRetained)); count < r.CopyCount {
+				incomplete[count] = append(incomplete[count], location)
+			}
+		}
+	}
+	for _, location := range slices.Concat(incomplete...) {
+		r.addJoiningNode(location)
+	}
+}
+
+// addBacklog ignores a copy that has no source now, because it would hold up the others.
+func (r *repairer) addBacklog(node cluster.NodeID, location shardLocation) {
+	shard := r.draft.getShard(location)
+	sources := r.listIntactHolders(location.ShardID, shard)
+	if len(sources) > 0 {
+		r.backlogs[node] = backlog{r.backlogs[node].shardCount + 1, r.backlogs[node].sizeBytes + shard.SizeBytes}
+	}
+	for _, source := range sources {
+		r.pendingSendBytes[source] += shard.SizeBytes / int64(len(sources))
+	}
+}
+
+// applyReports records what the nodes state about the current placement of a shard.
+func (r *repairer) applyReports(location shardLocation) {
+	version := r.draft.getShard(location).Version
+	for _, report := range r.reports[location.ShardID] {
+		shard := r.draft.getShard(location)
+		isJoining := slices.Contains(shard.Joining, report.node)
+		switch rank := slices.Index(shard.Holders, report.node); {
+		case report.Version < version:
+		case isJoining && report.IsCopied:
+			r.promoteNode(location, report.node)
+		case !isJoining && rank < 0 && report.IsUnlisted && len(r.listIntactHolders(location.ShardID, shard)) == 0:
+			r.draft.setNodes(location, shard.Holders, append(slices.Clip(shard.Joining), report.node))
+		case rank == 0 && !report.IsCorrupt && report.SizeBytes != shard.SizeBytes:
+			r.draft.editShard(location).SizeBytes = report.SizeBytes
+		}
+	}
+}
+
+func (r *repairer) promoteNode(location shardLocation, node cluster.NodeID) {
+	shard := r.draft.getShard(location)
+	r.draft.setNodes(location, append(slices.Clip(shard.Holders), node), filterNodes(shard.Joining, func(other cluster.NodeID) bool { return other != node }))
+}
+
+// removeRetiredNodes removes the decommissioned nodes of a shard. A node that has inherited the
+// copy of a holder joins, or is the holder if that copy, which may lack rounds, is the last one.
+func (r *repairer) removeRetiredNodes(location shardLocation) {
+	shard := r.draft.getShard(location)
+	isRegistered := func(id cluster.NodeID) bool { return !r.getNode(id).Decommissioned }
+	holders, joining := filterNodes(shard.Holders, isRegistered), filterNodes(shard.Joining, isRegistered)
+	for _, id := range slices.Concat(shard.Holders, shard.Joining) {
+		successor := r.findSuccessor(id)
+		switch {
+		case successor == 0 || slices.Contains(holders, successor) || slices.Contains(joining, successor):
+		case slices.ContainsFunc(holders, func(holder cluster.NodeID) bool { return !r.getNode(holder).Unusable }):
+			joining = append(joining, successor)
+		default:
+			holders = append(holders, successor)
+		}
+	}
+	r.draft.setNodes(location, holders, joining)
+}
+
+// findSuccessor returns the node that has the shard directory of the node with id, or 0.
+func (i *Input) findSuccessor(id cluster.NodeID) cluster.NodeID {
+	for i.getNode(id).Decommissioned {
+		id = i.Nodes[id].Successor
+	}
+	return id
+}
+
+// releaseNodes removes the joining nodes that will not finish, and the holders that others have replaced.
+func (r *repairer) releaseNodes(location shardLocation) {
+	shard := r.draft.getShard(location)
+	intact := r.listIntactHolders(location.ShardID, shard)
+	if len(intact) == 0 {
+		return
+	}
+	// The absence of a report means something only if the node has compared its copy with the layout.
+	confirmed := filterNodes(intact, func(id cluster.NodeID) bool {
+		node := r.Nodes[id]
+		return node.isRetained() && node.Stable && !node.Overdue && node.Report.LayoutVersion >= shard.Version
+	})
+	if len(confirmed) >= r.CopyCount {
+		r.draft.setNodes(location, confirmed[:r.CopyCount], nil)
+		return
+	}
+	r.draft.setNodes(location, shard.Holders, filterNodes(shard.Joining, func(id cluster.NodeID) bool {
+		node := r.getNode(id)
+		return node.isRetained() && (node.Report == nil || node.Report.FreeBytes > 0)
+	}))
+}
+
+// addJoiningNode starts a further copy of a shard, unless the suitable nodes are busy.
+func (r *repairer) addJoiningNode(location shardLocation) {
+	shard := r.draft.getShard(location)
+	if !slices.ContainsFunc(r.listIntactHolders(location.ShardID, shard), func(id cluster.NodeID) bool { return r.pendingSendBytes[id] < maxSendBytes }) {
+		return
+	}
+	if r.pool == nil {
+		r.pool = newPool(r.Input)
+	}
+	var others []*member
+	for _, id := range filterNodes(slices.Concat(shard.Holders, shard.Joining), r.isRetained) {
+		others = append(others, r.pool.members[id])
+	}
+	hasSpace := func(node *member) bool { return node.getSpareBytes() >= r.backlogs[node.ID].sizeBytes+shard.SizeBytes }
+	// getCost is infinite for a busy node.
+	getCost := func(node *member) float64 {
+		pending := r.backlogs[node.ID]
+		if pending.shardCount >= maxJoiningCount || pending.sizeBytes >= maxJoiningBytes {
+			return math.Inf(1)
+		}
+		return (node.load + float64(pending.shardCount)) / node.weight
+	}
+	selected := r.pool.selectNode(others, hasSpace, func(first, second *member) int { return cmp.Compare(getCost(first), getCost(second)) })
+	if selected != nil && !math.IsInf(getCost(selected), 1) {
+		r.addBacklog(selected.ID, location)
+		r.draft.setNodes(location, shard.Holders, append(slices.Clip(shard.Joining), selected.ID))
+	}
+}

@@ -1,0 +1,111 @@
+package catalog
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+)
+
+const (
+	// A window has enough row shards for blocks of targetBlockRowCount rows and runs that add up
+	// to targetShardBytes, which merge to about 2 GiB. It closes at a quarter more.
+	targetBlockRowCount = 64 << 20
+	targetShardBytes    = 11 << 28
+	// A merge needs the space of its input again, so a shard takes at most this share of a disk.
+	maxShardCapacityDivisor = 16
+	// A builder sorts one run in memory. A window closes before its runs are twice as large as these.
+	targetRunRowCount = 1 << 20
+	targetRunBytes    = 48 << 20
+	// A round is spread over more nodes only while each gets minRunRowCount rows.
+	minRunRowCount = 128 << 10
+	// maxShardCount bounds the size of a layout delta.
+	maxShardCount = 8192
+	// minSampleRoundCount rounds of a window predict the next window better than one round does.
+	minSampleRoundCount = 4
+)
+
+func divideUp(dividend, divisor int64) int { return int((dividend + divisor - 1) / divisor) }
+
+func sumSizes(shards []layout.Shard) (sizeBytes int64) {
+	for _, shard := range shards {
+		sizeBytes += shard.SizeBytes
+	}
+	return sizeBytes
+}
+
+// countWorkers returns the number of nodes, at most nodeCount, that should share round.
+func (i *Input) countWorkers(round Registration, nodeCount int) int {
+	return max(1, min(nodeCount, int(round.RowCount/cmp.Or(i.MinRunRowCount, minRunRowCount))))
+}
+
+// countRuns returns the number of row shards that round needs by itself.
+func (i *Input) countRuns(round Registration, nodeCount int) int {
+	return min(maxShardCount, max(i.countWorkers(round, nodeCount), divideUp(round.RowCount, targetRunRowCount), divideUp(round.SizeBytes, targetRunBytes)))
+}
+
+// countShards returns the size of a window that starts with round. previous may be nil.
+func (i *Input) countShards(round Registration, previous *layout.Window, nodeCount int) (rowShardCount, linkShardCount int) {
+	typical, period := round, i.RoundInterval
+	if previous != nil && previous.RoundCount >= minSampleRoundCount {
+		typical = Registration{RowCount: previous.RowCount / previous.RoundCount, SizeBytes: sumSizes(previous.Shards[layout.RowShard]) / previous.RoundCount}
+		period = (previous.NewestArrival - previous.FirstRoundArrival) / time.Duration(previous.RoundCount-1)
+	}
+	roundCount := float64(i.Window) / float64(max(period, i.RoundInterval, 1))
+	blockCount := roundCount * max(float64(typical.RowCount)/targetBlockRowCount, float64(typical.SizeBytes)/targetShardBytes)
+	rowShardCount = max(i.countRuns(round, nodeCount), i.countRuns(typical, nodeCount), int(math.Ceil(min(blockCount, maxShardCount))))
+	if rowShardCount > nodeCount {
+		// Every node builds the same number of runs.
+		rowShardCount = min(maxShardCount, nodeCount*divideUp(int64(rowShardCount), int64(nodeCount)))
+	}
+
+	linkShardCount = max(i.countWorkers(round, nodeCount), i.countWorkers(typical, nodeCount))
+	if previous != nil {
+		// With an unchanged count, the earlier link rows of a trace are on the node that joins it.
+		if kept := len(previous.Shards[layout.LinkShard]); 2*linkShardCount <= 3*kept && kept <= 4*linkShardCount {
+			linkShardCount = kept
+		}
+	}
+	return rowShardCount, linkShardCount
+}
+
+// isOutgrown reports whether round needs more than twice the row shards of window, or
+// a node has become available that is newer than all which were available to it.
+func (i *Input) isOutgrown(window *layout.Window, round Registration) bool {
+	for _, node := range i.Nodes {
+		if node.acceptsShards() && node.Stable && node.Epoch > i.Layout.NewestNodeEpoch {
+			return true
+		}
+	}
+	return i.countRuns(round, i.countAcceptingNodes()) > 2*len(window.Shards[layout.RowShard])
+}
+
+// mustCloseWindow reports whether a window is open that is old or large, has a node that takes
+// no more rows, or lacks a copy that it could have.
+func (i *Input) mustCloseWindow() bool {
+	if i.Layout.FindOpenWindow() == nil {
+		return false
+	}
+	window := i.Layout.encoded[len(i.Layout.encoded)-1]
+	if i.hasFailedNode(window) || i.Uptime-window.OpenedAt >= i.Window || window.NewestArrival-window.FirstRoundArrival >= i.Window {
+		return true
+	}
+	if window.minHolderCount < min(i.CopyCount, i.countAcceptingNodes()) {
+		return true
+	}
+	maxShardBytes := int64(targetShardBytes * 5 / 4)
+	for _, id := range window.nodes {
+		maxShardBytes = min(maxShardBytes, i.Nodes[id].Report.CapacityBytes/maxShardCapacityDivisor)
+	}
+	// The shard of the most active subject is larger than the mean.
+	shards := window.Shards[layout.RowShard]
+	return window.RowCount/int64(len(shards)) > targetBlockRowCount*5/4 || sumSizes(shards)/int64(len(shards)) > maxShardBytes ||
+		slices.ContainsFunc(shards, func(shard layout.Shard) bool { return shard.SizeBytes > 2*maxShardBytes })
+}
+
+func (i *Input) hasFailedNode(window *encodedWindow) bool {
+	return slices.ContainsFunc(window.nodes, func(id cluster.NodeID) bool { return !i.getNode(id).acceptsShards() })
+}

@@ -1,0 +1,140 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/status"
+)
+
+// openWindow adds a window that starts with round.
+func (d *draft) openWindow(input *Input, round Registration) error {
+	p := newPool(input)
+	if len(p.candidates) < minHolderCount {
+		return status.Errorf(status.Unavailable, "%d storage nodes are up and have free space, expected at least %d", len(p.candidates), minHolderCount)
+	}
+	var previous *layout.Window
+	var previousLinkShards []layout.Shard
+	for _, window := range slices.Backward(d.Windows) {
+		if !window.IsEmpty() {
+			previous, previousLinkShards = window, window.Shards[layout.LinkShard]
+			break
+		}
+	}
+	rowShardCount, linkShardCount := input.countShards(round, previous, len(p.candidates))
+	copyCount := min(input.CopyCount, len(p.candidates))
+
+	for _, candidate := range p.candidates {
+		d.NewestNodeEpoch = max(d.NewestNodeEpoch, candidate.Epoch)
+	}
+	d.LastWindow++
+	window := &layout.Window{ID: d.LastWindow, Version: d.Version, After: d.Committed, Through: d.Committed, OpenedAt: input.Uptime}
+	window.Shards[layout.RowShard] = p.assignRowShards(rowShardCount, copyCount)
+	window.Shards[layout.LinkShard] = p.assignLinkShards(linkShardCount, copyCount, previousLinkShards)
+	for _, shards := range window.Shards {
+		balanceFirstHolders(shards)
+	}
+	for _, shard := range window.AllShards() {
+		shard.Version = d.Version
+	}
+	d.Windows = append(d.Windows, window)
+	return nil
+}
+
+func acceptAnyMember(*member) bool { return true }
+
+func listIDs(members []*member) []cluster.NodeID {
+	ids := make([]cluster.NodeID, len(members))
+	for index, listed := range members {
+		ids[index] = listed.ID
+	}
+	return ids
+}
+
+// assignRowShards divides the copies by the weights of the nodes.
+func (p *pool) assignRowShards(shardCount, copyCount int) []layout.Shard {
+	shards := make([]layout.Shard, shardCount)
+	for index := range shards {
+		var holders []*member
+		for range copyCount {
+			selected := p.selectNode(holders, acceptAnyMember, compareLoads)
+			p.addLoad(selected)
+			holders = append(holders, selected)
+		}
+		shards[index].Holders = listIDs(holders)
+	}
+	return shards
+}
+
+// assignLinkShards divides the copies evenly, because they cost CPU rather than space. Within
+// that limit, a shard stays on the nodes that have its range of keys in previous.
+func (p *pool) assignLinkShards(shardCount, copyCount int, previous []layout.Shard) []layout.Shard {
+	holders, counts := make([][]*member, shardCount), map[*member]int{}
+	maxCount := divideUp(int64(shardCount*copyCount), int64(len(p.candidates)))
+	for rank := 0; rank < copyCount && len(previous) > 0; rank++ {
+		for index := range holders {
+			ids := previous[(2*index+1)*len(previous)/(2*shardCount)].Holders
+			if rank >= len(ids) {
+				continue
+			}
+			if kept := p.members[ids[rank]]; kept != nil && kept.weight > 0 && counts[kept] < maxCount && (p.isSingleZone() || !slices.ContainsFunc(holders[index], kept.isInZoneOf)) {
+				holders[index] = append(holders[index], kept)
+				counts[kept]++
+			}
+		}
+	}
+	compareCounts := func(first, second *member) int {
+		return cmp.Or(counts[first]-counts[second], compareLoads(first, second))
+	}
+	shards := make([]layout.Shard, shardCount)
+	for index := range shards {
+		for len(holders[index]) < copyCount {
+			selected := p.selectNode(holders[index], acceptAnyMember, compareCounts)
+			counts[selected]++
+			holders[index] = append(holders[index], selected)
+		}
+		shards[index].Holders = listIDs(holders[index])
+	}
+	return shards
+}
+
+// balanceFirstHolders reorders the holders of shards until no chain of exchanges can pass
+// a first position to a node that has at least two fewer.
+func balanceFirstHolders(shards []layout.Shard) {
+	built := map[cluster.NodeID][]*layout.Shard{}
+	for index := range shards {
+		built[shards[index].Holders[0]] = append(built[shards[index].Holders[0]], &shards[index])
+	}
+	var passOn func(node cluster.NodeID, maxCount int, isVisited map[cluster.NodeID]bool) bool
+	passOn = func(node cluster.NodeID, maxCount int, isVisited map[cluster.NodeID]bool) bool {
+		isVisited[node] = true
+		for index, shard := range built[node] {
+			for rank, other := range shard.Holders {
+				if !isVisited[other] && (len(built[other]) <= maxCount || passOn(other, maxCount, isVisited)) {
+					shard.Holders[0], shard.Holders[rank] = other, node
+					built[node], built[other] = slices.Delete(built[node], index, index+1), append(built[other], shard)
+					return true
+				}
+			}
+		}
+		return false
+	}
+	for isChanged := true; isChanged; {
+		isChanged = false
+		// A search that has failed for one count fails again from every node that it has visited.
+		visitedByCount := map[int]map[cluster.NodeID]bool{}
+		for index := range shards {
+			node := shards[index].Holders[0]
+			count := len(built[node])
+			if visitedByCount[count] == nil {
+				visitedByCount[count] = map[cluster.NodeID]bool{}
+			}
+			if !visitedByCount[count][node] && passOn(node, count-2, visitedByCount[count]) {
+				isChanged = true
+				delete(visitedByCount, count)
+			}
+		}
+	}
+}

@@ -1,0 +1,179 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/roles/placement"
+)
+
+func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*client.Cluster, error) {
+	if err := l.group.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	recoveries, err := listRecoveries(l.group)
+	if err != nil {
+		return nil, err
+	}
+	if l.statusBandwidth.isExhausted() {
+		return nil, status.Errorf(status.Unavailable, "the control leader is sending its limit of %d bytes of cluster status a second", statusBytesPerSecond)
+	}
+	current := l.state.Load()
+	l.statusBandwidth.charge(statusEntryBytes * (len(current.nodes) + len(current.clusterMap.Partitions)))
+	description := &client.Cluster{
+		Nodes:             []client.Node{},
+		Partitions:        []client.Partition{},
+		Slots:             []client.SlotRange{},
+		CompletedSequence: l.Completed().Sequence,
+		MapVersion:        current.MapVersion,
+	}
+	if l.config.LedgerHead != nil {
+		description.ErasureSequence = l.config.LedgerHead()
+	}
+	if l.config.DescribeLedger != nil {
+		if err := l.config.DescribeLedger(description); err != nil {
+			return nil, err
+		}
+	}
+	if local := current.nodes[l.localID]; local != nil {
+		description.ControllerLeader = local.Name
+	}
+
+	statuses, voters := l.liveness.listStatuses(current), l.group.Raft().Status().Voters
+	nodes := slices.SortedFunc(slices.Values(current.clusterMap.Nodes), func(first, second cluster.Node) int {
+		return cmp.Or(len(first.Name)-len(second.Name), cmp.Compare(first.Name, second.Name), cmp.Compare(first.Epoch, second.Epoch))
+	})
+	for _, node := range nodes {
+		described := describeNode(&node, statuses[node.ID])
+		described.ControlVoter = slices.Contains(voters, uint64(node.ID))
+		description.Nodes = append(description.Nodes, described)
+	}
+
+	input := l.buildInput(current)
+	description.Layout = l.describeLayout(l.buildLayoutInput(current, input))
+	for _, partition := range current.clusterMap.Partitions {
+		frontier := current.layout.GetFrontier(partition.ID)
+		described := client.Partition{
+			ID:               uint32(partition.ID),
+			Log:              describeReplicas(input, partition.Log),
+			Storage:          describeReplicas(input, partition.Storage),
+			UnderReplicated:  placement.IsUnderReplicated(input, &partition) || frontier > 0 && description.Layout.UnderReplicatedCount > 0,
+			Unreadable:       placement.IsUnreadable(input, &partition) || frontier > 0 && description.Layout.UnreadableCount > 0,
+			RegroupedThrough: frontier,
+		}
+		if leader, found := input.Leaders[partition.ID]; found {
+			described.Leader = current.nodes[leader.Node].Name
+		}
+		for _, recovery := range recoveries {
+			if recovery.Partition == described.ID {
+				described.Recoveries = append(described.Recoveries, recovery.Recovery)
+			}
+		}
+		description.Partitions = append(description.Partitions, described)
+	}
+	for _, slots := range current.clusterMap.Slots {
+		description.Slots = append(description.Slots, client.SlotRange{
+			First: uint16(slots.First), Last: uint16(slots.Last), Partition: uint32(slots.Partition), MovingFrom: (*uint32)(slots.MovingFrom),
+		})
+	}
+	return description, nil
+}
+
+func describeNode(node *cluster.Node, nodeStatus NodeStatus) client.Node {
+	described := client.Node{
+		ID: node.ID.String(), Name: node.Name, Roles: []string{}, State: nodeStatus.State, Zone: node.Zone,
+		HTTPURL: node.HTTPURL, GRPCAddress: node.GRPCAddress, Replaced: nodeStatus.Replaced, Quarantined: nodeStatus.Quarantined,
+	}
+	for _, role := range node.Roles {
+		described.Roles = append(described.Roles, string(role))
+	}
+	if report := nodeStatus.Report; report != nil {
+		described.SpillBytes, described.StoredBytes = report.SpillBytes, report.StoredBytes
+		described.PendingCompactionBytes, described.DiskAvailableBytes = report.PendingCompactionBytes, report.DiskAvailableBytes
+		described.CPUSeconds = report.CPUSeconds
+	}
+	return described
+}
+
+func describeReplicas(input placement.Input, replicas []cluster.Replica) []client.Replica {
+	described := make([]client.Replica, len(replicas))
+	for index, replica := range replicas {
+		report := input.Replicas[replica.Epoch]
+		described[index] = client.Replica{
+			Node: input.Map.FindNode(replica.Node).Name, NodeID: replica.Node.String(), State: string(replica.State), Offset: report.Through, Failure: report.Failure,
+			Corrupt: report.IsCorrupt,
+		}
+	}
+	return described
+}
+
+// collector exports the metrics of the cluster. Only the leader has any.
+type collector struct {
+	service                               *Service
+	nodes, underReplicated, withoutLeader *prometheus.Desc
+	windows, shards, underReplicatedBytes *prometheus.Desc
+}
+
+func newCollector(service *Service) *collector {
+	return &collector{
+		service:         service,
+		nodes:           prometheus.NewDesc("tombline_controller_nodes", "Registered nodes by state.", []string{"state"}, nil),
+		underReplicated: prometheus.NewDesc("tombline_controller_under_replicated_partitions", "Partitions with fewer than 3 log replicas or storage_copies storage replicas that are active and up.", nil, nil),
+		withoutLeader:   prometheus.NewDesc("tombline_controller_leaderless_partitions", "Partitions for which no node reports leadership.", nil, nil),
+
+		windows:              prometheus.NewDesc("tombline_controller_windows", "Windows with regrouped records.", nil, nil),
+		shards:               prometheus.NewDesc("tombline_controller_shards", "Shards by state.", []string{"state"}, nil),
+		underReplicatedBytes: prometheus.NewDesc("tombline_controller_under_replicated_shard_bytes", "Size of one copy of the shards that lack a copy.", nil, nil),
+	}
+}
+
+func (c *collector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- c.nodes
+	descriptions <- c.underReplicated
+	descriptions <- c.withoutLeader
+	descriptions <- c.windows
+	descriptions <- c.shards
+	descriptions <- c.underReplicatedBytes
+}
+
+func (c *collector) Collect(metrics chan<- prometheus.Metric) {
+	l := c.service.leadership.Load()
+	if l == nil {
+		return
+	}
+	current := l.state.Load()
+	nodeCounts := map[string]float64{StateUp: 0, StateDown: 0, StateRecovering: 0, StateDraining: 0, StateDecommissioned: 0}
+	for _, nodeStatus := range l.liveness.listStatuses(current) {
+		nodeCounts[nodeStatus.State]++
+	}
+	for nodeState, count := range nodeCounts {
+		metrics <- prometheus.MustNewConstMetric(c.nodes, prometheus.GaugeValue, count, nodeState)
+	}
+	input := l.buildInput(current)
+	var underReplicatedCount float64
+	for index := range input.Map.Partitions {
+		if placement.IsUnderReplicated(input, &input.Map.Partitions[index]) {
+			underReplicatedCount++
+		}
+	}
+	metrics <- prometheus.MustNewConstMetric(c.underReplicated, prometheus.GaugeValue, underReplicatedCount)
+	metrics <- prometheus.MustNewConstMetric(c.withoutLeader, prometheus.GaugeValue, float64(len(input.Map.Partitions)-len(input.Leaders)))
+
+	described := l.describeLayout(l.buildLayoutInput(current, input))
+	metrics <- prometheus.MustNewConstMetric(c.windows, prometheus.GaugeValue, float64(described.WindowCount))
+	metrics <- prometheus.MustNewConstMetric(c.underReplicatedBytes, prometheus.GaugeValue, float64(described.UnderReplicatedBytes))
+	for shardState, count := range map[string]int{
+		"healthy":          described.ShardCount - described.UnderReplicatedCount - described.LostCount,
+		"under_replicated": described.UnderReplicatedCount - described.UnreadableCount,
+		"unreadable":       described.UnreadableCount,
+		"lost":             described.LostCount,
+	} {
+		metrics <- prometheus.MustNewConstMetric(c.shards, prometheus.GaugeValue, float64(count), shardState)
+	}
+}

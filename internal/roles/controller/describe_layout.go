@@ -1,0 +1,49 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/roles/catalog"
+)
+
+// The status lists the newest recentWindowCount windows, and older unhealthy ones up to maxDescribedWindowCount.
+const (
+	recentWindowCount       = 5
+	maxDescribedWindowCount = 25
+)
+
+// convertUptime returns the wall time of uptime if the controllers have had a quorum ever since.
+func (s *Service) convertUptime(uptime time.Duration) time.Time {
+	return s.env.Now().Add(uptime - s.config.Clock.GetUptime()).UTC().Round(time.Second)
+}
+
+func (s *Service) describeLayout(input catalog.Input) client.Layout {
+	described := client.Layout{Version: uint64(input.Layout.Version), CommittedRound: uint64(input.Layout.Committed), Windows: []client.Window{}}
+	healths := catalog.CheckHealth(input)
+	for index, window := range slices.Backward(input.Layout.Windows) {
+		if window.IsEmpty() {
+			continue
+		}
+		counts := healths[index]
+		described.WindowCount++
+		described.ShardCount += counts.ShardCount
+		described.SizeBytes += counts.SizeBytes
+		described.UnderReplicatedCount += counts.UnderReplicatedCount
+		described.UnderReplicatedBytes += counts.UnderReplicatedBytes
+		described.UnreadableCount += counts.UnreadableCount
+		described.LostCount += counts.LostCount
+		if described.WindowCount <= recentWindowCount || counts.UnderReplicatedCount+counts.LostCount > 0 && len(described.Windows) < maxDescribedWindowCount {
+			described.Windows = append(described.Windows, client.Window{
+				WindowPeriod: s.describePeriod(window), ShardCounts: counts, Open: !window.IsClosed, LinksExpired: window.HasExpiredLinks, RecordCount: window.RowCount,
+			})
+		}
+	}
+	return described
+}
+
+func (s *Service) describePeriod(window *layout.Window) client.WindowPeriod {
+	return client.WindowPeriod{ID: uint64(window.ID), OldestArrival: s.convertUptime(window.OldestArrival), NewestArrival: s.convertUptime(window.NewestArrival)}
+}

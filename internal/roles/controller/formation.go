@@ -1,0 +1,62 @@
+package controller
+
+import (
+	"context"
+
+	"github.com/torvik/tombline/internal/replication/control"
+)
+
+// Ledger decides when a cluster may form and when a node may join.
+type Ledger interface {
+	// PrepareFormation returns nil once FormCluster has been applied, or a new key may be generated.
+	PrepareFormation(ctx context.Context) error
+	// AdmitJoin returns JoinResponse.RestoredSequence, or the reason for which no node may join now.
+	AdmitJoin() (restoredSequence uint64, err error)
+}
+
+// SetLedger makes ledger take part in formations and joins. Call it before the group starts.
+func (s *Service) SetLedger(ledger Ledger) { s.ledger = ledger }
+
+func newHeader(clusterID uint64, wrappedKey []byte) header {
+	return header{FormatVersion: formatVersion, ClusterID: clusterID, WrappedKey: wrappedKey, NextEpoch: 1, MatcherVersion: matcherVersion}
+}
+
+// matcherVersion rises when the subject matcher starts to find more under the same rules.
+const matcherVersion = 2
+
+// WasFormedWithOlderMatcher reports whether the first data of the cluster was indexed by an older subject matcher.
+func WasFormedWithOlderMatcher(reader control.Reader) (bool, error) {
+	current, err := readValue[header](reader, headerKey)
+	return current.ClusterID != 0 && current.MatcherVersion < matcherVersion, err
+}
+
+// FormCluster initializes the empty registry with an existing cluster key.
+func (s *Service) FormCluster(tx *control.Tx, clusterID uint64, wrappedKey []byte) error {
+	first := &change{Header: newHeader(clusterID, wrappedKey)}
+	first.Header.RegistryVersion = 1
+	_, err := s.applyChange(tx, first)
+	return err
+}
+
+// ReadWrappedKey returns the wrapped cluster key, or nil if the cluster is not formed.
+func ReadWrappedKey(reader control.Reader) ([]byte, error) {
+	current, err := readValue[header](reader, headerKey)
+	return current.WrappedKey, err
+}
+
+// initializeRegistry is the first change of a leadership.
+func (s *Service) initializeRegistry(ctx context.Context) error {
+	if s.ledger != nil && s.state.Load().ClusterID == 0 {
+		if err := s.ledger.PrepareFormation(ctx); err != nil {
+			return err
+		}
+	}
+	return s.update(ctx, s.initializeHeader)
+}
+
+func (s *Service) admitJoin() (restoredSequence uint64, err error) {
+	if s.ledger == nil {
+		return 0, nil
+	}
+	return s.ledger.AdmitJoin()
+}

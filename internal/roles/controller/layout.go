@@ -1,0 +1,137 @@
+package controller
+
+import (
+	"context"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/roles/catalog"
+	"github.com/torvik/tombline/internal/roles/placement"
+)
+
+// exportCheckInterval spaces the scans of the export catalog while an export holds links back.
+const exportCheckInterval = 5 * time.Second
+
+var errLayoutNotCurrent = status.Errorf(status.Unavailable, "the controller leader has not compared its layout with those of the nodes yet")
+
+// Layout returns the applied layout. It is never nil.
+func (s *Service) Layout() *layout.Layout { return &s.state.Load().layout.Layout }
+
+// GetLayoutVersion returns the version of the applied layout. It fails while a storage
+// node has not offered its layout after a recovery.
+func (s *Service) GetLayoutVersion() (layout.Version, error) {
+	current := s.state.Load()
+	return current.layout.Version, current.checkAwaitedNodes(cluster.RoleStorage)
+}
+
+// RegisterRound starts an attempt. In the result, Attempt is its round and the last window is
+// open. The error is status.Conflict if registration.After is outdated, and status.Unavailable
+// or status.NotLeader if no round can start now.
+func (s *Service) RegisterRound(ctx context.Context, registration catalog.Registration) (*layout.Layout, error) {
+	const step = "layout.register_round"
+	s.env.BeginStep(step)
+	defer s.env.EndStep(step)
+	return s.updateLayout(ctx, func(input catalog.Input) (*catalog.Delta, error) {
+		return catalog.RegisterRound(input, registration, s.Completed())
+	})
+}
+
+// CommitRound moves the frontier. The error is status.Conflict if the round must be repeated.
+// After another error it may have committed: register the next one after Layout().Committed.
+func (s *Service) CommitRound(ctx context.Context, commit *catalog.Commit) (*layout.Layout, error) {
+	const step = "layout.commit_round"
+	s.env.BeginStep(step)
+	defer s.env.EndStep(step)
+	return s.updateLayout(ctx, func(input catalog.Input) (*catalog.Delta, error) { return catalog.CommitRound(input, commit) })
+}
+
+// CloseWindow closes the open window, if there is one. A registered round then cannot commit.
+func (s *Service) CloseWindow(ctx context.Context) (*layout.Layout, error) {
+	return s.updateLayout(ctx, func(input catalog.Input) (*catalog.Delta, error) { return catalog.CloseWindow(input.Layout), nil })
+}
+
+// NoteRegrouped states that every row of every partition that arrived before uptime is in a
+// committed round. Links expire by it, so call it after each round and while there is nothing to regroup.
+func (s *Service) NoteRegrouped(uptime time.Duration) {
+	if l := s.leadership.Load(); l != nil {
+		l.regroupedThrough.Store(int64(uptime))
+	}
+}
+
+// updateLayout commits the result of plan under the registry that it was computed from.
+func (s *Service) updateLayout(ctx context.Context, plan func(catalog.Input) (*catalog.Delta, error)) (*layout.Layout, error) {
+	l := s.leadership.Load()
+	if l == nil {
+		return nil, status.Errorf(status.NotLeader, "controller %s has not taken over", s.localID)
+	}
+	var next *catalog.Snapshot
+	err := s.update(ctx, func(d *draft) (err error) {
+		if !l.liveness.detectFailures(d.base) || d.Header.Adoption.IsOpen || d.Header.Adoption.MustSkipLayoutNumbers {
+			return errLayoutNotCurrent
+		}
+		next = d.base.layout
+		if d.Layout, err = plan(l.buildLayoutInput(d.base, l.buildInput(d.base))); d.Layout != nil {
+			next, err = next.Apply(d.Layout)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &next.Layout, nil
+}
+
+// buildLayoutInput returns what package catalog needs to know about current.
+func (l *leadership) buildLayoutInput(current *state, conditions placement.Input) catalog.Input {
+	input := catalog.Input{
+		Config: l.config.Layout, Layout: current.layout, Nodes: map[cluster.NodeID]*catalog.Node{},
+		Uptime: l.config.Clock.GetUptime(), RegroupedThrough: time.Duration(l.regroupedThrough.Load()),
+	}
+	for id, record := range current.nodes {
+		if !record.HasRole(cluster.RoleStorage) {
+			continue
+		}
+		node := &catalog.Node{Node: &record.Node, NodeCondition: conditions.Nodes[id], Successor: record.Successor}
+		if c := l.liveness.getContactCopy(id); node.Up && c.getReport(record) != nil {
+			node.Report = c.shardReport
+		}
+		input.Nodes[id] = node
+	}
+	return input
+}
+
+// planLayout adds the next step of the layout to d.
+func (l *leadership) planLayout(d *draft, input catalog.Input) {
+	if d.Header.Adoption.MustSkipLayoutNumbers {
+		d.Layout, d.Header.Adoption.MustSkipLayoutNumbers = catalog.SkipNumbers(input.Layout, l.skipLostNumbers), false
+		return
+	}
+	d.Layout = catalog.PlanStep(input, func() layout.Round {
+		// An export that starts after the scan has a round of at least Committed.
+		if time.Since(l.exportsCheckedAt) >= exportCheckInterval {
+			l.exportRound, l.exportsCheckedAt = input.Layout.Committed, time.Now()
+			if l.config.ReadExportRound != nil {
+				round, err := l.config.ReadExportRound(l.group, d.base.clusterMap)
+				if err != nil {
+					l.env.Logger.Warn("cannot read the export catalog, so no links expire", "error", err)
+					round = 0
+				}
+				l.exportRound = min(l.exportRound, round)
+			}
+		}
+		return l.exportRound
+	})
+}
+
+func (l *leadership) readLayoutDelta(_ context.Context, _ cluster.NodeID, request *catalog.DeltaRequest) (*catalog.Delta, error) {
+	if l.layoutBandwidth.isExhausted() {
+		return nil, status.Errorf(status.Unavailable, "the control leader is sending its limit of %d bytes of layout a second", layoutBytesPerSecond)
+	}
+	delta := l.state.Load().layout.BuildDelta(request.After)
+	for _, window := range delta.Windows {
+		l.layoutBandwidth.charge(len(window))
+	}
+	return delta, nil
+}

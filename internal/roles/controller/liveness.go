@@ -1,0 +1,319 @@
+package controller
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/roles/catalog"
+	"github.com/torvik/tombline/internal/roles/placement"
+)
+
+const (
+	// downIntervalCount is the heartbeat intervals of silence after which a node is down.
+	// It allows for one heartbeat that times out and the search for a new leader.
+	downIntervalCount = 4
+	// stableDelay is how long a node is up before load moves to it.
+	stableDelay = 5 * time.Second
+	// A node is slow while an fsync takes longer than both slowSyncLatency and
+	// slowSyncFactor times the median of the cluster, and for slowHoldTime after.
+	slowSyncLatency = 200 * time.Millisecond
+	slowSyncFactor  = 10
+	slowHoldTime    = 30 * time.Second
+)
+
+// The values of NodeStatus.State.
+const (
+	StateUp             = client.NodeUp
+	StateDown           = client.NodeDown
+	StateRecovering     = client.NodeRecovering
+	StateDraining       = client.NodeDraining
+	StateDecommissioned = client.NodeDecommissioned
+)
+
+// NodeStatus is what the leader knows about a node.
+type NodeStatus struct {
+	// Report is nil unless this leader has received it from the current boot of
+	// the node. It stays set while the node is down. The caller must not modify it.
+	Report *cluster.Report
+	// LastHeard is for time.Since. It is zero if this leader has not heard from the node.
+	LastHeard time.Time
+	State     string
+	// Replaced is set while the node is down and another directory has its name.
+	Replaced    bool
+	Quarantined bool
+}
+
+// contact is what one leadership has heard from one node.
+type contact struct {
+	boot, sequence, generation uint64
+	report                     *cluster.Report
+	shardReport                *catalog.NodeReport
+	syncLatency                time.Duration
+	// lastHeard is zero until the first call; upSince is the end of the last outage.
+	lastHeard, upSince, lastSlow time.Time
+	isDown, isQuarantined        bool
+	// downCounter is the value of liveness.version.Counter when either last changed.
+	downCounter uint64
+}
+
+func (c *contact) isUp() bool { return !c.isDown && !c.lastHeard.IsZero() }
+
+// getReport returns the last report if it is valid for record.
+func (c *contact) getReport(record *nodeRecord) *cluster.Report {
+	if c.boot != record.Boot || record.Quarantined || record.Decommissioned {
+		return nil
+	}
+	return c.report
+}
+
+// leaderHint is the last reported leader of a partition.
+type leaderHint struct {
+	node                         cluster.NodeID
+	recoveryCount, term, counter uint64
+}
+
+// liveness holds the heartbeats that one leadership has received. A node that it
+// has not heard from is neither up nor down until its heartbeat is overdue.
+type liveness struct {
+	start time.Time
+
+	mutex    sync.Mutex
+	contacts map[cluster.NodeID]*contact
+	leaders  map[cluster.PartitionID]leaderHint
+	version  HintVersion
+}
+
+func newLiveness() *liveness {
+	return &liveness{
+		start:    time.Now(),
+		contacts: map[cluster.NodeID]*contact{},
+		leaders:  map[cluster.PartitionID]leaderHint{},
+		version:  HintVersion{Leadership: platform.RandomUint64() | 1},
+	}
+}
+
+// getContact returns the contact of id. The caller holds the mutex.
+func (l *liveness) getContact(id cluster.NodeID) *contact {
+	if l.contacts[id] == nil {
+		l.contacts[id] = &contact{}
+	}
+	return l.contacts[id]
+}
+
+// setDown sets c.isDown. The caller holds the mutex.
+func (l *liveness) setDown(c *contact, isDown bool) {
+	if c.isDown != isDown {
+		l.version.Counter++
+		c.isDown, c.downCounter = isDown, l.version.Counter
+	}
+}
+
+// markHeard records a sign of life. The caller holds the mutex.
+func (l *liveness) markHeard(c *contact, isServing bool) {
+	now := time.Now()
+	if !c.isUp() || !isServing {
+		c.upSince = now
+	}
+	c.lastHeard = now
+	l.setDown(c, false)
+}
+
+// recordQuarantine records a call of a node that is up but answers nothing.
+func (l *liveness) recordQuarantine(id cluster.NodeID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	c := l.getContact(id)
+	l.markHeard(c, false)
+	if !c.isQuarantined {
+		l.version.Counter++
+		c.isQuarantined, c.downCounter = true, l.version.Counter
+	}
+}
+
+func (l *liveness) recordJoin(id cluster.NodeID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.markHeard(l.getContact(id), false)
+}
+
+// recordReplacement marks id as down until its next heartbeat.
+func (l *liveness) recordReplacement(id cluster.NodeID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.setDown(l.getContact(id), true)
+}
+
+// recordHeartbeat records request, unless a later one has overtaken it.
+func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, request *HeartbeatRequest) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	c := l.getContact(id)
+	if slices.Compare([]uint64{request.Boot, request.Sequence}, []uint64{c.boot, c.sequence}) < 0 {
+		return
+	}
+	l.markHeard(c, request.Report != nil && request.Report.Serving)
+	c.boot, c.sequence, c.report, c.syncLatency = request.Boot, request.Sequence, request.Report, request.SyncLatency
+	c.generation, c.shardReport = max(c.generation, request.Generation), request.ShardReport
+	if request.Report == nil {
+		return
+	}
+	for _, report := range request.Report.Leaders {
+		partition := clusterMap.FindPartition(report.Partition)
+		if partition == nil || !hasLogReplica(partition, id) {
+			continue
+		}
+		// A recovery can lower the term.
+		hint := l.leaders[partition.ID]
+		if report.Term < hint.term && hint.recoveryCount == partition.LogRecoveryCount {
+			continue
+		}
+		// A new leadership would otherwise send every leader to every node.
+		if hint.node != id && (hint.node != 0 || id != partition.GetPreferredNode()) {
+			l.version.Counter++
+			hint.counter = l.version.Counter
+		}
+		l.leaders[partition.ID] = leaderHint{node: id, recoveryCount: partition.LogRecoveryCount, term: report.Term, counter: hint.counter}
+	}
+}
+
+func hasLogReplica(partition *cluster.Partition, id cluster.NodeID) bool {
+	return slices.ContainsFunc(partition.Log, func(replica cluster.Replica) bool {
+		return replica.Node == id && replica.State != cluster.ReplicaDestroying
+	})
+}
+
+// getContactCopy returns what has been heard from id.
+func (l *liveness) getContactCopy(id cluster.NodeID) contact {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if c := l.contacts[id]; c != nil {
+		return *c
+	}
+	return contact{}
+}
+
+// buildHints returns the hints that have changed since known.
+func (l *liveness) buildHints(known HintVersion) Hints {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	hints := Hints{Version: l.version}
+	if known == l.version {
+		return hints
+	}
+	if known.Leadership != l.version.Leadership {
+		known.Counter = 0
+	}
+	hints.Leaders, hints.Down = map[cluster.PartitionID]cluster.NodeID{}, map[cluster.NodeID]bool{}
+	for id, hint := range l.leaders {
+		if hint.counter > known.Counter {
+			hints.Leaders[id] = hint.node
+		}
+	}
+	for id, c := range l.contacts {
+		if isDown := c.isDown || c.isQuarantined; c.downCounter > known.Counter && (isDown || known.Counter > 0) {
+			hints.Down[id] = isDown
+		}
+	}
+	return hints
+}
+
+// getSilence returns for how long c has certainly not called. The caller holds the mutex.
+func (l *liveness) getSilence(c *contact) time.Duration {
+	if c.lastHeard.IsZero() {
+		return time.Since(l.start)
+	}
+	return time.Since(c.lastHeard)
+}
+
+// detectFailures marks the silent nodes as down and the slow ones as slow. It
+// reports whether every node is known to be up or down.
+func (l *liveness) detectFailures(current *state) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isComplete := true
+	_, interval := GetHeartbeatTiming(len(current.nodes))
+	var latencies []time.Duration
+	for id, record := range current.nodes {
+		c := l.getContact(id)
+		if record.Decommissioned || l.getSilence(c) > downIntervalCount*interval {
+			l.setDown(c, true)
+		}
+		if c.isUp() {
+			latencies = append(latencies, c.syncLatency)
+		}
+		isComplete = isComplete && (c.isDown || c.isUp())
+	}
+	slices.Sort(latencies)
+	for _, c := range l.contacts {
+		if c.isUp() && len(latencies) > 0 && c.syncLatency > max(slowSyncLatency, slowSyncFactor*latencies[len(latencies)/2]) {
+			c.lastSlow = time.Now()
+		}
+	}
+	return isComplete
+}
+
+func (l *liveness) listStatuses(current *state) map[cluster.NodeID]NodeStatus {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	statuses := make(map[cluster.NodeID]NodeStatus, len(current.nodes))
+	for id, record := range current.nodes {
+		c := l.getContact(id)
+		nodeStatus := NodeStatus{Report: c.getReport(record), LastHeard: c.lastHeard, State: StateUp, Replaced: record.Replaced && !c.isUp(), Quarantined: record.Quarantined}
+		switch {
+		case record.Decommissioned:
+			nodeStatus.State = StateDecommissioned
+		case c.isDown || nodeStatus.Replaced:
+			nodeStatus.State = StateDown
+		case record.Dismissed:
+			nodeStatus.State = StateDraining
+		case nodeStatus.Report == nil || !nodeStatus.Report.Serving:
+			nodeStatus.State = StateRecovering
+		}
+		statuses[id] = nodeStatus
+	}
+	return statuses
+}
+
+// buildInput returns what package placement needs to know about current.
+func (l *liveness) buildInput(current *state, repairDelay time.Duration) placement.Input {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	input := placement.Input{
+		Map:       current.clusterMap,
+		NextEpoch: current.NextEpoch,
+		Nodes:     make(map[cluster.NodeID]placement.NodeCondition, len(current.nodes)),
+		Replicas:  make(map[cluster.Epoch]cluster.ReplicaReport, len(current.clusterMap.Partitions)*(placement.LogReplicaCount+placement.StorageReplicaCount)),
+		Leaders:   make(map[cluster.PartitionID]placement.Leader, len(current.clusterMap.Partitions)),
+	}
+	_, interval := GetHeartbeatTiming(len(current.nodes))
+	for id, record := range current.nodes {
+		c := l.getContact(id)
+		condition := placement.NodeCondition{
+			Overdue:  c.isUp() && l.getSilence(c) > interval*3/2,
+			Up:       c.isUp(),
+			Down:     c.isDown,
+			Slow:     !c.lastSlow.IsZero() && time.Since(c.lastSlow) < slowHoldTime,
+			Draining: record.Dismissed,
+			Lost:     c.isDown && l.getSilence(c) > repairDelay,
+			Unusable: record.Quarantined || record.Decommissioned || (record.Replaced && !c.isUp()),
+		}
+		if report := c.getReport(record); condition.Up && report != nil {
+			condition.Stable = report.Serving && !condition.Slow && time.Since(c.upSince) > stableDelay
+			condition.AvailableBytes = report.DiskAvailableBytes
+			for _, replica := range report.Replicas {
+				input.Replicas[replica.Epoch] = replica
+			}
+			for _, leader := range report.Leaders {
+				if hint := l.leaders[leader.Partition]; hint.node == id && hint.term == leader.Term {
+					input.Leaders[leader.Partition] = placement.Leader{Node: id, Report: leader}
+				}
+			}
+		}
+		input.Nodes[id] = condition
+	}
+	return input
+}

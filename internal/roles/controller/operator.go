@@ -1,0 +1,210 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/roles/audit"
+	"github.com/torvik/tombline/internal/roles/catalog"
+	"github.com/torvik/tombline/internal/roles/placement"
+)
+
+// verdictPollInterval is how often a request of an operator checks for a heartbeat.
+const verdictPollInterval = 100 * time.Millisecond
+
+// waitForLiveness waits until each node of ids is down or has called again, so that
+// a decision does not depend on a node that failed just before the request.
+func (l *leadership) waitForLiveness(ctx context.Context, ids ...cluster.NodeID) error {
+	// A heartbeat that was in flight may come from before the failure.
+	threshold := time.Now().Add(verdictPollInterval)
+	isUndecided := func(id cluster.NodeID) bool {
+		c := l.liveness.getContactCopy(id)
+		return !c.isDown && !c.lastHeard.After(threshold)
+	}
+	for slices.ContainsFunc(ids, isUndecided) {
+		if err := platform.Sleep(ctx, verdictPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *leadership) decommissionNode(ctx context.Context, _ cluster.NodeID, request *DecommissionRequest) (*client.Node, error) {
+	if request.DiskDestroyed == (strings.TrimSpace(request.AttestedBy) == "") {
+		return nil, status.Errorf(status.InvalidArgument, "an attestation needs both disk_destroyed and attested_by")
+	}
+	if err := l.group.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	if l.state.Load().nodes[request.Node] == nil {
+		return nil, status.Errorf(status.NotFound, "node %s does not exist", request.Node)
+	}
+	ids := []cluster.NodeID{request.Node}
+	for id, record := range l.state.Load().nodes {
+		if !request.DiskDestroyed && record.Replaced && !record.Decommissioned {
+			ids = append(ids, id) // checkRemainingNodes depends on whether it is up.
+		}
+	}
+	if err := l.waitForLiveness(ctx, ids...); err != nil {
+		return nil, err
+	}
+	if err := l.update(ctx, func(d *draft) error { return l.prepareDecommission(d, request) }); err != nil {
+		return nil, err
+	}
+	l.requestPlan()
+	current := l.state.Load()
+	return new(describeNode(&current.nodes[request.Node].Node, l.liveness.listStatuses(current)[request.Node])), nil
+}
+
+func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest) error {
+	record := d.findNode(request.Node)
+	c := l.liveness.getContactCopy(request.Node)
+	event := &audit.Event{Action: audit.ActionDecommission, Caller: request.Caller, Target: record.ID.String(), Details: map[string]string{"name": record.Name}}
+	switch {
+	case record.Decommissioned:
+		return nil
+	case request.DiskDestroyed && c.isUp() && !record.Quarantined:
+		return status.Errorf(status.Conflict, "node %s is up, so its disk is not destroyed: decommission it without an attestation", record.Name)
+	case request.DiskDestroyed:
+		d.retireNode(request.Node)
+		d.Attestation = &Attestation{NodeID: record.ID, NodeName: record.Name, AttestedBy: request.AttestedBy, Caller: request.Caller, Time: l.env.Now().UTC()}
+		attested := d.editNode(request.Node)
+		attested.AttestedBy, attested.AttestedAt = request.AttestedBy, d.Attestation.Time
+		event.Action, event.Details["attested_by"] = audit.ActionAttest, request.AttestedBy
+	case record.Dismissed && (record.MayWipe || c.isUp()):
+		return nil
+	case !c.isUp():
+		return status.Errorf(status.Conflict, `node %s is down and cannot wipe its disk: start it, or attest with {"disk_destroyed": true, "attested_by": "..."}`, record.Name)
+	default:
+		if err := checkRemainingNodes(d.base, l.liveness.listStatuses(d.base), record, l.config.Layout.CopyCount); err != nil {
+			return err
+		}
+	}
+	d.editNode(request.Node).Dismissed = true
+	d.AuditEvent = event
+	return nil
+}
+
+// checkRemainingNodes refuses to drain a node whose work the others cannot take over.
+// A node whose name another directory has taken counts as long as it is up.
+func checkRemainingNodes(current *state, statuses map[cluster.NodeID]NodeStatus, leaving *nodeRecord, storageCopyCount int) error {
+	requiredCounts := map[cluster.Role]int{cluster.RoleController: 1}
+	if len(current.clusterMap.Partitions) > 0 {
+		requiredCounts[cluster.RoleCollector], requiredCounts[cluster.RoleStorage] = placement.LogReplicaCount, storageCopyCount
+	}
+	for _, role := range leaving.Roles {
+		remainingCount := 0
+		for _, record := range current.nodes {
+			if record.ID != leaving.ID && record.HasRole(role) && !record.Dismissed && !record.Decommissioned && !statuses[record.ID].Replaced {
+				remainingCount++
+			}
+		}
+		if remainingCount < requiredCounts[role] {
+			return status.Errorf(status.Conflict, "draining %s would leave %d nodes with the %s role, expected at least %d: add a node first", leaving.Name, remainingCount, role, requiredCounts[role])
+		}
+	}
+	return nil
+}
+
+func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, request *RecoverRequest) (*client.Recovery, error) {
+	var nodes []cluster.NodeID
+	if partition := l.Map().FindPartition(request.Partition); partition != nil {
+		for _, replica := range slices.Concat(partition.Log, partition.Storage) {
+			nodes = append(nodes, replica.Node)
+		}
+	}
+	for _, node := range l.Map().Nodes {
+		if node.HasRole(cluster.RoleStorage) && len(l.Layout().Windows) > 0 {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	if err := l.waitForLiveness(ctx, nodes...); err != nil {
+		return nil, err
+	}
+	recovery := &client.Recovery{Partition: uint32(request.Partition)}
+	err := l.update(ctx, func(d *draft) error {
+		previous, err := listRecoveries(l.group)
+		if err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(previous, func(record recoveryRecord) bool { return record.RequestID == request.RequestID }); index >= 0 {
+			*recovery = previous[index].Recovery
+			return nil
+		}
+		if err := d.base.checkAwaitedNodes(cluster.AllRoles...); err != nil {
+			return err
+		}
+		input := l.buildInput(d.base)
+		var shardLosses []catalog.ShardLoss
+		d.Layout, shardLosses = catalog.RecoverShards(l.buildLayoutInput(d.base, input))
+		if d.Layout != nil && d.Header.Adoption.MustSkipLayoutNumbers {
+			return errLayoutNotCurrent
+		}
+		// Shards hold records of every partition, so the request for any partition covers them.
+		plan, loss, err := placement.RecoverPartition(input, request.Partition)
+		if err == nil {
+			d.setPlan(plan)
+		} else if d.Layout == nil || !errors.Is(err, placement.ErrNothingToRecover) {
+			return err
+		}
+		var descriptions []string
+		if loss.Seed != 0 {
+			recovery.Seed, recovery.MayBeLostAfter = d.findNode(loss.Seed).Name, &loss.MayBeLostAfter
+			descriptions = append(descriptions, fmt.Sprintf("the log continues from %s; batches that were acknowledged above offset %d may be lost", recovery.Seed, loss.MayBeLostAfter))
+		}
+		if loss.IsLogLost {
+			recovery.IdempotencyRecordsLost, recovery.MayBeLostAfter = true, &loss.MayBeLostAfter
+			descriptions = append(descriptions, fmt.Sprintf("no log replica survives; batches that were acknowledged above offset %d may be lost; "+
+				"all idempotency records and drop counts of the partition are lost, so a retry of an earlier batch is stored again", loss.MayBeLostAfter))
+		}
+		if loss.LostThrough != 0 {
+			recovery.LostAfter, recovery.LostThrough = d.base.layout.GetFrontier(request.Partition), &loss.LostThrough
+			descriptions = append(descriptions, fmt.Sprintf("no storage replica survives; the records above offset %d and through offset %d are lost", recovery.LostAfter, loss.LostThrough))
+		}
+		if len(loss.Damage) > 0 {
+			ranges, description := describeDamage(loss.Damage)
+			recovery.DamagedRanges, descriptions = ranges, append(descriptions, description)
+		}
+		if len(shardLosses) > 0 {
+			windows, description := l.describeShardLosses(&d.base.layout.Layout, shardLosses)
+			recovery.WindowLosses, descriptions = windows, append(descriptions, description)
+		}
+		recovery.Time, recovery.Description = l.env.Now().UTC(), strings.Join(descriptions, "; ")
+		d.Recovery = &recoveryRecord{Recovery: *recovery, RequestID: request.RequestID}
+		d.AuditEvent = &audit.Event{Action: audit.ActionRecover, Caller: request.Caller, Target: fmt.Sprint(request.Partition), Details: map[string]string{"loss": recovery.Description}}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.env.Logger.Warn("recovered a partition", "partition", request.Partition, "loss", recovery.Description)
+	return recovery, nil
+}
+
+func (l *leadership) setPartitionCount(ctx context.Context, _ cluster.NodeID, request *client.PartitionCount) (*client.PartitionCount, error) {
+	if request.Count < 1 {
+		return nil, status.Errorf(status.InvalidArgument, "count is %d, expected the new total number of partitions", request.Count)
+	}
+	// A new leader must hear from the nodes first, or it would use only some of them.
+	for !l.liveness.detectFailures(l.state.Load()) {
+		if err := platform.Sleep(ctx, verdictPollInterval); err != nil {
+			return nil, err
+		}
+	}
+	return request, l.update(ctx, func(d *draft) error {
+		if err := d.base.checkAwaitedNodes(cluster.AllRoles...); err != nil {
+			return err
+		}
+		plan, err := placement.AddPartitions(l.buildInput(d.base), request.Count)
+		d.setPlan(plan)
+		return err
+	})
+}

@@ -1,0 +1,109 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/roles/audit"
+)
+
+// recoveryGap exceeds the number of map versions, layout versions and epochs that a surviving
+// controller can have missed.
+const recoveryGap = 1 << 24
+
+// RecoverRegistry follows control.Group.Recover on the leader. It moves every counter
+// beyond those of the lost controllers, makes each node restart, and opens an adoption.
+func (s *Service) RecoverRegistry(ctx context.Context) error {
+	return s.update(ctx, func(d *draft) error {
+		s.prepareRecovery(d, 0, "offline")
+		return nil
+	})
+}
+
+// skipLostNumbers returns a value that the counter of lost controllers has not reached from last.
+// The time separates two recoveries that start from the same registry.
+func (s *Service) skipLostNumbers(last uint64) uint64 {
+	return max(last+recoveryGap, uint64(max(s.env.Now().UnixMilli(), 0)))
+}
+
+// prepareRecovery opens an adoption in d. seenMapVersion is a version that a node holds, or 0.
+func (s *Service) prepareRecovery(d *draft, seenMapVersion uint64, caller string) {
+	unused := s.skipLostNumbers(max(d.Header.MapVersion, seenMapVersion, uint64(d.Header.NextEpoch)))
+	adoption := &d.Header.Adoption
+	adoption.MustSkipLayoutNumbers = true
+	if !adoption.IsOpen {
+		adoption.IsOpen, adoption.MapVersion, adoption.PartitionCount = true, d.Header.MapVersion, len(d.base.clusterMap.Partitions)
+	}
+	adoption.UnknownEpochs = append(slices.Clone(adoption.UnknownEpochs), epochRange{First: d.Header.NextEpoch, End: cluster.Epoch(unused)})
+	d.Header.MapVersion, d.Header.RecoveredMapVersion, d.Header.NextEpoch = unused, unused, cluster.Epoch(unused)
+	for id, record := range d.base.nodes {
+		if !record.Decommissioned {
+			d.editNode(id).AwaitsAdoption = true
+		}
+	}
+	d.AuditEvent = &audit.Event{Action: audit.ActionRecoverControllers, Caller: caller, Target: s.localID.String()}
+}
+
+// recoverIfRolledBack starts a recovery if a node holds a map version, a layout version or a ledger sequence
+// that the control group has not committed. Its members then all run on older disks.
+func (l *leadership) recoverIfRolledBack(ctx context.Context, from cluster.NodeID, credential Credential, ledgerSequence uint64) error {
+	isBehind := func() bool {
+		current := l.state.Load()
+		return credential.StoredMapVersion > current.MapVersion || credential.LayoutVersion > current.layout.Version && !current.needsAdoption(from, credential) ||
+			l.config.RecoverLedger != nil && ledgerSequence > l.config.LedgerHead()
+	}
+	if err := checkCredential(l.state.Load(), credential); err != nil || !isBehind() {
+		return err
+	}
+	// A deposed leader is behind too.
+	if err := l.group.ReadIndex(ctx); err != nil {
+		return err
+	}
+	// The timeout of the caller must not separate the two steps.
+	return l.update(l.ctx, func(d *draft) error {
+		if !isBehind() {
+			return nil
+		}
+		l.env.Logger.Error("the controllers run on older disks than a node, so they adopt what the nodes hold",
+			"node_map_version", credential.StoredMapVersion, "map_version", d.Header.MapVersion, "node_ledger_sequence", ledgerSequence)
+		l.prepareRecovery(d, credential.StoredMapVersion, "rollback")
+		if l.config.RecoverLedger == nil {
+			return nil
+		}
+		return l.config.RecoverLedger(l.ctx, ledgerSequence)
+	})
+}
+
+// WaitForRollbackCheck returns once the ledger may issue sequences. A controller that leads since
+// its own start may run on an older disk, so it first lets the nodes report their sequences, for
+// at most the time after which a silent node is down.
+func (s *Service) WaitForRollbackCheck(ctx context.Context) error {
+	for s.config.RecoverLedger != nil {
+		if l := s.leadership.Load(); l != nil && l.ctx.Err() == nil && l.isRollbackChecked() {
+			break
+		}
+		if err := platform.Sleep(ctx, verdictPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *leadership) isRollbackChecked() bool {
+	current := l.state.Load()
+	_, interval := GetHeartbeatTiming(len(current.nodes))
+	local := l.initialState.nodes[l.localID]
+	if time.Since(l.liveness.start) > downIntervalCount*interval || local != nil && l.liveness.getContactCopy(l.localID).boot == local.Boot {
+		return true
+	}
+	for id, record := range current.nodes {
+		// A node acknowledges nothing before it has opened its tombstone set.
+		if report := l.liveness.getContactCopy(id).report; record.getVerdict() == VerdictRun && (report == nil || len(report.Acknowledgements) == 0) {
+			return false
+		}
+	}
+	return true
+}

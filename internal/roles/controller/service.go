@@ -1,0 +1,166 @@
+// Package controller keeps the node registry, the cluster map, the layout and the completed
+// stamp in the control group, follows the heartbeats of the nodes, and commits
+// the plans of the packages placement and catalog.
+//
+// Invariants:
+//   - Every change of the map or the layout and every boot raises the registry version, and the
+//     completed stamp advances only under an unchanged version (I6).
+//   - A report counts only if the current leadership received it from the boot
+//     that is committed for its node (I5).
+//   - A node stays a consumer until its successor confirms the wipe of its
+//     directory, or an operator attests that its disk is destroyed (I8).
+//   - After a recovery, a node receives no map whose placement is older than its own.
+//   - Heartbeats are never committed, and liveness uses the monotonic clock only.
+package controller
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/replication/clusterclock"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/catalog"
+	"github.com/torvik/tombline/internal/roles/placement"
+)
+
+// DefaultRepairDelay outlasts a reboot, so that a reboot copies no data.
+const DefaultRepairDelay = 5 * time.Minute
+
+// Config configures a Service.
+type Config struct {
+	// PartitionCount is the size of the first placement. The default is one
+	// partition for each collector.
+	PartitionCount int
+	// ExpectedNodeCount delays the first placement until that many nodes have
+	// joined. By default it is made when joins pause.
+	ExpectedNodeCount int
+	// RepairDelay is how long a node is down before its replicas are replaced.
+	// The default is DefaultRepairDelay.
+	RepairDelay time.Duration
+	Secret      security.Secret
+	// LedgerHead returns the sequence of the newest entry of the erasure ledger.
+	LedgerHead func() uint64
+	// DescribeLedger sets the fields of a cluster status that the ledger decides. It may be nil.
+	DescribeLedger func(*client.Cluster) error
+	// RecoverLedger makes the ledger skip the sequences that lost controllers may have issued,
+	// seenSequence among them. It may be nil.
+	RecoverLedger func(ctx context.Context, seenSequence uint64) error
+	// ReadRevocationVersion returns the version of the token revocations. It may be nil.
+	ReadRevocationVersion func(control.Reader) (uint64, error)
+	// Clock is the clock of retention on this node. The default starts at 0.
+	Clock *clusterclock.Clock
+	// Layout.CopyCount also applies to the storage replicas of partitions. Its default is 2.
+	Layout catalog.Config
+	// ReadExportRound returns the lowest committed round at the start of a live export. It may be nil.
+	ReadExportRound func(control.Reader, *cluster.Map) (layout.Round, error)
+}
+
+// Service is the controller on one node. Its methods are safe for concurrent use.
+type Service struct {
+	env     platform.Env
+	config  Config
+	group   *control.Group
+	localID cluster.NodeID
+	// ledger may be nil.
+	ledger Ledger
+
+	changeCommand   control.Command[change, struct{}]
+	updateSemaphore platform.Semaphore
+
+	state     atomic.Pointer[state]
+	completed atomic.Pointer[watermark.Stamp]
+	// leadership is nil unless this node leads the control group.
+	leadership atomic.Pointer[leadership]
+	changed    platform.Notifier
+}
+
+// NewService registers the commands and handlers of the controller. Call it
+// before group.Start. The Service stops when group is closed.
+func NewService(env platform.Env, group *control.Group, t *transport.Transport, config Config) *Service {
+	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
+	config.Clock = cmp.Or(config.Clock, clusterclock.New(0))
+	config.Layout.CopyCount = cmp.Or(config.Layout.CopyCount, placement.StorageReplicaCount)
+	s := &Service{env: env, config: config, group: group, localID: t.LocalID(), updateSemaphore: platform.NewSemaphore(1)}
+	s.state.Store(newEmptyState())
+	s.completed.Store(&watermark.Stamp{})
+	s.changeCommand = control.RegisterCommand(group, "controller.change", s.applyChange)
+	group.OnRestore(s.reloadState)
+	group.RunWhileLeader(s.runLeadership)
+
+	handle(s, CheckMethod, (*leadership).checkNode)
+	handle(s, AdoptMethod, (*leadership).adoptMap)
+	handle(s, JoinMethod, (*leadership).joinNode)
+	handle(s, HeartbeatMethod, (*leadership).receiveHeartbeat)
+	handle(s, QuarantineMethod, (*leadership).quarantineNode)
+	handle(s, ConfirmWipeMethod, (*leadership).confirmWipe)
+	handle(s, DescribeMethod, (*leadership).describeCluster)
+	handle(s, DecommissionMethod, (*leadership).decommissionNode)
+	handle(s, RecoverMethod, (*leadership).recoverPartition)
+	handle(s, SetPartitionCountMethod, (*leadership).setPartitionCount)
+	handle(s, catalog.ReadDeltaMethod, (*leadership).readLayoutDelta)
+	env.Metrics.MustRegister(newCollector(s))
+	return s
+}
+
+// handle serves method with the current leadership.
+func handle[Request, Response any](s *Service, method transport.Method[Request, Response], handler func(*leadership, context.Context, cluster.NodeID, *Request) (*Response, error)) {
+	control.HandleOnLeader(s.group, method, func(ctx context.Context, from cluster.NodeID, request *Request) (*Response, error) {
+		l := s.leadership.Load()
+		if l == nil || l.ctx.Err() != nil {
+			return nil, status.Errorf(status.Unavailable, "the controller has not taken over yet")
+		}
+		return handler(l, ctx, from, request)
+	})
+}
+
+func (s *Service) reloadState() error {
+	return s.group.View(func(reader control.Reader) error {
+		loaded, err := readState(reader)
+		if err != nil {
+			return err
+		}
+		completed, err := readCompleted(reader)
+		if err != nil {
+			return err
+		}
+		s.state.Store(loaded)
+		s.completed.Store(&completed)
+		s.changed.Notify()
+		return nil
+	})
+}
+
+// Map returns the applied map. It is never nil.
+func (s *Service) Map() *cluster.Map { return s.state.Load().clusterMap }
+
+// LocalID returns the ID of this node.
+func (s *Service) LocalID() cluster.NodeID { return s.localID }
+
+// Completed returns the stamp that every consumer has acknowledged. An erasure also waits for its link entries.
+func (s *Service) Completed() watermark.Stamp { return *s.completed.Load() }
+
+// RegistryVersion rises with each change of the map and each boot of a node. Read
+// it before Map and ListNodeStatuses, and pass it to AdvanceCompleted.
+func (s *Service) RegistryVersion() uint64 { return s.state.Load().RegistryVersion }
+
+// Changed returns a channel that is closed when the map or a report next changes.
+func (s *Service) Changed() <-chan struct{} { return s.changed.Changed() }
+
+// ListNodeStatuses returns the status of every node of the map. It is empty
+// unless this node leads the control group.
+func (s *Service) ListNodeStatuses() map[cluster.NodeID]NodeStatus {
+	if l := s.leadership.Load(); l != nil {
+		return l.liveness.listStatuses(s.state.Load())
+	}
+	return nil
+}

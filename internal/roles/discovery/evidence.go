@@ -1,0 +1,133 @@
+package discovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// roundRange is the rounds in [first, last]. The zero value is empty.
+type roundRange struct{ first, last layout.Round }
+
+func (r *roundRange) extend(other roundRange) {
+	if r.last == 0 {
+		*r = other
+	} else if other.last != 0 {
+		*r = roundRange{min(r.first, other.first), max(r.last, other.last)}
+	}
+}
+
+// erasedOwner is an erased subject or a pending marker of one trace.
+type erasedOwner struct {
+	owner
+	// unownedRounds covers the regrouped records of the trace that do not carry the owner.
+	unownedRounds roundRange
+}
+
+// evidence summarizes the link rows of one trace. The order of the rows and repeated rows have no effect.
+type evidence struct {
+	// owners is the merged owner list.
+	owners []record.Owner
+	erased []erasedOwner
+	// rounds covers every regrouped record, and lateRounds those before a late link.
+	rounds, lateRounds           roundRange
+	oldestPending, newestArrival time.Duration
+}
+
+func (e *evidence) addRow(added *row) {
+	for _, current := range added.owners {
+		e.owners = link.AddOwner(e.owners, current.Owner)
+		switch kind := link.GetKind(current.Owner); {
+		case kind == link.Late:
+			e.lateRounds.extend(roundRange{layout.Round(link.GetMarkerNumber(current.Owner)), added.rounds.last})
+		case kind == link.Pending && (e.oldestPending == 0 || added.arrival < e.oldestPending):
+			e.oldestPending = added.arrival
+		}
+		if current.erasure != 0 && !slices.ContainsFunc(e.erased, func(known erasedOwner) bool { return known.Owner == current.Owner }) {
+			e.erased = append(e.erased, erasedOwner{current, e.rounds})
+		}
+	}
+	for index := range e.erased {
+		if erased := &e.erased[index]; link.GetKind(erased.Owner) == link.Pending || !slices.Contains(added.owners, erased.owner) {
+			erased.unownedRounds.extend(added.rounds)
+		}
+	}
+	e.rounds.extend(added.rounds)
+	e.newestArrival = max(e.newestArrival, added.arrival)
+}
+
+// appendLinks appends a link tombstone for each erased owner. unknownRounds covers the
+// records whose link rows are gone. The tombstones lack the fields that all traces share.
+func (e *evidence) appendLinks(dst []tombstone.Link, trace record.TraceDigest, unknownRounds roundRange) []tombstone.Link {
+	for _, erased := range e.erased {
+		rounds := erased.unownedRounds
+		rounds.extend(e.lateRounds)
+		rounds.extend(unknownRounds)
+		dst = append(dst, tombstone.Link{
+			Erasure: erased.erasure, Owner: erased.Owner, Trace: trace, FirstRound: rounds.first, LastRound: rounds.last,
+			IsShared: link.IsShared(e.owners, erased.Key),
+		})
+	}
+	return dst
+}
+
+// missingLinks lists the windows of a layout that lack link rows.
+type missingLinks struct {
+	horizon time.Duration
+	// expired and damaged are sorted by ID. A damaged window has a lost link shard.
+	expired, damaged []*layout.Window
+}
+
+func findMissingLinks(pinned *layout.Layout, horizon time.Duration) missingLinks {
+	missing := missingLinks{horizon: horizon}
+	for _, window := range pinned.Windows {
+		if window.IsEmpty() {
+			continue
+		}
+		if window.HasExpiredLinks {
+			missing.expired = append(missing.expired, window)
+		}
+		if slices.ContainsFunc(window.Shards[layout.LinkShard], func(shard layout.Shard) bool { return shard.IsLost }) {
+			missing.damaged = append(missing.damaged, window)
+		}
+	}
+	return missing
+}
+
+// GetUnreadThrough returns the newest arrival of a link row that has expired or is lost, or 0.
+// A pass that has ended has not read such rows, although a node may still hold a copy.
+func (f *Finder) GetUnreadThrough() (arrival time.Duration) {
+	current := f.GetLayout()
+	if current.ExpiredThrough > 0 {
+		arrival = f.Clock.GetUptime()
+		if index := slices.IndexFunc(current.Windows, func(window *layout.Window) bool { return !window.IsEmpty() }); index >= 0 {
+			arrival = current.Windows[index].NewestArrival
+		}
+	}
+	missing := findMissingLinks(current, f.Horizon)
+	for _, window := range slices.Concat(missing.expired, missing.damaged) {
+		arrival = max(arrival, window.NewestArrival)
+	}
+	return arrival
+}
+
+// findUnknownRounds returns the rounds that can hold linked records of trace without a link row.
+func (m *missingLinks) findUnknownRounds(trace record.TraceDigest, known *evidence) (rounds roundRange) {
+	for _, window := range m.damaged {
+		if window.Shards[layout.LinkShard][window.RouteKey(layout.LinkShard, trace.Hash())].IsLost {
+			rounds.extend(roundRange{window.After + 1, window.Through})
+		}
+	}
+	// A pending marker outlives the ordinary link rows of its trace.
+	for _, window := range slices.Backward(m.expired) {
+		if known.oldestPending == 0 || window.NewestArrival+m.horizon < known.oldestPending {
+			break
+		}
+		rounds.extend(roundRange{window.After + 1, window.Through})
+	}
+	return rounds
+}

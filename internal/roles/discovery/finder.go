@@ -1,0 +1,225 @@
+// Package discovery finds the traces that name erased subjects, and computes their link
+// tombstones. A Finder runs on the controller leader, and every node serves its link rows.
+//
+// Invariants:
+//   - A read covers each partition above the frontier and each link shard under one layout,
+//     or fails. It may return a row twice.
+//   - A trace gets a tombstone for an erasure only after every partition has been read through
+//     the entry of that erasure, so all values that were acknowledged before it count (I13).
+//   - Rows are masked by the link tombstones of the ledger, so a repeated pass finds only the remainder.
+package discovery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/clusterclock"
+	"github.com/torvik/tombline/internal/replication/routing"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+const (
+	// A pass sorts up to defaultBufferedTraceCount traces (32 MiB), and then resolves a range of
+	// maxRequestTraceCount at a time. Each range is adjacent in the indexes.
+	defaultBufferedTraceCount = 2 << 20
+	maxRequestTraceCount      = 32 << 10
+	// erasureEntryTimeout spans an election and a cut.
+	erasureEntryTimeout = 8 * time.Second
+)
+
+// Config is what a Finder needs.
+type Config struct {
+	Transport *transport.Transport
+	View      cluster.View
+	// GetLayout returns a layout with every committed round.
+	GetLayout func() *layout.Layout
+	Clock     *clusterclock.Clock
+	Horizon   time.Duration
+}
+
+// Finder runs passes. It is safe for concurrent use.
+type Finder struct {
+	Config
+	router             *routing.Router
+	bufferedTraceCount int
+}
+
+// NewFinder returns a Finder.
+func NewFinder(config Config) *Finder {
+	return &Finder{Config: config, router: routing.NewRouter(config.View), bufferedTraceCount: defaultBufferedTraceCount}
+}
+
+// Cursor is a position before which no pending marker lacks its tombstone. The zero value is the start.
+type Cursor struct {
+	round   layout.Round
+	offsets []uint64
+}
+
+func (c Cursor) getOffset(id cluster.PartitionID) uint64 {
+	if int(id) >= len(c.offsets) {
+		return 0
+	}
+	return c.offsets[id]
+}
+
+// Request describes one pass.
+type Request struct {
+	// Map has every partition.
+	Map *cluster.Map
+	// The pass finds the traces of the subjects that were erased in (After, Through], and those
+	// with a pending marker of an erasure through Through. Head is the head of the ledger.
+	After, Through, Head uint64
+	// Cursor is the result of an earlier pass. It is used if After equals Through.
+	Cursor Cursor
+	// Commit appends found to the ledger, and returns the new head. Calls do not overlap.
+	Commit func(ctx context.Context, found Findings) (head uint64, err error)
+}
+
+// Findings is a part of the result of a pass.
+type Findings struct {
+	// Links is sorted by Erasure and Owner, and has no Sequence.
+	Links []tombstone.Link
+	// OldestPending is the earliest arrival of a pending marker among Links, or 0.
+	OldestPending time.Duration
+}
+
+// pass is one call of FindLinks.
+type pass struct {
+	*Finder
+	Request
+	// offsets and leaders hold, for each partition, the offset to read through and the node that named it.
+	offsets []uint64
+	leaders []cluster.NodeID
+	traces  []record.TraceDigest
+	// hasDeferredMarker is set once a pending marker of an erasure after Through was left to a later pass.
+	hasDeferredMarker bool
+}
+
+// FindLinks commits the link tombstones for request. A failure to read is a *SourceError.
+func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error) {
+	// The rounds through this one hold only rows that precede p.offsets.
+	p, round := &pass{Finder: f, Request: request}, f.GetLayout().Committed
+	if err := p.waitForErasureEntries(ctx); err != nil {
+		return request.Cursor, err
+	}
+	var start Cursor
+	if request.After == request.Through {
+		if start = request.Cursor; slices.Equal(start.offsets, p.offsets) {
+			return Cursor{round, p.offsets}, nil
+		}
+	}
+	var resolveError error
+	_, err := p.readRows(ctx, readRequest{}, start, func(found *row) error {
+		if p.traces = append(p.traces, found.trace); len(p.traces) >= f.bufferedTraceCount && resolveError == nil {
+			resolveError = p.resolveBufferedTraces(ctx)
+		}
+		return resolveError
+	})
+	if err == nil {
+		err = p.resolveBufferedTraces(ctx)
+	}
+	if err != nil || p.hasDeferredMarker {
+		return request.Cursor, err
+	}
+	return Cursor{round, p.offsets}, nil
+}
+
+// waitForErasureEntries sets p.offsets and p.leaders.
+func (p *pass) waitForErasureEntries(ctx context.Context) error {
+	p.offsets, p.leaders = make([]uint64, len(p.Map.Partitions)), make([]cluster.NodeID, len(p.Map.Partitions))
+	group, ctx := errgroup.WithContext(ctx)
+	// The calls wait for cuts, and their messages are small.
+	group.SetLimit(8 * maxConcurrentCallCount)
+	for _, placement := range p.Map.Partitions {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, erasureEntryTimeout)
+			defer cancel()
+			request := &partition.WaitForErasureRequest{Partition: placement.ID, Sequence: p.Through}
+			err := p.router.CallLeader(ctx, placement.ID, func(ctx context.Context, leader cluster.NodeID) error {
+				response, err := partition.WaitForErasureMethod.Call(ctx, p.Transport, transport.To(leader), request)
+				if err == nil {
+					p.offsets[placement.ID], p.leaders[placement.ID] = response.Offset, leader
+				}
+				return err
+			})
+			if err == nil {
+				return nil
+			}
+			node := cmp.Or(p.router.GuessLeader(placement.ID), placement.GetPreferredNode())
+			return &SourceError{
+				Consumer: cluster.Consumer{Kind: cluster.ConsumerLog, Node: node, Partition: &placement.ID},
+				Cause:    fmt.Errorf("wait for erasure entry %d in partition %d: %w", p.Through, placement.ID, err),
+			}
+		})
+	}
+	return group.Wait()
+}
+
+func (p *pass) resolveBufferedTraces(ctx context.Context) error {
+	slices.SortFunc(p.traces, func(first, second record.TraceDigest) int {
+		if order := cmp.Compare(first.Hash(), second.Hash()); order != 0 {
+			return order
+		}
+		return bytes.Compare(first[:], second[:])
+	})
+	for traces := range slices.Chunk(slices.Compact(p.traces), maxRequestTraceCount) {
+		found, err := p.resolveTraces(ctx, traces)
+		if err == nil && len(found.Links) > 0 {
+			p.Head, err = p.Commit(ctx, found)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	p.traces = p.traces[:0]
+	return nil
+}
+
+// resolveTraces reads all link rows of the sorted traces, and returns the tombstones that they lack.
+func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (found Findings, err error) {
+	request := readRequest{Traces: make([]byte, 0, len(traces)*traceBytes)}
+	summaries, summariesByTrace := make([]evidence, len(traces)), make(map[record.TraceDigest]*evidence, len(traces))
+	for index, trace := range traces {
+		request.Traces, summariesByTrace[trace] = append(request.Traces, trace[:]...), &summaries[index]
+	}
+	pinned, err := p.readRows(ctx, request, Cursor{}, func(current *row) error {
+		if summary := summariesByTrace[current.trace]; summary != nil {
+			summary.addRow(current)
+		}
+		return nil
+	})
+	if err != nil {
+		return found, err
+	}
+	missing, now := findMissingLinks(pinned, p.Horizon), p.Clock.GetUptime()
+	for index, trace := range traces {
+		summary := &summaries[index]
+		erasedCount := len(summary.erased)
+		summary.erased = slices.DeleteFunc(summary.erased, func(erased erasedOwner) bool { return erased.erasure > p.Through })
+		p.hasDeferredMarker = p.hasDeferredMarker || len(summary.erased) < erasedCount
+		found.Links, now = summary.appendLinks(found.Links, trace, missing.findUnknownRounds(trace, summary)), max(now, summary.newestArrival)
+		if summary.oldestPending != 0 && len(summary.erased) > 0 {
+			found.OldestPending = min(cmp.Or(found.OldestPending, summary.oldestPending), summary.oldestPending)
+		}
+	}
+	for index := range found.Links {
+		found.Links[index].SettledThrough, found.Links[index].CommittedRound = link.ComputeSettledThrough(now, p.Horizon), pinned.Committed
+	}
+	slices.SortFunc(found.Links, func(first, second tombstone.Link) int {
+		return cmp.Or(cmp.Compare(first.Erasure, second.Erasure), cmp.Compare(first.Owner.Key, second.Owner.Key),
+			bytes.Compare(first.Owner.Digest[:], second.Owner.Digest[:]), cmp.Compare(first.Trace.Hash(), second.Trace.Hash()))
+	})
+	return found, nil
+}

@@ -1,0 +1,239 @@
+package discovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+var errInjected = errors.New("injected read error")
+
+func injectErrorIf(condition bool) error {
+	if condition {
+		return errInjected
+	}
+	return nil
+}
+
+func runWithCluster(t *testing.T, test func(*testing.T, *testCluster)) {
+	synctest.Test(t, func(t *testing.T) { test(t, startCluster(t)) })
+}
+
+func TestPassMatchesModel(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *testCluster) { compareWithModel(t, c, rand.New(rand.NewPCG(seed, 1))) })
+		})
+	}
+}
+
+func compareWithModel(t *testing.T, c *testCluster, random *rand.Rand) {
+	const traceCount, riderCount, erasedCount, windowCount = 200, 30, 4, 3
+	// rowsByRound[0] holds the rows that are not regrouped.
+	var rowsByRound [windowCount + 1][]record.Row
+	generateRows := func(round int) (rows []record.Row) {
+		for _, trace := range random.Perm(traceCount)[:traceCount/2] {
+			var owners []record.Owner
+			for range random.IntN(2 + trace%6) {
+				owners = append(owners, makeRider(random.IntN(riderCount)))
+			}
+			rows = append(rows, makeLinkRow(trace, owners...))
+		}
+		rowsByRound[round] = append(rowsByRound[round], rows...)
+		return rows
+	}
+	for round := 1; round <= windowCount; round++ {
+		c.commitWindow(generateRows(round))
+	}
+	c.cutSegment(0, generateRows(0), 2, 3)
+	// Only storage has the first segment of partition 1, and only the spill the second.
+	c.cutSegment(1, generateRows(0), 2, 3)
+	c.cutSegment(1, generateRows(0))
+	require.NoError(t, c.copies[copyID{node: leaderID, partition: 1}].DropThrough(1))
+	for rider := range erasedCount {
+		c.eraseRider(rider)
+	}
+	// The first pass fails after some of its commits, and the second reads the copies of node 3.
+	var openCount atomic.Int64
+	c.finder.bufferedTraceCount = 1 + random.IntN(40)
+	c.onOpen = func(copyID) error { return injectErrorIf(openCount.Add(1) > 40) }
+	links, err := c.runPass(erasedCount)
+	if err == nil || len(links) == 0 {
+		t.Fatalf("the first pass commits %d tombstones and returns %v, expected some and an error", len(links), err)
+	}
+	synctest.Wait()
+	c.onOpen = func(id copyID) error { return injectErrorIf(id.node == 2) }
+	remainder, err := c.runPass(erasedCount)
+	require.NoError(t, err)
+
+	type naming struct {
+		trace record.TraceDigest
+		owner record.Owner
+	}
+	isNamed, valueCounts := map[naming]bool{}, map[record.TraceDigest]int{}
+	for _, row := range slices.Concat(rowsByRound[:]...) {
+		for _, named := range row.Owners {
+			if !isNamed[naming{row.TraceID, named}] {
+				isNamed[naming{row.TraceID, named}] = true
+				valueCounts[row.TraceID]++
+			}
+		}
+	}
+	for _, found := range append(links, remainder...) {
+		key := naming{found.Trace, found.Owner}
+		if !isNamed[key] || found.Owner != makeRider(int(found.Erasure)-1) || found.IsShared != (valueCounts[found.Trace] > link.MaxValueCount) {
+			t.Fatalf("tombstone %+v is repeated or wrong for a trace with %d values", found, valueCounts[found.Trace])
+		}
+		delete(isNamed, key)
+		for round := layout.Round(1); round <= windowCount; round++ {
+			lacksOwner := func(row record.Row) bool {
+				return row.TraceID == found.Trace && !slices.Contains(row.Owners, found.Owner)
+			}
+			isNeeded := slices.ContainsFunc(rowsByRound[round], lacksOwner)
+			if isNeeded && !found.MayMatchRounds(round-1, round) || !isNeeded && (round == found.FirstRound || round == found.LastRound) {
+				t.Fatalf("tombstone %+v is wrong for round %d, whose rows lack the owner: %t", found, round, isNeeded)
+			}
+		}
+	}
+	for remaining := range isNamed {
+		if rider := getTraceNumber(record.TraceDigest(remaining.owner.Digest)); rider < erasedCount {
+			t.Fatalf("trace %d of rider %d has no tombstone", getTraceNumber(remaining.trace), rider)
+		}
+	}
+}
+
+func TestPassFailsIfTheFrontierPassesARead(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		rows := []record.Row{makeLinkRow(1, makeRider(1))}
+		c.cutSegment(0, rows, 2, 3)
+		c.onOpen = func(id copyID) error {
+			c.onOpen = nil
+			c.commitWindow(rows)
+			return c.copies[id].DropThrough(1)
+		}
+		sequence := c.eraseRider(1)
+		if links, err := c.runPass(sequence); err == nil {
+			t.Fatalf("the pass succeeds with %d tombstones, expected an error", len(links))
+		}
+		c.expectTraces(sequence, 1)
+	})
+}
+
+func TestPassAcceptsACopyThatRetentionHasShortened(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		for trace := range 2 {
+			c.cutSegment(0, []record.Row{makeLinkRow(trace, makeRider(1))}, 2, 3)
+		}
+		require.NoError(t, c.copies[copyID{node: 2}].DropThrough(1))
+		c.expectTraces(c.eraseRider(1), 1)
+	})
+}
+
+func TestFailureNamesTheNodeAndPartition(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.cutSegment(1, []record.Row{makeLinkRow(1, makeRider(1))}, 2, 3)
+		require.NoError(t, c.copies[copyID{node: leaderID, partition: 1}].DropThrough(1))
+		c.onOpen = func(id copyID) error { return injectErrorIf(id.node != leaderID) }
+		_, err := c.runPass(c.eraseRider(1))
+		if failure, _ := errors.AsType[*SourceError](err); failure == nil || failure.Consumer.Node != 2 || *failure.Consumer.Partition != 1 {
+			t.Fatalf("the pass returns %v, expected a failure of partition 1 on node 2", err)
+		}
+	})
+}
+
+func TestPendingMarkerWaitsForThePassOfItsErasure(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		first := c.eraseRider(1)
+		c.commitWindow([]record.Row{makeLinkRow(1), makeLinkRow(2)})
+		c.expectTraces(first)
+		second := c.eraseRider(2)
+		c.cutSegment(0, []record.Row{makeLinkRow(1, link.NewPendingMarker(userKey, first)), makeLinkRow(2, link.NewPendingMarker(userKey, second))}, 2, 3)
+		if found := c.expectTraces(first, 1)[0]; found.Erasure != first || !found.MayMatchRounds(0, 1) {
+			t.Fatalf("tombstone = %+v, expected erasure %d and round 1", found, first)
+		}
+		// A pass without new erasures starts at the cursor.
+		c.discovered = second
+		c.expectTraces(second, 2)
+		c.onOpen = func(copyID) error { return errInjected }
+		c.expectTraces(second)
+
+		c.onOpen = nil
+		regrouped := []record.Row{makeLinkRow(3, link.NewPendingMarker(userKey, first))}
+		c.cutSegment(1, regrouped, 2, 3)
+		c.commitWindow(regrouped)
+		c.expectTraces(second, 3)
+	})
+}
+
+func TestRoundsCoverRecordsWhoseLinkRowsAreGone(t *testing.T) {
+	expire := func(window *layout.Window) { window.HasExpiredLinks, window.NewestArrival = true, time.Minute }
+	for name, test := range map[string]struct {
+		editFirst func(*layout.Window)
+		owners    []record.Owner
+	}{
+		"late marker":    {expire, []record.Owner{makeRider(1), link.NewLateMarker(userKey, 1)}},
+		"pending marker": {expire, []record.Owner{link.NewPendingMarker(userKey, 1)}},
+		"lost shard": {func(window *layout.Window) {
+			window.Shards[layout.LinkShard] = slices.Repeat([]layout.Shard{{IsLost: true}}, testShardCount)
+		}, []record.Owner{makeRider(1)}},
+	} {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			test.editFirst(c.commitWindow([]record.Row{makeLinkRow(2)}))
+			c.commitWindow([]record.Row{makeLinkRow(1, test.owners...)})
+			if found := c.expectTraces(c.eraseRider(1), 1)[0]; !found.MayMatchRounds(0, 1) {
+				t.Errorf("%s: tombstone = %+v, expected it to cover round 1", name, found)
+			}
+		})
+	}
+}
+
+func FuzzDecodeFrame(f *testing.F) {
+	f.Add(appendOutcome(appendRow(nil, &row{rounds: roundRange{1, 2}, owners: []owner{{makeRider(1), 3}}}), outcome{Index: 1}))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		_, _ = decodeFrame(frame, func(decoded *row) error {
+			encoded := appendRow(nil, decoded)
+			_, err := decodeFrame(encoded, func(repeated *row) error {
+				if !slices.Equal(appendRow(nil, repeated), encoded) {
+					t.Errorf("row %+v decodes as %+v", decoded, repeated)
+				}
+				return nil
+			})
+			require.NoError(t, err)
+			return nil
+		})
+	})
+}
+
+// BenchmarkHotRider measures a pass for a rider who owns every tenth of 2 million traces.
+func BenchmarkHotRider(b *testing.B) {
+	const windowCount, windowTraceCount, riderCount = 4, 500_000, 10
+	c := startCluster(b)
+	for window := range windowCount {
+		rows := make([]record.Row, windowTraceCount)
+		for index := range rows {
+			rows[index] = makeLinkRow(window*windowTraceCount+index, makeRider(index%riderCount))
+		}
+		c.commitWindow(rows)
+	}
+	linkCount := 0
+	request := Request{Map: c.Map(), Through: c.eraseRider(1), Head: 1, Commit: func(_ context.Context, found Findings) (uint64, error) {
+		linkCount += len(found.Links)
+		return 1, nil
+	}}
+	for b.Loop() {
+		_, err := c.finder.FindLinks(b.Context(), request)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(linkCount)/b.Elapsed().Seconds(), "links/s")
+}

@@ -1,0 +1,208 @@
+package discovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/replication/transport"
+)
+
+const (
+	// maxConcurrentCallCount bounds the buffered responses at about 64 MiB.
+	maxConcurrentCallCount = 64
+	// frameTimeout is how long a node may show no progress before another copy is read.
+	frameTimeout = 15 * time.Second
+)
+
+var errNoCopy = errors.New("it has no copy")
+
+// SourceError names the copy that a pass could not read.
+type SourceError struct {
+	// Consumer has no Epoch. Its Partition is nil for a link shard.
+	Consumer cluster.Consumer
+	Cause    error
+}
+
+func (e *SourceError) Error() string { return e.Cause.Error() }
+func (e *SourceError) Unwrap() error { return e.Cause }
+
+// target is a source and the copies that remain to be tried.
+type target struct {
+	source
+	// nodes is in order of preference. The spill follows them unless hasTriedSpill.
+	nodes         []cluster.NodeID
+	hasTriedSpill bool
+	// node is the one that was asked last, and result what it answered.
+	node   cluster.NodeID
+	result outcome
+	// failure is the first one, which is that of the preferred copy.
+	failure *SourceError
+}
+
+func (t *target) recordFailure(cause error) {
+	if t.failure != nil {
+		return
+	}
+	t.failure = &SourceError{Consumer: cluster.Consumer{Kind: cluster.ConsumerStorage, Node: t.node}}
+	if t.Shard != nil {
+		t.failure.Cause = fmt.Errorf("read shard %v: %w", t.Shard, cause)
+	} else {
+		t.failure.Consumer.Partition, t.failure.Cause = &t.Partition, fmt.Errorf("read the links of partition %d: %w", t.Partition, cause)
+	}
+}
+
+// listTargets returns the link rows after start under the layout pinned.
+func (p *pass) listTargets(pinned *layout.Layout, start Cursor) (targets []*target) {
+	for _, placement := range p.Map.Partitions {
+		after := max(pinned.GetFrontier(placement.ID), placement.LostThrough, start.getOffset(placement.ID))
+		if through := p.offsets[placement.ID]; through > after {
+			targets = append(targets, &target{source: source{Partition: placement.ID, After: after, Through: through}, nodes: p.listStorageNodes(placement.ID)})
+		}
+	}
+	for _, window := range pinned.Windows {
+		if window.Through <= max(window.After, start.round) {
+			continue
+		}
+		for index, shard := range window.Shards[layout.LinkShard] {
+			if !shard.IsLost {
+				id := &layout.ShardID{Window: window.ID, Kind: layout.LinkShard, Index: uint32(index)}
+				targets = append(targets, &target{source: source{Shard: id, After: uint64(start.round), Through: uint64(window.Through)}, nodes: p.sortByLiveness(shard.Holders)})
+			}
+		}
+	}
+	return targets
+}
+
+func (p *pass) listStorageNodes(id cluster.PartitionID) (nodes []cluster.NodeID) {
+	for _, replica := range p.Map.Partitions[id].Storage {
+		if replica.State == cluster.ReplicaActive {
+			nodes = append(nodes, replica.Node)
+		}
+	}
+	return p.sortByLiveness(nodes)
+}
+
+// sortByLiveness returns nodes with those that are down last. It does not modify nodes.
+func (p *pass) sortByLiveness(nodes []cluster.NodeID) []cluster.NodeID {
+	if !slices.ContainsFunc(nodes, p.View.IsDown) {
+		return nodes
+	}
+	up := slices.DeleteFunc(slices.Clone(nodes), p.View.IsDown)
+	return append(up, slices.DeleteFunc(slices.Clone(nodes), func(node cluster.NodeID) bool { return slices.Contains(up, node) })...)
+}
+
+// readRows calls visit, never concurrently, for each row after start that request selects.
+// A row may repeat. It returns the layout under which the read is complete.
+func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, visit func(*row) error) (*layout.Layout, error) {
+	pinned, visitMutex := p.GetLayout(), platform.NewSemaphore(1)
+	request.Head, request.After, request.Through = p.Head, p.After, p.Through
+	decode := func(frame []byte) ([]outcome, error) {
+		visitMutex.AcquireUninterruptibly()
+		defer visitMutex.Release()
+		return decodeFrame(frame, visit)
+	}
+	for targets := p.listTargets(pinned, start); len(targets) > 0; {
+		targetsByNode := map[cluster.NodeID][]*target{}
+		for _, current := range targets {
+			if !p.selectNode(current) {
+				current.recordFailure(errNoCopy)
+				return nil, current.failure
+			}
+			targetsByNode[current.node] = append(targetsByNode[current.node], current)
+		}
+		group, groupContext := errgroup.WithContext(ctx)
+		group.SetLimit(maxConcurrentCallCount)
+		for node, nodeTargets := range targetsByNode {
+			group.Go(func() error { return p.readNode(groupContext, node, request, nodeTargets, decode) })
+		}
+		if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(targets, p.hasDroppedRegroupedRows) {
+			return nil, status.Errorf(status.StaleLayout, "a copy has dropped rows above the frontier of layout version %d", pinned.Version)
+		}
+		targets = slices.DeleteFunc(targets, p.applyOutcome)
+	}
+	return pinned, nil
+}
+
+// selectNode moves current to its next copy, and reports whether there is one.
+func (p *pass) selectNode(current *target) bool {
+	switch {
+	case len(current.nodes) > 0:
+		current.node, current.nodes, current.IsSpill = current.nodes[0], current.nodes[1:], false
+	case current.Shard == nil && !current.hasTriedSpill:
+		current.node, current.IsSpill, current.hasTriedSpill = p.leaders[current.Partition], true, true
+	default:
+		return false
+	}
+	return true
+}
+
+// hasDroppedRegroupedRows tells a copy that follows a later frontier from one that retention has shortened.
+func (p *pass) hasDroppedRegroupedRows(current *target) bool {
+	return current.Shard == nil && !current.IsSpill && current.result.Error == nil &&
+		min(current.result.Start, p.GetLayout().GetFrontier(current.Partition)) > current.After
+}
+
+// applyOutcome reports whether current is completely read.
+func (p *pass) applyOutcome(current *target) bool {
+	switch result := current.result; {
+	case result.Error != nil:
+		current.recordFailure(result.Error)
+		return false
+	case current.IsSpill && result.Start > current.After:
+		// The spill drops a segment only after storage has it.
+		current.Through, current.nodes, current.failure = min(current.Through, result.Start), p.listStorageNodes(current.Partition), nil
+		return false
+	}
+	return true
+}
+
+// readNode sets the result of each of targets. It fails only with an error of decode.
+func (p *pass) readNode(ctx context.Context, node cluster.NodeID, request readRequest, targets []*target, decode func(frame []byte) ([]outcome, error)) error {
+	request.Sources = make([]source, len(targets))
+	for index, current := range targets {
+		request.Sources[index] = current.source
+	}
+	ctx, cancel := context.WithCancel(transport.WithFailover(ctx))
+	defer cancel()
+	stream, streamError := readMethod.Open(ctx, p.Transport, transport.To(node), &request)
+	if streamError == nil {
+		defer stream.Close()
+	}
+	isAnswered := make([]bool, len(targets))
+	for frame := []byte(nil); streamError == nil; {
+		timeout := time.AfterFunc(frameTimeout, cancel)
+		frame, streamError = readFrame(stream, frame)
+		if timeout.Stop(); streamError != nil {
+			break
+		}
+		outcomes, err := decode(frame)
+		if err != nil {
+			return err
+		}
+		for _, result := range outcomes {
+			if uint(result.Index) >= uint(len(targets)) {
+				return errMalformedFrame
+			}
+			targets[result.Index].result, isAnswered[result.Index] = result, true
+		}
+	}
+	for index, current := range targets {
+		if !isAnswered[index] {
+			current.result = outcome{Error: status.FromError(streamError)}
+		}
+	}
+	return nil
+}

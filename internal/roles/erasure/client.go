@@ -1,0 +1,264 @@
+package erasure
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"math"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/routing"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/membership"
+	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+const (
+	// readTimeout outlasts a controller election, and bounds the wait for a 503 without a quorum.
+	readTimeout = 6 * time.Second
+	// writeTimeout leaves time for a full batch on a slow controller.
+	writeTimeout = 12 * time.Second
+
+	// configurationCaller is what the audit log names for a rule change outside an HTTP request.
+	configurationCaller = "configuration"
+
+	defaultListLimit = 100
+	maxListLimit     = 1000
+
+	maxConcurrentDropCalls = 32
+	// maxDownloadElementCount bounds the size of one record_download command.
+	maxDownloadElementCount = 10_000
+)
+
+// Client is the erasure ledger as one node sees it. It keeps the node's tombstone
+// set in sync, and is safe for concurrent use.
+type Client struct {
+	env        platform.Env
+	control    *control.Client
+	agent      *membership.Agent
+	transport  *transport.Transport
+	tombstones *tombstone.Set
+	router     *routing.Router
+
+	ids        *idCodec
+	tokenKey   [32]byte
+	signingKey ed25519.PrivateKey
+
+	// knownHead is the highest sequence that a response has named.
+	knownHead        atomic.Uint64
+	knownHeadChanged platform.Notifier
+	headReads        headReads
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// NewClient starts to keep tombstones in sync. agent must have joined.
+func NewClient(env platform.Env, controlClient *control.Client, agent *membership.Agent, t *transport.Transport, tombstones *tombstone.Set, router *routing.Router) *Client {
+	clusterKey := agent.ClusterKey()
+	signingSeed := security.DeriveKey(clusterKey, "erasure receipt signature")
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &Client{
+		env: env, control: controlClient, agent: agent, transport: t, tombstones: tombstones, router: router,
+		ids:        newIDCodec(security.DeriveKey(clusterKey, "erasure id")),
+		tokenKey:   security.DeriveKey(clusterKey, "erasure idempotency"),
+		signingKey: ed25519.NewKeyFromSeed(signingSeed[:]),
+		headReads:  headReads{requested: make(chan struct{}, 1), closed: ctx.Done()},
+		cancel:     cancel,
+	}
+	c.registerMetrics()
+	readPeerDeltaMethod.Handle(t, c.handleReadPeerDelta)
+	c.goroutines.Go(func() { c.runSync(ctx) })
+	c.goroutines.Go(func() { c.runHeadReads(ctx) })
+	return c
+}
+
+// Close stops the goroutines of c. Call it before closing the tombstone set.
+func (c *Client) Close() {
+	c.cancel()
+	c.goroutines.Wait()
+}
+
+func callLeader[Request, Response any](ctx context.Context, c *Client, timeout time.Duration, method transport.Method[Request, Response], request *Request) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return control.Call(ctx, c.control, method, request)
+}
+
+// GetRules returns the current matching rules.
+func (c *Client) GetRules(ctx context.Context) (*client.RuleSet, error) {
+	return callLeader(ctx, c, readTimeout, getRulesMethod, &struct{}{})
+}
+
+// ReadMatcher returns a matcher with the current matching rules.
+func (c *Client) ReadMatcher(ctx context.Context) (*subject.Matcher, error) {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	rules, err := c.GetRules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	view, err := c.tombstones.WaitFor(ctx, rules.Version)
+	if err != nil {
+		return nil, err
+	}
+	return view.Matcher(), nil
+}
+
+// AddRules adds what is new in addition to the matching rules, as one ledger
+// entry. It refuses the keys that subject.CheckKey refuses.
+// On return this node's tombstone set has the returned version.
+func (c *Client) AddRules(ctx context.Context, addition subject.Rules) (*client.RuleSet, error) {
+	if err := c.tombstones.View().Matcher().Rules().CheckAddition(addition); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	rules, err := control.Call(ctx, c.control, addRulesMethod, &rulesRequest{Addition: addition, Caller: cmp.Or(api.GetCaller(ctx), configurationCaller)})
+	if err != nil {
+		return nil, err
+	}
+	_, err = c.tombstones.WaitFor(ctx, rules.Version)
+	return rules, err
+}
+
+// EnsureRules is AddRules for configured rules. It needs no controller if this node already has them.
+func (c *Client) EnsureRules(ctx context.Context, configured subject.Rules) error {
+	if _, changedKeys, err := c.tombstones.View().Matcher().Rules().Extend(configured); err == nil && len(changedKeys) == 0 {
+		return nil
+	}
+	_, err := c.AddRules(ctx, configured)
+	return err
+}
+
+// GetErasure returns the status of the erasure with id.
+func (c *Client) GetErasure(ctx context.Context, id string) (*client.Erasure, error) {
+	sequence, err := c.ids.parse(id)
+	if err != nil {
+		return nil, err
+	}
+	statuses, err := callLeader(ctx, c, readTimeout, getStatusMethod, &sequenceRequest{Sequence: sequence})
+	if err != nil {
+		return nil, err
+	}
+	return &c.expandStatuses(statuses)[0], nil
+}
+
+// ListErasures returns a page of erasures, newest first.
+func (c *Client) ListErasures(ctx context.Context, filter client.ErasureFilter) (*client.ErasurePage, error) {
+	request := &listRequest{State: filter.State, Reference: filter.Reference, Through: math.MaxUint64, Limit: min(filter.Limit, maxListLimit)}
+	if filter.State != "" && filter.State != client.ErasureBlocked && filter.State != client.ErasureCompleted {
+		return nil, status.Errorf(status.InvalidArgument, "state must be %s or %s", client.ErasureBlocked, client.ErasureCompleted)
+	}
+	if request.Limit <= 0 {
+		request.Limit = defaultListLimit
+	}
+	if filter.Cursor != "" {
+		var err error
+		if request.Through, err = strconv.ParseUint(filter.Cursor, 10, 64); err != nil {
+			return nil, status.Errorf(status.InvalidArgument, "cursor is not the next_cursor of an earlier page")
+		}
+	}
+	response, err := callLeader(ctx, c, readTimeout, listMethod, request)
+	if err != nil {
+		return nil, err
+	}
+	page := &client.ErasurePage{Erasures: c.expandStatuses(&response.Statuses)}
+	if response.NextThrough != 0 {
+		page.NextCursor = new(strconv.FormatUint(response.NextThrough, 10))
+	}
+	return page, nil
+}
+
+func (c *Client) expandStatuses(statuses *statusList) []client.Erasure {
+	erasures := make([]client.Erasure, len(statuses.Entries))
+	for index, item := range statuses.Entries {
+		erasure := &erasures[index]
+		*erasure = client.Erasure{ID: c.ids.format(item.Sequence), Sequence: item.Sequence, Reference: item.Reference, RequestedAt: convertTime(item.RequestedAt)}
+		if item.BlockerSummaryIndex < 0 {
+			erasure.State, erasure.CompletedAt, erasure.Blockers = client.ErasureCompleted, new(convertTime(item.CompletedAt)), []client.Blocker{}
+			continue
+		}
+		shared := statuses.BlockerSummaries[item.BlockerSummaryIndex]
+		erasure.State, erasure.Reason, erasure.NeedsOperator = client.ErasureBlocked, shared.Reason, shared.NeedsOperator
+		erasure.Blockers, erasure.BlockerCount, erasure.Progress = shared.Blockers, shared.BlockerCount, shared.Progress
+	}
+	return erasures
+}
+
+// CountDrops returns the number of arriving records that the erasure with id has
+// dropped. The error is status.Unavailable if a partition cannot be read.
+func (c *Client) CountDrops(ctx context.Context, id string) (uint64, error) {
+	erasure, err := c.GetErasure(ctx, id)
+	if err == nil {
+		_, err = c.ReadHead(ctx) // The map then has every partition.
+	}
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentDropCalls)
+	var total atomic.Uint64
+	for _, placement := range c.agent.Map().Partitions {
+		request := &partition.DropCountRequest{Partition: placement.ID, Sequence: erasure.Sequence}
+		group.Go(func() error {
+			err := c.router.CallLeader(ctx, request.Partition, func(ctx context.Context, leader cluster.NodeID) error {
+				response, err := partition.DropCountMethod.Call(ctx, c.transport, transport.To(leader), request)
+				if err == nil {
+					total.Add(response.Count)
+				}
+				return err
+			})
+			if err != nil {
+				return status.Errorf(status.Unavailable, "read the drop count of partition %d: %v", request.Partition, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return 0, err
+	}
+	return total.Load(), nil
+}
+
+// GetReceiptKey returns the key that verifies the receipts of this cluster.
+func (c *Client) GetReceiptKey() client.ReceiptKey {
+	return client.ReceiptKey{Algorithm: client.ReceiptAlgorithm, PublicKey: c.signingKey.Public().(ed25519.PublicKey)}
+}
+
+// GetReceipt returns the receipt of the erasure with id, the same on every node
+// and at every call. The error is status.Conflict until the erasure is completed.
+func (c *Client) GetReceipt(ctx context.Context, id string) (*client.SignedReceipt, error) {
+	sequence, err := c.ids.parse(id)
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := callLeader(ctx, c, readTimeout, getReceiptMethod, &sequenceRequest{Sequence: sequence})
+	if err != nil {
+		return nil, err
+	}
+	receipt.ErasureID = id
+	message, err := json.Marshal(receipt)
+	if err != nil {
+		return nil, fmt.Errorf("encode the receipt of sequence %d: %w", sequence, err)
+	}
+	return &client.SignedReceipt{Receipt: message, ReceiptKey: c.GetReceiptKey(), Signature: ed25519.Sign(c.signingKey, message)}, nil
+}

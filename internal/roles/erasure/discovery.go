@@ -1,0 +1,260 @@
+package erasure
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/replication/clusterclock"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/roles/discovery"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+const (
+	// maxCommandLinkCount keeps a command near 0.5 MB.
+	maxCommandLinkCount = 16 << 10
+
+	// A pass takes from minPassTombstoneCount to maxPassTombstoneCount tombstones of a backlog, as many
+	// as yield about targetPassLinkCount link tombstones. Its erasures complete together.
+	minPassTombstoneCount = 1 << 10
+	maxPassTombstoneCount = 1 << 19
+	targetPassLinkCount   = 2 << 20
+	maxPassGrowthFactor   = 8
+
+	// Under load a pass waits for the next cut of each partition. The pause after it is pauseFactor
+	// times its duration, so that erasures then share link entries and sweeps.
+	pauseFactor = 2
+	maxPause    = 10 * time.Second
+
+	// A search for late links calls each partition, so their number sets its interval.
+	minScanInterval          = 10 * time.Second
+	maxScanInterval          = 40 * time.Second
+	scanIntervalPerPartition = 100 * time.Millisecond
+
+	// Link entries expire in groups, at most expiryCountPerHorizon times in a horizon.
+	expiryCountPerHorizon = 24
+)
+
+// LinkFinder is the interface of discovery.Finder.
+type LinkFinder interface {
+	FindLinks(ctx context.Context, request discovery.Request) (discovery.Cursor, error)
+	GetUnreadThrough() time.Duration
+}
+
+// LinkConfig is what a Service needs to erase linked records.
+type LinkConfig struct {
+	Finder  LinkFinder
+	Clock   *clusterclock.Clock
+	Horizon time.Duration
+}
+
+// discoverer is the state of the discovery loop in one term.
+type discoverer struct {
+	*Service
+	cursor             discovery.Cursor
+	passTombstoneCount int
+	// A pass for new erasures starts no earlier than nextPassAt, and a pass for late links at nextScanAt.
+	nextPassAt, nextScanAt time.Time
+	// scannedAt is the uptime at the start of the last complete pass, or of the term.
+	scannedAt time.Duration
+}
+
+// runDiscovery appends and expires link entries while this controller leads.
+func (s *Service) runDiscovery(ctx context.Context) {
+	d := &discoverer{Service: s, passTombstoneCount: minPassTombstoneCount, scannedAt: s.links.Clock.GetUptime(), nextScanAt: time.Now().Add(minScanInterval)}
+	defer s.discoveryStatus.Store(nil)
+	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+		ledgerChanged := s.stateChanged.Changed()
+		delay, err := d.runStep(ctx)
+		if err == nil {
+			retryDelay = minRetryDelay
+			select {
+			case <-ledgerChanged:
+			case <-time.After(delay):
+			case <-ctx.Done():
+			}
+			continue
+		}
+		d.recordFailure(ctx, err)
+		if retryDelay < maxRetryDelay && 2*retryDelay >= maxRetryDelay && ctx.Err() == nil {
+			s.env.Logger.Warn("the discovery of linked records keeps failing", "error", err)
+		}
+		_ = platform.Sleep(ctx, retryDelay)
+		retryDelay = min(2*retryDelay, maxRetryDelay)
+	}
+}
+
+// runStep does the work that is due, and returns the time until more is unless the ledger changes.
+func (d *discoverer) runStep(ctx context.Context) (delay time.Duration, err error) {
+	if state := d.state.Load(); state.IsRestoring {
+		return minScanInterval, nil
+	} else if state.Links.Since == 0 {
+		return 0, propose(ctx, d.startLinksCommand, &struct{}{})
+	}
+	if len(d.controller.Map().Partitions) == 0 {
+		return maxSnapshotDelay, nil
+	}
+	if err := d.waitUntilCurrent(ctx); err != nil {
+		return 0, err
+	}
+	state, clusterMap := *d.state.Load(), d.controller.Map()
+	if queueID, err := findQueueID(d.group); err != nil {
+		return 0, err
+	} else if queueID != nil {
+		return 0, d.appendQueuedLinks(ctx, *queueID)
+	}
+	if err := d.expireLinksIfDue(ctx, state); err != nil {
+		return 0, err
+	}
+	discovered := &discoveredRequest{LogsHash: hashLogs(clusterMap)}
+	discovered.After = state.getDiscovered(discovered.LogsHash)
+	if delay := time.Until(d.nextPassAt); delay > 0 && discovered.After < state.Head.Sequence {
+		return delay, nil
+	}
+	var tombstoneCount int
+	if discovered.Through, tombstoneCount, err = selectPassRange(d.group, discovered.After, d.passTombstoneCount); err != nil {
+		return 0, err
+	}
+	request := discovery.Request{Map: clusterMap, After: discovered.After, Through: discovered.Through, Head: max(d.Head(), discovered.Through), Cursor: d.cursor}
+	if discovered.Through == discovered.After {
+		if delay := time.Until(d.nextScanAt); delay > 0 {
+			return delay, nil
+		}
+		return 0, d.runPass(ctx, request, 0)
+	}
+	if tombstoneCount > 0 {
+		if err := d.runPass(ctx, request, tombstoneCount); err != nil {
+			return 0, err
+		}
+	}
+	return 0, propose(ctx, d.discoveredCommand, discovered)
+}
+
+func propose[Request any](ctx context.Context, command control.Command[Request, struct{}], request *Request) error {
+	_, err := command.Propose(ctx, request)
+	return err
+}
+
+// waitUntilCurrent fails unless this controller may assign sequences, and knows every partition and round.
+func (d *discoverer) waitUntilCurrent(ctx context.Context) error {
+	if err := d.ensureUpgraded(ctx); err != nil {
+		return err
+	}
+	if err := d.controller.WaitForRollbackCheck(ctx); err != nil {
+		return err
+	}
+	_, mapError := d.controller.CountPartitions()
+	_, err := d.controller.GetLayoutVersion()
+	return cmp.Or(mapError, err)
+}
+
+// selectPassRange returns the end of the first deltas above the sequence after that reach maxTombstoneCount, or of all.
+// A rule change counts as a tombstone, so that a pass confirms that every partition has logged it.
+func selectPassRange(reader control.Reader, after uint64, maxTombstoneCount int) (through uint64, tombstoneCount int, err error) {
+	through = after
+	err = scanDeltas(reader, after, func(part *tombstone.Delta) (bool, error) {
+		through, tombstoneCount = part.Through, tombstoneCount+len(part.Tombstones)+len(part.RuleChanges)
+		return tombstoneCount < maxTombstoneCount, nil
+	})
+	return through, tombstoneCount, err
+}
+
+// runPass appends the link entries for request, which covers tombstoneCount tombstones, and schedules the next pass.
+func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tombstoneCount int) (err error) {
+	startedAt, uptime, linkCount := time.Now(), d.links.Clock.GetUptime(), 0
+	request.Commit = func(ctx context.Context, found discovery.Findings) (uint64, error) {
+		for links := range slices.Chunk(found.Links, maxCommandLinkCount) {
+			if err := d.proposeLinks(ctx, links, &appendLinksRequest{Batch: linkBatch{After: request.After, OldestPending: found.OldestPending}}); err != nil {
+				return 0, err
+			}
+		}
+		linkCount += len(found.Links)
+		return d.Head(), nil
+	}
+	if d.cursor, err = d.links.Finder.FindLinks(ctx, request); err != nil {
+		return err
+	}
+	if err := d.settleUnreadRows(ctx, request); err != nil {
+		return err
+	}
+	d.recordProgress()
+	d.metrics.passDuration.Observe(time.Since(startedAt).Seconds())
+	d.scannedAt = uptime
+	d.nextScanAt = time.Now().Add(min(max(time.Duration(len(request.Map.Partitions))*scanIntervalPerPartition, minScanInterval), maxScanInterval))
+	if hasBacklog := tombstoneCount >= d.passTombstoneCount; hasBacklog {
+		scaledCount := d.passTombstoneCount * targetPassLinkCount / max(linkCount, targetPassLinkCount/maxPassGrowthFactor)
+		d.passTombstoneCount = min(max(scaledCount, minPassTombstoneCount), maxPassTombstoneCount)
+	} else if tombstoneCount > 0 {
+		d.passTombstoneCount = max(min(2*tombstoneCount, d.passTombstoneCount), minPassTombstoneCount)
+		d.nextPassAt = time.Now().Add(min(pauseFactor*time.Since(startedAt), maxPause))
+	}
+	// A pass leaves the markers of later erasures alone, so a backlog still hides late links.
+	if d.state.Load().Links.UnscannedSince != 0 && request.Through == request.Head {
+		return propose(ctx, d.unscannedCommand, &uptimeRequest{})
+	}
+	return nil
+}
+
+// settleUnreadRows removes the subjects of request from the link rows that its pass has not read.
+func (d *discoverer) settleUnreadRows(ctx context.Context, request discovery.Request) error {
+	unreadThrough := d.links.Finder.GetUnreadThrough()
+	if unreadThrough == 0 || request.After == request.Through {
+		return nil
+	}
+	var found discovery.Findings
+	err := scanDeltas(d.group, request.After, func(part *tombstone.Delta) (bool, error) {
+		for _, erased := range part.Tombstones {
+			if erased.Sequence > request.After {
+				found.Links = append(found.Links, tombstone.NewSubjectLink(erased, unreadThrough))
+			}
+		}
+		return part.Through < request.Through, nil
+	})
+	if err == nil {
+		_, err = request.Commit(ctx, found)
+	}
+	return err
+}
+
+// proposeLinks completes request with links, which have one SettledThrough, and commits it.
+func (d *discoverer) proposeLinks(ctx context.Context, links []tombstone.Link, request *appendLinksRequest) (err error) {
+	request.Batch.ExpiresAt = max(links[0].SettledThrough, d.links.Clock.GetUptime()) + d.links.Horizon
+	if request.Links, request.EntryCount, err = encodeLinks(links); err != nil {
+		return err
+	}
+	if err := propose(ctx, d.appendLinksCommand, request); err != nil {
+		return err
+	}
+	d.recordProgress()
+	d.metrics.linkCount.Add(float64(len(links)))
+	return nil
+}
+
+// appendQueuedLinks replaces the uptimes and the rounds of queued link tombstones, which may be those of another cluster.
+func (d *discoverer) appendQueuedLinks(ctx context.Context, queueID uint64) error {
+	var queued tombstone.Delta
+	encoded, _, err := d.group.Get(makeKey(linkQueuePrefix, queueID))
+	if err := errors.Join(err, queued.UnmarshalBinary(encoded)); err != nil {
+		return err
+	}
+	settledThrough := link.ComputeSettledThrough(d.links.Clock.GetUptime(), d.links.Horizon)
+	for index := range queued.Links {
+		current := &queued.Links[index]
+		current.SettledThrough, current.CommittedRound, current.FirstRound, current.LastRound = settledThrough, 0, 0, 0
+	}
+	return d.proposeLinks(ctx, queued.Links, &appendLinksRequest{QueueID: &queueID})
+}
+
+func (d *discoverer) expireLinksIfDue(ctx context.Context, state ledgerState) error {
+	uptime := d.links.Clock.GetUptime()
+	oldest, err := findLinkBatch(d.group, 0)
+	if oldest == nil || !oldest.canExpire(state, uptime-d.links.Horizon/expiryCountPerHorizon) {
+		return err
+	}
+	return propose(ctx, d.expireLinksCommand, &uptimeRequest{Uptime: uptime})
+}

@@ -1,0 +1,99 @@
+package erasure
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/replication/control"
+)
+
+// headRead is one round trip for the ledger head. sequence and err are set before done is closed.
+type headRead struct {
+	done     chan struct{}
+	sequence uint64
+	err      error
+}
+
+// headReads hands each caller a round trip that has not started yet (I9).
+type headReads struct {
+	mutex     sync.Mutex
+	next      *headRead
+	requested chan struct{}
+	closed    <-chan struct{}
+}
+
+func (h *headReads) joinNext() *headRead {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.next == nil {
+		h.next = &headRead{done: make(chan struct{})}
+		h.requested <- struct{}{} // There is room: one value is sent for each round trip, and received before takeNext.
+	}
+	return h.next
+}
+
+func (h *headReads) takeNext() *headRead {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	read := h.next
+	h.next = nil
+	return read
+}
+
+// ReadHead returns a sequence that is at least that of every erasure filed before
+// the call. On return the map of this node has every partition that existed at the
+// call (I11), and its layout every commit (I12). Without a controller quorum the error is status.Unavailable.
+func (c *Client) ReadHead(ctx context.Context) (uint64, error) {
+	timeout := time.NewTimer(readTimeout)
+	defer timeout.Stop()
+	read := c.headReads.joinNext()
+	select {
+	case <-read.done:
+		return read.sequence, read.err
+	case <-timeout.C:
+		return 0, status.Errorf(status.Unavailable, "read the erasure ledger: no controller quorum answered within %s", readTimeout)
+	case <-ctx.Done():
+		return 0, status.Errorf(status.Unavailable, "read the erasure ledger: %v", ctx.Err())
+	case <-c.headReads.closed:
+		return 0, status.Errorf(status.Unavailable, "read the erasure ledger: the node is stopping")
+	}
+}
+
+func (c *Client) runHeadReads(ctx context.Context) {
+	for {
+		select {
+		case <-c.headReads.requested:
+		case <-ctx.Done():
+			return
+		}
+		read := c.headReads.takeNext()
+		if read.sequence, read.err = c.fetchHead(ctx); read.err != nil {
+			read.err = status.Errorf(status.Unavailable, "read the erasure ledger: %v", read.err)
+		}
+		close(read.done)
+	}
+}
+
+func (c *Client) fetchHead(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	response, err := control.Call(ctx, c.control, readHeadMethod, &struct{}{})
+	if err != nil {
+		return 0, err
+	}
+	c.noteHead(response.Sequence)
+	// A node that was paused or cut off can get this answer before that of a heartbeat.
+	for changed := c.agent.MapChanged(); len(c.agent.Map().Partitions) < response.PartitionCount; changed = c.agent.MapChanged() {
+		c.agent.ReportSoon()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return 0, fmt.Errorf("wait for a map with %d partitions: %w", response.PartitionCount, ctx.Err())
+		}
+	}
+	_, err = c.agent.Layouts().WaitForLayout(ctx, response.LayoutVersion)
+	return response.Sequence, err
+}

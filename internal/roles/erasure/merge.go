@@ -1,0 +1,66 @@
+package erasure
+
+import (
+	"time"
+
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// minSequenceGap exceeds the number of entries that a copy of the ledger can have missed.
+const minSequenceGap = 1 << 30
+
+// ComputeUnusedSequence returns a sequence above those of every lost ledger that continued one
+// with head. Such a ledger may itself have skipped sequences, so a constant gap is not enough: the
+// result is at least the Unix time in microseconds, which rises faster than erasures can be filed.
+func ComputeUnusedSequence(head uint64, now time.Time) uint64 {
+	return max(head+minSequenceGap, uint64(max(now.UnixMicro(), 0)))
+}
+
+// skipSequences raises the head to through, without an entry.
+func (w *ledgerWriter) skipSequences(through uint64) error {
+	if err := w.flushChunk(); err != nil || through <= w.state.Head.Sequence {
+		return err
+	}
+	gap := tombstone.Delta{After: w.state.Head.Sequence, Through: through}
+	w.state.Head.Sequence = through
+	return w.writeDelta(gap)
+}
+
+// mergeRules appends a rule change with what is new in rules, if anything is.
+func (w *ledgerWriter) mergeRules(rules subject.Rules) error {
+	extended, changedKeys, err := w.rules.Rules.Extend(rules)
+	if err == nil && len(changedKeys) > 0 {
+		err = w.appendRuleChange(extended, changedKeys)
+	}
+	if err != nil {
+		return err
+	}
+	return w.mergeUpgrade(rules.Upgrade)
+}
+
+// mergeDelta appends the rules and tombstones of delta, which another copy of the ledger holds, under
+// new sequences: consumers may have acknowledged its own ones. Each sequence with a tombstone takes one.
+func (w *ledgerWriter) mergeDelta(delta tombstone.Delta) error {
+	if err := enqueueLinks(w.tx, delta.Links); err != nil {
+		return err
+	}
+	for _, change := range delta.RuleChanges {
+		if err := w.mergeRules(change.Rules); err != nil {
+			return err
+		}
+	}
+	if err := w.flushChunk(); err != nil || len(delta.Tombstones) == 0 {
+		return err
+	}
+	merged := tombstone.Delta{After: w.state.Head.Sequence, Through: w.state.Head.Sequence}
+	for index, erased := range delta.Tombstones {
+		if index == 0 || erased.Sequence != delta.Tombstones[index-1].Sequence {
+			merged.Through++
+		}
+		erased.Sequence = merged.Through
+		merged.Tombstones = append(merged.Tombstones, erased)
+	}
+	w.state.Head.Sequence = merged.Through
+	return w.writeDelta(merged)
+}

@@ -1,0 +1,179 @@
+package erasure
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/replication/control"
+)
+
+const (
+	// A status lists at most maxBlockerCount blockers. The statuses of one answer
+	// share maxAnswerBlockerCount, but each gets at least one.
+	maxBlockerCount       = 100
+	maxAnswerBlockerCount = 2000
+	// maxListScanCount bounds the erasures that one page examines.
+	maxListScanCount = 100_000
+)
+
+// lateLinksStatement is part of signed receipts, so it never changes.
+const lateLinksStatement = "Records that only a later arrival links to a subject are removed within minutes of that arrival on a healthy cluster, " +
+	"and reported as overdue after two hours."
+
+// readStatuses returns the status of each of sequences, or status.NotFound.
+func (s *Service) readStatuses(reader control.Reader, sequences []uint64) (*statusList, error) {
+	finder := recordFinder{reader: reader}
+	erasures := make([]erasureRecord, len(sequences))
+	for index, sequence := range sequences {
+		var err error
+		if erasures[index], err = finder.find(sequence); err != nil {
+			return nil, err
+		}
+	}
+	return s.describeErasures(reader, erasures)
+}
+
+func (s *Service) describeErasures(reader control.Reader, erasures []erasureRecord) (*statusList, error) {
+	state, err := readState(reader)
+	if err != nil {
+		return nil, err
+	}
+	list := &statusList{Entries: make([]entryStatus, len(erasures))}
+	blockerLimit := min(max(maxAnswerBlockerCount/max(len(erasures), 1), 1), maxBlockerCount)
+	var progress *progressSnapshot
+	var requirements *requirementFinder
+	blockerSummaryIndexes := map[blockerSummaryKey]int{}
+	for index, erasure := range erasures {
+		item := entryStatus{Sequence: erasure.sequence, Reference: erasure.Reference, RequestedAt: erasure.requestedAt, BlockerSummaryIndex: -1}
+		if state.Completed.Covers(erasure.getRequiredStamp()) {
+			first, err := findFirstCompletion(reader, erasure)
+			if err != nil {
+				return nil, err
+			}
+			item.CompletedAt = getCompletionTime(erasure, first)
+		} else {
+			if progress == nil {
+				progress = s.tracker.getRecentProgressSnapshot(state.Head)
+				if requirements, err = s.newRequirementFinder(reader, state, progress); err != nil {
+					return nil, err
+				}
+			}
+			required := requirements.findRequirement(erasure)
+			key := progress.getBlockerSummaryKey(required)
+			if _, found := blockerSummaryIndexes[key]; !found {
+				blockerSummaryIndexes[key] = len(list.BlockerSummaries)
+				list.BlockerSummaries = append(list.BlockerSummaries, progress.summarizeBlockers(required, blockerLimit))
+			}
+			if len(erasures) == 1 {
+				list.BlockerSummaries[0].Progress = progress.countAcknowledgements(required.stamp)
+			}
+			item.BlockerSummaryIndex = blockerSummaryIndexes[key]
+		}
+		list.Entries[index] = item
+	}
+	return list, nil
+}
+
+// getCompletionTime is never before the request, although two leaders' clocks may disagree.
+func getCompletionTime(erasure erasureRecord, first completion) int64 {
+	return max(first.CompletedAt, erasure.requestedAt)
+}
+
+func (s *Service) listErasures(reader control.Reader, request *listRequest) (*listResponse, error) {
+	state, err := readState(reader)
+	if err != nil {
+		return nil, err
+	}
+	after, through := uint64(0), min(request.Through, state.Head.Sequence)
+	switch request.State {
+	case client.ErasureBlocked:
+		if after, err = findOpenStart(reader, state); err != nil {
+			return nil, err
+		}
+	case client.ErasureCompleted:
+		through = min(through, state.Completed.Sequence)
+	}
+	// Both indexes have one key for each chunk, which ends in its last sequence.
+	prefix := entryPrefix
+	if request.Reference != "" {
+		prefix = string(makeKey(referencePrefix, hashReference(request.Reference)))
+	}
+	response := &listResponse{}
+	var erasures []erasureRecord
+	var chunkError error
+	scanCount := 0
+	err = reader.Scan(makeKey(prefix, after+1), makeKey(prefix, max(after, through)+maxChunkEntryCount), true, func(key, _ []byte) bool {
+		var current chunk
+		if _, chunkError = readValue(reader, makeKey(entryPrefix, getLastNumber(key)), &current); chunkError != nil {
+			return false
+		}
+		for sequence := min(through, current.getThrough()); sequence > max(after, current.After); sequence-- {
+			erasure := current.getRecord(sequence)
+			isSelected := (request.Reference == "" || erasure.Reference == request.Reference) &&
+				(request.State == "" || state.Completed.Covers(erasure.getRequiredStamp()) == (request.State == client.ErasureCompleted))
+			if scanCount++; scanCount > maxListScanCount || (isSelected && len(erasures) == request.Limit) {
+				response.NextThrough = sequence
+				return false
+			}
+			if isSelected {
+				erasures = append(erasures, erasure)
+			}
+		}
+		return true
+	})
+	if err = cmp.Or(err, chunkError); err != nil {
+		return nil, err
+	}
+	statuses, err := s.describeErasures(reader, erasures)
+	if err != nil {
+		return nil, err
+	}
+	response.Statuses = *statuses
+	return response, nil
+}
+
+// readReceipt returns the content of a receipt without its ErasureID.
+func readReceipt(reader control.Reader, request *sequenceRequest) (*client.Receipt, error) {
+	state, err := readState(reader)
+	if err != nil {
+		return nil, err
+	}
+	erasure, err := (&recordFinder{reader: reader}).find(request.Sequence)
+	if err != nil {
+		return nil, err
+	}
+	if !state.Completed.Covers(erasure.getRequiredStamp()) {
+		return nil, status.Errorf(status.Conflict, "the erasure is not completed, so it has no receipt yet")
+	}
+	first, err := findFirstCompletion(reader, erasure)
+	if err != nil {
+		return nil, err
+	}
+	receipt := &client.Receipt{
+		Version: client.ReceiptVersion, Sequence: erasure.sequence, Reference: erasure.Reference,
+		RequestedAt: convertTime(erasure.requestedAt), CompletedAt: convertTime(getCompletionTime(erasure, first)),
+		SubjectKeys: erasure.Keys, SubjectCount: erasure.SubjectCount, RuleVersion: first.Stamp.Rules, Consumers: first.Consumers,
+		AttestedDisks: []client.AttestedDisk{},
+	}
+	if first.LinkedSince != 0 {
+		linkedSince := first.LinkedSince
+		for _, key := range erasure.Keys {
+			linkedSince = max(linkedSince, first.KeyTimes[key])
+		}
+		receipt.LinkedSince, receipt.LateLinks = new(convertTime(linkedSince)), lateLinksStatement
+	}
+	attestationError := scanValues(reader, []byte(attestationPrefix), []byte(attestationPrefix), func(attestation *citedAttestation) bool {
+		if first.Stamp.Covers(attestation.Stamp) {
+			receipt.AttestedDisks = append(receipt.AttestedDisks, attestation.Disk)
+		}
+		return true
+	})
+	slices.SortStableFunc(receipt.AttestedDisks, func(a, b client.AttestedDisk) int { return a.AttestedAt.Compare(b.AttestedAt) })
+	if receipt.DownloadedExports, err = listDownloads(reader, erasure); err != nil {
+		return nil, err
+	}
+	receipt.UncheckedExports, err = listUncheckedDownloads(reader, erasure, receipt.DownloadedExports)
+	return receipt, cmp.Or(attestationError, err)
+}

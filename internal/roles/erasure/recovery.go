@@ -1,0 +1,98 @@
+package erasure
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// quorumCheckTimeout outlasts an election.
+const quorumCheckTimeout = 5 * time.Second
+
+// HasQuorum reports whether the controllers that client reaches serve the ledger.
+func HasQuorum(ctx context.Context, client *control.Client) bool {
+	ctx, cancel := context.WithTimeout(ctx, quorumCheckTimeout)
+	defer cancel()
+	_, err := control.Call(ctx, client, getRulesMethod, &struct{}{})
+	return err == nil
+}
+
+// RecoverLedger follows control.Group.Recover on the leader. It adds the
+// tombstones that the set of this node has and the ledger lacks, which include
+// those of every completed erasure, and then calls SkipLostSequences. It
+// returns the last sequence whose request the ledger has kept.
+func (s *Service) RecoverLedger(ctx context.Context, tombstones *tombstone.Set) (keptSequence uint64, err error) {
+	keptSequence = s.Head()
+	for {
+		delta, err := tombstones.ReadDelta(s.Head(), maxDeltaTombstoneCount)
+		if err != nil {
+			return 0, err
+		}
+		if delta.Through <= s.Head() {
+			return keptSequence, s.SkipLostSequences(ctx, 0)
+		}
+		if _, err := s.adoptCommand.Propose(ctx, &delta); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// SkipLostSequences moves the head beyond seenSequence and every other sequence that lost
+// controllers may have issued. Nodes may know those as scrubbed, so a new erasure under one
+// would complete early.
+func (s *Service) SkipLostSequences(ctx context.Context, seenSequence uint64) error {
+	_, err := s.skipCommand.Propose(ctx, &sequenceRequest{Sequence: seenSequence})
+	return err
+}
+
+func (s *Service) applySkip(tx *control.Tx, seen *sequenceRequest) (*struct{}, error) {
+	w, err := newLedgerWriter(tx)
+	if err != nil {
+		return nil, err
+	}
+	return &struct{}{}, errors.Join(w.appendGap(seen.Sequence), s.commit(w))
+}
+
+// appendGap records a gap beyond seenSequence and repeats the rules after it. Segments and logs can carry
+// a rule version from the gap, and wait until the tombstone set has one that is at least as high.
+func (w *ledgerWriter) appendGap(seenSequence uint64) error {
+	gaps, err := listGaps(w.tx, nil)
+	if err != nil {
+		return err
+	}
+	gap := sequenceGap{After: w.state.Head.Sequence, Through: ComputeUnusedSequence(max(w.state.Head.Sequence, seenSequence), w.tx.Time())}
+	return errors.Join(writeValue(w.tx, []byte(gapsKey), append(*gaps, gap)), w.skipSequences(gap.Through), w.appendRuleChange(w.rules.Rules, nil))
+}
+
+// applyAdopt appends sequences that have tombstones or rules but no request.
+func (s *Service) applyAdopt(tx *control.Tx, delta *tombstone.Delta) (*struct{}, error) {
+	w, err := newLedgerWriter(tx)
+	if err != nil {
+		return nil, err
+	}
+	if delta.After != w.state.Head.Sequence {
+		return nil, status.Errorf(status.Conflict, "adopted entries start after sequence %d, but the ledger ends at %d", delta.After, w.state.Head.Sequence)
+	}
+	return &struct{}{}, errors.Join(w.adoptDelta(*delta), s.commit(w))
+}
+
+// adoptDelta appends delta, which starts at the head, under its own sequences. Only its link tombstones get new ones.
+func (w *ledgerWriter) adoptDelta(delta tombstone.Delta) (err error) {
+	w.state.Head.Sequence = delta.Through
+	for _, change := range delta.RuleChanges {
+		w.state.Head.Rules = change.Sequence
+		w.rules.Rules, w.rules.Versions = change.Rules, append(w.rules.Versions, change.Sequence)
+		for _, rule := range change.Rules.Keys {
+			w.rules.KeyVersions[rule.Key] = change.Sequence
+		}
+		err = writeValue(w.tx, []byte(rulesKey), w.rules)
+	}
+	links := delta.Links
+	w.state.Links.ExpiredThrough = max(w.state.Links.ExpiredThrough, min(delta.LinksExpiredThrough, delta.Through))
+	delta.Links, delta.LinksExpiredThrough = nil, 0
+	return errors.Join(err, enqueueLinks(w.tx, links), w.writeDelta(delta))
+}

@@ -1,0 +1,133 @@
+package erasure
+
+import (
+	"errors"
+	"regexp"
+	"strings"
+	"unicode"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/subject"
+)
+
+const (
+	uuidExpression  = `[[:xdigit:]]{8}(?:-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}`
+	emailExpression = `[^\s@<>(),;]+@[^\s@<>(),;]+`
+)
+
+var (
+	// placeholderPattern matches what software or a spreadsheet writes for everyone without an identifier.
+	placeholderPattern = regexp.MustCompile(`(?i)^(?:` + strings.Join([]string{
+		`[^\pL\pN]*(?:n/?a|n\.a|null|nil|none|nan|undefined|unknown|unset|not[ _-]?(?:set|available|applicable|provided|found)|missing|empty|blank|default|` +
+			`(?:anon|anonymous|guest|unknown|unauthenticated|deleted)(?:[ _-]?user)?|redacted|filtered|masked|hidden|true|false|tbd|total|no value|object object)[^\pL\pN]*`,
+		`[^\pL\pN\p{So}]+`, `[0:.-]+`, `-1`, `x{3,}`, `\\N`, `#(?:ref|value|name|num|div/0|spill|calc|error)[!?]`,
+		`%[sdv]`, `[$#]?\{+ ?[a-z_.]+ ?\}+`, // A template that was not expanded.
+	}, "|") + `)$`)
+	// decoratedAddressPattern matches an email address in a link or after a display name.
+	decoratedAddressPattern = regexp.MustCompile(`(?i)mailto:|[<(]\s*` + emailExpression + `\s*[>)]`)
+	uuidPattern             = regexp.MustCompile(`^` + uuidExpression + `$`)
+	digitsPattern           = regexp.MustCompile(`\d+`)
+)
+
+// PreviewRequest returns the reference that File would store for request, or the error
+// with which File would refuse it under the rules of matcher.
+func PreviewRequest(matcher *subject.Matcher, request *client.ErasureRequest) (storedReference string, err error) {
+	if err := validateRequest(matcher, request); err != nil {
+		return "", err
+	}
+	for index, item := range request.Subjects {
+		if _, isKnown := matcher.ResolveKey(item.Key); !isKnown && !request.AllowNewKey {
+			return "", newUnknownKeyError(matcher, index)
+		}
+	}
+	return redactReference(request), nil
+}
+
+// newUnknownKeyError does not repeat the key, because it may be a misplaced value.
+func newUnknownKeyError(matcher *subject.Matcher, subjectIndex int) error {
+	const maxListedKeyCount = 12
+	var keys []string
+	for _, rule := range matcher.Rules().Keys {
+		if len(keys) < maxListedKeyCount {
+			keys = append(keys, rule.Key)
+		}
+	}
+	return status.Errorf(status.InvalidArgument,
+		"subjects[%d].key is not a subject key, such as %s; allow_new_key, with the scope admin, makes it one permanently", subjectIndex, strings.Join(keys, ", "))
+}
+
+// validateRequest checks all but whether the keys are known. Its errors
+// are status.InvalidArgument and repeat nothing of request.
+func validateRequest(matcher *subject.Matcher, request *client.ErasureRequest) error {
+	if count := len(request.Subjects); count == 0 || count > maxSubjectCount {
+		return status.Errorf(status.InvalidArgument, "subjects has %d elements, expected 1 to %d", count, maxSubjectCount)
+	}
+	for index, item := range request.Subjects {
+		if item.Key == "" {
+			return status.Errorf(status.InvalidArgument, "subjects[%d].key is empty", index)
+		}
+		value := strings.TrimSpace(item.Value)
+		if value == "" {
+			return status.Errorf(status.InvalidArgument, "subjects[%d].value is empty", index)
+		}
+		if err := subject.CheckKey(item.Key); err != nil {
+			return status.Errorf(status.InvalidArgument, "subjects[%d].key %v", index, err)
+		}
+		// With AllowNewKey, a swapped pair would store the identifier in the rules.
+		if _, isKey := matcher.ResolveKey(value); isKey && !request.Literal && GetIdentifierForm(value) == "" {
+			return status.Errorf(status.InvalidArgument, "subjects[%d].value is the name of a subject key; if it is a real identifier, set literal", index)
+		}
+		if err := CheckValue(value); err != nil && !request.Literal {
+			return status.Errorf(status.InvalidArgument, "subjects[%d].value %v; if it is a real identifier, set literal", index, err)
+		}
+	}
+	return checkReference(request)
+}
+
+// CheckValue returns an error, worded as a predicate, if the trimmed value stands for
+// many people, or holds an identifier in a form that telemetry does not use.
+func CheckValue(value string) error {
+	switch {
+	case placeholderPattern.MatchString(value):
+		return errors.New("is a placeholder or a spreadsheet error, which the records of many people can hold")
+	case decoratedAddressPattern.MatchString(value):
+		return errors.New("has a display name, brackets or mailto:, expected the email address alone")
+	case strings.ContainsAny(value, "\ufffd\ufeff\u200b"):
+		return errors.New("has a replacement character, a byte order mark or a zero-width space: retype it, and send it in UTF-8")
+	case isIdentifierList(value):
+		return errors.New("holds several identifiers, expected one")
+	}
+	return nil
+}
+
+// isIdentifierList reports whether two elements of value have the same form. Spaces
+// do not separate plain numbers, because they group the digits of a telephone number.
+func isIdentifierList(value string) bool {
+	isSeen := map[string]bool{}
+	for element := range strings.FieldsFuncSeq(value, func(character rune) bool { return unicode.IsSpace(character) || character == ',' || character == ';' }) {
+		form := GetIdentifierForm(element)
+		if isSeen[form] && (form != NumberForm || strings.ContainsAny(value, ",;\n")) {
+			return true
+		}
+		isSeen[form] = form != ""
+	}
+	return false
+}
+
+// NumberForm is the form of a plain number.
+const NumberForm = "0"
+
+// GetIdentifierForm returns what identifiers of the kind of text have in common, such
+// as "r-0" for r-17 and r-204, or "" if text is no email address and has no digit.
+func GetIdentifierForm(text string) string {
+	switch {
+	case strings.Contains(text, "@"):
+		return "@"
+	case uuidPattern.MatchString(text):
+		return "uuid"
+	case digitsPattern.MatchString(text):
+		return digitsPattern.ReplaceAllString(text, NumberForm)
+	}
+	return ""
+}

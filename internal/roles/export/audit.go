@@ -1,0 +1,165 @@
+package export
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/parquet-go/jsonlite"
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/wire"
+)
+
+// AuditFile calls visit for each row in the file at path, which may be any file
+// in the directory of a Manager. It trusts no manifest. The row is valid during
+// the call. A Parquet row arrives as a log record whose body lists its values.
+//
+// A Parquet or JSON file may be unfinished or damaged. That is an error only
+// if its source file, which holds the same rows and is audited too, is missing or damaged.
+func AuditFile(fs vfs.FS, path string, visit func(*record.Row)) error {
+	data, err := platform.ReadFile(fs, path)
+	if err != nil {
+		return err
+	}
+	for format, audit := range map[string]func([]byte, func(*record.Row)) error{client.FormatParquet: auditParquet, client.FormatOTLPJSON: auditJSONLines} {
+		if stem, hasSuffix := strings.CutSuffix(path, client.GetFileSuffix(format)); hasSuffix {
+			err := audit(data, visit)
+			// A damaged file can still decode, to other values.
+			if _, statErr := fs.Stat(stem + sourceSuffix); err == nil && statErr == nil && !isChecksumListed(fs, path, data) {
+				err = errDamagedOutput
+			}
+			if err != nil && !isSourceIntact(fs, stem+sourceSuffix) {
+				return fmt.Errorf("decode %s: %w", path, err)
+			}
+			return nil
+		}
+	}
+	auditBlocks(data, visit)
+	return nil
+}
+
+// isChecksumListed reports whether the manifest next to path has the SHA-256 of data.
+func isChecksumListed(fs vfs.FS, path string, data []byte) bool {
+	content, err := platform.ReadFile(fs, fs.PathJoin(fs.PathDir(path), manifestName))
+	return err == nil && bytes.Contains(content, fmt.Appendf(nil, "%x", sha256.Sum256(data)))
+}
+
+func isSourceIntact(fs vfs.FS, path string) bool {
+	data, err := platform.ReadFile(fs, path)
+	var batch record.Batch
+	for err == nil && len(data) > 0 {
+		if err = decodeBlock(&batch, data); err == nil {
+			size, _ := measureBlock(data) // decodeBlock has validated it.
+			data = data[size:]
+		}
+	}
+	return err == nil
+}
+
+func visitRows(rows []record.Row, visit func(*record.Row)) {
+	for index := range rows {
+		visit(&rows[index])
+	}
+}
+
+// auditBlocks finds the blocks in data by their magic.
+func auditBlocks(data []byte, visit func(*record.Row)) {
+	var batch record.Batch
+	for {
+		start := bytes.Index(data, []byte(blockMagic))
+		if start < 0 {
+			return
+		}
+		if decodeBlock(&batch, data[start:]) == nil {
+			visitRows(batch.Rows, visit)
+		}
+		data = data[start+len(blockMagic):]
+	}
+}
+
+// auditJSONLines continues after a line that is a request of no signal, and then returns an error.
+func auditJSONLines(data []byte, visit func(*record.Row)) (lineErr error) {
+	var batch record.Batch
+	for line := range bytes.Lines(data) {
+		isDecoded := false
+		for _, signal := range record.Signals {
+			body, err := otlp.ConvertJSON(signal, line)
+			if err == nil {
+				_, err = otlp.Parse(&batch, signal, body)
+			}
+			if err == nil {
+				isDecoded = true
+				visitRows(batch.Rows, visit)
+			}
+		}
+		if !isDecoded {
+			lineErr = errors.New("a line is not an OTLP JSON request")
+		}
+	}
+	return lineErr
+}
+
+func auditParquet(data []byte, visit func(*record.Row)) (err error) {
+	// The footer and the page headers have no checksum, and the library panics on some damage to them.
+	defer func() {
+		if recover() != nil {
+			err = errors.New("the Parquet metadata is damaged")
+		}
+	}()
+	file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
+	if err != nil {
+		return err
+	}
+	for _, group := range file.Metadata().RowGroups {
+		for _, chunk := range group.Columns {
+			// The LZ4 decoder of the library allocates without bound for data of another codec.
+			if codec := chunk.MetaData.Codec; codec != format.Zstd {
+				return fmt.Errorf("a Parquet column has the codec %s, expected %s", codec, format.Zstd)
+			}
+		}
+	}
+	reader := parquet.NewGenericReader[any](file)
+	defer reader.Close()
+	rows := make([]parquet.Row, blockRowCount)
+	for unreadCount := file.NumRows(); ; {
+		rowCount, err := reader.ReadRows(rows)
+		unreadCount -= int64(rowCount)
+		for _, row := range rows[:rowCount] {
+			var elements []byte
+			for _, value := range row {
+				if value.Kind() == parquet.ByteArray && !value.IsNull() {
+					elements = wire.AppendBytes(elements, 1, convertColumnText(value.ByteArray()))
+				}
+			}
+			visit(&record.Row{Signal: record.Logs, Body: wire.AppendBytes(nil, int(record.ArrayValue), elements)})
+		}
+		if errors.Is(err, io.EOF) && unreadCount == 0 {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// convertColumnText returns text as an AnyValue: its structure if it is JSON,
+// else a string.
+func convertColumnText(text []byte) []byte {
+	if json.Valid(text) {
+		if value, err := jsonlite.Parse(string(text)); err == nil {
+			return otlp.ConvertPlainJSON(value)
+		}
+	}
+	return wire.AppendBytes(nil, int(record.StringValue), text)
+}

@@ -1,0 +1,404 @@
+package export_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/interfaces/exportapi"
+	"github.com/torvik/tombline/internal/interfaces/reader"
+	"github.com/torvik/tombline/internal/loadtools/workload"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/audit"
+	"github.com/torvik/tombline/internal/roles/discovery"
+	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/roles/export"
+	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/require"
+	"github.com/torvik/tombline/internal/testsupport/simnet"
+)
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	require.WaitUntil(t, time.Minute, 2*time.Millisecond, description, condition)
+}
+
+// The proxy is the controller and serves HTTP on loopback. The holder has the query role.
+const (
+	proxyID cluster.NodeID = iota + 1
+	holderID
+
+	exportsDirectory = "/exports"
+)
+
+// testCluster implements cluster.View for the proxy and export.Engine for the holder.
+type testCluster struct {
+	t          testing.TB
+	network    *simnet.Network
+	secret     security.Secret
+	tombstones *tombstone.Set
+	readers    *reader.Registry
+	url        string
+	client     *client.Client
+	// clockOffset is added to the clock of the controller.
+	clockOffset  atomic.Int64
+	isHolderDown atomic.Bool
+	// partitionCount is what the proxy knows. The holder learns of one more partition at each flush.
+	partitionCount, flushCount atomic.Int32
+
+	holderFS   *vfs.MemFS
+	holderHost *simnet.Host
+	manager    *export.Manager
+	stopHolder func()
+
+	// rows is what the engine returns, erased or not.
+	rows []record.Row
+	// pauseScan, unless nil, holds the scan after half of the rows until it is closed.
+	pauseScan chan struct{}
+
+	mutex sync.Mutex
+	// downloads maps an erasure sequence to the export that was reported for it.
+	downloads              map[uint64]string
+	downloadedFingerprints []uint64
+}
+
+func (c *testCluster) LocalID() cluster.NodeID                        { return proxyID }
+func (c *testCluster) MapChanged() <-chan struct{}                    { return nil }
+func (c *testCluster) Completed() watermark.Stamp                     { return watermark.Stamp{} }
+func (c *testCluster) GuessLeader(cluster.PartitionID) cluster.NodeID { return 0 }
+func (c *testCluster) IsDown(cluster.NodeID) bool                     { return c.isHolderDown.Load() }
+func (c *testCluster) Map() *cluster.Map {
+	return &cluster.Map{
+		Nodes:      []cluster.Node{{ID: proxyID, Name: "proxy"}, {ID: holderID, Name: "holder", Roles: []cluster.Role{cluster.RoleQuery}}},
+		Partitions: make([]cluster.Partition, c.partitionCount.Load()),
+	}
+}
+
+func (c *testCluster) FlushPartitions(context.Context, query.OutageFunc) ([]uint64, error) {
+	return slices.Repeat([]uint64{1}, int(c.flushCount.Add(1))), nil
+}
+
+func (c *testCluster) selectRows(signal record.Signal) []record.Row {
+	return slices.DeleteFunc(slices.Clone(c.rows), func(row record.Row) bool { return row.Signal != signal })
+}
+
+func (c *testCluster) Count(_ context.Context, _ *tombstone.View, request query.CountRequest) (*query.CountResult, error) {
+	return &query.CountResult{Count: uint64(len(c.selectRows(request.Signal)))}, nil
+}
+
+func (c *testCluster) ScanOffsets(ctx context.Context, _ *tombstone.View, selected query.OffsetScanRequest, reportOutage query.OutageFunc, visit func([]record.Row) error) error {
+	if expectedCount := int(c.partitionCount.Load()); len(selected.Offsets) < expectedCount {
+		return fmt.Errorf("the export reads %d partitions, expected %d", len(selected.Offsets), expectedCount)
+	}
+	rows, sentCount := c.selectRows(selected.Signal), 0
+	for chunk := range slices.Chunk(rows, 300) {
+		if sentCount += len(chunk); c.pauseScan != nil && sentCount > len(rows)/2 {
+			reportOutage("partition 7", errors.New("the scan is paused"))
+			select {
+			case <-c.pauseScan:
+				reportOutage("partition 7", nil)
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		if err := visit(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *testCluster) newEndpoint(env platform.Env, id cluster.NodeID) (*transport.Transport, *control.Client) {
+	endpoint, err := transport.New(env, transport.Config{
+		LocalID: id, ListenAddress: id.String() + ":1", Secret: c.secret,
+		ResolveAddress: func(id cluster.NodeID) (string, bool) { return id.String() + ":1", true },
+	})
+	require.NoError(c.t, err)
+	return endpoint, control.NewClient(endpoint, func() []transport.Target { return []transport.Target{transport.To(proxyID)} }, func() int { return 1 })
+}
+
+func newTestCluster(t testing.TB, rows []record.Row) *testCluster {
+	c := &testCluster{t: t, network: simnet.New(1), secret: security.GenerateSecret(), rows: rows, downloads: map[uint64]string{}}
+	c.network.SetLatency(0, 0)
+	env := c.network.AddHost(proxyID.String()).NewEnv(vfs.NewMem())
+	env.Now = func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) }
+	var err error
+	c.tombstones, err = tombstone.Open(env, "/tombstones", [32]byte{1})
+	require.NoError(t, err)
+	endpoint, controllers := c.newEndpoint(env, proxyID)
+	host := multiraft.NewHost(env, endpoint, multiraft.Config{TickInterval: 10 * time.Millisecond})
+	group, err := control.Open(env, host, endpoint, "/control")
+	require.NoError(t, err)
+	export.RegisterCatalog(env, group)
+	audit.RegisterService(group)
+	require.NoError(t, group.Start([]cluster.NodeID{proxyID}))
+
+	c.readers = reader.NewRegistry(env, c.tombstones, func(context.Context) (uint64, error) { return c.tombstones.View().Stamp().Sequence, nil })
+	mux, auditLog := api.NewMux(api.Config{Dev: true}), audit.NewClient(controllers)
+	auditLog.Register(mux)
+	exportapi.Register(mux, export.NewClient(endpoint, c, controllers), c.readers, auditLog)
+	server := &http.Server{Handler: mux}
+	c.readers.ConfigureServer(server)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(c.readers.WrapListener(listener)) })
+	c.url = "http://" + listener.Addr().String()
+	c.client, err = client.New(client.Config{URL: c.url})
+	require.NoError(t, err)
+
+	c.startHolder(vfs.NewCrashableMem())
+	t.Cleanup(func() {
+		require.NoError(t, server.Close())
+		serving.Wait()
+		c.stopHolder()
+		require.NoError(t, c.readers.Close())
+		require.NoError(t, group.Close())
+		host.Close()
+		require.NoError(t, endpoint.Close())
+		require.NoError(t, c.tombstones.Close())
+	})
+	return c
+}
+
+func (c *testCluster) startHolder(fs *vfs.MemFS) {
+	c.holderFS = fs
+	c.startHolderOnDisk(fs)
+}
+
+func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
+	c.holderHost = c.network.AddHost(holderID.String())
+	env := c.holderHost.NewEnv(fs)
+	env.Metrics = prometheus.NewRegistry()
+	endpoint, controllers := c.newEndpoint(env, holderID)
+	manager, err := export.Open(env, export.Config{
+		Directory: exportsDirectory, Transport: endpoint, Control: controllers, Tombstones: c.tombstones, Engine: c,
+		NewOwnerResolver: func([]uint64) discovery.OwnerResolver {
+			return func(context.Context, *tombstone.View, [][]record.Row) error { return nil }
+		},
+		RecordDownload: func(_ context.Context, report erasure.DownloadReport) error {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.downloadedFingerprints = append(c.downloadedFingerprints, report.Fingerprints...)
+			for _, sequence := range report.Sequences {
+				c.downloads[sequence] = report.Export.ExportID
+			}
+			return nil
+		},
+	})
+	require.NoError(c.t, err)
+	c.manager, c.stopHolder = manager, sync.OnceFunc(func() {
+		require.NoError(c.t, manager.Close())
+		require.NoError(c.t, endpoint.Close())
+	})
+}
+
+// crashHolder cuts the power of the holder and returns what its disk keeps.
+func (c *testCluster) crashHolder() *vfs.MemFS {
+	c.holderHost.Kill()
+	survivor := c.holderFS.CrashClone(vfs.CrashCloneCfg{})
+	c.stopHolder()
+	return survivor
+}
+
+func (c *testCluster) digestSubject(key, value string) record.SubjectDigest {
+	digest, err := c.tombstones.View().Matcher().DigestSubject(key, value)
+	require.NoError(c.t, err)
+	return digest
+}
+
+// fileErasure adds one ledger entry and returns its sequence.
+func (c *testCluster) fileErasure(digests ...record.SubjectDigest) uint64 {
+	sequence := c.tombstones.View().Stamp().Sequence + 1
+	delta := tombstone.Delta{After: sequence - 1, Through: sequence}
+	for _, digest := range digests {
+		delta.Tombstones = append(delta.Tombstones, tombstone.Tombstone{Sequence: sequence, Digest: digest})
+	}
+	require.NoError(c.t, c.tombstones.Apply(delta))
+	return sequence
+}
+
+func (c *testCluster) extendRules(addition subject.Rules) {
+	view := c.tombstones.View()
+	rules, _, err := view.Matcher().Rules().Extend(addition)
+	require.NoError(c.t, err)
+	sequence := view.Stamp().Sequence + 1
+	require.NoError(c.t, c.tombstones.Apply(tombstone.Delta{After: sequence - 1, Through: sequence, RuleChanges: []tombstone.RuleChange{{Sequence: sequence, Rules: rules}}}))
+}
+
+// waitForCompletion waits for both consumers, and then requires that no file
+// which survives a power loss of the holder has an erased row.
+func (c *testCluster) waitForCompletion() {
+	c.t.Helper()
+	view := c.tombstones.View()
+	waitUntil(c.t, "the erasure completes", func() bool { return c.manager.Watermark().Min(c.readers.Watermark()).Covers(view.Stamp()) })
+	fs := c.holderFS.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newRandom()})
+	for _, path := range listFiles(c.t, fs) {
+		require.NoError(c.t, export.AuditFile(fs, path, func(row *record.Row) {
+			if c.isErased(view, row) {
+				c.t.Fatalf("%s holds an erased row after completion", path)
+			}
+		}))
+	}
+}
+
+func (c *testCluster) isErased(view *tombstone.View, row *record.Row) bool {
+	sequence, err := view.FindErasure(view.Matcher().AppendSubjects(nil, row))
+	require.NoError(c.t, err)
+	return sequence != 0
+}
+
+func listFiles(t testing.TB, fs vfs.FS) (paths []string) {
+	ids, err := fs.List(exportsDirectory)
+	require.NoError(t, err)
+	for _, id := range ids {
+		names, _ := fs.List(fs.PathJoin(exportsDirectory, id)) // The directory may have been removed since.
+		for _, name := range names {
+			paths = append(paths, fs.PathJoin(exportsDirectory, id, name))
+		}
+	}
+	return paths
+}
+
+func generateRows(t testing.TB, config workload.Config, batchCount int) (rows []record.Row) {
+	var (
+		generator = workload.New(config).NewGenerator(0)
+		request   workload.Batch
+		batch     record.Batch
+	)
+	for index := range batchCount {
+		generator.Next(&request, time.Unix(1_800_000_000, int64(index)*1e7))
+		_, err := otlp.Parse(&batch, request.Signal, request.Body)
+		require.NoError(t, err)
+		for index := range batch.Rows {
+			rows = append(rows, batch.Rows[index].Clone())
+		}
+	}
+	return rows
+}
+
+// listRiders returns the distinct riders of the spans, in the order of the rows.
+func (c *testCluster) listRiders() (digests []record.SubjectDigest) {
+	for _, row := range c.selectRows(record.Traces) {
+		if value, found := record.FindAttribute(row.Attributes, workload.RiderKey); found {
+			if digest := c.digestSubject(workload.RiderKey, string(value.Bytes())); !slices.Contains(digests, digest) {
+				digests = append(digests, digest)
+			}
+		}
+	}
+	return digests
+}
+
+func (c *testCluster) createExport(signal, format string, rowsPerPart int) string {
+	created, err := c.client.CreateExport(context.Background(), client.ExportRequest{Selection: client.Selection{Signal: signal}, Format: format, RowsPerPart: rowsPerPart})
+	require.NoError(c.t, err)
+	return created.ID
+}
+
+func (c *testCluster) waitForState(id, state string) (found *client.Export) {
+	c.t.Helper()
+	waitUntil(c.t, "the export is "+state, func() bool {
+		var err error
+		found, err = c.client.GetExport(context.Background(), id)
+		if err == nil && found.State == client.ExportFailed && state != client.ExportFailed {
+			c.t.Fatalf("the export failed: %s", found.Reason)
+		}
+		return err == nil && found.State == state
+	})
+	return found
+}
+
+func (c *testCluster) openPart(part client.ExportPart, byteRange string) (*http.Response, error) {
+	request, err := c.client.NewRequest(context.Background(), http.MethodGet, part.URL, nil)
+	require.NoError(c.t, err)
+	if byteRange != "" {
+		request.Header.Set("Range", byteRange)
+	}
+	return c.client.Do(request)
+}
+
+func (c *testCluster) fetchPart(part client.ExportPart, byteRange string) ([]byte, error) {
+	response, err := c.openPart(part, byteRange)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return io.ReadAll(response.Body)
+}
+
+// checkDownload downloads an export in OTLP JSON and requires exactly the rows that are not erased.
+func (c *testCluster) checkDownload(id, directory string) *client.Export {
+	c.t.Helper()
+	downloaded, err := c.client.DownloadExport(context.Background(), id, directory, client.DownloadOptions{})
+	require.NoError(c.t, err)
+	var actual, expected []string
+	names, err := vfs.Default.List(directory)
+	require.NoError(c.t, err)
+	for _, name := range names {
+		require.NoError(c.t, export.AuditFile(vfs.Default, directory+"/"+name, func(row *record.Row) { actual = append(actual, string(otlp.AppendFlatJSON(nil, row))) }))
+	}
+	signal, _ := record.ParseSignal(downloaded.Signal)
+	for _, row := range c.selectRows(signal) {
+		if !c.isErased(c.tombstones.View(), &row) {
+			expected = append(expected, normalizeRow(c.t, row))
+		}
+	}
+	slices.Sort(actual)
+	slices.Sort(expected)
+	if !slices.Equal(actual, expected) || downloaded.RowCount != int64(len(expected)) || len(names) != len(downloaded.Parts) {
+		c.t.Fatalf("%d files with %d rows (row_count %d) differ from %d parts with %d rows", len(names), len(actual), downloaded.RowCount, len(downloaded.Parts), len(expected))
+	}
+	return downloaded
+}
+
+// normalizeRow returns the flat record of row after a round trip through OTLP JSON.
+func normalizeRow(t testing.TB, row record.Row) string {
+	line := otlp.AppendRequestJSON(nil, row.Signal, []record.Row{row})
+	body, err := otlp.ConvertJSON(row.Signal, line)
+	require.NoError(t, err)
+	var batch record.Batch
+	_, err = otlp.Parse(&batch, row.Signal, body)
+	require.NoError(t, err)
+	return string(otlp.AppendFlatJSON(nil, &batch.Rows[0]))
+}
+
+func (c *testCluster) requireGone(part client.ExportPart) {
+	c.t.Helper()
+	if _, err := c.fetchPart(part, ""); !client.HasStatus(err, http.StatusGone) {
+		c.t.Fatalf("GET %s: %v, expected 410", part.URL, err)
+	}
+}
+
+func (c *testCluster) listAuditActions() string {
+	var page struct{ Events []audit.Event }
+	require.NoError(c.t, c.client.DoJSON(context.Background(), http.MethodGet, "/api/v1/audit", nil, &page))
+	var actions strings.Builder
+	for _, event := range page.Events {
+		fmt.Fprint(&actions, event.Action, " ")
+	}
+	return actions.String()
+}

@@ -1,0 +1,230 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// maxProbeCount is the number of new tombstones above which a part is read
+// instead of probing its filter: some probe would hit by chance.
+const maxProbeCount = 20_000
+
+// version is the content of a part under one ID. The manifest stores it.
+type version struct {
+	// PartInfo has no SHA256 until the part is finished. A version without rows
+	// has no files.
+	PartInfo
+	// Downloads lists the first download, by each caller, of this version or of
+	// one that it was filtered from. Its elements are never modified.
+	Downloads []client.DownloadedExport `json:"downloads,omitempty"`
+	// RecordedRules is the rule version under which the ledger has the subjects of Downloads.
+	RecordedRules uint64 `json:"recorded_rules,omitempty"`
+	// chunkChecksums has the CRC-32 of each chunkBytes of the downloadable file. It is not
+	// stored: verifyOutput recomputes it before a loaded part is served.
+	chunkChecksums []uint32
+}
+
+// part is one piece of an export.
+type part struct {
+	lock platform.Semaphore
+	// A writer of version or isWithdrawn holds both lock and heldExport.mutex.
+	version
+	isWithdrawn bool
+
+	// lock guards the fields below.
+	stamp watermark.Stamp
+	// filter is nil after a restart, until the files have been read.
+	filter      *subjectFilter
+	sourceBytes int64
+}
+
+func (e *heldExport) getSourcePath(v *version) string {
+	return e.manager.env.FS.PathJoin(e.directory, v.ID+sourceSuffix)
+}
+
+func (e *heldExport) getOutputPath(v *version) string {
+	return e.manager.env.FS.PathJoin(e.directory, v.ID+client.GetFileSuffix(e.format))
+}
+
+// removeErasedRows removes the rows and exemplars that view erases, in the array of rows.
+func removeErasedRows(rows []record.Row, view *tombstone.View) (kept []record.Row, isChanged bool, err error) {
+	sequences, isChanged, err := view.CheckRows(nil, rows)
+	if err != nil || !isChanged {
+		return rows, false, err
+	}
+	kept = rows[:0]
+	for index := range rows {
+		if sequences[index] == 0 {
+			kept = append(kept, rows[index])
+		}
+	}
+	return kept, true, nil
+}
+
+// errErasedRow ends the reading of a part at its first erased row.
+var errErasedRow = errors.New("the part holds an erased row")
+
+// mayBeTouched reports false only if view erases nothing of p. The caller holds the lock of p.
+func (p *part) mayBeTouched(view *tombstone.View) (mayMatch bool, err error) {
+	if p.filter == nil || p.stamp.Rules != view.Stamp().Rules || view.CountAfter(p.stamp.Sequence) > maxProbeCount {
+		return true, nil
+	}
+	err = view.ForEachAfter(p.stamp.Sequence, func(digest record.SubjectDigest) { mayMatch = mayMatch || p.filter.mayContain(digest) })
+	if mayMatch || err != nil {
+		return mayMatch, err
+	}
+	return p.mayHaveErasedTrace(view)
+}
+
+// examine either raises the stamp of p to that of view or withdraws p. The
+// caller holds the lock of p.
+func (e *heldExport) examine(ctx context.Context, p *part, view *tombstone.View) error {
+	if p.isWithdrawn || (p.filter != nil && p.stamp.Covers(view.Stamp())) {
+		return nil
+	}
+	mayBeTouched, err := p.mayBeTouched(view)
+	if err != nil {
+		return err
+	}
+	if mayBeTouched {
+		filter := p.makeEmptyFilter()
+		err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, _ []byte) error {
+			view.Matcher().FillSubjects(batch)
+			filter.addRows(view, batch.Rows)
+			_, isChanged, err := removeErasedRows(batch.Rows, view)
+			if isChanged {
+				return errErasedRow
+			}
+			return err
+		})
+		if errors.Is(err, errErasedRow) {
+			e.withdraw(p)
+			return nil
+		}
+		if err == nil && p.filter == nil {
+			err = e.verifyOutput(p)
+		}
+		if err != nil {
+			return err
+		}
+		p.filter = filter
+	}
+	p.stamp = view.Stamp()
+	return nil
+}
+
+// makeEmptyFilter returns a filter with room for the rows that p has or expects.
+func (p *part) makeEmptyFilter() *subjectFilter {
+	if p.SHA256 == "" {
+		return p.filter.cloneEmpty()
+	}
+	return newSubjectFilter(p.RowCount)
+}
+
+func (e *heldExport) withdraw(p *part) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	p.isWithdrawn = true
+	if e.isPublished && e.replacingCount == 0 {
+		e.withdrawnRevisionCount++
+		e.manager.withdrawalCount.Inc()
+	}
+	e.replacingCount++
+}
+
+// filterSource calls write, unless that is nil, with each block of p without its
+// erased rows. If p was downloaded, it then reports that to each erasure that
+// matches a row. The caller holds the lock of p.
+func (e *heldExport) filterSource(ctx context.Context, p *part, view *tombstone.View, write func(rows []record.Row, block []byte) error) error {
+	if err := e.markWithdrawn(ctx, p); err != nil {
+		return err
+	}
+	sequences := map[uint64]struct{}{}
+	var encoded []byte
+	var unfiltered []record.Row
+	err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, block []byte) error {
+		view.Matcher().FillSubjects(batch)
+		unfiltered = append(unfiltered[:0], batch.Rows...)
+		kept, isChanged, err := removeErasedRows(batch.Rows, view)
+		for index := 0; isChanged && err == nil && len(p.Downloads) > 0 && index < len(unfiltered); index++ {
+			err = view.ForEachErasure(&unfiltered[index], func(sequence uint64) { sequences[sequence] = struct{}{} })
+		}
+		if err != nil || len(kept) == 0 || write == nil {
+			return err
+		}
+		if isChanged {
+			encoded = encodeBlock(encoded, kept)
+			block = encoded
+		}
+		return write(kept, block)
+	})
+	if err != nil || len(sequences) == 0 {
+		return err
+	}
+	return e.reportDownloads(ctx, p, erasure.DownloadReport{Sequences: slices.Sorted(maps.Keys(sequences)), Rules: view.Stamp().Rules})
+}
+
+// replace filters the withdrawn part p into a new version and removes the files
+// of the old one. The caller holds the lock of p.
+func (e *heldExport) replace(ctx context.Context, p *part) error {
+	env, view := e.manager.env, e.manager.config.Tombstones.View()
+	if err := e.recordNewSubjects(ctx, p, view); err != nil {
+		return err
+	}
+	previous := p.version
+	next := version{PartInfo: PartInfo{ID: newPartID(e.id)}, Downloads: p.Downloads, RecordedRules: p.RecordedRules}
+	filter, sourceBytes := p.makeEmptyFilter(), int64(0)
+	err := e.filterSource(ctx, p, view, func(rows []record.Row, block []byte) error {
+		filter.addRows(view, rows)
+		next.RowCount += int64(len(rows))
+		sourceBytes += int64(len(block))
+		return writeBlock(env.FS, e.getSourcePath(&next), sourceBytes-int64(len(block)), block)
+	})
+	if err == nil && previous.SHA256 != "" && next.RowCount > 0 {
+		err = e.render(ctx, &next)
+	}
+	if err != nil {
+		return err
+	}
+	p.stamp, p.filter, p.sourceBytes = view.Stamp(), filter, sourceBytes
+	e.mutex.Lock()
+	p.version, p.isWithdrawn = next, false
+	e.mutex.Unlock()
+	e.manager.heldRowCount.Add(next.RowCount - previous.RowCount)
+	if err := e.writeManifest(ctx, false); err != nil {
+		return err
+	}
+	// The source goes last: an audit can always read the rows of a part from it.
+	for _, path := range []string{e.getOutputPath(&previous), e.getSourcePath(&previous)} {
+		if err := env.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := platform.SyncDirectory(env.FS, e.directory); err != nil {
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.replacingCount--
+	return nil
+}
+
+// scrub makes p free of the subjects that view erases.
+func (e *heldExport) scrub(p *part, view *tombstone.View) error {
+	return e.checkPart(e.ctx, p, view, func() error {
+		if !p.isWithdrawn {
+			return e.recordNewSubjects(e.ctx, p, view)
+		}
+		return e.replace(e.ctx, p)
+	})
+}

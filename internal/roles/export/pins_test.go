@@ -1,0 +1,52 @@
+package export
+
+import (
+	"math"
+	"testing"
+	"testing/synctest"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/catalog"
+	"github.com/torvik/tombline/internal/testsupport/controltest"
+	"github.com/torvik/tombline/internal/testsupport/require"
+	"github.com/torvik/tombline/internal/testsupport/simnet"
+)
+
+func TestOnlyExportsWithFilesHoldLinksBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		commitMethod := transport.NewMethod[layout.Layout, struct{}]("test.commit")
+		var state control.Reader
+		controllers := controltest.Start(t, simnet.New(1), func(group *control.Group) {
+			state = group
+			control.HandleCommand(group, createEntryMethod, applyCreate)
+			control.HandleCommand(group, transitionMethod, applyTransition)
+			control.HandleCommand(group, commitMethod, func(tx *control.Tx, header *layout.Layout) (*struct{}, error) {
+				_, err := new(catalog.Snapshot).WriteDelta(tx, &catalog.Delta{Header: *header})
+				return &struct{}{}, err
+			})
+		})
+		clusterMap := &cluster.Map{Nodes: []cluster.Node{{ID: 1}, {ID: 2}}}
+		requireRound := func(expected layout.Round) {
+			t.Helper()
+			if actual, err := ReadOldestRound(state, clusterMap); err != nil || actual != expected {
+				t.Fatalf("ReadOldestRound = %d, %v, expected %d", actual, err, expected)
+			}
+		}
+		for _, holder := range clusterMap.Nodes {
+			_, err := control.Call(t.Context(), controllers, commitMethod, &layout.Layout{Committed: layout.Round(10 * holder.ID)})
+			require.NoError(t, err)
+			_, err = control.Call(t.Context(), controllers, createEntryMethod, &createCommand{Entry: entry{ID: holder.ID.String(), Holder: holder.ID}})
+			require.NoError(t, err)
+		}
+		requireRound(10)
+		_, err := control.Call(t.Context(), controllers, transitionMethod, &transitionCommand{ID: cluster.NodeID(1).String(), State: client.ExportExpired})
+		require.NoError(t, err)
+		requireRound(20)
+		clusterMap.Nodes[1].Decommissioned = true
+		requireRound(math.MaxUint64)
+	})
+}

@@ -1,0 +1,161 @@
+package export
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// fingerprintList collects the first 8 bytes of subject digests or of trace digests.
+type fingerprintList struct {
+	values []uint64
+	// sortedCount is the length of values after the last compact.
+	sortedCount int
+}
+
+// forEachDigest visits the subjects and the owners of rows.
+func forEachDigest(rows []record.Row, visit func(record.SubjectDigest)) {
+	for index := range rows {
+		for _, digest := range rows[index].Subjects {
+			visit(digest)
+		}
+		for _, owner := range rows[index].Owners {
+			visit(owner.Digest)
+		}
+	}
+}
+
+func (l *fingerprintList) add(value uint64) {
+	if len(l.values) == 0 || l.values[len(l.values)-1] != value {
+		l.values = append(l.values, value)
+	}
+}
+
+func (l *fingerprintList) addRows(rows []record.Row) {
+	forEachDigest(rows, func(digest record.SubjectDigest) { l.add(binary.LittleEndian.Uint64(digest[:])) })
+	l.compactIfDoubled()
+}
+
+func (l *fingerprintList) compactIfDoubled() {
+	if len(l.values) > 2*l.sortedCount {
+		l.compact()
+	}
+}
+
+// compact returns the distinct values in order.
+func (l *fingerprintList) compact() []uint64 {
+	if len(l.values) > l.sortedCount {
+		slices.Sort(l.values)
+		l.values = slices.Clone(slices.Compact(l.values))
+		l.sortedCount = len(l.values)
+	}
+	return l.values
+}
+
+// subjectFilter is a Bloom filter of the subject digests of a part. Each digest
+// sets 6 bits of one word.
+type subjectFilter struct {
+	words []uint64
+	// fingerprints spares a download the reading of the part. It is nil once it
+	// has outgrown words.
+	fingerprints *fingerprintList
+	// traces is exact, because one erasure probes it with thousands of link tombstones.
+	traces fingerprintList
+}
+
+// newSubjectFilter returns a filter of 4 bytes for each of rowCount rows.
+func newSubjectFilter(rowCount int64) *subjectFilter {
+	return &subjectFilter{words: make([]uint64, rowCount/2+64), fingerprints: new(fingerprintList)}
+}
+
+// cloneEmpty returns an empty filter of the size of f.
+func (f *subjectFilter) cloneEmpty() *subjectFilter {
+	return &subjectFilter{words: make([]uint64, len(f.words)), fingerprints: new(fingerprintList)}
+}
+
+func (f *subjectFilter) locate(digest record.SubjectDigest) (word *uint64, mask uint64) {
+	for _, digestByte := range digest[8:14] {
+		mask |= 1 << (digestByte % 64)
+	}
+	return &f.words[binary.LittleEndian.Uint64(digest[:])%uint64(len(f.words))], mask
+}
+
+func (f *subjectFilter) addRows(view *tombstone.View, rows []record.Row) {
+	forEachDigest(rows, func(digest record.SubjectDigest) {
+		word, mask := f.locate(digest)
+		*word |= mask
+	})
+	f.traces.addTraces(view.Digester(), rows)
+	if f.fingerprints == nil {
+		return
+	}
+	if f.fingerprints.addRows(rows); f.fingerprints.sortedCount > len(f.words) {
+		f.fingerprints = nil
+	}
+}
+
+func (f *subjectFilter) mayContain(digest record.SubjectDigest) bool {
+	word, mask := f.locate(digest)
+	return *word&mask == mask
+}
+
+// listFingerprints returns those of the subjects of p under the rules of view, or under
+// newer ones. The caller holds the lock of p.
+func (e *heldExport) listFingerprints(ctx context.Context, p *part, view *tombstone.View) ([]uint64, error) {
+	if p.filter != nil && p.filter.fingerprints != nil && p.stamp.Rules >= view.Stamp().Rules {
+		return p.filter.fingerprints.compact(), nil
+	}
+	var list fingerprintList
+	err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, _ []byte) error {
+		view.Matcher().FillSubjects(batch)
+		list.addRows(batch.Rows)
+		return nil
+	})
+	return list.compact(), err
+}
+
+// recordSubjects stores in the ledger that the subjects of p are in download, for the
+// receipts of erasures that come after the files are gone. The caller holds the lock of p.
+func (e *heldExport) recordSubjects(ctx context.Context, p *part, view *tombstone.View, download client.DownloadedExport) error {
+	fingerprints, err := e.listFingerprints(ctx, p, view)
+	if err != nil {
+		return err
+	}
+	return e.manager.config.RecordDownload(ctx, erasure.DownloadReport{Export: download, Fingerprints: fingerprints, Rules: view.Stamp().Rules})
+}
+
+// recordNewSubjects records the subjects of the downloads of p again if view has newer
+// rules. The caller holds the lock of p.
+func (e *heldExport) recordNewSubjects(ctx context.Context, p *part, view *tombstone.View) error {
+	if len(p.Downloads) == 0 || p.RecordedRules >= view.Stamp().Rules {
+		return nil
+	}
+	fingerprints, err := e.listFingerprints(ctx, p, view)
+	if err == nil {
+		err = e.reportDownloads(ctx, p, erasure.DownloadReport{Fingerprints: fingerprints, Rules: view.Stamp().Rules})
+	}
+	if err == nil {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		p.RecordedRules = view.Stamp().Rules
+	}
+	return err
+}
+
+// reportDownloads calls Config.RecordDownload with report for each download of p until it succeeds.
+func (e *heldExport) reportDownloads(ctx context.Context, p *part, report erasure.DownloadReport) error {
+	return e.manager.retryUntilDone(ctx, "report a downloaded export", func(ctx context.Context) error {
+		for _, download := range p.Downloads {
+			report.Export = download
+			if err := e.manager.config.RecordDownload(ctx, report); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,61 @@
+package export
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// errLinksExpired means that rows which wait in memory can no longer be checked.
+var errLinksExpired = errors.New("the export has been running for longer than link_horizon: split its time range, or raise rows_per_second")
+
+// addTraces adds the hash of the trace of each of rows.
+func (l *fingerprintList) addTraces(digester link.Digester, rows []record.Row) {
+	for index := range rows {
+		if rows[index].CanLink() {
+			l.add(digester.HashTrace(&rows[index].TraceID))
+		}
+	}
+	l.compactIfDoubled()
+}
+
+// mayHaveErasedTrace reports whether a link tombstone of view above the stamp of p may
+// match a row of p, which has a filter. The caller holds the lock of p.
+func (p *part) mayHaveErasedTrace(view *tombstone.View) (mayMatch bool, err error) {
+	linkCount := int64(view.CountLinksAfter(p.stamp.Sequence))
+	if linkCount == 0 || len(p.filter.traces.values) == 0 {
+		return false, nil
+	}
+	if linkCount > max(p.RowCount, maxProbeCount) {
+		return true, nil // Reading the part is cheaper than reading the tombstones.
+	}
+	hashes := p.filter.traces.compact()
+	err = view.ForEachLinkAfter(p.stamp.Sequence, func(erased *tombstone.Link) {
+		_, isFound := slices.BinarySearch(hashes, erased.Trace.Hash())
+		mayMatch = mayMatch || isFound && !erased.IsShared
+	})
+	return mayMatch, err
+}
+
+// removeUnlinkedOwners leaves each of rows only the owners that it is linked to, so that the
+// erasure of another neither withdraws its part nor lists its download. namings refer to rows.
+func removeUnlinkedOwners(matcher *subject.Matcher, rows []record.Row, namings []record.Naming) {
+	var named, kept []record.Owner
+	for len(namings) > 0 {
+		rowIndex := namings[0].RowIndex
+		for named = named[:0]; len(namings) > 0 && namings[0].RowIndex == rowIndex; namings = namings[1:] {
+			named = append(named, namings[0].Owner)
+		}
+		row, start := &rows[rowIndex], len(kept)
+		for _, owner := range row.Owners {
+			if !matcher.PreventsLink(named, owner.Key) {
+				kept = append(kept, owner)
+			}
+		}
+		row.Owners = record.SliceFrom(kept, start)
+	}
+}

@@ -1,0 +1,324 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/query"
+	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+const (
+	// maxBucketCount bounds the unfinished parts of an export, and so its memory.
+	maxBucketCount = 64
+	// unknownBucketCount is used when the rows cannot be counted within countTimeout.
+	unknownBucketCount = 16
+	countTimeout       = 5 * time.Second
+	// A part of at most smallPartBytes is rendered without a slot, so that a small
+	// export does not wait for a large one.
+	smallPartBytes = 2 << 20
+	// A block ends at blockRowCount rows or blockBytes of rows.
+	blockRowCount = 512
+	blockBytes    = 256 << 10
+	// maxPartBytes is the size of the rows at which a part ends.
+	maxPartBytes = 256 << 20
+)
+
+var errDiskLow = errors.New("the disk of the holder has reached its reserve")
+
+// writer produces the parts of one export. It sends each row to a bucket by its
+// clustering key, so that an erasure touches the parts of one bucket only.
+type writer struct {
+	export  *heldExport
+	request *Request
+	buckets []bucket
+	// readSequence is the sequence through which the scan masks every row.
+	readSequence uint64
+	// filterRowCount is the number of rows that the filter of a new part is sized for.
+	filterRowCount int64
+	batchCount     atomic.Uint64
+}
+
+// bucket is one unfinished part and the rows of its next block.
+type bucket struct {
+	lock      platform.Semaphore
+	part      *part
+	partBytes int
+	// pending is not on disk yet, and is filtered when it is written.
+	pending record.Batch
+	// pendingRules is the oldest rule version that the Subjects of pending come from.
+	pendingRules uint64
+	block        []byte
+}
+
+// write reads the rows of request and publishes e. It closes offsetsFixed once
+// later records are certain to be left out. Links are kept for e only after committedRound,
+// so the rows through that round must come with their owners.
+func (e *heldExport) write(request *Request, view *tombstone.View, committedRound layout.Round, offsetsFixed chan<- struct{}) error {
+	engine := e.manager.config.Engine
+	offsets, err := engine.FlushPartitions(e.ctx, e.noteOutage)
+	// The map of the holder can be older than that of the node that took the request.
+	for err == nil && len(offsets) < request.PartitionCount {
+		if err = platform.Sleep(e.ctx, retryDelay); err == nil {
+			offsets, err = engine.FlushPartitions(e.ctx, e.noteOutage)
+		}
+	}
+	close(offsetsFixed)
+	if err == nil {
+		err = platform.CreateDirectory(e.manager.env.FS, e.directory)
+	}
+	if err != nil {
+		return err
+	}
+	w := &writer{export: e, request: request, readSequence: view.Stamp().Sequence, filterRowCount: int64(request.RowsPerPart)}
+	bucketCount := unknownBucketCount
+	// The count only sizes the parts, so an export does not fail with it.
+	countContext, cancel := context.WithTimeout(e.ctx, countTimeout)
+	defer cancel()
+	if counted, err := engine.Count(countContext, view, query.CountRequest{Query: request.Query}); err == nil {
+		if counted.Count > MaxHeldRowCount {
+			return fmt.Errorf("the export has %d rows, expected at most %d: split its time range", counted.Count, MaxHeldRowCount)
+		}
+		bucketCount = min(int(counted.Count)/request.RowsPerPart+1, maxBucketCount)
+		w.filterRowCount = min(int64(counted.Count)/int64(bucketCount)+blockRowCount, 2*w.filterRowCount)
+		e.mutex.Lock()
+		e.estimatedRowCount = int64(counted.Count)
+		e.mutex.Unlock()
+	}
+	w.buckets = make([]bucket, bucketCount)
+	for index := range w.buckets {
+		w.buckets[index] = bucket{lock: platform.NewSemaphore(1), pendingRules: math.MaxUint64}
+	}
+	if err := w.copyRows(view, query.OffsetScanRequest{Query: request.Query, Offsets: offsets, MinRound: committedRound}); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(e.ctx)
+	group.SetLimit(e.manager.workerCount)
+	for index := range w.buckets {
+		group.Go(func() error {
+			if err := w.flushBlock(ctx, &w.buckets[index]); err != nil {
+				return err
+			}
+			return w.finishPart(ctx, &w.buckets[index])
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return e.writeManifest(e.ctx, true)
+}
+
+// copyRows scans the rows and adds them on several goroutines. It waits for the
+// rate limit without a lock, so a slow export delays no erasure.
+func (w *writer) copyRows(view *tombstone.View, scan query.OffsetScanRequest) error {
+	manager := w.export.manager
+	limiter, chunkRowCount := rate.NewLimiter(rate.Inf, 0), math.MaxInt
+	if rowsPerSecond := w.request.RowsPerSecond; rowsPerSecond > 0 {
+		chunkRowCount = max(rowsPerSecond/10, 1)
+		limiter = rate.NewLimiter(rate.Limit(rowsPerSecond), chunkRowCount)
+	}
+	batches := make(chan []record.Row, manager.workerCount)
+	group, ctx := errgroup.WithContext(w.export.ctx)
+	for range manager.workerCount {
+		group.Go(func() error {
+			indexesByBucket := make([][]int, len(w.buckets))
+			for rows := range batches {
+				if err := w.addRows(ctx, rows, indexesByBucket); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	scanned, resolve := make(chan []record.Row, maxResolvedChunkCount), manager.config.NewOwnerResolver(scan.Offsets)
+	group.Go(func() error {
+		defer close(batches)
+		return w.resolveOwners(ctx, resolve, scanned, batches)
+	})
+	group.Go(func() error {
+		defer close(scanned)
+		return manager.config.Engine.ScanOffsets(ctx, view, scan, w.export.noteOutage, func(rows []record.Row) error {
+			for chunk := range slices.Chunk(rows, chunkRowCount) {
+				if err := limiter.WaitN(ctx, len(chunk)); err != nil {
+					return err
+				}
+				select {
+				case scanned <- chunk:
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			}
+			return nil
+		})
+	})
+	return group.Wait()
+}
+
+// addRows adds rows to their buckets. indexesByBucket is a reusable buffer.
+func (w *writer) addRows(ctx context.Context, rows []record.Row, indexesByBucket [][]int) error {
+	view := w.export.manager.config.Tombstones.View()
+	var namings []record.Naming
+	if err := view.Matcher().FillNamings(&record.Batch{Rows: rows}, &namings, math.MaxInt); err != nil {
+		return err
+	}
+	// Rows without a clustering key stay together, which keeps their order for compression.
+	batchHash := w.batchCount.Add(1)
+	for index := range rows {
+		hash := batchHash
+		if fingerprint, isFound := segment.FindClusteringKey(&rows[index]); isFound {
+			hash = fingerprint
+		}
+		indexes := &indexesByBucket[hash%uint64(len(w.buckets))]
+		*indexes = append(*indexes, index)
+	}
+	removeUnlinkedOwners(view.Matcher(), rows, namings)
+	for bucketIndex, indexes := range indexesByBucket {
+		if len(indexes) == 0 {
+			continue
+		}
+		indexesByBucket[bucketIndex] = indexes[:0]
+		if err := w.addToBucket(ctx, &w.buckets[bucketIndex], rows, indexes, view.Stamp().Rules); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *writer) addToBucket(ctx context.Context, b *bucket, rows []record.Row, indexes []int, rules uint64) error {
+	if err := b.lock.Acquire(ctx); err != nil {
+		return err
+	}
+	defer b.lock.Release()
+	for _, index := range indexes {
+		b.pending.AppendCopy(&rows[index])
+		b.pendingRules = min(b.pendingRules, rules)
+		if len(b.pending.Rows) < min(blockRowCount, w.request.RowsPerPart) && len(b.pending.Buffer) < blockBytes {
+			continue
+		}
+		if err := w.flushBlock(ctx, b); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// flushBlock appends the pending rows of b to its part, and finishes a full part.
+func (w *writer) flushBlock(ctx context.Context, b *bucket) error {
+	if len(b.pending.Rows) == 0 {
+		return nil
+	}
+	manager := w.export.manager
+	if manager.config.DiskSpace != nil && manager.config.DiskSpace.IsLow() {
+		return errDiskLow
+	}
+	if manager.heldRowCount.Load() > MaxHeldRowCount {
+		return fmt.Errorf("the holder has reached its limit of %d exported rows: delete other exports", MaxHeldRowCount)
+	}
+	if b.part == nil {
+		if err := w.addPart(b); err != nil {
+			return err
+		}
+	}
+	rowCount, err := w.appendBlock(ctx, b)
+	if err != nil {
+		return err
+	}
+	b.partBytes += len(b.pending.Buffer)
+	if b.pending.Reset(); cap(b.pending.Buffer) > 2*blockBytes {
+		b.pending, b.block = record.Batch{}, nil
+	}
+	b.pendingRules = math.MaxUint64
+	if rowCount < 2*int64(w.request.RowsPerPart) && b.partBytes < maxPartBytes {
+		return nil
+	}
+	return w.finishPart(ctx, b)
+}
+
+func (w *writer) addPart(b *bucket) error {
+	e := w.export
+	b.partBytes, b.part = 0, &part{
+		lock: platform.NewSemaphore(1), version: version{PartInfo: PartInfo{ID: newPartID(e.id)}},
+		stamp: e.manager.config.Tombstones.View().Stamp(), filter: newSubjectFilter(w.filterRowCount),
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(e.parts) >= MaxPartCount {
+		return fmt.Errorf("the export has more than %d parts: raise rows_per_part", MaxPartCount)
+	}
+	e.parts = append(e.parts, b.part)
+	return nil
+}
+
+// appendBlock returns the new row count of the part of b.
+func (w *writer) appendBlock(ctx context.Context, b *bucket) (int64, error) {
+	e, p := w.export, b.part
+	if err := p.lock.Acquire(ctx); err != nil {
+		return 0, err
+	}
+	defer p.lock.Release()
+	// A sweep with a newer view than this one comes after this lock is released.
+	view := e.manager.config.Tombstones.View()
+	if b.pendingRules != view.Stamp().Rules {
+		view.Matcher().FillSubjects(&b.pending)
+	}
+	rows, _, err := removeErasedRows(b.pending.Rows, view)
+	if err == nil && e.signal != record.Metrics && view.ExpiredLinkSequence() > w.readSequence {
+		err = errLinksExpired
+	}
+	if err != nil || len(rows) == 0 {
+		return p.RowCount, err
+	}
+	b.block = encodeBlock(b.block, rows)
+	if err := writeBlock(e.manager.env.FS, e.getSourcePath(&p.version), p.sourceBytes, b.block); err != nil {
+		return 0, err
+	}
+	p.sourceBytes += int64(len(b.block))
+	p.filter.addRows(view, rows)
+	e.manager.heldRowCount.Add(int64(len(rows)))
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	p.RowCount += int64(len(rows))
+	return p.RowCount, nil
+}
+
+// finishPart renders the part of b, if it has one.
+func (w *writer) finishPart(ctx context.Context, b *bucket) error {
+	e, p := w.export, b.part
+	if p == nil {
+		return nil
+	}
+	b.part = nil
+	if b.partBytes > smallPartBytes {
+		if err := e.manager.renderSlots.Acquire(ctx); err != nil {
+			return err
+		}
+		defer e.manager.renderSlots.Release()
+	}
+	if err := p.lock.Acquire(ctx); err != nil {
+		return err
+	}
+	defer p.lock.Release()
+	if p.RowCount == 0 {
+		return nil
+	}
+	finished := p.version
+	if err := e.render(ctx, &finished); err != nil {
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	p.version = finished
+	return nil
+}

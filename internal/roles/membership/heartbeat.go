@@ -1,0 +1,195 @@
+package membership
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/catalog"
+	"github.com/torvik/tombline/internal/roles/controller"
+)
+
+const (
+	// generationInterval bounds the age of a rollback that the generation misses.
+	generationInterval = 250 * time.Millisecond
+	heartbeatTimeout   = 3 * time.Second
+	// unplacedHeartbeatInterval makes a new cluster start soon after its first placement.
+	unplacedHeartbeatInterval = 200 * time.Millisecond
+)
+
+// Run raises the generation and sends heartbeats with the result of collect, until
+// ctx ends (it then returns nil) or the node must restart (ErrRestart).
+func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer cancel()
+	workers.Go(func() { a.publishGenerations(ctx) })
+	workers.Go(func() { a.config.Layouts.Run(ctx, a, a.transport, a.client) })
+
+	for isConnected := true; ; {
+		if a.isQuarantineRequested.Load() {
+			return a.applyVerdict(controller.VerdictQuarantine)
+		}
+		start := time.Now()
+		_, interval := controller.GetHeartbeatTiming(len(a.Map().Nodes))
+		callCtx, cancelCall := context.WithTimeout(ctx, max(heartbeatTimeout, 2*interval))
+		response, err := control.CallPaced(callCtx, a.client, controller.HeartbeatMethod, a.buildHeartbeat(new(collect())))
+		cancelCall()
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case err != nil && isConnected:
+			a.env.Logger.Warn("heartbeats fail", "error", err)
+		case err == nil && !isConnected:
+			a.env.Logger.Info("heartbeats succeed again")
+		}
+		if isConnected = err == nil; isConnected {
+			if err := a.applyHeartbeatResponse(response); err != nil {
+				return err
+			}
+		}
+		if a.waitForNextHeartbeat(ctx, start) != nil {
+			return nil
+		}
+	}
+}
+
+// ReportSoon asks for an early heartbeat. It never blocks.
+func (a *Agent) ReportSoon() {
+	select {
+	case a.reportSoon <- struct{}{}:
+	default:
+	}
+}
+
+// waitForNextHeartbeat returns when the heartbeat after the one at previous is due.
+func (a *Agent) waitForNextHeartbeat(ctx context.Context, previous time.Time) error {
+	clusterMap := a.Map()
+	gap, interval := controller.GetHeartbeatTiming(len(clusterMap.Nodes))
+	// The jitter spreads out nodes that a change of the controller leader has aligned.
+	interval = interval*9/10 + platform.AddJitter(interval/15)
+	if err := platform.Sleep(ctx, min(gap, interval)-time.Since(previous)); err != nil {
+		return err
+	}
+	if len(clusterMap.Partitions) == 0 {
+		interval = min(interval, max(unplacedHeartbeatInterval, 2*gap))
+	}
+	timer := time.NewTimer(interval - time.Since(previous))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-a.reportSoon:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func (a *Agent) buildHeartbeat(report *cluster.Report) *controller.HeartbeatRequest {
+	a.heartbeatSequence++
+	ledgerSequence := a.LedgerHead()
+	if a.config.GetTombstoneSequence != nil {
+		ledgerSequence = max(ledgerSequence, a.config.GetTombstoneSequence())
+	}
+	var shardReport *catalog.NodeReport
+	if a.config.ReportShards != nil {
+		shardReport = a.config.ReportShards()
+	}
+	return &controller.HeartbeatRequest{
+		Credential:     a.getCredential(),
+		Boot:           a.boot,
+		Sequence:       a.heartbeatSequence,
+		Generation:     a.identity.generation.get(),
+		SyncLatency:    a.identity.generation.getSyncLatency(),
+		Uptime:         a.identity.Clock().GetUptime(),
+		Report:         report,
+		ShardReport:    shardReport,
+		LedgerSequence: ledgerSequence,
+		MapVersion:     a.Map().Version,
+		HintVersion:    a.hintVersion,
+	}
+}
+
+func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) error {
+	if err := a.applyVerdict(response.Verdict); err != nil {
+		return err
+	}
+	a.identity.Clock().ConfirmUptime(response.Uptime)
+	a.applyHints(response.Hints)
+	a.config.Layouts.Announce(response.LayoutVersion)
+	if response.RevocationVersion != a.revocationVersion {
+		a.revocationVersion = response.RevocationVersion
+		a.revocationsChanged.Notify()
+	}
+	completed := a.Completed().Max(response.Completed)
+	if completed != a.Completed() || response.LedgerHead > a.LedgerHead() {
+		a.ledgerHead.Store(max(a.LedgerHead(), response.LedgerHead))
+		a.completed.Store(&completed)
+		a.ledgerChanged.Notify()
+	}
+	if len(response.MapDelta) == 0 {
+		if a.isMapUnstored {
+			a.storeMap(a.Map())
+		}
+		return nil
+	}
+	delta, err := cluster.DecodeDelta(response.MapDelta)
+	if err != nil {
+		return err
+	}
+	next, err := a.Map().Apply(delta)
+	if err != nil {
+		return err
+	}
+	for _, node := range delta.Nodes {
+		a.setAddress(node.ID, node.PeerAddress)
+	}
+	if a.isAffectedBy(delta) {
+		a.storeMap(next)
+	}
+	// The witnesses of a new group are stored before the node starts that group.
+	a.setPeers(next.ListPeers(a.LocalID()))
+	a.identity.generation.removeObsoleteEntries(next)
+	a.clusterMap.Store(next)
+	a.mapChanged.Notify()
+	return nil
+}
+
+func (a *Agent) applyHints(hints controller.Hints) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if hints.Version.Leadership != a.hintVersion.Leadership {
+		clear(a.down)
+		clear(a.leaders)
+	}
+	a.hintVersion = hints.Version
+	maps.Copy(a.down, hints.Down)
+	maps.Copy(a.leaders, hints.Leaders)
+}
+
+// publishGenerations raises the generation and sends it to the witnesses, until ctx ends.
+func (a *Agent) publishGenerations(ctx context.Context) {
+	for isFailing := false; ; {
+		generation, err := a.identity.generation.advance()
+		if err != nil && !isFailing {
+			a.env.Logger.Error("cannot raise the generation", "error", err)
+		}
+		if isFailing = err != nil; !isFailing {
+			payload := binary.LittleEndian.AppendUint64(nil, generation)
+			for _, peer := range a.listPeers() {
+				if peer.IsWitness {
+					a.transport.Send(transport.To(peer.ID), generationChannel, payload)
+				}
+			}
+		}
+		if platform.Sleep(ctx, generationInterval) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,250 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/stores/idempotency"
+)
+
+const (
+	// A batch above largeBatchBytes exists in several copies on its way into a segment.
+	// A node inspects one such batch at a time, and builds one segment with any at a time.
+	largeBatchBytes = 16 << 20
+	// maxLargeBatchUnbuiltBytes is maxHostUnbuiltBytes less the room for those copies.
+	maxLargeBatchUnbuiltBytes = 192 << 20
+)
+
+// errStaleFilter means that an erasure entry overtook a batch.
+var errStaleFilter = errors.New("batch was filtered at an older stamp than the log")
+
+// appendBatch stores the batch of request once, and answers when two disks hold it (I1).
+func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
+	// The seed of a recovery commits on its own disk until a second replica has joined.
+	if r.recoveryCount > 0 {
+		if raftStatus := r.group.Status(); raftStatus.IsLeader && len(raftStatus.Voters) < 2 {
+			return nil, status.Errorf(status.Unavailable, "partition %d is being recovered and has one log replica, expected at least 2", r.partition)
+		}
+	}
+	l, first, isDuplicate, err := r.claimID(ctx, request.ID)
+	if err != nil {
+		return nil, err
+	}
+	isClaimed := !isDuplicate
+	defer func() {
+		if isClaimed {
+			r.mutex.Lock()
+			l.releaseClaim(request.ID)
+			r.mutex.Unlock()
+		}
+	}()
+	if isDuplicate && first.PayloadDigest != request.PayloadDigest {
+		return nil, status.Errorf(status.Conflict, "the ingest ID was already used for another payload")
+	}
+	if !isDuplicate {
+		if err := r.waitForAdmission(ctx, l); err != nil {
+			return nil, err
+		}
+	}
+
+	if request.getBodyBytes() > largeBatchBytes {
+		if r.host.unbuiltBytes.Load()+2*int64(request.getBodyBytes()) > maxLargeBatchUnbuiltBytes || platform.IsMemoryLow() || !r.host.largeAppendSlot.TryAcquire(1) {
+			return nil, status.Errorf(status.Unavailable, "the leader of partition %d has no memory for a batch above %d bytes now", r.partition, largeBatchBytes)
+		}
+		defer r.host.largeAppendSlot.Release(1)
+	}
+
+	inspected := inspectionPool.Get().(*inspection)
+	defer func() {
+		if inspected != nil {
+			inspected.release()
+		}
+	}()
+	if err := inspected.load(request); err != nil {
+		return nil, err
+	}
+	if isDuplicate {
+		return r.answerDuplicate(ctx, l, inspected, &first)
+	}
+
+	var proposed *proposal
+	for proposed == nil {
+		if inspected.isModified {
+			inspected.reset()
+			if err := inspected.load(request); err != nil {
+				return nil, err
+			}
+		}
+		if err := r.filterAtLogStamp(ctx, l, inspected); err != nil {
+			return nil, err
+		}
+		if proposed, err = r.proposeBatch(l, request, inspected, &first); err != nil && !errors.Is(err, errStaleFilter) {
+			return nil, err
+		}
+	}
+	isClaimed = false // The proposal releases the claim, even if this call ends first.
+	rowCount := len(inspected.batch.Rows)
+	// The build decodes an entry that is not added here, and reports its error.
+	if inspected.hasContent() && inspected.fillLinkRows(inspected.view.Digester(), first.ArrivalSeconds, inspected.droppedLinks) == nil {
+		proposed.rows.addBatch(r.host.Stores.GetPool(), proposed, &inspected.linkedBatch)
+	}
+	// The next request finds these buffers in the CPU cache.
+	inspected.release()
+	inspected = nil
+	if err := r.waitForProposal(ctx, proposed); err != nil {
+		return nil, newUnknownOutcomeError(err)
+	}
+	r.host.metrics.countBatch(request.Signal, rowCount, int(first.ErasedCount), int(first.MalformedCount))
+	first.Partition, first.Offset = r.partition, proposed.offset
+	return newAppendResponse(&first, false), nil
+}
+
+// newUnknownOutcomeError reports an entry that may still commit. Only the client
+// may send the batch again: if the router did, one arrival would count its drops
+// twice, be answered as a replay of itself, or without an idempotency record be stored twice.
+func newUnknownOutcomeError(err error) error {
+	return status.Errorf(status.Unavailable, "the outcome of the batch is unknown: %v", err)
+}
+
+func newAppendResponse(answer *idempotency.Record, isReplayed bool) *AppendResponse {
+	return &AppendResponse{
+		Partition: answer.Partition, Offset: answer.Offset, Replayed: isReplayed,
+		ErasedCount: answer.ErasedCount, MalformedCount: answer.MalformedCount, MalformedCause: answer.MalformedCause,
+	}
+}
+
+func (r *replica) newClosedSlotError(id Digest) error {
+	return status.Errorf(status.OutOfRange, "slot %d is not open in partition %d", idempotency.GetSlot(id), r.partition)
+}
+
+// claimID returns the idempotency record of id. If there is none, the caller
+// holds the claim on id and must release it. It waits for an attempt in flight.
+func (r *replica) claimID(ctx context.Context, id Digest) (l *leadership, first idempotency.Record, found bool, err error) {
+	r.mutex.Lock()
+	for {
+		if l = r.leadership; l == nil {
+			r.mutex.Unlock()
+			return nil, first, false, r.newNotLeaderError()
+		}
+		released, isInFlight := l.claims[id]
+		if !isInFlight {
+			break
+		}
+		if released == nil {
+			released = make(chan struct{})
+			l.claims[id] = released
+		}
+		r.mutex.Unlock()
+		select {
+		case <-released:
+		case <-ctx.Done():
+			return nil, first, false, status.Errorf(status.Unavailable, "an earlier attempt with this ingest ID is still in progress")
+		}
+		r.mutex.Lock()
+	}
+	// The applied set, too: until a range is open, its records may not all be imported.
+	if slot := idempotency.GetSlot(id); !l.openSlots.contains(slot) || !r.state.OpenSlots.contains(slot) {
+		r.mutex.Unlock()
+		return nil, first, false, r.newClosedSlotError(id)
+	}
+	if first, found = r.unwrittenByID[id]; found && !r.mayBeLost(&first) {
+		r.mutex.Unlock()
+		return l, first, true, nil
+	}
+	if !r.isTableComplete() {
+		r.mutex.Unlock()
+		return nil, first, false, errTableIncomplete
+	}
+	l.claims[id] = nil
+	r.mutex.Unlock()
+
+	// A record leaves unwrittenByID only after the table has it, and the claim keeps new ones out.
+	first, found, err = r.table.Find(id)
+	if found = found && !r.mayBeLost(&first); found || err != nil {
+		r.mutex.Lock()
+		l.releaseClaim(id)
+		r.mutex.Unlock()
+	}
+	return l, first, found, err
+}
+
+// mayBeLost reports whether answer is from the end of a recovered log. Storage may
+// have consumed those offsets from another log, so a retry must store the batch again.
+func (r *replica) mayBeLost(answer *idempotency.Record) bool {
+	origin := r.host.View.Map().FindPartition(answer.Partition)
+	if origin == nil {
+		return false
+	}
+	laterRecoveries := origin.MayBeLostAfter[min(GetRecoveryCount(answer.Offset), uint64(len(origin.MayBeLostAfter))):]
+	return slices.ContainsFunc(laterRecoveries, func(kept uint64) bool { return answer.Offset > kept })
+}
+
+// filterAtLogStamp filters inspected against at least the tombstones that the log holds.
+func (r *replica) filterAtLogStamp(ctx context.Context, l *leadership, inspected *inspection) (err error) {
+	r.mutex.Lock()
+	requiredSequence := l.erased.Sequence
+	r.mutex.Unlock()
+	view := r.host.Tombstones.View()
+	if view.Stamp().Sequence < requiredSequence {
+		if view, err = r.host.Tombstones.WaitFor(ctx, requiredSequence); err != nil {
+			return err
+		}
+	}
+	return inspected.filter(view, time.Duration(r.getArrivalSeconds())*time.Second)
+}
+
+func (r *replica) getArrivalSeconds() uint64 { return uint64(max(r.host.Clock.Now().Unix(), 0)) }
+
+// proposeBatch fills answer and proposes the entry of inspected. The proposal takes over the claim.
+func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected *inspection, answer *idempotency.Record) (*proposal, error) {
+	*answer = idempotency.Record{
+		ID: request.ID, PayloadDigest: request.PayloadDigest, ArrivalSeconds: r.getArrivalSeconds(),
+		ErasedCount: uint32(inspected.erasedCount), MalformedCount: uint32(inspected.parsed.RejectedCount), MalformedCause: inspected.parsed.RejectedCause,
+	}
+	data := inspected.encodeEntry(request, answer)
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !inspected.view.Stamp().Covers(l.erased) {
+		return nil, errStaleFilter
+	}
+	if !l.openSlots.contains(idempotency.GetSlot(request.ID)) {
+		return nil, r.newClosedSlotError(request.ID)
+	}
+	proposed, err := r.propose(l, data)
+	if err != nil {
+		return nil, err
+	}
+	proposed.claim = &answer.ID
+	if l.uncutRowCount == 0 {
+		l.firstUncutAt, l.cutInterval = time.Now(), drawCutInterval(r.host.CutInterval, l.cutAt)
+	}
+	if inspected.hasContent() {
+		proposed.rows = l.uncutRows
+		l.uncutRowCount += max(len(inspected.batch.Rows), 1)
+	}
+	l.uncutBodyBytes += request.getBodyBytes()
+	if l.uncutRowCount >= maxRangeRowCount || l.uncutBodyBytes >= maxRangeBodyBytes {
+		l.mustCut = true
+		l.wakeUp()
+	}
+	return proposed, nil
+}
+
+// answerDuplicate repeats first, once the drops of this arrival are committed.
+func (r *replica) answerDuplicate(ctx context.Context, l *leadership, inspected *inspection, first *idempotency.Record) (*AppendResponse, error) {
+	if err := r.filterAtLogStamp(ctx, l, inspected); err != nil {
+		return nil, err
+	}
+	if len(inspected.drops) > 0 {
+		if err := r.commit(ctx, l, encodeDropsEntry(inspected.drops), nil); err != nil {
+			return nil, newUnknownOutcomeError(err)
+		}
+	}
+	r.host.metrics.countDuplicate(inspected.erasedCount)
+	return newAppendResponse(first, true), nil
+}

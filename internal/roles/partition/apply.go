@@ -1,0 +1,172 @@
+package partition
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/stores/idempotency"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// maxErasureHistory bounds replica.erasures. A storage replica that lags behind
+// all of them learns of none until it gets closer.
+const maxErasureHistory = 1024
+
+// boundary is an applied cut, at which the log can be truncated.
+type boundary struct {
+	index     uint64
+	state     state
+	appliedAt time.Time
+}
+
+// Apply implements multiraft.StateMachine. It decodes no record.
+func (r *replica) Apply(entries []multiraft.Entry) {
+	var erasurePayloads [][]byte
+	hasChanged := false
+	r.mutex.Lock()
+	for _, logEntry := range entries {
+		if r.failure != nil {
+			break
+		}
+		r.state.Offset = r.state.RecoveryCount<<recoveryShift + logEntry.Index
+		if logEntry.Data == nil {
+			continue
+		}
+		decoded, err := decodeEntry(logEntry.Data)
+		if err != nil {
+			r.failure = fmt.Errorf("apply entry %d: %w", logEntry.Index, err)
+			r.endLeadership()
+			break
+		}
+		r.applyEntry(logEntry.Index, &decoded)
+		if r.leadership != nil && r.leadership.term == logEntry.Term {
+			r.leadership.completeProposal(r.state.Offset, r.uncut)
+		}
+		if decoded.kind == kindErasure {
+			erasurePayloads = append(erasurePayloads, decoded.payload)
+		}
+		hasChanged = hasChanged || decoded.kind != kindBatch
+	}
+	r.measureUnbuilt()
+	r.mutex.Unlock()
+
+	for _, payload := range erasurePayloads {
+		r.applyTombstones(payload)
+	}
+	if hasChanged {
+		r.changed.Notify()
+	}
+}
+
+func (r *replica) applyEntry(index uint64, decoded *entry) {
+	offset := r.state.Offset
+	for _, drop := range decoded.drops {
+		r.unwrittenDrops = append(r.unwrittenDrops, idempotency.Drop{Sequence: drop.sequence, LogOffset: offset, Count: drop.count})
+		r.state.TableOffset = offset
+	}
+	switch decoded.kind {
+	case kindBatch:
+		if decoded.isRemembered {
+			decoded.answer.Partition, decoded.answer.Offset = r.partition, offset
+			r.recordAnswer(decoded.answer)
+		}
+		if decoded.rowCount > 0 || len(decoded.droppedLinks) > 0 {
+			if r.uncut == nil {
+				r.uncut = newSegmentRange(r.state)
+			}
+			r.uncut.appendBatch(offset, decoded)
+		}
+	case kindImport:
+		for _, answer := range decoded.imported {
+			r.recordAnswer(answer)
+		}
+	case kindUpdate:
+		r.state.applyUpdate(decoded.update)
+	case kindCut, kindErasure:
+		r.applyCut(index, decoded)
+	}
+}
+
+func (r *replica) recordAnswer(answer idempotency.Record) {
+	r.unwrittenRecords = append(r.unwrittenRecords, idempotency.LoggedRecord{LogOffset: r.state.Offset, Record: answer})
+	r.unwrittenByID[answer.ID], r.state.TableOffset = answer, r.state.Offset
+}
+
+func (r *replica) applyCut(index uint64, decoded *entry) {
+	now := time.Now()
+	// The first cut after a recovery ends a range even without a batch. Until storage
+	// has a segment with the new offsets, the durable offset cannot rise and no spill shrinks.
+	if recoveryCount := decoded.update.RecoveryCount; recoveryCount > r.state.RecoveryCount {
+		if r.uncut == nil {
+			r.uncut = newSegmentRange(r.state)
+			r.uncut.arrivalSeconds = r.getArrivalSeconds()
+		}
+		r.state.Offset = recoveryCount<<recoveryShift + index
+	}
+	if r.uncut != nil {
+		r.state.CutOffset = r.state.Offset
+		r.uncut.offsets.Through, r.uncut.cutAt = r.state.Offset, now
+		r.unbuilt, r.uncut = append(r.unbuilt, r.uncut), nil
+	}
+	r.state.applyUpdate(decoded.update)
+	if decoded.kind == kindErasure {
+		r.state.Erased, r.state.ErasedCutOffset = decoded.erased, r.state.CutOffset
+		r.erasures = append(r.erasures, erasurePosition{cutOffset: r.state.CutOffset, stamp: decoded.erased})
+		for len(r.erasures) > maxErasureHistory || len(r.erasures) > 1 && r.erasures[1].cutOffset <= r.state.Durable {
+			r.erasures = r.erasures[1:]
+		}
+	}
+	r.boundaries = append(r.boundaries, boundary{index: index, state: r.state, appliedAt: now})
+}
+
+// applyTombstones adds the tombstones of an erasure entry to the set of the
+// node. If that fails, whoever needs them waits for the ledger to supply them.
+func (r *replica) applyTombstones(payload []byte) {
+	var delta tombstone.Delta
+	err := delta.UnmarshalBinary(payload)
+	if err == nil && delta.Through > r.host.Tombstones.View().Stamp().Sequence {
+		err = r.host.Tombstones.Apply(delta)
+	}
+	if err != nil && !status.Is(err, status.OutOfRange) {
+		r.logger.Error("tombstones of an erasure entry were not stored", "error", err)
+	}
+}
+
+// Restore implements multiraft.StateMachine.
+func (r *replica) Restore(_ uint64, data []byte) error {
+	restored, err := decodeState(data)
+	if err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	r.state, r.checkpoint = restored, restored
+	r.boundaries, r.uncut, r.unbuilt = nil, nil, nil
+	r.measureUnbuilt()
+	r.erasures = []erasurePosition{{cutOffset: restored.ErasedCutOffset, stamp: restored.Erased}}
+	// At open, the table itself shows whether it is complete. Later, PrepareSnapshot has completed it.
+	if r.openedTableThrough >= restored.TableOffset {
+		r.copiedThrough = max(r.copiedThrough, restored.Offset)
+	} else {
+		r.copiedThrough = max(r.copiedThrough, r.openedTableThrough)
+	}
+	r.releaseUnwritten(restored.Offset)
+	r.mutex.Unlock()
+	r.changed.Notify()
+	r.host.ReportSoon()
+	return nil
+}
+
+// SetLeadership implements multiraft.StateMachine.
+func (r *replica) SetLeadership(term uint64, isLeader bool) {
+	r.mutex.Lock()
+	r.endLeadership()
+	if isLeader && r.failure == nil {
+		r.leadership = r.newLeadership(term)
+	}
+	r.mutex.Unlock()
+	r.logger.Info("leadership changed", "term", term, "is_leader", isLeader)
+	r.changed.Notify()
+	r.host.ReportSoon()
+}

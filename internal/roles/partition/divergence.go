@@ -1,0 +1,241 @@
+package partition
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/stores/idempotency"
+)
+
+const (
+	resendTimeout    = 30 * time.Second
+	resendRetryDelay = time.Second
+	// leaderContactTime is how long a replica follows a leader before it has compared their logs.
+	leaderContactTime = 3 * time.Second
+)
+
+// isMissingOn reports whether the log replica on node has another entry at the offset of logged.
+func (r *replica) isMissingOn(ctx context.Context, node cluster.NodeID, logged idempotency.LoggedRecord) (bool, error) {
+	if time.Unix(int64(logged.ArrivalSeconds), 0).Before(r.host.Clock.Now().Add(-r.host.Retention)) {
+		return false, nil // Its data has expired, and the other replica may have deleted the record.
+	}
+	isMissing := true
+	request := tableRequest{Partition: r.partition, Selection: idempotency.Selection{After: logged.LogOffset - 1, Through: logged.LogOffset}}
+	err := r.readRemoteTable(ctx, node, request, func(records []idempotency.LoggedRecord, _ []idempotency.Drop) error {
+		isMissing = isMissing && !slices.Contains(records, logged)
+		return nil
+	})
+	return isMissing && err == nil, err
+}
+
+// checkHistory returns multiraft.ErrDiverged if node lacks the last batch that r has
+// applied. A snapshot shows nothing of the entries that it replaces.
+func (r *replica) checkHistory(ctx context.Context, node cluster.NodeID) error {
+	through, err := r.writeTable()
+	if errors.Is(err, errTableIncomplete) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return r.checkLastRecord(ctx, node, through)
+}
+
+func (r *replica) checkLastRecord(ctx context.Context, node cluster.NodeID, through uint64) error {
+	last, found, err := r.table.FindLast(through)
+	if !found {
+		return err
+	}
+	isMissing, err := r.isMissingOn(ctx, node, last)
+	if isMissing {
+		return multiraft.ErrDiverged
+	}
+	return err
+}
+
+// holdsOnlyCopy reports whether r has diverged and may hold batches that no other replica has.
+func (r *replica) holdsOnlyCopy(raftStatus multiraft.Status) bool {
+	return errors.Is(raftStatus.Failure, multiraft.ErrDiverged) && !r.isResent.Load()
+}
+
+// runDivergenceRepair waits until r diverges, and then gives its batches to the leader.
+// Only after that may the controller replace r.
+func (r *replica) runDivergenceRepair() {
+	var divergence *multiraft.DivergenceError
+	for changed := r.group.Changed(); !errors.As(r.group.Status().Failure, &divergence); changed = r.group.Changed() {
+		select {
+		case <-changed:
+		case <-r.ctx.Done():
+			return
+		}
+	}
+	r.host.ReportSoon()
+	for {
+		err := r.resendBatches(divergence)
+		if err == nil {
+			r.isResent.Store(true)
+			r.logger.Info("the leader has every batch of the diverged log replica")
+			r.replaceDivergedStorage(divergence)
+			r.isReplaceable.Store(true)
+			return
+		}
+		r.logger.Error("the diverged log replica keeps batches that the leader lacks", "error", err)
+		if errors.Is(err, multiraft.ErrDiverged) || platform.Sleep(r.ctx, resendRetryDelay) != nil {
+			return
+		}
+	}
+}
+
+// replaceDivergedStorage quarantines the node if its storage replica may have taken a segment
+// from after the last common batch, which is the last of divergence.Entries if there is one.
+// The other storage replica has other records at those offsets.
+func (r *replica) replaceDivergedStorage(divergence *multiraft.DivergenceError) {
+	r.mutex.Lock()
+	commonOffset := r.checkpoint.Offset
+	r.mutex.Unlock()
+	if entryCount := len(divergence.Entries); entryCount > 0 {
+		commonOffset = r.getOffset(divergence.Entries[entryCount-1].Index)
+	}
+	h := r.host
+	isLocal := func(storage cluster.Replica) bool { return storage.Node == h.View.LocalID() }
+	if r.spill.Status().Through > commonOffset && slices.ContainsFunc(r.getPlacement().Storage, isLocal) && h.WaitUntilRedundant(r.ctx) == nil {
+		h.RequestQuarantine(divergence)
+	}
+}
+
+func (r *replica) getOffset(index uint64) uint64 { return r.recoveryCount<<recoveryShift + index }
+
+// resendBatches appends to the log of the leader each batch after the last one that both
+// logs hold. It returns multiraft.ErrDiverged if such a batch has left the log of r already.
+func (r *replica) resendBatches(divergence *multiraft.DivergenceError) error {
+	ctx, cancel := context.WithTimeout(r.ctx, resendTimeout)
+	defer cancel()
+	var leader cluster.NodeID
+	if err := r.host.Router.CallLeader(ctx, r.partition, func(ctx context.Context, node cluster.NodeID) error {
+		leader = node
+		_, err := FlushMethod.Call(ctx, r.host.Transport, transport.To(node), &FlushRequest{Partition: r.partition})
+		return err
+	}); err != nil {
+		return err
+	}
+	// Each finished entry is removed, so a retry continues where this attempt has failed.
+	for ; len(divergence.Entries) > 0; divergence.Entries = divergence.Entries[:len(divergence.Entries)-1] {
+		logEntry := divergence.Entries[len(divergence.Entries)-1]
+		decoded, err := decodeEntry(logEntry.Data)
+		if err != nil {
+			return err
+		}
+		if decoded.kind != kindBatch {
+			continue
+		}
+		decoded.answer.Partition, decoded.answer.Offset = r.partition, r.getOffset(logEntry.Index)
+		if decoded.isRemembered && logEntry.Index < divergence.ConflictIndex {
+			if isMissing, err := r.isMissingOn(ctx, leader, idempotency.LoggedRecord{LogOffset: decoded.answer.Offset, Record: decoded.answer}); !isMissing {
+				return err
+			}
+		}
+		if err := r.resendBatch(ctx, &decoded); err != nil {
+			return err
+		}
+	}
+	r.mutex.Lock()
+	checkpoint := r.checkpoint
+	r.mutex.Unlock()
+	if checkpoint.TableOffset >= r.getOffset(divergence.ConflictIndex) {
+		return multiraft.ErrDiverged
+	}
+	return r.checkLastRecord(ctx, leader, checkpoint.Offset)
+}
+
+// resendBatch sends decoded as its client would retry it, so the leader filters it again (I2).
+func (r *replica) resendBatch(ctx context.Context, decoded *entry) error {
+	var batch record.Batch
+	signal := record.Traces
+	if decoded.rowCount > 0 {
+		if err := record.DecodeBatch(&batch, decoded.payload); err != nil {
+			return err
+		}
+		signal = batch.Rows[0].Signal
+	} else if len(decoded.droppedLinks) == 0 {
+		return nil
+	}
+	request := &AppendRequest{
+		RecordCount: uint32(len(batch.Rows)), Signal: signal, ID: decoded.answer.ID, PayloadDigest: decoded.answer.PayloadDigest,
+		Body: otlp.AppendRequest(nil, signal, batch.Rows), resentLinks: decoded.droppedLinks,
+	}
+	request.Partition, _ = r.host.View.Map().RouteSlot(idempotency.GetSlot(request.ID)) // A map with a partition routes every slot.
+	if decoded.isRemembered {
+		if _, err := Append(ctx, r.host.Router, r.host.Transport, request); !status.Is(err, status.Conflict) {
+			return err
+		}
+	}
+	// The batch has no ID, or another batch has taken it since. Its position gives it one in the same slot.
+	derivedID := sha256.Sum256(fmt.Appendf(nil, "%x %d:%d", request.ID, r.partition, decoded.answer.Offset))
+	copy(request.ID[2:], derivedID[:])
+	_, err := Append(ctx, r.host.Router, r.host.Transport, request)
+	return err
+}
+
+// HasDiverged reports whether the log replica of partition on this node has diverged.
+func (h *Host) HasDiverged(partition cluster.PartitionID) bool {
+	r, found := h.replicas.Find(partition)
+	return found && errors.Is(r.group.Status().Failure, multiraft.ErrDiverged)
+}
+
+// MayHaveDiverged is HasDiverged, but also true from the start of the replica until it has met a leader.
+func (h *Host) MayHaveDiverged(partition cluster.PartitionID) bool {
+	r, found := h.replicas.Find(partition)
+	if !found {
+		return false
+	}
+	raftStatus := r.group.Status()
+	isActive := slices.ContainsFunc(r.getPlacement().Log, func(member cluster.Replica) bool {
+		return member.Epoch == r.epoch && member.State == cluster.ReplicaActive
+	})
+	if raftStatus.Failure != nil || !isActive {
+		return errors.Is(raftStatus.Failure, multiraft.ErrDiverged)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leaderSeenAt.IsZero() && raftStatus.Leader != 0 {
+		r.leaderSeenAt = time.Now()
+	}
+	return r.leaderSeenAt.IsZero() || raftStatus.LastTerm < raftStatus.Term && time.Since(r.leaderSeenAt) < leaderContactTime
+}
+
+// WaitUntilRedundant waits until no log replica of the node holds a batch that its leader lacks.
+func (h *Host) WaitUntilRedundant(ctx context.Context) error {
+	for since := time.Now(); time.Since(since) < leaderContactTime; {
+		if err := platform.Sleep(ctx, maintenancePollInterval); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(h.replicas.List(), func(r *replica) bool {
+			raftStatus := r.group.Status()
+			return r.holdsOnlyCopy(raftStatus) || raftStatus.Failure == nil && raftStatus.Leader == 0
+		}) {
+			since = time.Now()
+		}
+	}
+	return nil
+}
+
+// listWitnesses returns the storage nodes of the partition that have no log replica of it.
+func (r *replica) listWitnesses() (nodes []cluster.NodeID) {
+	placement := r.getPlacement()
+	for _, storage := range placement.Storage {
+		if !slices.ContainsFunc(placement.Log, func(member cluster.Replica) bool { return member.Node == storage.Node }) {
+			nodes = append(nodes, storage.Node)
+		}
+	}
+	return nodes
+}

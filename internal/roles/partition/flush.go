@@ -1,0 +1,21 @@
+package partition
+
+import (
+	"context"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/replication/routing"
+	"github.com/torvik/tombline/internal/replication/transport"
+)
+
+// Flush returns the FlushResponse.Offset of the leader of partition id.
+func Flush(ctx context.Context, router *routing.Router, t *transport.Transport, id cluster.PartitionID) (offset uint64, err error) {
+	err = router.CallLeader(ctx, id, func(ctx context.Context, leader cluster.NodeID) error {
+		response, err := FlushMethod.Call(ctx, t, transport.To(leader), &FlushRequest{Partition: id})
+		if err == nil {
+			offset = response.Offset
+		}
+		return err
+	})
+	return offset, err
+}

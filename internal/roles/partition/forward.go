@@ -1,0 +1,134 @@
+package partition
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/routing"
+	"github.com/torvik/tombline/internal/replication/transport"
+)
+
+const (
+	appendRequestHeaderBytes = 4 + 1 + 1 + 16 + 16
+	// maxForwardedBytes bounds the batches from other nodes that are in flight,
+	// with their rows. It is the size of the largest body that ingest accepts.
+	maxForwardedBytes = 64 << 20
+	// forwardedCopyCount covers the payload, its decoded form, and its log entry before and after cloning.
+	forwardedCopyCount = 4
+	// forwardedWaitTimeout is how long a request waits for room in that budget.
+	forwardedWaitTimeout = 500 * time.Millisecond
+)
+
+// Append calls AppendMethod on the leader of request.Partition. It does not repeat
+// an attempt whose outcome is unknown: that would count as a second arrival, and
+// store twice a batch that is not deduplicated.
+func Append(ctx context.Context, router *routing.Router, t *transport.Transport, request *AppendRequest) (response *AppendResponse, err error) {
+	err = router.CallLeader(ctx, request.Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
+		response, err = AppendMethod.Call(ctx, t, transport.To(leader), request)
+		if transport.IsOutcomeUnknown(err) {
+			return newUnknownOutcomeError(err)
+		}
+		return err
+	})
+	return response, err
+}
+
+// forwardedBatch is the body of a request between nodes. It travels in the
+// encoding of the log, which the leader reuses unless it drops a record.
+type forwardedBatch struct {
+	// bodyBytes is the size of the body that payload was parsed from.
+	bodyBytes int
+	parsed    otlp.ParseResult
+	payload   []byte
+}
+
+// AppendBinary appends r to dst. It fails with a status error if Body does not parse.
+func (r *AppendRequest) AppendBinary(dst []byte) ([]byte, error) {
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
+	dst = append(dst, byte(r.Signal), codec.EncodeBool(r.IDIsDerived))
+	dst = append(append(dst, r.ID[:]...), r.PayloadDigest[:]...)
+	if r.forwarded != nil {
+		return append(r.appendSummary(dst, r.forwarded.parsed), r.forwarded.payload...), nil
+	}
+	inspected := inspectionPool.Get().(*inspection)
+	defer inspected.release()
+	if err := inspected.load(r); err != nil {
+		return nil, err
+	}
+	return record.AppendBatch(r.appendSummary(dst, inspected.parsed), inspected.batch.Rows), nil
+}
+
+func (r *AppendRequest) appendSummary(dst []byte, parsed otlp.ParseResult) []byte {
+	for _, number := range [...]int{
+		int(r.RecordCount), r.getBodyBytes(), int(codec.EncodeBool(parsed.HasAnonymousRecord)), parsed.RejectedCount, len(parsed.RejectedCause),
+	} {
+		dst = binary.AppendUvarint(dst, uint64(number))
+	}
+	return codec.AppendSized(append(dst, parsed.RejectedCause...), r.resentLinks)
+}
+
+// UnmarshalBinary decodes the output of AppendBinary, except for the rows. r aliases data.
+func (r *AppendRequest) UnmarshalBinary(data []byte) error {
+	if len(data) < appendRequestHeaderBytes {
+		return errTruncatedMessage
+	}
+	r.Partition = cluster.PartitionID(binary.LittleEndian.Uint32(data))
+	r.Signal, r.IDIsDerived = record.Signal(data[4]), data[5] != 0
+	r.ID, r.PayloadDigest = Digest(data[6:]), Digest(data[22:])
+	decoder := codec.Decoder{Data: data[appendRequestHeaderBytes:]}
+	r.RecordCount = uint32(decoder.ReadUvarint())
+	r.forwarded = &forwardedBatch{
+		bodyBytes: int(uint32(decoder.ReadUvarint())),
+		parsed:    otlp.ParseResult{HasAnonymousRecord: decoder.ReadUvarint() != 0, RejectedCount: int(uint32(decoder.ReadUvarint()))},
+	}
+	r.forwarded.parsed.RejectedCause, r.resentLinks = string(decoder.ReadSized()), decoder.ReadSized()
+	if r.forwarded.payload = decoder.Data; decoder.Failed {
+		return errTruncatedMessage
+	}
+	return nil
+}
+
+// Release implements transport.Releaser, so that the bytes which r aliases are recycled.
+func (r *AppendRequest) Release() { r.forwarded = nil }
+
+func (r *AppendRequest) getBodyBytes() int {
+	if r.forwarded != nil {
+		return r.forwarded.bodyBytes
+	}
+	return len(r.Body)
+}
+
+// reserveMemory takes the memory of the rows of r from budget, and returns the amount.
+func (r *AppendRequest) reserveMemory(ctx context.Context, budget *semaphore.Weighted) (int64, error) {
+	byteCount := min(forwardedCopyCount*int64(r.getBodyBytes())+int64(r.RecordCount)*int64(record.RowBytes), maxForwardedBytes)
+	if budget.TryAcquire(byteCount) {
+		return byteCount, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, forwardedWaitTimeout)
+	defer cancel()
+	if budget.Acquire(ctx, byteCount) != nil {
+		return 0, status.Errorf(status.Unavailable, "the leader of partition %d is overloaded", r.Partition)
+	}
+	return byteCount, nil
+}
+
+// load sets the rows of i from request.
+func (i *inspection) load(request *AppendRequest) (err error) {
+	i.resentLinks = request.resentLinks
+	if request.forwarded != nil {
+		i.parsed = request.forwarded.parsed
+		return record.DecodeBatch(&i.batch, request.forwarded.payload)
+	}
+	i.batch.Rows = slices.Grow(i.batch.Rows[:0], int(min(request.RecordCount, otlp.MaxRowCount)))
+	i.parsed, err = otlp.Parse(&i.batch, request.Signal, request.Body)
+	return err
+}

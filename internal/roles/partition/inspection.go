@@ -1,0 +1,220 @@
+package partition
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/stores/idempotency"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// maxPooledRowCount keeps the buffers of unusually large batches out of the pool.
+const maxPooledRowCount = 20_000
+
+// inspection is one batch on its way into the log.
+type inspection struct {
+	linkedBatch
+	parsed otlp.ParseResult
+	// view is the tombstones that batch was filtered against.
+	view        *tombstone.View
+	drops       []dropCount
+	erasedCount int
+	// isModified is true if filter has removed a row or an exemplar.
+	isModified bool
+	// droppedLinks is the encoded link rows of the removed rows, or nil. It includes resentLinks, those of the request.
+	droppedLinks, resentLinks []byte
+	sequences                 []uint64
+	buffer                    []byte
+}
+
+var inspectionPool = sync.Pool{New: func() any { return new(inspection) }}
+
+func (i *inspection) reset() {
+	i.batch.Reset()
+	i.view, i.drops, i.erasedCount, i.isModified, i.droppedLinks, i.resentLinks = nil, i.drops[:0], 0, false, nil, nil
+}
+
+func (i *inspection) release() {
+	if cap(i.batch.Rows) <= maxPooledRowCount && cap(i.namings) <= link.MaxValueCount*maxPooledRowCount && cap(i.batch.Buffer) <= largeBatchBytes {
+		i.reset()
+		inspectionPool.Put(i)
+	}
+}
+
+// isRemembered reports whether the batch gets an idempotency record. Without an
+// ID, equal payloads are the same batch only if each record has a time or a span ID.
+func (i *inspection) isRemembered(request *AppendRequest) bool {
+	return !request.IDIsDerived || !i.parsed.HasAnonymousRecord
+}
+
+// filter removes the rows and exemplars that view erases and the rows that a removed row
+// links, and counts the rows for their erasures. It makes no remote call (I3). It must not
+// be repeated once i.isModified, because it needs every naming row of the batch.
+func (i *inspection) filter(view *tombstone.View, arrival time.Duration) (err error) {
+	if i.view == nil || i.view.Stamp().Rules != view.Stamp().Rules {
+		if err := view.Matcher().FillNamings(&i.batch, &i.namings, subject.MaxProbeCount); err != nil {
+			return err
+		}
+	}
+	i.view = view
+	if i.sequences, i.isModified, err = view.CheckRows(i.sequences, i.batch.Rows); err != nil || !i.isModified && len(i.resentLinks) == 0 {
+		return err
+	}
+	if err := i.markLinkedRows(); err != nil {
+		return err
+	}
+	if err := i.encodeDroppedLinks(arrival); err != nil {
+		return err
+	}
+	i.removeMarkedRows()
+	return nil
+}
+
+// markLinkedRows replaces each erased subject of i.namings with a marker, and sets the
+// sequence of the rows that are linked to one within the batch.
+func (i *inspection) markLinkedRows() error {
+	rows, hasMarker := i.batch.Rows, false
+	for index := range i.namings {
+		naming := &i.namings[index]
+		if i.sequences[naming.RowIndex] == 0 {
+			continue
+		}
+		sequence, isErased, err := i.view.Lookup(naming.Owner.Digest)
+		if isErased {
+			hasMarker = true
+			naming.Owner, err = i.chooseMarker(&rows[naming.RowIndex].TraceID, naming.Owner.Key, sequence)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !hasMarker {
+		return nil
+	}
+	i.deriver.Group(i.view.Digester(), rows, i.namings)
+	for index := range rows {
+		if row := &rows[index]; i.sequences[index] == 0 && row.CanLink() {
+			i.sequences[index] = i.view.FindLinkedErasure(row, i.deriver.FindOwners(&row.TraceID))
+		}
+	}
+	return nil
+}
+
+// chooseMarker returns the pending marker of key and sequence, unless the trace is known to be shared.
+func (i *inspection) chooseMarker(traceID *[16]byte, key record.KeyID, sequence uint64) (record.Owner, error) {
+	links, err := i.view.FindLinks(i.view.Digester().DigestTrace(traceID))
+	if slices.ContainsFunc(links, func(found tombstone.Link) bool { return found.IsShared && found.Owner.Key == key }) {
+		return link.NewSharedMarker(key), nil
+	}
+	return link.NewPendingMarker(key, sequence), err
+}
+
+// encodeDroppedLinks sets i.droppedLinks, which no replica could derive from the rows that stay (I13).
+func (i *inspection) encodeDroppedLinks(arrival time.Duration) error {
+	var dropped []record.Naming
+	for _, naming := range i.namings {
+		if i.sequences[naming.RowIndex] != 0 {
+			dropped = append(dropped, naming)
+		}
+	}
+	rows, err := i.appendResentLinks(i.deriveLinkRows(i.view.Digester(), dropped, arrival))
+	if err != nil {
+		return err
+	}
+	if _, _, err := i.view.CheckRows(nil, rows); err != nil {
+		return err
+	}
+	if rows = slices.DeleteFunc(rows, func(row record.Row) bool { return len(row.Owners) == 0 }); len(rows) > 0 {
+		i.droppedLinks = record.AppendBatch(nil, rows)
+	}
+	return nil
+}
+
+// appendResentLinks appends the rows of i.resentLinks, with a pending marker for each subject that is erased by now.
+func (i *inspection) appendResentLinks(dst []record.Row) ([]record.Row, error) {
+	if len(i.resentLinks) == 0 {
+		return dst, nil
+	}
+	if err := record.DecodeBatch(&i.logged, i.resentLinks); err != nil {
+		return nil, err
+	}
+	for _, row := range i.logged.Rows {
+		var owners []record.Owner
+		for _, owner := range row.Owners {
+			if sequence, isErased, err := i.view.Lookup(owner.Digest); err != nil {
+				return nil, err
+			} else if isErased {
+				owner = link.NewPendingMarker(owner.Key, sequence)
+			}
+			owners = link.AddOwner(owners, owner)
+		}
+		row.Owners = owners
+		dst = append(dst, row)
+	}
+	return dst, nil
+}
+
+// removeMarkedRows removes and counts the rows with a sequence, and removes their namings.
+func (i *inspection) removeMarkedRows() {
+	rows, namings := i.batch.Rows, i.namings
+	i.batch.Rows, i.namings = rows[:0], namings[:0]
+	for index, sequence := range i.sequences {
+		for ; len(namings) > 0 && int(namings[0].RowIndex) == index; namings = namings[1:] {
+			if sequence == 0 {
+				i.namings = append(i.namings, record.Naming{Owner: namings[0].Owner, RowIndex: uint32(len(i.batch.Rows))})
+			}
+		}
+		if sequence == 0 {
+			i.batch.Rows = append(i.batch.Rows, rows[index])
+		} else {
+			i.drops = append(i.drops, dropCount{sequence: sequence, count: 1})
+		}
+	}
+	clear(rows[len(i.batch.Rows):])
+	i.erasedCount, i.drops = len(i.drops), combineDrops(i.drops)
+}
+
+// hasContent reports whether the entry of i adds a row or a link row to a segment.
+func (i *inspection) hasContent() bool { return len(i.batch.Rows)+len(i.droppedLinks) > 0 }
+
+// encodeEntry returns the log entry of the rows that are left. It aliases neither i nor request.
+func (i *inspection) encodeEntry(request *AppendRequest, answer *idempotency.Record) []byte {
+	i.buffer = appendBatchHeader(i.buffer[:0], answer, i.isRemembered(request), i.drops, i.droppedLinks, len(i.batch.Rows))
+	switch {
+	case len(i.batch.Rows) == 0:
+	case request.forwarded != nil && !i.isModified:
+		return bytes.Join([][]byte{i.buffer, request.forwarded.payload}, nil)
+	default:
+		i.buffer = record.AppendBatch(i.buffer, i.batch.Rows)
+	}
+	data := i.buffer
+	if len(data) > largeBatchBytes {
+		i.buffer = nil
+		return data
+	}
+	return bytes.Clone(data)
+}
+
+// combineDrops returns one dropCount for each sequence of drops, reusing its memory.
+func combineDrops(drops []dropCount) []dropCount {
+	if len(drops) == 0 {
+		return drops
+	}
+	slices.SortFunc(drops, func(a, b dropCount) int { return cmp.Compare(a.sequence, b.sequence) })
+	combined := drops[:1]
+	for _, drop := range drops[1:] {
+		if last := &combined[len(combined)-1]; last.sequence == drop.sequence {
+			last.count += drop.count
+		} else {
+			combined = append(combined, drop)
+		}
+	}
+	return combined
+}

@@ -1,0 +1,105 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/stores/idempotency"
+	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func openTombstones(t testing.TB) *tombstone.Set {
+	env := platform.NewSystemEnv()
+	env.FS = vfs.NewMem()
+	set, err := tombstone.Open(env, "/tombstones", [32]byte{1})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, set.Close()) })
+	return set
+}
+
+func describeRow(row *record.Row) string {
+	if row.Signal == record.Links {
+		return fmt.Sprintf("%x %x", row.TraceID, row.Owners)
+	}
+	return fmt.Sprint(row.TraceID[0], " at ", row.Position.Ordinal)
+}
+
+func describeBuiltRows(t *testing.T, batch *linkedBatch) (descriptions []string) {
+	builder := segment.NewBuilder()
+	batch.addToBuilder(builder, 1)
+	require.NoError(t, builder.ForEachRow(func(row *record.Row) error {
+		descriptions = append(descriptions, describeRow(row))
+		return nil
+	}))
+	return slices.Sorted(slices.Values(descriptions))
+}
+
+func TestEntryKeepsTheLinksOfItsDroppedRecords(t *testing.T) {
+	set := openTombstones(t)
+	digester := set.View().Digester()
+	makeOwner := func(key, value string) record.Owner {
+		digest, err := set.View().Matcher().DigestSubject(key, value)
+		require.NoError(t, err)
+		return record.Owner{Digest: digest, Key: subject.ComputeKeyID(key)}
+	}
+	makeLog := func(trace byte, body string) record.Row {
+		return record.Row{Signal: record.Logs, Time: 1, TraceID: [16]byte{trace}, Body: wire.AppendBytes(nil, int(record.StringValue), body)}
+	}
+	describeLink := func(trace byte, owners ...record.Owner) string {
+		return describeRow(&record.Row{Signal: record.Links, TraceID: digester.DigestTrace(&[16]byte{trace}), Owners: owners})
+	}
+	device := makeOwner("device.id", "5")
+	require.NoError(t, set.Apply(tombstone.Delta{
+		Through: 3, Tombstones: []tombstone.Tombstone{{Sequence: 1, Digest: makeOwner("user.id", "1").Digest}, {Sequence: 2, Digest: makeOwner("user.id", "2").Digest}},
+		Links: []tombstone.Link{
+			{Sequence: 3, Erasure: 1, SettledThrough: time.Hour, Trace: digester.DigestTrace(&[16]byte{1})},
+			{Sequence: 3, Erasure: 1, Trace: digester.DigestTrace(&[16]byte{4}), IsShared: true},
+		},
+	}))
+	request := &AppendRequest{Signal: record.Logs, Body: otlp.AppendRequest(nil, record.Logs, []record.Row{
+		makeLog(1, "erased trace"), makeLog(1, "user.id=1"),
+		makeLog(2, "device.id=5"), makeLog(2, "user.id=3"), makeLog(3, "user.id=4"), makeLog(2, "user.id=2"),
+		makeLog(0, "user.id=2"), makeLog(0, "no trace"), makeLog(4, "user.id=1"), makeLog(4, "shared trace"),
+	})}
+	expectEntry := func(expectedDrops []dropCount, expected ...string) entry {
+		t.Helper()
+		var leader inspection
+		var follower linkedBatch
+		var forwarded AppendRequest
+		encoded, err := request.AppendBinary(nil)
+		require.NoError(t, err)
+		require.NoError(t, forwarded.UnmarshalBinary(encoded))
+		require.NoError(t, leader.load(&forwarded))
+		require.NoError(t, leader.filter(set.View(), time.Second))
+		decoded, err := decodeEntry(leader.encodeEntry(&forwarded, &idempotency.Record{}))
+		require.NoError(t, err)
+		require.NoError(t, leader.fillLinkRows(digester, 1, leader.droppedLinks))
+		require.NoError(t, (&loggedBatch{payload: decoded.payload, droppedLinks: decoded.droppedLinks}).decode(&follower, set.View()))
+		slices.Sort(expected)
+		for name, batch := range map[string]*linkedBatch{"leader": &leader.linkedBatch, "follower": &follower} {
+			if actual := describeBuiltRows(t, batch); !slices.Equal(actual, expected) || !slices.Equal(decoded.drops, expectedDrops) {
+				t.Errorf("the %s builds %q with the drops %v, expected %q and %v", name, actual, decoded.drops, expected, expectedDrops)
+			}
+		}
+		return decoded
+	}
+	shared := describeLink(4, link.NewSharedMarker(0))
+	first := expectEntry([]dropCount{{1, 3}, {2, 3}}, "2 at 0", "3 at 1", "0 at 2", "4 at 3", shared,
+		describeLink(2, makeOwner("user.id", "3")), describeLink(3, makeOwner("user.id", "4")), describeLink(2, link.NewPendingMarker(0, 2), device))
+
+	require.NoError(t, set.Apply(tombstone.Delta{After: 3, Through: 4, Tombstones: []tombstone.Tombstone{{Sequence: 4, Digest: device.Digest}}}))
+	request = &AppendRequest{Signal: record.Traces, resentLinks: first.droppedLinks}
+	expectEntry(nil, shared, describeLink(2, link.NewPendingMarker(0, 2), link.NewPendingMarker(device.Key, 4)))
+}

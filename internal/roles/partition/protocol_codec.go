@@ -1,0 +1,50 @@
+package partition
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/replication/transport"
+)
+
+// The methods that a partition leader answers. Elsewhere they fail with status.NotLeader.
+var (
+	// AppendMethod fails with status.Conflict for a known ID with another
+	// payload, and with status.OutOfRange if the slot of the ID is not open.
+	AppendMethod    = transport.NewMethod[AppendRequest, AppendResponse]("partition.append")
+	FlushMethod     = transport.NewMethod[FlushRequest, FlushResponse]("partition.flush")
+	DropCountMethod = transport.NewMethod[DropCountRequest, DropCountResponse]("partition.drop_count")
+	PollMethod      = transport.NewMethod[PollRequest, PollResponse]("partition.poll")
+)
+
+const appendResponseHeaderBytes = 4 + 8 + 1 + 4 + 4
+
+var errTruncatedMessage = errors.New("append message is truncated")
+
+// AppendBinary appends r to dst.
+func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
+	dst = binary.LittleEndian.AppendUint64(dst, r.Offset)
+	dst = append(dst, codec.EncodeBool(r.Replayed))
+	dst = binary.LittleEndian.AppendUint32(dst, r.ErasedCount)
+	dst = binary.LittleEndian.AppendUint32(dst, r.MalformedCount)
+	return append(dst, r.MalformedCause...), nil
+}
+
+// UnmarshalBinary decodes the output of AppendBinary.
+func (r *AppendResponse) UnmarshalBinary(data []byte) error {
+	if len(data) < appendResponseHeaderBytes {
+		return errTruncatedMessage
+	}
+	*r = AppendResponse{
+		Partition:      cluster.PartitionID(binary.LittleEndian.Uint32(data)),
+		Offset:         binary.LittleEndian.Uint64(data[4:]),
+		Replayed:       data[12] != 0,
+		ErasedCount:    binary.LittleEndian.Uint32(data[13:]),
+		MalformedCount: binary.LittleEndian.Uint32(data[17:]),
+		MalformedCause: string(data[appendResponseHeaderBytes:]),
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package partition
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/replication/transport"
+)
+
+const (
+	// A storage node is unreachable after unreachableProbeCount failed probes in a row.
+	// probeInterval is also the timeout of a probe.
+	probeInterval         = time.Second
+	unreachableProbeCount = 3
+)
+
+var (
+	probeMethod = transport.NewMethod[struct{}, struct{}]("partition.probe_storage")
+	// handoverMethod asks the leader to pass the leadership to the caller.
+	handoverMethod = transport.NewMethod[handoverRequest, struct{}]("partition.hand_over")
+)
+
+type handoverRequest struct {
+	Partition  cluster.PartitionID `json:"partition"`
+	Epoch      cluster.Epoch       `json:"epoch"`
+	MapVersion uint64              `json:"map_version"`
+}
+
+// ServeProbes makes a storage node answer the probes of collectors.
+func ServeProbes(t *transport.Transport) {
+	probeMethod.Handle(t, func(context.Context, cluster.NodeID, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
+}
+
+// failedProbeCounts holds, for each storage node, the number of probes that have failed in a row.
+type failedProbeCounts map[cluster.NodeID]int
+
+// runProbes finds the storage nodes that this node cannot reach, until ctx ends. The
+// controller then prefers other leaders, because storage pulls only from the leader.
+func (h *Host) runProbes(ctx context.Context) {
+	for ctx.Err() == nil {
+		roundCtx, cancel := context.WithTimeout(ctx, probeInterval)
+		h.probeOnce(roundCtx)
+		<-roundCtx.Done()
+		cancel()
+	}
+}
+
+func (h *Host) probeOnce(ctx context.Context) {
+	var calls sync.WaitGroup
+	var nodes []cluster.NodeID
+	for _, r := range h.replicas.List() {
+		nodes = append(nodes, r.listStorageNodes()...)
+		calls.Go(func() { r.requestHandover(ctx) })
+	}
+	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
+	errs := make([]error, len(nodes))
+	for index, node := range nodes {
+		calls.Go(func() { _, errs[index] = probeMethod.Call(ctx, h.Transport, transport.To(node), &struct{}{}) })
+	}
+	calls.Wait()
+	previous, counts := *h.failedProbes.Load(), failedProbeCounts{}
+	hasChanged := false
+	for index, node := range nodes {
+		if errs[index] != nil {
+			counts[node] = previous[node] + 1
+		}
+		hasChanged = hasChanged || counts[node] == unreachableProbeCount
+	}
+	if h.failedProbes.Store(&counts); hasChanged {
+		h.ReportSoon()
+	}
+}
+
+// listStorageNodes returns the nodes of the active storage replicas that the controller has not declared down.
+func (r *replica) listStorageNodes() (nodes []cluster.NodeID) {
+	for _, storage := range r.getPlacement().Storage {
+		if storage.State == cluster.ReplicaActive && !r.host.View.IsDown(storage.Node) {
+			nodes = append(nodes, storage.Node)
+		}
+	}
+	return nodes
+}
+
+func (r *replica) listUnreachableStorage() []cluster.NodeID {
+	counts := *r.host.failedProbes.Load()
+	return slices.DeleteFunc(r.listStorageNodes(), func(node cluster.NodeID) bool { return counts[node] < unreachableProbeCount })
+}
+
+// FindRelay returns 0, or, if this node reaches no storage replica of one of
+// its partitions, another node that can run its queries.
+func (h *Host) FindRelay() (relay cluster.NodeID) {
+	counts := *h.failedProbes.Load()
+	if len(counts) == 0 {
+		return 0
+	}
+	for _, r := range h.replicas.List() {
+		if unreachableCount := len(r.listUnreachableStorage()); unreachableCount == 0 || unreachableCount < len(r.listStorageNodes()) {
+			continue
+		}
+		placement := r.getPlacement()
+		for _, peer := range placement.Log {
+			isUsable := peer.Epoch != r.epoch && counts[peer.Node] == 0 && !h.View.IsDown(peer.Node)
+			// The controller prefers a leader that reaches storage.
+			if isUsable && (relay == 0 || peer.Epoch == placement.PreferredLeader) {
+				relay = peer.Node
+			}
+		}
+	}
+	return relay
+}
+
+// requestHandover takes the leadership from a leader that is cut off from the
+// controllers, and so does not learn that another is preferred. That one may not reach it either.
+func (r *replica) requestHandover(ctx context.Context) {
+	clusterMap := r.host.View.Map()
+	leader, isKnown := r.resolveNode(r.group.Status().Leader)
+	if isKnown && r.host.View.IsDown(leader) && clusterMap.FindPartition(r.partition).GetPreferredNode() != leader {
+		request := &handoverRequest{Partition: r.partition, Epoch: r.epoch, MapVersion: clusterMap.GetPlacementVersion()}
+		_, _ = handoverMethod.Call(ctx, r.host.Transport, transport.To(leader), request) // The next probe repeats it.
+	}
+}
+
+func (r *replica) answerHandover(_ context.Context, request *handoverRequest) (*struct{}, error) {
+	if request.MapVersion > r.host.View.Map().GetPlacementVersion() {
+		r.group.TransferLeadership(uint64(request.Epoch))
+	}
+	return &struct{}{}, nil
+}

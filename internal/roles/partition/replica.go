@@ -1,0 +1,276 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/replication/replicaset"
+	"github.com/torvik/tombline/internal/replication/transfer"
+	"github.com/torvik/tombline/internal/stores/idempotency"
+	"github.com/torvik/tombline/internal/stores/store"
+)
+
+// The directories of a log replica, within its own.
+const (
+	LogDirectoryName   = "wal"
+	spillDirectoryName = "spill"
+)
+
+// replica is one log replica with its spill.
+type replica struct {
+	host      *Host
+	logger    *slog.Logger
+	partition cluster.PartitionID
+	epoch     cluster.Epoch
+	// recoveryCount is the LogRecoveryCount of the partition at open.
+	recoveryCount uint64
+	group         *multiraft.Group
+	spill         *store.Store
+	repairer      *transfer.Repairer
+	table         *idempotency.Table
+	// openedTableThrough is the result of table.ReadThrough at open.
+	openedTableThrough uint64
+	// spillSemaphore admits one writer to the end of the spill.
+	spillSemaphore platform.Semaphore
+	ctx            context.Context
+	cancel         context.CancelFunc
+	workers        sync.WaitGroup
+	// changed is notified for every change of the fields below except a batch.
+	changed platform.Notifier
+	// isResent is set once the leader has every batch of a replica that has diverged,
+	// and isReplaceable once runDivergenceRepair has finished too.
+	isResent, isReplaceable atomic.Bool
+
+	mutex sync.Mutex
+	state state
+	// checkpoint is the state that the log starts from. No byte of an earlier entry is on disk.
+	checkpoint state
+	// boundaries lists the applied cuts after checkpoint.
+	boundaries []boundary
+	// uncut collects the batches after the last cut; it is nil while there are none.
+	uncut *segmentRange
+	// unbuilt lists the cut ranges that neither the spill nor storage holds yet.
+	unbuilt []*segmentRange
+	// erasures lists the recent erasure entries, which storage replicas have to pass.
+	erasures []erasurePosition
+	// unbuiltBytes is the memory of uncut and unbuilt. hasUnbuilt is read without the mutex.
+	unbuiltBytes int64
+	hasUnbuilt   atomic.Bool
+	// The idempotency records and drops that table may lack, in log order.
+	unwrittenRecords []idempotency.LoggedRecord
+	unwrittenByID    map[Digest]idempotency.Record
+	unwrittenDrops   []idempotency.Drop
+	// copiedThrough is an offset through which table holds every record.
+	copiedThrough uint64
+	// releasedThrough is the offset through which the records have left memory. It
+	// exceeds copiedThrough only after table has lost writes; see isTableComplete.
+	releasedThrough uint64
+	// leaderSeenAt is when MayHaveDiverged first saw a leader.
+	leaderSeenAt time.Time
+	// leadership is nil unless this replica leads and has applied all earlier terms.
+	leadership *leadership
+	// failure is an error that ends the replica; diskError one that may pass.
+	failure, diskError error
+}
+
+func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Replica, directory string) (*replica, error) {
+	fs, table := h.env.FS, idempotency.NewTable(h.database, registration.Epoch)
+	isBootstrapped, markerError := table.IsBootstrapped()
+	tableThrough, err := table.ReadThrough()
+	if err = errors.Join(markerError, err); err != nil && h.database.IsDamaged() {
+		// The log is intact, so the replica runs with a table that counts as lost.
+		isBootstrapped, tableThrough = true, 0
+	} else if err != nil {
+		return nil, err
+	}
+	// A log that is missing after its bootstrap is lost. Created anew, it would vote
+	// for a replica that lacks committed entries (I5).
+	var initialVoters []uint64
+	if !isBootstrapped && slices.Contains(partition.InitialVoters, registration.Epoch) {
+		initialVoters = convertIDs[uint64](partition.InitialVoters)
+	}
+	spill, err := h.Stores.Open(fs.PathJoin(directory, spillDirectoryName),
+		store.Options{Floor: registration.Floor.Max(h.View.Completed()), IsDiskLow: h.Disk.IsLow, Spill: true})
+	if err != nil {
+		return nil, err
+	}
+	r := &replica{
+		host:               h,
+		logger:             h.env.Logger.With("partition", partition.ID, "epoch", registration.Epoch),
+		partition:          partition.ID,
+		epoch:              registration.Epoch,
+		recoveryCount:      partition.LogRecoveryCount,
+		spill:              spill,
+		table:              table,
+		openedTableThrough: tableThrough,
+		spillSemaphore:     platform.NewSemaphore(1),
+		unwrittenByID:      map[Digest]idempotency.Record{},
+	}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	initial := newInitialState(partition)
+	r.group, err = h.Raft.StartGroup(multiraft.GroupConfig{
+		GroupID:        uint64(partition.ID) + 1,
+		ReplicaID:      uint64(registration.Epoch),
+		Directory:      fs.PathJoin(directory, LogDirectoryName),
+		InitialVoters:  initialVoters,
+		InitialData:    initial.encode(),
+		ResolveNode:    r.resolveNode,
+		ListWitnesses:  r.listWitnesses,
+		IsBoundary:     isBoundary,
+		IsBacklogged:   func() bool { return r.isBacklogged(followerHeadroomBytes) },
+		RecoveryCount:  partition.LogRecoveryCount,
+		IsRecoverySeed: partition.LogRecoverySeed == registration.Epoch,
+		StateMachine:   r,
+	})
+	if err != nil {
+		r.cancel()
+		return nil, errors.Join(err, spill.Close())
+	}
+	if err = r.checkSpill(); err == nil && initialVoters != nil {
+		err = table.MarkBootstrapped()
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	if partition.PreferredLeader == r.epoch && r.group.Status().LastIndex == multiraft.BootstrapIndex {
+		r.group.Campaign()
+	}
+	r.workers.Go(r.runMaintenance)
+	r.workers.Go(r.runLeadership)
+	r.workers.Go(r.runExpiry)
+	r.workers.Go(r.refillTable)
+	r.workers.Go(r.runDivergenceRepair)
+	r.repairer = &transfer.Repairer{
+		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Spill, Partition: r.partition, Epoch: r.epoch,
+		Store: spill, GetRecoveryCount: GetRecoveryCount,
+	}
+	r.workers.Go(func() { r.repairer.Run(r.ctx) })
+	return r, nil
+}
+
+// checkSpill fails if the spill lacks records that the log has dropped for its sake (I4).
+func (r *replica) checkSpill() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if through := r.spill.Status().Through; r.checkpoint.CutOffset > max(through, r.checkpoint.Durable) {
+		return fmt.Errorf("the spill ends at offset %d, expected at least %d: its files are lost", through, r.checkpoint.CutOffset)
+	}
+	return nil
+}
+
+func convertIDs[To, From ~uint64](ids []From) []To {
+	converted := make([]To, len(ids))
+	for index, id := range ids {
+		converted[index] = To(id)
+	}
+	return converted
+}
+
+func (r *replica) getPlacement() *cluster.Partition {
+	return r.host.View.Map().FindPartition(r.partition)
+}
+
+func (r *replica) resolveNode(replicaID uint64) (cluster.NodeID, bool) {
+	replicas := r.getPlacement().Log
+	index := slices.IndexFunc(replicas, func(candidate cluster.Replica) bool { return uint64(candidate.Epoch) == replicaID })
+	if index < 0 {
+		return 0, false
+	}
+	return replicas[index].Node, true
+}
+
+// IsOutdated implements replicaset.Instance.
+func (r *replica) IsOutdated(partition *cluster.Partition) bool {
+	return partition.LogRecoveryCount != r.recoveryCount
+}
+
+// Close implements replicaset.Instance.
+func (r *replica) Close() error {
+	r.cancel()
+	r.group.Stop()
+	r.workers.Wait()
+	r.mutex.Lock()
+	r.uncut, r.unbuilt = nil, nil
+	r.measureUnbuilt()
+	r.mutex.Unlock()
+	if err := r.spill.Close(); err != nil {
+		return fmt.Errorf("close spill of partition %d: %w", r.partition, err)
+	}
+	return nil
+}
+
+// mustBeKept reports whether failure is a divergence of a replica that must not be destroyed yet.
+func (r *replica) mustBeKept(failure error) bool {
+	return errors.Is(failure, multiraft.ErrDiverged) && !r.isReplaceable.Load()
+}
+
+// Acknowledge implements replicaset.Consumer.
+func (r *replica) Acknowledge() []cluster.Acknowledgement {
+	raftStatus := r.group.Status()
+	r.mutex.Lock()
+	logWatermark, failure, diskError := r.checkpoint.Erased, errors.Join(r.failure, raftStatus.Failure), r.diskError
+	r.mutex.Unlock()
+	logCause := replicaset.CauseLagging
+	switch {
+	case r.mustBeKept(failure):
+		logCause = replicaset.CauseDiverged
+	case failure != nil:
+		logCause = replicaset.CauseCorrupt
+	case diskError != nil:
+		logCause = replicaset.ClassifyError(diskError)
+	case r.host.Disk.IsLow():
+		logCause = replicaset.CauseDiskFull
+	case raftStatus.Leader == 0:
+		logCause = replicaset.CauseNoLeader
+	}
+	// Every range before the checkpoint is in the spill already or never will be.
+	spillWatermark := r.spill.Acknowledge(logWatermark)
+	spillCause := replicaset.ExplainStore(r.spill.Set.Status(), !spillWatermark.Covers(logWatermark), logCause)
+	return []cluster.Acknowledgement{
+		{Kind: cluster.ConsumerLog, Epoch: r.epoch, Watermark: logWatermark, Cause: logCause},
+		{Kind: cluster.ConsumerSpill, Epoch: r.epoch, Watermark: spillWatermark, Cause: spillCause},
+	}
+}
+
+// AddToReport implements replicaset.Consumer.
+func (r *replica) AddToReport(report *cluster.Report) {
+	raftStatus, spillStatus := r.group.Status(), r.spill.Status()
+	r.mutex.Lock()
+	current, failure := r.state, errors.Join(r.failure, raftStatus.Failure)
+	isTableUsable := r.isTableComplete() && !r.host.database.IsDamaged()
+	if r.leadership != nil {
+		report.Leaders = append(report.Leaders, r.describeLeadership(raftStatus))
+	}
+	r.mutex.Unlock()
+
+	replicaReport := cluster.ReplicaReport{
+		Partition: r.partition, Epoch: r.epoch, Through: current.Offset,
+		LastTerm: raftStatus.LastTerm, LastIndex: raftStatus.LastIndex, Voters: convertIDs[cluster.Epoch](raftStatus.Voters),
+		RecoveryCount: r.recoveryCount, SpillStart: max(current.Durable, spillStatus.Start), StoredBytes: spillStatus.StoredBytes,
+		NeedsPeer: !isTableUsable, UnreachableStorage: r.listUnreachableStorage(),
+	}
+	if failure != nil {
+		replicaReport.Failure, replicaReport.HoldsOnlyCopy = failure.Error(), r.mustBeKept(failure)
+	}
+	r.repairer.AddToReport(&replicaReport)
+	report.Replicas = append(report.Replicas, replicaReport)
+	report.SpillBytes += spillStatus.StoredBytes
+	report.PendingCompactionBytes += spillStatus.PendingCompactionBytes
+	report.Serving = report.Serving && spillStatus.IntactScrubbed.Covers(r.host.View.Completed())
+}
+
+// erasurePosition states that every record above cutOffset was filtered to stamp.
+type erasurePosition struct {
+	cutOffset uint64
+	stamp     watermark.Stamp
+}

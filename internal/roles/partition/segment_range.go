@@ -1,0 +1,98 @@
+package partition
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/store"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// loggedBatch is the encoded rows of one entry.
+type loggedBatch struct {
+	offset, arrivalSeconds uint64
+	payload, droppedLinks  []byte
+}
+
+// segmentRange is the batches between two cuts, which become one segment.
+type segmentRange struct {
+	// These fields change under replica.mutex until the cut, and not after it.
+	offsets store.Range
+	// filtered is the stamp of the last erasure entry before the range.
+	filtered       watermark.Stamp
+	batches        []loggedBatch
+	payloadBytes   int
+	arrivalSeconds uint64
+	// startedAt and cutAt are the times at which this replica applied the first batch and the cut.
+	startedAt, cutAt time.Time
+	// proposed, unless nil, has the rows of batches that this replica proposed.
+	proposed *proposedRows
+}
+
+// getMemoryBytes requires replica.mutex.
+func (s *segmentRange) getMemoryBytes() int64 {
+	if s.proposed == nil {
+		return int64(s.payloadBytes)
+	}
+	return int64(s.payloadBytes) + s.proposed.sizeBytes.Load()
+}
+
+func newSegmentRange(current state) *segmentRange {
+	return &segmentRange{offsets: store.Range{After: current.CutOffset}, filtered: current.Erased, startedAt: time.Now()}
+}
+
+func (s *segmentRange) appendBatch(offset uint64, decoded *entry) {
+	s.batches = append(s.batches, loggedBatch{offset: offset, arrivalSeconds: decoded.answer.ArrivalSeconds, payload: decoded.payload, droppedLinks: decoded.droppedLinks})
+	s.payloadBytes += len(decoded.payload) + len(decoded.droppedLinks)
+	s.arrivalSeconds = max(s.arrivalSeconds, decoded.answer.ArrivalSeconds)
+}
+
+// decode replaces the content of dst with the rows of l, matched under view, and their link rows.
+func (l *loggedBatch) decode(dst *linkedBatch, view *tombstone.View) error {
+	if len(l.payload) == 0 {
+		dst.batch.Reset()
+	} else if err := record.DecodeBatch(&dst.batch, l.payload); err != nil {
+		return err
+	}
+	if err := view.Matcher().FillNamings(&dst.batch, &dst.namings, math.MaxInt); err != nil {
+		return err
+	}
+	return dst.fillLinkRows(view.Digester(), l.arrivalSeconds, l.droppedLinks)
+}
+
+// buildSegment durably appends the segment of cutRange to the spill.
+func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) error {
+	view, err := r.host.Tombstones.WaitFor(ctx, cutRange.filtered.Sequence)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(cutRange.batches, func(logged loggedBatch) bool { return record.MeasureBatch(logged.payload) > largeBatchBytes }) {
+		if err := r.host.largeBuildSlot.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer r.host.largeBuildSlot.Release(1)
+	}
+	pool := r.host.Stores.GetPool()
+	builder, addedOffsets := cutRange.proposed.takeBuilder(pool)
+	defer pool.ReleaseBuilder(builder)
+	// The seed of a recovery may have copied a spill that is ahead of its log, for a
+	// snapshot that it never installed. The spill has the committed records.
+	offsets := cutRange.offsets
+	offsets.After = max(offsets.After, r.spill.Status().Through)
+	var batch linkedBatch
+	for _, logged := range cutRange.batches {
+		if _, added := addedOffsets[logged.offset]; added || logged.offset <= offsets.After {
+			continue
+		}
+		if err := logged.decode(&batch, view); err != nil {
+			return fmt.Errorf("decode the batch at offset %d: %w", logged.offset, err)
+		}
+		batch.addToBuilder(builder, logged.offset)
+	}
+	return r.spill.Build(ctx, builder, offsets, cutRange.filtered, time.Unix(int64(cutRange.arrivalSeconds), 0))
+}

@@ -1,0 +1,35 @@
+package partition
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/stores/store"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func TestRecoveredLogContinuesASpillThatIsAhead(t *testing.T) {
+	env := platform.NewSystemEnv()
+	env.FS = vfs.NewMem()
+	tombstones, err := tombstone.Open(env, "/tombstones", [32]byte{})
+	require.NoError(t, err)
+	defer tombstones.Close()
+	stores := store.NewManager(env, tombstones, store.Config{})
+	defer stores.Close()
+	spill, err := stores.Open("/spill", store.Options{Spill: true})
+	require.NoError(t, err)
+	require.NoError(t, spill.Build(t.Context(), nil, store.Range{Through: 39}, watermark.Stamp{}, time.Now()))
+
+	r := &replica{host: &Host{Config: Config{Tombstones: tombstones, Stores: stores}}, spill: spill}
+	// The payload is undecodable, so the build fails unless it skips the batch that the spill holds.
+	firstRange := &segmentRange{offsets: store.Range{After: 6, Through: 1<<recoveryShift + 13}, batches: []loggedBatch{{offset: 8, payload: []byte{0xff}}}}
+	require.NoError(t, r.buildSegment(t.Context(), firstRange))
+	if actual := spill.Status(); actual.Through != firstRange.offsets.Through || len(actual.Corrupt) > 0 {
+		t.Fatalf("Status() = %+v, expected a whole spill through offset %d", actual, firstRange.offsets.Through)
+	}
+}

@@ -1,0 +1,171 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+)
+
+// pool is the nodes that can take replicas of one kind, with their load.
+type pool struct {
+	kind
+	// candidates are up, have the role and are sorted by ID.
+	candidates []*cluster.Node
+	// zones groups the candidates by zone.
+	zones [][]*cluster.Node
+	// load counts the retained replicas of each node, without the surplus ones.
+	load map[cluster.NodeID]int
+	// joiningCount counts the replicas that are catching up on each node that is up.
+	joiningCount map[cluster.NodeID]int
+	// surplus holds the replica that a partition releases once the others are synced.
+	surplus map[cluster.PartitionID]cluster.Replica
+}
+
+func (p *planner) newPool(k kind) *pool {
+	pool := &pool{
+		kind:         k,
+		load:         map[cluster.NodeID]int{},
+		joiningCount: map[cluster.NodeID]int{},
+		surplus:      map[cluster.PartitionID]cluster.Replica{},
+	}
+	for index := range p.Map.Nodes {
+		node := &p.Map.Nodes[index]
+		if condition := p.Nodes[node.ID]; node.HasRole(k.role) && !node.Decommissioned && condition.Up && !condition.Draining && !condition.Unusable {
+			pool.candidates = append(pool.candidates, node)
+			zoneIndex := slices.IndexFunc(pool.zones, func(zone []*cluster.Node) bool { return zone[0].Zone == node.Zone })
+			if zoneIndex < 0 {
+				zoneIndex, pool.zones = len(pool.zones), append(pool.zones, nil)
+			}
+			pool.zones[zoneIndex] = append(pool.zones[zoneIndex], node)
+		}
+	}
+	for index := range p.partitions {
+		for _, replica := range *k.selectReplicas(&p.partitions[index]) {
+			if !p.isRetained(replica) {
+				continue
+			}
+			pool.load[replica.Node]++
+			if replica.State == cluster.ReplicaJoining && p.Nodes[replica.Node].Up {
+				pool.joiningCount[replica.Node]++
+			}
+		}
+	}
+	for index := range p.partitions {
+		partition := &p.partitions[index]
+		if retained := filter(*k.selectReplicas(partition), p.isRetained); len(retained) > k.replicaCount {
+			if surplus, found := p.selectSurplus(pool, retained); found {
+				pool.surplus[partition.ID] = surplus
+				pool.load[surplus.Node]--
+			}
+		}
+	}
+	return pool
+}
+
+// selectSurplus returns the replica of retained that is needed least: one that is
+// down, else one that shares a zone, else the oldest on the most loaded node.
+// A replica that is catching up is never surplus.
+func (p *planner) selectSurplus(pool *pool, retained []cluster.Replica) (surplus cluster.Replica, found bool) {
+	var highestScore []int
+	for _, replica := range retained {
+		isUp := p.Nodes[replica.Node].Up
+		if isUp && replica.State == cluster.ReplicaJoining {
+			continue
+		}
+		score := []int{1, p.countZoneConflicts(replica, retained), pool.load[replica.Node]}
+		if isUp {
+			score[0] = 0
+		}
+		if slices.Compare(score, highestScore) > 0 {
+			surplus, highestScore, found = replica, score, true
+		}
+	}
+	return surplus, found
+}
+
+// countInZone counts the replicas in zone. Nodes without a zone share none.
+func (p *planner) countInZone(zone string, replicas []cluster.Replica) int {
+	if zone == "" {
+		return 0
+	}
+	return countIf(replicas, func(replica cluster.Replica) bool { return p.Map.FindNode(replica.Node).Zone == zone })
+}
+
+// countZoneConflicts counts the other replicas in the zone of replica, which is one of replicas.
+func (p *planner) countZoneConflicts(replica cluster.Replica, replicas []cluster.Replica) int {
+	return max(0, p.countInZone(p.Map.FindNode(replica.Node).Zone, replicas)-1)
+}
+
+// selectTarget returns the best node for a new replica of partition that stays
+// together with others, or nil if no candidate is accepted. It prefers an unused
+// zone, then a low load, then a zone with a low mean load (or the last free nodes
+// would all be in one zone), then existing peers of the nodes of partition, which
+// keeps the number of connections of a node small.
+func (p *planner) selectTarget(pool *pool, partition *cluster.Partition, others []cluster.Replica, accept func(cluster.NodeID) bool) *cluster.Node {
+	replicas := *pool.selectReplicas(partition)
+	var replicaBytes int64
+	for _, replica := range replicas {
+		replicaBytes = max(replicaBytes, p.Replicas[replica.Epoch].StoredBytes)
+	}
+	allReplicas := slices.Concat(partition.Log, partition.Storage)
+	var target *cluster.Node
+	var lowestScore [4]int
+	for _, zone := range pool.zones {
+		score := [4]int{p.countInZone(zone[0].Zone, others)}
+		for _, node := range zone {
+			score[2] += pool.load[node.ID]
+		}
+		score[2] = score[2] * len(pool.candidates) / len(zone)
+		for _, node := range zone {
+			score[1] = pool.load[node.ID]
+			if target != nil && slices.Compare(score[:3], lowestScore[:3]) > 0 {
+				continue
+			}
+			availableBytes := p.Nodes[node.ID].AvailableBytes
+			if (availableBytes > 0 && availableBytes < replicaBytes) || !accept(node.ID) ||
+				slices.ContainsFunc(replicas, func(replica cluster.Replica) bool { return replica.Node == node.ID }) {
+				continue
+			}
+			score[3] = countIf(allReplicas, func(replica cluster.Replica) bool { return !p.sharePartition(node.ID, replica.Node) })
+			if target == nil || slices.Compare(score[:], lowestScore[:]) < 0 {
+				target, lowestScore = node, score
+			}
+		}
+	}
+	return target
+}
+
+func acceptAnyNode(cluster.NodeID) bool { return true }
+
+// sharePartition reports whether first and second hold replicas of one partition.
+func (p *planner) sharePartition(first, second cluster.NodeID) bool {
+	if p.peers == nil {
+		p.peers = map[[2]cluster.NodeID]bool{}
+		for index := range p.partitions {
+			p.recordPeers(&p.partitions[index])
+		}
+	}
+	return first == second || p.peers[[2]cluster.NodeID{first, second}]
+}
+
+func (p *planner) recordPeers(partition *cluster.Partition) {
+	replicas := slices.Concat(partition.Log, partition.Storage)
+	for _, first := range replicas {
+		for _, second := range replicas {
+			p.peers[[2]cluster.NodeID{first.Node, second.Node}] = true
+		}
+	}
+}
+
+// addReplica registers a replica of partition on node.
+func (p *planner) addReplica(pool *pool, partition *cluster.Partition, node cluster.NodeID, state cluster.ReplicaState) {
+	p.edit(partition)
+	replicas := pool.selectReplicas(partition)
+	*replicas = append(*replicas, cluster.Replica{Node: node, Epoch: p.NextEpoch, State: state})
+	p.NextEpoch++
+	pool.load[node]++
+	pool.joiningCount[node]++
+	if p.peers != nil {
+		p.recordPeers(partition)
+	}
+}

@@ -1,0 +1,168 @@
+package placement
+
+import (
+	"math"
+	"slices"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+)
+
+const (
+	// maxRepairsPerNode bounds the replicas of one kind that catch up on a node at
+	// once. A node takes a rebalanced replica only while none catches up on it.
+	maxRepairsPerNode = 2
+	// Rebalancing keeps at most one in rebalanceNodeDivisor nodes catching up, and
+	// at least minRebalanceCount.
+	rebalanceNodeDivisor = 4
+	minRebalanceCount    = 2
+	// maxEarlyReplacementBytes takes about a minute to copy, which is less than the repair delay.
+	maxEarlyReplacementBytes = 4 << 30
+)
+
+// findReplacedEarly returns the storage replicas that are replaced as soon as their node is
+// down, because the spill grows until then and another replica has few bytes to copy.
+func (i Input) findReplacedEarly() map[cluster.Epoch]bool {
+	isReplaced := map[cluster.Epoch]bool{}
+	isSmallSource := func(replica cluster.Replica) bool {
+		report, isReported := i.Replicas[replica.Epoch]
+		return isReported && i.isComplete(replica) && report.StoredBytes <= maxEarlyReplacementBytes
+	}
+	for _, partition := range i.Map.Partitions {
+		for _, replica := range partition.Storage {
+			if i.IsRegrouping && i.Nodes[replica.Node].Down && slices.ContainsFunc(partition.Storage, isSmallSource) {
+				isReplaced[replica.Epoch] = true
+			}
+		}
+	}
+	return isReplaced
+}
+
+// advanceReplicas takes the steps in the life of a replica that only record what
+// a report states.
+func (p *planner) advanceReplicas(partition *cluster.Partition, k kind) {
+	report, isCurrent := p.findCurrentReport(partition)
+	for _, replica := range *k.selectReplicas(partition) {
+		switch {
+		case replica.State == cluster.ReplicaJoining && !p.isFailed(replica):
+			if (k.isLog() && isCurrent && slices.Contains(report.Synced, replica.Epoch)) || (!k.isLog() && p.Replicas[replica.Epoch].CaughtUp) {
+				p.setState(partition, k, replica.Epoch, cluster.ReplicaActive)
+			}
+		case replica.State == cluster.ReplicaLeaving && isCurrent && !slices.Contains(report.Members, replica.Epoch):
+			p.setState(partition, k, replica.Epoch, cluster.ReplicaDestroying)
+		}
+	}
+	p.removeReplicas(partition, k, func(replica cluster.Replica) bool {
+		return replica.State == cluster.ReplicaDestroying && p.Replicas[replica.Epoch].Destroyed
+	})
+}
+
+// repairReplicas releases the replicas that others have replaced, and registers
+// the missing ones, first for the partitions that have the fewest.
+func (p *planner) repairReplicas(pool *pool) {
+	var incomplete []*cluster.Partition
+	countRetained := func(partition *cluster.Partition) int {
+		return countIf(*pool.selectReplicas(partition), p.isRetained)
+	}
+	for index := range p.partitions {
+		partition := &p.partitions[index]
+		p.releaseReplica(pool, partition)
+		if countRetained(partition) < pool.replicaCount {
+			incomplete = append(incomplete, partition)
+		}
+	}
+	slices.SortStableFunc(incomplete, func(first, second *cluster.Partition) int { return countRetained(first) - countRetained(second) })
+	for _, partition := range incomplete {
+		retained := filter(*pool.selectReplicas(partition), p.isRetained)
+		target := p.selectTarget(pool, partition, retained, func(node cluster.NodeID) bool { return pool.joiningCount[node] < maxRepairsPerNode })
+		switch {
+		case target == nil:
+		case pool.isLog() && needsSeed(partition):
+			p.addSeed(pool, partition, target.ID)
+		default:
+			p.addReplica(pool, partition, target.ID, cluster.ReplicaJoining)
+		}
+	}
+}
+
+// releaseReplica destroys at most one replica of partition, so that the next
+// decision rests on a report that knows about this one.
+func (p *planner) releaseReplica(pool *pool, partition *cluster.Partition) {
+	report, isCurrent := p.findCurrentReport(partition)
+	if !isCurrent {
+		return
+	}
+	replicas := *pool.selectReplicas(partition)
+	for _, replica := range replicas {
+		if !isMember(replica) || (p.isRetained(replica) && pool.surplus[partition.ID].Epoch != replica.Epoch) {
+			continue
+		}
+		// Only a drain discards a diverged log. It goes after the storage replica of its node, which it holds back.
+		isOnSameNode := func(storage cluster.Replica) bool { return storage.Node == replica.Node && isMember(storage) }
+		if p.Replicas[replica.Epoch].HoldsOnlyCopy && (!p.Nodes[replica.Node].Draining || slices.ContainsFunc(partition.Storage, isOnSameNode)) {
+			continue
+		}
+		others := filter(replicas, func(other cluster.Replica) bool { return other.Epoch != replica.Epoch && p.isRetained(other) })
+		syncedCount := countIf(others, func(other cluster.Replica) bool {
+			return p.isWorking(other) && !p.isCorrupt(other) && slices.Contains(report.Synced, other.Epoch)
+		})
+		requiredCount := pool.replicaCount
+		if pool.isLog() && p.isFailed(replica) && len(others) < pool.replicaCount && p.selectTarget(pool, partition, others, acceptAnyNode) == nil {
+			// Without a spare node, the replacement can only go where replica is.
+			requiredCount--
+		}
+		if syncedCount < requiredCount {
+			continue
+		}
+		state := cluster.ReplicaDestroying
+		if pool.isLog() {
+			state = cluster.ReplicaLeaving
+		}
+		p.setState(partition, pool.kind, replica.Epoch, state)
+		return
+	}
+}
+
+// rebalanceReplicas adds a replica to each healthy partition for which a move
+// would separate zones or even out the load. selectSurplus completes the move.
+func (p *planner) rebalanceReplicas(pool *pool) {
+	budget := max(minRebalanceCount, len(pool.candidates)/rebalanceNodeDivisor)
+	lowestLoad, zones := math.MaxInt-2, map[string]bool{}
+	for _, node := range pool.candidates {
+		budget -= pool.joiningCount[node.ID]
+		if p.Nodes[node.ID].Stable {
+			lowestLoad = min(lowestLoad, pool.load[node.ID])
+			zones[node.Zone] = true
+		}
+	}
+	isIdle := func(node cluster.NodeID) bool { return p.Nodes[node].Stable && pool.joiningCount[node] == 0 }
+	for index := 0; index < len(p.partitions) && budget > 0; index++ {
+		partition := &p.partitions[index]
+		// A replica that waits for a dead node to destroy it does not hold the others back.
+		replicas := filter(*pool.selectReplicas(partition), isMember)
+		_, isCurrent := p.findCurrentReport(partition)
+		if !isCurrent || len(replicas) != pool.replicaCount || countIf(replicas, p.isRetained) != len(replicas) || countIf(replicas, p.isWorking) != len(replicas) {
+			continue
+		}
+		if !slices.ContainsFunc(replicas, func(replica cluster.Replica) bool {
+			return pool.load[replica.Node] >= lowestLoad+2 || (len(zones) > 1 && p.countZoneConflicts(replica, replicas) > 0)
+		}) {
+			continue
+		}
+		for _, source := range replicas {
+			others := filter(replicas, func(other cluster.Replica) bool { return other.Epoch != source.Epoch })
+			target := p.selectTarget(pool, partition, others, isIdle)
+			if target == nil {
+				break
+			}
+			before := []int{p.countZoneConflicts(source, replicas), pool.load[source.Node]}
+			after := []int{p.countInZone(target.Zone, others), pool.load[target.ID] + 1}
+			if slices.Compare(after, before) < 0 {
+				p.addReplica(pool, partition, target.ID, cluster.ReplicaJoining)
+				surplus, _ := p.selectSurplus(pool, filter(*pool.selectReplicas(partition), isMember))
+				pool.load[surplus.Node]--
+				budget--
+				break
+			}
+		}
+	}
+}

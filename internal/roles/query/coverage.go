@@ -1,0 +1,68 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/status"
+)
+
+const (
+	// maxNamedSourceCount bounds the partitions, and the shards, that one error lists.
+	maxNamedSourceCount = 32
+	// maxMissingShardCount bounds Coverage.MissingShards.
+	maxMissingShardCount = 1000
+)
+
+// Coverage states what a result lacks. It is empty unless Query.AllowPartial is set.
+type Coverage struct {
+	// MissingPartitions is sorted, and lists each partition of which a row may be missing.
+	// A shard has rows of every partition.
+	MissingPartitions []cluster.PartitionID
+	// MissingShards lists the unreadable shards, newest window first, up to maxMissingShardCount.
+	MissingShards []layout.ShardID
+}
+
+// checkCoverage turns the failed outcomes of a read of partitionCount partitions into a Coverage or an error.
+func checkCoverage(outcomes []outcome, partitionCount int, allowPartial bool) (Coverage, error) {
+	var (
+		partitions []cluster.PartitionID
+		shards     []layout.ShardID
+		first      outcome
+	)
+	for _, outcome := range outcomes {
+		if outcome.Error == nil {
+			continue
+		}
+		if shards = slices.AppendSeq(shards, outcome.Shards.All()); len(outcome.Shards) == 0 {
+			partitions = append(partitions, outcome.Partition)
+		}
+		if first.Error == nil || len(outcome.Shards) == 0 && (len(first.Shards) > 0 || outcome.Partition < first.Partition) {
+			first = outcome
+		}
+	}
+	slices.Sort(partitions)
+	slices.SortFunc(shards, func(a, b layout.ShardID) int {
+		return cmp.Or(cmp.Compare(b.Window, a.Window), cmp.Compare(a.Index, b.Index))
+	})
+	if first.Error == nil || allowPartial {
+		if len(shards) > 0 {
+			partitions = make([]cluster.PartitionID, partitionCount)
+			for index := range partitions {
+				partitions[index] = cluster.PartitionID(index)
+			}
+		}
+		return Coverage{partitions, shards[:min(len(shards), maxMissingShardCount)]}, nil
+	}
+	message := fmt.Sprintf("%v cannot be read: %s", target{Partition: first.Partition, Shards: first.Shards}, first.Error.Message)
+	if len(partitions) > 1 {
+		message += fmt.Sprintf("; %d partitions are unreadable, among them %v", len(partitions), partitions[:min(len(partitions), maxNamedSourceCount)])
+	}
+	if len(shards) > 0 && len(partitions)+len(shards) > 1 {
+		message += fmt.Sprintf("; %d shards are unreadable, among them %v", len(shards), shards[:min(len(shards), maxNamedSourceCount)])
+	}
+	return Coverage{}, status.Errorf(status.Unavailable, "%s", message)
+}

@@ -1,0 +1,315 @@
+package query
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"regexp"
+	"regexp/syntax"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// Validate returns status.InvalidArgument if q is malformed or exceeds a limit.
+func (q Query) Validate(view *tombstone.View) error {
+	_, err := newTask(operationCount, view, q)
+	return err
+}
+
+// newTask validates query and resolves its subject filters under the rules of view.
+func newTask(operation operation, view *tombstone.View, query Query) (*task, error) {
+	if !slices.Contains(record.Signals[:], query.Signal) {
+		return nil, status.Errorf(status.InvalidArgument, "signal must be traces, logs or metrics")
+	}
+	if len(query.Filters) > MaxFilterCount {
+		return nil, status.Errorf(status.InvalidArgument, "the query has %d filters, expected at most %d", len(query.Filters), MaxFilterCount)
+	}
+	task := &task{Operation: operation, Sequence: view.Stamp().Sequence, Signal: query.Signal, StartTime: query.StartTime, EndTime: query.EndTime}
+	for index, filter := range query.Filters {
+		condition, err := compileFilter(query.Signal, filter)
+		if err != nil {
+			return nil, status.Errorf(status.InvalidArgument, "filters[%d]: %v", index, err)
+		}
+		subjectKey, isSubjectKey := view.Matcher().ResolveKey(filter.Key.Name)
+		// Stored rules can hold a key that is refused today, such as a field name.
+		isSubjectKey = isSubjectKey && subject.CheckKey(filter.Key.Name) == nil
+		if !isSubjectKey || condition.operator != Equal || filter.CompareText || condition.isPathOnly || filter.Key.IsLabel || filter.Key.ResourceOnly {
+			task.Filters = append(task.Filters, filter)
+			continue
+		}
+		value := filter.Value
+		if operand := condition.number; filter.IsNumber && strings.ContainsAny(value, ".eE") {
+			value = string(appendDouble(nil, operand.double))
+		}
+		digest, err := view.Matcher().DigestLookup(filter.Key.Name, value)
+		if err != nil {
+			return nil, status.Errorf(status.InvalidArgument, "filters[%d]: %v", index, err)
+		}
+		task.Subjects = append(task.Subjects, subjectFilter{Key: subjectKey, Digest: digest, IsNegated: condition.isNegated})
+	}
+	return task, nil
+}
+
+// condition is a compiled Filter. It is immutable.
+type condition struct {
+	accessor
+	// operator is the positive form of the operator of the filter.
+	operator  Operator
+	isNegated bool
+	// compareText is Filter.CompareText, and operandIsNumber Filter.IsNumber.
+	compareText, operandIsNumber bool
+	text                         []byte
+	// number is valid if hasNumber is set. For an enumeration it is the number
+	// that text names.
+	number    number
+	hasNumber bool
+	regex     *regexp.Regexp
+	// instant, unless nil, is the operand of a comparison of times.
+	instant *time.Time
+}
+
+const serviceNameKey = "service.name"
+
+func splitNegation(operator Operator) (positive Operator, isNegated bool) {
+	switch operator {
+	case NotEqual:
+		return Equal, true
+	case NotContains:
+		return Contains, true
+	case NotRegex:
+		return Regex, true
+	case NotExists:
+		return Exists, true
+	}
+	return operator, false
+}
+
+// compileFilter returns errors that hold neither an attribute key nor the value of filter.
+func compileFilter(signal record.Signal, filter Filter) (*condition, error) {
+	if filter.Key.Name == "" {
+		return nil, errors.New("key is empty")
+	}
+	if max(len(filter.Key.Name), len(filter.Value)) > MaxValueBytes {
+		return nil, errors.New("key or value is longer than " + strconv.Itoa(MaxValueBytes) + " bytes")
+	}
+	c := &condition{accessor: newAccessor(signal, filter.Key), compareText: filter.CompareText, operandIsNumber: filter.IsNumber, text: []byte(filter.Value)}
+	if c.isPathOnly && c.path == nil {
+		return nil, errUnknownMember
+	}
+	c.operator, c.isNegated = splitNegation(filter.Operator)
+	c.number, c.hasNumber = parseNumber(c.text)
+	if filter.IsNumber && !c.hasNumber {
+		return nil, errors.New("value is not a finite number")
+	}
+	switch c.operator {
+	case Contains, Exists:
+		return c, nil
+	case Regex:
+		var err error
+		c.regex, err = compileRegex(filter.Value)
+		return c, err
+	case Equal, Less, LessOrEqual, Greater, GreaterOrEqual:
+	default:
+		return nil, errors.New("op must be eq, ne, lt, le, gt, ge, contains, not_contains, regex, not_regex, exists or not_exists")
+	}
+	return c, c.parseOperand()
+}
+
+func compileRegex(expression string) (*regexp.Regexp, error) {
+	parsed, err := syntax.Parse(expression, syntax.Perl)
+	if err != nil {
+		// The text of err quotes the expression.
+		if syntaxError, ok := errors.AsType[*syntax.Error](err); ok {
+			return nil, errors.New("invalid regular expression: " + syntaxError.Code.String())
+		}
+		return nil, errors.New("invalid regular expression")
+	}
+	if program, err := syntax.Compile(parsed.Simplify()); err != nil || len(program.Inst) > MaxRegexInstructions {
+		return nil, errors.New("the regular expression compiles to more than " + strconv.Itoa(MaxRegexInstructions) + " instructions")
+	}
+	return regexp.Compile(expression)
+}
+
+func (c *condition) acceptsOrder(order int) bool {
+	switch c.operator {
+	case Less:
+		return order < 0
+	case LessOrEqual:
+		return order <= 0
+	case Greater:
+		return order > 0
+	case GreaterOrEqual:
+		return order >= 0
+	}
+	return order == 0
+}
+
+func (c *condition) isComparison() bool {
+	return c.operator != Contains && c.operator != Regex && c.operator != Exists
+}
+
+func (c *condition) testNumber(value number) bool {
+	order, isOrdered := value.compare(c.number)
+	return c.hasNumber && isOrdered && c.acceptsOrder(order)
+}
+
+// testText evaluates the positive operator on a string.
+func (c *condition) testText(text []byte) bool {
+	if c.instant != nil {
+		if instant, err := time.Parse(time.RFC3339Nano, string(text)); err == nil {
+			return c.acceptsOrder(instant.Compare(*c.instant))
+		}
+	}
+	switch c.operator {
+	case Exists:
+		return !c.compareText || len(text) > 0
+	case Contains:
+		return bytes.Contains(text, c.text)
+	case Regex:
+		return c.regex.Match(text)
+	case Equal:
+		if isEqual := bytes.Equal(text, c.text); isEqual || !c.operandIsNumber {
+			return isEqual
+		}
+		// Beyond 2^53, different integers round to the same double.
+		value, isNumber := parseNumber(text)
+		return isNumber && (c.number.isInteger || math.Abs(c.number.double) < 1<<53) && c.testNumber(value)
+	}
+	if !c.hasNumber {
+		return c.acceptsOrder(bytes.Compare(text, c.text))
+	}
+	value, isNumber := parseNumber(text)
+	return isNumber && c.testNumber(value)
+}
+
+// testValue evaluates the positive operator on a value that may be absent.
+// scratch is a reusable buffer.
+func (c *condition) testValue(value record.Value, found bool, scratch *[]byte) bool {
+	switch {
+	case value.Kind == record.StringValue:
+		return c.testText(value.Bytes())
+	case c.compareText:
+	case !found || c.operator == Exists:
+		return found
+	case value.Kind == record.IntValue && c.isComparison():
+		return c.testNumber(number{isInteger: true, integer: value.Int()})
+	case value.Kind == record.DoubleValue && c.isComparison():
+		return c.testNumber(number{double: value.Double()})
+	case value.Kind == record.ArrayValue:
+		isMatch := false
+		value.ForEachElement(func(element record.Value) bool {
+			isMatch = c.testValue(element, true, scratch)
+			return !isMatch
+		})
+		return isMatch
+	}
+	*scratch = AppendText((*scratch)[:0], value)
+	return c.testText(*scratch)
+}
+
+// testField evaluates the positive operator on the field. It reports false as
+// isDecided if the attributes decide.
+func (c *condition) testField(row *record.Row, scratch *[]byte) (isMatch, isDecided bool) {
+	text := row.Name
+	switch isNumeric := c.isComparison() && !c.compareText; {
+	case c.key.Name == fieldName:
+	case c.key.Name == fieldBody:
+		body := record.ParseValue(row.Body)
+		return c.testValue(body, body.Kind != record.EmptyValue, scratch), true
+	case isNumeric && c.field.getEnum != nil:
+		return c.testNumber(number{isInteger: true, integer: int64(c.field.getEnum(row))}), true
+	case isNumeric && c.key.Name == fieldDuration:
+		return c.testNumber(number{double: getDurationMilliseconds(row)}), true
+	default:
+		*scratch = c.field.appendText((*scratch)[:0], row)
+		text = *scratch
+	}
+	if len(text) == 0 {
+		return c.compareText && c.testText(nil), !c.field.yieldsIfAbsent
+	}
+	return c.testText(text), true
+}
+
+// resourceResult is the outcome of a positive operator on a resource.
+type resourceResult struct {
+	isMatch bool
+	// needsFallback is true if the resource lacks the key, and findFallback decides.
+	needsFallback bool
+}
+
+// testResource evaluates the positive operator for a row without the record attribute.
+func (c *condition) testResource(resource []byte, scratch *[]byte) resourceResult {
+	if c.selectsService() {
+		return resourceResult{isMatch: bytes.Equal(record.ServiceName(resource), c.text)}
+	}
+	value, found := c.findResourceAttribute(resource)
+	return resourceResult{isMatch: c.testValue(value, found, scratch), needsFallback: !found && c.hasFallback()}
+}
+
+// selectsService reports whether the store's service index can serve c. That
+// index knows only the service names that are strings.
+func (c *condition) selectsService() bool {
+	return c.operator == Equal && c.key.Name == serviceNameKey && !c.key.IsLabel && !c.operandIsNumber && len(c.text) > 0
+}
+
+// evaluator applies the filters of a task to rows. One goroutine uses it.
+type evaluator struct {
+	conditions []*condition
+	memos      []resourceMemo[resourceResult]
+	// subjects holds the subject filters that the store does not apply.
+	subjects []subjectFilter
+	view     *tombstone.View
+	digests  []record.SubjectDigest
+	scratch  []byte
+}
+
+func (e *evaluator) beginPage() {
+	for index := range e.memos {
+		e.memos[index].beginPage()
+	}
+}
+
+func (e *evaluator) matchRow(row *record.Row) bool {
+	for index, condition := range e.conditions {
+		if e.testCondition(index, row) == condition.isNegated {
+			return false
+		}
+	}
+	if len(e.subjects) > 0 {
+		e.digests = e.view.Matcher().AppendSubjects(e.digests[:0], row.WithoutExemplars())
+		for _, subject := range e.subjects {
+			if slices.Contains(e.digests, subject.Digest) == subject.IsNegated {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (e *evaluator) testCondition(index int, row *record.Row) bool {
+	condition := e.conditions[index]
+	if condition.field != nil {
+		if isMatch, isDecided := condition.testField(row, &e.scratch); isDecided {
+			return isMatch
+		}
+	}
+	if value, found := condition.findAttribute(row); found {
+		return condition.testValue(value, true, &e.scratch)
+	}
+	result, isKnown := e.memos[index].find(row.Resource)
+	if !isKnown {
+		*result = condition.testResource(row.Resource, &e.scratch)
+	}
+	if result.needsFallback {
+		value, found := condition.findFallback(row, &e.scratch)
+		return condition.testValue(value, found, &e.scratch)
+	}
+	return result.isMatch
+}

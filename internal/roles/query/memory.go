@@ -1,0 +1,143 @@
+package query
+
+import (
+	"context"
+	"sync"
+
+	"github.com/torvik/tombline/internal/base/status"
+)
+
+const (
+	// scanBudgetBytes bounds the partial results of the scans of a node, and
+	// answerBudgetBytes the answers that it merges, encodes and sends.
+	scanBudgetBytes   = 48 << 20
+	answerBudgetBytes = 64 << 20
+	// unchargedBytes of each request are outside the budget, so lookups pass an overload.
+	unchargedBytes = 256 << 10
+	// maxWorkerGroupBytes is the size at which a worker moves its groups into the result of its scan.
+	maxWorkerGroupBytes = 2 << 20
+
+	// entryOverheadBytes is the memory of a group or a row besides its key or content.
+	entryOverheadBytes = 128
+	// answerExpansionFactor covers the decoded and the JSON form of a result.
+	answerExpansionFactor = 5
+)
+
+var errMemoryExhausted = status.Errorf(status.Unavailable, "the node is overloaded: its running queries have used up their memory")
+
+// memoryBudget bounds the results that requests hold. Nothing waits for it. One
+// request at a time may exceed it, within MaxResultBytes and MaxGroupCount, so
+// the largest valid query succeeds on a quiet node and one makes progress in a flood.
+type memoryBudget struct {
+	mutex          sync.Mutex
+	availableBytes int
+	// exceededBy is the reservation that may exceed the budget, or nil.
+	exceededBy *reservation
+}
+
+// reservation is the share of one request. It is safe for concurrent use.
+type reservation struct {
+	budget *memoryBudget
+	// done, if not nil, identifies the context of the request. The reservations of
+	// a request with several queries may exceed the budget together.
+	done <-chan struct{}
+	// The fields below are guarded by budget.mutex.
+	usedBytes, chargedBytes int
+	isReleased              bool
+}
+
+// add records that the request holds byteCount more bytes, which may be negative.
+// The charge only grows.
+func (r *reservation) add(byteCount int) error {
+	if r == nil || byteCount == 0 {
+		return nil
+	}
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	r.usedBytes += byteCount
+	switch charge := r.usedBytes - unchargedBytes - r.chargedBytes; {
+	case byteCount < 0 || charge <= 0 || b.exceededBy == r || r.isReleased:
+	case charge <= b.availableBytes:
+		b.availableBytes, r.chargedBytes = b.availableBytes-charge, r.chargedBytes+charge
+	case b.exceededBy == nil:
+		b.exceededBy = r
+	case r.done == nil || r.done != b.exceededBy.done:
+		return errMemoryExhausted
+	}
+	return nil
+}
+
+// discardUsage records that the request has dropped all of its results.
+func (r *reservation) discardUsage() {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	r.usedBytes = 0
+}
+
+func (r *reservation) release() {
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.availableBytes, r.chargedBytes, r.isReleased = b.availableBytes+r.chargedBytes, 0, true
+	if b.exceededBy == r {
+		b.exceededBy = nil
+	}
+}
+
+// releaseAfter releases r when ctx ends, or at once if it never does. The context
+// of an HTTP request ends after its answer is written.
+func (r *reservation) releaseAfter(ctx context.Context) {
+	r.budget.mutex.Lock()
+	isCharged := r.chargedBytes > 0 || r.budget.exceededBy == r
+	r.budget.mutex.Unlock()
+	if isCharged && ctx.Done() != nil {
+		context.AfterFunc(ctx, r.release)
+	} else {
+		r.release()
+	}
+}
+
+// measure approximates the memory of g and of its frame, in bytes.
+func (g *groupCounts) measure() int { return 2*g.keyBytes + entryOverheadBytes*len(g.counts) }
+
+// measure approximates the memory of r, in bytes.
+func (r *partialResult) measure() int {
+	return r.groups.measure() + r.top.sizeBytes + entryOverheadBytes*len(r.top.entries)
+}
+
+// chargeResult makes the reservation of s follow the size of its result. The caller holds s.mutex.
+func (s *scan) chargeResult() error {
+	previousBytes := s.resultBytes
+	s.resultBytes = s.result.measure()
+	return s.memory.add(s.resultBytes - previousBytes)
+}
+
+// chargeGroups runs addRows, which adds to the groups of one worker, and charges their growth.
+func (s *scan) chargeGroups(groups *groupCounts, addRows func() error) error {
+	previousBytes := groups.measure()
+	if err := addRows(); err != nil {
+		return err
+	}
+	return s.memory.add(groups.measure() - previousBytes)
+}
+
+// collectGroups is chargeGroups, and then moves groups into the result if they are large.
+func (s *scan) collectGroups(groups *groupCounts, addRows func() error) error {
+	if err := s.chargeGroups(groups, addRows); err != nil || groups.measure() < maxWorkerGroupBytes {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.takeGroups(groups)
+}
+
+// takeGroups moves groups into the result. The caller holds s.mutex.
+func (s *scan) takeGroups(groups *groupCounts) error {
+	_ = s.memory.add(-groups.measure()) // The error for any excess comes from chargeResult.
+	err := s.result.groups.merge(groups)
+	if *groups = (groupCounts{}); err != nil {
+		return err
+	}
+	return s.chargeResult()
+}

@@ -1,0 +1,158 @@
+package query
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+// storeRequest stores the records of an OTLP JSON request in partition 0, and returns them.
+func (c *testCluster) storeRequest(signal record.Signal, request []byte) []record.Row {
+	body, err := otlp.ConvertJSON(signal, request)
+	require.NoError(c.t, err)
+	var batch record.Batch
+	_, err = otlp.Parse(&batch, signal, body)
+	require.NoError(c.t, err)
+	c.getView().Matcher().FillSubjects(&batch)
+	c.offsets[0]++
+	for index := range batch.Rows {
+		batch.Rows[index].Position = record.Position{Offset: c.offsets[0], Ordinal: uint32(index)}
+	}
+	c.storeRows(0, batch.Rows, 2)
+	return batch.Rows
+}
+
+// collectLeaves adds the path and the text of each scalar in value to leaves.
+func collectLeaves(leaves map[[2]string]bool, path string, value any) {
+	switch value := value.(type) {
+	case nil:
+	case map[string]any:
+		for key, member := range value {
+			collectLeaves(leaves, path+"."+key, member)
+		}
+	case []any:
+		for _, element := range value {
+			collectLeaves(leaves, path, element)
+		}
+	default:
+		leaves[[2]string{path, fmt.Sprint(value)}] = true
+	}
+}
+
+func TestEveryDisplayedValueCanBeFiltered(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		for _, signal := range record.Signals {
+			request, err := os.ReadFile("../../../test/otel/testdata/" + signal.String() + ".json")
+			require.NoError(c.t, err)
+			expectedCounts := map[[2]string]uint64{}
+			for _, row := range c.storeRequest(signal, request) {
+				decoder := json.NewDecoder(bytes.NewReader(otlp.AppendFlatJSON(nil, &row)))
+				decoder.UseNumber()
+				var flat any
+				require.NoError(c.t, decoder.Decode(&flat))
+				leaves := map[[2]string]bool{}
+				collectLeaves(leaves, "", flat)
+				for leaf := range leaves {
+					expectedCounts[leaf]++
+				}
+			}
+			for leaf, expectedCount := range expectedCounts {
+				result, err := c.engine.Count(c.t.Context(), c.getView(), CountRequest{Query: Query{Signal: signal, Filters: []Filter{newFilter(leaf[0], Equal, leaf[1])}}})
+				if err != nil || result.Count != expectedCount {
+					c.t.Errorf("%s with %q: result = %+v and error = %v, expected count %d", signal, leaf, result, err, expectedCount)
+				}
+			}
+		}
+	})
+}
+
+const nestedSpansJSON = `{"resourceSpans": [
+	{"resource": {"attributes": [{"key": "zone", "value": {"stringValue": "a"}}]},
+	 "scopeSpans": [{"scope": {"name": "rides", "attributes": [{"key": "team", "value": {"stringValue": "maps"}}]}, "spans": [
+		{"name": "failed", "startTimeUnixNano": 1500000000, "status": {"code": 2, "message": "card declined"}, "events": [
+			{"name": "retry", "attributes": [{"key": "zone", "value": {"stringValue": "b"}}]},
+			{"name": "exception", "attributes": [{"key": "exception.message", "value": {"stringValue": "timeout"}}]}]},
+		{"name": "plain", "startTimeUnixNano": 1000000000}]}]},
+	{"scopeSpans": [{"spans": [
+		{"name": "nested", "attributes": [
+			{"key": "flags", "value": {"stringValue": "beta"}}, {"key": "status", "value": {"stringValue": "paid"}},
+			{"key": "trip", "value": {"kvlistValue": {"values": [{"key": "city", "value": {"stringValue": "Bergen"}}]}}}]},
+		{"name": "moved", "events": [{"attributes": [{"key": "zone", "value": {"stringValue": "b"}}]}]}]}]}]}`
+
+func TestKeysReachNestedValues(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		rows := c.storeRequest(record.Traces, []byte(nestedSpansJSON))
+		for _, row := range rows {
+			c.rows = append(c.rows, storedRow{Row: row})
+		}
+		for filter, expectedNames := range map[Filter]string{
+			newFilter("status_message", Contains, "declined"):       "failed",
+			newFilter("exception.message", Equal, "timeout"):        "failed",
+			newFilter("exception.message", NotExists, ""):           "plain nested moved",
+			newFilter("events.name", Equal, "exception"):            "failed",
+			newFilter("trip.city", Equal, "Bergen"):                 "nested",
+			newFilter("trip.city", NotEqual, "Bergen"):              "failed plain moved",
+			newFilter("scope.name", Equal, "rides"):                 "failed plain",
+			newFilter("team", Equal, "maps"):                        "failed plain",
+			newFilter("zone", Equal, "b"):                           "moved",
+			newFilter("events.attributes.zone", Equal, "b"):         "failed moved",
+			newFilter("flags", Equal, "beta"):                       "nested",
+			newFilter("attributes.status", Equal, "paid"):           "nested",
+			newFilter("time", Greater, "1970-01-01T01:00:01+01:00"): "failed",
+		} {
+			expected := c.selectRows(record.Traces, func(row *storedRow) bool { return slices.Contains(strings.Fields(expectedNames), string(row.Name)) })
+			c.checkQuery(Query{Signal: record.Traces, Filters: []Filter{filter}}, expected)
+		}
+		// The first count fills the cache of counts by resource, which must not serve the second.
+		for _, test := range []struct {
+			key      Key
+			expected map[string]uint64
+		}{
+			{Key{Name: "team", AttributesOnly: true}, map[string]uint64{"": 4}},
+			{Key{Name: "team"}, map[string]uint64{"": 2, "maps": 2}},
+			{Key{Name: "exception.message"}, map[string]uint64{"": 3, "timeout": 1}},
+		} {
+			result, err := c.engine.Count(c.t.Context(), c.getView(), CountRequest{Query: Query{Signal: record.Traces}, GroupBy: []Key{test.key}})
+			require.NoError(c.t, err)
+			actual := map[string]uint64{}
+			for _, group := range result.Groups {
+				actual[group.Values[0].Text] = group.Count
+			}
+			if !maps.Equal(actual, test.expected) {
+				c.t.Errorf("groups by %+v = %v, expected %v", test.key, actual, test.expected)
+			}
+		}
+	})
+}
+
+func TestOperandThatNoRecordCanHaveIsRefused(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		for signal, filters := range map[record.Signal][]Filter{
+			record.Traces: {
+				newFilter("status", Equal, "secret"), newFilter("status", NotEqual, "500"), newFilter("kind", Equal, "secret"), newFilter(".kind", Equal, "secret"),
+				newFilter("trace_id", Equal, "secret"), newFilter("span_id", Equal, "abcd"), newFilter(".secret", Exists, ""), newFilter("events.time", Less, "secret"),
+			},
+			record.Logs: {
+				newFilter("severity", Equal, "secret"), newFilter("severity_number", Equal, "secret"),
+				{Key: Key{Name: DerivedLevel, IsDerived: true}, Operator: Equal, Value: "secret", CompareText: true},
+			},
+			record.Metrics: {newFilter(".type", Equal, "secret"), newFilter("aggregation_temporality", Equal, "secret")},
+		} {
+			for _, filter := range filters {
+				if err := (Query{Signal: signal, Filters: []Filter{filter}}).Validate(c.getView()); !status.Is(err, status.InvalidArgument) || strings.Contains(err.Error(), "secret") {
+					c.t.Errorf("%+v on %s: error = %v, expected status.InvalidArgument without the value", filter, signal, err)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,330 @@
+package query
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/store"
+)
+
+var (
+	// scanMethod reads replicas of the callee.
+	scanMethod = transport.NewStreamMethod[scanRequest]("query.scan")
+	// delegateMethod makes the callee fan the request out: the second tier.
+	delegateMethod = transport.NewStreamMethod[scanRequest]("query.delegate")
+)
+
+type operation string
+
+const (
+	operationSearch operation = "search"
+	operationCount  operation = "count"
+	operationKeys   operation = "keys"
+	operationStream operation = "stream"
+	// operationWindows returns a group for each window that can hold a match, and reads no page.
+	operationWindows operation = "windows"
+)
+
+// task is the part of a request that is the same for every target.
+type task struct {
+	Operation operation `json:"operation"`
+	// Sequence is the ledger sequence that the mask must cover.
+	Sequence  uint64        `json:"sequence"`
+	Signal    record.Signal `json:"signal"`
+	StartTime uint64        `json:"start_time,omitempty"`
+	EndTime   uint64        `json:"end_time,omitempty"`
+	// Filters holds the filters that are not in Subjects.
+	Filters  []Filter        `json:"filters,omitempty"`
+	Subjects []subjectFilter `json:"subjects,omitempty"`
+	// TraceIDs, if not empty, has no duplicates and selects the rows of any of them.
+	TraceIDs [][16]byte `json:"trace_ids,omitempty"`
+
+	// LayoutVersion is that of the pinned layout, and Rounds is what to read of each shard.
+	LayoutVersion layout.Version `json:"layout_version,omitempty"`
+	Rounds        store.Range    `json:"rounds,omitzero"`
+	// PartitionOffsets, unless nil, restricts the rows of shards to a range for each partition.
+	PartitionOffsets []store.Range `json:"partition_offsets,omitempty"`
+
+	Limit       int     `json:"limit,omitempty"`
+	OldestFirst bool    `json:"oldest_first,omitempty"`
+	From        *Cursor `json:"from,omitempty"`
+	// Until, unless nil, is the first key to leave out.
+	Until *Cursor `json:"until,omitempty"`
+	// PartitionCount, unless 0, lets a node return only a little more than the share
+	// of Limit that its targets have among that many partitions, or among the shards of a window.
+	PartitionCount int `json:"partition_count,omitempty"`
+
+	GroupBy    []Key         `json:"group_by,omitempty"`
+	Step       time.Duration `json:"step,omitempty"`
+	StepOrigin uint64        `json:"step_origin,omitempty"`
+
+	// Columns is what operationStream returns.
+	Columns  segment.Columns `json:"columns,omitempty"`
+	Distinct bool            `json:"distinct,omitempty"`
+}
+
+// withLayout returns a copy of t that reads the shards through the committed round of pinned.
+func (t *task) withLayout(pinned *layout.Layout) *task {
+	copied := *t
+	copied.LayoutVersion, copied.Rounds.Through = pinned.Version, uint64(pinned.Committed)
+	return &copied
+}
+
+// isLookup reports whether t selects by trace or subject, without compiling it.
+func (t *task) isLookup() bool {
+	return len(t.TraceIDs) > 0 || slices.ContainsFunc(t.Subjects, func(subject subjectFilter) bool { return !subject.IsNegated }) ||
+		slices.ContainsFunc(t.Filters, func(filter Filter) bool { return filter.Key == Key{Name: fieldTraceID} && filter.Operator == Equal })
+}
+
+// subjectFilter is Equal or NotEqual on a subject key. The coordinator resolves
+// it, so that every replica evaluates the same condition.
+type subjectFilter struct {
+	Key       string               `json:"key"`
+	Digest    record.SubjectDigest `json:"digest"`
+	IsNegated bool                 `json:"is_negated,omitempty"`
+}
+
+// target is the part of one partition, or the shards, that a request reads.
+type target struct {
+	// Shards, unless empty, replaces every other field but Node.
+	Shards    shardList           `json:"shards,omitempty"`
+	Partition cluster.PartitionID `json:"partition"`
+	// After is the frontier of the pinned layout. The request reads only higher offsets.
+	After uint64 `json:"after,omitempty"`
+	// MinThrough is an offset that the replica must have reached.
+	MinThrough uint64 `json:"min_through,omitempty"`
+	// Through, unless 0, is the last offset to read, and equals MinThrough. With
+	// 0 the request reads all that the replica holds, so it must be current.
+	Through uint64 `json:"through,omitempty"`
+	// Node, unless 0, is the storage node to ask first.
+	Node cluster.NodeID `json:"node,omitempty"`
+}
+
+func (t target) isPartition() bool { return len(t.Shards) == 0 }
+
+// String names the partition or the first shard.
+func (t target) String() string {
+	if t.isPartition() {
+		return fmt.Sprintf("partition %d", t.Partition)
+	}
+	return fmt.Sprintf("shard %v", t.Shards.getFirst())
+}
+
+type scanRequest struct {
+	Task    *task    `json:"task"`
+	Targets []target `json:"targets"`
+	// FromSpill selects the spill of a partition leader, not a storage replica.
+	FromSpill bool `json:"from_spill,omitempty"`
+}
+
+// outcome states that the offsets (Start, Through] of Partition were read, or
+// why none was. If Shards is not empty, it states why these were not read. A shard
+// that was read has no outcome.
+type outcome struct {
+	Shards    shardList           `json:"shards,omitempty"`
+	Partition cluster.PartitionID `json:"partition"`
+	Start     uint64              `json:"start,omitempty"`
+	Through   uint64              `json:"through,omitempty"`
+	Error     *status.Error       `json:"error,omitempty"`
+}
+
+// summary is the last frame of a response.
+type summary struct {
+	Outcomes []outcome `json:"outcomes"`
+	Next     *Cursor   `json:"next,omitempty"`
+	Count    uint64    `json:"count,omitempty"`
+}
+
+// A response is a sequence of frames: type (1 byte), payload size (4 bytes,
+// little-endian), payload.
+const (
+	// frameAlive and frameProgress are empty. One of them is sent at each
+	// heartbeatInterval: frameProgress if a page was read since the last, for this
+	// request or for one that it is queued behind.
+	frameAlive = iota + 1
+	frameProgress
+	// frameRows holds a positioned batch.
+	frameRows
+	// frameGroups holds groups: key size (uvarint), key, count (uvarint).
+	frameGroups
+	// frameSummary holds a summary in JSON.
+	frameSummary
+	// frameOverload replaces the result of a node that has no memory for it. The query
+	// then fails, because asking the other replicas would add to the overload.
+	frameOverload
+
+	frameHeaderBytes = 5
+	// maxFrameBytes leaves room for the largest record that ingest accepts.
+	maxFrameBytes = 256 << 20
+	// rowFrameBytes is the size of the rows at which a frameRows ends.
+	rowFrameBytes     = 1 << 20
+	minWriteBytes     = 64 << 10
+	heartbeatInterval = 100 * time.Millisecond
+)
+
+var errMalformedResponse = errors.New("malformed query response")
+
+func beginFrame(buffer []byte, frameType byte) []byte {
+	return append(buffer[:0], frameType, 0, 0, 0, 0)
+}
+
+func encodeRowFrame(buffer []byte, rows []record.Row) []byte {
+	return record.AppendPositionedBatch(beginFrame(buffer, frameRows), rows)
+}
+
+// frameWriter sends the frames of one response. It is safe for concurrent use.
+type frameWriter struct {
+	output      io.Writer
+	semaphore   platform.Semaphore
+	hasProgress atomic.Bool
+	// queuedCount is the workers of the request that wait for the worker budget of the
+	// node. They progress while turnCount, if it is not nil, rises.
+	queuedCount atomic.Int32
+	turnCount   atomic.Pointer[atomic.Uint64]
+	// isAlwaysProgressing makes every heartbeat a frameProgress.
+	isAlwaysProgressing atomic.Bool
+}
+
+// respond calls handle and sends heartbeats until it returns.
+func respond(ctx context.Context, output io.Writer, handle func(*frameWriter) error) error {
+	writer := &frameWriter{output: output, semaphore: platform.NewSemaphore(1)}
+	handled, stopped := make(chan struct{}), make(chan struct{})
+	// Most requests end before the first heartbeat, and then start no goroutine.
+	firstHeartbeat := time.AfterFunc(heartbeatInterval, func() {
+		defer close(stopped)
+		writer.sendHeartbeats(ctx, handled)
+	})
+	err := handle(writer)
+	if close(handled); !firstHeartbeat.Stop() {
+		<-stopped
+	}
+	if errors.Is(err, errMemoryExhausted) {
+		return writer.writeFrame(ctx, beginFrame(nil, frameOverload))
+	}
+	return err
+}
+
+// sendHeartbeats sends one heartbeat at once, and further ones until handled is closed.
+func (w *frameWriter) sendHeartbeats(ctx context.Context, handled <-chan struct{}) {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for seenTurnCount := uint64(0); ; {
+		if turnCount := w.turnCount.Load(); turnCount != nil {
+			previous := seenTurnCount
+			if seenTurnCount = turnCount.Load(); seenTurnCount != previous && w.queuedCount.Load() > 0 {
+				w.noteProgress()
+			}
+		}
+		frameType := byte(frameAlive)
+		if w.hasProgress.Swap(false) || w.isAlwaysProgressing.Load() {
+			frameType = frameProgress
+		}
+		if w.writeFrame(ctx, beginFrame(nil, frameType)) != nil {
+			return
+		}
+		select {
+		case <-handled:
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (w *frameWriter) noteProgress() {
+	if !w.hasProgress.Load() {
+		w.hasProgress.Store(true)
+	}
+}
+
+// endFrame completes the header of frame, which beginFrame started.
+func endFrame(frame []byte) []byte {
+	binary.LittleEndian.PutUint32(frame[1:], uint32(len(frame)-frameHeaderBytes))
+	return frame
+}
+
+func (w *frameWriter) writeFrame(ctx context.Context, frame []byte) error {
+	return w.writeBytes(ctx, endFrame(frame))
+}
+
+func (w *frameWriter) writeBytes(ctx context.Context, frames []byte) error {
+	if err := w.semaphore.Acquire(ctx); err != nil {
+		return err
+	}
+	defer w.semaphore.Release()
+	_, err := w.output.Write(frames)
+	return err
+}
+
+// writeResult sends all of result.
+func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) error {
+	rows := make([]record.Row, len(result.top.entries))
+	for index, entry := range result.top.entries {
+		rows[index] = *entry.row
+	}
+	// Each write wakes the receiver, so the frames of a small result share one.
+	var frame, pending []byte
+	addFrame := func() (err error) {
+		if pending = append(pending, endFrame(frame)...); len(pending) >= minWriteBytes || frame[0] == frameSummary {
+			err, pending = w.writeBytes(ctx, pending), pending[:0]
+		}
+		return err
+	}
+	for len(rows) > 0 {
+		rowCount := 0
+		for sizeBytes := 0; rowCount < len(rows) && sizeBytes < rowFrameBytes; rowCount++ {
+			sizeBytes += measureRow(&rows[rowCount])
+		}
+		frame = encodeRowFrame(frame, rows[:rowCount])
+		if err := addFrame(); err != nil {
+			return err
+		}
+		rows = rows[rowCount:]
+	}
+	// Small frames let the receiver refuse a result before it holds all of it.
+	frame = beginFrame(frame, frameGroups)
+	remainingCount := len(result.groups.counts)
+	for key, counter := range result.groups.counts {
+		frame = appendGroup(frame, key, *counter)
+		if remainingCount--; remainingCount == 0 || len(frame) >= rowFrameBytes {
+			if err := addFrame(); err != nil {
+				return err
+			}
+			frame = beginFrame(frame, frameGroups)
+		}
+	}
+	payload, err := json.Marshal(summary{Outcomes: result.outcomes, Next: result.top.next, Count: result.count})
+	if err != nil {
+		return err
+	}
+	frame = append(beginFrame(frame, frameSummary), payload...)
+	return addFrame()
+}
+
+// readFrame reads one frame. The payload reuses buffer.
+func readFrame(input io.Reader, buffer []byte) (frameType byte, payload []byte, err error) {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(input, header[:]); err != nil {
+		return 0, nil, err
+	}
+	size := int(binary.LittleEndian.Uint32(header[1:]))
+	if size > maxFrameBytes {
+		return 0, nil, fmt.Errorf("%w: frame of %d bytes", errMalformedResponse, size)
+	}
+	payload = slices.Grow(buffer[:0], size)[:size]
+	_, err = io.ReadFull(input, payload)
+	return header[0], payload, err
+}

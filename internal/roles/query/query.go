@@ -1,0 +1,221 @@
+// Package query plans, scans and merges reads of the stored records. An Engine
+// fans a query out to one copy of each partition and of each row shard; a Server
+// scans the copies of its node.
+//
+// Invariants:
+//   - Every replica masks its rows with a tombstone view that covers the
+//     sequence of the caller's view.
+//   - Each record is read exactly once, or its partition or shard is reported as missing.
+//     A result has the partitions above the frontier and the shards through the
+//     committed round of one layout (I12).
+//     A merged result is accepted or discarded whole, never in part.
+//   - No error message and no cursor holds a filter value.
+package query
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// The limits on the cost of one query. Exceeding one is status.InvalidArgument
+// if the request shows it, and status.LimitExceeded if only the data does.
+const (
+	// MaxLimit is the largest SearchRequest.Limit.
+	MaxLimit = 10_000
+	// MaxFilterCount is the largest number of filters.
+	MaxFilterCount = 64
+	// MaxValueBytes is the largest size of a filter key or value.
+	MaxValueBytes = 4096
+	// MaxRegexInstructions is the largest size of a compiled regular expression.
+	MaxRegexInstructions = 10_000
+	// MaxGroupKeyCount is the largest length of CountRequest.GroupBy.
+	MaxGroupKeyCount = 16
+	// MaxGroupCount is the largest number of groups, time buckets included, or
+	// of distinct keys.
+	MaxGroupCount = 100_000
+	// MaxResultBytes bounds the rows or group keys of one result. A search
+	// that reaches it returns a shorter page.
+	MaxResultBytes = 32 << 20
+	// MaxTraceCount is the largest number of trace IDs in one call.
+	MaxTraceCount = 1000
+	// MaxTraceSpanCount is the largest number of spans that GetTraces returns.
+	MaxTraceSpanCount = 100_000
+)
+
+// Operator is the comparison of a Filter.
+type Operator string
+
+// The operators. Each negated operator matches exactly the records that its
+// positive form does not match, those without the key included.
+const (
+	Equal          Operator = "eq"
+	NotEqual       Operator = "ne"
+	Less           Operator = "lt"
+	LessOrEqual    Operator = "le"
+	Greater        Operator = "gt"
+	GreaterOrEqual Operator = "ge"
+	Contains       Operator = "contains"
+	NotContains    Operator = "not_contains"
+	// Regex is an RE2 expression. It is not anchored.
+	Regex     Operator = "regex"
+	NotRegex  Operator = "not_regex"
+	Exists    Operator = "exists"
+	NotExists Operator = "not_exists"
+)
+
+// Key names a value of a record: a field, else a record attribute, else a
+// resource attribute, else any other value that the record displays. docs/query.md has the order.
+type Key struct {
+	Name string `json:"name"`
+	// IsLabel makes Name match each attribute key whose label form is Name; see
+	// AppendLabelName. A label is never a subject key.
+	IsLabel bool `json:"is_label,omitempty"`
+	// AttributesOnly restricts Name to the attributes of the record and its resource, so
+	// that it can reach one such as "status". The next three fields extend it again.
+	AttributesOnly bool `json:"attributes_only,omitempty"`
+	// IncludesNested adds the entries of maps, and the attributes of events, links and the scope.
+	IncludesNested bool `json:"includes_nested,omitempty"`
+	// IsLogLabel adds the entries of maps, and lets a resource attribute win over a record attribute.
+	IsLogLabel bool `json:"is_log_label,omitempty"`
+	// FallbackPath, unless empty, is the path in the flat record to read if there is no such attribute.
+	FallbackPath string `json:"fallback_path,omitempty"`
+	// ResourceOnly skips the fields and the record attributes. Such a key is
+	// never a subject key.
+	ResourceOnly bool `json:"resource_only,omitempty"`
+	// IsDerived makes Name one of the Derived constants.
+	IsDerived bool `json:"is_derived,omitempty"`
+}
+
+// Filter is one condition on a record.
+type Filter struct {
+	Key      Key      `json:"key"`
+	Operator Operator `json:"operator"`
+	// Value is the operand as text: a string, a decimal number, true or false.
+	Value string `json:"value,omitempty"`
+	// IsNumber is set if Value was given as a number. Equal then also matches a
+	// string that spells the same number.
+	IsNumber bool `json:"is_number,omitempty"`
+	// CompareText selects the semantics of label matchers: the value of the
+	// record is converted to text, an absent key is the empty string, and a
+	// subject key is an ordinary key.
+	CompareText bool `json:"compare_text,omitempty"`
+}
+
+// Query selects records.
+type Query struct {
+	Signal record.Signal
+	// StartTime is inclusive and EndTime exclusive, in Unix nanoseconds. An
+	// EndTime of 0 is unbounded.
+	StartTime, EndTime uint64
+	// Filters are ANDed.
+	Filters []Filter
+	// AllowPartial reports unreadable partitions in the result, not as an error.
+	AllowPartial bool
+}
+
+// SearchRequest asks for the first Limit rows of Query in time order.
+type SearchRequest struct {
+	Query
+	// Limit is from 1 to MaxLimit.
+	Limit       int
+	OldestFirst bool
+	// From is the SearchResult.Next of the previous page, or nil. It is inclusive.
+	From *Cursor
+}
+
+// SearchResult is one page of rows. The caller owns them.
+type SearchResult struct {
+	Coverage
+	Rows []record.Row
+	// Next is nil if no row follows.
+	Next *Cursor
+}
+
+// CountRequest asks for the number of rows of Query.
+type CountRequest struct {
+	Query
+	GroupBy []Key
+	// Step, if positive, also groups by time. Buckets start at StepOrigin, in
+	// Unix nanoseconds, plus any whole multiple of Step, negative ones included.
+	Step       time.Duration
+	StepOrigin uint64
+}
+
+// Group is the count of one combination of values and one time bucket.
+type Group struct {
+	// Values has one element for each key of GroupBy.
+	Values []Value
+	// Time is the start of the bucket in Unix nanoseconds, at least 0.
+	Time  uint64
+	Count uint64
+}
+
+// CountResult is the answer to a CountRequest.
+type CountResult struct {
+	Coverage
+	Count uint64
+	// Groups is sorted by Time, then by descending Count. It is empty without
+	// GroupBy and Step.
+	Groups []Group
+}
+
+// KeysResult lists the distinct attribute keys of the matching rows, sorted.
+type KeysResult struct {
+	Coverage
+	RecordKeys   []string
+	ResourceKeys []string
+}
+
+// Cursor is the sort key of a row. It orders all rows of a cluster totally.
+type Cursor struct {
+	Time      uint64
+	Partition cluster.PartitionID
+	Position  record.Position
+}
+
+const (
+	cursorVersion = 1
+	cursorBytes   = 1 + 8 + 4 + 8 + 4
+)
+
+func getSortKey(row *record.Row) Cursor {
+	position := row.Position
+	return Cursor{row.Time, cluster.PartitionID(position.Partition), record.Position{Offset: position.Offset, Ordinal: position.Ordinal}}
+}
+
+func (c Cursor) isLess(other Cursor) bool {
+	if c.Time != other.Time {
+		return c.Time < other.Time
+	}
+	if c.Partition != other.Partition {
+		return c.Partition < other.Partition
+	}
+	return c.Position.Compare(other.Position) < 0
+}
+
+// String returns the opaque form of c that the public API uses.
+func (c Cursor) String() string {
+	data := binary.BigEndian.AppendUint64([]byte{cursorVersion}, c.Time)
+	data = binary.BigEndian.AppendUint32(data, uint32(c.Partition))
+	data = binary.BigEndian.AppendUint64(data, c.Position.Offset)
+	data = binary.BigEndian.AppendUint32(data, c.Position.Ordinal)
+	return base64.RawURLEncoding.EncodeToString(data)
+}
+
+// ParseCursor is the inverse of Cursor.String.
+func ParseCursor(text string) (*Cursor, error) {
+	data, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(data) != cursorBytes || data[0] != cursorVersion {
+		return nil, status.Errorf(status.InvalidArgument, "cursor is not the next_cursor of a query")
+	}
+	return &Cursor{
+		Time:      binary.BigEndian.Uint64(data[1:]),
+		Partition: cluster.PartitionID(binary.BigEndian.Uint32(data[9:])),
+		Position:  record.Position{Offset: binary.BigEndian.Uint64(data[13:]), Ordinal: binary.BigEndian.Uint32(data[21:])},
+	}, nil
+}

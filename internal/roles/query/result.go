@@ -1,0 +1,242 @@
+package query
+
+import (
+	"container/heap"
+	"encoding/binary"
+	"slices"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// partialResult is the result of a task over some targets.
+type partialResult struct {
+	outcomes []outcome
+	top      topRows
+	count    uint64
+	groups   groupCounts
+}
+
+func newPartialResult(task *task) *partialResult {
+	return &partialResult{top: topRows{limit: task.Limit, oldestFirst: task.OldestFirst}}
+}
+
+// newFailedResult returns a result in which every target has failed with err.
+func newFailedResult(task *task, targets []target, err error) *partialResult {
+	result := newPartialResult(task)
+	for _, target := range targets {
+		result.outcomes = append(result.outcomes, outcome{Shards: target.Shards, Partition: target.Partition, Error: status.FromError(err)})
+	}
+	return result
+}
+
+// merge adds other, which shares no row with r.
+func (r *partialResult) merge(other *partialResult) error {
+	r.outcomes = append(r.outcomes, other.outcomes...)
+	r.count += other.count
+	if other.top.next != nil {
+		r.top.exclude(*other.top.next)
+	}
+	for _, entry := range other.top.entries {
+		r.top.add(entry)
+	}
+	return r.groups.merge(&other.groups)
+}
+
+// findFailure returns the error of the first failed outcome, or nil.
+func (r *partialResult) findFailure() error {
+	for _, outcome := range r.outcomes {
+		if outcome.Error != nil {
+			return outcome.Error
+		}
+	}
+	return nil
+}
+
+// takeFailedTargets removes the failed outcomes and returns their targets.
+func (r *partialResult) takeFailedTargets(targets []target) (failed []target) {
+	for _, outcome := range r.outcomes {
+		if len(outcome.Shards) > 0 {
+			failed = append(failed, target{Shards: outcome.Shards})
+		}
+	}
+	r.outcomes = slices.DeleteFunc(r.outcomes, func(outcome outcome) bool { return outcome.Error != nil })
+	for _, target := range targets {
+		if target.isPartition() && !slices.ContainsFunc(r.outcomes, func(outcome outcome) bool { return outcome.Partition == target.Partition }) {
+			failed = append(failed, target)
+		}
+	}
+	return failed
+}
+
+// countSources returns the number of partitions and shards in targets.
+func countSources(targets []target) (count int) {
+	for _, target := range targets {
+		if target.isPartition() {
+			count++
+		}
+		for range target.Shards.All() {
+			count++
+		}
+	}
+	return count
+}
+
+// rowOverheadBytes approximates the size of a Row without its slices' content.
+const rowOverheadBytes = 64
+
+// measureRow approximates the memory of a copy of row, in bytes.
+func measureRow(row *record.Row) int {
+	return rowOverheadBytes + len(row.Resource) + len(row.Scope) + len(row.Name) + len(row.Attributes) + len(row.Body) + len(row.Rest)
+}
+
+type topEntry struct {
+	key Cursor
+	// row is nil while only the key is known.
+	row *record.Row
+	// page holds the row, on the node that scans it.
+	page page
+}
+
+// topRows keeps the first limit entries in result order, within MaxResultBytes.
+// It holds every added entry that precedes next, and no other.
+type topRows struct {
+	limit       int
+	oldestFirst bool
+	// entries is a heap whose root is the last entry in result order.
+	entries   []topEntry
+	sizeBytes int
+	// next is the first key that was left out, or nil.
+	next *Cursor
+}
+
+func (t *topRows) precedes(first, second Cursor) bool {
+	if t.oldestFirst {
+		return first.isLess(second)
+	}
+	return second.isLess(first)
+}
+
+func (t *topRows) accepts(key Cursor) bool { return t.next == nil || t.precedes(key, *t.next) }
+
+func (t *topRows) add(entry topEntry) {
+	if !t.accepts(entry.key) {
+		return
+	}
+	if entry.row != nil {
+		t.sizeBytes += measureRow(entry.row)
+	}
+	t.entries = append(t.entries, entry)
+	heap.Fix(t, len(t.entries)-1)
+	for len(t.entries) > t.limit || (t.sizeBytes > MaxResultBytes && len(t.entries) > 1) {
+		t.exclude(t.entries[0].key)
+	}
+}
+
+// exclude leaves out key and every key after it.
+func (t *topRows) exclude(key Cursor) {
+	if !t.accepts(key) {
+		return
+	}
+	t.next = &key
+	for len(t.entries) > 0 && !t.precedes(t.entries[0].key, key) {
+		heap.Pop(t)
+	}
+}
+
+// takeRows empties t and returns its rows in result order.
+func (t *topRows) takeRows() []record.Row {
+	rows := make([]record.Row, len(t.entries))
+	for index := range slices.Backward(rows) {
+		rows[index] = *t.entries[0].row
+		heap.Pop(t)
+	}
+	return rows
+}
+
+func (t *topRows) Len() int           { return len(t.entries) }
+func (t *topRows) Less(i, j int) bool { return t.precedes(t.entries[j].key, t.entries[i].key) }
+func (t *topRows) Swap(i, j int)      { t.entries[i], t.entries[j] = t.entries[j], t.entries[i] }
+func (t *topRows) Push(entry any)     { t.entries = append(t.entries, entry.(topEntry)) }
+
+// Pop drops the last element of entries. It returns nil, which avoids an allocation.
+func (t *topRows) Pop() any {
+	last := &t.entries[len(t.entries)-1]
+	if last.row != nil {
+		t.sizeBytes -= measureRow(last.row)
+	}
+	*last = topEntry{}
+	t.entries = t.entries[:len(t.entries)-1]
+	return nil
+}
+
+// groupCounts counts rows by an encoded key, within MaxGroupCount and MaxResultBytes.
+type groupCounts struct {
+	counts   map[string]*uint64
+	keyBytes int
+}
+
+// findCounter returns the counter of key, which it creates if necessary.
+func (g *groupCounts) findCounter(key []byte) (*uint64, error) {
+	if counter := g.counts[string(key)]; counter != nil {
+		return counter, nil
+	}
+	if g.keyBytes += len(key); len(g.counts) >= MaxGroupCount || g.keyBytes > MaxResultBytes {
+		return nil, status.Errorf(status.LimitExceeded,
+			"the result has more than %d groups or %d bytes of group keys: add filters, group by fewer keys or raise step", MaxGroupCount, MaxResultBytes)
+	}
+	if g.counts == nil {
+		g.counts = map[string]*uint64{}
+	}
+	counter := new(uint64)
+	g.counts[string(key)] = counter
+	return counter, nil
+}
+
+func (g *groupCounts) add(key []byte, count uint64) error {
+	counter, err := g.findCounter(key)
+	if err == nil {
+		*counter += count
+	}
+	return err
+}
+
+// merge adds the counts of other, which must not be used afterwards.
+func (g *groupCounts) merge(other *groupCounts) error {
+	if len(g.counts) == 0 {
+		*g = *other
+		return nil
+	}
+	for key, counter := range other.counts {
+		if existing := g.counts[key]; existing != nil {
+			*existing += *counter
+		} else if err := g.add([]byte(key), *counter); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func appendGroup(buffer []byte, key string, count uint64) []byte {
+	return binary.AppendUvarint(append(binary.AppendUvarint(buffer, uint64(len(key))), key...), count)
+}
+
+// addBinary adds the outputs of appendGroup.
+func (g *groupCounts) addBinary(data []byte) error {
+	for len(data) > 0 {
+		keySize, keyStart := binary.Uvarint(data)
+		if keyStart <= 0 || keySize > uint64(len(data)-keyStart) {
+			return errMalformedResponse
+		}
+		keyEnd := keyStart + int(keySize)
+		count, countSize := binary.Uvarint(data[keyEnd:])
+		if countSize <= 0 {
+			return errMalformedResponse
+		}
+		if err := g.add(data[keyStart:keyEnd], count); err != nil {
+			return err
+		}
+		data = data[keyEnd+countSize:]
+	}
+	return nil
+}

@@ -1,0 +1,310 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/store"
+)
+
+// These bound the segments whose page lists are in memory at once. A single segment may have more pages.
+const (
+	maxPartsPerPlan    = 64
+	maxCountPlanFactor = 8
+	maxPagesPerPlan    = 1 << 20
+)
+
+// prefetchPageCount disk reads of a scan can be in flight.
+const prefetchPageCount = 32
+
+// scan runs one request on the sources of one node.
+type scan struct {
+	server  *Server
+	program *program
+	writer  *frameWriter
+	sources []source
+
+	memory reservation
+	// admission is the channel of the workerPool of which the scan holds an element, or nil.
+	admission       chan struct{}
+	busyNanoseconds atomic.Int64
+
+	// mutex guards result, resultBytes, its size in memory, and services while workers run.
+	mutex       sync.Mutex
+	result      *partialResult
+	resultBytes int
+	// services holds what the count indexes have added to a count, until countServices.
+	services store.Tally
+	// sent serves task.Distinct.
+	sent rowSet
+}
+
+// page is one page of one source.
+type page struct {
+	plannedPart
+	ref *store.PageRef
+}
+
+func (s *scan) release() {
+	s.memory.release()
+	for _, source := range s.sources {
+		source.snapshot.Release()
+	}
+}
+
+func (s *scan) run(ctx context.Context) error {
+	defer s.releaseAdmission()
+	task := s.program.task
+	var read func(context.Context, []plannedPart) error
+	switch task.Operation {
+	case operationSearch:
+		return s.search(ctx)
+	case operationCount:
+		read = s.count
+	case operationKeys:
+		read = s.collectKeys
+	case operationStream:
+		read = s.stream
+	case operationWindows:
+		return s.listWindows()
+	default:
+		return status.Errorf(status.InvalidArgument, "operation %q is unknown", task.Operation)
+	}
+	parts, err := s.splitSources()
+	if err != nil {
+		return err
+	}
+	maxPartCount := maxPartsPerPlan
+	if task.Operation == operationCount && s.program.selection.NeedsOnlyServiceName {
+		// The count index answers for a run in less time than a worker takes to start and finish a batch.
+		maxPartCount *= min(cap(s.server.workers.buffers), maxCountPlanFactor)
+	}
+	for len(parts) > 0 {
+		batchSize := limitBatchSize(parts, maxPartCount)
+		plans, err := s.planParts(ctx, parts[:batchSize])
+		parts = parts[batchSize:]
+		if err == nil {
+			err = read(ctx, plans)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if task.Operation == operationCount {
+		return s.countServices()
+	}
+	return nil
+}
+
+func (s *scan) listWindows() error {
+	for _, source := range s.sources {
+		if err := s.result.groups.add(encodeWindowKey(source.shard.Window), 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sourcePart is what one Plan covers.
+type sourcePart struct {
+	source  *source
+	traceID *[16]byte
+	// SegmentRef has no PageCount and no bounds of time if the part is a whole source.
+	store.SegmentRef
+	// slice is nil unless a search plans the segment in several steps.
+	slice *timeSlice
+}
+
+// splitSources returns disjoint parts that hold every match: one for each segment, or for a
+// lookup one for each source and trace. A search by subject can stop between the segments of shards.
+func (s *scan) splitSources() ([]sourcePart, error) {
+	var parts []sourcePart
+	task, selection := s.program.task, s.program.selection
+	for index := range s.sources {
+		source := &s.sources[index]
+		if source.offsets.Through <= source.offsets.After || (selection.EndTime != 0 && selection.StartTime >= selection.EndTime) {
+			continue
+		}
+		part := sourcePart{source: source, traceID: selection.TraceID}
+		part.Offsets, part.MaxTime = source.offsets, math.MaxUint64
+		switch {
+		case len(task.TraceIDs) > 0:
+			for index := range task.TraceIDs {
+				part.traceID = &task.TraceIDs[index]
+				parts = append(parts, part)
+			}
+		case s.program.isLookup() && (source.isPartition() || task.Operation != operationSearch || selection.TraceID != nil):
+			parts = append(parts, part)
+		default:
+			selection.Offsets = source.offsets
+			segments, err := source.snapshot.ListSegments(selection, s.program.view)
+			if err != nil {
+				return nil, fmt.Errorf("plan %v: %w", source, err)
+			}
+			for _, part.SegmentRef = range segments {
+				parts = append(parts, part)
+			}
+		}
+	}
+	return parts, nil
+}
+
+// limitBatchSize returns how many of the first parts to plan at once: from 1 to maxCount.
+func limitBatchSize(parts []sourcePart, maxCount int) int {
+	count, pageCount := 1, parts[0].PageCount
+	for ; count < min(maxCount, len(parts)); count++ {
+		if pageCount += parts[count].PageCount; pageCount > maxPagesPerPlan {
+			break
+		}
+	}
+	return count
+}
+
+// plannedPart is the Plan of a sourcePart.
+type plannedPart struct {
+	source *source
+	plan   *store.Plan
+}
+
+func (s *scan) planParts(ctx context.Context, parts []sourcePart) ([]plannedPart, error) {
+	plans := make([]plannedPart, len(parts))
+	return plans, s.runWorkers(ctx, len(parts), func() worker {
+		return worker{process: func(index int, _ *store.PageBuffer) error {
+			part, selection := &parts[index], s.program.selection
+			selection.Offsets, selection.TraceID = part.Offsets, part.traceID
+			if !part.source.isPartition() {
+				selection.PartitionOffsets = s.program.task.PartitionOffsets
+			}
+			if part.slice != nil {
+				selection.PageTimes = &part.slice.times
+			}
+			plan, err := part.source.snapshot.Plan(selection, s.program.view)
+			if err != nil {
+				return fmt.Errorf("plan %v: %w", part.source, err)
+			}
+			if part.slice != nil {
+				plan.Pages = part.slice.retainNewPages(plan.Pages)
+			}
+			plans[index] = plannedPart{part.source, plan}
+			return nil
+		}}
+	})
+}
+
+func listPages(plans []plannedPart) []page {
+	var pages []page
+	for _, part := range plans {
+		pages = slices.Grow(pages, len(part.plan.Pages))
+		for index := range part.plan.Pages {
+			pages = append(pages, page{part, &part.plan.Pages[index]})
+		}
+	}
+	return pages
+}
+
+// readMatches calls visit for each row of pages[pageIndex] that passes evaluator.
+func (s *scan) readMatches(pages []page, pageIndex int, buffer *store.PageBuffer, evaluator *evaluator, visit func(*record.Row) error) error {
+	rows, err := s.readPage(pages, pageIndex, buffer, pages[pageIndex].plan.ReadPage)
+	if err != nil {
+		return err
+	}
+	evaluator.beginPage()
+	for index := range rows {
+		if row := &rows[index]; evaluator.matchRow(row) {
+			if err := visit(row); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readPage reads pages[index], and prefetches the pages that follow.
+func (s *scan) readPage(pages []page, index int, buffer *store.PageBuffer, read func(store.PageRef, *store.PageBuffer) ([]record.Row, error)) ([]record.Row, error) {
+	first, page := index+prefetchPageCount, pages[index]
+	if index == 0 {
+		first = 1
+	}
+	for ahead := first; ahead <= index+prefetchPageCount && ahead < len(pages); ahead++ {
+		pages[ahead].plan.PrefetchPage(*pages[ahead].ref)
+	}
+	s.server.pageCount.Inc()
+	rows, err := read(*page.ref, buffer)
+	if err != nil {
+		return nil, fmt.Errorf("read %v: %w", page.source, err)
+	}
+	if page.source.isPartition() && !s.program.selection.OmitPosition {
+		for index := range rows {
+			rows[index].Position.Partition = uint32(page.source.partition)
+		}
+	}
+	return rows, nil
+}
+
+func (s *scan) collectKeys(ctx context.Context, plans []plannedPart) error {
+	pages := listPages(plans)
+	return s.runWorkers(ctx, len(pages), func() worker {
+		evaluator, collector := s.program.newEvaluator(), new(keyCollector)
+		return worker{
+			process: func(index int, buffer *store.PageBuffer) error {
+				collector.resources.beginPage()
+				return s.collectGroups(&collector.groups, func() error { return s.readMatches(pages, index, buffer, evaluator, collector.addRow) })
+			},
+			finish: func() error { return s.takeGroups(&collector.groups) },
+		}
+	})
+}
+
+// stream sends one frame for each page with matches. A worker that waits for a
+// slow receiver holds no buffer.
+func (s *scan) stream(ctx context.Context, plans []plannedPart) error {
+	pages := listPages(plans)
+	return s.runWorkers(ctx, len(pages), func() worker {
+		var (
+			evaluator = s.program.newEvaluator()
+			matches   []record.Row
+			// frames holds those of one turn, which have frameBytes.
+			frames     [][]byte
+			frameBytes int
+		)
+		return worker{
+			process: func(index int, buffer *store.PageBuffer) error {
+				matches = matches[:0]
+				err := s.readMatches(pages, index, buffer, evaluator, func(row *record.Row) error {
+					matches = append(matches, *row)
+					return nil
+				})
+				if task := s.program.task; task.Distinct {
+					matches = s.sent.retainNew(matches, task.Columns)
+				}
+				if err == nil && len(matches) > 0 {
+					frames = slices.Grow(frames, 1)[:len(frames)+1]
+					frame := &frames[len(frames)-1]
+					*frame = encodeRowFrame(*frame, matches)
+					frameBytes += cap(*frame)
+				}
+				return err
+			},
+			isFull: func() bool { return frameBytes >= rowFrameBytes/4 },
+			endTurn: func(ctx context.Context) error {
+				for _, frame := range frames {
+					if err := s.writer.writeFrame(ctx, frame); err != nil {
+						return err
+					}
+				}
+				// Each frame could otherwise keep the memory of a large record.
+				if frameBytes > rowFrameBytes {
+					frames = nil
+				}
+				frames, frameBytes = frames[:0], 0
+				return nil
+			},
+		}
+	})
+}

@@ -1,0 +1,150 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+const (
+	flushConcurrency = 512
+	// outageTimeout is how long FlushPartitions and ScanOffsets wait for a
+	// partition or a shard that delivers nothing.
+	outageTimeout = 10 * time.Minute
+	maxRetryDelay = 2 * time.Second
+)
+
+// ScanRequest asks for all rows of Query, in no particular order.
+type ScanRequest struct {
+	Query
+	// Columns is the set of fields that the caller reads; 0 means all. Time and
+	// Position are always set. Other fields may be set, Attributes only in part.
+	Columns segment.Columns
+	// Distinct lets the scan omit a row if it delivers another with the same
+	// Resource, Scope, Name, Kind, Attributes, bucket bounds and quantiles, as far as Columns has them.
+	Distinct bool
+	// MaxRowCount, unless 0, is the number of rows above which the scan fails
+	// with status.LimitExceeded.
+	MaxRowCount int
+}
+
+// Scan streams every matching row to visit exactly once. visit owns the rows, is
+// called by one goroutine at a time, and ends the scan by returning an error.
+// With AllowPartial, some rows of a missing partition or shard may have been visited.
+func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request ScanRequest, visit func([]record.Row) error) (Coverage, error) {
+	task, err := newTask(operationStream, view, request.Query)
+	if err != nil {
+		return Coverage{}, err
+	}
+	task.Columns, task.Distinct = request.Columns, request.Distinct
+	var (
+		visitLock = platform.NewSemaphore(1)
+		rowCount  int
+		visitErr  error
+	)
+	visitSerially := func(rows []record.Row) error {
+		visitLock.AcquireUninterruptibly()
+		defer visitLock.Release()
+		if rowCount += len(rows); visitErr == nil && request.MaxRowCount > 0 && rowCount > request.MaxRowCount {
+			visitErr = status.Errorf(status.LimitExceeded, "the query matches more than %d records: narrow the time range or add filters", request.MaxRowCount)
+		}
+		if visitErr == nil {
+			visitErr = visit(rows)
+		}
+		return visitErr
+	}
+	return e.coordinate(ctx, task, request.AllowPartial, func(ctx context.Context, pinned *layout.Layout, partitions []target) ([]outcome, error) {
+		return (&rowStream{engine: e, visit: visitSerially}).run(ctx, task, pinned, partitions)
+	})
+}
+
+// OutageFunc receives the cause of each failed attempt to read source, such as "partition 7",
+// and nil once that answers again. It is called concurrently.
+type OutageFunc func(source string, cause error)
+
+// FlushPartitions returns, for each partition in the order of IDs, a readable
+// offset that no record acknowledged before the call exceeds. It retries for up
+// to outageTimeout.
+func (e *Engine) FlushPartitions(ctx context.Context, reportOutage OutageFunc) ([]uint64, error) {
+	offsets := make([]uint64, len(e.cluster.Map().Partitions))
+	if len(offsets) == 0 {
+		return nil, errNoPartitions
+	}
+	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(flushConcurrency)
+	for index := range offsets {
+		id := cluster.PartitionID(index)
+		flush := func(ctx context.Context, leader cluster.NodeID) error {
+			response, err := partition.FlushMethod.Call(ctx, e.transport, transport.To(leader), &partition.FlushRequest{Partition: id})
+			if err == nil {
+				offsets[index] = response.Offset
+			}
+			return err
+		}
+		group.Go(func() error {
+			attemptTimeout := sourceTimeout
+			for delay := retryDelay; ; delay = min(2*delay, maxRetryDelay) {
+				// CallLeader retries until its context ends, and would report nothing meanwhile.
+				attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+				err := e.router.CallLeader(attemptContext, id, flush)
+				cancel()
+				attemptTimeout = min(2*attemptTimeout, Timeout)
+				if reportOutage(target{Partition: id}.String(), err); err == nil {
+					return nil
+				}
+				if platform.Sleep(ctx, platform.AddJitter(delay)) != nil {
+					return fmt.Errorf("flush partition %d: %w", id, err)
+				}
+			}
+		})
+	}
+	return offsets, group.Wait()
+}
+
+// OffsetScanRequest asks for the rows of Query in a fixed range of offsets.
+type OffsetScanRequest struct {
+	Query
+	// Offsets is a result of FlushPartitions. It is inclusive.
+	Offsets []uint64
+	// MinRound is a committed round whose rows must be read from the shards, with their Owners.
+	MinRound layout.Round
+}
+
+// ScanOffsets streams every row of request to visit exactly once. It has no timeout, continues
+// on another copy when one fails, and follows rows that a round moves. visit owns the rows and
+// is called concurrently. The rows are masked by view, and not necessarily by later erasures.
+func (e *Engine) ScanOffsets(ctx context.Context, view *tombstone.View, request OffsetScanRequest, reportOutage OutageFunc, visit func([]record.Row) error) error {
+	task, err := newTask(operationStream, view, request.Query)
+	waitContext, cancel := context.WithTimeout(ctx, outageTimeout)
+	defer cancel()
+	pinned := e.layouts.Layout()
+	for err == nil && pinned.Committed < request.MinRound {
+		pinned, err = e.layouts.WaitForLayout(waitContext, pinned.Version+1)
+	}
+	if err != nil {
+		return err
+	}
+	var partitions []target
+	for index, offset := range request.Offsets {
+		if offset > 0 {
+			partitions = append(partitions, target{Partition: cluster.PartitionID(index), MinThrough: offset, Through: offset})
+		}
+	}
+	stream := &rowStream{engine: e, visit: visit, reportOutage: reportOutage, largeSlots: platform.NewSemaphore(maxLargeTargetCount)}
+	_, err = stream.run(ctx, task, pinned, partitions)
+	return err
+}

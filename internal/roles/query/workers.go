@@ -1,0 +1,200 @@
+package query
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torvik/tombline/internal/stores/store"
+)
+
+const (
+	// A worker yields its buffer and the CPU after a turn. Shorter turns would leave it
+	// almost nothing of a core that it shares with a merge.
+	scanTurnDuration   = 2 * time.Millisecond
+	lookupTurnDuration = 10 * time.Millisecond
+	// maxTurnItemCount ends a turn under a clock that stands still.
+	maxTurnItemCount = 256
+	// A scan is long once its turns add up to longScanDuration for each worker of the
+	// node. Few scans of each kind run at a time, oldest first, so that an overload
+	// delays the newest ones instead of making all of them miss the timeout.
+	longScanDuration  = 200 * time.Millisecond
+	maxShortScanCount = 4
+	maxLongScanCount  = 2
+)
+
+// workerPool is the worker budget of a node. The waiters of each channel are served in order.
+type workerPool struct {
+	// A page is decoded only with an element of buffers.
+	buffers chan *store.PageBuffer
+	// Any worker but that of a lookup first takes an element of scanTurns, so a
+	// lookup waits for at most one turn of the others.
+	scanTurns             chan struct{}
+	shortScans, longScans chan struct{}
+	// turnCount rises whenever a worker returns an element of buffers.
+	turnCount atomic.Uint64
+}
+
+func newWorkerPool(workerCount int) *workerPool {
+	newTokens := func(count int) chan struct{} {
+		tokens := make(chan struct{}, count)
+		for range count {
+			tokens <- struct{}{}
+		}
+		return tokens
+	}
+	pool := &workerPool{
+		buffers: make(chan *store.PageBuffer, workerCount), scanTurns: newTokens(workerCount),
+		shortScans: newTokens(maxShortScanCount), longScans: newTokens(maxLongScanCount),
+	}
+	for range workerCount {
+		pool.buffers <- new(store.PageBuffer)
+	}
+	return pool
+}
+
+// receiveQueued takes an element of source. Meanwhile the progress of other scans counts as that of s.
+func receiveQueued[Element any](ctx context.Context, s *scan, source <-chan Element) (element Element, _ error) {
+	s.writer.queuedCount.Add(1)
+	defer s.writer.queuedCount.Add(-1)
+	select {
+	case element = <-source:
+		return element, nil
+	case <-ctx.Done():
+		return element, ctx.Err()
+	}
+}
+
+// chooseAdmission returns the channel of which s needs an element to run, or nil. A
+// stream needs none, because it can wait for its receiver.
+func (s *scan) chooseAdmission() chan struct{} {
+	switch pool := s.server.workers; {
+	case s.program.isLookup() || s.program.task.Operation == operationStream:
+		return nil
+	case time.Duration(s.busyNanoseconds.Load()) < longScanDuration*time.Duration(cap(pool.buffers)):
+		return pool.shortScans
+	default:
+		return pool.longScans
+	}
+}
+
+func (s *scan) updateAdmission(ctx context.Context) error {
+	required := s.chooseAdmission()
+	if required == s.admission {
+		return nil
+	}
+	s.releaseAdmission()
+	_, err := receiveQueued(ctx, s, required)
+	if err == nil {
+		s.admission = required
+	}
+	return err
+}
+
+func (s *scan) releaseAdmission() {
+	if s.admission != nil {
+		s.admission <- struct{}{}
+		s.admission = nil
+	}
+}
+
+// worker is the state of one goroutine of runWorkers.
+type worker struct {
+	// process handles one item while the worker holds buffer.
+	process func(index int, buffer *store.PageBuffer) error
+	// isNeeded, if not nil, reports false once no item from index on is needed.
+	isNeeded func(index int) bool
+	// isFull, if not nil, reports true when the turn must end.
+	isFull func() bool
+	// endTurn, if not nil, runs after each turn, when the worker has returned its buffer. It may block.
+	endTurn func(ctx context.Context) error
+	// finish, if not nil, runs last, with scan.mutex held.
+	finish func() error
+}
+
+// itemQueue hands out the items of runWorkers.
+type itemQueue struct {
+	nextIndex atomic.Int64
+	count     int64
+}
+
+func (q *itemQueue) isEmpty() bool { return q.nextIndex.Load() >= q.count }
+
+// runWorkers processes the items from 0 to itemCount, in about that order,
+// within the worker budget of the node.
+func (s *scan) runWorkers(ctx context.Context, itemCount int, newWorker func() worker) error {
+	items := &itemQueue{count: int64(itemCount)}
+	// The workers end early when the scan becomes long.
+	for !items.isEmpty() {
+		err := s.updateAdmission(ctx)
+		if workerCount := min(cap(s.server.workers.buffers), itemCount); err == nil && workerCount == 1 {
+			err = s.runWorker(ctx, items, newWorker())
+		} else if err == nil {
+			group, ctx := errgroup.WithContext(ctx)
+			for range workerCount {
+				group.Go(func() error { return s.runWorker(ctx, items, newWorker()) })
+			}
+			err = group.Wait()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *scan) runWorker(ctx context.Context, items *itemQueue, worker worker) error {
+	for yielded := time.Now(); !items.isEmpty() && s.chooseAdmission() == s.admission; {
+		if time.Since(yielded) >= scanTurnDuration {
+			runtime.Gosched()
+			yielded = time.Now()
+		}
+		err := s.runTurn(ctx, items, worker)
+		if err == nil && worker.endTurn != nil {
+			err = worker.endTurn(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if worker.finish == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return worker.finish()
+}
+
+func (s *scan) runTurn(ctx context.Context, items *itemQueue, worker worker) error {
+	pool, maxDuration, maxItemCount := s.server.workers, lookupTurnDuration, maxTurnItemCount
+	if !s.program.isLookup() {
+		if _, err := receiveQueued(ctx, s, pool.scanTurns); err != nil {
+			return err
+		}
+		defer func() { pool.scanTurns <- struct{}{} }()
+		maxDuration = scanTurnDuration
+	}
+	buffer, err := receiveQueued(ctx, s, pool.buffers)
+	if err != nil {
+		return err
+	}
+	started := time.Now()
+	for err = ctx.Err(); err == nil && maxItemCount > 0 && time.Since(started) < maxDuration; maxItemCount-- {
+		index := items.nextIndex.Add(1) - 1
+		if index >= items.count || worker.isNeeded != nil && !worker.isNeeded(int(index)) {
+			items.nextIndex.Store(items.count)
+			break
+		}
+		if err = worker.process(int(index), buffer); worker.isFull != nil && worker.isFull() {
+			break
+		}
+	}
+	s.busyNanoseconds.Add(int64(time.Since(started)))
+	pool.buffers <- buffer
+	pool.turnCount.Add(1)
+	s.writer.noteProgress()
+	return err
+}

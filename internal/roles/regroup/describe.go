@@ -1,0 +1,150 @@
+package regroup
+
+import (
+	"context"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/stores/store"
+)
+
+const (
+	// A source reads maxCoreWeight for each of at most two cores in a round. Its slices
+	// take about 1.5 times that, and a join or a builder no more.
+	maxCoreWeight = 192 << 20
+	// On a node with little memory it reads this share of the Go memory limit.
+	weightMemoryDivisor = 12
+	// A segment above 1/partsPerRound of the limit is divided.
+	partsPerRound = 4
+	// maxDescribedPartCount bounds the segments of one partition in a round.
+	maxDescribedPartCount = 512
+	catchUpTimeout        = 2 * time.Second
+	// No stamp is held while a source waits lookaheadTimeout for the segments of a flush.
+	lookaheadTimeout = 20 * time.Second
+	// A lookahead is complete unless it is longer than maxLookaheadRoundCount rounds of its
+	// source, or storage lags. It then ends lookaheadMargin after the newest arrival of the round.
+	maxLookaheadRoundCount = 8
+	lookaheadMargin        = 2 * time.Minute
+	// The arrivals of one partition go back by less than maxClockSkew when its leader changes.
+	maxClockSkew = 10 * time.Second
+)
+
+func getMaxWeight() int64 {
+	return min(maxCoreWeight*int64(min(platform.GetCoreCount(), 2)), debug.SetMemoryLimit(-1)/weightMemoryDivisor)
+}
+
+// openReplica returns a snapshot of a storage replica. It waits for request.MinThrough until deadline.
+func (h *Host) openReplica(ctx context.Context, request replicaRequest, deadline time.Time) (snapshot *store.Snapshot, isCurrent bool, err error) {
+	for {
+		if snapshot, isCurrent, err = h.Replicas.OpenStorage(ctx, request.Partition, request.MinThrough); err != nil {
+			return nil, false, err
+		}
+		err = h.Replicas.CheckFrontier(snapshot, request.Partition, request.Frontier)
+		if err == nil && (snapshot.Through() >= request.MinThrough || !time.Now().Before(deadline) || ctx.Err() != nil) {
+			return snapshot, isCurrent, nil
+		}
+		if snapshot.Release(); err != nil {
+			return nil, false, err
+		}
+	}
+}
+
+// orderParts sets the Order of each of listed. The cluster clock stops while the controllers are
+// down and the collectors extrapolate it, so their arrivals go back by the length of that outage.
+// Moving the earlier ones back by as much keeps the order among partitions.
+func orderParts(listed []store.Part, now time.Duration) []part {
+	parts, next, shift := make([]part, len(listed)), now, time.Duration(0)
+	for index, current := range slices.Backward(listed) {
+		if lead := current.Arrival - shift - next; lead > maxClockSkew {
+			shift += lead
+		} else if lead < -shift/2 {
+			// Only the later arrivals were too high.
+			shift = max(current.Arrival-next, 0)
+		}
+		next = max(min(next, current.Arrival-shift), 0)
+		current.Arrival = min(current.Arrival, now)
+		parts[index] = part{Part: current, Order: next}
+	}
+	return parts
+}
+
+func (h *Host) getUptime() time.Duration { return time.Duration(h.Clock.Now().UnixNano()) }
+
+func (h *Host) describeReplicas(ctx context.Context, _ cluster.NodeID, request *describeRequest) (*description, error) {
+	response, deadline := &description{MaxWeight: h.maxWeight / request.LimitDivisor, IsDiskLow: h.IsDiskLow()}, time.Now().Add(catchUpTimeout)
+	for _, replica := range request.Replicas {
+		// The driver reports a partition without a readable replica.
+		if described, err := h.describeReplica(ctx, replica, response.MaxWeight, deadline); err == nil {
+			response.Replicas = append(response.Replicas, described)
+		}
+	}
+	return response, nil
+}
+
+func (h *Host) describeReplica(ctx context.Context, request replicaRequest, maxWeight int64, deadline time.Time) (replicaDescription, error) {
+	snapshot, isCurrent, err := h.openReplica(ctx, request, deadline)
+	if err != nil {
+		return replicaDescription{}, err
+	}
+	defer snapshot.Release()
+	start := max(request.Frontier, snapshot.Start())
+	described := replicaDescription{Partition: request.Partition, Offsets: store.Range{After: start, Through: max(start, snapshot.Through())}, IsCurrent: isCurrent}
+	intactThrough, weight, wasFull := start, int64(0), false
+	for _, whole := range orderParts(snapshot.ListParts(start), h.getUptime()) {
+		// The planner needs the arrival of the segment after the one that exceeds the limit.
+		if intactThrough = whole.Offsets.Through; wasFull || len(described.Parts) >= maxDescribedPartCount {
+			continue
+		}
+		pieces := []store.Part{whole.Part}
+		if wasFull = weight > maxWeight; !wasFull && whole.getWeight() > maxWeight/partsPerRound {
+			if pieces, err = snapshot.DividePart(whole.Part, int(whole.getWeight()*partsPerRound/maxWeight)+1); err != nil {
+				return replicaDescription{}, err
+			}
+		}
+		for _, piece := range pieces {
+			added := part{Part: piece, Order: whole.Order}
+			described.Parts, weight = append(described.Parts, added), weight+added.getWeight()
+		}
+	}
+	described.IsCorrupt = intactThrough < described.Offsets.Through
+	return described, nil
+}
+
+// findLookahead returns the offset through which the source of a partition sends link rows.
+func (h *Host) findLookahead(ctx context.Context, _ cluster.NodeID, request *lookaheadRequest) (*uint64, error) {
+	snapshot, _, err := h.openReplica(ctx, request.replicaRequest, time.Now().Add(lookaheadTimeout))
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Release()
+	parts, intactThrough := orderParts(snapshot.ListParts(request.Frontier), h.getUptime()), max(snapshot.Start(), min(request.Frontier, snapshot.Through()))
+	if len(parts) > 0 {
+		intactThrough = parts[len(parts)-1].Offsets.Through
+	}
+	through, isFound := selectLookahead(parts, intactThrough, request)
+	if !isFound {
+		return nil, status.Errorf(status.Unavailable, "the storage replica of partition %d is intact through offset %d, expected at least %d", request.Partition, intactThrough, request.MinThrough)
+	}
+	return &through, nil
+}
+
+// selectLookahead is findLookahead for a replica that has parts and ends at through.
+func selectLookahead(parts []part, through uint64, request *lookaheadRequest) (lookahead uint64, isFound bool) {
+	isComplete := through >= request.MinThrough
+	last := slices.IndexFunc(parts, func(p part) bool { return p.Order > request.NewestOrder+lookaheadMargin })
+	if last < 0 {
+		return through, isComplete
+	}
+	var remainingWeight int64
+	for _, later := range parts[last+1:] {
+		remainingWeight += later.getWeight()
+	}
+	if isComplete && remainingWeight <= maxLookaheadRoundCount*maxCoreWeight {
+		return through, true
+	}
+	return parts[last].Offsets.Through, true
+}

@@ -1,0 +1,253 @@
+package regroup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/replication/clusterclock"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/catalog"
+)
+
+const (
+	minRetryDelay = 250 * time.Millisecond
+	maxRetryDelay = 8 * time.Second
+	// A round that holds erasures back for longer than targetRoundDuration halves the size
+	// of the next, down to 1/maxSlowDivisor. One that is too large goes down to 1/maxLimitDivisor.
+	targetRoundDuration = 15 * time.Second
+	maxSlowDivisor      = 8
+	maxLimitDivisor     = 1 << 10
+	// A node is avoided after minSuspectCount failures without a commit that it has held,
+	// for minSuspectPeriod. Each further failure doubles that, at most maxDoublingCount times.
+	minSuspectCount  = 2
+	minSuspectPeriod = 2 * time.Minute
+	maxDoublingCount = 5
+)
+
+// Registry is the state of the control leader, as controller.Service describes it.
+type Registry interface {
+	Map() *cluster.Map
+	Layout() *layout.Layout
+	RegisterRound(ctx context.Context, registration catalog.Registration) (*layout.Layout, error)
+	CommitRound(ctx context.Context, commit *catalog.Commit) (*layout.Layout, error)
+	CloseWindow(ctx context.Context) (*layout.Layout, error)
+	NoteRegrouped(uptime time.Duration)
+}
+
+// DriverConfig is what a Driver needs.
+type DriverConfig struct {
+	Transport *transport.Transport
+	Registry  Registry
+	Clock     *clusterclock.Clock
+	// FlushPartition returns an offset that covers every acknowledged record of partition, and that segments reach.
+	FlushPartition func(ctx context.Context, partition cluster.PartitionID) (uint64, error)
+	// A round starts each Interval, or never if that is 0, and takes the rows that are older than Delay.
+	Interval, Delay     time.Duration
+	Window, LinkHorizon time.Duration
+}
+
+// Driver runs the rounds while its node leads the control group. It moves no rows.
+type Driver struct {
+	DriverConfig
+	logger        *slog.Logger
+	rounds        *prometheus.CounterVec
+	rows          prometheus.Counter
+	roundDuration prometheus.Histogram
+
+	mutex sync.Mutex
+	// compaction, unless nil, is the last request that is not finished.
+	compaction *compaction
+	requested  platform.Notifier
+	// The sources keep the lastRoundBytes for layout.GracePeriod after lastCommitTime.
+	lastRoundBytes int64
+	lastCommitTime time.Time
+}
+
+// term is the state of a Driver for one leadership.
+type term struct {
+	*Driver
+	limitDivisor int64
+	suspects     map[cluster.NodeID]suspicion
+	// regroupedThrough holds for each partition an uptime before which all its rows are committed.
+	regroupedThrough []time.Duration
+	// notedUptime is the last argument of Registry.NoteRegrouped.
+	notedUptime time.Duration
+}
+
+type suspicion struct {
+	failureCount int
+	lastFailure  time.Time
+}
+
+// NewDriver returns a Driver whose Run is not called yet.
+func NewDriver(env platform.Env, config DriverConfig) *Driver {
+	factory := promauto.With(env.Metrics)
+	return &Driver{
+		DriverConfig: config, logger: env.Logger,
+		rounds: factory.NewCounterVec(prometheus.CounterOpts{Name: "tombline_regroup_rounds_total", Help: "Rounds that this node has driven."}, []string{"outcome"}),
+		rows:   factory.NewCounter(prometheus.CounterOpts{Name: "tombline_regroup_rows_total", Help: "Rows of the rounds that this node has committed."}),
+		roundDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "tombline_regroup_round_seconds", Help: "Time from the registration of a round to its commit.", Buckets: prometheus.ExponentialBuckets(0.125, 2, 10),
+		}),
+	}
+}
+
+func (d *Driver) startTerm() *term {
+	return &term{Driver: d, limitDivisor: 1, suspects: map[cluster.NodeID]suspicion{}}
+}
+
+// Run drives rounds until ctx, that of a leadership, ends.
+func (d *Driver) Run(ctx context.Context) {
+	if d.Interval == 0 {
+		return
+	}
+	t := d.startTerm()
+	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+		requested, startedAt := d.requested.Changed(), time.Now()
+		hasBacklog, err := t.runStep(ctx)
+		delay := d.Interval - time.Since(startedAt)
+		switch {
+		case err != nil && ctx.Err() == nil:
+			// One line for each run of failures, once it is more than a passing race.
+			if retryDelay < maxRetryDelay && 2*retryDelay >= maxRetryDelay {
+				d.logger.Warn("rounds of regrouping fail", "error", err)
+			}
+			delay, retryDelay = min(retryDelay, max(d.Interval, time.Second)), min(2*retryDelay, maxRetryDelay)
+		case hasBacklog:
+			delay, retryDelay = 0, minRetryDelay
+		default:
+			retryDelay = minRetryDelay
+		}
+		timer := time.NewTimer(delay)
+		select {
+		case <-timer.C:
+		case <-requested:
+		case <-ctx.Done():
+		}
+		timer.Stop()
+	}
+}
+
+// runStep runs at most one round, and reports whether the next is due at once.
+func (t *term) runStep(ctx context.Context) (hasBacklog bool, err error) {
+	defer func() {
+		if err != nil && ctx.Err() == nil {
+			t.noteFailure(err)
+		}
+	}()
+	request, current := t.getCompaction(), t.Registry.Layout()
+	input := &planInput{limitDivisor: t.limitDivisor, suspects: t.listSuspects(), dueOrder: t.Clock.GetUptime() - t.Delay, maxSpan: t.Window}
+	if request != nil {
+		input.targets = request.targets
+	}
+	t.describePartitions(ctx, current, input)
+	next, err := planRound(input)
+	if err != nil {
+		return false, err
+	}
+	if next.partCount > 0 {
+		err = t.runRound(ctx, current, next, input.suspects)
+	} else {
+		err = t.runIdleStep(ctx, current, next)
+	}
+	if err == nil && request != nil {
+		err = t.finishCompaction(ctx, request, next)
+	}
+	return next.hasBacklog, err
+}
+
+// runIdleStep closes a large window once no row is waiting, and lets links expire while no round does.
+func (t *term) runIdleStep(ctx context.Context, current *layout.Layout, idle *plan) error {
+	now, open := t.Clock.GetUptime(), current.FindOpenWindow()
+	hasRows := slices.ContainsFunc(idle.replicas, func(replica *replicaDescription) bool { return len(replica.Parts) > 0 })
+	if open != nil && !open.IsSmall() && !hasRows && now-open.NewestArrival > layout.IdleDelay {
+		if _, err := t.Registry.CloseWindow(ctx); err != nil {
+			return err
+		}
+	}
+	if !slices.ContainsFunc(current.Windows, func(w *layout.Window) bool {
+		return w.IsClosed && !w.IsEmpty() && !w.HasExpiredLinks && w.NewestArrival+t.LinkHorizon < now
+	}) {
+		return nil
+	}
+	flushed, err := t.flushPartitions(ctx, len(idle.ranges))
+	if err == nil {
+		t.noteRegrouped(idle, flushed, now)
+	}
+	return err
+}
+
+// noteRegrouped follows the commit of committed. flushed is the result of a flush after the uptime flushedAt.
+func (t *term) noteRegrouped(committed *plan, flushed []uint64, flushedAt time.Duration) {
+	for len(t.regroupedThrough) < len(flushed) {
+		// The partition did not exist at the last note.
+		t.regroupedThrough = append(t.regroupedThrough, t.notedUptime)
+	}
+	for partition, offset := range flushed {
+		uptime := committed.orders[partition]
+		if committed.reaches(partition, offset) {
+			uptime = flushedAt
+		}
+		t.regroupedThrough[partition] = max(t.regroupedThrough[partition], uptime)
+	}
+	t.notedUptime = slices.Min(t.regroupedThrough)
+	t.Registry.NoteRegrouped(t.notedUptime)
+}
+
+// reaches reports whether partition has no row through offset left after p.
+func (p *plan) reaches(partition int, offset uint64) bool {
+	return max(p.ranges[partition].Offsets.Through, p.replicas[partition].Offsets.After) >= offset
+}
+
+func (t *term) noteFailure(err error) {
+	t.rounds.WithLabelValues("failed").Inc()
+	t.logger.Debug("a round of regrouping has failed", "error", err)
+	switch cause, _ := errors.AsType[*failure](err); {
+	case cause == nil:
+	case cause.IsTooLarge:
+		t.limitDivisor = min(4*t.limitDivisor, maxLimitDivisor)
+	case cause.Suspect != 0:
+		t.suspects[cause.Suspect] = suspicion{t.suspects[cause.Suspect].failureCount + 1, time.Now()}
+	}
+}
+
+// adjustLimit follows a round that took duration.
+func (t *term) adjustLimit(duration time.Duration, isNearLimit bool) {
+	if duration > targetRoundDuration && t.limitDivisor < maxSlowDivisor {
+		t.limitDivisor *= 2
+	} else if duration < targetRoundDuration/2 && !isNearLimit {
+		t.limitDivisor = max(t.limitDivisor/2, 1)
+	}
+}
+
+// listSuspects returns the nodes that have made recent attempts fail, the most frequent first.
+func (t *term) listSuspects() []cluster.NodeID {
+	nodes := slices.SortedFunc(maps.Keys(t.suspects), func(first, second cluster.NodeID) int {
+		return cmp.Or(t.suspects[second].failureCount-t.suspects[first].failureCount, cmp.Compare(first, second))
+	})
+	return slices.DeleteFunc(nodes, func(node cluster.NodeID) bool {
+		excess := t.suspects[node].failureCount - minSuspectCount
+		return excess < 0 || time.Since(t.suspects[node].lastFailure) > minSuspectPeriod<<min(excess, maxDoublingCount)
+	})
+}
+
+// clearSuspects forgets the failures of the holders of window, which has got a round.
+func (t *term) clearSuspects(window *layout.Window) {
+	for _, placement := range window.AllShards() {
+		for _, holder := range placement.Holders {
+			delete(t.suspects, holder)
+		}
+	}
+}

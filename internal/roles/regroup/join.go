@@ -1,0 +1,175 @@
+package regroup
+
+import (
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/segment"
+)
+
+const (
+	digestBytes = len(record.TraceDigest{})
+	// A link run is written in parts of linkPartRowCount sorted rows, which fit the CPU cache.
+	linkPartRowCount = 1 << 13
+)
+
+// join finds the owners of the traces of one link shard.
+type join struct {
+	// mutex guards table while the sources send. It is not held during I/O.
+	mutex sync.Mutex
+	table *traceTable
+	// inputs has an element for each source.
+	inputs []joinInput
+	// isJoined is closed once table is final.
+	isJoined chan struct{}
+}
+
+type joinInput struct {
+	// traceIndexes holds the index in the table for each digest of a tracesMessage.
+	traceIndexes []uint32
+	linkCount    int64
+	decoder      record.OwnerCodec
+	owners       []record.Owner
+}
+
+func newJoin(sourceCount int) *join {
+	return &join{table: newTraceTable(), inputs: make([]joinInput, sourceCount), isJoined: make(chan struct{})}
+}
+
+// addMessage applies a message of input. A link row of the lookahead adds no trace.
+func (j *join) addMessage(input *joinInput, message []byte, isLookahead bool) error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	var digests [probeBatchSize]record.TraceDigest
+	var arrivals, ownerEnds [probeBatchSize + 1]uint32
+	hasLinks, d := message[0] == linksMessage, codec.Decoder{Data: message[1:]}
+	for len(d.Data) >= digestBytes {
+		count := 0
+		for input.owners = input.owners[:0]; count < probeBatchSize && len(d.Data) >= digestBytes; count++ {
+			if digests[count], d.Data = record.TraceDigest(d.Data), d.Data[digestBytes:]; hasLinks {
+				arrivals[count], input.owners = uint32(d.ReadUvarint()), input.decoder.ReadOwners(input.owners, &d)
+				ownerEnds[count+1], input.linkCount = uint32(len(input.owners)), input.linkCount+1
+			}
+		}
+		j.table.prefetch(digests[:count])
+		for index := range count {
+			var trace *traceState
+			if isLookahead {
+				trace = j.table.findTrace(&digests[index])
+			} else if traceIndex := j.table.addTrace(&digests[index]); hasLinks {
+				trace = &j.table.traces[traceIndex]
+			} else {
+				input.traceIndexes = append(input.traceIndexes, traceIndex)
+			}
+			if trace != nil {
+				j.table.addLink(trace, input.owners[ownerEnds[index]:ownerEnds[index+1]], arrivals[index])
+			}
+		}
+	}
+	if d.Failed || len(d.Data) > 0 {
+		return errInvalidMessage
+	}
+	return nil
+}
+
+func (j *join) readSection(input *joinInput, stream io.Reader, isLookahead bool) (err error) {
+	for message := []byte(nil); err == nil; err = j.addMessage(input, message, isLookahead) {
+		if message, err = codec.ReadMessage(stream, message); err != nil || len(message) == 0 {
+			break
+		}
+	}
+	return err
+}
+
+// receiveTraces reads the lookahead after all traces of the round, so that its length costs no memory.
+func (a *attempt) receiveTraces(linkShard uint32, j *join) (err error) {
+	streams := make([]peerStream, len(a.Sources))
+	for index, node := range a.Sources {
+		if streams[index], err = a.openStream(tracesMethod, node, linkShard); err != nil {
+			return err
+		}
+		defer streams[index].Close()
+	}
+	if err := a.forEachIndex(len(streams), func(index int) error { return j.readSection(&j.inputs[index], streams[index], false) }); err != nil {
+		return err
+	}
+	return a.forEachIndex(len(streams), func(index int) error {
+		input := &j.inputs[index]
+		if err := j.readSection(input, streams[index], true); err != nil {
+			return err
+		}
+		a.updateResult(func(r *result) {
+			r.Received.add(counts{TraceCount: int64(len(input.traceIndexes)), LinkCount: input.linkCount})
+		})
+		return streams[index].readEnd()
+	})
+}
+
+func (a *attempt) runJoin(linkShard uint32, j *join) error {
+	if err := a.receiveTraces(linkShard, j); err != nil {
+		return err
+	}
+	pacer := a.startPacer()
+	digests := j.table.listDigests(pacer.yieldIfDue)
+	pacer.stop()
+	if err := a.addHistory(j.table, digests); err != nil {
+		return err
+	}
+	close(j.isJoined)
+	rows := make([]record.Row, probeBatchSize)
+	return a.buildRun(layout.LinkShard, linkShard, func(builder *segment.Builder) (isComplete bool, err error) {
+		count := min(len(digests), linkPartRowCount)
+		for batch := range slices.Chunk(digests[:count], probeBatchSize) {
+			j.table.prefetch(batch)
+			for index := range batch {
+				j.table.fillLinkRow(&rows[index], j.table.findTrace(&batch[index]), a.Round, a.OldestArrival)
+			}
+			builder.Add(rows[:len(batch)])
+			for index := 0; index < len(batch) && len(j.table.displaced) > 0; index++ {
+				if j.table.displaced[batch[index]] != nil {
+					builder.Add(j.table.appendDisplacedRows(nil, rows[index]))
+				}
+			}
+		}
+		digests = digests[count:]
+		builder.Pace()
+		return len(digests) == 0, nil
+	})
+}
+
+// sendOwners writes one message with the subjects of each trace that source to has sent.
+func (a *attempt) sendOwners(to cluster.NodeID, linkShard uint32, w io.Writer) error {
+	j := a.joins[linkShard]
+	if err := a.waitFor(j.isJoined); err != nil {
+		return err
+	}
+	pacer := a.startPacer()
+	message := j.encodeOwners(&j.inputs[slices.Index(a.Sources, to)], pacer.yieldIfDue)
+	pacer.stop()
+	return codec.WriteMessage(w, message)
+}
+
+func (j *join) encodeOwners(input *joinInput, pace func()) []byte {
+	var encoder record.OwnerCodec
+	var subjects []record.Owner
+	var lists [1 << 10][]record.Owner
+	message := make([]byte, 0, 12*len(input.traceIndexes))
+	for indexes := range slices.Chunk(input.traceIndexes, len(lists)) {
+		// Without a branch, the cache misses of this loop overlap.
+		for position, index := range indexes {
+			lists[position] = j.table.getOwners(&j.table.traces[index])
+		}
+		for _, owners := range lists[:len(indexes)] {
+			subjects = link.AppendSubjects(subjects[:0], owners)
+			message = encoder.AppendOwners(message, subjects)
+		}
+		pace()
+	}
+	return message
+}

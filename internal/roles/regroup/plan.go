@@ -1,0 +1,161 @@
+package regroup
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/stores/store"
+)
+
+// planInput is what a round is planned from.
+type planInput struct {
+	// frontier has an element for each partition.
+	frontier     []uint64
+	descriptions map[cluster.NodeID]*description
+	suspects     []cluster.NodeID
+	limitDivisor int64
+	// A part is due if its Order is at most dueOrder, or if it starts before the element of targets.
+	dueOrder time.Duration
+	targets  []uint64
+	// maxSpan bounds the time between the arrivals of a round, whose rows expire together.
+	maxSpan time.Duration
+}
+
+// plan is one round. Its slices have an element for each partition.
+type plan struct {
+	sources  []cluster.NodeID
+	replicas []*replicaDescription
+	ranges   []sourceRange
+	// orders holds the Order of the last part of each range, or 0.
+	orders                       []time.Duration
+	partCount                    int
+	rowCount, sizeBytes          int64
+	oldestArrival, newestArrival time.Duration
+	// hasBacklog is set if due parts are left.
+	hasBacklog bool
+}
+
+func (i *planInput) getTarget(partition int) uint64 {
+	if partition < len(i.targets) {
+		return i.targets[partition]
+	}
+	return 0
+}
+
+// planRound takes due parts in the order of their arrival, until a limit is reached. It does no I/O.
+func planRound(input *planInput) (*plan, error) {
+	p := &plan{ranges: make([]sourceRange, len(input.frontier)), orders: make([]time.Duration, len(input.frontier)), oldestArrival: math.MaxInt64}
+	if err := p.selectSources(input); err != nil {
+		return nil, err
+	}
+	type candidate struct {
+		*part
+		partition int
+	}
+	var due []candidate
+	// No partition advances beyond maxOrder, so that lookaheads stay short.
+	maxOrder := time.Duration(math.MaxInt64)
+	for partition, replica := range p.replicas {
+		p.ranges[partition] = sourceRange{Partition: replica.Partition, Offsets: store.Range{After: input.frontier[partition], Through: input.frontier[partition]}}
+		for index := range replica.Parts {
+			next := &replica.Parts[index]
+			if next.Order > input.dueOrder && next.Offsets.After >= input.getTarget(partition) {
+				break
+			}
+			due = append(due, candidate{next, partition})
+			if index == len(replica.Parts)-1 && next.Offsets.Through < replica.Offsets.Through {
+				maxOrder, p.hasBacklog = min(maxOrder, next.Order), true
+			}
+		}
+	}
+	slices.SortStableFunc(due, func(first, second candidate) int { return cmp.Compare(first.Order, second.Order) })
+
+	// The joins are on the nodes that have free space.
+	var totalWeight, maxTotalWeight, maxNodeWeight int64
+	for _, described := range input.descriptions {
+		if maxNodeWeight = max(maxNodeWeight, described.MaxWeight); !described.IsDiskLow {
+			maxTotalWeight += described.MaxWeight
+		}
+	}
+	maxTotalWeight = max(maxTotalWeight, maxNodeWeight)
+	weights, isFull := map[cluster.NodeID]int64{}, make([]bool, len(p.ranges))
+	for _, next := range due {
+		node, weight := p.sources[next.partition], next.getWeight()
+		switch {
+		case p.partCount == 0:
+			maxOrder = min(maxOrder, next.Order+input.maxSpan)
+		case next.Order > maxOrder || totalWeight+weight > maxTotalWeight:
+			p.hasBacklog = true
+			return p, nil
+		case isFull[next.partition]:
+			continue
+		case weights[node]+weight > input.descriptions[node].MaxWeight:
+			// Other sources continue for the length of one segment, which may be an hour.
+			parts := p.replicas[next.partition].Parts
+			if index := slices.IndexFunc(parts, func(later part) bool { return later.Order > next.Order }); index >= 0 {
+				maxOrder = min(maxOrder, parts[index].Order)
+			}
+			isFull[next.partition], p.hasBacklog = true, true
+			continue
+		}
+		weights[node], totalWeight = weights[node]+weight, totalWeight+weight
+		p.addPart(next.partition, next.part)
+	}
+	return p, nil
+}
+
+func (p *plan) addPart(partition int, added *part) {
+	p.ranges[partition].Offsets.Through, p.orders[partition] = added.Offsets.Through, added.Order
+	p.ranges[partition].RowCount += added.RowCount
+	p.partCount, p.rowCount, p.sizeBytes = p.partCount+1, p.rowCount+added.RowCount, p.sizeBytes+added.SizeBytes
+	p.oldestArrival, p.newestArrival = min(p.oldestArrival, added.Arrival), max(p.newestArrival, added.Arrival)
+}
+
+// selectSources picks one replica of each partition, and divides the partitions evenly among the healthy ones.
+func (p *plan) selectSources(input *planInput) error {
+	type candidate struct {
+		*replicaDescription
+		node cluster.NodeID
+	}
+	byPartition := make([][]candidate, len(input.frontier))
+	// loads counts a partition twice for its source, and once for each candidate until it has one.
+	loads := map[cluster.NodeID]int{}
+	for node, described := range input.descriptions {
+		for index := range described.Replicas {
+			replica := &described.Replicas[index]
+			byPartition[replica.Partition] = append(byPartition[replica.Partition], candidate{replica, node})
+			loads[node]++
+		}
+	}
+	getPenalty := func(c candidate) int {
+		penalty := (len(input.suspects) + 1) * int(2*codec.EncodeBool(c.IsCorrupt)+codec.EncodeBool(!c.IsCurrent))
+		// The catalog avoids the first suspect too, so that a cut link loses one of its ends.
+		if rank := slices.Index(input.suspects, c.node); rank >= 0 {
+			penalty += len(input.suspects) - rank
+		}
+		return penalty
+	}
+	for partition, candidates := range byPartition {
+		if len(candidates) == 0 {
+			return status.Errorf(status.Unavailable, "partition %d has no storage replica that can be read", partition)
+		}
+		selected := slices.MinFunc(candidates, func(first, second candidate) int {
+			var byProgress int
+			if !first.IsCurrent {
+				byProgress = cmp.Compare(second.Offsets.Through, first.Offsets.Through)
+			}
+			return cmp.Or(cmp.Compare(getPenalty(first), getPenalty(second)), byProgress, loads[first.node]-loads[second.node], cmp.Compare(first.node, second.node))
+		})
+		for _, other := range candidates {
+			loads[other.node]--
+		}
+		loads[selected.node] += 2
+		p.sources, p.replicas = append(p.sources, selected.node), append(p.replicas, selected.replicaDescription)
+	}
+	return nil
+}

@@ -1,0 +1,328 @@
+package regroup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func TestRoundsMatchTheModel(t *testing.T) {
+	for seed := range uint64(12) {
+		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
+			for _, n := range c.nodes[:seed%2*nodeCount] {
+				// Segments are divided, rounds leave a backlog, and runs have several parts.
+				n.host.maxWeight, n.host.maxBuilderBytes = 12<<10, 1<<10
+			}
+			for range 16 {
+				c.logRandomBatches(c.random.IntN(16))
+				switch c.workerCount = 1 + c.random.Int64N(nodeCount); c.random.IntN(6) {
+				case 0:
+					c.eraseRandomRider()
+				case 1:
+					_, err := c.CloseWindow(t.Context())
+					require.NoError(t, err)
+				case 2:
+					c.term = c.term.startTerm()
+				}
+				_, err := c.term.runStep(t.Context())
+				require.NoError(t, err)
+			}
+			c.checkAgainstModel()
+			if failureCount := c.compact(); failureCount > 0 || c.Layout().FindOpenWindow() != nil {
+				t.Fatalf("the compaction had %d failures and left the window %v open", failureCount, c.Layout().FindOpenWindow())
+			}
+			c.requireAllRegrouped()
+		})
+	}
+}
+
+func (c *testCluster) requireAllRegrouped() {
+	c.t.Helper()
+	for _, r := range c.records {
+		if r.round == 0 {
+			c.t.Fatalf("%+v is not regrouped", r)
+		}
+	}
+	c.checkAgainstModel()
+}
+
+// requireReleased checks that n has no attempt, and acknowledges a new erasure.
+func (n *testNode) requireReleased() {
+	c := n.owner
+	c.t.Helper()
+	c.applyTombstone(record.SubjectDigest{byte(c.tombstones.View().Stamp().Sequence)})
+	c.advanceTime(time.Second)
+	acknowledged, expected := n.host.Shards.Acknowledge()[0].Watermark, c.tombstones.View().Stamp()
+	if n.host.getCurrent() != nil || acknowledged != expected {
+		c.t.Fatalf("node %d has an attempt (%t) and acknowledges %v, expected %v", n.id, n.host.getCurrent() != nil, acknowledged, expected)
+	}
+}
+
+func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
+	failureCount := 0
+	for seed := range uint64(72) {
+		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
+			c.logRandomBatches(12)
+			startedAt := time.Now()
+			c.compact()
+			roundDuration := time.Since(startedAt)
+			c.logRandomBatches(12)
+			c.advanceTime(time.Minute)
+			victim, other := c.nodes[c.random.IntN(nodeCount)], getHostName(cluster.NodeID(1+c.random.IntN(driverID)))
+			faults := [...]func(){
+				victim.machine.Pause,
+				func() { c.network.Isolate(getHostName(victim.id)) },
+				func() { c.network.Isolate(getHostName(driverID)) },
+				func() { c.network.Block(getHostName(victim.id), other) },
+				func() { c.network.ResetConnections(other) },
+				c.eraseRandomRider,
+			}
+			time.AfterFunc(roundDuration*time.Duration(seed)/100, faults[seed%uint64(len(faults))])
+			startedAt = time.Now()
+			if _, err := c.term.runStep(t.Context()); err != nil {
+				failureCount++
+			}
+			if elapsed := time.Since(startedAt); elapsed > 7*time.Second {
+				t.Fatalf("the attempt took %v of simulated time, expected at most 7s", elapsed)
+			}
+			c.advanceTime(2*prepareTimeout - time.Since(startedAt))
+			for _, n := range c.nodes {
+				n.requireReleased()
+			}
+			victim.machine.Resume()
+			c.network.Heal()
+			c.checkAgainstModel()
+			c.compact()
+			c.requireAllRegrouped()
+		})
+	}
+	if failureCount < 20 {
+		t.Errorf("%d attempts have failed, expected at least 20", failureCount)
+	}
+}
+
+func TestRoundsAvoidAStalledOrFullDisk(t *testing.T) {
+	for seed := range uint64(2) {
+		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
+			c.logRandomBatches(20)
+			c.nodes[1].isDiskStalled.Store(seed == 0)
+			c.nodes[1].isDiskLow.Store(seed == 1)
+			c.compact()
+			var report cluster.Report
+			if c.nodes[1].host.Shards.AddToReport(&report); report.StoredBytes != 0 {
+				t.Fatalf("the node has stored %d bytes, expected 0", report.StoredBytes)
+			}
+			c.nodes[0].requireReleased()
+			c.nodes[2].requireReleased()
+			c.requireAllRegrouped()
+		})
+	}
+}
+
+func TestRoundWithALostOrRepeatedStreamDoesNotCommit(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		c.logRandomBatches(40)
+		c.advanceTime(time.Minute)
+		host := c.nodes[0].host
+		for name, injectFault := range map[string]func(){
+			"lost slices": func() {
+				host.serveStream(slicesMethod, "", func(a *attempt, to cluster.NodeID, _ uint32, w io.Writer) error {
+					return segment.NewSplitter(segment.SplitterOptions{ShardCount: 8}).WriteSlices(w, a.listBuiltShards(layout.RowShard, to))
+				})
+			},
+			"a repeated slice": func() {
+				host.serveStream(slicesMethod, "", func(a *attempt, to cluster.NodeID, _ uint32, w io.Writer) error {
+					<-a.source.isSplit
+					return a.source.splitter.WriteSlices(w, make([]uint32, len(a.listBuiltShards(layout.RowShard, to))))
+				})
+			},
+			"a repeated link row": func() {
+				host.serveStream(tracesMethod, "", func(a *attempt, to cluster.NodeID, linkShard uint32, w io.Writer) error {
+					require.NoError(t, codec.WriteMessage(w, []byte{0: linksMessage, digestBytes + 2: 0}))
+					return a.sendTraces(to, linkShard, w)
+				})
+			},
+		} {
+			injectFault()
+			if _, err := c.term.runStep(t.Context()); !errors.Is(err, errInconsistent) || c.Layout().Committed != 0 {
+				t.Fatalf("runStep() = %v with %s, expected %v and no commit", err, name, errInconsistent)
+			}
+			host.serveStream(slicesMethod, "", (*attempt).sendSlices)
+			host.serveStream(tracesMethod, "", (*attempt).sendTraces)
+		}
+		c.compact()
+		c.requireAllRegrouped()
+	})
+}
+
+func TestAttemptHoldsErasuresBack(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		c.logRandomBatches(20)
+		host := c.nodes[0].host
+		executeMethod.Handle(host.Transport, func(ctx context.Context, from cluster.NodeID, request *executeRequest) (*result, error) {
+			c.eraseRandomRider()
+			time.Sleep(3 * time.Second)
+			for _, n := range c.nodes {
+				if acknowledged := n.host.Shards.Acknowledge()[0].Watermark; acknowledged != request.Stamp {
+					t.Errorf("node %d acknowledges %v, expected %v", n.id, acknowledged, request.Stamp)
+				}
+			}
+			return host.executeAttempt(ctx, from, request)
+		})
+		c.compact()
+		c.requireAllRegrouped()
+	})
+}
+
+func TestRoundShrinksUntilItsSlicesFit(t *testing.T) {
+	runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
+		for _, n := range c.nodes {
+			n.host.maxWeight = 512 << 10
+		}
+		// A page stores this resource once for many rows, and a block of a slice for two.
+		for range 8 {
+			c.logBatch(make([]modelRecord, 100), wire.AppendBytes(nil, 1, encodeAttribute("padding", fmt.Sprint(c.random.Perm(8000)))))
+		}
+		if failureCount := c.compact(); failureCount == 0 {
+			t.Fatal("no attempt has exceeded the limit of its slices")
+		}
+		c.requireAllRegrouped()
+	})
+}
+
+func TestBacklogKeepsItsArrivalTimes(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		for range 6 {
+			c.logRandomBatches(6)
+			_, err := c.term.flushPartitions(t.Context(), partitionCount)
+			require.NoError(t, err)
+			c.advanceTime(40 * time.Minute)
+		}
+		for hasBacklog := true; hasBacklog; {
+			var err error
+			hasBacklog, err = c.term.runStep(t.Context())
+			require.NoError(t, err)
+		}
+		c.requireAllRegrouped()
+		for index, window := range c.Layout().Windows {
+			if start := time.Hour + time.Duration(index)*80*time.Minute; window.OldestArrival < start || window.NewestArrival > start+45*time.Minute {
+				t.Errorf("window %d has the arrivals [%v, %v], expected 40 minutes from %v", window.ID, window.OldestArrival, window.NewestArrival, start)
+			}
+		}
+	})
+}
+
+func TestTrickleSettlesInOneWindow(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		for range 5 {
+			c.logRandomBatches(4)
+			_, err := c.term.flushPartitions(t.Context(), partitionCount)
+			require.NoError(t, err)
+			for range 6 {
+				c.advanceTime(40 * time.Second)
+				_, err := c.term.runStep(t.Context())
+				require.NoError(t, err)
+			}
+			var report cluster.Report
+			for _, n := range c.nodes {
+				n.host.Shards.AddToReport(&report)
+			}
+			if report.PendingCompactionBytes != 0 {
+				t.Fatalf("%d bytes are pending on an idle cluster, expected 0", report.PendingCompactionBytes)
+			}
+		}
+		if current := c.Layout(); current.Attempt != 5 || len(current.Windows) != 1 {
+			t.Fatalf("the layout has %d attempts in %d windows, expected 5 in 1", current.Attempt, len(current.Windows))
+		}
+		c.requireAllRegrouped()
+	})
+}
+
+func TestLinksExpireOnlyBehindEveryPartition(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		c.logRandomBatches(10)
+		c.compact()
+		c.advanceTime(13 * time.Hour)
+		if _, err := c.term.runStep(t.Context()); err != nil || c.term.notedUptime != c.clock.GetUptime() {
+			t.Fatalf("runStep() = %v and noted %v while idle, expected %v", err, c.term.notedUptime, c.clock.GetUptime())
+		}
+		// The spill of a partition has a row that storage lacks.
+		arrival := c.clock.GetUptime()
+		c.term.FlushPartition = func(_ context.Context, id cluster.PartitionID) (uint64, error) {
+			return c.partitions[id].offsets.Through + uint64(id/3), nil
+		}
+		c.advanceTime(time.Hour)
+		if _, err := c.term.runStep(t.Context()); err != nil || c.term.notedUptime != arrival {
+			t.Fatalf("runStep() = %v and noted %v, expected %v", err, c.term.notedUptime, arrival)
+		}
+	})
+}
+
+func TestRoundsAvoidACutLink(t *testing.T) {
+	for seed := range uint64(3) {
+		runWithCluster(t, seed, func(_ *testing.T, c *testCluster) {
+			c.logRandomBatches(20)
+			c.network.Partition([]string{getHostName(c.nodes[seed].id)}, []string{getHostName(c.nodes[(seed+1)%nodeCount].id)})
+			c.compact()
+			c.requireAllRegrouped()
+		})
+	}
+}
+
+func TestCompactionIsPendingBeforeAnyHeartbeat(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		requirePending := func(expected bool) {
+			t.Helper()
+			described := &client.Cluster{Nodes: []client.Node{{ID: cluster.NodeID(driverID).String()}}}
+			if c.term.AddPendingWork(described); described.Nodes[0].PendingCompactionBytes > 0 != expected {
+				t.Fatalf("%d bytes are pending, expected some: %t", described.Nodes[0].PendingCompactionBytes, expected)
+			}
+		}
+		c.logRandomBatches(1)
+		_, err := c.term.RequestCompaction(t.Context(), 0, nil)
+		require.NoError(t, err)
+		requirePending(true)
+		c.compact()
+		requirePending(true)
+		c.advanceTime(layout.GracePeriod)
+		requirePending(false)
+	})
+}
+
+func TestRoundAppliesRulesThatItsSourcesLack(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		c.logBatch([]modelRecord{{trace: 1}, {trace: 2}, {trace: 3}}, nil)
+		_, err := c.term.flushPartitions(t.Context(), partitionCount)
+		require.NoError(t, err)
+		for _, n := range c.nodes {
+			n.isStorageStalled.Store(true)
+		}
+		rules, _, err := c.tombstones.View().Matcher().Rules().Extend(subject.Rules{Keys: []subject.KeyRule{{Key: "badge"}}})
+		require.NoError(t, err)
+		require.NoError(t, c.tombstones.Apply(tombstone.Delta{Through: 1, RuleChanges: []tombstone.RuleChange{{Sequence: 1, Rules: rules}}}))
+		// The first erasure precedes the round, and the second needs the index of the run.
+		for index, value := range []string{"b1", "b2"} {
+			digest, err := c.tombstones.View().Matcher().DigestSubject("badge", value)
+			require.NoError(t, err)
+			c.applyTombstone(digest)
+			c.compact()
+			if rows := c.readShards(0, record.Traces, record.Logs); len(rows) != 2-index {
+				t.Fatalf("the shards have %d rows, expected %d", len(rows), 2-index)
+			}
+		}
+	})
+}

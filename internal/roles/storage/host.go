@@ -1,0 +1,139 @@
+// Package storage is the storage role: it runs the storage replicas of a node,
+// which pull the segments of a partition in log order and keep them until
+// their rows are regrouped or expire.
+//
+// A replica acknowledges an erasure only after it has consumed the partition
+// through the erasure entry and scrubbed every segment, indexes included.
+package storage
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/diskspace"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/replication/clusterclock"
+	"github.com/torvik/tombline/internal/replication/replicaset"
+	"github.com/torvik/tombline/internal/replication/routing"
+	"github.com/torvik/tombline/internal/replication/transfer"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/stores/store"
+)
+
+// Config is what the storage replicas of a node need.
+type Config struct {
+	Directory string
+	// Retention is how long a record is kept after its arrival.
+	Retention time.Duration
+	// RebuildLimiter limits the copying from other storage replicas. Its burst is transfer.LimiterBurstBytes.
+	RebuildLimiter *rate.Limiter
+	// IsRegrouping states that rounds move the rows to shards, which makes most merges useless.
+	IsRegrouping bool
+
+	View      cluster.View
+	Layouts   layout.View
+	Transport *transport.Transport
+	Router    *routing.Router
+	Stores    *store.Manager
+	Disk      *diskspace.Monitor
+	Clock     *clusterclock.Clock
+	// ReportSoon asks for an early heartbeat.
+	ReportSoon func()
+	// HasDiverged and MayHaveDiverged, if set, describe the log replica of partition on this
+	// node. The storage replica beside a diverged one may hold segments of its history.
+	HasDiverged, MayHaveDiverged func(partition cluster.PartitionID) bool
+}
+
+// Host runs the storage replicas that the cluster map assigns to this node.
+type Host struct {
+	Config
+	env      platform.Env
+	replicas *replicaset.Set[*replica]
+}
+
+// Start opens the storage replicas of the node.
+func Start(env platform.Env, config Config) (*Host, error) {
+	h := &Host{Config: config, env: env}
+	var err error
+	h.replicas, err = replicaset.Start(env, config.View, replicaset.Config[*replica]{
+		Directory:  config.Directory,
+		List:       func(partition *cluster.Partition) []cluster.Replica { return partition.Storage },
+		Open:       h.openReplica,
+		ReportSoon: config.ReportSoon,
+	})
+	if err != nil {
+		return nil, err
+	}
+	partition.ServeProbes(config.Transport)
+	transfer.Storage.Serve(config.Transport, func(partition cluster.PartitionID) (*store.Store, error) {
+		r, err := h.findReplica(partition)
+		if err != nil {
+			return nil, err
+		}
+		return r.store, nil
+	})
+	promauto.With(env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "tombline_storage_bytes", Help: "Size of the stored segments."},
+		func() (byteCount float64) {
+			for _, r := range h.replicas.List() {
+				byteCount += float64(r.store.Status().StoredBytes)
+			}
+			return byteCount
+		})
+	return h, nil
+}
+
+// Close stops the replicas.
+func (h *Host) Close() error { return h.replicas.Close() }
+
+// Acknowledge implements replicaset.Consumer.
+func (h *Host) Acknowledge() []cluster.Acknowledgement { return h.replicas.Acknowledge() }
+
+// AddToReport implements replicaset.Consumer.
+func (h *Host) AddToReport(report *cluster.Report) { h.replicas.AddToReport(report) }
+
+func (h *Host) findReplica(partition cluster.PartitionID) (*replica, error) {
+	if h.HasDiverged != nil && h.HasDiverged(partition) {
+		return nil, status.Errorf(status.Unavailable, "the storage replica of partition %d may hold segments of a diverged log", partition)
+	}
+	r, found := h.replicas.Find(partition)
+	if !found {
+		return nil, status.Errorf(status.Unavailable, "partition %d has no storage replica on this node", partition)
+	}
+	return r, nil
+}
+
+// OpenStorage returns a snapshot of the storage replica of partition, after a
+// short wait for minThrough. isCurrent is true if the snapshot reaches
+// minThrough and the leader has lately confirmed that it lacks no older record.
+func (h *Host) OpenStorage(ctx context.Context, partition cluster.PartitionID, minThrough uint64) (snapshot *store.Snapshot, isCurrent bool, err error) {
+	r, err := h.findReplica(partition)
+	if err != nil {
+		return nil, false, err
+	}
+	if r.store.Status().Through < minThrough {
+		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+		defer cancel()
+		// After the timeout, the snapshot is not current.
+		_ = r.advanced.WaitUntil(ctx, func() bool { return r.store.Status().Through >= minThrough })
+	}
+	isCurrent = r.isCurrent()
+	snapshot = r.store.Snapshot()
+	return snapshot, isCurrent && snapshot.Through() >= minThrough, nil
+}
+
+// CheckFrontier returns status.StaleLayout if snapshot, a result of OpenStorage, may lack rows
+// after frontier because a later round has taken them. Otherwise whatever it lacks has expired or is lost.
+func (h *Host) CheckFrontier(snapshot *store.Snapshot, partition cluster.PartitionID, frontier uint64) error {
+	if snapshot.Start() > frontier && h.Layouts.Layout().GetFrontier(partition) > frontier {
+		return status.Errorf(status.StaleLayout, "partition %d is regrouped through offset %d, not %d", partition, snapshot.Start(), frontier)
+	}
+	return nil
+}

@@ -1,0 +1,321 @@
+package storage
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/replication/replicaset"
+	"github.com/torvik/tombline/internal/replication/transfer"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/stores/store"
+)
+
+const (
+	// currentInterval is how long a confirmation by the leader lasts. With the
+	// leader's own limits it keeps every record queryable within 30 seconds.
+	currentInterval = 8 * time.Second
+	// catchUpTimeout is how long a query waits for an offset that another replica has shown.
+	catchUpTimeout = 300 * time.Millisecond
+	pollTimeout    = 10 * time.Second
+	minRetryDelay  = 50 * time.Millisecond
+	maxRetryDelay  = time.Second
+)
+
+var errDiskLow = errors.New("the free space of the disk is below the reserve")
+
+// replica is one storage replica.
+type replica struct {
+	host      *Host
+	logger    *slog.Logger
+	partition cluster.PartitionID
+	epoch     cluster.Epoch
+	store     *store.Store
+	repairer  *transfer.Repairer
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
+	// advanced is notified after each step of the pull loop.
+	advanced platform.Notifier
+	// spillStart is the start of the spill of the leader at the last poll.
+	spillStart atomic.Uint64
+
+	mutex sync.Mutex
+	// passed is the stamp of the last erasure entry that the replica has consumed.
+	passed watermark.Stamp
+	// confirmedAt is a time at which the leader's spill was current and held nothing that the replica lacks.
+	confirmedAt time.Time
+	// inputCause says why the replica does not advance.
+	inputCause string
+}
+
+func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Replica, directory string) (*replica, error) {
+	segments, err := h.Stores.Open(directory, store.Options{
+		Floor: registration.Floor.Max(h.View.Completed()), Retention: h.Retention, GetExpiryTime: h.Clock.GetExpiryTime,
+		IsDiskLow:       h.Disk.IsLow,
+		DefersMerges:    h.IsRegrouping,
+		MergeSeed:       uint64(placement.ID) + 1,
+		ChooseMergePeer: func(offsets store.Range) store.MergePeer { return h.chooseMergePeer(placement.ID, offsets) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	r := &replica{
+		host: h, logger: h.env.Logger.With("partition", placement.ID, "epoch", registration.Epoch),
+		partition: placement.ID, epoch: registration.Epoch, store: segments, cancel: cancel, inputCause: replicaset.CauseLagging,
+	}
+	r.repairer = &transfer.Repairer{
+		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Storage, Partition: r.partition, Epoch: r.epoch,
+		Store: segments, Limiter: h.RebuildLimiter, GetRecoveryCount: partition.GetRecoveryCount,
+	}
+	r.workers.Go(func() { r.runPull(ctx) })
+	r.workers.Go(func() { r.followFrontier(ctx) })
+	r.workers.Go(func() { r.repairer.Run(ctx) })
+	return r, nil
+}
+
+// chooseMergePeer returns the replica whose turn it is to merge offsets, or nil if
+// it is this node's. The turn is a hash of the start of offsets, so the replicas
+// agree without a message and each does an equal share.
+func (h *Host) chooseMergePeer(id cluster.PartitionID, offsets store.Range) store.MergePeer {
+	// At a log recovery, one replica can have records that the other lacks.
+	if partition.GetRecoveryCount(offsets.After) != partition.GetRecoveryCount(offsets.Through) {
+		return nil
+	}
+	var nodes []cluster.NodeID
+	for _, candidate := range h.View.Map().FindPartition(id).Storage {
+		if candidate.State == cluster.ReplicaActive {
+			nodes = append(nodes, candidate.Node)
+		}
+	}
+	if len(nodes) == 0 {
+		return nil
+	}
+	turn := xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, offsets.After), uint64(id))
+	node := nodes[turn%uint64(len(nodes))]
+	if node == h.Transport.LocalID() || h.View.IsDown(node) {
+		return nil
+	}
+	return transfer.Donor{Transport: h.Transport, Kind: transfer.Storage, Node: node, Partition: id}
+}
+
+// IsOutdated implements replicaset.Instance.
+func (r *replica) IsOutdated(*cluster.Partition) bool { return false }
+
+// Close implements replicaset.Instance.
+func (r *replica) Close() error {
+	r.cancel()
+	r.workers.Wait()
+	return r.store.Close()
+}
+
+// Acknowledge implements replicaset.Consumer.
+func (r *replica) Acknowledge() []cluster.Acknowledgement {
+	r.mutex.Lock()
+	passed, inputCause := r.passed, r.inputCause
+	r.mutex.Unlock()
+	return replicaset.AcknowledgeSegments(r.store.Set, r.epoch, passed, inputCause)
+}
+
+// AddToReport implements replicaset.Consumer.
+func (r *replica) AddToReport(report *cluster.Report) {
+	spillStart, storeStatus := r.spillStart.Load(), r.store.Status()
+	replicaReport := cluster.ReplicaReport{
+		Partition: r.partition, Epoch: r.epoch, Through: storeStatus.Through, StoredBytes: storeStatus.StoredBytes, CaughtUp: r.isCurrent(),
+		NeedsPeer: storeStatus.Through < spillStart,
+	}
+	r.repairer.AddToReport(&replicaReport)
+	report.Replicas = append(report.Replicas, replicaReport)
+	report.StoredBytes += storeStatus.StoredBytes
+	report.PendingCompactionBytes += storeStatus.PendingCompactionBytes
+	if r.host.IsRegrouping {
+		// Each segment awaits its round or its removal.
+		report.PendingCompactionBytes += storeStatus.StoredBytes
+	}
+	report.Serving = report.Serving && storeStatus.IntactScrubbed.Covers(r.host.View.Completed())
+}
+
+func (r *replica) isCurrent() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Since(r.confirmedAt) < currentInterval
+}
+
+func (r *replica) getPassed() watermark.Stamp {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.passed
+}
+
+func (r *replica) raisePassed(stamp watermark.Stamp) {
+	r.mutex.Lock()
+	hasRisen := !r.passed.Covers(stamp)
+	r.passed = r.passed.Max(stamp)
+	r.mutex.Unlock()
+	if hasRisen {
+		r.host.ReportSoon()
+	}
+}
+
+func (r *replica) listPeers() []transfer.Donor {
+	peers := transfer.Storage.ListDonors(r.host.Transport, r.partition, r.host.View.Map().FindPartition(r.partition).Storage)
+	for index := range peers {
+		peers[index].Limiter = r.host.RebuildLimiter
+	}
+	return peers
+}
+
+// followFrontier drops the rows that the shards hold, until ctx ends.
+func (r *replica) followFrontier(ctx context.Context) {
+	layout.FollowAfterGrace(ctx, r.host.Layouts, func(settled *layout.Layout) {
+		for r.store.DropThrough(settled.GetFrontier(r.partition)) != nil {
+			if platform.Sleep(ctx, maxRetryDelay) != nil {
+				return
+			}
+		}
+	})
+}
+
+func (r *replica) runPull(ctx context.Context) {
+	retryDelay := minRetryDelay
+	for ctx.Err() == nil {
+		cause, err := r.pull(ctx)
+		r.advanced.Notify()
+		r.mutex.Lock()
+		r.inputCause = cause
+		r.mutex.Unlock()
+		if err == nil {
+			retryDelay = minRetryDelay
+			continue
+		}
+		// One line for each run of failures, once it is more than a passing race.
+		if retryDelay < maxRetryDelay && retryDelay*2 >= maxRetryDelay && ctx.Err() == nil {
+			r.logger.Warn("storage replica cannot advance", "error", err)
+		}
+		_ = platform.Sleep(ctx, retryDelay)
+		retryDelay = min(retryDelay*2, maxRetryDelay)
+	}
+}
+
+// pull reports the durable offset to the leader and copies at most one segment.
+// It returns the cause that holds the replica back if it is behind.
+func (r *replica) pull(ctx context.Context) (cause string, err error) {
+	// The leader would take the offset of another history for a copy of its own records (I4).
+	if r.host.MayHaveDiverged != nil && r.host.MayHaveDiverged(r.partition) {
+		return replicaset.CauseNoLeader, errors.New("no leader has confirmed the local log replica")
+	}
+	placement := r.host.View.Map().FindPartition(r.partition)
+	// A replica copies neither lost rows nor those that the shards hold.
+	start := max(placement.LostThrough, r.host.Layouts.Layout().GetFrontier(r.partition))
+	if r.store.Status().Through < start {
+		if err := r.store.DropThrough(start); err != nil {
+			return replicaset.ClassifyError(err), err
+		}
+	}
+	through, polledAt := r.store.Status().Through, time.Now()
+	leader, spill, err := r.pollLeader(ctx, through)
+	if err != nil {
+		return replicaset.CauseNoLeader, err
+	}
+	r.raisePassed(spill.Passed)
+	r.spillStart.Store(spill.Start)
+
+	if spill.Through > through {
+		if r.host.Disk.IsLow() {
+			return replicaset.CauseDiskFull, errDiskLow
+		}
+		// A peer holds what the spill has dropped, and may hold what a log recovery has lost.
+		// The offsets show a recovery even while the map of this node does not.
+		if spill.Start > through || partition.GetRecoveryCount(through) < partition.GetRecoveryCount(spill.Through) {
+			err = r.copyFromPeer(ctx, r.listPeers(), spill.Start > through)
+		}
+		if err == nil && r.store.Status().Through == through {
+			err = r.copyFromSpill(ctx, leader, spill.Through)
+		}
+	}
+	if spill.Current && r.store.Status().Through >= spill.Through {
+		r.mutex.Lock()
+		r.confirmedAt = polledAt
+		r.mutex.Unlock()
+	} else if err == nil && spill.Through <= through {
+		// The leader is building its first segment, and a poll would return at once.
+		_ = platform.Sleep(ctx, minRetryDelay)
+	}
+	return replicaset.CauseLagging, err
+}
+
+func (r *replica) pollLeader(ctx context.Context, through uint64) (leader cluster.NodeID, response *partition.PollResponse, err error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	err = r.host.Router.CallLeader(ctx, r.partition, func(ctx context.Context, candidate cluster.NodeID) (err error) {
+		request := partition.PollRequest{Partition: r.partition, Epoch: r.epoch, Through: through, Passed: r.getPassed(), Wait: r.isCurrent()}
+		leader = candidate
+		response, err = partition.PollMethod.Call(ctx, r.host.Transport, transport.To(candidate), &request)
+		return err
+	})
+	return leader, response, err
+}
+
+// copyFromSpill copies the next segment, which ends at or before through, from the spill of leader.
+func (r *replica) copyFromSpill(ctx context.Context, leader cluster.NodeID, through uint64) error {
+	donor := transfer.Donor{Transport: r.host.Transport, Kind: transfer.Spill, Node: leader, Partition: r.partition}
+	copyErr := donor.CopyNext(ctx, r.store, through, r.getPassed())
+	if copyErr == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxRetryDelay)
+	defer cancel()
+	// A corrupt segment may wait for an operator. The spill has passed the erasure entries
+	// through its floor, so those erasures need not wait too.
+	if description, err := donor.Describe(ctx); err == nil {
+		if _, isCorrupt := description.FindCorrupt(r.store.Status().Through + 1); isCorrupt {
+			r.raisePassed(description.Floor)
+		}
+	}
+	return copyErr
+}
+
+// copyFromPeer copies one segment from one of peers that is ahead. It fails if a
+// peer that may be ahead is down or cannot be read, or if isRequired and none is ahead.
+// A replica that crossed a log recovery without that peer would lack records that the peer returns.
+func (r *replica) copyFromPeer(ctx context.Context, peers []transfer.Donor, isRequired bool) error {
+	through := r.store.Status().Through
+	var errs []error
+	for _, peer := range peers {
+		// A quarantined peer never answers again, and is released only after this replica has caught up.
+		if r.host.View.Map().FindNode(peer.Node).Quarantined {
+			continue
+		}
+		if r.host.View.IsDown(peer.Node) {
+			errs = append(errs, fmt.Errorf("node %s is down and may hold records of partition %d after offset %d", peer.Node, r.partition, through))
+			continue
+		}
+		description, err := peer.Follow(ctx, r.store, r.getPassed(), r.spillStart.Load())
+		if err != nil {
+			errs = append(errs, err)
+			continue
+		}
+		if r.store.Status().Through > through {
+			// The peer has passed the erasure entries for the records that are still to
+			// come from it, so a rebuild of hours does not hold erasures back.
+			r.raisePassed(description.Floor)
+			return nil
+		}
+	}
+	if isRequired {
+		errs = append(errs, fmt.Errorf("no storage replica of partition %d supplies the records after offset %d", r.partition, through))
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,89 @@
+// Package idempotency keeps the idempotency records and drop counts of the log
+// replicas of one node in Pebble (I1). They hold digests and numbers, never a
+// payload or a clear-text ID, so they outlive erasure and log truncation.
+//
+// Everything here is a committed fact of a partition log, and every write can
+// be repeated. A log replica therefore writes before it truncates its log, and
+// replays the rest of the log without knowing what was written.
+package idempotency
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/codec"
+)
+
+// Record is the first answer to an ingest ID.
+type Record struct {
+	// ID is the digest of the ingest ID. Its first two bytes are the slot.
+	ID            [16]byte
+	PayloadDigest [16]byte
+	// ArrivalSeconds is the time of the first arrival by the clock of retention.
+	ArrivalSeconds uint64
+	// Partition and Offset are the position in the answer. They stay when the
+	// slot moves to another partition.
+	Partition      cluster.PartitionID
+	Offset         uint64
+	ErasedCount    uint32
+	MalformedCount uint32
+	MalformedCause string
+}
+
+// LoggedRecord is a Record with the offset of the entry that brought it into
+// the log of the local partition.
+type LoggedRecord struct {
+	LogOffset uint64
+	Record
+}
+
+// GetSlot returns the slot of the digest of an ingest ID.
+func GetSlot(id [16]byte) cluster.Slot { return cluster.Slot(binary.BigEndian.Uint16(id[:])) }
+
+// ErrMalformed reports bytes that are not the output of AppendRecord.
+var ErrMalformed = errors.New("malformed idempotency record")
+
+// AppendRecord appends the encoding of record to dst.
+func AppendRecord(dst []byte, record *Record) []byte {
+	dst = append(dst, record.ID[:]...)
+	dst = append(dst, record.PayloadDigest[:]...)
+	for _, number := range [...]uint64{
+		record.ArrivalSeconds, uint64(record.Partition), record.Offset,
+		uint64(record.ErasedCount), uint64(record.MalformedCount), uint64(len(record.MalformedCause)),
+	} {
+		dst = binary.AppendUvarint(dst, number)
+	}
+	return append(dst, record.MalformedCause...)
+}
+
+// DecodeRecord decodes the record at the start of data and returns the bytes after it.
+func DecodeRecord(data []byte) (Record, []byte, error) {
+	if len(data) < 32 {
+		return Record{}, nil, ErrMalformed
+	}
+	record := Record{ID: [16]byte(data), PayloadDigest: [16]byte(data[16:])}
+	input := codec.Decoder{Data: data[32:]}
+	record.ArrivalSeconds, record.Partition, record.Offset = input.ReadUvarint(), cluster.PartitionID(input.ReadUvarint()), input.ReadUvarint()
+	record.ErasedCount, record.MalformedCount = uint32(input.ReadUvarint()), uint32(input.ReadUvarint())
+	if record.MalformedCause = string(input.ReadSized()); input.Failed {
+		return Record{}, nil, ErrMalformed
+	}
+	return record, input.Data, nil
+}
+
+// Drop states that the entry at LogOffset dropped Count arriving records for
+// the erasure with Sequence. As a total, LogOffset is the last entry counted.
+type Drop struct {
+	Sequence  uint64
+	LogOffset uint64
+	Count     uint64
+}
+
+// Add returns total d with increment counted, unless it already is.
+func (d Drop) Add(increment Drop) Drop {
+	if increment.LogOffset <= d.LogOffset {
+		return d
+	}
+	return Drop{Sequence: increment.Sequence, LogOffset: increment.LogOffset, Count: d.Count + increment.Count}
+}

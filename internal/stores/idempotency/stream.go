@@ -1,0 +1,126 @@
+package idempotency
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+)
+
+// A stream is a sequence of items: the kind byte of a key, its number, the
+// length of its value, and the value.
+const (
+	itemHeaderBytes   = 1 + 8 + 4
+	maxItemValueBytes = 64 << 10
+	streamBufferBytes = 256 << 10
+	// chunkItemCount bounds the items that a receiver handles at once.
+	chunkItemCount = 10_000
+)
+
+// Selection selects what Table.Send writes.
+type Selection struct {
+	// After and Through bound the log offsets of the records: (After, Through].
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
+	// Slots restricts the stream to the records of these slots. Without it, the
+	// stream also holds the drop totals that changed after After.
+	Slots *cluster.SlotRange `json:"slots,omitempty"`
+}
+
+// Send writes selection to destination, the records in log order.
+func (t *Table) Send(destination io.Writer, selection Selection) error {
+	writer := bufio.NewWriterSize(destination, streamBufferBytes)
+	var item []byte
+	writeItem := func(kind byte, number uint64, value []byte) (bool, error) {
+		item = binary.BigEndian.AppendUint64(append(item[:0], kind), number)
+		item = append(binary.BigEndian.AppendUint32(item, uint32(len(value))), value...)
+		_, err := writer.Write(item)
+		return true, err
+	}
+	err := t.scan(keyByOffset, selection.After, selection.Through, func(logOffset uint64, value []byte) (bool, error) {
+		if selection.Slots != nil && len(value) >= 16 && !selection.Slots.Contains(GetSlot([16]byte(value))) {
+			return true, nil
+		}
+		return writeItem(keyByOffset, logOffset, value)
+	})
+	if err == nil && selection.Slots == nil {
+		err = t.scan(keyDropTotal, 0, math.MaxUint64, func(sequence uint64, value []byte) (bool, error) {
+			if total, err := decodeDropTotal(sequence, value); err != nil || total.LogOffset <= selection.After {
+				return true, err
+			}
+			return writeItem(keyDropTotal, sequence, value)
+		})
+	}
+	// The receiver can use the records before a damaged block.
+	return errors.Join(err, writer.Flush())
+}
+
+// ReadStream passes the output of Table.Send to consume in chunks, also the items
+// before a read error. consume must not keep the slices.
+func ReadStream(source io.Reader, consume func(records []LoggedRecord, totals []Drop) error) error {
+	reader := bufio.NewReaderSize(source, streamBufferBytes)
+	var (
+		records []LoggedRecord
+		totals  []Drop
+		header  [itemHeaderBytes]byte
+	)
+	abort := func(err error) error {
+		if len(records) > 0 {
+			err = errors.Join(err, consume(records, nil))
+		}
+		return fmt.Errorf("read idempotency stream: %w", err)
+	}
+	buffer := make([]byte, maxItemValueBytes)
+	for {
+		if _, err := io.ReadFull(reader, header[:]); errors.Is(err, io.EOF) {
+			return consume(records, totals)
+		} else if err != nil {
+			return abort(err)
+		}
+		number, valueBytes := binary.BigEndian.Uint64(header[1:]), binary.BigEndian.Uint32(header[9:])
+		if valueBytes > maxItemValueBytes {
+			return ErrMalformed
+		}
+		value := buffer[:valueBytes]
+		if _, err := io.ReadFull(reader, value); err != nil {
+			return abort(err)
+		}
+		switch header[0] {
+		case keyByOffset:
+			record, _, err := DecodeRecord(value)
+			if err != nil {
+				return err
+			}
+			records = append(records, LoggedRecord{LogOffset: number, Record: record})
+		case keyDropTotal:
+			total, err := decodeDropTotal(number, value)
+			if err != nil {
+				return err
+			}
+			totals = append(totals, total)
+		default:
+			return ErrMalformed
+		}
+		if len(records)+len(totals) == chunkItemCount {
+			if err := consume(records, totals); err != nil {
+				return err
+			}
+			records, totals = records[:0], totals[:0]
+		}
+	}
+}
+
+// Merge durably stores records and totals that another replica of the same
+// partition has sent. The newer of two totals wins. Call RaiseThrough after the last chunk.
+func (t *Table) Merge(records []LoggedRecord, totals []Drop) error {
+	return t.write(records, totals, 0, func(stored, received Drop) Drop {
+		if received.LogOffset > stored.LogOffset {
+			return received
+		}
+		return stored
+	})
+}

@@ -1,0 +1,161 @@
+package idempotency
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"flag"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/stores/keystore"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func openDatabase(t testing.TB, fs vfs.FS, directory string) *keystore.Database {
+	env := platform.NewSystemEnv()
+	env.FS = fs
+	database, err := OpenDatabase(env, directory)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, database.Close()) })
+	return database
+}
+
+func TestNewerFormatVersionIsRefused(t *testing.T) {
+	env := platform.NewSystemEnv()
+	env.FS = vfs.NewMem()
+	database, err := OpenDatabase(env, "tables")
+	require.NoError(t, err)
+	require.NoError(t, database.Set([]byte{formatVersion + 1, 0}, nil, pebble.Sync))
+	require.NoError(t, database.Close())
+	if _, err := OpenDatabase(env, "tables"); err == nil || !strings.Contains(err.Error(), "version 2") {
+		t.Fatalf("error = %v, expected one that names version 2", err)
+	}
+}
+
+// newRecord returns a record in slot number<<8 that is logged and arrives at number.
+func newRecord(number byte) LoggedRecord {
+	return LoggedRecord{LogOffset: uint64(number), Record: Record{ID: [16]byte{number}, Offset: uint64(number), ArrivalSeconds: uint64(number), MalformedCause: "cause"}}
+}
+
+func requireRecords(t *testing.T, table *Table, expectedNumbers ...byte) {
+	t.Helper()
+	for number := byte(1); number <= 3; number++ {
+		actual, found, err := table.Find([16]byte{number})
+		require.NoError(t, err)
+		if found != bytes.Contains(expectedNumbers, []byte{number}) || found && actual != newRecord(number).Record {
+			t.Fatalf("Find(%d) = %+v, %v, expected the records %v", number, actual, found, expectedNumbers)
+		}
+	}
+}
+
+func requireDropCount(t *testing.T, table *Table, sequence, expectedCount uint64) {
+	t.Helper()
+	if total, err := table.ReadDropTotal(sequence); err != nil || total.Count != expectedCount {
+		t.Fatalf("ReadDropTotal(%d) = %+v, %v, expected count %d", sequence, total, err, expectedCount)
+	}
+}
+
+func TestWriteSurvivesCrashAndCountsReplayedDropsOnce(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	drops := []Drop{{Sequence: 7, LogOffset: 1, Count: 10}, {Sequence: 7, LogOffset: 2, Count: 5}, {Sequence: 7, LogOffset: 3, Count: 1}}
+	require.NoError(t, NewTable(openDatabase(t, fs, "/db"), 1).Write([]LoggedRecord{newRecord(1), newRecord(2)}, drops[:2]))
+
+	table := NewTable(openDatabase(t, fs.CrashClone(vfs.CrashCloneCfg{}), "/db"), 1)
+	requireRecords(t, table, 1, 2)
+	require.NoError(t, table.Write(nil, drops))
+	requireDropCount(t, table, 7, 16)
+}
+
+func TestSendCopiesSelection(t *testing.T) {
+	database := openDatabase(t, vfs.NewMem(), "/db")
+	source := NewTable(database, 1)
+	require.NoError(t, source.Write([]LoggedRecord{newRecord(1), newRecord(2), newRecord(3)}, []Drop{{Sequence: 7, LogOffset: 3, Count: 4}}))
+	copySelection := func(epoch cluster.Epoch, selection Selection) *Table {
+		var stream bytes.Buffer
+		destination := NewTable(database, epoch)
+		require.NoError(t, source.Send(&stream, selection))
+		require.NoError(t, ReadStream(&stream, destination.Merge))
+		return destination
+	}
+
+	follower := copySelection(2, Selection{After: 1, Through: 2})
+	requireRecords(t, follower, 2)
+	requireDropCount(t, follower, 7, 4)
+	importer := copySelection(3, Selection{Through: math.MaxUint64, Slots: &cluster.SlotRange{First: 3 << 8, Last: 4 << 8}})
+	requireRecords(t, importer, 3)
+	requireDropCount(t, importer, 7, 0)
+
+	require.NoError(t, follower.Destroy())
+	requireRecords(t, follower)
+	requireRecords(t, source, 1, 2, 3)
+	requireRecords(t, importer, 3)
+}
+
+func TestExpireDeletesOnlyOlderRecords(t *testing.T) {
+	table := NewTable(openDatabase(t, vfs.NewMem(), "/db"), 1)
+	require.NoError(t, table.Write([]LoggedRecord{newRecord(1), newRecord(2), newRecord(3)}, nil))
+	require.NoError(t, table.Expire(2))
+	requireRecords(t, table, 2, 3)
+}
+
+func FuzzReadStream(f *testing.F) {
+	first := newRecord(1)
+	value := AppendRecord(nil, &first.Record)
+	f.Add(append([]byte{keyByOffset, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, byte(len(value))}, value...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_ = ReadStream(bytes.NewReader(data), func(records []LoggedRecord, _ []Drop) error {
+			for _, logged := range records {
+				if again, _, err := DecodeRecord(AppendRecord(nil, &logged.Record)); err != nil || again != logged.Record {
+					t.Fatalf("DecodeRecord(AppendRecord(%+v)) = %+v, %v", logged.Record, again, err)
+				}
+			}
+			return nil
+		})
+	})
+}
+
+var benchmarkRecordCount = flag.Int("records", 1_000_000, "idempotency records that BenchmarkFind stores")
+
+// BenchmarkFind looks up new and known IDs in a table on disk.
+func BenchmarkFind(b *testing.B) {
+	table := NewTable(openDatabase(b, vfs.Default, b.TempDir()), 1)
+	records := make([]LoggedRecord, 10_000)
+	var knownIDs [][16]byte
+	// The oldest records arrive in key order, which fills the last level without hours of compaction.
+	sortedCount := *benchmarkRecordCount / 100 * 95
+	for offset := 0; offset < *benchmarkRecordCount; {
+		for index := range records {
+			offset++
+			records[index].LogOffset = uint64(offset)
+			_, _ = rand.Read(records[index].ID[:])
+			_, _ = rand.Read(records[index].PayloadDigest[:])
+			if offset <= sortedCount {
+				binary.BigEndian.PutUint64(records[index].ID[:], math.MaxUint64/uint64(sortedCount)*uint64(offset))
+			}
+			if index%100 == 0 {
+				knownIDs = append(knownIDs, records[index].ID)
+			}
+		}
+		require.NoError(b, table.Write(records, nil))
+	}
+	for name, isKnown := range map[string]bool{"new": false, "known": true} {
+		b.Run(name, func(b *testing.B) {
+			for index := 0; b.Loop(); index++ {
+				id := knownIDs[index*7919%len(knownIDs)]
+				if !isKnown {
+					_, _ = rand.Read(id[:])
+				}
+				if _, found, err := table.Find(id); err != nil || found != isKnown {
+					b.Fatalf("Find() = %v, %v, expected %v", found, err, isKnown)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,174 @@
+package keystore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/testsupport/require"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
+)
+
+// writtenKeys are the one-byte keys of newFilledDisk, in the order of their writes.
+const writtenKeys = "abcde"
+
+// newFilledDisk returns a disk with two flushed keys, an ingested one and two in the log.
+func newFilledDisk(t *testing.T) (*simdisk.Disk, []simdisk.DurableFile) {
+	var group simdisk.Group
+	disk := group.NewDisk()
+	database, err := openOnDisk(disk)
+	require.NoError(t, err)
+	for index := range writtenKeys {
+		key := []byte{writtenKeys[index]}
+		if index == 2 {
+			file, err := disk.Create("/incoming", vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: database.TableFormat()})
+			require.NoError(t, errors.Join(table.Set(key, key), table.Close(), database.Ingest(t.Context(), []string{"/incoming"})))
+			continue
+		}
+		batch := database.NewBatch()
+		require.NoError(t, errors.Join(batch.Set(key, key, nil), database.Commit(batch, pebble.Sync), batch.Close()))
+		if index < 2 {
+			require.NoError(t, database.Flush())
+		}
+		// Without a later compaction, the ingestion is the last record of the manifest.
+		if index == 1 {
+			require.NoError(t, database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+		}
+	}
+	require.NoError(t, errors.Join(database.Close(), platform.SyncDirectory(disk, "/state")))
+	return disk, group.ListDurableFiles(disk)[0]
+}
+
+// checkPrefix returns an error unless the database opens, and either holds a
+// prefix of writtenKeys or reports its damage.
+func checkPrefix(disk *simdisk.Disk) (err error) {
+	database, err := openOnDisk(disk)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, database.Close()) }()
+	var values []byte
+	for _, key := range []byte(writtenKeys) {
+		value, closer, err := database.Get([]byte{key})
+		if err == nil {
+			values = append(values, value...)
+			err = closer.Close()
+		}
+		if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+			if database.IsDamaged() {
+				return nil
+			}
+			return fmt.Errorf("the damage is not reported: %w", err)
+		}
+	}
+	if !bytes.HasPrefix([]byte(writtenKeys), values) {
+		return fmt.Errorf("the database holds %q, expected a prefix of %q", values, writtenKeys)
+	}
+	return nil
+}
+
+func TestDamagedOrMissingFileLeavesAPrefixOrIsReported(t *testing.T) {
+	disk, files := newFilledDisk(t)
+	for _, file := range files {
+		damaged := disk.Clone()
+		if err := errors.Join(damaged.Remove(file.Path), checkPrefix(damaged)); err != nil {
+			t.Errorf("without %s: %v", file.Path, err)
+		}
+		stride := len(file.Data)/16 + 1
+		for offset := 0; offset < len(file.Data); offset += stride {
+			damaged := disk.Clone()
+			damaged.FlipByte(file.Path, offset)
+			if err := checkPrefix(damaged); err != nil {
+				t.Errorf("byte %d of %d in %s: %v", offset, len(file.Data), file.Path, err)
+			}
+		}
+	}
+}
+
+func TestManifestWithoutItsSequenceNumberResetsTheDatabase(t *testing.T) {
+	disk := new(simdisk.Group).NewDisk()
+	// After the second Open, the log is empty and the last of two records of the manifest has that number.
+	for range 2 {
+		require.NoError(t, checkPrefix(disk))
+	}
+	description, err := pebble.Peek("/state", disk)
+	require.NoError(t, err)
+	manifest, err := platform.ReadFile(disk, description.ManifestFilename)
+	require.NoError(t, err)
+	disk.FlipByte(description.ManifestFilename, len(manifest)-1)
+	require.NoError(t, checkPrefix(disk))
+	_, err = disk.Stat("/state/" + damagedPrefix + path.Base(description.ManifestFilename))
+	require.NoError(t, err)
+}
+
+func TestDamageIsReportedWithoutAReadAndResetEmptiesTheDatabase(t *testing.T) {
+	for name, detect := range map[string]func(*testing.T, *Database){
+		"verifier":   func(*testing.T, *Database) { time.Sleep(2 * verificationInterval) },
+		"compaction": func(t *testing.T, d *Database) { _ = d.Compact(t.Context(), []byte{0}, []byte{0xff}, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var group simdisk.Group
+				disk := group.NewDisk()
+				database, err := openOnDisk(disk)
+				require.NoError(t, err)
+				require.NoError(t, database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+				batch := database.NewBatch()
+				require.NoError(t, errors.Join(batch.Set([]byte("key"), nil, nil), database.Commit(batch, pebble.Sync), batch.Close(), database.Flush()))
+				synctest.Wait()
+				for _, file := range group.ListDurableFiles(disk)[0] {
+					if path.Ext(file.Path) == ".sst" {
+						disk.FlipByte(file.Path, 0)
+					}
+				}
+				if detect(t, database); !database.IsDamaged() {
+					t.Error("IsDamaged() = false, expected true")
+				}
+				require.NoError(t, errors.Join(database.RequestReset(), database.Close()))
+				database, err = openOnDisk(disk.CrashClone(0, 0))
+				require.NoError(t, err)
+				if _, _, err := database.Get([]byte("key")); !errors.Is(err, pebble.ErrNotFound) {
+					t.Errorf("Get() after the reset = %v, expected pebble.ErrNotFound", err)
+				}
+				require.NoError(t, database.Close())
+			})
+		})
+	}
+}
+
+func TestOnlyAnUnreadableSectorAmongSystemErrorsResetsTheDatabase(t *testing.T) {
+	for errno, expectsReset := range map[syscall.Errno]bool{syscall.EIO: true, syscall.ENOMEM: false} {
+		disk, _ := newFilledDisk(t)
+		env := platform.NewSystemEnv()
+		env.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileRead && strings.Contains(operation.Path, "MANIFEST") {
+				return errno
+			}
+			return nil
+		}))
+		database, err := Open(env, "/state", 64<<10, func(*Database) error { return nil })
+		if err == nil {
+			require.NoError(t, database.Close())
+		}
+		names, listError := disk.List("/state")
+		require.NoError(t, listError)
+		if strings.Contains(strings.Join(names, " "), damagedPrefix) != expectsReset || (err == nil) != expectsReset {
+			t.Errorf("%v: Open() = %v and leaves %q, expected a reset: %t", errno, err, names, expectsReset)
+		}
+	}
+}

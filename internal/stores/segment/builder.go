@@ -1,0 +1,308 @@
+package segment
+
+import (
+	"fmt"
+	"unsafe"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+const (
+	// maxBuilderRowCount lets an index share 64 bits with a fingerprint.
+	maxBuilderRowCount = 1 << pageNumberBits
+	maxBuilderBytes    = 3 << 30
+	// The arena grows by chunks, which are never copied. A larger row has a chunk of its own.
+	chunkBytes = 256 << 10
+	// rowAlignment is the unit of the addresses and sizes of packed rows.
+	rowAlignment = 8
+	// prefetchDistance is the number of rows that are loaded ahead of their use.
+	prefetchDistance = 12
+	// arenaPrefetchBytes is how far ahead of the last row the arena is loaded.
+	arenaPrefetchBytes = 2048
+	// maxPrefetchBytes leaves the rest of a long value to the hardware prefetcher.
+	maxPrefetchBytes = 1024
+)
+
+// Builder collects the rows of one segment in arenas without pointers. Add only
+// appends: it runs on any core, where a hash table would be cold, so every lookup is
+// left to the Writer. The zero value is empty.
+type Builder struct {
+	// Pace, unless nil, is called about every thousand rows that a SliceReader adds or a Writer takes.
+	Pace func()
+	// Refill, unless nil, replaces the rows with the next part of a segment that is too large for
+	// the memory, and reports whether there was one. Whoever writes the rows calls it afterwards.
+	Refill func() (bool, error)
+
+	tables [len(record.Signals)]builderTable
+	links  linkTable
+	// symbols holds a value for each change of Resource, Scope or Name, with duplicates.
+	symbols [symbolColumnCount]stringList
+	// offsets holds a value for each change of Position.Offset. A packed row has its index, or
+	// the offset itself if the rows come from a SliceReader, which leaves this empty.
+	offsets []uint64
+	// pool, unless nil, supplies the chunks.
+	pool         *Pool
+	fingerprints []uint64
+}
+
+// builderTable holds the rows of one signal.
+type builderTable struct {
+	rows []builderRow
+	// chunks holds a packedRow and its variable-length fields for each row, so that
+	// reading a row in another order is one contiguous access.
+	chunks [][]byte
+	// packedBytes is the length of all chunks.
+	packedBytes int
+}
+
+// builderRow is what sorting needs to know about a row.
+type builderRow struct {
+	// key is the clustering key plus 1, or 0.
+	key uint64
+	// traceHash is 0 for a row without a trace ID.
+	traceHash uint64
+	// start is the index of the chunk times chunkBytes plus the offset in it, divided by rowAlignment.
+	start   uint32
+	symbols [symbolColumnCount]uint32
+}
+
+// packedRow is followed by the subject fingerprints, owners, attributes, body and rest.
+type packedRow struct {
+	rowValues
+	subjectCount, namedCount, ownerCount, attributeBytes, bodyBytes, restBytes uint32
+}
+
+const packedRowBytes = int(unsafe.Sizeof(packedRow{}))
+
+// NewBuilder returns an empty Builder.
+func NewBuilder() *Builder { return new(Builder) }
+
+// Reset empties b and keeps its buffers.
+func (b *Builder) Reset() {
+	for index := range b.tables {
+		t := &b.tables[index]
+		b.pool.releaseChunks(t.chunks)
+		clear(t.chunks)
+		t.rows, t.chunks, t.packedBytes = t.rows[:0], t.chunks[:0], 0
+	}
+	b.offsets = b.offsets[:0]
+	b.links.reset()
+	for column := range b.symbols {
+		list := &b.symbols[column]
+		list.text, list.spans = list.text[:0], list.spans[:0]
+	}
+}
+
+// RowCount returns the number of rows in b, link rows included.
+func (b *Builder) RowCount() int {
+	rowCount := len(b.links.rows)
+	for index := range b.tables {
+		rowCount += len(b.tables[index].rows)
+	}
+	return rowCount
+}
+
+// SizeBytes returns the memory that the rows of b occupy.
+func (b *Builder) SizeBytes() int {
+	size := len(b.links.rows)*linkRowBytes + len(b.links.owners)*ownerBytes
+	for index := range b.tables {
+		size += len(b.tables[index].rows)*int(unsafe.Sizeof(builderRow{})) + b.tables[index].packedBytes
+	}
+	for column := range b.symbols {
+		size += len(b.symbols[column].text) + 8*len(b.symbols[column].spans)
+	}
+	return size
+}
+
+func (b *Builder) getCapacityBytes() int {
+	size := cap(b.links.rows)*linkRowBytes + cap(b.links.owners)*ownerBytes
+	for index := range b.tables {
+		size += cap(b.tables[index].rows) * int(unsafe.Sizeof(builderRow{}))
+	}
+	for column := range b.symbols {
+		size += cap(b.symbols[column].text) + 8*cap(b.symbols[column].spans)
+	}
+	return size
+}
+
+// Add copies rows, which have Position, Subjects, Owners and a valid Signal.
+func (b *Builder) Add(rows []record.Row) {
+	var values [symbolColumnCount][]byte
+	var symbols [symbolColumnCount]uint32
+	var fixed rowValues
+	hasSymbols := false
+	for index := range rows {
+		source := &rows[index]
+		offsetIndex := b.addOffset(source.Position.Offset)
+		if source.Signal == record.Links {
+			link := b.links.add(source.Owners)
+			link.traceID[0], link.traceID[1] = littleEndian.Uint64(source.TraceID[:]), littleEndian.Uint64(source.TraceID[8:])
+			link.time, link.offset, link.ordinal, link.partition = source.Time, offsetIndex, source.Position.Ordinal, source.Position.Partition
+			continue
+		}
+		for column, value := range [...]*[]byte{&source.Resource, &source.Scope, &source.Name} {
+			// Rows of one resource or scope share its bytes.
+			if !hasSymbols || len(*value) != len(values[column]) || unsafe.SliceData(*value) != unsafe.SliceData(values[column]) {
+				values[column], symbols[column] = *value, b.symbols[column].add(*value)
+			}
+		}
+		hasSymbols = true
+		fixed.time, fixed.duration, fixed.offset, fixed.ordinal = source.Time, source.Duration, offsetIndex, source.Position.Ordinal
+		fixed.traceID[0], fixed.traceID[1] = littleEndian.Uint64(source.TraceID[:]), littleEndian.Uint64(source.TraceID[8:])
+		fixed.spanID, fixed.parentID = littleEndian.Uint64(source.SpanID[:]), littleEndian.Uint64(source.ParentSpanID[:])
+		fixed.kind, fixed.status, fixed.partition = source.Kind, source.Status, source.Position.Partition
+		b.fingerprints = appendFingerprints(b.fingerprints[:0], source.Subjects[:len(source.Subjects)-int(source.InheritedTokenCount)])
+		subjects := subjectList{b.fingerprints, uint32(len(b.fingerprints)) - source.MentionCount}
+		b.tables[source.Signal-1].add(&fixed, &symbols, subjects, source.Owners, source.Attributes, source.Body, source.Rest, b.pool)
+	}
+}
+
+// addOffset returns the index in b.offsets for the next row, which has offset.
+func (b *Builder) addOffset(offset uint64) uint64 {
+	if len(b.offsets) == 0 || b.offsets[len(b.offsets)-1] != offset {
+		b.offsets = append(b.offsets, offset)
+	}
+	return uint64(len(b.offsets) - 1)
+}
+
+func (b *Builder) getOffset(packed *rowValues) uint64 {
+	if len(b.offsets) == 0 {
+		return packed.offset
+	}
+	return b.offsets[packed.offset]
+}
+
+// TranslateOffsets replaces the Position.Offset of each row, an index of offsets, with that element.
+func (b *Builder) TranslateOffsets(offsets []uint64) {
+	for index, provisional := range b.offsets {
+		b.offsets[index] = offsets[provisional]
+	}
+}
+
+func prefetchValue(value []byte) { prefetch(value[:min(len(value), maxPrefetchBytes)]) }
+
+func prefetchElements[T any](elements []T) {
+	prefetch(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), len(elements)*int(unsafe.Sizeof(elements[0]))))
+}
+
+func (t *builderTable) add(values *rowValues, symbols *[symbolColumnCount]uint32, subjects subjectList, owners []record.Owner, attributes, body, rest []byte, pool *Pool) {
+	size := (packedRowBytes + 8*len(subjects.fingerprints) + ownerBytes*len(owners) + len(attributes) + len(body) + len(rest) + rowAlignment - 1) &^ (rowAlignment - 1)
+	if len(t.chunks) == 0 || len(t.chunks[len(t.chunks)-1])+size > chunkBytes {
+		t.chunks = append(t.chunks, pool.acquireChunk(size))
+	}
+	chunk := &t.chunks[len(t.chunks)-1]
+	start := len(*chunk)
+	*chunk = (*chunk)[:start+size]
+	t.packedBytes += size
+	if ahead := start + arenaPrefetchBytes; ahead+size <= cap(*chunk) {
+		prefetchValue((*chunk)[ahead : ahead+size])
+	}
+	packed, tail := (*packedRow)(unsafe.Pointer(&(*chunk)[start])), (*chunk)[start+packedRowBytes:]
+	// Copying the struct would load 16 bytes at a time, which waits for the narrower stores of the caller.
+	traceLow, traceHigh := values.traceID[0], values.traceID[1]
+	packed.time, packed.duration, packed.offset, packed.ordinal = values.time, values.duration, values.offset, values.ordinal
+	packed.traceID[0], packed.traceID[1], packed.spanID, packed.parentID = traceLow, traceHigh, values.spanID, values.parentID
+	packed.kind, packed.status, packed.partition, packed.ownerCount = values.kind, values.status, values.partition, uint32(len(owners))
+	packed.subjectCount, packed.namedCount, packed.attributeBytes = uint32(len(subjects.fingerprints)), subjects.namedCount, uint32(len(attributes))
+	packed.bodyBytes, packed.restBytes = uint32(len(body)), uint32(len(rest))
+
+	var key uint64
+	if len(owners) > 0 {
+		key = FingerprintSubject(owners[0].Digest) + 1
+	} else if subjects.namedCount > 0 {
+		key = subjects.fingerprints[0] + 1
+	}
+	for index, fingerprint := range subjects.fingerprints {
+		*(*uint64)(unsafe.Pointer(&tail[8*index])) = fingerprint
+	}
+	tail = tail[8*len(subjects.fingerprints):]
+	for _, owner := range owners {
+		*(*record.Owner)(unsafe.Pointer(&tail[0])), tail = owner, tail[ownerBytes:]
+	}
+	tail = tail[copy(tail, attributes):]
+	if len(body)+len(rest) > 0 {
+		copy(tail[copy(tail, body):], rest)
+	}
+	if len(t.rows) == cap(t.rows) {
+		t.rows = growArena(t.rows, 1)
+	}
+	t.rows = t.rows[:len(t.rows)+1]
+	r := &t.rows[len(t.rows)-1]
+	r.key, r.traceHash, r.start = key, (traceLow^traceHigh*0xD6E8FEB86659FD93)*0x9E3779B97F4A7C15, uint32(((len(t.chunks)-1)*chunkBytes+start)/rowAlignment)
+	r.symbols[0], r.symbols[1], r.symbols[2] = symbols[0], symbols[1], symbols[2]
+}
+
+// growArena returns a copy of arena with room for count more elements.
+func growArena[T any](arena []T, count int) []T {
+	grown := make([]T, len(arena), len(arena)+len(arena)/2+count)
+	copy(grown, arena)
+	return grown
+}
+
+// getBytesFrom returns the rest of the chunk from the row at start on.
+func (t *builderTable) getBytesFrom(start uint32) []byte {
+	address := uint64(start) * rowAlignment
+	return t.chunks[address/chunkBytes][address%chunkBytes:]
+}
+
+// unpack returns the row at start. text begins with its attributes, body and rest.
+func (t *builderTable) unpack(start uint32) (packed *packedRow, subjects []uint64, owners []record.Owner, text []byte) {
+	data := t.getBytesFrom(start)
+	packed, text = (*packedRow)(unsafe.Pointer(&data[0])), data[packedRowBytes:]
+	if packed.subjectCount > 0 {
+		subjects = unsafe.Slice((*uint64)(unsafe.Pointer(&text[0])), packed.subjectCount)
+	}
+	if text = text[8*len(subjects):]; packed.ownerCount > 0 {
+		owners = unsafe.Slice((*record.Owner)(unsafe.Pointer(&text[0])), packed.ownerCount)
+	}
+	return packed, subjects, owners, text[ownerBytes*len(owners):]
+}
+
+func (r *packedRow) splitText(text []byte) (attributes, body, rest []byte) {
+	bodyEnd := r.attributeBytes + r.bodyBytes
+	restEnd := bodyEnd + r.restBytes
+	return text[:r.attributeBytes:r.attributeBytes], text[r.attributeBytes:bodyEnd:bodyEnd], text[bodyEnd:restEnd:restEnd]
+}
+
+// fillRow sets dst, except for Signal, the symbols and Subjects, from the row of t at start.
+func (b *Builder) fillRow(dst *record.Row, t *builderTable, start uint32) {
+	r, _, owners, text := t.unpack(start)
+	dst.Position, dst.Owners = record.Position{Offset: b.getOffset(&r.rowValues), Ordinal: r.ordinal, Partition: r.partition}, owners
+	dst.Time, dst.Duration, dst.Kind, dst.Status = r.time, r.duration, r.kind, r.status
+	storeTraceID(&dst.TraceID, r.traceID)
+	littleEndian.PutUint64(dst.SpanID[:], r.spanID)
+	littleEndian.PutUint64(dst.ParentSpanID[:], r.parentID)
+	dst.Attributes, dst.Body, dst.Rest = r.splitText(text)
+}
+
+// ForEachRow calls visit for each row, without Subjects, until it returns an
+// error. The row is valid during the call.
+func (b *Builder) ForEachRow(visit func(row *record.Row) error) error {
+	var decoded record.Row
+	for tableIndex, signal := range record.Signals {
+		t := &b.tables[tableIndex]
+		for _, r := range t.rows {
+			decoded.Signal = signal
+			decoded.Resource, decoded.Scope, decoded.Name = b.symbols[0].get(r.symbols[0]), b.symbols[1].get(r.symbols[1]), b.symbols[2].get(r.symbols[2])
+			b.fillRow(&decoded, t, r.start)
+			if err := visit(&decoded); err != nil {
+				return err
+			}
+		}
+	}
+	for _, link := range b.links.rows {
+		link.offset = b.offsets[link.offset]
+		link.fillRow(&decoded, b.links.getOwners(&link))
+		if err := visit(&decoded); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Builder) checkLimits() error {
+	if b.RowCount() > maxBuilderRowCount || b.SizeBytes() > maxBuilderBytes {
+		return fmt.Errorf("builder has %d rows in %d bytes, the limits are %d and %d", b.RowCount(), b.SizeBytes(), maxBuilderRowCount, maxBuilderBytes)
+	}
+	return nil
+}

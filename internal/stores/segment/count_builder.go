@@ -1,0 +1,200 @@
+package segment
+
+import (
+	"math"
+	"slices"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+const (
+	// The runs of one second are kept in chunks that double up to maxRunChunkLength.
+	minRunChunkLength = 8
+	maxRunChunkLength = 1024
+	runSlabLength     = 64 * maxRunChunkLength
+	// A Writer keeps retainedSlabCount slabs for its next segment.
+	retainedSlabCount = 8
+	secondSlotCount   = 4096
+
+	// A counted run is adjacent rows with the same second, source and status class. It is stored
+	// as ((source<<statusBits | status class)<<zonePageBits | page&zonePageMask)<<runLengthBits | length.
+	// A source is the dictionary ID of a resource, or maxDictionaryEntryCount plus a service.
+	// The runs of each zone follow the marker zone<<runLengthBits.
+	runLengthBits = 4
+	runLengthMask = 1<<runLengthBits - 1
+	runKeyShift   = zonePageBits + runLengthBits
+	runKeyBits    = 32 - runKeyShift
+)
+
+func isZoneMarker(run uint32) bool { return run&runLengthMask == 0 }
+
+// secondRuns holds the counted runs of one signal in one second.
+type secondRuns struct {
+	second uint64
+	// current is the last of chunks, cut to the elements that are set.
+	current []uint32
+	// nextZone is that of the first marker in chunks, and lastZone that of the last.
+	rowCount, nextZone, lastZone uint32
+	chunks                       [][]uint32
+}
+
+// countBuilder collects the count index of a Writer. Call reset before the first use.
+type countBuilder struct {
+	// isOverLimit is set if the segment gets no count index.
+	isOverLimit  bool
+	services     interner
+	runsBySecond [len(record.Signals)]map[uint64]*secondRuns
+	// slots caches elements of the runsBySecond of slotSignal.
+	slots      [secondSlotCount]*secondRuns
+	slotSignal record.Signal
+
+	slabs         [][]uint32
+	usedSlabCount int
+	// free is the end of the last used slab.
+	free []uint32
+
+	// serviceByIndex is the last result of listServices.
+	serviceByIndex []uint16
+	sources        []uint64
+	// runEnds holds the last row of each run of a page.
+	runKeys [maxPageRowCount]uint64
+	runEnds [maxPageRowCount]uint16
+
+	// numbers holds the stored number of each of services, and members the inverse for each block.
+	numbers     []uint16
+	members     [][]uint16
+	blockValues stringList
+	// partCounts holds the rows of each group in the current part of totals, and groupCounts those in the signal.
+	partCounts, groupCounts []uint32
+	totals                  [len(record.Signals)][]countCell
+	// rareCells holds the counts by page of the first maxRareRowCount rows of each group.
+	rareCells, timeFences []countCell
+	timeCells             []uint32
+	timeBlock             []byte
+	summary               summaryBuilder
+	block                 countBlock
+	// blockCount and fences describe the finished blocks of the current table.
+	blockCount uint32
+	fences     []countCell
+}
+
+func (b *countBuilder) reset() {
+	b.services.reset()
+	b.isOverLimit, b.slotSignal = false, 0
+	clear(b.slots[:])
+	for index := range b.runsBySecond {
+		b.runsBySecond[index] = map[uint64]*secondRuns{}
+	}
+	b.rareCells = nil
+	b.slabs, b.usedSlabCount, b.free = slices.Delete(b.slabs, min(len(b.slabs), retainedSlabCount), len(b.slabs)), 0, nil
+}
+
+// listServices returns the service of each of resources, in the memory of dst.
+func (b *countBuilder) listServices(dst []uint16, resources *stringList) []uint16 {
+	dst = resize(dst, len(resources.spans))
+	for index := range dst {
+		dst[index] = uint16(b.services.intern(getServiceValue(resources.get(uint32(index)))))
+	}
+	b.isOverLimit = b.isOverLimit || len(b.services.spans) > maxServiceCount || len(b.services.text) > maxServiceTextBytes
+	return dst
+}
+
+// listSources returns the source of each row of a page.
+func (b *countBuilder) listSources(resources *symbolEncoder) []uint64 {
+	references, inlineCount := resources.inline.references, uint64(0)
+	if len(references) == 0 {
+		return resources.ids
+	}
+	b.serviceByIndex, b.sources = b.listServices(b.serviceByIndex, &resources.inline.values.stringList), append(b.sources[:0], resources.ids...)
+	for index, id := range resources.ids {
+		if id != 0 {
+			continue
+		}
+		number := max(references[0], 1) - 1
+		if references[0] == referenceNew {
+			inlineCount++
+			number = inlineCount
+		}
+		b.sources[index], references = maxDictionaryEntryCount+uint64(b.serviceByIndex[number]), references[1:]
+	}
+	return b.sources
+}
+
+// countPage adds the page in w.encoder to the count index. It reads the resources,
+// times and statuses of its rows.
+func (w *Writer) countPage(signal record.Signal) {
+	b := &w.counts
+	if b.isOverLimit {
+		return
+	}
+	if b.slotSignal != signal {
+		clear(b.slots[:])
+		b.slotSignal = signal
+	}
+	sources := b.listSources(&w.encoder.symbols[symbolResource])
+	times, statuses := w.encoder.times[:len(sources)], w.encoder.statuses[:len(sources)]
+	// Each row ends the current run or starts the next, which costs no branch.
+	last, previous := -1, uint64(math.MaxInt64)
+	for index, source := range sources {
+		key := times[index]/nanosecondsPerSecond<<runKeyBits | source<<statusBits | min(statuses[index], otherStatusClass)
+		last += int(-(key ^ previous) >> 63)
+		b.runKeys[last&(maxPageRowCount-1)], b.runEnds[last&(maxPageRowCount-1)], previous = key, uint16(index), key
+	}
+	start, zone, page := uint32(0), uint32(len(w.pages))>>zonePageBits, uint32(len(w.pages))&zonePageMask<<runLengthBits
+	for index, key := range b.runKeys[:last+1] {
+		second := key >> runKeyBits
+		runs := b.slots[second%secondSlotCount]
+		if runs == nil || runs.second != second {
+			runs = b.findSecond(second, zone)
+		}
+		if runs.lastZone != zone {
+			b.appendRun(runs, zone<<runLengthBits)
+		}
+		run, end := uint32(key)<<runKeyShift|page, uint32(b.runEnds[index])+1
+		for runs.lastZone, runs.rowCount = zone, runs.rowCount+end-start; end-start > runLengthMask; start += runLengthMask {
+			b.appendRun(runs, run|runLengthMask)
+		}
+		b.appendRun(runs, run|(end-start))
+		start = end
+	}
+	b.isOverLimit = b.isOverLimit || len(b.runsBySecond[signal-1]) > maxIndexedSecondCount
+}
+
+// findSecond returns the runs of second, which it creates for a first run in zone.
+func (b *countBuilder) findSecond(second uint64, zone uint32) *secondRuns {
+	runsBySecond := b.runsBySecond[b.slotSignal-1]
+	runs := runsBySecond[second]
+	if runs == nil {
+		runs = &secondRuns{second: second, nextZone: zone, lastZone: math.MaxUint32}
+		runsBySecond[second] = runs
+	}
+	b.slots[second%secondSlotCount] = runs
+	return runs
+}
+
+func (b *countBuilder) appendRun(runs *secondRuns, run uint32) {
+	if len(runs.current) == cap(runs.current) {
+		b.addChunk(runs)
+	}
+	runs.current = append(runs.current, run)
+}
+
+func (b *countBuilder) addChunk(runs *secondRuns) {
+	length := min(max(2*cap(runs.current), minRunChunkLength), maxRunChunkLength)
+	if len(b.free) < length {
+		if b.usedSlabCount == len(b.slabs) {
+			b.slabs = append(b.slabs, make([]uint32, runSlabLength))
+		}
+		b.free = b.slabs[b.usedSlabCount]
+		b.usedSlabCount++
+	}
+	runs.current, runs.chunks, b.free = b.free[:0:length], append(runs.chunks, b.free[:length]), b.free[length:]
+}
+
+// getService returns the index in b.services of a source. It follows the listServices of the dictionary.
+func (b *countBuilder) getService(source uint32) uint16 {
+	if int(source) < len(b.serviceByIndex) {
+		return b.serviceByIndex[source]
+	}
+	return uint16(source - maxDictionaryEntryCount)
+}

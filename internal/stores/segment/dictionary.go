@@ -1,0 +1,209 @@
+package segment
+
+import (
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+const (
+	// The limits of one dictionary. A value beyond them is stored in its pages.
+	maxDictionaryBytes      = 4 << 20
+	maxDictionaryEntryCount = 1 << 17
+	maxDictionaryValueBytes = 4 << 10
+	// Beyond unreservedDictionaryBytes, a value that only one subject uses is not admitted.
+	unreservedDictionaryBytes = maxDictionaryBytes / 4
+	// dictionaryBlockSize entries form the unit that is read and rewritten.
+	dictionaryBlockSize = 128
+	candidateSlotCount  = 1 << 14
+)
+
+// dictionaryBlock holds the entries from a multiple of dictionaryBlockSize on.
+// ID 0, an erased entry and the IDs after the last entry are empty.
+type dictionaryBlock struct {
+	text  []byte
+	spans [dictionaryBlockSize]span
+	// witnesses holds for each entry the number of the first page that uses it.
+	witnesses [dictionaryBlockSize]uint32
+	// gaps is empty, or has an element for each entry.
+	gaps  []useGaps
+	count int
+}
+
+func (b *dictionaryBlock) get(id uint32) []byte {
+	s := b.spans[id%dictionaryBlockSize]
+	return b.text[s.start:s.end:s.end]
+}
+
+// dictionary holds the blocks of one symbol column that have been read.
+type dictionary struct {
+	blocks      []atomic.Pointer[dictionaryBlock]
+	loadedCount atomic.Int64
+	// sizeBytes is the size with all blocks.
+	sizeBytes int64
+}
+
+func (d *dictionary) getIDLimit() int { return len(d.blocks) * dictionaryBlockSize }
+
+// get returns the value of id, whose block must be loaded.
+func (d *dictionary) get(id uint32) []byte { return d.blocks[id/dictionaryBlockSize].Load().get(id) }
+
+// dictionaryBuilder assigns the dictionary IDs of one symbol column.
+type dictionaryBuilder struct {
+	values    interner
+	witnesses []uint32
+	useTracker
+	// candidates remembers values that only one subject has used, as the high
+	// half of their hash and the low half of the fingerprint of that subject.
+	candidates [candidateSlotCount]uint64
+}
+
+// getDictionaryBytes returns the decoded size of a dictionary with the values of l.
+func (l *stringList) getDictionaryBytes() int { return len(l.text) + 16*len(l.spans) }
+
+func (b *dictionaryBuilder) reset() {
+	b.values.reset()
+	b.witnesses = append(b.witnesses[:0], 0)
+	b.useTracker = useTracker{}
+	clear(b.candidates[:])
+}
+
+// admit returns the ID of value, which a row with subjects uses in pageNumber, or
+// 0 if the page must store it. If isDistinct, value is known to have no ID yet.
+// Values that only one subject uses, such as the resources of phones, can fill
+// only a part of the dictionary.
+func (b *dictionaryBuilder) admit(value []byte, isDistinct bool, subjects []uint64, pageNumber int) uint32 {
+	if len(value) == 0 || len(value) > maxDictionaryValueBytes {
+		return 0
+	}
+	var id, hash uint32
+	if !isDistinct {
+		id, hash = b.values.find(value)
+	}
+	if id != 0 || len(b.values.text) >= maxDictionaryBytes || len(b.values.spans) >= maxDictionaryEntryCount {
+		return id
+	}
+	if len(subjects) > 0 && len(b.values.text) >= unreservedDictionaryBytes {
+		valueHash := xxh3.Hash(value)
+		slot, candidate := &b.candidates[valueHash%candidateSlotCount], valueHash>>32<<32|uint64(uint32(subjects[0]))
+		if *slot>>32 != candidate>>32 || *slot == candidate {
+			*slot = candidate
+			return 0
+		}
+	}
+	b.witnesses = append(b.witnesses, uint32(pageNumber))
+	if isDistinct {
+		return b.values.add(value)
+	}
+	return b.values.insert(value, hash)
+}
+
+// appendDictionaryBlock appends a frame with the entries of a block, whose spans
+// are adjacent in text.
+func (c *columnCodec) appendDictionaryBlock(dst []byte, column, block int, text []byte, spans []span, witnesses []uint32, gaps []useGaps) []byte {
+	c.references = c.references[:0]
+	for _, witness := range witnesses {
+		c.references = append(c.references, uint64(witness))
+	}
+	start := len(dst)
+	dst = appendCount(appendCount(beginFrame(dst, frameDictionary), column), block)
+	dst = c.appendGaps(appendIntegers(c.appendStrings(dst, text, spans), c.references), witnesses, gaps)
+	endFrame(dst[start:])
+	return dst
+}
+
+// decodeDictionaryBlock decodes payload into the memory of decoded.
+func (c *columnCodec) decodeDictionaryBlock(decoded *dictionaryBlock, payload []byte) (column, block int, err error) {
+	d := codec.Decoder{Data: payload}
+	column, block = d.ReadCount(symbolColumnCount-1), d.ReadCount(maxDictionaryEntryCount/dictionaryBlockSize-1)
+	list := stringList{text: decoded.text[:0], spans: decoded.spans[:0]}
+	c.readStrings(&d, &list, dictionaryBlockSize)
+	decoded.text, decoded.count = list.text, len(list.spans)
+	clear(decoded.spans[decoded.count:])
+	c.references = readIntegers(&d, c.references, decoded.count)
+	for index, witness := range c.references {
+		decoded.witnesses[index] = uint32(witness)
+	}
+	if c.readGaps(&d, decoded); d.Failed {
+		return 0, 0, newCorruptionError("invalid dictionary block")
+	}
+	return column, block, nil
+}
+
+// The methods below require the read lock.
+
+func (f *File) newDictionary(column int) *dictionary {
+	header := f.Header()
+	d := &dictionary{blocks: make([]atomic.Pointer[dictionaryBlock], header.Dictionaries[column].Count)}
+	d.sizeBytes = int64(header.DictionaryBytes[column]) + int64(d.getIDLimit()*4*len(useGaps{})) + 256
+	return d
+}
+
+// getDictionary returns the shared dictionary of column. A patch discards it.
+func (f *File) getDictionary(column int) *dictionary {
+	key := cacheKey{f, column}
+	if cached := f.cache.dictionaries.get(key); cached != nil {
+		return cached.(*dictionary)
+	}
+	d := f.newDictionary(column)
+	return f.cache.dictionaries.add(key, d, d.sizeBytes).(*dictionary)
+}
+
+func (f *File) readDictionaryBlock(reader *blockReader, decoded *dictionaryBlock, column int, block uint32) error {
+	payload, _, err := f.readBlock(reader, f.Header().Dictionaries[column], frameDictionary, block)
+	if err != nil {
+		return err
+	}
+	storedColumn, storedBlock, err := reader.columns.decodeDictionaryBlock(decoded, payload)
+	if err == nil && (storedColumn != column || uint32(storedBlock) != block) {
+		err = newCorruptionError("block %d of dictionary %d is not the referenced one", block, column)
+	}
+	return err
+}
+
+// loadDictionaryBlock returns a block of d, the dictionary of column, and reads it if necessary.
+func (f *File) loadDictionaryBlock(d *dictionary, column int, block uint32) (*dictionaryBlock, error) {
+	if loaded := d.blocks[block].Load(); loaded != nil {
+		return loaded, nil
+	}
+	reader := acquireBlockReader()
+	defer releaseBlockReader(reader)
+	loaded := new(dictionaryBlock)
+	if err := f.readDictionaryBlock(reader, loaded, column, block); err != nil {
+		return nil, err
+	}
+	if d.blocks[block].CompareAndSwap(nil, loaded) {
+		d.loadedCount.Add(1)
+	}
+	return d.blocks[block].Load(), nil
+}
+
+// decodeRows decodes columns of the loaded page p, and reads the dictionary blocks
+// that the rows with the indexes selected use in them.
+func (f *File) decodeRows(p *page, columns Columns, selected []uint16) error {
+	if err := f.decodePage(p, columns); err != nil || len(selected) == 0 || p.signal == record.Links {
+		return err
+	}
+	for column, d := range p.dictionaries {
+		if columns&(1<<column) == 0 || d.loadedCount.Load() == int64(len(d.blocks)) {
+			continue
+		}
+		// A scan that has read half of the blocks reads the rest, which ends these checks.
+		for block := 0; block < len(d.blocks) && 2*d.loadedCount.Load() > int64(len(d.blocks)); block++ {
+			if _, err := f.loadDictionaryBlock(d, column, uint32(block)); err != nil {
+				return err
+			}
+		}
+		for _, index := range selected {
+			if id := p.rows[index].symbols[column]; id&inlineSymbol == 0 && d.blocks[id/dictionaryBlockSize].Load() == nil {
+				if _, err := f.loadDictionaryBlock(d, column, id/dictionaryBlockSize); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+package segment
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+const (
+	// A segment with fewer than about minGapPageCount pages stores no gaps: searching all of them takes milliseconds.
+	minGapPageCount = 512
+	typicalRowBytes = 32
+	// endOfPages ends a gap after the last use.
+	endOfPages = math.MaxUint32
+)
+
+// useGaps holds the start and the end of each of the first three ranges of pages, after the first use of a
+// dictionary entry, that do not use it. That leaves few pages to search for the next use of an entry
+// that is rare, or that only the three signals of one subject use.
+type useGaps [6]uint32
+
+// useTracker collects the useGaps of a dictionary.
+type useTracker struct {
+	isEnabled bool
+	gaps      []useGaps
+	// boundIndexes holds for each element of gaps the index of the start of its open gap, or its length if all are closed.
+	boundIndexes []uint8
+}
+
+// expectRows announces rowCount rows. Before the first page it decides whether the dictionaries get gaps.
+// A Writer with OnPage may receive many more rows.
+func (w *Writer) expectRows(rowCount int64) {
+	for column := 0; column < symbolColumnCount && len(w.pages) == 0; column++ {
+		w.dictionaries[column].isEnabled = w.OnPage != nil || rowCount*typicalRowBytes >= minGapPageCount*int64(w.options.PageBytes)
+	}
+}
+
+// addUses records that the page with number, which follows those of earlier calls, uses ids.
+func (t *useTracker) addUses(ids []uint64, number uint32) {
+	if !t.isEnabled {
+		return
+	}
+	if len(t.gaps) == 0 {
+		t.gaps, t.boundIndexes = []useGaps{{}}, []uint8{uint8(len(useGaps{}))}
+	}
+	for _, id := range ids {
+		if id == uint64(len(t.gaps)) {
+			t.gaps, t.boundIndexes = append(t.gaps, useGaps{number, endOfPages, endOfPages, endOfPages, endOfPages, endOfPages}), append(t.boundIndexes, 0)
+		}
+		bounds := t.gaps[id][t.boundIndexes[id]:]
+		if len(bounds) > 0 && number > bounds[0] {
+			bounds[1], bounds = number, bounds[2:]
+			t.boundIndexes[id] += 2
+		}
+		if len(bounds) > 0 {
+			bounds[0] = number + 1
+		}
+	}
+}
+
+func (t *useTracker) getGaps(firstID, endID int) []useGaps {
+	if !t.isEnabled {
+		return nil
+	}
+	return t.gaps[firstID:endID]
+}
+
+// appendGaps appends a column for each bound: 0 for endOfPages, else 1 plus its distance from the
+// previous bound or the witness. A bound before the witness is raised to it.
+func (c *columnCodec) appendGaps(dst []byte, witnesses []uint32, gaps []useGaps) []byte {
+	var previous [dictionaryBlockSize]uint32
+	copy(previous[:], witnesses)
+	c.references = resize(c.references, len(gaps))
+	for boundIndex := range len(useGaps{}) {
+		for index := range gaps {
+			bound := max(gaps[index][boundIndex], previous[index])
+			if c.references[index], previous[index] = uint64(bound-previous[index])+1, bound; bound == endOfPages {
+				c.references[index] = 0
+			}
+		}
+		dst = appendIntegers(dst, c.references)
+	}
+	return dst
+}
+
+// readGaps sets the gaps of block, whose witnesses are decoded.
+func (c *columnCodec) readGaps(d *codec.Decoder, block *dictionaryBlock) {
+	if block.gaps = block.gaps[:0]; len(d.Data) == 0 {
+		return
+	}
+	previous := block.witnesses
+	block.gaps = slices.Grow(block.gaps, block.count)[:block.count]
+	for boundIndex := range len(useGaps{}) {
+		c.references = readIntegers(d, c.references, block.count)
+		for index, code := range c.references {
+			if previous[index] += uint32(code - 1); code == 0 {
+				previous[index] = endOfPages
+			}
+			block.gaps[index][boundIndex] = previous[index]
+		}
+	}
+}
+
+// appendUseRanges appends ranges of pages that cover every use of the entry with index.
+func (b *dictionaryBlock) appendUseRanges(dst []span, index uint32) []span {
+	start := b.witnesses[index]
+	for bound := 0; len(b.gaps) > 0 && bound < len(useGaps{}); bound += 2 {
+		dst, start = append(dst, span{start, b.gaps[index][bound]}), b.gaps[index][bound+1]
+	}
+	return append(dst, span{start, endOfPages})
+}
+
+// listDataPages yields in order the page numbers in ranges, up to the last page with rows other than link rows.
+func (h *Header) listDataPages(ranges []span) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		var number, end uint32
+		for _, summary := range h.Signals[:len(record.Signals)] {
+			end = max(end, summary.EndPage)
+		}
+		for _, pages := range slices.SortedFunc(slices.Values(ranges), func(first, second span) int { return cmp.Compare(first.start, second.start) }) {
+			for number = max(number, pages.start); number < min(pages.end, end); number++ {
+				if !yield(number) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,199 @@
+package segment
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+	"unsafe"
+
+	"github.com/torvik/tombline/internal/base/codec"
+)
+
+const (
+	// maxPackedWidth lets one unaligned 64-bit load hold any packed value.
+	maxPackedWidth = 56
+	// exceptionOverheadBits estimates the index and the varint padding of an exception.
+	exceptionOverheadBits = 14
+	// The width of a long column is chosen from about minWidthSampleCount values.
+	minWidthSampleCount = 96
+	// maxStackExceptionCount exceptions need no allocation.
+	maxStackExceptionCount = 256
+)
+
+// appendIntegers appends values with patched frame-of-reference coding: the low
+// bits of each difference from the minimum are bit-packed, and the high bits of
+// the few larger differences follow as exceptions. The count is not stored.
+func appendIntegers(dst []byte, values []uint64) []byte {
+	if len(values) == 0 {
+		return dst
+	}
+	base, limit := findBounds(values)
+	dst = binary.AppendUvarint(dst, base)
+	if base == limit {
+		return append(dst, 0, 0)
+	}
+	maxWidth := uint(bits.Len64(limit - base))
+	width := chooseWidth(values, base, maxWidth)
+	var exceptions []uint32
+	if width < maxWidth {
+		var buffer [maxStackExceptionCount]uint32
+		exceptions = findExceptions(buffer[:0], values, base+1<<width)
+	}
+	dst = appendCount(append(dst, byte(width)), len(exceptions))
+	if width > 0 {
+		dst = appendPacked(dst, values, base, width)
+	}
+	var previous uint32
+	for _, index := range exceptions {
+		dst = binary.AppendUvarint(appendCount(dst, int(index-previous)), (values[index]-base)>>(width&63))
+		previous = index
+	}
+	return dst
+}
+
+func findBounds(values []uint64) (base, limit uint64) {
+	base, limit = values[0], values[0]
+	for ; len(values) >= 4; values = values[4:] {
+		base = min(base, min(min(values[0], values[1]), min(values[2], values[3])))
+		limit = max(limit, max(max(values[0], values[1]), max(values[2], values[3])))
+	}
+	for _, value := range values {
+		base, limit = min(base, value), max(limit, value)
+	}
+	return base, limit
+}
+
+// findExceptions appends the indexes of the values of at least threshold to dst.
+func findExceptions(dst []uint32, values []uint64, threshold uint64) []uint32 {
+	const chunkLength = 64
+	for first := 0; first < len(values); first += chunkLength {
+		// Each index is written, and kept only for an exception, which costs no branch.
+		dst = slices.Grow(dst, chunkLength)
+		found, count := (*[chunkLength]uint32)(dst[len(dst):len(dst)+chunkLength]), uint64(0)
+		for index, value := range values[first:min(first+chunkLength, len(values))] {
+			found[count%chunkLength] = uint32(first + index)
+			_, isBelow := bits.Sub64(value, threshold, 0)
+			count += 1 - isBelow
+		}
+		dst = dst[:len(dst)+int(count)]
+	}
+	return dst
+}
+
+// chooseWidth returns the packed width with the smallest estimated size.
+func chooseWidth(values []uint64, base uint64, maxWidth uint) (bestWidth uint) {
+	var histogram [65]int32
+	sampleCount := 0
+	for index, stride := 0, len(values)/minWidthSampleCount|1; index < len(values); index += stride {
+		histogram[bits.Len64(values[index]-base)]++
+		sampleCount++
+	}
+	bestCost := math.MaxInt
+	exceptionCount, exceptionBits := 0, 0
+	for width := int(maxWidth); width >= 0; width-- {
+		if cost := sampleCount*width + exceptionCount*exceptionOverheadBits + exceptionBits; width <= maxPackedWidth && cost < bestCost {
+			bestCost, bestWidth = cost, uint(width)
+		}
+		exceptionCount += int(histogram[width])
+		exceptionBits += exceptionCount
+	}
+	return bestWidth
+}
+
+func appendPacked(dst []byte, values []uint64, base uint64, width uint) []byte {
+	size := (len(values)*int(width) + 7) / 8
+	dst = slices.Grow(dst, size+8)
+	packed := dst[len(dst) : len(dst)+size+8]
+	mask, factor := uint64(1)<<width-1, uint64(1)<<width
+	var pending uint64
+	var position uint
+	// store appends count bits. The last byte that it writes is at most packed[size+7].
+	store := func(group uint64, count uint) {
+		pending |= group << (position & 7)
+		littleEndian.PutUint64((*[8]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(packed)), position>>3))[:], pending)
+		pending >>= (position&7 + count) & 56
+		position += count
+	}
+	if width <= maxPackedWidth/4 {
+		for ; len(values) >= 4; values = values[4:] {
+			store((values[0]-base)&mask+factor*((values[1]-base)&mask+factor*((values[2]-base)&mask+factor*((values[3]-base)&mask))), 4*width)
+		}
+	} else if width <= maxPackedWidth/2 {
+		for ; len(values) >= 2; values = values[2:] {
+			store((values[0]-base)&mask+factor*((values[1]-base)&mask), 2*width)
+		}
+	}
+	for _, value := range values {
+		store((value-base)&mask, width)
+	}
+	return dst[:len(dst)+size]
+}
+
+// readIntegers decodes count values into the memory of dst. It returns count
+// values even after a failure.
+func readIntegers(d *codec.Decoder, dst []uint64, count int) []uint64 {
+	dst = resize(dst, count)
+	if count == 0 {
+		return dst
+	}
+	base, width, exceptionCount := d.ReadUvarint(), d.ReadCount(maxPackedWidth), d.ReadCount(count)
+	remaining := d.Data
+	if d.ReadBytes(uint64(count*width+7) / 8); d.Failed {
+		clear(dst)
+		return dst
+	}
+	unpack(dst, remaining, base, uint(width))
+	for index := 0; exceptionCount > 0; exceptionCount-- {
+		index += d.ReadCount(count - 1 - index)
+		dst[index] += d.ReadUvarint() << (width & 63)
+	}
+	return dst
+}
+
+// unpack fills dst from packed, which may continue past the last value.
+func unpack(dst []uint64, packed []byte, base uint64, width uint) {
+	if width == 0 {
+		for index := range dst {
+			dst[index] = base
+		}
+		return
+	}
+	mask := uint64(1)<<width - 1
+	var bit uint
+	index := 0
+	if data := unsafe.SliceData(packed); width <= maxPackedWidth/4 {
+		for ; index+4 <= len(dst) && bit>>3+8 <= uint(len(packed)); index, bit = index+4, bit+4*width {
+			word, values := loadWord(data, int(bit>>3))>>(bit&7), (*[4]uint64)(dst[index:])
+			values[0], word = word&mask+base, word>>(width&63)
+			values[1], word = word&mask+base, word>>(width&63)
+			values[2], values[3] = word&mask+base, word>>(width&63)&mask+base
+		}
+	} else {
+		for ; index < len(dst) && bit>>3+8 <= uint(len(packed)); index, bit = index+1, bit+width {
+			dst[index] = loadWord(data, int(bit>>3))>>(bit&7)&mask + base
+		}
+	}
+	for ; index < len(dst); index, bit = index+1, bit+width {
+		var word [8]byte
+		copy(word[:], packed[bit>>3:])
+		dst[index] = littleEndian.Uint64(word[:])>>(bit&7)&mask + base
+	}
+}
+
+func encodeZigzag(difference uint64) uint64 { return difference<<1 ^ uint64(int64(difference)>>63) }
+
+func decodeZigzag(code uint64) uint64 { return code>>1 ^ -(code & 1) }
+
+// divideByUnit divides values by the largest power of 1000 up to 10^9 that divides
+// them all, and returns it. Many clocks count microseconds or milliseconds.
+func divideByUnit(values []uint64) uint64 {
+	unit := uint64(1)
+	for unit < 1e9 && !slices.ContainsFunc(values, func(value uint64) bool { return value%1000 != 0 }) {
+		for index := range values {
+			values[index] /= 1000
+		}
+		unit *= 1000
+	}
+	return unit
+}

@@ -1,0 +1,291 @@
+package segment
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// mergePrefetchRowCount is a little above the usual number of rows of one subject in one input.
+const mergePrefetchRowCount = 6
+
+// InputError is an error in reading one input of a merge.
+type InputError struct {
+	// Index is the index of the input.
+	Index int
+	Err   error
+}
+
+func (e *InputError) Error() string { return fmt.Sprintf("merge input %d: %v", e.Index, e.Err) }
+
+func (e *InputError) Unwrap() error { return e.Err }
+
+// mergeInput reads the pages of one input.
+type mergeInput struct {
+	file  *File
+	index int
+	page  page
+	// tables is Writer.symbols.
+	tables *[symbolColumnCount]symbolTable
+	// scratch is shared by the inputs, so that it stays in the CPU cache.
+	scratch *decodeScratch
+	// symbols maps the dictionary IDs of file to the symbols of the Writer, or to unloadedSymbol.
+	symbols [symbolColumnCount][]uint32
+	// blocks, which the inputs share, caches the dictionary blocks with an unloadedSymbol.
+	blocks *lruCache
+	// The pages without and with clustering keys that are not read yet, by signal.
+	anonymousPages, subjectPages [len(record.StoredSignals)][]uint32
+
+	// rowIndex is the next row of page, and key its clustering fingerprint.
+	rowIndex int
+	key      uint64
+	keys     []uint64
+	// attributeIndex is the first attribute of the next row.
+	attributeIndex uint32
+}
+
+func (in *mergeInput) listPages() error {
+	f := in.file
+	err := f.withSharedLock(func() error {
+		return f.forEachPageEntry(0, f.Header().Pages.Count, func(number uint32, entry *pageEntry) {
+			pages := &in.anonymousPages[entry.signal-1]
+			if entry.flags&flagHasSubjects != 0 || entry.signal == record.Links {
+				pages = &in.subjectPages[entry.signal-1]
+			}
+			*pages = append(*pages, number)
+		})
+	})
+	return in.wrapError(err)
+}
+
+func (in *mergeInput) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &InputError{Index: in.index, Err: err}
+}
+
+// readPage decodes the symbols and columns of a page, and translates the symbols
+// to those of the Writer.
+func (in *mergeInput) readPage(number uint32, columns Columns) error {
+	p := &in.page
+	// A scrub blanks the dictionary entries of the rows that it removes, so one lock covers the page and its entries.
+	return in.wrapError(in.file.withSharedLock(func() error {
+		if err := in.file.loadPage(p, number, everyColumn); err != nil || len(p.rows) == 0 {
+			return err
+		}
+		p.decodeScratch, *in.scratch = *in.scratch, p.decodeScratch
+		err := p.decode(columns | symbolColumns)
+		if p.decodeScratch, *in.scratch = *in.scratch, p.decodeScratch; err != nil || p.signal == record.Links {
+			return err
+		}
+		return in.translateSymbols()
+	}))
+}
+
+// advance moves to the next subject page if the current one is consumed, and
+// reports whether a row is left.
+func (in *mergeInput) advance(signal record.Signal) (bool, error) {
+	for pages := &in.subjectPages[signal-1]; in.rowIndex == len(in.page.rows); *pages = (*pages)[1:] {
+		if len(*pages) == 0 {
+			return false, nil
+		}
+		if err := in.readPage((*pages)[0], everyColumn); err != nil {
+			return false, err
+		}
+		in.rowIndex, in.attributeIndex = 0, 0
+		in.computeKeys()
+	}
+	in.key = in.keys[in.rowIndex]
+	return true, nil
+}
+
+// computeKeys sets the clustering key of each row of the page. A row without
+// one takes the key of its trace, or else of the row before it. So does every row
+// of an unclustered page, where one high key would hold back the rest of the input.
+func (in *mergeInput) computeKeys() {
+	p := &in.page
+	in.keys = resize(in.keys, len(p.rows))
+	key, unassigned := in.key, 0
+	for index := range p.rows {
+		r := &p.rows[index]
+		if p.signal == record.Links {
+			in.keys[index] = fingerprintTrace(getDigestHash(r.traceID), 0)
+			continue
+		}
+		if index > 0 && r.traceID != p.rows[index-1].traceID {
+			unassigned = index
+		}
+		if ownKey, hasKey := p.findClusteringKey(r); hasKey && p.entry.flags&flagUnclustered == 0 {
+			key = ownKey
+			for ; unassigned < index; unassigned++ {
+				in.keys[unassigned] = key
+			}
+			unassigned = index + 1
+		}
+		in.keys[index] = key
+	}
+}
+
+// tournament is a binary tree of minima that orders the inputs by their next key, then
+// by age. Unlike a heap, it takes no unpredictable branch. Its second half holds the leaves.
+type tournament []uint64
+
+// exhaustedLeaf is the leaf of an input without rows.
+const exhaustedLeaf = math.MaxUint64
+
+// setKey sets the next key of the input with index.
+func (t tournament) setKey(index int, key uint64) {
+	t.setLeaf(index, key<<pageNumberBits|uint64(index))
+}
+
+func (t tournament) setLeaf(index int, leaf uint64) {
+	for position := len(t)/2 + index; position > 0; position /= 2 {
+		t[position], leaf = leaf, min(leaf, t[position^1])
+	}
+}
+
+// getWinner returns the index of the input with the lowest key, or -1 if all are exhausted.
+func (t tournament) getWinner() int {
+	if len(t) == 0 || t[1] == exhaustedLeaf {
+		return -1
+	}
+	return int(t[1] % (1 << pageNumberBits))
+}
+
+// prefetchRows loads the next rows of the page and their attributes.
+func (in *mergeInput) prefetchRows() {
+	rows := in.page.rows[in.rowIndex:min(in.rowIndex+mergePrefetchRowCount, len(in.page.rows))]
+	attributes := in.page.attributes[in.attributeIndex:]
+	prefetchElements(rows)
+	prefetchElements(attributes[:min(len(attributes), 4*mergePrefetchRowCount)])
+}
+
+// AddFiles writes the rows of files, which are in offset order and indexed under
+// the same rules. No patch may add subjects to them meanwhile. It holds one page of each
+// file and the union of their dictionaries in memory.
+// An error in reading a file is an *InputError.
+func (w *Writer) AddFiles(files []*File) error {
+	inputs, scratch := make([]*mergeInput, len(files)), new(decodeScratch)
+	var rowCount int64
+	for index, file := range files {
+		rowCount += file.Header().RowCount()
+		w.header.HasOutdatedNamings = w.header.HasOutdatedNamings || file.Header().HasOutdatedNamings
+		inputs[index] = &mergeInput{file: file, index: index, tables: &w.symbols, scratch: scratch}
+		if err := inputs[index].listPages(); err != nil {
+			return err
+		}
+	}
+	w.expectRows(rowCount)
+	if err := w.internDictionaries(inputs); err != nil {
+		return err
+	}
+	for _, signal := range record.Signals {
+		for _, in := range inputs {
+			if err := w.addAnonymousPages(in, signal); err != nil {
+				return err
+			}
+		}
+		w.flushPage()
+		if err := w.mergeSubjectPages(inputs, signal, w.addRow); err != nil {
+			return err
+		}
+		w.flushPage()
+	}
+	return w.mergeLinks(inputs)
+}
+
+// addAnonymousPages concatenates the pages without named subjects. A page that is at
+// least half full keeps every column except the symbols and the mentions as stored.
+func (w *Writer) addAnonymousPages(in *mergeInput, signal record.Signal) error {
+	p := &in.page
+	for _, number := range in.anonymousPages[signal-1] {
+		if err := in.readPage(number, columnTime|ColumnStatus|columnSubjects); err != nil || w.err != nil {
+			return err
+		}
+		if len(p.rows) > 0 && int(p.entry.length) >= w.options.PageBytes/2 {
+			w.copyPage(in)
+			continue
+		}
+		if len(p.rows) > 0 {
+			if err := p.decode(everyColumn); err != nil {
+				return in.wrapError(err)
+			}
+		}
+		for index := range p.rows {
+			w.addRow(&p.table, &p.rows[index], 0)
+		}
+	}
+	return nil
+}
+
+// addRow appends r, whose clustering fingerprint is key.
+func (w *Writer) addRow(t *table, r *row, key uint64) {
+	w.beginRow(t.signal, &r.rowValues, key)
+	w.encoder.addRow(t, r, w.addSymbols(&r.symbols, &t.inlineSymbols, t.getSubjectList(r)))
+	if ownKey, hasKey := t.findClusteringKey(r); hasKey && ownKey != key {
+		w.encoder.entry.flags |= flagUnclustered
+	}
+}
+
+func (w *Writer) copyPage(in *mergeInput) {
+	w.flushPage()
+	p, e := &in.page, &w.encoder
+	for index := range p.rows {
+		e.mentions.addRow(w.addSymbols(&p.rows[index].symbols, &p.inlineSymbols, p.getSubjectList(&p.rows[index])).getMentions())
+		e.times, e.statuses = append(e.times, p.rows[index].time), append(e.statuses, uint64(uint32(p.rows[index].status)))
+	}
+	w.countPage(p.signal)
+	columns := p.columns
+	e.entry = p.entry
+	e.encodeColumns(&columns, symbolColumnCount)
+	e.literals = e.mentions.appendColumn(e.literals[:0])
+	columns[storedMentions] = e.literals
+	w.writePage(e.assembleFrames(&columns), p.getStoredTraceIDs())
+}
+
+// mergeSubjectPages calls addRow for the rows with signal, in the order of their keys.
+func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal, addRow func(t *table, r *row, key uint64)) error {
+	pending := make(tournament, 2*len(inputs))
+	advance := func(in *mergeInput) error {
+		hasRow, err := in.advance(signal)
+		if hasRow {
+			pending.setKey(in.index, in.key)
+		} else {
+			pending.setLeaf(in.index, exhaustedLeaf)
+		}
+		return err
+	}
+	for _, in := range inputs {
+		in.rowIndex, in.key = len(in.page.rows), 0
+		if err := advance(in); err != nil {
+			return err
+		}
+	}
+	for pending.getWinner() >= 0 && w.err == nil {
+		in := inputs[pending.getWinner()]
+		first, key := in.rowIndex, in.key
+		for in.rowIndex < len(in.keys) && in.keys[in.rowIndex] == key {
+			in.rowIndex++
+		}
+		// Within a page the next winner is known now, and is loaded while these rows are added.
+		isPageEnd := in.rowIndex == len(in.keys)
+		if !isPageEnd {
+			in.key, in.attributeIndex = in.keys[in.rowIndex], in.page.rows[in.rowIndex-1].attributes.end
+			pending.setKey(in.index, in.key)
+			if signal != record.Links {
+				inputs[pending.getWinner()].prefetchRows()
+			}
+		}
+		for index := first; index < in.rowIndex; index++ {
+			addRow(&in.page.table, &in.page.rows[index], key)
+		}
+		if isPageEnd {
+			if err := advance(in); err != nil {
+				return err
+			}
+		}
+	}
+	return w.err
+}

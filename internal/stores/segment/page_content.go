@@ -1,0 +1,109 @@
+package segment
+
+import (
+	"slices"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+const prefilterBits = 20
+
+// pageIndexEntries holds the entries of one page in the indexBuilders of a Writer.
+type pageIndexEntries struct{ subjects, traces []uint64 }
+
+// PageContent identifies the subjects, owners and traces of the rows of a page to Writer.HasCandidate. It is
+// the page number, and then ID*tokenColumnCount+column for each dictionary entry that can have an inherited token.
+type PageContent []uint32
+
+// candidatePrefilter has a bit for the high bits of each fingerprint and trace hash of predicate. Each new
+// erasure tests all the millions of entries that a merge has written.
+type candidatePrefilter struct {
+	predicate *Predicate
+	bitmap    *[1 << prefilterBits / 64]uint64
+}
+
+func newCandidatePrefilter(predicate *Predicate) candidatePrefilter {
+	filter := candidatePrefilter{predicate, new([1 << prefilterBits / 64]uint64)}
+	set := func(bit uint64) { filter.bitmap[bit/64] |= 1 << (bit % 64) }
+	for _, fingerprint := range predicate.Fingerprints {
+		set(fingerprint << pageNumberBits >> (64 - prefilterBits))
+	}
+	for _, hash := range predicate.TraceHashes {
+		set(hash >> (64 - prefilterBits))
+	}
+	return filter
+}
+
+func (f candidatePrefilter) canContain(entry uint64) bool {
+	bit := entry >> (64 - prefilterBits)
+	return f.bitmap[bit/64]>>(bit%64)&1 != 0
+}
+
+// appendFingerprints appends the fingerprints under which the subject index lists the page, with duplicates.
+func (e *pageEncoder) appendFingerprints(dst []uint64) []uint64 {
+	return appendOwnerFingerprints(append(append(dst, e.subjects...), e.mentions.values...), e.owners.values)
+}
+
+// indexPage adds the page of w.encoder, with its concatenated traceIDs, to the indexes.
+func (w *Writer) indexPage(traceIDs []byte) {
+	number, signal := uint64(len(w.pages)), w.encoder.entry.signal
+	subjects, traces := &w.subjectEntries, &w.traceEntries
+	if signal == record.Links {
+		traces = &w.linkEntries
+	}
+	subjectStart, traceStart := len(subjects.current), len(traces.current)
+	subjects.current = w.encoder.appendFingerprints(subjects.current)
+	for index, fingerprint := range subjects.current[subjectStart:] {
+		subjects.current[subjectStart+index] = fingerprint<<pageNumberBits | number
+	}
+	for ; len(traceIDs) >= 16; traceIDs = traceIDs[16:] {
+		traces.current = append(traces.current, fingerprintTrace(hashRowTrace(signal, (*[16]byte)(traceIDs), w.options.IndexKey), 0)<<pageNumberBits|number)
+	}
+	w.entriesByPage = append(w.entriesByPage, pageIndexEntries{subjects.endPage(subjectStart), traces.endPage(traceStart)})
+}
+
+// listPageContent returns the argument of OnPage for the page of w.encoder.
+func (w *Writer) listPageContent() PageContent {
+	content := append(w.pageContent[:0], uint32(len(w.entriesByPage)-1))
+	for column := range uint32(tokenColumnCount) {
+		if w.tokens[column].byID.isEmpty() {
+			continue
+		}
+		var listed [512]uint32
+		for _, id := range w.encoder.symbols[column].ids {
+			if slot := &listed[id%uint64(len(listed))]; *slot != uint32(id) {
+				content, *slot = append(content, uint32(id)*tokenColumnCount+column), uint32(id)
+			}
+		}
+	}
+	w.pageContent = content
+	return content
+}
+
+// HasCandidate reports, until Finish, whether a page of w with content can hold a row that erased matches.
+func (w *Writer) HasCandidate(content PageContent, erased *Predicate) bool {
+	entries := w.entriesByPage[content[0]]
+	if erased.Candidates != ListedSubjects && len(entries.subjects)+len(content) > 1 || erased.Candidates == AnySubjectOrTrace && len(entries.traces) > 0 {
+		return true
+	}
+	if w.prefilter.predicate != erased {
+		w.prefilter = newCandidatePrefilter(erased)
+	}
+	isListedSubject := func(entry uint64) bool {
+		return w.prefilter.canContain(entry) && erased.isCandidate([]uint64{entry >> pageNumberBits})
+	}
+	for _, element := range content[1:] {
+		for _, token := range w.tokens[element%tokenColumnCount].byID.get(element / tokenColumnCount) {
+			if isListedSubject(token << pageNumberBits) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(entries.subjects, isListedSubject) || len(erased.TraceHashes) > 0 && slices.ContainsFunc(entries.traces, func(entry uint64) bool {
+		if !w.prefilter.canContain(entry) {
+			return false
+		}
+		index, _ := slices.BinarySearch(erased.TraceHashes, entry&^(maxPageCount-1))
+		return index < len(erased.TraceHashes) && erased.TraceHashes[index]>>pageNumberBits == entry>>pageNumberBits
+	})
+}

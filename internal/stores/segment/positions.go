@@ -1,0 +1,62 @@
+package segment
+
+import "github.com/torvik/tombline/internal/base/codec"
+
+const partitionSlotCount = 1 << 11
+
+// partitionEncoder collects the partitions of the rows of one page.
+type partitionEncoder struct {
+	byRow []uint64
+	// values lists the partitions of the page, and bases what is subtracted from the offsets of each.
+	values, bases []uint64
+	// slots holds the index in values of the last partition with the same low bits, or that of an earlier page.
+	slots [partitionSlotCount]uint16
+}
+
+// appendPositions appends the position column. The base of a partition makes its first offset
+// equal to that of the row before. Partitions advance at about the same rate, so the
+// differences within a trace are then small, whatever partitions its rows come from.
+func (e *pageEncoder) appendPositions(dst []byte) []byte {
+	t := &e.partitions
+	if _, highest := findBounds(t.byRow); highest == 0 {
+		return e.appendByRun(e.appendByRun(dst, e.offsets), e.ordinals)
+	}
+	t.values, t.bases = t.values[:0], t.bases[:0]
+	var previous uint64
+	for index, partition := range t.byRow {
+		slot := &t.slots[partition%partitionSlotCount]
+		if int(*slot) >= len(t.values) || t.values[*slot] != partition {
+			*slot, t.values, t.bases = uint16(len(t.values)), append(t.values, partition), append(t.bases, e.offsets[index]-previous)
+		}
+		previous = e.offsets[index] - t.bases[*slot]
+		t.byRow[index], e.offsets[index] = uint64(*slot), previous+offsetBias
+	}
+	dst = appendCount(e.appendByRun(e.appendByRun(dst, e.offsets), e.ordinals), len(t.values))
+	return appendIntegers(appendIntegers(appendIntegers(dst, t.values), t.bases), t.byRow)
+}
+
+// offsetBias keeps an offset that is below its base positive.
+const offsetBias = 1 << 34
+
+func (p *page) decodePositions(d *codec.Decoder) {
+	rows := p.rows
+	for index, value := range p.readByRun(d) {
+		rows[index].offset = value
+	}
+	for index, value := range p.readByRun(d) {
+		rows[index].ordinal, rows[index].partition = uint32(value), 0
+	}
+	if len(d.Data) == 0 {
+		return
+	}
+	p.heads = readIntegers(d, p.heads, d.ReadCount(len(rows)))
+	p.deltas = readIntegers(d, p.deltas, len(p.heads))
+	for index, slot := range p.readByRow(d) {
+		if slot >= uint64(len(p.heads)) {
+			d.Fail()
+			return
+		}
+		rows[index].partition = uint32(p.heads[slot])
+		rows[index].offset += p.deltas[slot] - offsetBias
+	}
+}

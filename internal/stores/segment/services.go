@@ -1,0 +1,137 @@
+package segment
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+const (
+	serviceNameKey   = "service.name"
+	serviceTableSlot = 0
+	// noService is the index for a resource whose service.name is absent, empty or no string.
+	noService = 0
+	// cacheEntryOverheadBytes approximates the fixed size of an entry and its value.
+	cacheEntryOverheadBytes = 256
+)
+
+// serviceTable exists only in the Cache. It numbers the service names in the resource dictionary of a file, and
+// stays valid for the rows that a patch leaves, because their IDs do not change.
+type serviceTable struct {
+	indexByID []uint32
+	// names is empty if the count index has the table, and an index is its service number.
+	names stringList
+}
+
+// findIndex returns noService if no resource in the dictionary of f has name.
+func (t *serviceTable) findIndex(f *File, name string) (uint32, error) {
+	if len(t.names.spans) == 0 {
+		reader := f.acquireCountReader()
+		defer reader.release()
+		return reader.findService(encodeServiceName(name))
+	}
+	for index := range uint32(len(t.names.spans)) {
+		if string(t.names.get(index)) == name {
+			return index, nil
+		}
+	}
+	return noService, nil
+}
+
+// getServiceTable requires the read lock.
+func (f *File) getServiceTable() (*serviceTable, error) {
+	key := cacheKey{f, serviceTableSlot}
+	if cached := f.cache.services.get(key); cached != nil {
+		return cached.(*serviceTable), nil
+	}
+	blockCount := f.Header().Dictionaries[symbolResource].Count
+	t := &serviceTable{indexByID: make([]uint32, blockCount*dictionaryBlockSize)}
+	load := t.parseResources
+	if f.Header().Times.ResourceServices.Count > 0 {
+		load = t.readResourceServices
+	}
+	if err := load(f); err != nil {
+		return nil, err
+	}
+	sizeBytes := 4*len(t.indexByID) + cap(t.names.text) + 8*cap(t.names.spans) + cacheEntryOverheadBytes
+	return f.cache.services.add(key, t, int64(sizeBytes)).(*serviceTable), nil
+}
+
+func (t *serviceTable) readResourceServices(f *File) error {
+	reader, table, serviceCount := f.acquireCountReader(), f.Header().Times.ResourceServices, f.Header().Counts.Services.Count*serviceBlockSize
+	defer reader.release()
+	for block, services := uint32(0), t.indexByID; block < table.Count && len(services) > 0; block++ {
+		payload, err := reader.readPayload(table, block, maxPreloadedBlockCount)
+		if err != nil {
+			return err
+		}
+		for ; len(payload) >= 2 && len(services) > 0; payload, services = payload[2:], services[1:] {
+			if services[0] = uint32(littleEndian.Uint16(payload)); services[0] >= serviceCount {
+				return errUnknownService
+			}
+		}
+	}
+	return nil
+}
+
+func (t *serviceTable) parseResources(f *File) error {
+	var names interner
+	names.reset()
+	reader, block := acquireBlockReader(), new(dictionaryBlock)
+	defer releaseBlockReader(reader)
+	for id := range uint32(len(t.indexByID)) {
+		if id%dictionaryBlockSize == 0 {
+			if err := f.readDictionaryBlock(reader, block, symbolResource, id/dictionaryBlockSize); err != nil {
+				return err
+			}
+		}
+		t.indexByID[id] = names.intern(record.ServiceName(block.get(id)))
+	}
+	t.names = names.stringList
+	return nil
+}
+
+// serviceFilter selects the rows of one service without the resource dictionary.
+type serviceFilter struct {
+	name string
+	// service is set by the first page that is read, so a segment without one costs no table.
+	service atomic.Pointer[tableService]
+}
+
+type tableService struct {
+	table *serviceTable
+	index uint32
+}
+
+// retainRows requires the read lock.
+func (filter *serviceFilter) retainRows(f *File, p *page, selected []uint16) ([]uint16, error) {
+	service := filter.service.Load()
+	if service == nil {
+		table, err := f.getServiceTable()
+		if err != nil {
+			return nil, err
+		}
+		service = &tableService{table: table}
+		if service.index, err = table.findIndex(f, filter.name); err != nil {
+			return nil, err
+		}
+		filter.service.Store(service)
+	}
+	if err := f.decodePage(p, ColumnResource); err != nil {
+		return nil, err
+	}
+	retained, indexByID := selected[:0], service.table.indexByID
+	// One search of the resources that the page stores is far cheaper than parsing each.
+	hasInlineName := bytes.Contains(p.inlineSymbols[symbolResource].text, []byte(filter.name))
+	for _, index := range selected {
+		if symbol := p.rows[index].symbols[symbolResource]; symbol&inlineSymbol != 0 {
+			if hasInlineName && string(record.ServiceName(p.getSymbol(symbolResource, symbol))) == filter.name {
+				retained = append(retained, index)
+			}
+		} else if indexByID[symbol] == service.index && service.index != noService {
+			retained = append(retained, index)
+		}
+	}
+	return retained, nil
+}

@@ -1,0 +1,145 @@
+package segment
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/bits"
+
+	"github.com/torvik/tombline/internal/base/codec"
+)
+
+var errInvalidSlice = errors.New("invalid slice stream")
+
+// SliceReader reads the streams that several Splitters have written for the same shards,
+// one shard at a time. An error in reading a stream is an *InputError.
+type SliceReader struct {
+	streams []sliceStream
+	// symbols holds the distinct symbols of all streams.
+	symbols [symbolColumnCount]interner
+	// nextStream is the first stream whose slice of the current shard is not read to its end.
+	nextStream int
+	rowCount   int64
+
+	builder *Builder
+	// builderSymbols holds for each of symbols its index in builder plus 1, or 0.
+	builderSymbols [symbolColumnCount][]uint32
+	decoder        sliceDecoder
+	message        []byte
+}
+
+type sliceStream struct {
+	io.Reader
+	symbols [symbolColumnCount]streamSymbols
+}
+
+// streamSymbols maps the IDs of one stream, of which it has sent few, by their rank in a bitmap.
+type streamSymbols struct {
+	words  []rankedWord
+	byRank []uint32
+}
+
+type rankedWord struct {
+	bits uint64
+	// rank counts the set bits of the earlier words.
+	rank int
+}
+
+func (s *streamSymbols) translate(id uint64) (symbol uint32, isSent bool) {
+	if id/64 >= uint64(len(s.words)) || s.words[id/64].bits&(1<<(id%64)) == 0 {
+		return 0, false
+	}
+	word := &s.words[id/64]
+	return s.byRank[word.rank+bits.OnesCount64(word.bits&(1<<(id%64)-1))], true
+}
+
+// NewSliceReader reads the symbols of streams.
+func NewSliceReader(streams []io.Reader) (*SliceReader, error) {
+	r := &SliceReader{streams: make([]sliceStream, len(streams))}
+	for column := range r.symbols {
+		r.symbols[column].reset()
+	}
+	for index, stream := range streams {
+		r.streams[index].Reader = stream
+		for column := range r.symbols {
+			if err := r.readSymbols(stream, &r.streams[index].symbols[column], &r.symbols[column]); err != nil {
+				return nil, &InputError{Index: index, Err: err}
+			}
+		}
+	}
+	return r, nil
+}
+
+func (r *SliceReader) readSymbols(stream io.Reader, symbols *streamSymbols, values *interner) (err error) {
+	if r.message, err = codec.ReadMessage(stream, r.message); err != nil {
+		return err
+	}
+	count := 0
+	for bitmap := r.message; len(bitmap) >= 8; bitmap = bitmap[8:] {
+		word := littleEndian.Uint64(bitmap)
+		symbols.words, count = append(symbols.words, rankedWord{word, count}), count+bits.OnesCount64(word)
+	}
+	for len(symbols.byRank) < count {
+		if r.message, err = codec.ReadMessage(stream, r.message); err != nil {
+			return err
+		}
+		d := codec.Decoder{Data: r.message}
+		r.decoder.text = r.decoder.decompressor.readText(&d, r.decoder.text[:0], d.ReadCount(maxTextBytes))
+		for d.Data = r.decoder.text; len(d.Data) > 0; {
+			symbols.byRank = append(symbols.byRank, values.intern(d.ReadSized()))
+		}
+		if d.Failed {
+			return errInvalidSlice
+		}
+	}
+	return nil
+}
+
+// RowCount returns the number of rows that r has read.
+func (r *SliceReader) RowCount() int64 { return r.rowCount }
+
+// Fill adds rows of the current shard to the empty b, until b has maxBytes. isComplete
+// is set once no row of that shard is left, and the next call starts the next shard.
+func (r *SliceReader) Fill(b *Builder, maxBytes int) (isComplete bool, err error) {
+	r.builder = b
+	for column := range r.symbols {
+		r.builderSymbols[column] = resize(r.builderSymbols[column], len(r.symbols[column].spans))
+		clear(r.builderSymbols[column])
+	}
+	for r.nextStream < len(r.streams) {
+		if b.SizeBytes() >= maxBytes {
+			return false, nil
+		}
+		stream := &r.streams[r.nextStream]
+		if r.message, err = codec.ReadMessage(stream, r.message); err == nil && len(r.message) > 0 {
+			err = r.addBlock(r.message, stream)
+		} else if err == nil {
+			r.nextStream++
+		}
+		if err != nil {
+			return false, &InputError{Index: r.nextStream, Err: err}
+		}
+		if b.Pace != nil {
+			b.Pace()
+		}
+	}
+	r.nextStream = 0
+	return true, nil
+}
+
+func (r *SliceReader) getBuilderSymbol(column int, symbol uint32) uint32 {
+	known := &r.builderSymbols[column][symbol]
+	if *known == 0 {
+		*known = r.builder.symbols[column].add(r.symbols[column].get(symbol)) + 1
+	}
+	return *known - 1
+}
+
+// addInlineSymbol returns the index of value in the builder. previous is that of the last row.
+func (r *SliceReader) addInlineSymbol(column int, previous uint32, value []byte) uint32 {
+	list := &r.builder.symbols[column]
+	if bytes.Equal(list.get(previous), value) {
+		return previous
+	}
+	return list.add(value)
+}

@@ -1,0 +1,335 @@
+package segment
+
+import (
+	"io"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+const (
+	// A block ends at sliceBlockBytes before compression.
+	sliceBlockBytes = 64 << 10
+	// A key is hot once it has minHotLead more rows in its shard than all other keys together.
+	minHotLead = 1024
+)
+
+// SplitterOptions are the parameters of a Splitter.
+type SplitterOptions struct {
+	ShardCount int
+	// RouteKey returns the shard of a clustering key or a trace hash.
+	RouteKey func(key uint64) uint32
+	// ExpectedRowCount estimates the rows of all inputs.
+	ExpectedRowCount int64
+	// Pace is called after each page, without a lock. Its error ends the input.
+	Pace func() error
+	// Pool, unless nil, supplies the memory of the blocks.
+	Pool *Pool
+}
+
+// SplitInput is the rows of one file that a Splitter takes.
+type SplitInput struct {
+	File      *File
+	Offsets   Range
+	Partition uint32
+	// Erased, unless nil, masks the rows as it does in a Scan. It has no Change.
+	Erased *Predicate
+	// FindOwners, unless nil, receives a subsequence of the IDs that File.ForEachTraceID has
+	// visited for Offsets, with repetitions. owners is valid until the next call.
+	FindOwners func(traceID *[16]byte) (owners []record.Owner, needsCheck bool, err error)
+	// Check receives each row with needsCheck, or all rows if ChecksAllRows, with its owners.
+	// It sets Subjects, may replace Owners and Rest, and reports whether the row is erased.
+	Check         func(row *record.Row) (bool, error)
+	ChecksAllRows bool
+}
+
+// Splitter divides the rows of segments into one slice for each shard. It
+// copies fingerprints and dictionary IDs, so it runs no matcher and hashes no row.
+type Splitter struct {
+	options SplitterOptions
+	shards  []splitShard
+	symbols [symbolColumnCount]interner
+	// chunks hold the blocks of all shards.
+	chunks              [][]byte
+	rowCount, sizeBytes int64
+
+	buffer     PageBuffer
+	compressor textCodec
+	block      []byte
+	traceID    [16]byte
+}
+
+type splitShard struct {
+	// leadingKey and lead are the state of a Boyer-Moore majority vote on the keys of the rows.
+	leadingKey                       uint64
+	lead, rowCount, overflowRowCount int64
+	// usedSymbols has a bit for each ID of Splitter.symbols.
+	usedSymbols [symbolColumnCount][]uint64
+	encoder     sliceEncoder
+	blocks      [][]byte
+}
+
+// NewSplitter returns an empty Splitter. Call Release when it is no longer needed.
+func NewSplitter(options SplitterOptions) *Splitter {
+	s := &Splitter{options: options, shards: make([]splitShard, options.ShardCount), compressor: textCodec{omitsHuffman: true}}
+	for column := range s.symbols {
+		s.symbols[column].reset()
+	}
+	return s
+}
+
+// Release frees the slices.
+func (s *Splitter) Release() {
+	s.options.Pool.releaseChunks(s.chunks)
+	*s = Splitter{}
+}
+
+// RowCount returns the number of rows in the slices.
+func (s *Splitter) RowCount() int64 { return s.rowCount }
+
+// SizeBytes returns the size of the finished blocks.
+func (s *Splitter) SizeBytes() int64 { return s.sizeBytes }
+
+// AddFile adds the rows of input, except its link rows.
+func (s *Splitter) AddFile(input *SplitInput) error {
+	f, translation := input.File, mergeInput{file: input.File}
+	for column := range s.symbols {
+		if err := input.File.withSharedLock(func() error { return translation.internDictionary(column, &s.symbols[column], math.MaxInt) }); err != nil {
+			return err
+		}
+		for index := range s.shards {
+			used := &s.shards[index].usedSymbols[column]
+			*used = append(*used, make([]uint64, len(s.symbols[column].spans)/64+1-len(*used))...)
+		}
+	}
+	for _, signal := range record.Signals {
+		scan := f.NewScan(&Selection{Signal: signal, Offsets: input.Offsets}, nil, input.Erased)
+		var numbers []uint32
+		err := scan.ForEachPage(func(summary PageSummary) { numbers = append(numbers, summary.Number) })
+		for index := 0; err == nil && index < len(numbers); index++ {
+			var selected []uint16
+			if selected, err = s.readPage(scan, numbers[index]); err == nil {
+				err = s.addRows(input, selected, &translation.symbols)
+			}
+			if err == nil {
+				err = s.options.Pace()
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readPage decodes a page into s.buffer and returns the indexes of the rows of scan.
+func (s *Splitter) readPage(scan *Scan, number uint32) (selected []uint16, err error) {
+	f, p := scan.file, &s.buffer.page
+	if err := f.lockShared(); err != nil {
+		return nil, err
+	}
+	defer f.unlockShared()
+	if err := f.loadPage(p, number, everyColumn); err != nil {
+		return nil, err
+	}
+	s.buffer.selected = selectAll(s.buffer.selected, p)
+	if selected, err = scan.selectRows(&s.buffer); err != nil || len(selected) == 0 {
+		return nil, err
+	}
+	return selected, f.decodePage(p, everyColumn)
+}
+
+// addRows adds the selected rows of s.buffer. symbols maps the dictionary IDs of their file to those of s.
+func (s *Splitter) addRows(input *SplitInput, selected []uint16, symbols *[symbolColumnCount][]uint32) (err error) {
+	p := &s.buffer.page
+	findsOwners := input.FindOwners != nil && p.signal != record.Metrics
+	var traceID [2]uint64
+	var traceOwners []record.Owner
+	var needsCheck bool
+	for _, index := range selected {
+		r := &p.rows[index]
+		if r.traceID != traceID {
+			traceID, traceOwners, needsCheck = r.traceID, nil, false
+			if storeTraceID(&s.traceID, traceID); findsOwners && traceID != [2]uint64{} {
+				if traceOwners, needsCheck, err = input.FindOwners(&s.traceID); err != nil {
+					return err
+				}
+			}
+		}
+		for column, symbol := range r.symbols {
+			if symbol < inlineSymbol {
+				r.symbols[column] = symbols[column][symbol]
+			} else if len(p.getSymbol(column, symbol)) == 0 {
+				r.symbols[column] = 0
+			}
+		}
+		owners, isChecked := traceOwners, needsCheck || input.ChecksAllRows
+		if isChecked {
+			var isErased bool
+			if owners, isErased, err = s.checkRow(input, r, owners); err != nil {
+				return err
+			} else if isErased {
+				continue
+			}
+		}
+		var key uint64
+		switch {
+		case len(owners) > 0:
+			key = FingerprintSubject(owners[0].Digest)
+		case r.namedCount > 0:
+			key = p.subjects[r.subjects.start]
+		case traceID != [2]uint64{}:
+			key = mixWords(traceID[0]^input.File.indexKey, traceID[1]^0xD6E8FEB86659FD93)
+		default:
+			// The rows of a batch share their resource and their times.
+			key = r.offset<<20 ^ uint64(input.Partition)
+		}
+		shard := s.selectShard(key)
+		for column, symbol := range r.symbols {
+			if symbol < inlineSymbol {
+				shard.usedSymbols[column][symbol/64] |= 1 << (symbol % 64)
+			}
+		}
+		shard.rowCount, s.rowCount = shard.rowCount+1, s.rowCount+1
+		if shard.encoder.addRow(&p.table, r, input.Partition, owners, isChecked); len(shard.encoder.values)+len(shard.encoder.text) >= sliceBlockBytes {
+			s.finishBlock(shard)
+		}
+	}
+	return nil
+}
+
+// checkRow calls input.Check for the row r of s.buffer, and gives r its Subjects and Rest.
+func (s *Splitter) checkRow(input *SplitInput, r *row, owners []record.Owner) (_ []record.Owner, isErased bool, err error) {
+	p, e := &s.buffer.page, &s.buffer.evaluator
+	e.arena = p.fillRow(&e.row, r, rowColumns&^symbolColumns, nil, e.arena[:0])
+	for column, symbol := range r.symbols {
+		if field := getSymbolField(&e.row, column); symbol < inlineSymbol {
+			*field = s.symbols[column].get(symbol)
+		} else {
+			*field = p.getSymbol(column, symbol)
+		}
+	}
+	e.row.Owners = owners
+	if isErased, err = input.Check(&e.row); isErased || err != nil {
+		return nil, isErased, err
+	}
+	if start := len(p.text); len(e.row.Rest) < r.rest.length() {
+		p.text = append(p.text, e.row.Rest...)
+		r.rest = span{uint32(start), uint32(len(p.text))}
+	}
+	start := len(p.subjects)
+	p.subjects = appendFingerprints(p.subjects, e.row.Subjects[:len(e.row.Subjects)-int(e.row.InheritedTokenCount)])
+	r.subjects, r.namedCount = span{uint32(start), uint32(len(p.subjects))}, uint32(len(e.row.NamedSubjects()))
+	return e.row.Owners, false, nil
+}
+
+// selectShard returns the shard of key. Once that has twice its share of the rows, a hot
+// key continues in the following shards, with half a share in each.
+func (s *Splitter) selectShard(key uint64) *splitShard {
+	index := int64(s.options.RouteKey(key))
+	home := &s.shards[index]
+	if home.lead == 0 {
+		home.leadingKey = key
+	}
+	home.lead += 2*int64(codec.EncodeBool(home.leadingKey == key)) - 1
+	if home.lead < minHotLead || home.leadingKey != key {
+		return home
+	}
+	shareRowCount := max(s.options.ExpectedRowCount/int64(len(s.shards)), minHotLead)
+	if home.rowCount < 2*shareRowCount {
+		return home
+	}
+	home.overflowRowCount++
+	return &s.shards[(index+1+2*home.overflowRowCount/shareRowCount)%int64(len(s.shards))]
+}
+
+func (s *Splitter) finishBlock(shard *splitShard) {
+	s.block = shard.encoder.appendBlock(s.block[:0], &s.compressor)
+	if len(s.chunks) == 0 || len(s.chunks[len(s.chunks)-1])+len(s.block) > chunkBytes {
+		s.chunks = append(s.chunks, s.options.Pool.acquireChunk(len(s.block)))
+	}
+	chunk := &s.chunks[len(s.chunks)-1]
+	*chunk = append(*chunk, s.block...)
+	shard.blocks, s.sizeBytes = append(shard.blocks, (*chunk)[len(*chunk)-len(s.block):]), s.sizeBytes+int64(len(s.block))
+}
+
+// Finish ends the input. Calls of WriteSlices may then overlap.
+func (s *Splitter) Finish() {
+	for index := range s.shards {
+		if shard := &s.shards[index]; shard.encoder.rowCount > 0 {
+			s.finishBlock(shard)
+		}
+		s.shards[index].encoder = sliceEncoder{}
+	}
+	s.buffer, s.block = PageBuffer{}, nil
+}
+
+// WriteSlices writes the stream of a SliceReader: the symbols that the listed shards use, and then their slices.
+func (s *Splitter) WriteSlices(w io.Writer, shardIndexes []uint32) error {
+	for column := range s.symbols {
+		if err := s.writeSymbols(w, column, shardIndexes); err != nil {
+			return err
+		}
+	}
+	for _, index := range shardIndexes {
+		// An empty message ends a slice.
+		for _, block := range append(slices.Clip(s.shards[index].blocks), nil) {
+			if err := codec.WriteMessage(w, block); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// writeSymbols writes the bitmap of the used IDs of column, and then their values in order.
+func (s *Splitter) writeSymbols(w io.Writer, column int, shardIndexes []uint32) error {
+	used := make([]uint64, len(s.symbols[column].spans)/64+1)
+	for _, index := range shardIndexes {
+		for position, word := range s.shards[index].usedSymbols[column] {
+			used[position] |= word
+		}
+	}
+	var message, text []byte
+	for _, word := range used {
+		message = littleEndian.AppendUint64(message, word)
+	}
+	err := codec.WriteMessage(w, message)
+	reader := acquireBlockReader()
+	defer releaseBlockReader(reader)
+	for position, word := range used {
+		for ; word != 0; word &= word - 1 {
+			text = codec.AppendSized(text, s.symbols[column].get(uint32(64*position+bits.TrailingZeros64(word))))
+		}
+		if err == nil && len(text) > 0 && (len(text) >= sliceBlockBytes || position == len(used)-1) {
+			message, text = reader.columns.appendText(appendCount(message[:0], len(text)), text), text[:0]
+			err = codec.WriteMessage(w, message)
+		}
+	}
+	return err
+}
+
+// SampleOffsets returns the sorted offsets of the rows of at most pageCount evenly spaced pages.
+func (f *File) SampleOffsets(pageCount uint32) (offsets []uint64, err error) {
+	var p page
+	total := f.Header().Pages.Count
+	for number := uint32(0); err == nil && number < total; number += (total + pageCount - 1) / pageCount {
+		err = f.withSharedLock(func() error {
+			if err := f.loadPage(&p, number, columnPosition); err != nil {
+				return err
+			}
+			return f.decodePage(&p, columnPosition)
+		})
+		for index := 0; err == nil && index < len(p.rows); index++ {
+			offsets = append(offsets, p.rows[index].offset)
+		}
+	}
+	slices.Sort(offsets)
+	return offsets, err
+}
+
+// PrecedesLinks reports whether the segment was written by a release that derived no link rows.
+func (h *Header) PrecedesLinks() bool { return h.isVersion1 }

@@ -1,0 +1,133 @@
+package segment
+
+import "github.com/torvik/tombline/internal/base/codec"
+
+// maxTextBytes bounds the decoded text of one column of a page. It exceeds the
+// largest request, 64 MiB.
+const maxTextBytes = 256 << 20
+
+// span is the index range [start, end) of an arena.
+type span struct{ start, end uint32 }
+
+func (s span) length() int { return int(s.end - s.start) }
+
+// stringList is a list of byte strings in one arena.
+type stringList struct {
+	text  []byte
+	spans []span
+}
+
+func (l *stringList) get(index uint32) []byte {
+	s := l.spans[index]
+	return l.text[s.start:s.end:s.end]
+}
+
+// add appends value and returns its index.
+func (l *stringList) add(value []byte) uint32 {
+	start := uint32(len(l.text))
+	l.text = append(l.text, value...)
+	l.spans = append(l.spans, span{start, uint32(len(l.text))})
+	return uint32(len(l.spans) - 1)
+}
+
+// The references of a string column. A higher reference R repeats the distinct
+// value number R-1 of the column, counted from 1.
+const (
+	referenceEmpty = iota
+	referenceNew
+)
+
+// stringEncoder encodes a column of strings, storing each distinct value once.
+type stringEncoder struct {
+	values     interner
+	references []uint64
+}
+
+func (e *stringEncoder) reset() {
+	e.values.reset()
+	e.references = e.references[:0]
+}
+
+// add appends value and reports whether it is a new distinct value.
+func (e *stringEncoder) add(value []byte) (isNew bool) {
+	if len(value) == 0 {
+		e.references = append(e.references, referenceEmpty)
+		return false
+	}
+	index, hash := e.values.find(value)
+	if index != 0 {
+		e.references = append(e.references, uint64(index)+1)
+		return false
+	}
+	e.values.insert(value, hash)
+	e.references = append(e.references, referenceNew)
+	return true
+}
+
+// columnCodec holds the scratch space for encoding and decoding columns.
+type columnCodec struct {
+	textCodec
+	lengths, references []uint64
+	distinct            []span
+}
+
+// appendStrings appends the strings of spans, which are adjacent in text.
+func (c *columnCodec) appendStrings(dst, text []byte, spans []span) []byte {
+	dst = appendCount(dst, len(spans))
+	if len(spans) == 0 {
+		return dst
+	}
+	c.lengths = resize(c.lengths, len(spans))
+	for index, s := range spans {
+		c.lengths[index] = uint64(s.length())
+	}
+	return c.appendText(appendIntegers(dst, c.lengths), text[spans[0].start:spans[len(spans)-1].end])
+}
+
+// readStrings appends to list what appendStrings stored, at most maxCount strings.
+func (c *columnCodec) readStrings(d *codec.Decoder, list *stringList, maxCount int) {
+	c.lengths = readIntegers(d, c.lengths, d.ReadCount(maxCount))
+	start, spanCount := uint64(len(list.text)), len(list.spans)
+	end := start
+	for _, length := range c.lengths {
+		if length > maxTextBytes-(end-start) {
+			d.Fail()
+			break
+		}
+		list.spans = append(list.spans, span{uint32(end), uint32(end + length)})
+		end += length
+	}
+	if list.text = c.readText(d, list.text, int(end-start)); d.Failed {
+		list.spans = list.spans[:spanCount]
+	}
+}
+
+func (c *columnCodec) appendStringColumn(dst []byte, e *stringEncoder) []byte {
+	return appendIntegers(c.appendStrings(dst, e.values.text, e.values.spans[1:]), e.references)
+}
+
+// readStringColumn decodes a column of count strings. It appends their bytes to
+// text and returns their spans in the memory of dst.
+func (c *columnCodec) readStringColumn(d *codec.Decoder, text *[]byte, dst []span, count int) []span {
+	list := stringList{text: *text, spans: append(c.distinct[:0], span{})}
+	c.readStrings(d, &list, count)
+	*text, c.distinct = list.text, list.spans
+	c.references = readIntegers(d, c.references, count)
+	dst = resize(dst, count)
+	var newCount uint64
+	for index, reference := range c.references {
+		// Branch-free: new and repeated values alternate unpredictably.
+		var isNew uint64
+		if reference == referenceNew {
+			isNew = 1
+		}
+		newCount += isNew
+		number := max(reference, 1) - 1 + newCount&-isNew
+		if number >= uint64(len(list.spans)) {
+			d.Fail()
+			number = 0
+		}
+		dst[index] = list.spans[number]
+	}
+	return dst
+}

@@ -1,0 +1,388 @@
+package segment
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+const (
+	// DefaultPageBytes keeps the pages of a light subject, written once to the redo
+	// log and once in place, within 128 KB. See journal/segment-layout.md.
+	DefaultPageBytes = 16 << 10
+	// Writes end at multiples of writeBufferBytes, which lets the page cache use large folios.
+	writeBufferBytes = 256 << 10
+	paceRowCount     = 512
+)
+
+// WriterOptions are the parameters of a new segment.
+type WriterOptions struct {
+	// PageBytes is the approximate stored size of a page; 0 is DefaultPageBytes.
+	PageBytes int
+	// IndexKey keys the trace fingerprints. Readers need the same one.
+	IndexKey uint64
+	// FindTokens finds the inherited tokens. Readers need the same one.
+	FindTokens TokenFinder
+	// Pool, unless nil, supplies the buffers.
+	Pool *Pool
+	// unionBytes, unless 0, replaces maxUnionBytes in a test.
+	unionBytes int
+}
+
+// Writer writes one segment: its content in ascending offsets, then its header.
+type Writer struct {
+	// OnPage, unless nil, receives the extent and the content of each page
+	// before a byte of it reaches the output. AddBuilder and AddFiles report all their pages. An
+	// error ends the writing.
+	OnPage func(offset int64, length int, content PageContent) error
+
+	ctx     context.Context
+	output  io.WriterAt
+	options WriterOptions
+	// err is the first error. It ends the writing, and Finish returns it.
+	err error
+	// buffer holds the bytes from offset flushedBytes on.
+	buffer       []byte
+	flushedBytes int64
+
+	header       Header
+	encoder      pageEncoder
+	lastKey      uint64
+	pages        []pageEntry
+	dictionaries [symbolColumnCount]dictionaryBuilder
+	index        indexCodec
+	counts       countBuilder
+
+	subjectEntries, traceEntries, linkEntries indexBuilder
+	scratch, indexSlice                       []uint64
+	// entriesByPage holds the index entries of each page, until Finish sorts them.
+	entriesByPage []pageIndexEntries
+	prefilter     candidatePrefilter
+	symbols       [symbolColumnCount]symbolTable
+	// builderSymbols maps the symbols of a Builder to those of symbols.
+	builderSymbols [symbolColumnCount][]uint32
+	sorter         rowSorter
+
+	tokens           [symbolColumnCount]columnTokens
+	symbolRow        record.Row
+	extendedSubjects []uint64
+	pageContent      PageContent
+}
+
+// symbolTable holds the distinct values of one symbol column of the input.
+type symbolTable struct {
+	values interner
+	// ids holds the dictionary ID of each value, or 0 if it has none yet.
+	ids []uint32
+}
+
+// NewWriter returns a Writer to output. The end of ctx fails it. Call Release
+// when it is no longer needed.
+func NewWriter(ctx context.Context, output io.WriterAt, options WriterOptions) *Writer {
+	if options.PageBytes <= 0 {
+		options.PageBytes = DefaultPageBytes
+	}
+	if options.Pool == nil {
+		options.Pool = new(Pool)
+	}
+	w := popOrAllocate(options.Pool, &options.Pool.writers)
+	w.ctx, w.output, w.options, w.err = ctx, output, options, nil
+	w.buffer, w.flushedBytes, w.header = w.buffer[:0], headerBytes, Header{IndexKeyCheck: computeIndexKeyCheck(options.IndexKey)}
+	w.pages = w.pages[:0]
+	w.encoder.reset(0)
+	w.counts.reset()
+	for column := range w.dictionaries {
+		w.dictionaries[column].reset()
+		w.tokens[column].reset()
+	}
+	return w
+}
+
+// Release returns the buffers of w to a pool.
+func (w *Writer) Release() {
+	w.ctx, w.output, w.OnPage = nil, nil, nil
+	w.entriesByPage, w.prefilter = nil, candidatePrefilter{}
+	for _, entries := range [...]*indexBuilder{&w.subjectEntries, &w.traceEntries, &w.linkEntries} {
+		entries.reset()
+	}
+	if cap(w.scratch) > maxRetainedEntryCount {
+		w.scratch, w.indexSlice, w.pages = nil, nil, nil
+	}
+	for column := range w.symbols {
+		if cap(w.symbols[column].values.text) > 4*maxDictionaryBytes {
+			w.symbols[column], w.tokens[column] = symbolTable{}, columnTokens{}
+		}
+	}
+	w.counts.reset()
+	w.options.Pool.releaseWriter(w)
+}
+
+// loadSymbols fills w.symbols with the values that load interns. A value that earlier
+// rows of w use keeps its dictionary ID.
+func (w *Writer) loadSymbols(load func(column int, values *interner) error) error {
+	for column := range w.symbols {
+		table := &w.symbols[column]
+		table.values.reset()
+		if err := load(column, &table.values); err != nil {
+			return err
+		}
+		table.ids = resize(table.ids, len(table.values.spans))
+		clear(table.ids)
+		w.tokens[column].bySymbol.reset(len(table.ids))
+		admitted := &w.dictionaries[column].values
+		for id := uint32(1); id < uint32(len(admitted.spans)); id++ {
+			if symbol, _ := table.values.find(admitted.get(id)); symbol != 0 {
+				table.ids[symbol] = id
+			}
+		}
+	}
+	return nil
+}
+
+// AddBuilder writes the rows of b, except those that erased matches. erased may be nil.
+func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
+	w.expectRows(int64(b.RowCount() - len(b.links.rows)))
+	err := b.checkLimits()
+	if err == nil {
+		err = w.loadSymbols(func(column int, values *interner) error {
+			list := &b.symbols[column]
+			w.builderSymbols[column] = values.internAll(w.builderSymbols[column][:0], list.text, list.spans)
+			return nil
+		})
+	}
+	for index := 0; err == nil && index < len(b.tables); index++ {
+		t, signal := &b.tables[index], record.Signals[index]
+		anonymous, clustered := w.sorter.sortRows(t, &w.builderSymbols)
+		if err = w.addSortedRows(b, signal, anonymous, erased); err == nil {
+			err = w.addSortedRows(b, signal, clustered, erased)
+		}
+	}
+	if err == nil {
+		err = w.addBuilderLinks(b, erased)
+	}
+	return err
+}
+
+func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRow, erased *Predicate) error {
+	var evaluator predicateEvaluator
+	candidate := &evaluator.row
+	t, e, resources := &b.tables[signal-1], &w.encoder, &w.symbols[symbolResource]
+	for index := 0; index < len(rows) && w.err == nil; index++ {
+		if index+prefetchDistance < len(rows) {
+			ahead := &rows[index+prefetchDistance]
+			data := t.getBytesFrom(ahead.start)
+			prefetchValue(data[:min(len(data), int(ahead.end-ahead.start)*rowAlignment)])
+			resources.prefetchNewValue(ahead.symbols[symbolResource])
+		}
+		if index%paceRowCount == 0 && b.Pace != nil {
+			b.Pace()
+		}
+		r := &rows[index]
+		packed, fingerprints, owners, text := t.unpack(r.start)
+		subjects := subjectList{fingerprints, packed.namedCount}
+		attributes, body, rest := packed.splitText(text)
+		isKeyChanged := false
+		if erased != nil && (erased.isCandidate(fingerprints) || erased.hasCandidateOwner(owners) ||
+			erased.isCandidateTrace(signal, packed.traceID, w.options.IndexKey) || w.hasCandidateSymbol(erased, &r.symbols)) {
+			candidate.Signal = signal
+			for column, value := range [...]*[]byte{&candidate.Resource, &candidate.Scope, &candidate.Name} {
+				*value = w.symbols[column].values.get(r.symbols[column])
+			}
+			b.fillRow(candidate, t, r.start)
+			if isErased, err := evaluator.confirmCompleteRow(erased); err != nil {
+				return err
+			} else if isErased {
+				continue
+			}
+			if len(candidate.Rest) < len(rest) {
+				rest, subjects = candidate.Rest, subjects.retain(candidate.Subjects)
+			}
+			isKeyChanged, owners = subjects.namedCount < packed.namedCount || !slices.Equal(owners, candidate.Owners), candidate.Owners
+		}
+		values := packed.rowValues
+		values.offset = b.getOffset(&values)
+		w.beginRow(signal, &values, r.key)
+		if isKeyChanged {
+			e.entry.flags |= flagUnclustered
+		}
+		e.addValues(&values, w.addSymbols(&r.symbols, nil, subjects), owners)
+		e.addAttributeList(attributes)
+		e.addBodyAndRest(body, rest)
+	}
+	w.flushPage()
+	return w.err
+}
+
+// prefetchNewValue loads the value of symbol if the dictionary does not hold it.
+func (t *symbolTable) prefetchNewValue(symbol uint32) {
+	if t.ids[symbol] == 0 {
+		prefetchValue(t.values.get(symbol))
+	}
+}
+
+// beginRow ends the page before r if it is full. key is the clustering fingerprint
+// of r, or 0 if it has none. A page ends between two subjects or traces unless it
+// grows far too large.
+func (w *Writer) beginRow(signal record.Signal, r *rowValues, key uint64) {
+	e := &w.encoder
+	if size := e.estimateBytes(); size >= w.options.PageBytes*7/8 || e.entry.signal != signal || e.isAtLimit() {
+		isBoundary := key != w.lastKey || key == 0 && (r.traceID != e.runTraceID || r.traceID == [2]uint64{})
+		if isBoundary || size >= w.options.PageBytes*5/4 || e.entry.signal != signal || e.isAtLimit() {
+			w.flushPage()
+			e.entry.signal = signal
+		}
+	}
+	w.lastKey = key
+}
+
+// addSymbols appends the symbols of a row with subjects. Each indexes w.symbols,
+// or with the bit inlineSymbol a value of inline that w.symbols lacks. It returns
+// subjects with the inherited tokens that the row has to list itself.
+func (w *Writer) addSymbols(symbols *[symbolColumnCount]uint32, inline *[symbolColumnCount]stringList, subjects subjectList) subjectList {
+	for column, symbol := range symbols {
+		encoder := &w.encoder.symbols[column]
+		var id uint32
+		if symbol < inlineSymbol {
+			id = w.symbols[column].ids[symbol]
+		}
+		if id == 0 {
+			id, subjects = w.admitSymbol(column, symbol, inline, subjects)
+		} else if listedByID := w.tokens[column].listedByID; listedByID != nil {
+			subjects = w.addMentions(subjects, listedByID[id])
+		}
+		encoder.ids = append(encoder.ids, uint64(id))
+	}
+	return subjects
+}
+
+// admitSymbol adds a symbol without an ID to the dictionary, or else to the page with the ID 0.
+func (w *Writer) admitSymbol(column int, symbol uint32, inline *[symbolColumnCount]stringList, subjects subjectList) (uint32, subjectList) {
+	var value []byte
+	var tokens []uint64
+	if symbol < inlineSymbol {
+		value, tokens = w.symbols[column].values.get(symbol), w.getSymbolTokens(column, symbol)
+	} else {
+		value = inline[column].get(symbol - inlineSymbol)
+		tokens = w.getInlineTokens(column, value)
+	}
+	id := w.dictionaries[column].admit(value, symbol < inlineSymbol, subjects.getNamed(), len(w.pages))
+	if id == 0 {
+		w.encoder.addString(&w.encoder.symbols[column].inline, value)
+		return 0, w.addMentions(subjects, tokens)
+	}
+	if w.tokens[column].addEntryTokens(id, tokens, subjects); symbol < inlineSymbol {
+		w.symbols[column].ids[symbol] = id
+	}
+	return id, subjects
+}
+
+func (w *Writer) flushPage() {
+	e := &w.encoder
+	if e.getRowCount() == 0 {
+		return
+	}
+	if e.entry.signal != record.Links {
+		w.countPage(e.entry.signal)
+	}
+	w.writePage(e.finish(), e.traceIDs)
+}
+
+// writePage writes the frames that w.encoder assembled and resets it.
+func (w *Writer) writePage(frames, traceIDs []byte) {
+	number, entry := len(w.pages), w.encoder.entry
+	if number == firstBlockNumber && w.err == nil {
+		w.err = fmt.Errorf("segment has more than %d pages", firstBlockNumber)
+	}
+	w.indexPage(traceIDs)
+	entry.flags |= flagNoWitness
+	for column := range w.dictionaries {
+		w.dictionaries[column].addUses(w.encoder.symbols[column].ids, uint32(number))
+		if witnesses := w.dictionaries[column].witnesses; len(witnesses) > 1 && witnesses[len(witnesses)-1] == uint32(number) {
+			entry.flags &^= flagNoWitness
+		}
+	}
+	if w.OnPage != nil && w.err == nil {
+		w.err = w.OnPage(w.getOffset(), len(frames), w.listPageContent())
+	}
+	entry.extent = w.writeFrames(frames)
+	w.pages = append(w.pages, entry)
+	w.header.Signals[entry.signal-1].addPage(uint32(number), &entry)
+	w.encoder.reset(entry.signal)
+}
+
+func (w *Writer) getOffset() int64 { return w.flushedBytes + int64(len(w.buffer)) }
+
+func (w *Writer) writeFrames(frames []byte) extent {
+	location := newExtent(w.getOffset(), frames)
+	w.buffer = append(w.buffer, frames...)
+	w.flushFullBuffer()
+	return location
+}
+
+func (w *Writer) flushFullBuffer() {
+	if w.getOffset()/writeBufferBytes > w.flushedBytes/writeBufferBytes {
+		w.flushBuffer(w.getOffset() &^ (writeBufferBytes - 1))
+	}
+}
+
+// flushBuffer writes the buffered bytes before offset end.
+func (w *Writer) flushBuffer(end int64) {
+	if w.err == nil {
+		w.err = context.Cause(w.ctx)
+	}
+	count := end - w.flushedBytes
+	if w.err == nil && count > 0 {
+		_, w.err = w.output.WriteAt(w.buffer[:count], w.flushedBytes)
+	}
+	w.buffer, w.flushedBytes = append(w.buffer[:0], w.buffer[count:]...), end
+}
+
+// Finish writes the dictionaries, the indexes, the page table and the header.
+func (w *Writer) Finish(metadata Metadata) error {
+	w.flushPage()
+	h := &w.header
+	h.Metadata = metadata
+	for column := range w.dictionaries {
+		h.Dictionaries[column] = w.writeDictionary(column)
+		h.DictionaryBytes[column] = uint32(w.dictionaries[column].values.getDictionaryBytes()+1023) &^ 1023
+	}
+	w.writeCountIndex()
+	h.TraceShift, h.LinkShift = chooseTraceShift(w.traceEntries.countEntries()), chooseLinkShift(w.linkEntries.countEntries())
+	h.LinkIndex = w.writeIndex(frameLinkIndex, &w.linkEntries, h.LinkShift)
+	h.TraceIndex = w.writeIndex(frameTraceIndex, &w.traceEntries, h.TraceShift)
+	w.addBlockEntries()
+	h.SubjectIndex = w.writeIndex(frameSubjectIndex, &w.subjectEntries, 0)
+	h.Pages = blockTable{w.getOffset(), uint32(len(w.pages))}
+	for number := range w.pages {
+		w.buffer = appendPageEntry(w.buffer, &w.pages[number], w.getOffset())
+		w.flushFullBuffer()
+	}
+	h.SizeBytes = w.getOffset()
+	if w.flushBuffer(h.SizeBytes); w.err == nil {
+		_, w.err = w.output.WriteAt(h.encodeFrame(), 0)
+	}
+	return w.err
+}
+
+func (w *Writer) writeBlockTable(extents []extent) blockTable {
+	table := blockTable{w.getOffset(), uint32(len(extents))}
+	for _, location := range extents {
+		w.buffer = appendBlockEntry(w.buffer, location, w.getOffset())
+	}
+	return table
+}
+
+func (w *Writer) writeDictionary(column int) blockTable {
+	builder := &w.dictionaries[column]
+	spans := builder.values.spans
+	var extents []extent
+	for first := 0; first < len(spans) && len(spans) > 1; first += dictionaryBlockSize {
+		e, end := &w.encoder, min(first+dictionaryBlockSize, len(spans))
+		e.frame = e.codec.appendDictionaryBlock(e.frame[:0], column, len(extents), builder.values.text, spans[first:end], builder.witnesses[first:end], builder.getGaps(first, end))
+		extents = append(extents, w.writeFrames(e.frame))
+	}
+	return w.writeBlockTable(extents)
+}

@@ -1,0 +1,105 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// reindexChunkBytes of rows are sorted at a time when subjects are recomputed.
+const reindexChunkBytes = 64 << 20
+
+// buildDraft writes the rows of builder to a draft, as Store.Build describes. pace may be nil.
+func (c *Chain) buildDraft(ctx context.Context, builder *segment.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time, pace *pacer) (d *draft, err error) {
+	s := c.set
+	var view *tombstone.View
+	var result watermark.Stamp
+	for d == nil {
+		floor := s.Floor()
+		if view = s.manager.tombstones.View(); !stamp.Covers(floor) {
+			if view, err = s.waitForStamp(ctx, floor); err != nil {
+				return nil, err
+			}
+		}
+		if result = view.Stamp(); stamp.Rules >= result.Rules {
+			result = result.Max(stamp)
+		}
+		if d = s.admitDraft(result); d == nil && s.Floor() == floor {
+			// stamp covers the floor, but the view has newer rules and an older sequence.
+			stamp = stamp.Min(view.Stamp())
+		}
+	}
+	if arrival.IsZero() {
+		arrival = s.env.Now()
+	}
+	metadata := segment.Metadata{Offsets: offsets, Stamp: result, Arrival: arrival.UnixNano()}
+	err = s.encodeDraft(ctx, d, pace, metadata, func(writer *segment.Writer) error {
+		for hasRows := builder != nil; hasRows; {
+			err := c.addBuilder(ctx, writer, builder, offsets, stamp, view)
+			if hasRows = false; err == nil && builder.Refill != nil {
+				hasRows, err = builder.Refill()
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		s.finishDraft(d)
+		return nil, err
+	}
+	return d, nil
+}
+
+// addBuilder writes the rows of builder, which have stamp, at the stamp of view.
+func (c *Chain) addBuilder(ctx context.Context, writer *segment.Writer, builder *segment.Builder, offsets Range, stamp watermark.Stamp, view *tombstone.View) error {
+	if stamp.Rules < view.Stamp().Rules {
+		return addReindexedRows(ctx, writer, view, c.getRowOffsets(offsets), builder.ForEachRow)
+	}
+	erased, err := c.set.manager.newErasurePredicate(view, stamp.Sequence)
+	if err != nil {
+		return err
+	}
+	return writer.AddBuilder(builder, erased)
+}
+
+// waitForStamp returns a view whose stamp covers stamp.
+func (s *Set) waitForStamp(ctx context.Context, stamp watermark.Stamp) (*tombstone.View, error) {
+	view, err := s.manager.tombstones.WaitFor(ctx, max(stamp.Sequence, stamp.Rules))
+	if err == nil && !view.Stamp().Covers(stamp) {
+		err = status.Errorf(status.InvalidArgument, "rules version %d is not a rule change of the ledger", stamp.Rules)
+	}
+	return view, err
+}
+
+// addReindexedRows writes the rows of forEachRow that are in offsets and that view
+// does not erase, with their subjects under the rules of view.
+func addReindexedRows(ctx context.Context, writer *segment.Writer, view *tombstone.View, offsets Range, forEachRow func(func(*record.Row) error) error) error {
+	builder := segment.NewBuilder()
+	rows := make([]record.Row, 1)
+	err := forEachRow(func(row *record.Row) error {
+		if !offsets.Contains(row.Position.Offset) {
+			return ctx.Err()
+		}
+		if isErased, err := checkErased(view, row); isErased || err != nil {
+			return err
+		}
+		// The memory of row is reused, which Add tolerates between calls only.
+		rows[0] = *row
+		if builder.Add(rows); builder.SizeBytes() < reindexChunkBytes {
+			return ctx.Err()
+		}
+		defer builder.Reset()
+		return writer.AddBuilder(builder, nil)
+	})
+	if err != nil {
+		return err
+	}
+	return writer.AddBuilder(builder, nil)
+}

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"sync"
+
+	"github.com/torvik/tombline/internal/base/watermark"
+)
+
+// Acknowledge atomically raises the floor to the minimum of limit, SetStatus.Scrubbed and the
+// stamp of the tombstone set. It returns that stamp, or a lower one until the stored stamps
+// cover its link entries: those expire, so a restart could not apply them again.
+func (s *Set) Acknowledge(limit watermark.Stamp) watermark.Stamp {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	view := s.manager.tombstones.View()
+	acknowledged := limit.Min(s.status.Scrubbed).Min(view.Stamp())
+	s.floor = s.floor.Max(acknowledged)
+	if s.hasUnstoredLinksLocked(view.Truncate(acknowledged.Sequence)) {
+		acknowledged.Sequence = min(acknowledged.Sequence, max(s.storedSequence, s.acknowledgedSequence))
+	}
+	s.acknowledgedSequence = max(s.acknowledgedSequence, acknowledged.Sequence)
+	return acknowledged
+}
+
+// Floor returns the stamp that a new segment must cover.
+func (s *Set) Floor() watermark.Stamp {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.floor
+}
+
+// HoldStamp accounts for rows outside the files of the set, such as slices in memory. held
+// is the maximum of stamp and the floor, and those rows must cover it. Neither the watermark
+// nor the floor passes held until release is called. Further calls of release do nothing.
+func (s *Set) HoldStamp(stamp watermark.Stamp) (held watermark.Stamp, release func()) {
+	var d *draft
+	s.update(func() {
+		held = stamp.Max(s.floor)
+		d = s.addDraftLocked(held)
+	})
+	return held, sync.OnceFunc(func() { s.update(func() { delete(s.drafts, d) }) })
+}

@@ -1,0 +1,63 @@
+package store
+
+import (
+	"context"
+
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/locator"
+	"github.com/torvik/tombline/internal/stores/segment"
+)
+
+// linkPrefetchPageCount disk reads of one ScanLinks call can be in flight.
+const linkPrefetchPageCount = 32
+
+// LinkSelection selects link rows by trace or by owner.
+type LinkSelection struct {
+	// After is the offset, or in a Shard the round, after which the scan starts.
+	After uint64
+	// Traces, unless nil, is sorted.
+	Traces []record.TraceDigest
+	// Owners, unless nil, must confirm a row. It cannot ask for a shared marker, which a scrub adds without the locator.
+	Owners *segment.Predicate
+}
+
+// ScanLinks calls visit with the selected link rows of each page and the offsets of its segment. The
+// rows are valid during the call and are not masked: the caller applies tombstone.View.CheckRows.
+func (s *Snapshot) ScanLinks(ctx context.Context, links LinkSelection, buffer *PageBuffer, visit func(rows []record.Row, offsets Range) error) error {
+	selection := Selection{
+		Signal: record.Links, Offsets: Range{After: links.After}, TraceDigests: links.Traces,
+		Columns: segment.ColumnTraceID | segment.ColumnOwners,
+	}
+	entries, err := s.findEntries(&selection)
+	if err != nil {
+		return err
+	}
+	if owners := links.Owners; owners != nil && owners.Candidates == segment.ListedSubjects && len(owners.TraceHashes) == 0 {
+		entries = s.chain.set.removeExcluded(entries, keyFilter{kind: locator.Subjects, keys: owners.Fingerprints})
+	}
+	selection.Offsets = s.chain.getRowOffsets(selection.Offsets)
+	var pages []segment.PageSummary
+	for _, e := range entries {
+		scan := e.file.NewScan(&selection, links.Owners, nil)
+		pages = pages[:0]
+		if err := scan.ForEachPage(func(page segment.PageSummary) { pages = append(pages, page) }); err != nil {
+			return s.chain.set.checkReadError(e, err)
+		}
+		for index, prefetchedCount := 0, 1; index < len(pages) && ctx.Err() == nil; index++ {
+			for ; prefetchedCount < min(index+linkPrefetchPageCount, len(pages)); prefetchedCount++ {
+				scan.PrefetchPage(pages[prefetchedCount])
+			}
+			rows, err := scan.ReadPage(pages[index].Number, buffer)
+			if err != nil {
+				return s.chain.set.checkReadError(e, err)
+			}
+			if err := visit(rows, e.offsets); err != nil {
+				return err
+			}
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,263 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/stores/locator"
+)
+
+const (
+	// locatorBuildInterval lets the segments of one round share a run.
+	locatorBuildInterval = 5 * time.Second
+	// A new run takes no further segment once it has maxBuildSegmentCount or maxBuildRowCount,
+	// which bounds the trace hashes in memory.
+	maxBuildSegmentCount = 256
+	maxBuildRowCount     = 16 << 20
+	// runBaseWeight is added to the entries of a run in comparing sizes. Rewriting that many takes as long as a sync.
+	runBaseWeight = 1 << 16
+)
+
+// runLocator removes, merges or builds one run of kind.
+func (s *Set) runLocator(ctx context.Context, kind locator.Kind) (time.Duration, error) {
+	stamp := s.manager.tombstones.View().Stamp()
+	rules := stamp.Rules
+	var obsolete, current []*locatorRun
+	s.mutex.Lock()
+	for _, r := range s.listRunsLocked(kind) {
+		if r.isDamaged || !r.isPublished || r.liveCount == 0 || kind == locator.Subjects && r.Rules < rules {
+			obsolete = append(obsolete, r)
+		} else if kind == locator.Traces || r.Rules == rules {
+			current = append(current, r)
+		}
+	}
+	inputs := chooseRunsToMergeLocked(current)
+	if min(s.locator.removedSequence, s.locator.passSequence) < stamp.Sequence {
+		if index := slices.IndexFunc(current, func(r *locatorRun) bool { return r.delaysErasuresLocked(s.locator.maxRewrittenBytes) }); index >= 0 {
+			inputs = current[index : index+1]
+		}
+	}
+	needsBuild := !s.locator.isDisabled && s.status.SegmentCount >= s.manager.config.MinLocatorSegmentCount && len(s.locator.uncovered[kind]) > 0
+	s.mutex.Unlock()
+	switch delay := time.Until(s.locator.nextBuildTimes[kind]); {
+	case len(obsolete) > 0:
+		return 0, s.withRunAccess(ctx, kind, func() error { return s.removeRuns(obsolete...) })
+	case len(inputs) == 0 && !needsBuild:
+		return never, nil
+	case s.isDiskLow != nil && s.isDiskLow():
+		return locatorBuildInterval, nil
+	case len(inputs) > 0:
+		return 0, s.mergeRuns(ctx, inputs)
+	case delay > 0:
+		return delay, nil
+	}
+	return s.buildRun(ctx, kind, rules)
+}
+
+// withRunAccess calls change, under scrubSlot if the runs of kind are scrubbed.
+func (s *Set) withRunAccess(ctx context.Context, kind locator.Kind, change func() error) error {
+	if kind == locator.Subjects {
+		return s.withScrubSlot(ctx, change)
+	}
+	return cmp.Or(change(), ctx.Err())
+}
+
+// chooseRunsToMergeLocked returns the most of the smallest runs among which none is much over half of
+// the total, so each merge of an entry nearly doubles its run and n entries are in O(log n) runs. If there
+// are none, it returns one run in which half of the members are removed.
+func chooseRunsToMergeLocked(runs []*locatorRun) (inputs []*locatorRun) {
+	slices.SortFunc(runs, func(a, b *locatorRun) int { return cmp.Compare(a.liveEntryCount, b.liveEntryCount) })
+	// A run with over half of the members that fit is final, so retention removes it whole.
+	mergeable := slices.DeleteFunc(slices.Clone(runs), func(r *locatorRun) bool { return r.liveCount > locator.MaxMemberCount/2 })
+	total, memberCount := int64(runBaseWeight), 0
+	for index, r := range mergeable {
+		memberCount += r.liveCount
+		if index > 0 && r.liveEntryCount <= total+total/4 && memberCount <= locator.MaxMemberCount {
+			inputs = mergeable[:index+1]
+		}
+		total += r.liveEntryCount
+	}
+	if index := slices.IndexFunc(runs, func(r *locatorRun) bool { return 2*r.liveCount <= len(r.members) }); inputs == nil && index >= 0 {
+		return runs[index : index+1]
+	}
+	return inputs
+}
+
+// runContent is the input of a new run.
+type runContent struct {
+	kind       locator.Kind
+	rules      uint64
+	members    []*entry
+	entryCount int64
+	sources    []locator.Source
+}
+
+// mergeRuns replaces inputs with one run of their remaining members.
+func (s *Set) mergeRuns(ctx context.Context, inputs []*locatorRun) error {
+	content := runContent{kind: inputs[0].Kind, rules: inputs[0].Rules}
+	s.mutex.Lock()
+	for _, r := range inputs {
+		memberIndexes := slices.Repeat([]int{-1}, len(r.members))
+		for index, e := range r.members {
+			if e != nil {
+				memberIndexes[index], content.members = len(content.members), append(content.members, e)
+			}
+		}
+		source := r.NewSource(memberIndexes)
+		content.entryCount += r.liveEntryCount
+		content.sources = append(content.sources, func(dst []locator.Entry, first, end uint64) ([]locator.Entry, error) {
+			dst, err := source(dst, first, end)
+			s.checkRunError(r, err)
+			return dst, err
+		})
+	}
+	s.mutex.Unlock()
+	if len(content.members) == 0 {
+		return nil
+	}
+	return s.writeRun(ctx, content, inputs)
+}
+
+// chooseUncovered returns the next segments to cover, the oldest first, and whether there are more.
+func (s *Set) chooseUncovered(ctx context.Context, kind locator.Kind, rules uint64) (entries []*entry, hasMore bool) {
+	if s.commitSlot.Acquire(ctx, 1) != nil {
+		return nil, false
+	}
+	defer s.commitSlot.Release(1)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for e := range s.locator.uncovered[kind] {
+		// After a restart, the stamp in the state file stands for the removed members of subject runs.
+		if !e.isCorrupt && !e.isRetired && (kind == locator.Traces || e.stamp.Rules == rules && e.stamp.Sequence >= s.state.Stamp.Sequence) {
+			entries = append(entries, e)
+		}
+	}
+	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.id, b.id) })
+	var rowCount int64
+	for index, e := range entries {
+		if index == maxBuildSegmentCount || kind == locator.Traces && rowCount >= maxBuildRowCount {
+			return entries[:index], true
+		}
+		rowCount += e.file.Header().RowCount()
+	}
+	return entries, false
+}
+
+// buildRun covers some of the uncovered segments.
+func (s *Set) buildRun(ctx context.Context, kind locator.Kind, rules uint64) (time.Duration, error) {
+	entries, hasMore := s.chooseUncovered(ctx, kind, rules)
+	if !hasMore {
+		s.locator.nextBuildTimes[kind] = time.Now().Add(locatorBuildInterval)
+	}
+	if len(entries) == 0 {
+		return never, nil
+	}
+	content := runContent{kind: kind, rules: rules, members: entries}
+	var err error
+	if kind == locator.Traces {
+		err = s.addTraceSource(ctx, &content)
+	} else {
+		s.addSubjectSources(&content)
+	}
+	if err == nil {
+		err = s.writeRun(ctx, content, nil)
+	}
+	return 0, s.ignoreLostInput(entries, err)
+}
+
+func (s *Set) addSubjectSources(content *runContent) {
+	for index, e := range content.members {
+		content.entryCount += e.file.Header().BoundSubjectCount()
+		content.sources = append(content.sources, func(dst []locator.Entry, first, end uint64) ([]locator.Entry, error) {
+			err := s.forEachSubject(e, first, end, func(fingerprint uint64) { dst = append(dst, locator.NewEntry(fingerprint, index)) })
+			return dst, err
+		})
+	}
+}
+
+// addTraceSource reads the trace IDs of the members, because their trace indexes have too few bits.
+func (s *Set) addTraceSource(ctx context.Context, content *runContent) error {
+	defer s.manager.metrics.addBusyTime(operationIndex, time.Now())
+	var buffer locator.TraceBuffer
+	var scheduler yielder
+	for index, e := range content.members {
+		if err := e.file.ForEachTraceHash(func(hashes []uint64) error {
+			buffer.Add(hashes, index)
+			scheduler.yieldIfDue()
+			return ctx.Err()
+		}); err != nil {
+			return s.checkReadError(e, err)
+		}
+	}
+	source, entryCount := buffer.NewSource()
+	content.sources, content.entryCount = []locator.Source{source}, entryCount
+	return nil
+}
+
+// writeRun writes and publishes a run with content, and removes replaced. A scrub can edit the
+// run and its sources between any two steps, so it holds no erasure back.
+func (s *Set) writeRun(ctx context.Context, content runContent, replaced []*locatorRun) error {
+	defer s.manager.metrics.addBusyTime(operationIndex, time.Now())
+	var r *locatorRun
+	var writer *locator.Writer
+	var scheduler yielder
+	err := s.withRunAccess(ctx, content.kind, func() (err error) {
+		r, writer, err = s.startRun(content)
+		return err
+	})
+	for err == nil && !writer.IsDone() {
+		// Beside a sweep, a run gets about half of the time.
+		err = s.withRunAccess(ctx, content.kind, func() (err error) {
+			for start := time.Now(); err == nil && !writer.IsDone() && time.Since(start) < maxPlanningTime; scheduler.yieldIfDue() {
+				err = writer.WriteStep()
+			}
+			return err
+		})
+	}
+	if err == nil {
+		err = s.withRunAccess(ctx, content.kind, func() error {
+			path := s.getRunPath(r.number)
+			if err := writer.Finish(); err != nil {
+				return err
+			}
+			if err := cmp.Or(s.env.FS.Rename(path+platform.TemporarySuffix, path), s.syncDirectory()); err != nil {
+				return err
+			}
+			s.manager.metrics.writtenBytes.WithLabelValues(operationIndex).Add(float64(r.GetSizeBytes()))
+			s.update(func() { s.publishRunLocked(r) })
+			return s.removeRuns(replaced...)
+		})
+	}
+	// The next step of the task removes a damaged input and an unpublished run. A scrub may have done so.
+	if errors.Is(err, locator.ErrDamaged) || errors.Is(err, os.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+// startRun creates and registers an empty run for content.
+func (s *Set) startRun(content runContent) (*locatorRun, *locator.Writer, error) {
+	s.mutex.Lock()
+	s.locator.lastNumber++
+	number := s.locator.lastNumber
+	s.mutex.Unlock()
+	file, err := s.env.FS.OpenReadWrite(s.getRunPath(number)+platform.TemporarySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, nil, err
+	}
+	ids := make([]uint64, len(content.members))
+	for index, e := range content.members {
+		ids[index] = uint64(e.id)
+	}
+	writer := locator.NewWriter(file, content.kind, content.rules, ids, content.entryCount, content.sources)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.addRunLocked(writer.Run, number), writer, nil
+}

@@ -1,0 +1,170 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/stores/locator"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// removedSubject states that a patch takes a fingerprint out of a page of a segment. Other pages may still have it.
+type removedSubject struct {
+	ID          SegmentID
+	Fingerprint uint64
+}
+
+// listRemovedSubjectsLocked returns what the patches of batch remove, if the set has a subject run.
+func (s *Set) listRemovedSubjectsLocked(batch *redoBatch) (removed []removedSubject) {
+	if len(s.listRunsLocked(locator.Subjects)) == 0 {
+		return nil
+	}
+	for index, patch := range batch.patches {
+		for _, fingerprint := range slices.Compact(slices.Sorted(slices.Values(patch.RemovedFingerprints))) {
+			removed = append(removed, removedSubject{batch.entries[index].id, fingerprint})
+		}
+	}
+	return removed
+}
+
+// scrubRuns durably takes out of the subject runs each of removed that its segment no longer has,
+// and the entries of removed segments for those fingerprints and for erased. It removes a run
+// that it cannot edit. The caller holds scrubSlot, and has applied the patches.
+func (s *Set) scrubRuns(removed []removedSubject, erased []uint64) error {
+	s.mutex.Lock()
+	runs := s.listRunsLocked(locator.Subjects)
+	s.mutex.Unlock()
+	byID, all := map[SegmentID][]uint64{}, slices.Clone(erased)
+	for _, subject := range removed {
+		byID[subject.ID], all = append(byID[subject.ID], subject.Fingerprint), append(all, subject.Fingerprint)
+	}
+	slices.Sort(all)
+	all = slices.Compact(all)
+	errs := make([]error, len(runs))
+	runConcurrently(len(runs), func(index int) {
+		if s.scrubRun(runs[index], byID, all) != nil {
+			errs[index] = s.removeRuns(runs[index])
+		}
+	})
+	return cmp.Or(errs...)
+}
+
+func (s *Set) scrubRun(r *locatorRun, byID map[SegmentID][]uint64, all []uint64) (err error) {
+	s.mutex.Lock()
+	members, hasRemovedMembers := slices.Clone(r.members), r.hasRemovedMembersLocked()
+	s.mutex.Unlock()
+	var obsolete, patched []locator.Entry
+	if hasRemovedMembers {
+		if obsolete, err = s.findInRun(r, all); err != nil {
+			return err
+		}
+		obsolete = slices.DeleteFunc(obsolete, func(listed locator.Entry) bool {
+			return listed.Member() < len(members) && members[listed.Member()] != nil
+		})
+	}
+	for index, e := range members {
+		if e != nil {
+			for _, fingerprint := range byID[e.id] {
+				patched = append(patched, locator.NewEntry(fingerprint, index))
+			}
+		}
+	}
+	isListed, errs := make([]bool, len(patched)), make([]error, len(patched))
+	runConcurrently(len(patched), func(index int) {
+		e, fingerprint := members[patched[index].Member()], patched[index].Key()
+		errs[index] = s.forEachSubject(e, fingerprint, fingerprint+1, func(uint64) { isListed[index] = true })
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return err
+	}
+	for index, candidate := range patched {
+		if !isListed[index] {
+			obsolete = append(obsolete, candidate)
+		}
+	}
+	if len(obsolete) == 0 {
+		return nil
+	}
+	slices.Sort(obsolete)
+	return r.Remove(obsolete)
+}
+
+// forEachSubject is segment.File.ForEachSubject for e, which has none once its file is closed.
+func (s *Set) forEachSubject(e *entry, first, end uint64, visit func(fingerprint uint64)) error {
+	if err := e.file.ForEachSubject(first, end, visit); !errors.Is(err, os.ErrClosed) {
+		return s.checkReadError(e, err)
+	}
+	return nil
+}
+
+// maxRewrittenRunBytes of a run are rewritten in about half of the default Config.MaxMergeDelay.
+const maxRewrittenRunBytes = 1 << 30
+
+// delaysErasuresLocked reports whether erasures wait until r is rewritten without its removed members.
+// Nothing else can find the other subjects of the erased rows that those members had.
+func (r *locatorRun) delaysErasuresLocked(maxBytes int64) bool {
+	return r.Kind == locator.Subjects && r.hasRemovedMembersLocked() && r.GetSizeBytes() <= maxBytes
+}
+
+// scrubRemovedMembers brings the subject entries of removed segments, which no patch reaches, to the
+// sequence of view. It waits for the rewrites of the locator task for Config.MaxMergeDelay, and then
+// removes those runs. It returns the remaining time of that wait.
+func (s *Set) scrubRemovedMembers(ctx context.Context, view *tombstone.View) (delay time.Duration, err error) {
+	state, target := &s.locator, view.Stamp().Sequence
+	s.mutex.Lock()
+	state.passSequence, state.removedSequence = min(state.passSequence, state.removedSequence), math.MaxUint64
+	sequence := state.passSequence
+	s.mutex.Unlock()
+	if sequence >= target {
+		return never, nil
+	}
+	if state.passStart.IsZero() {
+		state.passStart = time.Now()
+	}
+	err = s.withScrubSlot(ctx, func() error {
+		var small, large []*locatorRun
+		s.mutex.Lock()
+		for _, r := range s.listRunsLocked(locator.Subjects) {
+			if r.delaysErasuresLocked(state.maxRewrittenBytes) {
+				small = append(small, r)
+			} else if r.hasRemovedMembersLocked() {
+				large = append(large, r)
+			}
+		}
+		s.mutex.Unlock()
+		delay = s.manager.config.MaxMergeDelay - time.Since(state.passStart)
+		if len(small) > 0 && delay > 0 {
+			return nil
+		}
+		if err := errors.Join(s.removeRuns(small...), s.removeErasedSubjects(large, view, sequence)); err != nil {
+			return err
+		}
+		if len(large) == 0 {
+			target = math.MaxUint64
+		}
+		delay, state.passStart = never, time.Time{}
+		s.update(func() { state.passSequence = target })
+		return nil
+	})
+	return delay, err
+}
+
+// removeErasedSubjects takes the tombstones of view after sequence out of runs. The caller holds scrubSlot.
+func (s *Set) removeErasedSubjects(runs []*locatorRun, view *tombstone.View, sequence uint64) error {
+	if len(runs) == 0 {
+		return nil
+	}
+	list, err := s.manager.fingerprints.getList(view, sequence)
+	switch {
+	case err != nil:
+		return err
+	case list.subjects.isOverflowed:
+		return s.removeRuns(runs...)
+	}
+	return s.scrubRuns(nil, list.subjects.hashes)
+}

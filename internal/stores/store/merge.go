@@ -1,0 +1,99 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/torvik/tombline/internal/stores/segment"
+)
+
+// ErrMergeTooSlow is the error of a merge that was abandoned. One with fewer inputs may succeed.
+var ErrMergeTooSlow = errors.New("merge held back an erasure for too long")
+
+// mergeProgress relates a merge in progress to the scrubs of its inputs.
+type mergeProgress struct {
+	inputs []*entry
+	// generations holds those of the inputs at the start of the merge.
+	generations []uint64
+}
+
+func listGenerations(entries []*entry) []uint64 {
+	generations := make([]uint64, len(entries))
+	for index, e := range entries {
+		generations[index] = e.file.Generation()
+	}
+	return generations
+}
+
+// combineMetadata returns the metadata of a merge of inputs, without a stamp.
+func combineMetadata(inputs []*entry) segment.Metadata {
+	metadata := segment.Metadata{Offsets: getOffsets(inputs)}
+	for _, e := range inputs {
+		header := e.file.Header()
+		metadata.Arrival, metadata.Level = max(metadata.Arrival, header.Arrival), max(metadata.Level, header.Level+1)
+	}
+	return metadata
+}
+
+// merge replaces the pinned inputs with one segment, which inherits their stamp.
+func (c *Chain) merge(ctx context.Context, inputs []*entry) error {
+	s := c.set
+	if err := s.checkLinksApplied(inputs...); err != nil {
+		return err
+	}
+	mergeCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	progress, metadata := &mergeProgress{inputs: inputs}, combineMetadata(inputs)
+	var d *draft
+	s.update(func() {
+		// The stamp of a removed input no longer holds the watermark back.
+		if areLiveLocked(inputs) {
+			metadata.Stamp, progress.generations = computeMinimumStampLocked(inputs), listGenerations(inputs)
+			d = s.addDraftLocked(metadata.Stamp)
+			d.merge, d.abandon = progress, func() { cancel(ErrMergeTooSlow) }
+		}
+	})
+	if d == nil {
+		return errSuperseded
+	}
+	defer s.finishDraft(d)
+	defer s.update(func() { d.merge = nil })
+	files := make([]*segment.File, len(inputs))
+	for index, e := range inputs {
+		files[index] = e.file
+	}
+	err := s.encodeMaskedDraft(mergeCtx, d, operationMerge, metadata, func(writer *segment.Writer) error { return writer.AddFiles(files) })
+	if err == nil {
+		return c.commitDrafts(ctx, []*draft{d}, func() bool { return areLiveLocked(inputs) })
+	}
+	if errors.Is(err, ErrMergeTooSlow) {
+		s.manager.metrics.restartedMerges.Inc()
+	}
+	if inputErr, isInputErr := errors.AsType[*segment.InputError](err); isInputErr {
+		return s.checkReadError(inputs[inputErr.Index], err)
+	}
+	return err
+}
+
+// withRules returns a context that ends when the matching rules are newer than rules.
+// stop ends it too.
+func (s *Set) withRules(ctx context.Context, rules uint64) (rulesCtx context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		defer cancel()
+		// WaitFor would make the node fetch a sequence that does not exist yet, and back off.
+		tombstones := s.manager.tombstones
+		for changed := tombstones.Changed(); ctx.Err() == nil && tombstones.View().Stamp().Rules <= rules; changed = tombstones.Changed() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+	})
+	return ctx, func() {
+		cancel()
+		watcher.Wait()
+	}
+}

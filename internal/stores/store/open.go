@@ -1,0 +1,252 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/stores/segment"
+)
+
+// OpenSet opens or creates the set of shards in directory.
+func (m *Manager) OpenSet(directory string, options SetOptions) (*Set, error) {
+	s, _, err := m.loadSet(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	return s, s.startTasks(nil)
+}
+
+// directoryListing is what the file names of a set state.
+type directoryListing struct {
+	// entries is sorted by After.
+	entries []*entry
+	// gapStarts holds the number of each file with gapNameFormat.
+	gapStarts []uint64
+	// The segments through corruptThrough may be partly patched.
+	corruptThrough SegmentID
+	runNumbers     []uint64
+	// removedSubjects is what the redo log still has to take out of the subject runs.
+	removedSubjects []removedSubject
+}
+
+// loadSet returns a set that runs no task yet. It completes an interrupted scrub,
+// removes orphans and reads only the header of each segment.
+func (m *Manager) loadSet(directory string, options SetOptions) (*Set, *directoryListing, error) {
+	s := &Set{
+		manager: m, env: m.env, directory: directory, isDiskLow: options.IsDiskLow, closed: make(chan struct{}),
+		commitSlot: semaphore.NewWeighted(1), garbageSlot: semaphore.NewWeighted(1), scrubSlot: semaphore.NewWeighted(1),
+		floor:    options.Floor.Max(m.tombstones.View().Stamp()),
+		segments: map[SegmentID]*entry{}, classes: map[stampClass]*classMembers{}, retired: map[*entry]struct{}{}, drafts: map[*draft]struct{}{},
+		chains: map[string]*Chain{}, corruptChains: map[*Chain]struct{}{}, damagedNames: map[string]struct{}{},
+		locator: locatorState{
+			maxRewrittenBytes: maxRewrittenRunBytes, uncovered: [...]map[*entry]struct{}{{}, {}},
+			removedSequence: math.MaxUint64, passSequence: math.MaxUint64,
+		},
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	files, err := s.listDirectory()
+	if err == nil {
+		err = errors.Join(s.loadState(files), s.replayRedoLog(files))
+	}
+	if err == nil {
+		err = s.loadChains(files)
+	}
+	if err == nil {
+		err = s.loadRuns(files)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), s.Close())
+	}
+	return s, files, nil
+}
+
+// listDirectory creates the directory if it is missing, and removes the temporary files.
+func (s *Set) listDirectory() (*directoryListing, error) {
+	if err := platform.CreateDirectory(s.env.FS, s.directory); err != nil {
+		return nil, err
+	}
+	// A process that was killed may have left renames and removals that are not
+	// durable. Nothing may depend on them before they are.
+	if err := s.syncDirectory(); err != nil {
+		return nil, err
+	}
+	names, err := s.env.FS.List(s.directory)
+	if err != nil {
+		return nil, err
+	}
+	files := new(directoryListing)
+	for _, name := range names {
+		var number uint64
+		if parsed, isSegment := parseSegmentName(name); isSegment {
+			s.mutex.Lock()
+			e := &entry{id: parsed.id, chain: s.getChainLocked(parsed.chain), offsets: parsed.offsets}
+			s.mutex.Unlock()
+			files.entries, s.lastID = append(files.entries, e), max(s.lastID, e.id)
+		} else if strings.HasSuffix(name, platform.TemporarySuffix) {
+			if err := s.removeFile(s.joinPath(name)); err != nil {
+				return nil, err
+			}
+		} else if _, err := fmt.Sscanf(name, distrustNameFormat, &number); err == nil {
+			files.corruptThrough, s.lastID = max(files.corruptThrough, SegmentID(number)), max(s.lastID, SegmentID(number))
+		} else if _, err := fmt.Sscanf(name, gapNameFormat, &number); err == nil {
+			files.gapStarts = append(files.gapStarts, number)
+		} else if _, err := fmt.Sscanf(name, runNameFormat, &number); err == nil {
+			files.runNumbers = append(files.runNumbers, number)
+		}
+	}
+	slices.SortFunc(files.entries, func(a, b *entry) int { return cmp.Compare(a.offsets.After, b.offsets.After) })
+	return files, nil
+}
+
+func (s *Set) loadState(files *directoryListing) error {
+	data, err := platform.ReadFile(s.env.FS, s.joinPath(stateFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		s.state, err = decodeState(data)
+	}
+	if !errors.Is(err, errDamaged) {
+		s.lastID = max(s.lastID, s.state.LastID)
+		return err
+	}
+	// The segments prove everything but the start, and sweeps restore their stamps.
+	s.env.Logger.Error("store state is damaged; deriving it from the segments", "directory", s.directory)
+	// This consumer has acknowledged each link entry that has expired.
+	s.state.LastID, s.state.Stamp.Sequence = s.lastID, s.manager.tombstones.View().ExpiredLinkSequence()
+	if len(files.entries) > 0 && files.entries[0].chain.name == "" {
+		first := files.entries[0].offsets.After
+		s.state.Start, s.state.Through = slices.Min(append(slices.Clone(files.gapStarts), first)), first
+	}
+	return nil
+}
+
+// loadChains removes the obsolete segments of files and opens the others.
+func (s *Set) loadChains(files *directoryListing) error {
+	for _, e := range files.entries {
+		e.chain.entries = append(e.chain.entries, e)
+	}
+	var entries []*entry
+	for _, c := range s.chains {
+		var obsolete []*entry
+		c.entries, obsolete = chooseChain(c.entries, s.state.Start)
+		entries = append(entries, c.entries...)
+		for _, e := range obsolete {
+			if err := s.removeFile(s.getPath(e)); err != nil {
+				return err
+			}
+		}
+	}
+	errs := make([]error, len(entries))
+	runConcurrently(len(entries), func(index int) { errs[index] = s.openEntry(entries[index], files) })
+	s.loadVerification(entries)
+	s.update(func() {
+		for _, e := range entries {
+			e.isUnscrubbable = e.file == nil
+			s.addEntryLocked(e)
+		}
+		s.storedSequence = computeMinimumStampLocked(entries).Min(s.floor).Sequence
+		for _, c := range s.chains {
+			c.deriveBoundsLocked()
+		}
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return err
+	}
+	return s.syncDirectory()
+}
+
+// deriveBoundsLocked sets the bounds that the entries prove. Only the layout can prove
+// that the last segment of a shard is committed.
+func (c *Chain) deriveBoundsLocked() {
+	if last := len(c.entries) - 1; last >= 0 {
+		c.start, c.through = c.entries[0].offsets.After, c.entries[last].offsets.Through
+		if e := c.entries[last]; c.name != "" && (e.file == nil || e.file.Header().Level == 0) {
+			c.entries, c.attempt, c.through = c.entries[:last], e, e.offsets.After
+		}
+	}
+	c.publishLocked()
+}
+
+func (s *Set) openEntry(e *entry, files *directoryListing) error {
+	if e.id <= s.state.LastID {
+		e.stamp = s.state.Stamp
+	}
+	if e.id <= files.corruptThrough {
+		e.isCorrupt = true
+		s.reportCorruption(e, fmt.Errorf("%w: a damaged redo log may have patched a part of it", segment.ErrCorrupt))
+		return nil
+	}
+	file := &cachedFile{cache: s.manager.descriptors, path: s.getPath(e)}
+	opened, err := s.manager.openSegment(file)
+	if err == nil && opened.Header().Offsets != e.offsets {
+		err = fmt.Errorf("%w: its offsets differ from its name", segment.ErrCorrupt)
+	}
+	if err == nil {
+		e.file, e.stamp = opened, e.stamp.Max(opened.Header().Stamp)
+		return nil
+	}
+	if errors.Is(err, segment.ErrCorrupt) {
+		e.isCorrupt = true
+		s.reportCorruption(e, err)
+		err = nil
+	}
+	return errors.Join(err, file.Close())
+}
+
+// chooseChain splits entries, which are sorted by After, into those that form the
+// chain above start and those that a crash has left behind. A file is obsolete if
+// newer files cover its offsets: it is the input of a merge, a repaired segment or the
+// run of a failed attempt. Newer files that cover only a part of it are an incomplete repair.
+func chooseChain(entries []*entry, start uint64) (chain, obsolete []*entry) {
+	for len(entries) > 0 {
+		count, end := 1, entries[0].offsets.Through
+		for ; count < len(entries) && entries[count].offsets.After < end; count++ {
+			end = max(end, entries[count].offsets.Through)
+		}
+		group := slices.Clone(entries[:count])
+		entries = entries[count:]
+		isCovered := func(e *entry) bool {
+			covered := max(e.offsets.After, start)
+			for _, other := range group {
+				if other.id > e.id && other.offsets.After <= covered {
+					covered = max(covered, other.offsets.Through)
+				}
+			}
+			return covered >= e.offsets.Through
+		}
+		isIncomplete := func(e *entry) bool {
+			return !isCovered(e) && slices.ContainsFunc(group, func(older *entry) bool {
+				return older.id < e.id && older.offsets.Overlaps(e.offsets) && !isCovered(older)
+			})
+		}
+		// A file of an incomplete repair covers nothing.
+		for index := slices.IndexFunc(group, isIncomplete); index >= 0; index = slices.IndexFunc(group, isIncomplete) {
+			obsolete = append(obsolete, group[index])
+			group = slices.Delete(group, index, index+1)
+		}
+		for _, e := range group {
+			if isCovered(e) {
+				obsolete = append(obsolete, e)
+			} else {
+				chain = append(chain, e)
+			}
+		}
+	}
+	return chain, obsolete
+}
+
+// openSegment takes ownership of file if it succeeds.
+func (m *Manager) openSegment(file vfs.File) (*segment.File, error) {
+	return segment.Open(file, m.cache, m.writerOptions.IndexKey, m.writerOptions.FindTokens)
+}

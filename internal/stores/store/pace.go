@@ -1,0 +1,82 @@
+package store
+
+import (
+	"io"
+	"runtime"
+	"time"
+
+	"github.com/torvik/tombline/internal/stores/segment"
+)
+
+const (
+	// An operation of the expected size is spread over pacedTime, or less if it has
+	// fewer than minPacedBytes. After maxPacedTime it continues at full speed.
+	pacedTime     = 1100 * time.Millisecond
+	maxPacedTime  = 1400 * time.Millisecond
+	minPacedBytes = 2 << 20
+	// A build that starts within backlogInterval of the last append is behind, and is not paced.
+	backlogInterval = 100 * time.Millisecond
+	// yieldInterval is how long a merge or a backfill runs before it lets other goroutines run.
+	yieldInterval = time.Millisecond
+)
+
+// yielder keeps long work from delaying requests. The zero value is ready for use.
+type yielder struct{ nextYieldTime time.Time }
+
+func (y *yielder) yieldIfDue() {
+	if time.Now().After(y.nextYieldTime) {
+		runtime.Gosched()
+		y.nextYieldTime = time.Now().Add(yieldInterval)
+	}
+}
+
+// pacer spreads the build or the transfer of a fresh segment over time. On one core,
+// either would otherwise delay every request of those 100 to 300 ms (journal/scaling.md).
+// A nil pacer never waits.
+type pacer struct {
+	start                    time.Time
+	byteCount, expectedBytes int64
+}
+
+// waitForTurn returns when the next byteCount bytes are due.
+func (p *pacer) waitForTurn(byteCount int) {
+	if p == nil {
+		return
+	}
+	if p.start.IsZero() {
+		p.start = time.Now()
+	}
+	if due := time.Duration(p.byteCount) * pacedTime / time.Duration(max(p.expectedBytes, minPacedBytes)); due < maxPacedTime {
+		time.Sleep(due - time.Since(p.start))
+	}
+	p.byteCount += int64(byteCount)
+}
+
+// newBuildPacer returns the pacer of a build that starts now.
+func (s *Store) newBuildPacer() *pacer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.manager.config.IsPaced || time.Since(s.lastAppendTime) < backlogInterval {
+		return nil
+	}
+	return &pacer{expectedBytes: s.lastAppendBytes}
+}
+
+// paceStream returns stream, paced if header is that of the newest segment of a spill. A receiver
+// that asks for older ones is catching up.
+func (s *Store) paceStream(stream io.Writer, header *segment.Header) io.Writer {
+	if !s.manager.config.IsPaced || !s.options.Spill || header.Offsets.Through < s.Status().Through {
+		return stream
+	}
+	return &pacedWriter{pacer: pacer{expectedBytes: header.SizeBytes}, stream: stream}
+}
+
+type pacedWriter struct {
+	pacer
+	stream io.Writer
+}
+
+func (w *pacedWriter) Write(data []byte) (int, error) {
+	w.waitForTurn(len(data))
+	return w.stream.Write(data)
+}

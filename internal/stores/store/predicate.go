@@ -1,0 +1,124 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// checkErased removes the erased exemplars and owners of row, sets row.Subjects and
+// reports whether view erases the remainder.
+func checkErased(view *tombstone.View, row *record.Row) (bool, error) {
+	view.Matcher().SetSubjects(row)
+	sequence, err := view.CheckRow(row)
+	return sequence != 0, err
+}
+
+func hasErasedSubject(view *tombstone.View, subjects []record.SubjectDigest) (bool, error) {
+	sequence, err := view.FindErasure(subjects)
+	return sequence != 0, err
+}
+
+// erasureScope makes the predicates for the tombstones of a view after one sequence.
+// A nil *erasureScope stands for no tombstones. It is not safe for concurrent use.
+type erasureScope struct {
+	view       *tombstone.View
+	list       *tombstoneList
+	predicates map[*hashList]*segment.Predicate
+}
+
+// noTraces is the selection for a file in which no row has to be found by its trace.
+var noTraces hashList
+
+func (m *Manager) newErasureScope(view *tombstone.View, sequence uint64) (*erasureScope, error) {
+	if sequence >= view.Stamp().Sequence {
+		return nil, nil
+	}
+	list, err := m.fingerprints.getList(view, sequence)
+	if err != nil {
+		return nil, err
+	}
+	return &erasureScope{view: view, list: list, predicates: map[*hashList]*segment.Predicate{}}, nil
+}
+
+// getEntryPredicate returns the predicate for the file of e, or nil if s is nil. Link
+// rows are found by their owners, and so is a regrouped row unless its link was late.
+func (s *erasureScope) getEntryPredicate(e *entry) *segment.Predicate {
+	switch {
+	case s == nil:
+		return nil
+	case e.chain.name == "":
+		return s.getPredicate(&s.list.traces)
+	case int64(e.file.Header().Signals[record.Links-1].RowCount) == e.file.Header().RowCount():
+		return s.getPredicate(&noTraces)
+	}
+	return s.getPredicate(s.list.selectTraces(e.offsets))
+}
+
+func (s *erasureScope) getPredicate(traces *hashList) *segment.Predicate {
+	if len(traces.hashes) == 0 && !traces.isOverflowed {
+		traces = &noTraces
+	}
+	if predicate := s.predicates[traces]; predicate != nil {
+		return predicate
+	}
+	predicate := &segment.Predicate{
+		Fingerprints: s.list.subjects.hashes, TraceHashes: traces.hashes, Rules: s.view.Stamp().Rules,
+		Confirm: func(row *record.Row) (bool, error) { return checkErased(s.view, row) },
+		MatchOwner: func(owner record.Owner) (bool, error) {
+			return hasErasedSubject(s.view, []record.SubjectDigest{owner.Digest})
+		},
+	}
+	if traces.isOverflowed {
+		predicate.Candidates = segment.AnySubjectOrTrace
+	} else if s.list.subjects.isOverflowed {
+		predicate.Candidates = segment.AnySubject
+	}
+	s.predicates[traces] = predicate
+	return predicate
+}
+
+// newErasurePredicate returns a predicate for the rows of any file that are indexed under a
+// tombstone or link tombstone of view after sequence, or nil if view has no later sequence.
+func (m *Manager) newErasurePredicate(view *tombstone.View, sequence uint64) (*segment.Predicate, error) {
+	scope, err := m.newErasureScope(view, sequence)
+	if scope == nil {
+		return nil, err
+	}
+	return scope.getPredicate(&scope.list.traces), nil
+}
+
+// extendPredicate returns a predicate for the rows of indexed, which may be nil, and
+// those to which change adds subjects that match accepts.
+func extendPredicate(indexed *segment.Predicate, change ruleChange, match func([]record.SubjectDigest) (bool, error)) *segment.Predicate {
+	var extended segment.Predicate
+	if indexed != nil {
+		extended = *indexed
+	}
+	extended.Change, extended.MatchSubjects = change.RuleChange, match
+	return &extended
+}
+
+// extendErasurePredicate is extendPredicate for a result of newErasurePredicate. An added
+// subject has met no tombstone yet.
+func extendErasurePredicate(view *tombstone.View, indexed *segment.Predicate, change ruleChange) *segment.Predicate {
+	extended := extendPredicate(indexed, change, func(added []record.SubjectDigest) (bool, error) { return hasErasedSubject(view, added) })
+	extended.Confirm = func(row *record.Row) (bool, error) { return checkErased(view, row) }
+	return extended
+}
+
+// newSubjectPredicate returns a predicate for the rows that name the subject with
+// digest outside their exemplars, under the rules of view, and are indexed under it.
+func newSubjectPredicate(view *tombstone.View, digest record.SubjectDigest) *segment.Predicate {
+	return &segment.Predicate{
+		Fingerprints:  []uint64{segment.FingerprintSubject(digest)},
+		IgnoresOwners: true,
+		Confirm: func(row *record.Row) (bool, error) {
+			row.Subjects = view.Matcher().AppendSubjects(row.Subjects[:0], row.WithoutExemplars())
+			return slices.Contains(row.Subjects, digest), nil
+		},
+		MatchSubjects: func(added []record.SubjectDigest) (bool, error) { return slices.Contains(added, digest), nil },
+	}
+}

@@ -1,0 +1,189 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/stores/segment"
+)
+
+// redoRecordHeaderBytes is the SegmentID and the length that precede a patch.
+const redoRecordHeaderBytes = 12
+
+// locatorRecordID, which no segment has, marks the record with redoBatch.removedSubjects.
+const locatorRecordID SegmentID = 0
+
+// redoBatch is patches, at most one for each file, that share one redo log.
+type redoBatch struct {
+	entries   []*entry
+	patches   []*segment.Patch
+	sizeBytes int
+	// draft accounts for the redo log, which holds the surviving rows of the
+	// replaced pages. It is nil until the log may exist.
+	draft *draft
+	// removedSubjects is set with draft.
+	removedSubjects []removedSubject
+	// isLogged is true once the redo log is durable.
+	isLogged bool
+}
+
+// flushRedo makes the pending batch durable in the redo log, applies it in place
+// and clears the log. After an error the batch stays pending. The caller holds scrubSlot.
+func (s *Set) flushRedo(ctx context.Context) error {
+	batch := s.pendingRedo
+	if batch == nil {
+		return nil
+	}
+	if batch.draft == nil {
+		s.update(func() {
+			batch.dropRemovedFilesLocked(s)
+			batch.draft = s.addDraftLocked(computeMinimumStampLocked(batch.entries))
+			batch.removedSubjects = s.listRemovedSubjectsLocked(batch)
+		})
+	}
+	writtenBytes := s.manager.metrics.writtenBytes.WithLabelValues(operationScrub)
+	if !batch.isLogged {
+		payload := make([]byte, 0, batch.sizeBytes+batch.sizeBytes/32)
+		for index, patch := range batch.patches {
+			start := len(payload)
+			payload = patch.AppendTo(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(payload, uint64(batch.entries[index].id)), 0))
+			binary.LittleEndian.PutUint32(payload[start+8:], uint32(len(payload)-start-redoRecordHeaderBytes))
+		}
+		payload = appendLocatorRecord(payload, batch.removedSubjects)
+		budget := s.manager.scrubBudget
+		if err := budget.WaitN(ctx, min(len(payload)+batch.sizeBytes, budget.Burst())); err != nil {
+			return err
+		}
+		if err := s.writeFile(redoFileName, sealPayload(redoMagic, payload)); err != nil {
+			return err
+		}
+		batch.isLogged = true
+		writtenBytes.Add(float64(len(payload)))
+	}
+	errs := make([]error, len(batch.patches))
+	runConcurrently(len(batch.patches), func(index int) {
+		if err := batch.entries[index].file.Apply(batch.patches[index], s.syncFile); err != nil {
+			errs[index] = fmt.Errorf("scrub %s: %w", s.getPath(batch.entries[index]), err)
+			s.update(func() { s.patchError = errs[index] })
+			return
+		}
+		writtenBytes.Add(float64(batch.patches[index].SizeBytes()))
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return err
+	}
+	if err := s.scrubRuns(batch.removedSubjects, nil); err != nil {
+		return err
+	}
+	if err := s.clearRedoLog(); err != nil {
+		return err
+	}
+	for _, patch := range batch.patches {
+		s.manager.metrics.scrubbedRows.Add(float64(patch.RemovedRowCount))
+	}
+	s.pendingRedo = nil
+	s.update(func() {
+		s.patchError = nil
+		for _, e := range batch.entries {
+			s.reclassifyLocked(e, func() {}) // A patch can grow its file.
+		}
+		delete(s.drafts, batch.draft)
+	})
+	return nil
+}
+
+// dropRemovedFilesLocked drops the patches of files whose stamps no longer count, so that
+// the redo log brings no row back to the disk.
+func (b *redoBatch) dropRemovedFilesLocked(s *Set) {
+	for index := len(b.entries) - 1; index >= 0; index-- {
+		if e := b.entries[index]; s.segments[e.id] != e {
+			b.entries, b.patches = slices.Delete(b.entries, index, index+1), slices.Delete(b.patches, index, index+1)
+		}
+	}
+}
+
+func appendLocatorRecord(payload []byte, removed []removedSubject) []byte {
+	if len(removed) == 0 {
+		return payload
+	}
+	payload = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(payload, uint64(locatorRecordID)), uint32(binary.Size(removed)))
+	payload, _ = binary.Append(payload, binary.LittleEndian, removed) // Append fails only for a type without a fixed size.
+	return payload
+}
+
+// decodeRedoLog returns the encoded patches by segment.
+func decodeRedoLog(data []byte) (map[SegmentID][]byte, error) {
+	payload, err := unsealPayload(redoMagic, data)
+	patches := map[SegmentID][]byte{}
+	for err == nil && len(payload) > 0 {
+		if len(payload) < redoRecordHeaderBytes || int64(binary.LittleEndian.Uint32(payload[8:])) > int64(len(payload)-redoRecordHeaderBytes) {
+			return nil, errors.New("truncated record")
+		}
+		end := redoRecordHeaderBytes + int(binary.LittleEndian.Uint32(payload[8:]))
+		patches[SegmentID(binary.LittleEndian.Uint64(payload))], payload = payload[redoRecordHeaderBytes:end], payload[end:]
+	}
+	return patches, err
+}
+
+// replayRedoLog completes an interrupted scrub of files, which are not open yet,
+// and leaves in the log only what loadRuns needs.
+func (s *Set) replayRedoLog(files *directoryListing) error {
+	path := s.joinPath(redoFileName)
+	data, err := platform.ReadFile(s.env.FS, path)
+	var patches map[SegmentID][]byte
+	if err == nil {
+		patches, err = decodeRedoLog(data)
+	}
+	switch isMissing := errors.Is(err, fs.ErrNotExist); {
+	case err == nil && len(patches) == 0:
+		return nil
+	// The log is replaced by a rename, so its length proves that a damaged one held no patch.
+	case isMissing && len(files.entries) == 0, errors.Is(err, errDamaged) && len(data) == len(sealPayload(redoMagic, nil)):
+		err = nil
+	case isMissing || errors.Is(err, errDamaged):
+		err = s.markSegmentsCorrupt(files)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	for _, e := range files.entries {
+		patch, isPatched := patches[e.id]
+		if !isPatched {
+			continue
+		}
+		file, err := s.env.FS.OpenReadWrite(s.getPath(e), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err = segment.ReplayPatch(file, patch); err == nil {
+			err = s.syncFile(file)
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
+			return fmt.Errorf("replay %s: %w", path, err)
+		}
+	}
+	files.removedSubjects = make([]removedSubject, len(patches[locatorRecordID])/binary.Size(removedSubject{}))
+	_, _ = binary.Decode(patches[locatorRecordID], binary.LittleEndian, files.removedSubjects) // The record has that many.
+	return s.writeFile(redoFileName, sealPayload(redoMagic, appendLocatorRecord(nil, files.removedSubjects)))
+}
+
+// clearRedoLog durably replaces the redo log with one that has no patch. The file
+// exists before the first segment and is never removed, so its loss is detected.
+func (s *Set) clearRedoLog() error { return s.writeFile(redoFileName, sealPayload(redoMagic, nil)) }
+
+// markSegmentsCorrupt durably marks every segment as corrupt, so that each is repaired
+// from another copy. Without the redo log, a partly patched file, which may hold
+// erased bytes under a newer stamp, cannot be told from an intact one.
+func (s *Set) markSegmentsCorrupt(files *directoryListing) error {
+	s.env.Logger.Error("redo log is damaged or missing; every segment will be repaired from another copy", "directory", s.directory)
+	files.corruptThrough = max(files.corruptThrough, s.lastID)
+	return s.writeFile(fmt.Sprintf(distrustNameFormat, files.corruptThrough), nil)
+}

@@ -1,0 +1,168 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/stores/segment"
+)
+
+const (
+	// patchPageCount pages are examined under one read lock and replaced by one patch.
+	patchPageCount = 256
+	// sweepConcurrency files are read at once, because a large set is not in the page cache.
+	sweepConcurrency = 16
+	// A redo batch takes no further patch once it has maxRedoBytes or has been planned for
+	// maxPlanningTime, which bounds the wait for scrubSlot.
+	maxRedoBytes    = 8 << 20
+	maxPlanningTime = 250 * time.Millisecond
+)
+
+// fileScrub is the scrub of one file.
+type fileScrub struct {
+	entry  *entry
+	erased *segment.Predicate
+	// stamp is what the scrub raises that of entry to. storesStamp also puts it in the header.
+	stamp       watermark.Stamp
+	storesStamp bool
+	// scrub is nil until the candidate pages are listed.
+	scrub *segment.Scrub
+	// patch, unless nil, is planned and not in the redo batch yet.
+	patch      *segment.Patch
+	hasPatched bool
+	err        error
+}
+
+// scrubRun is the progress of several scrubs of pinned entries.
+type scrubRun struct {
+	pending []*fileScrub
+	// firstErr is the first error that has ended one scrub only.
+	firstErr error
+}
+
+// withScrubSlot calls scrub while it holds scrubSlot and no redo batch is pending.
+func (s *Set) withScrubSlot(ctx context.Context, scrub func() error) error {
+	if err := s.scrubSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.scrubSlot.Release(1)
+	if err := s.flushRedo(ctx); err != nil {
+		return err
+	}
+	return scrub()
+}
+
+// applyNextPatches plans at most one patch for each of the first pending scrubs of run,
+// on several cores, applies them as one redo batch, and raises the stamps of the files that
+// are finished. It returns only an error that prevents further scrubs. The caller holds scrubSlot.
+func (s *Set) applyNextPatches(ctx context.Context, run *scrubRun) error {
+	deadline := time.Now().Add(maxPlanningTime)
+	var batchBytes atomic.Int64
+	isFull := func() bool { return batchBytes.Load() >= maxRedoBytes || time.Now().After(deadline) }
+	runConcurrently(len(run.pending), func(index int) {
+		if f := run.pending[index]; index == 0 || !isFull() {
+			if f.err = s.planPatch(ctx, f, isFull); f.patch != nil {
+				batchBytes.Add(int64(f.patch.SizeBytes()))
+			}
+		}
+	})
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	var finished []*fileScrub
+	run.pending = slices.DeleteFunc(run.pending, func(f *fileScrub) bool {
+		s.addToRedoBatch(f)
+		switch err := s.checkReadError(f.entry, f.err); {
+		case errors.Is(err, segment.ErrCorrupt):
+			s.update(func() { s.reclassifyLocked(f.entry, func() { f.entry.isUnscrubbable = true }) })
+		case err != nil:
+			run.firstErr = cmp.Or(run.firstErr, s.ignoreLostInput([]*entry{f.entry}, err))
+		case f.scrub == nil || !f.scrub.IsDone():
+			return false
+		default:
+			finished = append(finished, f)
+		}
+		return true
+	})
+	if err := s.flushRedo(ctx); err != nil {
+		return err
+	}
+	s.raiseStamps(finished)
+	return nil
+}
+
+// planPatch examines pages of f until it has a patch, none is left or isBatchFull returns true.
+func (s *Set) planPatch(ctx context.Context, f *fileScrub, isBatchFull func() bool) (err error) {
+	if f.scrub == nil {
+		if f.scrub, err = f.entry.file.NewScrub(f.erased); err == nil && f.storesStamp {
+			f.scrub.RecordStamp(f.stamp)
+		}
+	}
+	for err == nil && !f.scrub.IsDone() {
+		if err := s.manager.planSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		f.patch, err = f.scrub.PlanPatch(patchPageCount)
+		s.manager.planSlots.Release(1)
+		if f.patch != nil || isBatchFull() {
+			break
+		}
+	}
+	return err
+}
+
+// addToRedoBatch moves the patch of f, if it has one, to pendingRedo.
+func (s *Set) addToRedoBatch(f *fileScrub) {
+	if f.patch == nil {
+		return
+	}
+	if !f.hasPatched {
+		s.manager.metrics.scrubbedSegments.Inc()
+	}
+	if s.pendingRedo == nil {
+		s.pendingRedo = &redoBatch{}
+	}
+	batch := s.pendingRedo
+	batch.entries, batch.patches, batch.sizeBytes = append(batch.entries, f.entry), append(batch.patches, f.patch), batch.sizeBytes+f.patch.SizeBytes()
+	f.patch, f.hasPatched = nil, true
+}
+
+// raiseStamps publishes the stamps of scrubs, whose patches are durable.
+func (s *Set) raiseStamps(scrubs []*fileScrub) {
+	scrubs = slices.DeleteFunc(scrubs, func(f *fileScrub) bool { return s.checkLinksApplied(f.entry) != nil })
+	if len(scrubs) == 0 {
+		return
+	}
+	s.update(func() {
+		for _, f := range scrubs {
+			e := f.entry
+			s.reclassifyLocked(e, func() { e.stamp = e.stamp.Max(f.stamp) })
+			if e.stamp.Rules >= e.change.rules {
+				e.change = ruleChange{}
+			}
+		}
+		s.watchDraftsLocked()
+	})
+}
+
+// runConcurrently calls run for each index below count, from at most sweepConcurrency goroutines.
+func runConcurrently(count int, run func(index int)) {
+	var workers sync.WaitGroup
+	var next atomic.Int64
+	work := func() {
+		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+			run(index)
+		}
+	}
+	for range min(count, sweepConcurrency) - 1 {
+		workers.Go(work)
+	}
+	work()
+	workers.Wait()
+}

@@ -1,0 +1,187 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+const (
+	// After a sweep, newer tombstones wait sweepPauseFactor times as long, up to
+	// maxSweepPause, so that frequent erasures share a sweep. A new segment does not wait.
+	sweepPauseFactor = 3
+	maxSweepPause    = 2 * time.Second
+	// A sweep ends at a weight of minSweepWeight. While more is waiting, that weight grows until
+	// a sweep takes targetSweepTime. It never shrinks below, because each sweep has a fixed cost.
+	minSweepWeight  = 128
+	targetSweepTime = 20 * time.Second
+)
+
+// sweepProgress belongs to the scrub task.
+type sweepProgress struct {
+	// The task takes no newer view than view before nextTime.
+	view     *tombstone.View
+	nextTime time.Time
+	// weight is that of the next sweep, unless it is below minSweepWeight.
+	weight int
+}
+
+// needsSweep reports whether view has tombstones that the class is not scrubbed against.
+// A file that is indexed under rules which view lacks waits for them. A corrupt file
+// is swept until a tombstone needs one of its damaged parts.
+func (c stampClass) needsSweep(view *tombstone.View) bool {
+	return !c.isUnscrubbable && c.stamp.Sequence < view.Stamp().Sequence && c.stamp.Rules <= view.Stamp().Rules
+}
+
+// findSweptSequenceLocked returns the lowest sequence among view and the segments of chains that need a sweep.
+func (s *Set) findSweptSequenceLocked(view *tombstone.View) uint64 {
+	sequence := view.Stamp().Sequence
+	for class := range s.classes {
+		if !class.isRetired && class.needsSweep(view) {
+			sequence = min(sequence, class.stamp.Sequence)
+		}
+	}
+	return sequence
+}
+
+// runSweep scrubs every file against the oldest ledger entries that one of them lacks.
+func (s *Set) runSweep(ctx context.Context) (time.Duration, error) {
+	progress, start := &s.sweeps, time.Now()
+	isPaused := start.Before(progress.nextTime)
+	if !isPaused {
+		progress.view = s.manager.tombstones.View()
+	}
+	weight := min(max(progress.weight, minSweepWeight), maxListedTombstoneCount)
+	var entries []*entry
+	s.mutex.Lock()
+	swept := s.findSweptSequenceLocked(progress.view)
+	view := limitSweep(progress.view, swept, weight).LimitLinks(swept, s.manager.fingerprints.maxCount)
+	for class, members := range s.classes {
+		if !class.needsSweep(view) {
+			continue
+		}
+		for e := range members.entries {
+			// A retired file without a pin is about to be removed.
+			if !e.isRetired || e.pinCount > 0 {
+				entries = append(entries, e)
+			}
+		}
+	}
+	pinLocked(entries)
+	s.mutex.Unlock()
+	err := s.sweep(ctx, entries, view)
+	s.unpin(entries)
+	delay, locatorErr := s.scrubRemovedMembers(ctx, view)
+	err = errors.Join(err, locatorErr)
+	elapsed := time.Since(start)
+	switch {
+	case err != nil:
+		return never, err
+	case view != progress.view:
+		progress.weight = int(time.Duration(weight) * targetSweepTime / max(elapsed, targetSweepTime/4))
+		return 0, nil
+	case !isPaused && len(entries) > 0:
+		progress.nextTime = time.Now().Add(min(sweepPauseFactor*elapsed, maxSweepPause))
+	}
+	progress.weight = 0
+	if view.Stamp() != s.manager.tombstones.View().Stamp() {
+		delay = min(delay, time.Until(progress.nextTime))
+	}
+	return delay, nil
+}
+
+// limitSweep truncates view at the first ledger entry that brings those after sequence to weight.
+// A tombstone and a full link entry each weigh 1. Sequences do not count, because they have gaps.
+func limitSweep(view *tombstone.View, sequence uint64, weight int) *tombstone.View {
+	weighAfter := func(after uint64) int {
+		return view.CountAfter(after) + view.CountLinksAfter(after)/tombstone.MaxEntryLinkCount
+	}
+	excess := weighAfter(sequence) - weight
+	if excess <= 0 {
+		return view
+	}
+	index := sort.Search(int(view.Stamp().Sequence-sequence), func(index int) bool { return weighAfter(sequence+uint64(index)) <= excess })
+	return view.Truncate(sequence + uint64(index))
+}
+
+// scrubEntry scrubs the pinned entry e to at least the sequence of minimum.
+func (s *Set) scrubEntry(ctx context.Context, e *entry, minimum watermark.Stamp) (watermark.Stamp, error) {
+	ctx, end, err := s.beginOperation(ctx)
+	if err != nil {
+		return watermark.Stamp{}, err
+	}
+	defer end()
+	view, err := s.waitForStamp(ctx, minimum)
+	if err == nil {
+		err = s.sweep(ctx, []*entry{e}, limitSweep(view, minimum.Sequence, minSweepWeight))
+	}
+	stamp, _ := s.getEntryState(e)
+	if err == nil && !stamp.Covers(minimum) {
+		err = status.Errorf(status.Unavailable, "segment (%d, %d] cannot be scrubbed to sequence %d", e.offsets.After, e.offsets.Through, minimum.Sequence)
+	}
+	return stamp, err
+}
+
+// sweep removes the rows that view erases from the pinned entries, finding them
+// by the locator and their indexes, and raises the Sequence of each stamp when its file is done.
+// It writes nothing for a file without such a row.
+//
+// It releases scrubSlot after each redo batch, so sweeps of one file can interleave. That
+// is safe: a patch is planned on the current content, and only a backfill adds candidate
+// pages, which it scrubs to a view that is at least as new.
+func (s *Set) sweep(ctx context.Context, entries []*entry, view *tombstone.View) error {
+	if len(entries) > 0 {
+		defer s.manager.metrics.addBusyTime(operationScrub, time.Now())
+	}
+	scrubs, unaffected, err := s.listScrubs(entries, view)
+	if err != nil {
+		return err
+	}
+	run := scrubRun{pending: scrubs}
+	// A pending redo batch is retried even if there is nothing else to do.
+	err = s.withScrubSlot(ctx, func() error {
+		s.raiseStamps(unaffected)
+		return nil
+	})
+	for err == nil && len(run.pending) > 0 {
+		err = s.withScrubSlot(ctx, func() error { return s.applyNextPatches(ctx, &run) })
+	}
+	return cmp.Or(err, run.firstErr)
+}
+
+// listScrubs returns a scrub for each of entries that needs a sweep to view. Those in
+// unaffected are known to have no candidate, so their files need not be read.
+func (s *Set) listScrubs(entries []*entry, view *tombstone.View) (scrubs, unaffected []*fileScrub, err error) {
+	bySequence := map[uint64][]*entry{}
+	s.mutex.Lock()
+	for _, e := range entries {
+		if e.needsSweep(view) {
+			bySequence[e.stamp.Sequence] = append(bySequence[e.stamp.Sequence], e)
+		}
+	}
+	s.mutex.Unlock()
+	filter := predicateFilter{set: s, results: map[listLookup]map[int][]uint64{}}
+	for _, sequence := range slices.Sorted(maps.Keys(bySequence)) {
+		scope, err := s.manager.newErasureScope(view, sequence)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, e := range bySequence[sequence] {
+			f := &fileScrub{entry: e, erased: filter.narrowPredicate(e, scope.getEntryPredicate(e)), stamp: watermark.Stamp{Sequence: view.Stamp().Sequence}}
+			if f.erased == nil {
+				unaffected = append(unaffected, f)
+			} else {
+				scrubs = append(scrubs, f)
+			}
+		}
+	}
+	return scrubs, unaffected, nil
+}

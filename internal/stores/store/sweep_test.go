@@ -1,0 +1,67 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/record/recordtest"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func TestBurstOfErasuresCompletesInOrderAndBlocksNoCopy(t *testing.T) {
+	runWithStore(t, Config{}, Options{DefersMerges: true}, func(t *testing.T, f *fixture) {
+		f.append(8, 4)
+		f.interceptWrites(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, redoFileName) {
+				time.Sleep(targetSweepTime / 2)
+			}
+			return nil
+		})
+		const erasureCount = 6 * minSweepWeight
+		require.NoError(t, f.scrubSlot.Acquire(t.Context(), 1))
+		for index := range erasureCount {
+			if index%32 == 0 {
+				f.eraseStoredRider()
+			} else {
+				f.ledger.erase(f.ledger.digestSubject("user.id", fmt.Sprint("absent-", index)))
+			}
+		}
+		f.scrubSlot.Release(1)
+		time.Sleep(2*targetSweepTime + maxSweepPause + time.Second)
+		stream, err := openStream(f.Store, Range{Through: math.MaxUint64}, f.ledger.set.View().Stamp())
+		require.NoError(t, errors.Join(err, stream.Close()))
+		sequence := f.Status().Scrubbed.Sequence
+		if sequence < minSweepWeight || sequence == erasureCount {
+			t.Fatalf("scrubbed sequence = %d after the copy, expected a part of the %d erasures", sequence, erasureCount)
+		}
+		f.ledger.auditDirectory(f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger.set.View().Truncate(sequence), f.rows)
+		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
+		time.Sleep(10 * time.Minute)
+		f.requireScrubbed()
+	})
+}
+
+// A recovery of the controllers continues at a far higher sequence.
+func TestSweepCrossesAGapOfSequences(t *testing.T) {
+	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+		f.append(1, 4)
+		require.NoError(t, f.ledger.set.Apply(tombstone.Delta{Through: 1 << 50}))
+		for index := range 2 * minSweepWeight {
+			f.ledger.erase(record.SubjectDigest{byte(index)})
+		}
+		if actual, expected := limitSweep(f.ledger.set.View(), 0, minSweepWeight).Stamp().Sequence, uint64(1<<50+minSweepWeight); actual != expected {
+			t.Fatalf("the first sweep ends at sequence %d, expected %d", actual, expected)
+		}
+		settle()
+		f.requireScrubbed()
+	})
+}

@@ -1,0 +1,110 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/torvik/tombline/internal/stores/locator"
+)
+
+// task is one kind of background work.
+type task int
+
+const (
+	taskScrub task = iota
+	taskCompact
+	taskBackfill
+	taskMaintain
+	taskVerify
+	taskRetention
+	taskLocateSubjects
+	taskLocateTraces
+	taskCount
+)
+
+const (
+	// retryDelay is the pause after a background task has failed.
+	retryDelay = time.Second
+	// errorExpiry is how long a retry runs before the error of the last attempt leaves the SetStatus.
+	errorExpiry = 2 * time.Second
+	// never is the delay of a task that only a change can give work.
+	never = 24 * time.Hour
+)
+
+// startErrorExpiry clears the error of t after errorExpiry, because a retry can run or
+// wait for minutes. It changes nothing after stop has returned.
+func (s *Set) startErrorExpiry(t task) (stop func()) {
+	cleared := make(chan struct{})
+	timer := time.AfterFunc(errorExpiry, func() {
+		defer close(cleared)
+		s.update(func() { s.taskErrors[t] = nil })
+	})
+	return func() {
+		if !timer.Stop() {
+			<-cleared
+		}
+	}
+}
+
+// taskStep does a part of a task. It returns how long it has no work unless the set or the tombstones change.
+type taskStep func(ctx context.Context) (time.Duration, error)
+
+// startTasks starts the tasks of every set and those of extra. It closes the set if it fails.
+func (s *Set) startTasks(extra map[task]taskStep) error {
+	steps := map[task]taskStep{taskScrub: s.runSweep, taskBackfill: s.runBackfill, taskMaintain: s.runMaintenance, taskVerify: s.runVerification}
+	steps[taskLocateSubjects] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Subjects) }
+	steps[taskLocateTraces] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Traces) }
+	maps.Copy(steps, extra)
+	s.manager.mutex.Lock()
+	isOpen := s.manager.sets != nil
+	if isOpen {
+		s.manager.sets[s] = struct{}{}
+		for t, step := range steps {
+			s.operations.Go(func() { s.runTask(t, step) })
+		}
+	}
+	s.manager.mutex.Unlock()
+	if !isOpen {
+		return errors.Join(errClosed, s.Close())
+	}
+	return nil
+}
+
+// runTask calls step until the set closes.
+func (s *Set) runTask(t task, step taskStep) {
+	timer := time.NewTimer(never)
+	defer timer.Stop()
+	hasFailed := false
+	for {
+		wakeup, tombstonesChanged := s.wakeup.Changed(), s.manager.tombstones.Changed()
+		stopExpiry := func() {}
+		if hasFailed {
+			stopExpiry = s.startErrorExpiry(t)
+		}
+		delay, err := step(s.ctx)
+		stopExpiry()
+		if s.ctx.Err() != nil {
+			return
+		}
+		if err != nil || hasFailed {
+			s.update(func() { s.taskErrors[t] = err })
+		}
+		if err != nil {
+			if !hasFailed {
+				s.env.Logger.Warn("store task failed and will be retried", "directory", s.directory, "error", err)
+			}
+			delay, wakeup, tombstonesChanged = retryDelay, nil, nil
+		}
+		hasFailed = err != nil
+		timer.Reset(delay)
+		select {
+		case <-wakeup:
+		case <-tombstonesChanged:
+		case <-timer.C:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// sendVerifyInterval is the age of its last verification from which Send verifies
+// a segment first. The receiver always verifies, but only the sender can repair.
+const sendVerifyInterval = 10 * time.Second
+
+// maxFloorHold is how long a donor that sends nothing can delay the erasures of its receiver.
+const maxFloorHold = 5 * time.Second
+
+// sendEntry writes to w the offsets of the pinned entry e as one segment that is scrubbed to at least minimum.
+func (c *Chain) sendEntry(ctx context.Context, w io.Writer, e *entry, offsets Range, minimum watermark.Stamp) (err error) {
+	s := c.set
+	if err := s.checkLinksApplied(e); err != nil {
+		return err
+	}
+	stamp, verifiedAt := s.getEntryState(e)
+	if offsets != e.offsets || stamp.Rules < minimum.Rules {
+		return c.sendReindexed(ctx, w, e, offsets, minimum.Max(watermark.Stamp{Rules: stamp.Rules}))
+	}
+	if stamp.Sequence < minimum.Sequence {
+		if stamp, err = s.scrubEntry(ctx, e, minimum.Max(stamp)); err != nil {
+			return err
+		}
+	}
+	if time.Since(verifiedAt) >= sendVerifyInterval {
+		if err := s.verifyEntry(e, func(int) error { return ctx.Err() }); err != nil {
+			return err
+		}
+		// The floor of the receiver may have risen meanwhile.
+		stamp, _ = s.getEntryState(e)
+	}
+	return s.checkReadError(e, e.file.Send(w, stamp, func() uint64 {
+		current, _ := s.getEntryState(e)
+		return current.Sequence
+	}))
+}
+
+// sendReindexed encodes the rows of e in offsets straight into the stream.
+func (c *Chain) sendReindexed(ctx context.Context, w io.Writer, e *entry, offsets Range, minimum watermark.Stamp) error {
+	view, err := c.set.waitForStamp(ctx, minimum)
+	if err != nil {
+		return err
+	}
+	metadata := e.file.Header().Metadata
+	metadata.Offsets = offsets
+	return c.set.checkReadError(e, c.sendRows(ctx, w, view, metadata, e.file.ForEachRow))
+}
+
+// sendRows writes to w a segment with the stamp of view, and the rows of forEachRow that are in metadata.Offsets.
+func (c *Chain) sendRows(ctx context.Context, w io.Writer, view *tombstone.View, metadata segment.Metadata, forEachRow func(func(*record.Row) error) error) error {
+	metadata.Stamp = view.Stamp()
+	output, err := segment.NewStreamWriter(w, metadata)
+	if err != nil {
+		return err
+	}
+	writer := segment.NewWriter(ctx, output, c.set.manager.writerOptions)
+	defer writer.Release()
+	if err := addReindexedRows(ctx, writer, view, c.getRowOffsets(metadata.Offsets), forEachRow); err != nil {
+		return err
+	}
+	return writer.Finish(metadata)
+}
+
+// contextReader fails its reads once ctx has ended.
+type contextReader struct {
+	ctx    context.Context
+	reader io.Reader
+}
+
+func (r contextReader) Read(buffer []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.reader.Read(buffer)
+}
+
+// OpenStream returns the stream of Send or SendReadable for offsets on another copy. The end of ctx fails its reads.
+type OpenStream func(ctx context.Context, offsets Range, minimum watermark.Stamp) (io.ReadCloser, error)
+
+// expectOffsets returns a check that accepts only expected.
+func expectOffsets(expected Range) func(Range) error {
+	return func(received Range) error {
+		if received != expected {
+			return status.Errorf(status.OutOfRange, "received offsets %v, expected %v", received, expected)
+		}
+		return nil
+	}
+}
+
+// fetchDraft is receiveDraft for the stream that open returns. It keeps the floor at what it
+// has asked for until the stream starts, for at most maxFloorHold. abandon, unless nil, is
+// called if the draft holds an erasure back for Config.MaxMergeDelay.
+func (s *Set) fetchDraft(ctx context.Context, offsets Range, open OpenStream, abandon func(), checkOffsets func(Range) error) (*draft, error) {
+	minimum, release := s.HoldStamp(s.Status().IntactScrubbed.Min(s.manager.tombstones.View().Stamp()))
+	defer release()
+	defer time.AfterFunc(maxFloorHold, release).Stop()
+	stream, err := open(ctx, offsets, minimum)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close() // The content is verified, whatever the end of the stream says.
+	return s.receiveDraft(ctx, stream, checkOffsets, func(d *draft) {
+		release()
+		s.update(func() {
+			d.abandon = abandon
+			s.watchDraftsLocked()
+		})
+	})
+}
+
+// receiveDraft writes one transfer stream to a draft and verifies it. onAdmission, unless
+// nil, is called before the first write.
+func (s *Set) receiveDraft(ctx context.Context, r io.Reader, checkOffsets func(Range) error, onAdmission func(*draft)) (*draft, error) {
+	r = contextReader{ctx, r}
+	metadata, err := segment.ReadTransferMetadata(r)
+	if err == nil {
+		err = checkOffsets(metadata.Offsets)
+	}
+	if err != nil {
+		return nil, err
+	}
+	d := s.admitDraft(metadata.Stamp)
+	if d == nil {
+		return nil, status.Errorf(status.Unavailable, "segment stamp %v is below the floor %v", metadata.Stamp, s.Floor())
+	}
+	if onAdmission != nil {
+		onAdmission(d)
+	}
+	err = s.writeDraft(d, operationReceive, func(output *draftOutput) error {
+		return segment.ReceiveContent(r, output, func(sequence uint64) error {
+			err := s.syncTemporaryFile(output.file)
+			if err == nil {
+				s.advanceDraft(d, sequence)
+			}
+			return err
+		})
+	})
+	if err == nil && d.file.Header().Metadata != metadata {
+		err = errors.New("segment header differs from the start of its stream")
+	}
+	if err == nil {
+		err = d.file.Verify(nil)
+	}
+	if err != nil {
+		s.finishDraft(d)
+		return nil, fmt.Errorf("receive segment (%d, %d]: %w", metadata.Offsets.After, metadata.Offsets.Through, err)
+	}
+	return d, nil
+}

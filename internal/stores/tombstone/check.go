@@ -1,0 +1,190 @@
+package tombstone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// CheckRow applies the tombstones and link tombstones of v to row, whose Subjects must be
+// set. It returns the earliest erasure that matches the row, else the earliest to which it
+// is linked, else 0. A row that stays loses its erased exemplars and owners: Rest, Subjects
+// or Owners is then a new slice. A link row always stays, and loses its settled owners.
+func (v *View) CheckRow(row *record.Row) (sequence uint64, err error) {
+	if row.Signal == record.Links {
+		_, err := v.settleOwners(row)
+		return 0, err
+	}
+	if sequence, err = v.RemoveErasedExemplars(row); sequence != 0 || err != nil || !row.CanLink() {
+		return sequence, err
+	}
+	links, err := v.findTraceLinks(&row.TraceID, v.set.digester.HashTrace(&row.TraceID))
+	if err != nil {
+		return 0, err
+	}
+	return v.checkLinks(row, links)
+}
+
+// CheckRows is CheckRow for each row, and faster than calling that in a loop. It returns one
+// sequence for each row, reusing the capacity of buffer, and whether it removed or edited any.
+func (v *View) CheckRows(buffer []uint64, rows []record.Row) (sequences []uint64, isChanged bool, err error) {
+	sequences, matchCount, err := v.FindErasures(buffer, rows)
+	for index := 0; err == nil && matchCount > 0 && index < len(rows); index++ {
+		if sequences[index] != 0 && rows[index].Signal == record.Metrics {
+			sequences[index], err = v.RemoveErasedExemplars(&rows[index])
+		}
+	}
+	isChanged = matchCount > 0
+	for start := 0; err == nil && start < len(rows); start += prefetchRowCount {
+		end := min(start+prefetchRowCount, len(rows))
+		var isChunkChanged bool
+		isChunkChanged, err = v.checkChunkLinks(sequences[start:end], rows[start:end])
+		isChanged = isChanged || isChunkChanged
+	}
+	return sequences, isChanged, err
+}
+
+// checkChunkLinks completes the check of at most prefetchRowCount rows, for those whose sequence is 0.
+func (v *View) checkChunkLinks(sequences []uint64, rows []record.Row) (isChanged bool, err error) {
+	var hashes [prefetchRowCount]uint64
+	tables := v.set.links.state.Load().tables
+	if len(tables) > 0 {
+		for index := range rows {
+			if index > 0 && rows[index].TraceID == rows[index-1].TraceID {
+				hashes[index] = hashes[index-1]
+			} else {
+				hashes[index] = v.set.digester.HashTrace(&rows[index].TraceID)
+			}
+		}
+		tables[0].prefetch(hashes[:len(rows)])
+	}
+	var traceID [16]byte
+	var links []Link
+	for index := 0; err == nil && index < len(rows); index++ {
+		row := &rows[index]
+		if row.Signal == record.Links {
+			var isSettled bool
+			isSettled, err = v.settleOwners(row)
+			isChanged = isChanged || isSettled
+		}
+		if sequences[index] != 0 || !row.CanLink() {
+			continue
+		}
+		if len(tables) > 0 && row.TraceID != traceID {
+			traceID = row.TraceID
+			links, err = v.findTraceLinks(&row.TraceID, hashes[index])
+		}
+		if ownerCount := len(row.Owners); err == nil && ownerCount+len(links) > 0 {
+			sequences[index], err = v.checkLinks(row, links)
+			isChanged = isChanged || sequences[index] != 0 || len(row.Owners) != ownerCount
+		}
+	}
+	return isChanged, err
+}
+
+// checkLinks is CheckRow for a span or log record that matches no tombstone. links are those of its trace.
+func (v *View) checkLinks(row *record.Row, links []Link) (uint64, error) {
+	// markers has a pending marker for each key under which the trace names an erased subject.
+	markers, owners := make([]record.Owner, 0, 2), row.Owners
+	for index, owner := range slices.Backward(row.Owners) {
+		sequence, isErased, err := v.Lookup(owner.Digest)
+		if err != nil {
+			return 0, err
+		}
+		if isErased {
+			markers = link.AddOwner(markers, link.NewPendingMarker(owner.Key, sequence))
+			owners = slices.Concat(owners[:index], owners[index+1:])
+		}
+	}
+	for index := range links {
+		if !links[index].IsShared {
+			markers = link.AddOwner(markers, link.NewPendingMarker(links[index].Owner.Key, links[index].Erasure))
+		}
+	}
+	if len(markers) == 0 {
+		return 0, nil
+	}
+	sequence := v.FindLinkedErasure(row, markers)
+	if sequence == 0 {
+		row.Owners = owners
+	}
+	return sequence, nil
+}
+
+// FindLinkedErasure returns the earliest erasure to which the pending markers among owners, the
+// owner list of the trace of row, link that row, or 0. row.Subjects must be set.
+func (v *View) FindLinkedErasure(row *record.Row, owners []record.Owner) (earliestSequence uint64) {
+	named, isScanned := make([]record.Owner, 0, 4), len(row.Subjects) == 0
+	for _, owner := range owners {
+		if link.GetKind(owner) != link.Pending {
+			continue
+		}
+		if !isScanned {
+			named, isScanned = v.Matcher().AppendNamedSubjects(named, row), true
+		}
+		if sequence := link.GetMarkerNumber(owner); (earliestSequence == 0 || sequence < earliestSequence) && !v.Matcher().PreventsLink(named, owner.Key) {
+			earliestSequence = sequence
+		}
+	}
+	return earliestSequence
+}
+
+// ForEachErasure visits each erasure that matches row or to which it is linked, some
+// more than once. It does not edit row, whose Subjects must be set.
+func (v *View) ForEachErasure(row *record.Row, visit func(sequence uint64)) (err error) {
+	digests := slices.Clip(row.Subjects)
+	if row.CanLink() {
+		var links []Link
+		links, err = v.findTraceLinks(&row.TraceID, v.set.digester.HashTrace(&row.TraceID))
+		named := v.Matcher().AppendNamedSubjects(nil, row)
+		for _, owner := range row.Owners {
+			if !v.Matcher().PreventsLink(named, owner.Key) {
+				digests = append(digests, owner.Digest)
+			}
+		}
+		for _, found := range links {
+			if !found.IsShared && !v.Matcher().PreventsLink(named, found.Owner.Key) {
+				visit(found.Erasure)
+			}
+		}
+	}
+	for index := 0; err == nil && index < len(digests); index++ {
+		var sequence uint64
+		if sequence, _, err = v.Lookup(digests[index]); sequence != 0 {
+			visit(sequence)
+		}
+	}
+	return err
+}
+
+// settleOwners removes from a link row the owners that a link tombstone settles, and
+// reports whether there were any. The tombstone of a shared trace leaves the shared marker.
+func (v *View) settleOwners(row *record.Row) (isChanged bool, err error) {
+	if len(row.Owners) == 0 {
+		return false, nil
+	}
+	links, err := v.FindLinks(row.TraceID)
+	for index := range links {
+		current := &links[index]
+		isSettled := func(owner record.Owner) bool { return current.settles(owner, time.Duration(row.Time)) }
+		if !slices.ContainsFunc(row.Owners, isSettled) {
+			continue
+		}
+		row.Owners, isChanged = slices.DeleteFunc(slices.Clone(row.Owners), isSettled), true
+		if current.IsShared {
+			// Other rows, which discovery does not read, may have the remaining subjects too.
+			row.Owners = link.InsertSharedMarker(row.Owners, current.Owner.Key)
+		}
+	}
+	for index := len(row.Owners) - 1; index >= 0 && err == nil; index-- {
+		// A result of NewSubjectLink has no key.
+		keyless := record.Owner{Digest: row.Owners[index].Digest}
+		links, err = v.FindLinks(record.TraceDigest(keyless.Digest))
+		if slices.ContainsFunc(links, func(found Link) bool { return found.settles(keyless, time.Duration(row.Time)) }) {
+			row.Owners, isChanged = slices.Concat(row.Owners[:index], row.Owners[index+1:]), true
+		}
+	}
+	return isChanged, err
+}

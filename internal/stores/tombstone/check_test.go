@@ -1,0 +1,77 @@
+package tombstone
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func TestCheckRowAppliesOwnersAndLinkTombstones(t *testing.T) {
+	set := openTestSet(t, newTestEnv(vfs.NewMem()))
+	rules, _, err := subject.DefaultRules().Extend(subject.Rules{OtherPartyKeys: []string{"driver.id"}})
+	require.NoError(t, err)
+	makeOwner := func(key, value string) record.Owner {
+		digest, err := set.View().Matcher().DigestSubject(key, value)
+		require.NoError(t, err)
+		return record.Owner{Digest: digest, Key: subject.ComputeKeyID(key)}
+	}
+	type owners = []record.Owner
+	rider, other, device, pending := makeOwner("user.id", "7"), makeOwner("user.id", "8"), makeOwner("device.id", "9"), link.NewPendingMarker(0, 2)
+	erasedTrace, sharedTrace, oldTrace := [16]byte{1}, [16]byte{2}, [16]byte{3}
+	require.NoError(t, set.Apply(Delta{
+		Through: 3, RuleChanges: []RuleChange{{1, rules}}, Tombstones: []Tombstone{{2, rider.Digest}},
+		Links: []Link{
+			{Sequence: 3, Erasure: 2, Owner: rider, SettledThrough: time.Hour, Trace: set.digester.DigestTrace(&erasedTrace)},
+			{Sequence: 3, Erasure: 2, Owner: rider, SettledThrough: time.Hour, Trace: set.digester.DigestTrace(&sharedTrace), IsShared: true},
+		},
+	}))
+	makeLog := func(traceID [16]byte, body string, list ...record.Owner) record.Row {
+		return record.Row{Signal: record.Logs, TraceID: traceID, Body: wire.AppendBytes(nil, int(record.StringValue), body), Owners: list}
+	}
+	makeLinkRow := func(traceID [16]byte, arrival time.Duration, list ...record.Owner) record.Row {
+		return record.Row{Signal: record.Links, TraceID: set.digester.DigestTrace(&traceID), Time: uint64(arrival), Owners: list}
+	}
+	for name, test := range map[string]struct {
+		row              record.Row
+		expectedSequence uint64
+		expectedOwners   owners
+	}{
+		"erased trace":                 {makeLog(erasedTrace, "address"), 2, nil},
+		"value of another key":         {makeLog(erasedTrace, "device.id=9"), 2, nil},
+		"keyless value":                {makeLog(erasedTrace, "trip usr_9f3a71c2"), 2, nil},
+		"other value of the key":       {makeLog(erasedTrace, "user.id=8"), 0, nil},
+		"other party":                  {makeLog(erasedTrace, "driver.id=5"), 0, nil},
+		"shared trace":                 {makeLog(sharedTrace, "address"), 0, nil},
+		"named in a shared trace":      {makeLog(sharedTrace, "user.id=7"), 2, nil},
+		"erased owner":                 {makeLog(oldTrace, "address", other, rider), 2, owners{other, rider}},
+		"other owner":                  {makeLog(oldTrace, "address", other), 0, owners{other}},
+		"other rider's record":         {makeLog(oldTrace, "user.id=8", rider, other, device), 0, owners{other, device}},
+		"other party's record":         {makeLog(oldTrace, "driver.id=5", rider), 0, nil},
+		"link row before discovery":    {makeLinkRow(oldTrace, 0, rider, pending), 0, owners{rider, pending}},
+		"settled link row":             {makeLinkRow(erasedTrace, time.Hour, rider, pending, other, device), 0, owners{other, device}},
+		"link row that arrived later":  {makeLinkRow(erasedTrace, time.Hour+1, pending), 0, owners{pending}},
+		"link row of the shared trace": {makeLinkRow(sharedTrace, 0, other, rider, device), 0, owners{link.NewSharedMarker(0), other, device}},
+	} {
+		set.View().Matcher().SetSubjects(&test.row)
+		single, rows, original := test.row, []record.Row{makeLog(oldTrace, ""), test.row}, slices.Clone(test.row.Owners)
+		sequence, err := set.View().CheckRow(&single)
+		if err != nil || sequence != test.expectedSequence || !slices.Equal(single.Owners, test.expectedOwners) {
+			t.Errorf("%s: CheckRow() = %d, %v and leaves %v, expected %d and %v", name, sequence, err, single.Owners, test.expectedSequence, test.expectedOwners)
+		}
+		sequences, isChanged, err := set.View().CheckRows(nil, rows)
+		if err != nil || !slices.Equal(sequences, []uint64{0, sequence}) || !slices.Equal(rows[1].Owners, single.Owners) || isChanged != (sequence != 0 || !slices.Equal(single.Owners, original)) {
+			t.Errorf("%s: CheckRows() = %v, %t, %v and leaves %v, expected the result of CheckRow", name, sequences, isChanged, err, rows[1].Owners)
+		}
+		if !slices.Equal(test.row.Owners, original) {
+			t.Errorf("%s: the check has edited owners that other rows may share", name)
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package tombstone
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/codec"
+)
+
+const (
+	linkFileSuffix     = ".links"
+	linkFileNameFormat = "%016x" + linkFileSuffix
+	// linkFileInterval bounds how much later than its first entry the last entry of a file expires.
+	linkFileInterval = 30 * time.Minute
+)
+
+// linkFile holds consecutive link entries, each as one frame of the journal's format.
+type linkFile struct {
+	path string
+	file vfs.File
+	// firstSettledThrough is that of the first link tombstone.
+	firstSettledThrough time.Duration
+	referenceCount      atomic.Int32
+}
+
+func newLinkFile(path string, file vfs.File) *linkFile {
+	created := &linkFile{path: path, file: file}
+	created.referenceCount.Store(1)
+	return created
+}
+
+// tryAcquire fails once the file is closed.
+func (f *linkFile) tryAcquire() bool {
+	for count := f.referenceCount.Load(); count > 0; count = f.referenceCount.Load() {
+		if f.referenceCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *linkFile) release() {
+	if f.referenceCount.Add(-1) == 0 {
+		_ = f.file.Close() // Every entry that a view shows was synchronized before.
+	}
+}
+
+// linkEntry locates the link tombstones of one sequence.
+type linkEntry struct {
+	sequence   uint64
+	file       *linkFile
+	offset     int64
+	frameBytes int32
+	linkCount  int32
+	// precedingCount is the number of link tombstones in the earlier entries since the set was opened.
+	precedingCount int
+}
+
+// countLinks returns the number of link tombstones in consecutive entries.
+func countLinks(entries []linkEntry) int {
+	if len(entries) == 0 {
+		return 0
+	}
+	last := &entries[len(entries)-1]
+	return last.precedingCount + int(last.linkCount) - entries[0].precedingCount
+}
+
+// entryReader holds the buffers that reading a linkEntry needs.
+type entryReader struct {
+	frame []byte
+	delta Delta
+}
+
+var entryReaderPool = sync.Pool{New: func() any { return new(entryReader) }}
+
+// readLinks returns the tombstones of entry, valid until the next call, or none if
+// their encoding does not contain required. The error is errClosed if the file is closed.
+func (r *entryReader) readLinks(entry *linkEntry, required []byte) ([]Link, error) {
+	if !entry.file.tryAcquire() {
+		return nil, errClosed
+	}
+	defer entry.file.release()
+	r.frame, r.delta.Links = slices.Grow(r.frame[:0], int(entry.frameBytes))[:entry.frameBytes], r.delta.Links[:0]
+	length, err := entry.file.file.ReadAt(r.frame, entry.offset)
+	switch payload := r.frame[frameHeaderBytes:]; {
+	case length < len(r.frame):
+	case codec.ComputeChecksum(payload) != binary.LittleEndian.Uint32(r.frame[4:]):
+		err = errCorrupt
+	case bytes.Contains(payload, required):
+		err = r.delta.decode(payload)
+	default:
+		err = nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read link entry %d in %s: %w", entry.sequence, entry.file.path, err)
+	}
+	return r.delta.Links, nil
+}

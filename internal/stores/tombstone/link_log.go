@@ -1,0 +1,268 @@
+package tombstone
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/platform"
+)
+
+// linkState is one immutable version of a linkLog. Later versions append to its slices.
+type linkState struct {
+	// entries holds the link entries after expiredThrough. The first one has the number firstEntry.
+	entries        []linkEntry
+	firstEntry     int
+	expiredThrough uint64
+	// tables index entries. There are several only until maintenance has replaced a full one.
+	tables []*linkTable
+}
+
+// countThrough returns the number of entries with at most sequence.
+func (s *linkState) countThrough(sequence uint64) int {
+	return sort.Search(len(s.entries), func(index int) bool { return s.entries[index].sequence > sequence })
+}
+
+// sliceEntries returns the entries in (after, through].
+func (s *linkState) sliceEntries(after, through uint64) []linkEntry {
+	return s.entries[s.countThrough(min(after, through)):s.countThrough(through)]
+}
+
+// getLastEntry returns an entry without a file at expiredThrough if there is none.
+func (s *linkState) getLastEntry() linkEntry {
+	if len(s.entries) == 0 {
+		return linkEntry{sequence: s.expiredThrough}
+	}
+	return s.entries[len(s.entries)-1]
+}
+
+func (s *linkState) appendEntry(file *linkFile, offset int64, frameBytes int, links []Link) {
+	last := s.getLastEntry()
+	s.entries = append(s.entries, linkEntry{
+		sequence: links[0].Sequence, file: file, offset: offset, frameBytes: int32(frameBytes),
+		linkCount: int32(len(links)), precedingCount: last.precedingCount + int(last.linkCount),
+	})
+	s.indexEntry(s.firstEntry+len(s.entries)-1, links)
+}
+
+func (s *linkState) indexEntry(entryNumber int, links []Link) {
+	if len(s.tables) == 0 || !s.tables[len(s.tables)-1].hasCapacity(entryNumber, len(links)) {
+		s.tables = append(slices.Clip(s.tables), newLinkTable(entryNumber, len(s.entries)/4, countLinks(s.entries)/8))
+	}
+	s.tables[len(s.tables)-1].addEntry(entryNumber, links)
+}
+
+// needsRebuild reports whether one table of a suitable size should replace the tables.
+func (s *linkState) needsRebuild() bool {
+	return len(s.tables) > 1 || len(s.tables) == 1 && len(s.tables[0].slots) > max(minTableSlotCount, 2*countLinks(s.entries))
+}
+
+// linkLog holds the link tombstones of a Set. It may be ahead of the journal; a view
+// ignores the entries above its stamp. Only the holder of Set.writeLock changes it.
+type linkLog struct {
+	env       platform.Env
+	directory string
+	state     atomic.Pointer[linkState]
+	// cache keeps the records of one erased trace from reading its entry again.
+	cache [lookupCacheSize]atomic.Pointer[cachedLinks]
+}
+
+// load opens the intact link entries in (expiredThrough, through] that precede the first
+// gap, of about linkCount tombstones in entryCount entries, and removes the files without any.
+func (l *linkLog) load(expiredThrough, through uint64, entryCount, linkCount int) error {
+	state := &linkState{expiredThrough: expiredThrough}
+	if linkCount > 0 {
+		state.tables = []*linkTable{newLinkTable(0, entryCount, linkCount)}
+	}
+	l.state.Store(state)
+	names, err := l.env.FS.List(l.directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasSuffix(name, linkFileSuffix) {
+			if err := l.loadFile(state, name, through); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *linkLog) loadFile(state *linkState, name string, through uint64) error {
+	path := l.env.FS.PathJoin(l.directory, name)
+	var after uint64
+	if _, err := fmt.Sscanf(name, linkFileNameFormat, &after); err != nil || max(after, state.expiredThrough) != state.getLastEntry().sequence {
+		return l.env.FS.Remove(path)
+	}
+	opened, err := l.env.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file := newLinkFile(path, opened)
+	var offset int64
+	err = scanValidPrefix(opened, after, func(delta Delta, frameBytes int) bool {
+		if delta.Through > through || len(delta.Links) == 0 {
+			return false
+		}
+		if offset == 0 {
+			file.firstSettledThrough = delta.Links[0].SettledThrough
+		}
+		if delta.Through > state.expiredThrough {
+			state.appendEntry(file, offset, frameBytes, delta.Links)
+		}
+		offset += int64(frameBytes)
+		return true
+	})
+	if state.getLastEntry().file == file {
+		return err
+	}
+	if file.release(); err != nil {
+		return err
+	}
+	return l.env.FS.Remove(path)
+}
+
+// appendLinks durably adds the entries of links that l lacks. None of them is at or below expiredThrough.
+func (l *linkLog) appendLinks(links []Link, expiredThrough uint64) error {
+	state := *l.state.Load()
+	last := state.getLastEntry()
+	after := max(last.sequence, expiredThrough)
+	if links = links[countLinksThrough(links, after):]; len(links) == 0 {
+		return nil
+	}
+	var frames []byte
+	var entries [][]Link
+	var frameSizes []int
+	for previous := after; len(links) > 0; {
+		entry, start := links[:countLinksThrough(links, links[0].Sequence)], len(frames)
+		var err error
+		if frames, err = appendFrame(frames, Delta{After: previous, Through: entry[0].Sequence, Links: entry}); err != nil {
+			return err
+		}
+		entries, frameSizes = append(entries, entry), append(frameSizes, len(frames)-start)
+		previous, links = entry[0].Sequence, links[len(entry):]
+	}
+	file, offset := last.file, last.offset+int64(last.frameBytes)
+	if settledThrough := entries[0][0].SettledThrough; last.sequence <= expiredThrough || settledThrough > file.firstSettledThrough+linkFileInterval {
+		path := l.env.FS.PathJoin(l.directory, fmt.Sprintf(linkFileNameFormat, after))
+		created, err := l.env.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return fmt.Errorf("create %s: %w", path, err)
+		}
+		file, offset = newLinkFile(path, created), 0
+		file.firstSettledThrough = settledThrough
+	}
+	if err := l.writeFrames(file, frames, offset); err != nil {
+		if offset == 0 {
+			file.release()
+		}
+		return err
+	}
+	for index, entry := range entries {
+		state.appendEntry(file, offset, frameSizes[index], entry)
+		offset += int64(frameSizes[index])
+	}
+	l.state.Store(&state)
+	return nil
+}
+
+// writeFrames may be repeated after any error, because it writes the same bytes again.
+func (l *linkLog) writeFrames(file *linkFile, frames []byte, offset int64) error {
+	_, err := file.file.WriteAt(frames, offset)
+	if err == nil {
+		err = file.file.SyncData()
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", file.path, err)
+	}
+	if offset == 0 {
+		return platform.SyncDirectory(l.env.FS, l.directory)
+	}
+	return nil
+}
+
+// expire drops the entries through sequence, and deletes the files that hold no other.
+func (l *linkLog) expire(sequence uint64) {
+	state := *l.state.Load()
+	if sequence <= state.expiredThrough {
+		return
+	}
+	entries, expiredCount := state.entries, state.countThrough(sequence)
+	state.entries, state.firstEntry, state.expiredThrough = entries[expiredCount:], state.firstEntry+expiredCount, sequence
+	if len(state.entries) == 0 {
+		state.entries, state.tables = nil, nil
+	}
+	l.state.Store(&state)
+	for _, file := range releaseFiles(entries, expiredCount) {
+		if err := l.env.FS.Remove(file.path); err != nil {
+			l.env.Logger.Warn("a file of expired link tombstones stays until the next start", "error", err)
+		}
+	}
+}
+
+// releaseFiles releases and returns the files that end within entries[:count].
+func releaseFiles(entries []linkEntry, count int) (released []*linkFile) {
+	for index := range count {
+		if file := entries[index].file; index+1 == len(entries) || entries[index+1].file != file {
+			file.release()
+			released = append(released, file)
+		}
+	}
+	return released
+}
+
+func (l *linkLog) close() {
+	if state := l.state.Load(); state != nil {
+		releaseFiles(state.entries, len(state.entries))
+	}
+}
+
+// indexEntries adds the entries of source from the number firstEntry on to the tables of target.
+func indexEntries(ctx context.Context, target, source *linkState, firstEntry int) error {
+	var reader entryReader
+	for index := max(firstEntry-source.firstEntry, 0); index < len(source.entries); index++ {
+		links, err := reader.readLinks(&source.entries[index], nil)
+		if errors.Is(err, errClosed) {
+			continue // The entry has expired.
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		target.indexEntry(source.firstEntry+index, links)
+	}
+	return nil
+}
+
+// rebuildLinkTable builds one table beside the current ones. Readers never wait for
+// it, and Apply only while it adds the entries that came during the second pass.
+func (s *Set) rebuildLinkTable(ctx context.Context) error {
+	start := s.links.state.Load()
+	rebuilt := *start
+	rebuilt.tables = []*linkTable{newLinkTable(start.firstEntry, len(start.entries), countLinks(start.entries))}
+	nextEntry := start.firstEntry
+	for range 2 {
+		source := s.links.state.Load()
+		if err := indexEntries(ctx, &rebuilt, source, nextEntry); err != nil {
+			return err
+		}
+		nextEntry = source.firstEntry + len(source.entries)
+	}
+	s.writeLock.AcquireUninterruptibly()
+	defer s.writeLock.Release()
+	current := *s.links.state.Load()
+	current.tables = rebuilt.tables
+	if err := indexEntries(ctx, &current, &current, nextEntry); err != nil {
+		return err
+	}
+	s.links.state.Store(&current)
+	return nil
+}

@@ -1,0 +1,213 @@
+package tombstone
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func makeTrace(number uint64) record.TraceDigest { return record.TraceDigest(makeDigest(number)) }
+
+// makeLinkDelta returns a link entry for each sequence in (after, through], a minute
+// apart, with linkCount consecutive traces. Its first trace is the last of its predecessor.
+func makeLinkDelta(after, through, linkCount uint64) Delta {
+	delta := Delta{After: after, Through: through}
+	for sequence := after + 1; sequence <= through; sequence++ {
+		for index := range linkCount {
+			added := Link{
+				Sequence: sequence, Erasure: 1, Owner: record.Owner{Digest: makeDigest(sequence), Key: record.KeyID(index / 600)},
+				SettledThrough: time.Duration(sequence) * time.Minute, CommittedRound: 90, Trace: makeTrace(sequence*(linkCount-1) + index), IsShared: index%7 == 0,
+			}
+			if index%50 == 1 {
+				added.FirstRound, added.LastRound = 3, layout.Round(3+index)
+			}
+			delta.Links = append(delta.Links, added)
+		}
+	}
+	return delta
+}
+
+// checkLinkView compares view with the prefix of ledger that it claims to hold.
+func checkLinkView(t *testing.T, view *View, ledger Delta) {
+	t.Helper()
+	through := view.Stamp().Sequence
+	expected := ledger.slice(min(view.ExpiredLinkSequence(), through), through).Links
+	var listed []Link
+	require.NoError(t, view.ForEachLinkAfter(0, func(found *Link) { listed = append(listed, *found) }))
+	if !slices.Equal(listed, expected) || view.CountLinksAfter(0) != len(expected) || view.LastLinkSequence() != through {
+		t.Fatalf("view %d lists %d link tombstones through sequence %d, expected %d", through, len(listed), view.LastLinkSequence(), len(expected))
+	}
+	expectedByTrace := map[record.TraceDigest][]Link{}
+	for _, current := range expected {
+		expectedByTrace[current.Trace] = append(expectedByTrace[current.Trace], current)
+	}
+	for _, current := range ledger.Links {
+		colliding := current.Trace
+		colliding[15]++
+		for _, trace := range []record.TraceDigest{colliding, current.Trace} {
+			if found, err := view.FindLinks(trace); err != nil || !slices.Equal(found, expectedByTrace[trace]) {
+				t.Fatalf("view %d: FindLinks(%x) = %v, %v, expected %v", through, trace, found, err, expectedByTrace[trace])
+			}
+		}
+	}
+}
+
+func countLinkFiles(t *testing.T, fs vfs.FS) int {
+	names, err := fs.List(testDirectory)
+	require.NoError(t, err)
+	return len(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, linkFileSuffix) }))
+}
+
+func TestLinkTombstonesSurviveACrashAtEveryWrite(t *testing.T) {
+	ledger, random, fs := makeLinkDelta(0, 120, 4), rand.New(rand.NewPCG(1, 0)), vfs.NewCrashableMem()
+	var durableSequence uint64
+	set := openTestSet(t, newTestEnv(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() != errorfs.OpIsWrite || durableSequence == ledger.Through {
+			return nil
+		}
+		reopened := openTestSet(t, newTestEnv(fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})))
+		if sequence := reopened.View().Stamp().Sequence; sequence < durableSequence {
+			t.Fatalf("the set ends at sequence %d after a crash, expected at least %d", sequence, durableSequence)
+		}
+		checkLinkView(t, reopened.View(), ledger)
+		require.NoError(t, reopened.Apply(ledger))
+		checkLinkView(t, reopened.View(), ledger)
+		return reopened.Close()
+	}))))
+	for durableSequence < ledger.Through {
+		older, delta := set.View(), ledger.slice(durableSequence, min(durableSequence+1+random.Uint64N(9), ledger.Through))
+		delta.LinksExpiredThrough = delta.After - min(delta.After, 50)
+		require.NoError(t, set.Apply(delta))
+		durableSequence = delta.Through
+		checkLinkView(t, older, ledger)
+		checkLinkView(t, set.View(), ledger)
+	}
+}
+
+func TestExpiredLinkTombstonesLeaveDiskMemoryAndDeltas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		env, ledger := newTestEnv(vfs.NewMem()), makeLinkDelta(0, 400, 50)
+		set := openTestSet(t, env)
+		measureTables := func() (byteCount int) {
+			synctest.Wait()
+			for _, table := range set.links.state.Load().tables {
+				byteCount += 4 * len(table.slots)
+			}
+			return byteCount
+		}
+		for after := uint64(0); after < 390; after += 10 {
+			require.NoError(t, set.Apply(ledger.slice(after, after+10)))
+		}
+		if byteCount := measureTables(); byteCount > 7*390*50 {
+			t.Fatalf("the tables take %d bytes, expected at most 7 for each link tombstone", byteCount)
+		}
+		checkLinkView(t, set.View(), ledger)
+		if limited := set.View().LimitLinks(10, 149).Stamp().Sequence; limited != 12 {
+			t.Fatalf("LimitLinks(10, 149) ends at sequence %d, expected 12", limited)
+		}
+		last := ledger.slice(390, 400)
+		last.LinksExpiredThrough = 370
+		require.NoError(t, set.Apply(last))
+		if fileCount, byteCount := countLinkFiles(t, env.FS), measureTables(); fileCount != 1 || byteCount != 4*minTableSlotCount {
+			t.Fatalf("%d files and %d table bytes remain, expected 1 and the smallest table", fileCount, byteCount)
+		}
+
+		follower := openTestSet(t, newTestEnv(vfs.NewMem()))
+		for follower.View().Stamp().Sequence < 400 {
+			delta, err := set.ReadDelta(follower.View().Stamp().Sequence, 120)
+			if err != nil || len(delta.Links) != 100 || delta.LinksExpiredThrough != 370 {
+				t.Fatalf("ReadDelta() has %d link tombstones after the expired sequence %d, %v, expected 100 after 370", len(delta.Links), delta.LinksExpiredThrough, err)
+			}
+			require.NoError(t, follower.Apply(delta))
+		}
+		checkLinkView(t, follower.View(), ledger)
+
+		require.NoError(t, set.Apply(Delta{After: 400, Through: 401, LinksExpiredThrough: 400}))
+		if fileCount, byteCount := countLinkFiles(t, env.FS), measureTables(); fileCount+byteCount != 0 {
+			t.Fatalf("%d files and %d table bytes remain, expected none", fileCount, byteCount)
+		}
+		require.NoError(t, set.Close())
+		if view := openTestSet(t, env).View(); view.Stamp().Sequence != 401 || view.ExpiredLinkSequence() != 400 {
+			t.Fatalf("the reopened set has the stamp %v and the expired sequence %d, expected 401 and 400", view.Stamp(), view.ExpiredLinkSequence())
+		}
+	})
+}
+
+func TestDamagedLinkFileIsNeverAMiss(t *testing.T) {
+	env, ledger := newTestEnv(vfs.NewMem()), makeLinkDelta(0, 100, 4)
+	var failure error
+	env.Fail = func(err error) { failure = err }
+	set := openTestSet(t, env)
+	require.NoError(t, set.Apply(ledger.slice(0, 50)))
+	require.NoError(t, set.Apply(ledger))
+	flipByte(t, env.FS, "0"+linkFileSuffix, set.links.state.Load().entries[9].offset+20)
+	if _, err := set.View().FindLinks(ledger.Links[9*4+1].Trace); err == nil || failure == nil {
+		t.Fatalf("FindLinks in a damaged entry: error %v, node failure %v, expected both", err, failure)
+	}
+	for range 2 {
+		require.NoError(t, set.Close())
+		set = openTestSet(t, env)
+		checkLinkView(t, set.View(), ledger)
+		require.NoError(t, set.Apply(ledger))
+		checkLinkView(t, set.View(), ledger)
+		require.NoError(t, env.FS.Remove(set.links.state.Load().getLastEntry().file.path))
+	}
+}
+
+func TestConcurrentLookupsMissNoLinkTombstone(t *testing.T) {
+	const lastSequence, linkCount = 600, 100
+	set := openTestSet(t, newTestEnv(vfs.NewMem()))
+	var readers sync.WaitGroup
+	for seed := range uint64(2) {
+		readers.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 0))
+			for view := set.View(); view.Stamp().Sequence < lastSequence; view = set.View() {
+				head := view.Stamp().Sequence
+				for _, sequence := range []uint64{max(head, 1), head + 1, 1 + random.Uint64N(lastSequence)} {
+					found, err := view.FindLinks(makeTrace(sequence*(linkCount-1) + 1))
+					if err != nil || (len(found) == 1) != (sequence <= head) && sequence > view.ExpiredLinkSequence() {
+						t.Errorf("view %d: FindLinks of sequence %d = %v, %v", head, sequence, found, err)
+						return
+					}
+				}
+			}
+		})
+	}
+	for after := uint64(0); after < lastSequence; after += 3 {
+		delta := makeLinkDelta(after, after+3, linkCount)
+		delta.LinksExpiredThrough = after / 2
+		require.NoError(t, set.Apply(delta))
+	}
+	readers.Wait()
+}
+
+func FuzzDecodeLinkDelta(f *testing.F) {
+	for _, delta := range []Delta{makeLinkDelta(5, 7, 3), makeLinkDelta(5, 7, 3).summarizeLinks()} {
+		encoded, err := delta.AppendBinary(nil)
+		require.NoError(f, err)
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, second Delta
+		if first.UnmarshalBinary(data) != nil {
+			return
+		}
+		encoded, err := first.AppendBinary(nil)
+		require.NoError(t, err)
+		require.NoError(t, second.UnmarshalBinary(encoded))
+		if !slices.Equal(first.Links, second.Links) || !slices.Equal(first.linkEntries, second.linkEntries) || first.LinksExpiredThrough != second.LinksExpiredThrough {
+			t.Fatalf("decoded %+v, expected %+v", second, first)
+		}
+	})
+}

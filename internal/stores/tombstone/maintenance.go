@@ -1,0 +1,76 @@
+package tombstone
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/platform"
+)
+
+const maintenanceRetryDelay = 10 * time.Second
+
+// runMaintenance grows the filter, merges runs and rebuilds the link table until ctx ends.
+// It is the only goroutine that removes runs, so it reads them without a reference.
+func (s *Set) runMaintenance(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := s.Changed()
+		runs := s.index.listRuns()
+		var err error
+		if tombstoneCount := s.View().end.tombstoneCount; s.index.filter.Load().isTooSmall(tombstoneCount) {
+			err = s.growFilter(ctx, runs, tombstoneCount)
+		} else if start := findMergeStart(runs); start < len(runs) {
+			err = s.replaceRuns(ctx, start, runs[start:])
+		} else if s.links.state.Load().needsRebuild() {
+			err = s.rebuildLinkTable(ctx)
+		} else {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			s.env.Logger.Warn("tombstone maintenance failed", "error", s.reportReadError(err))
+			_ = platform.Sleep(ctx, maintenanceRetryDelay)
+		}
+	}
+}
+
+// growFilter builds a larger filter beside the current one. Readers never wait
+// for it, and Apply only while it adds the tombstones that came after runs.
+func (s *Set) growFilter(ctx context.Context, runs []*run, tombstoneCount int) error {
+	grown := newFilter(tombstoneCount)
+	if err := addRunsToFilter(ctx, grown, runs); err != nil {
+		return err
+	}
+	s.writeLock.AcquireUninterruptibly()
+	defer s.writeLock.Release()
+	if err := addRunsToFilter(ctx, grown, s.index.runs[len(runs):]); err != nil {
+		return err
+	}
+	for digest := range s.index.memoryTable {
+		grown.add(&digest)
+	}
+	s.index.filter.Store(grown)
+	return nil
+}
+
+// replaceRuns merges inputs, which start at index start of the run list.
+func (s *Set) replaceRuns(ctx context.Context, start int, inputs []*run) error {
+	output := newRun(s.env.FS, s.index.directory, inputs[0].after, inputs[len(inputs)-1].through)
+	if err := output.write(s.env.FS, mergeRuns(ctx, inputs)); err != nil {
+		return err
+	}
+	s.writeLock.AcquireUninterruptibly()
+	s.index.mutex.Lock()
+	s.index.runs = slices.Concat(s.index.runs[:start], []*run{output}, s.index.runs[start+len(inputs):])
+	s.index.mutex.Unlock()
+	s.writeLock.Release()
+	releaseRuns(inputs)
+	for _, input := range inputs {
+		if err := s.env.FS.Remove(input.path); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package tombstone
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
+)
+
+// ruleVersions holds the rules as of one rule change and those before it.
+type ruleVersions struct {
+	changes []RuleChange
+	matcher *subject.Matcher
+	// addedSince caches the results of View.MatcherAfter by version.
+	addedSince sync.Map
+}
+
+// compileRules takes the default rules as version 0, then every rule change of a prefix of the ledger.
+func (s *Set) compileRules(changes []RuleChange) (*ruleVersions, error) {
+	matcher, err := subject.NewMatcher(s.digestKey, changes[len(changes)-1].Rules)
+	if err != nil {
+		return nil, err
+	}
+	history := subject.History{ExemptSince: map[string]uint64{}, HasTombstone: s.mayHaveTombstone}
+	for _, change := range slices.Backward(changes) {
+		for _, key := range change.Rules.ExemptKeys {
+			history.ExemptSince[key] = change.Sequence
+		}
+	}
+	return &ruleVersions{changes: changes, matcher: matcher.WithHistory(history)}, nil
+}
+
+// mayHaveTombstone is true after a read error too, so that the caller's own lookup of digest decides or fails.
+func (s *Set) mayHaveTombstone(digest record.SubjectDigest, through uint64) bool {
+	if !s.index.filter.Load().mayContain(&digest) {
+		return false
+	}
+	sequence, err := s.index.lookup(digest, min(through, s.View().stamp.Sequence))
+	return sequence != 0 || err != nil
+}
+
+// BaseMatcher returns a new matcher of subject.BaseRules, whose results no rule change affects.
+func (s *Set) BaseMatcher() *subject.Matcher {
+	matcher, err := subject.NewMatcher(s.digestKey, subject.BaseRules())
+	if err != nil {
+		panic(err) // The base rules are valid.
+	}
+	return matcher
+}
+
+// MatcherAfter returns a matcher for what the rule changes after version have added:
+// it finds every subject that Matcher finds and the rules of version do not. For an
+// unknown version, and for one before an upgrade of the matcher, it is Matcher.
+func (v *View) MatcherAfter(version uint64) *subject.Matcher {
+	if added, isCached := v.rules.addedSince.Load(version); isCached {
+		return added.(*subject.Matcher)
+	}
+	added := v.rules.matcher
+	upgrade := v.rules.changes[len(v.rules.changes)-1].Rules.Upgrade
+	for _, change := range v.rules.changes {
+		if change.Sequence == version && (upgrade == nil || version >= upgrade.Version) {
+			added = added.Subtract(change.Rules)
+		}
+	}
+	v.rules.addedSince.Store(version, added)
+	return added
+}
