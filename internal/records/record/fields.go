@@ -39,12 +39,15 @@ func (s Signal) Envelope() *wire.Envelope {
 }
 
 // RestMessage returns the type of r.Rest, or nil if r.Kind is no metric type.
-func (r *Row) RestMessage() *wire.Message {
-	switch r.Signal {
+func (r *Row) RestMessage() *wire.Message { return FindRestMessage(r.Signal, r.Kind) }
+
+// FindRestMessage is Row.RestMessage for a row with signal and kind.
+func FindRestMessage(signal Signal, kind int32) *wire.Message {
+	switch signal {
 	case Logs:
 		return wire.LogRecord
 	case Metrics:
-		return wire.FindPointMessage(r.Kind)
+		return wire.FindPointMessage(kind)
 	}
 	return wire.Span
 }

@@ -242,6 +242,8 @@ type resourceResult struct {
 	isMatch bool
 	// needsFallback is true if the resource lacks the key, and findFallback decides.
 	needsFallback bool
+	// needsOnlyNested is true if the fallback finds nothing in the resource or the flat record.
+	needsOnlyNested bool
 }
 
 // testResource evaluates the positive operator for a row without the record attribute.
@@ -250,7 +252,13 @@ func (c *condition) testResource(resource []byte, scratch *[]byte) resourceResul
 		return resourceResult{isMatch: bytes.Equal(record.ServiceName(resource), c.text)}
 	}
 	value, found := c.findResourceAttribute(resource)
-	return resourceResult{isMatch: c.testValue(value, found, scratch), needsFallback: !found && c.hasFallback()}
+	result := resourceResult{isMatch: c.testValue(value, found, scratch), needsFallback: !found && c.hasFallback()}
+	if !found && c.searchesNested && c.path == nil {
+		collector := valueCollector{isLabel: c.key.IsLabel}
+		collector.searchList(record.ResourceAttributes(resource), c.key.Name)
+		result.needsOnlyNested = collector.valueCount == 0
+	}
+	return result
 }
 
 // selectsService reports whether the store's service index can serve c. That
@@ -308,7 +316,11 @@ func (e *evaluator) testCondition(index int, row *record.Row) bool {
 		*result = condition.testResource(row.Resource, &e.scratch)
 	}
 	if result.needsFallback {
-		value, found := condition.findFallback(row, &e.scratch)
+		resource := row.Resource
+		if result.needsOnlyNested {
+			resource = nil
+		}
+		value, found := condition.findFallback(row, resource, &e.scratch)
 		return condition.testValue(value, found, &e.scratch)
 	}
 	return result.isMatch

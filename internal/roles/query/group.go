@@ -160,7 +160,7 @@ func (g *grouper) appendValue(index int, row *record.Row) ValueType {
 	}
 	value := memo.value
 	if !memo.found && accessor.hasFallback() {
-		value, _ = accessor.findFallback(row, &g.scratch)
+		value, _ = accessor.findFallback(row, row.Resource, &g.scratch)
 		g.hasUsedFallback = true
 	}
 	return g.appendAnyValue(value)

@@ -118,18 +118,7 @@ func (c *valueCollector) searchKeyValue(keyValue []byte, path string) {
 
 // searchMessage searches each attribute list in data, which has the type message, at any depth.
 func (c *valueCollector) searchMessage(message *wire.Message, data []byte, path string) {
-	if message == nil {
-		return
-	}
-	for field := range wire.Fields(data) {
-		switch descriptor := message.FindDescriptor(field.Tag.Number()); {
-		case descriptor == nil:
-		case descriptor.Message == wire.KeyValue:
-			c.searchKeyValue(field.Payload, path)
-		default:
-			c.searchMessage(descriptor.Message, field.Payload, path)
-		}
-	}
+	record.ForEachKeyValue(message, data, func(keyValue []byte) { c.searchKeyValue(keyValue, path) })
 }
 
 // searchFlatRecord collects the values at path. It reads the JSON that an answer has, so
@@ -173,11 +162,12 @@ func (a *accessor) searchesMaps() bool { return a.searchesNested || a.key.IsLogL
 
 // findFallback returns the value of the key in a row that has no such record or resource
 // attribute: that in a map attribute, else in the flat record, else in any other attribute list.
-func (a *accessor) findFallback(row *record.Row, scratch *[]byte) (record.Value, bool) {
+// resource is that of row, or nil if its maps are known to lack the key.
+func (a *accessor) findFallback(row *record.Row, resource []byte, scratch *[]byte) (record.Value, bool) {
 	name, collector := a.key.Name, valueCollector{isLabel: a.key.IsLabel}
 	if a.searchesMaps() {
 		if collector.searchList(row.Attributes, name); collector.valueCount == 0 {
-			collector.searchList(record.ResourceAttributes(row.Resource), name)
+			collector.searchList(record.ResourceAttributes(resource), name)
 		}
 	}
 	if collector.valueCount == 0 && a.path != nil {

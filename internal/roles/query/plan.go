@@ -146,14 +146,29 @@ func (p *program) requireKey(accessor *accessor) {
 // maxKeyPrefixCount bounds the prefixes of one key that each stored attribute is compared with.
 const maxKeyPrefixCount = 8
 
+// listPrefixes returns the outermost keys that the key can be or be nested in, or nil if they are too many.
+func (a *accessor) listPrefixes() []string {
+	name := a.key.Name
+	if a.key.IsLabel || name == "" || strings.Count(name, ".") > maxKeyPrefixCount {
+		return nil
+	}
+	prefixes := []string{name}
+	for index, character := range name {
+		if character == '.' {
+			prefixes = append(prefixes, name[:index])
+		}
+	}
+	return prefixes
+}
+
 // requireNestedKey selects the map attributes and the columns that can hold key.
 func (p *program) requireNestedKey(key *accessor) {
-	name := key.key.Name
-	p.needsAllKeys = p.needsAllKeys || strings.Count(name, ".") > maxKeyPrefixCount
-	for index, character := range name {
-		if character == '.' && !p.needsAllKeys {
-			p.selection.AttributeKeys = append(p.selection.AttributeKeys, name[:index])
-		}
+	prefixes := key.listPrefixes()
+	p.needsAllKeys, p.selection.AttributeKeys = p.needsAllKeys || prefixes == nil, append(p.selection.AttributeKeys, prefixes...)
+	if prefixes == nil || len(p.nestedKeys) > 0 && p.selection.NestedKeys == nil {
+		p.selection.NestedKeys = nil
+	} else {
+		p.selection.NestedKeys = append(p.selection.NestedKeys, prefixes...)
 	}
 	p.nestedKeys, p.selection.FallbackColumns = append(p.nestedKeys, key), nestedColumns
 	p.selection.NeedsFallback = func(resource []byte) bool {
@@ -196,13 +211,7 @@ func (p *program) addHints() {
 		}
 	}
 	if len(onResource) > 0 {
-		p.selection.MatchResource = func(resource []byte) bool {
-			var scratch []byte
-			return !slices.ContainsFunc(onResource, func(c *condition) bool {
-				result := c.testResource(resource, &scratch)
-				return !result.needsFallback && result.isMatch == c.isNegated
-			})
-		}
+		p.selection.MatchResource, p.selection.MatchOnlyResource = newResourceHint(onResource, true), newResourceHint(onResource, false)
 	}
 	if len(onName) > 0 {
 		p.selection.MatchName = func(name []byte) bool {
@@ -212,6 +221,19 @@ func (p *program) addHints() {
 				return isMatch == c.isNegated
 			})
 		}
+	}
+}
+
+// newResourceHint returns a test of whether a row with a resource can pass conditions. Unless
+// canHaveNestedKey, the row has none of their nested keys outside its resource.
+func newResourceHint(conditions []*condition, canHaveNestedKey bool) func(resource []byte) bool {
+	return func(resource []byte) bool {
+		var scratch []byte
+		return !slices.ContainsFunc(conditions, func(c *condition) bool {
+			result := c.testResource(resource, &scratch)
+			isDecided := !result.needsFallback || result.needsOnlyNested && !canHaveNestedKey
+			return isDecided && result.isMatch == c.isNegated
+		})
 	}
 }
 

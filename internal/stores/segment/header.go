@@ -284,7 +284,9 @@ type pageEntry struct {
 	flags                         uint8
 	minTime, maxTime, maxDuration uint64
 	attributeKeys                 keyFilter
-	seconds                       secondFilter
+	// filter is a nestedKeyFilter, or with isVersion1 a secondFilter.
+	filter     [6]uint64
+	isVersion1 bool
 }
 
 func appendExtent(dst []byte, e extent) []byte {
@@ -314,7 +316,7 @@ func appendPageEntry(dst []byte, e *pageEntry, fileOffset int64) []byte {
 	dst = littleEndian.AppendUint64(littleEndian.AppendUint64(dst, e.minTime), e.maxTime)
 	dst = littleEndian.AppendUint64(littleEndian.AppendUint64(dst, e.maxDuration), e.attributeKeys[0])
 	dst = littleEndian.AppendUint64(dst, e.attributeKeys[1])
-	for _, word := range e.seconds {
+	for _, word := range e.filter {
 		dst = littleEndian.AppendUint64(dst, word)
 	}
 	return sealEntry(dst, pageEntryBytes, fileOffset)
@@ -335,10 +337,10 @@ func (h *Header) parsePageEntry(entry []byte, fileOffset int64) (pageEntry, erro
 		extent: location, summaryLength: littleEndian.Uint32(entry[16:]), rowCount: littleEndian.Uint16(entry[20:]),
 		signal: record.Signal(entry[22]), flags: entry[23],
 		minTime: littleEndian.Uint64(entry[24:]), maxTime: littleEndian.Uint64(entry[32:]), maxDuration: littleEndian.Uint64(entry[40:]),
-		attributeKeys: keyFilter{littleEndian.Uint64(entry[48:]), littleEndian.Uint64(entry[56:])},
+		attributeKeys: keyFilter{littleEndian.Uint64(entry[48:]), littleEndian.Uint64(entry[56:])}, isVersion1: h.isVersion1,
 	}
-	for index := range e.seconds {
-		e.seconds[index] = littleEndian.Uint64(entry[64+8*index:])
+	for index := range e.filter {
+		e.filter[index] = littleEndian.Uint64(entry[64+8*index:])
 	}
 	if err == nil && (e.summaryLength > e.length || e.rowCount > 0 && !isValidSignal(e.signal)) {
 		err = newCorruptionError("invalid page entry at byte %d", fileOffset)

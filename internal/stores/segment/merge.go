@@ -238,7 +238,9 @@ func (w *Writer) copyPage(in *mergeInput) {
 	}
 	w.countPage(p.signal)
 	columns := p.columns
-	e.entry = p.entry
+	if e.entry = p.entry; p.entry.isVersion1 {
+		e.entry.filter, e.entry.isVersion1 = fullNestedKeyFilter, false
+	}
 	e.encodeColumns(&columns, symbolColumnCount)
 	e.literals = e.mentions.appendColumn(e.literals[:0])
 	columns[storedMentions] = e.literals

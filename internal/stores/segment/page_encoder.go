@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/wire"
 )
 
 const (
@@ -158,8 +159,14 @@ func (e *pageEncoder) addBodyAndRest(body, rest []byte) {
 		e.bodies.references, e.rests.references = append(e.bodies.references, referenceEmpty), append(e.rests.references, referenceEmpty)
 		return
 	}
-	e.addString(&e.bodies, body)
-	e.addString(&e.rests, rest)
+	keys := (*nestedKeyFilter)(&e.entry.filter)
+	if e.addString(&e.bodies, body) && len(body) > 0 && body[0] != stringValueTag {
+		record.ForEachKeyValue(wire.AnyValue, body, keys.addKeyValue)
+	}
+	// Equal bytes are different messages in data points of different kinds.
+	if e.addString(&e.rests, rest) || e.entry.signal == record.Metrics {
+		record.ForEachKeyValue(record.FindRestMessage(e.entry.signal, int32(e.kinds[len(e.kinds)-1])), rest, keys.addKeyValue)
+	}
 }
 
 // addValues starts a row.
@@ -219,7 +226,9 @@ func (e *pageEncoder) addSubjects(subjects []uint64) (isNew bool) {
 // finish returns the frames of the page, valid until the next call, and
 // completes e.entry except for its extent. The page must have a row.
 func (e *pageEncoder) finish() []byte {
-	e.entry.rowCount, e.entry.seconds = uint16(e.getRowCount()), newSecondFilter(e.times, e.entry.maxTime)
+	if e.entry.rowCount = uint16(e.getRowCount()); e.entry.isVersion1 {
+		e.entry.filter = newSecondFilter(e.times, e.entry.maxTime)
+	}
 	if len(e.owners.values) > 0 {
 		e.entry.flags |= flagHasSubjects
 	}

@@ -38,6 +38,9 @@ type Selection struct {
 	// NeedsFallback accepts. That runs about once for each distinct value, from any goroutine.
 	FallbackColumns Columns
 	NeedsFallback   func(resource []byte) bool
+	// NestedKeys, unless empty, lists the only keys needed in FallbackColumns, for the
+	// outermost attribute lists of Row.Scope, Row.Body and Row.Rest.
+	NestedKeys []string
 	// OmitTime and OmitPosition leave Row.Time and Row.Position zero in ReadPage.
 	OmitTime, OmitPosition bool
 	// AttributeKeys lists the only keys needed in Row.Attributes; nil is all.
@@ -60,6 +63,9 @@ type Selection struct {
 	// MatchResource and MatchName, unless nil, are predicates on Row.Resource and
 	// Row.Name. They run about once for each distinct value, from any goroutine.
 	MatchResource, MatchName func(value []byte) bool
+	// MatchOnlyResource, unless nil, is a stricter MatchResource for the rows that have
+	// none of NestedKeys outside their resource.
+	MatchOnlyResource func(resource []byte) bool
 	// ResourceHintKeys lists the attributes that MatchResource tests. A row with a
 	// record attribute of one of these keys is never omitted for MatchResource.
 	ResourceHintKeys []string
@@ -111,8 +117,9 @@ type Scan struct {
 	selection       *Selection
 	subject, erased *filePredicate
 
-	service, resource, name, fallback symbolFilter
-	attributeKeys                     keySet
+	service, resource, onlyResource, name, fallback symbolFilter
+	nested                                          nestedKeySet
+	attributeKeys                                   keySet
 	// serviceByTable, once ForEachPage has set it, replaces service.match.
 	serviceByTable *serviceFilter
 
@@ -133,6 +140,10 @@ func (f *File) NewScan(selection *Selection, subject, erased *Predicate) *Scan {
 	s.resource.match, s.name.match = selection.MatchResource, selection.MatchName
 	s.resource.overridingKeys, s.attributeKeys = newKeySet(selection.ResourceHintKeys...), newKeySet(selection.AttributeKeys...)
 	s.fallback.column, s.fallback.match = symbolResource, selection.NeedsFallback
+	if len(selection.NestedKeys) > 0 {
+		s.nested.setKeys(selection.Signal, selection.NestedKeys)
+		s.onlyResource.column, s.onlyResource.match, s.onlyResource.overridingKeys = symbolResource, selection.MatchOnlyResource, s.resource.overridingKeys
+	}
 	if selection.ServiceName != "" {
 		s.service.overridingKeys = newKeySet(serviceNameKey)
 		s.service.match = func(resource []byte) bool { return string(record.ServiceName(resource)) == selection.ServiceName }
@@ -291,14 +302,22 @@ func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, 
 		return nil, err
 	}
 	buffer.selected = selectAll(buffer.selected, p)
-	selected, err := s.selectRows(buffer)
+	canHaveNestedKey, err := s.canHaveNestedKey(buffer)
+	if err != nil {
+		return nil, err
+	}
+	resourceFilter := &s.resource
+	if !canHaveNestedKey && s.onlyResource.match != nil && !p.entry.canHaveAttribute(s.nested.attributeKeys) {
+		resourceFilter = &s.onlyResource
+	}
+	selected, err := s.selectRows(buffer, resourceFilter)
 	if err != nil || len(selected) == 0 {
 		return nil, err
 	}
 	if attributeKeys != nil && !p.entry.canHaveAttribute(s.attributeKeys) {
 		columns &^= ColumnAttributes
 	}
-	if s.fallback.match != nil {
+	if s.fallback.match != nil && canHaveNestedKey {
 		if err := s.file.decodeRows(p, ColumnResource, selected); err != nil {
 			return nil, err
 		}
@@ -326,7 +345,7 @@ func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, 
 
 // selectRows narrows buffer.selected by each condition, and decodes the column
 // of a condition only while a row is left.
-func (s *Scan) selectRows(buffer *PageBuffer) (selected []uint16, err error) {
+func (s *Scan) selectRows(buffer *PageBuffer, resourceFilter *symbolFilter) (selected []uint16, err error) {
 	f, p, selection := s.file, &buffer.page, s.selection
 	selected = buffer.selected
 	isDecoded := func(column Columns) bool {
@@ -357,7 +376,7 @@ func (s *Scan) selectRows(buffer *PageBuffer) (selected []uint16, err error) {
 	if selection.Status != nil {
 		retain(ColumnStatus, func(r *row) bool { return r.status == *selection.Status })
 	}
-	for _, filter := range [...]*symbolFilter{&s.service, &s.resource, &s.name} {
+	for _, filter := range [...]*symbolFilter{&s.service, resourceFilter, &s.name} {
 		switch {
 		case filter.match == nil || p.entry.canHaveAttribute(filter.overridingKeys):
 		case filter == &s.service && s.serviceByTable != nil && isDecoded(0):

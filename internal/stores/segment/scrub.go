@@ -159,6 +159,7 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 		return nil
 	}
 	e.reset(p.signal)
+	e.entry.isVersion1 = p.entry.isVersion1
 	for _, index := range retained {
 		r := &p.rows[index]
 		if p.signal == record.Links {

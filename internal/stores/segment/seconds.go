@@ -28,7 +28,7 @@ func (r secondRange) getTimes() TimeRange {
 // recentSecondCount is about the span of a merged segment of a busy partition.
 const recentSecondCount = 256
 
-// secondFilter is a superset of the seconds in which a page has a row. Bit N below
+// secondFilter is a superset of the seconds in which a page of version 1 has a row. Bit N below
 // recentSecondCount is exact for N seconds before the newest row. The other 128 bits
 // are a Bloom filter of the older seconds, which late replays make.
 type secondFilter [recentSecondCount/64 + 2]uint64
@@ -55,17 +55,17 @@ func newSecondFilter(times []uint64, maxTime uint64) (filter secondFilter) {
 	return filter
 }
 
-// canHaveSecond reports whether a row of the page can have a time in second.
+// canHaveSecond reports whether a row of the page can have a time in second. It requires isVersion1.
 func (e *pageEntry) canHaveSecond(second uint64) bool {
 	lastSecond := e.maxTime / nanosecondsPerSecond
 	if second > lastSecond || second < e.minTime/nanosecondsPerSecond {
 		return false
 	}
 	if age := lastSecond - second; age < recentSecondCount {
-		return e.seconds[age/64]&(1<<(age%64)) != 0
+		return e.filter[age/64]&(1<<(age%64)) != 0
 	}
 	firstBit, secondBit := hashOldSecond(second)
-	return e.seconds[len(e.seconds)-2]&firstBit != 0 && e.seconds[len(e.seconds)-1]&secondBit != 0
+	return e.filter[len(e.filter)-2]&firstBit != 0 && e.filter[len(e.filter)-1]&secondBit != 0
 }
 
 // maxSecondProbeCount bounds the seconds that are tested to narrow the times of one page.
@@ -75,7 +75,7 @@ const maxSecondProbeCount = 64
 // isPossible is false if it has none.
 func (e *pageEntry) narrowMaxTime(startTime, maxTime uint64) (_ uint64, isPossible bool) {
 	startTime, maxTime = max(startTime, e.minTime), min(maxTime, e.maxTime)
-	for count := 0; count < maxSecondProbeCount && maxTime >= max(startTime, nanosecondsPerSecond) && !e.canHaveSecond(maxTime/nanosecondsPerSecond); count++ {
+	for count := 0; e.isVersion1 && count < maxSecondProbeCount && maxTime >= max(startTime, nanosecondsPerSecond) && !e.canHaveSecond(maxTime/nanosecondsPerSecond); count++ {
 		maxTime -= maxTime%nanosecondsPerSecond + 1
 	}
 	return maxTime, maxTime >= startTime

@@ -136,7 +136,7 @@ func (s *Splitter) readPage(scan *Scan, number uint32) (selected []uint16, err e
 		return nil, err
 	}
 	s.buffer.selected = selectAll(s.buffer.selected, p)
-	if selected, err = scan.selectRows(&s.buffer); err != nil || len(selected) == 0 {
+	if selected, err = scan.selectRows(&s.buffer, &scan.resource); err != nil || len(selected) == 0 {
 		return nil, err
 	}
 	return selected, f.decodePage(p, everyColumn)

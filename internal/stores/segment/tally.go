@@ -49,9 +49,9 @@ type segmentCounts struct {
 	counts []uint32
 	// uncountedPages holds the pages with a row that is not in counts: one whose
 	// resource is stored in the page, that may have one of attributeKeys, or that needs fallbackColumns.
-	uncountedPages  []uint32
-	attributeKeys   []string
-	fallbackColumns Columns
+	uncountedPages            []uint32
+	attributeKeys, nestedKeys []string
+	fallbackColumns           Columns
 }
 
 // scanTally is the state of the tally of one Scan.
@@ -93,7 +93,8 @@ func (s *Scan) forEachUncountedPage(visit func(PageSummary), visitEntry func(num
 			return nil
 		}
 		cached, _ := f.cache.services.get(cacheKey{f, getCountsSlot(selection.Signal)}).(*segmentCounts)
-		if cached != nil && slices.Equal(cached.attributeKeys, selection.AttributeKeys) && cached.fallbackColumns == selection.FallbackColumns {
+		if cached != nil && slices.Equal(cached.attributeKeys, selection.AttributeKeys) &&
+			slices.Equal(cached.nestedKeys, selection.NestedKeys) && cached.fallbackColumns == selection.FallbackColumns {
 			tally.isCached, tally.counts = true, slices.Clone(cached.counts)
 			for _, number := range cached.uncountedPages {
 				visit(PageSummary{Number: number, MinTime: summary.MinTime, MaxTime: summary.MaxTime})
@@ -116,7 +117,7 @@ func (s *Scan) cacheCounts() {
 	f, tally := s.file, &s.tally
 	if tally.isCacheable && tally.unreadPageCount == 0 && tally.generation == f.Generation() {
 		slices.Sort(tally.uncountedPages)
-		cached := &segmentCounts{slices.Clone(tally.counts), tally.uncountedPages, tally.attributeKeys, s.selection.FallbackColumns}
+		cached := &segmentCounts{slices.Clone(tally.counts), tally.uncountedPages, tally.attributeKeys, s.selection.NestedKeys, s.selection.FallbackColumns}
 		f.cache.services.replace(cacheKey{f, getCountsSlot(s.selection.Signal)}, cached, int64(4*(len(cached.counts)+cap(cached.uncountedPages))+cacheEntryOverheadBytes))
 	}
 }
