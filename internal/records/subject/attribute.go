@@ -52,22 +52,6 @@ func (m *Matcher) forEachKeyMatch(key []byte, limit int, visit func(*pattern, ke
 	}
 }
 
-// scanKeylessAttribute is scanKeyValue for the scalar attribute data[start:], which has no
-// candidate of the prefilter. run is its first, and may include bytes of the framing.
-func (s *scanner) scanKeylessAttribute(data []byte, start int, run tokenRun) {
-	key, anyValue := record.SplitKeyValue(data[start:])
-	outer, text := s.enterAttribute(key), record.ParseValue(anyValue).Bytes()
-	if run.start < len(data)-len(anyValue) {
-		s.scanKeylessText(key)
-	}
-	if run.isToken && run.start >= len(data)-len(text) && run.end == len(data) {
-		s.probeToken(data[run.start:])
-	} else {
-		s.scanKeylessText(text)
-	}
-	s.exemptSince = outer
-}
-
 func (s *scanner) scanKeyValue(keyValue []byte) {
 	key, anyValue := record.SplitKeyValue(keyValue)
 	value, outer := record.ParseValue(anyValue), s.enterAttribute(key)
@@ -124,10 +108,9 @@ func (s *scanner) probeAttribute(key []byte, value record.Value) (hasProbedToken
 	}
 	if spelling := s.matcher.findSpelling(key); spelling != nil && spelling.isUnambiguous {
 		s.probeValue(spelling, value, rankAttribute)
-		return spelling.impliesToken || spelling.digesters[0].isClusteringKey, true
+		return spelling.digestsToken(), true
 	}
-	inertKey := s.locateInertKey(key)
-	if bytes.Equal(*inertKey, key) {
+	if len(s.path) == 0 && s.inertKeys.containsKey(key) {
 		return false, false
 	}
 	s.matcher.forEachKeyMatch(key, len(key), func(spelling *pattern, match keyMatch) {
@@ -139,8 +122,8 @@ func (s *scanner) probeAttribute(key []byte, value record.Value) (hasProbedToken
 		}
 	})
 	remainingProbes := s.remainingProbes
-	if s.scanText(key); !isMatched && s.remainingProbes == remainingProbes {
-		*inertKey = key
+	if s.scanText(key); !isMatched && s.remainingProbes == remainingProbes && remainingProbes >= 0 && len(s.path) == 0 && !s.matcher.isExemptKey(key) {
+		s.inertKeys.addKey(key)
 	}
 	return false, isMatched
 }

@@ -92,9 +92,15 @@ func appendAndCountSubjects(dst []record.SubjectDigest, row *record.Row, finding
 	return dst
 }
 
+// chargeProbe counts a probe of value, and reports whether the limit allows it.
+func (s *scanner) chargeProbe(source *pattern, value []byte) bool {
+	s.remainingProbes -= len(source.digesters) * (1 + len(value)/bytesPerProbe)
+	return s.remainingProbes >= 0
+}
+
 // probe records value as a value of each key of source.
 func (s *scanner) probe(source *pattern, value []byte, valueRank rank) {
-	if s.remainingProbes -= len(source.digesters) * (1 + len(value)/bytesPerProbe); s.remainingProbes < 0 {
+	if !s.chargeProbe(source, value) {
 		return
 	}
 	if s.composeValue(value) {

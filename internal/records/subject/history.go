@@ -43,11 +43,15 @@ func (m *Matcher) WithHistory(history History) *Matcher {
 	return &extended
 }
 
+func (m *Matcher) isExemptKey(key []byte) bool {
+	return len(m.rules.ExemptKeys) > 0 && slices.Contains(m.rules.ExemptKeys, string(key))
+}
+
 // enterAttribute applies the exemption of key, if it has one, and returns the value
 // that s.exemptSince is set to again after the attribute.
 func (s *scanner) enterAttribute(key []byte) (outerExemptSince uint64) {
 	outerExemptSince = s.exemptSince
-	if exemptKeys := s.matcher.rules.ExemptKeys; len(exemptKeys) > 0 && slices.Contains(exemptKeys, string(key)) {
+	if s.matcher.isExemptKey(key) {
 		version, isKnown := s.matcher.history.ExemptSince[string(key)]
 		if !isKnown {
 			version = math.MaxUint64

@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -48,6 +49,9 @@ type pattern struct {
 	isUnambiguous bool
 }
 
+// digestsToken reports whether probing a distinctive value under p includes its digest under tokenKey.
+func (p *pattern) digestsToken() bool { return p.impliesToken || p.digesters[0].isClusteringKey }
+
 // Matcher applies one version of the rules. It is immutable and safe for concurrent use.
 type Matcher struct {
 	rules     Rules
@@ -69,6 +73,9 @@ type Matcher struct {
 	// upgradeDigesters are those of Upgrade.ErasedKeys.
 	upgradeDigesters []digester
 	history          History
+
+	// scanners is not shared with other rules, because a scanner keeps its inertKeys.
+	scanners *sync.Pool
 }
 
 // NewMatcher returns the matcher for rules, with digests keyed by digestKey.
@@ -145,6 +152,7 @@ func (m *Matcher) addPattern(added pattern) {
 
 func (m *Matcher) finishPatterns() {
 	m.prefilter.build(m.patterns)
+	m.scanners = new(sync.Pool)
 	for text, spelling := range m.spellings {
 		isUnambiguous := len(m.AppendSubjects(nil, &record.Row{Name: []byte(text)})) == 0
 		m.forEachKeyMatch([]byte(text), len(text), func(other *pattern, _ keyMatch) {
@@ -247,7 +255,7 @@ func (m *Matcher) SetSubjects(row *record.Row) {
 }
 
 // FillSubjects is SetSubjects for each row of batch, in the memory of batch.
-// It scans a resource, scope or name once for a run of rows that share it.
+// It scans a resource or scope once for a run of rows that share it.
 func (m *Matcher) FillSubjects(batch *record.Batch) { m.fillSubjects(batch, nil, math.MaxInt) }
 
 // FillNamings is FillSubjects that also replaces *namings, unless namings is nil, with the named

@@ -1,9 +1,6 @@
 package subject
 
 import (
-	"bytes"
-	"sync"
-
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
 )
@@ -12,6 +9,12 @@ import (
 type sharedField struct {
 	content  []byte
 	findings []finding
+}
+
+func (f *sharedField) reset() {
+	if f.content != nil {
+		f.content, f.findings = nil, f.findings[:0]
+	}
 }
 
 func (f *sharedField) isEmptyFor(content []byte) bool {
@@ -28,16 +31,16 @@ type scanner struct {
 	matcher  *Matcher
 	findings []finding
 	// remainingProbes is negative once the caller's limit is exceeded; scanning then stops.
-	remainingProbes       int
-	name, scope, resource sharedField
+	remainingProbes int
+	resource        sharedField
+	// scopes is indexed by length: the rows of a batch alternate among few.
+	scopes [8]sharedField
 	// path has the keys of the enclosing maps. Those of JSON in a text follow those around the text.
 	path [][]byte
 	// minRank and tokenRank are the best rank of a finding and the rank of a keyless one in the current field.
 	minRank, tokenRank rank
 	// exemptSince, unless 0, is the rule version from which the current attribute is exempt.
 	exemptSince uint64
-	// inertKeys holds attribute keys that are known to match and to hold nothing.
-	inertKeys [inertKeyCount][]byte
 
 	// selected, unless nil, is the only pattern that the current text is scanned for.
 	selected *pattern
@@ -50,12 +53,16 @@ type scanner struct {
 	// Scratch buffers.
 	dottedPath, normalized, composed, converted, assignment []byte
 	tokens, valueTokens                                     []span
+
+	// inertKeys outlives the call.
+	inertKeys inertKeys
 }
 
-var scannerPool = sync.Pool{New: func() any { return new(scanner) }}
-
 func acquireScanner(matcher *Matcher, probeLimit int) *scanner {
-	s := scannerPool.Get().(*scanner)
+	s, isPooled := matcher.scanners.Get().(*scanner)
+	if !isPooled {
+		s = new(scanner)
+	}
 	s.matcher, s.remainingProbes, s.tokenRank = matcher, probeLimit, rankMention
 	return s
 }
@@ -66,12 +73,13 @@ func (s *scanner) release() {
 	if cap(s.findings)+cap(s.normalized)+cap(s.composed)+cap(s.layers[0].text)+cap(s.assignment)+cap(s.tokens)+cap(s.parameters.positional)+cap(s.parameters.bindings) > maxPooledElements {
 		return
 	}
-	for _, field := range [...]*sharedField{&s.name, &s.scope, &s.resource} {
-		field.content, field.findings = nil, field.findings[:0]
+	s.resource.reset()
+	for index := range s.scopes {
+		s.scopes[index].reset()
 	}
 	clear(s.path[:cap(s.path)])
-	s.matcher, s.original.text, s.inertKeys = nil, nil, [len(s.inertKeys)][]byte{}
-	scannerPool.Put(s)
+	s.original.text = nil
+	s.matcher.scanners.Put(s)
 }
 
 // scanRow returns the distinct findings of row in order of rank, valid until the next call.
@@ -84,23 +92,32 @@ func (s *scanner) scanRow(row *record.Row) []finding {
 	if len(row.Rest) > 0 {
 		s.scanMessage(row.RestMessage(), row.Rest)
 	}
-	if !s.name.isEmptyFor(row.Name) {
-		s.scanShared(&s.name, nil, row.Name)
+	s.scanText(row.Name)
+	if scope := &s.scopes[len(row.Scope)%len(s.scopes)]; !scope.isEmptyFor(row.Scope) {
+		s.scanShared(scope, row.Signal.Envelope().ScopeGroup, row.Scope)
 	}
-	if !s.scope.isEmptyFor(row.Scope) {
-		s.scanShared(&s.scope, row.Signal.Envelope().ScopeGroup, row.Scope)
-	}
-	if !s.resource.isEmptyFor(row.Resource) {
-		if len(s.findings) == 0 && s.resource.isFor(row.Resource) {
-			s.remainingProbes -= len(s.resource.findings)
-			return s.resource.findings
+	inherited := s.resource.findings
+	if len(s.findings) > 1 || !s.resource.isFor(row.Resource) || len(inherited) > 0 && inherited[0].rank != rankInheritedToken && len(s.findings) > 0 {
+		if !s.resource.isEmptyFor(row.Resource) {
+			s.scanShared(&s.resource, row.Signal.Envelope().ResourceGroup, row.Resource)
 		}
-		s.scanShared(&s.resource, row.Signal.Envelope().ResourceGroup, row.Resource)
+		return orderFindings(s.findings)
 	}
-	return orderFindings(s.findings)
+	// The usual row has at most one finding of its own, which precedes those of the resource.
+	if s.remainingProbes -= len(inherited); len(s.findings) == 0 {
+		return inherited
+	}
+	findings := s.findings
+	for index := range inherited {
+		if inherited[index].digest != findings[0].digest {
+			findings = append(findings, inherited[index])
+		}
+	}
+	s.findings = findings
+	return findings
 }
 
-// scanShared scans content as a message, or as text if message is nil, unless field has its findings.
+// scanShared scans content as a message, unless field has its findings.
 func (s *scanner) scanShared(field *sharedField, message *wire.Message, content []byte) {
 	if record.EqualBytes(field.content, content) {
 		field.content = content
@@ -111,13 +128,9 @@ func (s *scanner) scanShared(field *sharedField, message *wire.Message, content 
 		return
 	}
 	start := len(s.findings)
-	if message == nil {
-		s.scanText(content)
-	} else {
-		s.tokenRank = rankInheritedToken
-		s.scanMessage(message, content)
-		s.tokenRank = rankMention
-	}
+	s.tokenRank = rankInheritedToken
+	s.scanMessage(message, content)
+	s.tokenRank = rankMention
 	s.findings = s.findings[:start+len(orderFindings(s.findings[start:]))]
 	field.content, field.findings = content, append(field.findings[:0], s.findings[start:]...)
 }
@@ -127,85 +140,72 @@ func (s *scanner) scanMessage(message *wire.Message, data []byte) {
 	if message == nil {
 		return
 	}
-	candidate, run := -1, tokenRun{}
 	for offset := 0; offset < len(data); {
 		tag, _, payload, size := wire.ReadField(data[offset:])
 		if size == 0 {
 			return
 		}
 		offset += size
-		descriptor := message.FindDescriptor(tag.Number())
-		if descriptor == nil {
-			continue
-		}
-		if descriptor.Kind != wire.KindString && descriptor.Message != wire.KeyValue {
+		switch descriptor := message.FindDescriptor(tag.Number()); {
+		case descriptor == nil:
+		case descriptor.Message == wire.KeyValue:
+			s.scanAttribute(payload)
+		case descriptor.Kind == wire.KindString:
+			s.scanText(payload)
+		default:
 			outerRank := s.minRank
 			if descriptor.Message == wire.Link || descriptor.Message == wire.Exemplar {
 				s.minRank = rankMention // Their attributes describe another record.
 			}
 			s.scanMessage(descriptor.Message, payload)
 			s.minRank = outerRank
-			continue
-		}
-		if start := offset - len(payload); candidate < start {
-			candidate = s.matcher.prefilter.findCandidate(data, start)
-		}
-		if descriptor.Kind == wire.KindString {
-			if candidate < offset {
-				s.scanLayers(payload)
-			} else if run.advance(data, offset-len(payload)) < offset {
-				s.scanKeylessText(payload)
-			}
-		} else if candidate < offset || !isScalarAttribute(payload) {
-			s.scanKeyValue(payload)
-		} else if run.advance(data, offset-len(payload)) < offset {
-			s.scanKeylessAttribute(data[:offset], offset-len(payload), run)
 		}
 	}
 }
 
-// isScalarAttribute recognizes the usual KeyValue: a short key, then a short value that
-// is neither an array nor a map. Outside a map it has a keyed subject only if its bytes hold a candidate or an escape.
-func isScalarAttribute(keyValue []byte) bool {
-	const keyTag = 0x0a
-	if len(keyValue) < 2 || len(keyValue) >= 0x80 || keyValue[0] != keyTag {
-		return false
-	}
-	kindOffset := 4 + int(keyValue[1])
-	return kindOffset < len(keyValue) && record.ValueKind(keyValue[kindOffset]>>3) < record.ArrayValue
-}
-
-// inertKeyCount is large enough that few numeric attributes of one record share an element.
-const inertKeyCount = 32
-
-// locateInertKey returns the element of s.inertKeys that can hold key.
-func (s *scanner) locateInertKey(key []byte) *[]byte {
-	return &s.inertKeys[(3*uint(len(key))+uint(getByte(key, 0))+uint(getByte(key, len(key)-1)))%inertKeyCount]
-}
-
-// isInertNumber reports whether keyValue has one of s.inertKeys, then a number or a boolean.
-func (s *scanner) isInertNumber(keyValue []byte) bool {
-	if !isScalarAttribute(keyValue) {
-		return false
+// scanAttribute is scanKeyValue with shortcuts for the usual KeyValue outside a map: a short key, then a short scalar.
+func (s *scanner) scanAttribute(keyValue []byte) {
+	const keyTag, stringTag = 0x0a, 0x0a
+	if len(keyValue) < 2 || len(keyValue) >= 0x80 || keyValue[0] != keyTag || 6+int(keyValue[1]) > len(keyValue) || len(s.path) > 0 {
+		s.scanKeyValue(keyValue)
+		return
 	}
 	key := keyValue[2 : 2+keyValue[1]]
-	if record.ValueKind(keyValue[4+len(key)]>>3) <= record.StringValue {
+	anyValue := keyValue[4+len(key):]
+	kind, text := record.ValueKind(anyValue[0]>>3), anyValue[2:]
+	isInertKey := s.inertKeys.containsKey(key)
+	if isInertKey && kind > record.StringValue && kind < record.ArrayValue {
+		return
+	}
+	if anyValue[0] == stringTag && int(anyValue[1]) == len(text) {
+		if isInertKey {
+			s.scanText(text)
+			return
+		}
+		if s.probeNormalizedID(key, text) {
+			return
+		}
+	}
+	s.scanKeyValue(keyValue)
+}
+
+// probeNormalizedID records text and returns true if key is a spelling whose digests of text are all that the attribute holds.
+func (s *scanner) probeNormalizedID(key, text []byte) bool {
+	spelling := s.matcher.findSpelling(key)
+	if spelling == nil || !spelling.isUnambiguous || !spelling.digestsToken() || s.matcher.isExemptKey(key) {
 		return false
 	}
-	inertKey := s.locateInertKey(key)
-	if bytes.Equal(*inertKey, key) {
-		return true
-	}
-	if s.matcher.prefilter.findCandidate(key, 0) < len(key) || findTokenRun(key, 0, true).start < len(key) {
+	var summary textSummary
+	if s.matcher.prefilter.summarize(&summary, text); !summary.isNormalizedID(text) {
 		return false
 	}
-	*inertKey = key
+	if s.chargeProbe(spelling, text) {
+		s.probeNormalized(spelling, text, rankAttribute)
+	}
 	return true
 }
 
-// scanKeyValueList searches all entries for candidates at once, with their framing.
 func (s *scanner) scanKeyValueList(data []byte) {
-	candidate, run := -1, tokenRun{}
 	for offset := 0; offset+2 <= len(data); {
 		start, end := offset+2, offset+2+int(data[offset+1])
 		if data[offset+1] >= 0x80 || end > len(data) {
@@ -215,18 +215,7 @@ func (s *scanner) scanKeyValueList(data []byte) {
 			}
 			start, end = offset+size-len(keyValue), offset+size
 		}
-		if (candidate < end || run.start < end) && len(s.path) == 0 && s.isInertNumber(data[start:end]) {
-			offset = end
-			continue
-		}
-		if candidate < start {
-			candidate = s.matcher.prefilter.findCandidate(data, start)
-		}
-		if candidate < end || len(s.path) > 0 || !isScalarAttribute(data[start:end]) {
-			s.scanKeyValue(data[start:end])
-		} else if run.advance(data, start) < end {
-			s.scanKeylessAttribute(data[:end], start, run)
-		}
+		s.scanAttribute(data[start:end])
 		offset = end
 	}
 }

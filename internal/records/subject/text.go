@@ -94,9 +94,14 @@ func skipSpace(text []byte, offset int) int {
 
 // scanText finds the subjects in free text.
 func (s *scanner) scanText(text []byte) {
-	if s.matcher.prefilter.findCandidate(text, 0) < len(text) {
+	var summary textSummary
+	switch s.matcher.prefilter.summarize(&summary, text); {
+	case summary.isInert():
+	case summary.candidates != 0:
 		s.scanLayers(text)
-	} else {
+	case summary.isToken(text):
+		s.probeToken(text)
+	default:
 		s.scanKeylessText(text)
 	}
 }

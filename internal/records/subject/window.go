@@ -116,11 +116,3 @@ func findTokenRun(text []byte, offset int, findsEscapes bool) tokenRun {
 	}
 	return tokenRun{span: span{len(text), len(text)}}
 }
-
-// advance makes r the first run or escape of data that ends after offset, and returns its start.
-func (r *tokenRun) advance(data []byte, offset int) int {
-	if r.end <= offset {
-		*r = findTokenRun(data, offset, true)
-	}
-	return r.start
-}

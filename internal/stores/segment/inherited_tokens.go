@@ -101,6 +101,18 @@ func (w *Writer) getInlineTokens(column int, value []byte) []uint64 {
 	return t.inlineTokens
 }
 
+// hasCandidateToken reports whether an inherited token of any value of w.symbols is a candidate of erased.
+func (w *Writer) hasCandidateToken(erased *Predicate) (hasCandidate bool) {
+	for column := range tokenColumnCount {
+		// The values are read in the order of their memory, unlike when a row first needs them.
+		for symbol := range w.symbols[column].ids {
+			tokens := w.getSymbolTokens(column, uint32(symbol))
+			hasCandidate = hasCandidate || erased != nil && erased.isCandidate(tokens)
+		}
+	}
+	return hasCandidate
+}
+
 // hasCandidateSymbol reports whether an inherited token of symbols is a candidate of erased.
 func (w *Writer) hasCandidateSymbol(erased *Predicate, symbols *[symbolColumnCount]uint32) bool {
 	return erased.isCandidate(w.getSymbolTokens(symbolResource, symbols[symbolResource])) || erased.isCandidate(w.getSymbolTokens(symbolScope, symbols[symbolScope]))

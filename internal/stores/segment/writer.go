@@ -153,11 +153,12 @@ func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
 			return nil
 		})
 	}
+	hasCandidateToken := err == nil && w.hasCandidateToken(erased)
 	for index := 0; err == nil && index < len(b.tables); index++ {
 		t, signal := &b.tables[index], record.Signals[index]
 		anonymous, clustered := w.sorter.sortRows(t, &w.builderSymbols)
-		if err = w.addSortedRows(b, signal, anonymous, erased); err == nil {
-			err = w.addSortedRows(b, signal, clustered, erased)
+		if err = w.addSortedRows(b, signal, anonymous, erased, hasCandidateToken); err == nil {
+			err = w.addSortedRows(b, signal, clustered, erased, hasCandidateToken)
 		}
 	}
 	if err == nil {
@@ -166,7 +167,7 @@ func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
 	return err
 }
 
-func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRow, erased *Predicate) error {
+func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRow, erased *Predicate, hasCandidateToken bool) error {
 	var evaluator predicateEvaluator
 	candidate := &evaluator.row
 	t, e, resources := &b.tables[signal-1], &w.encoder, &w.symbols[symbolResource]
@@ -186,7 +187,7 @@ func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRo
 		attributes, body, rest := packed.splitText(text)
 		isKeyChanged := false
 		if erased != nil && (erased.isCandidate(fingerprints) || erased.hasCandidateOwner(owners) ||
-			erased.isCandidateTrace(signal, packed.traceID, w.options.IndexKey) || w.hasCandidateSymbol(erased, &r.symbols)) {
+			erased.isCandidateTrace(signal, packed.traceID, w.options.IndexKey) || hasCandidateToken && w.hasCandidateSymbol(erased, &r.symbols)) {
 			candidate.Signal = signal
 			for column, value := range [...]*[]byte{&candidate.Resource, &candidate.Scope, &candidate.Name} {
 				*value = w.symbols[column].values.get(r.symbols[column])

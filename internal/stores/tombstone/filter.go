@@ -3,6 +3,7 @@ package tombstone
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/records/record"
@@ -74,22 +75,23 @@ func trimRepeatedTokens(row, previous *record.Row) []record.SubjectDigest {
 	return subjects
 }
 
-// prefetch loads the blocks of the subjects of rows into the cache. The loads are
-// in a loop of their own, so that as many as possible miss at the same time.
-func (f *filter) prefetch(rows []record.Row) {
-	var blocks [maxPrefetchCount]*filterBlock
+// mayContainAny reports whether f may contain a subject of rows. It loads their blocks
+// in a loop of their own, so that as many as possible miss the cache at the same time.
+func (f *filter) mayContainAny(rows []record.Row) bool {
+	var digests [maxPrefetchCount]*record.SubjectDigest
 	count := 0
 	for rowIndex := range rows {
 		subjects := rows[rowIndex].Subjects
 		if rowIndex > 0 {
 			subjects = trimRepeatedTokens(&rows[rowIndex], &rows[rowIndex-1])
 		}
-		for index := 0; index < len(subjects) && count < len(blocks); index++ {
-			blocks[count] = f.findBlock(&subjects[index])
+		for index := 0; index < len(subjects) && count < len(digests); index++ {
+			digests[count] = &subjects[index]
 			count++
 		}
 	}
-	for _, block := range blocks[:count] {
-		block[0].Load() // The compiler keeps an atomic load whose result is unused.
+	for _, digest := range digests[:count] {
+		f.findBlock(digest)[0].Load() // The compiler keeps an atomic load whose result is unused.
 	}
+	return count == len(digests) || slices.ContainsFunc(digests[:count], f.mayContain)
 }

@@ -85,7 +85,10 @@ func (v *View) FindErasures(buffer []uint64, rows []record.Row) (sequences []uin
 	current := v.set.index.filter.Load()
 	for start := 0; start < len(rows); start += prefetchRowCount {
 		chunk := rows[start:min(start+prefetchRowCount, len(rows))]
-		current.prefetch(chunk)
+		if !current.mayContainAny(chunk) {
+			clear(sequences[start : start+len(chunk)])
+			continue
+		}
 		for rowIndex := range chunk {
 			subjects := chunk[rowIndex].Subjects
 			if rowIndex > 0 && sequences[start+rowIndex-1] == 0 {
