@@ -12,7 +12,7 @@ A plain number is a person only near a subject key, and loggers put colors, type
 | A parser for each format | Not built: lines mix formats and are truncated. |
 | Small readers that start at the key: wrappers, objects, pairs, SQL, tables | Chosen. The reading of e9dc277 still runs beside them, and new kinds of escapes come after the old ones, so nothing stops matching. |
 
-Only the shortest plausible reading *names* a subject. Placeholders, prose, still-escaped text, `/users/7` and `user:7` merely match, or `/users/me` would name another person and unlink a record from its trace.
+Only the shortest plausible reading *names* a subject. Placeholders, prose and still-escaped text merely match. So did `/users/7` and `user:7` at first, because `/users/me` would name another person and unlink a record from its trace. That left the child spans of a request whose only ID is in its path, so such an element now names its value if it has the form of an ID.
 
 ## What the tests found
 

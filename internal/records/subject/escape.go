@@ -49,6 +49,7 @@ var escapeKinds = [...]escapeKind{
 	{"^[[", decodeColorCode},
 	{`""`, decodeDoubledQuote},
 	{"''", decodeDoubledQuote},
+	{proxyQuote, decodePercentEscape},
 }
 
 // decodeFrom sets l to source with one layer of the first kind of escapes that it
@@ -65,6 +66,9 @@ func (l *layer) decodeFrom(source *layer, depth byte) bool {
 func (l *layer) decodeEscapes(source *layer, depth byte, kind *escapeKind) bool {
 	l.text, l.depths = l.text[:0], l.depths[:0]
 	if characterClasses[kind.introducer[0]]&classQuote != 0 && !hasDoubledQuotes(source.text, kind.introducer) {
+		return false
+	}
+	if kind.introducer == proxyQuote && !hasProxyQuotes(source.text) {
 		return false
 	}
 	copied := 0
@@ -227,6 +231,20 @@ func hasDoubledQuotes(text []byte, pair string) bool {
 		if text = text[offset+1:]; isAlphanumeric(getByte(text, 1)) {
 			return true
 		}
+	}
+}
+
+// proxyQuote is a double quote in a header that HAProxy has captured.
+const proxyQuote = "#22"
+
+// hasProxyQuotes reports whether proxyQuote closes a key of JSON, unlike in "issue #22: a".
+func hasProxyQuotes(text []byte) bool {
+	for {
+		before, after, isFound := bytes.Cut(text, []byte(proxyQuote+":"))
+		if !isFound || isLetter(getByte(before, len(before)-1)) && bytes.Contains(before, []byte(proxyQuote)) {
+			return isFound
+		}
+		text = after
 	}
 }
 

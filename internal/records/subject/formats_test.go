@@ -9,6 +9,17 @@ var keyedFormats = []string{
 	`no user with id $V found`, `Couldn't find User with 'id'=$V`, `msg="user id $V is blocked"`, `user[id]=$V&a=1`, `user%5Bid%5D=$V`, `$user->id = $V`,
 	`params["user"]["id"] = "$V"`, `usr.id:$V`, `users[0].id=$V`, `user_id[]=$V`, `user_ids=[7, $V]`, `?userIds=7,$V&a`, `getUserId()=$V`, `@user_id=$V`,
 	`user_id is $V`, `user_id -> $V`, `user_id === $V`, `user_id eq $V`, `**user_id**: $V`, `| user_id | $V |`, `userId (Long): $V`, `val userId: Long = $V`,
+	// Wrapped and qualified keys.
+	`[AnyHashable("user_id"): $V]`, `WHERE lower(t.user_id) = '$V'`, `WHERE CAST(user_id AS TEXT) = '$V'`, `{"user_id.keyword":{"value":"$V"}}`,
+	`?user_id[eq]=$V`, `?filters[user_id][$eq]=$V`, `filter(user_id__in=[7, $V])`, `q[user_id_eq]=$V`,
+	// Operators and framing.
+	`user_id <=> '$V'`, `WHERE '$V' = t.user_id;`, `((user-id . "$V") (fare . 3))`, `userId|$V|Oslo`, `user_id|i:$V;cart|a:0:{}`, "1) \"user_id\"\n2) \"$V\"",
+	"$7\r\nuser_id\r\n$8\r\n$V\r\n", `**User ID:** $V`, "user_id: >-\n  $V\n", `?user_id=eq.$V`, `?user_id=in.(7,$V)`, `{:user-id #uuid "$V"}`, `[{user_id,<<"$V">>},{fare,3}]`,
+	`<ns2:userId xsi:type="xsd:long">$V</ns2:userId>`, `{#22user_id#22:#22$V#22}`, "┌─fare─┬──user_id─┐\n│    3 │ $V │\n└──────┴──────────┘",
+	`{"columns":["fare","user_id"],"values":[[1,7],[3,"$V"]]}`,
+	// Classes and type tags.
+	`[com.torvik.User#$V]`, `<User: User object ($V)>`, `for model [App\Models\User] $V`, `MATCH (u:User {id: '$V'})`, `miss users::$V`, `GET /Users('$V')`,
+	`{"type":"users","id":"$V"}`, `{"__typename": "User", "id": "$V"}`,
 	// Colors.
 	"\x1b[36muser_id=\x1b[0m$V\n", "\x1b[35muserId\x1b[39m: \x1b[32m'$V'\x1b[39m", "INFO\x1b[0m\x1b[1;34m\"user_id\"\x1b[0m\x1b[1;39m: \x1b[0m$V\x1b[0m",
 	"\x1b[3muser_id\x1b[0m\x1b[2m=\x1b[0m$V", `\033[36muser_id\033[0m=$V`, `\e[36muser_id\e[0m=$V`, `#033[36muser_id#033[0m=$V#012`, `^[[36muser_id^[[0m=$V`, `\u{1b}[3muser_id\u{1b}[0m=$V`,

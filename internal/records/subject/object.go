@@ -31,12 +31,18 @@ func (r reader) readOwnerObject(start, end int, words []string) {
 		r.readTypedObject(end, words)
 	case hasPrefixAt(text, end, phpConstructor):
 		r.readTypedObject(end+len(phpConstructor), words)
+	case getByte(text, closing) == ',' && isTypeTag(text, start, end):
+		if field := skipSpace(text, closing+1); hasClass(text, field, classQuote) {
+			r.readField(field+1, words)
+		} else {
+			r.readField(field, words)
+		}
 	case getByte(text, closing) == ',' && (isOpeningBracket(getByte(text, start-1)) || isOpeningBracket(getByte(text, start-2)) && !isKeyByte(text[start-1])):
 		r.readTypedObject(skipSpace(text, closing+1), words)
 	case valueStart < 0:
 	case !isLoose:
 		r.readTypedObject(valueStart, words)
-	case isUnquotedValue(text, start):
+	case isUnquotedValue(text, start) && (!isUpper(text[start]) || getByte(text, valueStart) != '{'):
 	case hasPrefixAt(text, valueStart, "Object\n"):
 		r.readTypedObject(valueStart, words)
 	case isOpeningBracket(getByte(text, valueStart)) && (closing == end || wordSet{"into"}.contains(findKeywordBefore(text, start))):
@@ -44,6 +50,19 @@ func (r reader) readOwnerObject(start, end int, words []string) {
 	default:
 		r.readWhereClause(start, valueStart, words)
 	}
+}
+
+// typeLabels name the field that holds the type of its object in JSON:API and GraphQL.
+var typeLabels = wordSet{"type", "__typename"}
+
+// isTypeTag reports whether the word in [start, end) is the value in "type": "users" or
+// __typename: 'User'. The singular in lower case is more often the role of a message.
+func isTypeTag(text []byte, start, end int) bool {
+	if !hasClass(text, start-1, classQuote) || !isUpper(text[start]) && text[end-1] != 's' {
+		return false
+	}
+	label := bytes.TrimRight(text[max(start-MaxPatternBytes, 0):start], ` :"'`)
+	return typeLabels.contains(label[findKeyStart(label, len(label)):])
 }
 
 // findTagStart returns the offset of the "<" before the name that includes offset, as in

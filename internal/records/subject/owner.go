@@ -7,6 +7,7 @@ import "bytes"
 const (
 	// minProseDigitCount tells the ID in "user 48213" from the quantity in "sent the user 1024 bytes".
 	minProseDigitCount = 5
+	maxPortDigitCount  = 5
 	uuidBytes          = 36
 )
 
@@ -32,7 +33,7 @@ func (r reader) readOwner(start, end, wordCount int) {
 		direct.rank = rankMention
 		if uuidEnd := suffixEnd + 1 + uuidBytes; isJoined && uuidEnd <= len(text) && isUUID(text[suffixEnd+1:uuidEnd]) && !isAlphanumeric(getByte(text, uuidEnd)) {
 			direct.probeShortest(suffixEnd+1, uuidEnd)
-		} else if !isJoined && !isLongerKey(text, start) {
+		} else if !isJoined && (!isLongerKey(text, start) || isQualifiedClass(text, start) && text[suffixEnd] == '#') {
 			direct.readOwnerValue(start, suffixEnd, isPlural)
 		}
 	}
@@ -46,13 +47,18 @@ func isLongerKey(text []byte, offset int) bool {
 	return len(bytes.Trim(text[findKeyStart(text, offset):offset], "-_.")) > 0
 }
 
+// isQualifiedClass reports whether the word at offset ends a name such as com.torvik.User or App\Models\User.
+func isQualifiedClass(text []byte, offset int) bool {
+	return isUpper(text[offset]) && (getByte(text, offset-1) == '.' || getByte(text, offset-1) == '\\')
+}
+
 // readOwnerValue reads the value in /users/7, user:7, user=7, User(7), user #7 and "user 48213".
 func (r reader) readOwnerValue(start, end int, isPlural bool) {
 	text := r.text
 	switch valueStart, isLoose := r.skipOperator(end); {
 	case text[end] == '/':
 		r.readPathElement(end + 1)
-	case isPlural:
+	case isPlural && !hasPrefixAt(text, end, "::") && (text[end] != '(' || getByte(text, start-1) != '/'):
 		// In a cache key. "users: 7" and "users:7|g" are counts.
 		if text[end] == ':' && (getByte(text, start-1) == ':' || getByte(text, skipName(text, end+1)) == ':') {
 			r.readPathElement(end + 1)
@@ -66,6 +72,10 @@ func (r reader) readOwnerValue(start, end int, isPlural bool) {
 		if !startsLabel(text, end+1) && isClosingBracket(getByte(text, r.skipValue(end+1))) {
 			r.readScalar(end + 1)
 		}
+	case hasPrefixAt(text, end, " object ("):
+		r.readPathElement(end + len(" object ("))
+	case hasPrefixAt(text, end, "] ") && isQualifiedClass(text, start) && text[start-1] == '\\':
+		r.readPathElement(end + len("] "))
 	case valueStart < 0:
 	case isLoose:
 		if hasClass(text, valueStart, classQuote) || getByte(text, valueStart) == '[' {
@@ -96,8 +106,27 @@ func (r reader) readPathElement(start int) {
 		return
 	}
 	r.remainingProbes -= (end - start) / bytesPerProbe
+	r.rank = r.rankPathElement(start, end)
 	r.probeUnquoted(text[:end], start, start)
 	if dot := start + bytes.IndexByte(text[start:end], '.'); text[start-1] == '/' && dot > start && isDigit(text[dot-1]) && isLetter(getByte(text, dot+1)) {
+		if r.rank = rankMention; skipDigits(text, start) == dot {
+			r.rank = r.rankPathElement(start, dot)
+		}
 		r.probeShortest(start, dot)
 	}
+}
+
+// rankPathElement names the value in [start, end) only if it follows a slash or a colon and has the form
+// of an ID. If /users/v2 or user:8080 named a user, its record would not be linked to the user of its trace.
+func (r reader) rankPathElement(start, end int) rank {
+	value, _, _ := bytes.Cut(r.text[start:end], []byte(":"))
+	value = bytes.TrimRight(value, ".!")
+	previous, isNumber := r.text[start-1], skipDigits(value, 0) == len(value)
+	switch {
+	case r.source.words[len(r.source.words)-1] != "id", bytes.ContainsAny(value, "@.|"):
+	case previous != '/' && previous != ':' && previous != '{', hasClass(r.text, start-2, classQuote):
+	case isNumber && (len(value) > maxPortDigitCount || hasFoldedPrefixAt(r.text, start-2, "s/")), isDistinctive(value, &r.valueTokens):
+		return rankInText
+	}
+	return rankMention
 }

@@ -47,6 +47,9 @@ func (r reader) readLabeledPair(start, end int) (isFound bool) {
 		if separator := getByte(text, offset); separator == ',' || separator == '&' || separator == ';' {
 			offset = skipSpace(text, offset+1)
 		}
+		if prefixEnd := skipName(text, offset); isTag && getByte(text, prefixEnd) == ':' && isLetter(getByte(text, prefixEnd+1)) {
+			offset = prefixEnd + 1 // The namespace of xsi:type.
+		}
 		switch name, valueStart := findLabel(text, offset); {
 		case hasPrefixAt(text, offset, "value {"):
 			r.readGroup(offset+len("value "), false)
@@ -111,10 +114,10 @@ func (r reader) readTuple(start, end int) bool {
 		}
 	}
 	end = skipSpace(text, end)
-	if following := getByte(text, end); following != ',' && following != ')' {
+	if following := getByte(text, end); following != ',' && following != ')' && following != ']' {
 		return false
 	}
-	if r.readColumn(start, end) {
+	if r.readColumn(start, end) || isQuoted && r.readArrayColumn(start, end) {
 		return true
 	}
 	valueStart := skipSpace(text, end+1)

@@ -44,8 +44,8 @@ func (r reader) readKey(start, end int) {
 		}
 		return
 	}
-	valueStart, isLoose := r.skipOperator(skipIndex(text, end))
-	if (valueStart < 0 || isLoose) && (r.readLabeledPair(start, end) || r.readTuple(start, end)) {
+	valueStart, isLoose := r.skipOperator(skipKeyWrapper(text, start, skipIndex(text, end), before))
+	if (valueStart < 0 || isLoose) && (r.readLabeledPair(start, end) || r.readTuple(start, end) || r.readLeftOperand(start, end)) {
 		valueStart = -1
 	}
 	if valueStart < 0 && isOpeningBracket(text[end]) {
@@ -86,7 +86,7 @@ func (r reader) readPlural(start int, hasIndex bool) {
 
 var (
 	// operators has each one before its prefixes.
-	operators = []string{"===", "=>", "==", ":=", "->", "=", ":", "!=", "<>", "<=", ">=", "< ", ">", "| ", "│", "→", "："}
+	operators = []string{"===", "<=>", "=>", "==", ":=", "->", "=", ":", "!=", "<>", "<=", ">=", "< ", ">", "| ", "│", "→", "："}
 	// wordOperators are those of SQL, OData and prose.
 	wordOperators = wordSet{"in", "not", "is", "was", "eq", "equals", "like", "ilike", "between"}
 )
@@ -95,11 +95,11 @@ var (
 // isLoose is true if only white space or words lie between them.
 func (r reader) skipOperator(offset int) (valueStart int, isLoose bool) {
 	text := r.text
-	if getByte(text, offset) == '/' {
-		return offset + 1, true
-	}
-	if start := skipSerializedType(text, offset); start >= 0 {
+	if start := skipFraming(text, offset); start >= 0 {
 		return start, false
+	}
+	if following := getByte(text, offset); following == '/' || following == '|' && isAlphanumeric(getByte(text, offset+1)) {
+		return offset + 1, true
 	}
 	isQuoted := hasClass(text, offset, classQuote)
 	offset = skipKeyClosing(text, offset)
@@ -165,17 +165,6 @@ func skipKeyClosing(text []byte, offset int) int {
 		offset++
 	}
 	return offset
-}
-
-// skipSerializedType returns the offset after `";i:`, `";s:8:` or `";a:2:`, which PHP's serialize puts between a key and its value, or -1.
-func skipSerializedType(text []byte, offset int) int {
-	if hasPrefixAt(text, offset, `";i:`) {
-		return offset + 4
-	}
-	if end := skipDigits(text, offset+4); (hasPrefixAt(text, offset, `";s:`) || hasPrefixAt(text, offset, `";a:`)) && getByte(text, end) == ':' {
-		return end + 1
-	}
-	return -1
 }
 
 // skipDigits returns the offset after at most MaxPatternBytes digits from offset on.

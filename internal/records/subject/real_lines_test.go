@@ -27,3 +27,16 @@ func TestOutputOfRealSoftware(t *testing.T) {
 		}
 	}
 }
+
+func TestNumberBesideAWrappedKeyOrATypeTagStays(t *testing.T) {
+	matcher := newMatcher(t)
+	for _, text := range []string{
+		`count(user_id) = 48213007`, `len(user_id): 48213007`, `user_id.length=48213007`, `user_id[gt]=48213007`, `user_id_in_cache=48213007`, `SET a = 48213007 = user_id`,
+		`{"type":"user","id":48213007}`, `{"role":"User","id":48213007}`, `{"type":"users"},{"id":48213007}`, `issue #22: user #2248213007`, `[User] 48213007 rows`,
+		`Users(48213007)`, `{"columns":["fare","user_id"],"values":[[48213007,7]]}`, `no user_id. 48213007 rows`, "1) \"a\"\n2) \"user_id\"\n3) \"48213007\"",
+	} {
+		if isErasedFromText(t, matcher, "user.id", "48213007", text) {
+			t.Errorf("48213007 matches in %q", text)
+		}
+	}
+}

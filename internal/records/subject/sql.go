@@ -38,7 +38,43 @@ func (r reader) readColumn(start, end int) bool {
 	if offset = skipSpace(text, offset); getByte(text, start) != '(' || getByte(text, offset) != '(' {
 		return false
 	}
-	for getByte(text, offset) == '(' && r.consumeLookahead(1) {
+	r.readRows(offset, columnIndex)
+	return true
+}
+
+// rowLabels name the rows that follow a list of column names in JSON.
+var rowLabels = wordSet{"values", "rows", "data"}
+
+// readArrayColumn is readColumn for {"columns": ["a", "user_id"], "values": [[1, 7]]}.
+func (r reader) readArrayColumn(start, end int) bool {
+	text := r.text
+	before, after := text[max(start-maxClauseBytes, 0):start], text[end:min(end+maxClauseBytes, len(text))]
+	opening, closing := bytes.LastIndexByte(before, '['), bytes.IndexByte(after, ']')
+	if opening < 0 || closing < 0 || getByte(text, end+closing+1) != ',' {
+		return false
+	}
+	name, valueStart := findLabel(text, skipSpace(text, end+closing+2))
+	if !rowLabels.contains(name) || getByte(text, valueStart) != '[' || getByte(text, skipSpace(text, valueStart+1)) != '[' {
+		return false
+	}
+	r.readRows(skipSpace(text, valueStart+1), bytes.Count(before[opening:], []byte(",")))
+	return true
+}
+
+// readLeftOperand reads the value of "WHERE 7 = user_id" for the key in [start, end). It reports whether the text has that shape.
+func (r reader) readLeftOperand(start, end int) bool {
+	valueEnd := findKeyStart(r.text, start) - len(" = ")
+	if valueEnd <= 0 || isKeyByte(getByte(r.text, end)) || !hasPrefixAt(r.text, valueEnd, " = ") || !conditionKeywords.contains(findKeywordBefore(r.text, valueEnd)) {
+		return false
+	}
+	r.readScalar(bytes.LastIndexByte(r.text[:valueEnd], ' ') + 1)
+	return true
+}
+
+// readRows reads the element with columnIndex of each of the lists, separated by commas, from offset on.
+func (r reader) readRows(offset, columnIndex int) {
+	text := r.text
+	for opening := text[offset]; getByte(text, offset) == opening && r.consumeLookahead(1); {
 		for index := 0; index == 0 || getByte(text, offset) == ','; index++ {
 			if offset = skipSpace(text, offset+1); index == columnIndex {
 				r.readValue(offset)
@@ -50,7 +86,6 @@ func (r reader) readColumn(start, end int) bool {
 		}
 		offset = skipSpace(text, offset+1)
 	}
-	return true
 }
 
 // skipElement returns the offset of the comma or the closing bracket after the list element at

@@ -33,6 +33,11 @@ func (r reader) readTableColumn(start, end int) {
 	if lineStart > 0 && text[lineStart-1] != '\n' && text[lineStart] != '"' {
 		return
 	}
+	// ClickHouse draws the names into the top border.
+	if junction := []byte("┬"); bytes.Contains(text[lineStart:start], []byte("┌")) {
+		r.readCells(skipLine(text, offset), "│", 1+bytes.Count(text[lineStart:start], junction), 2+bytes.Count(text[lineStart:offset], junction))
+		return
+	}
 	for _, separator := range cellSeparators {
 		if separatorCount := bytes.Count(text[lineStart:offset], []byte(separator)); separatorCount > 0 {
 			r.readCells(skipLine(text, offset), separator, bytes.Count(text[lineStart:start], []byte(separator)), separatorCount)

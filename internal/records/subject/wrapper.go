@@ -83,6 +83,9 @@ func (r reader) readWrapped(start int) int {
 	if r.depth++; start >= len(text) || isDigit(text[start]) || r.depth > maxWrapperDepth || !r.consumeLookahead(1) {
 		return -1
 	}
+	if valueStart := skipValuePrefix(text, start); valueStart >= 0 {
+		return r.readValue(valueStart)
+	}
 	first, second := text[start], getByte(text, start+1)
 	switch {
 	case hasClass(text, start, classQuote):
@@ -245,6 +248,9 @@ func (r reader) readGroup(start int, isList bool) int {
 func (r reader) skipValue(start int) int {
 	if hasClass(r.text, start, classQuote) {
 		return r.skipString(start)
+	}
+	if hasPrefixAt(r.text, start, `<<"`) {
+		return min(r.skipString(start+len("<<"))+len(">>"), len(r.text))
 	}
 	end := r.skipScalar(start)
 	if opensGroup(r.text, end) {

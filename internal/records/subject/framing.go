@@ -1,0 +1,95 @@
+package subject
+
+var (
+	// keyWrappers are the functions and types, besides scalarTypes, that keep the meaning of a key. "count" does not.
+	keyWrappers = wordSet{"cast", "lower", "upper", "trim", "tostring", "anyhashable", "symbol"}
+	// keyQualifiers follow a key in Elasticsearch, Django, Ransack and the filters of REST APIs.
+	keyQualifiers = wordSet{"keyword", "eq", "in", "exact", "iexact", "equals"}
+)
+
+// skipKeyWrapper returns the offset after lower(user_id), CAST(user_id AS text), user_id.keyword or
+// user_id[$eq] for the key in [start, end), or end. before is the byte before the longer key.
+func skipKeyWrapper(text []byte, start, end int, before byte) int {
+	switch getByte(text, end) {
+	case '.', '_', '[', ']':
+		return skipKeyQualifier(text, end)
+	case ' ', ')', '"', '\'':
+	default:
+		return end
+	}
+	closing, quoteBytes := end, 0
+	if hasClass(text, end, classQuote) {
+		closing, quoteBytes = end+1, 1
+	} else if before == '(' && hasFoldedPrefixAt(text, end, " as ") {
+		closing = skipName(text, end+len(" as "))
+	}
+	if getByte(text, closing) != ')' {
+		return end
+	}
+	if opening := findKeyStart(text, start) - 1 - quoteBytes; getByte(text, opening) == '(' {
+		if name := text[findKeyStart(text, opening):opening]; keyWrappers.contains(name) || len(name) > 1 && isScalarType(name) {
+			return closing + 1
+		}
+	}
+	return end
+}
+
+func skipKeyQualifier(text []byte, offset int) int {
+	for _, joiner := range [...]string{".", "__", "_", "[$", "[", "][$", "]["} {
+		if start := offset + len(joiner); hasPrefixAt(text, offset, joiner) {
+			if end := skipName(text, start); keyQualifiers.contains(text[start:end]) {
+				return end
+			}
+			break
+		}
+	}
+	return offset
+}
+
+// skipFraming returns the offset after what a serialization puts between a key that ends at offset and its value, or -1.
+func skipFraming(text []byte, offset int) int {
+	switch {
+	case hasPrefixAt(text, offset, `";`):
+		return skipPHPType(text, offset+2)
+	case hasPrefixAt(text, offset, "|"):
+		return skipPHPType(text, offset+1)
+	case hasPrefixAt(text, offset, " . "):
+		return offset + len(" . ") // A pair of Lisp.
+	case hasPrefixAt(text, offset, "\r\n$"):
+		// The length of a string in the protocol of Redis.
+		if end := skipDigits(text, offset+3); hasPrefixAt(text, end, "\r\n") {
+			return end + 2
+		}
+	case hasPrefixAt(text, offset, "\"\n"):
+		// redis-cli numbers the elements of a hash from 1, so a value has an even number.
+		start := skipSpace(text, offset+2)
+		if end := skipDigits(text, start); end > start && text[end-1]%2 == 0 && hasPrefixAt(text, end, `) "`) {
+			return end + 2
+		}
+	}
+	return -1
+}
+
+// skipPHPType returns the offset after the "i:", "s:8:" or "a:2:" of PHP's serialize at offset, or -1.
+func skipPHPType(text []byte, offset int) int {
+	if hasPrefixAt(text, offset, "i:") {
+		return offset + 2
+	}
+	if end := skipDigits(text, offset+2); (hasPrefixAt(text, offset, "s:") || hasPrefixAt(text, offset, "a:")) && getByte(text, end) == ':' {
+		return end + 1
+	}
+	return -1
+}
+
+// valuePrefixes precede a value in Markdown, YAML block scalars, PostgREST and EDN.
+var valuePrefixes = [...]string{"** ", ">-\n", "|-\n", "eq.", "in.", "#uuid "}
+
+// skipValuePrefix returns the offset of the value after one of valuePrefixes at offset, or -1.
+func skipValuePrefix(text []byte, offset int) int {
+	for _, prefix := range valuePrefixes {
+		if text[offset] == prefix[0] && hasPrefixAt(text, offset, prefix) && (prefix != "in." || getByte(text, offset+len(prefix)) == '(') {
+			return skipSpace(text, offset+len(prefix))
+		}
+	}
+	return -1
+}
