@@ -36,4 +36,4 @@ One run each, on `tombline dev` with three nodes of three cores on a shared mach
 | The same, with the controller leader killed after a sixth of the tombstones | the same spans remain; completed in 30 s |
 | `BenchmarkHotRider`, four cores, in memory, without commits | 500,000 link tombstones a second |
 
-The second read probes the link shard of every window, because a shared marker of any age protects records. With 720 windows that is by estimate 830,000 probes of small indexes for the mean rider. It is not measured.
+The second read probes the link shard of every window, because a shared marker of any age protects records. With 720 windows that is by estimate 830,000 probes of small indexes for the mean rider. The [locator](locator.md) reduces that to an estimated 70,000 block reads. Neither is measured.

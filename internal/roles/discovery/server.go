@@ -98,6 +98,12 @@ func (s *server) handleRead(ctx context.Context, _ cluster.NodeID, request *read
 			opened.selection, opened.err = current.selectRows(requested, s.layouts.Layout())
 		}
 	}
+	var narrower store.TraceNarrower
+	for index, opened := range current.sources {
+		if opened.err == nil && ctx.Err() == nil {
+			current.sources[index].selection.Traces = narrower.NarrowTraces(opened.snapshot, opened.selection.Traces)
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for range min(len(request.Sources), 1+platform.GetCoreCount()/2) {
 		group.Go(func() error { return (&worker{scan: current}).run(ctx) })

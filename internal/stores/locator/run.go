@@ -34,10 +34,12 @@ const (
 	Subjects Kind = iota
 	// Traces has the keys of ConvertTraceHash.
 	Traces
+	// Links is Traces for link rows.
+	Links
 	KindCount
 )
 
-func (k Kind) String() string { return [...]string{"subjects", "traces"}[k] }
+func (k Kind) String() string { return [...]string{"subjects", "traces", "links"}[k] }
 
 const (
 	subjectKeyBits = 40
@@ -48,7 +50,9 @@ const (
 	MaxMemberCount = 1 << memberBits
 )
 
-func (k Kind) getKeyLimit() uint64 { return [...]uint64{1 << subjectKeyBits, 1 << traceKeyBits}[k] }
+func (k Kind) getKeyLimit() uint64 {
+	return [...]uint64{1 << subjectKeyBits, 1 << traceKeyBits, 1 << traceKeyBits}[k]
+}
 
 // ConvertTraceHash returns the key of a record.HashTrace.
 func ConvertTraceHash(hash uint64) uint64 { return hash >> (64 - traceKeyBits) }

@@ -14,7 +14,7 @@ import (
 const stepBucketCount = 64
 
 // fillPercents is the mean use of a bucket. The entries of one subject share a bucket, so their count varies more.
-var fillPercents = [KindCount]int64{Subjects: 70, Traces: 90}
+var fillPercents = [KindCount]int64{Subjects: 70, Traces: 90, Links: 90}
 
 // Writer writes a run in steps, and keeps no entry between two of them. So an entry that is
 // removed from its source and from Run between two steps is in neither the file nor memory.

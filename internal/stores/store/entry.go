@@ -56,8 +56,11 @@ type entry struct {
 // addEntryLocked makes the committed file of e count toward the status.
 func (s *Set) addEntryLocked(e *entry) {
 	s.segments[e.id], e.queued = e, s.verification.queue.PushBack(e)
-	for _, uncovered := range s.locator.uncovered {
-		uncovered[e] = struct{}{}
+	for kind, uncovered := range s.locator.uncovered {
+		// The link rows that have not expired are many, in few files.
+		if locator.Kind(kind) != locator.Links || e.file != nil && e.file.Header().Level >= FilteredLevel {
+			uncovered[e] = struct{}{}
+		}
 	}
 	s.joinClassLocked(e)
 }

@@ -11,7 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/locator"
+	"github.com/torvik/tombline/internal/stores/segment"
 )
 
 const (
@@ -23,6 +25,8 @@ const (
 	maxBuildRowCount     = 16 << 20
 	// runBaseWeight is added to the entries of a run in comparing sizes. Rewriting that many takes as long as a sync.
 	runBaseWeight = 1 << 16
+	// Link runs are small and each erasure searches them for many traces, so their sizes differ by at least linkRunSizeRatio.
+	linkRunSizeRatio = 16
 )
 
 // runLocator removes, merges or builds one run of kind.
@@ -34,7 +38,7 @@ func (s *Set) runLocator(ctx context.Context, kind locator.Kind) (time.Duration,
 	for _, r := range s.listRunsLocked(kind) {
 		if r.isDamaged || !r.isPublished || r.liveCount == 0 || kind == locator.Subjects && r.Rules < rules {
 			obsolete = append(obsolete, r)
-		} else if kind == locator.Traces || r.Rules == rules {
+		} else if kind != locator.Subjects || r.Rules == rules {
 			current = append(current, r)
 		}
 	}
@@ -79,7 +83,11 @@ func chooseRunsToMergeLocked(runs []*locatorRun) (inputs []*locatorRun) {
 	total, memberCount := int64(runBaseWeight), 0
 	for index, r := range mergeable {
 		memberCount += r.liveCount
-		if index > 0 && r.liveEntryCount <= total+total/4 && memberCount <= locator.MaxMemberCount {
+		limit := total + total/4
+		if r.Kind == locator.Links {
+			limit = linkRunSizeRatio * total
+		}
+		if index > 0 && r.liveEntryCount <= limit && memberCount <= locator.MaxMemberCount {
 			inputs = mergeable[:index+1]
 		}
 		total += r.liveEntryCount
@@ -135,14 +143,14 @@ func (s *Set) chooseUncovered(ctx context.Context, kind locator.Kind, rules uint
 	defer s.mutex.Unlock()
 	for e := range s.locator.uncovered[kind] {
 		// After a restart, the stamp in the state file stands for the removed members of subject runs.
-		if !e.isCorrupt && !e.isRetired && (kind == locator.Traces || e.stamp.Rules == rules && e.stamp.Sequence >= s.state.Stamp.Sequence) {
+		if !e.isCorrupt && !e.isRetired && (kind != locator.Subjects || e.stamp.Rules == rules && e.stamp.Sequence >= s.state.Stamp.Sequence) {
 			entries = append(entries, e)
 		}
 	}
 	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.id, b.id) })
 	var rowCount int64
 	for index, e := range entries {
-		if index == maxBuildSegmentCount || kind == locator.Traces && rowCount >= maxBuildRowCount {
+		if index == maxBuildSegmentCount || kind != locator.Subjects && rowCount >= maxBuildRowCount {
 			return entries[:index], true
 		}
 		rowCount += e.file.Header().RowCount()
@@ -161,7 +169,7 @@ func (s *Set) buildRun(ctx context.Context, kind locator.Kind, rules uint64) (ti
 	}
 	content := runContent{kind: kind, rules: rules, members: entries}
 	var err error
-	if kind == locator.Traces {
+	if kind != locator.Subjects {
 		err = s.addTraceSource(ctx, &content)
 	} else {
 		s.addSubjectSources(&content)
@@ -188,7 +196,7 @@ func (s *Set) addTraceSource(ctx context.Context, content *runContent) error {
 	var buffer locator.TraceBuffer
 	var scheduler yielder
 	for index, e := range content.members {
-		if err := e.file.ForEachTraceHash(func(hashes []uint64) error {
+		if err := forEachTraceHash(e.file, content.kind, func(hashes []uint64) error {
 			buffer.Add(hashes, index)
 			scheduler.yieldIfDue()
 			return ctx.Err()
@@ -199,6 +207,18 @@ func (s *Set) addTraceSource(ctx context.Context, content *runContent) error {
 	source, entryCount := buffer.NewSource()
 	content.sources, content.entryCount = []locator.Source{source}, entryCount
 	return nil
+}
+
+// forEachTraceHash visits the trace hashes of the rows of file, or for locator.Links those of its link rows.
+func forEachTraceHash(file *segment.File, kind locator.Kind, visit func(hashes []uint64) error) error {
+	if kind == locator.Traces {
+		return file.ForEachTraceHash(visit)
+	}
+	hashes := make([]uint64, 1)
+	return file.ForEachRow(func(row *record.Row) error {
+		hashes[0] = record.TraceDigest(row.TraceID).Hash()
+		return visit(hashes)
+	})
 }
 
 // writeRun writes and publishes a run with content, and removes replaced. A scrub can edit the

@@ -151,7 +151,7 @@ func (p *predicateFilter) narrowList(e *entry, kind locator.Kind, values []uint6
 
 func (p *predicateFilter) groupByMember(r *locatorRun, values []uint64) map[int][]uint64 {
 	keys := values
-	if r.Kind == locator.Traces {
+	if r.Kind != locator.Subjects {
 		keys = make([]uint64, len(values))
 		for index, hash := range values {
 			keys[index] = locator.ConvertTraceHash(hash)
@@ -168,4 +168,38 @@ func (p *predicateFilter) groupByMember(r *locatorRun, values []uint64) map[int]
 		}
 	}
 	return byMember
+}
+
+// TraceNarrower searches the locator once for the scans of many link shards. The zero value is
+// ready for use by one goroutine.
+type TraceNarrower struct {
+	filter predicateFilter
+	hashes map[*record.TraceDigest][]uint64
+}
+
+// NarrowTraces returns those of the sorted traces that snapshot can have link rows of; it is nil only
+// if traces is. Calls with the same slice share their lookups, and other slices must not overlap it.
+func (n *TraceNarrower) NarrowTraces(snapshot *Snapshot, traces []record.TraceDigest) []record.TraceDigest {
+	// A filtered shard has one segment.
+	if len(traces) == 0 || len(snapshot.entries) != 1 {
+		return traces
+	}
+	if n.hashes == nil {
+		n.hashes, n.filter.results = map[*record.TraceDigest][]uint64{}, map[listLookup]map[int][]uint64{}
+	}
+	hashes := n.hashes[&traces[0]]
+	for _, trace := range traces[len(hashes):] {
+		hashes = append(hashes, trace.Hash())
+	}
+	n.hashes[&traces[0]], n.filter.set = hashes, snapshot.chain.set
+	listed := n.filter.narrowList(snapshot.entries[0], locator.Links, hashes)
+	if len(listed) == len(traces) {
+		return traces
+	}
+	narrowed := make([]record.TraceDigest, 0, len(listed))
+	for _, hash := range listed {
+		index, _ := slices.BinarySearch(hashes, hash)
+		narrowed, hashes, traces = append(narrowed, traces[index]), hashes[index+1:], traces[index+1:]
+	}
+	return narrowed
 }

@@ -219,9 +219,9 @@ func TestLocatorKeepsFewRunsForAMonthOfBlocks(t *testing.T) {
 	var writtenCount int64
 	maxRunCount := 0
 	for range blockCount {
-		next := &locatorRun{liveCount: 1, liveEntryCount: blockEntryCount}
+		next := &locatorRun{Run: new(locator.Run), liveCount: 1, liveEntryCount: blockEntryCount}
 		for next.liveCount > 0 {
-			runs, writtenCount, next = append(runs, next), writtenCount+next.liveEntryCount, new(locatorRun)
+			runs, writtenCount, next = append(runs, next), writtenCount+next.liveEntryCount, &locatorRun{Run: next.Run}
 			for _, input := range chooseRunsToMergeLocked(runs) {
 				next.liveCount, next.liveEntryCount = next.liveCount+input.liveCount, next.liveEntryCount+input.liveEntryCount
 				runs = slices.DeleteFunc(runs, func(r *locatorRun) bool { return r == input })
@@ -273,6 +273,33 @@ func TestShardSelectorOpensOnlyTheShardsOfATrace(t *testing.T) {
 			snapshot, err := selector.OpenSnapshot(shard, 1)
 			if expected := index%2 == 1; err != nil || (snapshot != nil) != expected {
 				t.Fatalf("shard %d: OpenSnapshot() = %v, %v, expected a snapshot: %t", index, snapshot, err, expected)
+			}
+		}
+	})
+}
+
+func TestTracesAreNarrowedForFilteredLinkShards(t *testing.T) {
+	runWithStore(t, locatorConfig, Options{}, func(t *testing.T, f *fixture) {
+		set, err := f.manager.OpenSet("/shards", SetOptions{})
+		require.NoError(t, err)
+		// The first two traces have one hash. The last shard is not filtered.
+		traces := []record.TraceDigest{{1}, {1, 15: 1}, {2}, {3}, {4}}
+		expected := [][]record.TraceDigest{traces[:2], traces[:2], traces[2:3], {}, traces}
+		for index, trace := range traces {
+			builder, shard := segment.NewBuilder(), set.GetShard(fmt.Sprint(index))
+			builder.Add([]record.Row{{Signal: record.Links, TraceID: trace, Position: record.Position{Offset: 1}}})
+			_, err := shard.BuildRun(t.Context(), builder, Range{Through: 1}, watermark.Stamp{}, time.Now())
+			require.NoError(t, err)
+			shard.SetCommitted(Range{Through: 1}, false)
+			if index < 4 {
+				require.NoError(t, shard.Filter(t.Context(), Range{Through: 1}, func(*record.Row) bool { return index < 3 }))
+			}
+		}
+		settle()
+		var narrower TraceNarrower
+		for index := range traces {
+			if actual := narrower.NarrowTraces(set.GetShard(fmt.Sprint(index)).Snapshot(), traces); actual == nil || !slices.Equal(actual, expected[index]) {
+				t.Errorf("shard %d: NarrowTraces() = %v, expected %v", index, actual, expected[index])
 			}
 		}
 	})

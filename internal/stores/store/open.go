@@ -49,7 +49,7 @@ func (m *Manager) loadSet(directory string, options SetOptions) (*Set, *director
 		segments: map[SegmentID]*entry{}, classes: map[stampClass]*classMembers{}, retired: map[*entry]struct{}{}, drafts: map[*draft]struct{}{},
 		chains: map[string]*Chain{}, corruptChains: map[*Chain]struct{}{}, damagedNames: map[string]struct{}{},
 		locator: locatorState{
-			maxRewrittenBytes: maxRewrittenRunBytes, uncovered: [...]map[*entry]struct{}{{}, {}},
+			maxRewrittenBytes: maxRewrittenRunBytes, uncovered: [...]map[*entry]struct{}{{}, {}, {}},
 			removedSequence: math.MaxUint64, passSequence: math.MaxUint64,
 		},
 	}

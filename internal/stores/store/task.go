@@ -21,6 +21,7 @@ const (
 	taskRetention
 	taskLocateSubjects
 	taskLocateTraces
+	taskLocateLinks
 	taskCount
 )
 
@@ -56,6 +57,7 @@ func (s *Set) startTasks(extra map[task]taskStep) error {
 	steps := map[task]taskStep{taskScrub: s.runSweep, taskBackfill: s.runBackfill, taskMaintain: s.runMaintenance, taskVerify: s.runVerification}
 	steps[taskLocateSubjects] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Subjects) }
 	steps[taskLocateTraces] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Traces) }
+	steps[taskLocateLinks] = func(ctx context.Context) (time.Duration, error) { return s.runLocator(ctx, locator.Links) }
 	maps.Copy(steps, extra)
 	s.manager.mutex.Lock()
 	isOpen := s.manager.sets != nil
