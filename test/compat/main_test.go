@@ -254,7 +254,8 @@ func (f *fixture) testErasure(t *testing.T) {
 	})
 	expectVisible(false)
 
-	f.expectJSON(t, "/jaeger/api/traces/1", `["POST /rides", "match driver"]`, "data", 0, "spans", "*", "operationName")
+	// The span "match driver" names nobody, so it is linked to both riders of the trace.
+	f.expectJSON(t, "/jaeger/api/traces/1", `["POST /rides"]`, "data", 0, "spans", "*", "operationName")
 	f.expectJSON(t, "/prometheus/api/v1/label/user_id/values", `["`+retainedRider+`"]`, "data")
 	f.expectJSON(t, "/loki/api/v1/label/user_id/values", `["`+retainedRider+`"]`, "data")
 }
