@@ -23,22 +23,27 @@ type pipeline struct {
 	name     string
 	sender   *client.Sender
 	workload *workload.Workload
-	// riders holds the rider of each accepted record.
-	riders map[client.Signal][]workload.Rider
+	// totals and tally count the accepted records.
+	totals map[record.Signal]int64
+	tally  *workload.Tally
 }
 
 func newPipeline(t *testing.T, name, address string, seed int) *pipeline {
 	sender, err := client.NewSender(client.SenderConfig{URLs: []string{"http://" + address}, AttemptTimeout: harness.Timeout})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = sender.Close() })
-	return &pipeline{name: name, sender: sender, workload: workload.New(workload.Config{Seed: uint64(seed), RiderCount: 20}), riders: map[client.Signal][]workload.Rider{}}
+	return &pipeline{
+		name: name, sender: sender, workload: workload.New(workload.Config{Seed: uint64(seed), RiderCount: 20}),
+		totals: map[record.Signal]int64{}, tally: workload.NewTally(func(workload.Rider) bool { return true }),
+	}
 }
 
 func (p *pipeline) sendBatch(t *testing.T, batch workload.Batch) {
 	signal := client.Signal(batch.Signal.String())
 	_, err := p.sender.Send(t.Context(), client.Batch{Signal: signal, Body: batch.Body})
 	require.NoError(t, err)
-	p.riders[signal] = append(p.riders[signal], batch.Riders...)
+	p.totals[batch.Signal] += int64(len(batch.Riders))
+	p.tally.AddBatch(&batch)
 }
 
 // sendGeneratedBatches sends one batch of each signal.
@@ -64,6 +69,7 @@ func (p *pipeline) sendRepetitiveLogs(t *testing.T, recordCount int) {
 		logRecord.Body().SetStr(strings.Repeat("\tat example.dispatch.Matcher.findDriver(Matcher.java:42)\n", 20))
 		logRecord.Attributes().PutStr(workload.RiderKey, p.workload.RiderID(rider))
 		batch.Riders = append(batch.Riders, rider)
+		batch.Traces = append(batch.Traces, workload.Trace{Riders: [2]workload.Rider{workload.NoRider, workload.NoRider}})
 	}
 	var err error
 	batch.Body, err = (&plog.ProtoMarshaler{}).MarshalLogs(logs)
@@ -71,16 +77,16 @@ func (p *pipeline) sendRepetitiveLogs(t *testing.T, recordCount int) {
 	p.sendBatch(t, batch)
 }
 
-// checkCounts compares the stored records with the accepted ones that name none of erasedRiders.
+// checkCounts compares the stored records with the accepted ones that neither name nor are linked to one of erasedRiders.
 func (p *pipeline) checkCounts(ctx context.Context, node *harness.Node, erasedRiders []workload.Rider) error {
-	for signal, riders := range p.riders {
-		expectedCount := len(slices.DeleteFunc(slices.Clone(riders), func(rider workload.Rider) bool { return slices.Contains(erasedRiders, rider) }))
+	for signal, total := range p.totals {
+		expectedCount := total - p.tally.CountErased(signal, func(rider workload.Rider) bool { return slices.Contains(erasedRiders, rider) })
 		filters := []client.Filter{{Key: workload.RunKey, Op: "eq", Value: p.workload.RunID()}}
-		response, err := node.Client.Count(ctx, client.CountRequest{QueryRequest: client.QueryRequest{Selection: client.Selection{Signal: string(signal), Filters: filters}}})
+		response, err := node.Client.Count(ctx, client.CountRequest{QueryRequest: client.QueryRequest{Selection: client.Selection{Signal: signal.String(), Filters: filters}}})
 		if err != nil {
 			return err
 		}
-		if int(response.Count) != expectedCount {
+		if int64(response.Count) != expectedCount {
 			return fmt.Errorf("%s: %d records of %s, expected %d", p.name, response.Count, signal, expectedCount)
 		}
 	}
