@@ -20,7 +20,10 @@ const (
 
 // Cluster is the answer of GET /api/v1/cluster.
 type Cluster struct {
-	Nodes []Node `json:"nodes"`
+	Health Health `json:"health"`
+	// LedgerMissing is set while the cluster refuses batches because it was formed again without its ledger.
+	LedgerMissing bool   `json:"ledger_missing,omitempty"`
+	Nodes         []Node `json:"nodes"`
 	// Partitions is empty until enough nodes have joined.
 	Partitions []Partition `json:"partitions"`
 	// Slots is sorted and routes every ingest slot to a partition.
@@ -35,6 +38,36 @@ type Cluster struct {
 	// ControllerLeader is the name of the node that leads the control group.
 	ControllerLeader string `json:"controller_leader"`
 	Layout           Layout `json:"layout"`
+}
+
+// The states of Health.Data.
+const (
+	DataSafe = "safe"
+	// DataDegraded has readable records that lack a copy.
+	DataDegraded = "degraded"
+	// DataUnavailable has records without an intact copy on a running node.
+	DataUnavailable = "unavailable"
+	// DataLost is DataSafe, except that a recovery has declared shards lost that have not expired yet.
+	DataLost = "lost"
+)
+
+// The states of Health.Writes.
+const (
+	WritesAccepted      = "accepted"
+	WritesPartlyRefused = "partly_refused"
+	WritesRefused       = "refused"
+)
+
+// Health summarizes a Cluster. Writes does not cover a passing overload.
+type Health struct {
+	Data   Condition `json:"data"`
+	Writes Condition `json:"writes"`
+}
+
+// Condition is a state, and its cause in words.
+type Condition struct {
+	State       string `json:"state"`
+	Description string `json:"description"`
 }
 
 // ShardCounts describes a set of shards. The sizes are those of one copy.
@@ -105,6 +138,8 @@ type Node struct {
 	StoredBytes            int64    `json:"stored_bytes"`
 	DiskAvailableBytes     int64    `json:"disk_available_bytes"`
 	CPUSeconds             float64  `json:"cpu_seconds"`
+	// IngestRefusal, unless empty, is why the partitions that the node leads refuse batches.
+	IngestRefusal string `json:"ingest_refusal,omitempty"`
 	// ControlVoter is set for a voter of the control group.
 	ControlVoter bool `json:"control_voter,omitempty"`
 	// Replaced is set when another data directory has joined under Name.

@@ -41,6 +41,9 @@ func (n *node) collectReport() cluster.Report {
 		report.Acknowledgements = append(report.Acknowledgements, consumer.Acknowledge()...)
 		consumer.AddToReport(&report)
 	}
+	if n.collector != nil {
+		report.IngestRefusal = n.collector.DescribeRefusal()
+	}
 	if n.Config.RegroupInterval > 0 {
 		report.PendingCompactionBytes += report.SpillBytes
 	}

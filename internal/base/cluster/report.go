@@ -127,6 +127,8 @@ type Report struct {
 	StoredBytes            int64             `json:"stored_bytes"`
 	PendingCompactionBytes int64             `json:"pending_compaction_bytes"`
 	DiskAvailableBytes     int64             `json:"disk_available_bytes"`
+	// IngestRefusal, unless empty, is why the node has no room for a batch.
+	IngestRefusal string `json:"ingest_refusal,omitempty"`
 	// CPUSeconds is the CPU time that the process has used.
 	CPUSeconds float64 `json:"cpu_seconds"`
 	// Serving is false until the node has scrubbed to the completed stamp (I5).

@@ -42,6 +42,8 @@ func (o *clientOptions) showCluster(command *cobra.Command, apiClient *client.Cl
 }
 
 func printCluster(output io.Writer, cluster *client.Cluster) error {
+	data, writes := cluster.Health.Data, cluster.Health.Writes
+	fmt.Fprintf(output, "Data: %s. %s\nWrites: %s. %s\n", data.State, data.Description, strings.ReplaceAll(writes.State, "_", " "), writes.Description)
 	fmt.Fprintf(output, "Controller leader: %s\nErasure sequence: %d, completed through %d\n\n", cluster.ControllerLeader, cluster.ErasureSequence, cluster.CompletedSequence)
 	if cluster.LateLinksOverdue {
 		fmt.Fprintf(output, "Overdue: records that are linked to an erased person may have waited %d minutes for their removal.\n\n", cluster.LateLinkAgeSeconds/60)

@@ -82,6 +82,7 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 			First: uint16(slots.First), Last: uint16(slots.Last), Partition: uint32(slots.Partition), MovingFrom: (*uint32)(slots.MovingFrom),
 		})
 	}
+	description.Health = assessHealth(description)
 	return description, nil
 }
 
@@ -97,6 +98,9 @@ func describeNode(node *cluster.Node, nodeStatus NodeStatus) client.Node {
 		described.SpillBytes, described.StoredBytes = report.SpillBytes, report.StoredBytes
 		described.PendingCompactionBytes, described.DiskAvailableBytes = report.PendingCompactionBytes, report.DiskAvailableBytes
 		described.CPUSeconds = report.CPUSeconds
+		if nodeStatus.State != StateDown && nodeStatus.State != StateDecommissioned {
+			described.IngestRefusal = report.IngestRefusal
+		}
 	}
 	return described
 }

@@ -54,3 +54,11 @@ func (r *replica) getUnbuiltAge() time.Duration {
 	}
 	return 0
 }
+
+// DescribeRefusal returns why the node has no room for a batch, or "" if it has.
+func (h *Host) DescribeRefusal() string {
+	if err := h.checkSpace(); err != nil {
+		return status.FromError(err).Message
+	}
+	return ""
+}

@@ -1,0 +1,89 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/torvik/tombline/client"
+)
+
+// assessHealth derives from the other members of description whether the data is safe and writes are accepted.
+func assessHealth(description *client.Cluster) client.Health {
+	nodes := make(map[string]*client.Node, len(description.Nodes))
+	refusalsByName := map[string]string{}
+	for index := range description.Nodes {
+		node := &description.Nodes[index]
+		if nodes[node.ID] = node; node.IngestRefusal != "" {
+			refusalsByName[node.Name] = node.IngestRefusal
+		}
+	}
+	isRunning := func(replica client.Replica) bool {
+		return nodes[replica.NodeID] != nil && nodes[replica.NodeID].State != client.NodeDown && replica.Failure == ""
+	}
+	isIntact := func(replica client.Replica) bool { return isRunning(replica) && !replica.Corrupt }
+	var (
+		unavailableCount, degradedCount int
+		// refusals has the cause for each partition that refuses batches.
+		refusals []string
+	)
+	for _, partition := range description.Partitions {
+		// A leader that has lost its followers is reported until its next heartbeat.
+		hasQuorum := partition.Leader != "" && len(slices.DeleteFunc(slices.Clone(partition.Log), isRunning)) < len(partition.Log)-1
+		if !hasQuorum {
+			refusals = append(refusals, "no leader with a quorum of log replicas")
+		} else if refusal := refusalsByName[partition.Leader]; refusal != "" {
+			refusals = append(refusals, refusal)
+		}
+		if !hasQuorum || partition.Unreadable || !slices.ContainsFunc(partition.Storage, isIntact) {
+			unavailableCount++
+		} else if partition.UnderReplicated {
+			degradedCount++
+		}
+	}
+	return client.Health{Data: assessData(description, unavailableCount, degradedCount), Writes: assessWrites(description, refusals)}
+}
+
+func assessData(description *client.Cluster, unavailableCount, degradedCount int) client.Condition {
+	shards, loss := description.Layout.ShardCounts, ""
+	formatShare := func(partitionCount, shardCount int) string {
+		share := fmt.Sprintf("%d of %d partitions", partitionCount, len(description.Partitions))
+		if shardCount > 0 {
+			share += fmt.Sprintf(" and %d of %d shards", shardCount, shards.ShardCount)
+		}
+		return share
+	}
+	if shards.LostCount > 0 {
+		loss = fmt.Sprintf(" A recovery has declared %d of %d shards lost.", shards.LostCount, shards.ShardCount)
+	}
+	switch {
+	case unavailableCount+shards.UnreadableCount > 0:
+		return client.Condition{State: client.DataUnavailable, Description: "Records of " + formatShare(unavailableCount, shards.UnreadableCount) +
+			" cannot be read. Queries fail or are partial until a copy returns. Keep the disks of the nodes that are down." + loss}
+	case degradedCount+shards.UnderReplicatedCount > 0:
+		return client.Condition{State: client.DataDegraded, Description: "The records are readable, but " + formatShare(degradedCount, shards.UnderReplicatedCount) +
+			" lack a copy. Do not stop another node until they have it again." + loss}
+	case loss != "":
+		return client.Condition{State: client.DataLost, Description: "The remaining records have all of their copies." + loss}
+	}
+	return client.Condition{State: client.DataSafe, Description: "Every stored record has all of its copies on running nodes."}
+}
+
+func assessWrites(description *client.Cluster, refusals []string) client.Condition {
+	refusedCount, partitionCount := len(refusals), len(description.Partitions)
+	switch {
+	case description.LedgerMissing:
+		return client.Condition{State: client.WritesRefused, Description: "The cluster was formed again without its erasure ledger. Restore it, or declare a fresh start."}
+	case partitionCount == 0:
+		return client.Condition{State: client.WritesRefused, Description: "The cluster has no partitions yet."}
+	case refusedCount == 0:
+		return client.Condition{State: client.WritesAccepted, Description: "Every partition has a leader, a quorum and space for new records."}
+	}
+	slices.Sort(refusals)
+	condition := client.Condition{State: client.WritesPartlyRefused, Description: fmt.Sprintf("%d of %d partitions answer 503, and senders retry: %s.",
+		refusedCount, partitionCount, strings.Join(slices.Compact(refusals), "; "))}
+	if refusedCount == partitionCount {
+		condition.State = client.WritesRefused
+	}
+	return condition
+}
