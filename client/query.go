@@ -30,6 +30,14 @@ type Selection struct {
 	Filters []Filter `json:"filters,omitempty"`
 }
 
+// The values of QueryRequest.Order.
+const (
+	OrderNewest = "newest"
+	OrderOldest = "oldest"
+	// OrderSlowest sorts spans by descending duration.
+	OrderSlowest = "slowest"
+)
+
 // QueryRequest is the body of POST /api/v1/query.
 type QueryRequest struct {
 	Selection
@@ -37,8 +45,12 @@ type QueryRequest struct {
 	Limit int `json:"limit,omitempty"`
 	// Cursor is the NextCursor of the previous page.
 	Cursor string `json:"cursor,omitempty"`
-	// AllowPartial answers without the partitions that cannot be read.
+	// Order is OrderNewest, the default, OrderOldest or OrderSlowest. All pages need the same.
+	Order string `json:"order,omitempty"`
+	// AllowPartial answers without the records that cannot be read.
 	AllowPartial bool `json:"allow_partial,omitempty"`
+	// PartialTimeout is how long AllowPartial waits for storage, up to "25s". The default is "5s".
+	PartialTimeout string `json:"partial_timeout,omitempty"`
 }
 
 // Coverage tells whether an answer lacks partitions.
@@ -49,7 +61,7 @@ type Coverage struct {
 	MissingShards []string `json:"missing_shards,omitempty"`
 }
 
-// QueryResponse is one page of records, newest first.
+// QueryResponse is one page of records.
 type QueryResponse struct {
 	// Records holds one flat JSON object for each record.
 	Records []json.RawMessage `json:"records"`
@@ -58,12 +70,28 @@ type QueryResponse struct {
 	Coverage
 }
 
-// CountRequest is the body of POST /api/v1/count. Limit and Cursor are ignored.
+// CountRequest is the body of POST /api/v1/count. Limit, Cursor and Order are ignored.
 type CountRequest struct {
 	QueryRequest
 	GroupBy []string `json:"group_by,omitempty"`
 	// Step is the width of a time bucket, such as "1m".
 	Step string `json:"step,omitempty"`
+	// Measure is a key, such as duration_ms, whose numbers each group describes in Statistics.
+	Measure string `json:"measure,omitempty"`
+}
+
+// Statistics describes the numbers under CountRequest.Measure. The percentiles are within 1.6%.
+type Statistics struct {
+	// Count is the number of records that have a finite number.
+	Count uint64  `json:"count"`
+	Min   float64 `json:"min"`
+	Max   float64 `json:"max"`
+	// Sum is nil if it exceeds the range of a double.
+	Sum *float64 `json:"sum"`
+	P50 float64  `json:"p50"`
+	P90 float64  `json:"p90"`
+	P95 float64  `json:"p95"`
+	P99 float64  `json:"p99"`
 }
 
 // CountGroup is the count of one combination of values and one time bucket.
@@ -73,6 +101,8 @@ type CountGroup struct {
 	// Time is the start of the bucket, or nil without Step.
 	Time  *time.Time `json:"time"`
 	Count uint64     `json:"count"`
+	// Statistics is nil unless a record has a number under Measure.
+	Statistics *Statistics `json:"statistics,omitempty"`
 }
 
 // CountResponse is the answer to a CountRequest.
@@ -81,6 +111,18 @@ type CountResponse struct {
 	// Groups is sorted by time, then by descending count.
 	Groups []CountGroup `json:"groups"`
 	Coverage
+}
+
+// KeysResponse lists the attribute keys of the matching records, sorted.
+type KeysResponse struct {
+	AttributeKeys []string `json:"attribute_keys"`
+	ResourceKeys  []string `json:"resource_keys"`
+	Coverage
+}
+
+// ListKeys returns the attribute keys of the matching records. Limit, Cursor and Order are ignored.
+func (c *Client) ListKeys(ctx context.Context, request QueryRequest) (*KeysResponse, error) {
+	return requestJSON[KeysResponse](ctx, c, http.MethodPost, "/api/v1/keys", request)
 }
 
 // Query returns one page of matching records.
@@ -96,7 +138,15 @@ func (c *Client) Count(ctx context.Context, request CountRequest) (*CountRespons
 // GetTrace returns the spans of the trace with the hexadecimal traceID as OTLP
 // JSON. A trace without spans is an *APIError with status 404.
 func (c *Client) GetTrace(ctx context.Context, traceID string) (json.RawMessage, error) {
-	var response json.RawMessage
-	err := c.DoJSON(ctx, http.MethodGet, "/api/v1/traces/"+url.PathEscape(traceID), nil, &response)
+	return c.getTrace(ctx, url.PathEscape(traceID))
+}
+
+// GetPartialTrace is GetTrace without the spans that cannot be read. The answer also has the members of Coverage.
+func (c *Client) GetPartialTrace(ctx context.Context, traceID string) (json.RawMessage, error) {
+	return c.getTrace(ctx, url.PathEscape(traceID)+"?allow_partial=true")
+}
+
+func (c *Client) getTrace(ctx context.Context, relativeURL string) (response json.RawMessage, err error) {
+	err = c.DoJSON(ctx, http.MethodGet, "/api/v1/traces/"+relativeURL, nil, &response)
 	return response, err
 }

@@ -149,6 +149,16 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/CountResponse"}}}}
         "422": {description: "There are too many groups.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/keys:
+    post:
+      operationId: listKeys
+      tags: [Queries]
+      summary: List the attribute keys of the matching records
+      x-scope: query
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/QueryRequest"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/KeysResponse"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/traces/{trace_id}:
     get:
       operationId: getTrace
@@ -157,6 +167,7 @@ paths:
       x-scope: query
       parameters:
         - {name: trace_id, in: path, required: true, description: 32 hexadecimal digits., schema: {type: string}}
+        - {name: allow_partial, in: query, description: Answer without the spans that cannot be read., schema: {type: boolean}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Trace"}}}}
         "404": {description: "No span has this trace ID.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
@@ -631,7 +642,9 @@ components:
         filters: {type: array, items: {$ref: "#/components/schemas/Filter"}, description: "All must match."}
         limit: {type: integer, format: int64, description: "1 to 10,000. The default is 100."}
         cursor: {type: string, nullable: true}
-        allow_partial: {type: boolean, description: "Answer without the partitions and shards that cannot be read."}
+        allow_partial: {type: boolean, description: "Answer without the records that cannot be read."}
+        partial_timeout: {type: string, description: "How long allow_partial waits for storage, up to 25s. The default is 5s."}
+        order: {type: string, enum: [newest, oldest, slowest], description: "The default is newest. Only spans have slowest."}
     QueryResponse:
       type: object
       required: [records, next_cursor, partial]
@@ -659,6 +672,8 @@ components:
         end: {type: string, format: date-time, description: "Exclusive event time. Unbounded if absent."}
         filters: {type: array, items: {$ref: "#/components/schemas/Filter"}, description: "All must match."}
         allow_partial: {type: boolean}
+        partial_timeout: {type: string, description: "How long allow_partial waits for storage, up to 25s. The default is 5s."}
+        measure: {type: string, description: "A key, such as duration_ms, whose numbers each group describes in statistics."}
         group_by: {type: array, items: {type: string}}
         step: {type: string, description: "The width of a time bucket, such as 5m."}
     CountResponse:
@@ -677,11 +692,37 @@ components:
         keys: {type: object, additionalProperties: true, description: "The value of each key of group_by, or null."}
         time: {type: string, format: date-time, nullable: true}
         count: {type: integer, format: int64}
+        statistics: {$ref: "#/components/schemas/Statistics"}
+    Statistics:
+      type: object
+      description: The finite numbers under measure. The percentiles are within 1.6%.
+      required: [count, min, max, sum, p50, p90, p95, p99]
+      properties:
+        count: {type: integer, format: int64}
+        min: {type: number}
+        max: {type: number}
+        sum: {type: number, nullable: true, description: "Null if it exceeds the range of a double."}
+        p50: {type: number}
+        p90: {type: number}
+        p95: {type: number}
+        p99: {type: number}
+    KeysResponse:
+      type: object
+      required: [attribute_keys, resource_keys, partial]
+      properties:
+        attribute_keys: {type: array, items: {type: string}}
+        resource_keys: {type: array, items: {type: string}}
+        partial: {type: boolean}
+        missing_partitions: {type: array, items: {type: integer, format: int64}}
+        missing_shards: {type: array, maxItems: 1000, items: {type: string}}
     Trace:
       type: object
       required: [resourceSpans]
       properties:
         resourceSpans: {type: array, items: {type: object, additionalProperties: true}}
+        partial: {type: boolean}
+        missing_partitions: {type: array, items: {type: integer, format: int64}}
+        missing_shards: {type: array, maxItems: 1000, items: {type: string}}
     ExportRequest:
       type: object
       required: [signal]
@@ -735,7 +776,7 @@ components:
         next_cursor: {type: string, nullable: true, description: "Null on the last page. An earlier page can be short or empty."}
     Cluster:
       type: object
-      required: [nodes, partitions, slots, erasure_sequence, completed_sequence, late_link_age_seconds, late_links_overdue, map_version, controller_leader, layout]
+      required: [health, nodes, partitions, slots, erasure_sequence, completed_sequence, late_link_age_seconds, late_links_overdue, map_version, controller_leader, layout]
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
@@ -747,6 +788,20 @@ components:
         map_version: {type: integer, format: int64}
         controller_leader: {type: string}
         layout: {$ref: "#/components/schemas/Layout"}
+        health: {$ref: "#/components/schemas/Health"}
+        ledger_missing: {type: boolean}
+    Health:
+      type: object
+      required: [data, writes]
+      properties:
+        data: {$ref: "#/components/schemas/Condition"}
+        writes: {$ref: "#/components/schemas/Condition"}
+    Condition:
+      type: object
+      required: [state, description]
+      properties:
+        state: {type: string, enum: [safe, degraded, unavailable, lost, accepted, partly_refused, refused], description: "The first four are those of data."}
+        description: {type: string}
     Layout:
       type: object
       description: The regrouped records. Sizes are those of one copy.
@@ -806,6 +861,7 @@ components:
         stored_bytes: {type: integer, format: int64}
         disk_available_bytes: {type: integer, format: int64}
         cpu_seconds: {type: number}
+        ingest_refusal: {type: string, description: "Why the partitions that the node leads refuse batches."}
         control_voter: {type: boolean}
         replaced: {type: boolean}
         quarantined: {type: boolean}

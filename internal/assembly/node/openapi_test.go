@@ -176,6 +176,9 @@ func (c *apiChecker) checkReads() (exportID, partID string) {
 	c.callOperation("POST /api/v1/query", `{"signal": "unknown"}`, 400)
 	c.callOperation("POST /api/v1/count", `{"signal": "logs"}`, 200)
 	c.callOperation("POST /api/v1/count", `{`+selection+`, "group_by": ["name", "absent"], "step": "1h", "allow_partial": true}`, 200)
+	c.callOperation("POST /api/v1/count", `{"signal": "traces", "measure": "duration_ms", "allow_partial": true, "partial_timeout": "9s"}`, 200)
+	c.callOperation("POST /api/v1/query", `{"signal": "traces", "order": "slowest"}`, 200)
+	c.callOperation("POST /api/v1/keys", `{"signal": "traces"}`, 200)
 	c.callOperation("GET /api/v1/traces/{trace_id}", "", 200, testTraceID)
 
 	c.callOperation("GET /api/v1/exports", "", 200)

@@ -20,21 +20,26 @@ const (
 	// maxPageSize is the largest limit of one query.
 	maxPageSize = 10_000
 	// maxCellLength is the number of characters after which a table cuts a text.
-	maxCellLength   = 100
-	tableTimeLayout = "2006-01-02T15:04:05.000Z"
+	maxCellLength      = 100
+	maxNamedShardCount = 8
+	tableTimeLayout    = "2006-01-02T15:04:05.000Z"
 )
 
 type queryOptions struct {
 	*clientOptions
-	selection    *selectionOptions
-	limit        int
-	all          bool
-	cursor       string
-	allowPartial bool
-	count        bool
-	groupBy      []string
-	step         time.Duration
-	traceID      string
+	selection      *selectionOptions
+	limit          int
+	all            bool
+	cursor         string
+	order          string
+	allowPartial   bool
+	partialTimeout time.Duration
+	listsKeys      bool
+	measure        string
+	count          bool
+	groupBy        []string
+	step           time.Duration
+	traceID        string
 }
 
 func newQueryCommand() *cobra.Command {
@@ -42,11 +47,15 @@ func newQueryCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "query [FILTER...]",
 		Short: "Search or count records, or show a trace",
-		Long:  "Search records, newest first; count them; or show one trace.\n\n" + filterSyntax,
+		Long:  "Search records; count or measure them by group; list their keys; or show one trace.\n\n" + filterSyntax,
 		Example: `  tombline query user.id=r-1 --since 15m
   tombline query service.name=payments status=error 'duration_ms>500'
   tombline query --signal logs 'severity>=WARN' 'body~timeout' --all --json
   tombline query --count --group-by service.name --step 5m --since 1h
+  tombline query status=error --group-by service.name --since 15m
+  tombline query --group-by service.name --measure duration_ms --since 15m
+  tombline query service.name=payments --order slowest --since 15m
+  tombline query --signal metrics name=queue.depth --measure .value --step 1m --since 1h
   tombline query --trace 4bf92f3577b34da6a3ce929d0e0e4736`,
 	}
 	options.clientOptions, options.selection = addClientFlags(command), addSelectionFlags(command)
@@ -55,13 +64,18 @@ func newQueryCommand() *cobra.Command {
 	flags.IntVarP(&options.limit, "limit", "n", 100, "number of records")
 	flags.BoolVar(&options.all, "all", false, "print every matching record; with --json, one record on each line")
 	flags.StringVar(&options.cursor, "cursor", "", "continue an earlier search")
-	flags.BoolVar(&options.allowPartial, "allow-partial", false, "answer without the partitions that cannot be read")
+	flags.BoolVar(&options.allowPartial, "allow-partial", false, "answer without the records that cannot be read")
+	flags.Var((*durationFlag)(&options.partialTimeout), "partial-timeout", "how long --allow-partial waits for storage, up to 25s (default 5s)")
+	flags.StringVar(&options.order, "order", client.OrderNewest, "newest, oldest or, for spans, slowest")
+	flags.BoolVar(&options.listsKeys, "keys", false, "list the attribute keys of the records")
+	flags.StringVar(&options.measure, "measure", "", "add the mean and the percentiles of the numbers under this key to a count")
 	flags.BoolVar(&options.count, "count", false, "count the records")
 	flags.StringSliceVar(&options.groupBy, "group-by", nil, "count by these keys")
 	flags.Var((*durationFlag)(&options.step), "step", "count by time buckets of this width")
 	flags.StringVar(&options.traceID, "trace", "", "show the trace with this ID; with --json, as OTLP JSON")
-	for _, countFlag := range []string{"count", "group-by", "step"} {
-		command.MarkFlagsMutuallyExclusive(countFlag, "trace", "all", "limit")
+	for _, countFlag := range []string{"count", "group-by", "step", "measure"} {
+		command.MarkFlagsMutuallyExclusive(countFlag, "trace", "keys", "all", "limit")
+		command.MarkFlagsMutuallyExclusive(countFlag, "trace", "keys", "order")
 	}
 	return command
 }
@@ -72,24 +86,31 @@ func (o *queryOptions) runQuery(command *cobra.Command, apiClient *client.Client
 		return err
 	}
 	request := client.QueryRequest{Selection: selection, Cursor: o.cursor, AllowPartial: o.allowPartial}
+	if o.partialTimeout != 0 {
+		request.PartialTimeout = o.partialTimeout.String()
+	}
 	switch {
 	case o.traceID != "" && len(arguments) > 0:
 		return newUsageError("--trace takes no filters: use the filter trace_id=ID instead")
 	case o.traceID != "":
-		return o.showTrace(command, apiClient)
-	case o.count || len(o.groupBy) > 0 || o.step != 0:
+		return o.showTrace(command, apiClient, request)
+	case o.listsKeys:
+		return o.showKeys(command, apiClient, request)
+	case o.count || len(o.groupBy) > 0 || o.step != 0 || o.measure != "":
 		return o.showCount(command, apiClient, request)
 	case o.limit < 1:
 		return newUsageError("--limit is %d, expected at least 1", o.limit)
 	}
+	request.Order = o.order
 	return o.showRecords(command, apiClient, request)
 }
 
 func warnIfPartial(command *cobra.Command, coverage client.Coverage) {
 	if len(coverage.MissingShards) > 0 {
-		fmt.Fprintf(command.ErrOrStderr(), "Warning: the answer lacks the shards %v, which have records of every partition.\n", coverage.MissingShards)
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: the answer lacks shards, which have records of every partition, among them %v. --json lists up to 1,000.\n",
+			coverage.MissingShards[:min(len(coverage.MissingShards), maxNamedShardCount)])
 	} else if coverage.Partial {
-		fmt.Fprintf(command.ErrOrStderr(), "Warning: the answer lacks the partitions %v.\n", coverage.MissingPartitions)
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: the answer lacks records of the partitions %v.\n", coverage.MissingPartitions)
 	}
 }
 
@@ -232,59 +253,28 @@ func printRecords(output io.Writer, signal string, encoded []json.RawMessage) er
 	return table.flush()
 }
 
-func (o *queryOptions) showCount(command *cobra.Command, apiClient *client.Client, selected client.QueryRequest) error {
-	request := client.CountRequest{QueryRequest: selected, GroupBy: o.groupBy}
-	headers := slices.Clone(o.groupBy)
-	if o.step != 0 {
-		request.Step, headers = o.step.String(), slices.Insert(headers, 0, "TIME")
+func (o *queryOptions) showTrace(command *cobra.Command, apiClient *client.Client, request client.QueryRequest) error {
+	getTrace := apiClient.GetTrace
+	if request.AllowPartial {
+		getTrace = apiClient.GetPartialTrace
 	}
-	response, err := apiClient.Count(command.Context(), request)
-	if err != nil {
-		return err
-	}
-	warnIfPartial(command, response.Coverage)
-	if o.json {
-		return printJSON(command.OutOrStdout(), response)
-	}
-	if len(headers) == 0 {
-		_, err := fmt.Fprintln(command.OutOrStdout(), response.Count)
-		return err
-	}
-	table := newTable(command.OutOrStdout(), append(headers, "COUNT")...)
-	for _, group := range response.Groups {
-		var cells []any
-		if group.Time != nil {
-			cells = append(cells, group.Time.Format(time.RFC3339Nano))
-		}
-		for _, key := range o.groupBy {
-			value, err := json.Marshal(group.Keys[key])
-			if err != nil {
-				return err
-			}
-			cells = append(cells, truncateCell(formatJSONValue(value)))
-		}
-		table.addRow(append(cells, formatCount(group.Count))...)
-	}
-	return table.flush()
-}
-
-func (o *queryOptions) showTrace(command *cobra.Command, apiClient *client.Client) error {
 	// The lookup also validates the ID and reports a missing trace.
-	trace, err := apiClient.GetTrace(command.Context(), o.traceID)
+	trace, err := getTrace(command.Context(), o.traceID)
 	if err != nil {
 		return err
 	}
 	if o.json {
 		return printJSON(command.OutOrStdout(), trace)
 	}
-	request := client.QueryRequest{Limit: maxPageSize}
-	request.Signal, request.Filters = "traces", []client.Filter{{Key: "trace_id", Op: "eq", Value: o.traceID}}
+	request.Limit, request.Cursor = maxPageSize, ""
+	request.Selection = client.Selection{Signal: "traces", Filters: []client.Filter{{Key: "trace_id", Op: "eq", Value: o.traceID}}}
 	var encoded []json.RawMessage
 	for {
 		page, err := apiClient.Query(command.Context(), request)
 		if err != nil {
 			return err
 		}
+		warnIfPartial(command, page.Coverage)
 		if encoded = append(encoded, page.Records...); page.NextCursor == nil {
 			break
 		}

@@ -1,4 +1,4 @@
-// Package queryapi serves /api/v1/query, /api/v1/count and /api/v1/traces/{id}.
+// Package queryapi serves /api/v1/query, /api/v1/count, /api/v1/keys and /api/v1/traces/{id}.
 // Each answer is registered with the reader consumer and masked by its view.
 package queryapi
 
@@ -33,6 +33,7 @@ func Register(mux *api.Mux, engine *query.Engine, readers *reader.Registry) {
 	h := &handlers{engine: engine, readers: readers}
 	mux.Handle("POST /api/v1/query", api.ScopeQuery, h.handleQuery)
 	mux.Handle("POST /api/v1/count", api.ScopeQuery, h.handleCount)
+	mux.Handle("POST /api/v1/keys", api.ScopeQuery, h.handleKeys)
 	mux.Handle("GET /api/v1/traces/{trace_id}", api.ScopeQuery, h.handleTrace)
 }
 
@@ -104,8 +105,21 @@ func decodeQuery(w http.ResponseWriter, r *http.Request, body any, request *clie
 		return query.Query{}, err
 	}
 	selected, err := ConvertSelection(request.Selection)
+	if err != nil {
+		return query.Query{}, err
+	}
 	selected.AllowPartial = request.AllowPartial
+	selected.PartialTimeout, err = parseOptionalDuration("partial_timeout", request.PartialTimeout)
 	return selected, err
+}
+
+// parseOptionalDuration returns 0 if text is empty.
+func parseOptionalDuration(parameterName, text string) (time.Duration, error) {
+	duration, err := time.ParseDuration(text)
+	if text != "" && (err != nil || duration <= 0) {
+		return 0, status.Errorf(status.InvalidArgument, "%s must be a positive duration such as 10s or 1h", parameterName)
+	}
+	return duration, nil
 }
 
 func (h *handlers) handleQuery(w http.ResponseWriter, r *http.Request) error {
@@ -115,6 +129,10 @@ func (h *handlers) handleQuery(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	request := query.SearchRequest{Query: selected, Limit: cmp.Or(body.Limit, api.DefaultLimit)}
+	request.OldestFirst, request.SlowestFirst = body.Order == client.OrderOldest, body.Order == client.OrderSlowest
+	if !request.OldestFirst && !request.SlowestFirst && cmp.Or(body.Order, client.OrderNewest) != client.OrderNewest {
+		return status.Errorf(status.InvalidArgument, "order must be newest, oldest or slowest")
+	}
 	if body.Cursor != "" {
 		if request.From, err = query.ParseCursor(body.Cursor); err != nil {
 			return err
@@ -160,10 +178,11 @@ func (h *handlers) handleCount(w http.ResponseWriter, r *http.Request) error {
 	for _, key := range body.GroupBy {
 		request.GroupBy = append(request.GroupBy, query.Key{Name: key})
 	}
-	if body.Step != "" {
-		if request.Step, err = time.ParseDuration(body.Step); err != nil || request.Step <= 0 {
-			return status.Errorf(status.InvalidArgument, "step must be a positive duration such as 30s or 1h")
-		}
+	if request.Step, err = parseOptionalDuration("step", body.Step); err != nil {
+		return err
+	}
+	if body.Measure != "" {
+		request.Measure = &query.Key{Name: body.Measure}
 	}
 	response, err := h.readers.Begin(r)
 	if err != nil {
@@ -217,6 +236,13 @@ func encodeCount(result *query.CountResult, keys []string, hasTime bool) ([]byte
 		} else {
 			output = append(output, "null"...)
 		}
+		if group.Statistics != nil {
+			encoded, err := json.Marshal(convertStatistics(group.Statistics))
+			if err != nil {
+				return nil, err
+			}
+			output = append(append(output, `,"statistics":`...), encoded...)
+		}
 		output = append(strconv.AppendUint(append(output, `,"count":`...), group.Count, 10), '}')
 	}
 	trailer, err := json.Marshal(convertCoverage(result.Coverage))
@@ -226,21 +252,67 @@ func encodeCount(result *query.CountResult, keys []string, hasTime bool) ([]byte
 	return append(append(output, "],"...), trailer[1:]...), nil
 }
 
-func (h *handlers) handleTrace(w http.ResponseWriter, r *http.Request) error {
-	traceID, ok := query.ParseTraceID(r.PathValue("trace_id"))
-	if !ok {
-		return status.Errorf(status.InvalidArgument, "trace_id must be 32 hexadecimal digits")
+func convertStatistics(s *query.Statistics) client.Statistics {
+	converted := client.Statistics{
+		Count: s.Count, Min: s.Min, Max: s.Max,
+		P50: s.EstimatePercentile(50), P90: s.EstimatePercentile(90), P95: s.EstimatePercentile(95), P99: s.EstimatePercentile(99),
+	}
+	if !math.IsInf(s.Sum, 0) && !math.IsNaN(s.Sum) {
+		converted.Sum = &s.Sum
+	}
+	return converted
+}
+
+func (h *handlers) handleKeys(w http.ResponseWriter, r *http.Request) error {
+	var body client.QueryRequest
+	selected, err := decodeQuery(w, r, &body, &body)
+	if err != nil {
+		return err
 	}
 	response, err := h.readers.Begin(r)
 	if err != nil {
 		return err
 	}
-	rows, err := h.engine.GetTraces(r.Context(), response.View(), [][16]byte{traceID})
+	result, err := h.engine.ListKeys(r.Context(), response.View(), selected)
 	if err != nil {
 		return err
 	}
-	if len(rows) == 0 {
+	return api.WriteJSON(w, http.StatusOK, client.KeysResponse{
+		AttributeKeys: append([]string{}, result.RecordKeys...), ResourceKeys: append([]string{}, result.ResourceKeys...), Coverage: convertCoverage(result.Coverage),
+	})
+}
+
+func (h *handlers) handleTrace(w http.ResponseWriter, r *http.Request) error {
+	traceID, ok := query.ParseTraceID(r.PathValue("trace_id"))
+	if !ok {
+		return status.Errorf(status.InvalidArgument, "trace_id must be 32 hexadecimal digits")
+	}
+	allowPartial, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("allow_partial"), "false"))
+	if err != nil {
+		return status.Errorf(status.InvalidArgument, "allow_partial must be true or false")
+	}
+	response, err := h.readers.Begin(r)
+	if err != nil {
+		return err
+	}
+	result, err := h.engine.SearchTraces(r.Context(), response.View(), [][16]byte{traceID}, allowPartial)
+	if err != nil {
+		return err
+	}
+	coverage := convertCoverage(result.Coverage)
+	if len(result.Rows) == 0 && !coverage.Partial {
 		return status.Errorf(status.NotFound, "no span has this trace ID")
 	}
-	return api.WriteEncodedJSON(w, http.StatusOK, otlp.AppendRequestJSON(nil, record.Traces, rows))
+	output := otlp.AppendRequestJSON(nil, record.Traces, result.Rows)
+	if len(result.Rows) == 0 {
+		output = []byte(`{"resourceSpans":[]}`)
+	}
+	if allowPartial {
+		trailer, err := json.Marshal(coverage)
+		if err != nil {
+			return err
+		}
+		output = append(append(output[:len(output)-1], ','), trailer[1:]...)
+	}
+	return api.WriteEncodedJSON(w, http.StatusOK, output)
 }

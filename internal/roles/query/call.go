@@ -40,6 +40,8 @@ type call struct {
 	memory *reservation
 	// firstFrameTimeout replaces silenceTimeout until a frame arrives, unless it is 0.
 	firstFrameTimeout time.Duration
+	// deadline, unless zero, ends the call with errPartialTimeout.
+	deadline time.Time
 	// onProgress, if not nil, is called for each frame other than frameAlive.
 	onProgress func()
 	// receiver gets the rows of operationStream. onRows, if not nil, is called before it does.
@@ -61,6 +63,12 @@ func isFatal(err error) bool {
 func (e *Engine) execute(ctx context.Context, call call) (*partialResult, error) {
 	callContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	if !call.deadline.IsZero() {
+		if !time.Now().Before(call.deadline) {
+			return nil, errPartialTimeout
+		}
+		defer time.AfterFunc(time.Until(call.deadline), func() { cancel(errPartialTimeout) }).Stop()
+	}
 	if call.receiver != nil {
 		call.receiver.beginCall()
 	}
@@ -71,7 +79,9 @@ func (e *Engine) execute(ctx context.Context, call call) (*partialResult, error)
 	if cause := context.Cause(callContext); cause != nil {
 		err = cause
 	}
-	e.suspectNode(call.node)
+	if !errors.Is(err, errPartialTimeout) {
+		e.suspectNode(call.node)
+	}
 	return nil, fmt.Errorf("node %s: %w", e.cluster.Map().GetNodeName(call.node), err)
 }
 
@@ -152,7 +162,7 @@ func (c *call) receiveRows(payload []byte, result *partialResult) error {
 	}
 	for index := range batch.Rows {
 		row := &batch.Rows[index]
-		result.top.add(topEntry{key: getSortKey(row), row: row})
+		result.top.add(topEntry{key: result.top.getKey(row), row: row})
 	}
 	return nil
 }
@@ -232,7 +242,7 @@ func (e *Engine) callSpill(ctx context.Context, call call) (*partialResult, erro
 	defer cancel()
 	timer := time.AfterFunc(sourceTimeout, cancel)
 	defer timer.Stop()
-	call.method, call.request.FromSpill = scanMethod, true
+	call.method, call.request.FromSpill, call.deadline = scanMethod, true, time.Time{}
 	call.onProgress = func() { timer.Reset(sourceTimeout) }
 	call.onRows = func() { timer.Stop() }
 	var result *partialResult

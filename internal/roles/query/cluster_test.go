@@ -45,6 +45,8 @@ type testNode struct {
 	layouts    layout.Publisher
 	shards     *shard.Host
 	isLagging  atomic.Bool
+	// isSlow makes each file read take 4 seconds.
+	isSlow atomic.Bool
 	// openCount counts the storage snapshots that the node has opened.
 	openCount atomic.Int64
 	// shardOpenCount counts the snapshots of shards.
@@ -139,7 +141,9 @@ func (c *testCluster) addNode(id cluster.NodeID, secret security.Secret, storeCo
 	n := &testNode{id: id, cluster: c, host: c.network.AddHost(getHostName(id)), storage: map[cluster.PartitionID]*store.Store{}, spills: map[cluster.PartitionID]*store.Store{}}
 	env := n.host.NewEnv(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileReadAt {
-			c.fileReadCount.Add(1)
+			if c.fileReadCount.Add(1); n.isSlow.Load() {
+				time.Sleep(4 * time.Second)
+			}
 		}
 		return nil
 	})))
@@ -159,6 +163,7 @@ func (c *testCluster) addNode(id cluster.NodeID, secret security.Secret, storeCo
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() {
 		n.host.Resume()
+		n.isSlow.Store(false)
 		require.NoError(c.t, endpoint.Close())
 		require.NoError(c.t, n.shards.Close())
 		require.NoError(c.t, n.stores.Close())

@@ -19,7 +19,7 @@ type rowCounter struct {
 
 func (s *scan) newRowCounter() *rowCounter {
 	task := s.program.task
-	return &rowCounter{evaluator: s.program.newEvaluator(), grouper: newGrouper(task), isGrouped: len(task.GroupBy) > 0 || task.Step > 0}
+	return &rowCounter{evaluator: s.program.newEvaluator(), grouper: newGrouper(task), isGrouped: len(task.GroupBy) > 0 || task.Step > 0 || task.Measure != nil}
 }
 
 func (c *rowCounter) beginPage() {

@@ -55,11 +55,13 @@ type Engine struct {
 	assignment             atomic.Pointer[shardAssignment]
 	router                 *routing.Router
 	lookupSlots, scanSlots platform.Semaphore
-	hedgeSlots             chan struct{}
-	memory                 memoryBudget
-	maxDirectFanOut        int
-	hedgeCount             prometheus.Counter
-	duration               *prometheus.HistogramVec
+	// partialSlots keeps the scans that may be partial from waiting behind those that wait for storage.
+	partialSlots    platform.Semaphore
+	hedgeSlots      chan struct{}
+	memory          memoryBudget
+	maxDirectFanOut int
+	hedgeCount      prometheus.Counter
+	duration        *prometheus.HistogramVec
 
 	mutex       sync.Mutex
 	suspectedAt map[cluster.NodeID]time.Time
@@ -91,6 +93,7 @@ func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, layo
 		router:          router,
 		lookupSlots:     platform.NewSemaphore(lookupsPerCPU * cpuCount),
 		scanSlots:       platform.NewSemaphore(scansPerCPU * cpuCount),
+		partialSlots:    platform.NewSemaphore(scansPerCPU * cpuCount),
 		hedgeSlots:      make(chan struct{}, maxHedgeCount),
 		memory:          memoryBudget{availableBytes: answerBudgetBytes},
 		maxDirectFanOut: maxDirectFanOut,
@@ -117,7 +120,7 @@ func (e *Engine) handleDelegate(ctx context.Context, _ cluster.NodeID, request *
 		writer.isAlwaysProgressing.Store(true)
 		memory := &reservation{budget: &e.memory}
 		defer memory.release()
-		read := &fanOut{engine: e, task: request.Task, memory: memory}
+		read := &fanOut{engine: e, task: request.Task, memory: memory, deadline: computeDeadline(request.PartialTimeout)}
 		if request.Task.Operation == operationStream {
 			read.receiver = &rowReceiver{visit: func(rows []record.Row, _ int) error { return writer.writeFrame(ctx, encodeRowFrame(nil, rows)) }}
 		}
@@ -129,25 +132,32 @@ func (e *Engine) handleDelegate(ctx context.Context, _ cluster.NodeID, request *
 	})
 }
 
-// Search returns one page of matching rows, newest first unless request.OldestFirst.
+// Search returns one page of matching rows, in the order of request.
 func (e *Engine) Search(ctx context.Context, view *tombstone.View, request SearchRequest) (*SearchResult, error) {
 	if request.Limit < 1 || request.Limit > MaxLimit {
 		return nil, status.Errorf(status.InvalidArgument, "limit is %d, expected 1 to %d", request.Limit, MaxLimit)
+	}
+	if request.SlowestFirst && (request.Signal != record.Traces || request.OldestFirst) {
+		return nil, status.Errorf(status.InvalidArgument, "only spans can be ordered by duration")
+	}
+	if request.From != nil && request.From.Duration > 0 && !request.SlowestFirst {
+		return nil, status.Errorf(status.InvalidArgument, "cursor belongs to a query with another order")
 	}
 	task, err := newTask(operationSearch, view, request.Query)
 	if err != nil {
 		return nil, err
 	}
-	task.Limit, task.OldestFirst, task.From = request.Limit, request.OldestFirst, request.From
+	task.Limit, task.From = request.Limit, request.From
+	task.OldestFirst, task.SlowestFirst = request.OldestFirst, request.SlowestFirst
 	task.PartitionCount = len(e.cluster.Map().Partitions)
 	ctx, cancel := context.WithTimeoutCause(ctx, Timeout, errTimeout)
 	defer cancel()
-	result, coverage, err := e.run(ctx, task, request.AllowPartial)
+	result, coverage, err := e.run(ctx, task, request.Query)
 	if err == nil && result.top.next != nil && len(result.top.entries) < task.Limit {
 		// One node has more than its share of the answer. A cancelled request can still read task.
 		unshared := *task
 		unshared.PartitionCount = 0
-		result, coverage, err = e.run(ctx, &unshared, request.AllowPartial)
+		result, coverage, err = e.run(ctx, &unshared, request.Query)
 	}
 	if err != nil {
 		return nil, err
@@ -187,19 +197,28 @@ func collectPages(request SearchRequest, search func(SearchRequest) (*SearchResu
 
 // GetTraces returns every span of the traces in traceIDs, oldest first, in one fan-out.
 func (e *Engine) GetTraces(ctx context.Context, view *tombstone.View, traceIDs [][16]byte) ([]record.Row, error) {
+	result, err := e.SearchTraces(ctx, view, traceIDs, false)
+	if err != nil {
+		return nil, err
+	}
+	return result.Rows, nil
+}
+
+// SearchTraces is GetTraces with allowPartial as Query.AllowPartial. The result has no Next.
+func (e *Engine) SearchTraces(ctx context.Context, view *tombstone.View, traceIDs [][16]byte, allowPartial bool) (*SearchResult, error) {
 	if len(traceIDs) > MaxTraceCount {
 		return nil, status.Errorf(status.InvalidArgument, "%d trace IDs were requested, expected at most %d", len(traceIDs), MaxTraceCount)
 	}
 	traceIDs = slices.DeleteFunc(slices.Clone(traceIDs), func(id [16]byte) bool { return id == [16]byte{} })
 	if len(traceIDs) == 0 {
-		return nil, nil
+		return new(SearchResult), nil
 	}
 	slices.SortFunc(traceIDs, func(first, second [16]byte) int { return bytes.Compare(first[:], second[:]) })
 	task := &task{
 		Operation: operationSearch, Sequence: view.Stamp().Sequence, Signal: record.Traces,
 		TraceIDs: slices.Compact(traceIDs), Limit: MaxTraceSpanCount, OldestFirst: true,
 	}
-	result, _, err := e.run(ctx, task, false)
+	result, coverage, err := e.run(ctx, task, Query{AllowPartial: allowPartial})
 	if err != nil {
 		return nil, err
 	}
@@ -207,7 +226,7 @@ func (e *Engine) GetTraces(ctx context.Context, view *tombstone.View, traceIDs [
 		return nil, status.Errorf(status.LimitExceeded,
 			"the result exceeds %d spans or %d bytes: page through it with a query that filters on trace_id", MaxTraceSpanCount, MaxResultBytes)
 	}
-	return result.top.takeRows(), nil
+	return &SearchResult{Coverage: coverage, Rows: result.top.takeRows()}, nil
 }
 
 // Count returns the number of matching rows, in total and by group.
@@ -219,8 +238,8 @@ func (e *Engine) Count(ctx context.Context, view *tombstone.View, request CountR
 	if err := validateGrouping(request); err != nil {
 		return nil, err
 	}
-	task.GroupBy, task.Step, task.StepOrigin = request.GroupBy, request.Step, request.StepOrigin
-	result, coverage, err := e.run(ctx, task, request.AllowPartial)
+	task.GroupBy, task.Step, task.StepOrigin, task.Measure = request.GroupBy, request.Step, request.StepOrigin, request.Measure
+	result, coverage, err := e.run(ctx, task, request.Query)
 	if err != nil {
 		return nil, err
 	}
@@ -237,7 +256,7 @@ func (e *Engine) ListKeys(ctx context.Context, view *tombstone.View, query Query
 	if err != nil {
 		return nil, err
 	}
-	result, coverage, err := e.run(ctx, task, query.AllowPartial)
+	result, coverage, err := e.run(ctx, task, query)
 	if err != nil {
 		return nil, err
 	}
@@ -254,24 +273,31 @@ func (e *Engine) ListKeys(ctx context.Context, view *tombstone.View, query Query
 	return keys, nil
 }
 
-func (e *Engine) run(ctx context.Context, task *task, allowPartial bool) (result *partialResult, coverage Coverage, err error) {
+// run executes task under the AllowPartial and PartialTimeout of query.
+func (e *Engine) run(ctx context.Context, task *task, query Query) (result *partialResult, coverage Coverage, err error) {
 	memory := &reservation{budget: &e.memory, done: ctx.Done()}
 	defer memory.releaseAfter(ctx)
-	coverage, err = e.coordinate(ctx, task, allowPartial, func(ctx context.Context, pinned *layout.Layout, partitions []target) (outcomes []outcome, err error) {
+	coverage, err = e.coordinate(ctx, task, query.AllowPartial, func(ctx context.Context, pinned *layout.Layout, partitions []target) (outcomes []outcome, err error) {
 		for index := range partitions {
 			partitions[index].After = pinned.GetFrontier(partitions[index].Partition)
 		}
 		read := &fanOut{engine: e, task: task.withLayout(pinned), memory: memory}
+		if query.AllowPartial {
+			read.deadline = computeDeadline(cmp.Or(query.PartialTimeout, DefaultPartialTimeout))
+		}
 		if until := read.probeOwnerShards(ctx, pinned); until != nil {
 			// A cancelled request can still read the task of the probe.
 			read.task = task.withLayout(pinned)
 			read.task.Until = until
 		}
-		if result, err = read.readAll(ctx, append(partitions, e.listShardTargets(pinned)...)); err != nil {
+		if result, err = read.readAll(ctx, append(partitions, e.listShardTargets(pinned)...)); err == nil && query.AllowPartial {
+			err = read.addSpill(ctx, result, partitions)
+		}
+		if err != nil {
 			memory.discardUsage()
 			return nil, err
 		}
-		return result.outcomes, memory.add((answerExpansionFactor - 1) * result.measure())
+		return result.outcomes, memory.add((answerExpansionFactor - 1) * (result.measure() - result.groups.statisticsBytes))
 	})
 	return result, coverage, err
 }
@@ -291,7 +317,7 @@ func (e *Engine) coordinate(ctx context.Context, task *task, allowPartial bool,
 	}(time.Now())
 	ctx, cancel := context.WithTimeoutCause(ctx, Timeout, errTimeout)
 	defer cancel()
-	slots, err := e.admit(ctx, task)
+	slots, err := e.admit(ctx, task, allowPartial)
 	if err != nil {
 		return Coverage{}, err
 	}
@@ -328,10 +354,12 @@ func (e *Engine) waitForNewerLayout(ctx context.Context, stale layout.Version) (
 var errNoPartitions = status.Errorf(status.Unavailable, "the cluster has no partitions yet")
 
 // admit returns the semaphore that it has acquired for task.
-func (e *Engine) admit(ctx context.Context, task *task) (platform.Semaphore, error) {
+func (e *Engine) admit(ctx context.Context, task *task, allowPartial bool) (platform.Semaphore, error) {
 	slots := e.scanSlots
 	if task.isLookup() {
 		slots = e.lookupSlots
+	} else if allowPartial {
+		slots = e.partialSlots
 	}
 	waitContext, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()

@@ -392,7 +392,7 @@ func TestLimits(t *testing.T) {
 		}
 		var groups groupCounts
 		for index := 0; index <= MaxGroupCount; index++ {
-			err = groups.add(fmt.Append(nil, index), 1)
+			err = groups.add(fmt.Append(nil, index), groupCounter{count: 1})
 		}
 		if !status.Is(err, status.LimitExceeded) {
 			t.Errorf("group beyond MaxGroupCount: %v", err)

@@ -43,13 +43,17 @@ type fanOut struct {
 	// node once the call has failed, which firstFrameTimeout, unless 0, brings about early.
 	receiver          *rowReceiver
 	firstFrameTimeout time.Duration
+	// deadline is zero unless the read may be partial. A target that is unread by then has failed.
+	deadline time.Time
 }
 
 func (f *fanOut) newCall(node cluster.NodeID, targets []target) call {
-	return call{
+	c := call{
 		node: node, method: scanMethod, request: scanRequest{Task: f.task, Targets: targets},
 		memory: f.memory, receiver: f.receiver, firstFrameTimeout: f.firstFrameTimeout,
 	}
+	f.applyDeadline(&c)
+	return c
 }
 
 // exclusion lists the nodes that were already asked, and why they did not do.
@@ -137,6 +141,9 @@ func (f *fanOut) retryTarget(ctx context.Context, failed target, cause error) (*
 	// A list of shards can succeed in parts, which completed collects.
 	completed, remaining := newPartialResult(f.task), []target{failed}
 	for started := time.Now(); ; {
+		if f.skipsRetry(failed) {
+			return completed, f.merge(completed, newFailedResult(f.task, remaining, cause))
+		}
 		if failed.isPartition() {
 			result, err := f.readSpillAndStorage(ctx, failed, cause)
 			if err != nil || result.findFailure() == nil || time.Since(started) > sourceTimeout {

@@ -31,6 +31,9 @@ func newTask(operation operation, view *tombstone.View, query Query) (*task, err
 	if len(query.Filters) > MaxFilterCount {
 		return nil, status.Errorf(status.InvalidArgument, "the query has %d filters, expected at most %d", len(query.Filters), MaxFilterCount)
 	}
+	if query.PartialTimeout < 0 || query.PartialTimeout > MaxPartialTimeout {
+		return nil, status.Errorf(status.InvalidArgument, "partial_timeout is %s, expected at most %s", query.PartialTimeout, MaxPartialTimeout)
+	}
 	task := &task{Operation: operation, Sequence: view.Stamp().Sequence, Signal: query.Signal, StartTime: query.StartTime, EndTime: query.EndTime}
 	for index, filter := range query.Filters {
 		condition, err := compileFilter(query.Signal, filter)

@@ -84,7 +84,7 @@ func TestFilterSemantics(t *testing.T) {
 }
 
 func FuzzDecodeResponse(f *testing.F) {
-	f.Add(appendGroup(nil, "12345678\x01\x01\x00\x00\x00a", 3))
+	f.Add(appendGroup(nil, "12345678\x01\x01\x00\x00\x00a", groupCounter{3, &Statistics{Count: 1, buckets: []uint64{1}}}))
 	f.Add([]byte(Cursor{Time: 1}.String()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var groups groupCounts

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 
@@ -34,15 +35,25 @@ func validateGrouping(request CountRequest) error {
 		return status.Errorf(status.InvalidArgument, "group_by has %d keys, expected at most %d", len(request.GroupBy), MaxGroupKeyCount)
 	}
 	for index, key := range request.GroupBy {
-		if key.Name == "" || len(key.Name) > MaxValueBytes {
-			return status.Errorf(status.InvalidArgument, "group_by[%d] has %d bytes, expected 1 to %d", index, len(key.Name), MaxValueBytes)
-		}
-		if accessor := newAccessor(request.Signal, key); accessor.isPathOnly && accessor.path == nil {
-			return status.Errorf(status.InvalidArgument, "group_by[%d]: %v", index, errUnknownMember)
+		if err := validateKey(request.Signal, key, fmt.Sprintf("group_by[%d]", index)); err != nil {
+			return err
 		}
 	}
 	if request.Step < 0 {
 		return status.Errorf(status.InvalidArgument, "step is %s, expected a positive duration", request.Step)
+	}
+	if request.Measure != nil {
+		return validateKey(request.Signal, *request.Measure, "measure")
+	}
+	return nil
+}
+
+func validateKey(signal record.Signal, key Key, parameterName string) error {
+	if key.Name == "" || len(key.Name) > MaxValueBytes {
+		return status.Errorf(status.InvalidArgument, "%s has %d bytes, expected 1 to %d", parameterName, len(key.Name), MaxValueBytes)
+	}
+	if accessor := newAccessor(signal, key); accessor.isPathOnly && accessor.path == nil {
+		return status.Errorf(status.InvalidArgument, "%s: %v", parameterName, errUnknownMember)
 	}
 	return nil
 }
@@ -57,7 +68,9 @@ const (
 // grouper counts rows by group. One goroutine uses it.
 type grouper struct {
 	accessors []accessor
-	memos     []resourceMemo[resourceValue]
+	// measure is nil without task.Measure.
+	measure *accessor
+	memos   []resourceMemo[resourceValue]
 	// counters serves rows whose group depends only on their resource and bucket.
 	counters    resourceMemo[bucketCounter]
 	hasNoField  bool
@@ -75,7 +88,7 @@ type resourceValue struct {
 
 type bucketCounter struct {
 	bucket  uint64
-	counter *uint64
+	counter *groupCounter
 }
 
 func newGrouper(task *task) *grouper {
@@ -87,6 +100,9 @@ func newGrouper(task *task) *grouper {
 		accessor := newAccessor(task.Signal, key)
 		g.accessors = append(g.accessors, accessor)
 		g.hasNoField = g.hasNoField && accessor.field == nil
+	}
+	if task.Measure != nil {
+		g.measure = new(newAccessor(task.Signal, *task.Measure))
 	}
 	return g
 }
@@ -100,6 +116,19 @@ func (g *grouper) beginPage() {
 
 // addRows adds count rows that equal row.
 func (g *grouper) addRows(row *record.Row, count uint64) error {
+	counter, err := g.findCounter(row)
+	if err != nil {
+		return err
+	}
+	if counter.count += count; g.measure != nil {
+		if value, isNumber := g.measure.findNumber(row, &g.scratch); isNumber {
+			return g.groups.addNumber(counter, value, count)
+		}
+	}
+	return nil
+}
+
+func (g *grouper) findCounter(row *record.Row) (*groupCounter, error) {
 	var bucket uint64
 	if g.step > 0 && row.Time >= g.phase {
 		bucket = row.Time - (row.Time-g.phase)%g.step
@@ -108,8 +137,7 @@ func (g *grouper) addRows(row *record.Row, count uint64) error {
 	if g.hasNoField && (len(g.accessors) == 0 || len(row.Attributes) == 0) {
 		var isKnown bool
 		if memo, isKnown = g.counters.find(row.Resource); isKnown && memo.counter != nil && memo.bucket == bucket {
-			*memo.counter += count
-			return nil
+			return memo.counter, nil
 		}
 	}
 	g.key, g.hasUsedFallback = binary.LittleEndian.AppendUint64(g.key[:0], bucket), false
@@ -121,16 +149,12 @@ func (g *grouper) addRows(row *record.Row, count uint64) error {
 		binary.LittleEndian.PutUint32(g.key[header+1:], uint32(len(g.key)-header-valueHeaderBytes))
 	}
 	counter, err := g.groups.findCounter(g.key)
-	if err != nil {
-		return err
-	}
-	*counter += count
 	if memo != nil && g.hasUsedFallback {
 		*memo = bucketCounter{}
 	} else if memo != nil {
 		*memo = bucketCounter{bucket, counter}
 	}
-	return nil
+	return counter, err
 }
 
 // appendValue appends to g.key the text of the value of accessor index.
@@ -187,7 +211,7 @@ func decodeGroups(counts *groupCounts, valueCount int) ([]Group, error) {
 		if len(key) < bucketBytes {
 			return nil, errMalformedResponse
 		}
-		group := Group{Time: binary.LittleEndian.Uint64([]byte(key[:bucketBytes])), Count: *counter, Values: make([]Value, valueCount)}
+		group := Group{Time: binary.LittleEndian.Uint64([]byte(key[:bucketBytes])), Count: counter.count, Statistics: counter.statistics, Values: make([]Value, valueCount)}
 		rest := key[bucketBytes:]
 		for index := range group.Values {
 			if len(rest) < valueHeaderBytes {

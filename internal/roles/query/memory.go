@@ -99,7 +99,9 @@ func (r *reservation) releaseAfter(ctx context.Context) {
 }
 
 // measure approximates the memory of g and of its frame, in bytes.
-func (g *groupCounts) measure() int { return 2*g.keyBytes + entryOverheadBytes*len(g.counts) }
+func (g *groupCounts) measure() int {
+	return 2*g.keyBytes + g.statisticsBytes + entryOverheadBytes*len(g.counts)
+}
 
 // measure approximates the memory of r, in bytes.
 func (r *partialResult) measure() int {

@@ -41,7 +41,9 @@ func (f *fanOut) probeOwnerShards(ctx context.Context, pinned *layout.Layout) *C
 		if err != nil || f.merge(probed, result) != nil {
 			return nil
 		}
-		windows = windows[count:]
+		if windows = windows[count:]; result.findFailure() != nil {
+			break // Each further step would wait for the same nodes.
+		}
 	}
 	return probed.top.next
 }

@@ -72,7 +72,7 @@ func (q *partQueue) takeBatch(maxCount int, maxRank uint64) (batch []sourcePart)
 		}
 		batch = append(batch, heap.Pop(q).(sourcePart))
 	}
-	for index := range batch {
+	for index := 0; index < len(batch) && !q.order.ignoresTime; index++ {
 		part := &batch[index]
 		times := part.CutSlice(minSliceRowCount, q.order.oldestFirst)
 		if !part.IsEmpty() {

@@ -57,6 +57,12 @@ func compileTask(task *task, view *tombstone.View) (*program, error) {
 		accessor := newAccessor(task.Signal, key)
 		p.requireKey(&accessor)
 	}
+	if task.Measure != nil {
+		p.requireKey(new(newAccessor(task.Signal, *task.Measure)))
+	}
+	if task.SlowestFirst {
+		p.requireColumns(segment.ColumnDuration)
+	}
 	switch {
 	case len(p.subjects) > 0, task.Operation == operationSearch && p.isLookup(), task.Operation == operationStream && task.Columns == 0:
 		p.requireColumns(segment.AllColumns | segment.ColumnOwners)
@@ -81,6 +87,9 @@ func compileTask(task *task, view *tombstone.View) (*program, error) {
 
 // narrowTimeRange limits the selection to the times from task.From through task.Until.
 func (p *program) narrowTimeRange() {
+	if p.task.SlowestFirst {
+		return
+	}
 	oldest, newest := p.task.Until, p.task.From
 	if p.task.OldestFirst {
 		oldest, newest = newest, oldest

@@ -59,9 +59,10 @@ type task struct {
 	// PartitionOffsets, unless nil, restricts the rows of shards to a range for each partition.
 	PartitionOffsets []store.Range `json:"partition_offsets,omitempty"`
 
-	Limit       int     `json:"limit,omitempty"`
-	OldestFirst bool    `json:"oldest_first,omitempty"`
-	From        *Cursor `json:"from,omitempty"`
+	Limit        int     `json:"limit,omitempty"`
+	OldestFirst  bool    `json:"oldest_first,omitempty"`
+	SlowestFirst bool    `json:"slowest_first,omitempty"`
+	From         *Cursor `json:"from,omitempty"`
 	// Until, unless nil, is the first key to leave out.
 	Until *Cursor `json:"until,omitempty"`
 	// PartitionCount, unless 0, lets a node return only a little more than the share
@@ -71,6 +72,7 @@ type task struct {
 	GroupBy    []Key         `json:"group_by,omitempty"`
 	Step       time.Duration `json:"step,omitempty"`
 	StepOrigin uint64        `json:"step_origin,omitempty"`
+	Measure    *Key          `json:"measure,omitempty"`
 
 	// Columns is what operationStream returns.
 	Columns  segment.Columns `json:"columns,omitempty"`
@@ -129,6 +131,8 @@ type scanRequest struct {
 	Targets []target `json:"targets"`
 	// FromSpill selects the spill of a partition leader, not a storage replica.
 	FromSpill bool `json:"from_spill,omitempty"`
+	// PartialTimeout, unless 0, is the time after which a delegate reports the unread targets as failed.
+	PartialTimeout time.Duration `json:"partial_timeout,omitempty"`
 }
 
 // outcome states that the offsets (Start, Through] of Partition were read, or
@@ -159,7 +163,7 @@ const (
 	frameProgress
 	// frameRows holds a positioned batch.
 	frameRows
-	// frameGroups holds groups: key size (uvarint), key, count (uvarint).
+	// frameGroups holds groups: key size (uvarint), key, statistics size (uvarint), statistics, count (uvarint).
 	frameGroups
 	// frameSummary holds a summary in JSON.
 	frameSummary

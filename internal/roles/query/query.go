@@ -115,15 +115,21 @@ type Query struct {
 	// Filters are ANDed.
 	Filters []Filter
 	// AllowPartial reports unreadable partitions in the result, not as an error.
+	// Search and Count then include the rows that the spill has of them.
 	AllowPartial bool
+	// PartialTimeout is how long Search and Count wait for storage if AllowPartial is set.
+	// It is at most MaxPartialTimeout, and 0 means DefaultPartialTimeout.
+	PartialTimeout time.Duration
 }
 
-// SearchRequest asks for the first Limit rows of Query in time order.
+// SearchRequest asks for the first Limit rows of Query, by default the newest.
 type SearchRequest struct {
 	Query
 	// Limit is from 1 to MaxLimit.
 	Limit       int
 	OldestFirst bool
+	// SlowestFirst orders spans by descending duration, and then newest first. It excludes OldestFirst.
+	SlowestFirst bool
 	// From is the SearchResult.Next of the previous page, or nil. It is inclusive.
 	From *Cursor
 }
@@ -144,6 +150,8 @@ type CountRequest struct {
 	// Unix nanoseconds, plus any whole multiple of Step, negative ones included.
 	Step       time.Duration
 	StepOrigin uint64
+	// Measure, unless nil, is the key whose numbers each Group describes.
+	Measure *Key
 }
 
 // Group is the count of one combination of values and one time bucket.
@@ -153,6 +161,8 @@ type Group struct {
 	// Time is the start of the bucket in Unix nanoseconds, at least 0.
 	Time  uint64
 	Count uint64
+	// Statistics is nil if no row has a finite number under CountRequest.Measure.
+	Statistics *Statistics
 }
 
 // CountResult is the answer to a CountRequest.
@@ -160,7 +170,7 @@ type CountResult struct {
 	Coverage
 	Count uint64
 	// Groups is sorted by Time, then by descending Count. It is empty without
-	// GroupBy and Step.
+	// GroupBy, Step and Measure.
 	Groups []Group
 }
 
@@ -173,22 +183,29 @@ type KeysResult struct {
 
 // Cursor is the sort key of a row. It orders all rows of a cluster totally.
 type Cursor struct {
+	// Duration is 0 unless the order is SearchRequest.SlowestFirst.
+	Duration  uint64 `json:",omitempty"`
 	Time      uint64
 	Partition cluster.PartitionID
 	Position  record.Position
 }
 
+// A cursor of durationCursorVersion is one of cursorVersion and 8 bytes of Duration.
 const (
-	cursorVersion = 1
-	cursorBytes   = 1 + 8 + 4 + 8 + 4
+	cursorVersion         = 1
+	durationCursorVersion = 2
+	cursorBytes           = 1 + 8 + 4 + 8 + 4
 )
 
 func getSortKey(row *record.Row) Cursor {
 	position := row.Position
-	return Cursor{row.Time, cluster.PartitionID(position.Partition), record.Position{Offset: position.Offset, Ordinal: position.Ordinal}}
+	return Cursor{Time: row.Time, Partition: cluster.PartitionID(position.Partition), Position: record.Position{Offset: position.Offset, Ordinal: position.Ordinal}}
 }
 
 func (c Cursor) isLess(other Cursor) bool {
+	if c.Duration != other.Duration {
+		return c.Duration < other.Duration
+	}
 	if c.Time != other.Time {
 		return c.Time < other.Time
 	}
@@ -204,16 +221,25 @@ func (c Cursor) String() string {
 	data = binary.BigEndian.AppendUint32(data, uint32(c.Partition))
 	data = binary.BigEndian.AppendUint64(data, c.Position.Offset)
 	data = binary.BigEndian.AppendUint32(data, c.Position.Ordinal)
+	if c.Duration > 0 {
+		data[0] = durationCursorVersion
+		data = binary.BigEndian.AppendUint64(data, c.Duration)
+	}
 	return base64.RawURLEncoding.EncodeToString(data)
 }
 
 // ParseCursor is the inverse of Cursor.String.
 func ParseCursor(text string) (*Cursor, error) {
 	data, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(data) != cursorBytes || data[0] != cursorVersion {
+	var duration uint64
+	if len(data) == cursorBytes+8 && data[0] == durationCursorVersion {
+		duration = binary.BigEndian.Uint64(data[cursorBytes:])
+	}
+	if err != nil || duration == 0 && (len(data) != cursorBytes || data[0] != cursorVersion) {
 		return nil, status.Errorf(status.InvalidArgument, "cursor is not the next_cursor of a query")
 	}
 	return &Cursor{
+		Duration:  duration,
 		Time:      binary.BigEndian.Uint64(data[1:]),
 		Partition: cluster.PartitionID(binary.BigEndian.Uint32(data[9:])),
 		Position:  record.Position{Offset: binary.BigEndian.Uint64(data[13:]), Ordinal: binary.BigEndian.Uint32(data[21:])},

@@ -2,7 +2,6 @@ package query
 
 import (
 	"container/heap"
-	"encoding/binary"
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/status"
@@ -18,7 +17,7 @@ type partialResult struct {
 }
 
 func newPartialResult(task *task) *partialResult {
-	return &partialResult{top: topRows{limit: task.Limit, oldestFirst: task.OldestFirst}}
+	return &partialResult{top: topRows{limit: task.Limit, oldestFirst: task.OldestFirst, slowestFirst: task.SlowestFirst}}
 }
 
 // newFailedResult returns a result in which every target has failed with err.
@@ -101,13 +100,21 @@ type topEntry struct {
 // topRows keeps the first limit entries in result order, within MaxResultBytes.
 // It holds every added entry that precedes next, and no other.
 type topRows struct {
-	limit       int
-	oldestFirst bool
+	limit                     int
+	oldestFirst, slowestFirst bool
 	// entries is a heap whose root is the last entry in result order.
 	entries   []topEntry
 	sizeBytes int
 	// next is the first key that was left out, or nil.
 	next *Cursor
+}
+
+func (t *topRows) getKey(row *record.Row) Cursor {
+	key := getSortKey(row)
+	if t.slowestFirst {
+		key.Duration = row.SpanDuration()
+	}
+	return key
 }
 
 func (t *topRows) precedes(first, second Cursor) bool {
@@ -167,76 +174,5 @@ func (t *topRows) Pop() any {
 	}
 	*last = topEntry{}
 	t.entries = t.entries[:len(t.entries)-1]
-	return nil
-}
-
-// groupCounts counts rows by an encoded key, within MaxGroupCount and MaxResultBytes.
-type groupCounts struct {
-	counts   map[string]*uint64
-	keyBytes int
-}
-
-// findCounter returns the counter of key, which it creates if necessary.
-func (g *groupCounts) findCounter(key []byte) (*uint64, error) {
-	if counter := g.counts[string(key)]; counter != nil {
-		return counter, nil
-	}
-	if g.keyBytes += len(key); len(g.counts) >= MaxGroupCount || g.keyBytes > MaxResultBytes {
-		return nil, status.Errorf(status.LimitExceeded,
-			"the result has more than %d groups or %d bytes of group keys: add filters, group by fewer keys or raise step", MaxGroupCount, MaxResultBytes)
-	}
-	if g.counts == nil {
-		g.counts = map[string]*uint64{}
-	}
-	counter := new(uint64)
-	g.counts[string(key)] = counter
-	return counter, nil
-}
-
-func (g *groupCounts) add(key []byte, count uint64) error {
-	counter, err := g.findCounter(key)
-	if err == nil {
-		*counter += count
-	}
-	return err
-}
-
-// merge adds the counts of other, which must not be used afterwards.
-func (g *groupCounts) merge(other *groupCounts) error {
-	if len(g.counts) == 0 {
-		*g = *other
-		return nil
-	}
-	for key, counter := range other.counts {
-		if existing := g.counts[key]; existing != nil {
-			*existing += *counter
-		} else if err := g.add([]byte(key), *counter); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func appendGroup(buffer []byte, key string, count uint64) []byte {
-	return binary.AppendUvarint(append(binary.AppendUvarint(buffer, uint64(len(key))), key...), count)
-}
-
-// addBinary adds the outputs of appendGroup.
-func (g *groupCounts) addBinary(data []byte) error {
-	for len(data) > 0 {
-		keySize, keyStart := binary.Uvarint(data)
-		if keyStart <= 0 || keySize > uint64(len(data)-keyStart) {
-			return errMalformedResponse
-		}
-		keyEnd := keyStart + int(keySize)
-		count, countSize := binary.Uvarint(data[keyEnd:])
-		if countSize <= 0 {
-			return errMalformedResponse
-		}
-		if err := g.add(data[keyStart:keyEnd], count); err != nil {
-			return err
-		}
-		data = data[keyEnd+countSize:]
-	}
 	return nil
 }

@@ -41,6 +41,8 @@ type scan struct {
 	resultBytes int
 	// services holds what the count indexes have added to a count, until countServices.
 	services store.Tally
+	// minDuration is the least duration that can still reach the result of task.SlowestFirst.
+	minDuration uint64
 	// sent serves task.Distinct.
 	sent rowSet
 }
@@ -104,7 +106,7 @@ func (s *scan) run(ctx context.Context) error {
 
 func (s *scan) listWindows() error {
 	for _, source := range s.sources {
-		if err := s.result.groups.add(encodeWindowKey(source.shard.Window), 1); err != nil {
+		if err := s.result.groups.add(encodeWindowKey(source.shard.Window), groupCounter{count: 1}); err != nil {
 			return err
 		}
 	}
@@ -178,6 +180,7 @@ func (s *scan) planParts(ctx context.Context, parts []sourcePart) ([]plannedPart
 		return worker{process: func(index int, _ *store.PageBuffer) error {
 			part, selection := &parts[index], s.program.selection
 			selection.Offsets, selection.TraceID = part.Offsets, part.traceID
+			selection.MinDuration = max(selection.MinDuration, s.minDuration)
 			if !part.source.isPartition() {
 				selection.PartitionOffsets = s.program.task.PartitionOffsets
 			}

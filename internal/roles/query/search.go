@@ -12,11 +12,15 @@ import (
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
-// ranking maps a time to a rank, which ascends in result order.
-type ranking struct{ oldestFirst bool }
+// ranking maps a time to a rank, which ascends in result order. With ignoresTime all ranks are equal.
+type ranking struct{ oldestFirst, ignoresTime bool }
+
+func (t *task) getRanking() ranking { return ranking{t.OldestFirst, t.SlowestFirst} }
 
 func (r ranking) getRank(time uint64) uint64 {
-	if r.oldestFirst {
+	if r.ignoresTime {
+		return 0
+	} else if r.oldestFirst {
 		return time
 	}
 	return ^time
@@ -73,7 +77,7 @@ func (s *scan) search(ctx context.Context) error {
 	if task.Until != nil {
 		top.exclude(*task.Until)
 	}
-	order := ranking{task.OldestFirst}
+	order := task.getRanking()
 	parts, err := s.splitSources()
 	if err != nil {
 		return err
@@ -90,7 +94,7 @@ func (s *scan) search(ctx context.Context) error {
 	for ; ; batchSize = 2 * len(parts) {
 		maxRank := uint64(math.MaxUint64)
 		if top.next != nil {
-			maxRank = order.getRank(top.next.Time)
+			maxRank, s.minDuration = order.getRank(top.next.Time), top.next.Duration
 		}
 		if parts = queue.takeBatch(min(batchSize, maxPartsPerPlan), maxRank); len(parts) == 0 {
 			break
@@ -135,9 +139,9 @@ func sortPages(pages []page, getRank func(page) uint64, maxRank uint64) []page {
 // findTopKeys adds the matches in pages to the result. It stops at the first
 // page whose rows all come after those that the result holds.
 func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
-	task, top, order := s.program.task, &s.result.top, ranking{s.program.task.OldestFirst}
+	task, top, order := s.program.task, &s.result.top, s.program.task.getRanking()
 	getFirstRank := func(page page) uint64 { return order.getFirstRank(page.ref.MinTime, page.ref.MaxTime) }
-	var maxRank atomic.Uint64
+	var maxRank, minDuration atomic.Uint64
 	maxRank.Store(math.MaxUint64)
 	if top.next != nil {
 		maxRank.Store(order.getRank(top.next.Time))
@@ -157,13 +161,13 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 				}
 				evaluator.beginPage()
 				candidates = candidates[:0]
-				rankLimit := maxRank.Load()
+				rankLimit, durationLimit := maxRank.Load(), minDuration.Load()
 				for rowIndex := range rows {
 					row := &rows[rowIndex]
-					if order.getRank(row.Time) > rankLimit || !evaluator.matchRow(row) {
+					if order.getRank(row.Time) > rankLimit || row.Duration < durationLimit || !evaluator.matchRow(row) {
 						continue
 					}
-					entry := topEntry{key: getSortKey(row), page: page}
+					entry := topEntry{key: top.getKey(row), page: page}
 					if task.From != nil && top.precedes(entry.key, *task.From) {
 						continue
 					}
@@ -180,6 +184,7 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 					}
 					if top.next != nil {
 						maxRank.Store(order.getRank(top.next.Time))
+						minDuration.Store(top.next.Duration)
 					}
 					return s.chargeResult()
 				}
@@ -208,7 +213,7 @@ func (s *scan) fetchTopRows(ctx context.Context) error {
 			page, keys := pages[index], keysByPage[pages[index]]
 			rows, err := s.readPage(pages, index, buffer, page.plan.ReadFullPage)
 			for rowIndex := range rows {
-				if key := getSortKey(&rows[rowIndex]); keys[key] {
+				if key := top.getKey(&rows[rowIndex]); keys[key] {
 					entry := topEntry{key: key, row: new(rows[rowIndex].Clone())}
 					s.mutex.Lock()
 					top.add(entry)

@@ -232,6 +232,33 @@ func (a *accessor) findResourceAttribute(resource []byte) (record.Value, bool) {
 	return a.findInList(record.ResourceAttributes(resource))
 }
 
+// appendText appends the text of the value of the key in row, or nothing if that is absent.
+// scratch is a reusable buffer.
+func (a *accessor) appendText(dst []byte, row *record.Row, scratch *[]byte) []byte {
+	if a.field != nil {
+		if text := a.field.appendText(dst, row); len(text) > len(dst) || !a.field.yieldsIfAbsent {
+			return text
+		}
+	}
+	value, found := a.findAttribute(row)
+	if !found {
+		value, found = a.findResourceAttribute(row.Resource)
+	}
+	if !found && a.hasFallback() {
+		value, _ = a.findFallback(row, row.Resource, scratch)
+	}
+	return AppendText(dst, value)
+}
+
+// findNumber returns the value of the key in row if it is a finite number or a string that spells one.
+func (a *accessor) findNumber(row *record.Row, scratch *[]byte) (float64, bool) {
+	if a.field != nil && a.key.Name == fieldDuration {
+		return getDurationMilliseconds(row), true
+	}
+	value, isNumber := parseNumber(a.appendText(make([]byte, 0, 32), row, scratch))
+	return value.double + float64(value.integer), isNumber
+}
+
 // resourceMemo remembers what was computed from the resources of one page, by
 // the address of their bytes. The next page may reuse those addresses.
 type resourceMemo[Result any] struct {
