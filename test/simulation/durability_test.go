@@ -2,8 +2,10 @@ package simulation
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
+	"math/bits"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -82,23 +84,73 @@ func (s *simulation) checkTwoCopies(isLost func(position string) bool) {
 }
 
 func (s *simulation) checkTwoCopiesLocked(isLost func(position string) bool) {
-	var names []string
+	holders, names := s.findHoldersLocked(isLost == nil, isRecordPath)
+	for id, position := range s.acknowledged {
+		if isLost == nil || !isLost(position) {
+			s.noteHoldersLocked(id, holders[id], names, time.Now(), "durable")
+		}
+	}
+	s.addToTotal("checks for two durable copies", 1)
+}
+
+func (s *simulation) noteHoldersLocked(id int64, mask uint64, names []string, noticedAt time.Time, state string) {
+	if mask&(mask-1) != 0 {
+		return
+	}
+	if known, found := s.missingCopies[id]; !found || noticedAt.Before(known.noticedAt) {
+		s.missingCopies[id] = missingCopy{noticedAt, fmt.Sprintf("%s only on the disks %b, counted from the right, of %q", state, mask, names)}
+	}
+}
+
+// checkCommittedRound is called at the end of a commit on driver. Each regrouped record must
+// then be in the shards of two disks, although its source still counts for I4 (I12).
+func (s *simulation) checkCommittedRound(driver *machine) {
+	s.auditMutex.Lock()
+	holders, names := s.findHoldersLocked(true, isShardPath)
+	s.auditMutex.Unlock()
+	committedAt, commitCount := time.Now(), s.countSteps(commitStep)
+	s.processes.Go(func() {
+		ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+		defer cancel()
+		description, err := driver.newClient().GetCluster(ctx)
+		if err != nil || s.countSteps(commitStep) != commitCount {
+			return
+		}
+		s.auditMutex.Lock()
+		defer s.auditMutex.Unlock()
+		for id, mask := range holders {
+			if bits.OnesCount64(mask) != 1 {
+				continue
+			}
+			var partitionID int
+			var offset uint64
+			if _, err := fmt.Sscanf(s.acknowledged[int64(id)], "%d:%d", &partitionID, &offset); err == nil &&
+				partitionID < len(description.Partitions) && offset <= description.Partitions[partitionID].RegroupedThrough {
+				s.noteHoldersLocked(int64(id), mask, names, committedAt, "committed in shards")
+			}
+		}
+		s.addToTotal("checks of committed rounds", 1)
+	})
+}
+
+// findHoldersLocked returns, at each record ID, one bit for each of the disks with names on
+// which that record is durable in a path that isCounted accepts.
+func (s *simulation) findHoldersLocked(withDestroyed bool, isCounted func(path string) bool) (holders []uint64, names []string) {
 	var files [][]simdisk.DurableFile
 	s.withDisks(func(disks []auditedDisk) {
 		var counted []*simdisk.Disk
 		for _, audited := range disks {
-			if isLost == nil || !audited.isDestroyed {
+			if withDestroyed || !audited.isDestroyed {
 				names, counted = append(names, audited.name), append(counted, audited.disk)
 			}
 		}
 		files = s.disks.ListDurableFiles(counted...)
 	})
 
-	// holders has one bit for each disk that holds the record with that ID.
-	holders := make([]uint64, slices.Max(append(slices.Collect(maps.Keys(s.acknowledged)), 0))+1)
+	holders = make([]uint64, slices.Max(append(slices.Collect(maps.Keys(s.acknowledged)), 0))+1)
 	for diskIndex := range files {
 		for _, file := range files[diskIndex] {
-			if !isRecordPath(file.Path) || strings.HasSuffix(file.Path, platform.TemporarySuffix) {
+			if !isCounted(file.Path) || strings.HasSuffix(file.Path, platform.TemporarySuffix) {
 				continue
 			}
 			for _, id := range s.listRecordIDs(file) {
@@ -108,13 +160,7 @@ func (s *simulation) checkTwoCopiesLocked(isLost func(position string) bool) {
 			}
 		}
 	}
-
-	for id, position := range s.acknowledged {
-		if mask := holders[id]; mask&(mask-1) == 0 && s.missingCopies[id].noticedAt.IsZero() && (isLost == nil || !isLost(position)) {
-			s.missingCopies[id] = missingCopy{time.Now(), fmt.Sprintf("durable only on the disks %b, counted from the right, of %q", mask, names)}
-		}
-	}
-	s.addToTotal("checks for two durable copies", 1)
+	return holders, names
 }
 
 // listRecordIDs returns the IDs of the records in a log file, a segment file or a file of an export.

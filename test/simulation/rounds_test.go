@@ -11,7 +11,9 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/records/record"
 )
 
 // drawRoundConfig gives seven of eight seeds several rounds and windows.
@@ -61,9 +63,7 @@ func (i injector) expireLinksAmongFaults() {
 	i.injectTransientFaults(ctx, transientFaults)
 	i.waitForCluster("the expiry of links", func(description *client.Cluster) bool {
 		i.deleteExports(i.listMachines()[0].newClient())
-		i.stepMutex.Lock()
-		defer i.stepMutex.Unlock()
-		return i.stepCounts[linkExpiryStep] > 0 && slices.ContainsFunc(description.Layout.Windows, func(w client.Window) bool { return w.LinksExpired })
+		return i.countSteps(linkExpiryStep) > 0 && slices.ContainsFunc(description.Layout.Windows, func(w client.Window) bool { return w.LinksExpired })
 	})
 	i.sleep(10 * time.Second)
 }
@@ -123,6 +123,18 @@ func (i injector) loseBothShardCopies() {
 	i.sleep(15 * time.Second)
 }
 
+// ingestWhileRoundsFail requires the spill to drain while no attempt can write a run.
+func (i injector) ingestWhileRoundsFail() {
+	i.waitForWindows(1)
+	defer i.stallEverywhere(datadir.Shards)()
+	for index := range 15 {
+		i.sleep(time.Second)
+		timeout := time.AfterFunc(10*time.Second, func() { i.failf("liveness: batch %d is refused while rounds fail", index) })
+		i.deliverLogs([]record.Row{{Signal: record.Logs, Time: uint64(1 + index)}})
+		timeout.Stop()
+	}
+}
+
 func init() {
 	maps.Copy(scenarios, map[string]scenario{
 		"expiring-links-and-records": {
@@ -131,6 +143,13 @@ func init() {
 				c.Retention = 4 * time.Minute
 			},
 			run: injector.expireLinksAmongFaults, finish: injector.waitForRetention,
+		},
+		"failing-rounds": {
+			configure: func(c *config.Config) {
+				configureShortWindows(c)
+				c.SpillQuota = 16 << 10
+			},
+			run: injector.ingestWhileRoundsFail,
 		},
 		"lost-shards": {configure: configureShortWindows, hasTwoStorageNodes: true, run: injector.loseBothShardCopies},
 	})

@@ -16,12 +16,12 @@ import (
 // protocolSteps lists the peer methods and the control commands of regrouping and discovery.
 var protocolSteps = []string{
 	"regroup.describe", "partition.flush", "regroup.lookahead", "layout.register_round", "regroup.prepare", "regroup.execute",
-	"regroup.traces", "regroup.history", "regroup.owners", "regroup.slices", "regroup.copy", "shard.fetch", "layout.commit_round",
+	"regroup.traces", "regroup.history", "regroup.owners", "regroup.slices", "regroup.copy", "shard.fetch", commitStep,
 	"catalog.read_delta", "shard.describe",
 	"partition.wait_for_erasure", "discovery.read_links", "erasure.append_links", "erasure.advance_discovered", "erasure.complete",
 }
 
-const linkExpiryStep = "erasure.expire_links"
+const commitStep, linkExpiryStep = "layout.commit_round", "erasure.expire_links"
 
 // stepTrigger calls fire once, within the next start or end of a step on one of machines.
 type stepTrigger struct {
@@ -52,6 +52,9 @@ func (p *process) observeStep(step string, isFinished bool) {
 		m.driver = m
 	}
 	m.stepMutex.Unlock()
+	if step == commitStep && isFinished {
+		m.checkCommittedRound(m)
+	}
 	trigger := m.removeTrigger(func(t *stepTrigger) bool {
 		return t.step == step && t.isFinished == isFinished && slices.Contains(t.machines, m)
 	})
@@ -63,6 +66,13 @@ func (p *process) observeStep(step string, isFinished bool) {
 	if close(trigger.isFired); isReleased != nil {
 		<-isReleased
 	}
+}
+
+// countSteps returns how often step has started or ended.
+func (s *simulation) countSteps(step string) int {
+	s.stepMutex.Lock()
+	defer s.stepMutex.Unlock()
+	return s.stepCounts[step]
 }
 
 func (s *simulation) removeTrigger(matches func(*stepTrigger) bool) (removed *stepTrigger) {
