@@ -36,6 +36,8 @@ type entry struct {
 	ExpiresAt time.Time      `json:"expires_at"`
 	// CommittedRound is Layout.Committed at the creation.
 	CommittedRound layout.Round `json:"committed_round,omitempty"`
+	// IsDestroyed is set once the holder has confirmed that it has no file of the export.
+	IsDestroyed bool `json:"is_destroyed,omitempty"`
 }
 
 // hasFiles reports whether the holder should have the files of e.
@@ -48,14 +50,15 @@ type createCommand struct {
 	Caller string `json:"caller"`
 }
 
-// transitionCommand moves an entry forward. It returns the entry unchanged if
-// the entry is past State.
+// transitionCommand moves an entry forward. It keeps a state that is past State.
 type transitionCommand struct {
 	ID     string `json:"id"`
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
 	// OnlyIfRunning leaves an export that has become ready unchanged.
 	OnlyIfRunning bool `json:"only_if_running,omitempty"`
+	// IsDestroyed sets entry.IsDestroyed, also if the entry is past State.
+	IsDestroyed bool `json:"is_destroyed,omitempty"`
 	// DeletedBy, if not nil, is the caller of a DELETE request.
 	DeletedBy *string `json:"deleted_by,omitempty"`
 }
@@ -64,6 +67,8 @@ type listRequest struct {
 	// Before, unless empty, is an exclusive upper bound of the IDs.
 	Before string `json:"before"`
 	Limit  int    `json:"limit"`
+	// Holder, unless 0, selects the entries of that node that are not destroyed.
+	Holder cluster.NodeID `json:"holder,omitempty"`
 }
 
 type listResponse struct {
@@ -164,6 +169,12 @@ func applyTransition(tx *control.Tx, command *transitionCommand) (*entry, error)
 	if err != nil {
 		return nil, err
 	}
+	if command.IsDestroyed && !stored.IsDestroyed {
+		stored.IsDestroyed = true
+		if _, err := writeEntry(tx, stored); err != nil {
+			return nil, err
+		}
+	}
 	stateOrder := map[string]int{client.ExportRunning: 0, client.ExportReady: 1, client.ExportFailed: 2, client.ExportExpired: 3}
 	if stateOrder[command.State] <= stateOrder[stored.State] || (command.OnlyIfRunning && stored.State != client.ExportRunning) {
 		return stored, nil
@@ -191,7 +202,9 @@ func listEntries(reader control.Reader, request *listRequest) (*listResponse, er
 		}
 		var stored entry
 		decodeErr = json.Unmarshal(value, &stored)
-		response.Entries = append(response.Entries, stored)
+		if request.Holder == 0 || stored.Holder == request.Holder && !stored.IsDestroyed {
+			response.Entries = append(response.Entries, stored)
+		}
 		return decodeErr == nil
 	})
 	if err := errors.Join(err, decodeErr); err != nil {

@@ -111,7 +111,7 @@ func (c *Client) describe(ctx context.Context, stored *entry, sequence uint64) (
 	case holderErr == nil:
 		failure.Reason = held.Failure
 	case status.Is(holderErr, status.NotFound):
-		failure.Reason = "its holder restarted before it was ready, or lost its files"
+		failure.Reason = lostFilesReason
 	case holder != nil && holder.Decommissioned:
 		failure.Reason = "its holder was decommissioned"
 	case stored.State == client.ExportRunning && c.cluster.IsDown(stored.Holder):

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -62,6 +63,7 @@ type testCluster struct {
 	secret     security.Secret
 	tombstones *tombstone.Set
 	readers    *reader.Registry
+	state      control.Reader
 	url        string
 	client     *client.Client
 	// clockOffset is added to the clock of the controller.
@@ -153,6 +155,7 @@ func newTestCluster(t testing.TB, rows []record.Row) *testCluster {
 	host := multiraft.NewHost(env, endpoint, multiraft.Config{TickInterval: 10 * time.Millisecond})
 	group, err := control.Open(env, host, endpoint, "/control")
 	require.NoError(t, err)
+	c.state = group
 	export.RegisterCatalog(env, group)
 	audit.RegisterService(group)
 	require.NoError(t, group.Start([]cluster.NodeID{proxyID}))
@@ -214,6 +217,15 @@ func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
 	c.manager, c.stopHolder = manager, sync.OnceFunc(func() {
 		require.NoError(c.t, manager.Close())
 		require.NoError(c.t, endpoint.Close())
+	})
+}
+
+// waitForLinkRelease returns once no export keeps links from expiring.
+func (c *testCluster) waitForLinkRelease() {
+	c.t.Helper()
+	waitUntil(c.t, "the exports release their links", func() bool {
+		round, err := export.ReadOldestRound(c.state, c.Map())
+		return err == nil && round == math.MaxUint64
 	})
 }
 

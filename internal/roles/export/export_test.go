@@ -311,6 +311,9 @@ func TestHolderRestart(t *testing.T) {
 			t.Errorf("%s of a failed export remains", path)
 		}
 	}
+	_, err := c.client.DeleteExport(context.Background(), ready.ID)
+	require.NoError(t, err)
+	c.waitForLinkRelease()
 }
 
 func TestDeleteAndExpiry(t *testing.T) {
@@ -330,6 +333,7 @@ func TestDeleteAndExpiry(t *testing.T) {
 	}
 	c.startHolder(c.crashHolder())
 	waitUntil(t, "the expired files are removed", func() bool { return len(listFiles(t, c.holderFS)) == 0 })
+	c.waitForLinkRelease()
 
 	var page client.ExportList
 	require.NoError(t, c.client.DoJSON(ctx, http.MethodGet, "/api/v1/exports?limit=1", nil, &page))

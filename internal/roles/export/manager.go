@@ -107,6 +107,7 @@ func Open(env platform.Env, config Config) (*Manager, error) {
 		m.goroutines.Go(func() { m.supervise(e) })
 	}
 	m.goroutines.Go(m.runSweeps)
+	m.goroutines.Go(m.runOrphanScans)
 	startMethod.Handle(config.Transport, m.handleStart)
 	describeMethod.Handle(config.Transport, m.handleDescribe)
 	destroyMethod.Handle(config.Transport, m.handleDestroy)
@@ -140,7 +141,7 @@ func (m *Manager) loadExports() error {
 	return platform.SyncDirectory(fs, m.config.Directory)
 }
 
-// Close stops m. A running export is failed when its files are found missing.
+// Close stops m. A running export is failed at the next Open.
 func (m *Manager) Close() error {
 	m.mutex.Lock()
 	m.cancel()
@@ -274,12 +275,8 @@ func (m *Manager) supervise(e *heldExport) {
 	if m.ctx.Err() != nil || m.retryUntilDone(m.ctx, "destroy an export", e.destroy) != nil {
 		return
 	}
-	failure := &transitionCommand{ID: e.id, State: client.ExportFailed, Reason: context.Cause(e.ctx).Error()}
-	err := m.retryUntilDone(m.ctx, "report a failed export", func(ctx context.Context) error {
-		if _, err := callCatalog(ctx, m.config.Control, transitionMethod, failure); !status.Is(err, status.NotFound) {
-			return err
-		}
-		return nil
+	err := m.retryUntilDone(m.ctx, "report a destroyed export", func(ctx context.Context) error {
+		return m.reportDestroyed(ctx, e.id, context.Cause(e.ctx).Error())
 	})
 	if err == nil {
 		m.mutex.Lock()

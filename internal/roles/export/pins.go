@@ -1,26 +1,78 @@
 package export
 
 import (
+	"context"
 	"encoding/json"
 	"math"
+	"time"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
 )
 
+const (
+	// orphanScanInterval bounds the life of an entry whose creation was committed after its timeout.
+	orphanScanInterval = time.Hour
+	orphanPageSize     = 100
+	lostFilesReason    = "its holder restarted before it was ready, or lost its files"
+)
+
 // ReadOldestRound returns the lowest round that was the last committed one at the creation of an
-// export which still has files. That export needs the links of all later rounds.
+// export whose holder may still have files. That export needs the links of all later rounds, also
+// after its deletion: the holder acknowledges erasures by the link tombstones that discovery finds.
 func ReadOldestRound(reader control.Reader, clusterMap *cluster.Map) (layout.Round, error) {
 	oldest := layout.Round(math.MaxUint64)
 	err := control.ScanPrefix(reader, catalogPrefix, func(pair control.Pair) error {
 		var stored entry
 		err := json.Unmarshal(pair.Value, &stored)
-		// Only the polling of its holder is certain to expire an entry.
-		if holder := clusterMap.FindNode(stored.Holder); stored.hasFiles() && (holder == nil || !holder.Decommissioned) {
+		if holder := clusterMap.FindNode(stored.Holder); !stored.IsDestroyed && (holder == nil || !holder.Decommissioned) {
 			oldest = min(oldest, stored.CommittedRound)
 		}
 		return err
 	})
 	return oldest, err
+}
+
+// reportDestroyed records that this node has no file of export id. An entry that is running or ready fails with reason.
+func (m *Manager) reportDestroyed(ctx context.Context, id, reason string) error {
+	_, err := callCatalog(ctx, m.config.Control, transitionMethod, &transitionCommand{ID: id, State: client.ExportFailed, Reason: reason, IsDestroyed: true})
+	if status.Is(err, status.NotFound) {
+		return nil
+	}
+	return err
+}
+
+// runOrphanScans reports the entries of this node that no supervise call covers, such as those of an earlier process.
+func (m *Manager) runOrphanScans() {
+	for m.retryUntilDone(m.ctx, "report the exports without files", m.reportOrphans) == nil {
+		_ = platform.Sleep(m.ctx, orphanScanInterval)
+	}
+}
+
+func (m *Manager) reportOrphans(ctx context.Context) error {
+	for request := (listRequest{Limit: orphanPageSize, Holder: m.config.Transport.LocalID()}); ; {
+		page, err := callCatalog(ctx, m.config.Control, listEntriesMethod, &request)
+		if err != nil {
+			return err
+		}
+		for _, stored := range page.Entries {
+			// An export is in m.exports from before its creation until its files are removed.
+			m.mutex.Lock()
+			isHeld := m.exports[stored.ID] != nil
+			m.mutex.Unlock()
+			if request.Before = stored.ID; isHeld {
+				continue
+			}
+			if err := m.reportDestroyed(ctx, stored.ID, lostFilesReason); err != nil {
+				return err
+			}
+		}
+		if !page.HasMore {
+			return nil
+		}
+	}
 }

@@ -45,6 +45,9 @@ func TestOnlyExportsWithFilesHoldLinksBack(t *testing.T) {
 		requireRound(10)
 		_, err := control.Call(t.Context(), controllers, transitionMethod, &transitionCommand{ID: cluster.NodeID(1).String(), State: client.ExportExpired})
 		require.NoError(t, err)
+		requireRound(10)
+		_, err = control.Call(t.Context(), controllers, transitionMethod, &transitionCommand{ID: cluster.NodeID(1).String(), State: client.ExportFailed, IsDestroyed: true})
+		require.NoError(t, err)
 		requireRound(20)
 		clusterMap.Nodes[1].Decommissioned = true
 		requireRound(math.MaxUint64)
