@@ -38,6 +38,8 @@ type durabilityState struct {
 	// acknowledged holds the position of each record of a batch that got a 200.
 	acknowledged  map[int64]string
 	missingCopies map[int64]missingCopy
+	// missingRunCopies counts only the shards. A failed attempt can have one copy of a record that a recovery gives up.
+	missingRunCopies map[int64]missingCopy
 	// recordIDs caches the content of files, by their hash.
 	recordIDs map[uint64][]int64
 	// hasCorruption is set once a byte is flipped, which may stay unnoticed for a day.
@@ -87,18 +89,19 @@ func (s *simulation) checkTwoCopiesLocked(isLost func(position string) bool) {
 	holders, names := s.findHoldersLocked(isLost == nil, isRecordPath)
 	for id, position := range s.acknowledged {
 		if isLost == nil || !isLost(position) {
-			s.noteHoldersLocked(id, holders[id], names, time.Now(), "durable")
+			noteHolders(s.missingCopies, id, holders[id], names, time.Now(), "durable")
 		}
 	}
 	s.addToTotal("checks for two durable copies", 1)
 }
 
-func (s *simulation) noteHoldersLocked(id int64, mask uint64, names []string, noticedAt time.Time, state string) {
+// noteHolders adds record id to missing if mask has fewer than two of the disks with names.
+func noteHolders(missing map[int64]missingCopy, id int64, mask uint64, names []string, noticedAt time.Time, state string) {
 	if mask&(mask-1) != 0 {
 		return
 	}
-	if known, found := s.missingCopies[id]; !found || noticedAt.Before(known.noticedAt) {
-		s.missingCopies[id] = missingCopy{noticedAt, fmt.Sprintf("%s only on the disks %b, counted from the right, of %q", state, mask, names)}
+	if known, found := missing[id]; !found || noticedAt.Before(known.noticedAt) {
+		missing[id] = missingCopy{noticedAt, fmt.Sprintf("%s only on the disks %b, counted from the right, of %q", state, mask, names)}
 	}
 }
 
@@ -126,7 +129,7 @@ func (s *simulation) checkCommittedRound(driver *machine) {
 			var offset uint64
 			if _, err := fmt.Sscanf(s.acknowledged[int64(id)], "%d:%d", &partitionID, &offset); err == nil &&
 				partitionID < len(description.Partitions) && offset <= description.Partitions[partitionID].RegroupedThrough {
-				s.noteHoldersLocked(int64(id), mask, names, committedAt, "committed in shards")
+				noteHolders(s.missingRunCopies, int64(id), mask, names, committedAt, "committed in shards")
 			}
 		}
 		s.addToTotal("checks of committed rounds", 1)

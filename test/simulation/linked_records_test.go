@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -66,13 +67,16 @@ func (i injector) waitForLinkEntries() {
 
 // checkOutcomes follows the final audit. It fails if a record lacked a second copy
 // before it could be erased, or was found after it had to be gone.
-func (s *simulation) checkOutcomes(history *verify.History, finalAuditAt time.Time) {
+func (s *simulation) checkOutcomes(history *verify.History, losses lossList, finalAuditAt time.Time) {
 	outcomes := verify.ListOutcomes(history)
 	s.auditMutex.Lock()
 	defer s.auditMutex.Unlock()
-	for id, missing := range s.missingCopies {
-		if outcome := outcomes[verify.RecordID(id)]; missing.noticedAt.Sub(history.Epoch) < min(outcome.RemovableAt, outcome.SentAt+s.config.Retention) {
-			s.failf("two copies: record %v at position %s was, at %s, %s", verify.RecordID(id), s.acknowledged[id], missing.noticedAt.Sub(s.start), missing.description)
+	maps.DeleteFunc(s.missingRunCopies, func(id int64, _ missingCopy) bool { return losses.mayBeLost(s.acknowledged[id]) })
+	for _, missingCopies := range []map[int64]missingCopy{s.missingCopies, s.missingRunCopies} {
+		for id, missing := range missingCopies {
+			if outcome := outcomes[verify.RecordID(id)]; missing.noticedAt.Sub(history.Epoch) < min(outcome.RemovableAt, outcome.SentAt+s.config.Retention) {
+				s.failf("two copies: record %v at position %s was, at %s, %s", verify.RecordID(id), s.acknowledged[id], missing.noticedAt.Sub(s.start), missing.description)
+			}
 		}
 	}
 	for key, found := range s.occurrences {

@@ -43,6 +43,8 @@ type machineFaults struct {
 	maxSyncDelay time.Duration
 	// stalledDirectory blocks every change under this directory, unless it is empty.
 	stalledDirectory string
+	// stalledSuffix limits stalledDirectory to the paths that end with it.
+	stalledSuffix string
 	// isLow puts the free space below the reserve; isFull also fails each allocation.
 	isLow, isFull bool
 	// At the call that counts one of these down to 0, the fsync fails or the process stops.
@@ -271,7 +273,7 @@ func (p *process) waitForDisk(path string) {
 	_ = p.machine.changed.WaitUntil(p.machine.ctx, func() bool {
 		isStalled := false
 		p.updateIfCurrent(func(m *machine) {
-			isStalled = m.faults.stalledDirectory != "" && strings.HasPrefix(path, m.faults.stalledDirectory)
+			isStalled = m.faults.stalledDirectory != "" && strings.HasPrefix(path, m.faults.stalledDirectory) && strings.HasSuffix(path, m.faults.stalledSuffix)
 		})
 		return !isStalled
 	})

@@ -135,6 +135,21 @@ func (i injector) ingestWhileRoundsFail() {
 	}
 }
 
+// stallScrubs blocks the redo logs of the sources of rounds, and then those of the shards. Nothing
+// else waits, so an erasure completes early if one of them is not a consumer (I12).
+func (i injector) stallScrubs() {
+	i.waitForWindows(1)
+	for _, m := range i.listMachines() {
+		defer setFault(m, &m.faults.stalledSuffix, "/redo")()
+	}
+	for _, directory := range []string{datadir.Storage, datadir.Shards} {
+		i.sleep(8 * time.Second)
+		endStall := i.stallEverywhere(directory)
+		i.sleep(15 * time.Second)
+		endStall()
+	}
+}
+
 func init() {
 	maps.Copy(scenarios, map[string]scenario{
 		"expiring-links-and-records": {
@@ -151,6 +166,7 @@ func init() {
 			},
 			run: injector.ingestWhileRoundsFail,
 		},
-		"lost-shards": {configure: configureShortWindows, hasTwoStorageNodes: true, run: injector.loseBothShardCopies},
+		"stalled-scrubs": {seed: 1, configure: configureShortWindows, run: injector.stallScrubs},
+		"lost-shards":    {configure: configureShortWindows, hasTwoStorageNodes: true, run: injector.loseBothShardCopies},
 	})
 }

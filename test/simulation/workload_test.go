@@ -97,7 +97,7 @@ func (i injector) runWorkload() {
 	if i.scenario.finish != nil {
 		i.scenario.finish(i)
 	}
-	i.checkOutcomes(history, finalAuditAt)
+	i.checkOutcomes(history, losses, finalAuditAt)
 	i.checkMetrics()
 }
 

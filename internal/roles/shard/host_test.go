@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record/recordtest"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
@@ -45,6 +47,26 @@ func TestLaterAttemptReplacesAFailedOne(t *testing.T) {
 		c.commitAttempt()
 		n.requireRows(rowShard, 2)
 		c.nodes[2].requireRows(rowShard, 2)
+	})
+}
+
+func TestOnlyTheRegisteredAttemptWritesARun(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		requireRefusal := func(round layout.Round, expected status.Code) {
+			t.Helper()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if _, err := c.nodes[1].BuildRun(ctx, rowShard, store.Range{After: 1, Through: uint64(round)}, nil, watermark.Stamp{}, time.Now()); !status.Is(err, expected) {
+				t.Fatalf("BuildRun() = %v for round %d, expected %s", err, round, expected)
+			}
+			c.nodes[1].requireRows(rowShard, 1)
+		}
+		c.commitRounds(1)
+		requireRefusal(2, status.Unavailable)
+		c.changeLayout(func(l *layout.Layout, _ *layout.Window) { l.Attempt = 3 })
+		requireRefusal(2, status.OutOfRange)
+		c.closeWindow()
+		requireRefusal(3, status.OutOfRange)
 	})
 }
 

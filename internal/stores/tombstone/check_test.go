@@ -75,3 +75,38 @@ func TestCheckRowAppliesOwnersAndLinkTombstones(t *testing.T) {
 		}
 	}
 }
+
+// TestRemovalComparesFullDigests checks I13 with digests that differ in one bit, in memory and in a run.
+func TestRemovalComparesFullDigests(t *testing.T) {
+	set, erased, trace := openTestSet(t, newTestEnv(vfs.NewMem())), record.Owner{Digest: makeDigest(1)}, makeTrace(0)
+	delta := makeDelta(0, 1)
+	delta.Through, delta.Links = 2, []Link{{Sequence: 2, Erasure: 1, Owner: erased, SettledThrough: time.Hour, Trace: trace}}
+	for _, next := range []Delta{delta, makeDelta(2, 4*testFlushCount)} {
+		require.NoError(t, set.Apply(next))
+		require.WaitUntil(t, time.Minute, time.Millisecond, "the tombstones are in a run", func() bool {
+			set.index.mutex.Lock()
+			defer set.index.mutex.Unlock()
+			return next.After == 0 || len(set.index.runs) > 0
+		})
+		for bit := range 128 {
+			other, otherTrace := erased, trace
+			other.Digest[bit/8] ^= 1 << (bit % 8)
+			otherTrace[bit/8] ^= 1 << (bit % 8)
+			if sequence, err := set.index.lookupUncached(other.Digest); sequence != 0 || err != nil {
+				t.Fatalf("bit %d: lookupUncached() = %d, %v, expected 0", bit, sequence, err)
+			}
+			linkRow := record.Row{Signal: record.Links, TraceID: trace, Owners: []record.Owner{erased, other}}
+			if _, err := set.View().CheckRow(&linkRow); err != nil || !slices.Equal(linkRow.Owners, []record.Owner{other}) {
+				t.Fatalf("bit %d: CheckRow() = %v and leaves %v, expected the other owner", bit, err, linkRow.Owners)
+			}
+			// The lookups of the erased digests precede these, and fill the caches.
+			_, isErased, _ := set.View().Lookup(erased.Digest)
+			if _, found, err := set.View().Lookup(other.Digest); !isErased || found || err != nil {
+				t.Fatalf("bit %d: Lookup() = %t and %t, %v, expected only the erased subject", bit, isErased, found, err)
+			}
+			if links, err := set.View().FindLinks(otherTrace); len(links) > 0 || err != nil {
+				t.Fatalf("bit %d: FindLinks() = %v, %v, expected none", bit, links, err)
+			}
+		}
+	}
+}
