@@ -89,7 +89,7 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 	isClaimed = false // The proposal releases the claim, even if this call ends first.
 	rowCount := len(inspected.batch.Rows)
 	// The build decodes an entry that is not added here, and reports its error.
-	if inspected.hasContent() && inspected.fillLinkRows(inspected.view.Digester(), first.ArrivalSeconds, inspected.droppedLinks) == nil {
+	if proposed.rows != nil && inspected.fillLinkRows(inspected.view.Digester(), first.ArrivalSeconds, inspected.droppedLinks) == nil {
 		proposed.rows.addBatch(r.host.Stores.GetPool(), proposed, &inspected.linkedBatch)
 	}
 	// The next request finds these buffers in the CPU cache.
@@ -224,7 +224,10 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		l.firstUncutAt, l.cutInterval = time.Now(), drawCutInterval(r.host.CutInterval, l.cutAt)
 	}
 	if inspected.hasContent() {
-		proposed.rows = l.uncutRows
+		// Link rows follow the rules of the log, as loggedBatch.decode derives them.
+		if inspected.view.Stamp().Rules == l.erased.Rules {
+			proposed.rows = l.uncutRows
+		}
 		l.uncutRowCount += max(len(inspected.batch.Rows), 1)
 	}
 	l.uncutBodyBytes += request.getBodyBytes()

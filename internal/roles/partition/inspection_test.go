@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
@@ -44,6 +45,27 @@ func describeBuiltRows(t *testing.T, batch *linkedBatch) (descriptions []string)
 		return nil
 	}))
 	return slices.Sorted(slices.Values(descriptions))
+}
+
+// Discovery reads one copy of a range. A subject that only another copy had in a link row stayed on disk.
+func TestLinkRowsFollowTheStampOfTheLog(t *testing.T) {
+	set := openTombstones(t)
+	rules, _, err := subject.DefaultRules().Extend(subject.Rules{Keys: []subject.KeyRule{{Key: "user.id", Aliases: []string{"passenger"}}}})
+	require.NoError(t, err)
+	digest, err := set.View().Matcher().DigestSubject("user.id", "7")
+	require.NoError(t, err)
+	require.NoError(t, set.Apply(tombstone.Delta{
+		Through: 2, RuleChanges: []tombstone.RuleChange{{Sequence: 1, Rules: rules}}, Tombstones: []tombstone.Tombstone{{Sequence: 2, Digest: digest}},
+	}))
+	logged := loggedBatch{payload: record.AppendBatch(nil, []record.Row{
+		{Signal: record.Logs, Time: 1, TraceID: [16]byte{1}, Body: wire.AppendBytes(nil, int(record.StringValue), "passenger=7")},
+	})}
+	for filtered, expectedCount := range map[watermark.Stamp]int{{}: 0, {Sequence: 1, Rules: 1}: 1, {Sequence: 2, Rules: 1}: 0} {
+		var batch linkedBatch
+		if err := logged.decode(&batch, set.View(), filtered); err != nil || len(batch.linkRows) != expectedCount {
+			t.Errorf("decode() = %v with %d link rows at the stamp %v, expected %d", err, len(batch.linkRows), filtered, expectedCount)
+		}
+	}
 }
 
 func TestEntryKeepsTheLinksOfItsDroppedRecords(t *testing.T) {
@@ -86,7 +108,7 @@ func TestEntryKeepsTheLinksOfItsDroppedRecords(t *testing.T) {
 		decoded, err := decodeEntry(leader.encodeEntry(&forwarded, &idempotency.Record{}))
 		require.NoError(t, err)
 		require.NoError(t, leader.fillLinkRows(digester, 1, leader.droppedLinks))
-		require.NoError(t, (&loggedBatch{payload: decoded.payload, droppedLinks: decoded.droppedLinks}).decode(&follower, set.View()))
+		require.NoError(t, (&loggedBatch{payload: decoded.payload, droppedLinks: decoded.droppedLinks}).decode(&follower, set.View(), set.View().Stamp()))
 		slices.Sort(expected)
 		for name, batch := range map[string]*linkedBatch{"leader": &leader.linkedBatch, "follower": &follower} {
 			if actual := describeBuiltRows(t, batch); !slices.Equal(actual, expected) || !slices.Equal(decoded.drops, expectedDrops) {

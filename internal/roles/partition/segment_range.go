@@ -52,14 +52,30 @@ func (s *segmentRange) appendBatch(offset uint64, decoded *entry) {
 	s.arrivalSeconds = max(s.arrivalSeconds, decoded.answer.ArrivalSeconds)
 }
 
-// decode replaces the content of dst with the rows of l, matched under view, and their link rows.
-func (l *loggedBatch) decode(dst *linkedBatch, view *tombstone.View) error {
+// decode replaces the content of dst with the rows of l and their link rows. view must cover filtered, the stamp
+// of the log at l. The result depends on filtered alone, because discovery reads one copy of a range for all.
+func (l *loggedBatch) decode(dst *linkedBatch, view *tombstone.View, filtered watermark.Stamp) error {
+	matcher, err := view.MatcherAt(filtered.Rules)
+	if err != nil {
+		return err
+	}
 	if len(l.payload) == 0 {
 		dst.batch.Reset()
 	} else if err := record.DecodeBatch(&dst.batch, l.payload); err != nil {
 		return err
 	}
-	if err := view.Matcher().FillNamings(&dst.batch, &dst.namings, math.MaxInt); err != nil {
+	if err := matcher.FillNamings(&dst.batch, &dst.namings, math.MaxInt); err != nil {
+		return err
+	}
+	// The matcher of an earlier release has missed subjects whose discovery is over.
+	erased := view.Truncate(filtered.Sequence)
+	dst.namings = slices.DeleteFunc(dst.namings, func(naming record.Naming) (isErased bool) {
+		if err == nil {
+			_, isErased, err = erased.Lookup(naming.Owner.Digest)
+		}
+		return isErased
+	})
+	if err != nil {
 		return err
 	}
 	return dst.fillLinkRows(view.Digester(), l.arrivalSeconds, l.droppedLinks)
@@ -67,7 +83,7 @@ func (l *loggedBatch) decode(dst *linkedBatch, view *tombstone.View) error {
 
 // buildSegment durably appends the segment of cutRange to the spill.
 func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) error {
-	view, err := r.host.Tombstones.WaitFor(ctx, cutRange.filtered.Sequence)
+	view, err := r.host.Tombstones.WaitFor(ctx, max(cutRange.filtered.Sequence, cutRange.filtered.Rules))
 	if err != nil {
 		return err
 	}
@@ -89,7 +105,7 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 		if _, added := addedOffsets[logged.offset]; added || logged.offset <= offsets.After {
 			continue
 		}
-		if err := logged.decode(&batch, view); err != nil {
+		if err := logged.decode(&batch, view, cutRange.filtered); err != nil {
 			return fmt.Errorf("decode the batch at offset %d: %w", logged.offset, err)
 		}
 		batch.addToBuilder(builder, logged.offset)

@@ -182,7 +182,9 @@ func (v *View) settleOwners(row *record.Row) (isChanged bool, err error) {
 		// A result of NewSubjectLink has no key.
 		keyless := record.Owner{Digest: row.Owners[index].Digest}
 		links, err = v.FindLinks(record.TraceDigest(keyless.Digest))
-		if slices.ContainsFunc(links, func(found Link) bool { return found.settles(keyless, time.Duration(row.Time)) }) {
+		if slices.ContainsFunc(links, func(found Link) bool {
+			return found.Owner == keyless && time.Duration(row.Time) <= found.SettledThrough
+		}) {
 			row.Owners, isChanged = slices.Concat(row.Owners[:index], row.Owners[index+1:]), true
 		}
 	}

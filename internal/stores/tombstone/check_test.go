@@ -57,7 +57,7 @@ func TestCheckRowAppliesOwnersAndLinkTombstones(t *testing.T) {
 		"other party's record":         {makeLog(oldTrace, "driver.id=5", rider), 0, nil},
 		"link row before discovery":    {makeLinkRow(oldTrace, 0, rider, pending), 0, owners{rider, pending}},
 		"settled link row":             {makeLinkRow(erasedTrace, time.Hour, rider, pending, other, device), 0, owners{other, device}},
-		"link row that arrived later":  {makeLinkRow(erasedTrace, time.Hour+1, pending), 0, owners{pending}},
+		"link row that arrived later":  {makeLinkRow(erasedTrace, time.Hour+1, rider, pending), 0, owners{pending}},
 		"link row of the shared trace": {makeLinkRow(sharedTrace, 0, other, rider, device), 0, owners{link.NewSharedMarker(0), other, device}},
 	} {
 		set.View().Matcher().SetSubjects(&test.row)

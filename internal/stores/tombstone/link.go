@@ -22,7 +22,7 @@ type Link struct {
 	// Owner is the erased subject or the pending marker, as the link rows hold it.
 	Owner record.Owner
 	// SettledThrough is the last arrival of a link row from which the tombstone removes
-	// Owner and the pending marker of its key. See link.ComputeSettledThrough.
+	// the pending marker of the key of Owner. See link.ComputeSettledThrough.
 	SettledThrough time.Duration
 	// CommittedRound is layout.Layout.Committed at the discovery. Rows of the trace
 	// that lack Owner lie in later rounds, or in [FirstRound, LastRound].
@@ -50,9 +50,13 @@ func (l *Link) MayMatchRounds(after, through layout.Round) bool {
 	return through > l.CommittedRound || l.FirstRound <= through && l.LastRound > after
 }
 
-// settles reports whether l settles owner in a link row of its trace with arrival.
+// settles reports whether l settles owner in a link row of its trace with arrival. A subject is logged only before
+// its erasure, so a later arrival comes from a collector whose uptime was ahead, and does not protect it.
 func (l *Link) settles(owner record.Owner, arrival time.Duration) bool {
-	return arrival <= l.SettledThrough && (owner == l.Owner || owner.Key == l.Owner.Key && link.GetKind(owner) == link.Pending)
+	if link.GetKind(owner) == link.Pending {
+		return owner.Key == l.Owner.Key && arrival <= l.SettledThrough
+	}
+	return owner == l.Owner
 }
 
 // The flags of an encoded Link.

@@ -14,6 +14,8 @@ type ruleVersions struct {
 	matcher *subject.Matcher
 	// addedSince caches the results of View.MatcherAfter by version.
 	addedSince sync.Map
+	// earlier caches the results of View.MatcherAt by version.
+	earlier sync.Map
 }
 
 // compileRules takes the default rules as version 0, then every rule change of a prefix of the ledger.
@@ -47,6 +49,23 @@ func (s *Set) BaseMatcher() *subject.Matcher {
 		panic(err) // The base rules are valid.
 	}
 	return matcher
+}
+
+// MatcherAt returns the matcher of the rules with version. For an unknown version it is Matcher.
+func (v *View) MatcherAt(version uint64) (*subject.Matcher, error) {
+	index := slices.IndexFunc(v.rules.changes, func(change RuleChange) bool { return change.Sequence == version })
+	if index < 0 || index == len(v.rules.changes)-1 {
+		return v.rules.matcher, nil
+	}
+	if cached, isCached := v.rules.earlier.Load(version); isCached {
+		return cached.(*subject.Matcher), nil
+	}
+	compiled, err := v.set.compileRules(v.rules.changes[:index+1])
+	if err != nil {
+		return nil, err
+	}
+	v.rules.earlier.Store(version, compiled.matcher)
+	return compiled.matcher, nil
 }
 
 // MatcherAfter returns a matcher for what the rule changes after version have added:
