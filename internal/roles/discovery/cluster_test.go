@@ -62,7 +62,7 @@ type testCluster struct {
 	onOpen func(copyID) error
 }
 
-func (c *testCluster) Map() *cluster.Map                            { return &c.clusterMap }
+func (c *testCluster) Map() *cluster.Map                            { return new(c.clusterMap) }
 func (*testCluster) IsDown(cluster.NodeID) bool                     { return false }
 func (*testCluster) GuessLeader(cluster.PartitionID) cluster.NodeID { return leaderID }
 

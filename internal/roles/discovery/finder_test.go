@@ -198,6 +198,28 @@ func TestRoundsCoverRecordsWhoseLinkRowsAreGone(t *testing.T) {
 	}
 }
 
+func TestOwnersAreNotResolvedAcrossALossOfLinks(t *testing.T) {
+	for name, loseLinks := range map[string]func(*testCluster){
+		"storage": func(c *testCluster) {
+			c.clusterMap.Partitions = slices.Clone(c.clusterMap.Partitions)
+			c.clusterMap.Partitions[0].LostThrough = 1
+		},
+		"link shard": func(c *testCluster) { c.commitWindow(nil).Shards[layout.LinkShard][0].IsLost = true },
+	} {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			c.cutSegment(0, []record.Row{makeLinkRow(1, makeRider(1))}, 2, 3)
+			chunks := [][]record.Row{{{Signal: record.Logs, TraceID: [16]byte{1}, Position: record.Position{Offset: 1}}}}
+			resolve := c.finder.NewOwnerResolver(c.offsets[:])
+			require.NoError(t, resolve(t.Context(), c.tombstones.View(), chunks))
+			loseLinks(c)
+			if err := resolve(t.Context(), c.tombstones.View(), chunks); !errors.Is(err, ErrLinksLost) {
+				t.Errorf("%s: resolve() = %v, expected %v", name, err, ErrLinksLost)
+			}
+			require.NoError(t, c.finder.NewOwnerResolver(c.offsets[:])(t.Context(), c.tombstones.View(), chunks))
+		})
+	}
+}
+
 func FuzzDecodeFrame(f *testing.F) {
 	f.Add(appendOutcome(appendRow(nil, &row{rounds: roundRange{1, 2}, owners: []owner{{makeRider(1), 3}}}), outcome{Index: 1}))
 	f.Fuzz(func(t *testing.T, frame []byte) {

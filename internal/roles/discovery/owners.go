@@ -4,21 +4,26 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
+
+// ErrLinksLost is the permanent error of an OwnerResolver whose rows may have outlived their link rows.
+var ErrLinksLost = errors.New("a recovery has declared link rows lost since the read has started")
 
 // OwnerResolver sets the Owners of those rows of chunks that were read before they were regrouped.
 type OwnerResolver func(ctx context.Context, view *tombstone.View, chunks [][]record.Row) error
 
 // NewOwnerResolver returns the resolver for a read that has yet to start, of each partition through offsets.
 func (f *Finder) NewOwnerResolver(offsets []uint64) OwnerResolver {
-	initial := f.GetLayout()
+	initial, initialMap := f.GetLayout(), f.View.Map()
 	var start Cursor
 	for _, window := range initial.Windows {
 		if window.HasExpiredLinks {
@@ -39,11 +44,31 @@ func (f *Finder) NewOwnerResolver(offsets []uint64) OwnerResolver {
 		if err := f.readOwners(ctx, offsets, start, view.Stamp().Sequence, ownersByTrace); err != nil {
 			return err
 		}
+		if len(unresolved) > 0 && f.hasLostLinksSince(initial, initialMap) {
+			return ErrLinksLost
+		}
 		for _, row := range unresolved {
 			row.Owners = ownersByTrace[view.Digester().DigestTrace(&row.TraceID)]
 		}
 		return nil
 	}
+}
+
+func (f *Finder) hasLostLinksSince(initial *layout.Layout, initialMap *cluster.Map) bool {
+	for _, window := range f.GetLayout().Windows {
+		for index, shard := range window.Shards[layout.LinkShard] {
+			if !shard.IsLost {
+				continue
+			}
+			if earlier := initial.FindShard(layout.ShardID{Window: window.ID, Kind: layout.LinkShard, Index: uint32(index)}); earlier == nil || !earlier.IsLost {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(f.View.Map().Partitions, func(placement cluster.Partition) bool {
+		earlier := initialMap.FindPartition(placement.ID)
+		return earlier != nil && placement.LostThrough > earlier.LostThrough
+	})
 }
 
 // readOwners sets each value of ownersByTrace to the subjects in the link rows after start and through offsets.

@@ -2,6 +2,7 @@ package export
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -30,7 +31,7 @@ func (w *writer) resolveOwners(ctx context.Context, resolve discovery.OwnerResol
 			if err == nil {
 				break
 			}
-			if time.Since(startedAt) > linkOutageTimeout || platform.Sleep(ctx, retryDelay) != nil {
+			if errors.Is(err, discovery.ErrLinksLost) || time.Since(startedAt) > linkOutageTimeout || platform.Sleep(ctx, retryDelay) != nil {
 				return fmt.Errorf("read the owners of the exported rows: %w", err)
 			}
 		}
