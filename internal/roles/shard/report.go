@@ -33,7 +33,7 @@ func (h *Host) AddToReport(report *cluster.Report) {
 	defer h.mutex.Unlock()
 	current := h.set.Status()
 	report.StoredBytes += current.StoredBytes
-	report.PendingCompactionBytes += current.PendingCompactionBytes + h.owedMergeBytes
+	report.PendingCompactionBytes += current.PendingCompactionBytes + h.owedMergeBytes + h.set.CountPendingLocatorBytes()
 	report.Serving = report.Serving && current.IntactScrubbed.Covers(h.config.View.Completed())
 }
 

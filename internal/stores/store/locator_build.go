@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/locator"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -29,26 +30,52 @@ const (
 	linkRunSizeRatio = 16
 )
 
-// runLocator removes, merges or builds one run of kind.
-func (s *Set) runLocator(ctx context.Context, kind locator.Kind) (time.Duration, error) {
-	stamp := s.manager.tombstones.View().Stamp()
-	rules := stamp.Rules
-	var obsolete, current []*locatorRun
-	s.mutex.Lock()
+// planLocatorLocked returns the runs of kind to remove and to merge, and whether a new run is due.
+func (s *Set) planLocatorLocked(kind locator.Kind, stamp watermark.Stamp) (obsolete, inputs []*locatorRun, needsBuild bool) {
+	var current []*locatorRun
 	for _, r := range s.listRunsLocked(kind) {
-		if r.isDamaged || !r.isPublished || r.liveCount == 0 || kind == locator.Subjects && r.Rules < rules {
+		if r.isDamaged || !r.isPublished || r.liveCount == 0 || kind == locator.Subjects && r.Rules < stamp.Rules {
 			obsolete = append(obsolete, r)
-		} else if kind != locator.Subjects || r.Rules == rules {
+		} else if kind == locator.Traces || r.Rules == stamp.Rules {
 			current = append(current, r)
 		}
 	}
-	inputs := chooseRunsToMergeLocked(current)
+	inputs = chooseRunsToMergeLocked(current)
 	if min(s.locator.removedSequence, s.locator.passSequence) < stamp.Sequence {
 		if index := slices.IndexFunc(current, func(r *locatorRun) bool { return r.delaysErasuresLocked(s.locator.maxRewrittenBytes) }); index >= 0 {
 			inputs = current[index : index+1]
 		}
 	}
-	needsBuild := !s.locator.isDisabled && s.status.SegmentCount >= s.manager.config.MinLocatorSegmentCount && len(s.locator.uncovered[kind]) > 0
+	return obsolete, inputs, !s.locator.isDisabled && s.status.SegmentCount >= s.manager.config.MinLocatorSegmentCount && len(s.locator.uncovered[kind]) > 0
+}
+
+// CountPendingLocatorBytes returns the size of the runs that await a merge, and of the segments that await a run.
+func (s *Set) CountPendingLocatorBytes() (sizeBytes int64) {
+	stamp := s.manager.tombstones.View().Stamp()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for kind := range locator.KindCount {
+		_, inputs, needsBuild := s.planLocatorLocked(kind, stamp)
+		for _, r := range inputs {
+			sizeBytes += r.GetSizeBytes()
+		}
+		if !needsBuild {
+			continue
+		}
+		for e := range s.locator.uncovered[kind] {
+			if !e.isCorrupt && !e.isRetired {
+				sizeBytes += e.sizeBytes
+			}
+		}
+	}
+	return sizeBytes
+}
+
+// runLocator removes, merges or builds one run of kind.
+func (s *Set) runLocator(ctx context.Context, kind locator.Kind) (time.Duration, error) {
+	stamp := s.manager.tombstones.View().Stamp()
+	s.mutex.Lock()
+	obsolete, inputs, needsBuild := s.planLocatorLocked(kind, stamp)
 	s.mutex.Unlock()
 	switch delay := time.Until(s.locator.nextBuildTimes[kind]); {
 	case len(obsolete) > 0:
@@ -62,7 +89,7 @@ func (s *Set) runLocator(ctx context.Context, kind locator.Kind) (time.Duration,
 	case delay > 0:
 		return delay, nil
 	}
-	return s.buildRun(ctx, kind, rules)
+	return s.buildRun(ctx, kind, stamp.Rules)
 }
 
 // withRunAccess calls change, under scrubSlot if the runs of kind are scrubbed.

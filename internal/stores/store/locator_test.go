@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -94,6 +95,25 @@ func TestLocatorSparesTheReadsOfSegmentsAfterARestart(t *testing.T) {
 		settle()
 		f.requireScrubbed()
 		f.requireLookups()
+	})
+}
+
+func TestLocatorIsPendingUntilItsLastWrite(t *testing.T) {
+	runWithLocator(t, func(t *testing.T, f *fixture) {
+		// The second segment waits for locatorBuildInterval.
+		for range 2 {
+			f.append(1, 2)
+			synctest.Wait()
+		}
+		if f.CountPendingLocatorBytes() == 0 {
+			t.Fatal("CountPendingLocatorBytes() = 0 while no run covers a segment")
+		}
+		require.WaitUntil(t, time.Minute, time.Millisecond, "no locator work is pending", func() bool { return f.CountPendingLocatorBytes() == 0 })
+		expected := listRunPaths(t, f.env.FS)
+		settle()
+		if actual := listRunPaths(t, f.env.FS); !slices.Equal(slices.Sorted(slices.Values(actual)), slices.Sorted(slices.Values(expected))) {
+			t.Fatalf("the runs have changed from %q to %q without pending bytes", expected, actual)
+		}
 	})
 }
 
