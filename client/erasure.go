@@ -55,6 +55,7 @@ type Erasure struct {
 	State       string     `json:"state"`
 	RequestedAt time.Time  `json:"requested_at"`
 	CompletedAt *time.Time `json:"completed_at"`
+	RemovedRecords
 	// Reason describes the first blocker. It is empty once the erasure is completed.
 	Reason        string `json:"reason"`
 	NeedsOperator bool   `json:"needs_operator"`
@@ -64,6 +65,13 @@ type Erasure struct {
 	// Progress has an entry for each kind of consumer while the erasure is blocked.
 	// It is nil in an answer with several statuses.
 	Progress map[string]ConsumerProgress `json:"progress,omitempty"`
+}
+
+// RemovedRecords counts the stored records, matching and linked, that an erasure had removed at its completion.
+type RemovedRecords struct {
+	// RemovedRecordCount is nil until the completion, and if the number is unknown. A count of 0 is always exact.
+	RemovedRecordCount             *uint64 `json:"removed_record_count,omitempty"`
+	RemovedRecordCountIsLowerBound bool    `json:"removed_record_count_is_lower_bound,omitempty"`
 }
 
 // ConsumerProgress counts the consumers of one kind.

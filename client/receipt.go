@@ -30,6 +30,7 @@ type Receipt struct {
 	// SubjectKeys lists the distinct keys of the SubjectCount erased subjects.
 	SubjectKeys  []string `json:"subject_keys"`
 	SubjectCount int      `json:"subject_count"`
+	RemovedRecords
 	// RuleVersion is the version of the matching rules that every copy was scrubbed under.
 	RuleVersion uint64 `json:"rule_version"`
 	// Consumers counts the consumers that acknowledged, by kind.

@@ -503,6 +503,8 @@ components:
         state: {type: string, enum: [blocked, completed], description: "It never goes back."}
         requested_at: {type: string, format: date-time}
         completed_at: {type: string, format: date-time, nullable: true}
+        removed_record_count: {type: integer, format: int64, description: "The stored records, matching and linked, that the erasure had removed at its completion. Absent until then, and if the number is unknown. 0 is always exact."}
+        removed_record_count_is_lower_bound: {type: boolean}
         reason: {type: string}
         needs_operator: {type: boolean}
         blockers: {type: array, items: {$ref: "#/components/schemas/Blocker"}, description: "The most urgent of the blocker_count consumers that have not acknowledged."}
@@ -568,6 +570,8 @@ components:
         completed_at: {type: string, format: date-time}
         subject_keys: {type: array, items: {type: string}}
         subject_count: {type: integer, format: int64}
+        removed_record_count: {type: integer, format: int64, description: "The stored records, matching and linked, that the erasure had removed at its completion. Absent until then, and if the number is unknown. 0 is always exact."}
+        removed_record_count_is_lower_bound: {type: boolean}
         rule_version: {type: integer, format: int64}
         consumers: {type: object, additionalProperties: {type: integer, format: int64}}
         attested_disks: {type: array, items: {$ref: "#/components/schemas/AttestedDisk"}}

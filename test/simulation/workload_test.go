@@ -171,6 +171,7 @@ func (s *simulation) checkHistory(history *verify.History, losses lossList) {
 		s.failf("history, which starts at %s: %v", history.Epoch.Sub(s.start), report.Violations)
 	}
 	s.addToTotal("acknowledged records", report.AcknowledgedRecordCount)
+	s.addToTotal("erasures with an exact count of removed records", report.ExactCountErasureCount)
 	s.addToTotal("linked records that must be erased", report.LinkedRecordCount)
 	s.addToTotal("completed erasures", report.CompletedErasureCount)
 	s.addToTotal("recoveries", len(losses.recoveries))

@@ -47,7 +47,7 @@ func (n *node) openControl() (*controllerRole, error) {
 			return role.ledger.SkipLostSequences(ctx, seenSequence)
 		},
 	})
-	role.ledger = erasure.NewService(n.env, group, role.registry, n.newLinkConfig(role.registry))
+	role.ledger = erasure.NewService(n.env, group, n.transport, role.registry, n.newLinkConfig(role.registry))
 	export.RegisterCatalog(n.env, group)
 	audit.RegisterService(group)
 	token.RegisterService(group)

@@ -37,6 +37,7 @@ const (
 	RuleReceipt          Rule = "receipt"
 	RuleDropCount        Rule = "drop_count"
 	RuleExport           Rule = "export"
+	RuleRemovedCount     Rule = "removed_count"
 	RuleAudit            Rule = "erased_on_disk"
 	RuleControlAudit     Rule = "audit_finds_nothing"
 	RuleLiveness         Rule = "liveness"
@@ -66,6 +67,7 @@ func Check(histories ...*History) *Report {
 		c.checkIngest()
 		c.checkErasures()
 		c.checkDropCounts()
+		c.checkRemovedCounts()
 		c.checkReads()
 		c.checkExports()
 		c.checkListedDownloads()

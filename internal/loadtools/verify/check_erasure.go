@@ -149,8 +149,8 @@ func (c *checker) checkListedDownloads() {
 	}
 }
 
-// checkDropCounts bounds each drop count by the arrivals that must and that can have been dropped.
-func (c *checker) checkDropCounts() {
+// groupRecordsBySubject returns the records that the erasure of each subject can remove.
+func (c *checker) groupRecordsBySubject() map[int][]RecordID {
 	recordsBySubject := map[int][]RecordID{}
 	for batchIndex, batch := range c.batches {
 		for ordinal, removals := range batch.removals {
@@ -161,6 +161,43 @@ func (c *checker) checkDropCounts() {
 			}
 		}
 	}
+	return recordsBySubject
+}
+
+// checkRemovedCounts bounds the count of each receipt by the stored records that its erasure
+// must and can have removed. A count that is labelled as a lower bound may be less, but not 0.
+func (c *checker) checkRemovedCounts() {
+	recordsBySubject := c.groupRecordsBySubject()
+	for _, receipt := range c.operations[KindReceipt] {
+		if receipt.Removed.RemovedRecordCount == nil {
+			continue
+		}
+		count, completedAt := int(*receipt.Removed.RemovedRecordCount), min(c.getSubject(receipt.Subject).completedAt, receipt.End)
+		minimum, maximum := 0, 0
+		for _, id := range recordsBySubject[receipt.Subject] {
+			batch, removals := &c.batches[id.batchIndex()], c.getRemovals(id)
+			if batch.isRefused || batch.sentAt > completedAt {
+				continue
+			}
+			maximum++
+			mustBeGone := slices.ContainsFunc(removals, func(r removal) bool { return r.subjectIndex == receipt.Subject && r.dropsFrom <= completedAt })
+			mayCountForOther := slices.ContainsFunc(removals, func(r removal) bool { return r.subjectIndex != receipt.Subject && r.allowedAt < completedAt })
+			if mustBeGone && !mayCountForOther && !removals.mayBeDroppedBy(batch.getAcknowledgedAt()) {
+				minimum++
+			}
+		}
+		if receipt.Removed.RemovedRecordCountIsLowerBound {
+			minimum = 1
+		}
+		if count < minimum || count > maximum {
+			c.addViolation(RuleRemovedCount, receipt, "the receipt of subject %d counts %d removed records, expected %d to %d", receipt.Subject, count, minimum, maximum)
+		}
+	}
+}
+
+// checkDropCounts bounds each drop count by the arrivals that must and that can have been dropped.
+func (c *checker) checkDropCounts() {
+	recordsBySubject := c.groupRecordsBySubject()
 	earlierReads := map[int][]*Operation{}
 	for _, read := range c.operations[KindDrops] {
 		if !read.isSuccess() {

@@ -16,6 +16,8 @@ import (
 	"math"
 	"net/http"
 	"time"
+
+	"github.com/torvik/tombline/client"
 )
 
 // HistoryVersion is the version of the JSON form of a History.
@@ -208,6 +210,8 @@ type Operation struct {
 	IsListHead bool `json:"list_head,omitempty"`
 	// DownloadedExports holds the export IDs in a receipt.
 	DownloadedExports []string `json:"downloaded_exports,omitempty"`
+	// Removed is the count of a receipt.
+	Removed client.RemovedRecords `json:"removed,omitzero"`
 	// Count is a drop count, or the match count of an audit or a KindErasedCount.
 	Count int `json:"count,omitempty"`
 	// HeadSequence, unless it is 0, is the newest erasure's sequence as read during

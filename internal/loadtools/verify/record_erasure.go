@@ -218,6 +218,7 @@ func (r *Recorder) readReceipt(ctx context.Context, e *erasure, id string) bool 
 		operation.Defect = "the receipt lacks linked_since or late_links"
 	} else {
 		operation.Erasures = []ErasureState{{ID: receipt.ErasureID, Sequence: receipt.Sequence, IsCompleted: true}}
+		operation.Removed = receipt.RemovedRecords
 		for _, downloaded := range receipt.DownloadedExports {
 			operation.DownloadedExports = append(operation.DownloadedExports, downloaded.ExportID)
 		}

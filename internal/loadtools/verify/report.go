@@ -63,11 +63,13 @@ type Report struct {
 	ReturnedRecordCount     int `json:"returned_record_count"`
 	CompletedErasureCount   int `json:"completed_erasure_count"`
 	// LinkedRecordCount counts the acknowledged records that must be removed only because of a link.
-	LinkedRecordCount int                     `json:"linked_record_count"`
-	Operations        map[Kind]*OutcomeCounts `json:"operations"`
-	Gaps              []Gap                   `json:"gaps"`
-	ViolationCount    int                     `json:"violation_count"`
-	ViolationCounts   map[Rule]int            `json:"violation_counts"`
+	LinkedRecordCount int `json:"linked_record_count"`
+	// ExactCountErasureCount counts the erasures whose receipt has an exact number of removed records.
+	ExactCountErasureCount int                     `json:"exact_count_erasure_count"`
+	Operations             map[Kind]*OutcomeCounts `json:"operations"`
+	Gaps                   []Gap                   `json:"gaps"`
+	ViolationCount         int                     `json:"violation_count"`
+	ViolationCounts        map[Rule]int            `json:"violation_counts"`
 	// Violations holds the first few of each rule.
 	Violations []Violation `json:"violations"`
 }
@@ -104,6 +106,13 @@ func (r *Report) summarize(checkers []*checker) {
 				r.Gaps = append(r.Gaps, Gap{Service: "completion", History: c.history.Name, StartedAt: c.history.Epoch.Add(start), Duration: subject.completedAt - start})
 			}
 		}
+		hasExactCount := map[int]bool{}
+		for _, receipt := range c.operations[KindReceipt] {
+			if receipt.Removed.RemovedRecordCount != nil && !receipt.Removed.RemovedRecordCountIsLowerBound {
+				hasExactCount[receipt.Subject] = true
+			}
+		}
+		r.ExactCountErasureCount += len(hasExactCount)
 		r.Gaps = append(r.Gaps, c.findGaps()...)
 	}
 	slices.SortFunc(r.Gaps, func(a, b Gap) int { return a.StartedAt.Compare(b.StartedAt) })

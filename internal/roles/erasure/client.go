@@ -83,6 +83,9 @@ func NewClient(env platform.Env, controlClient *control.Client, agent *membershi
 		cancel:     cancel,
 	}
 	c.registerMetrics()
+	// The removals of an earlier process are lost.
+	tombstones.Removals().MarkIncomplete(max(tombstones.View().Stamp().Sequence, agent.LedgerHead()))
+	listRemovalsMethod.Handle(t, c.handleListRemovals)
 	readPeerDeltaMethod.Handle(t, c.handleReadPeerDelta)
 	c.goroutines.Go(func() { c.runSync(ctx) })
 	c.goroutines.Go(func() { c.runHeadReads(ctx) })
@@ -193,6 +196,7 @@ func (c *Client) expandStatuses(statuses *statusList) []client.Erasure {
 		*erasure = client.Erasure{ID: c.ids.format(item.Sequence), Sequence: item.Sequence, Reference: item.Reference, RequestedAt: convertTime(item.RequestedAt)}
 		if item.BlockerSummaryIndex < 0 {
 			erasure.State, erasure.CompletedAt, erasure.Blockers = client.ErasureCompleted, new(convertTime(item.CompletedAt)), []client.Blocker{}
+			erasure.RemovedRecords = item.RemovedRecords
 			continue
 		}
 		shared := statuses.BlockerSummaries[item.BlockerSummaryIndex]

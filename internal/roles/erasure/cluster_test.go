@@ -136,7 +136,7 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 		startControl = func(initialVoters []cluster.NodeID) error {
 			n.group = must(control.Open(n.env, raft, n.transport, directory+"/control"))
 			n.closers = append(n.closers, func() { _ = n.group.Close() })
-			n.service = erasure.NewService(n.env, n.group, controller.NewService(n.env, n.group, n.transport, controller.Config{
+			n.service = erasure.NewService(n.env, n.group, n.transport, controller.NewService(n.env, n.group, n.transport, controller.Config{
 				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: c.secret, LedgerHead: func() uint64 { return n.service.Head() },
 				Clock: identity.Clock(),
 			}), erasure.LinkConfig{Finder: &c.finder, Clock: identity.Clock(), Horizon: linkHorizon})

@@ -43,6 +43,8 @@ type completeRequest struct {
 	// LogsHash is hashLogs of that registry. It is 0 in a logged command that did not wait for
 	// linked records, whose replay must complete the same erasures.
 	LogsHash uint64 `json:"logs_hash,omitempty"`
+	// Removals is nil in a logged command that did not count the removed records.
+	Removals *countedRemovals `json:"removals,omitempty"`
 }
 
 // ledgerWriter appends entries within one command.
@@ -294,6 +296,9 @@ func (s *Service) applyComplete(tx *control.Tx, request *completeRequest) (*bool
 			return nil, err
 		}
 	}
+	if request.Removals != nil {
+		added.Stamp, added.Removals = request.Removals.limitCompletion(writer.state, added.Stamp), &request.Removals.removalSummary
+	}
 	if added.Stamp == writer.state.Completed {
 		return new(true), s.commit(writer)
 	}
@@ -301,6 +306,7 @@ func (s *Service) applyComplete(tx *control.Tx, request *completeRequest) (*bool
 	return new(true), errors.Join(
 		writeValue(tx, makeKey(completionPrefix, added.Stamp.Sequence, added.Stamp.Rules), added),
 		recordAttestations(tx, added.Stamp),
+		cmp.Or(request.Removals, &countedRemovals{}).writeCounts(tx),
 		s.commit(writer),
 	)
 }

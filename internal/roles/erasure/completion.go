@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
 )
 
@@ -24,6 +25,8 @@ const (
 func (s *Service) runCompletion(ctx context.Context) {
 	s.tracker.reset()
 	defer s.metrics.clearOpen()
+	counter := &removalCounter{Service: s, incompleteThrough: s.Head()}
+	counter.acceptDepartures()
 	for ctx.Err() == nil {
 		ledgerChanged, reportsChanged := s.stateChanged.Changed(), s.controller.Changed()
 		state := *s.state.Load()
@@ -34,10 +37,11 @@ func (s *Service) runCompletion(ctx context.Context) {
 			case <-ledgerChanged:
 			case <-ctx.Done():
 			}
+			counter.acceptDepartures()
 			continue
 		}
 		progress := s.tracker.takeProgressSnapshot(state.Head)
-		if err := s.advanceCompleted(ctx, state, progress); err != nil && ctx.Err() == nil {
+		if err := s.advanceCompleted(ctx, state, progress, counter); err != nil && ctx.Err() == nil {
 			s.env.Logger.Warn("advancing the completed sequence failed", "error", err)
 		}
 		_ = platform.Sleep(ctx, progress.getInterval())
@@ -50,13 +54,13 @@ func (s *Service) runCompletion(ctx context.Context) {
 	}
 }
 
-func (s *Service) advanceCompleted(ctx context.Context, before ledgerState, progress *progressSnapshot) error {
+func (s *Service) advanceCompleted(ctx context.Context, before ledgerState, progress *progressSnapshot, counter *removalCounter) error {
 	if acknowledged := before.getAcknowledged(); progress.minimum.Covers(acknowledged) {
 		request := &completeRequest{Stamp: progress.minimum, RegistryVersion: progress.registryVersion, LogsHash: hashLogs(progress.clusterMap)}
 		completed, err := computeCompleted(s.group, before, request.Stamp, request.LogsHash)
 		if err == nil && (isAdvance(acknowledged, request.Stamp) || completed != before.Completed) {
 			request.Consumers = progress.countConsumers()
-			_, err = s.completeCommand.Propose(ctx, request)
+			err = s.proposeCompletion(ctx, request, counter, before, completed)
 		}
 		if err != nil {
 			return err
@@ -67,6 +71,17 @@ func (s *Service) advanceCompleted(ctx context.Context, before ledgerState, prog
 		return err
 	}
 	return s.metrics.update(s.group, before, requirements, progress)
+}
+
+// proposeCompletion commits request with the counts of the erasures from before.Completed to completed.
+func (s *Service) proposeCompletion(ctx context.Context, request *completeRequest, counter *removalCounter, before ledgerState, completed watermark.Stamp) (err error) {
+	if request.Removals, err = counter.countRemovals(ctx, before, completed); err != nil {
+		return err
+	}
+	if _, err := s.completeCommand.Propose(ctx, request); err != nil {
+		return err
+	}
+	return counter.releaseRemovals(ctx, request.Removals)
 }
 
 // serviceMetrics holds the metrics that only the leader sets.

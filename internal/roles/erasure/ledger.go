@@ -121,6 +121,8 @@ type completion struct {
 	LinkedSince int64 `json:"linked_since,omitempty"`
 	// KeyTimes is ruleState.KeyTimes.
 	KeyTimes map[string]int64 `json:"key_times,omitempty"`
+	// Removals is nil in a completion that did not count the removed records.
+	Removals *removalSummary `json:"removals,omitempty"`
 }
 
 // citedAttestation is an attestation with the first completion that relied on it.

@@ -105,6 +105,7 @@ type entryStatus struct {
 	// The times are Unix nanoseconds.
 	RequestedAt int64 `json:"requested_at"`
 	CompletedAt int64 `json:"completed_at,omitempty"`
+	client.RemovedRecords
 	// BlockerSummaryIndex is -1 for a completed erasure.
 	BlockerSummaryIndex int `json:"blocker_summary_index"`
 }

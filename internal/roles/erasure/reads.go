@@ -53,6 +53,9 @@ func (s *Service) describeErasures(reader control.Reader, erasures []erasureReco
 				return nil, err
 			}
 			item.CompletedAt = getCompletionTime(erasure, first)
+			if item.RemovedRecords, err = readRemovedRecords(reader, erasure, first); err != nil {
+				return nil, err
+			}
 		} else {
 			if progress == nil {
 				progress = s.tracker.getRecentProgressSnapshot(state.Head)
@@ -156,6 +159,9 @@ func readReceipt(reader control.Reader, request *sequenceRequest) (*client.Recei
 		RequestedAt: convertTime(erasure.requestedAt), CompletedAt: convertTime(getCompletionTime(erasure, first)),
 		SubjectKeys: erasure.Keys, SubjectCount: erasure.SubjectCount, RuleVersion: first.Stamp.Rules, Consumers: first.Consumers,
 		AttestedDisks: []client.AttestedDisk{},
+	}
+	if receipt.RemovedRecords, err = readRemovedRecords(reader, erasure, first); err != nil {
+		return nil, err
 	}
 	if first.LinkedSince != 0 {
 		linkedSince := first.LinkedSince

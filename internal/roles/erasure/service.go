@@ -21,6 +21,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -29,6 +30,7 @@ import (
 type Service struct {
 	env        platform.Env
 	group      *control.Group
+	transport  *transport.Transport
 	controller *controller.Service
 	metrics    *serviceMetrics
 	tracker    *tracker
@@ -59,8 +61,8 @@ type Service struct {
 }
 
 // NewService registers the commands and methods of the ledger. Call it before group.Start.
-func NewService(env platform.Env, group *control.Group, controllerService *controller.Service, links LinkConfig) *Service {
-	s := &Service{env: env, group: group, controller: controllerService, links: links, tracker: &tracker{registry: controllerService, now: env.Now}}
+func NewService(env platform.Env, group *control.Group, t *transport.Transport, controllerService *controller.Service, links LinkConfig) *Service {
+	s := &Service{env: env, group: group, transport: t, controller: controllerService, links: links, tracker: &tracker{registry: controllerService, now: env.Now}}
 	s.state.Store(&ledgerState{})
 	s.metrics = newServiceMetrics(s)
 	s.fileCommand = control.RegisterCommand(group, "erasure.file", s.applyFile)

@@ -100,7 +100,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		initialVoters = convertIDs[uint64](partition.InitialVoters)
 	}
 	spill, err := h.Stores.Open(fs.PathJoin(directory, spillDirectoryName),
-		store.Options{Floor: registration.Floor.Max(h.View.Completed()), IsDiskLow: h.Disk.IsLow, Spill: true})
+		store.Options{Partition: uint32(partition.ID), Floor: registration.Floor.Max(h.View.Completed()), IsDiskLow: h.Disk.IsLow, Spill: true})
 	if err != nil {
 		return nil, err
 	}

@@ -62,7 +62,8 @@ type replica struct {
 
 func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Replica, directory string) (*replica, error) {
 	segments, err := h.Stores.Open(directory, store.Options{
-		Floor: registration.Floor.Max(h.View.Completed()), Retention: h.Retention, GetExpiryTime: h.Clock.GetExpiryTime,
+		Partition: uint32(placement.ID),
+		Floor:     registration.Floor.Max(h.View.Completed()), Retention: h.Retention, GetExpiryTime: h.Clock.GetExpiryTime,
 		IsDiskLow:       h.Disk.IsLow,
 		DefersMerges:    h.IsRegrouping,
 		MergeSeed:       uint64(placement.ID) + 1,

@@ -37,6 +37,9 @@ type Predicate struct {
 	// MatchOwner, unless nil, narrows the candidate owners of spans and log records, from any goroutine. Confirm
 	// must match each row that has an accepted owner and names no subject, so it may not be called for those.
 	MatchOwner func(owner record.Owner) (bool, error)
+	// OnUnconfirmedMatch, unless nil, receives each row that matches without Confirm, from any goroutine.
+	// subjects holds its owners, or the subjects that Change adds to it.
+	OnUnconfirmedMatch func(position record.Position, subjects []record.SubjectDigest) error
 	// Rules is the version of the rules of Confirm. In a file with older ones, any row may name a subject.
 	Rules uint64
 	// Change is set for a file that is indexed under older matching rules. A row then also
@@ -64,6 +67,8 @@ type predicateEvaluator struct {
 	arena  []byte
 	added  addedSubjects
 	owners []record.Owner
+	// ownerDigests is the buffer of reportOwnerMatch.
+	ownerDigests []record.SubjectDigest
 	// hasEditedRow is true if the last filterRows has changed the exemplars or the owners of a row of the loaded page.
 	hasEditedRow bool
 }
@@ -127,6 +132,25 @@ func (e *predicateEvaluator) confirm(predicate *Predicate, f *File, p *page, sel
 	return false, nil
 }
 
+// reportMatch passes the row r of the loaded page p to predicate.OnUnconfirmedMatch.
+func reportMatch(predicate *Predicate, f *File, p *page, r *row, subjects []record.SubjectDigest) error {
+	if predicate.OnUnconfirmedMatch == nil {
+		return nil
+	}
+	if err := f.decodePage(p, columnPosition); err != nil {
+		return err
+	}
+	return predicate.OnUnconfirmedMatch(r.getPosition(), subjects)
+}
+
+func (e *predicateEvaluator) reportOwnerMatch(predicate *Predicate, f *File, p *page, r *row) error {
+	e.ownerDigests = e.ownerDigests[:0]
+	for _, owner := range p.getOwners(r) {
+		e.ownerDigests = append(e.ownerDigests, owner.Digest)
+	}
+	return reportMatch(predicate, f, p, r, e.ownerDigests)
+}
+
 // filterRows returns those of selected, the row indexes of the loaded page p, for
 // which predicate is expected. It decodes all columns only if p has a candidate.
 // The rows of p get the edits of predicate.
@@ -182,9 +206,11 @@ func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, pre
 		}
 		switch {
 		case isMatch || err != nil:
-			needsConfirmation = p.signal == record.Metrics
+			if needsConfirmation = p.signal == record.Metrics; !needsConfirmation && err == nil {
+				err = reportMatch(predicate.Predicate, f, p, r, e.added.get(index))
+			}
 		case hasOwner && isOwnerDecisive && r.namedCount == 0:
-			isMatch = true
+			isMatch, err = true, e.reportOwnerMatch(predicate.Predicate, f, p, r)
 		case predicate.isCandidate(p.getSubjects(r)):
 			if predicate.Candidates == ListedSubjects {
 				isMatch, err = e.confirmWithoutSymbols(predicate.Predicate, f, p, r)

@@ -154,7 +154,7 @@ func (s *Set) patchEntries(ctx context.Context, entries []*entry, changes []rule
 				return err
 			}
 			scrubs[index] = &fileScrub{
-				entry: e, erased: extendErasurePredicate(view, erased, changes[index]),
+				entry: e, erased: s.trackRemovals(view, extendErasurePredicate(view, erased, changes[index])),
 				stamp: watermark.Stamp{Sequence: view.Stamp().Sequence, Rules: changes[index].rules}, storesStamp: true,
 			}
 		}
@@ -203,7 +203,7 @@ func (c *Chain) rewriteRows(ctx context.Context, inputs []*entry, operation stri
 		return nil
 	}
 	if err := s.encodeMaskedDraft(ctx, d, operation, metadata, func(writer *segment.Writer) error {
-		return addReindexedRows(ctx, writer, view, c.getRowOffsets(metadata.Offsets), forEachRow)
+		return c.addReindexedRows(ctx, writer, view, metadata.Offsets, forEachRow)
 	}); err != nil {
 		return err
 	}

@@ -60,9 +60,9 @@ func (c *Chain) buildDraft(ctx context.Context, builder *segment.Builder, offset
 // addBuilder writes the rows of builder, which have stamp, at the stamp of view.
 func (c *Chain) addBuilder(ctx context.Context, writer *segment.Writer, builder *segment.Builder, offsets Range, stamp watermark.Stamp, view *tombstone.View) error {
 	if stamp.Rules < view.Stamp().Rules {
-		return addReindexedRows(ctx, writer, view, c.getRowOffsets(offsets), builder.ForEachRow)
+		return c.addReindexedRows(ctx, writer, view, offsets, builder.ForEachRow)
 	}
-	erased, err := c.set.manager.newErasurePredicate(view, stamp.Sequence)
+	erased, err := c.set.newRemovalPredicate(view, stamp.Sequence)
 	if err != nil {
 		return err
 	}
@@ -80,14 +80,14 @@ func (s *Set) waitForStamp(ctx context.Context, stamp watermark.Stamp) (*tombsto
 
 // addReindexedRows writes the rows of forEachRow that are in offsets and that view
 // does not erase, with their subjects under the rules of view.
-func addReindexedRows(ctx context.Context, writer *segment.Writer, view *tombstone.View, offsets Range, forEachRow func(func(*record.Row) error) error) error {
-	builder := segment.NewBuilder()
+func (c *Chain) addReindexedRows(ctx context.Context, writer *segment.Writer, view *tombstone.View, offsets Range, forEachRow func(func(*record.Row) error) error) error {
+	builder, offsets := segment.NewBuilder(), c.getRowOffsets(offsets)
 	rows := make([]record.Row, 1)
 	err := forEachRow(func(row *record.Row) error {
 		if !offsets.Contains(row.Position.Offset) {
 			return ctx.Err()
 		}
-		if isErased, err := checkErased(view, row); isErased || err != nil {
+		if isErased, err := c.set.checkRemoval(view, row); isErased || err != nil {
 			return err
 		}
 		// The memory of row is reused, which Add tolerates between calls only.

@@ -108,7 +108,7 @@ func (m *mergeMask) followTombstones() error {
 		return nil
 	}
 	defer func() { m.nextMaskTime = time.Now().Add(maskInterval) }()
-	erased, err := s.manager.newErasurePredicate(view, m.inputStamp.Sequence)
+	erased, err := s.newRemovalPredicate(view, m.inputStamp.Sequence)
 	if err != nil || erased.Candidates != segment.ListedSubjects {
 		return err
 	}

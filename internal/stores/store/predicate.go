@@ -11,9 +11,14 @@ import (
 // checkErased removes the erased exemplars and owners of row, sets row.Subjects and
 // reports whether view erases the remainder.
 func checkErased(view *tombstone.View, row *record.Row) (bool, error) {
-	view.Matcher().SetSubjects(row)
-	sequence, err := view.CheckRow(row)
+	sequence, err := findErasure(view, row)
 	return sequence != 0, err
+}
+
+// findErasure is checkErased that returns the sequence of the erasure, or 0.
+func findErasure(view *tombstone.View, row *record.Row) (uint64, error) {
+	view.Matcher().SetSubjects(row)
+	return view.CheckRow(row)
 }
 
 func hasErasedSubject(view *tombstone.View, subjects []record.SubjectDigest) (bool, error) {

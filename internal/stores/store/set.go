@@ -52,6 +52,8 @@ type Set struct {
 	env       platform.Env
 	directory string
 	isDiskLow func() bool
+	// partition is nil unless the set is a Store, whose rows do not carry their partition.
+	partition *uint32
 
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -116,7 +116,7 @@ func (s *Snapshot) SplitRows(splitter *segment.Splitter, partition uint32, offse
 		}
 		input := &segment.SplitInput{
 			File: e.file, Offsets: offsets, Partition: partition, ChecksAllRows: stamp.Rules < view.Stamp().Rules || e.file.Header().HasOutdatedNamings,
-			Check: func(row *record.Row) (bool, error) { return checkErased(view, row) },
+			Check: func(row *record.Row) (bool, error) { return s.chain.set.checkRemoval(view, row) },
 		}
 		if !e.file.Header().PrecedesLinks() {
 			// A new owner has met no tombstone, whatever the stamp of its row.
@@ -129,7 +129,7 @@ func (s *Snapshot) SplitRows(splitter *segment.Splitter, partition uint32, offse
 			}
 		}
 		if !input.ChecksAllRows {
-			if input.Erased, err = s.chain.set.manager.newErasurePredicate(view, stamp.Sequence); err != nil {
+			if input.Erased, err = s.chain.set.newRemovalPredicate(view, stamp.Sequence); err != nil {
 				return err
 			}
 		}

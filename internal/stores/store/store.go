@@ -12,6 +12,8 @@ import (
 
 // Options are the parameters of one store.
 type Options struct {
+	// Partition is the one whose log the store follows.
+	Partition uint32
 	// Floor and IsDiskLow are those of SetOptions.
 	Floor     watermark.Stamp
 	IsDiskLow func() bool
@@ -61,6 +63,7 @@ func (m *Manager) Open(directory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	set.partition = &options.Partition
 	s := &Store{Set: set, options: options, gapStarts: listing.gapStarts}
 	s.update(func() {
 		s.Chain = s.getChainLocked("")

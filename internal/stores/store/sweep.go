@@ -175,7 +175,8 @@ func (s *Set) listScrubs(entries []*entry, view *tombstone.View) (scrubs, unaffe
 			return nil, nil, err
 		}
 		for _, e := range bySequence[sequence] {
-			f := &fileScrub{entry: e, erased: filter.narrowPredicate(e, scope.getEntryPredicate(e)), stamp: watermark.Stamp{Sequence: view.Stamp().Sequence}}
+			erased := s.trackRemovals(view, filter.narrowPredicate(e, scope.getEntryPredicate(e)))
+			f := &fileScrub{entry: e, erased: erased, stamp: watermark.Stamp{Sequence: view.Stamp().Sequence}}
 			if f.erased == nil {
 				unaffected = append(unaffected, f)
 			} else {

@@ -43,6 +43,7 @@ type Set struct {
 	digester  link.Digester
 	view      atomic.Pointer[View]
 	changed   platform.Notifier
+	removals  Removals
 
 	// writeLock serializes changes. It guards writeError,
 	// which is set by Close or a failed fsync.
@@ -95,6 +96,7 @@ func OpenWithOptions(env platform.Env, directory string, digestKey [32]byte, opt
 		digester:     link.NewDigester(options.IndexKey),
 		writeLock:    platform.NewSemaphore(1),
 		waiterCounts: map[uint64]int{},
+		removals:     Removals{bySequence: map[uint64]*RemovedRows{}},
 	}
 	if err := s.load(); err != nil {
 		releaseRuns(s.index.runs)

@@ -1,0 +1,240 @@
+package erasure
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// Before the leader proposes a completion, it asks each node which rows those erasures have
+// removed, and counts the distinct ones. journal/removal-count.md has the alternatives.
+
+const (
+	removalCountPrefix = "e/n/"
+	// removalTimeout bounds the delay of a completion. Every node has just acknowledged it.
+	removalTimeout = 3 * time.Second
+	// maxCollectedIDCount bounds the row IDs of all nodes at 64 MiB, and maxNodeIDCount those of one response.
+	maxCollectedIDCount       = 8 << 20
+	maxNodeIDCount            = 1 << 20
+	maxConcurrentRemovalCalls = 64
+	minReleasedRowCount       = 16 << 10
+	rowIDBytes                = 8
+)
+
+// listRemovalsMethod is served by every node from tombstone.Removals.
+var listRemovalsMethod = transport.NewMethod[removalsRequest, removalsResponse]("erasure.list_removals")
+
+// removalsRequest holds the arguments of tombstone.Removals.Collect.
+type removalsRequest struct {
+	After      uint64 `json:"after"`
+	Through    uint64 `json:"through"`
+	MaxIDCount int    `json:"max_id_count"`
+}
+
+type removalsResponse struct {
+	Erasures          []encodedRemovals `json:"erasures"`
+	IncompleteThrough uint64            `json:"incomplete_through"`
+}
+
+type encodedRemovals struct {
+	Sequence    uint64 `json:"sequence"`
+	IDs         []byte `json:"ids"`
+	IsTruncated bool   `json:"is_truncated,omitempty"`
+}
+
+// removalSummary is the part of a completion that leads to the counts of its erasures.
+type removalSummary struct {
+	// ID is random and part of the keys of the counts, so no restore can add one to another completion.
+	ID uint64 `json:"id"`
+	// The counts of the tombstones through IncompleteThrough are lower bounds.
+	IncompleteThrough uint64 `json:"incomplete_through,omitempty"`
+}
+
+// removalCount is the value of a key with removalCountPrefix. An erasure that has removed nothing has none.
+type removalCount struct {
+	Sequence    uint64 `json:"sequence"`
+	Count       uint64 `json:"count"`
+	IsTruncated bool   `json:"is_truncated,omitempty"`
+}
+
+// countedRemovals holds the counts of the erasures that Stamp completes.
+type countedRemovals struct {
+	removalSummary
+	Stamp  watermark.Stamp `json:"stamp"`
+	Counts []removalCount  `json:"counts,omitempty"`
+}
+
+func (c *Client) handleListRemovals(_ context.Context, _ cluster.NodeID, request *removalsRequest) (*removalsResponse, error) {
+	collected, incompleteThrough := c.tombstones.Removals().Collect(request.After, request.Through, request.MaxIDCount)
+	response := &removalsResponse{IncompleteThrough: incompleteThrough}
+	for sequence, rows := range collected {
+		ids := make([]byte, 0, rowIDBytes*len(rows.IDs))
+		for _, id := range rows.IDs {
+			ids = binary.LittleEndian.AppendUint64(ids, id)
+		}
+		response.Erasures = append(response.Erasures, encodedRemovals{Sequence: sequence, IDs: ids, IsTruncated: rows.IsTruncated})
+	}
+	return response, nil
+}
+
+// removalCounter belongs to the completion loop of one term.
+type removalCounter struct {
+	*Service
+	// A node that leaves takes its removals along, so they may be missing for the erasures
+	// through incompleteThrough, which were open when departedCount last changed.
+	incompleteThrough uint64
+	departedCount     int
+}
+
+// listNodes returns the nodes that can remove rows, and the number of those that have left.
+func listNodes(clusterMap *cluster.Map) (nodes []cluster.NodeID, departedCount int) {
+	for _, node := range clusterMap.Nodes {
+		switch {
+		case !node.HasRole(cluster.RoleCollector) && !node.HasRole(cluster.RoleStorage):
+		case node.Decommissioned:
+			departedCount++
+		default:
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes, departedCount
+}
+
+// acceptDepartures must be called only before a node can have applied an erasure above c.incompleteThrough.
+func (c *removalCounter) acceptDepartures() { _, c.departedCount = listNodes(c.controller.Map()) }
+
+// countRemovals returns the counts of the erasures that completed covers and before.Completed does not.
+// A node that does not answer makes them lower bounds.
+func (c *removalCounter) countRemovals(ctx context.Context, before ledgerState, completed watermark.Stamp) (*countedRemovals, error) {
+	nodes, departedCount := listNodes(c.controller.Map())
+	if departedCount != c.departedCount {
+		c.incompleteThrough, c.departedCount = c.Head(), departedCount
+	}
+	result := &countedRemovals{Stamp: completed}
+	result.ID, result.IncompleteThrough = platform.RandomUint64(), max(c.incompleteThrough, before.RestoredSequence)
+	if completed == before.Completed {
+		return result, nil
+	}
+	after, err := findOpenStart(c.group, before)
+	if err != nil {
+		return nil, err
+	}
+	// The erasures of a fork have other sequences than their tombstones, and get no count.
+	var sequences []uint64
+	if err := scanOpenErasures(c.group, before, func(erasure erasureRecord) bool {
+		if erasure.relocation.getShift() == 0 && completed.Covers(erasure.getRequiredStamp()) {
+			sequences = append(sequences, erasure.sequence)
+		}
+		return erasure.sequence < completed.Sequence
+	}); err != nil || len(sequences) == 0 {
+		return result, err
+	}
+	removed, incompleteThrough := c.collectRemovals(ctx, nodes, &removalsRequest{
+		After: after, Through: completed.Sequence, MaxIDCount: min(maxCollectedIDCount/max(len(nodes), 1), maxNodeIDCount),
+	})
+	result.IncompleteThrough = max(result.IncompleteThrough, incompleteThrough)
+	for _, sequence := range sequences {
+		if rows := removed[sequence]; rows != nil {
+			rows.Compact()
+			result.Counts = append(result.Counts, removalCount{Sequence: sequence, Count: uint64(len(rows.IDs)), IsTruncated: rows.IsTruncated})
+		}
+	}
+	return result, nil
+}
+
+// releaseRemovals frees the memory that the nodes hold for counted, whose completion was
+// proposed. For a few rows it leaves that to the next countRemovals.
+func (c *removalCounter) releaseRemovals(ctx context.Context, counted *countedRemovals) error {
+	var rowCount uint64
+	for _, count := range counted.Counts {
+		rowCount += count.Count
+	}
+	if rowCount < minReleasedRowCount {
+		return nil
+	}
+	after, err := findOpenStart(c.group, *c.state.Load())
+	if err == nil {
+		nodes, _ := listNodes(c.controller.Map())
+		c.collectRemovals(ctx, nodes, &removalsRequest{After: after, Through: after})
+	}
+	return err
+}
+
+func (c *removalCounter) collectRemovals(ctx context.Context, nodes []cluster.NodeID, request *removalsRequest) (removed map[uint64]*tombstone.RemovedRows, incompleteThrough uint64) {
+	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
+	defer cancel()
+	removed = map[uint64]*tombstone.RemovedRows{}
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRemovalCalls)
+	for _, node := range nodes {
+		group.Go(func() error {
+			response, err := listRemovalsMethod.Call(ctx, c.transport, transport.To(node), request)
+			if err != nil {
+				response = &removalsResponse{IncompleteThrough: request.Through}
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			incompleteThrough = max(incompleteThrough, response.IncompleteThrough)
+			for _, encoded := range response.Erasures {
+				rows := cmp.Or(removed[encoded.Sequence], new(tombstone.RemovedRows))
+				removed[encoded.Sequence], rows.IsTruncated = rows, rows.IsTruncated || encoded.IsTruncated
+				for id := range slices.Chunk(encoded.IDs[:len(encoded.IDs)/rowIDBytes*rowIDBytes], rowIDBytes) {
+					rows.IDs = append(rows.IDs, binary.LittleEndian.Uint64(id))
+				}
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		c.env.Logger.Warn("a node did not list its removed rows", "after", request.After, "through", request.Through, "error", err)
+	}
+	return removed, incompleteThrough
+}
+
+// limitCompletion returns the stamp to complete, given that allowed may be: no erasure completes without its count.
+func (r *countedRemovals) limitCompletion(state ledgerState, allowed watermark.Stamp) watermark.Stamp {
+	if allowed.Covers(r.Stamp) && r.Stamp.Covers(state.Completed) && r.Stamp.Sequence >= state.RestoredSequence {
+		return r.Stamp
+	}
+	return state.Completed
+}
+
+func (r *countedRemovals) writeCounts(tx *control.Tx) error {
+	for _, count := range r.Counts {
+		if err := writeValue(tx, makeKey(removalCountPrefix, r.ID, count.Sequence), count); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readRemovedRecords returns the count of erasure, whose completion is first.
+func readRemovedRecords(reader control.Reader, erasure erasureRecord, first completion) (client.RemovedRecords, error) {
+	if first.Removals == nil {
+		return client.RemovedRecords{}, nil
+	}
+	var stored removalCount
+	_, err := readValue(reader, makeKey(removalCountPrefix, first.Removals.ID, erasure.sequence), &stored)
+	// A completion of this ledger, unlike one of the fork, is at or above the moved tombstones.
+	tombstoneSequence := erasure.getRequiredStamp().Sequence
+	isMoved := tombstoneSequence != erasure.sequence && first.Stamp.Sequence >= tombstoneSequence
+	isLowerBound := stored.IsTruncated || isMoved || erasure.sequence <= first.Removals.IncompleteThrough
+	if isLowerBound && stored.Count == 0 {
+		return client.RemovedRecords{}, err
+	}
+	return client.RemovedRecords{RemovedRecordCount: &stored.Count, RemovedRecordCountIsLowerBound: isLowerBound}, err
+}
