@@ -2,20 +2,18 @@ package ingest
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
-	"sync"
 
 	"github.com/klauspost/compress/flate"
-	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zlib"
 	"github.com/klauspost/compress/zstd"
 	"github.com/pierrec/lz4/v4"
 
+	"github.com/torvik/tombline/internal/base/inflate"
 	"github.com/torvik/tombline/internal/base/status"
 )
 
@@ -36,8 +34,6 @@ const (
 const (
 	// typicalRatio sizes the first buffer when a format does not state its size.
 	typicalRatio = 6
-	// maxDeflateRatio is the most that deflate can expand.
-	maxDeflateRatio = 1032
 	// The memory of a decoder besides its output. An LZ4 block has up to 8 MiB.
 	decoderBytes    = 256 << 10
 	lz4DecoderBytes = 16 << 20
@@ -71,14 +67,7 @@ func parseCompression(name string) (compression, error) {
 // decompressors holds the reusable decoders of a Service.
 type decompressors struct {
 	// zstd is used only through DecodeAll, so it starts no goroutine.
-	zstd        *zstd.Decoder
-	gzipReaders sync.Pool
-}
-
-// gzipReader keeps its source, so that a pooled decoder refers to no request.
-type gzipReader struct {
-	source  bytes.Reader
-	decoder gzip.Reader
+	zstd *zstd.Decoder
 }
 
 func newDecompressors() (*decompressors, error) {
@@ -87,7 +76,7 @@ func newDecompressors() (*decompressors, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create zstd decoder: %w", err)
 	}
-	return &decompressors{zstd: decoder, gzipReaders: sync.Pool{New: func() any { return new(gzipReader) }}}, nil
+	return &decompressors{zstd: decoder}, nil
 }
 
 // decompress decodes input into the empty body. It fails with errLimitExceeded
@@ -105,7 +94,7 @@ func (d *decompressors) decompress(body *bodyBuffer, input []byte, encoding comp
 	var source io.Reader
 	switch {
 	case encoding == compressionGzip:
-		return d.decompressGzip(body, input, limitBytes)
+		return decompressGzip(body, input, limitBytes)
 	case encoding == compressionZstd:
 		return d.decompressZstd(body, input, limitBytes)
 	case encoding == compressionLZ4:
@@ -142,22 +131,27 @@ func (z zlibStreams) Read(destination []byte) (int, error) {
 	return count, err
 }
 
-func (d *decompressors) decompressGzip(body *bodyBuffer, input []byte, limitBytes int) error {
-	reader := d.gzipReaders.Get().(*gzipReader)
-	defer func() {
-		reader.source.Reset(nil)
-		d.gzipReaders.Put(reader)
-	}()
-	reader.source.Reset(input)
-	if err := reader.decoder.Reset(&reader.source); err != nil {
-		return err
+// decompressGzip starts again with a larger buffer each time the output does not fit.
+func decompressGzip(body *bodyBuffer, input []byte, limitBytes int) error {
+	capacity, isPlausible := inflate.GetStatedSize(input)
+	if !isPlausible {
+		capacity = typicalRatio * len(input)
 	}
-	// The trailer states the size of the last member. The header was longer than it.
-	statedBytes := int(binary.LittleEndian.Uint32(input[len(input)-4:]))
-	if statedBytes > maxDeflateRatio*len(input) {
-		statedBytes = typicalRatio * len(input)
+	for ; ; capacity *= 4 {
+		if err := body.resize(min(capacity, limitBytes)); err != nil {
+			return err
+		}
+		capacity = min(cap(body.pooled.Bytes), limitBytes)
+		output, err := inflate.AppendGzip(body.pooled.Bytes[:0:capacity], input)
+		if !errors.Is(err, inflate.ErrShortBuffer) {
+			body.pooled.Bytes = body.pooled.Bytes[:len(output)]
+			return err
+		}
+		if capacity == limitBytes {
+			return errLimitExceeded
+		}
+		body.release()
 	}
-	return body.readAll(&reader.decoder, statedBytes, limitBytes)
 }
 
 // decompressZstd starts again with a larger buffer each time the output does not fit.

@@ -1,11 +1,17 @@
 package otlp_test
 
 import (
+	"bytes"
+	"compress/gzip"
 	"errors"
+	"io"
 	"slices"
 	"testing"
 	"time"
 
+	streaminggzip "github.com/klauspost/compress/gzip"
+
+	"github.com/torvik/tombline/internal/base/inflate"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
@@ -16,6 +22,7 @@ import (
 type sample struct {
 	signal                          record.Signal
 	body, pdataBody, json, logEntry []byte
+	gzipBody                        []byte
 	batch                           record.Batch
 }
 
@@ -27,6 +34,11 @@ func generateSamples(t testing.TB, profile workload.Profile, count int) []sample
 		generator.Next(&generated, time.Unix(1.8e9, 0))
 		s := &samples[index]
 		s.signal, s.body = generated.Signal, slices.Clone(generated.Body)
+		var compressed bytes.Buffer
+		writer := gzip.NewWriter(&compressed)
+		_, _ = writer.Write(s.body)
+		_ = writer.Close()
+		s.gzipBody = compressed.Bytes()
 		request := newPdataRequest(s.signal)
 		if err := request.UnmarshalProto(s.body); err != nil {
 			t.Fatal(err)
@@ -62,6 +74,7 @@ func BenchmarkRecord(b *testing.B) {
 	}
 	var batch record.Batch
 	var received, output []byte
+	var gzipReader streaminggzip.Reader
 	// The copy puts the body in the CPU cache, as receiving it does.
 	parse := func(signal record.Signal, body []byte) error {
 		received = append(received[:0], body...)
@@ -73,6 +86,17 @@ func BenchmarkRecord(b *testing.B) {
 		name string
 		run  func(s *sample) (sizeBytes int, err error)
 	}{
+		{"gunzip", func(s *sample) (_ int, err error) {
+			output, err = inflate.AppendGzip(slices.Grow(output[:0], len(s.body)), s.gzipBody)
+			return len(s.gzipBody), err
+		}},
+		{"gunzip_stream", func(s *sample) (int, error) {
+			err := gzipReader.Reset(bytes.NewReader(s.gzipBody))
+			if err == nil {
+				_, err = gzipReader.WriteTo(io.Discard)
+			}
+			return len(s.gzipBody), err
+		}},
 		{"parse", func(s *sample) (int, error) { return len(s.body), parse(s.signal, s.body) }},
 		{"parse_pdata_order", func(s *sample) (int, error) { return len(s.pdataBody), parse(s.signal, s.pdataBody) }},
 		{"parse_match", func(s *sample) (int, error) {
