@@ -21,3 +21,12 @@ Only the shortest plausible reading *names* a subject. Placeholders, prose and s
 - A CSV header that ends in `user_id` matches the first cell of the next line. e9dc277 did so too, and a match cannot be taken back, so it stays.
 - 16,161 texts of repeated fragments took up to 4 µs a byte at 32 KiB. At 128 KiB the slowest took about the same for each byte, on a machine whose noise was a factor of 2.5. That is 17 layers times the lookahead, so both now count against the probe limit of a batch.
 - `FuzzText` ran 1,933,435 times and `FuzzTokenRuns` 325,111 times without a failure.
+
+## A second sample
+
+73 further outputs of real libraries (Knex, Kysely, Drizzle, Sequelize, bson, sqlite3 and others) missed a numeric ID in 15. Of about 140 lines that a model wrote from memory of other software, 35 missed it. So each new sample still finds a fifth that the readers lack. With a distinctive ID only pickle and `user-ID` missed.
+
+- One line removed the wrong record. Hibernate logs each parameter on a line of its own, ending in brackets, so the first was bound to the last placeholder. They are now bound by their numbers.
+- Added: bindings before their statement, `@p0`, quoted table aliases, tables aligned by spaces, HTML cells, `/users?id=7`, MySQL's duplicate entry and triples with `=`.
+- Left: pickle, the quoting of `shlex`, HTML tables with a header row, Perl's class after its object, and pydantic's `loc` and `input`.
+- `user_48213007` stays unmatched on purpose. `usr_48213007` is a whole distinctive ID, and rider 48213007 may be someone else.

@@ -9,6 +9,7 @@ var keyedFormats = []string{
 	`no user with id $V found`, `Couldn't find User with 'id'=$V`, `msg="user id $V is blocked"`, `user[id]=$V&a=1`, `user%5Bid%5D=$V`, `$user->id = $V`,
 	`params["user"]["id"] = "$V"`, `usr.id:$V`, `users[0].id=$V`, `user_id[]=$V`, `user_ids=[7, $V]`, `?userIds=7,$V&a`, `getUserId()=$V`, `@user_id=$V`,
 	`user_id is $V`, `user_id -> $V`, `user_id === $V`, `user_id eq $V`, `**user_id**: $V`, `| user_id | $V |`, `userId (Long): $V`, `val userId: Long = $V`,
+	`GET /users?id=$V`, `User id is: $V`, `the user's id is $V`, `field 'userId': rejected value [$V]`, `{"path":"/user_id","value":$V}`, `{"user_id":{"old":7,"new":$V}}`,
 	// Wrapped and qualified keys.
 	`[AnyHashable("user_id"): $V]`, `WHERE lower(t.user_id) = '$V'`, `WHERE CAST(user_id AS TEXT) = '$V'`, `{"user_id.keyword":{"value":"$V"}}`,
 	`?user_id[eq]=$V`, `?filters[user_id][$eq]=$V`, `filter(user_id__in=[7, $V])`, `q[user_id_eq]=$V`,
@@ -50,7 +51,10 @@ var keyedFormats = []string{
 	"[SQL: SELECT 1 WHERE a = ? AND user_id = ?]\n[parameters: (7, '$V')]", "WHERE a = $1 AND user_id = $2\nDETAIL:  parameters: $1 = '7', $2 = '$V'", `WHERE user_id = %s; args=('$V',)`,
 	`{"sql":"select 1 where user_id = $2 and a = $1","bindings":[7,"$V"]}`, "WHERE user_id = ?\n==> Parameters: $V(String)", `WHERE a = ? AND user_id = ? [7 $V]`, `{'user_id_1': '$V'}`,
 	"INSERT INTO t (a, user_id) VALUES (?, ?)]\n[parameters: [(1, 7), (2, '$V')]]", `[Parameters=[@__userId_0='$V']]`, `Executed DbCommand [Parameters=[@p0='$V' (Size = 9)]] SELECT 1 WHERE [t].[UserId] = @p0`,
+	"where fare=? and user_id=?\nbinding parameter [1] as [BIGINT] - [7]\nbinding parameter [2] as [BIGINT] - [$V]", `Duplicate entry '$V' for key 'trips.user_id'`,
+	"where user_id=? and fare=?\nbinding parameter (1:BIGINT) <- [$V]\nbinding parameter (2:BIGINT) <- [7]", `where('user_id', '=', $V)`, `fare[integer]:3 user_id[bigint]:$V`,
 	// Tables.
+	"INFO\n   fare   user_id\n0     3   $V", `<td>user_id</td><td>$V</td>`, `<dt>User ID</dt><dd>$V</dd>`, `<b>User ID:</b> $V`,
 	"city,user_id\n\"a,b\",7\nOslo,$V\n", " user_id | city\n---------+-----\n $V | Oslo\n(1 row)",
 	// Escapes.
 	`{&quot;user_id&quot;: &quot;$V&quot;}`, `&amp;#34;user_id&amp;#34;&#x3A;$V`, `{\x22user_id\x22:\x22$V\x22}`, `"{""user"":{""id"":""$V""}}"`, `'user_id=''$V'''`, `user_id\=$V`, `%7B%22user_id%22%3A+%22$V%22%7D`,
@@ -78,5 +82,8 @@ var unrelatedFormats = []string{
 	`key=trip.id value=$V key=user.id value=7`, `WHERE user_id = 7 AND trip_id = $V`, `WHERE user_id IN (7) LIMIT $V`, `WHERE user_id IN (SELECT id FROM t LIMIT $V)`, `ORDER BY user_id LIMIT $V`, `SELECT user_id, $V FROM t`,
 	`INSERT INTO t (trip_id, user_id) VALUES ($V, 7)`, `Key (user_id, trip_id)=(7, $V)`, "WHERE user_id = ? AND trip_id = ?]\n[parameters: (7, $V)]", "WHERE trip_id = $1 AND user_id = $2\nparameters: $1 = '$V', $2 = '7'",
 	`WHERE user_id = ? AND trip_id IN ($V)`, `WHERE user_id = ? took $V ns`, `WHERE user_id = ? ($V rows)`, `WHERE user_id = ? [$V ns]`, `FROM users JOIN trips t WHERE t.id = $V`, `FROM users WHERE trip_id = $V`,
+	"where fare=? and user_id=?\nbinding parameter (1:BIGINT) <- [$V]\nbinding parameter (2:BIGINT) <- [7]", `Duplicate entry '$V' for key 'trips.PRIMARY'`,
+	"where user_id=?\nbinding parameter (1:BIGINT) <- [7]\nwhere fare=?\nbinding parameter (1:BIGINT) <- [$V]", `FROM "users" AS "u" WHERE "t"."id" = $V`,
+	`/users/7?id=$V`, `role=user;id=$V`, `cpu.user.$V`, `<th>user_id</th><th>fare</th></tr><tr><td>7</td><td>$V</td>`, "user_id   fare\n7         $V",
 	"user_id,trip_id\n7,$V\n", " user_id | trip_id\n---+---\n 7 | $V", "\x1b[36muser_id=\x1b[0m7 \x1b[36mbytes=\x1b[0m$V",
 }

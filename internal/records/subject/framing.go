@@ -53,6 +53,13 @@ func skipFraming(text []byte, offset int) int {
 		return skipPHPType(text, offset+2)
 	case hasPrefixAt(text, offset, "|"):
 		return skipPHPType(text, offset+1)
+	case hasPrefixAt(text, offset, "</"):
+		return skipCellBoundary(text, offset)
+	case hasPrefixAt(text, offset, "["):
+		// The type of a column in the logical decoding of PostgreSQL.
+		if end := skipName(text, offset+1); hasPrefixAt(text, end, "]:") && isScalarType(text[offset+1:end]) && end > offset+2 {
+			return end + len("]:")
+		}
 	case hasPrefixAt(text, offset, " . "):
 		return offset + len(" . ") // A pair of Lisp.
 	case hasPrefixAt(text, offset, "\r\n$"):
@@ -70,6 +77,18 @@ func skipFraming(text []byte, offset int) int {
 	return -1
 }
 
+// skipCellBoundary returns the offset after the tags at offset between a label and its value in an HTML table or list, or -1.
+func skipCellBoundary(text []byte, offset int) int {
+	for _, tags := range [...][2]string{{"</td>", "<td>"}, {"</th>", "<td>"}, {"</dt>", "<dd>"}} {
+		if hasFoldedPrefixAt(text, offset, tags[0]) {
+			if next := skipSpace(text, offset+len(tags[0])); hasFoldedPrefixAt(text, next, tags[1]) {
+				return skipSpace(text, next+len(tags[1]))
+			}
+		}
+	}
+	return -1
+}
+
 // skipPHPType returns the offset after the "i:", "s:8:" or "a:2:" of PHP's serialize at offset, or -1.
 func skipPHPType(text []byte, offset int) int {
 	if hasPrefixAt(text, offset, "i:") {
@@ -81,8 +100,8 @@ func skipPHPType(text []byte, offset int) int {
 	return -1
 }
 
-// valuePrefixes precede a value in Markdown, YAML block scalars, PostgREST and EDN.
-var valuePrefixes = [...]string{"** ", ">-\n", "|-\n", "eq.", "in.", "#uuid "}
+// valuePrefixes precede a value in Markdown, HTML, Spring, YAML block scalars, PostgREST and EDN.
+var valuePrefixes = [...]string{"** ", "</b>", "</strong>", "rejected value ", ">-\n", "|-\n", "eq.", "in.", "#uuid "}
 
 // skipValuePrefix returns the offset of the value after one of valuePrefixes at offset, or -1.
 func skipValuePrefix(text []byte, offset int) int {

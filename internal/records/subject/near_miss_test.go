@@ -58,7 +58,7 @@ func TestTokenBoundaries(t *testing.T) {
 		{"ada.l1815", []string{"for $V."}, []string{"b.$V"}},
 		{"r-10005", []string{"user_id=$V"}, []string{"for $V"}},
 		{"rider-abc-123", []string{"user_id=$V"}, []string{"for $V"}},
-		{"48213007", []string{"user_id=$VL", "user_id: $Vn", "user_id=$V.0", "user_id:4.8213007e+07", "UserID:0x2dfac0f", "/users/$V.json", "paid by user $V."}, []string{"user_id=$Vms", "user_id=-$V", "user_id=0$V"}},
+		{"48213007", []string{"user_id=$VL", "user_id: $Vn", "user_id=$V.0", "user_id:4.8213007e+07", "UserID:0x2dfac0f", "/users/$V.json", "paid by user $V.", "user_id=$Vi", "users.$V.events", "App.Models.User.$V"}, []string{"user_id=$Vms", "user_id=-$V", "user_id=0$V"}},
 	} {
 		for index, format := range slices.Concat(test.matches, test.misses) {
 			if text, expected := strings.ReplaceAll(format, "$V", test.value), index < len(test.matches); isErasedFromText(t, matcher, "user.id", test.value, text) != expected {

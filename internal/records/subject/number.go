@@ -7,7 +7,7 @@ import (
 )
 
 // integerSuffixes mark the type of an integer literal.
-var integerSuffixes = wordSet{"l", "n", "ul", "ll", "ull", "i32", "i64", "u32", "u64", "_i32", "_i64", "_u32", "_u64"}
+var integerSuffixes = wordSet{"l", "n", "i", "ul", "ll", "ull", "i32", "i64", "u32", "u64", "_i32", "_i64", "_u32", "_u64"}
 
 // appendInteger appends the decimal digits of the integer that literal writes in another
 // way: 42.0, 4.2e+01, 0x2a, 42L. It appends nothing for any other text.

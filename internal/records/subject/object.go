@@ -92,6 +92,9 @@ func (r reader) readTypedObject(offset int, words []string) {
 			offset = r.skipCast(offset)
 		case hasClass(text, offset, classQuote) && endsInWrapper(text[offset:r.skipString(offset)-1]):
 			offset++
+		case hasPrefixAt(text, offset, "<ref *"):
+			// Node.js marks an object that refers to itself.
+			offset = skipSpace(text, min(skipDigits(text, offset+len("<ref *"))+1, len(text)))
 		case hasPrefixAt(text, offset, nullPrototype):
 			offset += len(nullPrototype)
 		case hasPrefixAt(text, offset, "object(") || hasPrefixAt(text, offset, ")#"):

@@ -33,7 +33,7 @@ func (r reader) readOwner(start, end, wordCount int) {
 		direct.rank = rankMention
 		if uuidEnd := suffixEnd + 1 + uuidBytes; isJoined && uuidEnd <= len(text) && isUUID(text[suffixEnd+1:uuidEnd]) && !isAlphanumeric(getByte(text, uuidEnd)) {
 			direct.probeShortest(suffixEnd+1, uuidEnd)
-		} else if !isJoined && (!isLongerKey(text, start) || isQualifiedClass(text, start) && text[suffixEnd] == '#') {
+		} else if !isJoined && (!isLongerKey(text, start) || isQualifiedClass(text, start) && (text[suffixEnd] == '#' || text[suffixEnd] == '.')) {
 			direct.readOwnerValue(start, suffixEnd, isPlural)
 		}
 	}
@@ -58,6 +58,11 @@ func (r reader) readOwnerValue(start, end int, isPlural bool) {
 	switch valueStart, isLoose := r.skipOperator(end); {
 	case text[end] == '/':
 		r.readPathElement(end + 1)
+	case text[end] == '.':
+		// A topic such as users.48213.events.
+		if digitsEnd := skipDigits(text, end+1); digitsEnd > end+minProseDigitCount && (hasClass(text, digitsEnd, classSpace|classQuote) || digitsEnd == len(text) || text[digitsEnd] == '.' && isLetter(getByte(text, digitsEnd+1))) {
+			r.probeShortest(end+1, digitsEnd)
+		}
 	case isPlural && !hasPrefixAt(text, end, "::") && (text[end] != '(' || getByte(text, start-1) != '/'):
 		// In a cache key. "users: 7" and "users:7|g" are counts.
 		if text[end] == ':' && (getByte(text, start-1) == ':' || getByte(text, skipName(text, end+1)) == ':') {

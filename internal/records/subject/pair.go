@@ -22,6 +22,10 @@ func isPairValueLabel(name []byte) bool {
 func (r reader) readLabeledPair(start, end int) (isFound bool) {
 	text, labelEnd := r.text, findKeyStart(r.text, start)
 	isTag := findTagStart(text, start) >= 0
+	// A JSON Pointer starts with a slash.
+	if getByte(text, labelEnd-1) == '/' && hasClass(text, labelEnd-2, classQuote) {
+		labelEnd--
+	}
 	if hasClass(text, labelEnd-1, classQuote) && hasClass(text, end, classQuote) {
 		labelEnd, end = labelEnd-1, end+1
 	}
@@ -123,6 +127,10 @@ func (r reader) readTuple(start, end int) bool {
 	valueStart := skipSpace(text, end+1)
 	if _, fieldValueStart := findLabel(text, valueStart); text[end] != ',' || fieldValueStart >= 0 || valueStart >= len(text) {
 		return false
+	}
+	// The triple ("user_id", "=", 7) of a query builder.
+	if operatorEnd := valueStart + len(`"=",`); isQuoted && hasClass(text, valueStart, classQuote) && getByte(text, valueStart+1) == '=' && getByte(text, operatorEnd-1) == ',' {
+		valueStart = skipSpace(text, operatorEnd)
 	}
 	// In "missing user_id, 7 retries left" the comma is not that of a pair.
 	if valueEnd := r.skipValue(valueStart); !isQuoted && !isClosingBracket(getByte(text, valueEnd)) && (measureIndentation(text, start) < 0 || !isLineEnd(text, valueEnd)) {

@@ -125,6 +125,9 @@ func (r reader) skipOperator(offset int) (valueStart int, isLoose bool) {
 	isLoose = true
 	for range 2 {
 		if end := skipName(text, start); wordOperators.contains(text[start:end]) {
+			if hasPrefixAt(text, end, ": ") {
+				end++
+			}
 			start = skipSpace(text, end)
 			isLoose = !isOpeningBracket(getByte(text, start))
 		}
@@ -260,9 +263,17 @@ func (r reader) skipGroupRest(offset int, opening byte) int {
 // skipGroup returns the offset after the group whose opening bracket is at offset.
 func (r reader) skipGroup(offset int) int { return r.skipGroupRest(offset+1, r.text[offset]) }
 
+// symbolLabel starts the name of a field in Node.js, as in `[Symbol(eq)]: 7`.
+const symbolLabel = "[Symbol("
+
 // findLabel returns the name of the field that starts at offset, as in `name=`, `"name":`,
 // `:name =>` and `[0] =>`, and the offset of its value. valueStart is -1 if no field starts there.
 func findLabel(text []byte, offset int) (name []byte, valueStart int) {
+	if hasPrefixAt(text, offset, symbolLabel) {
+		if end := skipName(text, offset+len(symbolLabel)); hasPrefixAt(text, end, ")]: ") {
+			return text[offset+len(symbolLabel) : end], end + len(")]: ")
+		}
+	}
 	isBracketed := getByte(text, offset) == '['
 	if isBracketed || getByte(text, offset) == ':' || getByte(text, offset) == '@' {
 		offset++

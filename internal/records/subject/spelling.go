@@ -121,6 +121,8 @@ func skipJoiner(text []byte, keyStart, offset int, word string) int {
 		offset = skipIndex(text, offset+1)
 	} else if hasPrefixAt(text, offset, " with ") {
 		offset += len(" with")
+	} else if hasPrefixAt(text, offset, "'s ") {
+		offset += len("'s")
 	}
 	end := offset
 	for end < min(len(text), offset+maxJoinerBytes) && !isAlphanumeric(text[end]) {
@@ -132,6 +134,11 @@ func skipJoiner(text []byte, keyStart, offset int, word string) int {
 	switch string(text[offset:end]) {
 	case ".", "_", "-", "__", "._", "/", ":", "::", "->", `"."`, "`.`", "].[", "[", "][", "[:", "][:", `["`, `"]["`, `['`, `']['`:
 		return end
+	case "?", ";":
+		// The first parameter of a path, as in /users?id=7.
+		if getByte(text, keyStart-1) == '/' {
+			return end
+		}
 	case " ", " '", ` "`:
 		// In "role=user id=7" the first word is the value of another key.
 		if !isPlural && !isUnquotedValue(text, keyStart) {

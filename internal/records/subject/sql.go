@@ -61,9 +61,22 @@ func (r reader) readArrayColumn(start, end int) bool {
 	return true
 }
 
-// readLeftOperand reads the value of "WHERE 7 = user_id" for the key in [start, end). It reports whether the text has that shape.
+// duplicateKeyInfix follows the value in the error of MySQL for a unique column.
+const duplicateKeyInfix = "' for key '"
+
+// readLeftOperand reads the value of "WHERE 7 = user_id" or "Duplicate entry '7' for key 'user_id'"
+// for the key in [start, end). It reports whether the text has that shape.
 func (r reader) readLeftOperand(start, end int) bool {
-	valueEnd := findKeyStart(r.text, start) - len(" = ")
+	start = findKeyStart(r.text, start)
+	// The value of an index over several columns has dashes between them, and then equals no ID.
+	if valueEnd := start - len(duplicateKeyInfix); valueEnd > 0 && r.text[end] == '\'' && hasPrefixAt(r.text, valueEnd, duplicateKeyInfix) {
+		windowStart := max(valueEnd-MaxPatternBytes, 0)
+		if quote := bytes.LastIndexByte(r.text[windowStart:valueEnd], '\''); quote >= 0 {
+			r.readScalar(windowStart + quote)
+		}
+		return true
+	}
+	valueEnd := start - len(" = ")
 	if valueEnd <= 0 || isKeyByte(getByte(r.text, end)) || !hasPrefixAt(r.text, valueEnd, " = ") || !conditionKeywords.contains(findKeywordBefore(r.text, valueEnd)) {
 		return false
 	}
@@ -126,10 +139,14 @@ func (r reader) readWhereClause(start, offset int, words []string) {
 	if !tableKeywords.contains(findKeywordBefore(text, start)) || !r.consumeLookahead(min(maxClauseBytes, len(text)-offset)) {
 		return
 	}
-	alias := text[offset:skipName(text, offset)]
+	aliasStart := offset
 	if hasFoldedPrefixAt(text, offset, "as ") {
-		alias = text[offset+len("as ") : skipName(text, offset+len("as "))]
+		aliasStart += len("as ")
 	}
+	if hasClass(text, aliasStart, classQuote) || getByte(text, aliasStart) == '[' {
+		aliasStart++
+	}
+	alias := text[aliasStart:skipName(text, aliasStart)]
 	depth, isCondition := 0, false
 	for limit := min(len(text), offset+maxClauseBytes); offset < limit && text[offset] != ';' && depth >= 0; {
 		end := skipName(text, offset)
@@ -143,7 +160,9 @@ func (r reader) readWhereClause(start, offset int, words []string) {
 		case otherTableKeywords.contains(name):
 			return
 		case len(name) > 0:
-			if qualifier, column, isQualified := bytes.Cut(name, []byte(".")); isCondition && !isQualified {
+			if qualifier, column, isQualified := bytes.Cut(name, []byte(".")); isCondition && bytes.Equal(name, alias) && getByte(text, end+1) == '.' && !isKeyByte(getByte(text, end+2)) {
+				r.readField(end+len(`"."`), words)
+			} else if isCondition && !isQualified {
 				r.readField(offset, words)
 			} else if isCondition && bytes.Equal(qualifier, alias) {
 				r.readField(end-len(column), words)

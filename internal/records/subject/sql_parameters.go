@@ -90,18 +90,29 @@ func (r reader) resolveParameters() {
 	p.isResolved, p.bindings, p.positional, p.named = true, p.bindings[:0], p.positional[:0], nil
 	// Entity Framework logs "[@name=value]" before the statement.
 	earlierList, lastPlaceholder := -1, 0
+	// Knex logs its bindings before the statement too. isNumbered is set after a line of Hibernate.
+	unusedList, isNumbered := -1, false
 	for offset := 0; offset < len(text) && r.consumeLookahead(1); {
 		character, isPending, next := text[offset], len(p.positional)+len(p.named) > 0, offset+1
 		switch {
 		case strings.IndexByte(placeholderSigns, character) >= 0:
 			if end, name := skipPlaceholder(text, offset); end >= 0 {
+				if isNumbered {
+					p.positional, isNumbered = p.positional[:0], false
+				}
 				if p.addPlaceholder(offset, name); character == '@' && earlierList >= 0 {
 					r.bindList(earlierList)
 				}
 				lastPlaceholder, next = offset, end
 			}
 		case isLetter(character):
-			if next = skipName(text, offset); !parameterLabels.containsLastWord(text[offset:next]) {
+			if next = skipName(text, offset); isPending && string(text[offset:next]) == "parameter" {
+				if end := r.bindNumberedParameter(next); end >= 0 {
+					next, isNumbered = end, true
+				}
+				break
+			}
+			if !parameterLabels.containsLastWord(text[offset:next]) {
 				break
 			}
 			// VALUES without an operator belongs to the statement.
@@ -109,8 +120,10 @@ func (r reader) resolveParameters() {
 				if hasPrefixAt(text, start, "[@") {
 					earlierList = start
 				}
-				if isPending {
+				if unusedList = -1; isPending {
 					next = r.bindList(start)
+				} else if toLower(character) == 'b' && getByte(text, start) == '[' {
+					unusedList = start
 				}
 			}
 		case isPending && isOpeningBracket(character) && strings.IndexByte(" \n,", text[offset-1]) >= 0:
@@ -120,8 +133,32 @@ func (r reader) resolveParameters() {
 		}
 		offset = next
 	}
+	if unusedList >= 0 && !isNumbered && r.countElements(unusedList+1, true) == len(p.positional)+len(p.named) {
+		r.bindList(unusedList)
+	}
 	slices.SortStableFunc(p.bindings, func(a, b binding) int { return a.placeholder - b.placeholder })
 	p.named = nil
+}
+
+// bindNumberedParameter binds one placeholder by ` [2] as [BIGINT] - [7]` or ` (2:BIGINT) <- [7]`
+// at offset. It returns the offset after the value, or -1 if the text has another shape.
+func (r reader) bindNumberedParameter(offset int) int {
+	text, p := r.text, &r.parameters
+	if !hasPrefixAt(text, offset, " [") && !hasPrefixAt(text, offset, " (") {
+		return -1
+	}
+	const maxTypeBytes = 48
+	start := offset + len(" [")
+	end := skipDigits(text, start)
+	distance := bytes.Index(text[end:min(end+maxTypeBytes, len(text))], []byte("- ["))
+	if !isIndex(text[start:end]) || distance < 0 {
+		return -1
+	}
+	value := end + distance + len("- ")
+	if number, _ := strconv.Atoi(string(text[start:end])); number >= 1 && number <= len(p.positional) {
+		p.bindings = append(p.bindings, binding{p.positional[number-1], value + 1})
+	}
+	return r.skipGroup(value)
 }
 
 // isUnlabeledList reports whether the brackets that open at offset hold parameters, unlike "(3 rows)" and "[parameters: ...]".
@@ -166,21 +203,8 @@ func (r reader) bindElements(offset int) int {
 	if isBracketed {
 		offset++
 	}
-	// findSeparator returns the offset after the element at start, and whether another follows.
-	findSeparator := func(start int) (int, bool) {
-		// Go separates the elements of a slice by spaces.
-		if end := r.skipValue(start); isBracketed && getByte(text, end) == ' ' && isAlphanumeric(getByte(text, end+1)) && !startsLabel(text, start) {
-			return end, true
-		}
-		end := r.skipElement(start, !isBracketed)
-		return end, getByte(text, end) == ',' && !isClosingBracket(getByte(text, end+1)) && r.consumeLookahead(1)
-	}
 	// Any surplus placeholders belong to earlier statements.
-	elementCount := 0
-	for end, hasNext := offset-1, true; hasNext; elementCount++ {
-		end, hasNext = findSeparator(skipSpace(text, end+1))
-	}
-	positional := p.positional[max(len(p.positional)-elementCount, 0):]
+	positional := p.positional[max(len(p.positional)-r.countElements(offset, isBracketed), 0):]
 	for index := 0; ; index, offset = index+1, offset+1 {
 		offset = skipSpace(text, offset)
 		name, value := findLabel(text, offset)
@@ -195,6 +219,8 @@ func (r reader) bindElements(offset int) int {
 			inner.bindElements(offset)
 		case p.named["1"] != nil:
 			placeholders, value = p.named[strconv.Itoa(index+1)], offset
+		case p.named["p0"] != nil:
+			placeholders, value = p.named["p"+strconv.Itoa(index)], offset
 		case index < len(positional):
 			placeholders, value = positional[index:index+1], offset
 		}
@@ -204,9 +230,28 @@ func (r reader) bindElements(offset int) int {
 			}
 			p.bindings = append(p.bindings, binding{placeholder, value})
 		}
-		end, hasNext := findSeparator(offset)
+		end, hasNext := r.findSeparator(offset, isBracketed)
 		if offset = end; !hasNext {
 			return offset
 		}
 	}
+}
+
+// findSeparator returns the offset after the parameter at start, and whether another follows.
+func (r reader) findSeparator(start int, isBracketed bool) (end int, hasNext bool) {
+	text := r.text
+	// Go separates the elements of a slice by spaces.
+	if end = r.skipValue(start); isBracketed && getByte(text, end) == ' ' && isAlphanumeric(getByte(text, end+1)) && !startsLabel(text, start) {
+		return end, true
+	}
+	end = r.skipElement(start, !isBracketed)
+	return end, getByte(text, end) == ',' && !isClosingBracket(getByte(text, end+1)) && r.consumeLookahead(1)
+}
+
+// countElements returns the number of parameters in the list whose content starts at offset.
+func (r reader) countElements(offset int, isBracketed bool) (count int) {
+	for end, hasNext := offset-1, true; hasNext; count++ {
+		end, hasNext = r.findSeparator(skipSpace(r.text, end+1), isBracketed)
+	}
+	return count
 }

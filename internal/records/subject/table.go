@@ -9,10 +9,11 @@ var cellSeparators = [...]string{",", "\t", ";", "|", "│"}
 func (r reader) readTableColumn(start, end int) {
 	text := r.text
 	// Only a separator or the end of the line can follow the name of a column.
+	nameEnd := end
 	for limit := end + MaxPatternBytes; end < limit && (getByte(text, end) == ' ' || getByte(text, end) == '"'); {
 		end++
 	}
-	if hasClass(text, end, classWord) {
+	if hasClass(text, end, classWord) && end < nameEnd+minColumnGap {
 		return
 	}
 	isInHeader := func(offset int) bool {
@@ -44,6 +45,49 @@ func (r reader) readTableColumn(start, end int) {
 			return
 		}
 	}
+	if header := text[lineStart:offset]; lineStart == 0 || text[lineStart-1] == '\n' {
+		r.readAlignedCells(skipLine(text, offset), header, findKeyStart(text, start)-lineStart, nameEnd-lineStart)
+	}
+}
+
+// minColumnGap is the number of spaces that tells the columns of a header from the words of a sentence.
+const minColumnGap = 2
+
+// readAlignedCells reads, in each line from offset on, the word that starts at startColumn or ends at endColumn,
+// as the key does in header. It stops at a line without one word for each name, or one more for the index of pandas.
+func (r reader) readAlignedCells(offset int, header []byte, startColumn, endColumn int) {
+	text, nameCount := r.text, countWords(header)
+	if nameCount < 2 || !bytes.Contains(bytes.TrimSpace(header), []byte("  ")) || endColumn < len(header) && header[endColumn] != ' ' {
+		return
+	}
+	for r.isLoose = true; offset < len(text); offset = skipLine(text, offset) {
+		// The table may also end a string.
+		lineEnd := skipLine(text, offset)
+		line, _, _ := bytes.Cut(bytes.TrimRight(text[offset:lineEnd], "\r\n"), []byte(`"`))
+		if wordCount := countWords(line); !r.consumeLookahead(lineEnd-offset) || wordCount != nameCount && wordCount != nameCount+1 || startColumn >= len(line) {
+			return
+		}
+		start, end := startColumn, endColumn
+		switch {
+		case line[start] != ' ' && (start == 0 || line[start-1] == ' '):
+			word, _, _ := bytes.Cut(line[start:], []byte(" "))
+			end = start + len(word)
+		case end <= len(line) && line[end-1] != ' ' && (end == len(line) || line[end] == ' '):
+			start = bytes.LastIndexByte(line[:end], ' ') + 1
+		default:
+			return
+		}
+		if end-start <= MaxTextValueBytes {
+			r.probeShortest(offset+start, offset+end)
+		}
+	}
+}
+
+func countWords(line []byte) (count int) {
+	for range bytes.FieldsSeq(line) {
+		count++
+	}
+	return count
 }
 
 // readCells reads the cell with columnIndex of each line from offset on, until one has other than separatorCount separators.

@@ -22,8 +22,8 @@ var (
 	sizedContainers = wordSet{"array", "map", "set"}
 	// valueLabels end the name of a field that holds the value of the object around it.
 	valueLabels = wordSet{"value", "values", "val"}
-	// shortValueLabels are the whole name of such a field in MongoDB, DynamoDB, Prisma and Elasticsearch.
-	shortValueLabels = wordSet{"v", "s", "n", "ss", "ns", "id", "eq", "in", "equals", "query", "oid", "numberlong", "numberint", "numberdecimal"}
+	// shortValueLabels are the whole name of such a field in MongoDB, DynamoDB, Prisma, Elasticsearch and audit logs.
+	shortValueLabels = wordSet{"v", "s", "n", "ss", "ns", "id", "eq", "in", "equals", "old", "new", "query", "oid", "numberlong", "numberint", "numberdecimal"}
 )
 
 func isScalarType(name []byte) bool {
