@@ -301,7 +301,7 @@ func (i injector) addPartitionDuringBackfill() {
 		return err
 	})
 	// This erasure does not need the new rule, so its sequence completes before the backfill.
-	ruleChange{injector: i}.fileErasure(inspect.Subject{Key: "device.id", Value: "unknown"})
+	ruleChange{injector: i}.fileErasure(inspect.Subject{Key: "device.id", Value: "d-1"})
 	i.retryUntilSuccess("adding a partition", func(ctx context.Context, c *client.Client) error {
 		description, err := c.GetCluster(ctx)
 		if err == nil && description.CompletedSequence < rules.Version {

@@ -112,7 +112,7 @@ func (i injector) keepDivergedSpill() {
 	i.sleep(5 * time.Second)
 	startLeader()
 	i.addSpareFor(series.entry)
-	ruleChange{injector: i}.fileErasure(inspect.Subject{Key: "device.id", Value: "unknown"})
+	ruleChange{injector: i}.fileErasure(inspect.Subject{Key: "device.id", Value: "d-1"})
 	i.sleep(15 * time.Second)
 	i.retryUntilSuccess("the report of the divergence", func(ctx context.Context, c *client.Client) error {
 		var blocked json.RawMessage

@@ -117,7 +117,7 @@ func (c ruleChange) sendBatch(ordinal int, subjects []inspect.Subject) (rejected
 
 func (c ruleChange) fileErasure(subject inspect.Subject) (id string) {
 	c.retryUntilSuccess("filing an erasure of a rule change", func(ctx context.Context, node *client.Client) error {
-		erasure, err := node.FileErasure(ctx, client.ErasureRequest{Subjects: []client.Subject{client.Subject(subject)}, AllowNewKey: true, Literal: true})
+		erasure, err := node.FileErasure(ctx, client.ErasureRequest{Subjects: []client.Subject{client.Subject(subject)}, AllowNewKey: true})
 		if err == nil {
 			id = erasure.ID
 		}
