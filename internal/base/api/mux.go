@@ -104,7 +104,7 @@ func (m *Mux) HandleWithErrorWriter(pattern string, scope Scope, writeError Erro
 			writeError(w, r, err)
 			return
 		}
-		if scope != ScopeIngest && scope != ScopeNone {
+		if scope != ScopeNone {
 			r = r.WithContext(context.WithValue(r.Context(), callerKey{}, caller))
 		}
 		tracked := &trackingWriter{ResponseWriter: w}
@@ -215,7 +215,7 @@ func (m *Mux) serveUnmatched(w http.ResponseWriter, r *http.Request) {
 type callerKey struct{}
 
 // GetCaller returns the name of the token of a request. It is empty on routes
-// with ScopeNone or ScopeIngest.
+// with ScopeNone.
 func GetCaller(ctx context.Context) string {
 	caller, _ := ctx.Value(callerKey{}).(string)
 	return caller

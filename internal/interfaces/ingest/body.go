@@ -140,31 +140,31 @@ func (b *requestBody) discard() {
 	}
 }
 
-// readBody reads a body of declaredBytes, or -1 if that is unknown, from source
-// and decompresses it into body.
-func (s *Service) readBody(body *bodyBuffer, source io.Reader, declaredBytes int64, encoding compression) error {
-	if declaredBytes > int64(s.config.MaxBodyBytes) {
-		return s.newTooLargeError("the body")
-	}
+// readBody reads a body of declaredBytes, or -1 if that is unknown, from source into the empty body.
+func (s *Service) readBody(body *bodyBuffer, source io.Reader, declaredBytes int64) error {
 	initialBytes, limitBytes := defaultInitialBytes, s.config.MaxBodyBytes
 	if declaredBytes >= 0 {
 		initialBytes, limitBytes = maxInitialBytes, int(declaredBytes)
 	}
-	received := body
-	if encoding != compressionNone {
-		received = &bodyBuffer{memory: body.memory}
-		defer received.release()
-	}
-	switch err := received.readAll(source, initialBytes, limitBytes); {
+	switch err := body.readAll(source, initialBytes, limitBytes); {
 	case errors.Is(err, errLimitExceeded) && declaredBytes < 0:
 		return s.newTooLargeError("the body")
-	case errors.Is(err, errLimitExceeded) || (err == nil && int64(len(received.getBytes())) < declaredBytes):
+	case errors.Is(err, errLimitExceeded) || (err == nil && int64(len(body.getBytes())) < declaredBytes):
 		return status.Errorf(status.InvalidArgument, "the body does not have its declared length of %d bytes", declaredBytes)
 	case err != nil:
 		return status.Errorf(status.Unavailable, "read the body: %v", err)
-	case encoding == compressionNone || len(received.getBytes()) == 0:
+	}
+	return nil
+}
+
+// decompressBody replaces the content of body with its decoded form.
+func (s *Service) decompressBody(body *bodyBuffer, encoding compression) error {
+	if encoding == compressionNone || len(body.getBytes()) == 0 {
 		return nil
 	}
+	received := *body
+	defer received.release()
+	*body = bodyBuffer{memory: body.memory}
 	switch err := s.decompressors.decompress(body, received.getBytes(), encoding, s.config.MaxBodyBytes); {
 	case errors.Is(err, errLimitExceeded):
 		return s.newTooLargeError("the decompressed body")

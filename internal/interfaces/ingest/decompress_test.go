@@ -122,6 +122,14 @@ func TestEveryEncodingHasTheSamePayload(t *testing.T) {
 }
 
 // The bodies cross the sizes of the buffers at compression ratios from 2 to several thousand.
+// decodeBody reads and decompresses data, whose length is not declared, into body.
+func (s *Service) decodeBody(body *bodyBuffer, data []byte, encoding compression) error {
+	if err := s.readBody(body, bytes.NewReader(data), -1); err != nil {
+		return err
+	}
+	return s.decompressBody(body, encoding)
+}
+
 func TestCompressibleBodyOfAnySizeIsDecoded(t *testing.T) {
 	const limitBytes = 2 << 20
 	decoders, err := newDecompressors()
@@ -138,7 +146,7 @@ func TestCompressibleBodyOfAnySizeIsDecoded(t *testing.T) {
 				encoding, err := parseCompression(getEncodingName(variant))
 				require.NoError(t, err)
 				body := &bodyBuffer{memory: &reservation{budget: &s.budget}}
-				err = s.readBody(body, bytes.NewReader(encode(data[:length])), -1, encoding)
+				err = s.decodeBody(body, encode(data[:length]), encoding)
 				if isDecoded := err == nil && bytes.Equal(body.getBytes(), data[:length]); isDecoded != (length <= limitBytes) || !isDecoded && !status.Is(err, status.TooLarge) {
 					t.Errorf("%s, %d bytes with a change every %d: decoded %d bytes, error %v", variant, length, changeIntervalBytes, len(body.getBytes()), err)
 				}
@@ -160,7 +168,7 @@ func FuzzReadBody(f *testing.F) {
 	s := &Service{config: Config{MaxBodyBytes: 100_000}, decompressors: decoders, budget: budget{limitBytes: DefaultBudgetBytes}}
 	f.Fuzz(func(t *testing.T, encodingIndex uint8, data []byte) {
 		body := &bodyBuffer{memory: &reservation{budget: &s.budget}}
-		err := s.readBody(body, bytes.NewReader(data), -1, encodings[int(encodingIndex)%len(encodings)])
+		err := s.decodeBody(body, data, encodings[int(encodingIndex)%len(encodings)])
 		if err == nil && len(body.getBytes()) > s.config.MaxBodyBytes {
 			t.Errorf("the body has %d bytes, expected at most %d", len(body.getBytes()), s.config.MaxBodyBytes)
 		}

@@ -124,6 +124,7 @@ func runSimulated(t *testing.T, config Config, test func(t *testing.T, f *fixtur
 		if usedBytes := f.service.budget.usedBytes.Load(); usedBytes != 0 {
 			t.Errorf("%d bytes are still reserved, expected 0", usedBytes)
 		}
+		requireDrained(t, f.service.admission)
 	})
 }
 

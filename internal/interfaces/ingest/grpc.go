@@ -115,7 +115,8 @@ func (s *Service) serveGRPC(w http.ResponseWriter, r *http.Request, mux *api.Mux
 	if r.Header["Grpc-Encoding"] != nil {
 		header["Grpc-Accept-Encoding"] = []string{grpcAcceptedEncodings}
 	}
-	if _, err := mux.Authorize(r.Header.Get("Authorization"), api.ScopeIngest); err != nil {
+	caller, err := mux.Authorize(r.Header.Get("Authorization"), api.ScopeIngest)
+	if err != nil {
 		setGRPCError(header, err)
 		return
 	}
@@ -125,7 +126,7 @@ func (s *Service) serveGRPC(w http.ResponseWriter, r *http.Request, mux *api.Mux
 		return
 	}
 	start := time.Now()
-	response, err := s.receiveGRPC(newRequestBody(w, r, start), signal)
+	response, err := s.receiveGRPC(newRequestBody(w, r, start), caller, signal)
 	s.metrics.recordRequest(signal, protocolGRPC, start, response, err)
 	if err != nil {
 		setGRPCError(header, err)
@@ -139,7 +140,7 @@ func (s *Service) serveGRPC(w http.ResponseWriter, r *http.Request, mux *api.Mux
 	_, _ = w.Write(message) // A sender that misses the answer retries.
 }
 
-func (s *Service) receiveGRPC(source *requestBody, signal record.Signal) (*partition.AppendResponse, error) {
+func (s *Service) receiveGRPC(source *requestBody, caller string, signal record.Signal) (*partition.AppendResponse, error) {
 	header := source.request.Header
 	encoding, err := parseCompression(header.Get("Grpc-Encoding"))
 	if err != nil {
@@ -157,7 +158,7 @@ func (s *Service) receiveGRPC(source *requestBody, signal record.Signal) (*parti
 		return nil, errCompressionFlag
 	}
 	length := int64(binary.BigEndian.Uint32(prefix[1:]))
-	return s.receive(source, length, encoding, submission{signal: signal, ingestID: header.Get(ingestIDHeader)})
+	return s.receive(source, length, encoding, submission{caller: caller, signal: signal, ingestID: header.Get(ingestIDHeader)})
 }
 
 // setGRPCError makes header a trailers-only response.

@@ -60,24 +60,8 @@ func (s *Service) receiveHTTP(source *requestBody, signal record.Signal, mediaTy
 	if err != nil {
 		return nil, err
 	}
-	request := submission{signal: signal, isJSON: mediaType == jsonContentType, ingestID: r.Header.Get(ingestIDHeader)}
+	request := submission{caller: api.GetCaller(r.Context()), signal: signal, isJSON: mediaType == jsonContentType, ingestID: r.Header.Get(ingestIDHeader)}
 	return s.receive(source, r.ContentLength, encoding, request)
-}
-
-// receive reads the body of request from source and submits it.
-func (s *Service) receive(source *requestBody, declaredBytes int64, encoding compression, request submission) (*partition.AppendResponse, error) {
-	memory := &reservation{budget: &s.budget}
-	defer memory.release()
-	if err := memory.grow(requestOverheadBytes); err != nil {
-		return nil, err
-	}
-	body := &bodyBuffer{memory: memory}
-	defer body.release()
-	if err := s.readBody(body, source, declaredBytes, encoding); err != nil {
-		return nil, err
-	}
-	request.body = body.getBytes()
-	return s.submit(source.request.Context(), memory, request)
 }
 
 func getMediaType(r *http.Request) string {

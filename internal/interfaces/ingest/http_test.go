@@ -195,7 +195,7 @@ func TestInvalidRequestsReachNoLeader(t *testing.T) {
 	})
 }
 
-func TestOverloadIsRefusedWithoutWaiting(t *testing.T) {
+func TestOverloadIsRefusedBeforeDecompression(t *testing.T) {
 	const budgetBytes, senderCount, commitTime = 8 << 20, 40, 3 * time.Second
 	runSimulated(t, Config{MaxBodyBytes: 4 << 20, BudgetBytes: budgetBytes}, func(t *testing.T, f *fixture) {
 		f.answer = func(ctx context.Context, _ *partition.AppendRequest) (*partition.AppendResponse, error) {
@@ -208,10 +208,17 @@ func TestOverloadIsRefusedWithoutWaiting(t *testing.T) {
 			senders.Go(func() {
 				start := time.Now()
 				answer := f.send(http.MethodPost, "/v1/traces", bytes.NewReader(compressed), "Content-Encoding", "gzip")
-				if elapsed := time.Since(start); answer.status != 200 && (answer.status != 503 || elapsed > 100*time.Millisecond) {
-					t.Errorf("status = %d after %s, expected 200 or a quick 503", answer.status, elapsed)
+				if elapsed := time.Since(start); answer.status != 200 && (answer.status != 503 || elapsed > queueTimeout+100*time.Millisecond) {
+					t.Errorf("status = %d after %s, expected 200 or a 503 within %s", answer.status, elapsed, queueTimeout)
 				}
 			})
+		}
+		// While the queue is stalled, the refusal is immediate, and the invalid body is not examined.
+		time.Sleep(maxQueueDelay + 100*time.Millisecond)
+		start := time.Now()
+		answer := f.requireStatus(503, "/v1/traces", []byte("not gzip"), "Content-Encoding", "gzip")
+		if elapsed := time.Since(start); elapsed > 100*time.Millisecond || answer.header.Get("Retry-After") == "" {
+			t.Errorf("the refusal took %s and has the header %v, expected at most 100 ms and Retry-After", elapsed, answer.header)
 		}
 		senders.Wait()
 		if maxCount := budgetBytes / (3 * len(body)); len(f.requests) == 0 || len(f.requests) > maxCount {

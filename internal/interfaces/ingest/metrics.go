@@ -34,7 +34,7 @@ type metrics struct {
 	bySignal [len(record.Signals) + 1]signalMetrics
 }
 
-func newMetrics(env platform.Env, b *budget) *metrics {
+func newMetrics(env platform.Env, b *budget, a *admission) *metrics {
 	factory := promauto.With(env.Metrics)
 	newCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
@@ -51,6 +51,12 @@ func newMetrics(env platform.Env, b *budget) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tombline_ingest_in_flight_bytes", Help: "Memory reserved for the OTLP requests in flight.",
 	}, func() float64 { return float64(b.usedBytes.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tombline_ingest_queued_bytes", Help: "Memory of the OTLP requests that are being read or wait for the admission window.",
+	}, func() float64 { queuedBytes, _ := a.getSizes(); return float64(queuedBytes) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tombline_ingest_window_bytes", Help: "Decompressed bytes of the OTLP requests in progress at which further ones wait.",
+	}, func() float64 { _, windowBytes := a.getSizes(); return float64(windowBytes) })
 
 	for _, signal := range record.Signals {
 		name, series := signal.String(), &m.bySignal[signal]

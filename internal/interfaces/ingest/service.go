@@ -10,6 +10,7 @@
 //     batch on most other answers.
 //   - Memory is reserved from one budget before it is allocated. Nothing waits
 //     for the budget, and no byte of a request outlives its handler.
+//   - A request that admission refuses has not been decompressed or parsed.
 package ingest
 
 import (
@@ -62,6 +63,7 @@ type Service struct {
 	config        Config
 	logger        *slog.Logger
 	digester      *digester
+	admission     *admission
 	budget        budget
 	decompressors *decompressors
 	metrics       *metrics
@@ -83,18 +85,57 @@ func New(env platform.Env, config Config) (*Service, error) {
 	}
 	s := &Service{config: config, logger: env.Logger, digester: newDigester(config.ClusterKey), decompressors: decompressors}
 	s.budget.limitBytes = config.BudgetBytes
-	s.metrics = newMetrics(env, &s.budget)
+	s.admission = newAdmission(config.BudgetBytes, platform.GetCoreCount())
+	s.metrics = newMetrics(env, &s.budget, s.admission)
 	return s, nil
 }
 
 // submission is one request, whichever protocol carried it.
 type submission struct {
+	// caller is the name of the token.
+	caller string
 	signal record.Signal
 	isJSON bool
 	// ingestID is empty if the sender gave none.
 	ingestID string
 	// body is decompressed.
 	body []byte
+}
+
+// receive reads the body of request from source and submits it.
+func (s *Service) receive(source *requestBody, declaredBytes int64, encoding compression, request submission) (response *partition.AppendResponse, err error) {
+	if declaredBytes > int64(s.config.MaxBodyBytes) {
+		return nil, s.newTooLargeError("the body")
+	}
+	passage, err := s.admission.enqueue(request.caller, declaredBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { s.admission.finish(passage, len(request.body), response != nil && !response.Replayed) }()
+	memory := &reservation{budget: &s.budget}
+	defer memory.release()
+	if err := memory.grow(requestOverheadBytes); err != nil {
+		return nil, err
+	}
+	body := &bodyBuffer{memory: memory}
+	defer body.release()
+	// A waiting request has read its body: unread, it would hold the flow-control window of its HTTP/2 connection.
+	if err := s.readBody(body, source, declaredBytes); err != nil {
+		return nil, err
+	}
+	ctx, receivedBytes := source.request.Context(), len(body.getBytes())
+	estimatedBytes := receivedBytes
+	if encoding != compressionNone {
+		estimatedBytes *= typicalRatio
+	}
+	if err := s.admission.waitForWindow(ctx, passage, receivedBytes, estimatedBytes); err != nil {
+		return nil, err
+	}
+	if err := s.decompressBody(body, encoding); err != nil {
+		return nil, err
+	}
+	request.body = body.getBytes()
+	return s.submit(ctx, memory, request)
 }
 
 // submit stores the records of request. The response is nil for an empty

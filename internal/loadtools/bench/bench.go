@@ -16,6 +16,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/torvik/tombline/internal/loadtools/load"
 )
 
 // Config configures Run.
@@ -57,6 +59,13 @@ func listScenarios() []scenario {
 		{"tombstones", (*runner).measureTombstones},
 		{"rich", (*runner).measureRichProfile},
 		{"batches", (*runner).measureBatchShapes},
+		{"phones", (*runner).measurePhones},
+		newTLSPhoneScenario("phones-tls", "TLS connections that stay open", load.ConnectionReuse),
+		newTLSPhoneScenario("phones-new", "a full TLS handshake each", load.ConnectionNew),
+		newTLSPhoneScenario("phones-resume", "a new connection with a session ticket each", load.ConnectionResume),
+		{"overload-http", (*runner).measureHTTPOverload},
+		{"overload-grpc", (*runner).measureGRPCOverload},
+		{"fairness", (*runner).measureFairness},
 		{"latency", (*runner).measureLatency},
 		{"scrub", (*runner).measureScrub},
 		{"spill", (*runner).measureSpill},

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,8 @@ type cluster struct {
 	directory string
 	// client calls the first node.
 	client *client.Client
+	// token and caFile are set by useSecureCluster.
+	token, caFile string
 }
 
 // clusterOptions are the differences from the default cluster.
@@ -100,6 +103,7 @@ func newLoad(seed uint64, duration time.Duration) load.ServicesConfig {
 // stored counts. An empty, non-nil Target.GRPCAddresses selects gRPC.
 func (c *cluster) applyLoad(ctx context.Context, config load.ServicesConfig) (*load.ServicesReport, error) {
 	config.Verify, config.PIDs = true, c.listPIDs()
+	config.Target.Token, config.Target.CAFile = cmp.Or(config.Target.Token, c.token), c.caFile
 	for _, node := range c.nodes[:collectorCount] {
 		config.Target.URLs = append(config.Target.URLs, node.HTTPURL)
 		if config.Target.GRPCAddresses != nil {

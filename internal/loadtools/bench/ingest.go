@@ -122,7 +122,7 @@ func (r *runner) measureRichProfile(ctx context.Context) error {
 
 // measureBatchShapes covers the protocols, compression and batch sizes.
 func (r *runner) measureBatchShapes(ctx context.Context) error {
-	const phoneBatchSize, gatewayBatchSize = 10, 8000
+	const gatewayBatchSize = 8000
 	shapes := []struct {
 		name                   string
 		batchSize, concurrency int
@@ -132,25 +132,17 @@ func (r *runner) measureBatchShapes(ctx context.Context) error {
 		{name: "Ingest, gzip", concurrency: closedLoopConcurrency, isGzip: true},
 		{name: "Ingest, gateway batches", batchSize: gatewayBatchSize, concurrency: 12},
 		{name: "Ingest, gateway batches, gzip", batchSize: gatewayBatchSize, concurrency: 12, isGzip: true},
-		{name: "Phone batches", batchSize: phoneBatchSize, concurrency: 512},
-		{name: "Phone batches, gzip", batchSize: phoneBatchSize, concurrency: 512, isGzip: true},
 	}
 	for range r.config.RepeatCount {
 		for _, shape := range shapes {
 			config := newLoad(platform.RandomUint64(), r.scaleSeconds(10))
-			config.Workload.BatchSize, config.Workload.Phones = shape.batchSize, shape.batchSize == phoneBatchSize
+			config.Workload.BatchSize = shape.batchSize
 			config.Concurrency, config.Target.Gzip = shape.concurrency, shape.isGzip
 			if shape.isGRPC {
 				config.Target.GRPCAddresses = []string{}
 			}
-			report, err := r.measureEmptyCluster(ctx, clusterOptions{}, config)
-			switch {
-			case err != nil:
-				return fmt.Errorf("%s: %w", shape.name, err)
-			case config.Workload.Phones:
-				r.addValue(metric{name: shape.name, unit: "requests/CPU-s", isHigherBetter: true, limit: 10_000}, report.RequestsPerCPUSecond)
-			default:
-				r.addValue(newEfficiencyMetric(shape.name, "", 0), report.RecordsPerCPUSecond)
+			if _, err := r.measureEfficiency(ctx, newEfficiencyMetric(shape.name, "", 0), config); err != nil {
+				return err
 			}
 		}
 	}

@@ -74,6 +74,9 @@ type ServicesReport struct {
 	GeneratorCPUSeconds float64               `json:"generator_cpu_seconds"`
 	ErasureCount        int64                 `json:"erasure_count"`
 	Latencies           map[string]*Histogram `json:"latencies"`
+	// HandshakeCount is the TLS handshakes of a ConnectionMode that opens a connection for each request.
+	HandshakeCount        int64 `json:"handshake_count,omitempty"`
+	ResumedHandshakeCount int64 `json:"resumed_handshake_count,omitempty"`
 	// ExpectedCounts is the number of records that the cluster must hold, by signal.
 	ExpectedCounts map[string]int64 `json:"expected_counts"`
 	// Verified reports that the stored counts were checked and no promise was broken.
@@ -164,6 +167,8 @@ func MergeReports(reports []*ServicesReport) *ServicesReport {
 		merged.StoredBytes = max(merged.StoredBytes, report.StoredBytes)
 		merged.GeneratorCPUSeconds += report.GeneratorCPUSeconds
 		merged.ErasureCount += report.ErasureCount
+		merged.HandshakeCount += report.HandshakeCount
+		merged.ResumedHandshakeCount += report.ResumedHandshakeCount
 		merged.Verified = merged.Verified && report.Verified
 		merged.ViolationCount += report.ViolationCount
 		merged.Descriptions = append(merged.Descriptions, report.Descriptions...)
@@ -190,6 +195,9 @@ func (r *ServicesReport) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "stored\t%d records and %d points in %.1f s; %d dropped as erased\n", r.RecordCount, r.PointCount, r.End.Sub(r.Start).Seconds(), r.DroppedCount)
 	fmt.Fprintf(table, "requests\t%d, of which %d retries; %d failed attempts; %.1f MB\n", r.RequestCount, r.RetryCount, r.FailedAttemptCount, float64(r.BodyBytes)/1e6)
 	fmt.Fprintf(table, "throughput\t%.0f records/s; generator used %.1f CPU-s\n", r.RecordsPerSecond, r.GeneratorCPUSeconds)
+	if r.HandshakeCount > 0 {
+		fmt.Fprintf(table, "handshakes\t%d, of which %d resumed\n", r.HandshakeCount, r.ResumedHandshakeCount)
+	}
 	if r.ServerCPUSeconds > 0 {
 		fmt.Fprintf(table, "efficiency\t%.0f records/CPU-s, %.0f requests/CPU-s (%.1f server CPU-s, read after %.1f s of settling)\n", r.RecordsPerCPUSecond, r.RequestsPerCPUSecond, r.ServerCPUSeconds, r.SettleSeconds)
 	}

@@ -115,6 +115,7 @@ func RunServices(ctx context.Context, config ServicesConfig) (*ServicesReport, e
 		return nil, err
 	}
 	r.report.GeneratorCPUSeconds, _ = ReadProcessCPUSeconds(os.Getpid()) // It is 0 without /proc.
+	r.report.HandshakeCount, r.report.ResumedHandshakeCount = connection.handshakes.total.Load(), connection.handshakes.resumed.Load()
 	if r.riders != nil {
 		for _, signal := range record.Signals {
 			r.report.ExpectedCounts[signal.String()] -= r.riders.countErasedRecords(signal)

@@ -29,8 +29,12 @@ type Target struct {
 	CAFile        string
 	Gzip          bool
 	DirectRouting bool
-	Paths         map[client.Signal]string
-	Headers       map[string]string
+	// ConnectionMode applies to the batches of OTLP/HTTP.
+	ConnectionMode ConnectionMode
+	// SenderCount senders take turns, each with its own gRPC connections. 0 means 1.
+	SenderCount int
+	Paths       map[client.Signal]string
+	Headers     map[string]string
 	// AttemptTimeout bounds one ingest request.
 	AttemptTimeout time.Duration
 	// Timeout bounds each wait for the cluster: the retries of one batch or API
@@ -54,7 +58,11 @@ const (
 type connection struct {
 	timeout    time.Duration
 	httpClient *http.Client
+	// senders starts with sender.
 	sender     *client.Sender
+	senders    []*client.Sender
+	sendCount  atomic.Uint64
+	handshakes handshakeCounts
 	clients    []*client.Client
 	callCount  atomic.Uint64
 }
@@ -75,23 +83,36 @@ func connect(target Target) (*connection, error) {
 		}
 		c.clients = append(c.clients, apiClient)
 	}
-	c.sender, err = client.NewSender(client.SenderConfig{
-		URLs: target.URLs, GRPCAddresses: target.GRPCAddresses, Token: target.Token, CAFile: target.CAFile, HTTPClient: httpClient,
-		Gzip: target.Gzip, DirectRouting: target.DirectRouting, Paths: target.Paths, Headers: target.Headers,
-		AttemptTimeout: target.AttemptTimeout, Backoff: client.Backoff{Max: time.Second},
-	})
-	return c, err
+	ingestClient, err := newIngestClient(target, httpClient, &c.handshakes)
+	if err != nil {
+		return nil, err
+	}
+	for range max(target.SenderCount, 1) {
+		sender, err := client.NewSender(client.SenderConfig{
+			URLs: target.URLs, GRPCAddresses: target.GRPCAddresses, Token: target.Token, CAFile: target.CAFile, HTTPClient: ingestClient,
+			Gzip: target.Gzip, DirectRouting: target.DirectRouting, Paths: target.Paths, Headers: target.Headers,
+			AttemptTimeout: target.AttemptTimeout, Backoff: client.Backoff{Max: time.Second},
+		})
+		if err != nil {
+			return nil, err
+		}
+		c.senders = append(c.senders, sender)
+	}
+	c.sender = c.senders[0]
+	return c, nil
 }
 
 func (c *connection) close() {
-	c.sender.Close()
+	for _, sender := range c.senders {
+		sender.Close()
+	}
 	c.httpClient.CloseIdleConnections()
 }
 
 func (c *connection) send(ctx context.Context, batch client.Batch) (client.Ack, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	return c.sender.Send(ctx, batch)
+	return c.senders[c.sendCount.Add(1)%uint64(len(c.senders))].Send(ctx, batch)
 }
 
 // call runs request against the nodes in turn until it has an answer that is not transient.

@@ -1,0 +1,251 @@
+package ingest
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/status"
+)
+
+// The admission of a request has two steps; journal/overload.md has the measurements.
+// Before its body is read, it is refused if its caller fills its share of the queue.
+// Before its body is decompressed, it waits for space in the window.
+const (
+	// queueBudgetDivisor and windowBudgetDivisor divide the memory budget. A request in
+	// the window reserves about eight times its cost.
+	queueBudgetDivisor  = 4
+	windowBudgetDivisor = 12
+	// minWindowBytesPerCore keeps a core busy while a commit takes 30 ms.
+	minWindowBytesPerCore = 1 << 20
+	// The cost of a request is its estimated decompressed size plus baseCostBytes. The
+	// maximum lets large requests overlap; the memory budget bounds those.
+	baseCostBytes = 4 << 10
+	maxCostBytes  = 512 << 10
+	// quantumBytes is the cost that a caller may start in one turn.
+	quantumBytes = 64 << 10
+
+	// A caller whose oldest request has waited for maxQueueDelay gets no further one queued.
+	maxQueueDelay = 500 * time.Millisecond
+	// queueTimeout ends the wait while no request leaves the window.
+	queueTimeout = 2 * time.Second
+
+	// A request is slow if it stays in the window for latencyAllowance, plus one second
+	// for each slowBytesPerSecond, longer than the fastest of the last baselineInterval.
+	latencyAllowance   = 75 * time.Millisecond
+	slowBytesPerSecond = 10 << 20
+	baselineInterval   = 10 * time.Second
+	// adjustmentInterval spaces the changes of the window.
+	adjustmentInterval = 100 * time.Millisecond
+)
+
+var (
+	errQueueFull    = status.Errorf(status.Unavailable, "the node is overloaded: the requests of this token fill its share of the queue")
+	errQueueTimeout = status.Errorf(status.Unavailable, "the node is overloaded: the request has waited for %v", queueTimeout)
+)
+
+// admission bounds the work in progress, so that a request is refused before it has
+// cost CPU time, and shares that work among the callers by deficit round robin.
+type admission struct {
+	maxQueuedBytes int
+
+	mutex   sync.Mutex
+	window  window
+	callers map[string]*callerQueue
+	// turns holds each *callerQueue that has a waiter.
+	turns list.List
+	// queuedBytes is the memory of the requests that are being read or are waiting.
+	queuedBytes int
+}
+
+// callerQueue exists while a caller has a request that is being read or is waiting.
+type callerQueue struct {
+	name        string
+	queuedBytes int
+	// waiters holds *ticket values, oldest first.
+	waiters list.List
+	// turn is the element of admission.turns, or nil.
+	turn        *list.Element
+	creditBytes int
+}
+
+// ticket is the passage of one request through an admission.
+type ticket struct {
+	// caller is nil once the request has left the queue.
+	caller                 *callerQueue
+	queuedBytes, costBytes int
+	// waiter is the element of caller.waiters, and admitted is closed when the wait ends.
+	waiter   *list.Element
+	admitted chan struct{}
+	queuedAt time.Time
+	// admittedAt is zero until the request enters the window.
+	admittedAt time.Time
+}
+
+func newAdmission(budgetBytes int64, coreCount int) *admission {
+	maxBytes := int(budgetBytes / windowBudgetDivisor)
+	return &admission{
+		maxQueuedBytes: int(budgetBytes / queueBudgetDivisor),
+		window:         window{minBytes: min(max(coreCount, 2)*minWindowBytesPerCore, maxBytes), maxBytes: maxBytes, limitBytes: maxBytes},
+		callers:        map[string]*callerQueue{},
+	}
+}
+
+// enqueue admits the reading of a body of declaredBytes, or -1 if that is unknown.
+// Unless it fails, the caller must call finish.
+func (a *admission) enqueue(callerName string, declaredBytes int64) (*ticket, error) {
+	if declaredBytes < 0 {
+		declaredBytes = defaultInitialBytes
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	caller := a.callers[callerName]
+	if caller == nil {
+		caller = &callerQueue{name: callerName}
+		a.callers[callerName] = caller
+	} else if a.isFull(caller) {
+		return nil, errQueueFull
+	}
+	t := &ticket{caller: caller, queuedBytes: requestOverheadBytes + int(min(declaredBytes, maxInitialBytes))}
+	caller.queuedBytes += t.queuedBytes
+	a.queuedBytes += t.queuedBytes
+	return t, nil
+}
+
+func (a *admission) isFull(caller *callerQueue) bool {
+	if oldest := caller.waiters.Front(); oldest != nil && time.Since(oldest.Value.(*ticket).queuedAt) > maxQueueDelay {
+		return true
+	}
+	limitBytes := a.maxQueuedBytes
+	if a.turns.Len() == 0 {
+		limitBytes *= queueBudgetDivisor - 1 // Slow uploads may use the memory that the window does not need.
+	}
+	return a.queuedBytes >= limitBytes && caller.queuedBytes >= limitBytes/len(a.callers)
+}
+
+// waitForWindow returns nil when the request of t, whose body has receivedBytes
+// and is estimated to expand to bodyBytes, may proceed.
+func (a *admission) waitForWindow(ctx context.Context, t *ticket, receivedBytes, bodyBytes int) error {
+	a.mutex.Lock()
+	t.costBytes = min(baseCostBytes+bodyBytes, maxCostBytes)
+	if a.turns.Len() == 0 && a.window.hasSpace() {
+		a.admit(t)
+		a.mutex.Unlock()
+		return nil
+	}
+	caller, addedBytes := t.caller, requestOverheadBytes+receivedBytes-t.queuedBytes
+	t.queuedBytes, caller.queuedBytes, a.queuedBytes = t.queuedBytes+addedBytes, caller.queuedBytes+addedBytes, a.queuedBytes+addedBytes
+	t.waiter, t.admitted, t.queuedAt = caller.waiters.PushBack(t), make(chan struct{}), time.Now()
+	if caller.turn == nil {
+		caller.turn = a.turns.PushBack(caller)
+	}
+	a.mutex.Unlock()
+
+	timer := time.NewTimer(queueTimeout)
+	defer timer.Stop()
+	select {
+	case <-t.admitted:
+		return nil
+	case <-timer.C:
+		return errQueueTimeout
+	case <-ctx.Done():
+		return status.Errorf(status.Unavailable, "the request has ended in the queue: %v", ctx.Err())
+	}
+}
+
+// finish ends the passage of t. bodyBytes is the decompressed size, and isStored is set after a commit.
+func (a *admission) finish(t *ticket, bodyBytes int, isStored bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if t.admittedAt.IsZero() {
+		a.dequeue(t)
+		return
+	}
+	a.window.recordLatency(time.Since(t.admittedAt), bodyBytes, isStored)
+	a.window.usedBytes -= t.costBytes
+	for a.turns.Len() > 0 && a.window.hasSpace() {
+		caller := a.turns.Front().Value.(*callerQueue)
+		if caller.creditBytes < 0 {
+			caller.creditBytes += quantumBytes
+			a.turns.MoveToBack(caller.turn)
+			continue
+		}
+		next := caller.waiters.Front().Value.(*ticket)
+		caller.creditBytes -= next.costBytes
+		a.admit(next)
+		close(next.admitted)
+	}
+}
+
+func (a *admission) admit(t *ticket) {
+	a.dequeue(t)
+	a.window.usedBytes += t.costBytes
+	t.admittedAt = time.Now()
+}
+
+func (a *admission) dequeue(t *ticket) {
+	caller := t.caller
+	if t.waiter != nil {
+		if caller.waiters.Remove(t.waiter); caller.waiters.Len() == 0 {
+			a.turns.Remove(caller.turn)
+			caller.turn = nil
+		}
+	}
+	a.queuedBytes -= t.queuedBytes
+	if caller.queuedBytes -= t.queuedBytes; caller.queuedBytes == 0 {
+		delete(a.callers, caller.name)
+	}
+	t.caller, t.waiter = nil, nil
+}
+
+func (a *admission) getSizes() (queuedBytes, windowBytes int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.queuedBytes, a.window.limitBytes
+}
+
+// window bounds the cost of the requests in progress. It shrinks only while most of
+// them are slow, so that one stalled partition does not hold back the others.
+type window struct {
+	minBytes, maxBytes    int
+	limitBytes, usedBytes int
+
+	// The requests that have ended since adjustedAt.
+	adjustedAt           time.Time
+	slowCount, fastCount int
+	// minLatencies holds the least latency of a commit since baselineStart, and that
+	// of the interval before. 0 means none.
+	baselineStart time.Time
+	minLatencies  [2]time.Duration
+}
+
+func (w *window) hasSpace() bool { return w.usedBytes < w.limitBytes }
+
+func (w *window) recordLatency(latency time.Duration, bodyBytes int, isStored bool) {
+	now := time.Now()
+	if isStored {
+		if now.Sub(w.baselineStart) > baselineInterval {
+			w.baselineStart, w.minLatencies = now, [2]time.Duration{latency, w.minLatencies[0]}
+		}
+		w.minLatencies[0] = min(w.minLatencies[0], latency)
+	}
+	baseline := w.minLatencies[0]
+	if w.minLatencies[1] > 0 {
+		baseline = min(baseline, w.minLatencies[1])
+	}
+	if latency > baseline+latencyAllowance+time.Duration(bodyBytes)*time.Second/slowBytesPerSecond {
+		w.slowCount++
+	} else {
+		w.fastCount++
+	}
+	if now.Sub(w.adjustedAt) < adjustmentInterval {
+		return
+	}
+	if w.slowCount > w.fastCount {
+		w.limitBytes = max(min(w.limitBytes, w.usedBytes)*3/4, w.minBytes)
+	} else {
+		w.limitBytes = min(w.limitBytes*9/8, w.maxBytes)
+	}
+	w.adjustedAt, w.slowCount, w.fastCount = now, 0, 0
+}
