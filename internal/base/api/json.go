@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// RetryDelay is the Retry-After of every 503.
+	// RetryDelay is the Retry-After of a 503. Ingest asks a flooding token for more.
 	RetryDelay = time.Second
 	// bodyTimeout bounds the time that a client may take to send a JSON or form body.
 	bodyTimeout = 30 * time.Second

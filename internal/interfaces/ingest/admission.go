@@ -28,6 +28,9 @@ const (
 
 	// A caller whose oldest request has waited for maxQueueDelay gets no further one queued.
 	maxQueueDelay = 500 * time.Millisecond
+	// A refusal costs a tenth of a batch of 500 records, so a caller whose queue is full is asked
+	// to stay away longer than api.RetryDelay, for a random time within the 10 s of an SDK's export.
+	minQueueRetrySeconds, maxQueueRetrySeconds = 2, 6
 	// queueTimeout ends the wait while no request leaves the window.
 	queueTimeout = 2 * time.Second
 

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
@@ -97,14 +99,22 @@ func getGRPCCode(code status.Code) codes.Code {
 	return codes.Unavailable
 }
 
+// getRetrySeconds returns the delay that a sender should leave after the transient err.
+func getRetrySeconds(err error) int {
+	if errors.Is(err, errQueueFull) {
+		return minQueueRetrySeconds + int(platform.RandomUint64()%(maxQueueRetrySeconds-minQueueRetrySeconds+1))
+	}
+	return int(api.RetryDelay.Seconds())
+}
+
 const retryInfoType = "type.googleapis.com/google.rpc.RetryInfo"
 
 // encodeProtobufStatus returns a google.rpc.Status. Only UNAVAILABLE has a RetryInfo.
-func encodeProtobufStatus(code codes.Code, message string) []byte {
+func encodeProtobufStatus(code codes.Code, message string, retrySeconds int) []byte {
 	encoded := wire.AppendScalar(nil, 1, wire.Varint, uint64(code))
 	encoded = wire.AppendBytes(encoded, 2, strings.ToValidUTF8(message, "?"))
 	if code == codes.Unavailable {
-		retryInfo := wire.AppendBytes(nil, 1, wire.AppendScalar(nil, 1, wire.Varint, uint64(api.RetryDelay.Seconds())))
+		retryInfo := wire.AppendBytes(nil, 1, wire.AppendScalar(nil, 1, wire.Varint, uint64(retrySeconds)))
 		encoded = wire.AppendBytes(encoded, 3, wire.AppendBytes(wire.AppendBytes(nil, 1, retryInfoType), 2, retryInfo))
 	}
 	return encoded

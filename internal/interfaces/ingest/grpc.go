@@ -170,7 +170,7 @@ func setGRPCError(header http.Header, err error) {
 	}
 	header.Set("Grpc-Status", strconv.Itoa(int(code)))
 	header.Set("Grpc-Message", escapeGRPCMessage(failure.Message))
-	header.Set("Grpc-Status-Details-Bin", base64.RawStdEncoding.EncodeToString(encodeProtobufStatus(code, failure.Message)))
+	header.Set("Grpc-Status-Details-Bin", base64.RawStdEncoding.EncodeToString(encodeProtobufStatus(code, failure.Message, getRetrySeconds(err))))
 }
 
 // escapeGRPCMessage percent-encodes what a header value cannot hold.

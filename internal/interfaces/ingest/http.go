@@ -75,10 +75,12 @@ func isProtobuf(mediaType string) bool {
 
 // WriteHTTPError answers with a google.rpc.Status, in JSON unless the request was protobuf.
 func WriteHTTPError(w http.ResponseWriter, r *http.Request, err error) {
-	failure := api.ConvertError(err)
-	api.SetErrorHeaders(w.Header(), failure.Code)
+	failure, retrySeconds := api.ConvertError(err), getRetrySeconds(err)
+	if api.SetErrorHeaders(w.Header(), failure.Code); failure.Code.HTTPStatus() == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", strconv.Itoa(retrySeconds))
+	}
 	if mediaType := getMediaType(r); isProtobuf(mediaType) {
-		writeHTTPBody(w, failure.Code.HTTPStatus(), mediaType, encodeProtobufStatus(getGRPCCode(failure.Code), failure.Message))
+		writeHTTPBody(w, failure.Code.HTTPStatus(), mediaType, encodeProtobufStatus(getGRPCCode(failure.Code), failure.Message, retrySeconds))
 	} else {
 		writeHTTPBody(w, failure.Code.HTTPStatus(), jsonContentType, encodeJSONStatus(failure))
 	}
