@@ -38,7 +38,7 @@ func TestBufferKeepsBatchAfterResponseOfProxy(t *testing.T) {
 		contentType, body string
 	}{
 		"nginx body limit":     {413, "text/html", "<html>413 Request Entity Too Large</html>"},
-		"Collector body limit": {400, protobufContentType, string(encodeProtobufStatus(codes.InvalidArgument, "http: request body too large"))},
+		"Collector body limit": {400, protobufContentType, string(encodeProtobufStatus(codes.InvalidArgument, "http: request body too large", 1))},
 		"API gateway":          {400, jsonContentType, `{"message":"Bad Request"}`},
 		"DNS conflict":         {409, "text/plain", "error code: 1001"},
 		"firewall":             {415, "text/plain", "unsupported"},

@@ -212,6 +212,10 @@ func (r *servicesRun) applyLoad(ctx context.Context) error {
 	return group.Wait()
 }
 
+// lateLinkTimeout is how long a count may include late links: records whose trace names
+// an erased rider only in a batch that was delayed until after the erasure.
+const lateLinkTimeout = time.Minute
+
 func (r *servicesRun) verifyStoredCounts(ctx context.Context) error {
 	printProgress(r.config.Progress, "verifying the stored counts")
 	for _, signal := range record.Signals {
@@ -219,7 +223,8 @@ func (r *servicesRun) verifyStoredCounts(ctx context.Context) error {
 		var storedCount int64
 		if _, err := r.connection.waitUntil(ctx, func() (_ bool, err error) {
 			storedCount, err = r.connection.countMatches(ctx, signal, workload.RunKey, r.workload.RunID())
-			return storedCount >= expectedCount, err
+			mayHaveLateLinks := r.report.ErasureCount > 0 && time.Since(r.report.End) < lateLinkTimeout
+			return storedCount == expectedCount || storedCount > expectedCount && !mayHaveLateLinks, err
 		}); err != nil {
 			return err
 		}
