@@ -140,6 +140,14 @@ groups:
           summary: "{{ $labels.instance }} has corrupt segments that it cannot repair."
           runbook: docs/runbook.md#tomblineunrepairedsegments
 
+      - alert: TomblineUnrepairedDatabase
+        expr: tombline_database_damaged > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot refill its damaged {{ $labels.database }} database."
+          runbook: docs/runbook.md#tomblineunrepaireddatabase
+
       - alert: TomblineVerificationOverdue
         expr: tombline_store_verification_age_seconds > 6 * 86400
         labels: {severity: warning}

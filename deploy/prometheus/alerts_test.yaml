@@ -215,7 +215,16 @@ tests:
     input_series:
       - {series: 'tombline_store_corrupt_ranges{instance="a"}', values: 1x5 0x5 1x60}
       - {series: 'tombline_store_verification_age_seconds{instance="a"}', values: 259200x20 520000x60}
+      - {series: 'tombline_database_damaged{instance="a", database="control"}', values: 1x5 0x5 1x60}
     alert_rule_test:
+      - {eval_time: 20m, alertname: TomblineUnrepairedDatabase}
+      - eval_time: 30m
+        alertname: TomblineUnrepairedDatabase
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, database: control}
+            exp_annotations:
+              summary: "a cannot refill its damaged control database."
+              runbook: docs/runbook.md#tomblineunrepaireddatabase
       - {eval_time: 20m, alertname: TomblineUnrepairedSegments}
       - {eval_time: 20m, alertname: TomblineVerificationOverdue}
       - eval_time: 30m

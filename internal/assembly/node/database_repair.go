@@ -7,7 +7,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/roles/membership"
@@ -30,13 +34,17 @@ type databaseOwner interface {
 
 // watchDatabase restarts the node with an empty database once that of owner is
 // damaged. Until other nodes can replace its content, its intact part stays in use.
-func (n *node) watchDatabase(ctx context.Context, owner databaseOwner) {
+func (n *node) watchDatabase(ctx context.Context, directory string, owner databaseOwner) {
+	isDamaged := promauto.With(n.registry).NewGauge(prometheus.GaugeOpts{
+		Name: "tombline_database_damaged", Help: "1 while the database has a damaged block and is not refilled.", ConstLabels: prometheus.Labels{"database": directory},
+	})
 	ctx, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	n.onClose(func() error { cancel(); watcher.Wait(); return nil })
 	watcher.Go(func() {
 		select {
 		case <-owner.Database().Damaged():
+			isDamaged.Set(1)
 		case <-ctx.Done():
 			return
 		}
@@ -65,7 +73,7 @@ func (n *node) startAndRepairControl(ctx context.Context, initialVoters []cluste
 		}
 	}
 	if err == nil {
-		n.watchDatabase(ctx, group)
+		n.watchDatabase(ctx, datadir.Control, group)
 	} else if group.Database().IsDamaged() && group.Database().RequestReset() == nil {
 		return errDatabaseReset
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/interfaces/backup"
@@ -178,7 +179,7 @@ func (n *node) run(ctx context.Context) error {
 	}
 	n.workers.Go(func() { n.offerLateTombstones(runCtx) })
 	if n.collector != nil {
-		n.watchDatabase(ctx, n.collector)
+		n.watchDatabase(ctx, datadir.Idempotency, n.collector)
 	}
 	stopPlaceholder()
 	stopServing, err := n.serveClients(runCtx, tlsConfig, cancel)
