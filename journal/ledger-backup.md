@@ -38,7 +38,7 @@ Both have the same secret and empty disks, so the evidence must be elsewhere.
 | Tokens name the formation that created them | Chosen. Offline tokens carry their time instead. |
 | A marker beside the secret file | Added for `tombline dev` and young offline tokens. Under systemd that directory is read-only, so it cannot stand alone. |
 
-Not built: restoring into the cluster that formed by mistake. It has another key, and every node would have to prove that it has restarted and stored nothing. The operator empties the directories instead.
+Not built: restoring into the cluster that formed by mistake. It has another key, and every node would have to prove that it has restarted and stored nothing. The operator empties the directories instead. Passing the order to wipe from node to node was rejected: a controller that wiped itself and returned months later would order a cluster in use to follow. `tombline dev` owns every directory, so it starts the cluster once, asks whether it is unused, and empties them.
 
 ## Replacing the file
 

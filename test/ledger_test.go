@@ -204,12 +204,14 @@ func TestPhonesReplayAfterEveryDataDirectoryIsDestroyed(t *testing.T) {
 func TestDevClusterWaitsForItsLedger(t *testing.T) {
 	t.Parallel()
 	directory, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "ledger.backup")
-	// Each phase is a subtest, so that its dev command has ended before the next.
+	// Each phase is a subtest, so that its dev command has ended before the next. One whose name ends in _kept leaves its data directories.
 	runPhase := func(name, ledgerBackupPath string, test func(*testing.T, *harness.Node)) {
 		if !t.Run(name, func(t *testing.T) {
 			cluster := harness.StartCluster(t, harness.Options{Directory: directory, LedgerBackupPath: ledgerBackupPath})
 			test(t, cluster.Nodes[0])
-			destroyDataDirectories(t, cluster)
+			if cluster.KillAll(); !strings.HasSuffix(name, "_kept") {
+				destroyDataDirectories(t, cluster)
+			}
 			require.NoError(t, os.Remove(cluster.DescriptionPath()))
 		}) {
 			t.FailNow()
@@ -229,18 +231,23 @@ func TestDevClusterWaitsForItsLedger(t *testing.T) {
 		requireOutput(t, "needs the secret of its cluster", "dev", "--dir", t.TempDir(), "--restore-ledger", backupPath)
 		requireOutput(t, "not a ledger backup", append(slices.Clone(node.Command[1:]), "--restore-ledger", filepath.Join(directory, "n1.log"))...)
 	})
+	runPhase("unused_cluster_kept", "", func(*testing.T, *harness.Node) {})
 	runPhase("restore", backupPath, func(t *testing.T, node *harness.Node) {
 		if ack := sendBatch(t, node, newBatch(t, "late", client.SignalLogs, "rider-erased", "rider-kept")); ack.RejectedCount != 1 {
 			t.Fatalf("%d records were rejected, expected 1", ack.RejectedCount)
 		}
 		waitUntilErased(t, node, fileErasure(t, node, "rider-erased"))
 	})
-	runPhase("fresh_start", "", func(t *testing.T, node *harness.Node) {
+	runPhase("fresh_start_kept", "", func(t *testing.T, node *harness.Node) {
 		if err := node.Client.DoJSON(t.Context(), http.MethodPost, "/v1/logs", struct{}{}, nil); !client.HasStatus(err, http.StatusServiceUnavailable) {
 			t.Fatalf("ingest without the ledger returned %v, expected 503", err)
 		}
 		requireOutput(t, "without its erasure ledger", "ledger", "export", "--output", backupPath, "--url", node.HTTPURL)
 		requireOutput(t, "now accepts", "ledger", "fresh-start", "--declared-by", "operator", "--url", node.HTTPURL)
 		sendBatch(t, node, newBatch(t, "late", client.SignalLogs, "rider-kept"))
+	})
+	requireOutput(t, "restore into empty data directories", "dev", "--dir", directory, "--base-port", fmt.Sprint(harness.ReservePorts(t, 30)), "--restore-ledger", backupPath)
+	runPhase("after_the_refusal", "", func(t *testing.T, node *harness.Node) {
+		waitForCount(t, node, client.SignalLogs, "user.id", "rider-kept", 1)
 	})
 }

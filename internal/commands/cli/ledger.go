@@ -23,7 +23,7 @@ import (
 const restoreLedgerUsage = `file from "tombline ledger export" to form the cluster from, or to add to its ledger`
 
 const missingLedgerNotice = `The cluster was formed again without its erasure ledger, so it answers every batch with 503.
-Stop it and restore the ledger into empty data directories with --restore-ledger, or run "tombline ledger fresh-start".`
+Stop it and start it with --restore-ledger, or run "tombline ledger fresh-start".`
 
 func newLedgerCommand() *cobra.Command {
 	command := newGroupCommand("ledger", "Back up the erasure ledger", `  tombline ledger export --output ledger.backup

@@ -52,6 +52,7 @@ type Cluster struct {
 	devcluster.Description
 	// IsLedgerMissing is set if the cluster has formed again without its ledger, and so refuses batches.
 	IsLedgerMissing bool
+	ledgerSequence  uint64
 
 	directory string
 	lock      io.Closer
@@ -70,10 +71,28 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	processCtx, stop := context.WithCancel(context.Background())
 	nodes := options.planNodes(executable)
-	c := &Cluster{Description: devcluster.Description{Nodes: nodes}, directory: options.Directory, lock: lock, stop: stop, exits: make(chan error, len(nodes))}
-	err = options.checkPortsFree(len(nodes))
+	if options.LedgerBackupPath != "" {
+		if err := removeUnusedCluster(ctx, options, nodes); err != nil {
+			return nil, errors.Join(err, lock.Close())
+		}
+	}
+	c, err := startNodes(ctx, options, nodes)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	c.lock = lock
+	if err := writeJSONFile(filepath.Join(options.Directory, devcluster.FileName), c.Description); err != nil {
+		return nil, errors.Join(err, c.Stop())
+	}
+	return c, nil
+}
+
+// startNodes starts nodes and waits until they are ready. The caller holds the lock of the directory.
+func startNodes(ctx context.Context, options Options, nodes []devcluster.Node) (*Cluster, error) {
+	processCtx, stop := context.WithCancel(context.Background())
+	c := &Cluster{Description: devcluster.Description{Nodes: nodes}, directory: options.Directory, stop: stop, exits: make(chan error, len(nodes))}
+	err := options.checkPortsFree(len(nodes))
 	for index := 0; index < len(nodes) && err == nil; index++ {
 		var extraArguments []string
 		if options.LedgerBackupPath != "" && index < controllerCount {
@@ -88,11 +107,9 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		}
 		err = c.waitUntilReady(ctx, timeout)
 	}
-	if err == nil {
-		err = writeJSONFile(filepath.Join(options.Directory, devcluster.FileName), c.Description)
-	}
 	if err != nil {
-		return nil, errors.Join(err, c.Stop())
+		c.stopNodes()
+		return nil, err
 	}
 	return c, nil
 }
@@ -158,9 +175,13 @@ func (c *Cluster) Exits() <-chan error { return c.exits }
 
 // Stop ends the processes that Start started.
 func (c *Cluster) Stop() error {
+	c.stopNodes()
+	return c.lock.Close()
+}
+
+func (c *Cluster) stopNodes() {
 	c.stop()
 	c.processes.Wait()
-	return c.lock.Close()
 }
 
 func (c *Cluster) waitUntilReady(ctx context.Context, timeout time.Duration) error {
@@ -188,7 +209,7 @@ func (c *Cluster) waitUntilReady(ctx context.Context, timeout time.Duration) err
 	}
 }
 
-// checkReady returns nil if every node is ready and every partition has a leader. It sets IsLedgerMissing.
+// checkReady returns nil if every node is ready and every partition has a leader. It sets IsLedgerMissing and ledgerSequence.
 func (c *Cluster) checkReady(ctx context.Context, clients []*client.Client) error {
 	for _, nodeClient := range clients {
 		if err := nodeClient.DoJSON(ctx, http.MethodGet, "/readyz", nil, nil); err != nil {
@@ -203,6 +224,6 @@ func (c *Cluster) checkReady(ctx context.Context, clients []*client.Client) erro
 		return errors.New("a partition has no leader")
 	}
 	ledger, err := clients[0].GetLedger(ctx)
-	c.IsLedgerMissing = ledger.Missing
+	c.IsLedgerMissing, c.ledgerSequence = ledger.Missing, ledger.Sequence
 	return err
 }

@@ -25,7 +25,7 @@ const (
 	maxInstallationTime = 24 * time.Hour
 	maxDeclarerBytes    = 256
 
-	missingLedgerRemedy = `restore the ledger with --restore-ledger, or give up its erasures with "tombline ledger fresh-start"`
+	missingLedgerRemedy = `restore the ledger into empty data directories with --restore-ledger, or give up its erasures with "tombline ledger fresh-start"`
 )
 
 var (
