@@ -60,6 +60,7 @@ func TestCompatibleAPIs(t *testing.T) {
 	t.Run("RealPrometheus", func(t *testing.T) { f.testAgainstPrometheus(t, metrics) })
 	t.Run("Errors", f.testErrors)
 	t.Run("Erasure", f.testErasure)
+	t.Run("LokiPipelines", f.testLokiPipelines)
 }
 
 func (f *fixture) send(t *testing.T, signal client.Signal, body []byte, err error) {
@@ -184,7 +185,7 @@ func (f *fixture) testErrors(t *testing.T) {
 		{buildPromQL(`sum_over_time(count_values("value", vector(time()))[1d:1s])`), 422, "count_values"},
 		{buildPath("/prometheus/api/v1/query_range", "query", "1", "start", "0", "end", "20000", "step", "1"), 400, "11000 steps"},
 		{buildPath("/prometheus/api/v1/series", "match[]", `{user_id=`+erasedRider+`}`), 400, "parse error"},
-		{buildLogQL(`{user_id="` + erasedRider + `"} | json`), 400, "the stage json is not supported"},
+		{buildLogQL(`{user_id="` + erasedRider + `"} | unpack`), 400, "the stage unpack is not supported"},
 		{buildLogQL(`{user_id=~"(` + erasedRider + `"}`), 400, "invalid regular expression"},
 		{buildPath("/loki/api/v1/query_range", "query", `{a="b"}`, "start", erasedRider), 400, "start"},
 	} {

@@ -54,9 +54,20 @@ func getKey(label string) query.Key {
 	key.IsLogLabel = true
 	key.FallbackPath = map[string]string{labelEventName: "event_name", labelScopeName: "scope.name", labelScopeVersion: "scope.version"}[label]
 	if displaced, hasSuffix := strings.CutSuffix(label, displacedSuffix); hasSuffix && displaced != "" {
-		key.FallbackPath = "attributes." + displaced
+		return getDisplacedKey(key, displaced)
 	}
 	return key
+}
+
+// getDisplacedKey extends key, whose label is displaced with displacedSuffix, to the
+// record attribute displaced if that label has another source.
+func getDisplacedKey(key query.Key, displaced string) query.Key {
+	extended, resourceKey := key, compat.GetLabelKey(displaced)
+	extended.FallbackPath, resourceKey.ResourceOnly = "attributes."+displaced, true
+	if slices.Contains([]string{labelService, labelLevel, labelSeverityText, labelTraceID, labelSpanID}, displaced) {
+		return extended
+	}
+	return query.NewComputedKey(query.FunctionFirst, "", key, query.NewComputedKey(query.FunctionLast, "", resourceKey, extended))
 }
 
 // getStreamKey returns the key whose value getStreamLabels takes.
@@ -67,16 +78,38 @@ func newSelection(r *compat.Request, conditions []condition, start, end int64) q
 	// An EndTime of 0 would be unbounded.
 	selection := query.Query{Signal: record.Logs, StartTime: uint64(max(start, 0)), EndTime: uint64(max(end, 1))}
 	for _, c := range conditions {
-		filter := query.Filter{Key: query.Key{Name: "body"}, Operator: c.operator, Value: c.value, IsNumber: c.isNumber, CompareText: !c.isNumber}
-		if c.label != "" {
-			filter.Key = getKey(c.label)
-		}
-		selection.Filters = append(selection.Filters, filter)
-		if c.label != "" && c.operator == query.Equal && !c.isNumber {
+		selection.Filters = append(selection.Filters, c.convertToFilter())
+		if c.label != "" && c.operator == query.Equal && !c.isNumber && !c.stages.overwrites(c.label) {
 			selection.Filters = compat.AppendSubjectFilter(selection.Filters, r.View, c.label, c.value)
 		}
 	}
 	return selection
+}
+
+func (c condition) convertToFilter() query.Filter {
+	if c.isNumber && c.operator == query.NotEqual {
+		// Unlike a negated filter of the engine, it needs the label.
+		less, greater := c, c
+		less.operator, greater.operator = query.Less, query.Greater
+		c.alternatives = [][]condition{{less}, {greater}}
+	}
+	if len(c.alternatives) > 0 {
+		alternatives := make([][]query.Filter, len(c.alternatives))
+		for index, alternative := range c.alternatives {
+			for _, nested := range alternative {
+				alternatives[index] = append(alternatives[index], nested.convertToFilter())
+			}
+		}
+		return query.Filter{Alternatives: alternatives}
+	}
+	filter := query.Filter{Key: query.Key{Name: "body"}, Operator: c.operator, Value: c.value, IsNumber: c.isNumber, CompareText: !c.isNumber}
+	if c.label != "" {
+		filter.Key = c.stages.resolveKey(c.label)
+	}
+	if c.isDuration {
+		filter.Key = query.NewComputedKey(query.FunctionSeconds, "", filter.Key)
+	}
+	return filter
 }
 
 // labelSet has no empty value.

@@ -99,7 +99,7 @@ func handleRangeQuery(ctx context.Context, r *compat.Request) (any, error) {
 		return nil, err
 	}
 	if parsed.kind == kindLogs {
-		return searchLogs(ctx, r, newSelection(r, parsed.conditions, start, end))
+		return searchLogs(ctx, r, newSelection(r, parsed.conditions, start, end), parsed.stages)
 	}
 	step, err := r.GetDuration("step", max(time.Duration((end-start)/250).Truncate(time.Second), time.Second))
 	if err := cmp.Or(err, compat.CheckSteps(start, end, step)); err != nil {
@@ -115,7 +115,12 @@ type stream struct {
 	Values [][]any `json:"values"`
 }
 
-func searchLogs(ctx context.Context, r *compat.Request, selection query.Query) (any, error) {
+type categorizedLabels struct {
+	StructuredMetadata labelSet `json:"structuredMetadata"`
+	Parsed             labelSet `json:"parsed,omitempty"`
+}
+
+func searchLogs(ctx context.Context, r *compat.Request, selection query.Query, stages pipeline) (any, error) {
 	limit, err := r.GetCount("limit", defaultLimit, query.MaxLimit)
 	if err != nil {
 		return nil, err
@@ -138,12 +143,17 @@ func searchLogs(ctx context.Context, r *compat.Request, selection query.Query) (
 			resourceLabels = convertAttributes(record.ResourceAttributes(row.Resource))
 			labelsByResource[string(row.Resource)] = resourceLabels
 		}
-		entry, metadata := []any{strconv.FormatUint(row.Time, 10), compat.FormatValue(record.ParseValue(row.Body))}, getRecordLabels(row, resourceLabels)
+		line, metadata := compat.FormatValue(record.ParseValue(row.Body)), getRecordLabels(row, resourceLabels)
+		var parsed labelSet
 		target := streamsByResource[string(row.Resource)]
 		if target == nil {
 			labels := getStreamLabels(row.Resource)
+			if len(stages) > 0 {
+				parsed = stages.categorize(line, labels, metadata)
+			}
 			if !isCategorized {
 				maps.Copy(labels, metadata)
+				maps.Copy(labels, parsed)
 			}
 			key := labels.format()
 			if target = streams[key]; target == nil {
@@ -151,10 +161,13 @@ func searchLogs(ctx context.Context, r *compat.Request, selection query.Query) (
 				streams[key] = target
 			}
 		}
+		entry := []any{strconv.FormatUint(row.Time, 10), line}
 		if isCategorized {
-			streamsByResource[string(row.Resource)], entry = target, append(entry, object{"structuredMetadata": metadata})
+			entry = append(entry, categorizedLabels{metadata, parsed})
 		}
-		target.Values = append(target.Values, entry)
+		if target.Values = append(target.Values, entry); isCategorized && len(stages) == 0 {
+			streamsByResource[string(row.Resource)] = target
+		}
 	}
 	data := queryResult{ResultType: "streams", Result: listByKey(streams)}
 	if isCategorized {

@@ -2,6 +2,8 @@ package loki
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"strconv"
 	"time"
 
@@ -54,7 +56,7 @@ func evaluateMetric(ctx context.Context, r *compat.Request, parsed expression, t
 		Step: time.Duration(findGreatestCommonDivisor(window, times.interval)), StepOrigin: uint64(times.start + 1),
 	}
 	for _, label := range parsed.groupBy {
-		request.GroupBy = append(request.GroupBy, getKey(label))
+		request.GroupBy = append(request.GroupBy, parsed.stages.resolveKey(label))
 	}
 	if parsed.kind == kindRange {
 		request.GroupBy = []query.Key{getStreamKey()}
@@ -86,7 +88,9 @@ func evaluateMetric(ctx context.Context, r *compat.Request, parsed expression, t
 
 func getGroupLabels(parsed expression, group query.Group) labelSet {
 	if parsed.kind == kindRange {
-		return getStreamLabels([]byte(group.Values[0].Text))
+		labels := getStreamLabels([]byte(group.Values[0].Text))
+		maps.DeleteFunc(labels, func(name, _ string) bool { return slices.Contains(parsed.stages, stage{kind: stageDrop, label: name}) })
+		return labels
 	}
 	labels := labelSet{}
 	for index, label := range parsed.groupBy {

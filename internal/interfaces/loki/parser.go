@@ -21,13 +21,13 @@ const (
 	unsupportedFunctions = "avg min max count stddev stdvar topk bottomk approx_topk sort sort_desc label_replace variants " +
 		"bytes_rate bytes_over_time absent_over_time rate_counter sum_over_time avg_over_time min_over_time max_over_time " +
 		"first_over_time last_over_time stdvar_over_time stddev_over_time quantile_over_time ip"
-	unsupportedStages    = "json logfmt pattern regexp unpack line_format label_format unwrap keep decolorize distinct"
+	unsupportedStages    = "pattern regexp unpack line_format unwrap keep decolorize distinct"
 	unsupportedModifiers = "without offset"
 	unsupportedOperators = "+ - * / % ^ == != > >= < <= and or unless |> !>"
 )
 
 // maxNestingDepth bounds the recursion of the parser.
-const maxNestingDepth = 16
+const maxNestingDepth = 64
 
 // condition is a matcher, a label filter or a line filter.
 type condition struct {
@@ -37,6 +37,12 @@ type condition struct {
 	// value is ready for the engine: the regular expression of a label is anchored.
 	value    string
 	isNumber bool
+	// isDuration makes value a number of seconds, and the label a duration such as 5ms.
+	isDuration bool
+	// stages precede the condition.
+	stages pipeline
+	// alternatives, unless empty, replaces the other fields. All conditions of one of them must hold.
+	alternatives [][]condition
 }
 
 type expressionKind uint8
@@ -56,6 +62,7 @@ const (
 type expression struct {
 	kind       expressionKind
 	conditions []condition
+	stages     pipeline
 	// window is the range of a kindRange or kindSum. isRate divides counts by it.
 	window  time.Duration
 	isRate  bool
@@ -98,9 +105,9 @@ func (p *parser) fail(message string) {
 	}
 }
 
-// isAt reports whether the current token is one of words, which spaces separate.
+// isAt reports whether the current token is one of words, in any case, which spaces separate.
 func (p *parser) isAt(words string) bool {
-	return (p.current.kind == tokenIdentifier || p.current.kind == tokenSymbol) && slices.Contains(strings.Fields(words), p.current.text)
+	return (p.current.kind == tokenIdentifier || p.current.kind == tokenSymbol) && slices.Contains(strings.Fields(words), strings.ToLower(p.current.text))
 }
 
 func (p *parser) failUnexpected(expected string) {
@@ -137,10 +144,15 @@ func (p *parser) expectKind(kind tokenKind, description string) string {
 	return p.advance().text
 }
 
-func (p *parser) parseExpression(depth int) {
-	switch e := &p.expression; {
-	case depth > maxNestingDepth:
+func (p *parser) checkDepth(depth int) {
+	if depth > maxNestingDepth {
 		p.fail("the query is nested more than " + strconv.Itoa(maxNestingDepth) + " levels deep")
+	}
+}
+
+func (p *parser) parseExpression(depth int) {
+	p.checkDepth(depth)
+	switch e := &p.expression; {
 	case p.accept("("):
 		p.parseExpression(depth + 1)
 		p.expect(")")
@@ -190,7 +202,7 @@ func (p *parser) parseGrouping() []string {
 
 func (p *parser) parseRange() {
 	e := &p.expression
-	e.kind, e.isRate = kindRange, p.advance().text == "rate"
+	e.kind, e.isRate = kindRange, strings.EqualFold(p.advance().text, "rate")
 	p.expect("(")
 	isParenthesized := p.accept("(")
 	p.parseSelector()
@@ -213,44 +225,9 @@ func (p *parser) parseRange() {
 func (p *parser) parseSelector() {
 	p.expect("{")
 	for hasMatcher := !p.isAt("}"); hasMatcher; hasMatcher = p.accept(",") {
-		p.parseLabelCondition()
+		p.expression.conditions = append(p.expression.conditions, p.parseLabelCondition())
 	}
 	p.expect("}")
-}
-
-func (p *parser) parsePipeline() {
-	for {
-		switch {
-		case p.isAt("|= != |~ !~"):
-			p.parseLineFilter()
-		case !p.accept("|"):
-			return
-		case p.isAt(unsupportedStages) && !p.isBeforeComparison():
-			p.fail("the stage " + p.current.text + " is not supported")
-		case p.isAt("("):
-			p.fail("parentheses in a label filter are not supported")
-		case !p.isBeforeComparison() && p.accept("drop"):
-			// No supported stage sets these labels.
-			for hasLabel := true; hasLabel; hasLabel = p.accept(",") {
-				if !p.accept("__error__ __error_details__") {
-					p.fail("the stage drop is not supported for labels other than __error__ and __error_details__")
-				}
-			}
-		default:
-			for hasFilter := true; hasFilter; hasFilter = p.accept(", and") {
-				p.parseLabelCondition()
-			}
-		}
-	}
-}
-
-const labelOperators = "= == != =~ !~ > >= < <="
-
-// isBeforeComparison tells a label from a stage of the same name.
-func (p *parser) isBeforeComparison() bool {
-	lookahead := *p
-	lookahead.advance()
-	return lookahead.isAt("= == =~ > >= < <=")
 }
 
 func (p *parser) parseLineFilter() {
@@ -282,27 +259,6 @@ func pickOperator(isNegated bool, positive, negated query.Operator) query.Operat
 	return positive
 }
 
-func (p *parser) parseLabelCondition() {
-	filter := condition{label: p.expectKind(tokenIdentifier, "a label name")}
-	if !p.isAt(labelOperators) {
-		p.fail("expected one of " + labelOperators)
-	}
-	symbol := p.advance().text
-	filter.operator = map[string]query.Operator{
-		"=": query.Equal, "==": query.Equal, "!=": query.NotEqual, "=~": query.Regex, "!~": query.NotRegex,
-		">": query.Greater, ">=": query.GreaterOrEqual, "<": query.Less, "<=": query.LessOrEqual,
-	}[symbol]
-	switch {
-	case symbol == "=~" || symbol == "!~":
-		filter.value = "^(?s:" + p.parseRegex() + ")$"
-	case p.current.kind == tokenString && (symbol == "=" || symbol == "!="):
-		filter.value = p.advance().text
-	default:
-		filter.value, filter.isNumber = strconv.FormatFloat(p.parseNumber(), 'f', -1, 64), true
-	}
-	p.expression.conditions = append(p.expression.conditions, filter)
-}
-
 // parseRegex returns an expression that is valid by itself, so that it cannot close a group around it.
 func (p *parser) parseRegex() string {
 	if p.current.kind == tokenString {
@@ -321,7 +277,7 @@ func (p *parser) parseNumber() float64 {
 	}
 	value, err := strconv.ParseFloat(p.current.text, 64)
 	if p.current.kind == tokenNumber && (err != nil || math.IsInf(value, 0)) {
-		p.fail("duration and byte literals are not supported: expected a plain number")
+		p.fail("byte literals are not supported: expected a number or a duration")
 	}
 	p.expectKind(tokenNumber, "a number or, after = and !=, a string")
 	return sign * value

@@ -17,49 +17,62 @@ var validQueries = map[string]expression{
 	`{app="a"}`:                    {conditions: []condition{selectsApp}},
 	"# comment\n({app=`a`} |= ``)": {conditions: []condition{selectsApp}},
 	`{a!="\"", b=~"x|y", c!~""}`: {conditions: []condition{
-		{"a", query.NotEqual, `"`, false}, {"b", query.Regex, "^(?s:x|y)$", false}, {"c", query.NotRegex, "^(?s:)$", false},
+		{label: "a", operator: query.NotEqual, value: `"`}, {label: "b", operator: query.Regex, value: "^(?s:x|y)$"}, {label: "c", operator: query.NotRegex, value: "^(?s:)$"},
 	}},
 	`{app="a"} |= "x" != "a.b" or "c" |~ "(?i)d" or "e" !~ "f"`: {conditions: []condition{
-		selectsApp, {"", query.Contains, "x", false}, {"", query.NotRegex, `a\.b|c`, false}, {"", query.Regex, "(?:(?i)d)|(?:e)", false}, {"", query.NotRegex, "(?:f)", false},
+		selectsApp, {operator: query.Contains, value: "x"}, {operator: query.NotRegex, value: `a\.b|c`}, {operator: query.Regex, value: "(?:(?i)d)|(?:e)"}, {operator: query.NotRegex, value: "(?:f)"},
 	}},
 	`{app="a"} | code >= 500, delay < -1.5 and json = "x" | __error__=""`: {conditions: []condition{
-		selectsApp, {"code", query.GreaterOrEqual, "500", true}, {"delay", query.Less, "-1.5", true}, {"json", query.Equal, "x", false}, {"__error__", query.Equal, "", false},
+		selectsApp, {label: "code", operator: query.GreaterOrEqual, value: "500", isNumber: true}, {label: "delay", operator: query.Less, value: "-1.5", isNumber: true}, {label: "json", operator: query.Equal, value: "x"}, {label: "__error__", operator: query.Equal, value: ""},
 	}},
-	`rate({app="a"}[1h30m] |= "x")`: {kind: kindRange, isRate: true, window: 90 * time.Minute, conditions: []condition{selectsApp, {"", query.Contains, "x", false}}},
+	`rate({app="a"}[1h30m] |= "x")`: {kind: kindRange, isRate: true, window: 90 * time.Minute, conditions: []condition{selectsApp, {operator: query.Contains, value: "x"}}},
 	`sum by (level, detected_level) (count_over_time({app="a"} | drop __error__[1d]))`: {
-		kind: kindSum, window: 24 * time.Hour, groupBy: []string{"level", "detected_level"}, conditions: []condition{selectsApp},
+		kind: kindSum, window: 24 * time.Hour, groupBy: []string{"level", "detected_level"}, stages: pipeline{{kind: stageDrop, label: "__error__"}}, conditions: []condition{selectsApp},
 	},
 	`sum(count_over_time(({app="a"})[5s])) by (x)`: {kind: kindSum, window: 5 * time.Second, groupBy: []string{"x"}, conditions: []condition{selectsApp}},
-	`vector(1)+vector(1)`:                          {kind: kindConstant, constant: 2},
+	`{} | app="a" OR app="a" and (app="a" app="a"), app="a" or app="a"`: {conditions: []condition{{alternatives: [][]condition{
+		{selectsApp}, {selectsApp, selectsApp, selectsApp, {alternatives: [][]condition{{selectsApp}, {selectsApp}}}},
+	}}}},
+	`{} | logfmt != "x" | took > 1.5ms | json | label_format a=b, c="{{ contains \"d\" __line__ }}"`: {
+		stages: pipeline{{kind: stageLogfmt}, {kind: stageJSON}, {stageRename, "a", "b"}, {stageContains, "c", "d"}},
+		conditions: []condition{
+			{operator: query.NotContains, value: "x"},
+			{label: "took", operator: query.Greater, value: "0.0015", isNumber: true, isDuration: true, stages: pipeline{{kind: stageLogfmt}}},
+		},
+	},
+	`vector(1)+vector(1)`: {kind: kindConstant, constant: 2},
 }
 
 // invalidQueries holds a part of the error of each query.
 var invalidQueries = map[string]string{
-	``:                                       "at byte 1: expected a stream selector",
-	`{app=rider7}`:                           "at byte 6: expected a number or",
-	`{app="rider7`:                           "at byte 6",
-	`{app="\xff"}`:                           "at byte 6",
-	`{app=~"rider7)|(b"}`:                    "invalid regular expression",
-	`rider7({app="a"})`:                      "expected a stream selector",
-	`{app="a"} | rider7`:                     "expected one of",
-	`{app="a"} | json`:                       "the stage json is not supported",
-	`{app="a"} | logfmt != "x"`:              "the stage logfmt is not supported",
-	`{app="a"} | line_format "{{.rider7}}"`:  "the stage line_format is not supported",
-	`{app="a"} | drop rider7`:                "the stage drop is not supported",
-	`{app="a"} | a="b" or c="d"`:             "the operator or is not supported",
-	`{app="a"} | (a="b")`:                    "parentheses",
-	`{app="a"} | latency > 5s`:               "duration and byte literals",
-	`{app="a"} |= ip("10.0.0.1")`:            "the function ip is not supported",
-	`{app="a"} |> "<_>"`:                     "the operator |> is not supported",
-	`topk(3, rate({app="a"}[1m]))`:           "the function topk is not supported",
-	`sum(bytes_rate({app="a"}[1m]))`:         "the function bytes_rate is not supported",
-	`sum without (a) (rate({app="a"}[1m]))`:  "the modifier without is not supported",
-	`rate({app="a"}[1m] offset 1h)`:          "the modifier offset is not supported",
-	`rate({app="a"}[0s])`:                    "positive duration",
-	`rate({app="a"}[1m]) * 60`:               "the operator * is not supported",
-	`sum(sum(rate({app="a"}[1m])))`:          "sum of anything but",
-	`sum({app="a"})`:                         "sum of anything but",
-	strings.Repeat("(", 1000) + `{app="a"})`: "nested more than 16",
+	``:                                      "at byte 1: expected a stream selector",
+	`{app=rider7}`:                          "at byte 6: expected a number or",
+	`{app="rider7`:                          "at byte 6",
+	`{app="\xff"}`:                          "at byte 6",
+	`{app=~"rider7)|(b"}`:                   "invalid regular expression",
+	`rider7({app="a"})`:                     "expected a stream selector",
+	`{app="a"} | rider7`:                    "expected one of",
+	`{app="a"} | json rider7="a"`:           "parameters of json and logfmt are not supported",
+	`{app="a"} | logfmt --strict`:           "parameters of json and logfmt are not supported",
+	`{app="a"} | line_format "{{.rider7}}"`: "the stage line_format is not supported",
+	`{app="a"} | label_format a="{{.rider7}}"`:          "other templates are not supported",
+	`{app="a"} | a="b" or`:                              "expected a label name",
+	`{app="a"} | (a="b"`:                                "expected ')'",
+	`{app="a"} | latency > 5KB`:                         "byte literals",
+	`{app="a"} |= ip("10.0.0.1")`:                       "the function ip is not supported",
+	`{app="a"} |> "<_>"`:                                "the operator |> is not supported",
+	`topk(3, rate({app="a"}[1m]))`:                      "the function topk is not supported",
+	`sum(bytes_rate({app="a"}[1m]))`:                    "the function bytes_rate is not supported",
+	`sum without (a) (rate({app="a"}[1m]))`:             "the modifier without is not supported",
+	`rate({app="a"}[1m] offset 1h)`:                     "the modifier offset is not supported",
+	`rate({app="a"}[0s])`:                               "positive duration",
+	`rate({app="a"}[1m]) * 60`:                          "the operator * is not supported",
+	`sum(sum(rate({app="a"}[1m])))`:                     "sum of anything but",
+	`sum({app="a"})`:                                    "sum of anything but",
+	strings.Repeat("(", 1000) + `{app="a"})`:            "nested more than 64",
+	`{a="a"} | ` + strings.Repeat("(", 1000):            "nested more than 64",
+	`{a="a"}` + strings.Repeat("| json", 17):            "more than 16 parsers",
+	`{a="a"}` + strings.Repeat("| label_format a=b", 5): "4 renamed",
 }
 
 func TestParseQuery(t *testing.T) {
@@ -94,7 +107,7 @@ func FuzzParseQuery(f *testing.F) {
 			t.Fatalf("parseQuery(%q) has kind %d and window %s", source, parsed.kind, parsed.window)
 		}
 		for _, c := range parsed.conditions {
-			if c.operator == "" {
+			if filter := c.convertToFilter(); filter.Operator == "" && len(filter.Alternatives) < 2 {
 				t.Fatalf("parseQuery(%q) has a condition without an operator", source)
 			}
 			// An unterminated \Q swallows the group around it, which the engine then refuses.

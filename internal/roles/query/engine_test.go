@@ -190,10 +190,10 @@ func TestGroupsOfResourcesAndNames(t *testing.T) {
 			}
 			return Value{TypeString, string(row.Name)}
 		}
-		filters := map[Filter]func(*storedRow) bool{
-			newFilter("service.name", Exists, ""): func(*storedRow) bool { return true },
-			newFilter("status", Equal, "error"):   func(row *storedRow) bool { return row.Status == 2 },
-			newFilter("host.id", Contains, "a"):   func(row *storedRow) bool { return strings.Contains(getValue(row, "host.id").Text, "a") },
+		filters := map[*Filter]func(*storedRow) bool{
+			new(newFilter("service.name", Exists, "")): func(*storedRow) bool { return true },
+			new(newFilter("status", Equal, "error")):   func(row *storedRow) bool { return row.Status == 2 },
+			new(newFilter("host.id", Contains, "a")):   func(row *storedRow) bool { return strings.Contains(getValue(row, "host.id").Text, "a") },
 		}
 		for filter, keep := range filters {
 			for _, key := range []string{"service.name", "host.id", "name"} {
@@ -203,7 +203,7 @@ func TestGroupsOfResourcesAndNames(t *testing.T) {
 						expected[getValue(&spans[index], key)]++
 					}
 				}
-				result, err := c.engine.Count(context.Background(), c.getView(), CountRequest{Query: Query{Signal: record.Traces, Filters: []Filter{filter}}, GroupBy: []Key{{Name: key}}})
+				result, err := c.engine.Count(context.Background(), c.getView(), CountRequest{Query: Query{Signal: record.Traces, Filters: []Filter{*filter}}, GroupBy: []Key{{Name: key}}})
 				require.NoError(t, err)
 				for _, group := range result.Groups {
 					actual[group.Values[0]] = group.Count

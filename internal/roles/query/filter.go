@@ -28,8 +28,8 @@ func newTask(operation operation, view *tombstone.View, query Query) (*task, err
 	if !slices.Contains(record.Signals[:], query.Signal) {
 		return nil, status.Errorf(status.InvalidArgument, "signal must be traces, logs or metrics")
 	}
-	if len(query.Filters) > MaxFilterCount {
-		return nil, status.Errorf(status.InvalidArgument, "the query has %d filters, expected at most %d", len(query.Filters), MaxFilterCount)
+	if filterCount := countFilters(query.Filters); filterCount > MaxFilterCount {
+		return nil, status.Errorf(status.InvalidArgument, "the query has %d filters, expected at most %d", filterCount, MaxFilterCount)
 	}
 	if query.PartialTimeout < 0 || query.PartialTimeout > MaxPartialTimeout {
 		return nil, status.Errorf(status.InvalidArgument, "partial_timeout is %s, expected at most %s", query.PartialTimeout, MaxPartialTimeout)
@@ -60,6 +60,13 @@ func newTask(operation operation, view *tombstone.View, query Query) (*task, err
 	return task, nil
 }
 
+func countFilters(filters []Filter) (filterCount int) {
+	for _, filter := range filters {
+		filterCount += max(1, countFilters(slices.Concat(filter.Alternatives...)))
+	}
+	return filterCount
+}
+
 // condition is a compiled Filter. It is immutable.
 type condition struct {
 	accessor
@@ -76,6 +83,8 @@ type condition struct {
 	regex     *regexp.Regexp
 	// instant, unless nil, is the operand of a comparison of times.
 	instant *time.Time
+	// alternatives, unless empty, replaces the other fields.
+	alternatives [][]*condition
 }
 
 const serviceNameKey = "service.name"
@@ -96,6 +105,9 @@ func splitNegation(operator Operator) (positive Operator, isNegated bool) {
 
 // compileFilter returns errors that hold neither an attribute key nor the value of filter.
 func compileFilter(signal record.Signal, filter Filter) (*condition, error) {
+	if len(filter.Alternatives) > 0 {
+		return compileAlternatives(signal, filter.Alternatives)
+	}
 	if filter.Key.Name == "" {
 		return nil, errors.New("key is empty")
 	}
@@ -123,6 +135,20 @@ func compileFilter(signal record.Signal, filter Filter) (*condition, error) {
 		return nil, errors.New("op must be eq, ne, lt, le, gt, ge, contains, not_contains, regex, not_regex, exists or not_exists")
 	}
 	return c, c.parseOperand()
+}
+
+func compileAlternatives(signal record.Signal, alternatives [][]Filter) (*condition, error) {
+	c := &condition{alternatives: make([][]*condition, len(alternatives))}
+	for index, filters := range alternatives {
+		for _, filter := range filters {
+			compiled, err := compileFilter(signal, filter)
+			if err != nil {
+				return nil, err
+			}
+			c.alternatives[index] = append(c.alternatives[index], compiled)
+		}
+	}
+	return c, nil
 }
 
 func compileRegex(expression string) (*regexp.Regexp, error) {
@@ -274,6 +300,8 @@ func (c *condition) selectsService() bool {
 type evaluator struct {
 	conditions []*condition
 	memos      []resourceMemo[resourceResult]
+	// alternatives has, for each condition, an evaluator of each of its alternatives.
+	alternatives [][]*evaluator
 	// subjects holds the subject filters that the store does not apply.
 	subjects []subjectFilter
 	view     *tombstone.View
@@ -281,9 +309,22 @@ type evaluator struct {
 	scratch  []byte
 }
 
+func newEvaluator(conditions []*condition) *evaluator {
+	e := &evaluator{conditions: conditions, memos: make([]resourceMemo[resourceResult], len(conditions)), alternatives: make([][]*evaluator, len(conditions))}
+	for index, c := range conditions {
+		for _, alternative := range c.alternatives {
+			e.alternatives[index] = append(e.alternatives[index], newEvaluator(alternative))
+		}
+	}
+	return e
+}
+
 func (e *evaluator) beginPage() {
 	for index := range e.memos {
 		e.memos[index].beginPage()
+		for _, alternative := range e.alternatives[index] {
+			alternative.beginPage()
+		}
 	}
 }
 
@@ -306,6 +347,9 @@ func (e *evaluator) matchRow(row *record.Row) bool {
 
 func (e *evaluator) testCondition(index int, row *record.Row) bool {
 	condition := e.conditions[index]
+	if len(condition.alternatives) > 0 {
+		return slices.ContainsFunc(e.alternatives[index], func(alternative *evaluator) bool { return alternative.matchRow(row) })
+	}
 	if condition.field != nil {
 		if isMatch, isDecided := condition.testField(row, &e.scratch); isDecided {
 			return isMatch

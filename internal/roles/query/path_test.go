@@ -95,23 +95,23 @@ func TestKeysReachNestedValues(t *testing.T) {
 		for _, row := range rows {
 			c.rows = append(c.rows, storedRow{Row: row})
 		}
-		for filter, expectedNames := range map[Filter]string{
-			newFilter("status_message", Contains, "declined"):       "failed",
-			newFilter("exception.message", Equal, "timeout"):        "failed",
-			newFilter("exception.message", NotExists, ""):           "plain nested moved",
-			newFilter("events.name", Equal, "exception"):            "failed",
-			newFilter("trip.city", Equal, "Bergen"):                 "nested",
-			newFilter("trip.city", NotEqual, "Bergen"):              "failed plain moved",
-			newFilter("scope.name", Equal, "rides"):                 "failed plain",
-			newFilter("team", Equal, "maps"):                        "failed plain",
-			newFilter("zone", Equal, "b"):                           "moved",
-			newFilter("events.attributes.zone", Equal, "b"):         "failed moved",
-			newFilter("flags", Equal, "beta"):                       "nested",
-			newFilter("attributes.status", Equal, "paid"):           "nested",
-			newFilter("time", Greater, "1970-01-01T01:00:01+01:00"): "failed",
+		for filter, expectedNames := range map[*Filter]string{
+			new(newFilter("status_message", Contains, "declined")):       "failed",
+			new(newFilter("exception.message", Equal, "timeout")):        "failed",
+			new(newFilter("exception.message", NotExists, "")):           "plain nested moved",
+			new(newFilter("events.name", Equal, "exception")):            "failed",
+			new(newFilter("trip.city", Equal, "Bergen")):                 "nested",
+			new(newFilter("trip.city", NotEqual, "Bergen")):              "failed plain moved",
+			new(newFilter("scope.name", Equal, "rides")):                 "failed plain",
+			new(newFilter("team", Equal, "maps")):                        "failed plain",
+			new(newFilter("zone", Equal, "b")):                           "moved",
+			new(newFilter("events.attributes.zone", Equal, "b")):         "failed moved",
+			new(newFilter("flags", Equal, "beta")):                       "nested",
+			new(newFilter("attributes.status", Equal, "paid")):           "nested",
+			new(newFilter("time", Greater, "1970-01-01T01:00:01+01:00")): "failed",
 		} {
 			expected := c.selectRows(record.Traces, func(row *storedRow) bool { return slices.Contains(strings.Fields(expectedNames), string(row.Name)) })
-			c.checkQuery(Query{Signal: record.Traces, Filters: []Filter{filter}}, expected)
+			c.checkQuery(Query{Signal: record.Traces, Filters: []Filter{*filter}}, expected)
 		}
 		// The first count fills the cache of counts by resource, which must not serve the second.
 		for _, test := range []struct {

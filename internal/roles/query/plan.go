@@ -41,7 +41,7 @@ func compileTask(task *task, view *tombstone.View) (*program, error) {
 			return nil, status.Errorf(status.InvalidArgument, "filters[%d]: %v", index, err)
 		}
 		p.conditions = append(p.conditions, condition)
-		p.requireKey(&condition.accessor)
+		p.requireCondition(condition)
 	}
 	// Fields are the cheapest to test.
 	slices.SortStableFunc(p.conditions, func(first, second *condition) int { return estimateCost(first) - estimateCost(second) })
@@ -107,7 +107,7 @@ func estimateCost(c *condition) int {
 	if c.readsAttributes() {
 		cost++
 	}
-	if c.operator == Regex {
+	if c.operator == Regex || c.key.Computation != nil || len(c.alternatives) > 0 {
 		cost += 2
 	}
 	return cost
@@ -123,7 +123,19 @@ func (p *program) requireColumns(columns segment.Columns) {
 	p.needsAllKeys = p.needsAllKeys || columns&segment.ColumnAttributes != 0
 }
 
+func (p *program) requireCondition(c *condition) {
+	if len(c.alternatives) == 0 {
+		p.requireKey(&c.accessor)
+	}
+	for _, nested := range slices.Concat(c.alternatives...) {
+		p.requireCondition(nested)
+	}
+}
+
 func (p *program) requireKey(accessor *accessor) {
+	for index := range accessor.operands {
+		p.requireKey(&accessor.operands[index])
+	}
 	if accessor.field != nil {
 		p.selection.Columns |= accessor.field.columns
 	}
@@ -194,6 +206,7 @@ func (p *program) addHints() {
 	var onResource, onName []*condition
 	for _, c := range p.conditions {
 		switch isPlain := !c.isNegated && !c.compareText; {
+		case len(c.alternatives) > 0:
 		case c.selectsService() && !c.isNegated:
 			p.selection.ServiceName = string(c.text)
 		case c.key.ResourceOnly:
@@ -256,5 +269,7 @@ func ParseTraceID(text string) (id [16]byte, ok bool) {
 }
 
 func (p *program) newEvaluator() *evaluator {
-	return &evaluator{conditions: p.conditions, memos: make([]resourceMemo[resourceResult], len(p.conditions)), subjects: p.subjects, view: p.view}
+	e := newEvaluator(p.conditions)
+	e.subjects, e.view = p.subjects, p.view
+	return e
 }

@@ -27,7 +27,7 @@ import (
 const (
 	// MaxLimit is the largest SearchRequest.Limit.
 	MaxLimit = 10_000
-	// MaxFilterCount is the largest number of filters.
+	// MaxFilterCount is the largest number of filters, those in Filter.Alternatives included.
 	MaxFilterCount = 64
 	// MaxValueBytes is the largest size of a filter key or value.
 	MaxValueBytes = 4096
@@ -89,6 +89,8 @@ type Key struct {
 	ResourceOnly bool `json:"resource_only,omitempty"`
 	// IsDerived makes Name one of the Derived constants.
 	IsDerived bool `json:"is_derived,omitempty"`
+	// Computation, unless nil, replaces the other fields; see NewComputedKey.
+	Computation *Computation `json:"computation,omitempty"`
 }
 
 // Filter is one condition on a record.
@@ -104,6 +106,9 @@ type Filter struct {
 	// record is converted to text, an absent key is the empty string, and a
 	// subject key is an ordinary key.
 	CompareText bool `json:"compare_text,omitempty"`
+	// Alternatives, unless empty, replaces the other fields. A record must match all
+	// filters of one alternative. A subject key in them is an ordinary key.
+	Alternatives [][]Filter `json:"alternatives,omitempty"`
 }
 
 // Query selects records.

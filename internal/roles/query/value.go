@@ -178,12 +178,16 @@ type accessor struct {
 	isPathOnly bool
 	// searchesNested is true if the key also names entries of maps and of all other attribute lists.
 	searchesNested bool
+	// operands holds those of key.Computation.
+	operands []accessor
 }
 
 func newAccessor(signal record.Signal, key Key) accessor {
 	// The indexes by service know only the attributes of the record and of the resource.
 	canBeNested := key.Name != serviceNameKey
 	switch {
+	case key.Computation != nil:
+		return newComputedAccessor(signal, key)
 	case key.IsDerived:
 		return accessor{key: key, field: findDerivedField(key.Name)}
 	case key.AttributesOnly || key.ResourceOnly:

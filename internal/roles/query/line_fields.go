@@ -1,0 +1,83 @@
+package query
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/parquet-go/jsonlite"
+)
+
+// maxLineDepth bounds the nested objects whose members ForEachJSONField visits.
+const maxLineDepth = 32
+
+// appendFieldName appends the label form of key to prefix, which may be empty.
+func appendFieldName(prefix []byte, key string) []byte {
+	if key = strings.TrimSpace(key); key != "" && (len(prefix) > 0 || key[0] >= '0' && key[0] <= '9') {
+		prefix = append(prefix, '_')
+	}
+	return AppendLabelName(prefix, []byte(key))
+}
+
+// ForEachJSONField calls visit for each string, number and Boolean of the JSON object line
+// that is in no array, until it returns false or line is malformed. name is the label form
+// of the path, and is valid during the call. It reports false if line is no object or is malformed.
+func ForEachJSONField(line string, visit func(name []byte, value string) bool) bool {
+	if !strings.HasPrefix(strings.TrimLeft(line, " \t\r\n"), "{") {
+		return false
+	}
+	iterator, isDone := jsonlite.Iterate(line), false
+	var visitObject func(prefix []byte)
+	visitObject = func(prefix []byte) {
+		for key, err := range iterator.Object {
+			if err != nil {
+				return
+			}
+			switch name := appendFieldName(prefix, key); iterator.Kind() {
+			case jsonlite.Array, jsonlite.Null:
+			case jsonlite.Object:
+				if iterator.Depth() <= maxLineDepth {
+					visitObject(name)
+				}
+			default:
+				if value, err := iterator.Value(); err == nil {
+					isDone = !visit(name, value.String())
+				}
+			}
+			if isDone {
+				return
+			}
+		}
+	}
+	if iterator.Next() {
+		visitObject(make([]byte, 0, 64))
+	}
+	return iterator.Err() == nil
+}
+
+// ForEachLogfmtField is ForEachJSONField for the pairs key=value and key="value" of line.
+// It skips everything else, and always reports true.
+func ForEachLogfmtField(line string, visit func(name []byte, value string) bool) bool {
+	cutToken := func(text string) (token, rest string) {
+		if end := strings.IndexFunc(text, func(character rune) bool { return character <= ' ' }); end >= 0 {
+			return text[:end], text[end+1:]
+		}
+		return text, ""
+	}
+	for name := make([]byte, 0, 64); line != ""; {
+		token, rest := cutToken(line)
+		key, value, isPair := strings.Cut(token, "=")
+		if isPair = isPair && key != "" && !strings.Contains(key, `"`); isPair && strings.HasPrefix(value, `"`) {
+			quoted, err := strconv.QuotedPrefix(line[len(key)+1:])
+			if isPair = err == nil; isPair {
+				value, _ = strconv.Unquote(quoted) // QuotedPrefix has validated it.
+				rest = line[len(key)+1+len(quoted):]
+			}
+		} else if strings.ContainsAny(value, `="`) {
+			isPair = false
+		}
+		if line = rest; isPair && !visit(appendFieldName(name, key), value) {
+			break
+		}
+	}
+	return true
+}
