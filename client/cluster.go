@@ -193,9 +193,20 @@ type SlotRange struct {
 // DecommissionRequest is the body of POST /api/v1/nodes/{id}/decommission. Its
 // zero value drains a live node.
 type DecommissionRequest struct {
+	// DiskDestroyed is short for the DiskFate of that name.
 	DiskDestroyed bool   `json:"disk_destroyed,omitempty"`
+	DiskFate      string `json:"disk_fate,omitempty"`
+	// DiskEncrypted is required for a disk that is lost or stolen.
+	DiskEncrypted *bool  `json:"disk_encrypted,omitempty"`
 	AttestedBy    string `json:"attested_by,omitempty"`
 }
+
+// What an operator can attest of a disk.
+const (
+	DiskDestroyed = "destroyed"
+	DiskLost      = "lost"
+	DiskStolen    = "stolen"
+)
 
 // Recovery records one recovery of a partition and what it may have lost.
 type Recovery struct {
@@ -241,7 +252,7 @@ func (c *Client) GetCluster(ctx context.Context) (*Cluster, error) {
 }
 
 // DecommissionNode starts to drain the live node with nodeID, or records the
-// attestation that the disk of a node that is down is destroyed.
+// attestation that the disk of a node that is down is gone.
 func (c *Client) DecommissionNode(ctx context.Context, nodeID string, request DecommissionRequest) (*Node, error) {
 	return requestJSON[Node](ctx, c, http.MethodPost, "/api/v1/nodes/"+url.PathEscape(nodeID)+"/decommission", request)
 }

@@ -103,10 +103,28 @@ type ErasureResult struct {
 
 // ErasureFilter selects a page of erasures. Zero fields select everything.
 type ErasureFilter struct {
-	State     string
+	State string
+	// Reference selects the erasures with exactly that one or, if there is none, with it in another letter case.
 	Reference string
-	Cursor    string
-	Limit     int
+	// Search selects the references that contain it, whatever the letter case and the punctuation.
+	Search string
+	// Start is inclusive and End exclusive. They bound the time of the request.
+	Start, End time.Time
+	Cursor     string
+	Limit      int
+}
+
+func (f ErasureFilter) encode() string {
+	parameters := url.Values{"state": {f.State}, "reference": {f.Reference}, "search": {f.Search}, "cursor": {f.Cursor}}
+	if f.Limit != 0 {
+		parameters.Set("limit", strconv.Itoa(f.Limit))
+	}
+	for name, bound := range map[string]time.Time{"start": f.Start, "end": f.End} {
+		if !bound.IsZero() {
+			parameters.Set(name, bound.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	return parameters.Encode()
 }
 
 // ErasurePage is a page of erasures, newest first. NextCursor is nil on the last page.
@@ -185,23 +203,7 @@ func (c *Client) WatchErasure(ctx context.Context, id string, onBlocked func(*Er
 
 // ListErasures returns one page. It can be short, or empty, although NextCursor is set.
 func (c *Client) ListErasures(ctx context.Context, filter ErasureFilter) (*ErasurePage, error) {
-	parameters := url.Values{"state": {filter.State}, "reference": {filter.Reference}, "cursor": {filter.Cursor}}
-	if filter.Limit != 0 {
-		parameters.Set("limit", strconv.Itoa(filter.Limit))
-	}
-	return requestJSON[ErasurePage](ctx, c, http.MethodGet, erasuresPath+"?"+parameters.Encode(), nil)
-}
-
-// ErasureDrops counts the records that arrived after an erasure and matched it.
-type ErasureDrops struct {
-	DroppedRecordCount uint64 `json:"dropped_record_count"`
-}
-
-// GetDroppedRecordCount returns the number of later arrivals that the erasure with id has dropped.
-func (c *Client) GetDroppedRecordCount(ctx context.Context, id string) (uint64, error) {
-	var drops ErasureDrops
-	err := c.DoJSON(ctx, http.MethodGet, erasuresPath+"/"+url.PathEscape(id)+"/drops", nil, &drops)
-	return drops.DroppedRecordCount, err
+	return requestJSON[ErasurePage](ctx, c, http.MethodGet, erasuresPath+"?"+filter.encode(), nil)
 }
 
 // GetRules returns the current matching rules.

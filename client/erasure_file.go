@@ -35,6 +35,8 @@ type ErasureFileRequest struct {
 	// DryRun files nothing. CountMatches needs DryRun and the scope query.
 	DryRun       bool `json:"dry_run,omitempty"`
 	CountMatches bool `json:"count_matches,omitempty"`
+	// FindRelated sets the Related of each row. It needs CountMatches.
+	FindRelated bool `json:"find_related,omitempty"`
 	// Offset is the index of the first row to process. Limit is the number of rows, at
 	// most MaxErasureBatchSize; 0 selects all remaining rows.
 	Offset int `json:"offset,omitempty"`
@@ -50,7 +52,7 @@ type ErasureFileResponse struct {
 	Rows  []ErasureFileRow `json:"rows"`
 }
 
-// ErasureFileRow is the outcome of one row. It holds no subject value.
+// ErasureFileRow is the outcome of one row. It holds no value of the row.
 type ErasureFileRow struct {
 	Line      int    `json:"line"`
 	State     string `json:"state"`
@@ -64,6 +66,29 @@ type ErasureFileRow struct {
 	DuplicateOfLine int     `json:"duplicate_of_line,omitempty"`
 	MatchCount      *uint64 `json:"match_count,omitempty"`
 	Error           string  `json:"error,omitempty"`
+	// ErasedBy is set in a dry run if all subjects of the row are erased already. It is the ID of that erasure.
+	ErasedBy string `json:"erased_by,omitempty"`
+	// Related holds the most frequent identifiers beside the subjects, and OmittedRelatedCount counts the others.
+	Related             []RelatedIdentifier `json:"related,omitempty"`
+	OmittedRelatedCount int                 `json:"omitted_related_count,omitempty"`
+}
+
+// The values of RelatedIdentifier.Sharing.
+const (
+	// SharingNone: no stored record has the identifier together with someone else.
+	SharingNone = "none"
+	// SharingOthers: it occurs with someone else, or it is that of someone else.
+	SharingOthers = "others"
+	// SharingUnknown: it has too many records to check.
+	SharingUnknown = "unknown"
+)
+
+// RelatedIdentifier is a subject that occurs in a record together with a subject of a row.
+type RelatedIdentifier struct {
+	Subject
+	// OtherRecordCount counts its records that name no subject of the row. They stay unless they are linked.
+	OtherRecordCount uint64 `json:"other_record_count"`
+	Sharing          string `json:"sharing"`
 }
 
 // EraseFile files the rows that request selects. Repeating it files nothing twice.

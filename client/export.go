@@ -50,6 +50,13 @@ type Export struct {
 	Reason string `json:"reason,omitempty"`
 	Signal string `json:"signal"`
 	Format string `json:"format"`
+	// Start and End are those of the request.
+	Start time.Time `json:"start,omitzero"`
+	End   time.Time `json:"end,omitzero"`
+	// CreatedBy is the name of the token that created the export.
+	CreatedBy string `json:"created_by,omitempty"`
+	// IsDeleted is set if a request has expired the export before the end of its lifetime.
+	IsDeleted bool `json:"is_deleted,omitempty"`
 	// Node is the name of the node that holds the files.
 	Node      string    `json:"node"`
 	CreatedAt time.Time `json:"created_at"`

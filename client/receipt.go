@@ -44,16 +44,22 @@ type Receipt struct {
 	// LinkedSince is the arrival after which the records that share a trace with a subject were
 	// erased too. It is nil if the erasure covered only the records that name a subject.
 	LinkedSince *time.Time `json:"linked_since,omitempty"`
+	// LinksLostAt is the last recovery that may have lost links. Linked records that arrived before it may have stayed.
+	LinksLostAt time.Time `json:"links_lost_at,omitzero"`
 	// LateLinks states what happens to records that are linked after CompletedAt.
 	LateLinks string `json:"late_links,omitempty"`
 }
 
-// AttestedDisk is a disk that an operator declared destroyed before the erasure completed.
+// AttestedDisk is a disk that an operator declared destroyed, lost or stolen before the erasure completed.
 type AttestedDisk struct {
 	NodeID     string    `json:"node_id"`
 	Node       string    `json:"node"`
 	AttestedBy string    `json:"attested_by"`
 	AttestedAt time.Time `json:"attested_at"`
+	// Fate is DiskDestroyed, DiskLost or DiskStolen. It is empty in an attestation of the first release, which could only state the first.
+	Fate string `json:"fate,omitempty"`
+	// WasEncrypted is nil unless the operator has stated it.
+	WasEncrypted *bool `json:"was_encrypted,omitempty"`
 }
 
 // DownloadedExport is an export of which a part had left the cluster.

@@ -33,12 +33,49 @@ paths:
       summary: List erasures, newest first
       x-scope: erase
       parameters:
-        - {name: state, in: query, schema: {type: string, enum: [blocked, completed]}}
-        - {name: reference, in: query, schema: {type: string}}
+        - {$ref: "#/components/parameters/ErasureState"}
+        - {$ref: "#/components/parameters/ErasureReference"}
+        - {$ref: "#/components/parameters/ErasureSearch"}
+        - {$ref: "#/components/parameters/ErasureStart"}
+        - {$ref: "#/components/parameters/ErasureEnd"}
         - {$ref: "#/components/parameters/Cursor"}
         - {$ref: "#/components/parameters/Limit"}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ErasureList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/erasures/summary:
+    get:
+      operationId: summarizeErasures
+      tags: [Erasures]
+      summary: Get the totals of the erasures of a period
+      x-scope: erase
+      parameters:
+        - {$ref: "#/components/parameters/ErasureState"}
+        - {$ref: "#/components/parameters/ErasureReference"}
+        - {$ref: "#/components/parameters/ErasureSearch"}
+        - {$ref: "#/components/parameters/ErasureStart"}
+        - {$ref: "#/components/parameters/ErasureEnd"}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ErasureSummary"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/erasures/lookup:
+    post:
+      operationId: lookUpSubjects
+      tags: [Erasures]
+      summary: Find the erasures that cover each subject
+      x-scope: erase
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/LookupRequest"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/LookupResponse"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/erasures/drops:
+    get:
+      operationId: getAllDrops
+      tags: [Erasures]
+      summary: Count the later arrivals that all erasures dropped, by service
+      x-scope: erase
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ErasureDrops"}}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/erasures/batch:
     post:
@@ -58,7 +95,7 @@ paths:
       operationId: eraseFile
       tags: [Erasures]
       summary: Check, count or file the rows of a CSV or JSON Lines file
-      description: Each row is one erasure. Repeating the request files nothing twice. The answer names lines and no value.
+      description: Each row is one erasure. Repeating the request files nothing twice. The answer names lines and no value of the file.
       x-scope: erase
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ErasureFileRequest"}}}}
       responses:
@@ -79,7 +116,7 @@ paths:
     get:
       operationId: getErasureDrops
       tags: [Erasures]
-      summary: Count the later arrivals that an erasure dropped
+      summary: Count the later arrivals that an erasure dropped, by service
       x-scope: erase
       parameters:
         - {$ref: "#/components/parameters/ID"}
@@ -98,6 +135,22 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SignedReceipt"}}}}
         "409": {description: "The erasure is not completed.", content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/receipts:
+    get:
+      operationId: downloadReceipts
+      tags: [Erasures]
+      summary: Download the receipts of the completed erasures of a period
+      description: One SignedReceipt on each line, newest first. An error after the first line aborts the connection.
+      x-scope: erase
+      parameters:
+        - {$ref: "#/components/parameters/ErasureState"}
+        - {$ref: "#/components/parameters/ErasureReference"}
+        - {$ref: "#/components/parameters/ErasureSearch"}
+        - {$ref: "#/components/parameters/ErasureStart"}
+        - {$ref: "#/components/parameters/ErasureEnd"}
+      responses:
+        "200": {description: OK, content: {application/jsonl: {schema: {type: string, format: binary}}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/receipt-key:
     get:
@@ -243,7 +296,7 @@ paths:
     post:
       operationId: decommissionNode
       tags: [Cluster]
-      summary: Drain a live node, or attest that the disk of a dead one is destroyed
+      summary: Drain a live node, or attest that the disk of a dead one is destroyed, lost or stolen
       x-scope: admin
       parameters:
         - {$ref: "#/components/parameters/ID"}
@@ -413,6 +466,11 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
+    ErasureState: {name: state, in: query, schema: {type: string, enum: [blocked, completed]}}
+    ErasureReference: {name: reference, in: query, description: "The whole reference. If no erasure has exactly this one, any letter case matches.", schema: {type: string}}
+    ErasureSearch: {name: search, in: query, description: "A part of the reference, whatever the letter case and the punctuation.", schema: {type: string}}
+    ErasureStart: {name: start, in: query, description: "The earliest time of the request.", schema: {type: string, format: date-time}}
+    ErasureEnd: {name: end, in: query, description: "The exclusive end of the times of the request.", schema: {type: string, format: date-time}}
     ID: {name: id, in: path, required: true, schema: {type: string}}
     Cursor: {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
@@ -470,6 +528,7 @@ components:
         allow_new_key: {type: boolean}
         dry_run: {type: boolean, description: "Files nothing."}
         count_matches: {type: boolean, description: "Sets match_count. It needs dry_run and the scope query."}
+        find_related: {type: boolean, description: "Sets related. It needs count_matches."}
         offset: {type: integer, format: int64, description: "The index of the first row to process."}
         limit: {type: integer, format: int64, description: "The number of rows to process, by default all that remain; at most 10,000."}
     ErasureFileResponse:
@@ -492,7 +551,46 @@ components:
         keys: {type: array, items: {type: string}}
         duplicate_of_line: {type: integer, format: int64, description: "An earlier line with the same content. Both share one erasure."}
         match_count: {type: integer, format: int64}
+        erased_by: {type: string, description: "In a dry run, the erasure since which all subjects of the row are erased."}
+        related: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/RelatedIdentifier"}, description: "The other identifiers in the attributes of the matching records, most frequent first."}
+        omitted_related_count: {type: integer, format: int64}
         error: {type: string}
+    RelatedIdentifier:
+      type: object
+      required: [key, value, other_record_count, sharing]
+      properties:
+        key: {type: string}
+        value: {type: string}
+        other_record_count: {type: integer, format: int64, description: "Its records that name no subject of the row."}
+        sharing: {type: string, enum: [none, others, unknown], description: "Whether it also occurs with someone else."}
+    LookupRequest:
+      type: object
+      required: [subjects]
+      properties:
+        subjects: {type: array, items: {$ref: "#/components/schemas/Subject"}, description: "1 to 1,000 identifiers."}
+    LookupResponse:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/SubjectErasures"}, description: "One for each subject, in order."}
+    SubjectErasures:
+      type: object
+      required: [is_erased, erasures]
+      properties:
+        is_erased: {type: boolean, description: "It can be true without erasures, if the ledger was lost and its tombstones were not."}
+        erasures: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Erasure"}, description: "Oldest first."}
+    ErasureSummary:
+      type: object
+      required: [erasure_count, completed_count, without_records_count, removed_record_count, removed_record_count_is_lower_bound, median_completion_seconds, max_completion_seconds]
+      properties:
+        erasure_count: {type: integer, format: int64}
+        completed_count: {type: integer, format: int64}
+        without_records_count: {type: integer, format: int64, description: "The completed erasures that removed no record."}
+        removed_record_count: {type: integer, format: int64}
+        removed_record_count_is_lower_bound: {type: boolean}
+        median_completion_seconds: {type: number}
+        max_completion_seconds: {type: number}
+        oldest_blocked_at: {type: string, format: date-time}
     Erasure:
       type: object
       required: [id, sequence, reference, state, requested_at, completed_at, reason, needs_operator, blockers, blocker_count]
@@ -547,9 +645,18 @@ components:
     ErasureResult: {oneOf: [{$ref: "#/components/schemas/Erasure"}, {$ref: "#/components/schemas/ErrorResponse"}]}
     ErasureDrops:
       type: object
-      required: [dropped_record_count]
+      required: [dropped_record_count, services]
       properties:
         dropped_record_count: {type: integer, format: int64}
+        services: {type: array, items: {$ref: "#/components/schemas/ServiceDrops"}, description: "Largest first."}
+        earlier_erasures: {type: array, items: {type: string}, description: "The erasures that had erased one of its subjects before, and count those drops."}
+    ServiceDrops:
+      type: object
+      required: [service_name, dropped_record_count]
+      properties:
+        service_name: {type: string, description: "Empty for the services without a name, or whose name is unknown or may hold an erased subject."}
+        dropped_record_count: {type: integer, format: int64}
+        last_dropped_at: {type: string, format: date-time}
     SignedReceipt:
       type: object
       required: [receipt, algorithm, public_key, signature]
@@ -578,6 +685,7 @@ components:
         downloaded_exports: {type: array, items: {$ref: "#/components/schemas/DownloadedExport"}}
         unchecked_exports: {type: array, items: {$ref: "#/components/schemas/DownloadedExport"}}
         linked_since: {type: string, format: date-time, description: "Linked records that arrived after this time were erased too."}
+        links_lost_at: {type: string, format: date-time, description: "The last recovery that may have lost links. Linked records that arrived before it may have stayed."}
         late_links: {type: string, description: "What happens to records that are linked after the completion."}
     AttestedDisk:
       type: object
@@ -587,6 +695,8 @@ components:
         node: {type: string}
         attested_by: {type: string}
         attested_at: {type: string, format: date-time}
+        fate: {type: string, enum: [destroyed, lost, stolen], description: "Absent in an attestation of the first release, which means destroyed."}
+        was_encrypted: {type: boolean}
     DownloadedExport:
       type: object
       required: [export_id, downloaded_at, caller]
@@ -747,6 +857,10 @@ components:
         reason: {type: string}
         signal: {$ref: "#/components/schemas/Signal"}
         format: {type: string, enum: [parquet, otlp_json]}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
+        created_by: {type: string, description: "The name of the token."}
+        is_deleted: {type: boolean, description: "Set if a DELETE expired it."}
         node: {type: string}
         created_at: {type: string, format: date-time}
         expires_at: {type: string, format: date-time}
@@ -902,7 +1016,9 @@ components:
     DecommissionRequest:
       type: object
       properties:
-        disk_destroyed: {type: boolean}
+        disk_destroyed: {type: boolean, description: "Short for the disk_fate destroyed."}
+        disk_fate: {type: string, enum: [destroyed, lost, stolen]}
+        disk_encrypted: {type: boolean, description: "Required for a disk that is lost or stolen."}
         attested_by: {type: string, description: "Receipts cite it."}
     PartitionCount:
       type: object

@@ -52,8 +52,13 @@ func TestReceiptVerifiesOfflineAndNamesExportsAndAttestedDisks(t *testing.T) {
 	if _, err := entry.Client.GetReceipt(t.Context(), erasureID); !client.HasStatus(err, http.StatusConflict) {
 		t.Fatalf("receipt of a blocked erasure: error = %v, expected 409", err)
 	}
+	attestation := client.DecommissionRequest{DiskFate: client.DiskStolen, AttestedBy: "operator"}
+	if _, err := entry.Client.DecommissionNode(t.Context(), lostID, attestation); !client.HasStatus(err, http.StatusBadRequest) {
+		t.Fatalf("attestation of a stolen disk without disk_encrypted: error = %v, expected 400", err)
+	}
+	attestation.DiskEncrypted = new(false)
 	harness.WaitUntil(t, "the node is down and its disk is attested", func() error {
-		_, err := entry.Client.DecommissionNode(t.Context(), lostID, client.DecommissionRequest{DiskDestroyed: true, AttestedBy: "operator"})
+		_, err := entry.Client.DecommissionNode(t.Context(), lostID, attestation)
 		return err
 	})
 	waitUntilErased(t, entry, erasureID)
@@ -86,6 +91,13 @@ func TestReceiptVerifiesOfflineAndNamesExportsAndAttestedDisks(t *testing.T) {
 	}
 	if disks := receipt.AttestedDisks; len(disks) != 1 || disks[0].Node != lost.Name || disks[0].AttestedBy != "operator" {
 		t.Errorf("attested_disks = %+v, expected the disk of %s", disks, lost.Name)
+	}
+	if !bytes.Contains(signed, []byte(`"fate": "stolen"`)) || !bytes.Contains(signed, []byte(`"was_encrypted": false`)) {
+		t.Errorf("receipt = %s, expected a stolen disk that was not encrypted", signed)
+	}
+	// The attested node may have removed rows that no other has.
+	if count := receipt.RemovedRecordCount; count == nil || *count != 1 || !receipt.RemovedRecordCountIsLowerBound {
+		t.Errorf("receipt = %s, expected at least 1 removed record", signed)
 	}
 	if exports := receipt.DownloadedExports; len(exports) != 1 || exports[0].ExportID != exportID {
 		t.Errorf("downloaded_exports = %+v, expected only %s", exports, exportID)

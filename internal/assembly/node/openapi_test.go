@@ -193,6 +193,7 @@ func (c *apiChecker) checkReads() (exportID, partID string) {
 // checkErasures blocks an erasure on a node and attests that node, so that no list of the answers is empty.
 func (c *apiChecker) checkErasures() {
 	c.callOperation("GET /api/v1/erasures", "", 200)
+	c.callOperation("POST /api/v1/erasures/file", `{"content": "`+encodeBase64("r-1")+`", "default_key": "user.id", "dry_run": true, "count_matches": true, "find_related": true}`, 200)
 	c.network.Isolate("member")
 	id := decodeJSON[client.Erasure](c.t, c.callOperation("POST /api/v1/erasures",
 		`{"subjects": [{"key": "user.id", "value": "r-1"}], "reference": "CASE-1", "allow_new_key": false, "literal": false, "idempotency_key": "first"}`, 202)).ID
@@ -208,10 +209,15 @@ func (c *apiChecker) checkErasures() {
 		c.t.Errorf("the progress of the readers is %+v, expected %+v", actual, expected)
 	}
 	c.callOperation("GET /api/v1/erasures/{id}/receipt", "", 409, id)
-	c.callOperation("POST /api/v1/nodes/{id}/decommission", `{"disk_destroyed": true, "attested_by": "ops"}`, 200, blocked.Blockers[0].NodeID)
+	c.callOperation("POST /api/v1/nodes/{id}/decommission", `{"disk_destroyed": true, "disk_fate": "destroyed", "disk_encrypted": true, "attested_by": "ops"}`, 200, blocked.Blockers[0].NodeID)
 	time.Sleep(5 * time.Second)
 	c.callOperation("GET /api/v1/erasures/{id}/receipt", "", 200, id)
+	c.sendRequest("a", http.MethodPost, "/v1/traces", testSpan, http.StatusOK)
 	c.callOperation("GET /api/v1/erasures/{id}/drops", "", 200, id)
+	c.callOperation("POST /api/v1/erasures/lookup", `{"subjects": [{"key": "user.id", "value": 42}]}`, 200)
+	for _, path := range []string{"/api/v1/erasures/drops", "/api/v1/erasures/summary", "/api/v1/receipts"} {
+		c.callOperation("GET "+path, "", 200)
+	}
 	c.callOperation("GET /api/v1/erasures", "", 200)
 	c.callOperation("POST /api/v1/rules", `{"keys": [{"key": "user.id", "aliases": ["rider_id"]}], "markers": [{"key": "user.id", "kind": "after", "text": "/riders/"}]}`, 200)
 }

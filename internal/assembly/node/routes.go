@@ -59,7 +59,7 @@ func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
 	auditClient := audit.NewClient(n.controlClient)
 	auditClient.Register(mux)
 	clusterapi.Register(mux, n.controlClient)
-	erasureapi.Register(mux, n.erasures)
+	erasureapi.Register(mux, n.erasures, erasureapi.NewServiceLister(n.engine))
 	erasurefile.Register(mux, n.erasures, n.engine, n.readers)
 	queryapi.Register(mux, n.engine, n.readers)
 	backend := compat.Backend{Engine: n.engine, Readers: n.readers, Now: n.env.Now}

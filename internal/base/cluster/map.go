@@ -69,9 +69,16 @@ type Node struct {
 	Quarantined bool `json:"quarantined,omitempty"`
 	// Decommissioned nodes hold no copy and are no consumers.
 	Decommissioned bool `json:"decommissioned,omitempty"`
-	// AttestedBy and AttestedAt are set if an operator has attested that the disk is destroyed.
-	AttestedBy string    `json:"attested_by,omitempty"`
-	AttestedAt time.Time `json:"attested_at,omitzero"`
+	// AttestedBy and AttestedAt are set if an operator has attested that the disk is gone.
+	AttestedBy   string        `json:"attested_by,omitempty"`
+	AttestedAt   time.Time     `json:"attested_at,omitzero"`
+	AttestedDisk DiskStatement `json:"attested_disk,omitzero"`
+}
+
+// DiskStatement is what an operator has attested of a disk. Its fields are those of client.AttestedDisk.
+type DiskStatement struct {
+	Fate         string `json:"fate"`
+	WasEncrypted *bool  `json:"was_encrypted,omitempty"`
 }
 
 // HasRole reports whether n has role.

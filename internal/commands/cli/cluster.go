@@ -142,15 +142,17 @@ func formatReplicas(replicas []client.Replica) string {
 
 func newDecommissionCommand(options *clientOptions) *cobra.Command {
 	var request client.DecommissionRequest
+	var wasEncrypted bool
 	command := &cobra.Command{
 		Use:   "decommission NODE",
-		Short: "Drain and wipe a live node, or attest that the disk of a dead one is destroyed",
-		Long: `Drain and wipe a live node, or attest that the disk of a dead one is destroyed.
+		Short: "Drain and wipe a live node, or attest that the disk of a dead one is destroyed, lost or stolen",
+		Long: `Drain and wipe a live node, or attest that the disk of a dead one is destroyed, lost or stolen.
 
 NODE is an ID, or the name of exactly one node that is not decommissioned. An attestation
 lets erasures complete without that disk, and their receipts cite it. It cannot be revoked.`,
-		Example: "  tombline cluster decommission n4\n  tombline cluster decommission 3f2a9c0d51e7b684 --disk-destroyed --attested-by 'YOUR NAME, TICKET'",
-		Args:    requireArguments,
+		Example: "  tombline cluster decommission n4\n  tombline cluster decommission 3f2a9c0d51e7b684 --disk-destroyed --attested-by 'YOUR NAME, TICKET'\n" +
+			"  tombline cluster decommission n4 --disk-fate stolen --disk-encrypted=true --attested-by 'YOUR NAME, TICKET'",
+		Args: requireArguments,
 		RunE: options.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 			cluster, err := apiClient.GetCluster(command.Context())
 			if err != nil {
@@ -159,6 +161,9 @@ lets erasures complete without that disk, and their receipts cite it. It cannot 
 			id, err := resolveNodeID(cluster, arguments[0])
 			if err != nil {
 				return err
+			}
+			if command.Flags().Changed("disk-encrypted") {
+				request.DiskEncrypted = &wasEncrypted
 			}
 			node, err := apiClient.DecommissionNode(command.Context(), id, request)
 			if err != nil {
@@ -169,6 +174,9 @@ lets erasures complete without that disk, and their receipts cite it. It cannot 
 	}
 	command.ValidArgsFunction = options.completeFromCluster(listNodeNames)
 	command.Flags().BoolVar(&request.DiskDestroyed, "disk-destroyed", false, "attest that the data directory of the node no longer exists anywhere")
+	command.Flags().StringVar(&request.DiskFate, "disk-fate", "", "attest what became of the disk: destroyed, lost or stolen")
+	command.Flags().BoolVar(&wasEncrypted, "disk-encrypted", false, "attest that the disk was encrypted, or with =false that it was not; required if it is lost or stolen")
+	completeFlag(command, "disk-fate", client.DiskDestroyed, client.DiskLost, client.DiskStolen)
 	command.Flags().StringVar(&request.AttestedBy, "attested-by", "", "who makes the attestation")
 	return command
 }

@@ -22,6 +22,8 @@ type eraseFlags struct {
 	file, resultsFile           string
 	columnMappings              []string
 	ignoreOtherColumns, literal bool
+	includeRelated              bool
+	relatedFile                 string
 }
 
 func newEraseCommand() *cobra.Command {
@@ -47,6 +49,8 @@ Running the same file twice files nothing twice. The exit code is 1 if a row was
 			return newUsageError("expected either KEY=VALUE arguments or --file")
 		case flags.file == "" && flags.resultsFile != "":
 			return newUsageError("--results needs --file")
+		case flags.relatedFile != "" && (flags.file == "" || !flags.dryRun):
+			return newUsageError("--related needs --file and --dry-run")
 		}
 		if flags.file != "" {
 			return eraseFile(command, apiClient, options, flags)
@@ -59,35 +63,39 @@ Running the same file twice files nothing twice. The exit code is 1 if a row was
 	flagSet.BoolVar(&flags.allowNewKey, "allow-new-key", false, "make an unknown key a subject key, permanently; needs the scope admin")
 	flagSet.BoolVar(&flags.wait, "wait", false, "return when the erasures are completed")
 	flagSet.Var((*durationFlag)(&flags.timeout), "timeout", "stop waiting after this time (default: no limit)")
-	flagSet.BoolVar(&flags.dryRun, "dry-run", false, "count the matching records and erase nothing; needs the scope query")
+	flagSet.BoolVar(&flags.dryRun, "dry-run", false, "count the matching records, list the identifiers beside KEY=VALUE and erase nothing; needs the scope query")
+	flagSet.BoolVar(&flags.includeRelated, "include-related", false, "also erase the identifiers that --dry-run lists as occurring with nobody else; needs the scope query")
+	flagSet.StringVar(&flags.relatedFile, "related", "", "in a dry run of --file, write the identifiers that occur only beside each row to this file, as input for --file")
 	flagSet.StringVar(&flags.file, "file", "", `CSV or JSON Lines file with one erasure a row, or "-" for standard input`)
 	flagSet.StringVar(&flags.resultsFile, "results", "", "write the result of each row to this CSV file instead of a table")
 	flagSet.StringArrayVar(&flags.columnMappings, "column", nil, `NAME=KEY: read column NAME as subject key KEY or as "reference", or skip it with "ignore"; repeatable`)
 	flagSet.BoolVar(&flags.ignoreOtherColumns, "ignore-other-columns", false, "skip the columns that are no subject key")
 	flagSet.BoolVar(&flags.literal, "literal", false, "accept values that look like a placeholder, a list or the work of a spreadsheet, such as null or 1.23E+15")
 	command.MarkFlagsMutuallyExclusive("dry-run", "wait")
-	command.MarkFlagsMutuallyExclusive("file", "idempotency-key")
-	command.AddCommand(newEraseStatusCommand(options), newEraseListCommand(options))
+	// A repeated command would find no related identifier, and so conflict with the first.
+	command.MarkFlagsMutuallyExclusive("file", "idempotency-key", "include-related")
+	command.AddCommand(newEraseStatusCommand(options), newEraseListCommand(options), newEraseLookupCommand(options), newEraseSummaryCommand(options), newEraseDropsCommand(options))
 	return command
 }
 
 func eraseSubjects(command *cobra.Command, apiClient *client.Client, options *clientOptions, flags eraseFlags, arguments []string) error {
 	ctx := command.Context()
-	request := client.ErasureRequest{Reference: flags.reference, AllowNewKey: flags.allowNewKey, Literal: flags.literal, IdempotencyKey: flags.idempotencyKey}
-	for index, argument := range arguments {
-		key, value, found := strings.Cut(argument, "=")
-		if !found || key == "" || strings.TrimSpace(value) == "" {
-			return newUsageError("argument %d is not KEY=VALUE, such as user.id=r-1", index+1)
-		}
-		request.Subjects = append(request.Subjects, client.Subject{Key: key, Value: value})
+	subjects, err := parseSubjects(arguments)
+	if err != nil {
+		return err
 	}
-	row, err := previewRequest(ctx, apiClient, request, flags.dryRun)
+	request := client.ErasureRequest{Subjects: subjects, Reference: flags.reference, AllowNewKey: flags.allowNewKey, Literal: flags.literal, IdempotencyKey: flags.idempotencyKey}
+	row, err := previewRequest(ctx, apiClient, request, flags.dryRun || flags.includeRelated)
 	if err != nil {
 		return err
 	}
 	if flags.dryRun {
-		matchCount := *row.MatchCount
-		return printResult(command, options, map[string]uint64{"match_count": matchCount}, fmt.Sprintf("%s records match. Nothing was erased.", formatCount(matchCount)))
+		return printDryRun(command, options, row)
+	}
+	if flags.includeRelated {
+		unshared := listUnshared(row)
+		request.Subjects = append(request.Subjects, unshared...)
+		fmt.Fprintf(command.ErrOrStderr(), "Related identifiers included: %d of %d.\n", len(unshared), len(row.Related)+row.OmittedRelatedCount)
 	}
 	erasure, err := apiClient.FileErasure(ctx, request)
 	if err != nil {
@@ -102,7 +110,7 @@ func previewRequest(ctx context.Context, apiClient *client.Client, request clien
 	if err != nil {
 		return nil, err
 	}
-	response, err := apiClient.EraseFile(ctx, client.ErasureFileRequest{Content: line, DryRun: true, CountMatches: countMatches})
+	response, err := apiClient.EraseFile(ctx, client.ErasureFileRequest{Content: line, DryRun: true, CountMatches: countMatches, FindRelated: countMatches})
 	switch {
 	case err != nil:
 		return nil, err
@@ -168,6 +176,7 @@ func printErasure(output io.Writer, erasure *client.Erasure) error {
 	fields.addRow("Requested:", erasure.RequestedAt.Format(time.RFC3339))
 	if erasure.CompletedAt != nil {
 		fields.addRow("Completed:", erasure.CompletedAt.Format(time.RFC3339))
+		fields.addRow("Removed records:", formatRemovedCount(erasure.RemovedRecords))
 	} else {
 		fields.addRow("Reason:", erasure.Reason)
 		fields.addRow("Needs operator:", erasure.NeedsOperator)
@@ -221,58 +230,50 @@ func newEraseStatusCommand(options *clientOptions) *cobra.Command {
 	}
 	command.Flags().BoolVar(&flags.wait, "wait", false, "return when the erasure is completed")
 	command.Flags().Var((*durationFlag)(&flags.timeout), "timeout", "stop waiting after this time (default: no limit)")
-	command.Flags().BoolVar(&showsDrops, "drops", false, "show how many later arrivals the erasure has dropped instead")
+	command.Flags().BoolVar(&showsDrops, "drops", false, "show the later arrivals that the erasure has dropped instead, by service")
 	command.MarkFlagsMutuallyExclusive("drops", "wait")
 	return command
 }
 
-func showDrops(command *cobra.Command, apiClient *client.Client, options *clientOptions, id string) error {
-	count, err := apiClient.GetDroppedRecordCount(command.Context(), id)
-	if err != nil {
-		return err
-	}
-	return printResult(command, options, client.ErasureDrops{DroppedRecordCount: count}, fmt.Sprintf("%s later records were dropped.", formatCount(count)))
-}
-
 func newEraseListCommand(options *clientOptions) *cobra.Command {
-	var filter client.ErasureFilter
+	var state, cursor string
 	var limit int
 	command := &cobra.Command{
 		Use:   "list",
 		Short: "List erasures, newest first",
 		Example: `  tombline erase list --state blocked
-  tombline erase list --reference CASE-1042 --json`,
+  tombline erase list --search 1042 --since 2027-01-01 --json`,
 		Args: cobra.NoArgs,
-		RunE: options.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
-			if limit < 1 {
-				return newUsageError("--limit is %d, expected at least 1", limit)
-			}
-			listed := client.ErasurePage{Erasures: []client.Erasure{}, NextCursor: &filter.Cursor}
-			for listed.NextCursor != nil && len(listed.Erasures) < limit {
-				filter.Cursor, filter.Limit = *listed.NextCursor, limit-len(listed.Erasures)
-				page, err := apiClient.ListErasures(command.Context(), filter)
-				if err != nil {
-					return err
-				}
-				listed.Erasures, listed.NextCursor = append(listed.Erasures, page.Erasures...), page.NextCursor
-			}
-			if options.json {
-				return printJSON(command.OutOrStdout(), listed)
-			}
-			rows := newTable(command.OutOrStdout(), "ID", "STATE", "REFERENCE", "REQUESTED", "REASON")
-			for _, erasure := range listed.Erasures {
-				rows.addRow(erasure.ID, erasure.State, erasure.Reference, formatRelativeTime(erasure.RequestedAt, time.Now()), erasure.Reason)
-			}
-			err := rows.flush()
-			if listed.NextCursor != nil {
-				fmt.Fprintf(command.ErrOrStderr(), "There are more: continue with --cursor %s.\n", *listed.NextCursor)
-			}
-			return err
-		}),
 	}
-	command.Flags().StringVar(&filter.State, "state", "", "list only blocked or completed erasures")
-	command.Flags().StringVar(&filter.Reference, "reference", "", "list only erasures with this reference")
-	command.Flags().StringVar(&filter.Cursor, "cursor", "", "continue an earlier list")
+	parseFlags := addErasureFilterFlags(command)
+	command.RunE = options.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
+		filter, err := parseFlags()
+		if err != nil {
+			return err
+		}
+		if limit < 1 {
+			return newUsageError("--limit is %d, expected at least 1", limit)
+		}
+		listed := client.ErasurePage{Erasures: []client.Erasure{}, NextCursor: &cursor}
+		for listed.NextCursor != nil && len(listed.Erasures) < limit {
+			filter.State, filter.Cursor, filter.Limit = state, *listed.NextCursor, limit-len(listed.Erasures)
+			page, err := apiClient.ListErasures(command.Context(), filter)
+			if err != nil {
+				return err
+			}
+			listed.Erasures, listed.NextCursor = append(listed.Erasures, page.Erasures...), page.NextCursor
+		}
+		if options.json {
+			return printJSON(command.OutOrStdout(), listed)
+		}
+		err = printErasureTable(command.OutOrStdout(), listed.Erasures)
+		if listed.NextCursor != nil {
+			fmt.Fprintf(command.ErrOrStderr(), "There are more: continue with --cursor %s.\n", *listed.NextCursor)
+		}
+		return err
+	})
+	command.Flags().StringVar(&state, "state", "", "only blocked or completed erasures")
+	command.Flags().StringVar(&cursor, "cursor", "", "continue an earlier list")
 	completeFlag(command, "state", client.ErasureBlocked, client.ErasureCompleted)
 	command.Flags().IntVar(&limit, "limit", 50, "number of erasures to list")
 	return command

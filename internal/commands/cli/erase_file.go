@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,13 +42,13 @@ func eraseFile(command *cobra.Command, apiClient *client.Client, options *client
 	if err != nil {
 		return err
 	}
-	if err := checkResultsPath(flags.resultsFile, flags.file); err != nil {
+	if err := cmp.Or(checkOutputPath("--results", flags.resultsFile, flags.file), checkOutputPath("--related", flags.relatedFile, flags.file)); err != nil {
 		return err
 	}
 	job := &fileJob{client: apiClient, messages: command.ErrOrStderr()}
 	// An unreadable file must not truncate the results of an earlier run.
 	probe := request
-	probe.DryRun, probe.CountMatches, probe.Limit = true, false, 1
+	probe.DryRun, probe.CountMatches, probe.FindRelated, probe.Limit = true, false, false, 1
 	summary, err := apiClient.EraseFile(ctx, probe)
 	if apiError, ok := errors.AsType[*client.APIError](err); ok && apiError.StatusCode == http.StatusBadRequest {
 		return newUsageError("%s: %s. Nothing was erased", flags.file, apiError.Message)
@@ -73,6 +74,9 @@ func eraseFile(command *cobra.Command, apiClient *client.Client, options *client
 	if resultsFile != nil {
 		err = errors.Join(err, job.writeCSV(resultsFile), resultsFile.Close())
 	}
+	if err == nil && flags.relatedFile != "" {
+		err = job.writeRelated(flags.relatedFile)
+	}
 	if options.json {
 		err = errors.Join(err, printJSON(command.OutOrStdout(), map[string]any{"results": job.results}))
 	} else if resultsFile == nil {
@@ -87,7 +91,7 @@ func eraseFile(command *cobra.Command, apiClient *client.Client, options *client
 func (f *eraseFlags) newFileRequest(content []byte) (client.ErasureFileRequest, error) {
 	request := client.ErasureFileRequest{
 		Content: content, Columns: map[string]string{}, IgnoreOtherColumns: f.ignoreOtherColumns, Reference: f.reference,
-		Literal: f.literal, AllowNewKey: f.allowNewKey, DryRun: f.dryRun, CountMatches: f.dryRun,
+		Literal: f.literal, AllowNewKey: f.allowNewKey, DryRun: f.dryRun, CountMatches: f.dryRun, FindRelated: f.relatedFile != "",
 	}
 	if len(content) > client.MaxErasureFileBytes {
 		return request, newUsageError("the file has %d bytes, expected at most %d: split it", len(content), client.MaxErasureFileBytes)
@@ -114,10 +118,10 @@ func readInputFile(command *cobra.Command, path string) ([]byte, error) {
 	return content, nil
 }
 
-func checkResultsPath(path, inputPath string) error {
+func checkOutputPath(flag, path, inputPath string) error {
 	existing, existingError := os.Stat(path)
 	if input, err := os.Stat(inputPath); err == nil && existingError == nil && os.SameFile(input, existing) {
-		return newUsageError("--results names the input file")
+		return newUsageError("%s names the input file", flag)
 	}
 	return nil
 }

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/csv"
+	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"regexp"
 	"strconv"
 	"strings"
@@ -22,6 +25,29 @@ func formatMatchCount(row client.ErasureFileRow) string {
 	return strconv.FormatUint(*row.MatchCount, 10)
 }
 
+func describeErasedRow(row client.ErasureFileRow) string {
+	if row.ErasedBy == "" {
+		return ""
+	}
+	return "already erased by " + row.ErasedBy
+}
+
+// writeRelated writes a JSON Lines file with a request for each row that has related identifiers of its own.
+func (j *fileJob) writeRelated(path string) error {
+	var content bytes.Buffer
+	var writtenCount, totalCount int
+	for _, result := range j.results {
+		subjects := listUnshared(&result)
+		writtenCount, totalCount = writtenCount+len(subjects), totalCount+len(result.Related)+result.OmittedRelatedCount
+		if len(subjects) > 0 {
+			_ = json.NewEncoder(&content).Encode(client.ErasureRequest{Subjects: subjects, Reference: result.Reference}) // It holds only strings.
+		}
+	}
+	fmt.Fprintf(j.messages, "Related identifiers: %s, of which %s occur with nobody else and go to %s. Erase that file too, and then delete it.\n",
+		formatCount(totalCount), formatCount(writtenCount), path)
+	return os.WriteFile(path, content.Bytes(), 0o600)
+}
+
 func (j *fileJob) printTable(output io.Writer, isDryRun bool) error {
 	header := "ID"
 	if isDryRun {
@@ -29,7 +55,7 @@ func (j *fileJob) printTable(output io.Writer, isDryRun bool) error {
 	}
 	rows := newTable(output, "LINE", "STATE", header, "REFERENCE")
 	for _, result := range j.results {
-		rows.addRow(result.Line, result.State, cmp.Or(result.ID, formatMatchCount(result)), result.Reference)
+		rows.addRow(result.Line, result.State, cmp.Or(result.ID, describeErasedRow(result), formatMatchCount(result)), result.Reference)
 	}
 	return rows.flush()
 }
@@ -62,7 +88,7 @@ func quoteSpreadsheetText(text string) string {
 // printSummary names each refused row and counts the others.
 func (j *fileJob) printSummary(rowCount int, isDryRun bool) (refusedCount int) {
 	counts := map[string]int{}
-	var replayedCount, unmatchedCount int
+	var replayedCount, unmatchedCount, erasedCount int
 	var matchCount uint64
 	for _, result := range j.results {
 		counts[result.State]++
@@ -71,6 +97,8 @@ func (j *fileJob) printSummary(rowCount int, isDryRun bool) (refusedCount int) {
 			fmt.Fprintf(j.messages, "Line %d was refused: %s.\n", result.Line, optionsAsFlags.Replace(result.Error))
 		case result.Replayed:
 			replayedCount++
+		case result.ErasedBy != "":
+			erasedCount++
 		case result.MatchCount != nil && *result.MatchCount == 0:
 			unmatchedCount++
 		case result.MatchCount != nil:
@@ -78,6 +106,9 @@ func (j *fileJob) printSummary(rowCount int, isDryRun bool) (refusedCount int) {
 		}
 	}
 	fmt.Fprintf(j.messages, "Rows: %s. Refused: %s. ", formatCount(rowCount), formatCount(counts[client.RowRefused]))
+	if erasedCount > 0 {
+		fmt.Fprintf(j.messages, "Already erased: %s. ", formatCount(erasedCount))
+	}
 	if isDryRun {
 		fmt.Fprintf(j.messages, "Matching records: %s. Rows without a match: %s. Nothing was erased.\n", formatCount(matchCount), formatCount(unmatchedCount))
 	} else {

@@ -140,10 +140,16 @@ func downloadExport(command *cobra.Command, options *clientOptions, apiClient *c
 }
 
 func printExportTable(output io.Writer, exports []client.Export) error {
-	table := newTable(output, "ID", "STATE", "SIGNAL", "FORMAT", "REVISION", "ROWS", "SIZE", "NODE", "CREATED", "REASON")
+	table := newTable(output, "ID", "STATE", "SIGNAL", "SINCE", "UNTIL", "FORMAT", "REVISION", "ROWS", "SIZE", "NODE", "CREATED", "BY", "REASON")
+	formatBound := func(bound time.Time) string {
+		if bound.IsZero() {
+			return ""
+		}
+		return bound.Format(time.RFC3339)
+	}
 	for _, export := range exports {
-		table.addRow(export.ID, export.State, export.Signal, export.Format, export.Revision, formatCount(export.RowCount),
-			formatBytes(export.SizeBytes), export.Node, formatRelativeTime(export.CreatedAt, time.Now()), export.Reason)
+		table.addRow(export.ID, export.State, export.Signal, formatBound(export.Start), formatBound(export.End), export.Format, export.Revision, formatCount(export.RowCount),
+			formatBytes(export.SizeBytes), export.Node, formatRelativeTime(export.CreatedAt, time.Now()), export.CreatedBy, export.Reason)
 	}
 	return table.flush()
 }

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -17,6 +19,7 @@ import (
 
 const receiptExample = `  tombline receipt key > receipt-key.json
   tombline receipt get er-17-3fa9c1d2 > receipt.json
+  tombline receipt download --since 2027-01-01 --until 2027-04-01 > receipts.jsonl
   tombline receipt verify receipt.json --key-file receipt-key.json`
 
 func newReceiptCommand() *cobra.Command {
@@ -40,8 +43,22 @@ func newReceiptCommand() *cobra.Command {
 		newFetchCommand("key", "Print the public key that verifies the receipts of the cluster", func(command *cobra.Command, apiClient *client.Client, _ []string) (any, error) {
 			return apiClient.GetReceiptKey(command.Context())
 		}),
+		newReceiptDownloadCommand(options),
 		newReceiptVerifyCommand(options),
 	)
+	return command
+}
+
+func newReceiptDownloadCommand(options *clientOptions) *cobra.Command {
+	command := &cobra.Command{Use: "download", Short: "Print the receipts of a period, one on each line", Example: receiptExample, Args: cobra.NoArgs}
+	parseFlags := addErasureFilterFlags(command)
+	command.RunE = options.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
+		filter, err := parseFlags()
+		if err != nil {
+			return err
+		}
+		return apiClient.DownloadReceipts(command.Context(), filter, command.OutOrStdout())
+	})
 	return command
 }
 
@@ -51,6 +68,7 @@ func newReceiptVerifyCommand(options *clientOptions) *cobra.Command {
 		Use:   "verify FILE --key-file KEY_FILE",
 		Short: "Check the signature of a receipt without a cluster, and print its content",
 		Long: `Check the signature of a receipt without a cluster, and print its content. The exit code is 1 if it is invalid.
+FILE may hold several receipts, as "tombline receipt download" prints them.
 
 KEY_FILE is the output of "tombline receipt key". Anyone can sign a receipt with a key of their own,
 so take the key from the cluster and not from whoever hands over the receipt.`,
@@ -61,40 +79,72 @@ so take the key from the cluster and not from whoever hands over the receipt.`,
 				return newUsageError(`--key-file is missing: save the output of "tombline receipt key" and pass that file`)
 			}
 			var key client.ReceiptKey
-			if err := readJSONFile(command, keyFile, &key); err != nil {
+			if err := readJSONFile(command, keyFile, func(value *client.ReceiptKey) error { key = *value; return nil }); err != nil {
 				return err
 			}
-			var signed client.SignedReceipt
-			if err := readJSONFile(command, arguments[0], &signed); err != nil {
+			// Nothing is printed unless every receipt is valid.
+			var receipts []*client.Receipt
+			if err := readJSONFile(command, arguments[0], func(signed *client.SignedReceipt) error {
+				receipt, err := signed.Verify(key.PublicKey)
+				if receipts = append(receipts, receipt); err != nil {
+					return fmt.Errorf("%s is not a valid receipt: number %d: %w", arguments[0], len(receipts), err)
+				}
+				return nil
+			}); err != nil {
 				return err
 			}
-			receipt, err := signed.Verify(key.PublicKey)
-			if err != nil {
-				return fmt.Errorf("%s is not a valid receipt: %w", arguments[0], err)
-			}
-			if options.json {
-				return printJSON(command.OutOrStdout(), map[string]any{"valid": true, "receipt": receipt})
-			}
-			return printReceipt(command.OutOrStdout(), receipt)
+			return printReceipts(command, options, receipts)
 		},
 	}
 	command.Flags().StringVar(&keyFile, "key-file", "", "file with the trusted public key of the cluster")
 	return command
 }
 
-func readJSONFile(command *cobra.Command, path string, value any) error {
+// readJSONFile visits each JSON value of the file at path, which must have at least one.
+func readJSONFile[Value any](command *cobra.Command, path string, visit func(*Value) error) error {
 	content, err := readInputFile(command, path)
 	if err != nil {
 		return err
 	}
 	text, err := codec.DecodeText(content)
-	if err == nil {
-		err = json.Unmarshal([]byte(text), value)
+	decoder := json.NewDecoder(strings.NewReader(text))
+	for count := 0; err == nil; count++ {
+		value := new(Value)
+		if err = decoder.Decode(value); errors.Is(err, io.EOF) && count > 0 {
+			return nil
+		} else if err == nil {
+			if err := visit(value); err != nil {
+				return err
+			}
+		}
 	}
-	if err != nil {
-		return fmt.Errorf("decode %s: %w", path, err)
+	return fmt.Errorf("decode %s: %w", path, err)
+}
+
+func printReceipts(command *cobra.Command, options *clientOptions, receipts []*client.Receipt) (err error) {
+	output := command.OutOrStdout()
+	for index := 0; err == nil && index < len(receipts); index++ {
+		if options.json {
+			err = printJSON(output, map[string]any{"valid": true, "receipt": receipts[index]})
+		} else if err = printReceipt(output, receipts[index]); len(receipts) > 1 {
+			fmt.Fprintln(output)
+		}
 	}
-	return nil
+	if len(receipts) > 1 {
+		fmt.Fprintf(command.ErrOrStderr(), "All %s receipts are valid.\n", formatCount(len(receipts)))
+	}
+	return err
+}
+
+func describeDisk(disk client.AttestedDisk) string {
+	fate := cmp.Or(disk.Fate, client.DiskDestroyed)
+	switch {
+	case disk.WasEncrypted == nil:
+		return fate
+	case *disk.WasEncrypted:
+		return fate + ", encrypted"
+	}
+	return fate + ", not encrypted"
 }
 
 func printReceipt(output io.Writer, receipt *client.Receipt) error {
@@ -109,14 +159,18 @@ func printReceipt(output io.Writer, receipt *client.Receipt) error {
 	fields.addRow("Requested:", receipt.RequestedAt.Format(time.RFC3339))
 	fields.addRow("Completed:", receipt.CompletedAt.Format(time.RFC3339))
 	fields.addRow("Subject keys:", strings.Join(receipt.SubjectKeys, ", "))
+	fields.addRow("Removed records:", formatRemovedCount(receipt.RemovedRecords))
 	fields.addRow("Rule version:", receipt.RuleVersion)
 	if receipt.LinkedSince != nil {
 		fields.addRow("Linked since:", receipt.LinkedSince.Format(time.RFC3339))
 		fields.addRow("Late links:", receipt.LateLinks)
 	}
+	if !receipt.LinksLostAt.IsZero() {
+		fields.addRow("Links lost:", "linked records that arrived before "+receipt.LinksLostAt.Format(time.RFC3339)+" may have stayed")
+	}
 	fields.addRow("Consumers:", strings.Join(consumers, ", "))
 	for _, disk := range receipt.AttestedDisks {
-		fields.addRow("Attested disk:", fmt.Sprintf("%s (%s), by %s at %s", disk.Node, disk.NodeID, disk.AttestedBy, disk.AttestedAt.Format(time.RFC3339)))
+		fields.addRow("Attested disk:", fmt.Sprintf("%s (%s), %s, by %s at %s", disk.Node, disk.NodeID, describeDisk(disk), disk.AttestedBy, disk.AttestedAt.Format(time.RFC3339)))
 	}
 	addExports := func(label string, exports []client.DownloadedExport) {
 		for _, export := range exports {

@@ -10,7 +10,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -39,17 +38,22 @@ type handlers struct {
 }
 
 // Register adds the routes to mux.
-func Register(mux *api.Mux, ledger *erasure.Client) {
+func Register(mux *api.Mux, ledger *erasure.Client, listServices erasure.ServiceLister) {
 	h := &handlers{mux: mux, ledger: ledger, batchSlots: platform.NewSemaphore(maxConcurrentBatchCount)}
 	mux.Handle("POST /api/v1/erasures", api.ScopeErase, h.fileErasure)
 	mux.Handle("POST /api/v1/erasures/batch", api.ScopeErase, h.fileBatch)
-	mux.Handle("GET /api/v1/erasures", api.ScopeErase, h.listErasures)
+	mux.Handle("GET /api/v1/erasures", api.ScopeErase, serveByFilter(ledger.ListErasures))
+	mux.Handle("GET /api/v1/erasures/summary", api.ScopeErase, serveByFilter(ledger.SummarizeErasures))
+	mux.Handle("POST /api/v1/erasures/lookup", api.ScopeErase, h.lookUpSubjects)
 	mux.Handle("GET /api/v1/erasures/{id}", api.ScopeErase, serveByID(ledger.GetErasure))
 	mux.Handle("GET /api/v1/erasures/{id}/receipt", api.ScopeErase, serveByID(ledger.GetReceipt))
-	mux.Handle("GET /api/v1/erasures/{id}/drops", api.ScopeErase, serveByID(func(ctx context.Context, id string) (client.ErasureDrops, error) {
-		count, err := ledger.CountDrops(ctx, id)
-		return client.ErasureDrops{DroppedRecordCount: count}, err
-	}))
+	// A path without an ID selects all erasures.
+	serveDrops := serveByID(func(ctx context.Context, id string) (*client.ErasureDrops, error) {
+		return ledger.GetDrops(ctx, id, listServices)
+	})
+	mux.Handle("GET /api/v1/erasures/{id}/drops", api.ScopeErase, serveDrops)
+	mux.Handle("GET /api/v1/erasures/drops", api.ScopeErase, serveDrops)
+	mux.Handle("GET /api/v1/receipts", api.ScopeErase, h.streamReceipts)
 	mux.Handle("GET /api/v1/receipt-key", api.ScopeNone, func(w http.ResponseWriter, _ *http.Request) error {
 		return api.WriteJSON(w, http.StatusOK, ledger.GetReceiptKey())
 	})
@@ -67,27 +71,37 @@ func serveByID[Response any](get func(ctx context.Context, id string) (Response,
 	}
 }
 
-// erasureRequest is a client.ErasureRequest whose values may be JSON integers.
-type erasureRequest struct {
-	client.ErasureRequest
-	Subjects []struct {
-		Key   string `json:"key"`
-		Value any    `json:"value"`
-	} `json:"subjects"`
+// subjectList holds subjects whose values may be JSON integers.
+type subjectList []struct {
+	Key   string `json:"key"`
+	Value any    `json:"value"`
 }
 
 // convert keeps the digits of an integer as they were sent, at any length.
-func (r *erasureRequest) convert() (client.ErasureRequest, error) {
-	request := r.ErasureRequest
-	for index, item := range r.Subjects {
+func (l subjectList) convert() (subjects []client.Subject, err error) {
+	for index, item := range l {
 		value, isValid := item.Value.(string)
 		if number, isNumber := item.Value.(json.Number); isNumber {
 			value, isValid = number.String(), !strings.ContainsAny(number.String(), ".eE")
 		}
 		if !isValid {
-			return client.ErasureRequest{}, status.Errorf(status.InvalidArgument, "subjects[%d].value must be a string or an integer", index)
+			return nil, status.Errorf(status.InvalidArgument, "subjects[%d].value must be a string or an integer", index)
 		}
-		request.Subjects = append(request.Subjects, client.Subject{Key: item.Key, Value: value})
+		subjects = append(subjects, client.Subject{Key: item.Key, Value: value})
+	}
+	return subjects, nil
+}
+
+// erasureRequest is a client.ErasureRequest with a subjectList.
+type erasureRequest struct {
+	client.ErasureRequest
+	Subjects subjectList `json:"subjects"`
+}
+
+func (r *erasureRequest) convert() (request client.ErasureRequest, err error) {
+	request = r.ErasureRequest
+	if request.Subjects, err = r.Subjects.convert(); err != nil {
+		return client.ErasureRequest{}, err
 	}
 	return request, nil
 }
@@ -174,22 +188,6 @@ func (h *handlers) fileBatch(w http.ResponseWriter, r *http.Request) error {
 	_ = controller.SetWriteDeadline(time.Now().Add(batchWriteTimeout))
 	defer func() { _ = controller.SetWriteDeadline(time.Time{}) }()
 	return api.WriteJSON(w, http.StatusAccepted, map[string]any{"results": answers})
-}
-
-func (h *handlers) listErasures(w http.ResponseWriter, r *http.Request) error {
-	parameters := r.URL.Query()
-	filter := client.ErasureFilter{State: parameters.Get("state"), Reference: parameters.Get("reference"), Cursor: parameters.Get("cursor")}
-	if text := parameters.Get("limit"); text != "" {
-		var err error
-		if filter.Limit, err = strconv.Atoi(text); err != nil || filter.Limit < 1 {
-			return status.Errorf(status.InvalidArgument, "limit must be a positive integer")
-		}
-	}
-	page, err := h.ledger.ListErasures(r.Context(), filter)
-	if err != nil {
-		return err
-	}
-	return api.WriteJSON(w, http.StatusOK, page)
 }
 
 func (h *handlers) getRules(w http.ResponseWriter, r *http.Request) error {

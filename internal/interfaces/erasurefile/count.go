@@ -14,20 +14,24 @@ import (
 
 const maxConcurrentCountCalls = 4
 
-// countRows sets the MatchCount of each of rows.
-func (h *handler) countRows(r *http.Request, rows []acceptedRow) error {
+// countRows sets the MatchCount of each of rows, and with findsRelated its Related.
+func (h *handler) countRows(r *http.Request, rows []acceptedRow, findsRelated bool) error {
 	response, err := h.readers.Begin(r)
 	if err != nil {
 		return err
 	}
-	// The response holds no record, so a concurrent erasure need not abort it.
-	response.SetRecheck(func(context.Context, *tombstone.View) (bool, error) { return true, nil })
+	if !findsRelated {
+		// The response holds nothing of a record, so a concurrent erasure need not abort it.
+		response.SetRecheck(func(context.Context, *tombstone.View) (bool, error) { return true, nil })
+	}
 	group, ctx := errgroup.WithContext(r.Context())
 	group.SetLimit(maxConcurrentCountCalls)
 	for _, row := range rows {
 		group.Go(func() error {
 			matchCount, err := h.countMatches(ctx, response.View(), row.request.Subjects)
-			row.result.MatchCount = &matchCount
+			if row.result.MatchCount = &matchCount; err == nil && findsRelated && matchCount > 0 {
+				err = h.findRelated(ctx, response.View(), row)
+			}
 			return err
 		})
 	}
@@ -44,7 +48,7 @@ func (h *handler) countMatches(ctx context.Context, view *tombstone.View, subjec
 			if err := ctx.Err(); err != nil {
 				return 0, err
 			}
-			filter := query.Filter{Key: query.Key{Name: item.Key}, Operator: query.Equal, Value: item.Value}
+			filter := newSubjectFilter(item, query.Equal)
 			result, err := h.engine.Count(ctx, view, query.CountRequest{Query: query.Query{Signal: signal, Filters: append([]query.Filter{filter}, exclusions...)}})
 			if err != nil {
 				return 0, err

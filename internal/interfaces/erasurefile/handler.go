@@ -85,13 +85,30 @@ func (h *handler) processFile(w http.ResponseWriter, r *http.Request) (*client.E
 		}
 		accepted = append(accepted, acceptedRow{row.request, result})
 	}
-	switch {
-	case request.CountMatches:
-		err = h.countRows(r, accepted)
-	case !request.DryRun:
-		err = h.fileRows(ctx, accepted)
+	if !request.DryRun {
+		return response, h.fileRows(ctx, accepted)
+	}
+	if err = h.markErasedRows(ctx, accepted); err == nil && request.CountMatches {
+		err = h.countRows(r, accepted, request.FindRelated)
 	}
 	return response, err
+}
+
+func listRequests(rows []acceptedRow) []client.ErasureRequest {
+	requests := make([]client.ErasureRequest, len(rows))
+	for index, row := range rows {
+		requests[index] = row.request
+	}
+	return requests
+}
+
+// markErasedRows sets the ErasedBy of each of rows.
+func (h *handler) markErasedRows(ctx context.Context, rows []acceptedRow) error {
+	ids, err := h.ledger.FindEarlierErasures(ctx, listRequests(rows))
+	for index, id := range ids {
+		rows[index].result.ErasedBy = id
+	}
+	return err
 }
 
 func (h *handler) decodeRequest(w http.ResponseWriter, r *http.Request) (*client.ErasureFileRequest, error) {
@@ -106,6 +123,8 @@ func (h *handler) decodeRequest(w http.ResponseWriter, r *http.Request) (*client
 		return nil, status.Errorf(status.InvalidArgument, "offset is %d and limit is %d, expected 0 or more and 0 to %d", request.Offset, request.Limit, client.MaxErasureBatchSize)
 	case request.CountMatches && !request.DryRun:
 		return nil, status.Errorf(status.InvalidArgument, "count_matches needs dry_run")
+	case request.FindRelated && !request.CountMatches:
+		return nil, status.Errorf(status.InvalidArgument, "find_related needs count_matches")
 	case request.CountMatches && !h.mux.HasScope(r, api.ScopeQuery):
 		return nil, status.Errorf(status.PermissionDenied, "counting the matching records needs the scope %s", api.ScopeQuery)
 	}
@@ -124,11 +143,7 @@ func newRefusal(line int, err error) client.ErasureFileRow {
 
 func (h *handler) fileRows(ctx context.Context, rows []acceptedRow) error {
 	for batch := range slices.Chunk(rows, filingBatchSize) {
-		requests := make([]client.ErasureRequest, len(batch))
-		for index, row := range batch {
-			requests[index] = row.request
-		}
-		outcomes, err := h.ledger.File(ctx, requests, "")
+		outcomes, err := h.ledger.File(ctx, listRequests(batch), "")
 		if err != nil {
 			return err
 		}

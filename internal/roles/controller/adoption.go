@@ -167,8 +167,8 @@ func (d *draft) adoptNodes(offered *cluster.Map) {
 		if node.Decommissioned && !previous.Decommissioned {
 			record := d.editNode(node.ID)
 			record.Decommissioned, record.Dismissed, record.AttestedBy, record.AttestedAt = true, true, node.AttestedBy, node.AttestedAt
-			if node.AttestedBy != "" {
-				d.AdoptedAttestations = append(d.AdoptedAttestations, Attestation{NodeID: node.ID, NodeName: node.Name, AttestedBy: node.AttestedBy, Time: node.AttestedAt})
+			if record.AttestedDisk = node.AttestedDisk; node.AttestedBy != "" {
+				d.AdoptedAttestations = append(d.AdoptedAttestations, Attestation{NodeID: node.ID, NodeName: node.Name, AttestedBy: node.AttestedBy, Disk: node.AttestedDisk, Time: node.AttestedAt})
 			}
 		}
 	}

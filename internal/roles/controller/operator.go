@@ -37,9 +37,31 @@ func (l *leadership) waitForLiveness(ctx context.Context, ids ...cluster.NodeID)
 	return nil
 }
 
+// getFate returns the attested fate of the disk, or "" for a request to drain the node.
+func (r *DecommissionRequest) getFate() string {
+	if r.DiskDestroyed {
+		return client.DiskDestroyed
+	}
+	return r.DiskFate
+}
+
+func (r *DecommissionRequest) validate() error {
+	switch fate := r.getFate(); {
+	case !slices.Contains([]string{"", client.DiskDestroyed, client.DiskLost, client.DiskStolen}, r.DiskFate):
+		return status.Errorf(status.InvalidArgument, "disk_fate must be %s, %s or %s", client.DiskDestroyed, client.DiskLost, client.DiskStolen)
+	case r.DiskFate != "" && r.DiskFate != fate:
+		return status.Errorf(status.InvalidArgument, "disk_destroyed contradicts disk_fate %s", r.DiskFate)
+	case (fate == "") != (strings.TrimSpace(r.AttestedBy) == ""), fate == "" && r.DiskEncrypted != nil:
+		return status.Errorf(status.InvalidArgument, "an attestation needs attested_by, and disk_destroyed or disk_fate")
+	case fate != "" && fate != client.DiskDestroyed && r.DiskEncrypted == nil:
+		return status.Errorf(status.InvalidArgument, "a disk that is %s needs disk_encrypted, true or false", fate)
+	}
+	return nil
+}
+
 func (l *leadership) decommissionNode(ctx context.Context, _ cluster.NodeID, request *DecommissionRequest) (*client.Node, error) {
-	if request.DiskDestroyed == (strings.TrimSpace(request.AttestedBy) == "") {
-		return nil, status.Errorf(status.InvalidArgument, "an attestation needs both disk_destroyed and attested_by")
+	if err := request.validate(); err != nil {
+		return nil, err
 	}
 	if err := l.group.ReadIndex(ctx); err != nil {
 		return nil, err
@@ -49,7 +71,7 @@ func (l *leadership) decommissionNode(ctx context.Context, _ cluster.NodeID, req
 	}
 	ids := []cluster.NodeID{request.Node}
 	for id, record := range l.state.Load().nodes {
-		if !request.DiskDestroyed && record.Replaced && !record.Decommissioned {
+		if request.getFate() == "" && record.Replaced && !record.Decommissioned {
 			ids = append(ids, id) // checkRemainingNodes depends on whether it is up.
 		}
 	}
@@ -68,21 +90,24 @@ func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest)
 	record := d.findNode(request.Node)
 	c := l.liveness.getContactCopy(request.Node)
 	event := &audit.Event{Action: audit.ActionDecommission, Caller: request.Caller, Target: record.ID.String(), Details: map[string]string{"name": record.Name}}
-	switch {
+	switch disk := (cluster.DiskStatement{Fate: request.getFate(), WasEncrypted: request.DiskEncrypted}); {
 	case record.Decommissioned:
 		return nil
-	case request.DiskDestroyed && c.isUp() && !record.Quarantined:
-		return status.Errorf(status.Conflict, "node %s is up, so its disk is not destroyed: decommission it without an attestation", record.Name)
-	case request.DiskDestroyed:
+	case disk.Fate != "" && c.isUp() && !record.Quarantined:
+		return status.Errorf(status.Conflict, "node %s is up, so its disk is not %s: decommission it without an attestation", record.Name, disk.Fate)
+	case disk.Fate != "":
 		d.retireNode(request.Node)
-		d.Attestation = &Attestation{NodeID: record.ID, NodeName: record.Name, AttestedBy: request.AttestedBy, Caller: request.Caller, Time: l.env.Now().UTC()}
+		d.Attestation = &Attestation{NodeID: record.ID, NodeName: record.Name, AttestedBy: request.AttestedBy, Disk: disk, Caller: request.Caller, Time: l.env.Now().UTC()}
 		attested := d.editNode(request.Node)
-		attested.AttestedBy, attested.AttestedAt = request.AttestedBy, d.Attestation.Time
-		event.Action, event.Details["attested_by"] = audit.ActionAttest, request.AttestedBy
+		attested.AttestedBy, attested.AttestedAt, attested.AttestedDisk = request.AttestedBy, d.Attestation.Time, disk
+		event.Action, event.Details["attested_by"], event.Details["disk_fate"] = audit.ActionAttest, request.AttestedBy, disk.Fate
+		if disk.WasEncrypted != nil {
+			event.Details["disk_encrypted"] = fmt.Sprint(*disk.WasEncrypted)
+		}
 	case record.Dismissed && (record.MayWipe || c.isUp()):
 		return nil
 	case !c.isUp():
-		return status.Errorf(status.Conflict, `node %s is down and cannot wipe its disk: start it, or attest with {"disk_destroyed": true, "attested_by": "..."}`, record.Name)
+		return status.Errorf(status.Conflict, `node %s is down and cannot wipe its disk: start it, or attest with {"disk_destroyed": true, "attested_by": "..."}, or with disk_fate if it is lost or stolen`, record.Name)
 	default:
 		if err := checkRemainingNodes(d.base, l.liveness.listStatuses(d.base), record, l.config.Layout.CopyCount); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/torvik/tombline/client"
@@ -87,11 +88,12 @@ func (r *nodeRecord) getVerdict() Verdict {
 	return VerdictRun
 }
 
-// Attestation is the statement of an operator that the disk of a node is destroyed (I8).
+// Attestation is the statement of an operator that the disk of a node is destroyed, lost or stolen (I8).
 type Attestation struct {
-	NodeID     cluster.NodeID `json:"node_id"`
-	NodeName   string         `json:"node_name"`
-	AttestedBy string         `json:"attested_by"`
+	NodeID     cluster.NodeID        `json:"node_id"`
+	NodeName   string                `json:"node_name"`
+	AttestedBy string                `json:"attested_by"`
+	Disk       cluster.DiskStatement `json:"disk,omitzero"`
 	// Caller is the name of the token that made the request.
 	Caller string    `json:"caller,omitempty"`
 	Time   time.Time `json:"time"`
@@ -189,6 +191,18 @@ type recoveryRecord struct {
 
 func listRecoveries(reader control.Reader) ([]recoveryRecord, error) {
 	return readValues[recoveryRecord](reader, recoveryPrefix)
+}
+
+// FindLastLinkLoss returns the time of the last recovery that may have lost link rows, or the zero time.
+func FindLastLinkLoss(reader control.Reader) (lostAt time.Time, err error) {
+	recoveries, err := listRecoveries(reader)
+	for _, recovery := range recoveries {
+		hasLostShard := slices.ContainsFunc(recovery.WindowLosses, func(loss client.WindowLoss) bool { return loss.LinksLost })
+		if hasLostShard || recovery.LostThrough != nil || recovery.MayBeLostAfter != nil || len(recovery.DamagedRanges) > 0 {
+			lostAt = recovery.Time
+		}
+	}
+	return lostAt, err
 }
 
 func readCompleted(reader control.Reader) (watermark.Stamp, error) {

@@ -34,7 +34,7 @@ const (
 const (
 	noAction        = "none: the erasure is in progress"
 	inspectAction   = "check the log, the disk and the network of the node"
-	attestationHint = `if its disk is destroyed, POST /api/v1/nodes/{id}/decommission with {"disk_destroyed": true, "attested_by": "NAME"}`
+	attestationHint = `if its disk is destroyed, POST /api/v1/nodes/{id}/decommission with {"disk_destroyed": true, "attested_by": "NAME"}; if it is lost or stolen, with disk_fate and disk_encrypted`
 )
 
 var consumerNames = map[cluster.ConsumerKind]string{

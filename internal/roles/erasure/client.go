@@ -6,26 +6,20 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
-	"math"
-	"strconv"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/api"
-	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
-	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/membership"
-	"github.com/torvik/tombline/internal/roles/partition"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -38,10 +32,8 @@ const (
 	// configurationCaller is what the audit log names for a rule change outside an HTTP request.
 	configurationCaller = "configuration"
 
-	defaultListLimit = 100
-	maxListLimit     = 1000
-
-	maxConcurrentDropCalls = 32
+	// maxReceiptCount bounds the receipts of one call to the leader.
+	maxReceiptCount = 250
 	// maxDownloadElementCount bounds the size of one record_download command.
 	maxDownloadElementCount = 10_000
 )
@@ -163,32 +155,6 @@ func (c *Client) GetErasure(ctx context.Context, id string) (*client.Erasure, er
 	return &c.expandStatuses(statuses)[0], nil
 }
 
-// ListErasures returns a page of erasures, newest first.
-func (c *Client) ListErasures(ctx context.Context, filter client.ErasureFilter) (*client.ErasurePage, error) {
-	request := &listRequest{State: filter.State, Reference: filter.Reference, Through: math.MaxUint64, Limit: min(filter.Limit, maxListLimit)}
-	if filter.State != "" && filter.State != client.ErasureBlocked && filter.State != client.ErasureCompleted {
-		return nil, status.Errorf(status.InvalidArgument, "state must be %s or %s", client.ErasureBlocked, client.ErasureCompleted)
-	}
-	if request.Limit <= 0 {
-		request.Limit = defaultListLimit
-	}
-	if filter.Cursor != "" {
-		var err error
-		if request.Through, err = strconv.ParseUint(filter.Cursor, 10, 64); err != nil {
-			return nil, status.Errorf(status.InvalidArgument, "cursor is not the next_cursor of an earlier page")
-		}
-	}
-	response, err := callLeader(ctx, c, readTimeout, listMethod, request)
-	if err != nil {
-		return nil, err
-	}
-	page := &client.ErasurePage{Erasures: c.expandStatuses(&response.Statuses)}
-	if response.NextThrough != 0 {
-		page.NextCursor = new(strconv.FormatUint(response.NextThrough, 10))
-	}
-	return page, nil
-}
-
 func (c *Client) expandStatuses(statuses *statusList) []client.Erasure {
 	erasures := make([]client.Erasure, len(statuses.Entries))
 	for index, item := range statuses.Entries {
@@ -206,43 +172,6 @@ func (c *Client) expandStatuses(statuses *statusList) []client.Erasure {
 	return erasures
 }
 
-// CountDrops returns the number of arriving records that the erasure with id has
-// dropped. The error is status.Unavailable if a partition cannot be read.
-func (c *Client) CountDrops(ctx context.Context, id string) (uint64, error) {
-	erasure, err := c.GetErasure(ctx, id)
-	if err == nil {
-		_, err = c.ReadHead(ctx) // The map then has every partition.
-	}
-	if err != nil {
-		return 0, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentDropCalls)
-	var total atomic.Uint64
-	for _, placement := range c.agent.Map().Partitions {
-		request := &partition.DropCountRequest{Partition: placement.ID, Sequence: erasure.Sequence}
-		group.Go(func() error {
-			err := c.router.CallLeader(ctx, request.Partition, func(ctx context.Context, leader cluster.NodeID) error {
-				response, err := partition.DropCountMethod.Call(ctx, c.transport, transport.To(leader), request)
-				if err == nil {
-					total.Add(response.Count)
-				}
-				return err
-			})
-			if err != nil {
-				return status.Errorf(status.Unavailable, "read the drop count of partition %d: %v", request.Partition, err)
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return 0, err
-	}
-	return total.Load(), nil
-}
-
 // GetReceiptKey returns the key that verifies the receipts of this cluster.
 func (c *Client) GetReceiptKey() client.ReceiptKey {
 	return client.ReceiptKey{Algorithm: client.ReceiptAlgorithm, PublicKey: c.signingKey.Public().(ed25519.PublicKey)}
@@ -255,14 +184,43 @@ func (c *Client) GetReceipt(ctx context.Context, id string) (*client.SignedRecei
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := callLeader(ctx, c, readTimeout, getReceiptMethod, &sequenceRequest{Sequence: sequence})
+	var signed *client.SignedReceipt
+	err = c.signReceipts(ctx, []uint64{sequence}, func(receipt *client.SignedReceipt) error { signed = receipt; return nil })
+	return signed, err
+}
+
+// ForEachReceipt visits the receipt of each completed erasure that filter selects, newest first, until visit fails.
+func (c *Client) ForEachReceipt(ctx context.Context, filter client.ErasureFilter, visit func(*client.SignedReceipt) error) error {
+	return c.forEachPage(ctx, filter, func(erasures []client.Erasure) error {
+		var sequences []uint64
+		for _, erasure := range erasures {
+			if erasure.CompletedAt != nil {
+				sequences = append(sequences, erasure.Sequence)
+			}
+		}
+		for chunk := range slices.Chunk(sequences, maxReceiptCount) {
+			if err := c.signReceipts(ctx, chunk, visit); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (c *Client) signReceipts(ctx context.Context, sequences []uint64, visit func(*client.SignedReceipt) error) error {
+	receipts, err := callLeader(ctx, c, readTimeout, getReceiptsMethod, &sequencesRequest{Sequences: sequences})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	receipt.ErasureID = id
-	message, err := json.Marshal(receipt)
-	if err != nil {
-		return nil, fmt.Errorf("encode the receipt of sequence %d: %w", sequence, err)
+	for _, receipt := range *receipts {
+		receipt.ErasureID = c.ids.format(receipt.Sequence)
+		message, err := json.Marshal(receipt)
+		if err != nil {
+			return fmt.Errorf("encode the receipt of sequence %d: %w", receipt.Sequence, err)
+		}
+		if err := visit(&client.SignedReceipt{Receipt: message, ReceiptKey: c.GetReceiptKey(), Signature: ed25519.Sign(c.signingKey, message)}); err != nil {
+			return err
+		}
 	}
-	return &client.SignedReceipt{Receipt: message, ReceiptKey: c.GetReceiptKey(), Signature: ed25519.Sign(c.signingKey, message)}, nil
+	return nil
 }

@@ -152,7 +152,7 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 	n.closers = append(n.closers, func() { _ = n.tombstones.Close() }, n.ledger.Close, heartbeats.Wait, cancel)
 
 	n.mux = api.NewMux(api.Config{Dev: true})
-	erasureapi.Register(n.mux, n.ledger)
+	erasureapi.Register(n.mux, n.ledger, func(context.Context, *tombstone.View) []string { return nil })
 	n.api = must(client.New(client.Config{HTTPClient: &http.Client{Transport: n}}))
 	return n
 }

@@ -295,6 +295,9 @@ func (s *Service) applyComplete(tx *control.Tx, request *completeRequest) (*bool
 		if added.Stamp, err = computeCompleted(tx, writer.state, request.Stamp, request.LogsHash); err != nil {
 			return nil, err
 		}
+		if added.LinksLostAt, err = controller.FindLastLinkLoss(tx); err != nil {
+			return nil, err
+		}
 	}
 	if request.Removals != nil {
 		added.Stamp, added.Removals = request.Removals.limitCompletion(writer.state, added.Stamp), &request.Removals.removalSummary
@@ -325,6 +328,7 @@ func recordAttestations(tx *control.Tx, stamp watermark.Stamp) error {
 	}
 	for _, attestation := range attestations {
 		disk := client.AttestedDisk{NodeID: attestation.NodeID.String(), Node: attestation.NodeName, AttestedBy: attestation.AttestedBy, AttestedAt: attestation.Time.UTC()}
+		disk.Fate, disk.WasEncrypted = attestation.Disk.Fate, attestation.Disk.WasEncrypted
 		if _, err := writeIfAbsent(tx, makeKey(attestationPrefix, uint64(attestation.NodeID)), citedAttestation{Disk: disk, Stamp: stamp}); err != nil {
 			return err
 		}

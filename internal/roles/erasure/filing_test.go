@@ -203,7 +203,7 @@ func TestDropCountNeedsEveryPartition(t *testing.T) {
 				if request.Partition >= count {
 					return nil, status.Errorf(status.NotLeader, "no leader")
 				}
-				return &partition.DropCountResponse{Count: 10*request.Sequence + uint64(request.Partition)}, nil
+				return &partition.DropCountResponse{Services: []partition.ServiceDrops{{Count: 10*request.Sequence + uint64(request.Partition)}}}, nil
 			})
 		}
 		servePartitions(partitionCount)

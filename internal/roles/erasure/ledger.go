@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -121,6 +122,8 @@ type completion struct {
 	LinkedSince int64 `json:"linked_since,omitempty"`
 	// KeyTimes is ruleState.KeyTimes.
 	KeyTimes map[string]int64 `json:"key_times,omitempty"`
+	// LinksLostAt is controller.FindLastLinkLoss.
+	LinksLostAt time.Time `json:"links_lost_at,omitzero"`
 	// Removals is nil in a completion that did not count the removed records.
 	Removals *removalSummary `json:"removals,omitempty"`
 }

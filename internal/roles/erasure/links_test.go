@@ -51,9 +51,9 @@ func TestReplayedCompletionKeepsItsReceipt(t *testing.T) {
 		fileError := fileOneErasure(s, tx)
 		_, completeError := s.applyComplete(tx, &completeRequest{Stamp: watermark.Stamp{Sequence: 1}})
 		startError := updateLedger(s, tx, func(w *ledgerWriter) error { return w.startLinks(nil) })
-		receipt, err := readReceipt(tx, &sequenceRequest{Sequence: 1})
-		if err == nil && (receipt.LinkedSince != nil || receipt.LateLinks != "") {
-			t.Errorf("receipt = %+v, expected no statement about linked records", receipt)
+		receipts, err := readReceipts(tx, &sequencesRequest{Sequences: []uint64{1}})
+		if receipt := (*receipts)[0]; err == nil && (receipt.LinkedSince != nil || receipt.LateLinks != "" || receipt.RemovedRecordCount != nil) {
+			t.Errorf("receipt = %+v, expected no statement about linked records and no count", receipt)
 		}
 		return errors.Join(fileError, completeError, startError, err)
 	})

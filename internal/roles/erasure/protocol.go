@@ -19,7 +19,7 @@ var (
 	readDeltaMethod      = transport.NewMethod[deltaRequest, tombstone.Delta]("erasure.read_delta")
 	getStatusMethod      = transport.NewMethod[sequenceRequest, statusList]("erasure.get_status")
 	listMethod           = transport.NewMethod[listRequest, listResponse]("erasure.list")
-	getReceiptMethod     = transport.NewMethod[sequenceRequest, client.Receipt]("erasure.get_receipt")
+	getReceiptsMethod    = transport.NewMethod[sequencesRequest, []*client.Receipt]("erasure.get_receipts")
 	recordDownloadMethod = transport.NewMethod[DownloadReport, struct{}]("erasure.record_download")
 )
 
@@ -117,20 +117,6 @@ type blockerSummary struct {
 	BlockerCount  int              `json:"blocker_count"`
 	// Progress is set only in a statusList with one entry.
 	Progress map[string]client.ConsumerProgress `json:"progress,omitempty"`
-}
-
-type listRequest struct {
-	State     string `json:"state"`
-	Reference string `json:"reference"`
-	// Through is the highest sequence to list.
-	Through uint64 `json:"through"`
-	Limit   int    `json:"limit"`
-}
-
-type listResponse struct {
-	Statuses statusList `json:"statuses"`
-	// NextThrough is the Through of the next page, or 0.
-	NextThrough uint64 `json:"next_through"`
 }
 
 func convertTime(unixNanoseconds int64) time.Time { return time.Unix(0, unixNanoseconds).UTC() }

@@ -14,8 +14,6 @@ const (
 	// share maxAnswerBlockerCount, but each gets at least one.
 	maxBlockerCount       = 100
 	maxAnswerBlockerCount = 2000
-	// maxListScanCount bounds the erasures that one page examines.
-	maxListScanCount = 100_000
 )
 
 // lateLinksStatement is part of signed receipts, so it never changes.
@@ -84,69 +82,20 @@ func getCompletionTime(erasure erasureRecord, first completion) int64 {
 	return max(first.CompletedAt, erasure.requestedAt)
 }
 
-func (s *Service) listErasures(reader control.Reader, request *listRequest) (*listResponse, error) {
+func readReceipts(reader control.Reader, request *sequencesRequest) (*[]*client.Receipt, error) {
 	state, err := readState(reader)
-	if err != nil {
-		return nil, err
-	}
-	after, through := uint64(0), min(request.Through, state.Head.Sequence)
-	switch request.State {
-	case client.ErasureBlocked:
-		if after, err = findOpenStart(reader, state); err != nil {
-			return nil, err
+	finder, receipts := recordFinder{reader: reader}, make([]*client.Receipt, len(request.Sequences))
+	for index := 0; err == nil && index < len(receipts); index++ {
+		var erasure erasureRecord
+		if erasure, err = finder.find(request.Sequences[index]); err == nil {
+			receipts[index], err = readReceipt(reader, state, erasure)
 		}
-	case client.ErasureCompleted:
-		through = min(through, state.Completed.Sequence)
 	}
-	// Both indexes have one key for each chunk, which ends in its last sequence.
-	prefix := entryPrefix
-	if request.Reference != "" {
-		prefix = string(makeKey(referencePrefix, hashReference(request.Reference)))
-	}
-	response := &listResponse{}
-	var erasures []erasureRecord
-	var chunkError error
-	scanCount := 0
-	err = reader.Scan(makeKey(prefix, after+1), makeKey(prefix, max(after, through)+maxChunkEntryCount), true, func(key, _ []byte) bool {
-		var current chunk
-		if _, chunkError = readValue(reader, makeKey(entryPrefix, getLastNumber(key)), &current); chunkError != nil {
-			return false
-		}
-		for sequence := min(through, current.getThrough()); sequence > max(after, current.After); sequence-- {
-			erasure := current.getRecord(sequence)
-			isSelected := (request.Reference == "" || erasure.Reference == request.Reference) &&
-				(request.State == "" || state.Completed.Covers(erasure.getRequiredStamp()) == (request.State == client.ErasureCompleted))
-			if scanCount++; scanCount > maxListScanCount || (isSelected && len(erasures) == request.Limit) {
-				response.NextThrough = sequence
-				return false
-			}
-			if isSelected {
-				erasures = append(erasures, erasure)
-			}
-		}
-		return true
-	})
-	if err = cmp.Or(err, chunkError); err != nil {
-		return nil, err
-	}
-	statuses, err := s.describeErasures(reader, erasures)
-	if err != nil {
-		return nil, err
-	}
-	response.Statuses = *statuses
-	return response, nil
+	return &receipts, err
 }
 
 // readReceipt returns the content of a receipt without its ErasureID.
-func readReceipt(reader control.Reader, request *sequenceRequest) (*client.Receipt, error) {
-	state, err := readState(reader)
-	if err != nil {
-		return nil, err
-	}
-	erasure, err := (&recordFinder{reader: reader}).find(request.Sequence)
-	if err != nil {
-		return nil, err
-	}
+func readReceipt(reader control.Reader, state ledgerState, erasure erasureRecord) (*client.Receipt, error) {
 	if !state.Completed.Covers(erasure.getRequiredStamp()) {
 		return nil, status.Errorf(status.Conflict, "the erasure is not completed, so it has no receipt yet")
 	}
@@ -158,7 +107,7 @@ func readReceipt(reader control.Reader, request *sequenceRequest) (*client.Recei
 		Version: client.ReceiptVersion, Sequence: erasure.sequence, Reference: erasure.Reference,
 		RequestedAt: convertTime(erasure.requestedAt), CompletedAt: convertTime(getCompletionTime(erasure, first)),
 		SubjectKeys: erasure.Keys, SubjectCount: erasure.SubjectCount, RuleVersion: first.Stamp.Rules, Consumers: first.Consumers,
-		AttestedDisks: []client.AttestedDisk{},
+		AttestedDisks: []client.AttestedDisk{}, LinksLostAt: first.LinksLostAt,
 	}
 	if receipt.RemovedRecords, err = readRemovedRecords(reader, erasure, first); err != nil {
 		return nil, err

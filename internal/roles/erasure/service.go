@@ -111,7 +111,8 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 		return s.readStatuses(reader, []uint64{request.Sequence})
 	})
 	control.HandleRead(group, listMethod, s.listErasures)
-	control.HandleRead(group, getReceiptMethod, readReceipt)
+	control.HandleRead(group, getReceiptsMethod, readReceipts)
+	control.HandleRead(group, findByTombstonesMethod, s.findTombstoneOwners)
 
 	group.OnRestore(func() error {
 		state, err := readState(group)

@@ -19,6 +19,8 @@ import (
 
 const (
 	catalogPrefix = "x/"
+	// deletedReason is the stored reason of an export that a request has expired.
+	deletedReason = "it was deleted"
 	// catalogTimeout bounds one call to the controllers.
 	catalogTimeout = 5 * time.Second
 )
@@ -34,6 +36,10 @@ type entry struct {
 	Reason    string         `json:"reason,omitempty"`
 	CreatedAt time.Time      `json:"created_at"`
 	ExpiresAt time.Time      `json:"expires_at"`
+	// StartTime and EndTime are those of query.Query.
+	StartTime uint64 `json:"start_time,omitempty"`
+	EndTime   uint64 `json:"end_time,omitempty"`
+	CreatedBy string `json:"created_by,omitempty"`
 	// CommittedRound is Layout.Committed at the creation.
 	CommittedRound layout.Round `json:"committed_round,omitempty"`
 	// IsDestroyed is set once the holder has confirmed that it has no file of the export.
@@ -154,7 +160,7 @@ func applyCreate(tx *control.Tx, command *createCommand) (*entry, error) {
 		return nil, err
 	}
 	created := command.Entry
-	created.CommittedRound = committedRound
+	created.CommittedRound, created.CreatedBy = committedRound, command.Caller
 	created.State, created.CreatedAt = client.ExportRunning, tx.Time().UTC()
 	created.ExpiresAt = created.CreatedAt.Add(Lifetime)
 	details := map[string]string{"signal": created.Signal, "format": created.Format}

@@ -129,10 +129,19 @@ func (c *Client) describe(ctx context.Context, stored *entry, sequence uint64) (
 	return c.buildStatus(stored, &progress{}), nil
 }
 
+// convertTimeBound returns the zero time for 0, which is unbounded.
+func convertTimeBound(unixNanoseconds uint64) time.Time {
+	if unixNanoseconds == 0 {
+		return time.Time{}
+	}
+	return time.Unix(int64(unixNanoseconds/1e9), int64(unixNanoseconds%1e9)).UTC()
+}
+
 func (c *Client) buildStatus(stored *entry, held *progress) *client.Export {
 	result := &client.Export{
 		ID: stored.ID, State: stored.State, Reason: cmp.Or(stored.Reason, held.Outage), Signal: stored.Signal, Format: stored.Format,
 		Node: c.cluster.Map().GetNodeName(stored.Holder), CreatedAt: stored.CreatedAt, ExpiresAt: stored.ExpiresAt,
+		Start: convertTimeBound(stored.StartTime), End: convertTimeBound(stored.EndTime), CreatedBy: stored.CreatedBy, IsDeleted: stored.Reason == deletedReason,
 		Revision: held.WithdrawnRevisionCount + 1, WithdrawnRevisionCount: held.WithdrawnRevisionCount,
 		RowCount: held.RowCount, EstimatedRowCount: held.EstimatedRowCount, Parts: []client.ExportPart{},
 	}
@@ -184,7 +193,7 @@ func (c *Client) List(ctx context.Context, cursor string, limit int, sequence ui
 // Delete expires export id. Its files are gone on return if the holder answers;
 // otherwise the holder removes them when it next reaches the catalog.
 func (c *Client) Delete(ctx context.Context, id, caller string) (*client.Export, error) {
-	stored, err := callCatalog(ctx, c.controllers, transitionMethod, &transitionCommand{ID: id, State: client.ExportExpired, Reason: "it was deleted", DeletedBy: &caller})
+	stored, err := callCatalog(ctx, c.controllers, transitionMethod, &transitionCommand{ID: id, State: client.ExportExpired, Reason: deletedReason, DeletedBy: &caller})
 	if err != nil {
 		return nil, err
 	}

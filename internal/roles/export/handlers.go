@@ -34,7 +34,11 @@ func (m *Manager) handleStart(ctx context.Context, _ cluster.NodeID, request *Re
 		return nil, err
 	}
 	created, err := callCatalog(ctx, m.config.Control, createEntryMethod, &createCommand{
-		Entry: entry{ID: e.id, Holder: m.config.Transport.LocalID(), Signal: e.signal.String(), Format: e.format}, Caller: request.Caller,
+		Entry: entry{
+			ID: e.id, Holder: m.config.Transport.LocalID(), Signal: e.signal.String(), Format: e.format,
+			StartTime: request.Query.StartTime, EndTime: request.Query.EndTime,
+		},
+		Caller: request.Caller,
 	})
 	var committedRound layout.Round
 	if err != nil {

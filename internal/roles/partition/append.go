@@ -194,7 +194,14 @@ func (r *replica) filterAtLogStamp(ctx context.Context, l *leadership, inspected
 			return err
 		}
 	}
-	return inspected.filter(view, time.Duration(r.getArrivalSeconds())*time.Second)
+	err = inspected.filter(view, time.Duration(r.getArrivalSeconds())*time.Second)
+	if len(inspected.drops) > 0 {
+		seconds := uint64(max(r.host.env.Now().Unix(), 0))
+		for index := range inspected.drops {
+			inspected.drops[index].seconds = seconds
+		}
+	}
+	return err
 }
 
 func (r *replica) getArrivalSeconds() uint64 { return uint64(max(r.host.Clock.Now().Unix(), 0)) }

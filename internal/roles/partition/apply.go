@@ -62,10 +62,7 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 
 func (r *replica) applyEntry(index uint64, decoded *entry) {
 	offset := r.state.Offset
-	for _, drop := range decoded.drops {
-		r.unwrittenDrops = append(r.unwrittenDrops, idempotency.Drop{Sequence: drop.sequence, LogOffset: offset, Count: drop.count})
-		r.state.TableOffset = offset
-	}
+	r.applyDrops(decoded.drops)
 	switch decoded.kind {
 	case kindBatch:
 		if decoded.isRemembered {

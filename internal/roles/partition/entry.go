@@ -36,12 +36,6 @@ const (
 
 var errMalformedEntry = errors.New("malformed log entry")
 
-// dropCount is the number of records of a batch that one erasure dropped.
-type dropCount struct {
-	sequence uint64
-	count    uint64
-}
-
 // update is the content of kindCut and kindUpdate entries. Each number raises
 // the field of state with the same name.
 type update struct {
@@ -74,14 +68,6 @@ type entry struct {
 
 func isBoundary(data []byte) bool {
 	return len(data) >= 2 && (entryKind(data[1]) == kindCut || entryKind(data[1]) == kindErasure)
-}
-
-func appendDrops(dst []byte, drops []dropCount) []byte {
-	dst = binary.AppendUvarint(dst, uint64(len(drops)))
-	for _, drop := range drops {
-		dst = binary.AppendUvarint(binary.AppendUvarint(dst, drop.sequence), drop.count)
-	}
-	return dst
 }
 
 // appendBatchHeader appends a batch entry up to its encoded rows.
@@ -121,13 +107,6 @@ func readRecord(d *codec.Decoder) idempotency.Record {
 	return answer
 }
 
-func readDrops(d *codec.Decoder) (drops []dropCount) {
-	for remaining := d.ReadUvarint(); remaining > 0 && !d.Failed; remaining-- {
-		drops = append(drops, dropCount{sequence: d.ReadUvarint(), count: d.ReadUvarint()})
-	}
-	return drops
-}
-
 func decodeEntry(data []byte) (entry, error) {
 	if len(data) < 2 {
 		return entry{}, errMalformedEntry
@@ -141,14 +120,14 @@ func decodeEntry(data []byte) (entry, error) {
 	case kindBatch:
 		decoded.isRemembered = decoder.ReadUvarint() != 0
 		decoded.answer = readRecord(&decoder)
-		decoded.drops = readDrops(&decoder)
+		decoded.drops = readDrops(&decoder, data[0])
 		if data[0] > 1 {
 			decoded.droppedLinks = decoder.ReadSized()
 		}
 		decoded.rowCount = decoder.ReadUvarint()
 		decoded.payload = decoder.Data
 	case kindDrops:
-		decoded.drops = readDrops(&decoder)
+		decoded.drops = readDrops(&decoder, data[0])
 	case kindErasure:
 		decoded.erased = watermark.Stamp{Sequence: decoder.ReadUvarint(), Rules: decoder.ReadUvarint()}
 		decoded.payload = decoder.Data

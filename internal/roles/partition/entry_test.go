@@ -15,7 +15,7 @@ import (
 
 func TestBatchEntryKeepsAnswerDropsAndRows(t *testing.T) {
 	answer := idempotency.Record{ID: Digest{1}, PayloadDigest: Digest{2}, ArrivalSeconds: 3, ErasedCount: 4, MalformedCount: 5, MalformedCause: "cause"}
-	drops := []dropCount{{sequence: 7, count: 1}, {sequence: 900, count: 3}}
+	drops := []dropCount{{sequence: 7, count: 1}, {sequence: 900, count: 3, service: 1 << 60, seconds: 1_800_000_000}}
 	data := record.AppendBatch(appendBatchHeader(nil, &answer, true, drops, nil, 1), []record.Row{{Signal: record.Traces, Time: 42, Name: []byte("span")}})
 
 	decoded, err := decodeEntry(data)
@@ -38,7 +38,7 @@ func FuzzDecodeEntry(f *testing.F) {
 		f.Fatal(err)
 	}
 	f.Add(erasureEntry)
-	f.Add(record.AppendBatch(appendBatchHeader(nil, &idempotency.Record{}, true, []dropCount{{1, 2}}, nil, 1), []record.Row{{Signal: record.Logs}}))
+	f.Add(record.AppendBatch(appendBatchHeader(nil, &idempotency.Record{}, true, []dropCount{{1, 2, 3, 4}}, nil, 1), []record.Row{{Signal: record.Logs}}))
 	f.Add(encodeUpdateEntry(kindCut, update{Durable: 5, Seal: &cluster.SlotRange{Last: 9}}))
 	f.Add(encodeImportEntry([]idempotency.LoggedRecord{{}, {}}))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -2,7 +2,6 @@ package partition
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -165,6 +164,7 @@ func (i *inspection) appendResentLinks(dst []record.Row) ([]record.Row, error) {
 func (i *inspection) removeMarkedRows() {
 	rows, namings := i.batch.Rows, i.namings
 	i.batch.Rows, i.namings = rows[:0], namings[:0]
+	var services serviceFinder
 	for index, sequence := range i.sequences {
 		for ; len(namings) > 0 && int(namings[0].RowIndex) == index; namings = namings[1:] {
 			if sequence == 0 {
@@ -174,7 +174,7 @@ func (i *inspection) removeMarkedRows() {
 		if sequence == 0 {
 			i.batch.Rows = append(i.batch.Rows, rows[index])
 		} else {
-			i.drops = append(i.drops, dropCount{sequence: sequence, count: 1})
+			i.drops = append(i.drops, dropCount{sequence: sequence, count: 1, service: services.findService(i.view, rows[index].Resource)})
 		}
 	}
 	clear(rows[len(i.batch.Rows):])
@@ -200,21 +200,4 @@ func (i *inspection) encodeEntry(request *AppendRequest, answer *idempotency.Rec
 		return data
 	}
 	return bytes.Clone(data)
-}
-
-// combineDrops returns one dropCount for each sequence of drops, reusing its memory.
-func combineDrops(drops []dropCount) []dropCount {
-	if len(drops) == 0 {
-		return drops
-	}
-	slices.SortFunc(drops, func(a, b dropCount) int { return cmp.Compare(a.sequence, b.sequence) })
-	combined := drops[:1]
-	for _, drop := range drops[1:] {
-		if last := &combined[len(combined)-1]; last.sequence == drop.sequence {
-			last.count += drop.count
-		} else {
-			combined = append(combined, drop)
-		}
-	}
-	return combined
 }

@@ -118,7 +118,7 @@ func TestEntryKeepsTheLinksOfItsDroppedRecords(t *testing.T) {
 		return decoded
 	}
 	shared := describeLink(4, link.NewSharedMarker(0))
-	first := expectEntry([]dropCount{{1, 3}, {2, 3}}, "2 at 0", "3 at 1", "0 at 2", "4 at 3", shared,
+	first := expectEntry([]dropCount{{sequence: 1, count: 3}, {sequence: 2, count: 3}}, "2 at 0", "3 at 1", "0 at 2", "4 at 3", shared,
 		describeLink(2, makeOwner("user.id", "3")), describeLink(3, makeOwner("user.id", "4")), describeLink(2, link.NewPendingMarker(0, 2), device))
 
 	require.NoError(t, set.Apply(tombstone.Delta{After: 3, Through: 4, Tombstones: []tombstone.Tombstone{{Sequence: 4, Digest: device.Digest}}}))

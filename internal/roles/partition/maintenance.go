@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
 const (
@@ -227,28 +226,6 @@ func (r *replica) releaseUnwritten(offset uint64) {
 	for len(r.unwrittenDrops) > 0 && r.unwrittenDrops[0].LogOffset <= offset {
 		r.unwrittenDrops = r.unwrittenDrops[1:]
 	}
-}
-
-// countDrops returns the number of arriving records that the erasure with sequence has dropped.
-func (r *replica) countDrops(sequence uint64) (uint64, error) {
-	// Reading memory first misses nothing that moves to the table meanwhile.
-	var increments []idempotency.Drop
-	r.mutex.Lock()
-	if !r.isTableComplete() {
-		r.mutex.Unlock()
-		return 0, errTableIncomplete
-	}
-	for _, drop := range r.unwrittenDrops {
-		if drop.Sequence == sequence {
-			increments = append(increments, drop)
-		}
-	}
-	r.mutex.Unlock()
-	total, err := r.table.ReadDropTotal(sequence)
-	for _, increment := range increments {
-		total = total.Add(increment)
-	}
-	return total.Count, err
 }
 
 // runExpiry deletes the idempotency records whose data has left retention.

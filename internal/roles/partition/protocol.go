@@ -51,18 +51,6 @@ type FlushResponse struct {
 	Offset uint64 `json:"offset"`
 }
 
-// DropCountRequest asks the leader of Partition how many arriving records the
-// erasure with Sequence has dropped.
-type DropCountRequest struct {
-	Partition cluster.PartitionID `json:"partition"`
-	Sequence  uint64              `json:"sequence"`
-}
-
-// DropCountResponse is the answer to a DropCountRequest.
-type DropCountResponse struct {
-	Count uint64 `json:"count"`
-}
-
 // PollRequest reports the progress of a storage replica to the leader of
 // Partition, which answers as soon as it has something newer, or after a timeout.
 type PollRequest struct {

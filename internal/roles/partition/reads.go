@@ -143,11 +143,3 @@ func (r *replica) flush(ctx context.Context) (*FlushResponse, error) {
 	}
 	return &response, err
 }
-
-func (r *replica) answerDropCount(ctx context.Context, request *DropCountRequest) (*DropCountResponse, error) {
-	if _, err := r.confirmLeadership(ctx, 0); err != nil {
-		return nil, err
-	}
-	count, err := r.countDrops(request.Sequence)
-	return &DropCountResponse{Count: count}, err
-}

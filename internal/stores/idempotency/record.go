@@ -72,12 +72,14 @@ func DecodeRecord(data []byte) (Record, []byte, error) {
 	return record, input.Data, nil
 }
 
-// Drop states that the entry at LogOffset dropped Count arriving records for
-// the erasure with Sequence. As a total, LogOffset is the last entry counted.
+// Drop states that the entry at LogOffset dropped Count arriving records of Service for the
+// erasure with Sequence, at the Unix time Seconds. As a total, LogOffset is the last entry counted.
 type Drop struct {
-	Sequence  uint64
-	LogOffset uint64
-	Count     uint64
+	Sequence uint64
+	// Service is a tombstone.ServiceID. It and Seconds are 0 in a total of the first release.
+	Service, Seconds uint64
+	LogOffset        uint64
+	Count            uint64
 }
 
 // Add returns total d with increment counted, unless it already is.
@@ -85,5 +87,6 @@ func (d Drop) Add(increment Drop) Drop {
 	if increment.LogOffset <= d.LogOffset {
 		return d
 	}
-	return Drop{Sequence: increment.Sequence, LogOffset: increment.LogOffset, Count: d.Count + increment.Count}
+	increment.Count += d.Count
+	return increment
 }

@@ -20,7 +20,7 @@ const (
 	formatVersion   = 1
 	keyByID         = 'i' // ID: log offset
 	keyByOffset     = 'o' // log offset, ID: Record
-	keyDropTotal    = 'd' // erasure sequence: log offset, count
+	keyDropTotal    = 'd' // erasure sequence, service: Drop
 	keyBootstrapped = 'b' // nothing: the byte 1
 	keyThrough      = 't' // nothing: a log offset through which the table is complete
 
@@ -151,20 +151,49 @@ func (t *Table) FindLast(through uint64) (last LoggedRecord, found bool, err err
 	return last, found && err == nil, err
 }
 
-// ReadDropTotal returns the written total of the erasure with sequence.
-func (t *Table) ReadDropTotal(sequence uint64) (Drop, error) {
-	value, err := t.get(t.appendNumberKey(nil, keyDropTotal, sequence))
-	if value == nil {
-		return Drop{Sequence: sequence}, err
+// appendDropKey appends the key of the total of drop. That of Service 0 is the key of the first release.
+func (t *Table) appendDropKey(dst []byte, drop Drop) []byte {
+	if dst = t.appendNumberKey(dst, keyDropTotal, drop.Sequence); drop.Service != 0 {
+		dst = binary.BigEndian.AppendUint64(dst, drop.Service)
 	}
-	return decodeDropTotal(sequence, value)
+	return dst
+}
+
+// ReadDropTotals returns the written totals of the erasure with sequence, which is not 0, by service.
+func (t *Table) ReadDropTotals(sequence uint64) (map[uint64]Drop, error) {
+	totals := map[uint64]Drop{}
+	return totals, t.scan(keyDropTotal, sequence-1, sequence, func(_ uint64, value []byte) (bool, error) {
+		total, err := decodeDropTotal(sequence, value)
+		totals[total.Service] = total
+		return true, err
+	})
+}
+
+// readDropTotal returns the written total to which drop belongs.
+func (t *Table) readDropTotal(drop Drop) (Drop, error) {
+	value, err := t.get(t.appendDropKey(nil, drop))
+	if value == nil {
+		return Drop{Sequence: drop.Sequence, Service: drop.Service}, err
+	}
+	return decodeDropTotal(drop.Sequence, value)
+}
+
+func appendDropTotal(dst []byte, total Drop) []byte {
+	for _, number := range [...]uint64{total.LogOffset, total.Count, total.Service, total.Seconds} {
+		dst = binary.BigEndian.AppendUint64(dst, number)
+	}
+	return dst
 }
 
 func decodeDropTotal(sequence uint64, value []byte) (Drop, error) {
-	if len(value) != 16 {
+	if len(value) != 16 && len(value) != 32 {
 		return Drop{}, ErrMalformed
 	}
-	return Drop{Sequence: sequence, LogOffset: binary.BigEndian.Uint64(value), Count: binary.BigEndian.Uint64(value[8:])}, nil
+	total := Drop{Sequence: sequence, LogOffset: binary.BigEndian.Uint64(value), Count: binary.BigEndian.Uint64(value[8:])}
+	if len(value) == 32 {
+		total.Service, total.Seconds = binary.BigEndian.Uint64(value[16:]), binary.BigEndian.Uint64(value[24:])
+	}
+	return total, nil
 }
 
 // Write durably stores records and counts increments, which are in log order.
@@ -201,20 +230,20 @@ func (t *Table) write(records []LoggedRecord, drops []Drop, through uint64, comb
 
 	t.dropLock.AcquireUninterruptibly()
 	defer t.dropLock.Release()
-	totals := map[uint64]Drop{}
+	totals := map[[2]uint64]Drop{}
 	for _, drop := range drops {
-		total, known := totals[drop.Sequence]
+		id := [2]uint64{drop.Sequence, drop.Service}
+		total, known := totals[id]
 		if !known {
 			var err error
-			if total, err = t.ReadDropTotal(drop.Sequence); err != nil {
+			if total, err = t.readDropTotal(drop); err != nil {
 				return err
 			}
 		}
-		totals[drop.Sequence] = combine(total, drop)
+		totals[id] = combine(total, drop)
 	}
-	for sequence, total := range totals {
-		value = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value[:0], total.LogOffset), total.Count)
-		_ = batch.Set(t.appendNumberKey(key[:0], keyDropTotal, sequence), value, nil)
+	for _, total := range totals {
+		_ = batch.Set(t.appendDropKey(key[:0], total), appendDropTotal(value[:0], total), nil)
 	}
 	return t.commitThrough(batch, through)
 }

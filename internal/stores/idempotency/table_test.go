@@ -57,8 +57,8 @@ func requireRecords(t *testing.T, table *Table, expectedNumbers ...byte) {
 
 func requireDropCount(t *testing.T, table *Table, sequence, expectedCount uint64) {
 	t.Helper()
-	if total, err := table.ReadDropTotal(sequence); err != nil || total.Count != expectedCount {
-		t.Fatalf("ReadDropTotal(%d) = %+v, %v, expected count %d", sequence, total, err, expectedCount)
+	if totals, err := table.ReadDropTotals(sequence); err != nil || totals[0].Count != expectedCount {
+		t.Fatalf("ReadDropTotals(%d) = %+v, %v, expected count %d", sequence, totals, err, expectedCount)
 	}
 }
 

@@ -44,6 +44,7 @@ type Set struct {
 	view      atomic.Pointer[View]
 	changed   platform.Notifier
 	removals  Removals
+	services  serviceNames
 
 	// writeLock serializes changes. It guards writeError,
 	// which is set by Close or a failed fsync.
@@ -98,6 +99,7 @@ func OpenWithOptions(env platform.Env, directory string, digestKey [32]byte, opt
 		waiterCounts: map[uint64]int{},
 		removals:     Removals{bySequence: map[uint64]*RemovedRows{}},
 	}
+	s.services.initialize(digestKey)
 	if err := s.load(); err != nil {
 		releaseRuns(s.index.runs)
 		s.links.close()

@@ -119,9 +119,14 @@ func (v *View) CountAfter(sequence uint64) int {
 // ForEachAfter calls visit for each tombstone in (sequence, Stamp().Sequence], in
 // ledger order. A subject that was erased twice is visited twice.
 func (v *View) ForEachAfter(sequence uint64, visit func(record.SubjectDigest)) error {
+	return v.ForEachTombstoneAfter(sequence, func(tombstone Tombstone) { visit(tombstone.Digest) })
+}
+
+// ForEachTombstoneAfter is ForEachAfter with the sequence of each tombstone.
+func (v *View) ForEachTombstoneAfter(sequence uint64, visit func(Tombstone)) error {
 	return v.scanAfter(sequence, func(delta Delta) bool {
 		for _, tombstone := range delta.Tombstones {
-			visit(tombstone.Digest)
+			visit(tombstone)
 		}
 		return true
 	})

@@ -1,0 +1,130 @@
+package erasure
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+const maxConcurrentDropCalls = 32
+
+// ServiceLister returns the service names of the stored records that view does not erase, as far as it can read them.
+type ServiceLister func(ctx context.Context, view *tombstone.View) []string
+
+// GetDrops returns the arriving records that the erasure with id has dropped, or that all erasures have if id is
+// empty. It calls listServices if a partition lacks the name of a service. The error is status.Unavailable if one cannot be read.
+func (c *Client) GetDrops(ctx context.Context, id string, listServices ServiceLister) (*client.ErasureDrops, error) {
+	sequence := uint64(partition.AllErasures)
+	if id != "" {
+		erasure, err := c.GetErasure(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		sequence = erasure.Sequence
+	}
+	view, err := c.readCurrentView(ctx) // The map then has every partition.
+	if err != nil {
+		return nil, err
+	}
+	services, err := c.readServiceDrops(ctx, sequence, view.Stamp().Sequence)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(services)), func(service *partition.ServiceDrops) bool { return service.Name == "" && service.ID != 0 }) {
+		for _, name := range listServices(ctx, view) {
+			if service := services[view.DigestService([]byte(name))]; service != nil {
+				service.Name = name
+			}
+		}
+	}
+	drops := summarizeDrops(services)
+	if id != "" {
+		drops.EarlierErasures, err = c.listEarlierErasures(ctx, view, sequence)
+	}
+	return drops, err
+}
+
+func (c *Client) readServiceDrops(ctx context.Context, sequence, head uint64) (map[tombstone.ServiceID]*partition.ServiceDrops, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentDropCalls)
+	var mutex sync.Mutex
+	services := map[tombstone.ServiceID]*partition.ServiceDrops{}
+	for _, placement := range c.agent.Map().Partitions {
+		request := &partition.DropCountRequest{Partition: placement.ID, Sequence: sequence, Head: head}
+		group.Go(func() error {
+			var response *partition.DropCountResponse
+			if err := c.router.CallLeader(ctx, request.Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
+				response, err = partition.DropCountMethod.Call(ctx, c.transport, transport.To(leader), request)
+				return err
+			}); err != nil {
+				return status.Errorf(status.Unavailable, "read the drop count of partition %d: %v", request.Partition, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, added := range response.Services {
+				addServiceDrops(services, added.ID, added)
+			}
+			return nil
+		})
+	}
+	return services, group.Wait()
+}
+
+func addServiceDrops[Key comparable](services map[Key]*partition.ServiceDrops, key Key, added partition.ServiceDrops) {
+	total := cmp.Or(services[key], &partition.ServiceDrops{ID: added.ID})
+	total.Name, total.Count, total.LastSeconds = cmp.Or(total.Name, added.Name), total.Count+added.Count, max(total.LastSeconds, added.LastSeconds)
+	services[key] = total
+}
+
+// summarizeDrops combines the services without a name into one.
+func summarizeDrops(services map[tombstone.ServiceID]*partition.ServiceDrops) *client.ErasureDrops {
+	byName := map[string]*partition.ServiceDrops{}
+	for _, service := range services {
+		addServiceDrops(byName, service.Name, *service)
+	}
+	drops := &client.ErasureDrops{Services: []client.ServiceDrops{}}
+	for name, service := range byName {
+		described := client.ServiceDrops{ServiceName: name, DroppedRecordCount: service.Count}
+		if service.LastSeconds != 0 {
+			described.LastDroppedAt = time.Unix(int64(service.LastSeconds), 0).UTC()
+		}
+		drops.DroppedRecordCount, drops.Services = drops.DroppedRecordCount+service.Count, append(drops.Services, described)
+	}
+	slices.SortFunc(drops.Services, func(a, b client.ServiceDrops) int {
+		return cmp.Or(cmp.Compare(b.DroppedRecordCount, a.DroppedRecordCount), cmp.Compare(a.ServiceName, b.ServiceName))
+	})
+	return drops
+}
+
+// listEarlierErasures returns the IDs of the erasures that had erased a subject of the one with sequence before it.
+func (c *Client) listEarlierErasures(ctx context.Context, view *tombstone.View, sequence uint64) (ids []string, err error) {
+	var earlier []uint64
+	scanError := view.Truncate(sequence).ForEachTombstoneAfter(sequence-1, func(own tombstone.Tombstone) {
+		first, _, lookupError := view.Lookup(own.Digest)
+		if err = cmp.Or(err, lookupError); first != 0 && first < sequence {
+			earlier = append(earlier, first)
+		}
+	})
+	if err = cmp.Or(scanError, err); err != nil {
+		return nil, err
+	}
+	erasures, err := c.findByTombstones(ctx, earlier)
+	for _, first := range slices.Sorted(maps.Keys(erasures)) {
+		ids = append(ids, erasures[first].ID)
+	}
+	return ids, err
+}

@@ -1,0 +1,183 @@
+package erasure
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// A subject is looked up in the tombstones of the node that received it. Only sequences reach a controller (I10).
+
+// maxLookupErasureCount bounds the erasures that a lookup lists for one subject.
+const maxLookupErasureCount = 100
+
+var findByTombstonesMethod = transport.NewMethod[sequencesRequest, tombstoneOwners]("erasure.find_by_tombstones")
+
+type sequencesRequest struct {
+	Sequences []uint64 `json:"sequences"`
+}
+
+// tombstoneOwners has, for each entry of Statuses, the sequence of its tombstones.
+type tombstoneOwners struct {
+	Sequences []uint64   `json:"sequences"`
+	Statuses  statusList `json:"statuses"`
+}
+
+// readCurrentView returns the tombstones of every erasure that was filed before the call.
+func (c *Client) readCurrentView(ctx context.Context) (*tombstone.View, error) {
+	head, err := c.ReadHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	return c.tombstones.WaitFor(ctx, head)
+}
+
+// LookUpSubjects returns the erasures that cover each of subjects, oldest first.
+func (c *Client) LookUpSubjects(ctx context.Context, subjects []client.Subject) ([]client.SubjectErasures, error) {
+	if len(subjects) == 0 || len(subjects) > maxSubjectCount {
+		return nil, status.Errorf(status.InvalidArgument, "subjects has %d elements, expected 1 to %d", len(subjects), maxSubjectCount)
+	}
+	view, err := c.readCurrentView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	indexesByDigest, after := map[record.SubjectDigest][]int{}, uint64(math.MaxUint64)
+	for index, item := range subjects {
+		if _, isKnown := view.Matcher().ResolveKey(item.Key); !isKnown {
+			return nil, newUnknownKeyError(view.Matcher(), index)
+		}
+		digests, first, err := findFirstTombstone(view, item)
+		if err != nil {
+			return nil, err
+		}
+		for _, digest := range digests {
+			indexesByDigest[digest] = append(indexesByDigest[digest], index)
+		}
+		if first != 0 {
+			after = min(after, first-1)
+		}
+	}
+	// The index has only the earliest erasure of a digest.
+	sequences := make([][]uint64, len(subjects))
+	if err := view.ForEachTombstoneAfter(after, func(erased tombstone.Tombstone) {
+		for _, index := range indexesByDigest[erased.Digest] {
+			if len(sequences[index]) < maxLookupErasureCount && !slices.Contains(sequences[index], erased.Sequence) {
+				sequences[index] = append(sequences[index], erased.Sequence)
+			}
+		}
+	}); err != nil {
+		return nil, err
+	}
+	erasures, err := c.findByTombstones(ctx, slices.Concat(sequences...))
+	results := make([]client.SubjectErasures, len(subjects))
+	for index := range results {
+		results[index] = client.SubjectErasures{IsErased: len(sequences[index]) > 0, Erasures: []client.Erasure{}}
+		for _, sequence := range sequences[index] {
+			if erasure, found := erasures[sequence]; found {
+				results[index].Erasures = append(results[index].Erasures, erasure)
+			}
+		}
+	}
+	return results, err
+}
+
+// findFirstTombstone returns the digests that cover item, and the sequence of the earliest that is erased, or 0.
+func findFirstTombstone(view *tombstone.View, item client.Subject) (digests []record.SubjectDigest, sequence uint64, err error) {
+	if digests, err = view.Matcher().ListCoveringDigests(item.Key, item.Value); err == nil {
+		sequence, err = view.FindErasure(digests)
+	}
+	return digests, sequence, err
+}
+
+// FindEarlierErasures returns, for each of the valid requests, the ID of the erasure since
+// which all its subjects are erased, or "".
+func (c *Client) FindEarlierErasures(ctx context.Context, requests []client.ErasureRequest) ([]string, error) {
+	view, err := c.readCurrentView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sequences := make([]uint64, len(requests))
+	for index, request := range requests {
+		for _, item := range request.Subjects {
+			var first uint64
+			if _, isKnown := view.Matcher().ResolveKey(item.Key); isKnown {
+				if _, first, err = findFirstTombstone(view, item); err != nil {
+					return nil, err
+				}
+			}
+			if sequences[index] = max(sequences[index], first); first == 0 {
+				sequences[index] = 0
+				break
+			}
+		}
+	}
+	erasures, err := c.findByTombstones(ctx, sequences)
+	ids := make([]string, len(requests))
+	for index, sequence := range sequences {
+		ids[index] = erasures[sequence].ID
+	}
+	return ids, err
+}
+
+// findByTombstones returns the erasures whose tombstones have sequences. It ignores 0, and a
+// tombstone that the controllers have adopted from the nodes without its erasure.
+func (c *Client) findByTombstones(ctx context.Context, sequences []uint64) (map[uint64]client.Erasure, error) {
+	sequences = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(sequences))), func(sequence uint64) bool { return sequence == 0 })
+	if len(sequences) == 0 {
+		return nil, nil
+	}
+	owners, err := callLeader(ctx, c, readTimeout, findByTombstonesMethod, &sequencesRequest{Sequences: sequences})
+	if err != nil {
+		return nil, err
+	}
+	erasures := map[uint64]client.Erasure{}
+	for index, erasure := range c.expandStatuses(&owners.Statuses) {
+		erasures[owners.Sequences[index]] = erasure
+	}
+	return erasures, nil
+}
+
+func (s *Service) findTombstoneOwners(reader control.Reader, request *sequencesRequest) (*tombstoneOwners, error) {
+	state, err := readState(reader)
+	if err != nil {
+		return nil, err
+	}
+	owners, finder, isMissing := &tombstoneOwners{}, recordFinder{reader: reader}, map[uint64]bool{}
+	var erasures []erasureRecord
+	for _, sequence := range request.Sequences {
+		switch erasure, err := finder.find(sequence); {
+		case err == nil && erasure.relocation.getShift() == 0:
+			owners.Sequences, erasures = append(owners.Sequences, sequence), append(erasures, erasure)
+		case err != nil && !status.Is(err, status.NotFound):
+			return nil, err
+		case sequence <= state.RestoredSequence:
+			isMissing[sequence] = true
+		}
+	}
+	// No index leads from the moved tombstones of a fork to their erasure.
+	if len(isMissing) > 0 {
+		err = scanErasures(reader, 0, func(erasure erasureRecord) bool {
+			if sequence := erasure.getRequiredStamp().Sequence; isMissing[sequence] {
+				owners.Sequences, erasures = append(owners.Sequences, sequence), append(erasures, erasure)
+				delete(isMissing, sequence)
+			}
+			return len(isMissing) > 0
+		})
+	}
+	statuses, describeError := s.describeErasures(reader, erasures)
+	if err = cmp.Or(err, describeError); err != nil {
+		return nil, err
+	}
+	owners.Statuses = *statuses
+	return owners, nil
+}

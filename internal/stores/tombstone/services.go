@@ -1,0 +1,113 @@
+package tombstone
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+	"unicode"
+
+	"github.com/dchest/siphash"
+)
+
+const (
+	// maxServiceNameCount is twice the services of a large installation. A full cache starts again.
+	maxServiceNameCount = 8192
+	// A longer name, or one with more word boundaries, is not checked and so never shown.
+	maxServiceNameBytes     = 256
+	maxServiceBoundaryCount = 32
+)
+
+// ServiceID is the keyed digest of a service.name, which can hold a subject and so is never
+// stored with a drop count (I10). It is 0 for a record without one.
+type ServiceID uint64
+
+// serviceNames holds, in memory only, the names of the services whose records this node has dropped.
+type serviceNames struct {
+	key0, key1 uint64
+
+	mutex sync.Mutex
+	// names has an empty name for a service that must not be shown.
+	names map[ServiceID]string
+}
+
+func (n *serviceNames) initialize(digestKey [32]byte) {
+	mac := hmac.New(sha256.New, digestKey[:])
+	mac.Write([]byte("tombline service digest v1"))
+	key := mac.Sum(nil)
+	n.key0, n.key1, n.names = binary.LittleEndian.Uint64(key), binary.LittleEndian.Uint64(key[8:]), map[ServiceID]string{}
+}
+
+func (n *serviceNames) get(id ServiceID) (name string, found bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	name, found = n.names[id]
+	return name, found
+}
+
+// DigestService returns the ID of the service with name.
+func (v *View) DigestService(name []byte) ServiceID {
+	if len(name) == 0 {
+		return 0
+	}
+	return ServiceID(siphash.Hash(v.set.services.key0, v.set.services.key1, name))
+}
+
+// RegisterService is DigestService that lets FindServiceName find name.
+func (v *View) RegisterService(name []byte) ServiceID {
+	id := v.DigestService(name)
+	if _, found := v.set.services.get(id); !found {
+		v.storeServiceName(id, string(name))
+	}
+	return id
+}
+
+// FindServiceName returns the registered name of id, or "" if there is none or it may hold an erased subject.
+func (v *View) FindServiceName(id ServiceID) string {
+	if name, _ := v.set.services.get(id); name != "" {
+		return v.storeServiceName(id, name)
+	}
+	return ""
+}
+
+// storeServiceName stores and returns name, or "" if it may hold an erased subject.
+func (v *View) storeServiceName(id ServiceID, name string) string {
+	if v.mayHoldErasedSubject(name) {
+		name = ""
+	}
+	services := &v.set.services
+	services.mutex.Lock()
+	defer services.mutex.Unlock()
+	if _, found := services.names[id]; !found && len(services.names) >= maxServiceNameCount {
+		clear(services.names)
+	}
+	services.names[id] = name
+	return name
+}
+
+// mayHoldErasedSubject reports whether some consecutive words of text are erased under any key. That is
+// stricter than matching, which needs the key near a short value.
+func (v *View) mayHoldErasedSubject(text string) bool {
+	boundaries, wasInWord := []int{0}, false
+	for offset, character := range text {
+		isInWord := unicode.IsLetter(character) || unicode.IsDigit(character)
+		if offset > 0 && (!isInWord || !wasInWord) {
+			boundaries = append(boundaries, offset)
+		}
+		wasInWord = isInWord
+	}
+	if boundaries = append(boundaries, len(text)); len(text) > maxServiceNameBytes || len(boundaries) > maxServiceBoundaryCount {
+		return true
+	}
+	for _, rule := range v.Matcher().Rules().Keys {
+		for index, start := range boundaries {
+			for _, end := range boundaries[index+1:] {
+				digests, _ := v.Matcher().ListCoveringDigests(rule.Key, text[start:end]) // A blank value has none.
+				if sequence, err := v.FindErasure(digests); sequence != 0 || err != nil {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
