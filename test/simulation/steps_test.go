@@ -182,20 +182,36 @@ func (i injector) injectFaultAtEveryStep() {
 	}
 }
 
-// selectAtStep calls stop for one of candidates within a random step, or for the first if none reaches that step soon.
-func (i injector) selectAtStep(candidates []*machine, stop func(*machine)) {
-	ctx, cancel := context.WithTimeout(i.ctx, 8*time.Second)
+// selectAtStep calls stop for one of candidates within step, or for the first if none reaches it within timeout.
+func (i injector) selectAtStep(step string, timeout time.Duration, candidates []*machine, stop func(*machine)) (isReached bool) {
+	ctx, cancel := context.WithTimeout(i.ctx, timeout)
 	defer cancel()
-	if !i.waitForStep(ctx, &stepTrigger{step: pick(i.random, protocolSteps...), isFinished: i.random.IntN(2) == 0, machines: candidates, fire: func(m *machine) <-chan struct{} {
+	isReached = i.waitForStep(ctx, &stepTrigger{step: step, isFinished: i.random.IntN(2) == 0, machines: candidates, fire: func(m *machine) <-chan struct{} {
 		stop(m)
 		return nil
-	}}) {
+	}})
+	if !isReached {
 		stop(candidates[0])
 	}
+	return isReached
+}
+
+func (i injector) selectAtRandomStep(candidates []*machine, stop func(*machine)) {
+	i.selectAtStep(pick(i.random, protocolSteps...), 8*time.Second, candidates, stop)
 }
 
 func (i injector) rollBackAtStep() {
-	i.rollBackSelectedDirectory(i.drawExpendableMachines(), i.selectAtStep)
+	i.rollBackSelectedDirectory(i.drawExpendableMachines(), i.selectAtRandomStep)
+}
+
+// rollBackAtStepOfSeed covers every step in len(protocolSteps)+1 consecutive seeds.
+func (i injector) rollBackAtStepOfSeed() {
+	step := append(slices.Clone(protocolSteps), linkExpiryStep)[int(i.seed)%(len(protocolSteps)+1)]
+	i.rollBackSelectedDirectory(i.drawExpendableMachines(), func(candidates []*machine, stop func(*machine)) {
+		if i.selectAtStep(step, livenessTimeout, candidates, stop) {
+			i.addToTotal("rollbacks at the step "+step, 1)
+		}
+	})
 }
 
 func (i injector) loseDiskAtStep() {
@@ -205,7 +221,7 @@ func (i injector) loseDiskAtStep() {
 	// A transient fault could take a replica away before the step, and the disk would then be the second loss.
 	i.runWithoutFaults(func(repaired *client.Cluster) {
 		description = repaired
-		i.selectAtStep(i.drawExpendableMachines(), func(m *machine) { targets, restorePower = []*machine{m}, m.holdDown(stopPowerLoss) })
+		i.selectAtRandomStep(i.drawExpendableMachines(), func(m *machine) { targets, restorePower = []*machine{m}, m.holdDown(stopPowerLoss) })
 	})
 	time.AfterFunc(time.Millisecond, restorePower)
 	i.replaceDisks(description, targets)
@@ -216,7 +232,7 @@ func init() {
 	maps.Copy(scenarios, map[string]scenario{
 		"fault-at-every-step": {configure: configureShortHorizon, clientDuration: 10 * time.Minute, run: injector.injectFaultAtEveryStep},
 		"lost-state-at-a-step": {configure: configureShortHorizon, run: func(i injector) {
-			i.rollBackAtStep()
+			i.rollBackAtStepOfSeed()
 			i.loseDiskAtStep()
 			i.rollBackAtStep()
 		}},
