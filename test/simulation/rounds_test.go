@@ -140,7 +140,7 @@ func (i injector) ingestWhileRoundsFail() {
 func (i injector) stallScrubs() {
 	i.waitForWindows(1)
 	for _, m := range i.listMachines() {
-		defer setFault(m, &m.faults.stalledSuffix, "/redo")()
+		defer setFault(m, &m.faults.stalledSuffix, "/redo"+platform.TemporarySuffix)()
 	}
 	for _, directory := range []string{datadir.Storage, datadir.Shards} {
 		i.sleep(8 * time.Second)
@@ -166,7 +166,7 @@ func init() {
 			},
 			run: injector.ingestWhileRoundsFail,
 		},
-		"stalled-scrubs": {seed: 1, configure: configureShortWindows, run: injector.stallScrubs},
+		"stalled-scrubs": {configure: configureShortWindows, run: injector.stallScrubs},
 		"lost-shards":    {configure: configureShortWindows, hasTwoStorageNodes: true, run: injector.loseBothShardCopies},
 	})
 }
