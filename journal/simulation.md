@@ -124,3 +124,61 @@ A second reader checked the change of `8df232b`. It excuses a duplicate only aft
 Seed 1954 of 2,000 failed on `2b279fa`, and not again in six repeats: `recover` was accepted after the loss of one disk. The node had lost a disk ten seconds earlier too. Its replacement had become a fourth voter and then stalled, so the log had not removed the old one. The attestation took the old replica out of the map, the status showed three active replicas, and the operator of the simulation went on. The second loss left two of four voters. We infer that from the event log: the leader lost its quorum while the third node was up.
 
 `recover` was right, and the status was wrong. A partition now counts as under-replicated while a replica reports a voter that the map lacks (`TestPartitionWithALostVoterIsUnderReplicated`).
+
+## Rounds and whole traces
+
+`platform.Env.ObserveStep` reports the start and the end of 21 calls and commands of regrouping and discovery, and a fault can start inside each. Seeds 1 to 20 of `fault-at-every-step` hit each step 20 times, once with each variant, and seeds 1 to 21 of `lost-state-at-a-step` rolled a node back at each step once. All passed.
+
+### Bugs found
+
+2,000 seeds on e505108 had 7 failures.
+
+| # | Symptom | Cause | Fix | Kept as |
+|---|---|---|---|---|
+| 14 | A link row in a source keeps a subject after its completion (seeds 609, 739, 1540, 1943) | Collectors extrapolate the uptime while the controllers are down, so arrivals ran ahead by more than the margin of a link tombstone. Discovery saw the regrouped row, which has an earlier time. Three of these seeds failed 13 of 36 repeats, and the four pass 80 of 80 since. | The arrival protects only pending markers. | `TestCheckRowAppliesOwnersAndLinkTombstones` |
+| 15 | The same, with aliases (seeds 490, 1995) | A replica derived link rows under its current rules, so two copies of a range could differ, and discovery reads one. Inferred from the code: seed 1995 passed 12 repeats without the fix. | Link rows follow the rules of the last erasure entry. | `TestLinkRowsFollowTheStampOfTheLog` |
+| 16 | A receipt lacks a download (seed 1092) | An export read rows, both storage replicas were lost, and after `recover` it found no owners for them. Inferred from the history. | Such an export fails. | `TestOwnersAreNotResolvedAcrossALossOfLinks` |
+| 17 | None; found by reading. An export could keep a linked record past a completion. | Its deletion released its links, while a holder that had not heard of it kept the files. | The holder releases them, after the files. | `TestOnlyExportsWithFilesHoldLinksBack` |
+
+A grace period would not have closed bug 17, because a holder can be cut off for any time. Asking the catalog before each sweep leaves a race with a slow discovery.
+
+The first check of committed rounds failed seeds that were right: a failed attempt can leave one copy of a record which `recover` then gives up, and the frontier passes it. It made two breaks look caught. The check now excuses the declared losses, and both breaks were repeated.
+
+### Breaks of I12 and I13
+
+Each was compiled in with `go test -overlay`. It met its own scenario if it has one, then seeds 1 to 4 of `fault-at-every-step` (*steps*) and random seeds 1 to 8, and then the unit tests. A guard that no correct node provokes, and a collision of 64 bits, met only the unit tests. Bold tests were added because nothing had caught the break.
+
+| Clause | Break | Caught by |
+|---|---|---|
+| I12: one commit | Every second commit leaves the frontier | steps 1: `duplicate_record` |
+| A fixed range | The frontier moves to the lookahead | steps 1: disk audit |
+| Registration before the first byte | A holder writes the run of any round | **`TestOnlyTheRegisteredAttemptWritesARun`** |
+| An epoch | An attempt has the number of the failed one | `TestCommitIsRefused` |
+| The commit checks the epoch, the holders and the stamp | Each check removed | `TestCommitIsRefused`, three times |
+| Durable on two machines | Runs of rows are not copied | steps 1: **the check of committed rounds** |
+| Sources remain consumers | A storage replica ignores its segments after the first round | **`stalled-scrubs`**: disk audit |
+| | A file stops counting before it is deleted | `store.TestModel` |
+| Outputs are consumers | The shards acknowledge every sequence | `stalled-scrubs` and seed 2: disk audit |
+| | An abandoned run is forgotten | steps 1: disk audit |
+| | Slices hold no stamp | `TestAttemptHoldsErasuresBack` |
+| A query pins the layout | The ledger read does not wait for the layout | **`TestReadHeadWaitsForTheLayout`** |
+| Or fails | A source that has dropped rows answers | `TestReadStartsAgainOnStaleLayout` |
+| | Shards are read beyond the pinned round | `TestReadStartsAgainOnStaleLayout` |
+| | A merged run answers for an earlier round | `TestClosedWindowIsMergedOnceAfterTheGracePeriod` |
+| Rows keep their positions | Slices lose the ordinal | seed 1: `duplicate_record` |
+| Repeated elsewhere | Suspects are not avoided | `TestFailedRoundIsRepeatedOnOtherNodes` |
+| Never stops ingest | Storage waits for the attempt | **`failing-rounds`**: a batch is refused |
+| I13: before a drop | The entry has no links | steps 1: `linked_record` |
+| The other subjects | The entry has only the pending markers | steps 1: `linked_record` |
+| | A link tombstone settles every subject of its key | `TestCheckRowAppliesOwnersAndLinkTombstones` |
+| Before a scrub | The tombstone removes the subject from link rows | steps 1: `rejected_count` |
+| Durable on two machines | Runs of link rows are not copied | seed 6: `recover` finds a loss after one lost disk |
+| Or the records are gone | Completion does not wait for discovery | steps 1: disk audit |
+| | Completion does not wait for the link entries | steps 2: disk audit |
+| | Links expire without the horizon | `expiring-links-and-records`: `linked_record` |
+| | Links expire beside an export | `TestLinksAndWindowsExpire` |
+| Full digests | 64 bits of a trace in link tombstones, and in their cache | `TestLinkTombstonesSurviveACrashAtEveryWrite`, twice |
+| | 64 bits of a trace in the join | `TestTraceTableListsItsDigestsInOrder` |
+| | 64 bits of a subject in a tombstone run, and in settling | **`TestRemovalComparesFullDigests`**, twice |
+
+The simulation misses most breaks of a query's pin. A source keeps its rows for 5 s after a commit, and few simulated queries are that slow. The first `stalled-scrubs` stalled a file name that is never synced, and passed with both of its breaks.
