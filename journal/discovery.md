@@ -10,6 +10,7 @@
 |---|---|---|
 | Reaching every record before the erasure | Wait for the partition's own erasure entry, which is a cut. | The flush of exports forces a cut, so each pass would make segments smaller. |
 | What the first read returns | Trace digests only, 2 million at a time (32 MiB). The second read takes 32,768 adjacent ones and yields everything else. | Whole rows are four times the memory, and would need removing duplicates across chunks. |
+| Failover | A loop of its own over the copies, which shares their order with queries. | The fan-out of queries reads each row once, hedges and merges results. A pass may read a row twice, and streams. |
 | Resuming | Nothing is stored. Rows are masked by the committed link tombstones, so a repeated pass finds the remainder. | A stored position is void when a round moves the rows. |
 | Pacing | A pause of twice the last pass, at most 10 s. Under load a pass waits for a cut, so load needs no measuring. | A fixed interval makes an idle cluster slow. |
 | Completion | Each command of link entries records the last erasure that does not need it. The first unacknowledged one caps the completed sequence. | Waiting for the ledger head as of the discovery's end makes the first erasure of a burst wait for the last. |

@@ -76,29 +76,15 @@ func (p *pass) listTargets(pinned *layout.Layout, start Cursor) (targets []*targ
 		for index, shard := range window.Shards[layout.LinkShard] {
 			if !shard.IsLost {
 				id := &layout.ShardID{Window: window.ID, Kind: layout.LinkShard, Index: uint32(index)}
-				targets = append(targets, &target{source: source{Shard: id, After: uint64(start.round), Through: uint64(window.Through)}, nodes: p.sortByLiveness(shard.Holders)})
+				targets = append(targets, &target{source: source{Shard: id, After: uint64(start.round), Through: uint64(window.Through)}, nodes: cluster.OrderForFailover(shard.Holders, p.View.IsDown)})
 			}
 		}
 	}
 	return targets
 }
 
-func (p *pass) listStorageNodes(id cluster.PartitionID) (nodes []cluster.NodeID) {
-	for _, replica := range p.Map.Partitions[id].Storage {
-		if replica.State == cluster.ReplicaActive {
-			nodes = append(nodes, replica.Node)
-		}
-	}
-	return p.sortByLiveness(nodes)
-}
-
-// sortByLiveness returns nodes with those that are down last. It does not modify nodes.
-func (p *pass) sortByLiveness(nodes []cluster.NodeID) []cluster.NodeID {
-	if !slices.ContainsFunc(nodes, p.View.IsDown) {
-		return nodes
-	}
-	up := slices.DeleteFunc(slices.Clone(nodes), p.View.IsDown)
-	return append(up, slices.DeleteFunc(slices.Clone(nodes), func(node cluster.NodeID) bool { return slices.Contains(up, node) })...)
+func (p *pass) listStorageNodes(id cluster.PartitionID) []cluster.NodeID {
+	return cluster.OrderForFailover(p.Map.Partitions[id].ListStorageNodes(), p.View.IsDown)
 }
 
 // readRows calls visit, never concurrently, for each row after start that request selects.

@@ -222,17 +222,7 @@ func (e *Engine) listStorageNodes(id cluster.PartitionID) []cluster.NodeID {
 	if partition == nil {
 		return nil
 	}
-	var healthy, suspected []cluster.NodeID
-	for _, replica := range partition.Storage {
-		switch {
-		case replica.State != cluster.ReplicaActive:
-		case e.isSuspected(replica.Node):
-			suspected = append(suspected, replica.Node)
-		default:
-			healthy = append(healthy, replica.Node)
-		}
-	}
-	return append(healthy, suspected...)
+	return cluster.OrderForFailover(partition.ListStorageNodes(), e.isSuspected)
 }
 
 // callSpill makes call, which has one target, at the leader of that partition.

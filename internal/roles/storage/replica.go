@@ -95,12 +95,7 @@ func (h *Host) chooseMergePeer(id cluster.PartitionID, offsets store.Range) stor
 	if partition.GetRecoveryCount(offsets.After) != partition.GetRecoveryCount(offsets.Through) {
 		return nil
 	}
-	var nodes []cluster.NodeID
-	for _, candidate := range h.View.Map().FindPartition(id).Storage {
-		if candidate.State == cluster.ReplicaActive {
-			nodes = append(nodes, candidate.Node)
-		}
-	}
+	nodes := h.View.Map().FindPartition(id).ListStorageNodes()
 	if len(nodes) == 0 {
 		return nil
 	}
