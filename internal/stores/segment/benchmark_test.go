@@ -7,6 +7,7 @@ import (
 	"flag"
 	"io"
 	"math/rand/v2"
+	"runtime/pprof"
 	"testing"
 	"time"
 
@@ -17,7 +18,11 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-var benchmarkProfile = flag.String("segment.profile", string(workload.Lean), "workload profile")
+var (
+	benchmarkProfile   = flag.String("segment.profile", string(workload.Lean), "workload profile")
+	benchmarkLogs      = flag.Bool("segment.logs", false, "send mostly log records")
+	benchmarkPageBytes = flag.Int("segment.page-bytes", 0, "size of a page")
+)
 
 // discardingOutput is the output of a Writer without the cost of a file.
 type discardingOutput struct{ sizeBytes int }
@@ -27,118 +32,172 @@ func (o *discardingOutput) WriteAt(data []byte, _ int64) (int, error) {
 	return len(data), nil
 }
 
-const segmentCount, segmentRowCount = 12, 200_000
+const (
+	// The pipeline has roundCount rounds of roundSegmentCount cut segments, for pipelineShardCount shards.
+	roundCount, roundSegmentCount, segmentRowCount, pipelineShardCount = 4, 5, 200_000, 2
+	pipelineRowCount                                                   = roundCount * roundSegmentCount * segmentRowCount
+)
 
-// generateCutSegments returns segments with the batches of one of three partitions, and the builder of the last.
-func generateCutSegments(b *testing.B, matcher *subject.Matcher, visit func(*record.Row)) ([]*File, *Builder) {
-	generator, random := workload.New(workload.Config{Seed: 1, Profile: workload.Profile(*benchmarkProfile)}).NewGenerator(0), rand.New(rand.NewPCG(1, 1))
-	var request workload.Batch
-	var batch record.Batch
-	var files []*File
-	builder, offset := NewBuilder(), uint64(0)
-	for range segmentCount {
-		for builder.Reset(); builder.RowCount() < segmentRowCount; offset++ {
-			if generator.Next(&request, time.Unix(1_800_000_000, int64(offset)*1e6)); random.IntN(3) != 0 {
-				continue
-			}
-			batch.Reset()
-			_, err := otlp.Parse(&batch, request.Signal, request.Body)
-			require.NoError(b, err)
-			matcher.FillSubjects(&batch)
-			for index := range batch.Rows {
-				batch.Rows[index].Position = record.Position{Offset: offset / 3, Ordinal: uint32(index)}
-				visit(&batch.Rows[index])
-			}
-			builder.Add(batch.Rows)
-		}
-		files = append(files, mustOpenBytes(b, encodeSegment(b, 0, func(w *Writer) error { return w.AddBuilder(builder, nil) })))
-	}
-	return files, builder
+// The stages of BenchmarkPipeline.
+const (
+	stageAdd = iota
+	stageCut
+	stageSplit
+	stageFill
+	stageRun
+	stageMerge
+	stageCount
+)
+
+var stageNames = [stageCount]string{"add", "cut", "split", "fill", "run", "merge"}
+
+// pipeline takes the rows of one of three partitions from the builder of their leader to their block.
+type pipeline struct {
+	b       *testing.B
+	matcher *subject.Matcher
+	options WriterOptions
+	// requests holds the batches of each cut segment.
+	requests      [roundCount * roundSegmentCount][]workload.Batch
+	ownersByTrace map[[16]byte][]record.Owner
+	// The first pass records its lookups in ownerLists, which later ones repeat without the map.
+	ownerLists    []span
+	owners        []record.Owner
+	nextOwnerList int
+	output        memoryFile
+	stream        bytes.Buffer
+	durations     [stageCount]time.Duration
+	sizeBytes     [stageCount]int
 }
 
-func newBenchmarkMatcher(b *testing.B) *subject.Matcher {
+func newPipeline(b *testing.B) *pipeline {
 	matcher, err := subject.NewMatcher([32]byte{1}, subject.DefaultRules())
 	require.NoError(b, err)
-	return matcher
+	p := &pipeline{b: b, matcher: matcher, ownersByTrace: map[[16]byte][]record.Owner{}}
+	p.options = WriterOptions{Pool: new(Pool), FindTokens: matcher.SetSubjects, IndexKey: testIndexKey, PageBytes: *benchmarkPageBytes}
+	config := workload.Config{Seed: 1, Profile: workload.Profile(*benchmarkProfile), Traits: workload.Traits{NamesRootOnly: true}, ReplayFraction: 0.02}
+	if *benchmarkLogs {
+		config.Mix = workload.Mix{Spans: 10, Logs: 90, Points: 10}
+	}
+	generator, random := workload.New(config).NewGenerator(0), rand.New(rand.NewPCG(1, 1))
+	for index, now := 0, time.Unix(1_800_000_000, 0); index < len(p.requests); index++ {
+		for rowCount := 0; rowCount < segmentRowCount; now = now.Add(time.Millisecond) {
+			var request workload.Batch
+			generator.Next(&request, now)
+			batch := p.parseRequest(&request, new(record.Batch))
+			for _, row := range batch.Rows {
+				if named := row.NamedSubjects(); len(named) > 0 {
+					p.ownersByTrace[row.TraceID] = []record.Owner{{Digest: named[0]}}
+				}
+			}
+			if random.IntN(3) == 0 {
+				p.requests[index], rowCount = append(p.requests[index], request), rowCount+len(batch.Rows)
+			}
+		}
+	}
+	return p
 }
 
-// BenchmarkExchange measures the row steps of a round without I/O, with runs of 600,000 rows.
-func BenchmarkExchange(b *testing.B) {
-	matcher, ownersByTrace := newBenchmarkMatcher(b), map[[16]byte][]record.Owner{}
-	files, _ := generateCutSegments(b, matcher, func(row *record.Row) {
-		if named := row.NamedSubjects(); len(named) > 0 {
-			ownersByTrace[row.TraceID] = []record.Owner{{Digest: named[0]}}
-		}
+func (p *pipeline) parseRequest(request *workload.Batch, batch *record.Batch) *record.Batch {
+	batch.Reset()
+	_, err := otlp.Parse(batch, request.Signal, request.Body)
+	require.NoError(p.b, err)
+	p.matcher.FillSubjects(batch)
+	return batch
+}
+
+func (p *pipeline) measureStage(stage int, work func() error) {
+	startedAt := time.Now()
+	pprof.Do(p.b.Context(), pprof.Labels("stage", stageNames[stage]), func(context.Context) { require.NoError(p.b, work()) })
+	p.durations[stage] += time.Since(startedAt)
+}
+
+func (p *pipeline) writeSegment(stage int, addRows func(*Writer) error) *File {
+	p.output.data = p.output.data[:0]
+	p.measureStage(stage, func() error {
+		options := p.options
+		//OPTIONS
+		writer := NewWriter(p.b.Context(), &p.output, options)
+		defer writer.Release()
+		return errors.Join(addRows(writer), writer.Finish(testMetadata))
 	})
-	// The first pass records its lookups, which later ones repeat without the map.
-	var lists []span
-	var owners []record.Owner
-	var durations [3]time.Duration
-	var stream bytes.Buffer
-	var output discardingOutput
-	options, shardIndexes := WriterOptions{Pool: new(Pool), FindTokens: matcher.SetSubjects}, []uint32{0, 1, 2, 3}
-	measure := func(step int, work func() error) {
-		startedAt := time.Now()
-		require.NoError(b, work())
-		durations[step] += time.Since(startedAt)
-	}
-	runPass := func() {
-		next, splitter := 0, newTestSplitter(len(shardIndexes), segmentCount*segmentRowCount)
-		findOwners := func(traceID *[16]byte) ([]record.Owner, bool, error) {
-			if next++; next > len(lists) {
-				start := len(owners)
-				owners = append(owners, ownersByTrace[*traceID]...)
-				lists = append(lists, span{uint32(start), uint32(len(owners))})
-			}
-			return owners[lists[next-1].start:lists[next-1].end], false, nil
-		}
-		for _, file := range files {
-			measure(0, func() error { return splitter.AddFile(&SplitInput{File: file, FindOwners: findOwners}) })
-		}
-		stream.Reset()
-		measure(0, func() error { splitter.Finish(); return splitter.WriteSlices(&stream, shardIndexes) })
-		var reader *SliceReader
-		measure(1, func() (err error) {
-			reader, err = NewSliceReader([]io.Reader{bytes.NewReader(stream.Bytes())})
-			return err
-		})
-		for range shardIndexes {
-			builder, writer := options.Pool.AcquireBuilder(), NewWriter(context.Background(), &output, options)
-			measure(1, func() error { _, err := reader.Fill(builder, 1<<30); return err })
-			measure(2, func() error { return errors.Join(writer.AddBuilder(builder, nil), writer.Finish(testMetadata)) })
-			writer.Release()
-			options.Pool.ReleaseBuilder(builder)
-		}
-	}
-	runPass()
-	durations, output = [3]time.Duration{}, discardingOutput{}
-	for b.Loop() {
-		runPass()
-	}
-	for step, unit := range [...]string{"split-ns/row", "fill-ns/row", "write-ns/row"} {
-		b.ReportMetric(float64(durations[step])/float64(b.N*segmentCount*segmentRowCount), unit)
-	}
-	b.ReportMetric(float64(stream.Len())/(segmentCount*segmentRowCount), "slice-B/row")
-	b.ReportMetric(float64(output.sizeBytes)/float64(b.N*segmentCount*segmentRowCount), "run-B/row")
+	p.sizeBytes[stage] += len(p.output.data)
+	return mustOpenBytes(p.b, p.output.data)
 }
 
-// BenchmarkWriter measures encoding without I/O.
-func BenchmarkWriter(b *testing.B) {
-	files, builder := generateCutSegments(b, newBenchmarkMatcher(b), func(*record.Row) {})
-	options := WriterOptions{Pool: new(Pool)}
-	run := func(name string, rowCount int, addRows func(*Writer) error) {
-		b.Run(name, func(b *testing.B) {
-			var output discardingOutput
-			for b.Loop() {
-				writer := NewWriter(context.Background(), &output, options)
-				require.NoError(b, addRows(writer))
-				require.NoError(b, writer.Finish(testMetadata))
-				writer.Release()
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowCount), "ns/row")
-			b.ReportMetric(float64(output.sizeBytes)/float64(b.N*rowCount), "B/row")
+func (p *pipeline) buildCutSegment(index int) *File {
+	var batch record.Batch
+	builder := p.options.Pool.AcquireBuilder()
+	defer p.options.Pool.ReleaseBuilder(builder)
+	for offset := range p.requests[index] {
+		rows := p.parseRequest(&p.requests[index][offset], &batch).Rows
+		for ordinal := range rows {
+			rows[ordinal].Position = record.Position{Offset: uint64(index*len(p.requests[0]) + offset), Ordinal: uint32(ordinal)}
+		}
+		p.measureStage(stageAdd, func() error { builder.Add(rows); return nil })
+	}
+	return p.writeSegment(stageCut, func(w *Writer) error { return w.AddBuilder(builder, nil) })
+}
+
+func (p *pipeline) findOwners(traceID *[16]byte) ([]record.Owner, bool, error) {
+	if p.nextOwnerList++; p.nextOwnerList > len(p.ownerLists) {
+		start := len(p.owners)
+		p.owners = append(p.owners, p.ownersByTrace[*traceID]...)
+		p.ownerLists = append(p.ownerLists, span{uint32(start), uint32(len(p.owners))})
+	}
+	list := p.ownerLists[p.nextOwnerList-1]
+	return p.owners[list.start:list.end], false, nil
+}
+
+func (p *pipeline) runRound(round int, runs *[pipelineShardCount][]*File) {
+	splitter, shardIndexes := newTestSplitter(pipelineShardCount, roundSegmentCount*segmentRowCount), []uint32{0, 1}
+	defer splitter.Release()
+	for index := range roundSegmentCount {
+		file := p.buildCutSegment(round*roundSegmentCount + index)
+		p.measureStage(stageSplit, func() error {
+			return splitter.AddFile(&SplitInput{File: file, Partition: uint32(index % 3), FindOwners: p.findOwners})
 		})
 	}
-	run("build", segmentRowCount, func(w *Writer) error { return w.AddBuilder(builder, nil) })
-	run("merge", segmentCount*segmentRowCount, func(w *Writer) error { return w.AddFiles(files) })
+	p.stream.Reset()
+	p.measureStage(stageSplit, func() error { splitter.Finish(); return splitter.WriteSlices(&p.stream, shardIndexes) })
+	p.sizeBytes[stageSplit] += p.stream.Len()
+	var reader *SliceReader
+	p.measureStage(stageFill, func() (err error) {
+		reader, err = NewSliceReader([]io.Reader{&p.stream})
+		return err
+	})
+	for shard := range runs {
+		builder := p.options.Pool.AcquireBuilder()
+		p.measureStage(stageFill, func() error { _, err := reader.Fill(builder, 1<<30); return err })
+		runs[shard] = append(runs[shard], p.writeSegment(stageRun, func(w *Writer) error { return w.AddBuilder(builder, nil) }))
+		p.options.Pool.ReleaseBuilder(builder)
+	}
+}
+
+func (p *pipeline) runWindow() {
+	var runs [pipelineShardCount][]*File
+	p.nextOwnerList = 0
+	for round := range roundCount {
+		p.runRound(round, &runs)
+	}
+	for _, files := range runs {
+		p.writeSegment(stageMerge, func(w *Writer) error { return w.AddFiles(files) })
+	}
+}
+
+// BenchmarkPipeline measures each pass over a row without I/O. A CPU profile has the label "stage".
+func BenchmarkPipeline(b *testing.B) {
+	p := newPipeline(b)
+	p.runWindow()
+	p.durations, p.sizeBytes = [stageCount]time.Duration{}, [stageCount]int{}
+	for b.Loop() {
+		p.runWindow()
+	}
+	var total time.Duration
+	for stage, name := range stageNames {
+		total += p.durations[stage]
+		if b.ReportMetric(float64(p.durations[stage])/float64(b.N*pipelineRowCount), name+"-ns/row"); p.sizeBytes[stage] > 0 {
+			b.ReportMetric(float64(p.sizeBytes[stage])/float64(b.N*pipelineRowCount), name+"-B/row")
+		}
+	}
+	b.ReportMetric(float64(total)/float64(b.N*pipelineRowCount), "total-ns/row")
 }
