@@ -115,7 +115,7 @@ func (p *pipeline) writeSegment(stage int, addRows func(*Writer) error) *File {
 	p.output.data = p.output.data[:0]
 	p.measureStage(stage, func() error {
 		options := p.options
-		//OPTIONS
+		options.Lifetime = [stageCount]Lifetime{stageCut: UntilRound, stageRun: UntilMerge}[stage]
 		writer := NewWriter(p.b.Context(), &p.output, options)
 		defer writer.Release()
 		return errors.Join(addRows(writer), writer.Finish(testMetadata))

@@ -105,7 +105,7 @@ func (b *countBuilder) listSources(resources *symbolEncoder) []uint64 {
 	if len(references) == 0 {
 		return resources.ids
 	}
-	b.serviceByIndex, b.sources = b.listServices(b.serviceByIndex, &resources.inline.values.stringList), append(b.sources[:0], resources.ids...)
+	b.serviceByIndex, b.sources = b.listServices(b.serviceByIndex, &resources.inline.values), append(b.sources[:0], resources.ids...)
 	for index, id := range resources.ids {
 		if id != 0 {
 			continue

@@ -67,7 +67,7 @@ func (l *stringList) getDictionaryBytes() int { return len(l.text) + 16*len(l.sp
 func (b *dictionaryBuilder) reset() {
 	b.values.reset()
 	b.witnesses = append(b.witnesses[:0], 0)
-	b.useTracker = useTracker{}
+	b.useTracker.reset()
 	clear(b.candidates[:])
 }
 

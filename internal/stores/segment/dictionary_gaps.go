@@ -29,6 +29,8 @@ type useTracker struct {
 	gaps      []useGaps
 	// boundIndexes holds for each element of gaps the index of the start of its open gap, or its length if all are closed.
 	boundIndexes []uint8
+	// gapStarts holds the start of each open gap, which gaps lacks until getGaps, or endOfPages. Most uses touch nothing else.
+	gapStarts []uint32
 }
 
 // expectRows announces rowCount rows. Before the first page it decides whether the dictionaries get gaps.
@@ -39,32 +41,45 @@ func (w *Writer) expectRows(rowCount int64) {
 	}
 }
 
-// addUses records that the page with number, which follows those of earlier calls, uses ids.
-func (t *useTracker) addUses(ids []uint64, number uint32) {
+// addUses records that the page with number, which follows those of earlier calls, uses ids. It is
+// the first use of each new one of the entryCount entries.
+func (t *useTracker) addUses(ids []uint64, number uint32, entryCount int) {
 	if !t.isEnabled {
 		return
 	}
 	if len(t.gaps) == 0 {
-		t.gaps, t.boundIndexes = []useGaps{{}}, []uint8{uint8(len(useGaps{}))}
+		t.gaps, t.boundIndexes, t.gapStarts = append(t.gaps, useGaps{}), append(t.boundIndexes, uint8(len(useGaps{}))), append(t.gapStarts, endOfPages)
 	}
+	for len(t.gaps) < entryCount {
+		t.gaps = append(t.gaps, useGaps{0, endOfPages, endOfPages, endOfPages, endOfPages, endOfPages})
+		t.boundIndexes, t.gapStarts = append(t.boundIndexes, 0), append(t.gapStarts, number)
+	}
+	gapStarts := t.gapStarts
 	for _, id := range ids {
-		if id == uint64(len(t.gaps)) {
-			t.gaps, t.boundIndexes = append(t.gaps, useGaps{number, endOfPages, endOfPages, endOfPages, endOfPages, endOfPages}), append(t.boundIndexes, 0)
+		start := gapStarts[id]
+		if gapStarts[id] = max(start, number+1); number <= start {
+			continue
 		}
-		bounds := t.gaps[id][t.boundIndexes[id]:]
-		if len(bounds) > 0 && number > bounds[0] {
-			bounds[1], bounds = number, bounds[2:]
-			t.boundIndexes[id] += 2
-		}
-		if len(bounds) > 0 {
-			bounds[0] = number + 1
+		index := t.boundIndexes[id]
+		t.gaps[id][index], t.gaps[id][index+1], t.boundIndexes[id] = start, number, index+2
+		if int(index+2) == len(useGaps{}) {
+			gapStarts[id] = endOfPages
 		}
 	}
+}
+
+func (t *useTracker) reset() {
+	*t = useTracker{gaps: t.gaps[:0], boundIndexes: t.boundIndexes[:0], gapStarts: t.gapStarts[:0]}
 }
 
 func (t *useTracker) getGaps(firstID, endID int) []useGaps {
 	if !t.isEnabled {
 		return nil
+	}
+	for id := firstID; id < endID; id++ {
+		if index := t.boundIndexes[id]; int(index) < len(useGaps{}) {
+			t.gaps[id][index] = t.gapStarts[id]
+		}
 	}
 	return t.gaps[firstID:endID]
 }

@@ -19,7 +19,18 @@ const (
 	minWidthSampleCount = 96
 	// maxStackExceptionCount exceptions need no allocation.
 	maxStackExceptionCount = 256
+	// A vector register holds vectorBytes, which are vectorLength values.
+	vectorBytes  = 64
+	vectorLength = 8
 )
+
+// countVectorValues returns how many of count values the vector loops handle.
+func countVectorValues(count int) int {
+	if !hasVectors {
+		return 0
+	}
+	return count &^ (vectorLength - 1)
+}
 
 // appendIntegers appends values with patched frame-of-reference coding: the low
 // bits of each difference from the minimum are bit-packed, and the high bits of
@@ -54,6 +65,10 @@ func appendIntegers(dst []byte, values []uint64) []byte {
 
 func findBounds(values []uint64) (base, limit uint64) {
 	base, limit = values[0], values[0]
+	if count := countVectorValues(len(values)); count > 0 {
+		base, limit = findVectorBounds(values[:count])
+		values = values[count:]
+	}
 	for ; len(values) >= 4; values = values[4:] {
 		base = min(base, min(min(values[0], values[1]), min(values[2], values[3])))
 		limit = max(limit, max(max(values[0], values[1]), max(values[2], values[3])))
@@ -66,13 +81,18 @@ func findBounds(values []uint64) (base, limit uint64) {
 
 // findExceptions appends the indexes of the values of at least threshold to dst.
 func findExceptions(dst []uint32, values []uint64, threshold uint64) []uint32 {
-	const chunkLength = 64
+	const chunkLength = 128
 	for first := 0; first < len(values); first += chunkLength {
-		// Each index is written, and kept only for an exception, which costs no branch.
 		dst = slices.Grow(dst, chunkLength)
 		found, count := (*[chunkLength]uint32)(dst[len(dst):len(dst)+chunkLength]), uint64(0)
-		for index, value := range values[first:min(first+chunkLength, len(values))] {
-			found[count%chunkLength] = uint32(first + index)
+		chunk := values[first:min(first+chunkLength, len(values))]
+		vectorCount := countVectorValues(len(chunk))
+		if vectorCount > 0 {
+			count = uint64(findVectorExceptions(&found[0], chunk[:vectorCount], threshold, first))
+		}
+		// Each index is written, and kept only for an exception, which costs no branch.
+		for index, value := range chunk[vectorCount:] {
+			found[count%chunkLength] = uint32(first + vectorCount + index)
 			_, isBelow := bits.Sub64(value, threshold, 0)
 			count += 1 - isBelow
 		}
@@ -108,6 +128,10 @@ func appendPacked(dst []byte, values []uint64, base uint64, width uint) []byte {
 	mask, factor := uint64(1)<<width-1, uint64(1)<<width
 	var pending uint64
 	var position uint
+	if count := countVectorValues(len(values)); count > 0 {
+		packVectors(packed, values[:count], base, width)
+		values, position = values[count:], uint(count)*width
+	}
 	// store appends count bits. The last byte that it writes is at most packed[size+7].
 	store := func(group uint64, count uint) {
 		pending |= group << (position & 7)
@@ -151,17 +175,20 @@ func readIntegers(d *codec.Decoder, dst []uint64, count int) []uint64 {
 	return dst
 }
 
-// unpack fills dst from packed, which may continue past the last value.
+// unpack fills the non-empty dst from packed, which may continue past the last value.
 func unpack(dst []uint64, packed []byte, base uint64, width uint) {
 	if width == 0 {
-		for index := range dst {
-			dst[index] = base
+		dst[0] = base
+		for count := 1; count < len(dst); {
+			count += copy(dst[count:], dst[:count])
 		}
 		return
 	}
-	mask := uint64(1)<<width - 1
-	var bit uint
-	index := 0
+	index := countVectorValues(len(dst))
+	if index > 0 {
+		unpackVectors(dst[:index], packed, base, width)
+	}
+	mask, bit := uint64(1)<<width-1, uint(index)*width
 	if data := unsafe.SliceData(packed); width <= maxPackedWidth/4 {
 		for ; index+4 <= len(dst) && bit>>3+8 <= uint(len(packed)); index, bit = index+4, bit+4*width {
 			word, values := loadWord(data, int(bit>>3))>>(bit&7), (*[4]uint64)(dst[index:])
@@ -197,3 +224,9 @@ func divideByUnit(values []uint64) uint64 {
 	}
 	return unit
 }
+
+// selectWord returns ifSet if bit is 1, and ifClear if it is 0.
+func selectWord(bit, ifSet, ifClear uint64) uint64 { return ifClear ^ (ifSet^ifClear)&-bit }
+
+// compareWords returns 1 for equal words and otherwise 0.
+func compareWords(first, second uint64) uint64 { return uint64(codec.EncodeBool(first == second)) }

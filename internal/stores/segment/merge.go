@@ -204,7 +204,7 @@ func (w *Writer) addAnonymousPages(in *mergeInput, signal record.Signal) error {
 		if err := in.readPage(number, columnTime|ColumnStatus|columnSubjects); err != nil || w.err != nil {
 			return err
 		}
-		if len(p.rows) > 0 && int(p.entry.length) >= w.options.PageBytes/2 {
+		if len(p.rows) > 0 && max(int(p.entry.length), estimatedRowBytes*len(p.rows)) >= w.options.PageBytes/2 {
 			w.copyPage(in)
 			continue
 		}

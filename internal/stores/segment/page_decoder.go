@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/torvik/tombline/internal/base/codec"
@@ -20,8 +21,9 @@ type page struct {
 	// storedOwnerCount counts the owners that were decoded. Edits append others.
 	storedOwnerCount int
 
-	frames     []byte
-	runLengths []uint64
+	frames []byte
+	// runStarts holds the first row of each run, and runByRow the inverse. Both are empty until a column needs them.
+	runStarts, runByRow []uint16
 	decodeScratch
 }
 
@@ -44,7 +46,7 @@ func readPreamble(d *codec.Decoder) (record.Signal, int) {
 
 func (p *page) reset(signal record.Signal, rowCount int) {
 	p.signal, p.rows = signal, resize(p.rows, rowCount)
-	p.text, p.runLengths = p.text[:0], p.runLengths[:0]
+	p.text, p.runStarts, p.runByRow = p.text[:0], p.runStarts[:0], p.runByRow[:0]
 	p.decoded, p.hasDetail, p.columns = 0, false, [storedColumnCount][]byte{}
 }
 
@@ -162,50 +164,53 @@ func (p *page) readByRow(d *codec.Decoder) []uint64 {
 	return p.values
 }
 
-// getRunLengths returns lengths that add up to the row count, or fails d.
-func (p *page) getRunLengths(d *codec.Decoder) []uint64 {
-	if len(p.runLengths) > 0 {
-		return p.runLengths
+// decodeRuns sets p.runStarts and p.runByRow, or fails d.
+func (p *page) decodeRuns(d *codec.Decoder) {
+	if len(p.runByRow) > 0 {
+		return
 	}
 	runs := codec.Decoder{Data: p.columns[storedRuns]}
-	p.runLengths = readIntegers(&runs, p.runLengths, runs.ReadCount(len(p.rows)))
-	var total uint64
-	for _, length := range p.runLengths {
-		if total += length; length-1 >= maxPageRowCount {
+	p.heads = readIntegers(&runs, p.heads, runs.ReadCount(len(p.rows)))
+	starts, runByRow := resize(p.runStarts, len(p.heads)), resize(p.runByRow, len(p.rows))
+	clear(runByRow)
+	var start uint64
+	for run, length := range p.heads {
+		if length-1 >= uint64(len(runByRow))-start {
 			runs.Fail()
+			break
 		}
+		starts[run], runByRow[start], start = uint16(start), 1, start+length
 	}
-	if runs.Failed || total != uint64(len(p.rows)) {
+	if runs.Failed || start != uint64(len(runByRow)) {
 		d.Fail()
-		p.runLengths = p.runLengths[:0]
+		return
 	}
-	return p.runLengths
+	run := uint16(math.MaxUint16)
+	for index, isStart := range runByRow {
+		run += isStart
+		runByRow[index] = run
+	}
+	p.runStarts, p.runByRow = starts, runByRow
 }
 
-// readByRun decodes what appendByRun stored, valid until the next read.
+// readByRun decodes what appendByRun stored, valid until the next read. The unpredictable run lengths cost no branch.
 func (p *page) readByRun(d *codec.Decoder) []uint64 {
-	lengths := p.getRunLengths(d)
-	if d.Failed {
+	if p.decodeRuns(d); d.Failed {
 		return nil
 	}
-	p.heads = readIntegers(d, p.heads, len(lengths))
-	// The extra element lets the branch-free loop read past the last difference.
-	p.deltas = append(readIntegers(d, p.deltas, len(p.rows)-len(lengths)), 0)
+	p.heads = readIntegers(d, p.heads, len(p.runStarts))
+	p.deltas = append(readIntegers(d, p.deltas, len(p.rows)-len(p.runStarts)), 0)
 	p.values = resize(p.values, len(p.rows))
-	heads, deltas, values := p.heads, p.deltas, p.values
-	run, nextStart, value := 0, lengths[0], heads[0]
-	values[0] = value
-	for index := 1; index < len(values); index++ {
-		isHead := 0
-		if uint64(index) == nextStart {
-			isHead = 1
-		}
-		value += decodeZigzag(deltas[index-1-run])
-		run += isHead
-		mask := -uint64(isHead)
-		nextStart += lengths[run] & mask
-		value ^= (value ^ heads[run]) & mask
-		values[index] = value
+	// sums holds the total of the differences before each.
+	heads, sums, values, total := p.heads, p.deltas, p.values, uint64(0)
+	for index, code := range sums {
+		sums[index], total = total, total+decodeZigzag(code)
+	}
+	for run, start := range p.runStarts {
+		heads[run] -= sums[int(start)-run]
+	}
+	for index, run := range p.runByRow[:len(values)] {
+		values[index] = heads[run] + sums[index-int(run)]
 	}
 	return values
 }
@@ -291,57 +296,60 @@ func (p *page) getStoredTraceIDs() []byte {
 }
 
 func (p *page) decodeTraceIDs(d *codec.Decoder) {
-	lengths := p.getRunLengths(d)
+	p.decodeRuns(d)
 	literals := d.ReadSized()
-	p.values = readIntegers(d, p.values, len(lengths))
+	p.values = readIntegers(d, p.values, len(p.runStarts))
+	p.deltas = resize(p.deltas, 2*len(p.values))
+	ids := p.deltas
+	for run, code := range p.values {
+		if ids[2*run], ids[2*run+1] = 0, 0; code == codeAbsent {
+			continue
+		}
+		if len(literals) < 16 {
+			d.Fail()
+			return
+		}
+		ids[2*run], ids[2*run+1], literals = littleEndian.Uint64(literals), littleEndian.Uint64(literals[8:]), literals[16:]
+	}
 	rows := p.rows
-	for run, length := range lengths {
-		var id [2]uint64
-		if p.values[run] != codeAbsent {
-			if len(literals) < 16 {
-				d.Fail()
-				return
-			}
-			id, literals = splitTraceID((*[16]byte)(literals)), literals[16:]
-		}
-		for index := range rows[:length] {
-			rows[index].traceID = id
-		}
-		rows = rows[length:]
+	for index, run := range p.runByRow {
+		rows[index].traceID[0], rows[index].traceID[1] = ids[2*int(run)], ids[2*int(run)+1]
 	}
 }
 
+// decodeSpanIDs looks each ID up in a table, because the codes alternate unpredictably.
 func (p *page) decodeSpanIDs(d *codec.Decoder) {
 	rows := p.rows
+	// ids holds the span ID of each row, a zero, and the literals of the current column.
+	p.heads = resize(p.heads, 2*len(rows)+1)
+	ids, zeroIndex := p.heads, uint64(len(rows))
+	ids[zeroIndex] = 0
 	for _, isParent := range [...]bool{false, true} {
 		literals := d.ReadSized()
-		var previous uint64
-		for index, code := range p.readByRow(d) {
-			var id uint64
-			switch code {
-			case codeAbsent:
-			case codeRepeat:
-				id = previous
-			case codeLiteral:
-				if len(literals) < 8 {
-					d.Fail()
-					return
-				}
-				id, literals = littleEndian.Uint64(literals), literals[8:]
-				previous = id
-			default:
-				parent := uint64(index) + decodeZigzag(code-codeRelative)
-				if !isParent || parent >= uint64(len(rows)) {
-					d.Fail()
-					return
-				}
-				id = rows[parent].spanID
+		literalCount := min(len(literals)/8, len(rows))
+		for index := range literalCount {
+			ids[len(rows)+1+index] = littleEndian.Uint64(literals[8*index:])
+		}
+		codes, lastIndex, maxCode, maxParent := p.readByRow(d), zeroIndex, uint64(0), uint64(0)
+		for index, code := range codes {
+			lastIndex += compareWords(code, codeLiteral)
+			isRelative := uint64(codec.EncodeBool(code >= codeRelative))
+			parent := (uint64(index) + decodeZigzag(code-codeRelative)) & -isRelative
+			codes[index] = selectWord(isRelative, parent, selectWord(compareWords(code, codeAbsent), zeroIndex, lastIndex))
+			maxCode, maxParent = max(maxCode, code), max(maxParent, parent)
+		}
+		if lastIndex > zeroIndex+uint64(literalCount) || maxParent >= zeroIndex || !isParent && maxCode >= codeRelative {
+			d.Fail()
+			return
+		}
+		if isParent {
+			for index, idIndex := range codes {
+				rows[index].parentID = ids[idIndex]
 			}
-			if isParent {
-				rows[index].parentID = id
-			} else {
-				rows[index].spanID = id
-			}
+			return
+		}
+		for index, idIndex := range codes {
+			rows[index].spanID, ids[index] = ids[idIndex], ids[idIndex]
 		}
 	}
 }

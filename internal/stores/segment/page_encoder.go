@@ -15,6 +15,8 @@ const (
 	// maxPageDecodedBytes ends a page whose rows repeat large values.
 	maxPageDecodedBytes = 1 << 20
 	spanSlotBits        = 11
+	// estimatedRowBytes is the typical size of the fixed fields of a row.
+	estimatedRowBytes = 26
 )
 
 // The columns of a page in stored order. The summary frame holds those before
@@ -78,12 +80,14 @@ type pageEncoder struct {
 	partitions                          partitionEncoder
 	// subjects holds each stored list of named subjects; lastSubjects is the last of them.
 	subjects, lastSubjects []uint64
-	// textBytes and decodedBytes count the strings without and with repetitions.
+	// textBytes and decodedBytes count the strings other than attributes, without and with repetitions.
 	textBytes, decodedBytes int
 
 	heads, deltas   []uint64
 	literals, frame []byte
 	encoded         []byte
+	fields          [maxAttributeCount]span
+	keys            keyCache
 	// continuesRun is 0 for the first row of a run, else 1.
 	continuesRun [maxPageRowCount]uint8
 	spanSlots    [1 << spanSlotBits]uint16
@@ -114,11 +118,11 @@ func (e *pageEncoder) getRowCount() int { return len(e.times) }
 
 // estimateBytes approximates the encoded size from typical column sizes.
 func (e *pageEncoder) estimateBytes() int {
-	return 26*len(e.times) + len(e.attributes.references) + len(e.traceIDs) + len(e.secondarySubjects) + fingerprintBytes*len(e.mentions.values) + digestBytes*len(e.owners.values) + e.textBytes/3
+	return estimatedRowBytes*len(e.times) + len(e.attributes.references) + len(e.traceIDs) + len(e.secondarySubjects) + fingerprintBytes*len(e.mentions.values) + digestBytes*len(e.owners.values) + (e.textBytes+len(e.attributes.values.text))/3
 }
 
 func (e *pageEncoder) isAtLimit() bool {
-	return len(e.times) == maxPageRowCount || e.decodedBytes >= maxPageDecodedBytes
+	return len(e.times) == maxPageRowCount || e.decodedBytes+e.attributes.decodedBytes >= maxPageDecodedBytes
 }
 
 func (e *pageEncoder) addString(column *stringEncoder, value []byte) (isNew bool) {
@@ -134,24 +138,22 @@ func (e *pageEncoder) addRow(t *table, r *row, subjects subjectList) {
 	e.addValues(&r.rowValues, subjects, t.getOwners(r))
 	attributes := t.getAttributes(r)
 	e.attributeCounts = append(e.attributeCounts, uint64(len(attributes)))
-	for _, s := range attributes {
-		e.addString(&e.attributes, t.getText(s))
-	}
+	e.attributes.addSpans(t.text, attributes)
 	e.addBodyAndRest(t.getText(r.body), t.getText(r.rest))
 }
 
 // addAttributeList appends the attributes of a row, which are one KeyValueList.
 func (e *pageEncoder) addAttributeList(list []byte) {
-	var count uint64
-	for len(list) > 0 {
-		size := len(list)
-		if count++; count < maxAttributeCount {
-			_, size = measureField(list)
+	count := 0
+	for start := 0; start < len(list); count++ {
+		size := len(list) - start
+		if count < maxAttributeCount-1 {
+			_, size = measureField(list[start:])
 		}
-		e.addString(&e.attributes, list[:size])
-		list = list[size:]
+		e.fields[count], start = span{uint32(start), uint32(start + size)}, start+size
 	}
-	e.attributeCounts = append(e.attributeCounts, count)
+	e.attributes.addSpans(list, e.fields[:count])
+	e.attributeCounts = append(e.attributeCounts, uint64(count))
 }
 
 func (e *pageEncoder) addBodyAndRest(body, rest []byte) {
@@ -232,13 +234,7 @@ func (e *pageEncoder) finish() []byte {
 	if len(e.owners.values) > 0 {
 		e.entry.flags |= flagHasSubjects
 	}
-	for index := range e.attributes.values.spans {
-		for fields := e.attributes.values.get(uint32(index)); len(fields) > 0; {
-			_, size := measureField(fields)
-			e.entry.addAttributeKey(getAttributeKey(fields))
-			fields = fields[size:]
-		}
-	}
+	e.keys.addKeys(&e.entry, &e.attributes.values)
 	var columns [storedColumnCount][]byte
 	e.encodeColumns(&columns, storedColumnCount)
 	return e.assembleFrames(&columns)
@@ -316,46 +312,41 @@ func getSpanSlot(id uint64) uint64 { return id * 0x9E3779B97F4A7C15 >> (64 - spa
 // appendSpanIDs also indexes the span IDs in e.spanSlots for appendParentIDs.
 func (e *pageEncoder) appendSpanIDs(dst []byte) []byte {
 	clear(e.spanSlots[:])
-	codes, literals := resize(e.heads, len(e.spanIDs)), e.literals[:0]
-	var previous uint64
+	codes, literals := resize(e.heads, len(e.spanIDs)), resize(e.literals, 8*len(e.spanIDs))
+	var previous, size uint64
 	for index, id := range e.spanIDs {
+		littleEndian.PutUint64(literals[size:], id)
 		switch id {
 		case 0:
 			codes[index] = codeAbsent
 		case previous:
 			codes[index] = codeRepeat
 		default:
-			codes[index], literals, previous = codeLiteral, littleEndian.AppendUint64(literals, id), id
+			codes[index], size, previous = codeLiteral, size+8, id
 			slot := getSpanSlot(id)
 			e.spanSlots[slot^1], e.spanSlots[slot] = e.spanSlots[slot], uint16(index)
 		}
 	}
 	e.heads, e.literals = codes, literals
-	return appendIntegers(codec.AppendSized(dst, literals), codes)
+	return appendIntegers(codec.AppendSized(dst, literals[:size]), codes)
 }
 
+// appendParentIDs has no branch on the codes, which alternate unpredictably.
 func (e *pageEncoder) appendParentIDs(dst []byte) []byte {
-	codes, literals := resize(e.heads, len(e.parentIDs)), e.literals[:0]
-	var previous uint64
+	codes, literals, spanIDs := resize(e.heads, len(e.parentIDs)), resize(e.literals, 8*len(e.parentIDs)), e.spanIDs
+	var previous, size uint64
 	for index, id := range e.parentIDs {
 		slot := getSpanSlot(id)
-		parent := e.spanSlots[slot]
-		if e.spanIDs[parent] != id {
-			parent = e.spanSlots[slot^1]
-		}
-		switch id {
-		case 0:
-			codes[index] = codeAbsent
-		case previous:
-			codes[index] = codeRepeat
-		case e.spanIDs[parent]:
-			codes[index] = codeRelative + encodeZigzag(uint64(parent)-uint64(index))
-		default:
-			codes[index], literals, previous = codeLiteral, littleEndian.AppendUint64(literals, id), id
-		}
+		parent := uint64(e.spanSlots[slot])
+		parent = selectWord(compareWords(spanIDs[parent], id), parent, uint64(e.spanSlots[slot^1]))
+		code := selectWord(compareWords(spanIDs[parent], id), codeRelative+encodeZigzag(parent-uint64(index)), codeLiteral)
+		code = selectWord(compareWords(id, previous), codeRepeat, code) & (compareWords(id, 0) - 1)
+		isLiteral := compareWords(code, codeLiteral)
+		littleEndian.PutUint64(literals[size:], id)
+		codes[index], size, previous = code, size+8*isLiteral, selectWord(isLiteral, id, previous)
 	}
 	e.heads, e.literals = codes, literals
-	return appendIntegers(codec.AppendSized(dst, literals), codes)
+	return appendIntegers(codec.AppendSized(dst, literals[:size]), codes)
 }
 
 // assembleFrames returns the summary frame and the detail frame of columns, and

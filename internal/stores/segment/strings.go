@@ -1,6 +1,14 @@
 package segment
 
-import "github.com/torvik/tombline/internal/base/codec"
+import (
+	"bytes"
+	"slices"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/torvik/tombline/internal/base/codec"
+)
 
 // maxTextBytes bounds the decoded text of one column of a page. It exceeds the
 // largest request, 64 MiB.
@@ -37,31 +45,78 @@ const (
 	referenceNew
 )
 
-// stringEncoder encodes a column of strings, storing each distinct value once.
+const stringSlotBits = 13
+
+// stringEncoder encodes a column of strings. It stores a value again only if another
+// has taken its slot, so colliding values cost space and no time.
 type stringEncoder struct {
-	values     interner
+	// values starts with the empty string.
+	values     stringList
 	references []uint64
+	// decodedBytes is the size of the column with its repetitions.
+	decodedBytes int
+	// slots holds the low bits of the index of the last value with the same hash, or those of an earlier column.
+	slots [1 << stringSlotBits]uint16
 }
 
 func (e *stringEncoder) reset() {
-	e.values.reset()
-	e.references = e.references[:0]
+	e.values.text, e.values.spans = e.values.text[:0], append(e.values.spans[:0], span{})
+	e.references, e.decodedBytes = e.references[:0], 0
 }
 
-// add appends value and reports whether it is a new distinct value.
+// add appends value and reports whether it had to be stored.
 func (e *stringEncoder) add(value []byte) (isNew bool) {
 	if len(value) == 0 {
 		e.references = append(e.references, referenceEmpty)
 		return false
 	}
-	index, hash := e.values.find(value)
-	if index != 0 {
-		e.references = append(e.references, uint64(index)+1)
-		return false
+	count := len(e.values.spans)
+	e.addSpans(value, []span{{0, uint32(len(value))}})
+	return len(e.values.spans) > count
+}
+
+// addSpans appends values, which are spans of text.
+func (e *stringEncoder) addSpans(text []byte, values []span) {
+	for len(values) > 0 {
+		if hasVectors {
+			chunk := values[:min(len(values), maxAttributeCount)]
+			if cap(e.values.text)-len(e.values.text) < (len(chunk)+1)*vectorBytes ||
+				cap(e.values.spans)-len(e.values.spans) < len(chunk) || cap(e.references)-len(e.references) < len(chunk) {
+				e.values.text = slices.Grow(e.values.text, (len(chunk)+1)*vectorBytes)
+				e.values.spans, e.references = slices.Grow(e.values.spans, len(chunk)), slices.Grow(e.references, len(chunk))
+			}
+			count := addVectorStrings(e, unsafe.SliceData(text), chunk)
+			if values = values[count:]; count == len(chunk) {
+				continue
+			}
+		}
+		e.addWithoutVectors(text[values[0].start:values[0].end])
+		values = values[1:]
 	}
-	e.values.insert(value, hash)
-	e.references = append(e.references, referenceNew)
-	return true
+}
+
+func (e *stringEncoder) addWithoutVectors(value []byte) {
+	reference := uint64(referenceEmpty)
+	if len(value) > 0 {
+		slot := &e.slots[xxh3.Hash(value)>>(64-stringSlotBits)]
+		if reference = uint64(*slot) + 1; int(*slot) >= len(e.values.spans) || !bytes.Equal(e.values.get(uint32(*slot)), value) {
+			*slot, reference = uint16(e.values.add(value)), referenceNew
+		}
+	}
+	e.references, e.decodedBytes = append(e.references, reference), e.decodedBytes+len(value)
+}
+
+// concatenateSpans writes values, which are spans of text, to dst, which has their total size.
+func concatenateSpans(dst, text []byte, values []span) {
+	for len(values) > 0 {
+		if hasVectors {
+			count, size := copyVectorStrings(unsafe.SliceData(dst), unsafe.SliceData(text), values)
+			if dst, values = dst[size:], values[count:]; len(values) == 0 {
+				return
+			}
+		}
+		dst, values = dst[copy(dst, text[values[0].start:values[0].end]):], values[1:]
+	}
 }
 
 // columnCodec holds the scratch space for encoding and decoding columns.

@@ -27,7 +27,7 @@ const (
 type textCodec struct {
 	block   []byte
 	huffman *huff0.Scratch
-	// omitsHuffman is set for text that is read once.
+	// omitsHuffman is set for text that is soon encoded again.
 	omitsHuffman bool
 }
 

@@ -16,6 +16,22 @@ const (
 	// Writes end at multiples of writeBufferBytes, which lets the page cache use large folios.
 	writeBufferBytes = 256 << 10
 	paceRowCount     = 512
+	// A symbolTable is emptied beyond maxRetainedSymbolBytes, and after maxSymbolLoadCount inputs.
+	maxRetainedSymbolBytes = 4 * maxDictionaryBytes
+	maxSymbolLoadCount     = 32
+)
+
+// Lifetime tells a Writer which pages are soon encoded again. Their text is not worth Huffman coding.
+type Lifetime uint8
+
+// The values of Lifetime.
+const (
+	// Permanent is a segment that may stay until its retention ends.
+	Permanent Lifetime = iota
+	// UntilMerge is a run. The merge copies its pages without a clustering key.
+	UntilMerge
+	// UntilRound is a segment that the leader of a partition has cut.
+	UntilRound
 )
 
 // WriterOptions are the parameters of a new segment.
@@ -26,8 +42,9 @@ type WriterOptions struct {
 	IndexKey uint64
 	// FindTokens finds the inherited tokens. Readers need the same one.
 	FindTokens TokenFinder
-	// Pool, unless nil, supplies the buffers.
-	Pool *Pool
+	// Pool, unless nil, supplies the buffers. Its Writers need the same FindTokens.
+	Pool     *Pool
+	Lifetime Lifetime
 	// unionBytes, unless 0, replaces maxUnionBytes in a test.
 	unionBytes int
 }
@@ -72,9 +89,11 @@ type Writer struct {
 	pageContent      PageContent
 }
 
-// symbolTable holds the distinct values of one symbol column of the input.
+// symbolTable holds the distinct values of one symbol column of the input. It keeps those of the last
+// inputs, also of other segments, because most recur and finding their tokens is expensive.
 type symbolTable struct {
-	values interner
+	values    interner
+	loadCount int
 	// ids holds the dictionary ID of each value, or 0 if it has none yet.
 	ids []uint32
 }
@@ -93,6 +112,7 @@ func NewWriter(ctx context.Context, output io.WriterAt, options WriterOptions) *
 	w.buffer, w.flushedBytes, w.header = w.buffer[:0], headerBytes, Header{IndexKeyCheck: computeIndexKeyCheck(options.IndexKey)}
 	w.pages = w.pages[:0]
 	w.encoder.reset(0)
+	w.encoder.codec.omitsHuffman = false
 	w.counts.reset()
 	for column := range w.dictionaries {
 		w.dictionaries[column].reset()
@@ -112,7 +132,7 @@ func (w *Writer) Release() {
 		w.scratch, w.indexSlice, w.pages = nil, nil, nil
 	}
 	for column := range w.symbols {
-		if cap(w.symbols[column].values.text) > 4*maxDictionaryBytes {
+		if w.symbols[column].values.getDictionaryBytes() > maxRetainedSymbolBytes {
 			w.symbols[column], w.tokens[column] = symbolTable{}, columnTokens{}
 		}
 	}
@@ -125,13 +145,18 @@ func (w *Writer) Release() {
 func (w *Writer) loadSymbols(load func(column int, values *interner) error) error {
 	for column := range w.symbols {
 		table := &w.symbols[column]
-		table.values.reset()
+		tokens := &w.tokens[column].bySymbol
+		if table.loadCount%maxSymbolLoadCount == 0 || table.values.getDictionaryBytes() > maxRetainedSymbolBytes {
+			table.values.reset()
+			tokens.reset(0)
+		}
+		table.loadCount++
 		if err := load(column, &table.values); err != nil {
 			return err
 		}
 		table.ids = resize(table.ids, len(table.values.spans))
 		clear(table.ids)
-		w.tokens[column].bySymbol.reset(len(table.ids))
+		tokens.spans = append(tokens.spans, make([]span, len(table.ids)-len(tokens.spans))...)
 		admitted := &w.dictionaries[column].values
 		for id := uint32(1); id < uint32(len(admitted.spans)); id++ {
 			if symbol, _ := table.values.find(admitted.get(id)); symbol != 0 {
@@ -146,6 +171,9 @@ func (w *Writer) loadSymbols(load func(column int, values *interner) error) erro
 func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
 	w.expectRows(int64(b.RowCount() - len(b.links.rows)))
 	err := b.checkLimits()
+	if err == nil && b.RowCount() == len(b.links.rows) {
+		return w.addBuilderLinks(b, erased)
+	}
 	if err == nil {
 		err = w.loadSymbols(func(column int, values *interner) error {
 			list := &b.symbols[column]
@@ -288,6 +316,8 @@ func (w *Writer) flushPage() {
 	if e.entry.signal != record.Links {
 		w.countPage(e.entry.signal)
 	}
+	hasKeys := len(e.subjects)+len(e.owners.values) > 0
+	e.codec.omitsHuffman = w.options.Lifetime == UntilRound || w.options.Lifetime == UntilMerge && hasKeys
 	w.writePage(e.finish(), e.traceIDs)
 }
 
@@ -300,7 +330,7 @@ func (w *Writer) writePage(frames, traceIDs []byte) {
 	w.indexPage(traceIDs)
 	entry.flags |= flagNoWitness
 	for column := range w.dictionaries {
-		w.dictionaries[column].addUses(w.encoder.symbols[column].ids, uint32(number))
+		w.dictionaries[column].addUses(w.encoder.symbols[column].ids, uint32(number), len(w.dictionaries[column].witnesses))
 		if witnesses := w.dictionaries[column].witnesses; len(witnesses) > 1 && witnesses[len(witnesses)-1] == uint32(number) {
 			entry.flags &^= flagNoWitness
 		}
@@ -345,7 +375,7 @@ func (w *Writer) flushBuffer(end int64) {
 func (w *Writer) Finish(metadata Metadata) error {
 	w.flushPage()
 	h := &w.header
-	h.Metadata = metadata
+	h.Metadata, w.encoder.codec.omitsHuffman = metadata, w.options.Lifetime != Permanent
 	for column := range w.dictionaries {
 		h.Dictionaries[column] = w.writeDictionary(column)
 		h.DictionaryBytes[column] = uint32(w.dictionaries[column].values.getDictionaryBytes()+1023) &^ 1023

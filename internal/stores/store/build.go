@@ -15,7 +15,7 @@ import (
 const reindexChunkBytes = 64 << 20
 
 // buildDraft writes the rows of builder to a draft, as Store.Build describes. pace may be nil.
-func (c *Chain) buildDraft(ctx context.Context, builder *segment.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time, pace *pacer) (d *draft, err error) {
+func (c *Chain) buildDraft(ctx context.Context, builder *segment.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time, lifetime segment.Lifetime, pace *pacer) (d *draft, err error) {
 	s := c.set
 	var view *tombstone.View
 	var result watermark.Stamp
@@ -38,7 +38,7 @@ func (c *Chain) buildDraft(ctx context.Context, builder *segment.Builder, offset
 		arrival = s.env.Now()
 	}
 	metadata := segment.Metadata{Offsets: offsets, Stamp: result, Arrival: arrival.UnixNano()}
-	err = s.encodeDraft(ctx, d, pace, metadata, func(writer *segment.Writer) error {
+	err = s.encodeDraft(ctx, d, lifetime, pace, metadata, func(writer *segment.Writer) error {
 		for hasRows := builder != nil; hasRows; {
 			err := c.addBuilder(ctx, writer, builder, offsets, stamp, view)
 			if hasRows = false; err == nil && builder.Refill != nil {

@@ -131,10 +131,11 @@ func (s *Set) writeDraft(d *draft, operation string, write func(output *draftOut
 }
 
 // encodeDraft is writeDraft for the rows that addRows gives to a segment writer. pace may be nil.
-func (s *Set) encodeDraft(ctx context.Context, d *draft, pace *pacer, metadata segment.Metadata, addRows func(*segment.Writer) error) error {
+func (s *Set) encodeDraft(ctx context.Context, d *draft, lifetime segment.Lifetime, pace *pacer, metadata segment.Metadata, addRows func(*segment.Writer) error) error {
 	return s.writeDraft(d, operationBuild, func(output *draftOutput) error {
-		output.pacer = pace
-		writer := segment.NewWriter(ctx, output, s.manager.writerOptions)
+		options := s.manager.writerOptions
+		output.pacer, options.Lifetime = pace, lifetime
+		writer := segment.NewWriter(ctx, output, options)
 		defer writer.Release()
 		if err := addRows(writer); err != nil {
 			return err

@@ -88,7 +88,7 @@ func (c *Chain) installLocked(entries ...*entry) {
 // shard has a later committed round, or the run of this attempt or a higher one.
 func (c Shard) BuildRun(ctx context.Context, builder *segment.Builder, rounds Range, stamp watermark.Stamp, arrival time.Time) (SegmentInfo, error) {
 	return c.addRun(ctx, rounds, func(ctx context.Context) (*draft, error) {
-		return c.buildDraft(ctx, builder, rounds, stamp, arrival, nil)
+		return c.buildDraft(ctx, builder, rounds, stamp, arrival, segment.UntilMerge, nil)
 	})
 }
 

@@ -92,7 +92,7 @@ func (s *Store) Build(ctx context.Context, builder *segment.Builder, offsets Ran
 		return err
 	}
 	return s.appendDraft(ctx, func(ctx context.Context) (*draft, error) {
-		return s.buildDraft(ctx, builder, offsets, stamp, arrival, s.newBuildPacer())
+		return s.buildDraft(ctx, builder, offsets, stamp, arrival, segment.UntilRound, s.newBuildPacer())
 	})
 }
 
