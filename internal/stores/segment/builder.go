@@ -57,18 +57,19 @@ type builderTable struct {
 
 // builderRow is what sorting needs to know about a row.
 type builderRow struct {
-	// key is the clustering key plus 1, or 0.
-	key uint64
+	// keyAndSize is the clustering key plus 1, or 0, above the prefetchSizeBits of a sortedRow.
+	keyAndSize uint64
 	// traceHash is 0 for a row without a trace ID.
-	traceHash uint64
+	traceHash uint32
 	// start is the index of the chunk times chunkBytes plus the offset in it, divided by rowAlignment.
-	start   uint32
-	symbols [symbolColumnCount]uint32
+	start uint32
 }
 
 // packedRow is followed by the subject fingerprints, owners, attributes, body and rest.
 type packedRow struct {
 	rowValues
+	// symbols index Builder.symbols.
+	symbols                                                                    [symbolColumnCount]uint32
 	subjectCount, namedCount, ownerCount, attributeBytes, bodyBytes, restBytes uint32
 }
 
@@ -129,7 +130,6 @@ func (b *Builder) getCapacityBytes() int {
 func (b *Builder) Add(rows []record.Row) {
 	var values [symbolColumnCount][]byte
 	var symbols [symbolColumnCount]uint32
-	var fixed rowValues
 	hasSymbols := false
 	for index := range rows {
 		source := &rows[index]
@@ -147,13 +147,16 @@ func (b *Builder) Add(rows []record.Row) {
 			}
 		}
 		hasSymbols = true
-		fixed.time, fixed.duration, fixed.offset, fixed.ordinal = source.Time, source.Duration, offsetIndex, source.Position.Ordinal
-		fixed.traceID[0], fixed.traceID[1] = littleEndian.Uint64(source.TraceID[:]), littleEndian.Uint64(source.TraceID[8:])
-		fixed.spanID, fixed.parentID = littleEndian.Uint64(source.SpanID[:]), littleEndian.Uint64(source.ParentSpanID[:])
-		fixed.kind, fixed.status, fixed.partition = source.Kind, source.Status, source.Position.Partition
 		b.fingerprints = appendFingerprints(b.fingerprints[:0], source.Subjects[:len(source.Subjects)-int(source.InheritedTokenCount)])
 		subjects := subjectList{b.fingerprints, uint32(len(b.fingerprints)) - source.MentionCount}
-		b.tables[source.Signal-1].add(&fixed, &symbols, subjects, source.Owners, source.Attributes, source.Body, source.Rest, b.pool)
+		packed, text := b.tables[source.Signal-1].addRow(littleEndian.Uint64(source.TraceID[:]), littleEndian.Uint64(source.TraceID[8:]),
+			&symbols, subjects, source.Owners, len(source.Attributes), len(source.Body), len(source.Rest), b.pool)
+		packed.time, packed.duration, packed.offset, packed.ordinal = source.Time, source.Duration, offsetIndex, source.Position.Ordinal
+		packed.spanID, packed.parentID = littleEndian.Uint64(source.SpanID[:]), littleEndian.Uint64(source.ParentSpanID[:])
+		packed.kind, packed.status, packed.partition = source.Kind, source.Status, source.Position.Partition
+		if text = text[copy(text, source.Attributes):]; len(source.Body)+len(source.Rest) > 0 {
+			copy(text[copy(text, source.Body):], source.Rest)
+		}
 	}
 }
 
@@ -185,8 +188,10 @@ func prefetchElements[T any](elements []T) {
 	prefetch(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), len(elements)*int(unsafe.Sizeof(elements[0]))))
 }
 
-func (t *builderTable) add(values *rowValues, symbols *[symbolColumnCount]uint32, subjects subjectList, owners []record.Owner, attributes, body, rest []byte, pool *Pool) {
-	size := (packedRowBytes + 8*len(subjects.fingerprints) + ownerBytes*len(owners) + len(attributes) + len(body) + len(rest) + rowAlignment - 1) &^ (rowAlignment - 1)
+// addRow appends a row with symbols, subjects, owners and strings of the given sizes. The caller
+// sets its rowValues except traceID, and fills text with its attributes, body and rest.
+func (t *builderTable) addRow(traceLow, traceHigh uint64, symbols *[symbolColumnCount]uint32, subjects subjectList, owners []record.Owner, attributeBytes, bodyBytes, restBytes int, pool *Pool) (packed *packedRow, text []byte) {
+	size := (packedRowBytes + 8*len(subjects.fingerprints) + ownerBytes*len(owners) + attributeBytes + bodyBytes + restBytes + rowAlignment - 1) &^ (rowAlignment - 1)
 	if len(t.chunks) == 0 || len(t.chunks[len(t.chunks)-1])+size > chunkBytes {
 		t.chunks = append(t.chunks, pool.acquireChunk(size))
 	}
@@ -197,39 +202,33 @@ func (t *builderTable) add(values *rowValues, symbols *[symbolColumnCount]uint32
 	if ahead := start + arenaPrefetchBytes; ahead+size <= cap(*chunk) {
 		prefetchValue((*chunk)[ahead : ahead+size])
 	}
-	packed, tail := (*packedRow)(unsafe.Pointer(&(*chunk)[start])), (*chunk)[start+packedRowBytes:]
-	// Copying the struct would load 16 bytes at a time, which waits for the narrower stores of the caller.
-	traceLow, traceHigh := values.traceID[0], values.traceID[1]
-	packed.time, packed.duration, packed.offset, packed.ordinal = values.time, values.duration, values.offset, values.ordinal
-	packed.traceID[0], packed.traceID[1], packed.spanID, packed.parentID = traceLow, traceHigh, values.spanID, values.parentID
-	packed.kind, packed.status, packed.partition, packed.ownerCount = values.kind, values.status, values.partition, uint32(len(owners))
-	packed.subjectCount, packed.namedCount, packed.attributeBytes = uint32(len(subjects.fingerprints)), subjects.namedCount, uint32(len(attributes))
-	packed.bodyBytes, packed.restBytes = uint32(len(body)), uint32(len(rest))
+	packed, text = (*packedRow)(unsafe.Pointer(&(*chunk)[start])), (*chunk)[start+packedRowBytes:]
+	packed.traceID[0], packed.traceID[1] = traceLow, traceHigh
+	packed.symbols[0], packed.symbols[1], packed.symbols[2] = symbols[0], symbols[1], symbols[2]
+	packed.subjectCount, packed.namedCount, packed.ownerCount = uint32(len(subjects.fingerprints)), subjects.namedCount, uint32(len(owners))
+	packed.attributeBytes, packed.bodyBytes, packed.restBytes = uint32(attributeBytes), uint32(bodyBytes), uint32(restBytes)
 
 	var key uint64
-	if len(owners) > 0 {
+	for index, fingerprint := range subjects.fingerprints {
+		*(*uint64)(unsafe.Pointer(&text[8*index])) = fingerprint
+	}
+	if text = text[8*len(subjects.fingerprints):]; len(owners) > 0 {
 		key = FingerprintSubject(owners[0].Digest) + 1
+		for index := range owners {
+			owner := (*record.Owner)(unsafe.Pointer(&text[0]))
+			owner.Digest, owner.Key, text = owners[index].Digest, owners[index].Key, text[ownerBytes:]
+		}
 	} else if subjects.namedCount > 0 {
 		key = subjects.fingerprints[0] + 1
-	}
-	for index, fingerprint := range subjects.fingerprints {
-		*(*uint64)(unsafe.Pointer(&tail[8*index])) = fingerprint
-	}
-	tail = tail[8*len(subjects.fingerprints):]
-	for _, owner := range owners {
-		*(*record.Owner)(unsafe.Pointer(&tail[0])), tail = owner, tail[ownerBytes:]
-	}
-	tail = tail[copy(tail, attributes):]
-	if len(body)+len(rest) > 0 {
-		copy(tail[copy(tail, body):], rest)
 	}
 	if len(t.rows) == cap(t.rows) {
 		t.rows = growArena(t.rows, 1)
 	}
 	t.rows = t.rows[:len(t.rows)+1]
 	r := &t.rows[len(t.rows)-1]
-	r.key, r.traceHash, r.start = key, (traceLow^traceHigh*0xD6E8FEB86659FD93)*0x9E3779B97F4A7C15, uint32(((len(t.chunks)-1)*chunkBytes+start)/rowAlignment)
-	r.symbols[0], r.symbols[1], r.symbols[2] = symbols[0], symbols[1], symbols[2]
+	r.keyAndSize = key<<prefetchSizeBits | uint64(min(size, maxPrefetchBytes)/rowAlignment)
+	r.traceHash, r.start = uint32((traceLow^traceHigh*0xD6E8FEB86659FD93)*0x9E3779B97F4A7C15>>32), uint32(((len(t.chunks)-1)*chunkBytes+start)/rowAlignment)
+	return packed, text
 }
 
 // growArena returns a copy of arena with room for count more elements.
@@ -239,40 +238,39 @@ func growArena[T any](arena []T, count int) []T {
 	return grown
 }
 
-// getBytesFrom returns the rest of the chunk from the row at start on.
-func (t *builderTable) getBytesFrom(start uint32) []byte {
+func (t *builderTable) getPackedRow(start uint32) *packedRow {
 	address := uint64(start) * rowAlignment
-	return t.chunks[address/chunkBytes][address%chunkBytes:]
+	return (*packedRow)(unsafe.Pointer(&t.chunks[address/chunkBytes][address%chunkBytes]))
 }
 
-// unpack returns the row at start. text begins with its attributes, body and rest.
-func (t *builderTable) unpack(start uint32) (packed *packedRow, subjects []uint64, owners []record.Owner, text []byte) {
-	data := t.getBytesFrom(start)
-	packed, text = (*packedRow)(unsafe.Pointer(&data[0])), data[packedRowBytes:]
-	if packed.subjectCount > 0 {
-		subjects = unsafe.Slice((*uint64)(unsafe.Pointer(&text[0])), packed.subjectCount)
-	}
-	if text = text[8*len(subjects):]; packed.ownerCount > 0 {
-		owners = unsafe.Slice((*record.Owner)(unsafe.Pointer(&text[0])), packed.ownerCount)
-	}
-	return packed, subjects, owners, text[ownerBytes*len(owners):]
+// getTail returns count elements that start offset bytes after r. Without elements that address may be beyond the chunk.
+func getTail[T any](r *packedRow, offset, count uint32) []T {
+	distance := (uintptr(packedRowBytes) + uintptr(offset)) & uintptr(compareWords(uint64(count), 0)-1)
+	return unsafe.Slice((*T)(unsafe.Add(unsafe.Pointer(r), distance)), count)
 }
 
-func (r *packedRow) splitText(text []byte) (attributes, body, rest []byte) {
+func (r *packedRow) getSubjects() subjectList {
+	return subjectList{getTail[uint64](r, 0, r.subjectCount), r.namedCount}
+}
+
+func (r *packedRow) getOwners() []record.Owner {
+	return getTail[record.Owner](r, 8*r.subjectCount, r.ownerCount)
+}
+
+func (r *packedRow) getText() (attributes, body, rest []byte) {
 	bodyEnd := r.attributeBytes + r.bodyBytes
-	restEnd := bodyEnd + r.restBytes
-	return text[:r.attributeBytes:r.attributeBytes], text[r.attributeBytes:bodyEnd:bodyEnd], text[bodyEnd:restEnd:restEnd]
+	text := getTail[byte](r, 8*r.subjectCount+uint32(ownerBytes)*r.ownerCount, bodyEnd+r.restBytes)
+	return text[:r.attributeBytes:r.attributeBytes], text[r.attributeBytes:bodyEnd:bodyEnd], text[bodyEnd:]
 }
 
-// fillRow sets dst, except for Signal, the symbols and Subjects, from the row of t at start.
-func (b *Builder) fillRow(dst *record.Row, t *builderTable, start uint32) {
-	r, _, owners, text := t.unpack(start)
-	dst.Position, dst.Owners = record.Position{Offset: b.getOffset(&r.rowValues), Ordinal: r.ordinal, Partition: r.partition}, owners
+// fillRow sets dst, except for Signal, the symbols and Subjects.
+func (b *Builder) fillRow(dst *record.Row, r *packedRow) {
+	dst.Position, dst.Owners = record.Position{Offset: b.getOffset(&r.rowValues), Ordinal: r.ordinal, Partition: r.partition}, record.SliceFrom(r.getOwners(), 0)
 	dst.Time, dst.Duration, dst.Kind, dst.Status = r.time, r.duration, r.kind, r.status
 	storeTraceID(&dst.TraceID, r.traceID)
 	littleEndian.PutUint64(dst.SpanID[:], r.spanID)
 	littleEndian.PutUint64(dst.ParentSpanID[:], r.parentID)
-	dst.Attributes, dst.Body, dst.Rest = r.splitText(text)
+	dst.Attributes, dst.Body, dst.Rest = r.getText()
 }
 
 // ForEachRow calls visit for each row, without Subjects, until it returns an
@@ -281,10 +279,11 @@ func (b *Builder) ForEachRow(visit func(row *record.Row) error) error {
 	var decoded record.Row
 	for tableIndex, signal := range record.Signals {
 		t := &b.tables[tableIndex]
-		for _, r := range t.rows {
+		for index := range t.rows {
+			r := t.getPackedRow(t.rows[index].start)
 			decoded.Signal = signal
 			decoded.Resource, decoded.Scope, decoded.Name = b.symbols[0].get(r.symbols[0]), b.symbols[1].get(r.symbols[1]), b.symbols[2].get(r.symbols[2])
-			b.fillRow(&decoded, t, r.start)
+			b.fillRow(&decoded, r)
 			if err := visit(&decoded); err != nil {
 				return err
 			}

@@ -132,7 +132,7 @@ func (w *Writer) countPage(signal record.Signal) {
 		b.slotSignal = signal
 	}
 	sources := b.listSources(&w.encoder.symbols[symbolResource])
-	times, statuses := w.encoder.times[:len(sources)], w.encoder.statuses[:len(sources)]
+	times, statuses := w.encoder.values[valueTime][:len(sources)], w.encoder.values[valueStatus][:len(sources)]
 	// Each row ends the current run or starts the next, which costs no branch.
 	last, previous := -1, uint64(math.MaxInt64)
 	for index, source := range sources {

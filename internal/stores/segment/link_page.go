@@ -22,19 +22,18 @@ func (e *pageEncoder) addLink(link *linkValues, owners []record.Owner) {
 	e.owners.counts = append(e.owners.counts, uint64(len(owners)))
 	e.owners.values = appendOwners(e.owners.values, owners)
 	e.traceIDs = littleEndian.AppendUint64(littleEndian.AppendUint64(e.traceIDs, link.traceID[0]), link.traceID[1])
-	e.times = append(e.times, link.time)
-	e.offsets = append(e.offsets, link.offset)
-	e.ordinals = append(e.ordinals, uint64(link.ordinal))
-	e.partitions.byRow = append(e.partitions.byRow, uint64(link.partition))
-	e.entry.minTime, e.entry.maxTime = min(e.entry.minTime, link.time), max(e.entry.maxTime, link.time)
+	index, values := uint(e.rowCount)%maxPageRowCount, &e.values
+	values[valueTime][index], values[valueOffset][index] = link.time, link.offset
+	values[valueOrdinal][index], values[valuePartition][index] = uint64(link.ordinal), uint64(link.partition)
+	e.rowCount++
 }
 
 func (e *pageEncoder) appendLinkColumn(dst []byte, column int) []byte {
 	switch column {
 	case storedTime:
-		return appendIntegers(binary.AppendUvarint(dst, divideByUnit(e.times)), e.times)
+		return appendIntegers(binary.AppendUvarint(dst, divideByUnit(e.getValues(valueTime))), e.getValues(valueTime))
 	case storedPosition:
-		return appendIntegers(appendIntegers(appendIntegers(dst, e.offsets), e.ordinals), e.partitions.byRow)
+		return appendIntegers(appendIntegers(appendIntegers(dst, e.getValues(valueOffset)), e.getValues(valueOrdinal)), e.getValues(valuePartition))
 	case storedOwners:
 		return appendIntegers(e.owners.appendValues(dst), e.owners.counts)
 	case storedTraceID:

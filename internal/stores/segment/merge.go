@@ -216,6 +216,7 @@ func (w *Writer) addAnonymousPages(in *mergeInput, signal record.Signal) error {
 		for index := range p.rows {
 			w.addRow(&p.table, &p.rows[index], 0)
 		}
+		w.encoder.flushStrings()
 	}
 	return nil
 }
@@ -234,8 +235,9 @@ func (w *Writer) copyPage(in *mergeInput) {
 	p, e := &in.page, &w.encoder
 	for index := range p.rows {
 		e.mentions.addRow(w.addSymbols(&p.rows[index].symbols, &p.inlineSymbols, p.getSubjectList(&p.rows[index])).getMentions())
-		e.times, e.statuses = append(e.times, p.rows[index].time), append(e.statuses, uint64(uint32(p.rows[index].status)))
+		e.values[valueTime][index], e.values[valueStatus][index] = p.rows[index].time, uint64(uint32(p.rows[index].status))
 	}
+	e.flushStrings()
 	w.countPage(p.signal)
 	columns := p.columns
 	if e.entry = p.entry; p.entry.isVersion1 {
@@ -284,6 +286,7 @@ func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal, a
 			addRow(&in.page.table, &in.page.rows[index], key)
 		}
 		if isPageEnd {
+			w.encoder.flushStrings()
 			if err := advance(in); err != nil {
 				return err
 			}

@@ -2,7 +2,6 @@ package segment
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/codec"
@@ -59,162 +58,203 @@ type symbolEncoder struct {
 	inline stringEncoder
 }
 
-// pageEncoder collects the rows of one page. A run is consecutive rows with the
-// same trace ID; times and positions are delta-coded within it.
-type pageEncoder struct {
-	codec columnCodec
-	entry pageEntry
+// The columns of a pageEncoder with one integer for each row, and then those with one for each run.
+const (
+	valueTime = iota
+	valueDuration
+	valueOffset
+	valueOrdinal
+	valuePartition
+	valueKind
+	valueStatus
+	valueSpanID
+	valueParentID
+	valueSubjectCode
+	valueAttributeCount
+	valueRunStart
+	valueTraceCode
+	valueColumnCount
+)
 
-	symbols                             [symbolColumnCount]symbolEncoder
-	attributes, bodies, rests           stringEncoder
-	times, durations, offsets, ordinals []uint64
-	kinds, statuses, attributeCounts    []uint64
-	spanIDs, parentIDs                  []uint64
-	runLengths, traceCodes              []uint64
-	traceIDs                            []byte
-	runTraceID                          [2]uint64
-	subjectCodes, primaryDeltas         []uint64
-	secondarySubjects                   []byte
-	mentions                            mentionEncoder
-	owners                              ownerEncoder
-	partitions                          partitionEncoder
+// pageEncoder collects the rows of one page. A run is consecutive rows with the
+// same trace ID; times and positions are delta-coded within it. The strings of a row
+// must not change before the next flushStrings.
+type pageEncoder struct {
+	codec              columnCodec
+	entry              pageEntry
+	rowCount, runCount int
+
+	symbols                   [symbolColumnCount]symbolEncoder
+	attributes, bodies, rests stringEncoder
+	traceIDs                  []byte
+	runTraceID                [2]uint64
+	primaryDeltas             []uint64
+	secondarySubjects         []byte
+	mentions                  mentionEncoder
+	owners                    ownerEncoder
+	partitions                partitionEncoder
 	// subjects holds each stored list of named subjects; lastSubjects is the last of them.
 	subjects, lastSubjects []uint64
-	// textBytes and decodedBytes count the strings other than attributes, without and with repetitions.
-	textBytes, decodedBytes int
+	// decodedBytes counts the strings with their repetitions. At the last flushStrings it was
+	// flushedBytes, and they had textBytes without.
+	decodedBytes, flushedBytes, textBytes int
+	attributeCount                        int
 
 	heads, deltas   []uint64
 	literals, frame []byte
 	encoded         []byte
-	fields          [maxAttributeCount]span
 	keys            keyCache
 	// continuesRun is 0 for the first row of a run, else 1.
 	continuesRun [maxPageRowCount]uint8
 	spanSlots    [1 << spanSlotBits]uint16
+	// The padding keeps the values of a row out of one cache set.
+	values [valueColumnCount][maxPageRowCount + vectorLength]uint64
+}
+
+func (e *pageEncoder) listStringColumns() [symbolColumnCount + 3]*stringEncoder {
+	return [...]*stringEncoder{&e.attributes, &e.bodies, &e.rests, &e.symbols[0].inline, &e.symbols[1].inline, &e.symbols[2].inline}
 }
 
 func (e *pageEncoder) reset(signal record.Signal) {
-	e.entry = pageEntry{signal: signal, minTime: math.MaxUint64}
+	e.entry = pageEntry{signal: signal}
 	for column := range e.symbols {
 		e.symbols[column].ids = e.symbols[column].ids[:0]
-		e.symbols[column].inline.reset()
 	}
-	e.attributes.reset()
-	e.bodies.reset()
-	e.rests.reset()
+	for _, column := range e.listStringColumns() {
+		column.reset()
+	}
 	e.mentions.reset()
 	e.owners.reset()
-	for _, column := range [...]*[]uint64{
-		&e.times, &e.durations, &e.offsets, &e.ordinals, &e.kinds, &e.statuses, &e.attributeCounts, &e.spanIDs, &e.parentIDs,
-		&e.runLengths, &e.traceCodes, &e.subjectCodes, &e.primaryDeltas, &e.subjects, &e.partitions.byRow,
-	} {
-		*column = (*column)[:0]
-	}
-	e.traceIDs, e.secondarySubjects, e.lastSubjects = e.traceIDs[:0], e.secondarySubjects[:0], nil
-	e.textBytes, e.decodedBytes = 0, 0
+	e.primaryDeltas, e.subjects = e.primaryDeltas[:0], e.subjects[:0]
+	e.traceIDs, e.secondarySubjects, e.lastSubjects = slices.Grow(e.traceIDs[:0], 16*maxPageRowCount), e.secondarySubjects[:0], nil
+	e.rowCount, e.runCount, e.attributeCount, e.decodedBytes, e.flushedBytes, e.textBytes = 0, 0, 0, 0, 0, 0
 }
 
-func (e *pageEncoder) getRowCount() int { return len(e.times) }
+func (e *pageEncoder) getRowCount() int { return e.rowCount }
 
-// estimateBytes approximates the encoded size from typical column sizes.
+// getValues returns a column with an integer for each row.
+func (e *pageEncoder) getValues(column int) []uint64 { return e.values[column][:e.rowCount] }
+
+// estimateBytes approximates the encoded size from typical column sizes. It lacks the strings since the last flushStrings.
 func (e *pageEncoder) estimateBytes() int {
-	return estimatedRowBytes*len(e.times) + len(e.attributes.references) + len(e.traceIDs) + len(e.secondarySubjects) + fingerprintBytes*len(e.mentions.values) + digestBytes*len(e.owners.values) + (e.textBytes+len(e.attributes.values.text))/3
+	return estimatedRowBytes*e.rowCount + e.attributeCount + len(e.traceIDs) + len(e.secondarySubjects) + fingerprintBytes*len(e.mentions.values) + digestBytes*len(e.owners.values) + e.textBytes/3
 }
 
 func (e *pageEncoder) isAtLimit() bool {
-	return len(e.times) == maxPageRowCount || e.decodedBytes+e.attributes.decodedBytes >= maxPageDecodedBytes
+	return e.rowCount == maxPageRowCount || e.decodedBytes >= maxPageDecodedBytes
 }
 
-func (e *pageEncoder) addString(column *stringEncoder, value []byte) (isNew bool) {
+func (e *pageEncoder) addString(column *stringEncoder, value []byte) {
 	e.decodedBytes += len(value)
-	if isNew = column.add(value); isNew {
-		e.textBytes += len(value)
+	column.add(value)
+}
+
+func (e *pageEncoder) flushStrings() {
+	e.textBytes, e.flushedBytes = 0, e.decodedBytes
+	for _, column := range e.listStringColumns() {
+		if len(column.pending) > 0 {
+			column.flush()
+		}
+		e.textBytes += len(column.values.text)
 	}
-	return isNew
 }
 
 // addRow appends r with subjects, except for its symbols.
 func (e *pageEncoder) addRow(t *table, r *row, subjects subjectList) {
-	e.addValues(&r.rowValues, subjects, t.getOwners(r))
-	attributes := t.getAttributes(r)
-	e.attributeCounts = append(e.attributeCounts, uint64(len(attributes)))
-	e.attributes.addSpans(t.text, attributes)
-	e.addBodyAndRest(t.getText(r.body), t.getText(r.rest))
-}
-
-// addAttributeList appends the attributes of a row, which are one KeyValueList.
-func (e *pageEncoder) addAttributeList(list []byte) {
-	count := 0
-	for start := 0; start < len(list); count++ {
-		size := len(list) - start
-		if count < maxAttributeCount-1 {
-			_, size = measureField(list[start:])
-		}
-		e.fields[count], start = span{uint32(start), uint32(start + size)}, start+size
+	e.addValues(&r.rowValues, r.offset, subjects, t.getOwners(r))
+	attributes, pending := t.getAttributes(r), e.attributes.pending
+	for _, s := range attributes {
+		pending, e.decodedBytes = append(pending, t.getText(s)), e.decodedBytes+s.length()
 	}
-	e.attributes.addSpans(list, e.fields[:count])
-	e.attributeCounts = append(e.attributeCounts, uint64(count))
+	e.attributes.pending = pending
+	e.endRow(len(attributes), t.getText(r.body), t.getText(r.rest))
 }
 
-func (e *pageEncoder) addBodyAndRest(body, rest []byte) {
+// addAttributeList appends the attributes of a row, which are one KeyValueList, and returns the number of their elements.
+func (e *pageEncoder) addAttributeList(list []byte) (count int) {
+	pending := e.attributes.pending
+	for e.decodedBytes += len(list); len(list) > 0; {
+		size := len(list)
+		if count++; count < maxAttributeCount {
+			_, size = measureField(list)
+		}
+		pending, list = append(pending, list[:size]), list[size:]
+	}
+	e.attributes.pending = pending
+	return count
+}
+
+// endRow follows addValues and the attributeCount attributes of the row.
+func (e *pageEncoder) endRow(attributeCount int, body, rest []byte) {
+	index := uint(e.rowCount) % maxPageRowCount
+	e.values[valueAttributeCount][index], e.attributeCount, e.rowCount = uint64(attributeCount), e.attributeCount+attributeCount, e.rowCount+1
 	if len(body)+len(rest) == 0 {
-		e.bodies.references, e.rests.references = append(e.bodies.references, referenceEmpty), append(e.rests.references, referenceEmpty)
 		return
 	}
-	keys := (*nestedKeyFilter)(&e.entry.filter)
-	if e.addString(&e.bodies, body) && len(body) > 0 && body[0] != stringValueTag {
-		record.ForEachKeyValue(wire.AnyValue, body, keys.addKeyValue)
-	}
+	// Most spans have neither, so their empty values are added only before another.
+	e.padBodiesAndRests(int(index))
+	e.addString(&e.bodies, body)
+	e.addString(&e.rests, rest)
 	// Equal bytes are different messages in data points of different kinds.
-	if e.addString(&e.rests, rest) || e.entry.signal == record.Metrics {
-		record.ForEachKeyValue(record.FindRestMessage(e.entry.signal, int32(e.kinds[len(e.kinds)-1])), rest, keys.addKeyValue)
+	if e.entry.signal == record.Metrics {
+		record.ForEachKeyValue(record.FindRestMessage(record.Metrics, int32(e.values[valueKind][index])), rest, (*nestedKeyFilter)(&e.entry.filter).addKeyValue)
 	}
 }
 
-// addValues starts a row.
-func (e *pageEncoder) addValues(r *rowValues, subjects subjectList, owners []record.Owner) {
-	e.owners.addRow(owners)
-	hasNewSubjects := e.addSubjects(subjects.getNamed())
+// padBodiesAndRests appends empty values until both columns have rowCount.
+func (e *pageEncoder) padBodiesAndRests(rowCount int) {
+	missingCount := rowCount - len(e.bodies.references) - len(e.bodies.pending)
+	if missingCount == 0 {
+		return
+	}
+	for _, column := range [...]*stringEncoder{&e.bodies, &e.rests} {
+		column.flush()
+		column.references = append(column.references, make([]uint64, missingCount)...)
+	}
+}
+
+// addValues starts a row with offset in place of r.offset.
+func (e *pageEncoder) addValues(r *rowValues, offset uint64, subjects subjectList, owners []record.Owner) {
+	index, values := uint(e.rowCount)%maxPageRowCount, &e.values
+	values[valueTime][index], values[valueDuration][index] = r.time, r.duration
+	values[valueOffset][index], values[valueOrdinal][index], values[valuePartition][index] = offset, uint64(r.ordinal), uint64(r.partition)
+	values[valueKind][index], values[valueStatus][index] = uint64(uint32(r.kind)), uint64(uint32(r.status))
+	values[valueSpanID][index], values[valueParentID][index] = r.spanID, r.parentID
+	subjectCode := e.addSubjects(subjects.getNamed())
+	values[valueSubjectCode][index] = subjectCode
+
+	// Each row writes the next run, and keeps it only if it starts one, which costs no branch.
+	low, high := r.traceID[0], r.traceID[1]
+	hasTrace, hasOldSubjects := 1-compareWords(low|high, 0), uint64(codec.EncodeBool(subjectCode <= codeRepeat))
+	isInRun := compareWords((low^e.runTraceID[0])|(high^e.runTraceID[1])|compareWords(uint64(index), 0), 0) & (hasTrace | hasOldSubjects)
+	run, size := uint(e.runCount)%maxPageRowCount, len(e.traceIDs)
+	values[valueRunStart][run], values[valueTraceCode][run] = uint64(index), hasTrace
+	stored := (*[16]byte)(e.traceIDs[size : size+16])
+	littleEndian.PutUint64(stored[:], low)
+	littleEndian.PutUint64(stored[8:], high)
+	e.traceIDs = e.traceIDs[:size+16*int(hasTrace&^isInRun)]
+	e.continuesRun[index], e.runCount, e.runTraceID[0], e.runTraceID[1] = uint8(isInRun), e.runCount+int(1-isInRun), low, high
+
 	e.mentions.addRow(subjects.getMentions())
-	hasTrace := r.traceID != [2]uint64{}
-	count := len(e.times)
-	if count > 0 && r.traceID == e.runTraceID && (hasTrace || !hasNewSubjects) {
-		e.continuesRun[count] = 1
-		e.runLengths[len(e.runLengths)-1]++
-	} else {
-		e.continuesRun[count] = 0
-		code := uint64(codeAbsent)
-		if hasTrace {
-			code = 1
-			e.traceIDs = littleEndian.AppendUint64(littleEndian.AppendUint64(e.traceIDs, r.traceID[0]), r.traceID[1])
-		}
-		e.runLengths, e.traceCodes, e.runTraceID = append(e.runLengths, 1), append(e.traceCodes, code), r.traceID
-	}
-	e.times, e.durations = append(e.times, r.time), append(e.durations, r.duration)
-	e.offsets, e.ordinals = append(e.offsets, r.offset), append(e.ordinals, uint64(r.ordinal))
-	e.partitions.byRow = append(e.partitions.byRow, uint64(r.partition))
-	e.kinds, e.statuses = append(e.kinds, uint64(uint32(r.kind))), append(e.statuses, uint64(uint32(r.status)))
-	e.spanIDs, e.parentIDs = append(e.spanIDs, r.spanID), append(e.parentIDs, r.parentID)
-	entry := &e.entry
-	entry.minTime, entry.maxTime, entry.maxDuration = min(entry.minTime, r.time), max(entry.maxTime, r.time), max(entry.maxDuration, r.duration)
-	entry.flags |= getStatusFlag(r.status)
+	e.owners.addRow(owners)
 }
 
-// addSubjects appends the named subjects of one row and reports whether they had to be stored.
-func (e *pageEncoder) addSubjects(subjects []uint64) (isNew bool) {
+// addSubjects appends the named subjects of one row and returns their code.
+func (e *pageEncoder) addSubjects(subjects []uint64) uint64 {
 	if len(subjects) == 0 {
-		e.subjectCodes = append(e.subjectCodes, codeAbsent)
-		return false
+		return codeAbsent
 	}
+	return e.addSubjectList(subjects)
+}
+
+func (e *pageEncoder) addSubjectList(subjects []uint64) uint64 {
 	if slices.Equal(subjects, e.lastSubjects) {
-		e.subjectCodes = append(e.subjectCodes, codeRepeat)
-		return false
+		return codeRepeat
 	}
 	var previous uint64
 	if len(e.lastSubjects) > 0 {
 		previous = e.lastSubjects[0]
 	}
-	e.subjectCodes = append(e.subjectCodes, uint64(len(subjects))+codeRepeat)
 	e.primaryDeltas = append(e.primaryDeltas, (subjects[0]-previous)&fingerprintMask)
 	for _, fingerprint := range subjects[1:] {
 		e.secondarySubjects = appendFingerprint(e.secondarySubjects, fingerprint)
@@ -222,19 +262,44 @@ func (e *pageEncoder) addSubjects(subjects []uint64) (isNew bool) {
 	e.subjects = append(e.subjects, subjects...)
 	e.lastSubjects = e.subjects[len(e.subjects)-len(subjects):]
 	e.entry.flags |= flagHasSubjects
-	return true
+	return uint64(len(subjects)) + codeRepeat
+}
+
+// summarizeRows sets what e.entry holds about the values and the strings of rows other than link rows.
+func (e *pageEncoder) summarizeRows() {
+	e.padBodiesAndRests(e.rowCount)
+	e.flushStrings()
+	entry, keys := &e.entry, (*nestedKeyFilter)(&e.entry.filter)
+	_, entry.maxDuration = findBounds(e.getValues(valueDuration))
+	var statusFlags uint8
+	for _, status := range e.getValues(valueStatus) {
+		statusFlags |= getStatusFlag(int32(status))
+	}
+	entry.flags |= statusFlags
+	e.keys.addKeys(entry, &e.attributes.values)
+	for index := 1; index < len(e.bodies.values.spans); index++ {
+		if body := e.bodies.values.get(uint32(index)); body[0] != stringValueTag {
+			record.ForEachKeyValue(wire.AnyValue, body, keys.addKeyValue)
+		}
+	}
+	for index := 1; index < len(e.rests.values.spans) && entry.signal != record.Metrics; index++ {
+		record.ForEachKeyValue(record.FindRestMessage(entry.signal, 0), e.rests.values.get(uint32(index)), keys.addKeyValue)
+	}
 }
 
 // finish returns the frames of the page, valid until the next call, and
 // completes e.entry except for its extent. The page must have a row.
 func (e *pageEncoder) finish() []byte {
-	if e.entry.rowCount = uint16(e.getRowCount()); e.entry.isVersion1 {
-		e.entry.filter = newSecondFilter(e.times, e.entry.maxTime)
+	if e.entry.signal != record.Links {
+		e.summarizeRows()
+	}
+	e.entry.minTime, e.entry.maxTime = findBounds(e.getValues(valueTime))
+	if e.entry.rowCount = uint16(e.rowCount); e.entry.isVersion1 {
+		e.entry.filter = newSecondFilter(e.getValues(valueTime), e.entry.maxTime)
 	}
 	if len(e.owners.values) > 0 {
 		e.entry.flags |= flagHasSubjects
 	}
-	e.keys.addKeys(&e.entry, &e.attributes.values)
 	var columns [storedColumnCount][]byte
 	e.encodeColumns(&columns, storedColumnCount)
 	return e.assembleFrames(&columns)
@@ -258,29 +323,34 @@ func (e *pageEncoder) appendColumn(dst []byte, column int) []byte {
 	case storedOwners:
 		return e.owners.appendColumn(dst)
 	case storedRuns:
-		return appendIntegers(appendCount(dst, len(e.runLengths)), e.runLengths)
+		starts := e.values[valueRunStart][:e.runCount+1]
+		starts[e.runCount], e.heads = uint64(e.rowCount), resize(e.heads, e.runCount)
+		for run := range e.heads {
+			e.heads[run] = starts[run+1] - starts[run]
+		}
+		return appendIntegers(appendCount(dst, e.runCount), e.heads)
 	case storedSubjects:
-		return append(appendIntegers(appendIntegers(dst, e.subjectCodes), e.primaryDeltas), e.secondarySubjects...)
+		return append(appendIntegers(appendIntegers(dst, e.getValues(valueSubjectCode)), e.primaryDeltas), e.secondarySubjects...)
 	case storedTime:
-		return e.appendByRun(binary.AppendUvarint(dst, divideByUnit(e.times)), e.times)
+		return e.appendByRun(binary.AppendUvarint(dst, divideByUnit(e.getValues(valueTime))), e.getValues(valueTime))
 	case storedPosition:
 		return e.appendPositions(dst)
 	case storedDuration:
-		return appendIntegers(binary.AppendUvarint(dst, divideByUnit(e.durations)), e.durations)
+		return appendIntegers(binary.AppendUvarint(dst, divideByUnit(e.getValues(valueDuration))), e.getValues(valueDuration))
 	case storedKind:
-		return appendIntegers(dst, e.kinds)
+		return appendIntegers(dst, e.getValues(valueKind))
 	case storedStatus:
-		return appendIntegers(dst, e.statuses)
+		return appendIntegers(dst, e.getValues(valueStatus))
 	case storedMentions:
 		return e.mentions.appendColumn(dst)
 	case storedAttributes:
-		return e.codec.appendStringColumn(appendIntegers(dst, e.attributeCounts), &e.attributes)
+		return e.codec.appendStringColumn(appendIntegers(dst, e.getValues(valueAttributeCount)), &e.attributes)
 	case storedBody:
 		return e.codec.appendStringColumn(dst, &e.bodies)
 	case storedRest:
 		return e.codec.appendStringColumn(dst, &e.rests)
 	case storedTraceID:
-		return appendIntegers(codec.AppendSized(dst, e.traceIDs), e.traceCodes)
+		return appendIntegers(codec.AppendSized(dst, e.traceIDs), e.values[valueTraceCode][:e.runCount])
 	case storedSpanIDs:
 		return e.appendParentIDs(e.appendSpanIDs(dst))
 	}
@@ -290,11 +360,9 @@ func (e *pageEncoder) appendColumn(dst []byte, column int) []byte {
 // appendByRun appends the first value of each run, then the other values as
 // differences from their predecessors.
 func (e *pageEncoder) appendByRun(dst []byte, values []uint64) []byte {
-	heads, deltas := resize(e.heads, len(e.runLengths)), resize(e.deltas, len(values)+1)
-	var start uint64
-	for run, length := range e.runLengths {
+	heads, deltas := resize(e.heads, e.runCount), resize(e.deltas, len(values)+1)
+	for run, start := range e.values[valueRunStart][:len(heads)] {
 		heads[run] = values[start]
-		start += length
 	}
 	// Each step writes a difference and keeps it only within a run, so that the
 	// unpredictable run lengths cost no branch.
@@ -312,9 +380,9 @@ func getSpanSlot(id uint64) uint64 { return id * 0x9E3779B97F4A7C15 >> (64 - spa
 // appendSpanIDs also indexes the span IDs in e.spanSlots for appendParentIDs.
 func (e *pageEncoder) appendSpanIDs(dst []byte) []byte {
 	clear(e.spanSlots[:])
-	codes, literals := resize(e.heads, len(e.spanIDs)), resize(e.literals, 8*len(e.spanIDs))
+	codes, literals := resize(e.heads, e.rowCount), resize(e.literals, 8*e.rowCount)
 	var previous, size uint64
-	for index, id := range e.spanIDs {
+	for index, id := range e.getValues(valueSpanID) {
 		littleEndian.PutUint64(literals[size:], id)
 		switch id {
 		case 0:
@@ -333,9 +401,9 @@ func (e *pageEncoder) appendSpanIDs(dst []byte) []byte {
 
 // appendParentIDs has no branch on the codes, which alternate unpredictably.
 func (e *pageEncoder) appendParentIDs(dst []byte) []byte {
-	codes, literals, spanIDs := resize(e.heads, len(e.parentIDs)), resize(e.literals, 8*len(e.parentIDs)), e.spanIDs
+	codes, literals, spanIDs := resize(e.heads, e.rowCount), resize(e.literals, 8*e.rowCount), e.getValues(valueSpanID)
 	var previous, size uint64
-	for index, id := range e.parentIDs {
+	for index, id := range e.getValues(valueParentID) {
 		slot := getSpanSlot(id)
 		parent := uint64(e.spanSlots[slot])
 		parent = selectWord(compareWords(spanIDs[parent], id), parent, uint64(e.spanSlots[slot^1]))

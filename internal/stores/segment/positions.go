@@ -4,9 +4,8 @@ import "github.com/torvik/tombline/internal/base/codec"
 
 const partitionSlotCount = 1 << 11
 
-// partitionEncoder collects the partitions of the rows of one page.
+// partitionEncoder numbers the partitions of the rows of one page.
 type partitionEncoder struct {
-	byRow []uint64
 	// values lists the partitions of the page, and bases what is subtracted from the offsets of each.
 	values, bases []uint64
 	// slots holds the index in values of the last partition with the same low bits, or that of an earlier page.
@@ -17,22 +16,22 @@ type partitionEncoder struct {
 // equal to that of the row before. Partitions advance at about the same rate, so the
 // differences within a trace are then small, whatever partitions its rows come from.
 func (e *pageEncoder) appendPositions(dst []byte) []byte {
-	t := &e.partitions
-	if _, highest := findBounds(t.byRow); highest == 0 {
-		return e.appendByRun(e.appendByRun(dst, e.offsets), e.ordinals)
+	t, partitions, offsets, ordinals := &e.partitions, e.getValues(valuePartition), e.getValues(valueOffset), e.getValues(valueOrdinal)
+	if _, highest := findBounds(partitions); highest == 0 {
+		return e.appendByRun(e.appendByRun(dst, offsets), ordinals)
 	}
 	t.values, t.bases = t.values[:0], t.bases[:0]
 	var previous uint64
-	for index, partition := range t.byRow {
+	for index, partition := range partitions {
 		slot := &t.slots[partition%partitionSlotCount]
 		if int(*slot) >= len(t.values) || t.values[*slot] != partition {
-			*slot, t.values, t.bases = uint16(len(t.values)), append(t.values, partition), append(t.bases, e.offsets[index]-previous)
+			*slot, t.values, t.bases = uint16(len(t.values)), append(t.values, partition), append(t.bases, offsets[index]-previous)
 		}
-		previous = e.offsets[index] - t.bases[*slot]
-		t.byRow[index], e.offsets[index] = uint64(*slot), previous+offsetBias
+		previous = offsets[index] - t.bases[*slot]
+		partitions[index], offsets[index] = uint64(*slot), previous+offsetBias
 	}
-	dst = appendCount(e.appendByRun(e.appendByRun(dst, e.offsets), e.ordinals), len(t.values))
-	return appendIntegers(appendIntegers(appendIntegers(dst, t.values), t.bases), t.byRow)
+	dst = appendCount(e.appendByRun(e.appendByRun(dst, offsets), ordinals), len(t.values))
+	return appendIntegers(appendIntegers(appendIntegers(dst, t.values), t.bases), partitions)
 }
 
 // offsetBias keeps an offset that is below its base positive.

@@ -257,7 +257,9 @@ func (r *SliceReader) addBlock(block []byte, stream *sliceStream) error {
 		if d.Failed || text.Failed || s.signal == 0 {
 			return errInvalidSlice
 		}
-		b.tables[s.signal-1].add(&values, &s.symbols, subjects, s.owners, attributes, body, rest, b.pool)
+		packed, stored := b.tables[s.signal-1].addRow(values.traceID[0], values.traceID[1], &s.symbols, subjects, s.owners, len(attributes), len(body), len(rest), b.pool)
+		packed.rowValues, stored = values, stored[copy(stored, attributes):]
+		copy(stored[copy(stored, body):], rest)
 	}
 	if d.Failed || len(d.Data)+len(text.Data) > 0 {
 		return errInvalidSlice

@@ -53,46 +53,38 @@ type stringEncoder struct {
 	// values starts with the empty string.
 	values     stringList
 	references []uint64
-	// decodedBytes is the size of the column with its repetitions.
-	decodedBytes int
+	// pending holds the values that flush has not seen. Their lookups overlap only in a loop of their own.
+	pending [][]byte
 	// slots holds the low bits of the index of the last value with the same hash, or those of an earlier column.
 	slots [1 << stringSlotBits]uint16
 }
 
 func (e *stringEncoder) reset() {
 	e.values.text, e.values.spans = e.values.text[:0], append(e.values.spans[:0], span{})
-	e.references, e.decodedBytes = e.references[:0], 0
+	e.references, e.pending = e.references[:0], e.pending[:0]
 }
 
-// add appends value and reports whether it had to be stored.
-func (e *stringEncoder) add(value []byte) (isNew bool) {
-	if len(value) == 0 {
-		e.references = append(e.references, referenceEmpty)
-		return false
-	}
-	count := len(e.values.spans)
-	e.addSpans(value, []span{{0, uint32(len(value))}})
-	return len(e.values.spans) > count
-}
+// add appends value, which must not change before the next flush.
+func (e *stringEncoder) add(value []byte) { e.pending = append(e.pending, value) }
 
-// addSpans appends values, which are spans of text.
-func (e *stringEncoder) addSpans(text []byte, values []span) {
-	for len(values) > 0 {
+// flush moves the pending values to e.values and e.references.
+func (e *stringEncoder) flush() {
+	const chunkLength = 256
+	for values := e.pending; len(values) > 0; {
 		if hasVectors {
-			chunk := values[:min(len(values), maxAttributeCount)]
-			if cap(e.values.text)-len(e.values.text) < (len(chunk)+1)*vectorBytes ||
-				cap(e.values.spans)-len(e.values.spans) < len(chunk) || cap(e.references)-len(e.references) < len(chunk) {
-				e.values.text = slices.Grow(e.values.text, (len(chunk)+1)*vectorBytes)
-				e.values.spans, e.references = slices.Grow(e.values.spans, len(chunk)), slices.Grow(e.references, len(chunk))
-			}
-			count := addVectorStrings(e, unsafe.SliceData(text), chunk)
+			chunk := values[:min(len(values), chunkLength)]
+			e.values.text = slices.Grow(e.values.text, (len(chunk)+1)*vectorBytes)
+			e.values.spans, e.references = slices.Grow(e.values.spans, len(chunk)), slices.Grow(e.references, len(chunk))
+			count := addVectorStrings(e, chunk)
 			if values = values[count:]; count == len(chunk) {
 				continue
 			}
 		}
-		e.addWithoutVectors(text[values[0].start:values[0].end])
+		e.addWithoutVectors(values[0])
 		values = values[1:]
 	}
+	clear(e.pending)
+	e.pending = e.pending[:0]
 }
 
 func (e *stringEncoder) addWithoutVectors(value []byte) {
@@ -103,7 +95,7 @@ func (e *stringEncoder) addWithoutVectors(value []byte) {
 			*slot, reference = uint16(e.values.add(value)), referenceNew
 		}
 	}
-	e.references, e.decodedBytes = append(e.references, reference), e.decodedBytes+len(value)
+	e.references = append(e.references, reference)
 }
 
 // concatenateSpans writes values, which are spans of text, to dst, which has their total size.

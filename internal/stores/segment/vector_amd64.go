@@ -60,11 +60,11 @@ func packGroups(dst *byte, values []uint64, base uint64, width uint, layout *gro
 //go:noescape
 func unpackGroups(dst []uint64, packed *byte, base uint64, width uint, layout *groupLayout)
 
-// addVectorStrings is stringEncoder.add for values, which are spans of text, up to the first that is empty or longer than
-// vectorBytes. It returns their count. e has room for all of them and another vectorBytes. It requires only hasVectors.
+// addVectorStrings is stringEncoder.addWithoutVectors for values, up to the first that is longer than vectorBytes.
+// It returns their count. e has room for all of them and another vectorBytes. It requires only hasVectors.
 //
 //go:noescape
-func addVectorStrings(e *stringEncoder, text *byte, values []span) int
+func addVectorStrings(e *stringEncoder, values [][]byte) int
 
 // copyVectorStrings concatenates values, which are spans of text, up to the first that is longer than vectorBytes.
 // It returns their count and their size. It requires only hasVectors.

@@ -164,10 +164,10 @@ loop:
 #define TEXT_FIELD (stringEncoder_values+stringList_text)
 #define SPANS_FIELD (stringEncoder_values+stringList_spans)
 
-// func addVectorStrings(e *stringEncoder, text *byte, values []span) int
+// func addVectorStrings(e *stringEncoder, values [][]byte) int
 //
 // New and repeated values alternate unpredictably, so each is stored, and kept only if it is new.
-TEXT ·addVectorStrings(SB), NOSPLIT, $0-48
+TEXT ·addVectorStrings(SB), NOSPLIT, $0-40
 	MOVQ      e+0(FP), DI
 	MOVQ      TEXT_FIELD(DI), R8
 	MOVQ      (TEXT_FIELD+8)(DI), R9
@@ -176,20 +176,17 @@ TEXT ·addVectorStrings(SB), NOSPLIT, $0-48
 	MOVQ      (stringEncoder_references+8)(DI), R12
 	MOVQ      stringEncoder_references(DI), AX
 	LEAQ      (AX)(R12*8), R12
-	MOVQ      values_base+16(FP), SI
+	MOVQ      values_base+8(FP), SI
 	VMOVDQU64 hashFactors<>(SB), Z2
 	XORL      R13, R13 // The index in values.
 	JMP       test
 
 loop:
-	MOVL       (SI)(R13*8), AX
-	MOVL       4(SI)(R13*8), BX
-	SUBQ       AX, BX                         // The length.
-	LEAQ       -1(BX), CX
-	CMPQ       CX, $const_vectorBytes
-	JAE        done
-	ADDQ       BX, stringEncoder_decodedBytes(DI)
-	ADDQ       text+8(FP), AX
+	MOVQ       (SI), AX
+	MOVQ       8(SI), BX                      // The length.
+	CMPQ       BX, $const_vectorBytes
+	JA         done
+	ADDQ       $24, SI
 	MOVQ       $-1, CX
 	BZHIQ      BX, CX, CX
 	KMOVQ      CX, K1
@@ -199,11 +196,14 @@ loop:
 	VPMULLQ    Z2, Z1, Z1
 	REDUCE(VPADDQ, Z1, Y1, X1)
 	VMOVQ      X1, AX
-	SHRQ       $(64-const_stringSlotBits), AX // The slot.
+	SHRQ       $(64-const_stringSlotBits), AX
+	XORQ       BX, AX                         // The slot.
 	MOVWLZX    stringEncoder_slots(DI)(AX*2), DX
 	XORL       CX, CX
 	CMPQ       DX, R11
-	CMOVQCC    CX, DX                         // The index of the candidate, or that of the empty value.
+	CMOVQCC    CX, DX
+	TESTQ      BX, BX
+	CMOVQEQ    CX, DX                         // The index of the candidate, or that of the empty value.
 	MOVL       (R10)(DX*8), CX
 	MOVL       4(R10)(DX*8), R15
 	SUBQ       CX, R15
@@ -215,27 +215,29 @@ loop:
 	ADDQ       R9, BX
 	MOVL       R9, (R10)(R11*8)
 	MOVL       BX, 4(R10)(R11*8)
-	ORQ        CX, R15                        // Zero for a repeated value.
-	LEAQ       1(DX), CX
+	MOVQ       DX, R14
+	CMPQ       DX, $1
+	SBBQ       $-1, R14                       // The reference of a repeated or empty value.
+	ORQ        CX, R15                        // Zero for such a value.
 	MOVL       $const_referenceNew, R15
-	CMOVQNE    R15, CX
+	CMOVQNE    R15, R14
 	CMOVQNE    R11, DX
 	CMOVQNE    BX, R9
 	LEAQ       1(R11), BX
 	CMOVQNE    BX, R11
-	MOVQ       CX, (R12)(R13*8)
+	MOVQ       R14, (R12)(R13*8)
 	MOVW       DX, stringEncoder_slots(DI)(AX*2)
 	INCQ       R13
 
 test:
-	CMPQ R13, values_len+24(FP)
+	CMPQ R13, values_len+16(FP)
 	JB   loop
 
 done:
 	MOVQ R9, (TEXT_FIELD+8)(DI)
 	MOVQ R11, (SPANS_FIELD+8)(DI)
 	ADDQ R13, (stringEncoder_references+8)(DI)
-	MOVQ R13, ret+40(FP)
+	MOVQ R13, ret+32(FP)
 	VZEROUPPER
 	RET
 

@@ -13,6 +13,6 @@ func packVectors([]byte, []uint64, uint64, uint) { panic("no vector instructions
 
 func unpackVectors([]uint64, []byte, uint64, uint) { panic("no vector instructions") }
 
-func addVectorStrings(*stringEncoder, *byte, []span) int { panic("no vector instructions") }
+func addVectorStrings(*stringEncoder, [][]byte) int { panic("no vector instructions") }
 
 func copyVectorStrings(_, _ *byte, _ []span) (count, size int) { panic("no vector instructions") }

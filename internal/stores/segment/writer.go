@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"unsafe"
 
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -16,6 +17,9 @@ const (
 	// Writes end at multiples of writeBufferBytes, which lets the page cache use large folios.
 	writeBufferBytes = 256 << 10
 	paceRowCount     = 512
+	// The rows of a Builder are loaded rowPrefetchDistance ahead, so that a whole batch is in the cache at its start.
+	rowBatchLength      = 32
+	rowPrefetchDistance = rowBatchLength + prefetchDistance
 	// A symbolTable is emptied beyond maxRetainedSymbolBytes, and after maxSymbolLoadCount inputs.
 	maxRetainedSymbolBytes = 4 * maxDictionaryBytes
 	maxSymbolLoadCount     = 32
@@ -184,7 +188,7 @@ func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
 	hasCandidateToken := err == nil && w.hasCandidateToken(erased)
 	for index := 0; err == nil && index < len(b.tables); index++ {
 		t, signal := &b.tables[index], record.Signals[index]
-		anonymous, clustered := w.sorter.sortRows(t, &w.builderSymbols)
+		anonymous, clustered := w.sorter.sortRows(t)
 		if err = w.addSortedRows(b, signal, anonymous, erased, hasCandidateToken); err == nil {
 			err = w.addSortedRows(b, signal, clustered, erased, hasCandidateToken)
 		}
@@ -195,68 +199,100 @@ func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
 	return err
 }
 
+// rowBatch is adjacent rows of a Builder in storage order.
+type rowBatch struct {
+	rows [rowBatchLength]*packedRow
+	// symbols index the values of the symbolTable.
+	symbols [rowBatchLength][symbolColumnCount]uint32
+}
+
+// loadBatch sets batch to rows, and starts loading what their symbols need. Each loop
+// follows one pointer of all rows, so that their cache misses overlap.
+func (w *Writer) loadBatch(batch *rowBatch, t *builderTable, rows []sortedRow) {
+	for index, r := range rows {
+		packed := t.getPackedRow(r.getStart())
+		batch.rows[index] = packed
+		for column := range symbolColumnCount {
+			batch.symbols[index][column] = w.builderSymbols[column][packed.symbols[column]]
+		}
+	}
+	for column := range w.symbols {
+		table, tokens := &w.symbols[column], &w.tokens[column].bySymbol
+		var unknown [rowBatchLength + 1]uint32
+		count := uint64(0)
+		for index := range rows {
+			symbol := batch.symbols[index][column]
+			unknown[count] = symbol
+			count += compareWords(uint64(table.ids[symbol]), 0)
+		}
+		var values, tokenLists [rowBatchLength]span
+		for index, symbol := range unknown[:count] {
+			values[index], tokenLists[index] = table.values.spans[symbol], tokens.spans[symbol]
+		}
+		for index, s := range values[:count] {
+			prefetchValue(table.values.text[s.start:s.end])
+			prefetchElements(tokens.fingerprints[tokenLists[index].start:tokenLists[index].end])
+		}
+	}
+}
+
 func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRow, erased *Predicate, hasCandidateToken bool) error {
 	var evaluator predicateEvaluator
+	var batch rowBatch
 	candidate := &evaluator.row
-	t, e, resources := &b.tables[signal-1], &w.encoder, &w.symbols[symbolResource]
+	t, e := &b.tables[signal-1], &w.encoder
 	for index := 0; index < len(rows) && w.err == nil; index++ {
-		if index+prefetchDistance < len(rows) {
-			ahead := &rows[index+prefetchDistance]
-			data := t.getBytesFrom(ahead.start)
-			prefetchValue(data[:min(len(data), int(ahead.end-ahead.start)*rowAlignment)])
-			resources.prefetchNewValue(ahead.symbols[symbolResource])
+		if index+rowPrefetchDistance < len(rows) {
+			ahead := rows[index+rowPrefetchDistance]
+			prefetch(unsafe.Slice((*byte)(unsafe.Pointer(t.getPackedRow(ahead.getStart()))), ahead.getPrefetchBytes()))
 		}
-		if index%paceRowCount == 0 && b.Pace != nil {
-			b.Pace()
+		if index%rowBatchLength == 0 {
+			if index%paceRowCount == 0 && b.Pace != nil {
+				b.Pace()
+			}
+			w.loadBatch(&batch, t, rows[index:min(index+rowBatchLength, len(rows))])
 		}
-		r := &rows[index]
-		packed, fingerprints, owners, text := t.unpack(r.start)
-		subjects := subjectList{fingerprints, packed.namedCount}
-		attributes, body, rest := packed.splitText(text)
+		packed, symbols := batch.rows[index%rowBatchLength], &batch.symbols[index%rowBatchLength]
+		subjects, owners := packed.getSubjects(), packed.getOwners()
+		attributes, body, rest := packed.getText()
 		isKeyChanged := false
-		if erased != nil && (erased.isCandidate(fingerprints) || erased.hasCandidateOwner(owners) ||
-			erased.isCandidateTrace(signal, packed.traceID, w.options.IndexKey) || hasCandidateToken && w.hasCandidateSymbol(erased, &r.symbols)) {
+		if erased != nil && (erased.isCandidate(subjects.fingerprints) || erased.hasCandidateOwner(owners) ||
+			erased.isCandidateTrace(signal, packed.traceID, w.options.IndexKey) || hasCandidateToken && w.hasCandidateSymbol(erased, symbols)) {
 			candidate.Signal = signal
 			for column, value := range [...]*[]byte{&candidate.Resource, &candidate.Scope, &candidate.Name} {
-				*value = w.symbols[column].values.get(r.symbols[column])
+				*value = w.symbols[column].values.get(symbols[column])
 			}
-			b.fillRow(candidate, t, r.start)
+			b.fillRow(candidate, packed)
 			if isErased, err := evaluator.confirmCompleteRow(erased); err != nil {
 				return err
 			} else if isErased {
 				continue
 			}
 			if len(candidate.Rest) < len(rest) {
-				rest, subjects = candidate.Rest, subjects.retain(candidate.Subjects)
+				// The encoder reads it after the next candidate has reused its buffer.
+				rest, subjects = slices.Clone(candidate.Rest), subjects.retain(candidate.Subjects)
 			}
 			isKeyChanged, owners = subjects.namedCount < packed.namedCount || !slices.Equal(owners, candidate.Owners), candidate.Owners
 		}
-		values := packed.rowValues
-		values.offset = b.getOffset(&values)
-		w.beginRow(signal, &values, r.key)
+		w.beginRow(signal, &packed.rowValues, rows[index].getKey())
 		if isKeyChanged {
 			e.entry.flags |= flagUnclustered
 		}
-		e.addValues(&values, w.addSymbols(&r.symbols, nil, subjects), owners)
-		e.addAttributeList(attributes)
-		e.addBodyAndRest(body, rest)
+		e.addValues(&packed.rowValues, b.getOffset(&packed.rowValues), w.addSymbols(symbols, nil, subjects), owners)
+		e.endRow(e.addAttributeList(attributes), body, rest)
 	}
 	w.flushPage()
 	return w.err
 }
 
-// prefetchNewValue loads the value of symbol if the dictionary does not hold it.
-func (t *symbolTable) prefetchNewValue(symbol uint32) {
-	if t.ids[symbol] == 0 {
-		prefetchValue(t.values.get(symbol))
-	}
-}
-
-// beginRow ends the page before r if it is full. key is the clustering fingerprint
-// of r, or 0 if it has none. A page ends between two subjects or traces unless it
+// beginRow ends the page before r if it is full. key tells the clustering fingerprint
+// of r from its neighbors, and is 0 if it has none. A page ends between two subjects or traces unless it
 // grows far too large.
 func (w *Writer) beginRow(signal record.Signal, r *rowValues, key uint64) {
 	e := &w.encoder
+	if e.decodedBytes-e.flushedBytes >= w.options.PageBytes/4 {
+		e.flushStrings()
+	}
 	if size := e.estimateBytes(); size >= w.options.PageBytes*7/8 || e.entry.signal != signal || e.isAtLimit() {
 		isBoundary := key != w.lastKey || key == 0 && (r.traceID != e.runTraceID || r.traceID == [2]uint64{})
 		if isBoundary || size >= w.options.PageBytes*5/4 || e.entry.signal != signal || e.isAtLimit() {
@@ -314,6 +350,7 @@ func (w *Writer) flushPage() {
 		return
 	}
 	if e.entry.signal != record.Links {
+		e.flushStrings()
 		w.countPage(e.entry.signal)
 	}
 	hasKeys := len(e.subjects)+len(e.owners.values) > 0
