@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,6 +14,8 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/commands/inspect"
+	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -114,13 +117,38 @@ func (i injector) waitForRetention() {
 // loseBothShardCopies destroys the disks of the only two storage nodes, which recover must report.
 func (i injector) loseBothShardCopies() {
 	i.waitForWindows(3)
+	before := i.checkLinkLossInReceipt("rider-receipt-0-x", false)
 	targets := i.listMachinesWithRole(cluster.RoleStorage)
 	i.replaceDisks(i.waitUntilRepaired(), targets)
 	i.recoverPartitions(len(targets))
 	if description := i.waitUntilRepaired(); description.Layout.LostCount == 0 || len(i.listLosses(description).shardPositions) == 0 {
 		i.failf("no shard is reported as lost: %+v", description)
 	}
+	i.checkLinkLossInReceipt("rider-receipt-1-x", true)
+	if !i.waitForReceipt(before).LinksLostAt.IsZero() {
+		i.failf("the recovery has changed the receipt of %s", before)
+	}
 	i.sleep(15 * time.Second)
+}
+
+// checkLinkLossInReceipt erases value, and fails unless the receipt has links_lost_at exactly if isExpected.
+func (i injector) checkLinkLossInReceipt(value string, isExpected bool) (erasureID string) {
+	erasureID = ruleChange{injector: i}.fileErasure(inspect.Subject{Key: verify.SubjectKey, Value: value})
+	if lostAt := i.waitForReceipt(erasureID).LinksLostAt; lostAt.IsZero() == isExpected {
+		i.failf("the receipt of %s has links_lost_at %s, expected a loss: %t", erasureID, lostAt, isExpected)
+	}
+	return erasureID
+}
+
+func (i injector) waitForReceipt(erasureID string) (receipt client.Receipt) {
+	i.retryUntilSuccess("the receipt of "+erasureID, func(ctx context.Context, c *client.Client) error {
+		signed, err := c.GetReceipt(ctx, erasureID)
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(signed.Receipt, &receipt)
+	})
+	return receipt
 }
 
 // ingestWhileRoundsFail requires the spill to drain while no attempt can write a run.
