@@ -166,7 +166,7 @@ func (n *node) serveClients(ctx context.Context, tlsConfig *tls.Config, fail fun
 	limiter := newConnectionLimiter(n.env.Metrics)
 	httpListener, grpcListener = limiter.wrapListener(httpListener), limiter.wrapListener(grpcListener)
 	httpServer.ConnState = limiter.recordState
-	grpcServer.SetConnectionStateHook(limiter.recordState)
+	grpcServer.ConnState = limiter.recordState
 
 	var serving sync.WaitGroup
 	serving.Go(func() {

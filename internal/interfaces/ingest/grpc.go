@@ -1,15 +1,12 @@
 package ingest
 
 import (
-	"context"
 	"crypto/tls"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -19,6 +16,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/base/unaryhttp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition"
 )
@@ -27,13 +25,7 @@ const (
 	grpcContentType = "application/grpc"
 	// grpcPrefixBytes precede a message: a compression flag and a big-endian length.
 	grpcPrefixBytes = 5
-
-	// grpcWindowBytes bounds the unread data of a connection, which the budget does not count.
-	grpcWindowBytes    = 2 << 20
-	grpcFrameBytes     = 256 << 10
-	grpcMaxStreamCount = 256
-	grpcMaxHeaderBytes = 64 << 10
-	grpcIdleTimeout    = 5 * time.Minute
+	grpcIdleTimeout = 5 * time.Minute
 )
 
 var grpcAcceptedEncodings = strings.ReplaceAll(acceptedEncodings, " ", "")
@@ -47,62 +39,18 @@ var signalByGRPCPath = map[string]record.Signal{
 	"/opentelemetry.proto.collector.metrics.v1.MetricsService/Export": record.Metrics,
 }
 
-// GRPCServer serves OTLP/gRPC. It speaks the unary gRPC protocol on the HTTP/2
-// server of net/http, so that it sees the length of a message before it
-// allocates for it: see journal/ingest-admission.md.
-type GRPCServer struct {
-	server http.Server
-}
-
-// NewGRPCServer returns a server that checks tokens as mux does. It serves TLS
-// with tlsConfig, or plaintext if that is nil.
-func (s *Service) NewGRPCServer(mux *api.Mux, tlsConfig *tls.Config) *GRPCServer {
-	g := &GRPCServer{server: http.Server{
-		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveGRPC(w, r, mux) }),
-		TLSConfig:         tlsConfig.Clone(),
-		Protocols:         new(http.Protocols),
-		ReadHeaderTimeout: readTimeout,
-		IdleTimeout:       grpcIdleTimeout,
-		MaxHeaderBytes:    grpcMaxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          grpcMaxStreamCount,
-			MaxReadFrameSize:              grpcFrameBytes,
-			MaxReceiveBufferPerConnection: grpcWindowBytes,
-			MaxReceiveBufferPerStream:     grpcWindowBytes,
-			WriteByteTimeout:              readTimeout,
-		},
-	}}
-	if tlsConfig == nil {
-		g.server.Protocols.SetUnencryptedHTTP2(true)
-	} else {
-		g.server.Protocols.SetHTTP2(true)
-		g.server.TLSConfig.NextProtos = []string{"h2"}
+// NewGRPCServer returns an OTLP/gRPC server that checks tokens as mux does. It serves TLS with
+// tlsConfig, or plaintext if that is nil. It speaks the unary gRPC protocol itself, so that
+// it sees the length of a message before it allocates for it: see journal/ingest-admission.md.
+func (s *Service) NewGRPCServer(mux *api.Mux, tlsConfig *tls.Config) *unaryhttp.Server {
+	if tlsConfig = tlsConfig.Clone(); tlsConfig != nil {
+		tlsConfig.NextProtos = []string{"h2"}
 	}
-	return g
-}
-
-// SetConnectionStateHook sets http.Server.ConnState. Call it before Serve.
-func (g *GRPCServer) SetConnectionStateHook(hook func(net.Conn, http.ConnState)) {
-	g.server.ConnState = hook
-}
-
-// Serve serves the TCP connections of listener. It returns nil after Shutdown or Close.
-func (g *GRPCServer) Serve(listener net.Listener) error {
-	if g.server.Protocols.HTTP2() {
-		listener = tls.NewListener(listener, g.server.TLSConfig)
+	return &unaryhttp.Server{
+		Handler:   http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveGRPC(w, r, mux) }),
+		TLSConfig: tlsConfig, IOTimeout: readTimeout, IdleTimeout: grpcIdleTimeout, Logger: s.logger,
 	}
-	if err := g.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
 }
-
-// Shutdown closes the listener, sends GOAWAY, and waits until the requests in flight or ctx end.
-func (g *GRPCServer) Shutdown(ctx context.Context) error { return g.server.Shutdown(ctx) }
-
-// Close closes the listener and the connections, which cancels their requests.
-func (g *GRPCServer) Close() error { return g.server.Close() }
 
 func (s *Service) serveGRPC(w http.ResponseWriter, r *http.Request, mux *api.Mux) {
 	if mediaType := getMediaType(r); r.Method != http.MethodPost || (mediaType != grpcContentType && mediaType != grpcContentType+"+proto") {
@@ -111,7 +59,6 @@ func (s *Service) serveGRPC(w http.ResponseWriter, r *http.Request, mux *api.Mux
 	}
 	header := w.Header()
 	header["Content-Type"] = []string{grpcContentType}
-	header["Date"], header["Content-Length"] = nil, nil
 	if r.Header["Grpc-Encoding"] != nil {
 		header["Grpc-Accept-Encoding"] = []string{grpcAcceptedEncodings}
 	}

@@ -110,7 +110,7 @@ func (c *connection) startHandler(reader io.Reader, header frameHeader, cost int
 		call.cancel()
 		return false, err
 	}
-	t.startTask(func() {
+	t.workers.Start(func() {
 		response, err := method.serve(call.ctx, c.peer.id, payload, body, call)
 		call.cancel()
 		t.requestBytes.Add(-cost)

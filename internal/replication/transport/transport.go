@@ -31,9 +31,6 @@ import (
 )
 
 const (
-	// maxIdleWorkerCount bounds the handler goroutines that are kept for reuse,
-	// which saves growing a new stack for each request.
-	maxIdleWorkerCount = 128
 	// maxHandshakeCount bounds the connections that have not authenticated yet.
 	maxHandshakeCount = 2048
 	// handshakeDescriptorDivisor bounds their share of the descriptors of the process.
@@ -103,9 +100,9 @@ type Transport struct {
 	messageHandlers sync.Map // Channel name to func(cluster.NodeID, []byte).
 	requestSizes    sync.Map // Method name to *sizeHint.
 
-	tasks           chan func()
-	idleWorkerCount atomic.Int32
-	handshakeCount  atomic.Int32
+	// workers runs the handlers of remote calls.
+	workers        platform.WorkerPool
+	handshakeCount atomic.Int32
 	// requestBytes is the cost of the requests that handlers are serving.
 	requestBytes atomic.Int64
 
@@ -141,7 +138,6 @@ func New(env platform.Env, config Config) (*Transport, error) {
 		tlsConfig:       tlsConfig,
 		listener:        listener,
 		releaseWarning:  rate.Sometimes{Interval: time.Minute},
-		tasks:           make(chan func()),
 		sentBytes:       newCounter("sent_bytes_total", "Bytes written to peer connections."),
 		receivedBytes:   newCounter("received_bytes_total", "Bytes read from peer connections."),
 		writeCount:      newCounter("writes_total", "Writes to peer connections."),
@@ -182,6 +178,7 @@ func (t *Transport) Close() error {
 		connection.close(errClosed)
 	}
 	t.goroutines.Wait()
+	t.workers.Close()
 	return err
 }
 
@@ -308,32 +305,6 @@ func (t *Transport) recordDialFailure(id cluster.NodeID) {
 	if announced, ok := t.announced[id]; ok {
 		announced.isPreferred = !announced.isPreferred
 		t.announced[id] = announced
-	}
-}
-
-// startTask runs task on an idle worker or a new one. The caller must be a
-// goroutine that Close waits for.
-func (t *Transport) startTask(task func()) {
-	select {
-	case t.tasks <- task:
-	default:
-		t.goroutines.Go(func() { t.runWorker(task) })
-	}
-}
-
-func (t *Transport) runWorker(task func()) {
-	for {
-		task()
-		if t.idleWorkerCount.Add(1) > maxIdleWorkerCount {
-			t.idleWorkerCount.Add(-1)
-			return
-		}
-		select {
-		case task = <-t.tasks:
-			t.idleWorkerCount.Add(-1)
-		case <-t.ctx.Done():
-			return
-		}
 	}
 }
 

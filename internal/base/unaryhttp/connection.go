@@ -1,0 +1,381 @@
+package unaryhttp
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// windowBytes is the receive window of a connection and of each stream.
+	windowBytes    = 2 << 20
+	maxStreamCount = 256
+	maxHeaderBytes = 64 << 10
+	// readBufferBytes holds a compressed batch of 500 records.
+	readBufferBytes = 32 << 10
+	// With more than maxOutputBytes waiting for a slow peer, no frame is read.
+	maxOutputBytes = 64 << 10
+	// pingInterval spaces the answers to pings. A gRPC client sends the next one with
+	// the first response after an answer, which would double the system calls of both sides.
+	pingInterval = 200 * time.Millisecond
+	// lingerTimeout lets the peer read the last frames: closing a socket with unread input resets it.
+	lingerTimeout = time.Second
+
+	// The initial values of RFC 9113.
+	frameBytes         = 16 << 10
+	defaultWindowBytes = 65535
+	headerTableBytes   = 4096
+)
+
+type connection struct {
+	server *Server
+	socket net.Conn
+	// link is socket with its read buffer and TLS.
+	link io.ReadWriter
+	// ctx ends when the connection closes.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// unstarted holds the streams without a handler. Only the reader uses it.
+	unstarted []*stream
+
+	mutex sync.Mutex
+	// writable is signaled when a write ends, a send window grows or a stream fails.
+	writable sync.Cond
+	// framer reads from link without mutex, and writes to output.
+	framer         *http2.Framer
+	output, spare  bytes.Buffer
+	headerEncoder  *hpack.Encoder
+	headerBlock    bytes.Buffer
+	isEstablished  bool
+	isWriting      bool
+	isDraining     bool
+	streams        map[uint32]*stream
+	lastStreamID   uint32
+	idleSince      time.Time
+	idleTimer      *time.Timer
+	receiveWindow  receiveWindow
+	sendWindow     int64
+	peerWindowSize int64
+	// heldPing, unless nil, is answered at nextPingTime.
+	heldPing     *[8]byte
+	nextPingTime time.Time
+}
+
+func newConnection(s *Server, socket net.Conn) *connection {
+	c := &connection{
+		server: s, socket: socket, streams: map[uint32]*stream{}, idleSince: time.Now(),
+		receiveWindow: receiveWindow{availableBytes: windowBytes}, sendWindow: defaultWindowBytes, peerWindowSize: defaultWindowBytes,
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.writable.L, c.headerEncoder = &c.mutex, hpack.NewEncoder(&c.headerBlock)
+	buffered := bufferedSocket{socket, bufio.NewReaderSize(socketReader{c}, readBufferBytes)}
+	if c.link = buffered; s.TLSConfig != nil {
+		c.link = tls.Server(buffered, s.TLSConfig)
+	}
+	c.framer = http2.NewFramer(&c.output, c.link)
+	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(headerTableBytes, nil), maxHeaderBytes
+	c.framer.SetMaxReadFrameSize(frameBytes)
+	c.framer.SetReuseFrames()
+	return c
+}
+
+type bufferedSocket struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func (s bufferedSocket) Read(destination []byte) (int, error) { return s.reader.Read(destination) }
+
+// socketReader finishes the work of the frames so far before each read, which may block.
+type socketReader struct{ *connection }
+
+func (r socketReader) Read(destination []byte) (int, error) {
+	for _, unstarted := range r.unstarted {
+		r.server.workers.Start(unstarted.runHandler)
+	}
+	clear(r.unstarted)
+	r.unstarted = r.unstarted[:0]
+	r.mutex.Lock()
+	for r.flushOutput(); r.output.Len() > maxOutputBytes && r.ctx.Err() == nil; {
+		r.writable.Wait()
+	}
+	r.mutex.Unlock()
+	return r.socket.Read(destination)
+}
+
+func (c *connection) setState(state http.ConnState) {
+	if c.server.ConnState != nil {
+		c.server.ConnState(c.socket, state)
+	}
+}
+
+func (c *connection) serve() {
+	c.setState(http.StateNew)
+	defer c.setState(http.StateClosed)
+	defer c.close()
+	err := c.performHandshake()
+	for err == nil {
+		err = c.receiveFrame()
+	}
+	c.server.Logger.Debug("HTTP/2 connection ended", "remote_address", c.socket.RemoteAddr(), "error", err)
+	code, isProtocolError := errors.AsType[http2.ConnectionError](err)
+	if errors.Is(err, http2.ErrFrameTooLarge) {
+		code, isProtocolError = http2.ConnectionError(http2.ErrCodeFrameSize), true
+	}
+	if isProtocolError {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		_ = c.framer.WriteGoAway(c.lastStreamID, http2.ErrCode(code), nil)
+		c.flushOutput()
+	}
+}
+
+func (c *connection) performHandshake() error {
+	_ = c.socket.SetDeadline(time.Now().Add(c.server.IOTimeout)) // The read fails on a closed socket.
+	var preface [len(http2.ClientPreface)]byte
+	if _, err := io.ReadFull(c.link, preface[:]); err != nil {
+		return err
+	}
+	if string(preface[:]) != http2.ClientPreface {
+		return errors.New("the client does not speak HTTP/2")
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isDraining || c.ctx.Err() != nil {
+		return net.ErrClosed
+	}
+	// Writes of the framer fail only for invalid arguments.
+	_ = c.framer.WriteSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreamCount},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: windowBytes},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderBytes})
+	_ = c.framer.WriteWindowUpdate(0, windowBytes-defaultWindowBytes)
+	c.isEstablished, c.idleTimer = true, time.AfterFunc(c.server.IdleTimeout, c.checkIdleTime)
+	return c.socket.SetReadDeadline(time.Time{})
+}
+
+func (c *connection) checkIdleTime() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch remaining := c.server.IdleTimeout - time.Since(c.idleSince); {
+	case c.ctx.Err() != nil:
+	case len(c.streams) > 0:
+		c.idleTimer.Reset(c.server.IdleTimeout)
+	case remaining > 0:
+		c.idleTimer.Reset(remaining)
+	default:
+		c.drainLocked()
+	}
+}
+
+// drain refuses new streams, and closes c after the others.
+func (c *connection) drain() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.drainLocked()
+}
+
+func (c *connection) drainLocked() {
+	if c.isDraining {
+		return
+	}
+	if c.isDraining = true; !c.isEstablished {
+		_ = c.socket.Close()
+		return
+	}
+	_ = c.framer.WriteGoAway(c.lastStreamID, http2.ErrCodeNo, nil)
+	c.flushOutput()
+	c.lingerIfDrained()
+}
+
+func (c *connection) lingerIfDrained() {
+	if c.isDraining && len(c.streams) == 0 {
+		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+	}
+}
+
+func (c *connection) close() {
+	c.cancel()
+	_ = c.socket.Close() // The peer detects truncation from the framing, so no TLS alert is sent.
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, open := range c.streams {
+		open.fail(net.ErrClosed)
+	}
+	if c.writable.Broadcast(); c.idleTimer != nil {
+		c.idleTimer.Stop()
+	}
+}
+
+// flushOutput writes c.output, unless another goroutine is doing so. It releases c.mutex meanwhile.
+func (c *connection) flushOutput() {
+	for !c.isWriting && c.output.Len() > 0 {
+		c.output, c.spare, c.isWriting = c.spare, c.output, true
+		c.mutex.Unlock()
+		_ = c.socket.SetWriteDeadline(time.Now().Add(c.server.IOTimeout))
+		if _, err := c.spare.WriteTo(c.link); err != nil {
+			c.spare.Reset()
+			c.close()
+		}
+		c.mutex.Lock()
+		c.isWriting = false
+		c.writable.Broadcast()
+	}
+}
+
+func (c *connection) receiveFrame() error {
+	frame, err := c.framer.ReadFrame()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if failure, isStreamError := errors.AsType[http2.StreamError](err); isStreamError {
+		c.resetStream(failure.StreamID, failure.Code)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	switch frame := frame.(type) {
+	case *http2.MetaHeadersFrame:
+		return c.receiveHeaders(frame)
+	case *http2.DataFrame:
+		return c.receiveData(frame)
+	case *http2.SettingsFrame:
+		if !frame.IsAck() {
+			return errors.Join(frame.ForeachSetting(c.applySetting), c.framer.WriteSettingsAck())
+		}
+	case *http2.WindowUpdateFrame:
+		return c.receiveWindowUpdate(frame)
+	case *http2.RSTStreamFrame:
+		if reset := c.streams[frame.StreamID]; reset != nil {
+			reset.fail(http2.StreamError{StreamID: frame.StreamID, Code: frame.ErrCode})
+		}
+	case *http2.PingFrame:
+		if !frame.IsAck() {
+			c.receivePing(frame.Data)
+		}
+	case *http2.PushPromiseFrame:
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	return nil
+}
+
+func (c *connection) applySetting(setting http2.Setting) error {
+	if err := setting.Valid(); err != nil {
+		return err
+	}
+	switch setting.ID {
+	case http2.SettingInitialWindowSize:
+		c.peerWindowSize = int64(setting.Val)
+		c.writable.Broadcast()
+	case http2.SettingHeaderTableSize:
+		c.headerEncoder.SetMaxDynamicTableSize(setting.Val)
+	}
+	return nil
+}
+
+func (c *connection) receiveWindowUpdate(frame *http2.WindowUpdateFrame) error {
+	if frame.StreamID == 0 {
+		if c.sendWindow += int64(frame.Increment); c.sendWindow > math.MaxInt32 {
+			return http2.ConnectionError(http2.ErrCodeFlowControl)
+		}
+	} else if open := c.streams[frame.StreamID]; open != nil {
+		if open.sendCredit += int64(frame.Increment); c.peerWindowSize+open.sendCredit > math.MaxInt32 {
+			c.resetStream(open.id, http2.ErrCodeFlowControl)
+		}
+	}
+	c.writable.Broadcast()
+	return nil
+}
+
+func (c *connection) receivePing(data [8]byte) {
+	if delay := time.Until(c.nextPingTime); delay > 0 && c.heldPing == nil {
+		c.heldPing = &data
+		time.AfterFunc(delay, func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.answerPing(*c.heldPing)
+			c.heldPing = nil
+			c.flushOutput()
+		})
+		return
+	}
+	c.answerPing(data)
+}
+
+func (c *connection) answerPing(data [8]byte) {
+	_ = c.framer.WritePing(true, data)
+	c.nextPingTime = time.Now().Add(pingInterval)
+}
+
+func (c *connection) resetStream(id uint32, code http2.ErrCode) {
+	_ = c.framer.WriteRSTStream(id, code)
+	if reset := c.streams[id]; reset != nil {
+		reset.fail(http2.StreamError{StreamID: id, Code: code})
+	}
+}
+
+func (c *connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
+	id := frame.StreamID
+	switch open := c.streams[id]; {
+	case id%2 == 0:
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	case open != nil && frame.StreamEnded() && open.readErr == nil:
+		open.endBody(io.EOF) // Trailers are ignored.
+	case open != nil:
+		c.resetStream(id, http2.ErrCodeProtocol)
+	case id <= c.lastStreamID: // The trailers of a request that is answered.
+	case c.isDraining || len(c.streams) == maxStreamCount || c.ctx.Err() != nil:
+		c.lastStreamID = id
+		c.resetStream(id, http2.ErrCodeRefusedStream)
+	default:
+		c.lastStreamID = id
+		opened := newStream(c, frame)
+		if opened == nil {
+			c.resetStream(id, http2.ErrCodeProtocol)
+			break
+		}
+		if c.streams[id], c.unstarted = opened, append(c.unstarted, opened); len(c.streams) == 1 {
+			c.setState(http.StateActive)
+		}
+	}
+	return nil
+}
+
+func (c *connection) receiveData(frame *http2.DataFrame) error {
+	length, open := int(frame.Length), c.streams[frame.StreamID]
+	if c.receiveWindow.availableBytes -= length; c.receiveWindow.availableBytes < 0 {
+		return http2.ConnectionError(http2.ErrCodeFlowControl)
+	}
+	if open == nil || open.readErr != nil {
+		c.receiveWindow.refund(c.framer, 0, length)
+		return nil
+	}
+	// The window of the connection is as large, so it bounds the data of a stream that exceeds its own.
+	open.receiveWindow.availableBytes -= length
+	if open.appendBody(frame.Data()); frame.StreamEnded() {
+		open.endBody(io.EOF)
+	}
+	open.refund(length - len(frame.Data()))
+	return nil
+}
+
+// receiveWindow is what the peer may still send, and what it has not yet been told.
+type receiveWindow struct{ availableBytes, refundedBytes int }
+
+// refund adds byteCount to the window. It tells the peer in large steps, or when that is about to stall.
+func (w *receiveWindow) refund(framer *http2.Framer, streamID uint32, byteCount int) {
+	if w.refundedBytes += byteCount; w.refundedBytes > 0 && w.refundedBytes >= min(windowBytes/4, w.availableBytes) {
+		_ = framer.WriteWindowUpdate(streamID, uint32(w.refundedBytes))
+		w.availableBytes, w.refundedBytes = w.availableBytes+w.refundedBytes, 0
+	}
+}

@@ -1,0 +1,236 @@
+package unaryhttp_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/unaryhttp"
+	"github.com/torvik/tombline/internal/testsupport/require"
+	"github.com/torvik/tombline/internal/testsupport/simnet"
+)
+
+type fixture struct {
+	*testing.T
+	network platform.Network
+	address string
+	// runningCount counts the handlers of /block.
+	runningCount atomic.Int32
+	unblock      chan struct{}
+}
+
+func runWithServer(t *testing.T, test func(f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		runOnNetwork(t, simnet.New(1).AddHost("a").NewEnv(vfs.NewMem()).Network, "a:4317", test)
+	})
+}
+
+func runOnNetwork(t *testing.T, network platform.Network, address string, test func(f *fixture)) {
+	listener, err := network.Listen(t.Context(), address)
+	require.NoError(t, err)
+	f := &fixture{T: t, network: network, address: listener.Addr().String(), unblock: make(chan struct{})}
+	server := &unaryhttp.Server{Handler: f, IOTimeout: 30 * time.Second, IdleTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler)}
+	served := make(chan error)
+	go func() { served <- server.Serve(listener) }()
+	defer func() {
+		close(f.unblock)
+		require.NoError(t, server.Close())
+		require.NoError(t, <-served)
+	}()
+	test(f)
+}
+
+func (f *fixture) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch r.URL.Path {
+	case "/block":
+		f.runningCount.Add(1)
+		<-f.unblock
+	case "/panic":
+		panic("test")
+	case "/refuse":
+		w.WriteHeader(http.StatusServiceUnavailable)
+	default:
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(10 * time.Second))
+		hash := sha256.New()
+		if _, err := io.Copy(hash, r.Body); err != nil {
+			w.WriteHeader(http.StatusRequestTimeout)
+		}
+		w.Header().Set("Echo", r.Header.Get("Echo"))
+		w.Header().Set(http.TrailerPrefix+"Hash", fmt.Sprintf("%x", hash.Sum(nil)))
+		_, _ = w.Write(make([]byte, 5000))
+	}
+}
+
+func TestConcurrentRequestsBeyondTheWindows(t *testing.T) {
+	// The client of net/http waits for the network under a mutex, which stops a virtual clock.
+	runOnNetwork(t, platform.NewSystemEnv().Network, "127.0.0.1:0", func(f *fixture) {
+		transport := &http.Transport{
+			Protocols: new(http.Protocols), MaxConnsPerHost: 1, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1000},
+		}
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		defer transport.CloseIdleConnections()
+		var requests sync.WaitGroup
+		for index := range 24 {
+			requests.Go(func() {
+				body, path, echo := bytes.Repeat([]byte{byte(index), 1, 2}, index*index*index*100), "/hash", strings.Repeat("~", index*1000)
+				if index%3 == 2 {
+					path = "/refuse"
+				}
+				request, _ := http.NewRequestWithContext(f.Context(), http.MethodPost, "http://"+f.address+path, bytes.NewReader(body))
+				request.Header.Set("Echo", echo)
+				response, err := transport.RoundTrip(request)
+				require.NoError(f, err)
+				defer response.Body.Close()
+				content, err := io.ReadAll(response.Body)
+				require.NoError(f, err)
+				isHashed := len(content) == 5000 && response.Header.Get("Echo") == echo && response.Trailer.Get("Hash") == fmt.Sprintf("%x", sha256.Sum256(body))
+				if path == "/hash" && !isHashed || path == "/refuse" && response.StatusCode != http.StatusServiceUnavailable {
+					f.Errorf("%s of %d bytes: status %d, %d bytes and the trailer %v", path, len(body), response.StatusCode, len(content), response.Trailer)
+				}
+			})
+		}
+		requests.Wait()
+	})
+}
+
+// rawClient sends single frames.
+type rawClient struct {
+	*http2.Framer
+	socket net.Conn
+}
+
+func (f *fixture) dial() rawClient {
+	socket, err := f.network.Dial(f.Context(), f.address)
+	require.NoError(f, err)
+	f.Cleanup(func() { _ = socket.Close() })
+	_, err = io.WriteString(socket, http2.ClientPreface)
+	require.NoError(f, err)
+	client := rawClient{http2.NewFramer(socket, socket), socket}
+	client.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
+	require.NoError(f, client.WriteSettings())
+	return client
+}
+
+func openStream(framer *http2.Framer, id uint32, path string) {
+	var block bytes.Buffer
+	for _, field := range []hpack.HeaderField{{Name: ":method", Value: "POST"}, {Name: ":path", Value: path, Sensitive: true}} {
+		_ = hpack.NewEncoder(&block).WriteField(field)
+	}
+	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})
+}
+
+// describeFrames lists the statuses, resets, pings and GOAWAY frames until the connection ends.
+func (c rawClient) describeFrames() (description string) {
+	for {
+		switch frame, _ := c.ReadFrame(); frame := frame.(type) {
+		case nil:
+			return description
+		case *http2.MetaHeadersFrame:
+			description += frame.PseudoValue("status") + " "
+		case *http2.RSTStreamFrame:
+			description += fmt.Sprintf("reset:%s ", frame.ErrCode)
+		case *http2.PingFrame:
+			description += fmt.Sprintf("ping:%d ", frame.Data[0])
+		case *http2.GoAwayFrame:
+			description += fmt.Sprintf("goaway:%s", frame.ErrCode)
+		}
+	}
+}
+
+func TestAnswersToFaultyClients(t *testing.T) {
+	for expected, send := range map[string]func(c rawClient){
+		"408  reset:NO_ERROR goaway:NO_ERROR":  func(c rawClient) { openStream(c.Framer, 1, "/hash") },
+		"reset:INTERNAL_ERROR goaway:NO_ERROR": func(c rawClient) { openStream(c.Framer, 1, "/panic") },
+		"reset:PROTOCOL_ERROR goaway:NO_ERROR": func(c rawClient) { openStream(c.Framer, 1, "") },
+		"goaway:PROTOCOL_ERROR":                func(c rawClient) { openStream(c.Framer, 2, "/hash") },
+		"goaway:FRAME_SIZE_ERROR":              func(c rawClient) { _ = c.WriteData(1, true, make([]byte, 1<<14+1)) },
+		"ping:1 ping:3 ping:2 goaway:NO_ERROR": func(c rawClient) {
+			for number := range byte(3) {
+				_ = c.WritePing(false, [8]byte{number + 1})
+			}
+		},
+		"200 reset:INTERNAL_ERROR goaway:NO_ERROR": func(c rawClient) {
+			_ = c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
+			openStream(c.Framer, 1, "/hash")
+			_ = c.WriteData(1, true, nil)
+		},
+		"goaway:FLOW_CONTROL_ERROR": func(c rawClient) {
+			openStream(c.Framer, 1, "/block")
+			for range 128 {
+				_ = c.WriteData(1, false, make([]byte, 1<<14))
+			}
+			_ = c.WriteData(1, false, []byte{0})
+		},
+	} {
+		runWithServer(t, func(f *fixture) {
+			client := f.dial()
+			if send(client); client.describeFrames() != expected {
+				f.Errorf("the frames differ from %q", expected)
+			}
+		})
+	}
+}
+
+func TestResetStreamsCountUntilTheirHandlersEnd(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		client := f.dial()
+		for id := uint32(1); id < 1000; id += 2 {
+			openStream(client.Framer, id, "/block")
+			require.NoError(f, client.WriteRSTStream(id, http2.ErrCodeCancel))
+		}
+		require.NoError(f, client.socket.SetReadDeadline(time.Now().Add(time.Second)))
+		if refusedCount := strings.Count(client.describeFrames(), "REFUSED_STREAM"); refusedCount != 500-256 || f.runningCount.Load() != 256 {
+			f.Errorf("%d streams were refused and %d handlers run, expected 244 and 256", refusedCount, f.runningCount.Load())
+		}
+	})
+}
+
+func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		client, pings := f.dial(), new(bytes.Buffer)
+		for framer := http2.NewFramer(pings, nil); pings.Len() < 1<<20; {
+			require.NoError(f, framer.WritePing(false, [8]byte{}))
+		}
+		for range 64 {
+			if _, err := client.socket.Write(pings.Bytes()); err != nil {
+				return
+			}
+		}
+		f.Error("the server read 64 MiB of pings whose answers it cannot send")
+	})
+}
+
+func FuzzFrames(f *testing.F) {
+	var seed bytes.Buffer
+	framer := http2.NewFramer(&seed, nil)
+	openStream(framer, 1, "/hash")
+	openStream(framer, 3, "/refuse")
+	_, _ = framer.WriteDataPadded(1, false, []byte("a"), []byte{0}), framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 9})
+	_, _, _ = framer.WriteData(1, true, []byte("b")), framer.WriteWindowUpdate(1, 9000), framer.WritePing(false, [8]byte{})
+	_ = framer.WriteRSTStream(3, http2.ErrCodeCancel)
+	f.Add(seed.Bytes())
+	f.Fuzz(func(t *testing.T, frames []byte) {
+		runWithServer(t, func(f *fixture) {
+			client, start := f.dial(), time.Now()
+			_, _ = client.socket.Write(frames)
+			if client.describeFrames(); time.Since(start) > 3*time.Minute {
+				f.Errorf("the connection lasted %v, expected at most its timeouts", time.Since(start))
+			}
+		})
+	})
+}
