@@ -50,4 +50,4 @@ The samples are from `perf` on a loaded machine, of about 25,000 in all. The lar
 ## Left
 
 - The upgrade rewrites every segment, and erasures filed meanwhile wait for it.
-- A download records the fingerprint of each distinct token in the ledger, request UUIDs included.
+- A download records the fingerprint of each distinct token in the ledger, request UUIDs included. Downloading 500,000 rich spans, 47 MB of Parquet, took 0.6 s and grew the ledger backup from 12 KB to 2.06 MB. Leaving the tokens out would let a receipt omit a file that holds the rider without a key.
