@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -150,13 +151,29 @@ func testUnreadablePartition(t *testing.T, browser *harness.Browser, cluster *ha
 	browser.Open(cluster.Nodes[0].HTTPURL + "/console/#/cluster")
 	browser.WaitForText("5 of 5")
 	cluster.Nodes[3].Kill()
-	browser.WaitForText("4 of 5", "n4 down", "under-replicated")
+	browser.WaitForText("4 of 5", "n4 down", "under-replicated", "Data is intact, with fewer copies", "Writes are accepted", "Readable partitions\n1 of 1")
 	expectTextAbsent(t, browser, "unreadable")
 	cluster.Nodes[4].Kill()
-	browser.WaitForText("1 partition is unreadable")
+	browser.WaitForText("Some data is unavailable", "Writes are accepted", "Readable partitions\n0 of 1")
 	expectTextAbsent(t, browser, "under-replicated")
 	browser.SaveScreenshot("cluster-unreadable")
 	if output, _ := runCommand(t, "cluster", "--url", cluster.Nodes[0].HTTPURL); !strings.Contains(string(output), "unreadable") {
 		t.Errorf("tombline cluster printed\n%s\nexpected an unreadable partition", output)
 	}
+
+	sendBatch(t, cluster.Nodes[0], newBatch(t, "spilled", client.SignalTraces, "r-8", "r-9"))
+	harness.WaitUntil(t, "the trace page shows the spilled spans", func() error {
+		browser.Open(cluster.Nodes[0].HTTPURL + "/console/#/traces/01" + strings.Repeat("0", 30))
+		browser.Reload()
+		if browser.WaitForText("This answer is incomplete"); !strings.Contains(browser.GetText(), "Spans\n2\n") {
+			return errors.New("the batch is not cut yet")
+		}
+		return nil
+	})
+	browser.Click("Search")
+	browser.Click("Any time")
+	browser.Click("Group by")
+	browser.TypeKeys("batch", harness.KeyEnter)
+	browser.WaitForText("This answer is incomplete", "At least 2 spans", "spilled")
+	browser.SaveScreenshot("search-partial")
 }

@@ -155,6 +155,30 @@ func (b *Browser) Reload() {
 	b.postCommand("/refresh", struct{}{}, nil)
 }
 
+// GoBack selects the Back button.
+func (b *Browser) GoBack() {
+	b.t.Helper()
+	b.postCommand("/back", struct{}{}, nil)
+}
+
+// SetViewport sets the size of the page in CSS pixels. A window cannot be as narrow as a phone.
+func (b *Browser) SetViewport(width, height int) {
+	b.t.Helper()
+	metrics := map[string]any{"width": width, "height": height, "deviceScaleFactor": 1, "mobile": false}
+	b.postCommand("/goog/cdp/execute", map[string]any{"cmd": "Emulation.setDeviceMetricsOverride", "params": metrics}, nil)
+}
+
+// WaitForScript waits until a JavaScript expression is true.
+func (b *Browser) WaitForScript(expression string) {
+	b.t.Helper()
+	WaitUntil(b.t, expression, func() error {
+		if value := b.Evaluate(expression); value != "true" {
+			return fmt.Errorf("the value is %s on the page:\n%s", value, b.GetText())
+		}
+		return nil
+	})
+}
+
 // SaveScreenshot writes NAME.png to the directory in TOMBLINE_SCREENSHOT_DIR, if that variable is set.
 func (b *Browser) SaveScreenshot(name string) {
 	b.t.Helper()

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -185,6 +186,9 @@ type flatRecord struct {
 	Count        json.RawMessage            `json:"count"`
 	Attributes   map[string]json.RawMessage `json:"attributes"`
 	Resource     map[string]json.RawMessage `json:"resource"`
+	Events       []struct {
+		Attributes map[string]json.RawMessage `json:"attributes"`
+	} `json:"events"`
 }
 
 func decodeRecords(encoded []json.RawMessage) ([]flatRecord, error) {
@@ -284,7 +288,28 @@ func (o *queryOptions) showTrace(command *cobra.Command, apiClient *client.Clien
 	if err != nil {
 		return err
 	}
-	return printSpanTree(command.OutOrStdout(), spans)
+	if err := printSpanTree(command.OutOrStdout(), spans); err != nil {
+		return err
+	}
+	printStackTraces(command.OutOrStdout(), spans)
+	fmt.Fprintf(command.ErrOrStderr(), "Its logs: tombline query --signal logs --order oldest trace_id=%s\n", o.traceID)
+	return nil
+}
+
+// printStackTraces prints those of the exception events of spans, without the characters that control a terminal.
+func printStackTraces(output io.Writer, spans []flatRecord) {
+	for _, span := range spans {
+		for _, event := range span.Events {
+			if stackTrace := formatJSONValue(event.Attributes["exception.stacktrace"]); stackTrace != "" {
+				fmt.Fprintln(output, strings.Map(func(character rune) rune {
+					if character == '\n' || character == '\t' || unicode.IsPrint(character) {
+						return character
+					}
+					return -1
+				}, fmt.Sprintf("\nException in %s of %s:\n%s", span.Name, span.getServiceName(), stackTrace)))
+			}
+		}
+	}
 }
 
 // maxIndentDepth keeps a deep trace within the width of a terminal.

@@ -32,6 +32,21 @@ export function replaceContent(container, ...children) {
   if (focusedKey) [...container.querySelectorAll("[id], [href]")].find((element) => getKey(element) === focusedKey)?.focus({ preventScroll: true });
 }
 
+// Makes the children of container equal to children by changing them in place, which keeps
+// the scroll position, the focus and the selection. No child may have a listener.
+export const patchContent = (container, ...children) => patchChildren(container, [...h("div", children).childNodes]);
+
+function patchChildren(parent, newNodes) {
+  const oldNodes = [...parent.childNodes];
+  for (const node of oldNodes.slice(newNodes.length)) node.remove();
+  newNodes.forEach((node, index) => {
+    const oldNode = oldNodes[index];
+    if (!oldNode) parent.append(node);
+    else if (oldNode.cloneNode().isEqualNode(node.cloneNode())) patchChildren(oldNode, [...node.childNodes]);
+    else oldNode.replaceWith(node);
+  });
+}
+
 export function createHeading(title, description, ...actions) {
   return h("div.heading", h("div", h("h1", { tabindex: -1 }, title), description && h("p.muted", description)), h("div.actions", actions));
 }

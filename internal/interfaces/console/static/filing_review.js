@@ -2,7 +2,7 @@
 import { createBadge, createButton, createCard, createElement as h, createNotice, createTable, replaceContent } from "./dom.js";
 import { createErasureLink } from "./erasure_list.js";
 import { formatCount, formatQuantity } from "./format.js";
-import { clearSearch } from "./search.js";
+import { clearSearch } from "./search_history.js";
 
 const countPageRowCount = 10;
 

@@ -1,6 +1,7 @@
 // Conversion of numbers, times and record values to text.
 
 export const formatCount = (count) => count.toLocaleString("en-US");
+export const formatNumber = (value) => value.toLocaleString("en-US", { maximumSignificantDigits: 4, notation: Math.abs(value) >= 1e6 ? "compact" : "standard" });
 export const formatQuantity = (count, singular, plural = `${singular}s`) => `${formatCount(count)} ${count === 1 ? singular : plural}`;
 
 export function formatBytes(byteCount) {

@@ -14,18 +14,34 @@ const routes = [
   [/^#\/erasures\/new$/, "erasures", renderFiling],
   [/^#\/erasures\/([\w-]+)$/, "erasures", renderErasure],
   [/^#\/search$/, "search", renderSearch],
-  [/^#\/traces\/([0-9a-f]{32})$/, "search", renderTrace],
+  [/^#\/traces\/([0-9a-f]{32})$/i, "search", renderTrace],
   [/^#\/exports$/, "exports", renderExportList],
   [/^#\/exports\/([\w-]+)$/, "exports", renderExport],
   [/^#\/cluster$/, "cluster", renderCluster],
-  [/^/, "erasures", renderErasureList],
+  [/^#\/erasures$/, "erasures", renderErasureList],
+  [/^(#\/?)?$/, null, renderStart],
+  [/^/, null, () => createHeading("Page not found", "The address is incomplete or mistyped. A trace ID has 32 hexadecimal digits.")],
 ];
+
+// Each start page has a request that needs the same scope. The search is invalid, so it reads nothing.
+const startPages = [["#/erasures", "GET", "/erasures?limit=1"], ["#/search", "POST", "/query", {}], ["#/exports", "GET", "/exports?limit=1"]];
 
 const main = document.querySelector("main");
 const signOutButton = document.querySelector("#sign-out");
 let currentPage;
 
+// Opens the first page that the token allows.
+function renderStart(page) {
+  const heading = createHeading("Console");
+  page.runAction(async () => {
+    const statuses = await Promise.all(startPages.map(([, ...request]) => page.requestJSON(...request).then(() => 200, (error) => error.status)));
+    if (heading.isConnected) location.replace(startPages[statuses.findIndex((status) => status !== 403)]?.[0] ?? "#/cluster");
+  });
+  return heading;
+}
+
 function showPage(section, render) {
+  const focusedID = main.contains(document.activeElement) && document.activeElement.id;
   currentPage?.close();
   currentPage = new Page(showSignIn);
   main.replaceChildren(h("div.page", render(currentPage)));
@@ -33,7 +49,7 @@ function showPage(section, render) {
   signOutButton.hidden = !hasToken();
   document.title = `${main.querySelector("h1").textContent} · Tombline`;
   scrollTo(0, 0);
-  (main.querySelector("[autofocus]") ?? main.querySelector("h1")).focus();
+  (document.getElementById(focusedID) ?? main.querySelector("[autofocus]") ?? main.querySelector("h1")).focus();
 }
 
 function showRoute() {
@@ -62,5 +78,7 @@ signOutButton.addEventListener("click", () => {
   clearToken();
   location.reload(); // Also discards the filters in memory.
 });
-addEventListener("hashchange", showRoute);
+// A page renders after its requests, too late for the browser to restore its scroll position.
+history.scrollRestoration = "manual";
+addEventListener("popstate", showRoute);
 showRoute();

@@ -1,18 +1,17 @@
-// Search. The filters can name a person, so they stay in memory; the records do not outlive the page.
-import { createBadge, createButton, createCard, createElement as h, createEmptyState, createForm, createHeading, createNotice } from "./dom.js";
+// Search: its form, and the chart, the groups and the records of the result.
+import { renderBreakdown } from "./breakdown.js";
+import { planBuckets, renderHistogram, renderValueChart } from "./chart.js";
+import { renderPartialNotice } from "./coverage.js";
+import { createBadge, createButton, createCard, createElement as h, createEmptyState, createField, createForm, createHeading, createInput, createSelect, replaceContent } from "./dom.js";
 import { formatDuration, formatPreciseTime, formatQuantity, formatValue } from "./format.js";
-import { planBuckets, renderHistogram } from "./histogram.js";
-import { createRecordRow, getServiceName } from "./record.js";
-import { convertFormState, createFormState, createSelectionFields } from "./selection.js";
+import { createRecordRow, getServiceName, isError } from "./record.js";
+import { getCurrentSearch, startSearch } from "./search_history.js";
+import { createSelectionFields } from "./selection.js";
+import { attachSuggestions } from "./suggestions.js";
 
 const pageSize = 50;
-let formState = createFormState();
-
-export function clearSearch() {
-  formState = createFormState();
-}
-
-const isError = ({ status, severity }) => status === "error" || /^(ERROR|FATAL)/.test(severity);
+const maxPageSize = 10_000;
+const orders = [["newest", "Newest first"], ["oldest", "Oldest first"], ["slowest", "Slowest first"]];
 
 // levelKey is the field that tells errors from other records.
 const layouts = {
@@ -30,66 +29,108 @@ const layouts = {
   },
 };
 
-function renderPartialNotice(answer) {
-  const [kind, missing] = answer.missing_shards ? ["shards", answer.missing_shards] : ["partitions", answer.missing_partitions];
-  return answer.partial && createNotice("warning", "This answer is incomplete.", h("p", `These ${kind} could not be read: ${missing.join(", ")}.`));
+const selectsOneMetric = ({ signal, filters }) => signal === "metrics" && filters.some(({ key, op }) => key === "name" && op === "eq");
+
+// request, here and below, posts the selection of the search with further members to a path.
+async function renderChart(request, { form, selection }) {
+  const [{ noun, levelKey }, buckets] = [layouts[form.signal], planBuckets(selection)];
+  const countByStep = (members) => request("/count", { step: `${buckets.step}ms`, ...members });
+  const selectRange = (...times) => {
+    const [start, end] = times.map((time) => new Date(time).toISOString().slice(0, 19));
+    startSearch({ ...form, range: "custom", start, end });
+  };
+  const response = await countByStep(selectsOneMetric(form) ? { measure: ".value" } : { group_by: levelKey && [levelKey] });
+  const heading = h("h2", { role: "status" }, response.partial && "At least ", formatQuantity(response.count, noun));
+  if (response.count === 0) return heading;
+  if (!selectsOneMetric(form)) {
+    return [heading, renderHistogram(buckets, response.groups, selectRange), form.signal === "metrics" && h("p", "Select the name of a metric to draw its value.")];
+  }
+  if (response.groups.some((group) => group.statistics)) return [heading, renderValueChart(buckets, response.groups, "the mean, the least and the greatest value", selectRange)];
+  // A histogram or a summary has no value, but the sum and the count of its observations.
+  const [sums, counts] = await Promise.all([".sum", ".count"].map((measure) => countByStep({ measure })));
+  const countsByTime = new Map(counts.groups.map((group) => [group.time, group.statistics?.sum]));
+  const groups = sums.groups.map(({ time, statistics }) => ({ time, statistics: statistics && { sum: statistics.sum, count: countsByTime.get(time) } }));
+  return [heading, renderValueChart(buckets, groups, "the mean of the observations", selectRange)];
 }
 
-function renderCounts(page, selection, selectRange) {
-  const [container, errors] = [h("div.rows", h("p.muted", "Counting…")), h("div", { role: "alert" })];
-  const [{ noun, levelKey }, buckets] = [layouts[selection.signal], planBuckets(selection)];
-  page.runAction(async () => {
-    const answer = await page.requestJSON("POST", "/count", { ...selection, step: `${buckets.step}ms`, group_by: levelKey && [levelKey] }).finally(() => container.replaceChildren());
-    container.append(h("div.rows", h("h2", { role: "status" }, formatQuantity(answer.count, noun)), renderPartialNotice(answer),
-      answer.count > 0 && renderHistogram(buckets, answer.groups, isError, selectRange)));
-  }, errors);
-  return [errors, container];
-}
-
-function renderRecords(page, selection) {
-  const layout = layouts[selection.signal];
-  const [list, footer, errors] = [h(`div.records.${selection.signal}`), h("div"), h("div", { role: "alert" })];
+async function renderRecords(page, request, search) {
+  const layout = layouts[search.form.signal];
+  const [list, footer, errors] = [h(`div.records.${search.form.signal}`), h("div"), h("div", { role: "alert" })];
   const createCells = (cells) => cells.map((cell) => h("span", cell));
+  let rowCount = 0;
 
-  async function appendPage(cursor) {
-    const answer = await page.requestJSON("POST", "/query", { ...selection, limit: pageSize, cursor });
-    if (!cursor && answer.records.length > 0) list.append(h("div.record-headers", createCells(["Time (UTC)", "Service", ...layout.headers])));
-    const rows = answer.records.map((record) => createRecordRow(record, createCells([h("time", formatPreciseTime(record.time)), getServiceName(record), ...layout.listCells(record)])));
-    list.append(renderPartialNotice(answer) || "", ...rows);
+  function createRow(record) {
+    const row = createRecordRow(record, createCells([h("time", formatPreciseTime(record.time)), getServiceName(record), ...layout.listCells(record)]));
+    const index = rowCount++;
+    row.addEventListener("toggle", () => search.openRowIndexes[row.open ? "add" : "delete"](index));
+    row.open = search.openRowIndexes.has(index);
+    return row;
+  }
+
+  async function appendPage(limit, cursor) {
+    const response = await request("/query", { order: search.form.order, limit, cursor });
+    if (rowCount === 0 && response.records.length > 0) list.append(h("div.record-headers", createCells(["Time (UTC)", "Service", ...layout.headers])));
+    const rows = response.records.map(createRow);
+    list.append(...rows);
+    search.rowCount = rowCount;
     if (cursor) rows[0]?.firstChild.focus();
     const moreButton = createButton("button", "Show more", async () => {
       moreButton.disabled = true;
-      await page.runAction(() => appendPage(answer.next_cursor), errors);
+      await page.runAction(() => appendPage(pageSize, response.next_cursor), errors);
       moreButton.disabled = false;
     });
-    footer.replaceChildren(answer.next_cursor ? moreButton : list.children.length === 0 ? createEmptyState("No record matches. Try a longer time range or fewer filters.") : "");
+    const emptyText = response.partial ? "No readable record matches." : "No record matches. Try a longer time range or fewer filters.";
+    footer.replaceChildren(response.next_cursor ? moreButton : rowCount === 0 ? createEmptyState(emptyText) : "");
   }
-  page.runAction(() => appendPage(), errors);
+
+  await appendPage(Math.min(Math.max(search.rowCount, pageSize), maxPageSize));
   return [h("div.table", list), errors, footer];
 }
 
+function renderForm(page, form) {
+  const groupKey = createInput({ id: "group-key", list: "keys", placeholder: "Key, such as name", value: form.groupKey });
+  const order = createSelect(orders, form.order, { id: "order" });
+  const percentiles = h("input", { id: "percentiles", type: "checkbox", checked: form.hasPercentiles });
+  const percentilesOption = h("label.option", percentiles, "Latency percentiles");
+  const [fields, readState] = createSelectionFields(form);
+  const submit = () => startSearch({ ...readState(), groupKey: groupKey.value.trim(), order: order.value, hasPercentiles: percentiles.checked });
+  const element = createForm(submit, fields,
+    h("div.row", createField("Group by", groupKey), createField("Order", order), percentilesOption, h("span.grow"), h("button.primary", { id: "search" }, "Search")));
+
+  function showSpanOptions() {
+    percentilesOption.hidden = order.lastChild.disabled = readState().signal !== "traces";
+    if (order.selectedOptions[0].disabled) order.value = "newest";
+  }
+  element.addEventListener("change", showSpanOptions);
+  showSpanOptions();
+  attachSuggestions(page, element, readState);
+  return createCard(null, element);
+}
+
 export function renderSearch(page) {
-  const [form, results] = [h("div"), h("div")];
+  const search = getCurrentSearch();
+  const { form, selection } = search;
+  const notice = h("div");
 
-  function showResults() {
-    const selection = { ...convertFormState(formState), allow_partial: true };
-    results.replaceChildren(createCard(null, renderCounts(page, selection, selectRange), renderRecords(page, selection)));
+  async function request(path, members) {
+    const response = await page.requestJSON("POST", path, { ...selection, allow_partial: true, partial_timeout: form.partialTimeout, ...members });
+    if (response.partial) replaceContent(notice, renderPartialNotice(response, !form.partialTimeout && createButton("button", "Wait up to 25 s", () => startSearch({ ...form, partialTimeout: "25s" }))));
+    return response;
   }
 
-  function showForm() {
-    const [fields, readState] = createSelectionFields(formState, h("button.primary", "Search"));
-    form.replaceChildren(createCard(null, createForm(() => { formState = readState(); showResults(); }, fields)));
-  }
-
-  function selectRange(startTime, endTime) {
-    const [start, end] = [startTime, endTime].map((time) => new Date(time).toISOString().slice(0, 19));
-    formState = { ...formState, range: "custom", start, end };
-    showForm();
-    showResults();
-    form.querySelector("#range").focus();
-  }
-
-  showForm();
-  showResults();
-  return [createHeading("Search", "Erased records never appear. Filters stay in this tab and are not part of its address."), form, results];
+  const groupKey = form.groupKey || (form.signal === "metrics" && !selectsOneMetric(form) ? "name" : "service.name");
+  const sections = [
+    () => renderChart(request, search),
+    () => renderBreakdown(request, form, groupKey, layouts[form.signal].levelKey),
+    () => renderRecords(page, request, search),
+  ].map((render) => {
+    const [content, errors] = [h("div.rows", h("p.muted", "Searching…")), h("div", { role: "alert" })];
+    const done = page.runAction(async () => replaceContent(content, await render().finally(() => content.replaceChildren())), errors);
+    return { element: [errors, content], done };
+  });
+  const results = createCard(null, sections.map((section) => section.element));
+  Promise.all(sections.map((section) => section.done)).then(() => {
+    if (search.scrollY > 0 && results.isConnected) scrollTo(0, search.scrollY);
+  });
+  return [createHeading("Search", "Erased records never appear. Filters stay in this tab and are not part of its address."), renderForm(page, form), notice, results];
 }

@@ -14,12 +14,12 @@ export const createFormState = () => ({ signal: "traces", range: "15", start: ""
 
 const takesValue = (op) => !op.endsWith("exists");
 
-// Returns the selection of the API for a form state.
-export function convertFormState({ signal, range, start, end, filters }) {
+// Returns the selection of the API for a form state. A relative range begins before now, in Unix milliseconds.
+export function convertFormState({ signal, range, start, end, filters }, now = Date.now()) {
   const selection = { signal, filters: filters.map(({ key, op, value }) => (takesValue(op) ? { key, op, value } : { key, op })) };
   const convertTime = (text) => (text ? new Date(`${text}Z`).toISOString() : undefined);
   if (range === "custom") return { ...selection, start: convertTime(start), end: convertTime(end) };
-  return range === "any" ? selection : { ...selection, start: new Date(Date.now() - range * 60_000).toISOString() };
+  return range === "any" ? selection : { ...selection, start: new Date(now - range * 60_000).toISOString() };
 }
 
 // Returns the fields for state, with extraControls beside them, and a function that reads their state.
@@ -36,7 +36,7 @@ export function createSelectionFields(state, ...extraControls) {
 
   function addFilterRow(filter) {
     const key = createInput({ "aria-label": "Key", placeholder: "Key, such as user.id", list: "keys", required: true, value: filter.key });
-    const value = createInput({ "aria-label": "Value", placeholder: "Value", class: "grow", value: filter.value, disabled: !takesValue(filter.op) });
+    const value = createInput({ "aria-label": "Value", placeholder: "Value", list: "values", class: "grow", value: filter.value, disabled: !takesValue(filter.op) });
     const operator = createSelect(operators, filter.op, { "aria-label": "Operator", onchange: () => { value.disabled = !takesValue(operator.value); } });
     const row = h("div.row.filter", key, operator, value, createButton("button", "Remove", () => { row.remove(); addButton.focus(); }));
     filterRows.append(row);
@@ -53,7 +53,7 @@ export function createSelectionFields(state, ...extraControls) {
   showRange();
   const fields = [
     h("div.row", createField("Records", signal), createField("Time", range), customFields, addButton, h("span.grow"), extraControls),
-    filterRows, h("datalist", { id: "keys" }, suggestedKeys.map((value) => h("option", { value }))),
+    filterRows, h("datalist", { id: "keys" }, suggestedKeys.map((value) => h("option", { value }))), h("datalist", { id: "values" }),
   ];
   return [fields, readState];
 }

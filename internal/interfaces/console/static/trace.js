@@ -1,7 +1,9 @@
 // The waterfall of one trace.
-import { createCard, createElement as h, createEmptyState, createHeading, createNotice, createTiles, replaceContent } from "./dom.js";
+import { renderPartialNotice } from "./coverage.js";
+import { createButton, createCard, createElement as h, createEmptyState, createHeading, createNotice, createTiles, replaceContent } from "./dom.js";
 import { formatCount, formatDuration, formatTime } from "./format.js";
 import { createRecordRow, getServiceName } from "./record.js";
+import { returnToLastSearch, searchLogs } from "./search_history.js";
 
 const maxSpanCount = 5000;
 const maxIndentDepth = 12;
@@ -58,14 +60,17 @@ function renderWaterfall(spans) {
   ];
 }
 
-export function renderTrace(page, traceID) {
+export function renderTrace(page, routeID) {
+  const traceID = routeID.toLowerCase();
   const content = h("div.page");
   page.pollUntilDone(2000, async () => {
-    const answer = await page.requestJSON("POST", "/query", { signal: "traces", filters: [{ key: "trace_id", op: "eq", value: traceID }], limit: maxSpanCount });
+    const answer = await page.requestJSON("POST", "/query", { signal: "traces", filters: [{ key: "trace_id", op: "eq", value: traceID }], limit: maxSpanCount, allow_partial: true });
     replaceContent(content,
+      renderPartialNotice(answer),
       answer.next_cursor && createNotice("warning", `Only the newest ${formatCount(answer.records.length)} spans are shown.`),
-      answer.records.length > 0 ? renderWaterfall(answer.records.reverse()) : createCard(null, createEmptyState("No span has this trace ID.")));
+      answer.records.length > 0 ? renderWaterfall(answer.records.reverse()) : createCard(null, createEmptyState(`No ${answer.partial ? "readable " : ""}span has this trace ID.`)));
     return true;
   });
-  return [createHeading("Trace", h("span.code", traceID), h("a.button", { href: "#/search" }, "Back to the search")), page.errors, content];
+  const actions = [createButton("button", "Logs of this trace", () => searchLogs({ trace_id: traceID })), createButton("button", "Back to the search", returnToLastSearch)];
+  return [createHeading("Trace", h("span.code", traceID), actions), page.errors, content];
 }
