@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/torvik/tombline/internal/base/api"
+	"github.com/torvik/tombline/internal/base/leanhttp"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/interfaces/ingest"
@@ -39,6 +40,7 @@ func (n *node) newClientTLSConfig() (*tls.Config, error) {
 	}
 	tlsConfig, err := n.loadCertificate()
 	if err == nil {
+		n.Secret.ShareSessionTickets(tlsConfig, n.env.Now)
 		promauto.With(n.env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "tombline_tls_certificate_expiry_timestamp_seconds", Help: "Earliest expiry in the certificate chain of the client ports.",
 		}, func() float64 { return float64(security.GetCertificateExpiry(tlsConfig).Unix()) })
@@ -167,10 +169,11 @@ func (n *node) serveClients(ctx context.Context, tlsConfig *tls.Config, fail fun
 	httpListener, grpcListener = limiter.wrapListener(httpListener), limiter.wrapListener(grpcListener)
 	httpServer.ConnState = limiter.recordState
 	grpcServer.ConnState = limiter.recordState
+	uploadServer := leanhttp.NewServer(httpServer, ingest.ListHTTPPaths())
 
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		if err := httpServer.Serve(addTLS(n.readers.WrapListener(httpListener), tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
+		if err := uploadServer.Serve(addTLS(n.readers.WrapListener(httpListener), tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
 			fail(fmt.Errorf("serve HTTP: %w", err))
 		}
 	})
@@ -181,7 +184,7 @@ func (n *node) serveClients(ctx context.Context, tlsConfig *tls.Config, fail fun
 	})
 	return func() {
 		serving.Go(func() { shutDown(grpcServer) })
-		shutDown(httpServer)
+		shutDown(uploadServer)
 		serving.Wait()
 		handlers.close()
 	}, nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"sync"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/leanhttp"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
@@ -88,7 +90,10 @@ func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
 	require.NoError(t, err)
 	f.service.Register(f.mux)
 
-	listener, server := f.listen(), &http.Server{Handler: f.mux}
+	listener, server := f.listen(), leanhttp.NewServer(&http.Server{
+		Handler: f.mux, ConnState: func(net.Conn, http.ConnState) {}, ErrorLog: log.Default(),
+		ReadHeaderTimeout: readTimeout, ReadTimeout: readTimeout, IdleTimeout: time.Minute,
+	}, ListHTTPPaths())
 	go func() { _ = server.Serve(listener) }()
 	f.baseURL = "http://" + listener.Addr().String()
 	f.client = &http.Client{Transport: &http.Transport{

@@ -19,10 +19,20 @@ const (
 	ingestIDHeader      = "Idempotency-Key"
 )
 
+func getHTTPPath(signal record.Signal) string { return "/v1/" + signal.String() }
+
+// ListHTTPPaths returns the paths of OTLP/HTTP.
+func ListHTTPPaths() (paths []string) {
+	for _, signal := range record.Signals {
+		paths = append(paths, getHTTPPath(signal))
+	}
+	return paths
+}
+
 // Register adds OTLP/HTTP and GET /api/v1/routing to mux.
 func (s *Service) Register(mux *api.Mux) {
 	for _, signal := range record.Signals {
-		mux.HandleWithErrorWriter("POST /v1/"+signal.String(), api.ScopeIngest, WriteHTTPError, func(w http.ResponseWriter, r *http.Request) error {
+		mux.HandleWithErrorWriter("POST "+getHTTPPath(signal), api.ScopeIngest, WriteHTTPError, func(w http.ResponseWriter, r *http.Request) error {
 			return s.serveHTTP(w, r, signal)
 		})
 	}
