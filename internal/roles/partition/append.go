@@ -151,9 +151,11 @@ func (r *replica) claimID(ctx context.Context, id Digest) (l *leadership, first 
 		r.mutex.Unlock()
 		return nil, first, false, r.newClosedSlotError(id)
 	}
-	if first, found = r.unwrittenByID[id]; found && !r.mayBeLost(&first) {
-		r.mutex.Unlock()
-		return l, first, true, nil
+	if number, isUnwritten := l.unwrittenByID[id]; isUnwritten {
+		if first = r.unwrittenRecords[number-r.releasedRecordCount].Record; !r.mayBeLost(&first) {
+			r.mutex.Unlock()
+			return l, first, true, nil
+		}
 	}
 	if !r.isTableComplete() {
 		r.mutex.Unlock()
@@ -163,7 +165,7 @@ func (r *replica) claimID(ctx context.Context, id Digest) (l *leadership, first 
 	r.mutex.Unlock()
 
 	// A record leaves unwrittenByID only after the table has it, and the claim keeps new ones out.
-	first, found, err = r.table.Find(id)
+	first, found, err = r.table.Find(ctx, id)
 	if found = found && !r.mayBeLost(&first); found || err != nil {
 		r.mutex.Lock()
 		l.releaseClaim(id)

@@ -87,8 +87,11 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 }
 
 func (r *replica) recordAnswer(answer idempotency.Record) {
+	if l := r.leadership; l != nil {
+		l.unwrittenByID[answer.ID] = r.releasedRecordCount + len(r.unwrittenRecords)
+	}
 	r.unwrittenRecords = append(r.unwrittenRecords, idempotency.LoggedRecord{LogOffset: r.state.Offset, Record: answer})
-	r.unwrittenByID[answer.ID], r.state.TableOffset = answer, r.state.Offset
+	r.state.TableOffset = r.state.Offset
 }
 
 func (r *replica) applyCut(index uint64, decoded *entry) {

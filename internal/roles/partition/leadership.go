@@ -53,6 +53,8 @@ type leadership struct {
 	// claims holds the ingest IDs with an attempt in flight. A channel is made
 	// for the first waiter and closed when the attempt ends.
 	claims map[Digest]chan struct{}
+	// unwrittenByID has the number of the newest of replica.unwrittenRecords with each ID.
+	unwrittenByID map[Digest]int
 	// inheritedOffset is the offset of the last batch of an earlier term.
 	inheritedOffset uint64
 	// storageThrough is the durable offset that each storage replica has reported.
@@ -72,6 +74,10 @@ func (r *replica) newLeadership(term uint64) *leadership {
 		claims:          map[Digest]chan struct{}{},
 		inheritedOffset: r.getLastBatchOffset(),
 		storageThrough:  map[cluster.Epoch]uint64{},
+	}
+	l.unwrittenByID = make(map[Digest]int, len(r.unwrittenRecords))
+	for index := range r.unwrittenRecords {
+		l.unwrittenByID[r.unwrittenRecords[index].ID] = r.releasedRecordCount + index
 	}
 	l.ctx, l.cancel = context.WithCancel(r.ctx)
 	return l

@@ -218,10 +218,11 @@ func (r *replica) releaseUnwritten(offset uint64) {
 	r.releasedThrough = max(r.releasedThrough, offset)
 	for len(r.unwrittenRecords) > 0 && r.unwrittenRecords[0].LogOffset <= offset {
 		// A batch that a recovery may have lost can have a second, newer record.
-		if written := &r.unwrittenRecords[0]; r.unwrittenByID[written.ID] == written.Record {
-			delete(r.unwrittenByID, written.ID)
+		if l, id := r.leadership, r.unwrittenRecords[0].ID; l != nil && l.unwrittenByID[id] == r.releasedRecordCount {
+			delete(l.unwrittenByID, id)
 		}
 		r.unwrittenRecords = r.unwrittenRecords[1:]
+		r.releasedRecordCount++
 	}
 	for len(r.unwrittenDrops) > 0 && r.unwrittenDrops[0].LogOffset <= offset {
 		r.unwrittenDrops = r.unwrittenDrops[1:]

@@ -68,8 +68,9 @@ type replica struct {
 	hasUnbuilt   atomic.Bool
 	// The idempotency records and drops that table may lack, in log order.
 	unwrittenRecords []idempotency.LoggedRecord
-	unwrittenByID    map[Digest]idempotency.Record
 	unwrittenDrops   []idempotency.Drop
+	// releasedRecordCount is the number of unwrittenRecords[0] among the records applied since open.
+	releasedRecordCount int
 	// copiedThrough is an offset through which table holds every record.
 	copiedThrough uint64
 	// releasedThrough is the offset through which the records have left memory. It
@@ -87,7 +88,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	fs, table := h.env.FS, idempotency.NewTable(h.database, registration.Epoch)
 	isBootstrapped, markerError := table.IsBootstrapped()
 	tableThrough, err := table.ReadThrough()
-	if err = errors.Join(markerError, err); err != nil && h.database.IsDamaged() {
+	if err = errors.Join(markerError, err, table.Migrate()); err != nil && h.database.IsDamaged() {
 		// The log is intact, so the replica runs with a table that counts as lost.
 		isBootstrapped, tableThrough = true, 0
 	} else if err != nil {
@@ -114,7 +115,6 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		table:              table,
 		openedTableThrough: tableThrough,
 		spillSemaphore:     platform.NewSemaphore(1),
-		unwrittenByID:      map[Digest]idempotency.Record{},
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	initial := newInitialState(partition)
@@ -148,6 +148,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	r.workers.Go(r.runMaintenance)
 	r.workers.Go(r.runLeadership)
 	r.workers.Go(r.runExpiry)
+	r.workers.Go(func() { table.RunIndexer(r.ctx) })
 	r.workers.Go(r.refillTable)
 	r.workers.Go(r.runDivergenceRepair)
 	r.repairer = &transfer.Repairer{

@@ -2,6 +2,10 @@
 // replicas of one node in Pebble (I1). They hold digests and numbers, never a
 // payload or a clear-text ID, so they outlive erasure and log truncation.
 //
+// A record is stored once, in a chunk of records in log order, and chunks expire
+// whole. An index of about five bytes a record, in files beside the database,
+// finds the chunk of an ID.
+//
 // Everything here is a committed fact of a partition log, and every write can
 // be repeated. A log replica therefore writes before it truncates its log, and
 // replays the rest of the log without knowing what was written.

@@ -11,9 +11,10 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 )
 
-// A stream is a sequence of items: the kind byte of a key, its number, the
-// length of its value, and the value.
+// A stream is a sequence of items: itemRecord and a log offset or keyDropTotal and
+// a sequence, the length of the value, and the value.
 const (
+	itemRecord        = 'o'
 	itemHeaderBytes   = 1 + 8 + 4
 	maxItemValueBytes = 64 << 10
 	streamBufferBytes = 256 << 10
@@ -41,11 +42,13 @@ func (t *Table) Send(destination io.Writer, selection Selection) error {
 		_, err := writer.Write(item)
 		return true, err
 	}
-	err := t.scan(keyByOffset, selection.After, selection.Through, func(logOffset uint64, value []byte) (bool, error) {
-		if selection.Slots != nil && len(value) >= 16 && !selection.Slots.Contains(GetSlot([16]byte(value))) {
+	var value []byte
+	err := t.scanRecords(selection.After, selection.Through, func(record *LoggedRecord) (bool, error) {
+		if selection.Slots != nil && !selection.Slots.Contains(GetSlot(record.ID)) {
 			return true, nil
 		}
-		return writeItem(keyByOffset, logOffset, value)
+		value = AppendRecord(value[:0], &record.Record)
+		return writeItem(itemRecord, record.LogOffset, value)
 	})
 	if err == nil && selection.Slots == nil {
 		err = t.scan(keyDropTotal, 0, math.MaxUint64, func(sequence uint64, value []byte) (bool, error) {
@@ -90,7 +93,7 @@ func ReadStream(source io.Reader, consume func(records []LoggedRecord, totals []
 			return abort(err)
 		}
 		switch header[0] {
-		case keyByOffset:
+		case itemRecord:
 			record, _, err := DecodeRecord(value)
 			if err != nil {
 				return err

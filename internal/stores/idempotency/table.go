@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,53 +13,33 @@ import (
 	"github.com/torvik/tombline/internal/stores/keystore"
 )
 
-// A key is the format version, the epoch of the log replica, one of these
-// bytes, and the rest. Numbers are big-endian.
+// A key other than that of a chunk is stateKeyVersion, the epoch of the log
+// replica, one of these bytes, and the rest. Numbers are big-endian.
 const (
-	formatVersion   = 1
-	keyByID         = 'i' // ID: log offset
-	keyByOffset     = 'o' // log offset, ID: Record
+	stateKeyVersion = 1
 	keyDropTotal    = 'd' // erasure sequence, service: Drop
 	keyBootstrapped = 'b' // nothing: the byte 1
 	keyThrough      = 't' // nothing: a log offset through which the table is complete
-
-	// memTableBytes holds several seconds of the records of phone batches.
-	memTableBytes = 16 << 20
-	// expiryBatchRecordCount bounds the memory of one deletion.
-	expiryBatchRecordCount = 50_000
 )
-
-// OpenDatabase opens the database of the tables of a node. It refuses one with a
-// key of a newer format version, whose records a table would not find.
-func OpenDatabase(env platform.Env, directory string) (*keystore.Database, error) {
-	return keystore.Open(env, directory, memTableBytes, func(database *keystore.Database) error {
-		iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{formatVersion + 1}})
-		if err != nil {
-			return err
-		}
-		if iterator.First() {
-			err = fmt.Errorf("the idempotency records have version %d, expected %d", iterator.Key()[0], formatVersion)
-		}
-		// The refill of a reset database needs the space of its old files.
-		return errors.Join(err, iterator.Close(), database.RemoveDamagedFiles())
-	})
-}
 
 // Table is the part of a database that belongs to one log replica.
 type Table struct {
+	env      platform.Env
 	database *keystore.Database
 	epoch    cluster.Epoch
-	// dropLock serializes the updates of drop totals and of keyThrough.
-	dropLock platform.Semaphore
+	// writeLock serializes the updates of chunks, drop totals and keyThrough.
+	writeLock       platform.Semaphore
+	index           index
+	flushEntryCount int
 }
 
 // NewTable returns the table of the log replica with epoch.
 func NewTable(database *keystore.Database, epoch cluster.Epoch) *Table {
-	return &Table{database: database, epoch: epoch, dropLock: platform.NewSemaphore(1)}
+	return &Table{env: database.Env(), database: database, epoch: epoch, writeLock: platform.NewSemaphore(1), flushEntryCount: defaultFlushEntryCount}
 }
 
 func (t *Table) appendKey(dst []byte, kind byte) []byte {
-	return append(binary.BigEndian.AppendUint64(append(dst, formatVersion), uint64(t.epoch)), kind)
+	return append(binary.BigEndian.AppendUint64(append(dst, stateKeyVersion), uint64(t.epoch)), kind)
 }
 
 func (t *Table) appendNumberKey(dst []byte, kind byte, number uint64) []byte {
@@ -106,12 +85,12 @@ func (t *Table) ReadThrough() (uint64, error) {
 func (t *Table) RaiseThrough(logOffset uint64) error {
 	batch := t.database.NewBatch()
 	defer batch.Close()
-	t.dropLock.AcquireUninterruptibly()
-	defer t.dropLock.Release()
+	t.writeLock.AcquireUninterruptibly()
+	defer t.writeLock.Release()
 	return t.commitThrough(batch, logOffset)
 }
 
-// commitThrough commits batch, which reaches logOffset. The caller holds dropLock.
+// commitThrough commits batch, which reaches logOffset. The caller holds writeLock.
 func (t *Table) commitThrough(batch *pebble.Batch, logOffset uint64) error {
 	stored, err := t.ReadThrough()
 	if err != nil {
@@ -119,36 +98,6 @@ func (t *Table) commitThrough(batch *pebble.Batch, logOffset uint64) error {
 	}
 	_ = batch.Set(t.appendKey(nil, keyThrough), binary.BigEndian.AppendUint64(nil, max(stored, logOffset)), nil)
 	return t.database.Commit(batch, pebble.Sync)
-}
-
-// Find returns the record of id.
-func (t *Table) Find(id [16]byte) (Record, bool, error) {
-	var buffer [40]byte
-	logOffset, err := t.get(append(t.appendKey(buffer[:0], keyByID), id[:]...))
-	if logOffset == nil {
-		return Record{}, false, err
-	}
-	value, err := t.get(append(append(t.appendKey(buffer[:0], keyByOffset), logOffset...), id[:]...))
-	if value == nil {
-		return Record{}, false, err // The record expired between the two reads.
-	}
-	record, _, err := DecodeRecord(value)
-	return record, err == nil, err
-}
-
-// FindLast returns the record with the highest log offset that is at most through.
-func (t *Table) FindLast(through uint64) (last LoggedRecord, found bool, err error) {
-	prefix := t.appendKey(nil, keyByOffset)
-	iterator, err := t.database.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: t.appendNumberKey(nil, keyByOffset, through+1)})
-	if err != nil {
-		return last, false, err
-	}
-	if found = iterator.Last(); found {
-		last.LogOffset = binary.BigEndian.Uint64(iterator.Key()[len(prefix):])
-		last.Record, _, err = DecodeRecord(iterator.Value())
-	}
-	err = errors.Join(err, iterator.Close())
-	return last, found && err == nil, err
 }
 
 // appendDropKey appends the key of the total of drop. That of Service 0 is the key of the first release.
@@ -217,19 +166,12 @@ func (t *Table) write(records []LoggedRecord, drops []Drop, through uint64, comb
 	}
 	batch := t.database.NewBatch()
 	defer batch.Close()
-	var key, value []byte
-	// Batch.Set fails only on an indexed batch.
-	for index := range records {
-		record := &records[index]
-		key = append(t.appendKey(key[:0], keyByID), record.ID[:]...)
-		_ = batch.Set(key, binary.BigEndian.AppendUint64(value[:0], record.LogOffset), nil)
-		key = append(t.appendNumberKey(key[:0], keyByOffset, record.LogOffset), record.ID[:]...)
-		value = AppendRecord(value[:0], &record.Record)
-		_ = batch.Set(key, value, nil)
+	t.writeLock.AcquireUninterruptibly()
+	defer t.writeLock.Release()
+	if err := t.setChunks(batch, records); err != nil {
+		return err
 	}
-
-	t.dropLock.AcquireUninterruptibly()
-	defer t.dropLock.Release()
+	var key, value []byte
 	totals := map[[2]uint64]Drop{}
 	for _, drop := range drops {
 		id := [2]uint64{drop.Sequence, drop.Service}
@@ -245,7 +187,16 @@ func (t *Table) write(records []LoggedRecord, drops []Drop, through uint64, comb
 	for _, total := range totals {
 		_ = batch.Set(t.appendDropKey(key[:0], total), appendDropTotal(value[:0], total), nil)
 	}
-	return t.commitThrough(batch, through)
+	// A commit that fails may still be visible, and so needs its entries too.
+	err := t.commitThrough(batch, through)
+	entries := make([]indexEntry, len(records))
+	for index := range records {
+		entries[index] = newIndexEntry(&records[index])
+	}
+	if t.index.addEntries(entries) >= t.flushEntryCount {
+		t.index.changed.Notify()
+	}
+	return err
 }
 
 // scan visits the keys of kind whose number is in (after, through], in order,
@@ -274,51 +225,4 @@ func (t *Table) scan(kind byte, after, through uint64, visit func(number uint64,
 		}
 	}
 	return nil
-}
-
-// Expire deletes the oldest records as long as they arrived before arrivalSeconds.
-func (t *Table) Expire(arrivalSeconds uint64) error {
-	for {
-		deletedCount, err := t.expireBatch(arrivalSeconds)
-		if err != nil || deletedCount < expiryBatchRecordCount {
-			return err
-		}
-	}
-}
-
-func (t *Table) expireBatch(arrivalSeconds uint64) (deletedCount int, err error) {
-	batch := t.database.NewBatch()
-	defer batch.Close()
-	var key []byte
-	err = t.scan(keyByOffset, 0, math.MaxUint64, func(logOffset uint64, value []byte) (bool, error) {
-		record, _, err := DecodeRecord(value)
-		if err != nil || record.ArrivalSeconds >= arrivalSeconds {
-			return false, err
-		}
-		// An ID that was stored again after another replica expired it points to the newer record.
-		key = append(t.appendKey(key[:0], keyByID), record.ID[:]...)
-		current, err := t.get(key)
-		if err != nil {
-			return false, err
-		}
-		if len(current) == 8 && binary.BigEndian.Uint64(current) == logOffset {
-			_ = batch.Delete(key, nil)
-		}
-		key = append(t.appendNumberKey(key[:0], keyByOffset, logOffset), record.ID[:]...)
-		deletedCount++
-		return deletedCount < expiryBatchRecordCount, nil
-	})
-	if err != nil || deletedCount == 0 {
-		return 0, err
-	}
-	_ = batch.DeleteRange(t.appendKey(nil, keyByOffset), append(key, 0), nil)
-	return deletedCount, t.database.Commit(batch, pebble.NoSync)
-}
-
-// Destroy durably deletes the table.
-func (t *Table) Destroy() error {
-	batch := t.database.NewBatch()
-	defer batch.Close()
-	_ = batch.DeleteRange(t.appendKey(nil, 0), t.appendKey(nil, math.MaxUint8), nil)
-	return t.database.Commit(batch, pebble.Sync)
 }

@@ -2,11 +2,10 @@ package idempotency
 
 import (
 	"bytes"
-	"crypto/rand"
-	"encoding/binary"
-	"flag"
+	"context"
 	"math"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,15 +26,31 @@ func openDatabase(t testing.TB, fs vfs.FS, directory string) *keystore.Database 
 	return database
 }
 
+// runIndexer runs the indexer of table until stop is called or the test ends.
+func runIndexer(t testing.TB, table *Table) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var indexer sync.WaitGroup
+	indexer.Go(func() { table.RunIndexer(ctx) })
+	stop = func() { cancel(); indexer.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+func startTable(t testing.TB, database *keystore.Database, epoch cluster.Epoch) *Table {
+	table := NewTable(database, epoch)
+	runIndexer(t, table)
+	return table
+}
+
 func TestNewerFormatVersionIsRefused(t *testing.T) {
 	env := platform.NewSystemEnv()
 	env.FS = vfs.NewMem()
 	database, err := OpenDatabase(env, "tables")
 	require.NoError(t, err)
-	require.NoError(t, database.Set([]byte{formatVersion + 1, 0}, nil, pebble.Sync))
+	require.NoError(t, database.Set([]byte{chunkKeyVersion + 1, 0}, nil, pebble.Sync))
 	require.NoError(t, database.Close())
-	if _, err := OpenDatabase(env, "tables"); err == nil || !strings.Contains(err.Error(), "version 2") {
-		t.Fatalf("error = %v, expected one that names version 2", err)
+	if _, err := OpenDatabase(env, "tables"); err == nil || !strings.Contains(err.Error(), "version 3") {
+		t.Fatalf("error = %v, expected one that names version 3", err)
 	}
 }
 
@@ -47,7 +62,7 @@ func newRecord(number byte) LoggedRecord {
 func requireRecords(t *testing.T, table *Table, expectedNumbers ...byte) {
 	t.Helper()
 	for number := byte(1); number <= 3; number++ {
-		actual, found, err := table.Find([16]byte{number})
+		actual, found, err := table.Find(t.Context(), [16]byte{number})
 		require.NoError(t, err)
 		if found != bytes.Contains(expectedNumbers, []byte{number}) || found && actual != newRecord(number).Record {
 			t.Fatalf("Find(%d) = %+v, %v, expected the records %v", number, actual, found, expectedNumbers)
@@ -65,9 +80,9 @@ func requireDropCount(t *testing.T, table *Table, sequence, expectedCount uint64
 func TestWriteSurvivesCrashAndCountsReplayedDropsOnce(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	drops := []Drop{{Sequence: 7, LogOffset: 1, Count: 10}, {Sequence: 7, LogOffset: 2, Count: 5}, {Sequence: 7, LogOffset: 3, Count: 1}}
-	require.NoError(t, NewTable(openDatabase(t, fs, "/db"), 1).Write([]LoggedRecord{newRecord(1), newRecord(2)}, drops[:2]))
+	require.NoError(t, startTable(t, openDatabase(t, fs, "/db"), 1).Write([]LoggedRecord{newRecord(1), newRecord(2)}, drops[:2]))
 
-	table := NewTable(openDatabase(t, fs.CrashClone(vfs.CrashCloneCfg{}), "/db"), 1)
+	table := startTable(t, openDatabase(t, fs.CrashClone(vfs.CrashCloneCfg{}), "/db"), 1)
 	requireRecords(t, table, 1, 2)
 	require.NoError(t, table.Write(nil, drops))
 	requireDropCount(t, table, 7, 16)
@@ -75,11 +90,11 @@ func TestWriteSurvivesCrashAndCountsReplayedDropsOnce(t *testing.T) {
 
 func TestSendCopiesSelection(t *testing.T) {
 	database := openDatabase(t, vfs.NewMem(), "/db")
-	source := NewTable(database, 1)
+	source := startTable(t, database, 1)
 	require.NoError(t, source.Write([]LoggedRecord{newRecord(1), newRecord(2), newRecord(3)}, []Drop{{Sequence: 7, LogOffset: 3, Count: 4}}))
 	copySelection := func(epoch cluster.Epoch, selection Selection) *Table {
 		var stream bytes.Buffer
-		destination := NewTable(database, epoch)
+		destination := startTable(t, database, epoch)
 		require.NoError(t, source.Send(&stream, selection))
 		require.NoError(t, ReadStream(&stream, destination.Merge))
 		return destination
@@ -99,7 +114,7 @@ func TestSendCopiesSelection(t *testing.T) {
 }
 
 func TestExpireDeletesOnlyOlderRecords(t *testing.T) {
-	table := NewTable(openDatabase(t, vfs.NewMem(), "/db"), 1)
+	table := startTable(t, openDatabase(t, vfs.NewMem(), "/db"), 1)
 	require.NoError(t, table.Write([]LoggedRecord{newRecord(1), newRecord(2), newRecord(3)}, nil))
 	require.NoError(t, table.Expire(2))
 	requireRecords(t, table, 2, 3)
@@ -108,7 +123,7 @@ func TestExpireDeletesOnlyOlderRecords(t *testing.T) {
 func FuzzReadStream(f *testing.F) {
 	first := newRecord(1)
 	value := AppendRecord(nil, &first.Record)
-	f.Add(append([]byte{keyByOffset, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, byte(len(value))}, value...))
+	f.Add(append([]byte{itemRecord, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, byte(len(value))}, value...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_ = ReadStream(bytes.NewReader(data), func(records []LoggedRecord, _ []Drop) error {
 			for _, logged := range records {
@@ -119,43 +134,4 @@ func FuzzReadStream(f *testing.F) {
 			return nil
 		})
 	})
-}
-
-var benchmarkRecordCount = flag.Int("records", 1_000_000, "idempotency records that BenchmarkFind stores")
-
-// BenchmarkFind looks up new and known IDs in a table on disk.
-func BenchmarkFind(b *testing.B) {
-	table := NewTable(openDatabase(b, vfs.Default, b.TempDir()), 1)
-	records := make([]LoggedRecord, 10_000)
-	var knownIDs [][16]byte
-	// The oldest records arrive in key order, which fills the last level without hours of compaction.
-	sortedCount := *benchmarkRecordCount / 100 * 95
-	for offset := 0; offset < *benchmarkRecordCount; {
-		for index := range records {
-			offset++
-			records[index].LogOffset = uint64(offset)
-			_, _ = rand.Read(records[index].ID[:])
-			_, _ = rand.Read(records[index].PayloadDigest[:])
-			if offset <= sortedCount {
-				binary.BigEndian.PutUint64(records[index].ID[:], math.MaxUint64/uint64(sortedCount)*uint64(offset))
-			}
-			if index%100 == 0 {
-				knownIDs = append(knownIDs, records[index].ID)
-			}
-		}
-		require.NoError(b, table.Write(records, nil))
-	}
-	for name, isKnown := range map[string]bool{"new": false, "known": true} {
-		b.Run(name, func(b *testing.B) {
-			for index := 0; b.Loop(); index++ {
-				id := knownIDs[index*7919%len(knownIDs)]
-				if !isKnown {
-					_, _ = rand.Read(id[:])
-				}
-				if _, found, err := table.Find(id); err != nil || found != isKnown {
-					b.Fatalf("Find() = %v, %v, expected %v", found, err, isKnown)
-				}
-			}
-		})
-	}
 }

@@ -103,6 +103,12 @@ func openDatabase(env platform.Env, directory string, memTableBytes uint64, load
 	return d, false, nil
 }
 
+// Env returns the environment that was given to Open.
+func (d *Database) Env() platform.Env { return d.env }
+
+// Directory returns the directory of the database. A reset takes the owner's files in it too.
+func (d *Database) Directory() string { return d.directory }
+
 // Close closes the database.
 func (d *Database) Close() error {
 	d.stopVerifier()
