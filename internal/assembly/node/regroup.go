@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -15,8 +16,8 @@ func (n *node) registerRegroupDriver(role *controllerRole) {
 	role.rounds = regroup.NewDriver(n.env, regroup.DriverConfig{
 		Transport: n.transport, Registry: role.registry, Clock: n.identity.Clock(),
 		Interval: n.Config.RegroupInterval, Delay: n.Config.RegroupDelay, Window: n.Config.GetWindow(), LinkHorizon: n.Config.LinkHorizon,
-		FlushPartition: func(ctx context.Context, id cluster.PartitionID) (uint64, error) {
-			return partition.Flush(ctx, router, n.transport, id)
+		FlushPartition: func(ctx context.Context, id cluster.PartitionID, maxCutDelay time.Duration) (uint64, error) {
+			return partition.Flush(ctx, router, n.transport, &partition.FlushRequest{Partition: id, MaxCutDelay: maxCutDelay})
 		},
 	})
 	control.HandleOnLeader(role.group, regroup.CompactMethod, role.rounds.RequestCompaction)

@@ -8,10 +8,10 @@ import (
 	"github.com/torvik/tombline/internal/replication/transport"
 )
 
-// Flush returns the FlushResponse.Offset of the leader of partition id.
-func Flush(ctx context.Context, router *routing.Router, t *transport.Transport, id cluster.PartitionID) (offset uint64, err error) {
-	err = router.CallLeader(ctx, id, func(ctx context.Context, leader cluster.NodeID) error {
-		response, err := FlushMethod.Call(ctx, t, transport.To(leader), &FlushRequest{Partition: id})
+// Flush returns the FlushResponse.Offset of the leader of request.Partition.
+func Flush(ctx context.Context, router *routing.Router, t *transport.Transport, request *FlushRequest) (offset uint64, err error) {
+	err = router.CallLeader(ctx, request.Partition, func(ctx context.Context, leader cluster.NodeID) error {
+		response, err := FlushMethod.Call(ctx, t, transport.To(leader), request)
 		if err == nil {
 			offset = response.Offset
 		}

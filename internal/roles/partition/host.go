@@ -154,7 +154,7 @@ func (h *Host) registerMethods() {
 			return response, err
 		})
 	handleOnReplica(h, FlushMethod, func(request *FlushRequest) cluster.PartitionID { return request.Partition },
-		func(r *replica, ctx context.Context, _ *FlushRequest) (*FlushResponse, error) { return r.flush(ctx) })
+		(*replica).flush)
 	handleOnReplica(h, WaitForErasureMethod, func(request *WaitForErasureRequest) cluster.PartitionID { return request.Partition }, (*replica).waitForErasure)
 	handleOnReplica(h, DropCountMethod, func(request *DropCountRequest) cluster.PartitionID { return request.Partition }, (*replica).answerDropCount)
 	handleOnReplica(h, PollMethod, func(request *PollRequest) cluster.PartitionID { return request.Partition }, (*replica).answerPoll)

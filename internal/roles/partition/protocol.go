@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"time"
+
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
@@ -42,7 +44,10 @@ type AppendResponse struct {
 
 // FlushRequest asks the leader of Partition to make every acknowledged record readable.
 type FlushRequest struct {
-	Partition cluster.PartitionID `json:"partition"`
+	// The leader waits for its next cut if that is due within MaxCutDelay. Forced cuts
+	// make all partitions build at once, which delays acknowledgements.
+	MaxCutDelay time.Duration       `json:"max_cut_delay,omitempty"`
+	Partition   cluster.PartitionID `json:"partition"`
 }
 
 // FlushResponse holds an offset that no acknowledged record exceeds and that

@@ -120,14 +120,15 @@ func (r *replica) findPassedStamp(offset uint64) watermark.Stamp {
 }
 
 // flush returns an offset that covers every acknowledged record, once segments reach it.
-func (r *replica) flush(ctx context.Context) (*FlushResponse, error) {
+func (r *replica) flush(ctx context.Context, request *FlushRequest) (*FlushResponse, error) {
 	l, err := r.confirmLeadership(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
 	r.mutex.Lock()
 	lastBatchOffset := r.getLastBatchOffset()
-	if r.uncut != nil {
+	isCutDue := l.uncutRowCount > 0 && max(l.cutInterval-time.Since(l.firstUncutAt), 0) < request.MaxCutDelay
+	if r.uncut != nil && !isCutDue {
 		l.mustCut = true
 		l.wakeUp()
 	}

@@ -210,7 +210,7 @@ func (c *testCluster) CloseWindow(context.Context) (*layout.Layout, error) {
 }
 
 // cutPartition appends the uncut rows of a partition to its storage replicas.
-func (c *testCluster) cutPartition(ctx context.Context, id cluster.PartitionID) (uint64, error) {
+func (c *testCluster) cutPartition(ctx context.Context, id cluster.PartitionID, _ time.Duration) (uint64, error) {
 	c.cutMutex.Lock()
 	uncut := c.partitions[id]
 	c.partitions[id].rows, c.partitions[id].offsets.After = nil, uncut.offsets.Through

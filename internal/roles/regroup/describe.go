@@ -75,7 +75,7 @@ func orderParts(listed []store.Part, now time.Duration) []part {
 func (h *Host) getUptime() time.Duration { return time.Duration(h.Clock.Now().UnixNano()) }
 
 func (h *Host) describeReplicas(ctx context.Context, _ cluster.NodeID, request *describeRequest) (*description, error) {
-	response, deadline := &description{MaxWeight: h.maxWeight / request.LimitDivisor, IsDiskLow: h.IsDiskLow()}, time.Now().Add(catchUpTimeout)
+	response, deadline := &description{MaxWeight: int64(float64(h.maxWeight) / request.LimitDivisor), IsDiskLow: h.IsDiskLow()}, time.Now().Add(catchUpTimeout)
 	for _, replica := range request.Replicas {
 		// The driver reports a partition without a readable replica.
 		if described, err := h.describeReplica(ctx, replica, response.MaxWeight, deadline); err == nil {

@@ -24,9 +24,9 @@ import (
 const (
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 8 * time.Second
-	// A round that holds erasures back for longer than targetRoundDuration halves the size
-	// of the next, down to 1/maxSlowDivisor. One that is too large goes down to 1/maxLimitDivisor.
-	targetRoundDuration = 15 * time.Second
+	// A round holds erasures back, so its size is scaled to last targetRoundDuration, down to
+	// 1/maxSlowDivisor of the limit. After one that is too large it goes down to 1/maxLimitDivisor.
+	targetRoundDuration = 12 * time.Second
 	maxSlowDivisor      = 8
 	maxLimitDivisor     = 1 << 10
 	// A node is avoided after minSuspectCount failures without a commit that it has held,
@@ -52,7 +52,8 @@ type DriverConfig struct {
 	Registry  Registry
 	Clock     *clusterclock.Clock
 	// FlushPartition returns an offset that covers every acknowledged record of partition, and that segments reach.
-	FlushPartition func(ctx context.Context, partition cluster.PartitionID) (uint64, error)
+	// It may wait maxCutDelay for a cut.
+	FlushPartition func(ctx context.Context, partition cluster.PartitionID, maxCutDelay time.Duration) (uint64, error)
 	// A round starts each Interval, or never if that is 0, and takes the rows that are older than Delay.
 	Interval, Delay     time.Duration
 	Window, LinkHorizon time.Duration
@@ -78,12 +79,15 @@ type Driver struct {
 // term is the state of a Driver for one leadership.
 type term struct {
 	*Driver
-	limitDivisor int64
+	limitDivisor float64
 	suspects     map[cluster.NodeID]suspicion
 	// regroupedThrough holds for each partition an uptime before which all its rows are committed.
 	regroupedThrough []time.Duration
 	// notedUptime is the last argument of Registry.NoteRegrouped.
 	notedUptime time.Duration
+	// lastFlush, unless nil, is that of the last round, and may be in progress.
+	lastFlush *flush
+	flushes   sync.WaitGroup
 }
 
 type suspicion struct {
@@ -114,6 +118,7 @@ func (d *Driver) Run(ctx context.Context) {
 		return
 	}
 	t := d.startTerm()
+	defer t.flushes.Wait()
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
 		requested, startedAt := d.requested.Changed(), time.Now()
 		hasBacklog, err := t.runStep(ctx)
@@ -144,6 +149,7 @@ func (d *Driver) Run(ctx context.Context) {
 func (t *term) runStep(ctx context.Context) (hasBacklog bool, err error) {
 	defer func() {
 		if err != nil && ctx.Err() == nil {
+			t.lastFlush = nil
 			t.noteFailure(err)
 		}
 	}()
@@ -182,7 +188,7 @@ func (t *term) runIdleStep(ctx context.Context, current *layout.Layout, idle *pl
 	}) {
 		return nil
 	}
-	flushed, err := t.flushPartitions(ctx, len(idle.ranges))
+	flushed, err := t.flushPartitions(ctx, len(idle.ranges), t.getMaxCutDelay())
 	if err == nil {
 		t.noteRegrouped(idle, flushed, now)
 	}
@@ -223,12 +229,13 @@ func (t *term) noteFailure(err error) {
 	}
 }
 
-// adjustLimit follows a round that took duration.
-func (t *term) adjustLimit(duration time.Duration, isNearLimit bool) {
-	if duration > targetRoundDuration && t.limitDivisor < maxSlowDivisor {
-		t.limitDivisor *= 2
-	} else if duration < targetRoundDuration/2 && !isNearLimit {
-		t.limitDivisor = max(t.limitDivisor/2, 1)
+// adjustLimit follows the round committed, which took duration.
+func (t *term) adjustLimit(committed *plan, duration time.Duration, isNearLimit bool) {
+	excess := duration.Seconds() / targetRoundDuration.Seconds()
+	if excess > 1 {
+		t.limitDivisor = max(t.limitDivisor, min(t.limitDivisor*excess/min(committed.limitUsage, 1), maxSlowDivisor))
+	} else if !isNearLimit && (committed.hasBacklog || excess < 0.5) {
+		t.limitDivisor = max(t.limitDivisor*max(excess, 0.5), 1)
 	}
 }
 

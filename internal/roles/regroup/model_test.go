@@ -96,7 +96,7 @@ func (c *testCluster) logBatch(records []modelRecord, resource []byte) {
 		c.records = append(c.records, added)
 	}
 	if c.random.IntN(2) == 0 {
-		_, err := c.cutPartition(c.t.Context(), id)
+		_, err := c.cutPartition(c.t.Context(), id, 0)
 		require.NoError(c.t, err)
 	}
 }

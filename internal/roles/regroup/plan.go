@@ -18,7 +18,7 @@ type planInput struct {
 	frontier     []uint64
 	descriptions map[cluster.NodeID]*description
 	suspects     []cluster.NodeID
-	limitDivisor int64
+	limitDivisor float64
 	// A part is due if its Order is at most dueOrder, or if it starts before the element of targets.
 	dueOrder time.Duration
 	targets  []uint64
@@ -36,6 +36,8 @@ type plan struct {
 	partCount                    int
 	rowCount, sizeBytes          int64
 	oldestArrival, newestArrival time.Duration
+	// limitUsage is the highest weight of a source over its limit.
+	limitUsage float64
 	// hasBacklog is set if due parts are left.
 	hasBacklog bool
 }
@@ -104,6 +106,7 @@ func planRound(input *planInput) (*plan, error) {
 			continue
 		}
 		weights[node], totalWeight = weights[node]+weight, totalWeight+weight
+		p.limitUsage = max(p.limitUsage, float64(weights[node])/float64(input.descriptions[node].MaxWeight))
 		p.addPart(next.partition, next.part)
 	}
 	return p, nil

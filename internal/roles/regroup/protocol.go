@@ -47,7 +47,7 @@ var (
 type describeRequest struct {
 	Replicas []replicaRequest `json:"replicas"`
 	// LimitDivisor reduces the size of the round.
-	LimitDivisor int64 `json:"limit_divisor"`
+	LimitDivisor float64 `json:"limit_divisor"`
 }
 
 type replicaRequest struct {

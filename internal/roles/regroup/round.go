@@ -13,16 +13,12 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
-	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/roles/catalog"
 )
 
-const (
-	flushTimeout = 8 * time.Second
-	// executionTimeout bounds the time for which an attempt that makes progress holds erasures back.
-	executionTimeout = time.Minute
-)
+// executionTimeout bounds the time for which an attempt that makes progress holds erasures back.
+const executionTimeout = time.Minute
 
 var errInconsistent = errors.New("the counts of the senders and the receivers differ")
 
@@ -67,19 +63,6 @@ func (d *Driver) describePartitions(ctx context.Context, current *layout.Layout,
 	group.Wait()
 }
 
-// flushPartitions returns for each partition an offset that covers its acknowledged records.
-// It fails if the cluster has more than partitionCount.
-func (d *Driver) flushPartitions(ctx context.Context, partitionCount int) ([]uint64, error) {
-	if actual := len(d.Registry.Map().Partitions); actual != partitionCount {
-		return nil, status.Errorf(status.Unavailable, "the cluster has %d partitions, expected %d", actual, partitionCount)
-	}
-	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
-	defer cancel()
-	return callConcurrently(ctx, partitionCount, func(ctx context.Context, partition int) (uint64, error) {
-		return d.FlushPartition(ctx, cluster.PartitionID(partition))
-	})
-}
-
 // setLookaheads completes the ranges of next. Their rows were logged before the flush that
 // returned flushed, so that covers whatever was acknowledged before one of them was sent.
 func (d *Driver) setLookaheads(ctx context.Context, next *plan, flushed []uint64) error {
@@ -100,12 +83,11 @@ func (d *Driver) setLookaheads(ctx context.Context, next *plan, flushed []uint64
 
 // runRound makes one attempt at next, which was planned from current.
 func (t *term) runRound(ctx context.Context, current *layout.Layout, next *plan, suspects []cluster.NodeID) error {
-	flushedAt := t.Clock.GetUptime()
-	flushed, err := t.flushPartitions(ctx, len(next.ranges))
+	flushed, err := t.waitForFlush(ctx, next)
 	if err != nil {
 		return err
 	}
-	if err := t.setLookaheads(ctx, next, flushed); err != nil {
+	if err := t.setLookaheads(ctx, next, flushed.offsets); err != nil {
 		return err
 	}
 	// The rows of a window expire with the newest.
@@ -134,8 +116,8 @@ func (t *term) runRound(ctx context.Context, current *layout.Layout, next *plan,
 	}
 	t.clearSuspects(registered.FindOpenWindow())
 	t.noteCommit(next.sizeBytes)
-	t.noteRegrouped(next, flushed, flushedAt)
-	t.adjustLimit(time.Since(startedAt), slices.ContainsFunc(results, func(outcome *result) bool { return outcome.IsNearLimit }))
+	t.noteRegrouped(next, flushed.offsets, flushed.startedAt)
+	t.adjustLimit(next, time.Since(startedAt), slices.ContainsFunc(results, func(outcome *result) bool { return outcome.IsNearLimit }))
 	t.rounds.WithLabelValues("committed").Inc()
 	t.rows.Add(float64(commit.RowCount))
 	t.roundDuration.Observe(time.Since(startedAt).Seconds())

@@ -1,0 +1,76 @@
+package regroup
+
+import (
+	"context"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/status"
+)
+
+const (
+	flushTimeout = 8 * time.Second
+	maxCutDelay  = 3 * time.Second
+)
+
+// flush is one call of flushPartitions.
+type flush struct {
+	// earlierOffsets holds for each partition an offset that was logged before the uptime startedAt.
+	earlierOffsets []uint64
+	startedAt      time.Duration
+	// offsets and err are set before isDone is closed.
+	offsets []uint64
+	err     error
+	isDone  chan struct{}
+}
+
+// follows reports whether every row of next was logged before f started.
+func (f *flush) follows(next *plan) bool {
+	for partition, input := range next.ranges {
+		if partition >= len(f.earlierOffsets) || input.Offsets.Through > f.earlierOffsets[partition] {
+			return false
+		}
+	}
+	return true
+}
+
+// flushPartitions returns for each partition an offset that covers its acknowledged records.
+// It fails if the cluster has more than partitionCount.
+func (d *Driver) flushPartitions(ctx context.Context, partitionCount int, cutDelay time.Duration) ([]uint64, error) {
+	if actual := len(d.Registry.Map().Partitions); actual != partitionCount {
+		return nil, status.Errorf(status.Unavailable, "the cluster has %d partitions, expected %d", actual, partitionCount)
+	}
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	return callConcurrently(ctx, partitionCount, func(ctx context.Context, partition int) (uint64, error) {
+		return d.FlushPartition(ctx, cluster.PartitionID(partition), cutDelay)
+	})
+}
+
+func (d *Driver) getMaxCutDelay() time.Duration {
+	if d.getCompaction() != nil {
+		return 0
+	}
+	return min(maxCutDelay, d.Interval/10)
+}
+
+// waitForFlush starts a flush, and returns one that started after the rows of next were logged.
+// During a backlog that is the flush of the previous round, so that no round waits for storage.
+func (t *term) waitForFlush(ctx context.Context, next *plan) (*flush, error) {
+	started := &flush{startedAt: t.Clock.GetUptime(), isDone: make(chan struct{})}
+	for _, replica := range next.replicas {
+		started.earlierOffsets = append(started.earlierOffsets, replica.Offsets.Through)
+	}
+	t.flushes.Go(func() {
+		defer close(started.isDone)
+		started.offsets, started.err = t.flushPartitions(ctx, len(next.ranges), t.getMaxCutDelay())
+	})
+	previous := t.lastFlush
+	if t.lastFlush = started; previous != nil && previous.follows(next) {
+		if <-previous.isDone; previous.err == nil {
+			return previous, nil
+		}
+	}
+	<-started.isDone
+	return started, started.err
+}
