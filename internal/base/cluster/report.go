@@ -1,6 +1,10 @@
 package cluster
 
-import "github.com/torvik/tombline/internal/base/watermark"
+import (
+	"time"
+
+	"github.com/torvik/tombline/internal/base/watermark"
+)
 
 // ConsumerKind is a kind of holder of a copy, as the public API names it.
 type ConsumerKind string
@@ -131,6 +135,17 @@ type Report struct {
 	IngestRefusal string `json:"ingest_refusal,omitempty"`
 	// CPUSeconds is the CPU time that the process has used.
 	CPUSeconds float64 `json:"cpu_seconds"`
+	Load       Load    `json:"load,omitzero"`
 	// Serving is false until the node has scrubbed to the completed stamp (I5).
 	Serving bool `json:"serving"`
+}
+
+// Load describes the last seconds of a collector. A member is 0 if it is unknown.
+type Load struct {
+	// Utilization is the share of the CPU time of the machine that was not idle,
+	// while the node led a mean of LeaderCount partitions.
+	Utilization float32 `json:"utilization,omitempty"`
+	LeaderCount float32 `json:"leader_count,omitempty"`
+	// ProbeDelay is the time from when a probe was due until its first response.
+	ProbeDelay time.Duration `json:"probe_delay,omitempty"`
 }

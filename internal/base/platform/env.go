@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/procfs"
 )
 
 // Network opens TCP connections or simulated ones.
@@ -32,6 +33,8 @@ type Env struct {
 	// Fail stops the node after an error that makes its durable state unknown,
 	// such as a failed fsync. It may return; the caller then acknowledges nothing.
 	Fail func(error)
+	// ReadCPUTimes, unless nil, returns the busy and the idle seconds of all cores of the machine.
+	ReadCPUTimes func() (busy, idle float64, err error)
 	// ObserveStep, unless nil, is called before and after each peer method and control
 	// command, on its goroutine, so that a simulation can inject a fault there.
 	ObserveStep func(name string, isFinished bool)
@@ -61,7 +64,20 @@ func NewSystemEnv() Env {
 		Logger:  slog.New(slog.DiscardHandler),
 		Metrics: prometheus.NewRegistry(),
 		Fail:    func(err error) { panic(err) },
+
+		ReadCPUTimes: readCPUTimes,
 	}
+}
+
+// readCPUTimes counts as busy the time that a hypervisor has withheld.
+func readCPUTimes() (busy, idle float64, err error) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, 0, err
+	}
+	stat, err := proc.Stat()
+	total := stat.CPUTotal
+	return total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ + total.Steal, total.Idle + total.Iowait, err
 }
 
 type tcpNetwork struct{}

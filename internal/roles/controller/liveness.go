@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,9 @@ const (
 	slowSyncLatency = 200 * time.Millisecond
 	slowSyncFactor  = 10
 	slowHoldTime    = 30 * time.Second
+	// The same for the probes of a collector, which a starved process or a slow network delays.
+	slowProbeDelay  = 40 * time.Millisecond
+	slowProbeFactor = 8
 )
 
 // The values of NodeStatus.State.
@@ -236,7 +240,7 @@ func (l *liveness) detectFailures(current *state) bool {
 	defer l.mutex.Unlock()
 	isComplete := true
 	_, interval := GetHeartbeatTiming(len(current.nodes))
-	var latencies []time.Duration
+	var latencies, delays []time.Duration
 	for id, record := range current.nodes {
 		c := l.getContact(id)
 		if record.Decommissioned || l.getSilence(c) > downIntervalCount*interval {
@@ -245,15 +249,46 @@ func (l *liveness) detectFailures(current *state) bool {
 		if c.isUp() {
 			latencies = append(latencies, c.syncLatency)
 		}
+		if c.getProbeDelay() > 0 {
+			delays = append(delays, c.getProbeDelay())
+		}
 		isComplete = isComplete && (c.isDown || c.isUp())
 	}
-	slices.Sort(latencies)
+	maxLatency, maxDelay := max(slowSyncLatency, slowSyncFactor*findMedian(latencies)), max(slowProbeDelay, slowProbeFactor*findMedian(delays))
 	for _, c := range l.contacts {
-		if c.isUp() && len(latencies) > 0 && c.syncLatency > max(slowSyncLatency, slowSyncFactor*latencies[len(latencies)/2]) {
+		if c.isUp() && (c.syncLatency > maxLatency || c.getProbeDelay() > maxDelay) {
 			c.lastSlow = time.Now()
 		}
 	}
 	return isComplete
+}
+
+// findMedian sorts values, and returns 0 if there is none.
+func findMedian(values []time.Duration) time.Duration {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+func (c *contact) getProbeDelay() time.Duration {
+	if !c.isUp() || c.report == nil {
+		return 0
+	}
+	return c.report.Load.ProbeDelay
+}
+
+// findDedicatedCollectors returns the collectors whose host has no other.
+func findDedicatedCollectors(clusterMap *cluster.Map) map[cluster.NodeID]bool {
+	byHost, isDedicated := map[string]cluster.NodeID{}, map[cluster.NodeID]bool{}
+	for _, node := range clusterMap.Nodes {
+		if host, _, err := net.SplitHostPort(node.PeerAddress); err == nil && node.HasRole(cluster.RoleCollector) && !node.Decommissioned {
+			other, isShared := byHost[host]
+			byHost[host], isDedicated[node.ID], isDedicated[other] = node.ID, !isShared, false
+		}
+	}
+	return isDedicated
 }
 
 func (l *liveness) listStatuses(current *state) map[cluster.NodeID]NodeStatus {
@@ -290,6 +325,7 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 		Leaders:   make(map[cluster.PartitionID]placement.Leader, len(current.clusterMap.Partitions)),
 	}
 	_, interval := GetHeartbeatTiming(len(current.nodes))
+	isDedicated := findDedicatedCollectors(current.clusterMap)
 	for id, record := range current.nodes {
 		c := l.getContact(id)
 		condition := placement.NodeCondition{
@@ -304,6 +340,9 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 		if report := c.getReport(record); condition.Up && report != nil {
 			condition.Stable = report.Serving && !condition.Slow && time.Since(c.upSince) > stableDelay
 			condition.AvailableBytes = report.DiskAvailableBytes
+			if isDedicated[id] {
+				condition.Load = report.Load
+			}
 			for _, replica := range report.Replicas {
 				input.Replicas[replica.Epoch] = replica
 			}

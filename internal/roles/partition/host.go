@@ -80,6 +80,7 @@ type Host struct {
 	failedProbes atomic.Pointer[failedProbeCounts]
 	stopProbes   context.CancelFunc
 	prober       sync.WaitGroup
+	load         loadMeter
 }
 
 // Start opens the log replicas of the node and serves their methods.
@@ -91,6 +92,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	h := &Host{Config: config, env: env, database: database, forwardedBudget: semaphore.NewWeighted(maxForwardedBytes)}
 	h.largeAppendSlot, h.largeBuildSlot = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	h.failedProbes.Store(&failedProbeCounts{})
+	h.load.readCPUTimes = env.ReadCPUTimes
 	h.replicas, err = replicaset.Start(env, config.View, replicaset.Config[*replica]{
 		Directory:  config.Directory,
 		List:       func(partition *cluster.Partition) []cluster.Replica { return partition.Log },
@@ -195,7 +197,10 @@ func (h *Host) Acknowledge() []cluster.Acknowledgement {
 }
 
 // AddToReport implements replicaset.Consumer.
-func (h *Host) AddToReport(report *cluster.Report) { h.replicas.AddToReport(report) }
+func (h *Host) AddToReport(report *cluster.Report) {
+	h.replicas.AddToReport(report)
+	report.Load = h.load.getLoad()
+}
 
 func (h *Host) countSpillBytes() (byteCount int64) {
 	for _, r := range h.replicas.List() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -40,27 +41,38 @@ type failedProbeCounts map[cluster.NodeID]int
 // runProbes finds the storage nodes that this node cannot reach, until ctx ends. The
 // controller then prefers other leaders, because storage pulls only from the leader.
 func (h *Host) runProbes(ctx context.Context) {
-	for ctx.Err() == nil {
+	for dueAt := time.Now(); ctx.Err() == nil; {
 		roundCtx, cancel := context.WithTimeout(ctx, probeInterval)
-		h.probeOnce(roundCtx)
+		h.probeOnce(roundCtx, dueAt)
+		dueAt, _ = roundCtx.Deadline()
 		<-roundCtx.Done()
 		cancel()
 	}
 }
 
-func (h *Host) probeOnce(ctx context.Context) {
+func (h *Host) probeOnce(ctx context.Context, dueAt time.Time) {
 	var calls sync.WaitGroup
 	var nodes []cluster.NodeID
+	var leaderCount int
 	for _, r := range h.replicas.List() {
+		if r.group.Status().IsLeader {
+			leaderCount++
+		}
 		nodes = append(nodes, r.listStorageNodes()...)
 		calls.Go(func() { r.requestHandover(ctx) })
 	}
 	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
 	errs := make([]error, len(nodes))
+	var firstDelay atomic.Int64
 	for index, node := range nodes {
-		calls.Go(func() { _, errs[index] = probeMethod.Call(ctx, h.Transport, transport.To(node), &struct{}{}) })
+		calls.Go(func() {
+			if _, errs[index] = probeMethod.Call(ctx, h.Transport, transport.To(node), &struct{}{}); errs[index] == nil {
+				firstDelay.CompareAndSwap(0, int64(time.Since(dueAt)))
+			}
+		})
 	}
 	calls.Wait()
+	h.load.addSample(leaderCount, time.Duration(firstDelay.Load()))
 	previous, counts := *h.failedProbes.Load(), failedProbeCounts{}
 	hasChanged := false
 	for index, node := range nodes {

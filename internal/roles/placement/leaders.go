@@ -9,6 +9,16 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 )
 
+const (
+	// leaderWorkShare is the part of the work of a mean collector that follows its leaderships.
+	leaderWorkShare = 0.45
+	// A node above highUtilization passes a leadership to one that then is at least minUtilizationGain
+	// below it. No leadership moves for its count to a node that then exceeds lowUtilization.
+	highUtilization    = 0.8
+	lowUtilization     = 0.7
+	minUtilizationGain = 0.1
+)
+
 // leaderBalancer assigns preferred leaders.
 type leaderBalancer struct {
 	*planner
@@ -16,10 +26,11 @@ type leaderBalancer struct {
 	led map[cluster.NodeID][]*cluster.Partition
 	// firstNewPartition is the index of the first partition without a running log.
 	firstNewPartition int
+	meanLeaderCount   float64
 }
 
-// planLeaders takes preferred leadership off the replicas that cannot lead, then
-// evens out the number of partitions that each node leads.
+// planLeaders takes preferred leadership off the replicas that cannot lead, then off
+// the busiest machines, and then evens out the number of partitions that each node leads.
 func (p *planner) planLeaders(firstNewPartition int) {
 	b := &leaderBalancer{planner: p, led: map[cluster.NodeID][]*cluster.Partition{}, firstNewPartition: firstNewPartition}
 	var unassigned []*cluster.Partition
@@ -48,20 +59,43 @@ func (p *planner) planLeaders(firstNewPartition int) {
 			return len(b.led[first.Node]) - len(b.led[second.Node])
 		}))
 	}
-	for isChanged := true; isChanged; {
-		isChanged = false
-		nodes := slices.SortedFunc(maps.Keys(b.led), func(first, second cluster.NodeID) int {
-			return cmp.Or(len(b.led[second])-len(b.led[first]), cmp.Compare(first, second))
+	b.meanLeaderCount = float64(len(p.partitions)) / float64(max(countIf(p.Map.Nodes, func(node cluster.Node) bool {
+		return node.HasRole(cluster.RoleCollector) && p.Nodes[node.ID].Up
+	}), 1))
+	b.shiftWhile(func(node cluster.NodeID) float64 { return b.predictUtilization(node, 0) }, highUtilization,
+		func(source, target cluster.NodeID) bool {
+			utilization := b.predictUtilization(target, 1)
+			return utilization > 0 && utilization+minUtilizationGain < b.predictUtilization(source, 0)
 		})
-		// A node that one search has reached in vain cannot help a later search,
-		// which starts from a node that leads no more partitions.
+	b.shiftWhile(func(node cluster.NodeID) float64 { return float64(len(b.led[node])) }, 1,
+		func(source, target cluster.NodeID) bool {
+			return len(b.led[target])+2 <= len(b.led[source]) && b.predictUtilization(target, 1) < lowUtilization
+		})
+}
+
+// predictUtilization returns that of node with addedCount more leaderships than it is assigned, or 0 if it is unknown.
+func (b *leaderBalancer) predictUtilization(node cluster.NodeID, addedCount int) float64 {
+	load := b.Nodes[node].Load
+	getWork := func(leaderCount float64) float64 {
+		return 1 - leaderWorkShare + leaderWorkShare*leaderCount/b.meanLeaderCount
+	}
+	return float64(load.Utilization) * getWork(float64(len(b.led[node])+addedCount)) / getWork(float64(load.LeaderCount))
+}
+
+// shiftWhile moves leaderships from the nodes whose getRank exceeds minRank, highest
+// first, until isImprovement accepts no target for any of them.
+func (b *leaderBalancer) shiftWhile(getRank func(cluster.NodeID) float64, minRank float64, isImprovement func(source, target cluster.NodeID) bool) {
+	for isChanged := true; isChanged; {
+		nodes := filter(slices.Collect(maps.Keys(b.led)), func(node cluster.NodeID) bool { return getRank(node) > minRank })
+		slices.SortFunc(nodes, func(first, second cluster.NodeID) int {
+			return cmp.Or(cmp.Compare(getRank(second), getRank(first)), cmp.Compare(first, second))
+		})
+		// A node that one search has reached in vain cannot help a later search, which starts from a lower rank.
 		steps := map[cluster.NodeID]leaderStep{}
-		for _, node := range nodes {
-			if _, isReached := steps[node]; !isReached && b.shiftLeadership(node, steps) {
-				isChanged = true
-				break
-			}
-		}
+		isChanged = slices.ContainsFunc(nodes, func(node cluster.NodeID) bool {
+			_, isReached := steps[node]
+			return !isReached && b.shiftLeadership(node, steps, isImprovement)
+		})
 	}
 }
 
@@ -102,10 +136,10 @@ type leaderStep struct {
 }
 
 // shiftLeadership searches breadth-first for a chain of handovers from start to a
-// node that leads at least two partitions fewer, and applies it. Single
+// node that isImprovement accepts, and applies it. Single
 // handovers do not suffice: they cannot improve three neighbors that lead 2, 1
 // and 0 partitions. steps records how each node was reached.
-func (b *leaderBalancer) shiftLeadership(start cluster.NodeID, steps map[cluster.NodeID]leaderStep) bool {
+func (b *leaderBalancer) shiftLeadership(start cluster.NodeID, steps map[cluster.NodeID]leaderStep, isImprovement func(source, target cluster.NodeID) bool) bool {
 	steps[start] = leaderStep{}
 	for queue := []cluster.NodeID{start}; len(queue) > 0; queue = queue[1:] {
 		for _, partition := range b.led[queue[0]] {
@@ -115,7 +149,7 @@ func (b *leaderBalancer) shiftLeadership(start cluster.NodeID, steps map[cluster
 					continue
 				}
 				steps[replica.Node] = leaderStep{source: queue[0], partition: partition, replica: replica}
-				if len(b.led[replica.Node])+2 > len(b.led[start]) {
+				if !isImprovement(start, replica.Node) {
 					queue = append(queue, replica.Node)
 					continue
 				}

@@ -43,6 +43,8 @@ type NodeCondition struct {
 	Unusable bool
 	// AvailableBytes is the free disk space, or 0 if it is unknown.
 	AvailableBytes int64
+	// Load has no Utilization if the node shares its machine with another collector.
+	Load cluster.Load
 }
 
 // Leader is the report of the leader of a partition.
