@@ -42,8 +42,8 @@ export class Page {
   async requestBlob(method, path, body, headers = {}) {
     if (hasToken()) headers = { ...headers, Authorization: `Bearer ${sessionStorage.getItem(tokenStorageKey)}` };
     if (body) headers = { ...headers, "Content-Type": "application/json" };
-    // A download may take any time.
-    const timeouts = path.includes("/parts/") ? [] : [AbortSignal.timeout(requestTimeoutMilliseconds)];
+    // A download or a summary may take any time.
+    const timeouts = /\/parts\/|\/receipts\?|\/summary\?/.test(path) ? [] : [AbortSignal.timeout(requestTimeoutMilliseconds)];
     let response, blob;
     try {
       response = await fetch(`..${path}`, { method, headers, body: body && JSON.stringify(body), signal: AbortSignal.any([this.#controller.signal, ...timeouts]) });
@@ -63,8 +63,22 @@ export class Page {
     return JSON.parse(await blob.text(), preserveLongInteger);
   }
 
-  // Runs action and shows its error, if any, in container. Returns the error.
+  // Runs an action of the user, and shows its error, if any, in container and scrolls to it. Returns the error.
   async runAction(action, container = this.errors) {
+    const error = await this.#showOutcome(action, container);
+    if (error) container.scrollIntoView({ block: "nearest" });
+    return error;
+  }
+
+  // runAction that disables button meanwhile, so that a double click acts once.
+  async runExclusively(button, action, container) {
+    button.disabled = true;
+    const error = await this.runAction(action, container);
+    button.disabled = false;
+    return error;
+  }
+
+  async #showOutcome(action, container) {
     try {
       await action();
       replaceContent(container);
@@ -83,7 +97,7 @@ export class Page {
         if (!container.hasChildNodes()) replaceContent(container, createNotice("warning", "This page is out of date", h("p", "The node has not answered for several seconds.")));
         onStale();
       }, staleAfterMilliseconds);
-      const error = await this.runAction(async () => { isDone = await refresh(); }, container);
+      const error = await this.#showOutcome(async () => { isDone = await refresh(); }, container);
       clearTimeout(staleTimer);
       if (error) onStale();
       if (error?.status >= 400 && error.status < 500) return;

@@ -1,6 +1,8 @@
 // The progress, the blockers and the receipt of one erasure.
+import { attestDisk, describeAttestedDisk } from "./attestation.js";
 import { createButton, createCard, createElement as h, createFacts, createHeading, createNotice, createTable, createTiles, replaceContent, saveFile } from "./dom.js";
-import { createErasureBadge, formatCompletionTime } from "./erasure_list.js";
+import { createDropTable } from "./drops.js";
+import { createErasureBadge, createErasureLink, formatCompletionTime, formatRemovedCount } from "./erasure_list.js";
 import { formatCount, formatQuantity, formatTime } from "./format.js";
 
 const consumerKinds = {
@@ -27,13 +29,23 @@ const causeDescriptions = {
   in_progress: "Not confirmed yet",
 };
 
-function renderSummary(erasure) {
+// drops is the answer about the drops of erasure, unless it is not available.
+function renderSummary(erasure, drops) {
+  if (erasure.removed_record_count === 0) {
+    const earlierLinks = drops?.earlier_erasures?.map((id) => [" ", createErasureLink({ id })]);
+    return createNotice("warning", "This erasure removed no record.", earlierLinks ? h("p", "An identifier was already erased, and its later arrivals count there:", earlierLinks)
+      : h("p", "If you expected some, check the spelling and the kind of each identifier, and file it again. Records with these identifiers that arrive later are dropped."));
+  }
   if (erasure.state === "completed") {
     return createNotice("good", "The records are gone from every copy in the cluster.", h("p", "Records of this person that arrive later are dropped and counted."));
   }
   if (erasure.needs_operator) {
     return createNotice("bad", "An operator must act before this erasure can complete.",
       h("p", "The records are already hidden from queries and downloads, but a copy may remain on a disk. Send the link to this page to the operations team."));
+  }
+  if (erasure.blockers.some((blocker) => !blocker.action.startsWith("none"))) {
+    return createNotice("warning", "The records are hidden, but a fault delays their removal.",
+      h("p", "The erasure continues by itself if the fault below passes. If it lasts a minute, an operator must act."));
   }
   return createNotice("busy", "The records are hidden and are being removed.", h("p", "Nothing needs to be done. This page updates by itself."));
 }
@@ -48,7 +60,7 @@ function renderProgress(progress) {
 }
 
 // One row stands for the blockers of one node with one cause, which share their action.
-function renderBlockers(erasure) {
+function renderBlockers(erasure, attest) {
   const groups = Map.groupBy(erasure.blockers, (blocker) => `${blocker.node_id} ${blocker.cause} ${blocker.action}`);
   const listDistinct = (values) => [...new Set(values)].filter((value) => value !== null).join(", ");
   const rows = [...groups.values()].map((blockers) => {
@@ -58,7 +70,8 @@ function renderBlockers(erasure) {
       [h("strong", node), h("div.code.muted", nodeID)],
       [causeDescriptions[cause] ?? cause, h("div.muted", h("code", cause), " since ", h("time", formatTime(Math.min(...blockers.map((blocker) => Date.parse(blocker.since))))))],
       [listDistinct(blockers.map((blocker) => consumerKinds[blocker.consumer]?.[0] ?? blocker.consumer)), partitions !== "" && h("div.muted", `Partitions: ${partitions}`)],
-      action[0].toUpperCase() + action.slice(1),
+      [action[0].toUpperCase() + action.slice(1),
+        ["unreachable", "replaced"].includes(cause) && h("div", createButton("button.link", "Attest that its disk is gone", () => attest(blockers[0]), { id: `attest-${nodeID}` }))],
     ];
   });
   const omittedCount = erasure.blocker_count - erasure.blockers.length;
@@ -78,36 +91,45 @@ function renderReceipt({ receipt, signature, algorithm }, blob) {
       h("p", "An erasure does not reach them. Ask the holders below to delete their copies.")),
     createFacts([
       ["Erased", `${formatQuantity(receipt.subject_count, "identifier")}: ${receipt.subject_keys.join(", ")}`],
+      ["Stored records removed", formatRemovedCount(receipt)],
+      receipt.links_lost_at && ["Links lost", `Linked records that arrived before ${formatTime(receipt.links_lost_at)} may have stayed.`],
       ["Downloaded exports", createExportList(receipt.downloaded_exports)],
       ["Exports downloaded under older rules", createExportList(receipt.unchecked_exports ?? [])],
-      ["Disks attested as destroyed", createList(receipt.attested_disks.map((disk) => `${disk.node} (${disk.node_id}), by ${disk.attested_by} at ${formatTime(disk.attested_at)}`))],
+      ["Attested disks", createList(receipt.attested_disks.map(describeAttestedDisk))],
       ["Matching rules", `Version ${receipt.rule_version}`],
       [`Signature (${algorithm})`, h("span.code", signature)],
       ["Verify offline", h("code", `tombline receipt verify ${fileName} --key-file receipt-key.json`)],
     ]));
 }
 
-export function renderErasure(page, id) {
-  const [summary, tiles, details] = [h("div", { role: "status" }), h("div"), h("div.page")];
-  const path = `/erasures/${id}`;
-  let erasure, dropCount;
+function renderTiles(erasure, drops) {
+  return createTiles([
+    ["Case reference", erasure.reference || "None", `Ledger entry ${formatCount(erasure.sequence)}`],
+    ["State", createErasureBadge(erasure), `Filed ${formatTime(erasure.requested_at)}`],
+    erasure.completed_at ? ["Records removed", formatRemovedCount(erasure), `Completed in ${formatCompletionTime(erasure)}, at ${formatTime(erasure.completed_at)}`]
+      : ["Copies to confirm", formatCount(erasure.blocker_count), "Completion takes every copy"],
+    ["Later arrivals dropped", drops ? formatCount(drops.dropped_record_count) : "–", drops ? "Retries and replays included" : "Not available at the moment"],
+  ]);
+}
 
-  function showTiles() {
+export function renderErasure(page, id) {
+  const [summary, tiles, services, details, actionErrors] = [h("div", { role: "status" }), h("div"), h("div"), h("div.page"), h("div", { role: "alert" })];
+  const path = `/erasures/${id}`;
+  const attest = (blocker) => page.runAction(() => attestDisk(page, blocker), actionErrors);
+  let erasure, drops;
+
+  function showStatus() {
     if (!erasure) return;
-    replaceContent(tiles, createTiles([
-      ["Case reference", erasure.reference || "None", `Ledger entry ${formatCount(erasure.sequence)}`],
-      ["State", createErasureBadge(erasure), `Filed ${formatTime(erasure.requested_at)}`],
-      erasure.completed_at ? ["Completed in", formatCompletionTime(erasure), formatTime(erasure.completed_at)] : ["Copies to confirm", formatCount(erasure.blocker_count), "Completion takes every copy"],
-      ["Later arrivals dropped", dropCount === undefined ? "–" : formatCount(dropCount), dropCount === undefined ? "Not available at the moment" : "Retries and replays included"],
-    ]));
+    replaceContent(summary, renderSummary(erasure, drops));
+    replaceContent(tiles, renderTiles(erasure, drops));
+    replaceContent(services, drops?.services.length > 0 && createCard("Services that still send this person's records", createDropTable(drops.services)));
   }
 
   page.pollUntilDone(1000, async () => {
     erasure = await page.requestJSON("GET", path);
-    replaceContent(summary, renderSummary(erasure));
-    showTiles();
+    showStatus();
     if (erasure.state !== "completed") {
-      replaceContent(details, erasure.progress && renderProgress(erasure.progress), renderBlockers(erasure));
+      replaceContent(details, erasure.progress && renderProgress(erasure.progress), renderBlockers(erasure, attest));
       return false;
     }
     const blob = await page.requestBlob("GET", `/api/v1${path}/receipt`);
@@ -118,8 +140,8 @@ export function renderErasure(page, id) {
   });
   // The count needs every partition, so its failure must not hide the blockers.
   page.pollUntilDone(5000, async () => {
-    dropCount = await page.requestJSON("GET", `${path}/drops`).then((drops) => drops.dropped_record_count, () => undefined);
-    showTiles();
+    drops = await page.requestJSON("GET", `${path}/drops`).catch(() => undefined);
+    showStatus();
   }, h("div"));
-  return [createHeading(`Erasure ${id}`), page.errors, summary, tiles, details];
+  return [createHeading(`Erasure ${id}`), page.errors, summary, tiles, services, details, actionErrors];
 }

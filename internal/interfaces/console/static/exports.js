@@ -1,5 +1,5 @@
 // The list of exports with the form that creates one, and the parts of one export.
-import { confirmAction, createBadge, createButton, createCard, createElement as h, createEmptyState, createField, createForm, createHeading, createNotice, createSelect, createTable, createTiles, replaceContent, saveFile } from "./dom.js";
+import { confirmAction, createBadge, createButton, createCard, createElement as h, createEmptyState, createFacts, createField, createForm, createHeading, createNotice, createSelect, createTable, createTiles, replaceContent, saveFile } from "./dom.js";
 import { formatBytes, formatCount, formatQuantity, formatTime } from "./format.js";
 import { convertFormState, createFormState, createSelectionFields, signals } from "./selection.js";
 
@@ -10,8 +10,13 @@ const pageSize = 50;
 const describeContent = (status) => `${Object.fromEntries(signals)[status.signal]}, ${formats[status.format].label}`;
 const getFileName = (status, part) => part.url.split("/").at(-1) + formats[status.format].suffix;
 
+function describeRange({ start, end }) {
+  if (!start && !end) return "Any time";
+  return [start && h("div", "From ", h("time", formatTime(start))), end && h("div", "Before ", h("time", formatTime(end)))];
+}
+
 function createStateBadge(status) {
-  const [tone, label] = states[status.state];
+  const [tone, label] = status.is_deleted ? ["neutral", "Deleted"] : states[status.state];
   return status.withdrawn_downloads ? createBadge(tone === "bad" ? tone : "warning", `${label}, files withdrawn`) : createBadge(tone, label);
 }
 
@@ -32,14 +37,10 @@ export function renderExportList(page) {
   const [list, formErrors] = [h("div"), h("div", { role: "alert" })];
   let limit = pageSize;
 
-  async function createExport() {
-    submitButton.disabled = true;
-    await page.runAction(async () => {
-      const status = await page.requestJSON("POST", "/exports", { ...convertFormState(readState()), format: format.value });
-      location.hash = `#/exports/${status.id}`;
-    }, formErrors);
-    submitButton.disabled = false;
-  }
+  const createExport = () => page.runExclusively(submitButton, async () => {
+    const status = await page.requestJSON("POST", "/exports", { ...convertFormState(readState()), format: format.value });
+    location.hash = `#/exports/${status.id}`;
+  }, formErrors);
 
   async function refresh() {
     const exports = [];
@@ -50,10 +51,10 @@ export function renderExportList(page) {
       cursor = answer.next_cursor;
     }
     const rows = exports.map((status) => [
-      h("a.code", { href: `#/exports/${status.id}` }, status.id), [createStateBadge(status), createProgress(status)], describeContent(status),
-      h("time", formatTime(status.created_at)), formatCount(status.row_count), formatBytes(status.size_bytes),
+      h("a.code", { href: `#/exports/${status.id}` }, status.id), [createStateBadge(status), createProgress(status)], describeContent(status), describeRange(status),
+      [h("time", formatTime(status.created_at)), status.created_by && h("div.muted", `by ${status.created_by}`)], formatCount(status.row_count), formatBytes(status.size_bytes),
     ]);
-    replaceContent(list, rows.length > 0 ? createTable(["Export", "State", "Content", "Created", ">Rows", ">Size"], rows) : createEmptyState("There are no exports."),
+    replaceContent(list, rows.length > 0 ? createTable(["Export", "State", "Content", "Time range", "Created", ">Rows", ">Size"], rows) : createEmptyState("There are no exports."),
       h("div.actions", cursor && createButton("button", "Show more", () => { limit += pageSize; page.runAction(refresh); }, { id: "more" })));
   }
 
@@ -75,15 +76,22 @@ export function renderExport(page, id) {
   const [content, actions, withdrawals, actionErrors] = [h("div.page"), h("div.actions"), h("div", { role: "alert" }), h("div", { role: "alert" })];
   const path = `/exports/${id}`;
   const savedParts = new Map();
-  let status;
+  let status, isDownloading = false;
 
-  const downloadParts = (parts) => page.runAction(async () => {
-    for (const part of parts) {
-      await downloadPart(page, status, part);
-      savedParts.set(part.url, part);
-      showStatus();
-    }
-  }, actionErrors);
+  // A small part is saved before the second click of a double click, whose detail is 2.
+  async function downloadParts(parts, click) {
+    if (isDownloading || click.detail > 1) return;
+    isDownloading = true;
+    await page.runAction(async () => {
+      for (const part of parts) {
+        showStatus();
+        await downloadPart(page, status, part);
+        savedParts.set(part.url, part);
+      }
+    }, actionErrors);
+    isDownloading = false;
+    showStatus();
+  }
 
   async function deleteExport() {
     if (!await confirmAction("Delete this export?", "Its files in the cluster are destroyed. Downloaded files are not affected.", "Delete")) return;
@@ -95,7 +103,7 @@ export function renderExport(page, id) {
     const listUnsavedParts = () => status.parts.filter((part) => !savedParts.has(part.url));
     replaceContent(withdrawals, status.withdrawn_downloads && renderWithdrawals(status.withdrawn_downloads));
     replaceContent(actions, isLive && createButton("button", "Delete", deleteExport, { id: "delete" }),
-      status.parts.length > 1 && createButton("button.primary", "Download all", () => downloadParts(listUnsavedParts()), { id: "download-all", disabled: listUnsavedParts().length === 0 }));
+      status.parts.length > 1 && createButton("button.primary", "Download all", (click) => downloadParts(listUnsavedParts(), click), { id: "download-all", disabled: isDownloading || listUnsavedParts().length === 0 }));
     replaceContent(content,
       createTiles([
         ["State", createStateBadge(status), isLive ? `Expires ${formatTime(status.expires_at)}` : status.reason],
@@ -103,12 +111,13 @@ export function renderExport(page, id) {
         ["Size", formatBytes(status.size_bytes), `Held by ${status.node}`],
         ["Revision", status.revision, `${formatCount(status.withdrawn_revision_count)} withdrawn by erasures`],
       ]),
+      createCard(null, createFacts([["Time range", describeRange(status)], ["Created", `${formatTime(status.created_at)}${status.created_by ? ` by ${status.created_by}` : ""}`]])),
       status.state === "running" && createCard(status.withdrawn_revision_count > 0 ? "Replacing the parts that an erasure withdrew" : "Writing", createProgress(status)),
       status.state === "ready" && createCard(formatQuantity(status.parts.length, "part"), status.parts.length === 0 ? createEmptyState("No record matched.")
-        : createTable(["File", ">Rows", ">Size", ">Action"], status.parts.map((part) => [
+        : h("div.compact", createTable(["File", ">Rows", ">Size", ">Action"], status.parts.map((part) => [
           [h("span.code", getFileName(status, part)), " ", savedParts.has(part.url) && createBadge("good", "Saved")], formatCount(part.row_count), formatBytes(part.size_bytes),
-          createButton("button.link", "Download", () => downloadParts([part]), { id: part.url }),
-        ]))));
+          createButton("button.link", "Download", (click) => downloadParts([part], click), { id: part.url, "aria-disabled": String(isDownloading) }),
+        ])))));
     return !isLive;
   }
 

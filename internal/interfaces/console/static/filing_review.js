@@ -1,6 +1,7 @@
 // The review and the result of a filing. The server reads the entered text, and answers by line number.
 import { createBadge, createButton, createCard, createElement as h, createNotice, createTable, replaceContent } from "./dom.js";
 import { createErasureLink } from "./erasure_list.js";
+import { RelatedIdentifiers } from "./filing_related.js";
 import { formatCount, formatQuantity } from "./format.js";
 import { clearSearch } from "./search_history.js";
 
@@ -13,71 +14,97 @@ const encodeBase64 = (text) => btoa(Array.from(new TextEncoder().encode(text), (
 // file is the body of the request, with text in place of its content.
 export const sendFile = (page, { text, ...options }) => page.requestJSON("POST", "/erasures/file", { ...options, content: encodeBase64(text) });
 
-// Returns the entered text of row, and why it is not filed, if so.
-function describeRow(row, lines) {
+function describeRefusal(row) {
   // The form explains the option literal, with its risk.
-  const cause = row.error?.replace(/[;,] (if it is a real identifier,|or) set literal$/, "").replace("subjects[0].", "the ");
+  const cause = row.error.replace(/[;,] (if it is a real identifier,|or) set literal$/, "").replace("subjects[0].", "the ");
+  return h("div", createBadge("bad", "Refused"), " ", h("small", `${cause[0].toUpperCase()}${cause.slice(1)}.`));
+}
+
+// Returns the entered text of row, how it was read, and why it is not filed, if so.
+function describeRow(row, lines) {
   return [
     h("div.code.entered", lines[row.line - 1]),
-    isRefused(row) && h("div", createBadge("bad", "Refused"), " ", h("small", `${cause[0].toUpperCase()}${cause.slice(1)}.`)),
+    isRefused(row) ? describeRefusal(row) : h("small.muted", row.keys.join(", "), row.reference && ` · ${row.reference}`),
     row.duplicate_of_line && h("div", createBadge("neutral", `Duplicate of line ${row.duplicate_of_line}`)),
   ];
 }
 
-// Fills countCells, which has an element for each row of file, while isActive returns true.
-async function countRows(page, file, countCells, notice, isActive) {
+const describeErasedRow = (row) => [createBadge("neutral", "Already erased"), h("div", createErasureLink({ id: row.erased_by }))];
+const describeCount = (count) => (count > 0 ? h("strong", formatCount(count)) : createBadge("warning", "None: check the spelling"));
+
+// Fills countCells, which has an element for each row of entry.reviewFile, and related, while isActive returns true.
+async function examineRows(page, entry, countCells, related, isActive) {
+  const dryRun = { dry_run: true, count_matches: true };
   for (let offset = 0; offset < countCells.length && isActive(); offset += countPageRowCount) {
-    try {
-      const { rows } = await sendFile(page, { ...file, dry_run: true, count_matches: true, offset, limit: countPageRowCount });
-      for (const [index, { match_count: count }] of rows.entries()) {
-        countCells[offset + index].replaceWith(count > 0 ? h("strong", formatCount(count)) : createBadge("warning", "None: check the spelling"));
-      }
-    } catch (error) {
-      for (const countCell of countCells.slice(offset)) countCell.textContent = "Unknown";
-      return replaceContent(notice, h("p.muted", `The records could not be counted, which does not prevent the erasure: ${error.message}`));
-    }
+    const request = { ...entry.reviewFile, ...dryRun, offset, limit: countPageRowCount };
+    const { rows } = await sendFile(page, request);
+    for (const [index, row] of rows.entries()) countCells[offset + index].replaceWith(describeCount(row.match_count));
+    if (!entry.subjects && rows.some((row) => row.match_count > 0)) related.addRows((await sendFile(page, { ...request, find_related: true })).rows.filter(isPerson));
   }
+  // The identifiers of one person are examined together, so that none is taken for someone else.
+  if (entry.subjects && isActive()) related.addRows((await sendFile(page, { ...entry.file, ...dryRun, find_related: true })).rows);
 }
 
-// rows is the result of a dry run of entry.reviewFile, whose lines are displayed as entry.lines. entry.file is filed.
-export function renderReview(page, entry, rows, showEntry, showResults) {
+// Files entry with selections, the result of RelatedIdentifiers.listSelections, and returns the rows of the answers.
+async function fileEntry(page, entry, selections) {
+  if (entry.subjects) {
+    const subjects = [...entry.subjects, ...selections.flatMap((selection) => selection.subjects)];
+    return (await sendFile(page, { ...entry.file, text: JSON.stringify({ subjects }) })).rows;
+  }
+  // The related identifiers go first, because they cannot be found again once the people are erased.
+  const text = selections.map(({ subjects, reference }) => JSON.stringify({ subjects, reference })).join("\n");
+  const relatedRows = text === "" ? [] : (await sendFile(page, { text, literal: true })).rows.map((row, index) => ({ ...row, line: selections[index].line, isRelated: true }));
+  return [...(await sendFile(page, entry.file)).rows, ...relatedRows].sort((first, second) => first.line - second.line);
+}
+
+// rows is the result of a dry run of entry.reviewFile, whose lines are displayed as entry.lines. entry.file
+// is filed. entry.subjects is set if the entry is one person.
+export function renderReview(page, entry, rows, showResults) {
   const countCells = rows.map(() => h("span.muted", "Counting…"));
-  const [countNotice, filingErrors] = [h("div", { role: "status" }), h("div", { role: "alert" })];
-  let isCounting = true;
-  countRows(page, entry.reviewFile, countCells, countNotice, () => isCounting);
+  const related = new RelatedIdentifiers(!entry.subjects);
+  const [progress, filingErrors] = [h("div", { role: "status" }, h("p.muted", "Looking for other identifiers in these records…")), h("div", { role: "alert" })];
+  let isExamining = true;
+  examineRows(page, entry, countCells, related, () => isExamining).then(() => replaceContent(progress), (error) => {
+    for (const countCell of countCells) countCell.textContent = "Unknown";
+    replaceContent(progress, h("p.muted", `The records could not be counted or searched for other identifiers, which does not prevent the erasure: ${error.message}`));
+  });
 
   const refusedCount = rows.filter(isRefused).length;
-  const personCount = entry.isOnePerson ? 1 : rows.filter(isPerson).length;
+  const personCount = entry.subjects ? 1 : rows.filter(isPerson).length;
   const eraseButton = createButton("button.danger", personCount === 1 ? "Erase permanently" : `Erase ${personCount} people permanently`, async () => {
-    eraseButton.disabled = backButton.disabled = true;
-    isCounting = false;
+    backButton.disabled = true;
+    isExamining = false;
     clearSearch();
-    const error = await page.runAction(async () => showResults((await sendFile(page, entry.file)).rows), filingErrors);
+    const error = await page.runExclusively(eraseButton, async () => showResults(await fileEntry(page, entry, related.listSelections())), filingErrors);
     // The server derives the idempotency key from the content, so it also holds after a reload.
     if (error?.status === 0 || error?.status >= 500) {
       replaceContent(filingErrors, createNotice("warning", "The erasure may have been filed.",
         h("p", "The cluster did not confirm it. Try again, now or later: the same identifiers with the same reference are never filed twice."), h("small.muted", error.message)));
     }
-    eraseButton.disabled = backButton.disabled = false;
+    backButton.disabled = false;
   });
-  const backButton = createButton("button", "Back", () => { isCounting = false; showEntry(); });
+  const backButton = createButton("button", "Back", () => history.back());
   return createCard(null, h("h2", { tabindex: -1 }, "Review"),
-    createTable(["Line", "Entered", "Kind", "Reference", ">Stored records"], rows.map((row, index) => [
-      row.line, describeRow(row, entry.lines), row.keys?.join(", ") ?? "–", h("span.reference", row.reference || "–"), isPerson(row) ? countCells[index] : "–",
-    ])),
-    countNotice,
+    h("div.compact", createTable(["Line", "Entered", ">Stored records"], rows.map((row, index) => [
+      row.line, describeRow(row, entry.lines), !isPerson(row) ? "–" : row.erased_by ? describeErasedRow(row) : countCells[index],
+    ]))),
+    related.element, progress,
     refusedCount > 0 ? createNotice("bad", `${formatQuantity(refusedCount, "line is", "lines are")} refused.`, h("p", "Nothing was filed. Go back, and correct or remove each refused line."))
       : createNotice("warning", "This cannot be undone.", h("p", "Every record with one of these identifiers is removed, and all future records with one of them are dropped.")),
     filingErrors,
     h("div.actions", backButton, refusedCount === 0 && eraseButton));
 }
 
-export function renderResults(rows, lines) {
+// rows holds no identifier.
+export function renderResults(rows) {
   const refusedCount = rows.filter(isRefused).length;
+  const describeErasure = (row) => [
+    createErasureLink(row), " ", row.isRelated && createBadge("neutral", "Other identifiers"), " ", row.replayed && createBadge("neutral", "Filed earlier"),
+  ];
   return createCard(null, h("h2", { tabindex: -1 }, `${formatQuantity(rows.filter(isPerson).length, "erasure")} filed`),
     refusedCount > 0 && createNotice("bad", `${formatQuantity(refusedCount, "line was", "lines were")} refused.`),
-    createTable(["Line", "Erasure", "Reference"], rows.filter((row) => !row.duplicate_of_line).map((row) => [
-      row.line, isRefused(row) ? describeRow(row, lines) : [createErasureLink(row), " ", row.replayed && createBadge("neutral", "Filed earlier")], row.reference || "–",
-    ])),
+    h("div.compact", createTable(["Line", "Erasure", "Reference"], rows.filter((row) => !row.duplicate_of_line).map((row) => [
+      row.line, isRefused(row) ? describeRefusal(row) : describeErasure(row), row.reference || "–",
+    ]))),
     h("div.actions", h("a.button.primary", { href: "#/erasures" }, "Follow the erasures")));
 }
