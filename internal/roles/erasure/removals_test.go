@@ -1,0 +1,64 @@
+package erasure_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/transport"
+)
+
+func formatRemoved(removed client.RemovedRecords) string {
+	if removed.RemovedRecordCount == nil {
+		return "unknown"
+	}
+	return fmt.Sprint(map[bool]string{true: "at least "}[removed.RemovedRecordCountIsLowerBound], *removed.RemovedRecordCount)
+}
+
+func TestRemovedCountIsExactOrLabelled(t *testing.T) {
+	const otherIndex = controllerCount
+	restartOther := func(c *testCluster) { c.startNode(otherIndex, c.crashNode(otherIndex), "/data") }
+	stallOther := func(c *testCluster) {
+		transport.NewMethod[struct{}, struct{}]("erasure.list_removals").Handle(c.nodes[otherIndex].transport, func(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*struct{}, error) {
+			<-ctx.Done()
+			return nil, errors.New("stalled")
+		})
+	}
+	for _, test := range []struct {
+		name                       string
+		firstOffsets, otherOffsets []uint64
+		fault                      func(*testCluster)
+		expected                   string
+	}{
+		{"no row", nil, nil, func(*testCluster) {}, "0"},
+		{"copies and repeated sweeps", []uint64{1, 2, 2}, []uint64{2, 3, 3}, func(*testCluster) {}, "3"},
+		{"restart", []uint64{1, 2}, []uint64{3}, restartOther, "at least 2"},
+		{"restart of the only node with rows", nil, []uint64{3}, restartOther, "unknown"},
+		{"node does not answer", []uint64{1}, []uint64{3}, stallOther, "at least 1"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			runCluster(t, controllerCount+1, func(t *testing.T, c *testCluster) {
+				first := c.nodes[0]
+				first.holdBack(cluster.ConsumerReader, watermark.Stamp{})
+				erasure := first.erase("user.id", "r-1")
+				for index, offsets := range map[int][]uint64{0: test.firstOffsets, otherIndex: test.otherOffsets} {
+					for _, offset := range offsets {
+						c.nodes[index].tombstones.Removals().Add(c.nodes[index].findTombstone("user.id", "r-1"), record.Position{Offset: offset})
+					}
+				}
+				test.fault(c)
+				first.setAdjustment(nil)
+				status := first.waitForCompletion(erasure)
+				receipt := must(must(first.api.GetReceipt(t.Context(), erasure.ID)).Verify(first.ledger.GetReceiptKey().PublicKey))
+				if formatRemoved(status.RemovedRecords) != test.expected || formatRemoved(receipt.RemovedRecords) != test.expected {
+					t.Errorf("the status counts %s and the receipt %s, expected %s", formatRemoved(status.RemovedRecords), formatRemoved(receipt.RemovedRecords), test.expected)
+				}
+			})
+		})
+	}
+}
