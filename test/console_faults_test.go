@@ -83,9 +83,9 @@ func testWithdrawnDownload(t *testing.T, browser *harness.Browser, cluster *harn
 	browser.SaveScreenshot("export-withdrawn")
 	browser.Click("Delete")
 	browser.TypeKeys(harness.KeyTab, harness.KeyEnter)
-	browser.WaitForText("Expired")
+	browser.WaitForText("Deleted")
 	browser.Reload()
-	browser.WaitForText("Expired, files withdrawn", fileName)
+	browser.WaitForText("Deleted, files withdrawn", fileName)
 }
 
 func testUnconfirmedFiling(t *testing.T, browser *harness.Browser, cluster *harness.Cluster) {

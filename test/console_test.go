@@ -172,7 +172,7 @@ func exportRecords(t *testing.T, browser *harness.Browser) {
 	browser.WaitForText("1 part")
 	browser.Click("Delete")
 	browser.TypeKeys(harness.KeyTab, harness.KeyEnter)
-	browser.WaitForText("Expired")
+	browser.WaitForText("Deleted")
 
 	browser.Click("Exports")
 	browser.Click("OTLP JSON")

@@ -100,6 +100,10 @@ func TestRestoreAddsWhatAnOlderClusterLacks(t *testing.T) {
 			if err != nil || int64(response.Count) != expectedRecordCount {
 				t.Fatalf("count = %+v, %v, expected %d", response, err, expectedRecordCount)
 			}
+			found, err := c.admin.LookUpSubjects(t.Context(), []client.Subject{{Key: "user.id", Value: "r-2"}})
+			if err != nil || len(found[0].Erasures) != 1 || found[0].Erasures[0].Reference != "CASE-B" {
+				t.Fatalf("lookup = %+v, %v, expected only the erasure of CASE-B", found, err)
+			}
 			if events := c.fetchBody("/api/v1/audit?action=token.revoke"); bytes.Count(events, []byte(revoked.ID.String())) != 1 {
 				t.Fatalf("audit events = %s, expected one revocation", events)
 			}

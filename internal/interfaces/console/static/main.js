@@ -2,8 +2,10 @@
 import { Page, clearToken, hasToken, setToken } from "./api.js";
 import { createCard, createElement as h, createField, createForm, createHeading, createInput, createNotice } from "./dom.js";
 import { renderCluster } from "./cluster.js";
+import { renderDrops } from "./drops.js";
 import { renderErasure } from "./erasure.js";
 import { renderErasureList } from "./erasure_list.js";
+import { renderErasureLookup } from "./erasure_lookup.js";
 import { renderExport, renderExportList } from "./exports.js";
 import { renderFiling } from "./filing.js";
 import { renderSearch } from "./search.js";
@@ -12,6 +14,8 @@ import { renderTrace } from "./trace.js";
 // Each route has a pattern, the section of the navigation and a function that returns the content.
 const routes = [
   [/^#\/erasures\/new$/, "erasures", renderFiling],
+  [/^#\/erasures\/lookup$/, "erasures", renderErasureLookup],
+  [/^#\/erasures\/drops$/, "erasures", renderDrops],
   [/^#\/erasures\/([\w-]+)$/, "erasures", renderErasure],
   [/^#\/search$/, "search", renderSearch],
   [/^#\/traces\/([0-9a-f]{32})$/i, "search", renderTrace],
