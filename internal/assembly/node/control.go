@@ -41,6 +41,11 @@ func (n *node) openControl() (*controllerRole, error) {
 		Layout: n.getLayoutConfig(), ReadExportRound: export.ReadOldestRound, ReadRevocationVersion: token.ReadRevocationVersion,
 		DescribeLedger: func(description *client.Cluster) error {
 			role.rounds.AddPendingWork(description)
+			origin, err := token.ReadOrigin(group)
+			if err != nil {
+				return err
+			}
+			description.LedgerMissing = origin.IsLedgerMissing
 			return role.ledger.DescribeLedger(description)
 		},
 		RecoverLedger: func(ctx context.Context, seenSequence uint64) error {
