@@ -3,6 +3,7 @@ package test
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -266,6 +267,11 @@ func followLinkThroughSignIn(t *testing.T, browser *harness.Browser, node *harne
 		"--secret-file", filepath.Join(credentialsDirectory, "cluster.secret")).Output()
 	require.NoError(t, err)
 	harness.WaitUntil(t, "the node asks for a token", func() error {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(securedURL, "https://"))
+		if err != nil {
+			return err
+		}
+		require.NoError(t, connection.Close())
 		browser.Open(securedURL + "/console/#/traces/" + strings.ToUpper(slowTraceID))
 		browser.Reload()
 		browser.WaitForScript(`!document.querySelector("h1") || document.querySelector("#token, .notice") !== null`)

@@ -1,7 +1,6 @@
 // The records of a search by the values of one key.
 import { createButton, createElement as h, createTable, replaceContent } from "./dom.js";
 import { formatCount, formatDuration, formatValue } from "./format.js";
-import { isError } from "./record.js";
 import { startSearch } from "./search_history.js";
 
 const firstRowCount = 8;
@@ -15,24 +14,22 @@ const errorColumns = [
 ];
 const latencyColumns = ["p50", "p95", "p99", "max"].map((name) => [name, (group) => group.statistics?.[name] ?? 0, formatDuration]);
 
-async function fetchGroups(request, key, levelKey, hasPercentiles) {
-  const [counted, measured] = await Promise.all([
-    request("/count", { group_by: levelKey ? [key, levelKey] : [key] }),
-    hasPercentiles && request("/count", { group_by: [key], measure: "duration_ms" }),
+// Grouping by severity too would read every log record, where these counts read an index and the errors.
+async function fetchGroups(request, key, errorFilter, hasPercentiles) {
+  const [all, errors] = await Promise.all([
+    request("/count", { group_by: [key], measure: hasPercentiles ? "duration_ms" : undefined }),
+    errorFilter && request("/count", { group_by: [key] }, errorFilter),
   ]);
   const getID = (group) => JSON.stringify(group.keys[key]);
-  const statisticsByID = new Map(measured ? measured.groups.map((group) => [getID(group), group.statistics]) : []);
-  const sumCounts = (groups) => groups.reduce((sum, group) => sum + group.count, 0);
-  return [...Map.groupBy(counted.groups, getID)].map(([id, groups]) => ({
-    value: groups[0].keys[key], count: sumCounts(groups), errorCount: sumCounts(groups.filter((group) => isError(group.keys))), statistics: statisticsByID.get(id),
-  }));
+  const errorCountsByID = new Map(errors?.groups.map((group) => [getID(group), group.count]));
+  return all.groups.map((group) => ({ ...group, value: group.keys[key], errorCount: errorCountsByID.get(getID(group)) ?? 0 }));
 }
 
-// request posts the selection of form with further members. levelKey, if any, tells errors from other records.
-export async function renderBreakdown(request, form, key, levelKey) {
+// request posts the selection of form with further members and filters. errorFilter, if any, selects the errors.
+export async function renderBreakdown(request, form, key, errorFilter) {
   const hasPercentiles = form.hasPercentiles && form.signal === "traces";
-  const groups = await fetchGroups(request, key, levelKey, hasPercentiles);
-  const columns = [countColumn, ...levelKey ? errorColumns : [], ...hasPercentiles ? latencyColumns : []];
+  const groups = await fetchGroups(request, key, errorFilter, hasPercentiles);
+  const columns = [countColumn, ...errorFilter ? errorColumns : [], ...hasPercentiles ? latencyColumns : []];
   const container = h("div.rows.breakdown");
 
   function createFilterButton({ value }) {
@@ -54,6 +51,6 @@ export async function renderBreakdown(request, form, key, levelKey) {
       rowCount < maxRowCount && createButton("button.link", "List more values", () => showTable(sortColumn, maxRowCount))));
   }
 
-  if (groups.length > 0) showTable(hasPercentiles ? latencyColumns[2] : levelKey ? errorColumns[0] : countColumn, firstRowCount);
+  if (groups.length > 0) showTable(hasPercentiles ? latencyColumns[2] : errorFilter ? errorColumns[0] : countColumn, firstRowCount);
   return container;
 }

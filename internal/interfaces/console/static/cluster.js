@@ -101,7 +101,7 @@ function renderTables({ nodes, partitions, layout }, filterText) {
 
 export function renderCluster(page) {
   const [summary, tables] = [h("div.page"), h("div.page")];
-  const filter = createInput({ id: "node-filter", type: "search", placeholder: "Name, role, zone or state", oninput: showCluster });
+  const filter = createInput({ id: "node-filter", type: "search", placeholder: "Name, role or zone", oninput: showCluster });
   let cluster;
 
   function showCluster() {

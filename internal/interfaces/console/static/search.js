@@ -13,14 +13,14 @@ const pageSize = 50;
 const maxPageSize = 10_000;
 const orders = [["newest", "Newest first"], ["oldest", "Oldest first"], ["slowest", "Slowest first"]];
 
-// levelKey is the field that tells errors from other records.
+// levelKey is the field that tells errors from other records, and errorFilter selects them.
 const layouts = {
   traces: {
-    noun: "span", levelKey: "status", headers: ["Name", "Status", "Duration"],
+    noun: "span", levelKey: "status", errorFilter: { key: "status", op: "eq", value: "error" }, headers: ["Name", "Status", "Duration"],
     listCells: (span) => [span.name, span.status === "unset" ? "" : createBadge(isError(span) ? "bad" : "good", span.status), formatDuration(span.duration_ms)],
   },
   logs: {
-    noun: "log record", levelKey: "severity", headers: ["Severity", "Body"],
+    noun: "log record", levelKey: "severity", errorFilter: { key: "severity", op: "ge", value: "ERROR" }, headers: ["Severity", "Body"],
     listCells: (log) => [createBadge(isError(log) ? "bad" : log.severity.startsWith("WARN") ? "warning" : "neutral", log.severity), formatValue(log.body)],
   },
   metrics: {
@@ -31,7 +31,7 @@ const layouts = {
 
 const selectsOneMetric = ({ signal, filters }) => signal === "metrics" && filters.some(({ key, op }) => key === "name" && op === "eq");
 
-// request, here and below, posts the selection of the search with further members to a path.
+// request, here and below, posts the selection of the search with further members and filters to a path.
 async function renderChart(request, { form, selection }) {
   const [{ noun, levelKey }, buckets] = [layouts[form.signal], planBuckets(selection)];
   const countByStep = (members) => request("/count", { step: `${buckets.step}ms`, ...members });
@@ -112,8 +112,9 @@ export function renderSearch(page) {
   const { form, selection } = search;
   const notice = h("div");
 
-  async function request(path, members) {
-    const response = await page.requestJSON("POST", path, { ...selection, allow_partial: true, partial_timeout: form.partialTimeout, ...members });
+  async function request(path, members, ...addedFilters) {
+    const filters = [...selection.filters, ...addedFilters];
+    const response = await page.requestJSON("POST", path, { ...selection, filters, allow_partial: true, partial_timeout: form.partialTimeout, ...members });
     if (response.partial) replaceContent(notice, renderPartialNotice(response, !form.partialTimeout && createButton("button", "Wait up to 25 s", () => startSearch({ ...form, partialTimeout: "25s" }))));
     return response;
   }
@@ -121,7 +122,7 @@ export function renderSearch(page) {
   const groupKey = form.groupKey || (form.signal === "metrics" && !selectsOneMetric(form) ? "name" : "service.name");
   const sections = [
     () => renderChart(request, search),
-    () => renderBreakdown(request, form, groupKey, layouts[form.signal].levelKey),
+    () => renderBreakdown(request, form, groupKey, layouts[form.signal].errorFilter),
     () => renderRecords(page, request, search),
   ].map((render) => {
     const [content, errors] = [h("div.rows", h("p.muted", "Searching…")), h("div", { role: "alert" })];
