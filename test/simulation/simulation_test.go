@@ -151,6 +151,7 @@ func (i injector) startCluster() {
 	i.network.SetLatency(minNetworkLatency, i.maxNetworkLatency)
 	if i.scenario.run == nil {
 		i.newInjector(102).drawRoundConfig()
+		i.config.StandbyRate = pick(i.newInjector(110).random, 1, i.config.StandbyRate)
 	}
 	if i.scenario.configure != nil {
 		i.scenario.configure(&i.config)

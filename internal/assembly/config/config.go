@@ -58,6 +58,8 @@ type Config struct {
 	RepairDelay time.Duration `yaml:"repair_delay"`
 	// CommitDelay of 0 is the default of package multiraft.
 	CommitDelay time.Duration `yaml:"commit_delay"`
+	// StandbyRate is per second and per partition. 0 sends every record to three logs.
+	StandbyRate ByteCount `yaml:"standby_rate"`
 
 	// RegroupInterval of 0 starts no rounds.
 	RegroupInterval time.Duration `yaml:"regroup_interval"`
@@ -83,6 +85,7 @@ func Default() Config {
 		Retention:   30 * 24 * time.Hour,
 		CutInterval: 2 * time.Second,
 		RepairDelay: 5 * time.Minute,
+		StandbyRate: 256 << 10,
 		SpillQuota:  1 << 40,
 		RebuildRate: 64 << 20,
 

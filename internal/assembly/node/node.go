@@ -230,7 +230,9 @@ func (n *node) openMembership() error {
 	if err != nil {
 		return err
 	}
-	n.raft = multiraft.NewHost(n.env, n.transport, multiraft.Config{MaxCommitDelay: n.Config.CommitDelay, LogPositions: identity.LogPositions()})
+	n.raft = multiraft.NewHost(n.env, n.transport, multiraft.Config{
+		MaxCommitDelay: n.Config.CommitDelay, StandbyBytesPerSecond: int64(n.Config.StandbyRate), LogPositions: identity.LogPositions(),
+	})
 	n.onClose(func() error { n.raft.Close(); return nil })
 	n.controlClient = control.NewClient(n.transport, n.agent.ListControllers, func() int { return max(len(n.agent.Map().Nodes), n.Config.ExpectedNodes) })
 	return nil

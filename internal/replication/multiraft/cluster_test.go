@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"hash/crc64"
 	"math/rand/v2"
 	"sync"
@@ -38,6 +39,9 @@ type testCluster struct {
 	network    *simnet.Network
 	secret     security.Secret
 	nodes      map[uint64]*testNode
+
+	// reducibleIndex is the last entry that a standby may get.
+	reducibleIndex atomic.Uint64
 
 	// mutex guards the history, against which every replica is checked.
 	mutex        sync.Mutex
@@ -117,6 +121,7 @@ func (c *testCluster) startNode(id uint64, memory *vfs.MemFS, config GroupConfig
 	config.InitialData = make([]byte, 8)
 	config.ResolveNode = func(replicaID uint64) (cluster.NodeID, bool) { return cluster.NodeID(replicaID), true }
 	config.IsBoundary = func(data []byte) bool { return data[0] == 'B' }
+	config.Standby = reduceThrough(&c.reducibleIndex)
 	c.nodes[id] = node
 	if node.group, err = node.host.StartGroup(config); err != nil {
 		c.crashNode(id)
@@ -185,6 +190,9 @@ func (c *testCluster) reconcile(members ...uint64) {
 		return fmt.Sprint(current.Voters, current.Learners) == fmt.Sprint(members, []uint64{})
 	})
 }
+
+// testEntryHeaderBytes hold the kind and the sequence number of an entry. Padding follows.
+const testEntryHeaderBytes = 9
 
 // propose proposes an entry with the next sequence number of the node's term.
 func (n *testNode) propose(kind byte, size int) (sequence uint64, err error) {
@@ -276,7 +284,10 @@ func (m *testMachine) Apply(entries []Entry) {
 			}
 			m.appliedSequence = sequence
 		}
-		m.index, m.hash = entry.Index, crc64.Update(m.hash+entry.Term, crc64.MakeTable(crc64.ISO), entry.Data)
+		m.index, m.hash = entry.Index, crc64.Update(m.hash+entry.Term, crc64.MakeTable(crc64.ISO), entry.Data[:min(len(entry.Data), testEntryHeaderBytes)])
+		if m.cluster.hostConfig.StandbyBytesPerSecond == 0 {
+			m.hash += uint64(crc32.ChecksumIEEE(entry.Data))
+		}
 		m.recordState()
 	}
 }

@@ -16,6 +16,8 @@ type Config struct {
 	// MaxCommitDelay bounds how long a proposal waits for others under load, to
 	// share an fsync and a message with them. The default is 25 ms.
 	MaxCommitDelay time.Duration
+	// StandbyBytesPerSecond is the load from which a group with a StandbyConfig has a standby. 0 is never.
+	StandbyBytesPerSecond int64
 	// LogPositions, if set, makes StartGroup fail with wal.ErrCorrupt for a log that
 	// has lost its end or all its files. Such a replica must not vote (I5).
 	LogPositions LogPositions
@@ -58,6 +60,7 @@ type GroupConfig struct {
 	// IsBacklogged, if set, makes a follower drop the entries that arrive while it
 	// returns true. The leader sends them again. It must not block.
 	IsBacklogged func() bool
+	Standby      StandbyConfig
 	// RecoveryCount counts the recoveries from a lost quorum. When it exceeds
 	// the stored count, the replica with IsRecoverySeed commits its whole log and
 	// becomes the only voter, and any other replica that is not empty fails with
@@ -134,7 +137,7 @@ type Status struct {
 	// Voters and Learners are the committed configuration, sorted.
 	Voters, Learners []uint64
 	// CaughtUp lists, on the leader, itself and the recently active members
-	// that hold everything that was committed about a second ago.
+	// that hold everything that was committed about a second ago; a standby, what it was sent.
 	CaughtUp []uint64
 	// MinActiveMatch is, on the leader, the lowest index through which a recently
 	// active follower holds the log or is receiving a snapshot; else MaxUint64.

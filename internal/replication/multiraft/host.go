@@ -54,7 +54,7 @@ type Host struct {
 }
 
 type metrics struct {
-	proposals, proposalBatches, syncs, messages, elections, snapshots prometheus.Counter
+	proposals, proposalBatches, syncs, messages, elections, snapshots, standbyCatchUpBytes prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -68,6 +68,8 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		messages:        newCounter("messages_sent", "Raft messages sent."),
 		elections:       newCounter("elections_won", "Elections that replicas on this node won."),
 		snapshots:       newCounter("snapshots_installed", "Snapshots received and installed."),
+
+		standbyCatchUpBytes: newCounter("standby_catch_up_bytes", "Bytes of entries that were held back from a standby and then sent whole."),
 	}
 }
 

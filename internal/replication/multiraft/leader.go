@@ -36,6 +36,7 @@ type leadership struct {
 	// configurationIndex is the index of the last change that was proposed.
 	configurationIndex uint64
 	lastFlush          time.Time
+	standby            standby
 	// read is the round in flight, and readNumber identifies it.
 	read       *readRound
 	readNumber uint64
@@ -98,6 +99,9 @@ func (r *replica) endLeadership() {
 // sends one after each commit; under load the next entries carry the same news.
 func (r *replica) sendAppend(m *raftpb.Message) {
 	if r.leadership != nil {
+		if r.holdAppend(m) {
+			return
+		}
 		peer := r.leadership.getFollower(m.GetTo())
 		if len(m.Entries) == 0 {
 			if peer.emptyAppend == nil {
@@ -114,6 +118,7 @@ func (r *replica) sendAppend(m *raftpb.Message) {
 func (r *replica) tickLeader() {
 	l := r.leadership
 	l.commitHistory[r.tickCount%caughtUpTicks] = r.state.Commit
+	r.tickStandby()
 	for _, peer := range l.followers {
 		if peer.emptyAppend != nil && r.tickCount > peer.emptyAppendTick+1 {
 			r.send(peer.emptyAppend)
@@ -143,13 +148,16 @@ func (r *replica) measureProgress(caughtUp []uint64) []uint64 {
 	if l == nil {
 		return caughtUp
 	}
-	requiredIndex := max(l.firstIndex, l.commitHistory[(r.tickCount+1)%caughtUpTicks])
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == r.config.ReplicaID {
 			caughtUp = append(caughtUp, id)
 		} else if r.isActive(id) {
 			r.minActiveMatch = min(r.minActiveMatch, max(progress.Match, progress.PendingSnapshot))
-			if l.firstIndex != 0 && progress.Match >= requiredIndex {
+			history := &l.commitHistory
+			if id == l.standby.replicaID {
+				history = &l.standby.requiredHistory
+			}
+			if l.firstIndex != 0 && progress.Match >= max(l.firstIndex, history[(r.tickCount+1)%caughtUpTicks]) {
 				caughtUp = append(caughtUp, id)
 			}
 		}

@@ -99,6 +99,9 @@ func (r *faultRun) injectFault() {
 }
 
 func (r *faultRun) generateLoad() {
+	if r.hostConfig.StandbyBytesPerSecond > 0 && r.random.IntN(20) == 0 {
+		r.reducibleIndex.Store(r.getMaxApplied())
+	}
 	for _, id := range slices.Sorted(maps.Keys(r.nodes)) {
 		node := r.nodes[id]
 		if distance := r.random.Uint64N(20); r.random.IntN(30) == 0 {
@@ -124,9 +127,10 @@ func (r *faultRun) generateLoad() {
 }
 
 func TestRandomFaults(t *testing.T) {
-	for seed := range uint64(*seedCount) {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			runCluster(t, seed, 3, func(c *testCluster) {
+	for run := range 2 * uint64(*seedCount) {
+		seed, standbyRate := run/2, int64(run%2)
+		t.Run(fmt.Sprintf("seed=%d/standby=%d", seed, standbyRate), func(t *testing.T) {
+			runClusterWithConfig(t, Config{StandbyBytesPerSecond: standbyRate}, seed, 3, func(c *testCluster) {
 				r := &faultRun{testCluster: c, members: []uint64{1, 2, 3}, lastID: 3, images: map[uint64]*vfs.MemFS{}}
 				c.network.SetLatency(100*time.Microsecond, time.Duration(1+seed%4*10)*time.Millisecond)
 				for range 60 {

@@ -91,6 +91,7 @@ func (r *replica) flushProposals(isForced bool) time.Duration {
 		r.mutex.Unlock()
 		return delay
 	}
+	l.standby.windowBytes += q.dataBytes
 	q.backlogBytes += q.dataBytes
 	q.backlogCount += len(entries)
 	q.entries, q.dataBytes = nil, 0

@@ -117,6 +117,9 @@ func (r *replica) runLoop() error {
 				return err
 			}
 		}
+		if r.leadership != nil {
+			r.updateStandby()
+		}
 		r.publishStatus()
 	}
 }

@@ -50,6 +50,7 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 		hasChanged = hasChanged || decoded.kind != kindBatch
 	}
 	r.measureUnbuilt()
+	r.appliedDurable.Store(r.state.Durable)
 	r.mutex.Unlock()
 
 	for _, payload := range erasurePayloads {
@@ -69,7 +70,10 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 			decoded.answer.Partition, decoded.answer.Offset = r.partition, offset
 			r.recordAnswer(decoded.answer)
 		}
-		if decoded.rowCount > 0 || len(decoded.droppedLinks) > 0 {
+		if decoded.isStored {
+			r.state.Durable = max(r.state.Durable, offset)
+		}
+		if decoded.hasContent() || decoded.isStored {
 			if r.uncut == nil {
 				r.uncut = newSegmentRange(r.state)
 			}
@@ -104,6 +108,8 @@ func (r *replica) applyCut(index uint64, decoded *entry) {
 			r.uncut.arrivalSeconds = r.getArrivalSeconds()
 		}
 		r.state.Offset = recoveryCount<<recoveryShift + index
+	} else if r.uncut != nil && r.uncut.isStored {
+		r.state.Durable = max(r.state.Durable, r.state.Offset) // Storage takes whole ranges.
 	}
 	if r.uncut != nil {
 		r.state.CutOffset = r.state.Offset

@@ -159,6 +159,9 @@ func (r *replica) resendBatches(divergence *multiraft.DivergenceError) error {
 
 // resendBatch sends decoded as its client would retry it, so the leader filters it again (I2).
 func (r *replica) resendBatch(ctx context.Context, decoded *entry) error {
+	if decoded.isStored {
+		return multiraft.ErrDiverged // Like a truncated batch, it has left the log.
+	}
 	var batch record.Batch
 	signal := record.Traces
 	if decoded.rowCount > 0 {

@@ -32,6 +32,8 @@ const (
 	kindUpdate
 	// kindImport holds idempotency records of slots that move to this partition.
 	kindImport
+	// kindStoredBatch is a batch without its rows, which storage holds already. It decodes as kindBatch.
+	kindStoredBatch
 )
 
 var errMalformedEntry = errors.New("malformed log entry")
@@ -55,7 +57,9 @@ type entry struct {
 	// isRemembered is false for a batch that is never deduplicated.
 	isRemembered bool
 	drops        []dropCount
-	rowCount     uint64
+	// isStored marks a kindStoredBatch.
+	isStored bool
+	rowCount uint64
 	// droppedLinks is the encoded link rows of the dropped records of a batch, or empty.
 	droppedLinks []byte
 	// payload is the encoded rows of a batch, or the tombstone.Delta of an erasure.
@@ -66,6 +70,9 @@ type entry struct {
 	imported []idempotency.Record
 }
 
+// hasContent reports whether e adds a row or a link row to a segment.
+func (e *entry) hasContent() bool { return e.rowCount > 0 || len(e.droppedLinks) > 0 }
+
 func isBoundary(data []byte) bool {
 	return len(data) >= 2 && (entryKind(data[1]) == kindCut || entryKind(data[1]) == kindErasure)
 }
@@ -75,6 +82,13 @@ func appendBatchHeader(dst []byte, answer *idempotency.Record, isRemembered bool
 	dst = append(dst, entryVersion, byte(kindBatch), codec.EncodeBool(isRemembered))
 	dst = appendDrops(idempotency.AppendRecord(dst, answer), drops)
 	return binary.AppendUvarint(codec.AppendSized(dst, droppedLinks), uint64(rowCount))
+}
+
+// encodeStoredBatch returns batch as a kindStoredBatch.
+func encodeStoredBatch(batch *entry) []byte {
+	data := appendBatchHeader(nil, &batch.answer, batch.isRemembered, batch.drops, nil, 0)
+	data[1] = byte(kindStoredBatch)
+	return data
 }
 
 func encodeDropsEntry(drops []dropCount) []byte {
@@ -117,7 +131,8 @@ func decodeEntry(data []byte) (entry, error) {
 	decoded := entry{kind: entryKind(data[1])}
 	decoder := codec.Decoder{Data: data[2:]}
 	switch decoded.kind {
-	case kindBatch:
+	case kindBatch, kindStoredBatch:
+		decoded.isStored, decoded.kind = decoded.kind == kindStoredBatch, kindBatch
 		decoded.isRemembered = decoder.ReadUvarint() != 0
 		decoded.answer = readRecord(&decoder)
 		decoded.drops = readDrops(&decoder, data[0])

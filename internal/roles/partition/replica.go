@@ -50,6 +50,8 @@ type replica struct {
 	// isResent is set once the leader has every batch of a replica that has diverged,
 	// and isReplaceable once runDivergenceRepair has finished too.
 	isResent, isReplaceable atomic.Bool
+	// appliedDurable follows state.Durable, for the Raft loop.
+	appliedDurable atomic.Uint64
 
 	mutex sync.Mutex
 	state state
@@ -128,6 +130,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		ListWitnesses:  r.listWitnesses,
 		IsBoundary:     isBoundary,
 		IsBacklogged:   func() bool { return r.isBacklogged(followerHeadroomBytes) },
+		Standby:        r.getStandbyConfig(),
 		RecoveryCount:  partition.LogRecoveryCount,
 		IsRecoverySeed: partition.LogRecoverySeed == registration.Epoch,
 		StateMachine:   r,

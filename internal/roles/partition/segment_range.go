@@ -28,6 +28,8 @@ type segmentRange struct {
 	batches        []loggedBatch
 	payloadBytes   int
 	arrivalSeconds uint64
+	// isStored is set if a batch lacks its rows, because storage holds the range.
+	isStored bool
 	// startedAt and cutAt are the times at which this replica applied the first batch and the cut.
 	startedAt, cutAt time.Time
 	// proposed, unless nil, has the rows of batches that this replica proposed.
@@ -48,6 +50,7 @@ func newSegmentRange(current state) *segmentRange {
 
 func (s *segmentRange) appendBatch(offset uint64, decoded *entry) {
 	s.batches = append(s.batches, loggedBatch{offset: offset, arrivalSeconds: decoded.answer.ArrivalSeconds, payload: decoded.payload, droppedLinks: decoded.droppedLinks})
+	s.isStored = s.isStored || decoded.isStored
 	s.payloadBytes += len(decoded.payload) + len(decoded.droppedLinks)
 	s.arrivalSeconds = max(s.arrivalSeconds, decoded.answer.ArrivalSeconds)
 }

@@ -1,0 +1,197 @@
+package multiraft
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// standbyWindowTicks is the period over which the load is measured.
+	standbyWindowTicks = 10
+	// The standby gets all its entries when the other follower owes an acknowledgement for
+	// minStallTimeout plus the time that sending them takes at catchUpBytesPerSecond.
+	minStallTimeout       = 50 * time.Millisecond
+	catchUpBytesPerSecond = 100 << 20
+	// The pauses before a group has a standby again.
+	pauseAfterChange  = 3 * time.Second
+	pauseAfterTimeout = 30 * time.Second
+)
+
+// StandbyConfig lets a busy group of three voters commit on the leader and one follower. The leader holds
+// back the entries for the other follower, the standby, until they can be sent in a smaller form.
+// To Raft that is a slow link. journal/stock-traffic.md has the measurements.
+type StandbyConfig struct {
+	// MaxDelay is how long an entry waits for ReduceEntry before all are sent whole.
+	MaxDelay time.Duration
+	// ReduceEntry returns the data that the standby gets for an entry, or nil if it must wait. Any
+	// replica may apply the result in place of data, and pass it on as a leader. It must not block.
+	ReduceEntry func(index uint64, data []byte) []byte
+}
+
+// standby is the state of a leader for StandbyConfig.
+type standby struct {
+	isActive bool
+	// replicaID and primaryID are the two followers. They stay set while the standby catches up.
+	replicaID, primaryID uint64
+	// isSwapped changes when a primary stalls, which makes it the next standby.
+	isSwapped bool
+	// held continues the log after sentIndex, which has sentTerm.
+	held                []heldEntry
+	heldBytes           int64
+	sentIndex, sentTerm uint64
+	// requiredHistory replaces leadership.commitHistory for replicaID.
+	requiredHistory [caughtUpTicks]uint64
+	// The primary has owed the acknowledgement of awaitedIndex since awaitedSince.
+	awaitedIndex uint64
+	awaitedSince time.Time
+	pausedUntil  time.Time
+	// windowBytes is the data that was proposed in the current window.
+	windowBytes int64
+}
+
+type heldEntry struct {
+	*raftpb.Entry
+	since time.Time
+}
+
+// holdAppend reports whether it has taken over m.
+func (r *replica) holdAppend(m *raftpb.Message) bool {
+	s := &r.leadership.standby
+	if !s.isActive || m.GetTo() != s.replicaID {
+		return false
+	}
+	if len(s.held) == 0 {
+		s.sentIndex, s.sentTerm = m.GetIndex(), m.GetLogTerm()
+	}
+	isConfChange := func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }
+	if m.GetIndex() != s.sentIndex+uint64(len(s.held)) || slices.ContainsFunc(m.Entries, isConfChange) {
+		r.endStandby(pauseAfterChange)
+		return false
+	}
+	now := time.Now()
+	for _, entry := range m.Entries {
+		s.held = append(s.held, heldEntry{entry, now})
+	}
+	s.heldBytes += sumDataBytes(m.Entries)
+	return len(s.held) > 0
+}
+
+// releaseEntries sends the held entries up to the first for which reduce returns nil.
+func (r *replica) releaseEntries(reduce func(index uint64, data []byte) []byte) {
+	s := &r.leadership.standby
+	for {
+		var entries []*raftpb.Entry
+		var messageBytes int
+		for _, held := range s.held {
+			data := held.Data
+			if len(data) > 0 {
+				if data = reduce(held.GetIndex(), data); data == nil {
+					break
+				}
+			}
+			if messageBytes += len(data); messageBytes > maxMessageBytes && len(entries) > 0 {
+				break
+			}
+			entries = append(entries, &raftpb.Entry{Index: held.Index, Term: held.Term, Type: held.Type, Data: data})
+			s.heldBytes -= int64(len(held.Data))
+		}
+		if len(entries) == 0 {
+			return
+		}
+		r.send(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: new(r.config.ReplicaID), To: new(s.replicaID), Term: new(r.leadership.term),
+			Index: new(s.sentIndex), LogTerm: new(s.sentTerm), Commit: new(r.state.Commit), Entries: entries,
+		})
+		last := entries[len(entries)-1]
+		s.held, s.sentIndex, s.sentTerm = slices.Delete(s.held, 0, len(entries)), last.GetIndex(), last.GetTerm()
+	}
+}
+
+// endStandby sends every held entry whole.
+func (r *replica) endStandby(pause time.Duration) {
+	s := &r.leadership.standby
+	r.host.metrics.standbyCatchUpBytes.Add(float64(s.heldBytes))
+	r.releaseEntries(func(_ uint64, data []byte) []byte { return data })
+	s.isActive, s.pausedUntil = false, time.Now().Add(pause)
+}
+
+// inspectFollowers returns the match index of replicaID, and whether the group is three voters that replicate steadily.
+func (r *replica) inspectFollowers(replicaID uint64) (matchIndex uint64, isSteady bool) {
+	memberCount, steadyCount := 0, 0
+	r.node.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
+		if memberCount++; kind == raft.ProgressTypePeer && progress.State == tracker.StateReplicate && r.isActive(id) {
+			steadyCount++
+		}
+		if id == replicaID {
+			matchIndex = progress.Match
+		}
+	})
+	return matchIndex, memberCount == 3 && steadyCount == 3 && r.node.BasicStatus().LeadTransferee == raft.None
+}
+
+// updateStandby sends the entries that can be reduced, or all if the standby is needed.
+func (r *replica) updateStandby() {
+	s := &r.leadership.standby
+	if !s.isActive {
+		return
+	}
+	r.releaseEntries(r.config.Standby.ReduceEntry)
+	now := time.Now()
+	matchIndex, isSteady := r.inspectFollowers(s.primaryID)
+	if matchIndex >= s.awaitedIndex {
+		s.awaitedIndex, s.awaitedSince = r.lastIndex, now
+	}
+	switch {
+	case !isSteady:
+		r.endStandby(pauseAfterChange)
+	case now.Sub(s.awaitedSince) > minStallTimeout+time.Duration(s.heldBytes)*time.Second/catchUpBytesPerSecond:
+		r.endStandby(pauseAfterChange)
+		s.isSwapped = !s.isSwapped
+	case len(s.held) > 0 && now.Sub(s.held[0].since) > r.config.Standby.MaxDelay:
+		r.endStandby(pauseAfterTimeout)
+	}
+}
+
+func (r *replica) tickStandby() {
+	s := &r.leadership.standby
+	requiredIndex := r.state.Commit
+	if s.isActive {
+		requiredIndex = min(requiredIndex, s.sentIndex)
+	}
+	s.requiredHistory[r.tickCount%caughtUpTicks] = requiredIndex
+	if r.tickCount%standbyWindowTicks != 0 || r.host.config.StandbyBytesPerSecond == 0 || r.config.Standby.ReduceEntry == nil {
+		return
+	}
+	load := float64(s.windowBytes) / (standbyWindowTicks * r.host.config.TickInterval).Seconds() / float64(r.host.config.StandbyBytesPerSecond)
+	s.windowBytes = 0
+	if s.isActive && load < 0.5 {
+		r.endStandby(0)
+	} else if !s.isActive && load >= 1 && !time.Now().Before(s.pausedUntil) {
+		r.startStandby()
+	}
+}
+
+func (r *replica) startStandby() {
+	members := r.measureProgress(nil)
+	if _, isSteady := r.inspectFollowers(raft.None); !isSteady || len(members) != 3 {
+		return
+	}
+	// Three nodes that lead one group each take the next node as the primary, which evens out their load.
+	slices.SortFunc(members, func(first, second uint64) int {
+		firstNode, _ := r.resolveNode(first)
+		secondNode, _ := r.resolveNode(second)
+		return cmp.Compare(firstNode, secondNode)
+	})
+	s, leaderIndex := &r.leadership.standby, slices.Index(members, r.config.ReplicaID)
+	s.primaryID, s.replicaID = members[(leaderIndex+1)%3], members[(leaderIndex+2)%3]
+	if s.isSwapped {
+		s.primaryID, s.replicaID = s.replicaID, s.primaryID
+	}
+	s.isActive, s.awaitedIndex = true, 0
+	s.sentIndex, _ = r.inspectFollowers(s.replicaID)
+}
