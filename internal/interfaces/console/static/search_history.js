@@ -17,7 +17,8 @@ const createDefaultForm = () => ({ ...createFormState(), groupKey: "", order: "n
 // A search fixes its relative time range, so that returning to it shows the same records.
 // rowCount, openRowIndexes and scrollY follow what the user does with it.
 function createSearch(form) {
-  const now = Date.now();
+  // A count reads the pages of a second that its range covers in part.
+  const now = Math.ceil(Date.now() / 1000) * 1000;
   const selection = convertFormState(form, now);
   if (Number(form.range) > 0) selection.end = new Date(now).toISOString();
   const search = { id: Math.random(), form, selection, rowCount: 0, openRowIndexes: new Set(), scrollY: 0 };
