@@ -6,7 +6,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -59,5 +61,26 @@ func TestServicesVerifiesItsRunAndMerges(t *testing.T) {
 	runLoadTool(t, &merged, "merge", path, path)
 	if merged.RecordCount != 2*report.RecordCount || merged.Latencies["ack"].P99 != report.Latencies["ack"].P99 {
 		t.Fatalf("merged report = %+v, expected twice %d records and the same percentiles", merged, report.RecordCount)
+	}
+}
+
+func TestDay30BenchmarkProjectsEveryTarget(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the benchmark reads /proc")
+	}
+	t.Parallel()
+	basePort := harness.ReservePorts(t, 60)
+	command := exec.CommandContext(t.Context(), harness.GetBinary(t, "tombline-load"), "day30", "--quick", "--cpus", "",
+		"--tombline", harness.GetBinary(t, "tombline"), "--dir", t.TempDir(), "--base-port", strconv.Itoa(basePort))
+	var stderr bytes.Buffer
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if err != nil {
+		t.Fatalf("tombline-load day30: %v\n%s%s", err, &stderr, output)
+	}
+	for _, name := range []string{"20,000 erasures a day", "Cold reads of an absent trace", "Rebuild of 25 TB", "Restart until", "Month: changed files"} {
+		if !regexp.MustCompile(`\| ` + name + `[^|]* \| \**[0-9]`).Match(output) {
+			t.Errorf("the report has no value for %q:\n%s", name, output)
+		}
 	}
 }

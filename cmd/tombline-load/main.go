@@ -25,7 +25,7 @@ func main() {
 		Version:      buildinfo.GetVersion(),
 		SilenceUsage: true,
 	}
-	root.AddCommand(newServicesCommand(), newPhonesCommand(), newPhoneProcessCommand(), newMergeCommand(), newBenchCommand(), newVerifyCommand())
+	root.AddCommand(newServicesCommand(), newPhonesCommand(), newPhoneProcessCommand(), newMergeCommand(), newBenchCommand(), newDay30Command(), newVerifyCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if root.ExecuteContext(ctx) != nil {

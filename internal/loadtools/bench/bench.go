@@ -45,7 +45,7 @@ type Config struct {
 	Progress io.Writer
 }
 
-const portsPerCPUSet = 200
+const portsPerCPUSet = 130
 
 type scenario struct {
 	name string
@@ -117,6 +117,11 @@ func Run(ctx context.Context, config Config) (*Table, error) {
 	scenarios := slices.DeleteFunc(listScenarios(), func(s scenario) bool {
 		return len(config.Scenarios) > 0 && !slices.Contains(config.Scenarios, s.name)
 	})
+	return runScenarios(ctx, config, scenarios)
+}
+
+// runScenarios starts scenarios in order, each on the next free CPU set.
+func runScenarios(ctx context.Context, config Config, scenarios []scenario) (*Table, error) {
 	if len(config.CPUSets) == 0 {
 		config.CPUSets = []string{""}
 	}

@@ -30,8 +30,9 @@ const (
 
 // cluster is a running "tombline dev" with three collectors.
 type cluster struct {
-	nodes     []devcluster.Node
-	dev       *process
+	nodes []devcluster.Node
+	// processes holds "tombline dev", and then each node that was started beside it.
+	processes []*process
 	directory string
 	// client calls the first node.
 	client *client.Client
@@ -44,6 +45,8 @@ type clusterOptions struct {
 	isBaseline       bool
 	portOffset       int
 	storageNodeCount int
+	// configuration is the content of the configuration file.
+	configuration string
 }
 
 // useCluster calls use with an empty cluster, which it then stops and deletes.
@@ -56,27 +59,46 @@ func (r *runner) useCluster(ctx context.Context, options clusterOptions, use fun
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(c.directory)) }()
+	defer c.stop()
+	if err := r.startCluster(ctx, c, options); err != nil {
+		return err
+	}
+	return use(c)
+}
+
+// startCluster stops c if it runs, and starts it on its data.
+func (r *runner) startCluster(ctx context.Context, c *cluster, options clusterOptions) (err error) {
+	c.stop()
 	program := r.config.Tombline
 	if options.isBaseline {
 		program = r.config.Baseline
 	}
-	c.dev, err = r.startProcess([]string{program, "dev", "--dir", c.directory,
+	descriptionPath, configurationPath := filepath.Join(c.directory, devcluster.FileName), filepath.Join(c.directory, "configuration.yaml")
+	if err := errors.Join(os.RemoveAll(descriptionPath), os.WriteFile(configurationPath, []byte(options.configuration), 0o600)); err != nil {
+		return err
+	}
+	dev, err := r.startProcess([]string{program, "dev", "--dir", c.directory, "--config", configurationPath,
 		"--base-port", strconv.Itoa(r.basePort + options.portOffset), "--storage-nodes", strconv.Itoa(options.storageNodeCount)})
 	if err != nil {
 		return err
 	}
-	defer c.dev.stop()
-	if err := c.dev.waitUntilReady(ctx, func() error {
-		description, err := devcluster.Read(filepath.Join(c.directory, devcluster.FileName))
+	c.processes = append(c.processes, dev)
+	if err := dev.waitUntilReady(ctx, func() error {
+		description, err := devcluster.Read(descriptionPath)
 		c.nodes = description.Nodes
 		return err
 	}); err != nil {
 		return err
 	}
-	if c.client, err = client.New(client.Config{URL: c.nodes[0].HTTPURL}); err != nil {
-		return err
+	c.client, err = client.New(client.Config{URL: c.nodes[0].HTTPURL})
+	return err
+}
+
+func (c *cluster) stop() {
+	for _, p := range c.processes {
+		p.stop()
 	}
-	return use(c)
+	c.processes = nil
 }
 
 func (c *cluster) listPIDs() []int {

@@ -29,8 +29,8 @@ type queryKind struct {
 	key string
 	// isErrorSearch adds status=error.
 	isErrorSearch bool
-	// start, unless zero, is the start of the time range.
-	start time.Time
+	// start and end, unless zero, bound the time range.
+	start, end time.Time
 }
 
 // listQueryKinds returns the queries of the idle measurement.
@@ -125,7 +125,7 @@ func (k *queryKind) checkGroups(counts map[string]int, isPeer bool) error {
 // newTomblineQuery returns the query in the native API of c.
 func (k *queryKind) newTomblineQuery(c *cluster) queryFunc {
 	return func(ctx context.Context, operand string) (time.Duration, error) {
-		request := client.CountRequest{QueryRequest: client.QueryRequest{Selection: client.Selection{Signal: k.signal.String(), Start: k.start}}}
+		request := client.CountRequest{QueryRequest: client.QueryRequest{Selection: client.Selection{Signal: k.signal.String(), Start: k.start, End: k.end}}}
 		path, check := "/api/v1/query", func(body []byte) error { return checkRecords(body, k.expected.getMatches([]byte(operand))) }
 		switch k.key {
 		case "":

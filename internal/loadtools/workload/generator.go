@@ -117,6 +117,20 @@ func (g *Generator) Next(batch *Batch, now time.Time) {
 	q.sentCount += batchSize
 }
 
+// NextPending replaces batch with records of the traces that Next has begun, and reports
+// whether there were any. Late root spans stay until they are due.
+func (g *Generator) NextPending(batch *Batch) bool {
+	for index := range g.queues {
+		q := &g.queues[index]
+		if count := min(len(q.events)-q.sentCount, g.workload.config.BatchSize); count > 0 {
+			g.encodeBatch(batch, q.signal, q.events[q.sentCount:][:count])
+			q.sentCount += count
+			return true
+		}
+	}
+	return false
+}
+
 // NextFromPhone replaces batch with Config.BatchSize records from the phone of
 // rider, with event times shortly before eventTime.
 func (g *Generator) NextFromPhone(batch *Batch, rider Rider, eventTime time.Time) {
@@ -164,10 +178,14 @@ func (g *Generator) pickEventTime(now time.Time) time.Time {
 
 func (g *Generator) pickService() uint16 { return uint16(g.workload.serviceZipf.draw(&g.random)) }
 
+// CountSimulatedRecords returns the number of records that a Generator simulates at one time.
+func (c *Config) CountSimulatedRecords() int {
+	return max(min(windowBatchCount*c.BatchSize, maxWindowRecordCount), c.BatchSize)
+}
+
 // simulateWindow adds one window of events to each queue.
 func (g *Generator) simulateWindow(now, eventTime time.Time) {
-	batchSize := g.workload.config.BatchSize
-	windowSize := max(min(windowBatchCount*batchSize, maxWindowRecordCount), batchSize)
+	windowSize := g.workload.config.CountSimulatedRecords()
 	var counts [len(g.queues)]int
 	for index := range g.queues {
 		// A queue that is a window ahead skips this one, which bounds rounding drift.
@@ -218,7 +236,7 @@ func (g *Generator) simulateTrace(now time.Time, rider Rider) {
 	if r.below(100) == 0 {
 		root.duration *= 4
 	}
-	root.start = uint64(now.UnixNano()) - root.duration - uint64(r.below(int(exportDelay)))
+	root.start = uint64(now.UnixNano()) - root.duration - uint64(r.below(int(max(exportDelay, g.workload.config.TimeSpread))))
 	first := len(g.spans)
 	g.addSpan(root, rider)
 	for spanCount := 2 + r.skewedBelow(maxTraceSpanCount-1); len(g.spans)-first < spanCount; {

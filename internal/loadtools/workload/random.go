@@ -44,6 +44,9 @@ func newZipf(count int, offset float64) zipf {
 	return zipf{count: count, offset: offset, logRange: math.Log1p(float64(count) / offset)}
 }
 
+// getShare returns the probability that draw returns rank.
+func (z zipf) getShare(rank int) float64 { return math.Log1p(1/(float64(rank)+z.offset)) / z.logRange }
+
 func (z zipf) draw(r *random) int {
 	return min(int(z.offset*(math.Exp(r.fraction()*z.logRange)-1)), z.count-1)
 }

@@ -66,18 +66,20 @@ type lateSpan struct {
 	dueTime time.Time
 }
 
+func (c *Config) countRideSlots() int { return max(c.RiderCount/ridersPerRide, 1) }
+
 // pickActiveRider returns a rider who sends at now.
 func (g *Generator) pickActiveRider(now time.Time) Rider {
 	if config := &g.workload.config; config.RiderModel == Rides {
 		// The rides of a slot follow each other, and every stream agrees on their riders.
-		slot := mixBits(config.Seed + uint64(g.random.below(max(config.RiderCount/ridersPerRide, 1))))
+		slot := mixBits(config.Seed + uint64(g.random.below(config.countRideSlots())))
 		ride := random(mixBits(slot + (uint64(now.UnixNano())+slot%uint64(rideDuration))/uint64(rideDuration)))
 		return Rider(g.workload.riderZipf.draw(&ride))
 	}
 	if g.bursts == nil {
-		g.bursts = make([]burst, activeBurstCount)
+		g.bursts = make([]burst, max(activeBurstCount/g.workload.config.SampleFactor, 1))
 	}
-	active := &g.bursts[g.random.below(activeBurstCount)]
+	active := &g.bursts[g.random.below(len(g.bursts))]
 	if active.remainingTraceCount == 0 {
 		*active = burst{Rider(g.workload.riderZipf.draw(&g.random)), 1 + g.random.skewedBelow(maxBurstTraceCount)}
 	}
@@ -135,6 +137,12 @@ func (g *Generator) simulateSharedTrace(eventTime time.Time) {
 	}
 	for index := first; index < len(g.spans); index++ {
 		g.spans[index].rider = g.pickActiveRider(eventTime)
+	}
+	// A sample has too few active riders to make the trace shared, so it also names others.
+	for index := 0; index < minSharedSpanCount && g.workload.config.SampleFactor > 1; index++ {
+		child := g.deriveChild(&g.spans[first])
+		child.kind = kindInternal
+		g.addSpan(child, NoRider).rider = NoRider - 1 - Rider(index)
 	}
 }
 

@@ -69,8 +69,13 @@ type Config struct {
 	Mix        Mix
 	BatchSize  int
 	RiderCount int
-	RiderIDs   IDForm
-	RiderModel RiderModel
+	// SampleFactor makes the riders a stratified sample of a population that is this many times
+	// as large: at that fraction of its record rate, each is as active as the mean of its stratum.
+	SampleFactor int
+	// ActiveServiceCount of the services send. The default is all.
+	ActiveServiceCount int
+	RiderIDs           IDForm
+	RiderModel         RiderModel
 	Traits
 	// RequestIDs adds a request UUID to each span and log record of the Lean
 	// profile. The Rich profile always has one.
@@ -79,6 +84,8 @@ type Config struct {
 	Phones bool
 	// PaddingBytes random bytes are added to each span, so that fewer records fill a disk.
 	PaddingBytes int
+	// TimeSpread is how long before its batch a trace can end, if that is over the export delay of 5 s.
+	TimeSpread time.Duration
 	// ReplayFraction is the share of records whose event time is up to MaxReplayAge old.
 	ReplayFraction float64
 }
@@ -108,10 +115,11 @@ func New(config Config) *Workload {
 	config.Mix = cmp.Or(config.Mix, DefaultMix)
 	config.BatchSize = cmp.Or(config.BatchSize, DefaultBatchSize)
 	config.RiderCount = cmp.Or(config.RiderCount, DefaultRiderCount)
+	config.SampleFactor = cmp.Or(config.SampleFactor, 1)
 	w := &Workload{
 		config:      config,
-		riderZipf:   newZipf(config.RiderCount, riderZipfOffset),
-		serviceZipf: newZipf(ServiceCount, serviceZipfOffset),
+		riderZipf:   newZipf(config.RiderCount, riderZipfOffset/float64(config.SampleFactor)),
+		serviceZipf: newZipf(min(cmp.Or(config.ActiveServiceCount, ServiceCount), ServiceCount), serviceZipfOffset),
 	}
 	w.services = buildServices(w.RunID(), config.Profile)
 	return w

@@ -1,0 +1,178 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/loadtools/projection"
+	"github.com/torvik/tombline/internal/loadtools/workload"
+)
+
+// erasureResult is one measured request for erasures, on a cold store. Its usage is what exceeds that of the idle cluster.
+type erasureResult struct {
+	usage
+	measured, predicted projection.Work
+	discoverySeconds    float64
+}
+
+// pickAbsentRider returns somebody without records who is not erased yet.
+func (s *storeRun) pickAbsentRider() workload.Rider {
+	return workload.Rider(s.history.workload.Config().RiderCount + len(s.erased))
+}
+
+// eraseRiders files one batch of erasures and waits for their completion.
+func (s *storeRun) eraseRiders(ctx context.Context, riders ...workload.Rider) error {
+	var requests []client.ErasureRequest
+	for _, rider := range riders {
+		s.erased[rider] = true
+		requests = append(requests, client.ErasureRequest{Subjects: []client.Subject{{Key: workload.RiderKey, Value: s.history.workload.RiderID(rider)}}})
+	}
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
+	defer cancel()
+	results, err := s.client.FileErasures(ctx, requests)
+	if err != nil {
+		return err
+	}
+	last := results[len(results)-1]
+	if last.Error != nil {
+		return fmt.Errorf("file an erasure: %s", last.Error.Message)
+	}
+	// Polls cost CPU time, so they become rarer.
+	for start, erasure := time.Now(), last.Erasure; erasure.State != client.ErasureCompleted; {
+		if err = platform.Sleep(ctx, pollInterval/2+time.Since(start)/20); err == nil {
+			erasure, err = s.client.GetErasure(ctx, erasure.ID)
+		}
+		if err != nil {
+			return fmt.Errorf("wait for erasure %s: %w", last.Erasure.ID, err)
+		}
+	}
+	return nil
+}
+
+// addCounters adds the work of all erasures since the start of the nodes, times factor, to result.
+func (s *storeRun) addCounters(ctx context.Context, result *erasureResult, factor float64) error {
+	for index, node := range s.nodes {
+		var work projection.Work
+		var discoverySeconds float64
+		var errs [2]error
+		if index >= collectorCount {
+			work.FileCount, errs[0] = sumMetric(ctx, node.HTTPURL, "tombline_store_scrubbed_segments_total")
+			work.RowCount, errs[1] = sumMetric(ctx, node.HTTPURL, "tombline_store_scrubbed_rows_total")
+		} else if !s.column.isBaseline {
+			work.TraceCount, errs[0] = sumMetric(ctx, node.HTTPURL, "tombline_erasure_link_tombstones_total")
+			discoverySeconds, errs[1] = sumMetric(ctx, node.HTTPURL, "tombline_erasure_discovery_seconds_sum")
+		}
+		if err := errors.Join(errs[:]...); err != nil {
+			return err
+		}
+		result.measured.Add(work, factor)
+		result.discoverySeconds += factor * discoverySeconds
+	}
+	return nil
+}
+
+// measureErasures measures each element of batches by itself.
+func (s *storeRun) measureErasures(ctx context.Context, batches ...[]workload.Rider) (results []erasureResult, _ error) {
+	for _, riders := range batches {
+		var result erasureResult
+		for _, rider := range riders {
+			if int(rider) < s.history.workload.Config().RiderCount {
+				result.predicted.Add(s.model.CountWork(rider), 1)
+			}
+		}
+		if err := errors.Join(s.addCounters(ctx, &result, -1), s.evictStoredFiles()); err != nil {
+			return nil, err
+		}
+		idle, err := s.measureUsage(func() error { return platform.Sleep(ctx, idleSampleTime) })
+		if err != nil {
+			return nil, err
+		}
+		used, err := s.measureUsage(func() error { return s.eraseRiders(ctx, riders...) })
+		if err != nil {
+			return nil, err
+		}
+		result.usage = used.subtract(idle, used.seconds/idle.seconds)
+		result.seconds = used.seconds
+		if err := s.addCounters(ctx, &result, 1); err != nil {
+			return nil, err
+		}
+		s.printProgress("%d erasures from rider %d: %.2f s, %.0f ms of CPU, %.0f on storage, %.0f reads, %.1f MB written, work %.0f, predicted %.0f", len(riders), riders[0],
+			result.seconds, result.cpuSeconds*1e3, result.storageCPUSeconds*1e3, result.readCount, result.writtenBytes/1e6, result.measured, result.predicted)
+		results = append(results, result)
+	}
+	return results, nil
+}
+
+// idleSampleTime before each erasure gives the usage of the idle cluster.
+const idleSampleTime = 250 * time.Millisecond
+
+// pickRiders returns count batches of one remaining rider, whose ranks grow geometrically from 1 to the last.
+func (s *storeRun) pickRiders(count int) (batches [][]workload.Rider) {
+	lastRank, rider := float64(s.history.workload.Config().RiderCount-1), workload.Rider(0)
+	for index := range count {
+		for rider = max(rider+1, workload.Rider(math.Pow(lastRank, (float64(index)+0.5)/float64(count)))); s.erased[rider]; {
+			rider++
+		}
+		batches = append(batches, []workload.Rider{rider})
+	}
+	return batches
+}
+
+// measureErasureSeries erases absent people, single riders, the hottest rider, and then each burstStride-th rider at once.
+func (s *storeRun) measureErasureSeries(ctx context.Context, sampleCount, burstStride int) (err error) {
+	var absent [][]workload.Rider
+	for index := range sampleCount / 2 {
+		absent = append(absent, []workload.Rider{s.pickAbsentRider() + workload.Rider(index)})
+	}
+	if s.results.absentErasures, err = s.measureErasures(ctx, absent...); err != nil {
+		return err
+	}
+	if s.results.erasures, err = s.measureErasures(ctx, s.pickRiders(sampleCount)...); err != nil {
+		return err
+	}
+	var burst []workload.Rider
+	for rider := workload.Rider(1); int(rider) < s.history.workload.Config().RiderCount; rider += workload.Rider(burstStride) {
+		if !s.erased[rider] {
+			burst = append(burst, rider)
+		}
+	}
+	results, err := s.measureErasures(ctx, []workload.Rider{0}, burst)
+	if err != nil {
+		return err
+	}
+	s.results.hottest, s.results.burst = results[0], results[1]
+	if s.results.coreCount, err = sumMetric(ctx, s.nodes[collectorCount].HTTPURL, "go_sched_gomaxprocs_threads"); err != nil {
+		return err
+	}
+	s.results.peakResidentBytes, err = readPeakResidentBytes(s.listPIDs()[collectorCount:])
+	return err
+}
+
+func (s *storeRun) measureMonthErasures(ctx context.Context) error {
+	return s.measureErasureSeries(ctx, s.column.config.SampleCount, 2)
+}
+
+// measureDenseErasures repeats the single erasures after the links have expired, which separates the cost of a trace from that of its rows.
+func (s *storeRun) measureDenseErasures(ctx context.Context) error {
+	if err := s.measureErasureSeries(ctx, 2*s.column.config.SampleCount, 64); err != nil || s.column.isBaseline {
+		return err
+	}
+	if err := s.restart(ctx, "regroup_interval: 1s", "link_horizon: 1s"); err != nil {
+		return err
+	}
+	if _, err := s.waitForStatus(ctx, "the links have expired", func(status *client.Cluster) bool { return status.Layout.Windows[0].LinksExpired }); err != nil {
+		return err
+	}
+	if _, err := s.waitUntilCompacted(ctx); err != nil {
+		return err
+	}
+	s.model.LiveWindowCount = 0
+	results, err := s.measureErasures(ctx, s.pickRiders(2*s.column.config.SampleCount)...)
+	s.results.erasures = append(s.results.erasures, results...)
+	return err
+}
