@@ -171,7 +171,11 @@ type storeResults struct {
 func (d *day30Column) measureDenseStore(r *runner, ctx context.Context) error { //nolint:revive // It has the signature of scenario.run.
 	s := newStoreRun(r, d, newHistory(d.newWorkloadConfig(), d.config.DenseRiderCount, 1))
 	// Rounds of a second give runs of the size that rounds of 30 s give the full cluster.
-	return s.run(ctx, d.newClusterOptions("regroup_interval: 1s", "regroup_delay: 1s"), &d.dense,
+	settings := []string{"regroup_interval: 1s", "regroup_delay: 1s"}
+	if !d.isBaseline {
+		settings = append(settings, "cut_interval: 500ms")
+	}
+	return s.run(ctx, d.newClusterOptions(settings...), &d.dense,
 		s.loadDenseStore, s.measureLastHour, s.settle, s.measureOlderSearches, s.measureLookups, s.measureDenseErasures, s.measureRestart, s.measureRebuild, s.verifyCounts)
 }
 

@@ -48,7 +48,7 @@ func (s *storeRun) eraseRiders(ctx context.Context, riders ...workload.Rider) er
 			erasure, err = s.client.GetErasure(ctx, erasure.ID)
 		}
 		if err != nil {
-			return fmt.Errorf("wait for erasure %s: %w", last.Erasure.ID, err)
+			return fmt.Errorf("wait for erasure %s: %w", last.ID, err)
 		}
 	}
 	return nil
@@ -125,6 +125,10 @@ func (s *storeRun) pickRiders(count int) (batches [][]workload.Rider) {
 
 // measureErasureSeries erases absent people, single riders, the hottest rider, and then each burstStride-th rider at once.
 func (s *storeRun) measureErasureSeries(ctx context.Context, sampleCount, burstStride int) (err error) {
+	// The first erasure waits for the locator to drop the files that were merged or have expired.
+	if err := s.eraseRiders(ctx, s.pickAbsentRider()); err != nil {
+		return err
+	}
 	var absent [][]workload.Rider
 	for index := range sampleCount / 2 {
 		absent = append(absent, []workload.Rider{s.pickAbsentRider() + workload.Rider(index)})

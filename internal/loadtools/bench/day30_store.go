@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -21,6 +20,8 @@ import (
 
 const (
 	historyConcurrency = 256
+	// A round of more than maxBacklogRowCount rows could outgrow a window of one shard.
+	maxBacklogRowCount = 1_900_000
 	shortPollInterval  = 20 * time.Millisecond
 	// baselineMergeDelay is the idle time after which a release without regrouping merges its segments.
 	baselineMergeDelay = 11 * time.Second
@@ -78,8 +79,8 @@ func (s *storeRun) waitForStatus(ctx context.Context, description string, isReac
 	}
 }
 
-// sendHistory sends every batch. It calls afterFirstBatch once, and finishHour whenever an hour is acknowledged.
-func (s *storeRun) sendHistory(ctx context.Context, afterFirstBatch func() error, finishHour func(hour int) error) error {
+// sendHistory sends every batch. It calls pace with the rows that it has started to send, and finishHour whenever an hour is acknowledged.
+func (s *storeRun) sendHistory(ctx context.Context, pace func(rowCount int) error, finishHour func(hour int) error) error {
 	sender, err := client.NewSender(client.SenderConfig{DirectRouting: true, AttemptTimeout: time.Minute, URLs: []string{s.nodes[0].HTTPURL}})
 	if err != nil {
 		return err
@@ -89,7 +90,7 @@ func (s *storeRun) sendHistory(ctx context.Context, afterFirstBatch func() error
 	defer cancel(nil)
 	var group errgroup.Group
 	group.SetLimit(historyConcurrency)
-	afterFirstBatch = sync.OnceValue(afterFirstBatch)
+	rowCount := 0
 	err = s.history.generate(ctx, func(_ int, generated *workload.Batch) error {
 		batch := client.Batch{Signal: client.Signal(generated.Signal.String()), Body: slices.Clone(generated.Body)}
 		group.Go(func() error {
@@ -99,7 +100,8 @@ func (s *storeRun) sendHistory(ctx context.Context, afterFirstBatch func() error
 			}
 			return err
 		})
-		return afterFirstBatch()
+		rowCount += len(generated.Riders)
+		return pace(rowCount)
 	}, func(hour int) error {
 		if err := group.Wait(); err != nil {
 			return err
@@ -132,8 +134,17 @@ func (s *storeRun) loadDenseStore(ctx context.Context) error {
 		return err
 	})
 	s.describeStore(1, 1)
-	err := s.sendHistory(ctx, func() error {
-		_, err := s.waitForStatus(ctx, "a window is open", func(status *client.Cluster) bool { return s.column.isBaseline || status.Layout.CommittedRound > 0 })
+	allowedCount := 0
+	err := s.sendHistory(ctx, func(rowCount int) error {
+		if rowCount <= allowedCount || s.column.isBaseline {
+			return nil
+		}
+		_, err := s.waitForStatus(ctx, "the rounds catch up", func(status *client.Cluster) bool {
+			if allowedCount = 0; status.Layout.CommittedRound > 0 {
+				allowedCount = int(status.Layout.Windows[0].RecordCount) + maxBacklogRowCount
+			}
+			return rowCount <= allowedCount || status.Layout.WindowCount > 1
+		})
 		return err
 	}, func(int) error { return nil })
 	if err = errors.Join(err, group.Wait()); err != nil {
@@ -146,7 +157,7 @@ func (s *storeRun) loadDenseStore(ctx context.Context) error {
 func (s *storeRun) loadMonth(ctx context.Context) error {
 	start, period := time.Now(), s.column.config.WindowPeriod
 	var closeTimes []time.Time
-	if err := s.sendHistory(ctx, func() error { return nil }, func(hour int) error {
+	if err := s.sendHistory(ctx, func(int) error { return nil }, func(hour int) error {
 		err := s.closeWindow(ctx, hour)
 		closeTimes = append(closeTimes, time.Now())
 		return errors.Join(err, platform.Sleep(ctx, time.Until(start.Add(time.Duration(hour+1)*period))))
@@ -176,6 +187,7 @@ func (s *storeRun) loadMonth(ctx context.Context) error {
 func (s *storeRun) describeStore(windowCount, liveWindowCount int) {
 	s.erased, s.model = map[workload.Rider]bool{}, projection.Store{
 		Workload: s.history.workload, RecordCount: float64(s.history.rowCount) / projection.RowsPerRecord,
+		RowShardCount: 1, LinkShardCount: 1,
 		WindowCount: float64(windowCount), LiveWindowCount: float64(liveWindowCount), LateFraction: s.history.workload.Config().LateRootFraction * lateWindowFraction,
 	}
 }
@@ -207,11 +219,9 @@ func (s *storeRun) settle(ctx context.Context) error {
 	}
 	s.printProgress("%s segments, %s bytes", formatNumber(s.results.fileCount), formatNumber(sizeBytes))
 	if s.column.isBaseline {
-		s.model.SegmentCount = s.results.fileCount / projection.CopyCount
-	} else {
-		shardCount := float64(status.Layout.ShardCount) / s.model.WindowCount
-		s.model.LinkShardCount = min(shardCount/2, day30StorageNodeCount)
-		s.model.RowShardCount = shardCount - s.model.LinkShardCount
+		s.model.SegmentCount, s.model.PartitionCount = s.results.fileCount/projection.CopyCount, collectorCount
+	} else if expected := 2 * int(s.model.WindowCount); status.Layout.ShardCount != expected {
+		return fmt.Errorf("the store has %d shards in %d windows, expected %d", status.Layout.ShardCount, status.Layout.WindowCount, expected)
 	}
 	s.results.heapBytes, err = s.readHeapBytes(ctx)
 	return err

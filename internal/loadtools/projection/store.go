@@ -46,7 +46,7 @@ type Store struct {
 	LateFraction float64
 	// SegmentCount, unless 0, replaces the shards: rows stay in that many segments of their
 	// partitions, and an erasure removes only those that name the rider.
-	SegmentCount float64
+	SegmentCount, PartitionCount float64
 }
 
 // NewFullStore returns 30 days of the workload of config, with or without regrouping.
@@ -56,7 +56,7 @@ func NewFullStore(config workload.Config, isRegrouped bool) *Store {
 		s.LiveWindowCount, s.LateFraction, s.OpenRunCount = LinkHorizonWindowCount, config.LateRootFraction, fullRoundCount/2
 		s.RowShardCount, s.LinkShardCount = fullRowShardCount, StorageNodeCount
 	} else {
-		s.SegmentCount = s.WindowCount * s.RecordCount * RowsPerRecord / maxSegmentRowCount
+		s.SegmentCount, s.PartitionCount = s.WindowCount*s.RecordCount*RowsPerRecord/maxSegmentRowCount, PartitionCount
 	}
 	return s
 }
@@ -68,7 +68,7 @@ func (s *Store) CountFiles() float64 {
 
 // Work is what erasures change, all copies together.
 type Work struct {
-	// FileCount counts a file once for each erasure that changes it. RowCount includes link rows.
+	// FileCount counts a file once for each erasure that changes it. Link rows are edited, so RowCount lacks them.
 	FileCount, RowCount float64
 	// TraceCount is the number of link tombstones.
 	TraceCount float64
@@ -97,10 +97,9 @@ func countHitFiles(activity workload.Activity, hours, itemCount, fileCount float
 func (s *Store) CountWork(rider workload.Rider) Work {
 	a := s.Workload.DescribeActivity(rider, s.RecordCount)
 	if s.SegmentCount > 0 {
-		partitionCount := min(PartitionCount, s.SegmentCount)
-		periodCount := s.SegmentCount / partitionCount
+		periodCount := s.SegmentCount / s.PartitionCount
 		return Work{
-			FileCount: CopyCount * periodCount * countHitFiles(a, s.WindowCount/periodCount, a.NamedRecordCount, partitionCount),
+			FileCount: CopyCount * periodCount * countHitFiles(a, s.WindowCount/periodCount, a.NamedRecordCount, s.PartitionCount),
 			RowCount:  CopyCount * s.WindowCount * a.NamedRecordCount,
 		}
 	}
@@ -123,7 +122,7 @@ func (s *Store) CountWork(rider workload.Rider) Work {
 		fileCount += recentHours / cutHours * countHitFiles(a, cutHours, a.RecordCount, PartitionCount)
 	}
 	traceCount := s.LiveWindowCount*liveCount + oldWindowCount*retainedCount
-	return Work{FileCount: CopyCount * fileCount, RowCount: CopyCount * (s.WindowCount*a.RecordCount + traceCount), TraceCount: traceCount}
+	return Work{FileCount: CopyCount * fileCount, RowCount: CopyCount * s.WindowCount * a.RecordCount, TraceCount: traceCount}
 }
 
 // CountMeanWork returns the mean of CountWork over all riders.
