@@ -69,8 +69,8 @@ func TestDay30BenchmarkProjectsEveryTarget(t *testing.T) {
 		t.Skip("the benchmark reads /proc")
 	}
 	t.Parallel()
-	basePort := harness.ReservePorts(t, 60)
-	command := exec.CommandContext(t.Context(), harness.GetBinary(t, "tombline-load"), "day30", "--quick", "--cpus", "",
+	basePort := harness.ReservePorts(t, 180)
+	command := exec.CommandContext(t.Context(), harness.GetBinary(t, "tombline-load"), "day30", "--quick", "--cpus", "", "--cpus", "", "--cpus", "",
 		"--tombline", harness.GetBinary(t, "tombline"), "--dir", t.TempDir(), "--base-port", strconv.Itoa(basePort))
 	var stderr bytes.Buffer
 	command.Stderr = &stderr

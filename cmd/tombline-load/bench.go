@@ -105,7 +105,7 @@ func addBenchmarkFlags(command *cobra.Command, config *bench.Config) {
 	flags.StringVar(&config.Tombline, "tombline", "", "the tombline program (default: the one beside this program)")
 	flags.StringArrayVar(&config.CPUSets, "cpus", nil, "CPU `LIST` for the servers, as for taskset; repeat it to run scenarios side by side")
 	flags.StringVar(&config.Directory, "dir", os.TempDir(), "directory for temporary data")
-	flags.IntVar(&config.BasePort, "base-port", 16000, "first loopback port; each CPU list takes 130")
+	flags.IntVar(&config.BasePort, "base-port", 16000, "first loopback port; each CPU list takes up to 200")
 }
 
 // setFlagDefaults sets each flag of values that the command line lacks.

@@ -8,6 +8,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type Config struct {
 	CPUSets []string
 	// Each CPU set uses portsPerCPUSet ports from BasePort on.
 	BasePort int
+	// portStride, unless 0, replaces portsPerCPUSet.
+	portStride int
 	// Scenarios are elements of ListScenarios. Empty selects all.
 	Scenarios   []string
 	RepeatCount int
@@ -45,7 +48,7 @@ type Config struct {
 	Progress io.Writer
 }
 
-const portsPerCPUSet = 130
+const portsPerCPUSet = 200
 
 type scenario struct {
 	name string
@@ -136,7 +139,7 @@ func runScenarios(ctx context.Context, config Config, scenarios []scenario) (*Ta
 		if ctx.Err() != nil {
 			break
 		}
-		runners[index] = runner{config: &config, scenario: s.name, cpus: config.CPUSets[setIndex], basePort: config.BasePort + setIndex*portsPerCPUSet}
+		runners[index] = runner{config: &config, scenario: s.name, cpus: config.CPUSets[setIndex], basePort: config.BasePort + setIndex*cmp.Or(config.portStride, portsPerCPUSet)}
 		group.Go(func() {
 			if err := runners[index].runScenario(ctx, s); err != nil {
 				errs[index] = fmt.Errorf("scenario %s: %w", s.name, err)

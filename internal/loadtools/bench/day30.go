@@ -24,7 +24,6 @@ type Day30Config struct {
 	// The dense store is one block with an hour of DenseRiderCount riders.
 	DenseRiderCount int
 	// The compressed month retains MonthWindowCount windows, each of WindowPeriod in real time.
-	// The compressed day is a thirtieth of it.
 	MonthWindowCount int
 	WindowPeriod     time.Duration
 	// SampleCount is the length of a series of erasures.
@@ -37,7 +36,7 @@ const (
 	// lateVariant is the scattered model with device and session IDs and 1% late links.
 	lateVariant = "late"
 	// With monthServiceCount services, a small block has as few dictionary entries for each row as a full one.
-	monthRiderCount, monthServiceCount = 27, 3
+	monthServiceCount = 3
 	// With two nodes, a window that opens with a small round keeps its one shard.
 	day30StorageNodeCount = 2
 	minDayWindowCount     = 4
@@ -55,8 +54,9 @@ type day30Column struct {
 	variant    string
 	isBaseline bool
 
-	ingest            *load.ServicesReport
-	ingestMemory      float64
+	ingest       *load.ServicesReport
+	ingestMemory float64
+	// day has a fifteenth of the windows of month.
 	dense, day, month *storeResults
 }
 
@@ -86,8 +86,8 @@ func (c *Day30Config) validate() error {
 	switch {
 	case len(c.Variants) == 0 || slices.ContainsFunc(c.Variants, func(name string) bool { return !slices.Contains(ListDay30Variants(), name) }):
 		return fmt.Errorf("the workloads are %v, expected some of %v", c.Variants, ListDay30Variants())
-	case c.SampleCount < 2 || c.SampleCount > monthRiderCount/2 || c.DenseRiderCount < 16*c.SampleCount:
-		return fmt.Errorf("sample count is %d, expected 2 to %d and at most a sixteenth of the %d dense riders", c.SampleCount, monthRiderCount/2, c.DenseRiderCount)
+	case c.SampleCount < 2 || c.DenseRiderCount < 16*c.SampleCount:
+		return fmt.Errorf("sample count is %d, expected at least 2 and at most a sixteenth of the %d dense riders", c.SampleCount, c.DenseRiderCount)
 	case c.MonthWindowCount < minDayWindowCount:
 		return fmt.Errorf("the month has %d windows, expected at least %d", c.MonthWindowCount, minDayWindowCount)
 	case c.WindowPeriod <= 0 || !(c.TimeScale > 0) || c.RebuildMegabytesPerSecond < 0:
@@ -107,6 +107,7 @@ func RunDay30(ctx context.Context, config Day30Config) (*Day30Report, error) {
 			return nil, err
 		}
 	}
+	config.portStride = portsPerNode * (collectorCount + day30StorageNodeCount + 1)
 	var columns []*day30Column
 	for _, isBaseline := range []bool{false, true} {
 		for _, variant := range config.Variants {
@@ -120,8 +121,7 @@ func RunDay30(ctx context.Context, config Day30Config) (*Day30Report, error) {
 	for _, d := range columns {
 		denseStores, loads = append(denseStores, scenario{"dense, " + d.getName(), d.measureDenseStore}), append(loads, scenario{"ingest, " + d.getName(), d.measureIngest})
 		if !d.isBaseline {
-			months = append(months, d.newCompressedScenario("month", config.MonthWindowCount, &d.month))
-			days = append(days, d.newCompressedScenario("day", max(config.MonthWindowCount/30, minDayWindowCount), &d.day))
+			months, days = append(months, scenario{"month, " + d.getName(), d.measureMonth}), append(days, scenario{"two days, " + d.getName(), d.measureDay})
 		}
 	}
 	_, err := runScenarios(ctx, config.Config, slices.Concat(months, denseStores, loads, days))
@@ -176,19 +176,30 @@ func (d *day30Column) measureDenseStore(r *runner, ctx context.Context) error { 
 		settings = append(settings, "cut_interval: 500ms")
 	}
 	return s.run(ctx, d.newClusterOptions(settings...), &d.dense,
-		s.loadDenseStore, s.measureLastHour, s.settle, s.measureOlderSearches, s.measureLookups, s.measureDenseErasures, s.measureRestart, s.measureRebuild, s.verifyCounts)
+		s.loadDenseStore, s.measureLastHour, s.settle, s.measureLookups, s.measureOlderSearches,
+		s.measureSingleErasures, s.measureBurst, s.measureErasuresWithoutLinks, s.measureRestart, s.measureRebuild, s.verifyCounts)
 }
 
-// newCompressedScenario returns the measurement of a store that has run through more than the windowCount windows that it retains.
-func (d *day30Column) newCompressedScenario(name string, windowCount int, results **storeResults) scenario {
-	return scenario{name + ", " + d.getName(), func(r *runner, ctx context.Context) error {
-		config := d.newWorkloadConfig()
-		config.ActiveServiceCount = monthServiceCount
-		s := newStoreRun(r, d, newHistory(config, monthRiderCount, windowCount+max(windowCount/20, 6)))
-		retention := time.Duration(windowCount) * d.config.WindowPeriod
-		return s.run(ctx, d.newClusterOptions("regroup_interval: 1h", fmt.Sprint("retention: ", retention), fmt.Sprint("link_horizon: ", d.getMonthHorizon())), results,
-			s.loadMonth, s.settle, s.measureOlderSearches, s.measureLookups, s.measureMonthErasures, s.measureRestart, s.verifyCounts)
-	}}
+// newCompressedRun returns the run and the cluster of a store that passes through more than the windowCount windows that it retains.
+func (d *day30Column) newCompressedRun(r *runner, windowCount int) (*storeRun, clusterOptions) {
+	config := d.newWorkloadConfig()
+	config.ActiveServiceCount = monthServiceCount
+	// Two series of erasures leave some riders.
+	h := newHistory(config, 2*d.config.SampleCount+7, windowCount+max(windowCount/20, 6))
+	retention := time.Duration(windowCount) * d.config.WindowPeriod
+	return newStoreRun(r, d, h), d.newClusterOptions("regroup_interval: 1h", fmt.Sprint("retention: ", retention), fmt.Sprint("link_horizon: ", d.getMonthHorizon()))
+}
+
+// measureDay measures the unit costs of the small blocks of the month.
+func (d *day30Column) measureDay(r *runner, ctx context.Context) error { //nolint:revive // It has the signature of scenario.run.
+	s, options := d.newCompressedRun(r, max(d.config.MonthWindowCount/15, minDayWindowCount))
+	return s.run(ctx, options, &d.day, s.loadMonth, s.settle, s.measureSingleErasures, s.measureErasuresWithoutLinks, s.verifyCounts)
+}
+
+// measureMonth measures what grows with the age of a store.
+func (d *day30Column) measureMonth(r *runner, ctx context.Context) error { //nolint:revive // It has the signature of scenario.run.
+	s, options := d.newCompressedRun(r, d.config.MonthWindowCount)
+	return s.run(ctx, options, &d.month, s.loadMonth, s.settle, s.measureLookups, s.measureOlderSearches, s.measureSingleErasures, s.measureBurst, s.measureRestart, s.verifyCounts)
 }
 
 func (d *day30Column) getMonthHorizon() time.Duration {

@@ -101,6 +101,9 @@ func (s *storeRun) measureErasures(ctx context.Context, batches ...[]workload.Ri
 		if err := s.addCounters(ctx, &result, 1); err != nil {
 			return nil, err
 		}
+		if result.predicted.RowCount > 0 {
+			result.measured.RootSum = result.predicted.RootSum * math.Sqrt(result.measured.RowCount/result.predicted.RowCount)
+		}
 		s.printProgress("%d erasures from rider %d: %.2f s, %.0f ms of CPU, %.0f on storage, %.0f reads, %.1f MB written, work %.0f, predicted %.0f", len(riders), riders[0],
 			result.seconds, result.cpuSeconds*1e3, result.storageCPUSeconds*1e3, result.readCount, result.writtenBytes/1e6, result.measured, result.predicted)
 		results = append(results, result)
@@ -111,11 +114,12 @@ func (s *storeRun) measureErasures(ctx context.Context, batches ...[]workload.Ri
 // idleSampleTime before each erasure gives the usage of the idle cluster.
 const idleSampleTime = 250 * time.Millisecond
 
-// pickRiders returns count batches of one remaining rider, whose ranks grow geometrically from 1 to the last.
+// pickRiders returns count batches of one remaining rider, whose ranks grow geometrically. The busiest riders would take too long.
 func (s *storeRun) pickRiders(count int) (batches [][]workload.Rider) {
 	lastRank, rider := float64(s.history.workload.Config().RiderCount-1), workload.Rider(0)
+	firstRank := max(lastRank/1000, 1)
 	for index := range count {
-		for rider = max(rider+1, workload.Rider(math.Pow(lastRank, (float64(index)+0.5)/float64(count)))); s.erased[rider]; {
+		for rider = max(rider+1, workload.Rider(firstRank*math.Pow(lastRank/firstRank, (float64(index)+0.5)/float64(count)))); s.erased[rider]; {
 			rider++
 		}
 		batches = append(batches, []workload.Rider{rider})
@@ -123,26 +127,40 @@ func (s *storeRun) pickRiders(count int) (batches [][]workload.Rider) {
 	return batches
 }
 
-// measureErasureSeries erases absent people, single riders, the hottest rider, and then each burstStride-th rider at once.
-func (s *storeRun) measureErasureSeries(ctx context.Context, sampleCount, burstStride int) (err error) {
+// countSingleErasures returns the length of a series. An erasure in one block takes little time, and varies more.
+func (s *storeRun) countSingleErasures() int {
+	if s.history.hourCount == 1 {
+		return 2 * s.column.config.SampleCount
+	}
+	return s.column.config.SampleCount
+}
+
+// measureSingleErasures erases people without records, and then riders from the busiest to the least active.
+func (s *storeRun) measureSingleErasures(ctx context.Context) (err error) {
 	// The first erasure waits for the locator to drop the files that were merged or have expired.
 	if err := s.eraseRiders(ctx, s.pickAbsentRider()); err != nil {
 		return err
 	}
-	var absent [][]workload.Rider
-	for index := range sampleCount / 2 {
-		absent = append(absent, []workload.Rider{s.pickAbsentRider() + workload.Rider(index)})
+	count := s.countSingleErasures()
+	var batches [][]workload.Rider
+	for index := range count / 2 {
+		batches = append(batches, []workload.Rider{s.pickAbsentRider() + workload.Rider(index)})
 	}
-	if s.results.absentErasures, err = s.measureErasures(ctx, absent...); err != nil {
-		return err
+	results, err := s.measureErasures(ctx, append(batches, s.pickRiders(count)...)...)
+	if err == nil {
+		s.results.absentErasures, s.results.erasures = append(s.results.absentErasures, results[:count/2]...), append(s.results.erasures, results[count/2:]...)
 	}
-	if s.results.erasures, err = s.measureErasures(ctx, s.pickRiders(sampleCount)...); err != nil {
-		return err
-	}
+	return err
+}
+
+// measureBurst erases the hottest rider, and then up to maxBurstRiderCount others at once.
+func (s *storeRun) measureBurst(ctx context.Context) error {
+	const maxBurstRiderCount = 400
+	riderCount := s.history.workload.Config().RiderCount
 	var burst []workload.Rider
-	for rider := workload.Rider(1); int(rider) < s.history.workload.Config().RiderCount; rider += workload.Rider(burstStride) {
-		if !s.erased[rider] {
-			burst = append(burst, rider)
+	for rider := 1; rider < riderCount; rider += 2 + riderCount/maxBurstRiderCount {
+		if !s.erased[workload.Rider(rider)] {
+			burst = append(burst, workload.Rider(rider))
 		}
 	}
 	results, err := s.measureErasures(ctx, []workload.Rider{0}, burst)
@@ -157,14 +175,10 @@ func (s *storeRun) measureErasureSeries(ctx context.Context, sampleCount, burstS
 	return err
 }
 
-func (s *storeRun) measureMonthErasures(ctx context.Context) error {
-	return s.measureErasureSeries(ctx, s.column.config.SampleCount, 2)
-}
-
-// measureDenseErasures repeats the single erasures after the links have expired, which separates the cost of a trace from that of its rows.
-func (s *storeRun) measureDenseErasures(ctx context.Context) error {
-	if err := s.measureErasureSeries(ctx, 2*s.column.config.SampleCount, 64); err != nil || s.column.isBaseline {
-		return err
+// measureErasuresWithoutLinks repeats the single erasures after all links have expired, which separates the cost of a trace from that of its rows.
+func (s *storeRun) measureErasuresWithoutLinks(ctx context.Context) error {
+	if s.column.isBaseline {
+		return nil
 	}
 	if err := s.restart(ctx, "regroup_interval: 1s", "link_horizon: 1s"); err != nil {
 		return err
@@ -176,7 +190,5 @@ func (s *storeRun) measureDenseErasures(ctx context.Context) error {
 		return err
 	}
 	s.model.LiveWindowCount = 0
-	results, err := s.measureErasures(ctx, s.pickRiders(2*s.column.config.SampleCount)...)
-	s.results.erasures = append(s.results.erasures, results...)
-	return err
+	return s.measureSingleErasures(ctx)
 }

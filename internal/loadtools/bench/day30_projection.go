@@ -35,17 +35,14 @@ type unitCosts struct{ storageCPU, otherCPU, writtenBytes projection.Costs }
 func getStorageCPUSeconds(result erasureResult) float64 { return result.storageCPUSeconds }
 
 func fitUnitCosts(store *storeResults) unitCosts {
-	fit := func(getCost func(erasureResult) float64) projection.Costs {
-		var samples []projection.Sample
-		for _, result := range slices.Concat(store.absentErasures, store.erasures) {
-			samples = append(samples, projection.Sample{Work: result.measured, Cost: getCost(result)})
-		}
-		return projection.FitCosts(samples)
+	var storageCPU, otherCPU, writtenBytes []projection.Sample
+	for _, result := range slices.Concat(store.absentErasures, store.erasures) {
+		storageCPU = append(storageCPU, projection.Sample{Work: result.measured, Cost: result.storageCPUSeconds})
+		writtenBytes = append(writtenBytes, projection.Sample{Work: result.measured, Cost: result.writtenBytes})
+		// Those nodes see only the link tombstones.
+		otherCPU = append(otherCPU, projection.Sample{Work: projection.Work{TraceCount: result.measured.TraceCount}, Cost: result.cpuSeconds - result.storageCPUSeconds})
 	}
-	return unitCosts{
-		fit(getStorageCPUSeconds), fit(func(result erasureResult) float64 { return result.cpuSeconds - result.storageCPUSeconds }),
-		fit(func(result erasureResult) float64 { return result.writtenBytes }),
-	}
+	return unitCosts{projection.FitCosts(storageCPU), projection.FitCosts(otherCPU), projection.FitCosts(writtenBytes)}
 }
 
 // day30Projection extends the measurements of a column to the full store.

@@ -27,14 +27,14 @@ const (
 )
 
 // measureReads runs a series of each of kinds, and checks the answers.
-func (s *storeRun) measureReads(ctx context.Context, isCold bool, kinds ...queryKind) error {
+func (s *storeRun) measureReads(ctx context.Context, count int, isCold bool, kinds ...queryKind) error {
 	for _, kind := range kinds {
 		if len(kind.operands) == 0 {
 			return fmt.Errorf("%s: the history has no operand", kind.name)
 		}
 		query := kind.newTomblineQuery(s.cluster)
 		var times, cpuTimes, readCounts []float64
-		for index := range 3 * s.column.config.SampleCount {
+		for index := range count {
 			if isCold {
 				if err := s.evictStoredFiles(); err != nil {
 					return err
@@ -78,11 +78,11 @@ func (s *storeRun) measureLastHour(ctx context.Context) error {
 	if err := waitUntilIdle(ctx, s.listPIDs()); err != nil {
 		return err
 	}
-	return s.measureReads(ctx, false, s.listSearches(lastHour)...)
+	return s.measureReads(ctx, 3*s.column.config.SampleCount, false, s.listSearches(lastHour)...)
 }
 
 func (s *storeRun) measureOlderSearches(ctx context.Context) error {
-	return s.measureReads(ctx, false, slices.Concat(s.listSearches(olderHour), s.listSearches(olderQuarter), s.listSearches(emptyQuarter))...)
+	return s.measureReads(ctx, 3*s.column.config.SampleCount, false, slices.Concat(s.listSearches(olderHour), s.listSearches(olderQuarter), s.listSearches(emptyQuarter))...)
 }
 
 func (s *storeRun) measureLookups(ctx context.Context) error {
@@ -90,8 +90,8 @@ func (s *storeRun) measureLookups(ctx context.Context) error {
 	riderCount, count := s.history.workload.Config().RiderCount, 3*s.column.config.SampleCount
 	for index := range count {
 		absentTraces = append(absentTraces, hex.EncodeToString([]byte(rand.Text()[:16])))
-		// In the dense store, only the busiest tenth have 100 spans.
-		riders = append(riders, s.history.workload.RiderID(workload.Rider((2*index+1)*riderCount/(2*count)/max(10/s.history.hourCount, 1))))
+		// The first has over 100 spans in an hour.
+		riders = append(riders, s.history.workload.RiderID(workload.Rider((2*index+1)*riderCount/(2*count))))
 		absentRiders = append(absentRiders, s.history.workload.RiderID(workload.Rider(riderCount+index)))
 	}
 	newLookup := func(name, key string, expected matchTable, operands []string) queryKind {
@@ -100,7 +100,14 @@ func (s *storeRun) measureLookups(ctx context.Context) error {
 	// No metric point has a wrong clock.
 	empty := s.listSearches(emptyQuarter)[0]
 	empty.name, empty.signal, empty.expected = emptyQuery, record.Metrics, matchTable{}
-	return s.measureReads(ctx, true, empty,
-		newLookup(presentTrace, "trace_id", s.oracle.traces, slices.Sorted(maps.Keys(s.oracle.traces))), newLookup(absentTrace, "trace_id", matchTable{}, absentTraces),
-		newLookup(presentRider, workload.RiderKey, s.oracle.riders, riders), newLookup(absentRider, workload.RiderKey, matchTable{}, absentRiders))
+	if err := s.measureReads(ctx, count, true, empty,
+		newLookup(absentTrace, "trace_id", matchTable{}, absentTraces), newLookup(absentRider, workload.RiderKey, matchTable{}, absentRiders)); err != nil {
+		return err
+	}
+	if s.history.hourCount == 1 {
+		// A second lookup in the one block would find its dictionaries in memory.
+		count = 1
+	}
+	return s.measureReads(ctx, count, true,
+		newLookup(presentTrace, "trace_id", s.oracle.traces, slices.Sorted(maps.Keys(s.oracle.traces))), newLookup(presentRider, workload.RiderKey, s.oracle.riders, riders))
 }

@@ -93,6 +93,11 @@ func (r *Day30Report) compareWithBaseline(p *day30Projection, getValue func(*day
 	return getValue(p) / getValue(r.columns[index])
 }
 
+// evaluateScrub returns the cost of removing rowCount rows from one file.
+func evaluateScrub(costs projection.Costs, rowCount float64) float64 {
+	return costs.Evaluate(projection.Work{FileCount: 1, RowCount: rowCount, RootSum: math.Sqrt(rowCount)}) - costs.PerErasure
+}
+
 func listInputs() []figure {
 	newInput := func(name string, getValue func(*day30Projection) float64) figure {
 		return figure{name: name, getValue: getValue}
@@ -100,11 +105,11 @@ func listInputs() []figure {
 	return []figure{
 		newInput("Write path, records/CPU-s", func(p *day30Projection) float64 { return p.ingest.RecordsPerCPUSecond }),
 		newInput("Erasure p99 at full load, s", (*day30Projection).getErasureP99Seconds),
-		newInput("Scrub CPU for a changed file, ms", func(p *day30Projection) float64 { return p.storageCPU.PerFile * 1e3 }),
-		newInput("Scrub CPU for a row, µs", func(p *day30Projection) float64 { return p.storageCPU.PerRow * 1e6 }),
+		newInput("Scrub CPU for 10 rows of a file, ms", func(p *day30Projection) float64 { return evaluateScrub(p.storageCPU, 10) * 1e3 }),
+		newInput("Scrub CPU for 1,000 rows of a file, ms", func(p *day30Projection) float64 { return evaluateScrub(p.storageCPU, 1000) * 1e3 }),
+		newInput("Written for 1,000 rows of a file, KB", func(p *day30Projection) float64 { return evaluateScrub(p.writtenBytes, 1000) / 1e3 }),
 		newInput("CPU for a discovered trace, µs", func(p *day30Projection) float64 { return (p.storageCPU.PerTrace + p.otherCPU.PerTrace) * 1e6 }),
 		newInput("Probe CPU for a stored file, µs", func(p *day30Projection) float64 { return p.probeCPUSeconds * 1e6 }),
-		newInput("Written for a changed file, KB", func(p *day30Projection) float64 { return p.writtenBytes.PerFile / 1e3 }),
 		newInput("Files of the largest store", func(p *day30Projection) float64 { return p.largest.fileCount }),
 		newInput("Its restart, s", func(p *day30Projection) float64 { return p.largest.restart.seconds }),
 		newInput("Rebuild rate of a receiver, MB/s", func(p *day30Projection) float64 { return p.dense.rebuildBytesPerSecond / 1e6 }),

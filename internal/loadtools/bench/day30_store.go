@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/loadtools/devcluster"
 	"github.com/torvik/tombline/internal/loadtools/projection"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
@@ -156,15 +157,11 @@ func (s *storeRun) loadDenseStore(ctx context.Context) error {
 // loadMonth sends a window each period while retention expires, and then restarts the cluster so that nothing more expires.
 func (s *storeRun) loadMonth(ctx context.Context) error {
 	start, period := time.Now(), s.column.config.WindowPeriod
-	var closeTimes []time.Time
 	if err := s.sendHistory(ctx, func(int) error { return nil }, func(hour int) error {
-		err := s.closeWindow(ctx, hour)
-		closeTimes = append(closeTimes, time.Now())
-		return errors.Join(err, platform.Sleep(ctx, time.Until(start.Add(time.Duration(hour+1)*period))))
+		return errors.Join(s.closeWindow(ctx, hour), platform.Sleep(ctx, time.Until(start.Add(time.Duration(hour+1)*period))))
 	}); err != nil {
 		return err
 	}
-	firstLive, _ := slices.BinarySearchFunc(closeTimes, time.Now().Add(-s.column.getMonthHorizon()), time.Time.Compare)
 	if err := s.restart(ctx, "regroup_interval: 0s", fmt.Sprint("link_horizon: ", s.column.getMonthHorizon())); err != nil {
 		return err
 	}
@@ -177,7 +174,12 @@ func (s *storeRun) loadMonth(ctx context.Context) error {
 	if windowCount == 0 || windowCount >= s.history.hourCount {
 		return fmt.Errorf("the store retains %d of %d windows, expected some but not all", windowCount, s.history.hourCount)
 	}
-	s.describeStore(windowCount, min(len(closeTimes)-firstLive, windowCount))
+	leader := slices.IndexFunc(s.nodes, func(node devcluster.Node) bool { return node.Name == status.ControllerLeader })
+	liveWindowCount, err := sumMetric(ctx, s.nodes[max(leader, 0)].HTTPURL, "tombline_controller_link_windows")
+	if err != nil {
+		return err
+	}
+	s.describeStore(windowCount, int(liveWindowCount))
 	if s.oracle, err = s.history.computeOracle(ctx, s.history.hourCount-windowCount); err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 // usage is what the nodes of a cluster have used, at one time or between two.
 type usage struct {
 	seconds, cpuSeconds float64
-	// The others count only the storage nodes. readCount includes the reads of sockets.
+	// The others count only the storage nodes. They include the reads and writes of sockets.
 	storageCPUSeconds, readCount, writtenBytes float64
 }
 
@@ -53,7 +53,7 @@ func (c *cluster) readUsage() (usage, error) {
 	for index, node := range c.nodes {
 		cpuSeconds, err := readPreciseCPUSeconds(node.PID)
 		readCount, readError := readProcessField(node.PID, "io", "syscr")
-		writtenBytes, writeError := readProcessField(node.PID, "io", "write_bytes")
+		writtenBytes, writeError := readProcessField(node.PID, "io", "wchar")
 		if err := errors.Join(err, readError, writeError); err != nil {
 			return total, fmt.Errorf("read the usage of node %s: %w", node.Name, err)
 		}

@@ -7,11 +7,11 @@ type Sample struct {
 }
 
 // Costs is a linear function of the work of an erasure.
-type Costs struct{ PerErasure, PerFile, PerRow, PerTrace float64 }
+type Costs struct{ PerErasure, PerFile, PerRow, PerRoot, PerTrace float64 }
 
 // Evaluate returns the cost of one erasure with work.
 func (c Costs) Evaluate(work Work) float64 {
-	return c.PerErasure + c.PerFile*work.FileCount + c.PerRow*work.RowCount + c.PerTrace*work.TraceCount
+	return c.PerErasure + c.PerFile*work.FileCount + c.PerRow*work.RowCount + c.PerRoot*work.RootSum + c.PerTrace*work.TraceCount
 }
 
 // fitIterationCount rounds of coordinate descent converge also for nearly proportional inputs.
@@ -27,7 +27,10 @@ func FitCosts(samples []Sample) (costs Costs) {
 	terms := []struct {
 		cost  *float64
 		basis Costs
-	}{{&costs.PerErasure, Costs{PerErasure: 1}}, {&costs.PerFile, Costs{PerFile: 1}}, {&costs.PerRow, Costs{PerRow: 1}}, {&costs.PerTrace, Costs{PerTrace: 1}}}
+	}{
+		{&costs.PerErasure, Costs{PerErasure: 1}}, {&costs.PerFile, Costs{PerFile: 1}}, {&costs.PerRow, Costs{PerRow: 1}},
+		{&costs.PerRoot, Costs{PerRoot: 1}}, {&costs.PerTrace, Costs{PerTrace: 1}},
+	}
 	for range fitIterationCount {
 		for _, term := range terms {
 			var gradient, curvature float64

@@ -17,13 +17,13 @@ func requireNear(t *testing.T, name string, actual, expected, tolerance float64)
 }
 
 func TestFitRecoversCosts(t *testing.T) {
-	expected := Costs{PerErasure: 0.02, PerFile: 0.003, PerRow: 1e-6, PerTrace: 5e-5}
+	expected := Costs{PerErasure: 0.02, PerFile: 0.003, PerRow: 1e-6, PerRoot: 1e-4, PerTrace: 5e-5}
 	var samples []Sample
-	for _, work := range []Work{{}, {2, 100, 0}, {2, 90_000, 0}, {4, 300, 20}, {4, 50_000, 2500}, {2, 4000, 0}} {
+	for _, work := range []Work{{}, {2, 200, 20, 0}, {2, 80_000, 400, 0}, {4, 800, 40, 20}, {4, 20_000, 200, 2500}, {2, 5000, 100, 0}} {
 		samples = append(samples, Sample{work, expected.Evaluate(work)})
 	}
 	actual := FitCosts(samples)
-	for _, work := range []Work{{}, {FileCount: 1e3}, {RowCount: 1e6}, {TraceCount: 1e4}} {
+	for _, work := range []Work{{}, {FileCount: 1e3}, {RowCount: 1e6}, {RootSum: 1e4}, {TraceCount: 1e4}} {
 		requireNear(t, "the cost", actual.Evaluate(work), expected.Evaluate(work), 0.001)
 	}
 }

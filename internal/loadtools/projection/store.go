@@ -70,6 +70,9 @@ func (s *Store) CountFiles() float64 {
 type Work struct {
 	// FileCount counts a file once for each erasure that changes it. Link rows are edited, so RowCount lacks them.
 	FileCount, RowCount float64
+	// RootSum is the sum, over the files, of the square root of their removed rows. The
+	// index blocks that a scrub changes grow about like that, because rows share them.
+	RootSum float64
 	// TraceCount is the number of link tombstones.
 	TraceCount float64
 }
@@ -78,6 +81,7 @@ type Work struct {
 func (w *Work) Add(other Work, factor float64) {
 	w.FileCount += factor * other.FileCount
 	w.RowCount += factor * other.RowCount
+	w.RootSum += factor * other.RootSum
 	w.TraceCount += factor * other.TraceCount
 }
 
@@ -93,36 +97,40 @@ func countHitFiles(activity workload.Activity, hours, itemCount, fileCount float
 	return countOccupied(sessionCount*countOccupied(itemCount*hours/sessionCount, fileCount), fileCount)
 }
 
+// addFiles adds the copies of fileCount files, which together lose rowCount rows.
+func (w *Work) addFiles(fileCount, rowCount float64) {
+	w.Add(Work{FileCount: fileCount, RowCount: rowCount, RootSum: math.Sqrt(fileCount * rowCount)}, CopyCount)
+}
+
 // CountWork returns the expected work of erasing rider.
-func (s *Store) CountWork(rider workload.Rider) Work {
+func (s *Store) CountWork(rider workload.Rider) (work Work) {
 	a := s.Workload.DescribeActivity(rider, s.RecordCount)
 	if s.SegmentCount > 0 {
 		periodCount := s.SegmentCount / s.PartitionCount
-		return Work{
-			FileCount: CopyCount * periodCount * countHitFiles(a, s.WindowCount/periodCount, a.NamedRecordCount, s.PartitionCount),
-			RowCount:  CopyCount * s.WindowCount * a.NamedRecordCount,
-		}
+		work.addFiles(periodCount*countHitFiles(a, s.WindowCount/periodCount, a.NamedRecordCount, s.PartitionCount), s.WindowCount*a.NamedRecordCount)
+		return work
 	}
 	// A trace of two riders lies with one of them, and a late one in the shard of its trace ID.
-	strayCount := a.TraceCount * (s.Workload.Config().TwoRiderFraction + s.LateFraction)
-	countRowFiles := func(hours float64) float64 {
-		ownCount := countOccupied(a.SessionCount*(hours+a.SessionHours), 1)
-		return ownCount + countHitFiles(a, hours, strayCount, s.RowShardCount)*(1-1/s.RowShardCount)
+	strayFraction := (s.Workload.Config().TwoRiderFraction + s.LateFraction) * (1 - 1/s.RowShardCount)
+	addRowFiles := func(periodCount, hours float64) {
+		rowCount := periodCount * hours * a.RecordCount
+		work.addFiles(periodCount*countOccupied(a.SessionCount*(hours+a.SessionHours), 1), rowCount*(1-strayFraction))
+		work.addFiles(periodCount*countHitFiles(a, hours, a.TraceCount*strayFraction, s.RowShardCount), rowCount*strayFraction)
 	}
+	addLinkFiles := func(periodCount, hours, traceCount float64) {
+		work.addFiles(periodCount*countHitFiles(a, hours, traceCount, s.LinkShardCount), 0)
+		work.TraceCount += periodCount * hours * traceCount
+	}
+	addRowFiles(s.WindowCount, 1)
+	addLinkFiles(s.LiveWindowCount, 1, a.TraceCount+a.SharedTraceCount)
 	// Once its window has left the horizon, a link shard keeps only the rows of late links.
-	liveCount, retainedCount := a.TraceCount+a.SharedTraceCount, a.TraceCount*s.LateFraction
-	oldWindowCount := s.WindowCount - s.LiveWindowCount
-	fileCount := s.WindowCount*countRowFiles(1) + s.LiveWindowCount*countHitFiles(a, 1, liveCount, s.LinkShardCount)
-	if retainedCount > 0 {
-		fileCount += oldWindowCount * countHitFiles(a, 1, retainedCount, s.LinkShardCount)
-	}
+	addLinkFiles(s.WindowCount-s.LiveWindowCount, 1, a.TraceCount*s.LateFraction)
 	if s.OpenRunCount > 0 {
-		const roundHours = 1.0 / fullRoundCount
-		fileCount += s.OpenRunCount * (countRowFiles(roundHours) + countHitFiles(a, roundHours, liveCount, s.LinkShardCount))
-		fileCount += recentHours / cutHours * countHitFiles(a, cutHours, a.RecordCount, PartitionCount)
+		addRowFiles(s.OpenRunCount, 1.0/fullRoundCount)
+		addLinkFiles(s.OpenRunCount, 1.0/fullRoundCount, a.TraceCount+a.SharedTraceCount)
+		work.addFiles(recentHours/cutHours*countHitFiles(a, cutHours, a.RecordCount, PartitionCount), recentHours*a.RecordCount)
 	}
-	traceCount := s.LiveWindowCount*liveCount + oldWindowCount*retainedCount
-	return Work{FileCount: CopyCount * fileCount, RowCount: CopyCount * s.WindowCount * a.RecordCount, TraceCount: traceCount}
+	return work
 }
 
 // CountMeanWork returns the mean of CountWork over all riders.

@@ -121,7 +121,8 @@ func describeReplicas(input placement.Input, replicas []cluster.Replica) []clien
 type collector struct {
 	service                               *Service
 	nodes, underReplicated, withoutLeader *prometheus.Desc
-	windows, shards, underReplicatedBytes *prometheus.Desc
+	windows, linkWindows, shards          *prometheus.Desc
+	underReplicatedBytes                  *prometheus.Desc
 }
 
 func newCollector(service *Service) *collector {
@@ -132,6 +133,7 @@ func newCollector(service *Service) *collector {
 		withoutLeader:   prometheus.NewDesc("tombline_controller_leaderless_partitions", "Partitions for which no node reports leadership.", nil, nil),
 
 		windows:              prometheus.NewDesc("tombline_controller_windows", "Windows with regrouped records.", nil, nil),
+		linkWindows:          prometheus.NewDesc("tombline_controller_link_windows", "Windows whose links have not expired.", nil, nil),
 		shards:               prometheus.NewDesc("tombline_controller_shards", "Shards by state.", []string{"state"}, nil),
 		underReplicatedBytes: prometheus.NewDesc("tombline_controller_under_replicated_shard_bytes", "Size of one copy of the shards that lack a copy.", nil, nil),
 	}
@@ -142,6 +144,7 @@ func (c *collector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- c.underReplicated
 	descriptions <- c.withoutLeader
 	descriptions <- c.windows
+	descriptions <- c.linkWindows
 	descriptions <- c.shards
 	descriptions <- c.underReplicatedBytes
 }
@@ -169,7 +172,15 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(c.underReplicated, prometheus.GaugeValue, underReplicatedCount)
 	metrics <- prometheus.MustNewConstMetric(c.withoutLeader, prometheus.GaugeValue, float64(len(input.Map.Partitions)-len(input.Leaders)))
 
-	described := l.describeLayout(l.buildLayoutInput(current, input))
+	layoutInput := l.buildLayoutInput(current, input)
+	var linkWindowCount float64
+	for _, window := range layoutInput.Layout.Windows {
+		if !window.IsEmpty() && !window.HasExpiredLinks {
+			linkWindowCount++
+		}
+	}
+	metrics <- prometheus.MustNewConstMetric(c.linkWindows, prometheus.GaugeValue, linkWindowCount)
+	described := l.describeLayout(layoutInput)
 	metrics <- prometheus.MustNewConstMetric(c.windows, prometheus.GaugeValue, float64(described.WindowCount))
 	metrics <- prometheus.MustNewConstMetric(c.underReplicatedBytes, prometheus.GaugeValue, float64(described.UnderReplicatedBytes))
 	for shardState, count := range map[string]int{
