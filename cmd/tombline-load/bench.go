@@ -82,7 +82,7 @@ is wrong, or with --strict if a prediction of the model is off by over 25%.`,
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if isQuick {
 			setFlagDefaults(command, map[string]string{
-				"workloads": "late", "dense-riders": "108", "month-windows": "8", "samples": "2", "time-scale": "0.03",
+				"workloads": "late", "dense-riders": "108", "month-windows": "16", "window-period": "700ms", "samples": "2", "time-scale": "0.03",
 			})
 		}
 		if err := prepareBenchmark(command, &config.Config); err != nil {

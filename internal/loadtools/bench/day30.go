@@ -176,18 +176,19 @@ func (d *day30Column) measureDenseStore(r *runner, ctx context.Context) error { 
 		settings = append(settings, "cut_interval: 500ms")
 	}
 	return s.run(ctx, d.newClusterOptions(settings...), &d.dense,
-		s.loadDenseStore, s.measureLastHour, s.settle, s.measureLookups, s.measureOlderSearches,
+		s.loadDenseStore, s.measureLastHour, s.closeWindow, s.settle, s.measureLookups, s.measureOlderSearches,
 		s.measureSingleErasures, s.measureBurst, s.measureErasuresWithoutLinks, s.measureRestart, s.measureRebuild, s.verifyCounts)
 }
 
-// newCompressedRun returns the run and the cluster of a store that passes through more than the windowCount windows that it retains.
+// newCompressedRun returns the run and the cluster of a store that gets windowCount windows, and retains at most those of the month.
 func (d *day30Column) newCompressedRun(r *runner, windowCount int) (*storeRun, clusterOptions) {
 	config := d.newWorkloadConfig()
 	config.ActiveServiceCount = monthServiceCount
 	// Two series of erasures leave some riders.
-	h := newHistory(config, 2*d.config.SampleCount+7, windowCount+max(windowCount/20, 6))
-	retention := time.Duration(windowCount) * d.config.WindowPeriod
-	return newStoreRun(r, d, h), d.newClusterOptions("regroup_interval: 1h", fmt.Sprint("retention: ", retention), fmt.Sprint("link_horizon: ", d.getMonthHorizon()))
+	h := newHistory(config, 2*d.config.SampleCount+7, windowCount)
+	retention := time.Duration(d.config.MonthWindowCount) * d.config.WindowPeriod
+	return newStoreRun(r, d, h), d.newClusterOptions("regroup_interval: 1h", "cut_interval: 5s",
+		fmt.Sprint("retention: ", retention), fmt.Sprint("link_horizon: ", d.getMonthHorizon()))
 }
 
 // measureDay measures the unit costs of the small blocks of the month.
@@ -198,7 +199,7 @@ func (d *day30Column) measureDay(r *runner, ctx context.Context) error { //nolin
 
 // measureMonth measures what grows with the age of a store.
 func (d *day30Column) measureMonth(r *runner, ctx context.Context) error { //nolint:revive // It has the signature of scenario.run.
-	s, options := d.newCompressedRun(r, d.config.MonthWindowCount)
+	s, options := d.newCompressedRun(r, d.config.MonthWindowCount+max(d.config.MonthWindowCount/20, 10))
 	return s.run(ctx, options, &d.month, s.loadMonth, s.settle, s.measureLookups, s.measureOlderSearches, s.measureSingleErasures, s.measureBurst, s.measureRestart, s.verifyCounts)
 }
 

@@ -35,6 +35,10 @@ func newHistory(config workload.Config, riderCount, hourCount int) *history {
 	config.RiderCount, config.SampleFactor, config.BatchSize = riderCount, workload.DefaultRiderCount/riderCount, historyBatchSize
 	config.MaxLateRootDelay, config.WrongClockFraction = min(maxLateRootDelay, time.Duration(hourCount)*time.Hour/4), max(config.WrongClockFraction, minWrongClockCount/float64(riderCount))
 	rowCount := int(projection.RecordsPerSecond*3600*projection.RowsPerRecord) / config.SampleFactor
+	// Each hour takes at least two steps of the generator.
+	for 2*config.CountSimulatedRecords() > rowCount {
+		config.BatchSize /= 2
+	}
 	// The event times have no gaps, as at the full rate.
 	config.TimeSpread = time.Hour / time.Duration(rowCount) * time.Duration(config.CountSimulatedRecords())
 	return &history{workload.New(config), time.Now().Truncate(time.Hour).Add(-time.Duration(hourCount) * time.Hour), hourCount, rowCount}

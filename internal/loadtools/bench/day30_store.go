@@ -36,9 +36,12 @@ type storeRun struct {
 	history *history
 	oracle  *historyOracle
 	// model describes the present state of the store.
-	model   projection.Store
-	erased  map[workload.Rider]bool
-	results storeResults
+	model projection.Store
+	// openRowCount rows were sent after the window with the ID closedWindow.
+	openRowCount int
+	closedWindow uint64
+	erased       map[workload.Rider]bool
+	results      storeResults
 }
 
 func newStoreRun(r *runner, d *day30Column, h *history) *storeRun {
@@ -80,8 +83,8 @@ func (s *storeRun) waitForStatus(ctx context.Context, description string, isReac
 	}
 }
 
-// sendHistory sends every batch. It calls pace with the rows that it has started to send, and finishHour whenever an hour is acknowledged.
-func (s *storeRun) sendHistory(ctx context.Context, pace func(rowCount int) error, finishHour func(hour int) error) error {
+// sendHistory sends every batch. It calls pace after it has started each, and finishHour whenever an hour is acknowledged.
+func (s *storeRun) sendHistory(ctx context.Context, pace func() error, finishHour func(hour int) error) error {
 	sender, err := client.NewSender(client.SenderConfig{DirectRouting: true, AttemptTimeout: time.Minute, URLs: []string{s.nodes[0].HTTPURL}})
 	if err != nil {
 		return err
@@ -91,7 +94,6 @@ func (s *storeRun) sendHistory(ctx context.Context, pace func(rowCount int) erro
 	defer cancel(nil)
 	var group errgroup.Group
 	group.SetLimit(historyConcurrency)
-	rowCount := 0
 	err = s.history.generate(ctx, func(_ int, generated *workload.Batch) error {
 		batch := client.Batch{Signal: client.Signal(generated.Signal.String()), Body: slices.Clone(generated.Body)}
 		group.Go(func() error {
@@ -101,8 +103,8 @@ func (s *storeRun) sendHistory(ctx context.Context, pace func(rowCount int) erro
 			}
 			return err
 		})
-		rowCount += len(generated.Riders)
-		return pace(rowCount)
+		s.openRowCount += len(generated.Riders)
+		return pace()
 	}, func(hour int) error {
 		if err := group.Wait(); err != nil {
 			return err
@@ -112,19 +114,27 @@ func (s *storeRun) sendHistory(ctx context.Context, pace func(rowCount int) erro
 	return cmp.Or(group.Wait(), err)
 }
 
-// closeWindow regroups the rows of hour, and returns once they are a closed window.
-func (s *storeRun) closeWindow(ctx context.Context, hour int) error {
+// closeWindow regroups the rows that were sent since its last call, and returns once they are a closed window.
+func (s *storeRun) closeWindow(ctx context.Context) error {
 	if s.column.isBaseline {
-		return errors.Join(platform.Sleep(ctx, baselineMergeDelay), waitUntilIdle(ctx, s.listPIDs()))
+		return platform.Sleep(ctx, baselineMergeDelay)
 	}
 	if err := (client.Backoff{Max: time.Second}).Retry(ctx, func() error { return s.client.RequestCompaction(ctx) }); err != nil {
 		return err
 	}
-	_, err := s.waitForStatus(ctx, "the window is closed", func(status *client.Cluster) bool {
+	status, err := s.waitForStatus(ctx, "the window is closed", func(status *client.Cluster) bool {
 		windows := status.Layout.Windows
-		return len(windows) > 0 && windows[0].ID > uint64(hour) && !windows[0].Open
+		return len(windows) > 0 && windows[0].ID > s.closedWindow && !windows[0].Open
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	window := status.Layout.Windows[0]
+	if window.RecordCount != int64(s.openRowCount) {
+		return fmt.Errorf("window %d has %d rows, expected all %d of its hour; the machine is too slow for this window period", window.ID, window.RecordCount, s.openRowCount)
+	}
+	s.closedWindow, s.openRowCount = window.ID, 0
+	return nil
 }
 
 // loadDenseStore leaves its hour in the runs of one open shard.
@@ -136,15 +146,15 @@ func (s *storeRun) loadDenseStore(ctx context.Context) error {
 	})
 	s.describeStore(1, 1)
 	allowedCount := 0
-	err := s.sendHistory(ctx, func(rowCount int) error {
-		if rowCount <= allowedCount || s.column.isBaseline {
+	err := s.sendHistory(ctx, func() error {
+		if s.openRowCount <= allowedCount || s.column.isBaseline {
 			return nil
 		}
 		_, err := s.waitForStatus(ctx, "the rounds catch up", func(status *client.Cluster) bool {
 			if allowedCount = 0; status.Layout.CommittedRound > 0 {
 				allowedCount = int(status.Layout.Windows[0].RecordCount) + maxBacklogRowCount
 			}
-			return rowCount <= allowedCount || status.Layout.WindowCount > 1
+			return s.openRowCount <= allowedCount || status.Layout.WindowCount > 1
 		})
 		return err
 	}, func(int) error { return nil })
@@ -157,8 +167,8 @@ func (s *storeRun) loadDenseStore(ctx context.Context) error {
 // loadMonth sends a window each period while retention expires, and then restarts the cluster so that nothing more expires.
 func (s *storeRun) loadMonth(ctx context.Context) error {
 	start, period := time.Now(), s.column.config.WindowPeriod
-	if err := s.sendHistory(ctx, func(int) error { return nil }, func(hour int) error {
-		return errors.Join(s.closeWindow(ctx, hour), platform.Sleep(ctx, time.Until(start.Add(time.Duration(hour+1)*period))))
+	if err := s.sendHistory(ctx, func() error { return nil }, func(hour int) error {
+		return errors.Join(s.closeWindow(ctx), platform.Sleep(ctx, time.Until(start.Add(time.Duration(hour+1)*period))))
 	}); err != nil {
 		return err
 	}
@@ -171,8 +181,8 @@ func (s *storeRun) loadMonth(ctx context.Context) error {
 	}
 	windowCount := status.Layout.WindowCount
 	s.printProgress("sent %d windows in %.0f s, of which %d are retained", s.history.hourCount, time.Since(start).Seconds(), windowCount)
-	if windowCount == 0 || windowCount >= s.history.hourCount {
-		return fmt.Errorf("the store retains %d of %d windows, expected some but not all", windowCount, s.history.hourCount)
+	if windowCount == 0 || windowCount == s.history.hourCount && windowCount > s.column.config.MonthWindowCount {
+		return fmt.Errorf("the store retains %d windows, expected about %d", windowCount, min(s.history.hourCount, s.column.config.MonthWindowCount))
 	}
 	leader := slices.IndexFunc(s.nodes, func(node devcluster.Node) bool { return node.Name == status.ControllerLeader })
 	liveWindowCount, err := sumMetric(ctx, s.nodes[max(leader, 0)].HTTPURL, "tombline_controller_link_windows")
@@ -206,11 +216,8 @@ func (s *storeRun) waitUntilCompacted(ctx context.Context) (*client.Cluster, err
 	return status, errors.Join(err, waitUntilIdle(ctx, s.listPIDs()))
 }
 
-// settle closes the last window, waits for all merges and counts the files.
+// settle waits for all merges and counts the files.
 func (s *storeRun) settle(ctx context.Context) error {
-	if err := s.closeWindow(ctx, s.history.hourCount-1); err != nil {
-		return err
-	}
 	status, err := s.waitUntilCompacted(ctx)
 	if err != nil {
 		return err
