@@ -18,8 +18,6 @@ const (
 	// A root span is late by up to maxLateRootDelay, so lateWindowFraction of those miss the round of their trace.
 	maxLateRootDelay   = 3 * time.Hour
 	lateWindowFraction = 5.0 / 6
-	// minWrongClockCount riders of a sample have a wrong clock, on average.
-	minWrongClockCount = 4
 )
 
 // history is hours of the traffic of a sample of the riders, each at its full rate. It can be generated again.
@@ -33,7 +31,7 @@ type history struct {
 
 func newHistory(config workload.Config, riderCount, hourCount int) *history {
 	config.RiderCount, config.SampleFactor, config.BatchSize = riderCount, workload.DefaultRiderCount/riderCount, historyBatchSize
-	config.MaxLateRootDelay, config.WrongClockFraction = min(maxLateRootDelay, time.Duration(hourCount)*time.Hour/4), max(config.WrongClockFraction, minWrongClockCount/float64(riderCount))
+	config.MaxLateRootDelay = min(maxLateRootDelay, time.Duration(hourCount)*time.Hour/4)
 	rowCount := int(projection.RecordsPerSecond*3600*projection.RowsPerRecord) / config.SampleFactor
 	// Each hour takes at least two steps of the generator.
 	for 2*config.CountSimulatedRecords() > rowCount {

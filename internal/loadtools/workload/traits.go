@@ -39,6 +39,8 @@ type Traits struct {
 	SharedFraction float64
 	// WrongClockFraction of the riders have a clock error in their root spans and phone batches.
 	WrongClockFraction float64
+	// FirstClockError is added to the clock of the most active rider.
+	FirstClockError time.Duration
 }
 
 // RealisticTraits are those of the benchmarks.
@@ -162,6 +164,9 @@ func (g *Generator) appendDueSpans(dst []event, now time.Time) []event {
 
 // getClockError returns the nanoseconds, modulo 2^64, that the clock of rider is ahead.
 func (w *Workload) getClockError(rider Rider) uint64 {
+	if rider == 0 && w.config.FirstClockError != 0 {
+		return uint64(w.config.FirstClockError)
+	}
 	clock := random(w.hashRider(rider))
 	if clock.fraction() >= w.config.WrongClockFraction {
 		return 0
