@@ -24,7 +24,7 @@ const (
 	slowSyncLatency = 200 * time.Millisecond
 	slowSyncFactor  = 10
 	slowHoldTime    = 30 * time.Second
-	// The same for the probes of a collector, which a starved process or a slow network delays.
+	// A collector is delayed by the same rule for its probes, as with a starved process or a slow network.
 	slowProbeDelay  = 40 * time.Millisecond
 	slowProbeFactor = 8
 )
@@ -58,8 +58,8 @@ type contact struct {
 	shardReport                *catalog.NodeReport
 	syncLatency                time.Duration
 	// lastHeard is zero until the first call; upSince is the end of the last outage.
-	lastHeard, upSince, lastSlow time.Time
-	isDown, isQuarantined        bool
+	lastHeard, upSince, lastSlow, lastDelayed time.Time
+	isDown, isQuarantined                     bool
 	// downCounter is the value of liveness.version.Counter when either last changed.
 	downCounter uint64
 }
@@ -256,8 +256,11 @@ func (l *liveness) detectFailures(current *state) bool {
 	}
 	maxLatency, maxDelay := max(slowSyncLatency, slowSyncFactor*findMedian(latencies)), max(slowProbeDelay, slowProbeFactor*findMedian(delays))
 	for _, c := range l.contacts {
-		if c.isUp() && (c.syncLatency > maxLatency || c.getProbeDelay() > maxDelay) {
+		if c.isUp() && c.syncLatency > maxLatency {
 			c.lastSlow = time.Now()
+		}
+		if c.getProbeDelay() > maxDelay {
+			c.lastDelayed = time.Now()
 		}
 	}
 	return isComplete
@@ -333,6 +336,7 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 			Up:       c.isUp(),
 			Down:     c.isDown,
 			Slow:     !c.lastSlow.IsZero() && time.Since(c.lastSlow) < slowHoldTime,
+			Delayed:  !c.lastDelayed.IsZero() && time.Since(c.lastDelayed) < slowHoldTime,
 			Draining: record.Dismissed,
 			Lost:     c.isDown && l.getSilence(c) > repairDelay,
 			Unusable: record.Quarantined || record.Decommissioned || (record.Replaced && !c.isUp()),

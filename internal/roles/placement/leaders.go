@@ -65,7 +65,7 @@ func (p *planner) planLeaders(firstNewPartition int) {
 	b.shiftWhile(func(node cluster.NodeID) float64 { return b.predictUtilization(node, 0) }, highUtilization,
 		func(source, target cluster.NodeID) bool {
 			utilization := b.predictUtilization(target, 1)
-			return utilization > 0 && utilization+minUtilizationGain < b.predictUtilization(source, 0)
+			return (utilization > 0 || b.Nodes[source].Delayed) && utilization+minUtilizationGain < b.predictUtilization(source, 0)
 		})
 	b.shiftWhile(func(node cluster.NodeID) float64 { return float64(len(b.led[node])) }, 1,
 		func(source, target cluster.NodeID) bool {
@@ -75,6 +75,9 @@ func (p *planner) planLeaders(firstNewPartition int) {
 
 // predictUtilization returns that of node with addedCount more leaderships than it is assigned, or 0 if it is unknown.
 func (b *leaderBalancer) predictUtilization(node cluster.NodeID, addedCount int) float64 {
+	if b.Nodes[node].Delayed {
+		return 1
+	}
 	load := b.Nodes[node].Load
 	getWork := func(leaderCount float64) float64 {
 		return 1 - leaderWorkShare + leaderWorkShare*leaderCount/b.meanLeaderCount

@@ -83,7 +83,7 @@ func TestGrowthRebalancesReplicasLeadersAndSlots(t *testing.T) {
 }
 
 func TestLeadershipLeavesDownAndSlowNodes(t *testing.T) {
-	for _, condition := range []NodeCondition{{}, {Up: true, Slow: true}} {
+	for _, condition := range []NodeCondition{{}, {Up: true, Slow: true}, {Up: true, Stable: true, Delayed: true}} {
 		m := newModel(t, 1, 6, 0)
 		m.addPartitions(6)
 		id, firstEpoch := m.Map.Nodes[0].ID, m.NextEpoch

@@ -35,7 +35,9 @@ type NodeCondition struct {
 	// Stable nodes have been Up and not Slow for long enough to attract load.
 	Stable bool
 	// Slow nodes transfer leadership.
-	Slow     bool
+	Slow bool
+	// Delayed nodes transfer leadership to a node that has the CPU time for it.
+	Delayed  bool
 	Draining bool
 	// Lost nodes have been down for longer than the repair delay.
 	Lost bool
