@@ -95,9 +95,17 @@ func TestSpillSurvivesCrashesAndErasures(t *testing.T) {
 		waitUntilErased(t, collectors[0], erasureID)
 	}
 	t.Logf("the erasures were completed %v after storage resumed; the slowest restart took %v", time.Since(startedAt), slowestRestart)
+	waitForLateLinks(t, collectors[0])
 	sent.expectCounts(t, collectors[1])
 	expectMemoryWithinCap(t, cluster)
 	expectNoBytes(t, cluster, sent.listErasedIDs()...)
+}
+
+// waitForLateLinks returns when the records are gone that a batch has linked after the discovery of its
+// erasure. The discovery of a further erasure finds those links, and its completion waits for them.
+func waitForLateLinks(t *testing.T, node *harness.Node) {
+	t.Helper()
+	waitUntilErased(t, node, fileErasure(t, node, "rider-without-records"))
 }
 
 // expectOnlyLinkRows requires that node holds nothing of riderIDs but link rows and their
@@ -154,6 +162,7 @@ func TestSpillIsQueryableWhileStorageIsFullAndRefusesAtItsQuota(t *testing.T) {
 	}
 	filling.stop()
 	waitUntilErased(t, entry, erasureID)
+	waitForLateLinks(t, entry)
 	sent.expectCounts(t, entry)
 	waitForCount(t, entry, client.SignalLogs, workload.RiderKey, "rider-over-quota", 0)
 	expectNoBytes(t, cluster, sent.listErasedIDs()...)
