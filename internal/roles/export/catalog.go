@@ -160,7 +160,7 @@ func applyCreate(tx *control.Tx, command *createCommand) (*entry, error) {
 		return nil, err
 	}
 	created := command.Entry
-	created.CommittedRound, created.CreatedBy = committedRound, command.Caller
+	created.CommittedRound = committedRound
 	created.State, created.CreatedAt = client.ExportRunning, tx.Time().UTC()
 	created.ExpiresAt = created.CreatedAt.Add(Lifetime)
 	details := map[string]string{"signal": created.Signal, "format": created.Format}

@@ -35,7 +35,7 @@ func (m *Manager) handleStart(ctx context.Context, _ cluster.NodeID, request *Re
 	}
 	created, err := callCatalog(ctx, m.config.Control, createEntryMethod, &createCommand{
 		Entry: entry{
-			ID: e.id, Holder: m.config.Transport.LocalID(), Signal: e.signal.String(), Format: e.format,
+			ID: e.id, Holder: m.config.Transport.LocalID(), Signal: e.signal.String(), Format: e.format, CreatedBy: request.Caller,
 			StartTime: request.Query.StartTime, EndTime: request.Query.EndTime,
 		},
 		Caller: request.Caller,

@@ -16,6 +16,20 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/simnet"
 )
 
+// A controller that replays a command of e9dc277 must store what the controllers of that release have stored.
+func TestCreationByAnEarlierReleaseAddsNoField(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controllers := controltest.Start(t, simnet.New(1), func(group *control.Group) { control.HandleCommand(group, createEntryMethod, applyCreate) })
+		command := &createCommand{Entry: entry{ID: "1", Holder: 1, Signal: "logs", Format: client.FormatOTLPJSON}, Caller: "analytics"}
+		created, err := control.Call(t.Context(), controllers, createEntryMethod, command)
+		require.NoError(t, err)
+		expected := command.Entry
+		if expected.State, expected.CreatedAt, expected.ExpiresAt = client.ExportRunning, created.CreatedAt, created.ExpiresAt; *created != expected {
+			t.Fatalf("entry = %+v, expected %+v", created, expected)
+		}
+	})
+}
+
 func TestOnlyExportsWithFilesHoldLinksBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		commitMethod := transport.NewMethod[layout.Layout, struct{}]("test.commit")
