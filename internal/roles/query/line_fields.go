@@ -1,7 +1,6 @@
 package query
 
 import (
-	"strconv"
 	"strings"
 
 	"github.com/parquet-go/jsonlite"
@@ -67,11 +66,7 @@ func ForEachLogfmtField(line string, visit func(name []byte, value string) bool)
 		token, rest := cutToken(line)
 		key, value, isPair := strings.Cut(token, "=")
 		if isPair = isPair && key != "" && !strings.Contains(key, `"`); isPair && strings.HasPrefix(value, `"`) {
-			quoted, err := strconv.QuotedPrefix(line[len(key)+1:])
-			if isPair = err == nil; isPair {
-				value, _ = strconv.Unquote(quoted) // QuotedPrefix has validated it.
-				rest = line[len(key)+1+len(quoted):]
-			}
+			value, rest, isPair = cutQuotedValue(line[len(key)+1:])
 		} else if strings.ContainsAny(value, `="`) {
 			isPair = false
 		}
@@ -80,4 +75,22 @@ func ForEachLogfmtField(line string, visit func(name []byte, value string) bool)
 		}
 	}
 	return true
+}
+
+// cutQuotedValue splits text, which starts with a quote, after the closing one. The value
+// has the escapes of JSON, and may hold line breaks. Without a closing quote, rest is empty.
+func cutQuotedValue(text string) (value, rest string, isValid bool) {
+	for index := 1; index < len(text); index++ {
+		switch text[index] {
+		case '\\':
+			index++
+		case '"':
+			if value, rest = text[1:index], text[index+1:]; !strings.Contains(value, `\`) {
+				return value, rest, true
+			}
+			value, err := jsonlite.Unquote(text[:index+1])
+			return value, rest, err == nil
+		}
+	}
+	return "", "", false
 }

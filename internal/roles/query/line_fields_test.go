@@ -12,8 +12,9 @@ var lineFields = map[string][2]string{
 	`{"a": "b", "c": {"d": "trunc`: {"a=b|error", ""},
 	`["a"]`:                        {"error", ""},
 	``:                             {"error", ""},
-	`at=info path=/ flag fwd="1 \"2\"" http.code=200 empty= =x url=/?a=b "q"=1 open="a last=1`: {"error", `at=info|path=/|fwd=1 "2"|http_code=200|empty=|last=1|`},
-	strings.Repeat(`{"a":`, 100) + "1" + strings.Repeat("}", 99) + `,"b":2}`:                   {"b=2|", ""},
+	`at=info path=/ flag fwd="1 \"2\"" http.code=200 empty= =x url=/?a=b "q"=1 open="a last=1`: {"error", `at=info|path=/|fwd=1 "2"|http_code=200|empty=|`},
+	"a=\"1\n2\" b=\"\\/\" c=\"\\q\" d=4":                                     {"error", "a=1\n2|b=/|d=4|"},
+	strings.Repeat(`{"a":`, 100) + "1" + strings.Repeat("}", 99) + `,"b":2}`: {"b=2|", ""},
 }
 
 func formatLineFields(line string) (formatted [2]string) {
