@@ -31,6 +31,12 @@ Five nodes with TLS and tokens took 1.1 million records and points, 300 recorded
 
 The old checker reported 283 violations. Those that it printed were the two changes of the changelog: linked records in batches after the upgrade, and microseconds in Parquet. That showed a wrong upgrade step. `other_party_keys` was due "before the first erasure", but earlier erasures drop linked records from the first start on.
 
+A repeat on a later commit found a difference in the replay: the command that creates an export had begun to derive `created_by`. The proposer now sets it (`TestCreationByAnEarlierReleaseAddsNoField`).
+
+## A count that was one too high
+
+`TestSpillSurvivesCrashesAndErasures` once counted 33,406 log records instead of 33,405. Its traffic continues after its erasures, so a naming record can arrive after the discovery, and that late link has minutes. This cause is inferred, not reproduced. Tolerating an excess for a while would hide a duplicate, so both spill tests instead complete one more erasure, whose discovery finds the late links, and then count exactly as before.
+
 ## `pending_compaction_bytes`
 
 It did not count the locator, whose runs follow the last merge. After that fix, three nodes were watched for 70 s from the first 0:
