@@ -64,6 +64,7 @@ type Service struct {
 	logger        *slog.Logger
 	digester      *digester
 	admission     *admission
+	forwarder     *partition.Forwarder
 	budget        budget
 	decompressors *decompressors
 	metrics       *metrics
@@ -85,6 +86,7 @@ func New(env platform.Env, config Config) (*Service, error) {
 	}
 	s := &Service{config: config, logger: env.Logger, digester: newDigester(config.ClusterKey), decompressors: decompressors}
 	s.budget.limitBytes = config.BudgetBytes
+	s.forwarder = partition.NewForwarder(config.Router, config.Transport)
 	s.admission = newAdmission(config.BudgetBytes, platform.GetCoreCount())
 	s.metrics = newMetrics(env, &s.budget, s.admission)
 	return s, nil
@@ -193,7 +195,7 @@ func (s *Service) forward(ctx context.Context, request *partition.AppendRequest)
 		if request.Partition, isPlaced = s.config.View.Map().RouteSlot(slot); !isPlaced {
 			return nil, status.Errorf(status.Unavailable, "the cluster has no partitions yet: it is waiting for nodes to join")
 		}
-		response, err = partition.Append(ctx, s.config.Router, s.config.Transport, request)
+		response, err = s.forwarder.Append(ctx, request)
 		if !status.Is(err, status.OutOfRange) || platform.Sleep(ctx, rerouteDelay) != nil {
 			return response, err
 		}

@@ -22,15 +22,15 @@ const (
 )
 
 // waitForAdmission refuses a new batch if the partition cannot keep its promises for it.
-func (r *replica) waitForAdmission(ctx context.Context, l *leadership) error {
+func (r *replica) waitForAdmission(ctx context.Context, l *leadership, arrivedAt time.Time) error {
 	if err := r.host.checkSpace(); err != nil {
 		return err
 	}
-	for startedAt := time.Now(); r.isOverloaded(l); {
+	for r.isOverloaded(l) {
 		if l.ctx.Err() != nil {
 			return r.newNotLeaderError()
 		}
-		if time.Since(startedAt) > admissionTimeout || platform.Sleep(ctx, admissionPollInterval+time.Since(startedAt)/4) != nil {
+		if time.Since(arrivedAt) > admissionTimeout || platform.Sleep(ctx, admissionPollInterval+time.Since(arrivedAt)/4) != nil {
 			return status.Errorf(status.Unavailable, "partition %d is overloaded", r.partition)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
@@ -24,16 +25,42 @@ var errStaleFilter = errors.New("batch was filtered at an older stamp than the l
 
 // appendBatch stores the batch of request once, and answers when two disks hold it (I1).
 func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
+	var pending pendingAppend
+	if err := r.startAppend(ctx, request, time.Now(), &pending); err != nil {
+		return nil, err
+	}
+	response, err := r.finishAppend(ctx, &pending)
+	if err != nil {
+		return nil, err
+	}
+	return &response, nil
+}
+
+// pendingAppend is a batch between startAppend and finishAppend.
+type pendingAppend struct {
+	// proposed is nil for a duplicate, whose answer is complete.
+	proposed *proposal
+	answer   idempotency.Record
+	signal   record.Signal
+	rowCount int
+	// hasLargeSlot is set while the batch holds Host.largeAppendSlot.
+	hasLargeSlot bool
+}
+
+// startAppend proposes the batch of request unless it is a duplicate. It fills pending,
+// with which the caller must call finishAppend unless it fails.
+func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arrivedAt time.Time, pending *pendingAppend) (err error) {
 	// The seed of a recovery commits on its own disk until a second replica has joined.
 	if r.recoveryCount > 0 {
 		if raftStatus := r.group.Status(); raftStatus.IsLeader && len(raftStatus.Voters) < 2 {
-			return nil, status.Errorf(status.Unavailable, "partition %d is being recovered and has one log replica, expected at least 2", r.partition)
+			return status.Errorf(status.Unavailable, "partition %d is being recovered and has one log replica, expected at least 2", r.partition)
 		}
 	}
 	l, first, isDuplicate, err := r.claimID(ctx, request.ID)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	pending.answer, pending.signal = first, request.Signal
 	isClaimed := !isDuplicate
 	defer func() {
 		if isClaimed {
@@ -43,32 +70,33 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 		}
 	}()
 	if isDuplicate && first.PayloadDigest != request.PayloadDigest {
-		return nil, status.Errorf(status.Conflict, "the ingest ID was already used for another payload")
+		return status.Errorf(status.Conflict, "the ingest ID was already used for another payload")
 	}
 	if !isDuplicate {
-		if err := r.waitForAdmission(ctx, l); err != nil {
-			return nil, err
+		if err := r.waitForAdmission(ctx, l, arrivedAt); err != nil {
+			return err
 		}
 	}
 
 	if request.getBodyBytes() > largeBatchBytes {
 		if r.host.unbuiltBytes.Load()+2*int64(request.getBodyBytes()) > maxLargeBatchUnbuiltBytes || platform.IsMemoryLow() || !r.host.largeAppendSlot.TryAcquire(1) {
-			return nil, status.Errorf(status.Unavailable, "the leader of partition %d has no memory for a batch above %d bytes now", r.partition, largeBatchBytes)
+			return status.Errorf(status.Unavailable, "the leader of partition %d has no memory for a batch above %d bytes now", r.partition, largeBatchBytes)
 		}
-		defer r.host.largeAppendSlot.Release(1)
+		defer func() {
+			if pending.hasLargeSlot = err == nil; !pending.hasLargeSlot {
+				r.host.largeAppendSlot.Release(1)
+			}
+		}()
 	}
 
 	inspected := inspectionPool.Get().(*inspection)
-	defer func() {
-		if inspected != nil {
-			inspected.release()
-		}
-	}()
+	// The next request finds these buffers in the CPU cache.
+	defer inspected.release()
 	if err := inspected.load(request); err != nil {
-		return nil, err
+		return err
 	}
 	if isDuplicate {
-		return r.answerDuplicate(ctx, l, inspected, &first)
+		return r.countDuplicate(ctx, l, inspected)
 	}
 
 	var proposed *proposal
@@ -76,31 +104,44 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 		if inspected.isModified {
 			inspected.reset()
 			if err := inspected.load(request); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		if err := r.filterAtLogStamp(ctx, l, inspected); err != nil {
-			return nil, err
+			return err
 		}
-		if proposed, err = r.proposeBatch(l, request, inspected, &first); err != nil && !errors.Is(err, errStaleFilter) {
-			return nil, err
+		if proposed, err = r.proposeBatch(l, request, inspected, &pending.answer); err != nil && !errors.Is(err, errStaleFilter) {
+			return err
 		}
 	}
 	isClaimed = false // The proposal releases the claim, even if this call ends first.
-	rowCount := len(inspected.batch.Rows)
+	pending.proposed, pending.rowCount = proposed, len(inspected.batch.Rows)
 	// The build decodes an entry that is not added here, and reports its error.
-	if proposed.rows != nil && inspected.fillLinkRows(inspected.view.Digester(), first.ArrivalSeconds, inspected.droppedLinks) == nil {
+	if proposed.rows != nil && inspected.fillLinkRows(inspected.view.Digester(), pending.answer.ArrivalSeconds, inspected.droppedLinks) == nil {
 		proposed.rows.addBatch(r.host.Stores.GetPool(), proposed, &inspected.linkedBatch)
 	}
-	// The next request finds these buffers in the CPU cache.
-	inspected.release()
-	inspected = nil
-	if err := r.waitForProposal(ctx, proposed); err != nil {
-		return nil, newUnknownOutcomeError(err)
+	return nil
+}
+
+// finishAppend returns the answer of pending once two disks hold its batch.
+func (r *replica) finishAppend(ctx context.Context, pending *pendingAppend) (AppendResponse, error) {
+	if pending.hasLargeSlot {
+		defer r.host.largeAppendSlot.Release(1)
 	}
-	r.host.metrics.countBatch(request.Signal, rowCount, int(first.ErasedCount), int(first.MalformedCount))
-	first.Partition, first.Offset = r.partition, proposed.offset
-	return newAppendResponse(&first, false), nil
+	answer := &pending.answer
+	response := AppendResponse{
+		Partition: answer.Partition, Offset: answer.Offset, Replayed: pending.proposed == nil,
+		ErasedCount: answer.ErasedCount, MalformedCount: answer.MalformedCount, MalformedCause: answer.MalformedCause,
+	}
+	if response.Replayed {
+		return response, nil
+	}
+	if err := r.waitForProposal(ctx, pending.proposed); err != nil {
+		return AppendResponse{}, newUnknownOutcomeError(err)
+	}
+	r.host.metrics.countBatch(pending.signal, pending.rowCount, int(answer.ErasedCount), int(answer.MalformedCount))
+	response.Partition, response.Offset = r.partition, pending.proposed.offset
+	return response, nil
 }
 
 // newUnknownOutcomeError reports an entry that may still commit. Only the client
@@ -108,13 +149,6 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 // twice, be answered as a replay of itself, or without an idempotency record be stored twice.
 func newUnknownOutcomeError(err error) error {
 	return status.Errorf(status.Unavailable, "the outcome of the batch is unknown: %v", err)
-}
-
-func newAppendResponse(answer *idempotency.Record, isReplayed bool) *AppendResponse {
-	return &AppendResponse{
-		Partition: answer.Partition, Offset: answer.Offset, Replayed: isReplayed,
-		ErasedCount: answer.ErasedCount, MalformedCount: answer.MalformedCount, MalformedCause: answer.MalformedCause,
-	}
 }
 
 func (r *replica) newClosedSlotError(id Digest) error {
@@ -247,16 +281,16 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 	return proposed, nil
 }
 
-// answerDuplicate repeats first, once the drops of this arrival are committed.
-func (r *replica) answerDuplicate(ctx context.Context, l *leadership, inspected *inspection, first *idempotency.Record) (*AppendResponse, error) {
+// countDuplicate commits the drops of a repeated arrival.
+func (r *replica) countDuplicate(ctx context.Context, l *leadership, inspected *inspection) error {
 	if err := r.filterAtLogStamp(ctx, l, inspected); err != nil {
-		return nil, err
+		return err
 	}
 	if len(inspected.drops) > 0 {
 		if err := r.commit(ctx, l, encodeDropsEntry(inspected.drops), nil); err != nil {
-			return nil, newUnknownOutcomeError(err)
+			return newUnknownOutcomeError(err)
 		}
 	}
 	r.host.metrics.countDuplicate(inspected.erasedCount)
-	return newAppendResponse(first, true), nil
+	return nil
 }
