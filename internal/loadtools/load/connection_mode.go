@@ -26,11 +26,11 @@ const (
 // handshakeCounts counts the TLS handshakes of single-request connections.
 type handshakeCounts struct{ total, resumed atomic.Int64 }
 
-// newIngestClient returns shared, or a client that opens a connection for each request.
-func newIngestClient(target Target, shared *http.Client, counts *handshakeCounts) (*http.Client, error) {
+// newIngestClient returns the client for batches. As in an exporter, its connections carry no API call.
+func newIngestClient(target Target, counts *handshakeCounts) (*http.Client, error) {
 	switch target.ConnectionMode {
 	case "", ConnectionReuse:
-		return shared, nil
+		return client.NewHTTPClient(target.CAFile)
 	case ConnectionNew, ConnectionResume:
 	default:
 		return nil, fmt.Errorf("connection mode %q is invalid, expected %s, %s or %s", target.ConnectionMode, ConnectionReuse, ConnectionNew, ConnectionResume)

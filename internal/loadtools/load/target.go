@@ -56,8 +56,8 @@ const (
 
 // connection sends batches and API calls to a Target.
 type connection struct {
-	timeout    time.Duration
-	httpClient *http.Client
+	timeout                  time.Duration
+	httpClient, ingestClient *http.Client
 	// senders starts with sender.
 	sender     *client.Sender
 	senders    []*client.Sender
@@ -83,13 +83,12 @@ func connect(target Target) (*connection, error) {
 		}
 		c.clients = append(c.clients, apiClient)
 	}
-	ingestClient, err := newIngestClient(target, httpClient, &c.handshakes)
-	if err != nil {
+	if c.ingestClient, err = newIngestClient(target, &c.handshakes); err != nil {
 		return nil, err
 	}
 	for range max(target.SenderCount, 1) {
 		sender, err := client.NewSender(client.SenderConfig{
-			URLs: target.URLs, GRPCAddresses: target.GRPCAddresses, Token: target.Token, CAFile: target.CAFile, HTTPClient: ingestClient,
+			URLs: target.URLs, GRPCAddresses: target.GRPCAddresses, Token: target.Token, CAFile: target.CAFile, HTTPClient: c.ingestClient,
 			Gzip: target.Gzip, DirectRouting: target.DirectRouting, Paths: target.Paths, Headers: target.Headers,
 			AttemptTimeout: target.AttemptTimeout, Backoff: client.Backoff{Max: time.Second},
 		})
@@ -107,6 +106,7 @@ func (c *connection) close() {
 		sender.Close()
 	}
 	c.httpClient.CloseIdleConnections()
+	c.ingestClient.CloseIdleConnections()
 }
 
 func (c *connection) send(ctx context.Context, batch client.Batch) (client.Ack, error) {
