@@ -8,12 +8,12 @@ import (
 	"github.com/torvik/tombline/internal/loadtools/load"
 )
 
-const phoneBatchSize, phoneConcurrency = 10, 512
+const phoneBatchSize, phoneConcurrency = 10, 1024
 
 func (r *runner) newPhoneLoad(seconds float64) load.ServicesConfig {
 	config := newLoad(platform.RandomUint64(), r.scaleSeconds(seconds))
 	config.Workload.BatchSize, config.Workload.Phones = phoneBatchSize, true
-	config.Concurrency, config.Target.Gzip = phoneConcurrency, true
+	config.Concurrency, config.GeneratorCount, config.Target.Gzip = phoneConcurrency, 4, true
 	return config
 }
 
