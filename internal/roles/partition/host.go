@@ -162,6 +162,7 @@ func (h *Host) registerMethods() {
 	handleOnReplica(h, PollMethod, func(request *PollRequest) cluster.PartitionID { return request.Partition }, (*replica).answerPoll)
 	handleOnReplica(h, releaseMethod, func(request *releaseRequest) cluster.PartitionID { return request.Partition }, (*replica).releaseSlots)
 	handleOnReplica(h, handoverMethod, func(request *handoverRequest) cluster.PartitionID { return request.Partition }, (*replica).answerHandover)
+	appendGroupMethod.Handle(h.Transport, h.appendGroup)
 	repairMethod.Handle(h.Transport, h.answerRepair)
 	tableMethod.Handle(h.Transport, func(_ context.Context, _ cluster.NodeID, request *tableRequest, destination io.Writer) error {
 		r, err := h.findReplica(request.Partition)
