@@ -104,10 +104,10 @@ func (m *Mux) HandleWithErrorWriter(pattern string, scope Scope, writeError Erro
 			writeError(w, r, err)
 			return
 		}
-		if scope != ScopeNone {
+		if scope != ScopeIngest && scope != ScopeNone {
 			r = r.WithContext(context.WithValue(r.Context(), callerKey{}, caller))
 		}
-		tracked := &trackingWriter{ResponseWriter: w}
+		tracked := &trackingWriter{ResponseWriter: w, caller: caller}
 		if err := handler(tracked, r); err != nil {
 			if tracked.hasStarted {
 				panic(http.ErrAbortHandler)
@@ -215,15 +215,19 @@ func (m *Mux) serveUnmatched(w http.ResponseWriter, r *http.Request) {
 type callerKey struct{}
 
 // GetCaller returns the name of the token of a request. It is empty on routes
-// with ScopeNone.
+// with ScopeNone or ScopeIngest.
 func GetCaller(ctx context.Context) string {
 	caller, _ := ctx.Value(callerKey{}).(string)
 	return caller
 }
 
+// GetIngestCaller is GetCaller for the writer of a route with ScopeIngest, whose request is not copied for a new context.
+func GetIngestCaller(w http.ResponseWriter) string { return w.(*trackingWriter).caller }
+
 // trackingWriter records whether the response has started.
 type trackingWriter struct {
 	http.ResponseWriter
+	caller     string
 	hasStarted bool
 }
 

@@ -39,7 +39,7 @@ type connection struct {
 	socket net.Conn
 	state  atomic.Int32
 	reader *bufio.Reader
-	parser requestParser
+	parser *requestParser
 	body   requestBody
 
 	header         http.Header
@@ -64,7 +64,7 @@ func (c *connection) serve() net.Conn {
 	}
 	ctx, cancel := context.WithCancel(c.server.ctx)
 	defer cancel()
-	c.reader, c.header = bufio.NewReaderSize(c.socket, bufferBytes), http.Header{}
+	c.reader, c.parser, c.header = bufio.NewReaderSize(c.socket, bufferBytes), newRequestParser(ctx), http.Header{}
 	for timeout := config.ReadHeaderTimeout; ; timeout = config.IdleTimeout {
 		_ = c.socket.SetReadDeadline(time.Now().Add(timeout)) // A closed socket fails the read too.
 		request, err := c.readRequest()
@@ -75,7 +75,7 @@ func (c *connection) serve() net.Conn {
 			return &passedSocket{Conn: c.socket, reader: c.reader}
 		}
 		config.ConnState(c.socket, http.StateActive)
-		if !c.respond(ctx, request) || !c.state.CompareAndSwap(stateActive, stateIdle) {
+		if !c.respond(request) || !c.state.CompareAndSwap(stateActive, stateIdle) {
 			return nil
 		}
 		config.ConnState(c.socket, http.StateIdle)
@@ -110,7 +110,7 @@ func (c *connection) readRequest() (*http.Request, error) {
 }
 
 // respond runs the handler and sends its response. It reports whether the connection stays open.
-func (c *connection) respond(ctx context.Context, request *http.Request) bool {
+func (c *connection) respond(request *http.Request) bool {
 	now := time.Now()
 	c.body = requestBody{connection: c, remainingBytes: request.ContentLength, deadline: now.Add(c.server.fallback.ReadTimeout)}
 	if request.Body = &c.body; request.ContentLength == 0 {
@@ -118,7 +118,7 @@ func (c *connection) respond(ctx context.Context, request *http.Request) bool {
 	}
 	clear(c.header)
 	c.statusCode, c.content = 0, c.content[:0]
-	c.server.fallback.Handler.ServeHTTP(c, request.WithContext(ctx))
+	c.server.fallback.Handler.ServeHTTP(c, request)
 
 	if c.body.remainingBytes > 0 && c.body.remainingBytes <= maxDrainBytes {
 		_, _ = io.Copy(io.Discard, &c.body) // After a failure, bytes remain.

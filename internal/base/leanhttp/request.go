@@ -1,6 +1,7 @@
 package leanhttp
 
 import (
+	"context"
 	"net/http"
 	"net/textproto"
 	"net/url"
@@ -19,10 +20,20 @@ const (
 
 // requestParser reuses the memory of one request for the next.
 type requestParser struct {
-	request http.Request
-	url     url.URL
-	header  http.Header
-	values  []string
+	// blank has the fields that all requests share, and request is the current one.
+	blank, request http.Request
+	url            url.URL
+	header         http.Header
+	values         []string
+}
+
+// newRequestParser returns a parser whose requests have the context ctx.
+func newRequestParser(ctx context.Context) *requestParser {
+	p := &requestParser{header: http.Header{}}
+	p.blank = *(&http.Request{
+		Method: http.MethodPost, URL: &p.url, Proto: versionSuffix[1:], ProtoMajor: 1, ProtoMinor: 1, Header: p.header, ContentLength: -1,
+	}).WithContext(ctx)
+	return p
 }
 
 // parse returns the request of head, which ends before the empty line, without a body.
@@ -34,15 +45,9 @@ func (p *requestParser) parse(head string, paths []string) *http.Request {
 	if !isPost || !isVersionKnown || !slices.Contains(paths, path) {
 		return nil
 	}
-	if p.header == nil {
-		p.header = http.Header{}
-	}
 	clear(p.header)
-	p.url, p.values = url.URL{Path: path}, p.values[:0]
-	p.request = http.Request{
-		Method: http.MethodPost, URL: &p.url, RequestURI: path, Proto: versionSuffix[1:], ProtoMajor: 1, ProtoMinor: 1,
-		Header: p.header, ContentLength: -1,
-	}
+	p.request, p.url, p.values = p.blank, url.URL{Path: path}, p.values[:0]
+	p.request.RequestURI = path
 	for head != "" {
 		line, head, _ = strings.Cut(head, lineEnd)
 		name, value, hasColon := strings.Cut(line, ":")

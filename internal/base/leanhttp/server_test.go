@@ -159,7 +159,7 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, head string) {
 		head += lineEnd + lineEnd
 		head = head[:strings.Index(head, lineEnd+lineEnd)]
-		actual := new(requestParser).parse(head, testPaths)
+		actual := newRequestParser(t.Context()).parse(head, testPaths)
 		if actual == nil {
 			return
 		}

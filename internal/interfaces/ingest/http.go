@@ -43,7 +43,7 @@ func (s *Service) serveHTTP(w http.ResponseWriter, r *http.Request, signal recor
 	start := time.Now()
 	source := newRequestBody(w, r, start)
 	mediaType := getMediaType(r)
-	response, err := s.receiveHTTP(source, signal, mediaType)
+	response, err := s.receiveHTTP(source, api.GetIngestCaller(w), signal, mediaType)
 	s.metrics.recordRequest(signal, protocolHTTP, start, response, err)
 	if err != nil {
 		source.discard()
@@ -61,7 +61,7 @@ func (s *Service) serveHTTP(w http.ResponseWriter, r *http.Request, signal recor
 	return nil
 }
 
-func (s *Service) receiveHTTP(source *requestBody, signal record.Signal, mediaType string) (*partition.AppendResponse, error) {
+func (s *Service) receiveHTTP(source *requestBody, caller string, signal record.Signal, mediaType string) (*partition.AppendResponse, error) {
 	r := source.request
 	if !isProtobuf(mediaType) && mediaType != jsonContentType {
 		return nil, status.Errorf(status.UnsupportedMediaType, "the Content-Type is not supported, expected %s or %s", protobufContentType, jsonContentType)
@@ -70,7 +70,7 @@ func (s *Service) receiveHTTP(source *requestBody, signal record.Signal, mediaTy
 	if err != nil {
 		return nil, err
 	}
-	request := submission{caller: api.GetCaller(r.Context()), signal: signal, isJSON: mediaType == jsonContentType, ingestID: r.Header.Get(ingestIDHeader)}
+	request := submission{caller: caller, signal: signal, isJSON: mediaType == jsonContentType, ingestID: r.Header.Get(ingestIDHeader)}
 	return s.receive(source, r.ContentLength, encoding, request)
 }
 
