@@ -173,6 +173,9 @@ func checkDropsByService(t *testing.T, cluster *harness.Cluster, firstID, repeat
 	}
 	expectDrops(firstID, "rider-app:4 legacy-billing:2 :1")
 	expectCommandOutput(t, node, "erase drops", "7 later records", "legacy-billing 2", "(unnamed) 1")
+	// A later erasure takes the name from the memory of the leader too.
+	fileErasure(t, node, "legacy")
+	expectDrops(firstID, "rider-app:4 :3")
 	expectCommandOutput(t, node, "erase status --drops "+repeatedID, "0 later records", "count for "+firstID)
 	cluster.KillAll()
 	for _, stopped := range cluster.Nodes {
@@ -185,5 +188,5 @@ func checkDropsByService(t *testing.T, cluster *harness.Cluster, firstID, repeat
 	}
 	cluster.RestartAll()
 	waitForCount(t, node, client.SignalLogs, "service.name", "rider-app", 1)
-	expectDrops("", "rider-app:4 :3")
+	expectDrops("", "rider-app:4 :3") // The stored records supply the name.
 }

@@ -88,10 +88,12 @@ func (h *handler) processFile(w http.ResponseWriter, r *http.Request) (*client.E
 	if !request.DryRun {
 		return response, h.fileRows(ctx, accepted)
 	}
-	if err = h.markErasedRows(ctx, accepted); err == nil && request.CountMatches {
-		err = h.countRows(r, accepted, request.FindRelated)
+	if request.CountMatches {
+		if err := h.countRows(r, accepted, request.FindRelated); err != nil {
+			return nil, err
+		}
 	}
-	return response, err
+	return response, h.markErasedRows(ctx, accepted)
 }
 
 func listRequests(rows []acceptedRow) []client.ErasureRequest {

@@ -100,13 +100,10 @@ func findFirstTombstone(view *tombstone.View, item client.Subject) (digests []re
 }
 
 // FindEarlierErasures returns, for each of the valid requests, the ID of the erasure since
-// which all its subjects are erased, or "".
-func (c *Client) FindEarlierErasures(ctx context.Context, requests []client.ErasureRequest) ([]string, error) {
-	view, err := c.readCurrentView(ctx)
-	if err != nil {
-		return nil, err
-	}
-	sequences := make([]uint64, len(requests))
+// which all its subjects are erased, or "". It uses the tombstones that this node has, because a
+// check before a filing must not fail while only reads are unavailable.
+func (c *Client) FindEarlierErasures(ctx context.Context, requests []client.ErasureRequest) (_ []string, err error) {
+	view, sequences := c.tombstones.View(), make([]uint64, len(requests))
 	for index, request := range requests {
 		for _, item := range request.Subjects {
 			var first uint64

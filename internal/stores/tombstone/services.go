@@ -27,22 +27,27 @@ type serviceNames struct {
 	key0, key1 uint64
 
 	mutex sync.Mutex
-	// names has an empty name for a service that must not be shown.
-	names map[ServiceID]string
+	names map[ServiceID]checkedName
+}
+
+// checkedName is empty, or holds no subject that is erased through sequence.
+type checkedName struct {
+	name     string
+	sequence uint64
 }
 
 func (n *serviceNames) initialize(digestKey [32]byte) {
 	mac := hmac.New(sha256.New, digestKey[:])
 	mac.Write([]byte("tombline service digest v1"))
 	key := mac.Sum(nil)
-	n.key0, n.key1, n.names = binary.LittleEndian.Uint64(key), binary.LittleEndian.Uint64(key[8:]), map[ServiceID]string{}
+	n.key0, n.key1, n.names = binary.LittleEndian.Uint64(key), binary.LittleEndian.Uint64(key[8:]), map[ServiceID]checkedName{}
 }
 
-func (n *serviceNames) get(id ServiceID) (name string, found bool) {
+func (n *serviceNames) get(id ServiceID) (checked checkedName, found bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	name, found = n.names[id]
-	return name, found
+	checked, found = n.names[id]
+	return checked, found
 }
 
 // DigestService returns the ID of the service with name.
@@ -64,10 +69,11 @@ func (v *View) RegisterService(name []byte) ServiceID {
 
 // FindServiceName returns the registered name of id, or "" if there is none or it may hold an erased subject.
 func (v *View) FindServiceName(id ServiceID) string {
-	if name, _ := v.set.services.get(id); name != "" {
-		return v.storeServiceName(id, name)
+	checked, _ := v.set.services.get(id)
+	if checked.name == "" || checked.sequence >= v.stamp.Sequence {
+		return checked.name
 	}
-	return ""
+	return v.storeServiceName(id, checked.name)
 }
 
 // storeServiceName stores and returns name, or "" if it may hold an erased subject.
@@ -81,7 +87,7 @@ func (v *View) storeServiceName(id ServiceID, name string) string {
 	if _, found := services.names[id]; !found && len(services.names) >= maxServiceNameCount {
 		clear(services.names)
 	}
-	services.names[id] = name
+	services.names[id] = checkedName{name, v.stamp.Sequence}
 	return name
 }
 

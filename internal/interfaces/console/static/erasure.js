@@ -34,7 +34,7 @@ function renderSummary(erasure, drops) {
   if (erasure.removed_record_count === 0) {
     const earlierLinks = drops?.earlier_erasures?.map((id) => [" ", createErasureLink({ id })]);
     return createNotice("warning", "This erasure removed no record.", earlierLinks ? h("p", "An identifier was already erased, and its later arrivals count there:", earlierLinks)
-      : h("p", "If you expected some, check the spelling and the kind of each identifier, and file it again. Records with these identifiers that arrive later are dropped."));
+      : h("p", "Unless another erasure had removed them, check the spelling and the kind of each identifier, and file it again. Records with these identifiers that arrive later are dropped."));
   }
   if (erasure.state === "completed") {
     return createNotice("good", "The records are gone from every copy in the cluster.", h("p", "Records of this person that arrive later are dropped and counted."));

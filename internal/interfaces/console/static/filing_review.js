@@ -51,10 +51,11 @@ async function fileEntry(page, entry, selections) {
     const subjects = [...entry.subjects, ...selections.flatMap((selection) => selection.subjects)];
     return (await sendFile(page, { ...entry.file, text: JSON.stringify({ subjects }) })).rows;
   }
-  // The related identifiers go first, because they cannot be found again once the people are erased.
-  const text = selections.map(({ subjects, reference }) => JSON.stringify({ subjects, reference })).join("\n");
-  const relatedRows = text === "" ? [] : (await sendFile(page, { text, literal: true })).rows.map((row, index) => ({ ...row, line: selections[index].line, isRelated: true }));
-  return [...(await sendFile(page, entry.file)).rows, ...relatedRows].sort((first, second) => first.line - second.line);
+  // The people go first, because a record counts for the earliest erasure that covers it.
+  const { rows } = await sendFile(page, entry.file);
+  if (selections.length === 0) return rows;
+  const related = await sendFile(page, { text: selections.map(({ subjects, reference }) => JSON.stringify({ subjects, reference })).join("\n"), literal: true });
+  return [...rows, ...related.rows.map((row, index) => ({ ...row, line: selections[index].line, isRelated: true }))].sort((first, second) => first.line - second.line);
 }
 
 // rows is the result of a dry run of entry.reviewFile, whose lines are displayed as entry.lines. entry.file
