@@ -200,8 +200,8 @@ func (c *checker) findGaps() (gaps []Gap) {
 // WriteText writes the report as tables.
 func (r *Report) WriteText(output io.Writer) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d histories: %d records acknowledged, %d returned and compared, %d erasures completed with %d linked records\n",
-		r.HistoryCount, r.AcknowledgedRecordCount, r.ReturnedRecordCount, r.CompletedErasureCount, r.LinkedRecordCount)
+	fmt.Fprintf(&text, "%d histories: %d records acknowledged, %d returned and compared, %d erasures completed with %d linked records, %d with an exact count\n",
+		r.HistoryCount, r.AcknowledgedRecordCount, r.ReturnedRecordCount, r.CompletedErasureCount, r.LinkedRecordCount, r.ExactCountErasureCount)
 	text.WriteString("\nOPERATION\tSUCCEEDED\tREFUSED\t503\tNO ANSWER\n")
 	for _, kind := range slices.Sorted(maps.Keys(r.Operations)) {
 		counts := r.Operations[kind]
