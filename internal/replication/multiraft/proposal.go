@@ -64,7 +64,7 @@ func (g *Group) Propose(term uint64, data []byte) error {
 	}
 	q.entries = append(q.entries, &raftpb.Entry{Data: data})
 	q.dataBytes += int64(len(data))
-	q.peakCounts[0] = max(q.peakCounts[0], len(q.entries)+q.backlogCount*MaxPackSize)
+	q.peakCounts[0] = max(q.peakCounts[0], len(q.entries)+q.backlogCount)
 	if len(q.entries) == 1 || q.isBatchFull() {
 		signal(g.wake)
 	}
@@ -98,9 +98,6 @@ func (r *replica) flushProposals(isForced bool) time.Duration {
 	r.mutex.Unlock()
 
 	l.lastFlush = now
-	if r.config.IsBacklogged != nil { // Only partitions set it.
-		entries = packEntries(entries)
-	}
 	r.host.metrics.proposals.Add(float64(len(entries)))
 	r.host.metrics.proposalBatches.Inc()
 	if err := r.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.config.ReplicaID), Entries: entries}); err != nil {

@@ -26,15 +26,7 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 	var erasurePayloads [][]byte
 	hasChanged := false
 	r.mutex.Lock()
-	var unpacked []multiraft.Entry
-	var members [][]byte
 	for _, logEntry := range entries {
-		members = multiraft.Unpack(members[:0], logEntry.Data)
-		for number, member := range members {
-			unpacked = append(unpacked, multiraft.Entry{Index: logEntry.Index*multiraft.MaxPackSize + uint64(number), Term: logEntry.Term, Data: member})
-		}
-	}
-	for _, logEntry := range unpacked {
 		if r.failure != nil {
 			break
 		}
@@ -132,7 +124,7 @@ func (r *replica) applyCut(index uint64, decoded *entry) {
 			r.erasures = r.erasures[1:]
 		}
 	}
-	r.boundaries = append(r.boundaries, boundary{index: index / multiraft.MaxPackSize, state: r.state, appliedAt: now})
+	r.boundaries = append(r.boundaries, boundary{index: index, state: r.state, appliedAt: now})
 }
 
 // applyTombstones adds the tombstones of an erasure entry to the set of the

@@ -15,19 +15,6 @@ func (r *replica) getStandbyConfig() multiraft.StandbyConfig {
 
 // reduceEntry holds a batch back until every storage replica has its rows, and then leaves them out (I4).
 func (r *replica) reduceEntry(index uint64, data []byte) []byte {
-	members := multiraft.Unpack(nil, data)
-	for number := range members {
-		if members[number] = r.reduceMember(index*multiraft.MaxPackSize+uint64(number), members[number]); members[number] == nil {
-			return nil
-		}
-	}
-	if len(members) == 1 {
-		return members[0]
-	}
-	return multiraft.Pack(members)
-}
-
-func (r *replica) reduceMember(index uint64, data []byte) []byte {
 	decoded, err := decodeEntry(data)
 	switch {
 	case err != nil || !decoded.hasContent():
