@@ -12,11 +12,10 @@ import (
 const (
 	// leaderWorkShare is the part of the work of a mean collector that follows its leaderships.
 	leaderWorkShare = 0.45
-	// A node above highUtilization passes a leadership to one that then is at least minUtilizationGain
-	// below it. No leadership moves for its count to a node that then exceeds lowUtilization.
-	highUtilization    = 0.8
-	lowUtilization     = 0.7
-	minUtilizationGain = 0.1
+	// A delayed node passes a leadership only to one that then stays below highUtilization.
+	// No leadership moves for its count to a node that then exceeds lowUtilization.
+	highUtilization = 0.9
+	lowUtilization  = 0.7
 )
 
 // leaderBalancer assigns preferred leaders.
@@ -30,7 +29,7 @@ type leaderBalancer struct {
 }
 
 // planLeaders takes preferred leadership off the replicas that cannot lead, then off
-// the busiest machines, and then evens out the number of partitions that each node leads.
+// the delayed nodes, and then evens out the number of partitions that each node leads.
 func (p *planner) planLeaders(firstNewPartition int) {
 	b := &leaderBalancer{planner: p, led: map[cluster.NodeID][]*cluster.Partition{}, firstNewPartition: firstNewPartition}
 	var unassigned []*cluster.Partition
@@ -62,19 +61,16 @@ func (p *planner) planLeaders(firstNewPartition int) {
 	b.meanLeaderCount = float64(len(p.partitions)) / float64(max(countIf(p.Map.Nodes, func(node cluster.Node) bool {
 		return node.HasRole(cluster.RoleCollector) && p.Nodes[node.ID].Up
 	}), 1))
-	b.shiftWhile(func(node cluster.NodeID) float64 { return b.predictUtilization(node, 0) }, highUtilization,
-		func(source, target cluster.NodeID) bool {
-			utilization := b.predictUtilization(target, 1)
-			return (utilization > 0 || b.Nodes[source].Delayed) && utilization+minUtilizationGain < b.predictUtilization(source, 0)
-		})
-	b.shiftWhile(func(node cluster.NodeID) float64 { return float64(len(b.led[node])) }, 1,
-		func(source, target cluster.NodeID) bool {
-			return len(b.led[target])+2 <= len(b.led[source]) && b.predictUtilization(target, 1) < lowUtilization
-		})
+	b.shiftWhile(func(_, target cluster.NodeID) bool {
+		return b.predictUtilization(target) < highUtilization
+	}, func(source cluster.NodeID) bool { return p.Nodes[source].Delayed })
+	b.shiftWhile(func(source, target cluster.NodeID) bool {
+		return len(b.led[target])+2 <= len(b.led[source]) && b.predictUtilization(target) < lowUtilization
+	}, func(source cluster.NodeID) bool { return len(b.led[source]) > 1 })
 }
 
-// predictUtilization returns that of node with addedCount more leaderships than it is assigned, or 0 if it is unknown.
-func (b *leaderBalancer) predictUtilization(node cluster.NodeID, addedCount int) float64 {
+// predictUtilization returns that of node with one more leadership than it is assigned, or 0 if it is unknown.
+func (b *leaderBalancer) predictUtilization(node cluster.NodeID) float64 {
 	if b.Nodes[node].Delayed {
 		return 1
 	}
@@ -82,18 +78,18 @@ func (b *leaderBalancer) predictUtilization(node cluster.NodeID, addedCount int)
 	getWork := func(leaderCount float64) float64 {
 		return 1 - leaderWorkShare + leaderWorkShare*leaderCount/b.meanLeaderCount
 	}
-	return float64(load.Utilization) * getWork(float64(len(b.led[node])+addedCount)) / getWork(float64(load.LeaderCount))
+	return float64(load.Utilization) * getWork(float64(len(b.led[node])+1)) / getWork(float64(load.LeaderCount))
 }
 
-// shiftWhile moves leaderships from the nodes whose getRank exceeds minRank, highest
-// first, until isImprovement accepts no target for any of them.
-func (b *leaderBalancer) shiftWhile(getRank func(cluster.NodeID) float64, minRank float64, isImprovement func(source, target cluster.NodeID) bool) {
+// shiftWhile moves leaderships from the nodes that isSource accepts, until isImprovement accepts no target for any.
+func (b *leaderBalancer) shiftWhile(isImprovement func(source, target cluster.NodeID) bool, isSource func(cluster.NodeID) bool) {
 	for isChanged := true; isChanged; {
-		nodes := filter(slices.Collect(maps.Keys(b.led)), func(node cluster.NodeID) bool { return getRank(node) > minRank })
+		nodes := filter(slices.Collect(maps.Keys(b.led)), isSource)
 		slices.SortFunc(nodes, func(first, second cluster.NodeID) int {
-			return cmp.Or(cmp.Compare(getRank(second), getRank(first)), cmp.Compare(first, second))
+			return cmp.Or(len(b.led[second])-len(b.led[first]), cmp.Compare(first, second))
 		})
-		// A node that one search has reached in vain cannot help a later search, which starts from a lower rank.
+		// A node that one search has reached in vain cannot help a later search,
+		// which starts from a node that leads no more partitions.
 		steps := map[cluster.NodeID]leaderStep{}
 		isChanged = slices.ContainsFunc(nodes, func(node cluster.NodeID) bool {
 			_, isReached := steps[node]

@@ -100,7 +100,7 @@ func TestLeadershipLeavesDownAndSlowNodes(t *testing.T) {
 	}
 }
 
-func TestLeadershipLeavesBusyMachinesAndStaysAway(t *testing.T) {
+func TestLeadershipLeavesADelayedNodeOnlyForOneWithSpareCPU(t *testing.T) {
 	m := newModel(t, 1, 12, 0)
 	m.addPartitions(12)
 	m.converge()
@@ -115,14 +115,16 @@ func TestLeadershipLeavesBusyMachinesAndStaysAway(t *testing.T) {
 	}
 	// Each utilization is that with one leadership.
 	for _, step := range []struct {
+		isDelayed     bool
 		slow, fast    float32
 		expectedCount int
-	}{{0.75, 0.4, 1}, {0.95, 0.7, 1}, {0.95, 0.4, 0}, {0.75, 0.4, 0}, {0.6, 0.4, 1}} {
+	}{{false, 0.95, 0.4, 1}, {true, 0.95, 0.7, 1}, {true, 0.95, 0.4, 0}, {false, 0.75, 0.4, 0}, {false, 0.6, 0.4, 1}} {
 		// The second plan has the measurements from after the first.
 		for range 2 {
 			for id, condition := range m.Nodes {
 				utilization, count := cmp.Or(map[cluster.NodeID]float32{slowID: step.slow, fastID: step.fast}[id], 0.65), float32(countLeaderships(id))
 				condition.Load = cluster.Load{Utilization: utilization * (0.55 + 0.45*count), LeaderCount: count}
+				condition.Delayed = step.isDelayed && id == slowID
 				m.Nodes[id] = condition
 			}
 			m.converge()
