@@ -12,13 +12,17 @@ const (
 	maxBuilderRowCount = 1 << pageNumberBits
 	maxBuilderBytes    = 3 << 30
 	// The arena grows by chunks, which are never copied. A larger row has a chunk of its own.
-	chunkBytes = 256 << 10
+	chunkBytes = 64 << 10
+	// Beyond minBucketedBytes, a table with buckets keeps the rows with the same bucketBits high bits of their
+	// clustering key in the same chunks. Reading them in order then stays within the reach of the TLB.
+	bucketBits       = 5
+	minBucketedBytes = 2 << 20
 	// rowAlignment is the unit of the addresses and sizes of packed rows.
 	rowAlignment = 8
 	// prefetchDistance is the number of rows that are loaded ahead of their use.
 	prefetchDistance = 12
 	// arenaPrefetchBytes is how far ahead of the last row the arena is loaded.
-	arenaPrefetchBytes = 2048
+	arenaPrefetchBytes = 1024
 	// maxPrefetchBytes leaves the rest of a long value to the hardware prefetcher.
 	maxPrefetchBytes = 1024
 )
@@ -32,6 +36,10 @@ type Builder struct {
 	// Refill, unless nil, replaces the rows with the next part of a segment that is too large for
 	// the memory, and reports whether there was one. Whoever writes the rows calls it afterwards.
 	Refill func() (bool, error)
+
+	// KeepsArrivalOrder spares a segment that is read once the sorting of its traces by their
+	// clustering keys. No merge restores that order, so a subject stays spread over more pages.
+	KeepsArrivalOrder bool
 
 	tables [len(record.Signals)]builderTable
 	links  linkTable
@@ -53,6 +61,10 @@ type builderTable struct {
 	chunks [][]byte
 	// packedBytes is the length of all chunks.
 	packedBytes int
+	// hasBuckets is set if every row of a trace has its clustering key.
+	hasBuckets bool
+	// openChunks holds the index plus 1 of the last chunk of the rows without a bucket, and then of each bucket.
+	openChunks [1 + 1<<bucketBits]uint32
 }
 
 // builderRow is what sorting needs to know about a row.
@@ -84,9 +96,9 @@ func (b *Builder) Reset() {
 		t := &b.tables[index]
 		b.pool.releaseChunks(t.chunks)
 		clear(t.chunks)
-		t.rows, t.chunks, t.packedBytes = t.rows[:0], t.chunks[:0], 0
+		*t = builderTable{rows: t.rows[:0], chunks: t.chunks[:0]}
 	}
-	b.offsets = b.offsets[:0]
+	b.offsets, b.KeepsArrivalOrder = b.offsets[:0], false
 	b.links.reset()
 	for column := range b.symbols {
 		list := &b.symbols[column]
@@ -192,10 +204,21 @@ func prefetchElements[T any](elements []T) {
 // sets its rowValues except traceID, and fills text with its attributes, body and rest.
 func (t *builderTable) addRow(traceLow, traceHigh uint64, symbols *[symbolColumnCount]uint32, subjects subjectList, owners []record.Owner, attributeBytes, bodyBytes, restBytes int, pool *Pool) (packed *packedRow, text []byte) {
 	size := (packedRowBytes + 8*len(subjects.fingerprints) + ownerBytes*len(owners) + attributeBytes + bodyBytes + restBytes + rowAlignment - 1) &^ (rowAlignment - 1)
-	if len(t.chunks) == 0 || len(t.chunks[len(t.chunks)-1])+size > chunkBytes {
-		t.chunks = append(t.chunks, pool.acquireChunk(size))
+	var key, bucket uint64
+	if len(owners) > 0 {
+		key = FingerprintSubject(owners[0].Digest) + 1
+	} else if subjects.namedCount > 0 {
+		key = subjects.fingerprints[0] + 1
 	}
-	chunk := &t.chunks[len(t.chunks)-1]
+	if key != 0 && t.hasBuckets && t.packedBytes >= minBucketedBytes {
+		bucket = 1 + (key-1)>>(8*fingerprintBytes-bucketBits)
+	}
+	chunkIndex := int(t.openChunks[bucket]) - 1
+	if chunkIndex < 0 || len(t.chunks[chunkIndex])+size > chunkBytes {
+		chunkIndex, t.chunks = len(t.chunks), append(t.chunks, pool.acquireChunk(size))
+		t.openChunks[bucket] = uint32(len(t.chunks))
+	}
+	chunk := &t.chunks[chunkIndex]
 	start := len(*chunk)
 	*chunk = (*chunk)[:start+size]
 	t.packedBytes += size
@@ -208,18 +231,13 @@ func (t *builderTable) addRow(traceLow, traceHigh uint64, symbols *[symbolColumn
 	packed.subjectCount, packed.namedCount, packed.ownerCount = uint32(len(subjects.fingerprints)), subjects.namedCount, uint32(len(owners))
 	packed.attributeBytes, packed.bodyBytes, packed.restBytes = uint32(attributeBytes), uint32(bodyBytes), uint32(restBytes)
 
-	var key uint64
 	for index, fingerprint := range subjects.fingerprints {
 		*(*uint64)(unsafe.Pointer(&text[8*index])) = fingerprint
 	}
-	if text = text[8*len(subjects.fingerprints):]; len(owners) > 0 {
-		key = FingerprintSubject(owners[0].Digest) + 1
-		for index := range owners {
-			owner := (*record.Owner)(unsafe.Pointer(&text[0]))
-			owner.Digest, owner.Key, text = owners[index].Digest, owners[index].Key, text[ownerBytes:]
-		}
-	} else if subjects.namedCount > 0 {
-		key = subjects.fingerprints[0] + 1
+	text = text[8*len(subjects.fingerprints):]
+	for index := range owners {
+		owner := (*record.Owner)(unsafe.Pointer(&text[0]))
+		owner.Digest, owner.Key, text = owners[index].Digest, owners[index].Key, text[ownerBytes:]
 	}
 	if len(t.rows) == cap(t.rows) {
 		t.rows = growArena(t.rows, 1)
@@ -227,7 +245,7 @@ func (t *builderTable) addRow(traceLow, traceHigh uint64, symbols *[symbolColumn
 	t.rows = t.rows[:len(t.rows)+1]
 	r := &t.rows[len(t.rows)-1]
 	r.keyAndSize = key<<prefetchSizeBits | uint64(min(size, maxPrefetchBytes)/rowAlignment)
-	r.traceHash, r.start = uint32((traceLow^traceHigh*0xD6E8FEB86659FD93)*0x9E3779B97F4A7C15>>32), uint32(((len(t.chunks)-1)*chunkBytes+start)/rowAlignment)
+	r.traceHash, r.start = uint32((traceLow^traceHigh*0xD6E8FEB86659FD93)*0x9E3779B97F4A7C15>>32), uint32((chunkIndex*chunkBytes+start)/rowAlignment)
 	return packed, text
 }
 

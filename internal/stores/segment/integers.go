@@ -14,9 +14,9 @@ const (
 	// maxPackedWidth lets one unaligned 64-bit load hold any packed value.
 	maxPackedWidth = 56
 	// exceptionOverheadBits estimates the index and the varint padding of an exception.
-	exceptionOverheadBits = 14
+	exceptionOverheadBits = 16
 	// The width of a long column is chosen from about minWidthSampleCount values.
-	minWidthSampleCount = 96
+	minWidthSampleCount = 64
 	// maxStackExceptionCount exceptions need no allocation.
 	maxStackExceptionCount = 256
 	// A vector register holds vectorBytes, which are vectorLength values.
@@ -169,7 +169,11 @@ func readIntegers(d *codec.Decoder, dst []uint64, count int) []uint64 {
 	}
 	unpack(dst, remaining, base, uint(width))
 	for index := 0; exceptionCount > 0; exceptionCount-- {
-		index += d.ReadCount(count - 1 - index)
+		if len(d.Data) > 0 && int(d.Data[0]) < min(count-index, 0x80) {
+			index, d.Data = index+int(d.Data[0]), d.Data[1:]
+		} else {
+			index += d.ReadCount(count - 1 - index)
+		}
 		dst[index] += d.ReadUvarint() << (width & 63)
 	}
 	return dst

@@ -11,180 +11,269 @@ import (
 // A slice is the rows that one source sends to one shard, as a list of blocks. It exists
 // only in memory and on the network; docs/format/slice.md has the layout.
 
-// The bits of the flags that start each row of a block.
+// The bits of the flags of a row. Each code takes 2 bits.
 const (
-	sliceHasOrigin = 1 << iota
-	sliceHasTraceID
-	sliceHasNewTrace
-	sliceHasNewOwners
-	sliceHasNewOffset
-	sliceHasStatus
-	sliceHasBodyOrRest
-	// The code of the subjects, the span ID and the parent ID each take 2 bits, and a new symbol one.
-	sliceSubjectsShift = iota
-	sliceSpanIDShift   = sliceSubjectsShift + 2
-	sliceParentIDShift = sliceSpanIDShift + 2
-	sliceSymbolShift   = sliceParentIDShift + 2
+	sliceTraceShift = 2 * iota
+	sliceSpanIDShift
+	sliceParentIDShift
+	sliceSubjectsShift
+	sliceNewOwnersShift
+	sliceHasNewOwners = 1 << sliceNewOwnersShift
 	// codeOwner is a subject code beside codeAbsent, codeRepeat and codeLiteral: the row names only its first owner.
 	codeOwner = codeLiteral + 1
+)
 
-	sliceIDSlotCount = 16
-	// maxSliceValueBytes bounds the fields of a row that have a fixed maximum size.
-	maxSliceValueBytes = 192
+// The integer columns of a block in stored order.
+const (
+	sliceFlags = iota
+	sliceSignal
+	slicePartition
+	sliceOffset
+	sliceOrdinal
+	sliceTime
+	sliceDuration
+	sliceKind
+	sliceStatus
+	sliceAttributeCount
+	// sliceTailCount is 2 for a row with a body or a rest, else 0.
+	sliceTailCount
+	// A symbol is its ID in the stream plus 1, or 0 if it is among the strings.
+	sliceSymbols
+	sliceColumnCount = sliceSymbols + symbolColumnCount
+)
+
+const (
+	// A block ends at sliceBlockRowCount rows, or at sliceBlockBytes of strings and lists.
+	sliceBlockRowCount = 1024
+	sliceBlockBytes    = 128 << 10
+	sliceIDSlotCount   = 64
+	// maxRowIDBytes is the size of the three IDs of a row. As many zeros follow the IDs of a block.
+	maxRowIDBytes = 32
 )
 
 // sliceState is what the rows of a block are encoded against.
 type sliceState struct {
-	signal             record.Signal
-	partition, ordinal uint32
-	time, offset       uint64
-	traceID            [2]uint64
-	symbols            [symbolColumnCount]uint32
-	ownerCodec         record.OwnerCodec
+	traceID    [2]uint64
+	ownerCodec record.OwnerCodec
 	// recentIDs holds the last span or parent ID for each value of their low bits.
 	recentIDs [sliceIDSlotCount]uint64
 }
 
-// sliceEncoder collects the rows of one block.
+// getIDBytes returns the stored size of a span or parent ID with code: 0, 1 or 8.
+func getIDBytes(code uint64) int { return int(code&1 | code&2<<2) }
+
+// storeID writes id to dst, of which getIDBytes are kept. It has no branch, because the codes alternate unpredictably.
+func (s *sliceState) storeID(dst []byte, id uint64) (code uint64) {
+	slot, isPresent := &s.recentIDs[id%sliceIDSlotCount], 1-compareWords(id, 0)
+	code, *slot = (codeLiteral-compareWords(*slot, id))&-isPresent, selectWord(isPresent, id, *slot)
+	littleEndian.PutUint64(dst, id)
+	return code
+}
+
+// loadID is the inverse of storeID.
+func (s *sliceState) loadID(stored []byte, code uint64) uint64 {
+	word := littleEndian.Uint64(stored)
+	slot := &s.recentIDs[word%sliceIDSlotCount]
+	*slot = selectWord(code>>1&1, word, *slot)
+	return *slot & -((code | code>>1) & 1)
+}
+
+// sliceRow is the integers of a row, before their columns are encoded.
+type sliceRow struct {
+	time, duration, offset           uint64
+	partition, ordinal, kind, status uint32
+	symbols                          [symbolColumnCount]uint32
+	flags, attributeCount            uint16
+	signal                           record.Signal
+	tailCount                        uint8
+}
+
+// sliceEncoder collects the rows of one block. A Splitter has many, so it only appends.
 type sliceEncoder struct {
-	values, text []byte
-	rowCount     int
-	hasOwners    bool
-	subjects     subjectList
+	rows []sliceRow
+	// lists holds the owners and the subjects. text holds the strings, and lengths their sizes.
+	ids, lists, text []byte
+	lengths          []uint32
+	hasOwners        bool
+	subjects         subjectList
 	sliceState
 }
 
-func (s *sliceState) appendID(dst []byte, id uint64) (_ []byte, code uint16) {
-	slot := &s.recentIDs[id%sliceIDSlotCount]
-	switch id {
-	case 0:
-		return dst, codeAbsent
-	case *slot:
-		return append(dst, byte(id)), codeRepeat
-	}
-	*slot = id
-	return littleEndian.AppendUint64(dst, id), codeLiteral
+func (e *sliceEncoder) isFull() bool {
+	return len(e.rows) == sliceBlockRowCount || len(e.text)+len(e.lists) >= sliceBlockBytes
 }
 
-func (e *sliceEncoder) appendSubjects(dst []byte, subjects subjectList, owners []record.Owner) (_ []byte, code uint16) {
+func (e *sliceEncoder) addSubjects(subjects subjectList, owners []record.Owner) (code uint64) {
 	switch fingerprints := subjects.fingerprints; {
-	case len(fingerprints) == 0:
-		return dst, codeAbsent
 	case len(fingerprints) == 1 && subjects.namedCount == 1 && len(owners) > 0 && fingerprints[0] == FingerprintSubject(owners[0].Digest):
-		return dst, codeOwner
+		return codeOwner
 	case subjects.namedCount == e.subjects.namedCount && slices.Equal(fingerprints, e.subjects.fingerprints):
-		return dst, codeRepeat
+		return codeRepeat
 	}
 	e.subjects = subjectList{append(e.subjects.fingerprints[:0], subjects.fingerprints...), subjects.namedCount}
-	dst = appendCount(appendCount(dst, len(subjects.fingerprints)), int(subjects.namedCount))
+	e.lists = appendCount(appendCount(e.lists, len(subjects.fingerprints)), int(subjects.namedCount))
 	for _, fingerprint := range subjects.fingerprints {
-		dst = appendFingerprint(dst, fingerprint)
+		e.lists = appendFingerprint(e.lists, fingerprint)
 	}
-	return dst, codeLiteral
+	return codeLiteral
+}
+
+func (e *sliceEncoder) addString(value []byte) {
+	e.text, e.lengths = append(e.text, value...), append(e.lengths, uint32(len(value)))
 }
 
 // addRow appends r, whose symbols are IDs of the stream or inline. The rows of one
 // trace have equal owners, unless isEdited is set for each of them.
 func (e *sliceEncoder) addRow(t *table, r *row, partition uint32, owners []record.Owner, isEdited bool) {
-	start, flags := len(e.values), uint16(0)
-	dst := append(slices.Grow(e.values, maxSliceValueBytes), 0, 0)
-	if t.signal != e.signal || partition != e.partition {
-		e.signal, e.partition, flags = t.signal, partition, sliceHasOrigin
-		dst = binary.AppendUvarint(append(dst, byte(t.signal)), uint64(partition))
+	if cap(e.ids)-len(e.ids) < maxRowIDBytes || len(e.rows) == cap(e.rows) {
+		e.ids, e.rows = slices.Grow(e.ids, maxRowIDBytes), slices.Grow(e.rows, 1)
 	}
-	if r.traceID != [2]uint64{} {
-		if flags |= sliceHasTraceID; r.traceID != e.traceID {
-			flags |= sliceHasNewTrace
-			dst = littleEndian.AppendUint64(littleEndian.AppendUint64(dst, r.traceID[0]), r.traceID[1])
-		}
-	}
-	if hasOwners := len(owners) > 0; hasOwners != e.hasOwners || hasOwners && (isEdited || r.traceID != e.traceID) {
-		dst, e.hasOwners, flags = e.ownerCodec.AppendOwners(dst, owners), hasOwners, flags|sliceHasNewOwners
-	}
-	dst, subjectsCode := e.appendSubjects(dst, t.getSubjectList(r), owners)
-	dst, spanCode := e.appendID(dst, r.spanID)
-	dst, parentCode := e.appendID(dst, r.parentID)
-	flags |= subjectsCode<<sliceSubjectsShift | spanCode<<sliceSpanIDShift | parentCode<<sliceParentIDShift
-	if r.offset != e.offset {
-		dst, flags = codec.AppendZigzag(dst, r.offset-e.offset), flags|sliceHasNewOffset
-	}
-	dst = codec.AppendZigzag(dst, uint64(r.ordinal)-uint64(e.ordinal))
-	dst = codec.AppendZigzag(codec.AppendZigzag(dst, r.time-e.time), r.duration)
-	if dst = binary.AppendUvarint(dst, uint64(uint32(r.kind))); r.status != 0 {
-		dst, flags = binary.AppendUvarint(dst, uint64(uint32(r.status))), flags|sliceHasStatus
-	}
-	e.traceID, e.offset, e.ordinal, e.time = r.traceID, r.offset, r.ordinal, r.time
+	ids, low, high := e.ids[len(e.ids):len(e.ids)+maxRowIDBytes], r.traceID[0], r.traceID[1]
+	isOldTrace := compareWords((low^e.traceID[0])|(high^e.traceID[1]), 0)
+	traceCode := (codeLiteral - isOldTrace) & (compareWords(low|high, 0) - 1)
+	littleEndian.PutUint64(ids, low)
+	littleEndian.PutUint64(ids[8:], high)
+	size := 8 * int(traceCode&codeLiteral)
+	spanCode := e.storeID(ids[size:], r.spanID)
+	size += getIDBytes(spanCode)
+	parentCode := e.storeID(ids[size:], r.parentID)
+	e.ids, e.traceID[0], e.traceID[1] = e.ids[:len(e.ids)+size+getIDBytes(parentCode)], low, high
 
-	text := e.text
-	for column, symbol := range r.symbols {
-		if symbol >= inlineSymbol {
-			value := t.getSymbol(column, symbol)
-			dst, text = appendCount(dst, 2*len(value)+1), append(text, value...)
-		} else if symbol != e.symbols[column] {
-			dst = binary.AppendUvarint(dst, 2*uint64(symbol))
-		} else {
-			continue
+	flags := traceCode<<sliceTraceShift | spanCode<<sliceSpanIDShift | parentCode<<sliceParentIDShift
+	if hasOwners := len(owners) > 0; hasOwners != e.hasOwners || hasOwners && (isEdited || isOldTrace == 0) {
+		e.lists, e.hasOwners, flags = e.ownerCodec.AppendOwners(e.lists, owners), hasOwners, flags|sliceHasNewOwners
+	}
+	if r.subjects.length() > 0 {
+		flags |= e.addSubjects(t.getSubjectList(r), owners) << sliceSubjectsShift
+	}
+	e.rows = e.rows[:len(e.rows)+1]
+	added, attributes := &e.rows[len(e.rows)-1], t.getAttributes(r)
+	added.time, added.duration, added.offset, added.partition, added.ordinal = r.time, r.duration, r.offset, partition, r.ordinal
+	added.kind, added.status, added.signal, added.tailCount = uint32(r.kind), uint32(r.status), t.signal, 0
+	added.flags, added.attributeCount = uint16(flags), uint16(len(attributes))
+	for column := range symbolColumnCount {
+		if added.symbols[column] = r.symbols[column] + 1; r.symbols[column] >= inlineSymbol {
+			added.symbols[column] = 0
+			e.addString(t.getSymbol(column, r.symbols[column]))
 		}
-		e.symbols[column], flags = symbol, flags|1<<(sliceSymbolShift+column)
 	}
-	attributesStart := len(text)
-	for _, s := range t.getAttributes(r) {
-		text = append(text, t.getText(s)...)
+	start, attributeBytes := len(e.text), 0
+	for _, s := range attributes {
+		e.lengths, attributeBytes = append(e.lengths, s.end-s.start), attributeBytes+s.length()
 	}
-	if dst = appendCount(dst, len(text)-attributesStart); r.body.length()+r.rest.length() > 0 {
-		dst, flags = appendCount(appendCount(dst, r.body.length()), r.rest.length()), flags|sliceHasBodyOrRest
-		text = append(append(text, t.getText(r.body)...), t.getText(r.rest)...)
+	e.text = slices.Grow(e.text, attributeBytes)[:start+attributeBytes]
+	if concatenateSpans(e.text[start:], t.text, attributes); r.body.length()+r.rest.length() > 0 {
+		added.tailCount = 2
+		e.addString(t.getText(r.body))
+		e.addString(t.getText(r.rest))
 	}
-	littleEndian.PutUint16(dst[start:], flags)
-	e.values, e.text, e.rowCount = dst, text, e.rowCount+1
+}
+
+// sliceColumns holds the integer columns of one block. The padding keeps the values of a row out of one cache set.
+type sliceColumns [sliceColumnCount][sliceBlockRowCount + vectorLength]uint64
+
+// blockEncoder holds the buffers for encoding blocks.
+type blockEncoder struct {
+	codec   columnCodec
+	strings stringEncoder
+	columns sliceColumns
 }
 
 // appendBlock appends the block of the rows of e, and resets e.
-func (e *sliceEncoder) appendBlock(dst []byte, compressor *textCodec) []byte {
-	dst = codec.AppendSized(appendCount(dst, e.rowCount), e.values)
-	dst = compressor.appendText(appendCount(dst, len(e.text)), e.text)
-	if cap(e.values)+cap(e.text) > 8*sliceBlockBytes {
-		e.values, e.text = nil, nil
+func (b *blockEncoder) appendBlock(dst []byte, e *sliceEncoder) []byte {
+	columns := &b.columns
+	for index := range e.rows[:min(len(e.rows), sliceBlockRowCount)] {
+		r := &e.rows[index]
+		columns[sliceFlags][index], columns[sliceSignal][index] = uint64(r.flags), uint64(r.signal)
+		columns[slicePartition][index], columns[sliceOffset][index], columns[sliceOrdinal][index] = uint64(r.partition), r.offset, uint64(r.ordinal)
+		columns[sliceTime][index], columns[sliceDuration][index] = r.time, r.duration
+		columns[sliceKind][index], columns[sliceStatus][index] = uint64(r.kind), uint64(r.status)
+		columns[sliceAttributeCount][index], columns[sliceTailCount][index] = uint64(r.attributeCount), uint64(r.tailCount)
+		columns[sliceSymbols][index], columns[sliceSymbols+1][index], columns[sliceSymbols+2][index] = uint64(r.symbols[0]), uint64(r.symbols[1]), uint64(r.symbols[2])
 	}
-	*e = sliceEncoder{values: e.values[:0], text: e.text[:0], subjects: subjectList{fingerprints: e.subjects.fingerprints[:0]}}
+	dst = appendCount(dst, len(e.rows))
+	for column := range columns {
+		values := columns[column][:len(e.rows)]
+		if column == sliceTime || column == sliceDuration {
+			dst = binary.AppendUvarint(dst, divideByUnit(values))
+		}
+		if column == sliceTime || column == sliceOffset {
+			var previous uint64
+			for index, value := range values {
+				values[index], previous = encodeZigzag(value-previous), value
+			}
+		}
+		dst = appendIntegers(dst, values)
+	}
+	dst = codec.AppendSized(codec.AppendSized(dst, append(e.ids, make([]byte, maxRowIDBytes)...)), e.lists)
+	b.strings.reset()
+	text := e.text
+	for _, length := range e.lengths {
+		b.strings.add(text[:length])
+		text = text[length:]
+	}
+	b.strings.flush()
+	b.codec.omitsHuffman = true
+	dst = b.codec.appendStringColumn(appendCount(dst, len(e.lengths)), &b.strings)
+	if cap(e.lists)+cap(e.text) > 4*sliceBlockBytes {
+		e.lists, e.text = nil, nil
+	}
+	*e = sliceEncoder{rows: e.rows[:0], ids: e.ids[:0], lists: e.lists[:0], text: e.text[:0], lengths: e.lengths[:0], subjects: subjectList{fingerprints: e.subjects.fingerprints[:0]}}
 	return dst
 }
 
-// sliceDecoder holds the buffers for decoding blocks.
-type sliceDecoder struct {
-	decompressor textCodec
-	text         []byte
+// blockDecoder holds one decoded block.
+type blockDecoder struct {
+	codec    columnCodec
+	rowCount int
+	columns  sliceColumns
+	ids      []byte
+	lists    codec.Decoder
+	// strings holds spans of text, and sizes the total length of those before each and of all.
+	text    []byte
+	strings []span
+	sizes   []uint32
+
 	owners       []record.Owner
 	subjects     subjectList
 	ownerSubject [1]uint64
 	sliceState
 }
 
-func (s *sliceState) readID(d *codec.Decoder, code uint16) uint64 {
-	switch code % 4 {
-	case codeAbsent:
-		return 0
-	case codeRepeat:
-		return s.recentIDs[d.ReadUint8()%sliceIDSlotCount]
+func (s *blockDecoder) decodeBlock(block []byte) (isValid bool) {
+	d := &codec.Decoder{Data: block}
+	s.rowCount = d.ReadCount(sliceBlockRowCount)
+	for column := range s.columns {
+		unit := uint64(1)
+		if column == sliceTime || column == sliceDuration {
+			unit = d.ReadUvarint()
+		}
+		values := readIntegers(d, s.columns[column][:0], s.rowCount)
+		if column == sliceTime || column == sliceOffset {
+			var total uint64
+			for index, code := range values {
+				total += decodeZigzag(code)
+				values[index] = total
+			}
+		}
+		for index := 0; unit != 1 && index < len(values); index++ {
+			values[index] *= unit
+		}
 	}
-	id := readWord(d)
-	s.recentIDs[id%sliceIDSlotCount] = id
-	return id
+	s.ids, s.lists, s.text = d.ReadSized(), codec.Decoder{Data: d.ReadSized()}, s.text[:0]
+	s.strings = s.codec.readStringColumn(d, &s.text, s.strings, d.ReadCount(s.rowCount*(symbolColumnCount+maxAttributeCount+2)))
+	s.sizes = resize(s.sizes, len(s.strings)+1)
+	total := 0
+	for index, value := range s.strings {
+		s.sizes[index], total = uint32(total), total+value.length()
+	}
+	s.sizes[len(s.strings)] = uint32(total)
+	s.sliceState, s.owners, s.subjects = sliceState{}, s.owners[:0], subjectList{fingerprints: s.subjects.fingerprints[:0]}
+	return !d.Failed && len(d.Data) == 0 && total <= maxTextBytes
 }
 
-func readWord(d *codec.Decoder) (word uint64) {
-	if len(d.Data) < 8 {
-		d.Fail()
-		return 0
-	}
-	word, d.Data = littleEndian.Uint64(d.Data), d.Data[8:]
-	return word
-}
-
-func (s *sliceDecoder) readSubjects(d *codec.Decoder, code uint16) subjectList {
-	switch code % 4 {
-	case codeAbsent:
-		return subjectList{}
+func (s *blockDecoder) readSubjects(code uint64) subjectList {
+	switch d := &s.lists; code {
 	case codeOwner:
 		if len(s.owners) == 0 {
 			d.Fail()
@@ -204,66 +293,62 @@ func (s *sliceDecoder) readSubjects(d *codec.Decoder, code uint16) subjectList {
 
 // addBlock adds the rows of block, which stream has sent, to the builder of r.
 func (r *SliceReader) addBlock(block []byte, stream *sliceStream) error {
-	s, b, d := &r.decoder, r.builder, &codec.Decoder{Data: block}
-	rowCount, encoded := d.ReadCount(len(block)), d.ReadSized()
-	s.text = s.decompressor.readText(d, s.text[:0], d.ReadCount(maxTextBytes))
-	s.sliceState, s.owners, s.subjects = sliceState{}, s.owners[:0], subjectList{fingerprints: s.subjects.fingerprints[:0]}
-	d.Data = encoded
-	text := codec.Decoder{Data: s.text}
-	for column := range s.symbols {
-		s.symbols[column] = r.getBuilderSymbol(column, 0)
-	}
-	var values rowValues
-	for range rowCount {
-		flags := uint16(d.ReadUint8()) | uint16(d.ReadUint8())<<8
-		if flags&sliceHasOrigin != 0 {
-			s.signal, values.partition = record.Signal(d.ReadCount(int(record.Metrics))), uint32(d.ReadUvarint())
-		}
-		if flags&sliceHasNewTrace != 0 {
-			values.traceID[0], values.traceID[1] = readWord(d), readWord(d)
-		} else if flags&sliceHasTraceID == 0 {
-			values.traceID = [2]uint64{}
-		}
-		if flags&sliceHasNewOwners != 0 {
-			s.owners = s.ownerCodec.ReadOwners(s.owners[:0], d)
-		}
-		subjects := s.readSubjects(d, flags>>sliceSubjectsShift)
-		values.spanID, values.parentID = s.readID(d, flags>>sliceSpanIDShift), s.readID(d, flags>>sliceParentIDShift)
-		if flags&sliceHasNewOffset != 0 {
-			values.offset += d.ReadZigzag()
-		}
-		values.ordinal += uint32(d.ReadZigzag())
-		values.time += d.ReadZigzag()
-		if values.duration, values.kind, values.status = d.ReadZigzag(), int32(d.ReadUvarint()), 0; flags&sliceHasStatus != 0 {
-			values.status = int32(d.ReadUvarint())
-		}
-		for column := range s.symbols {
-			if flags&(1<<(sliceSymbolShift+column)) == 0 {
-				continue
-			}
-			if code := d.ReadUvarint(); code%2 == 1 {
-				s.symbols[column] = r.addInlineSymbol(column, s.symbols[column], text.ReadBytes(code/2))
-			} else if symbol, isSent := stream.symbols[column].translate(code / 2); isSent {
-				s.symbols[column] = r.getBuilderSymbol(column, symbol)
-			} else {
-				d.Fail()
-			}
-		}
-		var body, rest []byte
-		attributes := text.ReadBytes(d.ReadUvarint())
-		if flags&sliceHasBodyOrRest != 0 {
-			body, rest = text.ReadBytes(d.ReadUvarint()), text.ReadBytes(d.ReadUvarint())
-		}
-		if d.Failed || text.Failed || s.signal == 0 {
-			return errInvalidSlice
-		}
-		packed, stored := b.tables[s.signal-1].addRow(values.traceID[0], values.traceID[1], &s.symbols, subjects, s.owners, len(attributes), len(body), len(rest), b.pool)
-		packed.rowValues, stored = values, stored[copy(stored, attributes):]
-		copy(stored[copy(stored, body):], rest)
-	}
-	if d.Failed || len(d.Data)+len(text.Data) > 0 {
+	s, b := &r.decoder, r.builder
+	if !s.decodeBlock(block) {
 		return errInvalidSlice
 	}
-	r.rowCount += int64(rowCount)
+	columns, ids, next := &s.columns, s.ids, 0
+	for column := range symbolColumnCount {
+		if !r.translateSymbols(column, columns[sliceSymbols+column][:s.rowCount], &stream.symbols[column]) {
+			return errInvalidSlice
+		}
+	}
+	var symbols [symbolColumnCount]uint32
+	for index := range min(s.rowCount, sliceBlockRowCount) {
+		for column := range symbolColumnCount {
+			if symbol := uint32(columns[sliceSymbols+column][index]); symbol != 0 {
+				symbols[column] = symbol - 1
+				continue
+			}
+			if next == len(s.strings) {
+				return errInvalidSlice
+			}
+			value := s.strings[next]
+			symbols[column], next = r.addInlineSymbol(column, symbols[column], s.text[value.start:value.end]), next+1
+		}
+		flags, signalIndex := columns[sliceFlags][index], columns[sliceSignal][index]-1
+		if flags&sliceHasNewOwners != 0 {
+			s.owners = s.ownerCodec.ReadOwners(s.owners[:0], &s.lists)
+		}
+		var subjects subjectList
+		if code := flags >> sliceSubjectsShift % 4; code != codeAbsent {
+			subjects = s.readSubjects(code)
+		}
+		// Without a body and a rest, these three indexes are equal.
+		tailLength, bodyIndex := int(columns[sliceTailCount][index]>>1&1), next+int(min(columns[sliceAttributeCount][index], maxAttributeCount))
+		restIndex, end := bodyIndex+tailLength, bodyIndex+2*tailLength
+		if end > len(s.strings) || len(ids) < maxRowIDBytes || signalIndex >= uint64(len(b.tables)) || s.lists.Failed {
+			return errInvalidSlice
+		}
+		isNewTrace, isOldTrace := flags>>sliceTraceShift>>1&1, flags>>sliceTraceShift&1
+		low, high := selectWord(isNewTrace, littleEndian.Uint64(ids), s.traceID[0]&-isOldTrace), selectWord(isNewTrace, littleEndian.Uint64(ids[8:]), s.traceID[1]&-isOldTrace)
+		s.traceID[0], s.traceID[1] = low, high
+		packed, text := b.tables[signalIndex].addRow(low, high, &symbols, subjects, s.owners,
+			int(s.sizes[bodyIndex]-s.sizes[next]), int(s.sizes[restIndex]-s.sizes[bodyIndex]), int(s.sizes[end]-s.sizes[restIndex]), b.pool)
+		spanCode, parentCode := min(flags>>sliceSpanIDShift%4, codeLiteral), min(flags>>sliceParentIDShift%4, codeLiteral)
+		size := 16 * int(isNewTrace)
+		packed.spanID = s.loadID(ids[size:], spanCode)
+		size += getIDBytes(spanCode)
+		packed.parentID, ids = s.loadID(ids[size:], parentCode), ids[size+getIDBytes(parentCode):]
+		packed.time, packed.duration, packed.offset = columns[sliceTime][index], columns[sliceDuration][index], columns[sliceOffset][index]
+		packed.partition, packed.ordinal = uint32(columns[slicePartition][index]), uint32(columns[sliceOrdinal][index])
+		packed.kind, packed.status = int32(columns[sliceKind][index]), int32(columns[sliceStatus][index])
+		concatenateSpans(text, s.text, s.strings[next:end])
+		next = end
+	}
+	if len(ids) != maxRowIDBytes || len(s.lists.Data) > 0 || next < len(s.strings) {
+		return errInvalidSlice
+	}
+	r.rowCount += int64(s.rowCount)
 	return nil
 }

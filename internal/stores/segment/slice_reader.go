@@ -24,8 +24,9 @@ type SliceReader struct {
 	builder *Builder
 	// builderSymbols holds for each of symbols its index in builder plus 1, or 0.
 	builderSymbols [symbolColumnCount][]uint32
-	decoder        sliceDecoder
+	decoder        blockDecoder
 	message        []byte
+	newSymbols     []span
 }
 
 type sliceStream struct {
@@ -84,7 +85,7 @@ func (r *SliceReader) readSymbols(stream io.Reader, symbols *streamSymbols, valu
 			return err
 		}
 		d := codec.Decoder{Data: r.message}
-		r.decoder.text = r.decoder.decompressor.readText(&d, r.decoder.text[:0], d.ReadCount(maxTextBytes))
+		r.decoder.text = r.decoder.codec.readText(&d, r.decoder.text[:0], d.ReadCount(maxTextBytes))
 		for d.Data = r.decoder.text; len(d.Data) > 0; {
 			symbols.byRank = append(symbols.byRank, values.intern(d.ReadSized()))
 		}
@@ -102,6 +103,9 @@ func (r *SliceReader) RowCount() int64 { return r.rowCount }
 // is set once no row of that shard is left, and the next call starts the next shard.
 func (r *SliceReader) Fill(b *Builder, maxBytes int) (isComplete bool, err error) {
 	r.builder = b
+	for index := range b.tables {
+		b.tables[index].hasBuckets = true
+	}
 	for column := range r.symbols {
 		r.builderSymbols[column] = resize(r.builderSymbols[column], len(r.symbols[column].spans))
 		clear(r.builderSymbols[column])
@@ -127,18 +131,44 @@ func (r *SliceReader) Fill(b *Builder, maxBytes int) (isComplete bool, err error
 	return true, nil
 }
 
-func (r *SliceReader) getBuilderSymbol(column int, symbol uint32) uint32 {
-	known := &r.builderSymbols[column][symbol]
-	if *known == 0 {
-		*known = r.builder.symbols[column].add(r.symbols[column].get(symbol)) + 1
+// translateSymbols replaces each of symbols, an ID of sent plus 1, with its index in the builder plus 1. 0 stays.
+func (r *SliceReader) translateSymbols(column int, symbols []uint64, sent *streamSymbols) (isValid bool) {
+	// Separate loops let the cache misses of each step overlap.
+	for index, code := range symbols {
+		if code == 0 {
+			continue
+		}
+		symbol, isSent := sent.translate(code - 1)
+		if !isSent {
+			return false
+		}
+		symbols[index] = uint64(symbol) + 1
 	}
-	return *known - 1
+	known, values, list := r.builderSymbols[column], &r.symbols[column], &r.builder.symbols[column]
+	r.newSymbols = r.newSymbols[:0]
+	for index, code := range symbols {
+		if code == 0 {
+			continue
+		}
+		if known[code-1] == 0 {
+			r.newSymbols = append(r.newSymbols, values.spans[code-1])
+			known[code-1] = uint32(len(list.spans) + len(r.newSymbols))
+		}
+		symbols[index] = uint64(known[code-1])
+	}
+	for _, s := range r.newSymbols {
+		prefetchValue(values.text[s.start:s.end])
+	}
+	for _, s := range r.newSymbols {
+		list.add(values.text[s.start:s.end])
+	}
+	return true
 }
 
 // addInlineSymbol returns the index of value in the builder. previous is that of the last row.
 func (r *SliceReader) addInlineSymbol(column int, previous uint32, value []byte) uint32 {
 	list := &r.builder.symbols[column]
-	if bytes.Equal(list.get(previous), value) {
+	if len(list.spans) > 0 && bytes.Equal(list.get(previous), value) {
 		return previous
 	}
 	return list.add(value)

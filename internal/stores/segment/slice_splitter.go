@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// A block ends at sliceBlockBytes before compression.
-	sliceBlockBytes = 64 << 10
 	// A key is hot once it has minHotLead more rows in its shard than all other keys together.
 	minHotLead = 1024
 )
@@ -56,10 +54,13 @@ type Splitter struct {
 	chunks              [][]byte
 	rowCount, sizeBytes int64
 
-	buffer     PageBuffer
-	compressor textCodec
-	block      []byte
-	traceID    [16]byte
+	buffer  PageBuffer
+	encoder *blockEncoder
+	block   []byte
+	traceID [16]byte
+	// lastIndex is the RouteKey of lastKey.
+	lastKey   uint64
+	lastIndex uint32
 }
 
 type splitShard struct {
@@ -74,7 +75,7 @@ type splitShard struct {
 
 // NewSplitter returns an empty Splitter. Call Release when it is no longer needed.
 func NewSplitter(options SplitterOptions) *Splitter {
-	s := &Splitter{options: options, shards: make([]splitShard, options.ShardCount), compressor: textCodec{omitsHuffman: true}}
+	s := &Splitter{options: options, shards: make([]splitShard, options.ShardCount), encoder: new(blockEncoder), lastIndex: options.RouteKey(0)}
 	for column := range s.symbols {
 		s.symbols[column].reset()
 	}
@@ -145,6 +146,16 @@ func (s *Splitter) readPage(scan *Scan, number uint32) (selected []uint16, err e
 // addRows adds the selected rows of s.buffer. symbols maps the dictionary IDs of their file to those of s.
 func (s *Splitter) addRows(input *SplitInput, selected []uint16, symbols *[symbolColumnCount][]uint32) (err error) {
 	p := &s.buffer.page
+	// The cache misses of this loop overlap.
+	for column, translated := range symbols {
+		for _, index := range selected {
+			if symbol := &p.rows[index].symbols[column]; *symbol < inlineSymbol {
+				*symbol = translated[*symbol]
+			} else if len(p.getSymbol(column, *symbol)) == 0 {
+				*symbol = 0
+			}
+		}
+	}
 	findsOwners := input.FindOwners != nil && p.signal != record.Metrics
 	var traceID [2]uint64
 	var traceOwners []record.Owner
@@ -157,13 +168,6 @@ func (s *Splitter) addRows(input *SplitInput, selected []uint16, symbols *[symbo
 				if traceOwners, needsCheck, err = input.FindOwners(&s.traceID); err != nil {
 					return err
 				}
-			}
-		}
-		for column, symbol := range r.symbols {
-			if symbol < inlineSymbol {
-				r.symbols[column] = symbols[column][symbol]
-			} else if len(p.getSymbol(column, symbol)) == 0 {
-				r.symbols[column] = 0
 			}
 		}
 		owners, isChecked := traceOwners, needsCheck || input.ChecksAllRows
@@ -188,13 +192,13 @@ func (s *Splitter) addRows(input *SplitInput, selected []uint16, symbols *[symbo
 			key = r.offset<<20 ^ uint64(input.Partition)
 		}
 		shard := s.selectShard(key)
-		for column, symbol := range r.symbols {
-			if symbol < inlineSymbol {
+		for column := range symbolColumnCount {
+			if symbol := r.symbols[column]; symbol < inlineSymbol {
 				shard.usedSymbols[column][symbol/64] |= 1 << (symbol % 64)
 			}
 		}
 		shard.rowCount, s.rowCount = shard.rowCount+1, s.rowCount+1
-		if shard.encoder.addRow(&p.table, r, input.Partition, owners, isChecked); len(shard.encoder.values)+len(shard.encoder.text) >= sliceBlockBytes {
+		if shard.encoder.addRow(&p.table, r, input.Partition, owners, isChecked); shard.encoder.isFull() {
 			s.finishBlock(shard)
 		}
 	}
@@ -229,7 +233,10 @@ func (s *Splitter) checkRow(input *SplitInput, r *row, owners []record.Owner) (_
 // selectShard returns the shard of key. Once that has twice its share of the rows, a hot
 // key continues in the following shards, with half a share in each.
 func (s *Splitter) selectShard(key uint64) *splitShard {
-	index := int64(s.options.RouteKey(key))
+	if key != s.lastKey {
+		s.lastKey, s.lastIndex = key, s.options.RouteKey(key)
+	}
+	index := int64(s.lastIndex)
 	home := &s.shards[index]
 	if home.lead == 0 {
 		home.leadingKey = key
@@ -247,7 +254,7 @@ func (s *Splitter) selectShard(key uint64) *splitShard {
 }
 
 func (s *Splitter) finishBlock(shard *splitShard) {
-	s.block = shard.encoder.appendBlock(s.block[:0], &s.compressor)
+	s.block = s.encoder.appendBlock(s.block[:0], &shard.encoder)
 	if len(s.chunks) == 0 || len(s.chunks[len(s.chunks)-1])+len(s.block) > chunkBytes {
 		s.chunks = append(s.chunks, s.options.Pool.acquireChunk(len(s.block)))
 	}
@@ -259,12 +266,12 @@ func (s *Splitter) finishBlock(shard *splitShard) {
 // Finish ends the input. Calls of WriteSlices may then overlap.
 func (s *Splitter) Finish() {
 	for index := range s.shards {
-		if shard := &s.shards[index]; shard.encoder.rowCount > 0 {
+		if shard := &s.shards[index]; len(shard.encoder.rows) > 0 {
 			s.finishBlock(shard)
 		}
 		s.shards[index].encoder = sliceEncoder{}
 	}
-	s.buffer, s.block = PageBuffer{}, nil
+	s.buffer, s.encoder, s.block = PageBuffer{}, nil, nil
 }
 
 // WriteSlices writes the stream of a SliceReader: the symbols that the listed shards use, and then their slices.

@@ -66,9 +66,10 @@ func (s *rowSorter) groupRows(rows []builderRow) {
 
 // sortRows returns the rows of t in storage order.
 // Traces without a subject come first, in order of arrival. The other rows
-// are sorted by primary fingerprint, then by trace. A row without a subject stays
+// are grouped by trace, and unless keepsArrivalOrder sorted by clustering key.
+// A row without a subject stays
 // with its trace, which shares the trace ID and the parent IDs.
-func (s *rowSorter) sortRows(t *builderTable) (anonymous, clustered []sortedRow) {
+func (s *rowSorter) sortRows(t *builderTable, keepsArrivalOrder bool) (anonymous, clustered []sortedRow) {
 	s.groupRows(t.rows)
 	var total uint32
 	s.order = s.order[:0]
@@ -81,7 +82,9 @@ func (s *rowSorter) sortRows(t *builderTable) (anonymous, clustered []sortedRow)
 		}
 	}
 	anonymousCount := total
-	s.order, s.scratch = sortByHighBits(s.order, s.scratch, pageNumberBits)
+	if !keepsArrivalOrder {
+		s.order, s.scratch = sortByHighBits(s.order, s.scratch, pageNumberBits)
+	}
 	for _, item := range s.order {
 		g := &s.groups[item%maxBuilderRowCount]
 		g.position, total = total, total+g.position

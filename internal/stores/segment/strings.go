@@ -71,7 +71,7 @@ func (e *stringEncoder) add(value []byte) { e.pending = append(e.pending, value)
 func (e *stringEncoder) flush() {
 	const chunkLength = 256
 	for values := e.pending; len(values) > 0; {
-		if hasVectors {
+		if hasVectors && len(values[0]) <= vectorBytes {
 			chunk := values[:min(len(values), chunkLength)]
 			e.values.text = slices.Grow(e.values.text, (len(chunk)+1)*vectorBytes)
 			e.values.spans, e.references = slices.Grow(e.values.spans, len(chunk)), slices.Grow(e.references, len(chunk))

@@ -60,7 +60,7 @@ func packGroups(dst *byte, values []uint64, base uint64, width uint, layout *gro
 //go:noescape
 func unpackGroups(dst []uint64, packed *byte, base uint64, width uint, layout *groupLayout)
 
-// addVectorStrings is stringEncoder.addWithoutVectors for values, up to the first that is longer than vectorBytes.
+// addVectorStrings is stringEncoder.addWithoutVectors for the non-empty list values, up to the first that is longer than vectorBytes.
 // It returns their count. e has room for all of them and another vectorBytes. It requires only hasVectors.
 //
 //go:noescape

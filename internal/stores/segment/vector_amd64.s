@@ -164,80 +164,95 @@ loop:
 #define TEXT_FIELD (stringEncoder_values+stringList_text)
 #define SPANS_FIELD (stringEncoder_values+stringList_spans)
 
+// LOAD_STRING sets K1 to the low BX bytes, and Z0 to those of the string at AX.
+#define LOAD_STRING \
+	MOVQ       $-1, CX; \
+	BZHIQ      BX, CX, CX; \
+	KMOVQ      CX, K1; \
+	VMOVDQU8.Z (AX), K1, Z0
+
 // func addVectorStrings(e *stringEncoder, values [][]byte) int
 //
-// New and repeated values alternate unpredictably, so each is stored, and kept only if it is new.
+// The first loop leaves the slot of each value in place of its reference. In one loop, each
+// mispredicted comparison would wait for its hash.
 TEXT ·addVectorStrings(SB), NOSPLIT, $0-40
 	MOVQ      e+0(FP), DI
-	MOVQ      TEXT_FIELD(DI), R8
-	MOVQ      (TEXT_FIELD+8)(DI), R9
-	MOVQ      SPANS_FIELD(DI), R10
-	MOVQ      (SPANS_FIELD+8)(DI), R11
 	MOVQ      (stringEncoder_references+8)(DI), R12
 	MOVQ      stringEncoder_references(DI), AX
 	LEAQ      (AX)(R12*8), R12
 	MOVQ      values_base+8(FP), SI
 	VMOVDQU64 hashFactors<>(SB), Z2
-	XORL      R13, R13 // The index in values.
-	JMP       test
+	XORL      R13, R13
 
-loop:
-	MOVQ       (SI), AX
-	MOVQ       8(SI), BX                      // The length.
-	CMPQ       BX, $const_vectorBytes
-	JA         done
-	ADDQ       $24, SI
-	MOVQ       $-1, CX
-	BZHIQ      BX, CX, CX
-	KMOVQ      CX, K1
-	VMOVDQU8.Z (AX), K1, Z0
-	VPSRLQ     $29, Z0, Z1
-	VPXORQ     Z0, Z1, Z1
-	VPMULLQ    Z2, Z1, Z1
+hashLoop:
+	MOVQ    (SI), AX
+	MOVQ    8(SI), BX
+	CMPQ    BX, $const_vectorBytes
+	JA      hashed
+	LOAD_STRING
+	VPSRLQ  $29, Z0, Z1
+	VPXORQ  Z0, Z1, Z1
+	VPMULLQ Z2, Z1, Z1
 	REDUCE(VPADDQ, Z1, Y1, X1)
-	VMOVQ      X1, AX
-	SHRQ       $(64-const_stringSlotBits), AX
-	XORQ       BX, AX                         // The slot.
-	MOVWLZX    stringEncoder_slots(DI)(AX*2), DX
-	XORL       CX, CX
-	CMPQ       DX, R11
-	CMOVQCC    CX, DX
-	TESTQ      BX, BX
-	CMOVQEQ    CX, DX                         // The index of the candidate, or that of the empty value.
-	MOVL       (R10)(DX*8), CX
-	MOVL       4(R10)(DX*8), R15
-	SUBQ       CX, R15
-	VMOVDQU8.Z (R8)(CX*1), K1, Z3
-	VPCMPB     $4, Z3, Z0, K2
-	KMOVQ      K2, CX
-	XORQ       BX, R15
-	VMOVDQU64  Z0, (R8)(R9*1)
-	ADDQ       R9, BX
-	MOVL       R9, (R10)(R11*8)
-	MOVL       BX, 4(R10)(R11*8)
-	MOVQ       DX, R14
-	CMPQ       DX, $1
-	SBBQ       $-1, R14                       // The reference of a repeated or empty value.
-	ORQ        CX, R15                        // Zero for such a value.
-	MOVL       $const_referenceNew, R15
-	CMOVQNE    R15, R14
-	CMOVQNE    R11, DX
-	CMOVQNE    BX, R9
-	LEAQ       1(R11), BX
-	CMOVQNE    BX, R11
-	MOVQ       R14, (R12)(R13*8)
-	MOVW       DX, stringEncoder_slots(DI)(AX*2)
-	INCQ       R13
+	VMOVQ   X1, AX
+	SHRQ    $(64-const_stringSlotBits), AX
+	XORQ    BX, AX
+	MOVQ    AX, (R12)(R13*8)
+	ADDQ    $24, SI
+	INCQ    R13
+	CMPQ    R13, values_len+16(FP)
+	JB      hashLoop
 
-test:
-	CMPQ R13, values_len+16(FP)
-	JB   loop
-
-done:
-	MOVQ R9, (TEXT_FIELD+8)(DI)
-	MOVQ R11, (SPANS_FIELD+8)(DI)
+hashed:
 	ADDQ R13, (stringEncoder_references+8)(DI)
 	MOVQ R13, ret+32(FP)
+	LEAQ (R12)(R13*8), R13
+	MOVQ values_base+8(FP), SI
+	MOVQ TEXT_FIELD(DI), R8
+	MOVQ (TEXT_FIELD+8)(DI), R9
+	MOVQ SPANS_FIELD(DI), R10
+	MOVQ (SPANS_FIELD+8)(DI), R11
+	JMP  test
+
+lookupLoop:
+	MOVQ    (SI), AX
+	MOVQ    8(SI), BX
+	MOVL    $const_referenceEmpty, DX
+	TESTQ   BX, BX
+	JZ      next
+	LOAD_STRING
+	MOVQ    (R12), AX
+	MOVWLZX stringEncoder_slots(DI)(AX*2), DX
+	CMPQ    DX, R11
+	JAE     insert
+	MOVL    (R10)(DX*8), CX
+	LEAQ    (CX)(BX*1), R15
+	CMPL    R15, 4(R10)(DX*8)
+	JNE     insert
+	VPCMPB  $4, (R8)(CX*1), Z0, K1, K2
+	INCQ    DX
+	KORTESTQ K2, K2
+	JZ      next
+
+insert:
+	MOVW      R11, stringEncoder_slots(DI)(AX*2)
+	VMOVDQU64 Z0, (R8)(R9*1)
+	MOVL      R9, (R10)(R11*8)
+	ADDQ      BX, R9
+	MOVL      R9, 4(R10)(R11*8)
+	INCQ      R11
+	MOVL      $const_referenceNew, DX
+
+next:
+	MOVQ DX, (R12)
+	ADDQ $8, R12
+	ADDQ $24, SI
+
+test:
+	CMPQ R12, R13
+	JB   lookupLoop
+	MOVQ R9, (TEXT_FIELD+8)(DI)
+	MOVQ R11, (SPANS_FIELD+8)(DI)
 	VZEROUPPER
 	RET
 

@@ -18,7 +18,7 @@ const (
 	writeBufferBytes = 256 << 10
 	paceRowCount     = 512
 	// The rows of a Builder are loaded rowPrefetchDistance ahead, so that a whole batch is in the cache at its start.
-	rowBatchLength      = 32
+	rowBatchLength      = 64
 	rowPrefetchDistance = rowBatchLength + prefetchDistance
 	// A symbolTable is emptied beyond maxRetainedSymbolBytes, and after maxSymbolLoadCount inputs.
 	maxRetainedSymbolBytes = 4 * maxDictionaryBytes
@@ -188,7 +188,7 @@ func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
 	hasCandidateToken := err == nil && w.hasCandidateToken(erased)
 	for index := 0; err == nil && index < len(b.tables); index++ {
 		t, signal := &b.tables[index], record.Signals[index]
-		anonymous, clustered := w.sorter.sortRows(t)
+		anonymous, clustered := w.sorter.sortRows(t, b.KeepsArrivalOrder)
 		if err = w.addSortedRows(b, signal, anonymous, erased, hasCandidateToken); err == nil {
 			err = w.addSortedRows(b, signal, clustered, erased, hasCandidateToken)
 		}
@@ -210,20 +210,22 @@ type rowBatch struct {
 // follows one pointer of all rows, so that their cache misses overlap.
 func (w *Writer) loadBatch(batch *rowBatch, t *builderTable, rows []sortedRow) {
 	for index, r := range rows {
-		packed := t.getPackedRow(r.getStart())
-		batch.rows[index] = packed
-		for column := range symbolColumnCount {
-			batch.symbols[index][column] = w.builderSymbols[column][packed.symbols[column]]
-		}
+		batch.rows[index] = t.getPackedRow(r.getStart())
 	}
 	for column := range w.symbols {
-		table, tokens := &w.symbols[column], &w.tokens[column].bySymbol
+		table, tokens, translated := &w.symbols[column], &w.tokens[column].bySymbol, w.builderSymbols[column]
+		var symbols, ids [rowBatchLength]uint32
+		for index, packed := range batch.rows[:len(rows)] {
+			symbols[index] = translated[packed.symbols[column]]
+		}
+		for index, symbol := range symbols[:len(rows)] {
+			ids[index] = table.ids[symbol]
+		}
 		var unknown [rowBatchLength + 1]uint32
 		count := uint64(0)
-		for index := range rows {
-			symbol := batch.symbols[index][column]
-			unknown[count] = symbol
-			count += compareWords(uint64(table.ids[symbol]), 0)
+		for index, symbol := range symbols[:len(rows)] {
+			batch.symbols[index][column], unknown[count] = symbol, symbol
+			count += compareWords(uint64(ids[index]), 0)
 		}
 		var values, tokenLists [rowBatchLength]span
 		for index, symbol := range unknown[:count] {
@@ -275,7 +277,7 @@ func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRo
 			isKeyChanged, owners = subjects.namedCount < packed.namedCount || !slices.Equal(owners, candidate.Owners), candidate.Owners
 		}
 		w.beginRow(signal, &packed.rowValues, rows[index].getKey())
-		if isKeyChanged {
+		if isKeyChanged || b.KeepsArrivalOrder && rows[index].getKey() != 0 {
 			e.entry.flags |= flagUnclustered
 		}
 		e.addValues(&packed.rowValues, b.getOffset(&packed.rowValues), w.addSymbols(symbols, nil, subjects), owners)
