@@ -80,7 +80,9 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.readers = reader.NewRegistry(n.env, n.tombstones, n.erasures.ReadHead)
 	n.onClose(n.readers.Close)
 	n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerReader, n.readers.Watermark})
-	n.stores = store.NewManager(n.env, n.tombstones, store.Config{IndexKey: datadir.DeriveIndexKey(clusterKey), MinLocatorSegmentCount: n.MinLocatorSegmentCount})
+	n.stores = store.NewManager(n.env, n.tombstones, store.Config{
+		IndexKey: datadir.DeriveIndexKey(clusterKey), MinLocatorSegmentCount: n.MinLocatorSegmentCount, IsRegrouping: n.Config.RegroupInterval > 0,
+	})
 	n.onClose(n.stores.Close)
 	if err := n.startReplicas(); err != nil {
 		return err

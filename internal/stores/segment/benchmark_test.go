@@ -135,7 +135,6 @@ func (p *pipeline) buildCutSegment(index int) *File {
 		}
 		p.measureStage(stageAdd, func() error { builder.Add(rows); return nil })
 	}
-	builder.KeepsArrivalOrder = true
 	return p.writeSegment(stageCut, func(w *Writer) error { return w.AddBuilder(builder, nil) })
 }
 

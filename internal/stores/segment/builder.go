@@ -37,10 +37,6 @@ type Builder struct {
 	// the memory, and reports whether there was one. Whoever writes the rows calls it afterwards.
 	Refill func() (bool, error)
 
-	// KeepsArrivalOrder spares a segment that is read once the sorting of its traces by their
-	// clustering keys. No merge restores that order, so a subject stays spread over more pages.
-	KeepsArrivalOrder bool
-
 	tables [len(record.Signals)]builderTable
 	links  linkTable
 	// symbols holds a value for each change of Resource, Scope or Name, with duplicates.
@@ -98,7 +94,7 @@ func (b *Builder) Reset() {
 		clear(t.chunks)
 		*t = builderTable{rows: t.rows[:0], chunks: t.chunks[:0]}
 	}
-	b.offsets, b.KeepsArrivalOrder = b.offsets[:0], false
+	b.offsets = b.offsets[:0]
 	b.links.reset()
 	for column := range b.symbols {
 		list := &b.symbols[column]

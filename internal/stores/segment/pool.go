@@ -8,8 +8,8 @@ const (
 	maxFreeCount = 4
 	// maxFreeBuilderBytes bounds the capacity of the unused Builders of a Pool, which have no chunks.
 	maxFreeBuilderBytes = 96 << 20
-	// maxFreeChunkCount covers the largest range of a partition and the start of the next.
-	maxFreeChunkCount = 96 << 20 / chunkBytes
+	// maxFreeChunkCount covers a run of a million rows, or the largest ranges of two partitions.
+	maxFreeChunkCount = 192 << 20 / chunkBytes
 )
 
 // Pool keeps Builders and Writers for reuse. A sync.Pool does not: segments are

@@ -32,9 +32,10 @@ type Lifetime uint8
 const (
 	// Permanent is a segment that may stay until its retention ends.
 	Permanent Lifetime = iota
-	// UntilMerge is a run. The merge copies its pages without a clustering key.
+	// UntilMerge is a run, or another input of a merge. That copies the pages without a clustering key.
 	UntilMerge
-	// UntilRound is a segment that the leader of a partition has cut.
+	// UntilRound is a segment that a round reads once. Its traces stay in the order of their arrival,
+	// which a merge cannot repair, so the rows of one subject are in more pages.
 	UntilRound
 )
 
@@ -188,7 +189,7 @@ func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
 	hasCandidateToken := err == nil && w.hasCandidateToken(erased)
 	for index := 0; err == nil && index < len(b.tables); index++ {
 		t, signal := &b.tables[index], record.Signals[index]
-		anonymous, clustered := w.sorter.sortRows(t, b.KeepsArrivalOrder)
+		anonymous, clustered := w.sorter.sortRows(t, w.options.Lifetime == UntilRound)
 		if err = w.addSortedRows(b, signal, anonymous, erased, hasCandidateToken); err == nil {
 			err = w.addSortedRows(b, signal, clustered, erased, hasCandidateToken)
 		}
@@ -277,7 +278,7 @@ func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRo
 			isKeyChanged, owners = subjects.namedCount < packed.namedCount || !slices.Equal(owners, candidate.Owners), candidate.Owners
 		}
 		w.beginRow(signal, &packed.rowValues, rows[index].getKey())
-		if isKeyChanged || b.KeepsArrivalOrder && rows[index].getKey() != 0 {
+		if isKeyChanged || w.options.Lifetime == UntilRound && rows[index].getKey() != 0 {
 			e.entry.flags |= flagUnclustered
 		}
 		e.addValues(&packed.rowValues, b.getOffset(&packed.rowValues), w.addSymbols(symbols, nil, subjects), owners)

@@ -67,6 +67,8 @@ type Config struct {
 	MaxBackfillGrowthPercent int64
 	// IsPaced spreads the build and the transfer of each fresh segment over time. It is set on one core.
 	IsPaced bool
+	// IsRegrouping is set if rounds are expected to take the rows of each built segment before it is merged.
+	IsRegrouping bool
 	// ScrubBytesPerSecond limits the writes of scrubs. Default 64 MiB for each core, more than a core produces.
 	ScrubBytesPerSecond int
 	// VerifyBytesPerSecond is the rate of background verification, which a store exceeds if

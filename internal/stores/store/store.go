@@ -92,8 +92,19 @@ func (s *Store) Build(ctx context.Context, builder *segment.Builder, offsets Ran
 		return err
 	}
 	return s.appendDraft(ctx, func(ctx context.Context) (*draft, error) {
-		return s.buildDraft(ctx, builder, offsets, stamp, arrival, segment.UntilRound, s.newBuildPacer())
+		return s.buildDraft(ctx, builder, offsets, stamp, arrival, s.predictLifetime(), s.newBuildPacer())
 	})
+}
+
+// predictLifetime returns the lifetime of the next built segment. One that joins a backlog may stay for hours, and be merged.
+func (s *Store) predictLifetime() segment.Lifetime {
+	const minBacklogSegmentCount = 16
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.manager.config.IsRegrouping && len(s.entries) < minBacklogSegmentCount {
+		return segment.UntilRound
+	}
+	return segment.UntilMerge
 }
 
 // Receive appends the segment that Send wrote to r, durably on return. It must
