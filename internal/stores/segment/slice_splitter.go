@@ -75,7 +75,7 @@ type splitShard struct {
 
 // NewSplitter returns an empty Splitter. Call Release when it is no longer needed.
 func NewSplitter(options SplitterOptions) *Splitter {
-	s := &Splitter{options: options, shards: make([]splitShard, options.ShardCount), encoder: new(blockEncoder), lastIndex: options.RouteKey(0)}
+	s := &Splitter{options: options, shards: make([]splitShard, options.ShardCount), encoder: new(blockEncoder)}
 	for column := range s.symbols {
 		s.symbols[column].reset()
 	}
@@ -233,7 +233,7 @@ func (s *Splitter) checkRow(input *SplitInput, r *row, owners []record.Owner) (_
 // selectShard returns the shard of key. Once that has twice its share of the rows, a hot
 // key continues in the following shards, with half a share in each.
 func (s *Splitter) selectShard(key uint64) *splitShard {
-	if key != s.lastKey {
+	if key != s.lastKey || s.rowCount == 0 {
 		s.lastKey, s.lastIndex = key, s.options.RouteKey(key)
 	}
 	index := int64(s.lastIndex)
