@@ -11,11 +11,14 @@ import (
 
 const (
 	// The limits of one dictionary. A value beyond them is stored in its pages.
-	maxDictionaryBytes      = 4 << 20
+	// Between minDictionaryBytes and maxDictionaryBytes, it may have dictionaryBytesPerRow.
+	minDictionaryBytes      = 4 << 20
+	maxDictionaryBytes      = 16 << 20
+	dictionaryBytesPerRow   = 32
 	maxDictionaryEntryCount = 1 << 17
 	maxDictionaryValueBytes = 4 << 10
 	// Beyond unreservedDictionaryBytes, a value that only one subject uses is not admitted.
-	unreservedDictionaryBytes = maxDictionaryBytes / 4
+	unreservedDictionaryBytes = 1 << 20
 	// dictionaryBlockSize entries form the unit that is read and rewritten.
 	dictionaryBlockSize = 128
 	candidateSlotCount  = 1 << 14
@@ -55,6 +58,7 @@ func (d *dictionary) get(id uint32) []byte { return d.blocks[id/dictionaryBlockS
 type dictionaryBuilder struct {
 	values    interner
 	witnesses []uint32
+	maxBytes  int
 	useTracker
 	// candidates remembers values that only one subject has used, as the high
 	// half of their hash and the low half of the fingerprint of that subject.
@@ -68,6 +72,7 @@ func (b *dictionaryBuilder) reset() {
 	b.values.reset()
 	b.witnesses = append(b.witnesses[:0], 0)
 	b.useTracker.reset()
+	b.maxBytes = minDictionaryBytes
 	clear(b.candidates[:])
 }
 
@@ -83,7 +88,7 @@ func (b *dictionaryBuilder) admit(value []byte, isDistinct bool, subjects []uint
 	if !isDistinct {
 		id, hash = b.values.find(value)
 	}
-	if id != 0 || len(b.values.text) >= maxDictionaryBytes || len(b.values.spans) >= maxDictionaryEntryCount {
+	if id != 0 || len(b.values.text) >= b.maxBytes || len(b.values.spans) >= maxDictionaryEntryCount {
 		return id
 	}
 	if len(subjects) > 0 && len(b.values.text) >= unreservedDictionaryBytes {

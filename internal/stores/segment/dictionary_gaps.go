@@ -33,10 +33,11 @@ type useTracker struct {
 	gapStarts []uint32
 }
 
-// expectRows announces rowCount rows. Before the first page it decides whether the dictionaries get gaps.
+// expectRows announces rowCount rows. Before the first page it decides how large the dictionaries may be, and whether they get gaps.
 // A Writer with OnPage may receive many more rows.
 func (w *Writer) expectRows(rowCount int64) {
 	for column := 0; column < symbolColumnCount && len(w.pages) == 0; column++ {
+		w.dictionaries[column].maxBytes = int(min(max(rowCount*dictionaryBytesPerRow, minDictionaryBytes), maxDictionaryBytes))
 		w.dictionaries[column].isEnabled = w.OnPage != nil || rowCount*typicalRowBytes >= minGapPageCount*int64(w.options.PageBytes)
 	}
 }

@@ -162,6 +162,14 @@ func (in *mergeInput) prefetchRows() {
 	prefetchElements(attributes[:min(len(attributes), 4*mergePrefetchRowCount)])
 }
 
+// EstimateMergeBytes returns the memory that the indexes of a merge take for the rows of this segment.
+func (h *Header) EstimateMergeBytes() int64 {
+	// A row other than a link row also has a share of a counted run and of a PageContent.
+	const entryBytes, dataRowBytes = 8, 4
+	entryCount := int64(h.SubjectIndex.Count+h.TraceIndex.Count+h.LinkIndex.Count) * indexBlockEntryCount
+	return entryBytes*entryCount + dataRowBytes*(h.RowCount()-int64(h.Signals[record.Links-1].RowCount))
+}
+
 // AddFiles writes the rows of files, which are in offset order and indexed under
 // the same rules. No patch may add subjects to them meanwhile. It holds one page of each
 // file and the union of their dictionaries in memory.

@@ -12,6 +12,8 @@ const (
 	maxUnionBytes = 48 << 20
 	// unloadedSymbol stands for an entry outside the union.
 	unloadedSymbol = math.MaxUint32
+	// admittedSymbol marks a symbol that is a dictionary ID of the Writer.
+	admittedSymbol = 1 << 30
 )
 
 // internDictionaries loads the union of the dictionaries of inputs. A concurrent scrub
@@ -59,7 +61,8 @@ func (in *mergeInput) internDictionary(column int, values *interner, maxBytes in
 	return nil
 }
 
-// translateSymbols gives the rows of the page the symbols of the Writer. A value that it lacks becomes an inline symbol.
+// translateSymbols gives the rows of the page the symbols of the Writer. A value that it lacks becomes an
+// inline symbol, and one in its dictionary an admittedSymbol.
 func (in *mergeInput) translateSymbols() error {
 	p := &in.page
 	for column, symbols := range in.symbols {
@@ -80,6 +83,14 @@ func (in *mergeInput) translateSymbols() error {
 					return err
 				}
 				*symbol = inlineSymbol | p.inlineSymbols[column].add(block.get(*symbol))
+			}
+		}
+		// The cache misses of this loop overlap, unlike those between the rows of several inputs.
+		ids := in.tables[column].ids
+		for index := range p.rows {
+			if symbol := &p.rows[index].symbols[column]; *symbol < inlineSymbol {
+				id := uint64(ids[*symbol])
+				*symbol = uint32(selectWord(compareWords(id, 0), uint64(*symbol), admittedSymbol|id))
 			}
 		}
 	}

@@ -207,8 +207,8 @@ func TestValuesBeyondTheDictionaryLimitRoundTrip(t *testing.T) {
 	f := mustOpenBytes(t, encodeRows(t, rows, 0))
 	merged := mustOpenBytes(t, encodeSegment(t, 0, func(w *Writer) error { return w.AddFiles([]*File{f}) }))
 	requireContent(t, merged, rows)
-	if size := merged.Header().DictionaryBytes[symbolName]; size > maxDictionaryBytes+maxDictionaryBytes/10 {
-		t.Fatalf("name dictionary has %d bytes, expected about %d", size, maxDictionaryBytes)
+	if size := merged.Header().DictionaryBytes[symbolName]; size > minDictionaryBytes+minDictionaryBytes/10 {
+		t.Fatalf("name dictionary has %d bytes, expected about %d", size, minDictionaryBytes)
 	}
 }
 

@@ -24,8 +24,6 @@ type SplitterOptions struct {
 	ExpectedRowCount int64
 	// Pace is called after each page, without a lock. Its error ends the input.
 	Pace func() error
-	// Pool, unless nil, supplies the memory of the blocks.
-	Pool *Pool
 }
 
 // SplitInput is the rows of one file that a Splitter takes.
@@ -47,11 +45,9 @@ type SplitInput struct {
 // Splitter divides the rows of segments into one slice for each shard. It
 // copies fingerprints and dictionary IDs, so it runs no matcher and hashes no row.
 type Splitter struct {
-	options SplitterOptions
-	shards  []splitShard
-	symbols [symbolColumnCount]interner
-	// chunks hold the blocks of all shards.
-	chunks              [][]byte
+	options             SplitterOptions
+	shards              []splitShard
+	symbols             [symbolColumnCount]interner
 	rowCount, sizeBytes int64
 
 	buffer  PageBuffer
@@ -84,7 +80,6 @@ func NewSplitter(options SplitterOptions) *Splitter {
 
 // Release frees the slices.
 func (s *Splitter) Release() {
-	s.options.Pool.releaseChunks(s.chunks)
 	*s = Splitter{}
 }
 
@@ -255,12 +250,7 @@ func (s *Splitter) selectShard(key uint64) *splitShard {
 
 func (s *Splitter) finishBlock(shard *splitShard) {
 	s.block = s.encoder.appendBlock(s.block[:0], &shard.encoder)
-	if len(s.chunks) == 0 || len(s.chunks[len(s.chunks)-1])+len(s.block) > chunkBytes {
-		s.chunks = append(s.chunks, s.options.Pool.acquireChunk(len(s.block)))
-	}
-	chunk := &s.chunks[len(s.chunks)-1]
-	*chunk = append(*chunk, s.block...)
-	shard.blocks, s.sizeBytes = append(shard.blocks, (*chunk)[len(*chunk)-len(s.block):]), s.sizeBytes+int64(len(s.block))
+	shard.blocks, s.sizeBytes = append(shard.blocks, slices.Clone(s.block)), s.sizeBytes+int64(len(s.block))
 }
 
 // Finish ends the input. Calls of WriteSlices may then overlap.

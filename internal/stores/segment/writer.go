@@ -21,7 +21,7 @@ const (
 	rowBatchLength      = 64
 	rowPrefetchDistance = rowBatchLength + prefetchDistance
 	// A symbolTable is emptied beyond maxRetainedSymbolBytes, and after maxSymbolLoadCount inputs.
-	maxRetainedSymbolBytes = 4 * maxDictionaryBytes
+	maxRetainedSymbolBytes = maxDictionaryBytes * 3 / 2
 	maxSymbolLoadCount     = 32
 )
 
@@ -306,15 +306,17 @@ func (w *Writer) beginRow(signal record.Signal, r *rowValues, key uint64) {
 	w.lastKey = key
 }
 
-// addSymbols appends the symbols of a row with subjects. Each indexes w.symbols,
-// or with the bit inlineSymbol a value of inline that w.symbols lacks. It returns
+// addSymbols appends the symbols of a row with subjects. Each indexes w.symbols, or is an
+// admittedSymbol, or with the bit inlineSymbol a value of inline that w.symbols lacks. It returns
 // subjects with the inherited tokens that the row has to list itself.
 func (w *Writer) addSymbols(symbols *[symbolColumnCount]uint32, inline *[symbolColumnCount]stringList, subjects subjectList) subjectList {
 	for column, symbol := range symbols {
 		encoder := &w.encoder.symbols[column]
 		var id uint32
-		if symbol < inlineSymbol {
+		if symbol < admittedSymbol {
 			id = w.symbols[column].ids[symbol]
+		} else if symbol < inlineSymbol {
+			id = symbol - admittedSymbol
 		}
 		if id == 0 {
 			id, subjects = w.admitSymbol(column, symbol, inline, subjects)

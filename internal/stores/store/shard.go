@@ -178,12 +178,15 @@ type SegmentInfo struct {
 	RowCount  int64           `json:"row_count"`
 	Stamp     watermark.Stamp `json:"stamp"`
 	IsCorrupt bool            `json:"is_corrupt,omitempty"`
+	// MergeMemoryBytes is segment.Header.EstimateMergeBytes.
+	MergeMemoryBytes int64 `json:"-"`
 }
 
 func (e *entry) describeLocked() SegmentInfo {
 	info := SegmentInfo{Offsets: e.offsets, SizeBytes: e.sizeBytes, Stamp: e.stamp, IsCorrupt: e.isCorrupt}
 	if e.file != nil {
 		info.Level, info.RowCount = e.file.Header().Level, e.file.Header().RowCount()
+		info.MergeMemoryBytes = e.file.Header().EstimateMergeBytes()
 	}
 	return info
 }
