@@ -171,7 +171,7 @@ type storeResults struct {
 func (d *day30Column) measureDenseStore(r *runner, ctx context.Context) error { //nolint:revive // It has the signature of scenario.run.
 	s := newStoreRun(r, d, newHistory(d.newWorkloadConfig(), d.config.DenseRiderCount, 1))
 	// Rounds of a second give runs of the size that rounds of 30 s give the full cluster.
-	settings := []string{"regroup_interval: 1s", "regroup_delay: 1s"}
+	settings := []string{"regroup_interval: 1s", "regroup_delay: 500ms"}
 	if !d.isBaseline {
 		settings = append(settings, "cut_interval: 500ms")
 	}

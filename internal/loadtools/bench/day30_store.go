@@ -22,7 +22,7 @@ import (
 const (
 	historyConcurrency = 256
 	// A round of more than maxBacklogRowCount rows could outgrow a window of one shard.
-	maxBacklogRowCount = 1_900_000
+	maxBacklogRowCount = 1_200_000
 	shortPollInterval  = 20 * time.Millisecond
 	// baselineMergeDelay is the idle time after which a release without regrouping merges its segments.
 	baselineMergeDelay = 11 * time.Second

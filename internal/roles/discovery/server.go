@@ -98,10 +98,11 @@ func (s *server) handleRead(ctx context.Context, _ cluster.NodeID, request *read
 			opened.selection, opened.err = current.selectRows(requested, s.layouts.Layout())
 		}
 	}
-	var narrower store.TraceNarrower
+	var narrower store.LinkNarrower
 	for index, opened := range current.sources {
 		if opened.err == nil && ctx.Err() == nil {
 			current.sources[index].selection.Traces = narrower.NarrowTraces(opened.snapshot, opened.selection.Traces)
+			current.sources[index].selection.Owners = narrower.NarrowOwners(opened.snapshot, opened.selection.Owners)
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)

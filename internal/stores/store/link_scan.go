@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/stores/locator"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
 
@@ -32,8 +31,8 @@ func (s *Snapshot) ScanLinks(ctx context.Context, links LinkSelection, buffer *P
 	if err != nil {
 		return err
 	}
-	if owners := links.Owners; owners != nil && owners.Candidates == segment.ListedSubjects && len(owners.TraceHashes) == 0 {
-		entries = s.chain.set.removeExcluded(entries, keyFilter{kind: locator.Subjects, keys: owners.Fingerprints})
+	if owners := links.Owners; owners != nil && owners.Candidates == segment.ListedSubjects && len(owners.Fingerprints)+len(owners.TraceHashes) == 0 {
+		return nil
 	}
 	selection.Offsets = s.chain.getRowOffsets(selection.Offsets)
 	var pages []segment.PageSummary

@@ -170,28 +170,53 @@ func (p *predicateFilter) groupByMember(r *locatorRun, values []uint64) map[int]
 	return byMember
 }
 
-// TraceNarrower searches the locator once for the scans of many link shards. The zero value is
+// LinkNarrower searches the locator once for the scans of many link shards. The zero value is
 // ready for use by one goroutine.
-type TraceNarrower struct {
+type LinkNarrower struct {
 	filter predicateFilter
 	hashes map[*record.TraceDigest][]uint64
 }
 
+func (n *LinkNarrower) prepare(snapshot *Snapshot) {
+	if n.filter.set = snapshot.chain.set; n.hashes == nil {
+		n.hashes, n.filter.results = map[*record.TraceDigest][]uint64{}, map[listLookup]map[int][]uint64{}
+	}
+}
+
+// NarrowOwners returns owners, which may be nil, with only the fingerprints that snapshot can have.
+// Calls with the same owners share their lookups.
+func (n *LinkNarrower) NarrowOwners(snapshot *Snapshot, owners *segment.Predicate) *segment.Predicate {
+	if owners == nil || owners.Candidates != segment.ListedSubjects {
+		return owners
+	}
+	n.prepare(snapshot)
+	narrowed := *owners
+	narrowed.Fingerprints = nil
+	for _, e := range snapshot.entries {
+		listed := n.filter.narrowList(e, locator.Subjects, owners.Fingerprints)
+		if len(listed) == len(owners.Fingerprints) {
+			return owners
+		}
+		narrowed.Fingerprints = append(narrowed.Fingerprints, listed...)
+	}
+	slices.Sort(narrowed.Fingerprints)
+	narrowed.Fingerprints = slices.Compact(narrowed.Fingerprints)
+	return &narrowed
+}
+
 // NarrowTraces returns those of the sorted traces that snapshot can have link rows of; it is nil only
 // if traces is. Calls with the same slice share their lookups, and other slices must not overlap it.
-func (n *TraceNarrower) NarrowTraces(snapshot *Snapshot, traces []record.TraceDigest) []record.TraceDigest {
+func (n *LinkNarrower) NarrowTraces(snapshot *Snapshot, traces []record.TraceDigest) []record.TraceDigest {
 	// A filtered shard has one segment.
 	if len(traces) == 0 || len(snapshot.entries) != 1 {
 		return traces
 	}
-	if n.hashes == nil {
-		n.hashes, n.filter.results = map[*record.TraceDigest][]uint64{}, map[listLookup]map[int][]uint64{}
-	}
+	n.prepare(snapshot)
 	hashes := n.hashes[&traces[0]]
 	for _, trace := range traces[len(hashes):] {
 		hashes = append(hashes, trace.Hash())
 	}
-	n.hashes[&traces[0]], n.filter.set = hashes, snapshot.chain.set
+	n.hashes[&traces[0]] = hashes
 	listed := n.filter.narrowList(snapshot.entries[0], locator.Links, hashes)
 	if len(listed) == len(traces) {
 		return traces

@@ -316,7 +316,7 @@ func TestTracesAreNarrowedForFilteredLinkShards(t *testing.T) {
 			}
 		}
 		settle()
-		var narrower TraceNarrower
+		var narrower LinkNarrower
 		for index := range traces {
 			if actual := narrower.NarrowTraces(set.GetShard(fmt.Sprint(index)).Snapshot(), traces); actual == nil || !slices.Equal(actual, expected[index]) {
 				t.Errorf("shard %d: NarrowTraces() = %v, expected %v", index, actual, expected[index])
