@@ -207,14 +207,25 @@ func (b *bucketReader) forEachBlock(r *Run, first, end uint32, visit blockVisito
 	return err
 }
 
+// prefetchBucketCount disk reads of one lookup can be in flight. Waiting for each takes three times the CPU time.
+const prefetchBucketCount = 128
+
 // forEachBlockOfKeys visits once each written block that can hold one of the sorted keys.
 func (r *Run) forEachBlockOfKeys(keys []uint64, visit blockVisitor) error {
 	var reader bucketReader
-	width, next := r.getBucketWidth(), uint64(0)
+	var buckets []uint32
 	for _, key := range keys {
-		if bucket := key / width; bucket >= next && bucket < uint64(r.readableCount) {
-			next = bucket + 1
-			if err := reader.forEachBlock(r, uint32(bucket), uint32(next), visit); err != nil {
+		if bucket := key / r.getBucketWidth(); bucket < uint64(r.readableCount) {
+			buckets = append(buckets, uint32(bucket))
+		}
+	}
+	for batch := range slices.Chunk(slices.Compact(buckets), prefetchBucketCount) {
+		for _, bucket := range batch[1:] {
+			// The read reports any error.
+			_ = r.withLock(1, func() error { return r.file.Prefetch(r.firstOffset+int64(bucket)*blockBytes, blockBytes) })
+		}
+		for _, bucket := range batch {
+			if err := reader.forEachBlock(r, bucket, bucket+1, visit); err != nil {
 				return err
 			}
 		}
@@ -251,10 +262,12 @@ func (r *Run) Remove(obsolete []Entry) error {
 	}
 	var block []byte
 	err := r.forEachBlockOfKeys(keys, func(h blockHeader, entries []Entry) error {
-		retained := slices.DeleteFunc(entries, func(entry Entry) bool {
-			_, isObsolete := slices.BinarySearch(obsolete, entry)
-			return isObsolete
-		})
+		retained := entries
+		for _, entry := range sliceRange(obsolete, h.firstKey, h.firstKey+r.getBucketWidth()) {
+			first, _ := slices.BinarySearch(retained, entry)
+			end, _ := slices.BinarySearch(retained, entry+1)
+			retained = slices.Delete(retained, first, end)
+		}
 		if len(retained) == len(entries) {
 			return nil
 		}

@@ -133,7 +133,10 @@ func (n *patchPlanner) subtractRuns(signalIndex int) ([]loweredCell, error) {
 		}
 	}
 	runs = slices.DeleteFunc(slices.Clone(runs), func(run countedRun) bool { return !canBeRare[run.group] })
-	_, err = n.subtractCells(index.ByPage[signalIndex], listCells(runs, func(run countedRun) uint64 { return getPageKey(run.group, run.page, header.Pages.Count) }), false)
+	cells := listCells(runs, func(run countedRun) uint64 { return getPageKey(run.group, run.page, header.Pages.Count) })
+	if err = n.counts.prefetchCells(index.ByPage[signalIndex], cells); err == nil {
+		_, err = n.subtractCells(index.ByPage[signalIndex], cells, false)
+	}
 	return totals, err
 }
 

@@ -154,12 +154,17 @@ func (f *File) readBlock(reader *blockReader, table blockTable, kind frameKind, 
 	if err != nil {
 		return nil, extent{}, err
 	}
+	payload, err := f.readBlockAt(reader, kind, location)
+	return payload, location, err
+}
+
+// readBlockAt is readBlock for a known location.
+func (f *File) readBlockAt(reader *blockReader, kind frameKind, location extent) ([]byte, error) {
 	reader.buffer = resize(reader.buffer, int(location.length))
 	if err := f.readAt(reader.buffer, location.offset); err != nil {
-		return nil, extent{}, err
+		return nil, err
 	}
-	payload, err := parseLinkedFrame(reader.buffer, kind, location.checksum)
-	return payload, location, err
+	return parseLinkedFrame(reader.buffer, kind, location.checksum)
 }
 
 // forEachPageEntry visits the entries of the pages in [first, end) that have rows.

@@ -16,16 +16,25 @@ type Scrub struct {
 	file   *File
 	erased *filePredicate
 	// pages holds the candidate pages that are not examined yet.
-	pages []uint32
+	pages []candidatePage
 	// stamp, unless nil, is not in a patch yet.
 	stamp *watermark.Stamp
+}
+
+// candidatePage has the extent of a page as of NewScrub.
+type candidatePage struct {
+	extent
+	number uint32
+	signal record.Signal
 }
 
 // NewScrub finds the pages that can hold a row that erased matches.
 func (f *File) NewScrub(erased *Predicate) (*Scrub, error) {
 	s := &Scrub{file: f, erased: bindPredicate(erased)}
 	return s, f.withSharedLock(func() error {
-		return f.forEachCandidatePage(s.erased, func(number uint32, _ *pageEntry) { s.pages = append(s.pages, number) })
+		return f.forEachCandidatePage(s.erased, func(number uint32, entry *pageEntry) {
+			s.pages = append(s.pages, candidatePage{entry.extent, number, entry.signal})
+		})
 	})
 }
 
@@ -51,8 +60,9 @@ func (s *Scrub) PlanPatch(maxPageCount int) (*Patch, error) {
 		header.HasOutdatedNamings, header.Stamp = header.HasOutdatedNamings || s.stamp.Rules != header.Stamp.Rules, *s.stamp
 	}
 	err := s.file.withSharedLock(func() error {
-		for _, number := range s.pages[:count] {
-			if err := planner.scrubPage(number, s.erased); err != nil {
+		s.file.prefetchPages(s.pages[:count])
+		for _, page := range s.pages[:count] {
+			if err := planner.scrubPage(page.number, s.erased); err != nil {
 				return err
 			}
 		}
@@ -299,10 +309,22 @@ func (n *patchPlanner) updateSubjectIndex(reader *blockReader) error {
 	if index.Count == 0 && len(changed) > 0 {
 		return newCorruptionError("a page has subjects, but the subject index is empty")
 	}
+	var blocks []uint32
+	for _, entry := range changed {
+		blocks = append(blocks, findIndexBlock(entry>>pageNumberBits, index.Count))
+	}
+	blocks = slices.Compact(blocks)
+	locations, err := n.file.prefetchBlocks(reader, index, blocks)
+	if err != nil {
+		return err
+	}
 	var updated []uint64
-	for len(changed) > 0 {
-		block := findIndexBlock(changed[0]>>pageNumberBits, index.Count)
-		entries, location, err := n.file.readIndexBlock(reader, index, frameSubjectIndex, block)
+	for position, block := range blocks {
+		payload, err := n.file.readBlockAt(reader, frameSubjectIndex, locations[position])
+		if err != nil {
+			return err
+		}
+		entries, err := reader.index.decodeBlock(payload)
 		if err != nil {
 			return err
 		}
@@ -319,7 +341,7 @@ func (n *patchPlanner) updateSubjectIndex(reader *blockReader) error {
 		}
 		updated = append(updated, entries...)
 		n.encoder.frame = reader.index.appendBlock(n.encoder.frame[:0], frameSubjectIndex, updated, 0)
-		n.patch.replaceBlock(index, block, location, n.encoder.frame)
+		n.patch.replaceBlock(index, block, locations[position], n.encoder.frame)
 	}
 	return nil
 }
