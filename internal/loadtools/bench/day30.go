@@ -176,7 +176,7 @@ func (d *day30Column) measureDenseStore(r *runner, ctx context.Context) error { 
 		settings = append(settings, "cut_interval: 500ms")
 	}
 	return s.run(ctx, d.newClusterOptions(settings...), &d.dense,
-		s.loadDenseStore, s.measureLastHour, s.closeWindow, s.settle, s.measureLookups, s.measureOlderSearches,
+		s.loadDenseStore, s.measureLastHour, s.closeWindow, s.addLocatorWindows, s.settle, s.measureLookups, s.measureOlderSearches,
 		s.measureSingleErasures, s.measureBurst, s.measureErasuresWithoutLinks, s.measureRestart, s.measureRebuild, s.verifyCounts)
 }
 

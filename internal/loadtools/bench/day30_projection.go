@@ -54,6 +54,8 @@ type day30Projection struct {
 	// unitCosts are those of the dense store. The smaller blocks of the month have dayCosts.
 	unitCosts
 	dayCosts unitCosts
+	// sweepCPUSeconds is the part of the cost of a file in the dense store that the files of a larger sweep share.
+	sweepCPUSeconds float64
 	// probeCPUSeconds is what each stored file adds to an erasure that does not change it.
 	probeCPUSeconds float64
 	// correction is the factor by which the month costs more than predicted, or 1.
@@ -70,6 +72,8 @@ func newDay30Projection(d *day30Column) *day30Projection {
 	}
 	if !d.isBaseline {
 		p.largest, p.dayCosts = d.month, fitUnitCosts(d.day)
+		// An erasure in the dense store changes one block of a node, which alone pays for the redo log and for waking the process.
+		p.sweepCPUSeconds = min(max(evaluateScrub(p.storageCPU, 10)-evaluateScrub(p.dayCosts.storageCPU, 10), 0), p.storageCPU.PerFile)
 		excess := computeMean(d.month.absentErasures, getStorageCPUSeconds) - computeMean(d.day.absentErasures, getStorageCPUSeconds)
 		p.probeCPUSeconds = max(excess, 0) / max(d.month.fileCount-d.day.fileCount, 1)
 		p.correction = max(1, computeMean(d.month.erasures, func(result erasureResult) float64 { return result.cpuSeconds })/
@@ -96,13 +100,14 @@ func (p *day30Projection) predictCPUSeconds(store *storeResults, result erasureR
 
 // projectWorkCPUSeconds returns what work adds to the CPU time of the storage nodes.
 func (p *day30Projection) projectWorkCPUSeconds(work projection.Work) float64 {
-	return p.correction * (p.storageCPU.Evaluate(work) - p.storageCPU.PerErasure)
+	return p.correction * (p.storageCPU.Evaluate(work) - p.storageCPU.PerErasure - p.sweepCPUSeconds*work.FileCount)
 }
 
 // projectErasureCores returns the cores that 20,000 erasures a day take, each in a sweep of its own.
 func (p *day30Projection) projectErasureCores() float64 {
 	work := p.full.CountMeanWork()
-	storage := p.projectWorkCPUSeconds(work) + p.storageCPU.PerErasure*projection.StorageNodeCount/day30StorageNodeCount + p.probeCPUSeconds*p.full.CountFiles()
+	storage := p.projectWorkCPUSeconds(work) + (p.storageCPU.PerErasure/day30StorageNodeCount+p.sweepCPUSeconds)*projection.StorageNodeCount +
+		p.probeCPUSeconds*p.full.CountFiles()
 	// Every partition logs each erasure and its link tombstones.
 	return erasuresPerSecond * (storage + p.otherCPU.Evaluate(work)*projection.PartitionCount/collectorCount)
 }

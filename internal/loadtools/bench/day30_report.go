@@ -45,6 +45,9 @@ func (r *Day30Report) listTargets() []figure {
 	figures := []figure{
 		{name: "All CPU on day 30, records/CPU-s*", getValue: (*day30Projection).projectRecordsPerCPUSecond, limit: 180e3, isHigherBetter: true},
 		{name: "20,000 erasures a day, cores*", getValue: (*day30Projection).projectErasureCores, limit: 3, lateLimit: 6},
+		{name: "The same if no two files shared a sweep*", getValue: func(p *day30Projection) float64 {
+			return p.projectErasureCores() + erasuresPerSecond*p.correction*p.sweepCPUSeconds*p.full.CountMeanWork().FileCount
+		}},
 		{name: "Erasure p99 at full load, s*", limit: 60, getValue: func(p *day30Projection) float64 {
 			return p.getErasureP99Seconds() + p.projectErasureSeconds(p.full.CountWork(workload.DefaultRiderCount/100))
 		}},
@@ -107,6 +110,7 @@ func listInputs() []figure {
 		newInput("Erasure p99 at full load, s", (*day30Projection).getErasureP99Seconds),
 		newInput("Scrub CPU for 10 rows of a file, ms", func(p *day30Projection) float64 { return evaluateScrub(p.storageCPU, 10) * 1e3 }),
 		newInput("Scrub CPU for 1,000 rows of a file, ms", func(p *day30Projection) float64 { return evaluateScrub(p.storageCPU, 1000) * 1e3 }),
+		newInput("Of both, shared by a sweep, ms", func(p *day30Projection) float64 { return p.sweepCPUSeconds * 1e3 }),
 		newInput("Written for 1,000 rows of a file, KB", func(p *day30Projection) float64 { return evaluateScrub(p.writtenBytes, 1000) / 1e3 }),
 		newInput("CPU for a discovered trace, µs", func(p *day30Projection) float64 { return (p.storageCPU.PerTrace + p.otherCPU.PerTrace) * 1e6 }),
 		newInput("Probe CPU for a stored file, µs", func(p *day30Projection) float64 { return p.probeCPUSeconds * 1e6 }),

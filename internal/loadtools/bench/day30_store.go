@@ -164,6 +164,24 @@ func (s *storeRun) loadDenseStore(ctx context.Context) error {
 	return s.verifyCounts(ctx)
 }
 
+// addLocatorWindows adds windows of one metric point until the storage nodes have enough files to keep a locator, which erasures must edit.
+func (s *storeRun) addLocatorWindows(ctx context.Context) error {
+	const windowCount = 32
+	var batch workload.Batch
+	generator := workload.New(workload.Config{BatchSize: 1, Mix: workload.Mix{Points: 1}}).NewGenerator(0)
+	for index := 0; index < windowCount && !s.column.isBaseline; index++ {
+		generator.Next(&batch, time.Now())
+		s.openRowCount = 1
+		if _, err := postBody(ctx, s.nodes[0].HTTPURL+"/v1/metrics", "application/x-protobuf", batch.Body); err != nil {
+			return err
+		}
+		if err := s.closeWindow(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // loadMonth sends a window each period while retention expires, and then restarts the cluster so that nothing more expires.
 func (s *storeRun) loadMonth(ctx context.Context) error {
 	start, period := time.Now(), s.column.config.WindowPeriod
@@ -229,7 +247,7 @@ func (s *storeRun) settle(ctx context.Context) error {
 	s.printProgress("%s segments, %s bytes", formatNumber(s.results.fileCount), formatNumber(sizeBytes))
 	if s.column.isBaseline {
 		s.model.SegmentCount, s.model.PartitionCount = s.results.fileCount/projection.CopyCount, collectorCount
-	} else if expected := 2 * int(s.model.WindowCount); status.Layout.ShardCount != expected {
+	} else if expected := 2 * status.Layout.WindowCount; status.Layout.ShardCount != expected {
 		return fmt.Errorf("the store has %d shards in %d windows, expected %d", status.Layout.ShardCount, status.Layout.WindowCount, expected)
 	}
 	s.results.heapBytes, err = s.readHeapBytes(ctx)
