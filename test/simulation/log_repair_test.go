@@ -111,13 +111,17 @@ func (i injector) fillDatabaseTables(batchCount int) *batchSeries {
 	return series
 }
 
-// damageIdempotencyTables damages another block on each collector, so that none has an intact table.
 func (i injector) damageIdempotencyTables() {
 	series := i.fillDatabaseTables(400)
+	i.damageOneBlockOfEachTable()
+	series.checkRetries()
+}
+
+// damageOneBlockOfEachTable damages another block on each collector, so that none has an intact table.
+func (i injector) damageOneBlockOfEachTable() {
 	for index, target := range i.listMachinesWithRole(cluster.RoleCollector) {
 		i.flipInLargestFile(target, datadir.Idempotency, ".sst", 0.38+0.17*float64(index))
 	}
-	series.checkRetries()
 }
 
 func (i injector) damageManifests() {

@@ -235,6 +235,12 @@ func TestVersion1RecordsAreMigratedAcrossACrash(t *testing.T) {
 
 // A damaged chunk must not make its IDs look new, and the records around it must stay readable for a repair.
 func TestDamagedChunkIsNeverAMiss(t *testing.T) {
+	for _, hasRun := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) { checkDamagedChunk(t, hasRun) })
+	}
+}
+
+func checkDamagedChunk(t *testing.T, hasRun bool) {
 	g, fs := newRecordGenerator(1), vfs.NewCrashableMem()
 	table := NewTable(openDatabase(t, fs, "/db"), 1)
 	records := make([]LoggedRecord, 5000)
@@ -242,6 +248,11 @@ func TestDamagedChunkIsNeverAMiss(t *testing.T) {
 		records[index] = g.generatePlain()
 	}
 	require.NoError(t, table.Write(records, nil))
+	if hasRun {
+		table.flushEntryCount = len(records)
+		runIndexer(t, table)
+		synctest.Wait()
+	}
 	require.NoError(t, table.database.Flush())
 	require.NoError(t, table.RaiseThrough(g.logOffset))
 	fs = fs.CrashClone(vfs.CrashCloneCfg{})
@@ -251,8 +262,17 @@ func TestDamagedChunkIsNeverAMiss(t *testing.T) {
 	damageFile(t, g, fs, "/db/"+slices.Max(fileNames))
 
 	table = startTable(t, openDatabase(t, fs, "/db"), 1)
-	if _, found, err := table.Find(t.Context(), g.drawDigest()); err == nil || !table.database.IsDamaged() {
-		t.Fatalf("Find() = %v, %v, expected an error and a damaged database", found, err)
+	failureCount := 0
+	for index := 0; index < len(records); index += 50 {
+		if actual, _, err := table.Find(t.Context(), records[index].ID); err != nil {
+			failureCount++
+		} else if actual != records[index].Record {
+			t.Fatalf("Find() = %+v, expected %+v or an error", actual, records[index].Record)
+		}
+	}
+	// Without a run, the index cannot be built.
+	if failureCount == 0 || hasRun && failureCount > 6 || !table.database.IsDamaged() {
+		t.Fatalf("%d lookups failed, expected those of one block and a damaged database", failureCount)
 	}
 	var stream bytes.Buffer
 	if table.Send(&stream, Selection{Through: math.MaxUint64}) == nil {
