@@ -17,20 +17,19 @@ type Backoff struct {
 	Max time.Duration
 }
 
-// getDelay returns the delay after failureCount failures, the last of which was
-// err. It is never shorter than the delay that the server asked for.
-func (b Backoff) getDelay(failureCount int, err error) time.Duration {
+func (b Backoff) newSchedule() platform.Backoff {
 	if b.Min <= 0 {
 		b.Min = 50 * time.Millisecond
 	}
 	if b.Max <= 0 {
 		b.Max = 5 * time.Second
 	}
-	delay := b.Min
-	for ; failureCount > 1 && delay < b.Max; failureCount-- {
-		delay *= 2
-	}
-	return getRetryAfter(err) + platform.AddJitter(min(delay, b.Max))
+	return platform.Backoff{Min: b.Min, Max: b.Max}
+}
+
+// getRetryDelay returns the next delay of schedule, on top of the delay that the server asked for in err.
+func getRetryDelay(schedule *platform.Backoff, err error) time.Duration {
+	return getRetryAfter(err) + platform.AddJitter(schedule.Next())
 }
 
 func getRetryAfter(err error) time.Duration {
@@ -43,12 +42,13 @@ func getRetryAfter(err error) time.Duration {
 // Retry calls attempt until it succeeds, its error is not transient, or ctx
 // ends. In the last case the error wraps that of ctx and quotes that of attempt.
 func (b Backoff) Retry(ctx context.Context, attempt func() error) error {
+	schedule := b.newSchedule()
 	for attemptCount := 1; ; attemptCount++ {
 		err := attempt()
 		if !IsTransient(err) {
 			return err
 		}
-		if contextError := platform.Sleep(ctx, b.getDelay(attemptCount, err)); contextError != nil {
+		if contextError := platform.Sleep(ctx, getRetryDelay(&schedule, err)); contextError != nil {
 			return fmt.Errorf("%w after %d attempts; last error: %s", contextError, attemptCount, err.Error())
 		}
 	}

@@ -140,9 +140,10 @@ func TestRetryEndsWithItsContext(t *testing.T) {
 }
 
 func TestBackoffGrowsToItsLimitAndHonorsRetryAfter(t *testing.T) {
-	backoff := Backoff{Min: time.Second, Max: 10 * time.Second}
-	for failureCount, mean := range map[int]time.Duration{1: time.Second, 3: 4 * time.Second, 1000: 10 * time.Second} {
-		if delay := backoff.getDelay(failureCount, &APIError{RetryAfter: time.Minute}) - time.Minute; delay < mean/2 || delay > mean*3/2 {
+	schedule := Backoff{Min: time.Second, Max: 10 * time.Second}.newSchedule()
+	for failureCount := 1; failureCount <= 1000; failureCount++ {
+		mean := min(time.Second<<min(failureCount-1, 4), 10*time.Second)
+		if delay := getRetryDelay(&schedule, &APIError{RetryAfter: time.Minute}) - time.Minute; delay < mean/2 || delay > mean*3/2 {
 			t.Errorf("delay after %d failures = Retry-After + %v, expected about %v", failureCount, delay, mean)
 		}
 	}

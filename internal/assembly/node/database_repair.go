@@ -82,13 +82,14 @@ func (n *node) startAndRepairControl(ctx context.Context, initialVoters []cluste
 
 // retryRepair calls attempt until it succeeds, the control group is superseded or ctx ends.
 func (n *node) retryRepair(ctx context.Context, attempt func() error) error {
-	for delay := minRepairRetryDelay; ; delay = min(2*delay, maxRepairRetryDelay) {
+	backoff := platform.Backoff{Min: minRepairRetryDelay, Max: maxRepairRetryDelay}
+	for {
 		err := attempt()
 		if err == nil || ctx.Err() != nil || errors.Is(err, multiraft.ErrSuperseded) {
 			return err
 		}
 		n.env.Logger.Error("a damaged database cannot be repaired yet", "error", err)
-		if err := platform.Sleep(ctx, platform.AddJitter(delay)); err != nil {
+		if err := backoff.Wait(ctx); err != nil {
 			return err
 		}
 	}

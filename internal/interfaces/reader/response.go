@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -87,7 +88,7 @@ func (r *Response) supervise() {
 	g := r.registry
 	// The times since which r has been behind the tombstones: in any phase, and while sending.
 	var staleSince, sendingStaleSince time.Time
-	drainPollDelay := minDrainPollDelay
+	drainPoll := platform.Backoff{Min: minDrainPollDelay, Max: maxDrainPollDelay}
 	timer := time.NewTimer(computeGracePeriod)
 	defer timer.Stop()
 	for {
@@ -116,8 +117,7 @@ func (r *Response) supervise() {
 			}
 		}
 		if current == phaseDraining {
-			delay = min(delay, drainPollDelay)
-			drainPollDelay = min(2*drainPollDelay, maxDrainPollDelay)
+			delay = min(delay, drainPoll.Next())
 		}
 		timer.Reset(delay)
 		select {

@@ -78,7 +78,8 @@ func (c *Client) callLeader(ctx context.Context, minDelay time.Duration, call fu
 	lastError := status.Errorf(status.Unavailable, "no controller is known")
 	// unreachable is skipped for one round: others name it until they elect a successor.
 	var unreachable transport.Target
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+	for {
 		pending := slices.Clone(c.listControllers())
 		c.mutex.Lock()
 		if c.leader != (transport.Target{}) {
@@ -121,7 +122,7 @@ func (c *Client) callLeader(ctx context.Context, minDelay time.Duration, call fu
 				pending = moveToFront(pending, leader)
 			}
 		}
-		if platform.Sleep(ctx, platform.AddJitter(max(delay, minDelay))) != nil {
+		if platform.Sleep(ctx, platform.AddJitter(max(backoff.Next(), minDelay))) != nil {
 			return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "no answer from the control leader (%v)", cmp.Or(refusal, lastError)), ctx.Err())
 		}
 	}

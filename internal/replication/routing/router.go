@@ -75,7 +75,8 @@ func (r *Router) CallLeader(ctx context.Context, partition cluster.PartitionID, 
 	callContext := transport.WithFailover(ctx)
 	lastErr := status.Errorf(status.Unavailable, "it has no log replica yet")
 	tried := make([]cluster.NodeID, 0, 8)
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+	for {
 		tried = tried[:0]
 		for node := r.selectNode(partition, r.GuessLeader(partition), tried); node != 0 && ctx.Err() == nil; {
 			err := call(callContext, node)
@@ -93,7 +94,7 @@ func (r *Router) CallLeader(ctx context.Context, partition cluster.PartitionID, 
 			tried = append(tried, node)
 			node = r.selectNode(partition, hint, tried)
 		}
-		if platform.Sleep(ctx, platform.AddJitter(delay)) != nil {
+		if backoff.Wait(ctx) != nil {
 			return status.Errorf(status.Unavailable, "partition %d has no reachable leader: %v", partition, lastErr)
 		}
 	}

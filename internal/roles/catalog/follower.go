@@ -132,7 +132,8 @@ func (f *Follower) getTargetVersion() layout.Version {
 // Run serves other nodes, and fetches each version that is announced or awaited, until ctx ends.
 func (f *Follower) Run(ctx context.Context, view cluster.View, t *transport.Transport, controllers *control.Client) {
 	readPeerDeltaMethod.Handle(t, f.handleReadPeerDelta)
-	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+	for ctx.Err() == nil {
 		targetChanged, current := f.targetChanged.Changed(), f.GetSnapshot()
 		if f.getTargetVersion() <= current.Version {
 			var storeAgain <-chan time.Time
@@ -156,11 +157,10 @@ func (f *Follower) Run(ctx context.Context, view cluster.View, t *transport.Tran
 			next, err = f.fetchSnapshot(ctx, view, t, controllers, new(Snapshot))
 		}
 		if err != nil || next.Version <= current.Version {
-			_ = platform.Sleep(ctx, platform.AddJitter(retryDelay))
-			retryDelay = min(2*retryDelay, maxRetryDelay)
+			_ = backoff.Wait(ctx)
 			continue
 		}
-		retryDelay = minRetryDelay
+		backoff.Reset()
 		f.storeSnapshot(next)
 		f.mutex.Lock()
 		f.snapshot = next

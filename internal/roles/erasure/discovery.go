@@ -68,11 +68,12 @@ type discoverer struct {
 func (s *Service) runDiscovery(ctx context.Context) {
 	d := &discoverer{Service: s, passTombstoneCount: minPassTombstoneCount, scannedAt: s.links.Clock.GetUptime(), nextScanAt: time.Now().Add(minScanInterval)}
 	defer s.discoveryStatus.Store(nil)
-	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+	for ctx.Err() == nil {
 		ledgerChanged := s.stateChanged.Changed()
 		delay, err := d.runStep(ctx)
 		if err == nil {
-			retryDelay = minRetryDelay
+			backoff.Reset()
 			select {
 			case <-ledgerChanged:
 			case <-time.After(delay):
@@ -81,11 +82,10 @@ func (s *Service) runDiscovery(ctx context.Context) {
 			continue
 		}
 		d.recordFailure(ctx, err)
-		if retryDelay < maxRetryDelay && 2*retryDelay >= maxRetryDelay && ctx.Err() == nil {
+		if backoff.IsLastBelowMax() && ctx.Err() == nil {
 			s.env.Logger.Warn("the discovery of linked records keeps failing", "error", err)
 		}
-		_ = platform.Sleep(ctx, retryDelay)
-		retryDelay = min(2*retryDelay, maxRetryDelay)
+		_ = platform.Sleep(ctx, backoff.Next())
 	}
 }
 

@@ -48,7 +48,8 @@ func (c *Client) noteHead(sequence uint64) {
 
 // runSync fetches ledger entries whenever the tombstone set is known to lack some.
 func (c *Client) runSync(ctx context.Context) {
-	retryDelay, isControllerDown := minRetryDelay, false
+	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+	var isControllerDown bool
 	for ctx.Err() == nil {
 		ledgerChanged, headChanged, requestChanged := c.agent.LedgerChanged(), c.knownHeadChanged.Changed(), c.tombstones.RequestChanged()
 		target := max(c.agent.LedgerHead(), c.agent.Completed().Sequence, c.knownHead.Load(), c.tombstones.RequestedSequence())
@@ -67,14 +68,13 @@ func (c *Client) runSync(ctx context.Context) {
 			err = c.tombstones.Apply(*delta)
 		}
 		if err == nil {
-			retryDelay = minRetryDelay
+			backoff.Reset()
 			continue
 		}
-		if retryDelay < maxRetryDelay && 2*retryDelay >= maxRetryDelay {
+		if backoff.IsLastBelowMax() {
 			c.env.Logger.Warn("fetching tombstones keeps failing", "sequence", after, "target", target, "error", err)
 		}
-		_ = platform.Sleep(ctx, platform.AddJitter(retryDelay))
-		retryDelay = min(2*retryDelay, maxRetryDelay)
+		_ = backoff.Wait(ctx)
 	}
 }
 

@@ -149,7 +149,8 @@ func (r *replica) getCompleteOffset(last *idempotency.LoggedRecord) uint64 {
 
 // refillTable copies from the other replicas what the table has lost, if anything.
 func (r *replica) refillTable() {
-	for delay, wasIncomplete := minRefillRetryDelay, false; ; wasIncomplete = true {
+	backoff := platform.Backoff{Min: minRefillRetryDelay, Max: maxRefillRetryDelay}
+	for wasIncomplete := false; ; wasIncomplete = true {
 		r.mutex.Lock()
 		isComplete, after, through := r.isTableComplete(), r.copiedThrough, r.state.Offset
 		r.mutex.Unlock()
@@ -170,10 +171,11 @@ func (r *replica) refillTable() {
 		if err == nil {
 			continue
 		}
+		delay := backoff.Next()
 		if errors.Is(err, errTableLost) && r.failIfStored(errTableLost) || platform.Sleep(r.ctx, delay) != nil {
 			return
 		}
-		if delay = min(2*delay, maxRefillRetryDelay); delay == maxRefillRetryDelay {
+		if delay == maxRefillRetryDelay {
 			r.logger.Warn("the idempotency table cannot be repaired yet", "error", err)
 		}
 	}

@@ -96,17 +96,16 @@ func (e *Engine) FlushPartitions(ctx context.Context, reportOutage OutageFunc) (
 			return err
 		}
 		group.Go(func() error {
-			attemptTimeout := sourceTimeout
-			for delay := retryDelay; ; delay = min(2*delay, maxRetryDelay) {
+			backoff, attemptTimeouts := platform.Backoff{Min: retryDelay, Max: maxRetryDelay}, platform.Backoff{Min: sourceTimeout, Max: Timeout}
+			for {
 				// CallLeader retries until its context ends, and would report nothing meanwhile.
-				attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+				attemptContext, cancel := context.WithTimeout(ctx, attemptTimeouts.Next())
 				err := e.router.CallLeader(attemptContext, id, flush)
 				cancel()
-				attemptTimeout = min(2*attemptTimeout, Timeout)
 				if reportOutage(target{Partition: id}.String(), err); err == nil {
 					return nil
 				}
-				if platform.Sleep(ctx, platform.AddJitter(delay)) != nil {
+				if backoff.Wait(ctx) != nil {
 					return fmt.Errorf("flush partition %d: %w", id, err)
 				}
 			}

@@ -119,21 +119,23 @@ func (d *Driver) Run(ctx context.Context) {
 	}
 	t := d.startTerm()
 	defer t.flushes.Wait()
-	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+	for ctx.Err() == nil {
 		requested, startedAt := d.requested.Changed(), time.Now()
 		hasBacklog, err := t.runStep(ctx)
 		delay := d.Interval - time.Since(startedAt)
 		switch {
 		case err != nil && ctx.Err() == nil:
 			// One line for each run of failures, once it is more than a passing race.
-			if retryDelay < maxRetryDelay && 2*retryDelay >= maxRetryDelay {
+			if backoff.IsLastBelowMax() {
 				d.logger.Warn("rounds of regrouping fail", "error", err)
 			}
-			delay, retryDelay = min(retryDelay, max(d.Interval, time.Second)), min(2*retryDelay, maxRetryDelay)
+			delay = min(backoff.Next(), max(d.Interval, time.Second))
 		case hasBacklog:
-			delay, retryDelay = 0, minRetryDelay
+			delay = 0
+			backoff.Reset()
 		default:
-			retryDelay = minRetryDelay
+			backoff.Reset()
 		}
 		timer := time.NewTimer(delay)
 		select {

@@ -185,7 +185,7 @@ func (r *replica) followFrontier(ctx context.Context) {
 }
 
 func (r *replica) runPull(ctx context.Context) {
-	retryDelay := minRetryDelay
+	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for ctx.Err() == nil {
 		cause, err := r.pull(ctx)
 		r.advanced.Notify()
@@ -193,15 +193,14 @@ func (r *replica) runPull(ctx context.Context) {
 		r.inputCause = cause
 		r.mutex.Unlock()
 		if err == nil {
-			retryDelay = minRetryDelay
+			backoff.Reset()
 			continue
 		}
 		// One line for each run of failures, once it is more than a passing race.
-		if retryDelay < maxRetryDelay && retryDelay*2 >= maxRetryDelay && ctx.Err() == nil {
+		if backoff.IsLastBelowMax() && ctx.Err() == nil {
 			r.logger.Warn("storage replica cannot advance", "error", err)
 		}
-		_ = platform.Sleep(ctx, retryDelay)
-		retryDelay = min(retryDelay*2, maxRetryDelay)
+		_ = platform.Sleep(ctx, backoff.Next())
 	}
 }
 
