@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -219,17 +218,14 @@ func encodeBatchFile(batch Batch) []byte {
 	data := make([]byte, 0, bufferHeaderBytes+len(batch.ID)+len(batch.Body)+codec.ChecksumBytes)
 	data = append(append(data, bufferMagic...), bufferVersion, byte(slices.Index(bufferSignals, batch.Signal)+1), byte(len(batch.ID)))
 	data = append(append(data, batch.ID...), batch.Body...)
-	return binary.LittleEndian.AppendUint32(data, codec.ComputeChecksum(data))
+	return codec.AppendChecksum(data, 0)
 }
 
 // decodeBatchFile returns a Batch whose Body aliases data. An intact file of
 // another version is not corrupt, so that a downgrade deletes nothing.
 func decodeBatchFile(data []byte) (Batch, error) {
-	if len(data) < bufferHeaderBytes+codec.ChecksumBytes {
-		return Batch{}, errCorruptBatchFile
-	}
-	content, checksum := data[:len(data)-codec.ChecksumBytes], data[len(data)-codec.ChecksumBytes:]
-	if string(content[:len(bufferMagic)]) != bufferMagic || codec.ComputeChecksum(content) != binary.LittleEndian.Uint32(checksum) {
+	content, isIntact := codec.CutChecksum(data)
+	if !isIntact || len(content) < bufferHeaderBytes || string(content[:len(bufferMagic)]) != bufferMagic {
 		return Batch{}, errCorruptBatchFile
 	}
 	version, signalCode, idLength := content[4], int(content[5]), int(content[6])

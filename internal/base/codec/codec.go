@@ -25,6 +25,20 @@ func ComputeSeededChecksum(seed uint32, data []byte) uint32 {
 	return crc32.Update(seed, castagnoli, data)
 }
 
+// AppendChecksum appends the little-endian checksum of dst[start:].
+func AppendChecksum(dst []byte, start int) []byte {
+	return binary.LittleEndian.AppendUint32(dst, ComputeChecksum(dst[start:]))
+}
+
+// CutChecksum returns data without the checksum at its end, and whether that checksum matches.
+func CutChecksum(data []byte) (content []byte, isIntact bool) {
+	end := len(data) - ChecksumBytes
+	if end < 0 {
+		return nil, false
+	}
+	return data[:end], ComputeChecksum(data[:end]) == binary.LittleEndian.Uint32(data[end:])
+}
+
 // AppendSized appends the length of value as a uvarint, then value.
 func AppendSized(dst, value []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(value))), value...)

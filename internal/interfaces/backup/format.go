@@ -93,7 +93,7 @@ func appendFrame(dst, payload []byte, isLast bool) []byte {
 		length |= lastFrameFlag
 	}
 	dst = append(binary.LittleEndian.AppendUint32(dst, length), payload...)
-	return binary.LittleEndian.AppendUint32(dst, codec.ComputeChecksum(dst[start:]))
+	return codec.AppendChecksum(dst, start)
 }
 
 func (w *writer) writePair(pair control.Pair) error {
@@ -177,12 +177,12 @@ func (r *reader) readFrame() ([]byte, error) {
 	if err := r.readBytes(length + codec.ChecksumBytes); err != nil {
 		return nil, err
 	}
-	frame, end := r.frame.Bytes(), lengthBytes+length
-	if binary.LittleEndian.Uint32(frame[end:]) != codec.ComputeChecksum(frame[:end]) {
+	frame, isIntact := codec.CutChecksum(r.frame.Bytes())
+	if !isIntact {
 		return nil, fmt.Errorf("%w: frame %d fails its checksum", ErrDamaged, r.frameCount)
 	}
 	r.frameCount, r.hasEnded = r.frameCount+1, word&lastFrameFlag != 0
-	return frame[lengthBytes:end], nil
+	return frame[lengthBytes:], nil
 }
 
 // unwrapKey prepares r for readBlock.

@@ -61,7 +61,7 @@ func appendBatch(dst []byte, rows []Row, positioned bool) []byte {
 		}
 		dst = codec.AppendSized(dst, block)
 	}
-	dst = binary.LittleEndian.AppendUint32(dst, codec.ComputeChecksum(dst[start:]))
+	dst = codec.AppendChecksum(dst, start)
 
 	if cap(e.content)+cap(e.numbers) <= maxPooledBytes && len(e.shared) <= 1<<14 {
 		clear(e.shared)

@@ -2,7 +2,6 @@ package export
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -65,15 +64,16 @@ type manifest struct {
 
 func encodeManifest(content *manifest) ([]byte, error) {
 	payload, err := json.Marshal(content)
-	return append(binary.LittleEndian.AppendUint32([]byte(manifestMagic), codec.ComputeChecksum(payload)), payload...), err
+	return codec.EncodeEnvelope(manifestMagic, payload), err
 }
 
 func decodeManifest(data []byte) (*manifest, error) {
-	if len(data) < 8 || string(data[:4]) != manifestMagic || binary.LittleEndian.Uint32(data[4:]) != codec.ComputeChecksum(data[8:]) {
-		return nil, errors.New("the manifest has an unknown version or a wrong checksum")
+	payload, err := codec.DecodeEnvelope(manifestMagic, data)
+	if err != nil {
+		return nil, err
 	}
 	content := new(manifest)
-	return content, json.Unmarshal(data[8:], content)
+	return content, json.Unmarshal(payload, content)
 }
 
 func (m *Manager) newHeldExport(id string, signal record.Signal, format string) *heldExport {

@@ -58,7 +58,7 @@ func (s generationSlot) encode() []byte {
 	data = binary.LittleEndian.AppendUint16(data, uint16(len(s.witnessed)))
 	data = binary.LittleEndian.AppendUint16(data, uint16(len(s.logPositions)))
 	data = appendEntries(appendEntries(data, s.witnessed), s.logPositions)
-	return binary.LittleEndian.AppendUint32(data, codec.ComputeChecksum(data))
+	return codec.AppendChecksum(data, 0)
 }
 
 func appendEntries[Key ~uint64](data []byte, entries map[Key]uint64) []byte {

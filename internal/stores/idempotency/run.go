@@ -282,6 +282,6 @@ func writeRun(destination io.Writer, inputs []*mergeInput, minGroup, covered uin
 	for _, field := range []any{pages, summary, uint64(len(pages)), uint32(runVersion)} {
 		data, _ = binary.Append(data, binary.LittleEndian, field) // Each field has a fixed size.
 	}
-	_, err := writer.Write(binary.LittleEndian.AppendUint32(data, codec.ComputeChecksum(data)))
+	_, err := writer.Write(codec.AppendChecksum(data, 0))
 	return errors.Join(err, writer.Flush())
 }

@@ -112,7 +112,7 @@ func (w *Writer) Finish() error {
 	data, _ := binary.Append(nil, littleEndian, &w.Run.header)
 	data, _ = binary.Append(data, littleEndian, w.Run.Members)
 	return w.Run.withLock(1, func() error {
-		if _, err := w.Run.file.WriteAt(littleEndian.AppendUint32(data, codec.ComputeChecksum(data)), 0); err != nil {
+		if _, err := w.Run.file.WriteAt(codec.AppendChecksum(data, 0), 0); err != nil {
 			return err
 		}
 		return w.Run.file.SyncData()

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -71,18 +70,18 @@ func (s *Set) getPath(e *entry) string {
 // sealPayload returns magic, the version, payload and the checksum of the three.
 func sealPayload(magic string, payload []byte) []byte {
 	data := append(append(append(make([]byte, 0, len(payload)+9), magic...), formatVersion), payload...)
-	return binary.LittleEndian.AppendUint32(data, codec.ComputeChecksum(data))
+	return codec.AppendChecksum(data, 0)
 }
 
 func unsealPayload(magic string, data []byte) ([]byte, error) {
-	end := len(data) - 4
-	if end <= len(magic) || string(data[:len(magic)]) != magic || codec.ComputeChecksum(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+	content, isIntact := codec.CutChecksum(data)
+	if !isIntact || len(content) <= len(magic) || string(content[:len(magic)]) != magic {
 		return nil, errDamaged
 	}
-	if version := data[len(magic)]; version != formatVersion {
+	if version := content[len(magic)]; version != formatVersion {
 		return nil, fmt.Errorf("format version is %d, expected %d", version, formatVersion)
 	}
-	return data[len(magic)+1 : end], nil
+	return content[len(magic)+1:], nil
 }
 
 // writeFile atomically and durably replaces the file with name.

@@ -58,7 +58,7 @@ func (f frame) appendHeader(dst []byte) []byte {
 	dst = appendUint64s(dst, f.index, f.term)
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(f.payload)))
 	dst = binary.LittleEndian.AppendUint32(dst, codec.ComputeChecksum(f.payload))
-	return binary.LittleEndian.AppendUint32(dst, codec.ComputeChecksum(dst[start:]))
+	return codec.AppendChecksum(dst, start)
 }
 
 // parseFrame decodes the frame at the start of data. With a valid header and
