@@ -93,19 +93,22 @@ func startNodes(ctx context.Context, options Options, nodes []devcluster.Node) (
 	processCtx, stop := context.WithCancel(context.Background())
 	c := &Cluster{Description: devcluster.Description{Nodes: nodes}, directory: options.Directory, stop: stop, exits: make(chan error, len(nodes))}
 	err := options.checkPortsFree(len(nodes))
-	for index := 0; index < len(nodes) && err == nil; index++ {
+	startNodeAt := func(index int) error {
 		var extraArguments []string
 		if options.LedgerBackupPath != "" && index < controllerCount {
 			extraArguments = []string{"--restore-ledger", options.LedgerBackupPath}
 		}
-		err = c.startNode(processCtx, &nodes[index], extraArguments)
+		return c.startNode(processCtx, index, extraArguments)
+	}
+	for index := 0; index < len(nodes) && err == nil; index++ {
+		err = startNodeAt(index)
 	}
 	if err == nil {
 		timeout := startTimeout
 		if options.LedgerBackupPath != "" {
 			timeout = restoreTimeout
 		}
-		err = c.waitUntilReady(ctx, timeout)
+		err = c.waitUntilReady(ctx, timeout, startNodeAt)
 	}
 	if err != nil {
 		c.stopNodes()
@@ -144,7 +147,16 @@ func prepareDirectory(options *Options) (lock io.Closer, err error) {
 	return lock, nil
 }
 
-func (c *Cluster) startNode(ctx context.Context, node *devcluster.Node, extraArguments []string) error {
+// nodeExitError is the end of the process of the node at index. A node exits with status 0
+// after SIGTERM, and when it is decommissioned and has wiped its directory.
+type nodeExitError struct {
+	error
+	index        int
+	isSuccessful bool
+}
+
+func (c *Cluster) startNode(ctx context.Context, index int, extraArguments []string) error {
+	node := &c.Nodes[index]
 	logPath := getLogPath(c.directory, node.Name)
 	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
@@ -165,7 +177,8 @@ func (c *Cluster) startNode(ctx context.Context, node *devcluster.Node, extraArg
 		_ = command.Wait() // ProcessState has the result.
 		log, _ := os.ReadFile(logPath)
 		tail := bytes.TrimSpace(log[max(0, len(log)-logTailBytes):])
-		c.exits <- fmt.Errorf("node %s ended (%s); %s ends with: %s", node.Name, command.ProcessState, logPath, tail[bytes.LastIndexByte(tail, '\n')+1:])
+		err := fmt.Errorf("node %s ended (%s); %s ends with: %s", node.Name, command.ProcessState, logPath, tail[bytes.LastIndexByte(tail, '\n')+1:])
+		c.exits <- nodeExitError{err, index, command.ProcessState.Success()}
 	})
 	return nil
 }
@@ -184,7 +197,9 @@ func (c *Cluster) stopNodes() {
 	c.processes.Wait()
 }
 
-func (c *Cluster) waitUntilReady(ctx context.Context, timeout time.Duration) error {
+// waitUntilReady calls startNodeAt again, once, for a node that was attested while it was down.
+// That node has wiped its directory, and joins as a new one, like a drained node at the next start.
+func (c *Cluster) waitUntilReady(ctx context.Context, timeout time.Duration, startNodeAt func(index int) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	clients := make([]*client.Client, len(c.Nodes))
@@ -194,14 +209,22 @@ func (c *Cluster) waitUntilReady(ctx context.Context, timeout time.Duration) err
 			return err
 		}
 	}
+	isRestarted := make([]bool, len(c.Nodes))
 	for {
 		err := c.checkReady(ctx, clients)
 		if err == nil {
 			return nil
 		}
 		select {
-		case exit := <-c.exits:
-			return exit
+		case err := <-c.exits:
+			exit, _ := errors.AsType[nodeExitError](err)
+			if !exit.isSuccessful || isRestarted[exit.index] {
+				return err
+			}
+			isRestarted[exit.index] = true
+			if err := startNodeAt(exit.index); err != nil {
+				return err
+			}
 		case <-ctx.Done():
 			return fmt.Errorf("the cluster did not become ready: %w: %w", ctx.Err(), err)
 		case <-time.After(startPollInterval):
