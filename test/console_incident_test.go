@@ -124,7 +124,8 @@ func checkWidths(t *testing.T, browser *harness.Browser, name string) {
 	browser.SaveScreenshot(name)
 	browser.SetViewport(390, 1500)
 	browser.SaveScreenshot(name + "-narrow")
-	const isUsable = `document.documentElement.scrollWidth <= 390 && [...document.querySelectorAll("input[type=text]")].every((input) => input.offsetWidth >= 120)`
+	const isUsable = `document.documentElement.scrollWidth <= 390 && [...document.querySelectorAll(".stacking .table")].every((table) => table.scrollWidth <= table.clientWidth) &&
+		[...document.querySelectorAll("input[type=text]")].every((input) => input.offsetWidth >= 120)`
 	if browser.Evaluate(isUsable) != "true" {
 		t.Errorf("at 390 px, the page %s overflows or has a field below 120 px", name)
 	}

@@ -87,7 +87,7 @@ func TestEvidenceOfErasures(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{Config: "cut_interval: 300ms\n"})
 	node := cluster.Nodes[0]
 	sendRiderWithDevices(t, node, "ada")
-	expectCommandOutput(t, node, "erase user.id=ada --dry-run", "3 records match",
+	expectCommandOutput(t, node, "erase user.id=ada --dry-run", "3 records match", "also removes the other spans and logs",
 		"device.id ada-phone 2 no device.id ada-kiosk 1 yes session.id ada-session 0 no Pass --include-related")
 	expectCommandOutput(t, node, "erase device.id=ada-phone --dry-run", "user.id ada 1 yes")
 	inputPath, relatedPath := filepath.Join(t.TempDir(), "input.csv"), filepath.Join(t.TempDir(), "related.jsonl")

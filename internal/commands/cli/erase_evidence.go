@@ -179,11 +179,17 @@ func listUnshared(row *client.ErasureFileRow) (subjects []client.Subject) {
 	return subjects
 }
 
+// linkedRecordsNotice follows a match count above 0, which can be a small part of what the erasure removes.
+const linkedRecordsNotice = "An erasure also removes the other spans and logs of the person's traces, which are not counted here."
+
 // printDryRun prints the dry run of KEY=VALUE arguments.
 func printDryRun(command *cobra.Command, options *clientOptions, row *client.ErasureFileRow) error {
 	summary := fmt.Sprintf("%s records match. Nothing was erased.", formatCount(*row.MatchCount))
 	if row.ErasedBy != "" {
 		summary = fmt.Sprintf("Already erased by %s. %s", row.ErasedBy, summary)
+	}
+	if *row.MatchCount > 0 {
+		summary += "\n" + linkedRecordsNotice
 	}
 	if err := printResult(command, options, row, summary); err != nil || options.json || len(row.Related) == 0 {
 		return err

@@ -111,6 +111,9 @@ func (j *fileJob) printSummary(rowCount int, isDryRun bool) (refusedCount int) {
 	}
 	if isDryRun {
 		fmt.Fprintf(j.messages, "Matching records: %s. Rows without a match: %s. Nothing was erased.\n", formatCount(matchCount), formatCount(unmatchedCount))
+		if matchCount > 0 {
+			fmt.Fprintln(j.messages, linkedRecordsNotice)
+		}
 	} else {
 		fmt.Fprintf(j.messages, "Filed: %s (%s of them earlier). Completed: %s.\n",
 			formatCount(counts[client.ErasureBlocked]+counts[client.ErasureCompleted]), formatCount(replayedCount), formatCount(counts[client.ErasureCompleted]))

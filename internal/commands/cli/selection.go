@@ -20,7 +20,7 @@ const filterSyntax = `Filters are ANDed. Quote those with characters that the sh
 
 KEY is a field (trace_id, span_id, name, kind, status, duration_ms, severity,
 body), an attribute or a path such as events.name. Equality on a subject
-key, such as user.id, selects the records that erasing that subject would remove.`
+key, such as user.id, selects the records that name that subject anywhere.`
 
 // filterOperators lists each operator before any that is a prefix of it.
 var filterOperators = [...]struct{ symbol, op string }{

@@ -63,10 +63,14 @@ export const createButton = (selector, label, onclick, attributes = {}) => h(sel
 // A header that starts with ">" belongs to a right-aligned column.
 export function createTable(headers, rows) {
   const getClass = (index) => headers[index].startsWith(">") && "number";
+  const getTitle = (index) => headers[index].replace(/^>/, "");
   return h("div.table", h("table",
-    h("thead", h("tr", headers.map((header, index) => h("th", { scope: "col", class: getClass(index) }, header.replace(/^>/, ""))))),
-    h("tbody", rows.map((cells) => h("tr", cells.map((cell, index) => h("td", { class: getClass(index) }, cell)))))));
+    h("thead", h("tr", headers.map((_, index) => h("th", { scope: "col", class: getClass(index) }, getTitle(index))))),
+    h("tbody", rows.map((cells) => h("tr", cells.map((cell, index) => h("td", { class: getClass(index), "data-header": getTitle(index) }, cell)))))));
 }
+
+// A table whose rows become blocks of labelled lines on a narrow screen.
+export const createStackingTable = (headers, rows) => h("div.stacking", createTable(headers, rows));
 
 // entries holds [name, value] pairs.
 export const createFacts = (entries) => h("dl.facts", entries.filter(Boolean).map(([name, value]) => [h("dt", name), h("dd", value)]));

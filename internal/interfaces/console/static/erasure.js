@@ -1,6 +1,6 @@
 // The progress, the blockers and the receipt of one erasure.
 import { attestDisk, describeAttestedDisk } from "./attestation.js";
-import { createButton, createCard, createElement as h, createFacts, createHeading, createNotice, createTable, createTiles, replaceContent, saveFile } from "./dom.js";
+import { createButton, createCard, createElement as h, createFacts, createHeading, createNotice, createStackingTable, createTiles, replaceContent, saveFile } from "./dom.js";
 import { createDropTable } from "./drops.js";
 import { createErasureBadge, createErasureLink, formatCompletionTime, formatRemovedCount } from "./erasure_list.js";
 import { formatCount, formatQuantity, formatTime } from "./format.js";
@@ -75,7 +75,7 @@ function renderBlockers(erasure, attest) {
     ];
   });
   const omittedCount = erasure.blocker_count - erasure.blockers.length;
-  return createCard("Waiting for", rows.length > 0 ? createTable(["Node", "Cause", "Copies", "Remedy"], rows) : h("p", erasure.reason),
+  return createCard("Waiting for", rows.length > 0 ? createStackingTable(["Node", "Cause", "Copies", "Remedy"], rows) : h("p", erasure.reason),
     omittedCount > 0 && h("p.muted", `${formatQuantity(omittedCount, "less urgent blocker is", "less urgent blockers are")} not shown.`));
 }
 

@@ -1,5 +1,5 @@
 // The list of erasures, with the totals and the receipts of a selection.
-import { createBadge, createButton, createCard, createElement as h, createEmptyState, createField, createForm, createHeading, createInput, createSelect, createTable, createTiles, replaceContent, saveFile } from "./dom.js";
+import { createBadge, createButton, createCard, createElement as h, createEmptyState, createField, createForm, createHeading, createInput, createSelect, createStackingTable, createTiles, replaceContent, saveFile } from "./dom.js";
 import { formatCount, formatDuration, formatTime } from "./format.js";
 
 const pageSize = 50;
@@ -24,7 +24,7 @@ export function formatRemovedCount({ removed_record_count: count, removed_record
 }
 
 export function createErasureTable(erasures) {
-  return createTable(["Erasure", "Reference", "State", "Filed", "Detail", ">Records removed"], erasures.map((erasure) => [
+  return createStackingTable(["Erasure", "Reference", "State", "Filed", "Detail", ">Records removed"], erasures.map((erasure) => [
     createErasureLink(erasure), erasure.reference || "–", createErasureBadge(erasure), h("time", formatTime(erasure.requested_at)),
     h("span.muted", erasure.completed_at ? `Completed in ${formatCompletionTime(erasure)}` : erasure.reason),
     erasure.removed_record_count === 0 ? createBadge("warning", "None") : erasure.completed_at ? formatRemovedCount(erasure) : "–",

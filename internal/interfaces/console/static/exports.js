@@ -1,5 +1,5 @@
 // The list of exports with the form that creates one, and the parts of one export.
-import { confirmAction, createBadge, createButton, createCard, createElement as h, createEmptyState, createFacts, createField, createForm, createHeading, createNotice, createSelect, createTable, createTiles, replaceContent, saveFile } from "./dom.js";
+import { confirmAction, createBadge, createButton, createCard, createElement as h, createEmptyState, createFacts, createField, createForm, createHeading, createNotice, createSelect, createStackingTable, createTable, createTiles, replaceContent, saveFile } from "./dom.js";
 import { formatBytes, formatCount, formatQuantity, formatTime } from "./format.js";
 import { convertFormState, createFormState, createSelectionFields, signals } from "./selection.js";
 
@@ -54,7 +54,7 @@ export function renderExportList(page) {
       h("a.code", { href: `#/exports/${status.id}` }, status.id), [createStateBadge(status), createProgress(status)], describeContent(status), describeRange(status),
       [h("time", formatTime(status.created_at)), status.created_by && h("div.muted", `by ${status.created_by}`)], formatCount(status.row_count), formatBytes(status.size_bytes),
     ]);
-    replaceContent(list, rows.length > 0 ? createTable(["Export", "State", "Content", "Time range", "Created", ">Rows", ">Size"], rows) : createEmptyState("There are no exports."),
+    replaceContent(list, rows.length > 0 ? createStackingTable(["Export", "State", "Content", "Time range", "Created", ">Rows", ">Size"], rows) : createEmptyState("There are no exports."),
       h("div.actions", cursor && createButton("button", "Show more", () => { limit += pageSize; page.runAction(refresh); }, { id: "more" })));
   }
 

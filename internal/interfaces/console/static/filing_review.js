@@ -86,12 +86,12 @@ export function renderReview(page, entry, rows, showResults) {
   });
   const backButton = createButton("button", "Back", () => history.back());
   return createCard(null, h("h2", { tabindex: -1 }, "Review"),
-    h("div.compact", createTable(["Line", "Entered", ">Stored records"], rows.map((row, index) => [
+    h("div.compact", createTable(["Line", "Entered", ">Matching records"], rows.map((row, index) => [
       row.line, describeRow(row, entry.lines), !isPerson(row) ? "–" : row.erased_by ? describeErasedRow(row) : countCells[index],
     ]))),
     related.element, progress,
     refusedCount > 0 ? createNotice("bad", `${formatQuantity(refusedCount, "line is", "lines are")} refused.`, h("p", "Nothing was filed. Go back, and correct or remove each refused line."))
-      : createNotice("warning", "This cannot be undone.", h("p", "Every record with one of these identifiers is removed, and all future records with one of them are dropped.")),
+      : createNotice("warning", "This cannot be undone.", h("p", "Every record with one of these identifiers is removed, and so are the other spans and logs of the person's traces, which are not counted above. All future records with one of the identifiers are dropped.")),
     filingErrors,
     h("div.actions", backButton, refusedCount === 0 && eraseButton));
 }
