@@ -186,7 +186,7 @@ func (s *storeRun) measureErasuresWithoutLinks(ctx context.Context) error {
 	if _, err := s.waitForStatus(ctx, "the links have expired", func(status *client.Cluster) bool { return status.Layout.Windows[0].LinksExpired }); err != nil {
 		return err
 	}
-	if _, err := s.waitUntilCompacted(ctx); err != nil {
+	if err := s.waitUntilCompacted(ctx); err != nil {
 		return err
 	}
 	s.model.LiveWindowCount = 0

@@ -133,6 +133,9 @@ func (s *storeRun) closeWindow(ctx context.Context) error {
 	if window.RecordCount != int64(s.openRowCount) {
 		return fmt.Errorf("window %d has %d rows, expected all %d of its hour; the machine is too slow for this window period", window.ID, window.RecordCount, s.openRowCount)
 	}
+	if s.openRowCount > 1 && window.ShardCount != 2 {
+		return fmt.Errorf("window %d has %d shards, expected one of each kind", window.ID, window.ShardCount)
+	}
 	s.closedWindow, s.openRowCount = window.ID, 0
 	return nil
 }
@@ -222,21 +225,21 @@ func (s *storeRun) describeStore(windowCount, liveWindowCount int) {
 	}
 }
 
-// waitUntilCompacted returns the status of the cluster once it is idle and has no merge left.
-func (s *storeRun) waitUntilCompacted(ctx context.Context) (*client.Cluster, error) {
+// waitUntilCompacted returns once the cluster is idle and has no merge left.
+func (s *storeRun) waitUntilCompacted(ctx context.Context) error {
 	// This also lets each node report its pending merges.
 	if err := waitUntilIdle(ctx, s.listPIDs()); err != nil {
-		return nil, err
+		return err
 	}
-	status, err := s.waitForStatus(ctx, "no compaction is pending", func(status *client.Cluster) bool {
+	_, err := s.waitForStatus(ctx, "no compaction is pending", func(status *client.Cluster) bool {
 		return !slices.ContainsFunc(status.Nodes, func(node client.Node) bool { return node.PendingCompactionBytes+node.SpillBytes > 0 })
 	})
-	return status, errors.Join(err, waitUntilIdle(ctx, s.listPIDs()))
+	return errors.Join(err, waitUntilIdle(ctx, s.listPIDs()))
 }
 
 // settle waits for all merges and counts the files.
 func (s *storeRun) settle(ctx context.Context) error {
-	status, err := s.waitUntilCompacted(ctx)
+	err := s.waitUntilCompacted(ctx)
 	if err != nil {
 		return err
 	}
@@ -247,8 +250,6 @@ func (s *storeRun) settle(ctx context.Context) error {
 	s.printProgress("%s segments, %s bytes", formatNumber(s.results.fileCount), formatNumber(sizeBytes))
 	if s.column.isBaseline {
 		s.model.SegmentCount, s.model.PartitionCount = s.results.fileCount/projection.CopyCount, collectorCount
-	} else if expected := 2 * status.Layout.WindowCount; status.Layout.ShardCount != expected {
-		return fmt.Errorf("the store has %d shards in %d windows, expected %d", status.Layout.ShardCount, status.Layout.WindowCount, expected)
 	}
 	s.results.heapBytes, err = s.readHeapBytes(ctx)
 	return err
