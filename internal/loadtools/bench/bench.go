@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/loadtools/load"
+	"github.com/torvik/tombline/internal/loadtools/workload"
 )
 
 // Config configures Run.
@@ -57,10 +58,11 @@ type scenario struct {
 
 func listScenarios() []scenario {
 	return []scenario{
-		{"ingest", (*runner).measureIngest},
+		newIngestScenario("ingest", "lean", workload.Lean, workload.DefaultMix),
 		{"queries", (*runner).measureQueries},
 		{"tombstones", (*runner).measureTombstones},
-		{"rich", (*runner).measureRichProfile},
+		newIngestScenario("rich", "rich", workload.Rich, workload.DefaultMix),
+		newIngestScenario("logs", "mostly logs", workload.Lean, workload.Mix{Spans: 19, Logs: 81, Points: 10}),
 		{"batches", (*runner).measureBatchShapes},
 		{"phones", (*runner).measurePhones},
 		newTLSPhoneScenario("phones-tls", "TLS connections that stay open", load.ConnectionReuse),

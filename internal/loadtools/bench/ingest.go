@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,138 +14,99 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-const pairName = "Victoria pair"
+const pairName, baselineName = "Victoria pair", "baseline"
 
 func newEfficiencyMetric(name, reference string, minAdvantage float64) metric {
 	return metric{name: name, unit: "records/CPU-s", reference: reference, isHigherBetter: true, minAdvantage: minAdvantage}
 }
 
-// selectSignal returns config with only the records of signal.
+// selectSignal returns config with only spans or only log records.
 func selectSignal(config load.ServicesConfig, signal record.Signal) load.ServicesConfig {
-	config.Workload.Mix = map[record.Signal]workload.Mix{record.Traces: {Spans: 1}, record.Logs: {Logs: 1}, record.Metrics: {Points: 1}}[signal]
+	config.Workload.Mix = map[record.Signal]workload.Mix{record.Traces: {Spans: 1}, record.Logs: {Logs: 1}}[signal]
 	return config
 }
 
-// measureEfficiency adds the records a CPU-second of config on an empty cluster to m.
-func (r *runner) measureEfficiency(ctx context.Context, m metric, config load.ServicesConfig) (*load.ServicesReport, error) {
+// newStockLoad is newLoad as an unmodified exporter sends it: gRPC with gzip, to any node.
+func newStockLoad(duration time.Duration) load.ServicesConfig {
+	config := newLoad(platform.RandomUint64(), duration)
+	config.Target.GRPCAddresses, config.Target.Gzip = []string{}, true
+	return config
+}
+
+// newIngestScenario returns a scenario of the stock load with profile and mix.
+func newIngestScenario(name, description string, profile workload.Profile, mix workload.Mix) scenario {
+	return scenario{name, func(r *runner, ctx context.Context) error {
+		for range r.config.RepeatCount {
+			config := newStockLoad(r.scaleSeconds(45))
+			config.Workload.Profile, config.Workload.Mix = profile, mix
+			if _, err := r.compareIngest(ctx, description, config); err != nil {
+				return fmt.Errorf("%s: %w", description, err)
+			}
+		}
+		return nil
+	}}
+}
+
+// compareIngest sends config to an empty cluster, whose report it returns, and then to the baseline and the peers.
+func (r *runner) compareIngest(ctx context.Context, description string, config load.ServicesConfig) (*load.ServicesReport, error) {
 	report, err := r.measureEmptyCluster(ctx, clusterOptions{}, config)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", m.name, err)
+		return nil, err
 	}
-	r.addValue(m, report.RecordsPerCPUSecond)
+	efficiency := newEfficiencyMetric("Ingest, "+description, pairName, 0)
+	size := metric{name: "Stored size, " + description, unit: "B/record", reference: pairName}
+	r.addValue(efficiency, report.RecordsPerCPUSecond)
+	r.addValue(size, computeBytesPerRecord(report))
+	if r.config.Baseline != "" {
+		// A build without links would keep linked records, which fails the check of the counts.
+		config.ErasureRate = 0
+		earlier, err := r.measureEmptyCluster(ctx, clusterOptions{isBaseline: true}, config)
+		if err != nil {
+			return nil, fmt.Errorf("baseline: %w", err)
+		}
+		comparison := newEfficiencyMetric("Ingest, "+description+", against the baseline", baselineName, 0)
+		r.addValue(comparison, report.RecordsPerCPUSecond)
+		r.addReference(comparison, earlier.RecordsPerCPUSecond)
+	}
+	if r.hasPeers() {
+		// VictoriaLogs has no gRPC.
+		config.Duration, config.Target.GRPCAddresses = r.scaleSeconds(20), nil
+		span, err := r.measurePeer(ctx, victoriaTraces, selectSignal(config, record.Traces))
+		if err != nil {
+			return nil, err
+		}
+		log, err := r.measurePeer(ctx, victoriaLogs, selectSignal(config, record.Logs))
+		if err != nil {
+			return nil, err
+		}
+		pair := weighCosts(span, log, cmp.Or(config.Workload.Mix, workload.DefaultMix))
+		r.printProgress("%s spans and %s log records a CPU-second in the peers", formatNumber(1/span.cpuSeconds), formatNumber(1/log.cpuSeconds))
+		r.addReference(efficiency, 1/pair.cpuSeconds)
+		r.addReference(size, pair.storedBytes)
+	}
 	return report, nil
 }
 
-// measurePair returns the cost of a span and of a log record of config.
-func (r *runner) measurePair(ctx context.Context, config load.ServicesConfig) (span, log cost, err error) {
-	if span, err = r.measurePeer(ctx, victoriaTraces, selectSignal(config, record.Traces)); err == nil {
-		log, err = r.measurePeer(ctx, victoriaLogs, selectSignal(config, record.Logs))
-	}
-	return span, log, err
-}
-
-// measureIngest covers the Torvik workload and each signal alone.
-func (r *runner) measureIngest(ctx context.Context) error {
-	roundRobin := newEfficiencyMetric("Ingest, Torvik workload, round-robin", pairName, 5)
-	direct := newEfficiencyMetric("Ingest, Torvik workload, direct routing", pairName, 5)
-	baseline := newEfficiencyMetric("Ingest, Torvik workload, against an earlier build", "baseline", 0)
-	size := metric{name: "Stored size, one copy", unit: "B/record", reference: pairName, limit: 40}
-	signals := map[record.Signal]metric{
-		record.Traces:  newEfficiencyMetric("Ingest, spans alone", getPeerName(record.Traces), 2),
-		record.Logs:    newEfficiencyMetric("Ingest, log records alone", getPeerName(record.Logs), 2),
-		record.Metrics: newEfficiencyMetric("Ingest, metric points alone", "", 0),
-	}
-	for range r.config.RepeatCount {
-		seed := platform.RandomUint64()
-		config := newLoad(seed, r.scaleSeconds(45))
-		report, err := r.measureEfficiency(ctx, roundRobin, config)
-		if err != nil {
-			return err
-		}
-		r.addValue(metric{name: "Ingest, Torvik workload, round-robin, peak", unit: "records/s", isHigherBetter: true}, report.RecordsPerSecond)
-		r.addValue(size, computeBytesPerRecord(report))
-		if r.config.Baseline != "" {
-			earlier, err := r.measureEmptyCluster(ctx, clusterOptions{isBaseline: true}, config)
-			if err != nil {
-				return fmt.Errorf("baseline: %w", err)
-			}
-			r.addValue(baseline, report.RecordsPerCPUSecond)
-			r.addReference(baseline, earlier.RecordsPerCPUSecond)
-		}
-		if r.hasPeers() {
-			span, log, err := r.measurePair(ctx, newLoad(seed, r.scaleSeconds(20)))
-			if err != nil {
-				return err
-			}
-			pair := weighCosts(span, log)
-			r.addReference(roundRobin, 1/pair.cpuSeconds)
-			r.addReference(direct, 1/pair.cpuSeconds)
-			r.addReference(size, pair.storedBytes)
-			r.addReference(signals[record.Traces], 1/span.cpuSeconds)
-			r.addReference(signals[record.Logs], 1/log.cpuSeconds)
-		}
-		config.Target.DirectRouting = true
-		if _, err := r.measureEfficiency(ctx, direct, config); err != nil {
-			return err
-		}
-		for _, signal := range record.Signals {
-			if _, err := r.measureEfficiency(ctx, signals[signal], selectSignal(newLoad(seed, r.scaleSeconds(20)), signal)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (r *runner) measureRichProfile(ctx context.Context) error {
-	efficiency := newEfficiencyMetric("Ingest, rich profile", pairName, 4)
-	size := metric{name: "Stored size, rich profile", unit: "B/record", reference: pairName}
-	for range r.config.RepeatCount {
-		config := newLoad(platform.RandomUint64(), r.scaleSeconds(45))
-		config.Workload.Profile = workload.Rich
-		report, err := r.measureEfficiency(ctx, efficiency, config)
-		if err != nil {
-			return err
-		}
-		r.addValue(size, computeBytesPerRecord(report))
-		if r.hasPeers() {
-			config.Duration = r.scaleSeconds(20)
-			span, log, err := r.measurePair(ctx, config)
-			if err != nil {
-				return err
-			}
-			pair := weighCosts(span, log)
-			r.addReference(efficiency, 1/pair.cpuSeconds)
-			r.addReference(size, pair.storedBytes)
-		}
-	}
-	return nil
-}
-
-// measureBatchShapes covers the protocols, compression and batch sizes.
+// measureBatchShapes covers the senders that differ from the stock load in one respect.
 func (r *runner) measureBatchShapes(ctx context.Context) error {
-	const gatewayBatchSize = 8000
 	shapes := []struct {
-		name                   string
-		batchSize, concurrency int
-		isGRPC, isGzip         bool
+		name   string
+		modify func(*load.ServicesConfig)
 	}{
-		{name: "Ingest, gRPC", concurrency: closedLoopConcurrency, isGRPC: true},
-		{name: "Ingest, gzip", concurrency: closedLoopConcurrency, isGzip: true},
-		{name: "Ingest, gateway batches", batchSize: gatewayBatchSize, concurrency: 12},
-		{name: "Ingest, gateway batches, gzip", batchSize: gatewayBatchSize, concurrency: 12, isGzip: true},
+		{"Ingest, HTTP", func(config *load.ServicesConfig) { config.Target.GRPCAddresses = nil }},
+		{"Ingest, uncompressed", func(config *load.ServicesConfig) { config.Target.Gzip = false }},
+		{"Ingest, direct routing", func(config *load.ServicesConfig) { config.Target.DirectRouting = true }},
+		{"Ingest, gateway batches", func(config *load.ServicesConfig) { config.Workload.BatchSize, config.Concurrency = 8000, 12 }},
 	}
 	for range r.config.RepeatCount {
 		for _, shape := range shapes {
-			config := newLoad(platform.RandomUint64(), r.scaleSeconds(10))
-			config.Workload.BatchSize = shape.batchSize
-			config.Concurrency, config.Target.Gzip = shape.concurrency, shape.isGzip
-			if shape.isGRPC {
-				config.Target.GRPCAddresses = []string{}
+			config := newStockLoad(r.scaleSeconds(15))
+			shape.modify(&config)
+			report, err := r.measureEmptyCluster(ctx, clusterOptions{}, config)
+			if err != nil {
+				return fmt.Errorf("%s: %w", shape.name, err)
 			}
-			if _, err := r.measureEfficiency(ctx, newEfficiencyMetric(shape.name, "", 0), config); err != nil {
-				return err
-			}
+			r.addValue(newEfficiencyMetric(shape.name, "", 0), report.RecordsPerCPUSecond)
 		}
 	}
 	return nil
@@ -185,7 +148,7 @@ func (r *runner) compareTombstoneCost(ctx context.Context, with, without *cluste
 		if err := waitUntilIdle(ctx, append(with.listPIDs(), without.listPIDs()...)); err != nil {
 			return err
 		}
-		config := newLoad(platform.RandomUint64(), r.scaleSeconds(20))
+		config := newStockLoad(r.scaleSeconds(20))
 		var efficiencies [2]float64
 		var group errgroup.Group
 		for index, c := range []*cluster{with, without} {

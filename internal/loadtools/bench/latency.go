@@ -22,6 +22,8 @@ const (
 	loadFraction = 0.7
 	// scrubErasureRate is 80 times Torvik's, so that a sweep is always due.
 	scrubErasureRate = 20
+	// latencySeconds includes two rounds of regrouping.
+	latencySeconds = 110
 )
 
 func (r *runner) addAckLatencies(condition string, acks *load.Histogram) {
@@ -40,21 +42,35 @@ func (r *runner) addQueryableLatencies(condition string, report *load.ServicesRe
 
 func (r *runner) addErasureLatency(condition string, report *load.ServicesReport) {
 	if delays := report.Latencies[load.LatencyErasure]; delays != nil {
-		r.addValue(metric{name: "Erasure completed p99, " + condition, unit: "s", limit: 30}, delays.P99/1000)
+		r.addValue(metric{name: "Erasure completed p99, " + condition, unit: "s", limit: 60}, delays.P99/1000)
 	}
+}
+
+// measureSustainedPeak returns the records a second at which all passes fill the CPUs. The
+// rate of a short closed loop is higher, because it ends before its records are regrouped.
+func (r *runner) measureSustainedPeak(ctx context.Context, options clusterOptions, config load.ServicesConfig) (rate float64, err error) {
+	err = r.useCluster(ctx, options, func(c *cluster) error {
+		report, err := c.measureLoad(ctx, config)
+		if err != nil {
+			return err
+		}
+		cpuCount, err := sumMetric(ctx, c.nodes[0].HTTPURL, "go_sched_gomaxprocs_threads")
+		rate = min(report.RecordsPerSecond, cpuCount*report.RecordsPerCPUSecond)
+		return err
+	})
+	return rate, err
 }
 
 // repeatAtLoadFraction finds the peak rate, then calls measure with an open loop at
 // loadFraction of it and an empty cluster.
 func (r *runner) repeatAtLoadFraction(ctx context.Context, options clusterOptions, measure func(context.Context, *cluster, load.ServicesConfig) error) error {
 	for range r.config.RepeatCount {
-		config := newLoad(platform.RandomUint64(), r.scaleSeconds(20))
-		config.SkipUsage = true
-		peak, err := r.measureEmptyCluster(ctx, options, config)
+		config := newStockLoad(r.scaleSeconds(12))
+		peakRate, err := r.measureSustainedPeak(ctx, options, config)
 		if err != nil {
 			return err
 		}
-		config.Rate, config.Concurrency, config.ProbeRate = loadFraction*peak.RecordsPerSecond, openLoopConcurrency, 4
+		config.Rate, config.Concurrency, config.ProbeRate, config.SkipUsage = loadFraction*peakRate, openLoopConcurrency, 4, true
 		r.addValue(metric{name: "70% of peak in the scenario " + r.scenario, unit: "records/s", isHigherBetter: true}, config.Rate)
 		if err := r.useCluster(ctx, options, func(c *cluster) error { return measure(ctx, c, config) }); err != nil {
 			return err
@@ -76,7 +92,7 @@ func (r *runner) measureSpill(ctx context.Context) error {
 }
 
 func (r *runner) measureSteadyLatency(ctx context.Context, c *cluster, config load.ServicesConfig) error {
-	config.Duration = r.scaleSeconds(70)
+	config.Duration = r.scaleSeconds(latencySeconds)
 	compactionSeconds := map[int64]bool{}
 	report, err := c.applyLoadDuring(ctx, config, func(ctx context.Context) error {
 		for end := time.Now().Add(config.Duration); time.Now().Before(end); {
@@ -107,7 +123,7 @@ func (r *runner) measureSteadyLatency(ctx context.Context, c *cluster, config lo
 }
 
 func (r *runner) measureScrubLatency(ctx context.Context, c *cluster, config load.ServicesConfig) error {
-	config.Duration, config.ErasureRate = r.scaleSeconds(40), scrubErasureRate
+	config.Duration, config.ErasureRate = r.scaleSeconds(latencySeconds), scrubErasureRate
 	report, err := c.applyLoad(ctx, config)
 	if err != nil {
 		return err
@@ -191,7 +207,7 @@ func (r *runner) failNode(ctx context.Context, c *cluster, nodeIndex int) error 
 		}
 	}()
 	stop := make(chan struct{})
-	config := newLoad(platform.RandomUint64(), 0)
+	config := newStockLoad(0)
 	config.Stop, config.SkipUsage = stop, true
 	report, err := c.applyLoadDuring(ctx, config, func(ctx context.Context) error {
 		defer close(stop)

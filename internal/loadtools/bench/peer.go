@@ -110,9 +110,9 @@ func (p *peer) countRecords(ctx context.Context) (float64, error) {
 // cost is what one record takes.
 type cost struct{ cpuSeconds, storedBytes float64 }
 
-// weighCosts returns the cost of a record of the Torvik mix.
-func weighCosts(span, log cost) cost {
-	share := workload.DefaultMix.Spans / (workload.DefaultMix.Spans + workload.DefaultMix.Logs)
+// weighCosts returns the cost of a record of mix.
+func weighCosts(span, log cost, mix workload.Mix) cost {
+	share := mix.Spans / (mix.Spans + mix.Logs)
 	return cost{share*span.cpuSeconds + (1-share)*log.cpuSeconds, share*span.storedBytes + (1-share)*log.storedBytes}
 }
 

@@ -162,7 +162,7 @@ func (k *queryKind) findFastestPeerQuery(ctx context.Context, peers []*peer) (fa
 
 func (r *runner) measureQueriesUnderIngest(ctx context.Context, c *cluster, d *dataset) error {
 	for range r.config.RepeatCount {
-		config := newLoad(platform.RandomUint64(), r.scaleSeconds(12))
+		config := newStockLoad(r.scaleSeconds(12))
 		config.LookupRate, config.SearchRate, config.SearchWindow = 20, 1.5, time.Since(d.Start)+config.Duration
 		config.SkipUsage = true
 		report, err := c.applyLoad(ctx, config)
