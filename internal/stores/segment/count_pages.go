@@ -45,11 +45,11 @@ func (s *Scan) forEachGroupPage(ranges []secondRange, visit boundedPageVisitor) 
 		groups = groupSet{statusMask, getStatusClass(*selection.Status)}
 	}
 	if selection.ServiceName != "" {
-		service, err := reader.findService(encodeServiceName(selection.ServiceName))
-		if service == noService {
+		isFound, err := reader.selectService(selection.ServiceName)
+		if !isFound {
 			return err
 		}
-		groups = groupSet{groups.mask | groupMask&^statusMask, groups.value | service<<statusBits}
+		groups = groupSet{groups.mask | groupMask&^statusMask, groups.value | reader.selectedService<<statusBits}
 		if rarePages, err = s.listRarePages(reader, groups); err != nil {
 			return err
 		}

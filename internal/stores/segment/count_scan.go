@@ -96,8 +96,11 @@ var errUnknownService = newCorruptionError("a count cell has an unknown service"
 // sumTotalsPart adds each cell of one part of the totals to the element of r.sums for the
 // bits of its group in mask. It does not maintain r.groups.
 func (r *countReader) sumTotalsPart(signal record.Signal, part uint64, mask uint32) error {
-	sums := r.sums
-	return r.forEachCells(r.file.Header().Counts.Totals[signal-1], secondRange{part, part + 1}, func(cells []countCell) error {
+	sums, firstKey, keyCount := r.sums, part<<groupBits|uint64(r.selectedService)<<statusBits, uint64(1<<groupBits)
+	if r.selectedService != noService {
+		keyCount = 1 << statusBits
+	}
+	return r.forEachCellsByKey(r.file.Header().Counts.Totals[signal-1], firstKey, firstKey+keyCount, func(cells []countCell) error {
 		for _, cell := range cells {
 			if int(uint32(cell.key)&mask) >= len(sums) {
 				return errUnknownService
@@ -181,7 +184,9 @@ func (s *Scan) listMaskedRuns(reader *countReader, buffer *PageBuffer) ([]counte
 			return nil, err
 		}
 	}
-	masked = slices.DeleteFunc(masked, func(run countedRun) bool { return !s.indexed.seconds.contains(run.second) })
+	masked = slices.DeleteFunc(masked, func(run countedRun) bool {
+		return !s.indexed.seconds.contains(run.second) || !reader.isSelected(run.group)
+	})
 	slices.SortFunc(masked, func(first, second countedRun) int { return cmp.Compare(first.second, second.second) })
 	return masked, nil
 }
@@ -196,12 +201,15 @@ func (s *Scan) countFromIndex(buffer *PageBuffer, tally *Tally, visit func(row *
 	if selection.Columns&ColumnStatus != 0 {
 		mask |= statusMask
 	}
-	if selection.Columns&ColumnResource != 0 {
-		loadServices := reader.loadServices
-		if selection.ServiceName != "" && len(s.indexed.maskedPages) == 0 {
-			loadServices = func() error { return reader.loadServicesNear(encodeServiceName(selection.ServiceName)) }
+	switch {
+	case selection.Columns&ColumnResource == 0:
+	case selection.ServiceName != "":
+		// Without the service in mask, the sums of noService stand for it.
+		if isFound, err := reader.selectService(selection.ServiceName); !isFound {
+			return err
 		}
-		if err := loadServices(); err != nil {
+	default:
+		if err := reader.loadServices(); err != nil {
 			return err
 		}
 		mask |= groupMask &^ statusMask
@@ -223,7 +231,7 @@ func (s *Scan) countFromIndex(buffer *PageBuffer, tally *Tally, visit func(row *
 	return nil
 }
 
-// addServices adds reader.sums to the counts by service of t, without the services that are not loaded.
+// addServices adds reader.sums to the counts by service of t.
 func (t *Tally) addServices(signal record.Signal, reader *countReader) {
 	t.signal = signal
 	for service := range uint32(len(reader.sums) >> statusBits) {
@@ -231,7 +239,7 @@ func (t *Tally) addServices(signal record.Signal, reader *countReader) {
 		if sums[0]|sums[1]|sums[2] == 0 {
 			continue
 		}
-		var value []byte
+		value := reader.selectedValue
 		if service != noService {
 			if value = reader.services.get(service); len(value) == 0 {
 				continue

@@ -18,17 +18,17 @@ type stepCounter struct {
 	// masked holds the rows that are not subtracted yet.
 	masked []countedRun
 	// resources caches the results of encodeServiceResource.
-	resources     [][]byte
-	selectedValue []byte
-	row           record.Row
+	resources [][]byte
+	row       record.Row
 }
 
 // countByStep visits rows for each time bucket and each group within mask.
 func (s *Scan) countByStep(reader *countReader, mask uint32, masked []countedRun, visit func(row *record.Row, count uint64) error) error {
 	c := stepCounter{
 		selection: s.selection, reader: reader, visit: visit, mask: mask, groupCount: uint32(len(reader.sums)), bucketCount: 1, masked: masked,
-		resources: make([][]byte, len(reader.sums)>>statusBits), selectedValue: encodeServiceName(s.selection.ServiceName), row: record.Row{Signal: s.selection.Signal},
+		resources: make([][]byte, len(reader.sums)>>statusBits), row: record.Row{Signal: s.selection.Signal},
 	}
+	c.resources[noService] = encodeServiceResource(reader.selectedValue)
 	// The seconds of a dense period start again in each zone, so its buckets are counted together.
 	pending := s.indexed.seconds
 	dense := s.file.Header().Times.Tables[s.selection.Signal-1].getDenseSeconds().intersect(pending)
@@ -130,7 +130,7 @@ func (c *stepCounter) flushBuckets(endSecond uint64) error {
 	}
 	for _, index := range reader.groups {
 		service, count := index%c.groupCount>>statusBits, reader.sums[index]
-		if reader.sums[index] = 0; count == 0 || service != noService && c.selection.ServiceName != "" && string(reader.services.get(service)) != string(c.selectedValue) {
+		if reader.sums[index] = 0; count == 0 {
 			continue
 		}
 		if c.resources[service] == nil && service != noService {

@@ -211,6 +211,10 @@ type countReader struct {
 	sums, groups []uint32
 	// numberByValue holds the results of resolveService.
 	numberByValue map[string]uint32
+	// selectedService, unless noService, is the only one that forEachSection and sumTotalsPart
+	// report. selectedValue is its value.
+	selectedService uint32
+	selectedValue   []byte
 
 	// fences holds the cells of the timeTable.Fences at fencesOffset.
 	fences       []countCell
@@ -231,7 +235,7 @@ func (f *File) acquireCountReader() *countReader {
 }
 
 func (r *countReader) release() {
-	r.file, r.numberByValue = nil, nil
+	r.file, r.numberByValue, r.selectedService, r.selectedValue = nil, nil, noService, nil
 	countReaderPool.Put(r)
 }
 
@@ -257,16 +261,6 @@ func (r *countReader) loadServices() (err error) {
 	return err
 }
 
-// loadServicesNear is loadServices, except that it leaves the services empty that are not in the block of value.
-func (r *countReader) loadServicesNear(value []byte) error {
-	blockCount := r.file.Header().Counts.Services.Count
-	block := findServiceBlock(value, blockCount, r.file.indexKey)
-	r.padServices(block)
-	err := r.appendServiceBlock(block)
-	r.padServices(blockCount)
-	return err
-}
-
 // padServices extends r.services with empty values to blockCount blocks.
 func (r *countReader) padServices(blockCount uint32) {
 	r.services.spans = append(r.services.spans, make([]span, int(blockCount)*serviceBlockSize-len(r.services.spans))...)
@@ -282,6 +276,20 @@ func (r *countReader) findService(value []byte) (uint32, error) {
 		return block*serviceBlockSize + index, nil
 	}
 	return noService, nil
+}
+
+// selectService sets r.selectedService, and reports whether the file has a service with name.
+// It must precede loadServices.
+func (r *countReader) selectService(name string) (isFound bool, err error) {
+	r.selectedValue = encodeServiceName(name)
+	r.selectedService, err = r.findService(r.selectedValue)
+	r.services = stringList{r.services.text[:0], r.services.spans[:0]}
+	return r.selectedService != noService, err
+}
+
+// isSelected reports whether group passes r.selectedService.
+func (r *countReader) isSelected(group uint32) bool {
+	return r.selectedService == noService || group&groupMask>>statusBits == r.selectedService
 }
 
 // searchServiceBlock returns the index of value in one block of r.services.

@@ -19,7 +19,7 @@ func (r *countReader) forEachVersion1Section(signal record.Signal, seconds secon
 			if uint64(cell.count) > header.Signals[signal-1].RowCount {
 				return newCorruptionError("a count cell has %d rows, more than its segment", cell.count)
 			}
-			for count := cell.count; count > 0; count -= min(count, cellCountMask) {
+			for count := cell.count; count > 0 && r.isSelected(uint32(cell.key)); count -= min(count, cellCountMask) {
 				section = littleEndian.AppendUint32(section, uint32(cell.key)<<cellGroupShift|min(count, cellCountMask))
 			}
 			if second := cell.key >> groupBits; index+1 == len(cells) || cells[index+1].key>>groupBits != second {

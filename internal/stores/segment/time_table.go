@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"sort"
 
 	"github.com/torvik/tombline/internal/records/record"
@@ -26,6 +27,8 @@ const (
 	cellCountBits  = 6
 	cellCountMask  = 1<<cellCountBits - 1
 	cellGroupShift = zonePageBits + cellCountBits
+	// The service is the last two bytes of a cell.
+	cellServiceShift = cellGroupShift + statusBits
 
 	// The fences of a time table are at least timeFenceBlockCount blocks apart.
 	timeFenceBlockCount = 32
@@ -186,6 +189,17 @@ func appendSectionHeader(dst []byte, key uint64, cellCount int) []byte {
 	return littleEndian.AppendUint64(dst, key<<8|uint64(cellCount))
 }
 
+// retainServiceCells removes in place the cells of other services.
+func retainServiceCells(cells []byte, service uint16) []byte {
+	retained := cells[:0]
+	for ; len(cells) >= timeCellBytes; cells = cells[timeCellBytes:] {
+		if cell := littleEndian.Uint32(cells); uint16(cell>>cellServiceShift) == service {
+			retained = littleEndian.AppendUint32(retained, cell)
+		}
+	}
+	return retained
+}
+
 // sectionVisitor receives the encoded time cells of one second and zone.
 type sectionVisitor func(second uint64, zone uint32, cells []byte) error
 
@@ -199,12 +213,20 @@ func (r *countReader) forEachSection(signal record.Signal, seconds secondRange, 
 	if len(ranges) == 0 {
 		return nil
 	}
+	service := uint16(r.selectedService)
+	encodedService := []byte{byte(service), byte(service >> 8)}
 	return r.forEachTimeBlock(table, ranges, func(payload []byte, _ int64) error {
+		if service != noService && !bytes.Contains(payload, encodedService) {
+			return nil
+		}
 		for key, cells, rest := cutSection(payload); len(cells) > 0; key, cells, rest = cutSection(rest) {
 			for len(ranges) > 0 && ranges[0].end <= key {
 				ranges = ranges[1:]
 			}
-			if len(ranges) > 0 && key >= ranges[0].first {
+			if service != noService {
+				cells = retainServiceCells(cells, service)
+			}
+			if len(cells) > 0 && len(ranges) > 0 && key >= ranges[0].first {
 				second, zone := table.splitSectionKey(key)
 				if err := visit(second, zone, cells); err != nil {
 					return err
