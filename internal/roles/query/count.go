@@ -103,7 +103,9 @@ func (s *scan) count(ctx context.Context, plans []plannedPart) error {
 // countServices moves s.services into the result. The caller holds s.mutex if workers run.
 func (s *scan) countServices() error {
 	counter := s.newRowCounter()
-	counter.beginPage()
+	if counter.beginPage(); len(s.program.task.GroupBy) > 0 {
+		counter.grouper.groups.reserve(s.services.CountServices())
+	}
 	if err := s.chargeGroups(&counter.grouper.groups, func() error { return s.services.ForEachService(counter.addRows) }); err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 )
 
+const maxReservedGroupCount, maxCounterBatchSize = 1 << 13, 256
+
 // groupCounter is the aggregate of the rows of one group.
 type groupCounter struct {
 	count uint64
@@ -17,6 +19,15 @@ type groupCounter struct {
 type groupCounts struct {
 	counts                    map[string]*groupCounter
 	keyBytes, statisticsBytes int
+	// unusedCounters is the rest of the last allocation of counters.
+	unusedCounters []groupCounter
+}
+
+// reserve sizes an empty g for groupCount groups. Growing to that size costs more than filling it.
+func (g *groupCounts) reserve(groupCount int) {
+	if len(g.counts) == 0 {
+		g.counts = make(map[string]*groupCounter, min(groupCount, maxReservedGroupCount))
+	}
 }
 
 func (g *groupCounts) checkLimits() error {
@@ -35,7 +46,11 @@ func (g *groupCounts) findCounter(key []byte) (*groupCounter, error) {
 	if g.counts == nil {
 		g.counts = map[string]*groupCounter{}
 	}
-	counter := new(groupCounter)
+	if len(g.unusedCounters) == 0 {
+		g.unusedCounters = make([]groupCounter, min(len(g.counts)+1, maxCounterBatchSize))
+	}
+	counter := &g.unusedCounters[0]
+	g.unusedCounters = g.unusedCounters[1:]
 	g.counts[string(key)], g.keyBytes = counter, g.keyBytes+len(key)
 	return counter, g.checkLimits()
 }
@@ -107,7 +122,8 @@ func cutSizedBytes(data []byte) (content, rest []byte) {
 
 // addBinary adds the outputs of appendGroup.
 func (g *groupCounts) addBinary(data []byte) error {
-	for len(data) > 0 {
+	const typicalGroupBytes = 32
+	for g.reserve(len(data) / typicalGroupBytes); len(data) > 0; {
 		key, rest := cutSizedBytes(data)
 		encodedStatistics, rest := cutSizedBytes(rest)
 		count, countSize := binary.Uvarint(rest)

@@ -276,6 +276,9 @@ func (t *Tally) TakeServices(other *Tally) {
 	other.serviceCounts = other.serviceCounts[:0]
 }
 
+// CountServices returns the number of services that t has counts of.
+func (t *Tally) CountServices() int { return len(t.serviceCounts) }
+
 // MeasureServices approximates the memory of the counts by service, in bytes.
 func (t *Tally) MeasureServices() int { return len(t.services.text) + 96*len(t.serviceCounts) }
 

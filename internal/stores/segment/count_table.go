@@ -370,6 +370,18 @@ func verifyCountBlock(data []byte, fileOffset int64) error {
 	return nil
 }
 
+// verifyCountBlocks checks each count block of data.
+func verifyCountBlocks(data []byte, fileOffset int64) (err error) {
+	start := 0
+	if hasVectors {
+		start = measureSealedBlocks(data, fileOffset)
+	}
+	for ; err == nil && start < len(data); start += countBlockBytes {
+		err = verifyCountBlock(data[start:], fileOffset+int64(start))
+	}
+	return err
+}
+
 func (r *countReader) appendAllCells(dst []countCell, table blockTable) ([]countCell, error) {
 	for block := range table.Count {
 		cells, err := r.readCells(table, block, maxPreloadedBlockCount)

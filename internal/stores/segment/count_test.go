@@ -314,10 +314,12 @@ func TestCountOfOneServiceFindsItInAnyBlock(t *testing.T) {
 		selection := newCountSelection(record.Traces)
 		selection.Columns, selection.ServiceName = ColumnResource, string(record.ServiceName(sample.Resource))
 		actual, _ := tallyRows(t, f.NewScan(&selection, nil, nil), getService, func() {})
-		for _, service := range []string{getService(&sample), ""} {
-			if actual[service] != expected[service] {
-				t.Fatalf("count of %q = %d, expected %d", service, actual[service], expected[service])
-			}
+		selected := expected
+		if service := getService(&sample); selection.ServiceName != "" {
+			selected = map[string]uint64{service: expected[service]}
+		}
+		if !maps.Equal(actual, selected) {
+			t.Fatalf("counts of service %q = %v, expected %v", selection.ServiceName, actual, selected)
 		}
 	}
 }

@@ -1,7 +1,7 @@
 package segment
 
 import (
-	"bytes"
+	"math/bits"
 	"sort"
 
 	"github.com/torvik/tombline/internal/records/record"
@@ -153,7 +153,7 @@ func (r *countReader) listBlockSpans(table *timeTable, ranges []keyRange) ([]spa
 }
 
 // forEachTimeBlock visits in order the verified payload of each block that can have a key of the
-// sorted ranges. visit may modify the payload.
+// sorted ranges. visit may modify the payload, whose capacity includes the checksum.
 func (r *countReader) forEachTimeBlock(table *timeTable, ranges []keyRange, visit func(payload []byte, offset int64) error) error {
 	spans, err := r.listBlockSpans(table, ranges)
 	for _, blocks := range spans[min(1, len(spans)):] {
@@ -164,11 +164,11 @@ func (r *countReader) forEachTimeBlock(table *timeTable, ranges []keyRange, visi
 		for first := blocks.start; err == nil && first < blocks.end; first += timeChunkBlockCount {
 			offset := table.Blocks.getEntryOffset(first, countBlockBytes)
 			r.timeChunk = resize(r.timeChunk, int(min(blocks.end-first, timeChunkBlockCount))*countBlockBytes)
-			err = r.file.readAt(r.timeChunk, offset)
+			if err = r.file.readAt(r.timeChunk, offset); err == nil {
+				err = verifyCountBlocks(r.timeChunk, offset)
+			}
 			for data := r.timeChunk; err == nil && len(data) > 0; data, offset = data[countBlockBytes:], offset+countBlockBytes {
-				if err = verifyCountBlock(data, offset); err == nil {
-					err = visit(data[:countPayloadBytes], offset)
-				}
+				err = visit(data[:countPayloadBytes], offset)
 			}
 		}
 	}
@@ -189,13 +189,24 @@ func appendSectionHeader(dst []byte, key uint64, cellCount int) []byte {
 	return littleEndian.AppendUint64(dst, key<<8|uint64(cellCount))
 }
 
-// retainServiceCells removes in place the cells of other services.
-func retainServiceCells(cells []byte, service uint16) []byte {
-	retained := cells[:0]
-	for ; len(cells) >= timeCellBytes; cells = cells[timeCellBytes:] {
-		if cell := littleEndian.Uint32(cells); uint16(cell>>cellServiceShift) == service {
-			retained = littleEndian.AppendUint32(retained, cell)
+// findServiceWords sets bit N if word N of block, read as a time cell, has service.
+func findServiceWords(block *[countBlockBytes]byte, service uint32) (words uint64) {
+	if hasVectors {
+		return findVectorServiceWords(block, service)
+	}
+	for index := range countBlockBytes / timeCellBytes {
+		if littleEndian.Uint32(block[index*timeCellBytes:])>>cellServiceShift == service {
+			words |= 1 << index
 		}
+	}
+	return words
+}
+
+// retainCells moves each cell N for which words has bit N to the start of cells, and returns those.
+func retainCells(cells []byte, words uint64) []byte {
+	retained := cells[:0]
+	for words &= 1<<(len(cells)/timeCellBytes) - 1; words != 0; words &= words - 1 {
+		retained = littleEndian.AppendUint32(retained, littleEndian.Uint32(cells[bits.TrailingZeros64(words)*timeCellBytes:]))
 	}
 	return retained
 }
@@ -213,18 +224,19 @@ func (r *countReader) forEachSection(signal record.Signal, seconds secondRange, 
 	if len(ranges) == 0 {
 		return nil
 	}
-	service := uint16(r.selectedService)
-	encodedService := []byte{byte(service), byte(service >> 8)}
 	return r.forEachTimeBlock(table, ranges, func(payload []byte, _ int64) error {
-		if service != noService && !bytes.Contains(payload, encodedService) {
-			return nil
+		var words uint64
+		if r.selectedService != noService {
+			if words = findServiceWords((*[countBlockBytes]byte)(payload[:countBlockBytes]), r.selectedService); words == 0 {
+				return nil
+			}
 		}
 		for key, cells, rest := cutSection(payload); len(cells) > 0; key, cells, rest = cutSection(rest) {
 			for len(ranges) > 0 && ranges[0].end <= key {
 				ranges = ranges[1:]
 			}
-			if service != noService {
-				cells = retainServiceCells(cells, service)
+			if words != 0 {
+				cells = retainCells(cells, words>>((len(payload)-len(rest)-len(cells))/timeCellBytes))
 			}
 			if len(cells) > 0 && len(ranges) > 0 && key >= ranges[0].first {
 				second, zone := table.splitSectionKey(key)

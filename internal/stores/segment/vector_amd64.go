@@ -71,3 +71,14 @@ func addVectorStrings(e *stringEncoder, values [][]byte) int
 //
 //go:noescape
 func copyVectorStrings(dst, text *byte, values []span) (count, size int)
+
+// measureSealedBlocks returns the size of a prefix of data whose count blocks pass verifyCountBlock. It checks
+// four at a time, which hides the latency of the CRC instruction. It requires only hasVectors.
+//
+//go:noescape
+func measureSealedBlocks(data []byte, fileOffset int64) (sizeBytes int)
+
+// findVectorServiceWords is findServiceWords. It requires only hasVectors.
+//
+//go:noescape
+func findVectorServiceWords(block *[countBlockBytes]byte, service uint32) uint64

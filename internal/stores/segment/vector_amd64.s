@@ -288,3 +288,78 @@ done:
 	MOVQ DX, count+40(FP)
 	MOVQ R11, size+48(FP)
 	RET
+
+// CHECKSUM adds the same word of four adjacent count blocks to their checksums.
+#define CHECKSUM(OPERATION, OFFSET) \
+	OPERATION (OFFSET)(SI), R8; \
+	OPERATION (OFFSET+const_countBlockBytes)(SI), R9; \
+	OPERATION (OFFSET+2*const_countBlockBytes)(SI), R10; \
+	OPERATION (OFFSET+3*const_countBlockBytes)(SI), R11
+
+// SEED starts the checksum of the block at file offset DX, and advances DX.
+#define SEED(REGISTER) \
+	MOVL DX, REGISTER; \
+	NOTL REGISTER; \
+	ADDQ $const_countBlockBytes, DX
+
+// COMPARE jumps to done unless REGISTER is the complement of the checksum at OFFSET.
+#define COMPARE(REGISTER, OFFSET) \
+	NOTL REGISTER; \
+	CMPL REGISTER, (OFFSET)(SI); \
+	JNE  done
+
+// func measureSealedBlocks(data []byte, fileOffset int64) (sizeBytes int)
+TEXT ·measureSealedBlocks(SB), NOSPLIT, $0-40
+	MOVQ data_base+0(FP), SI
+	MOVQ data_len+8(FP), DI
+	MOVQ fileOffset+24(FP), DX
+	XORL AX, AX
+
+blocks:
+	SUBQ $(4*const_countBlockBytes), DI
+	JLT  done
+	SEED(R8)
+	SEED(R9)
+	SEED(R10)
+	SEED(R11)
+	MOVL $(const_countPayloadBytes/8), CX
+
+words:
+	CHECKSUM(CRC32Q, 0)
+	ADDQ $8, SI
+	DECL CX
+	JNZ  words
+	CHECKSUM(CRC32L, 0)
+	COMPARE(R8, 4)
+	COMPARE(R9, 4+const_countBlockBytes)
+	COMPARE(R10, 4+2*const_countBlockBytes)
+	COMPARE(R11, 4+3*const_countBlockBytes)
+	ADDQ $(8+3*const_countBlockBytes), SI
+	ADDQ $(4*const_countBlockBytes), AX
+	JMP  blocks
+
+done:
+	MOVQ AX, sizeBytes+32(FP)
+	RET
+
+// MATCH sets MASK to the words of the vector at OFFSET whose service equals Z0.
+#define MATCH(OFFSET, MASK) \
+	VPSRLD   $const_cellServiceShift, (OFFSET)(SI), Z1; \
+	VPCMPEQD Z0, Z1, MASK
+
+// func findVectorServiceWords(block *[countBlockBytes]byte, service uint32) uint64
+TEXT ·findVectorServiceWords(SB), NOSPLIT, $0-24
+	MOVQ         block+0(FP), SI
+	MOVL         service+8(FP), AX
+	VPBROADCASTD AX, Z0
+	MATCH(0, K1)
+	MATCH(64, K2)
+	MATCH(128, K3)
+	MATCH(192, K4)
+	KUNPCKWD     K1, K2, K1
+	KUNPCKWD     K3, K4, K3
+	KUNPCKDQ     K1, K3, K1
+	KMOVQ        K1, AX
+	MOVQ         AX, ret+16(FP)
+	VZEROUPPER
+	RET

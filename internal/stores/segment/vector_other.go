@@ -16,3 +16,7 @@ func unpackVectors([]uint64, []byte, uint64, uint) { panic("no vector instructio
 func addVectorStrings(*stringEncoder, [][]byte) int { panic("no vector instructions") }
 
 func copyVectorStrings(_, _ *byte, _ []span) (count, size int) { panic("no vector instructions") }
+
+func measureSealedBlocks([]byte, int64) int { panic("no vector instructions") }
+
+func findVectorServiceWords(*[countBlockBytes]byte, uint32) uint64 { panic("no vector instructions") }
