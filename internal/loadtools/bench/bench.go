@@ -60,6 +60,7 @@ func listScenarios() []scenario {
 	return []scenario{
 		newIngestScenario("ingest", "lean", workload.Lean, workload.DefaultMix),
 		{"queries", (*runner).measureQueries},
+		{"last-hour", (*runner).measureLastHour},
 		{"tombstones", (*runner).measureTombstones},
 		newIngestScenario("rich", "rich", workload.Rich, workload.DefaultMix),
 		newIngestScenario("logs", "mostly logs", workload.Lean, workload.Mix{Spans: 19, Logs: 81, Points: 10}),

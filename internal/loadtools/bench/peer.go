@@ -96,7 +96,7 @@ func (p *peer) countRecords(ctx context.Context) (float64, error) {
 	if p.signal == record.Traces {
 		filter = "span_id:*"
 	}
-	body, err := fetchBody(ctx, p.url+"/select/logsql/query?query="+url.QueryEscape(filter+" | count() total"))
+	body, err := fetchBody(ctx, p.url+"/select/logsql/query?disable_latency_offset=true&query="+url.QueryEscape(filter+" | count() total"))
 	if err != nil {
 		return 0, err
 	}

@@ -20,7 +20,7 @@ func (r *runner) newPhoneLoad(seconds float64) load.ServicesConfig {
 // measurePhones covers phone batches at peak, on connections that stay open.
 func (r *runner) measurePhones(ctx context.Context) error {
 	for range r.config.RepeatCount {
-		report, err := r.measureEmptyCluster(ctx, clusterOptions{}, r.newPhoneLoad(15))
+		report, err := r.compareIngest(ctx, "phone batches", r.newPhoneLoad(15))
 		if err != nil {
 			return err
 		}

@@ -29,24 +29,28 @@ type queryKind struct {
 	key string
 	// isErrorSearch adds status=error.
 	isErrorSearch bool
+	// isCountByMinute counts the selected records instead of returning them.
+	isCountByMinute bool
 	// start and end, unless zero, bound the time range.
 	start, end time.Time
 }
 
+// listServiceNames returns ten services, the busiest being of rank 0.
+func listServiceNames(w *workload.Workload, firstRank, rankStep int) (names []string) {
+	for index := range 10 {
+		names = append(names, w.ServiceName(firstRank+index*rankStep))
+	}
+	return names
+}
+
 // listQueryKinds returns the queries of the idle measurement.
 func listQueryKinds(o *oracle, w *workload.Workload) []queryKind {
-	listServices := func(firstRank, rankStep int) (names []string) {
-		for index := range 10 {
-			names = append(names, w.ServiceName(firstRank+index*rankStep))
-		}
-		return names
-	}
 	// A lookup returns all of its matches.
 	listOperands := func(table matchTable) []string {
 		return slices.DeleteFunc(slices.Sorted(maps.Keys(table)), func(operand string) bool { return table[operand].count > searchLimit })
 	}
 	spans, logs := o.signals[record.Traces], o.signals[record.Logs]
-	busy, rare := listServices(0, 1), listServices(1000, 300)
+	busy, rare := listServiceNames(w, 0, 1), listServiceNames(w, 1000, 300)
 	newLookup := func(name string, signal record.Signal, key string, expected matchTable) queryKind {
 		return queryKind{name: name, signal: signal, minAdvantage: 5, expected: expected, operands: listOperands(expected), queryCount: 15, key: key}
 	}
@@ -135,6 +139,10 @@ func (k *queryKind) newTomblineQuery(c *cluster) queryFunc {
 		default:
 			request.Filters = []client.Filter{{Key: k.key, Op: "eq", Value: operand}}
 		}
+		if k.isCountByMinute {
+			request.Step, path = "1m", "/api/v1/count"
+			check = func(body []byte) error { return checkBuckets(body, k.expected.getMatches([]byte(operand))) }
+		}
 		if k.isErrorSearch {
 			request.Filters = append(request.Filters, client.Filter{Key: "status", Op: "eq", Value: "error"})
 		}
@@ -163,6 +171,21 @@ func checkRecords(body []byte, expected *matches) error {
 	}
 	if expectedTimes := expected.listNewestTimes(); !slices.Equal(times, expectedTimes) {
 		return fmt.Errorf("the records have the times %v, expected %v", times, expectedTimes)
+	}
+	return nil
+}
+
+func checkBuckets(body []byte, expected *matches) error {
+	var response client.CountResponse
+	if err := json.Unmarshal(body, &response); err != nil {
+		return err
+	}
+	total := 0
+	for _, group := range response.Groups {
+		total += int(group.Count)
+	}
+	if total != expected.count {
+		return fmt.Errorf("the buckets count %d records, expected %d", total, expected.count)
 	}
 	return nil
 }
@@ -206,7 +229,7 @@ func (k *queryKind) listPeerQueries(p *peer) []queryFunc {
 	}
 	newQuery := func(pipe, limit string) queryFunc {
 		return func(ctx context.Context, operand string) (time.Duration, error) {
-			form, start := url.Values{"query": {formatFilter(operand) + pipe}, "limit": {limit}}, time.Now()
+			form, start := url.Values{"query": {formatFilter(operand) + pipe}, "limit": {limit}, "disable_latency_offset": {"true"}}, time.Now()
 			body, err := postBody(ctx, p.url+"/select/logsql/query", "application/x-www-form-urlencoded", []byte(form.Encode()))
 			if err != nil {
 				return 0, err
