@@ -17,6 +17,7 @@ var (
 	errTruncated = errors.New("unexpected end of input")
 	errHeader    = errors.New("invalid header")
 	errChecksum  = errors.New("invalid checksum")
+	errNotPlain  = errors.New("a header with optional fields, or several members")
 	errCorrupt   = errors.New("corrupt deflate stream")
 )
 
@@ -46,28 +47,40 @@ func GetStatedSize(input []byte) (size int, isPlausible bool) {
 
 // AppendGzip appends the content of the gzip members in input to dst, within its
 // capacity. It may overwrite all of that capacity.
-func AppendGzip(dst, input []byte) ([]byte, error) {
-	d := decoderPool.Get().(*decoder)
-	defer d.release()
+func AppendGzip(dst, input []byte) (_ []byte, err error) {
 	for {
-		stream, err := skipHeader(input)
-		if err != nil {
-			return nil, err
-		}
-		content, trailer, err := d.decodeStream(dst[len(dst):cap(dst)], stream)
-		if err != nil {
-			return nil, err
-		}
-		if len(trailer) < trailerBytes {
-			return nil, errTruncated
-		}
-		if binary.LittleEndian.Uint32(trailer) != crc32.ChecksumIEEE(content) || binary.LittleEndian.Uint32(trailer[4:]) != uint32(len(content)) {
-			return nil, errChecksum
-		}
-		if dst, input = dst[:len(dst)+len(content)], trailer[trailerBytes:]; len(input) == 0 {
-			return dst, nil
+		if dst, input, err = appendMember(dst, input); len(input) == 0 {
+			return dst, err
 		}
 	}
+}
+
+// AppendPlainGzip is AppendGzip for input that holds nothing but its content: one member without a name, a comment or an extra field.
+func AppendPlainGzip(dst, input []byte) ([]byte, error) {
+	dst, rest, err := appendMember(dst, input)
+	if err == nil && (len(rest) > 0 || input[len(gzipMagic)]&(flagExtra|flagName|flagComment) != 0) {
+		return nil, errNotPlain
+	}
+	return dst, err
+}
+
+func appendMember(dst, input []byte) (extended, rest []byte, err error) {
+	stream, err := skipHeader(input)
+	if err != nil {
+		return nil, nil, err
+	}
+	d := decoderPool.Get().(*decoder)
+	defer d.release()
+	content, trailer, err := d.decodeStream(dst[len(dst):cap(dst)], stream)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case len(trailer) < trailerBytes:
+		return nil, nil, errTruncated
+	case binary.LittleEndian.Uint32(trailer) != crc32.ChecksumIEEE(content) || binary.LittleEndian.Uint32(trailer[4:]) != uint32(len(content)):
+		return nil, nil, errChecksum
+	}
+	return dst[:len(dst)+len(content)], trailer[trailerBytes:], nil
 }
 
 func skipHeader(member []byte) (stream []byte, err error) {

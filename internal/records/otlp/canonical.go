@@ -14,6 +14,11 @@ func isCanonical(message *wire.Message, data []byte, depth int) bool {
 	if message == wire.KeyValue && isSimpleKeyValue(data) {
 		return true
 	}
+	return isCanonicalExcept(message, data, depth, 0)
+}
+
+// isCanonicalExcept is isCanonical without a check of the values of the fields whose bit is set in omitted.
+func isCanonicalExcept(message *wire.Message, data []byte, depth int, omitted uint32) bool {
 	if isContainer(message) {
 		if depth++; depth > MaxNestingDepth {
 			return false
@@ -24,7 +29,7 @@ func isCanonical(message *wire.Message, data []byte, depth int) bool {
 		tag, scalar, payload, size := wire.ReadField(data)
 		descriptor := message.FindDescriptor(tag.Number())
 		if size == 0 || descriptor == nil || descriptor.Tag != tag || seen&descriptor.Conflicts != 0 ||
-			!isCanonicalValue(descriptor, scalar, payload, size, depth) {
+			omitted&(1<<descriptor.Number) == 0 && !isCanonicalValue(descriptor, scalar, payload, size, depth) {
 			return false
 		}
 		if descriptor.Message == wire.KeyValue {

@@ -41,7 +41,7 @@ func checkRecords(t *testing.T, actual []string, err error, expected []string) {
 func checkAgainstPdata(t *testing.T, signal record.Signal, body []byte) []byte {
 	original := slices.Clone(body)
 	var batch record.Batch
-	_, err := otlp.Parse(&batch, signal, body)
+	result, err := otlp.Parse(&batch, signal, body)
 	if !bytes.Equal(body, original) {
 		t.Fatal("Parse modified the body")
 	}
@@ -53,6 +53,12 @@ func checkAgainstPdata(t *testing.T, signal record.Signal, body []byte) []byte {
 		return nil
 	}
 	encoded := otlp.AppendRequest(nil, signal, batch.Rows)
+	if result.IsLossless {
+		checkNothingIsLost(t, getRequestDescriptor(signal), body, encoded)
+	}
+	if count := otlp.CountRecords(signal, body); count < len(batch.Rows) {
+		t.Fatalf("CountRecords = %d, expected at least the %d rows", count, len(batch.Rows))
+	}
 	actual, err := describeProto(signal, encoded)
 	if err != nil && strings.Contains(err.Error(), "recursion depth") {
 		return encoded // The nesting limit of pdata is below MaxNestingDepth.

@@ -38,6 +38,9 @@ type ParseResult struct {
 	RejectedCause string
 	// HasAnonymousRecord is true if a row has neither a timestamp nor a span ID.
 	HasAnonymousRecord bool
+	// IsLossless is true if every byte of the request, but for framing and default values, is in a row.
+	// A request is not if it has an unknown or overridden field, a rejected record or a group without a record.
+	IsLossless bool
 }
 
 type parser struct {
@@ -65,7 +68,7 @@ func Parse(dst *record.Batch, signal record.Signal, body []byte) (ParseResult, e
 		return ParseResult{}, status.Errorf(status.InvalidArgument, "unknown signal %d", signal)
 	}
 	p := parser{rows: dst.Rows, buffer: slices.Grow(dst.Buffer, len(body))}
-	p.inherited.signal = signal
+	p.inherited.signal, p.result.IsLossless = signal, true
 	err := p.parseRequest(body)
 	dst.Rows, dst.Buffer = p.rows, p.buffer
 	if err != nil {
@@ -76,10 +79,24 @@ func Parse(dst *record.Batch, signal record.Signal, body []byte) (ParseResult, e
 }
 
 func (p *parser) parseRequest(body []byte) error {
-	if err := scanOccurrences(new(occurrences), p.inherited.signal.Envelope().Request, body, 0); err != nil {
-		return err
+	if request := p.inherited.signal.Envelope().Request; !isCanonicalExcept(request, body, 0, 1<<resourceGroupsNumber) {
+		p.result.IsLossless = false
+		if err := scanOccurrences(new(occurrences), request, body, 0); err != nil {
+			return err
+		}
 	}
-	return forEachPayload(body, resourceGroupsNumber, p.parseResourceGroup)
+	return forEachPayload(body, resourceGroupsNumber, func(group []byte) error {
+		rowCount := len(p.rows)
+		return p.finishGroup(rowCount, p.parseResourceGroup(group))
+	})
+}
+
+// finishGroup follows the parsing of a resource, scope or metric, before which there were rowCount rows. It returns err.
+func (p *parser) finishGroup(rowCount int, err error) error {
+	if len(p.rows) == rowCount {
+		p.result.IsLossless = false
+	}
+	return err
 }
 
 // forEachPayload calls parse with each occurrence of field number, up to the first error.
@@ -106,6 +123,7 @@ func forEachPayload(data []byte, number int, parse func([]byte) error) error {
 // appendHeader appends the fields of data other than omitted to p.buffer. If
 // they are beyond a limit, it appends nothing and sets p.inherited.cause.
 func (p *parser) appendHeader(message *wire.Message, data []byte, omitted uint32) error {
+	p.result.IsLossless = p.result.IsLossless && isCanonicalExcept(message, data, 0, omitted)
 	extended, err := appendCanonical(p.buffer, message, data, 0, omitted)
 	if err == nil && len(extended)-len(p.buffer) > MaxRecordBytes {
 		err = errRecordTooLarge
@@ -155,12 +173,13 @@ func (p *parser) parseResourceGroup(data []byte) error {
 	}
 	number := childrenNumber
 	if !hasChild {
-		number = retiredChildrenNumber
+		number, p.result.IsLossless = retiredChildrenNumber, false
 	}
 	resourceCause := p.inherited.cause
 	return forEachPayload(data, number, func(scopeGroup []byte) error {
 		p.inherited.cause = resourceCause
-		return p.parseScopeGroup(scopeGroup)
+		rowCount := len(p.rows)
+		return p.finishGroup(rowCount, p.parseScopeGroup(scopeGroup))
 	})
 }
 
@@ -173,7 +192,8 @@ func (p *parser) parseScopeGroup(data []byte) error {
 	if p.inherited.signal == record.Metrics {
 		return forEachPayload(data, childrenNumber, func(metric []byte) error {
 			p.inherited.cause = scopeCause
-			return p.parseMetric(scope, metric)
+			rowCount := len(p.rows)
+			return p.finishGroup(rowCount, p.parseMetric(scope, metric))
 		})
 	}
 	p.inherited.scope = scope
@@ -251,7 +271,7 @@ func (p *parser) parseRecord(layout *layout, data []byte) error {
 	row := &p.rows[len(p.rows)-1]
 	*row = record.Row{}
 	if !p.splitRecord(row, layout, data) {
-		*row = record.Row{}
+		*row, p.result.IsLossless = record.Row{}, false
 		extended, err := appendCanonical(p.buffer, layout.message, data, 0, 0)
 		if cause, ok := errors.AsType[rejection](err); ok {
 			p.rows = p.rows[:len(p.rows)-1]
@@ -272,6 +292,7 @@ func (p *parser) parseRecord(layout *layout, data []byte) error {
 }
 
 func (p *parser) rejectRecord(cause rejection) error {
+	p.result.IsLossless = false
 	if p.result.RejectedCount++; p.result.RejectedCount == 1 {
 		p.result.RejectedCause = string(cause)
 	}

@@ -1,0 +1,49 @@
+package otlp
+
+import (
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/wire"
+)
+
+// CountRecords counts the records of a protobuf request without reading them,
+// up to the first malformed field of each group.
+func CountRecords(signal record.Signal, body []byte) (recordCount int) {
+	countMetric := func(metric []byte) error {
+		for data := range wire.Fields(metric) {
+			if wire.FindPointMessage(int32(data.Tag.Number())) != nil {
+				recordCount += countPayloads(data.Payload, dataPointsNumber)
+			}
+		}
+		return nil
+	}
+	countScope := func(scope []byte) error {
+		if signal == record.Metrics {
+			_ = forEachPayload(scope, childrenNumber, countMetric)
+		} else {
+			recordCount += countPayloads(scope, childrenNumber)
+		}
+		return nil
+	}
+	_ = forEachPayload(body, resourceGroupsNumber, func(resource []byte) error {
+		for scope := range wire.Fields(resource) {
+			if scope.Tag == wire.MakeTag(childrenNumber, wire.Bytes) || scope.Tag == wire.MakeTag(retiredChildrenNumber, wire.Bytes) {
+				_ = countScope(scope.Payload)
+			}
+		}
+		return nil
+	})
+	return recordCount
+}
+
+func countPayloads(data []byte, number int) (payloadCount int) {
+	for tag := wire.MakeTag(number, wire.Bytes); ; {
+		remaining, shortCount := wire.SkipShortFields(data, tag)
+		nextTag, _, _, size := wire.ReadField(remaining)
+		if payloadCount += shortCount; size == 0 {
+			return payloadCount
+		}
+		if data = remaining[size:]; nextTag == tag {
+			payloadCount++
+		}
+	}
+}
