@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"io"
 	"net"
@@ -59,6 +60,10 @@ func (t auditingTransport) RoundTrip(original *http.Request) (*http.Response, er
 		return nil, err
 	}
 	if signal, isIngest := record.ParseSignal(strings.TrimPrefix(request.URL.Path, "/v1/")); isIngest && response.StatusCode == http.StatusOK {
+		if request.Header.Get("Content-Encoding") == "gzip" {
+			reader, _ := gzip.NewReader(bytes.NewReader(body)) // The node has decompressed it too.
+			body, _ = io.ReadAll(reader)
+		}
 		if request.Header.Get("Content-Type") == "application/json" {
 			body, _ = otlp.ConvertJSON(signal, body) // The node has converted it too.
 		}

@@ -5,8 +5,6 @@ import (
 
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
-	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/records/wire"
 )
 
 // What a request costs besides its buffers.
@@ -65,46 +63,3 @@ func (r *reservation) shrink(byteCount int) {
 }
 
 func (r *reservation) release() { r.shrink(int(r.neededBytes)) }
-
-// countRecords counts the records of a protobuf request without reading them,
-// up to the first malformed field.
-func countRecords(signal record.Signal, body []byte) int {
-	const resourceField, scopeField, retiredScopeField, recordField = 1, 2, 1000, 2
-	recordCount := 0
-	for resource := range wire.Fields(body) {
-		if resource.Tag != wire.MakeTag(resourceField, wire.Bytes) {
-			continue
-		}
-		for scope := range wire.Fields(resource.Payload) {
-			if scope.Tag != wire.MakeTag(scopeField, wire.Bytes) && scope.Tag != wire.MakeTag(retiredScopeField, wire.Bytes) {
-				continue
-			}
-			for item := range wire.Fields(scope.Payload) {
-				switch {
-				case item.Tag != wire.MakeTag(recordField, wire.Bytes):
-				case signal == record.Metrics:
-					recordCount += countPoints(item.Payload)
-				default:
-					recordCount++
-				}
-			}
-		}
-	}
-	return recordCount
-}
-
-func countPoints(metric []byte) int {
-	const pointField = 1
-	pointCount := 0
-	for data := range wire.Fields(metric) {
-		if wire.FindPointMessage(int32(data.Tag.Number())) == nil {
-			continue
-		}
-		for point := range wire.Fields(data.Payload) {
-			if point.Tag == wire.MakeTag(pointField, wire.Bytes) {
-				pointCount++
-			}
-		}
-	}
-	return pointCount
-}

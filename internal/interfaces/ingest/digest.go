@@ -55,6 +55,11 @@ func (d *digester) digestPayload(signal record.Signal, body []byte) partition.Di
 	return d.digest(byte(signal), body)
 }
 
+// NewPayloadDigester returns partition.Config.DigestPayload.
+func NewPayloadDigester(clusterKey [32]byte) func(record.Signal, []byte) partition.Digest {
+	return newDigester(clusterKey).digestPayload
+}
+
 // digestIngestID returns the digest of an Idempotency-Key, with the slot that
 // clients can compute in its first two bytes.
 func (d *digester) digestIngestID(ingestID string) partition.Digest {

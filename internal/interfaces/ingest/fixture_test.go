@@ -136,12 +136,16 @@ func runSimulated(t *testing.T, config Config, test func(t *testing.T, f *fixtur
 func (f *fixture) serveAppend(ctx context.Context, _ cluster.NodeID, request *partition.AppendRequest) (*partition.AppendResponse, error) {
 	f.mutex.Lock()
 	answer := f.answer
-	if _, isBenchmark := f.t.(*testing.B); !isBenchmark {
+	_, isBenchmark := f.t.(*testing.B)
+	if !isBenchmark {
 		received := *request
-		received.Body = bytes.Clone(request.Body)
+		received.Body, received.Gzip = bytes.Clone(request.Body), bytes.Clone(request.Gzip)
 		f.requests = append(f.requests, received)
 	}
 	f.mutex.Unlock()
+	if request.Gzip != nil && request.Body == nil && !isBenchmark {
+		return nil, partition.ErrNeedsBody
+	}
 	if answer != nil {
 		return answer(ctx, request)
 	}

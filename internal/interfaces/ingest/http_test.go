@@ -25,6 +25,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partition"
@@ -61,7 +62,7 @@ func TestJSONIsDigestedBeforeConversion(t *testing.T) {
 			t.Errorf("answer = %+v, expected an empty JSON object", answer)
 		}
 		request := f.getLastRequest()
-		if request.PayloadDigest != f.service.digester.digestPayload(record.Logs, []byte(jsonLogs)) || countRecords(record.Logs, request.Body) != 1 {
+		if request.PayloadDigest != f.service.digester.digestPayload(record.Logs, []byte(jsonLogs)) || otlp.CountRecords(record.Logs, request.Body) != 1 {
 			t.Errorf("the leader received %+v, expected the digest of the JSON and one record in protobuf", request)
 		}
 	})
@@ -272,14 +273,6 @@ func TestRoutingTable(t *testing.T) {
 			t.Errorf("routing table = %s, expected %s", answer.body, expected)
 		}
 	})
-}
-
-func TestCountRecords(t *testing.T) {
-	for _, signal := range record.Signals {
-		if count := countRecords(signal, generateBody(signal, 123)); count != 123 {
-			t.Errorf("countRecords(%s) = %d, expected 123", signal, count)
-		}
-	}
 }
 
 func TestAlternativeHeaderSpellingsAreAccepted(t *testing.T) {

@@ -87,9 +87,9 @@ func (m *metrics) recordRequest(signal record.Signal, carrier protocol, start ti
 	m.bySignal[signal].duration.Observe(time.Since(start).Seconds())
 }
 
-func (m *metrics) recordResponse(signal record.Signal, recordCount, bodyBytes int, response *partition.AppendResponse) {
+func (m *metrics) recordResponse(signal record.Signal, bodyBytes int, response *partition.AppendResponse) {
 	if !response.Replayed {
-		m.bySignal[signal].acceptedRecords.Add(float64(max(recordCount-int(response.ErasedCount)-int(response.MalformedCount), 0)))
+		m.bySignal[signal].acceptedRecords.Add(float64(response.StoredCount))
 		m.bySignal[signal].acceptedBytes.Add(float64(bodyBytes))
 	}
 }

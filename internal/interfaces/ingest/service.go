@@ -102,6 +102,8 @@ type submission struct {
 	ingestID string
 	// body is decompressed.
 	body []byte
+	// gzip, unless nil, is partition.AppendRequest.Gzip.
+	gzip []byte
 }
 
 // receive reads the body of request from source and submits it.
@@ -113,7 +115,8 @@ func (s *Service) receive(source *requestBody, declaredBytes int64, encoding com
 	if err != nil {
 		return nil, err
 	}
-	defer func() { s.admission.finish(passage, len(request.body), response != nil && !response.Replayed) }()
+	bodyBytes := 0
+	defer func() { s.admission.finish(passage, bodyBytes, response != nil && !response.Replayed) }()
 	memory := &reservation{budget: &s.budget}
 	defer memory.release()
 	if err := memory.grow(requestOverheadBytes); err != nil {
@@ -133,10 +136,17 @@ func (s *Service) receive(source *requestBody, declaredBytes int64, encoding com
 	if err := s.admission.waitForWindow(ctx, passage, receivedBytes, estimatedBytes); err != nil {
 		return nil, err
 	}
+	if encoding == compressionGzip && !request.isJSON {
+		if bodyBytes = partition.MeasureGzip(body.getBytes()); bodyBytes > 0 && bodyBytes <= s.config.MaxBodyBytes {
+			if response, err := s.submitGzip(ctx, memory, request, body.getBytes(), bodyBytes); !status.Is(err, partition.ErrNeedsBody.Code) {
+				return response, err
+			}
+		}
+	}
 	if err := s.decompressBody(body, encoding); err != nil {
 		return nil, err
 	}
-	request.body = body.getBytes()
+	request.body, bodyBytes = body.getBytes(), len(body.getBytes())
 	return s.submit(ctx, memory, request)
 }
 
@@ -151,6 +161,7 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 		IDIsDerived:   request.ingestID == "",
 		PayloadDigest: s.digester.digestPayload(request.signal, request.body),
 		Body:          request.body,
+		Gzip:          request.gzip,
 	}
 	forwarded.ID = forwarded.PayloadDigest
 	if !forwarded.IDIsDerived {
@@ -168,7 +179,7 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 			return nil, s.newTooLargeError("converted to protobuf, the body")
 		}
 	}
-	recordCount := countRecords(request.signal, forwarded.Body)
+	recordCount := otlp.CountRecords(request.signal, forwarded.Body)
 	if recordCount > otlp.MaxRowCount {
 		return nil, otlp.ErrTooManyRows
 	}
@@ -176,14 +187,18 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 	if err := memory.grow(parseExpansionFactor*len(forwarded.Body) + record.RowBytes*recordCount); err != nil {
 		return nil, err
 	}
+	return s.appendRequest(ctx, forwarded, len(request.body))
+}
 
+// appendRequest returns the answer of the leader to forwarded, whose sender's body has bodyBytes.
+func (s *Service) appendRequest(ctx context.Context, forwarded *partition.AppendRequest, bodyBytes int) (*partition.AppendResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, appendTimeout+time.Duration(len(forwarded.Body)/appendBytesPerSecond)*time.Second)
 	defer cancel()
 	response, err := s.forward(ctx, forwarded)
 	if err != nil {
 		return nil, convertAppendError(err, forwarded.IDIsDerived)
 	}
-	s.metrics.recordResponse(request.signal, recordCount, len(request.body), response)
+	s.metrics.recordResponse(forwarded.Signal, bodyBytes, response)
 	return response, nil
 }
 
@@ -205,7 +220,7 @@ func (s *Service) forward(ctx context.Context, request *partition.AppendRequest)
 // convertAppendError lets through only the codes that blame the request.
 func convertAppendError(err error, isIDDerived bool) error {
 	switch converted := status.FromError(err); {
-	case converted.Code == status.InvalidArgument || converted.Code == status.TooLarge:
+	case converted.Code == status.InvalidArgument || converted.Code == status.TooLarge || converted.Code == partition.ErrNeedsBody.Code:
 		return converted
 	case converted.Code == status.Conflict && !isIDDerived:
 		return status.Errorf(status.Conflict, "this Idempotency-Key was already used for another payload, so nothing was stored. "+

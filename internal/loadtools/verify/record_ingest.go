@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/gzip"
 	"go.opentelemetry.io/collector/pdata/plog/plogotlp"
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
@@ -121,6 +123,14 @@ func (r *Recorder) resolveBatches(ctx context.Context) {
 	runParallel(len(batchIndexes), func(index int) { r.deliverBatch(ctx, batchIndexes[index]) })
 }
 
+func compressGzip(data []byte) []byte {
+	var compressed bytes.Buffer
+	writer, _ := gzip.NewWriterLevel(&compressed, gzip.StatelessCompression) // The level is valid.
+	_, _ = writer.Write(data)                                                // A buffer does not fail.
+	_ = writer.Close()
+	return compressed.Bytes()
+}
+
 // sendBatch makes one attempt and reports whether its answer is definite.
 func (r *Recorder) sendBatch(ctx context.Context, batchIndex int) bool {
 	batch, _ := r.getBatch(batchIndex)
@@ -135,9 +145,12 @@ func (r *Recorder) sendBatch(ctx context.Context, batchIndex int) bool {
 	if len(r.config.GRPCConnections) > 0 && contentType != jsonContentType && r.drawInt(2) == 0 {
 		header, body = r.callGRPC(ctx, &operation, batch, payload)
 	} else {
-		header, body = r.call(ctx, &operation, request{
-			method: http.MethodPost, path: "/v1/" + batch.Signal, contentType: contentType, idempotencyKey: batch.IngestID, body: payload,
-		}, nil)
+		input := request{method: http.MethodPost, path: "/v1/" + batch.Signal, contentType: contentType, idempotencyKey: batch.IngestID, body: payload}
+		// The attempts of one batch differ in their compression, which is no conflict.
+		if r.drawInt(2) == 0 {
+			input.contentEncoding, input.body = "gzip", compressGzip(payload)
+		}
+		header, body = r.call(ctx, &operation, input, nil)
 	}
 	if operation.isUnknown() {
 		return false

@@ -228,8 +228,8 @@ func (r *Recorder) record(operation *Operation) {
 }
 
 type request struct {
-	method, path, contentType, idempotencyKey string
-	body                                      []byte
+	method, path, contentType, contentEncoding, idempotencyKey string
+	body                                                       []byte
 }
 
 func newGetRequest(path string) request { return request{method: http.MethodGet, path: path} }
@@ -283,7 +283,7 @@ func (r *Recorder) roundTrip(ctx context.Context, baseURL string, input request)
 	}
 	// With GetBody the transport would repeat a request that has an idempotency key, unrecorded.
 	httpRequest.GetBody = nil
-	for name, value := range map[string]string{"Content-Type": input.contentType, "Idempotency-Key": input.idempotencyKey} {
+	for name, value := range map[string]string{"Content-Type": input.contentType, "Content-Encoding": input.contentEncoding, "Idempotency-Key": input.idempotencyKey} {
 		if value != "" {
 			httpRequest.Header.Set(name, value)
 		}

@@ -56,6 +56,14 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 			return status.Errorf(status.Unavailable, "partition %d is being recovered and has one log replica, expected at least 2", r.partition)
 		}
 	}
+	if request.Gzip != nil && request.Body == nil {
+		inflated := &inflatedRequest{AppendRequest: *request}
+		defer r.host.releaseRequest(inflated)
+		if err := r.host.inflateRequest(ctx, inflated); err != nil {
+			return err
+		}
+		request = &inflated.AppendRequest
+	}
 	l, first, isDuplicate, err := r.claimID(ctx, request.ID)
 	if err != nil {
 		return err
@@ -140,7 +148,7 @@ func (r *replica) finishAppend(ctx context.Context, pending *pendingAppend) (App
 		return AppendResponse{}, newUnknownOutcomeError(err)
 	}
 	r.host.metrics.countBatch(pending.signal, pending.rowCount, int(answer.ErasedCount), int(answer.MalformedCount))
-	response.Partition, response.Offset = r.partition, pending.proposed.offset
+	response.Partition, response.Offset, response.StoredCount = r.partition, pending.proposed.offset, uint32(pending.rowCount)
 	return response, nil
 }
 

@@ -165,7 +165,7 @@ func (r *replica) resendBatch(ctx context.Context, decoded *entry) error {
 	var batch record.Batch
 	signal := record.Traces
 	if decoded.rowCount > 0 {
-		if err := record.DecodeBatch(&batch, decoded.payload); err != nil {
+		if err := decodePayload(&batch, decoded.payload); err != nil {
 			return err
 		}
 		signal = batch.Rows[0].Signal

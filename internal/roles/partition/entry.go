@@ -62,7 +62,7 @@ type entry struct {
 	rowCount uint64
 	// droppedLinks is the encoded link rows of the dropped records of a batch, or empty.
 	droppedLinks []byte
-	// payload is the encoded rows of a batch, or the tombstone.Delta of an erasure.
+	// payload is the argument of decodePayload for a batch, or the tombstone.Delta of an erasure.
 	payload []byte
 
 	erased   watermark.Stamp
@@ -169,7 +169,7 @@ func DecodeEntryRows(batch *record.Batch, entryData []byte) error {
 	batch.Reset()
 	decoded, err := decodeEntry(entryData)
 	if err == nil && decoded.rowCount > 0 {
-		err = record.DecodeBatch(batch, decoded.payload)
+		err = decodePayload(batch, decoded.payload)
 	}
 	if err == nil && len(decoded.droppedLinks) > 0 {
 		var links record.Batch

@@ -56,6 +56,9 @@ func (r *AppendRequest) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
 	dst = append(dst, byte(r.Signal), codec.EncodeBool(r.IDIsDerived))
 	dst = append(append(dst, r.ID[:]...), r.PayloadDigest[:]...)
+	if r.Gzip != nil {
+		return append(append(r.appendSummary(dst, otlp.ParseResult{}), gzipPayloadMarker, byte(r.Signal)), r.Gzip...), nil
+	}
 	if r.forwarded != nil {
 		return append(r.appendSummary(dst, r.forwarded.parsed), r.forwarded.payload...), nil
 	}
@@ -94,15 +97,21 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 	if r.forwarded.payload = decoder.Data; decoder.Failed {
 		return errTruncatedMessage
 	}
+	if isGzipPayload(decoder.Data) {
+		r.Gzip, r.forwarded = decoder.Data[gzipPayloadHeaderBytes:], nil
+	}
 	return nil
 }
 
 // Release implements transport.Releaser, so that the bytes which r aliases are recycled.
-func (r *AppendRequest) Release() { r.forwarded = nil }
+func (r *AppendRequest) Release() { r.forwarded, r.Gzip = nil, nil }
 
 func (r *AppendRequest) getBodyBytes() int {
 	if r.forwarded != nil {
 		return r.forwarded.bodyBytes
+	}
+	if r.Gzip != nil {
+		return MeasureGzip(r.Gzip)
 	}
 	return len(r.Body)
 }

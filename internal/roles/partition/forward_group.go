@@ -104,8 +104,10 @@ func (h *Host) appendGroup(ctx context.Context, _ cluster.NodeID, request *group
 	}
 	total := AppendRequest{Partition: r.partition, forwarded: new(forwardedBatch)}
 	for index := range members {
-		total.RecordCount += members[index].RecordCount
-		total.forwarded.bodyBytes += members[index].getBodyBytes()
+		if member := &members[index]; member.forwarded != nil {
+			total.RecordCount += member.RecordCount
+			total.forwarded.bodyBytes += member.getBodyBytes()
+		}
 	}
 	reservedBytes, err := total.reserveMemory(ctx, h.forwardedBudget)
 	if err != nil {
@@ -163,7 +165,7 @@ func NewForwarder(router *routing.Router, t *transport.Transport) *Forwarder {
 // Append is the function Append. It can return up to groupTimeout after the end of ctx.
 func (f *Forwarder) Append(ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
 	leader := f.router.GuessLeader(request.Partition)
-	if len(request.Body) > maxGroupedBodyBytes || leader == 0 || leader == f.transport.LocalID() {
+	if request.getBodyBytes() > maxGroupedBodyBytes || leader == 0 || leader == f.transport.LocalID() {
 		return Append(ctx, f.router, f.transport, request)
 	}
 	queue, isBusy := f.enter(request.Partition)

@@ -23,6 +23,7 @@ import (
 	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/replicaset"
@@ -54,6 +55,8 @@ type Config struct {
 	Tombstones *tombstone.Set
 	Disk       *diskspace.Monitor
 	Clock      *clusterclock.Clock
+	// DigestPayload returns AppendRequest.PayloadDigest for a body.
+	DigestPayload func(signal record.Signal, body []byte) Digest
 	// ReportSoon asks for an early heartbeat.
 	ReportSoon func()
 	// RequestQuarantine has the whole data directory replaced.

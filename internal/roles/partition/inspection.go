@@ -189,6 +189,8 @@ func (i *inspection) encodeEntry(request *AppendRequest, answer *idempotency.Rec
 	i.buffer = appendBatchHeader(i.buffer[:0], answer, i.isRemembered(request), i.drops, i.droppedLinks, len(i.batch.Rows))
 	switch {
 	case len(i.batch.Rows) == 0:
+	case request.Gzip != nil && i.parsed.IsLossless && !i.isModified:
+		return bytes.Join([][]byte{i.buffer, {gzipPayloadMarker, byte(request.Signal)}, request.Gzip}, nil)
 	case request.forwarded != nil && !i.isModified:
 		return bytes.Join([][]byte{i.buffer, request.forwarded.payload}, nil)
 	default:

@@ -25,6 +25,10 @@ type AppendRequest struct {
 	// Body is an OTLP export request in protobuf. The callee does not keep it.
 	Body []byte
 
+	// Gzip, unless nil, is the body in a form that MeasureGzip accepts. Body may then be nil,
+	// and so may RecordCount and PayloadDigest be zero unless IDIsDerived.
+	Gzip []byte
+
 	// forwarded replaces Body in a request from another node.
 	forwarded *forwardedBatch
 	// resentLinks is entry.droppedLinks of a batch that is sent again from a diverged log.
@@ -32,7 +36,7 @@ type AppendRequest struct {
 }
 
 // AppendResponse is the answer to an AppendRequest. A replayed one repeats the
-// first answer, apart from Replayed.
+// first answer, apart from Replayed and StoredCount.
 type AppendResponse struct {
 	Partition      cluster.PartitionID
 	Offset         uint64
@@ -40,6 +44,8 @@ type AppendResponse struct {
 	ErasedCount    uint32
 	MalformedCount uint32
 	MalformedCause string
+	// StoredCount is the number of records that this arrival added.
+	StoredCount uint32
 }
 
 // FlushRequest asks the leader of Partition to make every acknowledged record readable.

@@ -19,7 +19,7 @@ var (
 	PollMethod      = transport.NewMethod[PollRequest, PollResponse]("partition.poll")
 )
 
-const appendResponseHeaderBytes = 4 + 8 + 1 + 4 + 4
+const appendResponseHeaderBytes = 4 + 8 + 1 + 4 + 4 + 4
 
 var errTruncatedMessage = errors.New("append message is truncated")
 
@@ -30,6 +30,7 @@ func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
 	dst = append(dst, codec.EncodeBool(r.Replayed))
 	dst = binary.LittleEndian.AppendUint32(dst, r.ErasedCount)
 	dst = binary.LittleEndian.AppendUint32(dst, r.MalformedCount)
+	dst = binary.LittleEndian.AppendUint32(dst, r.StoredCount)
 	return append(dst, r.MalformedCause...), nil
 }
 
@@ -44,6 +45,7 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 		Replayed:       data[12] != 0,
 		ErasedCount:    binary.LittleEndian.Uint32(data[13:]),
 		MalformedCount: binary.LittleEndian.Uint32(data[17:]),
+		StoredCount:    binary.LittleEndian.Uint32(data[21:]),
 		MalformedCause: string(data[appendResponseHeaderBytes:]),
 	}
 	return nil

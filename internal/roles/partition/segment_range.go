@@ -55,6 +55,10 @@ func (s *segmentRange) appendBatch(offset uint64, decoded *entry) {
 	s.arrivalSeconds = max(s.arrivalSeconds, decoded.answer.ArrivalSeconds)
 }
 
+func (l loggedBatch) isLarge() bool {
+	return !isGzipPayload(l.payload) && record.MeasureBatch(l.payload) > largeBatchBytes
+}
+
 // decode replaces the content of dst with the rows of l and their link rows. view must cover filtered, the stamp
 // of the log at l. The result depends on filtered alone, because discovery reads one copy of a range for all.
 func (l *loggedBatch) decode(dst *linkedBatch, view *tombstone.View, filtered watermark.Stamp) error {
@@ -64,7 +68,7 @@ func (l *loggedBatch) decode(dst *linkedBatch, view *tombstone.View, filtered wa
 	}
 	if len(l.payload) == 0 {
 		dst.batch.Reset()
-	} else if err := record.DecodeBatch(&dst.batch, l.payload); err != nil {
+	} else if err := decodePayload(&dst.batch, l.payload); err != nil {
 		return err
 	}
 	if err := matcher.FillNamings(&dst.batch, &dst.namings, math.MaxInt); err != nil {
@@ -90,7 +94,7 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(cutRange.batches, func(logged loggedBatch) bool { return record.MeasureBatch(logged.payload) > largeBatchBytes }) {
+	if slices.ContainsFunc(cutRange.batches, loggedBatch.isLarge) {
 		if err := r.host.largeBuildSlot.Acquire(ctx, 1); err != nil {
 			return err
 		}

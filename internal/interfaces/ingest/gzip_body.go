@@ -1,0 +1,29 @@
+package ingest
+
+import (
+	"context"
+
+	"github.com/torvik/tombline/internal/base/inflate"
+	"github.com/torvik/tombline/internal/roles/partition"
+)
+
+// submitGzip is submit for a protobuf body that input compresses, and that is stated to have bodyBytes.
+// It forwards input as it came. After partition.ErrNeedsBody nothing was stored.
+func (s *Service) submitGzip(ctx context.Context, memory *reservation, request submission, input []byte, bodyBytes int) (*partition.AppendResponse, error) {
+	if request.ingestID != "" {
+		forwarded := &partition.AppendRequest{Signal: request.signal, ID: s.digester.digestIngestID(request.ingestID), Gzip: input}
+		return s.appendRequest(ctx, forwarded, bodyBytes)
+	}
+	// Without an ingest ID, only the digest of the body tells its partition.
+	body := &bodyBuffer{memory: memory}
+	defer body.release()
+	err := body.resize(bodyBytes)
+	if err != nil {
+		return nil, err
+	}
+	if request.body, err = inflate.AppendPlainGzip(body.getBytes(), input); err != nil {
+		return nil, partition.ErrNeedsBody
+	}
+	request.gzip = input
+	return s.submit(ctx, memory, request)
+}

@@ -1,0 +1,92 @@
+package partition
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/torvik/tombline/internal/base/bufferpool"
+	"github.com/torvik/tombline/internal/base/inflate"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// The gzip body of a request is about as small as its encoded rows. So it travels to the leader
+// as it came, and is logged as it came if each of its bytes is in a row that passed the
+// tombstones (I2). That saves encoding and decoding the rows: see journal/stock-traffic.md.
+
+const (
+	// gzipPayloadMarker takes the place of the version of encoded rows. The signal and the body follow.
+	gzipPayloadMarker      = 0
+	gzipPayloadHeaderBytes = 2
+	// maxGzipBodyBytes is the largest decompressed body that travels as it came.
+	maxGzipBodyBytes = largeBatchBytes / 2
+)
+
+// ErrNeedsBody is the error of an append whose Gzip the leader did not accept. Nothing was stored.
+var ErrNeedsBody = &status.Error{Code: status.UnsupportedMediaType, Message: "the leader needs the decompressed body"}
+
+// MeasureGzip returns the size that the gzip body input states, or 0 if input is no value for AppendRequest.Gzip.
+func MeasureGzip(input []byte) (bodyBytes int) {
+	// A body that has hardly shrunk would be larger than its encoded rows.
+	if bodyBytes, isPlausible := inflate.GetStatedSize(input); isPlausible && bodyBytes <= maxGzipBodyBytes && 4*len(input) <= 3*bodyBytes {
+		return bodyBytes
+	}
+	return 0
+}
+
+// inflatedRequest is a copy of a request with the fields that follow from its Gzip.
+type inflatedRequest struct {
+	AppendRequest
+	buffer        *bufferpool.Buffer
+	reservedBytes int64
+}
+
+// inflateRequest completes request, which the caller must release even after an error.
+func (h *Host) inflateRequest(ctx context.Context, request *inflatedRequest) (err error) {
+	bodyBytes := MeasureGzip(request.Gzip)
+	if request.reservedBytes, err = request.reserveMemory(ctx, h.forwardedBudget); err != nil {
+		return err
+	}
+	request.buffer = bufferpool.GetEmpty(bodyBytes)
+	if request.Body, err = inflate.AppendPlainGzip(request.buffer.Bytes, request.Gzip); err != nil || len(request.Body) != bodyBytes {
+		return ErrNeedsBody
+	}
+	if request.IDIsDerived {
+		return nil
+	}
+	// Waiting for more of the budget while holding a part could block every request.
+	recordCount := otlp.CountRecords(request.Signal, request.Body)
+	if !h.forwardedBudget.TryAcquire(int64(recordCount * record.RowBytes)) {
+		return ErrNeedsBody
+	}
+	request.reservedBytes += int64(recordCount * record.RowBytes)
+	request.RecordCount, request.PayloadDigest = uint32(recordCount), h.DigestPayload(request.Signal, request.Body)
+	return nil
+}
+
+func (h *Host) releaseRequest(request *inflatedRequest) {
+	request.buffer.Release()
+	h.forwardedBudget.Release(request.reservedBytes)
+}
+
+func isGzipPayload(payload []byte) bool {
+	return len(payload) > gzipPayloadHeaderBytes && payload[0] == gzipPayloadMarker
+}
+
+// decodePayload replaces the rows of batch with those of the payload of a batch entry.
+func decodePayload(batch *record.Batch, payload []byte) error {
+	if !isGzipPayload(payload) {
+		return record.DecodeBatch(batch, payload)
+	}
+	input := payload[gzipPayloadHeaderBytes:]
+	body, err := inflate.AppendPlainGzip(make([]byte, 0, MeasureGzip(input)), input)
+	if err == nil {
+		_, err = otlp.Parse(batch, record.Signal(payload[1]), body)
+	}
+	if err != nil {
+		batch.Reset()
+		return fmt.Errorf("%w: %w", record.ErrCorruptBatch, err)
+	}
+	return nil
+}

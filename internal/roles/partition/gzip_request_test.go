@@ -1,0 +1,84 @@
+package partition
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/stores/idempotency"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func compressGzip(body []byte, comment string) []byte {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	writer.Comment = comment
+	_, _ = writer.Write(body)
+	_ = writer.Close()
+	return compressed.Bytes()
+}
+
+// receiveGzip returns the request as the leader has it after the forwarding of input.
+func receiveGzip(t *testing.T, signal record.Signal, input []byte) (*AppendRequest, error) {
+	h := &Host{forwardedBudget: semaphore.NewWeighted(maxForwardedBytes)}
+	h.DigestPayload = func(_ record.Signal, body []byte) Digest { return Digest(body) }
+	request := &inflatedRequest{AppendRequest: *forwardRequest(t, &AppendRequest{Signal: signal, Gzip: input})}
+	t.Cleanup(func() {
+		if h.releaseRequest(request); !h.forwardedBudget.TryAcquire(maxForwardedBytes) {
+			t.Error("the request keeps a part of the budget")
+		}
+	})
+	err := h.inflateRequest(t.Context(), request)
+	return &request.AppendRequest, err
+}
+
+func TestGzipBodyIsLoggedOnlyIfRowsHoldAllOfIt(t *testing.T) {
+	sample := newSampleRequest()
+	for name, c := range map[string]struct {
+		body                 []byte
+		isModified, isLogged bool
+	}{
+		"intact":        {body: sample.Body, isLogged: true},
+		"dropped row":   {body: sample.Body, isModified: true},
+		"unknown field": {body: wire.AppendBytes(slices.Clone(sample.Body), 99, "r-1000050")},
+	} {
+		input := compressGzip(c.body, "")
+		request, err := receiveGzip(t, sample.Signal, input)
+		if err != nil || request.PayloadDigest != Digest(c.body) || request.RecordCount != sample.RecordCount {
+			t.Fatalf("%s: digest %x, %d records and %v, expected those of the body", name, request.PayloadDigest, request.RecordCount, err)
+		}
+		var inspected inspection
+		require.NoError(t, inspected.load(request))
+		if inspected.isModified = c.isModified; c.isModified {
+			inspected.batch.Rows = inspected.batch.Rows[1:]
+		}
+		var logged record.Batch
+		data := inspected.encodeEntry(request, new(idempotency.Record))
+		require.NoError(t, DecodeEntryRows(&logged, data))
+		if bytes.Contains(data, input) != c.isLogged || !reflect.DeepEqual(logged.Rows, inspected.batch.Rows) {
+			t.Errorf("%s: the entry has %d rows and the body: %t, expected %d and %t", name, len(logged.Rows), bytes.Contains(data, input), len(inspected.batch.Rows), c.isLogged)
+		}
+	}
+}
+
+func TestLeaderRefusesGzipWithMoreThanItsContent(t *testing.T) {
+	sample := newSampleRequest()
+	plain := compressGzip(sample.Body, "")
+	for name, input := range map[string][]byte{
+		"comment":       compressGzip(sample.Body, "r-1000050"),
+		"two members":   slices.Concat(plain, plain),
+		"wrong size":    slices.Concat(plain[:len(plain)-4], []byte{0, 0, 1, 0}),
+		"too many rows": compressGzip(wire.AppendBytes(nil, 1, wire.AppendBytes(nil, 2, bytes.Repeat([]byte{0x12, 0}, 400_000))), ""),
+	} {
+		if _, err := receiveGzip(t, sample.Signal, input); !errors.Is(err, ErrNeedsBody) {
+			t.Errorf("%s: error is %v, expected ErrNeedsBody", name, err)
+		}
+	}
+}
