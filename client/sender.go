@@ -104,6 +104,9 @@ type SenderConfig struct {
 	CAFile     string
 	HTTPClient *http.Client
 	Gzip       bool
+	// OmitIngestID sends no ingest ID, like a stock exporter. A retry is then recognized by its
+	// payload, and DirectRouting does not find the leader.
+	OmitIngestID bool
 	// DirectRouting sends each batch to the leader of its partition, which saves
 	// the cluster one hop. Every node must then be reachable at its advertised
 	// address. Without it, batches go to the configured nodes in turn.
@@ -198,7 +201,7 @@ func (s *Sender) Send(ctx context.Context, batch Batch) (Ack, error) {
 		attemptContext, cancel := context.WithTimeout(ctx, s.config.AttemptTimeout)
 		defer cancel()
 		if s.grpc != nil {
-			ack, err = s.grpc.export(attemptContext, target.address, batch)
+			ack, err = s.grpc.export(attemptContext, target.address, batch, s.config.OmitIngestID)
 		} else {
 			ack, err = s.exportHTTP(attemptContext, target.address, batch)
 		}
@@ -240,7 +243,9 @@ func (s *Sender) exportHTTP(ctx context.Context, baseURL string, batch Batch) (A
 	}
 	request.Header.Del("Content-Encoding")
 	request.Header.Set("Content-Type", protobufContentType)
-	request.Header.Set(idempotencyKeyHeader, batch.ID)
+	if request.Header.Set(idempotencyKeyHeader, batch.ID); s.config.OmitIngestID {
+		request.Header.Del(idempotencyKeyHeader)
+	}
 	if s.config.Gzip {
 		request.Header.Set("Content-Encoding", "gzip")
 	}

@@ -106,12 +106,14 @@ func (e *grpcExporter) close() (err error) {
 	return err
 }
 
-func (e *grpcExporter) export(ctx context.Context, address string, batch Batch) (Ack, error) {
+func (e *grpcExporter) export(ctx context.Context, address string, batch Batch, omitsID bool) (Ack, error) {
 	connection, err := e.getConnection(address)
 	if err != nil {
 		return Ack{}, err
 	}
-	ctx = metadata.AppendToOutgoingContext(metadata.NewOutgoingContext(ctx, e.metadata), idempotencyKeyHeader, batch.ID)
+	if ctx = metadata.NewOutgoingContext(ctx, e.metadata); !omitsID {
+		ctx = metadata.AppendToOutgoingContext(ctx, idempotencyKeyHeader, batch.ID)
+	}
 	var body []byte
 	var header, trailer metadata.MD
 	if err := connection.Invoke(ctx, grpcMethods[batch.Signal], &batch.Body, &body, grpc.Header(&header), grpc.Trailer(&trailer)); err != nil {

@@ -41,6 +41,7 @@ func addCommonFlags(command *cobra.Command, defaultBatchSize int) *commonFlags {
 	flags.StringVar(&f.protocol, "protocol", "http", "http or grpc")
 	flags.StringSliceVar(&f.target.GRPCAddresses, "grpc-address", nil, "HOST:PORT of the nodes for --protocol grpc (default "+defaultGRPCAddress+" with the default --url)")
 	flags.BoolVar(&f.target.Gzip, "gzip", false, "compress the requests")
+	flags.BoolVar(&f.target.OmitIngestID, "omit-ingest-id", false, "send no ingest ID, as stock exporters do")
 	flags.StringVar((*string)(&f.target.ConnectionMode), "connections", string(load.ConnectionReuse), "with HTTP: reuse them, open a new one for each batch, or open one and resume the TLS session")
 	flags.StringVar(&f.routing, "routing", "round-robin", "round-robin over the given nodes, as stock clients do, or direct to the partition leaders")
 	flags.StringVar(&f.tracesPath, "traces-path", "/v1/traces", "URL path for spans")

@@ -28,6 +28,7 @@ type Target struct {
 	Token         string
 	CAFile        string
 	Gzip          bool
+	OmitIngestID  bool
 	DirectRouting bool
 	// ConnectionMode applies to the batches of OTLP/HTTP.
 	ConnectionMode ConnectionMode
@@ -89,7 +90,7 @@ func connect(target Target) (*connection, error) {
 	for range max(target.SenderCount, 1) {
 		sender, err := client.NewSender(client.SenderConfig{
 			URLs: target.URLs, GRPCAddresses: target.GRPCAddresses, Token: target.Token, CAFile: target.CAFile, HTTPClient: c.ingestClient,
-			Gzip: target.Gzip, DirectRouting: target.DirectRouting, Paths: target.Paths, Headers: target.Headers,
+			Gzip: target.Gzip, OmitIngestID: target.OmitIngestID, DirectRouting: target.DirectRouting, Paths: target.Paths, Headers: target.Headers,
 			AttemptTimeout: target.AttemptTimeout, Backoff: client.Backoff{Max: time.Second},
 		})
 		if err != nil {
