@@ -10,9 +10,11 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/buildinfo"
 	"github.com/torvik/tombline/internal/loadtools/load"
 )
@@ -48,6 +50,9 @@ func printReport(output io.Writer, report interface{ WriteText(io.Writer) error 
 
 func newMergeCommand() *cobra.Command {
 	var asJSON bool
+	var retention time.Duration
+	var tokenFile string
+	var target load.Target
 	command := &cobra.Command{
 		Use:   "merge FILE...",
 		Short: "Combine the outputs of \"services --json\" from generators that ran at the same time",
@@ -68,9 +73,23 @@ func newMergeCommand() *cobra.Command {
 				}
 			}
 			merged := load.MergeReports(reports)
-			return printReport(command.OutOrStdout(), merged, asJSON, merged.ViolationCount)
+			var err error
+			if len(target.URLs) > 0 && tokenFile != "" {
+				target.Token, err = client.ReadTokenFile(tokenFile)
+			}
+			if len(target.URLs) > 0 && err == nil {
+				err = load.VerifyPeriods(command.Context(), target, merged, retention)
+			}
+			return errors.Join(err, printReport(command.OutOrStdout(), merged, asJSON, merged.ViolationCount))
 		},
 	}
-	command.Flags().BoolVar(&asJSON, "json", false, "print JSON, with the series of seconds")
+	flags := command.Flags()
+	flags.BoolVar(&asJSON, "json", false, "print JSON, with the series of seconds")
+	flags.StringSliceVar(&target.URLs, "url", nil, "base URLs of the nodes, to check the stored counts of generators that ran with --retention")
+	flags.DurationVar(&retention, "retention", 0, "retention of the cluster")
+	flags.StringVar(&tokenFile, "token-file", os.Getenv("TOMBLINE_TOKEN_FILE"), "file that holds the bearer token ($TOMBLINE_TOKEN_FILE)")
+	flags.StringVar(&target.CAFile, "ca-file", os.Getenv("TOMBLINE_CA_FILE"), "PEM file with the CA certificates for https ($TOMBLINE_CA_FILE)")
+	flags.DurationVar(&target.Timeout, "timeout", 3*time.Minute, "timeout of the count of each signal")
+	command.MarkFlagsRequiredTogether("url", "retention")
 	return command
 }

@@ -60,6 +60,7 @@ func newServicesCommand() *cobra.Command {
 	flags.DurationVar(&config.SettleTime, "settle-time", 5*time.Second, "least time from the last answer to the reading of CPU time")
 	flags.BoolVar(&config.SkipUsage, "skip-usage", false, "neither wait for the servers to settle nor read their CPU time; one of many generators is enough for that")
 	flags.BoolVar(&config.SkipCounts, "skip-counts", false, "check the answers but not the stored counts, which scans the records of all generators")
+	flags.DurationVar(&config.Retention, "retention", 0, "retention of the cluster, if records can expire during the run: count by periods of event time")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := common.resolve(); err != nil {
 			return err

@@ -95,6 +95,7 @@ func generateBatches(sending context.Context, source func(*workload.Batch) bool,
 	for source(&scratch) {
 		batch := &sentBatch{Batch: scratch}
 		batch.Body, batch.Riders, batch.Traces = slices.Clone(scratch.Body), slices.Clone(scratch.Riders), slices.Clone(scratch.Traces)
+		batch.Times = slices.Clone(scratch.Times)
 		select {
 		case batches <- batch:
 		case <-sending.Done():
@@ -209,6 +210,9 @@ func (r *servicesRun) sendBatch(ctx context.Context, batch *sentBatch, isRetry b
 	second.add(counters)
 	second.Ack.add(end.Sub(start))
 	r.report.ExpectedCounts[batch.Signal.String()] += recordCount
+	if !isRetry && r.config.Retention > 0 {
+		r.report.addToPeriods(&batch.Batch, start)
+	}
 	if end.After(r.report.End) {
 		r.report.End = end
 	}

@@ -139,7 +139,17 @@ func (r *servicesRun) runSearch(ctx context.Context, index int, scheduled time.T
 }
 
 func (r *servicesRun) measureQuery(ctx context.Context, name string, scheduled time.Time, query func(context.Context, *client.Client) (any, error)) error {
-	if _, err := call(ctx, r.connection, query); err != nil {
+	if _, err := call(ctx, r.connection, func(ctx context.Context, node *client.Client) (any, error) {
+		start := time.Now()
+		response, err := query(ctx, node)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		second := r.report.getSecond(start.Unix())
+		if second.ReadAttemptCount++; err != nil {
+			second.FailedReadCount++
+		}
+		return response, err
+	}); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	r.recordLatency(name, scheduled)

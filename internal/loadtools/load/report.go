@@ -35,6 +35,9 @@ type Counters struct {
 	RetryCount   int64 `json:"retry_count"`
 	// FailedAttemptCount is the attempts that timed out or had a transient error.
 	FailedAttemptCount int64 `json:"failed_attempt_count"`
+	// ReadAttemptCount is the attempts of lookups and searches, FailedReadCount of which timed out or had an error.
+	ReadAttemptCount int64 `json:"read_attempt_count"`
+	FailedReadCount  int64 `json:"failed_read_count"`
 	// BodyBytes is the size of the acknowledged batches before compression.
 	BodyBytes int64 `json:"body_bytes"`
 }
@@ -46,10 +49,12 @@ func (c *Counters) add(other Counters) {
 	c.RequestCount += other.RequestCount
 	c.RetryCount += other.RetryCount
 	c.FailedAttemptCount += other.FailedAttemptCount
+	c.ReadAttemptCount += other.ReadAttemptCount
+	c.FailedReadCount += other.FailedReadCount
 	c.BodyBytes += other.BodyBytes
 }
 
-// Second holds the batches that were acknowledged in one second of the wall clock.
+// Second holds the batches that were acknowledged, and the reads that began, in one second of the wall clock.
 type Second struct {
 	UnixTime int64 `json:"unix_time"`
 	Counters
@@ -79,6 +84,10 @@ type ServicesReport struct {
 	ResumedHandshakeCount int64 `json:"resumed_handshake_count,omitempty"`
 	// ExpectedCounts is the number of records that the cluster must hold, by signal.
 	ExpectedCounts map[string]int64 `json:"expected_counts"`
+	// Periods maps the start of a period, in Unix seconds, to its records. It needs ServicesConfig.Retention.
+	Periods map[int64]*Period `json:"periods,omitempty"`
+	// ComparedCount is the records of the periods whose stored counts had to be exact.
+	ComparedCount int64 `json:"compared_record_count,omitempty"`
 	// Verified reports that the stored counts were checked and no promise was broken.
 	Verified bool `json:"verified"`
 	Violations
@@ -89,7 +98,7 @@ type ServicesReport struct {
 }
 
 func newServicesReport() *ServicesReport {
-	return &ServicesReport{Latencies: map[string]*Histogram{}, ExpectedCounts: map[string]int64{}}
+	return &ServicesReport{Latencies: map[string]*Histogram{}, ExpectedCounts: map[string]int64{}, Periods: map[int64]*Period{}}
 }
 
 func (r *ServicesReport) getLatency(name string) *Histogram {
@@ -179,6 +188,11 @@ func MergeReports(reports []*ServicesReport) *ServicesReport {
 		for signal, count := range report.ExpectedCounts {
 			merged.ExpectedCounts[signal] += count
 		}
+		for start, period := range report.Periods {
+			for index, count := range period.ExpectedCounts {
+				merged.getPeriod(start, period.FirstSentAt).ExpectedCounts[index] += count
+			}
+		}
 		for _, second := range report.Series {
 			mergedSecond := merged.getSecond(second.UnixTime)
 			mergedSecond.add(second.Counters)
@@ -195,6 +209,12 @@ func (r *ServicesReport) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "stored\t%d records and %d points in %.1f s; %d dropped as erased\n", r.RecordCount, r.PointCount, r.End.Sub(r.Start).Seconds(), r.DroppedCount)
 	fmt.Fprintf(table, "requests\t%d, of which %d retries; %d failed attempts; %.1f MB\n", r.RequestCount, r.RetryCount, r.FailedAttemptCount, float64(r.BodyBytes)/1e6)
 	fmt.Fprintf(table, "throughput\t%.0f records/s; generator used %.1f CPU-s\n", r.RecordsPerSecond, r.GeneratorCPUSeconds)
+	if r.ReadAttemptCount > 0 {
+		fmt.Fprintf(table, "reads\t%d attempts, of which %d failed\n", r.ReadAttemptCount, r.FailedReadCount)
+	}
+	if r.ComparedCount > 0 {
+		fmt.Fprintf(table, "counts\t%d records and points compared, in the periods that cannot have expired\n", r.ComparedCount)
+	}
 	if r.HandshakeCount > 0 {
 		fmt.Fprintf(table, "handshakes\t%d, of which %d resumed\n", r.HandshakeCount, r.ResumedHandshakeCount)
 	}

@@ -28,11 +28,22 @@ type riderTable struct {
 	mutex  sync.Mutex
 	tally  *workload.Tally
 	active []workload.Rider
+	// erasableRecords is filled only if hasPeriods is set.
+	erasableRecords []erasableRecord
+	hasPeriods      bool
 }
 
-func newRiderTable(riderCount int) *riderTable {
+// erasableRecord is an acknowledged record that names an erasable rider or can be linked to one.
+type erasableRecord struct {
+	traceKey    uint64
+	periodStart int64
+	rider       workload.Rider
+	signal      record.Signal
+}
+
+func newRiderTable(riderCount int, hasPeriods bool) *riderTable {
 	stride := max(riderCount/minErasableRiderCount, 1)
-	t := &riderTable{stride: workload.Rider(stride), states: make([]atomic.Uint32, riderCount/stride+1)}
+	t := &riderTable{stride: workload.Rider(stride), states: make([]atomic.Uint32, riderCount/stride+1), hasPeriods: hasPeriods}
 	t.tally = workload.NewTally(t.isErasable)
 	return t
 }
@@ -53,6 +64,11 @@ func (t *riderTable) addBatch(batch *workload.Batch) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.active = append(t.active, t.tally.AddBatch(batch)...)
+	for index := 0; t.hasPeriods && index < len(batch.Riders); index++ {
+		if rider, trace := batch.Riders[index], &batch.Traces[index]; t.isErasable(rider) || rider == workload.NoRider && slices.ContainsFunc(trace.Riders[:], t.isErasable) {
+			t.erasableRecords = append(t.erasableRecords, erasableRecord{trace.Key, getPeriodStart(batch.Times[index]), rider, batch.Signal})
+		}
+	}
 }
 
 // countRequiredDrops returns how many records of batch name a rider whose erasure is completed.
@@ -97,4 +113,14 @@ func (t *riderTable) completeErasure(rider workload.Rider) {
 // countErasedRecords requires that no other call is in progress.
 func (t *riderTable) countErasedRecords(signal record.Signal) int64 {
 	return t.tally.CountErased(signal, t.isRequested)
+}
+
+// subtractErasedRecords requires that no other call is in progress.
+func (t *riderTable) subtractErasedRecords(periods map[int64]*Period) {
+	for _, erasable := range t.erasableRecords {
+		isErased := t.isRequested(erasable.rider) || erasable.rider == workload.NoRider && t.tally.IsTraceErased(erasable.traceKey, t.isRequested)
+		if period := periods[erasable.periodStart]; period != nil && isErased {
+			period.ExpectedCounts[erasable.signal-record.Traces]--
+		}
+	}
 }

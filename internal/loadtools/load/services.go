@@ -56,6 +56,8 @@ type ServicesConfig struct {
 	SkipUsage bool
 	// SkipCounts leaves out the check of the stored counts, which scans the whole cluster.
 	SkipCounts bool
+	// Retention, unless 0, is that of the cluster. Counts are then checked for each Period that cannot have expired.
+	Retention time.Duration
 	// Progress receives a line for each step, unless it is nil.
 	Progress io.Writer
 }
@@ -102,7 +104,7 @@ func RunServices(ctx context.Context, config ServicesConfig) (*ServicesReport, e
 	r := &servicesRun{config: config, workload: workload.New(config.Workload), connection: connection, report: newServicesReport()}
 	r.report.RunIDs = []string{r.workload.RunID()}
 	if config.ErasureRate > 0 {
-		r.riders = newRiderTable(r.workload.Config().RiderCount)
+		r.riders = newRiderTable(r.workload.Config().RiderCount, config.Retention > 0)
 	}
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
@@ -120,6 +122,7 @@ func RunServices(ctx context.Context, config ServicesConfig) (*ServicesReport, e
 		for _, signal := range record.Signals {
 			r.report.ExpectedCounts[signal.String()] -= r.riders.countErasedRecords(signal)
 		}
+		r.riders.subtractErasedRecords(r.report.Periods)
 	}
 	if config.Verify && !config.SkipCounts {
 		if err := r.verifyStoredCounts(ctx); err != nil {
@@ -218,6 +221,9 @@ const lateLinkTimeout = time.Minute
 
 func (r *servicesRun) verifyStoredCounts(ctx context.Context) error {
 	printProgress(r.config.Progress, "verifying the stored counts")
+	if r.config.Retention > 0 {
+		return r.connection.verifyPeriods(ctx, r.report, r.config.Retention)
+	}
 	for _, signal := range record.Signals {
 		expectedCount := r.report.ExpectedCounts[signal.String()]
 		var storedCount int64

@@ -14,6 +14,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/loadtools/workload"
+	"github.com/torvik/tombline/internal/records/record"
 )
 
 const testBatchSize = 10
@@ -132,6 +133,35 @@ func TestMergeAlignsSecondsAndKeepsPercentiles(t *testing.T) {
 	for expected, actual := range map[float64]float64{500: ack.P50, 990: ack.P99, 999: ack.P999, 1000: ack.Max} {
 		if actual < expected || actual > math.Ceil(expected*bucketGrowth) {
 			t.Errorf("percentile = %v ms, expected %v ms to 2%% more", actual, expected)
+		}
+	}
+}
+
+func TestPeriodsAreExactUnlessTheyCanHaveExpired(t *testing.T) {
+	var reports []*ServicesReport
+	for range 2 {
+		report := newServicesReport()
+		report.Start, report.End = time.Unix(1000, 0), time.Unix(1025, 0)
+		// The second batch has a replay, and a record from a clock that is ahead.
+		report.addToPeriods(&workload.Batch{Signal: record.Logs, Times: []int64{1001e9, 1002e9}}, time.Unix(1003, 0))
+		report.addToPeriods(&workload.Batch{Signal: record.Logs, Times: []int64{1011e9, 5e9, 1021e9}}, time.Unix(1012, 0))
+		reports = append(reports, report)
+	}
+	merged := MergeReports(reports)
+	for _, test := range []struct {
+		keptSince                            int64
+		storedCounts                         map[int64]int64
+		expectedMismatches, expectedCompared int
+	}{
+		{1000, map[int64]int64{1000: 4, 1010: 2, 1020: 2}, 0, 8},
+		{1000, map[int64]int64{1000: 3, 1010: 2, 1020: 2}, 1, 8},
+		{1005, map[int64]int64{1000: 3, 1010: 2, 1020: 2}, 0, 4},
+		{1005, map[int64]int64{1000: 5, 1010: 2}, 2, 4},
+		{1015, nil, 0, 0},
+	} {
+		mismatches, comparedCount := merged.comparePeriods(record.Logs, test.storedCounts, time.Unix(test.keptSince, 0))
+		if len(mismatches) != test.expectedMismatches || comparedCount != int64(test.expectedCompared) {
+			t.Errorf("case %+v has mismatches %q among %d records", test, mismatches, comparedCount)
 		}
 	}
 }

@@ -44,6 +44,8 @@ type Batch struct {
 	Riders []Rider
 	// Traces holds the trace of each record. It has no riders for a record without a trace ID.
 	Traces []Trace
+	// Times holds the event time of each record, in Unix nanoseconds.
+	Times []int64
 	// TraceID is the trace of the first record, or zero if that has none.
 	TraceID [16]byte
 }
@@ -303,7 +305,7 @@ func (q *queue) addGroupedByService(events []event) {
 
 // encodeBatch writes one resource for each run of events of the same service.
 func (g *Generator) encodeBatch(batch *Batch, signal record.Signal, events []event) {
-	*batch = Batch{Signal: signal, Body: batch.Body[:0], Riders: batch.Riders[:0], Traces: batch.Traces[:0]}
+	*batch = Batch{Signal: signal, Body: batch.Body[:0], Riders: batch.Riders[:0], Traces: batch.Traces[:0], Times: batch.Times[:0]}
 	if signal != record.Metrics && events[0].spanID != 0 {
 		binary.BigEndian.PutUint64(batch.TraceID[:], events[0].traceID[0])
 		binary.BigEndian.PutUint64(batch.TraceID[8:], events[0].traceID[1])
@@ -314,6 +316,7 @@ func (g *Generator) encodeBatch(batch *Batch, signal record.Signal, events []eve
 			trace = Trace{Key: e.traceID[0], Riders: e.traceRiders}
 		}
 		batch.Riders, batch.Traces = append(batch.Riders, events[index].rider), append(batch.Traces, trace)
+		batch.Times = append(batch.Times, int64(events[index].start))
 	}
 	for len(events) > 0 {
 		runLength := 1

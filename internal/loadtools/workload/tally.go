@@ -71,10 +71,16 @@ func (t *Tally) CountErased(signal record.Signal, isErased func(Rider) bool) (co
 			count += int64(counts[signal-record.Traces])
 		}
 	}
-	for _, trace := range t.traces {
-		if slices.ContainsFunc(trace.namedRiders[:], func(rider Rider) bool { return rider != NoRider && isErased(rider) }) {
+	for key, trace := range t.traces {
+		if t.IsTraceErased(key, isErased) {
 			count += int64(trace.unnamed[signal-record.Traces])
 		}
 	}
 	return count
+}
+
+// IsTraceErased reports whether a record of the trace with traceKey names a rider that isErased accepts.
+func (t *Tally) IsTraceErased(traceKey uint64, isErased func(Rider) bool) bool {
+	trace, found := t.traces[traceKey]
+	return found && slices.ContainsFunc(trace.namedRiders[:], func(rider Rider) bool { return rider != NoRider && isErased(rider) })
 }
