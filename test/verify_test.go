@@ -33,7 +33,7 @@ func TestHistoryOfKillsAndPausesKeepsEveryPromise(t *testing.T) {
 	runContext, stopRun := context.WithCancel(t.Context())
 	defer stopRun()
 	for _, config := range []verify.Config{
-		{Name: "test", Seed: 1, ErasureRate: 2, ExportRate: 1, SubjectsPerAlias: 24, HasOtherParty: true},
+		{Name: "test", Seed: 1, ErasureRate: 2, ExportRate: 1, CompatibleReadRate: 4, SubjectsPerAlias: 24, HasOtherParty: true},
 		{Name: "late", Seed: 2, ErasureRate: 1, SubjectsPerAlias: 8, HasLateAliases: true},
 	} {
 		config.URLs, config.HTTPClient, config.GRPCConnections = cluster.ListURLs(), http.DefaultClient, connections
@@ -79,7 +79,7 @@ func TestHistoryOfKillsAndPausesKeepsEveryPromise(t *testing.T) {
 		err := report.WriteText(&text)
 		t.Fatalf("expected completed erasures, returned and linked records and no violation (write error %v):\n%s", err, &text)
 	}
-	for _, kind := range []verify.Kind{"ingest_grpc", verify.KindHistogram, verify.KindRuleChange, verify.KindErasedCount} {
+	for _, kind := range []verify.Kind{"ingest_grpc", verify.KindHistogram, verify.KindRuleChange, verify.KindErasedCount, verify.KindLokiQuery, verify.KindPrometheusQuery} {
 		if counts := report.Operations[kind]; counts == nil || counts.Succeeded == 0 {
 			t.Errorf("outcomes of %s = %+v, expected a success", kind, counts)
 		}

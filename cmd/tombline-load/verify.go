@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
@@ -134,12 +135,15 @@ every open batch and erasure, and reads everything back, which takes at least 30
 	shouldFinish := flags.Bool("finish", true, "wait for open operations and read everything back at the end")
 	flags.Float64Var(&f.config.BatchRate, "batch-rate", 20, "new batches a second")
 	flags.Float64Var(&f.config.ReadRate, "read-rate", 4, "searches, counts and trace lookups a second; negative for none")
+	flags.Float64Var(&f.config.CompatibleReadRate, "compatible-read-rate", 2, "Loki and Prometheus queries a second; 0 for none")
 	flags.Float64Var(&f.config.ErasureRate, "erasure-rate", 0.5, "erasures a second; negative for none")
 	flags.Float64Var(&f.config.ExportRate, "export-rate", 0.1, "exports a second; negative for none")
 	flags.IntVar(&f.config.SubjectsPerAlias, "subjects-per-alias", 0, "permanently add an alias to the matching rules for each group of this many subjects (default: none)")
 	flags.BoolVar(&f.config.HasLateAliases, "late-aliases", false, "add each alias of --subjects-per-alias after the erasures of its subjects, with a text marker")
 	flags.BoolVar(&f.config.HasOtherParty, "other-party", false, "permanently add another party's key to the matching rules")
 	flags.DurationVar(&f.config.LinkHorizon, "link-horizon", verify.DefaultLinkHorizon, "link_horizon of the cluster")
+	flags.DurationVar(&f.config.Retention, "retention", 0, "retention of the cluster, if records can expire during the run")
+	flags.DurationVar(&f.config.ExpiryDelay, "expiry-delay", 0, "cluster uptime after --retention by which a record must be gone (default: a tenth of it and a minute)")
 	grpcAddresses := flags.StringSlice("grpc-address", nil, "HOST:PORT of the nodes, to send half of the protobuf batches over gRPC")
 	flags.Uint64Var(&f.config.Seed, "seed", 0, "seed of the random choices (default random)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -227,7 +231,18 @@ func newCheckCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	asJSON := command.Flags().Bool("json", false, "print the report as JSON")
+	recoveries := command.Flags().StringArray("controller-recovery", nil, "`KEPT,LOST` in Unix seconds: the survivor had every request until KEPT, and no controller answered at LOST; repeatable")
+	restores := command.Flags().StringArray("ledger-restore", nil, "`KEPT,LOST` in Unix seconds: the backup began after KEPT, and no node ran at LOST; repeatable")
 	command.RunE = func(command *cobra.Command, paths []string) error {
+		var losses []verify.LedgerLoss
+		for index, text := range slices.Concat(*recoveries, *restores) {
+			var kept, lost int64
+			if _, err := fmt.Sscanf(text, "%d,%d", &kept, &lost); err != nil || kept > lost {
+				return fmt.Errorf("the loss %q is malformed, expected KEPT,LOST in ascending Unix seconds", text)
+			}
+			losses = append(losses, verify.LedgerLoss{KeptUntil: time.Unix(kept, 0), LostAt: time.Unix(lost, 0), IsRestore: index >= len(*recoveries)})
+		}
+		slices.SortFunc(losses, func(a, b verify.LedgerLoss) int { return a.LostAt.Compare(b.LostAt) })
 		histories := make([]*verify.History, len(paths))
 		for index, path := range paths {
 			var err error
@@ -235,7 +250,7 @@ func newCheckCommand() *cobra.Command {
 				return fmt.Errorf("read history %s: %w", path, err)
 			}
 		}
-		report := verify.Check(histories...)
+		report := verify.CheckAcrossLosses(losses, histories...)
 		return printReport(command.OutOrStdout(), report, *asJSON, report.ViolationCount)
 	}
 	return command

@@ -30,6 +30,7 @@ const (
 	RuleUnexpectedRecord Rule = "unexpected_record"
 	RuleErasedRecord     Rule = "erased_record"
 	RuleLinkedRecord     Rule = "linked_record"
+	RuleExpiredRecord    Rule = "expired_record"
 	RuleOrder            Rule = "record_order"
 	RuleSequence         Rule = "erasure_sequence"
 	RuleStateRegression  Rule = "state_regression"
@@ -56,25 +57,42 @@ var definiteStatuses = map[Kind][]int{
 }
 
 // Check returns what histories, all of one cluster, show. It does not change them.
-func Check(histories ...*History) *Report {
+func Check(histories ...*History) *Report { return CheckAcrossLosses(nil, histories...) }
+
+// CheckAcrossLosses is Check for histories that span losses, which must be in order of time.
+func CheckAcrossLosses(losses []LedgerLoss, histories ...*History) *Report {
 	report := newReport()
-	shared := &sharedFacts{positions: map[string]string{}, erasureIDs: map[uint64]string{}, sequences: map[string]uint64{}}
-	checkers := make([]*checker, len(histories))
-	for index, history := range histories {
-		c := newChecker(history, report, shared)
-		checkers[index] = c
-		c.checkAnswers()
-		c.checkIngest()
-		c.checkErasures()
-		c.checkDropCounts()
-		c.checkRemovedCounts()
-		c.checkReads()
-		c.checkExports()
-		c.checkListedDownloads()
+	shared := &sharedFacts{erasureIDs: map[uint64]string{}, sequences: map[string]uint64{}}
+	checkers, remainders := make([]*checker, len(histories)), slices.Clone(histories)
+	for lossIndex := range len(losses) + 1 {
+		shared.positions = map[string]string{}
+		for index, history := range remainders {
+			if lossIndex < len(losses) {
+				history, remainders[index] = losses[lossIndex].split(history)
+			}
+			checkers[index] = newChecker(history, report, shared)
+			checkers[index].checkHistory()
+		}
+	}
+	if len(losses) > 0 {
+		for index, history := range histories {
+			checkers[index] = newChecker(history, report, shared)
+		}
 	}
 	checkAudits(checkers)
 	report.summarize(checkers)
 	return report
+}
+
+func (c *checker) checkHistory() {
+	c.checkAnswers()
+	c.checkIngest()
+	c.checkErasures()
+	c.checkDropCounts()
+	c.checkRemovedCounts()
+	c.checkReads()
+	c.checkExports()
+	c.checkListedDownloads()
 }
 
 // sharedFacts holds the tokens that must be unique in the whole cluster.
@@ -93,6 +111,8 @@ type batchFacts struct {
 	answer *Operation
 	// isRefused is set if the batch got a 409, so that it is never stored.
 	isRefused bool
+	// Retention may remove it after mayExpireAt, and no query that starts after expiredAt returns it.
+	mayExpireAt, expiredAt Instant
 	// removals is indexed by the ordinal of a record.
 	removals []removalList
 }
@@ -181,6 +201,7 @@ func newChecker(history *History, report *Report, shared *sharedFacts) *checker 
 	for _, wait := range c.operations[KindLateLinks] {
 		c.lateLinksRemovedAt = wait.End
 	}
+	c.collectExpiry()
 	c.collectAliasFacts()
 	c.collectRemovals()
 	return c

@@ -60,7 +60,7 @@ func (c *checker) isMatchedAt(id RecordID, subjectIndex int, instant Instant) bo
 // getMatchFacts returns the instants at which the erasure of one of its subjects reaches record id.
 // With a late alias, each takes both the erasure and the rule change.
 func (c *checker) getMatchFacts(id RecordID, subjectIndex int) subjectFacts {
-	subject := c.getSubject(subjectIndex)
+	subject := c.getEarliestFacts(subjectIndex)
 	if alias, found := c.findAlias(id, subjectIndex); found && c.history.HasLateAliases {
 		subject.requestedAt = max(subject.requestedAt, alias.requestedAt)
 		subject.acceptedAt = max(subject.acceptedAt, alias.acceptedAt)

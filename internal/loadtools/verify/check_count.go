@@ -54,8 +54,8 @@ func (c *checker) checkHistogram(read *Operation) {
 	}
 }
 
-// countBounds counts the records that a count must and may include, and the erased and linked ones that it must not.
-type countBounds struct{ minimum, maximum, erasedCount, linkedCount int }
+// countBounds counts the records that a count must and may include, and the erased, linked and expired ones that it must not.
+type countBounds struct{ minimum, maximum, erasedCount, linkedCount, expiredCount int }
 
 func (c *checker) addToBounds(bounds countBounds, read *Operation, id RecordID) countBounds {
 	if c.isRequired(read, id, read.Start-QueryableDelay) {
@@ -68,6 +68,8 @@ func (c *checker) addToBounds(bounds countBounds, read *Operation, id RecordID) 
 		bounds.erasedCount++
 	case RuleLinkedRecord:
 		bounds.linkedCount++
+	case RuleExpiredRecord:
+		bounds.expiredCount++
 	}
 	return bounds
 }
@@ -79,9 +81,11 @@ func (b countBounds) findViolatedRule(count int) Rule {
 		return RuleMissingRecord
 	case count <= b.maximum:
 		return ""
-	case count <= b.maximum+b.linkedCount:
+	case count <= b.maximum+b.expiredCount:
+		return RuleExpiredRecord
+	case count <= b.maximum+b.expiredCount+b.linkedCount:
 		return RuleLinkedRecord
-	case count <= b.maximum+b.linkedCount+b.erasedCount:
+	case count <= b.maximum+b.expiredCount+b.linkedCount+b.erasedCount:
 		return RuleErasedRecord
 	case b.maximum == 0:
 		return RuleUnexpectedRecord

@@ -182,7 +182,7 @@ func (c *checker) checkRemovedCounts() {
 			maximum++
 			mustBeGone := slices.ContainsFunc(removals, func(r removal) bool { return r.subjectIndex == receipt.Subject && r.dropsFrom <= completedAt })
 			mayCountForOther := slices.ContainsFunc(removals, func(r removal) bool { return r.subjectIndex != receipt.Subject && r.allowedAt < completedAt })
-			if mustBeGone && !mayCountForOther && !removals.mayBeDroppedBy(batch.getAcknowledgedAt()) {
+			if mustBeGone && !mayCountForOther && completedAt < batch.mayExpireAt && !removals.mayBeDroppedBy(batch.getAcknowledgedAt()) {
 				minimum++
 			}
 		}

@@ -151,8 +151,9 @@ func (c *checker) computeLinkRemoval(id RecordID, link naming, namings []naming)
 	return linked, true
 }
 
+// getLinkHorizon is at most the retention, which removes link rows with their window.
 func (c *checker) getLinkHorizon() time.Duration {
-	return cmp.Or(c.history.LinkHorizon, DefaultLinkHorizon)
+	return min(cmp.Or(c.history.LinkHorizon, DefaultLinkHorizon), cmp.Or(c.history.Retention, never))
 }
 
 // getLoggedBy returns an instant by which batch is logged, if any operation can return its records.

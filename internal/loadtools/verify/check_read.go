@@ -26,7 +26,7 @@ func (c *checker) checkReads() {
 			continue
 		}
 		switch read.Kind {
-		case KindCount:
+		case KindCount, KindLokiCount:
 			c.checkCount(read)
 		case KindHistogram:
 			c.checkHistogram(read)
@@ -57,14 +57,23 @@ func (c *checker) findProhibition(read *Operation, id RecordID) Rule {
 	if !read.Selector.matches(id, batch) || facts.sentAt > read.End || facts.isRefused {
 		return RuleUnexpectedRecord
 	}
-	return c.getRemovals(id).findRule(read.Start, facts.sentAt, c.getLoggedBy(facts))
+	rule := c.getRemovals(id).findRule(read.Start, facts.sentAt, c.getLoggedBy(facts))
+	// An export keeps its records until it expires itself.
+	if rule == "" && facts.expiredAt < read.Start && read.Kind != KindDownload && read.Kind != KindRevision {
+		return RuleExpiredRecord
+	}
+	return rule
 }
 
 // isRequired reports whether read must return record id, given that it covers the
 // batches that were acknowledged before acknowledgedBefore.
 func (c *checker) isRequired(read *Operation, id RecordID, acknowledgedBefore Instant) bool {
 	batch, facts := &c.history.Batches[id.batchIndex()], &c.batches[id.batchIndex()]
-	return facts.getAcknowledgedAt() < acknowledgedBefore && read.Selector.matches(id, batch) &&
+	isByLabel := read.Selector.Subject != noSubject && (read.Kind == KindLokiQuery || read.Kind == KindPrometheusQuery)
+	if isByLabel && !hasSubjectLabel(id, batch) {
+		return false
+	}
+	return facts.getAcknowledgedAt() < acknowledgedBefore && read.End < facts.mayExpireAt && read.Selector.matches(id, batch) &&
 		!c.getRemovals(id).mayBeRemovedBy(read.End) &&
 		(read.Selector.Subject == noSubject || c.isMatchedAt(id, read.Selector.Subject, read.Start)) &&
 		(len(read.MissingPartitions) == 0 || !slices.Contains(read.MissingPartitions, parsePartition(facts.answer.Position)))

@@ -34,8 +34,8 @@ const never Instant = math.MaxInt64
 type History struct {
 	Version int    `json:"version"`
 	Name    string `json:"name"`
-	// Epoch is the wall time of Instant 0 and the origin of the event times. No
-	// check compares it with another clock.
+	// Epoch is the wall time of Instant 0 and the origin of the event times. Only a
+	// LedgerLoss is compared with it.
 	Epoch      time.Time   `json:"epoch"`
 	Batches    []Batch     `json:"batches"`
 	Operations []Operation `json:"operations"`
@@ -48,6 +48,11 @@ type History struct {
 	// LinksLostBefore is the end of the last recovery that has reported lost links. The
 	// batches that were sent before it need not link. A Recorder leaves it 0.
 	LinksLostBefore Instant `json:"links_lost_before,omitempty"`
+	// Retention and ExpiryDelay are those of Config.
+	Retention   time.Duration `json:"retention,omitempty"`
+	ExpiryDelay time.Duration `json:"expiry_delay,omitempty"`
+	// keptSubjects holds the subjects whose tombstone has outlived a LedgerLoss.
+	keptSubjects map[int]subjectFacts
 }
 
 // noSubject is the subject index of a record that names nobody.
@@ -152,6 +157,10 @@ const (
 	KindExportStatus Kind = "export_status"
 	KindExportDelete Kind = "export_delete"
 	KindDownload     Kind = "download"
+	// With a Selector.Subject, KindLokiQuery and KindPrometheusQuery find only the records that have it as a label.
+	KindLokiQuery       Kind = "loki_query"
+	KindLokiCount       Kind = "loki_count"
+	KindPrometheusQuery Kind = "prometheus_query"
 	// KindHistogram is a count by service and time bucket, which needs no attribute of a record.
 	KindHistogram Kind = "histogram"
 	// KindErasedCount counts the records of the subject of a listed erasure, whichever recorder filed it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"net/http"
 	"net/url"
 	"slices"
 
@@ -12,12 +13,14 @@ import (
 
 const erasuresPath = "/api/v1/erasures"
 
-// erasure is the erasure of one subject. Recorder.mutex guards id and isCompleted.
+// erasure is the erasure of one subject. Recorder.mutex guards all fields but subjectIndex.
 type erasure struct {
 	subjectIndex int
 	// id is empty until a 202 has arrived.
 	id          string
 	isCompleted bool
+	// keySuffix extends the idempotency key. It changes if a KindEraseConflict has taken a key that the cluster had lost.
+	keySuffix string
 }
 
 // eraseNextSubject files an erasure and at once looks for the subject.
@@ -52,8 +55,17 @@ func (r *Recorder) fileErasure(ctx context.Context, e *erasure, kind Kind) bool 
 		input.Reference = "conflict"
 	}
 	post := newPostRequest(erasuresPath, input)
-	post.idempotencyKey = r.formatReference(e.subjectIndex)
+	r.mutex.Lock()
+	keySuffix := e.keySuffix
+	r.mutex.Unlock()
+	post.idempotencyKey = r.formatReference(e.subjectIndex) + keySuffix
 	operation := r.callErasure(ctx, e, kind, post)
+	if kind == KindErase && operation.Status == http.StatusConflict {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		e.keySuffix = max(e.keySuffix, keySuffix+"+")
+		return false
+	}
 	return !operation.isUnknown()
 }
 
@@ -85,10 +97,15 @@ func (r *Recorder) callErasure(ctx context.Context, e *erasure, kind Kind, input
 		addErasureState(operation, &status)
 	}
 	r.record(operation)
-	if !operation.isSuccess() {
+	if operation.Status == http.StatusNotFound && kind == KindStatus {
+		// The cluster has lost the request, which only a LedgerLoss excuses.
+		r.fileErasure(ctx, e, KindErase)
+	}
+	if !operation.isSuccess() || kind == KindEraseConflict {
 		return operation
 	}
 	r.mutex.Lock()
+	e.isCompleted = e.isCompleted && e.id == status.ID
 	isNewlyCompleted := !e.isCompleted && status.State == client.ErasureCompleted
 	e.id, e.isCompleted = status.ID, e.isCompleted || isNewlyCompleted
 	r.mutex.Unlock()

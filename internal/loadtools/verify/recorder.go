@@ -43,6 +43,8 @@ type Config struct {
 	BatchRate float64
 	// ReadRate is the number of searches, counts and trace lookups a second (default 4).
 	ReadRate float64
+	// CompatibleReadRate is the number of Loki and Prometheus queries a second (default none).
+	CompatibleReadRate float64
 	// ErasureRate is the number of erasures a second (default 0.5).
 	ErasureRate float64
 	// ExportRate is the number of exports a second (default 0.1).
@@ -59,6 +61,9 @@ type Config struct {
 	HasOtherParty bool
 	// LinkHorizon is the link_horizon of the cluster (default 12 h).
 	LinkHorizon time.Duration
+	// Retention, unless 0, is the retention of the cluster. A record must be gone ExpiryDelay
+	// later, in cluster uptime (default a tenth of Retention and a minute).
+	Retention, ExpiryDelay time.Duration
 	// RequestTimeout bounds one request (default 10 s).
 	RequestTimeout time.Duration
 	// OnCompleted, if set, is called once for each erasure, as soon as an answer
@@ -136,6 +141,7 @@ func (r *Recorder) Run(ctx context.Context) {
 		{r.config.BatchRate / 4, 64, r.resendOldBatch},
 		{r.config.ReadRate, 32, r.readAtRandom},
 		{r.config.ReadRate / 2, 32, r.readRandomHistogram},
+		{r.config.CompatibleReadRate, 32, r.readCompatibleAtRandom},
 		{r.config.ErasureRate, 64, r.eraseNextSubject},
 		{r.config.ErasureRate * 8, 32, r.pollOpenErasure},
 		{r.config.ErasureRate * 4, 32, r.revisitErasure},
@@ -203,6 +209,7 @@ func (r *Recorder) History() *History {
 	return &History{
 		Version: HistoryVersion, Name: r.config.Name, Epoch: r.epoch,
 		SubjectsPerAlias: r.config.SubjectsPerAlias, HasLateAliases: r.config.HasLateAliases, LinkHorizon: r.config.LinkHorizon,
+		Retention: r.config.Retention, ExpiryDelay: r.config.ExpiryDelay,
 		Batches: slices.Clone(r.batches), Operations: slices.Clone(r.operations),
 	}
 }

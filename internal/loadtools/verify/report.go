@@ -64,6 +64,8 @@ type Report struct {
 	CompletedErasureCount   int `json:"completed_erasure_count"`
 	// LinkedRecordCount counts the acknowledged records that must be removed only because of a link.
 	LinkedRecordCount int `json:"linked_record_count"`
+	// ExpiredRecordCount counts the acknowledged records that retention had to remove before the end of their history.
+	ExpiredRecordCount int `json:"expired_record_count"`
 	// ExactCountErasureCount counts the erasures whose receipt has an exact number of removed records.
 	ExactCountErasureCount int                     `json:"exact_count_erasure_count"`
 	Operations             map[Kind]*OutcomeCounts `json:"operations"`
@@ -91,7 +93,10 @@ func (r *Report) summarize(checkers []*checker) {
 		}
 		for batchIndex, batch := range c.batches {
 			if batch.answer != nil {
-				r.AcknowledgedRecordCount += len(c.history.Batches[batchIndex].Subjects) - batch.answer.RejectedCount
+				storedCount := len(c.history.Batches[batchIndex].Subjects) - batch.answer.RejectedCount
+				if r.AcknowledgedRecordCount += storedCount; batch.expiredAt != never {
+					r.ExpiredRecordCount += storedCount
+				}
 				for _, removals := range batch.removals {
 					if removals.findRule(never, 0, never) == RuleLinkedRecord {
 						r.LinkedRecordCount++
@@ -200,8 +205,8 @@ func (c *checker) findGaps() (gaps []Gap) {
 // WriteText writes the report as tables.
 func (r *Report) WriteText(output io.Writer) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d histories: %d records acknowledged, %d returned and compared, %d erasures completed with %d linked records, %d with an exact count\n",
-		r.HistoryCount, r.AcknowledgedRecordCount, r.ReturnedRecordCount, r.CompletedErasureCount, r.LinkedRecordCount, r.ExactCountErasureCount)
+	fmt.Fprintf(&text, "%d histories: %d records acknowledged, %d expired, %d returned and compared, %d erasures completed with %d linked records, %d with an exact count\n",
+		r.HistoryCount, r.AcknowledgedRecordCount, r.ExpiredRecordCount, r.ReturnedRecordCount, r.CompletedErasureCount, r.LinkedRecordCount, r.ExactCountErasureCount)
 	text.WriteString("\nOPERATION\tSUCCEEDED\tREFUSED\t503\tNO ANSWER\n")
 	for _, kind := range slices.Sorted(maps.Keys(r.Operations)) {
 		counts := r.Operations[kind]
