@@ -10,6 +10,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -234,15 +235,22 @@ func (c *connection) flushOutput() {
 	}
 }
 
+// openStreamFrameTypes cannot precede the headers of their stream.
+var openStreamFrameTypes = []http2.FrameType{http2.FrameData, http2.FrameRSTStream, http2.FrameWindowUpdate}
+
 func (c *connection) receiveFrame() error {
 	frame, err := c.framer.ReadFrame()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if failure, isStreamError := errors.AsType[http2.StreamError](err); isStreamError {
+		c.lastStreamID = max(c.lastStreamID, failure.StreamID)
 		c.resetStream(failure.StreamID, failure.Code)
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if header := frame.Header(); header.StreamID > c.lastStreamID && slices.Contains(openStreamFrameTypes, header.Type) {
+		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
 	switch frame := frame.(type) {
 	case *http2.MetaHeadersFrame:
@@ -331,6 +339,8 @@ func (c *connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	case open != nil && frame.StreamEnded() && open.readErr == nil:
 		open.endBody(io.EOF) // Trailers are ignored.
+	case open != nil && open.readErr != nil:
+		c.resetStream(id, http2.ErrCodeStreamClosed)
 	case open != nil:
 		c.resetStream(id, http2.ErrCodeProtocol)
 	case id <= c.lastStreamID: // The trailers of a request that is answered.
@@ -355,6 +365,9 @@ func (c *connection) receiveData(frame *http2.DataFrame) error {
 	length, open := int(frame.Length), c.streams[frame.StreamID]
 	if c.receiveWindow.availableBytes -= length; c.receiveWindow.availableBytes < 0 {
 		return http2.ConnectionError(http2.ErrCodeFlowControl)
+	}
+	if open != nil && errors.Is(open.readErr, io.EOF) {
+		c.resetStream(open.id, http2.ErrCodeStreamClosed)
 	}
 	if open == nil || open.readErr != nil {
 		c.receiveWindow.refund(c.framer, 0, length)

@@ -159,6 +159,10 @@ func TestAnswersToFaultyClients(t *testing.T) {
 		"reset:PROTOCOL_ERROR goaway:NO_ERROR": func(c rawClient) { openStream(c.Framer, 1, "") },
 		"goaway:PROTOCOL_ERROR":                func(c rawClient) { openStream(c.Framer, 2, "/hash") },
 		"goaway:FRAME_SIZE_ERROR":              func(c rawClient) { _ = c.WriteData(1, true, make([]byte, 1<<14+1)) },
+		"reset:STREAM_CLOSED goaway:PROTOCOL_ERROR": func(c rawClient) {
+			openStream(c.Framer, 1, "/block")
+			_, _, _ = c.WriteData(1, true, nil), c.WriteData(1, true, nil), c.WriteData(3, true, nil)
+		},
 		"ping:1 ping:3 ping:2 goaway:NO_ERROR": func(c rawClient) {
 			for number := range byte(3) {
 				_ = c.WritePing(false, [8]byte{number + 1})
@@ -198,6 +202,21 @@ func TestResetStreamsCountUntilTheirHandlersEnd(t *testing.T) {
 			f.Errorf("%d streams were refused and %d handlers run, expected 244 and 256", refusedCount, f.runningCount.Load())
 		}
 	})
+}
+
+func TestEndlessHeadersEndTheConnection(t *testing.T) {
+	var field bytes.Buffer
+	require.NoError(t, hpack.NewEncoder(&field).WriteField(hpack.HeaderField{Name: "a", Value: strings.Repeat("~", 1000), Sensitive: true}))
+	for _, fragment := range [][]byte{field.Bytes(), nil} {
+		runWithServer(t, func(f *fixture) {
+			client, start := f.dial(), time.Now()
+			for err := client.WriteHeaders(http2.HeadersFrameParam{StreamID: 1}); err == nil; time.Sleep(100 * time.Millisecond) {
+				if err = client.WriteContinuation(1, false, fragment); time.Since(start) > 70*time.Second {
+					f.Fatalf("the connection outlasts its idle timeout with fragments of %d bytes", len(fragment))
+				}
+			}
+		})
+	}
 }
 
 func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
