@@ -68,7 +68,7 @@ func (l LedgerLoss) split(history *History) (before, after *History) {
 			operation.Removed.RemovedRecordCount = nil
 		case !isOld, operation.Kind == KindIngest && !l.IsRestore:
 		case operation.End < keptUntil && operation.Kind != KindIngest && operation.Kind != KindDrops && (isAboutErasure || isWrite(operation.Kind)):
-		case operation.Kind == KindErase && len(operation.Erasures) > 0 && isKept[operation.Erasures[0].ID]:
+		case operation.Kind == KindErase && mayBeLost(operation.Subject) && len(operation.Erasures) > 0 && isKept[operation.Erasures[0].ID]:
 			operation.Erasures = []ErasureState{{ID: operation.Erasures[0].ID, Sequence: operation.Erasures[0].Sequence}}
 		case isWrite(operation.Kind):
 			operation = forgetOutcome(operation)

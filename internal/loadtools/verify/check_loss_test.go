@@ -82,6 +82,7 @@ func newLossOperations(isRestore bool) map[int]Operation {
 		12:  {Kind: KindErase, Status: 202, Subject: 2, Erasures: state("b", 2, true)},
 		14:  {Kind: KindErase, Status: 202, Subject: 3, Erasures: state("c", 3, false)},
 		16:  {Kind: KindExportCreate, Status: 202, Export: "e"},
+		18:  {Kind: KindErase, Status: 202, Subject: 1, Erasures: state("a", 1, true)},
 		40:  {Kind: KindQuery, Status: 200, Selector: newLogSelector(), Records: []RecordID{3}},
 		60:  {Kind: KindStatus, Status: 404, Subject: 2},
 		62:  {Kind: KindExportStatus, Status: 404, Export: "e"},
