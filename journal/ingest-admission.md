@@ -28,7 +28,7 @@ One request at a time over loopback to a mock leader, `-cpu 1`, three alternatin
 
 **Wrong guess:** that net/http would cost about 30 µs more. It costs 90 to 130 µs more, which is a tenth of the 1,250 µs that the roofline allows a 500-record batch.
 
-net/http stays, because the memory bound is a promise and the speed is a target. grpc-go could give the same bound only through unexported types of its transport. Senders of very small batches should use OTLP/HTTP.
+net/http stayed [until a server of our own](stock-traffic.md#the-grpc-server), because the memory bound is a promise and the speed is a target. grpc-go could give the same bound only through unexported types of its transport. Senders of very small batches should use OTLP/HTTP.
 
 ## The budget alone does not bound the process
 

@@ -21,7 +21,7 @@
 
 Each cluster had three nodes on four cores of a 32-vCPU EPYC guest, and the generator of 8024783. The measured builds were 6cf6ea7 plus only the matcher's later changes, without the other work that landed between them.
 
-By form is cheaper, but one mistyped value rewrites all data while later erasures wait. With UUID riders it indexes every request UUID anyway. **The chosen design misses the 5% of CPU on the lean workload**, and meets the other three limits.
+By form is cheaper, but one mistyped value rewrites all data while later erasures wait. With UUID riders it indexes every request UUID anyway. **The chosen design missed the 5% of CPU on the lean workload** until the [second round](#second-round), and meets the other three limits.
 
 My first runs alternated the builds. The host's load changed more than the code did (4,293 to 9,316 ns a record for the same build), so the table has builds that ran at the same time, with rotating cores.
 
@@ -46,6 +46,23 @@ My first runs alternated the builds. The host's load changed more than the code 
 | Probe the tokens of a resource once for a run of rows | 186 to 152 samples in the tombstone check |
 
 The samples are from `perf` on a loaded machine, of about 25,000 in all. The largest remainders are the scans of each resource and span name at ingest, and of each dictionary entry again in every build and merge. Carrying the tokens of a resource from ingest to the build would remove the latter; it is not built.
+
+### Second round
+
+These changes (dad3ae9) were only timed together:
+
+- One AVX2 pass tells whether a short text has a key candidate, an escape or enough digits for a token. Before, a prefilter and a classifier each read it, with its framing.
+- The cache of inert attribute keys lives as long as the matcher, not for one batch.
+- Eight scopes are cached, by length, because the rows of a batch alternate among few.
+- A chunk of rows is done if the tombstone filter has none of its digests.
+- A build tests each resource for erased tokens once, not for each row.
+
+| Against 8024783, on an idle machine, six runs of 15 s | CPU | Median | Bytes |
+|---|--:|--:|--:|
+| Lean, 400,000 records/s | +5.2, 4.8, 6.7, 8.6, 4.4, 0.4% | +5.0% | +2.1% |
+| Rich with UUID riders, 150,000 records/s | +5.4, 7.9, 9.5, 5.4, 11.1, 8.2% | +8.0% | +5.9% |
+
+The lean median is at the limit, not safely below it: three runs are above. The measured build lacks the later fixes to the readers of keyed text.
 
 ## Left
 
