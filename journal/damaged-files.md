@@ -50,3 +50,15 @@ One limiter for the node, with a rate that follows its size, lets small stores t
 | segment header, at a restart | stamp 0, so the node never counted as serving | only intact segments count |
 
 The simulation derives the kinds of files from the disk, so a new kind is drawn without a change. A uniform offset would mostly hit the zero padding of generation slots and run blocks, so four of five flips avoid padding.
+
+## The mirror and idle writes
+
+With the mirror, an idle node was charged 0.52 MB/s of writes (`write_bytes` of `/proc/PID/io`) against 0.07 before. The guess was more fsyncs, but `strace` counted 3.9 a second in both builds, all of `identity.generation`, and no other. Each update was charged exactly 128 KiB: writing the whole file at its creation had cached it as one large folio, and the kernel charges a dirty folio as a whole. The file is now evicted from the page cache after it is opened, so an update dirties two pages.
+
+| Three idle nodes, 30 s | Charged for each node | fsyncs |
+|---|--:|--:|
+| e9dc277 | 73 kB/s | 3.9/s |
+| With the mirror | 516 kB/s | 3.9/s |
+| With the eviction | 33 kB/s | unchanged |
+
+In a loop of the same system calls an update took 80 to 121 µs of CPU with the large folio, and 71 to 89 µs without. Fewer fsyncs would need a longer `generationInterval`, which is the age of a rollback that goes unnoticed, so it stays.

@@ -166,6 +166,8 @@ func openGenerationFile(env platform.Env, path string, id cluster.NodeID) (*gene
 		_ = g.file.Close() // The error of the sync is the one that matters.
 		return nil, fmt.Errorf("sync %s: %w", path, err)
 	}
+	// Reading or writing the whole file caches it in large folios, which each update would dirty as a whole.
+	platform.EvictCleanPages(g.file)
 	return g, nil
 }
 
