@@ -3,7 +3,6 @@ package test
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -267,20 +266,11 @@ func followLinkThroughSignIn(t *testing.T, browser *harness.Browser, node *harne
 	token, err := exec.Command(harness.GetBinary(t, "tombline"), "token", "create", "--name", "on-call", "--scopes", "query",
 		"--secret-file", filepath.Join(credentialsDirectory, "cluster.secret")).Output()
 	require.NoError(t, err)
-	harness.WaitUntil(t, "the node asks for a token", func() error {
-		connection, err := net.Dial("tcp", strings.TrimPrefix(securedURL, "https://"))
-		if err != nil {
-			return err
-		}
-		require.NoError(t, connection.Close())
-		browser.Open(securedURL + "/console/#/traces/" + strings.ToUpper(slowTraceID))
-		browser.Reload()
-		browser.WaitForScript(`!document.querySelector("h1") || document.querySelector("#token, .notice") !== null`)
-		if text := browser.GetText(); !strings.Contains(text, "needs an access token") {
-			return fmt.Errorf("the page shows:\n%s", text)
-		}
-		return nil
-	})
+	// An open port is no proof of a start: the node replaces its listener once it has joined.
+	anonymous := newTokenClient(t, securedURL, credentialsDirectory, "")
+	harness.WaitUntil(t, "the node is ready", func() error { return anonymous.DoJSON(t.Context(), http.MethodGet, "/readyz", nil, nil) })
+	browser.Open(securedURL + "/console/#/traces/" + strings.ToUpper(slowTraceID))
+	browser.WaitForText("needs an access token")
 	checkWidths(t, browser, "sign-in")
 	browser.TypeKeys(strings.TrimSpace(string(token)), harness.KeyEnter)
 	browser.WaitForText("Service and name", "payments-119")
