@@ -35,7 +35,16 @@ A repeat on a later commit found a difference in the replay: the command that cr
 
 ## A count that was one too high
 
-`TestSpillSurvivesCrashesAndErasures` once counted 33,406 log records instead of 33,405. Its traffic continues after its erasures, so a naming record can arrive after the discovery, and that late link has minutes. This cause is inferred, not reproduced. Tolerating an excess for a while would hide a duplicate, so both spill tests instead complete one more erasure, whose discovery finds the late links, and then count exactly as before.
+`TestSpillSurvivesCrashesAndErasures` once counted 33,406 log records instead of 33,405. Its traffic continues after its erasures, so a naming record can arrive after the discovery, and that late link has minutes. Tolerating an excess for a while would hide a duplicate, so both spill tests instead complete one more erasure, whose discovery finds the late links, and then count exactly as before.
+
+That cause was first inferred. It was then reproduced by counting, after the completion and without a further erasure, the records of the erased riders' traces in two sets:
+
+| Run | Excess of the total | In traces first named after the request | In traces named before it | Gone after |
+|---|--:|--:|--:|--:|
+| Traffic until the completion, 3 of 3 runs | 7, 17, 12 | 7, 17, 12 | 0 | 5 to 6 s |
+| The spill test, 1 of 5 runs | 2 | 2 | 0 | 9 s |
+
+So the excess is no duplicate, and the rules allow it. But the further erasure would also have hidden a completion that precedes the link tombstones of its own traces. The tests now count the second set at the completion, and expect 0.
 
 ## `pending_compaction_bytes`
 

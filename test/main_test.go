@@ -72,7 +72,11 @@ func sendBatch(t *testing.T, node *harness.Node, batch client.Batch) client.Ack 
 
 func countRecords(t *testing.T, node *harness.Node, signal client.Signal, key, value string) int {
 	t.Helper()
-	selection := client.Selection{Signal: string(signal), Filters: []client.Filter{{Key: key, Op: "eq", Value: value}}}
+	return countSelection(t, node, client.Selection{Signal: string(signal), Filters: []client.Filter{{Key: key, Op: "eq", Value: value}}})
+}
+
+func countSelection(t *testing.T, node *harness.Node, selection client.Selection) int {
+	t.Helper()
 	return int(harness.Retry(t, func(ctx context.Context) (*client.CountResponse, error) {
 		return node.Client.Count(ctx, client.CountRequest{QueryRequest: client.QueryRequest{Selection: selection}})
 	}).Count)

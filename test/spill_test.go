@@ -37,6 +37,9 @@ func TestSpillSurvivesCrashesAndErasures(t *testing.T) {
 	healthy.waitUntilSent()
 	peakRate := float64(healthy.recordCount.Load()) / time.Since(startedAt).Seconds()
 	sent.expectCounts(t, collectors[0])
+	if sent.countTraceRecords(t, collectors[0], checkedRiderCount) == 0 {
+		t.Fatal("the query for the traces of the riders finds no record before their erasure")
+	}
 	for _, node := range storage {
 		node.Pause()
 	}
@@ -95,16 +98,20 @@ func TestSpillSurvivesCrashesAndErasures(t *testing.T) {
 		waitUntilErased(t, collectors[0], erasureID)
 	}
 	t.Logf("the erasures were completed %v after storage resumed; the slowest restart took %v", time.Since(startedAt), slowestRestart)
-	waitForLateLinks(t, collectors[0])
+	expectLinkedRecordsErased(t, collectors[0], sent)
 	sent.expectCounts(t, collectors[1])
 	expectMemoryWithinCap(t, cluster)
 	expectNoBytes(t, cluster, sent.listErasedIDs()...)
 }
 
-// waitForLateLinks returns when the records are gone that a batch has linked after the discovery of its
-// erasure. The discovery of a further erasure finds those links, and its completion waits for them.
-func waitForLateLinks(t *testing.T, node *harness.Node) {
+// expectLinkedRecordsErased follows the completion of the erasures of sent. A trace that named a rider before the
+// request must be gone by then. One that first named the rider later can be a late link, which has minutes.
+// The discovery of a further erasure finds those, so all counts are exact when this function returns.
+func expectLinkedRecordsErased(t *testing.T, node *harness.Node, sent *sentRecords) {
 	t.Helper()
+	if count := sent.countTraceRecords(t, node, sent.erasedRiderCount); count != 0 {
+		t.Fatalf("%d records remain after the completion, in traces that named a rider before the request", count)
+	}
 	waitUntilErased(t, node, fileErasure(t, node, "rider-without-records"))
 }
 
@@ -162,7 +169,7 @@ func TestSpillIsQueryableWhileStorageIsFullAndRefusesAtItsQuota(t *testing.T) {
 	}
 	filling.stop()
 	waitUntilErased(t, entry, erasureID)
-	waitForLateLinks(t, entry)
+	expectLinkedRecordsErased(t, entry, sent)
 	sent.expectCounts(t, entry)
 	waitForCount(t, entry, client.SignalLogs, workload.RiderKey, "rider-over-quota", 0)
 	expectNoBytes(t, cluster, sent.listErasedIDs()...)

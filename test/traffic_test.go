@@ -119,6 +119,10 @@ type sentRecords struct {
 	// tally and totals may be read only while no traffic runs.
 	tally  *workload.Tally
 	totals map[client.Signal]int
+	// namingTraces maps the key of each trace to the checked rider whom it named before any erasure request for that rider.
+	namingTraces map[uint64]workload.Rider
+	// mutex orders acknowledgements and erasure requests.
+	mutex sync.Mutex
 }
 
 // checkedRiderCount is the number of riders whose records are counted one by one.
@@ -126,7 +130,7 @@ const checkedRiderCount = 10
 
 func newSentRecords(config workload.Config) *sentRecords {
 	tally := workload.NewTally(func(rider workload.Rider) bool { return rider < checkedRiderCount })
-	return &sentRecords{load: workload.New(config), tally: tally, totals: map[client.Signal]int{}}
+	return &sentRecords{load: workload.New(config), tally: tally, totals: map[client.Signal]int{}, namingTraces: map[uint64]workload.Rider{}}
 }
 
 // startTraffic sends and records batchCount more batches. Earlier traffic must have ended.
@@ -135,9 +139,16 @@ func (s *sentRecords) startTraffic(t *testing.T, nodes []*harness.Node, batchCou
 	return startTraffic(t, nodes, s.load, trafficOptions{
 		firstStream: s.streamCount, batchCount: batchCount, recordsPerSecond: recordsPerSecond,
 		onAck: func(batch *workload.Batch) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
 			signal := client.Signal(batch.Signal.String())
 			s.totals[signal] += len(batch.Riders)
 			s.tally.AddBatch(batch)
+			for index, rider := range batch.Riders {
+				if traceKey := batch.Traces[index].Key; traceKey != 0 && rider >= s.erasedRiderCount && rider < checkedRiderCount {
+					s.namingTraces[traceKey] = rider
+				}
+			}
 		},
 	})
 }
@@ -145,7 +156,9 @@ func (s *sentRecords) startTraffic(t *testing.T, nodes []*harness.Node, batchCou
 // eraseNextRider files the erasure of the most active rider who is not erased yet.
 func (s *sentRecords) eraseNextRider(t *testing.T, node *harness.Node) (erasureID string) {
 	t.Helper()
+	s.mutex.Lock()
 	s.erasedRiderCount++
+	s.mutex.Unlock()
 	return fileErasure(t, node, s.load.RiderID(s.erasedRiderCount-1))
 }
 
@@ -154,6 +167,28 @@ func (s *sentRecords) listErasedIDs() (riderIDs []string) {
 		riderIDs = append(riderIDs, s.load.RiderID(rider))
 	}
 	return riderIDs
+}
+
+// countTraceRecords returns the number of spans and log records in the traces that named one of the
+// first riderCount riders before the request for that rider. No traffic may run.
+func (s *sentRecords) countTraceRecords(t *testing.T, node *harness.Node, riderCount workload.Rider) (count int) {
+	t.Helper()
+	var prefixes []string
+	for traceKey, rider := range s.namingTraces {
+		if rider < riderCount {
+			prefixes = append(prefixes, fmt.Sprintf("%016x", traceKey))
+		}
+	}
+	if len(prefixes) == 0 {
+		t.Fatalf("no trace names one of the first %d riders", riderCount)
+	}
+	for chunk := range slices.Chunk(prefixes, 50) {
+		filters := []client.Filter{{Key: "trace_id", Op: "regex", Value: "^(" + strings.Join(chunk, "|") + ").*"}}
+		for _, signal := range []client.Signal{client.SignalTraces, client.SignalLogs} {
+			count += countSelection(t, node, client.Selection{Signal: string(signal), Filters: filters})
+		}
+	}
+	return count
 }
 
 // expectCounts waits until node counts exactly the acknowledged records less those of the erased riders.
