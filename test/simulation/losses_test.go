@@ -8,7 +8,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/loadtools/verify"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
 // lossList is what the recoveries of a cluster have declared.
@@ -43,7 +43,7 @@ func (l lossList) containsPosition(position string, matches func(recovery client
 func (l lossList) isInLostLog(position string) bool {
 	return l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
 		after := recovery.MayBeLostAfter
-		return after != nil && offset > *after && partition.GetRecoveryCount(offset) == partition.GetRecoveryCount(*after)
+		return after != nil && offset > *after && partitionrpc.GetRecoveryCount(offset) == partitionrpc.GetRecoveryCount(*after)
 	})
 }
 
@@ -65,7 +65,7 @@ func (l lossList) followsLostLog(position string, initialPartitionCount int) boo
 	if _, err := fmt.Sscanf(position, "%d:", &partitionID); err == nil && partitionID >= initialPartitionCount && l.hasLostLog() {
 		return true
 	}
-	return l.containsPosition(position, func(_ client.Recovery, offset uint64) bool { return partition.GetRecoveryCount(offset) > 0 })
+	return l.containsPosition(position, func(_ client.Recovery, offset uint64) bool { return partitionrpc.GetRecoveryCount(offset) > 0 })
 }
 
 // mayBeLost reports whether a recovery has declared that the records at position may be lost.

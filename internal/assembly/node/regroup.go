@@ -7,7 +7,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/routing"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/roles/regroup"
 )
 
@@ -17,7 +17,7 @@ func (n *node) registerRegroupDriver(role *controllerRole) {
 		Transport: n.transport, Registry: role.registry, Clock: n.identity.Clock(),
 		Interval: n.Config.RegroupInterval, Delay: n.Config.RegroupDelay, Window: n.Config.GetWindow(), LinkHorizon: n.Config.LinkHorizon,
 		FlushPartition: func(ctx context.Context, id cluster.PartitionID, maxCutDelay time.Duration) (uint64, error) {
-			return partition.Flush(ctx, router, n.transport, &partition.FlushRequest{Partition: id, MaxCutDelay: maxCutDelay})
+			return partitionrpc.Flush(ctx, router, n.transport, &partitionrpc.FlushRequest{Partition: id, MaxCutDelay: maxCutDelay})
 		},
 	})
 	control.HandleOnLeader(role.group, regroup.CompactMethod, role.rounds.RequestCompaction)

@@ -29,6 +29,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -159,7 +160,7 @@ func TestRequestWithUnknownOutcomeIsNotRepeated(t *testing.T) {
 		leader, err := transport.New(env, transport.Config{LocalID: 2, ListenAddress: "n1:2", Secret: f.secret})
 		require.NoError(t, err)
 		// The call announces the address of node 2.
-		_, _ = partition.FlushMethod.Call(t.Context(), leader, transport.Target{Address: f.service.config.Transport.Address()}, nil)
+		_, _ = partitionrpc.FlushMethod.Call(t.Context(), leader, transport.Target{Address: f.service.config.Transport.Address()}, nil)
 		partition.AppendMethod.Handle(leader, func(ctx context.Context, _ cluster.NodeID, _ *partition.AppendRequest) (*partition.AppendResponse, error) {
 			return nil, platform.Sleep(ctx, time.Hour)
 		})

@@ -20,7 +20,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -124,8 +124,8 @@ func startCluster(t testing.TB) *testCluster {
 		Serve(endpoint, c.tombstones, &c.layouts, testNode{c, id})
 		if id == leaderID {
 			c.finder = NewFinder(Config{Transport: endpoint, View: c, GetLayout: c.layouts.Layout, Clock: clusterclock.New(time.Hour), Horizon: link.DefaultHorizon})
-			partition.WaitForErasureMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *partition.WaitForErasureRequest) (*partition.WaitForErasureResponse, error) {
-				return &partition.WaitForErasureResponse{Offset: c.offsets[request.Partition]}, nil
+			partitionrpc.WaitForErasureMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *partitionrpc.WaitForErasureRequest) (*partitionrpc.WaitForErasureResponse, error) {
+				return &partitionrpc.WaitForErasureResponse{Offset: c.offsets[request.Partition]}, nil
 			})
 		}
 	}

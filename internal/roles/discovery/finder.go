@@ -26,7 +26,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -146,9 +146,9 @@ func (p *pass) waitForErasureEntries(ctx context.Context) error {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, erasureEntryTimeout)
 			defer cancel()
-			request := &partition.WaitForErasureRequest{Partition: placement.ID, Sequence: p.Through}
+			request := &partitionrpc.WaitForErasureRequest{Partition: placement.ID, Sequence: p.Through}
 			err := p.router.CallLeader(ctx, placement.ID, func(ctx context.Context, leader cluster.NodeID) error {
-				response, err := partition.WaitForErasureMethod.Call(ctx, p.Transport, transport.To(leader), request)
+				response, err := partitionrpc.WaitForErasureMethod.Call(ctx, p.Transport, transport.To(leader), request)
 				if err == nil {
 					p.offsets[placement.ID], p.leaders[placement.ID] = response.Offset, leader
 				}

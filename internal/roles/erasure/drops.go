@@ -14,7 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -26,7 +26,7 @@ type ServiceLister func(ctx context.Context, view *tombstone.View) []string
 // GetDrops returns the arriving records that the erasure with id has dropped, or that all erasures have if id is
 // empty. It calls listServices if a partition lacks the name of a service. The error is status.Unavailable if one cannot be read.
 func (c *Client) GetDrops(ctx context.Context, id string, listServices ServiceLister) (*client.ErasureDrops, error) {
-	sequence := uint64(partition.AllErasures)
+	sequence := uint64(partitionrpc.AllErasures)
 	if id != "" {
 		erasure, err := c.GetErasure(ctx, id)
 		if err != nil {
@@ -42,7 +42,7 @@ func (c *Client) GetDrops(ctx context.Context, id string, listServices ServiceLi
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(slices.Collect(maps.Values(services)), func(service *partition.ServiceDrops) bool { return service.Name == "" && service.ID != 0 }) {
+	if slices.ContainsFunc(slices.Collect(maps.Values(services)), func(service *partitionrpc.ServiceDrops) bool { return service.Name == "" && service.ID != 0 }) {
 		for _, name := range listServices(ctx, view) {
 			if service := services[view.DigestService([]byte(name))]; service != nil {
 				service.Name = name
@@ -56,19 +56,19 @@ func (c *Client) GetDrops(ctx context.Context, id string, listServices ServiceLi
 	return drops, err
 }
 
-func (c *Client) readServiceDrops(ctx context.Context, sequence, head uint64) (map[tombstone.ServiceID]*partition.ServiceDrops, error) {
+func (c *Client) readServiceDrops(ctx context.Context, sequence, head uint64) (map[tombstone.ServiceID]*partitionrpc.ServiceDrops, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentDropCalls)
 	var mutex sync.Mutex
-	services := map[tombstone.ServiceID]*partition.ServiceDrops{}
+	services := map[tombstone.ServiceID]*partitionrpc.ServiceDrops{}
 	for _, placement := range c.agent.Map().Partitions {
-		request := &partition.DropCountRequest{Partition: placement.ID, Sequence: sequence, Head: head}
+		request := &partitionrpc.DropCountRequest{Partition: placement.ID, Sequence: sequence, Head: head}
 		group.Go(func() error {
-			var response *partition.DropCountResponse
+			var response *partitionrpc.DropCountResponse
 			if err := c.router.CallLeader(ctx, request.Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
-				response, err = partition.DropCountMethod.Call(ctx, c.transport, transport.To(leader), request)
+				response, err = partitionrpc.DropCountMethod.Call(ctx, c.transport, transport.To(leader), request)
 				return err
 			}); err != nil {
 				return status.Errorf(status.Unavailable, "read the drop count of partition %d: %v", request.Partition, err)
@@ -84,15 +84,15 @@ func (c *Client) readServiceDrops(ctx context.Context, sequence, head uint64) (m
 	return services, group.Wait()
 }
 
-func addServiceDrops[Key comparable](services map[Key]*partition.ServiceDrops, key Key, added partition.ServiceDrops) {
-	total := cmp.Or(services[key], &partition.ServiceDrops{ID: added.ID})
+func addServiceDrops[Key comparable](services map[Key]*partitionrpc.ServiceDrops, key Key, added partitionrpc.ServiceDrops) {
+	total := cmp.Or(services[key], &partitionrpc.ServiceDrops{ID: added.ID})
 	total.Name, total.Count, total.LastSeconds = cmp.Or(total.Name, added.Name), total.Count+added.Count, max(total.LastSeconds, added.LastSeconds)
 	services[key] = total
 }
 
 // summarizeDrops combines the services without a name into one.
-func summarizeDrops(services map[tombstone.ServiceID]*partition.ServiceDrops) *client.ErasureDrops {
-	byName := map[string]*partition.ServiceDrops{}
+func summarizeDrops(services map[tombstone.ServiceID]*partitionrpc.ServiceDrops) *client.ErasureDrops {
+	byName := map[string]*partitionrpc.ServiceDrops{}
 	for _, service := range services {
 		addServiceDrops(byName, service.Name, *service)
 	}

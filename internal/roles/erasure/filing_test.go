@@ -21,7 +21,7 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/controller"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -199,11 +199,11 @@ func TestDropCountNeedsEveryPartition(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		erasure := c.nodes[0].erase("user.id", "r-1")
 		servePartitions := func(count cluster.PartitionID) {
-			partition.DropCountMethod.Handle(c.nodes[1].transport, func(_ context.Context, _ cluster.NodeID, request *partition.DropCountRequest) (*partition.DropCountResponse, error) {
+			partitionrpc.DropCountMethod.Handle(c.nodes[1].transport, func(_ context.Context, _ cluster.NodeID, request *partitionrpc.DropCountRequest) (*partitionrpc.DropCountResponse, error) {
 				if request.Partition >= count {
 					return nil, status.Errorf(status.NotLeader, "no leader")
 				}
-				return &partition.DropCountResponse{Services: []partition.ServiceDrops{{Count: 10*request.Sequence + uint64(request.Partition)}}}, nil
+				return &partitionrpc.DropCountResponse{Services: []partitionrpc.ServiceDrops{{Count: 10*request.Sequence + uint64(request.Partition)}}}, nil
 			})
 		}
 		servePartitions(partitionCount)

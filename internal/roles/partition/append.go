@@ -9,6 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
@@ -223,7 +224,7 @@ func (r *replica) mayBeLost(answer *idempotency.Record) bool {
 	if origin == nil {
 		return false
 	}
-	laterRecoveries := origin.MayBeLostAfter[min(GetRecoveryCount(answer.Offset), uint64(len(origin.MayBeLostAfter))):]
+	laterRecoveries := origin.MayBeLostAfter[min(partitionrpc.GetRecoveryCount(answer.Offset), uint64(len(origin.MayBeLostAfter))):]
 	return slices.ContainsFunc(laterRecoveries, func(kept uint64) bool { return answer.Offset > kept })
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -30,7 +31,7 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 		if r.failure != nil {
 			break
 		}
-		r.state.Offset = r.state.RecoveryCount<<recoveryShift + logEntry.Index
+		r.state.Offset = partitionrpc.ComputeOffset(r.state.RecoveryCount, logEntry.Index)
 		if logEntry.Data == nil {
 			continue
 		}
@@ -107,7 +108,7 @@ func (r *replica) applyCut(index uint64, decoded *entry) {
 			r.uncut = newSegmentRange(r.state)
 			r.uncut.arrivalSeconds = r.getArrivalSeconds()
 		}
-		r.state.Offset = recoveryCount<<recoveryShift + index
+		r.state.Offset = partitionrpc.ComputeOffset(recoveryCount, index)
 	} else if r.uncut != nil && r.uncut.isStored {
 		r.state.Durable = max(r.state.Durable, r.state.Offset) // Storage takes whole ranges.
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
@@ -113,7 +114,9 @@ func (r *replica) replaceDivergedStorage(divergence *multiraft.DivergenceError) 
 	}
 }
 
-func (r *replica) getOffset(index uint64) uint64 { return r.recoveryCount<<recoveryShift + index }
+func (r *replica) getOffset(index uint64) uint64 {
+	return partitionrpc.ComputeOffset(r.recoveryCount, index)
+}
 
 // resendBatches appends to the log of the leader each batch after the last one that both
 // logs hold. It returns multiraft.ErrDiverged if such a batch has left the log of r already.
@@ -123,7 +126,7 @@ func (r *replica) resendBatches(divergence *multiraft.DivergenceError) error {
 	var leader cluster.NodeID
 	if err := r.host.Router.CallLeader(ctx, r.partition, func(ctx context.Context, node cluster.NodeID) error {
 		leader = node
-		_, err := FlushMethod.Call(ctx, r.host.Transport, transport.To(node), &FlushRequest{Partition: r.partition})
+		_, err := partitionrpc.FlushMethod.Call(ctx, r.host.Transport, transport.To(node), &partitionrpc.FlushRequest{Partition: r.partition})
 		return err
 	}); err != nil {
 		return err

@@ -6,45 +6,17 @@ import (
 	"context"
 	"encoding/binary"
 	"maps"
-	"math"
 	"slices"
 
-	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-// AllErasures is the sequence under which the drops of all erasures are counted together.
-const AllErasures = math.MaxUint64
-
 // maxBatchServiceCount bounds the services of the drops of one batch. Further ones count as unnamed.
 const maxBatchServiceCount = 256
-
-// DropCountRequest asks the leader of Partition how many arriving records the
-// erasure with Sequence has dropped.
-type DropCountRequest struct {
-	Partition cluster.PartitionID `json:"partition"`
-	Sequence  uint64              `json:"sequence"`
-	// Head is the ledger sequence against which the names of the services are checked.
-	Head uint64 `json:"head"`
-}
-
-// DropCountResponse is the answer to a DropCountRequest.
-type DropCountResponse struct {
-	Services []ServiceDrops `json:"services"`
-}
-
-// ServiceDrops counts the dropped records of one service.
-type ServiceDrops struct {
-	ID tombstone.ServiceID `json:"id"`
-	// Name is empty unless tombstone.View.FindServiceName knows it on the leader.
-	Name  string `json:"name,omitempty"`
-	Count uint64 `json:"count"`
-	// LastSeconds is the Unix time of the newest drop, or 0.
-	LastSeconds uint64 `json:"last_seconds"`
-}
 
 // dropCount is the number of records of one service in a batch that one erasure dropped at the Unix time seconds.
 type dropCount struct {
@@ -118,14 +90,14 @@ func combineDrops(drops []dropCount) []dropCount {
 	return combined
 }
 
-// applyDrops counts the drops of the entry at r.state.Offset, for their erasures and for AllErasures.
+// applyDrops counts the drops of the entry at r.state.Offset, for their erasures and for partitionrpc.AllErasures.
 func (r *replica) applyDrops(drops []dropCount) {
 	if len(drops) == 0 {
 		return
 	}
 	totals := slices.Clone(drops)
 	for index := range totals {
-		totals[index].sequence = AllErasures
+		totals[index].sequence = partitionrpc.AllErasures
 	}
 	r.state.TableOffset = r.state.Offset
 	for _, drop := range slices.Concat(drops, combineDrops(totals)) {
@@ -157,7 +129,7 @@ func (r *replica) readDropTotals(sequence uint64) ([]idempotency.Drop, error) {
 	return slices.Collect(maps.Values(totals)), err
 }
 
-func (r *replica) answerDropCount(ctx context.Context, request *DropCountRequest) (*DropCountResponse, error) {
+func (r *replica) answerDropCount(ctx context.Context, request *partitionrpc.DropCountRequest) (*partitionrpc.DropCountResponse, error) {
 	if _, err := r.confirmLeadership(ctx, 0); err != nil {
 		return nil, err
 	}
@@ -166,10 +138,10 @@ func (r *replica) answerDropCount(ctx context.Context, request *DropCountRequest
 		return nil, err
 	}
 	totals, err := r.readDropTotals(request.Sequence)
-	response := &DropCountResponse{}
+	response := &partitionrpc.DropCountResponse{}
 	for _, total := range totals {
 		id := tombstone.ServiceID(total.Service)
-		response.Services = append(response.Services, ServiceDrops{ID: id, Name: view.FindServiceName(id), Count: total.Count, LastSeconds: total.Seconds})
+		response.Services = append(response.Services, partitionrpc.ServiceDrops{ID: id, Name: view.FindServiceName(id), Count: total.Count, LastSeconds: total.Seconds})
 	}
 	return response, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transfer"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
 const (
@@ -58,7 +59,7 @@ func (c *segmentCopier) copySegment(cutRange *segmentRange) bool {
 	leaderID := r.group.Status().Leader
 	leader, isKnown := r.resolveNode(leaderID)
 	// Before the last log recovery, the leader can hold other records at the same offsets.
-	if !isKnown || leaderID == uint64(r.epoch) || GetRecoveryCount(cutRange.offsets.After) != r.recoveryCount ||
+	if !isKnown || leaderID == uint64(r.epoch) || partitionrpc.GetRecoveryCount(cutRange.offsets.After) != r.recoveryCount ||
 		time.Since(c.timedOutAt) < segmentCopyBackoff {
 		return false
 	}

@@ -30,6 +30,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/keystore"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -158,11 +159,11 @@ func (h *Host) registerMethods() {
 			}
 			return response, err
 		})
-	handleOnReplica(h, FlushMethod, func(request *FlushRequest) cluster.PartitionID { return request.Partition },
+	handleOnReplica(h, partitionrpc.FlushMethod, func(request *partitionrpc.FlushRequest) cluster.PartitionID { return request.Partition },
 		(*replica).flush)
-	handleOnReplica(h, WaitForErasureMethod, func(request *WaitForErasureRequest) cluster.PartitionID { return request.Partition }, (*replica).waitForErasure)
-	handleOnReplica(h, DropCountMethod, func(request *DropCountRequest) cluster.PartitionID { return request.Partition }, (*replica).answerDropCount)
-	handleOnReplica(h, PollMethod, func(request *PollRequest) cluster.PartitionID { return request.Partition }, (*replica).answerPoll)
+	handleOnReplica(h, partitionrpc.WaitForErasureMethod, func(request *partitionrpc.WaitForErasureRequest) cluster.PartitionID { return request.Partition }, (*replica).waitForErasure)
+	handleOnReplica(h, partitionrpc.DropCountMethod, func(request *partitionrpc.DropCountRequest) cluster.PartitionID { return request.Partition }, (*replica).answerDropCount)
+	handleOnReplica(h, partitionrpc.PollMethod, func(request *partitionrpc.PollRequest) cluster.PartitionID { return request.Partition }, (*replica).answerPoll)
 	handleOnReplica(h, releaseMethod, func(request *releaseRequest) cluster.PartitionID { return request.Partition }, (*replica).releaseSlots)
 	handleOnReplica(h, handoverMethod, func(request *handoverRequest) cluster.PartitionID { return request.Partition }, (*replica).answerHandover)
 	appendGroupMethod.Handle(h.Transport, h.appendGroup)

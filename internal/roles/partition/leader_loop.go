@@ -9,6 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/multiraft"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
 const (
@@ -180,7 +181,7 @@ func (r *replica) publishProgress(l *leadership, clusterMap *cluster.Map) (isMap
 		}
 	}
 	// An offset from before a recovery may be no cut of this log.
-	if copyCount < minStorageCopyCount || durable < l.durable || GetRecoveryCount(durable) < r.recoveryCount {
+	if copyCount < minStorageCopyCount || durable < l.durable || partitionrpc.GetRecoveryCount(durable) < r.recoveryCount {
 		durable = l.durable
 	}
 	if durable > l.durable || min(placement.Version, mapVersion) > l.mapVersion {

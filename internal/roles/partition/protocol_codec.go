@@ -9,15 +9,9 @@ import (
 	"github.com/torvik/tombline/internal/replication/transport"
 )
 
-// The methods that a partition leader answers. Elsewhere they fail with status.NotLeader.
-var (
-	// AppendMethod fails with status.Conflict for a known ID with another
-	// payload, and with status.OutOfRange if the slot of the ID is not open.
-	AppendMethod    = transport.NewMethod[AppendRequest, AppendResponse]("partition.append")
-	FlushMethod     = transport.NewMethod[FlushRequest, FlushResponse]("partition.flush")
-	DropCountMethod = transport.NewMethod[DropCountRequest, DropCountResponse]("partition.drop_count")
-	PollMethod      = transport.NewMethod[PollRequest, PollResponse]("partition.poll")
-)
+// AppendMethod fails with status.NotLeader on another replica, with status.Conflict for a known
+// ID with another payload, and with status.OutOfRange if the slot of the ID is not open.
+var AppendMethod = transport.NewMethod[AppendRequest, AppendResponse]("partition.append")
 
 const appendResponseHeaderBytes = 4 + 8 + 1 + 4 + 4 + 4
 

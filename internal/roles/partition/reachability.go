@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
 const (
@@ -18,21 +19,13 @@ const (
 	unreachableProbeCount = 3
 )
 
-var (
-	probeMethod = transport.NewMethod[struct{}, struct{}]("partition.probe_storage")
-	// handoverMethod asks the leader to pass the leadership to the caller.
-	handoverMethod = transport.NewMethod[handoverRequest, struct{}]("partition.hand_over")
-)
+// handoverMethod asks the leader to pass the leadership to the caller.
+var handoverMethod = transport.NewMethod[handoverRequest, struct{}]("partition.hand_over")
 
 type handoverRequest struct {
 	Partition  cluster.PartitionID `json:"partition"`
 	Epoch      cluster.Epoch       `json:"epoch"`
 	MapVersion uint64              `json:"map_version"`
-}
-
-// ServeProbes makes a storage node answer the probes of collectors.
-func ServeProbes(t *transport.Transport) {
-	probeMethod.Handle(t, func(context.Context, cluster.NodeID, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 }
 
 // failedProbeCounts holds, for each storage node, the number of probes that have failed in a row.
@@ -66,7 +59,7 @@ func (h *Host) probeOnce(ctx context.Context, dueAt time.Time) {
 	var firstDelay atomic.Int64
 	for index, node := range nodes {
 		calls.Go(func() {
-			if _, errs[index] = probeMethod.Call(ctx, h.Transport, transport.To(node), &struct{}{}); errs[index] == nil {
+			if _, errs[index] = partitionrpc.ProbeMethod.Call(ctx, h.Transport, transport.To(node), &struct{}{}); errs[index] == nil {
 				firstDelay.CompareAndSwap(0, int64(time.Since(dueAt)))
 			}
 		})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -78,7 +79,7 @@ func (r *replica) openSpill(ctx context.Context) (*store.Snapshot, error) {
 }
 
 // answerPoll records the progress of a storage replica and describes the spill.
-func (r *replica) answerPoll(ctx context.Context, request *PollRequest) (*PollResponse, error) {
+func (r *replica) answerPoll(ctx context.Context, request *partitionrpc.PollRequest) (*partitionrpc.PollResponse, error) {
 	l, err := r.confirmLeadership(ctx, confirmationInterval)
 	if err != nil {
 		return nil, err
@@ -93,13 +94,13 @@ func (r *replica) answerPoll(ctx context.Context, request *PollRequest) (*PollRe
 
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	var response PollResponse
+	var response partitionrpc.PollResponse
 	// After the timeout, the last response is the answer.
 	_ = r.changed.WaitUntil(ctx, func() bool {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		spillStatus := r.spill.Status()
-		response = PollResponse{
+		response = partitionrpc.PollResponse{
 			Start: max(spillStatus.Start, r.state.Durable), Through: max(spillStatus.Through, r.state.Durable),
 			Passed: r.findPassedStamp(request.Through), Current: r.isSpillCurrent(l, spillStatus.Through),
 		}
@@ -120,7 +121,7 @@ func (r *replica) findPassedStamp(offset uint64) watermark.Stamp {
 }
 
 // flush returns an offset that covers every acknowledged record, once segments reach it.
-func (r *replica) flush(ctx context.Context, request *FlushRequest) (*FlushResponse, error) {
+func (r *replica) flush(ctx context.Context, request *partitionrpc.FlushRequest) (*partitionrpc.FlushResponse, error) {
 	l, err := r.confirmLeadership(ctx, 0)
 	if err != nil {
 		return nil, err
@@ -134,7 +135,7 @@ func (r *replica) flush(ctx context.Context, request *FlushRequest) (*FlushRespo
 	}
 	r.mutex.Unlock()
 
-	var response FlushResponse
+	var response partitionrpc.FlushResponse
 	err = r.changed.WaitUntil(ctx, func() bool {
 		response.Offset = r.spill.Status().Through
 		return response.Offset >= lastBatchOffset || l.ctx.Err() != nil

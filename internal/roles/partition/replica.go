@@ -16,6 +16,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/replicaset"
 	"github.com/torvik/tombline/internal/replication/transfer"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/store"
 )
@@ -156,7 +157,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	r.workers.Go(r.runDivergenceRepair)
 	r.repairer = &transfer.Repairer{
 		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Spill, Partition: r.partition, Epoch: r.epoch,
-		Store: spill, GetRecoveryCount: GetRecoveryCount,
+		Store: spill, GetRecoveryCount: partitionrpc.GetRecoveryCount,
 	}
 	r.workers.Go(func() { r.repairer.Run(r.ctx) })
 	return r, nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -27,7 +28,7 @@ func TestRecoveredLogContinuesASpillThatIsAhead(t *testing.T) {
 
 	r := &replica{host: &Host{Config: Config{Tombstones: tombstones, Stores: stores}}, spill: spill}
 	// The payload is undecodable, so the build fails unless it skips the batch that the spill holds.
-	firstRange := &segmentRange{offsets: store.Range{After: 6, Through: 1<<recoveryShift + 13}, batches: []loggedBatch{{offset: 8, payload: []byte{0xff}}}}
+	firstRange := &segmentRange{offsets: store.Range{After: 6, Through: partitionrpc.ComputeOffset(1, 13)}, batches: []loggedBatch{{offset: 8, payload: []byte{0xff}}}}
 	require.NoError(t, r.buildSegment(t.Context(), firstRange))
 	if actual := spill.Status(); actual.Through != firstRange.offsets.Through || len(actual.Corrupt) > 0 {
 		t.Fatalf("Status() = %+v, expected a whole spill through offset %d", actual, firstRange.offsets.Through)

@@ -9,6 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
@@ -25,10 +26,10 @@ type releaseRequest struct {
 	Seal      bool                `json:"seal"`
 }
 
-var releaseMethod = transport.NewMethod[releaseRequest, FlushResponse]("partition.release")
+var releaseMethod = transport.NewMethod[releaseRequest, partitionrpc.FlushResponse]("partition.release")
 
 // releaseSlots answers a releaseRequest at the partition that the slots leave.
-func (r *replica) releaseSlots(ctx context.Context, request *releaseRequest) (*FlushResponse, error) {
+func (r *replica) releaseSlots(ctx context.Context, request *releaseRequest) (*partitionrpc.FlushResponse, error) {
 	l, err := r.confirmLeadership(ctx, 0)
 	if err != nil {
 		return nil, err
@@ -55,7 +56,7 @@ func (r *replica) releaseSlots(ctx context.Context, request *releaseRequest) (*F
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return &FlushResponse{Offset: r.state.Offset}, nil
+	return &partitionrpc.FlushResponse{Offset: r.state.Offset}, nil
 }
 
 func isMovingFrom(assignment cluster.SlotAssignment, source cluster.PartitionID) bool {
@@ -152,7 +153,7 @@ func (r *replica) commitSlots(l *leadership, change update) error {
 // request.Partition has logged after the offset after, and returns the offset that they reach.
 func (r *replica) importRecords(l *leadership, request releaseRequest, after uint64) (through uint64, err error) {
 	var sourceNode cluster.NodeID
-	var released *FlushResponse
+	var released *partitionrpc.FlushResponse
 	ctx, cancel := context.WithTimeout(l.ctx, releaseTimeout)
 	defer cancel()
 	if err := r.host.Router.CallLeader(ctx, request.Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {

@@ -10,16 +10,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/multiraft"
 )
 
-const (
-	stateVersion = 1
-	// recoveryShift places the recovery count above the log index in an offset.
-	// A recovered log may be shorter than what storage has consumed, and its new
-	// entries must not reuse those offsets.
-	recoveryShift = 40
-)
-
-// GetRecoveryCount returns how many log recoveries precede offset.
-func GetRecoveryCount(offset uint64) uint64 { return offset >> recoveryShift }
+const stateVersion = 1
 
 // state is the replicated state of a partition, apart from its idempotency
 // table and its records. At a cut it is the content of a Raft snapshot.

@@ -22,7 +22,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/roles/shard"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -170,8 +170,8 @@ func (c *testCluster) addNode(id cluster.NodeID, secret security.Secret, storeCo
 		require.NoError(c.t, n.tombstones.Close())
 	})
 	n.server, n.engine = NewServer(env, endpoint, n.tombstones, n), NewEngine(env, endpoint, n, &n.layouts, routing.NewRouter(n))
-	partition.FlushMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *partition.FlushRequest) (*partition.FlushResponse, error) {
-		return &partition.FlushResponse{Offset: n.spills[request.Partition].Status().Through}, nil
+	partitionrpc.FlushMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *partitionrpc.FlushRequest) (*partitionrpc.FlushResponse, error) {
+		return &partitionrpc.FlushResponse{Offset: n.spills[request.Partition].Status().Through}, nil
 	})
 	c.nodes[id] = n
 	c.clusterMap.Nodes = append(c.clusterMap.Nodes, cluster.Node{ID: id, Name: getHostName(id)})

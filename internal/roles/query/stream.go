@@ -13,7 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -89,7 +89,7 @@ func (e *Engine) FlushPartitions(ctx context.Context, reportOutage OutageFunc) (
 	for index := range offsets {
 		id := cluster.PartitionID(index)
 		flush := func(ctx context.Context, leader cluster.NodeID) error {
-			response, err := partition.FlushMethod.Call(ctx, e.transport, transport.To(leader), &partition.FlushRequest{Partition: id})
+			response, err := partitionrpc.FlushMethod.Call(ctx, e.transport, transport.To(leader), &partitionrpc.FlushRequest{Partition: id})
 			if err == nil {
 				offsets[index] = response.Offset
 			}

@@ -24,7 +24,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -72,7 +72,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	partition.ServeProbes(config.Transport)
+	partitionrpc.ServeProbes(config.Transport)
 	transfer.Storage.Serve(config.Transport, func(partition cluster.PartitionID) (*store.Store, error) {
 		r, err := h.findReplica(partition)
 		if err != nil {

@@ -19,7 +19,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/replicaset"
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/partition"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -79,7 +79,7 @@ func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Re
 	}
 	r.repairer = &transfer.Repairer{
 		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Storage, Partition: r.partition, Epoch: r.epoch,
-		Store: segments, Limiter: h.RebuildLimiter, GetRecoveryCount: partition.GetRecoveryCount,
+		Store: segments, Limiter: h.RebuildLimiter, GetRecoveryCount: partitionrpc.GetRecoveryCount,
 	}
 	r.workers.Go(func() { r.runPull(ctx) })
 	r.workers.Go(func() { r.followFrontier(ctx) })
@@ -92,7 +92,7 @@ func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Re
 // agree without a message and each does an equal share.
 func (h *Host) chooseMergePeer(id cluster.PartitionID, offsets store.Range) store.MergePeer {
 	// At a log recovery, one replica can have records that the other lacks.
-	if partition.GetRecoveryCount(offsets.After) != partition.GetRecoveryCount(offsets.Through) {
+	if partitionrpc.GetRecoveryCount(offsets.After) != partitionrpc.GetRecoveryCount(offsets.Through) {
 		return nil
 	}
 	nodes := h.View.Map().FindPartition(id).ListStorageNodes()
@@ -233,7 +233,7 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 		}
 		// A peer holds what the spill has dropped, and may hold what a log recovery has lost.
 		// The offsets show a recovery even while the map of this node does not.
-		if spill.Start > through || partition.GetRecoveryCount(through) < partition.GetRecoveryCount(spill.Through) {
+		if spill.Start > through || partitionrpc.GetRecoveryCount(through) < partitionrpc.GetRecoveryCount(spill.Through) {
 			err = r.copyFromPeer(ctx, r.listPeers(), spill.Start > through)
 		}
 		if err == nil && r.store.Status().Through == through {
@@ -251,13 +251,13 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 	return replicaset.CauseLagging, err
 }
 
-func (r *replica) pollLeader(ctx context.Context, through uint64) (leader cluster.NodeID, response *partition.PollResponse, err error) {
+func (r *replica) pollLeader(ctx context.Context, through uint64) (leader cluster.NodeID, response *partitionrpc.PollResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	err = r.host.Router.CallLeader(ctx, r.partition, func(ctx context.Context, candidate cluster.NodeID) (err error) {
-		request := partition.PollRequest{Partition: r.partition, Epoch: r.epoch, Through: through, Passed: r.getPassed(), Wait: r.isCurrent()}
+		request := partitionrpc.PollRequest{Partition: r.partition, Epoch: r.epoch, Through: through, Passed: r.getPassed(), Wait: r.isCurrent()}
 		leader = candidate
-		response, err = partition.PollMethod.Call(ctx, r.host.Transport, transport.To(candidate), &request)
+		response, err = partitionrpc.PollMethod.Call(ctx, r.host.Transport, transport.To(candidate), &request)
 		return err
 	})
 	return leader, response, err
