@@ -141,7 +141,7 @@ func (r *router) pickEndpoint(ingestID string, failed *endpoint) *endpoint {
 	now := time.Now()
 	if r.config.DirectRouting {
 		if age := now.Sub(r.lastRefresh); age > routingMaxAge || (failed != nil && age > routingMinAge) {
-			r.startRefresh()
+			r.startRefreshLocked()
 		}
 		if leader := r.findLeader(ingestID); leader != nil && leader != failed && r.admit(leader, now) {
 			return leader
@@ -202,8 +202,8 @@ func (r *router) reportResult(target *endpoint, err error) {
 	}
 }
 
-// startRefresh requires r.mutex.
-func (r *router) startRefresh() {
+// startRefreshLocked requires r.mutex.
+func (r *router) startRefreshLocked() {
 	if r.isRefreshing {
 		return
 	}

@@ -38,18 +38,18 @@ func (g stateMachine) Apply(entries []multiraft.Entry) {
 		// An entry without data is recorded only if no other entry follows it.
 		if entry.Index > g.appliedIndex && (entry.Data != nil || position == len(entries)-1) {
 			if err := g.applyEntry(entry); err != nil {
-				g.halt(fmt.Errorf("apply control entry %d: %w", entry.Index, err))
+				g.haltLocked(fmt.Errorf("apply control entry %d: %w", entry.Index, err))
 				return
 			}
 		}
 		if g.checkpoints.addEntry(entry, g.checkpointBytes) {
-			g.requestCompaction()
+			g.requestCompactionLocked()
 		}
 	}
 }
 
-// halt stops the node, unless that resets a damaged database. The caller holds applyLock.
-func (g *Group) halt(err error) {
+// haltLocked stops the node, unless that resets a damaged database. The caller holds applyLock.
+func (g *Group) haltLocked(err error) {
 	g.isHalted = true
 	g.endLeadership()
 	if !g.database.IsDamaged() {
@@ -153,8 +153,8 @@ func (c *checkpointList) addEntry(entry multiraft.Entry, checkpointBytes int) bo
 	return true
 }
 
-// requestCompaction replaces the pending request. The caller holds applyLock.
-func (g *Group) requestCompaction() {
+// requestCompactionLocked replaces the pending request. The caller holds applyLock.
+func (g *Group) requestCompactionLocked() {
 	select {
 	case <-g.compactionRequests:
 	default:

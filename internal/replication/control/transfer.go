@@ -206,7 +206,7 @@ func (g *Group) installTables(ctx context.Context, index uint64, paths []string)
 	}
 	if err != nil {
 		// After a failed ingestion it is unknown which state a restart finds.
-		g.halt(fmt.Errorf("install control state of index %d: %w", index, err))
+		g.haltLocked(fmt.Errorf("install control state of index %d: %w", index, err))
 	}
 	return err
 }

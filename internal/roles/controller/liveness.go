@@ -100,38 +100,38 @@ func newLiveness() *liveness {
 	}
 }
 
-// getContact returns the contact of id. The caller holds the mutex.
-func (l *liveness) getContact(id cluster.NodeID) *contact {
+// getContactLocked returns the contact of id. The caller holds the mutex.
+func (l *liveness) getContactLocked(id cluster.NodeID) *contact {
 	if l.contacts[id] == nil {
 		l.contacts[id] = &contact{}
 	}
 	return l.contacts[id]
 }
 
-// setDown sets c.isDown. The caller holds the mutex.
-func (l *liveness) setDown(c *contact, isDown bool) {
+// setDownLocked sets c.isDown. The caller holds the mutex.
+func (l *liveness) setDownLocked(c *contact, isDown bool) {
 	if c.isDown != isDown {
 		l.version.Counter++
 		c.isDown, c.downCounter = isDown, l.version.Counter
 	}
 }
 
-// markHeard records a sign of life. The caller holds the mutex.
-func (l *liveness) markHeard(c *contact, isServing bool) {
+// markHeardLocked records a sign of life. The caller holds the mutex.
+func (l *liveness) markHeardLocked(c *contact, isServing bool) {
 	now := time.Now()
 	if !c.isUp() || !isServing {
 		c.upSince = now
 	}
 	c.lastHeard = now
-	l.setDown(c, false)
+	l.setDownLocked(c, false)
 }
 
 // recordQuarantine records a call of a node that is up but answers nothing.
 func (l *liveness) recordQuarantine(id cluster.NodeID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	c := l.getContact(id)
-	l.markHeard(c, false)
+	c := l.getContactLocked(id)
+	l.markHeardLocked(c, false)
 	if !c.isQuarantined {
 		l.version.Counter++
 		c.isQuarantined, c.downCounter = true, l.version.Counter
@@ -141,25 +141,25 @@ func (l *liveness) recordQuarantine(id cluster.NodeID) {
 func (l *liveness) recordJoin(id cluster.NodeID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.markHeard(l.getContact(id), false)
+	l.markHeardLocked(l.getContactLocked(id), false)
 }
 
 // recordReplacement marks id as down until its next heartbeat.
 func (l *liveness) recordReplacement(id cluster.NodeID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.setDown(l.getContact(id), true)
+	l.setDownLocked(l.getContactLocked(id), true)
 }
 
 // recordHeartbeat records request, unless a later one has overtaken it.
 func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, request *HeartbeatRequest) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	c := l.getContact(id)
+	c := l.getContactLocked(id)
 	if slices.Compare([]uint64{request.Boot, request.Sequence}, []uint64{c.boot, c.sequence}) < 0 {
 		return
 	}
-	l.markHeard(c, request.Report != nil && request.Report.Serving)
+	l.markHeardLocked(c, request.Report != nil && request.Report.Serving)
 	c.boot, c.sequence, c.report, c.syncLatency = request.Boot, request.Sequence, request.Report, request.SyncLatency
 	c.generation, c.shardReport = max(c.generation, request.Generation), request.ShardReport
 	if request.Report == nil {
@@ -225,8 +225,8 @@ func (l *liveness) buildHints(known HintVersion) Hints {
 	return hints
 }
 
-// getSilence returns for how long c has certainly not called. The caller holds the mutex.
-func (l *liveness) getSilence(c *contact) time.Duration {
+// getSilenceLocked returns for how long c has certainly not called. The caller holds the mutex.
+func (l *liveness) getSilenceLocked(c *contact) time.Duration {
 	if c.lastHeard.IsZero() {
 		return time.Since(l.start)
 	}
@@ -242,9 +242,9 @@ func (l *liveness) detectFailures(current *state) bool {
 	_, interval := GetHeartbeatTiming(len(current.nodes))
 	var latencies, delays []time.Duration
 	for id, record := range current.nodes {
-		c := l.getContact(id)
-		if record.Decommissioned || l.getSilence(c) > downIntervalCount*interval {
-			l.setDown(c, true)
+		c := l.getContactLocked(id)
+		if record.Decommissioned || l.getSilenceLocked(c) > downIntervalCount*interval {
+			l.setDownLocked(c, true)
 		}
 		if c.isUp() {
 			latencies = append(latencies, c.syncLatency)
@@ -299,7 +299,7 @@ func (l *liveness) listStatuses(current *state) map[cluster.NodeID]NodeStatus {
 	defer l.mutex.Unlock()
 	statuses := make(map[cluster.NodeID]NodeStatus, len(current.nodes))
 	for id, record := range current.nodes {
-		c := l.getContact(id)
+		c := l.getContactLocked(id)
 		nodeStatus := NodeStatus{Report: c.getReport(record), LastHeard: c.lastHeard, State: StateUp, Replaced: record.Replaced && !c.isUp(), Quarantined: record.Quarantined}
 		switch {
 		case record.Decommissioned:
@@ -330,15 +330,15 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 	_, interval := GetHeartbeatTiming(len(current.nodes))
 	isDedicated := findDedicatedCollectors(current.clusterMap)
 	for id, record := range current.nodes {
-		c := l.getContact(id)
+		c := l.getContactLocked(id)
 		condition := placement.NodeCondition{
-			Overdue:  c.isUp() && l.getSilence(c) > interval*3/2,
+			Overdue:  c.isUp() && l.getSilenceLocked(c) > interval*3/2,
 			Up:       c.isUp(),
 			Down:     c.isDown,
 			Slow:     !c.lastSlow.IsZero() && time.Since(c.lastSlow) < slowHoldTime,
 			Delayed:  !c.lastDelayed.IsZero() && time.Since(c.lastDelayed) < slowHoldTime,
 			Draining: record.Dismissed,
-			Lost:     c.isDown && l.getSilence(c) > repairDelay,
+			Lost:     c.isDown && l.getSilenceLocked(c) > repairDelay,
 			Unusable: record.Quarantined || record.Decommissioned || (record.Replaced && !c.isUp()),
 		}
 		if report := c.getReport(record); condition.Up && report != nil {

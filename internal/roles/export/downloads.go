@@ -141,8 +141,8 @@ func (d *Download) markDownloaded() error {
 	return err
 }
 
-// markWithdrawn tells the catalog that p is withdrawn, if it may have been downloaded. The caller holds the lock of p.
-func (e *heldExport) markWithdrawn(ctx context.Context, p *part) error {
+// markWithdrawnLocked tells the catalog that p is withdrawn, if it may have been downloaded. The caller holds the lock of p.
+func (e *heldExport) markWithdrawnLocked(ctx context.Context, p *part) error {
 	if len(p.Downloads) == 0 {
 		return nil
 	}

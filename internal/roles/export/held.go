@@ -37,7 +37,8 @@ type heldExport struct {
 	// written is closed when no goroutine adds rows or parts any more.
 	written chan struct{}
 	// manifestLock orders the writes of the manifest, and destroyLock the
-	// attempts to destroy the files.
+	// attempts to destroy the files. The lock order is destroyLock, part.lock, manifestLock,
+	// mutex. A function whose name ends in Locked requires the lock of its part.
 	manifestLock, destroyLock platform.Semaphore
 	// isDestroyed is guarded by destroyLock.
 	isDestroyed bool
@@ -221,7 +222,7 @@ func (e *heldExport) checkPart(ctx context.Context, p *part, view *tombstone.Vie
 	if e.ctx.Err() != nil {
 		return errUnknownExport
 	}
-	if err := e.examine(ctx, p, view); err != nil {
+	if err := e.examineLocked(ctx, p, view); err != nil {
 		if ctx.Err() == nil {
 			e.fail(err)
 		}
@@ -339,8 +340,8 @@ func (e *heldExport) destroy(ctx context.Context) error {
 		}
 		// A part that cannot be read must still be destroyed.
 		_ = e.recordNewSubjects(ctx, p, view)
-		if len(p.Downloads) > 0 && e.examine(ctx, p, view) == nil && p.isWithdrawn {
-			_ = e.filterSource(ctx, p, view, nil)
+		if len(p.Downloads) > 0 && e.examineLocked(ctx, p, view) == nil && p.isWithdrawn {
+			_ = e.filterSourceLocked(ctx, p, view, nil)
 		}
 		p.lock.Release()
 	}

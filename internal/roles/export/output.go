@@ -40,9 +40,9 @@ func (h *outputHasher) Write(data []byte) (int, error) {
 
 func (h *outputHasher) formatSHA256() string { return hex.EncodeToString(h.whole.Sum(nil)) }
 
-// verifyOutput checks the downloadable file of p against the manifest, and restores
+// verifyOutputLocked checks the downloadable file of p against the manifest, and restores
 // its chunk checksums. The caller holds the lock of p.
-func (e *heldExport) verifyOutput(p *part) error {
+func (e *heldExport) verifyOutputLocked(p *part) error {
 	file, err := e.manager.env.FS.Open(e.getOutputPath(&p.version))
 	if err != nil {
 		return err

@@ -30,7 +30,7 @@ type version struct {
 	// RecordedRules is the rule version under which the ledger has the subjects of Downloads.
 	RecordedRules uint64 `json:"recorded_rules,omitempty"`
 	// chunkChecksums has the CRC-32 of each chunkBytes of the downloadable file. It is not
-	// stored: verifyOutput recomputes it before a loaded part is served.
+	// stored: verifyOutputLocked recomputes it before a loaded part is served.
 	chunkChecksums []uint32
 }
 
@@ -74,8 +74,8 @@ func removeErasedRows(rows []record.Row, view *tombstone.View) (kept []record.Ro
 // errErasedRow ends the reading of a part at its first erased row.
 var errErasedRow = errors.New("the part holds an erased row")
 
-// mayBeTouched reports false only if view erases nothing of p. The caller holds the lock of p.
-func (p *part) mayBeTouched(view *tombstone.View) (mayMatch bool, err error) {
+// mayBeTouchedLocked reports false only if view erases nothing of p. The caller holds the lock of p.
+func (p *part) mayBeTouchedLocked(view *tombstone.View) (mayMatch bool, err error) {
 	if p.filter == nil || p.stamp.Rules != view.Stamp().Rules || view.CountAfter(p.stamp.Sequence) > maxProbeCount {
 		return true, nil
 	}
@@ -83,20 +83,20 @@ func (p *part) mayBeTouched(view *tombstone.View) (mayMatch bool, err error) {
 	if mayMatch || err != nil {
 		return mayMatch, err
 	}
-	return p.mayHaveErasedTrace(view)
+	return p.mayHaveErasedTraceLocked(view)
 }
 
-// examine either raises the stamp of p to that of view or withdraws p. The
+// examineLocked either raises the stamp of p to that of view or withdraws p. The
 // caller holds the lock of p.
-func (e *heldExport) examine(ctx context.Context, p *part, view *tombstone.View) error {
+func (e *heldExport) examineLocked(ctx context.Context, p *part, view *tombstone.View) error {
 	if p.isWithdrawn || (p.filter != nil && p.stamp.Covers(view.Stamp())) {
 		return nil
 	}
-	mayBeTouched, err := p.mayBeTouched(view)
+	mayBeTouchedLocked, err := p.mayBeTouchedLocked(view)
 	if err != nil {
 		return err
 	}
-	if mayBeTouched {
+	if mayBeTouchedLocked {
 		filter := p.makeEmptyFilter()
 		err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, _ []byte) error {
 			view.Matcher().FillSubjects(batch)
@@ -112,7 +112,7 @@ func (e *heldExport) examine(ctx context.Context, p *part, view *tombstone.View)
 			return nil
 		}
 		if err == nil && p.filter == nil {
-			err = e.verifyOutput(p)
+			err = e.verifyOutputLocked(p)
 		}
 		if err != nil {
 			return err
@@ -142,11 +142,11 @@ func (e *heldExport) withdraw(p *part) {
 	e.replacingCount++
 }
 
-// filterSource calls write, unless that is nil, with each block of p without its
+// filterSourceLocked calls write, unless that is nil, with each block of p without its
 // erased rows. If p was downloaded, it then reports that to each erasure that
 // matches a row. The caller holds the lock of p.
-func (e *heldExport) filterSource(ctx context.Context, p *part, view *tombstone.View, write func(rows []record.Row, block []byte) error) error {
-	if err := e.markWithdrawn(ctx, p); err != nil {
+func (e *heldExport) filterSourceLocked(ctx context.Context, p *part, view *tombstone.View, write func(rows []record.Row, block []byte) error) error {
+	if err := e.markWithdrawnLocked(ctx, p); err != nil {
 		return err
 	}
 	sequences := map[uint64]struct{}{}
@@ -174,9 +174,9 @@ func (e *heldExport) filterSource(ctx context.Context, p *part, view *tombstone.
 	return e.reportDownloads(ctx, p, erasure.DownloadReport{Sequences: slices.Sorted(maps.Keys(sequences)), Rules: view.Stamp().Rules})
 }
 
-// replace filters the withdrawn part p into a new version and removes the files
+// replaceLocked filters the withdrawn part p into a new version and removes the files
 // of the old one. The caller holds the lock of p.
-func (e *heldExport) replace(ctx context.Context, p *part) error {
+func (e *heldExport) replaceLocked(ctx context.Context, p *part) error {
 	env, view := e.manager.env, e.manager.config.Tombstones.View()
 	if err := e.recordNewSubjects(ctx, p, view); err != nil {
 		return err
@@ -184,7 +184,7 @@ func (e *heldExport) replace(ctx context.Context, p *part) error {
 	previous := p.version
 	next := version{PartInfo: PartInfo{ID: newPartID(e.id)}, Downloads: p.Downloads, RecordedRules: p.RecordedRules}
 	filter, sourceBytes := p.makeEmptyFilter(), int64(0)
-	err := e.filterSource(ctx, p, view, func(rows []record.Row, block []byte) error {
+	err := e.filterSourceLocked(ctx, p, view, func(rows []record.Row, block []byte) error {
 		filter.addRows(view, rows)
 		next.RowCount += int64(len(rows))
 		sourceBytes += int64(len(block))
@@ -225,6 +225,6 @@ func (e *heldExport) scrub(p *part, view *tombstone.View) error {
 		if !p.isWithdrawn {
 			return e.recordNewSubjects(e.ctx, p, view)
 		}
-		return e.replace(e.ctx, p)
+		return e.replaceLocked(e.ctx, p)
 	})
 }

@@ -23,9 +23,9 @@ func (l *fingerprintList) addTraces(digester link.Digester, rows []record.Row) {
 	l.compactIfDoubled()
 }
 
-// mayHaveErasedTrace reports whether a link tombstone of view above the stamp of p may
+// mayHaveErasedTraceLocked reports whether a link tombstone of view above the stamp of p may
 // match a row of p, which has a filter. The caller holds the lock of p.
-func (p *part) mayHaveErasedTrace(view *tombstone.View) (mayMatch bool, err error) {
+func (p *part) mayHaveErasedTraceLocked(view *tombstone.View) (mayMatch bool, err error) {
 	linkCount := int64(view.CountLinksAfter(p.stamp.Sequence))
 	if linkCount == 0 || len(p.filter.traces.values) == 0 {
 		return false, nil

@@ -40,12 +40,12 @@ func (r *replica) waitForAdmission(ctx context.Context, l *leadership, arrivedAt
 func (r *replica) isOverloaded(l *leadership) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.isBacklogged(0) || len(r.unbuilt) > maxUnbuiltRangeCount || r.getUnbuiltAge() > maxAdmissionLag ||
+	return r.isBacklogged(0) || len(r.unbuilt) > maxUnbuiltRangeCount || r.getUnbuiltAgeLocked() > maxAdmissionLag ||
 		l.proposedBytes > maxProposedBytes || l.recoveryCount < r.recoveryCount
 }
 
-// getUnbuiltAge returns the age of the oldest batch that is in no segment. The caller holds r.mutex.
-func (r *replica) getUnbuiltAge() time.Duration {
+// getUnbuiltAgeLocked returns the age of the oldest batch that is in no segment. The caller holds r.mutex.
+func (r *replica) getUnbuiltAgeLocked() time.Duration {
 	switch {
 	case len(r.unbuilt) > 0:
 		return time.Since(r.unbuilt[0].startedAt)

@@ -200,7 +200,7 @@ func (r *replica) claimID(ctx context.Context, id Digest) (l *leadership, first 
 			return l, first, true, nil
 		}
 	}
-	if !r.isTableComplete() {
+	if !r.isTableCompleteLocked() {
 		r.mutex.Unlock()
 		return nil, first, false, errTableIncomplete
 	}
@@ -267,7 +267,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 	if !l.openSlots.contains(idempotency.GetSlot(request.ID)) {
 		return nil, r.newClosedSlotError(request.ID)
 	}
-	proposed, err := r.propose(l, data)
+	proposed, err := r.proposeLocked(l, data)
 	if err != nil {
 		return nil, err
 	}

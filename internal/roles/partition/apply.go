@@ -50,7 +50,7 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 		}
 		hasChanged = hasChanged || decoded.kind != kindBatch
 	}
-	r.measureUnbuilt()
+	r.measureUnbuiltLocked()
 	r.appliedDurable.Store(r.state.Durable)
 	r.mutex.Unlock()
 
@@ -150,7 +150,7 @@ func (r *replica) Restore(_ uint64, data []byte) error {
 	r.mutex.Lock()
 	r.state, r.checkpoint = restored, restored
 	r.boundaries, r.uncut, r.unbuilt = nil, nil, nil
-	r.measureUnbuilt()
+	r.measureUnbuiltLocked()
 	r.erasures = []erasurePosition{{cutOffset: restored.ErasedCutOffset, stamp: restored.Erased}}
 	// At open, the table itself shows whether it is complete. Later, PrepareSnapshot has completed it.
 	if r.openedTableThrough >= restored.TableOffset {

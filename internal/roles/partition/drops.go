@@ -112,7 +112,7 @@ func (r *replica) readDropTotals(sequence uint64) ([]idempotency.Drop, error) {
 	// Reading memory first misses nothing that moves to the table meanwhile.
 	var increments []idempotency.Drop
 	r.mutex.Lock()
-	if !r.isTableComplete() {
+	if !r.isTableCompleteLocked() {
 		r.mutex.Unlock()
 		return nil, errTableIncomplete
 	}

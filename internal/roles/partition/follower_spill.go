@@ -31,9 +31,9 @@ const (
 	spillRequired
 )
 
-// getSpillUrgency requires r.mutex. While storage lags, a follower does not wait for
+// getSpillUrgencyLocked requires r.mutex. While storage lags, a follower does not wait for
 // followerSpillDelay: the ranges that it held would make the node delay batches.
-func (r *replica) getSpillUrgency(spillThrough uint64) spillUrgency {
+func (r *replica) getSpillUrgencyLocked(spillThrough uint64) spillUrgency {
 	switch {
 	case len(r.unbuilt) == 0:
 		return spillNotDue

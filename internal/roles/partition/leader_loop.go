@@ -185,7 +185,7 @@ func (r *replica) publishProgress(l *leadership, clusterMap *cluster.Map) (isMap
 		durable = l.durable
 	}
 	if durable > l.durable || min(placement.Version, mapVersion) > l.mapVersion {
-		if _, err := r.propose(l, encodeUpdateEntry(kindUpdate, update{Durable: durable, MapVersion: mapVersion})); err != nil {
+		if _, err := r.proposeLocked(l, encodeUpdateEntry(kindUpdate, update{Durable: durable, MapVersion: mapVersion})); err != nil {
 			return false
 		}
 		l.durable, l.mapVersion = durable, mapVersion

@@ -134,8 +134,8 @@ func (l *leadership) wakeUp() {
 	}
 }
 
-// propose appends data to the log after every earlier proposal. The caller holds r.mutex.
-func (r *replica) propose(l *leadership, data []byte) (*proposal, error) {
+// proposeLocked appends data to the log after every earlier proposal. The caller holds r.mutex.
+func (r *replica) proposeLocked(l *leadership, data []byte) (*proposal, error) {
 	if r.leadership != l {
 		return nil, r.newNotLeaderError()
 	}
@@ -174,7 +174,7 @@ func (r *replica) waitForProposal(ctx context.Context, proposed *proposal) error
 // under r.mutex before any later proposal.
 func (r *replica) commit(ctx context.Context, l *leadership, data []byte, onProposed func()) error {
 	r.mutex.Lock()
-	proposed, err := r.propose(l, data)
+	proposed, err := r.proposeLocked(l, data)
 	if err == nil && onProposed != nil {
 		onProposed()
 	}
@@ -203,8 +203,8 @@ func (r *replica) getLeadership() (*leadership, error) {
 	return l, nil
 }
 
-// describeLeadership returns the report of the leader. The caller holds r.mutex.
-func (r *replica) describeLeadership(raftStatus multiraft.Status) cluster.LeaderReport {
+// describeLeadershipLocked returns the report of the leader. The caller holds r.mutex.
+func (r *replica) describeLeadershipLocked(raftStatus multiraft.Status) cluster.LeaderReport {
 	l := r.leadership
 	report := cluster.LeaderReport{
 		Partition: r.partition, Term: l.term, MapVersion: r.state.MapVersion, OpenSlots: r.state.OpenSlots,

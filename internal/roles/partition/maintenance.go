@@ -68,17 +68,17 @@ func (r *replica) runMaintenance() {
 func (r *replica) discardBuilt(spillThrough uint64) {
 	covered := max(spillThrough, r.state.Durable)
 	r.unbuilt = slices.DeleteFunc(r.unbuilt, func(cutRange *segmentRange) bool { return cutRange.offsets.Through <= covered })
-	r.measureUnbuilt()
+	r.measureUnbuiltLocked()
 }
 
-// measureUnbuilt updates the share of r in Host.unbuiltBytes. The caller holds r.mutex.
-func (r *replica) measureUnbuilt() {
+// measureUnbuiltLocked updates the share of r in Host.unbuiltBytes. The caller holds r.mutex.
+func (r *replica) measureUnbuiltLocked() {
 	var byteCount int64
 	for _, cutRange := range r.unbuilt {
-		byteCount += cutRange.getMemoryBytes()
+		byteCount += cutRange.getMemoryBytesLocked()
 	}
 	if r.uncut != nil {
-		byteCount += r.uncut.getMemoryBytes()
+		byteCount += r.uncut.getMemoryBytesLocked()
 	}
 	r.host.unbuiltBytes.Add(byteCount - r.unbuiltBytes)
 	r.unbuiltBytes = byteCount
@@ -111,7 +111,7 @@ func (r *replica) advanceSpill(copier *segmentCopier) (hasBuilt bool, err error)
 	r.discardBuilt(spillStatus.Through)
 	durable, isLeader := r.state.Durable, r.leadership != nil
 	var next *segmentRange
-	urgency := r.getSpillUrgency(spillStatus.Through)
+	urgency := r.getSpillUrgencyLocked(spillStatus.Through)
 	if urgency != spillNotDue {
 		next = r.unbuilt[0]
 	}
@@ -197,7 +197,7 @@ func (r *replica) writeTable() (through uint64, err error) {
 	r.mutex.Lock()
 	// Apply only appends to these slices, and releaseUnwritten only shortens them.
 	records, drops, through := r.unwrittenRecords, r.unwrittenDrops, r.state.Offset
-	if !r.isTableComplete() {
+	if !r.isTableCompleteLocked() {
 		defer r.mutex.Unlock()
 		r.releaseUnwritten(through)
 		return 0, errTableIncomplete

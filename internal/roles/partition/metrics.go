@@ -37,7 +37,7 @@ func (h *Host) registerMetrics() {
 		for _, r := range h.replicas.List() {
 			r.mutex.Lock()
 			if r.leadership != nil {
-				seconds = max(seconds, r.getUnbuiltAge().Seconds())
+				seconds = max(seconds, r.getUnbuiltAgeLocked().Seconds())
 			}
 			r.mutex.Unlock()
 		}

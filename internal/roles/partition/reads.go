@@ -53,10 +53,10 @@ func (r *replica) confirmLeadership(ctx context.Context, maxAge time.Duration) (
 	return l, nil
 }
 
-// isSpillCurrent reports whether a spill through spillThrough is current. The caller holds r.mutex.
-func (r *replica) isSpillCurrent(l *leadership, spillThrough uint64) bool {
+// isSpillCurrentLocked reports whether a spill through spillThrough is current. The caller holds r.mutex.
+func (r *replica) isSpillCurrentLocked(l *leadership, spillThrough uint64) bool {
 	r.discardBuilt(spillThrough)
-	return r.leadership == l && spillThrough >= max(l.inheritedOffset, r.state.Durable) && r.getUnbuiltAge() < maxUnbuiltAge &&
+	return r.leadership == l && spillThrough >= max(l.inheritedOffset, r.state.Durable) && r.getUnbuiltAgeLocked() < maxUnbuiltAge &&
 		time.Since(l.confirmedAt) < confirmationInterval+pollTimeout+time.Second
 }
 
@@ -71,7 +71,7 @@ func (r *replica) openSpill(ctx context.Context) (*store.Snapshot, error) {
 	if r.changed.WaitUntil(ctx, func() bool {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		return r.isSpillCurrent(l, r.spill.Status().Through)
+		return r.isSpillCurrentLocked(l, r.spill.Status().Through)
 	}) != nil {
 		return nil, status.Errorf(status.Unavailable, "the spill of partition %d is behind its log", r.partition)
 	}
@@ -102,16 +102,16 @@ func (r *replica) answerPoll(ctx context.Context, request *partitionrpc.PollRequ
 		spillStatus := r.spill.Status()
 		response = partitionrpc.PollResponse{
 			Start: max(spillStatus.Start, r.state.Durable), Through: max(spillStatus.Through, r.state.Durable),
-			Passed: r.findPassedStamp(request.Through), Current: r.isSpillCurrent(l, spillStatus.Through),
+			Passed: r.findPassedStampLocked(request.Through), Current: r.isSpillCurrentLocked(l, spillStatus.Through),
 		}
 		return !request.Wait || response.Through > request.Through || !request.Passed.Covers(response.Passed) || r.leadership != l
 	})
 	return &response, nil
 }
 
-// findPassedStamp returns the stamp of the last erasure entry that precedes
+// findPassedStampLocked returns the stamp of the last erasure entry that precedes
 // every record above offset. The caller holds r.mutex.
-func (r *replica) findPassedStamp(offset uint64) watermark.Stamp {
+func (r *replica) findPassedStampLocked(offset uint64) watermark.Stamp {
 	for _, erasure := range slices.Backward(r.erasures) {
 		if erasure.cutOffset <= offset {
 			return erasure.stamp

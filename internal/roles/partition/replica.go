@@ -28,6 +28,9 @@ const (
 )
 
 // replica is one log replica with its spill.
+//
+// The lock order is spillSemaphore, mutex, then the locks inside group, spill and table.
+// A function whose name ends in Locked requires mutex.
 type replica struct {
 	host      *Host
 	logger    *slog.Logger
@@ -77,7 +80,7 @@ type replica struct {
 	// copiedThrough is an offset through which table holds every record.
 	copiedThrough uint64
 	// releasedThrough is the offset through which the records have left memory. It
-	// exceeds copiedThrough only after table has lost writes; see isTableComplete.
+	// exceeds copiedThrough only after table has lost writes; see isTableCompleteLocked.
 	releasedThrough uint64
 	// leaderSeenAt is when MayHaveDiverged first saw a leader.
 	leaderSeenAt time.Time
@@ -206,7 +209,7 @@ func (r *replica) Close() error {
 	r.workers.Wait()
 	r.mutex.Lock()
 	r.uncut, r.unbuilt = nil, nil
-	r.measureUnbuilt()
+	r.measureUnbuiltLocked()
 	r.mutex.Unlock()
 	if err := r.spill.Close(); err != nil {
 		return fmt.Errorf("close spill of partition %d: %w", r.partition, err)
@@ -252,9 +255,9 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	raftStatus, spillStatus := r.group.Status(), r.spill.Status()
 	r.mutex.Lock()
 	current, failure := r.state, errors.Join(r.failure, raftStatus.Failure)
-	isTableUsable := r.isTableComplete() && !r.host.database.IsDamaged()
+	isTableUsable := r.isTableCompleteLocked() && !r.host.database.IsDamaged()
 	if r.leadership != nil {
-		report.Leaders = append(report.Leaders, r.describeLeadership(raftStatus))
+		report.Leaders = append(report.Leaders, r.describeLeadershipLocked(raftStatus))
 	}
 	r.mutex.Unlock()
 

@@ -36,8 +36,8 @@ type segmentRange struct {
 	proposed *proposedRows
 }
 
-// getMemoryBytes requires replica.mutex.
-func (s *segmentRange) getMemoryBytes() int64 {
+// getMemoryBytesLocked requires replica.mutex.
+func (s *segmentRange) getMemoryBytesLocked() int64 {
 	if s.proposed == nil {
 		return int64(s.payloadBytes)
 	}

@@ -138,7 +138,7 @@ func (r *replica) commitSlots(l *leadership, change update) error {
 	var proposed *proposal
 	err := status.Errorf(status.Unavailable, "the slots of partition %d have moved since map version %d", r.partition, change.MapVersion)
 	if change.MapVersion >= l.sealMapVersion {
-		if proposed, err = r.propose(l, encodeUpdateEntry(kindUpdate, change)); err == nil {
+		if proposed, err = r.proposeLocked(l, encodeUpdateEntry(kindUpdate, change)); err == nil {
 			l.openSlots, l.mapVersion = l.openSlots.apply(change), max(l.mapVersion, change.MapVersion)
 		}
 	}

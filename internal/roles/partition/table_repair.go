@@ -39,9 +39,9 @@ var repairMethod = transport.NewStreamMethod[repairRequest]("partition.repair_ta
 
 type tableConsumer = func([]idempotency.LoggedRecord, []idempotency.Drop) error
 
-// isTableComplete reports whether the table and the memory of r together hold every
+// isTableCompleteLocked reports whether the table and the memory of r together hold every
 // applied record. If not, r votes but answers no batch (I1). The caller holds r.mutex.
-func (r *replica) isTableComplete() bool { return r.copiedThrough >= r.releasedThrough }
+func (r *replica) isTableCompleteLocked() bool { return r.copiedThrough >= r.releasedThrough }
 
 // Database returns the database of the idempotency tables.
 func (h *Host) Database() *keystore.Database { return h.database }
@@ -152,7 +152,7 @@ func (r *replica) refillTable() {
 	backoff := platform.Backoff{Min: minRefillRetryDelay, Max: maxRefillRetryDelay}
 	for wasIncomplete := false; ; wasIncomplete = true {
 		r.mutex.Lock()
-		isComplete, after, through := r.isTableComplete(), r.copiedThrough, r.state.Offset
+		isComplete, after, through := r.isTableCompleteLocked(), r.copiedThrough, r.state.Offset
 		r.mutex.Unlock()
 		if isComplete {
 			if wasIncomplete {

@@ -40,7 +40,7 @@ func (c *rowCounter) addRows(row *record.Row, count uint64) error {
 
 func (c *rowCounter) addTo(s *scan) error {
 	s.result.count += c.count
-	return s.takeGroups(&c.grouper.groups)
+	return s.takeGroupsLocked(&c.grouper.groups)
 }
 
 // tallyPool holds empty tallies. Growing a new one to 4,000 services costs more than counting ten runs.

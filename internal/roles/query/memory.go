@@ -108,8 +108,8 @@ func (r *partialResult) measure() int {
 	return r.groups.measure() + r.top.sizeBytes + entryOverheadBytes*len(r.top.entries)
 }
 
-// chargeResult makes the reservation of s follow the size of its result. The caller holds s.mutex.
-func (s *scan) chargeResult() error {
+// chargeResultLocked makes the reservation of s follow the size of its result. The caller holds s.mutex.
+func (s *scan) chargeResultLocked() error {
 	previousBytes := s.resultBytes
 	s.resultBytes = s.result.measure()
 	return s.memory.add(s.resultBytes - previousBytes)
@@ -131,15 +131,15 @@ func (s *scan) collectGroups(groups *groupCounts, addRows func() error) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.takeGroups(groups)
+	return s.takeGroupsLocked(groups)
 }
 
-// takeGroups moves groups into the result. The caller holds s.mutex.
-func (s *scan) takeGroups(groups *groupCounts) error {
-	_ = s.memory.add(-groups.measure()) // The error for any excess comes from chargeResult.
+// takeGroupsLocked moves groups into the result. The caller holds s.mutex.
+func (s *scan) takeGroupsLocked(groups *groupCounts) error {
+	_ = s.memory.add(-groups.measure()) // The error for any excess comes from chargeResultLocked.
 	err := s.result.groups.merge(groups)
 	if *groups = (groupCounts{}); err != nil {
 		return err
 	}
-	return s.chargeResult()
+	return s.chargeResultLocked()
 }

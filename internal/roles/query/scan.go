@@ -259,7 +259,7 @@ func (s *scan) collectKeys(ctx context.Context, plans []plannedPart) error {
 				collector.resources.beginPage()
 				return s.collectGroups(&collector.groups, func() error { return s.readMatches(pages, index, buffer, evaluator, collector.addRow) })
 			},
-			finish: func() error { return s.takeGroups(&collector.groups) },
+			finish: func() error { return s.takeGroupsLocked(&collector.groups) },
 		}
 	})
 }

@@ -186,7 +186,7 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 						maxRank.Store(order.getRank(top.next.Time))
 						minDuration.Store(top.next.Duration)
 					}
-					return s.chargeResult()
+					return s.chargeResultLocked()
 				}
 				return nil
 			},
@@ -222,7 +222,7 @@ func (s *scan) fetchTopRows(ctx context.Context) error {
 			}
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			return cmp.Or(err, s.chargeResult())
+			return cmp.Or(err, s.chargeResultLocked())
 		}}
 	})
 }

@@ -87,11 +87,11 @@ func (t *Table) RaiseThrough(logOffset uint64) error {
 	defer batch.Close()
 	t.writeLock.AcquireUninterruptibly()
 	defer t.writeLock.Release()
-	return t.commitThrough(batch, logOffset)
+	return t.commitThroughLocked(batch, logOffset)
 }
 
-// commitThrough commits batch, which reaches logOffset. The caller holds writeLock.
-func (t *Table) commitThrough(batch *pebble.Batch, logOffset uint64) error {
+// commitThroughLocked commits batch, which reaches logOffset. The caller holds writeLock.
+func (t *Table) commitThroughLocked(batch *pebble.Batch, logOffset uint64) error {
 	stored, err := t.ReadThrough()
 	if err != nil {
 		return err
@@ -188,7 +188,7 @@ func (t *Table) write(records []LoggedRecord, drops []Drop, through uint64, comb
 		_ = batch.Set(t.appendDropKey(key[:0], total), appendDropTotal(value[:0], total), nil)
 	}
 	// A commit that fails may still be visible, and so needs its entries too.
-	err := t.commitThrough(batch, through)
+	err := t.commitThroughLocked(batch, through)
 	entries := make([]indexEntry, len(records))
 	for index := range records {
 		entries[index] = newIndexEntry(&records[index])

@@ -204,7 +204,7 @@ func appendDurableFiles(files []DurableFile, filePath string, n *inode) []Durabl
 func (d *Disk) FlipBits(filePath string, offset int, mask byte) bool {
 	d.group.mutex.Lock()
 	defer d.group.mutex.Unlock()
-	n := d.find(filePath)
+	n := d.findLocked(filePath)
 	if n == nil || offset >= len(n.syncedData) {
 		return false
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// find returns the inode at name, or nil. The caller holds the mutex.
-func (d *Disk) find(name string) *inode {
+// findLocked returns the inode at name, or nil. The caller holds the mutex.
+func (d *Disk) findLocked(name string) *inode {
 	current := d.root
 	for element := range strings.SplitSeq(path.Clean(name), "/") {
 		if current != nil && element != "" && element != "." {
@@ -45,7 +45,7 @@ func (d *Disk) updateParent(kind OperationKind, name string, update func(parent 
 	}
 	d.group.mutex.Lock()
 	defer d.group.mutex.Unlock()
-	parent := d.find(path.Dir(path.Clean(name)))
+	parent := d.findLocked(path.Dir(path.Clean(name)))
 	if parent == nil || parent.entries == nil {
 		return newPathError(name, syscall.ENOENT)
 	}
@@ -70,7 +70,7 @@ func (d *Disk) Link(_, newName string) error { return newPathError(newName, erro
 func (d *Disk) open(name string, isWritable bool) (vfs.File, error) {
 	d.group.mutex.Lock()
 	defer d.group.mutex.Unlock()
-	found := d.find(name)
+	found := d.findLocked(name)
 	if found == nil {
 		return nil, newPathError(name, syscall.ENOENT)
 	}
@@ -189,7 +189,7 @@ func (d *Disk) Lock(name string) (io.Closer, error) {
 func (d *Disk) List(name string) ([]string, error) {
 	d.group.mutex.Lock()
 	defer d.group.mutex.Unlock()
-	directory := d.find(name)
+	directory := d.findLocked(name)
 	if directory == nil || directory.entries == nil {
 		return nil, newPathError(name, syscall.ENOENT)
 	}
