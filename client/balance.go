@@ -41,8 +41,8 @@ type latencyEstimator struct {
 	// average is 0 before the first answer.
 	average       time.Duration
 	inFlightCount int
-	// silentSince is the later of the last answer and the time at which inFlightCount left 0.
-	silentSince time.Time
+	// unresponsiveSince is the later of the last answer and the time at which inFlightCount left 0.
+	unresponsiveSince time.Time
 }
 
 // beginBatch counts a batch as in flight until end is called.
@@ -51,14 +51,14 @@ func (e *latencyEstimator) beginBatch() (end func()) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.inFlightCount++; e.inFlightCount == 1 {
-		e.silentSince = start
+		e.unresponsiveSince = start
 	}
 	return func() {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
 		e.inFlightCount--
-		e.silentSince = time.Now()
-		if sample := e.silentSince.Sub(start); e.average == 0 {
+		e.unresponsiveSince = time.Now()
+		if sample := e.unresponsiveSince.Sub(start); e.average == 0 {
 			e.average = sample
 		} else {
 			e.average += time.Duration(sampleWeight * float64(min(sample, maxSampleRatio*e.average)-e.average))
@@ -72,7 +72,7 @@ func (e *latencyEstimator) getEstimate() time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.inFlightCount > 0 {
-		return max(e.average, time.Since(e.silentSince))
+		return max(e.average, time.Since(e.unresponsiveSince))
 	}
 	return e.average
 }

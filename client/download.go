@@ -60,11 +60,11 @@ func (c *Client) DownloadExport(ctx context.Context, id, directory string, optio
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	lastSuccess, hasAnswered := time.Now(), false
+	lastSuccess, hasResponded := time.Now(), false
 	for {
 		export, err := c.GetExport(ctx, id)
 		if err == nil {
-			hasAnswered = true
+			hasResponded = true
 			if options.OnStatus != nil {
 				options.OnStatus(export)
 			}
@@ -81,7 +81,7 @@ func (c *Client) DownloadExport(ctx context.Context, id, directory string, optio
 		_, isFileError := errors.AsType[*os.PathError](err)
 		if d.hasProgress.Swap(false) || err == nil || HasStatus(err, http.StatusGone) {
 			lastSuccess = time.Now()
-		} else if !hasAnswered || isFileError || !IsTransient(err) || time.Since(lastSuccess) > options.OutageTimeout {
+		} else if !hasResponded || isFileError || !IsTransient(err) || time.Since(lastSuccess) > options.OutageTimeout {
 			return nil, err
 		}
 		if err == nil && export.State == ExportReady {

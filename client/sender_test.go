@@ -150,7 +150,7 @@ func TestBackoffGrowsToItsLimitAndHonorsRetryAfter(t *testing.T) {
 }
 
 func TestDirectRoutingFollowsTheSlotAndSurvivesTheLeader(t *testing.T) {
-	answerWith := func(position string) http.HandlerFunc {
+	respondWith := func(position string) http.HandlerFunc {
 		return func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set(positionHeader, position) }
 	}
 	var isLowLeaderDown atomic.Bool
@@ -158,11 +158,11 @@ func TestDirectRoutingFollowsTheSlotAndSurvivesTheLeader(t *testing.T) {
 		if isLowLeaderDown.Load() {
 			panic(http.ErrAbortHandler)
 		}
-		answerWith("low")(writer, request)
+		respondWith("low")(writer, request)
 	})
-	high := startIngestServer(t, answerWith("high"))
+	high := startIngestServer(t, respondWith("high"))
 	seed := startIngestServer(t, func(writer http.ResponseWriter, request *http.Request) {
-		answerWith("seed")(writer, request)
+		respondWith("seed")(writer, request)
 		if request.URL.Path == "/api/v1/routing" {
 			_ = json.NewEncoder(writer).Encode(Routing{Ranges: []RoutingRange{{LastSlot: 32767, HTTPURL: low.URL}, {FirstSlot: 32768, LastSlot: 65535, HTTPURL: high.URL}}})
 		}

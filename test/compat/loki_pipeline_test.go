@@ -70,7 +70,7 @@ func (f *fixture) queryLines(t *testing.T, stages string) map[int]categorizedLab
 	path := buildPath("/loki/api/v1/query_range", "query", pipelineSelector+stages, "direction", "backward", "limit", "1000", "step", "1000ms",
 		"start", f.formatTime(pipelineStartSeconds)+"000000000", "end", f.formatTime(pipelineStartSeconds+60)+"000000000")
 	httpStatus, text := sendRequest(t, http.MethodGet, f.url+path, "", http.Header{"X-Loki-Response-Encoding-Flags": {"categorize-labels"}})
-	var answer struct {
+	var reply struct {
 		Data struct {
 			Result []struct {
 				Stream map[string]string
@@ -78,11 +78,11 @@ func (f *fixture) queryLines(t *testing.T, stages string) map[int]categorizedLab
 			}
 		}
 	}
-	if err := json.Unmarshal([]byte(text), &answer); err != nil || httpStatus != http.StatusOK {
+	if err := json.Unmarshal([]byte(text), &reply); err != nil || httpStatus != http.StatusOK {
 		t.Fatalf("%s is answered with %d: %s", stages, httpStatus, text)
 	}
 	lines := map[int]categorizedLabels{}
-	for _, stream := range answer.Data.Result {
+	for _, stream := range reply.Data.Result {
 		for _, entry := range stream.Values {
 			var nanoseconds int64
 			labels := categorizedLabels{"stream": stream.Stream}

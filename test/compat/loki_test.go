@@ -76,16 +76,16 @@ func (f *fixture) testLoki(t *testing.T) {
 		{`{service_name=~".+"} | retry_count > 7 and retry_count != 9 |= "line 5"`, nil, []int{58}},
 		{`{service_name=~".+"} | trace_id=` + formatTraceID(10), nil, []int{10}},
 	} {
-		var answer struct {
+		var reply struct {
 			Data struct {
 				Result []struct{ Values [][2]string }
 			}
 		}
-		if err := json.Unmarshal([]byte(getBody(t, f.url+buildPath(rangePath, append(test.parameters, "query", test.query)...))), &answer); err != nil {
+		if err := json.Unmarshal([]byte(getBody(t, f.url+buildPath(rangePath, append(test.parameters, "query", test.query)...))), &reply); err != nil {
 			t.Fatal(err)
 		}
 		var indexes []int
-		for _, stream := range answer.Data.Result {
+		for _, stream := range reply.Data.Result {
 			for _, entry := range stream.Values {
 				index, _ := strconv.Atoi(entry[1][len("line "):])
 				indexes = append(indexes, index)
@@ -96,14 +96,14 @@ func (f *fixture) testLoki(t *testing.T) {
 		}
 	}
 
-	_, answer := sendRequest(t, http.MethodGet, f.url+buildPath(rangePath, "query", `{service_name="pricing"} |= "line 15"`), "",
+	_, reply := sendRequest(t, http.MethodGet, f.url+buildPath(rangePath, "query", `{service_name="pricing"} |= "line 15"`), "",
 		http.Header{"X-Loki-Response-Encoding-Flags": {"categorize-labels"}})
 	expected := fmt.Sprintf(`{"resultType": "streams", "encodingFlags": ["categorize-labels"], "stats": {}, "result": [{
 		"stream": {"k8s_pod_name": "pricing-0", "service_name": "pricing"},
 		"values": [["%s000000000", "line 15", {"structuredMetadata": {"detected_level": "error", "retry_count": "5", "severity_text": "SEVERE", "trace_id": %s}}]]}]}`,
 		f.formatTime(15), formatTraceID(15))
-	if !reflect.DeepEqual(selectJSON(t, answer, "data"), selectJSON(t, expected)) {
-		t.Errorf("the categorized answer is %s, expected the data %s", answer, expected)
+	if !reflect.DeepEqual(selectJSON(t, reply, "data"), selectJSON(t, expected)) {
+		t.Errorf("the categorized answer is %s, expected the data %s", reply, expected)
 	}
 
 	// The histogram of Grafana's Explore, with windows that tile, overlap and leave gaps.

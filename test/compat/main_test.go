@@ -86,7 +86,7 @@ func buildPath(path string, parameters ...string) string {
 }
 
 // sendRequest repeats a request while the connection fails or the answer is 503.
-func sendRequest(t *testing.T, method, address, body string, header http.Header) (httpStatus int, answer string) {
+func sendRequest(t *testing.T, method, address, body string, header http.Header) (httpStatus int, reply string) {
 	t.Helper()
 	harness.WaitUntil(t, "the server answers", func() error {
 		request, err := http.NewRequestWithContext(t.Context(), method, address, strings.NewReader(body))
@@ -100,21 +100,21 @@ func sendRequest(t *testing.T, method, address, body string, header http.Header)
 		}
 		defer response.Body.Close()
 		content, err := io.ReadAll(response.Body)
-		if httpStatus, answer = response.StatusCode, string(content); httpStatus == http.StatusServiceUnavailable {
-			return fmt.Errorf("503: %s", answer)
+		if httpStatus, reply = response.StatusCode, string(content); httpStatus == http.StatusServiceUnavailable {
+			return fmt.Errorf("503: %s", reply)
 		}
 		return err
 	})
-	return httpStatus, answer
+	return httpStatus, reply
 }
 
 func getBody(t *testing.T, address string) string {
 	t.Helper()
-	httpStatus, answer := sendRequest(t, http.MethodGet, address, "", http.Header{})
+	httpStatus, reply := sendRequest(t, http.MethodGet, address, "", http.Header{})
 	if httpStatus != http.StatusOK {
-		t.Fatalf("GET %s = %d: %s", address, httpStatus, answer)
+		t.Fatalf("GET %s = %d: %s", address, httpStatus, reply)
 	}
-	return answer
+	return reply
 }
 
 // selectJSON decodes text and follows path: a string names a member, an int an
@@ -149,8 +149,8 @@ func followPath(value any, path []any) any {
 // expectJSON fails unless jsonPath selects expected from the answer to path.
 func (f *fixture) expectJSON(t *testing.T, path, expected string, jsonPath ...any) {
 	t.Helper()
-	answer := getBody(t, f.url+path)
-	if actual := selectJSON(t, answer, jsonPath...); !reflect.DeepEqual(actual, selectJSON(t, expected)) {
+	reply := getBody(t, f.url+path)
+	if actual := selectJSON(t, reply, jsonPath...); !reflect.DeepEqual(actual, selectJSON(t, expected)) {
 		encoded, _ := json.Marshal(actual)
 		t.Errorf("GET %s: %v = %s, expected %s", path, jsonPath, encoded, expected)
 	}
@@ -189,9 +189,9 @@ func (f *fixture) testErrors(t *testing.T) {
 		{buildLogQL(`{user_id=~"(` + erasedRider + `"}`), 400, "invalid regular expression"},
 		{buildPath("/loki/api/v1/query_range", "query", `{a="b"}`, "start", erasedRider), 400, "start"},
 	} {
-		httpStatus, answer := sendRequest(t, http.MethodGet, f.url+test.path, "", http.Header{})
-		if httpStatus != test.expectedStatus || !strings.Contains(answer, test.expectedMessage) || strings.Contains(answer, "rider") {
-			t.Errorf("GET %s = %d %s, expected %d with %q and no rider", test.path, httpStatus, answer, test.expectedStatus, test.expectedMessage)
+		httpStatus, reply := sendRequest(t, http.MethodGet, f.url+test.path, "", http.Header{})
+		if httpStatus != test.expectedStatus || !strings.Contains(reply, test.expectedMessage) || strings.Contains(reply, "rider") {
+			t.Errorf("GET %s = %d %s, expected %d with %q and no rider", test.path, httpStatus, reply, test.expectedStatus, test.expectedMessage)
 		}
 	}
 }
@@ -223,8 +223,8 @@ func (f *fixture) testErasure(t *testing.T) {
 		t.Helper()
 		for _, node := range f.cluster.Nodes {
 			for _, path := range paths {
-				if answer := getBody(t, node.HTTPURL+path); strings.Contains(answer, "erased") != isVisible {
-					t.Errorf("GET %s on %s: expected the erased rider to be visible = %t in %s", path, node.Name, isVisible, answer)
+				if reply := getBody(t, node.HTTPURL+path); strings.Contains(reply, "erased") != isVisible {
+					t.Errorf("GET %s on %s: expected the erased rider to be visible = %t in %s", path, node.Name, isVisible, reply)
 				}
 			}
 		}
@@ -233,8 +233,8 @@ func (f *fixture) testErasure(t *testing.T) {
 	for _, node := range f.cluster.Nodes[1:] {
 		harness.WaitUntil(t, "every node lists the rider", func() error {
 			for _, path := range paths {
-				if _, answer := sendRequest(t, http.MethodGet, node.HTTPURL+path, "", http.Header{}); !strings.Contains(answer, "erased") {
-					return fmt.Errorf("GET %s = %s", path, answer)
+				if _, reply := sendRequest(t, http.MethodGet, node.HTTPURL+path, "", http.Header{}); !strings.Contains(reply, "erased") {
+					return fmt.Errorf("GET %s = %s", path, reply)
 				}
 			}
 			return nil

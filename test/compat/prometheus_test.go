@@ -42,10 +42,10 @@ func (f *fixture) testPrometheus(t *testing.T) {
 		`{"http_server_duration_seconds": [{"type": "histogram", "help": "About http.server.duration", "unit": "seconds"}]}`, "data")
 	f.expectJSON(t, "/prometheus/api/v1/label/job/values?limit=1", `{"status": "success", "data": ["billing/payments"], "warnings": ["results truncated due to limit"]}`)
 
-	_, answer := sendRequest(t, http.MethodPost, f.url+"/prometheus/api/v1/query", url.Values{"query": {"1+1"}, "time": {"4"}}.Encode(),
+	_, reply := sendRequest(t, http.MethodPost, f.url+"/prometheus/api/v1/query", url.Values{"query": {"1+1"}, "time": {"4"}}.Encode(),
 		http.Header{"Content-Type": {"application/x-www-form-urlencoded"}})
-	if expected := `{"resultType": "scalar", "result": [4, "2"]}`; !reflect.DeepEqual(selectJSON(t, answer, "data"), selectJSON(t, expected)) {
-		t.Errorf("the health check returns %s, expected the data %s", answer, expected)
+	if expected := `{"resultType": "scalar", "result": [4, "2"]}`; !reflect.DeepEqual(selectJSON(t, reply, "data"), selectJSON(t, expected)) {
+		t.Errorf("the health check returns %s, expected the data %s", reply, expected)
 	}
 }
 
@@ -97,9 +97,9 @@ func startPrometheus(t *testing.T, sent *sentMetrics) (address string, hasOTLP b
 	address = "http://" + listenAddress
 	getBody(t, address+"/-/ready")
 	for index := 0; hasOTLP && index < len(sent.requests); index++ {
-		httpStatus, answer := sendRequest(t, http.MethodPost, address+"/api/v1/otlp/v1/metrics", string(sent.requests[index]), http.Header{"Content-Type": {"application/x-protobuf"}})
+		httpStatus, reply := sendRequest(t, http.MethodPost, address+"/api/v1/otlp/v1/metrics", string(sent.requests[index]), http.Header{"Content-Type": {"application/x-protobuf"}})
 		if httpStatus != http.StatusOK {
-			t.Fatalf("Prometheus answers request %d with %d: %s", index, httpStatus, answer)
+			t.Fatalf("Prometheus answers request %d with %d: %s", index, httpStatus, reply)
 		}
 	}
 	return address, hasOTLP

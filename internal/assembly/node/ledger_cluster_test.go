@@ -273,8 +273,8 @@ func (c *restorableCluster) requireReceipt(id, expected string) {
 // readMetric returns the highest value that a node reports for name.
 func (c *restorableCluster) readMetric(name string) (highest float64) {
 	for _, host := range restorableHosts {
-		_, answer := (&testCluster{t: c.t, client: c.httpClient}).sendRequest(host, http.MethodGet, "/metrics", "", http.StatusOK)
-		if _, rest, found := strings.Cut(string(answer), "\n"+name+" "); found {
+		_, reply := (&testCluster{t: c.t, client: c.httpClient}).sendRequest(host, http.MethodGet, "/metrics", "", http.StatusOK)
+		if _, rest, found := strings.Cut(string(reply), "\n"+name+" "); found {
 			var value float64
 			_, err := fmt.Sscan(rest, &value)
 			require.NoError(c.t, err)

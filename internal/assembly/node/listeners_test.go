@@ -53,8 +53,8 @@ func TestRefusedRequestWithStalledBodyIsAnswered(t *testing.T) {
 		require.NoError(t, socket.SetDeadline(time.Now().Add(time.Hour)))
 		_, err = io.WriteString(socket, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\n")
 		require.NoError(t, err)
-		if answer, err := io.ReadAll(socket); err != nil || !strings.HasPrefix(string(answer), "HTTP/1.1 404") {
-			t.Fatalf("answer = %q, %v, expected 404 and the end of the connection", answer, err)
+		if reply, err := io.ReadAll(socket); err != nil || !strings.HasPrefix(string(reply), "HTTP/1.1 404") {
+			t.Fatalf("answer = %q, %v, expected 404 and the end of the connection", reply, err)
 		}
 	})
 }

@@ -33,8 +33,8 @@ func TestNodesExportTheMonitoredMetrics(t *testing.T) {
 		time.Sleep(time.Second)
 		var exported string
 		for _, host := range []string{"a", "b", "c"} {
-			_, answer := c.sendRequest(host, http.MethodGet, "/metrics", "", http.StatusOK)
-			exported += string(answer)
+			_, reply := c.sendRequest(host, http.MethodGet, "/metrics", "", http.StatusOK)
+			exported += string(reply)
 		}
 		namePattern := regexp.MustCompile(`\b(tombline|process)_\w+`)
 		for _, path := range []string{"deploy/prometheus/alerts.yaml", "deploy/grafana/dashboard.json", "docs/runbook.md", "docs/deployment.md"} {

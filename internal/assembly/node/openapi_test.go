@@ -58,7 +58,7 @@ func startTestCluster(t *testing.T) *testCluster {
 }
 
 // sendRequest returns the media type and the body of the answer of host, which must have expectedStatus.
-func (c *testCluster) sendRequest(host, method, path, body string, expectedStatus int) (mediaType string, answer []byte) {
+func (c *testCluster) sendRequest(host, method, path, body string, expectedStatus int) (mediaType string, reply []byte) {
 	c.t.Helper()
 	request, _ := http.NewRequestWithContext(c.t.Context(), method, "https://"+host+":4318"+path, strings.NewReader(body))
 	request.Header = http.Header{"Authorization": {"Bearer " + c.token}, "Content-Type": {"application/json"}}
@@ -67,11 +67,11 @@ func (c *testCluster) sendRequest(host, method, path, body string, expectedStatu
 		c.t.Fatal(err)
 	}
 	defer response.Body.Close()
-	if answer, err = io.ReadAll(response.Body); err != nil || response.StatusCode != expectedStatus {
-		c.t.Fatalf("%s %s = %d %s, %v, expected %d", method, path, response.StatusCode, answer, err, expectedStatus)
+	if reply, err = io.ReadAll(response.Body); err != nil || response.StatusCode != expectedStatus {
+		c.t.Fatalf("%s %s = %d %s, %v, expected %d", method, path, response.StatusCode, reply, err, expectedStatus)
 	}
 	mediaType, _, _ = mime.ParseMediaType(response.Header.Get("Content-Type"))
-	return mediaType, answer
+	return mediaType, reply
 }
 
 // apiChecker validates requests and answers against the OpenAPI document.
@@ -128,17 +128,17 @@ func (c *apiChecker) callOperation(pattern, body string, expectedStatus int, pat
 	c.t.Helper()
 	operation := c.operations[pattern]
 	method, path, _ := strings.Cut(regexp.MustCompile(`\{\w+\}`).ReplaceAllString(pattern, "%v"), " ")
-	mediaType, answer := c.sendRequest("a", method, fmt.Sprintf(path, pathValues...), body, expectedStatus)
+	mediaType, reply := c.sendRequest("a", method, fmt.Sprintf(path, pathValues...), body, expectedStatus)
 	c.calledPatterns[pattern] = true
 	response := operation.Responses.Status(expectedStatus)
 	if response == nil {
 		response = operation.Responses.Default()
 	}
-	c.validateBody(pattern, response.Value.Content, mediaType, answer)
+	c.validateBody(pattern, response.Value.Content, mediaType, reply)
 	if body != "" && expectedStatus < http.StatusBadRequest {
 		c.validateBody(pattern, operation.RequestBody.Value.Content, "application/json", []byte(body))
 	}
-	return answer
+	return reply
 }
 
 func decodeJSON[Value any](t *testing.T, encoded []byte) (value Value) {

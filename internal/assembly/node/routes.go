@@ -72,15 +72,15 @@ func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
 
 // registerOperations adds the routes that need no token.
 func (n *node) registerOperations(mux *api.Mux, checkReady func() error) {
-	answerOK := func(w http.ResponseWriter) error {
+	respondOK := func(w http.ResponseWriter) error {
 		return api.WriteJSON(w, http.StatusOK, map[string]string{"status": "ok"})
 	}
-	mux.Handle("GET /healthz", api.ScopeNone, func(w http.ResponseWriter, _ *http.Request) error { return answerOK(w) })
+	mux.Handle("GET /healthz", api.ScopeNone, func(w http.ResponseWriter, _ *http.Request) error { return respondOK(w) })
 	mux.Handle("GET /readyz", api.ScopeNone, func(w http.ResponseWriter, _ *http.Request) error {
 		if err := checkReady(); err != nil {
 			return err
 		}
-		return answerOK(w)
+		return respondOK(w)
 	})
 	metrics := promhttp.HandlerFor(prometheus.Gatherers{n.registry, newReadinessRegistry(checkReady)}, promhttp.HandlerOpts{})
 	mux.Handle("GET /metrics", api.ScopeNone, func(w http.ResponseWriter, r *http.Request) error {

@@ -311,16 +311,16 @@ func (c *connection) receivePing(data [8]byte) {
 		time.AfterFunc(delay, func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			c.answerPing(*c.heldPing)
+			c.acknowledgePing(*c.heldPing)
 			c.heldPing = nil
 			c.flushOutput()
 		})
 		return
 	}
-	c.answerPing(data)
+	c.acknowledgePing(data)
 }
 
-func (c *connection) answerPing(data [8]byte) {
+func (c *connection) acknowledgePing(data [8]byte) {
 	_ = c.framer.WritePing(true, data)
 	c.nextPingTime = time.Now().Add(pingInterval)
 }

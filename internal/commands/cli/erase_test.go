@@ -27,7 +27,7 @@ type fakeLedger struct {
 func (l *fakeLedger) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var answer any
+	var reply any
 	switch r.URL.Path {
 	case "/api/v1/erasures/file":
 		// Each line of the content is one row.
@@ -47,19 +47,19 @@ func (l *fakeLedger) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 				w.WriteHeader(http.StatusServiceUnavailable)
 			}
 		}
-		answer = response
+		reply = response
 	default:
 		var page client.ErasurePage
-		answer = &page
+		reply = &page
 		for _, erasure := range l.erasures {
 			if r.URL.Path == "/api/v1/erasures/"+erasure.ID {
-				erasure.State, answer = client.ErasureCompleted, erasure
+				erasure.State, reply = client.ErasureCompleted, erasure
 			} else if erasure.State == client.ErasureBlocked {
 				page.Erasures = append(page.Erasures, *erasure)
 			}
 		}
 	}
-	_ = json.NewEncoder(w).Encode(answer)
+	_ = json.NewEncoder(w).Encode(reply)
 }
 
 func runErasureCommand(t *testing.T, expectedExitCode int, arguments ...string) (stdout, stderr string) {

@@ -60,17 +60,17 @@ func TestTokenCommandsUseTheFilesOfInit(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	answers := map[string]any{
+	responses := map[string]any{
 		"POST " + tokensPath: token.Created{Token: "created-token"},
 		"GET " + tokensPath:  map[string]any{"tokens": []token.Info{{Claims: claims}}},
 		"DELETE " + tokensPath + "/" + claims.ID.String(): token.Info{Claims: claims},
 	}
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		answer, isKnown := answers[r.Method+" "+r.URL.Path]
+		reply, isKnown := responses[r.Method+" "+r.URL.Path]
 		if !isKnown || r.Header.Get("Authorization") != "Bearer "+adminToken {
 			t.Errorf("%s %s is unknown or lacks the admin token", r.Method, r.URL.Path)
 		}
-		_ = api.WriteJSON(w, http.StatusOK, answer)
+		_ = api.WriteJSON(w, http.StatusOK, reply)
 	}))
 	if server.TLS, err = secret.NewServerTLSConfig(nil); err != nil {
 		t.Fatal(err)

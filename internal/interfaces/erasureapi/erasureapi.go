@@ -169,13 +169,13 @@ func (h *handlers) fileBatch(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	answers := make([]client.ErasureResult, len(results))
+	responses := make([]client.ErasureResult, len(results))
 	hasReplayed, hasFiled := false, false
 	for index, result := range results {
-		answers[index] = client.ErasureResult{Erasure: result.Erasure, Replayed: result.Replayed}
+		responses[index] = client.ErasureResult{Erasure: result.Erasure, Replayed: result.Replayed}
 		if err := cmp.Or(conversionErrors[index], result.Err); err != nil {
 			converted := api.ConvertError(err)
-			answers[index].Error = &client.APIError{Code: string(converted.Code), Message: converted.Message}
+			responses[index].Error = &client.APIError{Code: string(converted.Code), Message: converted.Message}
 			continue
 		}
 		hasReplayed, hasFiled = hasReplayed || result.Replayed, hasFiled || !result.Replayed
@@ -187,7 +187,7 @@ func (h *handlers) fileBatch(w http.ResponseWriter, r *http.Request) error {
 	controller := http.NewResponseController(w)
 	_ = controller.SetWriteDeadline(time.Now().Add(batchWriteTimeout))
 	defer func() { _ = controller.SetWriteDeadline(time.Time{}) }()
-	return api.WriteJSON(w, http.StatusAccepted, map[string]any{"results": answers})
+	return api.WriteJSON(w, http.StatusAccepted, map[string]any{"results": responses})
 }
 
 func (h *handlers) getRules(w http.ResponseWriter, r *http.Request) error {

@@ -139,14 +139,14 @@ func (l listing) addSelector(ctx context.Context, s selector) error {
 	return nil
 }
 
-// answerListing returns as many of the sorted items as the parameter limit allows.
-func answerListing[Item any](r *compat.Request, items []Item, err error) (any, error) {
+// serveListing returns as many of the sorted items as the parameter limit allows.
+func serveListing[Item any](r *compat.Request, items []Item, err error) (any, error) {
 	limit, limitErr := r.GetCount("limit", len(items), math.MaxInt32)
-	answer := compat.NewSuccess(items[:min(limit, len(items))])
+	response := compat.NewSuccess(items[:min(limit, len(items))])
 	if limit < len(items) {
-		answer.Warnings = []string{"results truncated due to limit"}
+		response.Warnings = []string{"results truncated due to limit"}
 	}
-	return answer, cmp.Or(err, limitErr)
+	return response, cmp.Or(err, limitErr)
 }
 
 // handleLabels lists the values of the label in the path, or without one the label names.
@@ -156,7 +156,7 @@ func (h *handlers) handleLabels(ctx context.Context, r *compat.Request) (any, er
 	for index := 0; err == nil && index < len(selectors); index++ {
 		err = result.addSelector(ctx, selectors[index])
 	}
-	return answerListing(r, result.items.ListSorted(), err)
+	return serveListing(r, result.items.ListSorted(), err)
 }
 
 func (h *handlers) handleSeries(ctx context.Context, r *compat.Request) (any, error) {
@@ -177,7 +177,7 @@ func (h *handlers) handleSeries(ctx context.Context, r *compat.Request) (any, er
 		err = forEachSeries(ctx, selectors[index], 0, addSeries)
 	}
 	slices.SortFunc(sets, labels.Compare)
-	return answerListing(r, sets, err)
+	return serveListing(r, sets, err)
 }
 
 func handleMetadata(ctx context.Context, r *compat.Request) (any, error) {

@@ -79,11 +79,11 @@ func (h *handlers) limitConcurrency(handler compat.Handler) compat.Handler {
 			return nil, context.Cause(ctx)
 		}
 		defer h.inFlight.Release()
-		answer, err := handler(ctx, r)
+		response, err := handler(ctx, r)
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
-		return answer, err
+		return response, err
 	}
 }
 
@@ -153,14 +153,14 @@ func (h *handlers) evaluate(ctx context.Context, r *compat.Request, newQuery que
 		return nil, status.Errorf(status.InvalidArgument, "query has %d bytes, expected at most %d", len(text), maxQueryBytes)
 	}
 	source := newQueryable(r)
-	answer, err := executeQuery(ctx, source, text, newQuery)
+	response, err := executeQuery(ctx, source, text, newQuery)
 	if errors.Is(err, errDelta) {
-		answer, err = h.executeRewritten(ctx, source, text, false, newQuery)
+		response, err = h.executeRewritten(ctx, source, text, false, newQuery)
 	}
 	if errors.Is(err, errMixed) {
-		answer, err = h.executeRewritten(ctx, source, text, true, newQuery)
+		response, err = h.executeRewritten(ctx, source, text, true, newQuery)
 	}
-	return answer, err
+	return response, err
 }
 
 func (h *handlers) executeRewritten(ctx context.Context, source *queryable, text string, isMixed bool, newQuery queryConstructor) (any, error) {
@@ -192,9 +192,9 @@ func executeQuery(ctx context.Context, source *queryable, text string, newQuery 
 	if err != nil {
 		return nil, fmt.Errorf("encode the PromQL result: %w", err)
 	}
-	answer := compat.NewSuccess(encoded)
-	answer.Warnings, answer.Infos = result.Warnings.AsStrings("", maxAnnotationCount, maxAnnotationCount)
-	return answer, nil
+	response := compat.NewSuccess(encoded)
+	response.Warnings, response.Infos = result.Warnings.AsStrings("", maxAnnotationCount, maxAnnotationCount)
+	return response, nil
 }
 
 func encodeResult(value parser.Value) (json.RawMessage, error) {

@@ -371,7 +371,7 @@ func TestRandomFaults(t *testing.T) {
 func runRandomFaults(c *testCluster) {
 	const clientCount, keyCount = 3, 60
 	var clients sync.WaitGroup
-	var highestAnswer atomic.Uint64
+	var highestResponse atomic.Uint64
 	for clientIndex := range clientCount {
 		clients.Go(func() {
 			for index := range keyCount {
@@ -380,9 +380,9 @@ func runRandomFaults(c *testCluster) {
 					c.t.Error(err)
 					return
 				}
-				highestAnswer.Store(max(highestAnswer.Load(), *count))
+				highestResponse.Store(max(highestResponse.Load(), *count))
 				time.Sleep(time.Second)
-				expected := highestAnswer.Load()
+				expected := highestResponse.Load()
 				if actual, err := Call(c.t.Context(), c.client, countMethod, &struct{}{}); err != nil || *actual < expected {
 					c.t.Errorf("read failed with %v or returned less than %d", err, expected)
 				}

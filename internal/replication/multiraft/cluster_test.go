@@ -73,7 +73,7 @@ func runClusterWithConfig(t *testing.T, hostConfig Config, seed uint64, voterCou
 	cryptotest.SetGlobalRandom(t, seed)
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{hostConfig: hostConfig, t: t, random: rand.New(rand.NewPCG(seed, 1)), network: simnet.New(seed), secret: security.GenerateSecret(), nodes: map[uint64]*testNode{}}
-		c.forgetHistory()
+		c.discardHistory()
 		defer func() {
 			for id := range c.nodes {
 				c.crashNode(id)
@@ -90,7 +90,7 @@ func runClusterWithConfig(t *testing.T, hostConfig Config, seed uint64, voterCou
 	})
 }
 
-func (c *testCluster) forgetHistory() {
+func (c *testCluster) discardHistory() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.hashByIndex, c.leaderByTerm, c.maxApplied = map[uint64]uint64{}, map[uint64]uint64{}, 0

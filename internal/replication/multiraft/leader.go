@@ -43,7 +43,7 @@ type leadership struct {
 }
 
 type follower struct {
-	heardTick uint64
+	lastContactTick uint64
 	// emptyAppend is the newest append without entries that is held back, since emptyAppendTick.
 	emptyAppend     *raftpb.Message
 	emptyAppendTick uint64
@@ -53,7 +53,7 @@ type follower struct {
 
 func (l *leadership) getFollower(replicaID uint64) *follower {
 	if l.followers[replicaID] == nil {
-		l.followers[replicaID] = &follower{heardTick: l.startTick}
+		l.followers[replicaID] = &follower{lastContactTick: l.startTick}
 	}
 	return l.followers[replicaID]
 }
@@ -138,7 +138,7 @@ func (r *replica) tickLeader() {
 }
 
 func (r *replica) isActive(replicaID uint64) bool {
-	return replicaID == r.config.ReplicaID || r.tickCount-r.leadership.getFollower(replicaID).heardTick <= activeTicks
+	return replicaID == r.config.ReplicaID || r.tickCount-r.leadership.getFollower(replicaID).lastContactTick <= activeTicks
 }
 
 // measureProgress sets minActiveMatch and appends the members that have caught up, in order.
@@ -199,7 +199,7 @@ func (r *replica) reconcileMembers(members []uint64) {
 	} else if r.node.ProposeConfChange(change) == nil {
 		l.configurationIndex = r.lastIndex + 1
 		if change.GetType() == raftpb.ConfChangeAddLearnerNode {
-			l.getFollower(change.GetNodeId()).heardTick = r.tickCount
+			l.getFollower(change.GetNodeId()).lastContactTick = r.tickCount
 		}
 	}
 }

@@ -167,7 +167,7 @@ func (r *replica) receive(received envelope) error {
 		}
 	}
 	if r.leadership != nil {
-		r.leadership.getFollower(m.GetFrom()).heardTick = r.tickCount
+		r.leadership.getFollower(m.GetFrom()).lastContactTick = r.tickCount
 	}
 	r.step(m)
 	return nil

@@ -114,9 +114,9 @@ func (r *replica) isLostOnEveryVoter(index uint64) bool {
 		}
 	}
 	for {
-		maxIndex, hasAllAnswers := findMaxIndex(r, nodes, lastIndexMethod, &r.config.GroupID)
-		if maxIndex >= index || hasAllAnswers || platform.Sleep(r.ctx, r.host.config.TickInterval) != nil {
-			return maxIndex < index && hasAllAnswers
+		maxIndex, hasAllResponses := findMaxIndex(r, nodes, lastIndexMethod, &r.config.GroupID)
+		if maxIndex >= index || hasAllResponses || platform.Sleep(r.ctx, r.host.config.TickInterval) != nil {
+			return maxIndex < index && hasAllResponses
 		}
 	}
 }
@@ -144,7 +144,7 @@ func (h *Host) getLastIndex(_ context.Context, _ cluster.NodeID, groupID *uint64
 }
 
 // findMaxIndex returns the highest answer of nodes within witnessTimeout.
-func findMaxIndex[Request any](r *replica, nodes []cluster.NodeID, method transport.Method[Request, uint64], request *Request) (maxIndex uint64, hasAllAnswers bool) {
+func findMaxIndex[Request any](r *replica, nodes []cluster.NodeID, method transport.Method[Request, uint64], request *Request) (maxIndex uint64, hasAllResponses bool) {
 	ctx, cancel := context.WithTimeout(r.ctx, witnessTimeout)
 	defer cancel()
 	indexes := make([]uint64, len(nodes)+1)

@@ -52,8 +52,8 @@ func BenchmarkCall(b *testing.B) {
 		for _, concurrency := range []int{1, 64} {
 			b.Run(fmt.Sprintf("bytes=%d/concurrency=%d", size, concurrency), func(b *testing.B) {
 				caller, callee, target := startLoopbackPair(b)
-				answer := &blob{make([]byte, 24)}
-				method.Handle(callee, func(context.Context, cluster.NodeID, *blob) (*blob, error) { return answer, nil })
+				reply := &blob{make([]byte, 24)}
+				method.Handle(callee, func(context.Context, cluster.NodeID, *blob) (*blob, error) { return reply, nil })
 				request := &blob{make([]byte, size)}
 				var started atomic.Int64
 				var callers sync.WaitGroup

@@ -137,14 +137,14 @@ func (c *connection) registerHandler(call *servedCall) error {
 }
 
 func (c *connection) finishHandler(id uint64, response *bufferpool.Buffer, err error) {
-	answer := frame{kind: frameResponse, id: id}
+	reply := frame{kind: frameResponse, id: id}
 	if err != nil {
-		answer.kind, answer.payload = frameError, encodeError(err)
+		reply.kind, reply.payload = frameError, encodeError(err)
 	} else if response != nil {
-		answer.payload, answer.buffer = response.Bytes, response
+		reply.payload, reply.buffer = response.Bytes, response
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.serving, id)
-	c.enqueueLocked(answer)
+	c.enqueueLocked(reply)
 }

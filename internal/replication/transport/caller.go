@@ -93,7 +93,7 @@ func (c *connection) registerCall(call *pendingCall, request *bufferpool.Buffer)
 	case c.closeErr != nil:
 		return 0, c.closeErr
 	case call.canFailOver && c.monitor.silence >= failoverTimeout && !c.hasReceived.Load():
-		return 0, newUnreachableError(c.route.target, errSilent)
+		return 0, newUnreachableError(c.route.target, errUnresponsive)
 	case c.queuedBytes.Load() >= maxQueuedRequestBytes:
 		return 0, status.Errorf(status.Unavailable, "the send queue for node %s exceeds %d bytes", c.route.target, maxQueuedRequestBytes)
 	}

@@ -236,7 +236,7 @@ func (c *connection) fail(cause error) {
 	if socket != nil {
 		// The peer detects truncation from the framing, so no TLS alert is sent,
 		// and the kernel need not retransmit to a peer that is gone.
-		if tcp, ok := socket.(interface{ SetLinger(seconds int) error }); ok && errors.Is(cause, errSilent) {
+		if tcp, ok := socket.(interface{ SetLinger(seconds int) error }); ok && errors.Is(cause, errUnresponsive) {
 			_ = tcp.SetLinger(0)
 		}
 		_ = socket.Close()

@@ -9,11 +9,11 @@ import (
 )
 
 var (
-	errClosed    = errors.New("the transport is closed")
-	errIdle      = errors.New("the connection was idle")
-	errSilent    = errors.New("the peer does not answer pings")
-	errOtherNode = errors.New("another node answers")
-	errProtocol  = errors.New("protocol violation")
+	errClosed       = errors.New("the transport is closed")
+	errIdle         = errors.New("the connection was idle")
+	errUnresponsive = errors.New("the peer does not answer pings")
+	errOtherNode    = errors.New("another node answers")
+	errProtocol     = errors.New("protocol violation")
 )
 
 // unreachableError is a status.Unavailable that no handler returned.

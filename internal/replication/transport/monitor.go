@@ -104,13 +104,13 @@ func (c *connection) advanceMonitorLocked() error {
 		m.isExpecting = true
 	}
 	if m.silence >= deadPeerTimeout {
-		return errSilent
+		return errUnresponsive
 	}
 	if m.silence >= failoverTimeout {
 		for id, call := range c.pending {
 			if call.canFailOver {
 				c.cancelCallLocked(id)
-				call.finish(nil, c.newAbandonedErrorLocked(errSilent))
+				call.finish(nil, c.newAbandonedErrorLocked(errUnresponsive))
 			}
 		}
 	}

@@ -11,16 +11,16 @@ import (
 
 func TestBandwidthBoundsTheBytesOfAFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const answerBytes, secondCount = 100_000, 10
+		const responseBytes, secondCount = 100_000, 10
 		b, sentBytes := newBandwidth(statusBytesPerSecond), 0
 		for range secondCount * 1000 {
 			time.Sleep(time.Millisecond)
 			if !b.isExhausted() {
-				b.charge(answerBytes)
-				sentBytes += answerBytes
+				b.charge(responseBytes)
+				sentBytes += responseBytes
 			}
 		}
-		if expected := bandwidthBurstBytes + secondCount*statusBytesPerSecond; sentBytes < expected-answerBytes || sentBytes > expected+answerBytes {
+		if expected := bandwidthBurstBytes + secondCount*statusBytesPerSecond; sentBytes < expected-responseBytes || sentBytes > expected+responseBytes {
 			t.Errorf("sent %d bytes, expected about %d", sentBytes, expected)
 		}
 		wasBusy := b.isBusy()

@@ -116,8 +116,8 @@ func (l *liveness) setDownLocked(c *contact, isDown bool) {
 	}
 }
 
-// markHeardLocked records a sign of life. The caller holds the mutex.
-func (l *liveness) markHeardLocked(c *contact, isServing bool) {
+// recordContactLocked records a sign of life. The caller holds the mutex.
+func (l *liveness) recordContactLocked(c *contact, isServing bool) {
 	now := time.Now()
 	if !c.isUp() || !isServing {
 		c.upSince = now
@@ -131,7 +131,7 @@ func (l *liveness) recordQuarantine(id cluster.NodeID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	c := l.getContactLocked(id)
-	l.markHeardLocked(c, false)
+	l.recordContactLocked(c, false)
 	if !c.isQuarantined {
 		l.version.Counter++
 		c.isQuarantined, c.downCounter = true, l.version.Counter
@@ -141,7 +141,7 @@ func (l *liveness) recordQuarantine(id cluster.NodeID) {
 func (l *liveness) recordJoin(id cluster.NodeID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.markHeardLocked(l.getContactLocked(id), false)
+	l.recordContactLocked(l.getContactLocked(id), false)
 }
 
 // recordReplacement marks id as down until its next heartbeat.
@@ -159,7 +159,7 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 	if slices.Compare([]uint64{request.Boot, request.Sequence}, []uint64{c.boot, c.sequence}) < 0 {
 		return
 	}
-	l.markHeardLocked(c, request.Report != nil && request.Report.Serving)
+	l.recordContactLocked(c, request.Report != nil && request.Report.Serving)
 	c.boot, c.sequence, c.report, c.syncLatency = request.Boot, request.Sequence, request.Report, request.SyncLatency
 	c.generation, c.shardReport = max(c.generation, request.Generation), request.ShardReport
 	if request.Report == nil {

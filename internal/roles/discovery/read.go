@@ -167,7 +167,7 @@ func (p *pass) readNode(ctx context.Context, node cluster.NodeID, request readRe
 	if streamError == nil {
 		defer stream.Close()
 	}
-	isAnswered := make([]bool, len(targets))
+	hasResponse := make([]bool, len(targets))
 	for frame := []byte(nil); streamError == nil; {
 		timeout := time.AfterFunc(frameTimeout, cancel)
 		frame, streamError = readFrame(stream, frame)
@@ -182,11 +182,11 @@ func (p *pass) readNode(ctx context.Context, node cluster.NodeID, request readRe
 			if uint(result.Index) >= uint(len(targets)) {
 				return errMalformedFrame
 			}
-			targets[result.Index].result, isAnswered[result.Index] = result, true
+			targets[result.Index].result, hasResponse[result.Index] = result, true
 		}
 	}
 	for index, current := range targets {
-		if !isAnswered[index] {
+		if !hasResponse[index] {
 			current.result = outcome{Error: status.FromError(streamError)}
 		}
 	}

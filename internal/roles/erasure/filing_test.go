@@ -103,10 +103,10 @@ func TestIdempotencyKeyFilesOnce(t *testing.T) {
 			"1 true,conflict,invalid_argument,3 false,3 true,4 false",
 			"1 true,conflict,invalid_argument,3 true,3 true,4 true",
 		} {
-			var answer struct{ Results []client.ErasureResult }
-			require.NoError(t, json.Unmarshal(c.nodes[1].send("POST", erasuresPath+"/batch", batch, "Idempotency-Key", "k").Body.Bytes(), &answer))
+			var reply struct{ Results []client.ErasureResult }
+			require.NoError(t, json.Unmarshal(c.nodes[1].send("POST", erasuresPath+"/batch", batch, "Idempotency-Key", "k").Body.Bytes(), &reply))
 			var actual []string
-			for _, result := range answer.Results {
+			for _, result := range reply.Results {
 				if result.Error != nil {
 					actual = append(actual, result.Error.Code)
 				} else {

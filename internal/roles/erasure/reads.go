@@ -11,9 +11,9 @@ import (
 
 const (
 	// A status lists at most maxBlockerCount blockers. The statuses of one answer
-	// share maxAnswerBlockerCount, but each gets at least one.
-	maxBlockerCount       = 100
-	maxAnswerBlockerCount = 2000
+	// share maxResponseBlockerCount, but each gets at least one.
+	maxBlockerCount         = 100
+	maxResponseBlockerCount = 2000
 )
 
 // lateLinksStatement is part of signed receipts, so it never changes.
@@ -39,7 +39,7 @@ func (s *Service) describeErasures(reader control.Reader, erasures []erasureReco
 		return nil, err
 	}
 	list := &statusList{Entries: make([]entryStatus, len(erasures))}
-	blockerLimit := min(max(maxAnswerBlockerCount/max(len(erasures), 1), 1), maxBlockerCount)
+	blockerLimit := min(max(maxResponseBlockerCount/max(len(erasures), 1), 1), maxBlockerCount)
 	var progress *progressSnapshot
 	var requirements *requirementFinder
 	blockerSummaryIndexes := map[blockerSummaryKey]int{}

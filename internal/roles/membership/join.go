@@ -27,7 +27,7 @@ func (a *Agent) Join(ctx context.Context, t *transport.Transport, client *contro
 	a.transport, a.client = t, client
 	a.config.Node.PeerAddress = cmp.Or(a.config.Node.PeerAddress, t.Address())
 	a.setAddress(a.LocalID(), a.config.Node.PeerAddress)
-	probeMethod.Handle(t, a.answerProbe)
+	probeMethod.Handle(t, a.handleProbe)
 	t.HandleMessages(generationChannel, a.receiveGeneration)
 
 	if a.identity.content.Load().Quarantined {

@@ -49,7 +49,7 @@ type probeResponse struct {
 	IsCallerDecommissioned bool   `json:"is_caller_decommissioned,omitempty"`
 }
 
-func (a *Agent) answerProbe(_ context.Context, from cluster.NodeID, request *probeRequest) (*probeResponse, error) {
+func (a *Agent) handleProbe(_ context.Context, from cluster.NodeID, request *probeRequest) (*probeResponse, error) {
 	a.setAddress(from, request.Address)
 	content := a.identity.content.Load()
 	response := &probeResponse{
@@ -76,7 +76,7 @@ func (a *Agent) receiveGeneration(from cluster.NodeID, payload []byte) {
 
 // probeTargets probes targets in parallel. It returns the answers and the targets
 // that gave none.
-func (a *Agent) probeTargets(ctx context.Context, targets []transport.Target) (answers []*probeResponse, silent []transport.Target) {
+func (a *Agent) probeTargets(ctx context.Context, targets []transport.Target) (replies []*probeResponse, silent []transport.Target) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	responses := make([]*probeResponse, len(targets))
@@ -94,10 +94,10 @@ func (a *Agent) probeTargets(ctx context.Context, targets []transport.Target) (a
 		if response == nil {
 			silent = append(silent, targets[index])
 		} else {
-			answers = append(answers, response)
+			replies = append(replies, response)
 		}
 	}
-	return answers, silent
+	return replies, silent
 }
 
 func (a *Agent) listJoinTargets() []transport.Target {
@@ -115,17 +115,17 @@ func (a *Agent) listJoinTargets() []transport.Target {
 func (a *Agent) findInitialVoters(ctx context.Context) (voters []cluster.NodeID, awaitsRestore bool, err error) {
 	lastLog, awaitsRestore := time.Now(), a.AwaitsRestore()
 	for {
-		answers, silent := a.probeTargets(ctx, a.listJoinTargets())
-		awaitsRestore = awaitsRestore || slices.ContainsFunc(answers, func(answer *probeResponse) bool { return answer.AwaitsRestore })
+		replies, silent := a.probeTargets(ctx, a.listJoinTargets())
+		awaitsRestore = awaitsRestore || slices.ContainsFunc(replies, func(reply *probeResponse) bool { return reply.AwaitsRestore })
 		proposal := []cluster.NodeID{a.LocalID()}
 		clusterExists := false
-		for _, answer := range answers {
-			if slices.Contains(answer.InitialVoters, a.LocalID()) {
-				return answer.InitialVoters, awaitsRestore, nil
+		for _, reply := range replies {
+			if slices.Contains(reply.InitialVoters, a.LocalID()) {
+				return reply.InitialVoters, awaitsRestore, nil
 			}
-			clusterExists = clusterExists || !answer.IsFresh
-			if answer.IsController {
-				proposal = append(proposal, answer.ID)
+			clusterExists = clusterExists || !reply.IsFresh
+			if reply.IsController {
+				proposal = append(proposal, reply.ID)
 			}
 		}
 		if clusterExists {
@@ -137,8 +137,8 @@ func (a *Agent) findInitialVoters(ctx context.Context) (voters []cluster.NodeID,
 			a.mutex.Lock()
 			a.proposedVoters = proposal
 			a.mutex.Unlock()
-			if !slices.ContainsFunc(answers, func(answer *probeResponse) bool {
-				return answer.IsController && answer.ID != a.LocalID() && !slices.Equal(answer.ProposedVoters, proposal)
+			if !slices.ContainsFunc(replies, func(reply *probeResponse) bool {
+				return reply.IsController && reply.ID != a.LocalID() && !slices.Equal(reply.ProposedVoters, proposal)
 			}) {
 				return proposal, awaitsRestore, nil
 			}
@@ -165,13 +165,13 @@ func (a *Agent) probeWitnesses(ctx context.Context, targets []transport.Target, 
 	var result probeResult
 	controllers := map[cluster.NodeID]bool{}
 	for start := time.Now(); ; {
-		var answers []*probeResponse
-		answers, targets = a.probeTargets(ctx, targets)
-		for _, answer := range answers {
-			result.generation = max(result.generation, answer.CallerGeneration)
-			result.isDecommissioned = result.isDecommissioned || answer.IsCallerDecommissioned
-			if answer.IsController && answer.ID != a.LocalID() {
-				controllers[answer.ID] = true
+		var replies []*probeResponse
+		replies, targets = a.probeTargets(ctx, targets)
+		for _, reply := range replies {
+			result.generation = max(result.generation, reply.CallerGeneration)
+			result.isDecommissioned = result.isDecommissioned || reply.IsCallerDecommissioned
+			if reply.IsController && reply.ID != a.LocalID() {
+				controllers[reply.ID] = true
 			}
 		}
 		timeout := witnessTimeout

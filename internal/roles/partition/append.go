@@ -41,7 +41,7 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 type pendingAppend struct {
 	// proposed is nil for a duplicate, whose answer is complete.
 	proposed *proposal
-	answer   idempotency.Record
+	outcome  idempotency.Record
 	signal   record.Signal
 	rowCount int
 	// hasLargeSlot is set while the batch holds Host.largeAppendSlot.
@@ -69,7 +69,7 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 	if err != nil {
 		return err
 	}
-	pending.answer, pending.signal = first, request.Signal
+	pending.outcome, pending.signal = first, request.Signal
 	isClaimed := !isDuplicate
 	defer func() {
 		if isClaimed {
@@ -119,14 +119,14 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 		if err := r.filterAtLogStamp(ctx, l, inspected); err != nil {
 			return err
 		}
-		if proposed, err = r.proposeBatch(l, request, inspected, &pending.answer); err != nil && !errors.Is(err, errStaleFilter) {
+		if proposed, err = r.proposeBatch(l, request, inspected, &pending.outcome); err != nil && !errors.Is(err, errStaleFilter) {
 			return err
 		}
 	}
 	isClaimed = false // The proposal releases the claim, even if this call ends first.
 	pending.proposed, pending.rowCount = proposed, len(inspected.batch.Rows)
 	// The build decodes an entry that is not added here, and reports its error.
-	if proposed.rows != nil && inspected.fillLinkRows(inspected.view.Digester(), pending.answer.ArrivalSeconds, inspected.droppedLinks) == nil {
+	if proposed.rows != nil && inspected.fillLinkRows(inspected.view.Digester(), pending.outcome.ArrivalSeconds, inspected.droppedLinks) == nil {
 		proposed.rows.addBatch(r.host.Stores.GetPool(), proposed, &inspected.linkedBatch)
 	}
 	return nil
@@ -137,10 +137,10 @@ func (r *replica) finishAppend(ctx context.Context, pending *pendingAppend) (App
 	if pending.hasLargeSlot {
 		defer r.host.largeAppendSlot.Release(1)
 	}
-	answer := &pending.answer
+	outcome := &pending.outcome
 	response := AppendResponse{
-		Partition: answer.Partition, Offset: answer.Offset, Replayed: pending.proposed == nil,
-		ErasedCount: answer.ErasedCount, MalformedCount: answer.MalformedCount, MalformedCause: answer.MalformedCause,
+		Partition: outcome.Partition, Offset: outcome.Offset, Replayed: pending.proposed == nil,
+		ErasedCount: outcome.ErasedCount, MalformedCount: outcome.MalformedCount, MalformedCause: outcome.MalformedCause,
 	}
 	if response.Replayed {
 		return response, nil
@@ -148,7 +148,7 @@ func (r *replica) finishAppend(ctx context.Context, pending *pendingAppend) (App
 	if err := r.waitForProposal(ctx, pending.proposed); err != nil {
 		return AppendResponse{}, newUnknownOutcomeError(err)
 	}
-	r.host.metrics.countBatch(pending.signal, pending.rowCount, int(answer.ErasedCount), int(answer.MalformedCount))
+	r.host.metrics.countBatch(pending.signal, pending.rowCount, int(outcome.ErasedCount), int(outcome.MalformedCount))
 	response.Partition, response.Offset, response.StoredCount = r.partition, pending.proposed.offset, uint32(pending.rowCount)
 	return response, nil
 }
@@ -219,13 +219,13 @@ func (r *replica) claimID(ctx context.Context, id Digest) (l *leadership, first 
 
 // mayBeLost reports whether answer is from the end of a recovered log. Storage may
 // have consumed those offsets from another log, so a retry must store the batch again.
-func (r *replica) mayBeLost(answer *idempotency.Record) bool {
-	origin := r.host.View.Map().FindPartition(answer.Partition)
+func (r *replica) mayBeLost(outcome *idempotency.Record) bool {
+	origin := r.host.View.Map().FindPartition(outcome.Partition)
 	if origin == nil {
 		return false
 	}
-	laterRecoveries := origin.MayBeLostAfter[min(partitionrpc.GetRecoveryCount(answer.Offset), uint64(len(origin.MayBeLostAfter))):]
-	return slices.ContainsFunc(laterRecoveries, func(kept uint64) bool { return answer.Offset > kept })
+	laterRecoveries := origin.MayBeLostAfter[min(partitionrpc.GetRecoveryCount(outcome.Offset), uint64(len(origin.MayBeLostAfter))):]
+	return slices.ContainsFunc(laterRecoveries, func(kept uint64) bool { return outcome.Offset > kept })
 }
 
 // filterAtLogStamp filters inspected against at least the tombstones that the log holds.
@@ -252,12 +252,12 @@ func (r *replica) filterAtLogStamp(ctx context.Context, l *leadership, inspected
 func (r *replica) getArrivalSeconds() uint64 { return uint64(max(r.host.Clock.Now().Unix(), 0)) }
 
 // proposeBatch fills answer and proposes the entry of inspected. The proposal takes over the claim.
-func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected *inspection, answer *idempotency.Record) (*proposal, error) {
-	*answer = idempotency.Record{
+func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected *inspection, outcome *idempotency.Record) (*proposal, error) {
+	*outcome = idempotency.Record{
 		ID: request.ID, PayloadDigest: request.PayloadDigest, ArrivalSeconds: r.getArrivalSeconds(),
 		ErasedCount: uint32(inspected.erasedCount), MalformedCount: uint32(inspected.parsed.RejectedCount), MalformedCause: inspected.parsed.RejectedCause,
 	}
-	data := inspected.encodeEntry(request, answer)
+	data := inspected.encodeEntry(request, outcome)
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -271,7 +271,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 	if err != nil {
 		return nil, err
 	}
-	proposed.claim = &answer.ID
+	proposed.claim = &outcome.ID
 	if l.uncutRowCount == 0 {
 		l.firstUncutAt, l.cutInterval = time.Now(), drawCutInterval(r.host.CutInterval, l.cutAt)
 	}

@@ -67,9 +67,9 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 	r.applyDrops(decoded.drops)
 	switch decoded.kind {
 	case kindBatch:
-		if decoded.isRemembered {
-			decoded.answer.Partition, decoded.answer.Offset = r.partition, offset
-			r.recordAnswer(decoded.answer)
+		if decoded.isDeduplicated {
+			decoded.outcome.Partition, decoded.outcome.Offset = r.partition, offset
+			r.recordOutcome(decoded.outcome)
 		}
 		if decoded.isStored {
 			r.state.Durable = max(r.state.Durable, offset)
@@ -81,8 +81,8 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 			r.uncut.appendBatch(offset, decoded)
 		}
 	case kindImport:
-		for _, answer := range decoded.imported {
-			r.recordAnswer(answer)
+		for _, outcome := range decoded.imported {
+			r.recordOutcome(outcome)
 		}
 	case kindUpdate:
 		r.state.applyUpdate(decoded.update)
@@ -91,11 +91,11 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 	}
 }
 
-func (r *replica) recordAnswer(answer idempotency.Record) {
+func (r *replica) recordOutcome(outcome idempotency.Record) {
 	if l := r.leadership; l != nil {
-		l.unwrittenByID[answer.ID] = r.releasedRecordCount + len(r.unwrittenRecords)
+		l.unwrittenByID[outcome.ID] = r.releasedRecordCount + len(r.unwrittenRecords)
 	}
-	r.unwrittenRecords = append(r.unwrittenRecords, idempotency.LoggedRecord{LogOffset: r.state.Offset, Record: answer})
+	r.unwrittenRecords = append(r.unwrittenRecords, idempotency.LoggedRecord{LogOffset: r.state.Offset, Record: outcome})
 	r.state.TableOffset = r.state.Offset
 }
 

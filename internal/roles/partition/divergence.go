@@ -141,9 +141,9 @@ func (r *replica) resendBatches(divergence *multiraft.DivergenceError) error {
 		if decoded.kind != kindBatch {
 			continue
 		}
-		decoded.answer.Partition, decoded.answer.Offset = r.partition, r.getOffset(logEntry.Index)
-		if decoded.isRemembered && logEntry.Index < divergence.ConflictIndex {
-			if isMissing, err := r.isMissingOn(ctx, leader, idempotency.LoggedRecord{LogOffset: decoded.answer.Offset, Record: decoded.answer}); !isMissing {
+		decoded.outcome.Partition, decoded.outcome.Offset = r.partition, r.getOffset(logEntry.Index)
+		if decoded.isDeduplicated && logEntry.Index < divergence.ConflictIndex {
+			if isMissing, err := r.isMissingOn(ctx, leader, idempotency.LoggedRecord{LogOffset: decoded.outcome.Offset, Record: decoded.outcome}); !isMissing {
 				return err
 			}
 		}
@@ -176,17 +176,17 @@ func (r *replica) resendBatch(ctx context.Context, decoded *entry) error {
 		return nil
 	}
 	request := &AppendRequest{
-		RecordCount: uint32(len(batch.Rows)), Signal: signal, ID: decoded.answer.ID, PayloadDigest: decoded.answer.PayloadDigest,
+		RecordCount: uint32(len(batch.Rows)), Signal: signal, ID: decoded.outcome.ID, PayloadDigest: decoded.outcome.PayloadDigest,
 		Body: otlp.AppendRequest(nil, signal, batch.Rows), resentLinks: decoded.droppedLinks,
 	}
 	request.Partition, _ = r.host.View.Map().RouteSlot(idempotency.GetSlot(request.ID)) // A map with a partition routes every slot.
-	if decoded.isRemembered {
+	if decoded.isDeduplicated {
 		if _, err := Append(ctx, r.host.Router, r.host.Transport, request); !status.Is(err, status.Conflict) {
 			return err
 		}
 	}
 	// The batch has no ID, or another batch has taken it since. Its position gives it one in the same slot.
-	derivedID := sha256.Sum256(fmt.Appendf(nil, "%x %d:%d", request.ID, r.partition, decoded.answer.Offset))
+	derivedID := sha256.Sum256(fmt.Appendf(nil, "%x %d:%d", request.ID, r.partition, decoded.outcome.Offset))
 	copy(request.ID[2:], derivedID[:])
 	_, err := Append(ctx, r.host.Router, r.host.Transport, request)
 	return err

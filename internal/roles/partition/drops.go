@@ -129,7 +129,7 @@ func (r *replica) readDropTotals(sequence uint64) ([]idempotency.Drop, error) {
 	return slices.Collect(maps.Values(totals)), err
 }
 
-func (r *replica) answerDropCount(ctx context.Context, request *partitionrpc.DropCountRequest) (*partitionrpc.DropCountResponse, error) {
+func (r *replica) handleDropCount(ctx context.Context, request *partitionrpc.DropCountRequest) (*partitionrpc.DropCountResponse, error) {
 	if _, err := r.confirmLeadership(ctx, 0); err != nil {
 		return nil, err
 	}

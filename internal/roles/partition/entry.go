@@ -53,10 +53,10 @@ type entry struct {
 	kind entryKind
 
 	// answer is the idempotency record of a batch, without its position.
-	answer idempotency.Record
-	// isRemembered is false for a batch that is never deduplicated.
-	isRemembered bool
-	drops        []dropCount
+	outcome idempotency.Record
+	// isDeduplicated is false for a batch that is never deduplicated.
+	isDeduplicated bool
+	drops          []dropCount
 	// isStored marks a kindStoredBatch.
 	isStored bool
 	rowCount uint64
@@ -78,15 +78,15 @@ func isBoundary(data []byte) bool {
 }
 
 // appendBatchHeader appends a batch entry up to its encoded rows.
-func appendBatchHeader(dst []byte, answer *idempotency.Record, isRemembered bool, drops []dropCount, droppedLinks []byte, rowCount int) []byte {
-	dst = append(dst, entryVersion, byte(kindBatch), codec.EncodeBool(isRemembered))
-	dst = appendDrops(idempotency.AppendRecord(dst, answer), drops)
+func appendBatchHeader(dst []byte, outcome *idempotency.Record, isDeduplicated bool, drops []dropCount, droppedLinks []byte, rowCount int) []byte {
+	dst = append(dst, entryVersion, byte(kindBatch), codec.EncodeBool(isDeduplicated))
+	dst = appendDrops(idempotency.AppendRecord(dst, outcome), drops)
 	return binary.AppendUvarint(codec.AppendSized(dst, droppedLinks), uint64(rowCount))
 }
 
 // encodeStoredBatch returns batch as a kindStoredBatch.
 func encodeStoredBatch(batch *entry) []byte {
-	data := appendBatchHeader(nil, &batch.answer, batch.isRemembered, batch.drops, nil, 0)
+	data := appendBatchHeader(nil, &batch.outcome, batch.isDeduplicated, batch.drops, nil, 0)
 	data[1] = byte(kindStoredBatch)
 	return data
 }
@@ -114,11 +114,11 @@ func encodeImportEntry(records []idempotency.LoggedRecord) []byte {
 }
 
 func readRecord(d *codec.Decoder) idempotency.Record {
-	answer, rest, err := idempotency.DecodeRecord(d.Data)
+	outcome, rest, err := idempotency.DecodeRecord(d.Data)
 	if d.Data = rest; err != nil {
 		d.Fail()
 	}
-	return answer
+	return outcome
 }
 
 func decodeEntry(data []byte) (entry, error) {
@@ -133,8 +133,8 @@ func decodeEntry(data []byte) (entry, error) {
 	switch decoded.kind {
 	case kindBatch, kindStoredBatch:
 		decoded.isStored, decoded.kind = decoded.kind == kindStoredBatch, kindBatch
-		decoded.isRemembered = decoder.ReadUvarint() != 0
-		decoded.answer = readRecord(&decoder)
+		decoded.isDeduplicated = decoder.ReadUvarint() != 0
+		decoded.outcome = readRecord(&decoder)
 		decoded.drops = readDrops(&decoder, data[0])
 		if data[0] > 1 {
 			decoded.droppedLinks = decoder.ReadSized()

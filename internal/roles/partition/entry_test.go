@@ -14,13 +14,13 @@ import (
 )
 
 func TestBatchEntryKeepsAnswerDropsAndRows(t *testing.T) {
-	answer := idempotency.Record{ID: Digest{1}, PayloadDigest: Digest{2}, ArrivalSeconds: 3, ErasedCount: 4, MalformedCount: 5, MalformedCause: "cause"}
+	outcome := idempotency.Record{ID: Digest{1}, PayloadDigest: Digest{2}, ArrivalSeconds: 3, ErasedCount: 4, MalformedCount: 5, MalformedCause: "cause"}
 	drops := []dropCount{{sequence: 7, count: 1}, {sequence: 900, count: 3, service: 1 << 60, seconds: 1_800_000_000}}
-	data := record.AppendBatch(appendBatchHeader(nil, &answer, true, drops, nil, 1), []record.Row{{Signal: record.Traces, Time: 42, Name: []byte("span")}})
+	data := record.AppendBatch(appendBatchHeader(nil, &outcome, true, drops, nil, 1), []record.Row{{Signal: record.Traces, Time: 42, Name: []byte("span")}})
 
 	decoded, err := decodeEntry(data)
-	if err != nil || decoded.answer != answer || !decoded.isRemembered || !reflect.DeepEqual(decoded.drops, drops) {
-		t.Fatalf("decodeEntry() = %+v, %v, expected answer %+v and drops %v", decoded, err, answer, drops)
+	if err != nil || decoded.outcome != outcome || !decoded.isDeduplicated || !reflect.DeepEqual(decoded.drops, drops) {
+		t.Fatalf("decodeEntry() = %+v, %v, expected answer %+v and drops %v", decoded, err, outcome, drops)
 	}
 	var batch record.Batch
 	if err := DecodeEntryRows(&batch, data); err != nil || len(batch.Rows) != 1 || batch.Rows[0].Time != 42 {

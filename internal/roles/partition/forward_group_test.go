@@ -27,7 +27,7 @@ type mockLeader struct {
 	aloneCounts, inGroups [256]int
 }
 
-func startMockLeader(t *testing.T, answerGroup func(*mockLeader, []AppendRequest) ([]memberResult, error)) *mockLeader {
+func startMockLeader(t *testing.T, handleGroup func(*mockLeader, []AppendRequest) ([]memberResult, error)) *mockLeader {
 	l, secret := &mockLeader{network: simnet.New(1)}, security.GenerateSecret()
 	var transports [3]*transport.Transport
 	for id := cluster.NodeID(1); id <= 2; id++ {
@@ -55,7 +55,7 @@ func startMockLeader(t *testing.T, answerGroup func(*mockLeader, []AppendRequest
 		for index := range members {
 			l.inGroups[members[index].ID[0]]++
 		}
-		results, err := answerGroup(l, members)
+		results, err := handleGroup(l, members)
 		return &groupResponse{results}, err
 	})
 	l.forwarder = NewForwarder(routing.NewRouter(movingView{}), transports[1])

@@ -162,12 +162,12 @@ func (h *Host) registerMethods() {
 	handleOnReplica(h, partitionrpc.FlushMethod, func(request *partitionrpc.FlushRequest) cluster.PartitionID { return request.Partition },
 		(*replica).flush)
 	handleOnReplica(h, partitionrpc.WaitForErasureMethod, func(request *partitionrpc.WaitForErasureRequest) cluster.PartitionID { return request.Partition }, (*replica).waitForErasure)
-	handleOnReplica(h, partitionrpc.DropCountMethod, func(request *partitionrpc.DropCountRequest) cluster.PartitionID { return request.Partition }, (*replica).answerDropCount)
-	handleOnReplica(h, partitionrpc.PollMethod, func(request *partitionrpc.PollRequest) cluster.PartitionID { return request.Partition }, (*replica).answerPoll)
+	handleOnReplica(h, partitionrpc.DropCountMethod, func(request *partitionrpc.DropCountRequest) cluster.PartitionID { return request.Partition }, (*replica).handleDropCount)
+	handleOnReplica(h, partitionrpc.PollMethod, func(request *partitionrpc.PollRequest) cluster.PartitionID { return request.Partition }, (*replica).handlePoll)
 	handleOnReplica(h, releaseMethod, func(request *releaseRequest) cluster.PartitionID { return request.Partition }, (*replica).releaseSlots)
-	handleOnReplica(h, handoverMethod, func(request *handoverRequest) cluster.PartitionID { return request.Partition }, (*replica).answerHandover)
+	handleOnReplica(h, handoverMethod, func(request *handoverRequest) cluster.PartitionID { return request.Partition }, (*replica).handleHandover)
 	appendGroupMethod.Handle(h.Transport, h.appendGroup)
-	repairMethod.Handle(h.Transport, h.answerRepair)
+	repairMethod.Handle(h.Transport, h.handleRepair)
 	tableMethod.Handle(h.Transport, func(_ context.Context, _ cluster.NodeID, request *tableRequest, destination io.Writer) error {
 		r, err := h.findReplica(request.Partition)
 		if err != nil {

@@ -47,9 +47,9 @@ func (i *inspection) release() {
 	}
 }
 
-// isRemembered reports whether the batch gets an idempotency record. Without an
+// isDeduplicated reports whether the batch gets an idempotency record. Without an
 // ID, equal payloads are the same batch only if each record has a time or a span ID.
-func (i *inspection) isRemembered(request *AppendRequest) bool {
+func (i *inspection) isDeduplicated(request *AppendRequest) bool {
 	return !request.IDIsDerived || !i.parsed.HasAnonymousRecord
 }
 
@@ -185,8 +185,8 @@ func (i *inspection) removeMarkedRows() {
 func (i *inspection) hasContent() bool { return len(i.batch.Rows)+len(i.droppedLinks) > 0 }
 
 // encodeEntry returns the log entry of the rows that are left. It aliases neither i nor request.
-func (i *inspection) encodeEntry(request *AppendRequest, answer *idempotency.Record) []byte {
-	i.buffer = appendBatchHeader(i.buffer[:0], answer, i.isRemembered(request), i.drops, i.droppedLinks, len(i.batch.Rows))
+func (i *inspection) encodeEntry(request *AppendRequest, outcome *idempotency.Record) []byte {
+	i.buffer = appendBatchHeader(i.buffer[:0], outcome, i.isDeduplicated(request), i.drops, i.droppedLinks, len(i.batch.Rows))
 	switch {
 	case len(i.batch.Rows) == 0:
 	case request.Gzip != nil && i.parsed.IsLossless && !i.isModified:

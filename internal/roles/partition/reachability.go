@@ -128,7 +128,7 @@ func (r *replica) requestHandover(ctx context.Context) {
 	}
 }
 
-func (r *replica) answerHandover(_ context.Context, request *handoverRequest) (*struct{}, error) {
+func (r *replica) handleHandover(_ context.Context, request *handoverRequest) (*struct{}, error) {
 	if request.MapVersion > r.host.View.Map().GetPlacementVersion() {
 		r.group.TransferLeadership(uint64(request.Epoch))
 	}

@@ -78,8 +78,8 @@ func (r *replica) openSpill(ctx context.Context) (*store.Snapshot, error) {
 	return r.spill.Snapshot(), nil
 }
 
-// answerPoll records the progress of a storage replica and describes the spill.
-func (r *replica) answerPoll(ctx context.Context, request *partitionrpc.PollRequest) (*partitionrpc.PollResponse, error) {
+// handlePoll records the progress of a storage replica and describes the spill.
+func (r *replica) handlePoll(ctx context.Context, request *partitionrpc.PollRequest) (*partitionrpc.PollResponse, error) {
 	l, err := r.confirmLeadership(ctx, confirmationInterval)
 	if err != nil {
 		return nil, err

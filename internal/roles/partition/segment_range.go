@@ -49,10 +49,10 @@ func newSegmentRange(current state) *segmentRange {
 }
 
 func (s *segmentRange) appendBatch(offset uint64, decoded *entry) {
-	s.batches = append(s.batches, loggedBatch{offset: offset, arrivalSeconds: decoded.answer.ArrivalSeconds, payload: decoded.payload, droppedLinks: decoded.droppedLinks})
+	s.batches = append(s.batches, loggedBatch{offset: offset, arrivalSeconds: decoded.outcome.ArrivalSeconds, payload: decoded.payload, droppedLinks: decoded.droppedLinks})
 	s.isStored = s.isStored || decoded.isStored
 	s.payloadBytes += len(decoded.payload) + len(decoded.droppedLinks)
-	s.arrivalSeconds = max(s.arrivalSeconds, decoded.answer.ArrivalSeconds)
+	s.arrivalSeconds = max(s.arrivalSeconds, decoded.outcome.ArrivalSeconds)
 }
 
 func (l loggedBatch) isLarge() bool {

@@ -65,7 +65,7 @@ func (h *Host) VerifyOtherCopies(ctx context.Context) (err error) {
 	return nil
 }
 
-func (h *Host) answerRepair(_ context.Context, _ cluster.NodeID, request *repairRequest, destination io.Writer) error {
+func (h *Host) handleRepair(_ context.Context, _ cluster.NodeID, request *repairRequest, destination io.Writer) error {
 	r, err := h.findReplica(request.Partition)
 	if err != nil {
 		return err

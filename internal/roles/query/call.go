@@ -89,8 +89,8 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 	if call.firstFrameTimeout == 0 {
 		call.firstFrameTimeout = silenceTimeout
 	}
-	silenceTimer := time.AfterFunc(call.firstFrameTimeout, func() { cancel(errSilent) })
-	defer silenceTimer.Stop()
+	progressTimer := time.AfterFunc(call.firstFrameTimeout, func() { cancel(errSilent) })
+	defer progressTimer.Stop()
 	stream, err := call.method.Open(ctx, e.transport, transport.To(call.node), &call.request)
 	if err != nil {
 		return nil, err
@@ -112,7 +112,7 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 			return nil, err
 		}
 		// The time that call.receiver takes is not the silence of the node.
-		silenceTimer.Stop()
+		progressTimer.Stop()
 		switch frameType {
 		case frameAlive:
 			if time.Since(lastProgress) > progressTimeout {
@@ -125,7 +125,7 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 		case frameOverload:
 			err = fatalError{errMemoryExhausted}
 		case frameSummary:
-			silenceTimer.Reset(silenceTimeout)
+			progressTimer.Reset(silenceTimeout)
 			return result, receiveSummary(payload, result, call.request.Targets, stream)
 		}
 		if err != nil {
@@ -142,7 +142,7 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 				call.onProgress()
 			}
 		}
-		silenceTimer.Reset(silenceTimeout)
+		progressTimer.Reset(silenceTimeout)
 	}
 }
 

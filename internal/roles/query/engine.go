@@ -95,7 +95,7 @@ func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, layo
 		scanSlots:       platform.NewSemaphore(scansPerCPU * cpuCount),
 		partialSlots:    platform.NewSemaphore(scansPerCPU * cpuCount),
 		hedgeSlots:      make(chan struct{}, maxHedgeCount),
-		memory:          memoryBudget{availableBytes: answerBudgetBytes},
+		memory:          memoryBudget{availableBytes: responseBudgetBytes},
 		maxDirectFanOut: maxDirectFanOut,
 		suspectedAt:     map[cluster.NodeID]time.Time{},
 		readOffsets:     map[cluster.PartitionID]readOffset{},
@@ -297,7 +297,7 @@ func (e *Engine) run(ctx context.Context, task *task, query Query) (result *part
 			memory.discardUsage()
 			return nil, err
 		}
-		return result.outcomes, memory.add((answerExpansionFactor - 1) * (result.measure() - result.groups.statisticsBytes))
+		return result.outcomes, memory.add((responseExpansionFactor - 1) * (result.measure() - result.groups.statisticsBytes))
 	})
 	return result, coverage, err
 }

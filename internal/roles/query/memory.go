@@ -9,9 +9,9 @@ import (
 
 const (
 	// scanBudgetBytes bounds the partial results of the scans of a node, and
-	// answerBudgetBytes the answers that it merges, encodes and sends.
-	scanBudgetBytes   = 48 << 20
-	answerBudgetBytes = 64 << 20
+	// responseBudgetBytes the answers that it merges, encodes and sends.
+	scanBudgetBytes     = 48 << 20
+	responseBudgetBytes = 64 << 20
 	// unchargedBytes of each request are outside the budget, so lookups pass an overload.
 	unchargedBytes = 256 << 10
 	// maxWorkerGroupBytes is the size at which a worker moves its groups into the result of its scan.
@@ -19,8 +19,8 @@ const (
 
 	// entryOverheadBytes is the memory of a group or a row besides its key or content.
 	entryOverheadBytes = 128
-	// answerExpansionFactor covers the decoded and the JSON form of a result.
-	answerExpansionFactor = 5
+	// responseExpansionFactor covers the decoded and the JSON form of a result.
+	responseExpansionFactor = 5
 )
 
 var errMemoryExhausted = status.Errorf(status.Unavailable, "the node is overloaded: its running queries have used up their memory")

@@ -27,7 +27,7 @@ func TestConcurrentGroupedCountsOfLaggingStorageAllFinish(t *testing.T) {
 		}
 		c.setLagging(true)
 		// This is a node with one CPU, with a quarter of the memory for a quarter of 32 partitions.
-		c.engine.scanSlots, c.engine.memory.availableBytes = platform.NewSemaphore(4), answerBudgetBytes/4
+		c.engine.scanSlots, c.engine.memory.availableBytes = platform.NewSemaphore(4), responseBudgetBytes/4
 		var group errgroup.Group
 		for range 20 {
 			group.Go(func() error {

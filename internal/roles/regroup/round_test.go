@@ -82,12 +82,12 @@ func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
 			roundDuration := time.Since(startedAt)
 			c.logRandomBatches(12)
 			c.advanceTime(time.Minute)
-			victim, other := c.nodes[c.random.IntN(nodeCount)], getHostName(cluster.NodeID(1+c.random.IntN(driverID)))
+			faultyNode, other := c.nodes[c.random.IntN(nodeCount)], getHostName(cluster.NodeID(1+c.random.IntN(driverID)))
 			faults := [...]func(){
-				victim.machine.Pause,
-				func() { c.network.Isolate(getHostName(victim.id)) },
+				faultyNode.machine.Pause,
+				func() { c.network.Isolate(getHostName(faultyNode.id)) },
 				func() { c.network.Isolate(getHostName(driverID)) },
-				func() { c.network.Block(getHostName(victim.id), other) },
+				func() { c.network.Block(getHostName(faultyNode.id), other) },
 				func() { c.network.ResetConnections(other) },
 				c.eraseRandomRider,
 			}
@@ -103,7 +103,7 @@ func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
 			for _, n := range c.nodes {
 				n.requireReleased()
 			}
-			victim.machine.Resume()
+			faultyNode.machine.Resume()
 			c.network.Heal()
 			c.checkAgainstModel()
 			c.compact()
