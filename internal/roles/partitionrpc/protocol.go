@@ -117,4 +117,3 @@ type WaitForErasureRequest struct {
 type WaitForErasureResponse struct {
 	Offset uint64 `json:"offset"`
 }
-
