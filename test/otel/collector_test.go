@@ -70,7 +70,7 @@ func listExporterConfigs(node *harness.Node) []exporterConfig {
 }
 
 // startCollector runs a Collector with one exporter and returns the address of its OTLP/HTTP receiver.
-func startCollector(t *testing.T, exporterName, exporterOptions string) string {
+func startCollector(t testing.TB, exporterName, exporterOptions string) string {
 	t.Helper()
 	address := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t, 1))
 	runCollector(t, "yaml:"+fmt.Sprintf(collectorConfig, address, exporterName, exporterOptions))
@@ -78,7 +78,7 @@ func startCollector(t *testing.T, exporterName, exporterOptions string) string {
 }
 
 // runCollector runs a Collector with the merged configURIs until stop is called or the test ends.
-func runCollector(t *testing.T, configURIs ...string) (stop func()) {
+func runCollector(t testing.TB, configURIs ...string) (stop func()) {
 	t.Helper()
 	collector, err := otelcol.NewCollector(otelcol.CollectorSettings{
 		Factories: createFactories, BuildInfo: component.NewDefaultBuildInfo(), DisableGracefulShutdown: true, SkipSettingGRPCLogger: true,
