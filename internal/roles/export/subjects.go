@@ -8,6 +8,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/erasure"
+	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -50,8 +51,7 @@ func (l *fingerprintList) compactIfDoubled() {
 // compact returns the distinct values in order.
 func (l *fingerprintList) compact() []uint64 {
 	if len(l.values) > l.sortedCount {
-		slices.Sort(l.values)
-		l.values = slices.Clone(slices.Compact(l.values))
+		l.values = slices.Clone(slices.Compact(segment.SortHashes(l.values)))
 		l.sortedCount = len(l.values)
 	}
 	return l.values

@@ -170,7 +170,7 @@ func (w *writer) copyRows(view *tombstone.View, scan query.OffsetScanRequest) er
 func (w *writer) addRows(ctx context.Context, rows []record.Row, indexesByBucket [][]int) error {
 	view := w.export.manager.config.Tombstones.View()
 	var namings []record.Naming
-	if err := view.Matcher().FillNamings(&record.Batch{Rows: rows}, &namings, math.MaxInt); err != nil {
+	if err := view.Matcher().FillNamings(&record.Batch{Rows: rows, Digests: make([]record.SubjectDigest, 0, len(rows))}, &namings, math.MaxInt); err != nil {
 		return err
 	}
 	// Rows without a clustering key stay together, which keeps their order for compression.

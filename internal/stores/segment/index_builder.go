@@ -42,6 +42,12 @@ func (b *indexBuilder) countEntries() int {
 	return count
 }
 
+// SortHashes returns values, which it overwrites and which are about uniform between their bounds, in order.
+func SortHashes(values []uint64) []uint64 {
+	sorted, _ := sortHashes(values, nil)
+	return sorted
+}
+
 // sortHashes sorts values, which are about uniform between their bounds. Its results are those of sortByHighBits.
 func sortHashes(values, scratch []uint64) (sorted, spare []uint64) {
 	if slices.IsSorted(values) {
