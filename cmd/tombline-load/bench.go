@@ -34,6 +34,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&config.TombstoneCount, "tombstones", 10_000_000, "tombstones of the scenario \"tombstones\"")
 	addBenchmarkFlags(command, &config)
 	flags.StringVar(&config.Baseline, "baseline", "", "an earlier tombline program to compare ingest and the scenario \"last-hour\" with")
+	flags.BoolVar(&config.SkipErasures, "skip-erasures", false, "file no erasures in the phone and overload scenarios, for a --tombline that keeps linked records")
 	flags.StringVar(&config.VictoriaTraces, "victoria-traces", "", "the VictoriaTraces program")
 	flags.StringVar(&config.VictoriaLogs, "victoria-logs", "", "the VictoriaLogs program")
 	flags.StringVar(&config.PeerDatasetDirectory, "peer-dataset-dir", "", "directory that keeps the peers' copy of the queried records for later runs")

@@ -45,6 +45,8 @@ type Config struct {
 	// RecordCount is the spans and log records of the query data set.
 	RecordCount    int
 	TombstoneCount int
+	// SkipErasures leaves the erasures out of the phone and overload scenarios, so that Tombline may be a release without links.
+	SkipErasures bool
 	// Progress receives a line for each measurement.
 	Progress io.Writer
 }

@@ -34,9 +34,18 @@ func computeGoodput(report *load.ServicesReport, config load.ServicesConfig) flo
 	return float64(recordCount) / float64(endSecond-firstSecond)
 }
 
+// newGzipLoad returns a load for which the generator needs about as much CPU time as the servers.
+func (r *runner) newGzipLoad(seconds float64) load.ServicesConfig {
+	config := newLoad(platform.RandomUint64(), r.scaleSeconds(seconds))
+	if config.Target.Gzip, config.GeneratorCount = true, 4; r.config.SkipErasures {
+		config.ErasureRate = 0
+	}
+	return config
+}
+
 func (r *runner) newOverloadLoad() load.ServicesConfig {
-	config := newLoad(platform.RandomUint64(), r.scaleSeconds(15))
-	config.Target.Gzip, config.SkipUsage, config.GeneratorCount = true, true, 4
+	config := r.newGzipLoad(15)
+	config.SkipUsage = true
 	return config
 }
 

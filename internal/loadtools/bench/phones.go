@@ -4,16 +4,15 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/loadtools/load"
 )
 
 const phoneBatchSize, phoneConcurrency = 10, 1024
 
 func (r *runner) newPhoneLoad(seconds float64) load.ServicesConfig {
-	config := newLoad(platform.RandomUint64(), r.scaleSeconds(seconds))
+	config := r.newGzipLoad(seconds)
 	config.Workload.BatchSize, config.Workload.Phones = phoneBatchSize, true
-	config.Concurrency, config.GeneratorCount, config.Target.Gzip = phoneConcurrency, 4, true
+	config.Concurrency = phoneConcurrency
 	return config
 }
 
