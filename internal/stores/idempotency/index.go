@@ -21,7 +21,7 @@ import (
 const (
 	// defaultFlushEntryCount entries in memory make a run. A restart reads that many records again.
 	defaultFlushEntryCount = 32 << 10
-	// Each run is more than runSizeRatio times as large as all later ones together.
+	// Each run is more than runSizeRatio times as large as the next.
 	runSizeRatio = 3
 	// writebackBytes keeps the fsync of a large run from delaying those of the logs.
 	writebackBytes    = 4 << 20
