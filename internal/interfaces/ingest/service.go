@@ -192,8 +192,6 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 
 // appendRequest returns the answer of the leader to forwarded, whose sender's body has bodyBytes.
 func (s *Service) appendRequest(ctx context.Context, forwarded *partition.AppendRequest, bodyBytes int) (*partition.AppendResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, appendTimeout+time.Duration(len(forwarded.Body)/appendBytesPerSecond)*time.Second)
-	defer cancel()
 	response, err := s.forward(ctx, forwarded)
 	if err != nil {
 		return nil, convertAppendError(err, forwarded.IDIsDerived)
@@ -205,13 +203,14 @@ func (s *Service) appendRequest(ctx context.Context, forwarded *partition.Append
 // forward calls the leader of the partition that holds the slot of request.ID.
 func (s *Service) forward(ctx context.Context, request *partition.AppendRequest) (response *partition.AppendResponse, err error) {
 	slot := idempotency.GetSlot(request.ID)
+	deadline := time.Now().Add(appendTimeout + time.Duration(len(request.Body)/appendBytesPerSecond)*time.Second)
 	for {
 		var isPlaced bool
 		if request.Partition, isPlaced = s.config.View.Map().RouteSlot(slot); !isPlaced {
 			return nil, status.Errorf(status.Unavailable, "the cluster has no partitions yet: it is waiting for nodes to join")
 		}
-		response, err = s.forwarder.Append(ctx, request)
-		if !status.Is(err, status.OutOfRange) || platform.Sleep(ctx, rerouteDelay) != nil {
+		response, err = s.forwarder.Append(ctx, request, deadline)
+		if !status.Is(err, status.OutOfRange) || time.Until(deadline) <= rerouteDelay || platform.Sleep(ctx, rerouteDelay) != nil {
 			return response, err
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/transport"
 )
 
-// Small batches for one remote leader share a call; journal/phone-requests.md has the measurements.
+// Small batches for one leader share a call, also if it is local; journal/phone-requests.md has the measurements.
 const (
 	maxGroupedBodyBytes = 8 << 10
 	maxGroupSize        = 64
@@ -162,21 +162,21 @@ func NewForwarder(router *routing.Router, t *transport.Transport) *Forwarder {
 	return &Forwarder{router: router, transport: t, queues: map[cluster.PartitionID]*forwardQueue{}}
 }
 
-// Append is the function Append. It can return up to groupTimeout after the end of ctx.
-func (f *Forwarder) Append(ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
-	leader := f.router.GuessLeader(request.Partition)
-	if request.getBodyBytes() > maxGroupedBodyBytes || leader == 0 || leader == f.transport.LocalID() {
-		return Append(ctx, f.router, f.transport, request)
-	}
-	queue, isBusy := f.enter(request.Partition)
-	defer f.leave(queue)
-	if isBusy {
-		response, err := f.appendInGroup(ctx, queue, leader, request)
-		// With these errors the batch was not proposed. Alone, it finds its leader.
-		if err == nil || !status.Is(err, status.NotLeader) && !status.Is(err, status.OutOfRange) && !transport.IsUnreachable(err) {
-			return response, err
+// Append is the function Append until deadline. A group can outlast that and ctx by groupTimeout.
+func (f *Forwarder) Append(ctx context.Context, request *AppendRequest, deadline time.Time) (*AppendResponse, error) {
+	if leader := f.router.GuessLeader(request.Partition); leader != 0 && request.getBodyBytes() <= maxGroupedBodyBytes {
+		queue, isBusy := f.enter(request.Partition)
+		defer f.leave(queue)
+		if isBusy {
+			response, err := f.appendInGroup(ctx, queue, leader, request)
+			// With these errors the batch was not proposed. Alone, it finds its leader.
+			if err == nil || !status.Is(err, status.NotLeader) && !status.Is(err, status.OutOfRange) && !transport.IsUnreachable(err) {
+				return response, err
+			}
 		}
 	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
 	return Append(ctx, f.router, f.transport, request)
 }
 
