@@ -33,14 +33,6 @@ const (
 	minQueueRetrySeconds, maxQueueRetrySeconds = 2, 6
 	// queueTimeout ends the wait while no request leaves the window.
 	queueTimeout = 2 * time.Second
-
-	// A request is slow if it stays in the window for latencyAllowance, plus one second
-	// for each slowBytesPerSecond, longer than the fastest of the last baselineInterval.
-	latencyAllowance   = 75 * time.Millisecond
-	slowBytesPerSecond = 10 << 20
-	baselineInterval   = 10 * time.Second
-	// adjustmentInterval spaces the changes of the window.
-	adjustmentInterval = 100 * time.Millisecond
 )
 
 var (
@@ -206,49 +198,4 @@ func (a *admission) getSizes() (queuedBytes, windowBytes int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.queuedBytes, a.window.limitBytes
-}
-
-// window bounds the cost of the requests in progress. It shrinks only while most of
-// them are slow, so that one stalled partition does not hold back the others.
-type window struct {
-	minBytes, maxBytes    int
-	limitBytes, usedBytes int
-
-	// The requests that have ended since adjustedAt.
-	adjustedAt           time.Time
-	slowCount, fastCount int
-	// minLatencies holds the least latency of a commit since baselineStart, and that
-	// of the interval before. 0 means none.
-	baselineStart time.Time
-	minLatencies  [2]time.Duration
-}
-
-func (w *window) hasSpace() bool { return w.usedBytes < w.limitBytes }
-
-func (w *window) recordLatency(latency time.Duration, bodyBytes int, isStored bool) {
-	now := time.Now()
-	if isStored {
-		if now.Sub(w.baselineStart) > baselineInterval {
-			w.baselineStart, w.minLatencies = now, [2]time.Duration{latency, w.minLatencies[0]}
-		}
-		w.minLatencies[0] = min(w.minLatencies[0], latency)
-	}
-	baseline := w.minLatencies[0]
-	if w.minLatencies[1] > 0 {
-		baseline = min(baseline, w.minLatencies[1])
-	}
-	if latency > baseline+latencyAllowance+time.Duration(bodyBytes)*time.Second/slowBytesPerSecond {
-		w.slowCount++
-	} else {
-		w.fastCount++
-	}
-	if now.Sub(w.adjustedAt) < adjustmentInterval {
-		return
-	}
-	if w.slowCount > w.fastCount {
-		w.limitBytes = max(min(w.limitBytes, w.usedBytes)*3/4, w.minBytes)
-	} else {
-		w.limitBytes = min(w.limitBytes*9/8, w.maxBytes)
-	}
-	w.adjustedAt, w.slowCount, w.fastCount = now, 0, 0
 }

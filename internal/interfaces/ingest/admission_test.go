@@ -102,6 +102,31 @@ func TestLatencyWithoutOverloadQueuesNothing(t *testing.T) {
 	}
 }
 
+// A smaller window does not shorten a slow fsync, and would only lower the throughput.
+func TestWindowReopensWhenCommitsTurnSlow(t *testing.T) {
+	const slowFrom, recoveredFrom, requestCount = 500, 2500, 6000
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(DefaultBudgetBytes, 1)
+		var senders sync.WaitGroup
+		for index := range requestCount {
+			latency := 10 * time.Millisecond
+			if index >= slowFrom && index%10 != 0 {
+				latency = time.Duration(200+index*37%200) * time.Millisecond
+			}
+			time.Sleep(2 * time.Millisecond)
+			senders.Go(func() {
+				start := time.Now()
+				err := passRequest(t.Context(), a, "sender", func() { time.Sleep(latency) })
+				if delay := time.Since(start) - latency; index >= recoveredFrom && (err != nil || delay > 0) && !t.Failed() {
+					t.Errorf("request %d waited for %s with error %v, expected no wait", index, delay, err)
+				}
+			})
+		}
+		senders.Wait()
+		requireDrained(t, a)
+	})
+}
+
 func TestSlowUploadsOfOneCallerLeaveSpaceForOthers(t *testing.T) {
 	a := newAdmission(DefaultBudgetBytes, 1)
 	uploadCount := 0

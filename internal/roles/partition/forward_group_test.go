@@ -70,7 +70,9 @@ func (l *mockLeader) sendBatches(t *testing.T, count int, check func(number int,
 	for number := range count {
 		request := *sample
 		request.ID[0] = byte(number)
-		senders.Go(func() { responses[number], errs[number] = l.forwarder.Append(t.Context(), &request, time.Now().Add(time.Minute)) })
+		senders.Go(func() {
+			responses[number], errs[number] = l.forwarder.Append(t.Context(), &request, time.Now().Add(time.Minute))
+		})
 		synctest.Wait()
 	}
 	senders.Wait()
