@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -45,6 +46,11 @@ type attempt struct {
 	users, tasks    sync.WaitGroup
 	finishedStreams chan struct{}
 
+	// The pacers add their work to chargedWork, and limit it to pacedCoreCount cores unless that is 0.
+	throttle       platform.Throttle
+	pacedCoreCount float64
+	chargedWork    atomic.Int64
+
 	// source is nil on a node without Ranges. joins has the link shards whose first holder is this node.
 	source *source
 	joins  map[uint32]*join
@@ -69,6 +75,7 @@ func newAttempt(h *Host, request *prepareRequest, registered *layout.Layout) *at
 		startedAt: time.Now(), joins: map[uint32]*join{}, expectedStreams: map[streamKey]bool{},
 	}
 	a.ctx, a.cancel = context.WithCancelCause(h.ctx)
+	a.pacedCoreCount = a.computePacedCoreCount()
 	a.executionTimer = time.AfterFunc(prepareTimeout+time.Second, func() { a.cancel(errNotExecuted) })
 	for id, placement := range a.window.AllShards() {
 		switch builder := placement.Holders[0]; {
@@ -173,6 +180,7 @@ func (a *attempt) execute(stamp watermark.Stamp) {
 			return
 		}
 	}
+	a.updateWorkPerRow()
 	a.cancel(errFinished)
 }
 

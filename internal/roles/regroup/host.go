@@ -41,8 +41,6 @@ type HostConfig struct {
 	Clock      *clusterclock.Clock
 	IsDiskLow  func() bool
 	IsDown     func(cluster.NodeID) bool
-	// HasCollector states that the process also acknowledges batches.
-	HasCollector bool
 }
 
 // Host does the work of one storage node in each round.
@@ -57,6 +55,8 @@ type Host struct {
 	cancel          context.CancelFunc
 	// slot is held by an attempt until it has freed its memory.
 	slot platform.Semaphore
+	// workPerRow is that of the last large attempt. slot guards it.
+	workPerRow time.Duration
 
 	mutex   sync.Mutex
 	current *attempt
@@ -64,7 +64,7 @@ type Host struct {
 
 // StartHost serves the calls of the driver and of other hosts.
 func StartHost(env platform.Env, config HostConfig) *Host {
-	h := &Host{HostConfig: config, localID: config.Transport.LocalID(), slot: platform.NewSemaphore(1), maxWeight: getMaxWeight()}
+	h := &Host{HostConfig: config, localID: config.Transport.LocalID(), slot: platform.NewSemaphore(1), maxWeight: getMaxWeight(), workPerRow: initialWorkPerRow}
 	h.maxBuilderBytes = min(int(h.maxWeight)*builderWeightFactor, maxBuilderBytes)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.sentBytes = promauto.With(env.Metrics).NewCounterVec(prometheus.CounterOpts{

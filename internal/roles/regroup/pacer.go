@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"runtime"
 	"time"
-
-	"github.com/torvik/tombline/internal/base/platform"
 )
 
 const (
@@ -13,14 +11,43 @@ const (
 	stallTimeout = 10 * time.Second
 	// A task lets other goroutines run after each workQuantum.
 	workQuantum = time.Millisecond
-	// With at most maxSleepingCoreCount cores it sleeps instead, because only an idle scheduler polls the network at once.
-	maxSleepingCoreCount = 2
-	pacingSleep          = 50 * time.Microsecond
-	// After maxPacedTime an attempt continues at full speed, because it holds erasures back.
-	maxPacedTime = 8 * time.Second
+	// A longer time between two yields was not spent computing.
+	maxChargedWork = 3 * workQuantum
+	// Beside ingest, an attempt spreads its work over 1/spreadDivisor of the time in which its rows have arrived, but at most
+	// maxSpreadTime, and takes at least minPacedCoreCount cores. After maxPacedTime it continues at full speed, because it holds erasures back.
+	spreadDivisor     = 3
+	maxSpreadTime     = 7 * time.Second
+	minPacedCoreCount = 0.25
+	maxPacedTime      = 9 * time.Second
+	// initialWorkPerRow is used until an attempt with minSampleRowCount rows has measured it.
+	initialWorkPerRow = 1200 * time.Nanosecond
+	minSampleRowCount = 1 << 17
 )
 
 var errStalled = fmt.Errorf("no read or write has finished for %v", stallTimeout)
+
+func (a *attempt) countSourceRows() (rowCount int64) {
+	for _, input := range a.Ranges {
+		rowCount += input.RowCount
+	}
+	return rowCount
+}
+
+// computePacedCoreCount returns the cores that the attempt may use, or 0 for all. The rows of the source predict the work of the node.
+func (a *attempt) computePacedCoreCount() float64 {
+	rowCount, spreadTime := a.countSourceRows(), min((a.NewestArrival-a.OldestArrival)/spreadDivisor, maxSpreadTime)
+	if rowCount == 0 || spreadTime <= 0 {
+		return 0
+	}
+	return max(float64(rowCount)*float64(a.host.workPerRow)/float64(spreadTime), minPacedCoreCount)
+}
+
+// updateWorkPerRow follows a successful attempt.
+func (a *attempt) updateWorkPerRow() {
+	if rowCount := a.countSourceRows(); rowCount >= minSampleRowCount {
+		a.host.workPerRow = time.Duration(a.chargedWork.Load() / rowCount)
+	}
+}
 
 // pacer keeps one goroutine from delaying requests, and detects that it has stalled.
 type pacer struct {
@@ -46,12 +73,12 @@ func (p *pacer) yieldIfDue() {
 	if !p.isWaiting {
 		p.watchdog.Reset(stallTimeout)
 	}
-	switch {
-	case now.Sub(p.attempt.startedAt) > maxPacedTime:
-	case p.attempt.host.HasCollector && platform.GetCoreCount() <= maxSleepingCoreCount:
-		time.Sleep(pacingSleep)
-	default:
-		runtime.Gosched()
+	a, work := p.attempt, min(now.Sub(p.yieldTime)+workQuantum, maxChargedWork)
+	a.chargedWork.Add(int64(work))
+	if now.Sub(a.startedAt) < maxPacedTime {
+		if runtime.Gosched(); a.pacedCoreCount > 0 && a.host.Stores.IsIngesting() {
+			a.throttle.ChargeWork(work, a.pacedCoreCount)
+		}
 	}
 	p.yieldTime = time.Now().Add(workQuantum)
 }

@@ -21,6 +21,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -122,6 +123,9 @@ type Manager struct {
 	planSlots   *semaphore.Weighted
 	scrubBudget *rate.Limiter
 	changed     platform.Notifier
+	// lastBuildTime and mergeThrottle belong to IsIngesting and the yielders.
+	lastBuildTime atomic.Pointer[time.Time]
+	mergeThrottle platform.Throttle
 
 	mutex sync.Mutex
 	// sets is nil after Close.

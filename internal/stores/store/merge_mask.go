@@ -50,6 +50,9 @@ func (s *Set) encodeMaskedDraft(ctx context.Context, d *draft, operation string,
 	return s.writeDraft(d, operation, func(output *draftOutput) error {
 		file := &maskedFile{File: output.file, blocks: map[int64]*[maskBlockBytes]byte{}}
 		mask := &mergeMask{set: s, draft: d, file: file, inputStamp: metadata.Stamp, sequence: metadata.Stamp.Sequence}
+		if operation == operationMerge && s.partition == nil {
+			mask.scheduler.manager = s.manager
+		}
 		writer := segment.NewWriter(ctx, &draftOutput{file: file, writtenBytes: output.writtenBytes}, s.manager.writerOptions)
 		defer writer.Release()
 		mask.writer, writer.OnPage = writer, mask.addPage

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
 
@@ -18,16 +19,35 @@ const (
 	backlogInterval = 100 * time.Millisecond
 	// yieldInterval is how long a merge or a backfill runs before it lets other goroutines run.
 	yieldInterval = time.Millisecond
+	// A node is ingesting for maxIngestPause after it has built a segment with minIngestRowCount rows. Its merges of
+	// runs then take 1/mergeCoreDivisor of its cores, or minMergeCoreCount. That is twice what they need at the peak rate.
+	maxIngestPause    = 4 * time.Second
+	minIngestRowCount = 1000
+	mergeCoreDivisor  = 6
+	minMergeCoreCount = 0.25
 )
 
-// yielder keeps long work from delaying requests. The zero value is ready for use.
-type yielder struct{ nextYieldTime time.Time }
+// IsIngesting reports whether this node acknowledges batches now, so that other work should leave it the CPU.
+func (m *Manager) IsIngesting() bool {
+	lastBuildTime := m.lastBuildTime.Load()
+	return lastBuildTime != nil && time.Since(*lastBuildTime) < maxIngestPause
+}
+
+// yielder keeps long work from delaying requests. The zero value only yields.
+type yielder struct {
+	// manager, unless nil, limits the share of its merges while it is ingesting.
+	manager       *Manager
+	nextYieldTime time.Time
+}
 
 func (y *yielder) yieldIfDue() {
-	if time.Now().After(y.nextYieldTime) {
-		runtime.Gosched()
-		y.nextYieldTime = time.Now().Add(yieldInterval)
+	if !time.Now().After(y.nextYieldTime) {
+		return
 	}
+	if runtime.Gosched(); y.manager != nil && y.manager.IsIngesting() {
+		y.manager.mergeThrottle.ChargeWork(yieldInterval, max(float64(platform.GetCoreCount())/mergeCoreDivisor, minMergeCoreCount))
+	}
+	y.nextYieldTime = time.Now().Add(yieldInterval)
 }
 
 // pacer spreads the build or the transfer of a fresh segment over time. On one core,

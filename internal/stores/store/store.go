@@ -91,6 +91,9 @@ func (s *Store) Build(ctx context.Context, builder *segment.Builder, offsets Ran
 	if err := s.checkAppend(offsets); err != nil {
 		return err
 	}
+	if s.options.Spill && builder != nil && builder.RowCount() >= minIngestRowCount {
+		s.manager.lastBuildTime.Store(new(time.Now()))
+	}
 	return s.appendDraft(ctx, func(ctx context.Context) (*draft, error) {
 		return s.buildDraft(ctx, builder, offsets, stamp, arrival, s.predictLifetime(), s.newBuildPacer())
 	})
