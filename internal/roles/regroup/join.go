@@ -17,6 +17,8 @@ const (
 	digestBytes = len(record.TraceDigest{})
 	// A link run is written in parts of linkPartRowCount sorted rows, which fit the CPU cache.
 	linkPartRowCount = 1 << 13
+	// A join starts with room for traces of longTraceRowCount rows, which spares it most of its growth.
+	longTraceRowCount = 16
 )
 
 // join finds the owners of the traces of one link shard.
@@ -112,6 +114,9 @@ func (a *attempt) receiveTraces(linkShard uint32, j *join) (err error) {
 }
 
 func (a *attempt) runJoin(linkShard uint32, j *join) error {
+	// The other sources have about as many rows as this node.
+	rowCount := a.countSourceRows() * int64(min(len(a.Sources), len(a.window.Shards[layout.LinkShard]))) / int64(len(a.window.Shards[layout.LinkShard]))
+	j.table.reserve(int(rowCount / longTraceRowCount))
 	if err := a.receiveTraces(linkShard, j); err != nil {
 		return err
 	}

@@ -49,6 +49,12 @@ func newTraceTable() *traceTable {
 	return &traceTable{slots: make([]uint64, minSlotCount), displaced: map[record.TraceDigest]map[record.Owner]struct{}{}}
 }
 
+// reserve makes room for traceCount traces in the empty t.
+func (t *traceTable) reserve(traceCount int) {
+	t.slots = make([]uint64, max(minSlotCount, 1<<bits.Len(uint(2*traceCount))))
+	t.traces, t.owners = make([]traceState, 0, len(t.slots)/2), make([]record.Owner, 0, len(t.slots)/2)
+}
+
 func (t *traceTable) getHomeSlot(hash uint64) uint64 {
 	index, _ := bits.Mul64(hash&^math.MaxUint32, uint64(len(t.slots)))
 	return index
