@@ -139,6 +139,7 @@ func (h *Host) prepareAttempt(ctx context.Context, _ cluster.NodeID, request *pr
 	go func() {
 		defer h.slot.Release()
 		defer release()
+		defer h.Stores.DeferMerges()()
 		a.waitUntilEnded()
 		h.setCurrent(nil)
 		a.users.Wait()

@@ -43,6 +43,8 @@ type locatorState struct {
 	// Set.mutex guards the fields below. Subject runs and their files change only under Set.scrubSlot.
 	runs       []*locatorRun
 	lastNumber uint64
+	// lastRemovalTime is when a segment was last removed.
+	lastRemovalTime time.Time
 	// maxRewrittenBytes is maxRewrittenRunBytes, or less in a test.
 	maxRewrittenBytes int64
 	// uncovered holds the segments that no published run covers.
@@ -88,6 +90,7 @@ func (s *Set) publishRunLocked(r *locatorRun) {
 
 // removeMemberLocked takes e, whose file is removed, out of the runs. Its subject entries inherit its stamp.
 func (s *Set) removeMemberLocked(e *entry) {
+	s.locator.lastRemovalTime = time.Now()
 	for kind := range locator.KindCount {
 		delete(s.locator.uncovered[kind], e)
 	}

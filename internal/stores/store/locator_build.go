@@ -24,6 +24,9 @@ const (
 	// which bounds the trace hashes in memory.
 	maxBuildSegmentCount = 256
 	maxBuildRowCount     = 16 << 20
+	// A storage replica that has lost a segment to a round within maxRoundPause needs backlogSegmentFactor times as many for a new run.
+	maxRoundPause        = 2 * time.Minute
+	backlogSegmentFactor = 8
 	// runBaseWeight is added to the entries of a run in comparing sizes. Rewriting that many takes as long as a sync.
 	runBaseWeight = 1 << 16
 	// Link runs are small and each erasure searches them for many traces, so their sizes differ by at least linkRunSizeRatio.
@@ -46,7 +49,16 @@ func (s *Set) planLocatorLocked(kind locator.Kind, stamp watermark.Stamp) (obsol
 			inputs = current[index : index+1]
 		}
 	}
-	return obsolete, inputs, !s.locator.isDisabled && s.status.SegmentCount >= s.manager.config.MinLocatorSegmentCount && len(s.locator.uncovered[kind]) > 0
+	return obsolete, inputs, s.needsLocatorLocked() && len(s.locator.uncovered[kind]) > 0
+}
+
+func (s *Set) needsLocatorLocked() bool {
+	minSegmentCount := s.manager.config.MinLocatorSegmentCount
+	// Rounds remove the segments of a backlog within minutes, and each erasure would then rewrite their subject run.
+	if s.partition != nil && s.manager.config.IsRegrouping && time.Since(s.locator.lastRemovalTime) < maxRoundPause {
+		minSegmentCount *= backlogSegmentFactor
+	}
+	return !s.locator.isDisabled && s.status.SegmentCount >= minSegmentCount
 }
 
 // CountPendingLocatorBytes returns the size of the runs that await a merge, and of the segments that await a run.

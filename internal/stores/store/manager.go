@@ -123,7 +123,8 @@ type Manager struct {
 	planSlots   *semaphore.Weighted
 	scrubBudget *rate.Limiter
 	changed     platform.Notifier
-	// lastBuildTime and mergeThrottle belong to IsIngesting and the yielders.
+	// These belong to IsIngesting, DeferMerges and the yielders.
+	deferralCount atomic.Int32
 	lastBuildTime atomic.Pointer[time.Time]
 	mergeThrottle platform.Throttle
 

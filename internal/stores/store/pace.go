@@ -33,9 +33,15 @@ func (m *Manager) IsIngesting() bool {
 	return lastBuildTime != nil && time.Since(*lastBuildTime) < maxIngestPause
 }
 
+// DeferMerges limits the merges of runs as ingest does, until resume is called.
+func (m *Manager) DeferMerges() (resume func()) {
+	m.deferralCount.Add(1)
+	return func() { m.deferralCount.Add(-1) }
+}
+
 // yielder keeps long work from delaying requests. The zero value only yields.
 type yielder struct {
-	// manager, unless nil, limits the share of its merges while it is ingesting.
+	// manager, unless nil, limits the share of its merges while it is ingesting or defers them.
 	manager       *Manager
 	nextYieldTime time.Time
 }
@@ -44,7 +50,7 @@ func (y *yielder) yieldIfDue() {
 	if !time.Now().After(y.nextYieldTime) {
 		return
 	}
-	if runtime.Gosched(); y.manager != nil && y.manager.IsIngesting() {
+	if runtime.Gosched(); y.manager != nil && (y.manager.IsIngesting() || y.manager.deferralCount.Load() > 0) {
 		y.manager.mergeThrottle.ChargeWork(yieldInterval, max(float64(platform.GetCoreCount())/mergeCoreDivisor, minMergeCoreCount))
 	}
 	y.nextYieldTime = time.Now().Add(yieldInterval)
