@@ -2,8 +2,6 @@ package token
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -50,20 +48,15 @@ type Origin struct {
 // ReadOrigin returns the origin of the ledger.
 func ReadOrigin(reader control.Reader) (Origin, error) {
 	origin := Origin{ID: defaultOriginID}
-	encoded, found, err := reader.Get([]byte(originKey))
-	if err == nil && found {
-		err = json.Unmarshal(encoded, &origin)
-	}
+	_, err := control.GetJSON(reader, []byte(originKey), &origin)
 	return origin, err
 }
 
 // WriteOrigin replaces the origin of the ledger, and makes every node read it.
 func WriteOrigin(tx *control.Tx, origin Origin) error {
-	encoded, err := json.Marshal(origin)
-	if err != nil {
-		return fmt.Errorf("encode origin %016x: %w", origin.ID, err)
+	if err := tx.SetJSON([]byte(originKey), origin); err != nil {
+		return err
 	}
-	tx.Set([]byte(originKey), encoded)
 	changeVersion(tx, origin.ID)
 	return nil
 }

@@ -2,8 +2,6 @@ package token
 
 import (
 	"encoding/binary"
-	"encoding/json"
-	"fmt"
 	"time"
 
 	"github.com/torvik/tombline/internal/replication/control"
@@ -74,19 +72,14 @@ func getKey(keyPrefix string, id ID) []byte {
 
 func readInfo(tx *control.Tx, id ID) (info *Info, found bool, err error) {
 	info = &Info{Claims: Claims{ID: id}}
-	encoded, found, err := tx.Get(getKey(infoKeyPrefix, id))
-	if err == nil && found {
-		err = json.Unmarshal(encoded, info)
-	}
+	found, err = control.GetJSON(tx, getKey(infoKeyPrefix, id), info)
 	return info, found, err
 }
 
 func writeInfo(tx *control.Tx, info *Info, action audit.Action, caller string) error {
-	encoded, err := json.Marshal(info)
-	if err != nil {
-		return fmt.Errorf("encode token %s: %w", info.ID, err)
+	if err := tx.SetJSON(getKey(infoKeyPrefix, info.ID), info); err != nil {
+		return err
 	}
-	tx.Set(getKey(infoKeyPrefix, info.ID), encoded)
 	details := map[string]string{"name": info.Name, "scopes": FormatScopes(info.Scopes)}
 	return audit.Append(tx, audit.Event{Action: action, Caller: caller, Target: info.ID.String(), Details: details})
 }
@@ -122,16 +115,10 @@ func changeVersion(tx *control.Tx, random uint64) {
 
 func listTokens(reader control.Reader, _ *struct{}) (*listResponse, error) {
 	response := &listResponse{Tokens: []Info{}}
-	var decodeErr error
-	err := reader.Scan([]byte(infoKeyPrefix), control.PrefixEnd([]byte(infoKeyPrefix)), false, func(_, value []byte) bool {
-		var info Info
-		decodeErr = json.Unmarshal(value, &info)
-		response.Tokens = append(response.Tokens, info)
-		return decodeErr == nil
+	err := control.ScanJSON(reader, []byte(infoKeyPrefix), control.PrefixEnd([]byte(infoKeyPrefix)), false, func(info *Info) bool {
+		response.Tokens = append(response.Tokens, *info)
+		return true
 	})
-	if decodeErr != nil {
-		return nil, fmt.Errorf("decode token: %w", decodeErr)
-	}
 	return response, err
 }
 

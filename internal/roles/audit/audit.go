@@ -7,7 +7,6 @@ package audit
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"time"
 
@@ -75,11 +74,9 @@ func appendEvent(tx *control.Tx, event Event) error {
 	if found {
 		event.Sequence += binary.BigEndian.Uint64(head)
 	}
-	encoded, err := json.Marshal(event)
-	if err != nil {
-		return fmt.Errorf("encode audit event %d: %w", event.Sequence, err)
+	if err := tx.SetJSON(getEventKey(event.Sequence), event); err != nil {
+		return err
 	}
-	tx.Set(getEventKey(event.Sequence), encoded)
 	tx.Set([]byte(headKey), binary.BigEndian.AppendUint64(nil, event.Sequence))
 	return nil
 }
@@ -117,24 +114,16 @@ func RegisterService(group *control.Group) {
 // listEvents returns one page, newest first.
 func listEvents(reader control.Reader, request *listRequest) (*listResponse, error) {
 	response := &listResponse{Events: []Event{}}
-	var decodeErr error
 	scanCount := 0
-	err := reader.Scan(getEventKey(0), getEventKey(request.Before), true, func(_, value []byte) bool {
-		var event Event
-		if decodeErr = json.Unmarshal(value, &event); decodeErr != nil {
-			return false
-		}
+	err := control.ScanJSON(reader, getEventKey(0), getEventKey(request.Before), true, func(event *Event) bool {
 		if scanCount++; len(response.Events) == request.Limit || scanCount > maxScanCount {
 			response.Next = event.Sequence + 1
 			return false
 		}
 		if (request.Action == "" || event.Action == request.Action) && (request.Target == "" || event.Target == request.Target) {
-			response.Events = append(response.Events, event)
+			response.Events = append(response.Events, *event)
 		}
 		return true
 	})
-	if decodeErr != nil {
-		return nil, fmt.Errorf("decode audit event: %w", decodeErr)
-	}
 	return response, err
 }

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 
 	"github.com/torvik/tombline/internal/base/layout"
@@ -18,14 +17,8 @@ const (
 func formatWindowKey(id layout.WindowID) []byte { return fmt.Appendf(nil, "%s%016x", windowPrefix, id) }
 
 func readHeader(reader control.Reader) (delta Delta, err error) {
-	data, found, err := reader.Get([]byte(headerKey))
-	if err == nil && found {
-		err = json.Unmarshal(data, &delta)
-	}
-	if err != nil {
-		return delta, fmt.Errorf("read %s: %w", headerKey, err)
-	}
-	return delta, nil
+	_, err = control.GetJSON(reader, []byte(headerKey), &delta)
+	return delta, err
 }
 
 // ReadCommittedRound returns Layout.Committed of the control state.
@@ -65,7 +58,5 @@ func (s *Snapshot) WriteDelta(tx *control.Tx, delta *Delta) (*Snapshot, error) {
 			tx.Set(formatWindowKey(window.ID), window.data)
 		}
 	}
-	header, err := json.Marshal(next.BuildDelta(next.Version))
-	tx.Set([]byte(headerKey), header)
-	return next, err
+	return next, tx.SetJSON([]byte(headerKey), next.BuildDelta(next.Version))
 }

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -217,43 +216,26 @@ func formatKey[Number ~uint32 | ~uint64](prefix string, number Number) string {
 // readValue returns the value of key, or the zero value if key is absent.
 func readValue[T any](reader control.Reader, key string) (T, error) {
 	var value T
-	data, found, err := reader.Get([]byte(key))
-	if err == nil && found {
-		err = json.Unmarshal(data, &value)
-	}
-	if err != nil {
-		return value, fmt.Errorf("read %s: %w", key, err)
-	}
-	return value, nil
+	_, err := control.GetJSON(reader, []byte(key), &value)
+	return value, err
 }
 
 // readValues returns the values of the keys with prefix, in key order.
 func readValues[T any](reader control.Reader, prefix string) ([]T, error) {
 	var values []T
-	var decodeErr error
-	err := reader.Scan([]byte(prefix), control.PrefixEnd([]byte(prefix)), false, func(_, data []byte) bool {
-		var value T
-		decodeErr = json.Unmarshal(data, &value)
-		values = append(values, value)
-		return decodeErr == nil
+	err := control.ScanJSON(reader, []byte(prefix), control.PrefixEnd([]byte(prefix)), false, func(value *T) bool {
+		values = append(values, *value)
+		return true
 	})
-	if err == nil {
-		err = decodeErr
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read %s*: %w", prefix, err)
-	}
-	return values, nil
+	return values, err
 }
 
 // writeValues sets each key of values.
 func writeValues(tx *control.Tx, values map[string]any) error {
 	for key, value := range values {
-		data, err := json.Marshal(value)
-		if err != nil {
-			return fmt.Errorf("encode %s: %w", key, err)
+		if err := tx.SetJSON([]byte(key), value); err != nil {
+			return err
 		}
-		tx.Set([]byte(key), data)
 	}
 	return nil
 }

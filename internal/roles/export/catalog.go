@@ -1,8 +1,8 @@
 package export
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -131,24 +131,15 @@ func RegisterCatalog(env platform.Env, group *control.Group) {
 }
 
 func readEntry(reader control.Reader, id string) (*entry, error) {
-	value, found, err := reader.Get([]byte(catalogPrefix + id))
-	if err != nil {
-		return nil, err
-	}
-	if !found {
-		return nil, errUnknownExport
-	}
 	stored := new(entry)
-	return stored, json.Unmarshal(value, stored)
+	if found, err := control.GetJSON(reader, []byte(catalogPrefix+id), stored); !found {
+		return nil, cmp.Or[error](err, errUnknownExport)
+	}
+	return stored, nil
 }
 
 func writeEntry(tx *control.Tx, stored *entry) (*entry, error) {
-	value, err := json.Marshal(stored)
-	if err != nil {
-		return nil, err
-	}
-	tx.Set([]byte(catalogPrefix+stored.ID), value)
-	return stored, nil
+	return stored, tx.SetJSON([]byte(catalogPrefix+stored.ID), stored)
 }
 
 func applyCreate(tx *control.Tx, command *createCommand) (*entry, error) {
@@ -201,19 +192,16 @@ func listEntries(reader control.Reader, request *listRequest) (*listResponse, er
 		upper = []byte(catalogPrefix + request.Before)
 	}
 	response := new(listResponse)
-	var decodeErr error
-	err := reader.Scan([]byte(catalogPrefix), upper, true, func(_, value []byte) bool {
+	err := control.ScanJSON(reader, []byte(catalogPrefix), upper, true, func(stored *entry) bool {
 		if response.HasMore = len(response.Entries) >= request.Limit; response.HasMore {
 			return false
 		}
-		var stored entry
-		decodeErr = json.Unmarshal(value, &stored)
 		if request.Holder == 0 || stored.Holder == request.Holder && !stored.IsDestroyed {
-			response.Entries = append(response.Entries, stored)
+			response.Entries = append(response.Entries, *stored)
 		}
-		return decodeErr == nil
+		return true
 	})
-	if err := errors.Join(err, decodeErr); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("list the export catalog: %w", err)
 	}
 	return response, nil

@@ -92,10 +92,7 @@ func updateDownloadedPart(tx *control.Tx, command *partCommand, update func(*dow
 	if len(stored.Callers) == 0 {
 		return nil
 	}
-	if value, err = json.Marshal(stored); err == nil {
-		tx.Set(key, value)
-	}
-	return err
+	return tx.SetJSON(key, stored)
 }
 
 func listWithdrawnDownloads(reader control.Reader, exportIDs []string) (*withdrawnDownloadsResponse, error) {
