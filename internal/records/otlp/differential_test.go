@@ -147,6 +147,10 @@ func FuzzConvertJSON(f *testing.F) {
 			f.Add(uint8(signal-1), line)
 		}
 	})
+	// The forms that JSON.stringify gives a Long, a Buffer and a Uint8Array.
+	for _, id := range []string{`[1,2,3,4,5,6,7,8]`, `{"type":"Buffer","data":[1,2,3,4,5,6,7,8]}`, `{"0":1,"1":2,"2":3,"3":4,"4":5,"5":6,"6":7,"7":8}`} {
+		f.Add(uint8(record.Logs-1), []byte(`{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":{"low":1,"high":2},"spanId":`+id+`}]}]}]}`))
+	}
 	f.Fuzz(func(t *testing.T, signalIndex uint8, body []byte) {
 		signal := record.Signals[int(signalIndex)%len(record.Signals)]
 		converted, err := otlp.ConvertJSON(signal, body)

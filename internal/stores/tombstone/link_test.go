@@ -1,6 +1,8 @@
 package tombstone
 
 import (
+	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,7 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -208,6 +212,36 @@ func FuzzDecodeLinkDelta(f *testing.F) {
 		require.NoError(t, second.UnmarshalBinary(encoded))
 		if !slices.Equal(first.Links, second.Links) || !slices.Equal(first.linkEntries, second.linkEntries) || first.LinksExpiredThrough != second.LinksExpiredThrough {
 			t.Fatalf("decoded %+v, expected %+v", second, first)
+		}
+	})
+}
+
+// FuzzLinkFile frames two payloads with valid checksums, so that they reach the loader and the lookup table.
+func FuzzLinkFile(f *testing.F) {
+	first, second := makeLinkDelta(0, 1, 3), makeLinkDelta(1, 2, 60)
+	firstFrame, err := appendFrame(nil, first)
+	require.NoError(f, err)
+	secondFrame, err := appendFrame(nil, second)
+	require.NoError(f, err)
+	f.Add(firstFrame[frameHeaderBytes:], secondFrame[frameHeaderBytes:])
+	f.Fuzz(func(t *testing.T, firstPayload, secondPayload []byte) {
+		env := newTestEnv(vfs.NewMem())
+		set := openTestSet(t, env)
+		require.NoError(t, set.Apply(makeLinkDelta(0, 2, 3)))
+		require.NoError(t, set.Close())
+		var content []byte
+		for _, payload := range [][]byte{firstPayload, secondPayload} {
+			content = binary.LittleEndian.AppendUint32(content, uint32(len(payload)))
+			content = append(binary.LittleEndian.AppendUint32(content, codec.ComputeChecksum(payload)), payload...)
+		}
+		require.NoError(t, platform.WriteFileAtomically(env.FS, testDirectory+"/"+fmt.Sprintf(linkFileNameFormat, 0), content))
+		view := openTestSet(t, env).View()
+		var links []Link
+		require.NoError(t, view.ForEachLinkAfter(0, func(stored *Link) { links = append(links, *stored) }))
+		for _, expected := range links {
+			if found, err := view.FindLinks(expected.Trace); err != nil || !slices.Contains(found, expected) {
+				t.Fatalf("FindLinks() = %+v, %v, expected %+v among them", found, err, expected)
+			}
 		}
 	})
 }
