@@ -4,6 +4,8 @@
 
 Overload must give a quick 503 and never an out-of-memory kill under 1 GiB, yet one valid request may decompress to 64 MiB, from 64 KB on the wire. A limit on the number of requests cannot do both: phones need thousands in flight, and a handful of large batches exceed the memory.
 
+A [queue and a window](overload.md) now precede the budget, which still bounds the memory.
+
 ## Budget
 
 One byte budget, reserved before each allocation and never waited for. A queue would hold the partial buffers of requests that cannot finish, and could deadlock.
