@@ -31,11 +31,11 @@ Three nodes on four cores, batches of 500 with gzip. The first three rows are si
 
 The three runs of the last row rose in their order, on a fresh machine whose host had yet to back its memory; the generator holds 8,192 bodies. For the runs below, the memory was touched first.
 
-RESULTS
-
 ## Found on the way
 
 The first overloaded runs ended with 11 to 34 records too many. They were late links: a root span had waited in a retry until its rider was erased, and the search for such traces runs every 10 to 40 s. Twelve seconds later the counts had fallen by exactly those records. The generator's check now waits up to a minute for a count that is too high after erasures.
+
+A second finding came from a run on a saturated disk, with commits of about 300 ms. At 300,000 records/s the window sat at its floor and passed 174,000, while e9dc277 beside it took them all. The fastest commits were still fast, so the baseline had not risen. **Wrong guess:** that a minimum describes the latency without load. Now a mean above 150 ms in the smallest window counts as external: the window reopens and tolerates 1.5 times that mean. `TestWindowReopensWhenCommitsTurnSlow` failed before that change. For the first second or two of such a period, requests can still be refused.
 
 ## Left open
 
