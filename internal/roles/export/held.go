@@ -301,7 +301,7 @@ func (e *heldExport) admitPart(ctx context.Context, request *partRequest, view *
 			return nil
 		}
 		download := client.DownloadedExport{ExportID: e.id, DownloadedAt: e.manager.env.Now().UTC(), Caller: request.Caller}
-		if err := e.recordSubjects(ctx, p, view, download); err != nil {
+		if err := e.recordSubjectsLocked(ctx, p, view, download); err != nil {
 			return err
 		}
 		e.mutex.Lock()
@@ -339,7 +339,7 @@ func (e *heldExport) destroy(ctx context.Context) error {
 			return err
 		}
 		// A part that cannot be read must still be destroyed.
-		_ = e.recordNewSubjects(ctx, p, view)
+		_ = e.recordNewSubjectsLocked(ctx, p, view)
 		if len(p.Downloads) > 0 && e.examineLocked(ctx, p, view) == nil && p.isWithdrawn {
 			_ = e.filterSourceLocked(ctx, p, view, nil)
 		}

@@ -178,7 +178,7 @@ func (e *heldExport) filterSourceLocked(ctx context.Context, p *part, view *tomb
 // of the old one. The caller holds the lock of p.
 func (e *heldExport) replaceLocked(ctx context.Context, p *part) error {
 	env, view := e.manager.env, e.manager.config.Tombstones.View()
-	if err := e.recordNewSubjects(ctx, p, view); err != nil {
+	if err := e.recordNewSubjectsLocked(ctx, p, view); err != nil {
 		return err
 	}
 	previous := p.version
@@ -223,7 +223,7 @@ func (e *heldExport) replaceLocked(ctx context.Context, p *part) error {
 func (e *heldExport) scrub(p *part, view *tombstone.View) error {
 	return e.checkPart(e.ctx, p, view, func() error {
 		if !p.isWithdrawn {
-			return e.recordNewSubjects(e.ctx, p, view)
+			return e.recordNewSubjectsLocked(e.ctx, p, view)
 		}
 		return e.replaceLocked(e.ctx, p)
 	})

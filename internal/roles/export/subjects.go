@@ -104,9 +104,9 @@ func (f *subjectFilter) mayContain(digest record.SubjectDigest) bool {
 	return *word&mask == mask
 }
 
-// listFingerprints returns those of the subjects of p under the rules of view, or under
+// listFingerprintsLocked returns those of the subjects of p under the rules of view, or under
 // newer ones. The caller holds the lock of p.
-func (e *heldExport) listFingerprints(ctx context.Context, p *part, view *tombstone.View) ([]uint64, error) {
+func (e *heldExport) listFingerprintsLocked(ctx context.Context, p *part, view *tombstone.View) ([]uint64, error) {
 	if p.filter != nil && p.filter.fingerprints != nil && p.stamp.Rules >= view.Stamp().Rules {
 		return p.filter.fingerprints.compact(), nil
 	}
@@ -119,23 +119,23 @@ func (e *heldExport) listFingerprints(ctx context.Context, p *part, view *tombst
 	return list.compact(), err
 }
 
-// recordSubjects stores in the ledger that the subjects of p are in download, for the
+// recordSubjectsLocked stores in the ledger that the subjects of p are in download, for the
 // receipts of erasures that come after the files are gone. The caller holds the lock of p.
-func (e *heldExport) recordSubjects(ctx context.Context, p *part, view *tombstone.View, download client.DownloadedExport) error {
-	fingerprints, err := e.listFingerprints(ctx, p, view)
+func (e *heldExport) recordSubjectsLocked(ctx context.Context, p *part, view *tombstone.View, download client.DownloadedExport) error {
+	fingerprints, err := e.listFingerprintsLocked(ctx, p, view)
 	if err != nil {
 		return err
 	}
 	return e.manager.config.RecordDownload(ctx, erasure.DownloadReport{Export: download, Fingerprints: fingerprints, Rules: view.Stamp().Rules})
 }
 
-// recordNewSubjects records the subjects of the downloads of p again if view has newer
+// recordNewSubjectsLocked records the subjects of the downloads of p again if view has newer
 // rules. The caller holds the lock of p.
-func (e *heldExport) recordNewSubjects(ctx context.Context, p *part, view *tombstone.View) error {
+func (e *heldExport) recordNewSubjectsLocked(ctx context.Context, p *part, view *tombstone.View) error {
 	if len(p.Downloads) == 0 || p.RecordedRules >= view.Stamp().Rules {
 		return nil
 	}
-	fingerprints, err := e.listFingerprints(ctx, p, view)
+	fingerprints, err := e.listFingerprintsLocked(ctx, p, view)
 	if err == nil {
 		err = e.reportDownloads(ctx, p, erasure.DownloadReport{Fingerprints: fingerprints, Rules: view.Stamp().Rules})
 	}
