@@ -25,8 +25,10 @@ type ErasureFileRequest struct {
 	Columns map[string]string `json:"columns,omitempty"`
 	// DefaultKey permits Content without a header: each line then has a value of
 	// this key, optionally followed by a tab and a reference.
-	DefaultKey         string `json:"default_key,omitempty"`
-	IgnoreOtherColumns bool   `json:"ignore_other_columns,omitempty"`
+	DefaultKey string `json:"default_key,omitempty"`
+	// IgnoreOtherColumns skips the columns that are no subject key. It is off because one could hold an
+	// identifier that would stay unerased (journal/filing-checks.md). Set it after checking those columns.
+	IgnoreOtherColumns bool `json:"ignore_other_columns,omitempty"`
 	// Reference applies to the rows that have none.
 	Reference string `json:"reference,omitempty"`
 	// Literal and AllowNewKey apply to each row, as in ErasureRequest.

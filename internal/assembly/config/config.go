@@ -65,9 +65,11 @@ type Config struct {
 	RegroupInterval time.Duration `yaml:"regroup_interval"`
 	RegroupDelay    time.Duration `yaml:"regroup_delay"`
 	// Window is read with GetWindow.
-	Window        time.Duration `yaml:"window"`
-	LinkHorizon   time.Duration `yaml:"link_horizon"`
-	StorageCopies int           `yaml:"storage_copies"`
+	Window      time.Duration `yaml:"window"`
+	LinkHorizon time.Duration `yaml:"link_horizon"`
+	// StorageCopies of 3 keeps every stored record through the loss of any two disks. The default is 2
+	// because 3 takes half as much disk again (journal/shard-placement.md). Use 3 if disks can fail together.
+	StorageCopies int `yaml:"storage_copies"`
 
 	SpillQuota ByteCount `yaml:"spill_quota"`
 	// DiskReserve of 0 is a tenth of the disk, at most 4 GiB.

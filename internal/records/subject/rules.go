@@ -23,9 +23,13 @@ type Rules struct {
 	Keys    []KeyRule `json:"keys" yaml:"keys"`
 	Markers []Marker  `json:"markers,omitempty" yaml:"markers,omitempty"`
 	// ExemptKeys lists the attribute keys in whose values a distinctive value does not match without its key.
+	// It is empty by default, because an exemption can leave a person's records (journal/keyless-values.md).
+	// Add a key whose values have the form of a person's ID but name something else.
 	ExemptKeys []string `json:"exempt_keys,omitempty" yaml:"exempt_keys,omitempty"`
 	// OtherPartyKeys lists the subject keys that name another party, such as a driver. A record that
 	// names a value of one is not erased through its trace. Extend adds those that Keys lacks.
+	// It is empty by default, because only the operator knows these keys (journal/whole-traces.md).
+	// Add one before the first erasure if that party's records in a rider's trace must stay.
 	OtherPartyKeys []string `json:"other_party_keys,omitempty" yaml:"other_party_keys,omitempty"`
 	// Upgrade is nil in a cluster that has had the current matcher from its start. Extend ignores that of an addition.
 	Upgrade *Upgrade `json:"upgrade,omitempty" yaml:"-"`
