@@ -103,13 +103,16 @@ type SenderConfig struct {
 	Token      string
 	CAFile     string
 	HTTPClient *http.Client
-	Gzip       bool
+	// Gzip sends fewer bytes. It is off because it costs CPU on both ends (journal/ingest-cpu.md).
+	// Turn it on over a slow or metered link.
+	Gzip bool
 	// OmitIngestID sends no ingest ID, like a stock exporter. A retry is then recognized by its
-	// payload, and DirectRouting does not find the leader.
+	// payload, and DirectRouting does not find the leader. It is off because two equal batches are
+	// then stored as one (journal/payload-digest.md). Turn it on to measure what stock exporters cost.
 	OmitIngestID bool
-	// DirectRouting sends each batch to the leader of its partition, which saves
-	// the cluster one hop. Every node must then be reachable at its advertised
-	// address. Without it, batches go to the configured nodes in turn.
+	// DirectRouting sends each batch to the leader of its partition instead of the configured
+	// nodes in turn, which saves the cluster one hop (journal/ingest-cpu.md). It is off because a
+	// load balancer hides the nodes. Turn it on if each is reachable at its advertised address.
 	DirectRouting bool
 	// Paths replaces the OTLP/HTTP path of a signal.
 	Paths map[Signal]string
