@@ -27,6 +27,17 @@ Shards go to nodes in proportion to free bytes. In a steady state the used bytes
 
 Partners are neighbors on a ring. Deriving them from the existing shards was rejected on paper: it needs a scan of the layout for each window, and each pair that is formed while a node is down would stay for ever.
 
+The number of partners, 12, is a compromise. These figures are calculated for 25 TB a node, 100 MB/s that a source can spare, and 4% of the nodes lost each year:
+
+| Partners | Rebuild | Losses a year at 28 nodes | Pairs whose simultaneous loss loses records, at 28 / 1,000 nodes |
+|--:|--:|--:|--:|
+| 1 | 69 h | 1 in 2,800 | 4% / 0.1% |
+| 9 | 7.7 h | 1 in 2,800 | 33% / 0.9% |
+| **12** | **5.8 h** | **1 in 2,800** | **44% / 1.2%** |
+| all | 3.8 h at 28 nodes, limited by `rebuild_rate` | 1 in 1,900 | 100% |
+
+Losses a year are 28 × 4% × (partners × 4% × rebuild time / 1 year). More partners do not lower that, because each shortens the rebuild and adds a node that must survive it. They only add to the risk of simultaneous failures, so 12 is the 9 that a rebuild in 8 hours needs, with a margin. A loss takes up to a twelfth of one node. With `storage_copies: 3`, no two failures lose a stored record, for half as much disk again.
+
 The time to rebuild 25 TB from 12 partners, with 100 MB/s a source and 64 MiB/s a destination, has a bound of 5.8 h:
 
 | Planner | Time |
