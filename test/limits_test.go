@@ -93,6 +93,7 @@ func TestIngestFloodsStayWithinTheMemoryCap(t *testing.T) {
 		{newLogsRequest(t, "too many records", newLogs(1_000_000, nil), false, true, http.StatusRequestEntityTooLarge), 0},
 		{newLogsRequest(t, "many records", newLogs(250_000, nil), false, true, http.StatusOK), 250_000},
 		{newLogsRequest(t, "highly compressed", newLogs(660, getZeros), false, true, http.StatusOK), 660},
+		{newLogsRequest(t, "highly compressed 8 MB", newLogs(80, getZeros), false, true, http.StatusOK), 80},
 		{newLogsRequest(t, "highly compressed JSON", newLogs(490, getZeros), true, true, http.StatusOK), 490},
 		{newLogsRequest(t, "incompressible 4 MB", newLogs(40, newRandomBodies(100_000)), false, false, http.StatusOK), 40},
 		{newLogsRequest(t, "incompressible 66 MB", newLogs(660, newRandomBodies(100_000)), false, false, http.StatusOK), 660},

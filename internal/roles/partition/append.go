@@ -46,6 +46,8 @@ type pendingAppend struct {
 	rowCount int
 	// hasLargeSlot is set while the batch holds Host.largeAppendSlot.
 	hasLargeSlot bool
+	// reservedBytes of Host.forwardedBudget cover the rows that wait in the builder.
+	reservedBytes int64
 }
 
 // startAppend proposes the batch of request unless it is a duplicate. It fills pending,
@@ -59,7 +61,7 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 	}
 	if request.Gzip != nil && request.Body == nil {
 		inflated := &inflatedRequest{AppendRequest: *request}
-		defer r.host.releaseRequest(inflated)
+		defer func() { pending.reservedBytes = r.host.releaseRequest(inflated, err == nil) }()
 		if err := r.host.inflateRequest(ctx, inflated); err != nil {
 			return err
 		}
@@ -134,6 +136,9 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 
 // finishAppend returns the answer of pending once two disks hold its batch.
 func (r *replica) finishAppend(ctx context.Context, pending *pendingAppend) (AppendResponse, error) {
+	if pending.reservedBytes > 0 {
+		defer r.host.forwardedBudget.Release(pending.reservedBytes)
+	}
 	if pending.hasLargeSlot {
 		defer r.host.largeAppendSlot.Release(1)
 	}

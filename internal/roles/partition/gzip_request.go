@@ -65,9 +65,14 @@ func (h *Host) inflateRequest(ctx context.Context, request *inflatedRequest) (er
 	return nil
 }
 
-func (h *Host) releaseRequest(request *inflatedRequest) {
-	request.buffer.Release()
-	h.forwardedBudget.Release(request.reservedBytes)
+// releaseRequest frees the body of request. If isStarted, it keeps and returns half of the reservation:
+// the log entry can be a thousandth of the rows, so nothing else bounds those until the commit.
+func (h *Host) releaseRequest(request *inflatedRequest, isStarted bool) (keptBytes int64) {
+	if request.buffer.Release(); isStarted {
+		keptBytes = request.reservedBytes / 2
+	}
+	h.forwardedBudget.Release(request.reservedBytes - keptBytes)
+	return keptBytes
 }
 
 func isGzipPayload(payload []byte) bool {

@@ -31,7 +31,7 @@ func receiveGzip(t *testing.T, signal record.Signal, input []byte) (*AppendReque
 	h.DigestPayload = func(_ record.Signal, body []byte) Digest { return Digest(body) }
 	request := &inflatedRequest{AppendRequest: *forwardRequest(t, &AppendRequest{Signal: signal, Gzip: input})}
 	t.Cleanup(func() {
-		if h.releaseRequest(request); !h.forwardedBudget.TryAcquire(maxForwardedBytes) {
+		if h.releaseRequest(request, false); !h.forwardedBudget.TryAcquire(maxForwardedBytes) {
 			t.Error("the request keeps a part of the budget")
 		}
 	})
