@@ -183,8 +183,8 @@ func (d *day30Column) measureDenseStore(r *runner, ctx context.Context) error { 
 // newCompressedRun returns the run and the cluster of a store that gets windowCount windows, and retains at most those of the month.
 func (d *day30Column) newCompressedRun(r *runner, windowCount int) (*storeRun, clusterOptions) {
 	config := d.newWorkloadConfig()
-	// Every block has spans of next year, as at the full size.
-	config.ActiveServiceCount, config.FirstClockError = monthServiceCount, 365*24*time.Hour
+	// The blocks have spans of next year, as at the full size.
+	config.ActiveServiceCount, config.FastClockRider = monthServiceCount, 2
 	// Two series of erasures leave some riders.
 	h := newHistory(config, 2*d.config.SampleCount+7, windowCount)
 	retention := time.Duration(d.config.MonthWindowCount) * d.config.WindowPeriod

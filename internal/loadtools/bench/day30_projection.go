@@ -32,6 +32,10 @@ const (
 // unitCosts are the costs of an erasure in the blocks of one store. otherCPU is that of the collectors and controllers.
 type unitCosts struct{ storageCPU, otherCPU, writtenBytes projection.Costs }
 
+func (c unitCosts) evaluateCPUSeconds(work projection.Work) float64 {
+	return c.storageCPU.Evaluate(work) + c.otherCPU.Evaluate(work)
+}
+
 func getStorageCPUSeconds(result erasureResult) float64 { return result.storageCPUSeconds }
 
 func fitUnitCosts(store *storeResults) unitCosts {
@@ -77,7 +81,7 @@ func newDay30Projection(d *day30Column) *day30Projection {
 		excess := computeMean(d.month.absentErasures, getStorageCPUSeconds) - computeMean(d.day.absentErasures, getStorageCPUSeconds)
 		p.probeCPUSeconds = max(excess, 0) / max(d.month.fileCount-d.day.fileCount, 1)
 		p.correction = max(1, computeMean(d.month.erasures, func(result erasureResult) float64 { return result.cpuSeconds })/
-			computeMean(d.month.erasures, func(result erasureResult) float64 { return p.predictCPUSeconds(d.month, result) }))
+			computeMean(d.month.erasures, p.predictMonthCPUSeconds))
 	}
 	return p
 }
@@ -89,13 +93,9 @@ func computeMean(results []erasureResult, getValue func(erasureResult) float64) 
 	return mean
 }
 
-// predictCPUSeconds returns the CPU time of result, an erasure in store, from its predicted work.
-func (p *day30Projection) predictCPUSeconds(store *storeResults, result erasureResult) float64 {
-	costs, probeSeconds := p.unitCosts, 0.0
-	if store == p.month {
-		costs, probeSeconds = p.dayCosts, p.probeCPUSeconds*(store.fileCount-p.day.fileCount)
-	}
-	return costs.storageCPU.Evaluate(result.predicted) + costs.otherCPU.Evaluate(result.predicted) + probeSeconds
+// predictMonthCPUSeconds returns the CPU time of result from its predicted work.
+func (p *day30Projection) predictMonthCPUSeconds(result erasureResult) float64 {
+	return p.dayCosts.evaluateCPUSeconds(result.predicted) + p.probeCPUSeconds*(p.month.fileCount-p.day.fileCount)
 }
 
 // projectWorkCPUSeconds returns what work adds to the CPU time of the storage nodes.

@@ -138,25 +138,34 @@ func (c comparison) isAccurate() bool {
 }
 
 func (p *day30Projection) listComparisons() (comparisons []comparison) {
-	for index, store := range []*storeResults{p.dense, p.month} {
-		if store == nil {
-			continue
+	add := func(name string, results []erasureResult, getValues func(index int, result erasureResult) (predicted, measured float64)) {
+		mean := comparison{name: name}
+		for index, result := range results {
+			predicted, measured := getValues(index, result)
+			mean.predicted, mean.measured = mean.predicted+predicted/float64(len(results)), mean.measured+measured/float64(len(results))
 		}
-		add := func(name string, results []erasureResult, getValues func(erasureResult) (predicted, measured float64)) {
-			mean := comparison{name: []string{"Dense store: ", "Month: "}[index] + name}
-			for _, result := range results {
-				predicted, measured := getValues(result)
-				mean.predicted, mean.measured = mean.predicted+predicted/float64(len(results)), mean.measured+measured/float64(len(results))
-			}
-			comparisons = append(comparisons, mean)
+		comparisons = append(comparisons, mean)
+	}
+	getRows := func(_ int, e erasureResult) (_, _ float64) { return e.predicted.RowCount, e.measured.RowCount }
+	// Chance decides much of what one rider sends in an hour, so the dense store checks counts and costs separately.
+	add("Dense store: rows of a request", append([]erasureResult{p.dense.burst, p.dense.hottest}, p.dense.erasures...), getRows)
+	var halves [2]storeResults
+	for index, result := range p.dense.erasures {
+		halves[index%2].absentErasures, halves[index%2].erasures = p.dense.absentErasures, append(halves[index%2].erasures, result)
+	}
+	costs := [...]unitCosts{fitUnitCosts(&halves[1]), fitUnitCosts(&halves[0])}
+	add("Dense store: CPU, fitted to the other half, ms", p.dense.erasures, func(index int, e erasureResult) (_, _ float64) {
+		return 1e3 * costs[index%2].evaluateCPUSeconds(e.measured), 1e3 * e.cpuSeconds
+	})
+	if !p.isBaseline {
+		add("Month: changed files", p.month.erasures, func(_ int, e erasureResult) (_, _ float64) { return e.predicted.FileCount, e.measured.FileCount })
+		add("Month: rows", p.month.erasures, getRows)
+		add("Month: link tombstones", p.month.erasures, func(_ int, e erasureResult) (_, _ float64) { return e.predicted.TraceCount, e.measured.TraceCount })
+		getCPU := func(_ int, e erasureResult) (_, _ float64) {
+			return 1e3 * p.predictMonthCPUSeconds(e), 1e3 * e.cpuSeconds
 		}
-		getCPU := func(e erasureResult) (predicted, measured float64) {
-			return 1e3 * p.predictCPUSeconds(store, e), 1e3 * e.cpuSeconds
-		}
-		add("changed files", store.erasures, func(e erasureResult) (_, _ float64) { return e.predicted.FileCount, e.measured.FileCount })
-		add("removed rows", store.erasures, func(e erasureResult) (_, _ float64) { return e.predicted.RowCount, e.measured.RowCount })
-		add("CPU, ms", store.erasures, getCPU)
-		add("CPU of its hottest rider, ms", []erasureResult{store.hottest}, getCPU)
+		add("Month: CPU, ms", p.month.erasures, getCPU)
+		add("Month: CPU of its hottest rider, ms", []erasureResult{p.month.hottest}, getCPU)
 	}
 	return comparisons
 }

@@ -238,7 +238,7 @@ func (g *Generator) simulateTrace(now time.Time, rider Rider) {
 	if r.below(100) == 0 {
 		root.duration *= 4
 	}
-	root.start = uint64(now.UnixNano()) - root.duration - uint64(r.below(int(max(exportDelay, g.workload.config.TimeSpread))))
+	root.start = uint64(now.UnixNano()) - root.duration - uint64(r.below(int(exportDelay)))
 	first := len(g.spans)
 	g.addSpan(root, rider)
 	for spanCount := 2 + r.skewedBelow(maxTraceSpanCount-1); len(g.spans)-first < spanCount; {

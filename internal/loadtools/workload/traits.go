@@ -39,8 +39,8 @@ type Traits struct {
 	SharedFraction float64
 	// WrongClockFraction of the riders have a clock error in their root spans and phone batches.
 	WrongClockFraction float64
-	// FirstClockError is added to the clock of the most active rider.
-	FirstClockError time.Duration
+	// The clock of FastClockRider, unless that is 0, is a year ahead.
+	FastClockRider Rider
 }
 
 // RealisticTraits are those of the benchmarks.
@@ -97,6 +97,9 @@ func (g *Generator) drawTrait(fraction float64) bool {
 // simulateServiceTrace appends to g.spans one trace at eventTime, with the traits of the workload.
 func (g *Generator) simulateServiceTrace(now, eventTime time.Time) {
 	traits := &g.workload.config.Traits
+	if spread := g.workload.config.TimeSpread; spread > 0 {
+		eventTime = eventTime.Add(-time.Duration(g.random.below(int(spread))))
+	}
 	if g.drawTrait(traits.SharedFraction) {
 		g.simulateSharedTrace(eventTime)
 		return
@@ -164,8 +167,8 @@ func (g *Generator) appendDueSpans(dst []event, now time.Time) []event {
 
 // getClockError returns the nanoseconds, modulo 2^64, that the clock of rider is ahead.
 func (w *Workload) getClockError(rider Rider) uint64 {
-	if rider == 0 && w.config.FirstClockError != 0 {
-		return uint64(w.config.FirstClockError)
+	if rider != 0 && rider == w.config.FastClockRider {
+		return uint64(maxClockError / 2)
 	}
 	clock := random(w.hashRider(rider))
 	if clock.fraction() >= w.config.WrongClockFraction {

@@ -84,7 +84,7 @@ type Config struct {
 	Phones bool
 	// PaddingBytes random bytes are added to each span, so that fewer records fill a disk.
 	PaddingBytes int
-	// TimeSpread is how long before its batch a trace can end, if that is over the export delay of 5 s.
+	// TimeSpread spreads the traces that are simulated at one time over that much earlier time.
 	TimeSpread time.Duration
 	// ReplayFraction is the share of records whose event time is up to MaxReplayAge old.
 	ReplayFraction float64

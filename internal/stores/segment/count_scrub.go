@@ -51,18 +51,23 @@ func (r *countReader) appendCountedRuns(runs []countedRun, p *page, selected []u
 	return runs, err
 }
 
-// uncountRows notes the rows of the loaded page that are not in the sorted retained.
-func (n *patchPlanner) uncountRows(retained []uint16) (err error) {
-	if n.patch.header.Counts.Services.Count == 0 {
-		return nil
-	}
-	removed := slices.DeleteFunc(selectAll(nil, &n.page), func(index uint16) bool {
+// listRemovedRows returns the indexes of the rows of the loaded page that are not in the sorted retained.
+func (n *patchPlanner) listRemovedRows(retained []uint16) []uint16 {
+	return slices.DeleteFunc(selectAll(nil, &n.page), func(index uint16) bool {
 		isRetained := len(retained) > 0 && retained[0] == index
 		if isRetained {
 			retained = retained[1:]
 		}
 		return isRetained
 	})
+}
+
+// uncountRows notes the rows of the loaded page that are not in the sorted retained.
+func (n *patchPlanner) uncountRows(retained []uint16) (err error) {
+	if n.patch.header.Counts.Services.Count == 0 {
+		return nil
+	}
+	removed := n.listRemovedRows(retained)
 	runs := &n.removedRuns[n.page.signal-1]
 	if *runs, err = n.counts.appendCountedRuns(*runs, &n.page, removed); err != nil || !n.patch.header.Times.hasFutureRow(&n.page.entry) {
 		return err

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -162,7 +163,11 @@ func (f *File) readDictionaryBlock(reader *blockReader, decoded *dictionaryBlock
 	if err != nil {
 		return err
 	}
-	storedColumn, storedBlock, err := reader.columns.decodeDictionaryBlock(decoded, payload)
+	return reader.columns.decodeExpectedBlock(decoded, payload, column, block)
+}
+
+func (c *columnCodec) decodeExpectedBlock(decoded *dictionaryBlock, payload []byte, column int, block uint32) error {
+	storedColumn, storedBlock, err := c.decodeDictionaryBlock(decoded, payload)
 	if err == nil && (storedColumn != column || uint32(storedBlock) != block) {
 		err = newCorruptionError("block %d of dictionary %d is not the referenced one", block, column)
 	}
@@ -180,10 +185,38 @@ func (f *File) loadDictionaryBlock(d *dictionary, column int, block uint32) (*di
 	if err := f.readDictionaryBlock(reader, loaded, column, block); err != nil {
 		return nil, err
 	}
+	return d.addBlock(block, loaded), nil
+}
+
+// addBlock returns loaded, or the block that another goroutine has added first.
+func (d *dictionary) addBlock(block uint32, loaded *dictionaryBlock) *dictionaryBlock {
 	if d.blocks[block].CompareAndSwap(nil, loaded) {
 		d.loadedCount.Add(1)
 	}
-	return d.blocks[block].Load(), nil
+	return d.blocks[block].Load()
+}
+
+// loadDictionaryBlocks is loadDictionaryBlock for the sorted blocks. It reads nearby ones together.
+func (f *File) loadDictionaryBlocks(d *dictionary, column int, blocks []uint32) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	reader := acquireBlockReader()
+	defer releaseBlockReader(reader)
+	window := readWindow{file: f, data: reader.buffer[:0]}
+	defer func() { reader.buffer = window.data }()
+	extents, err := window.readExtents(nil, f.Header().Dictionaries[column], blocks)
+	for index := 0; err == nil && index < len(blocks); index++ {
+		var payload []byte
+		loaded := new(dictionaryBlock)
+		if payload, err = window.readPayload(frameDictionary, extents[index:]); err == nil {
+			err = reader.columns.decodeExpectedBlock(loaded, payload, column, blocks[index])
+		}
+		if err == nil {
+			d.addBlock(blocks[index], loaded)
+		}
+	}
+	return err
 }
 
 // decodeRows decodes columns of the loaded page p, and reads the dictionary blocks
@@ -196,18 +229,21 @@ func (f *File) decodeRows(p *page, columns Columns, selected []uint16) error {
 		if columns&(1<<column) == 0 || d.loadedCount.Load() == int64(len(d.blocks)) {
 			continue
 		}
+		var missing []uint32
 		// A scan that has read half of the blocks reads the rest, which ends these checks.
 		for block := 0; block < len(d.blocks) && 2*d.loadedCount.Load() > int64(len(d.blocks)); block++ {
-			if _, err := f.loadDictionaryBlock(d, column, uint32(block)); err != nil {
-				return err
+			if d.blocks[block].Load() == nil {
+				missing = append(missing, uint32(block))
 			}
 		}
 		for _, index := range selected {
 			if id := p.rows[index].symbols[column]; id&inlineSymbol == 0 && d.blocks[id/dictionaryBlockSize].Load() == nil {
-				if _, err := f.loadDictionaryBlock(d, column, id/dictionaryBlockSize); err != nil {
-					return err
-				}
+				missing = append(missing, id/dictionaryBlockSize)
 			}
+		}
+		slices.Sort(missing)
+		if err := f.loadDictionaryBlocks(d, column, slices.Compact(missing)); err != nil {
+			return err
 		}
 	}
 	return nil

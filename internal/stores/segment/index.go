@@ -181,22 +181,12 @@ func (f *File) searchIndex(index blockTable, kind frameKind, keys []uint64, keyS
 				blocks = append(blocks, block)
 			}
 		}
-		table, err := window.read([]extent{{offset: index.getEntryOffset(blocks[0], blockEntryBytes), length: (blocks[len(blocks)-1] - blocks[0] + 1) * blockEntryBytes}})
-		if err != nil {
+		var err error
+		if extents, err = window.readExtents(extents, index, blocks); err != nil {
 			return nil, err
 		}
-		for _, block := range blocks {
-			location, err := f.Header().parseExtent(table[(block-blocks[0])*blockEntryBytes:][:blockEntryBytes], index.getEntryOffset(block, blockEntryBytes))
-			if err != nil {
-				return nil, err
-			}
-			extents = append(extents, location)
-		}
 		for position, block := range blocks {
-			payload, err := window.read(extents[position:])
-			if err == nil {
-				payload, err = parseLinkedFrame(payload, kind, extents[position].checksum)
-			}
+			payload, err := window.readPayload(kind, extents[position:])
 			if err != nil {
 				return nil, err
 			}

@@ -84,3 +84,23 @@ func (r *countReader) prefetchCells(table countTable, cells []countCell) error {
 	}
 	return nil
 }
+
+// readExtents appends the extents of the sorted blocks of table, with one read.
+func (w *readWindow) readExtents(dst []extent, table blockTable, blocks []uint32) ([]extent, error) {
+	entries, err := w.read([]extent{{offset: table.getEntryOffset(blocks[0], blockEntryBytes), length: (blocks[len(blocks)-1] - blocks[0] + 1) * blockEntryBytes}})
+	for index := 0; err == nil && index < len(blocks); index++ {
+		var location extent
+		location, err = w.file.Header().parseExtent(entries[(blocks[index]-blocks[0])*blockEntryBytes:][:blockEntryBytes], table.getEntryOffset(blocks[index], blockEntryBytes))
+		dst = append(dst, location)
+	}
+	return dst, err
+}
+
+// readPayload is read for a frame of kind.
+func (w *readWindow) readPayload(kind frameKind, extents []extent) ([]byte, error) {
+	frame, err := w.read(extents)
+	if err != nil {
+		return nil, err
+	}
+	return parseLinkedFrame(frame, kind, extents[0].checksum)
+}

@@ -236,11 +236,14 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 // their witness and that none of its retained rows uses.
 func (n *patchPlanner) findOrphans(number uint32, retained []uint16) error {
 	p := &n.page
-	for index := 0; index < len(p.rows) && p.entry.flags&flagNoWitness == 0; index++ {
-		if len(retained) > 0 && int(retained[0]) == index {
-			retained = retained[1:]
-			continue
-		}
+	if p.entry.flags&flagNoWitness != 0 {
+		return nil
+	}
+	removed := n.listRemovedRows(retained)
+	if err := n.file.decodeRows(p, symbolColumns, removed); err != nil {
+		return err
+	}
+	for _, index := range removed {
 		for column, id := range p.rows[index].symbols {
 			if id&inlineSymbol != 0 || slices.Contains(n.replaced[number].symbolIDs[column], uint64(id)) {
 				continue
