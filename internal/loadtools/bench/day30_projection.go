@@ -120,12 +120,13 @@ func (p *day30Projection) projectRecordsPerCPUSecond() float64 {
 	return projection.RecordsPerSecond / coreCount
 }
 
-// projectErasureSeconds returns the duration of work: its discovery, on one node, and then its
-// sweeps, which keep as large a share of the storage cores busy as those of the measured burst.
-func (p *day30Projection) projectErasureSeconds(work projection.Work) float64 {
-	hottest, burst := p.dense.hottest, p.largest.burst
-	utilization := burst.storageCPUSeconds / (burst.seconds - burst.discoverySeconds) / p.largest.coreCount
-	return work.TraceCount*hottest.discoverySeconds/max(hottest.measured.TraceCount, 1) + p.projectWorkCPUSeconds(work)/(fullStorageCoreCount*min(utilization, 1))
+// projectErasureSeconds returns the duration of work: its discovery, on one node, and then its sweeps.
+// Those get three quarters of the cores, and for each CPU-second wait for the disk as long as those of model did.
+func (p *day30Projection) projectErasureSeconds(work projection.Work, model erasureResult) float64 {
+	waitSeconds := max(model.seconds-model.discoverySeconds-model.storageCPUSeconds/p.largest.coreCount, 0)
+	secondsPerCPUSecond := 1/(0.75*projection.StorageCoreCount) + waitSeconds/(model.storageCPUSeconds/day30StorageNodeCount)
+	return work.TraceCount*p.dense.hottest.discoverySeconds/max(p.dense.hottest.measured.TraceCount, 1) +
+		p.projectWorkCPUSeconds(work)/projection.StorageNodeCount*secondsPerCPUSecond
 }
 
 func (p *day30Projection) getBurstWork() (work projection.Work) {

@@ -49,10 +49,14 @@ func (r *Day30Report) listTargets() []figure {
 			return p.projectErasureCores() + erasuresPerSecond*p.correction*p.sweepCPUSeconds*p.full.CountMeanWork().FileCount
 		}},
 		{name: "Erasure p99 at full load, s*", limit: 60, getValue: func(p *day30Projection) float64 {
-			return p.getErasureP99Seconds() + p.projectErasureSeconds(p.full.CountWork(workload.DefaultRiderCount/100))
+			return p.getErasureP99Seconds() + p.projectErasureSeconds(p.full.CountWork(workload.DefaultRiderCount/100), p.largest.burst)
 		}},
-		{name: "20,000 erasures at once, min*", limit: 60, getValue: func(p *day30Projection) float64 { return p.projectErasureSeconds(p.getBurstWork()) / minute }},
-		{name: "The hottest rider, min*", limit: 5, getValue: func(p *day30Projection) float64 { return p.projectErasureSeconds(p.full.CountWork(0)) / minute }},
+		{name: "20,000 erasures at once, min*", limit: 60, getValue: func(p *day30Projection) float64 {
+			return p.projectErasureSeconds(p.getBurstWork(), p.largest.burst) / minute
+		}},
+		{name: "The hottest rider, min*", limit: 5, getValue: func(p *day30Projection) float64 {
+			return p.projectErasureSeconds(p.full.CountWork(0), p.largest.hottest) / minute
+		}},
 	}
 	for _, name := range []string{presentTrace, absentTrace, presentRider, absentRider} {
 		figures = append(figures,
