@@ -17,7 +17,8 @@ import (
 type erasureResult struct {
 	usage
 	measured, predicted projection.Work
-	discoverySeconds    float64
+	// sweepSeconds is the mean time for which a storage node was sweeping.
+	discoverySeconds, sweepSeconds float64
 }
 
 // pickAbsentRider returns somebody without records who is not erased yet.
@@ -58,11 +59,12 @@ func (s *storeRun) eraseRiders(ctx context.Context, riders ...workload.Rider) er
 func (s *storeRun) addCounters(ctx context.Context, result *erasureResult, factor float64) error {
 	for index, node := range s.nodes {
 		var work projection.Work
-		var discoverySeconds float64
-		var errs [2]error
+		var discoverySeconds, sweepSeconds float64
+		var errs [3]error
 		if index >= collectorCount {
 			work.FileCount, errs[0] = sumMetric(ctx, node.HTTPURL, "tombline_store_scrubbed_segments_total")
 			work.RowCount, errs[1] = sumMetric(ctx, node.HTTPURL, "tombline_store_scrubbed_rows_total")
+			sweepSeconds, errs[2] = sumMetric(ctx, node.HTTPURL, `tombline_store_busy_seconds_total{operation="scrub"}`)
 		} else if !s.column.isBaseline {
 			work.TraceCount, errs[0] = sumMetric(ctx, node.HTTPURL, "tombline_erasure_link_tombstones_total")
 			discoverySeconds, errs[1] = sumMetric(ctx, node.HTTPURL, "tombline_erasure_discovery_seconds_sum")
@@ -72,6 +74,7 @@ func (s *storeRun) addCounters(ctx context.Context, result *erasureResult, facto
 		}
 		result.measured.Add(work, factor)
 		result.discoverySeconds += factor * discoverySeconds
+		result.sweepSeconds += factor * sweepSeconds / day30StorageNodeCount
 	}
 	return nil
 }
@@ -104,8 +107,8 @@ func (s *storeRun) measureErasures(ctx context.Context, batches ...[]workload.Ri
 		if result.predicted.RowCount > 0 {
 			result.measured.RootSum = result.predicted.RootSum * math.Sqrt(result.measured.RowCount/result.predicted.RowCount)
 		}
-		s.printProgress("%d erasures from rider %d: %.2f s, %.0f ms of CPU, %.0f on storage, %.0f reads, %.1f MB written, work %.0f, predicted %.0f", len(riders), riders[0],
-			result.seconds, result.cpuSeconds*1e3, result.storageCPUSeconds*1e3, result.readCount, result.writtenBytes/1e6, result.measured, result.predicted)
+		s.printProgress("%d erasures from rider %d: %.2f s, %.2f of discovery, %.2f of sweeps, %.0f ms of CPU, %.0f on storage, %.0f reads, %.1f MB written, work %.0f, predicted %.0f", len(riders), riders[0],
+			result.seconds, result.discoverySeconds, result.sweepSeconds, result.cpuSeconds*1e3, result.storageCPUSeconds*1e3, result.readCount, result.writtenBytes/1e6, result.measured, result.predicted)
 		results = append(results, result)
 	}
 	return results, nil

@@ -123,7 +123,7 @@ func (p *day30Projection) projectRecordsPerCPUSecond() float64 {
 // projectErasureSeconds returns the duration of work: its discovery, on one node, and then its sweeps.
 // Those get three quarters of the cores, and for each CPU-second wait for the disk as long as those of model did.
 func (p *day30Projection) projectErasureSeconds(work projection.Work, model erasureResult) float64 {
-	waitSeconds := max(model.seconds-model.discoverySeconds-model.storageCPUSeconds/p.largest.coreCount, 0)
+	waitSeconds := max(model.sweepSeconds-model.storageCPUSeconds/p.largest.coreCount, 0)
 	secondsPerCPUSecond := 1/(0.75*projection.StorageCoreCount) + waitSeconds/(model.storageCPUSeconds/day30StorageNodeCount)
 	return work.TraceCount*p.dense.hottest.discoverySeconds/max(p.dense.hottest.measured.TraceCount, 1) +
 		p.projectWorkCPUSeconds(work)/projection.StorageNodeCount*secondsPerCPUSecond
