@@ -19,7 +19,10 @@ const (
 	minWidthSampleCount = 64
 	// maxStackExceptionCount exceptions need no allocation.
 	maxStackExceptionCount = 256
-	// A vector register holds vectorBytes, which are vectorLength values.
+	maxVectorPackedWidth   = 16
+	// vectorSlackBytes follow the values that a vector loop packs or unpacks.
+	vectorSlackBytes = 16
+	// One step of a vector loop takes vectorBytes, which are vectorLength values.
 	vectorBytes  = 64
 	vectorLength = 8
 )
@@ -66,8 +69,9 @@ func appendIntegers(dst []byte, values []uint64) []byte {
 func findBounds(values []uint64) (base, limit uint64) {
 	base, limit = values[0], values[0]
 	if count := countVectorValues(len(values)); count > 0 {
-		base, limit = findVectorBounds(values[:count])
-		values = values[count:]
+		if vectorBase, vectorLimit, union := findVectorBounds(values[:count]); union < 1<<62 {
+			base, limit, values = vectorBase, vectorLimit, values[count:]
+		}
 	}
 	for ; len(values) >= 4; values = values[4:] {
 		base = min(base, min(min(values[0], values[1]), min(values[2], values[3])))
@@ -123,12 +127,12 @@ func chooseWidth(values []uint64, base uint64, maxWidth uint) (bestWidth uint) {
 
 func appendPacked(dst []byte, values []uint64, base uint64, width uint) []byte {
 	size := (len(values)*int(width) + 7) / 8
-	dst = slices.Grow(dst, size+8)
-	packed := dst[len(dst) : len(dst)+size+8]
+	dst = slices.Grow(dst, size+vectorSlackBytes)
+	packed := dst[len(dst) : len(dst)+size+vectorSlackBytes]
 	mask, factor := uint64(1)<<width-1, uint64(1)<<width
 	var pending uint64
 	var position uint
-	if count := countVectorValues(len(values)); count > 0 {
+	if count := countVectorValues(len(values)); count > 0 && width <= maxVectorPackedWidth {
 		packVectors(packed, values[:count], base, width)
 		values, position = values[count:], uint(count)*width
 	}
@@ -188,7 +192,7 @@ func unpack(dst []uint64, packed []byte, base uint64, width uint) {
 		}
 		return
 	}
-	index := countVectorValues(len(dst))
+	index := countVectorValues(min(len(dst), max(len(packed)-vectorSlackBytes, 0)*8/int(width)))
 	if index > 0 {
 		unpackVectors(dst[:index], packed, base, width)
 	}

@@ -161,7 +161,7 @@ func (e *sliceEncoder) addRow(t *table, r *row, partition uint32, owners []recor
 	for _, s := range attributes {
 		e.lengths, attributeBytes = append(e.lengths, s.end-s.start), attributeBytes+s.length()
 	}
-	e.text = slices.Grow(e.text, attributeBytes)[:start+attributeBytes]
+	e.text = slices.Grow(e.text, attributeBytes+vectorBytes)[:start+attributeBytes]
 	if concatenateSpans(e.text[start:], t.text, attributes); r.body.length()+r.rest.length() > 0 {
 		added.tailCount = 2
 		e.addString(t.getText(r.body))
@@ -262,7 +262,7 @@ func (s *blockDecoder) decodeBlock(block []byte) (isValid bool) {
 	}
 	s.ids, s.lists, s.text = d.ReadSized(), codec.Decoder{Data: d.ReadSized()}, s.text[:0]
 	s.strings = s.codec.readStringColumn(d, &s.text, s.strings, d.ReadCount(s.rowCount*(symbolColumnCount+maxAttributeCount+2)))
-	s.sizes = resize(s.sizes, len(s.strings)+1)
+	s.text, s.sizes = slices.Grow(s.text, vectorBytes), resize(s.sizes, len(s.strings)+1)
 	total := 0
 	for index, value := range s.strings {
 		s.sizes[index], total = uint32(total), total+value.length()

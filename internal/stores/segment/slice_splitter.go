@@ -141,6 +141,7 @@ func (s *Splitter) readPage(scan *Scan, number uint32) (selected []uint16, err e
 // addRows adds the selected rows of s.buffer. symbols maps the dictionary IDs of their file to those of s.
 func (s *Splitter) addRows(input *SplitInput, selected []uint16, symbols *[symbolColumnCount][]uint32) (err error) {
 	p := &s.buffer.page
+	p.text = slices.Grow(p.text, vectorBytes)
 	// The cache misses of this loop overlap.
 	for column, translated := range symbols {
 		for _, index := range selected {

@@ -98,10 +98,12 @@ func (e *stringEncoder) addWithoutVectors(value []byte) {
 	e.references = append(e.references, reference)
 }
 
-// concatenateSpans writes values, which are spans of text, to dst, which has their total size.
+// concatenateSpans writes values, which are spans of text, to dst, which has at least their total size.
+// It is faster if both have a spare capacity of vectorBytes, and may overwrite that of dst.
 func concatenateSpans(dst, text []byte, values []span) {
+	usesVectors := hasVectors && min(cap(dst)-len(dst), cap(text)-len(text)) >= vectorBytes
 	for len(values) > 0 {
-		if hasVectors {
+		if usesVectors {
 			count, size := copyVectorStrings(unsafe.SliceData(dst), unsafe.SliceData(text), values)
 			if dst, values = dst[size:], values[count:]; len(values) == 0 {
 				return

@@ -1,207 +1,249 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-DATA laneIndexes<>+0(SB)/8, $0x0706050403020100
-GLOBL laneIndexes<>(SB), RODATA|NOPTR, $8
+// The vectorBytes from offset vectorBytes-N on have N set bytes.
+DATA byteMasks<>+0(SB)/8, $-1
+DATA byteMasks<>+8(SB)/8, $-1
+DATA byteMasks<>+16(SB)/8, $-1
+DATA byteMasks<>+24(SB)/8, $-1
+DATA byteMasks<>+32(SB)/8, $-1
+DATA byteMasks<>+40(SB)/8, $-1
+DATA byteMasks<>+48(SB)/8, $-1
+DATA byteMasks<>+56(SB)/8, $-1
+GLOBL byteMasks<>(SB), RODATA|NOPTR, $128
 
-// An odd factor for each word of a string.
-DATA hashFactors<>+0(SB)/8, $0x9E3779B97F4A7C15
-DATA hashFactors<>+8(SB)/8, $0xC2B2AE3D27D4EB4F
-DATA hashFactors<>+16(SB)/8, $0x165667B19E3779F9
-DATA hashFactors<>+24(SB)/8, $0x85EBCA77C2B2AE63
-DATA hashFactors<>+32(SB)/8, $0x27D4EB2F165667C5
-DATA hashFactors<>+40(SB)/8, $0xD6E8FEB86659FD93
-DATA hashFactors<>+48(SB)/8, $0xBF58476D1CE4E5B9
-DATA hashFactors<>+56(SB)/8, $0x94D049BB133111EB
-GLOBL hashFactors<>(SB), RODATA|NOPTR, $64
+// REDUCE folds the four words of a vector into its lowest with OPERATION.
+#define REDUCE(OPERATION, Y, X) \
+	VEXTRACTI128 $1, Y, X7; \
+	OPERATION    X7, X, X; \
+	VPSHUFD      $0x4E, X, X7; \
+	OPERATION    X7, X, X
 
-// REDUCE folds the eight words of a vector into its lowest with OPERATION.
-#define REDUCE(OPERATION, Z, Y, X) \
-	VEXTRACTI64X4 $1, Z, Y7; \
-	OPERATION     Y7, Y, Y; \
-	VEXTRACTI128  $1, Y, X7; \
-	OPERATION     X7, X, X; \
-	VPSHUFD       $0x4E, X, X7; \
-	OPERATION     X7, X, X
-
-// func findVectorBounds(values []uint64) (base, limit uint64)
-TEXT ·findVectorBounds(SB), NOSPLIT, $0-40
-	MOVQ      values_base+0(FP), SI
-	MOVQ      values_len+8(FP), CX
-	VMOVDQU64 (SI), Z0
-	VMOVDQA64 Z0, Z1
+// func findVectorBounds(values []uint64) (base, limit, union uint64)
+TEXT ·findVectorBounds(SB), NOSPLIT, $0-48
+	MOVQ    values_base+0(FP), SI
+	MOVQ    values_len+8(FP), CX
+	VMOVDQU (SI), Y0
+	VMOVDQA Y0, Y1
+	VMOVDQA Y0, Y2
 
 loop:
-	VMOVDQU64 (SI), Z2
-	VPMINUQ   Z2, Z0, Z0
-	VPMAXUQ   Z2, Z1, Z1
-	ADDQ      $64, SI
-	SUBQ      $8, CX
-	JG        loop
-	REDUCE(VPMINUQ, Z0, Y0, X0)
-	REDUCE(VPMAXUQ, Z1, Y1, X1)
-	VMOVQ     X0, base+24(FP)
-	VMOVQ     X1, limit+32(FP)
+	VMOVDQU (SI), Y3
+	VMOVDQU 32(SI), Y4
+	VMINPD  Y3, Y4, Y5
+	VMINPD  Y5, Y0, Y0
+	VMAXPD  Y3, Y4, Y5
+	VMAXPD  Y5, Y1, Y1
+	VPOR    Y3, Y4, Y5
+	VPOR    Y5, Y2, Y2
+	ADDQ    $64, SI
+	SUBQ    $8, CX
+	JG      loop
+	REDUCE(VMINPD, Y0, X0)
+	REDUCE(VMAXPD, Y1, X1)
+	REDUCE(VPOR, Y2, X2)
+	VMOVQ   X0, base+24(FP)
+	VMOVQ   X1, limit+32(FP)
+	VMOVQ   X2, union+40(FP)
 	VZEROUPPER
 	RET
 
-// func findVectorExceptions(dst *uint32, values []uint64, threshold uint64, firstIndex int) int
-TEXT ·findVectorExceptions(SB), NOSPLIT, $0-56
+// func findGroupExceptions(dst *uint32, values []uint64, threshold uint64, firstIndex int, lists *[256][8]uint8) int
+TEXT ·findGroupExceptions(SB), NOSPLIT, $0-64
 	MOVQ         dst+0(FP), DI
 	MOVQ         values_base+8(FP), SI
 	MOVQ         values_len+16(FP), CX
-	VPBROADCASTQ threshold+32(FP), Z0
+	MOVQ         lists+48(FP), R8
+	VPCMPEQQ     Y6, Y6, Y6
+	VPSLLQ       $63, Y6, Y6           // The comparison is signed.
+	VPBROADCASTQ threshold+32(FP), Y0
+	VPXOR        Y6, Y0, Y0
 	MOVQ         firstIndex+40(FP), AX
-	VPBROADCASTD AX, Y1
-	VPMOVZXBD    laneIndexes<>(SB), Y2
-	VPADDD       Y2, Y1, Y1
+	VMOVD        AX, X1
+	VPBROADCASTD X1, Y1
 	MOVL         $8, AX
-	VPBROADCASTD AX, Y2
+	VMOVD        AX, X2
+	VPBROADCASTD X2, Y2
 	XORL         DX, DX
 
 loop:
-	VPCMPUQ     $2, (SI), Z0, K1 // threshold <= value
-	VMOVDQA     Y1, Y3
-	VPCOMPRESSD Y1, K1, Y3
-	VMOVDQU     Y3, (DI)(DX*4)
-	KMOVB       K1, AX
-	POPCNTL     AX, AX
-	ADDQ        AX, DX
-	VPADDD      Y2, Y1, Y1
-	ADDQ        $64, SI
-	SUBQ        $8, CX
-	JG          loop
-	MOVQ        DX, ret+48(FP)
+	VPXOR     (SI), Y6, Y3
+	VPXOR     32(SI), Y6, Y4
+	VPCMPGTQ  Y3, Y0, Y3
+	VPCMPGTQ  Y4, Y0, Y4
+	VMOVMSKPD Y3, AX
+	VMOVMSKPD Y4, BX
+	SHLL      $4, BX
+	ORL       BX, AX
+	XORL      $0xFF, AX
+	VPMOVZXBD (R8)(AX*8), Y3
+	VPADDD    Y1, Y3, Y3
+	VMOVDQU   Y3, (DI)(DX*4)
+	POPCNTL   AX, AX
+	ADDQ      AX, DX
+	VPADDD    Y2, Y1, Y1
+	ADDQ      $64, SI
+	SUBQ      $8, CX
+	JG        loop
+	MOVQ      DX, ret+56(FP)
 	VZEROUPPER
 	RET
 
-// SET_MASKS sets AX and each word of Z1 to the low width bits, and K1 to the low width bytes. BX is the width.
-#define SET_MASKS \
+// SET_MASK sets each word of Y1 to the low BX bits.
+#define SET_MASK \
 	MOVQ         $-1, AX; \
 	BZHIQ        BX, AX, AX; \
-	VPBROADCASTQ AX, Z1; \
-	KMOVQ        AX, K1
+	VMOVQ        AX, X1; \
+	VPBROADCASTQ X1, Y1
 
-// func packGroups(dst *byte, values []uint64, base uint64, width uint, layout *groupLayout)
-TEXT ·packGroups(SB), NOSPLIT, $0-56
+// func packGroups(dst *byte, values []uint64, base uint64, width uint)
+TEXT ·packGroups(SB), NOSPLIT, $0-48
 	MOVQ         dst+0(FP), DI
 	MOVQ         values_base+8(FP), SI
 	MOVQ         values_len+16(FP), CX
-	VPBROADCASTQ base+32(FP), Z0
+	VPBROADCASTQ base+32(FP), Y0
 	MOVQ         width+40(FP), BX
-	MOVQ         layout+48(FP), DX
-	SET_MASKS
-	CMPQ         BX, $8
-	JB           narrow
-	VMOVDQU64    groupLayout_shifts(DX), Z2
-	VMOVDQU64    groupLayout_packIndexes(DX), Z3
-	VMOVDQU64    (groupLayout_packIndexes+64)(DX), Z4
-	KMOVQ        groupLayout_packMasks(DX), K2
-	KMOVQ        (groupLayout_packMasks+8)(DX), K3
+	SET_MASK
+	VMOVQ        BX, X8
+	VPADDQ       X8, X8, X9
+	VPADDQ       X9, X9, X10
+	MOVL         $64, AX
+	VMOVQ        AX, X11
+	VPSUBQ       X10, X11, X11
 
-	// A byte has bits of at most two adjacent values.
-wideLoop:
-	VMOVDQU64 (SI), Z5
-	VPSUBQ    Z0, Z5, Z5
-	VPANDQ    Z1, Z5, Z5
-	VPSLLVQ   Z2, Z5, Z5
-	VPERMB.Z  Z5, Z3, K2, Z6
-	VPERMB.Z  Z5, Z4, K3, Z7
-	VPORQ     Z7, Z6, Z6
-	VMOVDQU8  Z6, K1, (DI)
-	ADDQ      BX, DI
-	ADDQ      $64, SI
-	SUBQ      $8, CX
-	JG        wideLoop
+loop:
+	VMOVDQU      (SI), Y2
+	VMOVDQU      32(SI), Y3
+	VPSUBQ       Y0, Y2, Y2
+	VPSUBQ       Y0, Y3, Y3
+	VPAND        Y1, Y2, Y2
+	VPAND        Y1, Y3, Y3
+	VPUNPCKLQDQ  Y3, Y2, Y4
+	VPUNPCKHQDQ  Y3, Y2, Y5
+	VPSLLQ       X8, Y5, Y5
+	VPOR         Y5, Y4, Y4  // The values 0 and 1, 4 and 5, 2 and 3, 6 and 7.
+	VEXTRACTI128 $1, Y4, X5
+	VPSLLQ       X9, X5, X5
+	VPOR         X5, X4, X4  // The values 0 to 3, and 4 to 7.
+	VPSRLDQ      $8, X4, X5
+	VPSRLQ       X11, X5, X6
+	VPSLLQ       X10, X5, X5
+	VPOR         X5, X4, X4
+	VPUNPCKLQDQ  X6, X4, X4
+	VMOVDQU      X4, (DI)
+	ADDQ         BX, DI
+	ADDQ         $64, SI
+	SUBQ         $8, CX
+	JG           loop
 	VZEROUPPER
 	RET
 
-narrow:
-	MOVQ  $0x0101010101010101, DX
-	IMULQ AX, DX
-
-narrowLoop:
-	VMOVDQU64 (SI), Z5
-	VPSUBQ    Z0, Z5, Z5
-	VPMOVQB   Z5, X5
-	VMOVQ     X5, AX
-	PEXTQ     DX, AX, AX
-	VMOVQ     AX, X5
-	VMOVDQU8  X5, K1, (DI)
-	ADDQ      BX, DI
-	ADDQ      $64, SI
-	SUBQ      $8, CX
-	JG        narrowLoop
-	VZEROUPPER
-	RET
+// UNPACK_HALF stores at OFFSET the four values of the pairs at FIRST and SECOND.
+#define UNPACK_HALF(FIRST, SECOND, INDEXES, SHIFTS, OFFSET) \
+	VMOVDQU     (SI)(FIRST*1), X6; \
+	VINSERTI128 $1, (SI)(SECOND*1), Y6, Y6; \
+	VPSHUFB     INDEXES, Y6, Y6; \
+	VPSRLVQ     SHIFTS, Y6, Y6; \
+	VPAND       Y1, Y6, Y6; \
+	VPADDQ      Y0, Y6, Y6; \
+	VMOVDQU     Y6, OFFSET(DI)
 
 // func unpackGroups(dst []uint64, packed *byte, base uint64, width uint, layout *groupLayout)
 TEXT ·unpackGroups(SB), NOSPLIT, $0-56
 	MOVQ         dst_base+0(FP), DI
 	MOVQ         dst_len+8(FP), CX
 	MOVQ         packed+24(FP), SI
-	VPBROADCASTQ base+32(FP), Z0
+	VPBROADCASTQ base+32(FP), Y0
 	MOVQ         width+40(FP), BX
 	MOVQ         layout+48(FP), DX
-	SET_MASKS
-	VMOVDQU64    groupLayout_shifts(DX), Z2
-	VMOVDQU64    groupLayout_unpackIndexes(DX), Z3
+	SET_MASK
+	MOVQ         groupLayout_pairStarts(DX), R8
+	MOVQ         (groupLayout_pairStarts+8)(DX), R9
+	MOVQ         (groupLayout_pairStarts+16)(DX), R10
+	MOVQ         (groupLayout_pairStarts+24)(DX), R11
+	VMOVDQU      groupLayout_byteIndexes(DX), Y2
+	VMOVDQU      (groupLayout_byteIndexes+32)(DX), Y3
+	VMOVDQU      groupLayout_shifts(DX), Y4
+	VMOVDQU      (groupLayout_shifts+32)(DX), Y5
 
 loop:
-	VMOVDQU8.Z (SI), K1, Z5
-	VPERMB     Z5, Z3, Z5
-	VPSRLVQ    Z2, Z5, Z5
-	VPANDQ     Z1, Z5, Z5
-	VPADDQ     Z0, Z5, Z5
-	VMOVDQU64  Z5, (DI)
-	ADDQ       BX, SI
-	ADDQ       $64, DI
-	SUBQ       $8, CX
-	JG         loop
+	UNPACK_HALF(R8, R9, Y2, Y4, 0)
+	UNPACK_HALF(R10, R11, Y3, Y5, 32)
+	ADDQ BX, SI
+	ADDQ $64, DI
+	SUBQ $8, CX
+	JG   loop
 	VZEROUPPER
 	RET
 
 #define TEXT_FIELD (stringEncoder_values+stringList_text)
 #define SPANS_FIELD (stringEncoder_values+stringList_spans)
 
-// LOAD_STRING sets K1 to the low BX bytes, and Z0 to those of the string at AX.
-#define LOAD_STRING \
-	MOVQ       $-1, CX; \
-	BZHIQ      BX, CX, CX; \
-	KMOVQ      CX, K1; \
-	VMOVDQU8.Z (AX), K1, Z0
+// LOAD_STRING sets Y0 and Y1 to the BX bytes at AX and arbitrary further ones. It reads no page of memory that lacks a
+// byte of the string: near the end of one, it goes through COPY_STRING.
+#define LOAD_STRING(COPY, COPIED) \
+	MOVL    AX, CX; \
+	ANDL    $4095, CX; \
+	CMPL    CX, $(4096-const_vectorBytes); \
+	JA      COPY; \
+COPIED: \
+	VMOVDQU (AX), Y0; \
+	VMOVDQU 32(AX), Y1
+
+#define COPY_STRING(COPY, NEXT_BYTE, COPIED) \
+COPY: \
+	MOVQ AX, R15; \
+	MOVQ SP, AX; \
+	MOVQ BX, CX; \
+NEXT_BYTE: \
+	MOVB -1(R15)(CX*1), DX; \
+	MOVB DX, -1(AX)(CX*1); \
+	DECQ CX; \
+	JNZ  NEXT_BYTE; \
+	JMP  COPIED
 
 // func addVectorStrings(e *stringEncoder, values [][]byte) int
 //
 // The first loop leaves the slot of each value in place of its reference. In one loop, each
 // mispredicted comparison would wait for its hash.
-TEXT ·addVectorStrings(SB), NOSPLIT, $0-40
-	MOVQ      e+0(FP), DI
-	MOVQ      (stringEncoder_references+8)(DI), R12
-	MOVQ      stringEncoder_references(DI), AX
-	LEAQ      (AX)(R12*8), R12
-	MOVQ      values_base+8(FP), SI
-	VMOVDQU64 hashFactors<>(SB), Z2
-	XORL      R13, R13
+TEXT ·addVectorStrings(SB), NOSPLIT, $64-40
+	MOVQ e+0(FP), DI
+	MOVQ (stringEncoder_references+8)(DI), R12
+	MOVQ stringEncoder_references(DI), AX
+	LEAQ (AX)(R12*8), R12
+	MOVQ values_base+8(FP), SI
+	LEAQ byteMasks<>+const_vectorBytes(SB), R8
+	XORL R13, R13
 
 hashLoop:
-	MOVQ    (SI), AX
-	MOVQ    8(SI), BX
-	CMPQ    BX, $const_vectorBytes
-	JA      hashed
-	LOAD_STRING
-	VPSRLQ  $29, Z0, Z1
-	VPXORQ  Z0, Z1, Z1
-	VPMULLQ Z2, Z1, Z1
-	REDUCE(VPADDQ, Z1, Y1, X1)
-	VMOVQ   X1, AX
-	SHRQ    $(64-const_stringSlotBits), AX
-	XORQ    BX, AX
-	MOVQ    AX, (R12)(R13*8)
-	ADDQ    $24, SI
-	INCQ    R13
-	CMPQ    R13, values_len+16(FP)
-	JB      hashLoop
+	MOVQ         (SI), AX
+	MOVQ         8(SI), BX
+	CMPQ         BX, $const_vectorBytes
+	JA           hashed
+	TESTQ        BX, BX
+	JZ           nextHash
+	LOAD_STRING(hashCopy, hashCopied)
+	MOVQ         R8, CX
+	SUBQ         BX, CX
+	VPAND        (CX), Y0, Y0
+	VPAND        32(CX), Y1, Y1
+	VEXTRACTI128 $1, Y0, X2
+	VEXTRACTI128 $1, Y1, X3
+	VAESENC      X2, X0, X0
+	VAESENC      X1, X0, X0
+	VAESENC      X3, X0, X0
+	VAESENC      X0, X0, X0
+	VAESENC      X0, X0, X0
+	VMOVD        X0, AX
+	SHRL         $(32-const_stringSlotBits), AX
+	XORL         BX, AX
+	MOVQ         AX, (R12)(R13*8)
+
+nextHash:
+	ADDQ $24, SI
+	INCQ R13
+	CMPQ R13, values_len+16(FP)
+	JB   hashLoop
 
 hashed:
 	ADDQ R13, (stringEncoder_references+8)(DI)
@@ -215,33 +257,40 @@ hashed:
 	JMP  test
 
 lookupLoop:
-	MOVQ    (SI), AX
-	MOVQ    8(SI), BX
-	MOVL    $const_referenceEmpty, DX
-	TESTQ   BX, BX
-	JZ      next
-	LOAD_STRING
-	MOVQ    (R12), AX
-	MOVWLZX stringEncoder_slots(DI)(AX*2), DX
-	CMPQ    DX, R11
-	JAE     insert
-	MOVL    (R10)(DX*8), CX
-	LEAQ    (CX)(BX*1), R15
-	CMPL    R15, 4(R10)(DX*8)
-	JNE     insert
-	VPCMPB  $4, (R8)(CX*1), Z0, K1, K2
-	INCQ    DX
-	KORTESTQ K2, K2
-	JZ      next
+	MOVQ      (SI), AX
+	MOVQ      8(SI), BX
+	MOVL      $const_referenceEmpty, DX
+	TESTQ     BX, BX
+	JZ        next
+	LOAD_STRING(lookupCopy, lookupCopied)
+	MOVQ      (R12), AX
+	MOVWLZX   stringEncoder_slots(DI)(AX*2), DX
+	CMPQ      DX, R11
+	JAE       insert
+	MOVL      (R10)(DX*8), CX
+	LEAQ      (CX)(BX*1), R15
+	CMPL      R15, 4(R10)(DX*8)
+	JNE       insert
+	VPCMPEQB  (R8)(CX*1), Y0, Y2
+	VPCMPEQB  32(R8)(CX*1), Y1, Y3
+	VPMOVMSKB Y2, CX
+	VPMOVMSKB Y3, R15
+	SHLQ      $32, R15
+	ORQ       R15, CX
+	NOTQ      CX
+	INCQ      DX
+	BZHIQ     BX, CX, CX
+	JZ        next
 
 insert:
-	MOVW      R11, stringEncoder_slots(DI)(AX*2)
-	VMOVDQU64 Z0, (R8)(R9*1)
-	MOVL      R9, (R10)(R11*8)
-	ADDQ      BX, R9
-	MOVL      R9, 4(R10)(R11*8)
-	INCQ      R11
-	MOVL      $const_referenceNew, DX
+	MOVW    R11, stringEncoder_slots(DI)(AX*2)
+	VMOVDQU Y0, (R8)(R9*1)
+	VMOVDQU Y1, 32(R8)(R9*1)
+	MOVL    R9, (R10)(R11*8)
+	ADDQ    BX, R9
+	MOVL    R9, 4(R10)(R11*8)
+	INCQ    R11
+	MOVL    $const_referenceNew, DX
 
 next:
 	MOVQ DX, (R12)
@@ -256,29 +305,31 @@ test:
 	VZEROUPPER
 	RET
 
+	COPY_STRING(hashCopy, hashNextByte, hashCopied)
+	COPY_STRING(lookupCopy, lookupNextByte, lookupCopied)
+
 // func copyVectorStrings(dst, text *byte, values []span) (count, size int)
 TEXT ·copyVectorStrings(SB), NOSPLIT, $0-56
 	MOVQ dst+0(FP), DI
 	MOVQ text+8(FP), R8
 	MOVQ values_base+16(FP), SI
 	MOVQ values_len+24(FP), R9
-	MOVQ $-1, R10
 	XORL DX, DX
 	XORL R11, R11
 	JMP  test
 
 loop:
-	MOVL       (SI)(DX*8), AX
-	MOVL       4(SI)(DX*8), BX
-	SUBQ       AX, BX
-	CMPQ       BX, $const_vectorBytes
-	JA         done
-	BZHIQ      BX, R10, CX
-	KMOVQ      CX, K1
-	VMOVDQU8.Z (R8)(AX*1), K1, Z16
-	VMOVDQU8   Z16, K1, (DI)(R11*1)
-	ADDQ       BX, R11
-	INCQ       DX
+	MOVL    (SI)(DX*8), AX
+	MOVL    4(SI)(DX*8), BX
+	SUBQ    AX, BX
+	CMPQ    BX, $const_vectorBytes
+	JA      done
+	VMOVDQU (R8)(AX*1), Y0
+	VMOVDQU 32(R8)(AX*1), Y1
+	VMOVDQU Y0, (DI)(R11*1)
+	VMOVDQU Y1, 32(DI)(R11*1)
+	ADDQ    BX, R11
+	INCQ    DX
 
 test:
 	CMPQ DX, R9
@@ -287,6 +338,7 @@ test:
 done:
 	MOVQ DX, count+40(FP)
 	MOVQ R11, size+48(FP)
+	VZEROUPPER
 	RET
 
 // CHECKSUM adds the same word of four adjacent count blocks to their checksums.
@@ -342,24 +394,23 @@ done:
 	MOVQ AX, sizeBytes+32(FP)
 	RET
 
-// MATCH sets MASK to the words of the vector at OFFSET whose service equals Z0.
-#define MATCH(OFFSET, MASK) \
-	VPSRLD   $const_cellServiceShift, (OFFSET)(SI), Z1; \
-	VPCMPEQD Z0, Z1, MASK
-
 // func findVectorServiceWords(block *[countBlockBytes]byte, service uint32) uint64
 TEXT ·findVectorServiceWords(SB), NOSPLIT, $0-24
 	MOVQ         block+0(FP), SI
 	MOVL         service+8(FP), AX
-	VPBROADCASTD AX, Z0
-	MATCH(0, K1)
-	MATCH(64, K2)
-	MATCH(128, K3)
-	MATCH(192, K4)
-	KUNPCKWD     K1, K2, K1
-	KUNPCKWD     K3, K4, K3
-	KUNPCKDQ     K1, K3, K1
-	KMOVQ        K1, AX
-	MOVQ         AX, ret+16(FP)
+	VMOVD        AX, X0
+	VPBROADCASTD X0, Y0
+	MOVL         $(const_countBlockBytes-32), CX
+
+loop:
+	VMOVDQU   (SI)(CX*1), Y1
+	VPSRLD    $const_cellServiceShift, Y1, Y1
+	VPCMPEQD  Y0, Y1, Y1
+	VMOVMSKPS Y1, BX
+	SHLQ      $8, AX
+	ORQ       BX, AX
+	SUBQ      $32, CX
+	JGE       loop
+	MOVQ      AX, ret+16(FP)
 	VZEROUPPER
 	RET

@@ -5,7 +5,7 @@ package segment
 // hasVectors is false, so nothing calls the functions of this file.
 var hasVectors = false
 
-func findVectorBounds([]uint64) (base, limit uint64) { panic("no vector instructions") }
+func findVectorBounds([]uint64) (base, limit, union uint64) { panic("no vector instructions") }
 
 func findVectorExceptions(*uint32, []uint64, uint64, int) int { panic("no vector instructions") }
 

@@ -71,11 +71,11 @@ func TestStringColumnKeepsValuesAndStoresMostOnce(t *testing.T) {
 				var text []byte
 				d := codec.Decoder{Data: columns.appendStringColumn(nil, encoder)}
 				spans, joined := columns.readStringColumn(&d, &text, nil, len(expected)), bytes.Join(expected, nil)
-				actual := make([]byte, len(joined))
+				actual := make([]byte, len(joined), len(joined)+vectorBytes)
 				if d.Failed || !slices.EqualFunc(spans, expected, func(s span, value []byte) bool { return s.length() == len(value) }) {
 					t.Fatalf("hasVectors=%v decoded other lengths from %d distinct values", hasVectors, distinctCount)
 				}
-				if concatenateSpans(actual, text, spans); !bytes.Equal(actual, joined) {
+				if concatenateSpans(actual, slices.Grow(text, vectorBytes), spans); !bytes.Equal(actual, joined) {
 					t.Fatalf("hasVectors=%v decoded other bytes from %d distinct values", hasVectors, distinctCount)
 				}
 			}
