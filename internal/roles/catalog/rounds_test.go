@@ -106,7 +106,7 @@ func TestShardCountsFollowTheVolume(t *testing.T) {
 		{3, Registration{RowCount: 1e6, SizeBytes: 200e6}, [2]int{9, 3}},
 		{28, largeRound, [2]int{196, 28}},
 		{1000, smallRound, [2]int{1, 1}},
-		{1000, Registration{RowCount: 600e6, SizeBytes: 27e9}, [2]int{2000, 1000}},
+		{1000, Registration{RowCount: 600e6, SizeBytes: 27e9}, [2]int{3000, 1000}},
 	} {
 		m := newModel(t, test.nodeCount, 3)
 		m.runRound(smallRound)

@@ -22,6 +22,10 @@ const (
 	targetRunBytes    = 48 << 20
 	// A round is spread over more nodes only while each gets minRunRowCount rows.
 	minRunRowCount = 128 << 10
+	// Among minUnevenNodeCount nodes, one is usually slow. With unevenRunCount runs a node,
+	// a round can give it fewer and add little to the others.
+	minUnevenNodeCount = 8
+	unevenRunCount     = 3
 	// maxShardCount bounds the size of a layout delta.
 	maxShardCount = 8192
 	// minSampleRoundCount rounds of a window predict the next window better than one round does.
@@ -44,6 +48,9 @@ func (i *Input) countWorkers(round Registration, nodeCount int) int {
 
 // countRuns returns the number of row shards that round needs by itself.
 func (i *Input) countRuns(round Registration, nodeCount int) int {
+	if nodeCount >= minUnevenNodeCount {
+		nodeCount *= unevenRunCount
+	}
 	return min(maxShardCount, max(i.countWorkers(round, nodeCount), divideUp(round.RowCount, targetRunRowCount), divideUp(round.SizeBytes, targetRunBytes)))
 }
 

@@ -34,7 +34,7 @@ func (d *draft) openWindow(input *Input, round Registration) error {
 	window.Shards[layout.RowShard] = p.assignRowShards(rowShardCount, copyCount)
 	window.Shards[layout.LinkShard] = p.assignLinkShards(linkShardCount, copyCount, previousLinkShards)
 	for _, shards := range window.Shards {
-		balanceFirstHolders(shards)
+		layout.BalanceFirstNodes(layout.ListHolders(shards), nil)
 	}
 	for _, shard := range window.AllShards() {
 		shard.Version = d.Version
@@ -98,43 +98,4 @@ func (p *pool) assignLinkShards(shardCount, copyCount int, previous []layout.Sha
 		shards[index].Holders = listIDs(holders[index])
 	}
 	return shards
-}
-
-// balanceFirstHolders reorders the holders of shards until no chain of exchanges can pass
-// a first position to a node that has at least two fewer.
-func balanceFirstHolders(shards []layout.Shard) {
-	built := map[cluster.NodeID][]*layout.Shard{}
-	for index := range shards {
-		built[shards[index].Holders[0]] = append(built[shards[index].Holders[0]], &shards[index])
-	}
-	var passOn func(node cluster.NodeID, maxCount int, isVisited map[cluster.NodeID]bool) bool
-	passOn = func(node cluster.NodeID, maxCount int, isVisited map[cluster.NodeID]bool) bool {
-		isVisited[node] = true
-		for index, shard := range built[node] {
-			for rank, other := range shard.Holders {
-				if !isVisited[other] && (len(built[other]) <= maxCount || passOn(other, maxCount, isVisited)) {
-					shard.Holders[0], shard.Holders[rank] = other, node
-					built[node], built[other] = slices.Delete(built[node], index, index+1), append(built[other], shard)
-					return true
-				}
-			}
-		}
-		return false
-	}
-	for isChanged := true; isChanged; {
-		isChanged = false
-		// A search that has failed for one count fails again from every node that it has visited.
-		visitedByCount := map[int]map[cluster.NodeID]bool{}
-		for index := range shards {
-			node := shards[index].Holders[0]
-			count := len(built[node])
-			if visitedByCount[count] == nil {
-				visitedByCount[count] = map[cluster.NodeID]bool{}
-			}
-			if !visitedByCount[count][node] && passOn(node, count-2, visitedByCount[count]) {
-				isChanged = true
-				delete(visitedByCount, count)
-			}
-		}
-	}
 }

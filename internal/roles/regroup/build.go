@@ -62,7 +62,7 @@ func (a *attempt) buildRowShards() error {
 			return err
 		}
 	}
-	a.updateResult(func(r *result) { r.Received.RowCount = reader.RowCount() })
+	a.updateResult(func(r *result) { r.Received.RowCount, r.Build.RowCount = reader.RowCount(), reader.RowCount() })
 	return a.forEachIndex(len(streams), func(index int) error { return streams[index].readEnd() })
 }
 
@@ -89,7 +89,11 @@ func (a *attempt) buildRun(kind layout.ShardKind, index uint32, fill func(*segme
 	request := &copyRequest{
 		Shard: layout.ShardID{Window: a.window.ID, Kind: kind, Index: index}, Rounds: store.Range{After: uint64(a.layout.Committed), Through: uint64(a.Round)},
 	}
+	startedAt := time.Now()
 	built, err := a.host.Shards.BuildRun(a.ctx, request.Shard, request.Rounds, builder, a.stamp, time.Unix(0, int64(a.NewestArrival)))
+	if kind == layout.RowShard {
+		a.updateResult(func(r *result) { r.Build.Duration += time.Since(startedAt) })
+	}
 	if err == nil {
 		a.startTask(func() error { return a.copyRun(request, built) })
 	}

@@ -25,8 +25,10 @@ const (
 	catchUpTimeout        = 2 * time.Second
 	// No stamp is held while a source waits lookaheadTimeout for the segments of a flush.
 	lookaheadTimeout = 20 * time.Second
-	// A lookahead is complete unless it is longer than maxLookaheadRoundCount rounds of its
-	// source, or storage lags. It then ends lookaheadMargin after the newest arrival of the round.
+	// A lookahead ends at its flush and its delay if more than minSkippedWeight follows. It reaches the flush
+	// unless that is more than maxLookaheadRoundCount rounds of its source away, or storage lags.
+	// It then ends lookaheadMargin after the newest arrival of the round.
+	minSkippedWeight       = 512 << 10
 	maxLookaheadRoundCount = 8
 	lookaheadMargin        = 2 * time.Minute
 	// The arrivals of one partition go back by less than maxClockSkew when its leader changes.
@@ -135,16 +137,25 @@ func (h *Host) findLookahead(ctx context.Context, _ cluster.NodeID, request *loo
 // selectLookahead is findLookahead for a replica that has parts and ends at through.
 func selectLookahead(parts []part, through uint64, request *lookaheadRequest) (lookahead uint64, isFound bool) {
 	isComplete := through >= request.MinThrough
+	sufficient := slices.IndexFunc(parts, func(p part) bool {
+		return p.Offsets.Through >= request.MinThrough && p.Order > request.NewestOrder+request.Delay
+	})
+	if sufficient >= 0 && sumWeights(parts[sufficient+1:]) > minSkippedWeight {
+		parts, through = parts[:sufficient+1], parts[sufficient].Offsets.Through
+	}
 	last := slices.IndexFunc(parts, func(p part) bool { return p.Order > request.NewestOrder+lookaheadMargin })
 	if last < 0 {
 		return through, isComplete
 	}
-	var remainingWeight int64
-	for _, later := range parts[last+1:] {
-		remainingWeight += later.getWeight()
-	}
-	if isComplete && remainingWeight <= maxLookaheadRoundCount*maxCoreWeight {
+	if isComplete && sumWeights(parts[last+1:]) <= maxLookaheadRoundCount*maxCoreWeight {
 		return through, true
 	}
 	return parts[last].Offsets.Through, true
+}
+
+func sumWeights(parts []part) (weight int64) {
+	for index := range parts {
+		weight += parts[index].getWeight()
+	}
+	return weight
 }

@@ -81,13 +81,14 @@ type term struct {
 	*Driver
 	limitDivisor float64
 	suspects     map[cluster.NodeID]suspicion
+	speeds       speeds
 	// regroupedThrough holds for each partition an uptime before which all its rows are committed.
 	regroupedThrough []time.Duration
 	// notedUptime is the last argument of Registry.NoteRegrouped.
 	notedUptime time.Duration
-	// lastFlush, unless nil, is that of the last round, and may be in progress.
-	lastFlush *flush
-	flushes   sync.WaitGroup
+	// flushes holds those of the last rounds, oldest first. The newest may be in progress.
+	flushes  []*flush
+	flushers sync.WaitGroup
 }
 
 type suspicion struct {
@@ -109,7 +110,7 @@ func NewDriver(env platform.Env, config DriverConfig) *Driver {
 }
 
 func (d *Driver) startTerm() *term {
-	return &term{Driver: d, limitDivisor: 1, suspects: map[cluster.NodeID]suspicion{}}
+	return &term{Driver: d, limitDivisor: 1, suspects: map[cluster.NodeID]suspicion{}, speeds: speeds{}}
 }
 
 // Run drives rounds until ctx, that of a leadership, ends.
@@ -118,7 +119,7 @@ func (d *Driver) Run(ctx context.Context) {
 		return
 	}
 	t := d.startTerm()
-	defer t.flushes.Wait()
+	defer t.flushers.Wait()
 	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for ctx.Err() == nil {
 		requested, startedAt := d.requested.Changed(), time.Now()
@@ -151,12 +152,16 @@ func (d *Driver) Run(ctx context.Context) {
 func (t *term) runStep(ctx context.Context) (hasBacklog bool, err error) {
 	defer func() {
 		if err != nil && ctx.Err() == nil {
-			t.lastFlush = nil
+			// A partition may have been recovered, and then reuses offsets.
+			t.flushes = nil
 			t.noteFailure(err)
 		}
 	}()
 	request, current := t.getCompaction(), t.Registry.Layout()
-	input := &planInput{limitDivisor: t.limitDivisor, suspects: t.listSuspects(), dueOrder: t.Clock.GetUptime() - t.Delay, maxSpan: t.Window}
+	input := &planInput{
+		limitDivisor: t.limitDivisor, suspects: t.listSuspects(), excesses: t.speeds.listExcesses(),
+		dueOrder: t.Clock.GetUptime() - t.Delay, maxSpan: t.Window,
+	}
 	if request != nil {
 		input.targets = request.targets
 	}

@@ -11,6 +11,8 @@ import (
 const (
 	flushTimeout = 8 * time.Second
 	maxCutDelay  = 3 * time.Second
+	// maxKeptFlushCount covers a backlog of about an hour.
+	maxKeptFlushCount = 256
 )
 
 // flush is one call of flushPartitions.
@@ -54,21 +56,22 @@ func (d *Driver) getMaxCutDelay() time.Duration {
 	return min(maxCutDelay, d.Interval/10)
 }
 
-// waitForFlush starts a flush, and returns one that started after the rows of next were logged.
-// During a backlog that is the flush of the previous round, so that no round waits for storage.
+// waitForFlush starts a flush, and returns the oldest that started after the rows of next were
+// logged. During a backlog, a round so neither waits for storage nor reads all later link rows.
 func (t *term) waitForFlush(ctx context.Context, next *plan) (*flush, error) {
 	started := &flush{startedAt: t.Clock.GetUptime(), isDone: make(chan struct{})}
 	for _, replica := range next.replicas {
 		started.earlierOffsets = append(started.earlierOffsets, replica.Offsets.Through)
 	}
-	t.flushes.Go(func() {
+	t.flushers.Go(func() {
 		defer close(started.isDone)
 		started.offsets, started.err = t.flushPartitions(ctx, len(next.ranges), t.getMaxCutDelay())
 	})
-	previous := t.lastFlush
-	if t.lastFlush = started; previous != nil && previous.follows(next) {
-		if <-previous.isDone; previous.err == nil {
-			return previous, nil
+	for t.flushes = append(t.flushes[:min(len(t.flushes), maxKeptFlushCount-1)], started); len(t.flushes) > 1; t.flushes = t.flushes[1:] {
+		if oldest := t.flushes[0]; oldest.follows(next) {
+			if <-oldest.isDone; oldest.err == nil {
+				return oldest, nil
+			}
 		}
 	}
 	<-started.isDone

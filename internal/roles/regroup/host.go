@@ -127,6 +127,9 @@ func (h *Host) prepareAttempt(ctx context.Context, _ cluster.NodeID, request *pr
 	if !canCommit(registered, request.Round) {
 		return nil, errSuperseded
 	}
+	if registered, err = registered.WithBuilders(request.Builders); err != nil {
+		return nil, err
+	}
 	if previous := h.getCurrent(); previous != nil && previous.Round < request.Round {
 		previous.cancel(errSuperseded)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/stores/store"
 )
@@ -18,6 +19,8 @@ type planInput struct {
 	frontier     []uint64
 	descriptions map[cluster.NodeID]*description
 	suspects     []cluster.NodeID
+	// excesses is the result of speeds.listExcesses.
+	excesses     map[cluster.NodeID]float64
 	limitDivisor float64
 	// A part is due if its Order is at most dueOrder, or if it starts before the element of targets.
 	dueOrder time.Duration
@@ -119,7 +122,7 @@ func (p *plan) addPart(partition int, added *part) {
 	p.oldestArrival, p.newestArrival = min(p.oldestArrival, added.Arrival), max(p.newestArrival, added.Arrival)
 }
 
-// selectSources picks one replica of each partition, and divides the partitions evenly among the healthy ones.
+// selectSources picks one replica of each partition, and divides the partitions among the healthy ones by their speed.
 func (p *plan) selectSources(input *planInput) error {
 	type candidate struct {
 		*replicaDescription
@@ -143,6 +146,8 @@ func (p *plan) selectSources(input *planInput) error {
 		}
 		return penalty
 	}
+	// suitable lists the nodes of each partition that are as good as the first.
+	suitable := make([][]cluster.NodeID, len(byPartition))
 	for partition, candidates := range byPartition {
 		if len(candidates) == 0 {
 			return status.Errorf(status.Unavailable, "partition %d has no storage replica that can be read", partition)
@@ -155,9 +160,16 @@ func (p *plan) selectSources(input *planInput) error {
 			return cmp.Or(cmp.Compare(getPenalty(first), getPenalty(second)), byProgress, loads[first.node]-loads[second.node], cmp.Compare(first.node, second.node))
 		})
 		for _, other := range candidates {
-			loads[other.node]--
+			if loads[other.node]--; other != selected && other.IsCurrent && getPenalty(other) == getPenalty(selected) {
+				suitable[partition] = append(suitable[partition], other.node)
+			}
 		}
 		loads[selected.node] += 2
+		suitable[partition] = slices.Insert(slices.Sorted(slices.Values(suitable[partition])), 0, selected.node)
+	}
+	layout.BalanceFirstNodes(suitable, input.excesses)
+	for partition, candidates := range byPartition {
+		selected := candidates[slices.IndexFunc(candidates, func(c candidate) bool { return c.node == suitable[partition][0] })]
 		p.sources, p.replicas = append(p.sources, selected.node), append(p.replicas, selected.replicaDescription)
 	}
 	return nil

@@ -47,12 +47,14 @@ func TestLookaheadIsCompleteOrPassesTheMargin(t *testing.T) {
 		flushed, expected uint64
 	}{
 		"short backlog":                   {1 << 20, 1, 6, 6},
+		"earlier flush":                   {1 << 20, 1, 5, 5},
+		"flush within the delay":          {1 << 20, 1, 1, 3},
 		"long backlog":                    {1 << 30, 1, 6, 4},
 		"storage lags beyond the margin":  {1 << 20, 1, 7, 4},
 		"storage lags within the margin":  {1 << 20, 4, 7, 0},
 		"end of a long backlog is within": {1 << 30, 4, 6, 6},
 	} {
-		request := &lookaheadRequest{replicaRequest{MinThrough: test.flushed}, test.newestMinutes * time.Minute}
+		request := &lookaheadRequest{replicaRequest{MinThrough: test.flushed}, test.newestMinutes * time.Minute, time.Minute}
 		actual, isFound := selectLookahead(listParts(test.sizeBytes, 10, 1, 2, 3, 4, 5, 6), 6, request)
 		if isFound != (test.expected != 0) || isFound && actual != test.expected {
 			t.Errorf("%s: selectLookahead() = %d, %t, expected %d", name, actual, isFound, test.expected)

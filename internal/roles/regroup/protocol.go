@@ -92,6 +92,8 @@ type lookaheadRequest struct {
 	replicaRequest
 	// NewestOrder is the highest part.Order of the round.
 	NewestOrder time.Duration `json:"newest_order"`
+	// Delay is how long a row waits for the rest of its trace.
+	Delay time.Duration `json:"delay"`
 }
 
 // sourceRange is what a round takes of one partition.
@@ -107,6 +109,8 @@ type prepareRequest struct {
 	Round   layout.Round     `json:"round"`
 	Version layout.Version   `json:"version"`
 	Sources []cluster.NodeID `json:"sources"`
+	// Builders has the holder that builds the run of each row shard.
+	Builders []cluster.NodeID `json:"builders"`
 	// Ranges is the input of the callee.
 	Ranges        []sourceRange `json:"ranges,omitempty"`
 	OldestArrival time.Duration `json:"oldest_arrival"`
@@ -144,6 +148,8 @@ type result struct {
 	Sent     counts     `json:"sent"`
 	Received counts     `json:"received"`
 	Runs     []builtRun `json:"runs"`
+	Split    work       `json:"split"`
+	Build    work       `json:"build"`
 	// IsNearLimit is set if the slices of a round of twice the size would not fit.
 	IsNearLimit bool     `json:"is_near_limit,omitempty"`
 	Failure     *failure `json:"failure,omitempty"`

@@ -71,7 +71,7 @@ func (d *Driver) setLookaheads(ctx context.Context, next *plan, flushed []uint64
 	newestOrder := slices.Max(next.orders)
 	_, err := callConcurrently(ctx, len(next.ranges), func(ctx context.Context, partition int) (*uint64, error) {
 		input := &next.ranges[partition]
-		request := &lookaheadRequest{replicaRequest{input.Partition, input.Offsets.After, max(flushed[partition], input.Offsets.Through)}, newestOrder}
+		request := &lookaheadRequest{replicaRequest{input.Partition, input.Offsets.After, max(flushed[partition], input.Offsets.Through)}, newestOrder, d.Delay}
 		lookahead, err := callNode(ctx, d.Transport, next.sources[partition], lookaheadMethod, request)
 		if err == nil {
 			input.Lookahead = max(*lookahead, input.Offsets.Through)
@@ -137,8 +137,9 @@ func (t *term) executeRound(ctx context.Context, registered *layout.Layout, next
 		Round: registered.Attempt, Version: registered.Version, Sources: slices.Sorted(maps.Keys(ranges)), IsSmallest: t.limitDivisor == maxLimitDivisor,
 		OldestArrival: next.oldestArrival, NewestArrival: next.newestArrival, MinLinkArrival: catalog.ComputeLinkExpiry(t.notedUptime, t.LinkHorizon) + 1,
 	}
-	nodes := slices.Clone(template.Sources)
-	for _, placement := range registered.FindOpenWindow().AllShards() {
+	template.Builders = t.speeds.selectBuilders(registered.FindOpenWindow())
+	nodes := slices.Concat(template.Sources, template.Builders)
+	for _, placement := range registered.FindOpenWindow().Shards[layout.LinkShard] {
 		nodes = append(nodes, placement.Holders[0])
 	}
 	slices.Sort(nodes)
@@ -169,6 +170,9 @@ func (t *term) executeRound(ctx context.Context, registered *layout.Layout, next
 	})
 	if err != nil && ctx.Err() != nil {
 		return nil, &failure{Message: fmt.Sprintf("no result within %v", executionTimeout), IsTooLarge: true}
+	}
+	if err == nil {
+		t.speeds.addRound(nodes, results)
 	}
 	return results, err
 }

@@ -255,7 +255,7 @@ func (s *source) findOwners(traceID *[16]byte) ([]record.Owner, error) {
 }
 
 func (s *source) splitRows(snapshots []*store.Snapshot, rowCount int64) error {
-	maxBytes := maxSliceExpansion * s.host.maxWeight
+	maxBytes, startedAt := maxSliceExpansion*s.host.maxWeight, time.Now()
 	s.splitter = segment.NewSplitter(segment.SplitterOptions{
 		ShardCount: len(s.window.Shards[layout.RowShard]), ExpectedRowCount: rowCount,
 		RouteKey: func(key uint64) uint32 { return s.window.RouteKey(layout.RowShard, key) },
@@ -276,7 +276,9 @@ func (s *source) splitRows(snapshots []*store.Snapshot, rowCount int64) error {
 	for index := range s.peers {
 		s.peers[index].response.Data = nil
 	}
-	s.updateResult(func(r *result) { r.Sent, r.IsNearLimit = s.sent, s.splitter.SizeBytes() > maxBytes/2 })
+	s.updateResult(func(r *result) {
+		r.Sent, r.IsNearLimit, r.Split = s.sent, s.splitter.SizeBytes() > maxBytes/2, work{s.sent.RowCount, time.Since(startedAt)}
+	})
 	close(s.isSplit)
 	return nil
 }

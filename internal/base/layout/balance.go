@@ -1,0 +1,77 @@
+package layout
+
+import (
+	"slices"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/status"
+)
+
+// BalanceFirstNodes divides equal tasks. Each element of candidates lists the nodes that can do
+// one task, and the first does it. A node takes 1 + excess[node] units of time for a task. The
+// lists are reordered until no chain of exchanges can pass a task to a node that then ends earlier.
+func BalanceFirstNodes(candidates [][]cluster.NodeID, excess map[cluster.NodeID]float64) {
+	tasks := map[cluster.NodeID][][]cluster.NodeID{}
+	for _, nodes := range candidates {
+		tasks[nodes[0]] = append(tasks[nodes[0]], nodes)
+	}
+	getDuration := func(node cluster.NodeID, addedCount int) float64 {
+		return float64(len(tasks[node])+addedCount) * (1 + excess[node])
+	}
+	var passOn func(node cluster.NodeID, duration float64, isVisited map[cluster.NodeID]bool) bool
+	passOn = func(node cluster.NodeID, duration float64, isVisited map[cluster.NodeID]bool) bool {
+		isVisited[node] = true
+		for index, nodes := range tasks[node] {
+			for rank, other := range nodes {
+				if !isVisited[other] && (getDuration(other, 1) < duration || passOn(other, duration, isVisited)) {
+					nodes[0], nodes[rank] = other, node
+					tasks[node], tasks[other] = slices.Delete(tasks[node], index, index+1), append(tasks[other], nodes)
+					return true
+				}
+			}
+		}
+		return false
+	}
+	for isChanged := true; isChanged; {
+		isChanged = false
+		// A search that has failed for one duration fails again from every node that it has visited.
+		visitedByDuration := map[float64]map[cluster.NodeID]bool{}
+		for _, nodes := range candidates {
+			node := nodes[0]
+			duration := getDuration(node, 0)
+			if visitedByDuration[duration] == nil {
+				visitedByDuration[duration] = map[cluster.NodeID]bool{}
+			}
+			if !visitedByDuration[duration][node] && passOn(node, duration, visitedByDuration[duration]) {
+				isChanged = true
+				delete(visitedByDuration, duration)
+			}
+		}
+	}
+}
+
+// WithBuilders returns a copy of l in which builders, which has a holder of each row shard
+// of the open window, are the first holders. It describes one round, and is never stored.
+func (l *Layout) WithBuilders(builders []cluster.NodeID) (*Layout, error) {
+	result, window := *l, *l.FindOpenWindow()
+	shards := slices.Clone(window.Shards[RowShard])
+	for index, builder := range builders {
+		if index >= len(shards) || !slices.Contains(shards[index].Holders, builder) {
+			return nil, status.Errorf(status.Conflict, "node %s does not hold row shard %d of window %d", builder, index, window.ID)
+		}
+		holders := slices.Clone(shards[index].Holders)
+		rank := slices.Index(holders, builder)
+		holders[0], holders[rank], shards[index].Holders = builder, holders[0], holders
+	}
+	window.Shards[RowShard], result.Windows = shards, append(slices.Clone(l.Windows[:len(l.Windows)-1]), &window)
+	return &result, nil
+}
+
+// ListHolders returns the Holders of each of shards, which it does not copy.
+func ListHolders(shards []Shard) [][]cluster.NodeID {
+	holders := make([][]cluster.NodeID, len(shards))
+	for index := range shards {
+		holders[index] = shards[index].Holders
+	}
+	return holders
+}
