@@ -27,6 +27,7 @@ const (
 	// A collector is delayed by the same rule for its probes, as with a starved process or a slow network.
 	slowProbeDelay  = 40 * time.Millisecond
 	slowProbeFactor = 8
+	delayedHoldTime = time.Minute
 )
 
 // The values of NodeStatus.State.
@@ -336,7 +337,7 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 			Up:       c.isUp(),
 			Down:     c.isDown,
 			Slow:     !c.lastSlow.IsZero() && time.Since(c.lastSlow) < slowHoldTime,
-			Delayed:  !c.lastDelayed.IsZero() && time.Since(c.lastDelayed) < slowHoldTime,
+			Delayed:  !c.lastDelayed.IsZero() && time.Since(c.lastDelayed) < delayedHoldTime,
 			Draining: record.Dismissed,
 			Lost:     c.isDown && l.getSilenceLocked(c) > repairDelay,
 			Unusable: record.Quarantined || record.Decommissioned || (record.Replaced && !c.isUp()),
