@@ -1,0 +1,116 @@
+# Stock traffic from the socket to the log
+
+## Problem
+
+Stock exporters send gzip over gRPC to any node. On that traffic the wider matcher, links and rounds had taken the write path to 0.73 of e9dc277's efficiency, against a target of 1.5. This entry is about the path up to the builder of the first segment.
+
+Unless it says otherwise, a figure is from three nodes under `tombline-load services --protocol grpc --gzip`, lean records, on a 32-vCPU AMD EPYC guest. Variants ran at the same time. *Loaded* means a load average of 35 to 90 from other work, and one run.
+
+## Each change by itself
+
+| Change | Measured | Gain |
+|---|---|--:|
+| [Inflate in one call](#inflating) (ed51f7a) | The stage, in a loop: lean 620 to 206 ns, rich 1,090 to 430. In a profile of a node: 564 and 709 ns to 274. | about 4% |
+| [An HTTP/2 server for unary calls](#the-grpc-server) (2a119a6) | 103.9k to 110.5k records/CPU-s, loaded | 6% |
+| [A standby log replica](#the-standby) (6cd939d) | 101.6k to 105.8k, loaded. 271 to 227 bytes a record between nodes, 31% fewer log fsyncs, 34% fewer Raft messages. | 4% |
+| [Forward and log the gzip body](#encoding-nothing) (cad9706) | Lean 113.6k to 126.0k with an ingest ID and 122.8k without. Rich 51.3k to 55.4k and 53.6k. Loaded, as a prototype. | 4 to 11% |
+
+## Roofline and cost of each stage
+
+`perf record -g` on three nodes on four cores, in a closed loop with ingest IDs, through the last pass. *Before* is dad3ae9, one run on a loaded machine, where unchanged stages such as the matcher took about as long. *After* is the range of the two quieter of three runs on a machine of its own, with the four changes and before the later work on rounds. The rooflines are those of [the earlier entry](ingest-cpu.md), plus 150 ns for inflating, which is our own estimate.
+
+| ns a lean record | Roofline | Before | After |
+|---|--:|--:|--:|
+| HTTP/2 with its sockets, and the ingest handler | 90 | 730 | 270 to 310 |
+| Inflate | 150 | 710 | 220 to 230 |
+| Payload digest | 40 | 40 | 40 |
+| Count and parse | 140 | 320 | 320 to 340 |
+| Encode and decode | 0 | 440 | 0 |
+| Find subjects, probe tombstones, derive links | 75 | 340 | 320 to 380 |
+| Claim, propose and call, and the idempotency table | 12 | 270 | 140 to 180 |
+| Add to the builder | 60 | 210 | 170 to 180 |
+| Raft loops, write and fsync | 120 | 590 | 250 to 310 |
+| Peer connections, those of segments and rounds included | 200 | 880 | 620 to 700 |
+| Scheduler, monitor thread, garbage collector, other | 0 | 930 | 600 to 680 |
+| **Up to the builder** | **890** | **5,470** | **2,940 to 3,340** |
+| Segments, rounds and merges | 455 | 2,730 | 2,150 to 2,490 |
+
+| Bytes a record between three nodes | Before | After |
+|---|--:|--:|
+| Forwarding two batches in three, with points and retries | 35 | 42 |
+| Log replication, with points | 99 | 61 |
+| Segments, rounds and the rest, by subtraction | 137 | about 140 |
+| **Measured sum** | **271** | **240 to 246** |
+
+The work on records is now within 1.5 to 4 times its roofline, and is a third of this half. The rest is sockets, fsyncs and wake-ups: a request causes about 15 context switches, and each finds its caches cold. Three idle nodes use a tenth of a core.
+
+## Inflating
+
+The fastest Go library streams: it decodes into a window, copies out of it, and reads its input a byte at a time. With the whole body in memory the output is the window, and the input is read 56 bits at a time. The tables follow libdeflate's layout.
+
+| ns a record | Lean | Rich |
+|---|--:|--:|
+| `klauspost/compress` | 456 to 637 | 1,046 to 1,283 |
+| One call, in Go | 453 | 996 |
+| One call, with the symbol loop in assembly | 206 | 430 |
+
+I expected Go alone to gain half. It gains nothing, so other architectures keep their speed. The fuzzer compared 2.2 million streams with the standard library.
+
+## The gRPC server
+
+CPU for a request of 27 KB from grpc-go, 300 a second, with a handler that only waits for the next commit. Three runs at a load average above 120:
+
+| Server | µs a request |
+|---|---|
+| `net/http` | 617, 501, 482 |
+| grpc-go with a raw codec, 64 stream workers and static windows | 380, 335, 310 |
+| `unaryhttp`, on the framer and HPACK of `golang.org/x/net` | 304, 271, 250 |
+
+grpc-go would have given three quarters of the gain, but it [cannot bound the memory](ingest-admission.md#grpc) of its messages.
+
+A grpc-go client pings with the first response after each answered ping, to estimate a window that it never needs. Each ping woke the server once more, so answers are spaced by 200 ms.
+
+The OpenTelemetry exporters for Go and Node.js, the Collector, grpcio 1.83 and OkHttp 3.13 work with it; grpc-java was not tried. h2spec passed 126 of 145 cases. All 19 others expect an error for an invalid request that the server ignored or served. Frames of idle and half-closed streams are errors since. Frames of closed streams, priorities, `content-length` and connection headers are still ignored.
+
+## The standby
+
+A commit needs two disks, and storage has the rows 2 to 3 s later. Only the idempotency records must reach the third log.
+
+The leader holds the appends for one follower, which Raft sees as a slow link. It releases a batch without its rows once the committed `durable` offset covers it. So the standby can become leader only with a log that says where those rows are.
+
+- Delaying whole entries would save messages and fsyncs but no bytes. It was not built.
+- A reduced batch raises `durable` to its own offset. Raising it only at the cut would be wrong: after the loss of both other replicas and of storage, a recovery from half a reduced range would lack rows without declaring them lost.
+- A commit now waits for one follower, not for the faster of two. The leader gives that follower 50 ms, plus the time that catching the standby up would take, and then swaps their roles. On a loaded machine such catch-ups cost 0 to 3 bytes a record.
+- It is off below 256 KiB/s a partition, where it would save little and the third copy is cheap slack.
+
+With the follower paused at 100,000 records/s, the slowest answer took 111 and 206 ms, against 102 and 132 without a standby, at a load average of 200.
+
+The price: the loss of two log disks at once now loses the newest 3 s, which the third log usually had. Half of the simulation's seeds run with a standby.
+
+## Encoding nothing
+
+The idea was to encode once, on the receiving node, and to carry subjects along. But subjects were found only once already, and their digests would add 8 bytes or more to a record of 45. What could go was the encoding itself: the sender's gzip is as small.
+
+| Bytes a record | Lean | Rich |
+|---|--:|--:|
+| Encoded rows | 45 | 99 |
+| gzip at the default level, as stock exporters use it | 47 | 89 |
+| gzip at the fastest level, as our generator uses it; from the traffic between nodes | 55 | 102 |
+
+So with our generator the traffic between nodes rose from 227 to 245 bytes a record. I had estimated a gain of 4 to 7% from the stage times and nearly skipped the prototype.
+
+A request can hold bytes that no row has, and so no matcher sees: unknown or overridden fields, a resource without records, a gzip comment. The log would keep those past an erasure. The parser therefore reports whether it has seen any, and the leader then encodes the rows as before. The fuzzer checks that report against the protobuf descriptors.
+
+Without an ingest ID the receiving node must inflate the body to find its partition, and the leader inflates it again.
+
+## Not kept
+
+| Change | Records/CPU-s | Why not |
+|---|---|---|
+| Timer slack of 4 ms instead of 1 | +4.8, 5.5, 4.1% at 350,000 records/s. In a closed loop +5.8, 3.0, 0.5%, at 1 to 7% less throughput. 27% fewer context switches. | It also delays the hand-over between the goroutines of a query, and every sleep that paces a round. Raising it only under load needs `AllThreadsSyscall`, which stops the world until a stalled fsync returns. |
+| Timer slack of 2 ms | +1.5, 1.4, 2.3% | The same |
+| `GOMAXPROCS` of 1 or 2 instead of 4 | +12% and +2%, loaded | 1 doubles the p99. It bounds what removing every hand-over between goroutines could gain. |
+| Commit delay of 50 ms | None, loaded, with 44% fewer fsyncs | 15 ms more for the median answer |
+| Huge pages for the whole heap, collapsed each second | -10% and -6%, loaded | |
+
+Not built: claiming the ID at its owner while the body goes to a local log, which would save the 42 bytes of forwarding but no message.
