@@ -260,6 +260,7 @@ func TestSearchBySubjectStopsAtTheFirstWindows(t *testing.T) {
 
 func FuzzShardList(f *testing.F) {
 	f.Add([]byte{0, 7, 1, 200, 1, 0, 3, 2})
+	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0x7f})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		expected := slices.Collect(shardList(data).All())
 		var builder shardListBuilder

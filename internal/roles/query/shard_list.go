@@ -25,6 +25,8 @@ func (l shardList) All() iter.Seq[layout.ShardID] {
 				id.Window, id.Index, isWindowNext = layout.WindowID(value), ^uint32(0), false
 			case value == 0:
 				isWindowNext = true
+			case value > uint64(^(id.Index + 1)): // The index would reach or pass the value that stands for -1.
+				return
 			default:
 				if id.Index += uint32(value); !yield(id) {
 					return
