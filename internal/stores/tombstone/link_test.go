@@ -235,7 +235,12 @@ func FuzzLinkFile(f *testing.F) {
 			content = append(binary.LittleEndian.AppendUint32(content, codec.ComputeChecksum(payload)), payload...)
 		}
 		require.NoError(t, platform.WriteFileAtomically(env.FS, testDirectory+"/"+fmt.Sprintf(linkFileNameFormat, 0), content))
-		view := openTestSet(t, env).View()
+		reopened, err := OpenWithOptions(env, testDirectory, [32]byte{1}, Options{FlushCount: testFlushCount})
+		if err != nil {
+			return // An intact frame that cannot be decoded is refused.
+		}
+		defer reopened.Close()
+		view := reopened.View()
 		var links []Link
 		require.NoError(t, view.ForEachLinkAfter(0, func(stored *Link) { links = append(links, *stored) }))
 		for _, expected := range links {
