@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/loadtools/load"
 	"github.com/torvik/tombline/internal/loadtools/projection"
 	"github.com/torvik/tombline/internal/loadtools/workload"
@@ -68,7 +69,7 @@ func (d *day30Column) getName() string {
 
 // newWorkloadConfig returns the workload of all 9 million riders.
 func (d *day30Column) newWorkloadConfig() workload.Config {
-	config := workload.Config{Seed: 7, RiderModel: workload.RiderModel(d.variant), Traits: workload.RealisticTraits, ReplayFraction: 0.02}
+	config := workload.Config{Seed: platform.RandomUint64(), RiderModel: workload.RiderModel(d.variant), Traits: workload.RealisticTraits, ReplayFraction: 0.02}
 	if d.variant == lateVariant {
 		config.RiderModel, config.DeviceAndSessionIDs, config.LateRootFraction = workload.Scattered, true, 0.01
 	}
@@ -116,11 +117,14 @@ func RunDay30(ctx context.Context, config Day30Config) (*Day30Report, error) {
 		}
 	}
 	// The longest scenarios start first.
-	var denseStores []scenario
+	var months, denseStores, loads, days []scenario
 	for _, d := range columns {
-		denseStores = append(denseStores, scenario{"dense, " + d.getName(), d.measureDenseStore})
+		denseStores, loads = append(denseStores, scenario{"dense, " + d.getName(), d.measureDenseStore}), append(loads, scenario{"ingest, " + d.getName(), d.measureIngest})
+		if !d.isBaseline {
+			months, days = append(months, scenario{"month, " + d.getName(), d.measureMonth}), append(days, scenario{"two days, " + d.getName(), d.measureDay})
+		}
 	}
-	_, err := runScenarios(ctx, config.Config, denseStores)
+	_, err := runScenarios(ctx, config.Config, slices.Concat(months, denseStores, loads, days))
 	return newDay30Report(columns), err
 }
 
@@ -174,7 +178,8 @@ func (d *day30Column) measureDenseStore(r *runner, ctx context.Context) error { 
 		settings = append(settings, "cut_interval: 500ms")
 	}
 	return s.run(ctx, d.newClusterOptions(settings...), &d.dense,
-		s.loadDenseStore, s.closeWindow, s.addLocatorWindows, s.settle, s.compareLayout, s.verifyCounts)
+		s.loadDenseStore, s.measureLastHour, s.closeWindow, s.addLocatorWindows, s.settle, s.measureLookups, s.measureOlderSearches,
+		s.measureSingleErasures, s.measureBurst, s.measureErasuresWithoutLinks, s.measureRestart, s.measureRebuild, s.verifyCounts)
 }
 
 // newCompressedRun returns the run and the cluster of a store that gets windowCount windows, and retains at most those of the month.

@@ -133,6 +133,9 @@ func (s *storeRun) closeWindow(ctx context.Context) error {
 	if window.RecordCount != int64(s.openRowCount) {
 		return fmt.Errorf("window %d has %d rows, expected all %d of its hour; the machine is too slow for this window period", window.ID, window.RecordCount, s.openRowCount)
 	}
+	if s.openRowCount > 1 && window.ShardCount != 2 {
+		return fmt.Errorf("window %d has %d shards, expected one of each kind", window.ID, window.ShardCount)
+	}
 	s.closedWindow, s.openRowCount = window.ID, 0
 	return nil
 }
@@ -217,7 +220,7 @@ func (s *storeRun) loadMonth(ctx context.Context) error {
 func (s *storeRun) describeStore(windowCount, liveWindowCount int) {
 	s.erased, s.model = map[workload.Rider]bool{}, projection.Store{
 		Workload: s.history.workload, RecordCount: float64(s.history.rowCount) / projection.RowsPerRecord,
-		RowShardCount: 28, LinkShardCount: 1,
+		RowShardCount: 1, LinkShardCount: 1,
 		WindowCount: float64(windowCount), LiveWindowCount: float64(liveWindowCount), LateFraction: s.history.workload.Config().LateRootFraction * lateWindowFraction,
 	}
 }

@@ -110,10 +110,12 @@ func (s *Store) CountWork(rider workload.Rider) (work Work) {
 		work.addFiles(periodCount*countHitFiles(a, s.WindowCount/periodCount, a.NamedRecordCount, s.PartitionCount), s.WindowCount*a.NamedRecordCount)
 		return work
 	}
-	// Every trace lies in the shard of its ID.
+	// A trace of two riders lies with one of them, and a late one in the shard of its trace ID.
+	strayFraction := (s.Workload.Config().TwoRiderFraction + s.LateFraction) * (1 - 1/s.RowShardCount)
 	addRowFiles := func(periodCount, hours float64) {
 		rowCount := periodCount * hours * a.RecordCount
-		work.addFiles(periodCount*countHitFiles(a, hours, a.TraceCount+a.SharedTraceCount, s.RowShardCount), rowCount)
+		work.addFiles(periodCount*countOccupied(a.SessionCount*(hours+a.SessionHours), 1), rowCount*(1-strayFraction))
+		work.addFiles(periodCount*countHitFiles(a, hours, a.TraceCount*strayFraction, s.RowShardCount), rowCount*strayFraction)
 	}
 	addLinkFiles := func(periodCount, hours, traceCount float64) {
 		work.addFiles(periodCount*countHitFiles(a, hours, traceCount, s.LinkShardCount), 0)

@@ -76,10 +76,6 @@ func (i *Input) countShards(round Registration, previous *layout.Window, nodeCou
 			linkShardCount = kept
 		}
 	}
-	if round.RowCount > 1 {
-		// The comparison of layouts needs many row shards in a small window.
-		rowShardCount = 28
-	}
 	return rowShardCount, linkShardCount
 }
 

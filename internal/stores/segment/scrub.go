@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"os"
 	"slices"
 	"sync"
 
@@ -9,10 +8,6 @@ import (
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 )
-
-// keptTokens selects where the fingerprints of the keyless tokens of removed rows stay: in the
-// "locator", or "everywhere". Either breaks the guarantee that no index derives from an erased row.
-var keptTokens = os.Getenv("TOMBLINE_KEPT_TOKENS")
 
 // Scrub plans the removal of the rows and exemplars that a Predicate matches from one File, and
 // indexes the other rows under the subjects that its Change adds.
@@ -170,11 +165,6 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 		return err
 	}
 	storedSubjects := sortDistinct(appendOwnerFingerprints(slices.Clip(p.subjects), p.owners[:p.storedOwnerCount]))
-	named := appendOwnerFingerprints(nil, p.owners[:p.storedOwnerCount])
-	for index := range p.rows {
-		named = append(named, p.getSubjectList(&p.rows[index]).getNamed()...)
-	}
-	named = slices.Compact(named)
 	if !n.addSubjects(retained) && isIntact {
 		return nil
 	}
@@ -211,13 +201,8 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 	}
 	retainedSubjects := sortDistinct(e.appendFingerprints(nil))
 	for _, fingerprint := range subtractSorted(storedSubjects, retainedSubjects) {
-		isToken := !erased.isCandidate([]uint64{fingerprint}) && !slices.Contains(named, fingerprint)
-		if !isToken || keptTokens != "everywhere" {
-			n.obsoleteEntries = append(n.obsoleteEntries, fingerprint<<pageNumberBits|uint64(number))
-		}
-		if !isToken || keptTokens == "" {
-			n.patch.RemovedFingerprints = append(n.patch.RemovedFingerprints, fingerprint)
-		}
+		n.obsoleteEntries = append(n.obsoleteEntries, fingerprint<<pageNumberBits|uint64(number))
+		n.patch.RemovedFingerprints = append(n.patch.RemovedFingerprints, fingerprint)
 	}
 	for _, fingerprint := range subtractSorted(retainedSubjects, storedSubjects) {
 		n.addedEntries, n.patch.AddsFingerprints = append(n.addedEntries, fingerprint<<pageNumberBits|uint64(number)), true

@@ -177,10 +177,12 @@ func (s *Splitter) addRows(input *SplitInput, selected []uint16, symbols *[symbo
 		}
 		var key uint64
 		switch {
-		case traceID != [2]uint64{}:
-			key = mixWords(traceID[0]^input.File.indexKey, traceID[1]^0xD6E8FEB86659FD93)
+		case len(owners) > 0:
+			key = FingerprintSubject(owners[0].Digest)
 		case r.namedCount > 0:
 			key = p.subjects[r.subjects.start]
+		case traceID != [2]uint64{}:
+			key = mixWords(traceID[0]^input.File.indexKey, traceID[1]^0xD6E8FEB86659FD93)
 		default:
 			// The rows of a batch share their resource and their times.
 			key = r.offset<<20 ^ uint64(input.Partition)
