@@ -31,6 +31,20 @@ Three nodes on four cores, batches of 500 with gzip. The first three rows are si
 
 The three runs of the last row rose in their order, on a fresh machine whose host had yet to back its memory; the generator holds 8,192 bodies. For the runs below, the memory was touched first.
 
+## Result
+
+`da55314` against e9dc277, alternately on an idle machine, through `tombline-load bench`. Every run had exact counts.
+
+| | e9dc277 | `da55314` |
+|---|---|---|
+| Goodput over HTTP, % of peak | 71, 81, 84 | 100, 103, 110 |
+| Goodput over gRPC | 58, 77, 61 | 99, 106, 106 |
+| Another token beside the flood, p50 in ms (alone: 5) | 2,820; 2,270; 2,550 | 85, 90, 94 |
+| Its p99 (alone: 18 to 33) | 12,700; 11,300; 12,400 | 413, 367, 332 |
+| Its failed attempts | 952, 746, 917 | 0 |
+
+Figures above 100% mean that the suite's peak, with 64 in flight, is a little below what a full window gives. The other token's latency is mostly that of the window itself, which the flood keeps full.
+
 ## Found on the way
 
 The first overloaded runs ended with 11 to 34 records too many. They were late links: a root span had waited in a retry until its rider was erased, and the search for such traces runs every 10 to 40 s. Twelve seconds later the counts had fallen by exactly those records. The generator's check now waits up to a minute for a count that is too high after erasures.
