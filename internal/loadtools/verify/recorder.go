@@ -327,18 +327,7 @@ func retryUntil(ctx context.Context, attempt func() bool) bool {
 }
 
 // runParallel calls run with each index below count, a few at a time.
-func runParallel(count int, run func(index int)) {
-	const workerCount = 8
-	var group sync.WaitGroup
-	for worker := range workerCount {
-		group.Go(func() {
-			for index := worker; index < count; index += workerCount {
-				run(index)
-			}
-		})
-	}
-	group.Wait()
-}
+func runParallel(count int, run func(index int)) { platform.RunConcurrently(count, 8, run) }
 
 func computeDigest(data []byte) string {
 	digest := sha256.Sum256(data)

@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
@@ -153,16 +153,5 @@ func (s *Set) raiseStamps(scrubs []*fileScrub) {
 
 // runConcurrently calls run for each index below count, from at most sweepConcurrency goroutines.
 func runConcurrently(count int, run func(index int)) {
-	var workers sync.WaitGroup
-	var next atomic.Int64
-	work := func() {
-		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
-			run(index)
-		}
-	}
-	for range min(count, sweepConcurrency) - 1 {
-		workers.Go(work)
-	}
-	work()
-	workers.Wait()
+	platform.RunConcurrently(count, sweepConcurrency, run)
 }
