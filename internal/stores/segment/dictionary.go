@@ -30,8 +30,8 @@ const (
 type dictionaryBlock struct {
 	text  []byte
 	spans [dictionaryBlockSize]span
-	// witnesses holds for each entry the number of the first page that uses it.
-	witnesses [dictionaryBlockSize]uint32
+	// firstUses holds for each entry the number of the first page that uses it.
+	firstUses [dictionaryBlockSize]uint32
 	// gaps is empty, or has an element for each entry.
 	gaps  []useGaps
 	count int
@@ -58,7 +58,7 @@ func (d *dictionary) get(id uint32) []byte { return d.blocks[id/dictionaryBlockS
 // dictionaryBuilder assigns the dictionary IDs of one symbol column.
 type dictionaryBuilder struct {
 	values    interner
-	witnesses []uint32
+	firstUses []uint32
 	maxBytes  int
 	useTracker
 	// candidates remembers values that only one subject has used, as the high
@@ -71,7 +71,7 @@ func (l *stringList) getDictionaryBytes() int { return len(l.text) + 16*len(l.sp
 
 func (b *dictionaryBuilder) reset() {
 	b.values.reset()
-	b.witnesses = append(b.witnesses[:0], 0)
+	b.firstUses = append(b.firstUses[:0], 0)
 	b.useTracker.reset()
 	b.maxBytes = minDictionaryBytes
 	clear(b.candidates[:])
@@ -100,7 +100,7 @@ func (b *dictionaryBuilder) admit(value []byte, isDistinct bool, subjects []uint
 			return 0
 		}
 	}
-	b.witnesses = append(b.witnesses, uint32(pageNumber))
+	b.firstUses = append(b.firstUses, uint32(pageNumber))
 	if isDistinct {
 		return b.values.add(value)
 	}
@@ -109,14 +109,14 @@ func (b *dictionaryBuilder) admit(value []byte, isDistinct bool, subjects []uint
 
 // appendDictionaryBlock appends a frame with the entries of a block, whose spans
 // are adjacent in text.
-func (c *columnCodec) appendDictionaryBlock(dst []byte, column, block int, text []byte, spans []span, witnesses []uint32, gaps []useGaps) []byte {
+func (c *columnCodec) appendDictionaryBlock(dst []byte, column, block int, text []byte, spans []span, firstUses []uint32, gaps []useGaps) []byte {
 	c.references = c.references[:0]
-	for _, witness := range witnesses {
-		c.references = append(c.references, uint64(witness))
+	for _, firstUse := range firstUses {
+		c.references = append(c.references, uint64(firstUse))
 	}
 	start := len(dst)
 	dst = appendCount(appendCount(beginFrame(dst, frameDictionary), column), block)
-	dst = c.appendGaps(appendIntegers(c.appendStrings(dst, text, spans), c.references), witnesses, gaps)
+	dst = c.appendGaps(appendIntegers(c.appendStrings(dst, text, spans), c.references), firstUses, gaps)
 	endFrame(dst[start:])
 	return dst
 }
@@ -130,8 +130,8 @@ func (c *columnCodec) decodeDictionaryBlock(decoded *dictionaryBlock, payload []
 	decoded.text, decoded.count = list.text, len(list.spans)
 	clear(decoded.spans[decoded.count:])
 	c.references = readIntegers(&d, c.references, decoded.count)
-	for index, witness := range c.references {
-		decoded.witnesses[index] = uint32(witness)
+	for index, firstUse := range c.references {
+		decoded.firstUses[index] = uint32(firstUse)
 	}
 	if c.readGaps(&d, decoded); d.Failed {
 		return 0, 0, newCorruptionError("invalid dictionary block")

@@ -86,10 +86,10 @@ func (t *useTracker) getGaps(firstID, endID int) []useGaps {
 }
 
 // appendGaps appends a column for each bound: 0 for endOfPages, else 1 plus its distance from the
-// previous bound or the witness. A bound before the witness is raised to it.
-func (c *columnCodec) appendGaps(dst []byte, witnesses []uint32, gaps []useGaps) []byte {
+// previous bound or the first use. A bound before the first use is raised to it.
+func (c *columnCodec) appendGaps(dst []byte, firstUses []uint32, gaps []useGaps) []byte {
 	var previous [dictionaryBlockSize]uint32
-	copy(previous[:], witnesses)
+	copy(previous[:], firstUses)
 	c.references = resize(c.references, len(gaps))
 	for boundIndex := range len(useGaps{}) {
 		for index := range gaps {
@@ -103,12 +103,12 @@ func (c *columnCodec) appendGaps(dst []byte, witnesses []uint32, gaps []useGaps)
 	return dst
 }
 
-// readGaps sets the gaps of block, whose witnesses are decoded.
+// readGaps sets the gaps of block, whose first uses are decoded.
 func (c *columnCodec) readGaps(d *codec.Decoder, block *dictionaryBlock) {
 	if block.gaps = block.gaps[:0]; len(d.Data) == 0 {
 		return
 	}
-	previous := block.witnesses
+	previous := block.firstUses
 	block.gaps = slices.Grow(block.gaps, block.count)[:block.count]
 	for boundIndex := range len(useGaps{}) {
 		c.references = readIntegers(d, c.references, block.count)
@@ -123,7 +123,7 @@ func (c *columnCodec) readGaps(d *codec.Decoder, block *dictionaryBlock) {
 
 // appendUseRanges appends ranges of pages that cover every use of the entry with index.
 func (b *dictionaryBlock) appendUseRanges(dst []span, index uint32) []span {
-	start := b.witnesses[index]
+	start := b.firstUses[index]
 	for bound := 0; len(b.gaps) > 0 && bound < len(useGaps{}); bound += 2 {
 		dst, start = append(dst, span{start, b.gaps[index][bound]}), b.gaps[index][bound+1]
 	}

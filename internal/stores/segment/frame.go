@@ -11,7 +11,7 @@
 //   - A subject index entry exists if and only if a row of its page has a subject or an owner
 //     with its fingerprint, or an entry of its dictionary block has an inherited token
 //     that the rows do not list. A hit is confirmed on the bytes of the row.
-//   - A dictionary entry is blank or used by its witness page, and by no page
+//   - A dictionary entry is blank or used by its page of first use, and by no page
 //     before that one.
 //   - The count index counts exactly the rows of the pages, and names only their services.
 //   - Page numbers and dictionary IDs never change.

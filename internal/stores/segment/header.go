@@ -212,9 +212,9 @@ func newExtent(offset int64, frames []byte) extent {
 const (
 	// flagHasSubjects is set if a row has a named subject or an owner.
 	flagHasSubjects uint8 = 1 << (4 + iota)
-	// flagNoWitness is set only if the page is the witness of no dictionary entry, so
+	// flagNoFirstUse is set only if no dictionary entry has its first use in the page, so
 	// that a scrub of it need not read the dictionaries.
-	flagNoWitness
+	flagNoFirstUse
 	// flagServiceAttribute is set if a row has the record attribute service.name.
 	flagServiceAttribute
 	// flagUnclustered is set if the rows of the page may not be in the order of their clustering keys.

@@ -288,7 +288,7 @@ func (f *File) matchEntries(predicate *filePredicate, numbers []uint32) (*matchi
 				return nil, err
 			} else if isMatch {
 				entries.ids[column] = append(entries.ids[column], blockIndex*dictionaryBlockSize+index)
-				entries.firstPage, entries.ranges = min(entries.firstPage, block.witnesses[index]), block.appendUseRanges(entries.ranges, index)
+				entries.firstPage, entries.ranges = min(entries.firstPage, block.firstUses[index]), block.appendUseRanges(entries.ranges, index)
 			}
 		}
 	}

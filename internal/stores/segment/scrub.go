@@ -97,7 +97,7 @@ type plan struct {
 	// obsoleteEntries holds the subject index entries that lose their last row, and
 	// addedEntries those that get their first.
 	obsoleteEntries, addedEntries []uint64
-	// orphans holds the dictionary IDs that their witness pages no longer use.
+	// orphans holds the dictionary IDs that their pages of first use no longer use.
 	orphans [symbolColumnCount][]uint32
 	// isTimeBoundRemoved is true if a time bound in the header came from a removed row.
 	isTimeBoundRemoved bool
@@ -211,7 +211,7 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 	if e.getRowCount() > 0 {
 		frames = e.finish()
 		replacement.entry = e.entry
-		replacement.entry.flags |= p.entry.flags & (flagNoWitness | flagUnclustered)
+		replacement.entry.flags |= p.entry.flags & (flagNoFirstUse | flagUnclustered)
 	}
 	patch, entry := n.patch, &replacement.entry
 	n.uncountFutureSubjects(entry, storedSubjects, retainedSubjects)
@@ -233,10 +233,10 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 }
 
 // findOrphans adds to n.orphans the dictionary IDs that have the loaded page as
-// their witness and that none of its retained rows uses.
+// their first use and that none of its retained rows uses.
 func (n *patchPlanner) findOrphans(number uint32, retained []uint16) error {
 	p := &n.page
-	if p.entry.flags&flagNoWitness != 0 {
+	if p.entry.flags&flagNoFirstUse != 0 {
 		return nil
 	}
 	removed := n.listRemovedRows(retained)
@@ -252,7 +252,7 @@ func (n *patchPlanner) findOrphans(number uint32, retained []uint16) error {
 			if err != nil {
 				return err
 			}
-			if block.witnesses[id%dictionaryBlockSize] == number {
+			if block.firstUses[id%dictionaryBlockSize] == number {
 				n.orphans[column] = append(n.orphans[column], id)
 			}
 		}
@@ -260,14 +260,14 @@ func (n *patchPlanner) findOrphans(number uint32, retained []uint16) error {
 	return nil
 }
 
-// markWitness clears flagNoWitness of a page that is replaced or loaded.
-func (n *patchPlanner) markWitness(number uint32) {
+// markFirstUse clears flagNoFirstUse of a page that is replaced or loaded.
+func (n *patchPlanner) markFirstUse(number uint32) {
 	entry := &n.page.entry
 	if replacement := n.replaced[number]; replacement != nil {
 		entry = &replacement.entry
 	}
-	if entry.flags&flagNoWitness != 0 {
-		entry.flags &^= flagNoWitness
+	if entry.flags&flagNoFirstUse != 0 {
+		entry.flags &^= flagNoFirstUse
 		n.patch.replacePageEntry(number, entry)
 	}
 }
@@ -349,7 +349,7 @@ func (n *patchPlanner) updateSubjectIndex(reader *blockReader) error {
 	return nil
 }
 
-// updateDictionary gives each orphan a new witness, or blanks it if no page uses it.
+// updateDictionary gives each orphan a new first use, or blanks it if no page uses it.
 func (n *patchPlanner) updateDictionary(reader *blockReader, column int) error {
 	if len(n.orphans[column]) == 0 {
 		return nil
@@ -383,9 +383,9 @@ func (n *patchPlanner) updateDictionary(reader *blockReader, column int) error {
 		}
 		for _, id := range ids {
 			if id < uint64(len(isOrphan)) && isOrphan[id] {
-				changed[id/dictionaryBlockSize].witnesses[id%dictionaryBlockSize], isOrphan[id] = number, false
+				changed[id/dictionaryBlockSize].firstUses[id%dictionaryBlockSize], isOrphan[id] = number, false
 				orphanCount--
-				n.markWitness(number)
+				n.markFirstUse(number)
 			}
 		}
 	}
@@ -404,7 +404,7 @@ func (n *patchPlanner) updateDictionary(reader *blockReader, column int) error {
 				case symbolScope:
 					n.uncountFutureTokens(column, value)
 				}
-				if value, entries.witnesses[index] = nil, 0; len(entries.gaps) > 0 {
+				if value, entries.firstUses[index] = nil, 0; len(entries.gaps) > 0 {
 					entries.gaps[index] = useGaps{}
 				}
 			}
@@ -414,7 +414,7 @@ func (n *patchPlanner) updateDictionary(reader *blockReader, column int) error {
 		if err != nil {
 			return err
 		}
-		frame := reader.columns.appendDictionaryBlock(nil, column, block, values.text, values.spans, entries.witnesses[:entries.count], entries.gaps)
+		frame := reader.columns.appendDictionaryBlock(nil, column, block, values.text, values.spans, entries.firstUses[:entries.count], entries.gaps)
 		n.patch.replaceBlock(blocks, uint32(block), location, frame)
 	}
 	return nil

@@ -370,11 +370,11 @@ func (w *Writer) writePage(frames, traceIDs []byte) {
 		w.err = fmt.Errorf("segment has more than %d pages", firstBlockNumber)
 	}
 	w.indexPage(traceIDs)
-	entry.flags |= flagNoWitness
+	entry.flags |= flagNoFirstUse
 	for column := range w.dictionaries {
-		w.dictionaries[column].addUses(w.encoder.symbols[column].ids, uint32(number), len(w.dictionaries[column].witnesses))
-		if witnesses := w.dictionaries[column].witnesses; len(witnesses) > 1 && witnesses[len(witnesses)-1] == uint32(number) {
-			entry.flags &^= flagNoWitness
+		w.dictionaries[column].addUses(w.encoder.symbols[column].ids, uint32(number), len(w.dictionaries[column].firstUses))
+		if firstUses := w.dictionaries[column].firstUses; len(firstUses) > 1 && firstUses[len(firstUses)-1] == uint32(number) {
+			entry.flags &^= flagNoFirstUse
 		}
 	}
 	if w.OnPage != nil && w.err == nil {
@@ -454,7 +454,7 @@ func (w *Writer) writeDictionary(column int) blockTable {
 	var extents []extent
 	for first := 0; first < len(spans) && len(spans) > 1; first += dictionaryBlockSize {
 		e, end := &w.encoder, min(first+dictionaryBlockSize, len(spans))
-		e.frame = e.codec.appendDictionaryBlock(e.frame[:0], column, len(extents), builder.values.text, spans[first:end], builder.witnesses[first:end], builder.getGaps(first, end))
+		e.frame = e.codec.appendDictionaryBlock(e.frame[:0], column, len(extents), builder.values.text, spans[first:end], builder.firstUses[first:end], builder.getGaps(first, end))
 		extents = append(extents, w.writeFrames(e.frame))
 	}
 	return w.writeBlockTable(extents)

@@ -24,7 +24,7 @@ func TestBuildersOfOneSegmentShareDictionaryEntries(t *testing.T) {
 		}
 		require.NoError(t, writer.AddBuilder(builder, nil))
 	}
-	if entryCount := len(writer.dictionaries[symbolName].witnesses) - 1; entryCount != 3 {
+	if entryCount := len(writer.dictionaries[symbolName].firstUses) - 1; entryCount != 3 {
 		t.Errorf("the name dictionary has %d entries, expected 3", entryCount)
 	}
 	require.NoError(t, writer.Finish(Metadata{Offsets: Range{Through: 3}}))
