@@ -118,3 +118,36 @@ A shorter timeout would cancel slow queries, and hedging would add load to the m
 Seeds 17 to 216 passed, and seeds 217 to 516 on commit 721f711. With an uncommitted overlay that runs the random transient faults during a scenario, 40 seeds each of the three `lost-all` scenarios and of `rollback-without-spare-storage` passed, with 235 recoveries. In a `tombline dev` cluster with a retention of 15 s, a record was present after 16 s and gone after 18 s.
 
 The stricter check of logs has a cost outside the assumptions. A disk that loses fsynced data in a power cut now fails its logs instead of continuing with shorter ones, and if that hits most controllers at once, they stay quarantined.
+
+## Second pass, after regrouping
+
+A model reread the README and `docs/`, apart from the figures, and followed a privacy officer and an on-call engineer on a running cluster.
+
+| Fault | Fix |
+|---|---|
+| A dry run on real SDK data said "23 records match" for a person whose erasure removed 155, with two other identifiers. The manual promised the records that an erasure would remove. | The command and the review say that the rest of the traces goes too. Counting it would need a discovery for each row. |
+| `tombline dev` exited when it reopened a directory with an attested node. | It starts that node again, as a new one. |
+
+These are new since the first pass. Each stays, because none follows from a kill, a pause, a network partition or the loss of one disk.
+
+| Item | What it takes, and why it stays |
+|---|---|
+| Three cases of a [diverged replica](../docs/recovery.md#diverged-replicas) lose or misreport batches. | A restored disk while every witness is down. No running machine has the evidence. |
+| After a recovery of the controllers, a node that only lost nodes knew blocks no erasure, and reads lack its partitions. | The loss of most controllers, and of every node that knew it. Nothing records that it exists. |
+| An erasure that completes after a ledger restore says nothing about the old disks. | The loss of the cluster. The backup has no registry, and the operator has declared those disks gone. |
+| A cluster without its ledger accepts an offline token of less than a day. | The loss of every disk and of each `SECRET_FILE.used`. It equals a first installation. |
+| `links_lost`: an erasure can miss linked records. | The loss of every holder of a shard. The receipt says so. |
+
+These follow from a definition, also on a healthy cluster.
+
+| Item | Why it stays |
+|---|---|
+| A query can return linked records between the 202 and the completion, and the records of a late link for minutes. | They name nobody, and finding them is the work of the erasure. A late link does not exist before its record arrives. |
+| A receipt omits a download that only a late link matches. | A receipt never changes. It says that late links can follow. |
+| A driver's records in a rider's trace are removed unless `other_party_keys` names the key. | Only the operator knows such keys. The opposite default would leave the rider's addresses. |
+| A key that ends a line also matches the first value of the next, as in a CSV header. | It removes a record only if that cell equals an erased ID. Without it, values that are wrapped onto the next line would stay. |
+| A large trace with over 8 people may be kept or removed, and while storage lags that depends on uptimes. | Rows are regrouped before their trace is complete. |
+| Keyed digests stay: of downloaded subjects, of the other identifiers of an erased trace, and in a locator run above 1 GiB. | Receipts need the first. The others belong to subjects that were not erased. |
+| The removed count can be a lower bound or absent, and two concurrent erasures can both count a record. | The first is labelled. The second is true of each receipt, but a summary adds them. |
+| Related identifiers come from attributes only, 100 a row. | The answer counts the omitted ones. |
+| Percentiles err by 1.6%; a healthy scan over 5 s is partial with `allow_partial`. | The first is stated, and the second is marked in the answer. |

@@ -62,6 +62,16 @@ We expected the fixed code to read zeros and open at 10. ext4 answers `EIO` unti
 | gRPC | 415 for other content types, trailers-only errors, percent-encoded messages, unpadded `-bin` values | `serveGRPC` |
 | OTLP | Limits apply after decompression; `RESOURCE_EXHAUSTED` has no `RetryInfo`; transient faults are 503 or `UNAVAILABLE`; empty requests succeed; `partial_success` is unset on success | `internal/ingest` |
 
+### Libraries that later code relies on
+
+These were read against jsonlite v1.5.5, x/net v0.61.0 and `crypto/tls` of Go 1.26.8. None was a mismatch. The standby's use of raft and the repair of Pebble databases were not read again.
+
+| Source | Fact | How |
+|---|---|---|
+| jsonlite | `Parse` recurses into arrays without a bound; its iterator skips values with a counter | Log lines use the iterator. The audit of exports calls `json.Valid` first, which stops at 10,000 levels. |
+| http2 | The framer leaves the range of a setting and a truncated header list to its caller, and returns stream errors from `ReadFrame` | `applySetting` calls `Valid`, `newStream` tests `Truncated`, and `receiveFrame` resets only that stream. |
+| crypto/tls | A TLS 1.3 server resumes only with `psk_dhe_ke`, has early data only over QUIC, and refuses tickets after 7 days | `ShareSessionTickets` relies on all three. |
+
 ## Suspicions that were wrong
 
 - net/http resets a stream beyond `MaxConcurrentStreams` with `PROTOCOL_ERROR`, which a sender does not retry. 1,000 grpc-go callers on one connection, with early refusals and cancellations, made 128,000 calls and got only `OK`, `UNAVAILABLE` and `DEADLINE_EXCEEDED`.
