@@ -10,7 +10,7 @@ At e9dc277 a model compared the code with etcd raft, Pebble, Prometheus, Victori
 | Types | Rounds, windows, layout versions, segments and services have types. **Open:** offsets, sequences and Raft indexes; see below. | |
 | Tests | `.ci/race` runs the race detector. | |
 | Logic once | `platform.Backoff` replaces 12 doubling loops, `control.GetJSON`, `ScanJSON` and `SetJSON` the copies in 5 packages, and `platform.RunConcurrently` two loops. Eight formats append their checksum with `codec.AppendChecksum`. Streams fail over through the `fanOut` of queries. | 6675d09, 41e05a4, a3c861e |
-| Names | `answer` is `response`, `reply` or `outcome` in the identifiers of every package but `ingest`, the load tools and `test`. `isRemembered` is `isDeduplicated`. A witness is only a node that detects a rollback; a dictionary entry has a first use. The manual still says "answer". `store` and `storage`, and `control` and `controller`, stay: their layers tell them apart. | e1793f9 |
+| Names | `answer` is `response`, `reply` or `outcome` in the identifiers of every package but the load tools and the process and simulation tests. `isRemembered` is `isDeduplicated`. A witness is only a node that detects a rollback; a dictionary entry has a first use. The manual still says "answer". `store` and `storage`, and `control` and `controller`, stay: their layers tell them apart. | e1793f9 |
 | Layout | `internal/` has a directory for each layer, which a test enforces. | |
 
 ## Why there is no cluster version

@@ -65,7 +65,7 @@ type fixture struct {
 	// requests holds what the leader received.
 	requests []partition.AppendRequest
 	// answer replaces the default answer of the leader, offset 7.
-	answer func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error)
+	reply func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error)
 }
 
 func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
@@ -135,7 +135,7 @@ func runSimulated(t *testing.T, config Config, test func(t *testing.T, f *fixtur
 
 func (f *fixture) serveAppend(ctx context.Context, _ cluster.NodeID, request *partition.AppendRequest) (*partition.AppendResponse, error) {
 	f.mutex.Lock()
-	answer := f.answer
+	reply := f.reply
 	_, isBenchmark := f.t.(*testing.B)
 	if !isBenchmark {
 		received := *request
@@ -146,16 +146,16 @@ func (f *fixture) serveAppend(ctx context.Context, _ cluster.NodeID, request *pa
 	if request.Gzip != nil && request.Body == nil && !isBenchmark {
 		return nil, partition.ErrNeedsBody
 	}
-	if answer != nil {
-		return answer(ctx, request)
+	if reply != nil {
+		return reply(ctx, request)
 	}
 	return &partition.AppendResponse{Partition: request.Partition, Offset: 7}, nil
 }
 
-func (f *fixture) setAnswer(response *partition.AppendResponse, err error) {
+func (f *fixture) setReply(response *partition.AppendResponse, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.answer = func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error) {
+	f.reply = func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error) {
 		return response, err
 	}
 }
@@ -166,7 +166,7 @@ func (f *fixture) getLastRequest() partition.AppendRequest {
 	return f.requests[len(f.requests)-1]
 }
 
-type httpAnswer struct {
+type httpReply struct {
 	status int
 	header http.Header
 	body   []byte
@@ -174,7 +174,7 @@ type httpAnswer struct {
 
 // send makes a request with a valid token and the protobuf content type, unless
 // headers, pairs of name and value, replace them.
-func (f *fixture) send(method, path string, body io.Reader, headers ...string) httpAnswer {
+func (f *fixture) send(method, path string, body io.Reader, headers ...string) httpReply {
 	f.t.Helper()
 	request, err := http.NewRequestWithContext(f.t.Context(), method, f.baseURL+path, body)
 	require.NoError(f.t, err)
@@ -187,16 +187,16 @@ func (f *fixture) send(method, path string, body io.Reader, headers ...string) h
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
 	require.NoError(f.t, err)
-	return httpAnswer{status: response.StatusCode, header: response.Header, body: content}
+	return httpReply{status: response.StatusCode, header: response.Header, body: content}
 }
 
-func (f *fixture) requireStatus(expectedStatus int, path string, body []byte, headers ...string) httpAnswer {
+func (f *fixture) requireStatus(expectedStatus int, path string, body []byte, headers ...string) httpReply {
 	f.t.Helper()
-	answer := f.send(http.MethodPost, path, bytes.NewReader(body), headers...)
-	if answer.status != expectedStatus {
-		f.t.Fatalf("POST %s with %d bytes and %q = %d %q, expected %d", path, len(body), headers, answer.status, answer.body, expectedStatus)
+	reply := f.send(http.MethodPost, path, bytes.NewReader(body), headers...)
+	if reply.status != expectedStatus {
+		f.t.Fatalf("POST %s with %d bytes and %q = %d %q, expected %d", path, len(body), headers, reply.status, reply.body, expectedStatus)
 	}
-	return answer
+	return reply
 }
 
 func generateBody(signal record.Signal, recordCount int) []byte {

@@ -58,7 +58,7 @@ func TestGRPCExport(t *testing.T) {
 		f.requireStatus(200, "/v1/traces", body, ingestIDHeader, "key")
 		expected := f.getLastRequest()
 
-		f.setAnswer(&partition.AppendResponse{Partition: 1, Offset: 9, Replayed: true, ErasedCount: 2}, nil)
+		f.setReply(&partition.AppendResponse{Partition: 1, Offset: 9, Replayed: true, ErasedCount: 2}, nil)
 		for _, compressor := range []string{"identity", "gzip"} {
 			var header metadata.MD
 			response, err := ptraceotlp.NewGRPCClient(connection).Export(f.newGRPCContext("idempotency-key", "key"), request, grpc.Header(&header), grpc.UseCompressor(compressor))
@@ -102,7 +102,7 @@ func TestGRPCFailures(t *testing.T) {
 		requireCode(metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer other"), small, codes.PermissionDenied, "")
 		requireCode(f.newGRPCContext(), large, codes.ResourceExhausted, "100000 bytes")
 		for _, test := range leaderFailures {
-			f.setAnswer(nil, test.err)
+			f.setReply(nil, test.err)
 			requireCode(f.newGRPCContext("idempotency-key", "key"), small, test.expectedCode, test.expectedMessage)
 		}
 	})
@@ -147,7 +147,7 @@ func TestGRPCShutdownAnswersRequestInFlight(t *testing.T) {
 		listener, server := f.listen(), f.service.NewGRPCServer(f.mux, nil)
 		go func() { _ = server.Serve(listener) }()
 		connection, stopped := f.dialGRPC(listener.Addr().String(), insecure.NewCredentials()), make(chan error, 1)
-		f.answer = func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error) {
+		f.reply = func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error) {
 			go func() { stopped <- server.Shutdown(t.Context()) }()
 			time.Sleep(time.Second)
 			if connection.GetState() == connectivity.Ready {

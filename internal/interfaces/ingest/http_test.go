@@ -39,13 +39,13 @@ func TestRequestIsRoutedByItsID(t *testing.T) {
 	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
 		body := generateBody(record.Logs, 10)
 		for _, key := range []string{"a", "b", "c", "d"} {
-			answer, request := f.requireStatus(200, "/v1/logs", body, ingestIDHeader, key), f.getLastRequest()
+			reply, request := f.requireStatus(200, "/v1/logs", body, ingestIDHeader, key), f.getLastRequest()
 			slot := cluster.HashIngestID(key)
 			if binary.BigEndian.Uint16(request.ID[:]) != uint16(slot) || request.IDIsDerived || request.Signal != record.Logs || !bytes.Equal(request.Body, body) {
 				t.Errorf("the leader received %+v, expected slot %d and the body", request, slot)
 			}
-			if expected := fmt.Sprintf("%d:7", slot>>15); answer.header.Get("Tombline-Position") != expected || answer.header["Idempotent-Replayed"] != nil || len(answer.body) != 0 {
-				t.Errorf("answer = %+v, expected position %s and nothing else", answer, expected)
+			if expected := fmt.Sprintf("%d:7", slot>>15); reply.header.Get("Tombline-Position") != expected || reply.header["Idempotent-Replayed"] != nil || len(reply.body) != 0 {
+				t.Errorf("answer = %+v, expected position %s and nothing else", reply, expected)
 			}
 		}
 		keyedDigest := f.getLastRequest().PayloadDigest
@@ -58,9 +58,9 @@ func TestRequestIsRoutedByItsID(t *testing.T) {
 
 func TestJSONIsDigestedBeforeConversion(t *testing.T) {
 	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
-		answer := f.requireStatus(200, "/v1/logs", []byte(jsonLogs), "Content-Type", "Application/JSON; charset=utf-8")
-		if string(answer.body) != "{}" || answer.header.Get("Content-Type") != jsonContentType {
-			t.Errorf("answer = %+v, expected an empty JSON object", answer)
+		reply := f.requireStatus(200, "/v1/logs", []byte(jsonLogs), "Content-Type", "Application/JSON; charset=utf-8")
+		if string(reply.body) != "{}" || reply.header.Get("Content-Type") != jsonContentType {
+			t.Errorf("answer = %+v, expected an empty JSON object", reply)
 		}
 		request := f.getLastRequest()
 		if request.PayloadDigest != f.service.digester.digestPayload(record.Logs, []byte(jsonLogs)) || otlp.CountRecords(record.Logs, request.Body) != 1 {
@@ -75,7 +75,7 @@ func TestEmptyRequestsSucceed(t *testing.T) {
 		f.requireStatus(200, "/v1/traces", nil, "Content-Encoding", "gzip")
 		f.requireStatus(200, "/v1/traces", nil, "Content-Type", jsonContentType)
 		f.requireStatus(200, "/v1/traces", []byte("{}"), "Content-Type", jsonContentType)
-		f.setAnswer(nil, status.Errorf(status.Conflict, "conflict"))
+		f.setReply(nil, status.Errorf(status.Conflict, "conflict"))
 		f.requireStatus(409, "/v1/traces", nil, ingestIDHeader, "used")
 	})
 }
@@ -89,18 +89,18 @@ func TestPartialSuccessIsIdenticalOnReplay(t *testing.T) {
 		}
 		for path, response := range map[string]decoder{"/v1/traces": traces, "/v1/logs": logs, "/v1/metrics": metrics} {
 			for contentType, decode := range map[string]func([]byte) error{protobufContentType: response.UnmarshalProto, jsonContentType: response.UnmarshalJSON} {
-				var answers [2]httpAnswer
-				for index := range answers {
-					f.setAnswer(&partition.AppendResponse{Offset: 9, Replayed: index == 1, ErasedCount: 2, MalformedCount: 1, MalformedCause: `bad "ID"`}, nil)
-					answers[index] = f.requireStatus(200, path, nil, "Content-Type", contentType, ingestIDHeader, "key")
+				var responses [2]httpReply
+				for index := range responses {
+					f.setReply(&partition.AppendResponse{Offset: 9, Replayed: index == 1, ErasedCount: 2, MalformedCount: 1, MalformedCause: `bad "ID"`}, nil)
+					responses[index] = f.requireStatus(200, path, nil, "Content-Type", contentType, ingestIDHeader, "key")
 				}
-				if !bytes.Equal(answers[0].body, answers[1].body) || answers[1].header.Get("Idempotent-Replayed") != "true" || answers[1].header.Get("Tombline-Position") != "0:9" {
-					t.Errorf("answers = %+v, expected the same body and a replay", answers)
+				if !bytes.Equal(responses[0].body, responses[1].body) || responses[1].header.Get("Idempotent-Replayed") != "true" || responses[1].header.Get("Tombline-Position") != "0:9" {
+					t.Errorf("answers = %+v, expected the same body and a replay", responses)
 				}
-				require.NoError(t, decode(answers[0].body))
+				require.NoError(t, decode(responses[0].body))
 				rejectedCount := traces.PartialSuccess().RejectedSpans() + logs.PartialSuccess().RejectedLogRecords() + metrics.PartialSuccess().RejectedDataPoints()
-				if rejectedCount != 3 || !bytes.Contains(answers[0].body, []byte("2 dropped because they match an erased subject")) {
-					t.Errorf("%s as %s rejected %d in %q, expected 3 and the cause", path, contentType, rejectedCount, answers[0].body)
+				if rejectedCount != 3 || !bytes.Contains(responses[0].body, []byte("2 dropped because they match an erased subject")) {
+					t.Errorf("%s as %s rejected %d in %q, expected 3 and the cause", path, contentType, rejectedCount, responses[0].body)
 				}
 				traces.PartialSuccess().SetRejectedSpans(0)
 				logs.PartialSuccess().SetRejectedLogRecords(0)
@@ -130,14 +130,14 @@ var leaderFailures = []struct {
 func TestLeaderFailuresOverHTTP(t *testing.T) {
 	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
 		for _, test := range leaderFailures {
-			f.setAnswer(nil, test.err)
+			f.setReply(nil, test.err)
 			for contentType, decode := range map[string]func([]byte, proto.Message) error{protobufContentType: proto.Unmarshal, jsonContentType: protojson.Unmarshal} {
-				answer := f.requireStatus(test.expectedStatus, "/v1/logs", nil, ingestIDHeader, "key", "Content-Type", contentType)
+				reply := f.requireStatus(test.expectedStatus, "/v1/logs", nil, ingestIDHeader, "key", "Content-Type", contentType)
 				decoded := grpcstatus.New(codes.OK, "").Proto()
-				require.NoError(t, decode(answer.body, decoded))
+				require.NoError(t, decode(reply.body, decoded))
 				if codes.Code(decoded.GetCode()) != test.expectedCode || !strings.Contains(decoded.GetMessage(), test.expectedMessage) ||
-					answer.header.Get("Content-Type") != contentType || (answer.header.Get("Retry-After") == "1") != (answer.status == 503) {
-					t.Errorf("answer to %v = %v with %v, expected %s and %q", test.err, decoded, answer.header, test.expectedCode, test.expectedMessage)
+					reply.header.Get("Content-Type") != contentType || (reply.header.Get("Retry-After") == "1") != (reply.status == 503) {
+					t.Errorf("answer to %v = %v with %v, expected %s and %q", test.err, decoded, reply.header, test.expectedCode, test.expectedMessage)
 				}
 			}
 		}
@@ -146,8 +146,8 @@ func TestLeaderFailuresOverHTTP(t *testing.T) {
 
 func TestMovingSlotIsRetried(t *testing.T) {
 	runSimulated(t, Config{}, func(_ *testing.T, f *fixture) {
-		f.setAnswer(nil, status.Errorf(status.OutOfRange, "slot is sealed"))
-		time.AfterFunc(time.Second, func() { f.setAnswer(&partition.AppendResponse{}, nil) })
+		f.setReply(nil, status.Errorf(status.OutOfRange, "slot is sealed"))
+		time.AfterFunc(time.Second, func() { f.setReply(&partition.AppendResponse{}, nil) })
 		f.requireStatus(200, "/v1/logs", generateBody(record.Logs, 1))
 	})
 }
@@ -164,9 +164,9 @@ func TestRequestWithUnknownOutcomeIsNotRepeated(t *testing.T) {
 		partition.AppendMethod.Handle(leader, func(ctx context.Context, _ cluster.NodeID, _ *partition.AppendRequest) (*partition.AppendResponse, error) {
 			return nil, platform.Sleep(ctx, time.Hour)
 		})
-		f.setAnswer(nil, &status.Error{Code: status.NotLeader, Leader: 2})
+		f.setReply(nil, &status.Error{Code: status.NotLeader, Leader: 2})
 		time.AfterFunc(time.Second, func() {
-			f.setAnswer(&partition.AppendResponse{}, nil)
+			f.setReply(&partition.AppendResponse{}, nil)
 			_ = leader.Close()
 		})
 		body := generateBody(record.Logs, 1)
@@ -185,11 +185,11 @@ func TestInvalidRequestsReachNoLeader(t *testing.T) {
 		f.requireStatus(400, "/v1/logs", body, "Content-Encoding", "gzip")
 		f.requireStatus(400, "/v1/logs", []byte("{"), "Content-Type", jsonContentType)
 		f.requireStatus(413, "/v1/logs", make([]byte, 5<<20))
-		if answer := f.send(http.MethodPost, "/v1/logs", io.MultiReader(bytes.NewReader(make([]byte, 1<<20+1)))); answer.status != 413 {
-			t.Errorf("status of a large chunked body = %d, expected 413", answer.status)
+		if reply := f.send(http.MethodPost, "/v1/logs", io.MultiReader(bytes.NewReader(make([]byte, 1<<20+1)))); reply.status != 413 {
+			t.Errorf("status of a large chunked body = %d, expected 413", reply.status)
 		}
-		if answer := f.send(http.MethodGet, "/v1/logs", nil); answer.status != 405 {
-			t.Errorf("status of GET = %d, expected 405", answer.status)
+		if reply := f.send(http.MethodGet, "/v1/logs", nil); reply.status != 405 {
+			t.Errorf("status of GET = %d, expected 405", reply.status)
 		}
 		if len(f.requests) != 0 {
 			t.Errorf("the leader received %d requests, expected 0", len(f.requests))
@@ -200,7 +200,7 @@ func TestInvalidRequestsReachNoLeader(t *testing.T) {
 func TestOverloadIsRefusedBeforeDecompression(t *testing.T) {
 	const budgetBytes, senderCount, commitTime = 8 << 20, 40, 3 * time.Second
 	runSimulated(t, Config{MaxBodyBytes: 4 << 20, BudgetBytes: budgetBytes}, func(t *testing.T, f *fixture) {
-		f.answer = func(ctx context.Context, _ *partition.AppendRequest) (*partition.AppendResponse, error) {
+		f.reply = func(ctx context.Context, _ *partition.AppendRequest) (*partition.AppendResponse, error) {
 			return nil, platform.Sleep(ctx, commitTime)
 		}
 		body := generateBody(record.Traces, 2000)
@@ -209,18 +209,18 @@ func TestOverloadIsRefusedBeforeDecompression(t *testing.T) {
 		for range senderCount {
 			senders.Go(func() {
 				start := time.Now()
-				answer := f.send(http.MethodPost, "/v1/traces", bytes.NewReader(compressed), "Content-Encoding", "gzip")
-				if elapsed := time.Since(start); answer.status != 200 && (answer.status != 503 || elapsed > queueTimeout+100*time.Millisecond) {
-					t.Errorf("status = %d after %s, expected 200 or a 503 within %s", answer.status, elapsed, queueTimeout)
+				reply := f.send(http.MethodPost, "/v1/traces", bytes.NewReader(compressed), "Content-Encoding", "gzip")
+				if elapsed := time.Since(start); reply.status != 200 && (reply.status != 503 || elapsed > queueTimeout+100*time.Millisecond) {
+					t.Errorf("status = %d after %s, expected 200 or a 503 within %s", reply.status, elapsed, queueTimeout)
 				}
 			})
 		}
 		// While the queue is stalled, the refusal is immediate, and the invalid body is not examined.
 		time.Sleep(maxQueueDelay + 100*time.Millisecond)
 		start := time.Now()
-		answer := f.requireStatus(503, "/v1/traces", []byte("not gzip"), "Content-Encoding", "gzip")
-		if elapsed := time.Since(start); elapsed > 100*time.Millisecond || answer.header.Get("Retry-After") == "" {
-			t.Errorf("the refusal took %s and has the header %v, expected at most 100 ms and Retry-After", elapsed, answer.header)
+		reply := f.requireStatus(503, "/v1/traces", []byte("not gzip"), "Content-Encoding", "gzip")
+		if elapsed := time.Since(start); elapsed > 100*time.Millisecond || reply.header.Get("Retry-After") == "" {
+			t.Errorf("the refusal took %s and has the header %v, expected at most 100 ms and Retry-After", elapsed, reply.header)
 		}
 		senders.Wait()
 		if maxCount := budgetBytes / (3 * len(body)); len(f.requests) == 0 || len(f.requests) > maxCount {
@@ -270,8 +270,8 @@ func TestRoutingTable(t *testing.T) {
 	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
 		expected := `{"version":5,"ranges":[{"first_slot":0,"last_slot":32767,"partition":0,"http_url":"http://n1:4318","grpc_address":"n1:4317"},` +
 			`{"first_slot":32768,"last_slot":65535,"partition":1,"http_url":"http://n1:4318","grpc_address":"n1:4317"}]}` + "\n"
-		if answer := f.send(http.MethodGet, "/api/v1/routing", nil); string(answer.body) != expected {
-			t.Errorf("routing table = %s, expected %s", answer.body, expected)
+		if reply := f.send(http.MethodGet, "/api/v1/routing", nil); string(reply.body) != expected {
+			t.Errorf("routing table = %s, expected %s", reply.body, expected)
 		}
 	})
 }

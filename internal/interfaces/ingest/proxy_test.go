@@ -72,7 +72,7 @@ func TestBufferDeletesBatchAfterResponseOfNode(t *testing.T) {
 	for _, code := range []status.Code{"", status.InvalidArgument, status.Conflict, status.TooLarge} {
 		expected := client.DrainResult{DeliveredCount: 1}
 		if code != "" {
-			f.setAnswer(nil, status.Errorf(code, "refused"))
+			f.setReply(nil, status.Errorf(code, "refused"))
 			expected = client.DrainResult{RejectedCount: 1}
 		}
 		for _, grpcAddresses := range [][]string{nil, {f.grpcAddress}} {
