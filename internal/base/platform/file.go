@@ -1,9 +1,9 @@
 package platform
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"syscall"
 
@@ -40,8 +40,13 @@ func ReadFile(fs vfs.FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(file)
-	return data, errors.Join(err, file.Close())
+	var content bytes.Buffer
+	// The size only saves reallocations: the file may change meanwhile.
+	if information, err := file.Stat(); err == nil {
+		content.Grow(int(information.Size()) + bytes.MinRead)
+	}
+	_, err = content.ReadFrom(file)
+	return content.Bytes(), errors.Join(err, file.Close())
 }
 
 // SyncDirectory makes the creations, renames and removals in directory durable.

@@ -2,7 +2,9 @@ package workload
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 )
 
 // operationCount is the number of endpoints of a service.
@@ -13,13 +15,20 @@ const phoneServiceIndex = ServiceCount
 
 // service is the constant part of the telemetry of one service.
 type service struct {
-	name string
-	// resourceAttributes and scope are encoded fields.
+	*serviceTemplate
+	// resourceAttributes are encoded fields.
 	resourceAttributes []byte
-	scope              []byte
-	podCount           int
-	operations         [operationCount]operation
-	queries            [4]databaseQuery
+}
+
+// serviceTemplate is the part of a service that is equal in all runs.
+type serviceTemplate struct {
+	name string
+	// These are encoded fields. RunKey goes between leanAttributes and richAttributes.
+	leanAttributes, richAttributes, scope []byte
+
+	podCount   int
+	operations [operationCount]operation
+	queries    [4]databaseQuery
 }
 
 type operation struct {
@@ -50,10 +59,28 @@ var (
 	screens = [operationCount]string{"screen.map", "GET /v1/eta", "POST /v1/quotes", "tap.request", "POST /v1/trips", "screen.receipt", "app.resume", "app.start"}
 )
 
+// getServiceTemplates returns the read-only result of buildServiceTemplates.
+var getServiceTemplates = sync.OnceValue(buildServiceTemplates)
+
 // buildServices returns the backend services by rank, then the phone
 // application. Only the RunKey attribute differs between runs.
 func buildServices(runID string, profile Profile) []service {
-	services := make([]service, ServiceCount+1)
+	templates := getServiceTemplates()
+	services := make([]service, len(templates))
+	runAttribute := encodeResourceAttributes(RunKey, runID)
+	for index := range templates {
+		template := &templates[index]
+		richAttributes := template.richAttributes
+		if profile == Lean {
+			richAttributes = nil
+		}
+		services[index] = service{template, slices.Concat(template.leanAttributes, runAttribute, richAttributes)}
+	}
+	return services
+}
+
+func buildServiceTemplates() []serviceTemplate {
+	services := make([]serviceTemplate, ServiceCount+1)
 	source := random(1)
 	for index := range services {
 		s := &services[index]
@@ -83,20 +110,17 @@ func buildServices(runID string, profile Profile) []service {
 		}
 		scope := scopes[source.skewedBelow(len(scopes))]
 		s.scope = appendStringField(nil, 1, appendStringField(appendStringField(nil, 1, scope[0]), 2, scope[1]))
-		attributes := [][2]string{
-			{"service.name", s.name},
-			{"service.version", fmt.Sprintf("%d.%d.%d", 1+source.below(4), source.below(60), source.below(10))},
-			{RunKey, runID},
-			{"cloud.region", regions[source.below(len(regions))]},
-			{"deployment.environment.name", "production"},
-			{"telemetry.sdk.name", "opentelemetry"},
-		}
-		if profile == Lean {
-			attributes = attributes[:3]
-		}
-		for _, attribute := range attributes {
-			s.resourceAttributes = appendStringAttribute(s.resourceAttributes, resourceAttributesField, attribute[0], attribute[1])
-		}
+		s.leanAttributes = encodeResourceAttributes(
+			"service.name", s.name, "service.version", fmt.Sprintf("%d.%d.%d", 1+source.below(4), source.below(60), source.below(10)))
+		s.richAttributes = encodeResourceAttributes(
+			"cloud.region", regions[source.below(len(regions))], "deployment.environment.name", "production", "telemetry.sdk.name", "opentelemetry")
 	}
 	return services
+}
+
+func encodeResourceAttributes(keysAndValues ...string) (encoded []byte) {
+	for pair := range slices.Chunk(keysAndValues, 2) {
+		encoded = appendStringAttribute(encoded, resourceAttributesField, pair[0], pair[1])
+	}
+	return encoded
 }

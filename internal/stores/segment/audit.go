@@ -2,6 +2,8 @@ package segment
 
 import (
 	"bytes"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,8 +49,11 @@ func forEachFrame(data []byte, kind frameKind, visit func(payload, following []b
 		if start < 0 {
 			return
 		}
-		if payload, err := parseFrame(data[start:], kind); err == nil {
-			visit(payload, data[start+frameHeaderBytes+len(payload):])
+		// Most frames are of another kind, for which parseFrame would format an error.
+		if hasFrameKind(data[start:], kind) {
+			if payload, err := parseFrame(data[start:], kind); err == nil {
+				visit(payload, data[start+frameHeaderBytes+len(payload):])
+			}
 		}
 		data = data[start+1:]
 	}
@@ -60,6 +65,15 @@ type auditor struct {
 	row     record.Row
 	arena   []byte
 }
+
+// getEmptyDictionaryBlocks returns the blocks of the largest dictionary, without entries. The result is read-only.
+var getEmptyDictionaryBlocks = sync.OnceValue(func() []atomic.Pointer[dictionaryBlock] {
+	blocks, empty := make([]atomic.Pointer[dictionaryBlock], maxDictionaryEntryCount/dictionaryBlockSize), new(dictionaryBlock)
+	for index := range blocks {
+		blocks[index].Store(empty)
+	}
+	return blocks
+})
 
 func auditBytes(data []byte, visitor AuditVisitor) {
 	if !bytes.Contains(data, []byte(frameMagic)) {
@@ -77,11 +91,7 @@ func auditBytes(data []byte, visitor AuditVisitor) {
 	a := &auditor{visitor: visitor}
 	p := &a.page
 	for column := range p.dictionaries {
-		d, empty := &dictionary{blocks: make([]atomic.Pointer[dictionaryBlock], maxDictionaryEntryCount/dictionaryBlockSize)}, new(dictionaryBlock)
-		for block := range d.blocks {
-			d.blocks[block].Store(empty)
-		}
-		p.dictionaries[column] = d
+		p.dictionaries[column] = &dictionary{blocks: slices.Clone(getEmptyDictionaryBlocks())}
 	}
 	forEachFrame(data, frameDictionary, func(payload, _ []byte) { a.auditDictionaryBlock(payload) })
 	forEachFrame(data, frameServices, func(payload, _ []byte) {

@@ -76,7 +76,7 @@ func getFrameChecksum(frame []byte) uint32 { return littleEndian.Uint32(frame[4:
 
 // parseFrame verifies the frame at the start of data and returns its payload.
 func parseFrame(data []byte, kind frameKind) ([]byte, error) {
-	if len(data) < frameHeaderBytes || string(data[:4]) != frameMagic || frameKind(data[13]) != kind {
+	if !hasFrameKind(data, kind) {
 		return nil, newCorruptionError("no frame of kind %d", kind)
 	}
 	end := frameHeaderBytes + int64(littleEndian.Uint32(data[8:]))
@@ -87,6 +87,11 @@ func parseFrame(data []byte, kind frameKind) ([]byte, error) {
 		return nil, fmt.Errorf("segment format version is %d, expected 1 to %d", data[12], formatVersion)
 	}
 	return data[frameHeaderBytes:end], nil
+}
+
+// hasFrameKind reports whether data starts with the header of a frame of kind.
+func hasFrameKind(data []byte, kind frameKind) bool {
+	return len(data) >= frameHeaderBytes && string(data[:4]) == frameMagic && frameKind(data[13]) == kind
 }
 
 // parseLinkedFrame is parseFrame for a frame whose checksum is stored with the
