@@ -136,13 +136,45 @@ func (s *simulation) auditErasedSubjects() {
 		subjects := slices.DeleteFunc(slices.Clone(s.erasedSubjects), func(subject inspect.Subject) bool {
 			return !s.requestedAt[subject.Value].After(audited.restoredAt)
 		})
-		for state, disk := range map[string]*simdisk.Disk{"live": audited.disk.CrashClone(100, 0), "durable": audited.disk.CrashClone(0, 0)} {
+		auditClone := func(state string, disk *simdisk.Disk) {
 			s.noteDiskRecords("the "+state+" state of "+audited.name, disk, audited.restoredAt)
 			if report := s.inspectDisk(audited.name, disk, subjects); report.MatchCount > 0 {
 				s.failf("erased on disk: the %s state of %s holds subjects whose erasure is completed: %+v", state, audited.name, report.Files)
 			}
 		}
+		live, durable := audited.disk.CrashClone(100, 0), audited.disk.CrashClone(0, 0)
+		auditClone("live", live)
+		s.removeAuditedFiles(durable, live)
+		auditClone("durable", durable)
 	}
+}
+
+// removeAuditedFiles removes from disk the logs, segments and exports that are equal on audited, unless
+// the two differ in their tombstone directory, whose rules decide what matches.
+func (s *simulation) removeAuditedFiles(disk, audited *simdisk.Disk) {
+	files := s.disks.ListDurableFiles(disk, audited)
+	auditedData := make(map[string][]byte, len(files[1]))
+	for _, file := range files[1] {
+		auditedData[file.Path] = file.Data
+	}
+	var equalPaths []string
+	for _, file := range files[0] {
+		data, found := auditedData[file.Path]
+		if isEqual := found && bytes.Equal(data, file.Data); isEqual && mayHoldRecords(file.Path) {
+			equalPaths = append(equalPaths, file.Path)
+		} else if !isEqual && strings.HasPrefix(file.Path, getDirectoryPath(datadir.Tombstones)) {
+			return
+		}
+	}
+	for _, path := range equalPaths {
+		if err := disk.Remove(path); err != nil {
+			s.failf("remove %s from a clone: %v", path, err)
+		}
+	}
+}
+
+func mayHoldRecords(path string) bool {
+	return isRecordPath(path) || strings.HasPrefix(path, getDirectoryPath(datadir.Exports))
 }
 
 func (s *simulation) inspectDisk(name string, disk *simdisk.Disk, subjects []inspect.Subject) *inspect.Report {
@@ -175,7 +207,7 @@ func (s *simulation) auditFinalState(retained []inspect.Subject) {
 			recordCount, indexCount = recordCount+matches.RecordCount, indexCount+matches.IndexCount
 		}
 		for _, file := range s.disks.ListDurableFiles(audited.disk.CrashClone(100, 0))[0] {
-			if isRecordPath(file.Path) || strings.HasPrefix(file.Path, getDirectoryPath(datadir.Exports)) {
+			if mayHoldRecords(file.Path) {
 				continue
 			}
 			s.checkNoSubjectValue(audited.name+":"+file.Path, file.Data)

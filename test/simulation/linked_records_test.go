@@ -6,11 +6,9 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/commands/inspect"
 	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
@@ -39,7 +37,7 @@ type occurrence struct {
 // noteDiskRecords notes the records in the durable state of disk. The caller holds auditMutex.
 func (s *simulation) noteDiskRecords(source string, disk *simdisk.Disk, restoredAt time.Time) {
 	for _, file := range s.disks.ListDurableFiles(disk)[0] {
-		if isRecordPath(file.Path) || strings.HasPrefix(file.Path, getDirectoryPath(datadir.Exports)) {
+		if mayHoldRecords(file.Path) {
 			for _, id := range s.listRecordIDs(file) {
 				s.occurrences[occurrenceKey{id, restoredAt}] = occurrence{source, file.Path, time.Now(), len(s.erasedSubjects)}
 			}

@@ -62,6 +62,14 @@ type inode struct {
 	entries, syncedEntries map[string]*inode
 	// changes lists the unsynced changes of entries. Each is atomic; a nil inode is a removal.
 	changes []map[string]*inode
+	// listing, unless nil, caches syncedEntries in order, for the directory at listedPath.
+	listing    []listedEntry
+	listedPath string
+}
+
+type listedEntry struct {
+	path  string
+	inode *inode
 }
 
 func newDirectory() *inode {
@@ -85,8 +93,10 @@ func (n *inode) changeEntries(change map[string]*inode) {
 
 func (n *inode) writeAt(data []byte, offset int) {
 	end := offset + len(data)
-	if n.isShared {
-		n.data, n.isShared = append(make([]byte, 0, max(end, len(n.data))), n.data...), false
+	if n.isShared && end <= len(n.data) {
+		n.data, n.isShared = bytes.Clone(n.data), false
+	} else if n.isShared {
+		n.data, n.isShared = append(make([]byte, 0, end), n.data...), false
 	}
 	if end > len(n.data) {
 		n.data = append(n.data, make([]byte, end-len(n.data))...)
@@ -96,7 +106,7 @@ func (n *inode) writeAt(data []byte, offset int) {
 
 func (n *inode) sync() {
 	n.syncedData, n.isShared = n.data, true
-	n.syncedEntries, n.changes = maps.Clone(n.entries), nil
+	n.syncedEntries, n.changes, n.listing = maps.Clone(n.entries), nil, nil
 }
 
 // NewDisk returns an empty disk.
@@ -189,12 +199,19 @@ func (g *Group) ListDurableFiles(disks ...*Disk) [][]DurableFile {
 	return files
 }
 
-func appendDurableFiles(files []DurableFile, filePath string, n *inode) []DurableFile {
-	if n.entries == nil {
-		return append(files, DurableFile{Path: filePath, Data: n.syncedData})
+func appendDurableFiles(files []DurableFile, directoryPath string, directory *inode) []DurableFile {
+	if directory.listing == nil || directory.listedPath != directoryPath {
+		directory.listing, directory.listedPath = make([]listedEntry, 0, len(directory.syncedEntries)), directoryPath
+		for _, name := range slices.Sorted(maps.Keys(directory.syncedEntries)) {
+			directory.listing = append(directory.listing, listedEntry{path.Join(directoryPath, name), directory.syncedEntries[name]})
+		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(n.syncedEntries)) {
-		files = appendDurableFiles(files, path.Join(filePath, name), n.syncedEntries[name])
+	for _, entry := range directory.listing {
+		if entry.inode.entries == nil {
+			files = append(files, DurableFile{Path: entry.path, Data: entry.inode.syncedData})
+		} else {
+			files = appendDurableFiles(files, entry.path, entry.inode)
+		}
 	}
 	return files
 }
