@@ -50,7 +50,10 @@ type Group struct {
 	status Status
 	// proposalTerm is the term in which proposals and reads are accepted, or 0.
 	proposalTerm uint64
-	proposals    proposalQueue
+	// discardedCount proposals were queued when the leadership of endedTerm ended.
+	endedTerm      uint64
+	discardedCount int
+	proposals      proposalQueue
 	// nextRead is the round that new readers join; it is not in flight.
 	nextRead *readRound
 }

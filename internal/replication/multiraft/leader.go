@@ -84,6 +84,7 @@ func (r *replica) endLeadership() {
 	r.leadership = nil
 	r.mutex.Lock()
 	rounds := [...]*readRound{l.read, r.nextRead}
+	r.endedTerm, r.discardedCount = l.term, len(r.proposals.entries)
 	r.proposalTerm, r.proposals, r.nextRead = 0, proposalQueue{}, nil
 	r.mutex.Unlock()
 	for _, round := range rounds {

@@ -71,6 +71,17 @@ func (g *Group) Propose(term uint64, data []byte) error {
 	return nil
 }
 
+// CountDiscardedProposals returns how many of the last proposals of term, whose leadership
+// has ended, certainly are in no log.
+func (g *Group) CountDiscardedProposals(term uint64) int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if term != g.endedTerm {
+		return 0
+	}
+	return g.discardedCount
+}
+
 // flushProposals appends the queued proposals if their batch is due or
 // isForced is set. Otherwise it returns how long they must still wait.
 func (r *replica) flushProposals(isForced bool) time.Duration {

@@ -158,10 +158,13 @@ func (r *replica) finishAppend(ctx context.Context, pending *pendingAppend) (App
 	return response, nil
 }
 
-// newUnknownOutcomeError reports an entry that may still commit. Only the client
+// newUnknownOutcomeError reports an entry that may still commit, unless it was discarded. Only the client
 // may send the batch again: if the router did, one arrival would count its drops
 // twice, be answered as a replay of itself, or without an idempotency record be stored twice.
 func newUnknownOutcomeError(err error) error {
+	if discarded, isDiscarded := errors.AsType[discardedError](err); isDiscarded {
+		return discarded.error
+	}
 	return status.Errorf(status.Unavailable, "the outcome of the batch is unknown: %v", err)
 }
 

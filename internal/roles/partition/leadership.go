@@ -20,6 +20,8 @@ type proposal struct {
 	// done is closed when the entry is applied at offset, or when leadership ends with offset 0.
 	done   chan struct{}
 	offset uint64
+	// isDiscarded is set if the entry has not reached the log.
+	isDiscarded bool
 	// rows receives the rows of the entry, if it has any.
 	rows *proposedRows
 }
@@ -100,6 +102,7 @@ func (r *replica) endLeadership() {
 	r.leadership = nil
 	l.cancel()
 	for len(l.proposals) > 0 {
+		l.proposals[0].isDiscarded = len(l.proposals) <= r.group.CountDiscardedProposals(l.term)
 		l.completeProposal(0, nil)
 	}
 }
@@ -157,10 +160,18 @@ func (r *replica) proposeLocked(l *leadership, data []byte) (*proposal, error) {
 	return proposed, nil
 }
 
+// discardedError is the error of an entry that will never commit, as in a handover.
+type discardedError struct{ error }
+
+func (e discardedError) Unwrap() error { return e.error }
+
 // waitForProposal returns nil once proposed is committed and applied.
 func (r *replica) waitForProposal(ctx context.Context, proposed *proposal) error {
 	select {
 	case <-proposed.done:
+		if proposed.isDiscarded {
+			return discardedError{r.newNotLeaderError()}
+		}
 		if proposed.offset == 0 {
 			return r.newNotLeaderError()
 		}
