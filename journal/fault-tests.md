@@ -266,6 +266,67 @@ None had a violation.
 
 A first attempt at the last one completed no erasure for 232 s, by a bug of the script. It kept each stopped node stopped until its audit had listed the erasures, and two controllers were stopped at once, again and again.
 
+## Retention, the compatible APIs and a lost ledger
+
+The promises were listed afresh after the regrouping. No rule was loosened. The new reads are off in `verify.Config` by default, so the seeds of the simulation keep their workload.
+
+| Gap | Added | Alternative, and why not |
+|---|---|---|
+| Loki and Prometheus | Searches, `count_over_time` and raw samples, under the bounds of every read | |
+| Retention | `--retention`. The lower bound needs only the recorder's clock, because uptime is never faster. The upper one counts the time between successful reads at most 2 s apart. | Reading the uptime from the cluster would trust the clock under test. |
+| Controller recovery, ledger restore | `check` splits a history at a declared loss. In the second half, what may be forgotten becomes a request without an answer, which every rule already handles. | An exemption in each rule: easy to make too wide. Detecting the jump of the sequences: it would excuse a loss that nobody caused. |
+| Exact counts of `services` under retention | Counts by 10 s of event time, with the first send time of each period | A send-time attribute would multiply the resources of the measured load. Counts during the run are inexact, because replays land in past periods. |
+
+| Deliberate break | Result |
+|---|---|
+| Loki omits a line; Prometheus omits a point | 6 and 9 `missing_record` in 50 s |
+| The cluster keeps records for 40 s, declared as 80 s | 42 `missing_record`; `services`, with 100 s declared, 7 wrong periods |
+| The cluster keeps them for 30 days, declared as 20 s | 64 `expired_record` |
+| The backup, or the survivor, is 8 s older than declared | 259 and 225 violations |
+| A restore is declared as a recovery | 2,275 violations |
+| `merge` lacks one of two generators | 6 wrong periods |
+| The standby gets batches without rows before storage has them | `liveness`: two partitions never regained their copies |
+
+### Campaign on one machine
+
+501 faults in 9 runs gave **no violation** of the server, and no node exited unless its fsync failed. The machine was shared, with a load average of 25 to 110 on 32 cores, and the load was far below peak.
+
+Each run had 4 partitions on 4 collectors, 3 of them controllers, and 3 storage nodes. Runs 3, 5 and 9 had 3 nodes of each role instead. The configuration was `window: 15s`, `regroup_interval: 2s`, `regroup_delay: 2s`, `link_horizon: 60s`, `repair_delay: 10s`, `cut_interval: 1s` and `standby_rate: 1KiB`, so rounds, discovery and standbys were active throughout. The recorder was `verify --batch-rate 30 --erasure-rate 1 --export-rate 0.15`, with the seed of the run.
+
+Python's `random.Random(seed)` drew one fault after another, 0.5 to 3 s apart. The draws depend on the files that exist, so a seed repeats a schedule only up to its first bit flip.
+
+| Weight | Fault |
+|--:|---|
+| 6, 2, 1 | SIGKILL of one node, of two, of all |
+| 3 | SIGKILL, then a disk audit and a check of the absence |
+| 6 | SIGSTOP of one or two nodes for 0.1 to 4 s |
+| 4 | SIGSTOP of one collector, and SIGKILL of another meanwhile |
+| 4 | Failing fsync for 2 s: `strace -f -e inject=fsync,fdatasync:error=EIO -p PID`, for every call or every seventh |
+| 2 | A flipped bit in each of 3 files of a running or stopped node |
+| 1 | The directory is replaced by a copy from 1 or 6 s earlier |
+| 1 | A node stays down beyond `repair_delay`, and another is killed during the rebuild |
+| 1 | An empty directory and its attestation |
+| 3 | The same for a collector, while another is killed (seeds 6, 8 and 10) |
+
+| Seed | Commit | Seconds | Faults | Retention | `services`, with gzip | Other | Acknowledged / expired records of `verify` |
+|--:|---|--:|--:|--:|---|---|--:|
+| 1 | cf31f49 | 300 | 64 | | gRPC, 8,000 records/s | | 65,614 |
+| 2 | before 04c5f26 | 300 | 55 | 80 s | the same | | 65,058 / 33,123 |
+| 3 | the same | 210 | 34 | | | A controller recovery and a ledger restore | 47,356 |
+| 4 | 534d10a | 420 | 83 | 100 s | gRPC, 8,000 records/s | Aliases, another party's key | 92,169 / 54,727 |
+| 5 | 534d10a | 240 | 20 | | | Two recoveries and a restore | 55,389 |
+| 6 | c34f0e3 | 400 | 68 | | HTTP, 700 phone batches/s without IDs | Late aliases | 85,240 |
+| 8 | ed3b3b5 | 480 | 85 | 120 s | gRPC, 40,000 records/s without IDs | | 105,473 / 62,365 |
+| 9 | ed3b3b5 | 330 | 59 | 150 s | | A recovery, aliases | 73,528 / 14,657 |
+| 10 | d1504b2 | 240 | 33 | 90 s | gRPC, 40,000 records/s | | 52,487 / 16,494 |
+
+Seed 7 was the broken standby. Every `services` run verified its counts. The survivor of each recovery had been stopped for 8 s.
+
+- Checked again with a shorter `--expiry-delay`, seeds 2 and 4 hold at 15 s. At 10 s, which is one window, seed 4 has one violation. So the default minute is generous.
+- Seed 3 first showed 11 `state_regression`, by a bug of the checker: it read the retry of a saved, completed erasure as blocked. The same history is clean after 1d8fbed.
+- A first attempt at seed 3 destroyed two controllers that were also collectors. Two partitions then needed `recover`, whose losses only the simulation excuses, so I stopped it.
+- The script has no network partition and no power loss. Leaderships are not balanced by CPU load while collectors share a host, so that was only read.
+
 ## Earlier runs
 
 | Run | Faults | Violations |
