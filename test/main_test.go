@@ -1,5 +1,5 @@
 // Package test holds the multi-process tests. They use only the binaries and the public API.
-// A test that mostly waits runs in parallel with others; one that loads the CPU runs alone.
+// A test that mostly waits runs in parallel with others; one that loads the CPU calls harness.MarkCPUBound.
 package test
 
 import (

@@ -21,14 +21,14 @@ var (
 )
 
 // startClusterWithStorageNodes returns a cluster of three collectors and two storage nodes.
-func startClusterWithStorageNodes(t *testing.T, config string) (cluster *harness.Cluster, collectors, storage []*harness.Node) {
-	cluster = harness.StartCluster(t, harness.Options{StorageNodeCount: 2, Config: config})
+func startClusterWithStorageNodes(t *testing.T, config string, environment ...string) (cluster *harness.Cluster, collectors, storage []*harness.Node) {
+	cluster = harness.StartCluster(t, harness.Options{StorageNodeCount: 2, Config: config, Environment: environment})
 	return cluster, cluster.Nodes[:3], cluster.Nodes[3:]
 }
 
 func TestSpillSurvivesCrashesAndErasures(t *testing.T) {
-	setMemoryCap(t)
-	cluster, collectors, storage := startClusterWithStorageNodes(t, "")
+	harness.MarkCPUBound(t)
+	cluster, collectors, storage := startClusterWithStorageNodes(t, "", memoryLimitVariable)
 	targetBytes := *spillMegabytes * 1e6
 	sent := newSentRecords(workload.Config{Seed: 2, Profile: workload.Rich, PaddingBytes: *spillPaddingBytes})
 

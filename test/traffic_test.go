@@ -250,8 +250,8 @@ func postOnce(ctx context.Context, node *harness.Node, path string, body []byte,
 // memoryCapBytes is the memory within which a node must live.
 const memoryCapBytes = 1 << 30
 
-// setMemoryCap gives the nodes that t starts the Go memory limit that they derive from a cgroup of memoryCapBytes.
-func setMemoryCap(t *testing.T) { t.Setenv("GOMEMLIMIT", fmt.Sprint(memoryCapBytes*6/10)) }
+// memoryLimitVariable gives a node the Go memory limit that it derives from a cgroup of memoryCapBytes.
+var memoryLimitVariable = fmt.Sprint("GOMEMLIMIT=", memoryCapBytes*6/10)
 
 func expectMemoryWithinCap(t *testing.T, cluster *harness.Cluster) {
 	t.Helper()

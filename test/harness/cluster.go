@@ -40,6 +40,8 @@ type Options struct {
 	BasePort  int
 	// LedgerBackupPath is the --restore-ledger file.
 	LedgerBackupPath string
+	// Environment holds NAME=value entries for every process of the cluster.
+	Environment []string
 }
 
 // Cluster is a running "tombline dev".
@@ -47,8 +49,9 @@ type Cluster struct {
 	Directory string
 	Nodes     []*Node
 
-	t   testing.TB
-	dev *os.Process
+	t           testing.TB
+	dev         *os.Process
+	environment []string
 }
 
 // StartCluster returns a cluster that accepts writes. It is stopped when the
@@ -56,7 +59,7 @@ type Cluster struct {
 func StartCluster(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	binary, directory := GetBinary(t, "tombline"), cmp.Or(options.Directory, t.TempDir())
-	c := &Cluster{Directory: directory, t: t}
+	c := &Cluster{Directory: directory, t: t, environment: options.Environment}
 	options.NodeCount = cmp.Or(options.NodeCount, 3)
 	basePort := options.BasePort
 	if basePort == 0 {
@@ -79,7 +82,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	}
 	t.Cleanup(c.printLogsOnFailure)
 	// SIGTERM makes the dev command stop its nodes.
-	c.dev = startProcess(t, arguments, filepath.Join(directory, "test-dev.log"), syscall.SIGTERM)
+	c.dev = startProcess(t, arguments, filepath.Join(directory, "test-dev.log"), syscall.SIGTERM, c.environment...)
 	t.Cleanup(c.stop)
 
 	var description devcluster.Description
@@ -103,7 +106,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 
 func (c *Cluster) registerNode(described devcluster.Node, process *os.Process) *Node {
 	c.t.Helper()
-	node := &Node{Node: described, t: c.t, logPath: filepath.Join(c.Directory, described.Name+".log"), process: process}
+	node := &Node{Node: described, t: c.t, logPath: filepath.Join(c.Directory, described.Name+".log"), process: process, environment: c.environment}
 	c.Nodes = append(c.Nodes, node)
 	var err error
 	if node.Client, err = client.New(client.Config{URL: described.HTTPURL, HTTPClient: newHTTPClient()}); err != nil {
@@ -130,7 +133,7 @@ func (c *Cluster) AddNodes(nodeCount int, roles ...string) {
 		} {
 			described.Command[slices.Index(described.Command, flag)+1] = value
 		}
-		process := startProcess(c.t, described.Command, logPath, syscall.SIGKILL)
+		process := startProcess(c.t, described.Command, logPath, syscall.SIGKILL, c.environment...)
 		described.PID = process.Pid
 		c.registerNode(described, process)
 	}
@@ -236,9 +239,9 @@ func Retry[Response any](t testing.TB, request func(context.Context) (Response, 
 	return response
 }
 
-// startProcess starts arguments with their output appended to logPath. The
+// startProcess starts arguments with the added environment and their output appended to logPath. The
 // process is reaped in the background, and receives orphanSignal if the test binary dies.
-func startProcess(t testing.TB, arguments []string, logPath string, orphanSignal syscall.Signal) *os.Process {
+func startProcess(t testing.TB, arguments []string, logPath string, orphanSignal syscall.Signal, environment ...string) *os.Process {
 	t.Helper()
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
@@ -246,6 +249,7 @@ func startProcess(t testing.TB, arguments []string, logPath string, orphanSignal
 	}
 	defer logFile.Close()
 	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Env = append(os.Environ(), environment...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes(orphanSignal)
 	if err := command.Start(); err != nil {
 		t.Fatal(err)

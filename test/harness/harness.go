@@ -29,7 +29,9 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// parallelTestCount is the default of -parallel. The tests that run in parallel
 	// mostly wait, so it does not depend on the number of cores.
-	parallelTestCount = "4"
+	parallelTestCount = "10"
+	// minSpareCoreCount cores run all tests that load the CPU at the same time.
+	minSpareCoreCount = 16
 )
 
 var (
@@ -49,6 +51,13 @@ func Main(m *testing.M) {
 	}
 	defer os.RemoveAll(binaryDirectory)
 	m.Run()
+}
+
+// MarkCPUBound replaces t.Parallel in a test that loads the CPU. The test runs alone unless the machine has cores to spare.
+func MarkCPUBound(t *testing.T) {
+	if runtime.GOMAXPROCS(0) >= minSpareCoreCount {
+		t.Parallel()
+	}
 }
 
 // GetBinary returns the path of "tombline" or "tombline-load". The first call builds both.
@@ -73,7 +82,8 @@ func buildBinaries() error {
 			return err
 		}
 	}
-	command := exec.Command("go", "build", "-buildvcs=false", "-o", binaryDirectory, "./cmd/tombline", "./cmd/tombline-load")
+	// Omitting DWARF halves the link time.
+	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", binaryDirectory, "./cmd/tombline", "./cmd/tombline-load")
 	command.Dir = root
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("build the binaries: %w\n%s", err, output)

@@ -26,11 +26,12 @@ type Node struct {
 	// Client calls this node only.
 	Client *client.Client
 
-	t         testing.TB
-	logPath   string
-	process   *os.Process
-	wasKilled bool
-	isPaused  bool
+	t           testing.TB
+	logPath     string
+	environment []string
+	process     *os.Process
+	wasKilled   bool
+	isPaused    bool
 	// peakResidentBytes covers the earlier processes of the node too.
 	peakResidentBytes int64
 }
@@ -105,7 +106,7 @@ func (n *Node) Start() {
 	if isRunning(n.process) {
 		n.t.Fatalf("node %s is already running", n.Name)
 	}
-	n.process = startProcess(n.t, n.Command, n.logPath, syscall.SIGKILL)
+	n.process = startProcess(n.t, n.Command, n.logPath, syscall.SIGKILL, n.environment...)
 	n.PID, n.wasKilled = n.process.Pid, false
 }
 
