@@ -60,13 +60,16 @@ func TestDamagedRedoLogIsRepairedWithoutASpareNode(t *testing.T) {
 
 func TestFullDiskAcknowledgesNothingAndHeals(t *testing.T) {
 	t.Parallel()
+	// Cleanups run in reverse order, and a node that loses its disk exits. So the mounts precede the cluster.
 	root := t.TempDir()
+	for _, name := range []string{"n1", "n2", "n3"} {
+		mountSmallDisk(t, filepath.Join(root, name))
+	}
 	cluster := harness.StartCluster(t, harness.Options{Config: "cut_interval: 300ms\n"})
 	cluster.KillAll()
 	var fillerPaths []string
 	for _, node := range cluster.Nodes {
 		mountPoint := filepath.Join(root, node.Name)
-		mountSmallDisk(t, mountPoint)
 		if err := os.CopyFS(filepath.Join(mountPoint, "data"), os.DirFS(node.DataDirectory)); err != nil {
 			t.Fatal(err)
 		}
@@ -138,7 +141,6 @@ func mountSmallDisk(t *testing.T, path string) {
 		t.Skipf("cannot mount a tmpfs: %v: %s", err, output)
 	}
 	t.Cleanup(func() {
-		// The nodes are stopped by a later cleanup.
 		if output, err := exec.Command("umount", "--lazy", path).CombinedOutput(); err != nil {
 			t.Errorf("umount %s: %v: %s", path, err, output)
 		}
