@@ -107,19 +107,29 @@ func (i injector) flipEveryKindOfFile() {
 	i.sleep(5 * time.Second)
 	i.waitUntilRepaired()
 	isFlipped := map[string]bool{}
-	for _, target := range i.listMachines() {
-		for _, kind := range i.listFileKinds(target) {
-			if isFlipped[kind] || i.ctx.Err() != nil {
-				continue
+	flipRemainingKinds := func() {
+		for _, target := range i.listMachines() {
+			for _, kind := range i.listFileKinds(target) {
+				if isFlipped[kind] || i.ctx.Err() != nil {
+					continue
+				}
+				start := target.holdDown(stopKill)
+				isFlipped[kind] = slices.Contains(i.listFileKinds(target), kind)
+				i.corruptFiles(target, func(path string) bool { return getFileKind(path) == kind }, 1)
+				start()
+				i.exposeCorruption(target)
 			}
-			start := target.holdDown(stopKill)
-			isFlipped[kind] = slices.Contains(i.listFileKinds(target), kind)
-			i.corruptFiles(target, func(path string) bool { return getFileKind(path) == kind }, 1)
-			start()
-			i.exposeCorruption(target)
 		}
 	}
-	for _, kind := range []string{"identity", "identity.generation", "revocations", "tombstones/journal", "tombstones/*-*.run", "storage/*-*/redo", "storage/*-*/*-*-*.seg"} {
+	flipRemainingKinds()
+	// A storage replica has segments only until the next round, and the workload may have ended.
+	const storageSegmentKind = "storage/*-*/*-*-*.seg"
+	for deadline := time.Now().Add(livenessTimeout); !isFlipped[storageSegmentKind] && time.Now().Before(deadline) && i.ctx.Err() == nil; {
+		i.deliverLogs([]record.Row{{Signal: record.Logs, Time: 1, Name: []byte("a record for a new segment")}})
+		i.sleep(time.Second)
+		flipRemainingKinds()
+	}
+	for _, kind := range []string{"identity", "identity.generation", "revocations", "tombstones/journal", "tombstones/*-*.run", "storage/*-*/redo", storageSegmentKind} {
 		if !isFlipped[kind] {
 			i.failf("no file of the kind %s was damaged, only %v", kind, isFlipped)
 		}
