@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/records/subject/subjecttest"
 	"github.com/torvik/tombline/test/harness"
@@ -78,11 +80,19 @@ func TestEveryLocationAndSpellingIsErased(t *testing.T) {
 
 func (l *caseList) send(t *testing.T, node *harness.Node, isDropped casePredicate) {
 	t.Helper()
+	var group errgroup.Group
+	group.SetLimit(trafficStreamCount)
 	for _, c := range l.cases {
-		ack := sendBatch(t, node, client.Batch{Signal: client.Signal(c.Signal.String()), Body: c.Request})
-		if (ack.RejectedCount == 1) != (isDropped(c) && c.RemovesRecord()) {
-			t.Errorf("%s, case %s: %d records were rejected on arrival", l.name, c.Name, ack.RejectedCount)
-		}
+		group.Go(func() error {
+			ack, err := node.Send(client.Batch{Signal: client.Signal(c.Signal.String()), Body: c.Request})
+			if err == nil && (ack.RejectedCount == 1) != (isDropped(c) && c.RemovesRecord()) {
+				t.Errorf("%s, case %s: %d records were rejected on arrival", l.name, c.Name, ack.RejectedCount)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatalf("%s: send the cases through %s: %v", l.name, node.Name, err)
 	}
 }
 

@@ -27,9 +27,9 @@ const (
 	// busy two-core machine passes.
 	Timeout      = 3 * time.Minute
 	pollInterval = 100 * time.Millisecond
-	// parallelTestCount is the default of -parallel. The tests that run in parallel
-	// mostly wait, so it does not depend on the number of cores.
-	parallelTestCount = "10"
+	// minParallelTestCount is the least default of -parallel. The tests that run in parallel
+	// mostly wait, so this many fill two cores.
+	minParallelTestCount = 6
 	// minSpareCoreCount cores run all tests that load the CPU at the same time.
 	minSpareCoreCount = 16
 )
@@ -42,7 +42,7 @@ var (
 // Main is the TestMain of a package that uses the harness.
 func Main(m *testing.M) {
 	// m.Run parses the command line afterwards.
-	err := flag.Set("test.parallel", parallelTestCount)
+	err := flag.Set("test.parallel", strconv.Itoa(max(minParallelTestCount, runtime.GOMAXPROCS(0)/3)))
 	if err != nil {
 		panic(err)
 	}
