@@ -15,6 +15,8 @@ Unless it says otherwise, a figure is from three nodes under `tombline-load serv
 | [A standby log replica](#the-standby) (6cd939d) | 101.6k to 105.8k, loaded. 271 to 227 bytes a record between nodes, 31% fewer log fsyncs, 34% fewer Raft messages. | 4% |
 | [Forward and log the gzip body](#encoding-nothing) (cad9706) | Lean 113.6k to 126.0k with an ingest ID and 122.8k without. Rich 51.3k to 55.4k and 53.6k. Loaded, as a prototype. | 4 to 11% |
 
+**The target is missed.** With these changes and the work on rounds, the whole path is at [0.96 to 1.09 times e9dc277](../docs/performance.md#stock-traffic-against-e9dc277) in a closed loop. At 250,000 lean records/s on a loaded machine it was at 1.13 and 1.06. Reaching 1.5 would take 3.2 µs a lean record on a quiet host instead of 4.5.
+
 ## Roofline and cost of each stage
 
 `perf record -g` on three nodes on four cores, in a closed loop with ingest IDs, through the last pass. *Before* is dad3ae9, one run on a loaded machine, where unchanged stages such as the matcher took about as long. *After* is the range of the two quieter of three runs on a machine of its own, with the four changes and before the later work on rounds. The rooflines are those of [the earlier entry](ingest-cpu.md), plus 150 ns for inflating, which is our own estimate.
@@ -35,6 +37,8 @@ Unless it says otherwise, a figure is from three nodes under `tombline-load serv
 | **Up to the builder** | **890** | **5,470** | **2,940 to 3,340** |
 | Segments, rounds and merges | 455 | 2,730 | 2,150 to 2,490 |
 
+Only the sums of the next table are measured; its rows follow from the sizes of a record.
+
 | Bytes a record between three nodes | Before | After |
 |---|--:|--:|
 | Forwarding two batches in three, with points and retries | 35 | 42 |
@@ -42,7 +46,7 @@ Unless it says otherwise, a figure is from three nodes under `tombline-load serv
 | Segments, rounds and the rest, by subtraction | 137 | about 140 |
 | **Measured sum** | **271** | **240 to 246** |
 
-The work on records is now within 1.5 to 4 times its roofline, and is a third of this half. The rest is sockets, fsyncs and wake-ups: a request causes about 15 context switches, and each finds its caches cold. Three idle nodes use a tenth of a core.
+The work on records is now within 1.5 to 4 times its roofline, and is a third of this half. The rest is sockets, fsyncs and wake-ups: the nodes make about 15 context switches for each request, and each finds its caches cold. Three idle nodes use a tenth of a core.
 
 ## Inflating
 
