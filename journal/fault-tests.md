@@ -289,7 +289,7 @@ The promises were listed afresh after the regrouping. No rule was loosened. The 
 
 ### Campaign on one machine
 
-501 faults in 9 runs gave **no violation** of the server, and no node exited unless its fsync failed. The machine was shared, with a load average of 25 to 110 on 32 cores, and the load was far below peak.
+526 faults in 10 runs gave **no violation** of the server, and no node exited unless its fsync failed. The machine was shared, with a load average of 25 to 110 on 32 cores, and the load was far below peak.
 
 Each run had 4 partitions on 4 collectors, 3 of them controllers, and 3 storage nodes. Runs 3, 5 and 9 had 3 nodes of each role instead. The configuration was `window: 15s`, `regroup_interval: 2s`, `regroup_delay: 2s`, `link_horizon: 60s`, `repair_delay: 10s`, `cut_interval: 1s` and `standby_rate: 1KiB`, so rounds, discovery and standbys were active throughout. The recorder was `verify --batch-rate 30 --erasure-rate 1 --export-rate 0.15`, with the seed of the run.
 
@@ -306,7 +306,7 @@ Python's `random.Random(seed)` drew one fault after another, 0.5 to 3 s apart. T
 | 1 | The directory is replaced by a copy from 1 or 6 s earlier |
 | 1 | A node stays down beyond `repair_delay`, and another is killed during the rebuild |
 | 1 | An empty directory and its attestation |
-| 3 | The same for a collector, while another is killed (seeds 6, 8 and 10) |
+| 3 | The same for a collector, while another is killed (seeds 6, 8, 10 and 11) |
 
 | Seed | Commit | Seconds | Faults | Retention | `services`, with gzip | Other | Acknowledged / expired records of `verify` |
 |--:|---|--:|--:|--:|---|---|--:|
@@ -319,6 +319,7 @@ Python's `random.Random(seed)` drew one fault after another, 0.5 to 3 s apart. T
 | 8 | ed3b3b5 | 480 | 85 | 120 s | gRPC, 40,000 records/s without IDs | | 105,473 / 62,365 |
 | 9 | ed3b3b5 | 330 | 59 | 150 s | | A recovery, aliases | 73,528 / 14,657 |
 | 10 | d1504b2 | 240 | 33 | 90 s | gRPC, 40,000 records/s | | 52,487 / 16,494 |
+| 11 | ab0cf8a | 150 | 25 | | gRPC, 20,000 records/s without IDs | | 35,199 |
 
 Seed 7 was the broken standby. Every `services` run verified its counts. The survivor of each recovery had been stopped for 8 s.
 
