@@ -26,15 +26,13 @@ Lean rows, ns a row, each pair from one side-by-side run. A row holds only the p
 | The strings of many rows looked up in one loop; 8 bytes a row in the sort (`9a54a72`). Cut, run, merge | 488, 522, 380 | 502, 470, 344 |
 | Slices by column with repeated strings stored once; the rows of a run bucketed by key (`a32b295`). Split, fill, run | 331, 237, 442 | 341, 178, 420 |
 | The same, bytes of a slice: lean, rich, mostly logs | 43.2, 103.5, 42.9 | 38.5, 97.9, 38.9 |
-| Cut segments in arrival order (`a32b295`). Cut | 435 | 439 |
+| The buckets by themselves, two runs. Fill and run together | 668, 676 | 623, 659 |
 | Hashing and comparing strings in separate loops, symbols loaded for 64 rows at a time (`a32b295`). Cut, split, run | 406, 328, 387 | 381, 303, 369 |
 | Dictionaries of up to 16 MiB, IDs resolved when a page is read (`db38385`). Rich merge; its bytes | 1,315; 101.1 | 994; 94.6 |
 | The vector loops by themselves, against the portable ones. All passes | 2,527 | 2,106 |
 | Everything: lean, rich | 2,763; 6,741 | 2,106; 4,510 (the rich pair is from two runs) |
 
-Without Huffman coding and sorting, a cut segment grows from 38.3 to 39.8 bytes a lean row and from 96 to 104 a rich one. A run grows from 39.3 to 39.8, and stays that way if it is the only one of its window. A block stays at 37.2.
-
-Arrival order showed no gain by itself. I expected it to make the reads of the builder sequential, but the spans of one trace arrive over a second, which is 17 MB of rows. It stayed because it spares the sort of the keys, and is off as soon as a spill has a backlog, which a merge may have to cluster.
+Without Huffman coding, a cut segment grows from 38.3 to 39.3 bytes a lean row, and by about 7% for a rich one. A run grows from 39.3 to 39.8, and stays that way if it is the only one of its window. A block stays at 37.2.
 
 ## What failed
 
@@ -42,6 +40,7 @@ Arrival order showed no gain by itself. I expected it to make the reads of the b
 |---|---|
 | AVX-512 (`bbe8053`, replaced in `ed3b3b5`) | 25% faster on the development machine, and nothing in the first cluster benchmark: 3,491 and 3,563 ns before, 3,512 to 3,543 after. That machine is a Zen 3 and ran the portable loops, in which the new slices cost 130 ns more than the old. AVX2 is as fast on the Zen 5: 2,106 against 2,124. |
 | One branch-free vector lookup for each string, called for each row | 46 ns a row, no better than the hash table before it. Its 100 cycles of latency overlapped with nothing. A loop over many rows gave 36 to 42, because each store waited for the comparison before it. Two loops with a branch give 19 to 32. |
+| Cut segments in the order of arrival, not sorted by key (`a32b295` to `ed3b3b5`) | 1,905 and 1,984 against 1,903 and 1,997, and 0.5 bytes a row more. I expected sequential reads of the builder, but the spans of one trace arrive over a second, which is 17 MB of rows. The cluster figures above include it. |
 | Huge pages for the whole heap | 1,622 against 1,616, although a dependent load from 128 MiB fell from 304 to 210 ns. |
 | Non-temporal prefetch of rows, to keep the symbol tables in the L2 cache | 1,765 against 1,616. |
 | MinLZ's level "super fast" for transient pages | Rich: 4,484 against 4,510, and 4 bytes a row more. |

@@ -66,10 +66,10 @@ func (s *rowSorter) groupRows(rows []builderRow) {
 
 // sortRows returns the rows of t in storage order.
 // Traces without a subject come first, in order of arrival. The other rows
-// are grouped by trace, and unless keepsArrivalOrder sorted by clustering key.
+// are sorted by clustering key, then by trace.
 // A row without a subject stays
 // with its trace, which shares the trace ID and the parent IDs.
-func (s *rowSorter) sortRows(t *builderTable, keepsArrivalOrder bool) (anonymous, clustered []sortedRow) {
+func (s *rowSorter) sortRows(t *builderTable) (anonymous, clustered []sortedRow) {
 	s.groupRows(t.rows)
 	var total uint32
 	s.order = s.order[:0]
@@ -82,9 +82,7 @@ func (s *rowSorter) sortRows(t *builderTable, keepsArrivalOrder bool) (anonymous
 		}
 	}
 	anonymousCount := total
-	if !keepsArrivalOrder {
-		s.order, s.scratch = sortByHighBits(s.order, s.scratch, pageNumberBits)
-	}
+	s.order, s.scratch = sortByHighBits(s.order, s.scratch, pageNumberBits)
 	for _, item := range s.order {
 		g := &s.groups[item%maxBuilderRowCount]
 		g.position, total = total, total+g.position

@@ -34,8 +34,7 @@ const (
 	Permanent Lifetime = iota
 	// UntilMerge is a run, or another input of a merge. That copies the pages without a clustering key.
 	UntilMerge
-	// UntilRound is a segment that a round reads once. Its traces stay in the order of their arrival,
-	// which a merge cannot repair, so the rows of one subject are in more pages.
+	// UntilRound is a segment that a round reads once.
 	UntilRound
 )
 
@@ -189,7 +188,7 @@ func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
 	hasCandidateToken := err == nil && w.hasCandidateToken(erased)
 	for index := 0; err == nil && index < len(b.tables); index++ {
 		t, signal := &b.tables[index], record.Signals[index]
-		anonymous, clustered := w.sorter.sortRows(t, w.options.Lifetime == UntilRound)
+		anonymous, clustered := w.sorter.sortRows(t)
 		if err = w.addSortedRows(b, signal, anonymous, erased, hasCandidateToken); err == nil {
 			err = w.addSortedRows(b, signal, clustered, erased, hasCandidateToken)
 		}
@@ -278,7 +277,7 @@ func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRo
 			isKeyChanged, owners = subjects.namedCount < packed.namedCount || !slices.Equal(owners, candidate.Owners), candidate.Owners
 		}
 		w.beginRow(signal, &packed.rowValues, rows[index].getKey())
-		if isKeyChanged || w.options.Lifetime == UntilRound && rows[index].getKey() != 0 {
+		if isKeyChanged {
 			e.entry.flags |= flagUnclustered
 		}
 		e.addValues(&packed.rowValues, b.getOffset(&packed.rowValues), w.addSymbols(symbols, nil, subjects), owners)
