@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"bytes"
 	"fmt"
 	"unsafe"
 
@@ -18,7 +17,6 @@ const (
 	// clustering key in the same chunks. Reading them in order then stays within the reach of the TLB.
 	bucketBits       = 5
 	minBucketedBytes = 2 << 20
-	recentSymbolBits = 11
 	// rowAlignment is the unit of the addresses and sizes of packed rows.
 	rowAlignment = 8
 	// prefetchDistance is the number of rows that are loaded ahead of their use.
@@ -29,9 +27,9 @@ const (
 	maxPrefetchBytes = 1024
 )
 
-// Builder collects the rows of one segment in arenas without pointers. Add runs
-// on any core, where a large hash table would be cold, so it leaves those to the Writer.
-// The zero value is empty.
+// Builder collects the rows of one segment in arenas without pointers. Add only
+// appends: it runs on any core, where a hash table would be cold, so every lookup is
+// left to the Writer. The zero value is empty.
 type Builder struct {
 	// Pace, unless nil, is called about every thousand rows that a SliceReader adds or a Writer takes.
 	Pace func()
@@ -41,10 +39,8 @@ type Builder struct {
 
 	tables [len(record.Signals)]builderTable
 	links  linkTable
-	// symbols holds the values of Resource, Scope and Name, with duplicates.
+	// symbols holds a value for each change of Resource, Scope or Name, with duplicates.
 	symbols [symbolColumnCount]stringList
-	// recentSymbols holds the index of the last scope or name with the same hash, or that of an earlier segment.
-	recentSymbols [symbolColumnCount - symbolScope][1 << recentSymbolBits]uint32
 	// offsets holds a value for each change of Position.Offset. A packed row has its index, or
 	// the offset itself if the rows come from a SliceReader, which leaves this empty.
 	offsets []uint64
@@ -155,7 +151,7 @@ func (b *Builder) Add(rows []record.Row) {
 		for column, value := range [...]*[]byte{&source.Resource, &source.Scope, &source.Name} {
 			// Rows of one resource or scope share its bytes.
 			if !hasSymbols || len(*value) != len(values[column]) || unsafe.SliceData(*value) != unsafe.SliceData(values[column]) {
-				values[column], symbols[column] = *value, b.addSymbol(column, *value)
+				values[column], symbols[column] = *value, b.symbols[column].add(*value)
 			}
 		}
 		hasSymbols = true
@@ -170,21 +166,6 @@ func (b *Builder) Add(rows []record.Row) {
 			copy(text[copy(text, source.Body):], source.Rest)
 		}
 	}
-}
-
-// addSymbol returns an index of value in b.symbols.
-func (b *Builder) addSymbol(column int, value []byte) uint32 {
-	list := &b.symbols[column]
-	// Resources are too many for a table that stays in the CPU cache.
-	if column == symbolResource || len(value) < 8 {
-		return list.add(value)
-	}
-	hash := (loadWord(&value[0], 0) + 3*loadWord(&value[0], (len(value)-8)/2) + 5*loadWord(&value[0], len(value)-8)) * 0x9E3779B97F4A7C15
-	slot := &b.recentSymbols[column-symbolScope][hash>>(64-recentSymbolBits)]
-	if int(*slot) >= len(list.spans) || !bytes.Equal(list.get(*slot), value) {
-		*slot = list.add(value)
-	}
-	return *slot
 }
 
 // addOffset returns the index in b.offsets for the next row, which has offset.
