@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -137,6 +138,23 @@ func TestPassAcceptsACopyThatRetentionHasShortened(t *testing.T) {
 		}
 		require.NoError(t, c.copies[copyID{node: 2}].DropThrough(1))
 		c.expectTraces(c.eraseRider(1), 1)
+	})
+}
+
+func TestSpillDoesNotReplaceStorageBeforeALogRecovery(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		// Storage has a segment that the recovered log lacks, and has not copied the first one of that log.
+		c.cutSegment(0, nil, 2, 3)
+		c.appendSegment(copyID{node: 2}, 2, []record.Row{makeLinkRow(1, makeRider(1))})
+		c.offsets[0] = partitionrpc.ComputeOffset(1, 0)
+		c.cutSegment(0, []record.Row{makeLinkRow(2, makeRider(1))})
+		sequence := c.eraseRider(1)
+		if links, err := c.runPass(sequence); err == nil {
+			t.Fatalf("the pass succeeds with %d tombstones, expected an error until storage has crossed the recovery", len(links))
+		}
+		c.appendSegment(copyID{node: 2}, c.offsets[0], []record.Row{makeLinkRow(2, makeRider(1))})
+		c.cutSegment(0, []record.Row{makeLinkRow(3, makeRider(1))})
+		c.expectTraces(sequence, 1, 2, 3)
 	})
 }
 

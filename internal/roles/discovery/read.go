@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
 const (
@@ -143,13 +144,14 @@ func (p *pass) hasDroppedRegroupedRows(current *target) bool {
 
 // applyOutcome reports whether current is completely read.
 func (p *pass) applyOutcome(current *target) bool {
-	switch result := current.result; {
-	case result.Error != nil:
-		current.recordFailure(result.Error)
+	// The spill drops a segment only after storage has it. Before a log recovery, storage may have rows that the spill never had.
+	storageThrough := max(current.result.Start, partitionrpc.ComputeOffset(partitionrpc.GetRecoveryCount(current.Through), 0))
+	switch {
+	case current.result.Error != nil:
+		current.recordFailure(current.result.Error)
 		return false
-	case current.IsSpill && result.Start > current.After:
-		// The spill drops a segment only after storage has it.
-		current.Through, current.nodes, current.failure = min(current.Through, result.Start), p.listStorageNodes(current.Partition), nil
+	case current.IsSpill && storageThrough > current.After:
+		current.Through, current.nodes, current.failure = min(current.Through, storageThrough), p.listStorageNodes(current.Partition), nil
 		return false
 	}
 	return true

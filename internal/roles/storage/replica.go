@@ -165,8 +165,16 @@ func (r *replica) raisePassed(stamp watermark.Stamp) {
 	}
 }
 
-func (r *replica) listPeers() []transfer.Donor {
-	peers := transfer.Storage.ListDonors(r.host.Transport, r.partition, r.host.View.Map().FindPartition(r.partition).Storage)
+// listPeers returns the active replicas and, if crossesRecovery, then the joining ones. A joining replica
+// may have copied records that the recovered log lacks, and discovery reads one copy for all.
+func (r *replica) listPeers(crossesRecovery bool) []transfer.Donor {
+	replicas := r.host.View.Map().FindPartition(r.partition).Storage
+	peers := transfer.Storage.ListDonors(r.host.Transport, r.partition, replicas)
+	for _, peer := range replicas {
+		if crossesRecovery && peer.State == cluster.ReplicaJoining && peer.Epoch != r.epoch {
+			peers = append(peers, transfer.Donor{Transport: r.host.Transport, Kind: transfer.Storage, Node: peer.Node, Partition: r.partition})
+		}
+	}
 	for index := range peers {
 		peers[index].Limiter = r.host.RebuildLimiter
 	}
@@ -233,8 +241,9 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 		}
 		// A peer holds what the spill has dropped, and may hold what a log recovery has lost.
 		// The offsets show a recovery even while the map of this node does not.
-		if spill.Start > through || partitionrpc.GetRecoveryCount(through) < partitionrpc.GetRecoveryCount(spill.Through) {
-			err = r.copyFromPeer(ctx, r.listPeers(), spill.Start > through)
+		crossesRecovery := partitionrpc.GetRecoveryCount(through) < partitionrpc.GetRecoveryCount(spill.Through)
+		if spill.Start > through || crossesRecovery {
+			err = r.copyFromPeer(ctx, r.listPeers(crossesRecovery), spill.Start > through)
 		}
 		if err == nil && r.store.Status().Through == through {
 			err = r.copyFromSpill(ctx, leader, spill.Through)

@@ -1,16 +1,30 @@
 package storage
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/diskspace"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transfer"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
+	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
+	"github.com/torvik/tombline/internal/testsupport/simnet"
 )
 
 // allDownView reports each node as down. Node 3 is also quarantined.
@@ -36,5 +50,55 @@ func TestLogRecoveryIsNotCrossedWhileAPeerIsDown(t *testing.T) {
 	require.NoError(t, r.copyFromPeer(t.Context(), []transfer.Donor{{Node: 3}}, false))
 	if err := r.copyFromPeer(t.Context(), []transfer.Donor{{Node: 2}}, false); err == nil {
 		t.Fatal("copyFromPeer() = nil, expected an error, since nil lets the replica continue from the spill")
+	}
+}
+
+// joiningPeerView has an active replica on node 1, and a joining one on node 2, which leads.
+type joiningPeerView struct{ cluster.View }
+
+func (joiningPeerView) IsDown(cluster.NodeID) bool                     { return false }
+func (joiningPeerView) GuessLeader(cluster.PartitionID) cluster.NodeID { return 2 }
+func (joiningPeerView) Map() *cluster.Map {
+	return &cluster.Map{Nodes: []cluster.Node{{ID: 1}, {ID: 2}}, Partitions: []cluster.Partition{{
+		Log:     []cluster.Replica{{Node: 2, State: cluster.ReplicaActive}},
+		Storage: []cluster.Replica{{Node: 1, Epoch: 1, State: cluster.ReplicaActive}, {Node: 2, Epoch: 2, State: cluster.ReplicaJoining}},
+	}}}
+}
+
+func TestLogRecoveryIsCrossedWithTheRecordsOfAJoiningPeer(t *testing.T) {
+	const lostOffset = 5
+	network, secret, recoveredOffset := simnet.New(1), security.GenerateSecret(), partitionrpc.ComputeOffset(1, 1)
+	getAddress := func(id cluster.NodeID) (string, bool) { return fmt.Sprintf("n%d:1", uint64(id)), true }
+	startNode := func(id cluster.NodeID) *Host {
+		env := network.AddHost(fmt.Sprint("n", uint64(id))).NewEnv(vfs.NewMem())
+		tombstones, err := tombstone.Open(env, "/tombstones", [32]byte{})
+		require.NoError(t, err)
+		address, _ := getAddress(id)
+		endpoint, err := transport.New(env, transport.Config{LocalID: id, ListenAddress: address, Secret: secret, ResolveAddress: getAddress})
+		require.NoError(t, err)
+		stores := store.NewManager(env, tombstones, store.Config{})
+		t.Cleanup(func() { require.NoError(t, errors.Join(endpoint.Close(), stores.Close(), tombstones.Close())) })
+		return &Host{env: env, Config: Config{
+			View: joiningPeerView{}, Layouts: new(layout.Publisher), Transport: endpoint, Router: routing.NewRouter(joiningPeerView{}), Stores: stores, Disk: diskspace.NewMonitor(env.FS, "/", 0),
+		}}
+	}
+	local, peer := startNode(1), startNode(2)
+	for kind, through := range map[*transfer.Kind]uint64{&transfer.Storage: lostOffset, &transfer.Spill: recoveredOffset} {
+		donor, err := peer.Stores.Open(fmt.Sprint("/", through), store.Options{})
+		require.NoError(t, err)
+		builder := segment.NewBuilder()
+		builder.Add([]record.Row{{Signal: record.Logs, Time: 1, Position: record.Position{Offset: through}}})
+		require.NoError(t, donor.Build(t.Context(), builder, store.Range{Through: through}, watermark.Stamp{}, time.Now()))
+		kind.Serve(peer.Transport, func(cluster.PartitionID) (*store.Store, error) { return donor, nil })
+	}
+	partitionrpc.PollMethod.Handle(peer.Transport, func(context.Context, cluster.NodeID, *partitionrpc.PollRequest) (*partitionrpc.PollResponse, error) {
+		return &partitionrpc.PollResponse{Through: recoveredOffset}, nil
+	})
+	segments, err := local.Stores.Open("/storage", store.Options{})
+	require.NoError(t, err)
+
+	_, err = (&replica{host: local, epoch: 1, store: segments}).pull(t.Context())
+	if through := segments.Status().Through; err != nil || through != lostOffset {
+		t.Fatalf("pull() = %v and ends at offset %d, expected the records of the joining replica through %d", err, through, lostOffset)
 	}
 }
