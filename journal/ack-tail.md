@@ -42,3 +42,24 @@ Three independent clusters were late together, and one had 64 failed attempts. I
 | A saturated disk | Six `dd` writers for 7 s of a 26 s run, beside the same three workloads | **The same picture**: all three clusters late together, with up to 1,044 failed attempts |
 
 Under `dd` the slowest probe of a second took 60 to 400 ms. The p99 of the nine clusters of three runs was 0.7 to 3.8 s on `065a392` and 0.7 to 1.8 s on `4767d91`, so the changes above do not remove this tail. An answer takes several times the probe: a commit is a write and then an fsync, and a batch first waits for the commit before it. Only a disk of their own protects the logs. Fresh memory gives the same symptoms, but the original run was the sixth on its machine. That it met a slow disk remains an inference.
+
+## With rounds and links
+
+A closed loop of 20 s ends before its first round, so its rate overstates the peak. The latency scenarios now take 70% of four cores times the records a CPU-second, with gRPC and gzip, for 110 s.
+
+| Run | Records/s | Ack p99, ms: steady; 20 erasures a second; storage paused |
+|---|--:|--:|
+| `409dd39` with that change, once, four clusters on the machine | 326k to 344k | 56; 142; 38 |
+| `d1504b2`, five clusters, one of them exporting | 316k to 568k | 101, 131, 4,910; 421, 23,900; 72, 103, 567 |
+
+The third run with erasures met the time limit of the measurement. The host's speed varied by a factor of 1.6 between the peaks of the second row, so some of its loads were probably above 70%. It was not repeated on a quiet machine.
+
+With 20 erasures a second at 300,000 records/s, the nodes took 3.8 cores. Scrubs were 27% of that profile (planning 15%, `fdatasync` 10%), and the load's own checks of each erasure 7%. A scrub wrote 11 KB for each removed row, redo log included.
+
+| Tried, by changing constants | Result |
+|---|---|
+| `maxSweepPause` 10 s instead of 2 | No effect: 224 against 228 CPU-s. `sweepPauseFactor` sets the pause. |
+| Also a factor of 20 instead of 3 | Half as many scrubs of a file, but 3% fewer bytes and 2% less CPU, on an overloaded machine. Erasure p99 43 s instead of 30. The cost is in the rows, not the files. |
+| One planning slot and two concurrent patches | Erasure p99 89 s instead of 36. The host withheld so much CPU that every variant was overloaded, so the acks tell nothing. |
+
+None was kept. A lower scheduling priority for scrubs and rounds was not tried.

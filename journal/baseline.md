@@ -21,7 +21,7 @@ The first estimate was 2.5 µs a record; the baseline takes 7.4. [Ingest CPU](in
 
 ## Against `5fcdedb`
 
-`baseline` and `5fcdedb` ran alternately, `baseline` first, for 120 s each: 48 million lean records at 400,000 a second, or 18 million rich ones at 150,000. The method is otherwise that of [Performance](../docs/performance.md#against-the-baseline). Every run passed the verification.
+`baseline` and `5fcdedb` ran alternately, `baseline` first, for 120 s each: 48 million lean records at 400,000 a second, or 18 million rich ones at 150,000. The method is otherwise that of [Performance](earlier-figures.md#against-the-baseline). Every run passed the verification.
 
 | Workload | Commit | Run | Records/CPU-s | Ack p50, ms | Ack p99, ms | Ack p99.9, ms | Bytes a record or point, both copies | Queryable p50, s | Queryable, slowest of 60, s | Erasure p50, s | Erasure, slowest of about 30, s | Peak resident size of a node, MiB |
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|

@@ -81,3 +81,7 @@ Rows that are gone, with their export or by an erasure, cannot be matched under 
 | **Record the rule version of each download, and list the older ones as `unchecked_exports`** | Built. One key for each export, caller and rule version. A part without subjects now costs a commit too |
 
 The list has about 100 bytes for each download before the last rule change of the key, in every later receipt for that key. It includes exports that still existed at the change and were matched again, because their erased rows were not.
+
+## With links
+
+An export of 12 million spans took 84 to 90 CPU-s against 63 to 65 in `e9dc277`, on a busy machine. Those runs of the new build also compacted the ledger keys of their repeated downloads, 8 s in one profile. The wider matcher added about 2 s and the lists of owners and traces 3 s. Sorting those lists by radix took the sort from 2.5 s of a 49 s profile to 0.8 of 75; the total did not change measurably.
