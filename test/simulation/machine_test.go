@@ -138,6 +138,7 @@ func (m *machine) getOptions() node.Options {
 		PeerListen: m.name + peerPort, HTTPListen: m.name + httpPort, GRPCListen: m.name + grpcPort,
 		PeerAdvertise: m.name + peerPort, HTTPAdvertise: m.name + httpPort, GRPCAdvertise: m.name + grpcPort,
 		TombstoneFlushCount: m.getTombstoneFlushCount(), MinRunRowCount: m.getMinRunRowCount(), MinLocatorSegmentCount: m.getMinLocatorSegmentCount(),
+		MaxRedoFileCount: m.getMaxRedoFileCount(),
 	}
 }
 

@@ -54,6 +54,9 @@ func (s *simulation) getMinRunRowCount() int64 { return [...]int64{8, 32, 0}[s.s
 // getMinLocatorSegmentCount gives the nodes of half of the seeds locator runs, despite their few segments.
 func (s *simulation) getMinLocatorSegmentCount() int { return [...]int{2, 0}[s.seed/3%2] }
 
+// getMaxRedoFileCount makes the sweeps of half of the seeds plan one redo batch while they write another, despite their few rows.
+func (s *simulation) getMaxRedoFileCount() int { return [...]int{2, 0}[s.seed/5%2] }
+
 func configureShortHorizon(c *config.Config) {
 	configureShortWindows(c)
 	c.Partitions, c.Window, c.LinkHorizon = 2, 6*time.Second, 20*time.Second

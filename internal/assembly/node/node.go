@@ -52,9 +52,10 @@ type Options struct {
 	SecretMarkerPath string
 	// TombstoneFlushCount is tombstone.Options.FlushCount.
 	TombstoneFlushCount int
-	// MinRunRowCount is that of catalog.Config, and MinLocatorSegmentCount that of store.Config.
+	// MinRunRowCount is that of catalog.Config, and MinLocatorSegmentCount and MaxRedoFileCount are those of store.Config.
 	MinRunRowCount         int64
 	MinLocatorSegmentCount int
+	MaxRedoFileCount       int
 }
 
 // node is one run of a node, from joining to closing.

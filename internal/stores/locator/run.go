@@ -8,6 +8,7 @@
 package locator
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -15,11 +16,13 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/base/platform"
 )
 
 // FileSuffix ends the name of a run.
@@ -253,30 +256,60 @@ func (r *Run) Find(keys []uint64) (found []Entry, err error) {
 	return slices.Compact(found), err
 }
 
+// removeConcurrency goroutines edit a run, because a burst of erasures changes millions of its blocks.
+const removeConcurrency = 8
+
 // Remove durably removes those of the sorted obsolete entries that r has. After an error or
 // a crash, a block may be damaged.
 func (r *Run) Remove(obsolete []Entry) error {
+	// No two parts share a bucket.
+	var parts [][]Entry
+	for width := r.getBucketWidth(); len(obsolete) > 0; {
+		count := min(prefetchBucketCount, len(obsolete))
+		for count < len(obsolete) && obsolete[count].Key()/width == obsolete[count-1].Key()/width {
+			count++
+		}
+		parts, obsolete = append(parts, obsolete[:count]), obsolete[count:]
+	}
+	hasWritten, errs := make([]bool, len(parts)), make([]error, len(parts))
+	platform.RunConcurrently(len(parts), removeConcurrency, func(index int) { hasWritten[index], errs[index] = r.removePart(parts[index]) })
+	if err := cmp.Or(errs...); err != nil || !slices.Contains(hasWritten, true) {
+		return err
+	}
+	return r.withLock(1, r.file.SyncData)
+}
+
+var changedBlocksPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// removePart is Remove without the sync. It takes the exclusive lock once, because that waits for every read in progress.
+func (r *Run) removePart(obsolete []Entry) (hasWritten bool, err error) {
 	keys := make([]uint64, len(obsolete))
 	for index, entry := range obsolete {
 		keys[index] = entry.Key()
 	}
-	var block []byte
-	err := r.forEachBlockOfKeys(keys, func(h blockHeader, entries []Entry) error {
+	blocks := changedBlocksPool.Get().(*[]byte)
+	defer changedBlocksPool.Put(blocks)
+	var numbers []uint32
+	err = r.forEachBlockOfKeys(keys, func(h blockHeader, entries []Entry) error {
 		retained := entries
 		for _, entry := range sliceRange(obsolete, h.firstKey, h.firstKey+r.getBucketWidth()) {
 			first, _ := slices.BinarySearch(retained, entry)
 			end, _ := slices.BinarySearch(retained, entry+1)
 			retained = slices.Delete(retained, first, end)
 		}
-		if len(retained) == len(entries) {
-			return nil
+		if start := len(numbers) * blockBytes; len(retained) < len(entries) {
+			*blocks, numbers = slices.Grow((*blocks)[:start], blockBytes)[:start+blockBytes], append(numbers, h.number)
+			h.encodeBlock((*blocks)[start:], retained)
 		}
-		block = slices.Grow(block[:0], blockBytes)[:blockBytes]
-		h.encodeBlock(block, retained)
-		return r.writeBlocks(block, h.number)
+		return nil
 	})
-	if err != nil || block == nil {
-		return err
+	if err != nil || len(numbers) == 0 {
+		return false, err
 	}
-	return r.withLock(1, r.file.SyncData)
+	return true, r.withLock(exclusiveWeight, func() (err error) {
+		for index := 0; index < len(numbers) && err == nil; index++ {
+			_, err = r.file.WriteAt((*blocks)[index*blockBytes:][:blockBytes], r.firstOffset+int64(numbers[index])*blockBytes)
+		}
+		return err
+	})
 }

@@ -177,8 +177,17 @@ func TestLargeRunLosesTheErasedSubjectsOfRemovedSegments(t *testing.T) {
 	}
 }
 
-func TestLocatorIsScrubbedAfterACrashAtEveryWrite(t *testing.T) {
+func TestLocatorIsScrubbedAfterACrashAtEveryWrite(t *testing.T) { crashAtEveryWrite(t, 0, 1) }
+
+func TestOverlappingRedoBatchesSurviveACrashAtEveryWrite(t *testing.T) { crashAtEveryWrite(t, 1, 2) }
+
+func crashAtEveryWrite(t *testing.T, maxRedoFileCount, riderCount int) {
 	runWithLocator(t, func(t *testing.T, f *fixture) {
+		config := locatorConfig
+		config.MaxRedoFileCount = maxRedoFileCount
+		require.NoError(t, f.Close())
+		f.Store = openStore(t, f.fs, f.ledger, config, f.options)
+		settle()
 		images := make(chan *vfs.MemFS, 1000)
 		f.interceptWrites(func(operation errorfs.Op) error {
 			if operation.Kind != errorfs.OpFileWriteAt {
@@ -186,7 +195,9 @@ func TestLocatorIsScrubbedAfterACrashAtEveryWrite(t *testing.T) {
 			}
 			return nil
 		})
-		f.eraseStoredRider()
+		for range riderCount {
+			f.eraseStoredRider()
+		}
 		settle()
 		require.NoError(t, f.Close())
 		close(images)

@@ -72,6 +72,8 @@ type Config struct {
 	IsRegrouping bool
 	// ScrubBytesPerSecond limits the writes of scrubs. Default 64 MiB for each core, more than a core produces.
 	ScrubBytesPerSecond int
+	// MaxRedoFileCount is the number of files that a scrub examines for one redo batch. Default 1,024.
+	MaxRedoFileCount int
 	// VerifyBytesPerSecond is the rate of background verification, which a store exceeds if
 	// a pass would take longer than maxPassDuration. Default 8 MiB.
 	VerifyBytesPerSecond int
@@ -99,6 +101,7 @@ func (c Config) withDefaults() Config {
 	c.MaxBackfillGrowthPercent = cmp.Or(c.MaxBackfillGrowthPercent, 12)
 	c.IsPaced = c.IsPaced || platform.GetCoreCount() == 1
 	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, platform.GetCoreCount()*(64<<20))
+	c.MaxRedoFileCount = cmp.Or(c.MaxRedoFileCount, 1024)
 	c.VerifyBytesPerSecond = cmp.Or(c.VerifyBytesPerSecond, 8<<20)
 	c.VerifyInterval = cmp.Or(c.VerifyInterval, 24*time.Hour)
 	c.MaxOpenFileCount = cmp.Or(c.MaxOpenFileCount, platform.GetDescriptorLimit()/4)

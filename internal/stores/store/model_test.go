@@ -325,6 +325,8 @@ func TestModel(t *testing.T) {
 					IdleMergeDelay: time.Second, MaxMergeDelay: time.Duration(1+m.random.IntN(100)) * time.Millisecond, CacheBytes: 1 << (8 + m.random.IntN(16)),
 				}
 				m.config.PeerMergeTimeout, m.config.MinLocatorSegmentCount = 200*time.Millisecond, 1
+				// With small redo batches, a scrub plans one while it writes another.
+				m.config.MaxRedoFileCount = [...]int{0, 1, 2, 1}[seed%4]
 				if seed%3 != 0 {
 					m.config.MaxBackfillGrowthPercent = unlimitedGrowthPercent
 				}

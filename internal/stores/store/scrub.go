@@ -19,9 +19,11 @@ const (
 	// sweepConcurrency files are read at once, because a large set is not in the page cache.
 	sweepConcurrency = 16
 	// A redo batch takes no further patch once it has maxRedoBytes or has been planned for
-	// maxPlanningTime, which bounds the wait for scrubSlot.
-	maxRedoBytes    = 8 << 20
-	maxPlanningTime = 250 * time.Millisecond
+	// maxPlanningTime, which bounds the wait for scrubSlot. While its predecessor is being
+	// written, it grows up to maxWaitingRedoBytes, so that a slow disk gets fewer fsyncs.
+	maxRedoBytes        = 8 << 20
+	maxWaitingRedoBytes = 32 << 20
+	maxPlanningTime     = 250 * time.Millisecond
 )
 
 // fileScrub is the scrub of one file.
@@ -58,41 +60,64 @@ func (s *Set) withScrubSlot(ctx context.Context, scrub func() error) error {
 	return scrub()
 }
 
-// applyNextPatches plans at most one patch for each of the first pending scrubs of run,
-// on several cores, applies them as one redo batch, and raises the stamps of the files that
-// are finished. It returns only an error that prevents further scrubs. The caller holds scrubSlot.
+// applyNextPatches flushes the pending redo batch, and meanwhile plans the next one on several cores:
+// at most one patch for each of the first pending scrubs of run whose files are not being flushed.
+// It leaves that batch pending, and raises the stamps of the files whose last patch is durable.
+// It returns only an error that prevents further scrubs, and then ends run. The caller holds scrubSlot.
 func (s *Set) applyNextPatches(ctx context.Context, run *scrubRun) error {
+	flushed := map[*entry]bool{}
+	if s.pendingRedo != nil {
+		for _, e := range s.pendingRedo.entries {
+			flushed[e] = true
+		}
+	}
+	var isFlushing atomic.Bool
+	isFlushing.Store(len(flushed) > 0)
+	flushResult := make(chan error, 1)
+	go func() {
+		defer isFlushing.Store(false)
+		flushResult <- s.flushRedo(ctx)
+	}()
 	deadline := time.Now().Add(maxPlanningTime)
 	var batchBytes atomic.Int64
-	isFull := func() bool { return batchBytes.Load() >= maxRedoBytes || time.Now().After(deadline) }
-	runConcurrently(len(run.pending), func(index int) {
-		if f := run.pending[index]; index == 0 || !isFull() {
+	isFull := func() bool {
+		if isFlushing.Load() {
+			return batchBytes.Load() >= maxWaitingRedoBytes
+		}
+		return batchBytes.Load() >= maxRedoBytes || time.Now().After(deadline)
+	}
+	var next []*fileScrub
+	for index := 0; index < len(run.pending) && len(next) < s.manager.config.MaxRedoFileCount; index++ {
+		if f := run.pending[index]; !flushed[f.entry] {
+			next = append(next, f)
+		}
+	}
+	runConcurrently(len(next), func(index int) {
+		if f := next[index]; index == 0 || !isFull() {
 			if f.err = s.planPatch(ctx, f, isFull); f.patch != nil {
 				batchBytes.Add(int64(f.patch.SizeBytes()))
 			}
 		}
 	})
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(<-flushResult, ctx.Err()); err != nil {
 		return err
 	}
 	var finished []*fileScrub
 	run.pending = slices.DeleteFunc(run.pending, func(f *fileScrub) bool {
+		isDurable := f.patch == nil
 		s.addToRedoBatch(f)
 		switch err := s.checkReadError(f.entry, f.err); {
 		case errors.Is(err, segment.ErrCorrupt):
 			s.update(func() { s.reclassifyLocked(f.entry, func() { f.entry.isUnscrubbable = true }) })
 		case err != nil:
 			run.firstErr = cmp.Or(run.firstErr, s.ignoreLostInput([]*entry{f.entry}, err))
-		case f.scrub == nil || !f.scrub.IsDone():
+		case f.scrub == nil || !f.scrub.IsDone() || !isDurable:
 			return false
 		default:
 			finished = append(finished, f)
 		}
 		return true
 	})
-	if err := s.flushRedo(ctx); err != nil {
-		return err
-	}
 	s.raiseStamps(finished)
 	return nil
 }

@@ -69,7 +69,8 @@ type Set struct {
 	state      state
 	// garbageSlot serializes the removals, so that no commit waits for them.
 	garbageSlot *semaphore.Weighted
-	// scrubSlot is held from the planning of a patch until it is applied, and guards pendingRedo.
+	// scrubSlot is held while patches are planned or applied, and guards pendingRedo. Its next
+	// holder flushes pendingRedo before it plans on one of those files, raises a stamp or edits the locator.
 	scrubSlot   *semaphore.Weighted
 	pendingRedo *redoBatch
 

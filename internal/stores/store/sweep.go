@@ -19,10 +19,12 @@ const (
 	// maxSweepPause, so that frequent erasures share a sweep. A new segment does not wait.
 	sweepPauseFactor = 3
 	maxSweepPause    = 2 * time.Second
-	// A sweep ends at a weight of minSweepWeight. While more is waiting, that weight grows until
-	// a sweep takes targetSweepTime. It never shrinks below, because each sweep has a fixed cost.
-	minSweepWeight  = 128
-	targetSweepTime = 20 * time.Second
+	// A sweep ends at a weight of minSweepWeight. While more is waiting, that weight grows by up to
+	// maxSweepGrowthFactor until a sweep takes targetSweepTime. It never shrinks below, because each sweep has
+	// a fixed cost. Only sweeps of thousands of erasures find several in a block, whose indexes they share.
+	minSweepWeight       = 128
+	maxSweepGrowthFactor = 16
+	targetSweepTime      = 20 * time.Minute
 )
 
 // sweepProgress belongs to the scrub task.
@@ -86,7 +88,7 @@ func (s *Set) runSweep(ctx context.Context) (time.Duration, error) {
 	case err != nil:
 		return never, err
 	case view != progress.view:
-		progress.weight = int(time.Duration(weight) * targetSweepTime / max(elapsed, targetSweepTime/4))
+		progress.weight = int(time.Duration(weight) * targetSweepTime / max(elapsed, targetSweepTime/maxSweepGrowthFactor))
 		return 0, nil
 	case !isPaused && len(entries) > 0:
 		progress.nextTime = time.Now().Add(min(sweepPauseFactor*elapsed, maxSweepPause))
@@ -152,7 +154,10 @@ func (s *Set) sweep(ctx context.Context, entries []*entry, view *tombstone.View)
 		return nil
 	})
 	for err == nil && len(run.pending) > 0 {
-		err = s.withScrubSlot(ctx, func() error { return s.applyNextPatches(ctx, &run) })
+		if err = s.scrubSlot.Acquire(ctx, 1); err == nil {
+			err = s.applyNextPatches(ctx, &run)
+			s.scrubSlot.Release(1)
+		}
 	}
 	return cmp.Or(err, run.firstErr)
 }

@@ -45,7 +45,7 @@ func TestBurstOfErasuresCompletesInOrderAndBlocksNoCopy(t *testing.T) {
 		}
 		f.ledger.auditDirectory(f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger.set.View().Truncate(sequence), f.rows)
 		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
-		time.Sleep(10 * time.Minute)
+		time.Sleep(30 * targetSweepTime)
 		f.requireScrubbed()
 	})
 }
