@@ -157,16 +157,16 @@ type storeResults struct {
 	fileCount float64
 	// erasures holds the single erasures, and absentErasures those of people without records.
 	erasures, absentErasures []erasureResult
-	burst, hottest           erasureResult
-	reads                    map[string]readResult
-	restart                  restartResult
-	rebuildBytesPerSecond    float64
+	// bursts and, except in the month, hottest are measured after the links have expired.
+	bursts                []erasureResult
+	hottest, discovery    erasureResult
+	reads                 map[string]readResult
+	restart               restartResult
+	rebuildBytesPerSecond float64
 	// peakResidentBytes and heapBytes are the largest of a storage node.
 	peakResidentBytes, heapBytes float64
 	// sampleFactor is the ratio of the full record rate to that of the store.
 	sampleFactor float64
-	// coreCount cores run all nodes.
-	coreCount float64
 }
 
 // measureDenseStore measures unit costs and searches on a block of full density.
@@ -179,7 +179,8 @@ func (d *day30Column) measureDenseStore(r *runner, ctx context.Context) error { 
 	}
 	return s.run(ctx, d.newClusterOptions(settings...), &d.dense,
 		s.loadDenseStore, s.measureLastHour, s.closeWindow, s.addLocatorWindows, s.settle, s.measureLookups, s.measureOlderSearches,
-		s.measureSingleErasures, s.measureBurst, s.measureErasuresWithoutLinks, s.measureRestart, s.measureRebuild, s.verifyCounts)
+		s.measureSingleErasures, s.measureDiscovery, s.measureErasuresWithoutLinks, s.measureBursts, s.measureHottestRider,
+		s.measureRestart, s.measureRebuild, s.verifyCounts)
 }
 
 // newCompressedRun returns the run and the cluster of a store that gets windowCount windows, and retains at most those of the month.
@@ -197,13 +198,13 @@ func (d *day30Column) newCompressedRun(r *runner, windowCount int) (*storeRun, c
 // measureDay measures the unit costs of the small blocks of the month.
 func (d *day30Column) measureDay(r *runner, ctx context.Context) error { //nolint:revive // It has the signature of scenario.run.
 	s, options := d.newCompressedRun(r, max(d.config.MonthWindowCount/15, minDayWindowCount))
-	return s.run(ctx, options, &d.day, s.loadMonth, s.settle, s.measureSingleErasures, s.measureErasuresWithoutLinks, s.verifyCounts)
+	return s.run(ctx, options, &d.day, s.loadMonth, s.settle, s.measureSingleErasures, s.measureErasuresWithoutLinks, s.measureHottestRider, s.verifyCounts)
 }
 
 // measureMonth measures what grows with the age of a store.
 func (d *day30Column) measureMonth(r *runner, ctx context.Context) error { //nolint:revive // It has the signature of scenario.run.
 	s, options := d.newCompressedRun(r, d.config.MonthWindowCount+max(d.config.MonthWindowCount/20, 10))
-	return s.run(ctx, options, &d.month, s.loadMonth, s.settle, s.measureLookups, s.measureOlderSearches, s.measureSingleErasures, s.measureBurst, s.measureRestart, s.verifyCounts)
+	return s.run(ctx, options, &d.month, s.loadMonth, s.settle, s.measureLookups, s.measureOlderSearches, s.measureSingleErasures, s.measureHottestRider, s.measureRestart, s.verifyCounts)
 }
 
 func (d *day30Column) getMonthHorizon() time.Duration {

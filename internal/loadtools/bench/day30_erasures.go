@@ -107,8 +107,8 @@ func (s *storeRun) measureErasures(ctx context.Context, batches ...[]workload.Ri
 		if result.predicted.RowCount > 0 {
 			result.measured.RootSum = result.predicted.RootSum * math.Sqrt(result.measured.RowCount/result.predicted.RowCount)
 		}
-		s.printProgress("%d erasures from rider %d: %.2f s, %.2f of discovery, %.2f of sweeps, %.0f ms of CPU, %.0f on storage, %.0f reads, %.1f MB written, work %.0f, predicted %.0f", len(riders), riders[0],
-			result.seconds, result.discoverySeconds, result.sweepSeconds, result.cpuSeconds*1e3, result.storageCPUSeconds*1e3, result.readCount, result.writtenBytes/1e6, result.measured, result.predicted)
+		s.printProgress("%d erasures from rider %d: %.2f s, %.2f of discovery, %.2f of sweeps, %.0f ms of CPU, %.0f on storage, %.0f reads, %.1f MB from disk, %.1f MB written, work %.0f, predicted %.0f", len(riders), riders[0],
+			result.seconds, result.discoverySeconds, result.sweepSeconds, result.cpuSeconds*1e3, result.storageCPUSeconds*1e3, result.readCount, result.diskReadBytes/1e6, result.writtenBytes/1e6, result.measured, result.predicted)
 		results = append(results, result)
 	}
 	return results, nil
@@ -156,25 +156,49 @@ func (s *storeRun) measureSingleErasures(ctx context.Context) (err error) {
 	return err
 }
 
-// measureBurst erases the hottest rider, and then up to maxBurstRiderCount others at once.
-func (s *storeRun) measureBurst(ctx context.Context) error {
-	const maxBurstRiderCount = 400
+// measureDiscovery erases the second most active rider, whose traces give the rate of a discovery.
+func (s *storeRun) measureDiscovery(ctx context.Context) error {
+	results, err := s.measureErasures(ctx, []workload.Rider{1})
+	if err == nil {
+		s.results.discovery = results[0]
+	}
+	return err
+}
+
+// measureBursts erases, burstCount times, as large a share of the riders at once as a day's erasures are of all
+// riders. Their ranks are evenly spaced.
+func (s *storeRun) measureBursts(ctx context.Context) (err error) {
+	const burstCount = 3
 	riderCount := s.history.workload.Config().RiderCount
-	var burst []workload.Rider
-	for rider := 1; rider < riderCount; rider += 2 + riderCount/maxBurstRiderCount {
-		if !s.erased[workload.Rider(rider)] {
-			burst = append(burst, workload.Rider(rider))
+	stride := min(workload.DefaultRiderCount/projection.ErasuresPerDay, riderCount/2)
+	bursts := make([][]workload.Rider, burstCount)
+	for index := range bursts {
+		for rank := stride * (index + 1) / (burstCount + 1); rank < riderCount; rank += stride {
+			rider := workload.Rider(rank)
+			for s.erased[rider] {
+				rider++
+			}
+			bursts[index] = append(bursts[index], rider)
 		}
 	}
-	results, err := s.measureErasures(ctx, []workload.Rider{0}, burst)
+	s.results.bursts, err = s.measureErasures(ctx, bursts...)
+	return err
+}
+
+// measureHottestRider erases the most active rider.
+func (s *storeRun) measureHottestRider(ctx context.Context) error {
+	results, err := s.measureErasures(ctx, []workload.Rider{0})
 	if err != nil {
 		return err
 	}
-	s.results.hottest, s.results.burst = results[0], results[1]
-	if s.results.coreCount, err = sumMetric(ctx, s.nodes[collectorCount].HTTPURL, "go_sched_gomaxprocs_threads"); err != nil {
-		return err
-	}
-	s.results.peakResidentBytes, err = readPeakResidentBytes(s.listPIDs()[collectorCount:])
+	s.results.hottest = results[0]
+	return s.recordPeakMemory()
+}
+
+// recordPeakMemory precedes a restart, which resets the peak.
+func (s *storeRun) recordPeakMemory() error {
+	peak, err := readPeakResidentBytes(s.listPIDs()[collectorCount:])
+	s.results.peakResidentBytes = max(s.results.peakResidentBytes, peak)
 	return err
 }
 
@@ -182,6 +206,9 @@ func (s *storeRun) measureBurst(ctx context.Context) error {
 func (s *storeRun) measureErasuresWithoutLinks(ctx context.Context) error {
 	if s.column.isBaseline {
 		return nil
+	}
+	if err := s.recordPeakMemory(); err != nil {
+		return err
 	}
 	if err := s.restart(ctx, "regroup_interval: 1s", "link_horizon: 1s"); err != nil {
 		return err

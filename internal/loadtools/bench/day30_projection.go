@@ -30,7 +30,7 @@ const (
 )
 
 // unitCosts are the costs of an erasure in the blocks of one store. otherCPU is that of the collectors and controllers.
-type unitCosts struct{ storageCPU, otherCPU, writtenBytes projection.Costs }
+type unitCosts struct{ storageCPU, otherCPU, writtenBytes, diskBytes projection.Costs }
 
 func (c unitCosts) evaluateCPUSeconds(work projection.Work) float64 {
 	return c.storageCPU.Evaluate(work) + c.otherCPU.Evaluate(work)
@@ -38,15 +38,18 @@ func (c unitCosts) evaluateCPUSeconds(work projection.Work) float64 {
 
 func getStorageCPUSeconds(result erasureResult) float64 { return result.storageCPUSeconds }
 
+func getDiskBytes(result erasureResult) float64 { return result.diskReadBytes + result.writtenBytes }
+
 func fitUnitCosts(store *storeResults) unitCosts {
-	var storageCPU, otherCPU, writtenBytes []projection.Sample
+	var storageCPU, otherCPU, writtenBytes, diskBytes []projection.Sample
 	for _, result := range slices.Concat(store.absentErasures, store.erasures) {
 		storageCPU = append(storageCPU, projection.Sample{Work: result.measured, Cost: result.storageCPUSeconds})
 		writtenBytes = append(writtenBytes, projection.Sample{Work: result.measured, Cost: result.writtenBytes})
+		diskBytes = append(diskBytes, projection.Sample{Work: result.measured, Cost: getDiskBytes(result)})
 		// Those nodes see only the link tombstones.
 		otherCPU = append(otherCPU, projection.Sample{Work: projection.Work{TraceCount: result.measured.TraceCount}, Cost: result.cpuSeconds - result.storageCPUSeconds})
 	}
-	return unitCosts{projection.FitCosts(storageCPU), projection.FitCosts(otherCPU), projection.FitCosts(writtenBytes)}
+	return unitCosts{projection.FitCosts(storageCPU), projection.FitCosts(otherCPU), projection.FitCosts(writtenBytes), projection.FitCosts(diskBytes)}
 }
 
 // day30Projection extends the measurements of a column to the full store.
@@ -118,20 +121,6 @@ func (p *day30Projection) projectRecordsPerCPUSecond() float64 {
 		coreCount += locatorCoreCount + linkLookupCoreCount
 	}
 	return projection.RecordsPerSecond / coreCount
-}
-
-// projectErasureSeconds returns the duration of work: its discovery, on one node, and then its sweeps.
-// Those get three quarters of the cores, and for each CPU-second wait for the disk as long as those of model did.
-func (p *day30Projection) projectErasureSeconds(work projection.Work, model erasureResult) float64 {
-	waitSeconds := max(model.sweepSeconds-model.storageCPUSeconds/p.largest.coreCount, 0)
-	secondsPerCPUSecond := 1/(0.75*projection.StorageCoreCount) + waitSeconds/(model.storageCPUSeconds/day30StorageNodeCount)
-	return work.TraceCount*p.dense.hottest.discoverySeconds/max(p.dense.hottest.measured.TraceCount, 1) +
-		p.projectWorkCPUSeconds(work)/projection.StorageNodeCount*secondsPerCPUSecond
-}
-
-func (p *day30Projection) getBurstWork() (work projection.Work) {
-	work.Add(p.full.CountMeanWork(), projection.ErasuresPerDay)
-	return work
 }
 
 func (p *day30Projection) countFullNodeFiles() float64 {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/torvik/tombline/internal/loadtools/load"
 	"github.com/torvik/tombline/internal/loadtools/projection"
-	"github.com/torvik/tombline/internal/loadtools/workload"
 )
 
 // maxPredictionError is the relative error within which the model is trusted.
@@ -48,14 +47,12 @@ func (r *Day30Report) listTargets() []figure {
 		{name: "The same if no two files shared a sweep*", getValue: func(p *day30Projection) float64 {
 			return p.projectErasureCores() + erasuresPerSecond*p.correction*p.sweepCPUSeconds*p.full.CountMeanWork().FileCount
 		}},
-		{name: "Erasure p99 at full load, s*", limit: 60, getValue: func(p *day30Projection) float64 {
-			return p.getErasureP99Seconds() + p.projectErasureSeconds(p.full.CountWork(workload.DefaultRiderCount/100), p.largest.burst)
-		}},
+		{name: "Erasure p99 at full load, s*", limit: 60, getValue: (*day30Projection).projectErasureP99Seconds},
 		{name: "20,000 erasures at once, min*", limit: 60, getValue: func(p *day30Projection) float64 {
-			return p.projectErasureSeconds(p.getBurstWork(), p.largest.burst) / minute
+			return p.projectSeconds(p.projectBurstCost()) / minute
 		}},
 		{name: "The hottest rider, min*", limit: 5, getValue: func(p *day30Projection) float64 {
-			return p.projectErasureSeconds(p.full.CountWork(0), p.largest.hottest) / minute
+			return p.projectSeconds(p.projectHottestCost()) / minute
 		}},
 	}
 	for _, name := range []string{presentTrace, absentTrace, presentRider, absentRider} {
@@ -128,6 +125,11 @@ func listInputs() []figure {
 		newInput("Writes of erasures, MB/s a node*", func(p *day30Projection) float64 {
 			return p.writtenBytes.Evaluate(p.full.CountMeanWork()) * erasuresPerSecond / projection.StorageNodeCount / 1e6
 		}),
+		newInput("20,000 at once: 6 cores of each node, min*", func(p *day30Projection) float64 { return p.projectBurstCost().getCPUSeconds() / 60 }),
+		newInput("20,000 at once: a disk of 1 GB/s, min*", func(p *day30Projection) float64 { return p.projectBurstCost().getDiskSeconds() / 60 }),
+		newInput("The hottest rider: 6 cores of each node, min*", func(p *day30Projection) float64 { return p.projectHottestCost().getCPUSeconds() / 60 }),
+		newInput("The hottest rider: a disk of 1 GB/s, min*", func(p *day30Projection) float64 { return p.projectHottestCost().getDiskSeconds() / 60 }),
+		newInput("Sweeps of the largest store's hottest rider on this disk, s", func(p *day30Projection) float64 { return p.largest.hottest.sweepSeconds }),
 	}
 }
 
@@ -152,7 +154,7 @@ func (p *day30Projection) listComparisons() (comparisons []comparison) {
 	}
 	getRows := func(_ int, e erasureResult) (_, _ float64) { return e.predicted.RowCount, e.measured.RowCount }
 	// Chance decides much of what one rider sends in an hour, so the dense store checks counts and costs separately.
-	add("Dense store: rows of a request", append([]erasureResult{p.dense.burst, p.dense.hottest}, p.dense.erasures...), getRows)
+	add("Dense store: rows of a request", slices.Concat([]erasureResult{p.dense.hottest}, p.dense.bursts, p.dense.erasures), getRows)
 	var halves [2]storeResults
 	for index, result := range p.dense.erasures {
 		halves[index%2].absentErasures, halves[index%2].erasures = p.dense.absentErasures, append(halves[index%2].erasures, result)
@@ -169,7 +171,7 @@ func (p *day30Projection) listComparisons() (comparisons []comparison) {
 			return 1e3 * p.predictMonthCPUSeconds(e), 1e3 * e.cpuSeconds
 		}
 		add("Month: CPU, ms", p.month.erasures, getCPU)
-		add("Month: CPU of its hottest rider, ms", []erasureResult{p.month.hottest}, getCPU)
+		comparisons = append(comparisons, comparison{"Month: storage CPU of its hottest rider, ms", 1e3 * p.predictMonthHottestCPUSeconds(), 1e3 * p.month.hottest.storageCPUSeconds})
 	}
 	return comparisons
 }

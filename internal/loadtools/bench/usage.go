@@ -17,13 +17,15 @@ type usage struct {
 	seconds, cpuSeconds float64
 	// The others count only the storage nodes. They include the reads and writes of sockets.
 	storageCPUSeconds, readCount, writtenBytes float64
+	// diskReadBytes missed the page cache.
+	diskReadBytes float64
 }
 
 // subtract returns u less factor times other.
 func (u usage) subtract(other usage, factor float64) usage {
 	return usage{
 		u.seconds - factor*other.seconds, u.cpuSeconds - factor*other.cpuSeconds, u.storageCPUSeconds - factor*other.storageCPUSeconds,
-		u.readCount - factor*other.readCount, u.writtenBytes - factor*other.writtenBytes,
+		u.readCount - factor*other.readCount, u.writtenBytes - factor*other.writtenBytes, u.diskReadBytes - factor*other.diskReadBytes,
 	}
 }
 
@@ -54,11 +56,13 @@ func (c *cluster) readUsage() (usage, error) {
 		cpuSeconds, err := readPreciseCPUSeconds(node.PID)
 		readCount, readError := readProcessField(node.PID, "io", "syscr")
 		writtenBytes, writeError := readProcessField(node.PID, "io", "wchar")
-		if err := errors.Join(err, readError, writeError); err != nil {
+		diskReadBytes, diskError := readProcessField(node.PID, "io", "read_bytes")
+		if err := errors.Join(err, readError, writeError, diskError); err != nil {
 			return total, fmt.Errorf("read the usage of node %s: %w", node.Name, err)
 		}
 		if total.cpuSeconds += cpuSeconds; index >= collectorCount {
 			total.storageCPUSeconds, total.readCount, total.writtenBytes = total.storageCPUSeconds+cpuSeconds, total.readCount+readCount, total.writtenBytes+writtenBytes
+			total.diskReadBytes += diskReadBytes
 		}
 	}
 	return total, nil
