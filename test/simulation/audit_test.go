@@ -97,6 +97,7 @@ func (s *simulation) cloneIntactDisks() (clones []auditedDisk) {
 		for _, audited := range disks {
 			if !audited.isDestroyed {
 				audited.disk = audited.disk.Clone()
+				s.undoSourceFlips(audited.disk)
 				clones = append(clones, audited)
 			}
 		}
@@ -150,7 +151,8 @@ func (s *simulation) auditErasedSubjects() {
 }
 
 // removeAuditedFiles removes from disk the logs, segments and exports that are equal on audited, unless
-// the two differ in their tombstone directory, whose rules decide what matches.
+// the two differ in their tombstone directory, whose rules decide what matches. The source file of a part stays,
+// because inspect needs it beside an unfinished part.
 func (s *simulation) removeAuditedFiles(disk, audited *simdisk.Disk) {
 	files := s.disks.ListDurableFiles(disk, audited)
 	auditedData := make(map[string][]byte, len(files[1]))
@@ -160,7 +162,7 @@ func (s *simulation) removeAuditedFiles(disk, audited *simdisk.Disk) {
 	var equalPaths []string
 	for _, file := range files[0] {
 		data, found := auditedData[file.Path]
-		if isEqual := found && bytes.Equal(data, file.Data); isEqual && mayHoldRecords(file.Path) {
+		if isEqual := found && bytes.Equal(data, file.Data); isEqual && mayHoldRecords(file.Path) && !strings.HasSuffix(file.Path, exportSourceSuffix) {
 			equalPaths = append(equalPaths, file.Path)
 		} else if !isEqual && strings.HasPrefix(file.Path, getDirectoryPath(datadir.Tombstones)) {
 			return

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/commands/inspect"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
@@ -19,6 +21,30 @@ import (
 
 // variablePathPart matches the numbers and IDs in a path.
 var variablePathPart = regexp.MustCompile(`[0-9a-f]{8,}|[0-9]+`)
+
+// exportSourceSuffix ends the name of the file from which a part of an export is rendered.
+const exportSourceSuffix = ".rows"
+
+// bitFlip is one flip, and the durable content of the file after it.
+type bitFlip struct {
+	path   string
+	offset int
+	mask   byte
+	data   []byte
+}
+
+// undoSourceFlips restores the flipped source files of exports on the clone disk. inspect refuses
+// to judge a part whose two files are damaged, and the audit must still know which rows it holds.
+func (s *simulation) undoSourceFlips(disk *simdisk.Disk) {
+	s.mutex.Lock()
+	flips := slices.Clone(s.sourceFlips)
+	s.mutex.Unlock()
+	for _, flip := range slices.Backward(flips) {
+		if data, err := platform.ReadFile(disk, flip.path); err == nil && bytes.HasPrefix(data, flip.data) {
+			disk.FlipBits(flip.path, flip.offset, flip.mask)
+		}
+	}
+}
 
 // getFileKind returns a pattern such as storage/*-*/state for path.
 func getFileKind(path string) string {
@@ -94,7 +120,12 @@ func (i injector) corruptFiles(target *machine, isSelected func(path string) boo
 			}
 			i.logf("operation: flip bit %d of byte %d of %d in %s on %s", bit, offset, len(file.Data), file.Path, target.name)
 			i.addToTotal("bit flips in "+getFileKind(file.Path), 1)
-			target.disk.FlipBits(file.Path, offset, 1<<bit)
+			if target.disk.FlipBits(file.Path, offset, 1<<bit) && strings.HasSuffix(file.Path, exportSourceSuffix) {
+				data, _ := platform.ReadFile(target.disk, file.Path) // A deleted file needs no restoring.
+				i.mutex.Lock()
+				i.sourceFlips = append(i.sourceFlips, bitFlip{file.Path, offset, 1 << bit, data[:min(len(data), len(file.Data))]})
+				i.mutex.Unlock()
+			}
 		}
 	})
 }
@@ -133,6 +164,28 @@ func (i injector) flipEveryKindOfFile() {
 		if !isFlipped[kind] {
 			i.failf("no file of the kind %s was damaged, only %v", kind, isFlipped)
 		}
+	}
+}
+
+// damageExportParts damages both files of every part, and audits the disks before the holders notice.
+func (i injector) damageExportParts() {
+	i.sleep(15 * time.Second)
+	for _, target := range i.listMachines() {
+		var files []simdisk.DurableFile
+		target.update(func() { files = i.disks.ListDurableFiles(target.disk)[0] })
+		for _, file := range files {
+			if slices.Contains([]string{exportSourceSuffix, ".jsonl", ".parquet"}, filepath.Ext(file.Path)) {
+				i.corruptFiles(target, func(path string) bool { return path == file.Path }, 1)
+			}
+		}
+	}
+	if len(i.sourceFlips) == 0 {
+		i.failf("no source file of an export was damaged")
+	}
+	i.auditMutex.Lock()
+	defer i.auditMutex.Unlock()
+	for _, audited := range i.cloneIntactDisks() {
+		i.inspectDisk(audited.name, audited.disk, []inspect.Subject{{Key: "device.id", Value: "d-0"}})
 	}
 }
 

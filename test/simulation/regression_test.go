@@ -224,6 +224,8 @@ var scenarios = map[string]scenario{
 	// A few seeds draw only some kinds of files.
 	"bit-flip-in-every-kind-of-file": {run: injector.flipEveryKindOfFile},
 	"damaged-tombstone-runs":         {run: injector.damageTombstoneRuns},
+	// The audit could not judge a part whose two files were damaged.
+	"damaged-export-parts": {clientDuration: 20 * time.Second, run: injector.damageExportParts},
 	// Few random flips hit a page that a query reads before a merge or a scrub does.
 	"corrupt-storage-replica": {
 		run: func(i injector) {
