@@ -262,7 +262,7 @@ func logScrubCost(b *testing.B, name string, f *File, count int, newPredicate fu
 				if require.NoError(b, err); patch != nil {
 					require.NoError(b, f.Apply(patch, func(vfs.File) error { return nil }))
 					rowCount, writeCount, patchBytes = rowCount+patch.RemovedRowCount, writeCount+len(patch.overwrites), patchBytes+patch.SizeBytes()
-					count, sizeBytes := measureCountWrites(patch)
+					count, sizeBytes := measureCountWrites(f.Header(), patch.overwrites)
 					indexWriteCount, indexBytes = indexWriteCount+count, indexBytes+sizeBytes
 				}
 			}

@@ -8,13 +8,6 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-// One write covers the changed blocks that are at most maxWriteGapBytes apart, or in a small
-// file 1/writeGapDivisor of its size, which keeps the scrub of a light subject within 128 KB.
-const (
-	maxWriteGapBytes = 16 << 10
-	writeGapDivisor  = 4096
-)
-
 // countedRun is rows of one page that have to be subtracted from a count index.
 type countedRun struct {
 	second                uint64
@@ -99,7 +92,9 @@ func (n *patchPlanner) updateCountIndex() error {
 			return err
 		}
 	}
-	return cmp.Or(n.coalesceCountWrites(), n.blankUnusedServices(sortDistinct(candidates)))
+	slices.SortFunc(n.countWrites, func(first, second write) int { return cmp.Compare(first.offset, second.offset) })
+	n.patch.overwrites = append(n.patch.overwrites, n.countWrites...)
+	return n.blankUnusedServices(sortDistinct(candidates))
 }
 
 // subtractRuns lowers the tables of one signal, and returns its lowered totals.
@@ -185,7 +180,7 @@ func (n *patchPlanner) subtractCells(table countTable, amounts []countCell, isCo
 			}
 		}
 		offset := table.getEntryOffset(block, countBlockBytes)
-		n.countWrites = append(n.countWrites, write{offset: offset, data: encoded.appendSealed(nil, offset)})
+		n.countWrites = append(n.countWrites, write{offset: offset, data: encoded.appendSealed(make([]byte, 0, countBlockBytes), offset)})
 	}
 	if isComplete && isMissing {
 		return nil, newCorruptionError("the count table at byte %d lacks a removed row", table.Offset)
@@ -214,31 +209,6 @@ func (n *patchPlanner) blankResourceServices() error {
 		}
 		offset := table.getEntryOffset(block, countBlockBytes)
 		n.countWrites = append(n.countWrites, write{offset: offset, data: sealEntry(payload, countBlockBytes, offset)})
-	}
-	return nil
-}
-
-// coalesceCountWrites adds n.countWrites to the patch. Only blocks of the count index lie between
-// them, so the gaps overlap no other write.
-func (n *patchPlanner) coalesceCountWrites() error {
-	writes, gapBytes := n.countWrites, min(maxWriteGapBytes, n.file.Header().SizeBytes/writeGapDivisor)
-	slices.SortFunc(writes, func(first, second write) int { return cmp.Compare(first.offset, second.offset) })
-	for len(writes) > 0 {
-		start, end, count := writes[0].offset, writes[0].offset, 0
-		for ; count < len(writes) && writes[count].offset <= end+gapBytes; count++ {
-			end = max(end, writes[count].offset+int64(len(writes[count].data)))
-		}
-		merged := writes[0]
-		if count > 1 {
-			merged.data = make([]byte, end-start)
-			if err := n.file.readAt(merged.data, start); err != nil {
-				return err
-			}
-			for _, part := range writes[:count] {
-				copy(merged.data[part.offset-start:], part.data)
-			}
-		}
-		n.patch.overwrites, writes = append(n.patch.overwrites, merged), writes[count:]
 	}
 	return nil
 }

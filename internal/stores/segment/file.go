@@ -140,7 +140,7 @@ func releaseBlockReader(reader *blockReader) { blockReaderPool.Put(reader) }
 // The read methods below require the read lock.
 
 func (f *File) readBlockEntry(reader *blockReader, table blockTable, block uint32) (extent, error) {
-	offset := table.getEntryOffset(block, blockEntryBytes)
+	offset := f.Header().getBlockEntryOffset(table, block)
 	reader.buffer = resize(reader.buffer, blockEntryBytes)
 	if err := f.readAt(reader.buffer, offset); err != nil {
 		return extent{}, err

@@ -85,6 +85,8 @@ type Header struct {
 	// HasOutdatedNamings is set if a row may name a subject that the rules did not name when it was first written.
 	HasOutdatedNamings bool
 	Times              timeIndex
+	// HasSubjectSlots is set if each entry of SubjectIndex starts a slot of subjectSlotBytes.
+	HasSubjectSlots bool
 
 	// summary is the content of Times.Summary, or nil.
 	summary *timeSummary
@@ -95,7 +97,7 @@ type Header struct {
 // The encoded sizes of a Header with its frame.
 const (
 	version1HeaderBytes = frameHeaderBytes + 44 + 28 + 3*32 + 25*12 + 3*4
-	headerBytes         = version1HeaderBytes + 32 + 12 + 4 + 1 + 3*52 + 2*12 + 1
+	headerBytes         = version1HeaderBytes + 32 + 12 + 4 + 1 + 3*52 + 2*12 + 1 + 1
 )
 
 // getFrameBytes returns the offset of the first byte after h.
@@ -115,7 +117,7 @@ func (h *Header) listFields() []any {
 	if h.isVersion1 {
 		return fields
 	}
-	return append(fields, &h.Signals[record.Links-1], &h.LinkIndex, &h.LinkShift, &h.HasOutdatedNamings, &h.Times)
+	return append(fields, &h.Signals[record.Links-1], &h.LinkIndex, &h.LinkShift, &h.HasOutdatedNamings, &h.Times, &h.HasSubjectSlots)
 }
 
 func (h *Header) encodeFrame() []byte { return encodeFixedFrame(frameHeader, h.listFields()...) }
@@ -171,7 +173,7 @@ func (h *Header) validate(fileBytes int64) error {
 	}
 	isValid := h.SizeBytes <= fileBytes && h.Offsets.After < h.Offsets.Through && max(h.TraceShift, h.LinkShift) < fingerprintBits &&
 		h.Pages.Count <= firstBlockNumber && fits(h.Pages, pageEntryBytes) &&
-		fits(h.SubjectIndex, blockEntryBytes) && fits(h.TraceIndex, blockEntryBytes) && fits(h.LinkIndex, blockEntryBytes)
+		fits(h.SubjectIndex, h.getBlockEntryStride(h.SubjectIndex)) && fits(h.TraceIndex, blockEntryBytes) && fits(h.LinkIndex, blockEntryBytes)
 	for _, table := range h.Dictionaries {
 		isValid = isValid && table.Count <= maxDictionaryEntryCount/dictionaryBlockSize && fits(table, blockEntryBytes)
 	}
@@ -350,6 +352,18 @@ func (h *Header) parsePageEntry(entry []byte, fileOffset int64) (pageEntry, erro
 
 func isValidSignal(signal record.Signal) bool {
 	return signal >= record.Traces && signal <= record.Links
+}
+
+// getBlockEntryStride returns the distance in bytes between two block entries of table.
+func (h *Header) getBlockEntryStride(table blockTable) int64 {
+	if h.HasSubjectSlots && table == h.SubjectIndex {
+		return subjectSlotBytes
+	}
+	return blockEntryBytes
+}
+
+func (h *Header) getBlockEntryOffset(table blockTable, block uint32) int64 {
+	return table.getEntryOffset(block, h.getBlockEntryStride(table))
 }
 
 func (t blockTable) getEntryOffset(index uint32, entryBytes int64) int64 {

@@ -25,6 +25,12 @@ const (
 	// indexBlockEntryCount is the mean entry count of a block, at most. It keeps
 	// a block, which is the unit of a lookup and of a scrub, near 1 KiB.
 	indexBlockEntryCount = 256
+
+	// A subject index of slottedEntriesPerPageByte × WriterOptions.PageBytes entries stores each block after its
+	// table entry, so that one disk page holds both (journal/cold-scrub.md). About 98% of the blocks fit their slot.
+	slottedEntriesPerPageByte = 4
+	subjectSlotBytes          = 1024
+	slotEntryCount            = 168
 )
 
 // FingerprintSubject returns the key of digest in a subject index.
@@ -205,13 +211,4 @@ func (f *File) searchIndex(index blockTable, kind frameKind, keys []uint64, keyS
 	}
 	slices.Sort(pages)
 	return slices.Compact(pages), nil
-}
-
-func (f *File) readIndexBlock(reader *blockReader, index blockTable, kind frameKind, block uint32) ([]uint64, extent, error) {
-	payload, location, err := f.readBlock(reader, index, kind, block)
-	if err != nil {
-		return nil, extent{}, err
-	}
-	entries, err := reader.index.decodeBlock(payload)
-	return entries, location, err
 }

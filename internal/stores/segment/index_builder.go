@@ -92,6 +92,11 @@ func (w *Writer) writeIndex(kind frameKind, b *indexBuilder, shift uint32) block
 		entryCount += len(chunks[number])
 	}
 	blockCount := uint32((entryCount + indexBlockEntryCount - 1) / indexBlockEntryCount)
+	var slots *slotWriter
+	if kind == frameSubjectIndex && entryCount >= slottedEntriesPerPageByte*w.options.PageBytes {
+		blockCount = uint32((entryCount + slotEntryCount - 1) / slotEntryCount)
+		slots = w.beginSlots(blockCount)
+	}
 	// takeEntries removes from the sorted entries those of the blocks before end.
 	takeEntries := func(entries *[]uint64, end uint32) (taken []uint64) {
 		count := sort.Search(len(*entries), func(index int) bool { return findIndexBlock((*entries)[index]>>pageNumberBits, blockCount) >= end })
@@ -99,7 +104,7 @@ func (w *Writer) writeIndex(kind frameKind, b *indexBuilder, shift uint32) block
 		return taken
 	}
 	const sliceBlockCount = indexChunkEntryCount / indexBlockEntryCount / 4
-	extents, entries := make([]extent, blockCount), chunks[0]
+	extents, entries := make([]extent, 0, blockCount), chunks[0]
 	for block := range blockCount {
 		if len(chunks) > 1 && block%sliceBlockCount == 0 {
 			entries = w.indexSlice[:0]
@@ -114,8 +119,51 @@ func (w *Writer) writeIndex(kind frameKind, b *indexBuilder, shift uint32) block
 		} else {
 			w.encoder.frame = w.index.appendBlock(w.encoder.frame[:0], kind, takeEntries(&entries, block+1), shift)
 		}
-		extents[block] = w.writeFrames(w.encoder.frame)
+		if slots != nil {
+			w.writeSlot(slots, w.encoder.frame)
+		} else {
+			extents = append(extents, w.writeFrames(w.encoder.frame))
+		}
 	}
-	b.reset()
+	if b.reset(); slots != nil {
+		return w.finishSlots(slots)
+	}
 	return w.writeBlockTable(extents)
+}
+
+// slotWriter is the state of a subject index with slots.
+type slotWriter struct {
+	table blockTable
+	// overflow holds the blocks that exceed their slot. It follows the last slot.
+	overflow []byte
+}
+
+func (w *Writer) padToSlot() {
+	w.buffer = append(w.buffer, make([]byte, -w.getOffset()&(subjectSlotBytes-1))...)
+}
+
+func (w *Writer) beginSlots(blockCount uint32) *slotWriter {
+	w.padToSlot()
+	return &slotWriter{table: blockTable{w.getOffset(), blockCount}}
+}
+
+func (w *Writer) writeSlot(slots *slotWriter, frame []byte) {
+	offset := w.getOffset()
+	if blockEntryBytes+len(frame) <= subjectSlotBytes {
+		w.buffer = append(appendBlockEntry(w.buffer, newExtent(offset+blockEntryBytes, frame), offset), frame...)
+	} else {
+		location := newExtent(slots.table.getEntryOffset(slots.table.Count, subjectSlotBytes)+int64(len(slots.overflow)), frame)
+		w.buffer, slots.overflow = appendBlockEntry(w.buffer, location, offset), append(slots.overflow, frame...)
+	}
+	w.padToSlot()
+	w.flushFullBuffer()
+}
+
+func (w *Writer) finishSlots(slots *slotWriter) blockTable {
+	for part := range slices.Chunk(slots.overflow, writeBufferBytes) {
+		w.buffer = append(w.buffer, part...)
+		w.flushFullBuffer()
+	}
+	w.header.HasSubjectSlots = true
+	return slots.table
 }

@@ -309,7 +309,6 @@ func (n *patchPlanner) removeBlockEntries(column int, number uint32, block *dict
 	if removed := listTokens(true); len(removed) > 0 && n.patch.header.SubjectIndex.Count > 0 {
 		for _, token := range subtractSorted(removed, listTokens(false)) {
 			n.obsoleteEntries = append(n.obsoleteEntries, makeBlockEntry(token, column, number))
-			n.patch.RemovedFingerprints = append(n.patch.RemovedFingerprints, token)
 		}
 	}
 }

@@ -128,12 +128,57 @@ func TestIndexOfSeveralChunksListsEveryEntry(t *testing.T) {
 		index := w.writeIndex(kind, &builder, 0)
 		require.NoError(t, w.Finish(testMetadata))
 		f := mustOpenBytes(t, output.data)
+		if kind == frameSubjectIndex {
+			f.Header().SubjectIndex = index
+		}
 		for _, fingerprints := range [][]uint64{{markerFingerprint}, sortDistinct(samples)} {
 			pages, err := f.findPages(index, kind, fingerprints)
 			if require.NoError(t, err); len(pages) != pageCount {
 				t.Fatalf("the index of kind %d lists %d pages for %d fingerprints, expected %d", kind, len(pages), len(fingerprints), pageCount)
 			}
 		}
+	}
+}
+
+func TestScrubOfASlottedIndexReportsTheFingerprintsThatItLoses(t *testing.T) {
+	const riderCount = 8
+	rows := make([]record.Row, 6000)
+	for index := range rows {
+		// Each row has a subject of its own, and one that rows of all riders share and that overflows its slot.
+		rows[index] = record.Row{
+			Signal: record.Traces, Position: record.Position{Offset: 1, Ordinal: uint32(index)}, Kind: int32(index % riderCount),
+			Subjects: []record.SubjectDigest{digestRider(index % riderCount), digestRider(riderCount), digestRider(100 + index)},
+		}
+	}
+	f := mustOpenBytes(t, encodeRows(t, rows, 200))
+	header := f.Header()
+	if !header.HasSubjectSlots || header.SubjectIndex.getEntryOffset(header.SubjectIndex.Count, subjectSlotBytes) == header.Pages.Offset {
+		t.Fatalf("the subject index %+v has no slots, or no block exceeds its slot", header.SubjectIndex)
+	}
+	listSubjects := func() (listed []uint64) {
+		require.NoError(t, f.ForEachSubject(0, 1<<fingerprintBits, func(fingerprint uint64) { listed = append(listed, fingerprint) }))
+		return listed
+	}
+	for rider := range riderCount {
+		previous, removed := listSubjects(), []uint64(nil)
+		scrub, err := f.NewScrub(newRiderPredicate(rider))
+		for require.NoError(t, err); !scrub.IsDone(); {
+			patch, err := scrub.PlanPatch(50)
+			require.NoError(t, err)
+			require.NoError(t, f.Apply(patch, vfs.File.SyncData))
+			removed = append(removed, patch.RemovedFingerprints...)
+		}
+		rows = filterRows(rows, func(r *record.Row) bool { return int(r.Kind) != rider })
+		var expected []uint64
+		for _, r := range rows {
+			expected = appendFingerprints(expected, r.Subjects)
+		}
+		expected = sortDistinct(expected)
+		if slices.Sort(removed); !slices.Equal(listSubjects(), expected) || !slices.Equal(removed, subtractSorted(previous, expected)) {
+			t.Fatalf("after rider %d the index lists %d of %d fingerprints and reports %d as removed, expected %d to remain", rider, len(listSubjects()), len(previous), len(removed), len(expected))
+		}
+		requireZeroDeadBytes(t, f)
+		require.NoError(t, f.Verify(nil))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,7 +19,7 @@ import (
 type Patch struct {
 	// RemovedRowCount is the number of rows that the patch removes.
 	RemovedRowCount int
-	// RemovedFingerprints holds the fingerprint of each subject index entry that it removes.
+	// RemovedFingerprints holds, in order, each fingerprint that loses its last entry in the subject index.
 	RemovedFingerprints []uint64
 	// AddsFingerprints is true if it adds an entry to the subject index.
 	AddsFingerprints bool
@@ -52,7 +53,45 @@ func applyWrites(file io.WriterAt, writes []write) error {
 	return nil
 }
 
-// SizeBytes returns the number of bytes that Apply writes.
+// A gap below maxWriteGapBytes holds no whole disk page. In a small file it is below
+// 1/writeGapDivisor of its size, which keeps the scrub of a light subject within 128 KB.
+const (
+	maxWriteGapBytes = 4 << 10
+	writeGapDivisor  = 4096
+)
+
+// applyJoinedWrites is applyWrites with one system call for ascending writes that are close together. It
+// writes the current bytes of their gaps again, so those are not in the redo log. It requires the write lock.
+func (f *File) applyJoinedWrites(writes []write) error {
+	reader := acquireBlockReader()
+	defer releaseBlockReader(reader)
+	gapBytes := min(maxWriteGapBytes-1, f.Header().SizeBytes/writeGapDivisor)
+	for len(writes) > 0 {
+		start, end, count, hasGap := writes[0].offset, writes[0].offset, 0, false
+		for _, w := range writes {
+			if w.offset < end || w.offset > end+gapBytes || w.offset+int64(w.getLength())-start > maxChunkBytes {
+				break
+			}
+			end, count, hasGap = w.offset+int64(w.getLength()), count+1, hasGap || w.offset > end
+		}
+		joined := writes[:max(count, 1)]
+		writes, reader.buffer = writes[len(joined):], resize(reader.buffer, int(end-start))
+		// Separate writes need no read.
+		if count > 0 && (!hasGap || f.readAt(reader.buffer, start) == nil) {
+			for _, w := range joined {
+				target := reader.buffer[w.offset-start:][:w.getLength()]
+				clear(target[copy(target, w.data):])
+			}
+			joined = []write{{offset: start, data: reader.buffer}}
+		}
+		if err := applyWrites(f.file, joined); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SizeBytes returns the number of bytes that Apply replaces or appends.
 func (p *Patch) SizeBytes() int {
 	size := 0
 	for _, writes := range [...][]write{p.appends, p.overwrites} {
@@ -112,7 +151,7 @@ func (f *File) applyExclusively(patch *Patch) error {
 		return err
 	}
 	f.err = errPartlyPatched
-	if err := applyWrites(f.file, patch.overwrites); err != nil {
+	if err := f.applyJoinedWrites(patch.overwrites); err != nil {
 		return err
 	}
 	header := patch.header
@@ -144,9 +183,10 @@ func (p *Patch) replaceExtent(previous extent, frames []byte) extent {
 }
 
 func (p *Patch) replaceBlock(table blockTable, block uint32, previous extent, frame []byte) {
-	offset := table.getEntryOffset(block, blockEntryBytes)
+	offset := p.header.getBlockEntryOffset(table, block)
 	entry := appendBlockEntry(nil, p.replaceExtent(previous, frame), offset)
-	p.overwrites = append(p.overwrites, write{offset: offset, data: entry})
+	// In a slot the entry precedes the block, and applyJoinedWrites joins only ascending writes.
+	p.overwrites = slices.Insert(p.overwrites, len(p.overwrites)-1, write{offset: offset, data: entry})
 }
 
 func (p *Patch) replacePageEntry(number uint32, entry *pageEntry) {

@@ -35,8 +35,9 @@ func (r *readahead) flush() {
 // prefetchBlocks returns the extents of the sorted blocks of table, and starts to read them.
 func (f *File) prefetchBlocks(reader *blockReader, table blockTable, blocks []uint32) ([]extent, error) {
 	ahead, locations := readahead{file: f}, make([]extent, len(blocks))
+	stride := f.Header().getBlockEntryStride(table)
 	for _, block := range blocks {
-		ahead.add(table.getEntryOffset(block, blockEntryBytes), blockEntryBytes)
+		ahead.add(table.getEntryOffset(block, stride), stride)
 	}
 	ahead.flush()
 	for index, block := range blocks {
@@ -44,7 +45,9 @@ func (f *File) prefetchBlocks(reader *blockReader, table blockTable, blocks []ui
 		if locations[index], err = f.readBlockEntry(reader, table, block); err != nil {
 			return nil, err
 		}
-		ahead.add(locations[index].offset, int64(locations[index].length))
+		if location := locations[index]; location.offset != table.getEntryOffset(block, stride)+blockEntryBytes {
+			ahead.add(location.offset, int64(location.length))
+		}
 	}
 	ahead.flush()
 	return locations, nil
@@ -59,11 +62,11 @@ func (f *File) prefetchPages(pages []candidatePage) {
 	var tables []blockTable
 	for index := range header.Counts.Totals {
 		if slices.ContainsFunc(pages, func(page candidatePage) bool { return int(page.signal) == index+1 }) {
-			tables = append(tables, header.Times.Tables[index].Fences.blockTable, header.Counts.ByPage[index].Fences, header.Counts.Totals[index].blockTable, header.Times.ResourceServices)
+			tables = append(tables, header.Times.Tables[index].Fences.blockTable, header.Counts.ByPage[index].Fences, header.Counts.Totals[index].blockTable, header.Times.ResourceServices, header.Times.Summary)
 		}
 	}
 	slices.SortFunc(tables, func(first, second blockTable) int { return int(first.Offset - second.Offset) })
-	for _, table := range tables {
+	for _, table := range slices.Compact(tables) {
 		if table.Count <= maxPreloadedBlockCount {
 			ahead.addCountBlocks(table, 0, table.Count)
 		}
@@ -85,12 +88,23 @@ func (r *countReader) prefetchCells(table countTable, cells []countCell) error {
 	return nil
 }
 
-// readExtents appends the extents of the sorted blocks of table, with one read.
+func listBlocks(first, end uint32) []uint32 {
+	blocks := make([]uint32, end-first)
+	for index := range blocks {
+		blocks[index] = first + uint32(index)
+	}
+	return blocks
+}
+
+// readExtents appends the extents of the sorted blocks of table, with one read that includes their slots.
 func (w *readWindow) readExtents(dst []extent, table blockTable, blocks []uint32) ([]extent, error) {
-	entries, err := w.read([]extent{{offset: table.getEntryOffset(blocks[0], blockEntryBytes), length: (blocks[len(blocks)-1] - blocks[0] + 1) * blockEntryBytes}})
+	header := w.file.Header()
+	start, end := header.getBlockEntryOffset(table, blocks[0]), header.getBlockEntryOffset(table, blocks[len(blocks)-1]+1)
+	entries, err := w.read([]extent{{offset: start, length: uint32(end - start)}})
 	for index := 0; err == nil && index < len(blocks); index++ {
 		var location extent
-		location, err = w.file.Header().parseExtent(entries[(blocks[index]-blocks[0])*blockEntryBytes:][:blockEntryBytes], table.getEntryOffset(blocks[index], blockEntryBytes))
+		offset := header.getBlockEntryOffset(table, blocks[index])
+		location, err = header.parseExtent(entries[offset-start:][:blockEntryBytes], offset)
 		dst = append(dst, location)
 	}
 	return dst, err

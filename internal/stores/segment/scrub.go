@@ -202,7 +202,6 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 	retainedSubjects := sortDistinct(e.appendFingerprints(nil))
 	for _, fingerprint := range subtractSorted(storedSubjects, retainedSubjects) {
 		n.obsoleteEntries = append(n.obsoleteEntries, fingerprint<<pageNumberBits|uint64(number))
-		n.patch.RemovedFingerprints = append(n.patch.RemovedFingerprints, fingerprint)
 	}
 	for _, fingerprint := range subtractSorted(retainedSubjects, storedSubjects) {
 		n.addedEntries, n.patch.AddsFingerprints = append(n.addedEntries, fingerprint<<pageNumberBits|uint64(number)), true
@@ -331,6 +330,7 @@ func (n *patchPlanner) updateSubjectIndex(reader *blockReader) error {
 		if err != nil {
 			return err
 		}
+		firstObsolete := obsolete
 		for updated = updated[:0]; len(changed) > 0 && findIndexBlock(changed[0]>>pageNumberBits, index.Count) == block; changed = changed[1:] {
 			position, isStored := slices.BinarySearch(entries, changed[0])
 			if updated, entries = append(updated, entries[:position]...), entries[position:]; isStored {
@@ -343,10 +343,23 @@ func (n *patchPlanner) updateSubjectIndex(reader *blockReader) error {
 			}
 		}
 		updated = append(updated, entries...)
+		n.addRemovedFingerprints(firstObsolete[:len(firstObsolete)-len(obsolete)], updated)
 		n.encoder.frame = reader.index.appendBlock(n.encoder.frame[:0], frameSubjectIndex, updated, 0)
 		n.patch.replaceBlock(index, block, locations[position], n.encoder.frame)
 	}
 	return nil
+}
+
+// addRemovedFingerprints reports each fingerprint of the sorted obsolete entries that their updated block lacks.
+func (n *patchPlanner) addRemovedFingerprints(obsolete, updated []uint64) {
+	for index, entry := range obsolete {
+		fingerprint := entry >> pageNumberBits
+		position, _ := slices.BinarySearch(updated, fingerprint<<pageNumberBits)
+		isListed := position < len(updated) && updated[position]>>pageNumberBits == fingerprint
+		if !isListed && (index == 0 || obsolete[index-1]>>pageNumberBits != fingerprint) {
+			n.patch.RemovedFingerprints = append(n.patch.RemovedFingerprints, fingerprint)
+		}
+	}
 }
 
 // updateDictionary gives each orphan a new first use, or blanks it if no page uses it.

@@ -328,8 +328,8 @@ func requireZeroDeadBytes(t *testing.T, f *File) {
 		clearExtent(table.Offset, int64(table.Count)*countBlockBytes)
 	}
 	for _, table := range append([]blockTable{header.SubjectIndex, header.TraceIndex, header.LinkIndex, header.Counts.Services}, header.Dictionaries[:]...) {
-		clearExtent(table.Offset, int64(table.Count)*blockEntryBytes)
 		for block := range table.Count {
+			clearExtent(header.getBlockEntryOffset(table, block), blockEntryBytes)
 			location, err := f.readBlockEntry(new(blockReader), table, block)
 			require.NoError(t, err)
 			clearExtent(location.offset, int64(location.length))

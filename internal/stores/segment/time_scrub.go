@@ -61,6 +61,32 @@ func lowerSection(cells []byte, removed []removedCell) (retained []byte, isChang
 	return retained, isChanged
 }
 
+// loadFencesAround sets r.fences to the blocks of table.Fences with the fences next to each of the sorted keys.
+func (r *countReader) loadFencesAround(table *timeTable, keys []uint64) error {
+	if err := r.preloadTable(table.Fences); err != nil {
+		return err
+	}
+	r.fences, r.fencesOffset = r.fences[:0], table.Fences.Offset
+	isCovered := func(key uint64) bool { return len(r.fences) > 0 && r.fences[len(r.fences)-1].key > key }
+	nextBlock := uint32(0)
+	for _, key := range keys {
+		if isCovered(key) {
+			continue
+		}
+		block, err := r.findBlock(table.Fences, key)
+		for nextBlock = max(nextBlock, block); err == nil && nextBlock < table.Fences.Count && !isCovered(key); nextBlock++ {
+			var cells []countCell
+			cells, err = r.readCells(table.Fences.blockTable, nextBlock, probeChunkBlockCount)
+			r.fences = append(r.fences, cells...)
+		}
+		if err != nil {
+			r.fencesOffset = 0
+			return err
+		}
+	}
+	return nil
+}
+
 // lowerTimeTable subtracts runs from table, and removes the fence of each key that has no row left.
 func (n *patchPlanner) lowerTimeTable(table *timeTable, runs []countedRun) error {
 	removed := listRemovedCells(table, runs)
@@ -71,6 +97,11 @@ func (n *patchPlanner) lowerTimeTable(table *timeTable, runs []countedRun) error
 			keys, ranges = append(keys, cell.sectionKey), append(ranges, keyRange{cell.sectionKey, cell.sectionKey + 1})
 		}
 	}
+	if err := n.counts.loadFencesAround(table, keys); err != nil {
+		return err
+	}
+	// Other searches need other fences.
+	defer func() { n.counts.fencesOffset = 0 }()
 	pending := removed
 	var encoded [countBlockBytes]byte
 	err := n.counts.forEachTimeBlock(table, ranges, func(payload []byte, offset int64) error {

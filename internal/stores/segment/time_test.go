@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -40,10 +42,21 @@ func generateHourRows(count, riderCount int) []record.Row {
 	return rows
 }
 
-// measureCountWrites returns the number and size of the writes of patch to the tables of the count index.
-func measureCountWrites(patch *Patch) (count, sizeBytes int) {
-	for _, w := range patch.overwrites {
-		if times := &patch.header.Times; w.offset >= times.Tables[0].Blocks.Offset && w.offset < times.ResourceServices.Offset {
+// writeRecordingFile lists the offset and length of each write, as one of zeros.
+type writeRecordingFile struct {
+	vfs.File
+	writes []write
+}
+
+func (f *writeRecordingFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.writes = append(f.writes, write{offset: offset, zeroCount: len(data)})
+	return f.File.WriteAt(data, offset)
+}
+
+// measureCountWrites returns the number and size of the writes to the tables of the count index.
+func measureCountWrites(header *Header, writes []write) (count, sizeBytes int) {
+	for _, w := range writes {
+		if times := &header.Times; w.offset >= times.Tables[0].Blocks.Offset && w.offset < times.ResourceServices.Offset {
 			count, sizeBytes = count+1, sizeBytes+w.getLength()
 		}
 	}
@@ -96,7 +109,10 @@ func TestScrubLowersTheCountsOfAnHourWithFewWrites(t *testing.T) {
 	require.NoError(t, err)
 	patch, err := scrub.PlanPatch(scrub.CountPages())
 	require.NoError(t, err)
-	count, sizeBytes := measureCountWrites(patch)
+	file := &writeRecordingFile{File: f.file}
+	f.file = file
+	require.NoError(t, f.Apply(patch, vfs.File.SyncData))
+	count, sizeBytes := measureCountWrites(f.Header(), file.writes)
 	if tableBytes := int(f.Header().Times.Tables[0].Blocks.Count) * countBlockBytes; patch.RemovedRowCount < 900 || count > 6 || sizeBytes > tableBytes/8 {
 		t.Fatalf("removing %d rows takes %d writes of %d bytes, expected at most 6 and an eighth of %d", patch.RemovedRowCount, count, sizeBytes, tableBytes)
 	}

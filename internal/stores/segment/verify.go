@@ -8,6 +8,8 @@ type readWindow struct {
 	file   *File
 	offset int64
 	data   []byte
+	// overflow holds the last relocated extent, so that data stays for the one after it.
+	overflow []byte
 }
 
 // read returns the bytes of the first of extents, valid until the next call. It
@@ -15,6 +17,10 @@ type readWindow struct {
 func (w *readWindow) read(extents []extent) ([]byte, error) {
 	start, end := extents[0].offset, extents[0].offset+int64(extents[0].length)
 	if start < w.offset || end > w.offset+int64(len(w.data)) {
+		if len(extents) > 1 && extents[1].offset >= w.offset && extents[1].offset < w.offset+int64(len(w.data)) {
+			w.overflow = resize(w.overflow, int(end-start))
+			return w.overflow, w.file.readAt(w.overflow, start)
+		}
 		windowEnd := end
 		for _, next := range extents[1:] {
 			// A scrub leaves short gaps.
@@ -122,14 +128,8 @@ func (v *verifier) verifyCountBlocks(offset int64, count uint32) error {
 }
 
 func (v *verifier) verifyBlocks(table blockTable, kind frameKind, first, count uint32) error {
-	return v.verifyPart(func() error {
-		offset := table.getEntryOffset(first, blockEntryBytes)
-		entries, err := v.window.read([]extent{{offset: offset, length: count * blockEntryBytes}})
-		for start := 0; err == nil && start < len(entries); start += blockEntryBytes {
-			var location extent
-			location, err = v.window.file.Header().parseExtent(entries[start:start+blockEntryBytes], offset+int64(start))
-			v.extents = append(v.extents, location)
-		}
+	return v.verifyPart(func() (err error) {
+		v.extents, err = v.window.readExtents(v.extents, table, listBlocks(first, first+count))
 		return err
 	}, func(index int, frame []byte) error {
 		_, err := parseLinkedFrame(frame, kind, v.extents[index].checksum)

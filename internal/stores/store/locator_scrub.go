@@ -13,7 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-// removedSubject states that a patch takes a fingerprint out of a page of a segment. Other pages may still have it.
+// removedSubject states that a patch takes the last entry of a fingerprint out of the subject index of a segment.
 type removedSubject struct {
 	ID          SegmentID
 	Fingerprint uint64
@@ -25,14 +25,14 @@ func (s *Set) listRemovedSubjectsLocked(batch *redoBatch) (removed []removedSubj
 		return nil
 	}
 	for index, patch := range batch.patches {
-		for _, fingerprint := range slices.Compact(slices.Sorted(slices.Values(patch.RemovedFingerprints))) {
+		for _, fingerprint := range patch.RemovedFingerprints {
 			removed = append(removed, removedSubject{batch.entries[index].id, fingerprint})
 		}
 	}
 	return removed
 }
 
-// scrubRuns durably takes out of the subject runs each of removed that its segment no longer has,
+// scrubRuns durably takes out of the subject runs each of removed,
 // and the entries of removed segments for those fingerprints and for erased. It removes a run
 // that it cannot edit. The caller holds scrubSlot, and has applied the patches.
 func (s *Set) scrubRuns(removed []removedSubject, erased []uint64) error {
@@ -58,7 +58,7 @@ func (s *Set) scrubRun(r *locatorRun, byID map[SegmentID][]uint64, all []uint64)
 	s.mutex.Lock()
 	members, hasRemovedMembers := slices.Clone(r.members), r.hasRemovedMembersLocked()
 	s.mutex.Unlock()
-	var obsolete, patched []locator.Entry
+	var obsolete []locator.Entry
 	if hasRemovedMembers {
 		if obsolete, err = s.findInRun(r, all); err != nil {
 			return err
@@ -70,21 +70,8 @@ func (s *Set) scrubRun(r *locatorRun, byID map[SegmentID][]uint64, all []uint64)
 	for index, e := range members {
 		if e != nil {
 			for _, fingerprint := range byID[e.id] {
-				patched = append(patched, locator.NewEntry(fingerprint, index))
+				obsolete = append(obsolete, locator.NewEntry(fingerprint, index))
 			}
-		}
-	}
-	isListed, errs := make([]bool, len(patched)), make([]error, len(patched))
-	runConcurrently(len(patched), func(index int) {
-		e, fingerprint := members[patched[index].Member()], patched[index].Key()
-		errs[index] = s.forEachSubject(e, fingerprint, fingerprint+1, func(uint64) { isListed[index] = true })
-	})
-	if err := cmp.Or(errs...); err != nil {
-		return err
-	}
-	for index, candidate := range patched {
-		if !isListed[index] {
-			obsolete = append(obsolete, candidate)
 		}
 	}
 	if len(obsolete) == 0 {
