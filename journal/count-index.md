@@ -102,6 +102,10 @@ third of it, which makes the index about 1.5%, against a budget of 1%.
   took a cold erasure in one segment from 7.2–9.3 to 5.9–6.7 ms (side by side, three runs), and left
   the warm one unchanged. A fence is a key, so the scrub removes it with its last row.
 
+## Time tables
+
+In an hourly block, a rider's rows lowered cells all over the table by second. `dc17783` sorts the cells of a dense period by a zone of 256 pages first, so those of one owner are adjacent, and names the page in each cell, which replaces the seconds of the page entries. The same commit keeps the periods of each segment in memory, so that wrong clocks widen no summary. The price is a cell for each page: a count of one service by minute took twice the CPU of `e9dc277`. A byte search for the service gained little (`a6a5002`), and `c72f050` filters with vector instructions. [cold-scrub.md](cold-scrub.md) has what a scrub still spends here.
+
 ## Not solved
 
 - Text has no index. An absent text costs 0.8 s for 8 million log records, so about 10 s for the hour

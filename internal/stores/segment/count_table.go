@@ -17,7 +17,7 @@ import (
 
 // The count index holds the number of rows of each signal by second, page, service and
 // status, so that a count reads no page and a search only those with a match. Totals and,
-// for a rare service and status, counts by page shorten that (journal/time-tables.md).
+// for a rare service and status, counts by page shorten that (journal/count-index.md).
 //
 // A group is service<<statusBits | status class. A key is second<<groupBits | group,
 // the same with a result of getTotalsPart, or a result of getPageKey.
