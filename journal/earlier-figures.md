@@ -248,3 +248,100 @@ On a 32-vCPU AMD EPYC guest that was busy with other work, at 10 million erasure
 | Check of an erased subject, not cached | 6 to 8 µs | the same |
 | Opening the set from the page cache | 1.1 to 1.3 s | the same |
 | Filing on three nodes, one batch of 10,000 at a time | 4 min 48 s; 7 min 13 s with keys and references | `go test ./internal/roles/erasure -run xxx -bench FileBatch -benchtime 1000x -timeout 30m` |
+
+## Scaling
+
+![Sustained ingest rate by cluster size](scaling.svg)
+
+Every node and generator had a one-core machine of its own. A cluster had 3 controllers, 1 to 4 query nodes, collectors with one partition each, and storage nodes. The generators used TLS, tokens, gzip and the Go sender with [direct routing](../docs/client.md#direct-routing), which steers new batches away from slow leaders; stock OTLP clients do neither. Exports of 10 million spans ran back to back. Each column is one run at a fixed rate, not a peak.
+
+```sh
+tombline-load services --url "$URLS" --routing direct --gzip --rate 58679 --duration 620s --seed "$SEED" \
+    --generators 1 --first-stream "$INDEX" --probe-rate 0 --skip-usage --skip-counts --json   # on 53 machines for 3.11M
+tombline-load services --url "$QUERY_URLS" --routing direct --gzip --rate 5000 --riders 14500 --duration 620s \
+    --erasure-rate 0.2315 --lookup-rate 1 --search-rate 0.1 --skip-usage --skip-counts        # on one more
+tombline-load verify --url "$QUERY_URLS" --duration 620s --read-rate 1 --erasure-rate 0.1 --export-rate 0.02
+```
+
+| | 80 nodes | 100 nodes | 260 nodes, with failures¹ |
+|---|--:|--:|--:|
+| Commit | `721f711` | `c15c5f9` | `409b0a9` |
+| Machines, generators included | 134 | 154 | 400 |
+| Collectors + storage nodes | 56 + 20 | 72 + 23 | 192 + 61 |
+| Duration | 610 s | 620 s | 600 s, after a ramp of 20 s |
+| **Records/s** | **3.11M** | **3.11M** | **8.11M** |
+| Records/s for each node | 38,900 | 31,100 | 31,200 |
+| Failed attempts | 1 of 4.4M | 0 of 4.5M | 190 of 11.4M |
+| Acknowledgement p50 / p99 / p99.9 | 30 / **126** / 664 ms | 26 / 57 / 545 ms | 25 / 60 / 405 ms |
+| Queryable p99 / slowest | 5.1 / 5.2 s | 6.0 / 6.8 s | 5.0 / 5.1 s |
+| Erasure p50 / p99 | 5.6 / 7.2 s | 5.8 / 9.3 s² | 6.7 / 20.8 s |
+| Trace or rider lookup, p50 / p99 | 99 / 346 ms | 147 / **1,824** ms² | 97 / 397 ms |
+| Errors of a service, p50 / slowest | 0.4 / 0.9 s | 0.7 / 1.9 s² | 0.4 / 0.9 s |
+| Text search, p50 / slowest | 1.8 / **4.8** s | 1.3 / **4.7** s² | 1.0 / **4.3** s |
+| Count by service, p50 / slowest | 1.4 / **5.2** s | 2.4 / **7.6** s² | 1.4 / **4.6** s |
+| Export of 10M spans, downloaded | 91 to 109 s | 105 to 111 s | 102 to 114 s |
+| Machine busy: collectors / storage nodes with merges | 65 / 64% | 51 / 63% | 50 / 52% |
+| Controller leader: process / machine | 12 / 27% | 15 / 31% | 17 / 38% |
+| Peer connections of a node, median / most | | 26 / 109 | 20 / 277³ |
+| Peak resident size of a node | 565 MiB | 550 MiB | 492 MiB |
+| Counts equal the generators' own | all signals | all signals | all signals |
+| `verify` | no violation | no violation | no violation |
+
+1. A minute apart, and for 15 s each: a collector lost power, a storage node was killed, the controller leader was killed, and a storage node was paused. Erasures wait for a failed node, which sets their p99. In the 30 s after each failure the acknowledgement p99 was at most 56 ms, and the p99.9 at most 156 ms.
+2. In that commit a storage node could take up to 3 s longer to learn of an erasure, and queries waited for it.
+3. On the query node that ran the exports. The controllers were not counted.
+
+| Target | Result |
+|---|---|
+| 3.1M records/s on at most 100 nodes for 10 minutes | Met on 100 nodes, the smallest cluster that did. 80 nodes miss only the acknowledgement p99 of 100 ms; no size between was run with this pacing. |
+| Lookups in 1 s and searches in 3 s under that load | Service searches meet it, and lookups do in the later commits. Text searches and counts **miss** it: they share each core with merges, and the query node with an export. |
+| 20M records/s on 1,000 machines | **Not shown. The largest verified run has 400 machines.** The one run on 1,000 (752 nodes, `e285715`) ingested 20.0M records/s for 225 s with an acknowledgement p99 of 794 ms, but saturated its controller leader: reads failed, no erasure completed, and `verify` did not finish. That commit lacks most of the [bounds on the leader's load](../docs/cluster.md#large-clusters). With them, 1,000 nodes have run only under the light load below. |
+
+Filing and completing 1 million erasures on 100 nodes that held 3.3 billion records took 39 s, and 18 CPU-seconds of the controller leader.
+
+### The controllers at 1,000 nodes
+
+Three controllers and two query nodes each had a one-core machine. 745 collectors and 250 storage nodes shared ten machines of eight cores, and took only 5,000 records/s. So this measures heartbeats, map distribution and the fan-out of erasures and queries, but not ingest, and the controllers' network tunnel had 15 peers instead of 1,000. Each figure is one run.
+
+| Condition | Commit | Leader's machine busy | Result |
+|---|---|--:|---|
+| All nodes start at once | `409b0a9` | up to 100% | Every node is up and every partition has a leader after 42 s |
+| 0.33 erasures and 2 lookups a second, 30 s | `409b0a9` | 20% | Slowest erasure 7.8 s, slowest lookup 132 ms |
+| 20 erasures and 2 lookups a second, 30 s | `edc63bc` | 60% | Slowest erasure 8.3 s, slowest lookup 330 ms |
+| 200 s with exports. The leader is killed, the next one paused, and a collector killed, each for 15 s. | `edc63bc` | 26 to 87%, by machine | Reads wait 1.5 s for each new leader. Slowest erasure 26 s. Exact counts; `verify` finds no violation. |
+| 299 nodes are killed for 25 s | `409b0a9` | up to 47% | All are up 28 s after their start |
+
+### Failures and stalled storage
+
+One run of 16 minutes at 3.1M records/s on 100 nodes (`c15c5f9`), with 67 collectors and 28 storage nodes. The rate held in every phase. The stored counts equalled the acknowledged records, and `verify` found no violation.
+
+| Event | Acknowledgement p99 | p99.9 | Recovery |
+|---|--:|--:|---|
+| None | 56 ms | 92 ms | |
+| A collector loses power for 15 s | 63 ms | 145 ms | It was up within 2 s of its start, and erasures resumed within 3 s. Batches in flight to it waited for the sender's timeout of 10 s. |
+| A storage node is killed for 15 s | 63 ms | 121 ms | Up within 2 s; erasures resumed within 3 s |
+| The controller leader is killed for 15 s | 63 ms | 180 ms | Another led within 2 s |
+| All storage disks are limited to 1 MiB/s for 9 minutes; the log replicas spill 216 GB together | 110 ms | 195 ms | |
+| At 207 GB, four collectors lose power for 10 s | 183 ms | 1,252 ms | Each was up within 4 s of its start |
+| The limit ends; worst minute of the replay | 262 ms | 367 ms | The spill was empty after 184 s, and the blocked erasures had completed by then |
+
+**Queries failed with 503 for those 9 minutes**, because the limit also applied to reads, and an answer needs the records that storage holds. That commit had no [partial answers from the spill](#incident-queries). Merges were still catching up when the load ended.
+
+### Fleet-wide reconnect
+
+43 generators sent phone batches of 10 replayed records in a closed loop to 100 nodes with 77 collectors (`78ea954`), without direct routing, for 25 s.
+
+| Batches in flight | Requests/s | Acknowledgement p50 / p99 | Failed attempts |
+|--:|--:|--:|--:|
+| 2,752 | 24,900 | 72 ms / 733 ms | 102 |
+| 44,032 | 17,500 to 39,700 in 5 s periods | 353 ms / 13.7 s | 146,752 |
+
+Throughput did not collapse, and every batch was acknowledged, the last 17 s after the senders had stopped starting new ones.
+
+### How these machines differ from real ones
+
+- They are virtual machines with one core and 4 GiB of memory, on shared hosts. Processor speeds differ by up to a factor of 2 and vary between runs, and the hosts took up to 22% of a collector's time.
+- Network traffic passes through a tunnel that runs on the node's own core. On a collector, 21 of the 51 busy percentage points were outside the Tombline process, and on the saturated controller 84 of 100. A network card would save much of that.
+- With one core, segment builds, garbage collection and requests take turns. A node with one core therefore spreads each build and its transfer over about 2 s, which adds to the queryable and erasure times.
+- Round trips take about 2 ms, there is one zone, and an fsync takes under 1 ms.
+- The disks hold minutes of data. Nothing here measures a store of 30 days, or 10 million existing tombstones.

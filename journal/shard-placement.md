@@ -55,6 +55,19 @@ A step of the planner takes 0.35 ms on a healthy layout, because it skips each w
 
 One run on one shared machine: 3 collectors, 6 storage nodes, 300,000 records a second, rounds of 3 s and a repair delay of 20 s. After a storage node was killed, the highest sample of the spill was 59 MiB, and it was empty 11 s after the kill. The 16 shards of the node (125 MiB) had two copies 23 s after it.
 
+## On separate machines
+
+One run each, under stock traffic, with three disks of twice the size. [performance.md](../docs/performance.md#losing-a-storage-node) has the last two rows in full.
+
+| Storage nodes | Load | Lost | Rebuilt in | Failed attempts |
+|---|--:|--:|--:|--:|
+| 26 of one core | 1.6M records/s | 3.0 GiB | 23 s | 9 |
+| The same, idle but merging | 0 | 4.1 GiB | 21 s | |
+| 28 of four cores | 3.1M records/s | 3.0 GiB | 6 s | 0 |
+| The same | 3.1M records/s | 8.1 GiB | 12 s | 0 |
+
+The nine refusals were [handovers](slow-collectors.md#handovers-answered-503), fixed before the later rows. On one core, the rate is a sixth of the 868 MB/s that 25 TB in 8 hours need: a source shares that core with its rounds and its network. The runs are too short for a steady rate, because a node holds about 100 shards and the last ones come from few sources.
+
 ## Left out
 
 Old shards do not move to a new node. It takes new ones at once, and the disks are even after one retention period. If every disk is full, two nodes must be added.
