@@ -9,6 +9,8 @@
 //   - The unread request data of a connection is at most windowBytes.
 //   - A connection runs at most maxStreamCount handlers, those of reset streams included.
 //   - A peer that does not read stops being read, and is disconnected after Server.IOTimeout.
+//   - A valid request without a complete response is reset with REFUSED_STREAM or CANCEL, or loses
+//     its connection. gRPC turns every other code into a status that OTLP exporters do not retry.
 package unaryhttp
 
 import (

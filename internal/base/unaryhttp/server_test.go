@@ -18,6 +18,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/unaryhttp"
@@ -60,7 +65,7 @@ func (f *fixture) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "/block":
 		f.runningCount.Add(1)
 		<-f.unblock
-	case "/panic":
+	case "/panic", "/service/panic":
 		panic("test")
 	case "/refuse":
 		w.WriteHeader(http.StatusServiceUnavailable)
@@ -155,7 +160,7 @@ func (c rawClient) describeFrames() (description string) {
 func TestAnswersToFaultyClients(t *testing.T) {
 	for expected, send := range map[string]func(c rawClient){
 		"408  reset:NO_ERROR goaway:NO_ERROR":  func(c rawClient) { openStream(c.Framer, 1, "/hash") },
-		"reset:INTERNAL_ERROR goaway:NO_ERROR": func(c rawClient) { openStream(c.Framer, 1, "/panic") },
+		"reset:CANCEL goaway:NO_ERROR":         func(c rawClient) { openStream(c.Framer, 1, "/panic") },
 		"reset:PROTOCOL_ERROR goaway:NO_ERROR": func(c rawClient) { openStream(c.Framer, 1, "") },
 		"goaway:PROTOCOL_ERROR":                func(c rawClient) { openStream(c.Framer, 2, "/hash") },
 		"goaway:FRAME_SIZE_ERROR":              func(c rawClient) { _ = c.WriteData(1, true, make([]byte, 1<<14+1)) },
@@ -168,7 +173,7 @@ func TestAnswersToFaultyClients(t *testing.T) {
 				_ = c.WritePing(false, [8]byte{number + 1})
 			}
 		},
-		"200 reset:INTERNAL_ERROR goaway:NO_ERROR": func(c rawClient) {
+		"200 reset:CANCEL goaway:NO_ERROR": func(c rawClient) {
 			_ = c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
 			openStream(c.Framer, 1, "/hash")
 			_ = c.WriteData(1, true, nil)
@@ -188,6 +193,17 @@ func TestAnswersToFaultyClients(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestGRPCClientMayRetryAfterPanic(t *testing.T) {
+	runOnNetwork(t, platform.NewSystemEnv().Network, "127.0.0.1:0", func(f *fixture) {
+		client, err := grpc.NewClient(f.address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		require.NoError(f, err)
+		defer client.Close()
+		if err := client.Invoke(f.Context(), "/service/panic", new(emptypb.Empty), new(emptypb.Empty)); status.Code(err) != codes.Canceled {
+			f.Errorf("error is %v, expected the code Canceled, which OTLP exporters retry", err)
+		}
+	})
 }
 
 func TestResetStreamsCountUntilTheirHandlersEnd(t *testing.T) {

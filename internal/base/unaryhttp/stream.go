@@ -177,7 +177,7 @@ func (s *stream) runHandler() {
 		defer c.mutex.Unlock()
 		switch isSent := cause == nil && s.sendResponse(); {
 		case !isSent && !s.hasFailed():
-			c.resetStream(s.id, http2.ErrCodeInternal)
+			c.resetStream(s.id, http2.ErrCodeCancel)
 		case s.readErr == nil:
 			c.resetStream(s.id, http2.ErrCodeNo) // The rest of the body is not needed.
 		}
