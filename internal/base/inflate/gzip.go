@@ -27,6 +27,7 @@ const (
 	headerBytes  = 10
 	trailerBytes = 8
 
+	flagText           = 1 << 0
 	flagHeaderChecksum = 1 << 1
 	flagExtra          = 1 << 2
 	flagName           = 1 << 3
@@ -55,14 +56,18 @@ func AppendGzip(dst, input []byte) (_ []byte, err error) {
 	}
 }
 
-// AppendPlainGzip is AppendGzip for input that holds nothing but its content: one member without a name, a comment or an extra field.
+// AppendPlainGzip is AppendGzip for input that holds nothing but its content: one member without optional fields or reserved flags.
 func AppendPlainGzip(dst, input []byte) ([]byte, error) {
 	dst, rest, err := appendMember(dst, input)
-	if err == nil && (len(rest) > 0 || input[len(gzipMagic)]&(flagExtra|flagName|flagComment) != 0) {
+	if err == nil && (len(rest) > 0 || input[len(gzipMagic)]&^flagText != 0) {
 		return nil, errNotPlain
 	}
 	return dst, err
 }
+
+// ClearPlainGzipHeader zeroes the modification time, the extra flags and the system of input, which
+// AppendPlainGzip accepts. A sender can choose those six bytes freely, and no reader needs them.
+func ClearPlainGzipHeader(input []byte) { clear(input[len(gzipMagic)+1 : headerBytes]) }
 
 func appendMember(dst, input []byte) (extended, rest []byte, err error) {
 	stream, err := skipHeader(input)

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -73,6 +74,13 @@ func (h *Host) releaseRequest(request *inflatedRequest, isStarted bool) (keptByt
 	}
 	h.forwardedBudget.Release(request.reservedBytes - keptBytes)
 	return keptBytes
+}
+
+// encodeGzipEntry returns a new batch entry with header and the Gzip of request.
+func encodeGzipEntry(header []byte, request *AppendRequest) []byte {
+	data := bytes.Join([][]byte{header, {gzipPayloadMarker, byte(request.Signal)}, request.Gzip}, nil)
+	inflate.ClearPlainGzipHeader(data[len(data)-len(request.Gzip):])
+	return data
 }
 
 func isGzipPayload(payload []byte) bool {

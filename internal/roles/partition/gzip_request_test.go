@@ -50,6 +50,8 @@ func TestGzipBodyIsLoggedOnlyIfRowsHoldAllOfIt(t *testing.T) {
 		"unknown field": {body: wire.AppendBytes(slices.Clone(sample.Body), 99, "r-1000050")},
 	} {
 		input := compressGzip(c.body, "")
+		stream := input[10:]
+		copy(input[4:], "r-1050") // The modification time, the extra flags and the system.
 		request, err := receiveGzip(t, sample.Signal, input)
 		if err != nil || request.PayloadDigest != Digest(c.body) || request.RecordCount != sample.RecordCount {
 			t.Fatalf("%s: digest %x, %d records and %v, expected those of the body", name, request.PayloadDigest, request.RecordCount, err)
@@ -62,8 +64,11 @@ func TestGzipBodyIsLoggedOnlyIfRowsHoldAllOfIt(t *testing.T) {
 		var logged record.Batch
 		data := inspected.encodeEntry(request, new(idempotency.Record))
 		require.NoError(t, DecodeEntryRows(&logged, data))
-		if bytes.Contains(data, input) != c.isLogged || !reflect.DeepEqual(logged.Rows, inspected.batch.Rows) {
-			t.Errorf("%s: the entry has %d rows and the body: %t, expected %d and %t", name, len(logged.Rows), bytes.Contains(data, input), len(inspected.batch.Rows), c.isLogged)
+		if bytes.Contains(data, stream) != c.isLogged || !reflect.DeepEqual(logged.Rows, inspected.batch.Rows) {
+			t.Errorf("%s: the entry has %d rows and the body: %t, expected %d and %t", name, len(logged.Rows), bytes.Contains(data, stream), len(inspected.batch.Rows), c.isLogged)
+		}
+		if bytes.Contains(data, []byte("r-1050")) {
+			t.Errorf("%s: the entry has the fields of the gzip header", name)
 		}
 	}
 }
@@ -73,6 +78,11 @@ func TestLeaderRefusesGzipWithMoreThanItsContent(t *testing.T) {
 	plain := compressGzip(sample.Body, "")
 	for name, input := range map[string][]byte{
 		"comment":       compressGzip(sample.Body, "r-1000050"),
+		"extra field":   slices.Concat(plain[:3], []byte{4}, plain[4:10], []byte("\x09\x00r-1000050"), plain[10:]),
+		"name":          slices.Concat(plain[:3], []byte{8}, plain[4:10], []byte("r-1000050\x00"), plain[10:]),
+		"reserved flag": slices.Concat(plain[:3], []byte{0x80}, plain[4:]),
+		"trailing data": slices.Concat(plain, []byte("r-1000050"), plain[len(plain)-4:]),
+		"empty member":  slices.Concat(compressGzip(nil, "r-1000050"), plain),
 		"two members":   slices.Concat(plain, plain),
 		"wrong size":    slices.Concat(plain[:len(plain)-4], []byte{0, 0, 1, 0}),
 		"too many rows": compressGzip(wire.AppendBytes(nil, 1, wire.AppendBytes(nil, 2, bytes.Repeat([]byte{0x12, 0}, 400_000))), ""),

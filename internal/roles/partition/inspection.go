@@ -190,7 +190,7 @@ func (i *inspection) encodeEntry(request *AppendRequest, outcome *idempotency.Re
 	switch {
 	case len(i.batch.Rows) == 0:
 	case request.Gzip != nil && i.parsed.IsLossless && !i.isModified:
-		return bytes.Join([][]byte{i.buffer, {gzipPayloadMarker, byte(request.Signal)}, request.Gzip}, nil)
+		return encodeGzipEntry(i.buffer, request)
 	case request.forwarded != nil && !i.isModified:
 		return bytes.Join([][]byte{i.buffer, request.forwarded.payload}, nil)
 	default:
