@@ -1,6 +1,10 @@
 package segment
 
-import "sync"
+import (
+	"slices"
+	"sync"
+	"time"
+)
 
 const (
 	// maxFreeCount covers a few partitions that each fill one Builder while they
@@ -10,6 +14,8 @@ const (
 	maxFreeBuilderBytes = 96 << 20
 	// maxFreeChunkCount covers a run of a million rows, or the largest ranges of two partitions.
 	maxFreeChunkCount = 192 << 20 / chunkBytes
+	// writerLifetime bounds how long a Writer is reused. It holds the symbols of earlier segments, which no erasure reaches.
+	writerLifetime = 5 * time.Minute
 )
 
 // Pool keeps Builders and Writers for reuse. A sync.Pool does not: segments are
@@ -83,10 +89,38 @@ func (p *Pool) ReleaseBuilder(b *Builder) {
 	}
 }
 
+// acquireWriter returns a Writer that is younger than writerLifetime. p may be nil.
+func (p *Pool) acquireWriter() *Writer {
+	if p == nil {
+		return new(Writer)
+	}
+	w := popOrAllocate(p, &p.writers)
+	if w.expiresAt.IsZero() {
+		w.expiresAt = time.Now().Add(writerLifetime)
+	}
+	return w
+}
+
+// releaseWriter takes ownership of w. p may be nil.
 func (p *Pool) releaseWriter(w *Writer) {
+	if p == nil {
+		return
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.writers) < maxFreeCount/2 {
-		p.writers = append(p.writers, w)
+	if len(p.writers) >= maxFreeCount/2 || w.isExpired() {
+		return
 	}
+	if p.writers = append(p.writers, w); !w.hasExpiryTimer {
+		w.hasExpiryTimer = true
+		time.AfterFunc(time.Until(w.expiresAt), p.dropExpiredWriters)
+	}
+}
+
+func (w *Writer) isExpired() bool { return !time.Now().Before(w.expiresAt) }
+
+func (p *Pool) dropExpiredWriters() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.writers = slices.DeleteFunc(p.writers, (*Writer).isExpired)
 }

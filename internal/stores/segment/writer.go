@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 	"unsafe"
 
 	"github.com/torvik/tombline/internal/records/record"
@@ -91,6 +92,10 @@ type Writer struct {
 	symbolRow        record.Row
 	extendedSubjects []uint64
 	pageContent      PageContent
+
+	// The Pool drops w at expiresAt.
+	expiresAt      time.Time
+	hasExpiryTimer bool
 }
 
 // symbolTable holds the distinct values of one symbol column of the input. It keeps those of the last
@@ -108,10 +113,7 @@ func NewWriter(ctx context.Context, output io.WriterAt, options WriterOptions) *
 	if options.PageBytes <= 0 {
 		options.PageBytes = DefaultPageBytes
 	}
-	if options.Pool == nil {
-		options.Pool = new(Pool)
-	}
-	w := popOrAllocate(options.Pool, &options.Pool.writers)
+	w := options.Pool.acquireWriter()
 	w.ctx, w.output, w.options, w.err = ctx, output, options, nil
 	w.buffer, w.flushedBytes, w.header = w.buffer[:0], headerBytes, Header{IndexKeyCheck: computeIndexKeyCheck(options.IndexKey)}
 	w.pages = w.pages[:0]
