@@ -53,12 +53,12 @@ func (d *Database) logBackgroundError(err error) {
 
 // isDamageAtOpen reports whether err, from pebble.Open, is caused by the content
 // of the files. Pebble does not mark all such errors as corruption, so this excludes
-// the other causes: a failed system call and a newer format.
+// the other causes: a failed system call, a newer format and a database that is open.
 func isDamageAtOpen(err error) bool {
 	if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
 		return errno == syscall.ENOENT
 	}
-	return !strings.Contains(err.Error(), "unknown format major version")
+	return !strings.Contains(err.Error(), "unknown format major version") && !strings.Contains(err.Error(), "lock held by current process")
 }
 
 // runVerifier finds damage to rarely read keys while other nodes still hold them.

@@ -172,3 +172,22 @@ func TestOnlyAnUnreadableSectorAmongSystemErrorsResetsTheDatabase(t *testing.T) 
 		}
 	}
 }
+
+func TestDatabaseThatIsOpenIsNotReset(t *testing.T) {
+	env, directory := platform.NewSystemEnv(), t.TempDir()
+	load := func(*Database) error { return nil }
+	database, err := Open(env, directory, 1<<20, load)
+	require.NoError(t, err)
+	batch := database.NewBatch()
+	require.NoError(t, errors.Join(batch.Set([]byte("a"), nil, nil), database.Commit(batch, pebble.Sync), batch.Close()))
+	if _, err := Open(env, directory, 1<<20, load); err == nil {
+		t.Fatal("the second Open succeeded, expected an error")
+	}
+	require.NoError(t, database.Close())
+	database, err = Open(env, directory, 1<<20, load)
+	require.NoError(t, err)
+	defer database.Close()
+	_, closer, err := database.Get([]byte("a"))
+	require.NoError(t, err)
+	require.NoError(t, closer.Close())
+}
