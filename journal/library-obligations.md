@@ -64,13 +64,60 @@ We expected the fixed code to read zeros and open at 10. ext4 answers `EIO` unti
 
 ### Libraries that later code relies on
 
-These were read against jsonlite v1.5.5, x/net v0.61.0 and `crypto/tls` of Go 1.26.8. None was a mismatch. The standby's use of raft and the repair of Pebble databases were not read again.
+These were read against jsonlite v1.5.5, x/net v0.61.0 and `crypto/tls` of Go 1.26.8. None was a mismatch.
 
 | Source | Fact | How |
 |---|---|---|
 | jsonlite | `Parse` recurses into arrays without a bound; its iterator skips values with a counter | Log lines use the iterator. The audit of exports calls `json.Valid` first, which stops at 10,000 levels. |
 | http2 | The framer leaves the range of a setting and a truncated header list to its caller, and returns stream errors from `ReadFrame` | `applySetting` calls `Valid`, `newStream` tests `Truncated`, and `receiveFrame` resets only that stream. |
 | crypto/tls | A TLS 1.3 server resumes only with `psk_dhe_ke`, has early data only over QUIC, and refuses tickets after 7 days | `ShareSessionTickets` relies on all three. |
+
+## The standby and the repair of databases
+
+Read against raft v3.7.0 (`raft.go`, `log.go`, `tracker/`) and Pebble v2.1.7 (`open.go`, `event.go`, `file_cache.go`, `options.go`). There was one mismatch.
+
+| Source | Fact | How |
+|---|---|---|
+| raft | Entries are compared by index and term only. A replica keeps the first form that it got, and its data counts only toward local byte limits | A reduced entry and a whole one are interchangeable. `checkAppend` compares terms too |
+| raft | A follower commits through the lesser of the message's commit index and its last entry | `releaseEntries` may send the leader's index. An entry is reduced only after its commit, so no reduced entry is ever uncommitted |
+| raft | `Next` advances when an append is emitted, `Match` only with an acknowledgement | Held entries count toward no quorum, and `MinActiveMatch` keeps them in the log |
+| raft | In-flight appends end at 512 messages or 8 MiB, counted whole. Then only empty appends follow, to detect a loss | That bounds `held`. `holdAppend` swallows the empty ones, but the next release or `MaxDelay` reveals a loss |
+| raft | A rejection, `ReportUnreachable` or a snapshot leaves `StateReplicate`; a transfer waits until `Match` is the last index | `updateStandby` sends everything whole in the same pass of the loop |
+| raft | Heartbeats carry the commit index up to `Match`, and serve `ReadIndex` and `CheckQuorum` | They are never held |
+| Pebble | **A second `Open` in one process fails without an errno** | `isDamageAtOpen` took that for damage, and reset the intact database. No caller is known to open twice. Fixed: `TestDatabaseThatIsOpenIsNotReset` |
+| Pebble | A table of the wrong size is no corruption error at `Open`; a failed `stat` keeps its errno | `isDamageAtOpen` excludes the other causes |
+| Pebble | An unclean end is tolerated in the last log only, whether or not an `OPTIONS` file exists. That file is only checked for compatibility | `prepareDirectory` may delete it. The owner compares the end with its own log |
+| Pebble | `DataCorruption` is called for a block and for the opening of a table, on the reading goroutine | `recordCorruption` delays only that reader |
+| Pebble | A damaged blob file panics in `reportCorruption` when it is opened | Value separation is off, so there is none. It must stay off |
+| Pebble | `Open` waits for the flush of the replayed logs | It is not repeated as a reset while the disk is full |
+
+## How a request can end
+
+A Collector once logged `Exporting failed. Rejecting data` against `unaryhttp`, and the rest of the line was lost. We suspected a permanent gRPC code. But in exporterhelper v0.165.0 that line is the error of the *enqueue*, and a failed export behind a queue logs `Dropping data`. A pause of 30 s at 120,000 records/s reproduced it 9 times, each with `sending queue is full`. The Collector's own sender retried, and the counts were exact.
+
+The review, against grpc-go v1.85.0 (`http2ErrConvTab`, `handleGoAway`) and `shouldRetry` of the Collector, still found two permanent codes.
+
+| Event | On the wire | gRPC code | Retried |
+|---|---|---|---|
+| Overload, no leader, a slow or broken upload | Trailers, then `RST_STREAM` `NO_ERROR` if the body is unfinished | `UNAVAILABLE`; the reset comes too late to count | yes |
+| 256 handlers run; a stream after `GOAWAY` | `REFUSED_STREAM` | `UNAVAILABLE` | yes |
+| Shutdown, idle timeout | `GOAWAY` `NO_ERROR` | `UNAVAILABLE` for later streams | yes |
+| A kill, the end of the 2 s of grace, a write timeout, a connection error | The connection closes | `UNAVAILABLE` | yes |
+| A pause | Nothing | `DEADLINE_EXCEEDED` | yes |
+| **A handler panics; the send window stays closed for 30 s** | Was `INTERNAL_ERROR`, is `CANCEL` | Was `INTERNAL`, is `CANCELLED` | now yes |
+| Invalid headers or more than 64 KiB of them; data after the end of a stream | `PROTOCOL_ERROR`, `STREAM_CLOSED` | `INTERNAL` | no: the client's fault |
+| `leanhttp`: a timeout of the head, a panic, shutdown | The connection closes. It writes no status of its own | | yes |
+
+| One run on three cores | Failed attempts | Stored |
+|---|---|---|
+| `BenchmarkCollectorsThroughFaults`: six Collectors, gRPC and HTTP; a stop, a kill, a pause of 35 s, a loss of quorum, overload | About 4,900, all retried | Exactly the 4,195,000 records |
+| grpc-java 1.41 on Netty, 400 callers on one connection; pauses, overload and a restart | 3,219 `UNAVAILABLE`, 359 `DEADLINE_EXCEEDED` | Exactly the 3,390,600 records |
+
+h2spec 2.2.1 passes 134 of 145 cases. The 11 others send frames on closed streams, a falling stream ID, a stream that depends on itself, connection headers, no `:scheme` or a wrong `content-length`. No conforming client does, and the length prefix of gRPC guards the body.
+
+### What a logged gzip body can hide
+
+Names, comments, extra fields, further members, trailing bytes, unknown or overridden fields and rejected records already made the leader log rows instead, and JSON is never logged as it came. The six fixed bytes of the header (time, extra flags, system) and the reserved flags did reach the log, where neither the matcher nor `inspect` reads them. They are now zeroed or refused. A sender can still encode bits in the padding and the choice of codes of the deflate stream; those last until the log file is deleted, at the latest with the next erasure.
 
 ## Suspicions that were wrong
 

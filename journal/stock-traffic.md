@@ -74,7 +74,7 @@ grpc-go would have given three quarters of the gain, but it [cannot bound the me
 
 A grpc-go client pings with the first response after each answered ping, to estimate a window that it never needs. Each ping woke the server once more, so answers are spaced by 200 ms.
 
-The OpenTelemetry exporters for Go and Node.js, the Collector, grpcio 1.83 and OkHttp 3.13 work with it; grpc-java was not tried. h2spec passed 126 of 145 cases. All 19 others expect an error for an invalid request that the server ignored or served. Frames of idle and half-closed streams are errors since. Frames of closed streams, priorities, `content-length` and connection headers are still ignored.
+The OpenTelemetry exporters for Go and Node.js, the Collector, grpcio 1.83 and OkHttp 3.13 work with it; so does grpc-java 1.41. h2spec passed 126 of 145 cases, and 134 once frames of idle and half-closed streams were errors. The others expect an error for an invalid request that the server ignores or serves: see [how a request can end](library-obligations.md#how-a-request-can-end).
 
 ## The standby
 

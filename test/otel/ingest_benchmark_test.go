@@ -1,6 +1,7 @@
 package otel
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"testing"
@@ -51,7 +52,7 @@ func BenchmarkIngestThroughCollectors(b *testing.B) {
 			b.Fatalf("the measurement is not valid: %q", settled.Warnings)
 		}
 		recordCount, cpuSeconds = recordCount+float64(sent.RecordCount), cpuSeconds+sumCPUSeconds(b, description.Nodes)-startSeconds
-		requireStoredCounts(b, description.Nodes[0], sent)
+		require.NoError(b, checkStoredCounts(b.Context(), description.Nodes[0], sent))
 	}
 	b.ReportMetric(recordCount/cpuSeconds, "records/CPU-s")
 }
@@ -65,15 +66,20 @@ func sumCPUSeconds(b *testing.B, nodes []devcluster.Node) (total float64) {
 	return total
 }
 
-func requireStoredCounts(b *testing.B, node devcluster.Node, sent *load.ServicesReport) {
+func checkStoredCounts(ctx context.Context, node devcluster.Node, sent *load.ServicesReport) error {
 	nodeClient, err := client.New(client.Config{URL: node.HTTPURL})
-	require.NoError(b, err)
+	if err != nil {
+		return err
+	}
 	for _, signal := range signals {
 		selection := client.Selection{Signal: string(signal), Filters: []client.Filter{{Key: workload.RunKey, Op: "eq", Value: sent.RunIDs[0]}}}
-		response, err := nodeClient.Count(b.Context(), client.CountRequest{QueryRequest: client.QueryRequest{Selection: selection}})
-		require.NoError(b, err)
+		response, err := nodeClient.Count(ctx, client.CountRequest{QueryRequest: client.QueryRequest{Selection: selection}})
+		if err != nil {
+			return err
+		}
 		if expectedCount := sent.ExpectedCounts[string(signal)]; int64(response.Count) != expectedCount {
-			b.Fatalf("the cluster holds %d records of %s, expected %d", response.Count, signal, expectedCount)
+			return fmt.Errorf("the cluster holds %d records of %s, expected %d", response.Count, signal, expectedCount)
 		}
 	}
+	return nil
 }
