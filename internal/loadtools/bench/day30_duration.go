@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"math"
+
 	"github.com/torvik/tombline/internal/loadtools/projection"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 )
@@ -12,10 +14,16 @@ const (
 	sweepCoreCount = 0.75 * projection.StorageCoreCount
 	// The first two sweeps of a burst have unsharedErasureCount erasures, of which few share a block.
 	unsharedErasureCount = 128 + 2048
+	// A sweep takes up to sweepLinkCount link tombstones, and a pass of a burst's discovery yields about passLinkCount.
+	sweepLinkCount, passLinkCount = 1 << 20, 2 << 20
 )
 
-// sweepCost is what erasures take on all storage nodes together. traceCount traces are discovered first.
-type sweepCost struct{ cpuSeconds, diskBytes, traceCount float64 }
+// sweepCost is what erasures take on all storage nodes together.
+type sweepCost struct{ cpuSeconds, diskBytes float64 }
+
+func (c sweepCost) add(other sweepCost) sweepCost {
+	return sweepCost{c.cpuSeconds + other.cpuSeconds, c.diskBytes + other.diskBytes}
+}
 
 func (c sweepCost) getCPUSeconds() float64 {
 	return c.cpuSeconds / projection.StorageNodeCount / sweepCoreCount
@@ -25,19 +33,35 @@ func (c sweepCost) getDiskSeconds() float64 {
 	return c.diskBytes / projection.StorageNodeCount / diskBytesPerSecond
 }
 
-// projectSeconds returns the duration of the discovery, on one node, and of the sweeps. Those
-// plan one redo batch while they write another. The baseline does one after the other.
-func (p *day30Projection) projectSeconds(cost sweepCost) float64 {
-	discoverySeconds := cost.traceCount * p.dense.discovery.discoverySeconds / max(p.dense.discovery.measured.TraceCount, 1)
-	if p.isBaseline {
-		return cost.getCPUSeconds() + cost.getDiskSeconds()
-	}
-	return discoverySeconds + max(cost.getCPUSeconds(), cost.getDiskSeconds())
+// erasureCost has the sweeps of the tombstones, and those of traceCount link tombstones.
+type erasureCost struct {
+	rows, links sweepCost
+	traceCount  float64
 }
 
-// projectSingleCost returns the cost of work from the unit costs of single erasures.
+func (c erasureCost) getTotal() sweepCost { return c.rows.add(c.links) }
+
+// projectSeconds returns the duration of cost. The discovery runs on one node beside the sweeps of the tombstones,
+// and the sweeps of its link tombstones follow. A sweep plans one redo batch while it writes another, except in the baseline.
+func (p *day30Projection) projectSeconds(cost erasureCost) float64 {
+	if p.isBaseline {
+		return cost.rows.getCPUSeconds() + cost.rows.getDiskSeconds()
+	}
+	discoverySeconds := cost.traceCount * p.dense.discovery.discoverySeconds / max(p.dense.discovery.measured.TraceCount, 1)
+	return max(discoverySeconds, cost.rows.getCPUSeconds(), cost.rows.getDiskSeconds()) + max(cost.links.getCPUSeconds(), cost.links.getDiskSeconds())
+}
+
+// addLinkSweeps returns rows with the sweeps of traceCount link tombstones, of which groupCount share their
+// riders. Each sweep reads the remaining link pages of its riders again, which is charged as a change.
+func (p *day30Projection) addLinkSweeps(rows sweepCost, traceCount, groupCount float64) erasureCost {
+	visitCount := traceCount * (math.Ceil(groupCount/sweepLinkCount) + 1) / 2
+	return erasureCost{rows, sweepCost{p.correction * p.storageCPU.PerTrace * visitCount, p.diskBytes.PerTrace * visitCount}, traceCount}
+}
+
+// projectSingleCost returns the cost of the files and rows of work from the unit costs of single erasures.
 func (p *day30Projection) projectSingleCost(work projection.Work) sweepCost {
-	return sweepCost{p.projectWorkCPUSeconds(work), p.diskBytes.Evaluate(work) - p.diskBytes.PerErasure, work.TraceCount}
+	work.TraceCount = 0
+	return sweepCost{p.projectWorkCPUSeconds(work), p.diskBytes.Evaluate(work) - p.diskBytes.PerErasure}
 }
 
 // scaleByRows returns the cost of work from that of a sample with about as many rows in each file. Only the files
@@ -48,42 +72,44 @@ func scaleByRows(work, sample projection.Work, sampleCost float64, costs project
 		costs.PerTrace*max(work.TraceCount-factor*sample.TraceCount, 0)
 }
 
-// projectScaledCost is scaleByRows for the sum of samples of the dense store.
+// projectScaledCost is scaleByRows for the files and rows of work, and the mean of samples of the dense store.
 func (p *day30Projection) projectScaledCost(work projection.Work, samples ...erasureResult) sweepCost {
 	var sample projection.Work
+	work.TraceCount = 0
 	for _, result := range samples {
 		sample.Add(result.measured, 1/float64(len(samples)))
 	}
 	return sweepCost{
 		p.correction * scaleByRows(work, sample, computeMean(samples, getStorageCPUSeconds), p.storageCPU),
-		scaleByRows(work, sample, computeMean(samples, getDiskBytes), p.diskBytes), work.TraceCount,
+		scaleByRows(work, sample, computeMean(samples, getDiskBytes), p.diskBytes),
 	}
 }
 
-func (p *day30Projection) projectHottestCost() sweepCost {
-	return p.projectScaledCost(p.full.CountWork(0), p.dense.hottest)
+func (p *day30Projection) projectHottestCost() erasureCost {
+	work := p.full.CountWork(0)
+	return p.addLinkSweeps(p.projectScaledCost(work, p.dense.hottest), work.TraceCount, work.TraceCount)
 }
 
 // projectBurstCost returns the cost of a day's erasures at once. The measured bursts lack the most
 // active riders, whose rows cost less, so scaling them to the mean rider errs upwards.
-func (p *day30Projection) projectBurstCost() sweepCost {
+func (p *day30Projection) projectBurstCost() erasureCost {
 	var unshared, shared projection.Work
 	mean := p.full.CountMeanWork()
 	if p.isBaseline {
 		// The riders of its dense store have more rows in a segment than at the full size.
 		unshared.Add(mean, projection.ErasuresPerDay)
-		return p.projectSingleCost(unshared)
+		return erasureCost{rows: p.projectSingleCost(unshared)}
 	}
 	unshared.Add(mean, unsharedErasureCount)
 	shared.Add(mean, projection.ErasuresPerDay-unsharedErasureCount)
 	shared.FileCount = min(shared.FileCount, p.full.CountFiles())
-	first, second := p.projectSingleCost(unshared), p.projectScaledCost(shared, p.dense.bursts...)
-	return sweepCost{first.cpuSeconds + second.cpuSeconds, first.diskBytes + second.diskBytes, first.traceCount + second.traceCount}
+	return p.addLinkSweeps(p.projectSingleCost(unshared).add(p.projectScaledCost(shared, p.dense.bursts...)), unshared.TraceCount+shared.TraceCount, passLinkCount)
 }
 
 // projectErasureP99Seconds adds the work of the rider at the 99th percentile of activity to the measured latency.
 func (p *day30Projection) projectErasureP99Seconds() float64 {
-	return p.getErasureP99Seconds() + p.projectSeconds(p.projectSingleCost(p.full.CountWork(workload.DefaultRiderCount/100)))
+	work := p.full.CountWork(workload.DefaultRiderCount / 100)
+	return p.getErasureP99Seconds() + p.projectSeconds(p.addLinkSweeps(p.projectSingleCost(work), work.TraceCount, work.TraceCount))
 }
 
 // predictMonthHottestCPUSeconds returns the CPU time of the storage nodes as projectHottestCost does, from the hottest rider of the two days.

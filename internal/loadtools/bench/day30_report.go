@@ -125,10 +125,10 @@ func listInputs() []figure {
 		newInput("Writes of erasures, MB/s a node*", func(p *day30Projection) float64 {
 			return p.writtenBytes.Evaluate(p.full.CountMeanWork()) * erasuresPerSecond / projection.StorageNodeCount / 1e6
 		}),
-		newInput("20,000 at once: 6 cores of each node, min*", func(p *day30Projection) float64 { return p.projectBurstCost().getCPUSeconds() / 60 }),
-		newInput("20,000 at once: a disk of 1 GB/s, min*", func(p *day30Projection) float64 { return p.projectBurstCost().getDiskSeconds() / 60 }),
-		newInput("The hottest rider: 6 cores of each node, min*", func(p *day30Projection) float64 { return p.projectHottestCost().getCPUSeconds() / 60 }),
-		newInput("The hottest rider: a disk of 1 GB/s, min*", func(p *day30Projection) float64 { return p.projectHottestCost().getDiskSeconds() / 60 }),
+		newInput("20,000 at once: 6 cores of each node, min*", func(p *day30Projection) float64 { return p.projectBurstCost().getTotal().getCPUSeconds() / 60 }),
+		newInput("20,000 at once: a disk of 1 GB/s, min*", func(p *day30Projection) float64 { return p.projectBurstCost().getTotal().getDiskSeconds() / 60 }),
+		newInput("The hottest rider: 6 cores of each node, min*", func(p *day30Projection) float64 { return p.projectHottestCost().getTotal().getCPUSeconds() / 60 }),
+		newInput("The hottest rider: a disk of 1 GB/s, min*", func(p *day30Projection) float64 { return p.projectHottestCost().getTotal().getDiskSeconds() / 60 }),
 		newInput("Sweeps of the largest store's hottest rider on this disk, s", func(p *day30Projection) float64 { return p.largest.hottest.sweepSeconds }),
 	}
 }
