@@ -65,6 +65,12 @@ func (s *Set) withScrubSlot(ctx context.Context, scrub func() error) error {
 // It leaves that batch pending, and raises the stamps of the files whose last patch is durable.
 // It returns only an error that prevents further scrubs, and then ends run. The caller holds scrubSlot.
 func (s *Set) applyNextPatches(ctx context.Context, run *scrubRun) error {
+	// Doing both at once would take more cores from the requests.
+	if s.manager.IsIngesting() {
+		if err := s.flushRedo(ctx); err != nil {
+			return err
+		}
+	}
 	flushed := map[*entry]bool{}
 	if s.pendingRedo != nil {
 		for _, e := range s.pendingRedo.entries {
