@@ -100,8 +100,7 @@ Sharing sweeps was rejected on paper. The 14 erasures of a minute fall into 196 
 
 ## What is left
 
-- A sweep plans, logs, writes and syncs one redo batch after the other, so a node waits for its disk about as long as it computes. Overlapping those steps is what the burst and the hottest rider need.
 - The totals of the count index are read and rewritten almost whole, 145 KB for 540 rows.
 - In the month with device and session IDs, a rider's newest 100 take 1,200 to 1,600 reads, against 330 without. That fits a search which plans every block. The cause was not found.
-- The month's hottest rider is mispredicted by −28% to +61%. It is far beyond the riders that the costs are fitted to.
+- [bursts.md](bursts.md) continues with the burst and the hottest rider.
 - The hottest rider's link rows each rewrite a page of a link shard.

@@ -13,7 +13,7 @@ A `Set` owns files, stamps and background work, and a `Chain` is only a sorted l
 - **One way to copy.** A joining node, a lost file, a damaged page and a missed commit are all corrupt ranges, which the same job fills.
 - **Reports are differences.** A node lists only the copies that differ from the layout, and repeats them. That needs no acknowledgement and survives a change of the controller leader.
 - **Deletion asks the holders.** Comparing layout versions would need a stored version for each shard, and recovered controllers soon pass it. One call to each holder proves more.
-- **Sweeps** take the oldest 128 tombstones, grow towards 20 s, and give up the scrub slot after each redo batch. Scrubs of one file may interleave, because a patch is planned on the current content.
+- **Sweeps** take the oldest 128 tombstones, grow towards 20 s ([now 20 minutes](bursts.md)), and give up the scrub slot after each redo batch. Scrubs of one file may interleave, because a patch is planned on the current content.
 - **The stamp is stored in the background** and `Acknowledge` waits for it only at link entries. Writing it in the heartbeat would let a slow disk silence the node.
 
 ## Measurements
