@@ -256,12 +256,9 @@ func (r *Run) Find(keys []uint64) (found []Entry, err error) {
 	return slices.Compact(found), err
 }
 
-// removeConcurrency goroutines edit a run, because a burst of erasures changes millions of its blocks.
-const removeConcurrency = 8
-
-// Remove durably removes those of the sorted obsolete entries that r has. After an error or
-// a crash, a block may be damaged.
-func (r *Run) Remove(obsolete []Entry) error {
+// Remove durably removes those of the sorted obsolete entries that r has, from up to concurrency
+// goroutines. After an error or a crash, a block may be damaged.
+func (r *Run) Remove(obsolete []Entry, concurrency int) error {
 	// No two parts share a bucket.
 	var parts [][]Entry
 	for width := r.getBucketWidth(); len(obsolete) > 0; {
@@ -272,7 +269,7 @@ func (r *Run) Remove(obsolete []Entry) error {
 		parts, obsolete = append(parts, obsolete[:count]), obsolete[count:]
 	}
 	hasWritten, errs := make([]bool, len(parts)), make([]error, len(parts))
-	platform.RunConcurrently(len(parts), removeConcurrency, func(index int) { hasWritten[index], errs[index] = r.removePart(parts[index]) })
+	platform.RunConcurrently(len(parts), concurrency, func(index int) { hasWritten[index], errs[index] = r.removePart(parts[index]) })
 	if err := cmp.Or(errs...); err != nil || !slices.Contains(hasWritten, true) {
 		return err
 	}

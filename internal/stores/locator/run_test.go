@@ -70,7 +70,7 @@ func TestRunsMatchAModelWhileEntriesAreRemovedDuringAMerge(t *testing.T) {
 				obsolete = append(obsolete, entry)
 				return true
 			})
-			require.NoError(t, errors.Join(input.Remove(obsolete), w.Run.Remove(obsolete)))
+			require.NoError(t, errors.Join(input.Remove(obsolete, 4), w.Run.Remove(obsolete, 1)))
 		}
 		reopened, err := Open(finishWriter(t, w).file)
 		require.NoError(t, err)

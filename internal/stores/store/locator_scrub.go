@@ -78,7 +78,11 @@ func (s *Set) scrubRun(r *locatorRun, byID map[SegmentID][]uint64, all []uint64)
 		return nil
 	}
 	slices.Sort(obsolete)
-	return r.Remove(obsolete)
+	if s.manager.IsIngesting() {
+		return r.Remove(obsolete, 1)
+	}
+	// A burst of erasures changes millions of blocks of one run.
+	return r.Remove(obsolete, sweepConcurrency/2)
 }
 
 // forEachSubject is segment.File.ForEachSubject for e, which has none once its file is closed.
