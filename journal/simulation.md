@@ -144,6 +144,26 @@ A grace period would not have closed bug 17, because a holder can be cut off for
 
 The first check of committed rounds failed seeds that were right: a failed attempt can leave one copy of a record which `recover` then gives up, and the frontier passes it. It made two breaks look caught. The check now excuses the declared losses, and both breaks were repeated.
 
+### Copies that discovery does not read
+
+Seed 9077 left link rows of an erased subject on a storage replica in 11 of 100 repeats, the fifth bug with this symptom. The full disk, the partition and the power loss in its log were incidental. A *joining* replica had copied records that the recovered log lacked. Its peer consulted only active replicas before it crossed the recovery, so the two differed, and discovery reads one copy for all. Reading the code showed a second path: discovery accepted the spill for offsets before a recovery, which only storage has. With both fixed, the seed passes 80 of 80 repeats.
+
+All five bugs rest on one assumption: that the copy which discovery reads has every link row of the others. The subject link, which covers the exceptions, compared the arrival of a row with that of a window, which come from different clocks. Options for removing the digest without either assumption:
+
+| Option | Result |
+|---|---|
+| The subject link removes the digest from every row | Rejected on paper. A partition that is added or recovered after the pass can hold rows that the repeated discovery needs (I13). |
+| The same, and a new log waits for the ledger head | Rejected on paper. A recovery also commits the uncommitted batches of its seed, which were filtered long before. |
+| The same, once every consumer has acknowledged the erasure | Sound, but a third step in the ledger: the first erasure of a burst would wait behind the link entries of later ones. |
+| Discovery reads every copy | It doubles the first read, and one node that is down stops the link tombstones of all. |
+| The subject link removes the digest from every row, and leaves a pending marker in a row that is newer than the expired ones | Built. The clock decides only about the marker, and a needless marker costs one link tombstone. |
+
+Subject links are now also appended after any recovery. A cluster with neither an expiry nor a recovery has none, which keeps its discoveries that find nothing free; it still relies on equal copies. They are no longer queued from a backup or from lost controllers, where they preceded the discovery and hid its rows.
+
+With this mechanism alone, and the replicas left to differ, no digest stayed in 75 repeats of the seed. But 5 of them kept a *linked record* past the completion, and one receipt lacked a download. So the mechanism protects digests only, equal copies remain necessary, and the simulation still notices when they differ.
+
+Seed 14117 was a fault of the test. It flipped bits in both files of one export part, for which `inspect` rightly fails instead of reporting no match. The audit now restores the source file on its clone (`damaged-export-parts`).
+
 ### Breaks of I12 and I13
 
 Each was compiled in with `go test -overlay`. It met its own scenario if it has one, then seeds 1 to 4 of `fault-at-every-step` (*steps*) and random seeds 1 to 8, and then the unit tests. A guard that no correct node provokes, and a collision of 64 bits, met only the unit tests. Bold tests were added because nothing had caught the break.

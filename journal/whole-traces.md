@@ -49,7 +49,7 @@ The rounds of a link tombstone are a hint that spares lookups. Applying a tombst
 | It matches a tombstone. | Removed. |
 | An owner is erased, or its trace has a link tombstone that is not shared. | Removed, unless it names a value under that key or under another party's key. A row that stays loses the erased owner. |
 | A link row with an erased owner or a pending marker | The owner is *settled* once a link tombstone for the trace and that owner (for a pending marker: its key) expires at least 12 hours after the row's arrival. It is then removed, or replaced by the shared marker if the tombstone is shared. The other subjects of the row stay. |
-| A link row in a copy that discovery does not read | See [the simulation](simulation.md#rounds-and-whole-traces). |
+| A link row in a copy that discovery does not read | See [the simulation](simulation.md#copies-that-discovery-does-not-read). |
 
 Ingest drops a record by the same check, and also one that a dropped record of its own batch links. It logs no pending marker that is settled already.
 

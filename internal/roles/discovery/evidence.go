@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -98,9 +99,9 @@ func findMissingLinks(pinned *layout.Layout, horizon time.Duration) missingLinks
 	return missing
 }
 
-// GetUnreadThrough returns the newest arrival of a link row that has expired or is lost, or 0.
-// A pass that has ended has not read such rows, although a node may still hold a copy.
-func (f *Finder) GetUnreadThrough() (arrival time.Duration) {
+// GetUnreadThrough reports whether a node may hold link rows that a pass which has ended has not read: copies
+// differ after any expiry, loss or recovery. arrival is the newest one of a row that has expired or is lost, or 0.
+func (f *Finder) GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool) {
 	current := f.GetLayout()
 	if current.ExpiredThrough > 0 {
 		arrival = f.Clock.GetUptime()
@@ -112,7 +113,10 @@ func (f *Finder) GetUnreadThrough() (arrival time.Duration) {
 	for _, window := range slices.Concat(missing.expired, missing.damaged) {
 		arrival = max(arrival, window.NewestArrival)
 	}
-	return arrival
+	isRecovered := func(placement cluster.Partition) bool {
+		return placement.LogRecoveryCount > 0 || placement.LostThrough > 0 || len(placement.AcceptedDamage) > 0
+	}
+	return arrival, arrival > 0 || slices.ContainsFunc(f.View.Map().Partitions, isRecovered)
 }
 
 // findUnknownRounds returns the rounds that can hold linked records of trace without a link row.

@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -155,6 +156,33 @@ func TestSpillDoesNotReplaceStorageBeforeALogRecovery(t *testing.T) {
 		c.appendSegment(copyID{node: 2}, c.offsets[0], []record.Row{makeLinkRow(2, makeRider(1))})
 		c.cutSegment(0, []record.Row{makeLinkRow(3, makeRider(1))})
 		c.expectTraces(sequence, 1, 2, 3)
+	})
+}
+
+func TestUnreadRowLosesItsSubjectAndKeepsItsLink(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		if _, mayHaveUnreadRows := c.finder.GetUnreadThrough(); mayHaveUnreadRows {
+			t.Fatal("a new cluster may have unread rows, expected none")
+		}
+		c.clusterMap.Partitions[0].LogRecoveryCount = 1
+		arrival, mayHaveUnreadRows := c.finder.GetUnreadThrough()
+		if !mayHaveUnreadRows {
+			t.Fatal("a cluster with a recovered log has no unread rows, expected that it may")
+		}
+		sequence := c.eraseRider(1)
+		subjectLink := tombstone.NewSubjectLink(tombstone.Tombstone{Sequence: sequence, Digest: makeRider(1).Digest}, arrival)
+		subjectLink.Sequence = sequence + 1
+		require.NoError(t, c.tombstones.Apply(tombstone.Delta{After: sequence, Through: sequence + 1, Links: []tombstone.Link{subjectLink}}))
+		expectOwners := func(expected ...record.Owner) {
+			row := makeLinkRow(1, makeRider(1), makeRider(2))
+			if _, err := c.tombstones.View().CheckRow(&row); err != nil || !slices.Equal(row.Owners, expected) {
+				t.Fatalf("CheckRow() = %v and leaves %v, expected %v", err, row.Owners, expected)
+			}
+		}
+		expectOwners(makeRider(2), link.NewPendingMarker(userKey, sequence))
+		c.cutSegment(0, []record.Row{makeLinkRow(1, makeRider(1), makeRider(2))}, 2, 3)
+		c.expectTraces(sequence, 1)
+		expectOwners(makeRider(2))
 	})
 }
 

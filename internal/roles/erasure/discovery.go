@@ -43,7 +43,7 @@ const (
 // LinkFinder is the interface of discovery.Finder.
 type LinkFinder interface {
 	FindLinks(ctx context.Context, request discovery.Request) (discovery.Cursor, error)
-	GetUnreadThrough() time.Duration
+	GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool)
 }
 
 // LinkConfig is what a Service needs to erase linked records.
@@ -202,8 +202,8 @@ func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tom
 
 // settleUnreadRows removes the subjects of request from the link rows that its pass has not read.
 func (d *discoverer) settleUnreadRows(ctx context.Context, request discovery.Request) error {
-	unreadThrough := d.links.Finder.GetUnreadThrough()
-	if unreadThrough == 0 || request.After == request.Through {
+	unreadThrough, mayHaveUnreadRows := d.links.Finder.GetUnreadThrough()
+	if !mayHaveUnreadRows || request.After == request.Through {
 		return nil
 	}
 	var found discovery.Findings

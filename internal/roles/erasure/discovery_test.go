@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
@@ -68,9 +69,9 @@ func (f *fakeFinder) FindLinks(ctx context.Context, request discovery.Request) (
 	return discovery.Cursor{}, err
 }
 
-func (f *fakeFinder) GetUnreadThrough() (arrival time.Duration) {
+func (f *fakeFinder) GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool) {
 	f.update(func() { arrival = f.unreadThrough })
-	return arrival
+	return arrival, arrival > 0
 }
 
 func (c *testCluster) describeLedger() (description client.Cluster) {
@@ -122,7 +123,7 @@ func TestErasureSettlesExpiredLinkRowsThatDiscoveryHasNotRead(t *testing.T) {
 		c.nodes[0].waitForCompletion(c.nodes[0].erase("user.id", "r-1"))
 		view := c.nodes[3].tombstones.View()
 		other, erased := record.Owner{Digest: record.SubjectDigest{1}, Key: 7}, record.Owner{Digest: must(view.Matcher().ListTombstones("user.id", "r-1"))[0], Key: 7}
-		for arrival, expected := range map[time.Duration][]record.Owner{time.Second: {other}, time.Second + 1: {erased, other}} {
+		for arrival, expected := range map[time.Duration][]record.Owner{time.Second: {other}, time.Second + 1: {other, link.NewPendingMarker(7, 1)}} {
 			row := record.Row{Signal: record.Links, TraceID: makeTrace(0), Time: uint64(arrival), Owners: []record.Owner{erased, other}}
 			if _, err := view.CheckRow(&row); err != nil || !slices.Equal(row.Owners, expected) {
 				t.Errorf("a link row of arrival %v has the owners %v with error %v, expected %v", arrival, row.Owners, err, expected)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -131,8 +132,10 @@ func findLinkBatch(reader control.Reader, after uint64) (first *linkBatch, err e
 }
 
 // enqueueLinks has the leader append links again. Their link rows may be settled in some copies, so
-// no discovery can be relied on to find them.
+// no discovery can be relied on to find them. Subject links are left out, because they would
+// precede the discovery of this ledger and hide its link rows. That discovery appends its own.
 func enqueueLinks(tx *control.Tx, links []tombstone.Link) error {
+	links = slices.DeleteFunc(slices.Clone(links), func(queued tombstone.Link) bool { return queued.IsSubjectLink() })
 	if len(links) == 0 {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -43,6 +44,16 @@ func TestRestoredErasureWaitsForTheLinksOfTheBackup(t *testing.T) {
 			}
 			return errors.Join(discoveryError, err)
 		}))
+	})
+}
+
+func TestSubjectLinkOfAnotherLedgerIsNotQueued(t *testing.T) {
+	runOnEmptyLedger(t, func(_ *Service, tx *control.Tx) error {
+		err := enqueueLinks(tx, []tombstone.Link{tombstone.NewSubjectLink(tombstone.Tombstone{Sequence: 1, Digest: record.SubjectDigest{1}}, 0)})
+		if queueID, _ := findQueueID(tx); queueID != nil {
+			t.Error("the queue has the subject link, expected none: it would hide the link rows from the discovery")
+		}
+		return err
 	})
 }
 

@@ -16,7 +16,7 @@ type LinkSelection struct {
 	After uint64
 	// Traces, unless nil, is sorted.
 	Traces []record.TraceDigest
-	// Owners, unless nil, must confirm a row. It cannot ask for a shared marker, which a scrub adds without the locator.
+	// Owners, unless nil, must confirm a row. The locator does not list a marker that a scrub has added to a located file.
 	Owners *segment.Predicate
 }
 

@@ -91,6 +91,34 @@ func TestLinkTombstoneMasksAndScrubsItsTrace(t *testing.T) {
 	}
 }
 
+func TestSubjectLinkLeavesAnIndexedMarkerInALaterRow(t *testing.T) {
+	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+		owner := record.Owner{Digest: f.ledger.digestSubject("user.id", "rider")}
+		row := record.Row{Signal: record.Links, TraceID: [16]byte{1}, Time: uint64(time.Hour), Owners: []record.Owner{owner}, Position: record.Position{Offset: 1}}
+		require.NoError(t, buildRows(f.Store, []record.Row{row}, 1, f.ledger.set.View().Stamp()))
+		f.ledger.erase(owner.Digest)
+		sequence := f.ledger.set.View().Stamp().Sequence
+		subjectLink := tombstone.NewSubjectLink(tombstone.Tombstone{Sequence: sequence, Digest: owner.Digest}, time.Minute)
+		subjectLink.Sequence = sequence + 1
+		require.NoError(t, f.ledger.set.Apply(tombstone.Delta{After: sequence, Through: sequence + 1, Links: []tombstone.Link{subjectLink}}))
+		settle()
+
+		marker, snapshot := link.NewPendingMarker(0, sequence), f.Snapshot()
+		defer snapshot.Release()
+		selection := LinkSelection{Owners: &segment.Predicate{
+			Fingerprints: []uint64{segment.FingerprintSubject(marker.Digest)}, Confirm: func(*record.Row) (bool, error) { return true, nil },
+		}}
+		var stored []record.Owner
+		require.NoError(t, snapshot.ScanLinks(t.Context(), selection, new(PageBuffer), func(rows []record.Row, _ Range) error {
+			stored = append(stored, rows[0].Owners...)
+			return nil
+		}))
+		if !slices.Equal(stored, []record.Owner{marker}) {
+			t.Fatalf("the index leads to the stored owners %v, expected only the pending marker", stored)
+		}
+	})
+}
+
 func TestLinkTombstoneProbesOnlyTheRunsOfItsRounds(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 		const directory = "/shards"

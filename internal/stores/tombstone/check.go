@@ -166,6 +166,24 @@ func (v *View) settleOwners(row *record.Row) (isChanged bool, err error) {
 		return false, nil
 	}
 	links, err := v.FindLinks(row.TraceID)
+	isChanged = applyTraceLinks(row, links)
+	// row.Owners is replaced and never edited, so the loop sees the original list.
+	for _, owner := range row.Owners {
+		if err != nil {
+			break
+		}
+		var subjectLinks []Link
+		if subjectLinks, err = v.FindLinks(record.TraceDigest(owner.Digest)); applySubjectLinks(row, owner, subjectLinks) {
+			// Discovery may have settled the marker of an earlier check of this row.
+			applyTraceLinks(row, links)
+			isChanged = true
+		}
+	}
+	return isChanged, err
+}
+
+// applyTraceLinks removes from the link row the owners that links, those of its trace, settle.
+func applyTraceLinks(row *record.Row, links []Link) (isChanged bool) {
 	for index := range links {
 		current := &links[index]
 		isSettled := func(owner record.Owner) bool { return current.settles(owner, time.Duration(row.Time)) }
@@ -178,15 +196,19 @@ func (v *View) settleOwners(row *record.Row) (isChanged bool, err error) {
 			row.Owners = link.InsertSharedMarker(row.Owners, current.Owner.Key)
 		}
 	}
-	for index := len(row.Owners) - 1; index >= 0 && err == nil; index-- {
-		// A result of NewSubjectLink has no key.
-		keyless := record.Owner{Digest: row.Owners[index].Digest}
-		links, err = v.FindLinks(record.TraceDigest(keyless.Digest))
-		if slices.ContainsFunc(links, func(found Link) bool {
-			return found.Owner == keyless && time.Duration(row.Time) <= found.SettledThrough
-		}) {
-			row.Owners, isChanged = slices.Concat(row.Owners[:index], row.Owners[index+1:]), true
-		}
+	return isChanged
+}
+
+// applySubjectLinks removes owner from the link row if links has a result of NewSubjectLink. No clock decides
+// that. The arrival decides only whether a pending marker keeps the link for a later discovery (I13).
+func applySubjectLinks(row *record.Row, owner record.Owner, links []Link) (isChanged bool) {
+	index := slices.IndexFunc(links, func(found Link) bool { return found.IsSubjectLink() })
+	if index < 0 {
+		return false
 	}
-	return isChanged, err
+	row.Owners = slices.DeleteFunc(slices.Clone(row.Owners), func(other record.Owner) bool { return other == owner })
+	if time.Duration(row.Time) > links[index].SettledThrough {
+		row.Owners = link.AddOwner(row.Owners, link.NewPendingMarker(owner.Key, links[index].Erasure))
+	}
+	return true
 }

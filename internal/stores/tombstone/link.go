@@ -37,12 +37,17 @@ type Link struct {
 	IsShared bool
 }
 
-// NewSubjectLink returns the link tombstone that removes the digest of erased, under any key, from the link rows
-// of all traces that arrived through settledThrough. It has that digest as its Trace, and erases no record.
+// NewSubjectLink returns the link tombstone that removes the digest of erased, under any key, from the link rows of all
+// traces. Those that arrived after settledThrough get its pending marker. It has that digest as its Trace, and erases no record.
 func NewSubjectLink(erased Tombstone, settledThrough time.Duration) Link {
 	return Link{
 		Erasure: erased.Sequence, Owner: record.Owner{Digest: erased.Digest}, SettledThrough: settledThrough, Trace: record.TraceDigest(erased.Digest), IsShared: true,
 	}
+}
+
+// IsSubjectLink reports whether l is a result of NewSubjectLink.
+func (l *Link) IsSubjectLink() bool {
+	return l.IsShared && l.Owner == record.Owner{Digest: record.SubjectDigest(l.Trace)}
 }
 
 // MayMatchRounds reports whether the rounds in (after, through] can hold a record of the trace that lacks Owner.
