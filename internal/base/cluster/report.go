@@ -69,6 +69,8 @@ type Acknowledgement struct {
 	// Cause says what holds Watermark back, if the consumer knows: one of
 	// no_leader, lagging, scrubbing, disk_full, corrupt and io_error.
 	Cause string `json:"cause,omitempty"`
+	// SweepStepCount rises while the consumer scrubs the files that hold Watermark back.
+	SweepStepCount uint64 `json:"sweep_step_count,omitempty"`
 }
 
 // ReplicaReport is the state of one log replica or storage replica.

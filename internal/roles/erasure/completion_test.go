@@ -93,6 +93,28 @@ func TestStalledConsumerNeedsAnOperator(t *testing.T) {
 	})
 }
 
+func TestLongSweepNeedsNoOperatorWhileItAdvances(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		node := c.nodes[1]
+		reportSteps := func(stepCount uint64) {
+			node.setAdjustment(func(acknowledgement *cluster.Acknowledgement) {
+				if acknowledgement.Kind == cluster.ConsumerSpill {
+					acknowledgement.Watermark, acknowledgement.Cause, acknowledgement.SweepStepCount = watermark.Stamp{}, "scrubbing", stepCount
+				}
+			})
+		}
+		reportSteps(1)
+		erasure := node.erase("user.id", "r-1")
+		for stepCount := range uint64(3) {
+			reportSteps(stepCount + 2)
+			time.Sleep(50 * time.Second)
+			expectBlocker(t, node.getStatus(erasure), node.name, "scrubbing", false)
+		}
+		time.Sleep(15 * time.Second)
+		expectBlocker(t, node.getStatus(erasure), node.name, "scrubbing", true)
+	})
+}
+
 func TestDeadDiskBlocksUntilAttested(t *testing.T) {
 	runCluster(t, 5, func(t *testing.T, c *testCluster) {
 		node := c.nodes[3]

@@ -30,8 +30,10 @@ type consumerProgress struct {
 	// watermark is zero until the current boot of the node has reported this registration.
 	watermark watermark.Stamp
 	cause     string
-	// highest is the highest watermark seen. Only passing it is progress.
+	// highest is the highest watermark seen. Only passing it is progress, or a new sweepStepCount.
 	highest watermark.Stamp
+	// sweepStepCount is the latest that was reported, and countedStepCount that of the previous snapshot.
+	sweepStepCount, countedStepCount uint64
 	// sequenceSince and rulesSince are when each component of highest last rose or
 	// started to lag. They are zero while it does not lag.
 	sequenceSince, rulesSince time.Time
@@ -115,7 +117,9 @@ func (t *tracker) takeProgressSnapshot(head watermark.Stamp) *progressSnapshot {
 		v.minimum = v.minimum.Min(progress.watermark)
 		previous := *progress
 		progress.highest = previous.highest.Max(progress.watermark.Min(head))
-		progress.sequenceSince = v.updateSince(previous.sequenceSince, progress.watermark.Sequence < head.Sequence, progress.highest.Sequence > previous.highest.Sequence)
+		progress.countedStepCount = progress.sweepStepCount
+		hasProgressed := progress.highest.Sequence > previous.highest.Sequence || progress.sweepStepCount > previous.countedStepCount
+		progress.sequenceSince = v.updateSince(previous.sequenceSince, progress.watermark.Sequence < head.Sequence, hasProgressed)
 		progress.rulesSince = v.updateSince(previous.rulesSince, progress.watermark.Rules < head.Rules, progress.highest.Rules > previous.highest.Rules)
 	}
 	if len(v.consumers) == 0 {
@@ -173,6 +177,7 @@ func (v *progressSnapshot) applyReport(node cluster.NodeID, report *cluster.Repo
 	for _, acknowledgement := range report.Acknowledgements {
 		if progress := v.findConsumer(node, acknowledgement.Epoch, acknowledgement.Kind); progress != nil {
 			progress.watermark, progress.cause = acknowledgement.Watermark, acknowledgement.Cause
+			progress.sweepStepCount = acknowledgement.SweepStepCount
 		}
 	}
 	for _, replica := range report.Replicas {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
@@ -34,7 +35,13 @@ type sweepProgress struct {
 	nextTime time.Time
 	// weight is that of the next sweep, unless it is below minSweepWeight.
 	weight int
+	// stepCount is the result of CountSweepSteps. Every sweep adds to it.
+	stepCount atomic.Uint64
 }
+
+// CountSweepSteps returns a number that rises while a sweep advances on the files that hold
+// back SetStatus.Scrubbed, which a long sweep raises only at its end.
+func (s *Set) CountSweepSteps() uint64 { return s.sweeps.stepCount.Load() }
 
 // needsSweep reports whether view has tombstones that the class is not scrubbed against.
 // A file that is indexed under rules which view lacks waits for them. A corrupt file
@@ -154,9 +161,15 @@ func (s *Set) sweep(ctx context.Context, entries []*entry, view *tombstone.View)
 		return nil
 	})
 	for err == nil && len(run.pending) > 0 {
-		if err = s.scrubSlot.Acquire(ctx, 1); err == nil {
-			err = s.applyNextPatches(ctx, &run)
-			s.scrubSlot.Release(1)
+		if err = s.scrubSlot.Acquire(ctx, 1); err != nil {
+			break
+		}
+		// The scrubs are sorted by their stamps.
+		oldest, _ := s.getEntryState(run.pending[0].entry)
+		err = s.applyNextPatches(ctx, &run)
+		s.scrubSlot.Release(1)
+		if current := s.Status(); cmp.Or(err, run.firstErr, current.Err) == nil && oldest.Sequence <= current.Scrubbed.Sequence {
+			s.sweeps.stepCount.Add(1)
 		}
 	}
 	return cmp.Or(err, run.firstErr)

@@ -50,6 +50,32 @@ func TestBurstOfErasuresCompletesInOrderAndBlocksNoCopy(t *testing.T) {
 	})
 }
 
+func TestSweepReportsStepsBeforeItRaisesTheWatermark(t *testing.T) {
+	runWithStore(t, Config{MaxRedoFileCount: 1}, Options{DefersMerges: true}, func(t *testing.T, f *fixture) {
+		f.append(8, 4)
+		f.interceptWrites(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, redoFileName) {
+				time.Sleep(10 * time.Second)
+			}
+			return nil
+		})
+		var riders []record.SubjectDigest
+		for index := range f.rows {
+			riders = append(riders, f.rows[index].NamedSubjects()...)
+		}
+		f.ledger.erase(riders[0], riders[len(riders)/4], riders[len(riders)/2], riders[len(riders)-1])
+		for range 2 {
+			previous := f.CountSweepSteps()
+			time.Sleep(21 * time.Second)
+			if count, sequence := f.CountSweepSteps(), f.Status().Scrubbed.Sequence; count <= previous || sequence != 0 {
+				t.Fatalf("CountSweepSteps() = %d at scrubbed sequence %d, expected more than %d at 0", count, sequence, previous)
+			}
+		}
+		time.Sleep(10 * time.Minute)
+		f.requireScrubbed()
+	})
+}
+
 // A recovery of the controllers continues at a far higher sequence.
 func TestSweepCrossesAGapOfSequences(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
