@@ -85,7 +85,7 @@ func (b *countBuilder) reset() {
 	for index := range b.runsBySecond {
 		b.runsBySecond[index] = map[uint64]*secondRuns{}
 	}
-	b.rareCells = nil
+	b.rareCells, b.summary.outliersByPage, b.summary.outlierFingerprintCount = nil, nil, 0
 	b.slabs, b.usedSlabCount, b.free = slices.Delete(b.slabs, min(len(b.slabs), retainedSlabCount), len(b.slabs)), 0, nil
 }
 
@@ -121,7 +121,7 @@ func (b *countBuilder) listSources(resources *symbolEncoder) []uint64 {
 }
 
 // countPage adds the page in w.encoder to the count index. It reads the resources,
-// times and statuses of its rows.
+// times, statuses, subjects and owners of its rows.
 func (w *Writer) countPage(signal record.Signal) {
 	b := &w.counts
 	if b.isOverLimit {
@@ -133,6 +133,7 @@ func (w *Writer) countPage(signal record.Signal) {
 	}
 	sources := b.listSources(&w.encoder.symbols[symbolResource])
 	times, statuses := w.encoder.values[valueTime][:len(sources)], w.encoder.values[valueStatus][:len(sources)]
+	b.summary.addOutliers(len(w.pages), &w.encoder, times)
 	// Each row ends the current run or starts the next, which costs no branch.
 	last, previous := -1, uint64(math.MaxInt64)
 	for index, source := range sources {

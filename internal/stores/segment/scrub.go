@@ -152,6 +152,11 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 		return err
 	}
 	n.selected = selectAll(n.selected, p)
+	// filterRows edits the subjects and owners of the rows.
+	futureSubjects, err := n.listFutureSubjects(n.selected)
+	if err != nil {
+		return err
+	}
 	retained, err := n.file.filterRows(&n.evaluator, p, n.selected, erased, false)
 	isIntact := len(retained) == len(p.rows) && !n.evaluator.hasEditedRow
 	if err != nil || isIntact && len(n.evaluator.added.rows) == 0 {
@@ -213,7 +218,9 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 		replacement.entry.flags |= p.entry.flags & (flagNoFirstUse | flagUnclustered)
 	}
 	patch, entry := n.patch, &replacement.entry
-	n.uncountFutureSubjects(entry, storedSubjects, retainedSubjects)
+	if err := n.uncountFutureSubjects(futureSubjects, retained); err != nil {
+		return err
+	}
 	entry.extent = patch.replaceExtent(p.entry.extent, frames)
 	patch.replacePageEntry(number, entry)
 	if p.entry.flags&^entry.flags&flagServiceAttribute != 0 {

@@ -144,20 +144,6 @@ func (n *patchPlanner) lowerTimeTable(table *timeTable, runs []countedRun) error
 	return err
 }
 
-// uncountFutureSubjects notes the sorted fingerprints of the loaded page before and after it gets entry.
-func (n *patchPlanner) uncountFutureSubjects(entry *pageEntry, stored, retained []uint64) {
-	index := &n.patch.header.Times
-	if !index.hasFutureRow(&n.page.entry) {
-		return
-	}
-	if !index.hasFutureRow(entry) {
-		retained = nil
-	}
-	// A count block has no room for a new key.
-	index.HasFutureSubjects = index.HasFutureSubjects && len(subtractSorted(retained, stored)) == 0
-	n.futureFingerprints = append(n.futureFingerprints, subtractSorted(stored, retained)...)
-}
-
 // uncountFutureTokens notes the inherited tokens of value, which the time summary may have counted once.
 func (n *patchPlanner) uncountFutureTokens(column int, value []byte) {
 	n.futureFingerprints = n.file.findTokens.appendTokens(n.futureFingerprints, new(record.Row), column, value)

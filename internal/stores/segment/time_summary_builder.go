@@ -36,6 +36,9 @@ type summaryBuilder struct {
 	// futureRuns holds the counted runs of the future rows of one signal.
 	futureRuns   []uint32
 	fingerprints []uint64
+
+	outliersByPage          map[int]pageOutliers
+	outlierFingerprintCount int
 }
 
 // addSubjects counts each of b.fingerprints count times.
@@ -80,7 +83,7 @@ func (w *Writer) summarizeSeconds(signalIndex int, seconds []*secondRuns) {
 	}
 }
 
-// writeTimeSummary follows summarizeSeconds. It adds the fingerprints of each page with a future
+// writeTimeSummary follows summarizeSeconds. It adds the future subjects of each page with a future
 // row, and the tokens of every scope if there is such a page.
 func (w *Writer) writeTimeSummary() {
 	b, index, hasFutureRow := &w.counts.summary, &w.header.Times, false
@@ -88,12 +91,7 @@ func (w *Writer) writeTimeSummary() {
 		if !index.hasFutureRow(&w.pages[number]) {
 			continue
 		}
-		b.fingerprints, hasFutureRow = b.fingerprints[:0], true
-		for _, entry := range w.entriesByPage[number].subjects {
-			b.fingerprints = append(b.fingerprints, entry>>pageNumberBits)
-		}
-		slices.Sort(b.fingerprints)
-		b.fingerprints = slices.Compact(b.fingerprints)
+		b.fingerprints, hasFutureRow = w.appendFutureSubjects(b.fingerprints[:0], number), true
 		if b.addSubjects(1); len(b.subjectCells) > 4*maxFutureSubjectCount {
 			if b.subjectCells = mergeCells(b.subjectCells); len(b.subjectCells) > maxFutureSubjectCount {
 				break
@@ -104,7 +102,8 @@ func (w *Writer) writeTimeSummary() {
 		w.addSummaryTokens(symbolScope, uint32(id), 1)
 	}
 	subjectCells := mergeCells(b.subjectCells)
-	if index.HasFutureSubjects = len(subjectCells) <= maxFutureSubjectCount; index.HasFutureSubjects {
+	b.outliersByPage = nil
+	if index.HasFutureSubjects = len(subjectCells) <= maxFutureSubjectCount && b.outlierFingerprintCount <= maxOutlierFingerprintCount; index.HasFutureSubjects {
 		w.writeCells(subjectCells)
 	}
 	w.writeCells(mergeCells(b.cells))

@@ -85,8 +85,16 @@ func requireExactTimeSummary(t *testing.T, f *File, rows []record.Row) {
 	var p page
 	for number := range f.Header().Pages.Count {
 		if require.NoError(t, f.loadPage(&p, number, 0)); index.hasFutureRow(&p.entry) {
-			require.NoError(t, f.decodePage(&p, columnSubjects))
-			for _, fingerprint := range sortDistinct(p.subjects) {
+			require.NoError(t, f.decodePage(&p, columnSubjects|columnTime|ColumnOwners))
+			isFuture := func(r row) bool { return index.Tables[p.signal-1].isFuture(r.time / nanosecondsPerSecond) }
+			countsAllRows := slices.ContainsFunc(p.rows, func(r row) bool { return isFuture(r) && r.time <= p.entry.minTime+24*hourNanoseconds })
+			var fingerprints []uint64
+			for _, r := range p.rows {
+				if countsAllRows || isFuture(r) {
+					fingerprints = appendOwnerFingerprints(append(fingerprints, p.getSubjects(&r)...), p.getOwners(&r))
+				}
+			}
+			for _, fingerprint := range sortDistinct(fingerprints) {
 				expected[getSubjectSummaryKey(fingerprint)]++
 			}
 		}
@@ -148,6 +156,41 @@ func TestOutlyingTimesDoNotWidenTheSummary(t *testing.T) {
 		require.NoError(t, scrubFile(f, newRiderPredicate(rider)))
 		rows = filterRows(rows, func(r *record.Row) bool { return int(r.Kind) != rider })
 		requireExactCountIndex(t, f, rows)
+	}
+}
+
+func TestFutureSubjectsAreThoseOfFutureRows(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 8))
+	var rows []record.Row
+	var files []*File
+	for seed := range uint64(2) {
+		input := generateRegroupedRows(seed, 1500)
+		for index := range input {
+			r := &input[index]
+			if r.Time = countTestEpoch + random.Uint64N(10*nanosecondsPerSecond); random.IntN(20) == 0 {
+				r.Time += yearNanoseconds
+			} else if random.IntN(200) == 0 {
+				r.Time += hourNanoseconds
+			}
+			if r.Signal != record.Links && random.IntN(4) == 0 {
+				r.Subjects, r.MentionCount = append(slices.Clip(r.Subjects), digestRider(1000+random.IntN(100))), r.MentionCount+1
+			}
+		}
+		rows, files = append(rows, input...), append(files, mustOpenBytes(t, encodeRows(t, input, 1500)))
+	}
+	f := mustOpenBytes(t, encodeSegment(t, 1500, func(w *Writer) error { return w.AddFiles(files) }))
+	for erased := range slices.Chunk(random.Perm(200), 25) {
+		rows = filterRows(rows, func(r *record.Row) bool { return r.Signal != record.Links })
+		requireExactTimeSummary(t, f, rows)
+		if !f.Header().Times.HasFutureSubjects {
+			t.Fatal("the time summary lists no future subjects")
+		}
+		require.NoError(t, scrubFile(f, newRiderPredicate(erased...)))
+		rows = rows[:0]
+		require.NoError(t, f.ForEachRow(func(r *record.Row) error {
+			rows = append(rows, r.Clone())
+			return nil
+		}))
 	}
 }
 
