@@ -49,21 +49,26 @@ func (t regroupedTrace) overlaps(rounds Range) bool {
 	return uint64(t.first) <= rounds.Through && uint64(t.last) > rounds.After
 }
 
+func (t *regroupedTrace) extend(erased *tombstone.Link) {
+	t.first, t.last = min(t.first, erased.FirstRound), max(t.last, erased.LastRound)
+}
+
 // tombstoneList holds the index keys of the tombstones and link tombstones in (after, through].
 type tombstoneList struct {
 	after, through uint64
 	// subjects includes the owners that the link tombstones settle.
 	subjects, traces hashList
-	// Only regrouped can match in the rounds through committedRound. unlisted spans the rounds of those beyond the limit.
-	committedRound layout.Round
-	regrouped      []regroupedTrace
-	unlisted       regroupedTrace
+	// Only regrouped can match in the rounds through committedRound. listed spans their rounds, and unlisted those of the traces beyond the limit.
+	committedRound   layout.Round
+	regrouped        []regroupedTrace
+	listed, unlisted regroupedTrace
 	// tracesByRounds caches selectTraces. The files of a window have the same rounds.
 	tracesByRounds sync.Map
 }
 
 func readTombstoneList(view *tombstone.View, after uint64, limit int) (*tombstoneList, error) {
-	l := &tombstoneList{after: after, through: view.Stamp().Sequence, committedRound: math.MaxUint64, unlisted: regroupedTrace{first: math.MaxUint64}}
+	l := &tombstoneList{after: after, through: view.Stamp().Sequence, committedRound: math.MaxUint64}
+	l.listed.first, l.unlisted.first = math.MaxUint64, math.MaxUint64
 	addSubject := func(digest record.SubjectDigest) { l.subjects.add(segment.FingerprintSubject(digest), limit) }
 	if l.subjects.isOverflowed = view.CountAfter(after) > limit; !l.subjects.isOverflowed {
 		if err := view.ForEachAfter(after, addSubject); err != nil {
@@ -95,8 +100,9 @@ func (l *tombstoneList) addTrace(erased *tombstone.Link, limit int) {
 	case erased.LastRound == 0:
 	case len(l.regrouped) < limit:
 		l.regrouped = append(l.regrouped, regroupedTrace{erased.Trace.Hash(), erased.FirstRound, erased.LastRound})
+		l.listed.extend(erased)
 	default:
-		l.unlisted.first, l.unlisted.last = min(l.unlisted.first, erased.FirstRound), max(l.unlisted.last, erased.LastRound)
+		l.unlisted.extend(erased)
 	}
 }
 
@@ -104,6 +110,9 @@ func (l *tombstoneList) addTrace(erased *tombstone.Link, limit int) {
 func (l *tombstoneList) selectTraces(rounds Range) *hashList {
 	if rounds.Through > uint64(l.committedRound) || l.unlisted.overlaps(rounds) {
 		return &l.traces
+	}
+	if !l.listed.overlaps(rounds) {
+		return &noTraces
 	}
 	if cached, isCached := l.tracesByRounds.Load(rounds); isCached {
 		return cached.(*hashList)
