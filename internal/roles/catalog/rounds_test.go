@@ -155,3 +155,11 @@ func FuzzDecodeWindow(f *testing.F) {
 		}
 	})
 }
+
+func TestWindowOfAnUnknownVersionIsRefused(t *testing.T) {
+	data := encodeWindow(newModel(t, 3, 1).runRound(smallRound))
+	data[0] = windowFormatVersion + 1
+	if _, err := decodeWindow(data); err == nil {
+		t.Fatalf("decodeWindow accepted version %d", data[0])
+	}
+}

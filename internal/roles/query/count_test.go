@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -112,6 +113,44 @@ func TestCountOfMoreServicesThanAWorkerHolds(t *testing.T) {
 		}
 		if !maps.Equal(actual, expected) || result.Count != 2*serviceCount {
 			t.Fatalf("%d records in %d groups, expected 2 in each of %d", result.Count, len(actual), serviceCount)
+		}
+	})
+}
+
+func TestCountOfAServiceIncludesItsRecordAttribute(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		expected := map[string]map[uint64]uint64{"booking": {}, "pricing": {}, "refunds": {}}
+		// Only the second segment has the record attribute, so the count index answers for the first.
+		for _, recordServices := range [][]string{{""}, {"", "booking", "refunds"}} {
+			spans := slices.DeleteFunc(c.generateRows(0, 10), func(row record.Row) bool { return row.Signal != record.Traces })
+			for index := range spans {
+				span, resourceService, recordService := &spans[index], [...]string{"", "booking", "pricing"}[index%3], recordServices[index/3%len(recordServices)]
+				if span.Resource = nil; resourceService != "" {
+					span.Resource = wire.AppendBytes(nil, 1, encodeAttribute("service.name", resourceService))
+				}
+				if recordService != "" {
+					span.Attributes = slices.Concat(span.Attributes, encodeAttribute("service.name", recordService))
+				}
+				if service := cmp.Or(recordService, resourceService); service != "" {
+					expected[service][span.Time-span.Time%uint64(time.Second)]++
+				}
+			}
+			c.storeRows(0, spans, 2)
+		}
+		for service, expectedBySecond := range expected {
+			request := CountRequest{Query: Query{Signal: record.Traces, Filters: []Filter{newFilter("service.name", Equal, service)}}}
+			total, err := c.engine.Count(context.Background(), c.getView(), request)
+			require.NoError(t, err)
+			request.Step = time.Second
+			stepped, err := c.engine.Count(context.Background(), c.getView(), request)
+			require.NoError(t, err)
+			actualBySecond := map[uint64]uint64{}
+			for _, group := range stepped.Groups {
+				actualBySecond[group.Time] = group.Count
+			}
+			if total.Count == 0 || total.Count != stepped.Count || !maps.Equal(actualBySecond, expectedBySecond) {
+				t.Fatalf("service %s has %d spans, by second %v, expected %v", service, total.Count, actualBySecond, expectedBySecond)
+			}
 		}
 	})
 }

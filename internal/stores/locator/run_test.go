@@ -137,3 +137,18 @@ func BenchmarkTraceRuns(b *testing.B) {
 	b.ReportMetric(float64(buildTime)/float64(2*entryCount*b.N), "build-ns/entry")
 	b.ReportMetric(float64(mergeTime)/float64(2*entryCount*b.N), "merge-ns/entry")
 }
+
+func TestRunOfAnUnknownVersionIsRefused(t *testing.T) {
+	for version, expected := range map[uint8]error{formatVersion: nil, formatVersion + 1: ErrDamaged} {
+		disk := vfs.NewMem()
+		w := createWriter(t, disk, "run", Subjects, 1, 0)
+		w.Run.Version = version
+		finishWriter(t, w)
+		file, err := disk.Open("run")
+		require.NoError(t, err)
+		if _, err := Open(file); !errors.Is(err, expected) {
+			t.Errorf("Open of version %d = %v, expected %v", version, err, expected)
+		}
+		require.NoError(t, file.Close())
+	}
+}
