@@ -104,7 +104,7 @@ third of it, which makes the index about 1.5%, against a budget of 1%.
 
 ## Time tables
 
-In an hourly block, a rider's rows lowered cells all over the table by second. `dc17783` sorts the cells of a dense period by a zone of 256 pages first, so those of one owner are adjacent, and names the page in each cell, which replaces the seconds of the page entries. The same commit keeps the periods of each segment in memory, so that wrong clocks widen no summary. The price is a cell for each page: a count of one service by minute took twice the CPU of `e9dc277`. A byte search for the service gained little (`a6a5002`), and `c72f050` filters with vector instructions. [cold-scrub.md](cold-scrub.md) has what a scrub still spends here.
+Hourly blocks needed another order of the cells. [time-tables.md](time-tables.md) describes what replaced the counts by second and the seconds of the pages.
 
 ## Not solved
 

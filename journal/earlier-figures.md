@@ -325,7 +325,7 @@ One run of 16 minutes at 3.1M records/s on 100 nodes (`c15c5f9`), with 67 collec
 | At 207 GB, four collectors lose power for 10 s | 183 ms | 1,252 ms | Each was up within 4 s of its start |
 | The limit ends; worst minute of the replay | 262 ms | 367 ms | The spill was empty after 184 s, and the blocked erasures had completed by then |
 
-**Queries failed with 503 for those 9 minutes**, because the limit also applied to reads, and an answer needs the records that storage holds. That commit had no [partial answers from the spill](#incident-queries). Merges were still catching up when the load ended.
+**Queries failed with 503 for those 9 minutes**, because the limit also applied to reads, and an answer needs the records that storage holds. That commit had no [partial answers from the spill](incident-queries.md#reading-while-storage-cannot-be-read). Merges were still catching up when the load ended.
 
 ### Fleet-wide reconnect
 

@@ -9,7 +9,7 @@ import (
 
 // A time table holds the number of rows of one signal by second, page, service and status.
 // In a dense period it is sorted by zone before second, so the cells of one owner are close
-// together and a scrub lowers them with few writes (journal/count-index.md).
+// together and a scrub lowers them with few writes (journal/time-tables.md).
 const (
 	periodSeconds = 900
 	// A zone is the pages whose numbers differ only in the low zonePageBits.
