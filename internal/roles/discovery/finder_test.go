@@ -255,13 +255,13 @@ func TestOwnersAreNotResolvedAcrossALossOfLinks(t *testing.T) {
 		runWithCluster(t, func(t *testing.T, c *testCluster) {
 			c.cutSegment(0, []record.Row{makeLinkRow(1, makeRider(1))}, 2, 3)
 			chunks := [][]record.Row{{{Signal: record.Logs, TraceID: [16]byte{1}, Position: record.Position{Offset: 1}}}}
-			resolve := c.finder.NewOwnerResolver(c.offsets[:])
+			resolve := c.finder.NewOwnerResolver(c.offsets[:]).ResolveOwners
 			require.NoError(t, resolve(t.Context(), c.tombstones.View(), chunks))
 			loseLinks(c)
 			if err := resolve(t.Context(), c.tombstones.View(), chunks); !errors.Is(err, ErrLinksLost) {
 				t.Errorf("%s: resolve() = %v, expected %v", name, err, ErrLinksLost)
 			}
-			require.NoError(t, c.finder.NewOwnerResolver(c.offsets[:])(t.Context(), c.tombstones.View(), chunks))
+			require.NoError(t, c.finder.NewOwnerResolver(c.offsets[:]).ResolveOwners(t.Context(), c.tombstones.View(), chunks))
 		})
 	}
 }

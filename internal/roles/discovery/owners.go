@@ -18,40 +18,58 @@ import (
 // ErrLinksLost is the permanent error of an OwnerResolver whose rows may have outlived their link rows.
 var ErrLinksLost = errors.New("a recovery has declared link rows lost since the read has started")
 
-// OwnerResolver sets the Owners of those rows of chunks that were read before they were regrouped.
-type OwnerResolver func(ctx context.Context, view *tombstone.View, chunks [][]record.Row) error
+// OwnerResolver finds the owners of rows that were read before they were regrouped. It is safe for concurrent use.
+type OwnerResolver interface {
+	// NeedsOwners reports whether ResolveOwners looks row up.
+	NeedsOwners(row *record.Row) bool
+	// ResolveOwners sets the Owners of the rows of chunks that need them. It reads from every
+	// storage node and waits for the slowest, however few those rows are.
+	ResolveOwners(ctx context.Context, view *tombstone.View, chunks [][]record.Row) error
+}
+
+type ownerResolver struct {
+	finder     *Finder
+	offsets    []uint64
+	initial    *layout.Layout
+	initialMap *cluster.Map
+	start      Cursor
+}
 
 // NewOwnerResolver returns the resolver for a read that has yet to start, of each partition through offsets.
 func (f *Finder) NewOwnerResolver(offsets []uint64) OwnerResolver {
-	initial, initialMap := f.GetLayout(), f.View.Map()
-	var start Cursor
-	for _, window := range initial.Windows {
+	r := &ownerResolver{finder: f, offsets: offsets, initial: f.GetLayout(), initialMap: f.View.Map()}
+	for _, window := range r.initial.Windows {
 		if window.HasExpiredLinks {
-			start.round = window.Through
+			r.start.round = window.Through
 		}
 	}
-	return func(ctx context.Context, view *tombstone.View, chunks [][]record.Row) error {
-		var unresolved []*record.Row
-		ownersByTrace := map[record.TraceDigest][]record.Owner{}
-		for _, rows := range chunks {
-			for index := range rows {
-				row := &rows[index]
-				if row.CanLink() && len(row.Owners) == 0 && row.Position.Offset > initial.GetFrontier(cluster.PartitionID(row.Position.Partition)) {
-					unresolved, ownersByTrace[view.Digester().DigestTrace(&row.TraceID)] = append(unresolved, row), nil
-				}
+	return r
+}
+
+func (r *ownerResolver) NeedsOwners(row *record.Row) bool {
+	return row.CanLink() && len(row.Owners) == 0 && row.Position.Offset > r.initial.GetFrontier(cluster.PartitionID(row.Position.Partition))
+}
+
+func (r *ownerResolver) ResolveOwners(ctx context.Context, view *tombstone.View, chunks [][]record.Row) error {
+	var unresolved []*record.Row
+	ownersByTrace := map[record.TraceDigest][]record.Owner{}
+	for _, rows := range chunks {
+		for index := range rows {
+			if row := &rows[index]; r.NeedsOwners(row) {
+				unresolved, ownersByTrace[view.Digester().DigestTrace(&row.TraceID)] = append(unresolved, row), nil
 			}
 		}
-		if err := f.readOwners(ctx, offsets, start, view.Stamp().Sequence, ownersByTrace); err != nil {
-			return err
-		}
-		if len(unresolved) > 0 && f.hasLostLinksSince(initial, initialMap) {
-			return ErrLinksLost
-		}
-		for _, row := range unresolved {
-			row.Owners = ownersByTrace[view.Digester().DigestTrace(&row.TraceID)]
-		}
-		return nil
 	}
+	if err := r.finder.readOwners(ctx, r.offsets, r.start, view.Stamp().Sequence, ownersByTrace); err != nil {
+		return err
+	}
+	if len(unresolved) > 0 && r.finder.hasLostLinksSince(r.initial, r.initialMap) {
+		return ErrLinksLost
+	}
+	for _, row := range unresolved {
+		row.Owners = ownersByTrace[view.Digester().DigestTrace(&row.TraceID)]
+	}
+	return nil
 }
 
 func (f *Finder) hasLostLinksSince(initial *layout.Layout, initialMap *cluster.Map) bool {

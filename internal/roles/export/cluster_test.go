@@ -56,7 +56,7 @@ const (
 	exportsDirectory = "/exports"
 )
 
-// testCluster implements cluster.View for the proxy and export.Engine for the holder.
+// testCluster implements cluster.View for the proxy and export.Engine and discovery.OwnerResolver for the holder.
 type testCluster struct {
 	t          testing.TB
 	network    *simnet.Network
@@ -134,6 +134,12 @@ func (c *testCluster) ScanOffsets(ctx context.Context, _ *tombstone.View, select
 	return nil
 }
 
+func (c *testCluster) NeedsOwners(*record.Row) bool { return false }
+
+func (c *testCluster) ResolveOwners(context.Context, *tombstone.View, [][]record.Row) error {
+	return errors.New("ResolveOwners is called although no row needs owners")
+}
+
 func (c *testCluster) newEndpoint(env platform.Env, id cluster.NodeID) (*transport.Transport, *control.Client) {
 	endpoint, err := transport.New(env, transport.Config{
 		LocalID: id, ListenAddress: id.String() + ":1", Secret: c.secret,
@@ -200,9 +206,7 @@ func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
 	endpoint, controllers := c.newEndpoint(env, holderID)
 	manager, err := export.Open(env, export.Config{
 		Directory: exportsDirectory, Transport: endpoint, Control: controllers, Tombstones: c.tombstones, Engine: c,
-		NewOwnerResolver: func([]uint64) discovery.OwnerResolver {
-			return func(context.Context, *tombstone.View, [][]record.Row) error { return nil }
-		},
+		NewOwnerResolver: func([]uint64) discovery.OwnerResolver { return c },
 		RecordDownload: func(_ context.Context, report erasure.DownloadReport) error {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()

@@ -4,44 +4,156 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/discovery"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 const (
-	// maxResolvedChunkCount chunks of a scan share one read of link rows.
-	maxResolvedChunkCount = 64
+	// An export looks up or writes lookupConcurrency batches while it fills another.
+	lookupConcurrency = 3
+	// The running exports of a node share maxLookupBytes for their batches, and at
+	// most the Go memory limit divided by lookupMemoryDivisor.
+	maxLookupBytes      = 384 << 20
+	lookupMemoryDivisor = 8
+	// lookupDelay is the age at which a batch is looked up although it is not full.
+	lookupDelay = time.Second
 	// linkOutageTimeout is how long an export waits for unreadable link rows.
 	linkOutageTimeout = 10 * time.Minute
 )
 
-// resolveOwners passes each chunk of input to output with the owners of its rows, by which
-// parts are clustered and downloads are recorded. It takes all chunks that wait at once.
-func (w *writer) resolveOwners(ctx context.Context, resolve discovery.OwnerResolver, input <-chan []record.Row, output chan<- []record.Row) error {
-	for first := range input {
-		chunks := [][]record.Row{first}
-		for range len(input) {
-			chunks = append(chunks, <-input)
+// getLookupBatchBytes returns the size of a full batch of one running export.
+func (m *Manager) getLookupBatchBytes() int {
+	nodeBytes := int(min(maxLookupBytes, debug.SetMemoryLimit(-1)/lookupMemoryDivisor))
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return nodeBytes / max(m.runningCount, 1) / (lookupConcurrency + 1)
+}
+
+// ownerStage gives scanned rows their owners, by which parts are clustered and downloads are
+// recorded. Its rows hold no erasure back, because writer.appendBlock filters them.
+type ownerStage struct {
+	resolver      discovery.OwnerResolver
+	getView       func() *tombstone.View
+	getBatchBytes func() int
+}
+
+// resolveChunks passes each chunk of input to output, in any order. A lookup reads from every
+// storage node, so the chunks that need one are batched, and the others do not wait for them.
+func (s *ownerStage) resolveChunks(ctx context.Context, input <-chan []record.Row, output chan<- []record.Row) error {
+	group, ctx := errgroup.WithContext(ctx)
+	slots := make(chan struct{}, lookupConcurrency)
+	group.Go(func() error {
+		for {
+			chunks, err := s.collectBatch(ctx, input, output, slots)
+			if err != nil || len(chunks) == 0 {
+				return err
+			}
+			group.Go(func() error {
+				defer func() { <-slots }()
+				return s.resolveBatch(ctx, chunks, output)
+			})
 		}
-		for startedAt := time.Now(); ; {
-			err := resolve(ctx, w.export.manager.config.Tombstones.View(), chunks)
-			if err == nil {
-				break
+	})
+	return group.Wait()
+}
+
+// collectBatch returns chunks that need a lookup, with one of slots acquired, or none at the end
+// of input. It sends the other chunks to output. A batch that waits for a slot grows until it is full.
+func (s *ownerStage) collectBatch(ctx context.Context, input <-chan []record.Row, output chan<- []record.Row, slots chan<- struct{}) (chunks [][]record.Row, err error) {
+	var (
+		sizeBytes int
+		delay     <-chan time.Time
+		// dueSlots is nil until the batch is due.
+		dueSlots chan<- struct{}
+	)
+	for {
+		select {
+		case chunk, isOpen := <-input:
+			switch {
+			case !isOpen && len(chunks) == 0:
+				return nil, nil
+			case !isOpen:
+				input, dueSlots = nil, slots
+			case !s.needsLookup(chunk):
+				if err := sendChunk(ctx, output, chunk); err != nil {
+					return nil, err
+				}
+			default:
+				if chunks = append(chunks, chunk); len(chunks) == 1 {
+					delay = time.After(lookupDelay)
+				}
+				if sizeBytes += measureChunk(chunk); sizeBytes >= s.getBatchBytes() {
+					input, dueSlots = nil, slots
+				}
 			}
-			if errors.Is(err, discovery.ErrLinksLost) || time.Since(startedAt) > linkOutageTimeout || platform.Sleep(ctx, retryDelay) != nil {
-				return fmt.Errorf("read the owners of the exported rows: %w", err)
-			}
+		case <-delay:
+			dueSlots = slots
+		case dueSlots <- struct{}{}:
+			return chunks, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
-		for _, chunk := range chunks {
-			select {
-			case output <- chunk:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+	}
+}
+
+func (s *ownerStage) needsLookup(chunk []record.Row) bool {
+	for index := range chunk {
+		if s.resolver.NeedsOwners(&chunk[index]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *ownerStage) resolveBatch(ctx context.Context, chunks [][]record.Row, output chan<- []record.Row) error {
+	for startedAt := time.Now(); ; {
+		err := s.resolver.ResolveOwners(ctx, s.getView(), chunks)
+		if err == nil {
+			break
+		}
+		if errors.Is(err, discovery.ErrLinksLost) || time.Since(startedAt) > linkOutageTimeout || platform.Sleep(ctx, retryDelay) != nil {
+			return fmt.Errorf("read the owners of the exported rows: %w", err)
+		}
+	}
+	for index, chunk := range chunks {
+		chunks[index] = nil
+		if err := sendChunk(ctx, output, chunk); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func sendChunk(ctx context.Context, output chan<- []record.Row, chunk []record.Row) error {
+	select {
+	case output <- chunk:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// measureChunk estimates the memory of rows. Adjacent rows share an equal Resource or Scope.
+func measureChunk(rows []record.Row) (sizeBytes int) {
+	previous := &record.Row{}
+	for index := range rows {
+		row := &rows[index]
+		sizeBytes += int(unsafe.Sizeof(*row)) + len(row.Name) + len(row.Attributes) + len(row.Body) + len(row.Rest)
+		if !record.EqualBytes(row.Resource, previous.Resource) {
+			sizeBytes += len(row.Resource)
+		}
+		if !record.EqualBytes(row.Scope, previous.Scope) {
+			sizeBytes += len(row.Scope)
+		}
+		previous = row
+	}
+	return sizeBytes
 }

@@ -142,10 +142,11 @@ func (w *writer) copyRows(view *tombstone.View, scan query.OffsetScanRequest) er
 			return nil
 		})
 	}
-	scanned, resolve := make(chan []record.Row, maxResolvedChunkCount), manager.config.NewOwnerResolver(scan.Offsets)
+	scanned := make(chan []record.Row, manager.workerCount)
+	stage := &ownerStage{resolver: manager.config.NewOwnerResolver(scan.Offsets), getView: manager.config.Tombstones.View, getBatchBytes: manager.getLookupBatchBytes}
 	group.Go(func() error {
 		defer close(batches)
-		return w.resolveOwners(ctx, resolve, scanned, batches)
+		return stage.resolveChunks(ctx, scanned, batches)
 	})
 	group.Go(func() error {
 		defer close(scanned)
