@@ -85,3 +85,29 @@ The list has about 100 bytes for each download before the last rule change of th
 ## With links
 
 An export of 12 million spans took 84 to 90 CPU-s against 63 to 65 in `e9dc277`, on a busy machine. Those runs of the new build also compacted the ledger keys of their repeated downloads, 8 s in one profile. The wider matcher added about 2 s and the lists of owners and traces 3 s. Sorting those lists by radix took the sort from 2.5 s of a 49 s profile to 0.8 of 75; the total did not change measurably.
+
+## Owner lookups
+
+On 158 one-core machines under 3.1 million records a second, an export of spans that were 40 s old ran at 16,000 rows a second, against about 100,000 in `e9dc277`, with its node 22% busy. Rows above the frontier need their owners, and each lookup reads from every storage node and waits for the slowest. The writer made one at a time, for at most 65 pages. That is about 25,000 rows, so the latency of a lookup set the rate.
+
+| Option | Result |
+|---|---|
+| **Batches sized by memory, three in flight while a fourth fills. Pages that need no lookup bypass them.** | Built. A batch is due when it is full or 1 s old, and grows while it waits for a slot. |
+| One pass at the end | Parts are clustered by owner, so every row would be written twice. Not built |
+| A first scan of trace IDs only, and a map of all their owners | Its memory grows with the export. Not built |
+| Requests of more than 32,768 traces | Each is encoded for up to 64 nodes at once, at 0.7 MB a node. Not built |
+
+Rows that wait are filtered when their block is written, as before, so they hold no erasure back.
+
+The runs are on one shared machine, until the export is ready. A temporary patch counted the lookups and added a sleep to each. The three parts of the change were not timed separately.
+
+| Setup | Before | After |
+|---|--:|--:|
+| `TestExportUnderErasures` with 2 million spans: fan-outs | 79 | 18 to 20 |
+| The same with 1 s added to each fan-out, one run, s | 81.7 | 8.6 |
+| The same with nothing added, alternately, s | 2.6, 2.7, 2.8 | 1.9, 1.9, 2.1 |
+| The package's test cluster on one core, 663,000 spans, a mock resolver that takes 1 s: lookups | 34 | 3 |
+| Its duration, s | 35.4, 36.7, 35.7 | 2.6, 2.7, 2.7 |
+| The same at a Go memory limit of 800 MiB (10 lookups), s | | 5.6, 5.8, 5.6 |
+
+It is not yet measured on separate machines. Each trace is still sent to every storage node, so that cost grows with the product of rows and nodes.

@@ -61,7 +61,7 @@ func startStage(t *testing.T, lookupErrors ...error) *stageFixture {
 	return f
 }
 
-func TestOwnerLookupsAreBatchedConcurrentAndBounded(t *testing.T) {
+func TestLookupsAreConcurrentAndBoundedDuringABlockedWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const batchCount = 4 * lookupConcurrency
 		const chunkCount = batchCount*testBatchChunkCount - 1
