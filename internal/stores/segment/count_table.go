@@ -206,9 +206,7 @@ type countReader struct {
 	services    stringList
 	chunk       []byte
 	chunkOffset int64
-	// verifiedTable, unless empty, is in chunk and has valid checksums.
-	verifiedTable blockTable
-	cells         [countPayloadBytes / 2]countCell
+	cells       [countPayloadBytes / 2]countCell
 	// sums is indexed by group; groups lists the elements that may not be 0.
 	sums, groups []uint32
 	// numberByValue holds the results of resolveService.
@@ -232,7 +230,7 @@ var countReaderPool = sync.Pool{New: func() any { return new(countReader) }}
 func (f *File) acquireCountReader() *countReader {
 	r := countReaderPool.Get().(*countReader)
 	r.file, r.chunk, r.services = f, r.chunk[:0], stringList{r.services.text[:0], r.services.spans[:0]}
-	r.fences, r.fencesOffset, r.verifiedTable = r.fences[:0], 0, blockTable{}
+	r.fences, r.fencesOffset = r.fences[:0], 0
 	return r
 }
 
@@ -341,16 +339,14 @@ func (r *countReader) readPayload(table blockTable, block, chunkBlockCount uint3
 		}
 	}
 	data := r.chunk[offset-r.chunkOffset:]
-	if table != r.verifiedTable || block >= table.Count {
-		if err := verifyCountBlock(data, offset); err != nil {
-			return nil, err
-		}
+	if err := verifyCountBlock(data, offset); err != nil {
+		return nil, err
 	}
 	return data[:countPayloadBytes], nil
 }
 
 func (r *countReader) readChunk(offset int64, blockCount uint32) error {
-	r.chunk, r.chunkOffset, r.verifiedTable = resize(r.chunk, int(blockCount)*countBlockBytes), offset, blockTable{}
+	r.chunk, r.chunkOffset = resize(r.chunk, int(blockCount)*countBlockBytes), offset
 	err := r.file.readAt(r.chunk, offset)
 	if err != nil {
 		r.chunk = r.chunk[:0]
@@ -363,12 +359,7 @@ func (r *countReader) preloadTable(table countTable) error {
 	if table.Count > maxPreloadedBlockCount || table.Fences.Count > table.Count {
 		return nil
 	}
-	err := r.readChunk(table.Offset, table.Count+table.Fences.Count)
-	// A damaged block fails only a search that reads it.
-	if err == nil && verifyCountBlocks(r.chunk, table.Offset) == nil {
-		r.verifiedTable = table.blockTable
-	}
-	return err
+	return r.readChunk(table.Offset, table.Count+table.Fences.Count)
 }
 
 // verifyCountBlock checks the count block at the start of data.
@@ -449,7 +440,7 @@ func (r *countReader) readCells(table blockTable, block, chunkBlockCount uint32)
 
 // findFences returns a range of blocks that holds the result of findBlock.
 func (r *countReader) findFences(table countTable, key uint64) (first, end uint32, _ error) {
-	if end = table.Count; table.Fences.Count == 0 || table.blockTable == r.verifiedTable {
+	if end = table.Count; table.Fences.Count == 0 {
 		return 0, end, nil
 	}
 	block, err := r.findBlock(countTable{blockTable: table.Fences}, key)
