@@ -100,7 +100,6 @@ Sharing sweeps was rejected on paper. The 14 erasures of a minute fall into 196 
 
 ## What is left
 
-- The totals of the count index are read and rewritten almost whole, 145 KB for 540 rows.
-- In the month with device and session IDs, a rider's newest 100 take 1,200 to 1,600 reads, against 330 without. That fits a search which plans every block. The cause was not found.
+- [cold-scrub.md](cold-scrub.md) continues with the cost of a block, and with the searches that planned every block.
 - [bursts.md](bursts.md) continues with the burst and the hottest rider.
 - The hottest rider's link rows each rewrite a page of a link shard.

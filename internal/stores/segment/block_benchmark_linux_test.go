@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/otlp"
@@ -31,6 +33,7 @@ var (
 	benchmarkRunCount     = flag.Int("segment.runs", 120, "runs of a block")
 	benchmarkRiderModel   = flag.String("segment.riders", string(workload.Scattered), "rider model")
 	benchmarkScrubsCounts = flag.Bool("segment.counts", true, "include the count index in the cost of a scrub")
+	benchmarkCold         = flag.Bool("segment.cold", false, "evict the file from the page cache before each scrub, and sync it after")
 	benchmarkPhones       = flag.Bool("segment.phones", false, "give the root spans of each rider and run their own resource")
 )
 
@@ -253,6 +256,11 @@ func logScrubCost(b *testing.B, name string, f *File, count int, newPredicate fu
 	var rowCount, pageCount, writeCount, patchBytes, indexWriteCount, indexBytes int
 	for _, rank := range rand.New(rand.NewPCG(1, 1)).Perm(shardRiderCount)[:count] {
 		f.cache.removeFile(f)
+		sync := func(vfs.File) error { return nil }
+		if *benchmarkCold {
+			sync = vfs.File.SyncData
+			require.NoError(b, errors.Join(f.file.SyncData(), unix.Fadvise(int(f.file.Fd()), 0, 0, unix.FADV_DONTNEED)))
+		}
 		pageCountBefore := pageCount
 		cpuTime := measureCPU(b, func() {
 			scrub, err := f.NewScrub(newPredicate(rank))
@@ -260,7 +268,7 @@ func logScrubCost(b *testing.B, name string, f *File, count int, newPredicate fu
 			for pageCount += scrub.CountPages(); !scrub.IsDone(); {
 				patch, err := scrub.PlanPatch(256)
 				if require.NoError(b, err); patch != nil {
-					require.NoError(b, f.Apply(patch, func(vfs.File) error { return nil }))
+					require.NoError(b, f.Apply(patch, sync))
 					rowCount, writeCount, patchBytes = rowCount+patch.RemovedRowCount, writeCount+len(patch.overwrites), patchBytes+patch.SizeBytes()
 					count, sizeBytes := measureCountWrites(f.Header(), patch.overwrites)
 					indexWriteCount, indexBytes = indexWriteCount+count, indexBytes+sizeBytes
