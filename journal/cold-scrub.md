@@ -45,7 +45,7 @@ Two designs were only bounded, by skipping the work that they would save:
 | The totals and the counts by page stay as they are | 2.68, 2.47, 2.50 | 2.28, 2.25, 2.07 | A list of subtractions holds the services and periods of the erased rows, which the count index must forget. |
 | The tokens stay in the subject index | 3.14, 2.72, 2.53 | 2.23, 1.92, 2.06 | A token index for each range of pages needs some 500 ranges before the 30 tokens of a rider are adjacent. A lookup of a value without its key would then read all 17 MB, and the locator edits would remain. |
 
-Both together would save at most two fifths of the segment's share, and under a fifth of the sweep.
+Both together would save at most two fifths of the segment's share, or a quarter of the sweep.
 
 ## Searches that planned every block
 
