@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -81,7 +82,8 @@ func newDay30Projection(d *day30Column) *day30Projection {
 		p.largest, p.dayCosts = d.month, fitUnitCosts(d.day)
 		// An erasure in the dense store changes one block of a node, which alone pays for the redo log and for waking the process.
 		p.sweepCPUSeconds = min(max(evaluateScrub(p.storageCPU, 10)-evaluateScrub(p.dayCosts.storageCPU, 10), 0), p.storageCPU.PerFile)
-		excess := computeMean(d.month.absentErasures, getStorageCPUSeconds) - computeMean(d.day.absentErasures, getStorageCPUSeconds)
+		// This is multiplied by 350,000 files, so one sample with background work in it must not count.
+		excess := computeMedianStorageCPUSeconds(d.month.absentErasures) - computeMedianStorageCPUSeconds(d.day.absentErasures)
 		p.probeCPUSeconds = max(excess, 0) / max(d.month.fileCount-d.day.fileCount, 1)
 		p.correction = max(1, computeMean(d.month.erasures, func(result erasureResult) float64 { return result.cpuSeconds })/
 			computeMean(d.month.erasures, p.predictMonthCPUSeconds))
@@ -94,6 +96,13 @@ func computeMean(results []erasureResult, getValue func(erasureResult) float64) 
 		mean += getValue(result) / float64(len(results))
 	}
 	return mean
+}
+
+func computeMedianStorageCPUSeconds(results []erasureResult) float64 {
+	sorted := slices.SortedFunc(slices.Values(results), func(first, second erasureResult) int {
+		return cmp.Compare(first.storageCPUSeconds, second.storageCPUSeconds)
+	})
+	return sorted[len(sorted)/2].storageCPUSeconds
 }
 
 // predictMonthCPUSeconds returns the CPU time of result from its predicted work.
