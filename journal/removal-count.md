@@ -39,6 +39,7 @@ The logged command carries the stamp that the leader counted for, and completes 
 - **`Confirm` sees every removed row.** Two fast paths skip it: rows that match only by their owner, and rows that a rule change matches. They now decode the position column.
 - **A node can forget a set when the heartbeat says completed.** That stamp is the acknowledged one, which runs ahead of the completion. The leader tells the nodes instead.
 - **Filing a person's other identifiers first is safer.** The device's erasure then took the count, and the person's own receipt could say 0. The console files the people first.
+- **A record that was sent once is stored once.** The checker's upper bound assumed it, and simulation seed 61 failed in one of 2,000 runs at bd9acde: counts of 4 and 6 for subjects with 2 and 3 records in one batch. The counts were right. That batch had an unknown outcome when its log lost the quorum, and the recovery kept its entry. A retry does not trust an idempotency record above `may_be_lost_after_offset`, so it stored the batch again, as the manual says. The histogram of its 13 stored records read 13 before the retry and 26 after it, before either erasure was filed. The simulation allowed that in reads, but not in receipts. The bound now takes such a batch once more for each log recovery, if a retry that was not replayed began before the completion. Counting by ingest ID in the product was rejected: a row does not carry it, and the receipt would disagree with `/count`.
 
 ## Measurements
 

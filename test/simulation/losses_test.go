@@ -54,8 +54,15 @@ func (l lossList) hasLostAnswer(position string) bool {
 	})
 }
 
-func (l lossList) hasLostLog() bool {
-	return slices.ContainsFunc(l.recoveries, func(recovery client.Recovery) bool { return recovery.MayBeLostAfter != nil })
+func (l lossList) hasLostLog() bool { return l.countLogRecoveries() > 0 }
+
+func (l lossList) countLogRecoveries() (count int) {
+	for _, recovery := range l.recoveries {
+		if recovery.MayBeLostAfter != nil {
+			count++
+		}
+	}
+	return count
 }
 
 // followsLostLog reports whether position was written after a recovery of its log,
@@ -102,6 +109,11 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time, 
 		}
 	}
 	isRepeatable := func(batchIndex int) bool { return mayRepeat[getID(batchIndex)] }
+	for batchIndex := range history.Batches {
+		if isRepeatable(batchIndex) {
+			history.Batches[batchIndex].LogRecoveryCount = l.countLogRecoveries()
+		}
+	}
 	for index := range history.Operations {
 		operation := &history.Operations[index]
 		if operation.Kind == verify.KindIngest && (isExempt[getID(operation.Batch)] || isRepeatable(operation.Batch)) || operation.Kind == verify.KindDrops && l.hasLostLog() {

@@ -164,6 +164,17 @@ func (c *checker) groupRecordsBySubject() map[int][]RecordID {
 	return recordsBySubject
 }
 
+// computeMaxStoreCount returns under how many log positions a batch that was sent by instant can be stored then.
+func (c *checker) computeMaxStoreCount(batchIndex int, instant Instant) int {
+	attemptCount := 0
+	for _, attempt := range c.batches[batchIndex].attempts {
+		if attempt.Start <= instant && !attempt.IsReplayed {
+			attemptCount++
+		}
+	}
+	return max(1, min(attemptCount, 1+c.history.Batches[batchIndex].LogRecoveryCount))
+}
+
 // checkRemovedCounts bounds the count of each receipt by the stored records that its erasure
 // must and can have removed. A count that is labelled as a lower bound may be less, but not 0.
 func (c *checker) checkRemovedCounts() {
@@ -179,7 +190,7 @@ func (c *checker) checkRemovedCounts() {
 			if batch.isRefused || batch.sentAt > completedAt {
 				continue
 			}
-			maximum++
+			maximum += c.computeMaxStoreCount(id.batchIndex(), completedAt)
 			mustBeGone := slices.ContainsFunc(removals, func(r removal) bool { return r.subjectIndex == receipt.Subject && r.dropsFrom <= completedAt })
 			mayCountForOther := slices.ContainsFunc(removals, func(r removal) bool { return r.subjectIndex != receipt.Subject && r.allowedAt < completedAt })
 			if mustBeGone && !mayCountForOther && completedAt < batch.mayExpireAt && !removals.mayBeDroppedBy(batch.getAcknowledgedAt()) {

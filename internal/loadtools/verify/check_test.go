@@ -190,6 +190,43 @@ func TestCheckFindsEachViolation(t *testing.T) {
 	}
 }
 
+func TestReceiptCountsABatchAgainOnlyForARetryAfterALogRecovery(t *testing.T) {
+	retry := Operation{Kind: KindIngest, Start: 2 * time.Second, End: 3 * time.Second}
+	replay, lateRetry := retry, Operation{Kind: KindIngest, Start: time.Minute, End: 2 * time.Minute}
+	replay.IsReplayed = true
+	for _, test := range []struct {
+		name             string
+		logRecoveryCount int
+		retries          []Operation
+		expectedMaxCount uint64
+	}{
+		{"retries without a recovery", 0, []Operation{retry, retry}, 2},
+		{"recovery without a retry", 1, nil, 2},
+		{"retry is replayed", 1, []Operation{replay}, 2},
+		{"retry follows the completion", 1, []Operation{lateRetry}, 2},
+		{"one recovery", 1, []Operation{retry, retry}, 4},
+		{"two recoveries", 2, []Operation{retry, retry}, 6},
+	} {
+		for count, expected := range map[uint64]map[Rule]int{test.expectedMaxCount: nil, test.expectedMaxCount + 1: {RuleRemovedCount: 1}} {
+			completed := []ErasureState{{ID: "a", Sequence: 1, IsCompleted: true}}
+			history := &History{
+				Batches: []Batch{{IngestID: "x", Signal: signalLogs, Subjects: []int{1, 4, 1}, LogRecoveryCount: test.logRecoveryCount}},
+				Operations: append([]Operation{
+					{Kind: KindIngest, End: time.Second},
+					{Kind: KindErase, Status: 202, Start: 4 * time.Second, End: 5 * time.Second, Subject: 1, Erasures: completed},
+					{
+						Kind: KindReceipt, Status: 200, Start: 6 * time.Second, End: 7 * time.Second, Subject: 1, Erasures: completed,
+						Removed: client.RemovedRecords{RemovedRecordCount: &count},
+					},
+				}, test.retries...),
+			}
+			if report := Check(history); !maps.Equal(report.ViolationCounts, expected) {
+				t.Errorf("%s: violations for a count of %d = %v, expected %v", test.name, count, report.Violations, expected)
+			}
+		}
+	}
+}
+
 func TestSubjectSearchMustFindAnAliasOnceItIsAdded(t *testing.T) {
 	for changeSecond, expectedCount := range map[time.Duration]int{50: 1, 70: 0} {
 		history := &History{

@@ -68,6 +68,9 @@ type Batch struct {
 	Subjects []int `json:"subjects"`
 	// Contexts is parallel to Subjects. Missing elements are zero.
 	Contexts []Context `json:"contexts,omitempty"`
+	// LogRecoveryCount is the number of log recoveries that may have lost its idempotency record.
+	// After each, one retry can store it again, which its receipts count. A Recorder leaves it 0.
+	LogRecoveryCount int `json:"log_recovery_count,omitempty"`
 }
 
 // Context relates a record to other records and subjects.
