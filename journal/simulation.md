@@ -162,6 +162,8 @@ Subject links are now also appended after any recovery. A cluster with neither a
 
 With this mechanism alone, and the replicas left to differ, no digest stayed in 75 repeats of the seed. But 5 of them kept a *linked record* past the completion, and one receipt lacked a download. So the mechanism protects digests only, equal copies remain necessary, and the simulation still notices when they differ.
 
+In seed 664 a receipt lacked a download. One partition had no leader, so the export fixed its offset 2 s after that of the other, and took a record whose link lay beyond the other's offset. The record got no owner, and the export was deleted before the link tombstone came. Owners are now read through a second flush. The cause is taken from the history, and `TestOwnersAreReadThroughAFlushAfterThatOfTheRows` keeps it.
+
 Seed 14117 was a fault of the test. It flipped bits in both files of one export part, for which `inspect` rightly fails instead of reporting no match. The audit now restores the source file on its clone (`damaged-export-parts`).
 
 ### Breaks of I12 and I13

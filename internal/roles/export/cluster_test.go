@@ -71,6 +71,8 @@ type testCluster struct {
 	isHolderDown atomic.Bool
 	// partitionCount is what the proxy knows. The holder learns of one more partition at each flush.
 	partitionCount, flushCount atomic.Int32
+	// scanOffset and ownerOffset are those of partition 0 in the last export. Each flush raises the offsets.
+	scanOffset, ownerOffset atomic.Uint64
 
 	holderFS   *vfs.MemFS
 	holderHost *simnet.Host
@@ -101,7 +103,8 @@ func (c *testCluster) Map() *cluster.Map {
 }
 
 func (c *testCluster) FlushPartitions(context.Context, query.OutageFunc) ([]uint64, error) {
-	return slices.Repeat([]uint64{1}, int(c.flushCount.Add(1))), nil
+	flushCount := c.flushCount.Add(1)
+	return slices.Repeat([]uint64{uint64(flushCount)}, int(flushCount)), nil
 }
 
 func (c *testCluster) selectRows(signal record.Signal) []record.Row {
@@ -116,6 +119,7 @@ func (c *testCluster) ScanOffsets(ctx context.Context, _ *tombstone.View, select
 	if expectedCount := int(c.partitionCount.Load()); len(selected.Offsets) < expectedCount {
 		return fmt.Errorf("the export reads %d partitions, expected %d", len(selected.Offsets), expectedCount)
 	}
+	c.scanOffset.Store(selected.Offsets[0])
 	rows, sentCount := c.selectRows(selected.Signal), 0
 	for chunk := range slices.Chunk(rows, 300) {
 		if sentCount += len(chunk); c.pauseScan != nil && sentCount > len(rows)/2 {
@@ -206,7 +210,10 @@ func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
 	endpoint, controllers := c.newEndpoint(env, holderID)
 	manager, err := export.Open(env, export.Config{
 		Directory: exportsDirectory, Transport: endpoint, Control: controllers, Tombstones: c.tombstones, Engine: c,
-		NewOwnerResolver: func([]uint64) discovery.OwnerResolver { return c },
+		NewOwnerResolver: func(offsets []uint64) discovery.OwnerResolver {
+			c.ownerOffset.Store(offsets[0])
+			return c
+		},
 		RecordDownload: func(_ context.Context, report erasure.DownloadReport) error {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()

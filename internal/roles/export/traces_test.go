@@ -54,6 +54,14 @@ func TestExportLosesLinkedRowsAndReportsTheirDownload(t *testing.T) {
 	expectState(sequence, 1, id)
 }
 
+func TestOwnersAreReadThroughAFlushAfterThatOfTheRows(t *testing.T) {
+	c := newTestCluster(t, []record.Row{makeTraceLog(1, "address")})
+	c.waitForState(c.createExport("logs", client.FormatOTLPJSON, 0), client.ExportReady)
+	if scanOffset, ownerOffset := c.scanOffset.Load(), c.ownerOffset.Load(); ownerOffset <= scanOffset {
+		t.Fatalf("the rows are read through offset %d and their owners through %d, expected a later flush for the owners", scanOffset, ownerOffset)
+	}
+}
+
 func TestRunningExportFailsOnceALinkTombstoneThatItNeedsHasExpired(t *testing.T) {
 	c := newTestCluster(t, []record.Row{makeTraceLog(1, "address")})
 	c.pauseScan = make(chan struct{})

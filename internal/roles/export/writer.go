@@ -76,6 +76,12 @@ func (e *heldExport) write(request *Request, view *tombstone.View, committedRoun
 		}
 	}
 	close(offsetsFixed)
+	// Partitions are flushed at different times, so a row can follow the offset of the partition that
+	// has its link. A second flush covers each link that was acknowledged before an exported row.
+	linkOffsets := offsets
+	if err == nil && e.signal != record.Metrics {
+		linkOffsets, err = engine.FlushPartitions(e.ctx, e.noteOutage)
+	}
 	if err == nil {
 		err = platform.CreateDirectory(e.manager.env.FS, e.directory)
 	}
@@ -101,7 +107,7 @@ func (e *heldExport) write(request *Request, view *tombstone.View, committedRoun
 	for index := range w.buckets {
 		w.buckets[index] = bucket{lock: platform.NewSemaphore(1), pendingRules: math.MaxUint64}
 	}
-	if err := w.copyRows(view, query.OffsetScanRequest{Query: request.Query, Offsets: offsets, MinRound: committedRound}); err != nil {
+	if err := w.copyRows(view, query.OffsetScanRequest{Query: request.Query, Offsets: offsets, MinRound: committedRound}, linkOffsets); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(e.ctx)
@@ -121,8 +127,8 @@ func (e *heldExport) write(request *Request, view *tombstone.View, committedRoun
 }
 
 // copyRows scans the rows and adds them on several goroutines. It waits for the
-// rate limit without a lock, so a slow export delays no erasure.
-func (w *writer) copyRows(view *tombstone.View, scan query.OffsetScanRequest) error {
+// rate limit without a lock, so a slow export delays no erasure. Their owners are read through linkOffsets.
+func (w *writer) copyRows(view *tombstone.View, scan query.OffsetScanRequest, linkOffsets []uint64) error {
 	manager := w.export.manager
 	limiter, chunkRowCount := rate.NewLimiter(rate.Inf, 0), math.MaxInt
 	if rowsPerSecond := w.request.RowsPerSecond; rowsPerSecond > 0 {
@@ -143,7 +149,7 @@ func (w *writer) copyRows(view *tombstone.View, scan query.OffsetScanRequest) er
 		})
 	}
 	scanned := make(chan []record.Row, manager.workerCount)
-	stage := &ownerStage{resolver: manager.config.NewOwnerResolver(scan.Offsets), getView: manager.config.Tombstones.View, getBatchBytes: manager.getLookupBatchBytes}
+	stage := &ownerStage{resolver: manager.config.NewOwnerResolver(linkOffsets), getView: manager.config.Tombstones.View, getBatchBytes: manager.getLookupBatchBytes}
 	group.Go(func() error {
 		defer close(batches)
 		return stage.resolveChunks(ctx, scanned, batches)
