@@ -43,8 +43,17 @@ The dense store's burst had 389 of 23,328 riders, 7.5 times the share of a real 
 
 The duration is the larger of the CPU time on six cores of each node and the bytes at 1 GB/s. So it assumes that the overlap is complete, which no run on a shared disk can confirm. It errs downwards in two more ways. The dense store's locator is so small that the tokens of a batch share its blocks, which they would not at the full size. And a write counts with its length, although the disk writes whole pages.
 
+| Minutes: scattered, rides, late | 20,000 at once | The hottest rider | Its CPU in the month, predicted over measured |
+|---|--:|--:|--:|
+| `f700cbd`, earlier model, load average 100 | 1,110, 253, 1,010 | 14, 13, 88 | 0.72, 1.61, 0.74 |
+| `fa17ae8` | 25, 19, 44 | 2.8, 2.6, 5.9 | 1.46, 1.49, 1.60 |
+| `b0c0580` | 25, 18, 33 | 2.9, 2.5, 6.1 | 1.65, 1.33, 1.40 |
+
+The first row does not show the gain of the product. The model changed, [the scrub](cold-scrub.md) became cheaper, and the guest ran 2.4 times as fast. Bytes, not CPU, now bound the projections. The check of the hottest rider still fails, though always upwards; the probable cause is that its traces share link pages.
+
 ## What went wrong
 
+- The run of `fa17ae8` projected 9.9 cores for scattered riders. Background work in one idle sample made an absent rider cost −2.6 s, and the mean of those samples is multiplied by every stored file. It is now their median.
 - **The limit of 20 s had a second purpose.** A watermark that stands still for a minute sets `needs_operator`, so each burst would have raised a critical alert. No test noticed, and `454e8ef` has that fault.
 - The crash tests and the simulation have so few rows that every sweep was one batch, and none overlapped. They now also run with batches of one or two files.
 
