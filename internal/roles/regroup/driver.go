@@ -119,6 +119,8 @@ func (d *Driver) Run(ctx context.Context) {
 		return
 	}
 	t := d.startTerm()
+	// A new leader does not know how fast the nodes are, and may find a backlog.
+	t.limitDivisor = maxSlowDivisor
 	defer t.flushers.Wait()
 	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for ctx.Err() == nil {
@@ -232,6 +234,8 @@ func (t *term) noteFailure(err error) {
 	case cause.IsTooLarge:
 		t.limitDivisor = min(4*t.limitDivisor, maxLimitDivisor)
 	case cause.Suspect != 0:
+		// A large round can also starve a node until it counts as stalled or unreachable.
+		t.limitDivisor = max(t.limitDivisor, min(2*t.limitDivisor, maxSlowDivisor))
 		t.suspects[cause.Suspect] = suspicion{t.suspects[cause.Suspect].failureCount + 1, time.Now()}
 	}
 }
