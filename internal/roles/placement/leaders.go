@@ -13,7 +13,7 @@ const (
 	// leaderWorkShare is the part of the work of a mean collector that follows its leaderships.
 	leaderWorkShare = 0.45
 	// A delayed node passes a leadership only to one that then stays below highUtilization.
-	// No leadership moves for its count to a node that then exceeds lowUtilization.
+	// No leadership moves for its count from a node below lowUtilization to one that then exceeds it.
 	highUtilization = 0.9
 	lowUtilization  = 0.7
 )
@@ -65,7 +65,9 @@ func (p *planner) planLeaders(firstNewPartition int) {
 		return b.predictUtilization(target) < highUtilization
 	}, func(source cluster.NodeID) bool { return p.Nodes[source].Delayed })
 	b.shiftWhile(func(source, target cluster.NodeID) bool {
-		return len(b.led[target])+2 <= len(b.led[source]) && b.predictUtilization(target) < lowUtilization
+		// The prediction is too high for a node that is catching up, so it must not keep a busy source overloaded.
+		isSourceBusy := p.Nodes[source].Load.Utilization > lowUtilization && !p.Nodes[target].Delayed
+		return len(b.led[target])+2 <= len(b.led[source]) && (isSourceBusy || b.predictUtilization(target) < lowUtilization)
 	}, func(source cluster.NodeID) bool { return len(b.led[source]) > 1 })
 }
 

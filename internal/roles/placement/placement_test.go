@@ -118,7 +118,7 @@ func TestLeadershipLeavesADelayedNodeOnlyForOneWithSpareCPU(t *testing.T) {
 		isDelayed     bool
 		slow, fast    float32
 		expectedCount int
-	}{{false, 0.95, 0.4, 1}, {true, 0.95, 0.7, 1}, {true, 0.95, 0.4, 0}, {false, 0.75, 0.4, 0}, {false, 0.6, 0.4, 1}} {
+	}{{false, 0.95, 0.4, 1}, {true, 0.95, 0.7, 1}, {true, 0.95, 0.4, 0}, {false, 0.75, 0.4, 0}, {false, 0.6, 0.4, 1}, {true, 0.95, 0.4, 0}, {false, 0.95, 0.6, 1}} {
 		// The second plan has the measurements from after the first.
 		for range 2 {
 			for id, condition := range m.Nodes {
