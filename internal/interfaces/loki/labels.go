@@ -134,7 +134,7 @@ func convertAttributes(keyValueList []byte) labelSet {
 	labels := labelSet{}
 	var name []byte
 	record.ForEachAttribute(keyValueList, func(key []byte, value record.Value) bool {
-		name = query.AppendLabelName(name[:0], key)
+		name = record.AppendLabelName(name[:0], key)
 		if _, isSet := labels[string(name)]; !isSet {
 			labels[string(name)] = compat.FormatValue(value)
 		}
@@ -215,7 +215,7 @@ func handleLabelNames(ctx context.Context, r *compat.Request) (any, error) {
 	}
 	names := compat.StringSet{}
 	for _, key := range listedKeys {
-		names.Add(string(query.AppendLabelName(nil, []byte(key))))
+		names.Add(string(record.AppendLabelName(nil, []byte(key))))
 	}
 	return names.ListSorted(), nil
 }

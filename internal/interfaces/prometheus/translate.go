@@ -13,7 +13,6 @@ import (
 	"github.com/torvik/tombline/internal/interfaces/compat"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
-	"github.com/torvik/tombline/internal/roles/query"
 )
 
 const targetInfo = "target_info"
@@ -78,7 +77,7 @@ func translateMetric(row *record.Row) family {
 const renamedLabelPrefix = "key"
 
 func translateKey(key string) string {
-	label := string(query.AppendLabelName(nil, []byte(key)))
+	label := string(record.AppendLabelName(nil, []byte(key)))
 	namer := otlptranslator.LabelNamer{UnderscoreLabelSanitization: true, PreserveMultipleUnderscores: true} //nolint:staticcheck // It is the default of Prometheus.
 	if translated, err := namer.Build(label); err == nil {
 		return translated

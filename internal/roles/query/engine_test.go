@@ -418,7 +418,7 @@ func encodeAttribute(key string, value any) []byte {
 	return wire.AppendBytes(nil, 1, wire.AppendBytes(wire.AppendBytes(nil, 1, key), 2, encodeValue(value)))
 }
 
-func readCounter(t *testing.T, counter prometheus.Counter) float64 {
+func readCounter(t testing.TB, counter prometheus.Counter) float64 {
 	var metric dto.Metric
 	require.NoError(t, counter.Write(&metric))
 	return metric.GetCounter().GetValue()

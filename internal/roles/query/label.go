@@ -1,8 +1,6 @@
 package query
 
 import (
-	"unicode/utf8"
-
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -43,40 +41,3 @@ func GetLevel(row *record.Row) string {
 
 // GetSeverityText returns the severity text of the log record row.
 func GetSeverityText(row *record.Row) []byte { return wire.FindPayload(row.Rest, 3) }
-
-// AppendLabelName appends the label form of key: each character other than an
-// ASCII letter or digit becomes an underscore.
-func AppendLabelName(dst, key []byte) []byte {
-	for _, character := range key {
-		if utf8.RuneStart(character) {
-			dst = append(dst, toLabelCharacter(character))
-		}
-	}
-	return dst
-}
-
-func toLabelCharacter(character byte) byte {
-	if lower := character | 0x20; (lower >= 'a' && lower <= 'z') || (character >= '0' && character <= '9') {
-		return character
-	}
-	return '_'
-}
-
-func hasLabelName(key []byte, label string) bool {
-	remainder, hasPrefix := cutLabelPrefix(label, key)
-	return hasPrefix && remainder == ""
-}
-
-// cutLabelPrefix is strings.CutPrefix with the label form of key as the prefix.
-func cutLabelPrefix(label string, key []byte) (remainder string, hasPrefix bool) {
-	for _, character := range key {
-		if !utf8.RuneStart(character) {
-			continue
-		}
-		if label == "" || toLabelCharacter(character) != label[0] {
-			return "", false
-		}
-		label = label[1:]
-	}
-	return label, true
-}

@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"github.com/parquet-go/jsonlite"
+
+	"github.com/torvik/tombline/internal/records/record"
 )
 
 // maxLineDepth bounds the nested objects whose members ForEachJSONField visits.
@@ -14,7 +16,7 @@ func appendFieldName(prefix []byte, key string) []byte {
 	if key = strings.TrimSpace(key); key != "" && (len(prefix) > 0 || key[0] >= '0' && key[0] <= '9') {
 		prefix = append(prefix, '_')
 	}
-	return AppendLabelName(prefix, []byte(key))
+	return record.AppendLabelName(prefix, []byte(key))
 }
 
 // ForEachJSONField calls visit for each string, number and Boolean of the JSON object line

@@ -104,7 +104,7 @@ func (c *valueCollector) searchKeyValue(keyValue []byte, path string) {
 	key, anyValue := record.SplitKeyValue(keyValue)
 	remainder, hasPrefix, separator := "", false, byte('.')
 	if c.isLabel {
-		remainder, hasPrefix = cutLabelPrefix(path, key)
+		remainder, hasPrefix = record.CutLabelPrefix(path, key)
 		separator = '_'
 	} else if hasPrefix = len(key) <= len(path) && path[:len(key)] == string(key); hasPrefix {
 		remainder = path[len(key):]

@@ -139,9 +139,10 @@ func (p *program) requireKey(accessor *accessor) {
 	if accessor.field != nil {
 		p.selection.Columns |= accessor.field.columns
 	}
-	// A label also names other keys, such as service_name.
 	readsResource := accessor.readsAttributes() || accessor.field.columns&segment.ColumnResource != 0
-	if readsResource && (accessor.key.Name != serviceNameKey || accessor.key.IsLabel) {
+	if p.isServiceKey(accessor) {
+		p.selection.UsesServiceLabel = p.selection.UsesServiceLabel || accessor.key.IsLabel
+	} else if readsResource {
 		p.selection.NeedsOnlyServiceName = false
 	}
 	if accessor.key.ResourceOnly {
@@ -162,6 +163,17 @@ func (p *program) requireKey(accessor *accessor) {
 		p.requireColumns(segment.AllColumns &^ segment.ColumnAttributes)
 		p.needsTime = true
 	}
+}
+
+// isServiceKey reports whether the indexes by service can serve the key of a.
+func (p *program) isServiceKey(a *accessor) bool {
+	if a.field != nil || a.hasFallback() {
+		return false
+	}
+	if a.key.IsLabel {
+		return a.key.Name == segment.ServiceLabel && (a.key.ResourceOnly || p.task.Signal == record.Metrics)
+	}
+	return a.key.Name == serviceNameKey
 }
 
 // maxKeyPrefixCount bounds the prefixes of one key that each stored attribute is compared with.
@@ -205,10 +217,14 @@ func (p *program) requireNestedKey(key *accessor) {
 func (p *program) addHints() {
 	var onResource, onName []*condition
 	for _, c := range p.conditions {
+		if p.selection.ServiceNames == nil && p.isServiceKey(&c.accessor) && !c.isNegated && !c.selectsService() {
+			p.selection.ServiceNames = c.listMatchedTexts()
+			p.selection.UsesServiceLabel = p.selection.UsesServiceLabel || p.selection.ServiceNames != nil
+		}
 		switch isPlain := !c.isNegated && !c.compareText; {
 		case len(c.alternatives) > 0:
 		case c.selectsService() && !c.isNegated:
-			p.selection.ServiceName = string(c.text)
+			p.selection.ServiceNames = []string{string(c.text)}
 		case c.key.ResourceOnly:
 			onResource = append(onResource, c)
 		case c.field == nil && !c.key.IsLabel:

@@ -73,7 +73,7 @@ const (
 type Key struct {
 	Name string `json:"name"`
 	// IsLabel makes Name match each attribute key whose label form is Name; see
-	// AppendLabelName. A label is never a subject key.
+	// record.AppendLabelName. A label is never a subject key.
 	IsLabel bool `json:"is_label,omitempty"`
 	// AttributesOnly restricts Name to the attributes of the record and its resource, so
 	// that it can reach one such as "status". The next three fields extend it again.

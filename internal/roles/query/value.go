@@ -224,7 +224,7 @@ func (a *accessor) findInList(keyValueList []byte) (value record.Value, found bo
 		return record.FindAttribute(keyValueList, a.key.Name)
 	}
 	record.ForEachAttribute(keyValueList, func(key []byte, candidate record.Value) bool {
-		if found = hasLabelName(key, a.key.Name); found {
+		if found = record.HasLabelName(key, a.key.Name); found {
 			value = candidate
 		}
 		return !found

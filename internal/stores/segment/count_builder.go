@@ -41,9 +41,10 @@ type secondRuns struct {
 // countBuilder collects the count index of a Writer. Call reset before the first use.
 type countBuilder struct {
 	// isOverLimit is set if the segment gets no count index.
-	isOverLimit  bool
-	services     interner
-	runsBySecond [len(record.Signals)]map[uint64]*secondRuns
+	isOverLimit     bool
+	services        interner
+	labelExceptions labelExceptions
+	runsBySecond    [len(record.Signals)]map[uint64]*secondRuns
 	// slots caches elements of the runsBySecond of slotSignal.
 	slots      [secondSlotCount]*secondRuns
 	slotSignal record.Signal
@@ -80,7 +81,7 @@ type countBuilder struct {
 
 func (b *countBuilder) reset() {
 	b.services.reset()
-	b.isOverLimit, b.slotSignal = false, 0
+	b.isOverLimit, b.slotSignal, b.labelExceptions = false, 0, 0
 	clear(b.slots[:])
 	for index := range b.runsBySecond {
 		b.runsBySecond[index] = map[uint64]*secondRuns{}
@@ -93,7 +94,9 @@ func (b *countBuilder) reset() {
 func (b *countBuilder) listServices(dst []uint16, resources *stringList) []uint16 {
 	dst = resize(dst, len(resources.spans))
 	for index := range dst {
-		dst[index] = uint16(b.services.intern(getServiceValue(resources.get(uint32(index)))))
+		serviceValue, labelValue := findServiceValues(resources.get(uint32(index)))
+		dst[index] = uint16(b.services.intern(serviceValue))
+		b.labelExceptions |= findLabelExceptions(serviceValue, labelValue)
 	}
 	b.isOverLimit = b.isOverLimit || len(b.services.spans) > maxServiceCount || len(b.services.text) > maxServiceTextBytes
 	return dst

@@ -1,6 +1,9 @@
 package segment
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // A search reads up to maxUnorderedPageCount listed pages of a segment faster than
 // the cells that would tell which of them are the newest.
@@ -18,47 +21,64 @@ type boundedPageVisitor func(number uint32, entry *pageEntry, times TimeRange)
 // one of the sorted ranges. It requires the read lock and a count index.
 func (s *Scan) forEachCountedPage(ranges []secondRange, visitor pageVisitor) error {
 	f, selection := s.file, s.selection
-	if selection.ServiceName == "" || f.Header().Counts.ServiceAttributePageCounts[selection.Signal-1] == 0 {
-		return s.forEachGroupPage(ranges, visitor.visitEntryWithin)
+	reader, values := f.acquireCountReader(), listServiceValues(selection.ServiceNames)
+	defer reader.release()
+	var groups groupSet
+	if selection.Status != nil {
+		groups = groupSet{statusMask, getStatusClass(*selection.Status)}
 	}
 	// The count index does not know the record attribute service.name.
-	timesByPage, summary := map[uint32]TimeRange{}, &f.Header().Signals[selection.Signal-1]
-	if err := s.forEachGroupPage(ranges, func(number uint32, _ *pageEntry, times TimeRange) { timesByPage[number] = times }); err != nil {
-		return err
+	hasAttribute := f.Header().Counts.ServiceAttributePageCounts[selection.Signal-1] > 0
+	if len(values) == 0 {
+		return s.forEachGroupPage(reader, groups, ranges, nil, visitor.visitEntryWithin)
+	} else if len(values) == 1 && !hasAttribute {
+		return s.forEachServicePage(reader, values[0], groups, ranges, visitor.visitEntryWithin)
 	}
-	return f.forEachPageEntry(summary.FirstPage, summary.EndPage, func(number uint32, entry *pageEntry) {
+	timesByPage, summary := map[uint32]TimeRange{}, &f.Header().Signals[selection.Signal-1]
+	for _, value := range values {
+		if err := s.forEachServicePage(reader, value, groups, ranges, func(number uint32, _ *pageEntry, times TimeRange) {
+			if other, isFound := timesByPage[number]; isFound {
+				times = TimeRange{min(times.MinTime, other.MinTime), max(times.MaxTime, other.MaxTime)}
+			}
+			timesByPage[number] = times
+		}); err != nil {
+			return err
+		}
+	}
+	visitEntry := func(number uint32, entry *pageEntry) {
 		if entry.flags&flagServiceAttribute != 0 {
 			visitor.visitEntry(number, entry)
 		} else if times, isFound := timesByPage[number]; isFound {
 			visitor.visitEntryWithin(number, entry, times)
 		}
-	})
+	}
+	if !hasAttribute {
+		return f.forEachListedPage(slices.Sorted(maps.Keys(timesByPage)), visitEntry)
+	}
+	return f.forEachPageEntry(summary.FirstPage, summary.EndPage, visitEntry)
 }
 
-// forEachGroupPage is forEachCountedPage for the service of the resource alone.
-func (s *Scan) forEachGroupPage(ranges []secondRange, visit boundedPageVisitor) error {
-	f, selection, reader := s.file, s.selection, s.file.acquireCountReader()
-	defer reader.release()
-	var groups groupSet
-	var rarePages []uint32
-	if selection.Status != nil {
-		groups = groupSet{statusMask, getStatusClass(*selection.Status)}
+// forEachServicePage is forEachGroupPage for those of groups whose service has value.
+func (s *Scan) forEachServicePage(reader *countReader, value []byte, groups groupSet, ranges []secondRange, visit boundedPageVisitor) error {
+	if isFound, err := reader.selectService(value); !isFound {
+		return err
 	}
-	if selection.ServiceName != "" {
-		isFound, err := reader.selectService(selection.ServiceName)
-		if !isFound {
-			return err
-		}
-		groups = groupSet{groups.mask | groupMask&^statusMask, groups.value | reader.selectedService<<statusBits}
-		if rarePages, err = s.listRarePages(reader, groups); err != nil {
-			return err
-		}
+	groups = groupSet{groups.mask | groupMask&^statusMask, groups.value | reader.selectedService<<statusBits}
+	rarePages, err := s.listRarePages(reader, groups)
+	if err != nil {
+		return err
 	}
-	switch {
-	case rarePages != nil && len(rarePages) <= maxUnorderedPageCount && (len(rarePages) == 0 || s.indexed == nil):
-		return f.forEachListedPage(rarePages, func(number uint32, entry *pageEntry) { visit(number, entry, allTimes) })
-	case f.Header().isVersion1:
-		return s.forEachVersion1Page(reader, groups, ranges, rarePages, visit)
+	if rarePages != nil && len(rarePages) <= maxUnorderedPageCount && (len(rarePages) == 0 || s.indexed == nil) {
+		return s.file.forEachListedPage(rarePages, func(number uint32, entry *pageEntry) { visit(number, entry, allTimes) })
+	}
+	return s.forEachGroupPage(reader, groups, ranges, rarePages, visit)
+}
+
+// forEachGroupPage visits the pages that can have a row of groups in one of the sorted ranges.
+// candidates, unless nil, includes all of them.
+func (s *Scan) forEachGroupPage(reader *countReader, groups groupSet, ranges []secondRange, candidates []uint32, visit boundedPageVisitor) error {
+	if s.file.Header().isVersion1 {
+		return s.forEachVersion1Page(reader, groups, ranges, candidates, visit)
 	}
 	return s.forEachTimeTablePage(reader, groups, ranges, visit)
 }

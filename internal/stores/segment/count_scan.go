@@ -203,9 +203,9 @@ func (s *Scan) countFromIndex(buffer *PageBuffer, tally *Tally, visit func(row *
 	}
 	switch {
 	case selection.Columns&ColumnResource == 0:
-	case selection.ServiceName != "":
+	case len(selection.ServiceNames) == 1 && selection.ServiceNames[0] != "":
 		// Without the service in mask, the sums of noService stand for it.
-		if isFound, err := reader.selectService(selection.ServiceName); !isFound {
+		if isFound, err := reader.selectService(encodeServiceName(selection.ServiceNames[0])); !isFound {
 			return err
 		}
 	default:

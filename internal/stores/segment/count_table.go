@@ -115,18 +115,29 @@ var emptyServiceValue = []byte{0}
 
 // getServiceValue returns the encoded AnyValue of the service.name of resource, or nil.
 func getServiceValue(resource []byte) []byte {
+	serviceValue, _ := findServiceValues(resource)
+	return serviceValue
+}
+
+// findServiceValues returns getServiceValue, and the same for the ServiceLabel of resource.
+func findServiceValues(resource []byte) (serviceValue, labelValue []byte) {
 	for field := range wire.Fields(record.ResourceAttributes(resource)) {
 		if field.Tag.Number() != 1 {
 			continue
 		}
-		if key, value := record.SplitKeyValue(field.Payload); string(key) == serviceNameKey {
-			if len(value) == 0 {
-				return emptyServiceValue
-			}
-			return value
+		key, value := record.SplitKeyValue(field.Payload)
+		if len(value) == 0 {
+			value = emptyServiceValue
+		}
+		isServiceName := string(key) == serviceNameKey
+		if labelValue == nil && (isServiceName || record.HasLabelName(key, ServiceLabel)) {
+			labelValue = value
+		}
+		if isServiceName {
+			return value, labelValue
 		}
 	}
-	return nil
+	return nil, labelValue
 }
 
 // encodeServiceName returns the result of getServiceValue for a service.name that is the string name.
@@ -272,19 +283,19 @@ func (r *countReader) findService(value []byte) (uint32, error) {
 	if err := r.appendServiceBlock(block); err != nil {
 		return noService, err
 	}
-	if index, isFound := r.searchServiceBlock(0, value); isFound {
+	index, isFound := r.searchServiceBlock(0, value)
+	if r.services = (stringList{r.services.text[:0], r.services.spans[:0]}); isFound {
 		return block*serviceBlockSize + index, nil
 	}
 	return noService, nil
 }
 
-// selectService sets r.selectedService, and reports whether the file has a service with name.
+// selectService sets r.selectedService, and reports whether the file can have a row with value.
 // It must precede loadServices.
-func (r *countReader) selectService(name string) (isFound bool, err error) {
-	r.selectedValue = encodeServiceName(name)
-	r.selectedService, err = r.findService(r.selectedValue)
-	r.services = stringList{r.services.text[:0], r.services.spans[:0]}
-	return r.selectedService != noService, err
+func (r *countReader) selectService(value []byte) (isFound bool, err error) {
+	r.selectedValue = value
+	r.selectedService, err = r.findService(value)
+	return err == nil && (r.selectedService != noService || len(value) == 0), err
 }
 
 // isSelected reports whether group passes r.selectedService.

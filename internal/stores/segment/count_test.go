@@ -135,18 +135,20 @@ func checkRandomCount(t *testing.T, random *rand.Rand, f *File, rows []record.Ro
 func checkRandomSearch(t *testing.T, random *rand.Rand, f *File, rows []record.Row) {
 	t.Helper()
 	sample := &rows[random.IntN(len(rows))]
-	selection := Selection{Signal: sample.Signal, Columns: AllColumns, ServiceName: string(record.ServiceName(sample.Resource))}
+	selection := Selection{Signal: sample.Signal, Columns: AllColumns}
 	selection.StartTime, selection.EndTime = pickTime(random)*random.Uint64N(2), pickTime(random)*random.Uint64N(2)
 	if random.IntN(2) == 0 {
 		selection.Status = &sample.Status
 	}
-	if random.IntN(4) == 0 {
-		selection.ServiceName = ""
+	for _, named := range []*record.Row{sample, &rows[random.IntN(len(rows))]}[:(1+random.IntN(4))/2] {
+		if name := record.ServiceName(named.Resource); len(name) > 0 {
+			selection.ServiceNames = append(selection.ServiceNames, string(name))
+		}
 	}
 	isRequired := func(r *record.Row) bool {
 		_, hasAttribute := record.FindAttribute(r.Attributes, serviceNameKey)
 		return r.Signal == selection.Signal && selection.overlapsTime(r.Time, r.Time) && (selection.Status == nil || r.Status == sample.Status) &&
-			(selection.ServiceName == "" || hasAttribute || string(record.ServiceName(r.Resource)) == selection.ServiceName)
+			(selection.ServiceNames == nil || hasAttribute || slices.Contains(selection.ServiceNames, string(record.ServiceName(r.Resource))))
 	}
 	var buffer PageBuffer
 	var actual []record.Row
@@ -312,14 +314,14 @@ func TestCountOfOneServiceFindsItInAnyBlock(t *testing.T) {
 	}
 	for _, sample := range spans[:60] {
 		selection := newCountSelection(record.Traces)
-		selection.Columns, selection.ServiceName = ColumnResource, string(record.ServiceName(sample.Resource))
+		selection.Columns, selection.ServiceNames = ColumnResource, []string{string(record.ServiceName(sample.Resource))}
 		actual, _ := tallyRows(t, f.NewScan(&selection, nil, nil), getService, func() {})
 		selected := expected
-		if service := getService(&sample); selection.ServiceName != "" {
+		if service := getService(&sample); selection.ServiceNames[0] != "" {
 			selected = map[string]uint64{service: expected[service]}
 		}
 		if !maps.Equal(actual, selected) {
-			t.Fatalf("counts of service %q = %v, expected %v", selection.ServiceName, actual, selected)
+			t.Fatalf("counts of service %q = %v, expected %v", selection.ServiceNames, actual, selected)
 		}
 	}
 }
@@ -332,7 +334,7 @@ func TestSearchReadsOnlyThePagesOfARareService(t *testing.T) {
 	f := mustOpenBytes(t, encodeRows(t, rows, 1))
 	for service, expectedCount := range map[string]int{"rare": maxUnorderedPageCount + 2, "rarest": 3, "absent": 0} {
 		pageCount := 0
-		require.NoError(t, f.NewScan(&Selection{Signal: record.Logs, ServiceName: service}, nil, nil).ForEachPage(func(PageSummary) { pageCount++ }))
+		require.NoError(t, f.NewScan(&Selection{Signal: record.Logs, ServiceNames: []string{service}}, nil, nil).ForEachPage(func(PageSummary) { pageCount++ }))
 		if pageCount != expectedCount {
 			t.Fatalf("a search for %s lists %d pages of one row, expected %d", service, pageCount, expectedCount)
 		}
@@ -395,7 +397,7 @@ func FuzzCountBlock(f *testing.F) {
 				_ = scan.ForEachTallied(new(PageBuffer), new(Tally), func(*record.Row, uint64) error { return nil })
 			}
 		}
-		_, _ = scanRows(file, Selection{ServiceName: "service-1"}, nil)
+		_, _ = scanRows(file, Selection{ServiceNames: []string{"service-1"}}, nil)
 		for cursor := (&Selection{Signal: record.Traces}).NewTimeCursor(file.Header(), true); !cursor.IsEmpty(); {
 			cursor.CutSlice(10, table >= 128)
 		}

@@ -90,7 +90,7 @@ func (w *Writer) writeServices() {
 		w.encoder.frame = w.encoder.codec.appendServiceBlock(w.encoder.frame[:0], b.blockValues.text, b.blockValues.spans)
 		extents = append(extents, w.writeFrames(w.encoder.frame))
 	}
-	w.header.Counts.Services = w.writeBlockTable(extents)
+	w.header.Counts.Services, w.header.LabelExceptions = w.writeBlockTable(extents), b.labelExceptions
 }
 
 // cutPeriod splits the sorted seconds after those of their first period.

@@ -42,7 +42,7 @@ func FuzzFile(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if _, err := scanRows(file, Selection{Columns: AllColumns, ServiceName: "service-1"}, nil); err != nil || file.Verify(nil) != nil {
+		if _, err := scanRows(file, Selection{Columns: AllColumns, ServiceNames: []string{"service-1"}}, nil); err != nil || file.Verify(nil) != nil {
 			return
 		}
 		if scrubFile(file, newRiderPredicate(0, 1)) == nil {

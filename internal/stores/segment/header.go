@@ -87,6 +87,8 @@ type Header struct {
 	Times              timeIndex
 	// HasSubjectSlots is set if each entry of SubjectIndex starts a slot of subjectSlotBytes.
 	HasSubjectSlots bool
+	// LabelExceptions is valid only with a count index.
+	LabelExceptions labelExceptions
 
 	// summary is the content of Times.Summary, or nil.
 	summary *timeSummary
@@ -97,7 +99,7 @@ type Header struct {
 // The encoded sizes of a Header with its frame.
 const (
 	version1HeaderBytes = frameHeaderBytes + 44 + 28 + 3*32 + 25*12 + 3*4
-	headerBytes         = version1HeaderBytes + 32 + 12 + 4 + 1 + 3*52 + 2*12 + 1 + 1
+	headerBytes         = version1HeaderBytes + 32 + 12 + 4 + 1 + 3*52 + 2*12 + 1 + 1 + 1
 )
 
 // getFrameBytes returns the offset of the first byte after h.
@@ -117,7 +119,7 @@ func (h *Header) listFields() []any {
 	if h.isVersion1 {
 		return fields
 	}
-	return append(fields, &h.Signals[record.Links-1], &h.LinkIndex, &h.LinkShift, &h.HasOutdatedNamings, &h.Times, &h.HasSubjectSlots)
+	return append(fields, &h.Signals[record.Links-1], &h.LinkIndex, &h.LinkShift, &h.HasOutdatedNamings, &h.Times, &h.HasSubjectSlots, &h.LabelExceptions)
 }
 
 func (h *Header) encodeFrame() []byte { return encodeFixedFrame(frameHeader, h.listFields()...) }
@@ -217,7 +219,8 @@ const (
 	// flagNoFirstUse is set only if no dictionary entry has its first use in the page, so
 	// that a scrub of it need not read the dictionaries.
 	flagNoFirstUse
-	// flagServiceAttribute is set if a row has the record attribute service.name.
+	// flagServiceAttribute is set if a row has the record attribute service.name, or a data point
+	// any attribute with the label form ServiceLabel.
 	flagServiceAttribute
 	// flagUnclustered is set if the rows of the page may not be in the order of their clustering keys.
 	// Without flagHasSubjects it means that a row has a mention.
@@ -269,7 +272,7 @@ func (e *pageEntry) addAttributeKey(key []byte) {
 	filter := newKeyFilter(key)
 	e.attributeKeys[0] |= filter[0]
 	e.attributeKeys[1] |= filter[1]
-	if string(key) == serviceNameKey {
+	if string(key) == serviceNameKey || e.signal == record.Metrics && record.HasLabelName(key, ServiceLabel) {
 		e.flags |= flagServiceAttribute
 	}
 }

@@ -212,7 +212,9 @@ func (w *Writer) addAnonymousPages(in *mergeInput, signal record.Signal) error {
 		if err := in.readPage(number, columnTime|ColumnStatus|columnSubjects); err != nil || w.err != nil {
 			return err
 		}
-		if len(p.rows) > 0 && max(int(p.entry.length), estimatedRowBytes*len(p.rows)) >= w.options.PageBytes/2 {
+		// The flagServiceAttribute of data points covers fewer keys in version 1.
+		hasCurrentFlags := !p.entry.isVersion1 || signal != record.Metrics
+		if len(p.rows) > 0 && hasCurrentFlags && max(int(p.entry.length), estimatedRowBytes*len(p.rows)) >= w.options.PageBytes/2 {
 			w.copyPage(in)
 			continue
 		}

@@ -51,15 +51,18 @@ type Selection struct {
 	// NeedsOnlyServiceName lets ForEachTallied report a row with another resource
 	// that has the same service.name.
 	NeedsOnlyServiceName bool
+	// UsesServiceLabel states that NeedsOnlyServiceName and ServiceNames may refer to the ServiceLabel, or
+	// to the text of a service.name of any type. A data point with that label is then never omitted for ServiceNames.
+	UsesServiceLabel bool
 	// StepSeconds, unless 0, lets ForEachTallied report a row with another time of its
 	// bucket. Buckets start at StepPhaseSeconds, which is lower, plus a multiple of it.
 	StepSeconds, StepPhaseSeconds uint64
 
 	// The fields below are hints: a scan may omit the rows that fail one.
 
-	// ServiceName, unless empty, is the service.name of the resource. A row with
-	// a record attribute of that name is never omitted for it.
-	ServiceName string
+	// ServiceNames, unless empty, includes the service.name of the resource; "" stands for an
+	// absent one too. A row with a record attribute of that name is never omitted for it.
+	ServiceNames []string
 	// MatchResource and MatchName, unless nil, are predicates on Row.Resource and
 	// Row.Name. They run about once for each distinct value, from any goroutine.
 	MatchResource, MatchName func(value []byte) bool
@@ -135,6 +138,7 @@ type Scan struct {
 // NewScan returns a scan of the rows of selection that subject matches and erased
 // does not. Either may be nil. subject takes the place of selection.Subject.
 func (f *File) NewScan(selection *Selection, subject, erased *Predicate) *Scan {
+	selection = selection.resolveServiceLabel(f.Header())
 	s := &Scan{file: f, selection: selection, subject: bindPredicate(subject), erased: bindPredicate(erased)}
 	s.service.column, s.resource.column, s.name.column = symbolResource, symbolResource, symbolName
 	s.resource.match, s.name.match = selection.MatchResource, selection.MatchName
@@ -144,9 +148,9 @@ func (f *File) NewScan(selection *Selection, subject, erased *Predicate) *Scan {
 		s.nested.setKeys(selection.Signal, selection.NestedKeys)
 		s.onlyResource.column, s.onlyResource.match, s.onlyResource.overridingKeys = symbolResource, selection.MatchOnlyResource, s.resource.overridingKeys
 	}
-	if selection.ServiceName != "" {
+	if len(selection.ServiceNames) > 0 {
 		s.service.overridingKeys = newKeySet(serviceNameKey)
-		s.service.match = func(resource []byte) bool { return string(record.ServiceName(resource)) == selection.ServiceName }
+		s.service.match = func(resource []byte) bool { return hasServiceName(resource, selection.ServiceNames) }
 	}
 	return s
 }
@@ -189,8 +193,8 @@ func (v pageVisitor) visitEntryWithin(number uint32, entry *pageEntry, times Tim
 func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 	f, selection, visitor := s.file, s.selection, pageVisitor{s.selection, s.getEagerColumns(s.getColumns(), s.selection.AttributeKeys)&detailColumns != 0, visit}
 	isTraceLookup := selection.TraceID != nil && *selection.TraceID != [16]byte{} || selection.TraceDigests != nil
-	if selection.ServiceName != "" && selection.Signal != record.Links && s.subject == nil && !isTraceLookup {
-		s.serviceByTable = &serviceFilter{name: selection.ServiceName}
+	if len(selection.ServiceNames) > 0 && selection.Signal != record.Links && s.subject == nil && !isTraceLookup {
+		s.serviceByTable = &serviceFilter{names: selection.ServiceNames}
 	}
 	if selection.Signal != record.Links && s.canUseCountIndex() {
 		if err := f.withSharedLock(func() error { return s.planIndexedCount(visitor) }); err != nil || s.indexed != nil {
@@ -212,7 +216,7 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 			return s.forEachTracePage(visitor)
 		case s.subject != nil:
 			return s.forEachSubjectPage(visitor)
-		case selection.ServiceName != "" && selection.Signal != record.Links && header.Counts.Services.Count > 0, header.isSelectiveRange(selection.Signal, times):
+		case len(selection.ServiceNames) > 0 && selection.Signal != record.Links && header.Counts.Services.Count > 0, header.isSelectiveRange(selection.Signal, times):
 			return s.forEachCountedPage([]secondRange{times.getSeconds()}, visitor)
 		}
 		summary := &header.Signals[selection.Signal-1]

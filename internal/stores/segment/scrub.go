@@ -216,6 +216,8 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 		frames = e.finish()
 		replacement.entry = e.entry
 		replacement.entry.flags |= p.entry.flags & (flagNoFirstUse | flagUnclustered)
+		// Version 1 sets this flag for fewer keys, and the header counts the pages that have it.
+		replacement.entry.flags &^= flagServiceAttribute &^ p.entry.flags
 	}
 	patch, entry := n.patch, &replacement.entry
 	if err := n.uncountFutureSubjects(futureSubjects, retained); err != nil {

@@ -263,7 +263,7 @@ func TestServiceHintKeepsRowsWithThatRecordAttribute(t *testing.T) {
 		return string(record.ServiceName(r.Resource)) == "service-3" || bytes.Contains(r.Attributes, []byte("override"))
 	}
 	matchResource := func(resource []byte) bool { return string(record.ServiceName(resource)) == "service-3" }
-	for _, selection := range []Selection{{ServiceName: "service-3"}, {MatchResource: matchResource, ResourceHintKeys: []string{"service.name"}}} {
+	for _, selection := range []Selection{{ServiceNames: []string{"service-3"}}, {MatchResource: matchResource, ResourceHintKeys: []string{"service.name"}}} {
 		selection.Columns = AllColumns
 		actual, err := scanRows(f, selection, nil)
 		require.NoError(t, err)

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/records/record"
@@ -24,19 +25,31 @@ type serviceTable struct {
 	names stringList
 }
 
-// findIndex returns noService if no resource in the dictionary of f has name.
-func (t *serviceTable) findIndex(f *File, name string) (uint32, error) {
-	if len(t.names.spans) == 0 {
-		reader := f.acquireCountReader()
-		defer reader.release()
-		return reader.findService(encodeServiceName(name))
+// findIndexes returns the indexes that the resources with one of names have in the dictionary of f.
+func (t *serviceTable) findIndexes(f *File, names []string) (indexes []uint32, _ error) {
+	if len(t.names.spans) > 0 {
+		for index := range uint32(len(t.names.spans)) {
+			if slices.Contains(names, string(t.names.get(index))) {
+				indexes = append(indexes, index)
+			}
+		}
+		return indexes, nil
 	}
-	for index := range uint32(len(t.names.spans)) {
-		if string(t.names.get(index)) == name {
-			return index, nil
+	reader := f.acquireCountReader()
+	defer reader.release()
+	for _, value := range listServiceValues(names) {
+		if isFound, err := reader.selectService(value); err != nil {
+			return nil, err
+		} else if isFound {
+			indexes = append(indexes, reader.selectedService)
 		}
 	}
-	return noService, nil
+	return indexes, nil
+}
+
+func hasServiceName(resource []byte, names []string) bool {
+	name := record.ServiceName(resource)
+	return slices.ContainsFunc(names, func(candidate string) bool { return candidate == string(name) })
 }
 
 // getServiceTable requires the read lock.
@@ -92,16 +105,16 @@ func (t *serviceTable) parseResources(f *File) error {
 	return nil
 }
 
-// serviceFilter selects the rows of one service without the resource dictionary.
+// serviceFilter selects the rows of some services without the resource dictionary.
 type serviceFilter struct {
-	name string
+	names []string
 	// service is set by the first page that is read, so a segment without one costs no table.
 	service atomic.Pointer[tableService]
 }
 
 type tableService struct {
-	table *serviceTable
-	index uint32
+	table   *serviceTable
+	indexes []uint32
 }
 
 // retainRows requires the read lock.
@@ -113,7 +126,7 @@ func (filter *serviceFilter) retainRows(f *File, p *page, selected []uint16) ([]
 			return nil, err
 		}
 		service = &tableService{table: table}
-		if service.index, err = table.findIndex(f, filter.name); err != nil {
+		if service.indexes, err = table.findIndexes(f, filter.names); err != nil {
 			return nil, err
 		}
 		filter.service.Store(service)
@@ -123,13 +136,13 @@ func (filter *serviceFilter) retainRows(f *File, p *page, selected []uint16) ([]
 	}
 	retained, indexByID := selected[:0], service.table.indexByID
 	// One search of the resources that the page stores is far cheaper than parsing each.
-	hasInlineName := bytes.Contains(p.inlineSymbols[symbolResource].text, []byte(filter.name))
+	hasInlineName := slices.ContainsFunc(filter.names, func(name string) bool { return bytes.Contains(p.inlineSymbols[symbolResource].text, []byte(name)) })
 	for _, index := range selected {
 		if symbol := p.rows[index].symbols[symbolResource]; symbol&inlineSymbol != 0 {
-			if hasInlineName && string(record.ServiceName(p.getSymbol(symbolResource, symbol))) == filter.name {
+			if hasInlineName && hasServiceName(p.getSymbol(symbolResource, symbol), filter.names) {
 				retained = append(retained, index)
 			}
-		} else if indexByID[symbol] == service.index && service.index != noService {
+		} else if slices.Contains(service.indexes, indexByID[symbol]) {
 			retained = append(retained, index)
 		}
 	}

@@ -42,7 +42,7 @@ func TestServiceSearchSkipsPagesAndNoRow(t *testing.T) {
 	rows := generateServiceRows()
 	f := mustOpenBytes(t, encodeRows(t, rows, 500))
 	countPages := func() (count int) {
-		require.NoError(t, f.NewScan(&Selection{Signal: record.Traces, ServiceName: "rare-2"}, nil, nil).ForEachPage(func(PageSummary) { count++ }))
+		require.NoError(t, f.NewScan(&Selection{Signal: record.Traces, ServiceNames: []string{"rare-2"}}, nil, nil).ForEachPage(func(PageSummary) { count++ }))
 		return count
 	}
 	for range 2 {
@@ -52,7 +52,7 @@ func TestServiceSearchSkipsPagesAndNoRow(t *testing.T) {
 				isRequired := func(r *record.Row) bool {
 					return (status == nil || r.Status == *status) && (string(record.ServiceName(r.Resource)) == name || bytes.Contains(r.Attributes, []byte("override")))
 				}
-				actual, err := scanRows(f, Selection{ServiceName: name, Status: status, Columns: AllColumns}, nil)
+				actual, err := scanRows(f, Selection{ServiceNames: []string{name}, Status: status, Columns: AllColumns}, nil)
 				require.NoError(t, err)
 				recordtest.RequireSameRows(t, filterRows(actual, isRequired), filterRows(rows, isRequired))
 			}

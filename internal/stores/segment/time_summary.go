@@ -192,16 +192,18 @@ func (s *Selection) canMatchFuture(header *Header, isSubjectIndexed bool) bool {
 			return false
 		}
 	}
-	if s.ServiceName == "" || header.Counts.ServiceAttributePageCounts[s.Signal-1] > 0 {
+	if len(s.ServiceNames) == 0 || header.Counts.ServiceAttributePageCounts[s.Signal-1] > 0 {
 		return true
 	}
-	first, count := hashFutureGroup(encodeServiceName(s.ServiceName), 0, summary.indexKey), uint16(1<<statusBits)
-	if s.Status != nil {
-		first, count = first|uint16(getStatusClass(*s.Status)), 1
-	}
-	hashes := summary.futureGroups[s.Signal-1]
-	index, _ := slices.BinarySearch(hashes, first)
-	return index < len(hashes) && hashes[index]-first < count
+	return slices.ContainsFunc(listServiceValues(s.ServiceNames), func(value []byte) bool {
+		first, count := hashFutureGroup(value, 0, summary.indexKey), uint16(1<<statusBits)
+		if s.Status != nil {
+			first, count = first|uint16(getStatusClass(*s.Status)), 1
+		}
+		hashes := summary.futureGroups[s.Signal-1]
+		index, _ := slices.BinarySearch(hashes, first)
+		return index < len(hashes) && hashes[index]-first < count
+	})
 }
 
 // TimeCursor bounds the times of the selected rows of one segment that CutSlice has not returned.
@@ -217,6 +219,7 @@ type TimeCursor struct {
 // NewTimeCursor returns the cursor for a header that CanMatch. It reads no file. isSubjectIndexed
 // states that the subject index of the segment lists every row that matches s.Subject.
 func (s *Selection) NewTimeCursor(header *Header, isSubjectIndexed bool) TimeCursor {
+	s = s.resolveServiceLabel(header)
 	cursor := TimeCursor{TimeRange: s.getTimes(), signal: s.Signal}
 	if header.hasTimeSummary(s.Signal) {
 		if regular := (secondRange{0, header.Times.Tables[s.Signal-1].FutureSecond}); !regular.isEmpty() && !s.canMatchFuture(header, isSubjectIndexed) {

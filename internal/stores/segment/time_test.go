@@ -145,7 +145,7 @@ func TestOutlyingTimesDoNotWidenTheSummary(t *testing.T) {
 		{Selection{Subject: new(digestRider(futureRider))}, true, true},
 		{Selection{Subject: new(digestRider(7))}, true, false},
 		{Selection{Subject: new(digestRider(7))}, false, true},
-		{Selection{ServiceName: "service-0-1"}, true, false},
+		{Selection{ServiceNames: []string{"service-0-1"}}, true, false},
 	} {
 		test.selection.Signal = record.Traces
 		if maxTime := test.selection.NewTimeCursor(f.Header(), test.isSubjectIndexed).MaxTime; maxTime >= countTestEpoch+hourNanoseconds != test.isFuture {

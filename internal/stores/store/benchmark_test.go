@@ -180,7 +180,7 @@ func BenchmarkStore(b *testing.B) {
 		selection.Signal = record.Traces
 		runLookups(name, func(int) int { return s.countRows(b, selection, &buffer) })
 	}
-	runScan("service", Selection{ServiceName: s.source.workload.ServiceName(500), Columns: segment.ColumnResource})
+	runScan("service", Selection{ServiceNames: []string{s.source.workload.ServiceName(500)}, Columns: segment.ColumnResource})
 	runScan("resources", Selection{Columns: segment.ColumnResource | segment.ColumnAttributes, AttributeKeys: []string{"service.name"}, OmitTime: true, OmitPosition: true})
 	runScan("all-columns", Selection{Columns: segment.AllColumns})
 
