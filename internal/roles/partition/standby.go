@@ -6,11 +6,12 @@ import (
 	"github.com/torvik/tombline/internal/replication/multiraft"
 )
 
-// standbyDelayMargin is the time that building a segment and copying it to storage may take.
+// standbyDelayMargin is the time that building a segment and copying it to storage may take without pacing.
 const standbyDelayMargin = 2 * time.Second
 
 func (r *replica) getStandbyConfig() multiraft.StandbyConfig {
-	return multiraft.StandbyConfig{MaxDelay: r.host.CutInterval*5/4 + standbyDelayMargin, ReduceEntry: r.reduceEntry}
+	maxDelay := r.host.CutInterval*5/4 + r.host.Stores.GetMaxPacingDelay() + standbyDelayMargin
+	return multiraft.StandbyConfig{MaxDelay: maxDelay, ReduceEntry: r.reduceEntry}
 }
 
 // reduceEntry holds a batch back until every storage replica has its rows, and then leaves them out (I4).

@@ -33,6 +33,14 @@ func (m *Manager) IsIngesting() bool {
 	return lastBuildTime != nil && time.Since(*lastBuildTime) < maxIngestPause
 }
 
+// GetMaxPacingDelay returns how long pacing can delay the build of a fresh segment and its transfer together.
+func (m *Manager) GetMaxPacingDelay() time.Duration {
+	if !m.config.IsPaced {
+		return 0
+	}
+	return 2 * maxPacedTime
+}
+
 // DeferMerges limits the merges of runs as ingest does, until resume is called.
 func (m *Manager) DeferMerges() (resume func()) {
 	m.deferralCount.Add(1)
