@@ -147,4 +147,5 @@ func (c *connection) finishHandler(id uint64, response *bufferpool.Buffer, err e
 	defer c.mutex.Unlock()
 	delete(c.serving, id)
 	c.enqueueLocked(reply)
+	c.stopProbingIfIdleLocked()
 }

@@ -161,6 +161,8 @@ func (c *connection) receiveFromCallee(reader io.Reader, header frameHeader) err
 	call := c.pending[header.id]
 	if header.kind != frameData {
 		delete(c.pending, header.id)
+		c.monitor.isExpecting = false
+		c.stopProbingIfIdleLocked()
 	}
 	c.mutex.Unlock()
 

@@ -45,6 +45,7 @@ type connection struct {
 	// isReplaceable tells Transport.getConnection to dial again.
 	isReplaceable atomic.Bool
 	hasReceived   atomic.Bool
+	hasWritten    atomic.Bool
 	queuedBytes   atomic.Int64
 	wakeWriter    chan struct{}
 
@@ -298,6 +299,7 @@ func (c *connection) writeFrames(l *link) error {
 		if len(batch) == 0 {
 			continue
 		}
+		c.hasWritten.Store(true)
 		l.socket.beginBatch()
 		if err := c.writeBatch(l.tls, batch); err != nil {
 			return err

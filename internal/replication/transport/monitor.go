@@ -45,6 +45,8 @@ type monitor struct {
 	// isExpecting is set from a send until the next tick that has seen input.
 	isExpecting bool
 	silence     time.Duration
+	// idleSince is when stopProbingIfIdleLocked last took effect.
+	idleSince time.Time
 }
 
 func (c *connection) getProbeInterval() time.Duration {
@@ -65,6 +67,31 @@ func (c *connection) expectTrafficLocked() {
 		c.monitor.isProbing = true
 		c.hasReceived.Store(false)
 		c.monitor.timer.Reset(c.getProbeInterval())
+	}
+}
+
+// stopProbingIfIdleLocked spares a connection without calls its next tick. In a large
+// cluster, where each is used rarely, that would be a wake-up for each call on both sides.
+func (c *connection) stopProbingIfIdleLocked() {
+	if m := &c.monitor; c.closeErr == nil && !c.isReplaceable.Load() && m.isProbing && !c.needsProbingLocked() {
+		m.isProbing, m.silence, m.idleSince = false, 0, time.Now()
+		c.hasReceived.Store(false)
+		c.scheduleTickLocked()
+	}
+}
+
+func (c *connection) needsProbingLocked() bool {
+	return !c.monitor.isEstablished || c.monitor.isExpecting || len(c.pending)+len(c.serving) > 0
+}
+
+func (c *connection) scheduleTickLocked() {
+	switch m := &c.monitor; {
+	case m.isProbing:
+		m.timer.Reset(c.getProbeInterval())
+	case c.isOutgoing:
+		m.timer.Reset(idleTimeout)
+	default:
+		m.timer.Reset(incomingIdleTimeout)
 	}
 }
 
@@ -93,9 +120,11 @@ func (c *connection) advanceMonitorLocked() error {
 		m.silence += c.getProbeInterval()
 	case hasReceived:
 		m.silence, m.isExpecting = 0, false
+	case !m.isProbing && time.Since(m.idleSince) < idleTimeout:
+		// This tick had fired before stopProbingIfIdleLocked reset the timer.
 	case !m.isProbing:
 		return errIdle
-	case !m.isEstablished || m.isExpecting || len(c.pending)+len(c.serving) > 0:
+	case c.needsProbingLocked():
 		// TCP delivers the first ping. More would only add to the load of a slow peer.
 		if m.silence == 0 {
 			c.enqueueLocked(frame{kind: framePing})
@@ -115,35 +144,38 @@ func (c *connection) advanceMonitorLocked() error {
 		}
 	}
 
-	m.isProbing = !m.isEstablished || m.isExpecting || len(c.pending)+len(c.serving) > 0
-	switch {
-	case m.isProbing:
-		m.timer.Reset(c.getProbeInterval())
-	case c.isOutgoing:
-		m.timer.Reset(idleTimeout)
-	default:
-		m.timer.Reset(incomingIdleTimeout)
-	}
+	m.isProbing = c.needsProbingLocked()
+	c.scheduleTickLocked()
 	return nil
 }
 
-// progressReader sends pongs while input keeps arriving, because on a slow link
-// the ping of the peer waits behind its data.
+// progressReader sends pongs while input keeps arriving and nothing is written,
+// because on a slow link the ping of the peer waits behind its data.
 type progressReader struct {
 	source     io.Reader
 	connection *connection
-	byteCount  int
-	lastPong   time.Time
+	// byteCount is the input since the last write, which began at firstReadAt.
+	byteCount   int
+	firstReadAt time.Time
 }
 
 func (r *progressReader) Read(destination []byte) (int, error) {
 	count, err := r.source.Read(destination)
-	if r.byteCount += count; r.byteCount >= progressBytes {
+	c := r.connection
+	if c.hasWritten.Swap(false) || r.byteCount == 0 {
+		r.byteCount, r.firstReadAt = 0, time.Now()
+	}
+	if r.byteCount += count; r.byteCount >= progressBytes && time.Since(r.firstReadAt) >= c.getPongInterval() {
 		r.byteCount = 0
-		if time.Since(r.lastPong) >= callProbeInterval {
-			r.lastPong = time.Now()
-			r.connection.enqueue(frame{kind: framePong})
-		}
+		c.enqueue(frame{kind: framePong})
 	}
 	return count, err
+}
+
+// getPongInterval returns the least time between two pongs that the peer has not asked for.
+func (c *connection) getPongInterval() time.Duration {
+	if c.peer.class == classMessages {
+		return messageProbeInterval * 3 / 4
+	}
+	return callProbeInterval
 }

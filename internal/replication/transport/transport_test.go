@@ -290,6 +290,22 @@ func TestSilentCalleeGetsOnePing(t *testing.T) {
 	})
 }
 
+func TestRareLargeCallCostsOneWriteOnEachSide(t *testing.T) {
+	runPair(t, func(t *testing.T, network *testNetwork, caller, callee *testNode) {
+		network.SetLatency(time.Millisecond, time.Millisecond)
+		require.NoError(t, caller.callEcho(t.Context(), To(2), nil))
+		const callCount = 10
+		before := countWrites(caller.Transport) + countWrites(callee.Transport)
+		for range callCount {
+			require.NoError(t, caller.callEcho(t.Context(), To(2), make([]byte, 2*progressBytes)))
+			time.Sleep(idleTimeout / 2)
+		}
+		if writeCount := countWrites(caller.Transport) + countWrites(callee.Transport) - before; writeCount != 2*callCount {
+			t.Errorf("%d calls took %v writes, expected %d", callCount, writeCount, 2*callCount)
+		}
+	})
+}
+
 func TestOutcomeIsUnknownOnlyIfRequestWasSent(t *testing.T) {
 	for _, isConnected := range []bool{false, true} {
 		runPair(t, func(t *testing.T, _ *testNetwork, caller, callee *testNode) {
