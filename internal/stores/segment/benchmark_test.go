@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"runtime/pprof"
-	"strings"
 	"testing"
 	"time"
 
@@ -153,28 +151,11 @@ func (p *pipeline) findOwners(traceID *[16]byte) ([]record.Owner, bool, error) {
 func (p *pipeline) runRound(round int, runs *[pipelineShardCount][]*File) {
 	splitter, shardIndexes := newTestSplitter(pipelineShardCount, roundSegmentCount*segmentRowCount), []uint32{0, 1}
 	defer splitter.Release()
-	for index := 0; buildsRunsAtSource && index < len(runs); index++ {
-		splitter.shards[index].builder = p.options.Pool.AcquireBuilder()
-	}
 	for index := range roundSegmentCount {
 		file := p.buildCutSegment(round*roundSegmentCount + index)
 		p.measureStage(stageSplit, func() error {
 			return splitter.AddFile(&SplitInput{File: file, Partition: uint32(index % 3), FindOwners: p.findOwners})
 		})
-	}
-	if buildsRunsAtSource {
-		for shard := range runs {
-			builder := splitter.shards[shard].builder
-			runs[shard] = append(runs[shard], p.writeSegment(stageRun, func(w *Writer) error {
-				for column := range builder.symbols {
-					list, values := &builder.symbols[column], &splitter.symbols[column]
-					list.text, list.spans = append(list.text, values.text...), append(list.spans, values.spans...)
-				}
-				return w.AddBuilder(builder, nil)
-			}))
-			p.options.Pool.ReleaseBuilder(builder)
-		}
-		return
 	}
 	p.stream.Reset()
 	p.measureStage(stageSplit, func() error { splitter.Finish(); return splitter.WriteSlices(&p.stream, shardIndexes) })
@@ -219,41 +200,4 @@ func BenchmarkPipeline(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(total)/float64(b.N*pipelineRowCount), "total-ns/row")
-}
-
-var benchmarkDesigns = flag.String("segment.designs", "none", "designs of BenchmarkDesigns, separated by spaces")
-
-// BenchmarkDesigns runs the pipeline under each design in turn, and prints the ns and bytes a row of each stage.
-func BenchmarkDesigns(b *testing.B) {
-	p := newPipeline(b)
-	p.runWindow()
-	sortedLists := p.ownerLists
-	p.ownerLists = nil
-	selectDesign("unsorted")
-	p.runWindow()
-	unsortedLists := p.ownerLists
-	lists := map[string][]span{"none": sortedLists, "unsorted": unsortedLists}
-	for b.Loop() {
-		for design := range strings.FieldsSeq(*benchmarkDesigns) {
-			selectDesign(design)
-			// The lookups depend on where the pages of a cut segment end.
-			key := "none"
-			if usesOpaqueRows || usesLargeCutPages {
-				key = fmt.Sprint(usesOpaqueRows, usesLargeCutPages, omitsCutOrder)
-			} else if omitsCutOrder {
-				key = "unsorted"
-			}
-			if p.ownerLists = lists[key]; p.ownerLists == nil {
-				p.runWindow()
-				lists[key] = p.ownerLists
-			}
-			p.durations, p.sizeBytes = [stageCount]time.Duration{}, [stageCount]int{}
-			p.runWindow()
-			line := design
-			for stage, duration := range p.durations {
-				line += fmt.Sprintf(" %d %.1f", duration/pipelineRowCount, float64(p.sizeBytes[stage])/pipelineRowCount)
-			}
-			fmt.Println(line)
-		}
-	}
 }

@@ -157,10 +157,6 @@ func (b *Builder) Add(rows []record.Row) {
 		hasSymbols = true
 		b.fingerprints = appendFingerprints(b.fingerprints[:0], source.Subjects[:len(source.Subjects)-int(source.InheritedTokenCount)])
 		subjects := subjectList{b.fingerprints, uint32(len(b.fingerprints)) - source.MentionCount}
-		if usesOpaqueRows {
-			b.addOpaqueRow(source, &symbols, subjects, offsetIndex)
-			continue
-		}
 		packed, text := b.tables[source.Signal-1].addRow(littleEndian.Uint64(source.TraceID[:]), littleEndian.Uint64(source.TraceID[8:]),
 			&symbols, subjects, source.Owners, len(source.Attributes), len(source.Body), len(source.Rest), b.pool)
 		packed.time, packed.duration, packed.offset, packed.ordinal = source.Time, source.Duration, offsetIndex, source.Position.Ordinal
@@ -288,13 +284,7 @@ func (b *Builder) fillRow(dst *record.Row, r *packedRow) {
 	storeTraceID(&dst.TraceID, r.traceID)
 	littleEndian.PutUint64(dst.SpanID[:], r.spanID)
 	littleEndian.PutUint64(dst.ParentSpanID[:], r.parentID)
-	if dst.Attributes, dst.Body, dst.Rest = r.getText(); r.kind == opaqueKind {
-		var values rowValues
-		attributes, body, rest := unpackOpaqueRow(&values, dst.Body)
-		dst.Duration, dst.Kind, dst.Attributes, dst.Body, dst.Rest = values.duration, values.kind, dst.Body[attributes:body], dst.Body[body:rest], dst.Body[rest:]
-		littleEndian.PutUint64(dst.SpanID[:], values.spanID)
-		littleEndian.PutUint64(dst.ParentSpanID[:], values.parentID)
-	}
+	dst.Attributes, dst.Body, dst.Rest = r.getText()
 }
 
 // ForEachRow calls visit for each row, without Subjects, until it returns an

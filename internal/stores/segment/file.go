@@ -274,7 +274,7 @@ func (f *File) decodePage(p *page, columns Columns) error {
 	if len(p.rows) == 0 {
 		return nil
 	}
-	if (columns&detailColumns != 0 || columns&opaqueColumns != 0 && p.isOpaque()) && !p.hasDetail {
+	if columns&detailColumns != 0 && !p.hasDetail {
 		frame := p.frames[p.entry.summaryLength:]
 		if err := f.readAt(frame, p.entry.offset+int64(p.entry.summaryLength)); err != nil {
 			return err

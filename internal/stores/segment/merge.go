@@ -50,7 +50,7 @@ func (in *mergeInput) listPages() error {
 	err := f.withSharedLock(func() error {
 		return f.forEachPageEntry(0, f.Header().Pages.Count, func(number uint32, entry *pageEntry) {
 			pages := &in.anonymousPages[entry.signal-1]
-			if entry.flags&flagHasSubjects != 0 && !movesPages || entry.signal == record.Links {
+			if entry.flags&flagHasSubjects != 0 || entry.signal == record.Links {
 				pages = &in.subjectPages[entry.signal-1]
 			}
 			*pages = append(*pages, number)
@@ -91,11 +91,7 @@ func (in *mergeInput) advance(signal record.Signal) (bool, error) {
 		if len(*pages) == 0 {
 			return false, nil
 		}
-		columns := everyColumn
-		if movesDisjointPages && signal != record.Links {
-			columns = columnTime | ColumnStatus | columnSubjects | ColumnOwners | ColumnTraceID
-		}
-		if err := in.readPage((*pages)[0], columns); err != nil {
+		if err := in.readPage((*pages)[0], everyColumn); err != nil {
 			return false, err
 		}
 		in.rowIndex, in.attributeIndex = 0, 0
@@ -213,12 +209,12 @@ func (w *Writer) AddFiles(files []*File) error {
 func (w *Writer) addAnonymousPages(in *mergeInput, signal record.Signal) error {
 	p := &in.page
 	for _, number := range in.anonymousPages[signal-1] {
-		if err := in.readPage(number, columnTime|ColumnStatus|columnSubjects|ColumnOwners); err != nil || w.err != nil {
+		if err := in.readPage(number, columnTime|ColumnStatus|columnSubjects); err != nil || w.err != nil {
 			return err
 		}
 		// The flagServiceAttribute of data points covers fewer keys in version 1.
 		hasCurrentFlags := !p.entry.isVersion1 || signal != record.Metrics
-		if len(p.rows) > 0 && hasCurrentFlags && !p.isOpaque() && max(int(p.entry.length), estimatedRowBytes*len(p.rows)) >= w.options.PageBytes/2 {
+		if len(p.rows) > 0 && hasCurrentFlags && max(int(p.entry.length), estimatedRowBytes*len(p.rows)) >= w.options.PageBytes/2 {
 			w.copyPage(in)
 			continue
 		}
@@ -254,9 +250,6 @@ func (w *Writer) copyPage(in *mergeInput) {
 	e.flushStrings()
 	w.countPage(p.signal)
 	columns := p.columns
-	if p.entry.flags&flagHasSubjects != 0 {
-		e.subjects, e.owners.values = append(e.subjects, p.subjects...), append(e.owners.values, p.owners[:p.storedOwnerCount]...)
-	}
 	if e.entry = p.entry; p.entry.isVersion1 {
 		e.entry.filter, e.entry.isVersion1 = fullNestedKeyFilter, false
 	}
@@ -286,18 +279,6 @@ func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal, a
 	}
 	for pending.getWinner() >= 0 && w.err == nil {
 		in := inputs[pending.getWinner()]
-		if in.page.decoded != everyColumn {
-			pending.setLeaf(in.index, exhaustedLeaf)
-			isMoved, err := w.movePage(in, pending[1])
-			if pending.setKey(in.index, in.key); isMoved {
-				in.rowIndex, in.key = len(in.keys), in.keys[len(in.keys)-1]
-				err = advance(in)
-			}
-			if err != nil {
-				return err
-			}
-			continue
-		}
 		first, key := in.rowIndex, in.key
 		for in.rowIndex < len(in.keys) && in.keys[in.rowIndex] == key {
 			in.rowIndex++

@@ -56,9 +56,6 @@ func (w *Writer) indexPage(traceIDs []byte) {
 	for index, fingerprint := range subjects.current[subjectStart:] {
 		subjects.current[subjectStart+index] = fingerprint<<pageNumberBits | number
 	}
-	if omitsIndexes && w.options.Lifetime == UntilRound && signal != record.Links {
-		traceIDs = nil
-	}
 	for ; len(traceIDs) >= 16; traceIDs = traceIDs[16:] {
 		traces.current = append(traces.current, fingerprintTrace(hashRowTrace(signal, (*[16]byte)(traceIDs), w.options.IndexKey), 0)<<pageNumberBits|number)
 	}

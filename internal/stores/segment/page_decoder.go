@@ -21,8 +21,6 @@ type page struct {
 	// storedOwnerCount counts the owners that were decoded. Edits append others.
 	storedOwnerCount int
 
-	keepsOpaqueRows bool
-
 	frames []byte
 	// runStarts holds the first row of each run, and runByRow the inverse. Both are empty until a column needs them.
 	runStarts, runByRow []uint16
@@ -94,9 +92,6 @@ var storedColumnByBit = [...]int{
 func (p *page) decode(columns Columns) error {
 	if p.signal == record.Links && p.decoded == 0 && columns != 0 {
 		p.clearContent()
-	}
-	if usesOpaqueRows && columns&opaqueColumns&^p.decoded != 0 && p.isOpaque() {
-		p.decodeOpaqueRows()
 	}
 	for missing := columns &^ p.decoded; missing != 0; missing &= missing - 1 {
 		column := storedColumnByBit[bits.TrailingZeros16(uint16(missing))]

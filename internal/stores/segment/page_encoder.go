@@ -100,8 +100,6 @@ type pageEncoder struct {
 	decodedBytes, flushedBytes, textBytes int
 	attributeCount                        int
 
-	opaqueText      []byte
-	opaqueLengths   []uint64
 	heads, deltas   []uint64
 	literals, frame []byte
 	encoded         []byte
@@ -125,7 +123,6 @@ func (e *pageEncoder) reset(signal record.Signal) {
 	for _, column := range e.listStringColumns() {
 		column.reset()
 	}
-	e.opaqueText, e.opaqueLengths = e.opaqueText[:0], e.opaqueLengths[:0]
 	e.mentions.reset()
 	e.owners.reset()
 	e.primaryDeltas, e.subjects = e.primaryDeltas[:0], e.subjects[:0]
@@ -270,16 +267,7 @@ func (e *pageEncoder) addSubjectList(subjects []uint64) uint64 {
 
 // summarizeRows sets what e.entry holds about the values and the strings of rows other than link rows.
 func (e *pageEncoder) summarizeRows() {
-	if len(e.opaqueLengths) > 0 {
-		defer func() {
-			e.entry.filter, e.entry.maxDuration = fullNestedKeyFilter, 1<<63
-			for index := range e.entry.attributeKeys {
-				e.entry.attributeKeys[index] = ^uint64(0)
-			}
-		}()
-	} else {
-		e.padBodiesAndRests(e.rowCount)
-	}
+	e.padBodiesAndRests(e.rowCount)
 	e.flushStrings()
 	entry, keys := &e.entry, (*nestedKeyFilter)(&e.entry.filter)
 	_, entry.maxDuration = findBounds(e.getValues(valueDuration))
@@ -330,14 +318,6 @@ func (e *pageEncoder) encodeColumns(columns *[storedColumnCount][]byte, count in
 func (e *pageEncoder) appendColumn(dst []byte, column int) []byte {
 	if e.entry.signal == record.Links {
 		return e.appendLinkColumn(dst, column)
-	}
-	if len(e.opaqueLengths) > 0 {
-		switch column {
-		case storedDuration, storedKind, storedAttributes, storedRest, storedSpanIDs:
-			return dst
-		case storedBody:
-			return e.codec.appendOpaqueRows(dst, e.opaqueText, e.opaqueLengths)
-		}
 	}
 	switch column {
 	case storedOwners:

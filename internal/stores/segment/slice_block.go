@@ -157,10 +157,6 @@ func (e *sliceEncoder) addRow(t *table, r *row, partition uint32, owners []recor
 			e.addString(t.getSymbol(column, r.symbols[column]))
 		}
 	}
-	if usesOpaqueRows {
-		e.addString(t.getText(r.body))
-		return
-	}
 	start, attributeBytes := len(e.text), 0
 	for _, s := range attributes {
 		e.lengths, attributeBytes = append(e.lengths, s.end-s.start), attributeBytes+s.length()
@@ -210,21 +206,15 @@ func (b *blockEncoder) appendBlock(dst []byte, e *sliceEncoder) []byte {
 		dst = appendIntegers(dst, values)
 	}
 	dst = codec.AppendSized(codec.AppendSized(dst, append(e.ids, make([]byte, maxRowIDBytes)...)), e.lists)
-	if b.strings.reset(); usesOpaqueRows {
-		for _, length := range e.lengths {
-			b.strings.references = append(b.strings.references, uint64(length))
-		}
-		dst = b.codec.appendOpaqueRows(appendCount(dst, len(e.lengths)), e.text, b.strings.references)
-	} else {
-		text := e.text
-		for _, length := range e.lengths {
-			b.strings.add(text[:length])
-			text = text[length:]
-		}
-		b.strings.flush()
-		b.codec.omitsHuffman = true
-		dst = b.codec.appendStringColumn(appendCount(dst, len(e.lengths)), &b.strings)
+	b.strings.reset()
+	text := e.text
+	for _, length := range e.lengths {
+		b.strings.add(text[:length])
+		text = text[length:]
 	}
+	b.strings.flush()
+	b.codec.omitsHuffman = true
+	dst = b.codec.appendStringColumn(appendCount(dst, len(e.lengths)), &b.strings)
 	if cap(e.lists)+cap(e.text) > 4*sliceBlockBytes {
 		e.lists, e.text = nil, nil
 	}
@@ -271,11 +261,7 @@ func (s *blockDecoder) decodeBlock(block []byte) (isValid bool) {
 		}
 	}
 	s.ids, s.lists, s.text = d.ReadSized(), codec.Decoder{Data: d.ReadSized()}, s.text[:0]
-	readColumn := s.codec.readStringColumn
-	if usesOpaqueRows {
-		readColumn = s.codec.readOpaqueRows
-	}
-	s.strings = readColumn(d, &s.text, s.strings, d.ReadCount(s.rowCount*(symbolColumnCount+maxAttributeCount+2)))
+	s.strings = s.codec.readStringColumn(d, &s.text, s.strings, d.ReadCount(s.rowCount*(symbolColumnCount+maxAttributeCount+2)))
 	s.text, s.sizes = slices.Grow(s.text, vectorBytes), resize(s.sizes, len(s.strings)+1)
 	total := 0
 	for index, value := range s.strings {
@@ -341,9 +327,6 @@ func (r *SliceReader) addBlock(block []byte, stream *sliceStream) error {
 		// Without a body and a rest, these three indexes are equal.
 		tailLength, bodyIndex := int(columns[sliceTailCount][index]>>1&1), next+int(min(columns[sliceAttributeCount][index], maxAttributeCount))
 		restIndex, end := bodyIndex+tailLength, bodyIndex+2*tailLength
-		if usesOpaqueRows {
-			restIndex, end = next+1, next+1
-		}
 		if end > len(s.strings) || len(ids) < maxRowIDBytes || signalIndex >= uint64(len(b.tables)) || s.lists.Failed {
 			return errInvalidSlice
 		}

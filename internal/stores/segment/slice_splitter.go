@@ -67,7 +67,6 @@ type splitShard struct {
 	usedSymbols [symbolColumnCount][]uint64
 	encoder     sliceEncoder
 	blocks      [][]byte
-	builder     *Builder
 }
 
 // NewSplitter returns an empty Splitter. Call Release when it is no longer needed.
@@ -136,8 +135,6 @@ func (s *Splitter) readPage(scan *Scan, number uint32) (selected []uint16, err e
 	if selected, err = scan.selectRows(&s.buffer, &scan.resource); err != nil || len(selected) == 0 {
 		return nil, err
 	}
-	p.keepsOpaqueRows = true
-	defer func() { p.keepsOpaqueRows = false }()
 	return selected, f.decodePage(p, everyColumn)
 }
 
@@ -178,9 +175,6 @@ func (s *Splitter) addRows(input *SplitInput, selected []uint16, symbols *[symbo
 				continue
 			}
 		}
-		if usesOpaqueRows && r.kind != opaqueKind {
-			p.packRow(r)
-		}
 		var key uint64
 		switch {
 		case len(owners) > 0:
@@ -194,11 +188,6 @@ func (s *Splitter) addRows(input *SplitInput, selected []uint16, symbols *[symbo
 			key = r.offset<<20 ^ uint64(input.Partition)
 		}
 		shard := s.selectShard(key)
-		if shard.builder != nil {
-			shard.builder.addDecodedRow(s, &p.table, r, input.Partition, owners)
-			s.rowCount++
-			continue
-		}
 		for column := range symbolColumnCount {
 			if symbol := r.symbols[column]; symbol < inlineSymbol {
 				shard.usedSymbols[column][symbol/64] |= 1 << (symbol % 64)
@@ -215,9 +204,6 @@ func (s *Splitter) addRows(input *SplitInput, selected []uint16, symbols *[symbo
 // checkRow calls input.Check for the row r of s.buffer, and gives r its Subjects and Rest.
 func (s *Splitter) checkRow(input *SplitInput, r *row, owners []record.Owner) (_ []record.Owner, isErased bool, err error) {
 	p, e := &s.buffer.page, &s.buffer.evaluator
-	if r.kind == opaqueKind {
-		p.unpackRow(r)
-	}
 	e.arena = p.fillRow(&e.row, r, rowColumns&^symbolColumns, nil, e.arena[:0])
 	for column, symbol := range r.symbols {
 		if field := getSymbolField(&e.row, column); symbol < inlineSymbol {

@@ -37,7 +37,7 @@ func (c *textCodec) appendText(dst, text []byte) []byte {
 		return dst
 	}
 	mode, stored := 0, text
-	if len(text) >= minCompressedTextBytes && len(text) <= minlz.MaxBlockSize && (!omitsTransientCompression || !c.omitsHuffman) {
+	if len(text) >= minCompressedTextBytes && len(text) <= minlz.MaxBlockSize {
 		c.block = resize(c.block, minlz.MaxEncodedLen(len(text)))
 		if block, err := minlz.Encode(c.block, text, minlz.LevelFastest); err == nil && len(block) < len(text) {
 			mode, stored = textMinLZ, block

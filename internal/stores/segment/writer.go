@@ -113,9 +113,6 @@ func NewWriter(ctx context.Context, output io.WriterAt, options WriterOptions) *
 	if options.PageBytes <= 0 {
 		options.PageBytes = DefaultPageBytes
 	}
-	if usesLargeCutPages && options.Lifetime == UntilRound || usesLargeRunPages && options.Lifetime == UntilMerge {
-		options.PageBytes *= 4
-	}
 	w := options.Pool.acquireWriter()
 	w.ctx, w.output, w.options, w.err = ctx, output, options, nil
 	w.buffer, w.flushedBytes, w.header = w.buffer[:0], headerBytes, Header{IndexKeyCheck: computeIndexKeyCheck(options.IndexKey)}
@@ -193,16 +190,7 @@ func (w *Writer) AddBuilder(b *Builder, erased *Predicate) error {
 	hasCandidateToken := err == nil && w.hasCandidateToken(erased)
 	for index := 0; err == nil && index < len(b.tables); index++ {
 		t, signal := &b.tables[index], record.Signals[index]
-		var anonymous, clustered []sortedRow
-		if omitsCutOrder && w.options.Lifetime == UntilRound {
-			anonymous = resize(w.sorter.sorted, len(t.rows))
-			for index, r := range t.rows {
-				anonymous[index] = sortedRow(uint64(uint8(r.keyAndSize))<<32 | uint64(r.start))
-			}
-			w.sorter.sorted = anonymous
-		} else {
-			anonymous, clustered = w.sorter.sortRows(t)
-		}
+		anonymous, clustered := w.sorter.sortRows(t)
 		if err = w.addSortedRows(b, signal, anonymous, erased, hasCandidateToken); err == nil {
 			err = w.addSortedRows(b, signal, clustered, erased, hasCandidateToken)
 		}
@@ -291,17 +279,8 @@ func (w *Writer) addSortedRows(b *Builder, signal record.Signal, rows []sortedRo
 			isKeyChanged, owners = subjects.namedCount < packed.namedCount || !slices.Equal(owners, candidate.Owners), candidate.Owners
 		}
 		w.beginRow(signal, &packed.rowValues, rows[index].getKey())
-		if isKeyChanged || omitsCutOrder && w.options.Lifetime == UntilRound {
+		if isKeyChanged {
 			e.entry.flags |= flagUnclustered
-		}
-		if packed.kind == opaqueKind {
-			if w.options.Lifetime == UntilRound || usesOpaqueRuns && w.options.Lifetime == UntilMerge {
-				e.addValues(&packed.rowValues, b.getOffset(&packed.rowValues), w.addSymbols(symbols, nil, subjects), owners)
-				e.opaqueText, e.opaqueLengths, e.rowCount = append(e.opaqueText, body...), append(e.opaqueLengths, uint64(len(body))), e.rowCount+1
-				continue
-			}
-			attributeStart, bodyStart, restStart := unpackOpaqueRow(&packed.rowValues, body)
-			attributes, body, rest = body[attributeStart:bodyStart], body[bodyStart:restStart], body[restStart:]
 		}
 		e.addValues(&packed.rowValues, b.getOffset(&packed.rowValues), w.addSymbols(symbols, nil, subjects), owners)
 		e.endRow(e.addAttributeList(attributes), body, rest)
@@ -378,7 +357,6 @@ func (w *Writer) flushPage() {
 	}
 	if e.entry.signal != record.Links {
 		e.flushStrings()
-		w.counts.isOverLimit = w.counts.isOverLimit || omitsIndexes && w.options.Lifetime == UntilRound
 		w.countPage(e.entry.signal)
 	}
 	hasKeys := len(e.subjects)+len(e.owners.values) > 0
