@@ -43,11 +43,12 @@ type connection struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// isReplaceable tells Transport.getConnection to dial again.
-	isReplaceable atomic.Bool
-	hasReceived   atomic.Bool
-	hasWritten    atomic.Bool
-	queuedBytes   atomic.Int64
-	wakeWriter    chan struct{}
+	isReplaceable   atomic.Bool
+	hasReceived     atomic.Bool
+	hasReceivedPing atomic.Bool
+	hasWritten      atomic.Bool
+	queuedBytes     atomic.Int64
+	wakeWriter      chan struct{}
 
 	// peer is the hello of the other side. It is set before any frame is served.
 	peer hello
@@ -149,6 +150,11 @@ func (c *connection) performHandshake(socket net.Conn) (*link, error) {
 	if err != nil {
 		_ = socket.Close()
 		return nil, err
+	}
+
+	// The monitor closes a dead or idle connection. Keepalives would add traffic for each pair of nodes.
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAlive(false)
 	}
 
 	t := c.transport
@@ -362,6 +368,7 @@ func (c *connection) readFrames(source io.Reader) error {
 		}
 		switch {
 		case header.kind == framePing:
+			c.hasReceivedPing.Store(true)
 			c.enqueue(frame{kind: framePong})
 		case header.kind == framePong:
 		case c.isOutgoing:

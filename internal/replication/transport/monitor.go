@@ -11,6 +11,8 @@ const (
 	// a ping. Nothing waits for a message, so those connections probe less often.
 	callProbeInterval    = 250 * time.Millisecond
 	messageProbeInterval = time.Second
+	// calleePingSilence delays the ping of the accepting side, which normally gets those of the caller.
+	calleePingSilence = 2 * time.Second
 	// deadPeerTimeout closes a silent connection. A new connection recovers from
 	// a network partition sooner than TCP's exponential retransmission does.
 	deadPeerTimeout = 5 * time.Second
@@ -20,6 +22,10 @@ const (
 	// longer, so that it does not close a connection with a request in transit.
 	idleTimeout         = time.Minute
 	incomingIdleTimeout = 3 * idleTimeout
+	// A peer that has answered a ping is only slow. A node probes all such peers together slowProbesPerSecond
+	// times, but delays none beyond maxProbeDelay. In a round, every storage node waits for every other.
+	slowProbesPerSecond = 50
+	maxProbeDelay       = 4 * time.Second
 	// progressBytes is the input after which a receiver sends a pong unasked.
 	progressBytes = 32 << 10
 )
@@ -45,6 +51,10 @@ type monitor struct {
 	// isExpecting is set from a send until the next tick that has seen input.
 	isExpecting bool
 	silence     time.Duration
+	// isDelayed is set while timer has more than the probe interval.
+	isDelayed bool
+	// hasNewSend is set from a send until the next tick.
+	hasNewSend bool
 	// idleSince is when stopProbingIfIdleLocked last took effect.
 	idleSince time.Time
 }
@@ -60,11 +70,11 @@ func (c *connection) startMonitorLocked() {
 	c.monitor = monitor{timer: time.AfterFunc(c.getProbeInterval(), c.checkPeer), isProbing: true}
 }
 
-// expectTrafficLocked starts probing, if the connection was idle.
+// expectTrafficLocked starts probing, if the connection was idle or its next probe was delayed.
 func (c *connection) expectTrafficLocked() {
-	c.monitor.isExpecting = true
-	if !c.monitor.isProbing {
-		c.monitor.isProbing = true
+	c.monitor.isExpecting, c.monitor.hasNewSend = true, true
+	if !c.monitor.isProbing || c.monitor.isDelayed {
+		c.monitor.isProbing, c.monitor.isDelayed = true, false
 		c.hasReceived.Store(false)
 		c.monitor.timer.Reset(c.getProbeInterval())
 	}
@@ -76,7 +86,7 @@ func (c *connection) stopProbingIfIdleLocked() {
 	if m := &c.monitor; c.closeErr == nil && !c.isReplaceable.Load() && m.isProbing && !c.needsProbingLocked() {
 		m.isProbing, m.silence, m.idleSince = false, 0, time.Now()
 		c.hasReceived.Store(false)
-		c.scheduleTickLocked()
+		c.scheduleTickLocked(0)
 	}
 }
 
@@ -84,10 +94,12 @@ func (c *connection) needsProbingLocked() bool {
 	return !c.monitor.isEstablished || c.monitor.isExpecting || len(c.pending)+len(c.serving) > 0
 }
 
-func (c *connection) scheduleTickLocked() {
-	switch m := &c.monitor; {
+func (c *connection) scheduleTickLocked(probeDelay time.Duration) {
+	m := &c.monitor
+	m.isDelayed = probeDelay > 0
+	switch {
 	case m.isProbing:
-		m.timer.Reset(c.getProbeInterval())
+		m.timer.Reset(c.getProbeInterval() + probeDelay)
 	case c.isOutgoing:
 		m.timer.Reset(idleTimeout)
 	default:
@@ -114,6 +126,8 @@ func (c *connection) advanceMonitorLocked() error {
 	}
 	m := &c.monitor
 	hasReceived := c.hasReceived.Swap(false)
+	isPeerSlow := (c.hasReceivedPing.Swap(false) || m.silence > 0) && hasReceived && m.isEstablished && !m.hasNewSend
+	m.hasNewSend = false
 	switch {
 	case !m.isEstablished && !c.isOutgoing:
 		// An unauthenticated peer cannot extend its time by sending.
@@ -126,7 +140,7 @@ func (c *connection) advanceMonitorLocked() error {
 		return errIdle
 	case c.needsProbingLocked():
 		// TCP delivers the first ping. More would only add to the load of a slow peer.
-		if m.silence == 0 {
+		if c.isOutgoing && m.silence == 0 || !c.isOutgoing && m.silence == calleePingSilence {
 			c.enqueueLocked(frame{kind: framePing})
 		}
 		m.silence += c.getProbeInterval()
@@ -144,9 +158,20 @@ func (c *connection) advanceMonitorLocked() error {
 		}
 	}
 
-	m.isProbing = c.needsProbingLocked()
-	c.scheduleTickLocked()
+	var probeDelay time.Duration
+	if m.isProbing = c.needsProbingLocked(); m.isProbing && isPeerSlow {
+		probeDelay = c.transport.reserveSlowProbe()
+	}
+	c.scheduleTickLocked(probeDelay)
 	return nil
+}
+
+// reserveSlowProbe returns the delay of the next probe of a slow peer.
+func (t *Transport) reserveSlowProbe() time.Duration {
+	if t.slowProbes.Tokens() <= 1-slowProbesPerSecond*maxProbeDelay.Seconds() {
+		return maxProbeDelay
+	}
+	return min(t.slowProbes.Reserve().Delay(), maxProbeDelay)
 }
 
 // progressReader sends pongs while input keeps arriving and nothing is written,

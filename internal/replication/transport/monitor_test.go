@@ -2,10 +2,12 @@ package transport
 
 import (
 	"bytes"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -26,4 +28,39 @@ func TestSlowInputCausesPongsUnlessOtherFramesAreWritten(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSlowCalleesShareABudgetOfProbes(t *testing.T) {
+	runPair(t, func(t *testing.T, network *testNetwork, caller, callee *testNode) {
+		callees := []*testNode{callee}
+		for id := cluster.NodeID(3); id < 100; id++ {
+			callees = append(callees, network.startNode(id, getHostName(id)))
+		}
+		var calls sync.WaitGroup
+		for _, callee := range callees {
+			calls.Go(func() {
+				if err := caller.callSleep(WithFailover(t.Context()), callee.LocalID(), time.Hour); !IsUnreachable(err) {
+					t.Errorf("the call of node %s returned %v, expected it to be unreachable", callee.LocalID(), err)
+				}
+			})
+		}
+		time.Sleep(5 * time.Second)
+		before := countWrites(caller.Transport)
+		time.Sleep(10 * time.Second)
+		if writeRate := (countWrites(caller.Transport) - before) / 10; writeRate > 2*slowProbesPerSecond {
+			t.Errorf("the caller made %v writes a second, expected at most %d", writeRate, 2*slowProbesPerSecond)
+		}
+
+		for _, callee := range callees {
+			callee.host.Pause()
+			defer callee.host.Resume()
+		}
+		pausedAt := time.Now()
+		requireUnreachable(t, caller.callSleep(WithFailover(t.Context()), callee.LocalID(), time.Hour))
+		newCallDuration := time.Since(pausedAt)
+		calls.Wait()
+		if limit := failoverTimeout + 2*callProbeInterval; newCallDuration > limit || time.Since(pausedAt) > limit+maxProbeDelay {
+			t.Errorf("a new call failed after %s and the others after %s, expected at most %s and %s", newCallDuration, time.Since(pausedAt), limit, limit+maxProbeDelay)
+		}
+	})
 }

@@ -91,6 +91,7 @@ type Transport struct {
 	listener  net.Listener
 	// releaseWarning limits the log lines about peers of another release.
 	releaseWarning rate.Sometimes
+	slowProbes     *rate.Limiter
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -138,6 +139,7 @@ func New(env platform.Env, config Config) (*Transport, error) {
 		tlsConfig:       tlsConfig,
 		listener:        listener,
 		releaseWarning:  rate.Sometimes{Interval: time.Minute},
+		slowProbes:      rate.NewLimiter(slowProbesPerSecond, slowProbesPerSecond),
 		sentBytes:       newCounter("sent_bytes_total", "Bytes written to peer connections."),
 		receivedBytes:   newCounter("received_bytes_total", "Bytes read from peer connections."),
 		writeCount:      newCounter("writes_total", "Writes to peer connections."),
