@@ -154,3 +154,20 @@ func TestCountOfAServiceIncludesItsRecordAttribute(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedCountOfAServiceReadsNoFile(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.addSegments(2, 2)
+		service := getServiceName(&c.selectRows(record.Traces, nil)[0])
+		expectedCount := len(c.selectRows(record.Traces, func(row *storedRow) bool { return getServiceName(row) == service }))
+		request := CountRequest{Query: Query{Signal: record.Traces, Filters: []Filter{newFilter(serviceNameKey, Equal, service)}}, Step: time.Second}
+		for _, isCached := range []bool{false, true} {
+			previousCount := c.fileReadCount.Load()
+			result, err := c.engine.Count(context.Background(), c.getView(), request)
+			require.NoError(t, err)
+			if readCount := c.fileReadCount.Load() - previousCount; result.Count != uint64(expectedCount) || isCached != (readCount == 0) {
+				t.Fatalf("counted %d spans with %d reads, expected %d and isCached = %t", result.Count, readCount, expectedCount, isCached)
+			}
+		}
+	})
+}

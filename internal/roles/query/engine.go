@@ -261,7 +261,8 @@ func (e *Engine) ListKeys(ctx context.Context, view *tombstone.View, query Query
 		return nil, err
 	}
 	keys := &KeysResult{Coverage: coverage}
-	for key := range result.groups.counts {
+	for index := range result.groups.counters {
+		key := string(result.groups.getKey(index))
 		if name, isResourceKey := strings.CutPrefix(key, resourceKeyPrefix); isResourceKey {
 			keys.ResourceKeys = append(keys.ResourceKeys, name)
 		} else {

@@ -85,13 +85,13 @@ func TestFilterSemantics(t *testing.T) {
 }
 
 func FuzzDecodeResponse(f *testing.F) {
-	f.Add(appendGroup(nil, "12345678\x01\x01\x00\x00\x00a", groupCounter{3, &Statistics{Count: 1, buckets: []uint64{1}}}))
+	f.Add(appendGroup(nil, []byte("12345678\x01\x01\x00\x00\x00a"), groupCounter{3, &Statistics{Count: 1, buckets: []uint64{1}}}))
 	f.Add([]byte(Cursor{Time: 1}.String()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var groups groupCounts
 		if groups.addBinary(data) == nil {
-			if decoded, err := decodeGroups(&groups, 1); err == nil && len(decoded) != len(groups.counts) {
-				t.Fatalf("decoded %d of %d groups", len(decoded), len(groups.counts))
+			if decoded, err := decodeGroups(&groups, 1); err == nil && len(decoded) != len(groups.counters) {
+				t.Fatalf("decoded %d of %d groups", len(decoded), len(groups.counters))
 			}
 		}
 		if cursor, err := ParseCursor(string(data)); err == nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -87,8 +88,9 @@ type resourceValue struct {
 }
 
 type bucketCounter struct {
-	bucket  uint64
-	counter *groupCounter
+	bucket uint64
+	// number is 0, or 1 plus the index of the group.
+	number int
 }
 
 func newGrouper(task *task) *grouper {
@@ -116,10 +118,11 @@ func (g *grouper) beginPage() {
 
 // addRows adds count rows that equal row.
 func (g *grouper) addRows(row *record.Row, count uint64) error {
-	counter, err := g.findCounter(row)
+	index, err := g.findGroup(row)
 	if err != nil {
 		return err
 	}
+	counter := &g.groups.counters[index]
 	if counter.count += count; g.measure != nil {
 		if value, isNumber := g.measure.findNumber(row, &g.scratch); isNumber {
 			return g.groups.addNumber(counter, value, count)
@@ -128,7 +131,7 @@ func (g *grouper) addRows(row *record.Row, count uint64) error {
 	return nil
 }
 
-func (g *grouper) findCounter(row *record.Row) (*groupCounter, error) {
+func (g *grouper) findGroup(row *record.Row) (int, error) {
 	var bucket uint64
 	if g.step > 0 && row.Time >= g.phase {
 		bucket = row.Time - (row.Time-g.phase)%g.step
@@ -136,8 +139,8 @@ func (g *grouper) findCounter(row *record.Row) (*groupCounter, error) {
 	var memo *bucketCounter
 	if g.hasNoField && (len(g.accessors) == 0 || len(row.Attributes) == 0) {
 		var isKnown bool
-		if memo, isKnown = g.counters.find(row.Resource); isKnown && memo.counter != nil && memo.bucket == bucket {
-			return memo.counter, nil
+		if memo, isKnown = g.counters.find(row.Resource); isKnown && memo.number != 0 && memo.bucket == bucket {
+			return memo.number - 1, nil
 		}
 	}
 	g.key, g.hasUsedFallback = binary.LittleEndian.AppendUint64(g.key[:0], bucket), false
@@ -148,13 +151,13 @@ func (g *grouper) findCounter(row *record.Row) (*groupCounter, error) {
 		g.key[header] = byte(valueType)
 		binary.LittleEndian.PutUint32(g.key[header+1:], uint32(len(g.key)-header-valueHeaderBytes))
 	}
-	counter, err := g.groups.findCounter(g.key)
+	index, err := g.groups.findGroup(g.key)
 	if memo != nil && g.hasUsedFallback {
 		*memo = bucketCounter{}
 	} else if memo != nil {
-		*memo = bucketCounter{bucket, counter}
+		*memo = bucketCounter{bucket, index + 1}
 	}
-	return counter, err
+	return index, err
 }
 
 // appendValue appends to g.key the text of the value of accessor index.
@@ -206,12 +209,15 @@ func (g *grouper) appendAnyValue(value record.Value) ValueType {
 }
 
 func decodeGroups(counts *groupCounts, valueCount int) ([]Group, error) {
-	groups := make([]Group, 0, len(counts.counts))
-	for key, counter := range counts.counts {
+	groups, values := make([]Group, 0, len(counts.counters)), make([]Value, len(counts.counters)*valueCount)
+	keys, keyStart := string(counts.keys), uint32(0)
+	for groupIndex, counter := range counts.counters {
+		key := keys[keyStart:counts.keyEnds[groupIndex]]
+		keyStart += uint32(len(key))
 		if len(key) < bucketBytes {
 			return nil, errMalformedResponse
 		}
-		group := Group{Time: binary.LittleEndian.Uint64([]byte(key[:bucketBytes])), Count: counter.count, Statistics: counter.statistics, Values: make([]Value, valueCount)}
+		group := Group{Time: binary.LittleEndian.Uint64([]byte(key[:bucketBytes])), Count: counter.count, Statistics: counter.statistics, Values: values[len(groups)*valueCount:][:valueCount:valueCount]}
 		rest := key[bucketBytes:]
 		for index := range group.Values {
 			if len(rest) < valueHeaderBytes {
@@ -226,11 +232,13 @@ func decodeGroups(counts *groupCounts, valueCount int) ([]Group, error) {
 		groups = append(groups, group)
 	}
 	slices.SortFunc(groups, func(first, second Group) int {
-		if order := cmp.Or(cmp.Compare(first.Time, second.Time), cmp.Compare(second.Count, first.Count)); order != 0 {
-			return order
+		if first.Time != second.Time {
+			return cmp.Compare(first.Time, second.Time)
+		} else if first.Count != second.Count {
+			return cmp.Compare(second.Count, first.Count)
 		}
 		return slices.CompareFunc(first.Values, second.Values, func(first, second Value) int {
-			return cmp.Or(cmp.Compare(first.Text, second.Text), cmp.Compare(first.Type, second.Type))
+			return cmp.Or(strings.Compare(first.Text, second.Text), cmp.Compare(first.Type, second.Type))
 		})
 	})
 	return groups, nil
@@ -261,7 +269,7 @@ func (k *keyCollector) addRow(row *record.Row) error {
 func (k *keyCollector) addKeys(prefix string, keyValueList []byte) (err error) {
 	record.ForEachAttribute(keyValueList, func(key []byte, _ record.Value) bool {
 		k.key = append(append(k.key[:0], prefix...), key...)
-		_, err = k.groups.findCounter(k.key)
+		_, err = k.groups.findGroup(k.key)
 		return err == nil
 	})
 	return err

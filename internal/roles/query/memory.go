@@ -100,7 +100,7 @@ func (r *reservation) releaseAfter(ctx context.Context) {
 
 // measure approximates the memory of g and of its frame, in bytes.
 func (g *groupCounts) measure() int {
-	return 2*g.keyBytes + g.statisticsBytes + entryOverheadBytes*len(g.counts)
+	return 2*len(g.keys) + g.statisticsBytes + entryOverheadBytes*len(g.counters)
 }
 
 // measure approximates the memory of r, in bytes.

@@ -17,6 +17,8 @@ type timeSlice struct {
 	times segment.TimeRange
 	// listedPages has a bit for each page of the earlier slices. A page is read once, for all of its times.
 	listedPages []uint64
+	// isLast is set if no page is left for other times.
+	isLast bool
 }
 
 func (s *timeSlice) retainNewPages(pages []store.PageRef) []store.PageRef {
@@ -67,6 +69,10 @@ func (q *partQueue) Pop() any {
 // They are valid until the next call.
 func (q *partQueue) takeBatch(maxCount int, maxRank uint64) (batch []sourcePart) {
 	for pageCount := 0; len(q.parts) > 0 && len(batch) < maxCount && q.getFirstRank(0) <= maxRank; {
+		if slice := q.parts[0].slice; slice != nil && slice.isLast {
+			heap.Pop(q)
+			continue
+		}
 		if pageCount += q.parts[0].PageCount; pageCount > maxPagesPerPlan && len(batch) > 0 {
 			break
 		}

@@ -25,6 +25,8 @@ type program struct {
 	selection        store.Selection
 	needsAllKeys     bool
 	hasFullSelection bool
+	// isFullyIndexed is true if the count index applies every filter, so that each listed page has a match.
+	isFullyIndexed bool
 	// needsTime is true if a key reads the flat record, whose times derive from Row.Time.
 	needsTime bool
 	// nestedKeys holds the keys that need nestedColumns if a resource lacks them.
@@ -248,6 +250,7 @@ func (p *program) addHints() {
 			p.selection.MinDuration = max(p.selection.MinDuration, uint64(min(max(milliseconds*0.999e6, 0), math.MaxInt64/2)))
 		}
 	}
+	p.isFullyIndexed = p.selection.ServiceNames != nil && (len(p.conditions) == 1 || len(p.conditions) == 2 && p.selection.Status != nil)
 	if len(onResource) > 0 {
 		p.selection.MatchResource, p.selection.MatchOnlyResource = newResourceHint(onResource, true), newResourceHint(onResource, false)
 	}

@@ -282,6 +282,9 @@ func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) er
 	// Each write wakes the receiver, so the frames of a small result share one.
 	var frame, pending []byte
 	addFrame := func() (err error) {
+		if len(pending) == 0 && len(frame) >= minWriteBytes {
+			return w.writeBytes(ctx, endFrame(frame))
+		}
 		if pending = append(pending, endFrame(frame)...); len(pending) >= minWriteBytes || frame[0] == frameSummary {
 			err, pending = w.writeBytes(ctx, pending), pending[:0]
 		}
@@ -299,11 +302,11 @@ func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) er
 		rows = rows[rowCount:]
 	}
 	// Small frames let the receiver refuse a result before it holds all of it.
-	frame = beginFrame(frame, frameGroups)
-	remainingCount := len(result.groups.counts)
-	for key, counter := range result.groups.counts {
-		frame = appendGroup(frame, key, *counter)
-		if remainingCount--; remainingCount == 0 || len(frame) >= rowFrameBytes {
+	groups := &result.groups
+	frame = beginFrame(slices.Grow(frame[:0], min(len(groups.keys)+4*len(groups.counters), rowFrameBytes)), frameGroups)
+	for index, counter := range groups.counters {
+		frame = appendGroup(frame, groups.getKey(index), counter)
+		if index+1 == len(groups.counters) || len(frame) >= rowFrameBytes {
 			if err := addFrame(); err != nil {
 				return err
 			}

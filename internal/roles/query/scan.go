@@ -192,7 +192,7 @@ func (s *scan) planParts(ctx context.Context, parts []sourcePart) ([]plannedPart
 				return fmt.Errorf("plan %v: %w", part.source, err)
 			}
 			if part.slice != nil {
-				plan.Pages = part.slice.retainNewPages(plan.Pages)
+				plan.Pages, part.slice.isLast = part.slice.retainNewPages(plan.Pages), !plan.UsedPageTimes
 			}
 			plans[index] = plannedPart{part.source, plan}
 			return nil

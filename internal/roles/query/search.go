@@ -68,7 +68,8 @@ func (s *scan) applyRowLimits(limits map[layout.WindowID]int) {
 }
 
 // search finds the keys of the first rows, reading only the columns that the
-// filters need, and then fetches those rows. A lookup does both at once.
+// filters need, and then fetches those rows. A lookup does both at once, and
+// so does a search by service until it has enough rows.
 func (s *scan) search(ctx context.Context) error {
 	task, top, limits := s.program.task, &s.result.top, s.computeRowLimits()
 	if len(limits) > 0 {
@@ -155,7 +156,11 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 			isNeeded: func(index int) bool { return getFirstRank(pages[index]) <= maxRank.Load() },
 			process: func(index int, buffer *store.PageBuffer) error {
 				page := pages[index]
-				rows, err := s.readPage(pages, index, buffer, page.plan.ReadPage)
+				read, readsWholeRows := page.plan.ReadPage, s.program.hasFullSelection
+				if !readsWholeRows && s.program.isFullyIndexed && !order.ignoresTime && maxRank.Load() == math.MaxUint64 {
+					read, readsWholeRows = page.plan.ReadFullPage, true
+				}
+				rows, err := s.readPage(pages, index, buffer, read)
 				if err != nil {
 					return err
 				}
@@ -171,7 +176,7 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 					if task.From != nil && top.precedes(entry.key, *task.From) {
 						continue
 					}
-					if s.program.hasFullSelection {
+					if readsWholeRows {
 						entry.row = new(row.Clone())
 					}
 					candidates = append(candidates, entry)
@@ -200,14 +205,19 @@ func (s *scan) fetchTopRows(ctx context.Context) error {
 	top := &s.result.top
 	keysByPage := map[page]map[Cursor]bool{}
 	var pages []page
-	for _, entry := range top.entries {
+	entries := top.entries
+	top.entries, top.sizeBytes = nil, 0
+	for _, entry := range entries {
+		if entry.row != nil {
+			top.add(entry)
+			continue
+		}
 		if keysByPage[entry.page] == nil {
 			keysByPage[entry.page] = map[Cursor]bool{}
 			pages = append(pages, entry.page)
 		}
 		keysByPage[entry.page][entry.key] = true
 	}
-	top.entries = nil
 	return s.runWorkers(ctx, len(pages), func() worker {
 		return worker{process: func(index int, buffer *store.PageBuffer) error {
 			page, keys := pages[index], keysByPage[pages[index]]

@@ -99,7 +99,7 @@ func (s *rowStream) listShardTargets(ctx context.Context, task *task, pinned *la
 	listing.Operation, listing.PartitionOffsets = operationWindows, nil
 	if listed, err := (&fanOut{engine: s.engine, task: &listing}).readAll(ctx, targets); err == nil && listed.findFailure() == nil {
 		windows = slices.DeleteFunc(windows, func(window *layout.Window) bool {
-			return listed.groups.counts[string(encodeWindowKey(window.ID))] == nil
+			return *listed.groups.findSlot(encodeWindowKey(window.ID)) == 0
 		})
 	}
 	var divided []target

@@ -3,11 +3,11 @@ package query
 import (
 	"context"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -133,17 +133,30 @@ func (s *scan) runWorkers(ctx context.Context, itemCount int, newWorker func() w
 		if workerCount := min(cap(s.server.workers.buffers), itemCount); err == nil && workerCount == 1 {
 			err = s.runWorker(ctx, items, newWorker())
 		} else if err == nil {
-			group, ctx := errgroup.WithContext(ctx)
-			for range workerCount {
-				group.Go(func() error { return s.runWorker(ctx, items, newWorker()) })
-			}
-			err = group.Wait()
+			err = s.runConcurrentWorkers(ctx, items, workerCount, newWorker)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// runConcurrentWorkers uses the calling goroutine too, which often ends a short queue before another has started.
+func (s *scan) runConcurrentWorkers(ctx context.Context, items *itemQueue, workerCount int, newWorker func() worker) (firstErr error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var fail sync.Once
+	platform.RunConcurrently(workerCount, workerCount, func(int) {
+		if items.isEmpty() {
+			return
+		}
+		if err := s.runWorker(ctx, items, newWorker()); err != nil {
+			fail.Do(func() { firstErr = err })
+			cancel()
+		}
+	})
+	return firstErr
 }
 
 func (s *scan) runWorker(ctx context.Context, items *itemQueue, worker worker) error {

@@ -5,9 +5,15 @@ import (
 	"slices"
 )
 
-// A search reads up to maxUnorderedPageCount listed pages of a segment faster than
-// the cells that would tell which of them are the newest.
-const maxUnorderedPageCount = 128
+const (
+	// A search reads up to maxUnorderedPageCount listed pages of a segment faster than
+	// the cells that would tell which of them are the newest.
+	maxUnorderedPageCount = 128
+	// Finding the rows of a service in a page takes as long as in timeBlocksPerPage blocks of a time table.
+	timeBlocksPerPage = 256
+	// Listing up to maxUnslicedRowCount rows of a segment costs less than planning it again for other times.
+	maxUnslicedRowCount = 32
+)
 
 // groupSet is the groups whose bits in mask equal value.
 type groupSet struct{ mask, value uint32 }
@@ -30,6 +36,7 @@ func (s *Scan) forEachCountedPage(ranges []secondRange, visitor pageVisitor) err
 	// The count index does not know the record attribute service.name.
 	hasAttribute := f.Header().Counts.ServiceAttributePageCounts[selection.Signal-1] > 0
 	if len(values) == 0 {
+		s.usedPageTimes = true
 		return s.forEachGroupPage(reader, groups, ranges, nil, visitor.visitEntryWithin)
 	} else if len(values) == 1 && !hasAttribute {
 		return s.forEachServicePage(reader, values[0], groups, ranges, visitor.visitEntryWithin)
@@ -64,14 +71,51 @@ func (s *Scan) forEachServicePage(reader *countReader, value []byte, groups grou
 		return err
 	}
 	groups = groupSet{groups.mask | groupMask&^statusMask, groups.value | reader.selectedService<<statusBits}
-	rarePages, err := s.listRarePages(reader, groups)
-	if err != nil {
+	signal, endGroup := s.selection.Signal, groups.value+(statusMask&^groups.mask)+1
+	rowCount, err := reader.countGroupRows(signal, groups.value, endGroup)
+	if err != nil || rowCount == 0 {
 		return err
 	}
-	if rarePages != nil && len(rarePages) <= maxUnorderedPageCount && (len(rarePages) == 0 || s.indexed == nil) {
+	var rarePages []uint32
+	cached, err := reader.getServiceCells(signal, func() (uint32, error) { return 0, nil })
+	if err == nil && cached == nil {
+		rarePages, err = s.listRarePages(reader, groups.value, endGroup, rowCount)
+	}
+	usesRarePages := rarePages != nil && len(rarePages) <= maxUnorderedPageCount && s.indexed == nil
+	if usesRarePages {
+		usesRarePages, err = s.isCheaperThanTimeTable(reader, uint32(len(rarePages)))
+	}
+	switch {
+	case err != nil:
+		return err
+	case usesRarePages:
 		return s.file.forEachListedPage(rarePages, func(number uint32, entry *pageEntry) { visit(number, entry, allTimes) })
+	case rowCount <= maxUnslicedRowCount && s.indexed == nil:
+		ranges = []secondRange{s.selection.getTimes().getSeconds()}
+	default:
+		s.usedPageTimes = true
 	}
 	return s.forEachGroupPage(reader, groups, ranges, rarePages, visit)
+}
+
+// isCheaperThanTimeTable reports whether to read all pageCount pages of the selected service, instead of the
+// cells that tell which of them are in the time range, or come first in a search.
+func (s *Scan) isCheaperThanTimeTable(reader *countReader, pageCount uint32) (bool, error) {
+	signal := s.selection.Signal
+	tableBlockCount := s.file.Header().Times.Tables[signal-1].Blocks.Count
+	blockCount, err := reader.countSectionBlocks(signal, []secondRange{s.selection.getTimes().getSeconds()})
+	if err != nil || tableBlockCount == 0 {
+		return true, err
+	}
+	sparedBlockCount := pageCount * timeBlocksPerPage
+	if s.selection.PageTimes == nil {
+		sparedBlockCount = uint32(uint64(sparedBlockCount) * uint64(tableBlockCount-blockCount) / uint64(tableBlockCount))
+	}
+	if sparedBlockCount >= blockCount {
+		return false, nil
+	}
+	cached, err := reader.getServiceCells(signal, func() (uint32, error) { return sparedBlockCount, nil })
+	return cached == nil, err
 }
 
 // forEachGroupPage visits the pages that can have a row of groups in one of the sorted ranges.
@@ -83,27 +127,22 @@ func (s *Scan) forEachGroupPage(reader *countReader, groups groupSet, ranges []s
 	return s.forEachTimeTablePage(reader, groups, ranges, visit)
 }
 
-// listRarePages returns the sorted pages with a row of groups, which have one service, or nil
-// if the counts by page lack some of those rows.
-func (s *Scan) listRarePages(reader *countReader, groups groupSet) ([]uint32, error) {
-	header, signal := s.file.Header(), s.selection.Signal
-	endGroup, pageCount, pages := groups.value+(statusMask&^groups.mask)+1, header.Pages.Count, []uint32{}
-	unlistedCount, err := reader.sumTotals(signal, groups.value, endGroup, header.getMaxRareRowCount()*uint64(endGroup-groups.value))
-	if err == nil && unlistedCount > header.getMaxRareRowCount()*uint64(endGroup-groups.value) {
-		return nil, nil
-	}
-	if err == nil && unlistedCount > 0 {
-		err = reader.forEachCellsByKey(header.Counts.ByPage[signal-1], getPageKey(groups.value, 0, pageCount), getPageKey(endGroup, 0, pageCount), func(cells []countCell) error {
+// listRarePages returns the sorted pages with the unlistedCount rows of the groups [firstGroup, endGroup),
+// or nil if the counts by page lack some of those rows.
+func (s *Scan) listRarePages(reader *countReader, firstGroup, endGroup uint32, unlistedCount uint64) (pages []uint32, err error) {
+	header := s.file.Header()
+	if pageCount := header.Pages.Count; unlistedCount <= header.getMaxRareRowCount()*uint64(endGroup-firstGroup) {
+		err = reader.forEachCellsByKey(header.Counts.ByPage[s.selection.Signal-1], getPageKey(firstGroup, 0, pageCount), getPageKey(endGroup, 0, pageCount), func(cells []countCell) error {
 			for _, cell := range cells {
 				pages, unlistedCount = append(pages, uint32(cell.key%uint64(pageCount))), unlistedCount-uint64(cell.count)
 			}
 			return nil
 		})
 	}
-	if slices.Sort(pages); unlistedCount != 0 {
+	if slices.Sort(pages); err != nil || unlistedCount != 0 {
 		return nil, err
 	}
-	return slices.Compact(pages), err
+	return slices.Compact(pages), nil
 }
 
 // foundPage holds the first and the last second of the selected rows of a page.

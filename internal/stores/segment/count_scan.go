@@ -287,8 +287,10 @@ func (t *Tally) MeasureServices() int { return len(t.services.text) + 96*len(t.s
 func (t *Tally) ForEachService(visit func(row *record.Row, count uint64) error) error {
 	row, serviceCounts := record.Row{Signal: t.signal}, t.serviceCounts
 	t.serviceCounts = t.serviceCounts[:0]
+	resources := make([]byte, 0, len(t.services.text)+len(serviceCounts)*serviceResourceOverheadBytes)
 	for service, counts := range serviceCounts {
-		row.Resource = encodeServiceResource(t.services.get(uint32(service)))
+		resources = appendServiceResource(resources[len(resources):], t.services.get(uint32(service)))
+		row.Resource = slices.Clip(resources)
 		for status, count := range counts {
 			if row.Status = int32(status); count == 0 {
 				continue

@@ -30,7 +30,7 @@ func (r *countReader) appendCountedRuns(runs []countedRun, p *page, selected []u
 	for position := 0; err == nil && position < len(selected); position++ {
 		row := &p.rows[selected[position]]
 		if symbol := row.symbols[symbolResource]; table != nil && symbol&inlineSymbol == 0 {
-			service = table.indexByID[symbol]
+			service = uint32(table.indexByID[symbol])
 		} else if position == 0 || symbol != p.rows[selected[position-1]].symbols[symbolResource] {
 			service, err = r.resolveService(getServiceValue(p.getSymbol(symbolResource, symbol)))
 		}

@@ -146,12 +146,16 @@ func encodeServiceName(name string) []byte {
 }
 
 // encodeServiceResource returns a new resource for which getServiceValue returns value.
-func encodeServiceResource(value []byte) []byte {
+func encodeServiceResource(value []byte) []byte { return appendServiceResource(nil, value) }
+
+// serviceResourceOverheadBytes bounds what appendServiceResource adds to a value.
+const serviceResourceOverheadBytes = 32
+
+func appendServiceResource(dst, value []byte) []byte {
 	if len(value) == 0 {
-		return nil
+		return dst
 	}
-	const overheadBytes = 32
-	resource, outer := wire.BeginField(make([]byte, 0, len(value)+overheadBytes), 1, 0)
+	resource, outer := wire.BeginField(slices.Grow(dst, len(value)+serviceResourceOverheadBytes), 1, 0)
 	resource, attribute := wire.BeginField(resource, 1, 0)
 	resource = wire.AppendBytes(wire.AppendBytes(resource, 1, serviceNameKey), 2, value)
 	return wire.EndField(wire.EndField(resource, attribute), outer)
@@ -250,48 +254,35 @@ func (r *countReader) release() {
 	countReaderPool.Put(r)
 }
 
-// appendServiceBlock appends the serviceBlockSize numbers of a block to r.services.
-func (r *countReader) appendServiceBlock(block uint32) error {
-	payload, _, err := r.file.readBlock(&r.blockReader, r.file.Header().Counts.Services, frameServices, block)
-	if err != nil {
-		return err
+// loadServices sets r.services, unless an earlier call has.
+func (r *countReader) loadServices() error {
+	for block := uint32(len(r.services.spans) / serviceBlockSize); block < r.file.Header().Counts.Services.Count; block++ {
+		values, err := r.getServiceBlock(block)
+		if err != nil {
+			return err
+		}
+		start := uint32(len(r.services.text))
+		r.services.text, r.services.spans = append(r.services.text, values.text...), append(r.services.spans, make([]span, serviceBlockSize)...)
+		for index, s := range values.spans {
+			r.services.spans[int(block)*serviceBlockSize+index] = span{start + s.start, start + s.end}
+		}
 	}
-	d, loadedCount := codec.Decoder{Data: payload}, uint32(len(r.services.spans)/serviceBlockSize)
-	if r.columns.readStrings(&d, &r.services, serviceBlockSize); d.Failed {
-		return newCorruptionError("invalid service block %d", block)
-	}
-	r.padServices(loadedCount + 1)
 	return nil
 }
 
-// loadServices sets r.services, unless an earlier call has.
-func (r *countReader) loadServices() (err error) {
-	for block := uint32(len(r.services.spans) / serviceBlockSize); err == nil && block < r.file.Header().Counts.Services.Count; block++ {
-		err = r.appendServiceBlock(block)
-	}
-	return err
-}
-
-// padServices extends r.services with empty values to blockCount blocks.
-func (r *countReader) padServices(blockCount uint32) {
-	r.services.spans = append(r.services.spans, make([]span, int(blockCount)*serviceBlockSize-len(r.services.spans))...)
-}
-
-// findService returns the number of the service with value, or noService. It takes the place of loadServices.
+// findService returns the number of the service with value, or noService.
 func (r *countReader) findService(value []byte) (uint32, error) {
 	block := findServiceBlock(value, r.file.Header().Counts.Services.Count, r.file.indexKey)
-	if err := r.appendServiceBlock(block); err != nil {
-		return noService, err
+	values, err := r.getServiceBlock(block)
+	for index := uint32(0); err == nil && int(index) < len(values.spans); index++ {
+		if values.spans[index].length() == len(value) && string(values.get(index)) == string(value) {
+			return block*serviceBlockSize + index, nil
+		}
 	}
-	index, isFound := r.searchServiceBlock(0, value)
-	if r.services = (stringList{r.services.text[:0], r.services.spans[:0]}); isFound {
-		return block*serviceBlockSize + index, nil
-	}
-	return noService, nil
+	return noService, err
 }
 
 // selectService sets r.selectedService, and reports whether the file can have a row with value.
-// It must precede loadServices.
 func (r *countReader) selectService(value []byte) (isFound bool, err error) {
 	r.selectedValue = value
 	r.selectedService, err = r.findService(value)
@@ -303,27 +294,14 @@ func (r *countReader) isSelected(group uint32) bool {
 	return r.selectedService == noService || group&groupMask>>statusBits == r.selectedService
 }
 
-// searchServiceBlock returns the index of value in one block of r.services.
-func (r *countReader) searchServiceBlock(block uint32, value []byte) (_ uint32, isFound bool) {
-	for index := block * serviceBlockSize; index < (block+1)*serviceBlockSize; index++ {
-		if string(r.services.get(index)) == string(value) {
-			return index, true
-		}
-	}
-	return 0, false
-}
-
-// resolveService returns the number of the service of a stored row. It calls loadServices.
+// resolveService returns the number of the service of a stored row.
 func (r *countReader) resolveService(value []byte) (uint32, error) {
 	if number, isKnown := r.numberByValue[string(value)]; isKnown || len(value) == 0 {
 		return number, nil
 	}
-	if err := r.loadServices(); err != nil {
-		return noService, err
-	}
-	number, isFound := r.searchServiceBlock(findServiceBlock(value, r.file.Header().Counts.Services.Count, r.file.indexKey), value)
-	if !isFound {
-		return noService, newCorruptionError("the count index lacks the service of a row")
+	number, err := r.findService(value)
+	if number == noService {
+		return noService, cmp.Or(err, newCorruptionError("the count index lacks the service of a row"))
 	}
 	if r.numberByValue == nil {
 		r.numberByValue = map[string]uint32{}
@@ -406,17 +384,27 @@ func (r *countReader) appendAllCells(dst []countCell, table blockTable) ([]count
 // sumTotals returns the rows of signal with a group in [firstGroup, endGroup), or any number
 // above limit if there are more.
 func (r *countReader) sumTotals(signal record.Signal, firstGroup, endGroup uint32, limit uint64) (rowCount uint64, err error) {
-	header := r.file.Header()
+	err = r.forEachTotals(signal, firstGroup, endGroup, func(cells []countCell) bool {
+		for _, cell := range cells {
+			rowCount += uint64(cell.count)
+		}
+		return rowCount <= limit
+	})
+	return rowCount, err
+}
+
+// forEachTotals visits the totals of signal with a group in [firstGroup, endGroup). It reads no
+// further part once visit returns false.
+func (r *countReader) forEachTotals(signal record.Signal, firstGroup, endGroup uint32, visit func(cells []countCell) bool) (err error) {
+	header, continues := r.file.Header(), true
 	partCount := header.Times.Tables[signal-1].getDenseSeconds().countSeconds()/periodSeconds + 1
-	for part := uint64(0); part < partCount && rowCount <= limit && err == nil; part++ {
+	for part := uint64(0); part < partCount && continues && err == nil; part++ {
 		err = r.forEachCellsByKey(header.Counts.Totals[signal-1], part<<groupBits+uint64(firstGroup), part<<groupBits+uint64(endGroup), func(cells []countCell) error {
-			for _, cell := range cells {
-				rowCount += uint64(cell.count)
-			}
+			continues = visit(cells)
 			return nil
 		})
 	}
-	return rowCount, err
+	return err
 }
 
 // readCells returns the cells of a block, valid until the next read.
@@ -501,10 +489,15 @@ func (r *countReader) forEachCellsByKey(table countTable, firstKey, endKey uint6
 	if firstKey >= endKey {
 		return nil
 	}
-	block, err := r.findBlock(table, firstKey)
-	for isLast := false; err == nil && !isLast && block < table.Count; block++ {
+	firstBlock, err := r.findBlock(table, firstKey)
+	for block, isLast := firstBlock, false; err == nil && !isLast && block < table.Count; block++ {
 		var cells []countCell
-		for cells, err = r.readCells(table.blockTable, block, countChunkBlockCount); len(cells) > 0 && cells[0].key < firstKey; {
+		// Most ranges end within a few blocks.
+		chunkBlockCount := uint32(countChunkBlockCount)
+		if block-firstBlock < probeChunkBlockCount && firstKey > 0 {
+			chunkBlockCount = probeChunkBlockCount
+		}
+		for cells, err = r.readCells(table.blockTable, block, chunkBlockCount); len(cells) > 0 && cells[0].key < firstKey; {
 			cells = cells[1:]
 		}
 		for len(cells) > 0 && cells[len(cells)-1].key >= endKey {

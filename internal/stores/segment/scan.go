@@ -101,7 +101,8 @@ func (s *Selection) CanMatch(header *Header) bool {
 	if !isValidSignal(s.Signal) {
 		return false
 	}
-	return header.Signals[s.Signal-1].RowCount > 0 && s.GetOffsets().Overlaps(header.Offsets) && !header.narrowTimes(s.Signal, s.getTimes()).IsEmpty()
+	summary, times := &header.Signals[s.Signal-1], s.getTimes()
+	return summary.RowCount > 0 && s.GetOffsets().Overlaps(header.Offsets) && (times == allTimes || !header.narrowTimes(s.Signal, times).IsEmpty())
 }
 
 // PageSummary describes one page.
@@ -129,6 +130,7 @@ type Scan struct {
 	// indexedPages, once ForEachPage has set hasIndexedPages, holds the pages that the index lists for subject.
 	indexedPages    []uint32
 	hasIndexedPages bool
+	usedPageTimes   bool
 
 	tally scanTally
 	// indexed is set by ForEachPage if the count index answers a part of the scan.
@@ -165,7 +167,9 @@ func (s *Scan) coversOffsets() bool {
 type pageVisitor struct {
 	selection   *Selection
 	readsDetail bool
-	visit       func(PageSummary)
+	// detailKeys adds to readsDetail the pages that can have one of these attributes.
+	detailKeys keySet
+	visit      func(PageSummary)
 }
 
 func (v pageVisitor) visitEntry(number uint32, entry *pageEntry) {
@@ -179,7 +183,7 @@ func (v pageVisitor) visitEntryWithin(number uint32, entry *pageEntry, times Tim
 		return
 	}
 	length := entry.summaryLength
-	if v.readsDetail {
+	if v.readsDetail || entry.canHaveAttribute(v.detailKeys) {
 		length = entry.length
 	}
 	times = times.intersect(selection.getTimes())
@@ -191,10 +195,15 @@ func (v pageVisitor) visitEntryWithin(number uint32, entry *pageEntry, times Tim
 // ForEachPage visits the pages that can hold a selected row, in storage order. It
 // must not run at the same time as another method of s.
 func (s *Scan) ForEachPage(visit func(PageSummary)) error {
-	f, selection, visitor := s.file, s.selection, pageVisitor{s.selection, s.getEagerColumns(s.getColumns(), s.selection.AttributeKeys)&detailColumns != 0, visit}
+	f, selection := s.file, s.selection
 	isTraceLookup := selection.TraceID != nil && *selection.TraceID != [16]byte{} || selection.TraceDigests != nil
 	if len(selection.ServiceNames) > 0 && selection.Signal != record.Links && s.subject == nil && !isTraceLookup {
 		s.serviceByTable = &serviceFilter{names: selection.ServiceNames}
+	}
+	visitor := pageVisitor{selection: selection, readsDetail: s.getEagerColumns(s.getColumns(), selection.AttributeKeys)&detailColumns != 0, visit: visit}
+	if s.listsPagesByService() {
+		// A search fetches most of these pages. Reading a detail frame on demand would start the readahead of the kernel.
+		visitor.readsDetail, visitor.detailKeys = visitor.readsDetail || !selection.UsesTally, s.attributeKeys
 	}
 	if selection.Signal != record.Links && s.canUseCountIndex() {
 		if err := f.withSharedLock(func() error { return s.planIndexedCount(visitor) }); err != nil || s.indexed != nil {
@@ -223,6 +232,9 @@ func (s *Scan) ForEachPage(visit func(PageSummary)) error {
 		return f.forEachPageEntry(summary.FirstPage, summary.EndPage, visitor.visitEntry)
 	})
 }
+
+// UsedPageTimes reports whether ForEachPage may have omitted a page for Selection.PageTimes.
+func (s *Scan) UsedPageTimes() bool { return s.usedPageTimes }
 
 func (s *Scan) forEachSubjectPage(visitor pageVisitor) (err error) {
 	f, subject := s.file, s.subject
@@ -267,10 +279,16 @@ func (s *Scan) getColumns() Columns {
 	return columns
 }
 
+// listsPagesByService reports whether each page that ForEachPage visits is likely to have a row of a selected service.
+func (s *Scan) listsPagesByService() bool {
+	return s.serviceByTable != nil && s.file.Header().Times.ResourceServices.Count > 0
+}
+
 // getEagerColumns returns those of columns that most pages will be asked for. The detail
 // frame is otherwise read on demand.
 func (s *Scan) getEagerColumns(columns Columns, attributeKeys []string) Columns {
 	switch {
+	case s.listsPagesByService() && attributeKeys == nil:
 	case s.service.match != nil || s.resource.match != nil || s.name.match != nil:
 		return 0
 	case attributeKeys != nil:
@@ -305,7 +323,9 @@ func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, 
 	if err := s.file.loadPage(p, number, s.getEagerColumns(columns, attributeKeys)); err != nil {
 		return nil, err
 	}
-	buffer.selected = selectAll(buffer.selected, p)
+	if err := s.selectServiceRows(buffer); err != nil || len(buffer.selected) == 0 {
+		return nil, err
+	}
 	canHaveNestedKey, err := s.canHaveNestedKey(buffer)
 	if err != nil {
 		return nil, err
@@ -347,6 +367,15 @@ func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, 
 	return buffer.rows, nil
 }
 
+// selectServiceRows sets buffer.selected to the rows that s.serviceByTable, if there is one, retains.
+func (s *Scan) selectServiceRows(buffer *PageBuffer) (err error) {
+	p := &buffer.page
+	if buffer.selected = selectAll(buffer.selected, p); s.serviceByTable != nil && len(p.rows) > 0 && !p.entry.canHaveAttribute(s.service.overridingKeys) {
+		buffer.selected, err = s.serviceByTable.retainRows(s.file, p, buffer.selected)
+	}
+	return err
+}
+
 // selectRows narrows buffer.selected by each condition, and decodes the column
 // of a condition only while a row is left.
 func (s *Scan) selectRows(buffer *PageBuffer, resourceFilter *symbolFilter) (selected []uint16, err error) {
@@ -381,11 +410,8 @@ func (s *Scan) selectRows(buffer *PageBuffer, resourceFilter *symbolFilter) (sel
 		retain(ColumnStatus, func(r *row) bool { return r.status == *selection.Status })
 	}
 	for _, filter := range [...]*symbolFilter{&s.service, resourceFilter, &s.name} {
-		switch {
-		case filter.match == nil || p.entry.canHaveAttribute(filter.overridingKeys):
-		case filter == &s.service && s.serviceByTable != nil && isDecoded(0):
-			selected, err = s.serviceByTable.retainRows(f, p, selected)
-		case isDecoded(1 << filter.column):
+		isApplied := filter == &s.service && s.serviceByTable != nil
+		if filter.match != nil && !isApplied && !p.entry.canHaveAttribute(filter.overridingKeys) && isDecoded(1<<filter.column) {
 			selected = filter.retainRows(p, selected)
 		}
 	}

@@ -9,28 +9,26 @@ import (
 )
 
 const (
-	serviceNameKey   = "service.name"
-	serviceTableSlot = 0
+	serviceNameKey = "service.name"
 	// noService is the index for a resource whose service.name is absent, empty or no string.
 	noService = 0
-	// cacheEntryOverheadBytes approximates the fixed size of an entry and its value.
-	cacheEntryOverheadBytes = 256
 )
 
 // serviceTable exists only in the Cache. It numbers the service names in the resource dictionary of a file, and
 // stays valid for the rows that a patch leaves, because their IDs do not change.
 type serviceTable struct {
-	indexByID []uint32
+	// indexByID holds the low bits of each index. Only names can have more, and a filter may then retain other rows.
+	indexByID []uint16
 	// names is empty if the count index has the table, and an index is its service number.
 	names stringList
 }
 
 // findIndexes returns the indexes that the resources with one of names have in the dictionary of f.
-func (t *serviceTable) findIndexes(f *File, names []string) (indexes []uint32, _ error) {
+func (t *serviceTable) findIndexes(f *File, names []string) (indexes []uint16, _ error) {
 	if len(t.names.spans) > 0 {
 		for index := range uint32(len(t.names.spans)) {
 			if slices.Contains(names, string(t.names.get(index))) {
-				indexes = append(indexes, index)
+				indexes = append(indexes, uint16(index))
 			}
 		}
 		return indexes, nil
@@ -41,7 +39,7 @@ func (t *serviceTable) findIndexes(f *File, names []string) (indexes []uint32, _
 		if isFound, err := reader.selectService(value); err != nil {
 			return nil, err
 		} else if isFound {
-			indexes = append(indexes, reader.selectedService)
+			indexes = append(indexes, uint16(reader.selectedService))
 		}
 	}
 	return indexes, nil
@@ -54,21 +52,15 @@ func hasServiceName(resource []byte, names []string) bool {
 
 // getServiceTable requires the read lock.
 func (f *File) getServiceTable() (*serviceTable, error) {
-	key := cacheKey{f, serviceTableSlot}
-	if cached := f.cache.services.get(key); cached != nil {
-		return cached.(*serviceTable), nil
-	}
-	blockCount := f.Header().Dictionaries[symbolResource].Count
-	t := &serviceTable{indexByID: make([]uint32, blockCount*dictionaryBlockSize)}
-	load := t.parseResources
-	if f.Header().Times.ResourceServices.Count > 0 {
-		load = t.readResourceServices
-	}
-	if err := load(f); err != nil {
-		return nil, err
-	}
-	sizeBytes := 4*len(t.indexByID) + cap(t.names.text) + 8*cap(t.names.spans) + cacheEntryOverheadBytes
-	return f.cache.services.add(key, t, int64(sizeBytes)).(*serviceTable), nil
+	return getCached(&f.cache.services, cacheKey{f, getSlot(slotServiceTable, 0, 0)}, func() (*serviceTable, int, error) {
+		t := &serviceTable{indexByID: make([]uint16, f.Header().Dictionaries[symbolResource].Count*dictionaryBlockSize)}
+		load := t.parseResources
+		if f.Header().Times.ResourceServices.Count > 0 {
+			load = t.readResourceServices
+		}
+		err := load(f)
+		return t, 2*len(t.indexByID) + cap(t.names.text) + 8*cap(t.names.spans), err
+	})
 }
 
 func (t *serviceTable) readResourceServices(f *File) error {
@@ -80,7 +72,7 @@ func (t *serviceTable) readResourceServices(f *File) error {
 			return err
 		}
 		for ; len(payload) >= 2 && len(services) > 0; payload, services = payload[2:], services[1:] {
-			if services[0] = uint32(littleEndian.Uint16(payload)); services[0] >= serviceCount {
+			if services[0] = littleEndian.Uint16(payload); uint32(services[0]) >= serviceCount {
 				return errUnknownService
 			}
 		}
@@ -99,7 +91,7 @@ func (t *serviceTable) parseResources(f *File) error {
 				return err
 			}
 		}
-		t.indexByID[id] = names.intern(record.ServiceName(block.get(id)))
+		t.indexByID[id] = uint16(names.intern(record.ServiceName(block.get(id))))
 	}
 	t.names = names.stringList
 	return nil
@@ -114,7 +106,7 @@ type serviceFilter struct {
 
 type tableService struct {
 	table   *serviceTable
-	indexes []uint32
+	indexes []uint16
 }
 
 // retainRows requires the read lock.
@@ -134,15 +126,15 @@ func (filter *serviceFilter) retainRows(f *File, p *page, selected []uint16) ([]
 	if err := f.decodePage(p, ColumnResource); err != nil {
 		return nil, err
 	}
-	retained, indexByID := selected[:0], service.table.indexByID
 	// One search of the resources that the page stores is far cheaper than parsing each.
 	hasInlineName := slices.ContainsFunc(filter.names, func(name string) bool { return bytes.Contains(p.inlineSymbols[symbolResource].text, []byte(name)) })
+	retained, rows, indexByID, indexes := selected[:0], p.rows, service.table.indexByID, service.indexes
 	for _, index := range selected {
-		if symbol := p.rows[index].symbols[symbolResource]; symbol&inlineSymbol != 0 {
+		if symbol := rows[index].symbols[symbolResource]; symbol&inlineSymbol != 0 {
 			if hasInlineName && hasServiceName(p.getSymbol(symbolResource, symbol), filter.names) {
 				retained = append(retained, index)
 			}
-		} else if slices.Contains(service.indexes, indexByID[symbol]) {
+		} else if slices.Contains(indexes, indexByID[symbol]) {
 			retained = append(retained, index)
 		}
 	}

@@ -64,8 +64,8 @@ func TestServiceSearchSkipsPagesAndNoRow(t *testing.T) {
 			break
 		}
 		require.NoError(t, scrubFile(f, newRiderPredicate(listEveryThirdRider()...)))
-		if f.cache.services.sizeBytes != 0 {
-			t.Fatalf("the cache holds %d bytes of a scrubbed file, expected 0", f.cache.services.sizeBytes)
+		if sizeBytes := f.cache.services.sizeBytes + f.cache.cells.sizeBytes; sizeBytes != 0 {
+			t.Fatalf("the cache holds %d bytes of a scrubbed file, expected 0", sizeBytes)
 		}
 		rows = filterRows(rows, func(r *record.Row) bool { return r.Kind < 0 || r.Kind%3 != 0 })
 	}

@@ -68,8 +68,6 @@ type scanTally struct {
 	unreadPageCount int
 }
 
-func getCountsSlot(signal record.Signal) int { return serviceTableSlot + int(signal) }
-
 // isWholeCount reports whether s tallies all rows of its signal, by resource or by nothing.
 func (s *Scan) isWholeCount() bool {
 	selection, header := s.selection, s.file.Header()
@@ -92,7 +90,7 @@ func (s *Scan) forEachUncountedPage(visit func(PageSummary), visitEntry func(num
 			tally.counts = []uint32{uint32(summary.RowCount)}
 			return nil
 		}
-		cached, _ := f.cache.services.get(cacheKey{f, getCountsSlot(selection.Signal)}).(*segmentCounts)
+		cached, _ := f.cache.services.get(cacheKey{f, getSlot(slotCounts, selection.Signal, 0)}).(*segmentCounts)
 		if cached != nil && slices.Equal(cached.attributeKeys, selection.AttributeKeys) &&
 			slices.Equal(cached.nestedKeys, selection.NestedKeys) && cached.fallbackColumns == selection.FallbackColumns {
 			tally.isCached, tally.counts = true, slices.Clone(cached.counts)
@@ -118,7 +116,7 @@ func (s *Scan) cacheCounts() {
 	if tally.isCacheable && tally.unreadPageCount == 0 && tally.generation == f.Generation() {
 		slices.Sort(tally.uncountedPages)
 		cached := &segmentCounts{slices.Clone(tally.counts), tally.uncountedPages, tally.attributeKeys, s.selection.NestedKeys, s.selection.FallbackColumns}
-		f.cache.services.replace(cacheKey{f, getCountsSlot(s.selection.Signal)}, cached, int64(4*(len(cached.counts)+cap(cached.uncountedPages))+cacheEntryOverheadBytes))
+		f.cache.services.replace(cacheKey{f, getSlot(slotCounts, s.selection.Signal, 0)}, cached, int64(4*(len(cached.counts)+cap(cached.uncountedPages))+cacheEntryOverheadBytes))
 	}
 }
 

@@ -224,6 +224,17 @@ func (r *countReader) forEachSection(signal record.Signal, seconds secondRange, 
 	if len(ranges) == 0 {
 		return nil
 	}
+	cached, err := r.getServiceCells(signal, func() (uint32, error) { return r.countTimeBlocks(table, ranges) })
+	if err != nil {
+		return err
+	} else if cached != nil {
+		return cached.forEachSection(table, ranges, visit)
+	}
+	return r.forEachStoredSection(table, ranges, visit)
+}
+
+// forEachStoredSection is forEachSection without the Cache.
+func (r *countReader) forEachStoredSection(table *timeTable, ranges []keyRange, visit sectionVisitor) error {
 	return r.forEachTimeBlock(table, ranges, func(payload []byte, _ int64) error {
 		var words uint64
 		if r.selectedService != noService {
@@ -256,13 +267,19 @@ func (r *countReader) countSectionBlocks(signal record.Signal, ranges []secondRa
 		return r.countVersion1Blocks(signal, ranges)
 	}
 	for _, seconds := range ranges {
-		spans, err := r.listBlockSpans(&header.Times.Tables[signal-1], r.listKeyRanges(signal, seconds))
-		if err != nil {
+		count, err := r.countTimeBlocks(&header.Times.Tables[signal-1], r.listKeyRanges(signal, seconds))
+		if blockCount += count; err != nil {
 			return 0, err
-		}
-		for _, blocks := range spans {
-			blockCount += blocks.end - blocks.start
 		}
 	}
 	return blockCount, nil
+}
+
+// countTimeBlocks returns the number of blocks that forEachTimeBlock reads.
+func (r *countReader) countTimeBlocks(table *timeTable, ranges []keyRange) (blockCount uint32, _ error) {
+	spans, err := r.listBlockSpans(table, ranges)
+	for _, blocks := range spans {
+		blockCount += blocks.end - blocks.start
+	}
+	return blockCount, err
 }

@@ -139,6 +139,8 @@ type PageRef struct {
 type Plan struct {
 	// Pages is in storage order. The caller may reorder it.
 	Pages []PageRef
+	// UsedPageTimes is false if Pages would be the same without Selection.PageTimes.
+	UsedPageTimes bool
 
 	set     *Set
 	entries []*entry
@@ -217,7 +219,7 @@ func (p *Plan) addScan(e *entry, s *plannedScan) error {
 	if len(s.pages) > 0 || s.scan.HasTallied() {
 		p.entries, p.scans = append(p.entries, e), append(p.scans, s.scan)
 	}
-	if p.Pages == nil {
+	if p.UsedPageTimes = p.UsedPageTimes || s.scan.UsedPageTimes(); p.Pages == nil {
 		p.Pages = s.pages
 	} else {
 		p.Pages = append(p.Pages, s.pages...)

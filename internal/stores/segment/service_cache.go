@@ -1,0 +1,117 @@
+package segment
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/records/record"
+)
+
+// A query by service consults the count index of every run of the last hour. The Cache keeps
+// the parts that it has decoded (journal/last-hour-queries.md).
+
+const (
+	serviceBlockGroupCount = serviceBlockSize << statusBits
+	// The time cells of a service are cached if it has at most maxCachedRowCount rows of a signal in a file.
+	maxCachedRowCount = 4096
+)
+
+// getServiceBlock returns the values of a service block, which may be fewer than serviceBlockSize.
+func (r *countReader) getServiceBlock(block uint32) (*stringList, error) {
+	f := r.file
+	return getCached(&f.cache.services, cacheKey{f, getSlot(slotServiceBlock, 0, block)}, func() (*stringList, int, error) {
+		payload, _, err := f.readBlock(&r.blockReader, f.Header().Counts.Services, frameServices, block)
+		if err != nil {
+			return nil, 0, err
+		}
+		d, values := codec.Decoder{Data: payload}, &stringList{spans: make([]span, 0, serviceBlockSize)}
+		if r.columns.readStrings(&d, values, serviceBlockSize); d.Failed {
+			return nil, 0, newCorruptionError("invalid service block %d", block)
+		}
+		return values, cap(values.text) + 8*cap(values.spans), nil
+	})
+}
+
+// countGroupRows returns the rows of signal in the groups [firstGroup, endGroup) of one
+// service, or math.MaxUint64 if one of those has 65,535 or more.
+func (r *countReader) countGroupRows(signal record.Signal, firstGroup, endGroup uint32) (rowCount uint64, _ error) {
+	type blockTotals [serviceBlockGroupCount]uint16
+	f, block := r.file, firstGroup/serviceBlockGroupCount
+	totals, err := getCached(&f.cache.cells, cacheKey{f, getSlot(slotTotals, signal, block)}, func() (*blockTotals, int, error) {
+		totals := new(blockTotals)
+		return totals, 2 * len(totals), r.forEachTotals(signal, block*serviceBlockGroupCount, (block+1)*serviceBlockGroupCount, func(cells []countCell) bool {
+			for _, cell := range cells {
+				total := &totals[cell.key%serviceBlockGroupCount]
+				*total = uint16(min(uint64(*total)+uint64(cell.count), math.MaxUint16))
+			}
+			return true
+		})
+	})
+	for group := firstGroup; err == nil && group < endGroup; group++ {
+		if totals[group%serviceBlockGroupCount] == math.MaxUint16 {
+			return math.MaxUint64, nil
+		}
+		rowCount += uint64(totals[group%serviceBlockGroupCount])
+	}
+	return rowCount, err
+}
+
+// serviceCells is the time table of one service and signal.
+type serviceCells struct {
+	// keys holds the section key of each of the encoded cells. It is nil until they are loaded.
+	keys  []uint64
+	cells []byte
+	// spentBlockCount is the work that loaded cells would have spared, in blocks of the time table.
+	spentBlockCount atomic.Uint64
+}
+
+// getServiceCells returns the cells of r.selectedService, or nil if the caller should do blockCount blocks
+// of work without them. It loads them once such work adds up to reading the whole time table.
+func (r *countReader) getServiceCells(signal record.Signal, countBlocks func() (blockCount uint32, _ error)) (*serviceCells, error) {
+	f, service := r.file, r.selectedService
+	if service == noService || f.Header().isVersion1 {
+		return nil, nil
+	}
+	rowCount, err := r.countGroupRows(signal, service<<statusBits, (service+1)<<statusBits)
+	if err != nil || rowCount > maxCachedRowCount {
+		return nil, err
+	} else if rowCount == 0 {
+		return new(serviceCells), nil
+	}
+	key := cacheKey{f, getSlot(slotServiceCells, signal, service)}
+	cached := f.cache.cells.add(key, new(serviceCells), cacheEntryOverheadBytes).(*serviceCells)
+	if cached.keys != nil {
+		return cached, nil
+	}
+	table := &f.Header().Times.Tables[signal-1]
+	if blockCount, err := countBlocks(); err != nil || cached.spentBlockCount.Add(uint64(blockCount)) < uint64(table.Blocks.Count) {
+		return nil, err
+	}
+	loaded := &serviceCells{keys: make([]uint64, 0, rowCount), cells: make([]byte, 0, rowCount*timeCellBytes)}
+	if err := r.forEachStoredSection(table, []keyRange{{0, secondLimit << zoneBits}}, func(second uint64, zone uint32, cells []byte) error {
+		for range len(cells) / timeCellBytes {
+			loaded.keys = append(loaded.keys, table.getSectionKey(second, zone))
+		}
+		loaded.cells = append(loaded.cells, cells...)
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	f.cache.cells.replace(key, loaded, int64(8*cap(loaded.keys)+cap(loaded.cells)+cacheEntryOverheadBytes))
+	return loaded, nil
+}
+
+// forEachSection visits the cells in the sorted ranges, one at a time.
+func (c *serviceCells) forEachSection(table *timeTable, ranges []keyRange, visit sectionVisitor) error {
+	for _, keys := range ranges {
+		for index, _ := slices.BinarySearch(c.keys, keys.first); index < len(c.keys) && c.keys[index] < keys.end; index++ {
+			second, zone := table.splitSectionKey(c.keys[index])
+			if err := visit(second, zone, c.cells[index*timeCellBytes:][:timeCellBytes]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
