@@ -39,7 +39,7 @@ type idleConnection struct {
 	since      time.Time
 }
 
-// newConnectionLimiter exports its metrics to registry, unless that is nil.
+// newConnectionLimiter exports its metrics to registry.
 func newConnectionLimiter(registry prometheus.Registerer) *connectionLimiter {
 	maxCount := platform.GetDescriptorLimit() / clientDescriptorDivisor
 	l := &connectionLimiter{slots: make(chan struct{}, maxCount), idleElements: map[net.Conn]*list.Element{}}

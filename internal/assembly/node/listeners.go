@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -77,13 +78,48 @@ func addTLS(listener net.Listener, tlsConfig *tls.Config) net.Listener {
 	return tls.NewListener(listener, tlsConfig)
 }
 
-// servePlaceholder answers liveness probes and metrics, and everything else with
-// 503, until stop is called. It bridges the time in which the node joins.
-func (n *node) servePlaceholder(ctx context.Context, tlsConfig *tls.Config) (stop func(), err error) {
+// httpPort is the listener of the HTTP port. It stays open while the server of the node replaces
+// the placeholder, so that no connection is refused or reset.
+type httpPort struct {
+	net.Listener
+	limiter *connectionLimiter
+	// isTakenOver ends the accept loop of the placeholder.
+	isTakenOver atomic.Bool
+	// lastAccepted has the connection that ended that loop, and is closed after it.
+	lastAccepted chan net.Conn
+}
+
+// Accept is that of the server of the node.
+func (p *httpPort) Accept() (net.Conn, error) {
+	if connection, isOpen := <-p.lastAccepted; isOpen {
+		return connection, nil
+	}
+	return p.Listener.Accept()
+}
+
+// placeholderListener is an httpPort until it is taken over.
+type placeholderListener struct{ *httpPort }
+
+func (l placeholderListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err == nil && l.isTakenOver.Load() {
+		l.lastAccepted <- connection
+		return nil, net.ErrClosed
+	}
+	return connection, err
+}
+
+func (placeholderListener) Close() error { return nil }
+
+// servePlaceholder answers liveness probes and metrics, and everything else with 503, on the
+// connections that precede the takeover of port. It bridges the time in which the node joins.
+func (n *node) servePlaceholder(ctx context.Context, tlsConfig *tls.Config) (port *httpPort, stop func(), err error) {
 	listener, err := n.env.Network.Listen(ctx, n.HTTPListen)
 	if err != nil {
-		return nil, fmt.Errorf("listen for HTTP: %w", err)
+		return nil, nil, fmt.Errorf("listen for HTTP: %w", err)
 	}
+	limiter := newConnectionLimiter(n.env.Metrics)
+	port = &httpPort{Listener: limiter.wrapListener(listener), limiter: limiter, lastAccepted: make(chan net.Conn, 1)}
 	notReady := status.Errorf(status.Unavailable, "node %s is joining the cluster", n.Name)
 	operations := api.NewMux(api.Config{Dev: n.Dev})
 	n.registerOperations(operations, func() error { return notReady })
@@ -93,16 +129,20 @@ func (n *node) servePlaceholder(ctx context.Context, tlsConfig *tls.Config) (sto
 	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) { ingest.WriteHTTPError(w, r, notReady) })
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { api.WriteError(w, r, notReady) })
 
-	server, limiter := n.newHTTPServer(mux), newConnectionLimiter(nil)
+	server := n.newHTTPServer(mux)
 	server.ConnState = limiter.recordState
-	// No client keeps a connection that the switch to the real server would cut.
+	// No client keeps a connection to the placeholder.
 	server.SetKeepAlivesEnabled(false)
 	var serving sync.WaitGroup
-	serving.Go(func() { _ = server.Serve(addTLS(limiter.wrapListener(listener), tlsConfig)) })
-	return sync.OnceFunc(func() {
+	serving.Go(func() {
+		defer close(port.lastAccepted)
+		_ = server.Serve(addTLS(placeholderListener{port}, tlsConfig))
+	})
+	return port, func() {
+		_ = port.Close() // The server of the node may have closed it.
 		shutDown(server)
 		serving.Wait()
-	}), nil
+	}, nil
 }
 
 type gracefulServer interface {
@@ -147,7 +187,7 @@ func (g *handlerGroup) close() {
 }
 
 // serveClients serves HTTP and gRPC until stop is called. It calls fail if a listener fails.
-func (n *node) serveClients(ctx context.Context, tlsConfig *tls.Config, fail func(error)) (stop func(), err error) {
+func (n *node) serveClients(ctx context.Context, port *httpPort, tlsConfig *tls.Config, fail func(error)) (stop func(), err error) {
 	mux, ingestService, err := n.newMux()
 	if err != nil {
 		return nil, err
@@ -157,23 +197,19 @@ func (n *node) serveClients(ctx context.Context, tlsConfig *tls.Config, fail fun
 	if err != nil {
 		return nil, fmt.Errorf("listen for gRPC: %w", err)
 	}
-	httpListener, err := n.env.Network.Listen(ctx, n.HTTPListen)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("listen for HTTP: %w", err), grpcListener.Close())
-	}
 	var handlers handlerGroup
 	httpServer := n.newHTTPServer(handlers.wrap(mux))
 	n.readers.ConfigureServer(httpServer)
 	grpcServer := ingestService.NewGRPCServer(mux, tlsConfig)
-	limiter := newConnectionLimiter(n.env.Metrics)
-	httpListener, grpcListener = limiter.wrapListener(httpListener), limiter.wrapListener(grpcListener)
-	httpServer.ConnState = limiter.recordState
-	grpcServer.ConnState = limiter.recordState
+	grpcListener = port.limiter.wrapListener(grpcListener)
+	httpServer.ConnState = port.limiter.recordState
+	grpcServer.ConnState = port.limiter.recordState
 	uploadServer := leanhttp.NewServer(httpServer, ingest.ListHTTPPaths())
 
+	port.isTakenOver.Store(true)
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		if err := uploadServer.Serve(addTLS(n.readers.WrapListener(httpListener), tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
+		if err := uploadServer.Serve(addTLS(n.readers.WrapListener(port), tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
 			fail(fmt.Errorf("serve HTTP: %w", err))
 		}
 	})

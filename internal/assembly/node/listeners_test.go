@@ -1,7 +1,9 @@
 package node
 
 import (
+	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -34,6 +36,38 @@ func TestJoiningNodeAnswersOTLPWithStatusMessage(t *testing.T) {
 		var failure statuspb.Status
 		if response.StatusCode != http.StatusServiceUnavailable || proto.Unmarshal(body, &failure) != nil || failure.GetMessage() != "node a is joining the cluster" {
 			t.Fatalf("answer = %d %q, expected 503 with a google.rpc.Status", response.StatusCode, body)
+		}
+	})
+}
+
+func TestConnectionToAJoiningNodeIsAnsweredAfterItHasJoined(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, secret := simnet.New(1), security.GenerateSecret()
+		for _, name := range []string{"a", "b", "c"} {
+			startSecuredNode(t, network, name, cluster.AllRoles, secret)
+		}
+		synctest.Wait()
+		client := newTLSClient(t, network, secret)
+		transport := client.Transport.(*http.Transport)
+		transport.TLSClientConfig.ServerName = "a"
+		// earlySocket is the last connection that precedes a 503.
+		var earlySocket net.Conn
+		require.WaitUntil(t, time.Minute, 10*time.Millisecond, "node a has joined", func() bool {
+			socket, err := transport.DialContext(t.Context(), "tcp", "a:4318")
+			require.NoError(t, err)
+			t.Cleanup(func() { socket.Close() })
+			response, err := client.Get("https://a:4318/api/v1/cluster")
+			require.NoError(t, err)
+			defer response.Body.Close()
+			if response.StatusCode == http.StatusServiceUnavailable {
+				earlySocket = tls.Client(socket, transport.TLSClientConfig)
+			}
+			return response.StatusCode == http.StatusUnauthorized
+		})
+		_, err := io.WriteString(earlySocket, "GET /healthz HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n")
+		require.NoError(t, err)
+		if reply, err := io.ReadAll(earlySocket); err != nil || !strings.HasPrefix(string(reply), "HTTP/1.1 200") {
+			t.Fatalf("answer = %q, %v, expected 200", reply, err)
 		}
 	})
 }

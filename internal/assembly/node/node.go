@@ -143,7 +143,7 @@ func (n *node) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stopPlaceholder, err := n.servePlaceholder(ctx, tlsConfig)
+	port, stopPlaceholder, err := n.servePlaceholder(ctx, tlsConfig)
 	if err != nil {
 		return err
 	}
@@ -183,8 +183,7 @@ func (n *node) run(ctx context.Context) error {
 	if n.collector != nil {
 		n.watchDatabase(ctx, datadir.Idempotency, n.collector)
 	}
-	stopPlaceholder()
-	stopServing, err := n.serveClients(runCtx, tlsConfig, cancel)
+	stopServing, err := n.serveClients(runCtx, port, tlsConfig, cancel)
 	if err != nil {
 		return err
 	}
