@@ -113,6 +113,10 @@ func (f *Finder) GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bo
 	for _, window := range slices.Concat(missing.expired, missing.damaged) {
 		arrival = max(arrival, window.NewestArrival)
 	}
+	// Without rounds, each storage replica expires its segments by itself.
+	if f.Retention > 0 {
+		arrival = max(arrival, f.Clock.GetUptime()-f.Retention)
+	}
 	isRecovered := func(placement cluster.Partition) bool {
 		return placement.LogRecoveryCount > 0 || placement.LostThrough > 0 || len(placement.AcceptedDamage) > 0
 	}

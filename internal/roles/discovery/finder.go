@@ -47,6 +47,8 @@ type Config struct {
 	GetLayout func() *layout.Layout
 	Clock     *clusterclock.Clock
 	Horizon   time.Duration
+	// Retention is that of the storage replicas; 0 is unlimited.
+	Retention time.Duration
 }
 
 // Finder runs passes. It is safe for concurrent use.

@@ -132,13 +132,25 @@ func TestPassFailsIfTheFrontierPassesARead(t *testing.T) {
 	})
 }
 
-func TestPassAcceptsACopyThatRetentionHasShortened(t *testing.T) {
+func TestPassReadsWhatRetentionHasLeftInAnyCopy(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
-		for trace := range 2 {
+		for trace := range 3 {
 			c.cutSegment(0, []record.Row{makeLinkRow(trace, makeRider(1))}, 2, 3)
 		}
-		require.NoError(t, c.copies[copyID{node: 2}].DropThrough(1))
-		c.expectTraces(c.eraseRider(1), 1)
+		require.NoError(t, errors.Join(c.copies[copyID{node: 2}].DropThrough(2), c.copies[copyID{node: 3}].DropThrough(1)))
+		c.expectTraces(c.eraseRider(1), 1, 2)
+	})
+}
+
+func TestRetentionLeavesUnreadRowsWithoutAnyWindow(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		// The uptime is one hour.
+		for retention, expected := range map[time.Duration]time.Duration{2 * time.Hour: 0, 20 * time.Minute: 40 * time.Minute} {
+			c.finder.Retention = retention
+			if arrival, mayHaveUnreadRows := c.finder.GetUnreadThrough(); arrival != expected || mayHaveUnreadRows != (expected > 0) {
+				t.Errorf("GetUnreadThrough() = %v, %t with retention %v, expected %v, %t", arrival, mayHaveUnreadRows, retention, expected, expected > 0)
+			}
+		}
 	})
 }
 
