@@ -21,8 +21,8 @@ type Patch struct {
 	RemovedRowCount int
 	// RemovedFingerprints holds, in order, each fingerprint that loses its last entry in the subject index.
 	RemovedFingerprints []uint64
-	// AddsFingerprints is true if it adds an entry to the subject index.
-	AddsFingerprints bool
+	// AddedFingerprints holds the fingerprint of each entry that it adds to the subject index.
+	AddedFingerprints []uint64
 
 	header Header
 	// appends extend the file, in order. overwrites replace live bytes.

@@ -209,7 +209,8 @@ func (n *patchPlanner) scrubPage(number uint32, erased *filePredicate) error {
 		n.obsoleteEntries = append(n.obsoleteEntries, fingerprint<<pageNumberBits|uint64(number))
 	}
 	for _, fingerprint := range subtractSorted(retainedSubjects, storedSubjects) {
-		n.addedEntries, n.patch.AddsFingerprints = append(n.addedEntries, fingerprint<<pageNumberBits|uint64(number)), true
+		n.addedEntries = append(n.addedEntries, fingerprint<<pageNumberBits|uint64(number))
+		n.patch.AddedFingerprints = append(n.patch.AddedFingerprints, fingerprint)
 	}
 	var frames []byte
 	if e.getRowCount() > 0 {

@@ -16,7 +16,7 @@ type LinkSelection struct {
 	After uint64
 	// Traces, unless nil, is sorted.
 	Traces []record.TraceDigest
-	// Owners, unless nil, must confirm a row. The locator does not list a marker that a scrub has added to a located file.
+	// Owners, unless nil, must confirm a row.
 	Owners *segment.Predicate
 }
 

@@ -92,11 +92,14 @@ func TestLinkTombstoneMasksAndScrubsItsTrace(t *testing.T) {
 }
 
 func TestSubjectLinkLeavesAnIndexedMarkerInALaterRow(t *testing.T) {
-	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+	runWithStore(t, locatorConfig, Options{}, func(t *testing.T, f *fixture) {
 		owner := record.Owner{Digest: f.ledger.digestSubject("user.id", "rider")}
 		row := record.Row{Signal: record.Links, TraceID: [16]byte{1}, Time: uint64(time.Hour), Owners: []record.Owner{owner}, Position: record.Position{Offset: 1}}
 		require.NoError(t, buildRows(f.Store, []record.Row{row}, 1, f.ledger.set.View().Stamp()))
 		f.ledger.erase(owner.Digest)
+		if settle(); len(listRunPaths(t, f.fs)) == 0 {
+			t.Fatal("no locator run covers the segment")
+		}
 		sequence := f.ledger.set.View().Stamp().Sequence
 		subjectLink := tombstone.NewSubjectLink(tombstone.Tombstone{Sequence: sequence, Digest: owner.Digest}, time.Minute)
 		subjectLink.Sequence = sequence + 1
@@ -108,6 +111,7 @@ func TestSubjectLinkLeavesAnIndexedMarkerInALaterRow(t *testing.T) {
 		selection := LinkSelection{Owners: &segment.Predicate{
 			Fingerprints: []uint64{segment.FingerprintSubject(marker.Digest)}, Confirm: func(*record.Row) (bool, error) { return true, nil },
 		}}
+		selection.Owners = new(LinkNarrower).NarrowOwners(snapshot, selection.Owners)
 		var stored []record.Owner
 		require.NoError(t, snapshot.ScanLinks(t.Context(), selection, new(PageBuffer), func(rows []record.Row, _ Range) error {
 			stored = append(stored, rows[0].Owners...)

@@ -9,7 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/stores/locator"
+	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -30,6 +32,24 @@ func (s *Set) listRemovedSubjectsLocked(batch *redoBatch) (removed []removedSubj
 		}
 	}
 	return removed
+}
+
+// removeRunsLackingMarkers removes the subject runs of each segment to which batch adds a pending
+// marker, because no entry can be added to a run. The caller holds scrubSlot, and has not logged batch.
+func (s *Set) removeRunsLackingMarkers(batch *redoBatch) error {
+	// No lookup searches for the other markers.
+	marker := segment.FingerprintSubject(link.NewPendingMarker(0, 0).Digest)
+	s.mutex.Lock()
+	runs := slices.DeleteFunc(s.listRunsLocked(locator.Subjects), func(r *locatorRun) bool {
+		for index, patch := range batch.patches {
+			if slices.Contains(patch.AddedFingerprints, marker) && slices.Contains(r.members, batch.entries[index]) {
+				return false
+			}
+		}
+		return true
+	})
+	s.mutex.Unlock()
+	return s.removeRuns(runs...)
 }
 
 // scrubRuns durably takes out of the subject runs each of removed,

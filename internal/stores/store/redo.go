@@ -51,6 +51,9 @@ func (s *Set) flushRedo(ctx context.Context) error {
 	}
 	writtenBytes := s.manager.metrics.writtenBytes.WithLabelValues(operationScrub)
 	if !batch.isLogged {
+		if err := s.removeRunsLackingMarkers(batch); err != nil {
+			return err
+		}
 		payload := make([]byte, 0, batch.sizeBytes+batch.sizeBytes/32)
 		for index, patch := range batch.patches {
 			start := len(payload)
