@@ -1,9 +1,13 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
+	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/platform"
@@ -14,8 +18,9 @@ import (
 const (
 	withoutRounds = "regroup_interval: 0s"
 	// In openWindowSeconds, frequentRounds leave about as many runs as a window has before it closes.
-	frequentRounds    = "regroup_interval: 500ms\nregroup_delay: 1s"
-	openWindowSeconds = 70
+	frequentRounds                  = "regroup_interval: 500ms\nregroup_delay: 1s"
+	openWindowSeconds               = 70
+	firstRareRank, rareOperandCount = 1000, 300
 )
 
 // lastHourRun compares the searches and counts by service on one data set with those of baseline.
@@ -51,11 +56,53 @@ func listLastHourKinds(o *oracle, w *workload.Workload) []queryKind {
 	kinds := slices.DeleteFunc(listQueryKinds(o, w), func(kind queryKind) bool {
 		return kind.key != serviceKey && kind.start.IsZero()
 	})
+	// No rare service is asked for twice, so no answer profits from what a node caches about one service.
+	for kindIndex := range kinds {
+		if kind := &kinds[kindIndex]; kind.operands[0] == w.ServiceName(firstRareRank) {
+			kind.operands = nil
+			for index := range rareOperandCount {
+				rank := firstRareRank + (index%10*rareOperandCount/10+index/10)*(workload.ServiceCount-firstRareRank)/rareOperandCount
+				kind.operands = append(kind.operands, w.ServiceName(rank+kindIndex))
+			}
+		}
+	}
 	services := listServiceNames(w, 10, 1)
 	return append(kinds, queryKind{
+		name: "Newest 100 lines of a service through Loki", signal: record.Logs, isLokiSearch: true,
+		expected: o.signals[record.Logs].services, operands: listServiceNames(w, 100, 1),
+	}, queryKind{
 		name: "Count of the spans of a service by minute", signal: record.Traces, key: serviceKey, isCountByMinute: true,
 		expected: o.signals[record.Traces].recentServices, start: o.start, operands: services, queryCount: len(services),
 	})
+}
+
+func (k *queryKind) newLokiQuery(c *cluster) queryFunc {
+	return func(ctx context.Context, service string) (time.Duration, error) {
+		parameters := url.Values{
+			"query": {fmt.Sprintf("{service_name=%q}", service)}, "limit": {strconv.Itoa(searchLimit)}, "start": {"1971-01-01T00:00:00Z"}, "end": {"2200-01-01T00:00:00Z"},
+		}
+		start := time.Now()
+		body, err := fetchBody(ctx, c.nodes[0].HTTPURL+"/loki/api/v1/query_range?"+parameters.Encode())
+		duration := time.Since(start)
+		var response struct {
+			Data struct {
+				Result []struct{ Values [][2]string }
+			}
+		}
+		if err == nil {
+			err = json.Unmarshal(body, &response)
+		}
+		var times []uint64
+		for _, stream := range response.Data.Result {
+			for _, entry := range stream.Values {
+				nanoseconds, _ := strconv.ParseUint(entry[0], 10, 64) // checkTimes reports a malformed time.
+				times = append(times, nanoseconds)
+			}
+		}
+		slices.Sort(times)
+		slices.Reverse(times)
+		return duration, cmp.Or(err, checkTimes(times, k.expected.getMatches([]byte(service))))
+	}
 }
 
 // loadDataset requests no compaction. A rate of 0 selects a closed loop.

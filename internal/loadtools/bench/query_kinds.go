@@ -31,6 +31,8 @@ type queryKind struct {
 	isErrorSearch bool
 	// isCountByMinute counts the selected records instead of returning them.
 	isCountByMinute bool
+	// isLokiSearch selects the operand with the label service_name of the Loki API.
+	isLokiSearch bool
 	// start and end, unless zero, bound the time range.
 	start, end time.Time
 }
@@ -50,7 +52,7 @@ func listQueryKinds(o *oracle, w *workload.Workload) []queryKind {
 		return slices.DeleteFunc(slices.Sorted(maps.Keys(table)), func(operand string) bool { return table[operand].count > searchLimit })
 	}
 	spans, logs := o.signals[record.Traces], o.signals[record.Logs]
-	busy, rare := listServiceNames(w, 0, 1), listServiceNames(w, 1000, 300)
+	busy, rare := listServiceNames(w, 0, 1), listServiceNames(w, firstRareRank, 300)
 	newLookup := func(name string, signal record.Signal, key string, expected matchTable) queryKind {
 		return queryKind{name: name, signal: signal, minAdvantage: 5, expected: expected, operands: listOperands(expected), queryCount: 15, key: key}
 	}
@@ -126,8 +128,11 @@ func (k *queryKind) checkGroups(counts map[string]int, isPeer bool) error {
 	return nil
 }
 
-// newTomblineQuery returns the query in the native API of c.
+// newTomblineQuery returns the query in the native API of c, unless isLokiSearch is set.
 func (k *queryKind) newTomblineQuery(c *cluster) queryFunc {
+	if k.isLokiSearch {
+		return k.newLokiQuery(c)
+	}
 	return func(ctx context.Context, operand string) (time.Duration, error) {
 		request := client.CountRequest{QueryRequest: client.QueryRequest{Selection: client.Selection{Signal: k.signal.String(), Start: k.start, End: k.end}}}
 		path, check := "/api/v1/query", func(body []byte) error { return checkRecords(body, k.expected.getMatches([]byte(operand))) }
@@ -169,6 +174,10 @@ func checkRecords(body []byte, expected *matches) error {
 	for _, found := range response.Records {
 		times = append(times, uint64(found.Time.UnixNano()))
 	}
+	return checkTimes(times, expected)
+}
+
+func checkTimes(times []uint64, expected *matches) error {
 	if expectedTimes := expected.listNewestTimes(); !slices.Equal(times, expectedTimes) {
 		return fmt.Errorf("the records have the times %v, expected %v", times, expectedTimes)
 	}
