@@ -20,6 +20,16 @@ func (s Semaphore) Acquire(ctx context.Context) error {
 	}
 }
 
+// TryAcquire takes a slot if one is free, and reports whether it did.
+func (s Semaphore) TryAcquire() bool {
+	select {
+	case s.slots <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
 // AcquireUninterruptibly waits for a slot without a timeout.
 func (s Semaphore) AcquireUninterruptibly() { s.slots <- struct{}{} }
 

@@ -191,23 +191,29 @@ func (w *writer) addRows(ctx context.Context, rows []record.Row, indexesByBucket
 		*indexes = append(*indexes, index)
 	}
 	removeUnlinkedOwners(view.Matcher(), rows, namings)
-	for bucketIndex, indexes := range indexesByBucket {
-		if len(indexes) == 0 {
-			continue
-		}
-		indexesByBucket[bucketIndex] = indexes[:0]
-		if err := w.addToBucket(ctx, &w.buckets[bucketIndex], rows, indexes, view.Stamp().Rules); err != nil {
-			return err
+	// The first pass skips the buckets that another worker is flushing, or all workers would queue behind it.
+	for _, waits := range [...]bool{false, true} {
+		for bucketIndex, indexes := range indexesByBucket {
+			b := &w.buckets[bucketIndex]
+			if len(indexes) == 0 || !waits && !b.lock.TryAcquire() {
+				continue
+			}
+			if waits {
+				if err := b.lock.Acquire(ctx); err != nil {
+					return err
+				}
+			}
+			err := w.addToBucketLocked(ctx, b, rows, indexes, view.Stamp().Rules)
+			if b.lock.Release(); err != nil {
+				return err
+			}
+			indexesByBucket[bucketIndex] = indexes[:0]
 		}
 	}
 	return nil
 }
 
-func (w *writer) addToBucket(ctx context.Context, b *bucket, rows []record.Row, indexes []int, rules uint64) error {
-	if err := b.lock.Acquire(ctx); err != nil {
-		return err
-	}
-	defer b.lock.Release()
+func (w *writer) addToBucketLocked(ctx context.Context, b *bucket, rows []record.Row, indexes []int, rules uint64) error {
 	for _, index := range indexes {
 		b.pending.AppendCopy(&rows[index])
 		b.pendingRules = min(b.pendingRules, rules)

@@ -1,11 +1,14 @@
 package query
 
 import (
+	"bufio"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -105,10 +108,18 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 		}
 	}()
 	lastProgress := time.Now()
-	var payload []byte
+	var (
+		payload     []byte
+		pendingRows []record.Row
+	)
+	bufferBytes := 4096
+	if call.receiver != nil {
+		bufferBytes = streamWriteBytes / 2
+	}
+	input := bufio.NewReaderSize(stream, bufferBytes)
 	for {
 		var frameType byte
-		if frameType, payload, err = readFrame(stream, payload); err != nil {
+		if frameType, payload, err = readFrame(input, payload); err != nil {
 			return nil, err
 		}
 		// The time that call.receiver takes is not the silence of the node.
@@ -119,14 +130,14 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 				return nil, errNoProgress
 			}
 		case frameRows:
-			err = call.receiveRows(payload, result)
+			pendingRows, err = call.receiveRows(payload, result, pendingRows, hasBufferedRowFrame(input))
 		case frameGroups:
 			err = result.groups.addBinary(payload)
 		case frameOverload:
 			err = fatalError{errMemoryExhausted}
 		case frameSummary:
 			progressTimer.Reset(silenceTimeout)
-			return result, receiveSummary(payload, result, call.request.Targets, stream)
+			return result, receiveSummary(payload, result, call.request.Targets, input)
 		}
 		if err != nil {
 			return nil, err
@@ -146,25 +157,39 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 	}
 }
 
-func (c *call) receiveRows(payload []byte, result *partialResult) error {
+func hasBufferedRowFrame(input *bufio.Reader) bool {
+	header, _ := input.Peek(min(frameHeaderBytes, input.Buffered())) // It reads nothing.
+	return len(header) == frameHeaderBytes && header[0] == frameRows && frameHeaderBytes+int(binary.LittleEndian.Uint32(header[1:])) <= input.Buffered()
+}
+
+// receiveRows adds the rows of payload to result, or delivers them after pendingRows. If hasNextFrame,
+// it may instead return all of them, as the pendingRows of that frame.
+func (c *call) receiveRows(payload []byte, result *partialResult, pendingRows []record.Row, hasNextFrame bool) ([]record.Row, error) {
 	var batch record.Batch
 	if err := record.DecodePositionedBatch(&batch, payload); err != nil {
-		return err
+		return nil, err
 	}
-	if c.receiver != nil {
-		if c.onRows != nil {
-			c.onRows()
+	rows := batch.Rows
+	if c.receiver == nil {
+		for index := range rows {
+			result.top.add(topEntry{key: result.top.getKey(&rows[index]), row: &rows[index]})
 		}
-		if err := c.receiver.deliverRows(batch.Rows); err != nil {
-			return fatalError{err}
-		}
-		return nil
+		return nil, nil
 	}
-	for index := range batch.Rows {
-		row := &batch.Rows[index]
-		result.top.add(topEntry{key: result.top.getKey(row), row: row})
+	if pendingRows != nil {
+		rows = append(slices.Grow(pendingRows, deliveredRowCount-len(pendingRows)), rows...)
 	}
-	return nil
+	// The size of the content bounds the memory of rows that compress well.
+	if hasNextFrame && len(rows)+len(batch.Rows) <= deliveredRowCount && len(batch.Buffer) <= len(batch.Rows)*rowFrameBytes/deliveredRowCount {
+		return rows, nil
+	}
+	if c.onRows != nil {
+		c.onRows()
+	}
+	if err := c.receiver.deliverRows(rows); err != nil {
+		return nil, fatalError{err}
+	}
+	return nil, nil
 }
 
 func receiveSummary(payload []byte, result *partialResult, targets []target, stream io.Reader) error {

@@ -175,8 +175,12 @@ const (
 	// maxFrameBytes leaves room for the largest record that ingest accepts.
 	maxFrameBytes = 256 << 20
 	// rowFrameBytes is the size of the rows at which a frameRows ends.
-	rowFrameBytes     = 1 << 20
-	minWriteBytes     = 64 << 10
+	rowFrameBytes = 1 << 20
+	minWriteBytes = 64 << 10
+	// A stream is written and read streamWriteBytes at a time. Up to about deliveredRowCount rows
+	// that have arrived together are delivered together, because each delivery wakes other goroutines.
+	streamWriteBytes  = 256 << 10
+	deliveredRowCount = 1024
 	heartbeatInterval = 100 * time.Millisecond
 )
 
@@ -187,7 +191,15 @@ func beginFrame(buffer []byte, frameType byte) []byte {
 }
 
 func encodeRowFrame(buffer []byte, rows []record.Row) []byte {
-	return record.AppendPositionedBatch(beginFrame(buffer, frameRows), rows)
+	return appendRowFrame(buffer[:0], rows)
+}
+
+// appendRowFrame appends a complete frameRows.
+func appendRowFrame(frames []byte, rows []record.Row) []byte {
+	start := len(frames)
+	frames = record.AppendPositionedBatch(append(frames, frameRows, 0, 0, 0, 0), rows)
+	endFrame(frames[start:])
+	return frames
 }
 
 // frameWriter sends the frames of one response. It is safe for concurrent use.

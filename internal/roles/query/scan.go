@@ -272,9 +272,8 @@ func (s *scan) stream(ctx context.Context, plans []plannedPart) error {
 		var (
 			evaluator = s.program.newEvaluator()
 			matches   []record.Row
-			// frames holds those of one turn, which have frameBytes.
-			frames     [][]byte
-			frameBytes int
+			// frames holds those of one turn, which share a write.
+			frames []byte
 		)
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
@@ -287,26 +286,20 @@ func (s *scan) stream(ctx context.Context, plans []plannedPart) error {
 					matches = s.sent.retainNew(matches, task.Columns)
 				}
 				if err == nil && len(matches) > 0 {
-					frames = slices.Grow(frames, 1)[:len(frames)+1]
-					frame := &frames[len(frames)-1]
-					*frame = encodeRowFrame(*frame, matches)
-					frameBytes += cap(*frame)
+					frames = appendRowFrame(frames, matches)
 				}
 				return err
 			},
-			isFull: func() bool { return frameBytes >= rowFrameBytes/4 },
-			endTurn: func(ctx context.Context) error {
-				for _, frame := range frames {
-					if err := s.writer.writeFrame(ctx, frame); err != nil {
-						return err
-					}
+			isFull: func() bool { return len(frames) >= streamWriteBytes },
+			endTurn: func(ctx context.Context) (err error) {
+				if len(frames) > 0 {
+					err = s.writer.writeBytes(ctx, frames)
 				}
-				// Each frame could otherwise keep the memory of a large record.
-				if frameBytes > rowFrameBytes {
+				// It could otherwise keep the memory of a large record.
+				if frames = frames[:0]; cap(frames) > rowFrameBytes {
 					frames = nil
 				}
-				frames, frameBytes = frames[:0], 0
-				return nil
+				return err
 			},
 		}
 	})
