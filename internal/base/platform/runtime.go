@@ -2,6 +2,7 @@ package platform
 
 import (
 	"runtime"
+	"strings"
 	"sync/atomic"
 )
 
@@ -15,7 +16,9 @@ func TuneRuntime() {
 	// With the slack, a blocked system call keeps its P for up to two milliseconds.
 	if runtime.GOMAXPROCS(0) == 1 {
 		isSingleCore.Store(true)
-		runtime.GOMAXPROCS(2)
+		if !strings.HasPrefix(Prototype, "one-p") {
+			runtime.GOMAXPROCS(2)
+		}
 	}
 }
 
