@@ -2,9 +2,6 @@ package platform
 
 import (
 	"errors"
-	"runtime"
-	"syscall"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -20,12 +17,6 @@ func BypassPageCache(file vfs.File) {
 // WriteBlocks writes blocks at offset. The offset, length and address should be
 // multiples of 4096. If direct I/O needs a larger alignment, it is turned off for file.
 func WriteBlocks(file vfs.File, blocks []byte, offset int64) error {
-	if Prototype == "one-p-handoff" && len(blocks) > 0 {
-		count, errno := callBlocking(unix.SYS_PWRITE64, file.Fd(), uintptr(unsafe.Pointer(&blocks[0])), uintptr(len(blocks)), uintptr(offset))
-		if runtime.KeepAlive(blocks); errno == 0 && int(count) == len(blocks) {
-			return nil
-		}
-	}
 	_, err := file.WriteAt(blocks, offset)
 	if errors.Is(err, unix.EINVAL) && setStatusFlags(file, 0) == nil {
 		_, err = file.WriteAt(blocks, offset)
@@ -48,31 +39,4 @@ func EvictCleanPages(file vfs.File) {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
 		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // It fails only for a file without a page cache.
 	}
-}
-
-//go:linkname entersyscallblock runtime.entersyscallblock
-func entersyscallblock()
-
-//go:linkname exitsyscall runtime.exitsyscall
-func exitsyscall()
-
-// callBlocking hands the P to another thread before the system call.
-//
-//go:nosplit
-func callBlocking(trap, first, second, third, fourth uintptr) (uintptr, syscall.Errno) {
-	entersyscallblock()
-	result, _, errno := syscall.RawSyscall6(trap, first, second, third, fourth, 0, 0)
-	exitsyscall()
-	return result, errno
-}
-
-// SyncBlocks is file.SyncData.
-func SyncBlocks(file vfs.File) error {
-	if Prototype != "one-p-handoff" {
-		return file.SyncData()
-	}
-	if _, errno := callBlocking(unix.SYS_FDATASYNC, file.Fd(), 0, 0, 0); errno != 0 {
-		return errno
-	}
-	return nil
 }

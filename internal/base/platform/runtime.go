@@ -2,7 +2,6 @@ package platform
 
 import (
 	"runtime"
-	"strings"
 	"sync/atomic"
 )
 
@@ -16,9 +15,7 @@ func TuneRuntime() {
 	// With the slack, a blocked system call keeps its P for up to two milliseconds.
 	if runtime.GOMAXPROCS(0) == 1 {
 		isSingleCore.Store(true)
-		if !strings.HasPrefix(Prototype, "one-p") {
-			runtime.GOMAXPROCS(2)
-		}
+		runtime.GOMAXPROCS(2)
 	}
 }
 

@@ -134,13 +134,3 @@ func (r *Router) confirmLeader(partition cluster.PartitionID, node cluster.NodeI
 		r.mutex.Unlock()
 	}
 }
-
-// FindLocalPartition returns a partition that this node probably leads.
-func (r *Router) FindLocalPartition() (cluster.PartitionID, bool) {
-for index := range r.view.Map().Partitions {
-if r.guessFromView(cluster.PartitionID(index)) == r.view.LocalID() {
-return cluster.PartitionID(index), true
-}
-}
-return 0, false
-}

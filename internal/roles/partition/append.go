@@ -44,7 +44,6 @@ type pendingAppend struct {
 	outcome  idempotency.Record
 	signal   record.Signal
 	rowCount int
-	claim    *idempotency.Record
 	// hasLargeSlot is set while the batch holds Host.largeAppendSlot.
 	hasLargeSlot bool
 	// reservedBytes of Host.forwardedBudget cover the rows that wait in the builder.
@@ -68,14 +67,11 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 		}
 		request = &inflated.AppendRequest
 	}
-	l, first, isDuplicate, err := r.claimAtOwner(ctx, request)
+	l, first, isDuplicate, err := r.claimID(ctx, request.ID)
 	if err != nil {
 		return err
 	}
 	pending.outcome, pending.signal = first, request.Signal
-	if request.owner != nil {
-		pending.claim = new(first)
-	}
 	isClaimed := !isDuplicate
 	defer func() {
 		if isClaimed {
@@ -159,9 +155,6 @@ func (r *replica) finishAppend(ctx context.Context, pending *pendingAppend) (App
 	}
 	r.host.metrics.countBatch(pending.signal, pending.rowCount, int(outcome.ErasedCount), int(outcome.MalformedCount))
 	response.Partition, response.Offset, response.StoredCount = r.partition, pending.proposed.offset, uint32(pending.rowCount)
-	if pending.claim != nil {
-		response.Partition, response.Offset = pending.claim.Partition, pending.claim.Offset
-	}
 	return response, nil
 }
 
@@ -279,7 +272,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 	if !inspected.view.Stamp().Covers(l.erased) {
 		return nil, errStaleFilter
 	}
-	if request.owner == nil && !l.openSlots.contains(idempotency.GetSlot(request.ID)) {
+	if !l.openSlots.contains(idempotency.GetSlot(request.ID)) {
 		return nil, r.newClosedSlotError(request.ID)
 	}
 	proposed, err := r.proposeLocked(l, data)
@@ -317,18 +310,4 @@ func (r *replica) countDuplicate(ctx context.Context, l *leadership, inspected *
 	}
 	r.host.metrics.countDuplicate(inspected.erasedCount)
 	return nil
-}
-
-// claimAtOwner is claimID, or commits an empty batch with the ID of request in request.owner.
-// A crash before the rows commit loses them: the retry counts as a duplicate.
-func (r *replica) claimAtOwner(ctx context.Context, request *AppendRequest) (l *leadership, first idempotency.Record, found bool, err error) {
-	if request.owner == nil {
-		return r.claimID(ctx, request.ID)
-	}
-	claim, err := Append(ctx, r.host.Router, r.host.Transport, &AppendRequest{Partition: *request.owner, Signal: request.Signal, ID: request.ID, PayloadDigest: request.PayloadDigest})
-	if err != nil {
-		return nil, first, false, err
-	}
-	l, err = r.getLeadership()
-	return l, idempotency.Record{ID: request.ID, PayloadDigest: request.PayloadDigest, Partition: claim.Partition, Offset: claim.Offset}, claim.Replayed, err
 }

@@ -35,7 +35,7 @@ const (
 // followerSpillDelay: the ranges that it held would make the node delay batches.
 func (r *replica) getSpillUrgencyLocked(spillThrough uint64) spillUrgency {
 	switch {
-	case len(r.unbuilt) == 0 || keepsRowsInLogs && r.leadership == nil && !r.isBacklogged(0):
+	case len(r.unbuilt) == 0:
 		return spillNotDue
 	case r.leadership != nil || r.isBacklogged(followerHeadroomBytes) || time.Since(r.unbuilt[0].cutAt) > followerSpillDelay || r.countUnbuiltBytes() > maxFollowerLogBytes:
 		return spillRequired

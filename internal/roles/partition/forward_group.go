@@ -8,7 +8,6 @@ import (
 	"github.com/torvik/tombline/internal/base/bufferpool"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
-	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -178,11 +177,6 @@ func (f *Forwarder) Append(ctx context.Context, request *AppendRequest, deadline
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	if platform.Prototype == "local-log" && request.Gzip != nil {
-		if local, isFound := f.router.FindLocalPartition(); isFound && local != request.Partition {
-			request.owner, request.Partition = new(request.Partition), local
-		}
-	}
 	return Append(ctx, f.router, f.transport, request)
 }
 

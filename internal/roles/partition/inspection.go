@@ -186,7 +186,7 @@ func (i *inspection) hasContent() bool { return len(i.batch.Rows)+len(i.droppedL
 
 // encodeEntry returns the log entry of the rows that are left. It aliases neither i nor request.
 func (i *inspection) encodeEntry(request *AppendRequest, outcome *idempotency.Record) []byte {
-	i.buffer = appendBatchHeader(i.buffer[:0], outcome, i.isDeduplicated(request) && request.owner == nil, i.drops, i.droppedLinks, len(i.batch.Rows))
+	i.buffer = appendBatchHeader(i.buffer[:0], outcome, i.isDeduplicated(request), i.drops, i.droppedLinks, len(i.batch.Rows))
 	switch {
 	case len(i.batch.Rows) == 0:
 	case request.Gzip != nil && i.parsed.IsLossless && !i.isModified:

@@ -180,9 +180,6 @@ func (r *replica) publishProgress(l *leadership, clusterMap *cluster.Map) (isMap
 			copyCount++
 		}
 	}
-	if keepsRowsInLogs {
-		durable = min(durable, l.frontier)
-	}
 	// An offset from before a recovery may be no cut of this log.
 	if copyCount < minStorageCopyCount || durable < l.durable || partitionrpc.GetRecoveryCount(durable) < r.recoveryCount {
 		durable = l.durable

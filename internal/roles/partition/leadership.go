@@ -61,8 +61,6 @@ type leadership struct {
 	inheritedOffset uint64
 	// storageThrough is the durable offset that each storage replica has reported.
 	storageThrough map[cluster.Epoch]uint64
-	// frontier is the last regrouped offset that a storage replica has reported.
-	frontier uint64
 	// confirmedAt is a time after which a quorum still followed this leader.
 	confirmedAt time.Time
 }

@@ -30,8 +30,6 @@ const (
 	expiryInterval = time.Hour
 )
 
-var keepsRowsInLogs = platform.Prototype == "one-copy-and-logs"
-
 // runMaintenance moves cut ranges into the spill and truncates the log.
 func (r *replica) runMaintenance() {
 	copier := &segmentCopier{replica: r}
@@ -112,9 +110,6 @@ func (r *replica) advanceSpill(copier *segmentCopier) (hasBuilt bool, err error)
 	r.mutex.Lock()
 	r.discardBuilt(spillStatus.Through)
 	durable, isLeader := r.state.Durable, r.leadership != nil
-	if platform.Prototype == "one-copy-and-spill" && isLeader && spillStatus.Through >= durable {
-		durable = min(durable, r.leadership.frontier)
-	}
 	var next *segmentRange
 	urgency := r.getSpillUrgencyLocked(spillStatus.Through)
 	if urgency != spillNotDue {
@@ -152,7 +147,7 @@ func (r *replica) advanceSpill(copier *segmentCopier) (hasBuilt bool, err error)
 func (r *replica) truncateLog() error {
 	raftStatus, spillThrough := r.group.Status(), r.spill.Status().Through
 	maxIndex := raftStatus.Applied
-	if raftStatus.LogBytes < maxRetainedLogBytes || keepsRowsInLogs {
+	if raftStatus.LogBytes < maxRetainedLogBytes {
 		maxIndex = min(maxIndex, raftStatus.MinActiveMatch)
 	}
 

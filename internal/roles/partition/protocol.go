@@ -26,8 +26,6 @@ type AppendRequest struct {
 	// and so may RecordCount and PayloadDigest be zero unless IDIsDerived.
 	Gzip []byte
 
-	// owner, unless nil, is the partition that holds the ID, while Partition logs the rows.
-	owner *cluster.PartitionID
 	// forwarded replaces Body in a request from another node.
 	forwarded *forwardedBatch
 	// resentLinks is entry.droppedLinks of a batch that is sent again from a diverged log.

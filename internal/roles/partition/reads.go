@@ -85,11 +85,6 @@ func (r *replica) handlePoll(ctx context.Context, request *partitionrpc.PollRequ
 		return nil, err
 	}
 	r.mutex.Lock()
-	if request.Frontier > l.frontier {
-		l.frontier = request.Frontier
-		l.wakeUp()
-		r.changed.Notify()
-	}
 	// A replica that has lost its files reports less, and then no longer counts as a copy.
 	if previous, reported := l.storageThrough[request.Epoch]; !reported || request.Through != previous {
 		l.storageThrough[request.Epoch] = request.Through

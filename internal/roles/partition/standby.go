@@ -11,9 +11,6 @@ const standbyDelayMargin = 2 * time.Second
 
 func (r *replica) getStandbyConfig() multiraft.StandbyConfig {
 	maxDelay := r.host.CutInterval*5/4 + r.host.Stores.GetMaxPacingDelay() + standbyDelayMargin
-	if keepsRowsInLogs {
-		maxDelay = 2 * time.Minute
-	}
 	return multiraft.StandbyConfig{MaxDelay: maxDelay, ReduceEntry: r.reduceEntry}
 }
 

@@ -64,8 +64,6 @@ type PollRequest struct {
 	Through uint64 `json:"through"`
 	// Passed is the stamp of the last erasure entry that the replica has passed.
 	Passed watermark.Stamp `json:"passed"`
-	// Frontier is the last regrouped offset.
-	Frontier uint64 `json:"frontier"`
 	// Wait allows the leader to delay its response.
 	Wait bool `json:"wait"`
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,9 +50,6 @@ type replica struct {
 	advanced platform.Notifier
 	// spillStart is the start of the spill of the leader at the last poll.
 	spillStart atomic.Uint64
-
-	// skippedThrough is the end of the spill at the last poll of a replica that copies nothing.
-	skippedThrough uint64
 
 	mutex sync.Mutex
 	// passed is the stamp of the last erasure entry that the replica has consumed.
@@ -239,13 +235,6 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 	r.raisePassed(spill.Passed)
 	r.spillStart.Store(spill.Start)
 
-	if strings.HasPrefix(platform.Prototype, "one-copy") && placement.Storage[int(r.partition)%len(placement.Storage)].Epoch != r.epoch && spill.Through > through {
-		r.skippedThrough = spill.Through
-		r.mutex.Lock()
-		r.confirmedAt = time.Time{}
-		r.mutex.Unlock()
-		return replicaset.CauseLagging, nil
-	}
 	if spill.Through > through {
 		if r.host.Disk.IsLow() {
 			return replicaset.CauseDiskFull, errDiskLow
@@ -276,9 +265,6 @@ func (r *replica) pollLeader(ctx context.Context, through uint64) (leader cluste
 	defer cancel()
 	err = r.host.Router.CallLeader(ctx, r.partition, func(ctx context.Context, candidate cluster.NodeID) (err error) {
 		request := partitionrpc.PollRequest{Partition: r.partition, Epoch: r.epoch, Through: through, Passed: r.getPassed(), Wait: r.isCurrent()}
-		if request.Frontier = r.host.Layouts.Layout().GetFrontier(r.partition); r.skippedThrough > 0 {
-			request.Through, request.Wait = r.skippedThrough, true
-		}
 		leader = candidate
 		response, err = partitionrpc.PollMethod.Call(ctx, r.host.Transport, transport.To(candidate), &request)
 		return err

@@ -112,7 +112,7 @@ func (w *writer) finishBatch(ctx context.Context, state State, mustSync bool) er
 
 func (w *writer) syncFile() error {
 	w.syncedLength = w.length
-	err := w.checkSync(platform.SyncBlocks(w.file))
+	err := w.checkSync(w.file.SyncData())
 	if err == nil && w.onDurable != nil {
 		w.onDurable(w.getPosition())
 	}
