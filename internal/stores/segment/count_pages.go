@@ -20,6 +20,17 @@ type groupSet struct{ mask, value uint32 }
 
 func (s groupSet) contains(group uint32) bool { return group&s.mask == s.value }
 
+// getEnd returns the group after the last of s, which has one service.
+func (s groupSet) getEnd() uint32 { return s.value + (statusMask &^ s.mask) + 1 }
+
+// getStatusGroups returns the groups that pass s.Status.
+func (s *Selection) getStatusGroups() groupSet {
+	if s.Status == nil {
+		return groupSet{}
+	}
+	return groupSet{statusMask, getStatusClass(*s.Status)}
+}
+
 // boundedPageVisitor receives a page whose selected rows are within times.
 type boundedPageVisitor func(number uint32, entry *pageEntry, times TimeRange)
 
@@ -29,21 +40,17 @@ func (s *Scan) forEachCountedPage(ranges []secondRange, visitor pageVisitor) err
 	f, selection := s.file, s.selection
 	reader, values := f.acquireCountReader(), listServiceValues(selection.ServiceNames)
 	defer reader.release()
-	var groups groupSet
-	if selection.Status != nil {
-		groups = groupSet{statusMask, getStatusClass(*selection.Status)}
-	}
 	// The count index does not know the record attribute service.name.
 	hasAttribute := f.Header().Counts.ServiceAttributePageCounts[selection.Signal-1] > 0
 	if len(values) == 0 {
 		s.usedPageTimes = true
-		return s.forEachGroupPage(reader, groups, ranges, nil, visitor.visitEntryWithin)
+		return s.forEachGroupPage(reader, selection.getStatusGroups(), ranges, nil, visitor.visitEntryWithin)
 	} else if len(values) == 1 && !hasAttribute {
-		return s.forEachServicePage(reader, values[0], groups, ranges, visitor.visitEntryWithin)
+		return s.forEachServicePage(reader, values[0], ranges, visitor.visitEntryWithin)
 	}
 	timesByPage, summary := map[uint32]TimeRange{}, &f.Header().Signals[selection.Signal-1]
 	for _, value := range values {
-		if err := s.forEachServicePage(reader, value, groups, ranges, func(number uint32, _ *pageEntry, times TimeRange) {
+		if err := s.forEachServicePage(reader, value, ranges, func(number uint32, _ *pageEntry, times TimeRange) {
 			if other, isFound := timesByPage[number]; isFound {
 				times = TimeRange{min(times.MinTime, other.MinTime), max(times.MaxTime, other.MaxTime)}
 			}
@@ -65,21 +72,16 @@ func (s *Scan) forEachCountedPage(ranges []secondRange, visitor pageVisitor) err
 	return f.forEachPageEntry(summary.FirstPage, summary.EndPage, visitEntry)
 }
 
-// forEachServicePage is forEachGroupPage for those of groups whose service has value.
-func (s *Scan) forEachServicePage(reader *countReader, value []byte, groups groupSet, ranges []secondRange, visit boundedPageVisitor) error {
-	if isFound, err := reader.selectService(value); !isFound {
-		return err
-	}
-	groups = groupSet{groups.mask | groupMask&^statusMask, groups.value | reader.selectedService<<statusBits}
-	signal, endGroup := s.selection.Signal, groups.value+(statusMask&^groups.mask)+1
-	rowCount, err := reader.countGroupRows(signal, groups.value, endGroup)
+// forEachServicePage is forEachGroupPage for the service with value.
+func (s *Scan) forEachServicePage(reader *countReader, value []byte, ranges []secondRange, visit boundedPageVisitor) error {
+	groups, rowCount, err := reader.selectGroups(s.selection, value)
 	if err != nil || rowCount == 0 {
 		return err
 	}
 	var rarePages []uint32
-	cached, err := reader.getServiceCells(signal, func() (uint32, error) { return 0, nil })
+	cached, err := reader.getServiceCells(s.selection.Signal, func() (uint32, error) { return 0, nil })
 	if err == nil && cached == nil {
-		rarePages, err = s.listRarePages(reader, groups.value, endGroup, rowCount)
+		rarePages, err = s.listRarePages(reader, groups.value, groups.getEnd(), rowCount)
 	}
 	usesRarePages := rarePages != nil && len(rarePages) <= maxUnorderedPageCount && s.indexed == nil
 	if usesRarePages {

@@ -230,6 +230,8 @@ type countReader struct {
 	// report. selectedValue is its value.
 	selectedService uint32
 	selectedValue   []byte
+	// usesOnlyCache makes selectGroups fail with errNotCached instead of reading the file.
+	usesOnlyCache bool
 
 	// fences holds the cells of the timeTable.Fences at fencesOffset.
 	fences       []countCell
@@ -245,7 +247,7 @@ var countReaderPool = sync.Pool{New: func() any { return new(countReader) }}
 func (f *File) acquireCountReader() *countReader {
 	r := countReaderPool.Get().(*countReader)
 	r.file, r.chunk, r.services = f, r.chunk[:0], stringList{r.services.text[:0], r.services.spans[:0]}
-	r.fences, r.fencesOffset = r.fences[:0], 0
+	r.fences, r.fencesOffset, r.usesOnlyCache = r.fences[:0], 0, false
 	return r
 }
 
@@ -274,12 +276,13 @@ func (r *countReader) loadServices() error {
 func (r *countReader) findService(value []byte) (uint32, error) {
 	block := findServiceBlock(value, r.file.Header().Counts.Services.Count, r.file.indexKey)
 	values, err := r.getServiceBlock(block)
-	for index := uint32(0); err == nil && int(index) < len(values.spans); index++ {
-		if values.spans[index].length() == len(value) && string(values.get(index)) == string(value) {
-			return block*serviceBlockSize + index, nil
-		}
+	if err != nil {
+		return noService, err
 	}
-	return noService, err
+	if index, isFound := values.findValue(value); isFound {
+		return block*serviceBlockSize + uint32(index), nil
+	}
+	return noService, nil
 }
 
 // selectService sets r.selectedService, and reports whether the file can have a row with value.

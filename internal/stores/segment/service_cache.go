@@ -1,9 +1,13 @@
 package segment
 
 import (
+	"bytes"
+	"errors"
 	"math"
 	"slices"
 	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/records/record"
@@ -18,19 +22,72 @@ const (
 	maxCachedRowCount = 4096
 )
 
-// getServiceBlock returns the values of a service block, which may be fewer than serviceBlockSize.
-func (r *countReader) getServiceBlock(block uint32) (*stringList, error) {
+var errNotCached = errors.New("the cache lacks a part of the count index")
+
+// LacksServices reports whether the Cache proves that no row of f passes the ServiceNames and
+// the Status of selection. It reads no file and needs no lock, because a patch adds no row.
+func (f *File) LacksServices(selection *Selection) bool {
+	header := f.Header()
+	selection = selection.resolveServiceLabel(header)
+	if len(selection.ServiceNames) == 0 || selection.Signal == record.Links || header.Counts.Services.Count == 0 || header.Counts.ServiceAttributePageCounts[selection.Signal-1] > 0 {
+		return false
+	}
+	reader := f.acquireCountReader()
+	defer reader.release()
+	reader.usesOnlyCache = true
+	return !slices.ContainsFunc(listServiceValues(selection.ServiceNames), func(value []byte) bool {
+		_, rowCount, err := reader.selectGroups(selection, value)
+		return rowCount > 0 || err != nil
+	})
+}
+
+// selectGroups calls selectService, and returns the groups of value that pass selection and their countGroupRows.
+func (r *countReader) selectGroups(selection *Selection, value []byte) (groups groupSet, rowCount uint64, err error) {
+	if isFound, err := r.selectService(value); !isFound {
+		return groups, 0, err
+	}
+	groups = selection.getStatusGroups()
+	groups = groupSet{groups.mask | groupMask&^statusMask, groups.value | r.selectedService<<statusBits}
+	rowCount, err = r.countGroupRows(selection.Signal, groups.value, groups.getEnd())
+	return groups, rowCount, err
+}
+
+// serviceBlock is a decoded service block. It may have fewer than serviceBlockSize values.
+type serviceBlock struct {
+	stringList
+	// tags holds the computeServiceTag of each value.
+	tags [serviceBlockSize]byte
+}
+
+func computeServiceTag(value []byte) byte { return byte(xxh3.Hash(value)) }
+
+func (b *serviceBlock) findValue(value []byte) (index int, isFound bool) {
+	for tag := computeServiceTag(value); ; index++ {
+		distance := bytes.IndexByte(b.tags[index:len(b.spans)], tag)
+		if index += distance; distance < 0 || bytes.Equal(b.get(uint32(index)), value) {
+			return index, distance >= 0
+		}
+	}
+}
+
+func (r *countReader) getServiceBlock(block uint32) (*serviceBlock, error) {
 	f := r.file
-	return getCached(&f.cache.services, cacheKey{f, getSlot(slotServiceBlock, 0, block)}, func() (*stringList, int, error) {
+	return getCached(&f.cache.services, cacheKey{f, getSlot(slotServiceBlock, 0, block)}, func() (*serviceBlock, int, error) {
+		if r.usesOnlyCache {
+			return nil, 0, errNotCached
+		}
 		payload, _, err := f.readBlock(&r.blockReader, f.Header().Counts.Services, frameServices, block)
 		if err != nil {
 			return nil, 0, err
 		}
-		d, values := codec.Decoder{Data: payload}, &stringList{spans: make([]span, 0, serviceBlockSize)}
-		if r.columns.readStrings(&d, values, serviceBlockSize); d.Failed {
+		d, values := codec.Decoder{Data: payload}, &serviceBlock{stringList: stringList{spans: make([]span, 0, serviceBlockSize)}}
+		if r.columns.readStrings(&d, &values.stringList, serviceBlockSize); d.Failed {
 			return nil, 0, newCorruptionError("invalid service block %d", block)
 		}
-		return values, cap(values.text) + 8*cap(values.spans), nil
+		for index := range values.spans {
+			values.tags[index] = computeServiceTag(values.get(uint32(index)))
+		}
+		return values, cap(values.text) + 9*serviceBlockSize, nil
 	})
 }
 
@@ -40,6 +97,9 @@ func (r *countReader) countGroupRows(signal record.Signal, firstGroup, endGroup 
 	type blockTotals [serviceBlockGroupCount]uint16
 	f, block := r.file, firstGroup/serviceBlockGroupCount
 	totals, err := getCached(&f.cache.cells, cacheKey{f, getSlot(slotTotals, signal, block)}, func() (*blockTotals, int, error) {
+		if r.usesOnlyCache {
+			return nil, 0, errNotCached
+		}
 		totals := new(blockTotals)
 		return totals, 2 * len(totals), r.forEachTotals(signal, block*serviceBlockGroupCount, (block+1)*serviceBlockGroupCount, func(cells []countCell) bool {
 			for _, cell := range cells {

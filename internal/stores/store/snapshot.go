@@ -79,6 +79,7 @@ type SegmentRef struct {
 // offset order, so that a caller can plan a large store one range of offsets at a time.
 func (s *Snapshot) ListSegments(selection Selection, view *tombstone.View) ([]SegmentRef, error) {
 	entries, err := s.locateEntries(&selection)
+	entries = slices.DeleteFunc(entries, func(e *entry) bool { return e.file.LacksServices(&selection) })
 	segments := make([]SegmentRef, 0, len(entries))
 	for _, e := range entries {
 		// The stamp is read before the header, so the header is at least as backfilled.
