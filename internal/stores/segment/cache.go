@@ -104,10 +104,24 @@ func (c *lruCache) add(key cacheKey, value any, sizeBytes int64) any {
 		c.elements[key.file] = map[int]*list.Element{}
 	}
 	c.elements[key.file][key.slot] = c.recency.PushFront(cacheEntry{key, value, sizeBytes})
+	c.addBytesLocked(sizeBytes)
+	return value
+}
+
+// grow adds sizeBytes to the entry of key, if that still holds value.
+func (c *lruCache) grow(key cacheKey, value any, sizeBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if element := c.elements[key.file][key.slot]; element != nil && element.Value.(cacheEntry).value == value {
+		element.Value = cacheEntry{key, value, element.Value.(cacheEntry).sizeBytes + sizeBytes}
+		c.addBytesLocked(sizeBytes)
+	}
+}
+
+func (c *lruCache) addBytesLocked(sizeBytes int64) {
 	for c.sizeBytes += sizeBytes; c.sizeBytes > c.capacityBytes; {
 		c.removeElement(c.recency.Back())
 	}
-	return value
 }
 
 // replace is add, except that value takes the place of an older one.

@@ -3,6 +3,7 @@ package segment
 import (
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -46,8 +47,8 @@ func (b *dictionaryBlock) get(id uint32) []byte {
 type dictionary struct {
 	blocks      []atomic.Pointer[dictionaryBlock]
 	loadedCount atomic.Int64
-	// sizeBytes is the size with all blocks.
-	sizeBytes int64
+	// chargeBytes, unless nil, receives the size of each block that is added.
+	chargeBytes func(sizeBytes int64)
 }
 
 func (d *dictionary) getIDLimit() int { return len(d.blocks) * dictionaryBlockSize }
@@ -142,10 +143,7 @@ func (c *columnCodec) decodeDictionaryBlock(decoded *dictionaryBlock, payload []
 // The methods below require the read lock.
 
 func (f *File) newDictionary(column int) *dictionary {
-	header := f.Header()
-	d := &dictionary{blocks: make([]atomic.Pointer[dictionaryBlock], header.Dictionaries[column].Count)}
-	d.sizeBytes = int64(header.DictionaryBytes[column]) + int64(d.getIDLimit()*4*len(useGaps{})) + 256
-	return d
+	return &dictionary{blocks: make([]atomic.Pointer[dictionaryBlock], f.Header().Dictionaries[column].Count)}
 }
 
 // getDictionary returns the shared dictionary of column. A patch discards it.
@@ -155,7 +153,9 @@ func (f *File) getDictionary(column int) *dictionary {
 		return cached.(*dictionary)
 	}
 	d := f.newDictionary(column)
-	return f.cache.dictionaries.add(key, d, d.sizeBytes).(*dictionary)
+	// A search reads a few blocks of each of hundreds of runs, so only those count.
+	d.chargeBytes = func(sizeBytes int64) { f.cache.dictionaries.grow(key, d, sizeBytes) }
+	return f.cache.dictionaries.add(key, d, int64(8*len(d.blocks)+cacheEntryOverheadBytes)).(*dictionary)
 }
 
 func (f *File) readDictionaryBlock(reader *blockReader, decoded *dictionaryBlock, column int, block uint32) error {
@@ -191,7 +191,9 @@ func (f *File) loadDictionaryBlock(d *dictionary, column int, block uint32) (*di
 // addBlock returns loaded, or the block that another goroutine has added first.
 func (d *dictionary) addBlock(block uint32, loaded *dictionaryBlock) *dictionaryBlock {
 	if d.blocks[block].CompareAndSwap(nil, loaded) {
-		d.loadedCount.Add(1)
+		if d.loadedCount.Add(1); d.chargeBytes != nil {
+			d.chargeBytes(int64(cap(loaded.text)) + int64(unsafe.Sizeof(*loaded)+uintptr(cap(loaded.gaps))*unsafe.Sizeof(useGaps{})))
+		}
 	}
 	return d.blocks[block].Load()
 }
