@@ -2,6 +2,7 @@ package segment
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/torvik/tombline/internal/records/record"
@@ -40,21 +41,17 @@ func (s *Scan) canUseCountIndex() bool {
 // content of the file rules that out. It requires the read lock and canUseCountIndex.
 func (s *Scan) planIndexedCount(visitor pageVisitor) error {
 	f, selection, count := s.file, s.selection, &indexedCount{seconds: allSeconds}
-	index, summary := &f.Header().Counts, &f.Header().Signals[selection.Signal-1]
+	summary := &f.Header().Signals[selection.Signal-1]
 	reader := f.acquireCountReader()
 	defer reader.release()
 	if selection.Columns&ColumnStatus != 0 {
-		isOther := func(cell countCell) bool { return cell.key&statusMask == otherStatusClass }
-		if hasOther, err := reader.hasCell(index.Totals[selection.Signal-1], allSeconds, isOther); hasOther || err != nil {
+		if hasOther, err := s.hasOtherStatus(reader); hasOther || err != nil {
 			return err
 		}
 	}
 	if s.erased != nil {
-		if err := f.forEachCandidatePage(s.erased, func(number uint32, entry *pageEntry) {
-			if entry.signal == selection.Signal {
-				count.maskedPages = append(count.maskedPages, number)
-			}
-		}); err != nil || len(count.maskedPages) > maxMaskedPageCount {
+		var err error
+		if count.maskedPages, err = s.listMaskedPages(reader); err != nil || len(count.maskedPages) > maxMaskedPageCount {
 			return err
 		}
 	}
@@ -77,9 +74,48 @@ func (s *Scan) planIndexedCount(visitor pageVisitor) error {
 	return s.forEachCountedPage(slices.Compact(cutSeconds), visitor)
 }
 
-func (r *countReader) hasCell(table countTable, seconds secondRange, isMatch func(countCell) bool) (isFound bool, err error) {
-	err = r.forEachCells(table, seconds, func(cells []countCell) error {
-		isFound = isFound || slices.ContainsFunc(cells, isMatch)
+// getOnlyService returns the value of the service if a count reads the cells of exactly one, else nil.
+func (s *Selection) getOnlyService() []byte {
+	if values := listServiceValues(s.ServiceNames); len(values) == 1 && s.Columns&ColumnResource != 0 {
+		return values[0]
+	}
+	return nil
+}
+
+// listMaskedPages returns the pages that can have a counted row of s.erased. While scrubs lag, searching
+// the indexes for every tombstone costs far more than reading the few pages of a rare service.
+func (s *Scan) listMaskedPages(reader *countReader) (pages []uint32, err error) {
+	anyStatus, rowCount := *s.selection, uint64(math.MaxUint64)
+	anyStatus.Status = nil
+	value := anyStatus.getOnlyService()
+	if value != nil {
+		_, rowCount, err = reader.selectGroups(&anyStatus, value)
+	}
+	var servicePages []uint32
+	isRare := rowCount <= maxCachedRowCount
+	if err == nil && isRare {
+		err = (&Scan{file: s.file, selection: &anyStatus}).forEachServicePage(reader, value, []secondRange{anyStatus.getTimes().getSeconds()},
+			func(number uint32, _ *pageEntry, _ TimeRange) { servicePages = append(servicePages, number) })
+	}
+	if err != nil || isRare && len(servicePages)*indexBlocksPerDetailFrame <= len(s.erased.TraceHashes) && len(servicePages) <= maxUnorderedPageCount {
+		return servicePages, err
+	}
+	err = s.file.forEachCandidatePage(s.erased, func(number uint32, entry *pageEntry) {
+		if _, hasService := slices.BinarySearch(servicePages, number); entry.signal == anyStatus.Signal && (hasService || !isRare) {
+			pages = append(pages, number)
+		}
+	})
+	return pages, err
+}
+
+// hasOtherStatus reports whether a counted row can have a status that OTLP does not define.
+func (s *Scan) hasOtherStatus(reader *countReader) (isFound bool, err error) {
+	if value := s.selection.getOnlyService(); value != nil {
+		_, rowCount, err := reader.selectGroups(&Selection{Signal: s.selection.Signal, Status: new(int32(otherStatusClass))}, value)
+		return rowCount > 0, err
+	}
+	err = reader.forEachCells(s.file.Header().Counts.Totals[s.selection.Signal-1], allSeconds, func(cells []countCell) error {
+		isFound = isFound || slices.ContainsFunc(cells, func(cell countCell) bool { return cell.key&statusMask == otherStatusClass })
 		return nil
 	})
 	return isFound, err
@@ -203,9 +239,9 @@ func (s *Scan) countFromIndex(buffer *PageBuffer, tally *Tally, visit func(row *
 	}
 	switch {
 	case selection.Columns&ColumnResource == 0:
-	case len(selection.ServiceNames) == 1 && selection.ServiceNames[0] != "":
+	case selection.getOnlyService() != nil:
 		// Without the service in mask, the sums of noService stand for it.
-		if isFound, err := reader.selectService(encodeServiceName(selection.ServiceNames[0])); !isFound {
+		if isFound, err := reader.selectService(selection.getOnlyService()); !isFound {
 			return err
 		}
 	default:

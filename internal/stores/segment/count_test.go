@@ -114,9 +114,21 @@ func checkRandomCount(t *testing.T, random *rand.Rand, f *File, rows []record.Ro
 		}
 		return key
 	}
+	isSelected := func(*record.Row) bool { return true }
+	if len(rows) > 0 && selection.Columns&(ColumnResource|ColumnAttributes) == ColumnResource && random.IntN(2) == 0 {
+		sample := &rows[random.IntN(len(rows))]
+		// Half of the services have a masked row.
+		if index := slices.IndexFunc(rows, func(r record.Row) bool { return slices.Contains(masked, int(r.Kind)) }); index >= 0 && random.IntN(2) == 0 {
+			sample = &rows[index]
+		}
+		if name := string(record.ServiceName(sample.Resource)); name != "" {
+			selection.Signal, selection.ServiceNames = sample.Signal, []string{name}
+			isSelected = func(r *record.Row) bool { return string(record.ServiceName(r.Resource)) == name }
+		}
+	}
 	expected := map[string]uint64{}
 	for index := range rows {
-		if r := &rows[index]; r.Signal == selection.Signal && selection.overlapsTime(r.Time, r.Time) && !slices.Contains(masked, int(r.Kind)) {
+		if r := &rows[index]; isSelected(r) && r.Signal == selection.Signal && selection.overlapsTime(r.Time, r.Time) && !slices.Contains(masked, int(r.Kind)) {
 			expected[getKey(r)]++
 		}
 	}
@@ -125,7 +137,14 @@ func checkRandomCount(t *testing.T, random *rand.Rand, f *File, rows []record.Ro
 		erased = newRiderPredicate(masked...)
 		erased.Candidates = Candidates(max(random.IntN(9)-6, 0))
 	}
-	if actual, _ := tallyRows(t, f.NewScan(&selection, nil, erased), getKey, interrupt); !maps.Equal(actual, expected) {
+	const unselectedKey = "another service"
+	actual, _ := tallyRows(t, f.NewScan(&selection, nil, erased), func(r *record.Row) string {
+		if isSelected(r) {
+			return getKey(r)
+		}
+		return unselectedKey
+	}, interrupt)
+	if delete(actual, unselectedKey); !maps.Equal(actual, expected) {
 		t.Fatalf("selection %+v: %d groups differ from the %d expected", selection, len(actual), len(expected))
 	}
 }
