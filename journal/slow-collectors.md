@@ -23,7 +23,7 @@ One run of two to three minutes each, on the same 45 machines, without the first
 - **Moving off every delayed node is dangerous.** In the collapse, one machine sent 14 MB/s where the others sent 6.5, and the senders' retries filled their queues. The logs of that run were lost; I infer that its neighbors counted as delayed and gave it their partitions. A move now needs a receiver that is predicted to stay below 90%.
 - **Finer partitions cost more than they gain.** Each has its own fsyncs and messages, 9 points of the machine for the second.
 - **A longer commit delay helped most**, by saving messages and fsyncs. The default stays 25 ms, because a machine with several cores has no such problem.
-- **Claiming the ID at its owner while the payload goes to a healthy log** was not built. The claim would still wait in the queue of the slow machine, and a duplicate would no longer follow from one log (I1).
+- **Claiming the ID at its owner while the payload goes to a healthy log** was [later built and timed](messages-and-copies.md#timed-designs), without a slow machine. The claim would still wait in the queue of the slow machine, and a duplicate would no longer follow from one log (I1).
 
 ## What is kept
 

@@ -117,4 +117,4 @@ Without an ingest ID the receiving node must inflate the body to find its partit
 | Commit delay of 50 ms | None, loaded, with 44% fewer fsyncs | 15 ms more for the median answer |
 | Huge pages for the whole heap, collapsed each second | -10% and -6%, loaded | |
 
-Not built: claiming the ID at its owner while the body goes to a local log, which would save the 42 bytes of forwarding but no message.
+[Another entry](messages-and-copies.md#timed-designs) times one storage copy of the first stage, and claiming the ID at its owner while the body goes to a local log. Neither was kept.
