@@ -154,11 +154,10 @@ func TestSpillIsQueryableWhileStorageIsFullAndRefusesAtItsQuota(t *testing.T) {
 		t.Error("no collector has fetched a segment, expected followers to copy those of their leaders")
 	}
 	erasureID := sent.eraseNextRider(t, entry)
-	erasure := waitUntilBlockedOnlyBy(t, entry, erasureID, storage)
-	if !slices.ContainsFunc(erasure.Blockers, func(blocker client.Blocker) bool { return blocker.Cause == "disk_full" }) {
-		t.Fatalf("blockers = %+v, expected the cause disk_full", erasure.Blockers)
-	}
-	for _, node := range collectors {
+	// The storage nodes scrub within their reserve, and the collectors scrub the spill.
+	waitUntilErased(t, entry, erasureID)
+	expectNoBytes(t, cluster, sent.listErasedIDs()...)
+	for _, node := range slices.Concat(collectors, storage) {
 		expectOnlyLinkRows(t, node, sent.listErasedIDs())
 	}
 
@@ -168,7 +167,6 @@ func TestSpillIsQueryableWhileStorageIsFullAndRefusesAtItsQuota(t *testing.T) {
 		node.Restart()
 	}
 	filling.stop()
-	waitUntilErased(t, entry, erasureID)
 	expectLinkedRecordsErased(t, entry, sent)
 	sent.expectCounts(t, entry)
 	waitForCount(t, entry, client.SignalLogs, workload.RiderKey, "rider-over-quota", 0)

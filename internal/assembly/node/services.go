@@ -90,7 +90,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 		return err
 	}
 	discovery.Serve(n.transport, n.tombstones, n.layouts, n)
-	query.NewServer(n.env, n.transport, n.tombstones, n)
+	query.NewServer(n.env, n.transport, n.tombstones, n, n.stores.ChargeScan)
 	n.engine = query.NewEngine(n.env, n.transport, n.agent, n.layouts, n.router)
 	if n.collector != nil {
 		n.engine.FindRelay = n.collector.FindRelay
@@ -146,7 +146,7 @@ func (n *node) startReplicas() (err error) {
 		n.onClose(n.storage.Close)
 		n.shards, err = shard.Start(n.env, shard.Config{
 			Directory: n.getPath(datadir.Shards), View: n.agent, Layouts: n.layouts, Transport: n.transport, Stores: n.stores,
-			Tombstones: n.tombstones, IsDiskLow: n.disk.IsLow, RebuildLimiter: rebuildLimiter, ReportSoon: n.agent.ReportSoon,
+			Tombstones: n.tombstones, IsDiskLow: n.disk.IsLow, CanRewrite: n.disk.CanRewrite, RebuildLimiter: rebuildLimiter, ReportSoon: n.agent.ReportSoon,
 			RoundInterval: n.Config.RegroupInterval,
 		})
 		if err != nil {

@@ -16,7 +16,16 @@ const (
 	// The default reserve is this share of the disk, up to maxDefaultReserveBytes.
 	defaultReserveDivisor  = 10
 	maxDefaultReserveBytes = 4 << 30
+	// A disk is nearly full within this share of its capacity above the reserve. maxMarginBytes
+	// bounds that, because a large filesystem may be shared with other programs.
+	marginDivisor  = 50
+	maxMarginBytes = 16 << 30
 )
+
+// ComputeSpareBytes returns what a disk can take before it is nearly full. freeBytes and capacityBytes exclude the reserve.
+func ComputeSpareBytes(freeBytes, capacityBytes int64) int64 {
+	return freeBytes - min(capacityBytes/marginDivisor, maxMarginBytes)
+}
 
 // Monitor caches the free space of one filesystem.
 type Monitor struct {
@@ -61,6 +70,16 @@ func (m *Monitor) ReserveBytes() int64 {
 		return m.reserveBytes
 	}
 	return int64(min(m.readUsage().TotalBytes/defaultReserveDivisor, maxDefaultReserveBytes))
+}
+
+// SpareBytes returns the result of ComputeSpareBytes for the filesystem.
+func (m *Monitor) SpareBytes() int64 {
+	return ComputeSpareBytes(m.AvailableBytes()-m.ReserveBytes(), m.TotalBytes()-m.ReserveBytes())
+}
+
+// CanRewrite reports whether a temporary copy of sizeBytes leaves half of the reserve free.
+func (m *Monitor) CanRewrite(sizeBytes int64) bool {
+	return m.AvailableBytes()-sizeBytes >= m.ReserveBytes()/2
 }
 
 // IsLow reports whether the free space is below the reserve.

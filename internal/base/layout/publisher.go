@@ -13,6 +13,9 @@ import (
 // commit, so that the queries which have pinned that layout can open their snapshots.
 const GracePeriod = 5 * time.Second
 
+// LookaheadMargin is the span of later arrivals that a round needs in a storage replica that lags.
+const LookaheadMargin = 2 * time.Minute
+
 // Publisher is a View of the layouts that are passed to Publish. The zero value has the empty layout.
 type Publisher struct {
 	current atomic.Pointer[Layout]

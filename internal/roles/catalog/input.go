@@ -5,18 +5,13 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/diskspace"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/roles/placement"
 )
 
-const (
-	// minHolderCount is the number of machines on which a round must be durable.
-	minHolderCount = 2
-	// A node is nearly full with less than its capacity divided by fullDivisor free.
-	fullDivisor = 50
-	// maxFullBytes bounds that amount, because a large filesystem may be shared with other programs.
-	maxFullBytes = 16 << 30
-)
+// minHolderCount is the number of machines on which a round must be durable.
+const minHolderCount = 2
 
 // Config holds the settings of the cluster that concern the layout.
 type Config struct {
@@ -78,7 +73,7 @@ func (n *Node) isWorking() bool { return n.Up && !n.Unusable && n.Report != nil 
 
 // getSpareBytes returns what the working node n can take before it is nearly full.
 func (n *Node) getSpareBytes() int64 {
-	return n.Report.FreeBytes - min(n.Report.CapacityBytes/fullDivisor, maxFullBytes)
+	return diskspace.ComputeSpareBytes(n.Report.FreeBytes, n.Report.CapacityBytes)
 }
 
 // acceptsShards reports whether n can take new rows.

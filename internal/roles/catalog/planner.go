@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 )
 
@@ -19,9 +21,10 @@ const (
 func PlanStep(input Input, getExportRound func() layout.Round) *Delta {
 	d := newDraft(input.Layout)
 	if input.mustCloseWindow() {
-		// A round that is slower than a window must still commit, unless it has lost a holder.
+		// A round that is slower than a window, or leaves a disk nearly full, must still commit.
 		open := input.Layout.encoded[len(d.Windows)-1]
-		if d.Attempt == d.Committed || input.hasFailedNode(open) || input.Uptime-open.OpenedAt >= input.Window+roundTimeout {
+		hasLostHolder := slices.ContainsFunc(open.nodes, func(id cluster.NodeID) bool { return !input.getNode(id).isWorking() || !input.getNode(id).isRetained() })
+		if d.Attempt == d.Committed || hasLostHolder || input.Uptime-open.OpenedAt >= input.Window+roundTimeout {
 			d.closeWindow()
 		}
 	}

@@ -169,7 +169,7 @@ func (c *testCluster) addNode(id cluster.NodeID, secret security.Secret, storeCo
 		require.NoError(c.t, n.stores.Close())
 		require.NoError(c.t, n.tombstones.Close())
 	})
-	n.server, n.engine = NewServer(env, endpoint, n.tombstones, n), NewEngine(env, endpoint, n, &n.layouts, routing.NewRouter(n))
+	n.server, n.engine = NewServer(env, endpoint, n.tombstones, n, nil), NewEngine(env, endpoint, n, &n.layouts, routing.NewRouter(n))
 	partitionrpc.FlushMethod.Handle(endpoint, func(_ context.Context, _ cluster.NodeID, request *partitionrpc.FlushRequest) (*partitionrpc.FlushResponse, error) {
 		return &partitionrpc.FlushResponse{Offset: n.spills[request.Partition].Status().Through}, nil
 	})

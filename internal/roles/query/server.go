@@ -57,7 +57,8 @@ type Server struct {
 
 // NewServer registers the scan handler of a node. Its scans use at most three
 // quarters of the CPUs, and at least one, which leaves the rest to ingest.
-func NewServer(env platform.Env, t *transport.Transport, tombstones *tombstone.Set, replicas Replicas) *Server {
+// chargeScan, unless nil, follows each turn of a worker except in a lookup, and may sleep.
+func NewServer(env platform.Env, t *transport.Transport, tombstones *tombstone.Set, replicas Replicas, chargeScan func(work time.Duration)) *Server {
 	server := &Server{
 		tombstones: tombstones,
 		replicas:   replicas,
@@ -68,6 +69,7 @@ func NewServer(env platform.Env, t *transport.Transport, tombstones *tombstone.S
 			Name: "tombline_query_read_pages_total", Help: "Pages that queries and exports have read on this node.",
 		}),
 	}
+	server.workers.chargeScan = chargeScan
 	scanMethod.Handle(t, server.handleScan)
 	return server
 }

@@ -36,6 +36,8 @@ type workerPool struct {
 	shortScans, longScans chan struct{}
 	// turnCount rises whenever a worker returns an element of buffers.
 	turnCount atomic.Uint64
+	// chargeScan is the argument of NewServer.
+	chargeScan func(work time.Duration)
 }
 
 func newWorkerPool(workerCount int) *workerPool {
@@ -205,9 +207,13 @@ func (s *scan) runTurn(ctx context.Context, items *itemQueue, worker worker) err
 			break
 		}
 	}
-	s.busyNanoseconds.Add(int64(time.Since(started)))
+	work := time.Since(started)
+	s.busyNanoseconds.Add(int64(work))
 	pool.buffers <- buffer
 	pool.turnCount.Add(1)
 	s.writer.noteProgress()
+	if pool.chargeScan != nil && !s.program.isLookup() {
+		pool.chargeScan(work)
+	}
 	return err
 }

@@ -228,7 +228,7 @@ type peerStream struct {
 }
 
 func (a *attempt) openStream(method transport.StreamMethod[streamRequest], node cluster.NodeID, linkShard uint32) (peerStream, error) {
-	stream, err := method.Open(transport.WithFailover(a.ctx), a.host.Transport, transport.To(node), &streamRequest{Round: a.Round, LinkShard: linkShard})
+	stream, err := method.Open(a.ctx, a.host.Transport, transport.To(node), &streamRequest{Round: a.Round, LinkShard: linkShard})
 	return peerStream{stream, a, node}, attributeError(node, err)
 }
 

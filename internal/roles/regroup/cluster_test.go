@@ -57,6 +57,13 @@ func (*testNode) Completed() watermark.Stamp { return watermark.Stamp{} }
 func (*testNode) IsDown(cluster.NodeID) bool { return false }
 func (*testNode) AvailableBytes() uint64     { return 1 << 40 }
 
+func (n *testNode) getSpareBytes() int64 {
+	if n.isDiskLow.Load() {
+		return 0
+	}
+	return 1 << 40
+}
+
 func (n *testNode) Intercept(_ simdisk.OperationKind, path string) error {
 	for n.isDiskStalled.Load() && strings.HasPrefix(path, "/shards") || n.isStorageStalled.Load() && strings.HasPrefix(path, "/storage") {
 		time.Sleep(time.Second)
@@ -159,7 +166,7 @@ func (c *testCluster) startNode(id cluster.NodeID, pageBytes int) {
 	})
 	require.NoError(c.t, err)
 	n.host = StartHost(env, HostConfig{
-		Transport: endpoint, Layouts: c, Replicas: n, Shards: shards, Stores: stores, Tombstones: c.tombstones, Clock: c.clock, IsDiskLow: n.isDiskLow.Load, IsDown: n.IsDown,
+		Transport: endpoint, Layouts: c, Replicas: n, Shards: shards, Stores: stores, Tombstones: c.tombstones, Clock: c.clock, GetSpareBytes: n.getSpareBytes, IsDown: n.IsDown,
 	})
 	c.t.Cleanup(func() {
 		n.isDiskStalled.Store(false)

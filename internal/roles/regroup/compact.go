@@ -21,7 +21,7 @@ type compaction struct{ targets []uint64 }
 // RequestCompaction returns once every acknowledged row is in a segment. Rounds then take
 // those rows without a delay, and their window closes.
 func (d *Driver) RequestCompaction(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*struct{}, error) {
-	targets, err := d.flushPartitions(ctx, len(d.Registry.Map().Partitions), 0)
+	targets, err := d.flushPartitions(ctx, len(d.Registry.Map().Partitions), 0, flushTimeout)
 	if err != nil {
 		return nil, status.Errorf(status.Unavailable, "flush the partitions: %v", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -26,11 +27,10 @@ const (
 	// No stamp is held while a source waits lookaheadTimeout for the segments of a flush.
 	lookaheadTimeout = 20 * time.Second
 	// A lookahead ends at its flush and its delay if more than minSkippedWeight follows. It reaches the flush
-	// unless that is more than maxLookaheadRoundCount rounds of its source away, or storage lags.
-	// It then ends lookaheadMargin after the newest arrival of the round.
-	minSkippedWeight       = 512 << 10
-	maxLookaheadRoundCount = 8
-	lookaheadMargin        = 2 * time.Minute
+	// unless that adds more than maxLookaheadWeight, or storage lags. It then ends layout.LookaheadMargin
+	// after the newest arrival of the round, so the cost of a round does not grow with the backlog.
+	minSkippedWeight   = 512 << 10
+	maxLookaheadWeight = 64 << 20
 	// The arrivals of one partition go back by less than maxClockSkew when its leader changes.
 	maxClockSkew = 10 * time.Second
 )
@@ -77,7 +77,7 @@ func orderParts(listed []store.Part, now time.Duration) []part {
 func (h *Host) getUptime() time.Duration { return time.Duration(h.Clock.Now().UnixNano()) }
 
 func (h *Host) describeReplicas(ctx context.Context, _ cluster.NodeID, request *describeRequest) (*description, error) {
-	response, deadline := &description{MaxWeight: int64(float64(h.maxWeight) / request.LimitDivisor), IsDiskLow: h.IsDiskLow()}, time.Now().Add(catchUpTimeout)
+	response, deadline := &description{MaxWeight: int64(float64(h.maxWeight) / request.LimitDivisor), SpareBytes: h.GetSpareBytes()}, time.Now().Add(catchUpTimeout)
 	for _, replica := range request.Replicas {
 		// The driver reports a partition without a readable replica.
 		if described, err := h.describeReplica(ctx, replica, response.MaxWeight, deadline); err == nil {
@@ -98,7 +98,7 @@ func (h *Host) describeReplica(ctx context.Context, request replicaRequest, maxW
 	intactThrough, weight, wasFull := start, int64(0), false
 	for _, whole := range orderParts(snapshot.ListParts(start), h.getUptime()) {
 		// The planner needs the arrival of the segment after the one that exceeds the limit.
-		if intactThrough = whole.Offsets.Through; wasFull || len(described.Parts) >= maxDescribedPartCount {
+		if intactThrough, described.NewestOrder = whole.Offsets.Through, whole.Order; wasFull || len(described.Parts) >= maxDescribedPartCount {
 			continue
 		}
 		pieces := []store.Part{whole.Part}
@@ -143,11 +143,11 @@ func selectLookahead(parts []part, through uint64, request *lookaheadRequest) (l
 	if sufficient >= 0 && sumWeights(parts[sufficient+1:]) > minSkippedWeight {
 		parts, through = parts[:sufficient+1], parts[sufficient].Offsets.Through
 	}
-	last := slices.IndexFunc(parts, func(p part) bool { return p.Order > request.NewestOrder+lookaheadMargin })
+	last := slices.IndexFunc(parts, func(p part) bool { return p.Order > request.NewestOrder+layout.LookaheadMargin })
 	if last < 0 {
 		return through, isComplete
 	}
-	if isComplete && sumWeights(parts[last+1:]) <= maxLookaheadRoundCount*maxCoreWeight {
+	if isComplete && sumWeights(parts[last+1:]) <= maxLookaheadWeight {
 		return through, true
 	}
 	return parts[last].Offsets.Through, true

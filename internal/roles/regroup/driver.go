@@ -29,6 +29,10 @@ const (
 	targetRoundDuration = 12 * time.Second
 	maxSlowDivisor      = 8
 	maxLimitDivisor     = 1 << 10
+	// Rounds are behind once rows have been due for an interval and maxLag. They then
+	// last catchUpRoundDuration, which spreads their fixed costs over more rows.
+	maxLag               = 20 * time.Second
+	catchUpRoundDuration = 20 * time.Second
 	// A node is avoided after minSuspectCount failures without a commit that it has held,
 	// for minSuspectPeriod. Each further failure doubles that, at most maxDoublingCount times.
 	minSuspectCount  = 2
@@ -154,8 +158,6 @@ func (d *Driver) Run(ctx context.Context) {
 func (t *term) runStep(ctx context.Context) (hasBacklog bool, err error) {
 	defer func() {
 		if err != nil && ctx.Err() == nil {
-			// A partition may have been recovered, and then reuses offsets.
-			t.flushes = nil
 			t.noteFailure(err)
 		}
 	}()
@@ -197,7 +199,7 @@ func (t *term) runIdleStep(ctx context.Context, current *layout.Layout, idle *pl
 	}) {
 		return nil
 	}
-	flushed, err := t.flushPartitions(ctx, len(idle.ranges), t.getMaxCutDelay())
+	flushed, err := t.flushPartitions(ctx, len(idle.ranges), t.getMaxCutDelay(), flushTimeout)
 	if err == nil {
 		t.noteRegrouped(idle, flushed, now)
 	}
@@ -240,9 +242,14 @@ func (t *term) noteFailure(err error) {
 	}
 }
 
+func (d *Driver) isBehind(next *plan) bool { return next.lag > d.Interval+maxLag }
+
 // adjustLimit follows the round committed, which took duration.
 func (t *term) adjustLimit(committed *plan, duration time.Duration, isNearLimit bool) {
 	excess := duration.Seconds() / targetRoundDuration.Seconds()
+	if t.isBehind(committed) {
+		excess = duration.Seconds() / catchUpRoundDuration.Seconds()
+	}
 	if excess > 1 {
 		t.limitDivisor = max(t.limitDivisor, min(t.limitDivisor*excess/min(committed.limitUsage, 1), maxSlowDivisor))
 	} else if !isNearLimit && (committed.hasBacklog || excess < 0.5) {

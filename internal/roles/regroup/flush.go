@@ -10,7 +10,9 @@ import (
 
 const (
 	flushTimeout = 8 * time.Second
-	maxCutDelay  = 3 * time.Second
+	// A round has no alternative to its flush, and an overloaded leader may have several segments to build first.
+	roundFlushTimeout = 30 * time.Second
+	maxCutDelay       = 3 * time.Second
 	// maxKeptFlushCount covers a backlog of about an hour.
 	maxKeptFlushCount = 256
 )
@@ -20,6 +22,8 @@ type flush struct {
 	// earlierOffsets holds for each partition an offset that was logged before the uptime startedAt.
 	earlierOffsets []uint64
 	startedAt      time.Duration
+	// recoveryCount is the sum of cluster.Partition.LogRecoveryCount at that time.
+	recoveryCount uint64
 	// offsets and err are set before isDone is closed.
 	offsets []uint64
 	err     error
@@ -38,11 +42,11 @@ func (f *flush) follows(next *plan) bool {
 
 // flushPartitions returns for each partition an offset that covers its acknowledged records.
 // It fails if the cluster has more than partitionCount.
-func (d *Driver) flushPartitions(ctx context.Context, partitionCount int, cutDelay time.Duration) ([]uint64, error) {
+func (d *Driver) flushPartitions(ctx context.Context, partitionCount int, cutDelay, timeout time.Duration) ([]uint64, error) {
 	if actual := len(d.Registry.Map().Partitions); actual != partitionCount {
 		return nil, status.Errorf(status.Unavailable, "the cluster has %d partitions, expected %d", actual, partitionCount)
 	}
-	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return callConcurrently(ctx, partitionCount, func(ctx context.Context, partition int) (uint64, error) {
 		return d.FlushPartition(ctx, cluster.PartitionID(partition), cutDelay)
@@ -63,9 +67,16 @@ func (t *term) waitForFlush(ctx context.Context, next *plan) (*flush, error) {
 	for _, replica := range next.replicas {
 		started.earlierOffsets = append(started.earlierOffsets, replica.Offsets.Through)
 	}
+	for _, partition := range t.Registry.Map().Partitions {
+		started.recoveryCount += partition.LogRecoveryCount
+	}
+	// The offsets of a recovered log do not continue the earlier ones.
+	if len(t.flushes) > 0 && t.flushes[0].recoveryCount != started.recoveryCount {
+		t.flushes = nil
+	}
 	t.flushers.Go(func() {
 		defer close(started.isDone)
-		started.offsets, started.err = t.flushPartitions(ctx, len(next.ranges), t.getMaxCutDelay())
+		started.offsets, started.err = t.flushPartitions(ctx, len(next.ranges), t.getMaxCutDelay(), roundFlushTimeout)
 	})
 	for t.flushes = append(t.flushes[:min(len(t.flushes), maxKeptFlushCount-1)], started); len(t.flushes) > 1; t.flushes = t.flushes[1:] {
 		if oldest := t.flushes[0]; oldest.follows(next) {

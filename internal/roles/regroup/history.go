@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -154,7 +155,12 @@ func (a *attempt) fetchHistory(request *historyRequest) (response *historyRespon
 	slices.SortStableFunc(holders, func(first, second cluster.NodeID) int { return getRank(first) - getRank(second) })
 	err = &failure{Message: fmt.Sprintf("shard %v has no holder", request.shard)}
 	for index := 0; err != nil && index < len(holders); index++ {
-		ctx, cancel := context.WithTimeout(a.ctx, stallTimeout/2)
+		ctx, timeout := transport.WithFailover(a.ctx), stallTimeout/2
+		if index == len(holders)-1 {
+			// This timeout names the holder, so it precedes that of the pacer.
+			ctx, timeout = a.ctx, stallTimeout-time.Second
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		pacer := a.startPacer()
 		response, err = callNode(ctx, a.host.Transport, holders[index], historyMethod, request)
 		pacer.yieldIfDue()

@@ -39,8 +39,9 @@ type HostConfig struct {
 	Stores     *store.Manager
 	Tombstones *tombstone.Set
 	Clock      *clusterclock.Clock
-	IsDiskLow  func() bool
 	IsDown     func(cluster.NodeID) bool
+	// GetSpareBytes is diskspace.Monitor.SpareBytes.
+	GetSpareBytes func() int64
 }
 
 // Host does the work of one storage node in each round.
@@ -142,7 +143,6 @@ func (h *Host) prepareAttempt(ctx context.Context, _ cluster.NodeID, request *pr
 	go func() {
 		defer h.slot.Release()
 		defer release()
-		defer h.Stores.DeferMerges()()
 		a.waitUntilEnded()
 		h.setCurrent(nil)
 		a.users.Wait()

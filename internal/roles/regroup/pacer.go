@@ -75,6 +75,7 @@ func (p *pacer) yieldIfDue() {
 	}
 	a, work := p.attempt, min(now.Sub(p.yieldTime)+workQuantum, maxChargedWork)
 	a.chargedWork.Add(int64(work))
+	a.host.Stores.NoteRoundWork(a.IsBehind)
 	if now.Sub(a.startedAt) < maxPacedTime {
 		if runtime.Gosched(); a.pacedCoreCount > 0 && a.host.Stores.IsIngesting() {
 			a.throttle.ChargeWork(work, a.pacedCoreCount)

@@ -13,6 +13,9 @@ import (
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
+// A round takes this share of the spare bytes of the disks. It writes up to three copies before its input is deleted.
+const spareBytesDivisor = 4
+
 // planInput is what a round is planned from.
 type planInput struct {
 	// frontier has an element for each partition.
@@ -43,6 +46,8 @@ type plan struct {
 	limitUsage float64
 	// hasBacklog is set if due parts are left.
 	hasBacklog bool
+	// lag is the time since the first part became due.
+	lag time.Duration
 }
 
 func (i *planInput) getTarget(partition int) uint64 {
@@ -50,6 +55,18 @@ func (i *planInput) getTarget(partition int) uint64 {
 		return i.targets[partition]
 	}
 	return 0
+}
+
+// computeMaxTotalWeight returns what the nodes that get shards can join, build and store in one round.
+func (i *planInput) computeMaxTotalWeight() int64 {
+	var totalWeight, maxNodeWeight int64
+	for node, described := range i.descriptions {
+		weight := min(described.MaxWeight, max(described.SpareBytes/spareBytesDivisor, 0))
+		if maxNodeWeight = max(maxNodeWeight, weight); !slices.Contains(i.suspects, node) {
+			totalWeight += weight
+		}
+	}
+	return max(totalWeight, maxNodeWeight)
 }
 
 // planRound takes due parts in the order of their arrival, until a limit is reached. It does no I/O.
@@ -80,20 +97,20 @@ func planRound(input *planInput) (*plan, error) {
 	}
 	slices.SortStableFunc(due, func(first, second candidate) int { return cmp.Compare(first.Order, second.Order) })
 
-	// The joins are on the nodes that have free space.
-	var totalWeight, maxTotalWeight, maxNodeWeight int64
-	for _, described := range input.descriptions {
-		if maxNodeWeight = max(maxNodeWeight, described.MaxWeight); !described.IsDiskLow {
-			maxTotalWeight += described.MaxWeight
+	// A replica that lags cannot reach a flush, so the round must end a margin before its newest segment.
+	for _, replica := range p.replicas {
+		if limit := replica.NewestOrder - layout.LookaheadMargin - 1; !replica.IsCurrent && len(due) > 0 && due[0].Order <= limit {
+			maxOrder = min(maxOrder, limit)
 		}
 	}
-	maxTotalWeight = max(maxTotalWeight, maxNodeWeight)
+
+	totalWeight, maxTotalWeight := int64(0), input.computeMaxTotalWeight()
 	weights, isFull := map[cluster.NodeID]int64{}, make([]bool, len(p.ranges))
 	for _, next := range due {
 		node, weight := p.sources[next.partition], next.getWeight()
 		switch {
 		case p.partCount == 0:
-			maxOrder = min(maxOrder, next.Order+input.maxSpan)
+			maxOrder, p.lag = min(maxOrder, next.Order+input.maxSpan), input.dueOrder-next.Order
 		case next.Order > maxOrder || totalWeight+weight > maxTotalWeight:
 			p.hasBacklog = true
 			return p, nil

@@ -60,7 +60,8 @@ type replicaRequest struct {
 type description struct {
 	// MaxWeight bounds the parts that the node reads in one round.
 	MaxWeight int64 `json:"max_weight"`
-	IsDiskLow bool  `json:"is_disk_low,omitempty"`
+	// SpareBytes is what the disk can take before the node gets no further shard.
+	SpareBytes int64 `json:"spare_bytes"`
 	// Replicas lacks those that cannot be read.
 	Replicas []replicaDescription `json:"replicas"`
 }
@@ -69,6 +70,8 @@ type replicaDescription struct {
 	Partition cluster.PartitionID `json:"partition"`
 	// Offsets is what the replica has after the frontier.
 	Offsets store.Range `json:"offsets"`
+	// NewestOrder is the Order of the last intact segment.
+	NewestOrder time.Duration `json:"newest_order"`
 	// Parts is a prefix of Offsets.
 	Parts     []part `json:"parts,omitempty"`
 	IsCurrent bool   `json:"is_current,omitempty"`
@@ -119,6 +122,8 @@ type prepareRequest struct {
 	MinLinkArrival time.Duration `json:"min_link_arrival"`
 	// IsSmallest states that the round cannot be repeated with fewer rows.
 	IsSmallest bool `json:"is_smallest,omitempty"`
+	// IsBehind gives the round priority over scans.
+	IsBehind bool `json:"is_behind,omitempty"`
 }
 
 type executeRequest struct {
@@ -193,8 +198,9 @@ type copyRequest struct {
 	Rounds store.Range    `json:"rounds"`
 }
 
-// callNode is Method.Call, which fails soon if node is paused or cut off.
+// callNode is Method.Call, and attributes its error to node. A repeated round costs more than the
+// wait for a slow node, so only a caller with an alternative uses transport.WithFailover.
 func callNode[Request, Response any](ctx context.Context, t *transport.Transport, node cluster.NodeID, method transport.Method[Request, Response], request *Request) (*Response, error) {
-	response, err := method.Call(transport.WithFailover(ctx), t, transport.To(node), request)
+	response, err := method.Call(ctx, t, transport.To(node), request)
 	return response, attributeError(node, err)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/catalog"
 )
 
@@ -46,7 +47,7 @@ func (d *Driver) describePartitions(ctx context.Context, current *layout.Layout,
 			}
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	ctx, cancel := context.WithTimeout(transport.WithFailover(ctx), prepareTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var group sync.WaitGroup
@@ -88,6 +89,8 @@ func (t *term) runRound(ctx context.Context, current *layout.Layout, next *plan,
 		return err
 	}
 	if err := t.setLookaheads(ctx, next, flushed.offsets); err != nil {
+		// Storage may never reach the offsets of a log that is lost.
+		t.flushes = nil
 		return err
 	}
 	// The rows of a window expire with the newest.
@@ -137,6 +140,7 @@ func (t *term) executeRound(ctx context.Context, registered *layout.Layout, next
 		Round: registered.Attempt, Version: registered.Version, Sources: slices.Sorted(maps.Keys(ranges)), IsSmallest: t.limitDivisor == maxLimitDivisor,
 		OldestArrival: next.oldestArrival, NewestArrival: next.newestArrival, MinLinkArrival: catalog.ComputeLinkExpiry(t.notedUptime, t.LinkHorizon) + 1,
 	}
+	template.IsBehind = t.isBehind(next)
 	template.Builders = t.speeds.selectBuilders(registered.FindOpenWindow())
 	nodes := slices.Concat(template.Sources, template.Builders)
 	for _, placement := range registered.FindOpenWindow().Shards[layout.LinkShard] {

@@ -208,7 +208,7 @@ func TestBacklogKeepsItsArrivalTimes(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
 		for range 6 {
 			c.logRandomBatches(6)
-			_, err := c.term.flushPartitions(t.Context(), partitionCount, 0)
+			_, err := c.term.flushPartitions(t.Context(), partitionCount, 0, flushTimeout)
 			require.NoError(t, err)
 			c.advanceTime(40 * time.Minute)
 		}
@@ -230,7 +230,7 @@ func TestTrickleSettlesInOneWindow(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
 		for range 5 {
 			c.logRandomBatches(4)
-			_, err := c.term.flushPartitions(t.Context(), partitionCount, 0)
+			_, err := c.term.flushPartitions(t.Context(), partitionCount, 0, flushTimeout)
 			require.NoError(t, err)
 			for range 6 {
 				c.advanceTime(40 * time.Second)
@@ -306,7 +306,7 @@ func TestCompactionIsPendingBeforeAnyHeartbeat(t *testing.T) {
 func TestRoundAppliesRulesThatItsSourcesLack(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
 		c.logBatch([]modelRecord{{trace: 1}, {trace: 2}, {trace: 3}}, nil)
-		_, err := c.term.flushPartitions(t.Context(), partitionCount, 0)
+		_, err := c.term.flushPartitions(t.Context(), partitionCount, 0, flushTimeout)
 		require.NoError(t, err)
 		for _, n := range c.nodes {
 			n.isStorageStalled.Store(true)

@@ -40,6 +40,8 @@ type Config struct {
 	Tombstones *tombstone.Set
 	// IsDiskLow reports whether the free space is below the reserve.
 	IsDiskLow func() bool
+	// CanRewrite, unless nil, reports whether a merge of sizeBytes may use the reserve.
+	CanRewrite func(sizeBytes int64) bool
 	// RebuildLimiter limits the copying of missing shards. Its burst is transfer.LimiterBurstBytes.
 	RebuildLimiter *rate.Limiter
 	// ReportSoon asks for an early heartbeat.

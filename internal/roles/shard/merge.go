@@ -153,13 +153,14 @@ func (h *Host) mergeLocally(ctx context.Context, held *heldShard, started job) e
 	if started.kind == jobFilter {
 		return held.chain.Filter(ctx, started.inputs, func(row *record.Row) bool { return link.IsRetained(row.Owners) })
 	}
-	if h.config.IsDiskLow() {
+	segments, _ := held.chain.ListSegments()
+	inputs := slices.DeleteFunc(segments, func(member store.SegmentInfo) bool { return !member.Offsets.Overlaps(started.inputs) })
+	// A block is smaller than its runs, so a merge frees space.
+	if h.config.IsDiskLow() && (h.config.CanRewrite == nil || !h.config.CanRewrite(sumSizes(inputs))) {
 		return errDiskLow
 	}
 	err := held.chain.Merge(ctx, started.inputs)
 	if errors.Is(err, store.ErrMergeTooSlow) {
-		segments, _ := held.chain.ListSegments()
-		inputs := slices.DeleteFunc(segments, func(member store.SegmentInfo) bool { return !member.Offsets.Overlaps(started.inputs) })
 		held.reducedMergeBytes, held.fullMergeDelay = max(sumSizes(inputs)/2, minSlowMergeBytes), max(2*held.fullMergeDelay, minFullMergeDelay)
 		held.fullMergeTime = time.Now().Add(held.fullMergeDelay)
 	}

@@ -32,9 +32,11 @@ const (
 	pollTimeout    = 10 * time.Second
 	minRetryDelay  = 50 * time.Millisecond
 	maxRetryDelay  = time.Second
+	// A replica with minBacklogSpan of arrivals above the frontier supplies a round without further segments.
+	minBacklogSpan = layout.LookaheadMargin + 30*time.Second
 )
 
-var errDiskLow = errors.New("the free space of the disk is below the reserve")
+var errDiskLow = errors.New("the free space of the disk is reserved for erasures and rounds")
 
 // replica is one storage replica.
 type replica struct {
@@ -236,7 +238,11 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 	r.spillStart.Store(spill.Start)
 
 	if spill.Through > through {
-		if r.host.Disk.IsLow() {
+		if !r.canTakeSegment(start) {
+			// Space may be freed only by expiry. Erasures need not wait: each later segment is scrubbed to the floor (I7).
+			if description, err := r.describeSpill(ctx, leader); err == nil {
+				r.raisePassed(description.Floor)
+			}
 			return replicaset.CauseDiskFull, errDiskLow
 		}
 		// A peer holds what the spill has dropped, and may hold what a log recovery has lost.
@@ -260,6 +266,28 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 	return replicaset.CauseLagging, err
 }
 
+// canTakeSegment reports whether the disk has space for a further segment. A round frees its input only
+// after it has written its runs, so a backlog above frontier leaves it a second reserve.
+func (r *replica) canTakeSegment(frontier uint64) bool {
+	if disk := r.host.Disk; disk.IsLow() || !r.host.IsRegrouping || disk.SpareBytes() > disk.ReserveBytes() {
+		return !disk.IsLow()
+	}
+	snapshot := r.store.Snapshot()
+	defer snapshot.Release()
+	parts := snapshot.ListParts(frontier)
+	return len(parts) == 0 || parts[len(parts)-1].Arrival-parts[0].Arrival < minBacklogSpan
+}
+
+func (r *replica) getSpill(leader cluster.NodeID) transfer.Donor {
+	return transfer.Donor{Transport: r.host.Transport, Kind: transfer.Spill, Node: leader, Partition: r.partition}
+}
+
+func (r *replica) describeSpill(ctx context.Context, leader cluster.NodeID) (*transfer.Description, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxRetryDelay)
+	defer cancel()
+	return r.getSpill(leader).Describe(ctx)
+}
+
 func (r *replica) pollLeader(ctx context.Context, through uint64) (leader cluster.NodeID, response *partitionrpc.PollResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
@@ -274,16 +302,13 @@ func (r *replica) pollLeader(ctx context.Context, through uint64) (leader cluste
 
 // copyFromSpill copies the next segment, which ends at or before through, from the spill of leader.
 func (r *replica) copyFromSpill(ctx context.Context, leader cluster.NodeID, through uint64) error {
-	donor := transfer.Donor{Transport: r.host.Transport, Kind: transfer.Spill, Node: leader, Partition: r.partition}
-	copyErr := donor.CopyNext(ctx, r.store, through, r.getPassed())
+	copyErr := r.getSpill(leader).CopyNext(ctx, r.store, through, r.getPassed())
 	if copyErr == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxRetryDelay)
-	defer cancel()
 	// A corrupt segment may wait for an operator. The spill has passed the erasure entries
 	// through its floor, so those erasures need not wait too.
-	if description, err := donor.Describe(ctx); err == nil {
+	if description, err := r.describeSpill(ctx, leader); err == nil {
 		if _, isCorrupt := description.FindCorrupt(r.store.Status().Through + 1); isCorrupt {
 			r.raisePassed(description.Floor)
 		}

@@ -126,8 +126,9 @@ type Manager struct {
 	planSlots   *semaphore.Weighted
 	scrubBudget *rate.Limiter
 	changed     platform.Notifier
-	// These belong to IsIngesting, DeferMerges and the yielders.
-	deferralCount atomic.Int32
+	// These belong to IsIngesting, NoteRoundWork, ChargeScan and the yielders.
+	lastRoundWork atomic.Pointer[roundWork]
+	scanThrottle  platform.Throttle
 	lastBuildTime atomic.Pointer[time.Time]
 	mergeThrottle platform.Throttle
 

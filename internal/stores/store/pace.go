@@ -25,6 +25,11 @@ const (
 	minIngestRowCount = 1000
 	mergeCoreDivisor  = 6
 	minMergeCoreCount = 0.25
+	// A round that has not computed for maxRoundWorkGap waits for a peer or a disk.
+	maxRoundWorkGap = 50 * time.Millisecond
+	// Scans leave roundCoreCount cores to a round that is behind, but keep minScanShare of the node.
+	roundCoreCount = 3
+	minScanShare   = 0.25
 )
 
 // IsIngesting reports whether this node acknowledges batches now, so that other work should leave it the CPU.
@@ -41,10 +46,32 @@ func (m *Manager) GetMaxPacingDelay() time.Duration {
 	return 2 * maxPacedTime
 }
 
-// DeferMerges limits the merges of runs as ingest does, until resume is called.
-func (m *Manager) DeferMerges() (resume func()) {
-	m.deferralCount.Add(1)
-	return func() { m.deferralCount.Add(-1) }
+// roundWork holds the time and the argument of a call of NoteRoundWork.
+type roundWork struct {
+	time     time.Time
+	isBehind bool
+}
+
+// NoteRoundWork states that a round is computing. For maxRoundWorkGap, that limits the merges of runs as ingest does,
+// and scans too if isBehind. Every node waits for the slowest in each phase, and that time is left to them.
+func (m *Manager) NoteRoundWork(isBehind bool) {
+	m.lastRoundWork.Store(&roundWork{time.Now(), isBehind})
+}
+
+// findRoundWork returns nil unless a round is computing.
+func (m *Manager) findRoundWork() *roundWork {
+	if last := m.lastRoundWork.Load(); last != nil && time.Since(last.time) < maxRoundWorkGap {
+		return last
+	}
+	return nil
+}
+
+// ChargeScan follows work of a scan, and sleeps if a round that is behind needs the CPU.
+func (m *Manager) ChargeScan(work time.Duration) {
+	if round := m.findRoundWork(); round != nil && round.isBehind {
+		coreCount := float64(platform.GetCoreCount())
+		m.scanThrottle.ChargeWork(min(work, maxRoundWorkGap), max(coreCount-roundCoreCount, coreCount*minScanShare))
+	}
 }
 
 // yielder keeps long work from delaying requests. The zero value only yields.
@@ -58,7 +85,7 @@ func (y *yielder) yieldIfDue() {
 	if !time.Now().After(y.nextYieldTime) {
 		return
 	}
-	if runtime.Gosched(); y.manager != nil && (y.manager.IsIngesting() || y.manager.deferralCount.Load() > 0) {
+	if runtime.Gosched(); y.manager != nil && (y.manager.IsIngesting() || y.manager.findRoundWork() != nil) {
 		y.manager.mergeThrottle.ChargeWork(yieldInterval, max(float64(platform.GetCoreCount())/mergeCoreDivisor, minMergeCoreCount))
 	}
 	y.nextYieldTime = time.Now().Add(yieldInterval)
