@@ -50,6 +50,7 @@ func TestLookaheadIsCompleteOrPassesTheMargin(t *testing.T) {
 		"earlier flush":                   {1 << 20, 1, 5, 5},
 		"flush within the delay":          {1 << 20, 1, 1, 3},
 		"long backlog":                    {1 << 30, 1, 6, 4},
+		"backlog of a few rounds":         {48 << 20, 1, 6, 4},
 		"storage lags beyond the margin":  {1 << 20, 1, 7, 4},
 		"storage lags within the margin":  {1 << 20, 4, 7, 0},
 		"end of a long backlog is within": {1 << 30, 4, 6, 6},
