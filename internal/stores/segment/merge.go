@@ -3,12 +3,17 @@ package segment
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-// mergePrefetchRowCount is a little above the usual number of rows of one subject in one input.
-const mergePrefetchRowCount = 6
+const (
+	// mergePrefetchRowCount is a little above the usual number of rows of one subject in one input.
+	mergePrefetchRowCount = 6
+	// copyColumns and the symbols are what the indexes need of a copied page.
+	copyColumns = columnTime | ColumnStatus | columnSubjects | ColumnOwners
+)
 
 // InputError is an error in reading one input of a merge.
 type InputError struct {
@@ -75,23 +80,29 @@ func (in *mergeInput) readPage(number uint32, columns Columns) error {
 		if err := in.file.loadPage(p, number, everyColumn); err != nil || len(p.rows) == 0 {
 			return err
 		}
-		p.decodeScratch, *in.scratch = *in.scratch, p.decodeScratch
-		err := p.decode(columns | symbolColumns)
-		if p.decodeScratch, *in.scratch = *in.scratch, p.decodeScratch; err != nil || p.signal == record.Links {
+		if err := in.decodeColumns(columns | symbolColumns); err != nil || p.signal == record.Links {
 			return err
 		}
 		return in.translateSymbols()
 	}))
 }
 
+func (in *mergeInput) decodeColumns(columns Columns) error {
+	p := &in.page
+	p.decodeScratch, *in.scratch = *in.scratch, p.decodeScratch
+	err := p.decode(columns)
+	p.decodeScratch, *in.scratch = *in.scratch, p.decodeScratch
+	return err
+}
+
 // advance moves to the next subject page if the current one is consumed, and
-// reports whether a row is left.
+// reports whether a row is left. It decodes only what a copy of that page needs.
 func (in *mergeInput) advance(signal record.Signal) (bool, error) {
 	for pages := &in.subjectPages[signal-1]; in.rowIndex == len(in.page.rows); *pages = (*pages)[1:] {
 		if len(*pages) == 0 {
 			return false, nil
 		}
-		if err := in.readPage((*pages)[0], everyColumn); err != nil {
+		if err := in.readPage((*pages)[0], copyColumns|ColumnTraceID); err != nil {
 			return false, err
 		}
 		in.rowIndex, in.attributeIndex = 0, 0
@@ -126,6 +137,10 @@ func (in *mergeInput) computeKeys() {
 		}
 		in.keys[index] = key
 	}
+}
+
+func (in *mergeInput) hasOneKey() bool {
+	return in.page.entry.flags&flagUnclustered == 0 && !slices.ContainsFunc(in.keys, func(key uint64) bool { return key != in.keys[0] })
 }
 
 // tournament is a binary tree of minima that orders the inputs by their next key, then
@@ -204,24 +219,22 @@ func (w *Writer) AddFiles(files []*File) error {
 	return w.mergeLinks(inputs)
 }
 
-// addAnonymousPages concatenates the pages without named subjects. A page that is at
-// least half full keeps every column except the symbols and the mentions as stored.
+// addAnonymousPages concatenates the pages without named subjects.
 func (w *Writer) addAnonymousPages(in *mergeInput, signal record.Signal) error {
 	p := &in.page
 	for _, number := range in.anonymousPages[signal-1] {
-		if err := in.readPage(number, columnTime|ColumnStatus|columnSubjects); err != nil || w.err != nil {
+		if err := in.readPage(number, copyColumns); err != nil || w.err != nil {
 			return err
 		}
-		// The flagServiceAttribute of data points covers fewer keys in version 1.
-		hasCurrentFlags := !p.entry.isVersion1 || signal != record.Metrics
-		if len(p.rows) > 0 && hasCurrentFlags && max(int(p.entry.length), estimatedRowBytes*len(p.rows)) >= w.options.PageBytes/2 {
-			w.copyPage(in)
+		if len(p.rows) == 0 {
 			continue
 		}
-		if len(p.rows) > 0 {
-			if err := p.decode(everyColumn); err != nil {
-				return in.wrapError(err)
-			}
+		if w.canCopyPage(p) {
+			w.copyPage(p)
+			continue
+		}
+		if err := in.decodeColumns(everyColumn); err != nil {
+			return in.wrapError(err)
 		}
 		for index := range p.rows {
 			w.addRow(&p.table, &p.rows[index], 0)
@@ -240,13 +253,26 @@ func (w *Writer) addRow(t *table, r *row, key uint64) {
 	}
 }
 
-func (w *Writer) copyPage(in *mergeInput) {
+// canCopyPage reports whether p is at least half full, and has an entry that is valid in the output.
+func (w *Writer) canCopyPage(p *page) bool {
+	// The flagServiceAttribute of data points covers fewer keys in version 1.
+	hasCurrentFlags := !p.entry.isVersion1 || p.signal != record.Metrics
+	return hasCurrentFlags && p.signal != record.Links && max(int(p.entry.length), estimatedRowBytes*len(p.rows)) >= w.options.PageBytes/2
+}
+
+// copyPage writes p, whose copyColumns are decoded. Every column except the symbols and the mentions stays as stored.
+func (w *Writer) copyPage(p *page) {
 	w.flushPage()
-	p, e := &in.page, &w.encoder
+	e := &w.encoder
 	for index := range p.rows {
-		e.mentions.addRow(w.addSymbols(&p.rows[index].symbols, &p.inlineSymbols, p.getSubjectList(&p.rows[index])).getMentions())
-		e.values[valueTime][index], e.values[valueStatus][index] = p.rows[index].time, uint64(uint32(p.rows[index].status))
+		r := &p.rows[index]
+		subjects := w.addSymbols(&r.symbols, &p.inlineSymbols, p.getSubjectList(r))
+		e.values[valueTime][index], e.values[valueStatus][index] = r.time, uint64(uint32(r.status))
+		e.values[valueSubjectCode][index] = e.addSubjects(subjects.getNamed())
+		e.mentions.addRow(subjects.getMentions())
+		e.owners.addRow(p.getOwners(r))
 	}
+	e.rowCount = len(p.rows)
 	e.flushStrings()
 	w.countPage(p.signal)
 	columns := p.columns
@@ -259,7 +285,8 @@ func (w *Writer) copyPage(in *mergeInput) {
 	w.writePage(e.assembleFrames(&columns), p.getStoredTraceIDs())
 }
 
-// mergeSubjectPages calls addRow for the rows with signal, in the order of their keys.
+// mergeSubjectPages writes the rows with signal in the order of their keys. No row of another input
+// belongs within a page with only one key, so it copies such a page, and calls addRow for all other rows.
 func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal, addRow func(t *table, r *row, key uint64)) error {
 	pending := make(tournament, 2*len(inputs))
 	advance := func(in *mergeInput) error {
@@ -280,6 +307,19 @@ func (w *Writer) mergeSubjectPages(inputs []*mergeInput, signal record.Signal, a
 	for pending.getWinner() >= 0 && w.err == nil {
 		in := inputs[pending.getWinner()]
 		first, key := in.rowIndex, in.key
+		if first == 0 && in.hasOneKey() && w.canCopyPage(&in.page) {
+			w.copyPage(&in.page)
+			in.rowIndex = len(in.keys)
+			if err := advance(in); err != nil {
+				return err
+			}
+			continue
+		}
+		if first == 0 {
+			if err := in.decodeColumns(everyColumn); err != nil {
+				return in.wrapError(err)
+			}
+		}
 		for in.rowIndex < len(in.keys) && in.keys[in.rowIndex] == key {
 			in.rowIndex++
 		}

@@ -33,7 +33,7 @@ type Lifetime uint8
 const (
 	// Permanent is a segment that may stay until its retention ends.
 	Permanent Lifetime = iota
-	// UntilMerge is a run, or another input of a merge. That copies the pages without a clustering key.
+	// UntilMerge is a run, or another input of a merge. That copies the pages with at most one clustering key.
 	UntilMerge
 	// UntilRound is a segment that a round reads once.
 	UntilRound
@@ -70,9 +70,11 @@ type Writer struct {
 	buffer       []byte
 	flushedBytes int64
 
+	// firstKey and lastKey are those of the rows in encoder.
+	firstKey, lastKey uint64
+
 	header       Header
 	encoder      pageEncoder
-	lastKey      uint64
 	pages        []pageEntry
 	dictionaries [symbolColumnCount]dictionaryBuilder
 	index        indexCodec
@@ -304,7 +306,9 @@ func (w *Writer) beginRow(signal record.Signal, r *rowValues, key uint64) {
 			e.entry.signal = signal
 		}
 	}
-	w.lastKey = key
+	if w.lastKey = key; e.rowCount == 0 {
+		w.firstKey = key
+	}
 }
 
 // addSymbols appends the symbols of a row with subjects. Each indexes w.symbols, or is an
@@ -359,8 +363,7 @@ func (w *Writer) flushPage() {
 		e.flushStrings()
 		w.countPage(e.entry.signal)
 	}
-	hasKeys := len(e.subjects)+len(e.owners.values) > 0
-	e.codec.omitsHuffman = w.options.Lifetime == UntilRound || w.options.Lifetime == UntilMerge && hasKeys
+	e.codec.omitsHuffman = w.options.Lifetime == UntilRound || w.options.Lifetime == UntilMerge && w.firstKey != w.lastKey
 	w.writePage(e.finish(), e.traceIDs)
 }
 
