@@ -72,6 +72,8 @@ type columnTokens struct {
 	// listedByID holds the tokens of a dictionary entry that its first row has as subjects. An
 	// operator's key names those, so each row lists them, and the index leads straight to its page.
 	listedByID map[uint32][]uint64
+	// listedIDs has a bit for each key of listedByID, which spares most rows the lookup.
+	listedIDs [maxDictionaryEntryCount / 64]uint64
 	// inlineTokens are those of inlineValue, the last value outside the symbolTable.
 	inlineValue  []byte
 	inlineTokens []uint64
@@ -79,6 +81,7 @@ type columnTokens struct {
 
 func (t *columnTokens) reset() {
 	t.byID.reset(1)
+	clear(t.listedIDs[:])
 	t.listedByID, t.inlineValue, t.inlineTokens = nil, nil, t.inlineTokens[:0]
 }
 
@@ -130,6 +133,7 @@ func (t *columnTokens) addEntryTokens(id uint32, tokens []uint64, subjects subje
 			t.listedByID = map[uint32][]uint64{}
 		}
 		t.listedByID[id] = append(t.listedByID[id], token)
+		t.listedIDs[id/64] |= 1 << (id % 64)
 	}
 	t.byID.spans = append(t.byID.spans, span{uint32(start), uint32(len(t.byID.fingerprints))})
 }

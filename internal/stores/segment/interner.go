@@ -87,6 +87,10 @@ func (t *interner) findHashed(value []byte, hash uint32) uint32 {
 
 // insert adds value, which find has not found, and returns its index.
 func (t *interner) insert(value []byte, hash uint32) uint32 {
+	// Beyond a few KiB, append grows by a quarter, and allocates five times the final size.
+	if len(t.text)+len(value) > cap(t.text) {
+		t.text = slices.Grow(t.text, len(t.text)+len(value))
+	}
 	index := t.add(value)
 	if 4*len(t.spans) > len(t.slots) {
 		previous := t.slots
@@ -128,20 +132,31 @@ func (t *interner) intern(value []byte) uint32 {
 func (t *interner) internAll(dst []uint32, text []byte, values []span) []uint32 {
 	var hashes [32]uint32
 	for chunk := range slices.Chunk(values, len(hashes)) {
-		if len(t.slots) > maxCachedSlotCount && chunk[0].length() > maxShortBytes {
-			for index, s := range chunk {
-				hashes[index] = uint32(maphash.Bytes(t.seed, text[s.start:s.end]))
+		if len(t.slots) <= maxCachedSlotCount || chunk[0].length() <= maxShortBytes {
+			for _, s := range chunk {
+				dst = append(dst, t.intern(text[s.start:s.end]))
 			}
-			var matches [len(hashes)]span
-			for index := range chunk {
-				matches[index] = t.spans[uint32(t.slots[hashes[index]&uint32(len(t.slots)-1)])]
-			}
-			for _, s := range matches[:len(chunk)] {
-				prefetchValue(t.text[s.start:s.end])
-			}
+			continue
 		}
-		for _, s := range chunk {
-			dst = append(dst, t.intern(text[s.start:s.end]))
+		for index, s := range chunk {
+			hashes[index] = uint32(maphash.Bytes(t.seed, text[s.start:s.end]))
+		}
+		var matches [len(hashes)]span
+		for index := range chunk {
+			matches[index] = t.spans[uint32(t.slots[hashes[index]&uint32(len(t.slots)-1)])]
+		}
+		for _, s := range matches[:len(chunk)] {
+			prefetchValue(t.text[s.start:s.end])
+		}
+		for index, s := range chunk {
+			value := text[s.start:s.end]
+			if len(value) <= maxShortBytes {
+				dst = append(dst, t.intern(value))
+			} else if known := t.findHashed(value, hashes[index]); known != 0 {
+				dst = append(dst, known)
+			} else {
+				dst = append(dst, t.insert(value, hashes[index]))
+			}
 		}
 	}
 	return dst

@@ -175,7 +175,9 @@ func (e *pageEncoder) addAttributeList(list []byte) (count int) {
 	pending := e.attributes.pending
 	for e.decodedBytes += len(list); len(list) > 0; {
 		size := len(list)
-		if count++; count < maxAttributeCount {
+		if count++; count < maxAttributeCount && hasShortLength(list) {
+			size = min(2+int(list[1]), size)
+		} else if count < maxAttributeCount {
 			_, size = measureField(list)
 		}
 		pending, list = append(pending, list[:size]), list[size:]

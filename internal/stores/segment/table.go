@@ -184,10 +184,13 @@ func (t *table) fillRow(dst *record.Row, r *row, columns Columns, attributeKeys 
 // maxAttributeCount bounds the elements that the attributes of a row are split into.
 const maxAttributeCount = 256
 
+// hasShortLength reports whether the length of the field that starts data takes one byte.
+func hasShortLength(data []byte) bool { return len(data) >= 2 && data[1] < 0x80 }
+
 // measureField returns the header size and total size of the length-delimited
 // field that starts the non-empty data. Anything else extends to the end of data.
 func measureField(data []byte) (headerSize, size int) {
-	if len(data) >= 2 && data[1] < 0x80 {
+	if hasShortLength(data) {
 		return 2, min(2+int(data[1]), len(data))
 	}
 	d := codec.Decoder{Data: data[1:]}

@@ -325,8 +325,8 @@ func (w *Writer) addSymbols(symbols *[symbolColumnCount]uint32, inline *[symbolC
 		}
 		if id == 0 {
 			id, subjects = w.admitSymbol(column, symbol, inline, subjects)
-		} else if listedByID := w.tokens[column].listedByID; listedByID != nil {
-			subjects = w.addMentions(subjects, listedByID[id])
+		} else if tokens := &w.tokens[column]; tokens.listedIDs[id/64]>>(id%64)&1 != 0 {
+			subjects = w.addMentions(subjects, tokens.listedByID[id])
 		}
 		encoder.ids = append(encoder.ids, uint64(id))
 	}
