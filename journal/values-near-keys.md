@@ -28,5 +28,6 @@ Only the shortest plausible reading *names* a subject. Placeholders, prose and s
 
 - One line removed the wrong record. Hibernate logs each parameter on a line of its own, ending in brackets, so the first was bound to the last placeholder. They are now bound by their numbers.
 - Added: bindings before their statement, `@p0`, quoted table aliases, tables aligned by spaces, HTML cells, `/users?id=7`, MySQL's duplicate entry and triples with `=`.
-- Left: pickle, the quoting of `shlex`, HTML tables with a header row, Perl's class after its object, and pydantic's `loc` and `input`.
+- Added later: the quoting of `shlex`, HTML tables with a header row, and pydantic's three forms of an error. The new formats changed the draws of the near-miss property, which then found another wrong removal: Hibernate's numbers counted the placeholders of an earlier statement without parameters. A list also bound across lines whose ends were still escaped. With both fixed, 74 of a million seeds fail, against none of the 10,000 that the test runs. One is a miss. The others remove a text in which an unrelated number equals the erased ID, such as a table that runs into the next entry.
+- Left: pickle, whose integers are binary, and Perl's class after its object, which needs a backward scan through quotes.
 - `user_48213007` stays unmatched on purpose. `usr_48213007` is a whole distinctive ID, and rider 48213007 may be someone else.

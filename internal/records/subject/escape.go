@@ -50,6 +50,7 @@ var escapeKinds = [...]escapeKind{
 	{`""`, decodeDoubledQuote},
 	{"''", decodeDoubledQuote},
 	{proxyQuote, decodePercentEscape},
+	{shellQuote, decodeShellQuote},
 }
 
 // decodeFrom sets l to source with one layer of the first kind of escapes that it
@@ -65,7 +66,7 @@ func (l *layer) decodeFrom(source *layer, depth byte) bool {
 
 func (l *layer) decodeEscapes(source *layer, depth byte, kind *escapeKind) bool {
 	l.text, l.depths = l.text[:0], l.depths[:0]
-	if characterClasses[kind.introducer[0]]&classQuote != 0 && !hasDoubledQuotes(source.text, kind.introducer) {
+	if characterClasses[kind.introducer[0]]&classQuote != 0 && kind.introducer != shellQuote && !hasDoubledQuotes(source.text, kind.introducer) {
 		return false
 	}
 	if kind.introducer == proxyQuote && !hasProxyQuotes(source.text) {
@@ -232,6 +233,13 @@ func hasDoubledQuotes(text []byte, pair string) bool {
 			return true
 		}
 	}
+}
+
+// shellQuote is a single quote inside a single-quoted string of a shell, as Python's shlex writes it.
+const shellQuote = `'"'"'`
+
+func decodeShellQuote(dst, _ []byte, _ int) (decoded []byte, size int) {
+	return append(dst, '\''), len(shellQuote)
 }
 
 // proxyQuote is a double quote in a header that HAProxy has captured.

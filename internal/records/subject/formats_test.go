@@ -53,10 +53,14 @@ var keyedFormats = []string{
 	"INSERT INTO t (a, user_id) VALUES (?, ?)]\n[parameters: [(1, 7), (2, '$V')]]", `[Parameters=[@__userId_0='$V']]`, `Executed DbCommand [Parameters=[@p0='$V' (Size = 9)]] SELECT 1 WHERE [t].[UserId] = @p0`,
 	"where fare=? and user_id=?\nbinding parameter [1] as [BIGINT] - [7]\nbinding parameter [2] as [BIGINT] - [$V]", `Duplicate entry '$V' for key 'trips.user_id'`,
 	"where user_id=? and fare=?\nbinding parameter (1:BIGINT) <- [$V]\nbinding parameter (2:BIGINT) <- [7]", `where('user_id', '=', $V)`, `fare[integer]:3 user_id[bigint]:$V`,
+	// Validation errors.
+	`{"loc":["body","user_id"],"msg":"a, b","input":"$V"}`, "user_id\n  Too short [type=a, input_value='$V', input_type=str]",
 	// Tables.
+	`<tr><th>fare</th><th>user_id</th></tr><tr><td>3</td><td>7</td></tr><tr><td>3</td><td class="a">$V</td></tr>`,
 	"INFO\n   fare   user_id\n0     3   $V", `<td>user_id</td><td>$V</td>`, `<dt>User ID</dt><dd>$V</dd>`, `<b>User ID:</b> $V`,
 	"city,user_id\n\"a,b\",7\nOslo,$V\n", " user_id | city\n---------+-----\n $V | Oslo\n(1 row)",
 	// Escapes.
+	`echo '{'"'"'user_id'"'"': '"'"'$V'"'"'}'`,
 	`{&quot;user_id&quot;: &quot;$V&quot;}`, `&amp;#34;user_id&amp;#34;&#x3A;$V`, `{\x22user_id\x22:\x22$V\x22}`, `"{""user"":{""id"":""$V""}}"`, `'user_id=''$V'''`, `user_id\=$V`, `%7B%22user_id%22%3A+%22$V%22%7D`,
 	// The owner without the rest of its key.
 	`GET /users/$V/trips`, `"GET /api/users/$V HTTP/1.1"`, `name: users/$V`, `/user/$V?a=1`, `gid://app/User/$V`, `GET user:$V:profile`, `cache:user:{$V}:a`, `app:users:$V`, `user=$V a=1`, `{"user": "$V"}`, `User($V)`, `User#$V`, `<User: $V>`,
@@ -69,6 +73,11 @@ var keylessFormats = []string{
 
 // unrelatedFormats have a number that is no user.id, most of them near one that is.
 var unrelatedFormats = []string{
+	"where user_id=?\nwhere fare=?\nbinding parameter (1:BIGINT) <- [$V]", "where\n  fare=?\n  and user_id=?\nbinding parameter (1:BIGINT) <- [$V]",
+	`{'loc': ('user_id',), 'msg': 'Field required', 'input': {'trip_id': $V}}`, `{"loc":["user_id","age"],"msg":"a","input":$V}`,
+	"user_id\n  Field required [type=missing, input_value={'trip_id': $V}, input_type=dict]", "user_id\n  a\nfare\n  b [type=c, input_value=$V, input_type=int]",
+	`<tr><th>user_id</th><th>fare</th></tr><tr><td>7</td><td>$V</td></tr>`, `<tr><th>user_id</th></tr></table><table><tr><td>$V</td></tr>`,
+	`<tr><th>user_id</th><td>7</td></tr><tr><th>$V</th><td>3</td></tr>`, `<tr><th>user_id</th><th>fare</th></tr><tr><td colspan="2">$V</td></tr>`,
 	`sent $V bytes`, `trip_id=$V`, `user_id=7 trip_id=$V`, `user_id=7 $V`, `user_id=7, $V bytes`, `$V user_id=7`, `user_id= bytes=$V`, `user_id="" bytes=$V`, `user_id=null count($V)`, `user_id=(none) $V`,
 	`user_id=7 [$V]`, `user_id=ada ($V)`, `missing user_id, $V retries left`, `invalid user_id in trip $V`, `invalid user_id Trip($V)`, `user_id_count=$V`, `user_ids=$V`, `superuser_id=$V`, `user_idle=$V`, `user.trip.id=$V`,
 	`count(user_id) = $V`, `len(user_id)=$V`, `role=user id=$V`, `{Role:user ID:$V}`, `GET /users id=$V`, `Unknown user. ID: $V`, `users: $V`, `active_users:$V|g`, `cpu.user=$V`, `superuser:$V`, `user_count=$V`,

@@ -52,6 +52,8 @@ func (r reader) readKey(start, end int) {
 		r.readGroup(end, text[end] != '(')
 	}
 	r.readTableColumn(start, end)
+	r.readHTMLColumn(start, end)
+	r.readRejectedInput(end)
 	// A key at the end of a line is more often the name of a column, or part of a sentence.
 	if isLoose && isLineEnd(text, end) {
 		r.rank = rankMention

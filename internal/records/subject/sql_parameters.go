@@ -107,7 +107,7 @@ func (r reader) resolveParameters() {
 			}
 		case isLetter(character):
 			if next = skipName(text, offset); isPending && string(text[offset:next]) == "parameter" {
-				if end := r.bindNumberedParameter(next); end >= 0 {
+				if end := r.bindNumberedParameter(next, !isNumbered); end >= 0 {
 					next, isNumbered = end, true
 				}
 				break
@@ -127,7 +127,7 @@ func (r reader) resolveParameters() {
 				}
 			}
 		case isPending && isOpeningBracket(character) && strings.IndexByte(" \n,", text[offset-1]) >= 0:
-			if r.isUnlabeledList(offset) && r.consumeLookahead(offset-lastPlaceholder) && bytes.Count(text[lastPlaceholder:offset], []byte("\n")) <= 1 {
+			if r.isUnlabeledList(offset) && r.isWithinNextLine(lastPlaceholder, offset) {
 				next = r.bindList(offset)
 			}
 		}
@@ -142,7 +142,7 @@ func (r reader) resolveParameters() {
 
 // bindNumberedParameter binds one placeholder by ` [2] as [BIGINT] - [7]` or ` (2:BIGINT) <- [7]`
 // at offset. It returns the offset after the value, or -1 if the text has another shape.
-func (r reader) bindNumberedParameter(offset int) int {
+func (r reader) bindNumberedParameter(offset int, isFirst bool) int {
 	text, p := r.text, &r.parameters
 	if !hasPrefixAt(text, offset, " [") && !hasPrefixAt(text, offset, " (") {
 		return -1
@@ -154,11 +154,41 @@ func (r reader) bindNumberedParameter(offset int) int {
 	if !isIndex(text[start:end]) || distance < 0 {
 		return -1
 	}
+	if isFirst {
+		r.dropEarlierStatements(offset)
+	}
 	value := end + distance + len("- ")
 	if number, _ := strconv.Atoi(string(text[start:end])); number >= 1 && number <= len(p.positional) {
 		p.bindings = append(p.bindings, binding{p.positional[number-1], value + 1})
 	}
 	return r.skipGroup(value)
+}
+
+// dropEarlierStatements forgets the placeholders in excess of the numbered parameters from offset on,
+// if a line without indentation follows them. Otherwise the text may lack its last parameters.
+func (r reader) dropEarlierStatements(offset int) {
+	text, p := r.text, &r.parameters
+	numbered, _, _ := bytes.Cut(text[offset:], []byte("?"))
+	excessCount := len(p.positional) - max(bytes.Count(numbered, []byte("- [")), 1)
+	if !r.consumeLookahead(len(numbered)) || excessCount <= 0 {
+		return
+	}
+	start, end := p.positional[excessCount-1], p.positional[excessCount]
+	if hasEscape(text, start, end, r.character[:]) {
+		p.positional = p.positional[:0] // A later layer has the line ends.
+		return
+	}
+	for index := start; index < end; index++ {
+		if text[index] == '\n' && !hasClass(text, index+1, classSpace) {
+			p.positional = p.positional[excessCount:]
+			return
+		}
+	}
+}
+
+// isWithinNextLine reports whether at most one line ends in [start, end). An escape leaves that to a later layer.
+func (r reader) isWithinNextLine(start, end int) bool {
+	return r.consumeLookahead(end-start) && bytes.Count(r.text[start:end], []byte("\n")) <= 1 && !hasEscape(r.text, start, end, r.character[:])
 }
 
 // isUnlabeledList reports whether the brackets that open at offset hold parameters, unlike "(3 rows)" and "[parameters: ...]".

@@ -120,6 +120,62 @@ func (r reader) readCells(offset int, separator string, columnIndex, separatorCo
 	}
 }
 
+// readHTMLColumn reads the cells under the key in [start, end), if that ends a th element in a row without a td element.
+// It stops at a row with another number of cells.
+func (r reader) readHTMLColumn(start, end int) {
+	if !hasPrefixAt(r.text, end, "</th>") {
+		return
+	}
+	for !hasPrefixAt(r.text, start, "<tr") {
+		if start--; start < 0 || !r.consumeLookahead(1) {
+			return
+		}
+	}
+	columnIndex := 0
+	offset, columnCount := r.scanHTMLRow(start, func(index, _, cellEnd int) {
+		if cellEnd == end {
+			columnIndex = index
+		}
+	})
+	if columnCount == 0 || bytes.Contains(r.text[start:offset], []byte("</td>")) {
+		return
+	}
+	for r.isLoose = true; ; {
+		var valueStart, valueEnd, cellCount int
+		offset, cellCount = r.scanHTMLRow(offset, func(index, cellStart, cellEnd int) {
+			if index == columnIndex {
+				valueStart, valueEnd = cellStart, cellEnd
+			}
+		})
+		if cellCount != columnCount {
+			return
+		}
+		if valueEnd-valueStart <= MaxTextValueBytes {
+			r.probeShortest(valueStart, valueEnd)
+		}
+	}
+}
+
+// scanHTMLRow visits the text after the last tag in each cell of the next row from offset on.
+// cellCount is 0 if the table or the lookahead ends first.
+func (r reader) scanHTMLRow(offset int, visit func(index, start, end int)) (rowEnd, cellCount int) {
+	for textStart := offset; offset < len(r.text) && r.consumeLookahead(1); offset++ {
+		switch {
+		case r.text[offset] == '>':
+			textStart = offset + 1
+		case r.text[offset] != '<':
+		case hasPrefixAt(r.text, offset, "</th>"), hasPrefixAt(r.text, offset, "</td>"):
+			visit(cellCount, textStart, offset)
+			cellCount++
+		case hasPrefixAt(r.text, offset, "</tr>"):
+			return offset + len("</tr>"), cellCount
+		case hasPrefixAt(r.text, offset, "</table"), hasPrefixAt(r.text, offset, "<table"):
+			return offset, 0
+		}
+	}
+	return offset, 0
+}
+
 // skipLine returns the offset after the next line feed from offset on, or the end of text.
 func skipLine(text []byte, offset int) int {
 	if distance := bytes.IndexByte(text[offset:], '\n'); distance >= 0 {
