@@ -266,7 +266,6 @@ func followLinkThroughSignIn(t *testing.T, browser *harness.Browser, node *harne
 	token, err := exec.Command(harness.GetBinary(t, "tombline"), "token", "create", "--name", "on-call", "--scopes", "query",
 		"--secret-file", filepath.Join(credentialsDirectory, "cluster.secret")).Output()
 	require.NoError(t, err)
-	// An open port is no proof of a start: the node replaces its listener once it has joined.
 	anonymous := newTokenClient(t, securedURL, credentialsDirectory, "")
 	harness.WaitUntil(t, "the node is ready", func() error { return anonymous.DoJSON(t.Context(), http.MethodGet, "/readyz", nil, nil) })
 	browser.Open(securedURL + "/console/#/traces/" + strings.ToUpper(slowTraceID))

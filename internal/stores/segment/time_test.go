@@ -56,7 +56,7 @@ func (f *writeRecordingFile) WriteAt(data []byte, offset int64) (int, error) {
 // measureCountWrites returns the number and size of the writes to the tables of the count index.
 func measureCountWrites(header *Header, writes []write) (count, sizeBytes int) {
 	for _, w := range writes {
-		if times := &header.Times; w.offset >= times.Tables[0].Blocks.Offset && w.offset < times.ResourceServices.Offset {
+		if times := &header.Times; w.offset+int64(w.getLength()) > times.Tables[0].Blocks.Offset && w.offset < times.ResourceServices.Offset {
 			count, sizeBytes = count+1, sizeBytes+w.getLength()
 		}
 	}
@@ -121,8 +121,8 @@ func TestScrubLowersTheCountsOfAnHourWithFewWrites(t *testing.T) {
 	f.file = file
 	require.NoError(t, f.Apply(patch, vfs.File.SyncData))
 	count, sizeBytes := measureCountWrites(f.Header(), file.writes)
-	if tableBytes := int(f.Header().Times.Tables[0].Blocks.Count) * countBlockBytes; patch.RemovedRowCount < 900 || count > 6 || sizeBytes > tableBytes/8 {
-		t.Fatalf("removing %d rows takes %d writes of %d bytes, expected at most 6 and an eighth of %d", patch.RemovedRowCount, count, sizeBytes, tableBytes)
+	if tableBytes := int(f.Header().Times.Tables[0].Blocks.Count) * countBlockBytes; patch.RemovedRowCount < 900 || count == 0 || count > 6 || sizeBytes > tableBytes/8 {
+		t.Fatalf("removing %d rows takes %d writes of %d bytes, expected 1 to 6 and at most an eighth of %d", patch.RemovedRowCount, count, sizeBytes, tableBytes)
 	}
 }
 
