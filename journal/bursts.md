@@ -64,3 +64,7 @@ The first row does not show the gain of the product. The model changed, [the scr
 | Patches of 1,024 pages instead of 256 | The count index is a quarter of the hottest rider's CPU time, and part of that is paid for each patch. But 32 such patches would hold about 1 GB, and readers wait while one is applied. Not measured. |
 | Decoding only the matching tombstone of a link entry | A lookup decodes 1,024, which is about half of a link sweep. That projects to under a minute for the hottest rider. |
 | A cheaper count of removed rows | It is 8% of the dense store's hottest rider, mostly for sorting, which ends at 2 million rows. |
+
+## An erasure of 17.6 s on an idle cluster
+
+One run of `day30` showed it just after a restart with expired links, which was the first suspect. But the two other clusters on that machine took 17.4 and 19.3 s for their erasures in the same seconds, in the middle of their series, and no scenario logged a line for 17 s. Discovery and sweeps took under 1.2 s in each. So the machine or its disk stalled. It was not reproduced.

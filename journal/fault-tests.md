@@ -359,6 +359,30 @@ Four bugs were in the test itself, and none changed a rule:
 - It showed a query outage of 32 s. It was one failed read just before the recorder's own final pause of 30 s. Waits now end with the run.
 - A local script stopped a second controller 1 s after the replacement of the first had joined, before it voted. The quorum was lost until that controller was started again. The script now waits for 3 voters.
 
+## Independent check of changed tests
+
+A model that wrote none of these changes read each diff, and asked whether the old test was wrong and whether the new one is as strict.
+
+| Test | Commit | Was the old one wrong? | Verdict |
+|---|---|---|---|
+| Upper bound of `removed_count` | a3ed8ba | Yes. A retry after `recover` is stored again, and reads already allowed that. | Sound. Only repeatable batches gain, by their unreplayed attempts. The bound counts the recoveries of every partition, so it has slack in a history with several. |
+| The audit restores flipped source files of exports | dceeb2b | Yes. `inspect` must refuse a part with two damaged files. | Stricter: the rows of that part are now judged, on a clone. |
+| The durable audit skips files that equal the live ones | d1504b2 | No, only slow. | Sound. `inspect` judges a file by its bytes and the rules, and a change of the rules turns the skipping off. Source files stay. A skipped segment can only take an exemption from a locator run, which adds matches. |
+| `TestErasureSettlesExpiredLinkRowsThatDiscoveryHasNotRead` | 247cccf | Yes. It required an erased digest to stay. | Stricter |
+| `TestAnswersToFaultyClients` | a659554 | Yes. Exporters discard a batch on `INTERNAL`. | As strict, and a real gRPC client now checks the code. |
+| `TestGzipBodyIsLoggedOnlyIfRowsHoldAllOfIt` | 8a93e90 | Yes. It required six bytes of the sender's choice in the log. | Stricter |
+| `TestBurstOfErasuresCompletesInOrderAndBlocksNoCopy` | 454e8ef | Outdated by the constant | As strict. Its injected delays scale with `targetSweepTime`, so both limits allow 60 writes of the redo log. |
+| `MaxRedoFileCount` in the model and the seeds; the locator's crash test reopens its store | 454e8ef | No | Sound. The default keeps a quarter and a half of the seeds, and its own crash test. |
+| `TestScrubLowersTheCountsOfAnHourWithFewWrites` | 1b4e28d | Outdated: writes are joined later. | **Had a gap.** A joined write that began before the tables was not counted, and a count of 0 passed. Tightened; it still passes. |
+| `requireZeroDeadBytes`, `TestIndexOfSeveralChunksListsEveryEntry` | 1b4e28d | Outdated by the format | As strict. The unused bytes of a slot must be zero too. |
+| `requireExactTimeSummary` | cb4b97a | Outdated by the definition | Still an exact equality that includes every subject of a future row. It copies the rule of 24 hours from the code. |
+| 3,000 shards in `TestShardCountsFollowTheVolume` | 0858c8b | Outdated by the design | As strict: three runs for each of 1,000 nodes, below the 4,578 that the rows allow. |
+| The spill tests wait for late links | bb78076 | Yes. A late link has minutes. | Sound. Traces that were named before the request are checked at the completion, and the final counts are exact. |
+| The Collector's exact counts | e690bf4 | Yes. It ignored linked records. | Still an equality |
+| Full disk, console sign-in, bit flips, concurrent matching cases, the resolver of exports | eb30dc7, 20600b1, 552b472, f99912b, 9e9be8d | Setup only | No assertion is lost. But the console test had met a fault of the node, which replaced its listener. That is now fixed. |
+
+`TestPassAcceptsACopyThatRetentionHasShortened` required the [leak of an unread copy](simulation.md#copies-that-discovery-does-not-read). Its replacement, `TestPassReadsWhatRetentionHasLeftInAnyCopy`, was written during this check.
+
 ## Not covered
 
 On separate machines: retention, bit rot, a failing fsync, the loss of all 3 log replicas or of most controllers, and the Prometheus and Loki APIs. These clusters are too small for the tombstone tree and for deferred heartbeats; [scaling.md](scaling.md) has the failures of larger ones. Most faults last a few seconds, so spill stayed small.

@@ -162,6 +162,13 @@ Subject links are now also appended after any recovery. A cluster with neither a
 
 With this mechanism alone, and the replicas left to differ, no digest stayed in 75 repeats of the seed. But 5 of them kept a *linked record* past the completion, and one receipt lacked a download. So the mechanism protects digests only, equal copies remain necessary, and the simulation still notices when they differ.
 
+Two more paths were found by reading, and each was reproduced by a unit test.
+
+| Path | Effect | Fix | Rejected on paper |
+|---|---|---|---|
+| Without rounds, each storage replica expires its segments by itself, up to a minute apart. Discovery accepted the shorter copy. | The other kept a digest and linked records past the completion. | Discovery reads the dropped offsets in the next copy. Subject links follow once the uptime exceeds the retention, which covers the digests of a joining copy. | Expiry before each acknowledgement: the uptimes of two nodes still differ. |
+| A scrub adds a pending marker to a segment that a locator run covers. | Later passes skipped the segment, so its linked records stayed. | The run is removed before the patch is logged, and built again. Only unread rows get such a marker. | Never narrowing by the marker: each pass would probe every link shard of the month. |
+
 In seed 664 a receipt lacked a download. One partition had no leader, so the export fixed its offset 2 s after that of the other, and took a record whose link lay beyond the other's offset. The record got no owner, and the export was deleted before the link tombstone came. Owners are now read through a second flush. The cause is taken from the history, and `TestOwnersAreReadThroughAFlushAfterThatOfTheRows` keeps it.
 
 Seed 14117 was a fault of the test. It flipped bits in both files of one export part, for which `inspect` rightly fails instead of reporting no match. The audit now restores the source file on its clone (`damaged-export-parts`).
