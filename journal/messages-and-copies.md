@@ -27,9 +27,11 @@ A storage node made 117 writes before and 96 after, and 17 to 18 fsyncs. Rounds 
 **Wrong guess:** that ticks, polls, cuts and small segments were the cost. They are under a tenth of the writes and of the fsyncs.
 
 - **The [standby](stock-traffic.md#the-standby) was mostly off on one core.** It waited 4.5 s for storage. There, a cut of up to 2.5 s is followed by a paced build and a paced transfer of 1.1 s each, and each timeout paused it for 30 s. It had been measured only on four cores.
-- **The standby makes every commit go to the [witnesses](rollback-detection.md)**, because one member lacks it. They now take turns. The price: while one of the two is down, a rollback that removes only the last commit can go unnoticed.
-- **Generations** go to three witnesses in rotation instead of all 7 to 12. With only one of them up, the window is 1 s instead of 250 ms.
+- **The standby makes every commit go to the [witnesses](rollback-detection.md)**, because one member lacks it. In b564149 they take turns. The price: while one of the two is down, a rollback that removes only the last commit can go unnoticed.
+- **Generations** go, in cb5d91f, to three witnesses in rotation instead of all 7 to 12. With only one of them up, the window is 1 s instead of 250 ms.
 - **A pong followed every 32 KiB**, at most each 250 ms. That is rare among three nodes. Among hundreds, each connection is used so seldom that it is every second batch. A side now sends one only if it has written nothing else.
+
+**Both changes to the witnesses (b564149, cb5d91f) were then reverted.** They saved 45 of 445 writes, and each widened the window in which a rolled-back disk goes unnoticed. The figures of this entry include them.
 
 ## What grows with the square of the cluster
 

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -43,9 +42,6 @@ type testCluster struct {
 
 	// reducibleIndex is the last entry that a standby may get.
 	reducibleIndex atomic.Uint64
-
-	// witnesses, unless nil, lists the witnesses of the group.
-	witnesses atomic.Pointer[[]cluster.NodeID]
 
 	// mutex guards the history, against which every replica is checked.
 	mutex        sync.Mutex
@@ -126,7 +122,6 @@ func (c *testCluster) startNode(id uint64, memory *vfs.MemFS, config GroupConfig
 	config.ResolveNode = func(replicaID uint64) (cluster.NodeID, bool) { return cluster.NodeID(replicaID), true }
 	config.IsBoundary = func(data []byte) bool { return data[0] == 'B' }
 	config.Standby = reduceThrough(&c.reducibleIndex)
-	config.ListWitnesses = func() []cluster.NodeID { return *cmp.Or(c.witnesses.Load(), new([]cluster.NodeID)) }
 	c.nodes[id] = node
 	if node.group, err = node.host.StartGroup(config); err != nil {
 		c.crashNode(id)

@@ -37,10 +37,6 @@ type leadership struct {
 	configurationIndex uint64
 	lastFlush          time.Time
 	standby            standby
-	// hasStaleWitness is set if only the witness at witnessIndex got the last commit, at publishedTick.
-	hasStaleWitness bool
-	witnessIndex    int
-	publishedTick   uint64
 	// read is the round in flight, and readNumber identifies it.
 	read       *readRound
 	readNumber uint64
@@ -124,10 +120,6 @@ func (r *replica) tickLeader() {
 	l := r.leadership
 	l.commitHistory[r.tickCount%caughtUpTicks] = r.state.Commit
 	r.tickStandby()
-	if l.hasStaleWitness && r.tickCount > l.publishedTick+1 {
-		l.hasStaleWitness = false
-		r.publishCommit(false)
-	}
 	for _, peer := range l.followers {
 		if peer.emptyAppend != nil && r.tickCount > peer.emptyAppendTick+1 {
 			r.send(peer.emptyAppend)

@@ -143,7 +143,7 @@ func (r *replica) dispatchApply(m *raftpb.Message) error {
 		l.firstIndex, task.leaderTerm, task.isUrgent = last.Index, l.term, true
 	}
 	if r.leadership != nil {
-		r.publishCommit(true)
+		r.publishCommit()
 	}
 	// The state machine may read Status, or propose again, as soon as it has the task.
 	r.publishStatus()

@@ -2,15 +2,10 @@ package multiraft
 
 import (
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -83,32 +78,4 @@ func TestStandbyCatchesUpWhenItIsNeeded(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestWitnessesTakeTurnsBesideAStandby(t *testing.T) {
-	runWithStandby(t, func(c *testCluster, leader, primary, _ *testNode) {
-		witnesses := []cluster.NodeID{4, 5}
-		for _, id := range witnesses {
-			require.NoError(t, c.startNode(uint64(id), vfs.NewCrashableMem(), GroupConfig{}))
-		}
-		c.witnesses.Store(&witnesses)
-		checkLags := func(expected ...uint64) {
-			var lags []uint64
-			for _, id := range witnesses {
-				index, err := witnessMethod.Call(c.t.Context(), leader.transport, transport.To(id), &witnessRequest{History: groupHistory{GroupID: 1}, ReplicaID: primary.id})
-				require.NoError(c.t, err)
-				lags = append(lags, leader.group.Status().LastIndex-*index)
-			}
-			if slices.Sort(lags); !slices.Equal(lags, expected) {
-				t.Errorf("the witnesses lag by %v entries, expected %v", lags, expected)
-			}
-		}
-		writeFor(c, leader, 100*time.Millisecond)
-		for range 4 {
-			writeFor(c, leader, time.Millisecond)
-			checkLags(0, 1)
-		}
-		time.Sleep(2 * defaultTickInterval)
-		checkLags(0, 0)
-	})
 }

@@ -74,7 +74,7 @@ func (w *witness) getIndex(_ context.Context, _ cluster.NodeID, request *witness
 
 // publishCommit tells the witnesses which members hold the committed entries. The leader
 // calls it before it applies them, so the message leaves before any acknowledgement.
-func (r *replica) publishCommit(mayRotate bool) {
+func (r *replica) publishCommit() {
 	if r.config.ListWitnesses == nil {
 		return
 	}
@@ -84,17 +84,10 @@ func (r *replica) publishCommit(mayRotate bool) {
 		payload = binary.AppendUvarint(binary.AppendUvarint(payload, id), min(progress.Match, r.state.Commit))
 		isOnEveryMember = isOnEveryMember && progress.Match >= r.state.Commit
 	})
-	if isOnEveryMember {
-		return
-	}
-	l, nodes := r.leadership, r.config.ListWitnesses()
-	// With a standby, commits follow each other closely, so the witnesses take turns.
-	if l.hasStaleWitness = mayRotate && l.standby.isActive && len(nodes) > 1; l.hasStaleWitness {
-		l.witnessIndex, l.publishedTick = (l.witnessIndex+1)%len(nodes), r.tickCount
-		nodes = nodes[l.witnessIndex:][:1]
-	}
-	for _, node := range nodes {
-		r.host.transport.Send(transport.To(node), witnessChannel, payload)
+	if !isOnEveryMember {
+		for _, node := range r.config.ListWitnesses() {
+			r.host.transport.Send(transport.To(node), witnessChannel, payload)
+		}
 	}
 }
 

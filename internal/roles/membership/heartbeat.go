@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,10 +18,7 @@ import (
 const (
 	// generationInterval bounds the age of a rollback that the generation misses.
 	generationInterval = 250 * time.Millisecond
-	// A generation goes to at least minWitnessCount witnesses, and each gets one of witnessRotationLength in a row.
-	minWitnessCount       = 3
-	witnessRotationLength = 4
-	heartbeatTimeout      = 3 * time.Second
+	heartbeatTimeout   = 3 * time.Second
 	// unplacedHeartbeatInterval makes a new cluster start soon after its first placement.
 	unplacedHeartbeatInterval = 200 * time.Millisecond
 )
@@ -186,23 +182,14 @@ func (a *Agent) publishGenerations(ctx context.Context) {
 		}
 		if isFailing = err != nil; !isFailing {
 			payload := binary.LittleEndian.AppendUint64(nil, generation)
-			for _, witness := range selectWitnesses(a.listPeers(), generation) {
-				a.transport.Send(transport.To(witness), generationChannel, payload)
+			for _, peer := range a.listPeers() {
+				if peer.IsWitness {
+					a.transport.Send(transport.To(peer.ID), generationChannel, payload)
+				}
 			}
 		}
 		if platform.Sleep(ctx, generationInterval) != nil {
 			return
 		}
 	}
-}
-
-// selectWitnesses returns the witnesses among peers whose turn it is to get generation.
-func selectWitnesses(peers []cluster.Peer, generation uint64) (selected []cluster.NodeID) {
-	witnesses := slices.DeleteFunc(slices.Clone(peers), func(peer cluster.Peer) bool { return !peer.IsWitness })
-	witnessCount := uint64(len(witnesses))
-	selectedCount := min(witnessCount, max(minWitnessCount, (witnessCount+witnessRotationLength-1)/witnessRotationLength))
-	for index := range selectedCount {
-		selected = append(selected, witnesses[(generation*selectedCount+index)%witnessCount].ID)
-	}
-	return selected
 }
