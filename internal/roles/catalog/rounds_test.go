@@ -95,6 +95,14 @@ func TestRoundThatOutlastsItsWindowCommits(t *testing.T) {
 	m.applyDelta(CommitRound(m.Input, commit))
 }
 
+func TestRoundThatNearlyFillsAHolderCommits(t *testing.T) {
+	m := newModel(t, 3, 1)
+	commit := m.registerRound(smallRound)
+	m.Nodes[m.Layout.FindOpenWindow().Shards[layout.RowShard][0].Holders[0]].Report.FreeBytes = 1 << 30
+	m.planStep()
+	m.applyDelta(CommitRound(m.Input, commit))
+}
+
 func TestShardCountsFollowTheVolume(t *testing.T) {
 	for _, test := range []struct {
 		nodeCount int

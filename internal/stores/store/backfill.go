@@ -203,7 +203,7 @@ func (c *Chain) rewriteRows(ctx context.Context, inputs []*entry, operation stri
 		return nil
 	}
 	if err := s.encodeMaskedDraft(ctx, d, operation, metadata, func(writer *segment.Writer) error {
-		return c.addReindexedRows(ctx, writer, view, metadata.Offsets, forEachRow)
+		return c.addReindexedRows(ctx, writer, view, metadata.Offsets, forEachRow, nil)
 	}); err != nil {
 		return err
 	}

@@ -11,8 +11,11 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-// reindexChunkBytes of rows are sorted at a time when subjects are recomputed.
-const reindexChunkBytes = 64 << 20
+const (
+	// reindexChunkBytes of rows are sorted at a time when subjects are recomputed.
+	reindexChunkBytes   = 64 << 20
+	reindexPaceRowCount = 256
+)
 
 // buildDraft writes the rows of builder to a draft, as Store.Build describes. pace may be nil.
 func (c *Chain) buildDraft(ctx context.Context, builder *segment.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time, lifetime segment.Lifetime, pace *pacer) (d *draft, err error) {
@@ -60,7 +63,7 @@ func (c *Chain) buildDraft(ctx context.Context, builder *segment.Builder, offset
 // addBuilder writes the rows of builder, which have stamp, at the stamp of view.
 func (c *Chain) addBuilder(ctx context.Context, writer *segment.Writer, builder *segment.Builder, offsets Range, stamp watermark.Stamp, view *tombstone.View) error {
 	if stamp.Rules < view.Stamp().Rules {
-		return c.addReindexedRows(ctx, writer, view, offsets, builder.ForEachRow)
+		return c.addReindexedRows(ctx, writer, view, offsets, builder.ForEachRow, builder.Pace)
 	}
 	erased, err := c.set.newRemovalPredicate(view, stamp.Sequence)
 	if err != nil {
@@ -79,11 +82,15 @@ func (s *Set) waitForStamp(ctx context.Context, stamp watermark.Stamp) (*tombsto
 }
 
 // addReindexedRows writes the rows of forEachRow that are in offsets and that view
-// does not erase, with their subjects under the rules of view.
-func (c *Chain) addReindexedRows(ctx context.Context, writer *segment.Writer, view *tombstone.View, offsets Range, forEachRow func(func(*record.Row) error) error) error {
+// does not erase, with their subjects under the rules of view. pace is segment.Builder.Pace.
+func (c *Chain) addReindexedRows(ctx context.Context, writer *segment.Writer, view *tombstone.View, offsets Range, forEachRow func(func(*record.Row) error) error, pace func()) error {
 	builder, offsets := segment.NewBuilder(), c.getRowOffsets(offsets)
-	rows := make([]record.Row, 1)
+	builder.Pace = pace
+	rows, rowCount := make([]record.Row, 1), 0
 	err := forEachRow(func(row *record.Row) error {
+		if rowCount++; pace != nil && rowCount%reindexPaceRowCount == 0 {
+			pace()
+		}
 		if !offsets.Contains(row.Position.Offset) {
 			return ctx.Err()
 		}

@@ -152,7 +152,7 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 		return c.addReindexedRows(ctx, writer, view, corrupt, func(visit func(*record.Row) error) (err error) {
 			result.LostRowCount, err = segment.CombineCopies(damaged, copies, isErased, visit)
 			return err
-		})
+		}, nil)
 	})
 	if err != nil {
 		return err

@@ -69,7 +69,7 @@ func (c *Chain) sendRows(ctx context.Context, w io.Writer, view *tombstone.View,
 	}
 	writer := segment.NewWriter(ctx, output, c.set.manager.writerOptions)
 	defer writer.Release()
-	if err := c.addReindexedRows(ctx, writer, view, metadata.Offsets, forEachRow); err != nil {
+	if err := c.addReindexedRows(ctx, writer, view, metadata.Offsets, forEachRow, nil); err != nil {
 		return err
 	}
 	return writer.Finish(metadata)
