@@ -135,6 +135,24 @@ func TestLeadershipLeavesADelayedNodeOnlyForOneWithSpareCPU(t *testing.T) {
 	}
 }
 
+func TestLeadershipsReturnToAZoneThatIsBusyCatchingUp(t *testing.T) {
+	m := newModel(t, 1, 99, 3)
+	m.addPartitions(99)
+	for _, isCutOff := range []bool{false, true, false} {
+		for _, node := range m.Map.Nodes {
+			count := countIf(m.Map.Partitions, func(partition cluster.Partition) bool { return partition.GetPreferredNode() == node.ID })
+			m.Nodes[node.ID] = NodeCondition{Up: true, Stable: true, Load: cluster.Load{Utilization: min(0.5+0.2*float32(count), 1), LeaderCount: float32(count)}}
+			if isCutOff && node.Zone == m.Map.Nodes[0].Zone {
+				m.Nodes[node.ID] = NodeCondition{Down: true}
+			}
+		}
+		m.converge()
+	}
+	if spread := m.measureSpread(selectPreferred); spread != 0 {
+		t.Fatalf("the leadership counts differ by %d, expected 0", spread)
+	}
+}
+
 func TestFailedLogReplicaIsReplacedOnItsNodeWithoutSpare(t *testing.T) {
 	m := newModel(t, 1, 3, 0)
 	m.addPartitions(1)

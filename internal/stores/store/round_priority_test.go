@@ -4,7 +4,26 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/stores/segment"
+	"github.com/torvik/tombline/internal/testsupport/require"
 )
+
+// A round takes a build without progress for a stalled disk.
+func TestBuildUnderNewerRulesReportsProgress(t *testing.T) {
+	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+		view, builder, callCount := f.ledger.set.View(), segment.NewBuilder(), 0
+		rows := f.source.nextRows(view, 20)
+		builder.Add(rows)
+		builder.Pace = func() { callCount++ }
+		f.ledger.extendRules(subject.KeyRule{Key: "unused.id"})
+		require.NoError(t, f.Build(t.Context(), builder, Range{Through: f.source.offset}, view.Stamp(), time.Now()))
+		if expected := len(rows) / reindexPaceRowCount; callCount < max(expected, 1) {
+			t.Fatalf("Pace was called %d times, expected at least %d", callCount, expected)
+		}
+	})
+}
 
 func TestScanSleepsOnlyWhileARoundThatIsBehindComputes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
