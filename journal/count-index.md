@@ -111,6 +111,5 @@ Hourly blocks needed another order of the cells. [time-tables.md](time-tables.md
 - Text has no index. An absent text costs 0.8 s for 8 million log records, so about 10 s for the hour
   of one storage node.
 - A count by any other key reads pages, at about 30 ns a span. So do Jaeger's operations and the
-  listings of Loki and Prometheus. Loki's `service_name` also matches an attribute of that very name,
-  which the index does not know.
+  listings of Loki and Prometheus.
 - A lookup reads one index block of every segment in its range, about 23 µs each when cached.

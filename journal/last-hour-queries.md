@@ -18,8 +18,22 @@ I expected the byte search to skip most blocks cheaply. It stops at every occurr
 
 Two options were rejected on paper. One checksum over the XOR of many blocks misses four aligned zeroed blocks. Counts by page for more rows than 128 would list more pages than a search can read unordered.
 
+## Rare services
+
+Their errors still took 2.7 times as long in an open window, which had about 120 runs for each node to read. These are single runs beside `e9dc277` on a shared machine, with 11 million records. [scans-beside-ingest.md](scans-beside-ingest.md) has the cache and the Loki selector.
+
+| Change | Effect |
+|---|---|
+| Cache service blocks and totals, and plan a segment once if its first time slice lists all pages of the service | File reads for the errors: 240 to 315 before, 64 to 87 after, 81 in `e9dc277` |
+| Read a page once, whole, while the result lacks rows | Reads for the log records: 441 to 305; CPU 1.08 to 0.94 times that of `e9dc277` |
+| Prefer the time table to the counts by page when it costs less than the pages that it spares | Reads for the spans, repeated: 652 to 404. A first search gains little: 655 to 611 |
+| Leave out a run before planning if its cached totals lack the service | An absent service in 21 runs a node: 6.6 to 3.6 CPU ms |
+| Groups in one flat table, without an allocation for each | Count of log records by service: 1.13 to 1.17 times the duration of `e9dc277` before, 0.87 to 1.0 after |
+| The calling goroutine is one of the workers; 16-bit services of resources | Not measurable by themselves |
+
+I expected equal file reads to give equal times. They did not: half of such a search is decoding whole pages for about one row each.
+
 ## What is left
 
-- A rare service costs a service block and a few count blocks in each run, so its errors take 2.7 times as long in an open window. Merging runs before the window closes would cost ingest CPU.
+- Each run has dictionaries of its own, so the first search for a service in an open window decodes a dictionary block for nearly every row. Merging runs before the window closes would add a pass over every row to ingest. Not built.
 - A count that starts within a second reads every page with a row of that second, and a block spreads those rows by owner. On 50 million records it took 115 ms, against 45 ms in an earlier run of `aba2d96`; alternately on 10 million they were equal.
-- A Loki selector `service_name` does not use the index. The label also matches other keys of that label form and values that are no strings, so it needs a stored flag that a file has neither. Not built.
