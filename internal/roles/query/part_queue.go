@@ -65,10 +65,10 @@ func (q *partQueue) Pop() any {
 	return part
 }
 
-// takeBatch returns the next slice of up to maxCount first parts whose rank is at most maxRank.
-// They are valid until the next call.
-func (q *partQueue) takeBatch(maxCount int, maxRank uint64) (batch []sourcePart) {
-	for pageCount := 0; len(q.parts) > 0 && len(batch) < maxCount && q.getFirstRank(0) <= maxRank; {
+// takeBatch returns the next slice of the first parts whose rank is at most maxRank: partCount of them, or
+// more if those cannot have missingRowCount rows, and at most maxPartsPerPlan. They are valid until the next call.
+func (q *partQueue) takeBatch(partCount, missingRowCount int, maxRank uint64) (batch []sourcePart) {
+	for pageCount := 0; len(q.parts) > 0 && len(batch) < maxPartsPerPlan && (len(batch) < partCount || missingRowCount > 0) && q.getFirstRank(0) <= maxRank; {
 		if slice := q.parts[0].slice; slice != nil && slice.isLast {
 			heap.Pop(q)
 			continue
@@ -76,6 +76,7 @@ func (q *partQueue) takeBatch(maxCount int, maxRank uint64) (batch []sourcePart)
 		if pageCount += q.parts[0].PageCount; pageCount > maxPagesPerPlan && len(batch) > 0 {
 			break
 		}
+		missingRowCount = max(missingRowCount-q.parts[0].MaxRowCount, 0)
 		batch = append(batch, heap.Pop(q).(sourcePart))
 	}
 	for index := 0; index < len(batch) && !q.order.ignoresTime; index++ {

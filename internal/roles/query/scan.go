@@ -134,7 +134,7 @@ func (s *scan) splitSources() ([]sourcePart, error) {
 			continue
 		}
 		part := sourcePart{source: source, traceID: selection.TraceID}
-		part.Offsets, part.MaxTime = source.offsets, math.MaxUint64
+		part.Offsets, part.MaxTime, part.MaxRowCount = source.offsets, math.MaxUint64, math.MaxInt32
 		switch {
 		case len(task.TraceIDs) > 0:
 			for index := range task.TraceIDs {

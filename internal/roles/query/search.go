@@ -97,7 +97,7 @@ func (s *scan) search(ctx context.Context) error {
 		if top.next != nil {
 			maxRank, s.minDuration = order.getRank(top.next.Time), top.next.Duration
 		}
-		if parts = queue.takeBatch(min(batchSize, maxPartsPerPlan), maxRank); len(parts) == 0 {
+		if parts = queue.takeBatch(batchSize, top.limit+1-len(top.entries), maxRank); len(parts) == 0 {
 			break
 		}
 		plans, err := s.planParts(ctx, parts)

@@ -24,21 +24,25 @@ const (
 
 var errNotCached = errors.New("the cache lacks a part of the count index")
 
-// LacksServices reports whether the Cache proves that no row of f passes the ServiceNames and
-// the Status of selection. It reads no file and needs no lock, because a patch adds no row.
-func (f *File) LacksServices(selection *Selection) bool {
+// BoundServiceRows returns at least the number of rows of f that pass the ServiceNames and the Status of
+// selection: math.MaxInt32 unless the Cache tells. It reads no file and needs no lock, because a patch adds no row.
+func (f *File) BoundServiceRows(selection *Selection) (maxRowCount int) {
 	header := f.Header()
 	selection = selection.resolveServiceLabel(header)
 	if len(selection.ServiceNames) == 0 || selection.Signal == record.Links || header.Counts.Services.Count == 0 || header.Counts.ServiceAttributePageCounts[selection.Signal-1] > 0 {
-		return false
+		return math.MaxInt32
 	}
 	reader := f.acquireCountReader()
 	defer reader.release()
 	reader.usesOnlyCache = true
-	return !slices.ContainsFunc(listServiceValues(selection.ServiceNames), func(value []byte) bool {
+	for _, value := range listServiceValues(selection.ServiceNames) {
 		_, rowCount, err := reader.selectGroups(selection, value)
-		return rowCount > 0 || err != nil
-	})
+		if err != nil || rowCount > math.MaxInt32 {
+			return math.MaxInt32
+		}
+		maxRowCount += int(rowCount)
+	}
+	return maxRowCount
 }
 
 // selectGroups calls selectService, and returns the groups of value that pass selection and their countGroupRows.

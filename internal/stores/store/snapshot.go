@@ -73,22 +73,27 @@ type SegmentRef struct {
 	Offsets Range
 	segment.TimeCursor
 	PageCount int
+	// MaxRowCount bounds the selected rows.
+	MaxRowCount int
 }
 
 // ListSegments returns the segments that can hold a row of selection under the rules of view, in
 // offset order, so that a caller can plan a large store one range of offsets at a time.
 func (s *Snapshot) ListSegments(selection Selection, view *tombstone.View) ([]SegmentRef, error) {
 	entries, err := s.locateEntries(&selection)
-	entries = slices.DeleteFunc(entries, func(e *entry) bool { return e.file.LacksServices(&selection) })
 	segments := make([]SegmentRef, 0, len(entries))
 	for _, e := range entries {
+		maxRowCount := e.file.BoundServiceRows(&selection)
+		if maxRowCount == 0 {
+			continue
+		}
 		// The stamp is read before the header, so the header is at least as backfilled.
 		isSubjectIndexed := selection.Subject != nil && s.getRules(e) >= view.Stamp().Rules
 		header := e.file.Header()
 		if times := selection.NewTimeCursor(header, isSubjectIndexed); !times.IsEmpty() {
 			summary := &header.Signals[selection.Signal-1]
 			offsets := Range{After: max(e.offsets.After, selection.Offsets.After), Through: min(e.offsets.Through, selection.Offsets.Through)}
-			segments = append(segments, SegmentRef{Offsets: offsets, TimeCursor: times, PageCount: int(summary.EndPage - summary.FirstPage)})
+			segments = append(segments, SegmentRef{Offsets: offsets, TimeCursor: times, PageCount: int(summary.EndPage - summary.FirstPage), MaxRowCount: maxRowCount})
 		}
 	}
 	return segments, err
