@@ -70,7 +70,6 @@ type countBuilder struct {
 	totals                  [len(record.Signals)][]countCell
 	// rareCells holds the counts by page of the first maxRareRowCount rows of each group.
 	rareCells, timeFences []countCell
-	maxRareRowCount       uint32
 	timeCells             []uint32
 	timeBlock             []byte
 	summary               summaryBuilder

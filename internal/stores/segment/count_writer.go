@@ -9,10 +9,6 @@ import (
 // A period is dense if it has denseRowsPerPageByte × WriterOptions.PageBytes rows, which fill about four zones.
 const denseRowsPerPageByte = 32
 
-// Without a dense period, a group has counts by page if it has at most one of rareRowDivisor rows of its
-// signal. Its pages are then read faster than the time table.
-const rareRowDivisor = timeBlocksPerPage * countBlockBytes / timeCellBytes
-
 // writeCountIndex writes the count index of the pages so far. It precedes the sorting of the subject index.
 func (w *Writer) writeCountIndex() {
 	b, index := &w.counts, &w.header.Counts
@@ -41,16 +37,11 @@ func (w *Writer) writeCountIndex() {
 		table := &w.header.Times.Tables[signalIndex]
 		table.FirstDensePeriod, table.EndDensePeriod = findDensePeriods(seconds, denseRowsPerPageByte*uint64(w.options.PageBytes))
 		table.FutureSecond = findFutureSecond(seconds, w.header.Signals[signalIndex].RowCount)
-		if b.maxRareRowCount = 0; table.EndDensePeriod > 0 {
-			b.maxRareRowCount = maxRareRowCount
-		} else if w.options.Lifetime != UntilRound {
-			b.maxRareRowCount = uint32(min(w.header.Signals[signalIndex].RowCount/rareRowDivisor, maxRareRowCount))
-		}
 		w.summarizeSeconds(signalIndex, seconds)
 		w.writeTimeTable(signalIndex, seconds)
 		pageCount := uint64(len(w.pages))
 		index.ByPage[signalIndex] = w.writeCountTable(mergeCells(slices.DeleteFunc(b.rareCells, func(cell countCell) bool {
-			return b.groupCounts[cell.key/pageCount] > b.maxRareRowCount
+			return b.groupCounts[cell.key/pageCount] > maxRareRowCount
 		})))
 	}
 	// Every scrub changes the summary and the totals, so they are adjacent.
@@ -199,10 +190,11 @@ func (b *countBuilder) takeCells(runs *secondRuns) []uint32 {
 func (w *Writer) writeNextZone(table *timeTable, runs *secondRuns) {
 	b, zone := &w.counts, runs.nextZone
 	key, cells := table.getSectionKey(runs.second, zone), b.takeCells(runs)
-	if b.maxRareRowCount > 0 {
+	// Without a dense period, the whole time table is read as fast as counts by page.
+	if table.EndDensePeriod > 0 {
 		for _, cell := range cells {
 			group := cell >> cellGroupShift
-			if b.groupCounts[group] += cell & cellCountMask; b.groupCounts[group] <= b.maxRareRowCount {
+			if b.groupCounts[group] += cell & cellCountMask; b.groupCounts[group] <= maxRareRowCount {
 				page := zone<<zonePageBits | cell>>cellCountBits&zonePageMask
 				b.rareCells = append(b.rareCells, countCell{getPageKey(group, page, uint32(len(w.pages))), cell & cellCountMask})
 			}
