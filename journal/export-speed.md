@@ -111,3 +111,9 @@ The runs are on one shared machine, until the export is ready. A temporary patch
 | The same at a Go memory limit of 800 MiB (10 lookups), s | | 5.6, 5.8, 5.6 |
 
 It is not yet measured on separate machines. Each trace is still sent to every storage node, so that cost grows with the product of rows and nodes.
+
+## Narrow time ranges
+
+A range that selects a quarter of a block leaves about 100 rows of each page, and each such chunk passed through four goroutines alone. On four shared cores the scan kept only 1.5 of them busy. Every chunk also touches most buckets, so the workers could queue behind the one that flushed a bucket.
+
+Now the frames of a turn share a write, up to 1,024 rows are delivered together, and a worker first skips the locked buckets. The three were not timed separately. For 12.8 million spans on a shared machine, two runs took 17.7 and 24.4 s, and one between them without the change 21.0 s, so **no gain is shown**. On an idle machine the export takes 18.3 s, and 84 CPU-s against 61 in `e9dc277`, with the start of the cluster and the client. The profile is flat. MinLZ on the wire and in the source file is 11% of it, and zstd 9%.

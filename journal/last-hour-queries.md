@@ -29,11 +29,14 @@ Their errors still took 2.7 times as long in an open window, which had about 120
 | Prefer the time table to the counts by page when it costs less than the pages that it spares | Reads for the spans, repeated: 652 to 404. A first search gains little: 655 to 611 |
 | Leave out a run before planning if its cached totals lack the service | An absent service in 21 runs a node: 6.6 to 3.6 CPU ms |
 | Groups in one flat table, without an allocation for each | Count of log records by service: 1.13 to 1.17 times the duration of `e9dc277` before, 0.87 to 1.0 after |
+| Plan as many runs at once as their cached totals say the result needs | Spans: 2.1 to 1.9 times the duration of `e9dc277`; log records: 1.7 to 1.5. Two alternating runs. It came after the figures in the manual |
+| Counts by page in runs without a dense period, for up to one row in 16,384 (**failed**, `2abca66`) | Log records: 6.0 to 2.8 MB read, but 5.0 to 4.9 ms. Spans: 6.4 ms in both. Runs grew by 0.25% |
 | The calling goroutine is one of the workers; 16-bit services of resources | Not measurable by themselves |
 
-I expected equal file reads to give equal times. They did not: half of such a search is decoding whole pages for about one row each.
+I expected equal file reads to give equal times. They did not: half of such a search is reading and decoding whole pages for about one row each.
 
 ## What is left
 
-- Each run has dictionaries of its own, so the first search for a service in an open window decodes a dictionary block for nearly every row. Merging runs before the window closes would add a pass over every row to ingest. Not built.
+- Each run has dictionaries of its own, so the first search for a service in an open window decodes a dictionary block for nearly every row. Merging runs before the window closes would add about 300 ns a row to ingest, a fifth of all encoding. Not built.
+- Decoding only the selected rows of a page is not built either. It could spare at most a quarter of the CPU of such a search.
 - A count that starts within a second reads every page with a row of that second, and a block spreads those rows by owner. On 50 million records it took 115 ms, against 45 ms in an earlier run of `aba2d96`; alternately on 10 million they were equal.

@@ -6,7 +6,7 @@ On 54 one-core storage nodes at 3.1M records/s, with 12 minutes of retention, sc
 
 ## Reproduction
 
-Two storage processes with one core each took the same 57,000 records/s a node and the same reads for 8 minutes, on one machine. **Scans were 13% of their CPU in the last two minutes, not 34%,** and the locator and discovery under 1% together in minutes 2 to 4. Here every file is in the page cache, and neither rounds nor scrubs lag. No profile of the fleet was at hand, so its causes are inferred.
+Two storage processes with one core each took the same 57,000 records/s a node and the same reads for 8 minutes, on one machine. **Scans were 15% of their CPU in the last two minutes, not 34%,** and the locator and discovery under 1% together in minutes 2 to 4. Here every file is in the page cache, and neither rounds nor scrubs lag. No profile of the fleet was at hand, so its causes are inferred.
 
 Each kind of request then ran alone on those stores. The figures are CPU ms of both nodes, the mean of six requests, or of three with the page cache emptied before each. They are one run on a shared machine, on two stores from the same load. The rates are estimates.
 
@@ -21,6 +21,8 @@ Each kind of request then ran alone on those stores. The figures are CPU ms of b
 | Count of a service by an attribute | 0.04 | 104 | 89 | 458 | 168 | 223; 66 |
 | Count by service | 0.03 | 34 | 24 | 214 | 53 | 33; 8 |
 | Rare text | 0.03 | 628 | 632 | 1,297 | 1,210 | 371; 367 |
+
+**With a warm page cache the whole load gains little.** Repeated with every change, scans took 6.5, 7.7 and 8.5 CPU-s in the last three periods of two minutes, against 6.6, 9.0 and 9.7. The last is 11% of the CPU. The fleet run was not repeated for this page.
 
 A lookup of an absent trace or rider takes 2 ms. The requests by an attribute and by text read rows in proportion to the checker's records and to the share of the limit, so each of 54 nodes has much less of them than each of two.
 
