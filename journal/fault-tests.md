@@ -404,4 +404,4 @@ A model that wrote none of these changes read each diff, and asked whether the o
 
 ## Not covered
 
-On separate machines: retention, bit rot, a failing fsync, the loss of all 3 log replicas or of most controllers, and the Prometheus and Loki APIs. These clusters are too small for the tombstone tree and for deferred heartbeats; [scaling.md](scaling.md) has the failures of larger ones. Most faults last a few seconds, so spill stayed small.
+On separate machines: the loss of all 3 log replicas. [faults-at-peak.md](faults-at-peak.md) adds peak load, retention, bit flips, a failing fsync, the loss of most controllers, and the Prometheus and Loki APIs. These clusters are too small for the tombstone tree and for deferred heartbeats; [scaling.md](scaling.md) has the failures of larger ones. Most faults last a few seconds, so spill stayed small.
