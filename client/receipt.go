@@ -39,7 +39,8 @@ type Receipt struct {
 	// DownloadedExports hold the subject in a downloaded part.
 	DownloadedExports []DownloadedExport `json:"downloaded_exports"`
 	// UncheckedExports were downloaded before a rule for one of SubjectKeys was added,
-	// so they may hold the subject in a form that only that rule matches.
+	// so they may hold the subject in a form that only that rule matches. Or they hold a row of
+	// one of its traces, which is linked to the subject unless it names another value of the key.
 	UncheckedExports []DownloadedExport `json:"unchecked_exports,omitempty"`
 	// LinkedSince is the arrival after which the records that share a trace with a subject were
 	// erased too. It is nil if the erasure covered only the records that name a subject.

@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"go.opentelemetry.io/collector/pdata/plog"
 
@@ -117,14 +119,7 @@ func TestReceiptListsExportsDownloadedUnderOlderRules(t *testing.T) {
 	require.NoError(t, err)
 	sendBatch(t, entry, client.Batch{ID: "logs", Signal: client.SignalLogs, Body: body})
 	request := client.ExportRequest{Selection: client.Selection{Signal: "logs"}}
-	exportID := downloadExport(t, entry, createExport(t, entry, request), t.TempDir(), nil).ID
-	harness.Retry(t, func(ctx context.Context) (*client.Export, error) { return entry.Client.DeleteExport(ctx, exportID) })
-	harness.WaitUntil(t, "the files of the export are removed", func() error {
-		if _, err := os.Stat(filepath.Join(entry.DataDirectory, datadir.Exports, exportID)); !errors.Is(err, os.ErrNotExist) {
-			return errors.New("the export directory exists")
-		}
-		return nil
-	})
+	exportID := downloadAndDeleteExport(t, entry, request)
 
 	receiptKey := harness.Retry(t, entry.Client.GetReceiptKey)
 	eraseAndListUnchecked := func(key, value string) (exportIDs []string) {
@@ -146,5 +141,81 @@ func TestReceiptListsExportsDownloadedUnderOlderRules(t *testing.T) {
 	}
 	if actual := eraseAndListUnchecked("user.id", "r-1"); len(actual) != 0 {
 		t.Errorf("unchecked_exports for an unchanged key = %q, expected none", actual)
+	}
+}
+
+// downloadAndDeleteExport returns the ID of a downloaded export of request whose files are removed.
+func downloadAndDeleteExport(t *testing.T, entry *harness.Node, request client.ExportRequest) string {
+	t.Helper()
+	exportID := downloadExport(t, entry, createExport(t, entry, request), t.TempDir(), nil).ID
+	harness.Retry(t, func(ctx context.Context) (*client.Export, error) { return entry.Client.DeleteExport(ctx, exportID) })
+	harness.WaitUntil(t, "the files of the export are removed", func() error {
+		if _, err := os.Stat(filepath.Join(entry.DataDirectory, datadir.Exports, exportID)); !errors.Is(err, os.ErrNotExist) {
+			return errors.New("the export directory exists")
+		}
+		return nil
+	})
+	return exportID
+}
+
+func TestReceiptListsEndedExportsWhoseRowsWereLinkedLater(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		config       string
+		erasureDelay time.Duration
+	}{
+		"by link tombstones": {},
+		// The final lookup is due 10 s after the horizon, and the leader checks every 5 s.
+		"after the final lookup": {"link_horizon: 10s\n", 32 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			entry := harness.StartCluster(t, harness.Options{NodeCount: 3, Config: "cut_interval: 300ms\nregroup_interval: 30s\n" + test.config}).Nodes[0]
+			// Each trace has the name of its rider. A span with a session.id has a subject, and one with a label has none.
+			labelKeys := map[string]string{"earlier-root": "label", "later-root": "label", "with-session": "session.id", "without-root": "label"}
+			for trace, key := range labelKeys {
+				sendLabelledTrace(t, entry, "child", key, trace, "")
+			}
+			for trace, key := range labelKeys {
+				waitForCount(t, entry, client.SignalTraces, key, trace, 1)
+			}
+			regroupRecords(t, entry)
+			sendRoot := func(trace string) { sendLabelledTrace(t, entry, "root", "root.label", trace, trace) }
+			sendRoot("earlier-root")
+			labelKeys["not-regrouped"] = "label"
+			sendLabelledTrace(t, entry, "child", "label", "not-regrouped", "")
+			exportIDs := map[string]string{}
+			for trace, key := range labelKeys {
+				selection := client.Selection{Signal: "traces", Filters: []client.Filter{{Key: key, Op: "eq", Value: trace}}}
+				exportIDs[trace] = downloadAndDeleteExport(t, entry, client.ExportRequest{Selection: selection})
+			}
+			for _, trace := range []string{"later-root", "with-session", "not-regrouped"} {
+				sendRoot(trace)
+			}
+			time.Sleep(test.erasureDelay)
+
+			erasureIDs, receiptKey := map[string]string{}, harness.Retry(t, entry.Client.GetReceiptKey)
+			for trace := range labelKeys {
+				erasureIDs[trace] = fileErasure(t, entry, trace)
+			}
+			for trace, erasureID := range erasureIDs {
+				waitUntilErased(t, entry, erasureID)
+				receipt := getVerifiedReceipt(t, entry, erasureID, receiptKey)
+				actual, expected := map[string]string{}, map[string]string{}
+				for field, exports := range map[string][]client.DownloadedExport{"downloaded": receipt.DownloadedExports, "unchecked": receipt.UncheckedExports} {
+					for _, export := range exports {
+						actual[export.ExportID] += field
+					}
+				}
+				if trace == "with-session" {
+					expected[exportIDs[trace]] = "unchecked"
+				} else if trace != "without-root" {
+					expected[exportIDs[trace]] = "downloaded"
+				}
+				if !maps.Equal(actual, expected) {
+					t.Errorf("the receipt for trace %q lists %v, expected %v", trace, actual, expected)
+				}
+			}
+		})
 	}
 }

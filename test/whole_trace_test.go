@@ -20,6 +20,12 @@ var storedRecordPattern = regexp.MustCompile(`"(record|dictionary|text)_count": 
 // trace is also the session.id of each span, by which queries and inspect find it.
 func sendTraceBatch(t *testing.T, node *harness.Node, ingestID, trace string, userIDs ...string) client.Ack {
 	t.Helper()
+	return sendLabelledTrace(t, node, ingestID, "session.id", trace, userIDs...)
+}
+
+// sendLabelledTrace is sendTraceBatch with trace as the value of the attribute labelKey.
+func sendLabelledTrace(t *testing.T, node *harness.Node, ingestID, labelKey, trace string, userIDs ...string) client.Ack {
+	t.Helper()
 	traces := ptrace.NewTraces()
 	spans := traces.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans()
 	for index, userID := range userIDs {
@@ -29,7 +35,7 @@ func sendTraceBatch(t *testing.T, node *harness.Node, ingestID, trace string, us
 		span.SetTraceID(traceID)
 		span.SetSpanID(pcommon.SpanID{1, byte(index)})
 		span.SetStartTimestamp(1)
-		span.Attributes().PutStr("session.id", trace)
+		span.Attributes().PutStr(labelKey, trace)
 		if userID != "" {
 			span.Attributes().PutStr("user.id", userID)
 		}
@@ -46,17 +52,20 @@ func TestErasureRemovesWholeTracesFromCutSegments(t *testing.T) {
 
 func TestErasureRemovesWholeTracesFromShards(t *testing.T) {
 	t.Parallel()
-	testWholeTraceErasure(t, "regroup_interval: 30s\n", func(node *harness.Node) {
-		earlier := harness.Retry(t, node.Client.GetCluster).Layout.CommittedRound
-		require.NoError(t, node.Client.RequestCompaction(t.Context()))
-		harness.WaitUntil(t, "the records are regrouped", func() error {
-			description := harness.Retry(t, node.Client.GetCluster)
-			isPending := func(node client.Node) bool { return node.PendingCompactionBytes > 0 }
-			if description.Layout.CommittedRound == earlier || slices.ContainsFunc(description.Nodes, isPending) {
-				return fmt.Errorf("a compaction is pending at round %d", description.Layout.CommittedRound)
-			}
-			return nil
-		})
+	testWholeTraceErasure(t, "regroup_interval: 30s\n", func(node *harness.Node) { regroupRecords(t, node) })
+}
+
+func regroupRecords(t *testing.T, node *harness.Node) {
+	t.Helper()
+	earlier := harness.Retry(t, node.Client.GetCluster).Layout.CommittedRound
+	require.NoError(t, node.Client.RequestCompaction(t.Context()))
+	harness.WaitUntil(t, "the records are regrouped", func() error {
+		description := harness.Retry(t, node.Client.GetCluster)
+		isPending := func(node client.Node) bool { return node.PendingCompactionBytes > 0 }
+		if description.Layout.CommittedRound == earlier || slices.ContainsFunc(description.Nodes, isPending) {
+			return fmt.Errorf("a compaction is pending at round %d", description.Layout.CommittedRound)
+		}
+		return nil
 	})
 }
 

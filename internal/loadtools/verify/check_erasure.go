@@ -108,7 +108,7 @@ func (c *checker) checkAbsence(absence *Operation) {
 }
 
 // checkListedDownloads checks that a receipt lists each export of which a part with a record of its subject
-// was downloaded. A link that is newer than the record counts only while the export has that record.
+// was downloaded. It may be unchecked if the link is newer than the record, and the export no longer has that record.
 func (c *checker) checkListedDownloads() {
 	liveAt := map[string]Instant{}
 	for _, status := range c.operations[KindExportStatus] {
@@ -117,8 +117,9 @@ func (c *checker) checkListedDownloads() {
 		}
 	}
 	type subjectDownload struct {
-		subjectIndex int
-		export       string
+		subjectIndex   int
+		export         string
+		mayBeUnchecked bool
 	}
 	recordsByDownload := map[subjectDownload]RecordID{}
 	for _, download := range c.operations[KindDownload] {
@@ -133,15 +134,18 @@ func (c *checker) checkListedDownloads() {
 						return other.subjectIndex != r.subjectIndex && other.allowedAt < r.dropsFrom
 					})
 				}
-				if isListed {
-					recordsByDownload[subjectDownload{r.subjectIndex, download.Export}] = id
+				if isListed || r.isLinked && r.dropsFrom != never {
+					recordsByDownload[subjectDownload{r.subjectIndex, download.Export, !isListed}] = id
 				}
 			}
 		}
 	}
 	for _, receipt := range c.operations[KindReceipt] {
 		for _, creation := range c.operations[KindExportCreate] {
-			id, found := recordsByDownload[subjectDownload{receipt.Subject, creation.Export}]
+			id, found := recordsByDownload[subjectDownload{receipt.Subject, creation.Export, false}]
+			if !found && !slices.Contains(receipt.UncheckedExports, creation.Export) {
+				id, found = recordsByDownload[subjectDownload{receipt.Subject, creation.Export, true}]
+			}
 			if found && receipt.isSuccess() && !slices.Contains(receipt.DownloadedExports, creation.Export) {
 				c.addViolation(RuleReceipt, receipt, "the receipt of subject %d lacks export %s, of which record %v was downloaded", receipt.Subject, creation.Export, id)
 			}

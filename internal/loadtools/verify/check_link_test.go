@@ -191,6 +191,8 @@ func TestLinkedArrivalsMustBeDroppedAndCounted(t *testing.T) {
 func TestExportsAndReceiptsCoverLinkedRecords(t *testing.T) {
 	download := Operation{Kind: KindDownload, Status: 200, Export: "e", Part: "p", Selector: newLogSelector(), Records: []RecordID{0}}
 	receipt := Operation{Kind: KindReceipt, Status: 200, Subject: erasedRider}
+	uncheckedReceipt := receipt
+	uncheckedReceipt.UncheckedExports = []string{"e"}
 	for _, test := range []struct {
 		name         string
 		namingSecond int
@@ -202,7 +204,9 @@ func TestExportsAndReceiptsCoverLinkedRecords(t *testing.T) {
 		{"withdrawn part", 10, client.ExportReady, Operation{Kind: KindDownload, Status: 410, Export: "e", Part: "p"}, nil},
 		{"owned row", 10, client.ExportExpired, receipt, map[Rule]int{RuleReceipt: 1}},
 		{"later link and live export", 50, client.ExportReady, receipt, map[Rule]int{RuleReceipt: 1}},
-		{"later link and ended export", 50, client.ExportExpired, receipt, nil},
+		{"later link and ended export", 50, client.ExportExpired, receipt, map[Rule]int{RuleReceipt: 1}},
+		{"later link and unchecked ended export", 50, client.ExportExpired, uncheckedReceipt, nil},
+		{"later link and unchecked live export", 50, client.ExportReady, uncheckedReceipt, map[Rule]int{RuleReceipt: 1}},
 	} {
 		h := newLinkHistory(erasedRider)
 		h.sendBatch(20, 0, childRecord)

@@ -220,8 +220,9 @@ type Operation struct {
 	Erasures []ErasureState `json:"erasures,omitempty"`
 	// IsListHead is set if a KindList asked for the newest erasures of any state.
 	IsListHead bool `json:"list_head,omitempty"`
-	// DownloadedExports holds the export IDs in a receipt.
+	// DownloadedExports and UncheckedExports hold the export IDs in a receipt.
 	DownloadedExports []string `json:"downloaded_exports,omitempty"`
+	UncheckedExports  []string `json:"unchecked_exports,omitempty"`
 	// Removed is the count of a receipt.
 	Removed client.RemovedRecords `json:"removed,omitzero"`
 	// Count is a drop count, or the match count of an audit or a KindErasedCount.

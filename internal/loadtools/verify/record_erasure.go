@@ -239,6 +239,9 @@ func (r *Recorder) readReceipt(ctx context.Context, e *erasure, id string) bool 
 		for _, downloaded := range receipt.DownloadedExports {
 			operation.DownloadedExports = append(operation.DownloadedExports, downloaded.ExportID)
 		}
+		for _, unchecked := range receipt.UncheckedExports {
+			operation.UncheckedExports = append(operation.UncheckedExports, unchecked.ExportID)
+		}
 	}
 	return true
 }

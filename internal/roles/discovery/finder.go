@@ -107,6 +107,8 @@ type pass struct {
 	traces  []record.TraceDigest
 	// hasDeferredMarker is set once a pending marker of an erasure after Through was left to a later pass.
 	hasDeferredMarker bool
+	// maxArrival is SubjectRequest.MaxArrival.
+	maxArrival time.Duration
 }
 
 // FindLinks commits the link tombstones for request. A failure to read is a *SourceError.

@@ -278,6 +278,27 @@ func TestOwnersAreNotResolvedAcrossALossOfLinks(t *testing.T) {
 	}
 }
 
+func TestSubjectsAreFoundByTraceHash(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.commitWindow([]record.Row{makeLinkRow(1, makeRider(1)), makeLinkRow(4, makeRider(4)), makeLinkRow(5, makeRider(5))}).NewestArrival = time.Hour
+		c.commitWindow([]record.Row{makeLinkRow(2, makeRider(2))}).NewestArrival = 2 * time.Hour
+		c.cutSegment(0, []record.Row{makeLinkRow(3, makeRider(3)), makeLinkRow(4, link.NewSharedMarker(makeRider(4).Key))}, 2, 3)
+		request := SubjectRequest{Map: c.finder.View.Map()}
+		for trace := 1; trace <= 4; trace++ {
+			request.TraceHashes = append(request.TraceHashes, record.TraceDigest(makeDigest(trace)).Hash())
+		}
+		slices.Sort(request.TraceHashes)
+		for maxArrival, expected := range map[time.Duration][]record.Owner{0: {makeRider(1), makeRider(2), makeRider(3)}, time.Hour: {makeRider(1), makeRider(3)}} {
+			request.MaxArrival = maxArrival
+			actual, err := c.finder.FindSubjects(t.Context(), request)
+			require.NoError(t, err)
+			if len(actual) != len(expected) || slices.ContainsFunc(expected, func(rider record.Owner) bool { return !slices.Contains(actual, rider) }) {
+				t.Errorf("FindSubjects with MaxArrival %v = %v, expected %v", maxArrival, actual, expected)
+			}
+		}
+	})
+}
+
 func FuzzDecodeFrame(f *testing.F) {
 	f.Add(appendOutcome(appendRow(nil, &row{rounds: roundRange{1, 2}, owners: []owner{{makeRider(1), 3}}}), outcome{Index: 1}))
 	f.Fuzz(func(t *testing.T, frame []byte) {

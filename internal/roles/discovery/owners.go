@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
@@ -103,12 +105,7 @@ func (f *Finder) readOwners(ctx context.Context, offsets []uint64, start Cursor,
 		for _, trace := range traces {
 			request.Traces = append(request.Traces, trace[:]...)
 		}
-		if _, err := p.readRows(ctx, request, start, func(current *row) error {
-			for _, found := range current.owners {
-				ownersByTrace[current.trace] = link.AddOwner(ownersByTrace[current.trace], found.Owner)
-			}
-			return nil
-		}); err != nil {
+		if _, err := p.readRows(ctx, request, start, collectOwners(ownersByTrace)); err != nil {
 			return err
 		}
 	}
@@ -116,4 +113,47 @@ func (f *Finder) readOwners(ctx context.Context, offsets []uint64, start Cursor,
 		ownersByTrace[trace] = link.AppendSubjects(owners[:0], owners)
 	}
 	return nil
+}
+
+// SubjectRequest selects the link rows of traces.
+type SubjectRequest struct {
+	// Map has every partition, and Head is the head of the ledger.
+	Map  *cluster.Map
+	Head uint64
+	// TraceHashes holds sorted results of record.TraceDigest.Hash.
+	TraceHashes []uint64
+	// MaxArrival, if positive, excludes the windows with a later arrival.
+	MaxArrival time.Duration
+}
+
+// FindSubjects returns the subjects that the traces of request are linked to. A subject may repeat.
+func (f *Finder) FindSubjects(ctx context.Context, request SubjectRequest) (subjects []record.Owner, err error) {
+	p := &pass{Finder: f, Request: Request{Map: request.Map, Through: request.Head, Head: request.Head}, maxArrival: request.MaxArrival}
+	if err := p.waitForErasureEntries(ctx); err != nil {
+		return nil, err
+	}
+	for hashes := range slices.Chunk(request.TraceHashes, maxRequestTraceCount) {
+		// The second half of each digest is zero. See segment.Selection.TraceDigests.
+		traces, ownersByTrace := make([]byte, len(hashes)*traceBytes), map[record.TraceDigest][]record.Owner{}
+		for index, hash := range hashes {
+			binary.BigEndian.PutUint64(traces[index*traceBytes:], hash)
+		}
+		if _, err := p.readRows(ctx, readRequest{Traces: traces}, Cursor{}, collectOwners(ownersByTrace)); err != nil {
+			return nil, err
+		}
+		for _, owners := range ownersByTrace {
+			subjects = link.AppendSubjects(subjects, owners)
+		}
+	}
+	return subjects, nil
+}
+
+// collectOwners returns a visitor that merges the owners of each row into ownersByTrace.
+func collectOwners(ownersByTrace map[record.TraceDigest][]record.Owner) func(*row) error {
+	return func(current *row) error {
+		for _, found := range current.owners {
+			ownersByTrace[current.trace] = link.AddOwner(ownersByTrace[current.trace], found.Owner)
+		}
+		return nil
+	}
 }

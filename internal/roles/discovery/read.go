@@ -71,7 +71,7 @@ func (p *pass) listTargets(pinned *layout.Layout, start Cursor) (targets []*targ
 		}
 	}
 	for _, window := range pinned.Windows {
-		if window.Through <= max(window.After, start.round) {
+		if window.Through <= max(window.After, start.round) || p.maxArrival > 0 && window.NewestArrival > p.maxArrival {
 			continue
 		}
 		for index, shard := range window.Shards[layout.LinkShard] {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/discovery"
@@ -43,6 +44,7 @@ const (
 // LinkFinder is the interface of discovery.Finder.
 type LinkFinder interface {
 	FindLinks(ctx context.Context, request discovery.Request) (discovery.Cursor, error)
+	FindSubjects(ctx context.Context, request discovery.SubjectRequest) ([]record.Owner, error)
 	GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool)
 }
 
@@ -51,6 +53,8 @@ type LinkConfig struct {
 	Finder  LinkFinder
 	Clock   *clusterclock.Clock
 	Horizon time.Duration
+	// Retention is that of the records; 0 is unlimited.
+	Retention time.Duration
 }
 
 // discoverer is the state of the discovery loop in one term.
@@ -141,15 +145,15 @@ func propose[Request any](ctx context.Context, command control.Command[Request, 
 }
 
 // waitUntilCurrent fails unless this controller may assign sequences, and knows every partition and round.
-func (d *discoverer) waitUntilCurrent(ctx context.Context) error {
-	if err := d.ensureUpgraded(ctx); err != nil {
+func (s *Service) waitUntilCurrent(ctx context.Context) error {
+	if err := s.ensureUpgraded(ctx); err != nil {
 		return err
 	}
-	if err := d.controller.WaitForRollbackCheck(ctx); err != nil {
+	if err := s.controller.WaitForRollbackCheck(ctx); err != nil {
 		return err
 	}
-	_, mapError := d.controller.CountPartitions()
-	_, err := d.controller.GetLayoutVersion()
+	_, mapError := s.controller.CountPartitions()
+	_, err := s.controller.GetLayoutVersion()
 	return cmp.Or(mapError, err)
 }
 
@@ -225,6 +229,14 @@ func (d *discoverer) settleUnreadRows(ctx context.Context, request discovery.Req
 func (d *discoverer) proposeLinks(ctx context.Context, links []tombstone.Link, request *appendLinksRequest) (err error) {
 	request.Batch.ExpiresAt = max(links[0].SettledThrough, d.links.Clock.GetUptime()) + d.links.Horizon
 	if request.Links, request.EntryCount, err = encodeLinks(links); err != nil {
+		return err
+	}
+	request.MatchedHead = d.Head()
+	sets, err := listTraceSets(d.group, 0)
+	if err != nil {
+		return err
+	}
+	if request.Downloads, err = matchTraceSets(d.group, sets, links); err != nil {
 		return err
 	}
 	if err := propose(ctx, d.appendLinksCommand, request); err != nil {

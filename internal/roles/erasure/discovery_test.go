@@ -31,6 +31,8 @@ type fakeFinder struct {
 	oldestPending, unreadThrough time.Duration
 	// failure is the result of each pass, after it has committed links.
 	failure error
+	// ownersByHash is what FindSubjects reads.
+	ownersByHash map[uint64]record.Owner
 }
 
 func (f *fakeFinder) update(change func()) {
@@ -67,6 +69,18 @@ func (f *fakeFinder) FindLinks(ctx context.Context, request discovery.Request) (
 		f.update(func() { f.links = slices.DeleteFunc(f.links, isReached) })
 	}
 	return discovery.Cursor{}, err
+}
+
+func (f *fakeFinder) FindSubjects(_ context.Context, request discovery.SubjectRequest) (subjects []record.Owner, err error) {
+	f.update(func() {
+		for _, hash := range request.TraceHashes {
+			if owner, found := f.ownersByHash[hash]; found {
+				subjects = append(subjects, owner)
+			}
+		}
+		err = f.failure
+	})
+	return subjects, err
 }
 
 func (f *fakeFinder) GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool) {

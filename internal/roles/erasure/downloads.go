@@ -10,6 +10,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -24,7 +25,18 @@ type DownloadReport struct {
 	Fingerprints []uint64 `json:"fingerprints,omitempty"`
 	// Rules is the rule version under which the rows were matched.
 	Rules uint64 `json:"rules,omitempty"`
+	// AnonymousTraces lists the traces of the downloaded rows without a subject or an owner,
+	// which are linked to every subject of their trace. IdentifiedTraces lists those of the
+	// other rows, which may name a value that prevents the link.
+	AnonymousTraces  TraceHashes `json:"anonymous_traces,omitempty"`
+	IdentifiedTraces TraceHashes `json:"identified_traces,omitempty"`
+	// CheckedSequence is the sequence through which no link tombstone erases those rows.
+	CheckedSequence uint64 `json:"checked_sequence,omitempty"`
+	// IsUnchecked is set if Sequences and Fingerprints were found through IdentifiedTraces.
+	IsUnchecked bool `json:"is_unchecked,omitempty"`
 }
+
+func getFingerprint(digest record.SubjectDigest) uint64 { return binary.LittleEndian.Uint64(digest[:]) }
 
 // RecordDownload commits report. An export consumer calls it before it acknowledges
 // report.Sequences; it has no effect on a completed erasure. The first call for an
@@ -32,17 +44,19 @@ type DownloadReport struct {
 func (c *Client) RecordDownload(ctx context.Context, report DownloadReport) error {
 	for {
 		request := report
-		request.Sequences, report.Sequences = splitElements(report.Sequences)
-		request.Fingerprints, report.Fingerprints = splitElements(report.Fingerprints)
+		request.Sequences, report.Sequences = splitElements(report.Sequences, maxDownloadElementCount)
+		request.Fingerprints, report.Fingerprints = splitElements(report.Fingerprints, maxDownloadElementCount)
+		request.AnonymousTraces, report.AnonymousTraces = splitElements(report.AnonymousTraces, maxTraceSetBytes)
+		request.IdentifiedTraces, report.IdentifiedTraces = splitElements(report.IdentifiedTraces, maxTraceSetBytes)
 		_, err := callLeader(ctx, c, writeTimeout, recordDownloadMethod, &request)
-		if err != nil || len(report.Sequences)+len(report.Fingerprints) == 0 {
+		if err != nil || len(report.Sequences)+len(report.Fingerprints)+len(report.AnonymousTraces)+len(report.IdentifiedTraces) == 0 {
 			return err
 		}
 	}
 }
 
-func splitElements(elements []uint64) (first, rest []uint64) {
-	count := min(len(elements), maxDownloadElementCount)
+func splitElements[Element any](elements []Element, maxCount int) (first, rest []Element) {
+	count := min(len(elements), maxCount)
 	return elements[:count], elements[count:]
 }
 
@@ -51,46 +65,66 @@ type recordedDownload struct {
 	Export client.DownloadedExport `json:"export"`
 	// After is the sequence that was completed when the download was recorded. Only
 	// later receipts list it, so a receipt never changes.
-	After uint64 `json:"after"`
+	After       uint64 `json:"after"`
+	IsUnchecked bool   `json:"is_unchecked,omitempty"`
+}
+
+// listedDownload is the value of a key with downloadPrefix.
+type listedDownload struct {
+	client.DownloadedExport
+	IsUnchecked bool `json:"is_unchecked,omitempty"`
 }
 
 func formatDownloadID(export client.DownloadedExport) string {
 	return export.ExportID + "\x00" + export.Caller
 }
 
-// applyRecordDownload skips completed erasures, so that a receipt never changes.
 func applyRecordDownload(tx *control.Tx, request *DownloadReport) (*struct{}, error) {
 	state, err := readState(tx)
 	if err != nil {
 		return nil, err
 	}
-	finder := recordFinder{reader: tx}
-	for _, sequence := range request.Sequences {
-		erasure, err := finder.find(sequence)
-		if err == nil && !state.Completed.Covers(erasure.getRequiredStamp()) {
-			_, err = writeIfAbsent(tx, append(makeKey(downloadPrefix, sequence), formatDownloadID(request.Export)...), request.Export)
-		}
-		if err != nil && !status.Is(err, status.NotFound) {
-			return nil, err
-		}
-	}
 	download := recordedDownload{Export: request.Export, After: state.Completed.Sequence}
 	_, err = writeIfAbsent(tx, append(makeKey(downloadRulesPrefix, request.Rules), formatDownloadID(request.Export)...), download)
-	if err != nil || len(request.Fingerprints) == 0 {
-		return &struct{}{}, err
+	return &struct{}{}, cmp.Or(err, recordMatches(tx, *request), addTraceSets(tx, state.Head.Sequence, request))
+}
+
+// recordMatches stores the Sequences and Fingerprints of reports. It skips completed erasures, so that a receipt never changes.
+func recordMatches(tx *control.Tx, reports ...DownloadReport) error {
+	state, err := readState(tx)
+	if err != nil {
+		return err
 	}
-	content := []byte(formatDownloadID(request.Export))
-	for _, fingerprint := range request.Fingerprints {
-		content = binary.BigEndian.AppendUint64(content, fingerprint)
-	}
-	number := xxh3.Hash(content)
-	isNew, err := writeIfAbsent(tx, makeKey(recordedDownloadPrefix, number), download)
-	if isNew {
-		for _, fingerprint := range request.Fingerprints {
-			tx.Set(makeKey(downloadedSubjectPrefix, fingerprint, number), nil)
+	finder := recordFinder{reader: tx}
+	for _, report := range reports {
+		content := []byte(formatDownloadID(report.Export))
+		if report.IsUnchecked {
+			content = append(content, 0)
+		}
+		for _, sequence := range report.Sequences {
+			erasure, err := finder.find(sequence)
+			if err == nil && !state.Completed.Covers(erasure.getRequiredStamp()) {
+				_, err = writeIfAbsent(tx, append(makeKey(downloadPrefix, sequence), content...), listedDownload{report.Export, report.IsUnchecked})
+			}
+			if err != nil && !status.Is(err, status.NotFound) {
+				return err
+			}
+		}
+		if len(report.Fingerprints) == 0 {
+			continue
+		}
+		number := xxh3.Hash(append(content, makeKey("", report.Fingerprints...)...))
+		isNew, err := writeIfAbsent(tx, makeKey(recordedDownloadPrefix, number), recordedDownload{report.Export, state.Completed.Sequence, report.IsUnchecked})
+		if err != nil {
+			return err
+		}
+		if isNew {
+			for _, fingerprint := range report.Fingerprints {
+				tx.Set(makeKey(downloadedSubjectPrefix, fingerprint, number), nil)
+			}
 		}
 	}
-	return &struct{}{}, err
+	return nil
 }
 
 func writeIfAbsent(tx *control.Tx, key []byte, value any) (isNew bool, err error) {
@@ -100,13 +134,49 @@ func writeIfAbsent(tx *control.Tx, key []byte, value any) (isNew bool, err error
 	return true, writeValue(tx, key, value)
 }
 
-// listDownloads returns the first download by each caller of each export that held a
-// subject of the completed erasure.
-func listDownloads(reader control.Reader, erasure erasureRecord) ([]client.DownloadedExport, error) {
-	sequence, tombstoneSequence := erasure.sequence, erasure.getRequiredStamp().Sequence
-	exports, key := []client.DownloadedExport{}, makeKey(downloadPrefix, sequence)
-	if err := scanValues(reader, key, key, func(export *client.DownloadedExport) bool {
-		exports = append(exports, *export)
+// listSubjectDownloads returns the recorded downloads of the subject with fingerprint. cache holds decoded values by their number.
+func listSubjectDownloads(reader control.Reader, fingerprint uint64, cache map[uint64]*recordedDownload) (downloads []*recordedDownload, err error) {
+	var numbers []uint64
+	prefix := makeKey(downloadedSubjectPrefix, fingerprint)
+	if err := reader.Scan(prefix, control.PrefixEnd(prefix), false, func(key, _ []byte) bool {
+		numbers = append(numbers, getLastNumber(key))
+		return true
+	}); err != nil {
+		return nil, err
+	}
+	for _, number := range numbers {
+		if cache[number] == nil {
+			cache[number] = new(recordedDownload)
+			if _, err := readValue(reader, makeKey(recordedDownloadPrefix, number), cache[number]); err != nil {
+				return nil, err
+			}
+		}
+		downloads = append(downloads, cache[number])
+	}
+	return downloads, nil
+}
+
+// removeDuplicates removes the repeated elements of r, and the Fingerprints for which the ledger lists its download already.
+func (r *DownloadReport) removeDuplicates(reader control.Reader) (err error) {
+	slices.Sort(r.Sequences)
+	slices.Sort(r.Fingerprints)
+	r.Sequences = slices.Compact(r.Sequences)
+	cache := map[uint64]*recordedDownload{}
+	r.Fingerprints = slices.DeleteFunc(slices.Compact(r.Fingerprints), func(fingerprint uint64) bool {
+		downloads, listError := listSubjectDownloads(reader, fingerprint, cache)
+		err = cmp.Or(err, listError)
+		return slices.ContainsFunc(downloads, func(recorded *recordedDownload) bool {
+			return recorded.Export.ExportID == r.Export.ExportID && recorded.Export.Caller == r.Export.Caller && (r.IsUnchecked || !recorded.IsUnchecked)
+		})
+	})
+	return err
+}
+
+// listDownloads returns the downloads that held a subject of the completed erasure, or one of its traces.
+func listDownloads(reader control.Reader, erasure erasureRecord) (listed []listedDownload, err error) {
+	tombstoneSequence, key := erasure.getRequiredStamp().Sequence, makeKey(downloadPrefix, erasure.sequence)
+	if err := scanValues(reader, key, key, func(download *listedDownload) bool {
+		listed = append(listed, *download)
 		return true
 	}); err != nil {
 		return nil, err
@@ -118,53 +188,56 @@ func listDownloads(reader control.Reader, erasure erasureRecord) ([]client.Downl
 	}); err != nil {
 		return nil, err
 	}
-	var numbers []uint64
+	cache := map[uint64]*recordedDownload{}
 	for _, erased := range tombstones {
 		if erased.Sequence != tombstoneSequence {
 			continue
 		}
-		prefix := makeKey(downloadedSubjectPrefix, binary.LittleEndian.Uint64(erased.Digest[:]))
-		if err := reader.Scan(prefix, control.PrefixEnd(prefix), false, func(key, _ []byte) bool {
-			numbers = append(numbers, getLastNumber(key))
-			return true
-		}); err != nil {
+		downloads, err := listSubjectDownloads(reader, getFingerprint(erased.Digest), cache)
+		if err != nil {
 			return nil, err
 		}
-	}
-	for _, number := range numbers {
-		var download recordedDownload
-		if _, err := readValue(reader, makeKey(recordedDownloadPrefix, number), &download); err != nil {
-			return nil, err
-		}
-		if download.After < sequence {
-			exports = append(exports, download.Export)
+		for _, download := range downloads {
+			if download.After < erasure.sequence {
+				listed = append(listed, listedDownload{download.Export, download.IsUnchecked})
+			}
 		}
 	}
-	return selectFirstDownloads(exports), nil
+	return listed, nil
 }
 
-// listUncheckedDownloads returns the downloads, other than those in matching, whose rows
-// were matched under older rules than erasure needs. Rows that were removed before the
-// rule change, by an erasure or with their export, cannot be matched again.
-func listUncheckedDownloads(reader control.Reader, erasure erasureRecord, matching []client.DownloadedExport) ([]client.DownloadedExport, error) {
+// listOlderRuleDownloads returns the downloads whose rows were matched under older rules than erasure needs.
+// Rows that were removed before the rule change, by an erasure or with their export, cannot be matched again.
+func listOlderRuleDownloads(reader control.Reader, erasure erasureRecord) (exports []client.DownloadedExport, err error) {
 	if erasure.Rules == 0 {
 		return nil, nil
 	}
-	isMatching := map[string]bool{}
-	for _, export := range matching {
-		isMatching[formatDownloadID(export)] = true
-	}
-	var exports []client.DownloadedExport
 	var decodeError error
-	err := reader.Scan([]byte(downloadRulesPrefix), makeKey(downloadRulesPrefix, erasure.Rules), false, func(key, encoded []byte) bool {
+	err = reader.Scan([]byte(downloadRulesPrefix), makeKey(downloadRulesPrefix, erasure.Rules), false, func(key, encoded []byte) bool {
 		var download recordedDownload
 		decodeError = decodeValue(key, encoded, &download)
-		if download.After < erasure.sequence && !isMatching[formatDownloadID(download.Export)] {
+		if download.After < erasure.sequence {
 			exports = append(exports, download.Export)
 		}
 		return decodeError == nil
 	})
-	return selectFirstDownloads(exports), cmp.Or(err, decodeError)
+	return exports, cmp.Or(err, decodeError)
+}
+
+// listReceiptDownloads returns the DownloadedExports and the UncheckedExports of the receipt of erasure.
+func listReceiptDownloads(reader control.Reader, erasure erasureRecord) (matching, unchecked []client.DownloadedExport, err error) {
+	listed, listError := listDownloads(reader, erasure)
+	unchecked, err = listOlderRuleDownloads(reader, erasure)
+	matching, isMatching := []client.DownloadedExport{}, map[string]bool{}
+	for _, download := range listed {
+		if export := download.DownloadedExport; download.IsUnchecked {
+			unchecked = append(unchecked, export)
+		} else {
+			matching, isMatching[formatDownloadID(export)] = append(matching, export), true
+		}
+	}
+	unchecked = slices.DeleteFunc(unchecked, func(export client.DownloadedExport) bool { return isMatching[formatDownloadID(export)] })
+	return selectFirstDownloads(matching), selectFirstDownloads(unchecked), cmp.Or(listError, err)
 }
 
 // selectFirstDownloads sorts exports and keeps the earliest for each ExportID and Caller.

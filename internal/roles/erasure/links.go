@@ -60,6 +60,9 @@ type appendLinksRequest struct {
 	EntryCount uint64 `json:"entry_count"`
 	// QueueID, unless nil, ends the key with linkQueuePrefix that Links replaces.
 	QueueID *uint64 `json:"queue_id,omitempty"`
+	// Downloads is the result of matchTraceSets for Links and at least the sets with a Head below MatchedHead.
+	Downloads   []DownloadReport `json:"downloads,omitempty"`
+	MatchedHead uint64           `json:"matched_head,omitempty"`
 }
 
 // discoveredRequest states that the tombstones in (After, Through] have their link entries.
@@ -202,6 +205,10 @@ func (w *ledgerWriter) appendLinks(request *appendLinksRequest) error {
 	}
 	links.HighestAfter = max(links.HighestAfter, batch.After)
 	w.tx.Set(makeKey(linkPrefix, batch.Through), request.Links)
+	newerSets, err := listTraceSets(w.tx, request.MatchedHead)
+	if err := cmp.Or(err, recordMatches(w.tx, request.Downloads...), recordLinkedDownloads(w.tx, newerSets, batch.Through)); err != nil {
+		return err
+	}
 	return errors.Join(w.skipSequences(batch.Through), writeValue(w.tx, makeKey(linkBatchPrefix, batch.Through), batch))
 }
 

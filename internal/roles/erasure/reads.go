@@ -126,9 +126,6 @@ func readReceipt(reader control.Reader, state ledgerState, erasure erasureRecord
 		return true
 	})
 	slices.SortStableFunc(receipt.AttestedDisks, func(a, b client.AttestedDisk) int { return a.AttestedAt.Compare(b.AttestedAt) })
-	if receipt.DownloadedExports, err = listDownloads(reader, erasure); err != nil {
-		return nil, err
-	}
-	receipt.UncheckedExports, err = listUncheckedDownloads(reader, erasure, receipt.DownloadedExports)
+	receipt.DownloadedExports, receipt.UncheckedExports, err = listReceiptDownloads(reader, erasure)
 	return receipt, cmp.Or(attestationError, err)
 }

@@ -48,6 +48,7 @@ type Service struct {
 	discoveredCommand  control.Command[discoveredRequest, struct{}]
 	unscannedCommand   control.Command[uptimeRequest, struct{}]
 	expireLinksCommand control.Command[uptimeRequest, struct{}]
+	traceLookupCommand control.Command[traceLookupResult, struct{}]
 	// discoveryStatus is nil on a follower.
 	discoveryStatus atomic.Pointer[discoveryStatus]
 
@@ -76,6 +77,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	s.discoveredCommand = registerLinkCommand(s, "erasure.advance_discovered", (*ledgerWriter).advanceDiscovered)
 	s.unscannedCommand = registerLinkCommand(s, "erasure.set_unscanned_since", (*ledgerWriter).setUnscannedSince)
 	s.expireLinksCommand = registerLinkCommand(s, "erasure.expire_links", (*ledgerWriter).expireLinks)
+	s.traceLookupCommand = registerLinkCommand(s, "erasure.apply_trace_lookup", (*ledgerWriter).applyTraceLookup)
 
 	control.HandleOnLeader(group, fileMethod, s.handleFile)
 	control.HandleOnLeader(group, addRulesMethod, s.handleAddRules)
@@ -124,6 +126,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	group.RunWhileLeader(s.runCompletion)
 	group.RunWhileLeader(s.runUpgrade)
 	group.RunWhileLeader(s.runDiscovery)
+	group.RunWhileLeader(s.runTraceLookups)
 	return s
 }
 

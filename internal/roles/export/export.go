@@ -13,7 +13,7 @@
 //     the watermark reaches the disk (I7).
 //   - Filters stay in the memory of the holder, which writes neither them nor a
 //     subject digest (I10).
-//   - The ledger has the subjects of a part before its first byte is served.
+//   - The ledger has the subjects and traces of a part before its first byte is served.
 //
 // docs/format/export.md describes the files.
 package export

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/roles/erasure"
 )
 
 const (
@@ -24,17 +26,27 @@ const (
 // ReadOldestRound returns the lowest round that was the last committed one at the creation of an
 // export whose holder may still have files. That export needs the links of all later rounds, also
 // after its deletion: the holder acknowledges erasures by the link tombstones that discovery finds.
+// So does an export whose downloaded traces the ledger has yet to look up.
 func ReadOldestRound(reader control.Reader, clusterMap *cluster.Map) (layout.Round, error) {
-	oldest := layout.Round(math.MaxUint64)
+	oldest, endedRounds := layout.Round(math.MaxUint64), map[string]layout.Round{}
 	err := control.ScanPrefix(reader, catalogPrefix, func(pair control.Pair) error {
 		var stored entry
 		err := json.Unmarshal(pair.Value, &stored)
 		if holder := clusterMap.FindNode(stored.Holder); !stored.IsDestroyed && (holder == nil || !holder.Decommissioned) {
 			oldest = min(oldest, stored.CommittedRound)
+		} else {
+			endedRounds[stored.ID] = stored.CommittedRound
 		}
 		return err
 	})
-	return oldest, err
+	// This read follows the scan, because a download is recorded before its export ends.
+	unresolvedIDs, listError := erasure.ListUnresolvedExports(reader)
+	for _, id := range unresolvedIDs {
+		if round, hasEnded := endedRounds[id]; hasEnded {
+			oldest = min(oldest, round)
+		}
+	}
+	return oldest, cmp.Or(err, listError)
 }
 
 // reportDestroyed records that this node has no file of export id. An entry that is running or ready fails with reason.

@@ -64,8 +64,9 @@ type subjectFilter struct {
 	// fingerprints spares a download the reading of the part. It is nil once it
 	// has outgrown words.
 	fingerprints *fingerprintList
-	// traces is exact, because one erasure probes it with thousands of link tombstones.
-	traces fingerprintList
+	// The lists of traces are exact, because one erasure probes them with thousands of link
+	// tombstones. erasure.DownloadReport defines the two.
+	anonymousTraces, identifiedTraces fingerprintList
 }
 
 // newSubjectFilter returns a filter of 4 bytes for each of rowCount rows.
@@ -90,7 +91,7 @@ func (f *subjectFilter) addRows(view *tombstone.View, rows []record.Row) {
 		word, mask := f.locate(digest)
 		*word |= mask
 	})
-	f.traces.addTraces(view.Digester(), rows)
+	f.addTraces(view.Digester(), rows)
 	if f.fingerprints == nil {
 		return
 	}
@@ -119,14 +120,18 @@ func (e *heldExport) listFingerprintsLocked(ctx context.Context, p *part, view *
 	return list.compact(), err
 }
 
-// recordSubjectsLocked stores in the ledger that the subjects of p are in download, for the
+// recordSubjectsLocked stores in the ledger that the subjects and traces of p are in download, for the
 // receipts of erasures that come after the files are gone. The caller holds the lock of p.
 func (e *heldExport) recordSubjectsLocked(ctx context.Context, p *part, view *tombstone.View, download client.DownloadedExport) error {
 	fingerprints, err := e.listFingerprintsLocked(ctx, p, view)
 	if err != nil {
 		return err
 	}
-	return e.manager.config.RecordDownload(ctx, erasure.DownloadReport{Export: download, Fingerprints: fingerprints, Rules: view.Stamp().Rules})
+	return e.manager.config.RecordDownload(ctx, erasure.DownloadReport{
+		Export: download, Fingerprints: fingerprints, Rules: view.Stamp().Rules, CheckedSequence: p.stamp.Sequence,
+		AnonymousTraces:  erasure.EncodeTraceHashes(p.filter.anonymousTraces.compact()),
+		IdentifiedTraces: erasure.EncodeTraceHashes(p.filter.identifiedTraces.compact()),
+	})
 }
 
 // recordNewSubjectsLocked records the subjects of the downloads of p again if view has newer

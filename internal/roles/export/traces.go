@@ -14,29 +14,36 @@ import (
 var errLinksExpired = errors.New("the export has been running for longer than link_horizon: split its time range, or raise rows_per_second")
 
 // addTraces adds the hash of the trace of each of rows.
-func (l *fingerprintList) addTraces(digester link.Digester, rows []record.Row) {
+func (f *subjectFilter) addTraces(digester link.Digester, rows []record.Row) {
 	for index := range rows {
-		if rows[index].CanLink() {
-			l.add(digester.HashTrace(&rows[index].TraceID))
+		row, list := &rows[index], &f.identifiedTraces
+		if len(row.Subjects)+len(row.Owners) == 0 {
+			list = &f.anonymousTraces
+		}
+		if row.CanLink() {
+			list.add(digester.HashTrace(&row.TraceID))
 		}
 	}
-	l.compactIfDoubled()
+	f.anonymousTraces.compactIfDoubled()
+	f.identifiedTraces.compactIfDoubled()
 }
 
 // mayHaveErasedTraceLocked reports whether a link tombstone of view above the stamp of p may
 // match a row of p, which has a filter. The caller holds the lock of p.
 func (p *part) mayHaveErasedTraceLocked(view *tombstone.View) (mayMatch bool, err error) {
 	linkCount := int64(view.CountLinksAfter(p.stamp.Sequence))
-	if linkCount == 0 || len(p.filter.traces.values) == 0 {
+	if linkCount == 0 || len(p.filter.anonymousTraces.values)+len(p.filter.identifiedTraces.values) == 0 {
 		return false, nil
 	}
 	if linkCount > max(p.RowCount, maxProbeCount) {
 		return true, nil // Reading the part is cheaper than reading the tombstones.
 	}
-	hashes := p.filter.traces.compact()
+	lists := [...][]uint64{p.filter.anonymousTraces.compact(), p.filter.identifiedTraces.compact()}
 	err = view.ForEachLinkAfter(p.stamp.Sequence, func(erased *tombstone.Link) {
-		_, isFound := slices.BinarySearch(hashes, erased.Trace.Hash())
-		mayMatch = mayMatch || isFound && !erased.IsShared
+		for _, hashes := range lists {
+			_, isFound := slices.BinarySearch(hashes, erased.Trace.Hash())
+			mayMatch = mayMatch || isFound && !erased.IsShared
+		}
 	})
 	return mayMatch, err
 }

@@ -98,18 +98,22 @@ func (p *page) decodeLinkColumn(d *codec.Decoder, column int) {
 	}
 }
 
-// retainListedLinks returns those of selected whose digest is in the sorted digests.
+// retainListedLinks returns those of selected whose digest is in the sorted digests. See Selection.TraceDigests.
 func (p *page) retainListedLinks(selected []uint16, digests []record.TraceDigest) []uint16 {
 	search := func(rowIndex uint16) (int, bool) {
 		var digest [16]byte
 		storeTraceID(&digest, p.rows[rowIndex].traceID)
-		return slices.BinarySearchFunc(digests, digest, func(listed record.TraceDigest, digest [16]byte) int { return bytes.Compare(listed[:], digest[:]) })
+		return slices.BinarySearchFunc(digests, digest, func(listed record.TraceDigest, digest [16]byte) int { return bytes.Compare(listed[:8], digest[:8]) })
 	}
 	// The rows of a page are sorted too.
 	start, _ := search(selected[0])
 	digests, retained := digests[start:], selected[:0]
 	for len(selected) > 0 && len(digests) > 0 {
-		order := compareDigests(p.rows[selected[0]].traceID, splitTraceID((*[16]byte)(&digests[0])))
+		stored, listed := p.rows[selected[0]].traceID, splitTraceID((*[16]byte)(&digests[0]))
+		if listed[1] == 0 {
+			stored[1] = 0
+		}
+		order := compareDigests(stored, listed)
 		if order > 0 {
 			digests = digests[1:]
 			continue

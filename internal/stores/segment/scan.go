@@ -28,6 +28,7 @@ type Selection struct {
 	PageTimes *TimeRange
 	TraceID   *[16]byte
 	// TraceDigests, unless nil, is sorted, and restricts a scan of link rows to these traces.
+	// A digest whose second half is zero selects every trace with its hash.
 	TraceDigests []record.TraceDigest
 	Subject      *record.SubjectDigest
 	// SubjectKey, unless empty, is the subject key that Subject is digested under.

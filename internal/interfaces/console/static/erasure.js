@@ -94,7 +94,7 @@ function renderReceipt({ receipt, signature, algorithm }, blob) {
       ["Stored records removed", formatRemovedCount(receipt)],
       receipt.links_lost_at && ["Links lost", `Linked records that arrived before ${formatTime(receipt.links_lost_at)} may have stayed.`],
       ["Downloaded exports", createExportList(receipt.downloaded_exports)],
-      ["Exports downloaded under older rules", createExportList(receipt.unchecked_exports ?? [])],
+      ["Downloaded exports that may hold the subject", createExportList(receipt.unchecked_exports ?? [])],
       ["Attested disks", createList(receipt.attested_disks.map(describeAttestedDisk))],
       ["Matching rules", `Version ${receipt.rule_version}`],
       [`Signature (${algorithm})`, h("span.code", signature)],
