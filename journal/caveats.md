@@ -161,11 +161,4 @@ A model that wrote none of the code reread the manual, apart from the README, th
 | Storage replicas that expire apart; a marker that the locator lacks | [Fixed](simulation.md#copies-that-discovery-does-not-read) |
 | A numeric ID in a pydantic error, an HTML column or a quoted shell command | [Fixed](values-near-keys.md#a-second-sample). Pickle and Perl's `bless` stay, and the manual now names them. |
 | A starting node refused or reset a connection when it had joined | Fixed: one listener serves both phases. |
-| **Open:** a receipt omits a download whose rows were regrouped before their link arrived | It takes a root span that is later than `regroup_delay`, a part with the children but no record that names the person, and an erasure after the export has ended. Reproduced on three processes: the erasure removed both spans, and its receipt listed no download. |
-
-The last is a wrong result under default settings. Neither fix was built or measured.
-
-| Option | Expected cost |
-|---|---|
-| An export also looks up the regrouped rows that have no owner | Each such trace is searched in the link shards of 13 windows and in the retained rows of the others. Today only the rows of the last minute are. |
-| A download stores the trace digests of its rows without an owner | 20 bytes a trace in the ledger, for ever |
+| A receipt omitted a download whose rows were regrouped before their link arrived | [Fixed](downloaded-traces.md). It took a root span that is later than `regroup_delay`, a part with the children but no record that names the person, and an erasure after the export has ended. Reproduced on three processes: the erasure removed both spans, and its receipt listed no download. |
