@@ -16,10 +16,10 @@ import (
 // Small batches for one leader share a call, also if it is local; journal/phone-requests.md has the measurements.
 const (
 	maxGroupedBodyBytes = 8 << 10
-	maxGroupSize        = 64
+	maxGroupSize        = 120
 	// A group collects batches for groupDelay. With fewer than minGroupConcurrency
 	// in flight to the partition, too few would arrive in that time.
-	groupDelay          = 4 * time.Millisecond
+	groupDelay          = 12 * time.Millisecond
 	minGroupConcurrency = 16
 	// groupTimeout bounds the call, which no single member may cancel.
 	groupTimeout = 5 * time.Second
