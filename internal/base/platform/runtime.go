@@ -1,7 +1,9 @@
 package platform
 
 import (
+	"os"
 	"runtime"
+	"strconv"
 	"sync/atomic"
 )
 
@@ -17,6 +19,13 @@ func TuneRuntime() {
 		isSingleCore.Store(true)
 		runtime.GOMAXPROCS(2)
 	}
+	if X("NICE") > 0 {
+		enableBackgroundThreads()
+	}
+	extraP = X("P")
+	if extraP > 0 {
+		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + extraP)
+	}
 }
 
 // GetCoreCount returns the number of cores that the process may use.
@@ -24,5 +33,11 @@ func GetCoreCount() int {
 	if isSingleCore.Load() {
 		return 1
 	}
-	return runtime.GOMAXPROCS(0)
+	return runtime.GOMAXPROCS(0) - extraP
 }
+
+var extraP int
+
+func X(n string) int { v, _ := strconv.Atoi(os.Getenv("X_" + n)); return v }
+
+var NoPace = X("NOPACE") > 0
