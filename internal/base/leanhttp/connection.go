@@ -74,9 +74,6 @@ func (c *connection) serve() net.Conn {
 		case request == nil:
 			return &passedSocket{Conn: c.socket, reader: c.reader}
 		}
-		if socket, ok := c.socket.(interface{ Detach() }); ok && timeout == config.ReadHeaderTimeout {
-			socket.Detach()
-		}
 		config.ConnState(c.socket, http.StateActive)
 		if !c.respond(request) || !c.state.CompareAndSwap(stateActive, stateIdle) {
 			return nil

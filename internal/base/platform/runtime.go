@@ -1,9 +1,7 @@
 package platform
 
 import (
-	"os"
 	"runtime"
-	"strconv"
 	"sync/atomic"
 )
 
@@ -19,13 +17,6 @@ func TuneRuntime() {
 		isSingleCore.Store(true)
 		runtime.GOMAXPROCS(2)
 	}
-	if X("NICE") > 0 {
-		enableBackgroundThreads()
-	}
-	extraP = X("P")
-	if extraP > 0 {
-		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + extraP)
-	}
 }
 
 // GetCoreCount returns the number of cores that the process may use.
@@ -33,11 +24,5 @@ func GetCoreCount() int {
 	if isSingleCore.Load() {
 		return 1
 	}
-	return runtime.GOMAXPROCS(0) - extraP
+	return runtime.GOMAXPROCS(0)
 }
-
-var extraP int
-
-func X(n string) int { v, _ := strconv.Atoi(os.Getenv("X_" + n)); return v }
-
-var NoPace = X("NOPACE") > 0

@@ -2,7 +2,6 @@ package platform
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -26,24 +25,4 @@ func (t *Throttle) ChargeWork(work time.Duration, coreCount float64) {
 	delay := time.Until(t.paidUntil)
 	t.mutex.Unlock()
 	time.Sleep(delay)
-}
-
-var (
-	slowAck      = time.Duration(X("ACK")) * time.Millisecond
-	lastSlowAck  atomic.Int64
-	slowThrottle Throttle
-)
-
-// NoteAck records the latency of a commit.
-func NoteAck(start time.Time) {
-	if slowAck > 0 && time.Since(start) > slowAck {
-		lastSlowAck.Store(time.Now().UnixNano())
-	}
-}
-
-// ChargeBackground sleeps while commits are slow.
-func ChargeBackground(work time.Duration) {
-	if time.Now().UnixNano()-lastSlowAck.Load() < int64(200*time.Millisecond) {
-		slowThrottle.ChargeWork(work, 0.33)
-	}
 }

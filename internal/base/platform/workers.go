@@ -8,9 +8,6 @@ const maxIdleWorkerCount = 128
 // WorkerPool runs each task on a goroutine of its own. It reuses the goroutine that finished
 // last, whose stack has grown and is in the CPU cache. The zero value is ready for use.
 type WorkerPool struct {
-	// prepareWorker, unless nil, runs on each new goroutine before its first task.
-	prepareWorker func()
-
 	mutex    sync.Mutex
 	idle     []chan func()
 	isClosed bool
@@ -33,9 +30,6 @@ func (p *WorkerPool) Start(task func()) {
 }
 
 func (p *WorkerPool) runWorker(task func()) {
-	if p.prepareWorker != nil {
-		p.prepareWorker()
-	}
 	for tasks := make(chan func(), 1); task != nil; task = <-tasks {
 		task()
 		p.mutex.Lock()

@@ -228,10 +228,3 @@ func controlSocket(socket syscall.Conn, control func(descriptor int) error) erro
 	err = raw.Control(func(descriptor uintptr) { controlErr = control(int(descriptor)) })
 	return errors.Join(err, controlErr)
 }
-
-// Detach moves the socket to the event loop.
-func (c *connection) Detach() {
-	if socket, ok := c.Conn.(interface{ Detach() net.Conn }); ok {
-		c.Conn = socket.Detach()
-	}
-}

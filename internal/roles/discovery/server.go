@@ -107,9 +107,7 @@ func (s *server) handleRead(ctx context.Context, _ cluster.NodeID, request *read
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for range min(len(request.Sources), 1+platform.GetCoreCount()/2) {
-		group.Go(func() error {
-			return platform.RunInBackground(func() error { return (&worker{scan: current}).run(ctx) })
-		})
+		group.Go(func() error { return (&worker{scan: current}).run(ctx) })
 	}
 	return group.Wait()
 }

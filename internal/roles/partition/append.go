@@ -27,7 +27,6 @@ var errStaleFilter = errors.New("batch was filtered at an older stamp than the l
 // appendBatch stores the batch of request once, and answers when two disks hold it (I1).
 func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
 	var pending pendingAppend
-	defer platform.NoteAck(time.Now())
 	if err := r.startAppend(ctx, request, time.Now(), &pending); err != nil {
 		return nil, err
 	}

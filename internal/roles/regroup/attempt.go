@@ -132,7 +132,7 @@ func (a *attempt) releaseMemory() {
 
 // startTask runs task concurrently. Its error ends the attempt.
 func (a *attempt) startTask(task func() error) {
-	a.tasks.Go(func() { a.checkError(platform.RunInBackground(task)) })
+	a.tasks.Go(func() { a.checkError(task()) })
 }
 
 // forEachIndex is startTask for each index below count, and waits for those tasks.

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"runtime"
 	"time"
-
-	"github.com/torvik/tombline/internal/base/platform"
 )
 
 const (
@@ -17,14 +15,15 @@ const (
 	maxChargedWork = 3 * workQuantum
 	// Beside ingest, an attempt spreads its work over 1/spreadDivisor of the time in which its rows have arrived, but at most
 	// maxSpreadTime, and takes at least minPacedCoreCount cores. After maxPacedTime it continues at full speed, because it holds erasures back.
+	spreadDivisor     = 3
+	maxSpreadTime     = 7 * time.Second
 	minPacedCoreCount = 0.25
+	maxPacedTime      = 9 * time.Second
 	// initialWorkPerRow is used until an attempt with minSampleRowCount rows has measured it.
 	initialWorkPerRow = 1200 * time.Nanosecond
 	minSampleRowCount = 1 << 17
 )
 
-var maxSpreadTime = time.Duration(max(7, platform.X("SPREAD"))) * time.Second
-var maxPacedTime = maxSpreadTime * 9 / 7
 var errStalled = fmt.Errorf("no read or write has finished for %v", stallTimeout)
 
 func (a *attempt) countSourceRows() (rowCount int64) {
@@ -36,7 +35,7 @@ func (a *attempt) countSourceRows() (rowCount int64) {
 
 // computePacedCoreCount returns the cores that the attempt may use, or 0 for all. The rows of the source predict the work of the node.
 func (a *attempt) computePacedCoreCount() float64 {
-	rowCount, spreadTime := a.countSourceRows(), min((a.NewestArrival-a.OldestArrival)*time.Duration(max(10, platform.X("SPREAD")))/30, maxSpreadTime)
+	rowCount, spreadTime := a.countSourceRows(), min((a.NewestArrival-a.OldestArrival)/spreadDivisor, maxSpreadTime)
 	if rowCount == 0 || spreadTime <= 0 {
 		return 0
 	}
@@ -77,10 +76,7 @@ func (p *pacer) yieldIfDue() {
 	a, work := p.attempt, min(now.Sub(p.yieldTime)+workQuantum, maxChargedWork)
 	a.chargedWork.Add(int64(work))
 	a.host.Stores.NoteRoundWork(a.IsBehind)
-	if now.Sub(a.startedAt) < 22*time.Second {
-		platform.ChargeBackground(work)
-	}
-	if !platform.NoPace && now.Sub(a.startedAt) < maxPacedTime {
+	if now.Sub(a.startedAt) < maxPacedTime {
 		if runtime.Gosched(); a.pacedCoreCount > 0 && a.host.Stores.IsIngesting() {
 			a.throttle.ChargeWork(work, a.pacedCoreCount)
 		}

@@ -152,7 +152,7 @@ func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Man
 		descriptors:   &descriptorCache{filesystem: env.FS, maxCount: config.MaxOpenFileCount},
 		mergeSlots:    semaphore.NewWeighted(int64(config.MergeConcurrency)),
 		backfillSlots: semaphore.NewWeighted(int64(config.MergeConcurrency)),
-		planSlots:     semaphore.NewWeighted(int64(cmp.Or(platform.X("PLAN"), max(platform.GetCoreCount()*3/4, 2)))),
+		planSlots:     semaphore.NewWeighted(int64(max(platform.GetCoreCount()*3/4, 2))),
 		scrubBudget:   rate.NewLimiter(rate.Limit(config.ScrubBytesPerSecond), config.ScrubBytesPerSecond),
 		sets:          map[*Set]struct{}{},
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
 
@@ -64,9 +63,7 @@ func (c *Chain) merge(ctx context.Context, inputs []*entry) error {
 	for index, e := range inputs {
 		files[index] = e.file
 	}
-	err := platform.RunInBackground(func() error {
-		return s.encodeMaskedDraft(mergeCtx, d, operationMerge, metadata, func(writer *segment.Writer) error { return writer.AddFiles(files) })
-	})
+	err := s.encodeMaskedDraft(mergeCtx, d, operationMerge, metadata, func(writer *segment.Writer) error { return writer.AddFiles(files) })
 	if err == nil {
 		return c.commitDrafts(ctx, []*draft{d}, func() bool { return areLiveLocked(inputs) })
 	}

@@ -88,7 +88,6 @@ func (y *yielder) yieldIfDue() {
 	if runtime.Gosched(); y.manager != nil && (y.manager.IsIngesting() || y.manager.findRoundWork() != nil) {
 		y.manager.mergeThrottle.ChargeWork(yieldInterval, max(float64(platform.GetCoreCount())/mergeCoreDivisor, minMergeCoreCount))
 	}
-	platform.ChargeBackground(yieldInterval)
 	y.nextYieldTime = time.Now().Add(yieldInterval)
 }
 

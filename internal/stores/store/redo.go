@@ -73,10 +73,6 @@ func (s *Set) flushRedo(ctx context.Context) error {
 	}
 	errs := make([]error, len(batch.patches))
 	runConcurrently(len(batch.patches), func(index int) {
-		if cap(applySlots) > 0 {
-			applySlots <- struct{}{}
-			defer func() { <-applySlots }()
-		}
 		if err := batch.entries[index].file.Apply(batch.patches[index], s.syncFile); err != nil {
 			errs[index] = fmt.Errorf("scrub %s: %w", s.getPath(batch.entries[index]), err)
 			s.update(func() { s.patchError = errs[index] })
@@ -194,5 +190,3 @@ func (s *Set) markSegmentsCorrupt(files *directoryListing) error {
 	files.corruptThrough = max(files.corruptThrough, s.lastID)
 	return s.writeFile(fmt.Sprintf(distrustNameFormat, files.corruptThrough), nil)
 }
-
-var applySlots = make(chan struct{}, platform.X("APPLY"))

@@ -139,12 +139,7 @@ func (s *Set) planPatch(ctx context.Context, f *fileScrub, isBatchFull func() bo
 		if err := s.manager.planSlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		start := time.Now()
-		err = platform.RunInBackground(func() (err error) {
-			f.patch, err = f.scrub.PlanPatch(patchPageCount)
-			return err
-		})
-		platform.ChargeBackground(min(time.Since(start), 30*time.Millisecond))
+		f.patch, err = f.scrub.PlanPatch(patchPageCount)
 		s.manager.planSlots.Release(1)
 		if f.patch != nil || isBatchFull() {
 			break
