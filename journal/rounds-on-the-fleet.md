@@ -1,6 +1,6 @@
 # Keeping rounds ahead of ingest on separate machines
 
-All runs have 45 collectors and 26 storage nodes of one core each, three zones, and stock gRPC senders with gzip. Each figure is one run.
+The first runs have 45 collectors and 26 storage nodes of one core each, three zones, and stock gRPC senders with gzip. Each figure is one run.
 
 ## Problem
 
@@ -27,8 +27,49 @@ The last two were also measured together, with 1.6M records/s:
 
 The scans were Loki and Prometheus reads of the history checker, two a second, which use no index.
 
+## Overload and full disks
+
+b61c62a ran 3.1M records/s with 10 million tombstones on 99 collectors, 54 storage nodes, 3 controllers and 2 query nodes, each with one core, 4 GiB and a disk of 8 GiB. Retention was 12 minutes. Storage was 81% busy, a third of that with scans, and rounds moved 110 of 133 MB/s. The logs are lost.
+
+- After the controller leader lost power, no round committed again.
+- After a zone was cut off for a minute, the disks reached 90%, erasures stayed blocked on `disk_full`, flushes timed out and ingest sagged.
+- 20,000 phones that were to be erased at once never finished sending their first batches, so no erasure was filed. We first took that for a fault of erasures.
+
+The local runs have 16 single-role processes in three zones, six storage nodes on one core, tmpfs disks and 200,000 to 230,000 records/s, on a shared machine at a load of 20 to 105. Each is one run. The faults are a zone paused for 70 s, a killed controller leader, and 20,000 erasures on a new key.
+
+| Cause | Evidence | Change (8c7342e) |
+|---|---|---|
+| A replica without space never reached the next erasure entry | Reproduced | It passes the entries that the spill has acknowledged, as it did behind a corrupt segment. |
+| A backlog took the space that its rounds needed, and whatever expiry freed | Reproduced | It stops at 2.5 minutes within a second reserve. A round takes a quarter of the spare bytes. Merges may use half of the reserve. |
+| A round that left one holder nearly full was aborted | Reproduced | The window closes after its commit. |
+| A round could end too close to the end of a lagging replica for a lookahead | From the code; the runs have that error | It ends 2 minutes earlier. |
+| After a failover or any failure, the lookahead was the whole backlog, up to 1.5 GiB a partition. Smaller rounds do not reduce that. | From the code | Flushes outlive a failed attempt, and the limit is 64 MiB beyond the 2 minutes. More backlogs therefore rely on the collectors' clocks. |
+| 1.25 s of silence on one of thousands of streams failed a round, and so did a flush of 8 s | From the code | 5 s and 30 s. |
+| Avoided nodes counted toward the size of a round | From the code | They no longer do. |
+| A build after a rule change reported no progress | One stall after the new key, and the code | It reports progress (a later commit). |
+| Scans shared the core of the slowest node equally, while the others waited | Below | They yield while a round that is behind computes. Merges are limited only while it computes. |
+| Leaderships moved only to a node that was predicted below 70% | A placement model of 99 nodes keeps 0 to 2 a node; on one host utilization is ignored | e745839 evens them out in that model. |
+
+**The failover did not reproduce.** The old code's first round took 44 s of its limit of 60, with a backlog of 2.5 minutes, and committed. That a longer backlog on slower machines exceeds the limit is an inference.
+
+| Run | Rounds | Erasures |
+|---|---|---|
+| Before; disks for half of the retention, no fault | None for 11 minutes, until the backlog itself expired | Up to 220 open, none completed for 6 minutes |
+| After; large enough disks, overloaded by scans for 14 minutes, all faults | 2 of 55 failed. Disks stayed at or below 80%, and the backlog of 5 minutes was gone 3.5 minutes after the load. | p99 79 s, which includes the paused zone. The burst took 79 s. |
+| After; disks too small for the retention, all faults | None for 4 minutes, until most windows had expired | p99 83 s. The burst took 31 s with every disk at its reserve. `verify` found no violation. |
+
+In the second run, 74% of the read attempts failed and searches took minutes, while lookups had a p99 of 1.6 s. The old code, without the burst, kept up for the 8 minutes that it ran on those disks; the new one fell behind during the backfill of the new key. Nodes on one core cannot show the priority, because the scans of a waiting node take the core from the others. In the third run, 2.5 minutes of arrivals are half of a disk, and a lagging replica needs them for a round. Its windows also closed every few seconds while the disks were nearly full.
+
+The priority was measured with a core for each storage node, which other programs also used, a backlog of 2.2 GB and two clients that scan without a pause. The runs alternated. The target of 20 s was not measured apart from it, and the other changes not for speed.
+
+| | MB/s within rounds | Scans in 45 s |
+|---|--:|--:|
+| Without | 77, 81, 73 | 30, 30, 28 |
+| With | 95, 128, 112 | 32, 34, 28 |
+
 ## Not built
 
+- **A spill quota for followers.** A leader refuses by its own spill, so a follower with more partitions or a smaller disk can still fill up.
 - **Rounds that overlap.** They would hide the barriers, but double the memory and the time for which an erasure waits.
 - **Moving the join of a slow node.** It has one link shard, so another node would do twice its work, and would need the filters of 12 hours.
 - **Moving merges off a slow node.** They yield to a round instead.

@@ -6,7 +6,7 @@
 
 A linked record must stay if 9 values were acknowledged before it was sent. The driver first fixes the rows of a round from segments that exist, and then flushes every partition. A row in a segment was sent before that flush, so the flush covers every record that was acknowledged before it. No clock is involved.
 
-After an outage of an hour, each of 120 rounds would send the link rows of that hour, and the backlog of an upgrade is 30 days. Beyond 1.5 GiB in a partition, or while its storage lags, the lookahead therefore ends 2 minutes of arrivals after the round. That assumes that the collectors agree on the cluster uptime within 2 minutes. They extrapolate it while the controllers are down and go back together afterwards, so a source moves the arrivals before such a jump back by its length. Vectors of flushed offsets in the driver would be exact, but do not survive the failover that usually causes the backlog.
+After an outage of an hour, each of 120 rounds would send the link rows of that hour, and the backlog of an upgrade is 30 days. Beyond 1.5 GiB in a partition ([now 64 MiB](rounds-on-the-fleet.md#overload-and-full-disks)), or while its storage lags, the lookahead therefore ends 2 minutes of arrivals after the round. That assumes that the collectors agree on the cluster uptime within 2 minutes. They extrapolate it while the controllers are down and go back together afterwards, so a source moves the arrivals before such a jump back by its length. Vectors of flushed offsets in the driver would be exact, but do not survive the failover that usually causes the backlog.
 
 A join reads the lookahead after all traces of the round and keeps only the matches, so its length costs no memory.
 
