@@ -19,16 +19,23 @@ import (
 	"github.com/torvik/tombline/test/harness"
 )
 
-// The fixture is the directory of a "tombline dev" cluster that was killed while its
+// fixture is the directory of a "tombline dev" cluster that was killed while its
 // storage nodes were paused. docs/format/README.md describes it.
+type fixture struct {
+	path string
+	// basePort is that of the cluster that wrote it, below the ports that the harness reserves.
+	basePort int
+}
+
+var (
+	version1Fixture = fixture{"testdata/cluster.tar.gz", 19900}
+	version2Fixture = fixture{"testdata/cluster_v2.tar.gz", 15800}
+)
+
 const (
-	fixturePath = "testdata/cluster.tar.gz"
 	// fixtureManifestName is the file in the archive that holds a fixtureManifest.
 	fixtureManifestName = "manifest.json"
-	// fixtureBasePort is the base port of the cluster that wrote the fixture. It is
-	// below the ports that the harness reserves for other clusters.
-	fixtureBasePort  = 19900
-	fixtureNodeCount = 5
+	fixtureNodeCount    = 5
 	// fixtureConfig retains the records for 100 years.
 	fixtureConfig = "retention: 876000h\ncut_interval: 1s\n"
 	// fixtureAlias is an alias of user.id that an operator has added.
@@ -58,6 +65,8 @@ type fixtureManifest struct {
 	Export       *client.Export
 	ValidToken   string
 	RevokedToken string
+	// Version2 is zero in version1Fixture.
+	Version2 version2Manifest
 }
 
 type fixtureBatch struct {
@@ -71,34 +80,41 @@ func startFixtureCluster(t *testing.T, directory string, basePort int) *harness.
 }
 
 func TestFixtureOpensWithItsData(t *testing.T) {
-	if *writesFixture {
-		writeFixture(t)
-	}
 	t.Parallel()
-	directory := t.TempDir()
-	extractArchive(t, fixturePath, directory)
-	var manifest fixtureManifest
+	directory, manifest := version1Fixture.extractFiles(t)
+	cluster := startFixtureCluster(t, directory, 0)
+	waitUntilErased(t, cluster.Nodes[0], manifest.BlockedErasureID)
+	rulesVersion := harness.Retry(t, cluster.Nodes[0].Client.GetRules).Version
+	manifest.Rules = manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: rulesVersion, ErasedKeys: []string{"user.id"}})
+	expectFixtureData(t, cluster, manifest)
+}
+
+// extractFiles returns a copy of f on which a cluster can start.
+func (f fixture) extractFiles(t *testing.T) (directory string, manifest *fixtureManifest) {
+	t.Helper()
+	directory = t.TempDir()
+	extractArchive(t, f.path, directory)
 	encoded, err := os.ReadFile(filepath.Join(directory, fixtureManifestName))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(encoded, &manifest))
 	// The audit decodes the files of the export even after its expiry.
 	expectRecordsInFiles(t, directory, "n[1-3]", "log/*/wal/*", "log/*/spill/*.seg", "exports/*/*.rows", "exports/*/*.parquet")
 	expectRecordsInFiles(t, directory, "n[45]", "storage/*/*.seg")
+	f.occupyPeerPorts(t)
+	return directory, manifest
+}
 
-	occupyOldPeerPorts(t)
-	cluster := startFixtureCluster(t, directory, 0)
+// expectFixtureData checks what every fixture holds, once its blocked erasure is completed.
+func expectFixtureData(t *testing.T, cluster *harness.Cluster, manifest *fixtureManifest) {
 	entry := cluster.Nodes[0]
-	waitUntilErased(t, entry, manifest.BlockedErasureID)
-
 	dropCount := harness.Retry(t, func(ctx context.Context) (uint64, error) {
 		return entry.Client.GetDroppedRecordCount(ctx, manifest.CompletedErasureID)
 	})
 	if dropCount != manifest.DropCount || dropCount == 0 {
 		t.Errorf("drop count = %d, expected %d and more than 0", dropCount, manifest.DropCount)
 	}
-	rules := harness.Retry(t, entry.Client.GetRules)
-	if expected := manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: rules.Version, ErasedKeys: []string{"user.id"}}); !reflect.DeepEqual(rules.Rules, expected) {
-		t.Errorf("rules = %+v, expected %+v", rules, expected)
+	if rules := harness.Retry(t, entry.Client.GetRules); !reflect.DeepEqual(rules.Rules, manifest.Rules) {
+		t.Errorf("rules = %+v, expected %+v", rules, manifest.Rules)
 	}
 	if receipt := getVerifiedReceipt(t, entry, manifest.CompletedErasureID, manifest.ReceiptKey); !reflect.DeepEqual(receipt, manifest.Receipt) {
 		t.Errorf("receipt = %+v, expected %+v", receipt, manifest.Receipt)
@@ -137,15 +153,15 @@ func TestFixtureOpensWithItsData(t *testing.T) {
 	}
 }
 
-// occupyOldPeerPorts listens on the peer ports that the nodes of the fixture remember
+// occupyPeerPorts listens on the peer ports that the nodes of f remember
 // and closes each connection, so that they reach no other program.
-func occupyOldPeerPorts(t *testing.T) {
+func (f fixture) occupyPeerPorts(t *testing.T) {
 	t.Helper()
 	const portsPerNode, peerPortOffset = 10, 2
 	for index := range fixtureNodeCount {
 		var listener net.Listener
 		harness.WaitUntil(t, "a port of the fixture is free", func() (err error) {
-			listener, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", fixtureBasePort+portsPerNode*index+peerPortOffset))
+			listener, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", f.basePort+portsPerNode*index+peerPortOffset))
 			return err
 		})
 		t.Cleanup(func() { listener.Close() })

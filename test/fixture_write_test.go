@@ -18,31 +18,32 @@ import (
 	"testing"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
 
-var writesFixture = flag.Bool("fixture.write", false, "replace "+fixturePath+" with a cluster that the current code writes")
+var writesFixture = flag.Bool("fixture.write", false, "replace "+version2Fixture.path+" with a cluster that the current code writes")
 
-// writeFixture replaces the archive at fixturePath.
+// writeFixture replaces the archive at version2Fixture.path.
 func writeFixture(t *testing.T) {
 	directory := t.TempDir()
 	// The subtest ends, and so releases its ports, before the fixture is opened.
 	if !t.Run("write", func(t *testing.T) {
-		encoded, err := json.MarshalIndent(fillFixtureCluster(t, startFixtureCluster(t, directory, fixtureBasePort)), "", "  ")
+		encoded, err := json.MarshalIndent(fillFixtureCluster(t, startFixtureCluster(t, directory, version2Fixture.basePort)), "", "  ")
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(directory, fixtureManifestName), encoded, 0o600))
 	}) {
 		t.FailNow()
 	}
-	names := []string{fixtureManifestName, "secret", "shape.json"}
+	names := []string{fixtureManifestName, "secret", "secret.used", "shape.json", fixtureBackupName, fixtureBufferName}
 	for index := range fixtureNodeCount {
 		names = append(names, fmt.Sprint("n", index+1))
 	}
-	writeArchive(t, fixturePath, directory, names)
+	writeArchive(t, version2Fixture.path, directory, names)
 }
 
-// fillFixtureCluster leaves records in storage, in the spill and in the log, and kills cluster.
+// fillFixtureCluster leaves records in shards, in storage replicas, in the spill and in the log, and kills cluster.
 func fillFixtureCluster(t *testing.T, cluster *harness.Cluster) *fixtureManifest {
 	entry, collectors, storage := cluster.Nodes[0], cluster.Nodes[:3], cluster.Nodes[3:]
 	manifest := &fixtureManifest{ReceiptKey: harness.Retry(t, entry.Client.GetReceiptKey)}
@@ -53,6 +54,7 @@ func fillFixtureCluster(t *testing.T, cluster *harness.Cluster) *fixtureManifest
 		}
 	}
 
+	devCommand := slices.Clone(cluster.Nodes[fixtureNodeCount-1].Command)
 	url, credentialsDirectory := restartSecured(cluster.Nodes[fixtureNodeCount-1])
 	adminToken, err := client.ReadTokenFile(filepath.Join(credentialsDirectory, "admin.token"))
 	require.NoError(t, err)
@@ -64,39 +66,64 @@ func fillFixtureCluster(t *testing.T, cluster *harness.Cluster) *fixtureManifest
 	}
 	require.NoError(t, admin.DoJSON(t.Context(), http.MethodDelete, "/api/v1/tokens/"+revoked.ID, nil, nil))
 	manifest.ValidToken, manifest.RevokedToken = valid.Token, revoked.Token
+	harness.WaitUntil(t, "the revocation is cached", func() error {
+		_, err := os.Stat(filepath.Join(cluster.Nodes[fixtureNodeCount-1].DataDirectory, "revocations"))
+		return err
+	})
+	cluster.Nodes[fixtureNodeCount-1].Command = devCommand
 
 	manifest.Rules = harness.Retry(t, func(ctx context.Context) (*client.RuleSet, error) {
 		return entry.Client.AddRules(ctx, client.Rules{
 			Keys:    []client.KeyRule{{Key: "user.id", Aliases: []string{fixtureAlias}}},
 			Markers: []client.Marker{{Key: "user.id", Kind: "after", Text: "/riders/"}},
+
+			ExemptKeys: []string{"trip.id"}, OtherPartyKeys: []string{"driver.id"},
 		})
 	}).Rules
-	sendStage("stored")
+	generator, richRecordCount := workload.New(workload.Config{Seed: 1, BatchSize: 60, Profile: workload.Rich, Mix: workload.Mix{Spans: 1, Logs: 1, Points: 1}}).NewGenerator(0), 0
+	sendRichBatches := func() { richRecordCount += sendEverySignal(t, entry, generator) }
+
+	const frequentRounds = "cut_interval: 100ms\nregroup_interval: 100ms\nregroup_delay: 0s\n"
+	restartWithConfig(t, cluster, frequentRounds+"window: 1ms\nlink_horizon: 2s\n", nil)
+	sendStage("merged")
+	sendRichBatches()
+	fillFixtureWindows(t, entry, storage[0])
+
+	restartWithConfig(t, cluster, frequentRounds, nil)
+	sendStage("regrouped")
+	sendRichBatches()
+	sendTraceBatch(t, entry, "first", erasedTrace, "", completedRider)
+	sendAndWaitForRound(t, entry, func() { sendTraceBatch(t, entry, "child", lateTrace, "") })
+	sendAndWaitForRound(t, entry, func() { sendTraceBatch(t, entry, "root", lateTrace, linkedRider) })
+	manifest.Version2.LateExportID = downloadLateChild(t, entry)
+	var request client.ErasureRequest
+	for _, rider := range listRiders("flushed", flushedRiderCount) {
+		request.Subjects = append(request.Subjects, client.Subject{Key: "user.id", Value: rider})
+	}
+	_, err = entry.Client.FileErasure(t.Context(), request)
+	require.NoError(t, err)
 	// The completion also proves that storage holds the batches.
 	manifest.CompletedErasureID = fileErasure(t, entry, completedRider)
 	waitUntilErased(t, entry, manifest.CompletedErasureID)
 	manifest.Receipt = getVerifiedReceipt(t, entry, manifest.CompletedErasureID, manifest.ReceiptKey)
 	selection := client.Selection{Signal: "traces", Filters: []client.Filter{{Key: "user.id", Op: "eq", Value: keptRider}}}
 	manifest.Export = downloadExport(t, entry, createExport(t, entry, client.ExportRequest{Selection: selection}), t.TempDir(), nil)
-	harness.WaitUntil(t, "the revocation is cached", func() error {
-		_, err := os.Stat(filepath.Join(cluster.Nodes[fixtureNodeCount-1].DataDirectory, "revocations"))
-		return err
-	})
+	writeFixtureBackupAndBuffer(t, cluster)
 
-	// A restart writes the state of the control group, which is so far only in its log, to a table.
-	for _, node := range collectors {
-		node.Stop()
-		node.Restart()
-	}
-	for _, node := range storage {
-		node.Pause()
-	}
+	// A restart also writes the state of the control group, which is so far only in its log, to a table.
+	restartWithConfig(t, cluster, "cut_interval: 5s\nregroup_interval: 0s\n", writeTombstoneRuns)
+	sendStage("replicated")
+	sendRichBatches()
+	manifest.Version2.recordAnswers(t, entry, richRecordCount)
+	storage[1].Pause()
+	manifest.Version2.PatchedRiderCount = pauseDuringScrub(t, entry, storage[0])
 	sendStage("spilled")
 	manifest.BlockedErasureID = fileErasure(t, entry, blockedRider)
 	// Each collector has then built and scrubbed its spill, and truncated its log.
 	waitUntilBlockedOnlyBy(t, entry, manifest.BlockedErasureID, storage)
 	waitForSpill(t, collectors, func(smallest, _ int64) bool { return smallest > 0 })
 	sendStage("logged")
+	sendGzipBatch(t, entry)
 	manifest.DropCount = harness.Retry(t, func(ctx context.Context) (uint64, error) {
 		return entry.Client.GetDroppedRecordCount(ctx, manifest.CompletedErasureID)
 	})
