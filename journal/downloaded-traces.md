@@ -42,7 +42,7 @@ Ten million lean spans to Parquet, downloaded, on two clusters of three processe
 
 The medians differ by less than the noise; the first run is an outlier whose cause was not isolated. A download adds 12.4 MB to the ledger for 13 hours, and each link command reads all sets once.
 
-The final lookup is not measured on a large store. It is the second read of [discovery](discovery.md), for 1.5 million traces instead of one rider's 1,000 to 2,000, so by estimate it costs as much as that read for a thousand erasures.
+With `link_horizon: 60s` and 1% late roots, the final lookup of one such download took about 2 CPU-s, and the ledger backup fell from 19.6 to 7.1 MB (one run). It is not measured on a large store. It is the second read of [discovery](discovery.md), for 1.5 million traces instead of one rider's 1,000 to 2,000, so by estimate it costs as much as that read for a thousand erasures.
 
 ## What remains
 
