@@ -41,6 +41,9 @@ func (q *proposalQueue) isBatchFull() bool {
 	return q.dataBytes >= fullBatchBytes || peakCount < minConcurrency || len(q.entries) >= peakCount
 }
 
+// GetMaxCommitDelay returns the longest time that a proposal waits for others.
+func (h *Host) GetMaxCommitDelay() time.Duration { return h.config.MaxCommitDelay }
+
 // Propose queues data for the log, if this replica leads in term. It never
 // blocks or calls the StateMachine. Proposals are appended in order; if an
 // accepted one is not appended, no later one of term is, and

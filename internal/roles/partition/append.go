@@ -19,6 +19,8 @@ const (
 	largeBatchBytes = 16 << 20
 	// maxLargeBatchUnbuiltBytes is maxHostUnbuiltBytes less the room for those copies.
 	maxLargeBatchUnbuiltBytes = 192 << 20
+	// A commit is slow if it takes commitAllowance longer than the commit delay.
+	commitAllowance = 20 * time.Millisecond
 )
 
 // errStaleFilter means that an erasure entry overtook a batch.
@@ -27,7 +29,9 @@ var errStaleFilter = errors.New("batch was filtered at an older stamp than the l
 // appendBatch stores the batch of request once, and answers when two disks hold it (I1).
 func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
 	var pending pendingAppend
-	if err := r.startAppend(ctx, request, time.Now(), &pending); err != nil {
+	arrivedAt := time.Now()
+	defer r.host.checkCommitLatency(arrivedAt)
+	if err := r.startAppend(ctx, request, arrivedAt, &pending); err != nil {
 		return nil, err
 	}
 	response, err := r.finishAppend(ctx, &pending)
@@ -35,6 +39,13 @@ func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*App
 		return nil, err
 	}
 	return &response, nil
+}
+
+// checkCommitLatency slows the background work of the node if the batches of arrivedAt are answered late.
+func (h *Host) checkCommitLatency(arrivedAt time.Time) {
+	if time.Since(arrivedAt) > h.Raft.GetMaxCommitDelay()+commitAllowance {
+		h.Stores.NoteSlowCommit()
+	}
 }
 
 // pendingAppend is a batch between startAppend and finishAppend.

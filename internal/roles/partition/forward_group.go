@@ -116,6 +116,7 @@ func (h *Host) appendGroup(ctx context.Context, _ cluster.NodeID, request *group
 	defer h.forwardedBudget.Release(reservedBytes)
 
 	pending, results, arrivedAt := make([]pendingAppend, len(members)), make([]memberResult, len(members)), time.Now()
+	defer h.checkCommitLatency(arrivedAt)
 	for index := range members {
 		if err := r.startAppend(ctx, &members[index], arrivedAt, &pending[index]); err != nil {
 			results[index].failure = status.FromError(err)

@@ -13,16 +13,27 @@ const (
 	workQuantum = time.Millisecond
 	// A longer time between two yields was not spent computing.
 	maxChargedWork = 3 * workQuantum
-	// Beside ingest, an attempt spreads its work over 1/spreadDivisor of the time in which its rows have arrived, but at most
-	// maxSpreadTime, and takes at least minPacedCoreCount cores. After maxPacedTime it continues at full speed, because it holds erasures back.
-	spreadDivisor     = 3
-	maxSpreadTime     = 7 * time.Second
+	// A paced attempt takes at least minPacedCoreCount cores.
 	minPacedCoreCount = 0.25
-	maxPacedTime      = 9 * time.Second
 	// initialWorkPerRow is used until an attempt with minSampleRowCount rows has measured it.
 	initialWorkPerRow = 1200 * time.Nanosecond
 	minSampleRowCount = 1 << 17
 )
+
+// pacing applies beside ingest. An attempt spreads its work over spreadPercent of the time in which its rows have
+// arrived, but at most maxSpreadTime. After maxPacedTime it continues at full speed, because it holds erasures back.
+type pacing struct {
+	spreadPercent               int
+	maxSpreadTime, maxPacedTime time.Duration
+}
+
+// getPacing returns a pacing that fits the spare CPU at 70% of the peak rate, unless rounds must catch up (journal/ack-tail.md).
+func (a *attempt) getPacing() pacing {
+	if a.IsBehind {
+		return pacing{spreadPercent: 33, maxSpreadTime: 7 * time.Second, maxPacedTime: 9 * time.Second}
+	}
+	return pacing{spreadPercent: 67, maxSpreadTime: 20 * time.Second, maxPacedTime: 22 * time.Second}
+}
 
 var errStalled = fmt.Errorf("no read or write has finished for %v", stallTimeout)
 
@@ -35,7 +46,8 @@ func (a *attempt) countSourceRows() (rowCount int64) {
 
 // computePacedCoreCount returns the cores that the attempt may use, or 0 for all. The rows of the source predict the work of the node.
 func (a *attempt) computePacedCoreCount() float64 {
-	rowCount, spreadTime := a.countSourceRows(), min((a.NewestArrival-a.OldestArrival)/spreadDivisor, maxSpreadTime)
+	rowCount, limits := a.countSourceRows(), a.getPacing()
+	spreadTime := min((a.NewestArrival-a.OldestArrival)/100*time.Duration(limits.spreadPercent), limits.maxSpreadTime)
 	if rowCount == 0 || spreadTime <= 0 {
 		return 0
 	}
@@ -76,9 +88,12 @@ func (p *pacer) yieldIfDue() {
 	a, work := p.attempt, min(now.Sub(p.yieldTime)+workQuantum, maxChargedWork)
 	a.chargedWork.Add(int64(work))
 	a.host.Stores.NoteRoundWork(a.IsBehind)
-	if now.Sub(a.startedAt) < maxPacedTime {
+	if now.Sub(a.startedAt) < a.getPacing().maxPacedTime {
 		if runtime.Gosched(); a.pacedCoreCount > 0 && a.host.Stores.IsIngesting() {
 			a.throttle.ChargeWork(work, a.pacedCoreCount)
+		}
+		if !a.IsBehind {
+			a.host.Stores.YieldToCommits(work)
 		}
 	}
 	p.yieldTime = time.Now().Add(workQuantum)

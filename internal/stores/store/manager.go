@@ -123,7 +123,10 @@ type Manager struct {
 	mergeSlots    *semaphore.Weighted
 	backfillSlots *semaphore.Weighted
 	// planSlots leaves a quarter of the cores to other work while sweeps plan patches.
-	planSlots   *semaphore.Weighted
+	planSlots     *semaphore.Weighted
+	planSlotCount int64
+	// applySlots bounds the patches in the disk queue before a commit.
+	applySlots  *semaphore.Weighted
 	scrubBudget *rate.Limiter
 	changed     platform.Notifier
 	// These belong to IsIngesting, NoteRoundWork, ChargeScan and the yielders.
@@ -131,6 +134,9 @@ type Manager struct {
 	scanThrottle  platform.Throttle
 	lastBuildTime atomic.Pointer[time.Time]
 	mergeThrottle platform.Throttle
+	// These belong to YieldToCommits.
+	lastSlowCommitTime atomic.Pointer[time.Time]
+	backgroundThrottle platform.Throttle
 
 	mutex sync.Mutex
 	// sets is nil after Close.
@@ -140,6 +146,7 @@ type Manager struct {
 // NewManager returns a Manager whose stores scrub themselves against tombstones.
 func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Manager {
 	config = config.withDefaults()
+	planSlotCount := int64(max(platform.GetCoreCount()*3/4, 2))
 	m := &Manager{
 		env: env, tombstones: tombstones, config: config,
 		writerOptions: segment.WriterOptions{
@@ -152,7 +159,9 @@ func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Man
 		descriptors:   &descriptorCache{filesystem: env.FS, maxCount: config.MaxOpenFileCount},
 		mergeSlots:    semaphore.NewWeighted(int64(config.MergeConcurrency)),
 		backfillSlots: semaphore.NewWeighted(int64(config.MergeConcurrency)),
-		planSlots:     semaphore.NewWeighted(int64(max(platform.GetCoreCount()*3/4, 2))),
+		planSlots:     semaphore.NewWeighted(planSlotCount),
+		planSlotCount: planSlotCount,
+		applySlots:    semaphore.NewWeighted(int64(max(platform.GetCoreCount()/2, 2))),
 		scrubBudget:   rate.NewLimiter(rate.Limit(config.ScrubBytesPerSecond), config.ScrubBytesPerSecond),
 		sets:          map[*Set]struct{}{},
 	}

@@ -87,6 +87,7 @@ func (y *yielder) yieldIfDue() {
 	}
 	if runtime.Gosched(); y.manager != nil && (y.manager.IsIngesting() || y.manager.findRoundWork() != nil) {
 		y.manager.mergeThrottle.ChargeWork(yieldInterval, max(float64(platform.GetCoreCount())/mergeCoreDivisor, minMergeCoreCount))
+		y.manager.YieldToCommits(yieldInterval)
 	}
 	y.nextYieldTime = time.Now().Add(yieldInterval)
 }

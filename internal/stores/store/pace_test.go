@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -48,5 +49,24 @@ func TestPacingEndsAtItsTimeLimit(t *testing.T) {
 		if delay := time.Since(start); delay > maxPacedTime || delay < maxPacedTime/2 {
 			t.Errorf("250 MiB waited for %v, expected nearly %v", delay, maxPacedTime)
 		}
+	})
+}
+
+func TestBackgroundWorkYieldsOnlyAfterASlowCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		manager := openStore(t, vfs.NewMem(), newLedger(t), Config{}, Options{}).manager
+		// All cores compute for 10 ms.
+		expectDelay := func(name string, isExpected bool) {
+			start := time.Now()
+			platform.RunConcurrently(platform.GetCoreCount(), platform.GetCoreCount(), func(int) { manager.YieldToCommits(10 * time.Millisecond) })
+			if delay := time.Since(start); (delay > 0) != isExpected || delay > backgroundCoreDivisor*10*time.Millisecond {
+				t.Errorf("work %s waited for %v; a delay is expected: %v", name, delay, isExpected)
+			}
+		}
+		expectDelay("without a slow commit", false)
+		manager.NoteSlowCommit()
+		expectDelay("after a slow commit", true)
+		time.Sleep(slowCommitHoldTime)
+		expectDelay("after slowCommitHoldTime", false)
 	})
 }

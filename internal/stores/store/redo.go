@@ -73,6 +73,11 @@ func (s *Set) flushRedo(ctx context.Context) error {
 	}
 	errs := make([]error, len(batch.patches))
 	runConcurrently(len(batch.patches), func(index int) {
+		if s.manager.IsIngesting() {
+			// A logged batch is applied even if ctx ends, so Acquire cannot fail.
+			_ = s.manager.applySlots.Acquire(context.WithoutCancel(ctx), 1)
+			defer s.manager.applySlots.Release(1)
+		}
 		if err := batch.entries[index].file.Apply(batch.patches[index], s.syncFile); err != nil {
 			errs[index] = fmt.Errorf("scrub %s: %w", s.getPath(batch.entries[index]), err)
 			s.update(func() { s.patchError = errs[index] })

@@ -46,6 +46,8 @@ type scrubRun struct {
 	pending []*fileScrub
 	// firstErr is the first error that has ended one scrub only.
 	firstErr error
+	// Before pacedUntil, the planning yields to ingest.
+	pacedUntil time.Time
 }
 
 // withScrubSlot calls scrub while it holds scrubSlot and no redo batch is pending.
@@ -98,9 +100,10 @@ func (s *Set) applyNextPatches(ctx context.Context, run *scrubRun) error {
 			next = append(next, f)
 		}
 	}
+	isPaced := s.manager.IsIngesting() && time.Now().Before(run.pacedUntil)
 	runConcurrently(len(next), func(index int) {
 		if f := next[index]; index == 0 || !isFull() {
-			if f.err = s.planPatch(ctx, f, isFull); f.patch != nil {
+			if f.err = s.planPatch(ctx, f, isPaced, isFull); f.patch != nil {
 				batchBytes.Add(int64(f.patch.SizeBytes()))
 			}
 		}
@@ -129,18 +132,14 @@ func (s *Set) applyNextPatches(ctx context.Context, run *scrubRun) error {
 }
 
 // planPatch examines pages of f until it has a patch, none is left or isBatchFull returns true.
-func (s *Set) planPatch(ctx context.Context, f *fileScrub, isBatchFull func() bool) (err error) {
+func (s *Set) planPatch(ctx context.Context, f *fileScrub, isPaced bool, isBatchFull func() bool) (err error) {
 	if f.scrub == nil {
 		if f.scrub, err = f.entry.file.NewScrub(f.erased); err == nil && f.storesStamp {
 			f.scrub.RecordStamp(f.stamp)
 		}
 	}
 	for err == nil && !f.scrub.IsDone() {
-		if err := s.manager.planSlots.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		f.patch, err = f.scrub.PlanPatch(patchPageCount)
-		s.manager.planSlots.Release(1)
+		err = s.manager.planNextPatch(ctx, f, isPaced)
 		if f.patch != nil || isBatchFull() {
 			break
 		}

@@ -154,7 +154,7 @@ func (s *Set) sweep(ctx context.Context, entries []*entry, view *tombstone.View)
 	if err != nil {
 		return err
 	}
-	run := scrubRun{pending: scrubs}
+	run := scrubRun{pending: scrubs, pacedUntil: time.Now().Add(maxPacedSweepTime)}
 	// A pending redo batch is retried even if there is nothing else to do.
 	err = s.withScrubSlot(ctx, func() error {
 		s.raiseStamps(unaffected)
