@@ -62,4 +62,46 @@ With 20 erasures a second at 300,000 records/s, the nodes took 3.8 cores. Scrubs
 | Also a factor of 20 instead of 3 | Half as many scrubs of a file, but 3% fewer bytes and 2% less CPU, on an overloaded machine. Erasure p99 43 s instead of 30. The cost is in the rows, not the files. |
 | One planning slot and two concurrent patches | Erasure p99 89 s instead of 36. The host withheld so much CPU that every variant was overloaded, so the acks tell nothing. |
 
-None was kept. A lower scheduling priority for scrubs and rounds was not tried.
+None was kept.
+
+## Priority for commits
+
+Two clusters of `e745839` on an idle machine, at 636,000 records/s for 100 s, had a p99 of 382 ms, and of 5,209 ms with 20 erasures a second. **Wrong guess:** that the earlier misses came from the neighbors.
+
+| Cause | Evidence |
+|---|---|
+| Rounds | Ingest took 1.9 cores, at a p99 near 45 ms. From the first round on the nodes took 3.9, and single seconds had 80 to 600 ms. A round needs about 0.9 cores on average, but was paced to a third of the time. |
+| Sweeps | Before any round, at a mean of 2.7 cores and fsyncs under 32 ms, single seconds had up to 320 ms. All nodes sweep at once, each on three cores. In a local run, scrubs were 26% of the profile, and an execution trace of 10 s had 69 s of run queue delay on the request path. |
+| Overload | Both together needed more than four cores, and the requests gave way. 3,978 attempts failed, and the slowest answer took 15.8 s. |
+
+The last row is the likely cause of the 23.9 s above, which needs no stall. A queue of 0.5 s refuses batches with a `Retry-After` of 2 to 6 s, a batch can be refused repeatedly, and an open loop counts from its scheduled time. With a saturated disk we saw up to 30 s, again with thousands of failed attempts.
+
+### Designs
+
+`c4ce835` has all of them behind environment variables. Each figure is one run.
+
+| Design | Steady, 540,000/s: worst second in each of the first two 6 s of rounds, ms | 20 erasures a second, 600,000/s: p99, ms |
+|---|--:|--:|
+| A: rounds, merges and patch planning on threads with nice 10 | 90, 94 | |
+| B: rounds spread over two thirds of the time; one patch planned at once | 55, 71 | 123 |
+| C: one patch planned at once; a third of a core for all three for 200 ms after a commit above 45 ms | 78, 78 | |
+| A and B | 51, 62 | |
+| **B and C** | 59, 74 | **71** |
+
+In the last column both also applied two patches at once instead of 16; that was not timed by itself. Running five clusters side by side was a mistake. They saturated the disk, with fsyncs of 500 ms, after 72 s, and with erasures after about 20 s. Every design then had a p99 of 4 to 16 s, so the first column is all that those runs tell.
+
+A was dropped. A thread that the kernel starves still holds its P and its locks, and an unprivileged process cannot raise its priority again when an erasure is overdue. Beside other programs it had a p99 of 10 s against 319 ms, in one run on different cores. The sleeps of C end at a deadline instead.
+
+### Result
+
+`af60695` is B and C, with those deadlines. Rounds that are behind keep the old pacing. Both conditions ran side by side at 608,000 records/s for 100 s, with exact counts:
+
+| Run | Steady: p99; worst second before 92 s | 20 erasures a second | Slowest fsync probe after 92 s | Failed attempts |
+|---|--:|--:|--:|--:|
+| 1 | 44; 78 | 59; 101 | 30 ms | 0 |
+| 2 | 278; 103 | 389; 121 | 181 ms | 1 |
+| 3 | 173; 97 | 289; 202 | 121 ms | 436 |
+
+In runs 2 and 3 the disk slowed for both clusters at once, while CPU time was free. We did not establish whether a limit of the virtual disk or the nodes' own writes and deletions caused that. One cluster alone, and runs of many minutes, remain to be measured on an idle machine. A run of 300 s at 400,000 records/s on a shared one had a p99 of 215 ms: up to 651 in single seconds while the test suite ran, and at most 101 after the first two minutes.
+
+Scrubs wrote 1.46 GB on a node that built and received 2.57 GB, so fewer bytes for each removed row would be the next step. The price of B is smaller rounds on nodes that also ingest, since a round is sized to last 12 s: that run committed 17 in four minutes, where the interval gives 8. Its cost in CPU was not measured.

@@ -68,7 +68,19 @@ Shares of a `perf` profile of all three nodes through the last regrouping, on a 
 | Scheduler, garbage collector and the rest | 0 | 20 |
 | **Sum** | **40** | **153** |
 
-The socket, the work on the records from inflating to regrouping, and the runtime are about 90 µs together, and no sharing among requests touches them. The rest would have to vanish. Not built: an event loop instead of a goroutine for each connection, which would save most of the scheduler and the read that finds nothing.
+The socket, the work on the records from inflating to regrouping, and the runtime are about 90 µs together, and no sharing among requests touches them. The rest would have to vanish.
+
+## An event loop and larger groups
+
+At peak a request makes about 3.5 system calls, two of them reads, and half a context switch. `c4ce835` has a loop that takes the sockets from the runtime's poller and polls them each 3 ms. No packet wakes a thread, no read finds an empty socket, and the calls bypass the scheduler. It sets no deadlines, which flatters it, but a handler still runs on the goroutine of its connection.
+
+| Design | Idle machine, against 6,570 | Busy machine, two runs | Kept |
+|---|--:|--:|---|
+| The event loop | +3.9% | +4.5%, -6.7% | No |
+| Groups of up to 192, collected for 12 ms | +4.1% | +7.6%, +5.7% | Yes, with 120 (`99efb94`). The median answer at peak takes 37 ms instead of 35. |
+| Both, with `GOMAXPROCS` 2 | -3.9%, at 58% of the rate | | No |
+
+**Wrong guess:** that wake-ups were the gap. The scheduler and its monitor are 10% of the profile, and the write of the response alone is 9%. The rest of that profile bounds the designs that were not built: the idempotency lookup and table are 3%, rounds 10%, and first segments with their copies 7%. The result is [7,630](../docs/performance.md#phones), or 131 µs, measured on `c4ce835` with its switches off. Removing all three entirely would leave 105.
 
 ## TLS
 
