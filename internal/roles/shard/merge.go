@@ -14,10 +14,9 @@ import (
 )
 
 const (
-	// maxMergeInputCount bounds the pages that one merge holds in memory.
+	// maxMergeInputCount bounds the pages that one merge holds in memory. A row shard of an open
+	// window is merged only when it has that many runs, so its rows are normally merged once.
 	maxMergeInputCount = 160
-	// rowFanIn runs of an open row shard are merged, because a search for a rare service reads all of them.
-	rowFanIn = 12
 	// linkFanIn runs of an open link shard are merged, because each round searches all of them.
 	// An hour of 120 rounds then takes two levels.
 	linkFanIn = 12
@@ -92,7 +91,7 @@ func (h *Host) planMerge(held *heldShard, next *job, segments []store.SegmentInf
 		case isLinkShard:
 			return findFullTier(segments, linkFanIn, maxBytes)
 		}
-		return findFullTier(segments, rowFanIn, maxBytes)
+		return findFullTier(segments, maxMergeInputCount, maxBytes)
 	}
 	var inputs []store.SegmentInfo
 	if time.Now().Before(held.fullMergeTime) {
