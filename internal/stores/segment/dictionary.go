@@ -227,6 +227,11 @@ func (f *File) decodeRows(p *page, columns Columns, selected []uint16) error {
 	if err := f.decodePage(p, columns); err != nil || len(selected) == 0 || p.signal == record.Links {
 		return err
 	}
+	return f.loadSymbols(p, columns, selected)
+}
+
+// loadSymbols is decodeRows for rows that are decoded already.
+func (f *File) loadSymbols(p *page, columns Columns, selected []uint16) error {
 	for column, d := range p.dictionaries {
 		if columns&(1<<column) == 0 || d.loadedCount.Load() == int64(len(d.blocks)) {
 			continue

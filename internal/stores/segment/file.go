@@ -274,6 +274,14 @@ func (f *File) decodePage(p *page, columns Columns) error {
 	if len(p.rows) == 0 {
 		return nil
 	}
+	if err := f.prepareColumns(p, columns); err != nil {
+		return err
+	}
+	return p.decode(columns)
+}
+
+// prepareColumns gives the loaded page p the frame and the dictionaries that decoding columns needs.
+func (f *File) prepareColumns(p *page, columns Columns) error {
 	if columns&detailColumns != 0 && !p.hasDetail {
 		frame := p.frames[p.entry.summaryLength:]
 		if err := f.readAt(frame, p.entry.offset+int64(p.entry.summaryLength)); err != nil {
@@ -288,5 +296,5 @@ func (f *File) decodePage(p *page, columns Columns) error {
 			p.dictionaries[column] = f.getDictionary(column)
 		}
 	}
-	return p.decode(columns)
+	return nil
 }

@@ -193,14 +193,20 @@ func (p *page) decodeRuns(d *codec.Decoder) {
 	p.runStarts, p.runByRow = starts, runByRow
 }
 
+// readHeadsAndDeltas sets p.heads and p.deltas to the two columns that appendByRun stored.
+func (p *page) readHeadsAndDeltas(d *codec.Decoder) {
+	if p.decodeRuns(d); !d.Failed {
+		p.heads = readIntegers(d, p.heads, len(p.runStarts))
+		p.deltas = readIntegers(d, p.deltas, len(p.rows)-len(p.runStarts))
+	}
+}
+
 // readByRun decodes what appendByRun stored, valid until the next read. The unpredictable run lengths cost no branch.
 func (p *page) readByRun(d *codec.Decoder) []uint64 {
-	if p.decodeRuns(d); d.Failed {
+	if p.readHeadsAndDeltas(d); d.Failed {
 		return nil
 	}
-	p.heads = readIntegers(d, p.heads, len(p.runStarts))
-	p.deltas = append(readIntegers(d, p.deltas, len(p.rows)-len(p.runStarts)), 0)
-	p.values = resize(p.values, len(p.rows))
+	p.deltas, p.values = append(p.deltas, 0), resize(p.values, len(p.rows))
 	// sums holds the total of the differences before each.
 	heads, sums, values, total := p.heads, p.deltas, p.values, uint64(0)
 	for index, code := range sums {
@@ -280,6 +286,11 @@ func (p *page) decodeAttributes(d *codec.Decoder) {
 		total += uint32(count)
 	}
 	p.attributes = p.codec.readStringColumn(d, &p.text, p.attributes, int(total))
+	p.checkAttributeBytes(d)
+}
+
+// checkAttributeBytes fails d if p.attributes add up to more than maxTextBytes.
+func (p *page) checkAttributeBytes(d *codec.Decoder) {
 	decodedBytes := 0
 	for _, s := range p.attributes {
 		decodedBytes += s.length()

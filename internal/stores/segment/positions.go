@@ -45,17 +45,29 @@ func (p *page) decodePositions(d *codec.Decoder) {
 	for index, value := range p.readByRun(d) {
 		rows[index].ordinal, rows[index].partition = uint32(value), 0
 	}
-	if len(d.Data) == 0 {
-		return
-	}
-	p.heads = readIntegers(d, p.heads, d.ReadCount(len(rows)))
-	p.deltas = readIntegers(d, p.deltas, len(p.heads))
-	for index, slot := range p.readByRow(d) {
-		if slot >= uint64(len(p.heads)) {
+	for index, slot := range p.readPartitionSlots(d) {
+		if !p.setPartition(&rows[index], slot) {
 			d.Fail()
 			return
 		}
-		rows[index].partition = uint32(p.heads[slot])
-		rows[index].offset += p.deltas[slot] - offsetBias
 	}
+}
+
+// readPartitionSlots returns the argument of setPartition for each row, or nil if the page stores no partitions.
+func (p *page) readPartitionSlots(d *codec.Decoder) []uint64 {
+	if len(d.Data) == 0 {
+		return nil
+	}
+	p.heads = readIntegers(d, p.heads, d.ReadCount(len(p.rows)))
+	p.deltas = readIntegers(d, p.deltas, len(p.heads))
+	return p.readByRow(d)
+}
+
+func (p *page) setPartition(r *row, slot uint64) (isValid bool) {
+	if slot >= uint64(len(p.heads)) {
+		return false
+	}
+	r.partition = uint32(p.heads[slot])
+	r.offset += p.deltas[slot] - offsetBias
+	return true
 }

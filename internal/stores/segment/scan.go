@@ -355,7 +355,7 @@ func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, 
 			return nil, err
 		}
 	}
-	if err := s.file.decodeRows(p, columns, selected); err != nil {
+	if err := s.file.decodeSelectedRows(p, columns, selected); err != nil {
 		return nil, err
 	}
 	if buffer.columns&^columns != 0 {

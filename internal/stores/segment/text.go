@@ -56,18 +56,22 @@ func (c *textCodec) appendText(dst, text []byte) []byte {
 	return codec.AppendSized(appendCount(dst, mode), stored)
 }
 
+// readStoredText splits what appendText stored for a non-empty text. blockSize is set only for textHuffman.
+func readStoredText(d *codec.Decoder) (mode, blockSize int, stored []byte) {
+	if mode = d.ReadCount(textMinLZ | textHuffman); mode&textHuffman != 0 {
+		blockSize = d.ReadCount(huff0.BlockSizeMax)
+	}
+	return mode, blockSize, d.ReadSized()
+}
+
 // readText appends to dst the size bytes of text that appendText stored.
 func (c *textCodec) readText(d *codec.Decoder, dst []byte, size int) []byte {
 	if size == 0 {
 		return dst
 	}
-	mode := d.ReadCount(textMinLZ | textHuffman)
-	var stored []byte
+	mode, blockSize, stored := readStoredText(d)
 	if mode&textHuffman != 0 {
-		storedSize := d.ReadCount(huff0.BlockSizeMax)
-		stored = c.decodeHuffman(d.ReadSized(), storedSize)
-	} else {
-		stored = d.ReadSized()
+		stored = c.decodeHuffman(stored, blockSize)
 	}
 	if mode&textMinLZ == 0 {
 		if len(stored) != size {
