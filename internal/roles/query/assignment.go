@@ -34,7 +34,26 @@ func assignWindows(pinned *layout.Layout, windows []*layout.Window) []target {
 			shards.add(layout.ShardID{Window: window.ID, Index: uint32(index)})
 		}
 	}
-	return assignShards(pinned, shards.list, nil, func(cluster.NodeID) bool { return false })
+	return assignShards(&layout.Layout{Windows: chooseReaders(windows), ExpiredThrough: pinned.ExpiredThrough}, shards.list, nil, func(cluster.NodeID) bool { return false })
+}
+
+// chooseReaders returns copies of windows in which each row shard has only the holder that should read it. The busiest
+// node sets the time of a query, and assignShards alone can give it 3 of 6 shards on 3 nodes.
+func chooseReaders(windows []*layout.Window) []*layout.Window {
+	copies := make([]*layout.Window, len(windows))
+	for windowIndex, window := range windows {
+		shards := slices.Clone(window.Shards[layout.RowShard])
+		nodes, candidates := slices.Concat(layout.ListHolders(shards)...), make([][]cluster.NodeID, 0, len(shards))
+		for index := range shards {
+			if count := len(shards[index].Holders); count > 0 {
+				shards[index].Holders, candidates, nodes = nodes[:1], append(candidates, nodes[:count]), nodes[count:]
+			}
+		}
+		layout.BalanceFirstNodes(candidates, nil)
+		copies[windowIndex] = new(*window)
+		copies[windowIndex].Shards[layout.RowShard] = shards
+	}
+	return copies
 }
 
 // assignShards divides the shards of each window evenly among their holders outside excluded.
