@@ -41,6 +41,7 @@ const (
 	slotCounts
 	slotTotals
 	slotServiceCells
+	slotFences
 )
 
 func getSlot(kind int, signal record.Signal, index uint32) int {
