@@ -34,30 +34,31 @@ func assignWindows(pinned *layout.Layout, windows []*layout.Window) []target {
 			shards.add(layout.ShardID{Window: window.ID, Index: uint32(index)})
 		}
 	}
-	return assignShards(&layout.Layout{Windows: chooseReaders(windows), ExpiredThrough: pinned.ExpiredThrough}, shards.list, nil, func(cluster.NodeID) bool { return false })
+	return assignShards(pinned, shards.list, nil, nil)
 }
 
-// chooseReaders returns copies of windows in which each row shard has only the holder that should read it. The busiest
-// node sets the time of a query, and assignShards alone can give it 3 of 6 shards on 3 nodes.
-func chooseReaders(windows []*layout.Window) []*layout.Window {
-	copies := make([]*layout.Window, len(windows))
-	for windowIndex, window := range windows {
-		shards := slices.Clone(window.Shards[layout.RowShard])
-		nodes, candidates := slices.Concat(layout.ListHolders(shards)...), make([][]cluster.NodeID, 0, len(shards))
-		for index := range shards {
-			if count := len(shards[index].Holders); count > 0 {
-				shards[index].Holders, candidates, nodes = nodes[:1], append(candidates, nodes[:count]), nodes[count:]
-			}
+// hasBalancedFirstHolders reports whether no node is the first holder of more than its share of the row shards of
+// window, as when it opens. The greedy choice of assignShards can give one of three nodes half of them.
+func hasBalancedFirstHolders(window *layout.Window) bool {
+	shards, shardCounts := window.Shards[layout.RowShard], map[cluster.NodeID]int{}
+	for index := range shards {
+		increment := 1
+		for _, node := range shards[index].Holders {
+			shardCounts[node] += increment
+			increment = 0
 		}
-		layout.BalanceFirstNodes(candidates, nil)
-		copies[windowIndex] = new(*window)
-		copies[windowIndex].Shards[layout.RowShard] = shards
 	}
-	return copies
+	for _, shardCount := range shardCounts {
+		if (shardCount-1)*len(shardCounts) >= len(shards) {
+			return false
+		}
+	}
+	return true
 }
 
 // assignShards divides the shards of each window evenly among their holders outside excluded.
 // Node 0 gets those without such a holder. It leaves out the shards that have expired or are lost.
+// isSuspected is nil if shards has whole windows and the state of the nodes does not matter.
 func assignShards(current *layout.Layout, shards shardList, excluded []cluster.NodeID, isSuspected func(cluster.NodeID) bool) []target {
 	const suspectedCost, excludedCost = math.MaxInt32 / 2, math.MaxInt32
 	type nodeShards struct {
@@ -67,9 +68,11 @@ func assignShards(current *layout.Layout, shards shardList, excluded []cluster.N
 	unassigned := new(nodeShards)
 	shardsByNode := map[cluster.NodeID]*nodeShards{0: unassigned}
 	var window *layout.Window
+	var usesFirstHolders bool
 	for id := range shards.All() {
 		if window == nil || window.ID != id.Window {
 			window = current.FindWindow(id.Window)
+			usesFirstHolders = isSuspected == nil && window != nil && hasBalancedFirstHolders(window)
 		}
 		placement := new(layout.Shard)
 		if window != nil && int(id.Index) < len(window.Shards[layout.RowShard]) {
@@ -85,7 +88,7 @@ func assignShards(current *layout.Layout, shards shardList, excluded []cluster.N
 				candidate = new(nodeShards)
 				if slices.Contains(excluded, node) {
 					candidate.baseCost = excludedCost
-				} else if isSuspected(node) {
+				} else if isSuspected != nil && isSuspected(node) {
 					candidate.baseCost = suspectedCost
 				}
 				shardsByNode[node] = candidate
@@ -96,6 +99,9 @@ func assignShards(current *layout.Layout, shards shardList, excluded []cluster.N
 			}
 			if cost < chosenCost {
 				chosen, chosenCost = candidate, cost
+			}
+			if usesFirstHolders {
+				break
 			}
 		}
 		chosen.add(id)
