@@ -172,8 +172,6 @@ func limitBatchSize(parts []sourcePart, maxCount int) int {
 type plannedPart struct {
 	source *source
 	plan   *store.Plan
-	// isSparse is set if the mean page has at most one selected row, so that decoding it costs less than a second read.
-	isSparse bool
 }
 
 func (s *scan) planParts(ctx context.Context, parts []sourcePart) ([]plannedPart, error) {
@@ -196,7 +194,7 @@ func (s *scan) planParts(ctx context.Context, parts []sourcePart) ([]plannedPart
 			if part.slice != nil {
 				plan.Pages, part.slice.isLast = part.slice.retainNewPages(plan.Pages), !plan.UsedPageTimes
 			}
-			plans[index] = plannedPart{part.source, plan, part.MaxRowCount <= part.PageCount}
+			plans[index] = plannedPart{part.source, plan}
 			return nil
 		}}
 	})

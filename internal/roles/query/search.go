@@ -157,7 +157,7 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 			process: func(index int, buffer *store.PageBuffer) error {
 				page := pages[index]
 				read, readsWholeRows := page.plan.ReadPage, s.program.hasFullSelection
-				if !readsWholeRows && s.program.isFullyIndexed && !order.ignoresTime && (page.isSparse || maxRank.Load() == math.MaxUint64) {
+				if !readsWholeRows && s.program.isFullyIndexed && !order.ignoresTime && maxRank.Load() == math.MaxUint64 {
 					read, readsWholeRows = page.plan.ReadFullPage, true
 				}
 				rows, err := s.readPage(pages, index, buffer, read)

@@ -41,7 +41,6 @@ const (
 	slotCounts
 	slotTotals
 	slotServiceCells
-	slotFences
 )
 
 func getSlot(kind int, signal record.Signal, index uint32) int {

@@ -19,8 +19,7 @@ import (
 const (
 	serviceBlockGroupCount = serviceBlockSize << statusBits
 	// The time cells of a service are cached if it has at most maxCachedRowCount rows of a signal in a file.
-	maxCachedRowCount        = 4096
-	maxCachedFenceBlockCount = 8
+	maxCachedRowCount = 4096
 )
 
 var errNotCached = errors.New("the cache lacks a part of the count index")
@@ -121,22 +120,6 @@ func (r *countReader) countGroupRows(signal record.Signal, firstGroup, endGroup 
 		rowCount += uint64(totals[group%serviceBlockGroupCount])
 	}
 	return rowCount, err
-}
-
-// appendFences appends the cells of table.Fences. A query by service caches those of a run.
-func (r *countReader) appendFences(dst []countCell, table *timeTable) ([]countCell, error) {
-	signalIndex := slices.Index(r.file.Header().Times.Tables[:], *table)
-	if r.selectedService == noService || table.Fences.Count > maxCachedFenceBlockCount || signalIndex < 0 {
-		return r.appendAllCells(dst, table.Fences.blockTable)
-	}
-	fences, err := getCached(&r.file.cache.cells, cacheKey{r.file, getSlot(slotFences, record.Signals[signalIndex], 0)}, func() (*[]countCell, int, error) {
-		fences, err := r.appendAllCells(nil, table.Fences.blockTable)
-		return &fences, 16 * cap(fences), err
-	})
-	if err != nil {
-		return dst, err
-	}
-	return append(dst, *fences...), nil
 }
 
 // serviceCells is the time table of one service and signal.

@@ -120,7 +120,7 @@ func (r *countReader) listKeyRanges(signal record.Signal, seconds secondRange) [
 func (r *countReader) listBlockSpans(table *timeTable, ranges []keyRange) ([]span, error) {
 	if r.fencesOffset != table.Fences.Offset {
 		var err error
-		if r.fences, err = r.appendFences(r.fences[:0], table); err != nil {
+		if r.fences, err = r.appendAllCells(r.fences[:0], table.Fences.blockTable); err != nil {
 			r.fences, r.fencesOffset = r.fences[:0], 0
 			return nil, err
 		}
