@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"container/list"
 	"sync"
 
 	"github.com/torvik/tombline/internal/records/record"
@@ -65,33 +66,27 @@ type cacheKey struct {
 }
 
 type cacheEntry struct {
-	value any
-	// isUsed is set by a hit, which then touches no other entry.
-	isUsed         bool
-	key            cacheKey
-	sizeBytes      int64
-	previous, next *cacheEntry
+	key       cacheKey
+	value     any
+	sizeBytes int64
 }
 
-// lruCache approximates the order of last use with the CLOCK algorithm.
 type lruCache struct {
 	mutex                    sync.Mutex
 	capacityBytes, sizeBytes int64
-	entries                  map[cacheKey]*cacheEntry
-	slotsByFile              map[*File]map[int]struct{}
-	// oldest is the start of the circular list of the entries, or nil.
-	oldest *cacheEntry
+	elements                 map[*File]map[int]*list.Element
+	recency                  list.List
 }
 
 func (c *lruCache) get(key cacheKey) any {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entry := c.entries[key]
-	if entry == nil {
+	element := c.elements[key.file][key.slot]
+	if element == nil {
 		return nil
 	}
-	entry.isUsed = true
-	return entry.value
+	c.recency.MoveToFront(element)
+	return element.Value.(cacheEntry).value
 }
 
 // add stores value and returns it, or the value that another caller stored first.
@@ -99,23 +94,17 @@ func (c *lruCache) get(key cacheKey) any {
 func (c *lruCache) add(key cacheKey, value any, sizeBytes int64) any {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry := c.entries[key]; entry != nil {
-		return entry.value
+	if element := c.elements[key.file][key.slot]; element != nil {
+		return element.Value.(cacheEntry).value
 	}
-	if c.entries == nil {
-		c.entries, c.slotsByFile = map[cacheKey]*cacheEntry{}, map[*File]map[int]struct{}{}
+	if c.elements == nil {
+		c.elements = map[*File]map[int]*list.Element{}
 	}
-	if c.slotsByFile[key.file] == nil {
-		c.slotsByFile[key.file] = map[int]struct{}{}
+	if c.elements[key.file] == nil {
+		c.elements[key.file] = map[int]*list.Element{}
 	}
-	entry := &cacheEntry{key: key, value: value, isUsed: true}
-	if c.oldest == nil {
-		c.oldest, entry.previous = entry, entry
-	}
-	entry.previous, entry.next = c.oldest.previous, c.oldest
-	entry.previous.next, entry.next.previous = entry, entry
-	c.entries[key], c.slotsByFile[key.file][key.slot] = entry, struct{}{}
-	c.addBytesLocked(entry, sizeBytes)
+	c.elements[key.file][key.slot] = c.recency.PushFront(cacheEntry{key, value, sizeBytes})
+	c.addBytesLocked(sizeBytes)
 	return value
 }
 
@@ -123,50 +112,40 @@ func (c *lruCache) add(key cacheKey, value any, sizeBytes int64) any {
 func (c *lruCache) grow(key cacheKey, value any, sizeBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry := c.entries[key]; entry != nil && entry.value == value {
-		c.addBytesLocked(entry, sizeBytes)
+	if element := c.elements[key.file][key.slot]; element != nil && element.Value.(cacheEntry).value == value {
+		element.Value = cacheEntry{key, value, element.Value.(cacheEntry).sizeBytes + sizeBytes}
+		c.addBytesLocked(sizeBytes)
 	}
 }
 
-func (c *lruCache) addBytesLocked(entry *cacheEntry, sizeBytes int64) {
-	entry.sizeBytes += sizeBytes
+func (c *lruCache) addBytesLocked(sizeBytes int64) {
 	for c.sizeBytes += sizeBytes; c.sizeBytes > c.capacityBytes; {
-		if c.oldest.isUsed {
-			c.oldest.isUsed, c.oldest = false, c.oldest.next
-		} else {
-			c.removeEntry(c.oldest)
-		}
+		c.removeElement(c.recency.Back())
 	}
 }
 
 // replace is add, except that value takes the place of an older one.
 func (c *lruCache) replace(key cacheKey, value any, sizeBytes int64) {
 	c.mutex.Lock()
-	if entry := c.entries[key]; entry != nil {
-		c.removeEntry(entry)
+	if element := c.elements[key.file][key.slot]; element != nil {
+		c.removeElement(element)
 	}
 	c.mutex.Unlock()
 	c.add(key, value, sizeBytes)
 }
 
-func (c *lruCache) removeEntry(entry *cacheEntry) {
-	if entry.next == entry {
-		c.oldest = nil
-	} else if c.oldest == entry {
-		c.oldest = entry.next
-	}
-	entry.previous.next, entry.next.previous = entry.next, entry.previous
+func (c *lruCache) removeElement(element *list.Element) {
+	entry := c.recency.Remove(element).(cacheEntry)
 	c.sizeBytes -= entry.sizeBytes
-	delete(c.entries, entry.key)
-	if delete(c.slotsByFile[entry.key.file], entry.key.slot); len(c.slotsByFile[entry.key.file]) == 0 {
-		delete(c.slotsByFile, entry.key.file)
+	if delete(c.elements[entry.key.file], entry.key.slot); len(c.elements[entry.key.file]) == 0 {
+		delete(c.elements, entry.key.file)
 	}
 }
 
 func (c *lruCache) removeFile(file *File) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for slot := range c.slotsByFile[file] {
-		c.removeEntry(c.entries[cacheKey{file, slot}])
+	for _, element := range c.elements[file] {
+		c.removeElement(element)
 	}
 }
