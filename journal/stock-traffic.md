@@ -118,3 +118,20 @@ Without an ingest ID the receiving node must inflate the body to find its partit
 | Huge pages for the whole heap, collapsed each second | -10% and -6%, loaded | |
 
 [Another entry](messages-and-copies.md#timed-designs) times one storage copy of the first stage, and claiming the ID at its owner while the body goes to a local log. Neither was kept.
+
+## Timer slack and latency
+
+Side by side on an idle machine, four runs of 12 s with 20 lookups and 3 searches a second:
+
+| | 1 ms | 4 ms |
+|---|--:|--:|
+| Records/CPU-s at 350,000 records/s | 166k to 175k | +10, 8, 5, 8% |
+| Ack p50; p99, ms | 18; 33 to 35 | 20 to 21; 38 |
+| Median trace lookup, ms | 3.2 to 3.3 | 4.7 to 5.2 |
+| Median service search, ms | 5.2 to 7.1 | 8.5 to 10.4 |
+| At 20,000 records/s: ack p50; trace lookup, ms | 4; 2.8 to 3.0 | 7; 5.4 to 5.7 |
+| At peak: batches of 500, one run; phones, two runs | | +3%; +1%, +1% |
+
+**It stays at 1 ms.** A short query would take 1.5 to 5 ms longer, and searches of the last hour may not get slower.
+
+`c4ce835` also gives the larger slack to the monitor thread alone. In two runs, 4 ms gained 11 and 2%, and 10 ms gained 5 and 11%, while lookups took 0.1 to 0.7 ms longer. That is promising, but was not kept. It resets the slack of 48 threads that it starts in advance, and later ones can inherit the larger. A blocked system call also keeps its P for up to twice the slack, whose effect on cold reads and one-core nodes was not measured.
