@@ -35,8 +35,38 @@ Their errors still took 2.7 times as long in an open window, which had about 120
 
 I expected equal file reads to give equal times. They did not: half of such a search is reading and decoding whole pages for about one row each.
 
+## Selected rows, merged runs and the share of a node
+
+The data is that of the scenario `last-hour`: 11.2 million records on three nodes with `GOMAXPROCS` 4, on a shared machine at a load average of 10 to 50. A temporary patch fixed the window at 6 row shards and kept it open across restarts, which left 138 runs for a node to read. Old and new clusters ran side by side, took batches of ten searches in random order, and then swapped their binaries. One start of a cluster differs from the next by about 7%, so smaller gains are uncertain.
+
+| Change | Gain by itself | Decision |
+|---|---|---|
+| Decode only the selected rows of a page that has up to 12 (`5dd13bc`) | Spans: 9% less CPU in an open window, 14% in a closed one, and 6% less time in both. Errors and log records: within the noise | Kept |
+| Give each node an equal share of the shards. The greedy choice gave them 2, 1 and 3 | 10 to 13% less time in an open window, 3 to 9% in a closed one | Kept as `0162b07` |
+| Merge every 12 runs of an open row shard (`8a81cfa`) | 5 to 12% less time, in the table below | **Reverted.** The load took 114.1 to 114.5 CPU seconds instead of 104.6 to 108.0 (+8%), and wrote 5.5 to 5.7 GB instead of 4.8 (+18%); three loads beside four |
+| One map and CLOCK eviction in the cache (`f5f5b15`) | Excluding the runs without the service: 0.31 instead of 0.37 ms. Totals were 14% shorter in one comparison and 7% longer in the next | **Reverted** |
+| Cache the fences of a run's time table, and read a sparse page once even when the result is full (`72000d0`, measured only together) | From 6% shorter to 7% longer | **Reverted** |
+
+The equal share was timed alone as `129082e`, which calls `BalanceFirstNodes` for every window. That took 65 instead of 10 ms for a month of 138,240 shards, and the probes of a search by subject assign windows too. A window already opens with balanced first holders, so `0162b07` reads from those while they are balanced, in 13 ms.
+
+Duration relative to `e9dc277`: the geometric mean and the worst of 12 medians of 60 searches. Every cluster was restarted before a service was asked for again.
+
+| Rare service | `e9dc277` | Open, before | Open, kept changes | Open, with merged runs too | Closed, before | Closed, kept changes |
+|---|--:|--:|--:|--:|--:|--:|
+| Errors | 3.2 ms | 1.39; 1.60 | 1.22; 1.36 | 1.16; 1.37 | 1.13; 1.48 | 1.03; 1.17 |
+| Spans | 6.2 ms | 1.34; 1.54 | 1.16; 1.38 | 1.02; 1.29 | 1.21; 1.37 | 1.02; 1.16 |
+| Log records | 4.8 ms | 1.51; 1.72 | 1.28; 1.42 | 1.14; 1.26 | 1.24; 1.45 | 1.09; 1.27 |
+
+**The target is still missed**, also with merged runs, whose column is the load that ended with the fewest files: 24 for a node to read.
+
+Wrong guesses:
+
+- I estimated 300 ns a row for merging. It was about 740, with the copy to the second holder, on runs of only 27,000 rows.
+- Merged runs first seemed to reach the target, at 0.89 to 0.98. That cluster had not been restarted with the other regrouped ones, and had the services in its cache.
+- I looked for the gap in CPU profiles, but a closed window took less CPU than `e9dc277` and more time. Only timing each phase on each node showed the uneven shares.
+
 ## What is left
 
-- Each run has dictionaries of its own, so the first search for a service in an open window decodes a dictionary block for nearly every row. Merging runs before the window closes would add about 300 ns a row to ingest, a fifth of all encoding. Not built.
-- Decoding only the selected rows of a page is not built either. It could spare at most a quarter of the CPU of such a search.
+- Each run has an index and dictionaries of its own. In an open window, a node spends about 0.35 ms on excluding runs and 0.3 to 0.8 ms on planning the others, and dictionary blocks take a tenth of the CPU of a first search. One row still needs the whole text of its columns decompressed. Less of any of these needs another format.
+- The open window of `last-hour` varies between runs. Its first half-second round decides the number of row shards, which was 11 to 63 in five equal loads. In one of them the window was merged after the restart that should only stop the rounds.
 - A count that starts within a second reads every page with a row of that second, and a block spreads those rows by owner. On 50 million records it took 115 ms, against 45 ms in an earlier run of `aba2d96`; alternately on 10 million they were equal.
