@@ -166,7 +166,7 @@ Two more paths were found by reading, and each was reproduced by a unit test.
 
 | Path | Effect | Fix | Rejected on paper |
 |---|---|---|---|
-| Without rounds, each storage replica expires its segments by itself, up to a minute apart. Discovery accepted the shorter copy. | The other kept a digest and linked records past the completion. | Discovery reads the dropped offsets in the next copy. Subject links follow once the uptime exceeds the retention, which covers the digests of a joining copy. | Expiry before each acknowledgement: the uptimes of two nodes still differ. |
+| Without rounds, each storage replica expires its segments by itself, up to a minute apart. Discovery accepted the shorter copy. | The other kept a digest and linked records past the completion. | Discovery reads the dropped offsets in the next copy. The first fix still accepted the shorter copy after the longer one had failed; the pass now fails. Subject links follow once the uptime exceeds the retention, which covers the digests of a joining copy. | Expiry before each acknowledgement: the uptimes of two nodes still differ. |
 | A scrub adds a pending marker to a segment that a locator run covers. | Later passes skipped the segment, so its linked records stayed. | The run is removed before the patch is logged, and built again. Only unread rows get such a marker. | Never narrowing by the marker: each pass would probe every link shard of the month. |
 
 In seed 664 a receipt lacked a download. One partition had no leader, so the export fixed its offset 2 s after that of the other, and took a record whose link lay beyond the other's offset. The record got no owner, and the export was deleted before the link tombstone came. Owners are now read through a second flush. The cause is taken from the history, and `TestOwnersAreReadThroughAFlushAfterThatOfTheRows` keeps it.

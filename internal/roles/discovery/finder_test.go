@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -140,6 +141,26 @@ func TestPassReadsWhatRetentionHasLeftInAnyCopy(t *testing.T) {
 		require.NoError(t, errors.Join(c.copies[copyID{node: 2}].DropThrough(2), c.copies[copyID{node: 3}].DropThrough(1)))
 		c.expectTraces(c.eraseRider(1), 1, 2)
 	})
+}
+
+func TestPassFailsWhileTheLongerCopyIsUnreadable(t *testing.T) {
+	for shortened, unreadable := range map[cluster.NodeID]cluster.NodeID{2: 3, 3: 2} {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			for trace := range 2 {
+				c.cutSegment(0, []record.Row{makeLinkRow(trace, makeRider(1))}, 2, 3)
+			}
+			require.NoError(t, errors.Join(c.copies[copyID{node: shortened}].DropThrough(1), c.copies[copyID{node: leaderID}].DropThrough(2)))
+			c.onOpen = func(id copyID) error { return injectErrorIf(id.node == unreadable) }
+			sequence := c.eraseRider(1)
+			links, err := c.runPass(sequence)
+			if err == nil {
+				t.Fatalf("the pass succeeds with %d tombstones while node %d fails, expected an error", len(links), unreadable)
+			}
+			synctest.Wait()
+			c.onOpen = nil
+			c.expectTraces(sequence, 0, 1)
+		})
+	}
 }
 
 func TestRetentionLeavesUnreadRowsWithoutAnyWindow(t *testing.T) {

@@ -153,8 +153,8 @@ func (p *pass) applyOutcome(current *target) bool {
 	case current.IsSpill && storageThrough > current.After:
 		current.Through, current.nodes, current.failure = min(current.Through, storageThrough), p.listStorageNodes(current.Partition), nil
 		return false
-	case current.Shard == nil && current.result.Start > current.After && len(current.nodes) > 0:
-		// Retention has shortened this copy. The next one may still hold those rows, and their linked records.
+	case current.Shard == nil && current.result.Start > current.After && (len(current.nodes) > 0 || current.failure != nil):
+		// Retention has shortened this copy. An unread one may still hold those rows, and their linked records.
 		current.Through = min(current.Through, current.result.Start)
 		return false
 	}
