@@ -59,7 +59,7 @@ func (h *Host) openReplica(ctx context.Context, request replicaRequest, deadline
 // down and the collectors extrapolate it, so their arrivals go back by the length of that outage.
 // Moving the earlier ones back by as much keeps the order among partitions.
 func orderParts(listed []store.Part, now time.Duration) []part {
-	parts, next, shift := make([]part, len(listed)), now, time.Duration(0)
+	parts, next, minArrival, shift := make([]part, len(listed)), now, now, time.Duration(0)
 	for index, current := range slices.Backward(listed) {
 		if lead := current.Arrival - shift - next; lead > maxClockSkew {
 			shift += lead
@@ -68,8 +68,9 @@ func orderParts(listed []store.Part, now time.Duration) []part {
 			shift = max(current.Arrival-next, 0)
 		}
 		next = max(min(next, current.Arrival-shift), 0)
-		current.Arrival = min(current.Arrival, now)
-		parts[index] = part{Part: current, Order: next}
+		minArrival = min(minArrival, current.Arrival)
+		parts[index] = part{current, next, unshiftedTimes{current.Arrival, minArrival}}
+		parts[index].Arrival = min(current.Arrival, now)
 	}
 	return parts
 }
@@ -108,7 +109,7 @@ func (h *Host) describeReplica(ctx context.Context, request replicaRequest, maxW
 			}
 		}
 		for _, piece := range pieces {
-			added := part{Part: piece, Order: whole.Order}
+			added := part{piece, whole.Order, whole.unshiftedTimes}
 			described.Parts, weight = append(described.Parts, added), weight+added.getWeight()
 		}
 	}
@@ -143,7 +144,10 @@ func selectLookahead(parts []part, through uint64, request *lookaheadRequest) (l
 	if sufficient >= 0 && sumWeights(parts[sufficient+1:]) > minSkippedWeight {
 		parts, through = parts[:sufficient+1], parts[sufficient].Offsets.Through
 	}
-	last := slices.IndexFunc(parts, func(p part) bool { return p.Order > request.NewestOrder+layout.LookaheadMargin })
+	last := slices.IndexFunc(parts, func(p part) bool {
+		// A replica without space may never get the parts that followsOutage asks for.
+		return p.Order > request.NewestOrder+layout.LookaheadMargin && (!isComplete || p.followsOutage(request.NewestTimes))
+	})
 	if last < 0 {
 		return through, isComplete
 	}
@@ -151,6 +155,12 @@ func selectLookahead(parts []part, through uint64, request *lookaheadRequest) (l
 		return through, true
 	}
 	return parts[last].Offsets.Through, true
+}
+
+// followsOutage reports whether p is a margin after newest on the clock of the collectors, or after the end of
+// the outage that holds newest. Order alone is too high in a partition that was down with the controllers.
+func (p *part) followsOutage(newest unshiftedTimes) bool {
+	return p.LoggedArrival > newest.LoggedArrival+layout.LookaheadMargin || p.Order > newest.MinArrival+layout.LookaheadMargin
 }
 
 func sumWeights(parts []part) (weight int64) {

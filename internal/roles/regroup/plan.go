@@ -42,6 +42,7 @@ type plan struct {
 	partCount                    int
 	rowCount, sizeBytes          int64
 	oldestArrival, newestArrival time.Duration
+	newestTimes                  unshiftedTimes
 	// limitUsage is the highest weight of a source over its limit.
 	limitUsage float64
 	// hasBacklog is set if due parts are left.
@@ -137,6 +138,7 @@ func (p *plan) addPart(partition int, added *part) {
 	p.ranges[partition].RowCount += added.RowCount
 	p.partCount, p.rowCount, p.sizeBytes = p.partCount+1, p.rowCount+added.RowCount, p.sizeBytes+added.SizeBytes
 	p.oldestArrival, p.newestArrival = min(p.oldestArrival, added.Arrival), max(p.newestArrival, added.Arrival)
+	p.newestTimes = unshiftedTimes{max(p.newestTimes.LoggedArrival, added.LoggedArrival), max(p.newestTimes.MinArrival, added.MinArrival)}
 }
 
 // selectSources picks one replica of each partition, and divides the partitions among the healthy ones by their speed.

@@ -82,6 +82,15 @@ type part struct {
 	store.Part
 	// Order is Arrival without the jumps of the cluster clock. It never decreases within a partition.
 	Order time.Duration `json:"order"`
+	unshiftedTimes
+}
+
+// unshiftedTimes compares the parts of partitions whose Order removes different shares of one jump.
+type unshiftedTimes struct {
+	// LoggedArrival is the arrival as the collector has extrapolated it.
+	LoggedArrival time.Duration `json:"logged_arrival"`
+	// MinArrival is the lowest LoggedArrival from this part on. Within an outage, the clock resumed there.
+	MinArrival time.Duration `json:"min_arrival"`
 }
 
 // minRowWeight is the weight of a row that compresses to less.
@@ -97,6 +106,8 @@ type lookaheadRequest struct {
 	NewestOrder time.Duration `json:"newest_order"`
 	// Delay is how long a row waits for the rest of its trace.
 	Delay time.Duration `json:"delay"`
+	// NewestTimes holds the highest values of the round.
+	NewestTimes unshiftedTimes `json:"newest_times"`
 }
 
 // sourceRange is what a round takes of one partition.

@@ -72,7 +72,7 @@ func (d *Driver) setLookaheads(ctx context.Context, next *plan, flushed []uint64
 	newestOrder := slices.Max(next.orders)
 	_, err := callConcurrently(ctx, len(next.ranges), func(ctx context.Context, partition int) (*uint64, error) {
 		input := &next.ranges[partition]
-		request := &lookaheadRequest{replicaRequest{input.Partition, input.Offsets.After, max(flushed[partition], input.Offsets.Through)}, newestOrder, d.Delay}
+		request := &lookaheadRequest{replicaRequest{input.Partition, input.Offsets.After, max(flushed[partition], input.Offsets.Through)}, newestOrder, d.Delay, next.newestTimes}
 		lookahead, err := callNode(ctx, d.Transport, next.sources[partition], lookaheadMethod, request)
 		if err == nil {
 			input.Lookahead = max(*lookahead, input.Offsets.Through)
