@@ -402,6 +402,21 @@ A model that wrote none of these changes read each diff, and asked whether the o
 
 `TestPassAcceptsACopyThatRetentionHasShortened` required the [leak of an unread copy](simulation.md#copies-that-discovery-does-not-read). Its replacement, `TestPassReadsWhatRetentionHasLeftInAnyCopy`, was written during this check.
 
+A second such check covered the later changes.
+
+| Test | Commit | Was the old one wrong? | Verdict |
+|---|---|---|---|
+| `TestSpillIsQueryableWhileStorageIsFullAndRefusesAtItsQuota` | 8c7342e | Outdated. It required a needless wait: the floor of a replica already keeps unscrubbed segments out (I7). | **Had two gaps.** Linked records were checked only after storage had space again, and are now checked at the completion. No test of the cause `disk_full` was left; `TestFailedScrubReportsAFullDisk` covers its classification, but not the API. |
+| `TestPassReadsWhatRetentionHasLeftInAnyCopy` | b69dc15 | Yes. It required the leak. | Stricter, but both copies always answered. `TestPassFailsWhileTheLongerCopyIsUnreadable` **found the same leak** when the first copy fails. Fixed. |
+| `TestSubjectLinkLeavesAnIndexedMarkerInALaterRow` | c592229 | Too weak. It had no locator. | Stricter. It fails without the fix. |
+| `TestScrubLowersTheCountsOfAnHourWithFewWrites` | a781c9b | Yes. A count of 0 passed. | Stricter, with the same upper limits |
+| `TestFixtureOpensWithItsData` | 2d2062b | No, only divided into functions | As strict. No assertion is lost, and the archive is unchanged. |
+| `checkListedDownloads` | d6ff8d8 | Yes. It exempted the omitted download. | Stricter. Only the formerly exempt case may be listed as unchecked, and a unit test refuses that for a live export. |
+| `checkRandomCount` | 443bc2c to e741303 | No | **Was diluted.** Half of the counts by resource became counts of one service. Those now follow the unrestricted count, and half of the masks have link tombstones. It passes. |
+| `checkRandomSearch` | The same | Outdated by the field | As strict: a quarter still has no service. It now also checks `UsedPageTimes` and `BoundServiceRows`, by which a search skips slices and segments. It passes. |
+
+The review of the product changes beside it found [a lookahead that ended too early](rounds.md#the-lookahead).
+
 ## Not covered
 
 On separate machines: the loss of all 3 log replicas. [faults-at-peak.md](faults-at-peak.md) adds peak load, retention, bit flips, a failing fsync, the loss of most controllers, and the Prometheus and Loki APIs. These clusters are too small for the tombstone tree and for deferred heartbeats; [scaling.md](scaling.md) has the failures of larger ones. Most faults last a few seconds, so spill stayed small.

@@ -60,6 +60,8 @@ The local runs have 16 single-role processes in three zones, six storage nodes o
 
 In the second run, 74% of the read attempts failed and searches took minutes, while lookups had a p99 of 1.6 s. The old code, without the burst, kept up for the 8 minutes that it ran on those disks; the new one fell behind during the backfill of the new key. Nodes on one core cannot show the priority, because the scans of a waiting node take the core from the others. In the third run, 2.5 minutes of arrivals are half of a disk, and a lagging replica needs them for a round. Its windows also closed every few seconds while the disks were nearly full.
 
+Two rounds failed once each, with "file already closed" and with "does not hold shard". `TestAttemptSurvivesTheRemovalOfItsInputAtAnyStep` produces the first by removing the replicas of a source, and the second by expiring a window whose links the join reads, which takes a retention below the link horizon. That the runs had these causes is an inference. Neither attempt commits, the next one does, and the shards match the model. The cost is one attempt and a next round of half the size.
+
 The priority was measured with a core for each storage node, which other programs also used, a backlog of 2.2 GB and two clients that scan without a pause. The runs alternated. The target of 20 s was not measured apart from it, and the other changes not for speed.
 
 | | MB/s within rounds | Scans in 45 s |

@@ -157,9 +157,7 @@ func TestSpillIsQueryableWhileStorageIsFullAndRefusesAtItsQuota(t *testing.T) {
 	// The storage nodes scrub within their reserve, and the collectors scrub the spill.
 	waitUntilErased(t, entry, erasureID)
 	expectNoBytes(t, cluster, sent.listErasedIDs()...)
-	for _, node := range slices.Concat(collectors, storage) {
-		expectOnlyLinkRows(t, node, sent.listErasedIDs())
-	}
+	expectLinkedRecordsErased(t, entry, sent)
 
 	for _, node := range storage {
 		node.Kill()

@@ -170,15 +170,17 @@ func (s *sentRecords) listErasedIDs() (riderIDs []string) {
 }
 
 // countTraceRecords returns the number of spans and log records in the traces that named one of the
-// first riderCount riders before the request for that rider. No traffic may run.
+// first riderCount riders before the request for that rider.
 func (s *sentRecords) countTraceRecords(t *testing.T, node *harness.Node, riderCount workload.Rider) (count int) {
 	t.Helper()
 	var prefixes []string
+	s.mutex.Lock()
 	for traceKey, rider := range s.namingTraces {
 		if rider < riderCount {
 			prefixes = append(prefixes, fmt.Sprintf("%016x", traceKey))
 		}
 	}
+	s.mutex.Unlock()
 	if len(prefixes) == 0 {
 		t.Fatalf("no trace names one of the first %d riders", riderCount)
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/records/wire"
+	"github.com/torvik/tombline/internal/roles/catalog"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -112,6 +115,61 @@ func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
 	}
 	if failureCount < 20 {
 		t.Errorf("%d attempts have failed, expected at least 20", failureCount)
+	}
+}
+
+func TestAttemptSurvivesTheRemovalOfItsInputAtAnyStep(t *testing.T) {
+	faults := map[string]func(c *testCluster){
+		"file already closed": func(c *testCluster) {
+			for id, replica := range c.nodes[0].replicas {
+				partition := &c.clusterMap.Partitions[id]
+				partition.Storage = slices.DeleteFunc(slices.Clone(partition.Storage), func(r cluster.Replica) bool { return r.Node == c.nodes[0].id })
+				require.NoError(c.t, replica.Close())
+			}
+		},
+		"does not hold shard": func(c *testCluster) {
+			// The retention of this input is 0, so every closed window expires.
+			_, _ = c.applyDelta(catalog.PlanStep(c.buildInput(), func() layout.Round { return 0 }), nil)
+		},
+	}
+	for expectedError, injectFault := range faults {
+		failureCount := 0
+		for seed := range uint64(12) {
+			runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
+				logTraces := func(firstTrace int) {
+					for index := range 20 {
+						c.logBatch([]modelRecord{{trace: firstTrace + index}, {trace: firstTrace + index + 1, rider: index + 1}}, nil)
+					}
+				}
+				logTraces(1)
+				c.compact()
+				logTraces(100)
+				startedAt := time.Now()
+				c.compact()
+				roundDuration, earlierCount := time.Since(startedAt), len(c.records)
+				logTraces(200)
+				_, err := c.term.flushPartitions(t.Context(), partitionCount, 0, flushTimeout)
+				require.NoError(t, err)
+				c.advanceTime(time.Minute)
+				time.AfterFunc(roundDuration*time.Duration(seed)/12+1, func() { injectFault(c) })
+				if _, err := c.term.runStep(t.Context()); err != nil && strings.Contains(err.Error(), expectedError) {
+					failureCount++
+				}
+				if c.advanceTime(2 * prepareTimeout); c.Layout().ExpiredThrough > 0 {
+					c.records = c.records[earlierCount:]
+					for index := range c.records {
+						c.records[index].visibleCount = len(c.records)
+					}
+				}
+				if laterFailureCount := c.compact(); laterFailureCount > 0 {
+					t.Fatalf("%d later attempts have failed, expected 0", laterFailureCount)
+				}
+				c.requireAllRegrouped()
+			})
+		}
+		if failureCount == 0 {
+			t.Errorf("no attempt has failed with %q", expectedError)
+		}
 	}
 }
 

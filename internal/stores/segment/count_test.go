@@ -114,7 +114,34 @@ func checkRandomCount(t *testing.T, random *rand.Rand, f *File, rows []record.Ro
 		}
 		return key
 	}
-	isSelected := func(*record.Row) bool { return true }
+	var erased *Predicate
+	if len(masked) > 0 {
+		erased = newRiderPredicate(masked...)
+		erased.Candidates = Candidates(max(random.IntN(9)-6, 0))
+		// With many link tombstones, a count reads every page of a rare service.
+		for hash := range 2000 * random.Uint64N(2) {
+			erased.TraceHashes = append(erased.TraceHashes, hash)
+		}
+	}
+	compareCounts := func(isSelected func(*record.Row) bool, interrupt func()) {
+		expected := map[string]uint64{}
+		for index := range rows {
+			if r := &rows[index]; isSelected(r) && r.Signal == selection.Signal && selection.overlapsTime(r.Time, r.Time) && !slices.Contains(masked, int(r.Kind)) {
+				expected[getKey(r)]++
+			}
+		}
+		const unselectedKey = "another service"
+		actual, _ := tallyRows(t, f.NewScan(&selection, nil, erased), func(r *record.Row) string {
+			if isSelected(r) {
+				return getKey(r)
+			}
+			return unselectedKey
+		}, interrupt)
+		if delete(actual, unselectedKey); !maps.Equal(actual, expected) {
+			t.Fatalf("selection %+v: %d groups differ from the %d expected", selection, len(actual), len(expected))
+		}
+	}
+	selectEveryRow := func(*record.Row) bool { return true }
 	if len(rows) > 0 && selection.Columns&(ColumnResource|ColumnAttributes) == ColumnResource && random.IntN(2) == 0 {
 		sample := &rows[random.IntN(len(rows))]
 		// Half of the services have a masked row.
@@ -122,31 +149,13 @@ func checkRandomCount(t *testing.T, random *rand.Rand, f *File, rows []record.Ro
 			sample = &rows[index]
 		}
 		if name := string(record.ServiceName(sample.Resource)); name != "" {
+			compareCounts(selectEveryRow, func() {})
 			selection.Signal, selection.ServiceNames = sample.Signal, []string{name}
-			isSelected = func(r *record.Row) bool { return string(record.ServiceName(r.Resource)) == name }
+			compareCounts(func(r *record.Row) bool { return string(record.ServiceName(r.Resource)) == name }, interrupt)
+			return
 		}
 	}
-	expected := map[string]uint64{}
-	for index := range rows {
-		if r := &rows[index]; isSelected(r) && r.Signal == selection.Signal && selection.overlapsTime(r.Time, r.Time) && !slices.Contains(masked, int(r.Kind)) {
-			expected[getKey(r)]++
-		}
-	}
-	var erased *Predicate
-	if len(masked) > 0 {
-		erased = newRiderPredicate(masked...)
-		erased.Candidates = Candidates(max(random.IntN(9)-6, 0))
-	}
-	const unselectedKey = "another service"
-	actual, _ := tallyRows(t, f.NewScan(&selection, nil, erased), func(r *record.Row) string {
-		if isSelected(r) {
-			return getKey(r)
-		}
-		return unselectedKey
-	}, interrupt)
-	if delete(actual, unselectedKey); !maps.Equal(actual, expected) {
-		t.Fatalf("selection %+v: %d groups differ from the %d expected", selection, len(actual), len(expected))
-	}
+	compareCounts(selectEveryRow, interrupt)
 }
 
 // checkRandomSearch compares the rows of a random service and time range, and the time
@@ -171,7 +180,7 @@ func checkRandomSearch(t *testing.T, random *rand.Rand, f *File, rows []record.R
 	}
 	var buffer PageBuffer
 	var actual []record.Row
-	isRead, oldestFirst := map[uint32]bool{}, random.IntN(2) == 0
+	isRead, oldestFirst, wasLastSlice := map[uint32]bool{}, random.IntN(2) == 0, false
 	for cursor := selection.NewTimeCursor(f.Header(), true); selection.CanMatch(f.Header()) && !cursor.IsEmpty(); {
 		var pages []PageSummary
 		bounds := cursor.TimeRange
@@ -182,6 +191,10 @@ func checkRandomSearch(t *testing.T, random *rand.Rand, f *File, rows []record.R
 				pages, isRead[page.Number] = append(pages, page), true
 			}
 		}))
+		if wasLastSlice && len(pages) > 0 {
+			t.Fatalf("selection %+v lists new pages after a slice without UsedPageTimes", selection)
+		}
+		wasLastSlice = wasLastSlice || !scan.UsedPageTimes()
 		for _, page := range pages {
 			pageRows, err := scan.ReadPage(page.Number, &buffer)
 			require.NoError(t, err)
@@ -193,6 +206,9 @@ func checkRandomSearch(t *testing.T, random *rand.Rand, f *File, rows []record.R
 		}
 	}
 	recordtest.RequireSameRows(t, actual, filterRows(rows, isRequired))
+	if bound := f.BoundServiceRows(&selection); bound < len(actual) {
+		t.Fatalf("BoundServiceRows(%+v) = %d, expected at least %d", selection, bound, len(actual))
+	}
 }
 
 // requireExactCountIndex checks that the cells and the raw bytes of f hold no more than rows.
