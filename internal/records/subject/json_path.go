@@ -25,6 +25,10 @@ func (s *scanner) scanJSONPaths(l *layer) {
 		case character == '}' && depth > 0:
 			depth--
 			s.path = s.path[:base+min(depth, maxJSONDepth)]
+			// If the parent object is truncated, the objects of the next log entry do not belong to its key.
+			if next := getByte(text, skipClass(text, offset+1, classSpace)); depth > 0 && depth <= maxJSONDepth && next != ',' && next != '{' && !isClosingBracket(next) {
+				s.path[len(s.path)-1] = nil
+			}
 		case character == '"' && depth > 0:
 			end, valueStart := readJSONString(l, offset)
 			if valueStart >= 0 && depth <= maxJSONDepth {

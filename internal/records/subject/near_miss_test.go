@@ -2,6 +2,7 @@ package subject_test
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"html"
 	"math/rand/v2"
@@ -68,6 +69,38 @@ func TestTokenBoundaries(t *testing.T) {
 	}
 }
 
+// In each text $V is a user ID and $N is an unrelated number.
+func TestValueBelongsToItsOwnEntry(t *testing.T) {
+	const userID, unrelatedNumber = "48213007", "77120034"
+	matcher, replacer := newMatcher(t), strings.NewReplacer("$V", userID, "$N", unrelatedNumber)
+	for name, entries := range map[string][]string{
+		"table with an index":      {"INFO\n   fare   user_id\n0     3   $V", "user_id=7 $N"},
+		"table without an index":   {"INFO\nuser_id   fare\n$V  3", "$N user_id=7"},
+		"row without padding":      {"INFO\nuser_id  name city\n$V Åsas $N"},
+		"unclosed HTML table":      {"<tr><th>user_id</th></tr></thead>\n<tbody>\n  <tr><td>$V</td></tr>", "<tr><td>$N</td></tr>"},
+		"truncated parameters":     {"where user_id=?", "where\n  fare=?\n  and a=?\nbinding parameter (1:BIGINT) <- [$N]", "user_id=$V"},
+		"unindented condition":     {"where user_id=?\nand fare=?\nbinding parameter (1:BIGINT) <- [$V]"},
+		"label after an escape":    {"WHERE a = $1 AND user_id = $2\nparameters: $1 = '7', $2 = '$V'", "WHERE a = ? AND b = ?]\n[parameters: (7, $N)]"},
+		"label before an escape":   {`{"sql":"where user_id = $2 and a = $1","bindings":[7,"$V"]}`, "WHERE a = $1 AND b = $2]\n[parameters: (7, $N)]"},
+		"literal #22 in SQL":       {"WHERE user_id = ? AND note = '#22' AND b = ?]\n[parameters: ($V, $N)]"},
+		"truncated JSON":           {`{"user":{"id":$V}`, `{"id":$N}`},
+		"key that starts a string": {`"user":map[string]interface {}{"id":$V}`, `{"user":"ada","id":$N}`},
+		"pair between two lists":   {"[7]", `{<<"user_id">>,<<"$V">>}`, `{"columns":["fare"],"values":[[$N]]}`},
+	} {
+		texts := []string{replacer.Replace(strings.Join(entries, entrySeparator))}
+		for _, encode := range encoders {
+			texts = append(texts, encode(texts[0]))
+		}
+		for _, text := range texts {
+			for value, expected := range map[string]bool{userID: true, unrelatedNumber: false} {
+				if isErasedFromText(t, matcher, "user.id", value, text) != expected {
+					t.Errorf("%s: match of %s = %t, expected %t in %q", name, value, !expected, expected, text)
+				}
+			}
+		}
+	}
+}
+
 // encoders are what pipelines do to a log line.
 var encoders = []func(string) string{
 	func(text string) string {
@@ -90,33 +123,44 @@ func generateID(random *rand.Rand, kind int) string {
 	return fmt.Sprintf("%08x-7425-40de-944b-%012x", random.Uint32(), random.Uint64()>>16)
 }
 
-// TestErasureRemovesOnlyItsSubject joins lines about other people, near misses and, for
-// a number, lines with that number under other keys. Half of the texts also get one line of the subject.
+const entrySeparator = "\nINFO next entry\n"
+
+var (
+	anyFormats = slices.Concat(keyedFormats, keylessFormats)
+	seedCount  = flag.Uint64("nearmiss.seeds", 10_000, "number of seeds of TestErasureRemovesOnlyItsSubject")
+)
+
+// generateNearMissText joins lines about other people, near misses and, for a number, lines with
+// that number under other keys. Half of the texts also get one line of value, and are expected to match.
+func generateNearMissText(seed uint64) (text, value string, expected bool) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	choose := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+	kind := random.IntN(6) % 4 * random.IntN(2)
+	value = generateID(random, kind)
+	var lines []string
+	for range 1 + random.IntN(3) {
+		other := choose(generateID(random, kind), value+"0", "1"+value, "x"+value, value+"x", value+"-2", value+"_2", value+".2", value[1:], value[:len(value)-1])
+		if kind == 0 && random.IntN(2) == 0 {
+			lines = append(lines, strings.ReplaceAll(choose(unrelatedFormats...), "$V", value))
+		} else {
+			lines = append(lines, strings.ReplaceAll(choose(anyFormats...), "$V", other))
+		}
+	}
+	expected = random.IntN(2) == 0
+	if expected {
+		lines = slices.Insert(lines, random.IntN(len(lines)+1), strings.ReplaceAll(choose(keyedFormats...), "$V", value))
+	}
+	text = strings.Join(lines, entrySeparator)
+	for range random.IntN(4) {
+		text = encoders[random.IntN(len(encoders))](text)
+	}
+	return text, value, expected
+}
+
 func TestErasureRemovesOnlyItsSubject(t *testing.T) {
-	matcher, anyFormats := newMatcher(t), slices.Concat(keyedFormats, keylessFormats)
-	for seed := range uint64(10_000) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		choose := func(choices ...string) string { return choices[random.IntN(len(choices))] }
-		kind := random.IntN(6) % 4 * random.IntN(2)
-		value := generateID(random, kind)
-		var lines []string
-		for range 1 + random.IntN(3) {
-			other := choose(generateID(random, kind), value+"0", "1"+value, "x"+value, value+"x", value+"-2", value+"_2", value+".2", value[1:], value[:len(value)-1])
-			if kind == 0 && random.IntN(2) == 0 {
-				lines = append(lines, strings.ReplaceAll(choose(unrelatedFormats...), "$V", value))
-			} else {
-				lines = append(lines, strings.ReplaceAll(choose(anyFormats...), "$V", other))
-			}
-		}
-		expected := random.IntN(2) == 0
-		if expected {
-			lines = slices.Insert(lines, random.IntN(len(lines)+1), strings.ReplaceAll(choose(keyedFormats...), "$V", value))
-		}
-		text := strings.Join(lines, "\nINFO next entry\n")
-		for range random.IntN(4) {
-			text = encoders[random.IntN(len(encoders))](text)
-		}
-		if isErasedFromText(t, matcher, "user.id", value, text) != expected {
+	matcher := newMatcher(t)
+	for seed := range *seedCount {
+		if text, value, expected := generateNearMissText(seed); isErasedFromText(t, matcher, "user.id", value, text) != expected {
 			t.Errorf("seed %d: match of %s = %t, expected %t in %q", seed, value, !expected, expected, text)
 		}
 	}

@@ -57,7 +57,14 @@ func (r reader) readArrayColumn(start, end int) bool {
 	if !rowLabels.contains(name) || getByte(text, valueStart) != '[' || getByte(text, skipSpace(text, valueStart+1)) != '[' {
 		return false
 	}
-	r.readRows(skipSpace(text, valueStart+1), bytes.Count(before[opening:], []byte(",")))
+	columnIndex := 0
+	for offset := r.skipElement(start-len(before)+opening+1, false); offset < start; offset = r.skipElement(offset+1, false) {
+		if text[offset] != ',' {
+			return false // The list closes before the key.
+		}
+		columnIndex++
+	}
+	r.readRows(skipSpace(text, valueStart+1), columnIndex)
 	return true
 }
 

@@ -89,7 +89,7 @@ func (r reader) resolveParameters() {
 	text, p := r.text, &r.parameters
 	p.isResolved, p.bindings, p.positional, p.named = true, p.bindings[:0], p.positional[:0], nil
 	// Entity Framework logs "[@name=value]" before the statement.
-	earlierList, lastPlaceholder := -1, 0
+	earlierList, firstPlaceholder, lastPlaceholder := -1, 0, 0
 	// Knex logs its bindings before the statement too. isNumbered is set after a line of Hibernate.
 	unusedList, isNumbered := -1, false
 	for offset := 0; offset < len(text) && r.consumeLookahead(1); {
@@ -97,6 +97,9 @@ func (r reader) resolveParameters() {
 		switch {
 		case strings.IndexByte(placeholderSigns, character) >= 0:
 			if end, name := skipPlaceholder(text, offset); end >= 0 {
+				if !isPending {
+					firstPlaceholder = offset
+				}
 				if isNumbered {
 					p.positional, isNumbered = p.positional[:0], false
 				}
@@ -120,7 +123,10 @@ func (r reader) resolveParameters() {
 				if hasPrefixAt(text, start, "[@") {
 					earlierList = start
 				}
-				if unusedList = -1; isPending {
+				if unusedList = -1; isPending && r.hasUndecodedEscape(firstPlaceholder, offset) {
+					// The escape may hide an earlier list, so a later layer binds these placeholders.
+					p.positional, p.named = p.positional[:0], nil
+				} else if isPending {
 					next = r.bindList(start)
 				} else if toLower(character) == 'b' && getByte(text, start) == '[' {
 					unusedList = start
@@ -165,7 +171,7 @@ func (r reader) bindNumberedParameter(offset int, isFirst bool) int {
 }
 
 // dropEarlierStatements forgets the placeholders in excess of the numbered parameters from offset on,
-// if a line without indentation follows them. Otherwise the text may lack its last parameters.
+// up to the last statement boundary among them.
 func (r reader) dropEarlierStatements(offset int) {
 	text, p := r.text, &r.parameters
 	numbered, _, _ := bytes.Cut(text[offset:], []byte("?"))
@@ -173,22 +179,47 @@ func (r reader) dropEarlierStatements(offset int) {
 	if !r.consumeLookahead(len(numbered)) || excessCount <= 0 {
 		return
 	}
-	start, end := p.positional[excessCount-1], p.positional[excessCount]
-	if hasEscape(text, start, end, r.character[:]) {
-		p.positional = p.positional[:0] // A later layer has the line ends.
-		return
-	}
-	for index := start; index < end; index++ {
-		if text[index] == '\n' && !hasClass(text, index+1, classSpace) {
+	// The last statement has more placeholders than parameters if the text is truncated.
+	for ; excessCount > 0; excessCount-- {
+		start, end := p.positional[excessCount-1], p.positional[excessCount]
+		if !r.consumeLookahead(end-start) || r.hasUndecodedEscape(start, end) {
+			p.positional = p.positional[:0] // A later layer has the line ends.
+			return
+		}
+		if hasStatementBoundary(text[start:end]) {
 			p.positional = p.positional[excessCount:]
 			return
 		}
 	}
 }
 
+// continuationKeywords cannot start a statement or a log entry.
+var continuationKeywords = wordSet{"and", "or", "limit", "offset"}
+
+// hasStatementBoundary reports whether a line of text after the first starts without indentation or one of continuationKeywords.
+func hasStatementBoundary(text []byte) bool {
+	for offset := skipLine(text, 0); offset < len(text); offset = skipLine(text, offset) {
+		if !hasClass(text, offset, classSpace) && !continuationKeywords.contains(text[offset:skipName(text, offset)]) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasUndecodedEscape reports whether a later layer decodes an escape in [start, end).
+// It ignores proxyQuote, which most texts keep in every layer.
+func (r reader) hasUndecodedEscape(start, end int) bool {
+	for part := range bytes.SplitSeq(r.text[start:end], []byte(proxyQuote)) {
+		if hasEscape(part, 0, len(part), r.character[:]) {
+			return true
+		}
+	}
+	return false
+}
+
 // isWithinNextLine reports whether at most one line ends in [start, end). An escape leaves that to a later layer.
 func (r reader) isWithinNextLine(start, end int) bool {
-	return r.consumeLookahead(end-start) && bytes.Count(r.text[start:end], []byte("\n")) <= 1 && !hasEscape(r.text, start, end, r.character[:])
+	return r.consumeLookahead(end-start) && bytes.Count(r.text[start:end], []byte("\n")) <= 1 && !r.hasUndecodedEscape(start, end)
 }
 
 // isUnlabeledList reports whether the brackets that open at offset hold parameters, unlike "(3 rows)" and "[parameters: ...]".

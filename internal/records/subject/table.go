@@ -54,7 +54,8 @@ func (r reader) readTableColumn(start, end int) {
 const minColumnGap = 2
 
 // readAlignedCells reads, in each line from offset on, the word that starts at startColumn or ends at endColumn,
-// as the key does in header. It stops at a line without one word for each name, or one more for the index of pandas.
+// as the key does in header. It stops at a line without one word for each name, or one more for the index of pandas,
+// and at a line that has neither padding nor a word aligned with each name, which is a sentence.
 func (r reader) readAlignedCells(offset int, header []byte, startColumn, endColumn int) {
 	text, nameCount := r.text, countWords(header)
 	if nameCount < 2 || !bytes.Contains(bytes.TrimSpace(header), []byte("  ")) || endColumn < len(header) && header[endColumn] != ' ' {
@@ -65,6 +66,9 @@ func (r reader) readAlignedCells(offset int, header []byte, startColumn, endColu
 		lineEnd := skipLine(text, offset)
 		line, _, _ := bytes.Cut(bytes.TrimRight(text[offset:lineEnd], "\r\n"), []byte(`"`))
 		if wordCount := countWords(line); !r.consumeLookahead(lineEnd-offset) || wordCount != nameCount && wordCount != nameCount+1 || startColumn >= len(line) {
+			return
+		}
+		if !bytes.Contains(line, []byte("  ")) && (!r.consumeLookahead(len(header)) || !isAlignedRow(line, header)) {
 			return
 		}
 		start, end := startColumn, endColumn
@@ -81,6 +85,25 @@ func (r reader) readAlignedCells(offset int, header []byte, startColumn, endColu
 			r.probeShortest(offset+start, offset+end)
 		}
 	}
+}
+
+// isAlignedRow reports whether each name in header starts or ends at the same column as a word in line.
+// It stops at the first non-ASCII byte of line, after which offsets differ from display columns.
+func isAlignedRow(line, header []byte) bool {
+	isAligned := false
+	for column := 0; column <= len(header) && !hasClass(line, column, classNonASCII); column++ {
+		if isWordBoundary(header, column, column-1) {
+			isAligned = isWordBoundary(line, column, column-1)
+		} else if isWordBoundary(header, column-1, column) && !isAligned && !isWordBoundary(line, column-1, column) {
+			return false
+		}
+	}
+	return true
+}
+
+// isWordBoundary reports whether innerOffset is in a word of line, and outerOffset is at a space or out of range.
+func isWordBoundary(line []byte, innerOffset, outerOffset int) bool {
+	return getByte(line, innerOffset) > ' ' && getByte(line, outerOffset) <= ' '
 }
 
 func countWords(line []byte) (count int) {
@@ -157,13 +180,19 @@ func (r reader) readHTMLColumn(start, end int) {
 }
 
 // scanHTMLRow visits the text after the last tag in each cell of the next row from offset on.
-// cellCount is 0 if the table or the lookahead ends first.
+// cellCount is 0 if the table or the lookahead ends first. Text outside a tag before the row ends the table.
 func (r reader) scanHTMLRow(offset int, visit func(index, start, end int)) (rowEnd, cellCount int) {
-	for textStart := offset; offset < len(r.text) && r.consumeLookahead(1); offset++ {
+	for textStart, isInRow := offset, false; offset < len(r.text) && r.consumeLookahead(1); offset++ {
 		switch {
 		case r.text[offset] == '>':
 			textStart = offset + 1
+		case !isInRow && offset == textStart && hasClass(r.text, offset, classSpace):
+			textStart++
 		case r.text[offset] != '<':
+		case !isInRow && r.text[textStart] != '<':
+			return offset, 0
+		case hasPrefixAt(r.text, offset, "<tr"):
+			isInRow = true
 		case hasPrefixAt(r.text, offset, "</th>"), hasPrefixAt(r.text, offset, "</td>"):
 			visit(cellCount, textStart, offset)
 			cellCount++
