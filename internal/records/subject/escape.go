@@ -106,7 +106,7 @@ func hasEscape(text []byte, start, end int, buffer []byte) bool {
 			continue
 		}
 		for index := range escapeKinds {
-			if kind := &escapeKinds[index]; hasPrefixAt(text, offset, kind.introducer) {
+			if kind := &escapeKinds[index]; text[offset] == kind.introducer[0] && hasPrefixAt(text, offset, kind.introducer) {
 				if decoded, size := kind.decode(buffer[:0], text, offset); size > 0 && (offset < end || !hasClass(decoded, 0, classDelimiter)) {
 					return true
 				}

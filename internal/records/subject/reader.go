@@ -110,9 +110,9 @@ func (r reader) skipOperator(offset int) (valueStart int, isLoose bool) {
 	if end := skipName(text, start+1); getByte(text, start) == '(' && getByte(text, end) == ')' && isScalarType(text[start+1:end]) {
 		start = skipSpace(text, end+1)
 	}
-	if !isAlphanumeric(getByte(text, start)) {
+	if first := getByte(text, start); !isAlphanumeric(first) {
 		for _, operator := range operators {
-			if hasPrefixAt(text, start, operator) {
+			if first == operator[0] && hasPrefixAt(text, start, operator) {
 				// Form encoding turns the space of `"user_id": 7` into a plus sign.
 				if start += len(operator); isQuoted && operator == ":" && getByte(text, start) == '+' {
 					start++
