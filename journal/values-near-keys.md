@@ -28,6 +28,40 @@ Only the shortest plausible reading *names* a subject. Placeholders, prose and s
 
 - One line removed the wrong record. Hibernate logs each parameter on a line of its own, ending in brackets, so the first was bound to the last placeholder. They are now bound by their numbers.
 - Added: bindings before their statement, `@p0`, quoted table aliases, tables aligned by spaces, HTML cells, `/users?id=7`, MySQL's duplicate entry and triples with `=`.
-- Added later: the quoting of `shlex`, HTML tables with a header row, and pydantic's three forms of an error. The new formats changed the draws of the near-miss property, which then found another wrong removal: Hibernate's numbers counted the placeholders of an earlier statement without parameters. A list also bound across lines whose ends were still escaped. With both fixed, 74 of a million seeds fail, against none of the 10,000 that the test runs. One is a miss. The others remove a text in which an unrelated number equals the erased ID, such as a table that runs into the next entry.
+- Added later: the quoting of `shlex`, HTML tables with a header row, and pydantic's three forms of an error. The new formats changed the draws of the near-miss property, which then found another wrong removal: Hibernate's numbers counted the placeholders of an earlier statement without parameters. A list also bound across lines whose ends were still escaped. With both fixed, 74 of a million seeds still failed, against none of the 10,000 that the test runs.
 - Left: pickle, whose integers are binary, and Perl's class after its object, which needs a backward scan through quotes.
 - `user_48213007` stays unmatched on purpose. `usr_48213007` is a whole distinctive ID, and rider 48213007 may be someone else.
+
+## Readers that ran into the next entry
+
+204 of 3,000,000 seeds failed. Removing entries and encoders from each text while it still failed left six classes. Each needs at least two entries in one text, and each was a fault of the matcher: the generator is unchanged.
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 100 | Hibernate's parameter 1 bound to an earlier statement if the last parameters were missing. Only one gap between placeholders was checked for a new statement. | Search back to the last statement boundary. `and`, `or`, `limit` and `offset` start none. |
+| 41 | An HTML table without `</table>` took the rows of the next one. | Text between rows ends it. |
+| 37 | `INFO next entry` passed as a row of two columns and an index, so the table went on. | A row has padding, or a word aligned with every name. |
+| 21 | An escape hid the label of a list (`\nparameters`, `\"bindings\"`), so `$2` bound to the next statement's list. | A list after an escape is left to a later layer. |
+| 4 | An unclosed JSON object kept its key `user` for later objects. | The key ends with its object, unless a comma, a closing bracket or another object follows. |
+| 1 (the miss) | A pair between two unrelated lists was read as a column name. | The list must still be open at the key. |
+
+Not built: requiring alignment of every row, which would end a table at a cell that overflows its width, and ending an HTML table at a second header row, which pandas prints for a named index.
+
+12,000,000 seeds then passed. `go test ./internal/records/subject -run OnlyItsSubject -nearmiss.seeds N` runs a million in about 30 s. `TestValueBelongsToItsOwnEntry` has each class. `FuzzText` ran 1,293,379 times without a failure.
+
+Time against the parent of 3a2522e, as the median ratio of 60 alternating pairs, on a machine where single runs varied by a factor of 2:
+
+| Input | With the fixes | And a first-byte check in `skipOperator` and `hasEscape` |
+|---|---|---|
+| The test formats | 1.04 | 0.95 |
+| `real_lines.jsonl` | 1.05 | 0.92 |
+| `BenchmarkRecord/lean/parse_match` | 1.01 | 1.04 |
+| `BenchmarkRecord/rich/parse_match` | 1.02 | 1.01 |
+
+With both versions sharing one CPU, which cancels most of that noise, 20 pairs gave 1.00 (0.96 to 1.04) for lean and 1.01 (0.96 to 1.09) for rich.
+
+The generator always puts `INFO next entry` between entries. By reading the code, these remain outside it:
+
+- A statement with `$2` and no logged parameters takes those of the next statement in the same text.
+- Two tables with no line between them are read as one.
+- With missing Hibernate parameters, an unindented `where` line of one statement counts as a new statement.
