@@ -414,6 +414,7 @@ A second such check covered the later changes.
 | `checkListedDownloads` | d6ff8d8 | Yes. It exempted the omitted download. | Stricter. Only the formerly exempt case may be listed as unchecked, and a unit test refuses that for a live export. |
 | `checkRandomCount` | 443bc2c to e741303 | No | **Was diluted.** Half of the counts by resource became counts of one service. Those now follow the unrestricted count, and half of the masks have link tombstones. It passes. |
 | `checkRandomSearch` | The same | Outdated by the field | As strict: a quarter still has no service. It now also checks `UsedPageTimes` and `BoundServiceRows`, by which a search skips slices and segments. It passes. |
+| `TestErasureRemovesOnlyItsSubject` | 4a69b19 | No, its generator only moved into `generateNearMissText` | As strict. Both generators gave the same text, value and expected result for each of the 10,000 default seeds. The formats, encoders and assertion are unchanged. |
 
 The review of the product changes beside it found [a lookahead that ended too early](rounds.md#the-lookahead).
 

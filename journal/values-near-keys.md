@@ -60,8 +60,31 @@ Time against the parent of 3a2522e, as the median ratio of 60 alternating pairs,
 
 With both versions sharing one CPU, which cancels most of that noise, 20 pairs gave 1.00 (0.96 to 1.04) for lean and 1.01 (0.96 to 1.09) for rich.
 
-The generator always puts `INFO next entry` between entries. By reading the code, these remain outside it:
+## Entries without a separator
 
-- A statement with `$2` and no logged parameters takes those of the next statement in the same text.
-- Two tables with no line between them are read as one.
-- With missing Hibernate parameters, an unindented `where` line of one statement counts as a new statement.
+The generator always puts `INFO next entry` between entries. Reading the code gave three cases outside it. 12 examples in `TestValueBelongsToItsOwnEntry` reproduced them, plain and in each encoding: 8 wrong removals and 4 misses. All now pass.
+
+| Case | Fix | Still matches, as ambiguous |
+|---|---|---|
+| A statement with `$2` and no parameters took those of the next | A list binds only to the last statement if a later line starts one, outside quotes and parentheses, and `$1` occurs on both sides. | Statements on one line or with named placeholders. Those after `;`, a comment or a keyword such as `with`, `union` or `for`. A number that the last statement does not use. If a labeled list without a statement follows, the entries are interleaved and both lists bind. |
+| Two adjacent tables were read as one | A line of names without digits, after a row with a number, is a new header if two of these hold: it repeats a column name, the cell under the key ends in `id`, another cell is under a number. | A header with less evidence: `bytes,count` has the form of the row `ada,free`. |
+| With truncated Hibernate parameters, an unindented `where` started a statement, which both missed the ID and matched another value | Clause keywords continue a statement, as does a line after `?,`, `(` or such a keyword. A log prefix, a verb or a second `where` starts one. | |
+
+Left: with truncated Hibernate parameters, any other unindented line, such as `set a=?` after an earlier placeholder, still starts a statement.
+
+Not built, because each causes a miss:
+
+- Starting a statement at every repeated `$1`. Unions, upserts and batches repeat it.
+- Ending a table at any line without digits. One row with a textual ID would hide all later rows.
+
+The first version of `splitHTMLRow` overwrote the text of the shared layer and panicked. The package's tests, a million seeds and 30 s of `FuzzText` passed with it. A check of the time on repeated fragments found it, and it has an example now.
+
+With the fixes, 1,000,000 seeds and 30 s of `FuzzText` pass, and 3,000,000 random sequences of SQL and table fragments cause no panic. For 9 repeated fragments, a byte took 1.0 to 1.5 times as long at 512 KiB as at 32 KiB.
+
+Time against 289c597, in 9 pairs with both versions sharing one CPU:
+
+| Input | Median ratio | Range |
+|---|---|---|
+| The test formats | 1.00 | 0.97 to 1.01 |
+| `BenchmarkRecord/lean/parse_match` | 0.99 | 0.96 to 1.01 |
+| `BenchmarkRecord/rich/parse_match` | 1.00 | 0.84 to 1.03 |

@@ -86,6 +86,36 @@ func TestValueBelongsToItsOwnEntry(t *testing.T) {
 		"truncated JSON":           {`{"user":{"id":$V}`, `{"id":$N}`},
 		"key that starts a string": {`"user":map[string]interface {}{"id":$V}`, `{"user":"ada","id":$N}`},
 		"pair between two lists":   {"[7]", `{<<"user_id">>,<<"$V">>}`, `{"columns":["fare"],"values":[[$N]]}`},
+
+		"statement without parameters": {"select 1 where a = $1 and user_id = $2\nselect 1 where user_id = $1 and b = $2\nparameters: $1 = '$V', $2 = '$N'"},
+		"statements with a log prefix": {"LOG: insert into t (a, user_id) values ($1, $2)", "LOG: update t set user_id = $1 where b = $2 [$V, $N]"},
+		"statements in JSON":           {`{"sql":"select 1 where a = $1 and user_id = $2"}`, `{"sql":"select 1 where user_id = $1 and b = $2","bindings":[$V,$N]}`},
+		"interleaved statements":       {"select 1 where user_id = $1\nselect 1 where a = $1\nparams: [$V]\nparams: [7]"},
+		"nested log entries":           {"select 1 where user_id = $1\nselect 1 where a = $1\nparams: [7]\nparams: [$V]"},
+		"batch with shared parameters": {"delete from a where user_id = $1;\ndelete from b where c = $1\nparams: [$V]"},
+		"statement quoted in an error": {"select 1 where a = $1 and user_id = $2\nLINE 1: select 1 where a = $1 an...\nparams: [$N, $V]"},
+		"union":                        {"select 1 where user_id = $1\nunion all\nselect 1 where a = $1\nparams: [$V]"},
+		"common table expression":      {"with a as (select 1 where user_id = $1)\nselect 1 where b = $1\nparams: [$V]"},
+		"subquery":                     {"select 1 where user_id = $1 and a in (\nselect 1 where b = $1)\nparams: [$V]"},
+		"upsert":                       {"insert into t (a, user_id) values ($2, $1) on conflict (a) do\nupdate set b = $1\nparams: [$V, $N]"},
+		"verb in a comment":            {"select 1 where user_id = $1\n-- next: select more\nor a = $1\nparams: [$V]"},
+		"verb in a literal":            {"select 1 where user_id = $1 and a = '\nselect one' or b = $1\nparams: [$V]"},
+
+		"adjacent CSV tables":      {"user_id,fare\n$V,3\ntrip_id,fare\n$N,3"},
+		"adjacent Markdown tables": {"| a | user_id |\n|---|---|\n| 3 | $V |\n| b | trip_id |\n|---|---|\n| 3 | $N |"},
+		"adjacent aligned tables":  {"INFO\n   fare   user_id\n0     3  $V\n   fare     bytes\n0     3  $N"},
+		"adjacent HTML tables":     {"<tr><th>a</th><th>user_id</th></tr><tr><td>3</td><td>$V</td></tr><tr><th>a</th><th>trip_id</th></tr><tr><td>3</td><td>$N</td></tr>"},
+		"HTML row of th elements":  {"<tr><th>user_id</th></tr><tr><th>ada</th></tr><tr><td>$V</td></tr>"},
+		"rows of words":            {"user_id,fare\n7,3\nada,free\n7,3\nno_id,NULL\n$V,$N"},
+		"repeated header":          {"user_id,fare\n7,3\nuser_id,fare\n$V,$N"},
+		"header of two rows":       {"user_id,fare\nid,fare\n$V,$N"},
+
+		"key before an unindented where": {"update t set user_id=?\nwhere fare=?\nbinding parameter (1:BIGINT) <- [$V]"},
+		"key in an unindented where":     {"update t set fare=?\nwhere user_id=?\nbinding parameter (1:BIGINT) <- [$N]", "user_id=$V"},
+		"unindented assignments":         {"update t set\nuser_id=?,\nfare=?\nfrom b\nwhere\nc=?\nbinding parameter (1:BIGINT) <- [$V]"},
+		"keyword in a log prefix":        {"Order service: select 1 where fare=?\nOrder service: select 1 where user_id=?\nbinding parameter (1:BIGINT) <- [$V]"},
+		"truncated statement":            {"update t set fare=?,\nselect 1 where user_id=?\nbinding parameter (1:BIGINT) <- [$V]"},
+		"unindented subquery":            {"where user_id=? and a in (select b from c\nwhere d=?)\nbinding parameter (1:BIGINT) <- [$V]"},
 	} {
 		texts := []string{replacer.Replace(strings.Join(entries, entrySeparator))}
 		for _, encode := range encoders {

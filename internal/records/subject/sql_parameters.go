@@ -42,6 +42,15 @@ type parameters struct {
 	// positional and named hold the offsets of the placeholders that no list has followed yet.
 	positional []int
 	named      map[string][]int
+	// listEnd is the offset at which the last bound list ends, or -1. statementStart is that of the statement being bound, or 0.
+	listEnd, statementStart int
+	skipped                 []skippedStatements
+}
+
+// skippedStatements holds the placeholders of several statements, of which only the last was bound to the list at listStart.
+type skippedStatements struct {
+	named     map[string][]int
+	listStart int
 }
 
 // readPlaceholder reads the parameters that are logged for the placeholder at start.
@@ -88,6 +97,7 @@ var parameterLabels = wordSet{"parameters", "params", "args", "arguments", "bind
 func (r reader) resolveParameters() {
 	text, p := r.text, &r.parameters
 	p.isResolved, p.bindings, p.positional, p.named = true, p.bindings[:0], p.positional[:0], nil
+	p.listEnd = -1
 	// Entity Framework logs "[@name=value]" before the statement.
 	earlierList, firstPlaceholder, lastPlaceholder := -1, 0, 0
 	// Knex logs its bindings before the statement too. isNumbered is set after a line of Hibernate.
@@ -123,6 +133,9 @@ func (r reader) resolveParameters() {
 				if hasPrefixAt(text, start, "[@") {
 					earlierList = start
 				}
+				if !isPending {
+					r.bindSkippedStatements(start)
+				}
 				if unusedList = -1; isPending && r.hasUndecodedEscape(firstPlaceholder, offset) {
 					// The escape may hide an earlier list, so a later layer binds these placeholders.
 					p.positional, p.named = p.positional[:0], nil
@@ -143,7 +156,7 @@ func (r reader) resolveParameters() {
 		r.bindList(unusedList)
 	}
 	slices.SortStableFunc(p.bindings, func(a, b binding) int { return a.placeholder - b.placeholder })
-	p.named = nil
+	p.named, p.skipped = nil, nil
 }
 
 // bindNumberedParameter binds one placeholder by ` [2] as [BIGINT] - [7]` or ` (2:BIGINT) <- [7]`
@@ -186,24 +199,11 @@ func (r reader) dropEarlierStatements(offset int) {
 			p.positional = p.positional[:0] // A later layer has the line ends.
 			return
 		}
-		if hasStatementBoundary(text[start:end]) {
+		if hasStatementBoundary(text, start, end) {
 			p.positional = p.positional[excessCount:]
 			return
 		}
 	}
-}
-
-// continuationKeywords cannot start a statement or a log entry.
-var continuationKeywords = wordSet{"and", "or", "limit", "offset"}
-
-// hasStatementBoundary reports whether a line of text after the first starts without indentation or one of continuationKeywords.
-func hasStatementBoundary(text []byte) bool {
-	for offset := skipLine(text, 0); offset < len(text); offset = skipLine(text, offset) {
-		if !hasClass(text, offset, classSpace) && !continuationKeywords.contains(text[offset:skipName(text, offset)]) {
-			return true
-		}
-	}
-	return false
 }
 
 // hasUndecodedEscape reports whether a later layer decodes an escape in [start, end).
@@ -250,9 +250,44 @@ func (p *parameters) addPlaceholder(offset int, name []byte) {
 
 // bindList binds the pending placeholders to the list at start, and returns the offset after it.
 func (r reader) bindList(start int) int {
-	end := r.bindElements(start)
-	r.parameters.positional, r.parameters.named = r.parameters.positional[:0], nil
-	return end
+	p := &r.parameters
+	r.skipEarlierStatements(start)
+	p.listEnd = r.bindElements(start)
+	p.positional, p.named, p.statementStart = p.positional[:0], nil, 0
+	return p.listEnd
+}
+
+// skipEarlierStatements restricts the list at listStart to the last statement, if the numbering restarts at $1 there.
+func (r reader) skipEarlierStatements(listStart int) {
+	p := &r.parameters
+	offsets := p.named["1"]
+	// A list without a label on a line of its own may belong to any of the statements.
+	if len(offsets) < 2 || getByte(r.text, listStart-1) == '\n' || listStart < offsets[0] {
+		return
+	}
+	start, end := min(p.listEnd+1, offsets[0]), offsets[len(offsets)-1]
+	if !r.consumeLookahead(end - start) {
+		return
+	}
+	if r.hasUndecodedEscape(start, end) {
+		p.named = nil // A later layer has the line ends and keywords.
+	} else if p.statementStart = findLastStatement(r.text[:end], start, offsets[0]); p.statementStart > 0 {
+		p.skipped = append(p.skipped, skippedStatements{p.named, listStart})
+	}
+}
+
+// bindSkippedStatements handles a list at start that has no statement. The log entries are then
+// interleaved in an unknown order, so each skipped statement is bound to both lists.
+func (r reader) bindSkippedStatements(start int) {
+	p := &r.parameters
+	for _, statements := range p.skipped {
+		p.named = statements.named
+		r.bindElements(statements.listStart)
+		if !r.consumeLookahead(r.bindElements(start) - start) {
+			break
+		}
+	}
+	p.named, p.skipped = nil, nil
 }
 
 func (r reader) bindElements(offset int) int {
@@ -289,7 +324,10 @@ func (r reader) bindElements(offset int) int {
 			if !r.consumeLookahead(1) {
 				break
 			}
-			p.bindings = append(p.bindings, binding{placeholder, value})
+			// A parameter that the last statement does not use belongs to an earlier one.
+			if placeholder >= p.statementStart || placeholders[len(placeholders)-1] < p.statementStart {
+				p.bindings = append(p.bindings, binding{placeholder, value})
+			}
 		}
 		end, hasNext := r.findSeparator(offset, isBracketed)
 		if offset = end; !hasNext {

@@ -36,12 +36,12 @@ func (r reader) readTableColumn(start, end int) {
 	}
 	// ClickHouse draws the names into the top border.
 	if junction := []byte("┬"); bytes.Contains(text[lineStart:start], []byte("┌")) {
-		r.readCells(skipLine(text, offset), "│", 1+bytes.Count(text[lineStart:start], junction), 2+bytes.Count(text[lineStart:offset], junction))
+		r.readCells(skipLine(text, offset), text[lineStart:offset], "│", 1+bytes.Count(text[lineStart:start], junction), 2+bytes.Count(text[lineStart:offset], junction))
 		return
 	}
 	for _, separator := range cellSeparators {
 		if separatorCount := bytes.Count(text[lineStart:offset], []byte(separator)); separatorCount > 0 {
-			r.readCells(skipLine(text, offset), separator, bytes.Count(text[lineStart:start], []byte(separator)), separatorCount)
+			r.readCells(skipLine(text, offset), text[lineStart:offset], separator, bytes.Count(text[lineStart:start], []byte(separator)), separatorCount)
 			return
 		}
 	}
@@ -61,6 +61,8 @@ func (r reader) readAlignedCells(offset int, header []byte, startColumn, endColu
 	if nameCount < 2 || !bytes.Contains(bytes.TrimSpace(header), []byte("  ")) || endColumn < len(header) && header[endColumn] != ' ' {
 		return
 	}
+	var previousRow []byte
+	columnIndex := max(countWords(header[:min(endColumn, len(header))])-1, 0)
 	for r.isLoose = true; offset < len(text); offset = skipLine(text, offset) {
 		// The table may also end a string.
 		lineEnd := skipLine(text, offset)
@@ -81,7 +83,10 @@ func (r reader) readAlignedCells(offset int, header []byte, startColumn, endColu
 		default:
 			return
 		}
-		if end-start <= MaxTextValueBytes {
+		if isColumnName(line[start:end]) && isNextHeader(header, previousRow, line, columnIndex, bytes.Fields) {
+			return
+		}
+		if previousRow = line; end-start <= MaxTextValueBytes {
 			r.probeShortest(offset+start, offset+end)
 		}
 	}
@@ -113,14 +118,18 @@ func countWords(line []byte) (count int) {
 	return count
 }
 
-// readCells reads the cell with columnIndex of each line from offset on, until one has other than separatorCount separators.
-func (r reader) readCells(offset int, separator string, columnIndex, separatorCount int) {
+// readCells reads the cell with columnIndex of each line from offset on, until one has other than
+// separatorCount separators or replaces header.
+func (r reader) readCells(offset int, header []byte, separator string, columnIndex, separatorCount int) {
 	text := r.text
+	var previousRow []byte
+	splitCells := func(row []byte) [][]byte { return bytes.Split(row, []byte(separator)) }
 	for r.isLoose = true; offset < len(text); {
 		lineEnd, count, cellStart, hasContent := skipLine(text, offset), 0, offset, false
 		if isLineEnd(text, offset) || !r.consumeLookahead(lineEnd-offset) {
 			return
 		}
+		row := text[offset:lineEnd]
 		for isQuoted := false; offset < lineEnd; offset++ {
 			isQuoted, hasContent = isQuoted != (text[offset] == '"'), hasContent || isAlphanumeric(text[offset])
 			if !isQuoted && hasPrefixAt(text, offset, separator) {
@@ -136,7 +145,11 @@ func (r reader) readCells(offset int, separator string, columnIndex, separatorCo
 			return
 		}
 		cell, _, _ := bytes.Cut(text[cellStart:lineEnd], []byte(separator))
-		if value := bytes.Trim(cell, "\" \r\n"); len(value) <= MaxTextValueBytes {
+		value := trimCell(cell)
+		if isColumnName(value) && isNextHeader(header, previousRow, row, columnIndex, splitCells) {
+			return
+		}
+		if previousRow = row; len(value) <= MaxTextValueBytes {
 			cellStart += len(cell) - len(bytes.TrimLeft(cell, "\" \r\n"))
 			r.probeShortest(cellStart, cellStart+len(value))
 		}
@@ -163,20 +176,30 @@ func (r reader) readHTMLColumn(start, end int) {
 	if columnCount == 0 || bytes.Contains(r.text[start:offset], []byte("</td>")) {
 		return
 	}
+	var previousRow []byte
+	header := r.text[start:offset]
 	for r.isLoose = true; ; {
+		rowStart := offset
 		var valueStart, valueEnd, cellCount int
 		offset, cellCount = r.scanHTMLRow(offset, func(index, cellStart, cellEnd int) {
 			if index == columnIndex {
 				valueStart, valueEnd = cellStart, cellEnd
 			}
 		})
-		if cellCount != columnCount {
+		row := r.text[rowStart:offset]
+		if cellCount != columnCount || hasPrefixAt(r.text, valueEnd, "</th>") && isNextHeader(header, previousRow, row, columnIndex, r.splitHTMLRow) {
 			return
 		}
-		if valueEnd-valueStart <= MaxTextValueBytes {
+		if previousRow = row; valueEnd-valueStart <= MaxTextValueBytes {
 			r.probeShortest(valueStart, valueEnd)
 		}
 	}
+}
+
+func (r reader) splitHTMLRow(row []byte) (cells [][]byte) {
+	r.layer = &layer{text: row} // The caller shares the original layer.
+	r.scanHTMLRow(0, func(_, start, end int) { cells = append(cells, row[start:end]) })
+	return cells
 }
 
 // scanHTMLRow visits the text after the last tag in each cell of the next row from offset on.
