@@ -1,11 +1,13 @@
 package erasure
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -113,6 +115,22 @@ func (c *chunk) getRecord(sequence uint64) erasureRecord {
 	return erasureRecord{entry: c.Entries[sequence-c.After-1], sequence: sequence, requestedAt: c.RequestedAt, relocation: c.Relocation}
 }
 
+// parseChunkTime returns chunk.RequestedAt from the first bytes of the ledger value encoded.
+// If isParsed is false, the caller must decode the whole value.
+func parseChunkTime(encoded []byte) (requestedAt int64, isParsed bool) {
+	if !hasKnownVersion(encoded) {
+		return 0, false
+	}
+	rest, hasAfter := bytes.CutPrefix(encoded[1:], []byte(`{"after":`))
+	rest, hasTime := bytes.CutPrefix(bytes.TrimLeft(rest, "0123456789"), []byte(`,"requested_at":`))
+	if !hasAfter || !hasTime {
+		return 0, false
+	}
+	digits, _, isComplete := bytes.Cut(rest, []byte(","))
+	requestedAt, err := strconv.ParseInt(string(digits), 10, 64)
+	return requestedAt, isComplete && err == nil
+}
+
 // completion is one advance of the completed stamp, which is also its key.
 type completion struct {
 	Stamp       watermark.Stamp `json:"stamp"`
@@ -155,8 +173,12 @@ func writeValue(tx *control.Tx, key []byte, value any) error {
 	return nil
 }
 
+func hasKnownVersion(encoded []byte) bool {
+	return len(encoded) > 0 && encoded[0] != 0 && encoded[0] <= valueVersion
+}
+
 func decodeValue(key, encoded []byte, value any) error {
-	if len(encoded) == 0 || encoded[0] == 0 || encoded[0] > valueVersion {
+	if !hasKnownVersion(encoded) {
 		return fmt.Errorf("ledger value %q does not have a version from 1 to %d", key, valueVersion)
 	}
 	if err := json.Unmarshal(encoded[1:], value); err != nil {

@@ -20,8 +20,8 @@ const (
 	maxListLimit     = 1000
 	// maxListScanCount bounds the erasures that one page examines.
 	maxListScanCount = 100_000
-	// maxClockSetback is how far the request time of an erasure is taken to precede that of an earlier one at most.
-	maxClockSetback = 31 * 24 * time.Hour
+	// skippedBytesPerScanCount is how many bytes of a chunk outside the period count as one examined erasure.
+	skippedBytesPerScanCount = 1024
 )
 
 type listRequest struct {
@@ -139,34 +139,59 @@ func selectIndex(reader control.Reader, request *listRequest) (prefix string, fo
 	return entryPrefix, true, err
 }
 
+func (r *listRequest) containsTime(unixNanoseconds int64) bool {
+	requestedAt := convertTime(unixNanoseconds)
+	return !requestedAt.Before(r.Start) && (r.End.IsZero() || requestedAt.Before(r.End))
+}
+
 func (r *listRequest) selects(state ledgerState, erasure erasureRecord, foldsCase bool) bool {
-	requestedAt := convertTime(erasure.requestedAt)
-	return !requestedAt.Before(r.Start) && (r.End.IsZero() || requestedAt.Before(r.End)) &&
+	return r.containsTime(erasure.requestedAt) &&
 		(r.Reference == "" || erasure.Reference == r.Reference || foldsCase && strings.EqualFold(erasure.Reference, r.Reference)) &&
 		(r.Search == "" || strings.Contains(foldReference(erasure.Reference), r.Search)) &&
 		(r.State == "" || state.Completed.Covers(erasure.getRequiredStamp()) == (r.State == client.ErasureCompleted))
 }
 
 func (s *Service) listErasures(reader control.Reader, request *listRequest) (*listResponse, error) {
+	erasures, nextThrough, err := selectPage(reader, request)
+	if err != nil {
+		return nil, err
+	}
+	statuses, err := s.describeErasures(reader, erasures)
+	if err != nil {
+		return nil, err
+	}
+	return &listResponse{Statuses: *statuses, NextThrough: nextThrough}, nil
+}
+
+// selectPage returns the erasures of one page and listResponse.NextThrough. A clock jump or a restore
+// puts request times in any order, so it checks the time of every chunk (journal/erasure-ledger.md).
+func selectPage(reader control.Reader, request *listRequest) (erasures []erasureRecord, nextThrough uint64, err error) {
 	state, stateError := readState(reader)
 	prefix, foldsCase, err := selectIndex(reader, request)
 	if err = cmp.Or(stateError, err); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	after, through := uint64(0), min(request.Through, state.Head.Sequence)
 	switch request.State {
 	case client.ErasureBlocked:
 		if after, err = findOpenStart(reader, state); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	case client.ErasureCompleted:
 		through = min(through, state.Completed.Sequence)
 	}
-	response := &listResponse{}
-	var erasures []erasureRecord
 	var chunkError error
 	scanCount := 0
-	err = reader.Scan(makeKey(prefix, after+1), makeKey(prefix, max(after, through)+maxChunkEntryCount), true, func(key, _ []byte) bool {
+	err = reader.Scan(makeKey(prefix, after+1), makeKey(prefix, max(after, through)+maxChunkEntryCount), true, func(key, value []byte) bool {
+		// A key of the reference index has no value, so its chunk is always decoded.
+		if requestedAt, isParsed := parseChunkTime(value); isParsed && !request.containsTime(requestedAt) {
+			if scanCount >= maxListScanCount {
+				nextThrough = min(through, getLastNumber(key))
+				return false
+			}
+			scanCount += 1 + len(value)/skippedBytesPerScanCount
+			return true
+		}
 		var current chunk
 		if _, chunkError = readValue(reader, makeKey(entryPrefix, getLastNumber(key)), &current); chunkError != nil {
 			return false
@@ -175,23 +200,14 @@ func (s *Service) listErasures(reader control.Reader, request *listRequest) (*li
 			erasure := current.getRecord(sequence)
 			isSelected := request.selects(state, erasure, foldsCase)
 			if scanCount++; scanCount > maxListScanCount || (isSelected && len(erasures) == request.Limit) {
-				response.NextThrough = sequence
+				nextThrough = sequence
 				return false
 			}
 			if isSelected {
 				erasures = append(erasures, erasure)
 			}
 		}
-		// A restore can put old erasures after newer ones.
-		return current.After < state.RestoredSequence || convertTime(current.RequestedAt).Add(maxClockSetback).After(request.Start)
+		return true
 	})
-	if err = cmp.Or(err, chunkError); err != nil {
-		return nil, err
-	}
-	statuses, err := s.describeErasures(reader, erasures)
-	if err != nil {
-		return nil, err
-	}
-	response.Statuses = *statuses
-	return response, nil
+	return erasures, nextThrough, cmp.Or(err, chunkError)
 }
