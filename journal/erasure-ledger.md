@@ -25,6 +25,25 @@ The full 10 million, one run each, one batch at a time, with the client and all 
 
 The heap includes the tombstone set. Pebble's 64 MB of cache and memtables may lie outside it.
 
+## Listing a period
+
+On a fleet with one-core controllers, 10 million erasures and about 100 downloaded exports, `receipt download` for a period with about 350 erasures had not finished after 30 s.
+
+The list decoded the JSON of every chunk from the head back to 31 days before the start of the period, and summaries and receipts page through the list. The 31 days were an allowance for clock jumps, and also a fault: one erasure filed under a clock that was further behind ended the scan and hid all earlier ones. The downloads were a wrong guess. A receipt finds its downloads by key, and the summary, which reads none, was almost as slow.
+
+The list now parses `requested_at` from the first bytes of each chunk, decodes only the chunks of the period, and never stops at a time. A skipped chunk counts as one erasure, plus one for each KiB, towards the 100,000 that a page examines, so a call stays bounded.
+
+The ledger was loaded with `tombline-load services --tombstones 2000000`. Then came 17 downloaded exports of 834,000 spans, the 350 erasures of the period, and for the last row 8 million more. Old and new ran alternately, three times each, on a restarted three-node `tombline dev` with `GOMAXPROCS=1`. The 32 cores were shared (load average 70 to 95), so the times are approximate. All outputs of a command had the same checksum.
+
+| Seconds | Erasures | Decode every chunk | Parse the time first |
+|---|---|---|---|
+| `erase list` | 2 million | 3.7, 3.8, 3.9 | 0.25, 0.28, 0.24 |
+| `erase summary` | 2 million | 3.9, 4.0, 3.6 | 0.30, 0.22, 0.24 |
+| `receipt download` | 2 million | 4.4, 3.9, 4.4 | 0.43, 0.33, 0.39 |
+| `receipt download` | 10 million | 17.7, 18.7, 17.7 | 0.98, 1.05, 1.25 |
+
+The scan is still linear, and it now includes the chunks that are older than 31 days. Millions of erasures that were filed singly, and so have a chunk each, were not measured. Three designs were not built. A binary search is wrong after a clock jump or a restore. An index by time changes the format and needs a backfill. Time ranges cached in memory need invalidation after restores and snapshots, and the first call would still scan.
+
 ## What counts as a repeated request
 
 Ingest treats a batch without an ID as identified by its payload. The ledger does not. After a rule change, the same request means more than it did: it must wait for the backfill. Replaying the old, completed erasure would report completion early. For the same reason of never going back, a replay returns the current status and not the bytes of the first answer, which always say `blocked`.
