@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -309,12 +310,20 @@ func TestSubjectsAreFoundByTraceHash(t *testing.T) {
 			request.TraceHashes = append(request.TraceHashes, record.TraceDigest(makeDigest(trace)).Hash())
 		}
 		slices.Sort(request.TraceHashes)
-		for maxArrival, expected := range map[time.Duration][]record.Owner{0: {makeRider(1), makeRider(2), makeRider(3)}, time.Hour: {makeRider(1), makeRider(3)}} {
+		for maxArrival, expected := range map[time.Duration]map[int][]record.Owner{
+			0:         {1: {makeRider(1)}, 2: {makeRider(2)}, 3: {makeRider(3)}},
+			time.Hour: {1: {makeRider(1)}, 3: {makeRider(3)}},
+		} {
 			request.MaxArrival = maxArrival
 			actual, err := c.finder.FindSubjects(t.Context(), request)
 			require.NoError(t, err)
-			if len(actual) != len(expected) || slices.ContainsFunc(expected, func(rider record.Owner) bool { return !slices.Contains(actual, rider) }) {
-				t.Errorf("FindSubjects with MaxArrival %v = %v, expected %v", maxArrival, actual, expected)
+			expectedByHash := map[uint64][]record.Owner{}
+			for trace, riders := range expected {
+				expectedByHash[record.TraceDigest(makeDigest(trace)).Hash()] = riders
+			}
+			maps.DeleteFunc(actual, func(_ uint64, subjects []record.Owner) bool { return len(subjects) == 0 })
+			if !maps.EqualFunc(actual, expectedByHash, slices.Equal) {
+				t.Errorf("FindSubjects with MaxArrival %v = %v, expected %v", maxArrival, actual, expectedByHash)
 			}
 		}
 	})

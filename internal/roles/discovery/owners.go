@@ -120,18 +120,20 @@ type SubjectRequest struct {
 	// Map has every partition, and Head is the head of the ledger.
 	Map  *cluster.Map
 	Head uint64
-	// TraceHashes holds sorted results of record.TraceDigest.Hash.
+	// TraceHashes holds sorted, distinct results of record.TraceDigest.Hash.
 	TraceHashes []uint64
 	// MaxArrival, if positive, excludes the windows with a later arrival.
 	MaxArrival time.Duration
 }
 
-// FindSubjects returns the subjects that the traces of request are linked to. A subject may repeat.
-func (f *Finder) FindSubjects(ctx context.Context, request SubjectRequest) (subjects []record.Owner, err error) {
+// FindSubjects returns the subjects of each trace of request by its hash. Under load it waits for
+// a cut of every partition, however few those traces are.
+func (f *Finder) FindSubjects(ctx context.Context, request SubjectRequest) (map[uint64][]record.Owner, error) {
 	p := &pass{Finder: f, Request: Request{Map: request.Map, Through: request.Head, Head: request.Head}, maxArrival: request.MaxArrival}
 	if err := p.waitForErasureEntries(ctx); err != nil {
 		return nil, err
 	}
+	subjectsByHash := map[uint64][]record.Owner{}
 	for hashes := range slices.Chunk(request.TraceHashes, maxRequestTraceCount) {
 		// The second half of each digest is zero. See segment.Selection.TraceDigests.
 		traces, ownersByTrace := make([]byte, len(hashes)*traceBytes), map[record.TraceDigest][]record.Owner{}
@@ -141,11 +143,11 @@ func (f *Finder) FindSubjects(ctx context.Context, request SubjectRequest) (subj
 		if _, err := p.readRows(ctx, readRequest{Traces: traces}, Cursor{}, collectOwners(ownersByTrace)); err != nil {
 			return nil, err
 		}
-		for _, owners := range ownersByTrace {
-			subjects = link.AppendSubjects(subjects, owners)
+		for trace, owners := range ownersByTrace {
+			subjectsByHash[trace.Hash()] = link.AppendSubjects(subjectsByHash[trace.Hash()], owners)
 		}
 	}
-	return subjects, nil
+	return subjectsByHash, nil
 }
 
 // collectOwners returns a visitor that merges the owners of each row into ownersByTrace.

@@ -44,7 +44,7 @@ const (
 // LinkFinder is the interface of discovery.Finder.
 type LinkFinder interface {
 	FindLinks(ctx context.Context, request discovery.Request) (discovery.Cursor, error)
-	FindSubjects(ctx context.Context, request discovery.SubjectRequest) ([]record.Owner, error)
+	FindSubjects(ctx context.Context, request discovery.SubjectRequest) (map[uint64][]record.Owner, error)
 	GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool)
 }
 

@@ -22,7 +22,7 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-const linkHorizon = 2 * time.Minute
+const linkHorizon, retention = 2 * time.Minute, 4 * time.Minute
 
 // fakeFinder reports each of links once, in the first pass that reaches its erasure.
 type fakeFinder struct {
@@ -33,6 +33,8 @@ type fakeFinder struct {
 	failure error
 	// ownersByHash is what FindSubjects reads.
 	ownersByHash map[uint64]record.Owner
+	// lookupDuration is the duration of FindSubjects, and linkArrival the arrival of ownersByHash.
+	lookupDuration, linkArrival time.Duration
 }
 
 func (f *fakeFinder) update(change func()) {
@@ -71,16 +73,20 @@ func (f *fakeFinder) FindLinks(ctx context.Context, request discovery.Request) (
 	return discovery.Cursor{}, err
 }
 
-func (f *fakeFinder) FindSubjects(_ context.Context, request discovery.SubjectRequest) (subjects []record.Owner, err error) {
+func (f *fakeFinder) FindSubjects(_ context.Context, request discovery.SubjectRequest) (subjectsByHash map[uint64][]record.Owner, err error) {
+	subjectsByHash = map[uint64][]record.Owner{}
+	var duration time.Duration
+	f.update(func() { duration = f.lookupDuration })
+	time.Sleep(duration)
 	f.update(func() {
 		for _, hash := range request.TraceHashes {
-			if owner, found := f.ownersByHash[hash]; found {
-				subjects = append(subjects, owner)
+			if owner, found := f.ownersByHash[hash]; found && (request.MaxArrival == 0 || f.linkArrival <= request.MaxArrival) {
+				subjectsByHash[hash] = []record.Owner{owner}
 			}
 		}
 		err = f.failure
 	})
-	return subjects, err
+	return subjectsByHash, err
 }
 
 func (f *fakeFinder) GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -14,6 +15,7 @@ import (
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/discovery"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -29,6 +31,8 @@ const (
 	// maxTraceSetBytes keeps a command with two sets near 0.5 MB.
 	maxTraceSetBytes     = 192 << 10
 	traceSetScanInterval = 5 * time.Second
+	// A lookup takes sets until it has targetLookupTraceCount traces, whose subjects need about 30 MB.
+	targetLookupTraceCount = 256 << 10
 )
 
 // TraceHashes is the concatenation of ascending big-endian results of record.TraceDigest.Hash.
@@ -199,55 +203,106 @@ func (w *ledgerWriter) applyTraceLookup(result *traceLookupResult) error {
 	return recordMatches(w.tx, result.Report)
 }
 
-// runTraceLookups looks up the trace sets that are due while this controller leads. No erasure waits for it.
+// runTraceLookups looks up the trace sets that are due while this controller leads. No erasure waits
+// for it. Neither does retention, so the sets share lookups: the fixed cost of each is seconds.
 func (s *Service) runTraceLookups(ctx context.Context) {
-	for hasFailed := false; platform.Sleep(ctx, traceSetScanInterval) == nil; {
-		sets, err := listTraceSets(s.group, 0)
-		for index := 0; index < len(sets) && err == nil; index++ {
-			startedAt := time.Now()
-			// The pause halves the load on the storage nodes.
-			if err = s.lookUpTraceSetIfDue(ctx, sets[index]); err == nil {
-				err = platform.Sleep(ctx, time.Since(startedAt))
-			}
-		}
+	for delay, hasFailed := traceSetScanInterval, false; platform.Sleep(ctx, delay) == nil; {
+		startedAt := time.Now()
+		hasBacklog, err := s.lookUpDueTraceSets(ctx)
 		if err != nil && !hasFailed && ctx.Err() == nil {
 			s.env.Logger.Warn("the lookup of downloaded traces has failed and will be retried", "error", err)
 		}
-		hasFailed = err != nil
+		if delay, hasFailed = traceSetScanInterval, err != nil; hasBacklog && !hasFailed {
+			// The pause halves the load on the storage nodes.
+			delay = time.Since(startedAt)
+		}
 	}
 }
 
-// lookUpTraceSetIfDue records the subjects of the traces of set. A lookup before the final one
-// reads only the link rows that retention may remove before that.
-func (s *Service) lookUpTraceSetIfDue(ctx context.Context, set *traceSet) error {
+// lookUpDueTraceSets runs at most one early and one final lookup. An early lookup reads only
+// the link rows that retention may remove before the final one.
+func (s *Service) lookUpDueTraceSets(ctx context.Context) (hasBacklog bool, err error) {
+	sets, err := listTraceSets(s.group, 0)
+	if err != nil {
+		return false, err
+	}
 	now, horizon, retention := s.links.Clock.GetUptime(), s.links.Horizon, s.links.Retention
-	// A restored set can have the uptimes of another cluster.
-	if latest := link.ComputeSettledThrough(now, horizon) + horizon; set.FinalLookupAt == 0 || set.FinalLookupAt > latest {
-		set.FinalLookupAt = latest
-	} else if now < set.NextLookupAt {
-		return nil
-	}
-	result := &traceLookupResult{Set: *set, Report: DownloadReport{Export: set.Export, IsUnchecked: set.IsUnchecked}, IsFinal: now >= set.FinalLookupAt}
-	request := discovery.SubjectRequest{Head: s.Head()}
-	if result.Set.NextLookupAt = set.FinalLookupAt; retention > 0 && !result.IsFinal {
-		result.Set.NextLookupAt, request.MaxArrival = min(set.FinalLookupAt, now+retention/2), set.FinalLookupAt+horizon-retention
-	}
-	if result.IsFinal || request.MaxArrival > 0 {
-		hashes, err := set.readHashes(s.group)
-		if err := cmp.Or(err, s.waitUntilCurrent(ctx)); err != nil {
-			return err
+	early, final := traceLookup{}, traceLookup{isFinal: true}
+	for _, set := range sets {
+		// A restored set can have the uptimes of another cluster.
+		if latest := link.ComputeSettledThrough(now, horizon) + horizon; set.FinalLookupAt == 0 || set.FinalLookupAt > latest {
+			set.FinalLookupAt = latest
+		} else if now < set.NextLookupAt {
+			continue
 		}
-		for index := range hashes.countHashes() {
-			request.TraceHashes = append(request.TraceHashes, hashes.getHash(index))
+		if now >= set.FinalLookupAt {
+			final.sets = append(final.sets, set)
+			continue
 		}
-		request.Map = s.controller.Map()
-		subjects, err := s.links.Finder.FindSubjects(ctx, request)
-		for _, owner := range subjects {
-			result.Report.Fingerprints = append(result.Report.Fingerprints, getFingerprint(owner.Digest))
-		}
-		if err := cmp.Or(err, result.Report.removeDuplicates(s.group)); err != nil {
-			return err
+		if early.sets, set.NextLookupAt = append(early.sets, set), set.FinalLookupAt; retention > 0 {
+			set.NextLookupAt, early.maxArrival = min(set.FinalLookupAt, now+retention/2), max(early.maxArrival, set.FinalLookupAt+horizon-retention)
 		}
 	}
-	return propose(ctx, s.traceLookupCommand, result)
+	for _, lookup := range [...]traceLookup{early, final} {
+		setCount, lookupError := s.runTraceLookup(ctx, lookup)
+		hasBacklog, err = hasBacklog || setCount < len(lookup.sets), errors.Join(err, lookupError)
+	}
+	return hasBacklog, err
+}
+
+// traceLookup lists the sets that are due for an early lookup, or for the final one.
+type traceLookup struct {
+	sets    []*traceSet
+	isFinal bool
+	// maxArrival is discovery.SubjectRequest.MaxArrival. If it is 0, an early lookup reads nothing.
+	maxArrival time.Duration
+}
+
+// runTraceLookup records the subjects of the traces of the first setCount sets of lookup.
+func (s *Service) runTraceLookup(ctx context.Context, lookup traceLookup) (setCount int, err error) {
+	request, hashesBySet := discovery.SubjectRequest{MaxArrival: lookup.maxArrival}, make([]TraceHashes, len(lookup.sets))
+	for ; setCount < len(lookup.sets) && len(request.TraceHashes) < targetLookupTraceCount; setCount++ {
+		if !lookup.isFinal && lookup.maxArrival == 0 {
+			continue
+		}
+		if hashesBySet[setCount], err = lookup.sets[setCount].readHashes(s.group); err != nil {
+			return 0, err
+		}
+		for index := range hashesBySet[setCount].countHashes() {
+			request.TraceHashes = append(request.TraceHashes, hashesBySet[setCount].getHash(index))
+		}
+	}
+	subjectsByHash, err := s.findSubjects(ctx, request)
+	if err != nil {
+		return 0, err
+	}
+	for setIndex, set := range lookup.sets[:setCount] {
+		result := &traceLookupResult{Set: *set, Report: DownloadReport{Export: set.Export, IsUnchecked: set.IsUnchecked}, IsFinal: lookup.isFinal}
+		for index := range hashesBySet[setIndex].countHashes() {
+			for _, owner := range subjectsByHash[hashesBySet[setIndex].getHash(index)] {
+				result.Report.Fingerprints = append(result.Report.Fingerprints, getFingerprint(owner.Digest))
+			}
+		}
+		if err := result.Report.removeDuplicates(s.group); err != nil {
+			return 0, err
+		}
+		if err := propose(ctx, s.traceLookupCommand, result); err != nil {
+			return 0, err
+		}
+	}
+	return setCount, nil
+}
+
+// findSubjects completes request, whose TraceHashes may be unsorted and repeated, and runs it.
+func (s *Service) findSubjects(ctx context.Context, request discovery.SubjectRequest) (map[uint64][]record.Owner, error) {
+	if len(request.TraceHashes) == 0 {
+		return nil, nil
+	}
+	request.Head = s.Head()
+	if err := s.waitUntilCurrent(ctx); err != nil {
+		return nil, err
+	}
+	slices.Sort(request.TraceHashes)
+	request.Map, request.TraceHashes = s.controller.Map(), slices.Compact(request.TraceHashes)
+	return s.links.Finder.FindSubjects(ctx, request)
 }
