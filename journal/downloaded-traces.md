@@ -44,6 +44,33 @@ The medians differ by less than the noise; the first run is an outlier whose cau
 
 With `link_horizon: 60s` and 1% late roots, the final lookup of one such download took about 2 CPU-s, and the ledger backup fell from 19.6 to 7.1 MB (one run). It is not measured on a large store. It is the second read of [discovery](discovery.md), for 1.5 million traces instead of one rider's 1,000 to 2,000, so by estimate it costs as much as that read for a thousand erasures.
 
+## The lookups fell behind retention
+
+On 185 nodes at f8cba4b (3.1 million records/s, `retention: 12m`, `link_horizon: 3m`, no fault), 1 of 119 receipts lacked an export that was downloaded 17 minutes before the erasure. That history was not kept.
+
+The leader looked up one set at a time. Under load, with erasures arriving, each lookup waits for the next cut of every partition, about 2.5 s, and the leader then paused as long. A part has up to two sets, each with at least two lookups, and an export has 16 parts if its count times out. By estimate, one small export thus took 5 minutes, and one arrived every 50 s. A set keeps links from expiring, but not their window from retention. The measurement above missed this, because it counted CPU time for a single download.
+
+Wrong guesses, dismissed by reading: partial owners on rows that are not yet regrouped, a link in a round that the export does not pin, and a lookup by hash that misses the first row of a page. The checker was right.
+
+Now all due sets share one early and one final lookup, of about 262,000 traces each. The two alternate, so a backlog of final lookups does not starve the early ones.
+
+The table counts runs of `tombline-load verify --erasure-rate 1 --export-rate 1` with that violation, on three processes with `link_horizon: 20s`.
+
+| `cut_interval` | `retention` | Duration, batches/s | Before | After |
+|---|---|---|--:|--:|
+| 500ms | 80s | 170 s, 40 | 0 of 4 | not run |
+| 2s | 80s | 170 s, 40 | 0 of 3 | 0 of 3 |
+| 5s | 60s | 240 s, 60 | 2 of 3 | 0 of 3 |
+
+In both failures the naming record was sent within 2 s after the creation of the export, and the erasure came 75 and 90 s later. So few runs prove little; `TestSlowLookupsOfManyTraceSetsPrecedeRetention` fails without the change. The large run was not repeated, so its cause is inferred.
+
+Default settings were affected only for link rows that reached their 30 days while the queue lagged: minutes after a download, or without bound from an estimated 270 exports of 16 parts a day.
+
+| Other option | Why not built |
+|---|---|
+| Retention waits for the lookups | One unavailable partition would then keep all expired records |
+| List the download as unchecked in every later receipt if a window expires before its lookup | It closes the gap below, but with hourly windows about 1 in 500 downloads, by estimate, would be in every receipt for ever |
+
 ## What remains
 
-A link is unknown if retention had removed it by the time of the download, or if a recovery lost it. The second sets `links_lost_at`. A link that arrives after the completion cannot change a receipt.
+A link is unknown if retention had removed it by the time of its lookup. The first lookup follows the download within seconds, but retention does not wait for one that an outage delays, and the receipt does not show that. A link that a recovery lost is unknown too, which sets `links_lost_at`. A link that arrives after the completion cannot change a receipt.
