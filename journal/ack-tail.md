@@ -102,6 +102,26 @@ A was dropped. A thread that the kernel starves still holds its P and its locks,
 | 2 | 278; 103 | 389; 121 | 181 ms | 1 |
 | 3 | 173; 97 | 289; 202 | 121 ms | 436 |
 
-In runs 2 and 3 the disk slowed for both clusters at once, while CPU time was free. We did not establish whether a limit of the virtual disk or the nodes' own writes and deletions caused that. One cluster alone, and runs of many minutes, remain to be measured on an idle machine. A run of 300 s at 400,000 records/s on a shared one had a p99 of 215 ms: up to 651 in single seconds while the test suite ran, and at most 101 after the first two minutes.
+In runs 2 and 3 the disk slowed for both clusters at once, while CPU time was free. We did not establish whether a limit of the virtual disk or the nodes' own writes and deletions caused that. One cluster alone is [below](#one-cluster-alone); runs of many minutes remain to be measured on an idle machine. A run of 300 s at 400,000 records/s on a shared one had a p99 of 215 ms: up to 651 in single seconds while the test suite ran, and at most 101 after the first two minutes.
 
 Scrubs wrote 1.46 GB on a node that built and received 2.57 GB, so fewer bytes for each removed row would be the next step. The price of B is smaller rounds on nodes that also ingest, since a round is sized to last 12 s: that run committed 17 in four minutes, where the interval gives 8. Its cost in CPU was not measured.
+
+### One cluster alone
+
+Commit `9de10fd` on an idle machine, one cluster at a time, with the default 110 s of load. Each run first measures its own sustained peak. Once a second, a separate process timed a 4 KiB append with `fdatasync` on the same disk.
+
+```sh
+taskset -c 8-23 bin/tombline-load bench --repeats 1 --cpus 0-3 --only latency   # or scrub: 20 erasures a second
+```
+
+| Run | Scenario | Offered records/s | Ack p99; p99.9, ms | Queryable p99; maximum, s | Erasure p99, s | Slowest probe, ms | vCPU wait for the host, s |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 1 | `latency` | 491k | 54.8; 224 | 2.82; 3.27 | 12.8 | 4.2 | 0.2 |
+| 2 | `scrub` | 632k | **7,150**; 11,700 | | 42.5 | 14.6 | 5.9 |
+| 3 | `latency` | 497k | 52.7; 72.3 | 2.71; 3.01 | 16.7 | 15.5 | 8.9 |
+| 4 | `scrub` | 451k | 81.4; 116 | | 17.8 | 8.1 | 22.4 |
+| 5 | `latency` | 490k | canceled | | | 6.9 | 16.2 |
+
+Six runs were planned. Each took 162 to 176 s, so the time limit of the measurement canceled the fifth before it reported, and the sixth did not start. `scrub` does not report the queryable delay.
+
+The steady load met the target of 100 ms twice, but at a rate about a fifth below the 608,000 records/s above, so it does not show that the shared disk caused those misses. With erasures, one run of two missed. The probe saw no slow disk in run 2. That run's peak estimate, from a closed loop of 12 s, was 27 to 40% above the other four, although the procedure is the same. CPU overload is the likely cause, but we recorded neither a profile nor failed attempts. **Wrong guess:** that B and C had removed the tail of several seconds. At nearly the same rate, `e745839` had 5,209 ms. Whether the difference from `af60695` is its 4% lower rate, its shorter load, the host or a regression is not established.
