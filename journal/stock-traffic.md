@@ -135,3 +135,30 @@ Side by side on an idle machine, four runs of 12 s with 20 lookups and 3 searche
 **It stays at 1 ms.** A short query would take 1.5 to 5 ms longer, and searches of the last hour may not get slower.
 
 `c4ce835` also gives the larger slack to the monitor thread alone. In two runs, 4 ms gained 11 and 2%, and 10 ms gained 5 and 11%, while lookups took 0.1 to 0.7 ms longer. That is promising, but was not kept. It resets the slack of 48 threads that it starts in advance, and later ones can inherit the larger. A blocked system call also keeps its P for up to twice the slack, whose effect on cold reads and one-core nodes was not measured.
+
+## Small first rounds cost a short load a tenth
+
+Records/CPU-s fell from 0.96 to 1.09 times `e9dc277` at `4a3b0b0` to 0.84 to 0.99 at `9de10fd`. We suspected the pacing (`af60695`), the count index and the matcher too. The profiles showed none of them, and the metrics showed the cause. Each pair ran once, for 20 s with mostly logs, on the same eight cores:
+
+| Pair | Records/CPU-s | Rounds |
+|---|---|---|
+| `4a3b0b0`; `dd7bbe7` | 208k; 179k | 1; 3 |
+| `0f86df5`; the parent of `af60695` | 219k; 195k | 1; 3 |
+
+Since `e1d1ae7`, each term began with an eighth of the size of a round, in an empty cluster too. The final compaction so took three rounds. Their runs needed a merge of 612 MB, which was busy for 6.4 s, and a copy of its result. A window with one round needs neither.
+
+**`aa39491` removes that limit if the leader finds no due rows and no lagging source before its first round.** A leader that finds due rows starts small as before. Against its parent, in one run each, that gains 15% with mostly logs and 11% with the lean profile.
+
+These are three runs of 20 s in a closed loop, side by side with four cores for each cluster, on a shared machine at a load of 40 to 95. All counts were exact.
+
+| Thousand records/CPU-s | `aa39491` | `e9dc277` | Ratio |
+|---|---|---|---|
+| Lean | 188.4, 149.5, 178.9 | 187.5, 147.8, 175.5 | 1.00, 1.01, 1.02 |
+| Rich | 84.6, 76.0, 76.1 | 85.4, 72.5, 75.1 | 0.99, 1.05, 1.01 |
+| Mostly logs | 166.4, 181.5, 148.7 | 173.7, 188.9, 154.5 | 0.96, 0.96, 0.96 |
+
+**The gain applies only to a load that fits one round.** Under sustained load every window has many rounds and is merged, so these ratios, like those of `4a3b0b0`, leave out a real cost. The 0.84 to 0.99 include it, and are probably closer to a long run. At 45 s with mostly logs, one run gave 0.94 for `4a3b0b0` with one round, and 0.83 for `dd7bbe7` with three.
+
+**The effect on the ack tail is not settled.** For 100 s at 350,000 records/s and 20 erasures a second, the p99 was 614 ms with 3 failed attempts, against 374 ms with none for the parent. Both were late mostly in the last 10 to 17 s, on one disk. At 550,000 both were overloaded, with 18.9 against 16.4 s.
+
+The larger slack for the monitor thread was again not taken: new threads can inherit it, and cold reads and one-core nodes remain unmeasured.
