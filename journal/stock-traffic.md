@@ -159,6 +159,6 @@ These are three runs of 20 s in a closed loop, side by side with four cores for 
 
 **The gain applies only to a load that fits one round.** Under sustained load every window has many rounds and is merged, so these ratios, like those of `4a3b0b0`, leave out a real cost. The 0.84 to 0.99 include it, and are probably closer to a long run. At 45 s with mostly logs, one run gave 0.94 for `4a3b0b0` with one round, and 0.83 for `dd7bbe7` with three.
 
-**The effect on the ack tail is not settled.** For 100 s at 350,000 records/s and 20 erasures a second, the p99 was 614 ms with 3 failed attempts, against 374 ms with none for the parent. Both were late mostly in the last 10 to 17 s, on one disk. At 550,000 both were overloaded, with 18.9 against 16.4 s.
+**The effect on the ack tail is not settled.** For 100 s at 350,000 records/s and 20 erasures a second, the p99 was 614 ms with 3 failed attempts, against 374 ms with none for the parent. Both were late mostly in the last 10 to 17 s, on one disk. A second pair, with the cores swapped, gave 4.5 against 1.5 s, and a third at 550,000 gave 18.9 against 16.4 s; in these two, both clusters had hundreds or thousands of failed attempts. So `aa39491` was worse in all three pairs, on a machine with other load. It needs a run on an idle machine.
 
 The larger slack for the monitor thread was again not taken: new threads can inherit it, and cold reads and one-core nodes remain unmeasured.
