@@ -82,26 +82,3 @@ func TestPlanFitsALaggingReplicaAndTheFreeSpace(t *testing.T) {
 		}
 	}
 }
-
-func TestInitialLimitAppliesOnlyToABacklog(t *testing.T) {
-	current, lagging := []*replicaDescription{{IsCurrent: true}}, []*replicaDescription{{IsCurrent: true}, {}}
-	for name, test := range map[string]struct {
-		plans           []*plan
-		expectedDivisor float64
-	}{
-		"no due rows":              {[]*plan{{replicas: current}}, 1},
-		"due rows":                 {[]*plan{{replicas: current, partCount: 1}}, maxSlowDivisor},
-		"lagging replica":          {[]*plan{{replicas: lagging}}, maxSlowDivisor},
-		"replica that catches up":  {[]*plan{{replicas: lagging}, {replicas: current}}, 1},
-		"empty plan after a round": {[]*plan{{replicas: current, partCount: 1}, {replicas: current}}, maxSlowDivisor},
-	} {
-		started := new(Driver).startTerm()
-		started.setInitialLimit()
-		for _, next := range test.plans {
-			started.updateInitialLimit(next)
-		}
-		if started.limitDivisor != test.expectedDivisor {
-			t.Errorf("%s: limitDivisor = %v, expected %v", name, started.limitDivisor, test.expectedDivisor)
-		}
-	}
-}

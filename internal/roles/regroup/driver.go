@@ -84,10 +84,8 @@ type Driver struct {
 type term struct {
 	*Driver
 	limitDivisor float64
-	// hasInitialLimit is set from setInitialLimit until the first round is planned or that limit is removed.
-	hasInitialLimit bool
-	suspects        map[cluster.NodeID]suspicion
-	speeds          speeds
+	suspects     map[cluster.NodeID]suspicion
+	speeds       speeds
 	// regroupedThrough holds for each partition an uptime before which all its rows are committed.
 	regroupedThrough []time.Duration
 	// notedUptime is the last argument of Registry.NoteRegrouped.
@@ -119,25 +117,14 @@ func (d *Driver) startTerm() *term {
 	return &term{Driver: d, limitDivisor: 1, suspects: map[cluster.NodeID]suspicion{}, speeds: speeds{}}
 }
 
-// setInitialLimit makes the first rounds small. A new leader does not know how fast the nodes are, and may find a backlog.
-func (t *term) setInitialLimit() { t.limitDivisor, t.hasInitialLimit = maxSlowDivisor, true }
-
-// updateInitialLimit removes the initial limit if next shows that the term has no backlog, in
-// storage or in the spill. It would only divide the rows of one interval into runs that need a merge.
-func (t *term) updateInitialLimit(next *plan) {
-	isLagging := slices.ContainsFunc(next.replicas, func(replica *replicaDescription) bool { return !replica.IsCurrent })
-	if t.hasInitialLimit = t.hasInitialLimit && next.partCount == 0; t.hasInitialLimit && !isLagging {
-		t.limitDivisor, t.hasInitialLimit = 1, false
-	}
-}
-
 // Run drives rounds until ctx, that of a leadership, ends.
 func (d *Driver) Run(ctx context.Context) {
 	if d.Interval == 0 {
 		return
 	}
 	t := d.startTerm()
-	t.setInitialLimit()
+	// A new leader does not know how fast the nodes are, and may find a backlog.
+	t.limitDivisor = maxSlowDivisor
 	defer t.flushers.Wait()
 	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for ctx.Err() == nil {
@@ -187,7 +174,6 @@ func (t *term) runStep(ctx context.Context) (hasBacklog bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	t.updateInitialLimit(next)
 	if next.partCount > 0 {
 		err = t.runRound(ctx, current, next, input.suspects)
 	} else {
