@@ -25,6 +25,8 @@ const (
 	UnsupportedMediaType Code = "unsupported_media_type"
 	LimitExceeded        Code = "limit_exceeded"
 	Unavailable          Code = "unavailable"
+	// Overloaded means that a leader refused a batch before proposing it, and that the caller should send fewer.
+	Overloaded Code = "overloaded"
 	// NotLeader tells the caller to try another node, Error.Leader if it is set.
 	NotLeader Code = "not_leader"
 	// OutOfRange means that the callee does not hold the requested offsets or slot.

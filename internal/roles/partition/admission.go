@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -22,19 +23,58 @@ const (
 )
 
 // waitForAdmission refuses a new batch if the partition cannot keep its promises for it.
-func (r *replica) waitForAdmission(ctx context.Context, l *leadership, arrivedAt time.Time) error {
+func (r *replica) waitForAdmission(ctx context.Context, l *leadership, arrivedAt time.Time) (err error) {
 	if err := r.host.checkSpace(); err != nil {
 		return err
 	}
+	if !r.isOverloaded(l) {
+		return nil
+	}
+	if !r.admissionWaiters.tryAcquire() {
+		return newOverloadedError(r.partition)
+	}
+	defer func() { r.admissionWaiters.release(status.Is(err, status.Overloaded)) }()
 	for r.isOverloaded(l) {
 		if l.ctx.Err() != nil {
 			return r.newNotLeaderError()
 		}
 		if time.Since(arrivedAt) > admissionTimeout || platform.Sleep(ctx, admissionPollInterval+time.Since(arrivedAt)/4) != nil {
-			return status.Errorf(status.Unavailable, "partition %d is overloaded", r.partition)
+			return cmp.Or(checkCaller(ctx), newOverloadedError(r.partition))
 		}
 	}
 	return nil
+}
+
+// checkCaller fails if the caller of ctx no longer waits for an answer.
+func checkCaller(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return status.Errorf(status.Unavailable, "the request ended before its batch was proposed: %v", err)
+	}
+	return nil
+}
+
+// checkProposable fails if r is not the leader or the caller of ctx has gone.
+func (r *replica) checkProposable(ctx context.Context) error {
+	r.mutex.Lock()
+	isLeader := r.leadership != nil
+	r.mutex.Unlock()
+	if !isLeader {
+		return r.newNotLeaderError()
+	}
+	return checkCaller(ctx)
+}
+
+// reserveAsLeader is request.reserveMemory for a batch that is proposable before and after the wait.
+func (r *replica) reserveAsLeader(ctx context.Context, request *AppendRequest) (int64, error) {
+	if err := r.checkProposable(ctx); err != nil {
+		return 0, err
+	}
+	reservedBytes, err := request.reserveMemory(ctx, r.host.forwardedBudget, &r.host.memoryWaiters)
+	if err = cmp.Or(r.checkProposable(ctx), err); err != nil {
+		r.host.forwardedBudget.Release(reservedBytes)
+		return 0, err
+	}
+	return reservedBytes, nil
 }
 
 func (r *replica) isOverloaded(l *leadership) bool {

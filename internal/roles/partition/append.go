@@ -70,14 +70,6 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 			return status.Errorf(status.Unavailable, "partition %d is being recovered and has one log replica, expected at least 2", r.partition)
 		}
 	}
-	if request.Gzip != nil && request.Body == nil {
-		inflated := &inflatedRequest{AppendRequest: *request}
-		defer func() { pending.reservedBytes = r.host.releaseRequest(inflated, err == nil) }()
-		if err := r.host.inflateRequest(ctx, inflated); err != nil {
-			return err
-		}
-		request = &inflated.AppendRequest
-	}
 	l, first, isDuplicate, err := r.claimID(ctx, request.ID)
 	if err != nil {
 		return err
@@ -91,6 +83,23 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 			r.mutex.Unlock()
 		}
 	}()
+	if request.Gzip != nil && request.Body == nil {
+		// A batch that the partition would refuse is not inflated.
+		if !isDuplicate {
+			if err := r.waitForAdmission(ctx, l, arrivedAt); err != nil {
+				return err
+			}
+		}
+		inflated := &inflatedRequest{AppendRequest: *request}
+		if inflated.reservedBytes, err = r.reserveAsLeader(ctx, request); err != nil {
+			return err
+		}
+		defer func() { pending.reservedBytes = r.host.releaseRequest(inflated, err == nil) }()
+		if err := r.host.inflateRequest(inflated); err != nil {
+			return err
+		}
+		request = &inflated.AppendRequest
+	}
 	if isDuplicate && first.PayloadDigest != request.PayloadDigest {
 		return status.Errorf(status.Conflict, "the ingest ID was already used for another payload")
 	}

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
-	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/routing"
@@ -117,15 +117,20 @@ func (r *AppendRequest) getBodyBytes() int {
 }
 
 // reserveMemory takes the memory of the rows of r from budget, and returns the amount.
-func (r *AppendRequest) reserveMemory(ctx context.Context, budget *semaphore.Weighted) (int64, error) {
+func (r *AppendRequest) reserveMemory(ctx context.Context, budget *semaphore.Weighted, waiters *waiterLimiter) (int64, error) {
 	byteCount := min(forwardedCopyCount*int64(r.getBodyBytes())+int64(r.RecordCount)*int64(record.RowBytes), maxForwardedBytes)
 	if budget.TryAcquire(byteCount) {
 		return byteCount, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, forwardedWaitTimeout)
+	if !waiters.tryAcquire() {
+		return 0, newOverloadedError(r.Partition)
+	}
+	waitContext, cancel := context.WithTimeout(ctx, forwardedWaitTimeout)
 	defer cancel()
-	if budget.Acquire(ctx, byteCount) != nil {
-		return 0, status.Errorf(status.Unavailable, "the leader of partition %d is overloaded", r.Partition)
+	err := budget.Acquire(waitContext, byteCount)
+	waiters.release(err != nil && ctx.Err() == nil)
+	if err != nil {
+		return 0, cmp.Or(checkCaller(ctx), newOverloadedError(r.Partition))
 	}
 	return byteCount, nil
 }

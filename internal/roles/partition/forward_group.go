@@ -109,7 +109,7 @@ func (h *Host) appendGroup(ctx context.Context, _ cluster.NodeID, request *group
 			total.forwarded.bodyBytes += member.getBodyBytes()
 		}
 	}
-	reservedBytes, err := total.reserveMemory(ctx, h.forwardedBudget)
+	reservedBytes, err := r.reserveAsLeader(ctx, &total)
 	if err != nil {
 		return nil, err
 	}
@@ -137,6 +137,7 @@ func (h *Host) appendGroup(ctx context.Context, _ cluster.NodeID, request *group
 type Forwarder struct {
 	router    *routing.Router
 	transport *transport.Transport
+	limiter   forwardLimiter
 
 	mutex  sync.Mutex
 	queues map[cluster.PartitionID]*forwardQueue
@@ -160,11 +161,24 @@ type forwardGroup struct {
 
 // NewForwarder returns a Forwarder that calls the leaders that router finds.
 func NewForwarder(router *routing.Router, t *transport.Transport) *Forwarder {
-	return &Forwarder{router: router, transport: t, queues: map[cluster.PartitionID]*forwardQueue{}}
+	return &Forwarder{
+		router: router, transport: t, queues: map[cluster.PartitionID]*forwardQueue{},
+		limiter: forwardLimiter{limits: map[cluster.PartitionID]*forwardLimit{}},
+	}
 }
 
 // Append is the function Append until deadline. A group can outlast that and ctx by groupTimeout.
+// It fails without sending request if the leader has recently refused batches with status.Overloaded.
 func (f *Forwarder) Append(ctx context.Context, request *AppendRequest, deadline time.Time) (*AppendResponse, error) {
+	if !f.limiter.tryAcquire(request.Partition) {
+		return nil, newOverloadedError(request.Partition)
+	}
+	response, err := f.sendRequest(ctx, request, deadline)
+	f.limiter.release(request.Partition, err)
+	return response, err
+}
+
+func (f *Forwarder) sendRequest(ctx context.Context, request *AppendRequest, deadline time.Time) (*AppendResponse, error) {
 	if leader := f.router.GuessLeader(request.Partition); leader != 0 && request.getBodyBytes() <= maxGroupedBodyBytes {
 		queue, isBusy := f.enter(request.Partition)
 		defer f.leave(queue)

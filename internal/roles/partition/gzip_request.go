@@ -2,7 +2,6 @@ package partition
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 
 	"github.com/torvik/tombline/internal/base/bufferpool"
@@ -43,12 +42,9 @@ type inflatedRequest struct {
 	reservedBytes int64
 }
 
-// inflateRequest completes request, which the caller must release even after an error.
-func (h *Host) inflateRequest(ctx context.Context, request *inflatedRequest) (err error) {
+// inflateRequest completes request, whose memory is reserved. The caller must release it even after an error.
+func (h *Host) inflateRequest(request *inflatedRequest) (err error) {
 	bodyBytes := MeasureGzip(request.Gzip)
-	if request.reservedBytes, err = request.reserveMemory(ctx, h.forwardedBudget); err != nil {
-		return err
-	}
 	request.buffer = bufferpool.GetEmpty(bodyBytes)
 	if request.Body, err = inflate.AppendPlainGzip(request.buffer.Bytes, request.Gzip); err != nil || len(request.Body) != bodyBytes {
 		return ErrNeedsBody

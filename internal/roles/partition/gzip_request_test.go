@@ -35,7 +35,10 @@ func receiveGzip(t *testing.T, signal record.Signal, input []byte) (*AppendReque
 			t.Error("the request keeps a part of the budget")
 		}
 	})
-	err := h.inflateRequest(t.Context(), request)
+	var err error
+	if request.reservedBytes, err = request.reserveMemory(t.Context(), h.forwardedBudget, &h.memoryWaiters); err == nil {
+		err = h.inflateRequest(request)
+	}
 	return &request.AppendRequest, err
 }
 

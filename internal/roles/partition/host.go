@@ -73,6 +73,7 @@ type Host struct {
 	metrics  metrics
 	// forwardedBudget counts the bytes of the bodies from other nodes that are in flight.
 	forwardedBudget *semaphore.Weighted
+	memoryWaiters   waiterLimiter
 	// largeAppendSlot and largeBuildSlot each admit one batch above largeBatchBytes.
 	largeAppendSlot, largeBuildSlot *semaphore.Weighted
 	// unbuiltBytes is the sum of replica.unbuiltBytes.
@@ -147,7 +148,7 @@ func (h *Host) registerMethods() {
 	handleOnReplica(h, AppendMethod, func(request *AppendRequest) cluster.PartitionID { return request.Partition },
 		func(r *replica, ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
 			if request.forwarded != nil {
-				reservedBytes, err := request.reserveMemory(ctx, h.forwardedBudget)
+				reservedBytes, err := r.reserveAsLeader(ctx, request)
 				if err != nil {
 					return nil, err
 				}

@@ -32,6 +32,8 @@ const (
 // The lock order is spillSemaphore, mutex, then the locks inside group, spill and table.
 // A function whose name ends in Locked requires mutex.
 type replica struct {
+	admissionWaiters waiterLimiter
+
 	host      *Host
 	logger    *slog.Logger
 	partition cluster.PartitionID
