@@ -77,6 +77,23 @@ func (r *replica) reserveAsLeader(ctx context.Context, request *AppendRequest) (
 	return reservedBytes, nil
 }
 
+// runDecoder calls decode for request if it is still proposable once a core is free. Hundreds
+// of runnable decoders would delay the heartbeats of the node beyond their timeouts.
+func (r *replica) runDecoder(ctx context.Context, request *AppendRequest, decode func() error) error {
+	// Small batches cost little, and a large one must not block all others.
+	if bodyBytes := request.getBodyBytes(); bodyBytes <= maxGroupedBodyBytes || bodyBytes > maxGzipBodyBytes {
+		return decode()
+	}
+	if r.host.decoderSlots.Acquire(ctx, 1) != nil {
+		return checkCaller(ctx)
+	}
+	defer r.host.decoderSlots.Release(1)
+	if err := r.checkProposable(ctx); err != nil {
+		return err
+	}
+	return decode()
+}
+
 func (r *replica) isOverloaded(l *leadership) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -83,32 +83,26 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 			r.mutex.Unlock()
 		}
 	}()
+	var inflated *inflatedRequest
 	if request.Gzip != nil && request.Body == nil {
-		// A batch that the partition would refuse is not inflated.
+		// A batch that waits for its partition must not hold memory that other partitions need.
 		if !isDuplicate {
 			if err := r.waitForAdmission(ctx, l, arrivedAt); err != nil {
 				return err
 			}
 		}
-		inflated := &inflatedRequest{AppendRequest: *request}
+		inflated = &inflatedRequest{AppendRequest: *request}
 		if inflated.reservedBytes, err = r.reserveAsLeader(ctx, request); err != nil {
 			return err
 		}
 		defer func() { pending.reservedBytes = r.host.releaseRequest(inflated, err == nil) }()
-		if err := r.host.inflateRequest(inflated); err != nil {
-			return err
-		}
 		request = &inflated.AppendRequest
-	}
-	if isDuplicate && first.PayloadDigest != request.PayloadDigest {
-		return status.Errorf(status.Conflict, "the ingest ID was already used for another payload")
 	}
 	if !isDuplicate {
 		if err := r.waitForAdmission(ctx, l, arrivedAt); err != nil {
 			return err
 		}
 	}
-
 	if request.getBodyBytes() > largeBatchBytes {
 		if r.host.unbuiltBytes.Load()+2*int64(request.getBodyBytes()) > maxLargeBatchUnbuiltBytes || platform.IsMemoryLow() || !r.host.largeAppendSlot.TryAcquire(1) {
 			return status.Errorf(status.Unavailable, "the leader of partition %d has no memory for a batch above %d bytes now", r.partition, largeBatchBytes)
@@ -123,7 +117,18 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 	inspected := inspectionPool.Get().(*inspection)
 	// The next request finds these buffers in the CPU cache.
 	defer inspected.release()
-	if err := inspected.load(request); err != nil {
+	err = r.runDecoder(ctx, request, func() error {
+		if inflated != nil {
+			if err := r.host.inflateRequest(inflated); err != nil {
+				return err
+			}
+		}
+		if isDuplicate && first.PayloadDigest != request.PayloadDigest {
+			return status.Errorf(status.Conflict, "the ingest ID was already used for another payload")
+		}
+		return inspected.load(request)
+	})
+	if err != nil {
 		return err
 	}
 	if isDuplicate {

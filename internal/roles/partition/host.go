@@ -74,6 +74,8 @@ type Host struct {
 	// forwardedBudget counts the bytes of the bodies from other nodes that are in flight.
 	forwardedBudget *semaphore.Weighted
 	memoryWaiters   waiterLimiter
+	// decoderSlots has one slot for each core.
+	decoderSlots *semaphore.Weighted
 	// largeAppendSlot and largeBuildSlot each admit one batch above largeBatchBytes.
 	largeAppendSlot, largeBuildSlot *semaphore.Weighted
 	// unbuiltBytes is the sum of replica.unbuiltBytes.
@@ -96,6 +98,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	}
 	h := &Host{Config: config, env: env, database: database, forwardedBudget: semaphore.NewWeighted(maxForwardedBytes)}
 	h.largeAppendSlot, h.largeBuildSlot = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+	h.decoderSlots = semaphore.NewWeighted(int64(platform.GetCoreCount()))
 	h.failedProbes.Store(&failedProbeCounts{})
 	h.load.readCPUTimes = env.ReadCPUTimes
 	h.replicas, err = replicaset.Start(env, config.View, replicaset.Config[*replica]{

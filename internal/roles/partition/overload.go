@@ -12,7 +12,7 @@ import (
 // file apply only after a batch has timed out on the leader; see journal/overload.md.
 const (
 	// overloadDuration is how long a limit applies after the last refusal.
-	overloadDuration = 2 * time.Second
+	overloadDuration = 10 * time.Second
 	// maxOverloadedWaiterCount is enough to keep a leader busy.
 	maxOverloadedWaiterCount = 32
 	// A forwarder's limit grows by one in each limitGrowthInterval, so that a limit of 0 ends.
