@@ -98,6 +98,50 @@ That is up to half, so it would not reach 3 cores for scattered riders by itself
 
 Sharing sweeps was rejected on paper. The 14 erasures of a minute fall into 196 shards, so 7% of them would share a block. It would save most of the fixed cost of an erasure, which is one to three cores of the projection.
 
+## Three runs
+
+Each cell is scattered, rides and late. The write path of e9dc277 shows the speed of the host; the targets were set where it was 163k.
+
+| Commit | Load average | Write path of e9dc277 | All CPU, records/CPU-s | Erasure cores | Those of e9dc277 |
+|---|--:|--:|--:|--:|--:|
+| [b0c0580](figures-while-regrouping.md#day-30) | 12 to 32 | 478k | 249k, 266k, 210k | 2.8, 1.6, 3.6 | 24, 9 |
+| 9de10fd | 22 to 218 | 141k | 100k, 100k, 74k | 5.6, 3.3, 11.2 | 189, 42 |
+| 52ec000 | 20 to 150 | 201k | 125k, 144k, 105k | 6.4, 3.4, 8.1 | 100, 31 |
+
+The first meets both targets, but only because its host was fast. The last is the published one, and has these inputs and checks.
+
+| Inputs | scattered | rides | late | e9dc277 scattered | e9dc277 rides | Target |
+|---|--:|--:|--:|--:|--:|--:|
+| Write path, records/CPU-s | 189k | 191k | 159k | 201k | 204k |  |
+| Erasure p99 at full load, s | 9.22 | 6.89 | 11.7 | 2.49 | 2.98 |  |
+| Scrub CPU for 10 rows of a file, ms | 7.47 | 7.8 | 10.8 | 7.29 | 8.49 |  |
+| Scrub CPU for 1,000 rows of a file, ms | 22.1 | 34.4 | 21.3 | 34.9 | 40.8 |  |
+| Of both, shared by a sweep, ms | 6.1 | 0.794 | 9.12 | 0 | 0 |  |
+| Written for 1,000 rows of a file, KB | 872 | 1750 | 1090 | 933 | 940 |  |
+| CPU for a discovered trace, µs | 273 | 248 | 329 | 0 | 0 |  |
+| Probe CPU for a stored file, µs | 0.824 | 2.32 | 2.68 | 0 | 0 |  |
+| Files of the largest store | 2890 | 2890 | 2900 | 16 | 12 |  |
+| Its restart, s | 0.752 | 0.749 | 0.752 | 1.39 | 1.66 |  |
+| Rebuild rate of a receiver, MB/s | 66.6 | 66.3 | 59.5 | 31.6 | 31.7 |  |
+| Peak resident size of a node, MiB | 1430 | 1070 | 1320 | 823 | 726 |  |
+| File copies of the mean rider* | 2160 | 596 | 3790 | 79k | 15.7k |  |
+| Writes of erasures, MB/s a node* | 7.52 | 5.16 | 10.2 | 31.5 | 10.3 |  |
+| 20,000 at once: 6 cores of each node, min* | 40.2 | 15.9 | 52 | 853 | 265 |  |
+| 20,000 at once: a disk of 1 GB/s, min* | 22.2 | 14.3 | 35.6 | 321 | 149 |  |
+| The hottest rider: 6 cores of each node, min* | 5.7 | 3.42 | 12 | 2.09 | 2.88 |  |
+| The hottest rider: a disk of 1 GB/s, min* | 2.92 | 2.61 | 5.78 | 0.684 | 1.63 |  |
+| Sweeps of the largest store's hottest rider on this disk, s | 7.99 | 11 | 11.4 | 6.53 | 6.31 |  |
+
+| Predicted / measured, for one erasure | scattered | rides | late | e9dc277 scattered | e9dc277 rides | Target |
+|---|--:|--:|--:|--:|--:|--:|
+| Dense store: rows of a request | 159k / 158k | 159k / 149k | 159k / 159k | 36.5k / 36.4k | 36.5k / 37.4k | ± 25% |
+| Dense store: CPU, fitted to the other half, ms | 412 / 425 | 450 / 444 | 510 / 534 | 275 / 298 | 199 / 213 | ± 25% |
+| Month: changed files | 1410 / 1390 | 112 / 112 | 1840 / 2000 |  |  | ± 25% |
+| Month: rows | 708k / 702k | 708k / 698k | 710k / 707k |  |  | ± 25% |
+| Month: link tombstones | 1700 / 1710 | 1700 / 1980 | 1890 / 1820 |  |  | ± 25% |
+| Month: CPU, ms | **2910 / 4730** | 1970 / 1670 | **4010 / 6790** |  |  | ± 25% |
+| Month: storage CPU of its hottest rider, ms | **33.7k / 23.9k** | 29k / 27.3k | **56k / 35.5k** |  |  | ± 25% |
+
 ## What is left
 
 - [cold-scrub.md](cold-scrub.md) continues with the cost of a block, and with the searches that planned every block.

@@ -1,6 +1,6 @@
 # The failures of scale, at size
 
-The current figures and commands are in [docs/performance.md](../docs/performance.md#spill-exports-and-tombstones-at-size). This is what failed on the way. The machine was oversubscribed throughout, and the changes were measured in groups, not one by one.
+The figures and commands are in [another entry](figures-while-regrouping.md#spill-exports-and-tombstones-at-size). This is what failed on the way. The machine was oversubscribed throughout, and the changes were measured in groups, not one by one.
 
 No run lost a record, returned an erased one or completed an erasure early. What failed was memory and self-repair.
 

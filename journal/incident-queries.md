@@ -1,6 +1,6 @@
 # Queries for an incident
 
-The figures are in [performance.md](../docs/performance.md#incident-queries). Options marked "on paper" were not built.
+The figures are in [another entry](figures-while-regrouping.md#incident-queries). Options marked "on paper" were not built.
 
 ## Reading while storage cannot be read
 

@@ -69,6 +69,53 @@ The priority was measured with a core for each storage node, which other program
 | Without | 77, 81, 73 | 30, 30, 28 |
 | With | 95, 128, 112 | 32, 34, 28 |
 
+## The slowest node sets the pace
+
+f8cba4b at 3.1M records/s, which is 3.41M rows/s, with the load of [performance.md](../docs/performance.md#torvik-on-one-core-nodes).
+
+| Collectors and storage nodes | Rows/s within rounds | Requests over 100 ms, at the receiving node |
+|---|--:|--:|
+| 90 and 54, for 9 minutes from the start of the machines | 2.9M | 2 to 3% |
+| The same cluster, grown online to 108 and 72 | 4.5M | 1.2% |
+
+Sizes between them were not tried. A part of that gain is probably memory that the hosts had backed by then.
+
+With 54, the storage machines were 40% idle. Goroutine dumps of all of them, each second, show why. The median node took about 1.5 s for the join, 2 s for the split and 3 s for its builds, in a round of 16 to 21 s. Each phase then waited 2 to 5 s for one to three nodes, different ones each time, and often one that was still merging. The maximum over 350 nodes will be worse, so 1,000 machines need rounds that overlap, or phases that give the work of a late node to the other holder.
+
+On 185 nodes, the processes use 44 cores and the machines about 100. The rest is the tunnel, the kernel's I/O and stolen time.
+
+| Collector | Share of its profile | Storage node | Share |
+|---|--:|---|--:|
+| Inflating, parsing, matching and proposing | 25% | Scans | 30% |
+| Peer connections | 18% | Source of a round | 17% |
+| HTTP/2 and the ingest handler | 18% | Building runs | 16% |
+| Building segments | 14% | Reading from peers | 6% |
+| Raft and its log | 12% | | |
+
+## Faults on 185 nodes
+
+The same cluster and rate, for 23 minutes. The provider also took four machines away, at about 70, 90, 330 and 930 s; they were attested minutes later. Only 4 of 16 generators wrote a report, and the figures are theirs. The report of the reads is lost, and so is the history of `verify`, which I interrupted twice. **This run therefore checks no promise.**
+
+| Fault | At, s | Ack p99, ms | p99.9, ms | Failed attempts |
+|---|--:|--:|--:|--:|
+| None | 10 to 70 | 105 | 206 | 0 |
+| A collector loses power | 70 to 110 | 119 | 513 | 0.16% |
+| A storage node loses power | 120 to 160 | 119 | 405 | 0.08% |
+| The controller leader loses power | 170 to 210 | 107 | 195 | 0.02% |
+| A collector is frozen for 20 s | 230 to 270 | 126 | 10,200 | 0.30% |
+| A collector is stopped half of the time | 280 to 320 | 136 | 283 | 0.02% |
+| A storage node is destroyed, and a collector lost | 330 to 400 | 131 | 10,200 | 0.19% |
+| A zone is cut off, also from the senders | 460 to 520 | 18,900 | 33,500 | 37% |
+
+10 s is the timeout of a request that went to a dead or frozen node. Rounds committed again within 20 s of the failover, and each lost storage node was rebuilt within about a minute.
+
+**The cluster did not recover from the cut.** The senders' 16,384 batches in flight collected on the slowest partition, whose three replicas were [overloaded in turn](overload.md). Ingest stayed at a half to two thirds for the remaining 14 minutes, some batches failed for 15 minutes, queries failed, and no erasure completed. The later faults ran in that state:
+
+- 20,000 erasures at once completed after 18 minutes, 5.5 of them after the load had ended. The controller leader changed once meanwhile, for an unknown reason, and the lists of removed rows timed out, which makes those counts lower bounds.
+- With all storage paused for 5 minutes, 77 GB spilled, and two collectors lost power. 86% of it had drained 45 s after the resume. Three `allow_partial` queries took 4.8 to 9.3 s, and a fourth got a 503 because its node could not read the ledger in time.
+
+An interrupted or failed `services` run writes no report, which cost the figures of two runs.
+
 ## Not built
 
 - **A spill quota for followers.** A leader refuses by its own spill, so a follower with more partitions or a smaller disk can still fill up.

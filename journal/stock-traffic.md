@@ -15,7 +15,7 @@ Unless it says otherwise, a figure is from three nodes under `tombline-load serv
 | [A standby log replica](#the-standby) (6cd939d) | 101.6k to 105.8k, loaded. 271 to 227 bytes a record between nodes, 31% fewer log fsyncs, 34% fewer Raft messages. | 4% |
 | [Forward and log the gzip body](#encoding-nothing) (cad9706) | Lean 113.6k to 126.0k with an ingest ID and 122.8k without. Rich 51.3k to 55.4k and 53.6k. Loaded, as a prototype. | 4 to 11% |
 
-**The target is missed.** With these changes and the work on rounds, the whole path is at [0.96 to 1.09 times e9dc277](../docs/performance.md#stock-traffic-against-e9dc277) in a closed loop. At 250,000 lean records/s on a loaded machine it was at 1.13 and 1.06. Reaching 1.5 would take 3.2 µs a lean record on a quiet host instead of 4.5.
+**The target is missed.** With these changes and the work on rounds, the whole path is at [0.96 to 1.09 times e9dc277](figures-while-regrouping.md#stock-traffic-against-e9dc277) in a closed loop. At 250,000 lean records/s on a loaded machine it was at 1.13 and 1.06. Reaching 1.5 would take 3.2 µs a lean record on a quiet host instead of 4.5.
 
 ## Roofline and cost of each stage
 
@@ -159,6 +159,6 @@ These are three runs of 20 s in a closed loop, side by side with four cores for 
 
 **The gain applies only to a load that fits one round.** Under sustained load every window has many rounds and is merged, so these ratios, like those of `4a3b0b0`, leave out a real cost. The 0.84 to 0.99 include it, and are probably closer to a long run. At 45 s with mostly logs, one run gave 0.94 for `4a3b0b0` with one round, and 0.83 for `dd7bbe7` with three.
 
-**The effect on the ack tail is not settled.** For 100 s at 350,000 records/s and 20 erasures a second, the p99 was 614 ms with 3 failed attempts, against 374 ms with none for the parent. Both were late mostly in the last 10 to 17 s, on one disk. A second pair, with the cores swapped, gave 4.5 against 1.5 s, and a third at 550,000 gave 18.9 against 16.4 s; in these two, both clusters had hundreds or thousands of failed attempts. So `aa39491` was worse in all three pairs, on a machine with other load. It needs a run on an idle machine.
+**The effect on the ack tail is not settled.** For 100 s at 350,000 records/s and 20 erasures a second, the p99 was 614 ms with 3 failed attempts, against 374 ms with none for the parent. Both were late mostly in the last 10 to 17 s, on one disk. A second pair, with the cores swapped, gave 4.5 against 1.5 s, and a third at 550,000 gave 18.9 against 16.4 s; in these two, both clusters had hundreds or thousands of failed attempts. So `aa39491` was worse in all three pairs, on a machine with other load. It needs a run on an idle machine. 52ec000 therefore reverts the change: a sustained load pays for the merge either way.
 
 The larger slack for the monitor thread was again not taken: new threads can inherit it, and cold reads and one-core nodes remain unmeasured.
