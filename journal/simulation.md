@@ -211,3 +211,9 @@ Each was compiled in with `go test -overlay`. It met its own scenario if it has 
 | | 64 bits of a subject in a tombstone run, and in settling | **`TestRemovalComparesFullDigests`**, twice |
 
 The simulation misses most breaks of a query's pin. A source keeps its rows for 5 s after a commit, and few simulated queries are that slow. The first `stalled-scrubs` stalled a file name that is never synced, and passed with both of its breaks.
+
+## A spill that outlived the links of its rows
+
+Seed 1473 left linked records on a disk after the completion, in about a third of its runs, also at 0f86df5. A storage replica was cut off for longer than `link_horizon` and could not be replaced, so the spills kept rows that rounds had regrouped from the other replica. Their link rows expired. A later erasure removed the regrouped rows by their owner, but found no trace, and the copies in the spill have no owner. With default settings that takes an outage of 13 hours, such as of one node of three.
+
+Links now expire only when every spill and storage replica reports that it has dropped those rows. The alternative, that a consumer drops them before it acknowledges, was not built: it would need a current layout for each acknowledgement.

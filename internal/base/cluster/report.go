@@ -80,6 +80,8 @@ type ReplicaReport struct {
 	// Through is the applied offset of a log replica, or the durable offset of a
 	// storage replica.
 	Through uint64 `json:"through"`
+	// DroppedThrough is the offset through which the replica has no segment and will get none.
+	DroppedThrough uint64 `json:"dropped_through,omitempty"`
 	// LastTerm and LastIndex identify the last entry of a log replica.
 	LastTerm  uint64 `json:"last_term,omitempty"`
 	LastIndex uint64 `json:"last_index,omitempty"`

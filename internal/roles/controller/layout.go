@@ -1,7 +1,9 @@
 package controller
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -102,6 +104,20 @@ func (l *leadership) buildLayoutInput(current *state, conditions placement.Input
 	return input
 }
 
+// advanceDroppedRound raises l.droppedRound once every replica has dropped the rows of a later round.
+// Those copies have no owners, so only link rows lead an erasure to their linked records (I13).
+func (l *leadership) advanceDroppedRound(clusterMap *cluster.Map, current *layout.Layout, reports map[cluster.Epoch]cluster.ReplicaReport) {
+	l.awaitedLayout = cmp.Or(l.awaitedLayout, current)
+	for _, partition := range clusterMap.Partitions {
+		for _, replica := range slices.Concat(partition.Log, partition.Storage) {
+			if report := reports[replica.Epoch]; !report.Destroyed && report.DroppedThrough < l.awaitedLayout.GetFrontier(partition.ID) {
+				return
+			}
+		}
+	}
+	l.droppedRound, l.awaitedLayout = l.awaitedLayout.Committed, current
+}
+
 // planLayout adds the next step of the layout to d.
 func (l *leadership) planLayout(d *draft, input catalog.Input) {
 	if d.Header.Adoption.MustSkipLayoutNumbers {
@@ -121,7 +137,7 @@ func (l *leadership) planLayout(d *draft, input catalog.Input) {
 				l.exportRound = min(l.exportRound, round)
 			}
 		}
-		return l.exportRound
+		return min(l.exportRound, l.droppedRound)
 	})
 }
 

@@ -46,6 +46,9 @@ type leadership struct {
 	// exportRound caches Config.ReadExportRound for the planner.
 	exportRound      layout.Round
 	exportsCheckedAt time.Time
+	// No spill or storage replica has a row of droppedRound. The replicas are compared with awaitedLayout next.
+	droppedRound  layout.Round
+	awaitedLayout *layout.Layout
 }
 
 // runLeadership serves as the leader until ctx ends.
@@ -123,6 +126,7 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 			}
 			layoutInput := l.buildLayoutInput(d.base, input)
 			permitWipes(d, layoutInput)
+			l.advanceDroppedRound(input.Map, &layoutInput.Layout.Layout, input.Replicas)
 			l.planLayout(d, layoutInput)
 			if len(input.Map.Partitions) > 0 {
 				d.setPlan(placement.PlanStep(input))

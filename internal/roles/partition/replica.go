@@ -267,7 +267,11 @@ func (r *replica) AddToReport(report *cluster.Report) {
 		Partition: r.partition, Epoch: r.epoch, Through: current.Offset,
 		LastTerm: raftStatus.LastTerm, LastIndex: raftStatus.LastIndex, Voters: convertIDs[cluster.Epoch](raftStatus.Voters),
 		RecoveryCount: r.recoveryCount, SpillStart: max(current.Durable, spillStatus.Start), StoredBytes: spillStatus.StoredBytes,
-		NeedsPeer: !isTableUsable, UnreachableStorage: r.listUnreachableStorage(),
+		NeedsPeer: !isTableUsable, UnreachableStorage: r.listUnreachableStorage(), DroppedThrough: spillStatus.Start,
+	}
+	// The empty spill of a follower is not updated.
+	if spillStatus.Start == spillStatus.Through {
+		replicaReport.DroppedThrough = replicaReport.SpillStart
 	}
 	if failure != nil {
 		replicaReport.Failure, replicaReport.HoldsOnlyCopy = failure.Error(), r.mustBeKept(failure)

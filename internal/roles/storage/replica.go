@@ -132,7 +132,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	spillStart, storeStatus := r.spillStart.Load(), r.store.Status()
 	replicaReport := cluster.ReplicaReport{
 		Partition: r.partition, Epoch: r.epoch, Through: storeStatus.Through, StoredBytes: storeStatus.StoredBytes, CaughtUp: r.isCurrent(),
-		NeedsPeer: storeStatus.Through < spillStart,
+		NeedsPeer: storeStatus.Through < spillStart, DroppedThrough: storeStatus.Start,
 	}
 	r.repairer.AddToReport(&replicaReport)
 	report.Replicas = append(report.Replicas, replicaReport)
