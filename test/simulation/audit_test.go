@@ -51,8 +51,8 @@ func newAuditState() *auditState {
 	return &auditState{
 		restoredAt: map[*machine]time.Time{}, requestedAt: map[string]time.Time{}, completedAt: map[string]time.Time{},
 		durabilityState: durabilityState{
-			acknowledged: map[int64]string{}, missingCopies: map[int64]missingCopy{},
-			missingRunCopies: map[int64]missingCopy{}, recordIDs: map[uint64][]int64{},
+			acknowledged: map[int64]string{}, missingCopies: map[acknowledgedRecord]missingCopy{},
+			missingRunCopies: map[acknowledgedRecord]missingCopy{}, recordIDs: map[uint64][]int64{},
 		},
 		occurrences: map[occurrenceKey]occurrence{},
 	}

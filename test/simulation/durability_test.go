@@ -27,6 +27,12 @@ import (
 // recordIDKey is the attribute in which package verify numbers its records.
 const recordIDKey = "verify.record"
 
+// acknowledgedRecord is a record at one position. A retry after the loss of a log stores the same id at another position.
+type acknowledgedRecord struct {
+	id       int64
+	position string
+}
+
 // missingCopy is the first time that an acknowledged record had fewer than two copies.
 type missingCopy struct {
 	noticedAt   time.Time
@@ -35,11 +41,11 @@ type missingCopy struct {
 
 // durabilityState is guarded by auditMutex.
 type durabilityState struct {
-	// acknowledged holds the position of each record of a batch that got a 200.
+	// acknowledged holds the latest position of each record of a batch that got a 200.
 	acknowledged  map[int64]string
-	missingCopies map[int64]missingCopy
+	missingCopies map[acknowledgedRecord]missingCopy
 	// missingRunCopies counts only the shards. A failed attempt can have one copy of a record that a recovery gives up.
-	missingRunCopies map[int64]missingCopy
+	missingRunCopies map[acknowledgedRecord]missingCopy
 	// recordIDs caches the content of files, by their hash.
 	recordIDs map[uint64][]int64
 	// hasCorruption is set once a byte is flipped, which may stay unnoticed for a day.
@@ -89,19 +95,19 @@ func (s *simulation) checkTwoCopiesLocked(isLost func(position string) bool) {
 	holders, names := s.findHoldersLocked(isLost == nil, isRecordPath)
 	for id, position := range s.acknowledged {
 		if isLost == nil || !isLost(position) {
-			noteHolders(s.missingCopies, id, holders[id], names, time.Now(), "durable")
+			noteHolders(s.missingCopies, acknowledgedRecord{id, position}, holders[id], names, time.Now(), "durable")
 		}
 	}
 	s.addToTotal("checks for two durable copies", 1)
 }
 
-// noteHolders adds record id to missing if mask has fewer than two of the disks with names.
-func noteHolders(missing map[int64]missingCopy, id int64, mask uint64, names []string, noticedAt time.Time, state string) {
+// noteHolders adds key to missing if mask has fewer than two of the disks with names.
+func noteHolders(missing map[acknowledgedRecord]missingCopy, key acknowledgedRecord, mask uint64, names []string, noticedAt time.Time, state string) {
 	if mask&(mask-1) != 0 {
 		return
 	}
-	if known, found := missing[id]; !found || noticedAt.Before(known.noticedAt) {
-		missing[id] = missingCopy{noticedAt, fmt.Sprintf("%s only on the disks %b, counted from the right, of %q", state, mask, names)}
+	if known, found := missing[key]; !found || noticedAt.Before(known.noticedAt) {
+		missing[key] = missingCopy{noticedAt, fmt.Sprintf("%s only on the disks %b, counted from the right, of %q", state, mask, names)}
 	}
 }
 
@@ -125,11 +131,12 @@ func (s *simulation) checkCommittedRound(driver *machine) {
 			if bits.OnesCount64(mask) != 1 {
 				continue
 			}
+			key := acknowledgedRecord{int64(id), s.acknowledged[int64(id)]}
 			var partitionID int
 			var offset uint64
-			if _, err := fmt.Sscanf(s.acknowledged[int64(id)], "%d:%d", &partitionID, &offset); err == nil &&
+			if _, err := fmt.Sscanf(key.position, "%d:%d", &partitionID, &offset); err == nil &&
 				partitionID < len(description.Partitions) && offset <= description.Partitions[partitionID].RegroupedThrough {
-				noteHolders(s.missingRunCopies, int64(id), mask, names, committedAt, "committed in shards")
+				noteHolders(s.missingRunCopies, key, mask, names, committedAt, "committed in shards")
 			}
 		}
 		s.addToTotal("checks of committed rounds", 1)

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -69,11 +68,11 @@ func (s *simulation) checkOutcomes(history *verify.History, losses lossList, fin
 	outcomes := verify.ListOutcomes(history)
 	s.auditMutex.Lock()
 	defer s.auditMutex.Unlock()
-	maps.DeleteFunc(s.missingRunCopies, func(id int64, _ missingCopy) bool { return losses.mayBeLost(s.acknowledged[id]) })
-	for _, missingCopies := range []map[int64]missingCopy{s.missingCopies, s.missingRunCopies} {
-		for id, missing := range missingCopies {
-			if outcome := outcomes[verify.RecordID(id)]; missing.noticedAt.Sub(history.Epoch) < min(outcome.RemovableAt, outcome.SentAt+s.config.Retention) {
-				s.failf("two copies: record %v at position %s was, at %s, %s", verify.RecordID(id), s.acknowledged[id], missing.noticedAt.Sub(s.start), missing.description)
+	losses.exemptRunCopies(s.missingRunCopies)
+	for _, missingCopies := range []map[acknowledgedRecord]missingCopy{s.missingCopies, s.missingRunCopies} {
+		for key, missing := range missingCopies {
+			if outcome := outcomes[verify.RecordID(key.id)]; missing.noticedAt.Sub(history.Epoch) < min(outcome.RemovableAt, outcome.SentAt+s.config.Retention) {
+				s.failf("two copies: record %v at position %s was, at %s, %s", verify.RecordID(key.id), key.position, missing.noticedAt.Sub(s.start), missing.description)
 			}
 		}
 	}

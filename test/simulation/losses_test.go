@@ -2,8 +2,10 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/torvik/tombline/client"
@@ -80,6 +82,27 @@ func (l lossList) mayBeLost(position string) bool {
 	return l.shardPositions[position] || l.isInLostLog(position) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
 		return recovery.LostThrough != nil && recovery.LostAfter < offset && offset <= *recovery.LostThrough
 	})
+}
+
+// exemptRunCopies deletes the entries of missing that were noted at a position that may be lost.
+func (l lossList) exemptRunCopies(missing map[acknowledgedRecord]missingCopy) {
+	maps.DeleteFunc(missing, func(key acknowledgedRecord, _ missingCopy) bool { return l.mayBeLost(key.position) })
+}
+
+func TestLostLogExemptsOnlyItsOwnPositions(t *testing.T) {
+	lastKeptOffset := uint64(29)
+	losses := lossList{recoveries: []client.Recovery{{MayBeLostAfter: &lastKeptOffset}}}
+	kept, lost, retried := acknowledgedRecord{1, "0:29"}, acknowledgedRecord{2, "0:38"}, acknowledgedRecord{2, "0:1099511627884"}
+	missing := map[acknowledgedRecord]missingCopy{}
+	for index, key := range []acknowledgedRecord{kept, lost, retried} {
+		noteHolders(missing, key, 1, []string{"n1"}, time.Unix(int64(index), 0), "committed in shards")
+	}
+	losses.exemptRunCopies(missing)
+	for key, expected := range map[acknowledgedRecord]bool{kept: true, lost: false, retried: true} {
+		if _, isReported := missing[key]; isReported != expected {
+			t.Errorf("the single copy of %v is reported: %t, expected %t", key, isReported, expected)
+		}
+	}
 }
 
 // exemptBatches turns each answer about a batch that may be lost into an unknown
