@@ -80,6 +80,10 @@ Bug 13 was first attributed to the changes before 721f711, but lies in the libra
 
 **The second wrong check.** Aimed seed 32455 reported duplicates of three batches after a log recovery, while slots were moving to added partitions. The check allowed a duplicate only if the retry was stored in a recovered partition, but a retry follows its slot. The cause is inferred: the log has no positions, and 24 repeats passed. One of them did show a batch at `0:15`, in the lost part of that log, stored again at `3:31`, in an added partition. The check now also accepts a retry in an added partition. This is looser, within the documented limit, and only its author has checked it.
 
+**A single copy judged at the position of a later retry.** Seed 573 reported a record at `0:1099511627884` in the shards of only one destroyed disk at 51.6 s. That position was acknowledged at 65.1 s. At 51.6 s the record was at `0:38`, and `recover` had declared the log lost above offset 29. The check exempts declared losses, but looked up the latest position of the record, which the retry had replaced. It now keeps one observation for each record and position, so an exempt position no longer hides a later one either (`TestLostLogExemptsOnlyItsOwnPositions`). The old check failed 2 of 33 repeats of the seed.
+
+The first guess, a run of an interrupted attempt, was wrong in both traced repeats. Round 5 was committed with two copies at about 15.5 s, as two of three controllers, which were also both storage replicas, lost their disks. The copy on a surviving node was deleted after the attestations; that the recovered layout lacked round 5 is inferred from this. So `recover` does not salvage the runs of a round whose commit is lost. It declares their records lost with their source.
+
 Drop counts are still not checked in a seed with a log recovery, in any partition.
 
 One limit was found by reasoning and is now documented: after a log recovery, storage can hold a batch whose idempotency record is lost, so its retry stores it again.
