@@ -221,3 +221,9 @@ The simulation misses most breaks of a query's pin. A source keeps its rows for 
 Seed 1473 left linked records on a disk after the completion, in about a third of its runs, also at 0f86df5. A storage replica was cut off for longer than `link_horizon` and could not be replaced, so the spills kept rows that rounds had regrouped from the other replica. Their link rows expired. A later erasure removed the regrouped rows by their owner, but found no trace, and the copies in the spill have no owner. With default settings that takes an outage of 13 hours, such as of one node of three.
 
 Links now expire only when every spill and storage replica reports that it has dropped those rows. The alternative, that a consumer drops them before it acknowledges, was not built: it would need a current layout for each acknowledgement.
+
+## A recovery that removed the second survivor
+
+In seed 1749, two disks were lost while a log had four voters. `recover` continued from one of the two survivors, and the other deleted its log a second before the new replica had caught up, which breaks I4. It now keeps its files until then. The wait ends after 30 s, and does not start without a free collector, because the replacement may fit only on that node.
+
+The change to the check of seed 573 was reviewed by a model that did not write it. It exempts the same positions as before, and keeps an observation for each.

@@ -4,6 +4,7 @@
 package replicaset
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,8 +21,12 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
-// retryInterval is the delay before a failed open or removal is tried again.
-const retryInterval = 5 * time.Second
+const (
+	// retryInterval is the delay before a failed open or a failed or postponed removal is tried again.
+	retryInterval = 5 * time.Second
+	// maxRemovalDelay bounds Config.MustPostponeRemoval, since the replacement may fit only on this node.
+	maxRemovalDelay = 30 * time.Second
+)
 
 // Instance is a running replica.
 type Instance interface {
@@ -40,6 +45,8 @@ type Config[T Instance] struct {
 	Open func(partition *cluster.Partition, replica cluster.Replica, directory string) (T, error)
 	// Destroy, if set, deletes what a replica keeps outside its directory.
 	Destroy func(epoch cluster.Epoch) error
+	// MustPostponeRemoval, if set, reports whether a stopped replica of partition must keep its files.
+	MustPostponeRemoval func(clusterMap *cluster.Map, partition *cluster.Partition) bool
 	// ReportSoon asks for an early heartbeat.
 	ReportSoon func()
 }
@@ -84,6 +91,8 @@ type Set[T Instance] struct {
 	instances map[key]T
 	// inactive describes the assigned replicas that are destroyed or failed to open.
 	inactive []cluster.ReplicaReport
+	// postponedSince holds the replicas whose removal is postponed. Only the goroutine of reconcile reads it.
+	postponedSince map[key]time.Time
 }
 
 // Start opens the replicas of the current map and then follows view.
@@ -101,6 +110,8 @@ func Start[T Instance](env platform.Env, view cluster.View, config Config[T]) (*
 			var retry <-chan time.Time
 			if err != nil {
 				env.Logger.Error("replicas do not match the cluster map", "error", err)
+			}
+			if err != nil || len(s.postponedSince) > 0 {
 				retry = time.After(retryInterval)
 			}
 			select {
@@ -181,20 +192,31 @@ func (s *Set[T]) getDirectory(replicaKey key) string {
 // reconcile stops, destroys and opens replicas, in that order, to match the map.
 func (s *Set[T]) reconcile() error {
 	clusterMap := s.view.Map()
-	assigned := map[key]cluster.Replica{}
+	assigned, postponedSince := map[key]cluster.Replica{}, map[key]time.Time{}
 	var destroying []key
 	for index := range clusterMap.Partitions {
 		partition := &clusterMap.Partitions[index]
 		for _, replica := range s.config.List(partition) {
-			switch {
+			switch replicaKey := (key{partition.ID, replica.Epoch}); {
 			case replica.Node != s.view.LocalID():
-			case replica.State == cluster.ReplicaDestroying:
-				destroying = append(destroying, key{partition.ID, replica.Epoch})
+			case replica.State != cluster.ReplicaDestroying:
+				assigned[replicaKey] = replica
+			case s.config.MustPostponeRemoval == nil || !s.config.MustPostponeRemoval(clusterMap, partition):
+				destroying = append(destroying, replicaKey)
 			default:
-				assigned[key{partition.ID, replica.Epoch}] = replica
+				postponedSince[replicaKey] = cmp.Or(s.postponedSince[replicaKey], time.Now())
 			}
 		}
 	}
+	retained := maps.Clone(assigned)
+	for replicaKey, since := range postponedSince {
+		if time.Since(since) < maxRemovalDelay {
+			retained[replicaKey] = cluster.Replica{}
+		} else {
+			destroying = append(destroying, replicaKey)
+		}
+	}
+	s.postponedSince = postponedSince
 
 	var errs []error
 	for replicaKey, instance := range maps.Clone(s.instances) {
@@ -204,7 +226,7 @@ func (s *Set[T]) reconcile() error {
 	}
 
 	var inactive []cluster.ReplicaReport
-	if err := s.destroyUnassigned(assigned, len(destroying) > 0); err != nil {
+	if err := s.destroyUnassigned(retained, len(destroying) > 0); err != nil {
 		errs = append(errs, err)
 	} else {
 		for _, replicaKey := range destroying {

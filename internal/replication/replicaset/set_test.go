@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,4 +42,38 @@ func TestFullDiskAtOpenIsNoFailure(t *testing.T) {
 			t.Errorf("%v: reports are %+v, expected %d failures", openError, report.Replicas, expectedCount)
 		}
 	}
+}
+
+// destroyingView has replaced the replica of fixedView.
+type destroyingView struct{ fixedView }
+
+func (v destroyingView) Map() *cluster.Map {
+	clusterMap := v.fixedView.Map()
+	clusterMap.Partitions[0].Storage[0].State = cluster.ReplicaDestroying
+	return clusterMap
+}
+
+func TestPostponedRemovalKeepsTheFilesUntilItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		env := platform.NewSystemEnv()
+		env.FS = vfs.NewMem()
+		require.NoError(t, env.FS.MkdirAll("/storage/0-1", 0o700))
+		set, err := Start(env, destroyingView{}, Config[Instance]{
+			Directory: "/storage", ReportSoon: func() {},
+			List:                func(partition *cluster.Partition) []cluster.Replica { return partition.Storage },
+			MustPostponeRemoval: func(*cluster.Map, *cluster.Partition) bool { return true },
+		})
+		require.NoError(t, err)
+		for _, isRemoved := range []bool{false, true} {
+			time.Sleep(maxRemovalDelay - time.Second)
+			var report cluster.Report
+			set.AddToReport(&report)
+			epochs, err := ListEpochs(env.FS, "/storage")
+			require.NoError(t, err)
+			if isReported := len(report.Replicas) == 1 && report.Replicas[0].Destroyed; isReported != isRemoved || (len(epochs) == 0) != isRemoved {
+				t.Errorf("epochs are %v and reports %+v; a removal is expected: %v", epochs, report.Replicas, isRemoved)
+			}
+		}
+		require.NoError(t, set.Close())
+	})
 }
