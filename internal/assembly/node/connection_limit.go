@@ -1,10 +1,11 @@
 package node
 
 import (
-	"container/list"
+	"cmp"
 	"context"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/socketpoll"
 )
 
 const (
@@ -28,21 +30,32 @@ type connectionLimiter struct {
 	// slots has one element for each open socket.
 	slots chan struct{}
 
+	// Times are durations since start.
+	start time.Time
+
 	mutex sync.Mutex
-	// idle holds idleConnection values, oldest first, and idleElements indexes them.
-	idle         list.List
-	idleElements map[net.Conn]*list.Element
+	// idleTimes has the time since which each open connection is idle, or notIdle. A request touches
+	// only this map: the neighbors in an ordered list would be further cache misses.
+	idleTimes map[net.Conn]time.Duration
+
+	// evictionMutex is acquired before mutex, and guards the fields below.
+	evictionMutex sync.Mutex
+	// candidates holds the connections that were idle at listedAt, oldest first.
+	candidates []idleConnection
+	listedAt   time.Duration
 }
+
+const notIdle time.Duration = -1
 
 type idleConnection struct {
 	connection net.Conn
-	since      time.Time
+	since      time.Duration
 }
 
 // newConnectionLimiter exports its metrics to registry.
 func newConnectionLimiter(registry prometheus.Registerer) *connectionLimiter {
 	maxCount := platform.GetDescriptorLimit() / clientDescriptorDivisor
-	l := &connectionLimiter{slots: make(chan struct{}, maxCount), idleElements: map[net.Conn]*list.Element{}}
+	l := &connectionLimiter{slots: make(chan struct{}, maxCount), start: time.Now(), idleTimes: map[net.Conn]time.Duration{}}
 	factory := promauto.With(registry)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tombline_client_connections", Help: "Open connections on the HTTP and gRPC ports."},
 		func() float64 { return float64(len(l.slots)) })
@@ -54,26 +67,57 @@ func newConnectionLimiter(registry prometheus.Registerer) *connectionLimiter {
 func (l *connectionLimiter) recordState(connection net.Conn, state http.ConnState) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if element := l.idleElements[connection]; element != nil {
-		l.idle.Remove(element)
-		delete(l.idleElements, connection)
-	}
-	if state == http.StateNew || state == http.StateIdle {
-		l.idleElements[connection] = l.idle.PushBack(idleConnection{connection, time.Now()})
+	switch state {
+	case http.StateNew, http.StateIdle:
+		l.idleTimes[connection] = time.Since(l.start)
+	case http.StateActive:
+		l.idleTimes[connection] = notIdle
+	case http.StateHijacked, http.StateClosed:
+		delete(l.idleTimes, connection)
 	}
 }
 
 // takeEvictable returns the connection that has been idle longest, or nil if none has reached minEvictionAge.
 func (l *connectionLimiter) takeEvictable() net.Conn {
+	l.evictionMutex.Lock()
+	defer l.evictionMutex.Unlock()
+	for now := time.Since(l.start); ; {
+		// A connection that is no candidate has been idle since listedAt at the earliest.
+		if len(l.candidates) == 0 && now-l.listedAt >= minEvictionAge {
+			l.candidates, l.listedAt = l.listIdleConnections(), now
+			slices.SortFunc(l.candidates, func(a, b idleConnection) int { return cmp.Compare(a.since, b.since) })
+		}
+		if len(l.candidates) == 0 || now-l.candidates[0].since < minEvictionAge {
+			return nil
+		}
+		oldest := l.candidates[0]
+		if l.candidates[0], l.candidates = (idleConnection{}), l.candidates[1:]; l.tryRemoveIdle(oldest) {
+			return oldest.connection
+		}
+	}
+}
+
+func (l *connectionLimiter) listIdleConnections() []idleConnection {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	oldest := l.idle.Front()
-	if oldest == nil || time.Since(oldest.Value.(idleConnection).since) < minEvictionAge {
-		return nil
+	idle := make([]idleConnection, 0, len(l.idleTimes))
+	for connection, since := range l.idleTimes {
+		if since != notIdle {
+			idle = append(idle, idleConnection{connection, since})
+		}
 	}
-	connection := l.idle.Remove(oldest).(idleConnection).connection
-	delete(l.idleElements, connection)
-	return connection
+	return idle
+}
+
+// tryRemoveIdle reports whether candidate has stayed idle, and then forgets it.
+func (l *connectionLimiter) tryRemoveIdle(candidate idleConnection) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if since, isOpen := l.idleTimes[candidate.connection]; !isOpen || since != candidate.since {
+		return false
+	}
+	delete(l.idleTimes, candidate.connection)
+	return true
 }
 
 // acquireSlot returns false if ctx ends first.
@@ -117,7 +161,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		_ = socket.Close()
 		return nil, net.ErrClosed
 	}
-	return &limitedSocket{TCPConn: socket, releaseSlot: sync.OnceFunc(func() { <-l.limiter.slots })}, nil
+	return &limitedSocket{Socket: socketpoll.NewSocket(socket), releaseSlot: sync.OnceFunc(func() { <-l.limiter.slots })}, nil
 }
 
 func (l *limitedListener) Close() error {
@@ -125,13 +169,13 @@ func (l *limitedListener) Close() error {
 	return l.Listener.Close()
 }
 
-// limitedSocket keeps the methods of net.TCPConn, by which package reader resets a connection.
+// limitedSocket keeps the methods of its Socket, by which package reader resets a connection.
 type limitedSocket struct {
-	*net.TCPConn
+	*socketpoll.Socket
 	releaseSlot func()
 }
 
 func (s *limitedSocket) Close() error {
 	defer s.releaseSlot()
-	return s.TCPConn.Close()
+	return s.Socket.Close()
 }

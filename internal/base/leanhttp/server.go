@@ -21,12 +21,17 @@ import (
 	"sync"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/socketpoll"
 )
 
 // Server serves one listener.
 type Server struct {
-	fallback *http.Server
-	paths    []string
+	fallback        *http.Server
+	deferredHandler DeferredHandler
+	paths           []string
+	// parsers holds *requestParser values.
+	parsers sync.Pool
+	poller  socketpoll.Poller
 	// ctx is the parent of the contexts of all requests.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -40,9 +45,10 @@ type Server struct {
 
 // NewServer returns a Server for uploads to paths. It uses the Handler, ConnState, ErrorLog,
 // ReadHeaderTimeout, ReadTimeout and IdleTimeout of fallback, all of which must be set.
-func NewServer(fallback *http.Server, paths []string) *Server {
-	s := &Server{fallback: fallback, paths: paths, connections: map[*connection]struct{}{}}
+func NewServer(fallback *http.Server, paths []string, deferredHandler DeferredHandler) *Server {
+	s := &Server{fallback: fallback, deferredHandler: deferredHandler, paths: paths, connections: map[*connection]struct{}{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.parsers.New = func() any { return newRequestParser(s.ctx) }
 	return s
 }
 
@@ -106,20 +112,24 @@ func (s *Server) Shutdown(ctx context.Context) error {
 			closeTransport(c.socket)
 		}
 	}
-	return errors.Join(s.fallback.Shutdown(ctx), s.changed.WaitUntil(ctx, func() bool {
+	return errors.Join(s.fallback.Shutdown(ctx), s.waitForConnections(ctx))
+}
+
+func (s *Server) waitForConnections(ctx context.Context) error {
+	return s.changed.WaitUntil(ctx, func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return len(s.connections) == 0
-	}))
+	})
 }
 
-// Close is http.Server.Close.
+// Close is http.Server.Close, and then waits until each upload has ended.
 func (s *Server) Close() error {
 	s.cancel()
 	for _, c := range s.beginShutdown() {
 		closeTransport(c.socket)
 	}
-	return s.fallback.Close()
+	return errors.Join(s.fallback.Close(), s.waitForConnections(context.Background()))
 }
 
 // getTransport returns the connection beneath TLS, or socket itself.

@@ -104,6 +104,8 @@ func formatPartitionHealth(partition client.Partition) string {
 		return "unreadable, no leader"
 	case partition.Unreadable:
 		return "unreadable"
+	case partition.Unknown:
+		return "unknown"
 	case partition.Leader == "":
 		return "no leader"
 	case partition.UnderReplicated:

@@ -7,9 +7,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/loadtools/workload"
@@ -47,16 +46,16 @@ func (c *connection) countMatches(ctx context.Context, signal record.Signal, key
 	return int64(response.Count), nil
 }
 
-func (r *servicesRun) startQueries(ctx, sending context.Context, group *errgroup.Group) {
+func (r *servicesRun) startQueries(ctx, sending context.Context, group *sync.WaitGroup) {
 	// Probes have a run ID and riders of their own, so no count or erasure covers them.
 	probes := workload.New(workload.Config{Phones: true, BatchSize: 1, Mix: workload.Mix{Spans: 1}})
-	startAtRate(sending, group, r.config.ProbeRate, func(index int, _ time.Time) error {
+	r.startAtRate(sending, group, r.config.ProbeRate, func(index int, _ time.Time) error {
 		return r.probeFreshness(ctx, probes, index)
 	})
-	startAtRate(sending, group, r.config.LookupRate, func(index int, scheduled time.Time) error {
+	r.startAtRate(sending, group, r.config.LookupRate, func(index int, scheduled time.Time) error {
 		return r.runLookup(ctx, index, scheduled)
 	})
-	startAtRate(sending, group, r.config.SearchRate, func(index int, scheduled time.Time) error {
+	r.startAtRate(sending, group, r.config.SearchRate, func(index int, scheduled time.Time) error {
 		return r.runSearch(ctx, index, scheduled)
 	})
 }
@@ -74,19 +73,18 @@ func (r *servicesRun) probeFreshness(ctx context.Context, probes *workload.Workl
 	isQueryable, err := r.connection.waitUntil(ctx, func() (bool, error) {
 		delay := time.Since(acknowledged)
 		count, err := r.connection.countMatches(ctx, record.Traces, "trace_id", traceID)
-		if count == 0 {
+		if err == nil && count == 0 {
 			lastEmptyDelay = delay
 		}
 		return count > 0, err
 	})
-	if err != nil {
-		return err
+	if err == nil || isAbandoned(err) {
+		r.recordLatency(LatencyQueryable, acknowledged)
 	}
-	r.recordLatency(LatencyQueryable, acknowledged)
-	if !isQueryable || lastEmptyDelay > maxQueryableDelay {
+	if err == nil && !isQueryable || lastEmptyDelay > maxQueryableDelay {
 		r.addViolation("trace %s was missing %v after its acknowledgement", traceID, lastEmptyDelay.Round(time.Millisecond))
 	}
-	return nil
+	return err
 }
 
 // runLookup alternates between a trace and a rider of an acknowledged batch.
@@ -150,6 +148,9 @@ func (r *servicesRun) measureQuery(ctx context.Context, name string, scheduled t
 		}
 		return response, err
 	}); err != nil {
+		if isAbandoned(err) {
+			r.recordLatency(name, scheduled)
+		}
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	r.recordLatency(name, scheduled)

@@ -27,6 +27,9 @@ func (r *replica) waitForAdmission(ctx context.Context, l *leadership, arrivedAt
 	if err := r.host.checkSpace(); err != nil {
 		return err
 	}
+	if err := r.checkFollowerSpace(l); err != nil {
+		return err
+	}
 	if !r.isOverloaded(l) {
 		return nil
 	}
@@ -53,12 +56,15 @@ func checkCaller(ctx context.Context) error {
 	return nil
 }
 
+func (r *replica) hasLeadership() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.leadership != nil
+}
+
 // checkProposable fails if r is not the leader or the caller of ctx has gone.
 func (r *replica) checkProposable(ctx context.Context) error {
-	r.mutex.Lock()
-	isLeader := r.leadership != nil
-	r.mutex.Unlock()
-	if !isLeader {
+	if !r.hasLeadership() {
 		return r.newNotLeaderError()
 	}
 	return checkCaller(ctx)

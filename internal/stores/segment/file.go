@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/torvik/tombline/internal/records/record"
 )
 
 const (
@@ -29,6 +31,7 @@ type File struct {
 	indexKey   uint64
 	findTokens TokenFinder
 	header     atomic.Pointer[Header]
+	rowBounds  [len(record.Signals)]atomic.Pointer[rowBoundTable]
 	// generation counts the patches that were applied since Open.
 	generation atomic.Uint64
 

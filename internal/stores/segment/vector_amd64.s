@@ -414,3 +414,46 @@ loop:
 	MOVQ      AX, ret+16(FP)
 	VZEROUPPER
 	RET
+
+// func skipVectorMismatches(text, pattern []byte) int
+TEXT ·skipVectorMismatches(SB), NOSPLIT, $0-56
+	MOVQ         text_base+0(FP), SI
+	MOVQ         text_len+8(FP), CX
+	MOVQ         pattern_base+24(FP), DI
+	MOVQ         pattern_len+32(FP), R8
+	DECQ         R8
+	MOVQ         R8, R9
+	SHRQ         $1, R9
+	VPBROADCASTB (DI), Y0
+	VPBROADCASTB (DI)(R8*1), Y1
+	VPBROADCASTB (DI)(R9*1), Y2
+
+	// CX is the last offset at which the load for the last byte of pattern stays within text.
+	SUBQ R8, CX
+	SUBQ $32, CX
+	ADDQ SI, R8
+	ADDQ SI, R9
+	XORQ AX, AX
+
+loop:
+	CMPQ      AX, CX
+	JGT       done
+	VPCMPEQB  (SI)(AX*1), Y0, Y3
+	VPCMPEQB  (R8)(AX*1), Y1, Y4
+	VPCMPEQB  (R9)(AX*1), Y2, Y5
+	VPAND     Y3, Y4, Y3
+	VPAND     Y3, Y5, Y3
+	VPMOVMSKB Y3, BX
+	TESTL     BX, BX
+	JNZ       found
+	ADDQ      $32, AX
+	JMP       loop
+
+found:
+	BSFL BX, BX
+	ADDQ BX, AX
+
+done:
+	MOVQ AX, ret+48(FP)
+	VZEROUPPER
+	RET
