@@ -12,8 +12,6 @@ import (
 const (
 	NodeUp   = "up"
 	NodeDown = "down"
-	// NodeUnknown has not sent a heartbeat to a new controller leader, and is not overdue yet.
-	NodeUnknown = "unknown"
 	// NodeRecovering is starting, scrubbing to the completed sequence, or quarantined.
 	NodeRecovering     = "recovering"
 	NodeDraining       = "draining"
@@ -41,9 +39,6 @@ type Cluster struct {
 	ControllerLeader string `json:"controller_leader"`
 	Layout           Layout `json:"layout"`
 }
-
-// HealthUnknown is a state of Health.Data and Health.Writes that depends on a node in NodeUnknown.
-const HealthUnknown = "unknown"
 
 // The states of Health.Data.
 const (
@@ -166,8 +161,6 @@ type Partition struct {
 	UnderReplicated bool `json:"under_replicated"`
 	// Unreadable is set if no active storage replica is on a node that is up, or such a shard is unreadable.
 	Unreadable bool `json:"unreadable,omitempty"`
-	// Unknown is set if a node in NodeUnknown may hold a copy. The members above then show only the known faults.
-	Unknown bool `json:"unknown,omitempty"`
 	// Recoveries lists the recoveries of the partition, oldest first.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 }

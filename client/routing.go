@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/health"
 )
 
 const (
@@ -74,7 +73,6 @@ type router struct {
 	client     *Client
 	baseURLs   []string
 	configured []*endpoint
-	health     *health.Tracker
 	ctx        context.Context
 	cancel     context.CancelFunc
 	refreshes  sync.WaitGroup
@@ -89,7 +87,7 @@ type router struct {
 	isRefreshing bool
 }
 
-func newRouter(config SenderConfig, client *Client, probe func(ctx context.Context, address string) bool) (*router, error) {
+func newRouter(config SenderConfig, client *Client) (*router, error) {
 	r := &router{config: config, client: client, endpoints: map[string]*endpoint{}, partitions: map[uint32]*partitionState{}}
 	for _, rawURL := range config.URLs {
 		baseURL, err := normalizeURL(rawURL)
@@ -106,14 +104,12 @@ func newRouter(config SenderConfig, client *Client, probe func(ctx context.Conte
 		r.configured = append(r.configured, r.getEndpoint(address))
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	r.health = health.NewTracker(0, probe)
 	return r, nil
 }
 
 func (r *router) close() {
 	r.cancel()
 	r.refreshes.Wait()
-	r.health.Close()
 }
 
 func (r *router) getEndpoint(address string) *endpoint {
@@ -183,13 +179,13 @@ func (r *router) findLeader(ingestID string) *endpoint {
 	return nil
 }
 
-// admit reports whether candidate may take an attempt. After its cooldown a failed endpoint
-// must respond to a probe. It then takes one attempt at a time, until it answers one.
+// admit reports whether candidate may take an attempt. After its cooldown a
+// failed endpoint takes one at a time, so a paused node delays few batches.
 func (r *router) admit(candidate *endpoint, now time.Time) bool {
 	if candidate.avoidUntil.IsZero() {
 		return true
 	}
-	if now.Before(candidate.avoidUntil) || !r.health.IsAvailable(candidate.address) {
+	if now.Before(candidate.avoidUntil) {
 		return false
 	}
 	candidate.avoidUntil = now.Add(r.config.AttemptTimeout)
@@ -204,7 +200,6 @@ func (r *router) reportResult(target *endpoint, err error) {
 	if IsTransient(err) && getRetryAfter(err) == 0 {
 		target.avoidUntil = time.Now().Add(endpointCooldown)
 	}
-	r.health.ReportResult(target.address, target.avoidUntil.IsZero())
 }
 
 // startRefreshLocked requires r.mutex.

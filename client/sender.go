@@ -16,8 +16,6 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"github.com/torvik/tombline/internal/base/health"
 )
 
 // Signal is an OTLP signal.
@@ -151,7 +149,7 @@ func NewSender(config SenderConfig) (*Sender, error) {
 			return nil, err
 		}
 	}
-	if sender.router, err = newRouter(config, sender.client, sender.probeEndpoint); err != nil {
+	if sender.router, err = newRouter(config, sender.client); err != nil {
 		return nil, err
 	}
 	return sender, nil
@@ -233,15 +231,6 @@ func (s *Sender) Deliver(ctx context.Context, batch Batch) error {
 // RefreshRouting reads the partition leaders now. Send also refreshes them, in
 // the background.
 func (s *Sender) RefreshRouting(ctx context.Context) error { return s.router.refresh(ctx) }
-
-// probeEndpoint reports whether address, a base URL or a gRPC address, responds.
-func (s *Sender) probeEndpoint(ctx context.Context, address string) bool {
-	if s.grpc == nil {
-		return health.ProbeHTTP(ctx, s.client.httpClient, address)
-	}
-	connection, err := s.grpc.getConnection(address)
-	return err == nil && health.ProbeGRPC(ctx, connection)
-}
 
 func (s *Sender) exportHTTP(ctx context.Context, baseURL string, batch Batch) (Ack, error) {
 	path := cmp.Or(s.config.Paths[batch.Signal], "/v1/"+string(batch.Signal))

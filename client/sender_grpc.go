@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -69,6 +68,7 @@ func newGRPCExporter(config SenderConfig, usesTLS bool) (*grpcExporter, error) {
 		dialOptions: []grpc.DialOption{
 			grpc.WithTransportCredentials(transportCredentials),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: config.AttemptTimeout}),
+			grpc.WithDefaultCallOptions(grpc.ForceCodec(rawCodec{})),
 		},
 	}
 	exporter.metadata.Delete(idempotencyKeyHeader)
@@ -116,7 +116,7 @@ func (e *grpcExporter) export(ctx context.Context, address string, batch Batch, 
 	}
 	var body []byte
 	var header, trailer metadata.MD
-	if err := connection.Invoke(ctx, grpcMethods[batch.Signal], &batch.Body, &body, grpc.ForceCodec(rawCodec{}), grpc.Header(&header), grpc.Trailer(&trailer)); err != nil {
+	if err := connection.Invoke(ctx, grpcMethods[batch.Signal], &batch.Body, &body, grpc.Header(&header), grpc.Trailer(&trailer)); err != nil {
 		return Ack{}, attributeRejection(convertGRPCError(err), strings.Join(trailer.Get(rejectedHeader), ""))
 	}
 	return newAck(strings.Join(header.Get(positionHeader), ""), strings.Join(header.Get(replayedHeader), ""), body), nil
@@ -155,16 +155,4 @@ type gzipCompressor struct{}
 
 func (gzipCompressor) Type() string { return "gzip" }
 
-var gzipBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-// Do writes to output once, because gRPC keeps a buffer for each write and the compressor writes about 250 bytes at a time.
-func (gzipCompressor) Do(output io.Writer, data []byte) error {
-	compressed := gzipBuffers.Get().(*bytes.Buffer)
-	defer gzipBuffers.Put(compressed)
-	compressed.Reset()
-	if err := compressGzip(compressed, data); err != nil {
-		return err
-	}
-	_, err := compressed.WriteTo(output)
-	return err
-}
+func (gzipCompressor) Do(output io.Writer, data []byte) error { return compressGzip(output, data) }

@@ -102,37 +102,6 @@ func TestSendLeavesANodeThatDoesNotAnswer(t *testing.T) {
 	}
 }
 
-func TestPausedNodeGetsNoBatchUntilItRespondsToAProbe(t *testing.T) {
-	t.Parallel()
-	resumed := make(chan struct{})
-	var batchCount atomic.Int32
-	paused := startIngestServer(t, func(_ http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodPost {
-			batchCount.Add(1)
-		}
-		select {
-		case <-resumed:
-		case <-request.Context().Done():
-		}
-	})
-	healthy := startIngestServer(t, func(http.ResponseWriter, *http.Request) {})
-	sender := newTestSender(t, SenderConfig{URLs: []string{paused.URL, healthy.URL}, AttemptTimeout: time.Second})
-	sendBatches := func(timeout time.Duration) {
-		for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && batchCount.Load() < 2; time.Sleep(10 * time.Millisecond) {
-			if _, err := sender.Send(t.Context(), Batch{Signal: SignalTraces}); err != nil {
-				t.Fatal(err)
-			}
-		}
-	}
-	if sendBatches(2 * endpointCooldown); batchCount.Load() != 1 {
-		t.Errorf("the paused node got %d batches, expected 1", batchCount.Load())
-	}
-	close(resumed)
-	if sendBatches(time.Minute); batchCount.Load() != 2 {
-		t.Errorf("the resumed node got %d batches, expected 2", batchCount.Load())
-	}
-}
-
 func TestSendReturnsARejectionAtOnce(t *testing.T) {
 	server := startIngestServer(t, func(writer http.ResponseWriter, _ *http.Request) {
 		body, _ := proto.Marshal(status.New(codes.AlreadyExists, "other payload").Proto())

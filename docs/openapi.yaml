@@ -918,7 +918,7 @@ components:
       type: object
       required: [state, description]
       properties:
-        state: {type: string, enum: [safe, degraded, unavailable, lost, accepted, partly_refused, refused, unknown], description: "The first four are those of data, and the last is one of both."}
+        state: {type: string, enum: [safe, degraded, unavailable, lost, accepted, partly_refused, refused], description: "The first four are those of data."}
         description: {type: string}
     Layout:
       type: object
@@ -970,7 +970,7 @@ components:
         id: {type: string, description: "Names one data directory."}
         name: {type: string}
         roles: {type: array, items: {type: string, enum: [controller, collector, storage, query]}}
-        state: {type: string, enum: [up, down, unknown, recovering, draining, decommissioned]}
+        state: {type: string, enum: [up, down, recovering, draining, decommissioned]}
         zone: {type: string}
         http_url: {type: string}
         grpc_address: {type: string}
@@ -993,7 +993,6 @@ components:
         storage_replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
         regrouped_through_offset: {type: integer, format: int64}
         under_replicated: {type: boolean, description: "Covers the shards too, once the partition has records in them."}
-        unknown: {type: boolean, description: "A node in the state unknown may hold a copy, so only the known faults are shown."}
         unreadable: {type: boolean, description: "Set if no active storage replica is on a node that is up, or such a shard is unreadable."}
         recoveries: {type: array, items: {$ref: "#/components/schemas/Recovery"}}
     Replica:

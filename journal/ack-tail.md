@@ -125,35 +125,3 @@ taskset -c 8-23 bin/tombline-load bench --repeats 1 --cpus 0-3 --only latency   
 Six runs were planned. Each took 162 to 176 s, so the time limit of the measurement canceled the fifth before it reported, and the sixth did not start. `scrub` does not report the queryable delay.
 
 The steady load met the target of 100 ms twice, but at a rate about a fifth below the 608,000 records/s above, so it does not show that the shared disk caused those misses. With erasures, one run of two missed. The probe saw no slow disk in run 2. That run's peak estimate, from a closed loop of 12 s, was 27 to 40% above the other four, although the procedure is the same. CPU overload is the likely cause, but we recorded neither a profile nor failed attempts. **Wrong guess:** that B and C had removed the tail of several seconds. At nearly the same rate, `e745839` had 5,209 ms. Whether the difference from `af60695` is its 4% lower rate, its shorter load, the host or a regression is not established.
-
-## The 7 s with erasures
-
-Three nodes on four cores, with their data in tmpfs, so no figure below includes a disk. Other jobs used the other cores, and the host's speed drifted by a quarter. Each figure is one run of `tombline-load services --protocol grpc --gzip --erasure-rate 20 --probe-rate 4`.
-
-At 550,000 records/s, `7554404` had a p99 of 7,439 ms, with no idle CPU after 85 s. Queries were 27% of the profile: the load counts each erased rider, and polls for its freshness probes. For each distinct stamp among its segments, a query decoded and sorted every later link tombstone, and each erasure outdated the four cached lists. That was 20% of all CPU time, with two feedback loops. A lagging sweep leaves more stamps and links, and a lagging segment makes the probes poll more.
-
-**Wrong guesses:** tiny segments (an erasure entry waits for the next cut), the garbage collector and discovery. Neither of the last two was among the top of the profile.
-
-| Change, each with those above | Records/s | Ack p99, ms | Erasure p99, s | CPU-s in 30 s: queries; scrub planning | Rows regrouped by 110 s |
-|---|--:|--:|--:|--:|--:|
-| `7554404` | 550k | 7,439 | 51 | 30; 14 | 3M |
-| Lists share their link tombstones; a lookup masks only files with pages, and confirms few rows directly | 550k | 78 | 18 | 2.8; 24 | 15M |
-| | 640k | 90 | 23 | 2.9; 24 | 13M |
-| Sweeps have their own throttle and a period of 20 s, and skip retired files | 550k | 85 | 55 | 3.9; 14 | 18M |
-| One sweep for a period, instead of 128 erasures and then the rest | 640k | 88 | 48 | 3.4; 15 | 26M |
-
-So the masks were the whole tail. The pacing buys no latency, but lets rounds keep up better: they had shared one throttle with sweeps, which charged it 30 ms at a time against their 1 ms.
-
-**Batching does not make a row cheaper:** 130 µs for each removed row with a fifth as many scrubs of a file, against 137. A first-stage segment has a rider's rows in several pages, and the profile of a scrub is flat. Only rows that a round drops before the sweep reaches them are free. Leaving all to the rounds would take `regroup_delay`, an interval and a round, which exceeds 60 s. Not built.
-
-### A lasting overload
-
-After the first round, ingest, rounds and these erasures need all four cores, and rounds fall behind. In 180 s at 500,000 records/s, while the host was slow, rounds took 33 to 40 s. They and the sweeps passed the deadlines that lift their pacing, and single seconds had a p99 of up to 8.7 s (556 ms overall, erasures 68 s). That run already paced sweeps by page instead of by patch, which showed no gain by itself.
-
-Overdue work now also yields to commits that are 50 ms late. In 170 s at 600,000 records/s, with no idle CPU, the p99 was 136 ms, the slowest answer 294 ms and the erasure p99 57 s. The host was faster then, so the pair does not isolate the gain. Rounds moved about 330,000 rows/s, so that rate was not sustainable. The limit doubles every two minutes, because a late commit may come from a slow disk; an overload of more than a few minutes reaches the acknowledgements again, and was not measured.
-
-### The estimate of the peak
-
-Three closed loops of 12 s gave 148k, 176k and 187k records/CPU-s, and two of 30 s gave 198k and 169k. **Wrong guess:** that a skipped merge explains the spread. All five merged, a merge is an eighth of the CPU time, and the rates of the closed loops moved in step, from 818k to 1,159k. The spread is the host's. The load now lasts 45 s, as in the scenario `ingest`, so that it always has several rounds and a merge. That cannot remove the drift.
-
-With all changes, `bench --only scrub` offered 423k, 387k and 429k records/s. The ack p99 was 77, 77 and 81 ms, and the erasure p99 43 s each time. One run before the last two changes offered 472k and had 123 ms and 52 s. Two steady loads of 110 s at 429k, without the final count, had a p99 of 52 and 52 ms, and 13 and 16 s for erasures.

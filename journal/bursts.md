@@ -51,23 +51,6 @@ The duration is the larger of the CPU time on six cores of each node and the byt
 
 The first row does not show the gain of the product. The model changed, [the scrub](cold-scrub.md) became cheaper, and the guest ran 2.4 times as fast. Bytes, not CPU, now bound the projections. The check of the hottest rider still fails, though always upwards; the probable cause is that its traces share link pages.
 
-## Two later limits
-
-Both were checked by calculation only, against the published projection (`52ec000`).
-
-**[The pacing of discovery](control-plane-at-scale.md#a-burst)** allows 300,000 traces a second with 28 storage nodes and a controller of four cores. The projection now adds that time to the measured discovery, which errs upwards. Their sum stays below the sweep of the tombstones that runs beside it, so no duration changes.
-
-| Scattered, rides, late | 20,000 at once | The hottest rider |
-|---|--:|--:|
-| Traces, millions | 24.8, 24.8, 38.5 | 9.7, 9.7, 15.1 |
-| Pacing, s | 83, 83, 129 | 32, 32, 50 |
-| With discovery at [207,000 a second](discovery.md), s | 203, 203, 315 | 80, 80, 124 |
-| The sweep of the tombstones, at least, s | 2,310, 900, 2,930 | 200, 126, 320 |
-
-The rate falls with the number of storage nodes. With 274, the hottest rider's 9.7 million traces take 5.3 minutes on a controller of four cores.
-
-**[The pacing of sweeps](ack-tail.md#the-7-s-with-erasures)** and their period of 20 s apply only to a node that is also a collector, so not to those 28. On such a node of eight cores, each long sweep lost 17 s of six cores instead of 7. The hottest rider takes 11 sweeps, so that was 191 s instead of 73. The sweeps of a backlog now continue the pacing of the first, which leaves 35 s. The acknowledgements during such a backlog were not measured; the limit in an overload still applies.
-
 ## What went wrong
 
 - The run of `fa17ae8` projected 9.9 cores for scattered riders. Background work in one idle sample made an absent rider cost −2.6 s, and the mean of those samples is multiplied by every stored file. It is now their median.

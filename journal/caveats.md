@@ -28,7 +28,6 @@ A model listed the caveats of the README and `docs/`, every `Warn` call and ever
 | Recovery of the controllers with a second survivor, and the adoption of tombstones | No bug. `lost-controller-quorum` passed 10 seeds. `TestRecoveredLedgerAdoptsTombstonesAndRules` fails if adoption is removed. |
 | No seed catches the removal of the admission floor (I7) | Store tests already failed for three deliberate breaks: no check on admission, no rise of the floor on acknowledgement, no cap by a copy in flight. Removing the floor at open passed the whole package. `TestOpenedStoreRefusesAStampBelowItsFloor` now fails for each of its two terms. The [third review](final-review.md#third-review) added tests that the two roles pass their floor to the store. |
 | `TestTombstoneCheckMakesNoRPC` allowed periodic methods without a cap | Each may be called 20 times a second, with one second of slack. One run made at most 4 calls, against a cap of 53 and 100 batches. |
-| It failed when a slow run spanned a search for late links, and its cap grew with the duration | It now observes 4 s of virtual time after such a search, with 300 batches, a fixed cap of 60 and a leader on each node, because local calls are not counted. One injected `erasure.read_peer_delta` or `partition.wait_for_erasure` fails it, and so does a `membership.probe` for each batch. |
 
 ## No faults
 
@@ -160,6 +159,6 @@ A model that wrote none of the code reread the manual, apart from the README, th
 | Item | Result |
 |---|---|
 | Storage replicas that expire apart; a marker that the locator lacks | [Fixed](simulation.md#copies-that-discovery-does-not-read) |
-| A numeric ID in a pydantic error, an HTML column or a quoted shell command | [Fixed](values-near-keys.md#a-second-sample). Pickle and Perl's `bless` [followed](values-near-keys.md#the-last-known-cases), and so did the CSV header above. |
+| A numeric ID in a pydantic error, an HTML column or a quoted shell command | [Fixed](values-near-keys.md#a-second-sample). Pickle and Perl's `bless` stay, and the manual now names them. |
 | A starting node refused or reset a connection when it had joined | Fixed: one listener serves both phases. |
 | A receipt omitted a download whose rows were regrouped before their link arrived | [Fixed](downloaded-traces.md). It took a root span that is later than `regroup_delay`, a part with the children but no record that names the person, and an erasure after the export has ended. Reproduced on three processes: the erasure removed both spans, and its receipt listed no download. |

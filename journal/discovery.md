@@ -38,24 +38,3 @@ One run each, on `tombline dev` with three nodes of three cores on a shared mach
 | `BenchmarkHotRider`, four cores, in memory, without commits | 500,000 link tombstones a second |
 
 The second read probes the link shard of every window, because a shared marker of any age protects records. With 720 windows that is by estimate 830,000 probes of small indexes for the mean rider. The [locator](locator.md) reduces that to an estimated 70,000 block reads. Neither is measured.
-
-## Rounds that overtake a pass
-
-After all storage of a 209-node fleet was paused for 440 s, each 10 s period of the stall had 140 to 280 log records too many. No pass had committed anything in the 7 minutes since the resume: the ledger had gained only erasures, and `late_link_age_seconds` was 874. So those were linked records of open erasures and of unprocessed late links.
-
-The log had only the error from the start of the stall. The blockers lacked `links_unreadable`, so the last failure was no `SourceError`, which points to `StaleLayout`: a replica drops its rows 5 s after a round, and a pass that opened it later started again. A read opens a replica that late if it falls back to a second copy, or waits for one of the 64 calls, while others scan a backlog. Rounds then run without a pause, so every attempt can fail. This cause is inferred, and the fleet run was not repeated.
-
-A read on the leader now takes the later layout, reads the new rounds from the link shards, and continues above the new frontier. An export still fails its read, because its node may not know the round that took the rows. Holding rounds back during a pass was rejected without a trial: it would slow the drain of the backlog.
-
-One run each, with 3 + 4 local processes, 3,000 records and 1 erasure a second, `link_horizon: 30s`, and a stall of 75 s unless stated:
-
-| Case | Result |
-|---|---|
-| Before the change, with a horizon of 30 s and of 12 h | exact counts; erasures completed 2 s after the last resume |
-| The same, with half of the root spans late by about 10 s | exact counts |
-| A stall of 40 s, rounds each second, and a build that reads one node at a time with 6 s of delay: before | 3 passes failed with `StaleLayout`; first completion 106 s after the resume |
-| The same, after | none failed so; 32 s |
-
-The first guess, that markers or links expire during a stall longer than the horizon, was wrong.
-
-Six other runs with a horizon of 30 s had a surplus. At that rate, each of four generators spreads a trace over up to 43 s and sends a late root 43 s later, but the load tool expects every link. The surplus was 2 to 4 records without late roots, and up to 1.5% with them, also without a stall. All eight controls, with one generator or a horizon of at least 60 s, were exact.

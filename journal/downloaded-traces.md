@@ -71,35 +71,6 @@ Default settings were affected only for link rows that reached their 30 days whi
 | Retention waits for the lookups | One unavailable partition would then keep all expired records |
 | List the download as unchecked in every later receipt if a window expires before its lookup | It closes the gap below, but with hourly windows about 1 in 500 downloads, by estimate, would be in every receipt for ever |
 
-## Links outlive retention
-
-A link was still unknown if retention removed it before its lookup. That needed no outage: an export can be downloaded hours after it was read.
-
-Retention must not wait, but it concerns records, and a link shard holds only keyed digests. A window now expires in two steps. Its row shards go on time. Its link shards go once every export that started before that has no files and no trace set. Later exports do not pin it, so a steady stream of them keeps nothing for ever. That also lets an erasure find the linked rows in a live export whose naming record has expired. The early lookups had no other purpose, and are deleted; 7554404 has them.
-
-The scenario `expiring-links-and-records` expected every window to be gone while exports were ready. It now requires that of all records and row shards, then deletes the exports and requires it of the rest.
-
-## Each link command read every set
-
-The leader now indexes the sets in [locator runs](locator.md) on its own disk, and reads only those with a hit and those that are not indexed yet. A missing or damaged run costs time only.
-
-`go test ./internal/roles/erasure -run '^$' -bench LinkCommand -benchtime 5x` puts synthetic sets into Pebble: 155,000 traces in 16 parts for each download of a million spans. A command has 1,500 links, none of which matches. One core, warm cache, three alternating runs. No cluster ran for hours.
-
-| Downloads in 13 hours | Every set, ms | Indexed, ms | Indexing, ms a download |
-|--:|--:|--:|--:|
-| 1 | 3.0, 2.4, 2.3 | 2.0, 1.5, 1.4 | 25 |
-| 10 | 29, 29, 24 | 8.8, 8.5, 9.1 | 34 |
-| 100 | 293, 196, 223 | 14, 12, 11 | 46 |
-| 1,000, or one every 47 s | 4,999, 4,412, 4,193 | 84, 78, 109 | 72 |
-
-A small linear part remains: a command scans the keys of all sets, and a run holds at most 4,096 sets. The ledger still grows by 1.24 MB a download for 13 hours.
-
-| Other option | Why not built |
-|---|---|
-| A ledger key for each trace | By estimate 30 bytes a trace instead of 8, on every controller and in each snapshot |
-| An index or a filter in memory | 1,500 probes need over 24 bits a trace, or 500 MB for the last row |
-| Skip sets by the rounds of their rows | A rider has some trace within the horizon of every recent set |
-
 ## What remains
 
-A link that a recovery lost is unknown, which sets `links_lost_at`. A link that arrives after the completion cannot change a receipt. Without rounds, storage replicas expire their links with their records.
+A link is unknown if retention had removed it by the time of its lookup. The first lookup follows the download within seconds, but retention does not wait for one that an outage delays, and the receipt does not show that. A link that a recovery lost is unknown too, which sets `links_lost_at`. A link that arrives after the completion cannot change a receipt.

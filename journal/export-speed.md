@@ -117,24 +117,3 @@ It is not yet measured on separate machines. Each trace is still sent to every s
 A range that selects a quarter of a block leaves about 100 rows of each page, and each such chunk passed through four goroutines alone. On four shared cores the scan kept only 1.5 of them busy. Every chunk also touches most buckets, so the workers could queue behind the one that flushed a bucket.
 
 Now the frames of a turn share a write, up to 1,024 rows are delivered together, and a worker first skips the locked buckets. The three were not timed separately. For 12.8 million spans on a shared machine, two runs took 17.7 and 24.4 s, and one between them without the change 21.0 s, so **no gain is shown**. On an idle machine the export takes 18.3 s, and 84 CPU-s against 61 in `e9dc277`, with the start of the cluster and the client. The profile is flat. MinLZ on the wire and in the source file is 11% of it, and zstd 9%.
-
-## Under an erasure a second
-
-12.6 million spans of 50 million records, three nodes on four cores, data in tmpfs, on a host whose speed drifted by a quarter. The scan takes 12 s, the rendering 7 and the download 4.5, each with about all cores busy.
-
-With 64 buckets a part had 197,000 rows, and its replacement took most of a second on one core. The client needs two ready answers in a row, so it waited with idle cores.
-
-| Change | Its own effect |
-|---|---|
-| Up to 128 buckets in the same memory, and zstd on a second goroutine | Timed together, below |
-| IDs in `DELTA_LENGTH_BYTE_ARRAY` | `BenchmarkRender` 1.94 to 2.02 µs a row against 2.06 to 2.32, and 53.7 B against 55.5. The three ID columns had been half of the time in zstd. DuckDB's sum of row hashes is unchanged; PyArrow and Spark were not tried. |
-| Compacting the control state after eight flushes (`cd61149`, reverted) | Downloads of 4.2 to 4.6 s against 4.6 to 5.0, but every scan of the ledger would read more files |
-
-| Alternately, with all three | Before | After |
-|---|--:|--:|
-| No erasures, s | 22.5, 20.4, 25.8 | 23.0, 24.1, 23.4 |
-| An erasure a second, s | 33.5, 38.0 | 33.4, 28.3 |
-
-**No gain is shown without erasures.** With them, the time added to the preceding plain export fell from 12 or 13 s to 5 to 9. For 10 million rows that is 19 s, and 23 to 27 s with erasures, which misses the target.
-
-The largest item left is the download, at 17 of 87 CPU-s. Each controller decodes the subjects from JSON, inserts one key for each, and compacts them with those of all earlier downloads. [downloaded-subjects.md](downloaded-subjects.md) removes most of that.

@@ -65,59 +65,8 @@ Wrong guesses:
 - Merged runs first seemed to reach the target, at 0.89 to 0.98. That cluster had not been restarted with the other regrouped ones, and had the services in its cache.
 - I looked for the gap in CPU profiles, but a closed window took less CPU than `e9dc277` and more time. Only timing each phase on each node showed the uneven shares.
 
-## A second look
-
-No change was made. One `bench --only last-hour --records 28000000` of `81761fb`, with the client and both clusters on three cores, gave these durations relative to `e9dc277`:
-
-| | Not regrouped | Open window | Closed window |
-|---|--:|--:|--:|
-| Errors of a rare service | 1.24 | **3.2** | 1.45 |
-| Its spans | 0.80 | 1.33 | 1.13 |
-| Its log records | 0.76 | 1.16 | 1.23 |
-| Count of log records by service | 0.76 | 1.14 | 1.03 |
-
-Another open window, after one count by service had filled the cache of service blocks, gave 1.04, 0.99, 1.09 and 0.82 through a slower client. Its profile is flat: 21% decoding selected rows, 17% planning, 16% `pread` (which overlaps the others) and 10% finding the rows of the service in a page. Loading all service blocks and totals of a run at its first miss would improve the median by moving the work to the first search, so it was not built.
-
-## Cache misses and the ledger read
-
-**The "open window" of `last-hour` often is none.** Its restart closes the window, by the code whenever a holder reports after the controllers first plan. The runs are then merged, perhaps beside the first queries, which are the errors of a rare service. It happened in all three restarts that I examined, and may explain the 3.2 above. The scenario now names that state. My first two sets of profiles were of merged blocks without my knowing.
-
-With merges disabled by a temporary patch, 11.2 million records stayed in 15 row shards of 69 runs, 345 for a node to read. `perf` then showed no flat profile: asking each run for the service was 20% of a search for errors, nearly all of it in four lookups with cold memory, and adding service names was 38% of a count. No format changed.
-
-| Change | By itself |
-|---|---|
-| Row bound tables: a 4-byte slot for each service of a run, reached without a lock, and prefetched for all runs of a shard (`b9f4434`) | Listing the runs: 22% of the CPU for errors before, 16% without the prefetch, 7% with it |
-| Find the rows of a service in the unpacked resource IDs, without writing each row (same) | 5.5% to 3.2% of the CPU for spans |
-| Count by cached 128-bit digests of the names, and add the rows of a cut second by their service number (same) | The second removed 6% of a count's CPU, and 13% in a closed window. **The digests gained far less than the factor of four that I expected:** with the copy of all names that they made needless, 44% became 35%. Each probe still waits for the L2 cache |
-| Search during the ledger read (`edc0397`) | Errors: 8, 9, 12 and 14% less time in four pairs of starts |
-| One worker for each 8 pages or small plans; a resource block is cached only at its second use; twice the runs in a batch of a count (`66e73b9`, measured only together) | Errors 6 and 10%, spans 8 and 11%, the count 8%, log records nothing |
-| Second chances instead of moving list elements in the cache (`4f4753c`) | Not timed alone. Its target was 3% of the profile for log records |
-
-The search during the ledger read keeps I9 and I11. Its result counts only if the tombstones, the layout version and the number of partitions after the read are those from before the search. They never fall, so it has sent the requests that it would have sent later. After a ledger read that failed or brought tombstones, the next search waits as before, which limits the waste in a burst of erasures or without a quorum. A canceled search appears as `unavailable` in `tombline_query_duration_seconds`.
-
-Duration relative to `e9dc277`, with the queries of `last-hour`. The client and all clusters shared three cores and took five queries at a time in random order, and the answers were compared. Each figure follows a restart of the new clusters and a warm-up round: three medians of 30 searches, or one of 30 counts.
-
-| | 345 runs a node, before | After | Closed, before | After |
-|---|--:|--:|--:|--:|
-| Errors of a rare service | 1.60, 1.70, 1.62 | 1.01, 1.02, 0.92 | 0.99 | 0.87, 0.92, 0.94 |
-| Its spans | 1.17, 1.23, 1.24 | 0.95, 0.96, 0.92 | 1.03 | 0.90, 0.92, 0.87 |
-| Its log records | 1.42, 1.37, 1.44 | **1.12, 1.08, 1.12** | 1.12 | 1.01, 1.00, 0.99 |
-| Count of log records by service | 1.32, 1.51, 1.46 | 0.94, 1.03, 0.97 | 0.91 | 0.81, 0.83, 0.84 |
-
-One `bench --only last-hour --records 28000000`, which alternates every 30 queries, was worse:
-
-| | Not regrouped | Closed by the restart | Closed window |
-|---|--:|--:|--:|
-| Errors of a rare service | 1.02 | 1.15 | 0.90 |
-| Its spans | 0.73 | 1.00 | 1.03 |
-| Its log records | 0.78 | 1.14 | 1.13 |
-| Count of log records by service | 0.76 | 0.97 | 0.94 |
-
-**The log records of a rare service still miss the target by about a tenth**, and its errors are level within the noise.
-
 ## What is left
 
-- One row still needs the whole text of its columns decompressed, and a whole dictionary block: together 11% of the CPU for log records. The time table of each run with a match is read whole, which is 6%. Less of either needs another format.
-- `last-hour` needs a way to stop the rounds without a restart. Its first half-second round also decides the number of row shards, which was 11 to 63 in five equal loads.
-- Counts and the Loki, Jaeger and Prometheus APIs still wait for the ledger read.
+- Each run has an index and dictionaries of its own. In an open window, a node spends about 0.35 ms on excluding runs and 0.3 to 0.8 ms on planning the others, and dictionary blocks take a tenth of the CPU of a first search. One row still needs the whole text of its columns decompressed. Less of any of these needs another format.
+- The open window of `last-hour` varies between runs. Its first half-second round decides the number of row shards, which was 11 to 63 in five equal loads. In one of them the window was merged after the restart that should only stop the rounds.
 - A count that starts within a second reads every page with a row of that second, and a block spreads those rows by owner. On 50 million records it took 115 ms, against 45 ms in an earlier run of `aba2d96`; alternately on 10 million they were equal.

@@ -83,44 +83,10 @@ The local reproduction has 12 collectors, 3 storage nodes and one partition, who
 
 The replicas were pinned after their start, so the measured build had the number of decoders fixed at 1, as on a one-core node. Without overload, single runs showed no cost: 200,000 records a CPU-second against 193,000, and writes 1.49 s after a kill against 1.47 s.
 
-## Credits
-
-Those four changes did not suffice. On 216 collectors at 6M records/s (850f8c5), two triples of replicas collapsed without a fault. They received three times the bytes of a normal node: a refused body had already cost its way through the network. A limit for each forwarder cannot help when each has less than one batch in flight.
-
-| Feedback loop | Change |
-|---|---|
-| Bodies are sent, refused and sent again, during an election every 150 ms | 54196a6 replaces change 3. A forwarder holds the batches of a congested or leaderless partition, and one small call waits in the leader's queue for credit. |
-| Batches of one partition fill the window of every forwarder | They leave it, unless most partitions are congested. A refusal comes after 5 s, with a `Retry-After` of 2 to 6 s. |
-| After 5 s, both followers build the segments of a late leader, which overloads their own partitions | They wait 15 s, and a copy may take 10 s instead of 2. This loop is from the code. |
-| An overloaded leader counts as delayed, and the load follows the handover | Not if it is busy and receives 1.2 times the mean. A saturated node keeps its busiest partition. |
-| A returning node counts as delayed for a minute, while its neighbor leads two partitions | For 5 s, within 30 s of its return. |
-| A leader does not see bodies that queue in its network | 5bdbc6f: a call of 400 ms or an error also requires credit. |
-| Mean utilizations lag, so receivers look idle | 5bdbc6f: a cooldown of 30 s, and the last 2 s of the receiver count. |
-
-Credit for every batch was rejected unbuilt, because it would double the calls of a healthy cluster. The changes were measured only together.
-
-The reproduction has 30 collectors, 6 storage nodes and 3 controllers on five cores of a busy machine. Signals limit each collector to a share of a core. A build overlay burns CPU time for each peer byte, and reports the utilization of that share. gRPC with gzip; each figure is one run, and every run had exact counts.
-
-**Wrong guess:** that pausing a zone would reproduce the collapse. With 18 equal collectors, the old code recovered within 10 s. With a weak triple among 30 it had a hot partition and moving leaderships, but also drained. What reproduces it is one triple at a third of its CPU time for 40 s, which is below its normal load, with 1,500 batches in flight at 230,000 records/s:
-
-| | Before (0667f1c) | 5bdbc6f | And no credit while builds lag (785ac88) |
-|---|--:|--:|--:|
-| Lowest rate over 10 s | 73,000 | 215,000 | 215,000 |
-| Ack p50 30 s after the fault, ms | 10,838 | 6 | 12 |
-| A node is saturated after the fault | until the load ends, 40 s | for 10 s | for 10 s |
-| Failed attempts | 18,351 | 2,315 | 2,701 |
-| Failed reads | 94 of 184 | 5 of 95 | 6 of 96 |
-| Slowest record to be queryable, s | 29 | 15 | 11 |
-| Changes of leader | 9 | 4 | 4 |
-
-785ac88 was reverted: it gained little, and its peak rate was the lowest in each of three alternating runs of three nodes on three cores. Those gave 810, 769 and 793 thousand records/s before credits, 769, 678 and 836 with them, and 758, 654 and 711 with 785ac88. The node that was inspected made no reservation, so the cause is unknown and may be noise. At twice the peak, goodput was 103, 92 and 95% before, and 92, 118 and 100% with 785ac88.
-
-On 54 one-core collectors at 1.55M records/s, 5bdbc6f recovered from the cut of a zone at once, with no failed read. On 84 at 3.1M (9e8e6f8) nothing collapsed, but there were 3.9 reservations for 100 batches, the p99 was 0.4 to 5 s, and about three leaderships moved each 10 s. Some machines lost 16 to 21% to steal time and were over 80% busy with one leadership. Several leaderships returned to the node that they had left after 5 to 8 s. By the code, a lagging mean made the receiver look saturated, so that rule now waits for the mean. That change has only a model test.
-
 ## Left open
 
 - Fairness is by the name of a token and on each node. Senders that share a token share its queue.
 - A TLS handshake precedes the token, so a storm of new connections is bounded only by the connection limit.
-- A triple of saturated nodes has no outlet: no replica or slot moves because of load.
-- A weak machine gets its leadership back after a minute if the receiver is over 70% busy, and then loses it again.
-- A zone that is away for `repair_delay` has its log replicas rebuilt in the other zones, and moved back later. Neither that nor catching up is paced by load.
+- The reproduction shows the lost goodput, but not the lasting collapse, and the changes have not run on a fleet.
+- The leadership of a flooded partition still moves. The moves look like the controller's handovers off a slow collector, which cannot help when the load follows the leadership.
+- While a partition has no leader, each waiting batch is sent to its replicas again, with its body, at least every 150 ms. They no longer inflate it.

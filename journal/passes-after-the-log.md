@@ -69,7 +69,7 @@ On these guests a load that misses the L2 cache takes 135 to 300 ns, and the L3 
 
 ## Rejected on paper
 
-The gains are estimates from the profile. Opaque rows and runs without slices were [built and timed later](encoding-once.md), and gain less. So do [log batches as the first stage](write-path-costs.md#log-batches-as-the-first-stage).
+The gains are estimates from the profile. Opaque rows and runs without slices were [built and timed later](encoding-once.md), and gain less.
 
 | Design | Gain, ns | Why not |
 |---|--:|---|

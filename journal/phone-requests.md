@@ -4,7 +4,7 @@
 
 A phone sends about 10 records, 1,300 bytes before gzip, to any node. e9dc277 spent 233 µs of CPU on that over all nodes, and with links and regrouping the cost had risen to 259 µs. The target is 100. [The earlier profile](ingest-cpu.md#second-round) named what was left to try: another HTTP server, and requests that share a call, a log entry and a table write. All four were built.
 
-**The target is missed,** also after [a second round](#second-round) that gained about a fifth. On an idle machine the first three changes below reached 6,520 requests a CPU-second, or 153 µs. The last two added about 9% on a busy one. The final build, `88a755e`, was compared with e9dc277 only on a machine with a load average above 100, both at the same time on the same eight cores, and e9dc277 without erasures:
+**The target is missed.** On an idle machine the first three changes below reached 6,520 requests a CPU-second, or 153 µs. The last two added about 9% on a busy one. The final build, `88a755e`, was compared with e9dc277 only on a machine with a load average above 100, both at the same time on the same eight cores, and e9dc277 without erasures:
 
 | Requests a CPU-second | e9dc277 | `88a755e` |
 |---|---|---|
@@ -93,61 +93,3 @@ Each Go process draws its own ticket keys, so a client that rotates over three n
 | **Derived keys for TLS 1.3, keys in memory for TLS 1.2** | Kept. Go resumes TLS 1.3 only with a new key exchange and without early data, so the ticket key opens no traffic. It lets its holder pose as a node, which the secret allows anyway. |
 
 **Wrong guess:** that resumption would make short connections cheap. Such a request costs about 800 µs on the busy machine, and a ticket saves only the certificate and its ECDSA signature, about a tenth and within the noise of these runs. The key exchange remains: X25519 with ML-KEM was 23% of the profile. With an operator's RSA key the saving should be larger; we did not measure it.
-
-A later profile has the shares of all CPU time. With a ticket, the handshake is 45%, of which the two X25519 multiplications are 16% and ML-KEM with its hashing 13%. Without a ticket, the certificate and its signature are 5%, and a ticket can save no more than that. Accepting and closing the socket, the further packets, stack growth and garbage remain too. `crypto/tls` has no hook for faster arithmetic, and dropping ML-KEM or the new key exchange would weaken the default, so nothing was changed.
-
-## Second round
-
-All runs were on four cores of a host with a load average of 25 to 65, which the generator shared with the nodes, for 15 s and with exact counts. *Before* is `7554404`, which reaches 7,000 to 7,600 on an idle machine. No run was made on one.
-
-### Where the time went
-
-Shares of `perf record -g` through the last pass, with the nodes on two cores. The microseconds apply the first column to 135.
-
-| Stage | Before, % | µs | With the poller, % |
-|---|--:|--:|--:|
-| HTTP, handler, admission and forwarding, in user space | 18.5 | 25 | 11.4 |
-| Client sockets in the kernel | 9.8 | 13 | 11.7 |
-| Inflate | 4.6 | 6 | 5.4 |
-| Digest, parse, subjects and tombstones | 5.5 | 7 | 6.9 |
-| Idempotency, on all replicas | 2.6 | 4 | 3.5 |
-| The rest of the leader | 3.3 | 4 | 3.7 |
-| Raft and apply | 6.3 | 9 | 6.2 |
-| Log writes | 6.2 | 8 | 5.6 |
-| Peer connections | 9.7 | 13 | 10.0 |
-| Segments, their copies and rounds | 15.3 | 21 | 20.4 |
-| Scheduler and monitor thread | 12.5 | 17 | 10.3 |
-| Garbage collector, stack growth and the rest | 5.6 | 8 | 4.9 |
-
-**Wrong guesses:** that Pebble was still a large part, and that a resource for each request made the later passes expensive. Idempotency is 4 µs, and dictionaries and tokens are about 2%. Neither was changed. The first row had no expensive function, but much time in the first instructions after each wake-up. We read that as cache misses on the stack and the maps of each connection; the guest has no counters to confirm it.
-
-### Each change by itself
-
-| Change | Gain |
-|---|---|
-| The goroutine of a group writes all responses; pooled parsers and writers (`0667f1c`) | +6.5%, one run side by side |
-| Huffman symbols are sorted while their lengths are read (`f2c75a5`) | 20 to 21% less time in `BenchmarkAppendGzip` for 10 records, in four runs. 500 records are unchanged. |
-| That, no ordered list of idle connections (`4509eec`) and fewer allocations for a log entry (`70d7c4b`) | +5.5% together, one run side by side. The last two were not timed alone. |
-| One goroutine polls busy connections every 4 ms and runs their handler (`bbc4ad4`) | +4.2% side by side on two cores. +36% and +28% alternately on four, where the drift of the host is of the same order. |
-| Grouping goes on for 50 ms after a large group (`9e8e6f8`) | Calls with one batch fell from 798 to 96 a node. -1.2% in one run side by side, which is within the noise. |
-| Collecting for 24 ms and polling every 8 ms | -5%, +16% and 0%, alternately. Not kept: unclear, and every answer is later. |
-
-The earlier event loop still woke the goroutine of the connection twice for each request. This one wakes none. It never waits: a partial or pipelined request, a full send buffer or a deadline returns the socket to the runtime's poller.
-
-### Result
-
-| Requests a CPU-second | Before | After | Ratio |
-|---|---|---|---|
-| Side by side, `9e8e6f8` | 4,900; 5,900; 5,070 | 6,010; 6,990; 6,010 | 1.23, 1.19, 1.19 |
-| Alternately, `9e8e6f8` | 5,730; 6,810; 5,950 | 7,520; 6,760; 7,580 | 1.31, 0.99, 1.27 |
-| Alternately, `bbc4ad4` with the last change | 5,480; 5,440; 5,040 | 6,740; 7,530; 6,120 | 1.23, 1.38, 1.21 |
-| The same runs against e9dc277, without erasures | 3,910; 4,080; 3,310 | | 1.72, 1.85, 1.85 |
-| Side by side, without ingest IDs | 6,970 | 8,350 | 1.20 |
-| Side by side, open TLS connections and a token | 4,790 | 5,290 | 1.10 |
-| Side by side, at 3,500 requests a second | 2,490 | 3,040 | 1.22 |
-
-These builds also have other work on the write path: huge pages, raw socket calls for peers, and a longer commit delay for small batches (`89bea8d`). A ratio of 1.2 to 1.3 would give 8,400 to 9,900 on an idle machine, so 10,000 is probably still missed.
-
-**The cost is latency at part load.** In the last row the median answer rose from 22 to 39 ms, and the p99 from 70 to 91 ms. The poll adds up to 4 ms, the longer grouping up to 12, and the commit delay adds its own; their shares were not measured. At peak the median fell from about 65 to 55 ms.
-
-The deferred response and the poller need groups, so they do nothing for a large fleet with stock senders, and the poller nothing for a connection that carries one batch.

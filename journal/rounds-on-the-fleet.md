@@ -71,7 +71,7 @@ The priority was measured with a core for each storage node, which other program
 
 ## The slowest node sets the pace
 
-f8cba4b at 3.1M records/s, which is 3.41M rows/s, with the load of [performance.md](../docs/performance.md#scaling).
+f8cba4b at 3.1M records/s, which is 3.41M rows/s, with the load of [performance.md](../docs/performance.md#torvik-on-one-core-nodes).
 
 | Collectors and storage nodes | Rows/s within rounds | Requests over 100 ms, at the receiving node |
 |---|--:|--:|
@@ -116,18 +116,9 @@ The same cluster and rate, for 23 minutes. The provider also took four machines 
 
 An interrupted or failed `services` run writes no report, which cost the figures of two runs.
 
-## The spill of a follower
-
-A leader refused only by its own spill and disk, so a follower with more partitions or a smaller disk filled up, reserve included. Now a follower at `spill_quota` or `disk_reserve` tells each leader, once a second, the last offset of its spill. The leader answers 503 until storage has that offset or the reports stop for 5 s. So neither a dead follower nor a disk that something else filled stops a partition. A replica that catches up from a snapshot stops copying at half of the reserve.
-
-| Other option | Why not built |
-|---|---|
-| The follower stops spilling | Its log and memory then grow, it falls behind, and erasures wait for it until storage returns |
-| A flag in the cluster map | Ingest continues without the controllers, so the limit must too |
-| A flag in Raft responses | It changes the envelope of every message for a rare state |
-
 ## Not built
 
-- **Rounds that overlap.** They were [built later](overlapping-rounds.md).
+- **A spill quota for followers.** A leader refuses by its own spill, so a follower with more partitions or a smaller disk can still fill up.
+- **Rounds that overlap.** They would hide the barriers, but double the memory and the time for which an erasure waits.
 - **Moving the join of a slow node.** It has one link shard, so another node would do twice its work, and would need the filters of 12 hours.
 - **Moving merges off a slow node.** They yield to a round instead.

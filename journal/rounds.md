@@ -10,8 +10,6 @@ After an outage of an hour, each of 120 rounds would send the link rows of that 
 
 That move assumes that every partition ingests until the outage ends. One that fails with the controllers shows no jump, so its rows looked later than those of the others by the whole outage, and its lookahead ended after one segment. A row of a shared trace could so get one owner, and be erased with that person. At 1.5 GiB this took a long backlog; at 64 MiB any outage of a few minutes under load sufficed. The lookahead now also passes the round by 2 minutes of unmoved arrivals, or passes the uptime at which the clock resumed by as much. `TestLookaheadCoversAPartitionThatFailedDuringAControllerOutage` tries each minute of an outage of 30, and no lookahead exceeds what it needs by more than 6 minutes. Rejected on paper: widening the margin by the jump, which is again the whole backlog; and the same rule for a lagging replica, which without space would never supply it. A partition that resumes over 2 minutes after the controllers can still hide a part of the jump.
 
-Both rules could lose a record, and [are replaced](short-lookaheads.md): a round whose lookahead misses the flush stores no owners.
-
 A join reads the lookahead after all traces of the round and keeps only the matches, so its length costs no memory.
 
 ## Link rows

@@ -82,7 +82,7 @@ Bug 13 was first attributed to the changes before 721f711, but lies in the libra
 
 **A single copy judged at the position of a later retry.** Seed 573 reported a record at `0:1099511627884` in the shards of only one destroyed disk at 51.6 s. That position was acknowledged at 65.1 s. At 51.6 s the record was at `0:38`, and `recover` had declared the log lost above offset 29. The check exempts declared losses, but looked up the latest position of the record, which the retry had replaced. It now keeps one observation for each record and position, so an exempt position no longer hides a later one either (`TestLostLogExemptsOnlyItsOwnPositions`). The old check failed 2 of 33 repeats of the seed.
 
-The first guess, a run of an interrupted attempt, was wrong in both traced repeats. Round 5 was committed with two copies at about 15.5 s, as two of three controllers, which were also both storage replicas, lost their disks. The copy on a surviving node was deleted after the attestations; that the recovered layout lacked round 5 is inferred from this. So `recover` declared the records of such a round lost with their source, until [its runs were salvaged](last-copies.md).
+The first guess, a run of an interrupted attempt, was wrong in both traced repeats. Round 5 was committed with two copies at about 15.5 s, as two of three controllers, which were also both storage replicas, lost their disks. The copy on a surviving node was deleted after the attestations; that the recovered layout lacked round 5 is inferred from this. So `recover` does not salvage the runs of a round whose commit is lost. It declares their records lost with their source.
 
 Drop counts are still not checked in a seed with a log recovery, in any partition.
 
@@ -224,10 +224,6 @@ Links now expire only when every spill and storage replica reports that it has d
 
 ## A recovery that removed the second survivor
 
-In seed 1749, two disks were lost while a log had four voters. `recover` continued from one of the two survivors, and the other deleted its log a second before the new replica had caught up, which breaks I4. It now keeps its files until then. The wait ends after 30 s, and does not start without a free collector, because the replacement may fit only on that node. A [review](last-copies.md#the-replaced-survivors-of-a-log) changed that.
+In seed 1749, two disks were lost while a log had four voters. `recover` continued from one of the two survivors, and the other deleted its log a second before the new replica had caught up, which breaks I4. It now keeps its files until then. The wait ends after 30 s, and does not start without a free collector, because the replacement may fit only on that node.
 
 The change to the check of seed 573 was reviewed by a model that did not write it. It exempts the same positions as before, and keeps an observation for each.
-
-## Seed 715: a shutdown hid a decommission
-
-At `3db6362`, one of 2,000 seeds timed out while it waited for a drained node to exit. The node got a shutdown 97 ms after its wipe, exited without an error, and joined as a new node at its next start. `Run` returned only the error of closing once its context had ended, also if the identity was already removed. It now returns `ErrDecommissioned` then. Eight repeats of the seed passed before the fix, so the cause is from the log and the code, and only a unit test covers it.

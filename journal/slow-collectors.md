@@ -40,12 +40,6 @@ The fault is on a collector that the senders do not call. 1.4M to 1.6M records/s
 
 In the first of those, the leadership returned after 30 s and left again. The hold is now a minute.
 
-## A retry meets the frozen leader again
-
-On 54 collectors (5bdbc6f), a frozen node caused requests of up to 6.3 s through other nodes, although the election took 1.7 s. A batch fails after 1.5 s with an unknown outcome, and waits 1 s. Its retry reaches another forwarder, which may not have called that leader since, and hears of the new one only through two heartbeats. A new leader of a partition with recent batches now announces itself to every collector (dd7a0d3), for one small call each. That overlooked the handshakes: where senders route, 700 collectors have few connections to each other, and every handover opened the rest. A leader now uses its open connections and at most 64 new ones (35b7702); the effect on latency is not measured.
-
-With 30 collectors on one machine, the slowest request took 4.7, 2.4 and 2.4 s before, and 2.4 s in each of three alternating runs after. So only one run reproduced the fault, and the change has not run on a fleet. With 12 collectors, one stopped for 150 ms of every 300 for 30 s, single runs had a p99 of 72 ms before [credits](overload.md#credits) and 112 ms after, and 166 and 183 ms in the first 10 s. The slowest request rose from 228 to 614 ms. A needless wait of 250 ms after a handover is the likely cause; it was removed (921f983) without another run.
-
 ## Handovers answered 503
 
 Every slowest answer of about 1.2 s above is a handover. Raft takes no proposal during one, so the queued batches ended with an unknown outcome, and the client waited for `Retry-After`. Losing a storage node caused nine such refusals. Those batches are in no log, so the entry node now sends them to the next leader. The scenario `handover-refuses-no-batch` fails without that.

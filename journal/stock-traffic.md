@@ -19,8 +19,6 @@ Unless it says otherwise, a figure is from three nodes under `tombline-load serv
 
 ## Roofline and cost of each stage
 
-[A later entry](write-path-costs.md#roofline-and-cost-of-each-stage) has the current table for the whole path.
-
 `perf record -g` on three nodes on four cores, in a closed loop with ingest IDs, through the last pass. *Before* is dad3ae9, one run on a loaded machine, where unchanged stages such as the matcher took about as long. *After* is the range of the two quieter of three runs on a machine of its own, with the four changes and before the later work on rounds. The rooflines are those of [the earlier entry](ingest-cpu.md), plus 150 ns for inflating, which is our own estimate.
 
 | ns a lean record | Roofline | Before | After |

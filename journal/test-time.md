@@ -30,22 +30,6 @@ On 32 shared cores `go test ./test` takes 137 s, because the tests that load the
 | `GOMAXPROCS=1` for the nodes | 14.8 to 13.9 CPU-seconds in one test; a node raises it to 2. |
 | `GOGC` of 150 or 800 instead of 400 in the simulation | 11% more CPU; 4% less, with 47% more memory |
 
-## A second pass
-
-With more tests the suite took 10m49s on the overloaded machine. Alone on two cores, `test` took 478 s and the simulation 159 s, with both cores busy for its 16 seeds and 63 scenarios. The aim of 150 fewer CPU-seconds was missed: the samples below extrapolate to about 60. Each is one pair of runs at the same time on the same cores.
-
-| Change | Gain |
-|---|---|
-| `GOGC=400` for the child processes of `test`. The three tests of the memory cap keep 100. | 45.1 to 38.3 CPU-seconds in two tests |
-| `GODEBUG=gcshrinkstackoff=1,memprofilerate=0` in the simulation | 11.3 to 10.6 CPU-seconds in three scenarios |
-
-| Tried and dropped | Result |
-|---|---|
-| Huge pages for the heap of the simulation | 10.6 to 10.8 CPU-seconds: 10% less user time, twice the system time |
-| `GOGC=1000` in the simulation | No change |
-
-The guess was waste in the harness, but the profile of the simulation is flat: `inspect` takes 5 to 18%, the check for two copies 5 to 7%, polling for completions 4%, and the copy of a file at the first write after an fsync 3 to 4%. That copy is a third of all allocated bytes.
-
 ## Three flakes
 
 | Test | Cause | Fix |

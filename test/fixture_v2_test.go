@@ -37,8 +37,6 @@ const (
 	flushedRiderCount = 100
 	// patchableRiderCount riders have one log record each in a storage replica.
 	patchableRiderCount = 30
-	// The ledger stores a download of packedRiderCount subjects in buckets.
-	packedRiderCount = 1100
 	// emptyRedoLogBytes is the size of a redo log without a patch.
 	emptyRedoLogBytes = 9
 )
@@ -54,8 +52,6 @@ type version2Manifest struct {
 	PatchedRiderCount int
 	// LateExportID names a deleted export whose download only its trace set connects to linkedRider.
 	LateExportID string
-	// PackedExportID names the deleted export of the packed riders.
-	PackedExportID string
 }
 
 // repairPattern matches the log line of a node that could not read a file. Its answers may be right all the same.
@@ -93,12 +89,6 @@ func TestVersion2FixtureOpensWithItsData(t *testing.T) {
 	}
 	for _, trace := range []string{ownedTrace, lateTrace, erasedTrace} {
 		waitForCount(t, entry, client.SignalTraces, "session.id", trace, 0)
-	}
-
-	erasureID = fileErasure(t, entry, listRiders("packed", 1)[0])
-	waitUntilErased(t, entry, erasureID)
-	if listed := getVerifiedReceipt(t, entry, erasureID, manifest.ReceiptKey).DownloadedExports; len(listed) != 1 || listed[0].ExportID != manifest.Version2.PackedExportID {
-		t.Errorf("the receipt lists the downloads %+v, expected that of export %s", listed, manifest.Version2.PackedExportID)
 	}
 
 	expectFixtureData(t, cluster, manifest)

@@ -50,21 +50,16 @@ func sendEverySignal(t *testing.T, node *harness.Node, generator *workload.Gener
 	return recordCount
 }
 
-// waitUntilBatchIsRegrouped waits for the commit of the round that holds the batch of ack. The
-// next commit is not sufficient: its round may have started before that batch.
-func waitUntilBatchIsRegrouped(t *testing.T, node *harness.Node, ack client.Ack) {
+// sendAndWaitForRound calls send, and waits until a later round is committed.
+func sendAndWaitForRound(t *testing.T, node *harness.Node, send func()) {
 	t.Helper()
-	var partitionID uint32
-	var offset uint64
-	_, err := fmt.Sscanf(ack.Position, "%d:%d", &partitionID, &offset)
-	require.NoError(t, err)
-	harness.WaitUntil(t, "the batch is regrouped", func() error {
-		for _, partition := range harness.Retry(t, node.Client.GetCluster).Partitions {
-			if partition.ID == partitionID && partition.RegroupedThrough >= offset {
-				return nil
-			}
+	earlier := harness.Retry(t, node.Client.GetCluster).Layout.CommittedRound
+	send()
+	harness.WaitUntil(t, "a round is committed", func() error {
+		if harness.Retry(t, node.Client.GetCluster).Layout.CommittedRound == earlier {
+			return fmt.Errorf("the committed round is still %d", earlier)
 		}
-		return fmt.Errorf("the frontier is below position %s", ack.Position)
+		return nil
 	})
 }
 
@@ -77,7 +72,9 @@ func fillFixtureWindows(t *testing.T, entry, storage *harness.Node) {
 		if hasEveryLocatorKind(t, storage.DataDirectory) {
 			return nil
 		}
-		waitUntilBatchIsRegrouped(t, entry, sendTraceBatch(t, entry, fmt.Sprint(windowCount), fmt.Sprint("window-", windowCount/2), [...]string{"", "window-rider"}[windowCount%2]))
+		sendAndWaitForRound(t, entry, func() {
+			sendTraceBatch(t, entry, fmt.Sprint(windowCount), fmt.Sprint("window-", windowCount/2), [...]string{"", "window-rider"}[windowCount%2])
+		})
 		windowCount++
 		return fmt.Errorf("one is missing after %d windows", windowCount)
 	})
@@ -87,14 +84,11 @@ func fillFixtureWindows(t *testing.T, entry, storage *harness.Node) {
 func downloadLateChild(t *testing.T, node *harness.Node) (exportID string) {
 	t.Helper()
 	filters := []client.Filter{{Key: "session.id", Op: "eq", Value: lateTrace}, {Key: "user.id", Op: "not_exists"}}
-	return downloadAndDeleteExport(t, node, client.ExportRequest{Selection: client.Selection{Signal: "traces", Filters: filters}})
-}
-
-// downloadPackedRiders sends a log record for each of packedRiderCount riders, and downloads and deletes their export.
-func downloadPackedRiders(t *testing.T, node *harness.Node) (exportID string) {
-	t.Helper()
-	waitUntilBatchIsRegrouped(t, node, sendBatch(t, node, newBatch(t, "packed", client.SignalLogs, listRiders("packed", packedRiderCount)...)))
-	return downloadAndDeleteExport(t, node, client.ExportRequest{Selection: client.Selection{Signal: "logs", Filters: []client.Filter{{Key: "batch", Op: "eq", Value: "packed"}}}})
+	exportID = createExport(t, node, client.ExportRequest{Selection: client.Selection{Signal: "traces", Filters: filters}})
+	downloadExport(t, node, exportID, t.TempDir(), nil)
+	_, err := node.Client.DeleteExport(t.Context(), exportID)
+	require.NoError(t, err)
+	return exportID
 }
 
 func writeFixtureBackupAndBuffer(t *testing.T, cluster *harness.Cluster) {

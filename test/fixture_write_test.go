@@ -93,11 +93,9 @@ func fillFixtureCluster(t *testing.T, cluster *harness.Cluster) *fixtureManifest
 	sendStage("regrouped")
 	sendRichBatches()
 	sendTraceBatch(t, entry, "first", erasedTrace, "", completedRider)
-	// In the round of the root, the child would get linkedRider as its owner.
-	waitUntilBatchIsRegrouped(t, entry, sendTraceBatch(t, entry, "child", lateTrace, ""))
-	waitUntilBatchIsRegrouped(t, entry, sendTraceBatch(t, entry, "root", lateTrace, linkedRider))
+	sendAndWaitForRound(t, entry, func() { sendTraceBatch(t, entry, "child", lateTrace, "") })
+	sendAndWaitForRound(t, entry, func() { sendTraceBatch(t, entry, "root", lateTrace, linkedRider) })
 	manifest.Version2.LateExportID = downloadLateChild(t, entry)
-	manifest.Version2.PackedExportID = downloadPackedRiders(t, entry)
 	var request client.ErasureRequest
 	for _, rider := range listRiders("flushed", flushedRiderCount) {
 		request.Subjects = append(request.Subjects, client.Subject{Key: "user.id", Value: rider})

@@ -31,7 +31,7 @@ func checkBalance(state *client.Cluster, partitionCount int) error {
 	}
 	counts := map[string]map[string]int{"leader": {}, "log": {}, "storage": {}}
 	for _, partition := range state.Partitions {
-		if partition.Leader == "" || partition.UnderReplicated || partition.Unknown || len(partition.Log) != 3 || len(partition.Storage) != 2 {
+		if partition.Leader == "" || partition.UnderReplicated || len(partition.Log) != 3 || len(partition.Storage) != 2 {
 			return fmt.Errorf("partition = %+v, expected a leader, 3 log replicas and 2 storage replicas", partition)
 		}
 		counts["leader"][partition.Leader]++

@@ -82,7 +82,7 @@ func TestIngestFloodsStayWithinTheMemoryCap(t *testing.T) {
 	harness.MarkCPUBound(t)
 	getZeros := func() []byte { return make([]byte, 100_000) }
 	// The storage nodes lead no partition, so they forward everything.
-	cluster, collectors, _ := startClusterWithStorageNodes(t, "", memoryCapEnvironment...)
+	cluster, collectors, _ := startClusterWithStorageNodes(t, "", memoryLimitVariable)
 	storedCount := 0
 	for _, flood := range []struct {
 		request     floodRequest
@@ -115,7 +115,7 @@ func TestIngestFloodsStayWithinTheMemoryCap(t *testing.T) {
 
 func TestQueryFloodsStayWithinTheMemoryCap(t *testing.T) {
 	harness.MarkCPUBound(t)
-	cluster := harness.StartCluster(t, harness.Options{Environment: memoryCapEnvironment})
+	cluster := harness.StartCluster(t, harness.Options{Environment: []string{memoryLimitVariable}})
 	sent := newSentRecords(workload.Config{Seed: 8, Profile: workload.Rich, Mix: workload.Mix{Spans: 1}})
 	sent.startTraffic(t, cluster.Nodes, 500, 0).waitUntilSent()
 	for index := range 4 {

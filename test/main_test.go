@@ -5,7 +5,6 @@ package test
 import (
 	"context"
 	"fmt"
-	"os"
 	"testing"
 	"time"
 
@@ -18,13 +17,7 @@ import (
 	"github.com/torvik/tombline/test/harness"
 )
 
-func TestMain(m *testing.M) {
-	// Child processes have small heaps, so they collect often at GOGC=100. memoryCapEnvironment restores that default.
-	if err := os.Setenv("GOGC", "400"); err != nil {
-		panic(err)
-	}
-	harness.Main(m)
-}
+func TestMain(m *testing.M) { harness.Main(m) }
 
 var allSignals = []client.Signal{client.SignalTraces, client.SignalLogs, client.SignalMetrics}
 

@@ -1,17 +1,11 @@
 package test
 
 import (
-	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
-	"io"
 	"math"
-	"net/http"
-	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -34,7 +28,7 @@ func startClusterWithStorageNodes(t *testing.T, config string, environment ...st
 
 func TestSpillSurvivesCrashesAndErasures(t *testing.T) {
 	harness.MarkCPUBound(t)
-	cluster, collectors, storage := startClusterWithStorageNodes(t, "", memoryCapEnvironment...)
+	cluster, collectors, storage := startClusterWithStorageNodes(t, "", memoryLimitVariable)
 	targetBytes := *spillMegabytes * 1e6
 	sent := newSentRecords(workload.Config{Seed: 2, Profile: workload.Rich, PaddingBytes: *spillPaddingBytes})
 
@@ -177,39 +171,6 @@ func TestSpillIsQueryableWhileStorageIsFullAndRefusesAtItsQuota(t *testing.T) {
 	expectNoBytes(t, cluster, sent.listErasedIDs()...)
 }
 
-func TestEveryLeaderRefusesAtTheSpillQuotaOfAFollower(t *testing.T) {
-	t.Parallel()
-	_, collectors, storage := startClusterWithStorageNodes(t, "cut_interval: 200ms\n")
-	reconfigure := func(config string, nodes ...*harness.Node) {
-		for _, node := range nodes {
-			node.Kill()
-			node.SetConfig(config)
-			node.Restart()
-		}
-	}
-	// Each batch has a new ID, so 32 equal responses in a row cover all partitions.
-	batchCount := 0
-	waitForStatusCode := func(expected int, cause string) {
-		t.Helper()
-		harness.WaitUntil(t, fmt.Sprint("every partition responds with ", expected), func() error {
-			for range 32 {
-				batchCount++
-				batch := newBatch(t, fmt.Sprint("batch-", batchCount), client.SignalLogs, "rider-1")
-				response := postOnce(t.Context(), collectors[0], "/v1/logs", batch.Body, "Content-Type", "application/x-protobuf", "Idempotency-Key", batch.ID)
-				if response.statusCode != expected || !strings.Contains(response.text, cause) {
-					return fmt.Errorf("response is %+v", response)
-				}
-			}
-			return nil
-		})
-	}
-	reconfigure("spill_quota: 1\n", collectors[2])
-	reconfigure("disk_reserve: 1000TiB\n", storage...)
-	waitForStatusCode(http.StatusServiceUnavailable, "spill quota")
-	collectors[2].Kill()
-	waitForStatusCode(http.StatusOK, "")
-}
-
 // waitForSpill waits until isReached accepts the smallest and the largest spill of
 // collectors, and returns the smallest. It fails if they do not change for harness.Timeout.
 func waitForSpill(t *testing.T, collectors []*harness.Node, isReached func(smallest, largest int64) bool) (smallest int64) {
@@ -255,33 +216,4 @@ func waitUntilBlockedOnlyBy(t *testing.T, entry *harness.Node, erasureID string,
 		return nil
 	})
 	return erasure
-}
-
-// readCallCounts returns the number of calls that nodes have made, by method.
-func readCallCounts(t *testing.T, nodes []*harness.Node) map[string]int64 {
-	t.Helper()
-	counts := map[string]int64{}
-	pattern := regexp.MustCompile(`(?m)^tombline_transport_calls_total\{method="(.+)"\} (\d+)$`)
-	for _, node := range nodes {
-		text := harness.Retry(t, func(ctx context.Context) ([]byte, error) {
-			request, err := node.Client.NewRequest(ctx, http.MethodGet, "/metrics", nil)
-			if err != nil {
-				return nil, err
-			}
-			response, err := node.Client.Do(request)
-			if err != nil {
-				return nil, err
-			}
-			defer response.Body.Close()
-			return io.ReadAll(response.Body)
-		})
-		for _, match := range pattern.FindAllStringSubmatch(string(text), -1) {
-			count, _ := strconv.ParseInt(match[2], 10, 64)
-			counts[match[1]] += count
-		}
-	}
-	if counts["controller.heartbeat"] == 0 {
-		t.Fatalf("call counts = %v, expected heartbeats among them", counts)
-	}
-	return counts
 }

@@ -252,8 +252,8 @@ func postOnce(ctx context.Context, node *harness.Node, path string, body []byte,
 // memoryCapBytes is the memory within which a node must live.
 const memoryCapBytes = 1 << 30
 
-// memoryCapEnvironment gives a node the default GOGC and the Go memory limit that it derives from a cgroup of memoryCapBytes.
-var memoryCapEnvironment = []string{"GOGC=100", fmt.Sprint("GOMEMLIMIT=", memoryCapBytes*6/10)}
+// memoryLimitVariable gives a node the Go memory limit that it derives from a cgroup of memoryCapBytes.
+var memoryLimitVariable = fmt.Sprint("GOMEMLIMIT=", memoryCapBytes*6/10)
 
 func expectMemoryWithinCap(t *testing.T, cluster *harness.Cluster) {
 	t.Helper()

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"runtime"
 	"runtime/debug"
@@ -54,9 +52,6 @@ func newServicesCommand() *cobra.Command {
 	flags.Float64Var(&config.RetryFraction, "retry-fraction", 0.05, "share of the requests that repeat an acknowledged batch")
 	flags.IntVar(&config.TombstoneCount, "tombstones", 0, "tombstones to load before the run")
 	flags.Float64Var(&config.ErasureRate, "erasure-rate", 0, "erasures a second, of riders of this run; 20,000 a day is 0.23")
-	flags.IntVar(&config.BurstCount, "burst", 0, "erasures to file together at --burst-time, of riders who have records")
-	flags.DurationVar(&config.BurstTime, "burst-time", 0, "time from the start of the load to --burst")
-	command.MarkFlagsRequiredTogether("burst", "burst-time")
 	flags.Float64Var(&config.ProbeRate, "probe-rate", 0.5, "freshness probes a second; 0 by default with --verify=false")
 	flags.Float64Var(&config.LookupRate, "lookup-rate", 0, "trace and rider lookups a second")
 	flags.Float64Var(&config.SearchRate, "search-rate", 0, "service searches, text searches and grouped counts a second")
@@ -91,15 +86,11 @@ func newServicesCommand() *cobra.Command {
 		}
 		debug.SetGCPercent(gcPercent)
 		platform.TuneRuntime()
-		first, second, stopWatching := watchSignals(command.ErrOrStderr())
-		defer stopWatching()
-		config.Stop = first.Done()
-		report, err := load.RunServices(second, config)
-		if report == nil {
+		report, err := load.RunServices(command.Context(), config)
+		if err != nil {
 			return err
 		}
-		report.AddError(context.Cause(first))
-		return errors.Join(report.Err(), printReport(command.OutOrStdout(), report, common.asJSON, report.ViolationCount))
+		return printReport(command.OutOrStdout(), report, common.asJSON, report.ViolationCount)
 	}
 	return command
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"slices"
@@ -20,14 +19,10 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/base/health"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/loadtools/devcluster"
 	"github.com/torvik/tombline/internal/loadtools/verify"
 )
-
-// partialHistorySuffix names the history that lacks the final reads.
-const partialHistorySuffix = ".partial"
 
 // recorderFlags are the flags of the commands that record a history.
 type recorderFlags struct {
@@ -114,22 +109,10 @@ func (f *recorderFlags) closeGRPCConnections() {
 	}
 }
 
-// probeNode reports whether address, a base URL or the target of a gRPC connection, responds.
-func (f *recorderFlags) probeNode(ctx context.Context, address string) bool {
-	for _, connection := range f.config.GRPCConnections {
-		if connection.Target() == address {
-			return health.ProbeGRPC(ctx, connection)
-		}
-	}
-	return health.ProbeHTTP(ctx, f.config.HTTPClient, address)
-}
-
 // report writes history to its file, checks it and prints the result.
 func (f *recorderFlags) report(command *cobra.Command, history *verify.History) (err error) {
 	if f.historyFile != "" {
-		if err = writeHistory(f.historyFile, history); err == nil {
-			_ = os.Remove(f.historyFile + partialHistorySuffix) // It exists only after a Finish.
-		}
+		err = writeHistory(f.historyFile, history)
 	}
 	report := verify.Check(history)
 	return errors.Join(err, printReport(command.OutOrStdout(), report, f.asJSON, report.ViolationCount))
@@ -162,30 +145,19 @@ every open batch and erasure, and reads everything back, which takes at least 30
 	flags.DurationVar(&f.config.Retention, "retention", 0, "retention of the cluster, if records can expire during the run")
 	flags.DurationVar(&f.config.ExpiryDelay, "expiry-delay", 0, "cluster uptime after --retention by which a record must be gone (default: a tenth of it and a minute)")
 	grpcAddresses := flags.StringSlice("grpc-address", nil, "HOST:PORT of the nodes, to send half of the protobuf batches over gRPC")
-	gracePeriod := flags.Duration("skip-nodes-after", 30*time.Second, "time without a response after which a node gets only probes, until it responds")
 	flags.Uint64Var(&f.config.Seed, "seed", 0, "seed of the random choices (default random)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		defer f.closeGRPCConnections()
-		f.config.Health = health.NewTracker(*gracePeriod, f.probeNode)
-		defer f.config.Health.Close()
 		recorder, err := f.newRecorder(*grpcAddresses...)
 		if err != nil {
 			return err
 		}
 		fmt.Fprintf(command.ErrOrStderr(), "recording %s for %v\n", f.config.Name, *duration)
-		first, second, stopWatching := watchSignals(command.ErrOrStderr())
-		defer stopWatching()
-		runContext, cancelRun := context.WithTimeout(first, *duration)
+		runContext, cancelRun := context.WithTimeout(command.Context(), *duration)
 		defer cancelRun()
 		if recorder.Run(runContext); *shouldFinish {
 			fmt.Fprintln(command.ErrOrStderr(), "waiting for open operations and reading everything back")
-			// A supervisor follows SIGTERM with SIGKILL, usually before Finish returns.
-			if f.historyFile != "" {
-				if err := writeHistory(f.historyFile+partialHistorySuffix, recorder.History()); err != nil {
-					fmt.Fprintln(command.ErrOrStderr(), "write the partial history:", err)
-				}
-			}
-			finishContext, cancelFinish := context.WithTimeout(second, f.timeout)
+			finishContext, cancelFinish := context.WithTimeout(context.WithoutCancel(command.Context()), f.timeout)
 			defer cancelFinish()
 			recorder.Finish(finishContext)
 		}
@@ -218,9 +190,7 @@ func newAuditCommand() *cobra.Command {
 		if *node == "" {
 			*node = *dataDirectory
 		}
-		first, _, stopWatching := watchSignals(io.Discard)
-		defer stopWatching()
-		ctx, cancel := context.WithTimeout(first, f.timeout)
+		ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 		defer cancel()
 		if *absence > 0 {
 			recorder.WatchAbsence(ctx, *node, *absence)

@@ -15,7 +15,6 @@ import (
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 )
 
@@ -45,22 +44,14 @@ type batchSeries struct {
 	positions []string
 	// httpClient replaces that of the simulation, unless it is nil.
 	httpClient *http.Client
-	// isGzip sends bodies that compress well enough to travel as they came.
-	isGzip bool
 }
 
 const seriesEventName = "numbered-batch"
 
 func (b *batchSeries) sendBatch(number int) (ack client.Ack) {
-	sender, _ := client.NewSender(client.SenderConfig{ // The URL is valid.
-		URLs: []string{b.entry.getURL()}, HTTPClient: cmp.Or(b.httpClient, b.injector.httpClient), Gzip: b.isGzip,
-	})
+	sender, _ := client.NewSender(client.SenderConfig{URLs: []string{b.entry.getURL()}, HTTPClient: cmp.Or(b.httpClient, b.injector.httpClient)}) // The URL is valid.
 	defer sender.Close()
-	row := record.Row{Signal: record.Logs, Time: uint64(1 + number), Name: []byte(seriesEventName)}
-	if b.isGzip {
-		row.Body = wire.AppendBytes(nil, 1, strings.Repeat("text ", 100))
-	}
-	body := otlp.AppendRequest(nil, record.Logs, []record.Row{row})
+	body := otlp.AppendRequest(nil, record.Logs, []record.Row{{Signal: record.Logs, Time: uint64(1 + number), Name: []byte(seriesEventName)}})
 	b.retryUntilSuccess("a numbered batch", func(ctx context.Context, _ *client.Client) (err error) {
 		ack, err = sender.Send(ctx, client.Batch{ID: fmt.Sprint(seriesEventName, number), Signal: client.SignalLogs, Body: body})
 		return err

@@ -89,8 +89,7 @@ func runSeedProcess(t *testing.T, seed uint64, scenarioName string) (totals map[
 	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSeeds$", "-test.timeout="+hangTimeout.String(),
 		fmt.Sprint("-first-seed=", seed), "-scenario="+scenarioName, "-worker-log="+logFile.Name())
 	// One thread is cheapest. Every fourth seed has two, for races between goroutines that never block.
-	// Stacks that shrink at each collection grow again, and nothing reads the heap profile.
-	command.Env = append(os.Environ(), "GOGC=400", "GODEBUG=gcshrinkstackoff=1,memprofilerate=0,"+os.Getenv("GODEBUG"), fmt.Sprint("GOMAXPROCS=", 1+seed%4/3))
+	command.Env = append(os.Environ(), "GOGC=400", fmt.Sprint("GOMAXPROCS=", 1+seed%4/3))
 	output, err := command.CombinedOutput()
 	if err != nil {
 		events, _ := os.ReadFile(logFile.Name()) // The failure is reported also without them.

@@ -215,7 +215,7 @@ func (i injector) recoverPartitions(lostDiskCount int) {
 			return err
 		}
 		for _, partition := range description.Partitions {
-			if partition.UnderReplicated || partition.Unknown || partition.Leader == "" {
+			if partition.UnderReplicated || partition.Leader == "" {
 				// A 409 means that the partition needs no recovery, or none yet.
 				if _, err := c.RecoverPartition(ctx, partition.ID); !client.HasStatus(err, http.StatusConflict) {
 					i.logf("operation: recover partition %d: %v", partition.ID, err)

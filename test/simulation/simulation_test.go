@@ -316,7 +316,7 @@ func (s *simulation) checkRepaired(description *client.Cluster) error {
 	}
 	for _, partition := range description.Partitions {
 		replicas := slices.Concat(partition.Log, partition.Storage)
-		if partition.UnderReplicated || partition.Unknown || partition.Leader == "" || len(replicas) != placement.LogReplicaCount+s.config.StorageCopies {
+		if partition.UnderReplicated || partition.Leader == "" || len(replicas) != placement.LogReplicaCount+s.config.StorageCopies {
 			encoded, _ := json.Marshal(partition) // It was decoded from JSON.
 			problems = append(problems, fmt.Errorf("partition %s", encoded))
 		}

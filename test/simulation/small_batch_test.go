@@ -13,8 +13,7 @@ import (
 
 func init() {
 	maps.Copy(scenarios, map[string]scenario{
-		"groups-of-small-batches":      {configure: configureOnePartition, run: func(i injector) { i.failLeadersDuringBursts(false) }},
-		"groups-of-small-gzip-batches": {configure: configureOnePartition, run: func(i injector) { i.failLeadersDuringBursts(true) }},
+		"groups-of-small-batches": {configure: configureOnePartition, run: injector.failLeadersDuringBursts},
 		// The index of a table is built from its records at each start, so every replica meets its damage.
 		"damaged-idempotency-tables-at-start": {configure: configureOnePartition, run: func(i injector) {
 			series := i.fillDatabaseTables(1200)
@@ -44,8 +43,8 @@ func (b *batchSeries) sendBurst(count int) {
 	}
 }
 
-func (i injector) failLeadersDuringBursts(isGzip bool) {
-	series := &batchSeries{injector: i, isGzip: isGzip}
+func (i injector) failLeadersDuringBursts() {
+	series := &batchSeries{injector: i}
 	for _, fail := range []func(*machine) (end func()){i.pause, i.shutDown, func(target *machine) func() { return cutPower([]*machine{target}) }} {
 		leader, machines := i.findMachine(i.waitUntilRepaired().Partitions[0].Leader), i.listMachines()
 		series.entry = machines[slices.IndexFunc(machines, func(m *machine) bool { return m != leader })]

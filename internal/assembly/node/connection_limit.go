@@ -1,11 +1,10 @@
 package node
 
 import (
-	"cmp"
+	"container/list"
 	"context"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/base/socketpoll"
 )
 
 const (
@@ -30,32 +28,21 @@ type connectionLimiter struct {
 	// slots has one element for each open socket.
 	slots chan struct{}
 
-	// Times are durations since start.
-	start time.Time
-
 	mutex sync.Mutex
-	// idleTimes has the time since which each open connection is idle, or notIdle. A request touches
-	// only this map: the neighbors in an ordered list would be further cache misses.
-	idleTimes map[net.Conn]time.Duration
-
-	// evictionMutex is acquired before mutex, and guards the fields below.
-	evictionMutex sync.Mutex
-	// candidates holds the connections that were idle at listedAt, oldest first.
-	candidates []idleConnection
-	listedAt   time.Duration
+	// idle holds idleConnection values, oldest first, and idleElements indexes them.
+	idle         list.List
+	idleElements map[net.Conn]*list.Element
 }
-
-const notIdle time.Duration = -1
 
 type idleConnection struct {
 	connection net.Conn
-	since      time.Duration
+	since      time.Time
 }
 
 // newConnectionLimiter exports its metrics to registry.
 func newConnectionLimiter(registry prometheus.Registerer) *connectionLimiter {
 	maxCount := platform.GetDescriptorLimit() / clientDescriptorDivisor
-	l := &connectionLimiter{slots: make(chan struct{}, maxCount), start: time.Now(), idleTimes: map[net.Conn]time.Duration{}}
+	l := &connectionLimiter{slots: make(chan struct{}, maxCount), idleElements: map[net.Conn]*list.Element{}}
 	factory := promauto.With(registry)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tombline_client_connections", Help: "Open connections on the HTTP and gRPC ports."},
 		func() float64 { return float64(len(l.slots)) })
@@ -67,57 +54,26 @@ func newConnectionLimiter(registry prometheus.Registerer) *connectionLimiter {
 func (l *connectionLimiter) recordState(connection net.Conn, state http.ConnState) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	switch state {
-	case http.StateNew, http.StateIdle:
-		l.idleTimes[connection] = time.Since(l.start)
-	case http.StateActive:
-		l.idleTimes[connection] = notIdle
-	case http.StateHijacked, http.StateClosed:
-		delete(l.idleTimes, connection)
+	if element := l.idleElements[connection]; element != nil {
+		l.idle.Remove(element)
+		delete(l.idleElements, connection)
+	}
+	if state == http.StateNew || state == http.StateIdle {
+		l.idleElements[connection] = l.idle.PushBack(idleConnection{connection, time.Now()})
 	}
 }
 
 // takeEvictable returns the connection that has been idle longest, or nil if none has reached minEvictionAge.
 func (l *connectionLimiter) takeEvictable() net.Conn {
-	l.evictionMutex.Lock()
-	defer l.evictionMutex.Unlock()
-	for now := time.Since(l.start); ; {
-		// A connection that is no candidate has been idle since listedAt at the earliest.
-		if len(l.candidates) == 0 && now-l.listedAt >= minEvictionAge {
-			l.candidates, l.listedAt = l.listIdleConnections(), now
-			slices.SortFunc(l.candidates, func(a, b idleConnection) int { return cmp.Compare(a.since, b.since) })
-		}
-		if len(l.candidates) == 0 || now-l.candidates[0].since < minEvictionAge {
-			return nil
-		}
-		oldest := l.candidates[0]
-		if l.candidates[0], l.candidates = (idleConnection{}), l.candidates[1:]; l.tryRemoveIdle(oldest) {
-			return oldest.connection
-		}
-	}
-}
-
-func (l *connectionLimiter) listIdleConnections() []idleConnection {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	idle := make([]idleConnection, 0, len(l.idleTimes))
-	for connection, since := range l.idleTimes {
-		if since != notIdle {
-			idle = append(idle, idleConnection{connection, since})
-		}
+	oldest := l.idle.Front()
+	if oldest == nil || time.Since(oldest.Value.(idleConnection).since) < minEvictionAge {
+		return nil
 	}
-	return idle
-}
-
-// tryRemoveIdle reports whether candidate has stayed idle, and then forgets it.
-func (l *connectionLimiter) tryRemoveIdle(candidate idleConnection) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if since, isOpen := l.idleTimes[candidate.connection]; !isOpen || since != candidate.since {
-		return false
-	}
-	delete(l.idleTimes, candidate.connection)
-	return true
+	connection := l.idle.Remove(oldest).(idleConnection).connection
+	delete(l.idleElements, connection)
+	return connection
 }
 
 // acquireSlot returns false if ctx ends first.
@@ -161,7 +117,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		_ = socket.Close()
 		return nil, net.ErrClosed
 	}
-	return &limitedSocket{Socket: socketpoll.NewSocket(socket), releaseSlot: sync.OnceFunc(func() { <-l.limiter.slots })}, nil
+	return &limitedSocket{TCPConn: socket, releaseSlot: sync.OnceFunc(func() { <-l.limiter.slots })}, nil
 }
 
 func (l *limitedListener) Close() error {
@@ -169,13 +125,13 @@ func (l *limitedListener) Close() error {
 	return l.Listener.Close()
 }
 
-// limitedSocket keeps the methods of its Socket, by which package reader resets a connection.
+// limitedSocket keeps the methods of net.TCPConn, by which package reader resets a connection.
 type limitedSocket struct {
-	*socketpoll.Socket
+	*net.TCPConn
 	releaseSlot func()
 }
 
 func (s *limitedSocket) Close() error {
 	defer s.releaseSlot()
-	return s.Socket.Close()
+	return s.TCPConn.Close()
 }

@@ -38,7 +38,7 @@ func (n *node) openControl() (*controllerRole, error) {
 	role.registry = controller.NewService(n.env, group, n.transport, controller.Config{
 		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, RepairDelay: n.Config.RepairDelay,
 		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() uint64 { return role.ledger.Head() },
-		Layout: n.getLayoutConfig(), ReadExportPin: export.ReadOldestPin, ReadRevocationVersion: token.ReadRevocationVersion,
+		Layout: n.getLayoutConfig(), ReadExportRound: export.ReadOldestRound, ReadRevocationVersion: token.ReadRevocationVersion,
 		DescribeLedger: func(description *client.Cluster) error {
 			role.rounds.AddPendingWork(description)
 			origin, err := token.ReadOrigin(group)
@@ -51,7 +51,6 @@ func (n *node) openControl() (*controllerRole, error) {
 		RecoverLedger: func(ctx context.Context, seenSequence uint64) error {
 			return role.ledger.SkipLostSequences(ctx, seenSequence)
 		},
-		RequestRelease: func(id cluster.PartitionID, node cluster.NodeID) bool { return role.rounds.RequestRelease(id, node) },
 	})
 	role.ledger = erasure.NewService(n.env, group, n.transport, role.registry, n.newLinkConfig(role.registry))
 	export.RegisterCatalog(n.env, group)

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/roles/discovery"
 	"github.com/torvik/tombline/internal/roles/erasure"
@@ -9,12 +8,6 @@ import (
 
 func (n *node) newLinkConfig(registry *controller.Service) erasure.LinkConfig {
 	clock, horizon := n.identity.Clock(), n.Config.LinkHorizon
-	finder := discovery.NewFinder(discovery.Config{
-		Transport: n.transport, View: n.agent, GetLayout: registry.Layout, FindSpillBelow: registry.FindSpillBelow, Clock: clock, Horizon: horizon, Retention: n.Config.Retention,
-	})
-	indexDirectory := n.getPath(datadir.TraceIndex)
-	if err := n.env.FS.RemoveAll(indexDirectory); err != nil {
-		n.env.Logger.Warn("cannot remove the trace index of an earlier process", "error", err)
-	}
-	return erasure.LinkConfig{Finder: finder, Clock: clock, Horizon: horizon, IndexDirectory: indexDirectory}
+	finder := discovery.NewFinder(discovery.Config{Transport: n.transport, View: n.agent, GetLayout: registry.Layout, Clock: clock, Horizon: horizon, Retention: n.Config.Retention})
+	return erasure.LinkConfig{Finder: finder, Clock: clock, Horizon: horizon, Retention: n.Config.Retention}
 }

@@ -46,8 +46,6 @@ type restorableCluster struct {
 	batchCount int
 	// journalDelay is the duration of each write of tombstones, from the next start.
 	journalDelay time.Duration
-	// configure, unless nil, changes the configuration at each start.
-	configure func(*config.Config)
 }
 
 type slowJournalFS struct {
@@ -74,12 +72,8 @@ func (f slowJournalFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func runRestorableCluster(t *testing.T, test func(*testing.T, *restorableCluster)) {
-	runConfiguredCluster(t, nil, test)
-}
-
-func runConfiguredCluster(t *testing.T, configure func(*config.Config), test func(*testing.T, *restorableCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &restorableCluster{t: t, network: simnet.New(1), secret: security.GenerateSecret(), configure: configure}
+		c := &restorableCluster{t: t, network: simnet.New(1), secret: security.GenerateSecret()}
 		c.httpClient, c.adminToken = newTLSClient(t, c.network, c.secret), c.signToken()
 		c.admin = c.newClient(c.adminToken)
 		defer c.stop()
@@ -130,9 +124,6 @@ func (c *restorableCluster) start(disks []*vfs.MemFS, encodedBackup []byte, rest
 			GRPCAdvertise: name + ":4317", HTTPAdvertise: name + ":4318", PeerAdvertise: name + ":4319",
 		}
 		options.Config.Join, options.Config.ExpectedNodes, options.Config.Partitions = []string{"a:4319", "b:4319", "c:4319"}, len(disks), 1
-		if c.configure != nil {
-			c.configure(&options.Config)
-		}
 		if encodedBackup != nil && slices.Contains(restoringHosts, name) {
 			backupDisk := vfs.NewMem()
 			c.backupDisks = append(c.backupDisks, backupDisk)
@@ -279,15 +270,11 @@ func (c *restorableCluster) requireReceipt(id, expected string) {
 	}
 }
 
-func (c *restorableCluster) fetchMetrics(host string) string {
-	_, reply := (&testCluster{t: c.t, client: c.httpClient}).sendRequest(host, http.MethodGet, "/metrics", "", http.StatusOK)
-	return string(reply)
-}
-
 // readMetric returns the highest value that a node reports for name.
 func (c *restorableCluster) readMetric(name string) (highest float64) {
 	for _, host := range restorableHosts {
-		if _, rest, found := strings.Cut(c.fetchMetrics(host), "\n"+name+" "); found {
+		_, reply := (&testCluster{t: c.t, client: c.httpClient}).sendRequest(host, http.MethodGet, "/metrics", "", http.StatusOK)
+		if _, rest, found := strings.Cut(string(reply), "\n"+name+" "); found {
 			var value float64
 			_, err := fmt.Sscan(rest, &value)
 			require.NoError(c.t, err)

@@ -204,7 +204,7 @@ func (n *node) serveClients(ctx context.Context, port *httpPort, tlsConfig *tls.
 	grpcListener = port.limiter.wrapListener(grpcListener)
 	httpServer.ConnState = port.limiter.recordState
 	grpcServer.ConnState = port.limiter.recordState
-	uploadServer := leanhttp.NewServer(httpServer, ingest.ListHTTPPaths(), ingestService.NewDeferredHandler(mux))
+	uploadServer := leanhttp.NewServer(httpServer, ingest.ListHTTPPaths())
 
 	port.isTakenOver.Store(true)
 	var serving sync.WaitGroup

@@ -90,7 +90,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 		return err
 	}
 	discovery.Serve(n.transport, n.tombstones, n.layouts, n)
-	query.NewServer(n.env, n.transport, n.tombstones, n, n.stores)
+	query.NewServer(n.env, n.transport, n.tombstones, n, n.stores.ChargeScan)
 	n.engine = query.NewEngine(n.env, n.transport, n.agent, n.layouts, n.router)
 	if n.collector != nil {
 		n.engine.FindRelay = n.collector.FindRelay

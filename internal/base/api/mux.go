@@ -99,7 +99,7 @@ func (m *Mux) HandleWithErrorWriter(pattern string, scope Scope, writeError Erro
 		if scope != ScopeIngest { // Senders are not browsers, and pay for each header byte.
 			setSecurityHeaders(w.Header())
 		}
-		caller, err := m.AuthorizeRequest(r, scope)
+		caller, err := m.authorizeRequest(r, scope)
 		if err != nil {
 			writeError(w, r, err)
 			return
@@ -149,8 +149,7 @@ func (m *Mux) identifyCaller(authorization string, scope Scope) (string, error) 
 	return m.config.Authorizer.Authorize(strings.TrimSpace(token), scope)
 }
 
-// AuthorizeRequest makes the checks that precede the handler of a route with scope, and returns the caller.
-func (m *Mux) AuthorizeRequest(r *http.Request, scope Scope) (string, error) {
+func (m *Mux) authorizeRequest(r *http.Request, scope Scope) (string, error) {
 	if m.config.Dev {
 		if !isLoopbackHost(r.Host) {
 			return "", status.Errorf(status.PermissionDenied, "development mode serves only requests whose Host header is localhost or a loopback address")

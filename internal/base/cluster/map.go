@@ -136,16 +136,9 @@ type Partition struct {
 	// LostThrough is the offset through which a recovery declared the records lost,
 	// because no storage replica was left. New storage replicas start after it.
 	LostThrough uint64 `json:"lost_through,omitempty"`
-	// GapReplica is a storage replica that had a part of the lost records, so the recovery has not raised
-	// LostThrough. It appends an empty segment through GapThrough, which the others copy.
-	GapReplica Epoch  `json:"gap_replica,omitempty"`
-	GapThrough uint64 `json:"gap_through,omitempty"`
 	// AcceptedDamage holds the Damage.ID of each loss that the last recovery has accepted.
 	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
 }
-
-// GetLastLostOffset returns the end of the last range that a recovery of the storage replicas has given up, or 0.
-func (p *Partition) GetLastLostOffset() uint64 { return max(p.LostThrough, p.GapThrough) }
 
 // GetPreferredNode returns the node of PreferredLeader, or 0.
 func (p *Partition) GetPreferredNode() NodeID {

@@ -150,12 +150,6 @@ type Load struct {
 	// while the node led a mean of LeaderCount partitions.
 	Utilization float32 `json:"utilization,omitempty"`
 	LeaderCount float32 `json:"leader_count,omitempty"`
-	// RecentUtilization follows a rising load sooner.
-	RecentUtilization float32 `json:"recent_utilization,omitempty"`
-	// AppendRate is the bytes a second that its leaders received.
-	AppendRate float32 `json:"append_rate,omitempty"`
-	// BusiestPartition received most of them in the last second.
-	BusiestPartition PartitionID `json:"busiest_partition,omitempty"`
 	// ProbeDelay is the time from when a probe was due until its first response.
 	ProbeDelay time.Duration `json:"probe_delay,omitempty"`
 }

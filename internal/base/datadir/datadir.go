@@ -14,7 +14,6 @@ const (
 	Layout      = "layout"
 	Shards      = "shards"
 	Exports     = "exports"
-	TraceIndex  = "trace-index"
 	Revocations = "revocations"
 )
 

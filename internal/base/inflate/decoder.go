@@ -22,7 +22,6 @@ type decoder struct {
 	// bits holds bitCount unread bits. Above them it has zeros or the next bits of input.
 	bits, bitCount uint64
 	dynamic        codes
-	buckets        symbolBuckets
 }
 
 var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
@@ -133,81 +132,47 @@ func (d *decoder) readCodes() error {
 		d.refillBits()
 		codeLengths[symbol] = uint8(d.takeBits(3))
 	}
-	d.buckets.counts = zeroCounts
-	for symbol, length := range codeLengths {
-		d.buckets.addSymbol(symbol, uint32(length))
-	}
-	if literalCount > literalSymbolCount-2 || distanceCount > distanceSymbolCount-2 ||
-		!d.dynamic.distances.build(&d.buckets, &zeroCounts, 0, literalEntries[:], distanceIndexBits) {
+	lengthCode := &d.dynamic.distances
+	if literalCount > literalSymbolCount-2 || distanceCount > distanceSymbolCount-2 || !lengthCode.build(codeLengths[:], literalEntries[:], distanceIndexBits) {
 		return errCorrupt
 	}
-	var run lengthRun
-	if !d.readLengths(&run, 0, literalCount) {
-		return errCorrupt
+	var buffer [literalSymbolCount + distanceSymbolCount]uint8
+	lengths := buffer[:literalCount+distanceCount]
+	for index := 0; index < len(lengths); {
+		const maxSymbolBits = 7 + 7
+		if d.bitCount < maxSymbolBits {
+			d.refillBits()
+		}
+		entry := lengthCode.entries[d.bits&lengthCode.mask%tableSize]
+		d.takeBits(entry)
+		var zeroCount uint32
+		switch symbol := uint8(entry >> valueShift); {
+		case entry&isSpecial != 0:
+			return errCorrupt
+		case symbol <= maxCodewordBits:
+			lengths[index] = symbol
+			index++
+		case symbol == 17:
+			zeroCount = 3 + d.takeBits(3)
+		case symbol == 18:
+			zeroCount = 11 + d.takeBits(7)
+		default:
+			end := index + 3 + int(d.takeBits(2))
+			if index == 0 || end > len(lengths) {
+				return errCorrupt
+			}
+			for ; index < end; index++ {
+				lengths[index] = lengths[index-1]
+			}
+		}
+		if index += int(zeroCount); index > len(lengths) {
+			return errCorrupt
+		}
 	}
-	literalCounts := d.buckets.counts
-	if !d.readLengths(&run, literalCount, literalCount+distanceCount) || run.remainingCount > 0 || !d.dynamic.build(&d.buckets, &literalCounts, literalCount) {
+	if !d.dynamic.build(lengths[:literalCount], lengths[literalCount:]) {
 		return errCorrupt
 	}
 	return nil
-}
-
-// lengthRun is the last codeword length, and the number of following symbols that repeat it.
-// A run can continue from the literals into the distances.
-type lengthRun struct {
-	length         uint32
-	remainingCount int
-}
-
-// readLengths adds the symbols from symbol up to end to d.buckets, and reports whether their lengths
-// are valid. The code of the lengths is in d.dynamic.distances.
-func (d *decoder) readLengths(run *lengthRun, symbol, end int) bool {
-	for {
-		repeatCount := min(run.remainingCount, end-symbol)
-		for index := 0; run.length != 0 && index < repeatCount; index++ {
-			d.buckets.addSymbol(symbol+index, run.length)
-		}
-		if symbol, run.remainingCount = symbol+repeatCount, run.remainingCount-repeatCount; symbol == end {
-			return true
-		}
-		if symbol, run.length = d.readPlainLengths(symbol, end, run.length); symbol == end {
-			return true
-		}
-		d.refillBits()
-		entry := d.findEntry(&d.dynamic.distances)
-		d.takeBits(entry)
-		switch value := uint8(entry >> valueShift); {
-		case entry&isSpecial != 0 || value == 16 && symbol == 0:
-			return false
-		case value == 16:
-			run.remainingCount = 3 + int(d.takeBits(2))
-		case value == 17:
-			*run = lengthRun{0, 3 + int(d.takeBits(3))}
-		case value == 18:
-			*run = lengthRun{0, 11 + int(d.takeBits(7))}
-		default:
-			*run = lengthRun{uint32(value), 1}
-		}
-	}
-}
-
-// readPlainLengths is readLengths until a repetition, an invalid codeword or the last word of the input.
-// It returns the next symbol and the last length.
-func (d *decoder) readPlainLengths(symbol, end int, length uint32) (int, uint32) {
-	bits, bitCount, inputOffset := d.bits, d.bitCount, d.inputOffset
-	for ; symbol < end && inputOffset+8 <= len(d.input); symbol++ {
-		// A refill for each symbol costs less than the branch that would avoid it.
-		bits |= binary.LittleEndian.Uint64(d.input[inputOffset:inputOffset+8]) << (bitCount & 63)
-		inputOffset, bitCount = inputOffset+int(7-bitCount/8), bitCount|56
-		entry := d.dynamic.distances.entries[bits&d.dynamic.distances.mask%tableSize]
-		if entry&(isSpecial|16<<valueShift) != 0 {
-			break
-		}
-		bits, bitCount, length = bits>>(entry&63), bitCount-uint64(entry&63), entry>>valueShift&maxCodewordBits
-		d.buckets.addSymbol(symbol, length)
-	}
-	d.bits, d.bitCount, d.inputOffset = bits, bitCount, inputOffset
-	return symbol, length
 }
 
 // decodeBlock decodes the symbols of a block through its end.

@@ -65,31 +65,16 @@ func fillRangeEntries(entries []uint32, base uint32, groupSize int) {
 	}
 }
 
-// symbolBuckets sorts symbols by the length of their codeword, without a branch on that
-// length. For a phone's request the tables cost more than the content.
-type symbolBuckets struct {
-	counts [maxCodewordBits + 1]uint32
-	// symbols[length][:counts[length]] ascends. Length 0 holds some of the unused symbols.
-	symbols [maxCodewordBits + 1][literalSymbolCount + distanceSymbolCount]uint16
-}
-
-// addSymbol adds symbol, which must exceed all earlier ones.
-func (b *symbolBuckets) addSymbol(symbol int, length uint32) {
-	length &= maxCodewordBits
-	count := b.counts[length]
-	b.symbols[length][count], b.counts[length] = uint16(symbol), count+1
-}
-
-// build fills t with the canonical code of the symbols from firstSymbol on, which it removes from
-// buckets. lowerCounts counts the other symbols, and symbolEntries starts with the entry of firstSymbol.
-// It reports whether the code is valid.
-func (t *table) build(buckets *symbolBuckets, lowerCounts *[maxCodewordBits + 1]uint32, firstSymbol int, symbolEntries []uint32, maxIndexBits int) bool {
-	var counts [maxCodewordBits + 1]int
+// build fills t with the canonical code of lengths, and reports whether that is valid.
+func (t *table) build(lengths []uint8, symbolEntries []uint32, maxIndexBits int) bool {
+	var counts, offsets [maxCodewordBits + 1]int
+	for _, length := range lengths {
+		counts[length&maxCodewordBits]++
+	}
 	maxLength, usedSpace, codewordCount := 0, 0, 0
 	for length := 1; length <= maxCodewordBits; length++ {
-		count := int(buckets.counts[length] - lowerCounts[length])
-		counts[length], codewordCount, usedSpace = count, codewordCount+count, 2*usedSpace+count
-		if count > 0 {
+		offsets[length], codewordCount, usedSpace = codewordCount, codewordCount+counts[length], 2*usedSpace+counts[length]
+		if counts[length] > 0 {
 			maxLength = length
 		}
 	}
@@ -97,50 +82,31 @@ func (t *table) build(buckets *symbolBuckets, lowerCounts *[maxCodewordBits + 1]
 	if usedSpace != 1<<maxCodewordBits && (maxLength > 1 || codewordCount > 1) {
 		return false
 	}
+	var sorted [literalSymbolCount]uint32
+	for symbol, length := range lengths {
+		if length &= maxCodewordBits; length != 0 {
+			sorted[offsets[length]] = symbolEntries[symbol]
+			offsets[length]++
+		}
+	}
 
 	indexBits := min(maxLength, maxIndexBits)
 	t.mask, t.entries[0] = 1<<indexBits-1, isSpecial
 	// The table doubles for each length. The codeword is left-aligned, and its reversal is the index.
-	codeword := uint32(0)
+	remaining, codeword := sorted[:codewordCount], uint32(0)
 	for length := 1; length <= indexBits; length++ {
-		// A complete code overwrites every entry, so nothing needs copying before its first codeword.
-		if codeword != 0 || length == 1 {
-			copy(t.entries[1<<(length-1):], t.entries[:1<<(length-1)])
+		copy(t.entries[1<<(length-1):], t.entries[:1<<(length-1)])
+		for _, entry := range remaining[:counts[length]] {
+			t.entries[reverseCodeword(codeword)%tableSize] = entry + uint32(length)*0x101
+			codeword += 1 << (16 - length)
 		}
-		codeword = t.addCodewords(buckets.symbols[length][lowerCounts[length]:][:counts[length]], firstSymbol, symbolEntries, codeword, uint32(length))
+		remaining = remaining[counts[length]:]
 	}
-	if maxLength > indexBits {
-		remaining := make([]uint32, 0, literalSymbolCount)
-		for length := indexBits + 1; length <= maxLength; length++ {
-			for _, symbol := range buckets.symbols[length][lowerCounts[length]:][:counts[length]] {
-				remaining = append(remaining, symbolEntries[int(symbol)-firstSymbol])
-			}
-		}
+	if len(remaining) > 0 {
 		t.buildSubtables(remaining, &counts, indexBits, codeword)
 	}
-	buckets.counts = *lowerCounts
 	return true
 }
-
-// addCodewords gives symbols the codewords of length from codeword on in the main table, and returns the next.
-//
-//go:noinline
-func (t *table) addCodewords(symbols []uint16, firstSymbol int, symbolEntries []uint32, codeword, length uint32) uint32 {
-	step, lengthFields := uint32(1)<<(16-length), length*0x101
-	for _, symbol := range symbols {
-		t.entries[mainIndexes[uint16(codeword)>>(16-literalIndexBits)]%tableSize] = symbolEntries[int(symbol)-firstSymbol] + lengthFields
-		codeword += step
-	}
-	return codeword
-}
-
-// mainIndexes holds reverseCodeword for each value of the first literalIndexBits bits.
-var mainIndexes = func() (indexes [1 << literalIndexBits]uint16) {
-	for prefix := range indexes {
-		indexes[prefix] = uint16(reverseCodeword(uint32(prefix) << (16 - literalIndexBits)))
-	}
-	return indexes
-}()
 
 // buildSubtables adds the entries whose codewords, from codeword on, are longer than indexBits.
 func (t *table) buildSubtables(entries []uint32, counts *[maxCodewordBits + 1]int, indexBits int, codeword uint32) {
@@ -173,22 +139,18 @@ func reverseCodeword(codeword uint32) uint32 { return uint32(bits.Reverse16(uint
 type codes struct{ literals, distances table }
 
 var fixedCodes = func() *codes {
-	buckets, symbol := new(symbolBuckets), 0
-	var literalCounts [maxCodewordBits + 1]uint32
-	for _, run := range [...]struct{ end, length int }{{144, 8}, {256, 9}, {280, 7}, {literalSymbolCount, 8}, {literalSymbolCount + distanceSymbolCount, 5}} {
-		for literalCounts = buckets.counts; symbol < run.end; symbol++ {
-			buckets.addSymbol(symbol, uint32(run.length))
+	var lengths [literalSymbolCount + distanceSymbolCount]uint8
+	start := 0
+	for _, run := range [...]struct{ end, length int }{{144, 8}, {256, 9}, {280, 7}, {288, 8}, {len(lengths), 5}} {
+		for ; start < run.end; start++ {
+			lengths[start] = uint8(run.length)
 		}
 	}
 	fixed := new(codes)
-	fixed.build(buckets, &literalCounts, literalSymbolCount)
+	fixed.build(lengths[:literalSymbolCount], lengths[literalSymbolCount:])
 	return fixed
 }()
 
-var zeroCounts [maxCodewordBits + 1]uint32
-
-// build empties buckets, in which the distances follow the literalCount symbols that literalCounts counts.
-func (c *codes) build(buckets *symbolBuckets, literalCounts *[maxCodewordBits + 1]uint32, literalCount int) bool {
-	return c.distances.build(buckets, literalCounts, literalCount, distanceEntries[:], distanceIndexBits) &&
-		c.literals.build(buckets, &zeroCounts, 0, literalEntries[:], literalIndexBits)
+func (c *codes) build(literalLengths, distanceLengths []uint8) bool {
+	return c.literals.build(literalLengths, literalEntries[:], literalIndexBits) && c.distances.build(distanceLengths, distanceEntries[:], distanceIndexBits)
 }

@@ -50,17 +50,18 @@ func BalanceFirstNodes(candidates [][]cluster.NodeID, excess map[cluster.NodeID]
 	}
 }
 
-// WithBuilders returns a copy of l in which the first holder of each row shard of the open window
-// is the one at its element of ranks. It describes one round, and is never stored.
-func (l *Layout) WithBuilders(ranks []uint8) (*Layout, error) {
+// WithBuilders returns a copy of l in which builders, which has a holder of each row shard
+// of the open window, are the first holders. It describes one round, and is never stored.
+func (l *Layout) WithBuilders(builders []cluster.NodeID) (*Layout, error) {
 	result, window := *l, *l.FindOpenWindow()
 	shards := slices.Clone(window.Shards[RowShard])
-	for index, rank := range ranks {
-		if index >= len(shards) || int(rank) >= len(shards[index].Holders) {
-			return nil, status.Errorf(status.Conflict, "row shard %d of window %d has no holder at index %d", index, window.ID, rank)
+	for index, builder := range builders {
+		if index >= len(shards) || !slices.Contains(shards[index].Holders, builder) {
+			return nil, status.Errorf(status.Conflict, "node %s does not hold row shard %d of window %d", builder, index, window.ID)
 		}
 		holders := slices.Clone(shards[index].Holders)
-		holders[0], holders[rank], shards[index].Holders = holders[rank], holders[0], holders
+		rank := slices.Index(holders, builder)
+		holders[0], holders[rank], shards[index].Holders = builder, holders[0], holders
 	}
 	window.Shards[RowShard], result.Windows = shards, append(slices.Clone(l.Windows[:len(l.Windows)-1]), &window)
 	return &result, nil

@@ -67,7 +67,7 @@ type Shard struct {
 	Joining []cluster.NodeID
 	// SizeBytes is the size of one copy.
 	SizeBytes int64
-	// IsLost is set once a recovery has declared every copy lost, or its rows have expired. The shard then reads as empty.
+	// IsLost is set once a recovery has declared every copy lost. The shard then reads as empty.
 	IsLost bool
 }
 
@@ -139,12 +139,9 @@ type Layout struct {
 	Version Version `json:"version"`
 	// Committed is the last committed round, or 0.
 	Committed Round `json:"committed"`
-	// Attempt is the only round that can write runs and commit.
+	// Attempt is the last registered round. It is the only one that can still commit.
 	Attempt Round `json:"attempt"`
-	// Successor, unless 0, is registered to continue from the frontier of Attempt. It joins and
-	// splits in memory, and can become Attempt only after that has committed.
-	Successor Round `json:"successor,omitempty"`
-	// AttemptFloor is the completed stamp at the time when Attempt was set.
+	// AttemptFloor is the completed stamp at the registration of Attempt.
 	AttemptFloor watermark.Stamp `json:"attempt_floor"`
 	// Frontier holds the last regrouped offset of each partition. Later partitions have 0.
 	Frontier []uint64 `json:"frontier"`
@@ -156,11 +153,6 @@ type Layout struct {
 	NewestNodeEpoch cluster.Epoch `json:"newest_node_epoch"`
 	// ExpiredThrough is the last window that retention has removed.
 	ExpiredThrough WindowID `json:"expired_through"`
-	// RowsExpiredThrough is the last window that has left retention. Above ExpiredThrough, its
-	// row shards have IsLost, and its link shards stay for the exports that have read its rows.
-	RowsExpiredThrough WindowID `json:"rows_expired_through,omitempty"`
-	// Salvages lists the rounds of unexpired windows whose runs count only after they are filtered.
-	Salvages []Salvage `json:"salvages,omitempty"`
 	// AcceptedDamage lists the IDs of the ShardReport.Damage whose loss an operator has accepted.
 	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
 }

@@ -3,15 +3,18 @@ package leanhttp
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/tls"
-	"errors"
 	"io"
 	"net"
 	"net/http"
 	"runtime/debug"
-	"sync"
+	"strconv"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 const (
@@ -21,8 +24,6 @@ const (
 	// Otherwise the connection closes resetDelay after the response, which a reset would destroy.
 	maxDrainBytes = 256 << 10
 	resetDelay    = 500 * time.Millisecond
-	// An idle connection stays open for up to idleSlack longer than IdleTimeout.
-	idleSlack = 500 * time.Millisecond
 )
 
 // The values of connection.state.
@@ -32,24 +33,18 @@ const (
 	stateClosing
 )
 
+// connection is also the http.ResponseWriter of its current request.
 type connection struct {
 	server *Server
 	socket net.Conn
 	state  atomic.Int32
-	// isLastRequest is set if the client has asked to close the connection.
-	isLastRequest bool
-	// isDeferred is set, and deferred counts 1, until the Responder of the current request has finished.
-	isDeferred atomic.Bool
-	deferred   sync.WaitGroup
-	// idleDeadline is the read deadline of socket if extendIdleDeadline has set that, else zero.
-	idleDeadline time.Time
-	reader       bufio.Reader
-	body         requestBody
-	// The last streakCount requests, since streakStart, had deferred responses.
-	// In the poller they needed a goroutine instead, which hasStartedTask states for the current one.
-	streakCount    int
-	streakStart    time.Time
-	hasStartedTask bool
+	reader *bufio.Reader
+	parser *requestParser
+	body   requestBody
+
+	header         http.Header
+	statusCode     int
+	content, frame []byte
 }
 
 // serve returns the connection that net/http must continue with, or nil if c has ended.
@@ -57,7 +52,7 @@ func (c *connection) serve() net.Conn {
 	config := c.server.fallback
 	defer func() {
 		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // The sentinel is the value of the panic.
-			c.logPanic(cause)
+			config.ErrorLog.Printf("panic serving an upload: %v\n%s", cause, debug.Stack())
 		}
 	}()
 	if encrypted, isTLS := c.socket.(*tls.Conn); isTLS {
@@ -67,73 +62,46 @@ func (c *connection) serve() net.Conn {
 		}
 		_ = c.socket.SetWriteDeadline(time.Time{})
 	}
-	c.reader = *bufio.NewReaderSize(c.socket, bufferBytes)
-	c.setReadDeadline(time.Now().Add(config.ReadHeaderTimeout))
-	for {
-		_, err := c.reader.Peek(1)
-		if c.waitForResponder(); err != nil {
+	ctx, cancel := context.WithCancel(c.server.ctx)
+	defer cancel()
+	c.reader, c.parser, c.header = bufio.NewReaderSize(c.socket, bufferBytes), newRequestParser(ctx), http.Header{}
+	for timeout := config.ReadHeaderTimeout; ; timeout = config.IdleTimeout {
+		_ = c.socket.SetReadDeadline(time.Now().Add(timeout)) // A closed socket fails the read too.
+		request, err := c.readRequest()
+		switch {
+		case err != nil || !c.state.CompareAndSwap(stateIdle, stateActive):
+			return nil
+		case request == nil:
+			return &passedSocket{Conn: c.socket, reader: c.reader}
+		}
+		config.ConnState(c.socket, http.StateActive)
+		if !c.respond(request) || !c.state.CompareAndSwap(stateActive, stateIdle) {
 			return nil
 		}
-		head, err := c.peekHead()
-		if err != nil || !c.state.CompareAndSwap(stateIdle, stateActive) {
-			return nil
-		}
-		if isServed, staysOpen := c.serveRequest(head); !isServed {
-			return &passedSocket{Conn: c.socket, reader: &c.reader}
-		} else if !staysOpen {
-			return nil
-		}
-		c.serveInPoller()
+		config.ConnState(c.socket, http.StateIdle)
 	}
 }
 
-func (c *connection) logPanic(cause any) {
-	c.server.fallback.ErrorLog.Printf("panic serving an upload: %v\n%s", cause, debug.Stack())
-}
-
-func (c *connection) setReadDeadline(deadline time.Time) {
-	c.idleDeadline = time.Time{}
-	_ = c.socket.SetReadDeadline(deadline) // A closed socket fails the read too.
-}
-
-// extendIdleDeadline leaves at least IdleTimeout for the next read. Most calls modify no timer.
-func (c *connection) extendIdleDeadline() {
-	if timeout := c.server.fallback.IdleTimeout; c.idleDeadline.IsZero() || time.Until(c.idleDeadline) < timeout {
-		deadline := time.Now().Add(timeout + idleSlack)
-		c.setReadDeadline(deadline)
-		c.idleDeadline = deadline
-	}
-}
-
-// serveRequest serves the request that starts with head. It consumes nothing of one that net/http must serve.
-func (c *connection) serveRequest(head []byte) (isServed, staysOpen bool) {
-	// A parser for each connection would have left the CPU cache since its last request.
-	parser := c.server.parsers.Get().(*requestParser)
-	defer c.server.parsers.Put(parser)
-	request := parser.parse(string(head), c.server.paths)
-	if request == nil {
-		return false, false
-	}
-	_, _ = c.reader.Discard(len(head) + 2*len(lineEnd))
-	c.isLastRequest = request.Close
-	c.server.fallback.ConnState(c.socket, http.StateActive)
-	return true, c.tryDeferredHandler(request) || c.runHandler(request)
-}
-
-// peekHead returns the head of the next request up to its empty line, or nil for a request of net/http.
-func (c *connection) peekHead() ([]byte, error) {
-	for readCount := 0; ; readCount++ {
+// readRequest consumes the head of the next request. It consumes nothing and returns nil for one of net/http.
+func (c *connection) readRequest() (*http.Request, error) {
+	for readCount := 0; ; {
 		buffered, _ := c.reader.Peek(c.reader.Buffered())
-		if head, _, isComplete := bytes.Cut(buffered, []byte(lineEnd+lineEnd)); isComplete {
-			return head, nil
+		if length := bytes.Index(buffered, []byte(lineEnd+lineEnd)); length >= 0 {
+			request := c.parser.parse(string(buffered[:length]), c.server.paths)
+			if request != nil {
+				_, _ = c.reader.Discard(length + 2*len(lineEnd))
+			}
+			return request, nil
 		}
 		// A head with bare line feeds would never end here.
 		if len(buffered) == bufferBytes || bytes.Count(buffered, []byte("\n")) != bytes.Count(buffered, []byte(lineEnd)) ||
 			!bytes.HasPrefix([]byte(methodPrefix), buffered[:min(len(buffered), len(methodPrefix))]) {
 			return nil, nil
 		}
-		if readCount == 0 {
-			c.setReadDeadline(time.Now().Add(c.server.fallback.ReadHeaderTimeout))
+		if len(buffered) > 0 {
+			if readCount++; readCount == 1 {
+				_ = c.socket.SetReadDeadline(time.Now().Add(c.server.fallback.ReadHeaderTimeout))
+			}
 		}
 		if _, err := c.reader.Peek(len(buffered) + 1); err != nil {
 			return nil, err
@@ -141,37 +109,79 @@ func (c *connection) peekHead() ([]byte, error) {
 	}
 }
 
-// runHandler runs the handler and sends its response. It reports whether the connection stays open.
-func (c *connection) runHandler(request *http.Request) bool {
-	c.body = requestBody{connection: c, remainingBytes: request.ContentLength, deadline: time.Now().Add(c.server.fallback.ReadTimeout)}
+// respond runs the handler and sends its response. It reports whether the connection stays open.
+func (c *connection) respond(request *http.Request) bool {
+	now := time.Now()
+	c.body = requestBody{connection: c, remainingBytes: request.ContentLength, deadline: now.Add(c.server.fallback.ReadTimeout)}
 	if request.Body = &c.body; request.ContentLength == 0 {
 		request.Body = http.NoBody
 	}
-	writer := acquireResponseWriter(&c.body)
-	c.server.fallback.Handler.ServeHTTP(writer, request)
+	clear(c.header)
+	c.statusCode, c.content = 0, c.content[:0]
+	c.server.fallback.Handler.ServeHTTP(c, request)
 
 	if c.body.remainingBytes > 0 && c.body.remainingBytes <= maxDrainBytes {
 		_, _ = io.Copy(io.Discard, &c.body) // After a failure, bytes remain.
 	}
-	c.isLastRequest = c.isLastRequest || c.body.remainingBytes > 0
-	staysOpen, err := c.sendResponse(writer)
+	staysOpen := c.body.remainingBytes == 0 && !request.Close && c.state.Load() != stateClosing
+	c.frame = c.appendResponse(c.frame[:0], now, staysOpen)
+	_, err := c.socket.Write(c.frame)
 	if err == nil && c.body.remainingBytes > 0 {
 		_ = closeWrite(c.socket)
 		time.Sleep(resetDelay)
 	}
-	c.extendIdleDeadline()
-	return staysOpen
+	return staysOpen && err == nil
 }
 
-// sendResponse ends the current request and releases writer.
-func (c *connection) sendResponse(writer *responseWriter) (staysOpen bool, err error) {
-	staysOpen = !c.isLastRequest && c.state.Load() != stateClosing
-	_, err = c.socket.Write(writer.encodeFrame(staysOpen))
-	writer.release()
-	if staysOpen = staysOpen && err == nil && c.state.CompareAndSwap(stateActive, stateIdle); staysOpen {
-		c.server.fallback.ConnState(c.socket, http.StateIdle)
+func (c *connection) appendResponse(dst []byte, now time.Time, staysOpen bool) []byte {
+	statusCode := cmp.Or(c.statusCode, http.StatusOK)
+	dst = strconv.AppendInt(append(dst, "HTTP/1.1 "...), int64(statusCode), 10)
+	dst = append(append(dst, ' '), http.StatusText(statusCode)...)
+	dst = appendDate(append(dst, "\r\nDate: "...), now)
+	dst = strconv.AppendInt(append(dst, "\r\nContent-Length: "...), int64(len(c.content)), 10)
+	if !staysOpen {
+		dst = append(dst, "\r\nConnection: close"...)
 	}
-	return staysOpen, err
+	for name, values := range c.header {
+		for _, value := range values {
+			if name != "Content-Length" && httpguts.ValidHeaderFieldValue(value) {
+				dst = append(append(append(append(dst, lineEnd...), name...), ": "...), value...)
+			}
+		}
+	}
+	return append(append(dst, lineEnd+lineEnd...), c.content...)
+}
+
+type formattedDate struct {
+	unixSeconds int64
+	text        string
+}
+
+var lastDate atomic.Pointer[formattedDate]
+
+func appendDate(dst []byte, now time.Time) []byte {
+	date := lastDate.Load()
+	if date == nil || date.unixSeconds != now.Unix() {
+		date = &formattedDate{now.Unix(), now.UTC().Format(http.TimeFormat)}
+		lastDate.Store(date)
+	}
+	return append(dst, date.text...)
+}
+
+func (c *connection) Header() http.Header { return c.header }
+
+func (c *connection) WriteHeader(statusCode int) { c.statusCode = cmp.Or(c.statusCode, statusCode) }
+
+func (c *connection) Write(data []byte) (int, error) {
+	c.WriteHeader(http.StatusOK)
+	c.content = append(c.content, data...)
+	return len(data), nil
+}
+
+// SetReadDeadline serves http.ResponseController.
+func (c *connection) SetReadDeadline(deadline time.Time) error {
+	c.body.deadline = deadline
+	return nil
 }
 
 // requestBody sets its deadline only before a read that reaches the socket.
@@ -187,13 +197,13 @@ func (b *requestBody) Read(destination []byte) (int, error) {
 		return 0, io.EOF
 	}
 	if c.reader.Buffered() == 0 {
-		c.setReadDeadline(b.deadline)
+		_ = c.socket.SetReadDeadline(b.deadline)
 	}
 	count, err := c.reader.Read(destination[:min(int64(len(destination)), b.remainingBytes)])
 	switch b.remainingBytes -= int64(count); {
 	case b.remainingBytes == 0:
 		return count, io.EOF
-	case errors.Is(err, io.EOF):
+	case err == io.EOF:
 		return count, io.ErrUnexpectedEOF
 	}
 	return count, err

@@ -21,17 +21,12 @@ import (
 	"sync"
 
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/base/socketpoll"
 )
 
 // Server serves one listener.
 type Server struct {
-	fallback        *http.Server
-	deferredHandler DeferredHandler
-	paths           []string
-	// parsers holds *requestParser values.
-	parsers sync.Pool
-	poller  socketpoll.Poller
+	fallback *http.Server
+	paths    []string
 	// ctx is the parent of the contexts of all requests.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -45,10 +40,9 @@ type Server struct {
 
 // NewServer returns a Server for uploads to paths. It uses the Handler, ConnState, ErrorLog,
 // ReadHeaderTimeout, ReadTimeout and IdleTimeout of fallback, all of which must be set.
-func NewServer(fallback *http.Server, paths []string, deferredHandler DeferredHandler) *Server {
-	s := &Server{fallback: fallback, deferredHandler: deferredHandler, paths: paths, connections: map[*connection]struct{}{}}
+func NewServer(fallback *http.Server, paths []string) *Server {
+	s := &Server{fallback: fallback, paths: paths, connections: map[*connection]struct{}{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.parsers.New = func() any { return newRequestParser(s.ctx) }
 	return s
 }
 
@@ -112,24 +106,20 @@ func (s *Server) Shutdown(ctx context.Context) error {
 			closeTransport(c.socket)
 		}
 	}
-	return errors.Join(s.fallback.Shutdown(ctx), s.waitForConnections(ctx))
-}
-
-func (s *Server) waitForConnections(ctx context.Context) error {
-	return s.changed.WaitUntil(ctx, func() bool {
+	return errors.Join(s.fallback.Shutdown(ctx), s.changed.WaitUntil(ctx, func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return len(s.connections) == 0
-	})
+	}))
 }
 
-// Close is http.Server.Close, and then waits until each upload has ended.
+// Close is http.Server.Close.
 func (s *Server) Close() error {
 	s.cancel()
 	for _, c := range s.beginShutdown() {
 		closeTransport(c.socket)
 	}
-	return errors.Join(s.fallback.Close(), s.waitForConnections(context.Background()))
+	return s.fallback.Close()
 }
 
 // getTransport returns the connection beneath TLS, or socket itself.

@@ -23,13 +23,11 @@ import (
 )
 
 const (
-	uploadHead     = "POST /upload HTTP/1.1\r\nHost: a\r\n"
-	upload         = uploadHead + "Content-Length: 4\r\n\r\nbody"
-	deferredUpload = uploadHead + "Action: defer\r\nContent-Length: 2\r\n\r\nab"
-	deferralDelay  = time.Second
-	headerTimeout  = 10 * time.Second
-	readTimeout    = 30 * time.Second
-	idleTimeout    = 2 * time.Minute
+	uploadHead    = "POST /upload HTTP/1.1\r\nHost: a\r\n"
+	upload        = uploadHead + "Content-Length: 4\r\n\r\nbody"
+	headerTimeout = 10 * time.Second
+	readTimeout   = 30 * time.Second
+	idleTimeout   = 2 * time.Minute
 )
 
 var testPaths = []string{"/upload"}
@@ -49,18 +47,8 @@ func serveEcho(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
-	_, isLean := w.(*responseWriter)
+	_, isLean := w.(*connection)
 	fmt.Fprintf(w, "%s:%s", map[bool]string{true: "lean", false: "std"}[isLean], body)
-}
-
-// deferEcho answers a request with the Action "defer" after deferralDelay.
-func deferEcho(r *http.Request, body []byte, responder Responder) bool {
-	if r.Header.Get("Action") != "defer" {
-		return false
-	}
-	content := "deferred:" + string(body)
-	time.AfterFunc(deferralDelay, func() { responder.Respond(func(w http.ResponseWriter) { fmt.Fprint(w, content) }) })
-	return true
 }
 
 func newFallback() *http.Server {
@@ -74,7 +62,7 @@ func startServer(t *testing.T) (server *Server, dial func() net.Conn) {
 	network := simnet.New(1).AddHost("a").NewEnv(vfs.NewMem()).Network
 	listener, err := network.Listen(t.Context(), "a:80")
 	require.NoError(t, err)
-	server = NewServer(newFallback(), testPaths, deferEcho)
+	server = NewServer(newFallback(), testPaths)
 	result := make(chan error)
 	go func() { result <- server.Serve(listener) }()
 	t.Cleanup(func() {
@@ -161,37 +149,6 @@ func TestShutdownFinishesActiveRequestsAndClosesIdleConnections(t *testing.T) {
 			t.Errorf("responses = %q, expected only that of the active request, and closed connections", responses)
 		}
 	})
-}
-
-func TestDeferredResponses(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		input, expected string
-		// interrupt runs while the first response is deferred.
-		interrupt   func(*Server, net.Conn) error
-		closedAfter time.Duration
-	}{
-		"idle": {deferredUpload, "200 deferred:ab", nil, idleTimeout},
-		"pipelined": {
-			deferredUpload + upload + deferredUpload + "GET / HTTP/1.0\r\n\r\n", "200 deferred:ab, 200 lean:body, 200 deferred:ab, 200 std:", nil, 2 * deferralDelay,
-		},
-		"close":       {strings.Replace(deferredUpload, "Action", "Connection: close\r\nAction", 1) + upload, "200 deferred:ab", nil, deferralDelay},
-		"half-closed": {deferredUpload, "200 deferred:ab", func(_ *Server, socket net.Conn) error { return closeWrite(socket) }, deferralDelay},
-		"shutdown":    {deferredUpload + upload, "200 deferred:ab", func(server *Server, _ net.Conn) error { return server.Shutdown(context.Background()) }, deferralDelay},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			server, dial := startServer(t)
-			socket, start := dial(), time.Now()
-			_, err := io.WriteString(socket, testCase.input)
-			require.NoError(t, err)
-			if time.Sleep(deferralDelay / 2); testCase.interrupt != nil {
-				require.NoError(t, testCase.interrupt(server, socket))
-			}
-			actual := strings.Join(readResponses(socket), ", ")
-			if elapsed := time.Since(start); actual != testCase.expected || elapsed < testCase.closedAfter || elapsed > testCase.closedAfter+time.Second {
-				t.Errorf("%s: %q until %s, expected %q until %s", name, actual, elapsed, testCase.expected, testCase.closedAfter)
-			}
-		})
-	}
 }
 
 // FuzzParse checks that net/http reads every accepted head in the same way, and to the same end.

@@ -2,10 +2,5 @@
 
 package platform
 
-import "context"
-
-// AdviseHugePages does nothing outside Linux.
-func AdviseHugePages(context.Context) {}
-
 // raiseTimerSlack does nothing: only Linux has a timer slack.
 func raiseTimerSlack() {}

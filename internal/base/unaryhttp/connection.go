@@ -16,8 +16,6 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-
-	"github.com/torvik/tombline/internal/base/platform"
 )
 
 const (
@@ -44,8 +42,6 @@ const (
 type connection struct {
 	server *Server
 	socket net.Conn
-	// stream reads and writes socket.
-	stream io.ReadWriter
 	// link is socket with its read buffer and TLS.
 	link io.ReadWriter
 	// ctx ends when the connection closes.
@@ -53,8 +49,6 @@ type connection struct {
 	cancel context.CancelFunc
 	// unstarted holds the streams without a handler. Only the reader uses it.
 	unstarted []*stream
-	// headerNames holds the names of the first fields of the last request. Only the reader uses it.
-	headerNames [16]struct{ received, canonical string }
 
 	mutex sync.Mutex
 	// writable is signaled when a write ends, a send window grows or a stream fails.
@@ -62,6 +56,7 @@ type connection struct {
 	// framer reads from link without mutex, and writes to output.
 	framer         *http2.Framer
 	output, spare  bytes.Buffer
+	headerEncoder  *hpack.Encoder
 	headerBlock    bytes.Buffer
 	isEstablished  bool
 	isWriting      bool
@@ -73,8 +68,6 @@ type connection struct {
 	receiveWindow  receiveWindow
 	sendWindow     int64
 	peerWindowSize int64
-	// owesTableSize is set if the next header block must confirm a setting of the peer.
-	owesTableSize bool
 	// heldPing, unless nil, is answered at nextPingTime.
 	heldPing     *[8]byte
 	nextPingTime time.Time
@@ -82,12 +75,12 @@ type connection struct {
 
 func newConnection(s *Server, socket net.Conn) *connection {
 	c := &connection{
-		server: s, socket: socket, stream: platform.NewSocketStream(socket), streams: map[uint32]*stream{}, idleSince: time.Now(),
+		server: s, socket: socket, streams: map[uint32]*stream{}, idleSince: time.Now(),
 		receiveWindow: receiveWindow{availableBytes: windowBytes}, sendWindow: defaultWindowBytes, peerWindowSize: defaultWindowBytes,
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.writable.L = &c.mutex
-	buffered := bufferedSocket{socket, bufio.NewReaderSize(socketReader{c}, readBufferBytes), c.stream}
+	c.writable.L, c.headerEncoder = &c.mutex, hpack.NewEncoder(&c.headerBlock)
+	buffered := bufferedSocket{socket, bufio.NewReaderSize(socketReader{c}, readBufferBytes)}
 	if c.link = buffered; s.TLSConfig != nil {
 		c.link = tls.Server(buffered, s.TLSConfig)
 	}
@@ -101,12 +94,9 @@ func newConnection(s *Server, socket net.Conn) *connection {
 type bufferedSocket struct {
 	net.Conn
 	reader *bufio.Reader
-	writer io.Writer
 }
 
 func (s bufferedSocket) Read(destination []byte) (int, error) { return s.reader.Read(destination) }
-
-func (s bufferedSocket) Write(data []byte) (int, error) { return s.writer.Write(data) }
 
 // socketReader finishes the work of the frames so far before each read, which may block.
 type socketReader struct{ *connection }
@@ -122,7 +112,7 @@ func (r socketReader) Read(destination []byte) (int, error) {
 		r.writable.Wait()
 	}
 	r.mutex.Unlock()
-	return r.stream.Read(destination)
+	return r.socket.Read(destination)
 }
 
 func (c *connection) setState(state http.ConnState) {
@@ -296,7 +286,7 @@ func (c *connection) applySetting(setting http2.Setting) error {
 		c.peerWindowSize = int64(setting.Val)
 		c.writable.Broadcast()
 	case http2.SettingHeaderTableSize:
-		c.owesTableSize = true
+		c.headerEncoder.SetMaxDynamicTableSize(setting.Val)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package unaryhttp
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
@@ -61,31 +60,12 @@ func newStream(c *connection, frame *http2.MetaHeadersFrame) *stream {
 		Method: frame.PseudoValue("method"), URL: target, Host: frame.PseudoValue("authority"), Proto: "HTTP/2.0", ProtoMajor: 2,
 		Header: make(http.Header, len(frame.Fields)), Body: s, ContentLength: -1,
 	}
-	c.addHeaderFields(request.Header, frame.RegularFields())
+	for _, field := range frame.RegularFields() {
+		request.Header.Add(field.Name, field.Value)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.request, s.cancel = request.WithContext(ctx), cancel
 	return s
-}
-
-// addHeaderFields is header.Add for each of fields. The requests of a connection mostly have the same names in the same order.
-func (c *connection) addHeaderFields(header http.Header, fields []hpack.HeaderField) {
-	const maxCachedNameBytes = 64
-	values := make([]string, len(fields))
-	for index, field := range fields {
-		if index >= len(c.headerNames) || len(field.Name) > maxCachedNameBytes {
-			header.Add(field.Name, field.Value)
-			continue
-		}
-		name := &c.headerNames[index]
-		if name.received != field.Name {
-			name.received, name.canonical = field.Name, http.CanonicalHeaderKey(field.Name)
-		}
-		if values[index] = field.Value; header[name.canonical] == nil {
-			header[name.canonical] = values[index : index+1 : index+1]
-		} else {
-			header.Add(name.canonical, field.Value)
-		}
-	}
 }
 
 func (s *stream) hasFailed() bool { return s.readErr != nil && !errors.Is(s.readErr, io.EOF) }
@@ -246,44 +226,15 @@ func (s *stream) hasTrailers() bool {
 	return false
 }
 
-// The representations of RFC 7541 that responses use.
-const (
-	unindexedLiteral = 0x00
-	emptyTableUpdate = 0x20
-	maxPrefixLength  = 0x7F
-)
-
-// writeHeaderField adds a literal to c.headerBlock. The tables of an encoder would be cold for each response.
-func (c *connection) writeHeaderField(name, value string) {
-	field := appendHeaderString(append(c.headerBlock.AvailableBuffer(), unindexedLiteral), name)
-	for index := len(field) - len(name); index < len(field); index++ {
-		if field[index]-'A' <= 'Z'-'A' {
-			field[index] += 'a' - 'A'
-		}
-	}
-	c.headerBlock.Write(appendHeaderString(field, value))
-}
-
-func appendHeaderString(dst []byte, text string) []byte {
-	if dst = append(dst, byte(min(len(text), maxPrefixLength))); len(text) >= maxPrefixLength {
-		dst = binary.AppendUvarint(dst, uint64(len(text)-maxPrefixLength))
-	}
-	return append(dst, text...)
-}
-
 func (s *stream) sendHeaders(areTrailers, endsStream bool) {
 	c := s.connection
-	if c.owesTableSize {
-		c.owesTableSize = false
-		c.headerBlock.WriteByte(emptyTableUpdate)
-	}
 	if !areTrailers {
-		c.writeHeaderField(":status", strconv.Itoa(cmp.Or(s.statusCode, http.StatusOK)))
+		_ = c.headerEncoder.WriteField(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(cmp.Or(s.statusCode, http.StatusOK))})
 	}
 	for name, values := range s.header {
 		if name, isTrailer := strings.CutPrefix(name, http.TrailerPrefix); isTrailer == areTrailers {
 			for _, value := range values {
-				c.writeHeaderField(name, value)
+				_ = c.headerEncoder.WriteField(hpack.HeaderField{Name: strings.ToLower(name), Value: value})
 			}
 		}
 	}

@@ -104,8 +104,6 @@ func formatPartitionHealth(partition client.Partition) string {
 		return "unreadable, no leader"
 	case partition.Unreadable:
 		return "unreadable"
-	case partition.Unknown:
-		return "unknown"
 	case partition.Leader == "":
 		return "no leader"
 	case partition.UnderReplicated:

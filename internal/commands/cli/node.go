@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -183,9 +182,6 @@ func runNode(command *cobra.Command, options node.Options, logPath string) error
 		memlimit.WithProvider(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem))); err != nil {
 		env.Logger.Warn("the heap has no limit; set GOMEMLIMIT", "error", err)
 	}
-	adviceContext, stopAdvice := context.WithCancel(command.Context())
-	defer stopAdvice()
-	go platform.AdviseHugePages(adviceContext)
 
 	env.Logger.Info("the node starts", "name", options.Name, "version", buildinfo.GetVersion(), "join", options.Config.Join)
 	err := node.Run(command.Context(), env, options)

@@ -22,8 +22,8 @@ import (
 const (
 	maxBodyBytes = 4 << 10
 	readTimeout  = 5 * time.Second
-	// writeTimeout includes the wait until a node that has just failed counts as down, which is 16 s at 1,000 nodes.
-	writeTimeout = 20 * time.Second
+	// writeTimeout includes the wait until a node that has just failed counts as down.
+	writeTimeout = 15 * time.Second
 )
 
 type handlers struct{ client *control.Client }

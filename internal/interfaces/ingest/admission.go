@@ -36,9 +36,8 @@ const (
 )
 
 var (
-	errQueueFull     = status.Errorf(status.Unavailable, "the node is overloaded: the requests of this token fill its share of the queue")
-	errPartitionFull = status.Errorf(status.Unavailable, "too many batches wait for its leader")
-	errQueueTimeout  = status.Errorf(status.Unavailable, "the node is overloaded: the request has waited for %v", queueTimeout)
+	errQueueFull    = status.Errorf(status.Unavailable, "the node is overloaded: the requests of this token fill its share of the queue")
+	errQueueTimeout = status.Errorf(status.Unavailable, "the node is overloaded: the request has waited for %v", queueTimeout)
 )
 
 // admission bounds the work in progress, so that a request is refused before it has
@@ -68,8 +67,6 @@ type callerQueue struct {
 
 // ticket is the passage of one request through an admission.
 type ticket struct {
-	admission *admission
-	tokenName string
 	// caller is nil once the request has left the queue.
 	caller                 *callerQueue
 	queuedBytes, costBytes int
@@ -79,19 +76,6 @@ type ticket struct {
 	queuedAt time.Time
 	// admittedAt is zero until the request enters the window.
 	admittedAt time.Time
-}
-
-// GetTokenName implements partition.Origin.
-func (t *ticket) GetTokenName() string { return t.tokenName }
-
-// NoteHold implements partition.Origin. The request leaves the window to those of other partitions. If most
-// partitions are congested it stays, because the queue refuses a request for less CPU time than the forwarder.
-func (t *ticket) NoteHold(isCommon bool) {
-	if !isCommon {
-		t.admission.mutex.Lock()
-		defer t.admission.mutex.Unlock()
-		t.admission.leaveWindow(t)
-	}
 }
 
 func newAdmission(budgetBytes int64, coreCount int) *admission {
@@ -118,7 +102,7 @@ func (a *admission) enqueue(callerName string, declaredBytes int64) (*ticket, er
 	} else if a.isFull(caller) {
 		return nil, errQueueFull
 	}
-	t := &ticket{admission: a, tokenName: callerName, caller: caller, queuedBytes: requestOverheadBytes + int(min(declaredBytes, maxInitialBytes))}
+	t := &ticket{caller: caller, queuedBytes: requestOverheadBytes + int(min(declaredBytes, maxInitialBytes))}
 	caller.queuedBytes += t.queuedBytes
 	a.queuedBytes += t.queuedBytes
 	return t, nil
@@ -135,27 +119,13 @@ func (a *admission) isFull(caller *callerQueue) bool {
 	return a.queuedBytes >= limitBytes && caller.queuedBytes >= limitBytes/len(a.callers)
 }
 
-// tryEnterWindow reports whether waitForWindow would not wait, and then replaces it.
-func (a *admission) tryEnterWindow(t *ticket, bodyBytes int) bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.tryAdmit(t, bodyBytes)
-}
-
-func (a *admission) tryAdmit(t *ticket, bodyBytes int) bool {
-	t.costBytes = min(baseCostBytes+bodyBytes, maxCostBytes)
-	if a.turns.Len() > 0 || !a.window.hasSpace() {
-		return false
-	}
-	a.admit(t)
-	return true
-}
-
 // waitForWindow returns nil when the request of t, whose body has receivedBytes
 // and is estimated to expand to bodyBytes, may proceed.
 func (a *admission) waitForWindow(ctx context.Context, t *ticket, receivedBytes, bodyBytes int) error {
 	a.mutex.Lock()
-	if a.tryAdmit(t, bodyBytes) {
+	t.costBytes = min(baseCostBytes+bodyBytes, maxCostBytes)
+	if a.turns.Len() == 0 && a.window.hasSpace() {
+		a.admit(t)
 		a.mutex.Unlock()
 		return nil
 	}
@@ -187,15 +157,8 @@ func (a *admission) finish(t *ticket, bodyBytes int, isStored bool) {
 		a.dequeue(t)
 		return
 	}
-	if t.costBytes > 0 {
-		a.window.recordLatency(time.Since(t.admittedAt), bodyBytes, isStored)
-		a.leaveWindow(t)
-	}
-}
-
-// leaveWindow gives the cost of t to the waiting requests, and sets it to 0.
-func (a *admission) leaveWindow(t *ticket) {
-	a.window.usedBytes, t.costBytes = a.window.usedBytes-t.costBytes, 0
+	a.window.recordLatency(time.Since(t.admittedAt), bodyBytes, isStored)
+	a.window.usedBytes -= t.costBytes
 	for a.turns.Len() > 0 && a.window.hasSpace() {
 		caller := a.turns.Front().Value.(*callerQueue)
 		if caller.creditBytes < 0 {

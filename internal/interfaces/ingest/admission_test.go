@@ -144,19 +144,3 @@ func TestSlowUploadsOfOneCallerLeaveSpaceForOthers(t *testing.T) {
 		}
 	}
 }
-
-func TestRequestsOfOneCongestedPartitionLeaveTheWindow(t *testing.T) {
-	for _, isCommon := range []bool{false, true} {
-		a := newAdmission(DefaultBudgetBytes, 1)
-		passage, _ := a.enqueue("token", 1000)
-		if err := a.waitForWindow(t.Context(), passage, 1000, 1000); err != nil {
-			t.Fatal(err)
-		}
-		if passage.NoteHold(isCommon); (a.window.usedBytes > 0) != isCommon {
-			t.Errorf("usedBytes = %d after NoteHold(%v)", a.window.usedBytes, isCommon)
-		}
-		if a.finish(passage, 1000, true); a.window.usedBytes != 0 {
-			t.Errorf("usedBytes = %d after finish, expected 0", a.window.usedBytes)
-		}
-	}
-}

@@ -4,7 +4,6 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
-	"sync"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/security"
@@ -42,26 +41,18 @@ func newDigester(clusterKey [32]byte) *digester {
 	return &digester{hash: hash, final: newBlock("tombline ingest digest final v1")}
 }
 
-// digestScratch holds the arguments of the ciphers, which escape to the heap.
-type digestScratch struct {
-	tag      [16]byte
-	nonce    [12]byte
-	ingestID [100]byte
-}
-
-var digestScratchPool = sync.Pool{New: func() any { return new(digestScratch) }}
-
-func (d *digester) digest(scratch *digestScratch, domain byte, data []byte) partition.Digest {
-	scratch.nonce[0] = domain
-	tag := d.hash.Seal(scratch.tag[:0], scratch.nonce[:], nil, data)
+func (d *digester) digest(domain byte, data []byte) partition.Digest {
+	// One array holds the tag and the nonce, because both escape to the heap.
+	var scratch [16 + 12]byte
+	nonce := scratch[16:]
+	nonce[0] = domain
+	tag := d.hash.Seal(scratch[:0:16], nonce, nil, data)
 	d.final.Encrypt(tag, tag)
 	return partition.Digest(tag)
 }
 
 func (d *digester) digestPayload(signal record.Signal, body []byte) partition.Digest {
-	scratch := digestScratchPool.Get().(*digestScratch)
-	defer digestScratchPool.Put(scratch)
-	return d.digest(scratch, byte(signal), body)
+	return d.digest(byte(signal), body)
 }
 
 // NewPayloadDigester returns partition.Config.DigestPayload.
@@ -72,9 +63,7 @@ func NewPayloadDigester(clusterKey [32]byte) func(record.Signal, []byte) partiti
 // digestIngestID returns the digest of an Idempotency-Key, with the slot that
 // clients can compute in its first two bytes.
 func (d *digester) digestIngestID(ingestID string) partition.Digest {
-	scratch := digestScratchPool.Get().(*digestScratch)
-	defer digestScratchPool.Put(scratch)
-	digest := d.digest(scratch, ingestIDDomain, append(scratch.ingestID[:0], ingestID...))
+	digest := d.digest(ingestIDDomain, []byte(ingestID))
 	binary.BigEndian.PutUint16(digest[:], uint16(cluster.HashIngestID(ingestID)))
 	return digest
 }

@@ -75,7 +75,6 @@ func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = node.Close() })
 	partition.AppendMethod.Handle(node, f.serveAppend)
-	handleReservations(node, nil)
 
 	config.View = &testView{clusterMap: cluster.Map{
 		Version:    5,
@@ -94,7 +93,7 @@ func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
 	listener, server := f.listen(), leanhttp.NewServer(&http.Server{
 		Handler: f.mux, ConnState: func(net.Conn, http.ConnState) {}, ErrorLog: log.Default(),
 		ReadHeaderTimeout: readTimeout, ReadTimeout: readTimeout, IdleTimeout: time.Minute,
-	}, ListHTTPPaths(), f.service.NewDeferredHandler(f.mux))
+	}, ListHTTPPaths())
 	go func() { _ = server.Serve(listener) }()
 	f.baseURL = "http://" + listener.Addr().String()
 	f.client = &http.Client{Transport: &http.Transport{
@@ -106,16 +105,6 @@ func startFixture(t testing.TB, env platform.Env, config Config) *fixture {
 		require.NoError(t, server.Close())
 	})
 	return f
-}
-
-// handleReservations makes node grant every reservation, unless err is status.NotLeader.
-func handleReservations(node *transport.Transport, err error) {
-	if !status.Is(err, status.NotLeader) {
-		err = nil
-	}
-	partition.ReserveMethod.Handle(node, func(context.Context, cluster.NodeID, *partition.ReserveRequest) (*struct{}, error) {
-		return &struct{}{}, err
-	})
 }
 
 func (f *fixture) listen() net.Listener {
@@ -164,7 +153,6 @@ func (f *fixture) serveAppend(ctx context.Context, _ cluster.NodeID, request *pa
 }
 
 func (f *fixture) setReply(response *partition.AppendResponse, err error) {
-	handleReservations(f.service.config.Transport, err)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.reply = func(context.Context, *partition.AppendRequest) (*partition.AppendResponse, error) {

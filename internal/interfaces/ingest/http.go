@@ -50,11 +50,6 @@ func (s *Service) serveHTTP(w http.ResponseWriter, r *http.Request, signal recor
 		setRejectionHeader(w.Header(), err)
 		return err
 	}
-	writeHTTPSuccess(w, signal, mediaType, response)
-	return nil
-}
-
-func writeHTTPSuccess(w http.ResponseWriter, signal record.Signal, mediaType string, response *partition.AppendResponse) {
 	var body []byte
 	if mediaType == jsonContentType {
 		body = encodeJSONResponse(signal, response)
@@ -63,6 +58,7 @@ func writeHTTPSuccess(w http.ResponseWriter, signal record.Signal, mediaType str
 	}
 	setResultHeaders(w.Header(), response)
 	writeHTTPBody(w, http.StatusOK, mediaType, body)
+	return nil
 }
 
 func (s *Service) receiveHTTP(source *requestBody, caller string, signal record.Signal, mediaType string) (*partition.AppendResponse, error) {
@@ -89,15 +85,11 @@ func isProtobuf(mediaType string) bool {
 
 // WriteHTTPError answers with a google.rpc.Status, in JSON unless the request was protobuf.
 func WriteHTTPError(w http.ResponseWriter, r *http.Request, err error) {
-	writeHTTPFailure(w, getMediaType(r), err)
-}
-
-func writeHTTPFailure(w http.ResponseWriter, mediaType string, err error) {
 	failure, retrySeconds := api.ConvertError(err), getRetrySeconds(err)
 	if api.SetErrorHeaders(w.Header(), failure.Code); failure.Code.HTTPStatus() == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", strconv.Itoa(retrySeconds))
 	}
-	if isProtobuf(mediaType) {
+	if mediaType := getMediaType(r); isProtobuf(mediaType) {
 		writeHTTPBody(w, failure.Code.HTTPStatus(), mediaType, encodeProtobufStatus(getGRPCCode(failure.Code), failure.Message, retrySeconds))
 	} else {
 		writeHTTPBody(w, failure.Code.HTTPStatus(), jsonContentType, encodeJSONStatus(failure))

@@ -101,7 +101,7 @@ func getGRPCCode(code status.Code) codes.Code {
 
 // getRetrySeconds returns the delay that a sender should leave after the transient err.
 func getRetrySeconds(err error) int {
-	if errors.Is(err, errQueueFull) || errors.Is(err, errPartitionFull) {
+	if errors.Is(err, errQueueFull) {
 		return minQueueRetrySeconds + int(platform.RandomUint64()%(maxQueueRetrySeconds-minQueueRetrySeconds+1))
 	}
 	return int(api.RetryDelay.Seconds())

@@ -9,7 +9,7 @@
 //   - Every transient fault is status.Unavailable, because senders discard a
 //     batch on most other answers.
 //   - Memory is reserved from one budget before it is allocated. Nothing waits
-//     for the budget, and no byte of a request outlives its answer.
+//     for the budget, and no byte of a request outlives its handler.
 //   - A request that admission refuses has not been decompressed or parsed.
 package ingest
 
@@ -58,7 +58,7 @@ type Config struct {
 	BudgetBytes int64
 }
 
-// Service serves ingest on one node. Each of its goroutines ends with a request.
+// Service serves ingest on one node. It runs no goroutine of its own.
 type Service struct {
 	config        Config
 	logger        *slog.Logger
@@ -104,9 +104,6 @@ type submission struct {
 	body []byte
 	// gzip, unless nil, is partition.AppendRequest.Gzip.
 	gzip []byte
-	// upload, unless nil, can take the answer later.
-	upload *deferredUpload
-	origin partition.Origin
 }
 
 // receive reads the body of request from source and submits it.
@@ -118,7 +115,6 @@ func (s *Service) receive(source *requestBody, declaredBytes int64, encoding com
 	if err != nil {
 		return nil, err
 	}
-	request.origin = passage
 	bodyBytes := 0
 	defer func() { s.admission.finish(passage, bodyBytes, response != nil && !response.Replayed) }()
 	memory := &reservation{budget: &s.budget}
@@ -166,7 +162,6 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 		PayloadDigest: s.digester.digestPayload(request.signal, request.body),
 		Body:          request.body,
 		Gzip:          request.gzip,
-		Origin:        request.origin,
 	}
 	forwarded.ID = forwarded.PayloadDigest
 	if !forwarded.IDIsDerived {
@@ -192,17 +187,11 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 	if err := memory.grow(parseExpansionFactor*len(forwarded.Body) + record.RowBytes*recordCount); err != nil {
 		return nil, err
 	}
-	return s.appendRequest(ctx, forwarded, len(request.body), request.upload)
+	return s.appendRequest(ctx, forwarded, len(request.body))
 }
 
 // appendRequest returns the answer of the leader to forwarded, whose sender's body has bodyBytes.
-// Unless upload is nil, it can return the errors of upload.joinGroup instead.
-func (s *Service) appendRequest(ctx context.Context, forwarded *partition.AppendRequest, bodyBytes int, upload *deferredUpload) (*partition.AppendResponse, error) {
-	if upload != nil {
-		if err := upload.joinGroup(forwarded); err != nil {
-			return nil, err
-		}
-	}
+func (s *Service) appendRequest(ctx context.Context, forwarded *partition.AppendRequest, bodyBytes int) (*partition.AppendResponse, error) {
 	response, err := s.forward(ctx, forwarded)
 	if err != nil {
 		return nil, convertAppendError(err, forwarded.IDIsDerived)
@@ -211,17 +200,13 @@ func (s *Service) appendRequest(ctx context.Context, forwarded *partition.Append
 	return response, nil
 }
 
-// routeRequest sets request.Partition, and reports whether the cluster has partitions.
-func (s *Service) routeRequest(request *partition.AppendRequest) (isPlaced bool) {
-	request.Partition, isPlaced = s.config.View.Map().RouteSlot(idempotency.GetSlot(request.ID))
-	return isPlaced
-}
-
 // forward calls the leader of the partition that holds the slot of request.ID.
 func (s *Service) forward(ctx context.Context, request *partition.AppendRequest) (response *partition.AppendResponse, err error) {
+	slot := idempotency.GetSlot(request.ID)
 	deadline := time.Now().Add(appendTimeout + time.Duration(len(request.Body)/appendBytesPerSecond)*time.Second)
 	for {
-		if !s.routeRequest(request) {
+		var isPlaced bool
+		if request.Partition, isPlaced = s.config.View.Map().RouteSlot(slot); !isPlaced {
 			return nil, status.Errorf(status.Unavailable, "the cluster has no partitions yet: it is waiting for nodes to join")
 		}
 		response, err = s.forwarder.Append(ctx, request, deadline)
@@ -240,8 +225,6 @@ func convertAppendError(err error, isIDDerived bool) error {
 		return status.Errorf(status.Conflict, "this Idempotency-Key was already used for another payload, so nothing was stored. "+
 			"Each batch needs its own key: if the key is in the static header configuration of an exporter, remove it there; "+
 			"without a key, retries are recognized by their payload")
-	case converted.Code == status.Overloaded:
-		return fmt.Errorf("%s: %w", converted.Message, errPartitionFull)
 	default:
 		return status.Errorf(status.Unavailable, "%s", converted.Message)
 	}

@@ -4,7 +4,6 @@ package queryapi
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"math"
 	"net/http"
@@ -19,17 +18,10 @@ import (
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query"
-	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // MaxRequestBytes bounds a request body that holds a client.Selection.
 const MaxRequestBytes = 1 << 20
-
-// A response buffer starts with these sizes in JSON. Growing it by append would allocate five times its final size.
-const (
-	typicalRecordBytes = 640
-	typicalGroupBytes  = 80
-)
 
 type handlers struct {
 	engine  *query.Engine
@@ -146,11 +138,11 @@ func (h *handlers) handleQuery(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	topology := h.engine.GetTopology()
-	isCurrent := func() bool { return h.engine.GetTopology() == topology }
-	result, err := reader.BeginAndRead(h.readers, r, isCurrent, func(ctx context.Context, view *tombstone.View) (*query.SearchResult, error) {
-		return h.engine.Search(ctx, view, request)
-	})
+	response, err := h.readers.Begin(r)
+	if err != nil {
+		return err
+	}
+	result, err := h.engine.Search(r.Context(), response.View(), request)
 	if err != nil {
 		return err
 	}
@@ -166,7 +158,7 @@ func (h *handlers) handleQuery(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	// The records are already JSON; encoding/json would parse each of them again.
-	output := append(make([]byte, 0, (len(result.Rows)+1)*typicalRecordBytes), `{"records":[`...)
+	output := []byte(`{"records":[`)
 	for index := range result.Rows {
 		if index > 0 {
 			output = append(output, ',')
@@ -216,8 +208,7 @@ func encodeCount(result *query.CountResult, keys []string, hasTime bool) ([]byte
 			encodedKeys[index] = otlp.AppendStringJSON(nil, key)
 		}
 	}
-	output := append(make([]byte, 0, (len(result.Groups)+1)*typicalGroupBytes), `{"count":`...)
-	output = append(strconv.AppendUint(output, result.Count, 10), `,"groups":[`...)
+	output := append(strconv.AppendUint([]byte(`{"count":`), result.Count, 10), `,"groups":[`...)
 	for groupIndex, group := range result.Groups {
 		if groupIndex > 0 {
 			output = append(output, ',')

@@ -53,9 +53,6 @@ func (c *connection) Write(data []byte) (int, error) {
 	return count, err
 }
 
-// Unwrap serves socketpoll.FindSocket. Nothing may write to its result.
-func (c *connection) Unwrap() net.Conn { return c.Conn }
-
 // CloseWrite ends the outgoing stream after the queued bytes.
 func (c *connection) CloseWrite() error {
 	if socket, ok := c.Conn.(interface{ CloseWrite() error }); ok {

@@ -36,8 +36,6 @@ type fixture struct {
 	tlsConfig  *tls.Config
 	readHead   func(context.Context) (uint64, error)
 	respond    func(w http.ResponseWriter, response *Response) error
-	// handle, unless nil, replaces both calls.
-	handle func(w http.ResponseWriter, r *http.Request) error
 }
 
 func startFixture(t *testing.T, env platform.Env, tlsConfig *tls.Config) *fixture {
@@ -49,9 +47,6 @@ func startFixture(t *testing.T, env platform.Env, tlsConfig *tls.Config) *fixtur
 	f.registry = NewRegistry(env, tombstones, func(ctx context.Context) (uint64, error) { return f.readHead(ctx) })
 	mux := api.NewMux(api.Config{})
 	mux.Handle("GET /records", api.ScopeNone, func(w http.ResponseWriter, r *http.Request) error {
-		if f.handle != nil {
-			return f.handle(w, r)
-		}
 		response, err := f.registry.Begin(r)
 		if err != nil {
 			return err
@@ -179,62 +174,6 @@ func TestBeginFailsClosed(t *testing.T) {
 		f.waitForWatermark(1, time.Second)
 		if _, err := f.registry.Begin(httptest.NewRequest(http.MethodGet, "/", nil)); !status.Is(err, status.Unavailable) {
 			t.Fatalf("Begin on an untracked connection = %v, expected code unavailable", err)
-		}
-	})
-}
-
-func TestEarlyReadCountsOnlyIfTheLedgerConfirmsIt(t *testing.T) {
-	const ledgerDuration, readDuration = time.Second, 2 * time.Second
-	runSimulated(t, func(t *testing.T, f *fixture) {
-		for _, step := range []struct {
-			name                          string
-			erases, isStale, isLedgerDown bool
-			// expectedCallCount is also the result of the last call of read, and the size of the body.
-			expectedCallCount int64
-			expectedDuration  time.Duration
-		}{
-			{name: "confirmed", expectedCallCount: 1, expectedDuration: readDuration},
-			{name: "newer layout", isStale: true, expectedCallCount: 2, expectedDuration: ledgerDuration + readDuration},
-			{name: "newer tombstones", erases: true, expectedCallCount: 2, expectedDuration: ledgerDuration + readDuration},
-			{name: "after newer tombstones", expectedCallCount: 1, expectedDuration: ledgerDuration + readDuration},
-			{name: "no quorum", isLedgerDown: true, expectedCallCount: 1, expectedDuration: beginTimeout},
-			{name: "still no quorum", isLedgerDown: true, expectedDuration: beginTimeout},
-		} {
-			var callCount, readSequence atomic.Int64
-			f.readHead = func(ctx context.Context) (uint64, error) {
-				if step.isLedgerDown {
-					return 0, platform.Sleep(ctx, time.Hour)
-				}
-				if time.Sleep(ledgerDuration); step.erases {
-					f.erase()
-				}
-				return f.tombstones.View().Stamp().Sequence, nil
-			}
-			f.handle = func(w http.ResponseWriter, r *http.Request) error {
-				result, err := BeginAndRead(f.registry, r, func() bool { return !step.isStale }, func(ctx context.Context, view *tombstone.View) (*int64, error) {
-					readSequence.Store(int64(view.Stamp().Sequence))
-					_ = platform.Sleep(ctx, readDuration) // A canceled call returns a result too.
-					if watermark := f.registry.Watermark(); !view.Stamp().Covers(watermark) {
-						t.Errorf("%s: watermark = %v during a read, expected at most %v", step.name, watermark, view.Stamp())
-					}
-					return new(callCount.Add(1)), nil
-				})
-				if err == nil {
-					_, err = w.Write(make([]byte, *result))
-				}
-				return err
-			}
-			started := time.Now()
-			httpStatus, bodyBytes, err := readResponse(f.sendRequest("close"))
-			require.NoError(t, err)
-			if duration := time.Since(started).Round(time.Second); duration != step.expectedDuration || callCount.Load() != step.expectedCallCount {
-				t.Fatalf("%s: %d calls in %s, expected %d in %s", step.name, callCount.Load(), duration, step.expectedCallCount, step.expectedDuration)
-			}
-			head := int64(f.tombstones.View().Stamp().Sequence)
-			if step.isLedgerDown != (httpStatus == http.StatusServiceUnavailable) || !step.isLedgerDown && (bodyBytes != step.expectedCallCount || readSequence.Load() != head) {
-				t.Fatalf("%s: status %d and %d bytes at sequence %d, expected the last result at sequence %d, or 503 without a ledger", step.name, httpStatus, bodyBytes, readSequence.Load(), head)
-			}
-			f.waitForWatermark(uint64(head), time.Second)
 		}
 	})
 }

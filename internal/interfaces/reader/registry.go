@@ -12,12 +12,10 @@
 package reader
 
 import (
-	"cmp"
 	"context"
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,8 +36,6 @@ type Registry struct {
 	tombstones *tombstone.Set
 	readHead   func(context.Context) (uint64, error)
 	resetCount prometheus.Counter
-	// wasBehind is set if the last ledger read failed or brought new tombstones. An early read would then probably be wasted.
-	wasBehind atomic.Bool
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -157,51 +153,6 @@ func (g *Registry) Middleware(next http.Handler) http.Handler {
 // this node has those tombstones. The handler must mask everything that it sends
 // with Response.View. Without a controller quorum the error is status.Unavailable.
 func (g *Registry) Begin(r *http.Request) (*Response, error) {
-	response, err := g.openResponse(r)
-	if err != nil {
-		return nil, err
-	}
-	view, err := g.readView(r.Context())
-	if err := g.setView(response, view, err); err != nil {
-		return nil, err
-	}
-	return response, nil
-}
-
-// BeginAndRead is g.Begin followed by a call of read with the view. It starts read during the ledger read, with the
-// local tombstones. If the ledger read fails or brings newer ones, or if isCurrent returns false after it,
-// that call is canceled and its result is discarded. So read must send nothing, and may be called twice.
-func BeginAndRead[Result any](g *Registry, r *http.Request, isCurrent func() bool, read func(context.Context, *tombstone.View) (*Result, error)) (*Result, error) {
-	response, err := g.openResponse(r)
-	if err != nil {
-		return nil, err
-	}
-	var view *tombstone.View
-	if g.wasBehind.Load() {
-		view, err = g.readView(r.Context())
-	} else {
-		local, confirmation := g.tombstones.View(), make(chan bool, 1)
-		// A confirmed result lives as long as r, and so does its context.
-		ctx, cancel := context.WithCancel(r.Context())
-		go func() {
-			view, err = g.readView(r.Context())
-			isConfirmed := err == nil && view.Stamp() == local.Stamp() && isCurrent()
-			if !isConfirmed {
-				cancel()
-			}
-			confirmation <- isConfirmed
-		}()
-		if result, readErr := read(ctx, local); <-confirmation {
-			return result, cmp.Or(g.setView(response, view, nil), readErr)
-		}
-	}
-	if err := g.setView(response, view, err); err != nil {
-		return nil, err
-	}
-	return read(r.Context(), view)
-}
-
-func (g *Registry) openResponse(r *http.Request) (*Response, error) {
 	c, _ := r.Context().Value(connectionKey{}).(*connection)
 	response := &Response{registry: g, connection: c, wake: make(chan struct{}, 1)}
 	if c == nil || !c.attach(response) {
@@ -211,31 +162,19 @@ func (g *Registry) openResponse(r *http.Request) (*Response, error) {
 		c.detach(response)
 		return nil, status.Errorf(status.Unavailable, "the node is shutting down")
 	}
-	return response, nil
-}
 
-// readView reads the ledger head and waits until this node has those tombstones.
-func (g *Registry) readView(ctx context.Context) (view *tombstone.View, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, beginTimeout)
+	ctx, cancel := context.WithTimeout(r.Context(), beginTimeout)
 	defer cancel()
-	local := g.tombstones.View().Stamp()
 	head, err := g.readHead(ctx)
 	if err == nil {
-		view, err = g.tombstones.WaitFor(ctx, head)
+		response.view, err = g.tombstones.WaitFor(ctx, head)
 	}
-	g.wasBehind.Store(err != nil || view.Stamp() != local)
-	return view, err
-}
-
-// setView completes the start of response with the results of readView.
-func (g *Registry) setView(response *Response, view *tombstone.View, ledgerErr error) error {
-	if ledgerErr != nil {
-		response.connection.detach(response) // An error answer holds no record.
-		return status.Errorf(status.Unavailable, "cannot read the erasure ledger, without which no record is served: %v", ledgerErr)
+	if err != nil {
+		c.detach(response) // An error answer holds no record.
+		return nil, status.Errorf(status.Unavailable, "cannot read the erasure ledger, without which no record is served: %v", err)
 	}
-	response.view = view
-	g.raiseStamp(response, view.Stamp())
-	return nil
+	g.raiseStamp(response, response.view.Stamp())
+	return response, nil
 }
 
 func (g *Registry) register(response *Response) bool {

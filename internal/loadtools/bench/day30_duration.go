@@ -10,14 +10,12 @@ import (
 const (
 	// diskBytesPerSecond is what the disks of a storage node are assumed to read and write together: one NVMe SSD, at 250,000 requests of 4 KiB.
 	diskBytesPerSecond = 1e9
-	// A sweep gets three quarters of the cores. It is not paced, because the storage nodes are not collectors.
+	// A sweep gets three quarters of the cores.
 	sweepCoreCount = 0.75 * projection.StorageCoreCount
 	// The first two sweeps of a burst have unsharedErasureCount erasures, of which few share a block.
 	unsharedErasureCount = 128 + 2048
 	// A sweep takes up to sweepLinkCount link tombstones, and a pass of a burst's discovery yields about passLinkCount.
 	sweepLinkCount, passLinkCount = 1 << 20, 2 << 20
-	// Discovery sends the 16 bytes of each trace to every storage node, at 32 MiB/s for each core of the controller leader.
-	pacedTracesPerSecond = projection.ControllerCoreCount * (32 << 20) / (16.0 * projection.StorageNodeCount)
 )
 
 // sweepCost is what erasures take on all storage nodes together.
@@ -50,8 +48,6 @@ func (p *day30Projection) projectSeconds(cost erasureCost) float64 {
 		return cost.rows.getCPUSeconds() + cost.rows.getDiskSeconds()
 	}
 	discoverySeconds := cost.traceCount * p.dense.discovery.discoverySeconds / max(p.dense.discovery.measured.TraceCount, 1)
-	// A pass sends nothing while it commits, so the pacing adds to the measured time.
-	discoverySeconds += cost.traceCount / pacedTracesPerSecond
 	return max(discoverySeconds, cost.rows.getCPUSeconds(), cost.rows.getDiskSeconds()) + max(cost.links.getCPUSeconds(), cost.links.getDiskSeconds())
 }
 

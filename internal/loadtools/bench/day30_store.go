@@ -200,17 +200,12 @@ func (s *storeRun) loadMonth(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	leader := slices.IndexFunc(s.nodes, func(node devcluster.Node) bool { return node.Name == status.ControllerLeader })
-	// status.Layout.WindowCount includes the expired windows that still have their link shards.
-	rowWindowCount, err := sumMetric(ctx, s.nodes[max(leader, 0)].HTTPURL, "tombline_controller_windows")
-	if err != nil {
-		return err
-	}
-	windowCount := int(rowWindowCount)
-	s.printProgress("sent %d windows in %.0f s, of which %d are retained and %d have only links", s.history.hourCount, time.Since(start).Seconds(), windowCount, status.Layout.WindowCount-windowCount)
+	windowCount := status.Layout.WindowCount
+	s.printProgress("sent %d windows in %.0f s, of which %d are retained", s.history.hourCount, time.Since(start).Seconds(), windowCount)
 	if windowCount == 0 || windowCount == s.history.hourCount && windowCount > s.column.config.MonthWindowCount {
 		return fmt.Errorf("the store retains %d windows, expected about %d", windowCount, min(s.history.hourCount, s.column.config.MonthWindowCount))
 	}
+	leader := slices.IndexFunc(s.nodes, func(node devcluster.Node) bool { return node.Name == status.ControllerLeader })
 	liveWindowCount, err := sumMetric(ctx, s.nodes[max(leader, 0)].HTTPURL, "tombline_controller_link_windows")
 	if err != nil {
 		return err

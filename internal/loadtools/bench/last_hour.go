@@ -130,11 +130,7 @@ func (r *lastHourRun) measureLayouts(ctx context.Context) error {
 		if err := r.startCluster(ctx, c, clusterOptions{configuration: withoutRounds}); err != nil {
 			return err
 		}
-		layout, err := describeNewestWindow(ctx, c)
-		if err != nil {
-			return err
-		}
-		if err := r.compareQueries(ctx, c, layout); err != nil {
+		if err := r.compareQueries(ctx, c, "open window"); err != nil {
 			return err
 		}
 		if err := r.startCluster(ctx, c, clusterOptions{}); err != nil {
@@ -148,22 +144,6 @@ func (r *lastHourRun) measureLayouts(ctx context.Context) error {
 		}
 		return r.compareQueries(ctx, c, "closed window")
 	})
-}
-
-// describeNewestWindow names the layout after a restart, which closes the window if a holder reports
-// later than the controllers plan. Its runs are then merged, perhaps during the first queries.
-func describeNewestWindow(ctx context.Context, c *cluster) (string, error) {
-	if err := waitUntilIdle(ctx, c.listPIDs()); err != nil {
-		return "", err
-	}
-	status, err := c.client.GetCluster(ctx)
-	if err != nil {
-		return "", err
-	}
-	if windows := status.Layout.Windows; len(windows) > 0 && !windows[0].Open {
-		return "window closed by the restart", nil
-	}
-	return "open window", nil
 }
 
 func (r *lastHourRun) compareQueries(ctx context.Context, c *cluster, layout string) error {

@@ -24,8 +24,6 @@ const (
 	scrubErasureRate = 20
 	// latencySeconds includes two rounds of regrouping.
 	latencySeconds = 110
-	// A closed loop of peakSeconds fills several rounds, whose runs must be merged.
-	peakSeconds = 45
 )
 
 func (r *runner) addAckLatencies(condition string, acks *load.Histogram) {
@@ -67,7 +65,7 @@ func (r *runner) measureSustainedPeak(ctx context.Context, options clusterOption
 // loadFraction of it and an empty cluster.
 func (r *runner) repeatAtLoadFraction(ctx context.Context, options clusterOptions, measure func(context.Context, *cluster, load.ServicesConfig) error) error {
 	for range r.config.RepeatCount {
-		config := newStockLoad(r.scaleSeconds(peakSeconds))
+		config := newStockLoad(r.scaleSeconds(12))
 		peakRate, err := r.measureSustainedPeak(ctx, options, config)
 		if err != nil {
 			return err

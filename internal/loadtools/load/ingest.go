@@ -2,13 +2,13 @@ package load
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/platform"
@@ -69,21 +69,23 @@ func (h *history) pickBatch(isAnyAge bool) *sentBatch {
 
 // startGenerators fills batches until sending ends, or closes it after the last
 // batch of ServicesConfig.Source.
-func (r *servicesRun) startGenerators(sending context.Context, group *sync.WaitGroup, batches chan<- *sentBatch) {
+func (r *servicesRun) startGenerators(sending context.Context, group *errgroup.Group, batches chan<- *sentBatch) {
 	if r.config.Source != nil {
-		group.Go(func() {
+		group.Go(func() error {
 			generateBatches(sending, r.config.Source, batches)
 			close(batches)
+			return nil
 		})
 		return
 	}
 	for index := range r.config.GeneratorCount {
-		group.Go(func() {
+		group.Go(func() error {
 			generator := r.workload.NewGenerator(r.config.FirstStream + uint64(index))
 			generateBatches(sending, func(batch *workload.Batch) bool {
 				generator.Next(batch, time.Now())
 				return true
 			}, batches)
+			return nil
 		})
 	}
 }
@@ -115,7 +117,7 @@ func (r *servicesRun) getRequestRate() float64 {
 // dispatchBatches starts the requests in group until sending ends or RecordLimit
 // is reached. An open loop has Poisson arrivals and measures latency from the
 // scheduled time, so that a stall counts against every request that it delays.
-func (r *servicesRun) dispatchBatches(ctx, sending context.Context, group *sync.WaitGroup, batches <-chan *sentBatch) {
+func (r *servicesRun) dispatchBatches(ctx, sending context.Context, group *errgroup.Group, batches <-chan *sentBatch) {
 	inFlight := make(chan struct{}, r.config.Concurrency)
 	requestRate, scheduled := r.getRequestRate(), time.Now()
 	defer func() {
@@ -155,30 +157,24 @@ func (r *servicesRun) dispatchBatches(ctx, sending context.Context, group *sync.
 		if requestRate == 0 {
 			start = time.Now()
 		}
-		group.Go(func() {
+		group.Go(func() error {
 			defer func() { <-inFlight }()
-			r.sendBatch(ctx, batch, isRetry, start)
+			return r.sendBatch(ctx, batch, isRetry, start)
 		})
 	}
 }
 
-func (r *servicesRun) sendBatch(ctx context.Context, batch *sentBatch, isRetry bool, start time.Time) {
+func (r *servicesRun) sendBatch(ctx context.Context, batch *sentBatch, isRetry bool, start time.Time) error {
 	var minDroppedCount, maxDroppedCount int64
 	if r.riders != nil && !isRetry {
 		minDroppedCount = r.riders.countRequiredDrops(&batch.Batch)
 	}
 	if !isRetry {
 		batch.ingestID = r.connection.sender.NewIngestID()
-		if r.config.Retention > 0 {
-			r.mutex.Lock()
-			r.report.addToPeriods(&batch.Batch, start, false)
-			r.mutex.Unlock()
-		}
 	}
 	ack, err := r.connection.send(ctx, newClientBatch(batch.ingestID, &batch.Batch))
 	if err != nil {
-		r.recordFailedBatch(batch, isRetry, start, ack.AttemptCount, err)
-		return
+		return fmt.Errorf("send batch %s: %w", batch.ingestID, err)
 	}
 	end := time.Now()
 	counters := Counters{RequestCount: 1, FailedAttemptCount: int64(ack.AttemptCount - 1), BodyBytes: int64(len(batch.Body))}
@@ -215,58 +211,34 @@ func (r *servicesRun) sendBatch(ctx context.Context, batch *sentBatch, isRetry b
 	second.Ack.add(end.Sub(start))
 	r.report.ExpectedCounts[batch.Signal.String()] += recordCount
 	if !isRetry && r.config.Retention > 0 {
-		r.report.addToPeriods(&batch.Batch, start, true)
+		r.report.addToPeriods(&batch.Batch, start)
 	}
 	if end.After(r.report.End) {
 		r.report.End = end
 	}
-}
-
-// recordFailedBatch counts the records of a batch without an acknowledgement as unknown.
-func (r *servicesRun) recordFailedBatch(batch *sentBatch, isRetry bool, start time.Time, attemptCount int, err error) {
-	// A cancellation is reported once, for the whole run.
-	if !errors.Is(err, context.Canceled) {
-		r.addError(fmt.Errorf("send batch %s: %w", batch.ingestID, err))
-	}
-	// A refusal would repeat, and only Duration bounds a run whose batches time out.
-	isRefused := !isAbandoned(err) && !client.HasStatus(err, http.StatusInternalServerError)
-	if isRefused || r.config.Duration <= 0 {
-		r.stopSending()
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	second := r.report.getSecond(time.Now().Unix())
-	second.FailedAttemptCount += int64(attemptCount)
-	if isAbandoned(err) {
-		second.Ack.add(time.Since(start))
-	}
-	if isRetry {
-		return
-	}
-	second.UnknownCount += int64(len(batch.Riders))
-	r.report.UnknownCounts[batch.Signal.String()] += int64(len(batch.Riders))
+	return nil
 }
 
 // maxBackgroundConcurrency bounds the operations of one call of startAtRate.
 const maxBackgroundConcurrency = 64
 
 // startAtRate runs operation in group rate times a second until sending ends.
-// The operation receives its index and its scheduled time. Its error goes to the report.
-func (r *servicesRun) startAtRate(sending context.Context, group *sync.WaitGroup, rate float64, operation func(index int, scheduled time.Time) error) {
+// The operation receives its index and its scheduled time.
+func startAtRate(sending context.Context, group *errgroup.Group, rate float64, operation func(index int, scheduled time.Time) error) {
 	if rate == 0 {
 		return
 	}
-	group.Go(func() {
+	group.Go(func() error {
 		inFlight, start := make(chan struct{}, maxBackgroundConcurrency), time.Now()
 		for index := 0; ; index++ {
 			scheduled := start.Add(time.Duration((float64(index) + rand.Float64()) / rate * float64(time.Second)))
-			inFlight <- struct{}{}
 			if platform.Sleep(sending, time.Until(scheduled)) != nil || sending.Err() != nil {
-				return
+				return nil
 			}
-			group.Go(func() {
+			inFlight <- struct{}{}
+			group.Go(func() error {
 				defer func() { <-inFlight }()
-				r.addError(operation(index, scheduled))
+				return operation(index, scheduled)
 			})
 		}
 	})

@@ -7,8 +7,9 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/loadtools/workload"
@@ -46,16 +47,16 @@ func (c *connection) countMatches(ctx context.Context, signal record.Signal, key
 	return int64(response.Count), nil
 }
 
-func (r *servicesRun) startQueries(ctx, sending context.Context, group *sync.WaitGroup) {
+func (r *servicesRun) startQueries(ctx, sending context.Context, group *errgroup.Group) {
 	// Probes have a run ID and riders of their own, so no count or erasure covers them.
 	probes := workload.New(workload.Config{Phones: true, BatchSize: 1, Mix: workload.Mix{Spans: 1}})
-	r.startAtRate(sending, group, r.config.ProbeRate, func(index int, _ time.Time) error {
+	startAtRate(sending, group, r.config.ProbeRate, func(index int, _ time.Time) error {
 		return r.probeFreshness(ctx, probes, index)
 	})
-	r.startAtRate(sending, group, r.config.LookupRate, func(index int, scheduled time.Time) error {
+	startAtRate(sending, group, r.config.LookupRate, func(index int, scheduled time.Time) error {
 		return r.runLookup(ctx, index, scheduled)
 	})
-	r.startAtRate(sending, group, r.config.SearchRate, func(index int, scheduled time.Time) error {
+	startAtRate(sending, group, r.config.SearchRate, func(index int, scheduled time.Time) error {
 		return r.runSearch(ctx, index, scheduled)
 	})
 }
@@ -73,18 +74,19 @@ func (r *servicesRun) probeFreshness(ctx context.Context, probes *workload.Workl
 	isQueryable, err := r.connection.waitUntil(ctx, func() (bool, error) {
 		delay := time.Since(acknowledged)
 		count, err := r.connection.countMatches(ctx, record.Traces, "trace_id", traceID)
-		if err == nil && count == 0 {
+		if count == 0 {
 			lastEmptyDelay = delay
 		}
 		return count > 0, err
 	})
-	if err == nil || isAbandoned(err) {
-		r.recordLatency(LatencyQueryable, acknowledged)
+	if err != nil {
+		return err
 	}
-	if err == nil && !isQueryable || lastEmptyDelay > maxQueryableDelay {
+	r.recordLatency(LatencyQueryable, acknowledged)
+	if !isQueryable || lastEmptyDelay > maxQueryableDelay {
 		r.addViolation("trace %s was missing %v after its acknowledgement", traceID, lastEmptyDelay.Round(time.Millisecond))
 	}
-	return err
+	return nil
 }
 
 // runLookup alternates between a trace and a rider of an acknowledged batch.
@@ -148,9 +150,6 @@ func (r *servicesRun) measureQuery(ctx context.Context, name string, scheduled t
 		}
 		return response, err
 	}); err != nil {
-		if isAbandoned(err) {
-			r.recordLatency(name, scheduled)
-		}
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	r.recordLatency(name, scheduled)

@@ -15,9 +15,6 @@ const (
 	LatencyQueryable = "queryable"
 	LatencyErasure   = "erasure_completed"
 
-	LatencyBurstAccepted  = "burst_accepted"
-	LatencyBurstCompleted = "burst_completed"
-
 	LatencyTraceLookup   = "trace_lookup"
 	LatencyRiderLookup   = "rider_lookup"
 	LatencyServiceSearch = "service_search"
@@ -33,8 +30,6 @@ type Counters struct {
 	// PointCount is the same for metric points.
 	PointCount   int64 `json:"point_count"`
 	DroppedCount int64 `json:"dropped_record_count"`
-	// UnknownCount is the records and points that may be stored or not, because their batch or erasure has no acknowledgement.
-	UnknownCount int64 `json:"unknown_record_count"`
 	// RequestCount is the acknowledged batches, RetryCount of which were deliberate retries.
 	RequestCount int64 `json:"request_count"`
 	RetryCount   int64 `json:"retry_count"`
@@ -51,7 +46,6 @@ func (c *Counters) add(other Counters) {
 	c.RecordCount += other.RecordCount
 	c.PointCount += other.PointCount
 	c.DroppedCount += other.DroppedCount
-	c.UnknownCount += other.UnknownCount
 	c.RequestCount += other.RequestCount
 	c.RetryCount += other.RetryCount
 	c.FailedAttemptCount += other.FailedAttemptCount
@@ -60,59 +54,16 @@ func (c *Counters) add(other Counters) {
 	c.BodyBytes += other.BodyBytes
 }
 
-// Latencies holds a Histogram for each kind of operation.
-type Latencies map[string]*Histogram
-
-func (l *Latencies) getHistogram(name string) *Histogram {
-	if *l == nil {
-		*l = Latencies{}
-	}
-	if (*l)[name] == nil {
-		(*l)[name] = &Histogram{}
-	}
-	return (*l)[name]
-}
-
-func (l *Latencies) merge(other Latencies) {
-	for name, histogram := range other {
-		l.getHistogram(name).merge(histogram)
-	}
-}
-
-func (l *Latencies) computePercentiles() {
-	for _, histogram := range *l {
-		histogram.computePercentiles()
-	}
-}
-
-func (l *Latencies) writeRows(table io.Writer) {
-	for _, name := range slices.Sorted(maps.Keys(*l)) {
-		fmt.Fprintf(table, "%s\t%v\n", name, (*l)[name])
-	}
-}
-
-// Second holds the batches that ended, and the other operations that began, in one second of the wall clock.
+// Second holds the batches that were acknowledged, and the reads that began, in one second of the wall clock.
 type Second struct {
 	UnixTime int64 `json:"unix_time"`
 	Counters
 	Ack Histogram `json:"ack"`
-	// Latencies lacks LatencyAck.
-	Latencies Latencies `json:"latencies,omitempty"`
-}
-
-// Burst describes erasures that were filed together.
-type Burst struct {
-	Start        time.Time `json:"start"`
-	ErasureCount int       `json:"erasure_count"`
-	// RecordCount is the records of their riders that were acknowledged before Start, expired ones included.
-	RecordCount int64 `json:"record_count"`
 }
 
 // ServicesReport is the result of RunServices.
 type ServicesReport struct {
 	RunIDs []string `json:"run_ids"`
-	// GeneratorIDs holds RUN_ID/FIRST_STREAM for each generator.
-	GeneratorIDs []string `json:"generator_ids"`
 	// Start and End enclose the first request and the last acknowledgement.
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
@@ -124,32 +75,22 @@ type ServicesReport struct {
 	RequestsPerCPUSecond float64 `json:"requests_per_cpu_second"`
 	SettleSeconds        float64 `json:"settle_seconds"`
 	// StoredBytes is the growth of all storage replicas together.
-	StoredBytes         int64   `json:"stored_bytes"`
-	GeneratorCPUSeconds float64 `json:"generator_cpu_seconds"`
-	ErasureCount        int64   `json:"erasure_count"`
-	// OpenErasureCount erasures were requested and not seen completed. Their latencies are lower bounds.
-	OpenErasureCount int64     `json:"open_erasure_count"`
-	Bursts           []Burst   `json:"bursts,omitempty"`
-	Latencies        Latencies `json:"latencies"`
+	StoredBytes         int64                 `json:"stored_bytes"`
+	GeneratorCPUSeconds float64               `json:"generator_cpu_seconds"`
+	ErasureCount        int64                 `json:"erasure_count"`
+	Latencies           map[string]*Histogram `json:"latencies"`
 	// HandshakeCount is the TLS handshakes of a ConnectionMode that opens a connection for each request.
 	HandshakeCount        int64 `json:"handshake_count,omitempty"`
 	ResumedHandshakeCount int64 `json:"resumed_handshake_count,omitempty"`
 	// ExpectedCounts is the number of records that the cluster must hold, by signal.
 	ExpectedCounts map[string]int64 `json:"expected_counts"`
-	// UnknownCounts is the number of further records that it may hold.
-	UnknownCounts map[string]int64 `json:"unknown_counts,omitempty"`
 	// Periods maps the start of a period, in Unix seconds, to its records. It needs ServicesConfig.Retention.
 	Periods map[int64]*Period `json:"periods,omitempty"`
 	// ComparedCount is the records of the periods whose stored counts had to be exact.
 	ComparedCount int64 `json:"compared_record_count,omitempty"`
-	// Verified reports that the stored counts were checked, no record is unknown and no promise was broken.
+	// Verified reports that the stored counts were checked and no promise was broken.
 	Verified bool `json:"verified"`
 	Violations
-	// ErrorCount is the operations that failed or timed out. Errors describes the first few and the last.
-	ErrorCount int      `json:"error_count"`
-	Errors     []string `json:"errors,omitempty"`
-	// Intervals holds the results of AddInterval.
-	Intervals []*Interval `json:"intervals,omitempty"`
 	// Warnings name the figures that are missing or not trustworthy.
 	Warnings []string `json:"warnings,omitempty"`
 	// Series is sorted by time. A second without an acknowledgement has zero counters.
@@ -157,28 +98,14 @@ type ServicesReport struct {
 }
 
 func newServicesReport() *ServicesReport {
-	return &ServicesReport{Latencies: Latencies{}, ExpectedCounts: map[string]int64{}, UnknownCounts: map[string]int64{}, Periods: map[int64]*Period{}}
+	return &ServicesReport{Latencies: map[string]*Histogram{}, ExpectedCounts: map[string]int64{}, Periods: map[int64]*Period{}}
 }
 
-// maxErrorCount bounds the errors that a report describes.
-const maxErrorCount = 20
-
-// AddError records a failure of the run, unless err is nil.
-func (r *ServicesReport) AddError(err error) {
-	if err == nil {
-		return
+func (r *ServicesReport) getLatency(name string) *Histogram {
+	if r.Latencies[name] == nil {
+		r.Latencies[name] = &Histogram{}
 	}
-	r.ErrorCount++
-	// The last entry is the newest error, which names the cause if the run ended early.
-	r.Errors = append(r.Errors[:min(len(r.Errors), maxErrorCount-1)], err.Error())
-}
-
-// Err returns an error if r has any.
-func (r *ServicesReport) Err() error {
-	if len(r.Errors) == 0 {
-		return nil
-	}
-	return fmt.Errorf("the run had %d errors; the first: %s", r.ErrorCount, r.Errors[0])
+	return r.Latencies[name]
 }
 
 // getSecond extends Series in either direction until it holds unixTime.
@@ -214,9 +141,10 @@ func (r *ServicesReport) computeTotals() {
 		r.add(second.Counters)
 		r.Latencies[LatencyAck].merge(&second.Ack)
 		second.Ack.computePercentiles()
-		second.Latencies.computePercentiles()
 	}
-	r.Latencies.computePercentiles()
+	for _, histogram := range r.Latencies {
+		histogram.computePercentiles()
+	}
 	// Points count only in a run that has nothing else.
 	recordCount := float64(r.RecordCount)
 	if recordCount == 0 {
@@ -237,7 +165,6 @@ func MergeReports(reports []*ServicesReport) *ServicesReport {
 	merged.Verified = len(reports) > 0
 	for _, report := range reports {
 		merged.RunIDs = append(merged.RunIDs, report.RunIDs...)
-		merged.GeneratorIDs = append(merged.GeneratorIDs, report.GeneratorIDs...)
 		if merged.Start.IsZero() || report.Start.Before(merged.Start) {
 			merged.Start = report.Start
 		}
@@ -255,25 +182,21 @@ func MergeReports(reports []*ServicesReport) *ServicesReport {
 		merged.ViolationCount += report.ViolationCount
 		merged.Descriptions = append(merged.Descriptions, report.Descriptions...)
 		merged.Warnings = append(merged.Warnings, report.Warnings...)
-		merged.OpenErasureCount += report.OpenErasureCount
-		merged.Bursts = append(merged.Bursts, report.Bursts...)
-		merged.ErrorCount += report.ErrorCount
-		merged.Errors = append(merged.Errors, report.Errors[:min(len(report.Errors), maxErrorCount-len(merged.Errors))]...)
-		merged.Latencies.merge(report.Latencies)
-		for signal, count := range report.UnknownCounts {
-			merged.UnknownCounts[signal] += count
+		for name, histogram := range report.Latencies {
+			merged.getLatency(name).merge(histogram)
 		}
 		for signal, count := range report.ExpectedCounts {
 			merged.ExpectedCounts[signal] += count
 		}
 		for start, period := range report.Periods {
-			merged.mergePeriod(start, period)
+			for index, count := range period.ExpectedCounts {
+				merged.getPeriod(start, period.FirstSentAt).ExpectedCounts[index] += count
+			}
 		}
 		for _, second := range report.Series {
 			mergedSecond := merged.getSecond(second.UnixTime)
 			mergedSecond.add(second.Counters)
 			mergedSecond.Ack.merge(&second.Ack)
-			mergedSecond.Latencies.merge(second.Latencies)
 		}
 	}
 	merged.computeTotals()
@@ -301,23 +224,13 @@ func (r *ServicesReport) WriteText(output io.Writer) error {
 	if r.StoredBytes > 0 {
 		fmt.Fprintf(table, "disk\t%.1f bytes for each record or point, all copies together\n", float64(r.StoredBytes)/float64(r.RecordCount+r.PointCount))
 	}
-	for _, burst := range r.Bursts {
-		fmt.Fprintf(table, "burst\t%d erasures at Unix time %d, of riders with %d records\n", burst.ErasureCount, burst.Start.Unix(), burst.RecordCount)
-	}
-	r.Latencies.writeRows(table)
-	if r.ErrorCount > 0 {
-		fmt.Fprintf(table, "errors\t%d; %d records and points have an unknown outcome; %d erasures are open\n", r.ErrorCount, r.UnknownCount, r.OpenErasureCount)
-	}
-	for _, description := range r.Errors {
-		fmt.Fprintf(table, "error\t%s\n", description)
+	for _, name := range slices.Sorted(maps.Keys(r.Latencies)) {
+		fmt.Fprintf(table, "%s\t%v\n", name, r.Latencies[name])
 	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(table, "warning\t%s\n", warning)
 	}
 	r.writeResult(table, r.Verified)
-	for _, interval := range r.Intervals {
-		interval.writeRows(table)
-	}
 	return table.Flush()
 }
 

@@ -13,15 +13,11 @@ import (
 // The states of a rider after the initial 0. They only go forward.
 const (
 	erasureRequested uint32 = iota + 1
-	erasureAccepted
 	erasureCompleted
 )
 
 // minErasableRiderCount riders, evenly spread over the ranks, can be erased. Only their traces are kept in memory.
 const minErasableRiderCount = 100_000
-
-// erasableRidersPerBurstErasure raises that number for a burst, because most riders send nothing in a short run.
-const erasableRidersPerBurstErasure = 50
 
 // riderTable knows which acknowledged records the erasures of a run must remove.
 type riderTable struct {
@@ -45,8 +41,8 @@ type erasableRecord struct {
 	signal      record.Signal
 }
 
-func newRiderTable(riderCount, burstCount int, hasPeriods bool) *riderTable {
-	stride := max(riderCount/max(minErasableRiderCount, burstCount*erasableRidersPerBurstErasure), 1)
+func newRiderTable(riderCount int, hasPeriods bool) *riderTable {
+	stride := max(riderCount/minErasableRiderCount, 1)
 	t := &riderTable{stride: workload.Rider(stride), states: make([]atomic.Uint32, riderCount/stride+1), hasPeriods: hasPeriods}
 	t.tally = workload.NewTally(t.isErasable)
 	return t
@@ -62,10 +58,6 @@ func (t *riderTable) hasReached(rider workload.Rider, state uint32) bool {
 
 func (t *riderTable) isRequested(rider workload.Rider) bool {
 	return t.hasReached(rider, erasureRequested)
-}
-
-func (t *riderTable) isAccepted(rider workload.Rider) bool {
-	return t.hasReached(rider, erasureAccepted)
 }
 
 func (t *riderTable) addBatch(batch *workload.Batch) {
@@ -99,59 +91,36 @@ func (t *riderTable) countAllowedDrops(batch *workload.Batch) (count int64) {
 	return count
 }
 
-// startErasures picks up to riderCount riders uniformly among the erasable ones
-// that have records, so that every erasure has work to do.
-func (t *riderTable) startErasures(riderCount int) (riders []workload.Rider) {
+// startErasure picks a rider uniformly among the erasable ones that have records, so
+// that every erasure has work to do. It returns false if there is none.
+func (t *riderTable) startErasure() (workload.Rider, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for range min(riderCount, len(t.active)) {
-		index, lastIndex := rand.IntN(len(t.active)), len(t.active)-1
-		riders = append(riders, t.active[index])
-		t.active[index], t.active = t.active[lastIndex], t.active[:lastIndex]
+	if len(t.active) == 0 {
+		return 0, false
 	}
-	t.setState(riders, erasureRequested)
-	return riders
+	index, lastIndex := rand.IntN(len(t.active)), len(t.active)-1
+	rider := t.active[index]
+	t.active[index], t.active = t.active[lastIndex], t.active[:lastIndex]
+	t.states[rider/t.stride].Store(erasureRequested)
+	return rider, true
 }
 
-func (t *riderTable) setState(riders []workload.Rider, state uint32) {
-	for _, rider := range riders {
-		t.states[rider/t.stride].Store(state)
-	}
+func (t *riderTable) completeErasure(rider workload.Rider) {
+	t.states[rider/t.stride].Store(erasureCompleted)
 }
 
-// countRecords returns the acknowledged records that name, or are linked to, one of riders.
-func (t *riderTable) countRecords(riders []workload.Rider) (count int64) {
-	isSelected := make([]bool, len(t.states))
-	for _, rider := range riders {
-		isSelected[rider/t.stride] = true
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, signal := range record.Signals {
-		count += t.tally.CountErased(signal, func(rider workload.Rider) bool { return t.isErasable(rider) && isSelected[rider/t.stride] })
-	}
-	return count
+// countErasedRecords requires that no other call is in progress.
+func (t *riderTable) countErasedRecords(signal record.Signal) int64 {
+	return t.tally.CountErased(signal, t.isRequested)
 }
 
-// subtractErasedRecords lowers the expected counts of report. The records of an erasure that was
-// requested but not accepted become unknown. It requires that no other call is in progress.
-func (t *riderTable) subtractErasedRecords(report *ServicesReport) {
-	for _, signal := range record.Signals {
-		requestedCount := t.tally.CountErased(signal, t.isRequested)
-		unknownCount := requestedCount - t.tally.CountErased(signal, t.isAccepted)
-		report.ExpectedCounts[signal.String()] -= requestedCount
-		report.UnknownCounts[signal.String()] += unknownCount
-		report.getSecond(report.End.Unix()).UnknownCount += unknownCount
-	}
+// subtractErasedRecords requires that no other call is in progress.
+func (t *riderTable) subtractErasedRecords(periods map[int64]*Period) {
 	for _, erasable := range t.erasableRecords {
-		matches := func(isErased func(workload.Rider) bool) bool {
-			return isErased(erasable.rider) || erasable.rider == workload.NoRider && t.tally.IsTraceErased(erasable.traceKey, isErased)
-		}
-		if period := report.Periods[erasable.periodStart]; period != nil && matches(t.isRequested) {
+		isErased := t.isRequested(erasable.rider) || erasable.rider == workload.NoRider && t.tally.IsTraceErased(erasable.traceKey, t.isRequested)
+		if period := periods[erasable.periodStart]; period != nil && isErased {
 			period.ExpectedCounts[erasable.signal-record.Traces]--
-			if !matches(t.isAccepted) {
-				period.UnknownCounts[erasable.signal-record.Traces]++
-			}
 		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 	"github.com/torvik/tombline/internal/records/record"
@@ -42,9 +44,6 @@ type ServicesConfig struct {
 	ProbeRate   float64
 	LookupRate  float64
 	SearchRate  float64
-	// BurstCount erasures of riders who have records are filed together, BurstTime after the start.
-	BurstCount int
-	BurstTime  time.Duration
 	// SearchWindow is how far back the searches reach; at least an hour.
 	SearchWindow time.Duration
 	// Verify checks every answer and the stored counts.
@@ -73,8 +72,6 @@ func (c *ServicesConfig) validate() error {
 		return fmt.Errorf("retry fraction %v must be at least 0 and below 1", c.RetryFraction)
 	case min(c.Rate, c.ErasureRate, c.ProbeRate, c.LookupRate, c.SearchRate) < 0:
 		return errors.New("a rate is negative")
-	case c.BurstCount < 0 || c.BurstCount > 0 && (c.BurstTime <= 0 || c.Duration > 0 && c.BurstTime >= c.Duration):
-		return fmt.Errorf("the burst has %d erasures at %v, expected a positive count and a time within the duration %v", c.BurstCount, c.BurstTime, c.Duration)
 	}
 	return nil
 }
@@ -88,8 +85,6 @@ type servicesRun struct {
 	history       history
 	// riders is nil without erasures.
 	riders *riderTable
-	// stopSending prevents new operations. Started ones continue.
-	stopSending context.CancelFunc
 
 	// mutex guards report while the load runs.
 	mutex  sync.Mutex
@@ -97,7 +92,6 @@ type servicesRun struct {
 }
 
 // RunServices sends the traffic of the backend services and reports how the cluster took it.
-// Unless config is invalid it returns a report, also with an error or after ctx has ended.
 func RunServices(ctx context.Context, config ServicesConfig) (*ServicesReport, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
@@ -109,34 +103,38 @@ func RunServices(ctx context.Context, config ServicesConfig) (*ServicesReport, e
 	defer connection.close()
 	r := &servicesRun{config: config, workload: workload.New(config.Workload), connection: connection, report: newServicesReport()}
 	r.report.RunIDs = []string{r.workload.RunID()}
-	r.report.GeneratorIDs = []string{fmt.Sprintf("%s/%d", r.workload.RunID(), config.FirstStream)}
-	if config.ErasureRate > 0 || config.BurstCount > 0 {
-		r.riders = newRiderTable(r.workload.Config().RiderCount, config.BurstCount, config.Retention > 0)
+	if config.ErasureRate > 0 {
+		r.riders = newRiderTable(r.workload.Config().RiderCount, config.Retention > 0)
 	}
-	r.report.Start = time.Now()
-	r.report.End = r.report.Start
+	if err := r.prepare(ctx); err != nil {
+		return nil, err
+	}
 	apply := r.applyLoad
 	if !config.SkipUsage {
 		apply = r.applyLoadWithUsage
 	}
-	if err = r.prepare(ctx); err == nil {
-		err = apply(ctx)
+	if err := apply(ctx); err != nil {
+		return nil, err
 	}
 	r.report.GeneratorCPUSeconds, _ = ReadProcessCPUSeconds(os.Getpid()) // It is 0 without /proc.
 	r.report.HandshakeCount, r.report.ResumedHandshakeCount = connection.handshakes.total.Load(), connection.handshakes.resumed.Load()
 	if r.riders != nil {
-		r.riders.subtractErasedRecords(r.report)
+		for _, signal := range record.Signals {
+			r.report.ExpectedCounts[signal.String()] -= r.riders.countErasedRecords(signal)
+		}
+		r.riders.subtractErasedRecords(r.report.Periods)
+	}
+	if config.Verify && !config.SkipCounts {
+		if err := r.verifyStoredCounts(ctx); err != nil {
+			return nil, err
+		}
+		r.report.Verified = r.report.ViolationCount == 0
 	}
 	r.report.computeTotals()
-	if err == nil && config.Verify && !config.SkipCounts {
-		err = r.verifyStoredCounts(ctx)
-		r.report.Verified = err == nil && r.report.ViolationCount == 0 && r.report.UnknownCount == 0
-	}
-	r.addError(err)
 	if len(config.PIDs) == 0 && r.report.ServerCPUSeconds > 0 && r.report.FailedAttemptCount > 0 {
 		r.addWarning("attempts failed: if a node restarted, server CPU time is too low")
 	}
-	return r.report, r.report.Err()
+	return r.report, nil
 }
 
 // prepare detects whether the target is a Tombline cluster and loads the tombstones.
@@ -182,16 +180,14 @@ func (r *servicesRun) applyLoadWithUsage(ctx context.Context) error {
 	return nil
 }
 
-// applyLoad returns when every batch, erasure, probe and query has finished. An operation
-// that fails adds its error to the report, so the result is only that of ctx.
+// applyLoad returns when every batch, erasure, probe and query has finished.
 func (r *servicesRun) applyLoad(ctx context.Context) error {
 	printProgress(r.config.Progress, "sending with %s=%s", workload.RunKey, r.workload.RunID())
-	group := &sync.WaitGroup{}
+	group, ctx := errgroup.WithContext(ctx)
 	// sending ends when no new operation may start. Started ones continue under ctx.
 	sending, stopSending := context.WithCancel(ctx)
 	defer stopSending()
-	r.stopSending = stopSending
-	group.Go(func() {
+	group.Go(func() error {
 		var deadline <-chan time.Time
 		if r.config.Duration > 0 {
 			deadline = time.After(r.config.Duration)
@@ -202,21 +198,21 @@ func (r *servicesRun) applyLoad(ctx context.Context) error {
 		case <-sending.Done():
 		}
 		stopSending()
+		return nil
 	})
 	r.report.Start = time.Now()
 	r.report.End = r.report.Start
 	r.report.getSecond(r.report.Start.Unix())
 	batches := make(chan *sentBatch, generatedBatchBacklog)
 	r.startGenerators(sending, group, batches)
-	group.Go(func() {
+	group.Go(func() error {
 		defer stopSending()
 		r.dispatchBatches(ctx, sending, group, batches)
+		return nil
 	})
 	r.startErasures(ctx, sending, group)
 	r.startQueries(ctx, sending, group)
-	r.startSnapshots(sending, group)
-	group.Wait()
-	return context.Cause(ctx)
+	return group.Wait()
 }
 
 // lateLinkTimeout is how long a count may include late links: records whose trace names
@@ -230,17 +226,16 @@ func (r *servicesRun) verifyStoredCounts(ctx context.Context) error {
 	}
 	for _, signal := range record.Signals {
 		expectedCount := r.report.ExpectedCounts[signal.String()]
-		maxCount := expectedCount + r.report.UnknownCounts[signal.String()]
 		var storedCount int64
 		if _, err := r.connection.waitUntil(ctx, func() (_ bool, err error) {
 			storedCount, err = r.connection.countMatches(ctx, signal, workload.RunKey, r.workload.RunID())
 			mayHaveLateLinks := r.report.ErasureCount > 0 && time.Since(r.report.End) < lateLinkTimeout
-			return storedCount >= expectedCount && (storedCount <= maxCount || !mayHaveLateLinks), err
+			return storedCount == expectedCount || storedCount > expectedCount && !mayHaveLateLinks, err
 		}); err != nil {
 			return err
 		}
-		if storedCount < expectedCount || storedCount > maxCount {
-			r.addViolation("the cluster holds %d records of %v, expected %s", storedCount, signal, formatCountRange(expectedCount, maxCount))
+		if storedCount != expectedCount {
+			r.addViolation("the cluster holds %d records of %v, expected %d", storedCount, signal, expectedCount)
 		}
 	}
 	return nil
@@ -255,19 +250,6 @@ func (r *servicesRun) addViolation(format string, arguments ...any) {
 	}
 }
 
-// addError records that an operation has failed, unless err is nil.
-func (r *servicesRun) addError(err error) {
-	if err == nil {
-		return
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.report.AddError(err)
-	if r.report.ErrorCount <= maxErrorCount {
-		printProgress(r.config.Progress, "error: %v", err)
-	}
-}
-
 func (r *servicesRun) addWarning(format string, arguments ...any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -278,14 +260,7 @@ func (r *servicesRun) recordLatency(name string, start time.Time) {
 	latency := time.Since(start)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.report.Latencies.getHistogram(name).add(latency)
-	r.report.getSecond(start.Unix()).Latencies.getHistogram(name).add(latency)
-}
-
-// isAbandoned reports whether err ended a wait for the cluster. The time until then is
-// recorded as a latency, because percentiles would otherwise omit the slowest operations.
-func isAbandoned(err error) bool {
-	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
+	r.report.getLatency(name).add(latency)
 }
 
 func printProgress(output io.Writer, format string, arguments ...any) {

@@ -143,10 +143,8 @@ func TestPeriodsAreExactUnlessTheyCanHaveExpired(t *testing.T) {
 		report := newServicesReport()
 		report.Start, report.End = time.Unix(1000, 0), time.Unix(1025, 0)
 		// The second batch has a replay, and a record from a clock that is ahead.
-		for _, isAcknowledged := range []bool{false, true} {
-			report.addToPeriods(&workload.Batch{Signal: record.Logs, Times: []int64{1001e9, 1002e9}}, time.Unix(1003, 0), isAcknowledged)
-			report.addToPeriods(&workload.Batch{Signal: record.Logs, Times: []int64{1011e9, 5e9, 1021e9}}, time.Unix(1012, 0), isAcknowledged)
-		}
+		report.addToPeriods(&workload.Batch{Signal: record.Logs, Times: []int64{1001e9, 1002e9}}, time.Unix(1003, 0))
+		report.addToPeriods(&workload.Batch{Signal: record.Logs, Times: []int64{1011e9, 5e9, 1021e9}}, time.Unix(1012, 0))
 		reports = append(reports, report)
 	}
 	merged := MergeReports(reports)
@@ -156,35 +154,14 @@ func TestPeriodsAreExactUnlessTheyCanHaveExpired(t *testing.T) {
 		expectedMismatches, expectedCompared int
 	}{
 		{1000, map[int64]int64{1000: 4, 1010: 2, 1020: 2}, 0, 8},
-		{1000, map[int64]int64{1000: 3, 1010: 2, 1020: 2}, 1, 4},
+		{1000, map[int64]int64{1000: 3, 1010: 2, 1020: 2}, 1, 8},
 		{1005, map[int64]int64{1000: 3, 1010: 2, 1020: 2}, 0, 4},
-		{1005, map[int64]int64{1000: 5, 1010: 2}, 2, 2},
+		{1005, map[int64]int64{1000: 5, 1010: 2}, 2, 4},
 		{1015, nil, 0, 0},
 	} {
-		result := merged.comparePeriods(record.Logs, merged.listPeriods(), test.storedCounts, time.Unix(test.keptSince, 0))
-		if len(result.descriptions) != test.expectedMismatches || result.exactCount != int64(test.expectedCompared) {
-			t.Errorf("case %+v has the result %+v", test, result)
-		}
-	}
-}
-
-func TestSnapshotReplacesAMissingReport(t *testing.T) {
-	report := newServicesReport()
-	periodStarts := []int64{1000, 1010, 1050, 1100}
-	for _, start := range periodStarts {
-		report.mergePeriod(start, &Period{ExpectedCounts: [3]int64{10}, FirstSentAt: time.Unix(start, 0)})
-	}
-	report.addSnapshot("run/1", time.Unix(1055, 0), []periodSnapshot{
-		{Start: 1000, FirstSentAt: 1000, ExpectedCounts: [3]int64{5}},
-		{Start: 1010, FirstSentAt: 1010, ExpectedCounts: [3]int64{5}, UnknownCounts: [3]int64{2}},
-	})
-	for expectedMismatchCount, storedCounts := range map[int]map[int64]int64{
-		0: {1000: 15, 1010: 17, 1050: 99, 1100: 10},
-		3: {1000: 16, 1010: 18, 1050: 99, 1100: 11},
-		4: {1000: 14, 1010: 14, 1050: 9, 1100: 9},
-	} {
-		if result := report.comparePeriods(record.Traces, periodStarts, storedCounts, time.Time{}); len(result.descriptions) != expectedMismatchCount {
-			t.Errorf("counts %v have the mismatches %q, expected %d", storedCounts, result.descriptions, expectedMismatchCount)
+		mismatches, comparedCount := merged.comparePeriods(record.Logs, test.storedCounts, time.Unix(test.keptSince, 0))
+		if len(mismatches) != test.expectedMismatches || comparedCount != int64(test.expectedCompared) {
+			t.Errorf("case %+v has mismatches %q among %d records", test, mismatches, comparedCount)
 		}
 	}
 }

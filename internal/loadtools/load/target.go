@@ -9,16 +9,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/base/health"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/loadtools/workload"
 )
@@ -67,11 +64,8 @@ type connection struct {
 	senders    []*client.Sender
 	sendCount  atomic.Uint64
 	handshakes handshakeCounts
-	// clients is parallel to urls.
-	clients   []*client.Client
-	urls      []string
-	health    *health.Tracker
-	callCount atomic.Uint64
+	clients    []*client.Client
+	callCount  atomic.Uint64
 }
 
 func connect(target Target) (*connection, error) {
@@ -82,10 +76,7 @@ func connect(target Target) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Generators that start together would otherwise all reach the same node at the same time.
-	target.URLs, target.GRPCAddresses = shuffleAddresses(target.URLs), shuffleAddresses(target.GRPCAddresses)
-	c := &connection{timeout: target.Timeout, httpClient: httpClient, urls: target.URLs}
-	c.health = health.NewTracker(0, c.probeNode)
+	c := &connection{timeout: target.Timeout, httpClient: httpClient}
 	for _, url := range target.URLs {
 		apiClient, err := client.New(client.Config{URL: url, Token: target.Token, HTTPClient: httpClient})
 		if err != nil {
@@ -111,28 +102,7 @@ func connect(target Target) (*connection, error) {
 	return c, nil
 }
 
-func shuffleAddresses(addresses []string) []string {
-	shuffled := slices.Clone(addresses)
-	rand.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
-	return shuffled
-}
-
-func (c *connection) probeNode(ctx context.Context, url string) bool {
-	return health.ProbeHTTP(ctx, c.httpClient, url)
-}
-
-// pickNode returns the index of the next available node, or of a random one if none is.
-func (c *connection) pickNode() int {
-	for range c.urls {
-		if index := int(c.callCount.Add(1) % uint64(len(c.urls))); c.health.IsAvailable(c.urls[index]) {
-			return index
-		}
-	}
-	return rand.IntN(len(c.urls))
-}
-
 func (c *connection) close() {
-	c.health.Close()
 	for _, sender := range c.senders {
 		sender.Close()
 	}
@@ -153,17 +123,13 @@ func call[Response any](ctx context.Context, c *connection, request func(context
 	err = client.Backoff{Max: time.Second}.Retry(ctx, func() (err error) {
 		attemptContext, cancel := context.WithTimeout(ctx, apiAttemptTimeout)
 		defer cancel()
-		nodeIndex := c.pickNode()
-		node := c.clients[nodeIndex]
+		node := c.clients[c.callCount.Add(1)%uint64(len(c.clients))]
 		watcher, attemptContext := errgroup.WithContext(attemptContext)
 		watcher.Go(func() error { return watchNode(attemptContext, node) })
 		response, err = request(attemptContext, node)
 		cancel()
 		if watchError := watcher.Wait(); watchError != nil && err != nil {
-			err = watchError
-		}
-		if _, isAnswer := errors.AsType[*client.APIError](err); ctx.Err() == nil {
-			c.health.ReportResult(c.urls[nodeIndex], err == nil || isAnswer)
+			return watchError
 		}
 		return err
 	})

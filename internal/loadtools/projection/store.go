@@ -13,16 +13,15 @@ import (
 const (
 	RecordsPerSecond = 3.1e6
 	// RowsPerRecord counts the metric points beside each span or log record.
-	RowsPerRecord       = 1.1
-	ErasuresPerDay      = 20_000
-	StorageNodeCount    = 28
-	StorageCoreCount    = 8
-	ControllerCoreCount = 4
-	StorageNodeBytes    = 25e12
-	PartitionCount      = 72
-	CopyCount           = 2
-	fullWindowCount     = 720
-	fullRowShardCount   = 196
+	RowsPerRecord     = 1.1
+	ErasuresPerDay    = 20_000
+	StorageNodeCount  = 28
+	StorageCoreCount  = 8
+	StorageNodeBytes  = 25e12
+	PartitionCount    = 72
+	CopyCount         = 2
+	fullWindowCount   = 720
+	fullRowShardCount = 196
 	// A round takes the rows of 30 s.
 	fullRoundCount = 120
 	// maxSegmentRowCount is the mean size of a full segment of a partition.

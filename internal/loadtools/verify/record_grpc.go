@@ -48,11 +48,10 @@ func (r *Recorder) callGRPC(ctx context.Context, operation *Operation, batch Bat
 	var input, output emptypb.Empty
 	input.ProtoReflect().SetUnknown(payload)
 	var answerMetadata metadata.MD
-	connection := pickNode(r, r.config.GRPCConnections, (*grpc.ClientConn).Target)
+	connection := r.config.GRPCConnections[r.drawInt(len(r.config.GRPCConnections))]
 	operation.Node, operation.IsGRPC, operation.Start = connection.Target(), true, r.readClock()
 	err := connection.Invoke(ctx, grpcMethods[batch.Signal], &input, &output, grpc.Header(&answerMetadata))
 	operation.End, operation.Status = r.readClock(), convertGRPCCode(status.Code(err))
-	r.reportHealth(operation)
 	if err != nil {
 		operation.Error = err.Error()
 		r.checkEcho(operation, []byte(operation.Error))

@@ -22,7 +22,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/base/health"
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
@@ -39,8 +38,6 @@ type Config struct {
 	HTTPClient *http.Client
 	// GRPCConnections, unless empty, carry half of the attempts of protobuf batches.
 	GRPCConnections []*grpc.ClientConn
-	// Health, unless nil, excludes nodes from the random choice. Its addresses are URLs and gRPC targets.
-	Health *health.Tracker
 	// BatchRate is the number of new batches a second (default 20). Retries and
 	// conflicts add about a third.
 	BatchRate float64
@@ -252,34 +249,13 @@ func newPostRequest(path string, input any) request {
 	return request{method: http.MethodPost, path: path, contentType: jsonContentType, body: body}
 }
 
-// maxNodeDrawCount bounds the search for an available node.
-const maxNodeDrawCount = 16
-
-// pickNode returns a random element of nodes, if possible one that Config.Health has not excluded.
-func pickNode[Node any](r *Recorder, nodes []Node, getAddress func(Node) string) (node Node) {
-	for range maxNodeDrawCount {
-		node = nodes[r.drawInt(len(nodes))]
-		if r.config.Health == nil || r.config.Health.IsAvailable(getAddress(node)) {
-			break
-		}
-	}
-	return node
-}
-
-func (r *Recorder) reportHealth(operation *Operation) {
-	if r.config.Health != nil {
-		r.config.Health.ReportResult(operation.Node, operation.Status != 0)
-	}
-}
-
 // call makes one attempt at a random node, and sets the node, the instants and the
 // outcome of operation. If output is not nil, a successful answer is decoded into it.
 func (r *Recorder) call(ctx context.Context, operation *Operation, input request, output any) (http.Header, []byte) {
-	operation.Node = pickNode(r, r.config.URLs, func(url string) string { return url })
+	operation.Node = r.config.URLs[r.drawInt(len(r.config.URLs))]
 	operation.Start = r.readClock()
 	status, header, body, err := r.roundTrip(ctx, operation.Node, input)
 	operation.End, operation.Status = r.readClock(), status
-	r.reportHealth(operation)
 	switch {
 	case err != nil:
 		operation.Error = err.Error()

@@ -13,9 +13,6 @@ const operationCount = 8
 // phoneServiceIndex is the index of the phone application in Workload.services.
 const phoneServiceIndex = ServiceCount
 
-// PhoneServiceName is the service.name of the phone application.
-const PhoneServiceName = "rider-app"
-
 // service is the constant part of the telemetry of one service.
 type service struct {
 	*serviceTemplate
@@ -99,7 +96,7 @@ func buildServiceTemplates() []serviceTemplate {
 			}
 			s.operations[operationIndex] = operation{method + " " + route, method, route, uint64(2e6 + source.skewedBelow(80e6))}
 			if index == phoneServiceIndex {
-				s.name, s.operations[operationIndex].name = PhoneServiceName, screens[operationIndex]
+				s.name, s.operations[operationIndex].name = "rider-app", screens[operationIndex]
 			}
 		}
 		for queryIndex, text := range [...]string{

@@ -44,8 +44,6 @@ type layout struct {
 	roles   [wire.MaxFieldNumber + 1]role
 	// rolesByTag has the role at the one-byte tag of each field that has one.
 	rolesByTag [256]role
-	// restTypesByTag has the wire type at the one-byte tag of each singular string or fixed32 without a role, else wire.Varint.
-	restTypesByTag [256]wire.Type
 }
 
 func newLayout(message *wire.Message, numbers [roleCount]int) *layout {
@@ -54,12 +52,6 @@ func newLayout(message *wire.Message, numbers [roleCount]int) *layout {
 		if number != 0 {
 			created.roles[number] = role(fieldRole)
 			created.rolesByTag[message.FindDescriptor(number).Tag] = role(fieldRole)
-		}
-	}
-	for _, field := range message.Fields {
-		isSimple := field.Kind == wire.KindString || field.Tag.Type() == wire.Fixed32
-		if isSimple && created.roles[field.Number] == roleRest && field.Tag < 0x80 && field.Label == wire.Singular && field.Conflicts == 1<<field.Number {
-			created.restTypesByTag[field.Tag] = field.Tag.Type()
 		}
 	}
 	return created
@@ -92,21 +84,6 @@ func findLayout(signal record.Signal, kind int32) *layout {
 	return pointLayouts[kind]
 }
 
-// restFields locates the fields of a record that belong to Rest and are not at their default.
-type restFields struct {
-	// gapCount ranges of other fields lie in [start, end). The last of them is [gapStart, gapEnd).
-	start, end, gapCount, gapStart, gapEnd int
-}
-
-func (r *restFields) addField(offset, size int) {
-	if r.end == 0 {
-		r.start = offset
-	} else if r.end < offset {
-		r.gapCount, r.gapStart, r.gapEnd = r.gapCount+1, r.end, offset
-	}
-	r.end = offset + size
-}
-
 // splitRecord fills the zero row from data, checking it on the way. It returns
 // false, with p.buffer as before, if data is not canonical.
 func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool {
@@ -114,8 +91,8 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 	var seen uint32
 	var secondTime uint64
 	var statusMessage []byte
-	var rest restFields
-	attributeCount := 0
+	// data[restStart:restEnd] spans the fields that belong to Rest, and may include others.
+	restStart, restEnd, attributeCount := 0, 0, 0
 	for remaining := data; len(remaining) > 0; {
 		if len(remaining) < 2 {
 			return p.abandonSplit(buffer)
@@ -146,14 +123,6 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 			row.Body = remaining[2:size:size]
 		case fieldRole == roleKind && second < 0x80:
 			row.Kind, size = int32(second), 2
-		case layout.restTypesByTag[remaining[0]] == wire.Bytes && isShort:
-			if second != 0 {
-				rest.addField(len(data)-len(remaining), size)
-			}
-		case layout.restTypesByTag[remaining[0]] == wire.Fixed32 && len(remaining) >= 5:
-			if size = 5; binary.LittleEndian.Uint32(remaining[1:]) != 0 {
-				rest.addField(len(data)-len(remaining), size)
-			}
 		case second == 0 && emptiableRoles&(1<<fieldRole) != 0:
 			// pdata writes an absent ID, body or status as an empty field.
 		default:
@@ -176,9 +145,10 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 			case roleStatus:
 				row.Status, statusMessage = splitStatus(payload)
 			default:
-				if scalar != 0 || len(payload) > 0 || descriptor.Label != wire.Singular {
-					rest.addField(len(data)-len(remaining), size)
+				if restEnd == 0 {
+					restStart = len(data) - len(remaining)
 				}
+				restEnd = len(data) - len(remaining) + size
 			}
 		}
 		if seen&conflicts != 0 {
@@ -199,13 +169,7 @@ func (p *parser) splitRecord(row *record.Row, layout *layout, data []byte) bool 
 	if marker := setTimes(row, secondTime); marker != 0 {
 		buffer = wire.AppendScalar(buffer, marker, wire.Fixed64, 0)
 	}
-	if rest.gapCount > 1 {
-		buffer = appendRestFields(buffer, layout, data[rest.start:rest.end])
-	} else if rest.gapCount == 1 {
-		buffer = append(append(buffer, data[rest.start:rest.gapStart]...), data[rest.gapEnd:rest.end]...)
-	} else if rest.end > 0 {
-		buffer = append(buffer, data[rest.start:rest.end]...)
-	}
+	buffer = appendRestFields(buffer, layout, data[restStart:restEnd])
 	if len(statusMessage) > 0 {
 		var statusField wire.OpenField
 		buffer, statusField = wire.BeginField(buffer, layout.numbers[roleStatus], len(statusMessage))

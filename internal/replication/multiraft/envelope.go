@@ -74,17 +74,11 @@ func decodeEnvelope(data []byte) (envelope, error) {
 		return envelope{}, errTruncatedMessage
 	}
 	m.Entries = make([]*raftpb.Entry, entryCount)
-	// One allocation holds all entries and the numbers that they point to.
-	storage := make([]struct {
-		entry       raftpb.Entry
-		index, term uint64
-		entryType   raftpb.EntryType
-	}, entryCount)
-	for position := range storage {
-		s := &storage[position]
-		s.index, s.term, s.entryType = m.GetIndex()+1+uint64(position), d.ReadUvarint(), raftpb.EntryType(d.ReadUvarint())
-		s.entry.Index, s.entry.Term, s.entry.Type, s.entry.Data = &s.index, &s.term, &s.entryType, d.ReadSized()
-		m.Entries[position] = &s.entry
+	for position := range m.Entries {
+		m.Entries[position] = &raftpb.Entry{
+			Index: new(m.GetIndex() + 1 + uint64(position)), Term: new(d.ReadUvarint()),
+			Type: raftpb.EntryType(d.ReadUvarint()).Enum(), Data: d.ReadSized(),
+		}
 	}
 	if d.Failed || len(d.Data) > 0 {
 		return envelope{}, errTruncatedMessage

@@ -32,8 +32,9 @@ import (
 )
 
 const (
-	messageChannel      = "raft"
-	defaultTickInterval = 100 * time.Millisecond
+	messageChannel        = "raft"
+	defaultTickInterval   = 100 * time.Millisecond
+	defaultMaxCommitDelay = 25 * time.Millisecond
 )
 
 // Host routes messages and ticks to the groups of one node.
@@ -42,7 +43,6 @@ type Host struct {
 	transport *transport.Transport
 	config    Config
 	metrics   metrics
-	extension delayExtension
 
 	stopTicker context.CancelFunc
 	ticker     sync.WaitGroup
@@ -76,11 +76,9 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 // NewHost returns a host that serves Raft messages on t.
 func NewHost(env platform.Env, t *transport.Transport, config Config) *Host {
 	config.TickInterval = cmp.Or(config.TickInterval, defaultTickInterval)
+	config.MaxCommitDelay = cmp.Or(config.MaxCommitDelay, defaultMaxCommitDelay)
 	ctx, cancel := context.WithCancel(context.Background())
 	h := &Host{env: env, transport: t, config: config, metrics: newMetrics(env.Metrics), stopTicker: cancel, groups: map[uint64]*Group{}}
-	if config.MaxCommitDelay == 0 {
-		h.config.MaxCommitDelay, h.extension.isEnabled = defaultMaxCommitDelay, true
-	}
 	t.HandleMessages(messageChannel, h.handleMessage)
 	snapshotMethod.Handle(t, h.handleSnapshot)
 	commits := &witness{indexes: map[groupHistory]map[uint64]uint64{}}
@@ -96,7 +94,6 @@ func NewHost(env platform.Env, t *transport.Transport, config Config) *Host {
 // ticks, so it does not mistake its own delay for the leader's death.
 func (h *Host) runTicker(ctx context.Context) {
 	for delay := platform.AddJitter(h.config.TickInterval); platform.Sleep(ctx, delay) == nil; delay = h.config.TickInterval {
-		h.extension.startTick()
 		h.mutex.RLock()
 		for _, g := range h.groups {
 			if g != nil {

@@ -36,10 +36,7 @@ type leadership struct {
 	// configurationIndex is the index of the last change that was proposed.
 	configurationIndex uint64
 	lastFlush          time.Time
-	// timedIndex, unless 0, ends an uncommitted batch that was due at timedDueTime.
-	timedIndex   uint64
-	timedDueTime time.Time
-	standby      standby
+	standby            standby
 	// read is the round in flight, and readNumber identifies it.
 	read       *readRound
 	readNumber uint64

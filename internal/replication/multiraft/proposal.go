@@ -29,10 +29,6 @@ const (
 type proposalQueue struct {
 	entries   []*raftpb.Entry
 	dataBytes int64
-	// firstTime and lastTime are when the first and the last of entries were proposed.
-	firstTime, lastTime time.Time
-	// isExtended is set while entries wait beyond MaxCommitDelay.
-	isExtended bool
 	// The backlog is what was appended but is not being applied yet.
 	backlogBytes int64
 	backlogCount int
@@ -40,14 +36,13 @@ type proposalQueue struct {
 	peakCounts [2]int
 }
 
-func (q *proposalQueue) isBatchSmall() bool {
-	return q.dataBytes < smallBatchBytes && len(q.entries) < smallBatchEntryCount
-}
-
 func (q *proposalQueue) isBatchFull() bool {
 	peakCount := max(q.peakCounts[0], q.peakCounts[1])
 	return q.dataBytes >= fullBatchBytes || peakCount < minConcurrency || len(q.entries) >= peakCount
 }
+
+// GetMaxCommitDelay returns the longest time that a proposal waits for others.
+func (h *Host) GetMaxCommitDelay() time.Duration { return h.config.MaxCommitDelay }
 
 // Propose queues data for the log, if this replica leads in term. It never
 // blocks or calls the StateMachine. Proposals are appended in order; if an
@@ -73,10 +68,7 @@ func (g *Group) Propose(term uint64, data []byte) error {
 	q.entries = append(q.entries, &raftpb.Entry{Data: data})
 	q.dataBytes += int64(len(data))
 	q.peakCounts[0] = max(q.peakCounts[0], len(q.entries)+q.backlogCount)
-	if q.lastTime = time.Now(); len(q.entries) == 1 {
-		q.firstTime = q.lastTime
-	}
-	if len(q.entries) == 1 || q.isBatchFull() || q.isExtended && !q.isBatchSmall() {
+	if len(q.entries) == 1 || q.isBatchFull() {
 		signal(g.wake)
 	}
 	return nil
@@ -101,10 +93,6 @@ func (r *replica) flushProposals(isForced bool) time.Duration {
 	if basic := r.node.BasicStatus(); basic.RaftState != raft.StateLeader || basic.LeadTransferee != raft.None {
 		return 0
 	}
-	if l.timedIndex != 0 && r.state.Commit >= l.timedIndex {
-		l.timedIndex = 0
-		r.host.extension.noteCommit(l.timedDueTime)
-	}
 	r.mutex.Lock()
 	q := &r.proposals
 	entries := q.entries
@@ -112,27 +100,15 @@ func (r *replica) flushProposals(isForced bool) time.Duration {
 		r.mutex.Unlock()
 		return 0
 	}
-	now, dueTime, extension := time.Now(), l.lastFlush.Add(r.host.config.MaxCommitDelay), time.Duration(0)
-	if !now.Before(dueTime) {
-		extension = r.host.extension.computeExtension(q, dueTime)
-	}
-	if delay := dueTime.Add(extension).Sub(now); delay > 0 && !isForced && !q.isBatchFull() {
-		q.isExtended = extension > 0
+	now := time.Now()
+	if delay := l.lastFlush.Add(r.host.config.MaxCommitDelay).Sub(now); delay > 0 && !isForced && !q.isBatchFull() {
 		r.mutex.Unlock()
 		return delay
-	}
-	if q.isExtended {
-		r.host.extension.noteExtension(min(now.Sub(dueTime), maxExtension))
-	}
-	if l.timedIndex == 0 {
-		// A late timer counts as a slow commit.
-		lateness := max(min(now.Sub(dueTime)-extension, now.Sub(q.lastTime)), 0)
-		l.timedIndex, l.timedDueTime = r.lastIndex+uint64(len(entries)), now.Add(-lateness)
 	}
 	l.standby.windowBytes += q.dataBytes
 	q.backlogBytes += q.dataBytes
 	q.backlogCount += len(entries)
-	q.entries, q.dataBytes, q.isExtended = nil, 0, false
+	q.entries, q.dataBytes = nil, 0
 	r.mutex.Unlock()
 
 	l.lastFlush = now

@@ -4,6 +4,7 @@
 package replicaset
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,8 +21,12 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
-// retryInterval is the delay before a failed open or a failed or postponed removal is tried again.
-const retryInterval = 5 * time.Second
+const (
+	// retryInterval is the delay before a failed open or a failed or postponed removal is tried again.
+	retryInterval = 5 * time.Second
+	// maxRemovalDelay bounds Config.MustPostponeRemoval, since the replacement may fit only on this node.
+	maxRemovalDelay = 30 * time.Second
+)
 
 // Instance is a running replica.
 type Instance interface {
@@ -40,8 +45,8 @@ type Config[T Instance] struct {
 	Open func(partition *cluster.Partition, replica cluster.Replica, directory string) (T, error)
 	// Destroy, if set, deletes what a replica keeps outside its directory.
 	Destroy func(epoch cluster.Epoch) error
-	// GetRemovalDelay, if set, returns how long a stopped replica of partition keeps its files, unless it has failed.
-	GetRemovalDelay func(clusterMap *cluster.Map, partition *cluster.Partition) time.Duration
+	// MustPostponeRemoval, if set, reports whether a stopped replica of partition must keep its files.
+	MustPostponeRemoval func(clusterMap *cluster.Map, partition *cluster.Partition) bool
 	// ReportSoon asks for an early heartbeat.
 	ReportSoon func()
 }
@@ -86,14 +91,8 @@ type Set[T Instance] struct {
 	instances map[key]T
 	// inactive describes the assigned replicas that are destroyed or failed to open.
 	inactive []cluster.ReplicaReport
-	// Only the goroutine of reconcile reads postponed.
-	postponed map[key]postponedRemoval
-}
-
-// postponedRemoval is a stopped replica that keeps its files.
-type postponedRemoval struct {
-	since  time.Time
-	report cluster.ReplicaReport
+	// postponedSince holds the replicas whose removal is postponed. Only the goroutine of reconcile reads it.
+	postponedSince map[key]time.Time
 }
 
 // Start opens the replicas of the current map and then follows view.
@@ -112,7 +111,7 @@ func Start[T Instance](env platform.Env, view cluster.View, config Config[T]) (*
 			if err != nil {
 				env.Logger.Error("replicas do not match the cluster map", "error", err)
 			}
-			if err != nil || len(s.postponed) > 0 {
+			if err != nil || len(s.postponedSince) > 0 {
 				retry = time.After(retryInterval)
 			}
 			select {
@@ -190,27 +189,10 @@ func (s *Set[T]) getDirectory(replicaKey key) string {
 	return s.env.FS.PathJoin(s.config.Directory, fmt.Sprintf(directoryNameFormat, replicaKey.partition, replicaKey.epoch))
 }
 
-// describeRemoval returns the start of the removal of a replica, and the end of its log as it was last reported.
-func (s *Set[T]) describeRemoval(replicaKey key) postponedRemoval {
-	if removal, isPostponed := s.postponed[replicaKey]; isPostponed {
-		return removal
-	}
-	var report cluster.Report
-	var last cluster.ReplicaReport
-	s.AddToReport(&report)
-	if index := slices.IndexFunc(report.Replicas, func(replica cluster.ReplicaReport) bool { return replica.Epoch == replicaKey.epoch }); index >= 0 {
-		last = report.Replicas[index]
-	}
-	return postponedRemoval{time.Now(), cluster.ReplicaReport{
-		Partition: replicaKey.partition, Epoch: replicaKey.epoch, Failure: last.Failure, Destroyed: last.Destroyed,
-		Through: last.Through, SpillStart: last.SpillStart, LastTerm: last.LastTerm, LastIndex: last.LastIndex,
-	}}
-}
-
 // reconcile stops, destroys and opens replicas, in that order, to match the map.
 func (s *Set[T]) reconcile() error {
 	clusterMap := s.view.Map()
-	assigned, postponed := map[key]cluster.Replica{}, map[key]postponedRemoval{}
+	assigned, postponedSince := map[key]cluster.Replica{}, map[key]time.Time{}
 	var destroying []key
 	for index := range clusterMap.Partitions {
 		partition := &clusterMap.Partitions[index]
@@ -219,23 +201,22 @@ func (s *Set[T]) reconcile() error {
 			case replica.Node != s.view.LocalID():
 			case replica.State != cluster.ReplicaDestroying:
 				assigned[replicaKey] = replica
+			case s.config.MustPostponeRemoval == nil || !s.config.MustPostponeRemoval(clusterMap, partition):
+				destroying = append(destroying, replicaKey)
 			default:
-				removal := s.describeRemoval(replicaKey)
-				if s.config.GetRemovalDelay != nil && removal.report.Failure == "" && !removal.report.Destroyed &&
-					time.Since(removal.since) < s.config.GetRemovalDelay(clusterMap, partition) {
-					postponed[replicaKey] = removal
-				} else {
-					destroying = append(destroying, replicaKey)
-				}
+				postponedSince[replicaKey] = cmp.Or(s.postponedSince[replicaKey], time.Now())
 			}
 		}
 	}
-	var inactive []cluster.ReplicaReport
 	retained := maps.Clone(assigned)
-	for replicaKey, removal := range postponed {
-		retained[replicaKey], inactive = cluster.Replica{}, append(inactive, removal.report)
+	for replicaKey, since := range postponedSince {
+		if time.Since(since) < maxRemovalDelay {
+			retained[replicaKey] = cluster.Replica{}
+		} else {
+			destroying = append(destroying, replicaKey)
+		}
 	}
-	s.postponed = postponed
+	s.postponedSince = postponedSince
 
 	var errs []error
 	for replicaKey, instance := range maps.Clone(s.instances) {
@@ -244,6 +225,7 @@ func (s *Set[T]) reconcile() error {
 		}
 	}
 
+	var inactive []cluster.ReplicaReport
 	if err := s.destroyUnassigned(retained, len(destroying) > 0); err != nil {
 		errs = append(errs, err)
 	} else {

@@ -60,12 +60,12 @@ func TestPostponedRemovalKeepsTheFilesUntilItsTimeout(t *testing.T) {
 		require.NoError(t, env.FS.MkdirAll("/storage/0-1", 0o700))
 		set, err := Start(env, destroyingView{}, Config[Instance]{
 			Directory: "/storage", ReportSoon: func() {},
-			List:            func(partition *cluster.Partition) []cluster.Replica { return partition.Storage },
-			GetRemovalDelay: func(*cluster.Map, *cluster.Partition) time.Duration { return time.Minute },
+			List:                func(partition *cluster.Partition) []cluster.Replica { return partition.Storage },
+			MustPostponeRemoval: func(*cluster.Map, *cluster.Partition) bool { return true },
 		})
 		require.NoError(t, err)
 		for _, isRemoved := range []bool{false, true} {
-			time.Sleep(time.Minute - time.Second)
+			time.Sleep(maxRemovalDelay - time.Second)
 			var report cluster.Report
 			set.AddToReport(&report)
 			epochs, err := ListEpochs(env.FS, "/storage")

@@ -43,9 +43,6 @@ func NewRouter(view cluster.View) *Router {
 	return &Router{view: view, leaders: make(map[cluster.PartitionID]confirmedLeader)}
 }
 
-// CountPartitions returns the number of partitions of the cluster.
-func (r *Router) CountPartitions() int { return len(r.view.Map().Partitions) }
-
 // GuessLeader returns the most likely leader of partition, or 0.
 func (r *Router) GuessLeader(partition cluster.PartitionID) cluster.NodeID {
 	guess := r.guessFromView(partition)
@@ -86,7 +83,7 @@ func (r *Router) CallLeader(ctx context.Context, partition cluster.PartitionID, 
 			var hint cluster.NodeID
 			switch {
 			case err == nil:
-				r.ConfirmLeader(partition, node)
+				r.confirmLeader(partition, node)
 				return nil
 			case status.Is(err, status.NotLeader):
 				hint = cluster.NodeID(status.FromError(err).Leader)
@@ -126,8 +123,7 @@ func (r *Router) selectNode(partition cluster.PartitionID, hint cluster.NodeID, 
 	return downNode
 }
 
-// ConfirmLeader makes node the guess for partition, until the view guesses differently.
-func (r *Router) ConfirmLeader(partition cluster.PartitionID, node cluster.NodeID) {
+func (r *Router) confirmLeader(partition cluster.PartitionID, node cluster.NodeID) {
 	confirmed := confirmedLeader{node: node, guess: r.guessFromView(partition), wasDown: r.view.IsDown(node)}
 	r.mutex.RLock()
 	isKnown := r.leaders[partition] == confirmed

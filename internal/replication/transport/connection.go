@@ -158,7 +158,7 @@ func (c *connection) performHandshake(socket net.Conn) (*link, error) {
 	}
 
 	t := c.transport
-	l := &link{socket: &bufferedSocket{Conn: socket, stream: platform.NewSocketStream(socket), transport: t, hasReceived: &c.hasReceived}}
+	l := &link{socket: &bufferedSocket{Conn: socket, transport: t, hasReceived: &c.hasReceived}}
 	localHello := frame{kind: frameHello, payload: encodeHello(hello{
 		class: c.route.class, id: t.config.LocalID, address: t.config.AdvertiseAddress, channel: c.route.channel,
 	})}
@@ -294,7 +294,7 @@ func (c *connection) writeFrames(l *link) error {
 			return errClosed
 		}
 		c.mutex.Lock()
-		if c.hasConcurrentCallsLocked() && c.queuedBytes.Load() < recordBytes {
+		if c.hasConcurrentCallsLocked() {
 			// Runnable goroutines add their frames to this write: see journal/peer-transport.md.
 			c.mutex.Unlock()
 			runtime.Gosched()

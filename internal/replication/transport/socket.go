@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"io"
 	"net"
 	"sync/atomic"
 
@@ -16,8 +15,6 @@ const socketBufferBytes = 256 << 10
 // holds no buffer.
 type bufferedSocket struct {
 	net.Conn
-	// stream reads and writes Conn.
-	stream    io.ReadWriter
 	transport *Transport
 	// hasReceived is set by each successful read.
 	hasReceived *atomic.Bool
@@ -55,7 +52,7 @@ func (s *bufferedSocket) Read(destination []byte) (int, error) {
 }
 
 func (s *bufferedSocket) readSocket(destination []byte) (int, error) {
-	count, err := s.stream.Read(destination)
+	count, err := s.Conn.Read(destination)
 	s.hasBacklog = count == len(destination)
 	if count > 0 {
 		s.hasReceived.Store(true)
@@ -92,7 +89,7 @@ func (s *bufferedSocket) endBatch() error {
 }
 
 func (s *bufferedSocket) writeSocket(data []byte) error {
-	count, err := s.stream.Write(data)
+	count, err := s.Conn.Write(data)
 	s.transport.writeCount.Inc()
 	s.transport.sentBytes.Add(float64(count))
 	return err

@@ -211,14 +211,6 @@ func (t *Transport) isLocal(target Target) bool {
 	return target.Address == t.config.AdvertiseAddress
 }
 
-// NeedsDial reports whether a small call to target would open a connection.
-func (t *Transport) NeedsDial(target Target) bool {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	existing := t.outgoing[route{target: target, class: classCalls}]
-	return !t.isLocal(target) && (existing == nil || existing.isReplaceable.Load())
-}
-
 // getConnection returns the connection of key, which may still be dialing.
 func (t *Transport) getConnection(key route) (*connection, error) {
 	t.mutex.RLock()

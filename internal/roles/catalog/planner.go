@@ -24,7 +24,7 @@ func PlanStep(input Input, getExportRound func() layout.Round) *Delta {
 		// A round that is slower than a window, or leaves a disk nearly full, must still commit.
 		open := input.Layout.encoded[len(d.Windows)-1]
 		hasLostHolder := slices.ContainsFunc(open.nodes, func(id cluster.NodeID) bool { return !input.getNode(id).isWorking() || !input.getNode(id).isRetained() })
-		if d.Attempt == d.Committed && d.Successor == 0 || hasLostHolder || input.Uptime-open.OpenedAt >= input.Window+roundTimeout {
+		if d.Attempt == d.Committed || hasLostHolder || input.Uptime-open.OpenedAt >= input.Window+roundTimeout {
 			d.closeWindow()
 		}
 	}
@@ -32,6 +32,15 @@ func PlanStep(input Input, getExportRound func() layout.Round) *Delta {
 	d.expireLinks(&input, getExportRound)
 	newRepairer(&input, d).repairShards()
 	return d.buildDelta()
+}
+
+func (d *draft) expireWindows(input *Input) {
+	for _, window := range d.Windows {
+		if !window.IsClosed || !window.IsEmpty() && input.Uptime-window.NewestArrival < input.Retention {
+			return
+		}
+		d.ExpiredThrough, d.isChanged = window.ID, true
+	}
 }
 
 // ComputeLinkExpiry returns the highest NewestArrival of a window whose links may expire.

@@ -12,17 +12,13 @@ import (
 
 // Registration describes a round that is about to start.
 type Registration struct {
-	// After is the round from whose frontier the round was planned.
+	// After is the Layout.Committed from whose frontier the round was planned.
 	After layout.Round
 	// RowCount and SizeBytes estimate its rows, and their size in segments.
 	RowCount, SizeBytes int64
 	// SuspectNodes have made recent attempts fail, the most suspect one first. The round
 	// avoids as many of them as the cluster can spare.
 	SuspectNodes []cluster.NodeID
-	// IsSuccessor registers Layout.Successor. After is then Layout.Attempt, and otherwise Layout.Committed.
-	IsSuccessor bool
-	// IsBehind states that rounds are slower than ingest.
-	IsBehind bool
 }
 
 // Run is what a round has written to one shard.
@@ -51,59 +47,17 @@ type Commit struct {
 // window if none is open or the open one does not suit the round. completed is the completed stamp.
 func RegisterRound(input Input, registration Registration, completed watermark.Stamp) (*Delta, error) {
 	d := newDraft(input.Layout)
-	if input.avoidNodes(registration.SuspectNodes); registration.IsSuccessor {
-		return d.registerSuccessor(&input, registration)
-	}
 	if registration.After != d.Committed {
 		return nil, status.Errorf(status.Conflict, "the round was planned after round %d, but round %d is committed", registration.After, d.Committed)
 	}
+	input.avoidNodes(registration.SuspectNodes)
 	if open := d.FindOpenWindow(); open == nil || input.mustCloseWindow() || input.isOutgrown(open, registration) {
 		d.closeWindow()
 		if err := d.openWindow(&input, registration); err != nil {
 			return nil, err
 		}
 	}
-	d.Attempt, d.Successor, d.AttemptFloor, d.isChanged = d.getLastRound()+1, 0, completed, true
-	return d.buildDelta(), nil
-}
-
-func (d *draft) getLastRound() layout.Round { return max(d.Attempt, d.Successor) }
-
-func (d *draft) registerSuccessor(input *Input, registration Registration) (*Delta, error) {
-	if registration.After != d.Attempt {
-		return nil, status.Errorf(status.Conflict, "the round was planned after round %d, but round %d is the attempt", registration.After, d.Attempt)
-	}
-	if open := d.FindOpenWindow(); open == nil || input.needsNewPlacement(d.base.encoded[len(d.Windows)-1]) || input.isOutgrown(open, registration) {
-		return nil, status.Errorf(status.Conflict, "the round after round %d needs another placement", d.Attempt)
-	}
-	d.Successor, d.isChanged = d.getLastRound()+1, true
-	return d.buildDelta(), nil
-}
-
-// Promotion makes Layout.Successor the attempt.
-type Promotion struct {
-	Round layout.Round
-	// StartsWindow replaces the open window with an empty one that has the same shards and holders.
-	StartsWindow bool
-}
-
-// PromoteRound applies promotion. completed is the completed stamp.
-func PromoteRound(input Input, promotion Promotion, completed watermark.Stamp) (*Delta, error) {
-	d := newDraft(input.Layout)
-	switch open := d.FindOpenWindow(); {
-	case promotion.Round != d.Successor || d.Attempt != d.Committed:
-		return nil, status.Errorf(status.Conflict, "round %d cannot follow round %d: round %d is the attempt and round %d its successor", promotion.Round, d.Committed, d.Attempt, d.Successor)
-	case open == nil:
-		return nil, status.Errorf(status.Conflict, "round %d cannot follow round %d: its window has closed", promotion.Round, d.Committed)
-	case promotion.StartsWindow:
-		d.closeWindow()
-		var shards [len(layout.ShardKinds)][]layout.Shard
-		for id, shard := range open.AllShards() {
-			shards[id.Kind] = append(shards[id.Kind], layout.Shard{Holders: shard.Holders})
-		}
-		d.addWindow(shards, input.Uptime)
-	}
-	d.Attempt, d.Successor, d.AttemptFloor, d.isChanged = d.Successor, 0, completed, true
+	d.Attempt, d.AttemptFloor, d.isChanged = d.Attempt+1, completed, true
 	return d.buildDelta(), nil
 }
 
@@ -170,7 +124,7 @@ func CloseWindow(current *Snapshot) *Delta {
 // at the results of skip, which lost controllers have not reached.
 func SkipNumbers(current *Snapshot, skip func(last uint64) uint64) *Delta {
 	d := newDraft(current)
-	d.Version, d.Attempt, d.Successor = layout.Version(skip(uint64(d.Version))), layout.Round(skip(uint64(d.getLastRound()))), 0
+	d.Version, d.Attempt = layout.Version(skip(uint64(d.Version))), layout.Round(skip(uint64(d.Attempt)))
 	d.LastWindow, d.isChanged = layout.WindowID(skip(uint64(d.LastWindow))), true
 	d.closeWindow()
 	return d.buildDelta()

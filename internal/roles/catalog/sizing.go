@@ -79,34 +79,15 @@ func (i *Input) countShards(round Registration, previous *layout.Window, nodeCou
 	return rowShardCount, linkShardCount
 }
 
-// isOutgrown reports whether round needs more than twice the row shards of window, a node has become
-// available that is newer than all which were available to it, or a round that is behind could use more nodes.
+// isOutgrown reports whether round needs more than twice the row shards of window, or
+// a node has become available that is newer than all which were available to it.
 func (i *Input) isOutgrown(window *layout.Window, round Registration) bool {
 	for _, node := range i.Nodes {
 		if node.acceptsShards() && node.Stable && node.Epoch > i.Layout.NewestNodeEpoch {
 			return true
 		}
 	}
-	return i.countRuns(round, i.countAcceptingNodes()) > 2*len(window.Shards[layout.RowShard]) || round.IsBehind && i.hasUnusedNodes(round)
-}
-
-// hasUnusedNodes reports whether round could use a quarter more nodes than the open window has, as after
-// the outage of a zone. A node with little free space does not count, because it may get no shard anyway.
-func (i *Input) hasUnusedNodes(round Registration) bool {
-	used := i.Layout.encoded[len(i.Layout.encoded)-1].nodes
-	var meanSpareBytes int64
-	for _, id := range used {
-		if node := i.getNode(id); node.acceptsShards() {
-			meanSpareBytes += node.getSpareBytes() / int64(len(used))
-		}
-	}
-	nodeCount := 0
-	for _, node := range i.Nodes {
-		if node.acceptsShards() && node.Stable && 2*node.getSpareBytes() >= meanSpareBytes {
-			nodeCount++
-		}
-	}
-	return 4*i.countWorkers(round, nodeCount) >= 5*len(used)
+	return i.countRuns(round, i.countAcceptingNodes()) > 2*len(window.Shards[layout.RowShard])
 }
 
 // mustCloseWindow reports whether a window is open that is old or large, has a node that takes
@@ -116,12 +97,10 @@ func (i *Input) mustCloseWindow() bool {
 		return false
 	}
 	window := i.Layout.encoded[len(i.Layout.encoded)-1]
-	return i.Uptime-window.OpenedAt >= i.Window || window.NewestArrival-window.FirstRoundArrival >= i.Window || i.needsNewPlacement(window)
-}
-
-// needsNewPlacement is mustCloseWindow without the age of window.
-func (i *Input) needsNewPlacement(window *encodedWindow) bool {
-	if i.hasFailedNode(window) || window.minHolderCount < min(i.CopyCount, i.countAcceptingNodes()) {
+	if i.hasFailedNode(window) || i.Uptime-window.OpenedAt >= i.Window || window.NewestArrival-window.FirstRoundArrival >= i.Window {
+		return true
+	}
+	if window.minHolderCount < min(i.CopyCount, i.countAcceptingNodes()) {
 		return true
 	}
 	maxShardBytes := int64(targetShardBytes * 5 / 4)

@@ -2,9 +2,8 @@
 // distributes them to the nodes. Everything but Follower is pure.
 //
 // Invariants (I12):
-//   - A round commits only if it is Layout.Attempt, its window is still open, and
+//   - A round commits only if it is the last registered one, its window is still open, and
 //     every holder of every shard, at least two, has its run.
-//   - A successor becomes the attempt only if the round that it continues is the last committed one.
 //   - The nodes of an open window never change: the window closes first.
 //   - A holder is released only when enough others have an intact copy.
 //   - No round number and no window ID is used twice.

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
@@ -30,24 +29,18 @@ func (d *draft) openWindow(input *Input, round Registration) error {
 	for _, candidate := range p.candidates {
 		d.NewestNodeEpoch = max(d.NewestNodeEpoch, candidate.Epoch)
 	}
-	shards := [...][]layout.Shard{
-		layout.RowShard:  p.assignRowShards(rowShardCount, copyCount),
-		layout.LinkShard: p.assignLinkShards(linkShardCount, copyCount, previousLinkShards),
-	}
-	for _, assigned := range shards {
-		layout.BalanceFirstNodes(layout.ListHolders(assigned), nil)
-	}
-	d.addWindow(shards, input.Uptime)
-	return nil
-}
-
-func (d *draft) addWindow(shards [len(layout.ShardKinds)][]layout.Shard, uptime time.Duration) {
 	d.LastWindow++
-	window := &layout.Window{ID: d.LastWindow, Version: d.Version, After: d.Committed, Through: d.Committed, OpenedAt: uptime, Shards: shards}
+	window := &layout.Window{ID: d.LastWindow, Version: d.Version, After: d.Committed, Through: d.Committed, OpenedAt: input.Uptime}
+	window.Shards[layout.RowShard] = p.assignRowShards(rowShardCount, copyCount)
+	window.Shards[layout.LinkShard] = p.assignLinkShards(linkShardCount, copyCount, previousLinkShards)
+	for _, shards := range window.Shards {
+		layout.BalanceFirstNodes(layout.ListHolders(shards), nil)
+	}
 	for _, shard := range window.AllShards() {
 		shard.Version = d.Version
 	}
 	d.Windows = append(d.Windows, window)
+	return nil
 }
 
 func acceptAnyMember(*member) bool { return true }

@@ -189,29 +189,3 @@ func BenchmarkHeartbeat(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(encoded)), "request-bytes")
 }
-
-func TestLoadAndCatchingUpDoNotMarkACollectorAsDelayedForLong(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const overloadedID, starvedID, returnedID = 1, 2, 3
-		current, l := newPlacedState(t, 9)
-		for second := range uint64(40) {
-			time.Sleep(time.Second)
-			for id := range current.nodes {
-				load := cluster.Load{Utilization: 0.5, AppendRate: 1000, ProbeDelay: time.Millisecond}
-				if id == overloadedID || id == starvedID && second < 32 || id == returnedID && second < 20 {
-					load.Utilization, load.ProbeDelay = 1, 100*time.Millisecond
-				}
-				if id == overloadedID {
-					load.AppendRate *= 2
-				}
-				l.recordHeartbeat(current.clusterMap, id, &HeartbeatRequest{Boot: 1, Sequence: second, Report: &cluster.Report{Serving: true, Load: load}})
-			}
-			l.detectFailures(current)
-		}
-		for id, condition := range l.buildInput(current, time.Minute).Nodes {
-			if condition.Delayed != (id == starvedID) {
-				t.Errorf("Delayed of node %d = %v, expected %v", id, condition.Delayed, id == starvedID)
-			}
-		}
-	})
-}

@@ -45,38 +45,18 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 		description.ControllerLeader = local.Name
 	}
 
-	l.describePlacement(description, current, l.group.Raft().Status().Voters)
-	for index := range description.Partitions {
-		described := &description.Partitions[index]
-		for _, recovery := range recoveries {
-			if recovery.Partition == described.ID {
-				described.Recoveries = append(described.Recoveries, recovery.Recovery)
-			}
-		}
-	}
-	for _, slots := range current.clusterMap.Slots {
-		description.Slots = append(description.Slots, client.SlotRange{
-			First: uint16(slots.First), Last: uint16(slots.Last), Partition: uint32(slots.Partition), MovingFrom: (*uint32)(slots.MovingFrom),
-		})
-	}
-	description.Health = assessHealth(description)
-	return description, nil
-}
-
-// describePlacement sets the nodes, the layout and the partitions of description.
-func (l *leadership) describePlacement(description *client.Cluster, current *state, voters []uint64) {
-	observed := l.observeCluster(current)
+	statuses, voters := l.liveness.listStatuses(current), l.group.Raft().Status().Voters
 	nodes := slices.SortedFunc(slices.Values(current.clusterMap.Nodes), func(first, second cluster.Node) int {
 		return cmp.Or(len(first.Name)-len(second.Name), cmp.Compare(first.Name, second.Name), cmp.Compare(first.Epoch, second.Epoch))
 	})
 	for _, node := range nodes {
-		described := describeNode(&node, observed.statuses[node.ID])
+		described := describeNode(&node, statuses[node.ID])
 		described.ControlVoter = slices.Contains(voters, uint64(node.ID))
 		description.Nodes = append(description.Nodes, described)
 	}
 
-	input := observed.Input
-	description.Layout = l.describeLayout(observed.shards)
+	input := l.buildInput(current)
+	description.Layout = l.describeLayout(l.buildLayoutInput(current, input))
 	for _, partition := range current.clusterMap.Partitions {
 		frontier := current.layout.GetFrontier(partition.ID)
 		described := client.Partition{
@@ -85,14 +65,25 @@ func (l *leadership) describePlacement(description *client.Cluster, current *sta
 			Storage:          describeReplicas(input, partition.Storage),
 			UnderReplicated:  placement.IsUnderReplicated(input, &partition) || frontier > 0 && description.Layout.UnderReplicatedCount > 0,
 			Unreadable:       placement.IsUnreadable(input, &partition) || frontier > 0 && description.Layout.UnreadableCount > 0,
-			Unknown:          observed.hasUnknownReplica(partition.Log) || observed.hasUnknownReplica(partition.Storage) || frontier > 0 && observed.hasUnknownHolder,
 			RegroupedThrough: frontier,
 		}
-		if leader, found := observed.leaderIDs[partition.ID]; found {
-			described.Leader = current.nodes[leader].Name
+		if leader, found := input.Leaders[partition.ID]; found {
+			described.Leader = current.nodes[leader.Node].Name
+		}
+		for _, recovery := range recoveries {
+			if recovery.Partition == described.ID {
+				described.Recoveries = append(described.Recoveries, recovery.Recovery)
+			}
 		}
 		description.Partitions = append(description.Partitions, described)
 	}
+	for _, slots := range current.clusterMap.Slots {
+		description.Slots = append(description.Slots, client.SlotRange{
+			First: uint16(slots.First), Last: uint16(slots.Last), Partition: uint32(slots.Partition), MovingFrom: (*uint32)(slots.MovingFrom),
+		})
+	}
+	description.Health = assessHealth(description)
+	return description, nil
 }
 
 func describeNode(node *cluster.Node, nodeStatus NodeStatus) client.Node {
@@ -163,39 +154,34 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	if l == nil {
 		return
 	}
-	observed := l.observeCluster(l.state.Load())
-	nodeCounts := map[string]float64{StateUp: 0, StateDown: 0, StateUnknown: 0, StateRecovering: 0, StateDraining: 0, StateDecommissioned: 0}
-	for _, nodeStatus := range observed.statuses {
+	current := l.state.Load()
+	nodeCounts := map[string]float64{StateUp: 0, StateDown: 0, StateRecovering: 0, StateDraining: 0, StateDecommissioned: 0}
+	for _, nodeStatus := range l.liveness.listStatuses(current) {
 		nodeCounts[nodeStatus.State]++
 	}
 	for nodeState, count := range nodeCounts {
 		metrics <- prometheus.MustNewConstMetric(c.nodes, prometheus.GaugeValue, count, nodeState)
 	}
-	var underReplicatedCount, leaderlessCount float64
-	for _, partition := range observed.Map.Partitions {
-		if placement.IsUnderReplicated(observed.Input, &partition) {
+	input := l.buildInput(current)
+	var underReplicatedCount float64
+	for index := range input.Map.Partitions {
+		if placement.IsUnderReplicated(input, &input.Map.Partitions[index]) {
 			underReplicatedCount++
-		}
-		if observed.leaderIDs[partition.ID] == 0 && !observed.hasUnknownReplica(partition.Log) {
-			leaderlessCount++
 		}
 	}
 	metrics <- prometheus.MustNewConstMetric(c.underReplicated, prometheus.GaugeValue, underReplicatedCount)
-	metrics <- prometheus.MustNewConstMetric(c.withoutLeader, prometheus.GaugeValue, leaderlessCount)
+	metrics <- prometheus.MustNewConstMetric(c.withoutLeader, prometheus.GaugeValue, float64(len(input.Map.Partitions)-len(input.Leaders)))
 
-	layoutInput := observed.shards
-	var rowWindowCount, linkWindowCount float64
+	layoutInput := l.buildLayoutInput(current, input)
+	var linkWindowCount float64
 	for _, window := range layoutInput.Layout.Windows {
-		if !window.IsEmpty() && window.ID > layoutInput.Layout.RowsExpiredThrough {
-			rowWindowCount++
-		}
 		if !window.IsEmpty() && !window.HasExpiredLinks {
 			linkWindowCount++
 		}
 	}
 	metrics <- prometheus.MustNewConstMetric(c.linkWindows, prometheus.GaugeValue, linkWindowCount)
 	described := l.describeLayout(layoutInput)
-	metrics <- prometheus.MustNewConstMetric(c.windows, prometheus.GaugeValue, rowWindowCount)
+	metrics <- prometheus.MustNewConstMetric(c.windows, prometheus.GaugeValue, float64(described.WindowCount))
 	metrics <- prometheus.MustNewConstMetric(c.underReplicatedBytes, prometheus.GaugeValue, float64(described.UnderReplicatedBytes))
 	for shardState, count := range map[string]int{
 		"healthy":          described.ShardCount - described.UnderReplicatedCount - described.LostCount,

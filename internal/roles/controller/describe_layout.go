@@ -27,10 +27,7 @@ func (s *Service) describeLayout(input catalog.Input) client.Layout {
 		if window.IsEmpty() {
 			continue
 		}
-		counts, recordCount := healths[index], window.RowCount
-		if window.ID <= input.Layout.RowsExpiredThrough {
-			recordCount = 0
-		}
+		counts := healths[index]
 		described.WindowCount++
 		described.ShardCount += counts.ShardCount
 		described.SizeBytes += counts.SizeBytes
@@ -40,7 +37,7 @@ func (s *Service) describeLayout(input catalog.Input) client.Layout {
 		described.LostCount += counts.LostCount
 		if described.WindowCount <= recentWindowCount || counts.UnderReplicatedCount+counts.LostCount > 0 && len(described.Windows) < maxDescribedWindowCount {
 			described.Windows = append(described.Windows, client.Window{
-				WindowPeriod: s.describePeriod(window), ShardCounts: counts, Open: !window.IsClosed, LinksExpired: window.HasExpiredLinks, RecordCount: recordCount,
+				WindowPeriod: s.describePeriod(window), ShardCounts: counts, Open: !window.IsClosed, LinksExpired: window.HasExpiredLinks, RecordCount: window.RowCount,
 			})
 		}
 	}

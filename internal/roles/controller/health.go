@@ -12,35 +12,24 @@ import (
 func assessHealth(description *client.Cluster) client.Health {
 	nodes := make(map[string]*client.Node, len(description.Nodes))
 	refusalsByName := map[string]string{}
-	var unknownNodeCount int
 	for index := range description.Nodes {
 		node := &description.Nodes[index]
 		if nodes[node.ID] = node; node.IngestRefusal != "" {
 			refusalsByName[node.Name] = node.IngestRefusal
-		}
-		if node.State == client.NodeUnknown {
-			unknownNodeCount++
 		}
 	}
 	isRunning := func(replica client.Replica) bool {
 		return nodes[replica.NodeID] != nil && nodes[replica.NodeID].State != client.NodeDown && replica.Failure == ""
 	}
 	isIntact := func(replica client.Replica) bool { return isRunning(replica) && !replica.Corrupt }
-	isUnknown := func(replica client.Replica) bool {
-		return nodes[replica.NodeID] != nil && nodes[replica.NodeID].State == client.NodeUnknown
-	}
-	isConfirmed := func(replica client.Replica) bool { return isRunning(replica) && !isUnknown(replica) }
 	var (
-		isDataUnknown, isQuorumUnknown  bool
 		unavailableCount, degradedCount int
 		// refusals has the cause for each partition that refuses batches.
 		refusals []string
 	)
 	for _, partition := range description.Partitions {
 		// A leader that has lost its followers is reported until its next heartbeat.
-		hasQuorum := (partition.Leader != "" || slices.ContainsFunc(partition.Log, isUnknown)) && containsQuorum(partition.Log, isRunning)
-		isDataUnknown = isDataUnknown || partition.Unknown
-		isQuorumUnknown = isQuorumUnknown || partition.Leader == "" || !containsQuorum(partition.Log, isConfirmed)
+		hasQuorum := partition.Leader != "" && len(slices.DeleteFunc(slices.Clone(partition.Log), isRunning)) < len(partition.Log)-1
 		if !hasQuorum {
 			refusals = append(refusals, "no leader with a quorum of log replicas")
 		} else if refusal := refusalsByName[partition.Leader]; refusal != "" {
@@ -52,21 +41,7 @@ func assessHealth(description *client.Cluster) client.Health {
 			degradedCount++
 		}
 	}
-	health := client.Health{Data: assessData(description, unavailableCount, degradedCount), Writes: assessWrites(description, refusals)}
-	unknown := client.Condition{State: client.HealthUnknown, Description: fmt.Sprintf(
-		"The controller leader is new, and waits for the first heartbeat of %d of %d nodes.", unknownNodeCount, len(description.Nodes))}
-	if isDataUnknown && health.Data.State != client.DataUnavailable {
-		health.Data = unknown
-	}
-	if isQuorumUnknown && health.Writes.State == client.WritesAccepted {
-		health.Writes = unknown
-	}
-	return health
-}
-
-// containsQuorum reports whether two of the log replicas match.
-func containsQuorum(replicas []client.Replica, matches func(client.Replica) bool) bool {
-	return len(slices.DeleteFunc(slices.Clone(replicas), matches)) < len(replicas)-1
+	return client.Health{Data: assessData(description, unavailableCount, degradedCount), Writes: assessWrites(description, refusals)}
 }
 
 func assessData(description *client.Cluster, unavailableCount, degradedCount int) client.Condition {

@@ -28,7 +28,7 @@ func (s *Service) GetLayoutVersion() (layout.Version, error) {
 	return current.layout.Version, current.checkAwaitedNodes(cluster.RoleStorage)
 }
 
-// RegisterRound starts an attempt. In the result, Attempt or Successor is its round and the last window is
+// RegisterRound starts an attempt. In the result, Attempt is its round and the last window is
 // open. The error is status.Conflict if registration.After is outdated, and status.Unavailable
 // or status.NotLeader if no round can start now.
 func (s *Service) RegisterRound(ctx context.Context, registration catalog.Registration) (*layout.Layout, error) {
@@ -104,18 +104,13 @@ func (l *leadership) buildLayoutInput(current *state, conditions placement.Input
 	return input
 }
 
-// mayHoldRowsThrough reports whether the replica of report may have rows at or below offset.
-func mayHoldRowsThrough(report cluster.ReplicaReport, offset uint64) bool {
-	return !report.Destroyed && report.DroppedThrough < offset
-}
-
 // advanceDroppedRound raises l.droppedRound once every replica has dropped the rows of a later round.
 // Those copies have no owners, so only link rows lead an erasure to their linked records (I13).
 func (l *leadership) advanceDroppedRound(clusterMap *cluster.Map, current *layout.Layout, reports map[cluster.Epoch]cluster.ReplicaReport) {
 	l.awaitedLayout = cmp.Or(l.awaitedLayout, current)
 	for _, partition := range clusterMap.Partitions {
 		for _, replica := range slices.Concat(partition.Log, partition.Storage) {
-			if mayHoldRowsThrough(reports[replica.Epoch], l.awaitedLayout.GetFrontier(partition.ID)) {
+			if report := reports[replica.Epoch]; !report.Destroyed && report.DroppedThrough < l.awaitedLayout.GetFrontier(partition.ID) {
 				return
 			}
 		}
@@ -123,63 +118,27 @@ func (l *leadership) advanceDroppedRound(clusterMap *cluster.Map, current *layou
 	l.droppedRound, l.awaitedLayout = l.awaitedLayout.Committed, current
 }
 
-// findLastDroppedWindow returns the ID through which no window has link rows for a record in a spill or storage replica.
-func findLastDroppedWindow(current *layout.Layout, droppedRound layout.Round) layout.WindowID {
-	for _, window := range current.Windows {
-		if window.Through > droppedRound && !window.HasExpiredLinks && !window.IsEmpty() {
-			return window.ID - 1
-		}
-	}
-	return current.LastWindow
-}
-
-// FindSpillBelow returns a node whose spill may have rows at or below offsets[partition], and that partition. The node is 0 if there is none.
-func (s *Service) FindSpillBelow(offsets map[cluster.PartitionID]uint64) (cluster.NodeID, cluster.PartitionID) {
-	current := s.state.Load()
-	var reports map[cluster.Epoch]cluster.ReplicaReport
-	if l := s.leadership.Load(); l != nil {
-		reports = l.buildInput(current).Replicas
-	}
-	for _, partition := range current.clusterMap.Partitions {
-		for _, replica := range partition.Log {
-			if mayHoldRowsThrough(reports[replica.Epoch], offsets[partition.ID]) {
-				return replica.Node, partition.ID
-			}
-		}
-	}
-	return 0, 0
-}
-
 // planLayout adds the next step of the layout to d.
-func (l *leadership) planLayout(d *draft, conditions placement.Input, input catalog.Input) {
+func (l *leadership) planLayout(d *draft, input catalog.Input) {
 	if d.Header.Adoption.MustSkipLayoutNumbers {
-		var err error
-		if d.Layout, err = l.planSalvage(conditions, input); err != nil {
-			l.env.Logger.Warn("the layout waits for the salvage of the last round", "error", err)
-		} else if d.Layout == nil {
-			d.Layout, d.Header.Adoption.MustSkipLayoutNumbers = catalog.SkipNumbers(input.Layout, l.skipLostNumbers), false
-		}
+		d.Layout, d.Header.Adoption.MustSkipLayoutNumbers = catalog.SkipNumbers(input.Layout, l.skipLostNumbers), false
 		return
 	}
-	getExportPin := func() catalog.LinkPin {
-		// An export that starts after the scan has at least the pin of input.Layout.
+	d.Layout = catalog.PlanStep(input, func() layout.Round {
+		// An export that starts after the scan has a round of at least Committed.
 		if time.Since(l.exportsCheckedAt) >= exportCheckInterval {
-			l.exportPin, l.exportsCheckedAt = catalog.NewLinkPin(&input.Layout.Layout), time.Now()
-			if l.config.ReadExportPin != nil {
-				pin, err := l.config.ReadExportPin(l.group, d.base.clusterMap)
+			l.exportRound, l.exportsCheckedAt = input.Layout.Committed, time.Now()
+			if l.config.ReadExportRound != nil {
+				round, err := l.config.ReadExportRound(l.group, d.base.clusterMap)
 				if err != nil {
 					l.env.Logger.Warn("cannot read the export catalog, so no links expire", "error", err)
-					pin = catalog.LinkPin{}
+					round = 0
 				}
-				l.exportPin = l.exportPin.Min(pin)
+				l.exportRound = min(l.exportRound, round)
 			}
 		}
-		return l.exportPin
-	}
-	input.GetLastUnpinnedWindow = func() layout.WindowID {
-		return min(getExportPin().RowsExpiredThrough, findLastDroppedWindow(&input.Layout.Layout, l.droppedRound))
-	}
-	d.Layout = catalog.PlanStep(input, func() layout.Round { return min(getExportPin().CommittedRound, l.droppedRound) })
+		return min(l.exportRound, l.droppedRound)
+	})
 }
 
 func (l *leadership) readLayoutDelta(_ context.Context, _ cluster.NodeID, request *catalog.DeltaRequest) (*catalog.Delta, error) {

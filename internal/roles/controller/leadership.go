@@ -43,14 +43,12 @@ type leadership struct {
 	planNow chan struct{}
 	// regroupedThrough is the last argument of NoteRegrouped.
 	regroupedThrough atomic.Int64
-	// exportPin caches Config.ReadExportPin for the planner.
-	exportPin        catalog.LinkPin
+	// exportRound caches Config.ReadExportRound for the planner.
+	exportRound      layout.Round
 	exportsCheckedAt time.Time
 	// No spill or storage replica has a row of droppedRound. The replicas are compared with awaitedLayout next.
 	droppedRound  layout.Round
 	awaitedLayout *layout.Layout
-	// salvageVersion is the layout version that planSalvage has skipped to.
-	salvageVersion layout.Version
 }
 
 // runLeadership serves as the leader until ctx ends.
@@ -104,7 +102,6 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 	ticker := time.NewTicker(planInterval)
 	defer ticker.Stop()
 	nodeCount, lastJoin := 0, time.Now()
-	pause := rebalancePause{stalledSince: time.Now()}
 	for {
 		select {
 		case <-ticker.C:
@@ -130,13 +127,8 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 			layoutInput := l.buildLayoutInput(d.base, input)
 			permitWipes(d, layoutInput)
 			l.advanceDroppedRound(input.Map, &layoutInput.Layout.Layout, input.Replicas)
-			l.planLayout(d, input, layoutInput)
+			l.planLayout(d, layoutInput)
 			if len(input.Map.Partitions) > 0 {
-				input.RequestRelease = l.config.RequestRelease
-				if l.config.LedgerHead != nil {
-					isUp := func(node cluster.NodeID) bool { return input.Nodes[node].Up }
-					input.IsRebalancingPaused = pause.update(time.Now(), l.config.LedgerHead(), l.Completed().Sequence, hasJoiningReplica(input.Map, isUp))
-				}
 				d.setPlan(placement.PlanStep(input))
 				return nil
 			}

@@ -19,8 +19,6 @@ const (
 	downIntervalCount = 4
 	// stableDelay is how long a node is up before load moves to it.
 	stableDelay = 5 * time.Second
-	// The nodes of one outage return within returnSpread of each other.
-	returnSpread = 30 * time.Second
 	// A node is slow while an fsync takes longer than both slowSyncLatency and
 	// slowSyncFactor times the median of the cluster, and for slowHoldTime after.
 	slowSyncLatency = 200 * time.Millisecond
@@ -30,21 +28,12 @@ const (
 	slowProbeDelay  = 40 * time.Millisecond
 	slowProbeFactor = 8
 	delayedHoldTime = time.Minute
-	// leaderCooldown lets the loads settle after a change of leader, which itself costs the build of a segment from the log.
-	leaderCooldown = 30 * time.Second
-	// A delay within catchUpTime of a return is probably that of catching up, and lasts only for stableDelay.
-	catchUpTime = 30 * time.Second
-	// A collector above busyUtilization that receives overloadFactor times the mean is delayed by
-	// its load, which would follow its leaderships to the next node.
-	busyUtilization = 0.7
-	overloadFactor  = 1.2
 )
 
 // The values of NodeStatus.State.
 const (
 	StateUp             = client.NodeUp
 	StateDown           = client.NodeDown
-	StateUnknown        = client.NodeUnknown
 	StateRecovering     = client.NodeRecovering
 	StateDraining       = client.NodeDraining
 	StateDecommissioned = client.NodeDecommissioned
@@ -70,10 +59,8 @@ type contact struct {
 	shardReport                *catalog.NodeReport
 	syncLatency                time.Duration
 	// lastHeard is zero until the first call; upSince is the end of the last outage.
-	lastHeard, upSince, lastSlow, delayedUntil time.Time
-	isDown, isQuarantined                      bool
-	// returnedAt is zero unless this leader has counted the node as down.
-	returnedAt time.Time
+	lastHeard, upSince, lastSlow, lastDelayed time.Time
+	isDown, isQuarantined                     bool
 	// downCounter is the value of liveness.version.Counter when either last changed.
 	downCounter uint64
 }
@@ -90,11 +77,8 @@ func (c *contact) getReport(record *nodeRecord) *cluster.Report {
 
 // leaderHint is the last reported leader of a partition.
 type leaderHint struct {
-	// movedAt is when node replaced another leader.
-	movedAt                      time.Time
 	node                         cluster.NodeID
 	recoveryCount, term, counter uint64
-	reportedAt                   time.Time
 }
 
 // liveness holds the heartbeats that one leadership has received. A node that it
@@ -130,9 +114,6 @@ func (l *liveness) setDownLocked(c *contact, isDown bool) {
 	if c.isDown != isDown {
 		l.version.Counter++
 		c.isDown, c.downCounter = isDown, l.version.Counter
-		if !isDown {
-			c.returnedAt = time.Now()
-		}
 	}
 }
 
@@ -200,10 +181,7 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 			l.version.Counter++
 			hint.counter = l.version.Counter
 		}
-		if hint.node != id && hint.node != 0 {
-			hint.movedAt = time.Now()
-		}
-		l.leaders[partition.ID] = leaderHint{movedAt: hint.movedAt, node: id, recoveryCount: partition.LogRecoveryCount, term: report.Term, counter: hint.counter, reportedAt: time.Now()}
+		l.leaders[partition.ID] = leaderHint{node: id, recoveryCount: partition.LogRecoveryCount, term: report.Term, counter: hint.counter}
 	}
 }
 
@@ -264,7 +242,6 @@ func (l *liveness) detectFailures(current *state) bool {
 	isComplete := true
 	_, interval := GetHeartbeatTiming(len(current.nodes))
 	var latencies, delays []time.Duration
-	var totalAppendRate float32
 	for id, record := range current.nodes {
 		c := l.getContactLocked(id)
 		if record.Decommissioned || l.getSilenceLocked(c) > downIntervalCount*interval {
@@ -275,7 +252,6 @@ func (l *liveness) detectFailures(current *state) bool {
 		}
 		if c.getProbeDelay() > 0 {
 			delays = append(delays, c.getProbeDelay())
-			totalAppendRate += c.report.Load.AppendRate
 		}
 		isComplete = isComplete && (c.isDown || c.isUp())
 	}
@@ -285,21 +261,10 @@ func (l *liveness) detectFailures(current *state) bool {
 			c.lastSlow = time.Now()
 		}
 		if c.getProbeDelay() > maxDelay {
-			c.recordDelay(totalAppendRate / float32(len(delays)))
+			c.lastDelayed = time.Now()
 		}
 	}
 	return isComplete
-}
-
-// recordDelay marks c as delayed, unless its load explains the delay of its probes.
-func (c *contact) recordDelay(meanAppendRate float32) {
-	switch load := c.report.Load; {
-	case load.Utilization > busyUtilization && load.AppendRate > overloadFactor*meanAppendRate:
-	case time.Since(c.upSince) >= catchUpTime:
-		c.delayedUntil = time.Now().Add(delayedHoldTime)
-	case time.Until(c.delayedUntil) < stableDelay:
-		c.delayedUntil = time.Now().Add(stableDelay)
-	}
 }
 
 // findMedian sorts values, and returns 0 if there is none.
@@ -342,8 +307,6 @@ func (l *liveness) listStatuses(current *state) map[cluster.NodeID]NodeStatus {
 			nodeStatus.State = StateDecommissioned
 		case c.isDown || nodeStatus.Replaced:
 			nodeStatus.State = StateDown
-		case c.lastHeard.IsZero() && !record.Quarantined:
-			nodeStatus.State = StateUnknown
 		case record.Dismissed:
 			nodeStatus.State = StateDraining
 		case nodeStatus.Report == nil || !nodeStatus.Report.Serving:
@@ -374,14 +337,13 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 			Up:       c.isUp(),
 			Down:     c.isDown,
 			Slow:     !c.lastSlow.IsZero() && time.Since(c.lastSlow) < slowHoldTime,
-			Delayed:  time.Now().Before(c.delayedUntil),
+			Delayed:  !c.lastDelayed.IsZero() && time.Since(c.lastDelayed) < delayedHoldTime,
 			Draining: record.Dismissed,
 			Lost:     c.isDown && l.getSilenceLocked(c) > repairDelay,
 			Unusable: record.Quarantined || record.Decommissioned || (record.Replaced && !c.isUp()),
 		}
 		if report := c.getReport(record); condition.Up && report != nil {
 			condition.Stable = report.Serving && !condition.Slow && time.Since(c.upSince) > stableDelay
-			condition.HasJustReturned = time.Since(c.returnedAt) < returnSpread
 			condition.AvailableBytes = report.DiskAvailableBytes
 			if isDedicated[id] {
 				condition.Load = report.Load
@@ -391,7 +353,7 @@ func (l *liveness) buildInput(current *state, repairDelay time.Duration) placeme
 			}
 			for _, leader := range report.Leaders {
 				if hint := l.leaders[leader.Partition]; hint.node == id && hint.term == leader.Term {
-					input.Leaders[leader.Partition] = placement.Leader{Node: id, Report: leader, IsRecent: time.Since(hint.movedAt) < leaderCooldown}
+					input.Leaders[leader.Partition] = placement.Leader{Node: id, Report: leader}
 				}
 			}
 		}

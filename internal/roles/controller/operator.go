@@ -154,7 +154,7 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 	if err := l.waitForLiveness(ctx, nodes...); err != nil {
 		return nil, err
 	}
-	recovery, awaitsSalvage := &client.Recovery{Partition: uint32(request.Partition)}, false
+	recovery := &client.Recovery{Partition: uint32(request.Partition)}
 	err := l.update(ctx, func(d *draft) error {
 		previous, err := listRecoveries(l.group)
 		if err != nil {
@@ -170,17 +170,15 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 		input := l.buildInput(d.base)
 		var shardLosses []catalog.ShardLoss
 		d.Layout, shardLosses = catalog.RecoverShards(l.buildLayoutInput(d.base, input))
+		if d.Layout != nil && d.Header.Adoption.MustSkipLayoutNumbers {
+			return errLayoutNotCurrent
+		}
 		// Shards hold records of every partition, so the request for any partition covers them.
 		plan, loss, err := placement.RecoverPartition(input, request.Partition)
-		if err != nil && (d.Layout == nil || !errors.Is(err, placement.ErrNothingToRecover)) {
-			return err
-		}
-		if awaitsSalvage = d.Header.Adoption.MustSkipLayoutNumbers; awaitsSalvage {
-			d.Layout = nil
-			d.setPlan(placement.AbandonFailedReplicas(input, request.Partition, loss))
-			return nil
-		} else if err == nil {
+		if err == nil {
 			d.setPlan(plan)
+		} else if d.Layout == nil || !errors.Is(err, placement.ErrNothingToRecover) {
+			return err
 		}
 		var descriptions []string
 		if loss.Seed != 0 {
@@ -193,7 +191,7 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 				"all idempotency records and drop counts of the partition are lost, so a retry of an earlier batch is stored again", loss.MayBeLostAfter))
 		}
 		if loss.LostThrough != 0 {
-			recovery.LostAfter, recovery.LostThrough = loss.LostAfter, &loss.LostThrough
+			recovery.LostAfter, recovery.LostThrough = d.base.layout.GetFrontier(request.Partition), &loss.LostThrough
 			descriptions = append(descriptions, fmt.Sprintf("no storage replica survives; the records above offset %d and through offset %d are lost", recovery.LostAfter, loss.LostThrough))
 		}
 		if len(loss.Damage) > 0 {
@@ -211,8 +209,6 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 	})
 	if err != nil {
 		return nil, err
-	} else if awaitsSalvage {
-		return nil, errLayoutNotCurrent
 	}
 	l.env.Logger.Warn("recovered a partition", "partition", request.Partition, "loss", recovery.Description)
 	return recovery, nil

@@ -21,6 +21,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
@@ -60,19 +61,16 @@ type Config struct {
 	Clock *clusterclock.Clock
 	// Layout.CopyCount also applies to the storage replicas of partitions. Its default is 2.
 	Layout catalog.Config
-	// ReadExportPin returns the minimum of the pins of the exports that need links. It may be nil.
-	ReadExportPin func(control.Reader, *cluster.Map) (catalog.LinkPin, error)
-	// RequestRelease is placement.Input.RequestRelease.
-	RequestRelease func(cluster.PartitionID, cluster.NodeID) bool
+	// ReadExportRound returns the lowest committed round at the start of a live export. It may be nil.
+	ReadExportRound func(control.Reader, *cluster.Map) (layout.Round, error)
 }
 
 // Service is the controller on one node. Its methods are safe for concurrent use.
 type Service struct {
-	env       platform.Env
-	config    Config
-	group     *control.Group
-	transport *transport.Transport
-	localID   cluster.NodeID
+	env     platform.Env
+	config  Config
+	group   *control.Group
+	localID cluster.NodeID
 	// ledger may be nil.
 	ledger Ledger
 
@@ -92,7 +90,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
 	config.Clock = cmp.Or(config.Clock, clusterclock.New(0))
 	config.Layout.CopyCount = cmp.Or(config.Layout.CopyCount, placement.StorageReplicaCount)
-	s := &Service{env: env, config: config, group: group, transport: t, localID: t.LocalID(), updateSemaphore: platform.NewSemaphore(1)}
+	s := &Service{env: env, config: config, group: group, localID: t.LocalID(), updateSemaphore: platform.NewSemaphore(1)}
 	s.state.Store(newEmptyState())
 	s.completed.Store(&watermark.Stamp{})
 	s.changeCommand = control.RegisterCommand(group, "controller.change", s.applyChange)

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - A read covers each partition above the frontier and each link shard under one layout,
-//     or fails. It may return a row twice. On the leader, it follows the rounds that overtake it.
+//     or fails. It may return a row twice.
 //   - A trace gets a tombstone for an erasure only after every partition has been read through
 //     the entry of that erasure, so all values that were acknowledged before it count (I13).
 //   - Rows are masked by the link tombstones of the ledger, so a repeated pass finds only the remainder.
@@ -15,16 +15,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
-	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
@@ -39,15 +35,8 @@ const (
 	// maxRequestTraceCount at a time. Each range is adjacent in the indexes.
 	defaultBufferedTraceCount = 2 << 20
 	maxRequestTraceCount      = 32 << 10
-	// erasureEntryDelay spans an election and a cut. A pass waits longer, because
-	// the next one would ask a partition that lags for a later entry and a later cut.
-	erasureEntryDelay   = 8 * time.Second
-	erasureEntryTimeout = time.Minute
-	minRetryDelay       = 100 * time.Millisecond
-	maxRetryDelay       = time.Second
-	// Every storage node gets every trace of a pass. traceBytesPerCoreSecond of them leave
-	// the controller leader two thirds of its time on a machine that needs 9 ns to send a byte.
-	traceBytesPerCoreSecond = 32 << 20
+	// erasureEntryTimeout spans an election and a cut.
+	erasureEntryTimeout = 8 * time.Second
 )
 
 // Config is what a Finder needs.
@@ -60,8 +49,6 @@ type Config struct {
 	Horizon   time.Duration
 	// Retention is that of the storage replicas; 0 is unlimited.
 	Retention time.Duration
-	// FindSpillBelow, unless nil, returns a node whose spill may have rows at or below the offset of a partition, or 0.
-	FindSpillBelow func(offsets map[cluster.PartitionID]uint64) (cluster.NodeID, cluster.PartitionID)
 }
 
 // Finder runs passes. It is safe for concurrent use.
@@ -69,14 +56,11 @@ type Finder struct {
 	Config
 	router             *routing.Router
 	bufferedTraceCount int
-	// bandwidth has a token for each byte of traces that a paced pass sends.
-	bandwidth *rate.Limiter
 }
 
 // NewFinder returns a Finder.
 func NewFinder(config Config) *Finder {
-	bandwidth := rate.NewLimiter(rate.Limit(platform.GetCoreCount()*traceBytesPerCoreSecond), 4*maxRequestTraceCount*traceBytes)
-	return &Finder{Config: config, router: routing.NewRouter(config.View), bufferedTraceCount: defaultBufferedTraceCount, bandwidth: bandwidth}
+	return &Finder{Config: config, router: routing.NewRouter(config.View), bufferedTraceCount: defaultBufferedTraceCount}
 }
 
 // Cursor is a position before which no pending marker lacks its tombstone. The zero value is the start.
@@ -103,8 +87,6 @@ type Request struct {
 	Cursor Cursor
 	// Commit appends found to the ledger, and returns the new head. Calls do not overlap.
 	Commit func(ctx context.Context, found Findings) (head uint64, err error)
-	// ReportDelay, unless nil, gets a *SourceError for a partition that is overdue, on the goroutine of the pass.
-	ReportDelay func(error)
 }
 
 // Findings is a part of the result of a pass.
@@ -125,18 +107,14 @@ type pass struct {
 	traces  []record.TraceDigest
 	// hasDeferredMarker is set once a pending marker of an erasure after Through was left to a later pass.
 	hasDeferredMarker bool
-	// isOnLeader is set on the controller leader, whose passes are paced.
-	isOnLeader bool
-	// hasFailed holds the nodes on which a read has failed, so that later reads try them last.
-	hasFailed map[cluster.NodeID]bool
-	// expiredOffsets, unless nil, gets the offset of each partition through which retention has left nothing to read.
-	expiredOffsets map[cluster.PartitionID]uint64
+	// maxArrival is SubjectRequest.MaxArrival.
+	maxArrival time.Duration
 }
 
 // FindLinks commits the link tombstones for request. A failure to read is a *SourceError.
 func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error) {
 	// The rounds through this one hold only rows that precede p.offsets.
-	p, round := &pass{Finder: f, Request: request, isOnLeader: true}, f.GetLayout().Committed
+	p, round := &pass{Finder: f, Request: request}, f.GetLayout().Committed
 	if err := p.waitForErasureEntries(ctx); err != nil {
 		return request.Cursor, err
 	}
@@ -145,8 +123,6 @@ func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error)
 		if start = request.Cursor; slices.Equal(start.offsets, p.offsets) {
 			return Cursor{round, p.offsets}, nil
 		}
-	} else {
-		p.expiredOffsets = map[cluster.PartitionID]uint64{}
 	}
 	var resolveError error
 	_, err := p.readRows(ctx, readRequest{}, start, func(found *row) error {
@@ -158,85 +134,41 @@ func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error)
 	if err == nil {
 		err = p.resolveBufferedTraces(ctx)
 	}
-	if err == nil {
-		err = p.checkExpiredSpills()
-	}
 	if err != nil || p.hasDeferredMarker {
 		return request.Cursor, err
 	}
 	return Cursor{round, p.offsets}, nil
 }
 
-// checkExpiredSpills fails while the spill of a follower has rows whose link rows no readable copy has (I13).
-func (p *pass) checkExpiredSpills() error {
-	if len(p.expiredOffsets) == 0 || p.FindSpillBelow == nil {
-		return nil
-	}
-	node, id := p.FindSpillBelow(p.expiredOffsets)
-	if node == 0 {
-		return nil
-	}
-	return &SourceError{
-		Consumer: cluster.Consumer{Kind: cluster.ConsumerSpill, Node: node, Partition: &id},
-		Cause:    fmt.Errorf("a spill of partition %d has not dropped the expired offsets through %d", id, p.expiredOffsets[id]),
-	}
-}
-
 // waitForErasureEntries sets p.offsets and p.leaders.
 func (p *pass) waitForErasureEntries(ctx context.Context) error {
 	p.offsets, p.leaders = make([]uint64, len(p.Map.Partitions)), make([]cluster.NodeID, len(p.Map.Partitions))
-	ctx, cancel := context.WithTimeout(ctx, erasureEntryTimeout)
-	defer cancel()
-	// The calls wait for cuts, and their messages are small, so all run at once.
 	group, ctx := errgroup.WithContext(ctx)
-	isDone := make([]atomic.Bool, len(p.Map.Partitions))
+	// The calls wait for cuts, and their messages are small.
+	group.SetLimit(8 * maxConcurrentCallCount)
 	for _, placement := range p.Map.Partitions {
 		group.Go(func() error {
-			defer isDone[placement.ID].Store(true)
-			return p.waitForErasureEntry(ctx, placement.ID)
-		})
-	}
-	result := make(chan error)
-	go func() { result <- group.Wait() }()
-	for {
-		select {
-		case err := <-result:
-			return err
-		case <-time.After(erasureEntryDelay):
-		}
-		for index := range isDone {
-			if p.ReportDelay != nil && !isDone[index].Load() {
-				p.ReportDelay(p.newLogError(cluster.PartitionID(index), context.DeadlineExceeded))
-				break
-			}
-		}
-	}
-}
-
-func (p *pass) waitForErasureEntry(ctx context.Context, id cluster.PartitionID) error {
-	request := &partitionrpc.WaitForErasureRequest{Partition: id, Sequence: p.Through}
-	for backoff := (platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}); ; {
-		err := p.router.CallLeader(ctx, id, func(ctx context.Context, leader cluster.NodeID) error {
-			response, err := partitionrpc.WaitForErasureMethod.Call(ctx, p.Transport, transport.To(leader), request)
+			ctx, cancel := context.WithTimeout(ctx, erasureEntryTimeout)
+			defer cancel()
+			request := &partitionrpc.WaitForErasureRequest{Partition: placement.ID, Sequence: p.Through}
+			err := p.router.CallLeader(ctx, placement.ID, func(ctx context.Context, leader cluster.NodeID) error {
+				response, err := partitionrpc.WaitForErasureMethod.Call(ctx, p.Transport, transport.To(leader), request)
+				if err == nil {
+					p.offsets[placement.ID], p.leaders[placement.ID] = response.Offset, leader
+				}
+				return err
+			})
 			if err == nil {
-				p.offsets[id], p.leaders[id] = response.Offset, leader
+				return nil
 			}
-			return err
+			node := cmp.Or(p.router.GuessLeader(placement.ID), placement.GetPreferredNode())
+			return &SourceError{
+				Consumer: cluster.Consumer{Kind: cluster.ConsumerLog, Node: node, Partition: &placement.ID},
+				Cause:    fmt.Errorf("wait for erasure entry %d in partition %d: %w", p.Through, placement.ID, err),
+			}
 		})
-		if err == nil {
-			return nil
-		}
-		if !status.Is(err, status.Unavailable) || backoff.Wait(ctx) != nil {
-			return p.newLogError(id, err)
-		}
 	}
-}
-
-func (p *pass) newLogError(id cluster.PartitionID, cause error) error {
-	return &SourceError{
-		Consumer: cluster.Consumer{Kind: cluster.ConsumerLog, Node: cmp.Or(p.router.GuessLeader(id), p.Map.Partitions[id].GetPreferredNode()), Partition: &id},
-		Cause:    fmt.Errorf("wait for erasure entry %d in partition %d: %w", p.Through, id, cause),
-	}
+	return group.Wait()
 }
 
 func (p *pass) resolveBufferedTraces(ctx context.Context) error {

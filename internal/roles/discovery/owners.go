@@ -8,6 +8,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
@@ -86,7 +87,7 @@ func (f *Finder) hasLostLinksSince(initial *layout.Layout, initialMap *cluster.M
 	}
 	return slices.ContainsFunc(f.View.Map().Partitions, func(placement cluster.Partition) bool {
 		earlier := initialMap.FindPartition(placement.ID)
-		return earlier != nil && (placement.LostThrough > earlier.LostThrough || placement.GapThrough > earlier.GapThrough || placement.GapReplica != earlier.GapReplica)
+		return earlier != nil && placement.LostThrough > earlier.LostThrough
 	})
 }
 
@@ -121,12 +122,14 @@ type SubjectRequest struct {
 	Head uint64
 	// TraceHashes holds sorted, distinct results of record.TraceDigest.Hash.
 	TraceHashes []uint64
+	// MaxArrival, if positive, excludes the windows with a later arrival.
+	MaxArrival time.Duration
 }
 
 // FindSubjects returns the subjects of each trace of request by its hash. Under load it waits for
 // a cut of every partition, however few those traces are.
 func (f *Finder) FindSubjects(ctx context.Context, request SubjectRequest) (map[uint64][]record.Owner, error) {
-	p := &pass{Finder: f, Request: Request{Map: request.Map, Through: request.Head, Head: request.Head}, isOnLeader: true}
+	p := &pass{Finder: f, Request: Request{Map: request.Map, Through: request.Head, Head: request.Head}, maxArrival: request.MaxArrival}
 	if err := p.waitForErasureEntries(ctx); err != nil {
 		return nil, err
 	}

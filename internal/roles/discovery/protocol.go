@@ -46,21 +46,8 @@ type readRequest struct {
 	After   uint64 `json:"after"`
 	Through uint64 `json:"through"`
 	// Traces is the concatenation of sorted trace digests.
-	Traces  []byte   `json:"-"`
+	Traces  []byte   `json:"traces,omitempty"`
 	Sources []source `json:"sources"`
-}
-
-// AppendBinary implements encoding.BinaryAppender: r.Traces with its length, then the other fields as JSON.
-func (r *readRequest) AppendBinary(dst []byte) ([]byte, error) {
-	encoded, err := json.Marshal(r)
-	return append(codec.AppendSized(slices.Grow(dst, binary.MaxVarintLen64+len(r.Traces)+len(encoded)), r.Traces), encoded...), err
-}
-
-// UnmarshalBinary implements encoding.BinaryUnmarshaler. r.Traces aliases data.
-func (r *readRequest) UnmarshalBinary(data []byte) error {
-	input := codec.Decoder{Data: data}
-	r.Traces = input.ReadSized()
-	return json.Unmarshal(input.Data, r)
 }
 
 // source is a link shard if Shard is set, else the spill or a storage replica of Partition.

@@ -70,19 +70,14 @@ func (p *pass) listTargets(pinned *layout.Layout, start Cursor) (targets []*targ
 			targets = append(targets, &target{source: source{Partition: placement.ID, After: after, Through: through}, nodes: p.listStorageNodes(placement.ID)})
 		}
 	}
-	return p.appendShardTargets(targets, pinned, start.round)
-}
-
-// appendShardTargets appends the link shards of pinned that have rounds above after.
-func (p *pass) appendShardTargets(targets []*target, pinned *layout.Layout, after layout.Round) []*target {
 	for _, window := range pinned.Windows {
-		if window.Through <= max(window.After, after) {
+		if window.Through <= max(window.After, start.round) || p.maxArrival > 0 && window.NewestArrival > p.maxArrival {
 			continue
 		}
 		for index, shard := range window.Shards[layout.LinkShard] {
 			if !shard.IsLost {
 				id := &layout.ShardID{Window: window.ID, Kind: layout.LinkShard, Index: uint32(index)}
-				targets = append(targets, &target{source: source{Shard: id, After: uint64(after), Through: uint64(window.Through)}, nodes: cluster.OrderForFailover(shard.Holders, p.isAvoided)})
+				targets = append(targets, &target{source: source{Shard: id, After: uint64(start.round), Through: uint64(window.Through)}, nodes: cluster.OrderForFailover(shard.Holders, p.View.IsDown)})
 			}
 		}
 	}
@@ -90,10 +85,8 @@ func (p *pass) appendShardTargets(targets []*target, pinned *layout.Layout, afte
 }
 
 func (p *pass) listStorageNodes(id cluster.PartitionID) []cluster.NodeID {
-	return cluster.OrderForFailover(p.Map.Partitions[id].ListStorageNodes(), p.isAvoided)
+	return cluster.OrderForFailover(p.Map.Partitions[id].ListStorageNodes(), p.View.IsDown)
 }
-
-func (p *pass) isAvoided(node cluster.NodeID) bool { return p.hasFailed[node] || p.View.IsDown(node) }
 
 // readRows calls visit, never concurrently, for each row after start that request selects.
 // A row may repeat. It returns the layout under which the read is complete.
@@ -122,30 +115,12 @@ func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, 
 		if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 			return nil, err
 		}
-		var newShards []*target
 		if slices.ContainsFunc(targets, p.hasDroppedRegroupedRows) {
-			// Only the controller leader is certain to know the round that took those rows.
-			if !p.isOnLeader {
-				return nil, status.Errorf(status.StaleLayout, "a copy has dropped rows above the frontier of layout version %d", pinned.Version)
-			}
-			// A restart would fail again for as long as a read takes longer than a round.
-			readThrough := pinned.Committed
-			pinned = p.GetLayout()
-			targets, newShards = advanceToFrontier(targets, pinned), p.appendShardTargets(nil, pinned, readThrough)
+			return nil, status.Errorf(status.StaleLayout, "a copy has dropped rows above the frontier of layout version %d", pinned.Version)
 		}
-		targets = append(slices.DeleteFunc(targets, p.applyOutcome), newShards...)
+		targets = slices.DeleteFunc(targets, p.applyOutcome)
 	}
 	return pinned, nil
-}
-
-// advanceToFrontier removes from targets the offsets that are regrouped under pinned.
-func advanceToFrontier(targets []*target, pinned *layout.Layout) []*target {
-	for _, current := range targets {
-		if current.Shard == nil {
-			current.After = max(current.After, pinned.GetFrontier(current.Partition))
-		}
-	}
-	return slices.DeleteFunc(targets, func(current *target) bool { return current.After >= current.Through })
 }
 
 // selectNode moves current to its next copy, and reports whether there is one.
@@ -174,31 +149,20 @@ func (p *pass) applyOutcome(current *target) bool {
 	switch {
 	case current.result.Error != nil:
 		current.recordFailure(current.result.Error)
-		if p.hasFailed == nil {
-			p.hasFailed = map[cluster.NodeID]bool{}
-		}
-		p.hasFailed[current.node] = true
 		return false
 	case current.IsSpill && storageThrough > current.After:
 		current.Through, current.nodes, current.failure = min(current.Through, storageThrough), p.listStorageNodes(current.Partition), nil
 		return false
-	case current.Shard == nil && current.result.Start > current.After && (len(current.nodes) > 0 || current.failure != nil || p.expiredOffsets != nil && !current.hasTriedSpill):
+	case current.Shard == nil && current.result.Start > current.After && (len(current.nodes) > 0 || current.failure != nil):
 		// Retention has shortened this copy. An unread one may still hold those rows, and their linked records.
 		current.Through = min(current.Through, current.result.Start)
 		return false
-	case current.Shard == nil && current.result.Start > current.After && p.expiredOffsets != nil:
-		p.expiredOffsets[current.Partition] = max(p.expiredOffsets[current.Partition], min(current.Through, current.result.Start))
 	}
 	return true
 }
 
-// readNode sets the result of each of targets. It fails only with an error of ctx or decode.
+// readNode sets the result of each of targets. It fails only with an error of decode.
 func (p *pass) readNode(ctx context.Context, node cluster.NodeID, request readRequest, targets []*target, decode func(frame []byte) ([]outcome, error)) error {
-	if p.isOnLeader && len(request.Traces) > 0 {
-		if err := p.bandwidth.WaitN(ctx, min(len(request.Traces), p.bandwidth.Burst())); err != nil {
-			return err
-		}
-	}
 	request.Sources = make([]source, len(targets))
 	for index, current := range targets {
 		request.Sources[index] = current.source

@@ -139,7 +139,7 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 			n.service = erasure.NewService(n.env, n.group, n.transport, controller.NewService(n.env, n.group, n.transport, controller.Config{
 				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: c.secret, LedgerHead: func() uint64 { return n.service.Head() },
 				Clock: identity.Clock(),
-			}), erasure.LinkConfig{Finder: &c.finder, Clock: identity.Clock(), Horizon: linkHorizon, IndexDirectory: directory + "/trace-index"})
+			}), erasure.LinkConfig{Finder: &c.finder, Clock: identity.Clock(), Horizon: linkHorizon, Retention: retention})
 			return n.group.Start(initialVoters)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/platform"
@@ -29,9 +28,9 @@ const (
 	maxPassGrowthFactor   = 8
 
 	// Under load a pass waits for the next cut of each partition. The pause after it is pauseFactor
-	// times its duration, so that erasures then share link entries and sweeps. It ends maxPassPeriod after the start of the pass.
-	pauseFactor   = 2
-	maxPassPeriod = 10 * time.Second
+	// times its duration, so that erasures then share link entries and sweeps.
+	pauseFactor = 2
+	maxPause    = 10 * time.Second
 
 	// A search for late links calls each partition, so their number sets its interval.
 	minScanInterval          = 10 * time.Second
@@ -54,14 +53,13 @@ type LinkConfig struct {
 	Finder  LinkFinder
 	Clock   *clusterclock.Clock
 	Horizon time.Duration
-	// IndexDirectory holds the index of downloaded traces while this controller leads.
-	IndexDirectory string
+	// Retention is that of the records; 0 is unlimited.
+	Retention time.Duration
 }
 
 // discoverer is the state of the discovery loop in one term.
 type discoverer struct {
 	*Service
-	traces             *traceIndex
 	cursor             discovery.Cursor
 	passTombstoneCount int
 	// A pass for new erasures starts no earlier than nextPassAt, and a pass for late links at nextScanAt.
@@ -74,10 +72,6 @@ type discoverer struct {
 func (s *Service) runDiscovery(ctx context.Context) {
 	d := &discoverer{Service: s, passTombstoneCount: minPassTombstoneCount, scannedAt: s.links.Clock.GetUptime(), nextScanAt: time.Now().Add(minScanInterval)}
 	defer s.discoveryStatus.Store(nil)
-	d.traces = newTraceIndex(s.env, s.group, s.links.IndexDirectory)
-	var indexer sync.WaitGroup
-	defer indexer.Wait()
-	indexer.Go(func() { d.traces.runUpdates(ctx) })
 	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for ctx.Err() == nil {
 		ledgerChanged := s.stateChanged.Changed()
@@ -186,7 +180,6 @@ func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tom
 		linkCount += len(found.Links)
 		return d.Head(), nil
 	}
-	request.ReportDelay = func(err error) { d.recordFailure(ctx, err) }
 	if d.cursor, err = d.links.Finder.FindLinks(ctx, request); err != nil {
 		return err
 	}
@@ -202,7 +195,7 @@ func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tom
 		d.passTombstoneCount = min(max(scaledCount, minPassTombstoneCount), maxPassTombstoneCount)
 	} else if tombstoneCount > 0 {
 		d.passTombstoneCount = max(min(2*tombstoneCount, d.passTombstoneCount), minPassTombstoneCount)
-		d.nextPassAt = startedAt.Add(min((1+pauseFactor)*time.Since(startedAt), maxPassPeriod))
+		d.nextPassAt = time.Now().Add(min(pauseFactor*time.Since(startedAt), maxPause))
 	}
 	// A pass leaves the markers of later erasures alone, so a backlog still hides late links.
 	if d.state.Load().Links.UnscannedSince != 0 && request.Through == request.Head {
@@ -239,7 +232,7 @@ func (d *discoverer) proposeLinks(ctx context.Context, links []tombstone.Link, r
 		return err
 	}
 	request.MatchedHead = d.Head()
-	sets, err := d.traces.listCandidateSets(links)
+	sets, err := listTraceSets(d.group, 0)
 	if err != nil {
 		return err
 	}

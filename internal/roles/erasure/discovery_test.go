@@ -22,7 +22,7 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-const linkHorizon = 2 * time.Minute
+const linkHorizon, retention = 2 * time.Minute, 4 * time.Minute
 
 // fakeFinder reports each of links once, in the first pass that reaches its erasure.
 type fakeFinder struct {
@@ -33,8 +33,8 @@ type fakeFinder struct {
 	failure error
 	// ownersByHash is what FindSubjects reads.
 	ownersByHash map[uint64]record.Owner
-	// lookupDuration is the duration of FindSubjects.
-	lookupDuration time.Duration
+	// lookupDuration is the duration of FindSubjects, and linkArrival the arrival of ownersByHash.
+	lookupDuration, linkArrival time.Duration
 }
 
 func (f *fakeFinder) update(change func()) {
@@ -80,7 +80,7 @@ func (f *fakeFinder) FindSubjects(_ context.Context, request discovery.SubjectRe
 	time.Sleep(duration)
 	f.update(func() {
 		for _, hash := range request.TraceHashes {
-			if owner, found := f.ownersByHash[hash]; found {
+			if owner, found := f.ownersByHash[hash]; found && (request.MaxArrival == 0 || f.linkArrival <= request.MaxArrival) {
 				subjectsByHash[hash] = []record.Owner{owner}
 			}
 		}

@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -21,8 +24,10 @@ import (
 const (
 	// A key with traceSetPrefix or traceHashesPrefix ends in the Head and the Number of a traceSet.
 	// traceHashesPrefix sorts first, so a restore adds no set before its hashes.
-	traceHashesPrefix = "e/h/"
-	traceSetPrefix    = "e/u/"
+	traceHashesPrefix  = "e/h/"
+	traceSetPrefix     = "e/u/"
+	traceHashesVersion = 1
+	traceHashBytes     = 8
 	// maxTraceSetBytes keeps a command with two sets near 0.5 MB.
 	maxTraceSetBytes     = 192 << 10
 	traceSetScanInterval = 5 * time.Second
@@ -30,21 +35,30 @@ const (
 	targetLookupTraceCount = 256 << 10
 )
 
-type traceSetID struct {
-	// Head is the head sequence at the download, and Number a hash of the content.
-	Head   uint64 `json:"head"`
-	Number uint64 `json:"number"`
+// TraceHashes is the concatenation of ascending big-endian results of record.TraceDigest.Hash.
+type TraceHashes []byte
+
+// EncodeTraceHashes encodes the sorted hashes.
+func EncodeTraceHashes(hashes []uint64) TraceHashes { return makeKey("", hashes...) }
+
+func (h TraceHashes) countHashes() int { return len(h) / traceHashBytes }
+
+func (h TraceHashes) getHash(index int) uint64 {
+	return binary.BigEndian.Uint64(h[index*traceHashBytes:])
 }
 
 // traceSet describes traces of a downloaded part, whose rows lack the owners that later links
 // give them. While it exists, each new link tombstone is compared with it. Once no further link
 // can arrive, the leader replaces it with the subjects of its traces.
 type traceSet struct {
-	traceSetID
+	// Head is the head sequence at the download, and Number a hash of the content.
+	Head   uint64                  `json:"head"`
+	Number uint64                  `json:"number"`
 	Export client.DownloadedExport `json:"export"`
 	// IsUnchecked is set for DownloadReport.IdentifiedTraces.
 	IsUnchecked bool `json:"is_unchecked,omitempty"`
-	// FinalLookupAt is a cluster uptime, or 0 until the leader has seen the set.
+	// NextLookupAt and FinalLookupAt are cluster uptimes. The first lookup sets them.
+	NextLookupAt  time.Duration `json:"next_lookup_at,omitempty"`
 	FinalLookupAt time.Duration `json:"final_lookup_at,omitempty"`
 }
 
@@ -53,13 +67,13 @@ func (s *traceSet) makeKey(prefix string) []byte { return makeKey(prefix, s.Head
 // addTraceSets stores the traces of report, and compares them with the link tombstones that its rows were not checked against.
 func addTraceSets(tx *control.Tx, head uint64, report *DownloadReport) error {
 	var sets []*traceSet
-	for index, hashes := range [...]SortedHashes{report.AnonymousTraces, report.IdentifiedTraces} {
+	for index, hashes := range [...]TraceHashes{report.AnonymousTraces, report.IdentifiedTraces} {
 		if len(hashes) == 0 {
 			continue
 		}
 		number := xxh3.HashSeed(hashes, xxh3.HashStringSeed(formatDownloadID(report.Export), uint64(index)))
-		set := &traceSet{traceSetID: traceSetID{head, number}, Export: report.Export, IsUnchecked: index == 1}
-		tx.Set(set.makeKey(traceHashesPrefix), hashes.encodeValue())
+		set := &traceSet{Head: head, Number: number, Export: report.Export, IsUnchecked: index == 1}
+		tx.Set(set.makeKey(traceHashesPrefix), append([]byte{traceHashesVersion}, hashes...))
 		if _, err := writeIfAbsent(tx, set.makeKey(traceSetPrefix), set); err != nil {
 			return err
 		}
@@ -87,19 +101,6 @@ func listTraceSets(reader control.Reader, minHead uint64) (sets []*traceSet, err
 	return sets, err
 }
 
-// selectTraceSets decodes only the sets for which isSelected returns true.
-func selectTraceSets(reader control.Reader, isSelected func(traceSetID) bool) (sets []*traceSet, err error) {
-	var decodeError error
-	err = reader.Scan([]byte(traceSetPrefix), control.PrefixEnd([]byte(traceSetPrefix)), false, func(key, encoded []byte) bool {
-		if isSelected(traceSetID{Head: binary.BigEndian.Uint64(key[len(traceSetPrefix):]), Number: getLastNumber(key)}) {
-			sets = append(sets, new(traceSet))
-			decodeError = decodeValue(key, encoded, sets[len(sets)-1])
-		}
-		return decodeError == nil
-	})
-	return sets, cmp.Or(err, decodeError)
-}
-
 // ListUnresolvedExports returns the IDs of the exports whose downloaded traces await their final lookup. An ID may repeat.
 func ListUnresolvedExports(reader control.Reader) (ids []string, err error) {
 	sets, err := listTraceSets(reader, 0)
@@ -110,12 +111,15 @@ func ListUnresolvedExports(reader control.Reader) (ids []string, err error) {
 }
 
 // readHashes returns nil if s is deleted.
-func (s *traceSet) readHashes(reader control.Reader) (SortedHashes, error) {
+func (s *traceSet) readHashes(reader control.Reader) (TraceHashes, error) {
 	encoded, found, err := reader.Get(s.makeKey(traceHashesPrefix))
 	if !found {
 		return nil, err
 	}
-	return decodeSortedHashes(s.makeKey(traceHashesPrefix), encoded)
+	if len(encoded) == 0 || encoded[0] != traceHashesVersion {
+		return nil, fmt.Errorf("the trace hashes of export %s do not start with version %d", s.Export.ExportID, traceHashesVersion)
+	}
+	return encoded[1:], nil
 }
 
 // matchTraceSets returns a report for each of sets that links tie to a further subject or erasure.
@@ -138,7 +142,7 @@ func matchTraceSets(reader control.Reader, sets []*traceSet, links []tombstone.L
 		report := DownloadReport{Export: set.Export, IsUnchecked: set.IsUnchecked}
 		for _, erased := range sorted {
 			hash := erased.Trace.Hash()
-			if hashes = hashes.skipBelow(hash); !hashes.startsWith(hash) {
+			if hashes = hashes.skipBelow(hash); hashes.countHashes() == 0 || hashes.getHash(0) != hash {
 				continue
 			}
 			if link.GetKind(erased.Owner) == link.Subject {
@@ -157,6 +161,15 @@ func matchTraceSets(reader control.Reader, sets []*traceSet, links []tombstone.L
 	return reports, nil
 }
 
+// skipBelow returns the hashes of h that are at least hash, by exponential search.
+func (h TraceHashes) skipBelow(hash uint64) TraceHashes {
+	end := 0
+	for end < h.countHashes() && h.getHash(end) < hash {
+		end = 2*end + 1
+	}
+	return h[traceHashBytes*sort.Search(min(end, h.countHashes()), func(index int) bool { return h.getHash(index) >= hash }):]
+}
+
 // recordLinkedDownloads compares sets with the link entries of the command that ended at the sequence through.
 func recordLinkedDownloads(tx *control.Tx, sets []*traceSet, through uint64) error {
 	if len(sets) == 0 {
@@ -173,7 +186,7 @@ func recordLinkedDownloads(tx *control.Tx, sets []*traceSet, through uint64) err
 	return recordMatches(tx, reports...)
 }
 
-// traceLookupResult is the result of the lookup of the traces of Set if IsFinal. Otherwise it only stores Set.
+// traceLookupResult is the result of one lookup of the traces of Set.
 type traceLookupResult struct {
 	Set     traceSet       `json:"set"`
 	Report  DownloadReport `json:"report"`
@@ -190,13 +203,12 @@ func (w *ledgerWriter) applyTraceLookup(result *traceLookupResult) error {
 	return recordMatches(w.tx, result.Report)
 }
 
-// runTraceLookups looks up the trace sets that are due while this controller leads. No erasure
-// waits for it. The sets share lookups, because the fixed cost of each is seconds.
+// runTraceLookups looks up the trace sets that are due while this controller leads. No erasure waits
+// for it. Neither does retention, so the sets share lookups: the fixed cost of each is seconds.
 func (s *Service) runTraceLookups(ctx context.Context) {
-	dueTimes := map[traceSetID]time.Duration{}
 	for delay, hasFailed := traceSetScanInterval, false; platform.Sleep(ctx, delay) == nil; {
 		startedAt := time.Now()
-		hasBacklog, err := s.lookUpDueTraceSets(ctx, dueTimes)
+		hasBacklog, err := s.lookUpDueTraceSets(ctx)
 		if err != nil && !hasFailed && ctx.Err() == nil {
 			s.env.Logger.Warn("the lookup of downloaded traces has failed and will be retried", "error", err)
 		}
@@ -207,46 +219,65 @@ func (s *Service) runTraceLookups(ctx context.Context) {
 	}
 }
 
-// lookUpDueTraceSets schedules the new sets and runs at most one lookup. dueTimes caches the FinalLookupAt of the sets that are not due.
-func (s *Service) lookUpDueTraceSets(ctx context.Context, dueTimes map[traceSetID]time.Duration) (hasBacklog bool, err error) {
-	now := s.links.Clock.GetUptime()
-	sets, err := selectTraceSets(s.group, func(id traceSetID) bool { return now >= dueTimes[id] })
+// lookUpDueTraceSets runs at most one early and one final lookup. An early lookup reads only
+// the link rows that retention may remove before the final one.
+func (s *Service) lookUpDueTraceSets(ctx context.Context) (hasBacklog bool, err error) {
+	sets, err := listTraceSets(s.group, 0)
 	if err != nil {
 		return false, err
 	}
-	var dueSets []*traceSet
+	now, horizon, retention := s.links.Clock.GetUptime(), s.links.Horizon, s.links.Retention
+	early, final := traceLookup{}, traceLookup{isFinal: true}
 	for _, set := range sets {
-		// A restored set can have the uptime of another cluster.
-		if latest := link.ComputeSettledThrough(s.links.Clock.GetUptime(), s.links.Horizon) + s.links.Horizon; set.FinalLookupAt == 0 || set.FinalLookupAt > latest {
+		// A restored set can have the uptimes of another cluster.
+		if latest := link.ComputeSettledThrough(now, horizon) + horizon; set.FinalLookupAt == 0 || set.FinalLookupAt > latest {
 			set.FinalLookupAt = latest
-			if err := propose(ctx, s.traceLookupCommand, &traceLookupResult{Set: *set}); err != nil {
-				return false, err
-			}
+		} else if now < set.NextLookupAt {
+			continue
 		}
-		if dueTimes[set.traceSetID] = set.FinalLookupAt; now >= set.FinalLookupAt {
-			delete(dueTimes, set.traceSetID)
-			dueSets = append(dueSets, set)
+		if now >= set.FinalLookupAt {
+			final.sets = append(final.sets, set)
+			continue
+		}
+		if early.sets, set.NextLookupAt = append(early.sets, set), set.FinalLookupAt; retention > 0 {
+			set.NextLookupAt, early.maxArrival = min(set.FinalLookupAt, now+retention/2), max(early.maxArrival, set.FinalLookupAt+horizon-retention)
 		}
 	}
-	setCount, err := s.runTraceLookup(ctx, dueSets)
-	return setCount < len(dueSets), err
+	for _, lookup := range [...]traceLookup{early, final} {
+		setCount, lookupError := s.runTraceLookup(ctx, lookup)
+		hasBacklog, err = hasBacklog || setCount < len(lookup.sets), errors.Join(err, lookupError)
+	}
+	return hasBacklog, err
 }
 
-// runTraceLookup replaces the first setCount of sets with the subjects of their traces.
-func (s *Service) runTraceLookup(ctx context.Context, sets []*traceSet) (setCount int, err error) {
-	request, hashesBySet := discovery.SubjectRequest{}, make([]SortedHashes, len(sets))
-	for ; setCount < len(sets) && len(request.TraceHashes) < targetLookupTraceCount; setCount++ {
-		if hashesBySet[setCount], err = sets[setCount].readHashes(s.group); err != nil {
+// traceLookup lists the sets that are due for an early lookup, or for the final one.
+type traceLookup struct {
+	sets    []*traceSet
+	isFinal bool
+	// maxArrival is discovery.SubjectRequest.MaxArrival. If it is 0, an early lookup reads nothing.
+	maxArrival time.Duration
+}
+
+// runTraceLookup records the subjects of the traces of the first setCount sets of lookup.
+func (s *Service) runTraceLookup(ctx context.Context, lookup traceLookup) (setCount int, err error) {
+	request, hashesBySet := discovery.SubjectRequest{MaxArrival: lookup.maxArrival}, make([]TraceHashes, len(lookup.sets))
+	for ; setCount < len(lookup.sets) && len(request.TraceHashes) < targetLookupTraceCount; setCount++ {
+		if !lookup.isFinal && lookup.maxArrival == 0 {
+			continue
+		}
+		if hashesBySet[setCount], err = lookup.sets[setCount].readHashes(s.group); err != nil {
 			return 0, err
 		}
-		request.TraceHashes = hashesBySet[setCount].appendHashes(request.TraceHashes)
+		for index := range hashesBySet[setCount].countHashes() {
+			request.TraceHashes = append(request.TraceHashes, hashesBySet[setCount].getHash(index))
+		}
 	}
 	subjectsByHash, err := s.findSubjects(ctx, request)
 	if err != nil {
 		return 0, err
 	}
-	for setIndex, set := range sets[:setCount] {
-		result := &traceLookupResult{Set: *set, Report: DownloadReport{Export: set.Export, IsUnchecked: set.IsUnchecked}, IsFinal: true}
+	for setIndex, set := range lookup.sets[:setCount] {
+		result := &traceLookupResult{Set: *set, Report: DownloadReport{Export: set.Export, IsUnchecked: set.IsUnchecked}, IsFinal: lookup.isFinal}
 		for index := range hashesBySet[setIndex].countHashes() {
 			for _, owner := range subjectsByHash[hashesBySet[setIndex].getHash(index)] {
 				result.Report.Fingerprints = append(result.Report.Fingerprints, getFingerprint(owner.Digest))

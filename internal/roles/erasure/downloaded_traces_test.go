@@ -22,8 +22,8 @@ const anonymousTrace, identifiedTrace, absentTrace = 1, 2, 3
 func (n *testNode) recordTraceDownload() {
 	must(0, n.ledger.RecordDownload(context.Background(), erasure.DownloadReport{
 		Export:           client.DownloadedExport{ExportID: "ex-1", Caller: "analyst"},
-		AnonymousTraces:  erasure.EncodeSortedHashes([]uint64{1, 2, 3, 4, makeTrace(anonymousTrace).Hash()}),
-		IdentifiedTraces: erasure.EncodeSortedHashes([]uint64{makeTrace(identifiedTrace).Hash()}),
+		AnonymousTraces:  erasure.EncodeTraceHashes([]uint64{1, 2, 3, 4, makeTrace(anonymousTrace).Hash()}),
+		IdentifiedTraces: erasure.EncodeTraceHashes([]uint64{makeTrace(identifiedTrace).Hash()}),
 	}))
 }
 
@@ -105,34 +105,47 @@ func TestDownloadedTracesAreReplacedByTheirSubjects(t *testing.T) {
 }
 
 // Under load each FindSubjects waits for a cut of every partition, however few traces it has.
-func TestTraceSetsShareSlowLookups(t *testing.T) {
-	const exportCount, partCount, partTraceCount = 8, 16, 2500
-	runCluster(t, 4, func(t *testing.T, c *testCluster) {
-		node := c.nodes[3]
-		c.finder.update(func() { c.finder.ownersByHash, c.finder.lookupDuration = map[uint64]record.Owner{}, 3*time.Second })
-		for part := range exportCount * partCount {
-			exportID, hash := fmt.Sprint("ex-", part/partCount), makeTrace(part).Hash()
-			var hashes []uint64
-			for index := 1; index < partTraceCount; index++ {
-				hashes = append(hashes, uint64(index))
-			}
-			// Only the last part of each export has a link. Its rider has the name of the export.
-			if part%partCount == partCount-1 {
-				c.finder.update(func() { c.finder.ownersByHash[hash] = node.makeOwner(exportID) })
-			}
-			must(0, node.ledger.RecordDownload(t.Context(), erasure.DownloadReport{
-				Export: client.DownloadedExport{ExportID: exportID, Caller: "analyst"}, AnonymousTraces: erasure.EncodeSortedHashes(append(hashes, hash)),
-			}))
-		}
-		time.Sleep(2 * linkHorizon)
-		c.finder.update(func() { c.finder.ownersByHash, c.finder.lookupDuration = nil, 0 })
-		for index := range exportCount {
-			exportID := fmt.Sprint("ex-", index)
-			filed := node.erase("user.id", exportID)
-			node.waitForCompletion(filed)
-			if listed := node.verifyReceipt(filed).DownloadedExports; len(listed) != 1 || listed[0].ExportID != exportID {
-				t.Errorf("the receipt lists %+v, expected export %s", listed, exportID)
-			}
-		}
-	})
+func TestSlowLookupsOfManyTraceSetsPrecedeRetention(t *testing.T) {
+	const exportCount, partCount = 8, 16
+	for name, test := range map[string]struct {
+		// Retention removes the link rows expiryDelay after the downloads.
+		linkArrival, expiryDelay time.Duration
+		partTraceCount           int
+	}{
+		"final lookup":      {linkHorizon / 2, retention, 1},
+		"two early lookups": {time.Second, time.Minute, 2500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 4, func(t *testing.T, c *testCluster) {
+				node := c.nodes[3]
+				c.finder.update(func() {
+					c.finder.ownersByHash, c.finder.lookupDuration, c.finder.linkArrival = map[uint64]record.Owner{}, 3*time.Second, test.linkArrival
+				})
+				for part := range exportCount * partCount {
+					exportID, hash := fmt.Sprint("ex-", part/partCount), makeTrace(part).Hash()
+					var hashes []uint64
+					for index := 1; index < test.partTraceCount; index++ {
+						hashes = append(hashes, uint64(index))
+					}
+					// Only the last part of each export has a link. Its rider has the name of the export.
+					if part%partCount == partCount-1 {
+						c.finder.update(func() { c.finder.ownersByHash[hash] = node.makeOwner(exportID) })
+					}
+					must(0, node.ledger.RecordDownload(t.Context(), erasure.DownloadReport{
+						Export: client.DownloadedExport{ExportID: exportID, Caller: "analyst"}, AnonymousTraces: erasure.EncodeTraceHashes(append(hashes, hash)),
+					}))
+				}
+				time.Sleep(test.expiryDelay)
+				c.finder.update(func() { c.finder.ownersByHash, c.finder.lookupDuration = nil, 0 })
+				for index := range exportCount {
+					exportID := fmt.Sprint("ex-", index)
+					filed := node.erase("user.id", exportID)
+					node.waitForCompletion(filed)
+					if listed := node.verifyReceipt(filed).DownloadedExports; len(listed) != 1 || listed[0].ExportID != exportID {
+						t.Errorf("the receipt lists %+v, expected export %s", listed, exportID)
+					}
+				}
+			})
+		})
+	}
 }

@@ -23,15 +23,13 @@ type DownloadReport struct {
 	// Fingerprints lists the subjects of the downloaded rows, for later erasures. Each is
 	// the first 8 bytes of a digest as a little-endian integer.
 	Fingerprints []uint64 `json:"fingerprints,omitempty"`
-	// PackedFingerprints is set by RecordDownload, in place of at least minPackedCount Fingerprints.
-	PackedFingerprints SortedHashes `json:"packed_fingerprints,omitempty"`
 	// Rules is the rule version under which the rows were matched.
 	Rules uint64 `json:"rules,omitempty"`
 	// AnonymousTraces lists the traces of the downloaded rows without a subject or an owner,
 	// which are linked to every subject of their trace. IdentifiedTraces lists those of the
 	// other rows, which may name a value that prevents the link.
-	AnonymousTraces  SortedHashes `json:"anonymous_traces,omitempty"`
-	IdentifiedTraces SortedHashes `json:"identified_traces,omitempty"`
+	AnonymousTraces  TraceHashes `json:"anonymous_traces,omitempty"`
+	IdentifiedTraces TraceHashes `json:"identified_traces,omitempty"`
 	// CheckedSequence is the sequence through which no link tombstone erases those rows.
 	CheckedSequence uint64 `json:"checked_sequence,omitempty"`
 	// IsUnchecked is set if Sequences and Fingerprints were found through IdentifiedTraces.
@@ -44,20 +42,14 @@ func getFingerprint(digest record.SubjectDigest) uint64 { return binary.LittleEn
 // report.Sequences; it has no effect on a completed erasure. The first call for an
 // ExportID and Caller sets the time of the download.
 func (c *Client) RecordDownload(ctx context.Context, report DownloadReport) error {
-	if len(report.Fingerprints) >= minPackedCount {
-		sorted := slices.Clone(report.Fingerprints)
-		slices.Sort(sorted)
-		report.Fingerprints, report.PackedFingerprints = nil, EncodeSortedHashes(sorted)
-	}
 	for {
 		request := report
-		request.PackedFingerprints, report.PackedFingerprints = splitElements(report.PackedFingerprints, maxPackedBytes)
 		request.Sequences, report.Sequences = splitElements(report.Sequences, maxDownloadElementCount)
 		request.Fingerprints, report.Fingerprints = splitElements(report.Fingerprints, maxDownloadElementCount)
 		request.AnonymousTraces, report.AnonymousTraces = splitElements(report.AnonymousTraces, maxTraceSetBytes)
 		request.IdentifiedTraces, report.IdentifiedTraces = splitElements(report.IdentifiedTraces, maxTraceSetBytes)
 		_, err := callLeader(ctx, c, writeTimeout, recordDownloadMethod, &request)
-		if err != nil || len(report.Sequences)+len(report.Fingerprints)+len(report.PackedFingerprints)+len(report.AnonymousTraces)+len(report.IdentifiedTraces) == 0 {
+		if err != nil || len(report.Sequences)+len(report.Fingerprints)+len(report.AnonymousTraces)+len(report.IdentifiedTraces) == 0 {
 			return err
 		}
 	}
@@ -118,16 +110,18 @@ func recordMatches(tx *control.Tx, reports ...DownloadReport) error {
 				return err
 			}
 		}
-		if len(report.Fingerprints)+len(report.PackedFingerprints) == 0 {
+		if len(report.Fingerprints) == 0 {
 			continue
 		}
-		number := xxh3.Hash(slices.Concat(content, makeKey("", report.Fingerprints...), report.PackedFingerprints))
+		number := xxh3.Hash(append(content, makeKey("", report.Fingerprints...)...))
 		isNew, err := writeIfAbsent(tx, makeKey(recordedDownloadPrefix, number), recordedDownload{report.Export, state.Completed.Sequence, report.IsUnchecked})
 		if err != nil {
 			return err
 		}
 		if isNew {
-			report.writeSubjects(tx.Set, number)
+			for _, fingerprint := range report.Fingerprints {
+				tx.Set(makeKey(downloadedSubjectPrefix, fingerprint, number), nil)
+			}
 		}
 	}
 	return nil
@@ -138,6 +132,44 @@ func writeIfAbsent(tx *control.Tx, key []byte, value any) (isNew bool, err error
 		return false, err
 	}
 	return true, writeValue(tx, key, value)
+}
+
+// listSubjectDownloads returns the recorded downloads of the subject with fingerprint. cache holds decoded values by their number.
+func listSubjectDownloads(reader control.Reader, fingerprint uint64, cache map[uint64]*recordedDownload) (downloads []*recordedDownload, err error) {
+	var numbers []uint64
+	prefix := makeKey(downloadedSubjectPrefix, fingerprint)
+	if err := reader.Scan(prefix, control.PrefixEnd(prefix), false, func(key, _ []byte) bool {
+		numbers = append(numbers, getLastNumber(key))
+		return true
+	}); err != nil {
+		return nil, err
+	}
+	for _, number := range numbers {
+		if cache[number] == nil {
+			cache[number] = new(recordedDownload)
+			if _, err := readValue(reader, makeKey(recordedDownloadPrefix, number), cache[number]); err != nil {
+				return nil, err
+			}
+		}
+		downloads = append(downloads, cache[number])
+	}
+	return downloads, nil
+}
+
+// removeDuplicates removes the repeated elements of r, and the Fingerprints for which the ledger lists its download already.
+func (r *DownloadReport) removeDuplicates(reader control.Reader) (err error) {
+	slices.Sort(r.Sequences)
+	slices.Sort(r.Fingerprints)
+	r.Sequences = slices.Compact(r.Sequences)
+	cache := map[uint64]*recordedDownload{}
+	r.Fingerprints = slices.DeleteFunc(slices.Compact(r.Fingerprints), func(fingerprint uint64) bool {
+		downloads, listError := listSubjectDownloads(reader, fingerprint, cache)
+		err = cmp.Or(err, listError)
+		return slices.ContainsFunc(downloads, func(recorded *recordedDownload) bool {
+			return recorded.Export.ExportID == r.Export.ExportID && recorded.Export.Caller == r.Export.Caller && (r.IsUnchecked || !recorded.IsUnchecked)
+		})
+	})
+	return err
 }
 
 // listDownloads returns the downloads that held a subject of the completed erasure, or one of its traces.
@@ -156,19 +188,22 @@ func listDownloads(reader control.Reader, erasure erasureRecord) (listed []liste
 	}); err != nil {
 		return nil, err
 	}
-	var fingerprints []uint64
+	cache := map[uint64]*recordedDownload{}
 	for _, erased := range tombstones {
-		if erased.Sequence == tombstoneSequence {
-			fingerprints = append(fingerprints, getFingerprint(erased.Digest))
+		if erased.Sequence != tombstoneSequence {
+			continue
+		}
+		downloads, err := listSubjectDownloads(reader, getFingerprint(erased.Digest), cache)
+		if err != nil {
+			return nil, err
+		}
+		for _, download := range downloads {
+			if download.After < erasure.sequence {
+				listed = append(listed, listedDownload{download.Export, download.IsUnchecked})
+			}
 		}
 	}
-	downloads, err := listSubjectDownloads(reader, fingerprints)
-	for _, download := range downloads {
-		if download.After < erasure.sequence {
-			listed = append(listed, listedDownload{download.Export, download.IsUnchecked})
-		}
-	}
-	return listed, err
+	return listed, nil
 }
 
 // listOlderRuleDownloads returns the downloads whose rows were matched under older rules than erasure needs.

@@ -115,32 +115,20 @@ func (c *chunk) getRecord(sequence uint64) erasureRecord {
 	return erasureRecord{entry: c.Entries[sequence-c.After-1], sequence: sequence, requestedAt: c.RequestedAt, relocation: c.Relocation}
 }
 
-// parseChunkTime returns chunk.RequestedAt from the ledger value encoded, and reads no field after it.
+// parseChunkTime returns chunk.RequestedAt from the first bytes of the ledger value encoded.
 // If isParsed is false, the caller must decode the whole value.
 func parseChunkTime(encoded []byte) (requestedAt int64, isParsed bool) {
 	if !hasKnownVersion(encoded) {
 		return 0, false
 	}
-	for offset, depth, isQuoted := 1, 0, false; offset < len(encoded); offset++ {
-		switch character := encoded[offset]; {
-		case character == '\\':
-			offset++
-		case character == '"':
-			if isQuoted = !isQuoted; !isQuoted || depth != 1 {
-				continue
-			}
-			if rest, isTime := bytes.CutPrefix(encoded[offset:], []byte(`"requested_at":`)); isTime {
-				requestedAt, err := strconv.ParseInt(string(rest[:max(bytes.IndexAny(rest, ",}"), 0)]), 10, 64)
-				return requestedAt, err == nil
-			}
-		case isQuoted:
-		case character == '{':
-			depth++
-		case character == '}':
-			depth--
-		}
+	rest, hasAfter := bytes.CutPrefix(encoded[1:], []byte(`{"after":`))
+	rest, hasTime := bytes.CutPrefix(bytes.TrimLeft(rest, "0123456789"), []byte(`,"requested_at":`))
+	if !hasAfter || !hasTime {
+		return 0, false
 	}
-	return 0, false
+	digits, _, isComplete := bytes.Cut(rest, []byte(","))
+	requestedAt, err := strconv.ParseInt(string(digits), 10, 64)
+	return requestedAt, isComplete && err == nil
 }
 
 // completion is one advance of the completed stamp, which is also its key.

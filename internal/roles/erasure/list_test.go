@@ -62,14 +62,6 @@ func TestPeriodFilterIsExactAfterClockJumps(t *testing.T) {
 	}
 }
 
-func TestChunkTimeIsIndependentOfTheOrderOfFields(t *testing.T) {
-	for _, text := range []string{`{"requested_at":7,"after":1}`, `{"entries":[{"reference":"\"}","requested_at":1}],"after":1,"requested_at":7}`} {
-		if actual, isParsed := parseChunkTime(append([]byte{valueVersion}, text...)); !isParsed || actual != 7 {
-			t.Errorf("parseChunkTime(%s) = %d, %t, expected 7", text, actual, isParsed)
-		}
-	}
-}
-
 func FuzzParseChunkTime(f *testing.F) {
 	f.Add(uint64(0), int64(math.MinInt64), "", uint(30))
 	f.Add(uint64(math.MaxUint64), int64(1799416680000000000), strings.Repeat(`,"requested_at":1,`, 2), uint(0))

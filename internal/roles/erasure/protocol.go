@@ -90,10 +90,6 @@ type deltaRequest struct {
 	After uint64 `json:"after"`
 	// Wait asks a peer to fetch the next entry itself if it lacks it.
 	Wait bool `json:"wait,omitempty"`
-	// MaxCount, unless 0, bounds the tombstones in the response of a peer.
-	MaxCount int `json:"max_count,omitempty"`
-	// IsFallback is set by a node that asks the controller instead of its parent in the tree.
-	IsFallback bool `json:"is_fallback,omitempty"`
 }
 
 // statusList holds the statuses of several erasures. Those that wait for the

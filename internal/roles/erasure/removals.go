@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -14,12 +12,10 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -28,11 +24,8 @@ import (
 
 const (
 	removalCountPrefix = "e/n/"
-	// removalTimeout bounds the delay of a completion by a node that is up and does not answer.
-	removalTimeout = 30 * time.Second
-	releaseTimeout = 3 * time.Second
-	// downCheckInterval is how often the calls to nodes that are down are cancelled.
-	downCheckInterval = 500 * time.Millisecond
+	// removalTimeout bounds the delay of a completion. Every node has just acknowledged it.
+	removalTimeout = 3 * time.Second
 	// maxCollectedIDCount bounds the row IDs of all nodes at 64 MiB, and maxNodeIDCount those of one response.
 	maxCollectedIDCount       = 8 << 20
 	maxNodeIDCount            = 1 << 20
@@ -40,8 +33,6 @@ const (
 	minReleasedRowCount       = 16 << 10
 	rowIDBytes                = 8
 )
-
-var errMalformedRemovals = errors.New("a list of removed rows is truncated or malformed")
 
 // listRemovalsMethod is served by every node from tombstone.Removals.
 var listRemovalsMethod = transport.NewMethod[removalsRequest, removalsResponse]("erasure.list_removals")
@@ -53,49 +44,15 @@ type removalsRequest struct {
 	MaxIDCount int    `json:"max_id_count"`
 }
 
-// removalsResponse holds the results of tombstone.Removals.Collect.
 type removalsResponse struct {
-	incompleteThrough uint64
-	omittedCount      int
-	// erasures has, for each one, its sequence, a truncation flag, the number of its IDs and those.
-	// A burst has one for each erasure and node, so they stay encoded until they are merged.
-	erasures []byte
+	Erasures          []encodedRemovals `json:"erasures"`
+	IncompleteThrough uint64            `json:"incomplete_through"`
 }
 
-// AppendBinary implements encoding.BinaryAppender.
-func (r *removalsResponse) AppendBinary(dst []byte) ([]byte, error) {
-	return append(binary.AppendUvarint(binary.AppendUvarint(dst, r.incompleteThrough), uint64(r.omittedCount)), r.erasures...), nil
-}
-
-// UnmarshalBinary implements encoding.BinaryUnmarshaler. r aliases data.
-func (r *removalsResponse) UnmarshalBinary(data []byte) error {
-	input := codec.Decoder{Data: data}
-	r.incompleteThrough, r.omittedCount = input.ReadUvarint(), input.ReadCount(math.MaxInt32)
-	if r.erasures = input.Data; input.Failed {
-		return errMalformedRemovals
-	}
-	return nil
-}
-
-// mergeInto adds the rows of r to removed.
-func (r *removalsResponse) mergeInto(removed map[uint64]*tombstone.RemovedRows) error {
-	for input := (codec.Decoder{Data: r.erasures}); len(input.Data) > 0; {
-		sequence, isTruncated := input.ReadUvarint(), input.ReadUint8() != 0
-		ids := input.ReadBytes(uint64(input.ReadCount(math.MaxInt32)) * rowIDBytes)
-		if input.Failed {
-			return errMalformedRemovals
-		}
-		rows := removed[sequence]
-		if rows == nil {
-			rows = new(tombstone.RemovedRows)
-			removed[sequence] = rows
-		}
-		rows.IsTruncated = rows.IsTruncated || isTruncated
-		for id := range slices.Chunk(ids, rowIDBytes) {
-			rows.IDs = append(rows.IDs, binary.LittleEndian.Uint64(id))
-		}
-	}
-	return nil
+type encodedRemovals struct {
+	Sequence    uint64 `json:"sequence"`
+	IDs         []byte `json:"ids"`
+	IsTruncated bool   `json:"is_truncated,omitempty"`
 }
 
 // removalSummary is the part of a completion that leads to the counts of its erasures.
@@ -121,15 +78,14 @@ type countedRemovals struct {
 }
 
 func (c *Client) handleListRemovals(_ context.Context, _ cluster.NodeID, request *removalsRequest) (*removalsResponse, error) {
-	collected, incompleteThrough, omittedCount := c.tombstones.Removals().Collect(request.After, request.Through, request.MaxIDCount)
-	response := &removalsResponse{incompleteThrough: incompleteThrough, omittedCount: omittedCount}
+	collected, incompleteThrough := c.tombstones.Removals().Collect(request.After, request.Through, request.MaxIDCount)
+	response := &removalsResponse{IncompleteThrough: incompleteThrough}
 	for sequence, rows := range collected {
-		encoded := append(binary.AppendUvarint(response.erasures, sequence), codec.EncodeBool(rows.IsTruncated))
-		encoded = binary.AppendUvarint(encoded, uint64(len(rows.IDs)))
+		ids := make([]byte, 0, rowIDBytes*len(rows.IDs))
 		for _, id := range rows.IDs {
-			encoded = binary.LittleEndian.AppendUint64(encoded, id)
+			ids = binary.LittleEndian.AppendUint64(ids, id)
 		}
-		response.erasures = encoded
+		response.Erasures = append(response.Erasures, encodedRemovals{Sequence: sequence, IDs: ids, IsTruncated: rows.IsTruncated})
 	}
 	return response, nil
 }
@@ -186,13 +142,10 @@ func (c *removalCounter) countRemovals(ctx context.Context, before ledgerState, 
 	}); err != nil || len(sequences) == 0 {
 		return result, err
 	}
-	removed, responses := map[uint64]*tombstone.RemovedRows{}, c.collectRemovals(ctx, nodes, after, completed.Sequence)
-	for index, response := range responses {
-		if response == nil || response.mergeInto(removed) != nil {
-			response = &removalsResponse{incompleteThrough: completed.Sequence}
-		}
-		result.IncompleteThrough, responses[index] = max(result.IncompleteThrough, response.incompleteThrough), nil
-	}
+	removed, incompleteThrough := c.collectRemovals(ctx, nodes, &removalsRequest{
+		After: after, Through: completed.Sequence, MaxIDCount: min(maxCollectedIDCount/max(len(nodes), 1), maxNodeIDCount),
+	})
+	result.IncompleteThrough = max(result.IncompleteThrough, incompleteThrough)
 	for _, sequence := range sequences {
 		if rows := removed[sequence]; rows != nil {
 			rows.Compact()
@@ -213,90 +166,43 @@ func (c *removalCounter) releaseRemovals(ctx context.Context, counted *countedRe
 		return nil
 	}
 	after, err := findOpenStart(c.group, *c.state.Load())
-	if err != nil {
-		return err
+	if err == nil {
+		nodes, _ := listNodes(c.controller.Map())
+		c.collectRemovals(ctx, nodes, &removalsRequest{After: after, Through: after})
 	}
-	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
-	defer cancel()
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentRemovalCalls)
-	nodes, _ := listNodes(c.controller.Map())
-	for _, node := range nodes {
-		group.Go(func() error {
-			_, _ = listRemovalsMethod.Call(ctx, c.transport, transport.To(node), &removalsRequest{After: after, Through: after}) // The next count releases them too.
-			return nil
-		})
-	}
-	return group.Wait()
+	return err
 }
 
-// collectRemovals returns the response of each of nodes, or nil if it gave none. Each may send an equal share of
-// maxCollectedIDCount. The rows of a subject are on few nodes, so those that have more then divide the remainder.
-func (c *removalCounter) collectRemovals(ctx context.Context, nodes []cluster.NodeID, after, through uint64) []*removalsResponse {
+func (c *removalCounter) collectRemovals(ctx context.Context, nodes []cluster.NodeID, request *removalsRequest) (removed map[uint64]*tombstone.RemovedRows, incompleteThrough uint64) {
 	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
 	defer cancel()
-	request := removalsRequest{After: after, Through: through, MaxIDCount: min(maxCollectedIDCount/max(len(nodes), 1), maxNodeIDCount)}
-	responses := c.callNodes(ctx, nodes, request)
-	var truncatedNodes []cluster.NodeID
-	remainingCount := maxCollectedIDCount
-	for index, response := range responses {
-		if response != nil && response.omittedCount > 0 {
-			truncatedNodes = append(truncatedNodes, nodes[index])
-		} else if response != nil {
-			remainingCount -= len(response.erasures) / rowIDBytes
-		}
-	}
-	if shareCount := min(remainingCount/max(len(truncatedNodes), 1), maxNodeIDCount); shareCount > request.MaxIDCount {
-		request.MaxIDCount = shareCount
-		for truncatedIndex, response := range c.callNodes(ctx, truncatedNodes, request) {
-			index := slices.Index(nodes, truncatedNodes[truncatedIndex])
-			responses[index] = cmp.Or(response, responses[index])
-		}
-	}
-	return responses
-}
-
-// callNodes asks each of nodes until it answers, is down or ctx ends. Its element of the result is nil unless it answered.
-func (c *removalCounter) callNodes(ctx context.Context, nodes []cluster.NodeID, request removalsRequest) []*removalsResponse {
-	ctx, cancel := context.WithCancel(ctx)
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	defer cancel()
-	contexts, cancels := make([]context.Context, len(nodes)), make([]context.CancelFunc, len(nodes))
-	for index := range nodes {
-		contexts[index], cancels[index] = context.WithCancel(ctx)
-	}
-	watcher.Go(func() {
-		for platform.Sleep(ctx, downCheckInterval) == nil {
-			statuses := c.controller.ListNodeStatuses()
-			for index, node := range nodes {
-				// A node without a report has restarted or left, and lost its rows.
-				if statuses[node].State == controller.StateDown || statuses[node].Report == nil {
-					cancels[index]()
-				}
-			}
-		}
-	})
-	responses := make([]*removalsResponse, len(nodes))
+	removed = map[uint64]*tombstone.RemovedRows{}
+	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRemovalCalls)
-	for index, node := range nodes {
+	for _, node := range nodes {
 		group.Go(func() error {
-			for backoff := (platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}); ; {
-				response, err := listRemovalsMethod.Call(contexts[index], c.transport, transport.To(node), &request)
-				if err == nil {
-					responses[index] = response
-				}
-				if err == nil || backoff.Wait(contexts[index]) != nil {
-					return err
+			response, err := listRemovalsMethod.Call(ctx, c.transport, transport.To(node), request)
+			if err != nil {
+				response = &removalsResponse{IncompleteThrough: request.Through}
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			incompleteThrough = max(incompleteThrough, response.IncompleteThrough)
+			for _, encoded := range response.Erasures {
+				rows := cmp.Or(removed[encoded.Sequence], new(tombstone.RemovedRows))
+				removed[encoded.Sequence], rows.IsTruncated = rows, rows.IsTruncated || encoded.IsTruncated
+				for id := range slices.Chunk(encoded.IDs[:len(encoded.IDs)/rowIDBytes*rowIDBytes], rowIDBytes) {
+					rows.IDs = append(rows.IDs, binary.LittleEndian.Uint64(id))
 				}
 			}
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		c.env.Logger.Warn("a node did not list its removed rows", "after", request.After, "through", request.Through, "error", err)
 	}
-	return responses
+	return removed, incompleteThrough
 }
 
 // limitCompletion returns the stamp to complete, given that allowed may be: no erasure completes without its count.

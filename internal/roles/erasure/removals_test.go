@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -31,16 +29,6 @@ func TestRemovedCountIsExactOrLabelled(t *testing.T) {
 			return nil, errors.New("stalled")
 		})
 	}
-	// The node keeps sending heartbeats.
-	delayOther := func(c *testCluster) {
-		var hasFailed atomic.Bool
-		c.nodes[otherIndex].ledger.InterceptRemovals(func() error {
-			if time.Sleep(5 * time.Second); !hasFailed.Swap(true) {
-				return errors.New("overloaded")
-			}
-			return nil
-		})
-	}
 	for _, test := range []struct {
 		name                       string
 		firstOffsets, otherOffsets []uint64
@@ -51,7 +39,6 @@ func TestRemovedCountIsExactOrLabelled(t *testing.T) {
 		{"copies and repeated sweeps", []uint64{1, 2, 2}, []uint64{2, 3, 3}, func(*testCluster) {}, "3"},
 		{"restart", []uint64{1, 2}, []uint64{3}, restartOther, "at least 2"},
 		{"restart of the only node with rows", nil, []uint64{3}, restartOther, "unknown"},
-		{"node is slow, and fails once", []uint64{1}, []uint64{3}, delayOther, "2"},
 		{"node does not answer", []uint64{1}, []uint64{3}, stallOther, "at least 1"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -74,20 +61,4 @@ func TestRemovedCountIsExactOrLabelled(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestOneNodeMayListMoreThanItsShareOfRemovedRows(t *testing.T) {
-	runCluster(t, treeNodeCount, func(t *testing.T, c *testCluster) {
-		const rowCount = 250_000
-		first := c.nodes[0]
-		first.holdBack(cluster.ConsumerReader, watermark.Stamp{})
-		erasure := first.erase("user.id", "r-1")
-		for offset := range uint64(rowCount) {
-			first.tombstones.Removals().Add(erasure.Sequence, record.Position{Offset: offset})
-		}
-		first.setAdjustment(nil)
-		if actual := formatRemoved(first.waitForCompletion(erasure).RemovedRecords); actual != fmt.Sprint(rowCount) {
-			t.Errorf("the status counts %s, expected %d", actual, rowCount)
-		}
-	})
 }

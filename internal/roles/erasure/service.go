@@ -16,8 +16,6 @@ import (
 	"context"
 	"sync/atomic"
 
-	"golang.org/x/time/rate"
-
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
@@ -37,8 +35,6 @@ type Service struct {
 	metrics    *serviceMetrics
 	tracker    *tracker
 	links      LinkConfig
-	// fallbackLimiter has a token for each tombstone; see maxFallbackRate.
-	fallbackLimiter *rate.Limiter
 
 	fileCommand     control.Command[fileRequest, fileOutcome]
 	addRulesCommand control.Command[rulesRequest, client.RuleSet]
@@ -53,7 +49,6 @@ type Service struct {
 	unscannedCommand   control.Command[uptimeRequest, struct{}]
 	expireLinksCommand control.Command[uptimeRequest, struct{}]
 	traceLookupCommand control.Command[traceLookupResult, struct{}]
-	mergeBucketCommand control.Command[mergeBucketRequest, struct{}]
 	// discoveryStatus is nil on a follower.
 	discoveryStatus atomic.Pointer[discoveryStatus]
 
@@ -83,15 +78,16 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	s.unscannedCommand = registerLinkCommand(s, "erasure.set_unscanned_since", (*ledgerWriter).setUnscannedSince)
 	s.expireLinksCommand = registerLinkCommand(s, "erasure.expire_links", (*ledgerWriter).expireLinks)
 	s.traceLookupCommand = registerLinkCommand(s, "erasure.apply_trace_lookup", (*ledgerWriter).applyTraceLookup)
-	s.mergeBucketCommand = registerLinkCommand(s, "erasure.merge_bucket", (*ledgerWriter).applyMergeBucket)
 
 	control.HandleOnLeader(group, fileMethod, s.handleFile)
 	control.HandleOnLeader(group, addRulesMethod, s.handleAddRules)
 	control.HandleCommand(group, recordDownloadMethod, applyRecordDownload)
 	control.HandleCommand(group, fillGapsMethod, s.applyFillGaps)
 	control.HandleRead(group, listGapsMethod, listGaps)
-	s.fallbackLimiter = rate.NewLimiter(maxFallbackRate, 2*maxDeltaTombstoneCount)
-	control.HandleOnLeader(group, readDeltaMethod, s.handleReadDelta)
+	// Applied entries are committed and never change, so a delta needs no ReadIndex.
+	control.HandleOnLeader(group, readDeltaMethod, func(_ context.Context, _ cluster.NodeID, request *deltaRequest) (*tombstone.Delta, error) {
+		return readDelta(group, request.After)
+	})
 	control.HandleOnLeader(group, readHeadMethod, func(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*headResponse, error) {
 		if err := s.ensureUpgraded(ctx); err != nil {
 			return nil, err
@@ -131,7 +127,6 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	group.RunWhileLeader(s.runUpgrade)
 	group.RunWhileLeader(s.runDiscovery)
 	group.RunWhileLeader(s.runTraceLookups)
-	group.RunWhileLeader(s.runSubjectMerges)
 	return s
 }
 

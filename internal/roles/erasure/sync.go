@@ -1,7 +1,6 @@
 package erasure
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
@@ -33,15 +31,6 @@ const (
 	// A backlog of at least bulkSequenceCount entries has bulkTreeFanOut and fetchTimeout instead.
 	bulkSequenceCount = 2048
 	bulkTreeFanOut    = 4
-	// One sequence can hold 1,024 link tombstones, so a node also has a backlog while it fetches more than
-	// bulkTombstoneCount, plus bulkTombstoneRate a second. Until then it asks its parent for maxTreeTombstoneCount.
-	bulkTombstoneCount    = 8 << 10
-	bulkTombstoneRate     = 1 << 10
-	maxTreeTombstoneCount = 4 << 10
-	// bulkHoldTime spans the pauses between the link entries of one discovery.
-	bulkHoldTime = 10 * time.Second
-	// maxFallbackRate bounds the tombstones a second (about 2 MB) that the controller sends to the children of slow parents.
-	maxFallbackRate = 64 << 10
 	// fallbackPeerCount is the number of replicas of its own partitions that a node asks in one attempt.
 	fallbackPeerCount = 3
 )
@@ -61,8 +50,6 @@ func (c *Client) noteHead(sequence uint64) {
 func (c *Client) runSync(ctx context.Context) {
 	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	var isControllerDown bool
-	var bulkUntil time.Time
-	volume := rate.NewLimiter(bulkTombstoneRate, bulkTombstoneCount)
 	for ctx.Err() == nil {
 		ledgerChanged, headChanged, requestChanged := c.agent.LedgerChanged(), c.knownHeadChanged.Changed(), c.tombstones.RequestChanged()
 		target := max(c.agent.LedgerHead(), c.agent.Completed().Sequence, c.knownHead.Load(), c.tombstones.RequestedSequence())
@@ -76,11 +63,8 @@ func (c *Client) runSync(ctx context.Context) {
 			}
 			continue
 		}
-		delta, err := c.fetchDelta(ctx, after, target-after >= bulkSequenceCount || time.Now().Before(bulkUntil), &isControllerDown)
+		delta, err := c.fetchDelta(ctx, after, target, &isControllerDown)
 		if err == nil {
-			if !volume.AllowN(time.Now(), delta.CountTombstones()) {
-				bulkUntil = time.Now().Add(bulkHoldTime)
-			}
 			err = c.tombstones.Apply(*delta)
 		}
 		if err == nil {
@@ -95,17 +79,16 @@ func (c *Client) runSync(ctx context.Context) {
 }
 
 // fetchDelta returns entries that follow sequence after, from the first source
-// that has some. Peers come first while the controller is down or refuses.
-func (c *Client) fetchDelta(ctx context.Context, after uint64, isBulk bool, isControllerDown *bool) (*tombstone.Delta, error) {
-	fanOut, timeout, maxCount := treeFanOut, parentTimeout, maxTreeTombstoneCount
-	if isBulk {
-		fanOut, timeout, maxCount = bulkTreeFanOut, fetchTimeout, 0
+// that has some. Peers come first while the controller is down.
+func (c *Client) fetchDelta(ctx context.Context, after, target uint64, isControllerDown *bool) (*tombstone.Delta, error) {
+	fanOut, timeout := treeFanOut, parentTimeout
+	if target-after >= bulkSequenceCount {
+		fanOut, timeout = bulkTreeFanOut, fetchTimeout
 	}
-	parents := cluster.ListTreeParent(c.agent, fanOut)
-	if delta := c.fetchFromPeers(ctx, parents, timeout, &deltaRequest{After: after, Wait: true, MaxCount: maxCount}); delta != nil {
+	if delta := c.fetchFromPeers(ctx, cluster.ListTreeParent(c.agent, fanOut), timeout, &deltaRequest{After: after, Wait: true}); delta != nil {
 		return delta, nil
 	}
-	request := &deltaRequest{After: after, IsFallback: len(parents) > 0}
+	request := &deltaRequest{After: after}
 	if *isControllerDown {
 		if delta := c.fetchFromPeers(ctx, c.selectPeers(), fetchTimeout, request); delta != nil {
 			return delta, nil
@@ -160,26 +143,13 @@ func (c *Client) selectPeers() []cluster.NodeID {
 	return peers
 }
 
-// handleReadDelta needs no ReadIndex, since applied entries are committed and never change.
-// It refuses with an empty delta, because an error would make the caller try the other controllers.
-func (s *Service) handleReadDelta(_ context.Context, _ cluster.NodeID, request *deltaRequest) (*tombstone.Delta, error) {
-	if request.IsFallback && s.fallbackLimiter.Tokens() <= 0 {
-		return &tombstone.Delta{After: request.After, Through: request.After}, nil
-	}
-	delta, err := readDelta(s.group, request.After)
-	if request.IsFallback {
-		s.fallbackLimiter.ReserveN(time.Now(), min(delta.CountTombstones(), s.fallbackLimiter.Burst()))
-	}
-	return delta, err
-}
-
 func (c *Client) handleReadPeerDelta(ctx context.Context, _ cluster.NodeID, request *deltaRequest) (*tombstone.Delta, error) {
 	if request.Wait {
 		ctx, cancel := context.WithTimeout(ctx, peerWaitTimeout)
 		defer cancel()
 		_, _ = c.tombstones.WaitFor(ctx, request.After+1) // After a timeout the delta is empty.
 	}
-	delta, err := c.tombstones.ReadDelta(request.After, cmp.Or(request.MaxCount, maxDeltaTombstoneCount))
+	delta, err := c.tombstones.ReadDelta(request.After, maxDeltaTombstoneCount)
 	return &delta, err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -39,8 +40,8 @@ type entry struct {
 	StartTime uint64 `json:"start_time,omitempty"`
 	EndTime   uint64 `json:"end_time,omitempty"`
 	CreatedBy string `json:"created_by,omitempty"`
-	// LinkPin describes the layout at the creation.
-	catalog.LinkPin
+	// CommittedRound is Layout.Committed at the creation.
+	CommittedRound layout.Round `json:"committed_round,omitempty"`
 	// IsDestroyed is set once the holder has confirmed that it has no file of the export.
 	IsDestroyed bool `json:"is_destroyed,omitempty"`
 }
@@ -145,12 +146,12 @@ func applyCreate(tx *control.Tx, command *createCommand) (*entry, error) {
 	if stored, err := readEntry(tx, command.Entry.ID); !errors.Is(err, errUnknownExport) {
 		return stored, err
 	}
-	pin, err := catalog.ReadLinkPin(tx)
+	committedRound, err := catalog.ReadCommittedRound(tx)
 	if err != nil {
 		return nil, err
 	}
 	created := command.Entry
-	created.LinkPin = pin
+	created.CommittedRound = committedRound
 	created.State, created.CreatedAt = client.ExportRunning, tx.Time().UTC()
 	created.ExpiresAt = created.CreatedAt.Add(Lifetime)
 	details := map[string]string{"signal": created.Signal, "format": created.Format}

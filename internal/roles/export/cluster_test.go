@@ -235,8 +235,8 @@ func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
 func (c *testCluster) waitForLinkRelease() {
 	c.t.Helper()
 	waitUntil(c.t, "the exports release their links", func() bool {
-		pin, err := export.ReadOldestPin(c.state, c.Map())
-		return err == nil && pin.CommittedRound == math.MaxUint64
+		round, err := export.ReadOldestRound(c.state, c.Map())
+		return err == nil && round == math.MaxUint64
 	})
 }
 

@@ -46,13 +46,12 @@ func newParquetRenderer(output io.Writer, signal record.Signal) *parquetRenderer
 	// Spark refuses a file that has a timestamp column in nanoseconds.
 	r.time = r.addColumn("time", parquet.Timestamp(parquet.Microsecond), format.DeltaBinaryPacked)
 	r.timeUnixNano = r.addColumn("time_unix_nano", parquet.Int(64), format.DeltaBinaryPacked)
-	// In PLAIN, each length between two random IDs would be a match for zstd, which makes it slow.
 	if signal != record.Metrics {
-		r.traceID = r.addColumn("trace_id", optionalText, format.DeltaLengthByteArray)
-		r.spanID = r.addColumn("span_id", optionalText, format.DeltaLengthByteArray)
+		r.traceID = r.addColumn("trace_id", optionalText, format.Plain)
+		r.spanID = r.addColumn("span_id", optionalText, format.Plain)
 	}
 	if signal == record.Traces {
-		r.parentSpanID = r.addColumn("parent_span_id", optionalText, format.DeltaLengthByteArray)
+		r.parentSpanID = r.addColumn("parent_span_id", optionalText, format.Plain)
 	}
 	r.serviceName = r.addColumn("service_name", optionalText, format.RLEDictionary)
 	switch signal {
@@ -100,21 +99,11 @@ func (r *parquetRenderer) writeRows(rows []record.Row) error {
 	// The details are about as large as what they derive from.
 	if r.endRows(len(rows))+2*(len(r.resources.encoded)+len(r.scopes.encoded)) >= rowGroupBytes {
 		r.endRowGroup()
-		r.clearCaches()
+		r.resources.reset()
+		r.scopes.reset()
+		r.renderedResources, r.scopeDetails = nil, nil
 	}
 	return r.err
-}
-
-func (r *parquetRenderer) reset(output io.Writer) {
-	r.parquetWriter.reset(output)
-	r.clearCaches()
-}
-
-// clearCaches must follow the end of a row group, to whose dictionaries they refer.
-func (r *parquetRenderer) clearCaches() {
-	r.resources.reset()
-	r.scopes.reset()
-	r.renderedResources, r.scopeDetails = r.renderedResources[:0], r.scopeDetails[:0]
 }
 
 func (r *parquetRenderer) addSignalColumns(row *record.Row) {
@@ -159,12 +148,8 @@ func (c *column) addDouble(value float64) {
 
 // addID does nothing if c is nil.
 func (c *column) addID(id []byte) {
-	if c == nil {
-		return
-	}
-	start := len(c.values)
-	if c.values = query.AppendID(c.values, id); c.addLevel(len(c.values) > start) {
-		c.lengths = append(c.lengths, int32(len(c.values)-start))
+	if c != nil {
+		c.endText(query.AppendID(c.beginText(), id))
 	}
 }
 

@@ -30,8 +30,6 @@ type heldExport struct {
 	directory string
 	signal    record.Signal
 	format    string
-	// idleRenderers spares each part the growing of the buffers of a renderer.
-	idleRenderers sync.Pool
 
 	// ctx ends when the export is stopped; every use of its files then ends too.
 	ctx  context.Context

@@ -8,7 +8,6 @@ import (
 	"hash/maphash"
 	"io"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/parquet-go/parquet-go"
@@ -99,10 +98,8 @@ type column struct {
 	encoding   format.Encoding
 	isOptional bool
 
-	levels []byte
-	values []byte
-	// lengths belongs to values in the encoding DELTA_LENGTH_BYTE_ARRAY.
-	lengths    []int32
+	levels     []byte
+	values     []byte
 	indexes    []int32
 	integers   []int64
 	dictionary stringTable
@@ -153,14 +150,6 @@ func (c *column) endText(buffer []byte) {
 	}
 }
 
-// pendingPage is absent if column is nil.
-type pendingPage struct {
-	column  *column
-	header  format.PageHeader
-	content []byte
-	done    sync.WaitGroup
-}
-
 // parquetWriter writes a Parquet file with zstd pages of version 1.
 type parquetWriter struct {
 	output   io.Writer
@@ -171,24 +160,16 @@ type parquetWriter struct {
 	// rowCount is the number of rows in the open row group.
 	rowCount                  int
 	encoded, page, compressed []byte
-	// compressing is the last data page, which another goroutine compresses while the next rows are added.
-	compressing pendingPage
 	// err is the first error.
 	err error
 }
 
 func newParquetWriter(output io.Writer) *parquetWriter {
-	w := &parquetWriter{metadata: format.FileMetaData{Version: 2, CreatedBy: "tombline", Schema: []format.SchemaElement{{Name: "record"}}}}
+	w := &parquetWriter{output: output, metadata: format.FileMetaData{Version: 2, CreatedBy: "tombline", Schema: []format.SchemaElement{{Name: "record"}}}}
 	w.encoder, w.err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithAllLitEntropyCompression(true),
 		zstd.WithWindowSize(pageBytes), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true))
-	w.reset(output)
-	return w
-}
-
-// reset starts a file with the same columns. No row group may be open.
-func (w *parquetWriter) reset(output io.Writer) {
-	w.output, w.offset, w.metadata.RowGroups, w.metadata.NumRows = output, 0, nil, 0
 	w.write([]byte(parquetMagic))
+	return w
 }
 
 // addColumn must be called before the first row.
@@ -250,40 +231,17 @@ func (w *parquetWriter) endPage(c *column) {
 	case format.DeltaBinaryPacked:
 		w.encoded = w.check(parquet.DeltaBinaryPacked.EncodeInt64(w.encoded, c.integers))
 		c.bounds = append(c.bounds, slices.Min(c.integers), slices.Max(c.integers))
-	case format.DeltaLengthByteArray:
-		w.encoded = w.check(parquet.DeltaBinaryPacked.EncodeInt32(w.encoded, c.lengths))
 	}
 	w.page = append(append(w.page, w.encoded...), c.values...)
-	w.startCompression(c, format.PageHeader{Type: format.DataPage, DataPageHeader: thrift.New(format.DataPageHeader{
+	c.pages = w.appendPage(c.pages, c, w.page, format.PageHeader{Type: format.DataPage, DataPageHeader: thrift.New(format.DataPageHeader{
 		NumValues: int32(w.rowCount - c.pagedRowCount), Encoding: c.encoding, DefinitionLevelEncoding: format.RLE, RepetitionLevelEncoding: format.RLE,
 	})})
-	c.levels, c.values, c.lengths, c.indexes, c.integers = c.levels[:0], c.values[:0], c.lengths[:0], c.indexes[:0], c.integers[:0]
-	c.pagedRowCount = w.rowCount
+	c.levels, c.values, c.indexes, c.integers, c.pagedRowCount = c.levels[:0], c.values[:0], c.indexes[:0], c.integers[:0], w.rowCount
 }
 
-// startCompression takes w.page, a data page of c.
-func (w *parquetWriter) startCompression(c *column, header format.PageHeader) {
-	w.finishCompression()
-	p := &w.compressing
-	p.column, p.header, p.content, w.page = c, header, w.page, p.content
-	p.done.Go(func() { w.compress(p.content) })
-}
-
-// finishCompression adds the pending page, if there is one, to its column.
-func (w *parquetWriter) finishCompression() {
-	if p := &w.compressing; p.column != nil {
-		p.done.Wait()
-		p.column.pages = w.appendPage(p.column.pages, p.column, p.content, p.header)
-		p.column = nil
-	}
-}
-
-func (w *parquetWriter) compress(content []byte) {
-	w.compressed = w.encoder.EncodeAll(content, w.compressed[:0])
-}
-
-// appendPage completes header, and appends it and w.compressed, which holds content, a page of c.
+// appendPage completes header, and appends it and the compressed content of a page of c.
 func (w *parquetWriter) appendPage(dst []byte, c *column, content []byte, header format.PageHeader) []byte {
+	w.compressed = w.encoder.EncodeAll(content, w.compressed[:0])
 	header.UncompressedPageSize, header.CompressedPageSize, header.CRC = int32(len(content)), int32(len(w.compressed)), int32(crc32.ChecksumIEEE(w.compressed))
 	encoded := w.check(thrift.Marshal(new(thrift.CompactProtocol), &header))
 	c.uncompressedBytes += int64(len(encoded) + len(content))
@@ -306,7 +264,6 @@ func (w *parquetWriter) endRowGroup() {
 
 func (w *parquetWriter) writeChunk(c *column) format.ColumnMetaData {
 	w.endPage(c)
-	w.finishCompression()
 	start := w.offset
 	chunk := format.ColumnMetaData{
 		Type: *c.valueType.PhysicalType(), Encoding: []format.Encoding{format.RLE, c.encoding}, PathInSchema: []string{c.name},
@@ -314,7 +271,6 @@ func (w *parquetWriter) writeChunk(c *column) format.ColumnMetaData {
 	}
 	if c.encoding == format.RLEDictionary {
 		chunk.Encoding, chunk.DictionaryPageOffset = append(chunk.Encoding, format.Plain), start
-		w.compress(c.dictionary.encoded)
 		w.page = w.appendPage(w.page[:0], c, c.dictionary.encoded, format.PageHeader{Type: format.DictionaryPage, DictionaryPageHeader: thrift.New(format.DictionaryPageHeader{
 			NumValues: c.dictionary.count, Encoding: format.Plain,
 		})})

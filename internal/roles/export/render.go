@@ -18,8 +18,6 @@ import (
 type renderer interface {
 	writeRows(rows []record.Row) error
 	close() error
-	// reset starts another file, after a successful close.
-	reset(output io.Writer)
 }
 
 func newRenderer(output io.Writer, signal record.Signal, format string) renderer {
@@ -27,14 +25,6 @@ func newRenderer(output io.Writer, signal record.Signal, format string) renderer
 		return &jsonRenderer{output: output, signal: signal}
 	}
 	return newParquetRenderer(output, signal)
-}
-
-func (e *heldExport) acquireRenderer(output io.Writer) renderer {
-	if idle, isFound := e.idleRenderers.Get().(renderer); isFound {
-		idle.reset(output)
-		return idle
-	}
-	return newRenderer(output, e.signal, e.format)
 }
 
 // render durably writes the downloadable file of v from its source file, and
@@ -51,11 +41,10 @@ func (e *heldExport) render(ctx context.Context, v *version) error {
 	}
 	hasher := newOutputHasher()
 	output := bufio.NewWriterSize(io.MultiWriter(hasher, &offsetWriter{file: file}), 256<<10)
-	renderer := e.acquireRenderer(output)
+	renderer := newRenderer(output, e.signal, e.format)
 	err = readSource(ctx, fs, e.getSourcePath(v), v.RowCount, func(batch *record.Batch, _ []byte) error { return renderer.writeRows(batch.Rows) })
-	if err = errors.Join(err, renderer.close()); err == nil {
-		e.idleRenderers.Put(renderer)
-		err = errors.Join(output.Flush(), file.SyncData())
+	if err == nil {
+		err = errors.Join(renderer.close(), output.Flush(), file.SyncData())
 	}
 	v.SizeBytes, v.SHA256, v.chunkChecksums = hasher.sizeBytes, hasher.formatSHA256(), hasher.chunkChecksums
 	return errors.Join(err, file.Close())
@@ -84,7 +73,5 @@ func (r *jsonRenderer) writeRows(rows []record.Row) error {
 	_, err := r.output.Write(r.line)
 	return err
 }
-
-func (r *jsonRenderer) reset(output io.Writer) { r.output = output }
 
 func (r *jsonRenderer) close() error { return nil }

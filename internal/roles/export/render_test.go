@@ -74,11 +74,7 @@ func TestParquetColumnsEqualTheFlatRecords(t *testing.T) {
 		// A resource of this size ends the row group, and has no service name.
 		const schemaURLNumber = 3
 		rows[700].Resource = wire.AppendBytes(nil, schemaURLNumber, bytes.Repeat([]byte{'x'}, rowGroupBytes/2))
-		// The renderer has written another file before.
-		renderer := newRenderer(new(bytes.Buffer), signal, client.FormatParquet)
-		require.NoError(t, renderer.writeRows(rows[300:600]))
-		require.NoError(t, renderer.close())
-		renderer.reset(&output)
+		renderer := newRenderer(&output, signal, client.FormatParquet)
 		for block := range slices.Chunk(rows, 100) {
 			require.NoError(t, renderer.writeRows(block))
 		}

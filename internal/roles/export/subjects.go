@@ -19,19 +19,14 @@ type fingerprintList struct {
 	sortedCount int
 }
 
-func getFingerprint(digest record.SubjectDigest) uint64 { return binary.LittleEndian.Uint64(digest[:]) }
-
-// forEachFingerprint visits each subject and each owner of rows at least once.
-func forEachFingerprint(rows []record.Row, visit func(uint64)) {
+// forEachDigest visits the subjects and the owners of rows.
+func forEachDigest(rows []record.Row, visit func(record.SubjectDigest)) {
 	for index := range rows {
-		if index > 0 && slices.Equal(rows[index].Subjects, rows[index-1].Subjects) && slices.Equal(rows[index].Owners, rows[index-1].Owners) {
-			continue
-		}
 		for _, digest := range rows[index].Subjects {
-			visit(getFingerprint(digest))
+			visit(digest)
 		}
 		for _, owner := range rows[index].Owners {
-			visit(getFingerprint(owner.Digest))
+			visit(owner.Digest)
 		}
 	}
 }
@@ -43,7 +38,7 @@ func (l *fingerprintList) add(value uint64) {
 }
 
 func (l *fingerprintList) addRows(rows []record.Row) {
-	forEachFingerprint(rows, l.add)
+	forEachDigest(rows, func(digest record.SubjectDigest) { l.add(binary.LittleEndian.Uint64(digest[:])) })
 	l.compactIfDoubled()
 }
 
@@ -62,65 +57,51 @@ func (l *fingerprintList) compact() []uint64 {
 	return l.values
 }
 
-// subjectFilter tells which subjects and traces a part may hold.
+// subjectFilter is a Bloom filter of the subject digests of a part. Each digest
+// sets 6 bits of one word.
 type subjectFilter struct {
-	// fingerprints spares a download the reading of the part. Once it has more than wordCount
-	// elements, it is replaced by words, a Bloom filter in which each sets 6 bits of one word.
+	words []uint64
+	// fingerprints spares a download the reading of the part. It is nil once it
+	// has outgrown words.
 	fingerprints *fingerprintList
-	words        []uint64
-	wordCount    int
 	// The lists of traces are exact, because one erasure probes them with thousands of link
 	// tombstones. erasure.DownloadReport defines the two.
 	anonymousTraces, identifiedTraces fingerprintList
 }
 
-// newSubjectFilter returns a filter whose words take 4 bytes for each of rowCount rows.
+// newSubjectFilter returns a filter of 4 bytes for each of rowCount rows.
 func newSubjectFilter(rowCount int64) *subjectFilter {
-	return &subjectFilter{wordCount: int(rowCount/2 + 64), fingerprints: new(fingerprintList)}
+	return &subjectFilter{words: make([]uint64, rowCount/2+64), fingerprints: new(fingerprintList)}
 }
 
 // cloneEmpty returns an empty filter of the size of f.
 func (f *subjectFilter) cloneEmpty() *subjectFilter {
-	return &subjectFilter{wordCount: f.wordCount, fingerprints: new(fingerprintList)}
+	return &subjectFilter{words: make([]uint64, len(f.words)), fingerprints: new(fingerprintList)}
 }
 
-func (f *subjectFilter) locate(fingerprint uint64) (word *uint64, mask uint64) {
-	for shift := 28; shift < 64; shift += 6 {
-		mask |= 1 << (fingerprint >> shift % 64)
+func (f *subjectFilter) locate(digest record.SubjectDigest) (word *uint64, mask uint64) {
+	for _, digestByte := range digest[8:14] {
+		mask |= 1 << (digestByte % 64)
 	}
-	return &f.words[fingerprint%uint64(len(f.words))], mask
-}
-
-func (f *subjectFilter) setBits(fingerprint uint64) {
-	word, mask := f.locate(fingerprint)
-	*word |= mask
+	return &f.words[binary.LittleEndian.Uint64(digest[:])%uint64(len(f.words))], mask
 }
 
 func (f *subjectFilter) addRows(view *tombstone.View, rows []record.Row) {
+	forEachDigest(rows, func(digest record.SubjectDigest) {
+		word, mask := f.locate(digest)
+		*word |= mask
+	})
 	f.addTraces(view.Digester(), rows)
-	f.addSubjects(rows)
-}
-
-func (f *subjectFilter) addSubjects(rows []record.Row) {
 	if f.fingerprints == nil {
-		forEachFingerprint(rows, f.setBits)
 		return
 	}
-	if f.fingerprints.addRows(rows); f.fingerprints.sortedCount > f.wordCount {
-		f.words = make([]uint64, f.wordCount)
-		for _, fingerprint := range f.fingerprints.values {
-			f.setBits(fingerprint)
-		}
+	if f.fingerprints.addRows(rows); f.fingerprints.sortedCount > len(f.words) {
 		f.fingerprints = nil
 	}
 }
 
 func (f *subjectFilter) mayContain(digest record.SubjectDigest) bool {
-	if f.fingerprints != nil {
-		_, isFound := slices.BinarySearch(f.fingerprints.compact(), getFingerprint(digest))
-		return isFound
-	}
-	word, mask := f.locate(getFingerprint(digest))
+	word, mask := f.locate(digest)
 	return *word&mask == mask
 }
 
@@ -148,8 +129,8 @@ func (e *heldExport) recordSubjectsLocked(ctx context.Context, p *part, view *to
 	}
 	return e.manager.config.RecordDownload(ctx, erasure.DownloadReport{
 		Export: download, Fingerprints: fingerprints, Rules: view.Stamp().Rules, CheckedSequence: p.stamp.Sequence,
-		AnonymousTraces:  erasure.EncodeSortedHashes(p.filter.anonymousTraces.compact()),
-		IdentifiedTraces: erasure.EncodeSortedHashes(p.filter.identifiedTraces.compact()),
+		AnonymousTraces:  erasure.EncodeTraceHashes(p.filter.anonymousTraces.compact()),
+		IdentifiedTraces: erasure.EncodeTraceHashes(p.filter.identifiedTraces.compact()),
 	})
 }
 

@@ -21,10 +21,8 @@ import (
 )
 
 const (
-	// maxBucketCount bounds the unfinished parts of an export. Their pending
-	// rows share the memory of maxPendingBlockCount full blocks.
-	maxBucketCount       = 128
-	maxPendingBlockCount = 64
+	// maxBucketCount bounds the unfinished parts of an export, and so its memory.
+	maxBucketCount = 64
 	// unknownBucketCount is used when the rows cannot be counted within countTimeout.
 	unknownBucketCount = 16
 	countTimeout       = 5 * time.Second
@@ -216,12 +214,10 @@ func (w *writer) addRows(ctx context.Context, rows []record.Row, indexesByBucket
 }
 
 func (w *writer) addToBucketLocked(ctx context.Context, b *bucket, rows []record.Row, indexes []int, rules uint64) error {
-	shareCount := max(len(w.buckets), maxPendingBlockCount)
-	maxRowCount, maxBytes := min(blockRowCount*maxPendingBlockCount/shareCount, w.request.RowsPerPart), blockBytes*maxPendingBlockCount/shareCount
 	for _, index := range indexes {
 		b.pending.AppendCopy(&rows[index])
 		b.pendingRules = min(b.pendingRules, rules)
-		if len(b.pending.Rows) < maxRowCount && len(b.pending.Buffer) < maxBytes {
+		if len(b.pending.Rows) < min(blockRowCount, w.request.RowsPerPart) && len(b.pending.Buffer) < blockBytes {
 			continue
 		}
 		if err := w.flushBlock(ctx, b); err != nil {

@@ -287,7 +287,7 @@ func TestPartitionRecoversAfterAttestedLosses(t *testing.T) {
 		}
 		c.waitUntil("the partition is complete", func(state *client.Cluster) bool {
 			recovered := state.Partitions[partition.ID]
-			return !recovered.UnderReplicated && !recovered.Unknown && recovered.Leader != "" && len(recovered.Recoveries) == 1
+			return !recovered.UnderReplicated && recovered.Leader != "" && len(recovered.Recoveries) == 1
 		})
 	})
 }

@@ -269,7 +269,7 @@ func (c *testCluster) waitUntilHealthy(upCount int) *client.Cluster {
 			}
 		}
 		return actualUpCount == upCount && voterCount == 3 && len(state.Partitions) > 0 && !slices.ContainsFunc(state.Partitions, func(partition client.Partition) bool {
-			return partition.UnderReplicated || partition.Unknown || partition.Leader == ""
+			return partition.UnderReplicated || partition.Leader == ""
 		})
 	})
 }

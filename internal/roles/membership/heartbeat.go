@@ -31,7 +31,6 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 	defer workers.Wait()
 	defer cancel()
 	workers.Go(func() { a.publishGenerations(ctx) })
-	workers.Go(func() { a.maintainControllerConnections(ctx) })
 	workers.Go(func() { a.config.Layouts.Run(ctx, a, a.transport, a.client) })
 
 	for isConnected := true; ; {
@@ -39,10 +38,9 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 			return a.applyVerdict(controller.VerdictQuarantine)
 		}
 		start := time.Now()
-		request := a.buildHeartbeat(new(collect()))
 		_, interval := controller.GetHeartbeatTiming(len(a.Map().Nodes))
 		callCtx, cancelCall := context.WithTimeout(ctx, max(heartbeatTimeout, 2*interval))
-		response, err := control.CallPaced(callCtx, a.client, controller.HeartbeatMethod, request)
+		response, err := control.CallPaced(callCtx, a.client, controller.HeartbeatMethod, a.buildHeartbeat(new(collect())))
 		cancelCall()
 		switch {
 		case ctx.Err() != nil:

@@ -20,10 +20,6 @@ const (
 	// quorumWitnessTimeout replaces witnessTimeout on a controller that hears from
 	// less than a quorum of controllers. It could not do anything sooner anyway.
 	quorumWitnessTimeout = 30 * time.Second
-	// controllerProbeInterval, with its jitter, is below the idle timeouts of the transport and of network tunnels.
-	controllerProbeInterval = 16 * time.Second
-	// The handshakes of a cluster below minProbingNodeCount are too few to delay a new leader.
-	minProbingNodeCount = 32
 	// waitLogInterval spaces the messages about a boot that is waiting.
 	waitLogInterval = 10 * time.Second
 
@@ -102,20 +98,6 @@ func (a *Agent) probeTargets(ctx context.Context, targets []transport.Target) (r
 		}
 	}
 	return replies, silent
-}
-
-// maintainControllerConnections keeps a connection to each controller open until ctx ends. A new
-// leader would otherwise start its term with a handshake for every node.
-func (a *Agent) maintainControllerConnections(ctx context.Context) {
-	for platform.Sleep(ctx, platform.AddJitter(controllerProbeInterval)) == nil {
-		var targets []transport.Target
-		for _, peer := range a.listPeers() {
-			if peer.IsController && len(a.Map().Nodes) >= minProbingNodeCount {
-				targets = append(targets, transport.To(peer.ID))
-			}
-		}
-		a.probeTargets(ctx, targets)
-	}
 }
 
 func (a *Agent) listJoinTargets() []transport.Target {

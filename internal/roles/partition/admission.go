@@ -27,9 +27,6 @@ func (r *replica) waitForAdmission(ctx context.Context, l *leadership, arrivedAt
 	if err := r.host.checkSpace(); err != nil {
 		return err
 	}
-	if err := r.checkFollowerSpace(l); err != nil {
-		return err
-	}
 	if !r.isOverloaded(l) {
 		return nil
 	}
@@ -56,15 +53,12 @@ func checkCaller(ctx context.Context) error {
 	return nil
 }
 
-func (r *replica) hasLeadership() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.leadership != nil
-}
-
 // checkProposable fails if r is not the leader or the caller of ctx has gone.
 func (r *replica) checkProposable(ctx context.Context) error {
-	if !r.hasLeadership() {
+	r.mutex.Lock()
+	isLeader := r.leadership != nil
+	r.mutex.Unlock()
+	if !isLeader {
 		return r.newNotLeaderError()
 	}
 	return checkCaller(ctx)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
@@ -27,42 +26,25 @@ const (
 // errStaleFilter means that an erasure entry overtook a batch.
 var errStaleFilter = errors.New("batch was filtered at an older stamp than the log")
 
-// handleAppend stores the batch of request once, and answers when two disks hold it (I1).
-func (h *Host) handleAppend(ctx context.Context, forwarder cluster.NodeID, request *AppendRequest) (*AppendResponse, error) {
-	r, err := h.findReplica(request.Partition)
-	if err != nil {
-		return nil, err
-	}
-	arrivedAt, costBytes := time.Now(), request.getCostBytes()
-	defer h.checkCommitLatency(arrivedAt)
-	r.credits.recordArrival(forwarder, costBytes)
-	if request.forwarded != nil {
-		var reservedBytes int64
-		reservedBytes, err = r.reserveAsLeader(ctx, request)
-		defer h.forwardedBudget.Release(reservedBytes)
-	}
+// appendBatch stores the batch of request once, and answers when two disks hold it (I1).
+func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
 	var pending pendingAppend
-	if err == nil {
-		err = r.startAppend(ctx, request, arrivedAt, &pending)
-	}
-	if r.releaseCredit(costBytes, arrivedAt); err != nil {
-		if status.Is(err, status.OutOfRange) {
-			return r.forwardMoving(ctx, request, err)
-		}
+	arrivedAt := time.Now()
+	defer r.host.checkCommitLatency(arrivedAt)
+	if err := r.startAppend(ctx, request, arrivedAt, &pending); err != nil {
 		return nil, err
 	}
 	response, err := r.finishAppend(ctx, &pending)
 	if err != nil {
 		return nil, err
 	}
-	response.IsCongested = r.credits.isCongested()
 	return &response, nil
 }
 
 // checkCommitLatency slows the background work of the node if the batches of arrivedAt are answered late.
 func (h *Host) checkCommitLatency(arrivedAt time.Time) {
-	if excess := time.Since(arrivedAt) - h.Raft.GetMaxCommitDelay() - commitAllowance; excess > 0 {
-		h.Stores.NoteSlowCommit(excess)
+	if time.Since(arrivedAt) > h.Raft.GetMaxCommitDelay()+commitAllowance {
+		h.Stores.NoteSlowCommit()
 	}
 }
 

@@ -2,7 +2,6 @@ package partition
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/status"
@@ -15,10 +14,6 @@ import (
 // maxErasureHistory bounds replica.erasures. A storage replica that lags behind
 // all of them learns of none until it gets closer.
 const maxErasureHistory = 1024
-
-// maxSpareRecordCount bounds the capacity that replica.unwrittenRecords gets in advance. Each release
-// gives up the start of that slice, so append alone would grow it from nothing after every cut.
-const maxSpareRecordCount = 4096
 
 // boundary is an applied cut, at which the log can be truncated.
 type boundary struct {
@@ -50,8 +45,7 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 		if r.leadership != nil && r.leadership.term == logEntry.Term {
 			r.leadership.completeProposal(r.state.Offset, r.uncut)
 		}
-		// Decoding the link tombstones of a burst would delay the acknowledgements that follow.
-		if decoded.kind == kindErasure && decoded.erased.Sequence > r.host.Tombstones.View().Stamp().Sequence {
+		if decoded.kind == kindErasure {
 			erasurePayloads = append(erasurePayloads, decoded.payload)
 		}
 		hasChanged = hasChanged || decoded.kind != kindBatch
@@ -100,9 +94,6 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 func (r *replica) recordOutcome(outcome idempotency.Record) {
 	if l := r.leadership; l != nil {
 		l.unwrittenByID[outcome.ID] = r.releasedRecordCount + len(r.unwrittenRecords)
-	}
-	if count := len(r.unwrittenRecords); count == cap(r.unwrittenRecords) {
-		r.unwrittenRecords = slices.Grow(r.unwrittenRecords, count+min(r.releasedRecordCount, maxSpareRecordCount))
 	}
 	r.unwrittenRecords = append(r.unwrittenRecords, idempotency.LoggedRecord{LogOffset: r.state.Offset, Record: outcome})
 	r.state.TableOffset = r.state.Offset

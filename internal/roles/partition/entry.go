@@ -86,8 +86,7 @@ func appendBatchHeader(dst []byte, outcome *idempotency.Record, isDeduplicated b
 
 // encodeStoredBatch returns batch as a kindStoredBatch.
 func encodeStoredBatch(batch *entry) []byte {
-	const typicalBytes = 48
-	data := appendBatchHeader(make([]byte, 0, typicalBytes), &batch.outcome, batch.isDeduplicated, batch.drops, nil, 0)
+	data := appendBatchHeader(nil, &batch.outcome, batch.isDeduplicated, batch.drops, nil, 0)
 	data[1] = byte(kindStoredBatch)
 	return data
 }
@@ -148,11 +147,9 @@ func decodeEntry(data []byte) (entry, error) {
 		decoded.erased = watermark.Stamp{Sequence: decoder.ReadUvarint(), Rules: decoder.ReadUvarint()}
 		decoded.payload = decoder.Data
 	case kindCut, kindUpdate:
-		var content update // A pointer into decoded would move every entry to the heap.
-		if err := json.Unmarshal(decoder.Data, &content); err != nil {
+		if err := json.Unmarshal(decoder.Data, &decoded.update); err != nil {
 			return entry{}, err
 		}
-		decoded.update = content
 	case kindImport:
 		for len(decoder.Data) > 0 {
 			decoded.imported = append(decoded.imported, readRecord(&decoder))

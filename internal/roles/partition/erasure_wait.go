@@ -12,10 +12,6 @@ func (r *replica) waitForErasure(ctx context.Context, request *partitionrpc.Wait
 	if err != nil {
 		return nil, err
 	}
-	// The node fetches the entry now, instead of after its next heartbeat.
-	if _, err := r.host.Tombstones.WaitFor(ctx, request.Sequence); err != nil {
-		return nil, err
-	}
 	var response *partitionrpc.WaitForErasureResponse
 	var isBuilt bool
 	if r.changed.WaitUntil(ctx, func() bool {

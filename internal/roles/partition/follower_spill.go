@@ -2,7 +2,6 @@ package partition
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -12,16 +11,13 @@ import (
 )
 
 const (
-	// A follower spills a range that storage has not taken within followerSpillDelay,
+	// A follower must spill a range that storage has not taken within followerSpillDelay,
 	// or once its unbuilt log passes maxFollowerLogBytes.
 	followerSpillDelay  = 5 * time.Second
 	maxFollowerLogBytes = 96 << 20
-	// It waits until followerBuildDelay for the segment of a leader that is behind. A build costs as
-	// much CPU time as leading the partition, so one overloaded leader would overload its followers.
-	followerBuildDelay = 15 * time.Second
 	// A follower builds the segment itself if the copy takes longer than
 	// segmentCopyTimeout, and then tries no copy for segmentCopyBackoff.
-	segmentCopyTimeout = 10 * time.Second
+	segmentCopyTimeout = 2 * time.Second
 	segmentCopyBackoff = 20 * time.Second
 )
 
@@ -32,8 +28,6 @@ const (
 	spillNotDue spillUrgency = iota
 	// spillIfCopied spills the range only if the leader supplies its segment.
 	spillIfCopied
-	// spillUnlessPending also builds the segment, unless the leader answers that it does not have it.
-	spillUnlessPending
 	spillRequired
 )
 
@@ -43,22 +37,13 @@ func (r *replica) getSpillUrgencyLocked(spillThrough uint64) spillUrgency {
 	switch {
 	case len(r.unbuilt) == 0:
 		return spillNotDue
-	case r.leadership != nil || r.isBacklogged(followerHeadroomBytes) || time.Since(r.unbuilt[0].cutAt) > followerBuildDelay || r.countUnbuiltBytes() > maxFollowerLogBytes:
+	case r.leadership != nil || r.isBacklogged(followerHeadroomBytes) || time.Since(r.unbuilt[0].cutAt) > followerSpillDelay || r.countUnbuiltBytes() > maxFollowerLogBytes:
 		return spillRequired
-	case time.Since(r.unbuilt[0].cutAt) > followerSpillDelay:
-		return spillUnlessPending
 	case spillThrough > r.state.Durable || r.isBacklogged(0) || len(r.unbuilt) > 1 && r.host.unbuiltBytes.Load() > maxHostUnbuiltBytes/2:
 		return spillIfCopied
 	}
 	return spillNotDue
 }
-
-// requiresBuild reports whether a replica builds the segment after its copy has failed with copyError.
-func (u spillUrgency) requiresBuild(copyError error) bool {
-	return u == spillRequired || u == spillUnlessPending && !status.Is(copyError, status.OutOfRange)
-}
-
-var errNoDonor = errors.New("no leader can supply the segment")
 
 // segmentCopier fills the spill of a follower from that of its leader.
 type segmentCopier struct {
@@ -66,17 +51,17 @@ type segmentCopier struct {
 	timedOutAt time.Time
 }
 
-// copySegment appends the leader's segment of cutRange to the spill.
-// That is far cheaper than decoding, matching and building the rows.
+// copySegment appends the leader's segment of cutRange to the spill, and reports
+// whether it did. That is far cheaper than decoding, matching and building the rows.
 // Like any copy, the segment must cover the floor of the spill (I7). The caller has locked the spill.
-func (c *segmentCopier) copySegment(cutRange *segmentRange) error {
+func (c *segmentCopier) copySegment(cutRange *segmentRange) bool {
 	r := c.replica
 	leaderID := r.group.Status().Leader
 	leader, isKnown := r.resolveNode(leaderID)
 	// Before the last log recovery, the leader can hold other records at the same offsets.
 	if !isKnown || leaderID == uint64(r.epoch) || partitionrpc.GetRecoveryCount(cutRange.offsets.After) != r.recoveryCount ||
 		time.Since(c.timedOutAt) < segmentCopyBackoff {
-		return errNoDonor
+		return false
 	}
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
@@ -101,5 +86,5 @@ func (c *segmentCopier) copySegment(cutRange *segmentRange) error {
 			c.timedOutAt = time.Now()
 		}
 	}
-	return err
+	return err == nil
 }

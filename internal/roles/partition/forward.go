@@ -33,17 +33,12 @@ const (
 // store twice a batch that is not deduplicated.
 func Append(ctx context.Context, router *routing.Router, t *transport.Transport, request *AppendRequest) (response *AppendResponse, err error) {
 	err = router.CallLeader(ctx, request.Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
-		response, err = callAppend(ctx, t, leader, request)
+		response, err = AppendMethod.Call(ctx, t, transport.To(leader), request)
+		if transport.IsOutcomeUnknown(err) {
+			return newUnknownOutcomeError(err)
+		}
 		return err
 	})
-	return response, err
-}
-
-func callAppend(ctx context.Context, t *transport.Transport, leader cluster.NodeID, request *AppendRequest) (*AppendResponse, error) {
-	response, err := AppendMethod.Call(ctx, t, transport.To(leader), request)
-	if transport.IsOutcomeUnknown(err) {
-		return nil, newUnknownOutcomeError(err)
-	}
 	return response, err
 }
 

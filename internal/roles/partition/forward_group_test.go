@@ -20,7 +20,6 @@ import (
 // mockLeader is node 2. It numbers a batch by the first byte of its ID, which is also its offset.
 type mockLeader struct {
 	network   *simnet.Network
-	transport *transport.Transport
 	forwarder *Forwarder
 
 	mutex                 sync.Mutex
@@ -59,10 +58,7 @@ func startMockLeader(t *testing.T, handleGroup func(*mockLeader, []AppendRequest
 		results, err := handleGroup(l, members)
 		return &groupResponse{results}, err
 	})
-	ReserveMethod.Handle(transports[2], func(context.Context, cluster.NodeID, *ReserveRequest) (*struct{}, error) {
-		return &struct{}{}, nil
-	})
-	l.transport, l.forwarder = transports[2], NewForwarder(routing.NewRouter(movingView{}), transports[1])
+	l.forwarder = NewForwarder(routing.NewRouter(movingView{}), transports[1])
 	return l
 }
 
@@ -91,10 +87,10 @@ func (l *mockLeader) sendBatches(t *testing.T, count int, check func(number int,
 func TestMembersOfAGroupGetTheirOwnAnswers(t *testing.T) {
 	codes := []status.Code{"", status.Conflict, status.NotLeader, status.OutOfRange, status.Unavailable}
 	synctest.Test(t, func(t *testing.T) {
-		l := startMockLeader(t, func(l *mockLeader, members []AppendRequest) (results []memberResult, _ error) {
+		l := startMockLeader(t, func(_ *mockLeader, members []AppendRequest) (results []memberResult, _ error) {
 			for _, member := range members {
 				result := memberResult{response: AppendResponse{Offset: uint64(member.ID[0])}}
-				if code := codes[int(member.ID[0])%len(codes)]; code != "" && l.inGroups[member.ID[0]] == 1 {
+				if code := codes[int(member.ID[0])%len(codes)]; code != "" {
 					result.failure = &status.Error{Code: code}
 				}
 				results = append(results, result)
@@ -103,39 +99,16 @@ func TestMembersOfAGroupGetTheirOwnAnswers(t *testing.T) {
 		})
 		l.sendBatches(t, minGroupConcurrency-1+2*maxGroupSize, func(number int, response *AppendResponse, err error) {
 			code, isGrouped := codes[number%len(codes)], number >= minGroupConcurrency-1
-			isResent, expectedArrivalCount := isGrouped && (code == status.NotLeader || code == status.OutOfRange), 1
-			if isResent {
-				expectedArrivalCount++
-			}
-			if l.aloneCounts[number]+l.inGroups[number] != expectedArrivalCount || isGrouped != (l.inGroups[number] > 0) || code == status.OutOfRange && l.aloneCounts[number] != 1 {
+			isSentAlone := !isGrouped || code == status.NotLeader || code == status.OutOfRange
+			if isSentAlone != (l.aloneCounts[number] == 1) || isGrouped != (l.inGroups[number] == 1) {
 				t.Errorf("batch %d arrived %d times alone and %d times in a group", number, l.aloneCounts[number], l.inGroups[number])
 			}
-			if isStored := !isGrouped || isResent || code == ""; isStored && (err != nil || response.Offset != uint64(number)) || !isStored && !status.Is(err, code) {
+			if isStored := isSentAlone || code == ""; isStored && (err != nil || response.Offset != uint64(number)) || !isStored && !status.Is(err, code) {
 				t.Errorf("batch %d got %+v, %v, expected its offset or the code %q", number, response, err, code)
 			}
 		})
-		if l.groupCount != 3 {
-			t.Errorf("%d groups arrived, expected 2 full ones and 1 of resent batches", l.groupCount)
-		}
-	})
-}
-
-func TestBatchesAreGroupedShortlyAfterALargeGroup(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := startMockLeader(t, func(_ *mockLeader, members []AppendRequest) ([]memberResult, error) {
-			time.Sleep(time.Second)
-			return make([]memberResult, len(members)), nil
-		})
-		var senders sync.WaitGroup
-		for range minGroupConcurrency + minBusyGroupSize {
-			senders.Go(func() { _, _ = l.forwarder.Append(t.Context(), newSampleRequest(), time.Now().Add(time.Minute)) })
-		}
-		senders.Wait()
-		for _, expected := range []bool{true, false} {
-			if _, isBusy := l.forwarder.enter(newSampleRequest().Partition); isBusy != expected {
-				t.Errorf("isBusy = %v, expected %v", isBusy, expected)
-			}
-			time.Sleep(busyDuration)
+		if l.groupCount != 2 {
+			t.Errorf("%d groups arrived, expected 2", l.groupCount)
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,8 +75,6 @@ type Host struct {
 	// forwardedBudget counts the bytes of the bodies from other nodes that are in flight.
 	forwardedBudget *semaphore.Weighted
 	memoryWaiters   waiterLimiter
-	// creditWindowBytes is shared by the partitions that the node leads.
-	creditWindowBytes int
 	// decoderSlots has one slot for each core.
 	decoderSlots *semaphore.Weighted
 	// largeAppendSlot and largeBuildSlot each admit one batch above largeBatchBytes.
@@ -101,7 +100,6 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	h := &Host{Config: config, env: env, database: database, forwardedBudget: semaphore.NewWeighted(maxForwardedBytes)}
 	h.largeAppendSlot, h.largeBuildSlot = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	h.decoderSlots = semaphore.NewWeighted(int64(platform.GetCoreCount()))
-	h.creditWindowBytes = min(platform.GetCoreCount()*creditWindowBytesPerCore, maxCreditWindowBytes)
 	h.failedProbes.Store(&failedProbeCounts{})
 	h.load.readCPUTimes = env.ReadCPUTimes
 	h.replicas, err = replicaset.Start(env, config.View, replicaset.Config[*replica]{
@@ -109,7 +107,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 		List:       func(partition *cluster.Partition) []cluster.Replica { return partition.Log },
 		Open:       h.openReplica,
 		Destroy:    func(epoch cluster.Epoch) error { return idempotency.NewTable(database, epoch).Destroy() },
-		ReportSoon: config.ReportSoon, GetRemovalDelay: h.getRemovalDelay,
+		ReportSoon: config.ReportSoon, MustPostponeRemoval: awaitsSecondLog,
 	})
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
@@ -151,8 +149,21 @@ func handleOnReplica[Request, Response any](h *Host, method transport.Method[Req
 }
 
 func (h *Host) registerMethods() {
-	AppendMethod.Handle(h.Transport, h.handleAppend)
-	ReserveMethod.Handle(h.Transport, h.handleReserve)
+	handleOnReplica(h, AppendMethod, func(request *AppendRequest) cluster.PartitionID { return request.Partition },
+		func(r *replica, ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
+			if request.forwarded != nil {
+				reservedBytes, err := r.reserveAsLeader(ctx, request)
+				if err != nil {
+					return nil, err
+				}
+				defer h.forwardedBudget.Release(reservedBytes)
+			}
+			response, err := r.appendBatch(ctx, request)
+			if err != nil && status.Is(err, status.OutOfRange) {
+				return r.forwardMoving(ctx, request, err)
+			}
+			return response, err
+		})
 	handleOnReplica(h, partitionrpc.FlushMethod, func(request *partitionrpc.FlushRequest) cluster.PartitionID { return request.Partition },
 		(*replica).flush)
 	handleOnReplica(h, partitionrpc.WaitForErasureMethod, func(request *partitionrpc.WaitForErasureRequest) cluster.PartitionID { return request.Partition }, (*replica).waitForErasure)
@@ -162,7 +173,6 @@ func (h *Host) registerMethods() {
 	handleOnReplica(h, handoverMethod, func(request *handoverRequest) cluster.PartitionID { return request.Partition }, (*replica).handleHandover)
 	appendGroupMethod.Handle(h.Transport, h.appendGroup)
 	repairMethod.Handle(h.Transport, h.handleRepair)
-	fullSpillMethod.Handle(h.Transport, h.handleFullSpill)
 	tableMethod.Handle(h.Transport, func(_ context.Context, _ cluster.NodeID, request *tableRequest, destination io.Writer) error {
 		r, err := h.findReplica(request.Partition)
 		if err != nil {
@@ -233,4 +243,18 @@ func (h *Host) HandOver(ctx context.Context) {
 	for _, r := range transferring {
 		_ = r.changed.WaitUntil(ctx, func() bool { return !r.group.Status().IsLeader })
 	}
+}
+
+// awaitsSecondLog reports whether partition has one active log after a recovery, and can get
+// a second without the nodes of the replaced survivors. Until then, those have its second copy (I4).
+func awaitsSecondLog(clusterMap *cluster.Map, partition *cluster.Partition) bool {
+	activeCount, isOccupied := 0, map[cluster.NodeID]bool{}
+	for _, replica := range partition.Log {
+		if isOccupied[replica.Node] = replica.State != cluster.ReplicaJoining; replica.State == cluster.ReplicaActive {
+			activeCount++
+		}
+	}
+	return partition.LogRecoveryCount > 0 && activeCount == 1 && slices.ContainsFunc(clusterMap.Nodes, func(node cluster.Node) bool {
+		return node.HasRole(cluster.RoleCollector) && !node.Decommissioned && !node.Quarantined && !isOccupied[node.ID]
+	})
 }

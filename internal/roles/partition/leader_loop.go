@@ -42,7 +42,6 @@ func (r *replica) runLeadership() {
 			return
 		}
 		r.workers.Go(func() { r.runSlotChanges(l) })
-		r.workers.Go(func() { r.announceLeadership(l.ctx) })
 		r.lead(l)
 	}
 }

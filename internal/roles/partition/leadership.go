@@ -63,7 +63,6 @@ type leadership struct {
 	storageThrough map[cluster.Epoch]uint64
 	// confirmedAt is a time after which a quorum still followed this leader.
 	confirmedAt time.Time
-	fullSpill   fullSpillReport
 }
 
 func (r *replica) newLeadership(term uint64) *leadership {

@@ -127,8 +127,8 @@ func (r *replica) advanceSpill(copier *segmentCopier) (hasBuilt bool, err error)
 	if urgency == spillNotDue {
 		return false, nil
 	}
-	if copyError := copier.copySegment(next); copyError != nil {
-		if !urgency.requiresBuild(copyError) {
+	if !copier.copySegment(next) {
+		if urgency != spillRequired {
 			return false, nil
 		}
 		if err := r.buildSegment(r.ctx, next); err != nil {

@@ -41,16 +41,35 @@ func TestLeaderBoundsItsWaitersOnlyAfterATimeout(t *testing.T) {
 	})
 }
 
-func TestFollowerWaitsForTheSegmentOfALeaderThatIsBehind(t *testing.T) {
-	pendingError := status.Errorf(status.OutOfRange, "the segment is not built")
-	for _, test := range []struct {
-		age             time.Duration
-		copyError       error
-		isBuildExpected bool
-	}{{time.Second, errNoDonor, false}, {8 * time.Second, errNoDonor, true}, {8 * time.Second, pendingError, false}, {20 * time.Second, pendingError, true}} {
-		r := &replica{host: new(Host), unbuilt: []*segmentRange{{cutAt: time.Now().Add(-test.age)}}}
-		if isRequired := r.getSpillUrgencyLocked(0).requiresBuild(test.copyError); isRequired != test.isBuildExpected {
-			t.Errorf("requiresBuild(%v) = %v after %v, expected %v", test.copyError, isRequired, test.age, test.isBuildExpected)
+func TestForwarderLimitsOnlyAnOverloadedPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startMockLeader(t, func(_ *mockLeader, members []AppendRequest) ([]memberResult, error) {
+			return nil, newOverloadedError(members[0].Partition)
+		})
+		sample := newSampleRequest()
+		checkSentCount := func(request AppendRequest, offeredCount, expectedCount int) {
+			t.Helper()
+			for range offeredCount {
+				go func() { _, _ = l.forwarder.Append(t.Context(), &request, time.Now().Add(time.Minute)) }()
+			}
+			time.Sleep(groupDelay + time.Millisecond)
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			if sentCount := l.aloneCounts[1] + l.inGroups[1]; sentCount != expectedCount {
+				t.Errorf("%d of %d batches reached partition %d, expected %d", sentCount, offeredCount, request.Partition, expectedCount)
+			}
+			l.aloneCounts[1], l.inGroups[1] = 0, 0
 		}
-	}
+		checkSentCount(*sample, 1, 1)
+		time.Sleep(time.Second)
+		// The last batch forms a group, which is refused while the others are in flight.
+		checkSentCount(*sample, minGroupConcurrency, minGroupConcurrency)
+		checkSentCount(*sample, 8, 0)
+		other := *sample
+		other.Partition++
+		checkSentCount(other, 100, 100)
+		time.Sleep(overloadDuration)
+		checkSentCount(*sample, 100, 100)
+		time.Sleep(time.Second)
+	})
 }

@@ -25,8 +25,6 @@ type AppendRequest struct {
 	// Gzip, unless nil, is the body in a form that MeasureGzip accepts. Body may then be nil,
 	// and so may RecordCount and PayloadDigest be zero unless IDIsDerived.
 	Gzip []byte
-	// Origin may be nil. Only the Forwarder uses it.
-	Origin Origin
 
 	// forwarded replaces Body in a request from another node.
 	forwarded *forwardedBatch
@@ -35,7 +33,7 @@ type AppendRequest struct {
 }
 
 // AppendResponse is the answer to an AppendRequest. A replayed one repeats the
-// first answer, apart from Replayed, StoredCount and IsCongested.
+// first answer, apart from Replayed and StoredCount.
 type AppendResponse struct {
 	Partition      cluster.PartitionID
 	Offset         uint64
@@ -45,6 +43,4 @@ type AppendResponse struct {
 	MalformedCause string
 	// StoredCount is the number of records that this arrival added.
 	StoredCount uint32
-	// IsCongested asks the forwarder to call ReserveMethod before it sends further batches.
-	IsCongested bool
 }

@@ -21,7 +21,7 @@ var errTruncatedMessage = errors.New("append message is truncated")
 func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
 	dst = binary.LittleEndian.AppendUint64(dst, r.Offset)
-	dst = append(dst, codec.EncodeBool(r.Replayed)|codec.EncodeBool(r.IsCongested)<<1)
+	dst = append(dst, codec.EncodeBool(r.Replayed))
 	dst = binary.LittleEndian.AppendUint32(dst, r.ErasedCount)
 	dst = binary.LittleEndian.AppendUint32(dst, r.MalformedCount)
 	dst = binary.LittleEndian.AppendUint32(dst, r.StoredCount)
@@ -36,8 +36,7 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 	*r = AppendResponse{
 		Partition:      cluster.PartitionID(binary.LittleEndian.Uint32(data)),
 		Offset:         binary.LittleEndian.Uint64(data[4:]),
-		Replayed:       data[12]&1 != 0,
-		IsCongested:    data[12]&2 != 0,
+		Replayed:       data[12] != 0,
 		ErasedCount:    binary.LittleEndian.Uint32(data[13:]),
 		MalformedCount: binary.LittleEndian.Uint32(data[17:]),
 		StoredCount:    binary.LittleEndian.Uint32(data[21:]),

@@ -46,14 +46,13 @@ func (h *Host) runProbes(ctx context.Context) {
 func (h *Host) probeOnce(ctx context.Context, dueAt time.Time) {
 	var calls sync.WaitGroup
 	var nodes []cluster.NodeID
-	var sample leaderSample
+	var leaderCount int
 	for _, r := range h.replicas.List() {
-		if appendedBytes := r.appendedBytes.Swap(0); r.group.Status().IsLeader {
-			sample.addLeader(r.partition, appendedBytes)
+		if r.group.Status().IsLeader {
+			leaderCount++
 		}
 		nodes = append(nodes, r.listStorageNodes()...)
 		calls.Go(func() { r.requestHandover(ctx) })
-		calls.Go(func() { r.reportFullSpill(ctx) })
 	}
 	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
 	errs := make([]error, len(nodes))
@@ -66,7 +65,7 @@ func (h *Host) probeOnce(ctx context.Context, dueAt time.Time) {
 		})
 	}
 	calls.Wait()
-	h.load.addSample(sample, time.Duration(firstDelay.Load()))
+	h.load.addSample(leaderCount, time.Duration(firstDelay.Load()))
 	previous, counts := *h.failedProbes.Load(), failedProbeCounts{}
 	hasChanged := false
 	for index, node := range nodes {

@@ -33,9 +33,6 @@ const (
 // A function whose name ends in Locked requires mutex.
 type replica struct {
 	admissionWaiters waiterLimiter
-	credits          *creditWindow
-	// appendedBytes is the cost of the batches since the last sample of Host.load.
-	appendedBytes atomic.Int64
 
 	host      *Host
 	logger    *slog.Logger
@@ -118,7 +115,6 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	}
 	r := &replica{
 		host:               h,
-		credits:            newCreditWindow(),
 		logger:             h.env.Logger.With("partition", partition.ID, "epoch", registration.Epoch),
 		partition:          partition.ID,
 		epoch:              registration.Epoch,

@@ -49,9 +49,6 @@ func newSegmentRange(current state) *segmentRange {
 }
 
 func (s *segmentRange) appendBatch(offset uint64, decoded *entry) {
-	if len(s.batches) == cap(s.batches) {
-		s.batches = slices.Grow(s.batches, len(s.batches)+1) // append would add only a quarter.
-	}
 	s.batches = append(s.batches, loggedBatch{offset: offset, arrivalSeconds: decoded.outcome.ArrivalSeconds, payload: decoded.payload, droppedLinks: decoded.droppedLinks})
 	s.isStored = s.isStored || decoded.isStored
 	s.payloadBytes += len(decoded.payload) + len(decoded.droppedLinks)

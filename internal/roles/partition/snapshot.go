@@ -68,10 +68,6 @@ func (r *replica) PrepareSnapshot(ctx context.Context, from cluster.NodeID, _ ui
 	}
 	donor := transfer.Donor{Transport: r.host.Transport, Kind: transfer.Spill, Node: from, Partition: r.partition}
 	for r.spill.Status().Through < snapshot.CutOffset {
-		// Erasures wait for this replica, so it may exceed the spill quota and use half of the disk reserve.
-		if !r.host.Disk.CanRewrite(0) {
-			return status.Errorf(status.Unavailable, "the disk has no space for the spill of partition %d through offset %d", r.partition, snapshot.CutOffset)
-		}
 		description, err := donor.Follow(ctx, r.spill, r.spill.Floor(), snapshot.CutOffset)
 		if err != nil {
 			return err

@@ -48,32 +48,3 @@ func TestRecoveryLosesNothingBelowTheFrontier(t *testing.T) {
 		t.Errorf("loss = %+v, %v without any replica, expected one above the frontier", loss, err)
 	}
 }
-
-func TestNoReplicaIsReplacedEarlyWhileNodesReturnTogether(t *testing.T) {
-	m := newModel(t, 1, 6, 0)
-	m.addPartitions(1)
-	storage := m.Map.Partitions[0].Storage
-	m.IsRegrouping, m.Nodes[storage[0].Node], m.Nodes[storage[1].Node] = true, NodeCondition{Down: true}, NodeCondition{Up: true, HasJustReturned: true}
-	m.collectReports(1)
-	m.Replicas[storage[1].Epoch] = cluster.ReplicaReport{StoredBytes: 1}
-	m.commit(PlanStep(m.Input))
-	if partition := m.Map.Partitions[0]; len(partition.Storage) != StorageReplicaCount {
-		t.Errorf("the partition is %+v, expected no further storage replica", partition)
-	}
-}
-
-func TestPausedRebalancingStillRepairs(t *testing.T) {
-	m := newModel(t, 1, 4, 0)
-	m.addPartitions(12)
-	m.converge()
-	m.addNode()
-	m.IsRebalancingPaused = true
-	m.collectReports(1)
-	if plan := PlanStep(m.Input); plan.NextEpoch != m.NextEpoch {
-		t.Errorf("the plan adds %d replicas, expected none", plan.NextEpoch-m.NextEpoch)
-	}
-	m.Nodes[m.Map.Partitions[0].Storage[0].Node] = NodeCondition{Down: true, Lost: true}
-	if plan := PlanStep(m.Input); plan.NextEpoch == m.NextEpoch {
-		t.Error("the plan replaces no replica of a lost node")
-	}
-}

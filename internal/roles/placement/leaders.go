@@ -16,14 +16,6 @@ const (
 	// No leadership moves for its count from a node below lowUtilization to one that then exceeds it.
 	highUtilization = 0.9
 	lowUtilization  = 0.7
-	// A node above highUtilization passes a leadership to one that has fewer and then stays below reliefUtilization.
-	reliefUtilization = 0.8
-	// A node above fullUtilization limits the throughput of the cluster, so even a delayed one takes its surplus.
-	fullUtilization = 0.95
-	// That needs a mean which has followed the last move. It is within maxLeaderCountLag after about 30 s.
-	maxLeaderCountLag = 0.025
-	// A node with over maxLeaderCountRatio times the mean count takes no more from a busy node that has fewer.
-	maxLeaderCountRatio = 1.25
 )
 
 // leaderBalancer assigns preferred leaders.
@@ -34,8 +26,6 @@ type leaderBalancer struct {
 	// firstNewPartition is the index of the first partition without a running log.
 	firstNewPartition int
 	meanLeaderCount   float64
-	// keepsRecentLeaders is set while leaderships move because of measurements, which lag behind a move.
-	keepsRecentLeaders bool
 }
 
 // planLeaders takes preferred leadership off the replicas that cannot lead, then off
@@ -71,31 +61,14 @@ func (p *planner) planLeaders(firstNewPartition int) {
 	b.meanLeaderCount = float64(len(p.partitions)) / float64(max(countIf(p.Map.Nodes, func(node cluster.Node) bool {
 		return node.HasRole(cluster.RoleCollector) && p.Nodes[node.ID].Up
 	}), 1))
-	b.keepsRecentLeaders = true
-	b.shiftWhile(func(source, target cluster.NodeID) bool {
-		// The other nodes look idle while a saturated one holds the senders back.
-		isSurplus := p.Nodes[source].Load.Utilization > lowUtilization && len(b.led[target]) > len(b.led[source]) && float64(len(b.led[target])) > maxLeaderCountRatio*b.meanLeaderCount
-		return !isSurplus && p.Nodes[target].Load.RecentUtilization < reliefUtilization && b.predictUtilization(target) < highUtilization
+	b.shiftWhile(func(_, target cluster.NodeID) bool {
+		return b.predictUtilization(target) < highUtilization
 	}, func(source cluster.NodeID) bool { return p.Nodes[source].Delayed })
-	b.keepsRecentLeaders = false
 	b.shiftWhile(func(source, target cluster.NodeID) bool {
 		// The prediction is too high for a node that is catching up, so it must not keep a busy source overloaded.
-		utilization := b.scaleUtilization(source, len(b.led[source]))
-		isSettled := float32(len(b.led[source]))-p.Nodes[source].Load.LeaderCount < maxLeaderCountLag
-		isSourceBusy := p.Nodes[source].Load.Utilization > lowUtilization && !p.Nodes[target].Delayed ||
-			isSettled && utilization > fullUtilization && b.scaleUtilization(target, len(b.led[target])+1) < utilization
+		isSourceBusy := p.Nodes[source].Load.Utilization > lowUtilization && !p.Nodes[target].Delayed
 		return len(b.led[target])+2 <= len(b.led[source]) && (isSourceBusy || b.predictUtilization(target) < lowUtilization)
 	}, func(source cluster.NodeID) bool { return len(b.led[source]) > 1 })
-	b.keepsRecentLeaders = true
-	// After the loss of a zone, the counts cannot be even, and the faster nodes should have the higher ones.
-	b.shiftWhile(func(source, target cluster.NodeID) bool {
-		return len(b.led[target]) < len(b.led[source]) && p.Nodes[target].Load.Utilization > 0 &&
-			max(b.predictUtilization(target), float64(p.Nodes[target].Load.RecentUtilization)) < reliefUtilization
-	}, func(source cluster.NodeID) bool { return len(b.led[source]) > 1 && b.isSaturated(source) })
-}
-
-func (b *leaderBalancer) isSaturated(node cluster.NodeID) bool {
-	return !b.Nodes[node].Delayed && b.scaleUtilization(node, len(b.led[node])) > highUtilization
 }
 
 // predictUtilization returns that of node with one more leadership than it is assigned, or 0 if it is unknown.
@@ -103,16 +76,11 @@ func (b *leaderBalancer) predictUtilization(node cluster.NodeID) float64 {
 	if b.Nodes[node].Delayed {
 		return 1
 	}
-	return b.scaleUtilization(node, len(b.led[node])+1)
-}
-
-// scaleUtilization returns that of node with assignedCount leaderships.
-func (b *leaderBalancer) scaleUtilization(node cluster.NodeID, assignedCount int) float64 {
 	load := b.Nodes[node].Load
 	getWork := func(leaderCount float64) float64 {
 		return 1 - leaderWorkShare + leaderWorkShare*leaderCount/b.meanLeaderCount
 	}
-	return float64(load.Utilization) * getWork(float64(assignedCount)) / getWork(float64(load.LeaderCount))
+	return float64(load.Utilization) * getWork(float64(len(b.led[node])+1)) / getWork(float64(load.LeaderCount))
 }
 
 // shiftWhile moves leaderships from the nodes that isSource accepts, until isImprovement accepts no target for any.
@@ -176,13 +144,6 @@ func (b *leaderBalancer) shiftLeadership(start cluster.NodeID, steps map[cluster
 	steps[start] = leaderStep{}
 	for queue := []cluster.NodeID{start}; len(queue) > 0; queue = queue[1:] {
 		for _, partition := range b.led[queue[0]] {
-			if b.keepsRecentLeaders && b.Leaders[partition.ID].IsRecent {
-				continue
-			}
-			// That partition may have a backlog, which would saturate the next node too.
-			if partition.ID == b.Nodes[queue[0]].Load.BusiestPartition && b.isSaturated(queue[0]) {
-				continue
-			}
 			for _, replica := range partition.Log {
 				_, isReached := steps[replica.Node]
 				if isReached || !b.isBestLeader(partition, replica) || (!b.Nodes[replica.Node].Stable && int(partition.ID) < b.firstNewPartition) {

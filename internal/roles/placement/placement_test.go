@@ -55,20 +55,6 @@ func TestFirstPlacementNeedsThreeCollectors(t *testing.T) {
 	}
 }
 
-func TestReplacedStorageReplicaStaysWhileARoundReadsIt(t *testing.T) {
-	m := newModel(t, 1, 3, 0)
-	m.addPartitions(6)
-	m.addNode()
-	for _, isRead := range []bool{true, false} {
-		m.RequestRelease = func(cluster.PartitionID, cluster.NodeID) bool { return !isRead }
-		m.converge()
-		if hasSurplus := slices.ContainsFunc(m.Map.Partitions, func(p cluster.Partition) bool { return len(p.Storage) > StorageReplicaCount }); hasSurplus != isRead {
-			t.Fatalf("a partition has a third storage replica: %t, expected %t", hasSurplus, isRead)
-		}
-	}
-	m.checkBalance()
-}
-
 func TestGrowthRebalancesReplicasLeadersAndSlots(t *testing.T) {
 	m := newModel(t, 1, 3, 0)
 	m.addPartitions(6)
@@ -164,46 +150,6 @@ func TestLeadershipsReturnToAZoneThatIsBusyCatchingUp(t *testing.T) {
 	}
 	if spread := m.measureSpread(selectPreferred); spread != 0 {
 		t.Fatalf("the leadership counts differ by %d, expected 0", spread)
-	}
-}
-
-func TestSaturatedNodeKeepsItsBusiestPartitionAndPassesAnother(t *testing.T) {
-	for name, test := range map[string]struct {
-		initialCount, expectedCount int
-		target                      NodeCondition
-	}{
-		"faster target":             {2, 1, NodeCondition{Load: cluster.Load{Utilization: 0.5, LeaderCount: 1}}},
-		"recent leaders":            {2, 2, NodeCondition{Load: cluster.Load{Utilization: 0.5, LeaderCount: 1}}},
-		"rising load on the target": {2, 2, NodeCondition{Load: cluster.Load{Utilization: 0.5, RecentUtilization: 0.9, LeaderCount: 1}}},
-		"lagging mean":              {3, 3, NodeCondition{Delayed: true, Load: cluster.Load{Utilization: 0.5}}},
-		"equally fast target":       {2, 2, NodeCondition{Load: cluster.Load{Utilization: 0.7, LeaderCount: 1}}},
-		"delayed but idle target":   {3, 2, NodeCondition{Delayed: true, Load: cluster.Load{Utilization: 0.5}}},
-	} {
-		m := newModel(t, 1, 3, 3)
-		m.addPartitions(3)
-		m.converge()
-		sourceID := m.Map.Nodes[0].ID
-		for index, partition := range m.Map.Partitions {
-			m.Map.Partitions[index].PreferredLeader = filter(partition.Log, func(replica cluster.Replica) bool { return replica.Node == sourceID })[0].Epoch
-		}
-		if last := &m.Map.Partitions[2]; test.initialCount == 2 {
-			last.PreferredLeader = filter(last.Log, func(replica cluster.Replica) bool { return replica.Node == m.Map.Nodes[1].ID })[0].Epoch
-		}
-		test.target.Up, test.target.Stable = true, true
-		measuredCount := cmp.Or(map[string]float32{"lagging mean": 2.4}[name], float32(test.initialCount))
-		m.Nodes[sourceID] = NodeCondition{Up: true, Stable: true, Load: cluster.Load{Utilization: 1, LeaderCount: measuredCount, BusiestPartition: 0}}
-		m.Nodes[m.Map.Nodes[1].ID], m.Nodes[m.Map.Nodes[2].ID] = test.target, NodeCondition{Down: true}
-		for id, leader := range m.Leaders {
-			leader.IsRecent = name == "recent leaders"
-			m.Leaders[id] = leader
-		}
-		for _, changed := range PlanStep(m.Input).Partitions {
-			m.Map.Partitions[changed.ID] = changed
-		}
-		led := filter(m.Map.Partitions, func(partition cluster.Partition) bool { return partition.GetPreferredNode() == sourceID })
-		if len(led) != test.expectedCount || led[0].ID != 0 {
-			t.Errorf("%s: the saturated node leads %+v, expected %d partitions with partition 0", name, led, test.expectedCount)
-		}
 	}
 }
 

@@ -34,8 +34,6 @@ type NodeCondition struct {
 	Overdue bool
 	// Stable nodes have been Up and not Slow for long enough to attract load.
 	Stable bool
-	// HasJustReturned is set shortly after the node was Down.
-	HasJustReturned bool
 	// Slow nodes transfer leadership.
 	Slow bool
 	// Delayed nodes transfer leadership to a node that has the CPU time for it.
@@ -55,8 +53,6 @@ type NodeCondition struct {
 type Leader struct {
 	Node   cluster.NodeID
 	Report cluster.LeaderReport
-	// IsRecent leaders move only for a fault or to even out the counts.
-	IsRecent bool
 }
 
 // Input is what a plan is computed from. No function of this package modifies it.
@@ -74,10 +70,6 @@ type Input struct {
 	StorageCopyCount int
 	// IsRegrouping is set if rounds keep the storage replicas short.
 	IsRegrouping bool
-	// IsRebalancingPaused leaves out the moves that only even out the load or separate zones.
-	IsRebalancingPaused bool
-	// RequestRelease, unless nil, reports whether no round reads a working storage replica that others have replaced.
-	RequestRelease func(cluster.PartitionID, cluster.NodeID) bool
 
 	// isReplacedEarly holds the result of findReplacedEarly while a plan is computed.
 	isReplacedEarly map[cluster.Epoch]bool
@@ -104,9 +96,7 @@ func PlanStep(input Input) Plan {
 		}
 		pool := p.newPool(k)
 		p.repairReplicas(pool)
-		if !p.IsRebalancingPaused {
-			p.rebalanceReplicas(pool)
-		}
+		p.rebalanceReplicas(pool)
 	}
 	p.planLeaders(len(p.partitions))
 	p.planSlots()

@@ -20,8 +20,9 @@ type Loss struct {
 	IsLogLost bool
 	// MayBeLostAfter is the offset that Seed has applied or, with IsLogLost, that storage holds.
 	MayBeLostAfter uint64
-	// The records in (LostAfter, LostThrough] are gone. LostThrough is 0 if a complete storage replica survives.
-	LostAfter, LostThrough uint64
+	// LostThrough is the offset through which the records above the frontier are gone, or 0 if a
+	// storage replica survives.
+	LostThrough uint64
 	// Damage lists the ranges with rows that are damaged in every copy.
 	Damage []cluster.Damage
 }
@@ -56,24 +57,9 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	var loss Loss
 	if _, hasLeader := p.Leaders[id]; !hasLeader && !needsSeed(partition) && countIf(filter(logSurvivors, p.canVote), p.isWorking) < LogReplicaCount {
 		seed, found := p.selectSeed(logSurvivors)
-		// The survivors that the last recovery has replaced keep their files until its seed has a second replica.
-		replaced := filter(partition.Log, func(replica cluster.Replica) bool {
-			return partition.LogRecoverySeed != 0 && replica.State == cluster.ReplicaDestroying && !p.isFailed(replica) && !p.Replicas[replica.Epoch].Destroyed
-		})
 		switch report := p.Replicas[seed.Epoch]; {
 		case !found && countIf(logSurvivors, p.isReported) < len(logSurvivors):
 			return Plan{}, Loss{}, status.Errorf(status.Conflict, "a new log replica of partition %d has not reported yet: try again", id)
-		case !found && countIf(replaced, p.isReported) < len(replaced):
-			return Plan{}, Loss{}, status.Errorf(status.Conflict, "a replaced log replica of partition %d may be its last copy: start its node, or attest that its disk is destroyed", id)
-		case !found && len(replaced) > 0:
-			// After a restart, a replaced replica reports no index and the offset 0.
-			if seed, found = p.selectSeed(replaced); !found {
-				seed = replaced[0]
-			}
-			loss.Seed, loss.MayBeLostAfter, logSurvivors = seed.Node, p.Replicas[seed.Epoch].Through, []cluster.Replica{seed}
-			// If seed has deleted its files since its report, it must fail instead of starting an empty log.
-			partition.InitialVoters = []cluster.Epoch{partition.LogRecoverySeed}
-			p.reformLog(partition, seed.Epoch, loss.MayBeLostAfter)
 		case !found:
 			loss.IsLogLost, loss.MayBeLostAfter = true, p.findDurableOffset(partition, storageSurvivors)
 			p.reformLog(partition, 0, loss.MayBeLostAfter)
@@ -93,10 +79,11 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		logStart = max(logStart, p.Replicas[replica.Epoch].SpillStart)
 	}
 	if !slices.ContainsFunc(storageSurvivors, p.isComplete) && max(storageThrough, p.getStorageStart(partition)) < logStart {
-		if countIf(storageSurvivors, p.isReported) < len(storageSurvivors) {
-			return Plan{}, Loss{}, status.Errorf(status.Conflict, "a new storage replica of partition %d has not reported yet: try again", id)
+		p.edit(partition)
+		partition.LostThrough, loss.LostThrough = logStart, logStart
+		for index := range partition.Storage {
+			partition.Storage[index].State = cluster.ReplicaDestroying
 		}
-		loss.LostAfter, loss.LostThrough = p.reformStorage(partition, storageSurvivors, logStart), logStart
 	}
 	survivors := filter(slices.Concat(partition.Log, partition.Storage), func(replica cluster.Replica) bool { return isMember(replica) && isSurvivor(replica) })
 	loss.Damage = p.acceptDamage(partition, survivors)
@@ -107,27 +94,6 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		return Plan{}, Loss{}, fmt.Errorf("partition %d needs no recovery: %w", id, ErrNothingToRecover)
 	}
 	return p.buildPlan(), loss, nil
-}
-
-// reformStorage destroys all storage replicas but the one of survivors that has the most
-// records, and returns the offset after which the records through logStart are lost.
-func (p *planner) reformStorage(partition *cluster.Partition, survivors []cluster.Replica, logStart uint64) (lostAfter uint64) {
-	p.edit(partition)
-	partition.GapReplica, lostAfter = 0, p.getStorageStart(partition)
-	for _, replica := range survivors {
-		if through := p.Replicas[replica.Epoch].Through; through > lostAfter {
-			partition.GapReplica, partition.GapThrough, lostAfter = replica.Epoch, logStart, through
-		}
-	}
-	if partition.GapReplica == 0 {
-		partition.LostThrough, lostAfter = logStart, p.Layout.GetFrontier(partition.ID)
-	}
-	for index, replica := range partition.Storage {
-		if replica.Epoch != partition.GapReplica {
-			partition.Storage[index].State = cluster.ReplicaDestroying
-		}
-	}
-	return lostAfter
 }
 
 // getStorageStart returns the offset after which a new storage replica of partition starts.

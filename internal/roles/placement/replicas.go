@@ -21,12 +21,11 @@ const (
 
 // findReplacedEarly returns the storage replicas that are replaced as soon as their node is
 // down, because the spill grows until then and another replica has few bytes to copy.
-// If the node of that replica has just returned, both probably had one outage, which is ending.
 func (i Input) findReplacedEarly() map[cluster.Epoch]bool {
 	isReplaced := map[cluster.Epoch]bool{}
 	isSmallSource := func(replica cluster.Replica) bool {
 		report, isReported := i.Replicas[replica.Epoch]
-		return isReported && i.isComplete(replica) && !i.Nodes[replica.Node].HasJustReturned && report.StoredBytes <= maxEarlyReplacementBytes
+		return isReported && i.isComplete(replica) && report.StoredBytes <= maxEarlyReplacementBytes
 	}
 	for _, partition := range i.Map.Partitions {
 		for _, replica := range partition.Storage {
@@ -113,9 +112,6 @@ func (p *planner) releaseReplica(pool *pool, partition *cluster.Partition) {
 		}
 		if syncedCount < requiredCount {
 			continue
-		}
-		if !pool.isLog() && p.isWorking(replica) && p.RequestRelease != nil && !p.RequestRelease(partition.ID, replica.Node) {
-			return
 		}
 		state := cluster.ReplicaDestroying
 		if pool.isLog() {

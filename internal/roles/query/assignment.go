@@ -56,10 +56,10 @@ func hasBalancedFirstHolders(window *layout.Window) bool {
 	return true
 }
 
-// assignShards divides the shards of each window evenly among their holders that are not isExcluded.
+// assignShards divides the shards of each window evenly among their holders outside excluded.
 // Node 0 gets those without such a holder. It leaves out the shards that have expired or are lost.
-// Both functions are nil if shards has whole windows and the state of the nodes does not matter.
-func assignShards(current *layout.Layout, shards shardList, isExcluded, isSuspected func(cluster.NodeID) bool) []target {
+// isSuspected is nil if shards has whole windows and the state of the nodes does not matter.
+func assignShards(current *layout.Layout, shards shardList, excluded []cluster.NodeID, isSuspected func(cluster.NodeID) bool) []target {
 	const suspectedCost, excludedCost = math.MaxInt32 / 2, math.MaxInt32
 	type nodeShards struct {
 		shardListBuilder
@@ -86,7 +86,7 @@ func assignShards(current *layout.Layout, shards shardList, isExcluded, isSuspec
 			candidate := shardsByNode[node]
 			if candidate == nil {
 				candidate = new(nodeShards)
-				if isExcluded != nil && isExcluded(node) {
+				if slices.Contains(excluded, node) {
 					candidate.baseCost = excludedCost
 				} else if isSuspected != nil && isSuspected(node) {
 					candidate.baseCost = suspectedCost
@@ -117,12 +117,8 @@ func assignShards(current *layout.Layout, shards shardList, isExcluded, isSuspec
 
 // groupByNode assigns each target to a storage node outside excluded, or to node 0 if
 // there is none. The busiest node sets the time of a query, so it evens out their shares.
-// A partial read also excludes the nodes that are down.
 func (f *fanOut) groupByNode(targets []target, excluded []cluster.NodeID) map[cluster.NodeID][]target {
 	targetsByNode := map[cluster.NodeID][]target{}
-	isExcluded := func(node cluster.NodeID) bool {
-		return slices.Contains(excluded, node) || !f.deadline.IsZero() && f.engine.cluster.IsDown(node)
-	}
 	getCost := func(target target, node cluster.NodeID) int {
 		// A request to another node costs more than a lookup does.
 		if node == target.Node || node == f.engine.cluster.LocalID() && f.task.isLookup() {
@@ -136,17 +132,17 @@ func (f *fanOut) groupByNode(targets []target, excluded []cluster.NodeID) map[cl
 		case target.isPartition():
 			var chosen cluster.NodeID
 			for _, node := range f.engine.listStorageNodes(target.Partition) {
-				if !isExcluded(node) && (chosen == 0 || getCost(target, node) < getCost(target, chosen) && !f.engine.isSuspected(node)) {
+				if !slices.Contains(excluded, node) && (chosen == 0 || getCost(target, node) < getCost(target, chosen) && !f.engine.isSuspected(node)) {
 					chosen = node
 				}
 			}
 			target.Node = chosen
 			targetsByNode[chosen] = append(targetsByNode[chosen], target)
-		case target.Node != 0 && !isExcluded(target.Node) && !f.engine.isSuspected(target.Node):
+		case target.Node != 0 && !slices.Contains(excluded, target.Node) && !f.engine.isSuspected(target.Node):
 			shardTargets = append(shardTargets, target)
 		default:
 			// A holder in any layout either has the pinned rounds or refuses the request.
-			shardTargets = append(shardTargets, assignShards(f.engine.layouts.Layout(), target.Shards, isExcluded, f.engine.isSuspected)...)
+			shardTargets = append(shardTargets, assignShards(f.engine.layouts.Layout(), target.Shards, excluded, f.engine.isSuspected)...)
 		}
 	}
 	for _, target := range shardTargets {

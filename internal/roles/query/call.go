@@ -2,7 +2,6 @@ package query
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -28,8 +27,6 @@ const (
 	progressTimeout = 10 * time.Second
 	// suspicionPeriod is how long a node that failed or stalled is asked last.
 	suspicionPeriod = 10 * time.Second
-	// A frame below minLargeFrameBytes is decoded without waiting.
-	minLargeFrameBytes = 16 << 10
 )
 
 var (
@@ -50,12 +47,9 @@ type call struct {
 	deadline time.Time
 	// onProgress, if not nil, is called for each frame other than frameAlive.
 	onProgress func()
-	// receiver gets the rows of operationStream.
+	// receiver gets the rows of operationStream. onRows, if not nil, is called before it does.
 	receiver *rowReceiver
-	// acquireMergeSlot, if not nil, is called before a frame of minLargeFrameBytes is decoded.
-	acquireMergeSlot func(context.Context) error
-	// onWait, if not nil, is called before receiver or acquireMergeSlot, which can block.
-	onWait func()
+	onRows   func()
 }
 
 // fatalError marks an error that another replica cannot cure.
@@ -130,11 +124,6 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 		}
 		// The time that call.receiver takes is not the silence of the node.
 		progressTimer.Stop()
-		if len(payload) >= minLargeFrameBytes {
-			if err := call.waitToDecode(ctx); err != nil {
-				return nil, err
-			}
-		}
 		switch frameType {
 		case frameAlive:
 			if time.Since(lastProgress) > progressTimeout {
@@ -155,8 +144,8 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 		}
 		addedBytes := result.measure() - chargedBytes
 		chargedBytes += addedBytes
-		if err := call.chargeMemory(ctx, addedBytes); err != nil {
-			return nil, err
+		if err := call.memory.add(addedBytes); err != nil {
+			return nil, fatalError{err}
 		}
 		if frameType != frameAlive {
 			lastProgress = time.Now()
@@ -166,25 +155,6 @@ func (e *Engine) readResponse(ctx context.Context, call call, cancel context.Can
 		}
 		progressTimer.Reset(silenceTimeout)
 	}
-}
-
-// waitToDecode keeps a frame encoded, which is several times smaller, until the query can merge it.
-func (c *call) waitToDecode(ctx context.Context) error {
-	if c.acquireMergeSlot != nil {
-		c.onWait()
-		if err := c.acquireMergeSlot(ctx); err != nil {
-			return err
-		}
-	}
-	return c.chargeMemory(ctx, 0)
-}
-
-// chargeMemory adds byteCount to c.memory. A wait counts as progress, because a hedge would need more memory.
-func (c *call) chargeMemory(ctx context.Context, byteCount int) error {
-	if err := c.memory.addOrWait(ctx, byteCount, c.onProgress); err != nil {
-		return cmp.Or[error](ctx.Err(), fatalError{err})
-	}
-	return nil
 }
 
 func hasBufferedRowFrame(input *bufio.Reader) bool {
@@ -213,8 +183,8 @@ func (c *call) receiveRows(payload []byte, result *partialResult, pendingRows []
 	if hasNextFrame && len(rows)+len(batch.Rows) <= deliveredRowCount && len(batch.Buffer) <= len(batch.Rows)*rowFrameBytes/deliveredRowCount {
 		return rows, nil
 	}
-	if c.onWait != nil {
-		c.onWait()
+	if c.onRows != nil {
+		c.onRows()
 	}
 	if err := c.receiver.deliverRows(rows); err != nil {
 		return nil, fatalError{err}
@@ -241,7 +211,10 @@ func receiveSummary(payload []byte, result *partialResult, targets []target, str
 	if missingCount != 0 {
 		return errMalformedResponse
 	}
-	result.outcomes, result.count, result.unread = summary.Outcomes, summary.Count, summary.Next
+	result.outcomes, result.count = summary.Outcomes, summary.Count
+	if summary.Next != nil {
+		result.top.exclude(*summary.Next)
+	}
 	// Reading to the end lets the transport reuse the connection.
 	_, err := io.Copy(io.Discard, stream)
 	return err
@@ -284,9 +257,9 @@ func (e *Engine) callSpill(ctx context.Context, call call) (*partialResult, erro
 	defer cancel()
 	timer := time.AfterFunc(sourceTimeout, cancel)
 	defer timer.Stop()
-	call.method, call.request.FromSpill = scanMethod, true
+	call.method, call.request.FromSpill, call.deadline = scanMethod, true, time.Time{}
 	call.onProgress = func() { timer.Reset(sourceTimeout) }
-	call.onWait = func() { timer.Stop() }
+	call.onRows = func() { timer.Stop() }
 	var result *partialResult
 	err := e.router.CallLeader(ctx, call.request.Targets[0].Partition, func(ctx context.Context, leader cluster.NodeID) (err error) {
 		call.node = leader

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
@@ -34,19 +33,18 @@ import (
 
 // testNode implements Replicas and cluster.View.
 type testNode struct {
-	id                cluster.NodeID
-	cluster           *testCluster
-	host              *simnet.Host
-	tombstones        *tombstone.Set
-	stores            *store.Manager
-	server            *Server
-	engine            *Engine
-	storage           map[cluster.PartitionID]*store.Store
-	spills            map[cluster.PartitionID]*store.Store
-	layouts           layout.Publisher
-	shards            *shard.Host
-	isLagging, isDown atomic.Bool
-	metrics           prometheus.Gatherer
+	id         cluster.NodeID
+	cluster    *testCluster
+	host       *simnet.Host
+	tombstones *tombstone.Set
+	stores     *store.Manager
+	server     *Server
+	engine     *Engine
+	storage    map[cluster.PartitionID]*store.Store
+	spills     map[cluster.PartitionID]*store.Store
+	layouts    layout.Publisher
+	shards     *shard.Host
+	isLagging  atomic.Bool
 	// isSlow makes each file read take 4 seconds.
 	isSlow atomic.Bool
 	// openCount counts the storage snapshots that the node has opened.
@@ -67,17 +65,12 @@ func (n *testNode) OpenSpill(_ context.Context, id cluster.PartitionID) (*store.
 	return n.spills[id].Snapshot(), nil
 }
 
-func (n *testNode) LocalID() cluster.NodeID     { return n.id }
-func (n *testNode) Map() *cluster.Map           { return &n.cluster.clusterMap }
-func (n *testNode) MapChanged() <-chan struct{} { return nil }
-func (n *testNode) Completed() watermark.Stamp  { return watermark.Stamp{} }
-func (n *testNode) GuessLeader(id cluster.PartitionID) cluster.NodeID {
-	return n.Map().Partitions[id].Log[0].Node
-}
-
-func (n *testNode) IsDown(id cluster.NodeID) bool {
-	return n.cluster.nodes[id] != nil && n.cluster.nodes[id].isDown.Load()
-}
+func (n *testNode) LocalID() cluster.NodeID                        { return n.id }
+func (n *testNode) Map() *cluster.Map                              { return &n.cluster.clusterMap }
+func (n *testNode) MapChanged() <-chan struct{}                    { return nil }
+func (n *testNode) Completed() watermark.Stamp                     { return watermark.Stamp{} }
+func (n *testNode) GuessLeader(cluster.PartitionID) cluster.NodeID { return leaderID }
+func (n *testNode) IsDown(cluster.NodeID) bool                     { return false }
 
 // Node 1 coordinates, node 2 leads every partition, and the others store.
 // Partition P is on the storage nodes with the indexes P and P+1.
@@ -106,10 +99,8 @@ type testCluster struct {
 	// rows is the model: every row that is stored and not erased.
 	rows []storedRow
 	// offsets holds the last offset of each partition.
-	offsets     []uint64
-	layout      layout.Layout
-	secret      security.Secret
-	storeConfig store.Config
+	offsets []uint64
+	layout  layout.Layout
 	// fileReadCount counts the calls of ReadAt on all nodes.
 	fileReadCount atomic.Int64
 }
@@ -126,7 +117,6 @@ func newTestCluster(t testing.TB, partitionCount int, workloadConfig workload.Co
 	c := &testCluster{t: t, network: simnet.New(1), nodes: map[cluster.NodeID]*testNode{}, workload: workload.New(workloadConfig), offsets: make([]uint64, partitionCount)}
 	c.generator = c.workload.NewGenerator(0)
 	secret, storageCount := security.GenerateSecret(), max(partitionCount, 2)
-	c.secret, c.storeConfig = secret, storeConfig
 	for id := coordinatorID; id < firstStorageID+cluster.NodeID(storageCount); id++ {
 		c.addNode(id, secret, storeConfig)
 	}
@@ -158,7 +148,6 @@ func (c *testCluster) addNode(id cluster.NodeID, secret security.Secret, storeCo
 		return nil
 	})))
 	var err error
-	n.metrics = env.Metrics.(prometheus.Gatherer)
 	n.tombstones, err = tombstone.Open(env, "/tombstones", [32]byte{1})
 	require.NoError(c.t, err)
 	n.stores = store.NewManager(env, n.tombstones, storeConfig)
@@ -185,8 +174,7 @@ func (c *testCluster) addNode(id cluster.NodeID, secret security.Secret, storeCo
 		return &partitionrpc.FlushResponse{Offset: n.spills[request.Partition].Status().Through}, nil
 	})
 	c.nodes[id] = n
-	role := []cluster.Role{cluster.RoleQuery, cluster.RoleCollector, cluster.RoleStorage}[min(id, firstStorageID)-coordinatorID]
-	c.clusterMap.Nodes = append(c.clusterMap.Nodes, cluster.Node{ID: id, Name: getHostName(id), Roles: []cluster.Role{role}})
+	c.clusterMap.Nodes = append(c.clusterMap.Nodes, cluster.Node{ID: id, Name: getHostName(id)})
 }
 
 func (c *testCluster) openStore(node cluster.NodeID, id cluster.PartitionID) *store.Store {

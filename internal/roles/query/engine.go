@@ -36,8 +36,6 @@ const (
 	scansPerCPU       = 4
 	maxScaledCPUCount = 4
 	admissionTimeout  = 5 * time.Second
-	// partialAdmissionTimeout spans a partial read that waits for storage and then for the spill.
-	partialAdmissionTimeout = 2*DefaultPartialTimeout + admissionTimeout
 )
 
 var errTimeout = status.Errorf(status.Unavailable, "the query exceeded its timeout of %s: narrow the time range or add filters", Timeout)
@@ -55,21 +53,18 @@ type Engine struct {
 	cluster                cluster.View
 	layouts                layout.View
 	assignment             atomic.Pointer[shardAssignment]
-	runningProbe           atomic.Pointer[outageProbe]
 	router                 *routing.Router
 	lookupSlots, scanSlots platform.Semaphore
 	// partialSlots keeps the scans that may be partial from waiting behind those that wait for storage.
-	partialSlots                 platform.Semaphore
-	hedgeSlots, lookupHedgeSlots chan struct{}
-	memory                       memoryBudget
-	maxDirectFanOut              int
-	hedgeCount                   prometheus.Counter
-	duration                     *prometheus.HistogramVec
+	partialSlots    platform.Semaphore
+	hedgeSlots      chan struct{}
+	memory          memoryBudget
+	maxDirectFanOut int
+	hedgeCount      prometheus.Counter
+	duration        *prometheus.HistogramVec
 
 	mutex       sync.Mutex
 	suspectedAt map[cluster.NodeID]time.Time
-	// lastFailedPartition is probed first in an outage, because the spill of another one may be complete.
-	lastFailedPartition cluster.PartitionID
 	// readOffsets keeps reads through this node from going back.
 	readOffsets map[cluster.PartitionID]readOffset
 }
@@ -84,27 +79,26 @@ type readOffset struct {
 type partitionHistory struct{ recoveryCount, lostThrough uint64 }
 
 func getHistory(partition *cluster.Partition) partitionHistory {
-	return partitionHistory{partition.LogRecoveryCount, partition.GetLastLostOffset()}
+	return partitionHistory{partition.LogRecoveryCount, partition.LostThrough}
 }
 
 // NewEngine returns the Engine of a node and registers its second-tier handler.
 func NewEngine(env platform.Env, t *transport.Transport, view cluster.View, layouts layout.View, router *routing.Router) *Engine {
 	metrics, cpuCount := promauto.With(env.Metrics), min(platform.GetCoreCount(), maxScaledCPUCount)
 	engine := &Engine{
-		FindRelay:        func() cluster.NodeID { return 0 },
-		transport:        t,
-		cluster:          view,
-		layouts:          layouts,
-		router:           router,
-		lookupSlots:      platform.NewSemaphore(lookupsPerCPU * cpuCount),
-		scanSlots:        platform.NewSemaphore(scansPerCPU * cpuCount),
-		partialSlots:     platform.NewSemaphore(scansPerCPU * cpuCount),
-		hedgeSlots:       make(chan struct{}, maxHedgeCount),
-		lookupHedgeSlots: make(chan struct{}, maxLookupHedgeCount),
-		memory:           memoryBudget{availableBytes: responseBudgetBytes},
-		maxDirectFanOut:  maxDirectFanOut,
-		suspectedAt:      map[cluster.NodeID]time.Time{},
-		readOffsets:      map[cluster.PartitionID]readOffset{},
+		FindRelay:       func() cluster.NodeID { return 0 },
+		transport:       t,
+		cluster:         view,
+		layouts:         layouts,
+		router:          router,
+		lookupSlots:     platform.NewSemaphore(lookupsPerCPU * cpuCount),
+		scanSlots:       platform.NewSemaphore(scansPerCPU * cpuCount),
+		partialSlots:    platform.NewSemaphore(scansPerCPU * cpuCount),
+		hedgeSlots:      make(chan struct{}, maxHedgeCount),
+		memory:          memoryBudget{availableBytes: responseBudgetBytes},
+		maxDirectFanOut: maxDirectFanOut,
+		suspectedAt:     map[cluster.NodeID]time.Time{},
+		readOffsets:     map[cluster.PartitionID]readOffset{},
 		hedgeCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "tombline_query_hedged_requests_total", Help: "Requests that were sent to another replica because the first failed or stalled.",
 		}),
@@ -124,19 +118,13 @@ func (e *Engine) handleDelegate(ctx context.Context, _ cluster.NodeID, request *
 	return respond(ctx, output, func(writer *frameWriter) error {
 		// The delegate hedges by itself, so a stall below it is no reason to replace it.
 		writer.isAlwaysProgressing.Store(true)
-		memory := &reservation{budget: &e.memory, mayWait: request.PartialTimeout > 0 && !request.Task.isLookup()}
+		memory := &reservation{budget: &e.memory}
 		defer memory.release()
-		read := &fanOut{engine: e, task: request.Task, memory: memory, firstFrameTimeout: request.FirstFrameTimeout, deadline: computeDeadline(request.PartialTimeout)}
+		read := &fanOut{engine: e, task: request.Task, memory: memory, deadline: computeDeadline(request.PartialTimeout)}
 		if request.Task.Operation == operationStream {
 			read.receiver = &rowReceiver{visit: func(rows []record.Row, _ int) error { return writer.writeFrame(ctx, encodeRowFrame(nil, rows)) }}
 		}
-		readTargets := read.readDirectly
-		if request.FromSpill {
-			readTargets = read.readSpills
-		} else if request.IsRelayed {
-			readTargets = read.readInTiers
-		}
-		result, err := readTargets(ctx, request.Targets)
+		result, err := read.readDirectly(ctx, request.Targets)
 		if err != nil {
 			return err
 		}
@@ -165,19 +153,14 @@ func (e *Engine) Search(ctx context.Context, view *tombstone.View, request Searc
 	ctx, cancel := context.WithTimeoutCause(ctx, Timeout, errTimeout)
 	defer cancel()
 	result, coverage, err := e.run(ctx, task, request.Query)
-	if err != nil {
-		return nil, err
-	}
-	// A whole page of the rows that the nodes have returned precedes until.
-	until := result.top.next
-	if result.dropUncertainRows(); result.top.next != until && len(result.top.entries) < task.Limit {
+	if err == nil && result.top.next != nil && len(result.top.entries) < task.Limit {
 		// One node has more than its share of the answer. A cancelled request can still read task.
 		unshared := *task
-		unshared.PartitionCount, unshared.Until = 0, until
-		if result, coverage, err = e.run(ctx, &unshared, request.Query); err != nil {
-			return nil, err
-		}
-		result.dropUncertainRows()
+		unshared.PartitionCount = 0
+		result, coverage, err = e.run(ctx, &unshared, request.Query)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return &SearchResult{Coverage: coverage, Next: result.top.next, Rows: result.top.takeRows()}, nil
 }
@@ -239,7 +222,7 @@ func (e *Engine) SearchTraces(ctx context.Context, view *tombstone.View, traceID
 	if err != nil {
 		return nil, err
 	}
-	if result.getNext() != nil {
+	if result.top.next != nil {
 		return nil, status.Errorf(status.LimitExceeded,
 			"the result exceeds %d spans or %d bytes: page through it with a query that filters on trace_id", MaxTraceSpanCount, MaxResultBytes)
 	}
@@ -293,7 +276,7 @@ func (e *Engine) ListKeys(ctx context.Context, view *tombstone.View, query Query
 
 // run executes task under the AllowPartial and PartialTimeout of query.
 func (e *Engine) run(ctx context.Context, task *task, query Query) (result *partialResult, coverage Coverage, err error) {
-	memory := &reservation{budget: &e.memory, done: ctx.Done(), mayWait: query.AllowPartial && !task.isLookup()}
+	memory := &reservation{budget: &e.memory, done: ctx.Done()}
 	defer memory.releaseAfter(ctx)
 	coverage, err = e.coordinate(ctx, task, query.AllowPartial, func(ctx context.Context, pinned *layout.Layout, partitions []target) (outcomes []outcome, err error) {
 		for index := range partitions {
@@ -309,13 +292,13 @@ func (e *Engine) run(ctx context.Context, task *task, query Query) (result *part
 			read.task.Until = until
 		}
 		if result, err = read.readAll(ctx, append(partitions, e.listShardTargets(pinned)...)); err == nil && query.AllowPartial {
-			err = read.addSpill(ctx, result, partitions, max(query.PartialTimeout, DefaultPartialTimeout))
+			err = read.addSpill(ctx, result, partitions)
 		}
 		if err != nil {
 			memory.discardUsage()
 			return nil, err
 		}
-		return result.outcomes, memory.addOrWait(ctx, (responseExpansionFactor-1)*(result.measure()-result.groups.statisticsBytes), nil)
+		return result.outcomes, memory.add((responseExpansionFactor - 1) * (result.measure() - result.groups.statisticsBytes))
 	})
 	return result, coverage, err
 }
@@ -335,11 +318,6 @@ func (e *Engine) coordinate(ctx context.Context, task *task, allowPartial bool,
 	}(time.Now())
 	ctx, cancel := context.WithTimeoutCause(ctx, Timeout, errTimeout)
 	defer cancel()
-	if !allowPartial {
-		if err := e.checkOutage(ctx, task); err != nil {
-			return Coverage{}, err
-		}
-	}
 	slots, err := e.admit(ctx, task, allowPartial)
 	if err != nil {
 		return Coverage{}, err
@@ -378,16 +356,16 @@ var errNoPartitions = status.Errorf(status.Unavailable, "the cluster has no part
 
 // admit returns the semaphore that it has acquired for task.
 func (e *Engine) admit(ctx context.Context, task *task, allowPartial bool) (platform.Semaphore, error) {
-	slots, timeout := e.scanSlots, admissionTimeout
+	slots := e.scanSlots
 	if task.isLookup() {
 		slots = e.lookupSlots
 	} else if allowPartial {
-		slots, timeout = e.partialSlots, partialAdmissionTimeout
+		slots = e.partialSlots
 	}
-	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	waitContext, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
 	if slots.Acquire(waitContext) != nil {
-		return slots, cmp.Or(ctx.Err(), status.Errorf(status.Unavailable, "this node has been running its limit of queries for %s", timeout))
+		return slots, cmp.Or(ctx.Err(), status.Errorf(status.Unavailable, "this node has been running its limit of queries for %s", admissionTimeout))
 	}
 	return slots, nil
 }
@@ -411,9 +389,6 @@ func (e *Engine) noteOutcomes(clusterMap *cluster.Map, outcomes []outcome) {
 	defer e.mutex.Unlock()
 	for _, outcome := range outcomes {
 		partition := clusterMap.FindPartition(outcome.Partition)
-		if outcome.Error != nil && len(outcome.Shards) == 0 {
-			e.lastFailedPartition = outcome.Partition
-		}
 		if outcome.Error != nil || partition == nil {
 			continue
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +17,8 @@ import (
 )
 
 const (
+	// maxDirectFanOut is the number of nodes above which a second tier is used.
+	maxDirectFanOut = 32
 	// sourceTimeout is how long a query looks for a readable copy of a partition or a shard.
 	// It spans a leader election.
 	sourceTimeout = 3 * time.Second
@@ -22,14 +26,9 @@ const (
 	// stragglerFactor hedges a node that makes progress but takes this many
 	// times as long as half of the others did.
 	stragglerFactor = 4
-	// No node is a straggler sooner than this after half of the others. Repeating a lookup costs little.
-	minScanStragglerDelay   = 2 * hedgeDelay
-	minLookupStragglerDelay = 100 * time.Millisecond
 	// maxHedgeCount bounds the calls of a node that are duplicated at one time.
 	// Under overload every call is slow, and each duplicate adds to the load.
-	// Lookups have a limit of their own, because a scan can keep its slot for seconds.
-	maxHedgeCount       = 4
-	maxLookupHedgeCount = 32
+	maxHedgeCount = 4
 )
 
 var errNoStorageReplica = errors.New("no storage replica is active")
@@ -67,6 +66,41 @@ type exclusion struct {
 // other branches have long finished.
 type branch func(ctx context.Context, straggling <-chan struct{}) (*partialResult, error)
 
+// readAll reads targets, through a second tier if they span many nodes.
+func (f *fanOut) readAll(ctx context.Context, targets []target) (*partialResult, error) {
+	if relay := f.engine.FindRelay(); relay != 0 {
+		return f.readThrough(ctx, relay, targets, nil)
+	}
+	targetsByNode := f.groupByNode(targets, nil)
+	if len(targetsByNode) <= f.engine.maxDirectFanOut {
+		return f.readDirectly(ctx, targets)
+	}
+	var branches []branch
+	groupSize := int(math.Ceil(math.Sqrt(float64(len(targetsByNode)))))
+	for nodes := range slices.Chunk(slices.Sorted(maps.Keys(targetsByNode)), groupSize) {
+		var groupTargets []target
+		for _, node := range nodes {
+			groupTargets = append(groupTargets, targetsByNode[node]...)
+		}
+		// The choice depends only on the two nodes, so connections are reused and
+		// the work of merging is spread. Node 0 is first if it is present.
+		delegate := nodes[len(nodes)-1-int(uint64(f.engine.cluster.LocalID())%uint64(max(len(nodes)-1, 1)))]
+		branches = append(branches, func(ctx context.Context, straggling <-chan struct{}) (*partialResult, error) {
+			return f.readThrough(ctx, delegate, groupTargets, straggling)
+		})
+	}
+	return f.mergeBranches(ctx, branches)
+}
+
+// readThrough has delegate read targets, and reads them directly if it fails or stalls.
+func (f *fanOut) readThrough(ctx context.Context, delegate cluster.NodeID, targets []target, straggling <-chan struct{}) (*partialResult, error) {
+	primary := f.newCall(delegate, targets)
+	primary.method = delegateMethod
+	return f.hedge(ctx, primary, straggling, func(ctx context.Context, targets []target, _ error) (*partialResult, error) {
+		return f.readDirectly(ctx, targets)
+	})
+}
+
 func (f *fanOut) readDirectly(ctx context.Context, targets []target) (*partialResult, error) {
 	return f.readStorage(ctx, targets, exclusion{cause: errNoStorageReplica}, f.retryTarget)
 }
@@ -76,15 +110,8 @@ func (f *fanOut) readDirectly(ctx context.Context, targets []target) (*partialRe
 func (f *fanOut) readStorage(ctx context.Context, targets []target, excluded exclusion,
 	readFallback func(context.Context, target, error) (*partialResult, error),
 ) (*partialResult, error) {
-	return f.readNodes(ctx, f.groupByNode(targets, excluded.nodes), excluded, readFallback)
-}
-
-// readNodes is readStorage for a result of groupByNode.
-func (f *fanOut) readNodes(ctx context.Context, targetsByNode map[cluster.NodeID][]target, excluded exclusion,
-	readFallback func(context.Context, target, error) (*partialResult, error),
-) (*partialResult, error) {
 	var branches []branch
-	for node, nodeTargets := range targetsByNode {
+	for node, nodeTargets := range f.groupByNode(targets, excluded.nodes) {
 		if node == 0 {
 			for _, target := range nodeTargets {
 				branches = append(branches, func(ctx context.Context, _ <-chan struct{}) (*partialResult, error) {
@@ -99,7 +126,7 @@ func (f *fanOut) readNodes(ctx context.Context, targetsByNode map[cluster.NodeID
 			})
 		})
 	}
-	return f.mergeBranches(ctx, branches, 1)
+	return f.mergeBranches(ctx, branches)
 }
 
 func (f *fanOut) reportFailure(_ context.Context, failed target, cause error) (*partialResult, error) {
@@ -172,8 +199,7 @@ func (f *fanOut) merge(result, other *partialResult) error {
 	return f.memory.add(result.measure() - separateBytes)
 }
 
-// mergeBranches runs branches concurrently. delayFactor multiplies the time after which one is a straggler.
-func (f *fanOut) mergeBranches(ctx context.Context, branches []branch, delayFactor time.Duration) (*partialResult, error) {
+func (f *fanOut) mergeBranches(ctx context.Context, branches []branch) (*partialResult, error) {
 	if len(branches) == 1 {
 		return branches[0](ctx, nil)
 	}
@@ -183,10 +209,7 @@ func (f *fanOut) mergeBranches(ctx context.Context, branches []branch, delayFact
 		finishedCount  int
 		stragglerTimer *time.Timer
 	)
-	started, straggling, minDelay := time.Now(), make(chan struct{}), minScanStragglerDelay
-	if f.task.isLookup() {
-		minDelay = minLookupStragglerDelay
-	}
+	started, straggling := time.Now(), make(chan struct{})
 	group, ctx := errgroup.WithContext(ctx)
 	for _, branch := range branches {
 		group.Go(func() error {
@@ -197,7 +220,7 @@ func (f *fanOut) mergeBranches(ctx context.Context, branches []branch, delayFact
 			mutex.Lock()
 			defer mutex.Unlock()
 			if finishedCount++; finishedCount == (len(branches)+1)/2 {
-				delay := delayFactor * max((stragglerFactor-1)*time.Since(started), minDelay)
+				delay := max((stragglerFactor-1)*time.Since(started), 2*hedgeDelay)
 				stragglerTimer = time.AfterFunc(delay, func() { close(straggling) })
 			}
 			return f.merge(merged, result)
@@ -255,20 +278,16 @@ func (f *fanOut) hedge(ctx context.Context, primary call, straggling <-chan stru
 		hedgeCause error
 		hasSlot    bool
 	)
-	slots, isLookup := f.engine.hedgeSlots, f.task.isLookup()
-	if isLookup {
-		slots = f.engine.lookupHedgeSlots
-	}
 	releaseSlot := func() {
 		if hasSlot {
-			<-slots
+			<-f.engine.hedgeSlots
 		}
 		hedgeSlots, hasSlot = nil, false
 	}
 	defer releaseSlot()
 	requestHedge := func(cause error) {
 		if fallbackDone == nil && f.receiver == nil {
-			hedgeSlots, hedgeCause = slots, cause
+			hedgeSlots, hedgeCause = f.engine.hedgeSlots, cause
 		}
 	}
 	for primaryDone != nil || failedFallback == nil {
@@ -286,8 +305,7 @@ func (f *fanOut) hedge(ctx context.Context, primary call, straggling <-chan stru
 		case done := <-fallbackDone:
 			releaseSlot()
 			if done.err == nil && done.result.findFailure() == nil {
-				// One late lookup must not move the scans of a node to copies that are in no page cache.
-				if primaryDone != nil && (!isLookup || errors.Is(hedgeCause, errSilent)) {
+				if primaryDone != nil {
 					f.engine.suspectNode(primary.node)
 				}
 				return done.result, nil

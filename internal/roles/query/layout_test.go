@@ -223,7 +223,7 @@ func TestExcludedShardsAreNotOpened(t *testing.T) {
 
 func TestSearchBySubjectStopsAtTheFirstWindows(t *testing.T) {
 	runCluster(t, 4, func(c *testCluster) {
-		const windowCount, shardCount = minProbeWindowCount, 4
+		const windowCount, shardCount = 12, 4
 		for range windowCount {
 			for id := range cluster.PartitionID(4) {
 				rows := make([]record.Row, 3)

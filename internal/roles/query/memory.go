@@ -3,9 +3,7 @@ package query
 import (
 	"context"
 	"sync"
-	"time"
 
-	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 )
 
@@ -23,16 +21,11 @@ const (
 	entryOverheadBytes = 128
 	// responseExpansionFactor covers the decoded and the JSON form of a result.
 	responseExpansionFactor = 5
-
-	// A reservation that may wait retries at memoryRetryInterval. memoryWaitTimeout also
-	// ends a cycle of coordinators and delegates that wait for each other's memory.
-	memoryRetryInterval = 20 * time.Millisecond
-	memoryWaitTimeout   = 5 * time.Second
 )
 
 var errMemoryExhausted = status.Errorf(status.Unavailable, "the node is overloaded: its running queries have used up their memory")
 
-// memoryBudget bounds the results that requests hold. One
+// memoryBudget bounds the results that requests hold. Nothing waits for it. One
 // request at a time may exceed it, within MaxResultBytes and MaxGroupCount, so
 // the largest valid query succeeds on a quiet node and one makes progress in a flood.
 type memoryBudget struct {
@@ -48,8 +41,6 @@ type reservation struct {
 	// done, if not nil, identifies the context of the request. The reservations of
 	// a request with several queries may exceed the budget together.
 	done <-chan struct{}
-	// mayWait is set for scans with AllowPartial, of which a console page sends several at once.
-	mayWait bool
 	// The fields below are guarded by budget.mutex.
 	usedBytes, chargedBytes int
 	isReleased              bool
@@ -61,28 +52,6 @@ func (r *reservation) add(byteCount int) error {
 	if r == nil || byteCount == 0 {
 		return nil
 	}
-	return r.chargeBytes(byteCount)
-}
-
-// addOrWait is add. If r.mayWait, it waits until the budget covers all that r holds, also for
-// a byteCount of 0. It calls onRetry, if that is not nil, at each memoryRetryInterval.
-func (r *reservation) addOrWait(ctx context.Context, byteCount int, onRetry func()) error {
-	if r == nil || !r.mayWait {
-		return r.add(byteCount)
-	}
-	err := r.chargeBytes(byteCount)
-	for started := time.Now(); err != nil && time.Since(started) < memoryWaitTimeout; err = r.chargeBytes(0) {
-		if onRetry != nil {
-			onRetry()
-		}
-		if platform.Sleep(ctx, memoryRetryInterval) != nil {
-			break
-		}
-	}
-	return err
-}
-
-func (r *reservation) chargeBytes(byteCount int) error {
 	b := r.budget
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

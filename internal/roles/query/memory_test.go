@@ -15,22 +15,16 @@ import (
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
-// spillDistinctServices adds one span of each of serviceCount services to every spill.
-func (c *testCluster) spillDistinctServices() (serviceCount int) {
-	rows := c.generateRows(0, 40)
-	for index := range rows {
-		rows[index].Signal, rows[index].Resource = record.Traces, wire.AppendBytes(nil, 1, encodeAttribute(serviceNameKey, fmt.Sprint("service-", index)))
-	}
-	for id := range cluster.PartitionID(len(c.offsets)) {
-		c.offsets[id] = c.offsets[0]
-		c.storeRows(id, rows, 0)
-	}
-	return len(rows)
-}
-
 func TestConcurrentGroupedCountsOfLaggingStorageAllFinish(t *testing.T) {
 	runCluster(t, 8, func(c *testCluster) {
-		groupCount := c.spillDistinctServices()
+		rows := c.generateRows(0, 40)
+		for index := range rows {
+			rows[index].Signal, rows[index].Resource = record.Traces, wire.AppendBytes(nil, 1, encodeAttribute(serviceNameKey, fmt.Sprint("service-", index)))
+		}
+		for id := range cluster.PartitionID(len(c.offsets)) {
+			c.offsets[id] = c.offsets[0]
+			c.storeRows(id, rows, 0)
+		}
 		c.setLagging(true)
 		// This is a node with one CPU, with a quarter of the memory for a quarter of 32 partitions.
 		c.engine.scanSlots, c.engine.memory.availableBytes = platform.NewSemaphore(4), responseBudgetBytes/4
@@ -38,8 +32,8 @@ func TestConcurrentGroupedCountsOfLaggingStorageAllFinish(t *testing.T) {
 		for range 20 {
 			group.Go(func() error {
 				result, err := c.engine.Count(context.Background(), c.getView(), CountRequest{Query: Query{Signal: record.Traces}, GroupBy: []Key{{Name: serviceNameKey}}})
-				if err == nil && len(result.Groups) != groupCount {
-					err = fmt.Errorf("group count = %d, expected %d", len(result.Groups), groupCount)
+				if err == nil && len(result.Groups) != len(rows) {
+					err = fmt.Errorf("group count = %d, expected %d", len(result.Groups), len(rows))
 				}
 				return err
 			})

@@ -11,10 +11,6 @@ import (
 const (
 	// With fewer than minProbeNodeCount nodes, a probe costs more than the reads that it spares.
 	minProbeNodeCount = 4
-	// Without a probe, about one node for each window reads rows. Below minProbeWindowCount, that costs less than another round trip.
-	minProbeWindowCount = 24
-	// probeStepTimeout keeps one slow node from delaying the search twice.
-	probeStepTimeout = hedgeDelay
 	// A probe reads firstProbeWindowCount windows, and then probeGrowthFactor times as many in each step.
 	firstProbeWindowCount = 2
 	probeGrowthFactor     = 4
@@ -25,7 +21,7 @@ const (
 // those, in result order. Without that bound, every node would read Limit rows of its own.
 func (f *fanOut) probeOwnerShards(ctx context.Context, pinned *layout.Layout) *Cursor {
 	index := slices.IndexFunc(f.task.Subjects, func(subject subjectFilter) bool { return !subject.IsNegated })
-	if f.task.Operation != operationSearch || index < 0 || len(pinned.Windows) < minProbeWindowCount || len(f.engine.listShardTargets(pinned)) < minProbeNodeCount {
+	if f.task.Operation != operationSearch || index < 0 || len(f.engine.listShardTargets(pinned)) < minProbeNodeCount {
 		return nil
 	}
 	fingerprint := segment.FingerprintSubject(f.task.Subjects[index].Digest)
@@ -36,24 +32,20 @@ func (f *fanOut) probeOwnerShards(ctx context.Context, pinned *layout.Layout) *C
 	probed := newPartialResult(f.task)
 	defer func() { _ = f.memory.add(-probed.measure()) }() // Only growth can fail.
 	// A probe of the last windows would leave nothing to exclude.
-	for count := firstProbeWindowCount; count < len(windows) && probed.getNext() == nil; count *= probeGrowthFactor {
+	for count := firstProbeWindowCount; count < len(windows) && probed.top.next == nil; count *= probeGrowthFactor {
 		var owned shardListBuilder
 		for _, window := range windows[:count] {
 			owned.add(layout.ShardID{Window: window.ID, Index: window.RouteKey(layout.RowShard, fingerprint)})
 		}
-		stepContext, cancel := context.WithTimeout(ctx, probeStepTimeout)
-		result, err := f.readStorage(stepContext, retainShards(assignWindows(pinned, windows[:count]), owned.list), exclusion{cause: errNoStorageReplica}, f.reportFailure)
-		if cancel(); err != nil {
-			break
-		}
-		if f.merge(probed, result) != nil {
+		result, err := f.readStorage(ctx, retainShards(assignWindows(pinned, windows[:count]), owned.list), exclusion{cause: errNoStorageReplica}, f.reportFailure)
+		if err != nil || f.merge(probed, result) != nil {
 			return nil
 		}
 		if windows = windows[count:]; result.findFailure() != nil {
 			break // Each further step would wait for the same nodes.
 		}
 	}
-	return probed.getNext()
+	return probed.top.next
 }
 
 // retainShards returns targets with only the shards in retained, which has at most one of each window.

@@ -4,13 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/platform"
 )
 
 const (
@@ -22,10 +18,6 @@ const (
 	suspectedNodeTimeout = 500 * time.Millisecond
 	// delegateMargin lets the result of a delegate arrive before the deadline of its caller.
 	delegateMargin = 300 * time.Millisecond
-	// maxSpillCallsPerLeader bounds the concurrent scans of one read on a collector. More would only hold results there.
-	maxSpillCallsPerLeader = maxShortScanCount
-	// maxMergeSlotCount is above 1 so that a node that stalls within its response delays no other.
-	maxMergeSlotCount = 4
 )
 
 var errPartialTimeout = errors.New("the node did not finish within partial_timeout")
@@ -67,95 +59,32 @@ func (f *fanOut) skipsRetry(failed target) bool {
 
 // addSpill adds to result the spill of each of partitions that has failed in it, and so has
 // no row in it. Such a partition stays failed unless its spill has every offset above the frontier.
-// A spill that is unread after timeout is left out. Only the coordinator may call it: a caller would read a failed partition again.
-func (f *fanOut) addSpill(ctx context.Context, result *partialResult, partitions []target, timeout time.Duration) error {
-	failures := map[cluster.PartitionID]*outcome{}
+// Only the coordinator may call it: a caller would read a failed partition again.
+func (f *fanOut) addSpill(ctx context.Context, result *partialResult, partitions []target) error {
+	var branches []branch
 	for index := range result.outcomes {
-		if failed := &result.outcomes[index]; failed.Error != nil && len(failed.Shards) == 0 {
-			failures[failed.Partition] = failed
+		failed := &result.outcomes[index]
+		if failed.Error == nil || len(failed.Shards) > 0 {
+			continue
 		}
+		missing := partitions[slices.IndexFunc(partitions, func(candidate target) bool { return candidate.Partition == failed.Partition })]
+		branches = append(branches, func(ctx context.Context, _ <-chan struct{}) (*partialResult, error) {
+			spilled, err := f.engine.callSpill(ctx, f.newCall(0, []target{missing}))
+			if isFatal(err) || ctx.Err() != nil {
+				return nil, errors.Join(err, ctx.Err())
+			} else if err != nil {
+				return newPartialResult(f.task), nil
+			}
+			if read := spilled.outcomes[0]; min(read.Start, read.Through) <= missing.After {
+				*failed = read
+			}
+			spilled.outcomes = nil
+			return spilled, nil
+		})
 	}
-	if len(failures) == 0 {
-		return nil
-	}
-	var missing []target
-	targetsByLeader, frontiers := map[cluster.NodeID][]target{}, map[cluster.PartitionID]uint64{}
-	for _, partition := range partitions {
-		if failures[partition.Partition] != nil {
-			leader := f.engine.router.GuessLeader(partition.Partition)
-			missing, targetsByLeader[leader] = append(missing, partition), append(targetsByLeader[leader], partition)
-			frontiers[partition.Partition] = partition.After
-		}
-	}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(timeout, time.Until(deadline)-delegateMargin)
-	}
-	var (
-		read    = &fanOut{engine: f.engine, task: f.task, memory: f.memory, deadline: time.Now().Add(timeout)}
-		spilled *partialResult
-		err     error
-	)
-	if len(targetsByLeader) > f.engine.maxDirectFanOut {
-		spilled, err = read.readThroughDelegates(ctx, targetsByLeader, cluster.RoleCollector, read.readSpills)
-	} else {
-		spilled, err = read.readSpills(ctx, missing)
-	}
+	spilled, err := f.mergeBranches(ctx, branches)
 	if err != nil {
 		return err
 	}
-	for _, spill := range spilled.outcomes {
-		if spill.Error == nil && min(spill.Start, spill.Through) <= frontiers[spill.Partition] {
-			*failures[spill.Partition] = spill
-		}
-	}
-	spilled.outcomes = nil
 	return f.merge(result, spilled)
-}
-
-// readSpills reads the spill of each of partitions from its leader. Its decoded results are the
-// merged one and maxMergeSlotCount large ones, whatever the number of partitions.
-func (f *fanOut) readSpills(ctx context.Context, partitions []target) (*partialResult, error) {
-	var mutex sync.Mutex
-	merged, mergeSlots := newPartialResult(f.task), platform.NewSemaphore(maxMergeSlotCount)
-	group, ctx := errgroup.WithContext(ctx)
-	readSpill := func(partition target) error {
-		spillCall, hasSlot := f.newCall(0, []target{partition}), false
-		spillCall.acquireMergeSlot = func(ctx context.Context) (err error) {
-			if !hasSlot {
-				err = mergeSlots.Acquire(ctx)
-				hasSlot = err == nil
-			}
-			return err
-		}
-		spilled, err := f.engine.callSpill(ctx, spillCall)
-		if hasSlot {
-			defer mergeSlots.Release()
-		}
-		if isFatal(err) || ctx.Err() != nil {
-			return errors.Join(err, ctx.Err())
-		} else if err != nil {
-			spilled = newFailedResult(f.task, []target{partition}, err)
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		return f.merge(merged, spilled)
-	}
-	slotsByLeader := map[cluster.NodeID]platform.Semaphore{}
-	for _, partition := range partitions {
-		leader := f.engine.router.GuessLeader(partition.Partition)
-		callSlots, isFound := slotsByLeader[leader]
-		// A partition without a known leader can take sourceTimeout to fail, so it shares no slots.
-		if !isFound || leader == 0 {
-			callSlots = platform.NewSemaphore(maxSpillCallsPerLeader)
-			slotsByLeader[leader] = callSlots
-		}
-		group.Go(func() error {
-			if err := callSlots.Acquire(ctx); err != nil {
-				return err
-			}
-			defer callSlots.Release()
-			return readSpill(partition)
-		})
-	}
-	return merged, group.Wait()
 }

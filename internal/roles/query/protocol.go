@@ -57,7 +57,7 @@ type task struct {
 	LayoutVersion layout.Version `json:"layout_version,omitempty"`
 	Rounds        store.Range    `json:"rounds,omitzero"`
 	// PartitionOffsets, unless nil, restricts the rows of shards to a range for each partition.
-	PartitionOffsets rangeList `json:"partition_offsets,omitempty"`
+	PartitionOffsets []store.Range `json:"partition_offsets,omitempty"`
 
 	Limit        int     `json:"limit,omitempty"`
 	OldestFirst  bool    `json:"oldest_first,omitempty"`
@@ -133,10 +133,6 @@ type scanRequest struct {
 	FromSpill bool `json:"from_spill,omitempty"`
 	// PartialTimeout, unless 0, is the time after which a delegate reports the unread targets as failed.
 	PartialTimeout time.Duration `json:"partial_timeout,omitempty"`
-	// FirstFrameTimeout is fanOut.firstFrameTimeout for a delegate.
-	FirstFrameTimeout time.Duration `json:"first_frame_timeout,omitempty"`
-	// IsRelayed lets a delegate use delegates in turn.
-	IsRelayed bool `json:"is_relayed,omitempty"`
 }
 
 // outcome states that the offsets (Start, Through] of Partition were read, or
@@ -329,7 +325,7 @@ func (w *frameWriter) writeResult(ctx context.Context, result *partialResult) er
 			frame = beginFrame(frame, frameGroups)
 		}
 	}
-	payload, err := json.Marshal(summary{Outcomes: result.outcomes, Next: result.getNext(), Count: result.count})
+	payload, err := json.Marshal(summary{Outcomes: result.outcomes, Next: result.top.next, Count: result.count})
 	if err != nil {
 		return err
 	}

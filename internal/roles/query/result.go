@@ -12,10 +12,8 @@ import (
 type partialResult struct {
 	outcomes []outcome
 	top      topRows
-	// unread, unless nil, is the first key that another node has left out. top may lack rows from it on.
-	unread *Cursor
-	count  uint64
-	groups groupCounts
+	count    uint64
+	groups   groupCounts
 }
 
 func newPartialResult(task *task) *partialResult {
@@ -35,23 +33,13 @@ func newFailedResult(task *task, targets []target, err error) *partialResult {
 func (r *partialResult) merge(other *partialResult) error {
 	r.outcomes = append(r.outcomes, other.outcomes...)
 	r.count += other.count
-	if r.unread = r.top.chooseFirst(r.unread, other.unread); other.top.next != nil {
+	if other.top.next != nil {
 		r.top.exclude(*other.top.next)
 	}
 	for _, entry := range other.top.entries {
 		r.top.add(entry)
 	}
 	return r.groups.merge(&other.groups)
-}
-
-// getNext returns the first key that r has left out, or nil.
-func (r *partialResult) getNext() *Cursor { return r.top.chooseFirst(r.top.next, r.unread) }
-
-// dropUncertainRows removes the rows that a row which was left out precedes.
-func (r *partialResult) dropUncertainRows() {
-	if r.unread != nil {
-		r.top.exclude(*r.unread)
-	}
 }
 
 // findFailure returns the error of the first failed outcome, or nil.
@@ -134,14 +122,6 @@ func (t *topRows) precedes(first, second Cursor) bool {
 		return first.isLess(second)
 	}
 	return second.isLess(first)
-}
-
-// chooseFirst returns the one of two keys that precedes the other. nil follows every key.
-func (t *topRows) chooseFirst(first, second *Cursor) *Cursor {
-	if first == nil || second != nil && t.precedes(*second, *first) {
-		return second
-	}
-	return first
 }
 
 func (t *topRows) accepts(key Cursor) bool { return t.next == nil || t.precedes(key, *t.next) }

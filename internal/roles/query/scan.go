@@ -20,9 +20,6 @@ const (
 	maxPagesPerPlan    = 1 << 20
 )
 
-// The time table of up to maxSmallPartPageCount pages takes one or two reads.
-const maxSmallPartPageCount = 128
-
 // prefetchPageCount disk reads of a scan can be in flight.
 const prefetchPageCount = 32
 
@@ -46,9 +43,6 @@ type scan struct {
 	services store.Tally
 	// minDuration is the least duration that can still reach the result of task.SlowestFirst.
 	minDuration uint64
-	// A search has found a candidate in matchedPageCount of readPageCount pages. maxMatchedPageCount is 0 without a share.
-	readPageCount                         atomic.Int64
-	matchedPageCount, maxMatchedPageCount int
 	// sent serves task.Distinct.
 	sent rowSet
 }
@@ -91,7 +85,7 @@ func (s *scan) run(ctx context.Context) error {
 	maxPartCount := maxPartsPerPlan
 	if task.Operation == operationCount && s.program.selection.NeedsOnlyServiceName {
 		// The count index answers for a run in less time than a worker takes to start and finish a batch.
-		maxPartCount *= min(2*cap(s.server.workers.buffers), maxCountPlanFactor)
+		maxPartCount *= min(cap(s.server.workers.buffers), maxCountPlanFactor)
 	}
 	for len(parts) > 0 {
 		batchSize := limitBatchSize(parts, maxPartCount)
@@ -181,13 +175,8 @@ type plannedPart struct {
 }
 
 func (s *scan) planParts(ctx context.Context, parts []sourcePart) ([]plannedPart, error) {
-	plans, workerCount := make([]plannedPart, len(parts)), len(parts)
-	if !slices.ContainsFunc(parts, func(part sourcePart) bool {
-		return part.MaxRowCount == math.MaxInt32 || part.PageCount > maxSmallPartPageCount
-	}) {
-		workerCount = 1 + len(parts)/smallItemsPerWorker
-	}
-	return plans, s.runLimitedWorkers(ctx, len(parts), workerCount, func() worker {
+	plans := make([]plannedPart, len(parts))
+	return plans, s.runWorkers(ctx, len(parts), func() worker {
 		return worker{process: func(index int, _ *store.PageBuffer) error {
 			part, selection := &parts[index], s.program.selection
 			selection.Offsets, selection.TraceID = part.Offsets, part.traceID
@@ -249,7 +238,6 @@ func (s *scan) readPage(pages []page, index int, buffer *store.PageBuffer, read 
 		pages[ahead].plan.PrefetchPage(*pages[ahead].ref)
 	}
 	s.server.pageCount.Inc()
-	s.readPageCount.Add(1)
 	rows, err := read(*page.ref, buffer)
 	if err != nil {
 		return nil, fmt.Errorf("read %v: %w", page.source, err)

@@ -32,58 +32,33 @@ func (r ranking) getFirstRank(minTime, maxTime uint64) uint64 {
 
 // computeRowLimits returns the number of rows that a search returns from each window, and
 // under window 0 from the partitions. Fetching a row decodes its page, which is most of the
-// cost of a search.
-func computeRowLimits(limit int, shares map[layout.WindowID]float64) map[layout.WindowID]int {
+// cost of a search. The result is nil if only task.Limit applies.
+func (s *scan) computeRowLimits() map[layout.WindowID]int {
 	// The margin covers the rows of one batch or one trace, which are in one source.
 	const marginRowCount = 10
-	limits := map[layout.WindowID]int{}
+	task := s.program.task
+	if task.PartitionCount == 0 || s.program.isLookup() {
+		return nil
+	}
+	shares, limits := map[layout.WindowID]float64{}, map[layout.WindowID]int{}
+	for _, source := range s.sources {
+		shares[source.shard.Window] += float64(task.Limit) / float64(source.peerCount)
+	}
 	for window, share := range shares {
-		limits[window] = min(limit, int(1.1*share+2*math.Sqrt(share))+marginRowCount)
+		limits[window] = min(task.Limit, int(1.1*share+2*math.Sqrt(share))+marginRowCount)
 	}
 	return limits
-}
-
-// computeShares returns how many rows of the answer the sources have on average if one
-// window holds all of it. The result is empty if the node must return task.Limit rows.
-func (s *scan) computeShares() map[layout.WindowID]float64 {
-	task, shares := s.program.task, map[layout.WindowID]float64{}
-	for index := 0; index < len(s.sources) && task.PartitionCount > 0 && !s.program.isLookup(); index++ {
-		shares[s.sources[index].shard.Window] += float64(task.Limit) / float64(s.sources[index].peerCount)
-	}
-	return shares
-}
-
-func (t *topRows) listSortedEntries() []topEntry {
-	return slices.SortedFunc(slices.Values(t.entries), func(first, second topEntry) int {
-		if t.precedes(first.key, second.key) {
-			return -1
-		}
-		return 1
-	})
-}
-
-// limitSparseMatchesLocked ends the result after the rows of s.maxMatchedPageCount pages, if matches are rare. Those
-// in different pages are then independent, and the margin of computeRowLimits would cost most of the search.
-func (s *scan) limitSparseMatchesLocked() {
-	const minReadPagesPerMatchedPage, minReadPageCount = 8, 64
-	s.matchedPageCount++
-	top, readPageCount := &s.result.top, int(s.readPageCount.Load())
-	if s.maxMatchedPageCount == 0 || len(top.entries) <= s.maxMatchedPageCount || readPageCount < max(minReadPagesPerMatchedPage*s.matchedPageCount, minReadPageCount) {
-		return
-	}
-	pages := map[page]bool{}
-	for _, entry := range top.listSortedEntries() {
-		if pages[entry.page] = true; len(pages) > s.maxMatchedPageCount {
-			top.exclude(entry.key)
-			return
-		}
-	}
 }
 
 // applyRowLimits ends the result before the first key that exceeds one of limits, which it modifies.
 func (s *scan) applyRowLimits(limits map[layout.WindowID]int) {
 	top := &s.result.top
-	for _, entry := range top.listSortedEntries() {
+	for _, entry := range slices.SortedFunc(slices.Values(top.entries), func(first, second topEntry) int {
+		if top.precedes(first.key, second.key) {
+			return -1
+		}
+		return 1
+	}) {
 		window := entry.page.source.shard.Window
 		if limits[window]--; limits[window] < 0 {
 			top.exclude(entry.key)
@@ -96,13 +71,9 @@ func (s *scan) applyRowLimits(limits map[layout.WindowID]int) {
 // filters need, and then fetches those rows. A lookup does both at once, and
 // so does a search by service until it has enough rows.
 func (s *scan) search(ctx context.Context) error {
-	task, top, shares := s.program.task, &s.result.top, s.computeShares()
-	limits := computeRowLimits(task.Limit, shares)
+	task, top, limits := s.program.task, &s.result.top, s.computeRowLimits()
 	if len(limits) > 0 {
 		top.limit = slices.Max(slices.Collect(maps.Values(limits)))
-		// Fewer than one node in 1,000 has more independent matches in the answer.
-		share := slices.Max(slices.Collect(maps.Values(shares)))
-		s.maxMatchedPageCount = int(share + 3.2*math.Sqrt(share) + 1.5)
 	}
 	if task.Until != nil {
 		top.exclude(*task.Until)
@@ -166,14 +137,6 @@ func sortPages(pages []page, getRank func(page) uint64, maxRank uint64) []page {
 	return sorted
 }
 
-// countPageWorkers returns the most workers that pageCount pages of a search are worth.
-func (s *scan) countPageWorkers(pageCount int) int {
-	if s.program.isFullyIndexed {
-		return 1 + pageCount/smallItemsPerWorker
-	}
-	return pageCount
-}
-
 // findTopKeys adds the matches in pages to the result. It stops at the first
 // page whose rows all come after those that the result holds.
 func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
@@ -185,9 +148,8 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 		maxRank.Store(order.getRank(top.next.Time))
 	}
 	pages = sortPages(pages, getFirstRank, maxRank.Load())
-	top.entries = slices.Grow(top.entries, min(len(pages), top.limit+1-len(top.entries)))
 
-	return s.runLimitedWorkers(ctx, len(pages), s.countPageWorkers(len(pages)), func() worker {
+	return s.runWorkers(ctx, len(pages), func() worker {
 		evaluator := s.program.newEvaluator()
 		var candidates []topEntry
 		return worker{
@@ -225,7 +187,7 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 					for _, entry := range candidates {
 						top.add(entry)
 					}
-					if s.limitSparseMatchesLocked(); top.next != nil {
+					if top.next != nil {
 						maxRank.Store(order.getRank(top.next.Time))
 						minDuration.Store(top.next.Duration)
 					}
@@ -241,13 +203,10 @@ func (s *scan) findTopKeys(ctx context.Context, pages []page) error {
 // scrubbed since findTopKeys is left out.
 func (s *scan) fetchTopRows(ctx context.Context) error {
 	top := &s.result.top
-	if !slices.ContainsFunc(top.entries, func(entry topEntry) bool { return entry.row == nil }) {
-		return nil
-	}
 	keysByPage := map[page]map[Cursor]bool{}
 	var pages []page
 	entries := top.entries
-	top.entries, top.sizeBytes = make([]topEntry, 0, len(entries)), 0
+	top.entries, top.sizeBytes = nil, 0
 	for _, entry := range entries {
 		if entry.row != nil {
 			top.add(entry)
@@ -259,7 +218,7 @@ func (s *scan) fetchTopRows(ctx context.Context) error {
 		}
 		keysByPage[entry.page][entry.key] = true
 	}
-	return s.runLimitedWorkers(ctx, len(pages), s.countPageWorkers(len(pages)), func() worker {
+	return s.runWorkers(ctx, len(pages), func() worker {
 		return worker{process: func(index int, buffer *store.PageBuffer) error {
 			page, keys := pages[index], keysByPage[pages[index]]
 			rows, err := s.readPage(pages, index, buffer, page.plan.ReadFullPage)

@@ -35,14 +35,6 @@ type Replicas interface {
 	OpenShards(ctx context.Context, ids iter.Seq[layout.ShardID], version layout.Version, selection *store.ShardSelection, visit ShardVisitor)
 }
 
-// Scheduler shares the CPU between the scans and the other work of a node.
-type Scheduler interface {
-	// ChargeScan follows each turn of a worker except in a lookup, and may sleep.
-	ChargeScan(work time.Duration)
-	// IsIngesting reports whether the node acknowledges batches now.
-	IsIngesting() bool
-}
-
 // ShardVisitor receives either err or the snapshot of shard id, whose window has shardCount row shards.
 type ShardVisitor = func(id layout.ShardID, shardCount int, snapshot *store.Snapshot, err error)
 
@@ -55,19 +47,18 @@ const (
 
 // Server scans the replicas of one node. The transport owns its goroutines.
 type Server struct {
-	tombstones    *tombstone.Set
-	replicas      Replicas
-	scans         chan struct{}
-	workers       *workerPool
-	memory        memoryBudget
-	pageCount     prometheus.Counter
-	phaseDuration *prometheus.HistogramVec
+	tombstones *tombstone.Set
+	replicas   Replicas
+	scans      chan struct{}
+	workers    *workerPool
+	memory     memoryBudget
+	pageCount  prometheus.Counter
 }
 
 // NewServer registers the scan handler of a node. Its scans use at most three
 // quarters of the CPUs, and at least one, which leaves the rest to ingest.
-// scheduler may be nil.
-func NewServer(env platform.Env, t *transport.Transport, tombstones *tombstone.Set, replicas Replicas, scheduler Scheduler) *Server {
+// chargeScan, unless nil, follows each turn of a worker except in a lookup, and may sleep.
+func NewServer(env platform.Env, t *transport.Transport, tombstones *tombstone.Set, replicas Replicas, chargeScan func(work time.Duration)) *Server {
 	server := &Server{
 		tombstones: tombstones,
 		replicas:   replicas,
@@ -77,12 +68,8 @@ func NewServer(env platform.Env, t *transport.Transport, tombstones *tombstone.S
 		pageCount: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "tombline_query_read_pages_total", Help: "Pages that queries and exports have read on this node.",
 		}),
-		phaseDuration: promauto.With(env.Metrics).NewHistogramVec(prometheus.HistogramOpts{
-			Name: "tombline_query_phase_duration_seconds", Help: "Time that requests to this node took to get their tombstones, to open their sources and to read them.",
-			Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
-		}, []string{"operation", "phase"}),
 	}
-	server.workers.scheduler = scheduler
+	server.workers.chargeScan = chargeScan
 	scanMethod.Handle(t, server.handleScan)
 	return server
 }
@@ -99,9 +86,8 @@ func (s *Server) handleScan(ctx context.Context, _ cluster.NodeID, request *scan
 	}
 	return respond(ctx, output, func(writer *frameWriter) error {
 		writer.turnCount.Store(&s.workers.turnCount)
-		endPhase := s.newPhaseTimer(request.Task)
 		view, err := s.waitForView(ctx, request.Task.Sequence)
-		if endPhase("tombstones"); err != nil {
+		if err != nil {
 			return err
 		}
 		program, err := compileTask(request.Task, view)
@@ -110,28 +96,14 @@ func (s *Server) handleScan(ctx context.Context, _ cluster.NodeID, request *scan
 		}
 		scan := &scan{server: s, program: program, writer: writer, memory: reservation{budget: &s.memory}, result: newPartialResult(request.Task)}
 		defer scan.release()
-		err = scan.openSources(ctx, request)
-		if endPhase("open"); err != nil {
+		if err := scan.openSources(ctx, request); err != nil {
 			return err
 		}
-		err = scan.run(ctx)
-		if endPhase("read"); err != nil {
+		if err := scan.run(ctx); err != nil {
 			return err
 		}
 		return writer.writeResult(ctx, scan.result)
 	})
-}
-
-// newPhaseTimer returns a function that records the time since its previous call, or since now.
-func (s *Server) newPhaseTimer(task *task) func(phase string) {
-	label, started := string(task.Operation), time.Now()
-	if task.isLookup() {
-		label = "lookup"
-	}
-	return func(phase string) {
-		s.phaseDuration.WithLabelValues(label, phase).Observe(time.Since(started).Seconds())
-		started = time.Now()
-	}
 }
 
 func (s *Server) waitForView(ctx context.Context, sequence uint64) (*tombstone.View, error) {

@@ -18,6 +18,8 @@ import (
 )
 
 const (
+	// scanConcurrency is the number of targets that Scan streams at once.
+	scanConcurrency = 16
 	// ScanOffsets streams offsetScanConcurrency targets at once, of which
 	// nodeScanConcurrency come from one node.
 	offsetScanConcurrency = 128
@@ -123,30 +125,25 @@ func (s *rowStream) listShardTargets(ctx context.Context, task *task, pinned *la
 // encodeWindowKey returns the group key of window id in the result of operationWindows.
 func encodeWindowKey(id layout.WindowID) []byte { return binary.AppendUvarint(nil, uint64(id)) }
 
-// runPass streams targets. A query makes two fan-outs, because only partitions can need another pass.
-// ScanOffsets streams one target a call, the partitions of each node before its shards.
+// runPass streams targets, the partitions of each node before its shards.
 func (s *rowStream) runPass(ctx context.Context, task *task, targets []target) error {
-	group, ctx := errgroup.WithContext(ctx)
-	if s.reportOutage == nil {
-		for _, isPartition := range []bool{true, false} {
-			if selected := slices.DeleteFunc(slices.Clone(targets), func(t target) bool { return t.isPartition() != isPartition }); len(selected) > 0 {
-				group.Go(func() error { return s.streamTargets(ctx, *task, selected) })
-			}
-		}
-		return group.Wait()
+	concurrency, nodeConcurrency := scanConcurrency, scanConcurrency
+	if s.reportOutage != nil {
+		concurrency, nodeConcurrency = offsetScanConcurrency, nodeScanConcurrency
 	}
-	slots := platform.NewSemaphore(offsetScanConcurrency)
+	slots := platform.NewSemaphore(concurrency)
+	group, ctx := errgroup.WithContext(ctx)
 	for _, nodeTargets := range (&fanOut{engine: s.engine, task: task}).groupByNode(targets, nil) {
 		queue := make(chan target, len(nodeTargets))
 		for _, queued := range nodeTargets {
 			queue <- queued
 		}
 		close(queue)
-		for range min(nodeScanConcurrency, len(nodeTargets)) {
+		for range min(nodeConcurrency, len(nodeTargets)) {
 			group.Go(func() (err error) {
 				for next := range queue {
 					if err = slots.Acquire(ctx); err == nil {
-						err = s.streamTargets(ctx, *task, []target{next})
+						err = s.streamTarget(ctx, *task, next)
 						slots.Release()
 					}
 					if err != nil {
@@ -160,7 +157,7 @@ func (s *rowStream) runPass(ctx context.Context, task *task, targets []target) e
 	return group.Wait()
 }
 
-// targetStream is the state of one call of streamTargets.
+// targetStream is the state of one target of a pass.
 type targetStream struct {
 	*rowStream
 	name string
@@ -198,12 +195,12 @@ func (t *targetStream) setOutage(cause error) {
 	t.hasOutage = cause != nil
 }
 
-// streamTargets adds targets, which are all partitions or all shards, to s.stale, or their outcomes to s.outcomes.
-func (s *rowStream) streamTargets(ctx context.Context, first task, targets []target) error {
-	if targets[0].isPartition() {
+// streamTarget adds whole to s.stale, or its outcomes to s.outcomes.
+func (s *rowStream) streamTarget(ctx context.Context, first task, whole target) error {
+	if whole.isPartition() {
 		first.PartitionOffsets = nil
 	}
-	stream := &targetStream{rowStream: s, name: targets[0].String(), lock: platform.NewSemaphore(1), lastDelivery: time.Now()}
+	stream := &targetStream{rowStream: s, name: whole.String(), lock: platform.NewSemaphore(1), lastDelivery: time.Now()}
 	defer func() {
 		if stream.setOutage(nil); stream.hasLargeSlot {
 			s.largeSlots.Release()
@@ -215,17 +212,17 @@ func (s *rowStream) streamTargets(ctx context.Context, first task, targets []tar
 	if s.reportOutage == nil {
 		read.firstFrameTimeout = 2 * hedgeDelay
 	}
-	for remaining := targets; ; {
+	for remaining := []target{whole}; ; {
 		result, err := read.readAll(ctx, remaining)
 		if status.Is(err, status.StaleLayout) {
 			newer, waitErr := s.engine.waitForNewerLayout(ctx, read.task.LayoutVersion)
 			switch {
 			case waitErr != nil:
 				result, err = newFailedResult(read.task, remaining, waitErr), ctx.Err()
-			case targets[0].isPartition():
+			case whole.isPartition():
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
-				s.stale = append(s.stale, targets...)
+				s.stale = append(s.stale, whole)
 				s.staleDelivered.addAll(&receiver.delivered)
 				return nil
 			default:

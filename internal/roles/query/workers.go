@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -19,60 +18,44 @@ const (
 	lookupTurnDuration = 10 * time.Millisecond
 	// maxTurnItemCount ends a turn under a clock that stands still.
 	maxTurnItemCount = 256
-	// Lookups have at least minLookupWorkerCount workers of their own. None then waits for a
-	// scan that waits for the disk, and their disk reads overlap on one core too.
-	minLookupWorkerCount = 3
-	// Waking a thread and growing the stack of a worker pay off from smallItemsPerWorker
-	// prefetched pages on, or as many plans of segments with few rows of a service.
-	smallItemsPerWorker = 8
-	// maxShortScanCount scans run at a time in the first of scanQueues.
+	// A scan is long once its turns add up to longScanDuration for each worker of the
+	// node. Few scans of each kind run at a time, oldest first, so that an overload
+	// delays the newest ones instead of making all of them miss the timeout.
+	longScanDuration  = 200 * time.Millisecond
 	maxShortScanCount = 4
+	maxLongScanCount  = 2
 )
-
-// A scan moves on to the next of scanQueues once its turns add up to maxDuration for each worker of the
-// node. Few scans of each queue run at a time, oldest first, so that an overload delays the newest ones instead
-// of making all of them miss the timeout. On a busy core, even a count from the index can leave the first.
-var scanQueues = [...]struct {
-	maxDuration  time.Duration
-	maxScanCount int
-}{{200 * time.Millisecond, maxShortScanCount}, {time.Second, 1}, {math.MaxInt64, 2}}
 
 // workerPool is the worker budget of a node. The waiters of each channel are served in order.
 type workerPool struct {
-	// A page is decoded only with an element of buffers, or in a lookup of lookupBuffers.
-	buffers, lookupBuffers chan *store.PageBuffer
-	// admissions has the slots of each of scanQueues.
-	admissions [len(scanQueues)]chan struct{}
-	// turnCount rises whenever a worker returns a buffer.
+	// A page is decoded only with an element of buffers.
+	buffers chan *store.PageBuffer
+	// Any worker but that of a lookup first takes an element of scanTurns, so a
+	// lookup waits for at most one turn of the others.
+	scanTurns             chan struct{}
+	shortScans, longScans chan struct{}
+	// turnCount rises whenever a worker returns an element of buffers.
 	turnCount atomic.Uint64
-	// scheduler is the argument of NewServer.
-	scheduler Scheduler
+	// chargeScan is the argument of NewServer.
+	chargeScan func(work time.Duration)
 }
 
 func newWorkerPool(workerCount int) *workerPool {
-	newBuffers := func(count int) chan *store.PageBuffer {
-		buffers := make(chan *store.PageBuffer, count)
+	newTokens := func(count int) chan struct{} {
+		tokens := make(chan struct{}, count)
 		for range count {
-			buffers <- new(store.PageBuffer)
+			tokens <- struct{}{}
 		}
-		return buffers
+		return tokens
 	}
-	pool := &workerPool{buffers: newBuffers(workerCount), lookupBuffers: newBuffers(max(workerCount, minLookupWorkerCount))}
-	for index, queue := range scanQueues {
-		pool.admissions[index] = make(chan struct{}, queue.maxScanCount)
-		for range queue.maxScanCount {
-			pool.admissions[index] <- struct{}{}
-		}
+	pool := &workerPool{
+		buffers: make(chan *store.PageBuffer, workerCount), scanTurns: newTokens(workerCount),
+		shortScans: newTokens(maxShortScanCount), longScans: newTokens(maxLongScanCount),
+	}
+	for range workerCount {
+		pool.buffers <- new(store.PageBuffer)
 	}
 	return pool
-}
-
-// getTurnLimits returns the buffers that the workers of s use, and for how long at a time.
-func (s *scan) getTurnLimits() (buffers chan *store.PageBuffer, maxDuration time.Duration) {
-	if s.program.isLookup() {
-		return s.server.workers.lookupBuffers, lookupTurnDuration
-	}
-	return s.server.workers.buffers, scanTurnDuration
 }
 
 // receiveQueued takes an element of source. Meanwhile the progress of other scans counts as that of s.
@@ -90,14 +73,14 @@ func receiveQueued[Element any](ctx context.Context, s *scan, source <-chan Elem
 // chooseAdmission returns the channel of which s needs an element to run, or nil. A
 // stream needs none, because it can wait for its receiver.
 func (s *scan) chooseAdmission() chan struct{} {
-	if s.program.isLookup() || s.program.task.Operation == operationStream {
+	switch pool := s.server.workers; {
+	case s.program.isLookup() || s.program.task.Operation == operationStream:
 		return nil
+	case time.Duration(s.busyNanoseconds.Load()) < longScanDuration*time.Duration(cap(pool.buffers)):
+		return pool.shortScans
+	default:
+		return pool.longScans
 	}
-	pool, index := s.server.workers, 0
-	for time.Duration(s.busyNanoseconds.Load())/time.Duration(cap(pool.buffers)) >= scanQueues[index].maxDuration {
-		index++
-	}
-	return pool.admissions[index]
 }
 
 func (s *scan) updateAdmission(ctx context.Context) error {
@@ -145,17 +128,11 @@ func (q *itemQueue) isEmpty() bool { return q.nextIndex.Load() >= q.count }
 // runWorkers processes the items from 0 to itemCount, in about that order,
 // within the worker budget of the node.
 func (s *scan) runWorkers(ctx context.Context, itemCount int, newWorker func() worker) error {
-	return s.runLimitedWorkers(ctx, itemCount, itemCount, newWorker)
-}
-
-// runLimitedWorkers is runWorkers with at most maxWorkerCount workers.
-func (s *scan) runLimitedWorkers(ctx context.Context, itemCount, maxWorkerCount int, newWorker func() worker) error {
 	items := &itemQueue{count: int64(itemCount)}
-	buffers, _ := s.getTurnLimits()
-	// The workers end early when the scan changes its queue.
+	// The workers end early when the scan becomes long.
 	for !items.isEmpty() {
 		err := s.updateAdmission(ctx)
-		if workerCount := min(cap(buffers), itemCount, maxWorkerCount); err == nil && workerCount == 1 {
+		if workerCount := min(cap(s.server.workers.buffers), itemCount); err == nil && workerCount == 1 {
 			err = s.runWorker(ctx, items, newWorker())
 		} else if err == nil {
 			err = s.runConcurrentWorkers(ctx, items, workerCount, newWorker)
@@ -184,17 +161,9 @@ func (s *scan) runConcurrentWorkers(ctx context.Context, items *itemQueue, worke
 	return firstErr
 }
 
-// yieldsCPU reports whether s gives up the CPU before it is preempted. Beside a scrub or a
-// build, which do not, that leaves it a fraction of their share. Only ingest is worth that to a query.
-func (s *scan) yieldsCPU() bool {
-	scheduler := s.server.workers.scheduler
-	return scheduler == nil || scheduler.IsIngesting() || s.program.task.Operation == operationStream
-}
-
 func (s *scan) runWorker(ctx context.Context, items *itemQueue, worker worker) error {
-	_, maxDuration := s.getTurnLimits()
 	for yielded := time.Now(); !items.isEmpty() && s.chooseAdmission() == s.admission; {
-		if time.Since(yielded) >= maxDuration && s.yieldsCPU() {
+		if time.Since(yielded) >= scanTurnDuration {
 			runtime.Gosched()
 			yielded = time.Now()
 		}
@@ -215,13 +184,18 @@ func (s *scan) runWorker(ctx context.Context, items *itemQueue, worker worker) e
 }
 
 func (s *scan) runTurn(ctx context.Context, items *itemQueue, worker worker) error {
-	pool, maxItemCount := s.server.workers, maxTurnItemCount
-	buffers, maxDuration := s.getTurnLimits()
-	buffer, err := receiveQueued(ctx, s, buffers)
+	pool, maxDuration, maxItemCount := s.server.workers, lookupTurnDuration, maxTurnItemCount
+	if !s.program.isLookup() {
+		if _, err := receiveQueued(ctx, s, pool.scanTurns); err != nil {
+			return err
+		}
+		defer func() { pool.scanTurns <- struct{}{} }()
+		maxDuration = scanTurnDuration
+	}
+	buffer, err := receiveQueued(ctx, s, pool.buffers)
 	if err != nil {
 		return err
 	}
-	defer func() { buffers <- buffer }()
 	started := time.Now()
 	for err = ctx.Err(); err == nil && maxItemCount > 0 && time.Since(started) < maxDuration; maxItemCount-- {
 		index := items.nextIndex.Add(1) - 1
@@ -235,10 +209,11 @@ func (s *scan) runTurn(ctx context.Context, items *itemQueue, worker worker) err
 	}
 	work := time.Since(started)
 	s.busyNanoseconds.Add(int64(work))
+	pool.buffers <- buffer
 	pool.turnCount.Add(1)
 	s.writer.noteProgress()
-	if pool.scheduler != nil && !s.program.isLookup() {
-		pool.scheduler.ChargeScan(work)
+	if pool.chargeScan != nil && !s.program.isLookup() {
+		pool.chargeScan(work)
 	}
 	return err
 }

@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,18 +21,18 @@ func TestLookupsPassScansAndLongScansFinishInOrder(t *testing.T) {
 		runScan := func(task *task, itemCount int) (time.Duration, error) {
 			s, started := &scan{server: server, program: &program{task: task}, writer: new(frameWriter)}, time.Now()
 			defer s.releaseAdmission()
-			var processedCount atomic.Int64
+			processedCount := 0
 			err := s.runWorkers(t.Context(), itemCount, func() worker {
 				return worker{process: func(index int, _ *store.PageBuffer) error {
-					if expectedIndex := int(processedCount.Add(1)) - 1; index != expectedIndex && !task.isLookup() {
-						t.Errorf("item index = %d, expected %d", index, expectedIndex)
+					if time.Sleep(time.Millisecond); index != processedCount {
+						t.Errorf("item index = %d, expected %d", index, processedCount)
 					}
-					time.Sleep(time.Millisecond)
+					processedCount++
 					return nil
 				}}
 			})
-			if int(processedCount.Load()) != itemCount {
-				t.Errorf("%d items were processed, expected %d", processedCount.Load(), itemCount)
+			if processedCount != itemCount {
+				t.Errorf("%d items were processed, expected %d", processedCount, itemCount)
 			}
 			return time.Since(started), err
 		}
@@ -50,16 +49,9 @@ func TestLookupsPassScansAndLongScansFinishInOrder(t *testing.T) {
 			group.Go(func() error { return requireWithin(&task{}, 2000, (8+2*index)*time.Second) })
 			synctest.Wait()
 		}
-		require.NoError(t, requireWithin(&task{TraceIDs: [][16]byte{{1}}}, 5, 2*time.Millisecond))
+		require.NoError(t, requireWithin(&task{TraceIDs: [][16]byte{{1}}}, 5, 5*time.Millisecond+scanTurnDuration))
 		time.Sleep(10 * time.Second)
 		require.NoError(t, requireWithin(&task{}, 100, 400*time.Millisecond))
-		require.NoError(t, group.Wait())
-		// A scan that just leaves the first queue does not wait for the end of far longer ones.
-		for range 3 {
-			group.Go(func() error { return requireWithin(&task{}, 5000, 16*time.Second) })
-		}
-		time.Sleep(5 * time.Second)
-		require.NoError(t, requireWithin(&task{}, 300, 1200*time.Millisecond))
 		require.NoError(t, group.Wait())
 	})
 }
@@ -69,7 +61,7 @@ func TestScanEndsWhenItsCallerIsGone(t *testing.T) {
 		c.addSegments(1, 2)
 		server := c.nodes[firstStorageID].server
 		for range maxShortScanCount {
-			<-server.workers.admissions[0]
+			<-server.workers.shortScans
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), hedgeDelay/2)
 		defer cancel()
@@ -81,22 +73,4 @@ func TestScanEndsWhenItsCallerIsGone(t *testing.T) {
 			t.Fatalf("%d scans are running, expected 0", count)
 		}
 	})
-}
-
-type mockScheduler struct{ isIngesting bool }
-
-func (mockScheduler) ChargeScan(time.Duration) {}
-func (s mockScheduler) IsIngesting() bool      { return s.isIngesting }
-
-func TestOnlyStreamsYieldOnANodeWithoutIngest(t *testing.T) {
-	for _, isIngesting := range []bool{false, true} {
-		server := &Server{workers: newWorkerPool(1)}
-		server.workers.scheduler = mockScheduler{isIngesting}
-		for _, current := range []*task{{Operation: operationCount}, {Operation: operationStream}} {
-			s := &scan{server: server, program: &program{task: current}}
-			if expected := isIngesting || current.Operation == operationStream; s.yieldsCPU() != expected {
-				t.Errorf("yieldsCPU() = %t for operation %v with isIngesting=%t, expected %t", !expected, current.Operation, isIngesting, expected)
-			}
-		}
-	}
 }

@@ -28,7 +28,7 @@ var (
 )
 
 func canCommit(current *layout.Layout, round layout.Round) bool {
-	return (current.Attempt == round || current.Successor == round) && current.Committed != round && current.FindOpenWindow() != nil
+	return current.Attempt == round && current.Committed != round && current.FindOpenWindow() != nil
 }
 
 // attempt is the state of one node in one round. The first error ends ctx.
@@ -36,12 +36,7 @@ type attempt struct {
 	*prepareRequest
 	host   *Host
 	layout *layout.Layout
-	// window has the placement of the runs. They belong to runWindow, which is set before isPromoted is closed.
-	window     *layout.Window
-	runWindow  layout.WindowID
-	isPromoted chan struct{}
-	// predecessorBuilds is zero unless the predecessor was in progress on this node at the start.
-	builds, predecessorBuilds buildProgress
+	window *layout.Window
 
 	ctx            context.Context
 	cancel         context.CancelCauseFunc
@@ -62,19 +57,10 @@ type attempt struct {
 	// Every row and link row covers stamp.
 	stamp watermark.Stamp
 	view  *tombstone.View
-	// failedHolders has the ID of each other node that has failed a historyRequest as a key.
-	failedHolders sync.Map
 
 	mutex           sync.Mutex
 	expectedStreams map[streamKey]bool
 	result          result
-	unbuiltCounts   [len(layout.ShardKinds)]int
-}
-
-// buildProgress has a context for each layout.ShardKind, which ends once a node has built its runs of that kind or its attempt has ended.
-type buildProgress [len(layout.ShardKinds)]struct {
-	ctx    context.Context
-	finish context.CancelFunc
 }
 
 type streamKey struct {
@@ -86,13 +72,9 @@ type streamKey struct {
 func newAttempt(h *Host, request *prepareRequest, registered *layout.Layout) *attempt {
 	a := &attempt{
 		prepareRequest: request, host: h, layout: registered, window: registered.FindOpenWindow(),
-		startedAt: time.Now(), joins: map[uint32]*join{}, expectedStreams: map[streamKey]bool{}, isPromoted: make(chan struct{}),
+		startedAt: time.Now(), joins: map[uint32]*join{}, expectedStreams: map[streamKey]bool{},
 	}
 	a.ctx, a.cancel = context.WithCancelCause(h.ctx)
-	for _, kind := range layout.ShardKinds {
-		a.builds[kind].ctx, a.builds[kind].finish = context.WithCancel(a.ctx)
-		a.addUnbuiltRuns(kind, len(a.listBuiltShards(kind, h.localID)))
-	}
 	a.pacedCoreCount = a.computePacedCoreCount()
 	a.executionTimer = time.AfterFunc(prepareTimeout+time.Second, func() { a.cancel(errNotExecuted) })
 	for id, placement := range a.window.AllShards() {
@@ -127,32 +109,13 @@ func (a *attempt) listBuiltShards(kind layout.ShardKind, node cluster.NodeID) (i
 	return indexes
 }
 
-func (a *attempt) addUnbuiltRuns(kind layout.ShardKind, count int) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.unbuiltCounts[kind] += count; a.unbuiltCounts[kind] == 0 {
-		a.builds[kind].finish()
-	}
-}
-
-// waitForPredecessor returns once the predecessor builds no further run of kind on this node.
-func (a *attempt) waitForPredecessor(kind layout.ShardKind) error {
-	if building := a.predecessorBuilds[kind].ctx; building != nil {
-		return a.waitFor(building.Done())
-	}
-	return nil
-}
-
-// waitUntilEnded promotes or ends the attempt as the layout demands.
+// waitUntilEnded ends the attempt when the layout supersedes it.
 func (a *attempt) waitUntilEnded() {
 	defer a.executionTimer.Stop()
 	for a.ctx.Err() == nil {
 		changed := a.host.Layouts.LayoutChanged()
-		if current := a.host.Layouts.Layout(); !canCommit(current, a.Round) {
+		if !canCommit(a.host.Layouts.Layout(), a.Round) {
 			a.cancel(&failure{Message: errSuperseded.Error()})
-		} else if current.Attempt == a.Round && a.runWindow == 0 {
-			a.runWindow = current.FindOpenWindow().ID
-			close(a.isPromoted)
 		}
 		select {
 		case <-changed:

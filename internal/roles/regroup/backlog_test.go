@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -26,31 +25,6 @@ func TestRoundWaitsForASlowNode(t *testing.T) {
 		}
 		c.requireAllRegrouped()
 	})
-}
-
-func TestRoundAvoidsADeadNodeAfterOneFailureAndKeepsItsSize(t *testing.T) {
-	// The node stops before the attempt, or during it.
-	for seed := range uint64(2) {
-		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
-			c.logRandomBatches(20)
-			dead := c.nodes[0]
-			executeMethod.Handle(dead.host.Transport, func(ctx context.Context, from cluster.NodeID, request *executeRequest) (*result, error) {
-				c.network.Isolate(getHostName(dead.id))
-				return dead.host.executeAttempt(ctx, from, request)
-			})
-			if seed == 0 {
-				c.network.Isolate(getHostName(dead.id))
-			}
-			c.advanceTime(time.Minute)
-			for index := range 2 {
-				if _, err := c.term.runStep(t.Context()); (err != nil) != (index == 0) || c.term.limitDivisor != 1 {
-					t.Fatalf("attempt %d: runStep() = %v with limitDivisor %v, expected one failure and 1", index, err, c.term.limitDivisor)
-				}
-			}
-			c.compact()
-			c.requireAllRegrouped()
-		})
-	}
 }
 
 func TestRoundWaitsForASlowFlushAndReusesItAfterAFailure(t *testing.T) {
@@ -79,54 +53,6 @@ func TestRoundWaitsForASlowFlushAndReusesItAfterAFailure(t *testing.T) {
 	})
 }
 
-func TestSlowPartitionsCostOnlyTheirDelay(t *testing.T) {
-	const flushDuration = 100 * time.Second
-	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
-		c.logRandomBatches(20)
-		_, err := c.term.flushPartitions(t.Context(), partitionCount, 0, flushTimeout)
-		require.NoError(t, err)
-		c.advanceTime(time.Minute)
-		startedAt := time.Now()
-		// Partition 0 is overloaded, and partitions 1 and 2 never have leaders at the same time.
-		c.term.FlushPartition = func(ctx context.Context, id cluster.PartitionID, _ time.Duration) (offset uint64, err error) {
-			if isEarly := time.Since(startedAt) < time.Minute; id == 1 && isEarly || id == 2 && !isEarly {
-				return 0, context.DeadlineExceeded
-			} else if id == 0 {
-				err = platform.Sleep(ctx, flushDuration)
-			}
-			return c.partitions[id].offsets.Through, err
-		}
-		c.regroupBacklog()
-		if elapsed := time.Since(startedAt); elapsed > flushDuration+2*time.Second || c.term.limitDivisor != 1 {
-			t.Errorf("the round took %v and left limitDivisor %v, expected %v and 1", elapsed, c.term.limitDivisor, flushDuration)
-		}
-		c.requireAllRegrouped()
-	})
-}
-
-func TestShortLookaheadLeavesALateMarkerAndExpiresNoLink(t *testing.T) {
-	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
-		for _, n := range c.nodes {
-			lookaheadMethod.Handle(n.host.Transport, func(context.Context, cluster.NodeID, *lookaheadRequest) (*uint64, error) { return new(uint64), nil })
-		}
-		for _, rider := range []int{0, 7} {
-			c.advanceTime(time.Minute)
-			c.logBatch([]modelRecord{{trace: 1, rider: rider}}, nil)
-			_, err := c.term.flushPartitions(t.Context(), partitionCount, 0, flushTimeout)
-			require.NoError(t, err)
-		}
-		c.regroupBacklog()
-		// The model then requires a row without an owner, and a late marker that leads discovery to its round.
-		c.records[0].visibleCount = 1
-		c.compact()
-		c.requireAllRegrouped()
-	})
-	lagging := &plan{ranges: make([]sourceRange, 1), replicas: []*replicaDescription{{}}, orders: []time.Duration{3 * time.Hour}}
-	if actual := lagging.advanceUptimes([]time.Duration{time.Hour}, []uint64{1}, 4*time.Hour)[0]; actual != time.Hour {
-		t.Errorf("a lagging replica is regrouped through %v, expected 1h", actual)
-	}
-}
-
 func TestPlanFitsALaggingReplicaAndTheFreeSpace(t *testing.T) {
 	for name, test := range map[string]struct {
 		isCurrent         bool
@@ -151,7 +77,7 @@ func TestPlanFitsALaggingReplicaAndTheFreeSpace(t *testing.T) {
 		if planned.partCount != test.expectedPartCount || planned.lag != 59*time.Minute {
 			t.Errorf("%s: the plan has %d parts and a lag of %v, expected %d and 59m", name, planned.partCount, planned.lag, test.expectedPartCount)
 		}
-		if _, isFound := selectLookahead(parts, 6, &lookaheadRequest{replicaRequest{MinThrough: 100}, planned.orders[0], 0}); !isFound && !test.isCurrent {
+		if _, isFound := selectLookahead(parts, 6, &lookaheadRequest{replicaRequest{MinThrough: 100}, planned.orders[0], 0, planned.newestTimes}); !isFound && !test.isCurrent {
 			t.Errorf("%s: the replica has no lookahead for the plan", name)
 		}
 	}

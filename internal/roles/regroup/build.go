@@ -17,6 +17,8 @@ const (
 	// A run beyond the weight limit times builderWeightFactor, or 2 million lean rows, is sorted in several parts.
 	builderWeightFactor = 2
 	maxBuilderBytes     = 384 << 20
+	// A node builds one run for each coresPerBuild cores at a time, as far as they fit that size together.
+	coresPerBuild = 3
 	// minCopyBytesPerSecond extends the timeout of a copy.
 	minCopyBytesPerSecond = 8 << 20
 )
@@ -41,7 +43,7 @@ func (a *attempt) buildRowShards() error {
 	if err != nil {
 		return err
 	}
-	slots := platform.NewSemaphore(a.countWorkers())
+	slots := platform.NewSemaphore(max(min(platform.GetCoreCount()/coresPerBuild, int(a.host.maxWeight)*builderWeightFactor/maxBuilderBytes), 1))
 	for _, index := range indexes {
 		if err := slots.Acquire(a.ctx); err != nil {
 			return err
@@ -66,9 +68,6 @@ func (a *attempt) buildRowShards() error {
 
 // buildRun writes the run of a shard and starts its copies. fill adds the next rows to an empty builder.
 func (a *attempt) buildRun(kind layout.ShardKind, index uint32, fill func(*segment.Builder) (isComplete bool, err error)) error {
-	if err := a.waitFor(a.isPromoted); err != nil {
-		return err
-	}
 	pacer, pool := a.startPacer(), a.host.Stores.GetPool()
 	defer pacer.stop()
 	builder := pool.AcquireBuilder()
@@ -88,7 +87,7 @@ func (a *attempt) buildRun(kind layout.ShardKind, index uint32, fill func(*segme
 		return err
 	}
 	request := &copyRequest{
-		Shard: layout.ShardID{Window: a.runWindow, Kind: kind, Index: index}, Rounds: store.Range{After: uint64(max(a.layout.Committed, a.Predecessor)), Through: uint64(a.Round)},
+		Shard: layout.ShardID{Window: a.window.ID, Kind: kind, Index: index}, Rounds: store.Range{After: uint64(a.layout.Committed), Through: uint64(a.Round)},
 	}
 	startedAt := time.Now()
 	built, err := a.host.Shards.BuildRun(a.ctx, request.Shard, request.Rounds, builder, a.stamp, time.Unix(0, int64(a.NewestArrival)))
@@ -96,8 +95,6 @@ func (a *attempt) buildRun(kind layout.ShardKind, index uint32, fill func(*segme
 		a.updateResult(func(r *result) { r.Build.Duration += time.Since(startedAt) })
 	}
 	if err == nil {
-		a.addUnbuiltRuns(kind, -1)
-		a.notePhaseEnd(buildPhase)
 		a.startTask(func() error { return a.copyRun(request, built) })
 	}
 	return err
@@ -106,7 +103,7 @@ func (a *attempt) buildRun(kind layout.ShardKind, index uint32, fill func(*segme
 // copyRun has the other holders copy the run built, and adds it to the result.
 func (a *attempt) copyRun(request *copyRequest, built store.SegmentInfo) error {
 	run := builtRun{Run: catalog.Run{Holders: []cluster.NodeID{a.host.localID}, SizeBytes: built.SizeBytes}, Shard: request.Shard, Stamp: built.Stamp}
-	for _, holder := range a.window.Shards[request.Shard.Kind][request.Shard.Index].Holders[1:] {
+	for _, holder := range a.layout.FindShard(request.Shard).Holders[1:] {
 		ctx, cancel := context.WithTimeout(a.ctx, stallTimeout+time.Duration(built.SizeBytes/minCopyBytesPerSecond)*time.Second)
 		copied, err := callNode(ctx, a.host.Transport, holder, copyMethod, request)
 		if cancel(); err != nil {
@@ -115,6 +112,5 @@ func (a *attempt) copyRun(request *copyRequest, built store.SegmentInfo) error {
 		run.Holders, run.Stamp = append(run.Holders, holder), run.Stamp.Min(copied.Stamp)
 	}
 	a.updateResult(func(r *result) { r.Runs = append(r.Runs, run) })
-	a.notePhaseEnd(copyPhase)
 	return nil
 }

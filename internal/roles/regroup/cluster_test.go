@@ -1,7 +1,6 @@
 package regroup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,11 +71,8 @@ func (n *testNode) Intercept(_ simdisk.OperationKind, path string) error {
 	return nil
 }
 
-func (n *testNode) OpenStorage(_ context.Context, partition cluster.PartitionID, minThrough uint64) (*store.Snapshot, bool, error) {
-	if n.replicas[partition].Status().Through < minThrough {
-		time.Sleep(300 * time.Millisecond)
-	}
-	return n.replicas[partition].Snapshot(), !n.owner.laggingPartitions[partition].Load(), nil
+func (n *testNode) OpenStorage(_ context.Context, partition cluster.PartitionID, _ uint64) (*store.Snapshot, bool, error) {
+	return n.replicas[partition].Snapshot(), true, nil
 }
 
 func (*testNode) CheckFrontier(*store.Snapshot, cluster.PartitionID, uint64) error { return nil }
@@ -99,21 +95,12 @@ type testCluster struct {
 	tombstones *tombstone.Set
 	clock      *clusterclock.Clock
 	clusterMap cluster.Map
-	// changedMap, unless nil, has replaced clusterMap during a round.
-	changedMap  atomic.Pointer[cluster.Map]
-	notedUptime atomic.Int64
-	nodes       []*testNode
-	term        *term
-	snapshot    *catalog.Snapshot
+	nodes      []*testNode
+	term       *term
+	snapshot   *catalog.Snapshot
 	// workerCount, from 1 to nodeCount, is the least number of link shards of a new window.
 	workerCount int64
 	model
-	// laggingPartitions is set where the storage replicas are not current.
-	laggingPartitions [partitionCount]atomic.Bool
-
-	// layoutMutex guards snapshot and promotions while rounds overlap.
-	layoutMutex sync.Mutex
-	promotions  []catalog.Promotion
 
 	// cutMutex guards partitions during a flush.
 	cutMutex   sync.Mutex
@@ -181,7 +168,6 @@ func (c *testCluster) startNode(id cluster.NodeID, pageBytes int) {
 	n.host = StartHost(env, HostConfig{
 		Transport: endpoint, Layouts: c, Replicas: n, Shards: shards, Stores: stores, Tombstones: c.tombstones, Clock: c.clock, GetSpareBytes: n.getSpareBytes, IsDown: n.IsDown,
 	})
-	n.host.minWorkerRowCount, n.host.maxWorkerCount = 1, int(id)
 	c.t.Cleanup(func() {
 		n.isDiskStalled.Store(false)
 		n.isStorageStalled.Store(false)
@@ -189,8 +175,8 @@ func (c *testCluster) startNode(id cluster.NodeID, pageBytes int) {
 	})
 }
 
-func (c *testCluster) Map() *cluster.Map                  { return cmp.Or(c.changedMap.Load(), &c.clusterMap) }
-func (c *testCluster) NoteRegrouped(uptime time.Duration) { c.notedUptime.Store(int64(uptime)) }
+func (c *testCluster) Map() *cluster.Map         { return &c.clusterMap }
+func (*testCluster) NoteRegrouped(time.Duration) {}
 
 func (c *testCluster) buildInput() catalog.Input {
 	input := catalog.Input{
@@ -214,22 +200,11 @@ func (c *testCluster) applyDelta(delta *catalog.Delta, err error) (*layout.Layou
 }
 
 func (c *testCluster) RegisterRound(_ context.Context, registration catalog.Registration) (*layout.Layout, error) {
-	c.layoutMutex.Lock()
-	defer c.layoutMutex.Unlock()
 	registration.RowCount, registration.SizeBytes = c.workerCount<<17, c.workerCount*(90<<20)
 	return c.applyDelta(catalog.RegisterRound(c.buildInput(), registration, watermark.Stamp{}))
 }
 
-func (c *testCluster) PromoteRound(_ context.Context, promotion catalog.Promotion) (*layout.Layout, error) {
-	c.layoutMutex.Lock()
-	defer c.layoutMutex.Unlock()
-	c.promotions = append(c.promotions, promotion)
-	return c.applyDelta(catalog.PromoteRound(c.buildInput(), promotion, watermark.Stamp{}))
-}
-
 func (c *testCluster) CommitRound(_ context.Context, commit *catalog.Commit) (*layout.Layout, error) {
-	c.layoutMutex.Lock()
-	defer c.layoutMutex.Unlock()
 	committed, err := c.applyDelta(catalog.CommitRound(c.buildInput(), commit))
 	if err == nil {
 		c.recordCommit(committed)
@@ -238,8 +213,6 @@ func (c *testCluster) CommitRound(_ context.Context, commit *catalog.Commit) (*l
 }
 
 func (c *testCluster) CloseWindow(context.Context) (*layout.Layout, error) {
-	c.layoutMutex.Lock()
-	defer c.layoutMutex.Unlock()
 	return c.applyDelta(catalog.CloseWindow(c.snapshot), nil)
 }
 

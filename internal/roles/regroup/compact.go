@@ -45,16 +45,6 @@ func (d *Driver) getCompaction() *compaction {
 	return d.compaction
 }
 
-// finishesCompaction reports whether the window closes after p.
-func (p *plan) finishesCompaction() bool {
-	for partition := 0; p.compaction != nil && partition < len(p.compaction.targets); partition++ {
-		if !p.reaches(partition, p.compaction.targets[partition]) {
-			return false
-		}
-	}
-	return p.compaction != nil
-}
-
 // finishCompaction closes the window if committed has reached the targets of request.
 func (d *Driver) finishCompaction(ctx context.Context, request *compaction, committed *plan) error {
 	for partition, offset := range request.targets {

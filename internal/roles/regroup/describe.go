@@ -14,10 +14,9 @@ import (
 )
 
 const (
-	// A source reads maxCoreWeight for each of at most maxRoundCoreCount cores in a round. Its
-	// slices take about 1.5 times that, and a join or the builder of each core no more.
-	maxCoreWeight     = 192 << 20
-	maxRoundCoreCount = 4
+	// A source reads maxCoreWeight for each of at most two cores in a round. Its slices
+	// take about 1.5 times that, and a join or a builder no more.
+	maxCoreWeight = 192 << 20
 	// On a node with little memory it reads this share of the Go memory limit.
 	weightMemoryDivisor = 12
 	// A segment above 1/partsPerRound of the limit is divided.
@@ -27,9 +26,9 @@ const (
 	catchUpTimeout        = 2 * time.Second
 	// No stamp is held while a source waits lookaheadTimeout for the segments of a flush.
 	lookaheadTimeout = 20 * time.Second
-	// A lookahead ends at its flush and its delay if more than minSkippedWeight follows. It reaches the flush unless
-	// that adds more than maxLookaheadWeight to layout.LookaheadMargin, or storage lags beyond that margin. The round
-	// then omits owners, so its cost does not grow with the backlog, and wrong arrivals affect only that choice.
+	// A lookahead ends at its flush and its delay if more than minSkippedWeight follows. It reaches the flush
+	// unless that adds more than maxLookaheadWeight, or storage lags. It then ends layout.LookaheadMargin
+	// after the newest arrival of the round, so the cost of a round does not grow with the backlog.
 	minSkippedWeight   = 512 << 10
 	maxLookaheadWeight = 64 << 20
 	// The arrivals of one partition go back by less than maxClockSkew when its leader changes.
@@ -37,7 +36,7 @@ const (
 )
 
 func getMaxWeight() int64 {
-	return min(maxCoreWeight*int64(min(platform.GetCoreCount(), maxRoundCoreCount)), debug.SetMemoryLimit(-1)/weightMemoryDivisor)
+	return min(maxCoreWeight*int64(min(platform.GetCoreCount(), 2)), debug.SetMemoryLimit(-1)/weightMemoryDivisor)
 }
 
 // openReplica returns a snapshot of a storage replica. It waits for request.MinThrough until deadline.
@@ -60,7 +59,7 @@ func (h *Host) openReplica(ctx context.Context, request replicaRequest, deadline
 // down and the collectors extrapolate it, so their arrivals go back by the length of that outage.
 // Moving the earlier ones back by as much keeps the order among partitions.
 func orderParts(listed []store.Part, now time.Duration) []part {
-	parts, next, shift := make([]part, len(listed)), now, time.Duration(0)
+	parts, next, minArrival, shift := make([]part, len(listed)), now, now, time.Duration(0)
 	for index, current := range slices.Backward(listed) {
 		if lead := current.Arrival - shift - next; lead > maxClockSkew {
 			shift += lead
@@ -69,7 +68,8 @@ func orderParts(listed []store.Part, now time.Duration) []part {
 			shift = max(current.Arrival-next, 0)
 		}
 		next = max(min(next, current.Arrival-shift), 0)
-		parts[index] = part{current, next}
+		minArrival = min(minArrival, current.Arrival)
+		parts[index] = part{current, next, unshiftedTimes{current.Arrival, minArrival}}
 		parts[index].Arrival = min(current.Arrival, now)
 	}
 	return parts
@@ -109,7 +109,7 @@ func (h *Host) describeReplica(ctx context.Context, request replicaRequest, maxW
 			}
 		}
 		for _, piece := range pieces {
-			added := part{piece, whole.Order}
+			added := part{piece, whole.Order, whole.unshiftedTimes}
 			described.Parts, weight = append(described.Parts, added), weight+added.getWeight()
 		}
 	}
@@ -117,8 +117,7 @@ func (h *Host) describeReplica(ctx context.Context, request replicaRequest, maxW
 	return described, nil
 }
 
-// findLookahead returns the offset through which the source of a partition sends link rows, or one below request.MinThrough
-// if the round should omit owners. The error is status.OutOfRange if it should wait for the replica or a slow partition leader.
+// findLookahead returns the offset through which the source of a partition sends link rows.
 func (h *Host) findLookahead(ctx context.Context, _ cluster.NodeID, request *lookaheadRequest) (*uint64, error) {
 	snapshot, _, err := h.openReplica(ctx, request.replicaRequest, time.Now().Add(lookaheadTimeout))
 	if err != nil {
@@ -131,7 +130,7 @@ func (h *Host) findLookahead(ctx context.Context, _ cluster.NodeID, request *loo
 	}
 	through, isFound := selectLookahead(parts, intactThrough, request)
 	if !isFound {
-		return nil, status.Errorf(status.OutOfRange, "the storage replica of partition %d is intact through offset %d, expected at least %d", request.Partition, intactThrough, request.MinThrough)
+		return nil, status.Errorf(status.Unavailable, "the storage replica of partition %d is intact through offset %d, expected at least %d", request.Partition, intactThrough, request.MinThrough)
 	}
 	return &through, nil
 }
@@ -145,7 +144,10 @@ func selectLookahead(parts []part, through uint64, request *lookaheadRequest) (l
 	if sufficient >= 0 && sumWeights(parts[sufficient+1:]) > minSkippedWeight {
 		parts, through = parts[:sufficient+1], parts[sufficient].Offsets.Through
 	}
-	last := slices.IndexFunc(parts, func(p part) bool { return p.Order > request.NewestOrder+layout.LookaheadMargin })
+	last := slices.IndexFunc(parts, func(p part) bool {
+		// A replica without space may never get the parts that followsOutage asks for.
+		return p.Order > request.NewestOrder+layout.LookaheadMargin && (!isComplete || p.followsOutage(request.NewestTimes))
+	})
 	if last < 0 {
 		return through, isComplete
 	}
@@ -153,6 +155,12 @@ func selectLookahead(parts []part, through uint64, request *lookaheadRequest) (l
 		return through, true
 	}
 	return parts[last].Offsets.Through, true
+}
+
+// followsOutage reports whether p is a margin after newest on the clock of the collectors, or after the end of
+// the outage that holds newest. Order alone is too high in a partition that was down with the controllers.
+func (p *part) followsOutage(newest unshiftedTimes) bool {
+	return p.LoggedArrival > newest.LoggedArrival+layout.LookaheadMargin || p.Order > newest.MinArrival+layout.LookaheadMargin
 }
 
 func sumWeights(parts []part) (weight int64) {

@@ -12,7 +12,6 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
-	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -24,16 +23,14 @@ const maxLookupDigestCount = 1 << 14
 
 // historyRequest asks for the newest link row of each of the sorted digests.
 type historyRequest struct {
-	shard layout.ShardID
-	// through is a committed round, unless isAttempt is set.
-	through   layout.Round
-	isAttempt bool
+	shard     layout.ShardID
+	committed layout.Round
 	stamp     watermark.Stamp
 	digests   []record.TraceDigest
 }
 
 func (r *historyRequest) AppendBinary(dst []byte) ([]byte, error) {
-	for _, number := range [...]uint64{uint64(r.shard.Window), uint64(r.shard.Index), uint64(r.through), uint64(codec.EncodeBool(r.isAttempt)), r.stamp.Sequence, r.stamp.Rules} {
+	for _, number := range [...]uint64{uint64(r.shard.Window), uint64(r.shard.Index), uint64(r.committed), r.stamp.Sequence, r.stamp.Rules} {
 		dst = binary.AppendUvarint(dst, number)
 	}
 	for index := range r.digests {
@@ -45,8 +42,7 @@ func (r *historyRequest) AppendBinary(dst []byte) ([]byte, error) {
 func (r *historyRequest) UnmarshalBinary(data []byte) error {
 	d := codec.Decoder{Data: data}
 	r.shard = layout.ShardID{Window: layout.WindowID(d.ReadUvarint()), Kind: layout.LinkShard, Index: uint32(d.ReadUvarint())}
-	r.through, r.isAttempt = layout.Round(d.ReadUvarint()), d.ReadUvarint() != 0
-	r.stamp = watermark.Stamp{Sequence: d.ReadUvarint(), Rules: d.ReadUvarint()}
+	r.committed, r.stamp = layout.Round(d.ReadUvarint()), watermark.Stamp{Sequence: d.ReadUvarint(), Rules: d.ReadUvarint()}
 	if d.Failed || len(d.Data)%digestBytes != 0 {
 		return errInvalidMessage
 	}
@@ -101,13 +97,7 @@ func (a *attempt) addHistory(table *traceTable, digests []record.TraceDigest) er
 	// byShard holds the digests that are not found yet, for each link shard of the last window.
 	var byShard [][]record.TraceDigest
 	for _, window := range slices.Backward(a.layout.Windows) {
-		request := historyRequest{through: a.layout.Committed, stamp: a.stamp}
-		if window == a.window && a.Predecessor > a.layout.Committed {
-			request.through, request.isAttempt = a.Predecessor, true
-			if err := a.waitForPredecessor(layout.LinkShard); err != nil {
-				return err
-			}
-		} else if window.IsEmpty() || window.HasExpiredLinks || window.NewestArrival < a.MinLinkArrival {
+		if window.IsEmpty() || window.HasExpiredLinks || window.NewestArrival < a.MinLinkArrival {
 			continue
 		}
 		if len(byShard) != len(window.Shards[layout.LinkShard]) {
@@ -120,8 +110,7 @@ func (a *attempt) addHistory(table *traceTable, digests []record.TraceDigest) er
 			}
 			byShard[index] = remaining[:0]
 			for batch := range slices.Chunk(remaining, maxLookupDigestCount) {
-				request.shard, request.digests = id, batch
-				response, err := a.fetchHistory(new(request))
+				response, err := a.fetchHistory(&historyRequest{shard: id, committed: a.layout.Committed, stamp: a.stamp, digests: batch})
 				if err != nil {
 					return err
 				}
@@ -161,8 +150,7 @@ func routeDigests(window *layout.Window, digests []record.TraceDigest, table *tr
 func (a *attempt) fetchHistory(request *historyRequest) (response *historyResponse, err error) {
 	holders := slices.Clone(a.layout.FindShard(request.shard).Holders)
 	getRank := func(node cluster.NodeID) int {
-		_, hasFailed := a.failedHolders.Load(node)
-		return int(codec.EncodeBool(node != a.host.localID) + codec.EncodeBool(hasFailed || a.host.IsDown(node)))
+		return int(codec.EncodeBool(node != a.host.localID) + codec.EncodeBool(a.host.IsDown(node)))
 	}
 	slices.SortStableFunc(holders, func(first, second cluster.NodeID) int { return getRank(first) - getRank(second) })
 	err = &failure{Message: fmt.Sprintf("shard %v has no holder", request.shard)}
@@ -174,28 +162,12 @@ func (a *attempt) fetchHistory(request *historyRequest) (response *historyRespon
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		pacer := a.startPacer()
-		response, err = historyMethod.Call(ctx, a.host.Transport, transport.To(holders[index]), request)
+		response, err = callNode(ctx, a.host.Transport, holders[index], historyMethod, request)
 		pacer.yieldIfDue()
 		pacer.stop()
-		if cancel(); err != nil && a.hasExpired(request.shard.Window, err) {
-			return &historyResponse{}, nil
-		} else if err != nil && holders[index] != a.host.localID {
-			a.failedHolders.Store(holders[index], true)
-		}
-		err = attributeError(holders[index], err)
+		cancel()
 	}
 	return response, err
-}
-
-// hasExpired reports whether retention has removed window, whose holder has answered with err.
-// That happens during a round if the retention is shorter than the link horizon.
-func (a *attempt) hasExpired(window layout.WindowID, err error) bool {
-	if current := a.host.Layouts.Layout(); window > current.ExpiredThrough && status.Is(err, status.StaleLayout) {
-		ctx, cancel := context.WithTimeout(a.ctx, peerReportDelay)
-		defer cancel()
-		_, _ = a.host.Layouts.WaitForLayout(ctx, current.Version+1) // The holder may know a later layout.
-	}
-	return window <= a.host.Layouts.Layout().ExpiredThrough
 }
 
 func (h *Host) readHistory(ctx context.Context, _ cluster.NodeID, request *historyRequest) (*historyResponse, error) {
@@ -203,12 +175,7 @@ func (h *Host) readHistory(ctx context.Context, _ cluster.NodeID, request *histo
 	if err != nil {
 		return nil, err
 	}
-	var snapshot *store.Snapshot
-	if request.isAttempt {
-		snapshot, err = h.Shards.OpenAttempt(request.shard, request.through)
-	} else {
-		snapshot, err = h.Shards.OpenShard(ctx, request.shard, request.through)
-	}
+	snapshot, err := h.Shards.OpenShard(ctx, request.shard, request.committed)
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,9 +23,6 @@ import (
 
 // prepareTimeout bounds each call before an execution. A node that has prepared an attempt waits a second longer for that.
 const prepareTimeout = 4 * time.Second
-
-// maxAttemptCount covers an attempt and its successor.
-const maxAttemptCount = 2
 
 // Replicas is the storage replicas of a node, as storage.Host describes them.
 type Replicas interface {
@@ -53,27 +49,24 @@ type Host struct {
 	HostConfig
 	localID   cluster.NodeID
 	sentBytes *prometheus.CounterVec
-	// A test changes these limits.
-	maxWeight, minWorkerRowCount    int64
-	maxBuilderBytes, maxWorkerCount int
+	// maxWeight and maxBuilderBytes are lower in a test.
+	maxWeight       int64
+	maxBuilderBytes int
+	ctx             context.Context
+	cancel          context.CancelFunc
+	// slot is held by an attempt until it has freed its memory.
+	slot platform.Semaphore
+	// workPerRow is that of the last large attempt. slot guards it.
+	workPerRow time.Duration
 
-	ctx    context.Context
-	cancel context.CancelFunc
-	// An attempt holds one of slots until it has freed its memory.
-	slots platform.Semaphore
-	// workPerRow is the time.Duration of the last large attempt.
-	workPerRow atomic.Int64
-
-	mutex    sync.Mutex
-	attempts map[layout.Round]*attempt
+	mutex   sync.Mutex
+	current *attempt
 }
 
 // StartHost serves the calls of the driver and of other hosts.
 func StartHost(env platform.Env, config HostConfig) *Host {
-	h := &Host{HostConfig: config, localID: config.Transport.LocalID(), slots: platform.NewSemaphore(maxAttemptCount), maxWeight: getMaxWeight(), attempts: map[layout.Round]*attempt{}}
-	h.workPerRow.Store(int64(initialWorkPerRow))
+	h := &Host{HostConfig: config, localID: config.Transport.LocalID(), slot: platform.NewSemaphore(1), maxWeight: getMaxWeight(), workPerRow: initialWorkPerRow}
 	h.maxBuilderBytes = min(int(h.maxWeight)*builderWeightFactor, maxBuilderBytes)
-	h.minWorkerRowCount, h.maxWorkerCount = minWorkerRowCount, max(int(h.maxWeight/maxCoreWeight), 1)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.sentBytes = promauto.With(env.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "tombline_regroup_sent_bytes_total", Help: "Bytes that the node has sent in rounds, also to itself.",
@@ -82,7 +75,6 @@ func StartHost(env platform.Env, config HostConfig) *Host {
 	lookaheadMethod.Handle(h.Transport, h.findLookahead)
 	prepareMethod.Handle(h.Transport, h.prepareAttempt)
 	executeMethod.Handle(h.Transport, h.executeAttempt)
-	promoteMethod.Handle(h.Transport, h.promoteAttempt)
 	historyMethod.Handle(h.Transport, h.readHistory)
 	copyMethod.Handle(h.Transport, func(ctx context.Context, from cluster.NodeID, request *copyRequest) (*store.SegmentInfo, error) {
 		run, err := h.Shards.CopyRun(ctx, request.Shard, request.Rounds, from)
@@ -94,46 +86,30 @@ func StartHost(env platform.Env, config HostConfig) *Host {
 	return h
 }
 
-// Close ends the attempts and waits for them.
+// Close ends the current attempt and waits for it.
 func (h *Host) Close() error {
 	h.cancel()
-	for range maxAttemptCount {
-		h.slots.AcquireUninterruptibly()
-	}
+	h.slot.AcquireUninterruptibly()
 	return nil
 }
 
-// cancelSuperseded ends the attempts before that of request, except its predecessor.
-func (h *Host) cancelSuperseded(request *prepareRequest) {
+func (h *Host) getCurrent() *attempt {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for round, previous := range h.attempts {
-		if round < request.Round && round != request.Predecessor {
-			previous.cancel(errSuperseded)
-		}
-	}
+	return h.current
 }
 
-func (h *Host) addAttempt(a *attempt) {
+func (h *Host) setCurrent(a *attempt) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if predecessor := h.attempts[a.Predecessor]; predecessor != nil {
-		a.predecessorBuilds = predecessor.builds
-	}
-	h.attempts[a.Round] = a
-}
-
-func (h *Host) removeAttempt(a *attempt) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	delete(h.attempts, a.Round)
+	h.current = a
 }
 
 // useAttempt calls use with the attempt of round, which keeps its memory until then.
 func (h *Host) useAttempt(round layout.Round, use func(*attempt) error) error {
 	h.mutex.Lock()
-	a := h.attempts[round]
-	if a == nil {
+	a := h.current
+	if a == nil || a.Round != round {
 		h.mutex.Unlock()
 		return status.Errorf(status.Gone, "round %d is not in progress", round)
 	}
@@ -143,7 +119,7 @@ func (h *Host) useAttempt(round layout.Round, use func(*attempt) error) error {
 	return use(a)
 }
 
-// prepareAttempt adds an attempt, and returns the stamp that it holds.
+// prepareAttempt replaces the current attempt, and returns the stamp that the new one holds.
 func (h *Host) prepareAttempt(ctx context.Context, _ cluster.NodeID, request *prepareRequest) (*watermark.Stamp, error) {
 	registered, err := h.Layouts.WaitForLayout(ctx, request.Version)
 	if err != nil {
@@ -152,21 +128,23 @@ func (h *Host) prepareAttempt(ctx context.Context, _ cluster.NodeID, request *pr
 	if !canCommit(registered, request.Round) {
 		return nil, errSuperseded
 	}
-	if registered, err = registered.WithBuilders(request.BuilderRanks); err != nil {
+	if registered, err = registered.WithBuilders(request.Builders); err != nil {
 		return nil, err
 	}
-	h.cancelSuperseded(request)
-	if err := h.slots.Acquire(ctx); err != nil {
+	if previous := h.getCurrent(); previous != nil && previous.Round < request.Round {
+		previous.cancel(errSuperseded)
+	}
+	if err := h.slot.Acquire(ctx); err != nil {
 		return nil, status.Errorf(status.Unavailable, "an attempt before round %d has not ended: %v", request.Round, err)
 	}
 	held, release := h.Shards.HoldStamp(h.Tombstones.View().Stamp())
 	a := newAttempt(h, request, registered)
-	h.addAttempt(a)
+	h.setCurrent(a)
 	go func() {
-		defer h.slots.Release()
+		defer h.slot.Release()
 		defer release()
 		a.waitUntilEnded()
-		h.removeAttempt(a)
+		h.setCurrent(nil)
 		a.users.Wait()
 		a.releaseMemory()
 	}()
@@ -185,12 +163,6 @@ func (h *Host) executeAttempt(ctx context.Context, _ cluster.NodeID, request *ex
 		return nil
 	})
 	return outcome, err
-}
-
-// promoteAttempt fetches the layout that the attempt waits for, ahead of the next heartbeat.
-func (h *Host) promoteAttempt(ctx context.Context, _ cluster.NodeID, version *layout.Version) (*struct{}, error) {
-	_, err := h.Layouts.WaitForLayout(ctx, *version)
-	return &struct{}{}, err
 }
 
 type countingWriter struct {

@@ -126,13 +126,7 @@ func (a *attempt) runJoin(linkShard uint32, j *join) error {
 	if err := a.addHistory(j.table, digests); err != nil {
 		return err
 	}
-	if a.OmitsOwners {
-		pacer = a.startPacer()
-		j.table.addLateMarkers(a.Round, pacer.yieldIfDue)
-		pacer.stop()
-	}
 	close(j.isJoined)
-	a.notePhaseEnd(joinPhase)
 	rows := make([]record.Row, probeBatchSize)
 	return a.buildRun(layout.LinkShard, linkShard, func(builder *segment.Builder) (isComplete bool, err error) {
 		count := min(len(digests), linkPartRowCount)
@@ -161,12 +155,12 @@ func (a *attempt) sendOwners(to cluster.NodeID, linkShard uint32, w io.Writer) e
 		return err
 	}
 	pacer := a.startPacer()
-	message := j.encodeOwners(&j.inputs[slices.Index(a.Sources, to)], a.OmitsOwners, pacer.yieldIfDue)
+	message := j.encodeOwners(&j.inputs[slices.Index(a.Sources, to)], pacer.yieldIfDue)
 	pacer.stop()
 	return codec.WriteMessage(w, message)
 }
 
-func (j *join) encodeOwners(input *joinInput, omitsOwners bool, pace func()) []byte {
+func (j *join) encodeOwners(input *joinInput, pace func()) []byte {
 	var encoder record.OwnerCodec
 	var subjects []record.Owner
 	var lists [1 << 10][]record.Owner
@@ -177,9 +171,7 @@ func (j *join) encodeOwners(input *joinInput, omitsOwners bool, pace func()) []b
 			lists[position] = j.table.getOwners(&j.table.traces[index])
 		}
 		for _, owners := range lists[:len(indexes)] {
-			if !omitsOwners {
-				subjects = link.AppendSubjects(subjects[:0], owners)
-			}
+			subjects = link.AppendSubjects(subjects[:0], owners)
 			message = encoder.AppendOwners(message, subjects)
 		}
 		pace()

@@ -2,9 +2,8 @@ package regroup
 
 import (
 	"fmt"
+	"runtime"
 	"time"
-
-	"github.com/torvik/tombline/internal/base/platform"
 )
 
 const (
@@ -16,15 +15,9 @@ const (
 	maxChargedWork = 3 * workQuantum
 	// A paced attempt takes at least minPacedCoreCount cores.
 	minPacedCoreCount = 0.25
-	// After maxYieldingTime an attempt ignores an overload, so that it ends before executionTimeout.
-	maxYieldingTime = executionTimeout * 2 / 3
 	// initialWorkPerRow is used until an attempt with minSampleRowCount rows has measured it.
 	initialWorkPerRow = 1200 * time.Nanosecond
 	minSampleRowCount = 1 << 17
-	// Beside ingest, an attempt that is not behind has one worker for each ingestCoresPerWorker cores.
-	ingestCoresPerWorker = 3
-	// Elsewhere, while rounds keep up, it has one for each maxWorkerTime of predicted work, and all once it is that old.
-	maxWorkerTime = targetRoundDuration / 2
 )
 
 // pacing applies beside ingest. An attempt spreads its work over spreadPercent of the time in which its rows have
@@ -51,23 +44,6 @@ func (a *attempt) countSourceRows() (rowCount int64) {
 	return rowCount
 }
 
-// countWorkers returns the number of segments that the attempt splits, or of runs that it builds, at a time.
-func (a *attempt) countWorkers() int {
-	return a.computeWorkerCount(a.host.Stores.IsIngesting(), platform.GetCoreCount())
-}
-
-// computeWorkerCount returns the fewest workers that keep up, because each holds a whole run in memory.
-func (a *attempt) computeWorkerCount(isIngesting bool, coreCount int) int {
-	count := a.host.maxWorkerCount
-	switch {
-	case isIngesting && !a.IsBehind:
-		count = max(coreCount/ingestCoresPerWorker, 1)
-	case !a.IsBehind && a.Predecessor == 0 && time.Since(a.startedAt) < maxWorkerTime:
-		count = int(a.countSourceRows()*a.host.workPerRow.Load()/int64(maxWorkerTime)) + 1
-	}
-	return min(count, a.host.maxWorkerCount)
-}
-
 // computePacedCoreCount returns the cores that the attempt may use, or 0 for all. The rows of the source predict the work of the node.
 func (a *attempt) computePacedCoreCount() float64 {
 	rowCount, limits := a.countSourceRows(), a.getPacing()
@@ -75,13 +51,13 @@ func (a *attempt) computePacedCoreCount() float64 {
 	if rowCount == 0 || spreadTime <= 0 {
 		return 0
 	}
-	return max(float64(rowCount)*float64(a.host.workPerRow.Load())/float64(spreadTime), minPacedCoreCount)
+	return max(float64(rowCount)*float64(a.host.workPerRow)/float64(spreadTime), minPacedCoreCount)
 }
 
 // updateWorkPerRow follows a successful attempt.
 func (a *attempt) updateWorkPerRow() {
 	if rowCount := a.countSourceRows(); rowCount >= minSampleRowCount {
-		a.host.workPerRow.Store(a.chargedWork.Load() / rowCount)
+		a.host.workPerRow = time.Duration(a.chargedWork.Load() / rowCount)
 	}
 }
 
@@ -112,16 +88,13 @@ func (p *pacer) yieldIfDue() {
 	a, work := p.attempt, min(now.Sub(p.yieldTime)+workQuantum, maxChargedWork)
 	a.chargedWork.Add(int64(work))
 	a.host.Stores.NoteRoundWork(a.IsBehind)
-	isPaced := now.Sub(a.startedAt) < a.getPacing().maxPacedTime
-	if isPaced {
-		if platform.YieldIfContended(); a.pacedCoreCount > 0 && a.host.Stores.IsIngesting() {
+	if now.Sub(a.startedAt) < a.getPacing().maxPacedTime {
+		if runtime.Gosched(); a.pacedCoreCount > 0 && a.host.Stores.IsIngesting() {
 			a.throttle.ChargeWork(work, a.pacedCoreCount)
 		}
-	}
-	if isPaced && !a.IsBehind {
-		a.host.Stores.YieldToCommits(work)
-	} else if now.Sub(a.startedAt) < maxYieldingTime {
-		a.host.Stores.YieldToOverload(work)
+		if !a.IsBehind {
+			a.host.Stores.YieldToCommits(work)
+		}
 	}
 	p.yieldTime = time.Now().Add(workQuantum)
 }

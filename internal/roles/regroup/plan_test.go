@@ -2,7 +2,6 @@ package regroup
 
 import (
 	"bytes"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -41,18 +40,6 @@ func TestOrderRemovesJumpsOfTheClock(t *testing.T) {
 	}
 }
 
-func TestPartListSurvivesItsEncoding(t *testing.T) {
-	expected := partList(listParts(3<<20, 100, 80, 1e6, 90, 70, 71))
-	text, err := expected.MarshalText()
-	var actual partList
-	if require.NoError(t, errors.Join(err, actual.UnmarshalText(text))); !slices.Equal(actual, expected) {
-		t.Errorf("the decoded parts are %v, expected %v", actual, expected)
-	}
-	if actual.UnmarshalText(text[:len(text)-4]) == nil {
-		t.Error("UnmarshalText() = nil for a truncated list")
-	}
-}
-
 func TestLookaheadIsCompleteOrPassesTheMargin(t *testing.T) {
 	for name, test := range map[string]struct {
 		sizeBytes         int64
@@ -69,10 +56,40 @@ func TestLookaheadIsCompleteOrPassesTheMargin(t *testing.T) {
 		"end of a long backlog is within": {1 << 30, 4, 6, 6},
 	} {
 		newest := listParts(1, 10, test.newestMinutes)[0]
-		request := &lookaheadRequest{replicaRequest{MinThrough: test.flushed}, newest.Order, time.Minute}
+		request := &lookaheadRequest{replicaRequest{MinThrough: test.flushed}, newest.Order, time.Minute, newest.unshiftedTimes}
 		actual, isFound := selectLookahead(listParts(test.sizeBytes, 10, 1, 2, 3, 4, 5, 6), 6, request)
 		if isFound != (test.expected != 0) || isFound && actual != test.expected {
 			t.Errorf("%s: selectLookahead() = %d, %t, expected %d", name, actual, isFound, test.expected)
+		}
+	}
+}
+
+func TestLookaheadCoversAPartitionThatFailedDuringAControllerOutage(t *testing.T) {
+	const firstMinute, outageStart, outageEnd, endMinute = 95, 100, 130, 140
+	// listMinutes returns a part for each minute, except from failureMinute to the end of the outage.
+	listMinutes := func(failureMinute time.Duration) (minutes []time.Duration, _ []part) {
+		var arrivals []time.Duration
+		for minute := time.Duration(firstMinute); minute < endMinute; minute++ {
+			if minute >= outageEnd {
+				minutes, arrivals = append(minutes, minute), append(arrivals, minute-outageEnd+outageStart)
+			} else if minute < failureMinute {
+				minutes, arrivals = append(minutes, minute), append(arrivals, minute)
+			}
+		}
+		return minutes, listParts(80<<20, endMinute-outageEnd+outageStart, arrivals...)
+	}
+	roundMinutes, roundParts := listMinutes(outageEnd)
+	for failureMinute := time.Duration(outageStart); failureMinute <= outageEnd; failureMinute++ {
+		minutes, parts := listMinutes(failureMinute)
+		for index, roundMinute := range roundMinutes {
+			next := &plan{ranges: make([]sourceRange, 1), orders: make([]time.Duration, 1)}
+			next.addPart(0, &roundParts[index])
+			flushed := uint64(len(parts))
+			lookahead, _ := selectLookahead(parts, flushed, &lookaheadRequest{replicaRequest{MinThrough: flushed}, next.orders[0], time.Minute, next.newestTimes})
+			earlierCount, _ := slices.BinarySearch(minutes, roundMinute+1)
+			if excess := int(lookahead) - earlierCount; excess < 0 || excess > 6 {
+				t.Fatalf("failure at minute %d: the lookahead of minute %d has %d parts, expected %d and at most 6 more", failureMinute, roundMinute, lookahead, earlierCount)
+			}
 		}
 	}
 }

@@ -6,25 +6,20 @@
 // Invariants (I12, I13):
 //   - A round commits only if its builders have read as many rows, and its joins as many
 //     traces and link rows, as its sources have sent.
-//   - A row gets owners only if its join sees every link row that was acknowledged before that
-//     row was sent. Offsets prove that, never arrivals.
-//   - The link row of a trace and round lists the owners that the join of that round found, and those
-//     of the earlier link rows. It has a late marker if a row of that round or an earlier one lacks one of them.
-//   - A successor joins with the link runs of its predecessor, and writes no run before that has committed.
+//   - The join of a row sees every link row that was acknowledged before that row was sent.
+//   - The link row of a trace and round lists the owners that the rows of that round got, and
+//     those of the earlier link rows. It has a late marker if an earlier row lacks one of them.
 //   - A node holds its watermark from before the first byte of an attempt until it has
 //     freed the last, and every byte covers the held stamps of all nodes.
 package regroup
 
 import (
 	"context"
-	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -38,8 +33,6 @@ var (
 	lookaheadMethod = transport.NewMethod[lookaheadRequest, uint64]("regroup.lookahead")
 	prepareMethod   = transport.NewMethod[prepareRequest, watermark.Stamp]("regroup.prepare")
 	executeMethod   = transport.NewMethod[executeRequest, result]("regroup.execute")
-	// promoteMethod names the layout in which a successor has become the attempt, during its execution.
-	promoteMethod = transport.NewMethod[layout.Version, struct{}]("regroup.promote")
 )
 
 // The nodes of an attempt call these.
@@ -80,52 +73,24 @@ type replicaDescription struct {
 	// NewestOrder is the Order of the last intact segment.
 	NewestOrder time.Duration `json:"newest_order"`
 	// Parts is a prefix of Offsets.
-	Parts     partList `json:"parts,omitempty"`
-	IsCurrent bool     `json:"is_current,omitempty"`
-	IsCorrupt bool     `json:"is_corrupt,omitempty"`
+	Parts     []part `json:"parts,omitempty"`
+	IsCurrent bool   `json:"is_current,omitempty"`
+	IsCorrupt bool   `json:"is_corrupt,omitempty"`
 }
 
 type part struct {
 	store.Part
 	// Order is Arrival without the jumps of the cluster clock. It never decreases within a partition.
-	Order time.Duration
+	Order time.Duration `json:"order"`
+	unshiftedTimes
 }
 
-// partList is Base64 of varints in JSON. During a backlog, the driver of a large cluster receives 300,000 parts for each round.
-type partList []part
-
-// MarshalText implements encoding.TextMarshaler.
-func (l partList) MarshalText() ([]byte, error) {
-	var data []byte
-	var previous part
-	for _, p := range l {
-		for _, number := range [...]int64{
-			int64(p.Offsets.After - previous.Offsets.Through), int64(p.Offsets.Through - p.Offsets.After), p.RowCount, p.SizeBytes,
-			int64(p.Arrival - previous.Arrival), int64(p.Order - p.Arrival),
-		} {
-			data = binary.AppendUvarint(data, uint64(number))
-		}
-		previous = p
-	}
-	return base64.StdEncoding.AppendEncode(nil, data), nil
-}
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (l *partList) UnmarshalText(text []byte) error {
-	data, err := base64.StdEncoding.AppendDecode(nil, text)
-	d := codec.Decoder{Data: data}
-	var p part
-	for *l = nil; len(d.Data) > 0 && !d.Failed; *l = append(*l, p) {
-		p.Offsets.After = p.Offsets.Through + d.ReadUvarint()
-		p.Offsets.Through, p.RowCount, p.SizeBytes = p.Offsets.After+d.ReadUvarint(), int64(d.ReadUvarint()), int64(d.ReadUvarint())
-		for _, uptime := range [...]*time.Duration{&p.Arrival, &p.Order} {
-			*uptime = p.Arrival + time.Duration(d.ReadUvarint())
-		}
-	}
-	if d.Failed {
-		return fmt.Errorf("a list of parts ends within a part, after %d bytes", len(data))
-	}
-	return err
+// unshiftedTimes compares the parts of partitions whose Order removes different shares of one jump.
+type unshiftedTimes struct {
+	// LoggedArrival is the arrival as the collector has extrapolated it.
+	LoggedArrival time.Duration `json:"logged_arrival"`
+	// MinArrival is the lowest LoggedArrival from this part on. Within an outage, the clock resumed there.
+	MinArrival time.Duration `json:"min_arrival"`
 }
 
 // minRowWeight is the weight of a row that compresses to less.
@@ -141,6 +106,8 @@ type lookaheadRequest struct {
 	NewestOrder time.Duration `json:"newest_order"`
 	// Delay is how long a row waits for the rest of its trace.
 	Delay time.Duration `json:"delay"`
+	// NewestTimes holds the highest values of the round.
+	NewestTimes unshiftedTimes `json:"newest_times"`
 }
 
 // sourceRange is what a round takes of one partition.
@@ -153,21 +120,17 @@ type sourceRange struct {
 }
 
 type prepareRequest struct {
-	Round   layout.Round   `json:"round"`
-	Version layout.Version `json:"version"`
-	// Predecessor, unless 0, is the attempt of which Round is the layout.Layout.Successor.
-	Predecessor layout.Round     `json:"predecessor,omitempty"`
-	Sources     []cluster.NodeID `json:"sources"`
-	// BuilderRanks has for each row shard the index of the holder that builds its run.
-	BuilderRanks []uint8 `json:"builder_ranks"`
+	Round   layout.Round     `json:"round"`
+	Version layout.Version   `json:"version"`
+	Sources []cluster.NodeID `json:"sources"`
+	// Builders has the holder that builds the run of each row shard.
+	Builders []cluster.NodeID `json:"builders"`
 	// Ranges is the input of the callee.
 	Ranges        []sourceRange `json:"ranges,omitempty"`
 	OldestArrival time.Duration `json:"oldest_arrival"`
 	NewestArrival time.Duration `json:"newest_arrival"`
 	// The join reads the windows with an arrival of at least MinLinkArrival.
 	MinLinkArrival time.Duration `json:"min_link_arrival"`
-	// OmitsOwners is plan.omitsOwners.
-	OmitsOwners bool `json:"omits_owners,omitempty"`
 	// IsSmallest states that the round cannot be repeated with fewer rows.
 	IsSmallest bool `json:"is_smallest,omitempty"`
 	// IsBehind gives the round priority over scans.
@@ -203,8 +166,6 @@ type result struct {
 	Runs     []builtRun `json:"runs"`
 	Split    work       `json:"split"`
 	Build    work       `json:"build"`
-	// PhaseEnds count from the start of the attempt.
-	PhaseEnds [phaseCount]time.Duration `json:"phase_ends"`
 	// IsNearLimit is set if the slices of a round of twice the size would not fit.
 	IsNearLimit bool     `json:"is_near_limit,omitempty"`
 	Failure     *failure `json:"failure,omitempty"`

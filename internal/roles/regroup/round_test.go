@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,11 +42,7 @@ func TestRoundsMatchTheModel(t *testing.T) {
 					c.term = c.term.startTerm()
 				}
 				_, err := c.term.runStep(t.Context())
-				// The model expects that a round sees each record that is logged before its commit.
-				if require.NoError(t, err); c.term.running != nil {
-					<-c.term.running.isDone
-					require.NoError(t, c.term.running.err)
-				}
+				require.NoError(t, err)
 			}
 			c.checkAgainstModel()
 			if failureCount := c.compact(); failureCount > 0 || c.Layout().FindOpenWindow() != nil {
@@ -75,10 +70,8 @@ func (n *testNode) requireReleased() {
 	c.applyTombstone(record.SubjectDigest{byte(c.tombstones.View().Stamp().Sequence)})
 	c.advanceTime(time.Second)
 	acknowledged, expected := n.host.Shards.Acknowledge()[0].Watermark, c.tombstones.View().Stamp()
-	n.host.mutex.Lock()
-	defer n.host.mutex.Unlock()
-	if len(n.host.attempts) > 0 || acknowledged != expected {
-		c.t.Fatalf("node %d has an attempt (%t) and acknowledges %v, expected %v", n.id, len(n.host.attempts) > 0, acknowledged, expected)
+	if n.host.getCurrent() != nil || acknowledged != expected {
+		c.t.Fatalf("node %d has an attempt (%t) and acknowledges %v, expected %v", n.id, n.host.getCurrent() != nil, acknowledged, expected)
 	}
 }
 
@@ -129,35 +122,20 @@ func TestAttemptSurvivesTheRemovalOfItsInputAtAnyStep(t *testing.T) {
 	faults := map[string]func(c *testCluster){
 		"file already closed": func(c *testCluster) {
 			for id, replica := range c.nodes[0].replicas {
-				changed := &cluster.Map{Nodes: c.Map().Nodes, Partitions: slices.Clone(c.Map().Partitions)}
-				partition := &changed.Partitions[id]
+				partition := &c.clusterMap.Partitions[id]
 				partition.Storage = slices.DeleteFunc(slices.Clone(partition.Storage), func(r cluster.Replica) bool { return r.Node == c.nodes[0].id })
-				c.changedMap.Store(changed)
 				require.NoError(c.t, replica.Close())
 			}
 		},
-		// No attempt may fail.
-		"": func(c *testCluster) {
+		"does not hold shard": func(c *testCluster) {
 			// The retention of this input is 0, so every closed window expires.
-			c.layoutMutex.Lock()
-			defer c.layoutMutex.Unlock()
 			_, _ = c.applyDelta(catalog.PlanStep(c.buildInput(), func() layout.Round { return 0 }), nil)
 		},
 	}
 	for expectedError, injectFault := range faults {
 		failureCount := 0
-		var hasReadExpiredShard atomic.Bool
 		for seed := range uint64(12) {
 			runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
-				for _, n := range c.nodes {
-					historyMethod.Handle(n.host.Transport, func(ctx context.Context, from cluster.NodeID, request *historyRequest) (*historyResponse, error) {
-						response, err := n.host.readHistory(ctx, from, request)
-						if err != nil && strings.Contains(err.Error(), "does not hold shard") {
-							hasReadExpiredShard.Store(true)
-						}
-						return response, err
-					})
-				}
 				logTraces := func(firstTrace int) {
 					for index := range 20 {
 						c.logBatch([]modelRecord{{trace: firstTrace + index}, {trace: firstTrace + index + 1, rider: index + 1}}, nil)
@@ -189,11 +167,8 @@ func TestAttemptSurvivesTheRemovalOfItsInputAtAnyStep(t *testing.T) {
 				c.requireAllRegrouped()
 			})
 		}
-		if (failureCount > 0) != (expectedError != "") {
-			t.Errorf("%d attempts have failed with %q", failureCount, expectedError)
-		}
-		if expectedError == "" && !hasReadExpiredShard.Load() {
-			t.Error("no join has read an expired shard")
+		if failureCount == 0 {
+			t.Errorf("no attempt has failed with %q", expectedError)
 		}
 	}
 }
@@ -340,8 +315,8 @@ func TestLinksExpireOnlyBehindEveryPartition(t *testing.T) {
 		c.logRandomBatches(10)
 		c.compact()
 		c.advanceTime(13 * time.Hour)
-		if _, err := c.term.runStep(t.Context()); err != nil || time.Duration(c.notedUptime.Load()) != c.clock.GetUptime() {
-			t.Fatalf("runStep() = %v and noted %v while idle, expected %v", err, time.Duration(c.notedUptime.Load()), c.clock.GetUptime())
+		if _, err := c.term.runStep(t.Context()); err != nil || c.term.notedUptime != c.clock.GetUptime() {
+			t.Fatalf("runStep() = %v and noted %v while idle, expected %v", err, c.term.notedUptime, c.clock.GetUptime())
 		}
 		// The spill of a partition has a row that storage lacks.
 		arrival := c.clock.GetUptime()
@@ -349,8 +324,8 @@ func TestLinksExpireOnlyBehindEveryPartition(t *testing.T) {
 			return c.partitions[id].offsets.Through + uint64(id/3), nil
 		}
 		c.advanceTime(time.Hour)
-		if _, err := c.term.runStep(t.Context()); err != nil || time.Duration(c.notedUptime.Load()) != arrival {
-			t.Fatalf("runStep() = %v and noted %v, expected %v", err, time.Duration(c.notedUptime.Load()), arrival)
+		if _, err := c.term.runStep(t.Context()); err != nil || c.term.notedUptime != arrival {
+			t.Fatalf("runStep() = %v and noted %v, expected %v", err, c.term.notedUptime, arrival)
 		}
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/bufferpool"
@@ -34,9 +33,6 @@ const (
 	// maxSliceExpansion times the weight limit bounds the slices of a source. They exceed it
 	// only if rows repeat large values, which a page stores once.
 	maxSliceExpansion = 3
-	// A source starts a further worker for each minWorkerRowCount rows, because each has buffers for all shards.
-	minWorkerRowCount = 1 << 19
-	paceFragmentCount = 1 << 12
 )
 
 var errInvalidMessage = errors.New("invalid message of a join")
@@ -47,10 +43,11 @@ type source struct {
 	pacer *pacer
 	// peers has an element for each link shard.
 	peers []joinPeer
-	// fragments holds a trace for each sequence of its rows, in storage order, and owners their owner lists.
+	// fragments holds a trace for each sequence of its rows, in storage order. Those
+	// before it are consumed, and the last of them had traceID and owners.
 	fragments []fragment
+	traceID   [16]byte
 	owners    []record.Owner
-	inputs    []splitInput
 	sent      counts
 
 	splitter *segment.Splitter
@@ -59,16 +56,8 @@ type source struct {
 }
 
 type fragment struct {
-	traceID                         [16]byte
-	linkShard, ownerStart, ownerEnd uint32
-}
-
-// splitInput is the rows of the round in one segment. Its traces are source.fragments[fragmentStart:fragmentEnd].
-type splitInput struct {
-	snapshot                   *store.Snapshot
-	partition                  cluster.PartitionID
-	offsets                    store.Range
-	fragmentStart, fragmentEnd int
+	traceID   [16]byte
+	linkShard uint32
 }
 
 // joinPeer is the state of a source for the join of one link shard.
@@ -112,38 +101,13 @@ func (s *source) run() error {
 	if err := s.pacer.waitForPeer(func() error { return s.forEachIndex(len(s.peers), s.receiveOwners) }); err != nil {
 		return err
 	}
-	if err := s.decodeOwners(); err != nil {
-		return err
-	}
-	s.pacer.stop()
-	// The commit of the predecessor and the plan of the next round then overlap with the split of the slowest node.
-	if err := s.waitForPredecessor(layout.RowShard); err != nil {
-		return err
-	}
-	return s.splitRows(rowCount)
-}
-
-// addInputs sends the traces of input, and divides it at the ends of its segments.
-func (s *source) addInputs(snapshot *store.Snapshot, input sourceRange) error {
-	parts := snapshot.ListParts(input.Offsets.After)
-	for offsets := input.Offsets; offsets.After < input.Offsets.Through; offsets.After = offsets.Through {
-		// ForEachTraceID fails for offsets beyond the intact parts.
-		if offsets.Through = input.Offsets.Through; len(parts) > 0 {
-			offsets.Through, parts = min(offsets.Through, parts[0].Offsets.Through), parts[1:]
-		}
-		fragmentStart := len(s.fragments)
-		if err := snapshot.ForEachTraceID(offsets, s.addTraces); err != nil {
-			return err
-		}
-		s.inputs = append(s.inputs, splitInput{snapshot, input.Partition, offsets, fragmentStart, len(s.fragments)})
-	}
-	return nil
+	return s.splitRows(snapshots, rowCount)
 }
 
 func (s *source) sendSections(snapshots []*store.Snapshot) error {
 	var buffer store.PageBuffer
 	for index, input := range s.Ranges {
-		if err := s.addInputs(snapshots[index], input); err != nil {
+		if err := snapshots[index].ForEachTraceID(input.Offsets, s.addTraces); err != nil {
 			return err
 		}
 		if err := s.addLinks(snapshots[index], input.Offsets, &buffer); err != nil {
@@ -208,7 +172,7 @@ func (s *source) addTraces(ids [][16]byte) error {
 	for index := range ids {
 		digest := digester.DigestTrace(&ids[index])
 		linkShard := s.window.RouteKey(layout.LinkShard, digest.Hash())
-		s.fragments = append(s.fragments, fragment{traceID: ids[index], linkShard: linkShard})
+		s.fragments = append(s.fragments, fragment{ids[index], linkShard})
 		peer := &s.peers[linkShard]
 		message := peer.getMessage(tracesMessage)
 		message.Bytes = append(message.Bytes, digest[:]...)
@@ -275,77 +239,47 @@ func (s *source) receiveOwners(linkShard int) error {
 	return stream.readEnd()
 }
 
-// decodeOwners gives each fragment its owners from the responses of the joins.
-func (s *source) decodeOwners() error {
-	responseBytes := 0
-	for index := range s.peers {
-		responseBytes += len(s.peers[index].response.Data)
-	}
-	s.owners = make([]record.Owner, 0, responseBytes/len(record.SubjectDigest{}))
-	for index := range s.fragments {
-		f := &s.fragments[index]
-		peer := &s.peers[f.linkShard]
-		f.ownerStart, s.owners = uint32(len(s.owners)), peer.decoder.ReadOwners(s.owners, &peer.response)
-		if f.ownerEnd = uint32(len(s.owners)); peer.response.Failed {
-			return errInvalidMessage
+// findOwners implements segment.SplitInput.FindOwners. It skips the fragments that a mask or a scrub has removed.
+func (s *source) findOwners(traceID *[16]byte) ([]record.Owner, error) {
+	for s.traceID != *traceID {
+		if len(s.fragments) == 0 {
+			return nil, errors.New("a row has a trace that the join has not received")
 		}
-		if index%paceFragmentCount == 0 {
-			s.pacer.yieldIfDue()
+		peer := &s.peers[s.fragments[0].linkShard]
+		s.traceID, s.owners, s.fragments = s.fragments[0].traceID, peer.decoder.ReadOwners(s.owners[:0], &peer.response), s.fragments[1:]
+		if peer.response.Failed {
+			return nil, errInvalidMessage
 		}
 	}
-	for index := range s.peers {
-		s.peers[index].response.Data = nil
-	}
-	return nil
+	return s.owners, nil
 }
 
-// splitSegment adds the rows of input to the splitter.
-func (s *source) splitSegment(input *splitInput, pace func() error) error {
-	fragments := s.fragments[input.fragmentStart:input.fragmentEnd]
-	findOwners := func(traceID *[16]byte) ([]record.Owner, error) {
-		// A mask or a scrub has removed the rows of the skipped fragments.
-		for ; len(fragments) > 0; fragments = fragments[1:] {
-			if f := &fragments[0]; f.traceID == *traceID {
-				return s.owners[f.ownerStart:f.ownerEnd:f.ownerEnd], nil
-			}
-		}
-		return nil, errors.New("a row has a trace that the join has not received")
-	}
-	return input.snapshot.SplitRows(s.splitter, uint32(input.partition), input.offsets, s.view, findOwners, pace)
-}
-
-func (s *source) splitRows(rowCount int64) error {
+func (s *source) splitRows(snapshots []*store.Snapshot, rowCount int64) error {
 	maxBytes, startedAt := maxSliceExpansion*s.host.maxWeight, time.Now()
-	workerCount := min(s.countWorkers(), int(rowCount/s.host.minWorkerRowCount)+1)
 	s.splitter = segment.NewSplitter(segment.SplitterOptions{
-		ShardCount: len(s.window.Shards[layout.RowShard]), ExpectedRowCount: rowCount / int64(workerCount),
+		ShardCount: len(s.window.Shards[layout.RowShard]), ExpectedRowCount: rowCount,
 		RouteKey: func(key uint64) uint32 { return s.window.RouteKey(layout.RowShard, key) },
-	})
-	var startedCount atomic.Int64
-	err := s.forEachIndex(workerCount, func(int) (err error) {
-		pacer := s.startPacer()
-		defer pacer.stop()
-		pace := func() error {
+		Pace: func() error {
 			if s.splitter.SizeBytes() > maxBytes && !s.IsSmallest {
 				return fmt.Errorf("%w: its slices exceed %d bytes", errTooLarge, maxBytes)
 			}
-			return pacer.checkProgress()
-		}
-		for count := startedCount.Add(1); err == nil && count <= int64(len(s.inputs)); count = startedCount.Add(1) {
-			err = s.splitSegment(&s.inputs[count-1], pace)
-		}
-		return err
+			return s.pacer.checkProgress()
+		},
 	})
-	if err != nil {
-		return err
+	for index, input := range s.Ranges {
+		if err := snapshots[index].SplitRows(s.splitter, uint32(input.Partition), input.Offsets, s.view, s.findOwners); err != nil {
+			return err
+		}
 	}
 	s.splitter.Finish()
-	s.sent.RowCount, s.fragments, s.owners = s.splitter.RowCount(), nil, nil
+	s.sent.RowCount, s.fragments = s.splitter.RowCount(), nil
+	for index := range s.peers {
+		s.peers[index].response.Data = nil
+	}
 	s.updateResult(func(r *result) {
 		r.Sent, r.IsNearLimit, r.Split = s.sent, s.splitter.SizeBytes() > maxBytes/2, work{s.sent.RowCount, time.Since(startedAt)}
 	})
 	close(s.isSplit)
-	s.notePhaseEnd(splitPhase)
 	return nil
 }
 

@@ -46,8 +46,6 @@ type testNode struct {
 	disk    *simdisk.Disk
 	layouts *layout.Publisher
 	metrics *prometheus.Registry
-	// mergeConcurrency, unless 0, replaces the default from the next start.
-	mergeConcurrency int
 	// stop is nil while the node is down.
 	stop func()
 }
@@ -113,7 +111,7 @@ func (n *testNode) start(known *layout.Layout) {
 	require.NoError(t, err)
 	n.Host, err = Start(env, Config{
 		Directory: shardDirectory, View: n, Layouts: n.layouts, Transport: endpoint, Tombstones: n.owner.tombstones,
-		Stores: store.NewManager(env, n.owner.tombstones, store.Config{PageBytes: 1024, MinLocatorSegmentCount: 1, MergeConcurrency: n.mergeConcurrency}), IsDiskLow: func() bool { return false }, ReportSoon: func() {},
+		Stores: store.NewManager(env, n.owner.tombstones, store.Config{PageBytes: 1024, MinLocatorSegmentCount: 1}), IsDiskLow: func() bool { return false }, ReportSoon: func() {},
 	})
 	require.NoError(t, err)
 	n.stop = func() { require.NoError(t, errors.Join(endpoint.Close(), n.Close())) }
@@ -157,7 +155,7 @@ func (c *testCluster) closeWindow() {
 func (c *testCluster) generateRows(kind layout.ShardKind, round layout.Round) (rows []record.Row) {
 	random := rand.New(rand.NewPCG(uint64(round), 1))
 	for ordinal := range uint32(40) {
-		row := record.Row{Signal: record.Traces, Time: 1 + uint64(ordinal), Position: record.Position{Partition: ordinal % 2, Offset: 1_000_000 + uint64(round), Ordinal: ordinal}}
+		row := record.Row{Signal: record.Traces, Time: 1 + uint64(ordinal), Position: record.Position{Offset: 1_000_000 + uint64(round), Ordinal: ordinal}}
 		binary.BigEndian.PutUint64(row.TraceID[:], random.Uint64())
 		if kind == layout.LinkShard {
 			row.Signal = record.Links

@@ -2,8 +2,8 @@
 // one segment set, which is registered under the epoch of the node.
 //
 // Invariants (I12):
-//   - A run is written only for the attempt that the layout has registered. No query, merge or repair
-//     uses it before its commit. The join of its successor does, which cannot commit without it.
+//   - A run is written only for the attempt that the layout has registered, and no
+//     snapshot, merge or repair uses it before the layout has committed it.
 //   - A shard is deleted only if the layout says that it has expired or is lost, or if it
 //     names other holders and each of them has confirmed an intact copy.
 package shard
@@ -24,7 +24,6 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/catalog"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -94,7 +93,6 @@ func Start(env platform.Env, config Config) (*Host, error) {
 		h.addShardLocked(id)
 	}
 	h.serveDonations()
-	catalog.SalvageMethod.Handle(config.Transport, h.salvageRuns)
 	h.registerMetrics(env.Metrics)
 	h.workers.Go(func() { h.followLayout(ctx) })
 	h.workers.Go(func() { layout.FollowAfterGrace(ctx, config.Layouts, h.allowMerges) })
@@ -197,17 +195,13 @@ func (h *Host) waitForLayout(ctx context.Context, isSufficient func(*layout.Layo
 func (h *Host) getAssignedChain(id layout.ShardID) (store.Shard, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	current := h.config.Layouts.Layout()
-	assigned := h.findAssignment(current, id)
+	assigned := h.findAssignment(h.config.Layouts.Layout(), id)
 	if !assigned.isListed() {
 		return store.Shard{}, status.Errorf(status.StaleLayout, "node %s does not hold shard %v", h.config.View.LocalID(), id)
 	}
-	held := h.addShardLocked(id)
-	if salvage := held.findDueSalvage(current); salvage != nil {
-		return store.Shard{}, status.Errorf(status.Unavailable, "shard %v has not filtered its run of round %d yet", id, salvage.Round)
-	}
-	held.chain.SetCommitted(assigned.getRounds(), assigned.role == roleJoining)
-	return held.chain, nil
+	chain := h.addShardLocked(id).chain
+	chain.SetCommitted(assigned.getRounds(), assigned.role == roleJoining)
+	return chain, nil
 }
 
 // addShardLocked returns the state of shard id, which it creates if the node has none.

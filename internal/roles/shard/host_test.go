@@ -422,8 +422,6 @@ func TestAbandonedMergeIsRepeated(t *testing.T) {
 		c.commitRounds(3)
 		n, stall := c.nodes[1], new(draftStall)
 		n.crash()
-		// With one slot, the stalled merge could be that of the link shard.
-		n.mergeConcurrency = 2
 		stall.isEnabled.Store(true)
 		n.disk.SetFaults(stall)
 		c.closeWindow()

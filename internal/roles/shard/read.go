@@ -96,12 +96,3 @@ func (h *Host) waitForWindow(ctx context.Context, id layout.WindowID, through la
 	}
 	return held, nil
 }
-
-// OpenAttempt returns a snapshot of shard id through round, which has built its run here and may not be committed.
-func (h *Host) OpenAttempt(id layout.ShardID, round layout.Round) (*store.Snapshot, error) {
-	chain, err := h.getAssignedChain(id)
-	if err != nil {
-		return nil, err
-	}
-	return chain.SnapshotThroughAttempt(uint64(round))
-}

@@ -229,11 +229,6 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 			return replicaset.ClassifyError(err), err
 		}
 	}
-	if placement.GapReplica == r.epoch && r.store.Status().Through < placement.GapThrough {
-		if err := r.appendEmptySegment(ctx, placement.GapThrough); err != nil {
-			return replicaset.ClassifyError(err), err
-		}
-	}
 	through, polledAt := r.store.Status().Through, time.Now()
 	leader, spill, err := r.pollLeader(ctx, through)
 	if err != nil {
@@ -269,18 +264,6 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 		_ = platform.Sleep(ctx, minRetryDelay)
 	}
 	return replicaset.CauseLagging, err
-}
-
-// appendEmptySegment extends the replica to the offset through without a record.
-func (r *replica) appendEmptySegment(ctx context.Context, through uint64) error {
-	snapshot, arrival := r.store.Snapshot(), r.host.Clock.Now()
-	// Rounds expect arrivals to rise with the offsets.
-	if parts := snapshot.ListParts(snapshot.Start()); len(parts) > 0 {
-		arrival = time.Unix(0, int64(parts[len(parts)-1].Arrival))
-	}
-	offsets := store.Range{After: snapshot.Through(), Through: through}
-	snapshot.Release()
-	return r.store.Build(ctx, nil, offsets, watermark.Stamp{}, arrival)
 }
 
 // canTakeSegment reports whether the disk has space for a further segment. A round frees its input only

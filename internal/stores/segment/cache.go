@@ -42,7 +42,6 @@ const (
 	slotCounts
 	slotTotals
 	slotServiceCells
-	slotRowBounds
 )
 
 func getSlot(kind int, signal record.Signal, index uint32) int {
@@ -67,37 +66,27 @@ type cacheKey struct {
 }
 
 type cacheEntry struct {
-	value any
-	// wasUsed gives the entry a second chance. Moving its element at each use would cost three more cache misses.
-	wasUsed   bool
 	key       cacheKey
+	value     any
 	sizeBytes int64
-	element   *list.Element
 }
 
-// referencedValue is a cached value that is also reachable without the lruCache, whose mutex is held during both calls.
-type referencedValue interface {
-	noteAdded()
-	noteRemoved()
-}
-
-// lruCache approximates the least recently used order by second chances.
 type lruCache struct {
 	mutex                    sync.Mutex
 	capacityBytes, sizeBytes int64
-	entries                  map[*File]map[int]*cacheEntry
+	elements                 map[*File]map[int]*list.Element
 	recency                  list.List
 }
 
 func (c *lruCache) get(key cacheKey) any {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entry := c.entries[key.file][key.slot]
-	if entry == nil {
+	element := c.elements[key.file][key.slot]
+	if element == nil {
 		return nil
 	}
-	entry.wasUsed = true
-	return entry.value
+	c.recency.MoveToFront(element)
+	return element.Value.(cacheEntry).value
 }
 
 // add stores value and returns it, or the value that another caller stored first.
@@ -105,20 +94,16 @@ func (c *lruCache) get(key cacheKey) any {
 func (c *lruCache) add(key cacheKey, value any, sizeBytes int64) any {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry := c.entries[key.file][key.slot]; entry != nil {
-		return entry.value
+	if element := c.elements[key.file][key.slot]; element != nil {
+		return element.Value.(cacheEntry).value
 	}
-	if c.entries == nil {
-		c.entries = map[*File]map[int]*cacheEntry{}
+	if c.elements == nil {
+		c.elements = map[*File]map[int]*list.Element{}
 	}
-	if c.entries[key.file] == nil {
-		c.entries[key.file] = map[int]*cacheEntry{}
+	if c.elements[key.file] == nil {
+		c.elements[key.file] = map[int]*list.Element{}
 	}
-	entry := &cacheEntry{value: value, key: key, sizeBytes: sizeBytes, wasUsed: true}
-	c.entries[key.file][key.slot], entry.element = entry, c.recency.PushFront(entry)
-	if referenced, ok := value.(referencedValue); ok {
-		referenced.noteAdded()
-	}
+	c.elements[key.file][key.slot] = c.recency.PushFront(cacheEntry{key, value, sizeBytes})
 	c.addBytesLocked(sizeBytes)
 	return value
 }
@@ -127,48 +112,40 @@ func (c *lruCache) add(key cacheKey, value any, sizeBytes int64) any {
 func (c *lruCache) grow(key cacheKey, value any, sizeBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry := c.entries[key.file][key.slot]; entry != nil && entry.value == value {
-		entry.sizeBytes += sizeBytes
+	if element := c.elements[key.file][key.slot]; element != nil && element.Value.(cacheEntry).value == value {
+		element.Value = cacheEntry{key, value, element.Value.(cacheEntry).sizeBytes + sizeBytes}
 		c.addBytesLocked(sizeBytes)
 	}
 }
 
 func (c *lruCache) addBytesLocked(sizeBytes int64) {
 	for c.sizeBytes += sizeBytes; c.sizeBytes > c.capacityBytes; {
-		if entry := c.recency.Back().Value.(*cacheEntry); entry.wasUsed {
-			entry.wasUsed = false
-			c.recency.MoveToFront(entry.element)
-		} else {
-			c.removeEntry(entry)
-		}
+		c.removeElement(c.recency.Back())
 	}
 }
 
 // replace is add, except that value takes the place of an older one.
 func (c *lruCache) replace(key cacheKey, value any, sizeBytes int64) {
 	c.mutex.Lock()
-	if entry := c.entries[key.file][key.slot]; entry != nil {
-		c.removeEntry(entry)
+	if element := c.elements[key.file][key.slot]; element != nil {
+		c.removeElement(element)
 	}
 	c.mutex.Unlock()
 	c.add(key, value, sizeBytes)
 }
 
-func (c *lruCache) removeEntry(entry *cacheEntry) {
-	c.recency.Remove(entry.element)
+func (c *lruCache) removeElement(element *list.Element) {
+	entry := c.recency.Remove(element).(cacheEntry)
 	c.sizeBytes -= entry.sizeBytes
-	if referenced, ok := entry.value.(referencedValue); ok {
-		referenced.noteRemoved()
-	}
-	if delete(c.entries[entry.key.file], entry.key.slot); len(c.entries[entry.key.file]) == 0 {
-		delete(c.entries, entry.key.file)
+	if delete(c.elements[entry.key.file], entry.key.slot); len(c.elements[entry.key.file]) == 0 {
+		delete(c.elements, entry.key.file)
 	}
 }
 
 func (c *lruCache) removeFile(file *File) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, entry := range c.entries[file] {
-		c.removeEntry(entry)
+	for _, element := range c.elements[file] {
+		c.removeElement(element)
 	}
 }

@@ -18,8 +18,6 @@ type indexedCount struct {
 	seconds secondRange
 	// maskedPages holds the pages that can have a row that is erased and not yet scrubbed.
 	maskedPages []uint32
-	// generation is that of the file before any page was read. A later patch can blank a resource that was tallied.
-	generation uint64
 }
 
 // canUseCountIndex reports whether s tallies rows by no more than the count index knows.
@@ -42,7 +40,7 @@ func (s *Scan) canUseCountIndex() bool {
 // planIndexedCount sets s.indexed and visits the pages that it does not cover, unless the
 // content of the file rules that out. It requires the read lock and canUseCountIndex.
 func (s *Scan) planIndexedCount(visitor pageVisitor) error {
-	f, selection, count := s.file, s.selection, &indexedCount{seconds: allSeconds, generation: s.file.Generation()}
+	f, selection, count := s.file, s.selection, &indexedCount{seconds: allSeconds}
 	summary := &f.Header().Signals[selection.Signal-1]
 	reader := f.acquireCountReader()
 	defer reader.release()
@@ -123,13 +121,9 @@ func (s *Scan) hasOtherStatus(reader *countReader) (isFound bool, err error) {
 	return isFound, err
 }
 
-// resetSums makes r.sums zero for each group that mask can give.
-func (r *countReader) resetSums(mask uint32) {
-	groupCount := 1 << statusBits
-	if mask > statusMask {
-		groupCount = int(r.file.Header().Counts.Services.Count) * serviceBlockGroupCount
-	}
-	r.sums, r.groups = resize(r.sums, groupCount), r.groups[:0]
+// resetSums makes r.sums zero for each group. Without loaded services, those are of noService.
+func (r *countReader) resetSums() {
+	r.sums, r.groups = resize(r.sums, max(len(r.services.spans), 1)<<statusBits), r.groups[:0]
 	clear(r.sums)
 }
 
@@ -247,22 +241,20 @@ func (s *Scan) countFromIndex(buffer *PageBuffer, tally *Tally, visit func(row *
 	case selection.Columns&ColumnResource == 0:
 	case selection.getOnlyService() != nil:
 		// Without the service in mask, the sums of noService stand for it.
-		if _, rowCount, err := reader.selectGroups(&Selection{Signal: selection.Signal}, selection.getOnlyService()); err != nil || rowCount == 0 {
+		if isFound, err := reader.selectService(selection.getOnlyService()); !isFound {
 			return err
 		}
 	default:
+		if err := reader.loadServices(); err != nil {
+			return err
+		}
 		mask |= groupMask &^ statusMask
 	}
 	masked, err := s.listMaskedRuns(reader, buffer)
 	if err != nil {
 		return err
 	}
-	if reader.resetSums(mask); !selection.OmitTime {
-		if mask > statusMask {
-			if err := reader.loadServices(); err != nil {
-				return err
-			}
-		}
+	if reader.resetSums(); !selection.OmitTime {
 		return s.countByStep(reader, mask, masked, visit)
 	}
 	if err := reader.sumRange(selection.Signal, s.indexed.seconds, mask); err != nil {
@@ -271,28 +263,78 @@ func (s *Scan) countFromIndex(buffer *PageBuffer, tally *Tally, visit func(row *
 	for _, run := range masked {
 		reader.sums[run.group&mask] -= run.rowCount
 	}
-	if mask == groupMask&^statusMask {
-		if err := s.sumTalliedResources(reader); err != nil {
-			return err
-		}
-	}
-	return tally.addServices(selection.Signal, reader)
+	tally.addServices(selection.Signal, reader)
+	return nil
 }
 
-// sumTalliedResources moves the rows that TallyPage has counted by resource ID to reader.sums, if the
-// file lists the service of each ID. That reads no dictionary block and parses no resource.
-func (s *Scan) sumTalliedResources(reader *countReader) error {
-	columns, _ := s.getTallyColumns()
-	if s.tally.counts == nil || columns != ColumnResource || s.selection.Status != nil || s.file.Header().Times.ResourceServices.Count == 0 || s.file.Generation() != s.indexed.generation {
-		return nil
+// addServices adds reader.sums to the counts by service of t.
+func (t *Tally) addServices(signal record.Signal, reader *countReader) {
+	t.signal = signal
+	for service := range uint32(len(reader.sums) >> statusBits) {
+		sums := reader.sums[service<<statusBits:]
+		if sums[0]|sums[1]|sums[2] == 0 {
+			continue
+		}
+		value := reader.selectedValue
+		if service != noService {
+			if value = reader.services.get(service); len(value) == 0 {
+				continue
+			}
+		}
+		t.addService(value, statusCounts{uint64(sums[0]), uint64(sums[1]), uint64(sums[2])})
 	}
-	table, err := s.file.getServiceTable()
-	if err != nil {
-		return err
+}
+
+// statusCounts is indexed by status. A count by an undefined status does not use the index.
+type statusCounts [otherStatusClass]uint64
+
+func (t *Tally) addService(value []byte, counts statusCounts) {
+	if len(t.serviceCounts) == 0 {
+		t.services.reset()
 	}
-	for id, count := range s.tally.counts {
-		reader.sums[uint32(table.indexByID[id])<<statusBits] += count
+	index := t.services.intern(value)
+	for len(t.serviceCounts) <= int(index) {
+		t.serviceCounts = append(t.serviceCounts, statusCounts{})
 	}
-	s.tally.counts = nil
+	for status, count := range counts {
+		t.serviceCounts[index][status] += count
+	}
+}
+
+// TakeServices moves the counts by service of other into t.
+func (t *Tally) TakeServices(other *Tally) {
+	if len(t.serviceCounts) < len(other.serviceCounts) {
+		t.serviceTally, other.serviceTally = other.serviceTally, t.serviceTally
+	}
+	for service, counts := range other.serviceCounts {
+		t.addService(other.services.get(uint32(service)), counts)
+	}
+	other.serviceCounts = other.serviceCounts[:0]
+}
+
+// CountServices returns the number of services that t has counts of.
+func (t *Tally) CountServices() int { return len(t.serviceCounts) }
+
+// MeasureServices approximates the memory of the counts by service, in bytes.
+func (t *Tally) MeasureServices() int { return len(t.services.text) + 96*len(t.serviceCounts) }
+
+// ForEachService calls visit with the rows that Scan.ForEachTallied has left in t, one for each
+// service and status, and removes them. The row is valid during the call, its slices for ever.
+func (t *Tally) ForEachService(visit func(row *record.Row, count uint64) error) error {
+	row, serviceCounts := record.Row{Signal: t.signal}, t.serviceCounts
+	t.serviceCounts = t.serviceCounts[:0]
+	resources := make([]byte, 0, len(t.services.text)+len(serviceCounts)*serviceResourceOverheadBytes)
+	for service, counts := range serviceCounts {
+		resources = appendServiceResource(resources[len(resources):], t.services.get(uint32(service)))
+		row.Resource = slices.Clip(resources)
+		for status, count := range counts {
+			if row.Status = int32(status); count == 0 {
+				continue
+			}
+			if err := visit(&row, count); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }

@@ -230,6 +230,8 @@ type countReader struct {
 	// report. selectedValue is its value.
 	selectedService uint32
 	selectedValue   []byte
+	// usesOnlyCache makes selectGroups fail with errNotCached instead of reading the file.
+	usesOnlyCache bool
 
 	// fences holds the cells of the timeTable.Fences at fencesOffset.
 	fences       []countCell
@@ -245,7 +247,7 @@ var countReaderPool = sync.Pool{New: func() any { return new(countReader) }}
 func (f *File) acquireCountReader() *countReader {
 	r := countReaderPool.Get().(*countReader)
 	r.file, r.chunk, r.services = f, r.chunk[:0], stringList{r.services.text[:0], r.services.spans[:0]}
-	r.fences, r.fencesOffset = r.fences[:0], 0
+	r.fences, r.fencesOffset, r.usesOnlyCache = r.fences[:0], 0, false
 	return r
 }
 

@@ -206,8 +206,8 @@ func checkRandomSearch(t *testing.T, random *rand.Rand, f *File, rows []record.R
 		}
 	}
 	recordtest.RequireSameRows(t, actual, filterRows(rows, isRequired))
-	if bound := selection.NewServiceProbe().BoundRows(f); bound < len(actual) {
-		t.Fatalf("BoundRows(%+v) = %d, expected at least %d", selection, bound, len(actual))
+	if bound := f.BoundServiceRows(&selection); bound < len(actual) {
+		t.Fatalf("BoundServiceRows(%+v) = %d, expected at least %d", selection, bound, len(actual))
 	}
 }
 

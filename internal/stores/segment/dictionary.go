@@ -47,8 +47,6 @@ func (b *dictionaryBlock) get(id uint32) []byte {
 type dictionary struct {
 	blocks      []atomic.Pointer[dictionaryBlock]
 	loadedCount atomic.Int64
-	// copiedBlocks has bit N%64 set once copyRareResources has decoded block N without adding it.
-	copiedBlocks atomic.Uint64
 	// chargeBytes, unless nil, receives the size of each block that is added.
 	chargeBytes func(sizeBytes int64)
 }

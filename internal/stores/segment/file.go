@@ -12,8 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
-
-	"github.com/torvik/tombline/internal/records/record"
 )
 
 const (
@@ -31,7 +29,6 @@ type File struct {
 	indexKey   uint64
 	findTokens TokenFinder
 	header     atomic.Pointer[Header]
-	rowBounds  [len(record.Signals)]atomic.Pointer[rowBoundTable]
 	// generation counts the patches that were applied since Open.
 	generation atomic.Uint64
 

@@ -19,8 +19,6 @@ const (
 	firstBlockNumber        = maxPageCount - tokenColumnCount*maxDictionaryBlockCount
 	// Testing the entries of a dictionary block takes as long as reading this many index blocks.
 	indexBlocksPerDictionaryBlock = 16
-	// Confirming a complete row takes as long as reading this many.
-	indexBlocksPerConfirmedRow = 4
 )
 
 // TokenFinder sets the Subjects of row and their counts. It must give the same inherited
@@ -181,8 +179,6 @@ type filePredicate struct {
 	// Until then detailReadCount counts the detail frames that were read instead.
 	tracePages      atomic.Pointer[[]uint32]
 	detailReadCount atomic.Int64
-	// directRowBudget more rows go to Confirm untested, which is cheaper than setting entries.
-	directRowBudget atomic.Int64
 }
 
 type matchingEntries struct {

@@ -15,12 +15,6 @@ const (
 	maxPackedWidth = 56
 	// exceptionOverheadBits estimates the index and the varint padding of an exception.
 	exceptionOverheadBits = 16
-	// packedDistanceBits is the price of the index of a packed exception: its bits, and its CPU time.
-	packedDistanceBits = 12
-	// packedExceptionFlag is added to the width of a column whose exceptions are bit-packed too.
-	packedExceptionFlag = 64
-	// Fewer than minPackedExceptionCount exceptions are no smaller that way.
-	minPackedExceptionCount = 4
 	// The width of a long column is chosen from about minWidthSampleCount values.
 	minWidthSampleCount = 64
 	// maxStackExceptionCount exceptions need no allocation.
@@ -60,16 +54,9 @@ func appendIntegers(dst []byte, values []uint64) []byte {
 		var buffer [maxStackExceptionCount]uint32
 		exceptions = findExceptions(buffer[:0], values, base+1<<width)
 	}
-	widthIndex := len(dst)
 	dst = appendCount(append(dst, byte(width)), len(exceptions))
 	if width > 0 {
 		dst = appendPacked(dst, values, base, width)
-	}
-	if len(exceptions) >= minPackedExceptionCount {
-		if extended := appendPackedExceptions(dst, values, exceptions, base, width, maxWidth-width); extended != nil {
-			extended[widthIndex] += packedExceptionFlag
-			return extended
-		}
 	}
 	var previous uint32
 	for _, index := range exceptions {
@@ -77,57 +64,6 @@ func appendIntegers(dst []byte, values []uint64) []byte {
 		previous = index
 	}
 	return dst
-}
-
-// appendPackedExceptions appends the highWidth bits above width of the values with the indexes exceptions,
-// each with its distance from the previous one. It returns nil if varints are smaller.
-func appendPackedExceptions(dst []byte, values []uint64, exceptions []uint32, base uint64, width, highWidth uint) []byte {
-	var previous, distanceUnion uint32
-	varintBytes := 0
-	for _, index := range exceptions {
-		distanceUnion, previous = distanceUnion|(index-previous), index
-		varintBytes += 2 + bits.Len64((values[index]-base)>>(width&63))*9>>6
-	}
-	distanceWidth := uint(bits.Len32(distanceUnion))
-	size := (len(exceptions)*int(distanceWidth+highWidth) + 7) / 8
-	if distanceWidth+highWidth > maxPackedWidth || 2+size > varintBytes {
-		return nil
-	}
-	dst = slices.Grow(append(dst, byte(distanceWidth), byte(highWidth)), size+8)
-	packed, pending, position := dst[len(dst):len(dst)+size+8], uint64(0), uint(0)
-	previous = 0
-	for _, index := range exceptions {
-		pending |= ((values[index]-base)>>(width&63)<<(distanceWidth&63) | uint64(index-previous)) << (position & 7)
-		littleEndian.PutUint64(packed[position>>3:], pending)
-		pending >>= (position&7 + distanceWidth + highWidth) & 56
-		position, previous = position+distanceWidth+highWidth, index
-	}
-	return dst[:len(dst)+size]
-}
-
-// addPackedExceptions is addExceptions for what appendPackedExceptions stored.
-func addPackedExceptions(d *codec.Decoder, dst []uint64, count int, width uint) {
-	distanceWidth := uint(d.ReadCount(maxPackedWidth))
-	pairWidth := distanceWidth + uint(d.ReadCount(maxPackedWidth-int(distanceWidth)))
-	packed, index := d.Data, uint64(0)
-	if d.ReadBytes((uint64(count)*uint64(pairWidth) + 7) / 8); d.Failed {
-		return
-	}
-	pairMask, distanceMask := uint64(1)<<pairWidth-1, uint64(1)<<distanceWidth-1
-	for position := uint(0); count > 0; count, position = count-1, position+pairWidth {
-		var word [8]byte
-		if rest := packed[position>>3:]; len(rest) >= len(word) {
-			word = [8]byte(rest)
-		} else {
-			copy(word[:], rest)
-		}
-		pair := littleEndian.Uint64(word[:]) >> (position & 7) & pairMask
-		if index += pair & distanceMask; index >= uint64(len(dst)) {
-			d.Fail()
-			return
-		}
-		dst[index] += pair >> (distanceWidth & 63) << (width & 63)
-	}
 }
 
 func findBounds(values []uint64) (base, limit uint64) {
@@ -171,28 +107,19 @@ func findExceptions(dst []uint32, values []uint64, threshold uint64) []uint32 {
 
 // chooseWidth returns the packed width with the smallest estimated size.
 func chooseWidth(values []uint64, base uint64, maxWidth uint) (bestWidth uint) {
-	// Most samples have the same few lengths. In one histogram, each increment would wait for the last.
-	var histograms [4][65]uint8
-	sampleCount, index, stride := 0, 0, len(values)/minWidthSampleCount|1
-	for ; index+3*stride < len(values); index, sampleCount = index+4*stride, sampleCount+4 {
-		first, second := bits.Len64(values[index]-base), bits.Len64(values[index+stride]-base)
-		third, fourth := bits.Len64(values[index+2*stride]-base), bits.Len64(values[index+3*stride]-base)
-		histograms[0][first]++
-		histograms[1][second]++
-		histograms[2][third]++
-		histograms[3][fourth]++
-	}
-	for ; index < len(values); index, sampleCount = index+stride, sampleCount+1 {
-		histograms[0][bits.Len64(values[index]-base)]++
+	var histogram [65]int32
+	sampleCount := 0
+	for index, stride := 0, len(values)/minWidthSampleCount|1; index < len(values); index += stride {
+		histogram[bits.Len64(values[index]-base)]++
+		sampleCount++
 	}
 	bestCost := math.MaxInt
 	exceptionCount, exceptionBits := 0, 0
 	for width := int(maxWidth); width >= 0; width-- {
-		cost := sampleCount*width + min(exceptionCount*exceptionOverheadBits+exceptionBits, exceptionCount*(packedDistanceBits+int(maxWidth)-width))
-		if width <= maxPackedWidth && cost < bestCost {
+		if cost := sampleCount*width + exceptionCount*exceptionOverheadBits + exceptionBits; width <= maxPackedWidth && cost < bestCost {
 			bestCost, bestWidth = cost, uint(width)
 		}
-		exceptionCount += int(histograms[0][width]) + int(histograms[1][width]) + int(histograms[2][width]) + int(histograms[3][width])
+		exceptionCount += int(histogram[width])
 		exceptionBits += exceptionCount
 	}
 	return bestWidth
@@ -238,44 +165,22 @@ func readIntegers(d *codec.Decoder, dst []uint64, count int) []uint64 {
 	if count == 0 {
 		return dst
 	}
-	base, widthAndFlag, exceptionCount := d.ReadUvarint(), d.ReadCount(packedExceptionFlag+maxPackedWidth), d.ReadCount(count)
-	width, remaining := widthAndFlag%packedExceptionFlag, d.Data
-	if width > maxPackedWidth {
-		d.Fail()
-	}
+	base, width, exceptionCount := d.ReadUvarint(), d.ReadCount(maxPackedWidth), d.ReadCount(count)
+	remaining := d.Data
 	if d.ReadBytes(uint64(count*width+7) / 8); d.Failed {
 		clear(dst)
 		return dst
 	}
 	unpack(dst, remaining, base, uint(width))
-	if widthAndFlag >= packedExceptionFlag {
-		addPackedExceptions(d, dst, exceptionCount, uint(width))
-	} else {
-		addExceptions(d, dst, exceptionCount, uint(width))
+	for index := 0; exceptionCount > 0; exceptionCount-- {
+		if len(d.Data) > 0 && int(d.Data[0]) < min(count-index, 0x80) {
+			index, d.Data = index+int(d.Data[0]), d.Data[1:]
+		} else {
+			index += d.ReadCount(count - 1 - index)
+		}
+		dst[index] += d.ReadUvarint() << (width & 63)
 	}
 	return dst
-}
-
-// addExceptions reads count exceptions, and adds their bits to dst above its low width bits.
-func addExceptions(d *codec.Decoder, dst []uint64, count int, width uint) {
-	data, position := d.Data, 0
-	for index := 0; count > 0; count-- {
-		// The usual exception is a distance of one byte and a value of up to four.
-		if position+8 <= len(data) {
-			word := loadWord(unsafe.SliceData(data), position)
-			if ends, next := ^word&0x8080808000, index+int(word&0x7F); word&0x80 == 0 && ends != 0 && next < len(dst) {
-				index, position, word = next, position+bits.TrailingZeros64(ends)>>3+1, word&(ends-1)>>8
-				word = word&0x007F007F | word&0x7F007F00>>1
-				dst[index] += (word&0x3FFF | word>>16<<14) << (width & 63)
-				continue
-			}
-		}
-		d.Data = data[position:]
-		index += d.ReadCount(len(dst) - 1 - index)
-		dst[index] += d.ReadUvarint() << (width & 63)
-		data, position = d.Data, 0
-	}
-	d.Data = data[position:]
 }
 
 // unpack fills the non-empty dst from packed, which may continue past the last value.
@@ -319,19 +224,11 @@ func decodeZigzag(code uint64) uint64 { return code>>1 ^ -(code & 1) }
 // them all, and returns it. Many clocks count microseconds or milliseconds.
 func divideByUnit(values []uint64) uint64 {
 	unit := uint64(1)
-	for ; unit < 1e9; unit *= 1000 {
-		for index, value := range values {
-			// This is the quotient of a multiple of 1000, and too large for any other value.
-			const inverseOf125 = 0x1CAC083126E978D5
-			quotient := bits.RotateLeft64(value*inverseOf125, -3)
-			if quotient > math.MaxUint64/1000 {
-				for divided := range values[:index] {
-					values[divided] *= 1000
-				}
-				return unit
-			}
-			values[index] = quotient
+	for unit < 1e9 && !slices.ContainsFunc(values, func(value uint64) bool { return value%1000 != 0 }) {
+		for index := range values {
+			values[index] /= 1000
 		}
+		unit *= 1000
 	}
 	return unit
 }

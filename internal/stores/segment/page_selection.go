@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"math"
 	"math/bits"
 
 	"github.com/torvik/tombline/internal/base/codec"
@@ -23,43 +22,6 @@ func (f *File) decodeSelectedRows(p *page, columns Columns, selected []uint16) e
 		return err
 	}
 	return f.loadSymbols(p, columns, selected)
-}
-
-// copyRareResources decodes the resources of the rows with the indexes selected, of which no others may be read afterwards.
-// It copies a value into the page if its dictionary block is needed for the first time: a search by
-// service takes one of 128 values from each of many runs, and caching the others would only evict useful blocks.
-func (f *File) copyRareResources(buffer *PageBuffer, selected []uint16) error {
-	p := &buffer.page
-	if len(selected) > maxSparseRowCount || p.decoded&ColumnResource != 0 {
-		return nil
-	}
-	inline := &p.inlineSymbols[symbolResource]
-	inline.text, inline.spans = inline.text[:0], inline.spans[:0]
-	if err := f.prepareColumns(p, ColumnResource); err != nil {
-		return err
-	} else if err := p.decodeSparse(ColumnResource, selected); err != nil {
-		return err
-	}
-	p.decoded |= ColumnResource
-	reader := acquireBlockReader()
-	defer releaseBlockReader(reader)
-	d, decodedBlock := p.dictionaries[symbolResource], uint32(math.MaxUint32)
-	for _, index := range selected {
-		symbol := &p.rows[index].symbols[symbolResource]
-		block := *symbol / dictionaryBlockSize
-		if *symbol&inlineSymbol != 0 || d.blocks[block].Load() != nil {
-			continue
-		}
-		if bit := uint64(1) << (block % 64); block != decodedBlock {
-			if d.copiedBlocks.Or(bit)&bit != 0 {
-				continue
-			} else if err := f.readDictionaryBlock(reader, &buffer.resources, symbolResource, block); err != nil {
-				return err
-			}
-		}
-		*symbol, decodedBlock = inlineSymbol|inline.add(buffer.resources.get(*symbol)), block
-	}
-	return nil
 }
 
 // decodeSparse is decode for the rows with the sorted indexes selected. It adds nothing to p.decoded.

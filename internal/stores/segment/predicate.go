@@ -159,9 +159,6 @@ func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, pre
 	if err := e.added.find(predicate.Change, f, p); err != nil {
 		return nil, err
 	}
-	if predicate.directRowBudget.Load() > 0 && predicate.directRowBudget.Add(-int64(len(selected))) >= 0 {
-		return f.confirmRows(e, p, selected, predicate.Predicate, expected)
-	}
 	entries, err := f.getMatchingEntries(predicate)
 	if err != nil {
 		return nil, err
@@ -229,19 +226,6 @@ func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, pre
 			return nil, err
 		}
 		if isMatch == expected {
-			retained = append(retained, index)
-		}
-	}
-	return retained, nil
-}
-
-// confirmRows is filterRows with every row of selected as a candidate.
-func (f *File) confirmRows(e *predicateEvaluator, p *page, selected []uint16, predicate *Predicate, expected bool) ([]uint16, error) {
-	retained := selected[:0]
-	for position, index := range selected {
-		if isMatch, err := e.confirm(predicate, f, p, selected[position:position+1]); err != nil {
-			return nil, err
-		} else if isMatch == expected {
 			retained = append(retained, index)
 		}
 	}

@@ -97,15 +97,13 @@ func (s *Selection) overlapsTime(minTime, maxTime uint64) bool {
 	return maxTime >= s.StartTime && (s.EndTime == 0 || minTime < s.EndTime)
 }
 
-// HasRows reports whether the segment has a row of signal.
-func (h *Header) HasRows(signal record.Signal) bool {
-	return isValidSignal(signal) && h.Signals[signal-1].RowCount > 0
-}
-
 // CanMatch reports whether the segment with header can hold a selected row.
 func (s *Selection) CanMatch(header *Header) bool {
-	times := s.getTimes()
-	return header.HasRows(s.Signal) && s.GetOffsets().Overlaps(header.Offsets) && (times == allTimes || !header.narrowTimes(s.Signal, times).IsEmpty())
+	if !isValidSignal(s.Signal) {
+		return false
+	}
+	summary, times := &header.Signals[s.Signal-1], s.getTimes()
+	return summary.RowCount > 0 && s.GetOffsets().Overlaps(header.Offsets) && (times == allTimes || !header.narrowTimes(s.Signal, times).IsEmpty())
 }
 
 // PageSummary describes one page.
@@ -158,14 +156,6 @@ func (f *File) NewScan(selection *Selection, subject, erased *Predicate) *Scan {
 		s.service.match = func(resource []byte) bool { return hasServiceName(resource, selection.ServiceNames) }
 	}
 	return s
-}
-
-// MaskLookup replaces the argument erased of NewScan in a scan with a subject or a
-// TraceID, whose ForEachPage does not depend on it. No page may have been read.
-func (s *Scan) MaskLookup(erased *Predicate) {
-	if s.erased = bindPredicate(erased); erased != nil && erased.Change == nil {
-		s.erased.directRowBudget.Store(int64(len(erased.Fingerprints) / indexBlocksPerConfirmedRow))
-	}
 }
 
 // coversOffsets reports whether the selection has every offset of the file.
@@ -270,9 +260,8 @@ type PageBuffer struct {
 	selected, fallbackRows []uint16
 	rows                   []record.Row
 	// columns holds the fields of rows that may not be zero.
-	columns   Columns
-	arena     []byte
-	resources dictionaryBlock
+	columns Columns
+	arena   []byte
 }
 
 // ReadPage returns the selected rows of a page, valid until the next use of buffer.
@@ -366,11 +355,6 @@ func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, 
 			return nil, err
 		}
 	}
-	if s.serviceByTable != nil && columns&ColumnResource != 0 {
-		if err := s.file.copyRareResources(buffer, selected); err != nil {
-			return nil, err
-		}
-	}
 	if err := s.file.decodeSelectedRows(p, columns, selected); err != nil {
 		return nil, err
 	}
@@ -387,16 +371,11 @@ func (s *Scan) readPage(number uint32, columns Columns, attributeKeys []string, 
 // selectServiceRows sets buffer.selected to the rows that s.serviceByTable, if there is one, retains.
 func (s *Scan) selectServiceRows(buffer *PageBuffer) (err error) {
 	p := &buffer.page
-	if s.serviceByTable != nil && len(p.rows) > 0 && !p.entry.canHaveAttribute(s.service.overridingKeys) {
-		buffer.selected, err = s.serviceByTable.selectRows(s.file, p, buffer.selected)
-	} else {
-		buffer.selected = selectAll(buffer.selected, p)
+	if buffer.selected = selectAll(buffer.selected, p); s.serviceByTable != nil && len(p.rows) > 0 && !p.entry.canHaveAttribute(s.service.overridingKeys) {
+		buffer.selected, err = s.serviceByTable.retainRows(s.file, p, buffer.selected)
 	}
 	return err
 }
-
-// sparseConditionColumns cost less to decode twice for a few rows than once for all.
-const sparseConditionColumns = ColumnStatus | symbolColumns
 
 // selectRows narrows buffer.selected by each condition, and decodes the column
 // of a condition only while a row is left.
@@ -405,11 +384,7 @@ func (s *Scan) selectRows(buffer *PageBuffer, resourceFilter *symbolFilter) (sel
 	selected = buffer.selected
 	isDecoded := func(column Columns) bool {
 		if err == nil && len(selected) > 0 {
-			if column&sparseConditionColumns != 0 {
-				err = f.decodeSelectedRows(p, column, selected)
-			} else {
-				err = f.decodeRows(p, column, selected)
-			}
+			err = f.decodeRows(p, column, selected)
 		}
 		return err == nil && len(selected) > 0
 	}
@@ -447,7 +422,7 @@ func (s *Scan) selectRows(buffer *PageBuffer, resourceFilter *symbolFilter) (sel
 	}
 	if len(selection.BodyText) > 0 && isDecoded(ColumnBody) {
 		// One search of the text of the page is far cheaper than one for each row.
-		hasText := containsText(p.text, selection.BodyText)
+		hasText := bytes.Contains(p.text, selection.BodyText)
 		retain(ColumnBody, func(r *row) bool {
 			body := p.getText(r.body)
 			return len(body) == 0 || body[0] != stringValueTag || hasText && bytes.Contains(body, selection.BodyText)

@@ -13,9 +13,6 @@ import (
 // indexes the other rows under the subjects that its Change adds.
 // At most one Scrub of a File may be in progress.
 type Scrub struct {
-	// Pace, unless nil, follows each page of PlanPatch, under the read lock of the file.
-	Pace func()
-
 	file   *File
 	erased *filePredicate
 	// pages holds the candidate pages that are not examined yet.
@@ -67,9 +64,6 @@ func (s *Scrub) PlanPatch(maxPageCount int) (*Patch, error) {
 		for _, page := range s.pages[:count] {
 			if err := planner.scrubPage(page.number, s.erased); err != nil {
 				return err
-			}
-			if s.Pace != nil {
-				s.Pace()
 			}
 		}
 		if len(planner.replaced) == 0 && !recordsStamp {

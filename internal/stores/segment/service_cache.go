@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -21,11 +22,31 @@ const (
 	maxCachedRowCount = 4096
 )
 
+var errNotCached = errors.New("the cache lacks a part of the count index")
+
+// BoundServiceRows returns at least the number of rows of f that pass the ServiceNames and the Status of
+// selection: math.MaxInt32 unless the Cache tells. It reads no file and needs no lock, because a patch adds no row.
+func (f *File) BoundServiceRows(selection *Selection) (maxRowCount int) {
+	header := f.Header()
+	selection = selection.resolveServiceLabel(header)
+	if len(selection.ServiceNames) == 0 || selection.Signal == record.Links || header.Counts.Services.Count == 0 || header.Counts.ServiceAttributePageCounts[selection.Signal-1] > 0 {
+		return math.MaxInt32
+	}
+	reader := f.acquireCountReader()
+	defer reader.release()
+	reader.usesOnlyCache = true
+	for _, value := range listServiceValues(selection.ServiceNames) {
+		_, rowCount, err := reader.selectGroups(selection, value)
+		if err != nil || rowCount > math.MaxInt32 {
+			return math.MaxInt32
+		}
+		maxRowCount += int(rowCount)
+	}
+	return maxRowCount
+}
+
 // selectGroups calls selectService, and returns the groups of value that pass selection and their countGroupRows.
 func (r *countReader) selectGroups(selection *Selection, value []byte) (groups groupSet, rowCount uint64, err error) {
-	if err := r.loadRowBounds(selection.Signal, findServiceBlock(value, r.file.Header().Counts.Services.Count, r.file.indexKey)); err != nil {
-		return groups, 0, err
-	}
 	if isFound, err := r.selectService(value); !isFound {
 		return groups, 0, err
 	}
@@ -40,8 +61,6 @@ type serviceBlock struct {
 	stringList
 	// tags holds the computeServiceTag of each value.
 	tags [serviceBlockSize]byte
-	// digests is nil until a count by service needs it.
-	digests atomic.Pointer[[]serviceDigest]
 }
 
 func computeServiceTag(value []byte) byte { return byte(xxh3.Hash(value)) }
@@ -58,6 +77,9 @@ func (b *serviceBlock) findValue(value []byte) (index int, isFound bool) {
 func (r *countReader) getServiceBlock(block uint32) (*serviceBlock, error) {
 	f := r.file
 	return getCached(&f.cache.services, cacheKey{f, getSlot(slotServiceBlock, 0, block)}, func() (*serviceBlock, int, error) {
+		if r.usesOnlyCache {
+			return nil, 0, errNotCached
+		}
 		payload, _, err := f.readBlock(&r.blockReader, f.Header().Counts.Services, frameServices, block)
 		if err != nil {
 			return nil, 0, err
@@ -73,12 +95,15 @@ func (r *countReader) getServiceBlock(block uint32) (*serviceBlock, error) {
 	})
 }
 
-// blockTotals holds the rows of each group of a service block, up to 65,535.
-type blockTotals [serviceBlockGroupCount]uint16
-
-func (r *countReader) getBlockTotals(signal record.Signal, block uint32) (*blockTotals, error) {
-	f := r.file
-	return getCached(&f.cache.cells, cacheKey{f, getSlot(slotTotals, signal, block)}, func() (*blockTotals, int, error) {
+// countGroupRows returns the rows of signal in the groups [firstGroup, endGroup) of one
+// service, or math.MaxUint64 if one of those has 65,535 or more.
+func (r *countReader) countGroupRows(signal record.Signal, firstGroup, endGroup uint32) (rowCount uint64, _ error) {
+	type blockTotals [serviceBlockGroupCount]uint16
+	f, block := r.file, firstGroup/serviceBlockGroupCount
+	totals, err := getCached(&f.cache.cells, cacheKey{f, getSlot(slotTotals, signal, block)}, func() (*blockTotals, int, error) {
+		if r.usesOnlyCache {
+			return nil, 0, errNotCached
+		}
 		totals := new(blockTotals)
 		return totals, 2 * len(totals), r.forEachTotals(signal, block*serviceBlockGroupCount, (block+1)*serviceBlockGroupCount, func(cells []countCell) bool {
 			for _, cell := range cells {
@@ -88,12 +113,6 @@ func (r *countReader) getBlockTotals(signal record.Signal, block uint32) (*block
 			return true
 		})
 	})
-}
-
-// countGroupRows returns the rows of signal in the groups [firstGroup, endGroup) of one
-// service, or math.MaxUint64 if one of those has 65,535 or more.
-func (r *countReader) countGroupRows(signal record.Signal, firstGroup, endGroup uint32) (rowCount uint64, _ error) {
-	totals, err := r.getBlockTotals(signal, firstGroup/serviceBlockGroupCount)
 	for group := firstGroup; err == nil && group < endGroup; group++ {
 		if totals[group%serviceBlockGroupCount] == math.MaxUint16 {
 			return math.MaxUint64, nil

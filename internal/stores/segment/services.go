@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -110,24 +109,8 @@ type tableService struct {
 	indexes []uint16
 }
 
-// findRows returns, in the memory of dst, the rows of p with the only one of s.indexes. It writes no row of p.
-// isDecided is false if p stores a resource itself, or if its resource column is invalid.
-func (s *tableService) findRows(p *page, dst []uint16) (_ []uint16, isDecided bool) {
-	d, indexByID, serviceIndex := codec.Decoder{Data: p.columns[storedResource]}, s.table.indexByID, s.indexes[0]
-	ids := p.readByRow(&d)
-	dst = dst[:0]
-	for index, id := range ids {
-		if id == 0 || id >= uint64(len(indexByID)) {
-			return nil, false
-		} else if indexByID[id] == serviceIndex {
-			dst = append(dst, uint16(index))
-		}
-	}
-	return dst, !d.Failed
-}
-
-// selectRows returns, in the memory of selected, the rows of p that can have one of filter.names. It requires the read lock.
-func (filter *serviceFilter) selectRows(f *File, p *page, selected []uint16) ([]uint16, error) {
+// retainRows requires the read lock.
+func (filter *serviceFilter) retainRows(f *File, p *page, selected []uint16) ([]uint16, error) {
 	service := filter.service.Load()
 	if service == nil {
 		table, err := f.getServiceTable()
@@ -140,12 +123,6 @@ func (filter *serviceFilter) selectRows(f *File, p *page, selected []uint16) ([]
 		}
 		filter.service.Store(service)
 	}
-	if len(service.indexes) == 1 {
-		if retained, isDecided := service.findRows(p, selected); isDecided {
-			return retained, nil
-		}
-	}
-	selected = selectAll(selected, p)
 	if err := f.decodePage(p, ColumnResource); err != nil {
 		return nil, err
 	}

@@ -99,8 +99,8 @@ type sliceEncoder struct {
 	sliceState
 }
 
-func (e *sliceEncoder) isFull(maxRowCount int) bool {
-	return len(e.rows) == maxRowCount || len(e.text)+len(e.lists) >= sliceBlockBytes
+func (e *sliceEncoder) isFull() bool {
+	return len(e.rows) == sliceBlockRowCount || len(e.text)+len(e.lists) >= sliceBlockBytes
 }
 
 func (e *sliceEncoder) addSubjects(subjects subjectList, owners []record.Owner) (code uint64) {

@@ -2,10 +2,9 @@ package segment
 
 import (
 	"io"
+	"math"
 	"math/bits"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/records/record"
@@ -14,9 +13,6 @@ import (
 const (
 	// A key is hot once it has minHotLead more rows in its shard than all other keys together.
 	minHotLead = 1024
-	// With many shards, blocks have fewer rows, down to minBlockRowCount, so that the unfinished ones hold at most maxBufferedRowCount.
-	maxBufferedRowCount = 128 << 10
-	minBlockRowCount    = 256
 )
 
 // SplitterOptions are the parameters of a Splitter.
@@ -24,8 +20,10 @@ type SplitterOptions struct {
 	ShardCount int
 	// RouteKey returns the shard of a clustering key or a trace hash.
 	RouteKey func(key uint64) uint32
-	// ExpectedRowCount estimates the rows of all inputs, divided by the number of concurrent calls of AddFile.
+	// ExpectedRowCount estimates the rows of all inputs.
 	ExpectedRowCount int64
+	// Pace is called after each page, without a lock. Its error ends the input.
+	Pace func() error
 }
 
 // SplitInput is the rows of one file that a Splitter takes.
@@ -42,32 +40,15 @@ type SplitInput struct {
 	// It sets Subjects, may replace Owners and Rest, and reports whether the row is erased.
 	Check         func(row *record.Row) (bool, error)
 	ChecksAllRows bool
-	// Pace, unless nil, is called after each page, without a lock. Its error ends the input.
-	Pace func() error
 }
 
 // Splitter divides the rows of segments into one slice for each shard. It
 // copies fingerprints and dictionary IDs, so it runs no matcher and hashes no row.
 type Splitter struct {
 	options             SplitterOptions
-	blockRowCount       int
-	rowCount, sizeBytes atomic.Int64
-	// shards is set by Finish.
-	shards []splitShard
-
-	// mutex guards these fields until Finish. It is not held during I/O.
-	mutex       sync.Mutex
-	symbols     [symbolColumnCount]interner
-	idleWorkers []*splitWorker
-}
-
-// splitWorker is the state that one call of AddFile uses at a time.
-type splitWorker struct {
-	splitter *Splitter
-	shards   []splitShard
-	// symbols is a prefix of Splitter.symbols, which only grow.
-	symbols  [symbolColumnCount]stringList
-	rowCount int64
+	shards              []splitShard
+	symbols             [symbolColumnCount]interner
+	rowCount, sizeBytes int64
 
 	buffer  PageBuffer
 	encoder *blockEncoder
@@ -90,8 +71,7 @@ type splitShard struct {
 
 // NewSplitter returns an empty Splitter. Call Release when it is no longer needed.
 func NewSplitter(options SplitterOptions) *Splitter {
-	s := &Splitter{options: options, shards: make([]splitShard, options.ShardCount)}
-	s.blockRowCount = min(max(maxBufferedRowCount/options.ShardCount, minBlockRowCount), sliceBlockRowCount)
+	s := &Splitter{options: options, shards: make([]splitShard, options.ShardCount), encoder: new(blockEncoder)}
 	for column := range s.symbols {
 		s.symbols[column].reset()
 	}
@@ -104,66 +84,16 @@ func (s *Splitter) Release() {
 }
 
 // RowCount returns the number of rows in the slices.
-func (s *Splitter) RowCount() int64 { return s.rowCount.Load() }
+func (s *Splitter) RowCount() int64 { return s.rowCount }
 
 // SizeBytes returns the size of the finished blocks.
-func (s *Splitter) SizeBytes() int64 { return s.sizeBytes.Load() }
+func (s *Splitter) SizeBytes() int64 { return s.sizeBytes }
 
-// AddFile adds the rows of input, except its link rows. Calls may overlap.
+// AddFile adds the rows of input, except its link rows.
 func (s *Splitter) AddFile(input *SplitInput) error {
-	worker := s.acquireWorker()
-	defer s.releaseWorker(worker)
-	return worker.addFile(input)
-}
-
-func (s *Splitter) acquireWorker() (worker *splitWorker) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if last := len(s.idleWorkers) - 1; last >= 0 {
-		worker, s.idleWorkers = s.idleWorkers[last], s.idleWorkers[:last]
-		return worker
-	}
-	worker = &splitWorker{splitter: s, shards: make([]splitShard, len(s.shards)), encoder: new(blockEncoder)}
+	f, translation := input.File, mergeInput{file: input.File}
 	for column := range s.symbols {
-		worker.symbols[column] = s.symbols[column].stringList
-	}
-	return worker
-}
-
-func (s *Splitter) releaseWorker(worker *splitWorker) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.rowCount.Add(worker.rowCount)
-	worker.rowCount, s.idleWorkers = 0, append(s.idleWorkers, worker)
-}
-
-// internDictionary adds a dictionary of f to the symbols of the Splitter, and returns the symbol of each of its IDs.
-func (s *splitWorker) internDictionary(f *File, column int) (translated []uint32, err error) {
-	reader := acquireBlockReader()
-	defer releaseBlockReader(reader)
-	err = f.withSharedLock(func() error {
-		var decoded dictionaryBlock
-		d, shared := f.newDictionary(column), &s.splitter.symbols[column]
-		translated = make([]uint32, 0, d.getIDLimit())
-		for block := range uint32(len(d.blocks)) {
-			if err := f.readDictionaryBlock(reader, &decoded, column, block); err != nil {
-				return err
-			}
-			s.splitter.mutex.Lock()
-			translated = shared.internAll(translated, decoded.text, decoded.spans[:])
-			s.symbols[column] = shared.stringList
-			s.splitter.mutex.Unlock()
-		}
-		return nil
-	})
-	return translated, err
-}
-
-func (s *splitWorker) addFile(input *SplitInput) (err error) {
-	f := input.File
-	var translated [symbolColumnCount][]uint32
-	for column := range s.symbols {
-		if translated[column], err = s.internDictionary(f, column); err != nil {
+		if err := input.File.withSharedLock(func() error { return translation.internDictionary(column, &s.symbols[column], math.MaxInt) }); err != nil {
 			return err
 		}
 		for index := range s.shards {
@@ -178,10 +108,10 @@ func (s *splitWorker) addFile(input *SplitInput) (err error) {
 		for index := 0; err == nil && index < len(numbers); index++ {
 			var selected []uint16
 			if selected, err = s.readPage(scan, numbers[index]); err == nil {
-				err = s.addRows(input, selected, &translated)
+				err = s.addRows(input, selected, &translation.symbols)
 			}
-			if err == nil && input.Pace != nil {
-				err = input.Pace()
+			if err == nil {
+				err = s.options.Pace()
 			}
 		}
 		if err != nil {
@@ -192,7 +122,7 @@ func (s *splitWorker) addFile(input *SplitInput) (err error) {
 }
 
 // readPage decodes a page into s.buffer and returns the indexes of the rows of scan.
-func (s *splitWorker) readPage(scan *Scan, number uint32) (selected []uint16, err error) {
+func (s *Splitter) readPage(scan *Scan, number uint32) (selected []uint16, err error) {
 	f, p := scan.file, &s.buffer.page
 	if err := f.lockShared(); err != nil {
 		return nil, err
@@ -209,7 +139,7 @@ func (s *splitWorker) readPage(scan *Scan, number uint32) (selected []uint16, er
 }
 
 // addRows adds the selected rows of s.buffer. symbols maps the dictionary IDs of their file to those of s.
-func (s *splitWorker) addRows(input *SplitInput, selected []uint16, symbols *[symbolColumnCount][]uint32) (err error) {
+func (s *Splitter) addRows(input *SplitInput, selected []uint16, symbols *[symbolColumnCount][]uint32) (err error) {
 	p := &s.buffer.page
 	p.text = slices.Grow(p.text, vectorBytes)
 	// The cache misses of this loop overlap.
@@ -258,8 +188,13 @@ func (s *splitWorker) addRows(input *SplitInput, selected []uint16, symbols *[sy
 			key = r.offset<<20 ^ uint64(input.Partition)
 		}
 		shard := s.selectShard(key)
+		for column := range symbolColumnCount {
+			if symbol := r.symbols[column]; symbol < inlineSymbol {
+				shard.usedSymbols[column][symbol/64] |= 1 << (symbol % 64)
+			}
+		}
 		shard.rowCount, s.rowCount = shard.rowCount+1, s.rowCount+1
-		if shard.encoder.addRow(&p.table, r, input.Partition, owners, isChecked); shard.encoder.isFull(s.splitter.blockRowCount) {
+		if shard.encoder.addRow(&p.table, r, input.Partition, owners, isChecked); shard.encoder.isFull() {
 			s.finishBlock(shard)
 		}
 	}
@@ -267,7 +202,7 @@ func (s *splitWorker) addRows(input *SplitInput, selected []uint16, symbols *[sy
 }
 
 // checkRow calls input.Check for the row r of s.buffer, and gives r its Subjects and Rest.
-func (s *splitWorker) checkRow(input *SplitInput, r *row, owners []record.Owner) (_ []record.Owner, isErased bool, err error) {
+func (s *Splitter) checkRow(input *SplitInput, r *row, owners []record.Owner) (_ []record.Owner, isErased bool, err error) {
 	p, e := &s.buffer.page, &s.buffer.evaluator
 	e.arena = p.fillRow(&e.row, r, rowColumns&^symbolColumns, nil, e.arena[:0])
 	for column, symbol := range r.symbols {
@@ -293,9 +228,9 @@ func (s *splitWorker) checkRow(input *SplitInput, r *row, owners []record.Owner)
 
 // selectShard returns the shard of key. Once that has twice its share of the rows, a hot
 // key continues in the following shards, with half a share in each.
-func (s *splitWorker) selectShard(key uint64) *splitShard {
+func (s *Splitter) selectShard(key uint64) *splitShard {
 	if key != s.lastKey || s.rowCount == 0 {
-		s.lastKey, s.lastIndex = key, s.splitter.options.RouteKey(key)
+		s.lastKey, s.lastIndex = key, s.options.RouteKey(key)
 	}
 	index := int64(s.lastIndex)
 	home := &s.shards[index]
@@ -306,7 +241,7 @@ func (s *splitWorker) selectShard(key uint64) *splitShard {
 	if home.lead < minHotLead || home.leadingKey != key {
 		return home
 	}
-	shareRowCount := max(s.splitter.options.ExpectedRowCount/int64(len(s.shards)), minHotLead)
+	shareRowCount := max(s.options.ExpectedRowCount/int64(len(s.shards)), minHotLead)
 	if home.rowCount < 2*shareRowCount {
 		return home
 	}
@@ -314,45 +249,20 @@ func (s *splitWorker) selectShard(key uint64) *splitShard {
 	return &s.shards[(index+1+2*home.overflowRowCount/shareRowCount)%int64(len(s.shards))]
 }
 
-func (s *splitWorker) finishBlock(shard *splitShard) {
-	// One bitmap at a time stays in the cache, unlike those of all shards while rows are added.
-	for column, used := range shard.usedSymbols {
-		for index := range shard.encoder.rows {
-			if symbol := shard.encoder.rows[index].symbols[column] - 1; symbol < inlineSymbol {
-				used[symbol/64] |= 1 << (symbol % 64)
-			}
-		}
-	}
+func (s *Splitter) finishBlock(shard *splitShard) {
 	s.block = s.encoder.appendBlock(s.block[:0], &shard.encoder)
-	shard.blocks = append(shard.blocks, slices.Clone(s.block))
-	s.splitter.sizeBytes.Add(int64(len(s.block)))
+	shard.blocks, s.sizeBytes = append(shard.blocks, slices.Clone(s.block)), s.sizeBytes+int64(len(s.block))
 }
 
 // Finish ends the input. Calls of WriteSlices may then overlap.
 func (s *Splitter) Finish() {
-	for _, worker := range s.idleWorkers {
-		for index := range worker.shards {
-			shard := &worker.shards[index]
-			if len(shard.encoder.rows) > 0 {
-				worker.finishBlock(shard)
-			}
-			s.shards[index].takeBlocks(shard)
+	for index := range s.shards {
+		if shard := &s.shards[index]; len(shard.encoder.rows) > 0 {
+			s.finishBlock(shard)
 		}
+		s.shards[index].encoder = sliceEncoder{}
 	}
-	s.idleWorkers = nil
-}
-
-// takeBlocks adds the blocks of other and the symbols that they use, and takes ownership of both.
-func (s *splitShard) takeBlocks(other *splitShard) {
-	s.blocks, s.rowCount = append(s.blocks, other.blocks...), s.rowCount+other.rowCount
-	for column, shorter := range other.usedSymbols {
-		if len(shorter) > len(s.usedSymbols[column]) {
-			s.usedSymbols[column], shorter = shorter, s.usedSymbols[column]
-		}
-		for position, word := range shorter {
-			s.usedSymbols[column][position] |= word
-		}
-	}
+	s.buffer, s.encoder, s.block = PageBuffer{}, nil, nil
 }
 
 // WriteSlices writes the stream of a SliceReader: the symbols that the listed shards use, and then their slices.

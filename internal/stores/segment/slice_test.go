@@ -5,10 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/record/recordtest"
@@ -17,7 +14,7 @@ import (
 
 func newTestSplitter(shardCount, rowCount int) *Splitter {
 	return NewSplitter(SplitterOptions{
-		ShardCount: shardCount, ExpectedRowCount: int64(rowCount),
+		ShardCount: shardCount, ExpectedRowCount: int64(rowCount), Pace: func() error { return nil },
 		RouteKey: func(key uint64) uint32 { return uint32(key % uint64(shardCount)) },
 	})
 }
@@ -57,16 +54,10 @@ func TestSlicesCarryEveryRowToTheShardOfItsOwner(t *testing.T) {
 		random, offsets := rand.New(rand.NewPCG(seed, 3)), Range{After: 13, Through: 47}
 		var expected []record.Row
 		splitters := []*Splitter{newTestSplitter(5, 0), newTestSplitter(5, 0), newTestSplitter(5, 0)}
-		var calls errgroup.Group
-		var started sync.WaitGroup
-		started.Add(4)
 		for partition := range uint32(4) {
 			rows := generateRows(uint64(partition)+1, 1+random.IntN(3000))
 			input := &SplitInput{File: mustOpenBytes(t, encodeRows(t, rows, 2000)), Offsets: offsets, Partition: partition, Erased: newRiderPredicate(20), FindOwners: listTestOwners}
-			// Each call waits in its first page for the others, so both inputs of a splitter overlap.
-			noteStart := sync.OnceFunc(started.Done)
-			input.Pace = func() error { noteStart(); started.Wait(); return nil }
-			calls.Go(func() error { defer noteStart(); return splitters[partition%2].AddFile(input) })
+			require.NoError(t, splitters[partition%2].AddFile(input))
 			for _, r := range rows {
 				if r.Position.Partition = partition; r.CanLink() {
 					r.Owners, _, _ = listTestOwners(&r.TraceID)
@@ -76,7 +67,6 @@ func TestSlicesCarryEveryRowToTheShardOfItsOwner(t *testing.T) {
 				}
 			}
 		}
-		require.NoError(t, calls.Wait())
 		subjects := map[record.Position][]record.SubjectDigest{}
 		for _, r := range expected {
 			subjects[r.Position] = r.Subjects
@@ -114,7 +104,6 @@ func TestHotOwnerOverflowsIntoOtherShards(t *testing.T) {
 	}
 	splitter := newTestSplitter(shardCount, rowCount)
 	require.NoError(t, splitter.AddFile(&SplitInput{File: mustOpenBytes(t, encodeRows(t, rows, 0))}))
-	splitter.Finish()
 	for index := range splitter.shards {
 		if count := splitter.shards[index].rowCount; count > 3*rowCount/shardCount {
 			t.Errorf("shard %d has %d rows, expected at most %d", index, count, 3*rowCount/shardCount)

@@ -19,6 +19,13 @@ type Tally struct {
 	serviceTally
 }
 
+// serviceTally holds the sums of count indexes, for each element of services.
+type serviceTally struct {
+	signal        record.Signal
+	services      interner
+	serviceCounts []statusCounts
+}
+
 // Flush hands the counts of t to their Scan.
 func (t *Tally) Flush() {
 	if t.scan == nil {
@@ -183,13 +190,12 @@ func (s *Scan) tallyRows(p *page, selected []uint16, tally *Tally) ([]uint16, er
 // ever. It may leave out rows that were scrubbed after they were counted. It adds some rows to
 // tally instead, whose ForEachService reports them.
 func (s *Scan) ForEachTallied(buffer *PageBuffer, tally *Tally, visit func(row *record.Row, count uint64) error) error {
-	f := s.file
+	counts, f := s.tally.counts, s.file
 	if s.indexed != nil {
 		if err := f.withSharedLock(func() error { return s.countFromIndex(buffer, tally, visit) }); err != nil {
 			return err
 		}
 	}
-	counts := s.tally.counts
 	if counts == nil {
 		return nil
 	}

@@ -118,10 +118,6 @@ func (r *countReader) listKeyRanges(signal record.Signal, seconds secondRange) [
 
 // listBlockSpans returns the sorted, disjoint spans of blocks that hold the sorted ranges, valid until the next call.
 func (r *countReader) listBlockSpans(table *timeTable, ranges []keyRange) ([]span, error) {
-	if len(ranges) == 1 && ranges[0] == (keyRange{0, secondLimit << zoneBits}) {
-		r.blockSpans = append(r.blockSpans[:0], span{0, table.Blocks.Count})
-		return r.blockSpans, nil
-	}
 	if r.fencesOffset != table.Fences.Offset {
 		var err error
 		if r.fences, err = r.appendAllCells(r.fences[:0], table.Fences.blockTable); err != nil {

@@ -9,9 +9,6 @@ import (
 // Reading the detail frame of a page takes as long as reading this many index blocks.
 const indexBlocksPerDetailFrame = 4
 
-// ForEachTraceID reads tracePageGroupLength pages together.
-const tracePageGroupLength = 8
-
 // isCandidateTrace reports whether the TraceID of a row with signal makes it a candidate.
 func (p *Predicate) isCandidateTrace(signal record.Signal, traceID [2]uint64, indexKey uint64) bool {
 	if p.Candidates == AnySubjectOrTrace || len(p.TraceHashes) == 0 || traceID == [2]uint64{} {
@@ -31,14 +28,17 @@ func hashRowTrace(signal record.Signal, traceID *[16]byte, indexKey uint64) uint
 	return record.HashTrace(traceID, indexKey)
 }
 
-// ForEachTraceID visits, a few pages at a time and without a lock, the trace IDs of the rows in offsets, except
+// ForEachTraceID visits, a page at a time and without a lock, the trace IDs of the rows in offsets, except
 // link rows. An ID may repeat. offsets.Through 0 is unbounded. ids is valid during the call, and an error ends the visits.
 func (f *File) ForEachTraceID(offsets Range, visit func(ids [][16]byte) error) error {
-	v := verifier{window: readWindow{file: f}}
+	var p page
 	var ids [][16]byte
 	header, scan := f.Header(), f.NewScan(&Selection{Offsets: offsets}, nil, nil)
 	offsets, coversOffsets := scan.selection.GetOffsets(), scan.coversOffsets()
-	listIDs := func(p *page) error {
+	listIDs := func(number uint32, signal record.Signal) error {
+		if err := f.loadPage(&p, number, ColumnTraceID); err != nil || p.signal != signal {
+			return err
+		}
 		if coversOffsets {
 			for stored := p.getStoredTraceIDs(); len(stored) >= 16; stored = stored[16:] {
 				ids = append(ids, [16]byte(stored))
@@ -56,14 +56,9 @@ func (f *File) ForEachTraceID(offsets Range, visit func(ids [][16]byte) error) e
 		return err
 	}
 	for index, signal := range record.Signals {
-		for number := header.Signals[index].FirstPage; number < header.Signals[index].EndPage && offsets.Overlaps(header.Offsets); number += tracePageGroupLength {
+		for number := header.Signals[index].FirstPage; number < header.Signals[index].EndPage && offsets.Overlaps(header.Offsets); number++ {
 			ids = ids[:0]
-			err := v.verifyPages(number, min(number+tracePageGroupLength, header.Signals[index].EndPage), func(p *page) error {
-				if p.signal != signal {
-					return nil
-				}
-				return listIDs(p)
-			})
+			err := f.withSharedLock(func() error { return listIDs(number, signal) })
 			if err == nil && len(ids) > 0 {
 				err = visit(ids)
 			}

@@ -99,9 +99,3 @@ func measureSealedBlocks(data []byte, fileOffset int64) (sizeBytes int)
 //
 //go:noescape
 func findVectorServiceWords(block *[countBlockBytes]byte, service uint32) uint64
-
-// skipVectorMismatches returns an offset of text before which the non-empty pattern does not start. At that offset, its
-// first, middle and last byte match, or fewer than len(pattern)+31 bytes remain. It requires only hasVectors.
-//
-//go:noescape
-func skipVectorMismatches(text, pattern []byte) int

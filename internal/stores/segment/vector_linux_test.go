@@ -2,7 +2,6 @@ package segment
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"syscall"
@@ -30,20 +29,6 @@ func TestVectorLoopsReadNoUnmappedPage(t *testing.T) {
 		encoder.add(value)
 		if encoder.flush(); !bytes.Equal(encoder.values.text, value) || !slices.Equal(encoder.references, []uint64{referenceNew, 2}) {
 			t.Fatalf("stored %q with references %v, expected %q once", encoder.values.text, encoder.references, value)
-		}
-	}
-	for size := range 600 {
-		text := make([]byte, size)
-		for index := range text {
-			text[index] = byte(rand.N(2 + size%3))
-		}
-		for length := range min(size, 40) {
-			present := text[size-length:]
-			for _, pattern := range [][]byte{present, append(slices.Clone(present), 0)} {
-				if actual := containsText(copyToPageEnd(text), pattern); actual != bytes.Contains(text, pattern) {
-					t.Fatalf("containsText(%x, %x) = %t", text, pattern, actual)
-				}
-			}
 		}
 	}
 	for width := range maxPackedWidth {

@@ -20,5 +20,3 @@ func copyVectorStrings(_, _ *byte, _ []span) (count, size int) { panic("no vecto
 func measureSealedBlocks([]byte, int64) int { panic("no vector instructions") }
 
 func findVectorServiceWords(*[countBlockBytes]byte, uint32) uint64 { panic("no vector instructions") }
-
-func skipVectorMismatches(_, _ []byte) int { panic("no vector instructions") }

@@ -53,7 +53,7 @@ func (f *File) Verify(pace func(readBytes int) error) error {
 	})
 	header := f.Header()
 	for first := uint32(0); err == nil && first < header.Pages.Count; first += verifyChunkCount / 4 {
-		err = v.verifyPages(first, min(first+verifyChunkCount/4, header.Pages.Count), func(*page) error { return nil })
+		err = v.verifyPages(first, min(first+verifyChunkCount/4, header.Pages.Count))
 	}
 	kinds := [...]frameKind{frameSubjectIndex, frameTraceIndex, frameLinkIndex, frameServices, frameDictionary, frameDictionary, frameDictionary}
 	for index, table := range append([]blockTable{header.SubjectIndex, header.TraceIndex, header.LinkIndex, header.Counts.Services}, header.Dictionaries[:]...) {
@@ -99,8 +99,7 @@ func (v *verifier) verifyPart(list func() error, check func(index int, frames []
 	return err
 }
 
-// verifyPages calls visit, under the read lock, with each intact page in [first, end) that has rows.
-func (v *verifier) verifyPages(first, end uint32, visit func(*page) error) error {
+func (v *verifier) verifyPages(first, end uint32) error {
 	v.entries = v.entries[:0]
 	return v.verifyPart(func() error {
 		return v.window.file.forEachPageEntry(first, end, func(_ uint32, entry *pageEntry) {
@@ -112,10 +111,7 @@ func (v *verifier) verifyPages(first, end uint32, visit func(*page) error) error
 		if err := p.parseSummary(frames); err != nil {
 			return err
 		}
-		if err := p.parseDetail(frames[p.entry.summaryLength:]); err != nil {
-			return err
-		}
-		return visit(p)
+		return p.parseDetail(frames[p.entry.summaryLength:])
 	})
 }
 

@@ -123,10 +123,8 @@ type Manager struct {
 	mergeSlots    *semaphore.Weighted
 	backfillSlots *semaphore.Weighted
 	// planSlots leaves a quarter of the cores to other work while sweeps plan patches.
-	planSlots *semaphore.Weighted
-	// A paced sweep holds one of pacedPlanSlots while it plans a patch and while sweepThrottle delays it.
-	pacedPlanSlots *semaphore.Weighted
-	sweepThrottle  platform.Throttle
+	planSlots     *semaphore.Weighted
+	planSlotCount int64
 	// applySlots bounds the patches in the disk queue before a commit.
 	applySlots  *semaphore.Weighted
 	scrubBudget *rate.Limiter
@@ -138,7 +136,6 @@ type Manager struct {
 	mergeThrottle platform.Throttle
 	// These belong to YieldToCommits.
 	lastSlowCommitTime atomic.Pointer[time.Time]
-	overload           atomic.Pointer[overloadPeriod]
 	backgroundThrottle platform.Throttle
 
 	mutex sync.Mutex
@@ -156,17 +153,17 @@ func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Man
 			PageBytes: config.PageBytes, IndexKey: binary.LittleEndian.Uint64(config.IndexKey[:]), Pool: new(segment.Pool),
 			FindTokens: tombstones.BaseMatcher().SetSubjects,
 		},
-		cache:          segment.NewCache(config.CacheBytes),
-		fingerprints:   fingerprintCache{maxCount: maxListedTombstoneCount},
-		metrics:        newMetrics(env.Metrics),
-		descriptors:    &descriptorCache{filesystem: env.FS, maxCount: config.MaxOpenFileCount},
-		mergeSlots:     semaphore.NewWeighted(int64(config.MergeConcurrency)),
-		backfillSlots:  semaphore.NewWeighted(int64(config.MergeConcurrency)),
-		planSlots:      semaphore.NewWeighted(planSlotCount),
-		pacedPlanSlots: semaphore.NewWeighted(max(planSlotCount/3, 1)),
-		applySlots:     semaphore.NewWeighted(int64(max(platform.GetCoreCount()/2, 2))),
-		scrubBudget:    rate.NewLimiter(rate.Limit(config.ScrubBytesPerSecond), config.ScrubBytesPerSecond),
-		sets:           map[*Set]struct{}{},
+		cache:         segment.NewCache(config.CacheBytes),
+		fingerprints:  fingerprintCache{maxCount: maxListedTombstoneCount},
+		metrics:       newMetrics(env.Metrics),
+		descriptors:   &descriptorCache{filesystem: env.FS, maxCount: config.MaxOpenFileCount},
+		mergeSlots:    semaphore.NewWeighted(int64(config.MergeConcurrency)),
+		backfillSlots: semaphore.NewWeighted(int64(config.MergeConcurrency)),
+		planSlots:     semaphore.NewWeighted(planSlotCount),
+		planSlotCount: planSlotCount,
+		applySlots:    semaphore.NewWeighted(int64(max(platform.GetCoreCount()/2, 2))),
+		scrubBudget:   rate.NewLimiter(rate.Limit(config.ScrubBytesPerSecond), config.ScrubBytesPerSecond),
+		sets:          map[*Set]struct{}{},
 	}
 	m.registerGauges()
 	return m

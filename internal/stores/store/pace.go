@@ -2,6 +2,7 @@ package store
 
 import (
 	"io"
+	"runtime"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/platform"
@@ -84,7 +85,7 @@ func (y *yielder) yieldIfDue() {
 	if !time.Now().After(y.nextYieldTime) {
 		return
 	}
-	if platform.YieldIfContended(); y.manager != nil && (y.manager.IsIngesting() || y.manager.findRoundWork() != nil) {
+	if runtime.Gosched(); y.manager != nil && (y.manager.IsIngesting() || y.manager.findRoundWork() != nil) {
 		y.manager.mergeThrottle.ChargeWork(yieldInterval, max(float64(platform.GetCoreCount())/mergeCoreDivisor, minMergeCoreCount))
 		y.manager.YieldToCommits(yieldInterval)
 	}

@@ -64,32 +64,9 @@ func TestBackgroundWorkYieldsOnlyAfterASlowCommit(t *testing.T) {
 			}
 		}
 		expectDelay("without a slow commit", false)
-		manager.NoteSlowCommit(time.Millisecond)
+		manager.NoteSlowCommit()
 		expectDelay("after a slow commit", true)
 		time.Sleep(slowCommitHoldTime)
 		expectDelay("after slowCommitHoldTime", false)
-	})
-}
-
-func TestOverdueWorkYieldsToAnOverloadForALimitedTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		manager := openStore(t, vfs.NewMem(), newLedger(t), Config{}, Options{}).manager
-		expectLimit := func(name string, excess time.Duration, isExpected bool) {
-			manager.NoteSlowCommit(excess)
-			start, sweepCoreCount := time.Now(), manager.computeSweepCoreCount(time.Minute)
-			platform.RunConcurrently(platform.GetCoreCount(), platform.GetCoreCount(), func(int) { manager.YieldToOverload(10 * time.Millisecond) })
-			if delay := time.Since(start); (delay > 0) != isExpected || (sweepCoreCount < float64(platform.GetCoreCount())) != isExpected {
-				t.Errorf("%s, work waited for %v and a sweep gets %v cores; limits are expected: %v", name, delay, sweepCoreCount, isExpected)
-			}
-		}
-		expectLimit("after a slow commit", overloadExcess/2, false)
-		expectLimit("at the start of an overload", overloadExcess, true)
-		for range 5 * overloadDoublingTime / time.Second {
-			time.Sleep(time.Second)
-			manager.NoteSlowCommit(overloadExcess)
-		}
-		expectLimit("in a lasting overload", overloadExcess, false)
-		time.Sleep(overloadResetTime)
-		expectLimit("in the next overload", overloadExcess, true)
 	})
 }

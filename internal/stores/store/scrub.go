@@ -46,9 +46,8 @@ type scrubRun struct {
 	pending []*fileScrub
 	// firstErr is the first error that has ended one scrub only.
 	firstErr error
-	// If isPaced is set, the planning yields to ingest according to the time since start.
-	isPaced bool
-	start   time.Time
+	// Before pacedUntil, the planning yields to ingest.
+	pacedUntil time.Time
 }
 
 // withScrubSlot calls scrub while it holds scrubSlot and no redo batch is pending.
@@ -101,9 +100,10 @@ func (s *Set) applyNextPatches(ctx context.Context, run *scrubRun) error {
 			next = append(next, f)
 		}
 	}
+	isPaced := s.manager.IsIngesting() && time.Now().Before(run.pacedUntil)
 	runConcurrently(len(next), func(index int) {
 		if f := next[index]; index == 0 || !isFull() {
-			if f.err = s.planPatch(ctx, f, run, index == 0, isFull); f.patch != nil {
+			if f.err = s.planPatch(ctx, f, isPaced, isFull); f.patch != nil {
 				batchBytes.Add(int64(f.patch.SizeBytes()))
 			}
 		}
@@ -132,15 +132,14 @@ func (s *Set) applyNextPatches(ctx context.Context, run *scrubRun) error {
 }
 
 // planPatch examines pages of f until it has a patch, none is left or isBatchFull returns true.
-// The first scrub of a batch always examines some.
-func (s *Set) planPatch(ctx context.Context, f *fileScrub, run *scrubRun, isFirst bool, isBatchFull func() bool) (err error) {
+func (s *Set) planPatch(ctx context.Context, f *fileScrub, isPaced bool, isBatchFull func() bool) (err error) {
 	if f.scrub == nil {
 		if f.scrub, err = f.entry.file.NewScrub(f.erased); err == nil && f.storesStamp {
 			f.scrub.RecordStamp(f.stamp)
 		}
 	}
 	for err == nil && !f.scrub.IsDone() {
-		err = s.manager.planNextPatch(ctx, f, run, func() bool { return !isFirst && isBatchFull() })
+		err = s.manager.planNextPatch(ctx, f, isPaced)
 		if f.patch != nil || isBatchFull() {
 			break
 		}

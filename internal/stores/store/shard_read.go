@@ -73,19 +73,3 @@ func (s *ShardSelector) tryOpenSnapshot(c Shard, round uint64) (_ *Snapshot, uns
 	pinLocked(entries)
 	return &Snapshot{chain: c.Chain, start: c.start, through: round, entries: entries, isLocated: len(s.filter.keys) == 1}, nil, nil
 }
-
-// SnapshotThroughAttempt is SnapshotThrough, but also accepts the round of the attempt whose run the shard has.
-func (c Shard) SnapshotThroughAttempt(round uint64) (*Snapshot, error) {
-	c.set.mutex.Lock()
-	defer c.set.mutex.Unlock()
-	if run := c.attempt; run != nil && run.offsets == (Range{After: c.through, Through: round}) && !run.isCorrupt {
-		snapshot := c.newSnapshotLocked(c.through)
-		pinLocked([]*entry{run})
-		snapshot.entries, snapshot.through = append(slices.Clip(snapshot.entries), run), round
-		return snapshot, nil
-	}
-	if err := c.checkCutLocked(round); err != nil {
-		return nil, err
-	}
-	return c.newSnapshotLocked(round), nil
-}

@@ -14,9 +14,6 @@ import (
 // maxPlanPageCount bounds a Plan at 160 MiB, or about 1.5 billion rows.
 const maxPlanPageCount = 4 << 20
 
-// A shard of an open window has up to about typicalRunCount segments.
-const typicalRunCount = 128
-
 // A lookup that takes slowLookupDuration for each segment is waiting for the disk.
 const slowLookupDuration = 100 * time.Microsecond
 
@@ -84,19 +81,9 @@ type SegmentRef struct {
 // offset order, so that a caller can plan a large store one range of offsets at a time.
 func (s *Snapshot) ListSegments(selection Selection, view *tombstone.View) ([]SegmentRef, error) {
 	entries, err := s.locateEntries(&selection)
-	var segments []SegmentRef
-	probe := selection.NewServiceProbe()
-	if len(selection.ServiceNames) == 0 {
-		segments = make([]SegmentRef, 0, len(entries))
-	} else {
-		files := make([]*segment.File, 0, typicalRunCount)
-		for _, e := range entries {
-			files = append(files, e.file)
-		}
-		probe.PrefetchBounds(files)
-	}
+	segments := make([]SegmentRef, 0, len(entries))
 	for _, e := range entries {
-		maxRowCount := probe.BoundRows(e.file)
+		maxRowCount := e.file.BoundServiceRows(&selection)
 		if maxRowCount == 0 {
 			continue
 		}
@@ -139,15 +126,13 @@ func (s *Snapshot) findEntries(selection *Selection) ([]*entry, error) {
 			return nil, newCorruptRangeError(corrupt)
 		}
 	}
-	// In two loops, the cache misses of the headers overlap.
-	entries := make([]*entry, 0, typicalRunCount)
+	var entries []*entry
 	for _, e := range s.entries {
-		if e.offsets.Overlaps(selection.Offsets) && e.file.Header().HasRows(selection.Signal) {
+		if e.offsets.Overlaps(selection.Offsets) && selection.CanMatch(e.file.Header()) {
 			entries = append(entries, e)
 		}
 	}
-	entries = slices.DeleteFunc(entries, func(e *entry) bool { return !selection.CanMatch(e.file.Header()) })
-	return append([]*entry(nil), entries...), nil
+	return entries, nil
 }
 
 // PageRef names one page of a Plan.
@@ -191,7 +176,7 @@ func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error
 	if selection.Subject != nil {
 		indexedSubject = newSubjectPredicate(view, *selection.Subject)
 	}
-	getMask := func(index int) (mask *segment.Predicate, err error) {
+	for index, e := range entries {
 		scope, isKnown := scopes[sequences[index]]
 		if !isKnown {
 			if scope, err = s.chain.set.manager.newErasureScope(view, sequences[index]); err != nil {
@@ -199,22 +184,11 @@ func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error
 			}
 			scopes[sequences[index]] = scope
 		}
-		if mask = scope.getEntryPredicate(entries[index]); changes[index].RuleChange != nil {
-			mask = extendErasurePredicate(view, mask, changes[index])
-		}
-		return mask, nil
-	}
-	// Most files have no page for a lookup, so they need no mask.
-	isLookup := selection.Subject != nil || selection.TraceID != nil
-	for index, e := range entries {
-		subject, change := indexedSubject, changes[index]
-		if subject != nil && change.RuleChange != nil && (selection.SubjectKey == "" || change.added.ProbesKey(selection.SubjectKey)) {
-			subject = extendPredicate(subject, change, subject.MatchSubjects)
-		}
-		var mask *segment.Predicate
-		if !isLookup {
-			if mask, err = getMask(index); err != nil {
-				return nil, err
+		subject, mask := indexedSubject, scope.getEntryPredicate(e)
+		if change := changes[index]; change.RuleChange != nil {
+			mask = extendErasurePredicate(view, mask, change)
+			if subject != nil && (selection.SubjectKey == "" || change.added.ProbesKey(selection.SubjectKey)) {
+				subject = extendPredicate(subject, change, subject.MatchSubjects)
 			}
 		}
 		scans[index].scan = e.file.NewScan(&selection, subject, mask)
@@ -226,13 +200,6 @@ func (s *Snapshot) Plan(selection Selection, view *tombstone.View) (*Plan, error
 		}
 		runConcurrently(end-first, func(index int) { scans[first+index].listPages() })
 		for index := first; index < end; index++ {
-			if isLookup && len(scans[index].pages) > 0 {
-				mask, err := getMask(index)
-				if err != nil {
-					return nil, err
-				}
-				scans[index].scan.MaskLookup(mask)
-			}
 			if err := plan.addScan(entries[index], &scans[index]); err != nil {
 				return nil, err
 			}

@@ -91,7 +91,6 @@ func runWithStore(t *testing.T, config Config, options Options, test func(t *tes
 			}
 			return nil
 		})), f.ledger, config, options)
-		synctest.Wait() // test may change a limit that the first run of a task reads.
 		test(t, f)
 	})
 }
@@ -489,7 +488,6 @@ func TestBackfillRewritesOnlySegmentsWhoseSubjectsChange(t *testing.T) {
 func TestSweepHandlesMoreTombstonesThanItLists(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 		f.append(2, 10)
-		synctest.Wait() // The sweep that the append has started reads maxCount.
 		f.manager.fingerprints.maxCount = 10
 		var digests []record.SubjectDigest
 		for _, row := range f.rows[:300] {
@@ -499,10 +497,7 @@ func TestSweepHandlesMoreTombstonesThanItLists(t *testing.T) {
 		recordtest.RequireSameRows(t, scanStore(t, f.Store, Selection{}), f.listSurvivors())
 		settle()
 		f.requireScrubbed()
-		if slices.ContainsFunc(f.manager.fingerprints.tombstones.entries, func(cached *cachedList[tombstoneList]) bool {
-			list, err := cached.get()
-			return err != nil || len(list.subjects.hashes) > 0
-		}) {
+		if slices.ContainsFunc(f.manager.fingerprints.lists, func(list *tombstoneList) bool { return len(list.subjects.hashes) > 0 }) {
 			t.Fatalf("%d tombstones were listed, expected a scan of the rows with subjects", len(digests))
 		}
 	})

@@ -20,8 +20,6 @@ const (
 	// maxSweepPause, so that frequent erasures share a sweep. A new segment does not wait.
 	sweepPauseFactor = 3
 	maxSweepPause    = 2 * time.Second
-	// Beside ingest the pause may last until maxSweepPeriod after the start of the sweep.
-	maxSweepPeriod = 20 * time.Second
 	// A sweep ends at a weight of minSweepWeight. While more is waiting, that weight grows by up to
 	// maxSweepGrowthFactor until a sweep takes targetSweepTime. It never shrinks below, because each sweep has
 	// a fixed cost. Only sweeps of thousands of erasures find several in a block, whose indexes they share.
@@ -37,9 +35,6 @@ type sweepProgress struct {
 	nextTime time.Time
 	// weight is that of the next sweep, unless it is below minSweepWeight.
 	weight int
-	// backlogStart, unless zero, is the start of the first of the consecutive sweeps that have left
-	// tombstones waiting. The next sweep continues their pacing, instead of starting at the smallest share.
-	backlogStart time.Time
 	// stepCount is the result of CountSweepSteps. Every sweep adds to it.
 	stepCount atomic.Uint64
 }
@@ -91,9 +86,8 @@ func (s *Set) runSweep(ctx context.Context) (time.Duration, error) {
 	}
 	pinLocked(entries)
 	s.mutex.Unlock()
-	pacingStart := cmp.Or(progress.backlogStart, start)
-	progress.backlogStart = time.Time{}
-	err := s.sweepPaced(ctx, entries, view, pacingStart)
+	err := s.sweep(ctx, entries, view)
+	s.unpin(entries)
 	delay, locatorErr := s.scrubRemovedMembers(ctx, view)
 	err = errors.Join(err, locatorErr)
 	elapsed := time.Since(start)
@@ -102,28 +96,15 @@ func (s *Set) runSweep(ctx context.Context) (time.Duration, error) {
 		return never, err
 	case view != progress.view:
 		progress.weight = int(time.Duration(weight) * targetSweepTime / max(elapsed, targetSweepTime/maxSweepGrowthFactor))
-		progress.backlogStart = pacingStart
 		return 0, nil
 	case !isPaused && len(entries) > 0:
-		progress.nextTime = time.Now().Add(computeSweepPause(elapsed, s.manager.IsIngesting()))
+		progress.nextTime = time.Now().Add(min(sweepPauseFactor*elapsed, maxSweepPause))
 	}
-	// One sweep takes all erasures of a long pause.
-	if progress.weight = 0; s.manager.IsIngesting() {
-		progress.weight = minSweepWeight * maxSweepGrowthFactor
-	}
+	progress.weight = 0
 	if view.Stamp() != s.manager.tombstones.View().Stamp() {
 		delay = min(delay, time.Until(progress.nextTime))
 	}
 	return delay, nil
-}
-
-// computeSweepPause returns how long newer tombstones wait after a sweep that took elapsed.
-func computeSweepPause(elapsed time.Duration, isIngesting bool) time.Duration {
-	limit := maxSweepPause
-	if isIngesting {
-		limit = max(limit, maxSweepPeriod-elapsed)
-	}
-	return min(sweepPauseFactor*elapsed, limit)
 }
 
 // limitSweep truncates view at the first ledger entry that brings those after sequence to weight.
@@ -166,34 +147,6 @@ func (s *Set) scrubEntry(ctx context.Context, e *entry, minimum watermark.Stamp)
 // is safe: a patch is planned on the current content, and only a backfill adds candidate
 // pages, which it scrubs to a view that is at least as new.
 func (s *Set) sweep(ctx context.Context, entries []*entry, view *tombstone.View) error {
-	return s.runScrubs(ctx, entries, view, &scrubRun{}, func() {})
-}
-
-// sweepPaced is sweep for a caller that no request waits for, and unpins entries. A
-// file that is retired before its turn is left to be removed, unless a reader pins it.
-func (s *Set) sweepPaced(ctx context.Context, entries []*entry, view *tombstone.View, pacingStart time.Time) error {
-	run, isUnpinned := &scrubRun{isPaced: true, start: pacingStart}, map[*entry]bool{}
-	err := s.runScrubs(ctx, entries, view, run, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if len(s.retired) == 0 {
-			return
-		}
-		run.pending = slices.DeleteFunc(run.pending, func(f *fileScrub) bool {
-			if !f.entry.isRetired || f.entry.pinCount > 1 || f.hasPatched {
-				return false
-			}
-			f.entry.pinCount, isUnpinned[f.entry] = 0, true
-			s.wakeup.Notify()
-			return true
-		})
-	})
-	s.unpin(slices.DeleteFunc(entries, func(e *entry) bool { return isUnpinned[e] }))
-	return err
-}
-
-// runScrubs implements sweep. beforeBatch may remove pending scrubs of run.
-func (s *Set) runScrubs(ctx context.Context, entries []*entry, view *tombstone.View, run *scrubRun, beforeBatch func()) error {
 	if len(entries) > 0 {
 		defer s.manager.metrics.addBusyTime(operationScrub, time.Now())
 	}
@@ -201,19 +154,19 @@ func (s *Set) runScrubs(ctx context.Context, entries []*entry, view *tombstone.V
 	if err != nil {
 		return err
 	}
-	run.pending = scrubs
+	run := scrubRun{pending: scrubs, pacedUntil: time.Now().Add(maxPacedSweepTime)}
 	// A pending redo batch is retried even if there is nothing else to do.
 	err = s.withScrubSlot(ctx, func() error {
 		s.raiseStamps(unaffected)
 		return nil
 	})
-	for beforeBatch(); err == nil && len(run.pending) > 0; beforeBatch() {
+	for err == nil && len(run.pending) > 0 {
 		if err = s.scrubSlot.Acquire(ctx, 1); err != nil {
 			break
 		}
 		// The scrubs are sorted by their stamps.
 		oldest, _ := s.getEntryState(run.pending[0].entry)
-		err = s.applyNextPatches(ctx, run)
+		err = s.applyNextPatches(ctx, &run)
 		s.scrubSlot.Release(1)
 		if current := s.Status(); cmp.Or(err, run.firstErr, current.Err) == nil && oldest.Sequence <= current.Scrubbed.Sequence {
 			s.sweeps.stepCount.Add(1)
@@ -239,8 +192,6 @@ func (s *Set) listScrubs(entries []*entry, view *tombstone.View) (scrubs, unaffe
 		if err != nil {
 			return nil, nil, err
 		}
-		// The oldest files come last, because they may be retired by then.
-		slices.SortFunc(bySequence[sequence], func(first, second *entry) int { return cmp.Compare(second.id, first.id) })
 		for _, e := range bySequence[sequence] {
 			erased := s.trackRemovals(view, filter.narrowPredicate(e, scope.getEntryPredicate(e)))
 			f := &fileScrub{entry: e, erased: erased, stamp: watermark.Stamp{Sequence: view.Stamp().Sequence}}

@@ -15,8 +15,8 @@ import (
 const (
 	// maxListedTombstoneCount bounds a list of fingerprints or trace hashes at 8 MiB.
 	// Beyond it, each row with a subject or a trace is checked against the tombstone set.
-	maxListedTombstoneCount = 1 << 20
-	cachedListCount         = 4
+	maxListedTombstoneCount    = 1 << 20
+	cachedFingerprintListCount = 4
 )
 
 // hashList is a set of at most a limit of hashes.
@@ -53,20 +53,11 @@ func (t *regroupedTrace) extend(erased *tombstone.Link) {
 	t.first, t.last = min(t.first, erased.FirstRound), max(t.last, erased.LastRound)
 }
 
-// sequenceRange is the ledger entries (after, through].
-type sequenceRange struct{ after, through uint64 }
-
-// tombstoneList holds the index keys of the tombstones and link tombstones of a sequenceRange.
+// tombstoneList holds the index keys of the tombstones and link tombstones in (after, through].
 type tombstoneList struct {
-	// subjects includes linkList.owners.
-	subjects hashList
-	*linkList
-}
-
-// linkList holds the index keys of the link tombstones of a sequenceRange.
-type linkList struct {
-	// owners holds those that the link tombstones settle.
-	owners, traces hashList
+	after, through uint64
+	// subjects includes the owners that the link tombstones settle.
+	subjects, traces hashList
 	// Only regrouped can match in the rounds through committedRound. listed spans their rounds, and unlisted those of the traces beyond the limit.
 	committedRound   layout.Round
 	regrouped        []regroupedTrace
@@ -75,40 +66,34 @@ type linkList struct {
 	tracesByRounds sync.Map
 }
 
-func readTombstoneList(view *tombstone.View, after uint64, links *linkList, limit int) (*tombstoneList, error) {
-	l := &tombstoneList{linkList: links}
-	if l.subjects.isOverflowed = links.owners.isOverflowed || view.CountAfter(after) > limit; l.subjects.isOverflowed {
-		return l, nil
-	}
-	l.subjects.hashes = slices.Clone(links.owners.hashes)
-	err := view.ForEachAfter(after, func(digest record.SubjectDigest) { l.subjects.add(segment.FingerprintSubject(digest), limit) })
-	l.subjects.sortDistinct()
-	return l, err
-}
-
-func readLinkList(view *tombstone.View, after uint64, limit int) (*linkList, error) {
-	l := &linkList{committedRound: math.MaxUint64}
+func readTombstoneList(view *tombstone.View, after uint64, limit int) (*tombstoneList, error) {
+	l := &tombstoneList{after: after, through: view.Stamp().Sequence, committedRound: math.MaxUint64}
 	l.listed.first, l.unlisted.first = math.MaxUint64, math.MaxUint64
-	addOwner := func(owner record.Owner) { l.owners.add(segment.FingerprintSubject(owner.Digest), limit) }
+	addSubject := func(digest record.SubjectDigest) { l.subjects.add(segment.FingerprintSubject(digest), limit) }
+	if l.subjects.isOverflowed = view.CountAfter(after) > limit; !l.subjects.isOverflowed {
+		if err := view.ForEachAfter(after, addSubject); err != nil {
+			return nil, err
+		}
+	}
 	if view.CountLinksAfter(after) > 0 {
-		addOwner(link.NewPendingMarker(0, 0))
+		addSubject(link.NewPendingMarker(0, 0).Digest)
 	}
 	var lastOwner record.Owner
 	err := view.ForEachLinkAfter(after, func(erased *tombstone.Link) {
 		if erased.Owner != lastOwner && link.GetKind(erased.Owner) == link.Subject {
 			lastOwner = erased.Owner
-			addOwner(lastOwner)
+			addSubject(lastOwner.Digest)
 		}
 		if !erased.IsShared {
 			l.addTrace(erased, limit)
 		}
 	})
-	l.owners.sortDistinct()
+	l.subjects.sortDistinct()
 	l.traces.sortDistinct()
 	return l, err
 }
 
-func (l *linkList) addTrace(erased *tombstone.Link, limit int) {
+func (l *tombstoneList) addTrace(erased *tombstone.Link, limit int) {
 	l.traces.add(erased.Trace.Hash(), limit)
 	l.committedRound = min(l.committedRound, erased.CommittedRound)
 	switch {
@@ -122,7 +107,7 @@ func (l *linkList) addTrace(erased *tombstone.Link, limit int) {
 }
 
 // selectTraces returns those of l.traces that can have a row without its owner in rounds.
-func (l *linkList) selectTraces(rounds Range) *hashList {
+func (l *tombstoneList) selectTraces(rounds Range) *hashList {
 	if rounds.Through > uint64(l.committedRound) || l.unlisted.overlaps(rounds) {
 		return &l.traces
 	}
@@ -143,60 +128,30 @@ func (l *linkList) selectTraces(rounds Range) *hashList {
 	return selected
 }
 
-// listCache keeps the cachedListCount lists that were used last. Concurrent calls for one range share its read.
-type listCache[List any] struct {
-	mutex   sync.Mutex
-	entries []*cachedList[List]
-}
-
-type cachedList[List any] struct {
-	sequences sequenceRange
-	get       func() (*List, error)
-}
-
-func (c *listCache[List]) getList(sequences sequenceRange, read func() (*List, error)) (*List, error) {
-	var cached *cachedList[List]
-	c.mutex.Lock()
-	if index := slices.IndexFunc(c.entries, func(e *cachedList[List]) bool { return e.sequences == sequences }); index >= 0 {
-		cached = c.entries[index]
-		c.entries = slices.Delete(c.entries, index, index+1)
-	} else {
-		cached = &cachedList[List]{sequences, sync.OnceValues(read)}
-	}
-	c.entries = slices.Insert(c.entries[:min(len(c.entries), cachedListCount-1)], 0, cached)
-	c.mutex.Unlock()
-	list, err := cached.get()
-	if err != nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.entries = slices.DeleteFunc(c.entries, func(e *cachedList[List]) bool { return e == cached })
-	}
-	return list, err
-}
-
 // fingerprintCache shares the newest lists between the stores and readers of a node.
 type fingerprintCache struct {
 	// maxCount is maxListedTombstoneCount, or less in a test.
-	maxCount   int
-	tombstones listCache[tombstoneList]
-	// The ranges of links end at link entries, so an erasure without one does not outdate them.
-	links listCache[linkList]
+	maxCount int
+
+	mutex sync.Mutex
+	lists []*tombstoneList
 }
 
 func (c *fingerprintCache) getList(view *tombstone.View, after uint64) (*tombstoneList, error) {
-	return c.tombstones.getList(sequenceRange{after, view.Stamp().Sequence}, func() (*tombstoneList, error) {
-		links, err := c.getLinks(view, after)
-		if err != nil {
-			return nil, err
+	c.mutex.Lock()
+	for _, list := range c.lists {
+		if list.after == after && list.through == view.Stamp().Sequence {
+			c.mutex.Unlock()
+			return list, nil
 		}
-		return readTombstoneList(view, after, links, c.maxCount)
-	})
-}
-
-func (c *fingerprintCache) getLinks(view *tombstone.View, after uint64) (*linkList, error) {
-	read := func() (*linkList, error) { return readLinkList(view, after, c.maxCount) }
-	if view.CountLinksAfter(after) == 0 {
-		return read()
 	}
-	return c.links.getList(sequenceRange{view.Truncate(after).LastLinkSequence(), view.LastLinkSequence()}, read)
+	c.mutex.Unlock()
+	list, err := readTombstoneList(view, after, c.maxCount)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lists = slices.Insert(c.lists[:min(len(c.lists), cachedFingerprintListCount-1)], 0, list)
+	return list, nil
 }

@@ -58,20 +58,3 @@ func BenchmarkLinkTombstones(b *testing.B) {
 		})
 	}
 }
-
-// BenchmarkLinkLookupInABurst reads entries in which an owner has 3 traces, each with rounds.
-func BenchmarkLinkLookupInABurst(b *testing.B) {
-	set, err := Open(platform.NewSystemEnv(), b.TempDir(), [32]byte{})
-	require.NoError(b, err)
-	defer set.Close()
-	delta := makeLinkDelta(0, 300, MaxEntryLinkCount)
-	for index := range delta.Links {
-		delta.Links[index].Erasure, delta.Links[index].FirstRound, delta.Links[index].LastRound = uint64(10_000_000+index/3), 80, 81
-	}
-	require.NoError(b, set.Apply(delta))
-	for b.Loop() {
-		if found, err := set.View().FindLinks(delta.Links[rand.IntN(len(delta.Links))].Trace); len(found) == 0 {
-			b.Fatalf("FindLinks() finds nothing: %v", err)
-		}
-	}
-}

@@ -72,8 +72,8 @@ func (v *View) scanLinksAfter(sequence uint64, visit func(entry []Link) bool) er
 }
 
 // readEntry is entryReader.readLinks, with no tombstones for an entry that has expired meanwhile.
-func (v *View) readEntry(reader *entryReader, entry *linkEntry, trace *record.TraceDigest) ([]Link, error) {
-	links, err := reader.readLinks(entry, trace)
+func (v *View) readEntry(reader *entryReader, entry *linkEntry, required []byte) ([]Link, error) {
+	links, err := reader.readLinks(entry, required)
 	if errors.Is(err, errClosed) && entry.sequence <= v.ExpiredLinkSequence() {
 		return nil, nil
 	}
@@ -123,11 +123,15 @@ func (v *View) readCandidates(result *cachedLinks, state *linkState, entryNumber
 		if number < state.firstEntry || number >= result.endEntry {
 			continue
 		}
-		links, err := v.readEntry(reader, &state.entries[number-state.firstEntry], &result.trace)
+		links, err := v.readEntry(reader, &state.entries[number-state.firstEntry], result.trace[:])
 		if err != nil {
 			return err
 		}
-		result.links = append(result.links, links...)
+		for index := range links {
+			if links[index].Trace == result.trace {
+				result.links = append(result.links, links[index])
+			}
+		}
 	}
 	return nil
 }

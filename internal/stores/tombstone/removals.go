@@ -3,7 +3,6 @@ package tombstone
 import (
 	"encoding/binary"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 
@@ -99,43 +98,28 @@ func (r *Removals) MarkIncomplete(sequence uint64) {
 }
 
 // Collect forgets the erasures through after, which are completed, and returns the rows of those in (after, through].
-// Beyond maxIDCount in all, it omits omittedCount IDs of the largest, but leaves each at least one.
+// Beyond maxIDCount in all, it truncates each to an equal share, and to no fewer than one.
 // The erasures through incompleteThrough may have removed other rows.
-func (r *Removals) Collect(after, through uint64, maxIDCount int) (result map[uint64]RemovedRows, incompleteThrough uint64, omittedCount int) {
+func (r *Removals) Collect(after, through uint64, maxIDCount int) (result map[uint64]RemovedRows, incompleteThrough uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.completedThrough = max(r.completedThrough, after)
-	result = map[uint64]RemovedRows{}
+	result, idCount := map[uint64]RemovedRows{}, 0
 	maps.DeleteFunc(r.bySequence, func(sequence uint64, rows *RemovedRows) bool {
 		if sequence <= after {
 			r.idCount -= len(rows.IDs)
 		} else if sequence <= through {
 			r.compactLocked(rows)
-			result[sequence] = *rows
+			result[sequence], idCount = *rows, idCount+len(rows.IDs)
 		}
 		return sequence <= after
 	})
-	shareCount := computeShareCount(result, maxIDCount)
 	for sequence, rows := range result {
-		keptCount := min(len(rows.IDs), shareCount)
-		omittedCount += len(rows.IDs) - keptCount
+		keptCount := len(rows.IDs)
+		if idCount > maxIDCount {
+			keptCount = min(keptCount, max(maxIDCount/len(result), 1))
+		}
 		result[sequence] = RemovedRows{IDs: slices.Clone(rows.IDs[:keptCount]), IsTruncated: rows.IsTruncated || keptCount < len(rows.IDs)}
 	}
-	return result, max(r.incompleteThrough, r.completedThrough), omittedCount
-}
-
-// computeShareCount returns the most IDs that each of erasures may keep for a total of maxIDCount, and at least 1.
-func computeShareCount(erasures map[uint64]RemovedRows, maxIDCount int) int {
-	idCounts := make([]int, 0, len(erasures))
-	for _, rows := range erasures {
-		idCounts = append(idCounts, len(rows.IDs))
-	}
-	slices.Sort(idCounts)
-	for index, idCount := range idCounts {
-		if shareCount := maxIDCount / (len(idCounts) - index); idCount > shareCount {
-			return max(shareCount, 1)
-		}
-		maxIDCount -= idCount
-	}
-	return math.MaxInt
+	return result, max(r.incompleteThrough, r.completedThrough)
 }

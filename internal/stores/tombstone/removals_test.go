@@ -16,7 +16,7 @@ func TestRemovalsCountEachRowOnceWithinTheirLimits(t *testing.T) {
 	removals := &Removals{bySequence: map[uint64]*RemovedRows{}}
 	expectRows := func(after, sequence uint64, maxIDCount, expectedCount int, expectedTruncated bool) {
 		t.Helper()
-		collected, _, _ := removals.Collect(after, sequence, maxIDCount)
+		collected, _ := removals.Collect(after, sequence, maxIDCount)
 		if rows := collected[sequence]; len(rows.IDs) != expectedCount || rows.IsTruncated != expectedTruncated {
 			t.Errorf("erasure %d has %d IDs and IsTruncated %t, expected %d and %t", sequence, len(rows.IDs), rows.IsTruncated, expectedCount, expectedTruncated)
 		}
@@ -39,8 +39,4 @@ func TestRemovalsCountEachRowOnceWithinTheirLimits(t *testing.T) {
 	if expectRows(3, 4, 1000, 100, false); removals.idCount != 100 {
 		t.Errorf("idCount = %d, expected 100", removals.idCount)
 	}
-
-	// The largest erasure gets what the others leave.
-	addRows(removals, 5, 1000)
-	expectRows(3, 5, 1000, 900, true)
 }

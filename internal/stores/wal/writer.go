@@ -30,8 +30,6 @@ type writer struct {
 	directory string
 	onSync    func()
 	onDurable func(position uint64)
-	// frameHeader is the scratch space of writeFrame, where a local array would escape to the heap.
-	frameHeader [frameHeaderBytes]byte
 
 	// sequence is the number of the newest file with content. file is nil if
 	// that file was written before Open.
@@ -71,7 +69,8 @@ func (w *writer) writeFrame(ctx context.Context, written frame) error {
 	if w.buffer == nil {
 		w.buffer = make([]byte, 0, bufferBytes)
 	}
-	for _, data := range [...][]byte{written.appendHeader(w.frameHeader[:0]), written.payload} {
+	var header [frameHeaderBytes]byte
+	for _, data := range [...][]byte{written.appendHeader(header[:0]), written.payload} {
 		for len(data) > 0 {
 			count := min(len(data), bufferBytes-len(w.buffer))
 			w.buffer, data = append(w.buffer, data[:count]...), data[count:]

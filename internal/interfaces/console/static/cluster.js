@@ -9,9 +9,8 @@ const maxRowCount = 50;
 const conditions = {
   safe: ["good", "Data is safe"], degraded: ["warning", "Data is intact, with fewer copies"], unavailable: ["bad", "Some data is unavailable"], lost: ["warning", "Some data was lost"],
   accepted: ["good", "Writes are accepted"], partly_refused: ["bad", "Some writes are refused"], refused: ["bad", "Writes are refused"],
-  unknown: ["warning", "Not known yet"],
 };
-const nodeTones = { up: "good", down: "bad", unknown: "neutral", recovering: "warning", draining: "busy", decommissioned: "neutral" };
+const nodeTones = { up: "good", down: "bad", recovering: "warning", draining: "busy", decommissioned: "neutral" };
 
 function getNodeHealth(node) {
   const qualifier = node.state === "decommissioned" ? "" : node.quarantined ? ", quarantined" : node.replaced ? ", replaced" : "";
@@ -20,7 +19,6 @@ function getNodeHealth(node) {
 
 function getPartitionHealth(partition) {
   if (partition.unreadable) return ["bad", partition.leader ? "unreadable" : "unreadable, no leader"];
-  if (partition.unknown) return ["neutral", "unknown"];
   if (!partition.leader) return ["bad", "no leader"];
   return partition.under_replicated ? ["warning", "under-replicated"] : ["good", "healthy"];
 }

@@ -1,0 +1,112 @@
+package test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/loadtools/workload"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/test/harness"
+)
+
+// periodicMethods are called by time or for each segment, whatever the records name.
+var periodicMethods = []string{"controller.heartbeat", "membership.probe", "token.revocations", "partition.poll", "partition.probe_storage", "spill.fetch", "storage.wait_for_merge", "storage.fetch"}
+
+// maxPeriodicCallRate is the calls a second that the cluster may make of each of them.
+// One call for each batch exceeds it, as long as a batch takes less than 40 ms.
+const maxPeriodicCallRate = 20
+
+func TestTombstoneCheckMakesNoRPC(t *testing.T) {
+	const tombstoneCount, batchCount = 30_000, 100
+	cluster := harness.StartCluster(t, harness.Options{})
+	entry, load := cluster.Nodes[0], workload.New(workload.Config{Seed: 4})
+	var erasureID string
+	for first := workload.Rider(0); first < tombstoneCount; first += 1000 {
+		var request client.ErasureRequest
+		for rider := first; rider < first+1000; rider++ {
+			request.Subjects = append(request.Subjects, client.Subject{Key: workload.RiderKey, Value: load.RiderID(rider)})
+		}
+		erasureID = harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) { return entry.Client.FileErasure(ctx, request) }).ID
+	}
+	waitUntilErased(t, entry, erasureID)
+	// After a restart, the tombstones come from the disk of each node.
+	cluster.KillAll()
+	cluster.RestartAll()
+	sent := newSentRecords(workload.Config{Seed: 5})
+	sent.startTraffic(t, cluster.Nodes, 32, 0).waitUntilSent()
+
+	startedAt := time.Now()
+	before := readCallCounts(t, cluster.Nodes)
+	generator := load.NewGenerator(0)
+	var batch workload.Batch
+	var erasedCount, rejectedCount, attemptCount int64
+	isErased := func(rider workload.Rider) bool { return rider < tombstoneCount }
+	total := workload.NewTally(isErased)
+	for range batchCount {
+		generator.Next(&batch, time.Now())
+		single := workload.NewTally(isErased)
+		single.AddBatch(&batch)
+		total.AddBatch(&batch)
+		erasedCount += single.CountErased(batch.Signal, isErased)
+		ack := sendBatch(t, entry, client.Batch{Signal: client.Signal(batch.Signal.String()), Body: batch.Body})
+		rejectedCount, attemptCount = rejectedCount+ack.RejectedCount, attemptCount+int64(ack.AttemptCount)
+	}
+	// A record that only an earlier batch links is rejected once that link is discovered.
+	var linkedCount int64
+	for _, signal := range record.Signals {
+		linkedCount += total.CountErased(signal, isErased)
+	}
+	if rejectedCount < erasedCount || rejectedCount > linkedCount || erasedCount < 5000 {
+		t.Fatalf("%d records were rejected, expected the %d to %d of erased riders, and at least 5,000", rejectedCount, erasedCount, linkedCount)
+	}
+	after := readCallCounts(t, cluster.Nodes)
+	duration := time.Since(startedAt)
+	for method, count := range after {
+		var maxCount int64
+		if method == "partition.append" {
+			// Forwarding takes one call, or one for each log replica when the leader has changed.
+			maxCount = 3 * attemptCount
+		} else if slices.Contains(periodicMethods, method) {
+			maxCount = int64(maxPeriodicCallRate * (duration + time.Second).Seconds())
+		}
+		if count -= before[method]; count > maxCount {
+			t.Errorf("%s was called %d times while %d batches were checked in %v, expected at most %d", method, count, batchCount, duration, maxCount)
+		}
+	}
+}
+
+// readCallCounts returns the number of calls that nodes have made, by method.
+func readCallCounts(t *testing.T, nodes []*harness.Node) map[string]int64 {
+	t.Helper()
+	counts := map[string]int64{}
+	pattern := regexp.MustCompile(`(?m)^tombline_transport_calls_total\{method="(.+)"\} (\d+)$`)
+	for _, node := range nodes {
+		text := harness.Retry(t, func(ctx context.Context) ([]byte, error) {
+			request, err := node.Client.NewRequest(ctx, http.MethodGet, "/metrics", nil)
+			if err != nil {
+				return nil, err
+			}
+			response, err := node.Client.Do(request)
+			if err != nil {
+				return nil, err
+			}
+			defer response.Body.Close()
+			return io.ReadAll(response.Body)
+		})
+		for _, match := range pattern.FindAllStringSubmatch(string(text), -1) {
+			count, _ := strconv.ParseInt(match[2], 10, 64)
+			counts[match[1]] += count
+		}
+	}
+	if counts["controller.heartbeat"] == 0 {
+		t.Fatalf("call counts = %v, expected heartbeats among them", counts)
+	}
+	return counts
+}
