@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	protocolVersion = 2
+	protocolVersion = 3
 	headerBytes     = 13
 
 	// MaxPayloadBytes bounds an encoded request, response or message. It leaves

@@ -28,7 +28,7 @@ func encodeFrames(frames ...frame) []byte {
 func TestHelloEncoding(t *testing.T) {
 	localHello := hello{class: classMessages, id: 0x0102, address: "a:1", channel: "c"}
 	encoded := encodeFrames(frame{kind: frameHello, payload: encodeHello(localHello)})
-	expected := "\x10\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x00" + "\x02\x02\x02\x01\x00\x00\x00\x00\x00\x00\x03a:1\x01c"
+	expected := "\x10\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x00" + "\x03\x02\x02\x01\x00\x00\x00\x00\x00\x00\x03a:1\x01c"
 	if string(encoded) != expected {
 		t.Fatalf("hello frame = %q, expected %q", encoded, expected)
 	}

@@ -23,7 +23,8 @@ import (
 // therefore costs one fdatasync, needs no free space, and survives a torn write.
 // Each slot has a mirror, without which damage to the newer one would look like a rollback.
 const (
-	generationMagic     = "TLGEN\x00\x00\x02"
+	generationMagic     = "TLGEN\x00\x00\x03"
+	generationMagicV2   = "TLGEN\x00\x00\x02"
 	generationMagicV1   = "TLGEN\x00\x00\x01"
 	generationSlotBytes = 32 << 10
 	mirrorOffset        = 2 * generationSlotBytes
@@ -79,7 +80,7 @@ func decodeEntries[Key ~uint64](data []byte) map[Key]uint64 {
 
 // decodeGenerationSlot decodes the slot at the start of data, if it is intact.
 func decodeGenerationSlot(data []byte) (generationSlot, bool) {
-	if len(data) < slotHeaderBytes || !slices.Contains([]string{generationMagic, generationMagicV1}, string(data[:len(generationMagic)])) {
+	if len(data) < slotHeaderBytes || !slices.Contains([]string{generationMagic, generationMagicV2, generationMagicV1}, string(data[:len(generationMagic)])) {
 		return generationSlot{}, false
 	}
 	fields := data[len(generationMagic):]
@@ -133,11 +134,13 @@ func openGenerationFile(env platform.Env, path string, id cluster.NodeID) (*gene
 		return nil, err
 	}
 	g := &generationFile{env: env}
-	hasNewerVersion := false
+	hasNewerVersion, hasEarlierVersion := false, false
 	for slotData := range slices.Chunk(data, generationSlotBytes) {
 		const versionOffset = len(generationMagic) - 1
-		hasNewerVersion = hasNewerVersion || len(slotData) > versionOffset &&
-			string(slotData[:versionOffset]) == generationMagic[:versionOffset] && slotData[versionOffset] > generationMagic[versionOffset]
+		if len(slotData) > versionOffset && string(slotData[:versionOffset]) == generationMagic[:versionOffset] {
+			hasNewerVersion = hasNewerVersion || slotData[versionOffset] > generationMagic[versionOffset]
+			hasEarlierVersion = hasEarlierVersion || slotData[versionOffset] < generationMagic[versionOffset]
+		}
 		if slot, ok := decodeGenerationSlot(slotData); ok && slot.id == id && slot.generation >= g.slot.generation {
 			g.slot = slot
 		}
@@ -148,11 +151,12 @@ func openGenerationFile(env platform.Env, path string, id cluster.NodeID) (*gene
 	if g.slot.id != id {
 		return nil, fmt.Errorf("%s has %w for node %s", path, errNoIntactSlot, id)
 	}
-	// On a full disk, a file of version 1 stays without mirrors until the next start.
+	// No slot of an earlier version may stay, or that release would open the directory. On a full disk,
+	// the next two updates replace them, and a file of version 1 stays without mirrors until the next start.
 	g.hasMirrors = len(data) >= generationFileBytes
-	if !g.hasMirrors {
+	if !g.hasMirrors || hasEarlierVersion {
 		err := writeGenerationFile(env.FS, path, g.slot)
-		if g.hasMirrors = err == nil; err != nil && !errors.Is(err, syscall.ENOSPC) {
+		if g.hasMirrors = g.hasMirrors || err == nil; err != nil && !errors.Is(err, syscall.ENOSPC) {
 			return nil, err
 		}
 	}
