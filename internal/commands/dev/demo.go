@@ -43,6 +43,8 @@ type demo struct {
 	erasure *client.Erasure
 	// The records that were sent, those among them that name demoRider, and those in phone.
 	sentCount, riderCount, bufferedCount uint64
+	// linkedCount of the sent records name nobody, and are in a trace that names demoRider.
+	linkedCount uint64
 }
 
 // RunDemo ingests sample traffic, erases one rider, replays the buffer of that
@@ -81,18 +83,24 @@ func convertBatch(batch *workload.Batch) client.Batch {
 func (d *demo) ingest(ctx context.Context) error {
 	fmt.Fprintln(d.output, "Services send spans, logs and metrics.")
 	generator := d.workload.NewGenerator(0)
+	isDemoRider := func(rider workload.Rider) bool { return rider == demoRider }
+	tally := workload.NewTally(isDemoRider)
 	var batch workload.Batch
 	for batchCount := 0; batchCount < demoServiceBatchCount || d.riderCount == 0; batchCount++ {
 		generator.Next(&batch, time.Now())
 		if _, err := d.sender.Send(ctx, convertBatch(&batch)); err != nil {
 			return err
 		}
+		tally.AddBatch(&batch)
 		for _, rider := range batch.Riders {
 			d.sentCount++
 			if rider == demoRider {
 				d.riderCount++
 			}
 		}
+	}
+	for _, signal := range record.Signals {
+		d.linkedCount += uint64(tally.CountErased(signal, isDemoRider) - tally.CountNamed(signal, demoRider))
 	}
 	fmt.Fprintf(d.output, "   %d records are acknowledged, each on two disks.\n", d.sentCount)
 	if err := d.waitForCounts(ctx, d.sentCount, d.riderCount); err != nil {
@@ -152,7 +160,8 @@ func (d *demo) replay(ctx context.Context) error {
 
 func (d *demo) checkResult(ctx context.Context) error {
 	fmt.Fprintln(d.output, "What is left:")
-	if err := d.waitForCounts(ctx, d.sentCount-d.riderCount, 0); err != nil {
+	remainingCount := d.sentCount - d.riderCount - d.linkedCount
+	if err := d.waitForCounts(ctx, remainingCount, 0); err != nil {
 		return err
 	}
 	matchCount, err := d.auditDisks()
@@ -160,7 +169,8 @@ func (d *demo) checkResult(ctx context.Context) error {
 		return err
 	}
 	fmt.Fprintf(d.output, "   A query finds 0 records for the rider, and an audit of the disks %d matches.\n", matchCount)
-	fmt.Fprintf(d.output, "   The other %d records are intact.\n", d.sentCount-d.riderCount)
+	fmt.Fprintf(d.output, "   %d records that name nobody are gone with the rider's traces.\n", d.linkedCount)
+	fmt.Fprintf(d.output, "   The other %d records are intact.\n", remainingCount)
 	if matchCount != 0 {
 		return fmt.Errorf("the audit found %d matches, expected 0", matchCount)
 	}
