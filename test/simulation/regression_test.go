@@ -36,6 +36,8 @@ type scenario struct {
 	hasTwoStorageNodes bool
 	// hasDedicatedControllers leaves the controllers without another role.
 	hasDedicatedControllers bool
+	// hasDedicatedCollectors leaves the collectors without another role. With hasDedicatedControllers it adds two storage nodes.
+	hasDedicatedCollectors bool
 }
 
 var scenarios = map[string]scenario{
@@ -378,11 +380,14 @@ func (s scenario) listRoles() (roles [][]cluster.Role) {
 			if s.hasTwoStorageNodes && index > 0 {
 				nodeRoles = []cluster.Role{role, cluster.RoleQuery}
 			}
-			if s.hasDedicatedControllers && role == cluster.RoleController {
+			if s.hasDedicatedControllers && role == cluster.RoleController || s.hasDedicatedCollectors && role == cluster.RoleCollector {
 				nodeRoles = nodeRoles[:1]
 			}
 			roles = append(roles, nodeRoles)
 		}
+	}
+	if s.hasDedicatedControllers && s.hasDedicatedCollectors {
+		roles = append(roles, []cluster.Role{cluster.RoleStorage, cluster.RoleQuery}, []cluster.Role{cluster.RoleStorage, cluster.RoleQuery})
 	}
 	return roles
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/commands/inspect"
 	"github.com/torvik/tombline/internal/loadtools/verify"
@@ -88,8 +90,11 @@ func (i injector) deleteExports(c *client.Client) {
 }
 
 // waitForRetention follows the workload. Among faults, each record must keep two copies for the
-// retention after it was sent, and then leave every query and every disk.
-func (i injector) waitForRetention() {
+// retention after it was sent, and then leave every query and every disk. Unless keepsExports, so must each link shard.
+func (i injector) waitForRetention(keepsExports bool) {
+	if !keepsExports {
+		i.deleteExports(i.listMachines()[0].newClient())
+	}
 	i.sleep(i.config.Retention - 10*time.Second - time.Since(i.start))
 	ctx, cancel := context.WithTimeout(i.ctx, faultDuration)
 	defer cancel()
@@ -99,16 +104,31 @@ func (i injector) waitForRetention() {
 		i.checkTwoCopies(nil)
 	}
 	faults.Wait()
-	i.waitForCluster("the expiry of all windows", func(description *client.Cluster) bool { return description.Layout.WindowCount == 0 })
+	i.waitForCluster("the expiry of all records", func(description *client.Cluster) bool {
+		return !slices.ContainsFunc(description.Layout.Windows, func(w client.Window) bool { return w.RecordCount > 0 || !keepsExports })
+	})
 	for _, signal := range []string{"traces", "logs", "metrics"} {
 		i.requireCount(client.CountRequest{QueryRequest: client.QueryRequest{Selection: client.Selection{Signal: signal}}}, 0)
 	}
+	// Only link shards may outlive the retention, and only for an export.
+	i.waitForRemoval(func(path string) bool {
+		return !keepsExports || !strings.Contains(path, "."+layout.LinkShard.String()+".")
+	})
+	i.waitForCluster("the expiry of all windows", func(description *client.Cluster) bool {
+		i.deleteExports(i.listMachines()[0].newClient())
+		return description.Layout.WindowCount == 0
+	})
+	i.waitForRemoval(func(string) bool { return true })
+}
+
+// waitForRemoval waits until no disk has a record, or a segment of a shard for which isExpired is true.
+func (i injector) waitForRemoval(isExpired func(path string) bool) {
 	i.retryUntilSuccess("the removal of expired records", func(context.Context, *client.Client) error {
 		i.auditMutex.Lock()
 		defer i.auditMutex.Unlock()
 		for _, audited := range i.cloneIntactDisks() {
 			for _, file := range i.disks.ListDurableFiles(audited.disk)[0] {
-				if isRecordPath(file.Path) && len(i.listRecordIDs(file)) > 0 || isShardPath(file.Path) && isSegmentPath(file.Path) {
+				if isRecordPath(file.Path) && len(i.listRecordIDs(file)) > 0 || isShardPath(file.Path) && isSegmentPath(file.Path) && isExpired(file.Path) {
 					return fmt.Errorf("%s still has %s", audited.name, file.Path)
 				}
 			}
@@ -188,7 +208,14 @@ func init() {
 				configureShortHorizon(c)
 				c.Retention = 4 * time.Minute
 			},
-			run: injector.expireLinksAmongFaults, finish: injector.waitForRetention,
+			run: injector.expireLinksAmongFaults, finish: func(i injector) { i.waitForRetention(false) },
+		},
+		"expiring-records-of-exports": {
+			configure: func(c *config.Config) {
+				configureShortHorizon(c)
+				c.Retention = 4 * time.Minute
+			},
+			run: injector.expireLinksAmongFaults, finish: func(i injector) { i.waitForRetention(true) },
 		},
 		"failing-rounds": {
 			configure: func(c *config.Config) {

@@ -38,7 +38,7 @@ func (n *node) openControl() (*controllerRole, error) {
 	role.registry = controller.NewService(n.env, group, n.transport, controller.Config{
 		PartitionCount: n.Config.Partitions, ExpectedNodeCount: n.Config.ExpectedNodes, RepairDelay: n.Config.RepairDelay,
 		Secret: n.Secret, Clock: n.identity.Clock(), LedgerHead: func() uint64 { return role.ledger.Head() },
-		Layout: n.getLayoutConfig(), ReadExportRound: export.ReadOldestRound, ReadRevocationVersion: token.ReadRevocationVersion,
+		Layout: n.getLayoutConfig(), ReadExportPin: export.ReadOldestPin, ReadRevocationVersion: token.ReadRevocationVersion,
 		DescribeLedger: func(description *client.Cluster) error {
 			role.rounds.AddPendingWork(description)
 			origin, err := token.ReadOrigin(group)

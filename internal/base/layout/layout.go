@@ -67,7 +67,7 @@ type Shard struct {
 	Joining []cluster.NodeID
 	// SizeBytes is the size of one copy.
 	SizeBytes int64
-	// IsLost is set once a recovery has declared every copy lost. The shard then reads as empty.
+	// IsLost is set once a recovery has declared every copy lost, or its rows have expired. The shard then reads as empty.
 	IsLost bool
 }
 
@@ -153,6 +153,9 @@ type Layout struct {
 	NewestNodeEpoch cluster.Epoch `json:"newest_node_epoch"`
 	// ExpiredThrough is the last window that retention has removed.
 	ExpiredThrough WindowID `json:"expired_through"`
+	// RowsExpiredThrough is the last window that has left retention. Above ExpiredThrough, its
+	// row shards have IsLost, and its link shards stay for the copies of its rows elsewhere (I13).
+	RowsExpiredThrough WindowID `json:"rows_expired_through,omitempty"`
 	// AcceptedDamage lists the IDs of the ShardReport.Damage whose loss an operator has accepted.
 	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
 }
@@ -163,6 +166,16 @@ func (l *Layout) GetFrontier(partition cluster.PartitionID) uint64 {
 		return 0
 	}
 	return l.Frontier[partition]
+}
+
+// GetLastExpiredRound returns the round through which retention has removed the row shards.
+func (l *Layout) GetLastExpiredRound() Round {
+	for _, window := range l.Windows {
+		if window.ID > l.RowsExpiredThrough {
+			return window.After
+		}
+	}
+	return l.Committed
 }
 
 // FindWindow returns the window with id, or nil.

@@ -65,7 +65,10 @@ func CheckHealth(input Input) []client.ShardCounts {
 	v, healths := newInventory(&input), make([]client.ShardCounts, len(input.Layout.encoded))
 	isDown := func(id cluster.NodeID) bool { return !v.getNode(id).isWorking() }
 	for index, window := range input.Layout.encoded {
-		healths[index] = window.counts
+		if healths[index] = window.counts; window.ID <= input.Layout.RowsExpiredThrough {
+			healths[index].ShardCount -= len(window.Shards[layout.RowShard])
+			healths[index].LostCount -= len(window.Shards[layout.RowShard])
+		}
 		if window.IsEmpty() || window.minHolderCount >= v.CopyCount && !v.isWindowReported[window.ID] && !slices.ContainsFunc(window.nodes, isDown) {
 			continue
 		}

@@ -53,6 +53,8 @@ type Input struct {
 	Nodes map[cluster.NodeID]*Node
 	// Uptime is the uptime of the cluster. Every row that arrived before RegroupedThrough is regrouped.
 	Uptime, RegroupedThrough time.Duration
+	// GetLastUnpinnedWindow returns the lowest LinkPin.RowsExpiredThrough. If it is nil, no window is pinned.
+	GetLastUnpinnedWindow func() layout.WindowID
 }
 
 // unknownNode stands for a node that only lost controllers have registered. It may return.

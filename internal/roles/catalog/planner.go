@@ -34,15 +34,6 @@ func PlanStep(input Input, getExportRound func() layout.Round) *Delta {
 	return d.buildDelta()
 }
 
-func (d *draft) expireWindows(input *Input) {
-	for _, window := range d.Windows {
-		if !window.IsClosed || !window.IsEmpty() && input.Uptime-window.NewestArrival < input.Retention {
-			return
-		}
-		d.ExpiredThrough, d.isChanged = window.ID, true
-	}
-}
-
 // ComputeLinkExpiry returns the highest NewestArrival of a window whose links may expire.
 func ComputeLinkExpiry(regroupedThrough, horizon time.Duration) time.Duration {
 	return regroupedThrough - horizon - max(horizon/linkSlackDivisor, minLinkSlack)

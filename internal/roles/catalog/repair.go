@@ -85,7 +85,7 @@ func (r *repairer) repairShards() {
 				r.draft.setNodes(location, retained, nil)
 				continue
 			}
-			if shard.IsLost || len(retained) == r.CopyCount && len(shard.Holders)+len(shard.Joining) == r.CopyCount && len(r.reports[id]) == 0 {
+			if r.draft.getShard(location).IsLost || len(retained) == r.CopyCount && len(shard.Holders)+len(shard.Joining) == r.CopyCount && len(r.reports[id]) == 0 {
 				continue
 			}
 			r.applyReports(location)

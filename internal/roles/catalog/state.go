@@ -21,10 +21,10 @@ func readHeader(reader control.Reader) (delta Delta, err error) {
 	return delta, err
 }
 
-// ReadCommittedRound returns Layout.Committed of the control state.
-func ReadCommittedRound(reader control.Reader) (layout.Round, error) {
+// ReadLinkPin returns the pin of an export that starts with the layout of the control state.
+func ReadLinkPin(reader control.Reader) (LinkPin, error) {
 	delta, err := readHeader(reader)
-	return delta.Header.Committed, err
+	return NewLinkPin(&delta.Header), err
 }
 
 // ReadSnapshot returns the layout of the control state.

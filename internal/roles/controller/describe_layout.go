@@ -27,7 +27,10 @@ func (s *Service) describeLayout(input catalog.Input) client.Layout {
 		if window.IsEmpty() {
 			continue
 		}
-		counts := healths[index]
+		counts, recordCount := healths[index], window.RowCount
+		if window.ID <= input.Layout.RowsExpiredThrough {
+			recordCount = 0
+		}
 		described.WindowCount++
 		described.ShardCount += counts.ShardCount
 		described.SizeBytes += counts.SizeBytes
@@ -37,7 +40,7 @@ func (s *Service) describeLayout(input catalog.Input) client.Layout {
 		described.LostCount += counts.LostCount
 		if described.WindowCount <= recentWindowCount || counts.UnderReplicatedCount+counts.LostCount > 0 && len(described.Windows) < maxDescribedWindowCount {
 			described.Windows = append(described.Windows, client.Window{
-				WindowPeriod: s.describePeriod(window), ShardCounts: counts, Open: !window.IsClosed, LinksExpired: window.HasExpiredLinks, RecordCount: window.RowCount,
+				WindowPeriod: s.describePeriod(window), ShardCounts: counts, Open: !window.IsClosed, LinksExpired: window.HasExpiredLinks, RecordCount: recordCount,
 			})
 		}
 	}

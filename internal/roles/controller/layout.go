@@ -124,21 +124,35 @@ func (l *leadership) planLayout(d *draft, input catalog.Input) {
 		d.Layout, d.Header.Adoption.MustSkipLayoutNumbers = catalog.SkipNumbers(input.Layout, l.skipLostNumbers), false
 		return
 	}
-	d.Layout = catalog.PlanStep(input, func() layout.Round {
-		// An export that starts after the scan has a round of at least Committed.
+	getExportPin := func() catalog.LinkPin {
+		// An export that starts after the scan has at least the pin of input.Layout.
 		if time.Since(l.exportsCheckedAt) >= exportCheckInterval {
-			l.exportRound, l.exportsCheckedAt = input.Layout.Committed, time.Now()
-			if l.config.ReadExportRound != nil {
-				round, err := l.config.ReadExportRound(l.group, d.base.clusterMap)
+			l.exportPin, l.exportsCheckedAt = catalog.NewLinkPin(&input.Layout.Layout), time.Now()
+			if l.config.ReadExportPin != nil {
+				pin, err := l.config.ReadExportPin(l.group, d.base.clusterMap)
 				if err != nil {
 					l.env.Logger.Warn("cannot read the export catalog, so no links expire", "error", err)
-					round = 0
+					pin = catalog.LinkPin{}
 				}
-				l.exportRound = min(l.exportRound, round)
+				l.exportPin = l.exportPin.Min(pin)
 			}
 		}
-		return min(l.exportRound, l.droppedRound)
-	})
+		return l.exportPin
+	}
+	input.GetLastUnpinnedWindow = func() layout.WindowID {
+		return min(getExportPin().RowsExpiredThrough, findLastDroppedWindow(&input.Layout.Layout, l.droppedRound))
+	}
+	d.Layout = catalog.PlanStep(input, func() layout.Round { return min(getExportPin().CommittedRound, l.droppedRound) })
+}
+
+// findLastDroppedWindow returns the ID through which no window has link rows for a record in a spill or storage replica.
+func findLastDroppedWindow(current *layout.Layout, droppedRound layout.Round) layout.WindowID {
+	for _, window := range current.Windows {
+		if window.Through > droppedRound && !window.HasExpiredLinks && !window.IsEmpty() {
+			return window.ID - 1
+		}
+	}
+	return current.LastWindow
 }
 
 func (l *leadership) readLayoutDelta(_ context.Context, _ cluster.NodeID, request *catalog.DeltaRequest) (*catalog.Delta, error) {

@@ -43,8 +43,8 @@ type leadership struct {
 	planNow chan struct{}
 	// regroupedThrough is the last argument of NoteRegrouped.
 	regroupedThrough atomic.Int64
-	// exportRound caches Config.ReadExportRound for the planner.
-	exportRound      layout.Round
+	// exportPin caches Config.ReadExportPin for the planner.
+	exportPin        catalog.LinkPin
 	exportsCheckedAt time.Time
 	// No spill or storage replica has a row of droppedRound. The replicas are compared with awaitedLayout next.
 	droppedRound  layout.Round

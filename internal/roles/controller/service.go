@@ -21,7 +21,6 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/status"
@@ -61,8 +60,8 @@ type Config struct {
 	Clock *clusterclock.Clock
 	// Layout.CopyCount also applies to the storage replicas of partitions. Its default is 2.
 	Layout catalog.Config
-	// ReadExportRound returns the lowest committed round at the start of a live export. It may be nil.
-	ReadExportRound func(control.Reader, *cluster.Map) (layout.Round, error)
+	// ReadExportPin returns the minimum of the pins of the live exports. It may be nil.
+	ReadExportPin func(control.Reader, *cluster.Map) (catalog.LinkPin, error)
 }
 
 // Service is the controller on one node. Its methods are safe for concurrent use.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -40,8 +39,8 @@ type entry struct {
 	StartTime uint64 `json:"start_time,omitempty"`
 	EndTime   uint64 `json:"end_time,omitempty"`
 	CreatedBy string `json:"created_by,omitempty"`
-	// CommittedRound is Layout.Committed at the creation.
-	CommittedRound layout.Round `json:"committed_round,omitempty"`
+	// LinkPin describes the layout at the creation.
+	catalog.LinkPin
 	// IsDestroyed is set once the holder has confirmed that it has no file of the export.
 	IsDestroyed bool `json:"is_destroyed,omitempty"`
 }
@@ -146,12 +145,12 @@ func applyCreate(tx *control.Tx, command *createCommand) (*entry, error) {
 	if stored, err := readEntry(tx, command.Entry.ID); !errors.Is(err, errUnknownExport) {
 		return stored, err
 	}
-	committedRound, err := catalog.ReadCommittedRound(tx)
+	pin, err := catalog.ReadLinkPin(tx)
 	if err != nil {
 		return nil, err
 	}
 	created := command.Entry
-	created.CommittedRound = committedRound
+	created.LinkPin = pin
 	created.State, created.CreatedAt = client.ExportRunning, tx.Time().UTC()
 	created.ExpiresAt = created.CreatedAt.Add(Lifetime)
 	details := map[string]string{"signal": created.Signal, "format": created.Format}

@@ -9,10 +9,10 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/roles/catalog"
 	"github.com/torvik/tombline/internal/roles/erasure"
 )
 
@@ -23,27 +23,26 @@ const (
 	lostFilesReason    = "its holder restarted before it was ready, or lost its files"
 )
 
-// ReadOldestRound returns the lowest round that was the last committed one at the creation of an
-// export whose holder may still have files. That export needs the links of all later rounds, also
-// after its deletion: the holder acknowledges erasures by the link tombstones that discovery finds.
+// ReadOldestPin returns the minimum of the pins of the exports whose holder may still have files. Such an export
+// needs its links also after its deletion: the holder acknowledges erasures by the link tombstones that discovery finds.
 // So does an export whose downloaded traces the ledger has yet to look up.
-func ReadOldestRound(reader control.Reader, clusterMap *cluster.Map) (layout.Round, error) {
-	oldest, endedRounds := layout.Round(math.MaxUint64), map[string]layout.Round{}
+func ReadOldestPin(reader control.Reader, clusterMap *cluster.Map) (catalog.LinkPin, error) {
+	oldest, endedPins := catalog.LinkPin{CommittedRound: math.MaxUint64, RowsExpiredThrough: math.MaxUint64}, map[string]catalog.LinkPin{}
 	err := control.ScanPrefix(reader, catalogPrefix, func(pair control.Pair) error {
 		var stored entry
 		err := json.Unmarshal(pair.Value, &stored)
 		if holder := clusterMap.FindNode(stored.Holder); !stored.IsDestroyed && (holder == nil || !holder.Decommissioned) {
-			oldest = min(oldest, stored.CommittedRound)
+			oldest = oldest.Min(stored.LinkPin)
 		} else {
-			endedRounds[stored.ID] = stored.CommittedRound
+			endedPins[stored.ID] = stored.LinkPin
 		}
 		return err
 	})
 	// This read follows the scan, because a download is recorded before its export ends.
 	unresolvedIDs, listError := erasure.ListUnresolvedExports(reader)
 	for _, id := range unresolvedIDs {
-		if round, hasEnded := endedRounds[id]; hasEnded {
-			oldest = min(oldest, round)
+		if pin, hasEnded := endedPins[id]; hasEnded {
+			oldest = oldest.Min(pin)
 		}
 	}
 	return oldest, cmp.Or(err, listError)

@@ -46,12 +46,12 @@ func TestOnlyExportsWithFilesHoldLinksBack(t *testing.T) {
 		clusterMap := &cluster.Map{Nodes: []cluster.Node{{ID: 1}, {ID: 2}}}
 		requireRound := func(expected layout.Round) {
 			t.Helper()
-			if actual, err := ReadOldestRound(state, clusterMap); err != nil || actual != expected {
-				t.Fatalf("ReadOldestRound = %d, %v, expected %d", actual, err, expected)
+			if actual, err := ReadOldestPin(state, clusterMap); err != nil || actual != (catalog.LinkPin{CommittedRound: expected, RowsExpiredThrough: layout.WindowID(expected)}) {
+				t.Fatalf("ReadOldestPin = %+v, %v, expected %d in both fields", actual, err, expected)
 			}
 		}
 		for _, holder := range clusterMap.Nodes {
-			_, err := control.Call(t.Context(), controllers, commitMethod, &layout.Layout{Committed: layout.Round(10 * holder.ID)})
+			_, err := control.Call(t.Context(), controllers, commitMethod, &layout.Layout{Committed: layout.Round(10 * holder.ID), RowsExpiredThrough: layout.WindowID(10 * holder.ID)})
 			require.NoError(t, err)
 			_, err = control.Call(t.Context(), controllers, createEntryMethod, &createCommand{Entry: entry{ID: holder.ID.String(), Holder: holder.ID}})
 			require.NoError(t, err)

@@ -1,0 +1,31 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/torvik/tombline/internal/base/layout"
+)
+
+func TestPinnedWindowLosesItsRowsAndKeepsItsLinks(t *testing.T) {
+	m := newModel(t, 3, 1)
+	id, pin := m.runRound(smallRound).ID, NewLinkPin(&m.Layout.Layout)
+	m.GetLastUnpinnedWindow = func() layout.WindowID { return pin.RowsExpiredThrough }
+	m.Uptime += m.Retention
+	m.settle()
+	window := m.Layout.FindWindow(id)
+	if window == nil {
+		t.Fatalf("window %d has expired, expected its link shards to stay", id)
+	}
+	for shardID, shard := range window.AllShards() {
+		if isRowShard := shardID.Kind == layout.RowShard; shard.IsLost != isRowShard || (len(shard.Holders)+len(shard.Joining) == 0) != isRowShard {
+			t.Errorf("shard %v is %+v, expected only link shards to have holders", shardID, shard)
+		}
+	}
+	if counts := CheckHealth(m.Input)[0]; counts.LostCount != 0 || counts.ShardCount != len(window.Shards[layout.LinkShard]) {
+		t.Errorf("CheckHealth = %+v, expected only the link shards and no loss", counts)
+	}
+	pin = NewLinkPin(&m.Layout.Layout)
+	if m.settle(); len(m.Layout.Windows) != 0 || m.Layout.ExpiredThrough != id {
+		t.Fatalf("the layout is %+v, expected a later export not to pin window %d", m.Layout.Layout, id)
+	}
+}
