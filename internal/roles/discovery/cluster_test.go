@@ -21,6 +21,7 @@ import (
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
+	"github.com/torvik/tombline/internal/roles/storage"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -86,6 +87,10 @@ func (n testNode) openCopy(id copyID) (*store.Snapshot, error) {
 func (n testNode) OpenStorage(ctx context.Context, id cluster.PartitionID, _ uint64) (*store.Snapshot, bool, error) {
 	snapshot, err := n.OpenSpill(ctx, id)
 	return snapshot, true, err
+}
+
+func (n testNode) CheckFrontier(snapshot *store.Snapshot, id cluster.PartitionID, frontier uint64) error {
+	return (&storage.Host{Config: storage.Config{Layouts: &n.layouts}}).CheckFrontier(snapshot, id, frontier)
 }
 
 func (n testNode) OpenSpill(_ context.Context, id cluster.PartitionID) (*store.Snapshot, error) {

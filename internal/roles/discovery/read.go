@@ -138,8 +138,13 @@ func (p *pass) selectNode(current *target) bool {
 
 // hasDroppedRegroupedRows tells a copy that follows a later frontier from one that retention has shortened.
 func (p *pass) hasDroppedRegroupedRows(current *target) bool {
-	return current.Shard == nil && !current.IsSpill && current.result.Error == nil &&
-		min(current.result.Start, p.GetLayout().GetFrontier(current.Partition)) > current.After
+	if current.Shard != nil || current.IsSpill {
+		return false
+	}
+	if current.result.Error != nil {
+		return current.result.Error.Code == status.StaleLayout
+	}
+	return min(current.result.Start, p.GetLayout().GetFrontier(current.Partition)) > current.After
 }
 
 // applyOutcome reports whether current is completely read.

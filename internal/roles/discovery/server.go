@@ -33,6 +33,8 @@ const (
 // Copies opens the copies that a node holds.
 type Copies interface {
 	OpenStorage(ctx context.Context, partition cluster.PartitionID, minThrough uint64) (snapshot *store.Snapshot, isCurrent bool, err error)
+	// CheckFrontier returns status.StaleLayout if a round has taken rows after frontier from snapshot.
+	CheckFrontier(snapshot *store.Snapshot, partition cluster.PartitionID, frontier uint64) error
 	OpenSpill(ctx context.Context, partition cluster.PartitionID) (*store.Snapshot, error)
 	OpenShard(ctx context.Context, id layout.ShardID, through layout.Round) (*store.Snapshot, error)
 }
@@ -121,11 +123,20 @@ func (s *server) openSource(ctx context.Context, requested source) (snapshot *st
 	default:
 		snapshot, _, err = s.copies.OpenStorage(ctx, requested.Partition, requested.Through)
 	}
-	if err == nil && snapshot.Through() < requested.Through {
-		snapshot.Release()
-		return nil, fmt.Errorf("the copy ends at %d, expected at least %d", snapshot.Through(), requested.Through)
+	if err != nil {
+		return nil, err
 	}
-	return snapshot, err
+	if snapshot.Through() < requested.Through {
+		err = fmt.Errorf("the copy ends at %d, expected at least %d", snapshot.Through(), requested.Through)
+	} else if requested.Shard == nil && !requested.IsSpill {
+		// The layout of the reader may be too old to tell a round from retention.
+		err = s.copies.CheckFrontier(snapshot, requested.Partition, requested.After)
+	}
+	if err != nil {
+		snapshot.Release()
+		return nil, err
+	}
+	return snapshot, nil
 }
 
 func (s *scan) prepareSelection() error {
