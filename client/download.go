@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,12 @@ const (
 // ErrExportEnded is wrapped by the error for an export that is failed or expired.
 var ErrExportEnded = errors.New("the export has ended")
 
+// ErrOtherExport is wrapped by the error for a directory that holds a part of another export.
+var ErrOtherExport = errors.New("the directory holds another export")
+
+// partFilePattern matches the results of GetPartFileName, also with incompleteSuffix. Its group is the export ID.
+var partFilePattern = regexp.MustCompile(`^([0-9a-f]{28})-[0-9a-f]{24}\.(?:parquet|jsonl)(?:\.incomplete)?$`)
+
 var errChecksum = errors.New("the part does not have its size and SHA-256")
 
 // DownloadOptions tunes DownloadExport. The zero value is ready for use.
@@ -48,10 +55,31 @@ func GetPartFileName(export *Export, part ExportPart) string {
 	return export.ID + "-" + path.Base(part.URL) + GetFileSuffix(export.Format)
 }
 
+// GetWithdrawnFileName returns the name under which DownloadExport had stored download.
+func GetWithdrawnFileName(export *Export, download WithdrawnDownload) string {
+	return export.ID + "-" + download.FileName
+}
+
+// CheckExportDirectory returns ErrOtherExport if directory holds a part of an export other than id, which
+// may be empty. A reader of both would get records twice, and those that were erased between the two.
+func CheckExportDirectory(directory, id string) error {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if match := partFilePattern.FindStringSubmatch(entry.Name()); match != nil && match[1] != id {
+			return fmt.Errorf("%w: %s has parts of export %s; delete them, or choose another directory", ErrOtherExport, directory, match[1])
+		}
+	}
+	return err
+}
+
 // DownloadExport waits for export id and stores its parts in directory. It
 // returns a revision whose parts are all verified and that was still current
 // after the last of them arrived. It keeps the parts that directory has, resumes
-// incomplete ones, and deletes the files of this export that were withdrawn.
+// incomplete ones, and deletes the files of this export that were withdrawn, also
+// once it has ended. It refuses a directory with parts of another export.
 func (c *Client) DownloadExport(ctx context.Context, id, directory string, options DownloadOptions) (*Export, error) {
 	if options.OutageTimeout == 0 {
 		options.OutageTimeout = defaultOutageTimeout
@@ -68,8 +96,14 @@ func (c *Client) DownloadExport(ctx context.Context, id, directory string, optio
 			if options.OnStatus != nil {
 				options.OnStatus(export)
 			}
+			if err := d.removeWithdrawnParts(export); err != nil {
+				return nil, err
+			}
 			if export.State == ExportFailed || export.State == ExportExpired {
 				return export, fmt.Errorf("%w: export %s is %s: %s", ErrExportEnded, export.ID, export.State, export.Reason)
+			}
+			if err := CheckExportDirectory(directory, export.ID); err != nil {
+				return nil, err
 			}
 		}
 		if err == nil && export.State == ExportReady {
@@ -107,9 +141,6 @@ type downloader struct {
 // storeRevision makes the directory hold the parts of export. isComplete is set
 // if it held them before the call, so that the revision is known to be current.
 func (d *downloader) storeRevision(ctx context.Context, export *Export) (isComplete bool, err error) {
-	if err := d.removeWithdrawnParts(export); err != nil {
-		return false, err
-	}
 	var storedBytes atomic.Int64
 	addProgress := func(byteCount int64) {
 		if stored := storedBytes.Add(byteCount); d.options.OnProgress != nil {
@@ -144,8 +175,12 @@ func (d *downloader) storeRevision(ctx context.Context, export *Export) (isCompl
 	return isComplete, err
 }
 
+// removeWithdrawnParts deletes the files that export lists as withdrawn, and all that a ready revision lacks.
 func (d *downloader) removeWithdrawnParts(export *Export) error {
-	isCurrent := map[string]bool{}
+	isCurrent, isWithdrawn := map[string]bool{}, map[string]bool{}
+	for _, download := range export.WithdrawnDownloads {
+		isWithdrawn[GetWithdrawnFileName(export, download)] = true
+	}
 	for _, part := range export.Parts {
 		name := GetPartFileName(export, part)
 		if !filepath.IsLocal(name) || filepath.Base(name) != name {
@@ -156,7 +191,8 @@ func (d *downloader) removeWithdrawnParts(export *Export) error {
 	entries, err := os.ReadDir(d.directory)
 	for _, entry := range entries {
 		name := strings.TrimSuffix(entry.Name(), incompleteSuffix)
-		if strings.HasPrefix(name, export.ID+"-") && strings.HasSuffix(name, GetFileSuffix(export.Format)) && !isCurrent[name] {
+		isPart := strings.HasPrefix(name, export.ID+"-") && strings.HasSuffix(name, GetFileSuffix(export.Format))
+		if isPart && !isCurrent[name] && (isWithdrawn[name] || export.State == ExportReady) {
 			err = errors.Join(err, os.Remove(filepath.Join(d.directory, entry.Name())))
 		}
 	}

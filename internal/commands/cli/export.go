@@ -29,7 +29,8 @@ func newExportCommand() *cobra.Command {
 
 Each part is verified against its SHA-256. When an erasure withdraws a part
 during the download, its local copy is deleted and only its replacement is
-fetched. The cluster keeps the export for 24 hours, or until it is deleted.
+fetched. A directory with parts of another export is refused. The cluster keeps
+the export for 24 hours, or until it is deleted.
 
 ` + filterSyntax,
 		Example: `  tombline export --since 1h service.name=payments --output payments
@@ -54,6 +55,11 @@ fetched. The cluster keeps the export for 24 hours, or until it is deleted.
 		apiClient, err := options.newClient()
 		if err != nil {
 			return err
+		}
+		if outputDirectory != "" {
+			if err := client.CheckExportDirectory(outputDirectory, ""); err != nil {
+				return err
+			}
 		}
 		export, err := apiClient.CreateExport(command.Context(), request)
 		if err != nil {
@@ -123,6 +129,9 @@ func downloadExport(command *cobra.Command, options *clientOptions, apiClient *c
 	})
 	writing.finish()
 	downloading.finish()
+	if errors.Is(err, client.ErrExportEnded) {
+		err = fmt.Errorf("%w\nThe parts that an erasure had withdrawn by then are not in %s. Any others there follow no later erasure", err, directory)
+	}
 	switch {
 	case errors.Is(err, client.ErrExportEnded) && export.State == client.ExportExpired:
 		return &exitError{code: exitNotFound, err: err}
@@ -162,7 +171,8 @@ func printExport(output io.Writer, options *clientOptions, export *client.Export
 		return err
 	}
 	for _, download := range export.WithdrawnDownloads {
-		fmt.Fprintf(output, "An erasure withdrew %s, which %s had downloaded: delete every copy.\n", download.FileName, strings.Join(download.Callers, ", "))
+		fmt.Fprintf(output, "An erasure withdrew %s, which %s had downloaded: delete every copy. This command names it %s.\n",
+			download.FileName, strings.Join(download.Callers, ", "), client.GetWithdrawnFileName(export, download))
 	}
 	if len(export.Parts) == 0 {
 		return nil
