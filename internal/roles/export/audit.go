@@ -136,6 +136,10 @@ func auditParquet(data []byte, visit func(*record.Row)) (err error) {
 		rowCount, err := reader.ReadRows(rows)
 		unreadCount -= int64(rowCount)
 		for _, row := range rows[:rowCount] {
+			// The reader leaves out a column whose page header states too few values.
+			if columnCount := len(file.Schema().Columns()); len(row) != columnCount {
+				return fmt.Errorf("a Parquet row has %d values, expected %d", len(row), columnCount)
+			}
 			var elements []byte
 			for _, value := range row {
 				if value.Kind() == parquet.ByteArray && !value.IsNull() {

@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"math"
 	"unicode/utf8"
@@ -45,7 +46,7 @@ func newParquetRenderer(output io.Writer, signal record.Signal) *parquetRenderer
 	text, optionalText, double := parquet.String(), parquet.Optional(parquet.String()), parquet.Leaf(parquet.DoubleType)
 	// Spark refuses a file that has a timestamp column in nanoseconds.
 	r.time = r.addColumn("time", parquet.Timestamp(parquet.Microsecond), format.DeltaBinaryPacked)
-	r.timeUnixNano = r.addColumn("time_unix_nano", parquet.Int(64), format.DeltaBinaryPacked)
+	r.timeUnixNano = r.addColumn("time_unix_nano", parquet.Optional(parquet.Int(64)), format.DeltaBinaryPacked)
 	if signal != record.Metrics {
 		r.traceID = r.addColumn("trace_id", optionalText, format.Plain)
 		r.spanID = r.addColumn("span_id", optionalText, format.Plain)
@@ -84,8 +85,11 @@ func (r *parquetRenderer) writeRows(rows []record.Row) error {
 			resource = r.renderResource(row.Resource)
 		}
 		r.time.integers = append(r.time.integers, int64(row.Time/1000))
-		// An int64 of nanoseconds cannot hold a time after the year 2262.
-		r.timeUnixNano.integers = append(r.timeUnixNano.integers, int64(min(row.Time, math.MaxInt64-1)))
+		// An int64 of nanoseconds cannot hold a time after the year 2262, so the details have it.
+		hasTime := r.timeUnixNano.addLevel(row.Time <= math.MaxInt64)
+		if hasTime {
+			r.timeUnixNano.integers = append(r.timeUnixNano.integers, int64(row.Time))
+		}
 		r.traceID.addID(row.TraceID[:])
 		r.spanID.addID(row.SpanID[:])
 		r.parentSpanID.addID(row.ParentSpanID[:])
@@ -94,7 +98,11 @@ func (r *parquetRenderer) writeRows(rows []record.Row) error {
 		r.addSignalColumns(row)
 		r.attributes.endText(otlp.AppendAttributesJSON(r.attributes.beginText(), row.Attributes))
 		r.resource.addIndex(resource.resourceIndex)
-		r.details.endText(otlp.AppendDetailsJSON(r.details.beginText(), row, r.renderScope(row), resource.details))
+		details := otlp.AppendDetailsJSON(r.details.beginText(), row, r.renderScope(row), resource.details)
+		if !hasTime {
+			details = appendTimeMember(details, row.Time)
+		}
+		r.details.endText(details)
 	}
 	// The details are about as large as what they derive from.
 	if r.endRows(len(rows))+2*(len(r.resources.encoded)+len(r.scopes.encoded)) >= rowGroupBytes {
@@ -104,6 +112,14 @@ func (r *parquetRenderer) writeRows(rows []record.Row) error {
 		r.renderedResources, r.scopeDetails = nil, nil
 	}
 	return r.err
+}
+
+// appendTimeMember adds time_unix_nano to the JSON object that ends buffer.
+func appendTimeMember(buffer []byte, unixNanoseconds uint64) []byte {
+	if buffer = buffer[:len(buffer)-1]; buffer[len(buffer)-1] != '{' {
+		buffer = append(buffer, ',')
+	}
+	return fmt.Appendf(buffer, `"time_unix_nano":"%d"}`, unixNanoseconds)
 }
 
 func (r *parquetRenderer) addSignalColumns(row *record.Row) {

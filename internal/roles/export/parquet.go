@@ -230,7 +230,9 @@ func (w *parquetWriter) endPage(c *column) {
 		w.encoded = w.check(parquet.RLEDictionary.EncodeInt32(w.encoded, c.indexes))
 	case format.DeltaBinaryPacked:
 		w.encoded = w.check(parquet.DeltaBinaryPacked.EncodeInt64(w.encoded, c.integers))
-		c.bounds = append(c.bounds, slices.Min(c.integers), slices.Max(c.integers))
+		if len(c.integers) > 0 {
+			c.bounds = append(c.bounds, slices.Min(c.integers), slices.Max(c.integers))
+		}
 	}
 	w.page = append(append(w.page, w.encoded...), c.values...)
 	c.pages = w.appendPage(c.pages, c, w.page, format.PageHeader{Type: format.DataPage, DataPageHeader: thrift.New(format.DataPageHeader{
