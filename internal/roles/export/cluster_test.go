@@ -67,8 +67,9 @@ type testCluster struct {
 	url        string
 	client     *client.Client
 	// clockOffset is added to the clock of the controller.
-	clockOffset  atomic.Int64
-	isHolderDown atomic.Bool
+	clockOffset    atomic.Int64
+	isHolderDown   atomic.Bool
+	isFlushFailing atomic.Bool
 	// partitionCount is what the proxy knows. The holder learns of one more partition at each flush.
 	partitionCount, flushCount atomic.Int32
 	// scanOffset and ownerOffset are those of partition 0 in the last export. Each flush raises the offsets.
@@ -102,7 +103,10 @@ func (c *testCluster) Map() *cluster.Map {
 	}
 }
 
-func (c *testCluster) FlushPartitions(context.Context, query.OutageFunc) ([]uint64, error) {
+func (c *testCluster) FlushPartitions(context.Context) ([]uint64, error) {
+	if c.isFlushFailing.Load() {
+		return nil, errors.New("flush partition 7: it has no leader")
+	}
 	flushCount := c.flushCount.Add(1)
 	return slices.Repeat([]uint64{uint64(flushCount)}, int(flushCount)), nil
 }
@@ -115,7 +119,11 @@ func (c *testCluster) Count(_ context.Context, _ *tombstone.View, request query.
 	return &query.CountResult{Count: uint64(len(c.selectRows(request.Signal)))}, nil
 }
 
-func (c *testCluster) ScanOffsets(ctx context.Context, _ *tombstone.View, selected query.OffsetScanRequest, reportOutage query.OutageFunc, visit func([]record.Row) error) error {
+func (c *testCluster) PlanScan(_ context.Context, _ *tombstone.View, request query.OffsetScanRequest) (*query.ScanPlan, error) {
+	return &query.ScanPlan{OffsetScanRequest: request}, nil
+}
+
+func (c *testCluster) ScanOffsets(ctx context.Context, selected *query.ScanPlan, reportOutage query.OutageFunc, visit func([]record.Row) error) error {
 	if expectedCount := int(c.partitionCount.Load()); len(selected.Offsets) < expectedCount {
 		return fmt.Errorf("the export reads %d partitions, expected %d", len(selected.Offsets), expectedCount)
 	}
@@ -235,8 +243,8 @@ func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
 func (c *testCluster) waitForLinkRelease() {
 	c.t.Helper()
 	waitUntil(c.t, "the exports release their links", func() bool {
-		round, err := export.ReadOldestRound(c.state, c.Map())
-		return err == nil && round == math.MaxUint64
+		pin, err := export.ReadOldestPin(c.state, c.Map())
+		return err == nil && pin.CommittedRound == math.MaxUint64
 	})
 }
 

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/discovery"
+	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -33,38 +35,77 @@ func (m *Manager) handleStart(ctx context.Context, _ cluster.NodeID, request *Re
 		e.stop(err)
 		return nil, err
 	}
-	created, err := callCatalog(ctx, m.config.Control, createEntryMethod, &createCommand{
-		Entry: entry{
-			ID: e.id, Holder: m.config.Transport.LocalID(), Signal: e.signal.String(), Format: e.format, CreatedBy: request.Caller,
-			StartTime: request.Query.StartTime, EndTime: request.Query.EndTime,
-		},
-		Caller: request.Caller,
-	})
-	var committedRound layout.Round
+	created, input, err := e.create(ctx, request, view)
 	if err != nil {
 		e.stop(err)
-	} else {
-		committedRound = created.CommittedRound
 	}
-	offsetsFixed := make(chan struct{})
 	// admit has counted this goroutine.
 	go func() {
 		defer m.goroutines.Done()
 		m.goroutines.Go(func() { m.supervise(e) })
-		if err := e.write(request, view, committedRound, offsetsFixed); err != nil {
-			e.fail(err)
+		if err == nil {
+			if err := e.write(request, view, input); err != nil {
+				e.fail(err)
+			}
 		}
 		m.mutex.Lock()
 		m.runningCount--
 		m.mutex.Unlock()
 		close(e.written)
 	}()
-	select {
-	case <-offsetsFixed:
-	case <-time.After(flushTimeout):
-	case <-ctx.Done():
-	}
 	return created, err
+}
+
+// scanInput fixes the rows of an export and the link rows that give them their owners.
+type scanInput struct {
+	plan     *query.ScanPlan
+	resolver discovery.OwnerResolver
+}
+
+// create fixes the rows of request and adds e to the catalog. Neither a later record nor a later expiry changes them.
+func (e *heldExport) create(ctx context.Context, request *Request, view *tombstone.View) (created *entry, input scanInput, err error) {
+	config := &e.manager.config
+	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
+	defer cancel()
+	defer context.AfterFunc(e.ctx, cancel)()
+	offsets, linkOffsets, err := e.flushPartitions(ctx, request.PartitionCount)
+	if err != nil {
+		return nil, input, status.Errorf(status.Unavailable, "the export cannot start, because the end of a partition is unknown: %v", err)
+	}
+	input.resolver = config.NewOwnerResolver(linkOffsets)
+	created, err = callCatalog(ctx, config.Control, createEntryMethod, &createCommand{
+		Entry: entry{
+			ID: e.id, Holder: config.Transport.LocalID(), Signal: e.signal.String(), Format: e.format, CreatedBy: request.Caller,
+			StartTime: request.Query.StartTime, EndTime: request.Query.EndTime,
+		},
+		Caller: request.Caller,
+	})
+	if err != nil {
+		return nil, input, err
+	}
+	// Links are kept for e only after its pin. So the rows through that round must come with their owners, and expired rows not at all.
+	input.plan, err = config.Engine.PlanScan(ctx, view, query.OffsetScanRequest{
+		Query: request.Query, Offsets: offsets, MinRound: created.CommittedRound, ExpiredWindow: created.RowsExpiredThrough,
+	})
+	return created, input, err
+}
+
+// flushPartitions returns the last offsets of the rows, and of their links, in at least partitionCount partitions.
+func (e *heldExport) flushPartitions(ctx context.Context, partitionCount int) (offsets, linkOffsets []uint64, err error) {
+	engine := e.manager.config.Engine
+	offsets, err = engine.FlushPartitions(ctx)
+	// The map of the holder can be older than that of the node that took the request.
+	for err == nil && len(offsets) < partitionCount {
+		if err = platform.Sleep(ctx, retryDelay); err == nil {
+			offsets, err = engine.FlushPartitions(ctx)
+		}
+	}
+	// Partitions are flushed at different times, so a row can follow the offset of the partition that
+	// has its link. A second flush covers each link that was acknowledged before an exported row.
+	if linkOffsets = offsets; err == nil && e.signal != record.Metrics {
+		linkOffsets, err = engine.FlushPartitions(ctx)
+	}
+	return offsets, linkOffsets, err
 }
 
 // admit registers e, within the limits, and counts one goroutine for it.

@@ -34,15 +34,16 @@ const (
 	retryDelay     = 500 * time.Millisecond
 	// reconcileInterval is how often a holder asks whether an export has expired.
 	reconcileInterval = time.Minute
-	// flushTimeout is how long the creation of an export waits for its offsets.
-	flushTimeout = 3 * time.Second
+	// creationTimeout bounds the choice of the rows of a new export. It spans an election, and is below holderTimeout.
+	creationTimeout = 10 * time.Second
 )
 
 // Engine is the part of query.Engine that exports use.
 type Engine interface {
-	FlushPartitions(ctx context.Context, reportOutage query.OutageFunc) ([]uint64, error)
+	FlushPartitions(ctx context.Context) ([]uint64, error)
 	Count(ctx context.Context, view *tombstone.View, request query.CountRequest) (*query.CountResult, error)
-	ScanOffsets(ctx context.Context, view *tombstone.View, request query.OffsetScanRequest, reportOutage query.OutageFunc, visit func([]record.Row) error) error
+	PlanScan(ctx context.Context, view *tombstone.View, request query.OffsetScanRequest) (*query.ScanPlan, error)
+	ScanOffsets(ctx context.Context, plan *query.ScanPlan, reportOutage query.OutageFunc, visit func([]record.Row) error) error
 }
 
 // Config holds the dependencies of a Manager.

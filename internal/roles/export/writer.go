@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/query"
@@ -63,29 +62,10 @@ type bucket struct {
 	block        []byte
 }
 
-// write reads the rows of request and publishes e. It closes offsetsFixed once
-// later records are certain to be left out. Links are kept for e only after committedRound,
-// so the rows through that round must come with their owners.
-func (e *heldExport) write(request *Request, view *tombstone.View, committedRound layout.Round, offsetsFixed chan<- struct{}) error {
+// write reads the rows of input and publishes e.
+func (e *heldExport) write(request *Request, view *tombstone.View, input scanInput) error {
 	engine := e.manager.config.Engine
-	offsets, err := engine.FlushPartitions(e.ctx, e.noteOutage)
-	// The map of the holder can be older than that of the node that took the request.
-	for err == nil && len(offsets) < request.PartitionCount {
-		if err = platform.Sleep(e.ctx, retryDelay); err == nil {
-			offsets, err = engine.FlushPartitions(e.ctx, e.noteOutage)
-		}
-	}
-	close(offsetsFixed)
-	// Partitions are flushed at different times, so a row can follow the offset of the partition that
-	// has its link. A second flush covers each link that was acknowledged before an exported row.
-	linkOffsets := offsets
-	if err == nil && e.signal != record.Metrics {
-		linkOffsets, err = engine.FlushPartitions(e.ctx, e.noteOutage)
-	}
-	if err == nil {
-		err = platform.CreateDirectory(e.manager.env.FS, e.directory)
-	}
-	if err != nil {
+	if err := platform.CreateDirectory(e.manager.env.FS, e.directory); err != nil {
 		return err
 	}
 	w := &writer{export: e, request: request, readSequence: view.Stamp().Sequence, filterRowCount: int64(request.RowsPerPart)}
@@ -107,7 +87,7 @@ func (e *heldExport) write(request *Request, view *tombstone.View, committedRoun
 	for index := range w.buckets {
 		w.buckets[index] = bucket{lock: platform.NewSemaphore(1), pendingRules: math.MaxUint64}
 	}
-	if err := w.copyRows(view, query.OffsetScanRequest{Query: request.Query, Offsets: offsets, MinRound: committedRound}, linkOffsets); err != nil {
+	if err := w.copyRows(input); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(e.ctx)
@@ -127,8 +107,8 @@ func (e *heldExport) write(request *Request, view *tombstone.View, committedRoun
 }
 
 // copyRows scans the rows and adds them on several goroutines. It waits for the
-// rate limit without a lock, so a slow export delays no erasure. Their owners are read through linkOffsets.
-func (w *writer) copyRows(view *tombstone.View, scan query.OffsetScanRequest, linkOffsets []uint64) error {
+// rate limit without a lock, so a slow export delays no erasure.
+func (w *writer) copyRows(input scanInput) error {
 	manager := w.export.manager
 	limiter, chunkRowCount := rate.NewLimiter(rate.Inf, 0), math.MaxInt
 	if rowsPerSecond := w.request.RowsPerSecond; rowsPerSecond > 0 {
@@ -149,14 +129,14 @@ func (w *writer) copyRows(view *tombstone.View, scan query.OffsetScanRequest, li
 		})
 	}
 	scanned := make(chan []record.Row, manager.workerCount)
-	stage := &ownerStage{resolver: manager.config.NewOwnerResolver(linkOffsets), getView: manager.config.Tombstones.View, getBatchBytes: manager.getLookupBatchBytes}
+	stage := &ownerStage{resolver: input.resolver, getView: manager.config.Tombstones.View, getBatchBytes: manager.getLookupBatchBytes}
 	group.Go(func() error {
 		defer close(batches)
 		return stage.resolveChunks(ctx, scanned, batches)
 	})
 	group.Go(func() error {
 		defer close(scanned)
-		return manager.config.Engine.ScanOffsets(ctx, view, scan, w.export.noteOutage, func(rows []record.Row) error {
+		return manager.config.Engine.ScanOffsets(ctx, input.plan, w.export.noteOutage, func(rows []record.Row) error {
 			for chunk := range slices.Chunk(rows, chunkRowCount) {
 				if err := limiter.WaitN(ctx, len(chunk)); err != nil {
 					return err

@@ -142,7 +142,11 @@ func (f *fanOut) groupByNode(targets []target, excluded []cluster.NodeID) map[cl
 			shardTargets = append(shardTargets, target)
 		default:
 			// A holder in any layout either has the pinned rounds or refuses the request.
-			shardTargets = append(shardTargets, assignShards(f.engine.layouts.Layout(), target.Shards, excluded, f.engine.isSuspected)...)
+			current := f.engine.layouts.Layout()
+			shardTargets = append(shardTargets, assignShards(current, target.Shards, excluded, f.engine.isSuspected)...)
+			if target.Shards, target.Node = f.task.listRemovedShards(current, target.Shards), 0; len(target.Shards) > 0 {
+				shardTargets = append(shardTargets, target)
+			}
 		}
 	}
 	for _, target := range shardTargets {

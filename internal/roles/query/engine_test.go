@@ -354,7 +354,7 @@ func TestScanOffsetsSurvivesFailures(t *testing.T) {
 		c.addSegments(3, 0)
 		var causes []error
 		reportOutage := func(_ string, cause error) { causes = append(causes, cause) }
-		offsets, err := c.engine.FlushPartitions(context.Background(), reportOutage)
+		offsets, err := c.engine.FlushPartitions(context.Background())
 		require.NoError(t, err)
 		expected := formatModel(c.selectRows(record.Traces, nil))
 		c.addSegments(1, 0)
@@ -362,7 +362,7 @@ func TestScanOffsetsSurvivesFailures(t *testing.T) {
 			scanned []string
 			outage  sync.Once
 		)
-		require.NoError(t, c.engine.ScanOffsets(context.Background(), c.getView(), OffsetScanRequest{Query: Query{Signal: record.Traces}, Offsets: offsets}, reportOutage, func(rows []record.Row) error {
+		require.NoError(t, c.engine.ScanOffsets(context.Background(), c.planScan(OffsetScanRequest{Query: Query{Signal: record.Traces}, Offsets: offsets}), reportOutage, func(rows []record.Row) error {
 			if scanned = append(scanned, formatRows(rows)...); len(scanned) > 200 {
 				outage.Do(func() {
 					c.nodes[firstStorageID].host.Kill()

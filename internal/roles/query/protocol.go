@@ -35,7 +35,8 @@ const (
 	operationCount  operation = "count"
 	operationKeys   operation = "keys"
 	operationStream operation = "stream"
-	// operationWindows returns a group for each window that can hold a match, and reads no page.
+	// operationWindows returns a group for each window that can hold a match and for each copy of a
+	// partition, and reads no page. See encodeWindowKey and encodePartitionKey.
 	operationWindows operation = "windows"
 )
 
@@ -58,6 +59,9 @@ type task struct {
 	Rounds        store.Range    `json:"rounds,omitzero"`
 	// PartitionOffsets, unless nil, restricts the rows of shards to a range for each partition.
 	PartitionOffsets []store.Range `json:"partition_offsets,omitempty"`
+	// UnneededOffsets, unless nil, has for each partition the offset through which a copy may have dropped
+	// its rows. A copy that has dropped more then fails, as does a shard that has expired or is lost.
+	UnneededOffsets []uint64 `json:"unneeded_offsets,omitempty"`
 
 	Limit        int     `json:"limit,omitempty"`
 	OldestFirst  bool    `json:"oldest_first,omitempty"`

@@ -104,15 +104,6 @@ func (s *scan) run(ctx context.Context) error {
 	return nil
 }
 
-func (s *scan) listWindows() error {
-	for _, source := range s.sources {
-		if err := s.result.groups.add(encodeWindowKey(source.shard.Window), groupCounter{count: 1}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // sourcePart is what one Plan covers.
 type sourcePart struct {
 	source  *source

@@ -20,8 +20,7 @@ import (
 
 const (
 	flushConcurrency = 512
-	// outageTimeout is how long FlushPartitions and ScanOffsets wait for a
-	// partition or a shard that delivers nothing.
+	// outageTimeout is how long ScanOffsets waits for a partition or a shard that delivers nothing.
 	outageTimeout = 10 * time.Minute
 	maxRetryDelay = 2 * time.Second
 )
@@ -75,15 +74,12 @@ func (e *Engine) Scan(ctx context.Context, view *tombstone.View, request ScanReq
 type OutageFunc func(source string, cause error)
 
 // FlushPartitions returns, for each partition in the order of IDs, a readable
-// offset that no record acknowledged before the call exceeds. It retries for up
-// to outageTimeout.
-func (e *Engine) FlushPartitions(ctx context.Context, reportOutage OutageFunc) ([]uint64, error) {
+// offset that no record acknowledged before the call exceeds. It retries until ctx ends.
+func (e *Engine) FlushPartitions(ctx context.Context) ([]uint64, error) {
 	offsets := make([]uint64, len(e.cluster.Map().Partitions))
 	if len(offsets) == 0 {
 		return nil, errNoPartitions
 	}
-	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
-	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(flushConcurrency)
 	for index := range offsets {
@@ -98,11 +94,11 @@ func (e *Engine) FlushPartitions(ctx context.Context, reportOutage OutageFunc) (
 		group.Go(func() error {
 			backoff, attemptTimeouts := platform.Backoff{Min: retryDelay, Max: maxRetryDelay}, platform.Backoff{Min: sourceTimeout, Max: Timeout}
 			for {
-				// CallLeader retries until its context ends, and would report nothing meanwhile.
+				// CallLeader retries until its context ends, and may wait that long for a silent node.
 				attemptContext, cancel := context.WithTimeout(ctx, attemptTimeouts.Next())
 				err := e.router.CallLeader(attemptContext, id, flush)
 				cancel()
-				if reportOutage(target{Partition: id}.String(), err); err == nil {
+				if err == nil {
 					return nil
 				}
 				if backoff.Wait(ctx) != nil {
@@ -114,36 +110,12 @@ func (e *Engine) FlushPartitions(ctx context.Context, reportOutage OutageFunc) (
 	return offsets, group.Wait()
 }
 
-// OffsetScanRequest asks for the rows of Query in a fixed range of offsets.
-type OffsetScanRequest struct {
-	Query
-	// Offsets is a result of FlushPartitions. It is inclusive.
-	Offsets []uint64
-	// MinRound is a committed round whose rows must be read from the shards, with their Owners.
-	MinRound layout.Round
-}
-
-// ScanOffsets streams every row of request to visit exactly once. It has no timeout, continues
-// on another copy when one fails, and follows rows that a round moves. visit owns the rows and
-// is called concurrently. The rows are masked by view, and not necessarily by later erasures.
-func (e *Engine) ScanOffsets(ctx context.Context, view *tombstone.View, request OffsetScanRequest, reportOutage OutageFunc, visit func([]record.Row) error) error {
-	task, err := newTask(operationStream, view, request.Query)
-	waitContext, cancel := context.WithTimeout(ctx, outageTimeout)
-	defer cancel()
-	pinned := e.layouts.Layout()
-	for err == nil && pinned.Committed < request.MinRound {
-		pinned, err = e.layouts.WaitForLayout(waitContext, pinned.Version+1)
-	}
-	if err != nil {
-		return err
-	}
-	var partitions []target
-	for index, offset := range request.Offsets {
-		if offset > 0 {
-			partitions = append(partitions, target{Partition: cluster.PartitionID(index), MinThrough: offset, Through: offset})
-		}
-	}
-	stream := &rowStream{engine: e, visit: visit, reportOutage: reportOutage, largeSlots: platform.NewSemaphore(maxLargeTargetCount)}
-	_, err = stream.run(ctx, task, pinned, partitions)
+// ScanOffsets streams every row of plan to visit exactly once, or fails: with status.Gone if retention or a
+// recovery has removed rows before they were read. It has no timeout, continues on another copy when one
+// fails, and follows rows that a round moves. visit owns the rows and is called concurrently. The rows are
+// masked by the view of plan, and not necessarily by later erasures.
+func (e *Engine) ScanOffsets(ctx context.Context, plan *ScanPlan, reportOutage OutageFunc, visit func([]record.Row) error) error {
+	stream := &rowStream{engine: e, visit: visit, reportOutage: reportOutage, largeSlots: platform.NewSemaphore(maxLargeTargetCount), windows: plan.windows}
+	_, err := stream.run(ctx, plan.task, plan.pinned, plan.listPartitions())
 	return err
 }

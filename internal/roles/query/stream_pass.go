@@ -2,7 +2,7 @@ package query
 
 import (
 	"context"
-	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -41,6 +41,8 @@ type rowStream struct {
 	// reportOutage is nil in a query, which neither outlasts an outage nor delivers enough rows to need largeSlots.
 	reportOutage OutageFunc
 	largeSlots   platform.Semaphore
+	// windows lists those that the pass reads. The first pass of a query reads all.
+	windows []*layout.Window
 	// delivered holds what earlier passes have delivered of their stale partitions. A pass does not change it.
 	delivered positionSet
 
@@ -73,7 +75,7 @@ func (s *rowStream) run(ctx context.Context, template *task, pinned *layout.Layo
 			}
 		}
 		if task.PartitionOffsets != nil {
-			targets = append(targets, s.listShardTargets(ctx, task, pinned)...)
+			targets = append(targets, s.listShardTargets(task, pinned)...)
 		}
 		if err := s.runPass(ctx, task, targets); err != nil || len(s.stale) == 0 {
 			return s.outcomes, err
@@ -82,28 +84,21 @@ func (s *rowStream) run(ctx context.Context, template *task, pinned *layout.Layo
 		s.delivered.sort()
 		partitions, s.stale, s.staleDelivered = s.stale, nil, positionSet{}
 		afterRound, pinned = pinned.Committed, s.engine.layouts.Layout()
+		if expiredRound := pinned.GetLastExpiredRound(); s.reportOutage != nil && expiredRound > afterRound {
+			return nil, newRemovedRowsError(fmt.Sprintf("round %d", expiredRound))
+		}
+		s.windows = slices.DeleteFunc(slices.Clone(pinned.Windows), func(window *layout.Window) bool { return window.Through <= afterRound })
 	}
 }
 
-func (s *rowStream) listShardTargets(ctx context.Context, task *task, pinned *layout.Layout) []target {
-	targets := s.engine.listShardTargets(pinned)
-	windows := slices.DeleteFunc(slices.Clone(pinned.Windows), func(window *layout.Window) bool { return uint64(window.Through) <= task.Rounds.After })
-	if task.Rounds.After > 0 {
-		targets = assignWindows(pinned, windows)
-	}
-	if s.reportOutage == nil {
-		return targets
-	}
-	// One request to each node spares a request for each shard outside the time range.
-	listing := *task
-	listing.Operation, listing.PartitionOffsets = operationWindows, nil
-	if listed, err := (&fanOut{engine: s.engine, task: &listing}).readAll(ctx, targets); err == nil && listed.findFailure() == nil {
-		windows = slices.DeleteFunc(windows, func(window *layout.Window) bool {
-			return *listed.groups.findSlot(encodeWindowKey(window.ID)) == 0
-		})
+func (s *rowStream) listShardTargets(task *task, pinned *layout.Layout) []target {
+	if s.reportOutage == nil && task.Rounds.After == 0 {
+		return s.engine.listShardTargets(pinned)
+	} else if s.reportOutage == nil {
+		return assignWindows(pinned, s.windows)
 	}
 	var divided []target
-	for _, whole := range assignWindows(pinned, windows) {
+	for _, whole := range assignWindows(pinned, s.windows) {
 		var (
 			shards   shardListBuilder
 			rowCount int64
@@ -121,9 +116,6 @@ func (s *rowStream) listShardTargets(ctx context.Context, task *task, pinned *la
 	}
 	return divided
 }
-
-// encodeWindowKey returns the group key of window id in the result of operationWindows.
-func encodeWindowKey(id layout.WindowID) []byte { return binary.AppendUvarint(nil, uint64(id)) }
 
 // runPass streams targets, the partitions of each node before its shards.
 func (s *rowStream) runPass(ctx context.Context, task *task, targets []target) error {
@@ -213,6 +205,11 @@ func (s *rowStream) streamTarget(ctx context.Context, first task, whole target) 
 		read.firstFrameTimeout = 2 * hedgeDelay
 	}
 	for remaining := []target{whole}; ; {
+		for _, unread := range remaining {
+			if removed := first.listRemovedShards(s.engine.layouts.Layout(), unread.Shards); len(removed) > 0 {
+				return newRemovedRowsError(target{Shards: removed}.String())
+			}
+		}
 		result, err := read.readAll(ctx, remaining)
 		if status.Is(err, status.StaleLayout) {
 			newer, waitErr := s.engine.waitForNewerLayout(ctx, read.task.LayoutVersion)
@@ -240,6 +237,9 @@ func (s *rowStream) streamTarget(ctx context.Context, first task, whole target) 
 			defer s.mutex.Unlock()
 			s.outcomes = append(s.outcomes, result.outcomes...)
 			return nil
+		}
+		if status.Is(failure, status.Gone) {
+			return failure
 		}
 		if time.Since(stream.lastDelivery) > outageTimeout {
 			_, err := checkCoverage(result.outcomes, 0, false)

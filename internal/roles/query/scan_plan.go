@@ -1,0 +1,177 @@
+package query
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/stores/tombstone"
+)
+
+// listingTimeout bounds the search for the sources that hold no match. It spans one failover.
+const listingTimeout = 4 * time.Second
+
+// OffsetScanRequest asks for the rows of Query in a fixed range of offsets.
+type OffsetScanRequest struct {
+	Query
+	// Offsets is a result of FlushPartitions. It is inclusive.
+	Offsets []uint64
+	// MinRound is a committed round whose rows must be read from the shards, with their Owners.
+	MinRound layout.Round
+	// ExpiredWindow is a Layout.RowsExpiredThrough. No row of the windows through it is read.
+	ExpiredWindow layout.WindowID
+}
+
+// ScanPlan fixes the rows of an OffsetScanRequest: those that had not expired when PlanScan returned.
+type ScanPlan struct {
+	OffsetScanRequest
+	task   *task
+	pinned *layout.Layout
+	// windows lists those of pinned that can hold a match.
+	windows []*layout.Window
+}
+
+// listPartitions returns a target, whose After is 0, for each partition with rows.
+func (p *ScanPlan) listPartitions() (partitions []target) {
+	for index, offset := range p.Offsets {
+		if offset > 0 {
+			partitions = append(partitions, target{Partition: cluster.PartitionID(index), MinThrough: offset, Through: offset})
+		}
+	}
+	return partitions
+}
+
+// PlanScan asks the storage nodes which windows and offsets can hold a match, so that the expiry
+// of others does not fail the scan. A source that does not answer counts as one with matches.
+func (e *Engine) PlanScan(ctx context.Context, view *tombstone.View, request OffsetScanRequest) (*ScanPlan, error) {
+	streamTask, err := newTask(operationStream, view, request.Query)
+	pinned := e.layouts.Layout()
+	for err == nil && (pinned.Committed < request.MinRound || pinned.RowsExpiredThrough < request.ExpiredWindow) {
+		pinned, err = e.layouts.WaitForLayout(ctx, pinned.Version+1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	plan := &ScanPlan{OffsetScanRequest: request, task: streamTask, pinned: pinned}
+	listing, targets := streamTask.withLayout(pinned), slices.Clone(e.listShardTargets(pinned))
+	listing.Operation = operationWindows
+	for _, partition := range plan.listPartitions() {
+		if partition.After, partition.MinThrough = pinned.GetFrontier(partition.Partition), 0; partition.Through > partition.After {
+			targets = append(targets, partition)
+		}
+	}
+	listingContext, cancel := context.WithTimeout(ctx, listingTimeout)
+	defer cancel()
+	listed, err := (&fanOut{engine: e, task: listing}).readAll(listingContext, targets)
+	if err != nil {
+		plan.pinned = e.layouts.Layout()
+		listed = newFailedResult(listing, e.listShardTargets(plan.pinned), err)
+	}
+	plan.applyListing(listed, e.cluster.Map())
+	return plan, ctx.Err()
+}
+
+// applyListing sets p.windows and the UnneededOffsets of p.task from a result of operationWindows.
+func (p *ScanPlan) applyListing(listed *partialResult, clusterMap *cluster.Map) {
+	mayMatch, unneededOffsets := map[layout.WindowID]bool{}, slices.Repeat([]uint64{math.MaxUint64}, len(p.Offsets))
+	for index := range listed.groups.counters {
+		switch key := listed.groups.getKey(index); len(key) {
+		case windowKeyBytes:
+			mayMatch[layout.WindowID(binary.BigEndian.Uint64(key))] = true
+		case partitionKeyBytes:
+			if partition := binary.BigEndian.Uint32(key); int(partition) < len(unneededOffsets) {
+				unneededOffsets[partition] = min(unneededOffsets[partition], binary.BigEndian.Uint64(key[4:]))
+			}
+		}
+	}
+	for _, result := range listed.outcomes {
+		for id := range result.Shards.All() {
+			mayMatch[id.Window] = true
+		}
+		if result.Error != nil && len(result.Shards) == 0 {
+			unneededOffsets[result.Partition] = 0
+		}
+	}
+	for index := range unneededOffsets {
+		if unneededOffsets[index] == math.MaxUint64 {
+			unneededOffsets[index] = 0
+		}
+		if placement := clusterMap.FindPartition(cluster.PartitionID(index)); placement != nil {
+			unneededOffsets[index] = max(unneededOffsets[index], placement.LostThrough)
+		}
+	}
+	p.task.UnneededOffsets = unneededOffsets
+	p.windows = slices.DeleteFunc(slices.Clone(p.pinned.Windows), func(window *layout.Window) bool { return !mayMatch[window.ID] })
+}
+
+// The sizes of the group keys of operationWindows.
+const (
+	windowKeyBytes    = 8
+	partitionKeyBytes = 12
+)
+
+// encodeWindowKey returns the group key of a window that can hold a match.
+func encodeWindowKey(id layout.WindowID) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(id))
+}
+
+// encodePartitionKey returns the group key of a copy of partition that has no match through offset.
+func encodePartitionKey(partition cluster.PartitionID, offset uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(partition)), offset)
+}
+
+// listWindows runs operationWindows.
+func (s *scan) listWindows() error {
+	for _, source := range s.sources {
+		key := encodeWindowKey(source.shard.Window)
+		if source.isPartition() {
+			selection, offset := s.program.selection, min(source.offsets.Through, source.snapshot.Through())
+			if selection.Offsets = source.offsets; offset > source.offsets.After {
+				segments, err := source.snapshot.ListSegments(selection, s.program.view)
+				if err != nil {
+					return fmt.Errorf("plan %v: %w", &source, err)
+				}
+				if len(segments) > 0 {
+					offset = segments[0].Offsets.After
+				}
+			}
+			key = encodePartitionKey(source.partition, offset)
+		}
+		if err := s.result.groups.add(key, groupCounter{count: 1}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newRemovedRowsError(source string) error {
+	return status.Errorf(status.Gone, "records of %s expired or were declared lost before they were read: submit the export again, with a later start or a higher rows_per_second", source)
+}
+
+// checkStart fails if a copy of partition that has dropped the offsets through start lacks rows that t needs.
+func (t *task) checkStart(start uint64, partition target) error {
+	if int(partition.Partition) < len(t.UnneededOffsets) && min(start, partition.Through) > max(partition.After, t.UnneededOffsets[partition.Partition]) {
+		return newRemovedRowsError(partition.String())
+	}
+	return nil
+}
+
+// listRemovedShards returns those of shards that t needs, and that have expired or are lost in current.
+func (t *task) listRemovedShards(current *layout.Layout, shards shardList) shardList {
+	if t.UnneededOffsets == nil {
+		return nil
+	}
+	var removed shardListBuilder
+	for id := range shards.All() {
+		if placement := current.FindShard(id); id.Window <= current.ExpiredThrough || placement != nil && placement.IsLost {
+			removed.add(id)
+		}
+	}
+	return removed.list
+}
