@@ -55,6 +55,8 @@ type pendingAppend struct {
 	outcome  idempotency.Record
 	signal   record.Signal
 	rowCount int
+	// markers is AppendResponse.PendingMarkers.
+	markers string
 	// hasLargeSlot is set while the batch holds Host.largeAppendSlot.
 	hasLargeSlot bool
 	// reservedBytes of Host.forwardedBudget cover the rows that wait in the builder.
@@ -132,7 +134,8 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 		return err
 	}
 	if isDuplicate {
-		return r.countDuplicate(ctx, l, inspected)
+		pending.markers, err = r.countDuplicate(ctx, l, inspected)
+		return err
 	}
 
 	var proposed *proposal
@@ -144,6 +147,9 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 			}
 		}
 		if err := r.filterAtLogStamp(ctx, l, inspected); err != nil {
+			return err
+		}
+		if pending.markers, err = inspected.encodePendingMarkers(); err != nil {
 			return err
 		}
 		if proposed, err = r.proposeBatch(l, request, inspected, &pending.outcome); err != nil && !errors.Is(err, errStaleFilter) {
@@ -169,7 +175,7 @@ func (r *replica) finishAppend(ctx context.Context, pending *pendingAppend) (App
 	}
 	outcome := &pending.outcome
 	response := AppendResponse{
-		Partition: outcome.Partition, Offset: outcome.Offset, Replayed: pending.proposed == nil,
+		Partition: outcome.Partition, Offset: outcome.Offset, Replayed: pending.proposed == nil, PendingMarkers: pending.markers,
 		ErasedCount: outcome.ErasedCount, MalformedCount: outcome.MalformedCount, MalformedCause: outcome.MalformedCause,
 	}
 	if response.Replayed {
@@ -305,9 +311,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		return nil, err
 	}
 	proposed.claim = &outcome.ID
-	if l.uncutRowCount == 0 {
-		l.firstUncutAt, l.cutInterval = time.Now(), drawCutInterval(r.host.CutInterval, l.cutAt)
-	}
+	l.startRangeIfEmpty(r.host.CutInterval)
 	if inspected.hasContent() {
 		// Link rows follow the rules of the log, as loggedBatch.decode derives them.
 		if inspected.view.Stamp().Rules == l.erased.Rules {
@@ -323,16 +327,33 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 	return proposed, nil
 }
 
-// countDuplicate commits the drops of a repeated arrival.
-func (r *replica) countDuplicate(ctx context.Context, l *leadership, inspected *inspection) error {
-	if err := r.filterAtLogStamp(ctx, l, inspected); err != nil {
-		return err
+// startRangeIfEmpty sets the time of the next cut before the first row after a cut.
+func (l *leadership) startRangeIfEmpty(meanCutInterval time.Duration) {
+	if l.uncutRowCount == 0 {
+		l.firstUncutAt, l.cutInterval = time.Now(), drawCutInterval(meanCutInterval, l.cutAt)
 	}
-	if len(inspected.drops) > 0 {
-		if err := r.commit(ctx, l, encodeDropsEntry(inspected.drops), nil); err != nil {
-			return newUnknownOutcomeError(err)
-		}
+}
+
+// countDuplicate commits the drops of a repeated arrival, and returns their pending markers. It logs
+// those too, because the first arrival may precede the erasure by more than the link horizon.
+func (r *replica) countDuplicate(ctx context.Context, l *leadership, inspected *inspection) (markers string, err error) {
+	if err := r.filterAtLogStamp(ctx, l, inspected); err != nil {
+		return "", err
+	}
+	if markers, err = inspected.encodePendingMarkers(); err != nil {
+		return "", err
+	}
+	if markers != "" {
+		err = r.commit(ctx, l, encodeMarkersEntry(inspected.drops, markers, r.getArrivalSeconds()), func() {
+			l.startRangeIfEmpty(r.host.CutInterval)
+			l.uncutRowCount++
+		})
+	} else if len(inspected.drops) > 0 {
+		err = r.commit(ctx, l, encodeDropsEntry(inspected.drops), nil)
+	}
+	if err != nil {
+		return "", newUnknownOutcomeError(err)
 	}
 	r.host.metrics.countDuplicate(inspected.erasedCount)
-	return nil
+	return markers, nil
 }

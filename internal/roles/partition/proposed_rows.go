@@ -1,9 +1,12 @@
 package partition
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
 
@@ -18,6 +21,8 @@ type proposedRows struct {
 	builder   *segment.Builder
 	proposals []*proposal
 	isSealed  bool
+	// namedTraces has the trace hash of each link row that can make its trace shared. It only grows.
+	namedTraces []uint64
 }
 
 // addBatch copies the rows of proposed, which need not be committed yet.
@@ -33,6 +38,34 @@ func (p *proposedRows) addBatch(pool *segment.Pool, proposed *proposal, batch *l
 	batch.addToBuilder(p.builder, uint64(len(p.proposals)))
 	p.proposals = append(p.proposals, proposed)
 	p.sizeBytes.Store(int64(p.builder.SizeBytes()))
+	for index := range batch.linkRows {
+		if row := &batch.linkRows[index]; !namesOnlyErasedPerson(row.Owners) {
+			p.namedTraces = append(p.namedTraces, record.TraceDigest(row.TraceID).Hash())
+		}
+	}
+}
+
+// namesOnlyErasedPerson reports whether the owner list has a pending marker, and at most one owner of each key.
+func namesOnlyErasedPerson(owners []record.Owner) (hasPending bool) {
+	for index, owner := range owners {
+		kind := link.GetKind(owner)
+		if kind == link.Shared || index > 0 && owners[index-1].Key == owner.Key {
+			return false
+		}
+		hasPending = hasPending || kind == link.Pending
+	}
+	return hasPending
+}
+
+// namesSubjectInTraces reports whether a batch of p names a subject in a trace with one of the sorted hashes.
+func (p *proposedRows) namesSubjectInTraces(hashes []uint64) bool {
+	p.mutex.Lock()
+	namedTraces := p.namedTraces
+	p.mutex.Unlock()
+	return slices.ContainsFunc(namedTraces, func(hash uint64) bool {
+		_, isFound := slices.BinarySearch(hashes, hash)
+		return isFound
+	})
 }
 
 // takeBuilder returns a builder with the batches at addedOffsets. The cut after them must be

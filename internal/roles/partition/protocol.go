@@ -33,7 +33,7 @@ type AppendRequest struct {
 }
 
 // AppendResponse is the answer to an AppendRequest. A replayed one repeats the
-// first answer, apart from Replayed and StoredCount.
+// first answer, apart from Replayed, StoredCount and PendingMarkers.
 type AppendResponse struct {
 	Partition      cluster.PartitionID
 	Offset         uint64
@@ -43,4 +43,7 @@ type AppendResponse struct {
 	MalformedCause string
 	// StoredCount is the number of records that this arrival added.
 	StoredCount uint32
+	// PendingMarkers, unless empty, is the encoded link rows with the pending markers that this arrival
+	// has logged. The sender must not get a success before they are settled (I14).
+	PendingMarkers string
 }

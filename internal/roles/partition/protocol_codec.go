@@ -25,12 +25,17 @@ func (r *AppendResponse) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, r.ErasedCount)
 	dst = binary.LittleEndian.AppendUint32(dst, r.MalformedCount)
 	dst = binary.LittleEndian.AppendUint32(dst, r.StoredCount)
-	return append(dst, r.MalformedCause...), nil
+	return append(codec.AppendSized(dst, []byte(r.PendingMarkers)), r.MalformedCause...), nil
 }
 
 // UnmarshalBinary decodes the output of AppendBinary.
 func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 	if len(data) < appendResponseHeaderBytes {
+		return errTruncatedMessage
+	}
+	trailer := codec.Decoder{Data: data[appendResponseHeaderBytes:]}
+	pendingMarkers := trailer.ReadSized()
+	if trailer.Failed {
 		return errTruncatedMessage
 	}
 	*r = AppendResponse{
@@ -40,7 +45,8 @@ func (r *AppendResponse) UnmarshalBinary(data []byte) error {
 		ErasedCount:    binary.LittleEndian.Uint32(data[13:]),
 		MalformedCount: binary.LittleEndian.Uint32(data[17:]),
 		StoredCount:    binary.LittleEndian.Uint32(data[21:]),
-		MalformedCause: string(data[appendResponseHeaderBytes:]),
+		MalformedCause: string(trailer.Data),
+		PendingMarkers: string(pendingMarkers),
 	}
 	return nil
 }

@@ -128,8 +128,16 @@ func (r *replica) flush(ctx context.Context, request *partitionrpc.FlushRequest)
 	}
 	r.mutex.Lock()
 	lastBatchOffset := r.getLastBatchOffset()
+	if len(request.TraceHashes) > 0 && r.uncut != nil && r.uncut.proposed != nil {
+		proposed, cutOffset := r.uncut.proposed, max(r.state.CutOffset, l.inheritedOffset)
+		r.mutex.Unlock()
+		if !proposed.namesSubjectInTraces(request.TraceHashes) {
+			lastBatchOffset = cutOffset
+		}
+		r.mutex.Lock()
+	}
 	isCutDue := l.uncutRowCount > 0 && max(l.cutInterval-time.Since(l.firstUncutAt), 0) < request.MaxCutDelay
-	if r.uncut != nil && !isCutDue {
+	if lastBatchOffset > r.state.CutOffset && !isCutDue {
 		l.mustCut = true
 		l.wakeUp()
 	}

@@ -47,6 +47,9 @@ type FlushRequest struct {
 	// make all partitions build at once, which delays acknowledgements.
 	MaxCutDelay time.Duration       `json:"max_cut_delay,omitempty"`
 	Partition   cluster.PartitionID `json:"partition"`
+	// TraceHashes, unless empty, holds sorted results of record.TraceDigest.Hash. Only the records
+	// that name a subject in those traces then need to be readable, so a cut is rarely forced.
+	TraceHashes []uint64 `json:"trace_hashes,omitempty"`
 }
 
 // FlushResponse holds an offset that no acknowledged record exceeds and that
