@@ -31,9 +31,7 @@ func ConvertJSON(signal record.Signal, body []byte) ([]byte, error) {
 		return nil, status.Errorf(status.InvalidArgument, "invalid OTLP JSON: the request is not an object")
 	}
 	c := converter{input: body, output: make([]byte, 0, len(body)/2)}
-	if err := c.convertEnvelope(signal.Envelope().Request); err != nil {
-		return nil, err
-	}
+	c.convertEnvelope(signal.Envelope().Request)
 	if c.firstDefect != nil && !c.hasIntactRecord {
 		return nil, c.firstDefect
 	}
@@ -48,6 +46,8 @@ type converter struct {
 	defectCount     int
 	firstDefect     error
 	hasIntactRecord bool
+	// recordCount counts the records in output, those with a defect included.
+	recordCount int
 }
 
 // peekToken skips white space, commas and colons, and returns the first byte of the next token.
@@ -122,8 +122,24 @@ func (c *converter) convertObject(message *wire.Message, depth int) {
 			return
 		}
 	}
+	hasOneofValue := false
 	for c.offset++; c.peekToken() != '}'; {
-		c.convertMember(findDescriptorByName(message, c.readText()), depth)
+		descriptor, start := findDescriptorByName(message, c.readText()), len(c.output)
+		if c.convertMember(descriptor, depth); descriptor == nil || descriptor.Label != wire.Oneof {
+			continue
+		}
+		// Some encoders write every member of a oneof. In protobuf, a zero member would override the value before it.
+		switch tag, scalar, payload, _ := wire.ReadField(c.output[start:]); {
+		case tag.Number() != descriptor.Number:
+		case scalar == 0 && len(payload) == 0:
+			if hasOneofValue {
+				c.output = c.output[:start]
+			}
+		case hasOneofValue:
+			c.appendTypeDefect(descriptor)
+		default:
+			hasOneofValue = true
+		}
 	}
 	c.offset++
 }
@@ -161,6 +177,8 @@ func (c *converter) convertArray(descriptor *wire.Descriptor, depth int) {
 		c.skipValue()
 		if descriptor.Message == wire.AnyValue {
 			c.output = wire.AppendBytes(c.output, descriptor.Number, "")
+		} else if descriptor.Label == wire.Packed {
+			c.appendTypeDefect(descriptor) // Without the element, the later ones would belong to other buckets.
 		}
 	}
 	c.offset++
@@ -218,8 +236,12 @@ func (c *converter) newTypeError(descriptor *wire.Descriptor) error {
 
 // appendTypeDefect marks the open message, whose field descriptor could not be converted.
 func (c *converter) appendTypeDefect(descriptor *wire.Descriptor) {
+	c.countTypeDefect(descriptor)
+	c.output = wire.AppendScalar(c.output, defectNumber, wire.Varint, uint64(descriptor.Number))
+}
+
+func (c *converter) countTypeDefect(descriptor *wire.Descriptor) {
 	if c.defectCount++; c.firstDefect == nil {
 		c.firstDefect = c.newTypeError(descriptor)
 	}
-	c.output = wire.AppendScalar(c.output, defectNumber, wire.Varint, uint64(descriptor.Number))
 }

@@ -50,13 +50,14 @@ func renameScopeField(field wire.Descriptor) wire.Descriptor {
 
 // convertEnvelope converts a record or a message around records. OTLP requires unknown fields to be
 // ignored, but one that stands where the records should be is reported, because ignoring it loses them.
-func (c *converter) convertEnvelope(message *wire.Message) error {
+func (c *converter) convertEnvelope(message *wire.Message) {
 	level := envelopeLevels[message]
 	if level == nil {
 		defectCount := c.defectCount
 		c.convertObject(message, 0)
 		c.hasIntactRecord = c.hasIntactRecord || c.defectCount == defectCount
-		return nil
+		c.recordCount++
+		return
 	}
 	isRequest := c.offset == 0
 	var hasChildren, hasUnknownContent bool
@@ -77,8 +78,10 @@ func (c *converter) convertEnvelope(message *wire.Message) error {
 			}
 		case descriptor.Message == level.children.Message || descriptor.Label == wire.Oneof:
 			hasChildren = true
-			if err := c.convertChildren(descriptor); err != nil {
-				return err
+			// A metric type without points must not override another.
+			start, recordCount := len(c.output), c.recordCount
+			if c.convertChildren(descriptor); descriptor.Label == wire.Oneof && c.recordCount == recordCount {
+				c.output = c.output[:start]
 			}
 		default:
 			c.convertMember(descriptor, 0)
@@ -89,9 +92,8 @@ func (c *converter) convertEnvelope(message *wire.Message) error {
 		if c.defectCount++; c.firstDefect == nil {
 			c.firstDefect = c.newUnreadRecordsError(level, otherSignal)
 		}
-		c.output = append(c.output, encodeUnreadRecord(message)...)
+		c.appendUnreadRecord(level.children, 0)
 	}
-	return nil
 }
 
 // findSignalByRequestField returns the signal whose request has a field with name, or 0.
@@ -115,41 +117,55 @@ func (c *converter) newUnreadRecordsError(level *envelopeLevel, otherSignal reco
 	return status.Errorf(status.InvalidArgument, "invalid OTLP JSON: the object that ends at byte %d has its content in an unknown field, expected %s", c.offset, expectedName)
 }
 
-// encodeUnreadRecord returns a field of message with one record, which Parse rejects with errUnknownField.
-func encodeUnreadRecord(message *wire.Message) []byte {
-	level := envelopeLevels[message]
-	if level == nil {
-		return wire.AppendScalar(nil, defectNumber, wire.Varint, 0)
+// appendUnreadRecord appends the field descriptor with one record, which Parse rejects for defect.
+func (c *converter) appendUnreadRecord(descriptor *wire.Descriptor, defect uint64) {
+	field := c.beginMessage(descriptor)
+	if level := envelopeLevels[descriptor.Message]; level != nil {
+		c.appendUnreadRecord(level.children, defect)
+	} else {
+		c.output = wire.AppendScalar(c.output, defectNumber, wire.Varint, defect)
+		c.recordCount++
 	}
-	return wire.AppendBytes(nil, level.children.Number, encodeUnreadRecord(level.children.Message))
+	c.output = wire.EndField(c.output, field)
 }
 
 // convertChildren converts the value of a field that leads to records.
-func (c *converter) convertChildren(descriptor *wire.Descriptor) error {
-	if first := c.peekToken(); first == 'n' || descriptor.Label != wire.Repeated {
-		return c.convertChild(descriptor)
-	} else if first != '[' {
-		return c.newTypeError(descriptor)
-	}
-	for c.offset++; c.peekToken() != ']'; {
-		if err := c.convertChild(descriptor); err != nil {
-			return err
+func (c *converter) convertChildren(descriptor *wire.Descriptor) {
+	switch first := c.peekToken(); {
+	case first == 'n' || descriptor.Label != wire.Repeated:
+		c.convertChild(descriptor)
+	case first == '[':
+		for c.offset++; c.peekToken() != ']'; {
+			c.convertChild(descriptor)
 		}
+		c.offset++
+	case !isEmptyCollection(c.readValue()):
+		c.rejectChild(descriptor)
 	}
-	c.offset++
-	return nil
 }
 
-func (c *converter) convertChild(descriptor *wire.Descriptor) error {
-	switch c.peekToken() {
+func (c *converter) convertChild(descriptor *wire.Descriptor) {
+	switch isRecord := envelopeLevels[descriptor.Message] == nil; c.peekToken() {
 	case 'n':
 		c.skipValue()
-		return nil
 	case '{':
 		field := c.beginMessage(descriptor)
-		err := c.convertEnvelope(descriptor.Message)
+		c.convertEnvelope(descriptor.Message)
 		c.output = wire.EndField(c.output, field)
-		return err
+	default:
+		if !isEmptyCollection(c.readValue()) || isRecord {
+			c.rejectChild(descriptor)
+		}
 	}
-	return c.newTypeError(descriptor)
+}
+
+// rejectChild counts a value of the wrong type in the field descriptor as one rejected record.
+func (c *converter) rejectChild(descriptor *wire.Descriptor) {
+	c.countTypeDefect(descriptor)
+	c.appendUnreadRecord(descriptor, envelopeDefect)
+}
+
+// isEmptyCollection reports whether value is {} or []. Lua and PHP write one for the other.
+func isEmptyCollection(value []byte) bool {
+	return (value[0] == '{' || value[0] == '[') && len(bytes.TrimSpace(value[1:])) == 1
 }

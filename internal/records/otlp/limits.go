@@ -38,6 +38,9 @@ func (r rejection) Error() string { return string(r) }
 
 // describeDefect returns the rejection for a defect field with value in message.
 func describeDefect(message *wire.Message, value uint64) rejection {
+	if value == envelopeDefect {
+		return errWrongEnvelopeType
+	}
 	if descriptor := message.FindDescriptor(int(value)); descriptor != nil {
 		return rejection("the JSON field " + descriptor.JSONName + " has the wrong type or is out of range")
 	}
@@ -47,6 +50,8 @@ func describeDefect(message *wire.Message, value uint64) rejection {
 var (
 	errMalformedID       = rejection("a trace ID is not 16 bytes or a span ID is not 8 bytes (32 and 16 hex digits in JSON)")
 	errUnknownField      = rejection("records are in an unknown field: they belong to another signal or another version of OTLP")
+	errWrongEnvelopeType = rejection("a JSON value that should be a record or hold records has the wrong type")
+	errOverriddenType    = rejection("a metric has more than one type, of which only the last is kept")
 	errTooDeep           = rejection(fmt.Sprintf("a value is nested in more than %d arrays and maps", MaxNestingDepth))
 	errTooManyAttributes = rejection(fmt.Sprintf("an attribute list or map has more than %d entries", MaxAttributeCount))
 	errRecordTooLarge    = rejection(fmt.Sprintf("a record, resource or scope is larger than %d bytes", MaxRecordBytes))

@@ -27,8 +27,11 @@ const (
 )
 
 // defectNumber is the varint field by which ConvertJSON marks a message that it could not convert.
-// Its value is the number of the malformed field, or 0. Protobuf reserves 19999, so no sender uses it.
+// Its value is the number of the malformed field, envelopeDefect or 0. Protobuf reserves 19999, so no sender uses it.
 const defectNumber = 19999
+
+// envelopeDefect marks a record that stands for a JSON value of the wrong type around the records.
+const envelopeDefect = defectNumber
 
 // ParseResult describes a request that Parse could decode.
 type ParseResult struct {
@@ -212,6 +215,7 @@ func (p *parser) parseMetric(scope, metric []byte) error {
 		if field.Tag.Number() == metricNameNumber {
 			name = field.Payload
 		} else if descriptor := wire.Metric.FindDescriptor(field.Tag.Number()); descriptor != nil && descriptor.Label == wire.Oneof {
+			p.rejectPoints(data, errOverriddenType)
 			dataDescriptor, data = descriptor, field.Payload
 			omitted |= 1 << descriptor.Number
 		}
@@ -247,10 +251,14 @@ func (p *parser) parseMetric(scope, metric []byte) error {
 func (p *parser) rejectUnknownPoints(metric []byte) {
 	for field := range wire.Fields(metric) {
 		if wire.Metric.FindDescriptor(field.Tag.Number()) == nil {
-			// An unknown field that is no message holds no points.
-			_ = forEachPayload(field.Payload, dataPointsNumber, func([]byte) error { return p.rejectRecord(errUnknownField) })
+			p.rejectPoints(field.Payload, errUnknownField)
 		}
 	}
+}
+
+// rejectPoints counts the data points of data, a field of a metric. One that is no message holds none.
+func (p *parser) rejectPoints(data []byte, cause rejection) {
+	_ = forEachPayload(data, dataPointsNumber, func([]byte) error { return p.rejectRecord(cause) })
 }
 
 // parseRecord appends the row of a span, log record or data point, or counts its rejection.
