@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -65,7 +66,11 @@ type bufferFile struct {
 
 // OpenBuffer opens or creates the buffer in directory.
 func OpenBuffer(directory string, config BufferConfig) (*Buffer, error) {
-	return openBuffer(vfs.Default, directory, config)
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	return openBuffer(identityLockFS{vfs.Default}, directory, config)
 }
 
 func openBuffer(fs vfs.FS, directory string, config BufferConfig) (*Buffer, error) {
