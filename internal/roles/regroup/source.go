@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/bufferpool"
@@ -33,6 +34,8 @@ const (
 	// maxSliceExpansion times the weight limit bounds the slices of a source. They exceed it
 	// only if rows repeat large values, which a page stores once.
 	maxSliceExpansion = 3
+	// maxSharedBytes is SplitterOptions.MaxSharedBytes. A builder holds that much for each source.
+	maxSharedBytes = 4 << 20
 )
 
 var errInvalidMessage = errors.New("invalid message of a join")
@@ -256,8 +259,13 @@ func (s *source) findOwners(traceID *[16]byte) ([]record.Owner, error) {
 
 func (s *source) splitRows(snapshots []*store.Snapshot, rowCount int64) error {
 	maxBytes, startedAt := maxSliceExpansion*s.host.maxWeight, time.Now()
+	sharedBytes := maxSharedBytes
+	if s.IsSmallest {
+		// The round cannot shrink. Its distinct values are bounded by its batches, and their copies are not.
+		sharedBytes = math.MaxInt
+	}
 	s.splitter = segment.NewSplitter(segment.SplitterOptions{
-		ShardCount: len(s.window.Shards[layout.RowShard]), ExpectedRowCount: rowCount,
+		ShardCount: len(s.window.Shards[layout.RowShard]), ExpectedRowCount: rowCount, MaxSharedBytes: sharedBytes,
 		RouteKey: func(key uint64) uint32 { return s.window.RouteKey(layout.RowShard, key) },
 		Pace: func() error {
 			if s.splitter.SizeBytes() > maxBytes && !s.IsSmallest {

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"io"
 	"math"
 	"math/bits"
@@ -24,6 +25,8 @@ type SplitterOptions struct {
 	ExpectedRowCount int64
 	// Pace is called after each page, without a lock. Its error ends the input.
 	Pace func() error
+	// MaxSharedBytes bounds the repeated values above maxDictionaryValueBytes that the slices hold once, and not for each row.
+	MaxSharedBytes int
 }
 
 // SplitInput is the rows of one file that a Splitter takes.
@@ -49,6 +52,10 @@ type Splitter struct {
 	shards              []splitShard
 	symbols             [symbolColumnCount]interner
 	rowCount, sizeBytes int64
+	// largeValueHashes identifies the values above maxDictionaryValueBytes that rows have had.
+	// sharedBytes of them are in symbols.
+	largeValueHashes map[uint64]bool
+	sharedBytes      int
 
 	buffer  PageBuffer
 	encoder *blockEncoder
@@ -71,7 +78,7 @@ type splitShard struct {
 
 // NewSplitter returns an empty Splitter. Call Release when it is no longer needed.
 func NewSplitter(options SplitterOptions) *Splitter {
-	s := &Splitter{options: options, shards: make([]splitShard, options.ShardCount), encoder: new(blockEncoder)}
+	s := &Splitter{options: options, shards: make([]splitShard, options.ShardCount), encoder: new(blockEncoder), largeValueHashes: map[uint64]bool{}}
 	for column := range s.symbols {
 		s.symbols[column].reset()
 	}
@@ -86,8 +93,8 @@ func (s *Splitter) Release() {
 // RowCount returns the number of rows in the slices.
 func (s *Splitter) RowCount() int64 { return s.rowCount }
 
-// SizeBytes returns the size of the finished blocks.
-func (s *Splitter) SizeBytes() int64 { return s.sizeBytes }
+// SizeBytes returns the size of the finished blocks and of the large values that they share.
+func (s *Splitter) SizeBytes() int64 { return s.sizeBytes + int64(s.sharedBytes) }
 
 // AddFile adds the rows of input, except its link rows.
 func (s *Splitter) AddFile(input *SplitInput) error {
@@ -96,10 +103,7 @@ func (s *Splitter) AddFile(input *SplitInput) error {
 		if err := input.File.withSharedLock(func() error { return translation.internDictionary(column, &s.symbols[column], math.MaxInt) }); err != nil {
 			return err
 		}
-		for index := range s.shards {
-			used := &s.shards[index].usedSymbols[column]
-			*used = append(*used, make([]uint64, len(s.symbols[column].spans)/64+1-len(*used))...)
-		}
+		s.growUsedSymbols(column)
 	}
 	for _, signal := range record.Signals {
 		scan := f.NewScan(&Selection{Signal: signal, Offsets: input.Offsets}, nil, input.Erased)
@@ -119,6 +123,30 @@ func (s *Splitter) AddFile(input *SplitInput) error {
 		}
 	}
 	return nil
+}
+
+// growUsedSymbols gives each shard a bit for each symbol of column.
+func (s *Splitter) growUsedSymbols(column int) {
+	for index := range s.shards {
+		used := &s.shards[index].usedSymbols[column]
+		*used = append(*used, make([]uint64, len(s.symbols[column].spans)/64+1-len(*used))...)
+	}
+}
+
+// shareLargeValue returns the ID of value, which no dictionary can hold, from its second row on.
+// It returns 0 if the block of the row must have a copy.
+func (s *Splitter) shareLargeValue(column int, value []byte) uint32 {
+	id, hash := s.symbols[column].find(value)
+	if id != 0 || s.sharedBytes+len(value) > s.options.MaxSharedBytes {
+		return id
+	}
+	if identity := uint64(len(value))<<32 | uint64(hash); !s.largeValueHashes[identity] {
+		s.largeValueHashes[identity] = true
+		return 0
+	}
+	id, s.sharedBytes = s.symbols[column].insert(value, hash), s.sharedBytes+len(value)
+	s.growUsedSymbols(column)
+	return id
 }
 
 // readPage decodes a page into s.buffer and returns the indexes of the rows of scan.
@@ -147,8 +175,10 @@ func (s *Splitter) addRows(input *SplitInput, selected []uint16, symbols *[symbo
 		for _, index := range selected {
 			if symbol := &p.rows[index].symbols[column]; *symbol < inlineSymbol {
 				*symbol = translated[*symbol]
-			} else if len(p.getSymbol(column, *symbol)) == 0 {
+			} else if value := p.getSymbol(column, *symbol); len(value) == 0 {
 				*symbol = 0
+			} else if len(value) > maxDictionaryValueBytes {
+				*symbol = cmp.Or(s.shareLargeValue(column, value), *symbol)
 			}
 		}
 	}
@@ -262,7 +292,7 @@ func (s *Splitter) Finish() {
 		}
 		s.shards[index].encoder = sliceEncoder{}
 	}
-	s.buffer, s.encoder, s.block = PageBuffer{}, nil, nil
+	s.buffer, s.encoder, s.block, s.largeValueHashes = PageBuffer{}, nil, nil, nil
 }
 
 // WriteSlices writes the stream of a SliceReader: the symbols that the listed shards use, and then their slices.
@@ -298,14 +328,19 @@ func (s *Splitter) writeSymbols(w io.Writer, column int, shardIndexes []uint32) 
 	err := codec.WriteMessage(w, message)
 	reader := acquireBlockReader()
 	defer releaseBlockReader(reader)
+	writeText := func() {
+		message, text = reader.columns.appendText(appendCount(message[:0], len(text)), text), text[:0]
+		err = codec.WriteMessage(w, message)
+	}
 	for position, word := range used {
-		for ; word != 0; word &= word - 1 {
-			text = codec.AppendSized(text, s.symbols[column].get(uint32(64*position+bits.TrailingZeros64(word))))
+		for ; word != 0 && err == nil; word &= word - 1 {
+			if text = codec.AppendSized(text, s.symbols[column].get(uint32(64*position+bits.TrailingZeros64(word)))); len(text) >= sliceBlockBytes {
+				writeText()
+			}
 		}
-		if err == nil && len(text) > 0 && (len(text) >= sliceBlockBytes || position == len(used)-1) {
-			message, text = reader.columns.appendText(appendCount(message[:0], len(text)), text), text[:0]
-			err = codec.WriteMessage(w, message)
-		}
+	}
+	if err == nil && len(text) > 0 {
+		writeText()
 	}
 	return err
 }
