@@ -18,7 +18,7 @@ Only the shortest plausible reading *names* a subject. Placeholders, prose and s
 
 - My own list of formats passed, and then 13 of 106 outputs of real libraries and servers missed a numeric ID: slog quotes its structs, Node prints `Map(2) {`, PHP has four dump formats. All matched with a distinctive ID. They now pass with both.
 - The near-miss property found `user_id = ? [48213007 ns]` bound as a parameter, `</user><id>` read as an opening tag, and `user={note:&#34;id=7&#34;}` parsed before its quotes were decoded.
-- A CSV header that ends in `user_id` matches the first cell of the next line. e9dc277 did so too, and a match cannot be taken back, so it stays.
+- A CSV header that ends in `user_id` matches the first cell of the next line. e9dc277 did so too, and a match cannot be taken back, so it stayed [at first](#the-last-known-cases).
 - 16,161 texts of repeated fragments took up to 4 µs a byte at 32 KiB. At 128 KiB the slowest took about the same for each byte, on a machine whose noise was a factor of 2.5. That is 17 layers times the lookahead, so both now count against the probe limit of a batch.
 - `FuzzText` ran 1,933,435 times and `FuzzTokenRuns` 325,111 times without a failure.
 
@@ -29,7 +29,7 @@ Only the shortest plausible reading *names* a subject. Placeholders, prose and s
 - One line removed the wrong record. Hibernate logs each parameter on a line of its own, ending in brackets, so the first was bound to the last placeholder. They are now bound by their numbers.
 - Added: bindings before their statement, `@p0`, quoted table aliases, tables aligned by spaces, HTML cells, `/users?id=7`, MySQL's duplicate entry and triples with `=`.
 - Added later: the quoting of `shlex`, HTML tables with a header row, and pydantic's three forms of an error. The new formats changed the draws of the near-miss property, which then found another wrong removal: Hibernate's numbers counted the placeholders of an earlier statement without parameters. A list also bound across lines whose ends were still escaped. With both fixed, 74 of a million seeds still failed, against none of the 10,000 that the test runs.
-- Left: pickle, whose integers are binary, and Perl's class after its object, which needs a backward scan through quotes.
+- Left [until later](#the-last-known-cases): pickle, whose integers are binary, and Perl's class after its object, which needs a backward scan through quotes.
 - `user_48213007` stays unmatched on purpose. `usr_48213007` is a whole distinctive ID, and rider 48213007 may be someone else.
 
 ## Readers that ran into the next entry
@@ -70,8 +70,6 @@ The generator always puts `INFO next entry` between entries. Reading the code ga
 | Two adjacent tables were read as one | A line of names without digits, after a row with a number, is a new header if two of these hold: it repeats a column name, the cell under the key ends in `id`, another cell is under a number. | A header with less evidence: `bytes,count` has the form of the row `ada,free`. |
 | With truncated Hibernate parameters, an unindented `where` started a statement, which both missed the ID and matched another value | Clause keywords continue a statement, as does a line after `?,`, `(` or such a keyword. A log prefix, a verb or a second `where` starts one. | |
 
-Left: with truncated Hibernate parameters, any other unindented line, such as `set a=?` after an earlier placeholder, still starts a statement.
-
 Not built, because each causes a miss:
 
 - Starting a statement at every repeated `$1`. Unions, upserts and batches repeat it.
@@ -88,3 +86,25 @@ Time against 289c597, in 9 pairs with both versions sharing one CPU:
 | The test formats | 1.00 | 0.97 to 1.01 |
 | `BenchmarkRecord/lean/parse_match` | 0.99 | 0.96 to 1.01 |
 | `BenchmarkRecord/rich/parse_match` | 1.00 | 0.84 to 1.03 |
+
+## The last known cases
+
+| Fault | Fix |
+|---|---|
+| With truncated Hibernate parameters, any unindented line without a known keyword, such as `set a=?`, started a statement. That bound a value to the wrong column. | A list of continuations is never complete, so the default is reversed: a line starts a statement only with a log prefix, or if a verb, a log level or a `where` lies ahead. Upserts and common table expressions continue. |
+| A header that ends in `user_id` matched the first cell under it. | That cell now matches only for erasures from before the upgrade, whose copies must agree. `FuzzText` compares the reference with that matcher. |
+| The last cell of a CSV at the end of a JSON string was missed. The example for the previous row found it. | A cell ends at a quote. |
+| Perl's class after its object | From the class, try each earlier `bless(` forward until its object ends there. No backward scan through quotes is needed. |
+| Pickle | A stack machine for protocols 4 and 5, which starts only at a key that the opcode `MEMOIZE` follows. |
+
+Reading only the integer after the key would miss every dictionary but the first, because a pickle holds each string once. The decoded layers cannot supply a printed pickle either: they also decode a `%41` or a backslash in the bytes of an ID. My first version read it in the escaped text, where `\x07user_id` is no word, and missed nearly all printed examples. The key is now found in the decoded layer, and the literal decoded again from the original.
+
+Protocols below 4, the default before Python 3.8, cannot start at a key: their opcodes are letters, as in `Vuser_id` and `userq`, 0 and 1 have no header, and Python 2 omits the memo opcode after some strings. A key after a length or a string opcode, in a text with a first memo opcode, starts the machine at each possible first opcode instead. The keys are then matched against the decoded names. 98 outputs of CPython 2.7 and 3.11 pass.
+
+500,000 near-miss seeds and 15 s each of `FuzzText` and `FuzzPickle` passed. Time against cb302b5, in 9 pairs with both versions sharing one CPU:
+
+| Input | Median ratio | Range |
+|---|---|---|
+| The test formats | 1.01 | 0.99 to 1.04 |
+| `BenchmarkRecord/lean/parse_match` | 1.00 | 0.99 to 1.02 |
+| `BenchmarkRecord/rich/parse_match` | 0.99 | 0.94 to 1.00 |

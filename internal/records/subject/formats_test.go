@@ -42,7 +42,7 @@ var keyedFormats = []string{
 	`UserDto[id=$V]`, `com.torvik.User@1b6d3586[id=$V]`, `user: Some(Rider { id: $V })`, `User { Id = $V }`, `user { id: $V }`, `user:<id:$V >`, `%User{id: $V}`, `%{user: %{id: $V}}`,
 	`#<User id: $V, name: "a">`, `#<Models::User:0x000055d0 @trip=#<Trip @id=7>, @id=$V>`, `#<struct User id=$V>`, `user=#<Rider id: $V>`, `<user name="a" id="$V"/>`, `<user><trip><id>7</id></trip><id>$V</id></user>`,
 	"user:\n  trip:\n    id: 7\n  id: $V\n", "users:\n- name: a\n  id: $V\n", "[user]\nname = a\nid = $V\n", "[user] => Array\n    (\n        [name] => a\n        [id] => $V\n    )",
-	"[\"user\"]=>\n  array(1) {\n    [\"id\"]=>\n    int($V)\n  }", "User Object\n(\n    [id] => $V\n)", `'user' => bless( { 'id' => $V }, 'Rider' )`, `OrderedDict([('user', OrderedDict([('id', $V)]))])`,
+	"[\"user\"]=>\n  array(1) {\n    [\"id\"]=>\n    int($V)\n  }", "User Object\n(\n    [id] => $V\n)", `'user' => bless( { 'id' => $V }, 'Rider' )`, `bless( { 'id' => '$V' }, 'My::User' )`, `OrderedDict([('user', OrderedDict([('id', $V)]))])`,
 	`{"users": [{"id": 7}, {"id": $V}]}`, `{ user: [Object: null prototype] { id: '$V' } }`, `"user"=>#<ActionController::Parameters {"id"=>"$V"} permitted: false>`, `user: { _id: $V }`, `Map(user -> Map(id -> $V))`,
 	// SQL.
 	`WHERE user_id IN (7, '$V')`, `WHERE "t"."user_id" NOT IN ($V)`, `WHERE user_id <> '$V'`, `WHERE user_id LIKE '$V'`, `WHERE [user_id] = N'$V'`, `user_id = ANY('{7,$V}')`, `user_id = ANY (ARRAY['7'::text, '$V'::text])`,

@@ -43,6 +43,16 @@ func (m *Matcher) WithHistory(history History) *Matcher {
 	return &extended
 }
 
+// restrictToEarlierErasures drops the findings from the index first on, unless their erasure precedes
+// the Upgrade. Some copies have lost the records that such an erasure matched, so it keeps matching.
+func (s *scanner) restrictToEarlierErasures(first int) {
+	upgrade := s.matcher.rules.Upgrade
+	retained := slices.DeleteFunc(s.findings[first:], func(found finding) bool {
+		return upgrade == nil || !s.matcher.history.wasErased(found.digest, upgrade.Version)
+	})
+	s.findings = s.findings[:first+len(retained)]
+}
+
 func (m *Matcher) isExemptKey(key []byte) bool {
 	return len(m.rules.ExemptKeys) > 0 && slices.Contains(m.rules.ExemptKeys, string(key))
 }

@@ -11,9 +11,14 @@ func (r reader) readOwnerObject(start, end int, words []string) {
 	if r.depth++; r.depth > maxWrapperDepth || end >= len(text) {
 		return
 	}
-	// Java's default toString puts a hash after the class.
-	if text[end] == '@' {
+	switch following := getByte(text, end+1); {
+	case text[end] == '@':
+		// Java's default toString puts a hash after the class.
 		end = skipName(text, end+1)
+	case text[end] == pickleMemoize:
+		r.readPickle(end, words)
+	case (following == ' ' || following == ')') && hasClass(text, end, classQuote):
+		r.readBlessedObject(start, end, words)
 	}
 	valueStart, isLoose := r.skipOperator(end)
 	switch tagStart, closing := findTagStart(text, start), skipKeyClosing(text, end); {

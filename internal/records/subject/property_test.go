@@ -25,6 +25,19 @@ func newMatchers(t testingT) []*subject.Matcher {
 	}
 }
 
+// newUpgradedMatchers returns newMatchers for erasures that all precede the upgrade, and so match whatever the reference does.
+func newUpgradedMatchers(t testingT) []*subject.Matcher {
+	matchers := newMatchers(t)
+	for index, matcher := range matchers {
+		upgraded, err := subject.NewMatcher([32]byte{}, matcher.Rules().ApplyUpgrade(subject.Upgrade{Version: 1}))
+		if err != nil {
+			t.Fatalf("NewMatcher: %v", err)
+		}
+		matchers[index] = upgraded.WithHistory(subject.History{HasTombstone: func(record.SubjectDigest, uint64) bool { return true }})
+	}
+	return matchers
+}
+
 func generateText() *rapid.Generator[string] {
 	keys := rapid.SampledFrom([]string{"user.id", "userId", "user_id", "enduser.id", "user.email", "device.id", "uid", "imei", "/riders/", "rider_", "user%5Fid", "a", ""})
 	separators := rapid.SampledFrom([]string{"=", "=", ": ", `":"`, `":`, `\":\"`, "%3D", " ", "/", "=[", `=["`, "='", " => ", "]=", ""})
@@ -79,7 +92,12 @@ func encodeValue(value any) []byte {
 // checkAgainstReference checks that matcher finds each subject that the reference finds in body.
 func checkAgainstReference(t testingT, matcher *subject.Matcher, body any) {
 	t.Helper()
-	naive := reference{rules: matcher.Rules(), found: map[[2]string]bool{}}
+	compareWithReference(t, matcher, body, false)
+}
+
+func compareWithReference(t testingT, matcher *subject.Matcher, body any, skipsNextLine bool) {
+	t.Helper()
+	naive := reference{rules: matcher.Rules(), found: map[[2]string]bool{}, skipsNextLine: skipsNextLine}
 	naive.scanValue(nil, body)
 	actual := matcher.AppendSubjects(nil, &record.Row{Signal: record.Logs, Body: encodeValue(body)})
 	for found := range naive.found {
@@ -210,9 +228,10 @@ func FuzzText(f *testing.F) {
 	for index, text := range slices.Concat(keyedFormats, unrelatedFormats, keylessFormats) {
 		f.Add(strings.ReplaceAll(text, "$V", []string{"48213007", "r-1000050"}[index%2]), uint8(0))
 	}
-	matchers := newMatchers(f)
+	matchers, newClusterMatchers := newUpgradedMatchers(f), newMatchers(f)
 	f.Fuzz(func(t *testing.T, text string, matcherIndex uint8) {
 		text = text[:min(len(text), 2*subject.MaxTextValueBytes)] // The reference is slow.
 		checkAgainstReference(t, matchers[int(matcherIndex)%len(matchers)], text)
+		compareWithReference(t, newClusterMatchers[int(matcherIndex)%len(matchers)], text, true)
 	})
 }

@@ -38,7 +38,13 @@ func (s *scanner) consumeLookahead(byteCount int) bool {
 func (r reader) readKey(start, end int) {
 	text, before := r.text, getByte(r.text, findKeyStart(r.text, start)-1)
 	r.isInForm = before == '?' || before == '&'
+	if text[end] == pickleMemoize {
+		r.readPickle(end, nil)
+	}
 	if toLower(text[end]) == 's' && r.source.words != nil {
+		if getByte(text, end+1) == pickleMemoize {
+			r.readPickle(end+1, nil)
+		}
 		if valueStart, _ := r.skipOperator(skipIndex(text, end+1)); valueStart >= 0 {
 			r.readPlural(valueStart, skipIndex(text, end+1) > end+1)
 		}
@@ -51,14 +57,19 @@ func (r reader) readKey(start, end int) {
 	if valueStart < 0 && isOpeningBracket(text[end]) {
 		r.readGroup(end, text[end] != '(')
 	}
-	r.readTableColumn(start, end)
+	isHeader := r.readTableColumn(start, end)
 	r.readHTMLColumn(start, end)
 	r.readRejectedInput(end)
 	// A key at the end of a line is more often the name of a column, or part of a sentence.
 	if isLoose && isLineEnd(text, end) {
 		r.rank = rankMention
 	}
+	findingCount := len(r.findings)
 	r.readSeparatedValue(valueStart, skipSeparator(text, end), isLoose)
+	// After the last name of a header, that value is the first cell of the next row.
+	if isHeader && isLoose && valueStart >= skipLine(text, end) {
+		r.restrictToEarlierErasures(findingCount)
+	}
 }
 
 // readSeparatedValue reads the value at start through its wrappers, and the text at

@@ -19,6 +19,8 @@ type reference struct {
 	rules subject.Rules
 	// found has the key or alias and the value, not normalized, of each subject.
 	found map[[2]string]bool
+	// skipsNextLine ignores a value that only white space with a line break separates from its key, which may end a header.
+	skipsNextLine bool
 }
 
 const (
@@ -124,6 +126,9 @@ func (r *reference) matchAt(t decodedText, offset int) {
 			continue
 		}
 		if separator := separatorExpression.FindString(rest); separator != "" {
+			if r.skipsNextLine && strings.Contains(separator, "\n") && !strings.ContainsAny(separator, "=:>") {
+				continue
+			}
 			readValue(t, offset+len(key)+len(separator), func(value string, isQuoted bool) {
 				r.found[[2]string{key, value}] = true
 				if match := jsonNumberExpression.FindStringSubmatch(value); !isQuoted && rest[0] == '"' && match != nil {

@@ -56,6 +56,8 @@ type scanner struct {
 
 	// inertKeys outlives the call.
 	inertKeys inertKeys
+	// hasLegacyPickle is set if a layer of the text may have a key in a pickle with a protocol below 4.
+	hasLegacyPickle bool
 }
 
 func acquireScanner(matcher *Matcher, probeLimit int) *scanner {

@@ -6,7 +6,7 @@ var cellSeparators = [...]string{",", "\t", ";", "|", "│"}
 
 // readTableColumn reads the column under the key in [start, end), if that is a cell of a
 // line of names with one of cellSeparators between them, as in CSV and psql.
-func (r reader) readTableColumn(start, end int) {
+func (r reader) readTableColumn(start, end int) (hasRows bool) {
 	text := r.text
 	// Only a separator or the end of the line can follow the name of a column.
 	nameEnd := end
@@ -14,7 +14,7 @@ func (r reader) readTableColumn(start, end int) {
 		end++
 	}
 	if hasClass(text, end, classWord) && end < nameEnd+minColumnGap {
-		return
+		return false
 	}
 	isInHeader := func(offset int) bool {
 		character := getByte(text, offset)
@@ -25,29 +25,28 @@ func (r reader) readTableColumn(start, end int) {
 		offset++
 	}
 	if offset == len(text) || !isLineEnd(text, offset) {
-		return
+		return false
 	}
 	for isInHeader(lineStart - 1) {
 		lineStart--
 	}
 	// The table may also start a string.
 	if lineStart > 0 && text[lineStart-1] != '\n' && text[lineStart] != '"' {
-		return
+		return false
 	}
 	// ClickHouse draws the names into the top border.
 	if junction := []byte("┬"); bytes.Contains(text[lineStart:start], []byte("┌")) {
-		r.readCells(skipLine(text, offset), text[lineStart:offset], "│", 1+bytes.Count(text[lineStart:start], junction), 2+bytes.Count(text[lineStart:offset], junction))
-		return
+		return r.readCells(skipLine(text, offset), text[lineStart:offset], "│", 1+bytes.Count(text[lineStart:start], junction), 2+bytes.Count(text[lineStart:offset], junction))
 	}
 	for _, separator := range cellSeparators {
 		if separatorCount := bytes.Count(text[lineStart:offset], []byte(separator)); separatorCount > 0 {
-			r.readCells(skipLine(text, offset), text[lineStart:offset], separator, bytes.Count(text[lineStart:start], []byte(separator)), separatorCount)
-			return
+			return r.readCells(skipLine(text, offset), text[lineStart:offset], separator, bytes.Count(text[lineStart:start], []byte(separator)), separatorCount)
 		}
 	}
 	if header := text[lineStart:offset]; lineStart == 0 || text[lineStart-1] == '\n' {
-		r.readAlignedCells(skipLine(text, offset), header, findKeyStart(text, start)-lineStart, nameEnd-lineStart)
+		return r.readAlignedCells(skipLine(text, offset), header, findKeyStart(text, start)-lineStart, nameEnd-lineStart)
 	}
+	return false
 }
 
 // minColumnGap is the number of spaces that tells the columns of a header from the words of a sentence.
@@ -56,10 +55,10 @@ const minColumnGap = 2
 // readAlignedCells reads, in each line from offset on, the word that starts at startColumn or ends at endColumn,
 // as the key does in header. It stops at a line without one word for each name, or one more for the index of pandas,
 // and at a line that has neither padding nor a word aligned with each name, which is a sentence.
-func (r reader) readAlignedCells(offset int, header []byte, startColumn, endColumn int) {
+func (r reader) readAlignedCells(offset int, header []byte, startColumn, endColumn int) (hasRows bool) {
 	text, nameCount := r.text, countWords(header)
 	if nameCount < 2 || !bytes.Contains(bytes.TrimSpace(header), []byte("  ")) || endColumn < len(header) && header[endColumn] != ' ' {
-		return
+		return false
 	}
 	var previousRow []byte
 	columnIndex := max(countWords(header[:min(endColumn, len(header))])-1, 0)
@@ -68,10 +67,10 @@ func (r reader) readAlignedCells(offset int, header []byte, startColumn, endColu
 		lineEnd := skipLine(text, offset)
 		line, _, _ := bytes.Cut(bytes.TrimRight(text[offset:lineEnd], "\r\n"), []byte(`"`))
 		if wordCount := countWords(line); !r.consumeLookahead(lineEnd-offset) || wordCount != nameCount && wordCount != nameCount+1 || startColumn >= len(line) {
-			return
+			return previousRow != nil
 		}
 		if !bytes.Contains(line, []byte("  ")) && (!r.consumeLookahead(len(header)) || !isAlignedRow(line, header)) {
-			return
+			return previousRow != nil
 		}
 		start, end := startColumn, endColumn
 		switch {
@@ -81,15 +80,16 @@ func (r reader) readAlignedCells(offset int, header []byte, startColumn, endColu
 		case end <= len(line) && line[end-1] != ' ' && (end == len(line) || line[end] == ' '):
 			start = bytes.LastIndexByte(line[:end], ' ') + 1
 		default:
-			return
+			return previousRow != nil
 		}
 		if isColumnName(line[start:end]) && isNextHeader(header, previousRow, line, columnIndex, bytes.Fields) {
-			return
+			return previousRow != nil
 		}
 		if previousRow = line; end-start <= MaxTextValueBytes {
 			r.probeShortest(offset+start, offset+end)
 		}
 	}
+	return previousRow != nil
 }
 
 // isAlignedRow reports whether each name in header starts or ends at the same column as a word in line.
@@ -120,14 +120,14 @@ func countWords(line []byte) (count int) {
 
 // readCells reads the cell with columnIndex of each line from offset on, until one has other than
 // separatorCount separators or replaces header.
-func (r reader) readCells(offset int, header []byte, separator string, columnIndex, separatorCount int) {
+func (r reader) readCells(offset int, header []byte, separator string, columnIndex, separatorCount int) (hasRows bool) {
 	text := r.text
 	var previousRow []byte
 	splitCells := func(row []byte) [][]byte { return bytes.Split(row, []byte(separator)) }
 	for r.isLoose = true; offset < len(text); {
 		lineEnd, count, cellStart, hasContent := skipLine(text, offset), 0, offset, false
 		if isLineEnd(text, offset) || !r.consumeLookahead(lineEnd-offset) {
-			return
+			return previousRow != nil
 		}
 		row := text[offset:lineEnd]
 		for isQuoted := false; offset < lineEnd; offset++ {
@@ -142,18 +142,20 @@ func (r reader) readCells(offset int, header []byte, separator string, columnInd
 			continue // It is the rule under the header.
 		}
 		if count != separatorCount {
-			return
+			return previousRow != nil
 		}
 		cell, _, _ := bytes.Cut(text[cellStart:lineEnd], []byte(separator))
-		value := trimCell(cell)
+		// The table may also end a string.
+		value, _, _ := bytes.Cut(trimCell(cell), []byte(`"`))
 		if isColumnName(value) && isNextHeader(header, previousRow, row, columnIndex, splitCells) {
-			return
+			return previousRow != nil
 		}
 		if previousRow = row; len(value) <= MaxTextValueBytes {
 			cellStart += len(cell) - len(bytes.TrimLeft(cell, "\" \r\n"))
 			r.probeShortest(cellStart, cellStart+len(value))
 		}
 	}
+	return previousRow != nil
 }
 
 // readHTMLColumn reads the cells under the key in [start, end), if that ends a th element in a row without a td element.

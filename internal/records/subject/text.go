@@ -121,7 +121,7 @@ func (s *scanner) scanKeylessText(text []byte) {
 
 // scanLayers scans text as it is, and again after each layer of escapes is decoded.
 func (s *scanner) scanLayers(text []byte) {
-	s.original.text = text
+	s.original.text, s.hasLegacyPickle = text, false
 	current := &s.original
 	for depth := byte(1); s.remainingProbes >= 0; depth++ {
 		s.remainingLookahead, s.parameters.isResolved = minLookaheadBytes+lookaheadFactor*len(current.text), false
@@ -140,9 +140,12 @@ func (s *scanner) scanLayers(text []byte) {
 		}
 		next := &s.layers[(depth-1)%2]
 		if depth > maxEscapeDepth || !mayHoldEscape(current.text) || !next.decodeFrom(current, depth) {
-			return
+			break
 		}
 		current = next
+	}
+	if s.hasLegacyPickle {
+		s.scanLegacyPickles()
 	}
 }
 
@@ -150,7 +153,9 @@ func (s *scanner) scanLayers(text []byte) {
 // spelling may continue in a nested object of JSON.
 func (s *scanner) scanPatterns(l *layer) (mayHavePath bool) {
 	text, patterns, filter := l.text, &s.matcher.patternsByFirstByte, &s.matcher.prefilter
+	mayHavePickle := false
 	for offset := filter.findCandidate(text, 0); offset < len(text); offset = filter.findCandidate(text, offset+1) {
+		mayHavePickle = mayHavePickle || mayStartLegacyPickleString(text, offset)
 		for _, candidate := range patterns[text[offset]] {
 			wordCount, end, isComplete := candidate.matchKeyAt(text, offset)
 			// A value needs at least one more byte.
@@ -171,6 +176,7 @@ func (s *scanner) scanPatterns(l *layer) (mayHavePath bool) {
 			}
 		}
 	}
+	s.hasLegacyPickle = s.hasLegacyPickle || mayHavePickle && hasFirstPickleMemo(text)
 	return mayHavePath || s.matcher.hasIrregularPath
 }
 
