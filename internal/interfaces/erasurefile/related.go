@@ -153,7 +153,7 @@ func (f *relatedFinder) examineOtherRecords(ctx context.Context, item *client.Re
 		return err
 	}
 	isSomeoneElse := func(named record.Owner) bool {
-		return slices.Contains(f.personKeys, named.Key) && !slices.Contains(f.ownDigests, named.Digest) && !slices.Contains(itemDigests, named.Digest)
+		return slices.Contains(f.personKeys, f.view.Matcher().KeyGroups().GetGroup(named.Key).ID) && !slices.Contains(f.ownDigests, named.Digest) && !slices.Contains(itemDigests, named.Digest)
 	}
 	for _, signal := range record.Signals {
 		selection := query.Query{Signal: signal, Filters: filters}

@@ -132,7 +132,7 @@ func (c *checker) computeLinkRemoval(id RecordID, link naming, namings []naming)
 	if c.mustStayShared(id, link.subjectIndex, namings) {
 		linked.allowedAt = never
 	}
-	if mayNameOther || !link.isCertain || countValues(namings, key, func(naming) bool { return true }) > maxValueCount {
+	if mayNameOther || !link.isCertain || isShared(namings, key, func(naming) bool { return true }) {
 		return linked, true
 	}
 	firstSentAt := min(batch.sentAt, namingBatch.sentAt)
@@ -179,14 +179,14 @@ func (c *checker) isStored(id RecordID) bool {
 }
 
 // checkOtherValues reports whether record id may name, and whether it certainly names, another
-// value under the key of a subject, or another party, at the erasure of that subject.
+// value under the key of a subject, a rider or another party, at the erasure of that subject.
 func (c *checker) checkOtherValues(id RecordID, subjectIndex int) (isPossible, isCertain bool) {
 	requestedAt := c.getSubject(subjectIndex).requestedAt
 	if c.history.Batches[id.batchIndex()].getContext(id.ordinal()).HasDriver {
 		isPossible, isCertain = c.otherParty.requestedAt != never, c.otherParty.acceptedAt < requestedAt
 	}
 	for _, own := range c.listNamings(id) {
-		if getSubjectKey(own.subjectIndex) == getSubjectKey(subjectIndex) {
+		if key := getSubjectKey(own.subjectIndex); key == getSubjectKey(subjectIndex) || key == SubjectKey {
 			alias, hasAlias := c.findSpelling(id, own.subjectIndex)
 			isPossible = true
 			isCertain = isCertain || !hasAlias || alias.acceptedAt < requestedAt
@@ -199,12 +199,17 @@ func (c *checker) checkOtherValues(id RecordID, subjectIndex int) (isPossible, i
 // arrived, and the record was stored before the erasure of a subject was requested.
 func (c *checker) mustStayShared(id RecordID, subjectIndex int, namings []naming) bool {
 	subject, batch := c.getSubject(subjectIndex), &c.batches[id.batchIndex()]
-	return batch.getAcknowledgedAt() < subject.requestedAt && countValues(namings, getSubjectKey(subjectIndex), func(other naming) bool {
+	return batch.getAcknowledgedAt() < subject.requestedAt && isShared(namings, getSubjectKey(subjectIndex), func(other naming) bool {
 		otherBatch := &c.batches[other.id.batchIndex()]
 		precedes := otherBatch.getAcknowledgedAt() < batch.sentAt && batch.answer.End-otherBatch.sentAt <= c.getLinkHorizon()
 		return other.isCertain && (otherBatch == batch || precedes) && otherBatch.sentAt >= c.history.LinksLostBefore &&
 			(other.subjectIndex == subjectIndex || c.getSubject(other.subjectIndex).requestedAt >= subject.acceptedAt)
-	}) > maxValueCount
+	})
+}
+
+// isShared reports whether the namings that isCounted accepts have too many values of key, or too many riders.
+func isShared(namings []naming, key string, isCounted func(naming) bool) bool {
+	return countValues(namings, key, isCounted) > maxValueCount || countValues(namings, SubjectKey, isCounted) > maxValueCount
 }
 
 // countValues returns the number of distinct values of key among the namings that isCounted accepts.

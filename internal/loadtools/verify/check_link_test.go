@@ -36,6 +36,13 @@ func listNamingRecords(valueCount int) []testRecord {
 	return records
 }
 
+func listSessionRecords(valueCount int) (records []testRecord) {
+	for index := range valueCount {
+		records = append(records, newTraceRecord(noSubject, otherSession+index*sessionInterval))
+	}
+	return records
+}
+
 // linkHistory builds a history of operations that take one second. Its first record is the one under test.
 type linkHistory struct{ *History }
 
@@ -127,13 +134,16 @@ func TestMustAndMayRulesOfLinkedRecords(t *testing.T) {
 		{"zero trace ID", erasedRider, 200, sendPair(testRecord{rider: noSubject}, testRecord{rider: erasedRider}), mustStay},
 		{"another trace of the session", erasedRider, 200, sendPair(testRecord{noSubject, Context{Trace: 2, Session: otherSession}}, newTraceRecord(erasedRider, otherSession)), mustStay},
 		{"session of a dropped record", erasedSession, 200, func(h linkHistory) {
-			h.sendBatch(10, 0, newTraceRecord(otherRider, 0))
+			h.sendBatch(10, 0, childRecord)
 			h.eraseSubject(20, erasedRider)
 			h.sendBatch(40, 1, newTraceRecord(erasedRider, erasedSession))
 		}, mustGo},
+		{"rider in the trace of an erased session", erasedSession, 200, sendPair(newTraceRecord(otherRider, 0), newTraceRecord(noSubject, erasedSession)), mustStay},
 		{"8 values", erasedRider, 200, sendPair(childRecord, listNamingRecords(8)...), mustGo},
 		{"9 values", erasedRider, 200, sendPair(childRecord, listNamingRecords(9)...), mustStay},
-		{"9 values of another key", erasedSession, 200, sendPair(childRecord, append(listNamingRecords(9), newTraceRecord(noSubject, erasedSession))...), mustGo},
+		{"8 riders and a session", erasedSession, 200, sendPair(childRecord, append(listNamingRecords(8), newTraceRecord(noSubject, erasedSession))...), mustGo},
+		{"9 riders and a session", erasedSession, 200, sendPair(childRecord, append(listNamingRecords(9), newTraceRecord(noSubject, erasedSession))...), mustStay},
+		{"9 sessions and a rider", erasedRider, 200, sendPair(childRecord, append(listSessionRecords(9), rootRecord)...), mustGo},
 		{"9 later values", erasedRider, 200, func(h linkHistory) { h.sendBatch(10, 0, childRecord); h.sendBatch(20, 0, listNamingRecords(9)...) }, mayGo},
 		{"9 values beyond the horizon", erasedRider, 200, combine(sendPair(childRecord, listNamingRecords(9)...), func(h linkHistory) { h.LinkHorizon = 5 * time.Second }), mayGo},
 		{"9 values with an erased one", erasedRider, 200, combine(sendPair(childRecord, listNamingRecords(9)...), func(h linkHistory) { h.eraseSubject(50, controlInterval) }), mayGo},

@@ -30,7 +30,7 @@ func TestMarkersAreNoValues(t *testing.T) {
 	for value := range MaxValueCount {
 		owners = AddOwner(owners, makeOwner(1, value))
 	}
-	if subjects := AppendSubjects(nil, owners); IsShared(owners, 1) || len(subjects) != MaxValueCount+1 {
+	if subjects := KeyGroups(nil).AppendSubjects(nil, owners); IsShared(owners, 1) || len(subjects) != MaxValueCount+1 {
 		t.Fatalf("8 values and two markers give the subjects %v, expected 8 and that of the other key", subjects)
 	}
 	owners = MergeOwners(owners, []record.Owner{makeOwner(1, MaxValueCount), NewPendingMarker(1, 1)})

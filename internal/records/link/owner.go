@@ -129,17 +129,7 @@ func MergeOwners(owners, added []record.Owner) []record.Owner {
 	return owners
 }
 
-// AppendSubjects appends owners without the markers: the Owners of the spans and log records of the trace.
-func AppendSubjects(dst, owners []record.Owner) []record.Owner {
-	for _, owner := range owners {
-		if GetKind(owner) == Subject {
-			dst = append(dst, owner)
-		}
-	}
-	return dst
-}
-
-// IsShared reports whether the owner list owners has the Shared marker of key.
+// IsShared reports whether the owner list owners has the Shared marker of key itself. KeyGroups.IsShared decides about records.
 func IsShared(owners []record.Owner, key record.KeyID) bool {
 	start, end := findKey(owners, key)
 	return start < end && GetKind(owners[start]) == Shared

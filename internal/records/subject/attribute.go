@@ -105,6 +105,9 @@ func endsInWrapper(text []byte) bool {
 func (s *scanner) probeAttribute(key []byte, value record.Value) (hasProbedToken, isMatched bool) {
 	if len(s.path) > 0 {
 		s.forEachPathSpelling(s.path, key, func(spelling *pattern) { s.probeValue(spelling, value, rankAttribute) })
+		if s.isAccountField(key) {
+			return false, false
+		}
 	}
 	if spelling := s.matcher.findSpelling(key); spelling != nil && spelling.isUnambiguous {
 		s.probeValue(spelling, value, rankAttribute)
@@ -139,7 +142,7 @@ func (s *scanner) scanValue(value record.Value) {
 		var previous record.Value
 		value.ForEachElement(func(element record.Value) bool {
 			s.scanValue(element)
-			s.probePair(previous, element, rankMention)
+			s.probePair(previous, element, rankInText)
 			previous = element
 			return true
 		})
@@ -203,6 +206,10 @@ func (s *scanner) forEachPathSpelling(path [][]byte, key []byte, visit func(*pat
 func (s *scanner) probeValue(spelling *pattern, value record.Value, valueRank rank) {
 	switch value.Kind {
 	case record.StringValue, record.BytesValue:
+		if valueRank == rankInText {
+			// In an array the element after a key may be the next name of a list of columns.
+			valueRank = limitRank(valueRank, bytes.TrimSpace(value.Bytes()), SyntaxUnquoted)
+		}
 		s.probe(spelling, value.Bytes(), valueRank)
 	case record.BoolValue, record.IntValue, record.DoubleValue:
 		s.converted = appendScalarText(s.converted[:0], value)

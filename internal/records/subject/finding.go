@@ -17,9 +17,11 @@ const (
 	rankAttribute rank = 0
 	rankInText    rank = 1
 	// rankOtherKey is added to the two above for a key other than the clustering key.
-	rankOtherKey       rank = 2
-	rankMention        rank = 4
-	rankInheritedToken rank = 5
+	rankOtherKey rank = 2
+	// rankUncertain is that of a value of ClassUncertain.
+	rankUncertain      rank = 4
+	rankMention        rank = 5
+	rankInheritedToken rank = 6
 )
 
 // finding is one occurrence of a subject.
@@ -123,10 +125,11 @@ func (s *scanner) probeNormalized(source *pattern, value []byte, valueRank rank)
 	if len(value) == 0 {
 		return
 	}
+	valueRank = limitRank(max(valueRank, s.minRank), value, SyntaxWhole)
 	for index := range source.digesters {
 		digester := &source.digesters[index]
-		found := finding{digester.digestValue(value), digester.keyIndex, max(valueRank, s.minRank)}
-		if !digester.isClusteringKey && found.rank < rankMention {
+		found := finding{digester.digestValue(value), digester.keyIndex, valueRank}
+		if !digester.isClusteringKey && found.rank < rankUncertain {
 			found.rank += rankOtherKey
 		}
 		s.findings = append(s.findings, found)

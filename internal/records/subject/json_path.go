@@ -36,7 +36,7 @@ func (s *scanner) scanJSONPaths(l *layer) {
 				s.path[last] = key
 				s.forEachPathSpelling(s.path[base:last], key, func(spelling *pattern) {
 					if s.isSelected(spelling) {
-						reader{scanner: s, layer: l, source: spelling, rank: rankInText}.readSeparatedValue(valueStart, valueStart, false)
+						s.startReader(l, spelling).readSeparatedValue(valueStart, valueStart, false)
 					}
 				})
 			}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -47,6 +48,8 @@ type pattern struct {
 	impliesToken bool
 	// isUnambiguous is true for a spelling that, as an attribute key, matches no other subject key and holds no subject.
 	isUnambiguous bool
+	// budgetIndex selects the lookahead of the pattern.
+	budgetIndex int
 }
 
 // digestsToken reports whether probing a distinctive value under p includes its digest under tokenKey.
@@ -64,8 +67,9 @@ type Matcher struct {
 	// hasIrregularPath is true if a spelling has a dot that does not separate two words.
 	hasIrregularPath bool
 
-	// keyIDs has the ID of each of Rules.Keys.
-	keyIDs, otherPartyKeyIDs []record.KeyID
+	// keyIDs and uncertainKeyIDs have the IDs of each of Rules.Keys.
+	keyIDs, uncertainKeyIDs, otherPartyKeyIDs []record.KeyID
+	keyGroups                                 link.KeyGroups
 
 	// findsTokens is false for the result of Subtract.
 	findsTokens   bool
@@ -83,12 +87,13 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 	if err := rules.validate(); err != nil {
 		return nil, err
 	}
-	m := &Matcher{rules: rules.clone(), spellings: map[string]*pattern{}, findsTokens: true}
+	m := &Matcher{rules: rules.clone(), spellings: map[string]*pattern{}, findsTokens: true, keyGroups: rules.ComputeKeyGroups()}
 	digesterByKey := map[string]digester{tokenKey: newDigester(digestKey, tokenKey)}
 	for index, rule := range rules.Keys {
 		added := newDigester(digestKey, rule.Key)
 		added.keyIndex = uint16(index)
 		digesterByKey[rule.Key], m.keyIDs = added, append(m.keyIDs, ComputeKeyID(rule.Key))
+		m.uncertainKeyIDs = append(m.uncertainKeyIDs, computeUncertainKeyID(rule.Key))
 		if rules.Upgrade != nil && slices.Contains(rules.Upgrade.ErasedKeys, rule.Key) && rule.Key != tokenKey && CheckKey(rule.Key) == nil {
 			m.upgradeDigesters = append(m.upgradeDigesters, added)
 		}
@@ -133,6 +138,7 @@ func NewMatcher(digestKey [32]byte, rules Rules) (*Matcher, error) {
 func (m *Matcher) addPattern(added pattern) {
 	first := added.text[0]
 	m.patterns = append(m.patterns, &added)
+	added.budgetIndex = sharedBudgetIndex + len(m.patterns)
 	if added.markerKind == "" {
 		m.spellings[added.text] = &added
 		m.spellingLengths[first] |= 1 << (len(added.text) % 64)

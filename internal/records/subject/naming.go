@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
 
@@ -18,6 +19,32 @@ func ComputeKeyID(key string) record.KeyID {
 	}
 	hash := sha256.Sum256([]byte(key))
 	return record.KeyID(binary.BigEndian.Uint32(hash[:]))
+}
+
+// computeUncertainKeyID returns the ID under which a value of key with ClassUncertain is an owner, so that
+// such values neither keep a record nor count among the certain ones of a trace. No key has a control character.
+func computeUncertainKeyID(key string) record.KeyID { return ComputeKeyID(key + "\x00uncertain") }
+
+// ComputeKeyGroups returns the groups of the key IDs of r.
+func (r Rules) ComputeKeyGroups() link.KeyGroups {
+	groups := link.KeyGroups{}
+	for _, rule := range r.Keys {
+		resolvedKey, _ := r.resolveKey(rule.Key)
+		groups[computeUncertainKeyID(rule.Key)] = link.KeyGroup{ID: ComputeKeyID(resolvedKey), IsUncertain: true}
+		groups[ComputeKeyID(rule.Key)] = link.KeyGroup{ID: ComputeKeyID(resolvedKey)}
+	}
+	return groups
+}
+
+// KeyGroups returns the result of ComputeKeyGroups for the rules of m. The caller must not modify it.
+func (m *Matcher) KeyGroups() link.KeyGroups { return m.keyGroups }
+
+// getOwner returns the owner for found, which is named.
+func (m *Matcher) getOwner(found *finding) record.Owner {
+	if found.rank == rankUncertain {
+		return record.Owner{Digest: found.digest, Key: m.uncertainKeyIDs[found.keyIndex]}
+	}
+	return record.Owner{Digest: found.digest, Key: m.keyIDs[found.keyIndex]}
 }
 
 // checkKeyIDs refuses a key of r.Keys[firstIndex:] that has the ID of an earlier one.
@@ -34,30 +61,31 @@ func (r Rules) checkKeyIDs(firstIndex int) error {
 }
 
 // AppendNamedSubjects appends the subjects of Row.NamedSubjects with their keys. A value of
-// two merged keys has an element for each. It does not read row.Subjects.
+// two merged keys has an element for each. KeyGroups tells the key of a value with ClassUncertain.
+// It does not read row.Subjects.
 func (m *Matcher) AppendNamedSubjects(dst []record.Owner, row *record.Row) []record.Owner {
 	s := acquireScanner(m, math.MaxInt)
 	defer s.release()
 	for _, found := range s.scanRow(row) {
 		if found.rank < rankMention {
-			dst = append(dst, record.Owner{Digest: found.digest, Key: m.keyIDs[found.keyIndex]})
+			dst = append(dst, m.getOwner(&found))
 		}
 	}
 	return dst
 }
 
 // PreventsLink reports whether a record with the result named of AppendNamedSubjects
-// names a value of key or of another party's key, and so is linked to no subject of key.
+// certainly names a value of key, of user.id or of another party's key, and so is linked to no subject of key.
 func (m *Matcher) PreventsLink(named []record.Owner, key record.KeyID) bool {
 	return slices.ContainsFunc(named, func(owner record.Owner) bool {
-		return owner.Key == key || slices.Contains(m.otherPartyKeyIDs, owner.Key)
+		return m.keyGroups.Covers(owner.Key, key) || slices.Contains(m.otherPartyKeyIDs, owner.Key)
 	})
 }
 
 // appendNamings appends the named subjects among findings, which are in order of rank.
 func (m *Matcher) appendNamings(dst []record.Naming, findings []finding, rowIndex int) []record.Naming {
 	for index := 0; index < len(findings) && findings[index].rank < rankMention; index++ {
-		dst = append(dst, record.Naming{Owner: record.Owner{Digest: findings[index].digest, Key: m.keyIDs[findings[index].keyIndex]}, RowIndex: uint32(rowIndex)})
+		dst = append(dst, record.Naming{Owner: m.getOwner(&findings[index]), RowIndex: uint32(rowIndex)})
 	}
 	return dst
 }

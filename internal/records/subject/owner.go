@@ -107,7 +107,7 @@ func (r reader) readPathElement(start int) {
 	for end < len(text) && end-start <= MaxTextValueBytes && (!hasClass(text, end, classDelimiter) || text[end] == ':' || text[end] == '|') {
 		end++
 	}
-	if end == start || text[start] == ':' {
+	if end == start || text[start] == ':' || r.isRouteElement(start, end) {
 		return
 	}
 	r.remainingProbes -= (end - start) / bytesPerProbe

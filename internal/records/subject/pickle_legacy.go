@@ -50,7 +50,8 @@ func (s *scanner) scanLegacyPickles() {
 		if depth > 0 {
 			text = decodeBytesLiteral(text, 0)
 		}
-		s.remainingLookahead = minLookaheadBytes + usualLookaheadFactor*len(text)
+		s.lookahead.textBytes = len(text)
+		s.lookahead.selectBudget(sharedBudgetIndex)
 		for offset := 0; offset < len(text) && s.consumeLookahead(0); offset++ {
 			if strings.IndexByte(pickleFirstOpcodes, text[offset]) < 0 || text[offset] == pickleGlobal && isKeyByte(getByte(text, offset-1)) {
 				continue
@@ -60,6 +61,7 @@ func (s *scanner) scanLegacyPickles() {
 				offset, isFound = offset+size, true
 			}
 		}
+		s.resetLookahead()
 	}
 }
 
@@ -84,7 +86,9 @@ func (r reader) readNamedPickleValue(name []byte, value *pickleValue) {
 				continue
 			}
 			if suffix := name[end:]; len(suffix) == 0 || bytes.EqualFold(suffix, []byte("s")) || !isComplete && classSuffixes.contains(suffix) {
+				r.lookahead.selectBudget(r.source.budgetIndex)
 				r.readPickleValue(value, r.source.words[wordCount:])
+				r.lookahead.selectBudget(sharedBudgetIndex)
 			}
 		}
 	}

@@ -5,14 +5,6 @@ import (
 	"strings"
 )
 
-// The readers of one text look at no more than minLookaheadBytes plus lookaheadFactor
-// times its length. That keeps the time linear where brackets and quotes never close.
-const (
-	minLookaheadBytes    = 4096
-	lookaheadFactor      = 32
-	usualLookaheadFactor = 8
-)
-
 // reader reads the values that belong to one occurrence of source in a layer.
 type reader struct {
 	*scanner
@@ -24,14 +16,16 @@ type reader struct {
 	isInForm bool
 	// isLoose is set if no operator precedes the value, which may then be any word of a sentence.
 	isLoose bool
+	// syntax, unless it is SyntaxWhole, applies to quoted and unquoted values alike.
+	syntax ValueSyntax
 	// depth counts the wrappers and objects around the value.
 	depth uint8
 }
 
-// consumeLookahead counts byteCount against the lookahead of the text, and reports whether some is left.
-func (s *scanner) consumeLookahead(byteCount int) bool {
-	s.remainingLookahead -= byteCount
-	return s.remainingLookahead >= 0 && s.remainingProbes >= 0
+// startReader returns a reader for an occurrence of source in l, and selects the lookahead of source.
+func (s *scanner) startReader(l *layer, source *pattern) reader {
+	s.lookahead.selectBudget(source.budgetIndex)
+	return reader{scanner: s, layer: l, source: source, rank: rankInText}
 }
 
 // readKey reads the values of the key in [start, end).
@@ -63,6 +57,8 @@ func (r reader) readKey(start, end int) {
 	// A key at the end of a line is more often the name of a column, or part of a sentence.
 	if isLoose && isLineEnd(text, end) {
 		r.rank = rankMention
+	} else if valueStart >= 0 && isRangeOperator(text[end:valueStart]) {
+		r.rank = max(r.rank, rankUncertain)
 	}
 	findingCount := len(r.findings)
 	r.readSeparatedValue(valueStart, skipSeparator(text, end), isLoose)
@@ -103,6 +99,11 @@ var (
 	// wordOperators are those of SQL, OData and prose.
 	wordOperators = wordSet{"in", "not", "is", "was", "eq", "equals", "like", "ilike", "between"}
 )
+
+// isRangeOperator reports whether operator, with the text around it, compares a key with a bound that may be nobody's ID.
+func isRangeOperator(operator []byte) bool {
+	return len(operator) > 1 && wordSet{"<", "<=", ">", ">=", "between"}.contains(bytes.Trim(operator, " \"`]"))
+}
 
 // skipOperator returns the offset of the value after a key that ends at offset, or -1.
 // isLoose is true if only white space or words lie between them.
@@ -224,7 +225,7 @@ func (r reader) skipString(offset int) int {
 	if !hasClass(r.text, offset, classQuote) || isAlphanumeric(getByte(r.text, offset-1)) {
 		return offset + 1
 	}
-	end := findClosingQuote(r.layer, offset, max(r.remainingLookahead, 0))
+	end := findClosingQuote(r.layer, offset, max(r.lookahead.getRemainingBytes(), 0))
 	if end < 0 {
 		r.consumeLookahead(len(r.text) - offset)
 		return offset + 1

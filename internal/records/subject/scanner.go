@@ -42,13 +42,16 @@ type scanner struct {
 	// exemptSince, unless 0, is the rule version from which the current attribute is exempt.
 	exemptSince uint64
 
+	// routeAttributes holds the attributes of the current row until getRoute has set route from them.
+	routeAttributes, route []byte
+
 	// selected, unless nil, is the only pattern that the current text is scanned for.
 	selected *pattern
 	// The state of the current text.
-	original           layer
-	layers             [2]layer
-	remainingLookahead int
-	parameters         parameters
+	original   layer
+	layers     [2]layer
+	lookahead  lookahead
+	parameters parameters
 
 	// Scratch buffers.
 	dottedPath, normalized, composed, converted, assignment []byte
@@ -86,7 +89,7 @@ func (s *scanner) release() {
 
 // scanRow returns the distinct findings of row in order of rank, valid until the next call.
 func (s *scanner) scanRow(row *record.Row) []finding {
-	s.findings = s.findings[:0]
+	s.findings, s.routeAttributes = s.findings[:0], row.Attributes
 	s.scanKeyValueList(row.Attributes)
 	if len(row.Body) > 0 {
 		s.scanValue(record.ParseValue(row.Body))
@@ -95,6 +98,8 @@ func (s *scanner) scanRow(row *record.Row) []finding {
 		s.scanMessage(row.RestMessage(), row.Rest)
 	}
 	s.scanText(row.Name)
+	// Other rows share the findings of the scope and the resource.
+	s.routeAttributes, s.route = nil, nil
 	if scope := &s.scopes[len(row.Scope)%len(s.scopes)]; !scope.isEmptyFor(row.Scope) {
 		s.scanShared(scope, row.Signal.Envelope().ScopeGroup, row.Scope)
 	}

@@ -189,6 +189,8 @@ func (p *pattern) matchKeyAt(text []byte, offset int) (wordCount, end int, isCom
 	case p.words == nil:
 		isInsideWord := offset > 0 && characterClasses[text[offset]]&characterClasses[text[offset-1]]&classWord != 0
 		return 0, offset + len(p.text), isExact && !isInsideWord
+	case isSystemAccount(text, offset):
+		return 0, offset, false
 	case isExact:
 		return len(p.words), offset + len(p.text), true
 	}

@@ -64,14 +64,17 @@ func (r reader) readPlaceholder(start int) int {
 		return -1
 	}
 	if !r.parameters.isResolved {
-		r.resolveParameters()
+		// The result must not depend on the occurrence that needs it first.
+		budgetIndex := r.lookahead.selectBudget(sharedBudgetIndex)
+		reader{scanner: r.scanner, layer: r.layer}.resolveParameters()
+		r.lookahead.selectBudget(budgetIndex)
 	}
 	bindings := r.parameters.bindings
 	index, isBound := slices.BinarySearchFunc(bindings, start, func(b binding, offset int) int { return b.placeholder - offset })
 	if !isBound {
 		return -1
 	}
-	for r.isLoose = false; index < len(bindings) && bindings[index].placeholder == start && r.consumeLookahead(1); index++ {
+	for r.isLoose, r.syntax = false, SyntaxWhole; index < len(bindings) && bindings[index].placeholder == start && r.consumeLookahead(1); index++ {
 		// MyBatis puts the type after the value: r-7(String).
 		value := bindings[index].value
 		if typeStart := r.skipScalar(value) + 1; getByte(r.text, typeStart-1) == '(' && isScalarType(r.text[typeStart:skipName(r.text, typeStart)]) {

@@ -2,6 +2,7 @@ package subject
 
 import (
 	"bytes"
+	"cmp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -124,17 +125,15 @@ func (s *scanner) scanLayers(text []byte) {
 	s.original.text, s.hasLegacyPickle = text, false
 	current := &s.original
 	for depth := byte(1); s.remainingProbes >= 0; depth++ {
-		s.remainingLookahead, s.parameters.isResolved = minLookaheadBytes+lookaheadFactor*len(current.text), false
+		s.lookahead.textBytes, s.parameters.isResolved = len(current.text), false
 		if s.scanPatterns(current) {
 			s.scanJSONPaths(current)
 		}
 		if s.selected == nil {
 			s.scanTokens(current.text)
 		}
-		// Lookahead and layers beyond what any logger needs count against the limit of the batch.
-		if unusualBytes := minLookaheadBytes + (lookaheadFactor-usualLookaheadFactor)*len(current.text) - max(s.remainingLookahead, 0); unusualBytes > 0 {
-			s.remainingProbes -= unusualBytes / bytesPerProbe
-		}
+		s.resetLookahead()
+		// Layers beyond what any logger needs count against the limit of the batch.
 		if depth > usualLayerCount {
 			s.remainingProbes -= len(current.text) / 2
 		}
@@ -162,7 +161,7 @@ func (s *scanner) scanPatterns(l *layer) (mayHavePath bool) {
 			if wordCount == 0 && !isComplete || end >= len(text) || s.remainingProbes < 0 || !s.isSelected(candidate) {
 				continue
 			}
-			r := reader{scanner: s, layer: l, source: candidate, rank: rankInText}
+			r := s.startReader(l, candidate)
 			switch mayHavePath = true; {
 			case !isComplete:
 				r.readOwner(offset, end, wordCount)
@@ -321,10 +320,8 @@ func (r reader) probeShortest(start, end int) {
 	r.probe(r.source, r.text[start:end], r.rankValue(start, end))
 }
 
-// absentValues are what languages print for a variable without a value.
-var absentValues = wordSet{"null", "nil", "none", "undefined", "unknown", "anonymous", "nan", "true", "false"}
-
-// rankValue returns r.rank, or rankMention if the text in [start, end) is unlikely to be the value as it was logged.
+// rankValue returns r.rank as far as the class of the text in [start, end) allows, or rankMention if
+// that text is unlikely to be the value as it was logged.
 func (r reader) rankValue(start, end int) rank {
 	value := bytes.TrimSpace(r.text[start:end])
 	if r.rank == rankMention || len(value) == 0 {
@@ -333,8 +330,14 @@ func (r reader) rankValue(start, end int) rank {
 	isTemplate := value[0] < utf8.RuneSelf && !isAlphanumeric(value[0]) && (len(value) == 1 || strings.IndexByte("-_+", value[0]) < 0)
 	isNextField := bytes.IndexByte(bytes.TrimRight(value, "="), '=') >= 0
 	isProse := r.isLoose && !bytes.ContainsAny(value, "0123456789@")
-	if isTemplate || isNextField || isProse || absentValues.contains(value) || hasEscape(r.text, start, end, r.character[:]) {
+	if isTemplate || isNextField || isProse || hasEscape(r.text, start, end, r.character[:]) {
 		return rankMention
 	}
-	return r.rank
+	syntax := SyntaxUnquoted
+	if hasClass(r.text, start-1, classQuote) {
+		syntax = SyntaxQuoted
+	} else if string(value) == "1" && bytes.HasSuffix(bytes.TrimSuffix(r.text[:start], []byte(" ")), []byte(":")) {
+		syntax = SyntaxArgument // In MongoDB, {user_id: 1} is also a sort order or a projection.
+	}
+	return limitRank(r.rank, value, cmp.Or(r.syntax, syntax))
 }

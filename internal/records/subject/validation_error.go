@@ -13,8 +13,8 @@ func (r reader) readRejectedInput(end int) {
 	}
 	// The input of a missing field is the object around it.
 	if valueStart >= 0 && valueStart < len(r.text) && !isOpeningBracket(r.text[valueStart]) {
-		// A rejected value may be no ID, so it names nobody.
-		r.rank = rankMention
+		// A rejected value may be any word, whether or not it is quoted.
+		r.syntax = SyntaxUnquoted
 		r.probeElement(valueStart)
 	}
 }

@@ -125,6 +125,10 @@ func (r reader) readWrapped(start int) int {
 func (r reader) readTyped(name []byte, offset int) int {
 	const maxStringPrefixBytes = 2
 	text := r.text
+	// Unlike a wrapper such as Optional, a function, an array or a type of SQL may have any argument.
+	if isLower(getByte(name, bytes.LastIndexByte(name, '.')+1)) && getByte(text, offset) != '{' && hasClass(text, offset, classOpeningBracket) || isScalarType(name) && getByte(text, offset) == '(' {
+		r.syntax = SyntaxArgument
+	}
 	switch following, next := getByte(text, offset), skipSpace(text, offset); {
 	case hasClass(text, offset, classQuote):
 		// The prefix of b'7' and N'7'. A value of that length may also end the string around the key.

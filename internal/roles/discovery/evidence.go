@@ -63,14 +63,14 @@ func (e *evidence) addRow(added *row) {
 
 // appendLinks appends a link tombstone for each erased owner. unknownRounds covers the
 // records whose link rows are gone. The tombstones lack the fields that all traces share.
-func (e *evidence) appendLinks(dst []tombstone.Link, trace record.TraceDigest, unknownRounds roundRange) []tombstone.Link {
+func (e *evidence) appendLinks(dst []tombstone.Link, trace record.TraceDigest, unknownRounds roundRange, groups link.KeyGroups) []tombstone.Link {
 	for _, erased := range e.erased {
 		rounds := erased.unownedRounds
 		rounds.extend(e.lateRounds)
 		rounds.extend(unknownRounds)
 		dst = append(dst, tombstone.Link{
 			Erasure: erased.erasure, Owner: erased.Owner, Trace: trace, FirstRound: rounds.first, LastRound: rounds.last,
-			IsShared: link.IsShared(e.owners, erased.Key),
+			IsShared: groups.IsShared(e.owners, erased.Key),
 		})
 	}
 	return dst

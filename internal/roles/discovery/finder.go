@@ -83,6 +83,8 @@ type Request struct {
 	// The pass finds the traces of the subjects that were erased in (After, Through], and those
 	// with a pending marker of an erasure through Through. Head is the head of the ledger.
 	After, Through, Head uint64
+	// KeyGroups is that of the rules at Head.
+	KeyGroups link.KeyGroups
 	// Cursor is the result of an earlier pass. It is used if After equals Through.
 	Cursor Cursor
 	// Commit appends found to the ledger, and returns the new head. Calls do not overlap.
@@ -213,7 +215,7 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 		erasedCount := len(summary.erased)
 		summary.erased = slices.DeleteFunc(summary.erased, func(erased erasedOwner) bool { return erased.erasure > p.Through })
 		p.hasDeferredMarker = p.hasDeferredMarker || len(summary.erased) < erasedCount
-		found.Links, now = summary.appendLinks(found.Links, trace, missing.findUnknownRounds(trace, summary)), max(now, summary.newestArrival)
+		found.Links, now = summary.appendLinks(found.Links, trace, missing.findUnknownRounds(trace, summary), p.KeyGroups), max(now, summary.newestArrival)
 		if summary.oldestPending != 0 && len(summary.erased) > 0 {
 			found.OldestPending = min(cmp.Or(found.OldestPending, summary.oldestPending), summary.oldestPending)
 		}

@@ -62,7 +62,7 @@ func (r *ownerResolver) ResolveOwners(ctx context.Context, view *tombstone.View,
 			}
 		}
 	}
-	if err := r.finder.readOwners(ctx, r.offsets, r.start, view.Stamp().Sequence, ownersByTrace); err != nil {
+	if err := r.finder.readOwners(ctx, r.offsets, r.start, view, ownersByTrace); err != nil {
 		return err
 	}
 	if len(unresolved) > 0 && r.finder.hasLostLinksSince(r.initial, r.initialMap) {
@@ -92,8 +92,8 @@ func (f *Finder) hasLostLinksSince(initial *layout.Layout, initialMap *cluster.M
 }
 
 // readOwners sets each value of ownersByTrace to the subjects in the link rows after start and through offsets.
-func (f *Finder) readOwners(ctx context.Context, offsets []uint64, start Cursor, head uint64, ownersByTrace map[record.TraceDigest][]record.Owner) error {
-	p := &pass{Finder: f, Request: Request{Map: f.View.Map(), Head: head}}
+func (f *Finder) readOwners(ctx context.Context, offsets []uint64, start Cursor, view *tombstone.View, ownersByTrace map[record.TraceDigest][]record.Owner) error {
+	p := &pass{Finder: f, Request: Request{Map: f.View.Map(), Head: view.Stamp().Sequence}}
 	p.offsets = make([]uint64, len(p.Map.Partitions))
 	copy(p.offsets, offsets)
 	for _, placement := range p.Map.Partitions {
@@ -110,7 +110,7 @@ func (f *Finder) readOwners(ctx context.Context, offsets []uint64, start Cursor,
 		}
 	}
 	for trace, owners := range ownersByTrace {
-		ownersByTrace[trace] = link.AppendSubjects(owners[:0], owners)
+		ownersByTrace[trace] = view.Matcher().KeyGroups().AppendSubjects(nil, owners)
 	}
 	return nil
 }
@@ -120,6 +120,8 @@ type SubjectRequest struct {
 	// Map has every partition, and Head is the head of the ledger.
 	Map  *cluster.Map
 	Head uint64
+	// KeyGroups is that of the rules at Head.
+	KeyGroups link.KeyGroups
 	// TraceHashes holds sorted, distinct results of record.TraceDigest.Hash.
 	TraceHashes []uint64
 	// MaxArrival, if positive, excludes the windows with a later arrival.
@@ -144,7 +146,7 @@ func (f *Finder) FindSubjects(ctx context.Context, request SubjectRequest) (map[
 			return nil, err
 		}
 		for trace, owners := range ownersByTrace {
-			subjectsByHash[trace.Hash()] = link.AppendSubjects(subjectsByHash[trace.Hash()], owners)
+			subjectsByHash[trace.Hash()] = request.KeyGroups.AppendSubjects(subjectsByHash[trace.Hash()], owners)
 		}
 	}
 	return subjectsByHash, nil

@@ -17,13 +17,6 @@ const (
 )
 
 var (
-	// placeholderPattern matches what software or a spreadsheet writes for everyone without an identifier.
-	placeholderPattern = regexp.MustCompile(`(?i)^(?:` + strings.Join([]string{
-		`[^\pL\pN]*(?:n/?a|n\.a|null|nil|none|nan|undefined|unknown|unset|not[ _-]?(?:set|available|applicable|provided|found)|missing|empty|blank|default|` +
-			`(?:anon|anonymous|guest|unknown|unauthenticated|deleted)(?:[ _-]?user)?|redacted|filtered|masked|hidden|true|false|tbd|total|no value|object object)[^\pL\pN]*`,
-		`[^\pL\pN\p{So}]+`, `[0:.-]+`, `-1`, `x{3,}`, `\\N`, `#(?:ref|value|name|num|div/0|spill|calc|error)[!?]`,
-		`%[sdv]`, `[$#]?\{+ ?[a-z_.]+ ?\}+`, // A template that was not expanded.
-	}, "|") + `)$`)
 	// decoratedAddressPattern matches an email address in a link or after a display name.
 	decoratedAddressPattern = regexp.MustCompile(`(?i)mailto:|[<(]\s*` + emailExpression + `\s*[>)]`)
 	uuidPattern             = regexp.MustCompile(`^` + uuidExpression + `$`)
@@ -89,7 +82,7 @@ func validateRequest(matcher *subject.Matcher, request *client.ErasureRequest) e
 // many people, or holds an identifier in a form that telemetry does not use.
 func CheckValue(value string) error {
 	switch {
-	case placeholderPattern.MatchString(value):
+	case subject.ClassifyValue([]byte(value), subject.SyntaxWhole) == subject.ClassNone:
 		return errors.New("is a placeholder or a spreadsheet error, which the records of many people can hold")
 	case decoratedAddressPattern.MatchString(value):
 		return errors.New("has a display name, brackets or mailto:, expected the email address alone")

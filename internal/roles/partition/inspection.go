@@ -109,7 +109,8 @@ func (i *inspection) markLinkedRows() error {
 // chooseMarker returns the pending marker of key and sequence, unless the trace is known to be shared.
 func (i *inspection) chooseMarker(traceID *[16]byte, key record.KeyID, sequence uint64) (record.Owner, error) {
 	links, err := i.view.FindLinks(i.view.Digester().DigestTrace(traceID))
-	if slices.ContainsFunc(links, func(found tombstone.Link) bool { return found.IsShared && found.Owner.Key == key }) {
+	groups := i.view.Matcher().KeyGroups()
+	if slices.ContainsFunc(links, func(found tombstone.Link) bool { return found.IsShared && groups.SharesKey(found.Owner.Key, key) }) {
 		return link.NewSharedMarker(key), nil
 	}
 	return link.NewPendingMarker(key, sequence), err

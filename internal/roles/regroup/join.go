@@ -155,12 +155,12 @@ func (a *attempt) sendOwners(to cluster.NodeID, linkShard uint32, w io.Writer) e
 		return err
 	}
 	pacer := a.startPacer()
-	message := j.encodeOwners(&j.inputs[slices.Index(a.Sources, to)], pacer.yieldIfDue)
+	message := j.encodeOwners(&j.inputs[slices.Index(a.Sources, to)], a.view.Matcher().KeyGroups(), pacer.yieldIfDue)
 	pacer.stop()
 	return codec.WriteMessage(w, message)
 }
 
-func (j *join) encodeOwners(input *joinInput, pace func()) []byte {
+func (j *join) encodeOwners(input *joinInput, groups link.KeyGroups, pace func()) []byte {
 	var encoder record.OwnerCodec
 	var subjects []record.Owner
 	var lists [1 << 10][]record.Owner
@@ -171,7 +171,7 @@ func (j *join) encodeOwners(input *joinInput, pace func()) []byte {
 			lists[position] = j.table.getOwners(&j.table.traces[index])
 		}
 		for _, owners := range lists[:len(indexes)] {
-			subjects = link.AppendSubjects(subjects[:0], owners)
+			subjects = groups.AppendSubjects(subjects[:0], owners)
 			message = encoder.AppendOwners(message, subjects)
 		}
 		pace()

@@ -161,7 +161,7 @@ func (c *testCluster) checkAgainstModel() {
 		riders[c.getOwner(rider)] = rider
 	}
 	listRiders := func(owners []record.Owner) (listed []int) {
-		for _, owner := range link.AppendSubjects(nil, owners) {
+		for _, owner := range link.KeyGroups(nil).AppendSubjects(nil, owners) {
 			listed = append(listed, riders[owner])
 		}
 		return slices.Sorted(slices.Values(listed))

@@ -118,7 +118,7 @@ func (v *View) checkLinks(row *record.Row, links []Link) (uint64, error) {
 func (v *View) FindLinkedErasure(row *record.Row, owners []record.Owner) (earliestSequence uint64) {
 	named, isScanned := make([]record.Owner, 0, 4), len(row.Subjects) == 0
 	for _, owner := range owners {
-		if link.GetKind(owner) != link.Pending {
+		if link.GetKind(owner) != link.Pending || v.Matcher().KeyGroups().IsShared(owners, owner.Key) {
 			continue
 		}
 		if !isScanned {

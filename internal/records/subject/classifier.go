@@ -1,0 +1,163 @@
+package subject
+
+import (
+	"bytes"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// ValueClass tells whether a value of a subject key identifies a person. A value of any class matches its tombstone.
+type ValueClass uint8
+
+// The classes, from the least evidence to the most. Doubt resolves towards erasure.
+const (
+	// ClassNone is a placeholder or an expression. It links nothing, and an erasure request needs "literal" for it.
+	ClassNone ValueClass = iota
+	// ClassUncertain may be an ID, a variable or a word. It links its trace, but keeps no record in that of an erased subject.
+	ClassUncertain
+	// ClassCertain is an ID. It links its trace, and keeps its record in that of another subject.
+	ClassCertain
+)
+
+// ValueSyntax tells how a value is written.
+type ValueSyntax uint8
+
+// The values of ValueSyntax.
+const (
+	// SyntaxWhole is the value of an attribute or of an erasure request.
+	SyntaxWhole ValueSyntax = iota
+	// SyntaxQuoted is a string literal in a text.
+	SyntaxQuoted
+	// SyntaxUnquoted is any other value in a text, or an element that may be the name of a column.
+	SyntaxUnquoted
+	// SyntaxArgument is the argument of a function, a subscript, the width of a type or a flag.
+	SyntaxArgument
+)
+
+var (
+	// placeholderWords holds what software or a spreadsheet writes for everyone without an identifier, in lower case.
+	placeholderWords = func() map[string]bool {
+		phrases := strings.Split(`na,n/a,n.a,null,nil,none,nan,undefined,unset,missing,empty,blank,default,nobody,unassigned,unauthorized,true,false,tbd,total,`+
+			`redacted,filtered,masked,hidden,removed,scrubbed,sanitized,obfuscated,no value,no user,object object,optional.empty,user id,user.id,`+
+			`not set,not available,not applicable,not provided,not found,not authenticated,not logged in,not signed in`, ",")
+		for _, adjective := range []string{"anon", "anonymous", "guest", "unknown", "unauthenticated", "deleted", "system"} {
+			phrases = append(phrases, adjective, adjective+" user")
+		}
+		isPlaceholder := map[string]bool{}
+		for _, phrase := range phrases {
+			for _, separator := range []string{"", " ", "_", "-"} {
+				isPlaceholder[strings.ReplaceAll(phrase, " ", separator)] = true
+			}
+		}
+		return isPlaceholder
+	}()
+	// symbolicPlaceholderPattern matches punctuation, the null of database dumps, spreadsheet errors and templates that were not expanded.
+	symbolicPlaceholderPattern = regexp.MustCompile(`(?i)^(?:[^\pL\pN\p{So}]+|\\N|#(?:ref|value|name|num|div/0|spill|calc|error)[!?]|%[sdv]|[$#]?\{+ ?[a-z_.]+ ?\}+)$`)
+
+	// identifierSuffixes end the name of a column, a field or a variable that holds an identifier.
+	identifierSuffixes = wordSet{"id", "ids", "uid", "uuid", "guid", "pk", "userid", "username", "email"}
+	// variableStems form the name of a variable with an index, as in arg0.
+	variableStems = wordSet{"arg", "param", "p", "v", "var", "val", "value", "id", "col", "column", "field", "tmp"}
+	// fieldDescriptions are string literals that describe a field in a sort order, a schema or an error.
+	fieldDescriptions = wordSet{"asc", "desc", "ascending", "descending", "required", "optional", "invalid", "keyword"}
+	// typeWidths follow one of scalarTypes, as in int64 and varchar2.
+	typeWidths = wordSet{"8", "16", "32", "64", "128"}
+)
+
+// ClassifyValue returns the class of value, which has no surrounding white space. It is the
+// only definition of "identifies a person": matching, links and erasure requests all use it.
+func ClassifyValue(value []byte, syntax ValueSyntax) ValueClass {
+	switch {
+	case isPlaceholder(value):
+		return ClassNone
+	case syntax == SyntaxWhole || isEmailAddress(value):
+		return ClassCertain
+	}
+	// In t0.owner only the part after the qualifier tells an ID from a name.
+	name := value[bytes.LastIndexByte(value, '.')+1:]
+	hasDigit, isName := bytes.ContainsAny(name, "0123456789"), isQualifiedName(value)
+	isExpression := isName && !hasDigit && (identifierSuffixes.containsLastWord(name) || len(name) > 1 && isScalarType(name))
+	switch {
+	case syntax == SyntaxQuoted && (isExpression || fieldDescriptions.contains(value) || isSentence(value)):
+		return ClassUncertain
+	case syntax == SyntaxQuoted:
+		return ClassCertain
+	case isExpression:
+		return ClassNone
+	case isName && (!hasDigit || isNumberedName(name)), !bytes.ContainsAny(value, "0123456789"), syntax == SyntaxArgument && isIndex(value):
+		return ClassUncertain
+	}
+	return ClassCertain
+}
+
+// isPlaceholder reports whether value stands for many people or for none.
+func isPlaceholder(value []byte) bool {
+	hasSignificantDigit := false
+	for offset, character := range value {
+		if character == '*' && getByte(value, offset+1) == '*' {
+			return true // The value is masked, as in r-10***50.
+		}
+		hasSignificantDigit = hasSignificantDigit || character-'1' < 9
+	}
+	switch {
+	case hasSignificantDigit:
+		return string(value) == "-1"
+	case len(bytes.Trim(value, "0:.-")) == 0, len(value) >= 3 && len(bytes.Trim(value, "xX")) == 0:
+		return true
+	}
+	var buffer [len("unauthenticated user")]byte
+	if word := bytes.TrimFunc(value, isPunctuation); len(word) <= len(buffer) {
+		for offset, character := range word {
+			buffer[offset] = toLower(character)
+		}
+		if placeholderWords[string(buffer[:len(word)])] {
+			return true
+		}
+	}
+	first, _ := utf8.DecodeRune(value)
+	return isPunctuation(first) && symbolicPlaceholderPattern.Match(value)
+}
+
+func isPunctuation(character rune) bool {
+	return !unicode.IsLetter(character) && !unicode.IsNumber(character)
+}
+
+// isQualifiedName reports whether value has the form of a variable or a column, such as req.params.userId.
+func isQualifiedName(value []byte) bool {
+	for offset, character := range value {
+		if !hasClass(value, offset, classWord) && character != '.' && character != '$' {
+			return false
+		}
+	}
+	return !isDigit(value[0])
+}
+
+// isNumberedName reports whether name is a variable, a column or a type with a short number, such as arg0, address_line1 or int64.
+func isNumberedName(name []byte) bool {
+	stem := bytes.TrimRight(name, "0123456789")
+	number := name[len(stem):]
+	if !isIndex(number) || !isLetter(getByte(stem, len(stem)-1)) || bytes.ContainsAny(stem, "0123456789") {
+		return false
+	}
+	return len(number) == 1 && (variableStems.contains(stem) || bytes.IndexByte(stem, '_') > 0) || isScalarType(stem) && (len(stem) > 1 || typeWidths.contains(number))
+}
+
+// isSentence reports whether a word after a space of value is in lower case, unlike those of a person's name.
+func isSentence(value []byte) bool {
+	for offset, character := range value {
+		if character == ' ' && isLower(getByte(value, offset+1)) {
+			return true
+		}
+	}
+	return false
+}
+
+// limitRank returns valueRank, or the best rank that the class of value allows if that is worse.
+func limitRank(valueRank rank, value []byte, syntax ValueSyntax) rank {
+	if valueRank >= rankMention {
+		return valueRank
+	}
+	return max(valueRank, [...]rank{ClassNone: rankMention, ClassUncertain: rankUncertain, ClassCertain: rankAttribute}[ClassifyValue(value, syntax)])
+}
