@@ -8,6 +8,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/interfaces/token"
 	"github.com/torvik/tombline/internal/roles/erasure"
 	"github.com/torvik/tombline/internal/roles/membership"
@@ -41,20 +42,20 @@ func (n *node) offerLedger(ctx context.Context) error {
 	)
 }
 
-// offerLateTombstones repeats the offer after each rule change, until ctx ends. A partition log can
-// deliver entries of lost controllers until the set has the rule change that follows their sequences.
+// offerLateTombstones repeats the offer after each gap and rule change, until ctx ends. A partition
+// log can deliver entries of lost controllers until the set has passed their sequences.
 func (n *node) offerLateTombstones(ctx context.Context) {
-	var offeredRules uint64
+	var offered watermark.Stamp
 	for ctx.Err() == nil {
 		changed := n.tombstones.Changed()
-		if rules := n.tombstones.View().Stamp().Rules; rules != offeredRules {
+		if stamp := n.tombstones.View().Stamp(); stamp.Rules != offered.Rules || erasure.MayContainGap(offered.Sequence, stamp.Sequence) {
 			if err := erasure.OfferTombstones(ctx, n.controlClient, n.tombstones); err != nil {
 				if platform.Sleep(ctx, offerRetryDelay) == nil {
 					n.env.Logger.Warn("offering tombstones to the ledger failed", "error", err)
 				}
 				continue
 			}
-			offeredRules = rules
+			offered = stamp
 		}
 		select {
 		case <-changed:

@@ -12,7 +12,7 @@ import (
 
 // recomputedCommands are those that the leader of the control group issues again by itself.
 var recomputedCommands = []string{
-	"controller.change", "erasure.complete",
+	"controller.change", "erasure.complete", "erasure.apply_trace_lookup", "erasure.upgrade_matcher", "token.mark_ledger_missing",
 	"erasure.start_links", "erasure.append_links", "erasure.advance_discovered", "erasure.set_unscanned_since", "erasure.expire_links",
 }
 

@@ -31,7 +31,7 @@ func (n *node) getLedgerRestorer() func(context.Context) error {
 }
 
 func (n *node) registerBackupService(role *controllerRole) {
-	config := backup.Config{Secret: n.Secret, AwaitsRestore: n.agent.AwaitsRestore(), HasSecretFormedCluster: n.hasSecretMarker}
+	config := backup.Config{Secret: n.Secret, AwaitsRestore: n.agent.AwaitsRestore(), HasSecretFormedCluster: n.hasSecretMarker, HasJoined: n.agent.HasJoined}
 	if n.LedgerBackup != nil {
 		config.PendingBackupID = n.LedgerBackup.ID
 	}
@@ -59,12 +59,12 @@ func (n *node) formatSecretMarker() string {
 }
 
 // writeSecretMarker leaves evidence of the cluster outside the data directory. It tolerates a
-// failure: the directory of a secret is often read-only, and tokens carry the same evidence.
+// failure: the directory of a secret is often read-only, and most tokens carry the same evidence.
 func (n *node) writeSecretMarker() {
 	if n.SecretMarkerPath == "" || n.hasSecretMarker() {
 		return
 	}
 	if err := platform.WriteFileAtomically(n.env.FS, n.SecretMarkerPath, []byte(n.formatSecretMarker())); err != nil {
-		n.env.Logger.Debug("cannot mark the secret as used", "error", err)
+		n.env.Logger.Warn("cannot mark the secret as used: set --secret-marker-file to a writable path", "error", err)
 	}
 }

@@ -226,7 +226,7 @@ func (n *node) openMembership() error {
 	}
 	n.transport, err = transport.New(n.env, transport.Config{
 		LocalID: identity.ID(), ListenAddress: n.PeerListen, AdvertiseAddress: n.PeerAdvertise,
-		Secret: n.Secret, ResolveAddress: n.agent.ResolveAddress,
+		Secret: n.Secret, ResolveAddress: n.agent.ResolveAddress, GetClusterID: n.agent.GetClusterID,
 	})
 	if err != nil {
 		return err

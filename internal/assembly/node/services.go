@@ -75,7 +75,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	n.erasures = erasure.NewClient(n.env, n.controlClient, n.agent, n.transport, n.tombstones, n.router)
 	n.onClose(func() error { n.erasures.Close(); return nil })
 	// No partition log has the restored tombstones yet, so nothing else would make ingest wait for them.
-	if _, err := n.tombstones.WaitFor(ctx, n.agent.RestoredSequence()); err != nil {
+	if err := n.erasures.WaitForRestoredTombstones(ctx); err != nil {
 		return err
 	}
 	n.readers = reader.NewRegistry(n.env, n.tombstones, n.erasures.ReadHead)

@@ -74,6 +74,7 @@ takes writes once it has 3 collectors and 2 storage nodes. Clients need TLS and 
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "directory for the data of the node")
 	flags.StringSliceVar(&extra.join, "join", nil, "peer addresses of the controllers (default: join in the configuration file)")
 	flags.StringVar(&extra.secretPath, "secret-file", "", "cluster secret from \"tombline init\"")
+	flags.StringVar(&options.SecretMarkerPath, "secret-marker-file", "", "file on another disk than --data-dir that records that the secret has formed a cluster (default: SECRET_FILE.used)")
 	flags.StringVar(&extra.configPath, "config", "", "configuration file")
 	flags.StringVar(&options.Zone, "zone", "", "failure domain; the replicas of a partition go to different zones")
 	flags.StringVar(&options.GRPCListen, "grpc-listen", ":4317", "listen address for OTLP/gRPC")
@@ -107,7 +108,7 @@ func (f *nodeFlags) complete(options *node.Options) (err error) {
 	if options.Secret, err = security.LoadSecret(f.secretPath); err != nil {
 		return err
 	}
-	options.SecretMarkerPath = f.secretPath + ".used"
+	options.SecretMarkerPath = cmp.Or(options.SecretMarkerPath, f.secretPath+".used")
 	options.Config.Partitions = cmp.Or(f.partitionCount, options.Config.Partitions)
 	options.Config.ExpectedNodes = cmp.Or(f.expectedNodeCount, options.Config.ExpectedNodes)
 	if len(f.join) > 0 {

@@ -23,11 +23,11 @@ import (
 
 var (
 	// prepareExportMethod returns a controller whose state has every command committed before the call.
-	// Its request describes the backup to be replaced, or is the zero value.
-	prepareExportMethod = transport.NewMethod[client.LedgerBackup, cluster.NodeID]("backup.prepare_export")
-	exportMethod        = transport.NewStreamMethod[struct{}]("backup.export")
-	confirmMethod       = transport.NewMethod[confirmRequest, struct{}]("backup.confirm")
-	describeMethod      = transport.NewMethod[struct{}, client.Ledger]("backup.describe")
+	prepareExportMethod = transport.NewMethod[struct{}, cluster.NodeID]("backup.prepare_export")
+	// The request of exportMethod describes the backup to be replaced, or is the zero value.
+	exportMethod   = transport.NewStreamMethod[client.LedgerBackup]("backup.export")
+	confirmMethod  = transport.NewMethod[confirmRequest, struct{}]("backup.confirm")
+	describeMethod = transport.NewMethod[struct{}, client.Ledger]("backup.describe")
 
 	errNotFormed = status.Errorf(status.Unavailable, "the cluster is not formed yet")
 )
@@ -61,25 +61,11 @@ func checkExportable(reader control.Reader) error {
 	return checkNotRestoring(reader)
 }
 
-func (s *Service) prepareExport(reader control.Reader, replaced *client.LedgerBackup) (*cluster.NodeID, error) {
-	if err := checkExportable(reader); err != nil || replaced.LedgerID == "" {
-		return new(s.transport.LocalID()), err
-	}
-	clusterKey, err := s.readClusterKey(reader)
-	if err != nil {
-		return nil, err
-	}
-	if ledgerID := computeLedgerID(clusterKey); replaced.LedgerID != ledgerID {
-		return nil, status.Errorf(status.Conflict, "the cluster has another ledger, %s", ledgerID)
-	}
-	hasHead, err := erasure.HasDelta(reader, replaced.Sequence, replaced.HeadDigest)
-	if err == nil && !hasHead {
-		err = status.Errorf(status.Conflict, "the cluster has lost the entry with sequence %d of that backup: add it with --restore-ledger", replaced.Sequence)
-	}
-	return new(s.transport.LocalID()), err
+func (s *Service) prepareExport(control.Reader, *struct{}) (*cluster.NodeID, error) {
+	return new(s.transport.LocalID()), nil
 }
 
-func (s *Service) handleExport(_ context.Context, _ cluster.NodeID, _ *struct{}, output io.Writer) error {
+func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, replaced *client.LedgerBackup, output io.Writer) error {
 	return s.group.View(func(reader control.Reader) error {
 		if err := checkExportable(reader); err != nil {
 			return err
@@ -92,9 +78,15 @@ func (s *Service) handleExport(_ context.Context, _ cluster.NodeID, _ *struct{},
 		if err != nil {
 			return err
 		}
-		headDigest, err := erasure.ReadDeltaDigest(reader, summary.Sequence)
+		if ledgerID := computeLedgerID(clusterKey); replaced.LedgerID != "" && replaced.LedgerID != ledgerID {
+			return status.Errorf(status.Conflict, "the cluster has another ledger, %s", ledgerID)
+		}
+		headDigest, containsReplaced, err := erasure.ReadHistory(ctx, reader, replaced.Sequence, replaced.HeadDigest)
 		if err != nil {
 			return err
+		}
+		if replaced.LedgerID != "" && !containsReplaced {
+			return status.Errorf(status.Conflict, "the cluster has lost entries of that backup, which ends at sequence %d: add it with --restore-ledger", replaced.Sequence)
 		}
 		w, err := newWriter(output, header{WrappedKey: s.config.Secret.WrapKey(clusterKey), LedgerBackup: client.LedgerBackup{
 			ID: rand.Text(), LedgerID: computeLedgerID(clusterKey), CreatedAt: s.env.Now().UTC(),

@@ -82,3 +82,6 @@ func (s *Service) AdmitJoin() (restoredSequence uint64, err error) {
 	summary, err := erasure.ReadSummary(s.group)
 	return summary.RestoredSequence, err
 }
+
+// HasJoined implements controller.Ledger.
+func (s *Service) HasJoined() bool { return s.config.HasJoined() }

@@ -52,11 +52,11 @@ func (h *handlers) serveBackup(w http.ResponseWriter, r *http.Request) error {
 		return status.Errorf(status.InvalidArgument, "sequence must be a non-negative integer")
 	}
 	replaced := &client.LedgerBackup{LedgerID: query.Get("ledger_id"), Sequence: sequence, HeadDigest: query.Get("head_digest")}
-	source, err := callLeader(r.Context(), h.control, callTimeout, prepareExportMethod, replaced)
+	source, err := callLeader(r.Context(), h.control, callTimeout, prepareExportMethod, &struct{}{})
 	if err != nil {
 		return err
 	}
-	stream, err := exportMethod.Open(r.Context(), h.transport, transport.To(*source), &struct{}{})
+	stream, err := exportMethod.Open(r.Context(), h.transport, transport.To(*source), replaced)
 	if err != nil {
 		return err
 	}

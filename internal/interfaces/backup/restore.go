@@ -29,6 +29,8 @@ type beginRequest struct {
 	header
 	// ClusterID is random. A new cluster takes it, so it refuses the data directories of the lost one.
 	ClusterID uint64 `json:"cluster_id"`
+	// TracksRenumbering is false in a logged command of an earlier release.
+	TracksRenumbering bool `json:"tracks_renumbering,omitempty"`
 }
 
 // restoreProgress is the state of the unfinished restore.
@@ -91,6 +93,7 @@ func readPosition(reader control.Reader, backupID string) (*restorePosition, *re
 // handleBegin compares the keys, which a command cannot: its result must not depend on the secret file.
 func (s *Service) handleBegin(ctx context.Context, _ cluster.NodeID, request *beginRequest) (*restorePosition, error) {
 	checked := *request
+	checked.TracksRenumbering = true
 	switch clusterKey, err := control.ReadLinearizably(ctx, s.group, s.readClusterKey); {
 	case errors.Is(err, errNotFormed):
 		checked.ClusterID = platform.RandomUint64() | 1
@@ -119,7 +122,7 @@ func (s *Service) applyBegin(tx *control.Tx, request *beginRequest) (*restorePos
 			return nil, status.Errorf(status.Unavailable, "the cluster has formed since its key was compared with that of the backup")
 		}
 	}
-	if err := s.ledger.BeginRestore(tx); err != nil {
+	if err := s.ledger.BeginRestore(tx, request.HeadDigest, request.TracksRenumbering); err != nil {
 		return nil, err
 	}
 	return &restorePosition{}, writeValue(tx, progressKey, restoreProgress{beginRequest: *request, UpdatedAt: tx.Time()})

@@ -52,6 +52,8 @@ type Config struct {
 	PendingBackupID string
 	// HasSecretFormedCluster reports whether Secret is known to have formed a cluster before.
 	HasSecretFormedCluster func() bool
+	// HasJoined reports whether this node has committed its current boot.
+	HasJoined func() bool
 }
 
 // Service exports and restores on one controller.
@@ -89,6 +91,10 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	control.HandleRead(group, prepareExportMethod, s.prepareExport)
 	control.HandleRead(group, describeMethod, func(reader control.Reader, _ *struct{}) (*client.Ledger, error) { return s.describeLedger(reader) })
 	exportMethod.Handle(t, s.handleExport)
+	ledger.SetLedgerCheck(func(reader control.Reader) (bool, error) {
+		origin, err := token.ReadOrigin(reader)
+		return origin.IsLedgerMissing, err
+	})
 	s.registerMetrics()
 	return s
 }

@@ -55,13 +55,16 @@ type Authorizer struct {
 	isSaved    bool
 
 	ledgerRefusalCount atomic.Uint64
+	// hasMissingLedgerProof is set, and missingLedgerProven receives a value, at the first token of an earlier ledger.
+	hasMissingLedgerProof atomic.Bool
+	missingLedgerProven   chan struct{}
 }
 
 // NewAuthorizer loads the revocations that are cached in the file at cachePath,
 // whose directory must exist, and keeps them current until Close. watchRevocations
 // returns a channel that is closed when they next change.
 func NewAuthorizer(env platform.Env, secret security.Secret, client *control.Client, watchRevocations func() <-chan struct{}, cachePath string) *Authorizer {
-	a := &Authorizer{env: env, signer: NewSigner(secret), control: client, cachePath: cachePath, updateLock: platform.NewSemaphore(1)}
+	a := &Authorizer{env: env, signer: NewSigner(secret), control: client, cachePath: cachePath, updateLock: platform.NewSemaphore(1), missingLedgerProven: make(chan struct{}, 1)}
 	a.monitor = newMonitor(env, a.isRevoked)
 	if cached, err := readCache(env, cachePath); err == nil {
 		a.revoked.Store(cached)
@@ -103,6 +106,9 @@ func (a *Authorizer) Authorize(token string, scope api.Scope) (string, error) {
 		return "", refusalError{status.Errorf(status.Unauthenticated, "token %s is revoked", claims.ID), reasonRevoked}
 	}
 	if revoked.Origin.isEarlierToken(claims, scope) {
+		if revoked.Origin.isMissingLedgerProof(claims) {
+			a.noteMissingLedger()
+		}
 		return "", a.countLedgerRefusal(errEarlierLedger)
 	}
 	a.monitor.recordToken(claims)
@@ -128,6 +134,7 @@ func (a *Authorizer) refreshUntilCanceled(ctx context.Context, watchRevocations 
 		}
 		select {
 		case <-changed:
+		case <-a.missingLedgerProven:
 		case <-time.After(platform.AddJitter(delay)):
 		case <-ctx.Done():
 			return
@@ -138,6 +145,9 @@ func (a *Authorizer) refreshUntilCanceled(ctx context.Context, watchRevocations 
 func (a *Authorizer) refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	if err := a.reportMissingLedger(ctx); err != nil {
+		return err
+	}
 	request := new(revocationList)
 	if known := a.revoked.Load(); known != nil {
 		request.Version = known.Version

@@ -31,6 +31,8 @@ var (
 	errEarlierLedger = status.Errorf(status.Unavailable, "the token predates the erasure ledger of this cluster: %s", missingLedgerRemedy)
 
 	freshStartMethod = transport.NewMethod[audit.Event, Origin]("token.declare_fresh_start")
+	// markMissingMethod takes the Origin.ID of the ledger that a token has shown to be incomplete.
+	markMissingMethod = transport.NewMethod[uint64, Origin]("token.mark_ledger_missing")
 )
 
 // Origin identifies the formation of a cluster with an empty ledger. A restore keeps it. The
@@ -39,7 +41,7 @@ type Origin struct {
 	ID uint64 `json:"id"`
 	// FormedAt is in Unix seconds.
 	FormedAt int64 `json:"formed_at"`
-	// IsLedgerMissing is set if the secret was known to have formed a cluster before.
+	// IsLedgerMissing is set once the secret is known to have formed a cluster before.
 	IsLedgerMissing bool `json:"is_ledger_missing,omitempty"`
 	// IsFreshStart is set once an operator has given up the earlier ledgers.
 	IsFreshStart bool `json:"is_fresh_start,omitempty"`
@@ -81,13 +83,52 @@ func (o Origin) isEarlierToken(claims Claims, scope api.Scope) bool {
 	return scope == api.ScopeIngest && o.FormedAt != 0 && time.Unix(o.FormedAt, 0).Sub(claims.IssuedAt) > maxInstallationTime
 }
 
+// isMissingLedgerProof reports whether a cluster had created the token with claims before o was formed.
+// A later cluster proves nothing: it may have been formed by mistake while this one was stopped.
+func (o Origin) isMissingLedgerProof(claims Claims) bool {
+	return !o.IsFreshStart && claims.OriginID != 0 && claims.OriginID != o.ID && claims.IssuedAt.Unix() <= o.FormedAt
+}
+
+// noteMissingLedger makes this node refuse every batch, and then the others.
+func (a *Authorizer) noteMissingLedger() {
+	if !a.hasMissingLedgerProof.Swap(true) {
+		a.missingLedgerProven <- struct{}{} // It has room for this one value.
+	}
+}
+
+// getOrigin returns the origin of list with what only this node knows yet.
+func (a *Authorizer) getOrigin(list *revocationList) Origin {
+	origin := list.Origin
+	origin.IsLedgerMissing = origin.IsLedgerMissing || !origin.IsFreshStart && a.hasMissingLedgerProof.Load()
+	return origin
+}
+
+// reportMissingLedger tells the controllers of a proof that they lack.
+func (a *Authorizer) reportMissingLedger(ctx context.Context) error {
+	known := a.revoked.Load()
+	if known == nil || a.getOrigin(known) == known.Origin {
+		return nil
+	}
+	_, err := control.CallPaced(ctx, a.control, markMissingMethod, new(known.Origin.ID))
+	return err
+}
+
+func applyMarkMissing(tx *control.Tx, originID *uint64) (*Origin, error) {
+	origin, err := ReadOrigin(tx)
+	if err != nil || origin.ID != *originID || origin.IsFreshStart || origin.IsLedgerMissing {
+		return &origin, err
+	}
+	origin.IsLedgerMissing = true
+	return &origin, WriteOrigin(tx, origin)
+}
+
 // CheckIngest returns status.Unavailable while no batch may be accepted, whatever its token.
 func (a *Authorizer) CheckIngest() error {
 	revoked := a.revoked.Load()
 	if revoked == nil {
 		return errNotLoaded
 	}
-	return a.countLedgerRefusal(revoked.Origin.CheckLedger())
+	return a.countLedgerRefusal(a.getOrigin(revoked).CheckLedger())
 }
 
 func (a *Authorizer) countLedgerRefusal(err error) error {

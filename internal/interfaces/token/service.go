@@ -62,6 +62,7 @@ func RegisterService(group *control.Group) {
 	control.HandleCommand(group, createMethod, applyCreation)
 	control.HandleCommand(group, revokeMethod, applyRevocation)
 	control.HandleCommand(group, freshStartMethod, applyFreshStart)
+	control.HandleCommand(group, markMissingMethod, applyMarkMissing)
 	control.HandleRead(group, listMethod, listTokens)
 	control.HandleRead(group, revocationsMethod, listRevocations)
 }

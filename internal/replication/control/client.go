@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -21,6 +22,9 @@ const (
 	// Faster ones saturate the controllers of a large cluster, so that no leader lasts.
 	maxRetryRate = 200
 )
+
+// ErrOtherCluster is wrapped by the error of a call if another cluster answers at the address of every controller.
+var ErrOtherCluster = errors.New("the controllers run another cluster")
 
 // Client calls the leader of the control group from any node.
 type Client struct {
@@ -78,6 +82,8 @@ func (c *Client) callLeader(ctx context.Context, minDelay time.Duration, call fu
 	lastError := status.Errorf(status.Unavailable, "no controller is known")
 	// unreachable is skipped for one round: others name it until they elect a successor.
 	var unreachable transport.Target
+	// isOtherCluster is the result of the last whole round.
+	var isOtherCluster bool
 	backoff := platform.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for {
 		pending := slices.Clone(c.listControllers())
@@ -88,9 +94,10 @@ func (c *Client) callLeader(ctx context.Context, minDelay time.Duration, call fu
 		c.mutex.Unlock()
 		var tried []transport.Target
 		// refusal is the reason that a controller gave in this round, which tells more than that another does not lead.
-		var refusal error
+		var refusal, mismatch error
+		mayHaveController := false
 		if len(pending) > 1 && unreachable != (transport.Target{}) {
-			tried = append(tried, unreachable)
+			tried, mayHaveController = append(tried, unreachable), true
 		}
 		unreachable = transport.Target{}
 		for len(pending) > 0 && ctx.Err() == nil {
@@ -109,11 +116,21 @@ func (c *Client) callLeader(ctx context.Context, minDelay time.Duration, call fu
 				break
 			}
 			c.clearLeader(target)
-			if transport.IsUnreachable(err) {
+			if transport.IsOtherCluster(err) {
+				mismatch = err
+				continue
+			}
+			hint := status.FromError(err)
+			if isLocalFollower := target.ID == c.transport.LocalID() && hint.Code == status.NotLeader; !isLocalFollower && !transport.IsOtherNode(err) {
+				mayHaveController = true
+			}
+			switch {
+			case transport.IsOtherNode(err):
+			case transport.IsUnreachable(err):
 				unreachable = target
-			} else if hint := status.FromError(err); hint.Code != status.NotLeader {
+			case hint.Code != status.NotLeader:
 				refusal = err
-			} else if hint.Leader != 0 {
+			case hint.Leader != 0:
 				leader := transport.To(cluster.NodeID(hint.Leader))
 				// The leader may be a controller that was added after the join addresses were written.
 				if _, err := c.transport.ResolveAddress(leader); err != nil {
@@ -122,8 +139,15 @@ func (c *Client) callLeader(ctx context.Context, minDelay time.Duration, call fu
 				pending = moveToFront(pending, leader)
 			}
 		}
+		if ctx.Err() == nil {
+			isOtherCluster = mismatch != nil && !mayHaveController
+		}
 		if platform.Sleep(ctx, platform.AddJitter(max(backoff.Next(), minDelay))) != nil {
-			return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "no answer from the control leader (%v)", cmp.Or(refusal, lastError)), ctx.Err())
+			err := fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "no answer from the control leader (%v)", cmp.Or(refusal, mismatch, lastError)), ctx.Err())
+			if isOtherCluster {
+				return fmt.Errorf("%w: %w", ErrOtherCluster, err)
+			}
+			return err
 		}
 	}
 }

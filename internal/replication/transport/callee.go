@@ -91,9 +91,14 @@ func (c *connection) startHandler(reader io.Reader, header frameHeader, cost int
 	if err != nil {
 		return false, err
 	}
-	timeout, name, body, err := decodeRequest(payload.Bytes)
+	timeout, callerClusterID, name, body, err := decodeRequest(payload.Bytes)
 	if err != nil {
 		return false, err
+	}
+	// Each request is checked, because either side can join a cluster while the connection is open.
+	if clusterID := t.getClusterID(); callerClusterID != 0 && callerClusterID != clusterID {
+		c.enqueue(frame{kind: frameOtherCluster, id: header.id, payload: binary.LittleEndian.AppendUint64(nil, clusterID)})
+		return false, nil
 	}
 	method := t.findHandler(string(name))
 	if method == nil {

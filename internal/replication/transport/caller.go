@@ -39,13 +39,14 @@ func (p *pendingCall) finish(response *bufferpool.Buffer, err error) {
 }
 
 // encodeRequest returns the payload of a request frame.
-func encodeRequest[Request any](ctx context.Context, h *sizeHint, name string, request *Request) (*bufferpool.Buffer, error) {
+func encodeRequest[Request any](ctx context.Context, t *Transport, name string, request *Request) (*bufferpool.Buffer, error) {
 	var timeout time.Duration
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = max(time.Until(deadline), 1)
 	}
+	h := t.getSizeHint(name)
 	buffer := h.getBuffer()
-	buffer.Bytes = appendRequestPrefix(buffer.Bytes, timeout, name)
+	buffer.Bytes = appendRequestPrefix(buffer.Bytes, timeout, t.getClusterID(), name)
 	return buffer, appendPayload(buffer, h, name, request)
 }
 
@@ -176,6 +177,9 @@ func (c *connection) receiveFromCallee(reader io.Reader, header frameHeader) err
 		payload.Release()
 	case header.kind == frameUnknownMethod:
 		call.finish(nil, newUnknownMethodError(c.route.target, call.name))
+	case header.kind == frameOtherCluster:
+		call.finish(nil, newOtherClusterError(c.route.target, c.transport.getClusterID(), payload.Bytes))
+		payload.Release()
 	case call.stream == nil:
 		return fmt.Errorf("%w: data frame for call %s", errProtocol, call.name)
 	default:

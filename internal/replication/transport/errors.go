@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,13 +22,37 @@ type unreachableError struct {
 	cause error
 	// wasSent is set if the request may have left this node.
 	wasSent bool
+	// isOtherNode and isOtherCluster are set if such a node answers at the address of the callee.
+	isOtherNode, isOtherCluster bool
 }
 
 func (e unreachableError) Error() string { return e.cause.Error() }
 func (e unreachableError) Unwrap() error { return e.cause }
 
 func newUnreachableError(target Target, cause error) unreachableError {
-	return unreachableError{cause: status.Errorf(status.Unavailable, "node %s is unreachable: %v", target, cause)}
+	return unreachableError{cause: status.Errorf(status.Unavailable, "node %s is unreachable: %v", target, cause), isOtherNode: errors.Is(cause, errOtherNode)}
+}
+
+// newOtherClusterError describes a frame of the kind frameOtherCluster with payload.
+func newOtherClusterError(target Target, clusterID uint64, payload []byte) error {
+	if len(payload) < 8 || binary.LittleEndian.Uint64(payload) == 0 {
+		return newUnreachableError(target, errors.New("it has not joined a cluster yet"))
+	}
+	err := newUnreachableError(target, fmt.Errorf("it runs cluster %016x, but the data directory of this node belongs to cluster %016x", binary.LittleEndian.Uint64(payload), clusterID))
+	err.isOtherCluster = true
+	return err
+}
+
+// IsOtherCluster reports whether err is that of a callee which belongs to another cluster than the caller.
+func IsOtherCluster(err error) bool {
+	unreachable, _ := errors.AsType[unreachableError](err)
+	return unreachable.isOtherCluster
+}
+
+// IsOtherNode reports whether err is that of a callee whose address a node with another ID has taken.
+func IsOtherNode(err error) bool {
+	unreachable, _ := errors.AsType[unreachableError](err)
+	return unreachable.isOtherNode
 }
 
 // newAbandonedErrorLocked returns the error of the pending calls of c.
@@ -42,7 +67,7 @@ func newUnknownMethodError(target Target, name string) error {
 }
 
 // IsUnreachable reports whether a call failed without an answer from its
-// handler: the callee is down, paused or cut off, has another ID, or does not
+// handler: the callee is down, paused or cut off, has another ID or cluster, or does not
 // serve the method. Such an error has the code status.Unavailable.
 func IsUnreachable(err error) bool {
 	_, ok := errors.AsType[unreachableError](err)

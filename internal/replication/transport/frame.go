@@ -37,6 +37,7 @@ const (
 	frameResponse
 	frameError
 	frameUnknownMethod
+	frameOtherCluster
 )
 
 // trafficClass values are part of the wire format.
@@ -92,6 +93,8 @@ func readHeader(reader io.Reader, scratch *[headerBytes]byte) (frameHeader, erro
 	case framePing, framePong, frameCancel, frameUnknownMethod:
 	case frameCredit:
 		maxLength = 4
+	case frameOtherCluster:
+		maxLength = 8
 	case frameHello:
 		maxLength = maxHelloBytes
 	case frameData:
@@ -138,17 +141,17 @@ func decodeHello(data []byte) (hello, error) {
 	return hello{class: trafficClass(data[1]), id: id, address: string(address), channel: string(channel)}, err
 }
 
-// appendRequestPrefix starts the payload of a request. A timeout of 0 is none.
-func appendRequestPrefix(dst []byte, timeout time.Duration, name string) []byte {
-	return appendString(binary.LittleEndian.AppendUint64(dst, uint64(timeout)), name)
+// appendRequestPrefix starts the payload of a request. A timeout or clusterID of 0 is none.
+func appendRequestPrefix(dst []byte, timeout time.Duration, clusterID uint64, name string) []byte {
+	return appendString(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, uint64(timeout)), clusterID), name)
 }
 
-func decodeRequest(payload []byte) (timeout time.Duration, name, body []byte, err error) {
-	if len(payload) < 8 {
-		return 0, nil, nil, fmt.Errorf("%w: request of %d bytes has no timeout", errProtocol, len(payload))
+func decodeRequest(payload []byte) (timeout time.Duration, clusterID uint64, name, body []byte, err error) {
+	if len(payload) < 16 {
+		return 0, 0, nil, nil, fmt.Errorf("%w: request of %d bytes has no timeout and cluster ID", errProtocol, len(payload))
 	}
-	name, body, err = cutString(payload[8:])
-	return time.Duration(binary.LittleEndian.Uint64(payload)), name, body, err
+	name, body, err = cutString(payload[16:])
+	return time.Duration(binary.LittleEndian.Uint64(payload)), binary.LittleEndian.Uint64(payload[8:]), name, body, err
 }
 
 func appendString(dst []byte, value string) []byte {

@@ -42,7 +42,7 @@ func TestHelloEncoding(t *testing.T) {
 }
 
 func TestOversizedFrameIsRefusedBeforeItsPayload(t *testing.T) {
-	for kind := range frameUnknownMethod + 2 {
+	for kind := range frameOtherCluster + 2 {
 		header := append(binary.LittleEndian.AppendUint32(nil, MaxPayloadBytes+1), byte(kind), 0, 0, 0, 0, 0, 0, 0, 0)
 		if _, err := readHeader(bytes.NewReader(header), new([headerBytes]byte)); err == nil {
 			t.Errorf("readHeader accepted an oversized frame of kind %d", kind)
@@ -54,14 +54,15 @@ func TestOversizedFrameIsRefusedBeforeItsPayload(t *testing.T) {
 // call must end, every handler must return and the request budget must be refunded.
 func FuzzFrames(f *testing.F) {
 	f.Add(encodeFrames(
-		frame{kind: frameRequest, id: 1, payload: append(appendRequestPrefix(nil, time.Second, "test.echo"), "data"...)},
-		frame{kind: frameRequest, id: 2, payload: append(appendRequestPrefix(nil, 0, "test.sleep"), `{"Duration":1000000}`...)},
-		frame{kind: frameRequest, id: 3, payload: appendRequestPrefix(nil, 0, "test.stream")},
+		frame{kind: frameRequest, id: 1, payload: append(appendRequestPrefix(nil, time.Second, 0, "test.echo"), "data"...)},
+		frame{kind: frameRequest, id: 2, payload: append(appendRequestPrefix(nil, 0, 0, "test.sleep"), `{"Duration":1000000}`...)},
+		frame{kind: frameRequest, id: 3, payload: appendRequestPrefix(nil, 0, 0, "test.stream")},
 		frame{kind: frameCredit, id: 3, payload: []byte{0, 0, 4, 0}},
 		frame{kind: frameCancel, id: 2}, frame{kind: framePing}, frame{kind: frameMessage, payload: []byte("m")}))
 	f.Add(encodeFrames(
 		frame{kind: frameData, id: 2, payload: []byte("data")}, frame{kind: frameResponse, id: 2}, frame{kind: framePong},
-		frame{kind: frameError, id: 1, payload: encodeError(io.EOF)}, frame{kind: frameUnknownMethod, id: 1}))
+		frame{kind: frameError, id: 1, payload: encodeError(io.EOF)}, frame{kind: frameUnknownMethod, id: 1},
+		frame{kind: frameOtherCluster, id: 1, payload: make([]byte, 8)}))
 	f.Add(encodeFrames(frame{kind: frameHello, payload: encodeHello(hello{id: 1, address: "a:1"})}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = readHello(bytes.NewReader(data))

@@ -59,7 +59,7 @@ func (m Method[Request, Response]) Call(ctx context.Context, t *Transport, targe
 	if t.isLocal(target) {
 		return m.callLocally(ctx, t, target, request)
 	}
-	encoded, err := encodeRequest(ctx, t.getSizeHint(m.name), m.name, request)
+	encoded, err := encodeRequest(ctx, t, m.name, request)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +138,7 @@ func (m StreamMethod[Request]) Open(ctx context.Context, t *Transport, target Ta
 	if t.isLocal(target) {
 		return m.openLocally(ctx, t, target, request)
 	}
-	encoded, err := encodeRequest(ctx, t.getSizeHint(m.name), m.name, request)
+	encoded, err := encodeRequest(ctx, t, m.name, request)
 	if err != nil {
 		return nil, err
 	}

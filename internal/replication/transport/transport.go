@@ -5,6 +5,7 @@
 // Invariants:
 //   - A request reaches its handler at most once, and only on a node with the
 //     ID that the caller named. The transport never retries.
+//   - A request of a node that belongs to a cluster reaches a handler only in that cluster.
 //   - Calls, streams and each message channel use separate connections, so bulk
 //     traffic does not delay Raft.
 //   - A connection is probed only while an answer is expected, and closed when idle.
@@ -48,6 +49,8 @@ type Config struct {
 	Secret           security.Secret
 	// ResolveAddress returns the peer address of a node. It may be nil.
 	ResolveAddress func(cluster.NodeID) (string, bool)
+	// GetClusterID returns the ID of the cluster of this node, or 0 before it has joined one. It may be nil.
+	GetClusterID func() uint64
 }
 
 // Target names a callee by ID, by address or by both. A callee refuses a
@@ -202,6 +205,13 @@ func (t *Transport) Send(to Target, channel string, payload []byte, tail ...[]by
 // not block. Messages of a channel without a handler are dropped.
 func (t *Transport) HandleMessages(channel string, handle func(from cluster.NodeID, payload []byte)) {
 	t.messageHandlers.Store(channel, handle)
+}
+
+func (t *Transport) getClusterID() uint64 {
+	if t.config.GetClusterID == nil {
+		return 0
+	}
+	return t.config.GetClusterID()
 }
 
 func (t *Transport) isLocal(target Target) bool {

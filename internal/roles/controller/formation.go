@@ -12,6 +12,8 @@ type Ledger interface {
 	PrepareFormation(ctx context.Context) error
 	// AdmitJoin returns JoinResponse.RestoredSequence, or the reason for which no node may join now.
 	AdmitJoin() (restoredSequence uint64, err error)
+	// HasJoined reports whether this node has committed its current boot.
+	HasJoined() bool
 }
 
 // SetLedger makes ledger take part in formations and joins. Call it before the group starts.
@@ -51,7 +53,12 @@ func (s *Service) initializeRegistry(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.update(ctx, s.initializeHeader)
+	return s.update(ctx, func(d *draft) error {
+		if s.ledger != nil && !s.ledger.HasJoined() && len(d.base.nodes) > 0 {
+			d.Header.MayBeRolledBack = true
+		}
+		return s.initializeHeader(d)
+	})
 }
 
 func (s *Service) admitJoin() (restoredSequence uint64, err error) {

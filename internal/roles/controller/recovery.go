@@ -58,6 +58,19 @@ func (l *leadership) recoverIfRolledBack(ctx context.Context, from cluster.NodeI
 	if err := checkCredential(l.state.Load(), credential); err != nil || !isBehind() {
 		return err
 	}
+	return l.recoverFromRollback(ctx, isBehind, credential.StoredMapVersion, ledgerSequence)
+}
+
+// RecoverFromRollback starts a recovery if isBehind, which runs between two changes of the registry, returns true.
+func (s *Service) RecoverFromRollback(ctx context.Context, isBehind func() bool, seenSequence uint64) error {
+	l, err := s.waitForLeadership(ctx)
+	if err != nil {
+		return err
+	}
+	return l.recoverFromRollback(ctx, isBehind, 0, seenSequence)
+}
+
+func (l *leadership) recoverFromRollback(ctx context.Context, isBehind func() bool, seenMapVersion, seenSequence uint64) error {
 	// A deposed leader is behind too.
 	if err := l.group.ReadIndex(ctx); err != nil {
 		return err
@@ -67,38 +80,66 @@ func (l *leadership) recoverIfRolledBack(ctx context.Context, from cluster.NodeI
 		if !isBehind() {
 			return nil
 		}
-		l.env.Logger.Error("the controllers run on older disks than a node, so they adopt what the nodes hold",
-			"node_map_version", credential.StoredMapVersion, "map_version", d.Header.MapVersion, "node_ledger_sequence", ledgerSequence)
-		l.prepareRecovery(d, credential.StoredMapVersion, "rollback")
-		if l.config.RecoverLedger == nil {
-			return nil
+		if l.config.RecoverLedger != nil {
+			if err := l.config.RecoverLedger(l.ctx, seenSequence); err != nil {
+				return err
+			}
 		}
-		return l.config.RecoverLedger(l.ctx, ledgerSequence)
+		l.env.Logger.Error("the controllers run on older disks than a node, so they adopt what the nodes hold",
+			"node_map_version", seenMapVersion, "map_version", d.Header.MapVersion, "node_ledger_sequence", seenSequence)
+		l.prepareRecovery(d, seenMapVersion, "rollback")
+		d.Header.MayBeRolledBack = false
+		return nil
 	})
 }
 
-// WaitForRollbackCheck returns once the ledger may issue sequences. A controller that leads since
-// its own start may run on an older disk, so it first lets the nodes report their sequences, for
-// at most the time after which a silent node is down.
-func (s *Service) WaitForRollbackCheck(ctx context.Context) error {
-	for s.config.RecoverLedger != nil {
-		if l := s.leadership.Load(); l != nil && l.ctx.Err() == nil && l.isRollbackChecked() {
-			break
+func (s *Service) waitForLeadership(ctx context.Context) (*leadership, error) {
+	for {
+		if l := s.leadership.Load(); l != nil && l.ctx.Err() == nil {
+			return l, nil
 		}
 		if err := platform.Sleep(ctx, verdictPollInterval); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
 }
 
-func (l *leadership) isRollbackChecked() bool {
-	current := l.state.Load()
-	_, interval := GetHeartbeatTiming(len(current.nodes))
-	local := l.initialState.nodes[l.localID]
-	if time.Since(l.liveness.start) > downIntervalCount*interval || local != nil && l.liveness.getContactCopy(l.localID).boot == local.Boot {
-		return true
+// WaitForRollbackCheck lets the nodes report their ledger sequences to controllers that may run on older
+// disks, for at most the time after which a silent node is down. It reports whether no node can have a later sequence.
+func (s *Service) WaitForRollbackCheck(ctx context.Context) (isConfirmed bool, err error) {
+	for {
+		l, err := s.waitForLeadership(ctx)
+		if err != nil {
+			return false, err
+		}
+		current := s.state.Load()
+		if !current.MayBeRolledBack {
+			return true, nil
+		}
+		if l.hasEveryNodeReported(current) {
+			return true, s.EndRollbackCheck(ctx, func() error { return nil })
+		}
+		if _, interval := GetHeartbeatTiming(len(current.nodes)); time.Since(l.liveness.start) > downIntervalCount*interval {
+			return false, nil
+		}
+		if err := platform.Sleep(ctx, verdictPollInterval); err != nil {
+			return false, err
+		}
 	}
+}
+
+// EndRollbackCheck calls skipSequences and then commits the end of the check, unless it has ended.
+func (s *Service) EndRollbackCheck(ctx context.Context, skipSequences func() error) error {
+	return s.update(ctx, func(d *draft) error {
+		if !d.Header.MayBeRolledBack {
+			return nil
+		}
+		d.Header.MayBeRolledBack = false
+		return skipSequences()
+	})
+}
+
+func (l *leadership) hasEveryNodeReported(current *state) bool {
 	for id, record := range current.nodes {
 		// A node acknowledges nothing before it has opened its tombstone set.
 		if report := l.liveness.getContactCopy(id).report; record.getVerdict() == VerdictRun && (report == nil || len(report.Acknowledgements) == 0) {

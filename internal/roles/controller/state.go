@@ -42,6 +42,9 @@ type header struct {
 	// MatcherVersion is that of the subject matcher with which the cluster was formed. It is absent for version 1.
 	MatcherVersion int      `json:"matcher_version,omitempty"`
 	Adoption       adoption `json:"adoption,omitzero"`
+	// MayBeRolledBack is set by a controller that leads before it has joined, and so may run on an older disk. It
+	// lasts until every node has reported its ledger sequence, or the ledger has skipped those that a node may have.
+	MayBeRolledBack bool `json:"may_be_rolled_back,omitempty"`
 }
 
 func (h *header) checkFormat() error {

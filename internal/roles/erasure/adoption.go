@@ -3,7 +3,9 @@ package erasure
 import (
 	"context"
 	"errors"
+	"slices"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
@@ -17,7 +19,13 @@ const gapsKey = "e/gaps"
 type sequenceGap struct {
 	After   uint64 `json:"after"`
 	Through uint64 `json:"through"`
+	// IsUnconfirmed is set if the controllers only could not exclude a rollback, because a node was silent at their
+	// start. No rule change follows such a gap, since that starts a backfill. An entry in it starts the recovery.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 }
+
+// MayContainGap reports whether the sequences in (after, through] can include skipped ones.
+func MayContainGap(after, through uint64) bool { return through-after >= minSequenceGap }
 
 var (
 	listGapsMethod = transport.NewMethod[struct{}, []sequenceGap]("erasure.list_gaps")
@@ -66,6 +74,32 @@ func listGaps(reader control.Reader, _ *struct{}) (*[]sequenceGap, error) {
 	gaps := new([]sequenceGap)
 	_, err := readValue(reader, []byte(gapsKey), gaps)
 	return gaps, err
+}
+
+func (s *Service) handleFillGaps(ctx context.Context, _ cluster.NodeID, delta *tombstone.Delta) (*[]sequenceGap, error) {
+	var readError error
+	provesRollback := func() bool {
+		var gaps *[]sequenceGap
+		gaps, readError = listGaps(s.group, nil)
+		return slices.ContainsFunc(*gaps, func(gap sequenceGap) bool { return gap.IsUnconfirmed && gap.selectEntries(*delta).Through > gap.After })
+	}
+	if err := s.controller.RecoverFromRollback(ctx, provesRollback, delta.Through); err != nil || readError != nil {
+		return nil, errors.Join(err, readError)
+	}
+	if err := s.prepareSequences(ctx); err != nil {
+		return nil, err
+	}
+	return s.fillGapsCommand.Propose(ctx, delta)
+}
+
+// applyGapEntries is applyFillGaps, except during a restore.
+func (s *Service) applyGapEntries(tx *control.Tx, delta *tombstone.Delta) (*[]sequenceGap, error) {
+	if state, err := readState(tx); err != nil {
+		return nil, err
+	} else if state.IsRestoring {
+		return nil, errRestoring
+	}
+	return s.applyFillGaps(tx, delta)
 }
 
 // applyFillGaps appends, under new sequences, the entries of delta that lie in a gap.

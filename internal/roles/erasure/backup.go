@@ -3,9 +3,12 @@ package erasure
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/torvik/tombline/internal/replication/control"
@@ -37,23 +40,51 @@ func ReadSummary(reader control.Reader) (Summary, error) {
 	return summary, cmp.Or(stateError, err, decodeError)
 }
 
-// ReadDeltaDigest returns the hexadecimal SHA-256 of the delta that ends at sequence, or "" if there is none.
-func ReadDeltaDigest(reader control.Reader, sequence uint64) (string, error) {
-	encoded, found, err := reader.Get(makeKey(deltaPrefix, sequence))
-	if !found {
-		return "", err
+const (
+	// historyDigestPrefix distinguishes the digest of all deltas from that of the last one, which older backups have.
+	historyDigestPrefix = "h-"
+	// mergedHistoryPrefix is followed by the history digest of a backup whose tombstones took other sequences.
+	mergedHistoryPrefix = "e/merged/"
+)
+
+func isHistoryDigest(digest string) bool { return strings.HasPrefix(digest, historyDigestPrefix) }
+
+// ReadHistory returns the digest of all deltas, and whether the ledger has every
+// tombstone and rule change of the copy that ended at copySequence with copyDigest.
+func ReadHistory(ctx context.Context, reader control.Reader, copySequence uint64, copyDigest string) (digest string, containsCopy bool, err error) {
+	history := sha256.New()
+	formatDigest := func() string { return historyDigestPrefix + hex.EncodeToString(history.Sum(nil)) }
+	containsCopy = copySequence == 0
+	var length [8]byte
+	if err := control.ScanPrefix(reader, deltaPrefix, func(pair control.Pair) error {
+		binary.BigEndian.PutUint64(length[:], uint64(len(pair.Value)))
+		history.Write(length[:])
+		history.Write(pair.Value)
+		if getLastNumber(pair.Key) == copySequence {
+			containsCopy = formatDigest() == copyDigest
+		}
+		return ctx.Err()
+	}); err != nil {
+		return "", false, err
 	}
-	digest := sha256.Sum256(encoded)
-	return hex.EncodeToString(digest[:]), nil
+	switch {
+	case containsCopy:
+	case isHistoryDigest(copyDigest):
+		_, containsCopy, err = reader.Get([]byte(mergedHistoryPrefix + copyDigest))
+	default:
+		containsCopy, err = hasDelta(reader, copySequence, copyDigest)
+	}
+	return formatDigest(), containsCopy, err
 }
 
-// HasDelta reports whether the ledger has the delta for which ReadDeltaDigest of some copy of it returned digest.
-func HasDelta(reader control.Reader, sequence uint64, digest string) (bool, error) {
-	if current, err := ReadDeltaDigest(reader, sequence); err != nil || current == digest {
+// hasDelta reports whether the ledger has the delta that ended at sequence and whose hexadecimal SHA-256 is digest.
+func hasDelta(reader control.Reader, sequence uint64, digest string) (bool, error) {
+	encoded, found, err := reader.Get(makeKey(deltaPrefix, sequence))
+	if current := sha256.Sum256(encoded); err != nil || found && hex.EncodeToString(current[:]) == digest {
 		return err == nil, err
 	}
 	var moved movedDelta
-	found, err := readValue(reader, makeKey(movedDeltaPrefix, sequence), &moved)
+	found, err = readValue(reader, makeKey(movedDeltaPrefix, sequence), &moved)
 	return found && hex.EncodeToString(moved.Digest) == digest, err
 }
 

@@ -55,7 +55,11 @@ func (s *Service) runCompletion(ctx context.Context) {
 }
 
 func (s *Service) advanceCompleted(ctx context.Context, before ledgerState, progress *progressSnapshot, counter *removalCounter) error {
-	if acknowledged := before.getAcknowledged(); progress.minimum.Covers(acknowledged) {
+	isLedgerMissing, err := s.checkLedgerMissing(s.group)
+	if err != nil {
+		return err
+	}
+	if acknowledged := before.getAcknowledged(); !isLedgerMissing && progress.minimum.Covers(acknowledged) {
 		request := &completeRequest{Stamp: progress.minimum, RegistryVersion: progress.registryVersion, LogsHash: hashLogs(progress.clusterMap)}
 		completed, err := computeCompleted(s.group, before, request.Stamp, request.LogsHash)
 		if err == nil && (isAdvance(acknowledged, request.Stamp) || completed != before.Completed) {
@@ -70,7 +74,7 @@ func (s *Service) advanceCompleted(ctx context.Context, before ledgerState, prog
 	if err != nil {
 		return err
 	}
-	return s.metrics.update(s.group, before, requirements, progress)
+	return s.metrics.update(s.group, before, requirements, progress, isLedgerMissing)
 }
 
 // proposeCompletion commits request with the counts of the erasures from before.Completed to completed.
@@ -140,7 +144,7 @@ func (m *serviceMetrics) clearOpen() {
 }
 
 // update observes the erasures that completed between the state before and that of requirements.
-func (m *serviceMetrics) update(reader control.Reader, before ledgerState, requirements *requirementFinder, progress *progressSnapshot) error {
+func (m *serviceMetrics) update(reader control.Reader, before ledgerState, requirements *requirementFinder, progress *progressSnapshot, isLedgerMissing bool) error {
 	now, after := m.now(), requirements.state
 	if before.Completed != after.Completed {
 		sampleCount := 0
@@ -167,7 +171,7 @@ func (m *serviceMetrics) update(reader control.Reader, before ledgerState, requi
 		return nil
 	}
 	m.oldestOpenAge.Set(max(now.Sub(convertTime(m.oldestOpen.requestedAt)).Seconds(), 0))
-	if slices.ContainsFunc(progress.listDiagnoses(requirements.findRequirement(*m.oldestOpen)), diagnosis.needsOperator) {
+	if isLedgerMissing || slices.ContainsFunc(progress.listDiagnoses(requirements.findRequirement(*m.oldestOpen)), diagnosis.needsOperator) {
 		m.needsOperator.Set(1)
 	} else {
 		m.needsOperator.Set(0)

@@ -100,6 +100,12 @@ func (d *discoverer) runStep(ctx context.Context) (delay time.Duration, err erro
 	} else if state.Links.Since == 0 {
 		return 0, propose(ctx, d.startLinksCommand, &struct{}{})
 	}
+	// After a restore the nodes wait for the queue, so it must not wait for partitions or for an adoption.
+	if queueID, err := findQueueID(d.group); err != nil {
+		return 0, err
+	} else if queueID != nil {
+		return 0, d.appendQueuedLinks(ctx, *queueID)
+	}
 	if len(d.controller.Map().Partitions) == 0 {
 		return maxSnapshotDelay, nil
 	}
@@ -107,11 +113,6 @@ func (d *discoverer) runStep(ctx context.Context) (delay time.Duration, err erro
 		return 0, err
 	}
 	state, clusterMap := *d.state.Load(), d.controller.Map()
-	if queueID, err := findQueueID(d.group); err != nil {
-		return 0, err
-	} else if queueID != nil {
-		return 0, d.appendQueuedLinks(ctx, *queueID)
-	}
 	if err := d.expireLinksIfDue(ctx, state); err != nil {
 		return 0, err
 	}
@@ -144,12 +145,12 @@ func propose[Request any](ctx context.Context, command control.Command[Request, 
 	return err
 }
 
-// waitUntilCurrent fails unless this controller may assign sequences, and knows every partition and round.
+// waitUntilCurrent fails unless this controller has waited for the rollback check, and knows every partition and round.
 func (s *Service) waitUntilCurrent(ctx context.Context) error {
 	if err := s.ensureUpgraded(ctx); err != nil {
 		return err
 	}
-	if err := s.controller.WaitForRollbackCheck(ctx); err != nil {
+	if _, err := s.controller.WaitForRollbackCheck(ctx); err != nil {
 		return err
 	}
 	_, mapError := s.controller.CountPartitions()
@@ -227,6 +228,9 @@ func (d *discoverer) settleUnreadRows(ctx context.Context, request discovery.Req
 
 // proposeLinks completes request with links, which have one SettledThrough, and commits it.
 func (d *discoverer) proposeLinks(ctx context.Context, links []tombstone.Link, request *appendLinksRequest) (err error) {
+	if err := d.prepareSequences(ctx); err != nil {
+		return err
+	}
 	request.Batch.ExpiresAt = max(links[0].SettledThrough, d.links.Clock.GetUptime()) + d.links.Horizon
 	if request.Links, request.EntryCount, err = encodeLinks(links); err != nil {
 		return err
@@ -249,6 +253,10 @@ func (d *discoverer) proposeLinks(ctx context.Context, links []tombstone.Link, r
 
 // appendQueuedLinks replaces the uptimes and the rounds of queued link tombstones, which may be those of another cluster.
 func (d *discoverer) appendQueuedLinks(ctx context.Context, queueID uint64) error {
+	// The rollback check also gives the nodes the time to correct the uptime of this controller.
+	if err := cmp.Or(d.ensureUpgraded(ctx), d.prepareSequences(ctx)); err != nil {
+		return err
+	}
 	var queued tombstone.Delta
 	encoded, _, err := d.group.Get(makeKey(linkQueuePrefix, queueID))
 	if err := errors.Join(err, queued.UnmarshalBinary(encoded)); err != nil {
@@ -266,6 +274,9 @@ func (d *discoverer) expireLinksIfDue(ctx context.Context, state ledgerState) er
 	uptime := d.links.Clock.GetUptime()
 	oldest, err := findLinkBatch(d.group, 0)
 	if oldest == nil || !oldest.canExpire(state, uptime-d.links.Horizon/expiryCountPerHorizon) {
+		return err
+	}
+	if err := d.prepareSequences(ctx); err != nil {
 		return err
 	}
 	return propose(ctx, d.expireLinksCommand, &uptimeRequest{Uptime: uptime})

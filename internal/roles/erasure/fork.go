@@ -3,7 +3,9 @@ package erasure
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -14,6 +16,8 @@ import (
 const (
 	movedDeltaPrefix     = "e/moved/"
 	forkCompletionPrefix = "e/fork/"
+	// A key with renumberedChunkPrefix ends in a fork ID and the last sequence that the chunk has in the backup.
+	renumberedChunkPrefix = "e/renumbered/"
 )
 
 // fork describes a backup that shares only the entries through After with the ledger, which has
@@ -32,6 +36,12 @@ type movedDelta struct {
 	Digest  []byte `json:"digest"`
 	ForkID  uint64 `json:"fork_id"`
 	Through uint64 `json:"through"`
+}
+
+// renumberedChunk records that the erasures above After in a chunk of a fork have taken sequences that are higher by Shift.
+type renumberedChunk struct {
+	After uint64 `json:"after"`
+	Shift uint64 `json:"shift"`
 }
 
 // relocation is set on a chunk that came from a fork.
@@ -104,10 +114,19 @@ func (r *restorer) restoreForkedChunk(pair control.Pair) error {
 	through := restored.getThrough()
 	deltaThrough := through + restored.Relocation.getShift()
 	var moved movedDelta
-	if found, err := readValue(r.tx, makeKey(movedDeltaPrefix, deltaThrough), &moved); err != nil || found && moved.ForkID != r.Fork.ID {
+	if found, err := readValue(r.tx, makeKey(movedDeltaPrefix, deltaThrough), &moved); err != nil {
 		return err
 	} else if !found {
 		return r.tx.SetIfAbsent(pair)
+	}
+	renumberedKey := makeKey(renumberedChunkPrefix, r.Fork.ID, through)
+	if moved.ForkID != r.Fork.ID {
+		// An earlier restore, possibly an interrupted one, has added the chunk.
+		earlier, found, err := r.tx.Get(makeKey(renumberedChunkPrefix, moved.ForkID, through))
+		if found {
+			r.tx.Set(renumberedKey, earlier)
+		}
+		return err
 	}
 	isTaken := false
 	if err := scanErasures(r.tx, restored.After, func(next erasureRecord) bool {
@@ -119,6 +138,11 @@ func (r *restorer) restoreForkedChunk(pair control.Pair) error {
 	relocated := &relocation{Rules: r.state.Head.Rules}
 	switch {
 	case isTaken:
+		if r.TracksRenumbering {
+			if err := writeValue(r.tx, renumberedKey, renumberedChunk{After: restored.After, Shift: moved.Through - through}); err != nil {
+				return err
+			}
+		}
 		restored.After += moved.Through - through
 		for _, renumbered := range restored.Entries {
 			r.tx.Set(makeKey(referencePrefix, hashReference(renumbered.Reference), moved.Through), nil)
@@ -132,16 +156,61 @@ func (r *restorer) restoreForkedChunk(pair control.Pair) error {
 	return writeValue(r.tx, makeKey(entryPrefix, restored.getThrough()), restored)
 }
 
-// restoreUnlessRenumbered adds pair, which belongs to the erasure of the backup with sequence, if
-// the sequence still names that erasure.
-func (r *restorer) restoreUnlessRenumbered(pair control.Pair, sequence uint64) error {
-	if sequence > r.Fork.After {
-		erasure, err := (&recordFinder{reader: r.tx}).find(sequence)
-		if status.Is(err, status.NotFound) || err == nil && erasure.relocation == nil {
-			return nil
-		} else if err != nil {
+// findRestoredSequence returns the sequence under which the ledger has the erasure of the backup with sequence, or 0.
+func (r *restorer) findRestoredSequence(sequence uint64) (uint64, error) {
+	if sequence <= r.Fork.After {
+		return sequence, nil
+	}
+	var renumbered *renumberedChunk
+	if err := scanValues(r.tx, makeKey(renumberedChunkPrefix, r.Fork.ID), makeKey(renumberedChunkPrefix, r.Fork.ID, sequence), func(first *renumberedChunk) bool {
+		renumbered = first
+		return false
+	}); err != nil {
+		return 0, err
+	}
+	if renumbered != nil && renumbered.After < sequence {
+		return sequence + renumbered.Shift, nil
+	}
+	r.finder.reader = r.tx
+	erasure, err := r.finder.find(sequence)
+	if status.Is(err, status.NotFound) || err == nil && erasure.relocation == nil {
+		return 0, nil
+	}
+	return sequence, err
+}
+
+// restoreForkedPair adds pair with the restored sequence of the erasure at offset of field, which points to its key or value.
+func (r *restorer) restoreForkedPair(pair *control.Pair, field *[]byte, offset int) error {
+	if offset < 0 || offset+8 > len(*field) {
+		return rejectUndecodable(fmt.Errorf("ledger value %q has no sequence", pair.Key))
+	}
+	sequence, err := r.findRestoredSequence(binary.BigEndian.Uint64((*field)[offset:]))
+	if err != nil || sequence == 0 {
+		return err
+	}
+	*field = bytes.Clone(*field)
+	binary.BigEndian.PutUint64((*field)[offset:], sequence)
+	return r.tx.SetIfAbsent(*pair)
+}
+
+// restoreForkedBatch adds the idempotency record of a batch, if the ledger has all of its erasures.
+func (r *restorer) restoreForkedBatch(pair control.Pair) error {
+	if !r.TracksRenumbering {
+		return nil
+	}
+	var batch batchRecord
+	if err := decodeValue(pair.Key, pair.Value, &batch); err != nil {
+		return rejectUndecodable(err)
+	}
+	var original, previous uint64
+	for index, difference := range batch.Differences {
+		original += uint64(difference)
+		sequence, err := r.findRestoredSequence(original)
+		if err != nil || sequence == 0 && original != 0 {
 			return err
 		}
+		batch.Differences[index], previous = int64(sequence-previous), sequence
 	}
-	return r.tx.SetIfAbsent(pair)
+	_, err := writeIfAbsent(r.tx, pair.Key, batch)
+	return err
 }

@@ -34,7 +34,7 @@ func TestRestoredErasureWaitsForTheLinksOfTheBackup(t *testing.T) {
 		}))
 	})
 	runOnEmptyLedger(t, func(s *Service, tx *control.Tx) error {
-		mergeError := errors.Join(s.BeginRestore(tx), s.MergeBackup(tx, pairs))
+		mergeError := errors.Join(s.BeginRestore(tx, "", true), s.MergeBackup(tx, pairs))
 		_, err := s.FinishRestore(tx, false)
 		return errors.Join(mergeError, err, updateLedger(s, tx, func(w *ledgerWriter) error {
 			discoveryError := w.advanceDiscovered(&discoveredRequest{Through: w.state.Head.Sequence, LogsHash: 1})

@@ -38,6 +38,10 @@ func (s *Service) describeErasures(reader control.Reader, erasures []erasureReco
 	if err != nil {
 		return nil, err
 	}
+	isLedgerMissing, err := s.checkLedgerMissing(reader)
+	if err != nil {
+		return nil, err
+	}
 	list := &statusList{Entries: make([]entryStatus, len(erasures))}
 	blockerLimit := min(max(maxResponseBlockerCount/max(len(erasures), 1), 1), maxBlockerCount)
 	var progress *progressSnapshot
@@ -65,7 +69,11 @@ func (s *Service) describeErasures(reader control.Reader, erasures []erasureReco
 			key := progress.getBlockerSummaryKey(required)
 			if _, found := blockerSummaryIndexes[key]; !found {
 				blockerSummaryIndexes[key] = len(list.BlockerSummaries)
-				list.BlockerSummaries = append(list.BlockerSummaries, progress.summarizeBlockers(required, blockerLimit))
+				summary := progress.summarizeBlockers(required, blockerLimit)
+				if isLedgerMissing {
+					s.addMissingLedgerBlocker(&summary, erasure.requestedAt, blockerLimit)
+				}
+				list.BlockerSummaries = append(list.BlockerSummaries, summary)
 			}
 			if len(erasures) == 1 {
 				list.BlockerSummaries[0].Progress = progress.countAcknowledgements(required.stamp)

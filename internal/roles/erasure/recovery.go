@@ -23,9 +23,11 @@ func HasQuorum(ctx context.Context, client *control.Client) bool {
 
 // RecoverLedger follows control.Group.Recover on the leader. It adds the
 // tombstones that the set of this node has and the ledger lacks, which include
-// those of every completed erasure, and then calls SkipLostSequences. It
+// those of every completed erasure, and then skips the lost sequences. It
 // returns the last sequence whose request the ledger has kept.
 func (s *Service) RecoverLedger(ctx context.Context, tombstones *tombstone.Set) (keptSequence uint64, err error) {
+	s.isRecovering.Store(true)
+	defer s.isRecovering.Store(false)
 	keptSequence = s.Head()
 	for {
 		delta, err := tombstones.ReadDelta(s.Head(), maxDeltaTombstoneCount)
@@ -33,7 +35,8 @@ func (s *Service) RecoverLedger(ctx context.Context, tombstones *tombstone.Set) 
 			return 0, err
 		}
 		if delta.Through <= s.Head() {
-			return keptSequence, s.SkipLostSequences(ctx, 0)
+			// A restore that the survivor has not finished cannot continue without a quorum, so it does not defer the skip.
+			return keptSequence, propose(ctx, s.skipCommand, &skipRequest{})
 		}
 		if _, err := s.adoptCommand.Propose(ctx, &delta); err != nil {
 			return 0, err
@@ -41,31 +44,69 @@ func (s *Service) RecoverLedger(ctx context.Context, tombstones *tombstone.Set) 
 	}
 }
 
-// SkipLostSequences moves the head beyond seenSequence and every other sequence that lost
-// controllers may have issued. Nodes may know those as scrubbed, so a new erasure under one
-// would complete early.
-func (s *Service) SkipLostSequences(ctx context.Context, seenSequence uint64) error {
-	_, err := s.skipCommand.Propose(ctx, &sequenceRequest{Sequence: seenSequence})
-	return err
+// skipRequest makes the ledger skip the sequences through Sequence, and those that may follow it.
+type skipRequest struct {
+	Sequence uint64 `json:"sequence"`
+	// IsUnconfirmed is set if no node has shown that sequences are lost.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
+	// RespectsRestore is false in a command that applies during a restore too.
+	RespectsRestore bool `json:"respects_restore,omitempty"`
 }
 
-func (s *Service) applySkip(tx *control.Tx, seen *sequenceRequest) (*struct{}, error) {
+// SkipLostSequences moves the head beyond seenSequence and every other sequence that lost
+// controllers may have issued. Nodes may know those as scrubbed, so a new erasure under one
+// would complete early. During a restore the error is status.Unavailable.
+func (s *Service) SkipLostSequences(ctx context.Context, seenSequence uint64) error {
+	return propose(ctx, s.skipCommand, &skipRequest{Sequence: seenSequence, RespectsRestore: true})
+}
+
+// prepareSequences returns once no node can hold another entry under a sequence above the head.
+func (s *Service) prepareSequences(ctx context.Context) error {
+	switch isConfirmed, err := s.controller.WaitForRollbackCheck(ctx); {
+	case err != nil:
+		return err
+	case s.isRecovering.Load():
+		return status.Errorf(status.Unavailable, "the erasure ledger is being recovered")
+	case isConfirmed:
+		return nil
+	}
+	return s.controller.EndRollbackCheck(ctx, func() error {
+		return propose(ctx, s.skipCommand, &skipRequest{IsUnconfirmed: true, RespectsRestore: true})
+	})
+}
+
+func (s *Service) applySkip(tx *control.Tx, request *skipRequest) (*struct{}, error) {
 	w, err := newLedgerWriter(tx)
 	if err != nil {
 		return nil, err
 	}
-	return &struct{}{}, errors.Join(w.appendGap(seen.Sequence), s.commit(w))
+	// The rest of the backup must continue the head, and its gaps replace those of the ledger.
+	if w.state.IsRestoring && request.RespectsRestore {
+		return nil, errRestoring
+	}
+	if request.IsUnconfirmed {
+		return &struct{}{}, errors.Join(w.skipGap(0, true), s.commit(w))
+	}
+	return &struct{}{}, errors.Join(w.appendGap(request.Sequence), s.commit(w))
 }
 
 // appendGap records a gap beyond seenSequence and repeats the rules after it. Segments and logs can carry
 // a rule version from the gap, and wait until the tombstone set has one that is at least as high.
 func (w *ledgerWriter) appendGap(seenSequence uint64) error {
+	return errors.Join(w.skipGap(seenSequence, false), w.appendRuleChange(w.rules.Rules, nil))
+}
+
+// skipGap records a gap beyond seenSequence and moves the head to its end. A confirmed gap confirms the earlier ones.
+func (w *ledgerWriter) skipGap(seenSequence uint64, isUnconfirmed bool) error {
 	gaps, err := listGaps(w.tx, nil)
 	if err != nil {
 		return err
 	}
-	gap := sequenceGap{After: w.state.Head.Sequence, Through: ComputeUnusedSequence(max(w.state.Head.Sequence, seenSequence), w.tx.Time())}
-	return errors.Join(writeValue(w.tx, []byte(gapsKey), append(*gaps, gap)), w.skipSequences(gap.Through), w.appendRuleChange(w.rules.Rules, nil))
+	for index := range *gaps {
+		(*gaps)[index].IsUnconfirmed = (*gaps)[index].IsUnconfirmed && isUnconfirmed
+	}
+	gap := sequenceGap{After: w.state.Head.Sequence, Through: ComputeUnusedSequence(max(w.state.Head.Sequence, seenSequence), w.tx.Time()), IsUnconfirmed: isUnconfirmed}
+	return errors.Join(writeValue(w.tx, []byte(gapsKey), append(*gaps, gap)), w.skipSequences(gap.Through))
 }
 
 // applyAdopt appends sequences that have tombstones or rules but no request.

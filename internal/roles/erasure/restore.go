@@ -2,11 +2,12 @@ package erasure
 
 import (
 	"bytes"
-	"encoding/binary"
+	"context"
 	"errors"
 
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/controller"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -15,6 +16,30 @@ import (
 const restoreKey = "e/restore"
 
 var errRestoring = status.Errorf(status.Unavailable, "the erasure ledger is being restored")
+
+// readLinkedHeadMethod returns the head, and status.Unavailable while restored link tombstones have no sequence yet.
+var readLinkedHeadMethod = transport.NewMethod[struct{}, uint64]("erasure.read_linked_head")
+
+func readLinkedHead(reader control.Reader, _ *struct{}) (*uint64, error) {
+	state, stateError := readState(reader)
+	queueID, err := findQueueID(reader)
+	if state.IsRestoring || queueID != nil {
+		return nil, errRestoring
+	}
+	return &state.Head.Sequence, errors.Join(stateError, err)
+}
+
+// WaitForRestoredTombstones returns once this node has the tombstones and link tombstones of every restored backup.
+func (c *Client) WaitForRestoredTombstones(ctx context.Context) error {
+	if c.agent.RestoredSequence() == 0 {
+		return nil
+	}
+	head, err := control.CallPaced(ctx, c.control, readLinkedHeadMethod, &struct{}{})
+	if err == nil {
+		_, err = c.tombstones.WaitFor(ctx, *head)
+	}
+	return err
+}
 
 // restoreState is the progress of merging one backup into the ledger.
 type restoreState struct {
@@ -25,12 +50,17 @@ type restoreState struct {
 	IsAhead bool `json:"is_ahead,omitempty"`
 	// Fork is set once the backup has an entry whose sequence the ledger has passed without it.
 	Fork *fork `json:"fork,omitempty"`
+	// HistoryDigest is that of the backup, if it has one.
+	HistoryDigest string `json:"history_digest,omitempty"`
+	// TracksRenumbering is false in a restore that an earlier release has begun, whose commands must replay as they applied.
+	TracksRenumbering bool `json:"tracks_renumbering,omitempty"`
 }
 
 // restorer merges pairs of a backup within one command.
 type restorer struct {
 	*ledgerWriter
 	restoreState
+	finder recordFinder
 }
 
 // updateRestore calls update with the stored progress, and commits the ledger.
@@ -54,10 +84,13 @@ func (s *Service) updateRestore(tx *control.Tx, update func(*restorer) error) er
 }
 
 // BeginRestore suspends filings, rule changes and completions until FinishRestore.
-// It abandons a restore in progress, whose merged pairs stay.
-func (s *Service) BeginRestore(tx *control.Tx) error {
+// It abandons a restore in progress, whose merged pairs stay. headDigest is that of the backup.
+func (s *Service) BeginRestore(tx *control.Tx, headDigest string, tracksRenumbering bool) error {
 	return s.updateRestore(tx, func(r *restorer) error {
-		r.state.IsRestoring, r.restoreState = true, restoreState{}
+		r.state.IsRestoring, r.restoreState = true, restoreState{TracksRenumbering: tracksRenumbering}
+		if isHistoryDigest(headDigest) {
+			r.HistoryDigest = headDigest
+		}
 		return nil
 	})
 }
@@ -83,6 +116,9 @@ func (s *Service) FinishRestore(tx *control.Tx, isNewCluster bool) (hasOmittedRu
 	err = s.updateRestore(tx, func(r *restorer) error {
 		if r.Fork != nil {
 			hasOmittedRules = r.Fork.HasOmittedRules
+			if r.HistoryDigest != "" {
+				tx.Set([]byte(mergedHistoryPrefix+r.HistoryDigest), nil)
+			}
 		}
 		if r.IsAhead && r.BackupRules != nil {
 			// The deltas do not tell which keys each rule change has changed.
@@ -148,13 +184,15 @@ func (r *restorer) mergePair(pair control.Pair) error {
 		r.tx.Set(pair.Key, pair.Value)
 		return nil
 	case r.Fork == nil:
-	case hasPrefix(movedDeltaPrefix), hasPrefix(batchPrefix):
+	case hasPrefix(movedDeltaPrefix), hasPrefix(renumberedChunkPrefix):
 		// Their sequences may name other entries here.
 		return nil
+	case hasPrefix(batchPrefix):
+		return r.restoreForkedBatch(pair)
 	case hasPrefix(idempotencyPrefix):
-		return r.restoreUnlessRenumbered(pair, getLastNumber(pair.Value))
+		return r.restoreForkedPair(&pair, &pair.Value, len(pair.Value)-8)
 	case hasPrefix(downloadPrefix):
-		return r.restoreUnlessRenumbered(pair, binary.BigEndian.Uint64(pair.Key[len(downloadPrefix):]))
+		return r.restoreForkedPair(&pair, &pair.Key, len(downloadPrefix))
 	}
 	return r.tx.SetIfAbsent(pair)
 }

@@ -50,7 +50,7 @@ func TestMergeKeepsUnknownKeysAndTheFirstCompletion(t *testing.T) {
 	var first completion
 	var value []byte
 	runOnEmptyLedger(t, func(s *Service, tx *control.Tx) (err error) {
-		mergeError := errors.Join(s.BeginRestore(tx), s.MergeBackup(tx, pairs))
+		mergeError := errors.Join(s.BeginRestore(tx, "", true), s.MergeBackup(tx, pairs))
 		_, err = s.FinishRestore(tx, false)
 		// The older disks scrub one erasure at a time.
 		if err := errors.Join(mergeError, err, completeThrough(s, tx, 1)); err != nil {

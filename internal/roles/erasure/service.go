@@ -2,12 +2,14 @@
 // an erasure is completed. Service runs on the controllers, Client on every node.
 //
 // Invariants:
-//   - An entry is an erasure, a rule change, link tombstones or their expiry. Only a recovery skips sequences.
+//   - An entry is an erasure, a rule change, link tombstones or their expiry. A sequence is skipped, not issued,
+//     if lost controllers may have issued it.
 //   - A subject value and an idempotency key become keyed digests on the node
 //     that received them. Neither reaches a controller or an error (I10).
 //   - The acknowledged stamp is the minimum over every registered consumer, checked
 //     against the registry when it commits (I6). It only advances.
 //   - An erasure is completed when that stamp covers it and the link entries of its discovery.
+//   - No erasure completes while the cluster is known to lack the ledger of an earlier one.
 //   - Every status is read linearizably, so a state never goes back.
 //   - Nothing that a receipt holds changes after its erasure has completed.
 package erasure
@@ -35,11 +37,14 @@ type Service struct {
 	metrics    *serviceMetrics
 	tracker    *tracker
 	links      LinkConfig
+	// isLedgerMissing may be nil.
+	isLedgerMissing func(control.Reader) (bool, error)
 
 	fileCommand     control.Command[fileRequest, fileOutcome]
 	addRulesCommand control.Command[rulesRequest, client.RuleSet]
 	completeCommand control.Command[completeRequest, bool]
-	skipCommand     control.Command[sequenceRequest, struct{}]
+	skipCommand     control.Command[skipRequest, struct{}]
+	fillGapsCommand control.Command[tombstone.Delta, []sequenceGap]
 	adoptCommand    control.Command[tombstone.Delta, struct{}]
 	upgradeCommand  control.Command[upgradeRequest, struct{}]
 
@@ -56,6 +61,9 @@ type Service struct {
 	isUpgraded  atomic.Bool
 	upgradeSlot platform.Semaphore
 
+	// isRecovering is set while RecoverLedger continues the sequences of lost controllers.
+	isRecovering atomic.Bool
+
 	// state is the applied value of stateKey.
 	state        atomic.Pointer[ledgerState]
 	stateChanged platform.Notifier
@@ -70,6 +78,9 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	s.addRulesCommand = control.RegisterCommand(group, "erasure.add_rules", s.applyAddRules)
 	s.completeCommand = control.RegisterCommand(group, "erasure.complete", s.applyComplete)
 	s.skipCommand = control.RegisterCommand(group, "erasure.skip", s.applySkip)
+	// Logs of earlier releases hold this command, which ignores a restore in progress.
+	control.RegisterCommand(group, "erasure.fill_gaps", s.applyFillGaps)
+	s.fillGapsCommand = control.RegisterCommand(group, "erasure.adopt_gap_entries", s.applyGapEntries)
 	s.adoptCommand = control.RegisterCommand(group, "erasure.adopt", s.applyAdopt)
 	s.upgradeCommand, s.upgradeSlot = control.RegisterCommand(group, "erasure.upgrade_matcher", s.applyUpgrade), platform.NewSemaphore(1)
 	s.startLinksCommand = registerLinkCommand(s, "erasure.start_links", (*ledgerWriter).startLinks)
@@ -82,7 +93,8 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	control.HandleOnLeader(group, fileMethod, s.handleFile)
 	control.HandleOnLeader(group, addRulesMethod, s.handleAddRules)
 	control.HandleCommand(group, recordDownloadMethod, applyRecordDownload)
-	control.HandleCommand(group, fillGapsMethod, s.applyFillGaps)
+	control.HandleOnLeader(group, fillGapsMethod, s.handleFillGaps)
+	control.HandleRead(group, readLinkedHeadMethod, readLinkedHead)
 	control.HandleRead(group, listGapsMethod, listGaps)
 	// Applied entries are committed and never change, so a delta needs no ReadIndex.
 	control.HandleOnLeader(group, readDeltaMethod, func(_ context.Context, _ cluster.NodeID, request *deltaRequest) (*tombstone.Delta, error) {
@@ -147,7 +159,7 @@ func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *fil
 	if err := s.ensureUpgraded(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.controller.WaitForRollbackCheck(ctx); err != nil {
+	if err := s.prepareSequences(ctx); err != nil {
 		return nil, err
 	}
 	outcome, err := s.fileCommand.Propose(ctx, request)
@@ -188,7 +200,7 @@ func (s *Service) handleAddRules(ctx context.Context, _ cluster.NodeID, request 
 	if _, changedKeys, err := current.Extend(request.Addition); err != nil || len(changedKeys) == 0 {
 		return current, err
 	}
-	if err := s.controller.WaitForRollbackCheck(ctx); err != nil {
+	if err := s.prepareSequences(ctx); err != nil {
 		return nil, err
 	}
 	return s.addRulesCommand.Propose(ctx, request)

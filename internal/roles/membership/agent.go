@@ -161,6 +161,12 @@ func (a *Agent) LedgerChanged() <-chan struct{} { return a.ledgerChanged.Changed
 // another version of the token revocations.
 func (a *Agent) RevocationsChanged() <-chan struct{} { return a.revocationsChanged.Changed() }
 
+// GetClusterID returns the ID of the cluster of the data directory, or 0 until it first joins one.
+func (a *Agent) GetClusterID() uint64 { return a.identity.content.Load().ClusterID }
+
+// HasJoined reports whether the controllers have committed this boot and sent their map.
+func (a *Agent) HasJoined() bool { return a.Map().Version > 0 }
+
 // ClusterKey returns the key of the cluster. It is valid after Join.
 func (a *Agent) ClusterKey() [32]byte { return a.clusterKey }
 
@@ -211,7 +217,7 @@ func (a *Agent) ListControllers() []transport.Target {
 		}
 	}
 	// Before the first map, other directories may have taken the stored addresses.
-	hasMap := a.Map().Version > 0
+	hasMap := a.HasJoined()
 	for _, address := range a.config.Join {
 		if !hasMap || !slices.Contains(covered, address) {
 			targets = append(targets, transport.Target{Address: address})
@@ -258,7 +264,7 @@ func (a *Agent) setPeers(peers []cluster.Peer) {
 }
 
 func (a *Agent) getCredential() controller.Credential {
-	return controller.Credential{ClusterID: a.identity.content.Load().ClusterID, StoredMapVersion: a.storedMap.Version, LayoutVersion: a.Layouts().Layout().Version}
+	return controller.Credential{ClusterID: a.GetClusterID(), StoredMapVersion: a.storedMap.Version, LayoutVersion: a.Layouts().Layout().Version}
 }
 
 // applyVerdict returns ErrRestart unless verdict is VerdictRun. It durably records a quarantine or wipe.

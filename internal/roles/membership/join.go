@@ -87,6 +87,9 @@ func callController[Request, Response any](ctx context.Context, a *Agent, method
 		if err == nil {
 			return response, nil
 		}
+		if errors.Is(err, control.ErrOtherCluster) {
+			err = status.Errorf(status.PermissionDenied, "%v", err)
+		}
 		if code := status.FromError(err).Code; code == status.PermissionDenied || code == status.InvalidArgument {
 			return nil, fmt.Errorf("the controller refuses this node: %w", err)
 		}
