@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
@@ -27,6 +29,7 @@ import (
 //
 // A Parquet or JSON file may be unfinished or damaged. That is an error only
 // if its source file, which holds the same rows and is audited too, is missing or damaged.
+// A damaged source file is an error if it is the only file of its part.
 func AuditFile(fs vfs.FS, path string, visit func(*record.Row)) error {
 	data, err := platform.ReadFile(fs, path)
 	if err != nil {
@@ -45,8 +48,16 @@ func AuditFile(fs vfs.FS, path string, visit func(*record.Row)) error {
 			return nil
 		}
 	}
-	auditBlocks(data, visit)
-	return nil
+	stem, isSource := strings.CutSuffix(path, sourceSuffix)
+	if isIntact := auditBlocks(data, visit); isIntact || !isSource {
+		return nil
+	}
+	for _, format := range []string{client.FormatParquet, client.FormatOTLPJSON} {
+		if _, err := fs.Stat(stem + client.GetFileSuffix(format)); err == nil {
+			return nil // The audit of that file decides.
+		}
+	}
+	return fmt.Errorf("decode %s: %w", path, errCorruptBlock)
 }
 
 // isChecksumListed reports whether the manifest next to path has the SHA-256 of data.
@@ -73,19 +84,41 @@ func visitRows(rows []record.Row, visit func(*record.Row)) {
 	}
 }
 
-// auditBlocks finds the blocks in data by their magic.
-func auditBlocks(data []byte, visit func(*record.Row)) {
+// auditBlocks finds the blocks in data by their magic. It reports whether all other bytes look like unfinished writes.
+func auditBlocks(data []byte, visit func(*record.Row)) (isIntact bool) {
 	var batch record.Batch
-	for {
-		start := bytes.Index(data, []byte(blockMagic))
-		if start < 0 {
-			return
+	isIntact = true
+	// decodedEnd is the end of the last intact block.
+	for start, decodedEnd := 0, 0; ; start += len(blockMagic) {
+		distance := bytes.Index(data[start:], []byte(blockMagic))
+		if distance < 0 {
+			return isIntact && isTorn(data, decodedEnd, len(data))
 		}
-		if decodeBlock(&batch, data[start:]) == nil {
+		if start += distance; decodeBlock(&batch, data[start:]) == nil {
 			visitRows(batch.Rows, visit)
+			size, _ := measureBlock(data[start:]) // decodeBlock has validated it.
+			isIntact, decodedEnd = isIntact && isTorn(data, decodedEnd, start), max(decodedEnd, start+size)
 		}
-		data = data[start+len(blockMagic):]
 	}
+}
+
+// isTorn reports whether data[start:end] is empty, or what a crash leaves of appended blocks: it
+// ends before its block does, or a sector has kept its zeros.
+func isTorn(data []byte, start, end int) bool {
+	const sectorBytes = 512
+	if start >= end || end == len(data) && end-start < blockHeaderBytes {
+		return true
+	}
+	if size, err := measureBlock(data[start:]); err == nil && end == len(data) && start+size > end {
+		// With a right checksum, only the size is wrong.
+		return end-start == blockHeaderBytes || codec.ComputeChecksum(data[start+blockHeaderBytes:]) != binary.LittleEndian.Uint32(data[start+8:])
+	}
+	for offset := start; offset < end; offset += sectorBytes - offset%sectorBytes {
+		if len(bytes.TrimLeft(data[offset:min(end, offset+sectorBytes-offset%sectorBytes)], "\x00")) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // auditJSONLines continues after a line that is a request of no signal, and then returns an error.

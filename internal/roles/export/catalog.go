@@ -43,6 +43,8 @@ type entry struct {
 	catalog.LinkPin
 	// IsDestroyed is set once the holder has confirmed that it has no file of the export.
 	IsDestroyed bool `json:"is_destroyed,omitempty"`
+	// WithdrawnRevisionCount is the highest that the holder has reported.
+	WithdrawnRevisionCount int `json:"withdrawn_revision_count,omitempty"`
 }
 
 // hasFiles reports whether the holder should have the files of e.
@@ -60,10 +62,12 @@ type transitionCommand struct {
 	ID     string `json:"id"`
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
-	// OnlyIfRunning leaves an export that has become ready unchanged.
+	// OnlyIfRunning leaves an export that has become ready unchanged. Only commands of earlier releases set it.
 	OnlyIfRunning bool `json:"only_if_running,omitempty"`
 	// IsDestroyed sets entry.IsDestroyed, also if the entry is past State.
 	IsDestroyed bool `json:"is_destroyed,omitempty"`
+	// WithdrawnRevisionCount raises that of the entry, also if it is past State.
+	WithdrawnRevisionCount int `json:"withdrawn_revision_count,omitempty"`
 	// DeletedBy, if not nil, is the caller of a DELETE request.
 	DeletedBy *string `json:"deleted_by,omitempty"`
 }
@@ -165,8 +169,9 @@ func applyTransition(tx *control.Tx, command *transitionCommand) (*entry, error)
 	if err != nil {
 		return nil, err
 	}
-	if command.IsDestroyed && !stored.IsDestroyed {
-		stored.IsDestroyed = true
+	if command.IsDestroyed && !stored.IsDestroyed || command.WithdrawnRevisionCount > stored.WithdrawnRevisionCount {
+		stored.IsDestroyed = stored.IsDestroyed || command.IsDestroyed
+		stored.WithdrawnRevisionCount = max(stored.WithdrawnRevisionCount, command.WithdrawnRevisionCount)
 		if _, err := writeEntry(tx, stored); err != nil {
 			return nil, err
 		}

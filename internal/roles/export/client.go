@@ -109,22 +109,18 @@ func (c *Client) describe(ctx context.Context, stored *entry, sequence uint64) (
 	failure := &transitionCommand{ID: stored.ID, State: client.ExportFailed}
 	switch holder := c.cluster.Map().FindNode(stored.Holder); {
 	case holderErr == nil:
-		failure.Reason = held.Failure
+		failure.Reason, failure.WithdrawnRevisionCount = held.Failure, held.WithdrawnRevisionCount
 	case status.Is(holderErr, status.NotFound):
 		failure.Reason = lostFilesReason
 	case holder != nil && holder.Decommissioned:
 		failure.Reason = "its holder was decommissioned"
-	case stored.State == client.ExportRunning && c.cluster.IsDown(stored.Holder):
-		failure.Reason, failure.OnlyIfRunning = "its holder went down before it was ready", true
 	default:
+		// A silent holder may only be paused or cut off.
 		return nil, holderErr
 	}
 	stored, err := callCatalog(ctx, c.controllers, transitionMethod, failure)
 	if err != nil {
 		return nil, err
-	}
-	if stored.hasFiles() {
-		return nil, holderErr
 	}
 	return c.buildStatus(stored, &progress{}), nil
 }
@@ -138,11 +134,12 @@ func convertTimeBound(unixNanoseconds uint64) time.Time {
 }
 
 func (c *Client) buildStatus(stored *entry, held *progress) *client.Export {
+	withdrawnCount := max(stored.WithdrawnRevisionCount, held.WithdrawnRevisionCount)
 	result := &client.Export{
 		ID: stored.ID, State: stored.State, Reason: cmp.Or(stored.Reason, held.Outage), Signal: stored.Signal, Format: stored.Format,
 		Node: c.cluster.Map().GetNodeName(stored.Holder), CreatedAt: stored.CreatedAt, ExpiresAt: stored.ExpiresAt,
 		Start: convertTimeBound(stored.StartTime), End: convertTimeBound(stored.EndTime), CreatedBy: stored.CreatedBy, IsDeleted: stored.Reason == deletedReason,
-		Revision: held.WithdrawnRevisionCount + 1, WithdrawnRevisionCount: held.WithdrawnRevisionCount,
+		Revision: withdrawnCount + 1, WithdrawnRevisionCount: withdrawnCount,
 		RowCount: held.RowCount, EstimatedRowCount: held.EstimatedRowCount, Parts: []client.ExportPart{},
 	}
 	if stored.State != client.ExportReady {

@@ -84,6 +84,8 @@ type testCluster struct {
 	rows []record.Row
 	// pauseScan, unless nil, holds the scan after half of the rows until it is closed.
 	pauseScan chan struct{}
+	// onRecordDownload, unless nil, runs before a report is committed.
+	onRecordDownload func(erasure.DownloadReport)
 
 	mutex sync.Mutex
 	// downloads maps an erasure sequence to the export that was reported for it.
@@ -223,6 +225,9 @@ func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
 			return c
 		},
 		RecordDownload: func(_ context.Context, report erasure.DownloadReport) error {
+			if c.onRecordDownload != nil {
+				c.onRecordDownload(report)
+			}
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.downloadedFingerprints = append(c.downloadedFingerprints, report.Fingerprints...)

@@ -287,14 +287,16 @@ func TestHolderRestart(t *testing.T) {
 	sequence := c.fileErasure(c.listRiders()[0])
 
 	c.isHolderDown.Store(true)
-	c.waitForState(abandonedID, client.ExportFailed)
-	if _, err := c.client.GetExport(context.Background(), ready.ID); !client.HasStatus(err, http.StatusServiceUnavailable) {
-		t.Fatalf("a ready export without its holder: %v, expected 503", err)
+	for _, id := range []string{ready.ID, abandonedID} {
+		if _, err := c.client.GetExport(context.Background(), id); !client.HasStatus(err, http.StatusServiceUnavailable) {
+			t.Fatalf("an export without its holder: %v, expected 503", err)
+		}
 	}
 	c.isHolderDown.Store(false)
 	require.NoError(t, platform.WriteFileAtomically(disk, disk.PathJoin(exportsDirectory, damaged.ID, filepath.Base(damaged.Parts[0].URL)+".parquet"), []byte("damaged")))
 	c.startHolder(disk)
 	c.waitForState(runningID, client.ExportFailed)
+	c.waitForState(abandonedID, client.ExportFailed)
 	c.waitForState(damaged.ID, client.ExportFailed)
 	withdrawn := subtractParts(ready.Parts, c.checkDownload(ready.ID, t.TempDir()).Parts)
 	c.waitForCompletion()

@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/erasure"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -36,6 +37,8 @@ type heldExport struct {
 	stop context.CancelCauseFunc
 	// written is closed when no goroutine adds rows or parts any more.
 	written chan struct{}
+	// revised is notified when withdrawnRevisionCount rises.
+	revised platform.Notifier
 	// manifestLock orders the writes of the manifest, and destroyLock the
 	// attempts to destroy the files. The lock order is destroyLock, part.lock, manifestLock,
 	// mutex. A function whose name ends in Locked requires the lock of its part.
@@ -102,7 +105,7 @@ func (m *Manager) loadExport(id string) (*heldExport, error) {
 	e.isPublished, e.withdrawnRevisionCount = true, content.WithdrawnRevisionCount
 	isListed := map[string]bool{manifestName: true}
 	for _, v := range content.Parts {
-		e.parts = append(e.parts, &part{lock: platform.NewSemaphore(1), version: v})
+		e.parts = append(e.parts, newPart(v))
 		isListed[v.ID+sourceSuffix], isListed[v.ID+client.GetFileSuffix(e.format)] = true, true
 	}
 	return e, m.removeUnlistedFiles(e.directory, isListed)
@@ -173,6 +176,12 @@ func (e *heldExport) hasManifest() bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.isPublished
+}
+
+func (e *heldExport) countWithdrawnRevisions() int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.withdrawnRevisionCount
 }
 
 func (e *heldExport) listParts() []*part {
@@ -293,28 +302,58 @@ func (e *heldExport) admitPart(ctx context.Context, request *partRequest, view *
 	if err != nil {
 		return nil, err
 	}
-	return &found.PartInfo, e.checkPart(ctx, p, view, func() error {
-		if p.isWithdrawn || p.ID != request.PartID {
-			return errWithdrawn
-		}
-		if !request.IsDownload || slices.ContainsFunc(p.Downloads, func(download client.DownloadedExport) bool { return download.Caller == request.Caller }) {
-			return nil
-		}
-		download := client.DownloadedExport{ExportID: e.id, DownloadedAt: e.manager.env.Now().UTC(), Caller: request.Caller}
-		if err := e.recordSubjectsLocked(ctx, p, view, download); err != nil {
+	checkVersion := func(use func() error) error {
+		return e.checkPart(ctx, p, view, func() error {
+			if p.isWithdrawn || p.ID != request.PartID {
+				return errWithdrawn
+			}
+			return use()
+		})
+	}
+	if !request.IsDownload {
+		return &found.PartInfo, checkVersion(func() error { return nil })
+	}
+	if err := p.downloadLock.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer p.downloadLock.Release()
+	// The ledger can take a minute for a report, so that is committed without the lock of p, which each
+	// sweep needs. The download counts only once p is still current afterwards, under the same rules.
+	for report := (*erasure.DownloadReport)(nil); ; {
+		err := checkVersion(func() (err error) {
+			switch {
+			case slices.ContainsFunc(p.Downloads, func(download client.DownloadedExport) bool { return download.Caller == request.Caller }):
+				report = nil
+			case report != nil && report.Rules >= p.stamp.Rules:
+				err, report = e.addDownloadLocked(p, report), nil
+			default:
+				download := client.DownloadedExport{ExportID: e.id, DownloadedAt: e.manager.env.Now().UTC(), Caller: request.Caller}
+				report, err = e.buildReportLocked(ctx, p, view, download)
+			}
 			return err
+		})
+		if err == nil && report != nil {
+			err = e.manager.config.RecordDownload(ctx, *report)
 		}
-		e.mutex.Lock()
-		if p.Downloads = append(p.Downloads, download); len(p.Downloads) == 1 {
-			p.RecordedRules = view.Stamp().Rules
+		if err != nil || report == nil {
+			return &found.PartInfo, err
 		}
-		e.mutex.Unlock()
-		err := e.writeManifest(e.ctx, false)
-		if err != nil {
-			e.fail(err)
-		}
-		return err
-	})
+		view = e.manager.config.Tombstones.View()
+	}
+}
+
+// addDownloadLocked durably adds the download of report, which the ledger has, to p. The caller holds the lock of p.
+func (e *heldExport) addDownloadLocked(p *part, report *erasure.DownloadReport) error {
+	e.mutex.Lock()
+	if p.Downloads = append(p.Downloads, report.Export); len(p.Downloads) == 1 {
+		p.RecordedRules = report.Rules
+	}
+	e.mutex.Unlock()
+	err := e.writeManifest(e.ctx, false)
+	if err != nil {
+		e.fail(err)
+	}
+	return err
 }
 
 // destroy durably removes the files of e, which is stopped. It first reports
@@ -343,6 +382,7 @@ func (e *heldExport) destroy(ctx context.Context) error {
 		if len(p.Downloads) > 0 && e.examineLocked(ctx, p, view) == nil && p.isWithdrawn {
 			_ = e.filterSourceLocked(ctx, p, view, nil)
 		}
+		p.filter.release()
 		p.lock.Release()
 	}
 	if err := ctx.Err(); err != nil {

@@ -77,6 +77,8 @@ type Manager struct {
 	changed         platform.Notifier
 	heldRowCount    atomic.Int64
 	withdrawalCount prometheus.Counter
+	// filterLayerBytes is bloomFilter.nodeBytes.
+	filterLayerBytes atomic.Int64
 
 	mutex        sync.Mutex
 	exports      map[string]*heldExport
@@ -247,14 +249,17 @@ var errRemoved = errors.New("the export was deleted or has expired")
 
 // supervise keeps the catalog and the files of e in agreement until e is gone.
 func (m *Manager) supervise(e *heldExport) {
-	for isReported := false; e.ctx.Err() == nil; {
+	for reportedCount := -1; e.ctx.Err() == nil; {
 		var (
 			stored *entry
 			err    error
 		)
-		if !isReported && e.hasManifest() {
-			stored, err = callCatalog(e.ctx, m.config.Control, transitionMethod, &transitionCommand{ID: e.id, State: client.ExportReady})
-			isReported = err == nil
+		revised, withdrawnCount := e.revised.Changed(), e.countWithdrawnRevisions()
+		if reportedCount != withdrawnCount && e.hasManifest() {
+			stored, err = callCatalog(e.ctx, m.config.Control, transitionMethod, &transitionCommand{ID: e.id, State: client.ExportReady, WithdrawnRevisionCount: withdrawnCount})
+			if err == nil {
+				reportedCount = withdrawnCount
+			}
 		} else {
 			stored, err = callCatalog(e.ctx, m.config.Control, getEntryMethod, &exportRequest{ID: e.id})
 		}
@@ -263,13 +268,14 @@ func (m *Manager) supervise(e *heldExport) {
 		}
 		delay, written := reconcileInterval, e.written
 		if e.hasManifest() {
-			if written = nil; !isReported {
+			if written = nil; reportedCount != withdrawnCount {
 				delay = retryDelay
 			}
 		}
 		select {
 		case <-time.After(delay):
 		case <-written:
+		case <-revised:
 		case <-e.ctx.Done():
 		}
 	}
@@ -277,7 +283,7 @@ func (m *Manager) supervise(e *heldExport) {
 		return
 	}
 	err := m.retryUntilDone(m.ctx, "report a destroyed export", func(ctx context.Context) error {
-		return m.reportDestroyed(ctx, e.id, context.Cause(e.ctx).Error())
+		return m.reportDestroyed(ctx, e.id, context.Cause(e.ctx).Error(), e.countWithdrawnRevisions())
 	})
 	if err == nil {
 		m.mutex.Lock()

@@ -36,7 +36,8 @@ type version struct {
 
 // part is one piece of an export.
 type part struct {
-	lock platform.Semaphore
+	// downloadLock admits one first download at a time. It is taken before lock.
+	lock, downloadLock platform.Semaphore
 	// A writer of version or isWithdrawn holds both lock and heldExport.mutex.
 	version
 	isWithdrawn bool
@@ -46,6 +47,10 @@ type part struct {
 	// filter is nil after a restart, until the files have been read.
 	filter      *subjectFilter
 	sourceBytes int64
+}
+
+func newPart(v version) *part {
+	return &part{lock: platform.NewSemaphore(1), downloadLock: platform.NewSemaphore(1), version: v}
 }
 
 func (e *heldExport) getSourcePath(v *version) string {
@@ -97,10 +102,16 @@ func (e *heldExport) examineLocked(ctx context.Context, p *part, view *tombstone
 		return err
 	}
 	if mayBeTouchedLocked {
-		filter := p.makeEmptyFilter()
+		// Under the same rules the rows have the same subjects.
+		var filter *subjectFilter
+		if p.filter == nil || p.stamp.Rules != view.Stamp().Rules {
+			filter = e.makeEmptyFilter(p)
+		}
+		defer func() { filter.release() }()
 		err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, _ []byte) error {
-			view.Matcher().FillSubjects(batch)
-			filter.addRows(view, batch.Rows)
+			if view.Matcher().FillSubjects(batch); filter != nil {
+				filter.addRows(view, batch.Rows)
+			}
 			_, isChanged, err := removeErasedRows(batch.Rows, view)
 			if isChanged {
 				return errErasedRow
@@ -117,18 +128,20 @@ func (e *heldExport) examineLocked(ctx context.Context, p *part, view *tombstone
 		if err != nil {
 			return err
 		}
-		p.filter = filter
+		if filter != nil {
+			p.filter, filter = filter, p.filter
+		}
 	}
 	p.stamp = view.Stamp()
 	return nil
 }
 
 // makeEmptyFilter returns a filter with room for the rows that p has or expects.
-func (p *part) makeEmptyFilter() *subjectFilter {
+func (e *heldExport) makeEmptyFilter(p *part) *subjectFilter {
 	if p.SHA256 == "" {
-		return p.filter.cloneEmpty()
+		return e.manager.newSubjectFilter(p.filter.expectedRowCount)
 	}
-	return newSubjectFilter(p.RowCount)
+	return e.manager.newSubjectFilter(p.RowCount)
 }
 
 func (e *heldExport) withdraw(p *part) {
@@ -138,6 +151,7 @@ func (e *heldExport) withdraw(p *part) {
 	if e.isPublished && e.replacingCount == 0 {
 		e.withdrawnRevisionCount++
 		e.manager.withdrawalCount.Inc()
+		e.revised.Notify()
 	}
 	e.replacingCount++
 }
@@ -183,7 +197,8 @@ func (e *heldExport) replaceLocked(ctx context.Context, p *part) error {
 	}
 	previous := p.version
 	next := version{PartInfo: PartInfo{ID: newPartID(e.id)}, Downloads: p.Downloads, RecordedRules: p.RecordedRules}
-	filter, sourceBytes := p.makeEmptyFilter(), int64(0)
+	filter, sourceBytes := e.makeEmptyFilter(p), int64(0)
+	defer func() { filter.release() }()
 	err := e.filterSourceLocked(ctx, p, view, func(rows []record.Row, block []byte) error {
 		filter.addRows(view, rows)
 		next.RowCount += int64(len(rows))
@@ -196,7 +211,8 @@ func (e *heldExport) replaceLocked(ctx context.Context, p *part) error {
 	if err != nil {
 		return err
 	}
-	p.stamp, p.filter, p.sourceBytes = view.Stamp(), filter, sourceBytes
+	p.stamp, p.sourceBytes = view.Stamp(), sourceBytes
+	p.filter, filter = filter, p.filter
 	e.mutex.Lock()
 	p.version, p.isWithdrawn = next, false
 	e.mutex.Unlock()

@@ -49,8 +49,10 @@ func ReadOldestPin(reader control.Reader, clusterMap *cluster.Map) (catalog.Link
 }
 
 // reportDestroyed records that this node has no file of export id. An entry that is running or ready fails with reason.
-func (m *Manager) reportDestroyed(ctx context.Context, id, reason string) error {
-	_, err := callCatalog(ctx, m.config.Control, transitionMethod, &transitionCommand{ID: id, State: client.ExportFailed, Reason: reason, IsDestroyed: true})
+func (m *Manager) reportDestroyed(ctx context.Context, id, reason string, withdrawnRevisionCount int) error {
+	_, err := callCatalog(ctx, m.config.Control, transitionMethod, &transitionCommand{
+		ID: id, State: client.ExportFailed, Reason: reason, IsDestroyed: true, WithdrawnRevisionCount: withdrawnRevisionCount,
+	})
 	if status.Is(err, status.NotFound) {
 		return nil
 	}
@@ -78,7 +80,7 @@ func (m *Manager) reportOrphans(ctx context.Context) error {
 			if request.Before = stored.ID; isHeld {
 				continue
 			}
-			if err := m.reportDestroyed(ctx, stored.ID, lostFilesReason); err != nil {
+			if err := m.reportDestroyed(ctx, stored.ID, lostFilesReason, 0); err != nil {
 				return err
 			}
 		}

@@ -57,52 +57,39 @@ func (l *fingerprintList) compact() []uint64 {
 	return l.values
 }
 
-// subjectFilter is a Bloom filter of the subject digests of a part. Each digest
-// sets 6 bits of one word.
+// subjectFilter tells which subjects and traces a part may hold.
 type subjectFilter struct {
-	words []uint64
+	bloomFilter
 	// fingerprints spares a download the reading of the part. It is nil once it
-	// has outgrown words.
+	// has outgrown the first layer of bloomFilter.
 	fingerprints *fingerprintList
 	// The lists of traces are exact, because one erasure probes them with thousands of link
 	// tombstones. erasure.DownloadReport defines the two.
 	anonymousTraces, identifiedTraces fingerprintList
 }
 
-// newSubjectFilter returns a filter of 4 bytes for each of rowCount rows.
-func newSubjectFilter(rowCount int64) *subjectFilter {
-	return &subjectFilter{words: make([]uint64, rowCount/2+64), fingerprints: new(fingerprintList)}
+// newSubjectFilter returns a filter for about rowCount rows. The caller must release it.
+func (m *Manager) newSubjectFilter(rowCount int64) *subjectFilter {
+	return &subjectFilter{bloomFilter: newBloomFilter(rowCount, &m.filterLayerBytes), fingerprints: new(fingerprintList)}
 }
 
-// cloneEmpty returns an empty filter of the size of f.
-func (f *subjectFilter) cloneEmpty() *subjectFilter {
-	return &subjectFilter{words: make([]uint64, len(f.words)), fingerprints: new(fingerprintList)}
-}
-
-func (f *subjectFilter) locate(digest record.SubjectDigest) (word *uint64, mask uint64) {
-	for _, digestByte := range digest[8:14] {
-		mask |= 1 << (digestByte % 64)
+// release returns the memory of f, which may be nil, to the budget of the node.
+func (f *subjectFilter) release() {
+	if f != nil {
+		f.nodeBytes.Add(-f.addedBytes)
+		f.addedBytes = 0
 	}
-	return &f.words[binary.LittleEndian.Uint64(digest[:])%uint64(len(f.words))], mask
 }
 
 func (f *subjectFilter) addRows(view *tombstone.View, rows []record.Row) {
-	forEachDigest(rows, func(digest record.SubjectDigest) {
-		word, mask := f.locate(digest)
-		*word |= mask
-	})
+	f.addDigests(rows)
 	f.addTraces(view.Digester(), rows)
 	if f.fingerprints == nil {
 		return
 	}
-	if f.fingerprints.addRows(rows); f.fingerprints.sortedCount > len(f.words) {
+	if f.fingerprints.addRows(rows); f.fingerprints.sortedCount > len(f.layers[0]) {
 		f.fingerprints = nil
 	}
-}
-
-func (f *subjectFilter) mayContain(digest record.SubjectDigest) bool {
-	word, mask := f.locate(digest)
-	return *word&mask == mask
 }
 
 // listFingerprintsLocked returns those of the subjects of p under the rules of view, or under
@@ -120,18 +107,15 @@ func (e *heldExport) listFingerprintsLocked(ctx context.Context, p *part, view *
 	return list.compact(), err
 }
 
-// recordSubjectsLocked stores in the ledger that the subjects and traces of p are in download, for the
-// receipts of erasures that come after the files are gone. The caller holds the lock of p.
-func (e *heldExport) recordSubjectsLocked(ctx context.Context, p *part, view *tombstone.View, download client.DownloadedExport) error {
+// buildReportLocked returns what the ledger needs to know of download, for the receipts of erasures that come
+// after the files are gone. It shares no memory with p. The caller holds the lock of p, which is examined.
+func (e *heldExport) buildReportLocked(ctx context.Context, p *part, view *tombstone.View, download client.DownloadedExport) (*erasure.DownloadReport, error) {
 	fingerprints, err := e.listFingerprintsLocked(ctx, p, view)
-	if err != nil {
-		return err
-	}
-	return e.manager.config.RecordDownload(ctx, erasure.DownloadReport{
-		Export: download, Fingerprints: fingerprints, Rules: view.Stamp().Rules, CheckedSequence: p.stamp.Sequence,
+	return &erasure.DownloadReport{
+		Export: download, Fingerprints: slices.Clone(fingerprints), Rules: view.Stamp().Rules, CheckedSequence: p.stamp.Sequence,
 		AnonymousTraces:  erasure.EncodeTraceHashes(p.filter.anonymousTraces.compact()),
 		IdentifiedTraces: erasure.EncodeTraceHashes(p.filter.identifiedTraces.compact()),
-	})
+	}, err
 }
 
 // recordNewSubjectsLocked records the subjects of the downloads of p again if view has newer

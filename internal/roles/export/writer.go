@@ -241,10 +241,8 @@ func (w *writer) flushBlock(ctx context.Context, b *bucket) error {
 
 func (w *writer) addPart(b *bucket) error {
 	e := w.export
-	b.partBytes, b.part = 0, &part{
-		lock: platform.NewSemaphore(1), version: version{PartInfo: PartInfo{ID: newPartID(e.id)}},
-		stamp: e.manager.config.Tombstones.View().Stamp(), filter: newSubjectFilter(w.filterRowCount),
-	}
+	b.partBytes, b.part = 0, newPart(version{PartInfo: PartInfo{ID: newPartID(e.id)}})
+	b.part.stamp, b.part.filter = e.manager.config.Tombstones.View().Stamp(), e.manager.newSubjectFilter(w.filterRowCount)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if len(e.parts) >= MaxPartCount {
