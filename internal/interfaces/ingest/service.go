@@ -167,6 +167,23 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 	if !forwarded.IDIsDerived {
 		forwarded.ID = s.digester.digestIngestID(request.ingestID)
 	}
+	response, err := s.convertAndAppend(ctx, memory, request, forwarded)
+	if forwarded.IDIsDerived || !status.Is(err, status.InvalidArgument) && !status.Is(err, status.TooLarge) {
+		return response, err
+	}
+	// The ID decides first, whichever node has found the defect (I1).
+	lookup := &partition.AppendRequest{Signal: forwarded.Signal, ID: forwarded.ID, PayloadDigest: forwarded.PayloadDigest, IsLookup: true}
+	response, lookupErr := s.forward(ctx, lookup, 0)
+	if status.Is(lookupErr, status.NotFound) {
+		return nil, err
+	} else if lookupErr != nil {
+		return nil, convertAppendError(lookupErr, false)
+	}
+	return response, nil
+}
+
+// convertAndAppend completes forwarded, which has the digests and the body of request, and returns the answer of its leader.
+func (s *Service) convertAndAppend(ctx context.Context, memory *reservation, request submission, forwarded *partition.AppendRequest) (*partition.AppendResponse, error) {
 	if request.isJSON && len(request.body) > 0 {
 		err := memory.grow(jsonExpansionFactor * len(request.body))
 		if err != nil {
@@ -183,8 +200,11 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 	if recordCount > otlp.MaxRowCount {
 		return nil, otlp.ErrTooManyRows
 	}
-	forwarded.RecordCount = uint32(recordCount)
-	if err := memory.grow(parseExpansionFactor*len(forwarded.Body) + record.RowBytes*recordCount); err != nil {
+	forwarded.RecordCount, forwarded.ScopeCopyBytes = uint32(recordCount), otlp.MeasureScopeCopies(request.signal, forwarded.Body)
+	if !forwarded.CanTravelAsGzip() {
+		forwarded.Gzip = nil
+	}
+	if err := memory.grow(parseExpansionFactor*(len(forwarded.Body)+forwarded.ScopeCopyBytes) + record.RowBytes*recordCount); err != nil {
 		return nil, err
 	}
 	return s.appendRequest(ctx, forwarded, len(request.body))
@@ -192,7 +212,7 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 
 // appendRequest returns the answer of the leader to forwarded, whose sender's body has bodyBytes.
 func (s *Service) appendRequest(ctx context.Context, forwarded *partition.AppendRequest, bodyBytes int) (*partition.AppendResponse, error) {
-	response, err := s.forward(ctx, forwarded)
+	response, err := s.forward(ctx, forwarded, bodyBytes+forwarded.ScopeCopyBytes)
 	if err != nil {
 		return nil, convertAppendError(err, forwarded.IDIsDerived)
 	}
@@ -200,10 +220,10 @@ func (s *Service) appendRequest(ctx context.Context, forwarded *partition.Append
 	return response, nil
 }
 
-// forward calls the leader of the partition that holds the slot of request.ID.
-func (s *Service) forward(ctx context.Context, request *partition.AppendRequest) (response *partition.AppendResponse, err error) {
+// forward calls the leader of the partition that holds the slot of request.ID. Its timeout grows with sizeBytes.
+func (s *Service) forward(ctx context.Context, request *partition.AppendRequest, sizeBytes int) (response *partition.AppendResponse, err error) {
 	slot := idempotency.GetSlot(request.ID)
-	deadline := time.Now().Add(appendTimeout + time.Duration(len(request.Body)/appendBytesPerSecond)*time.Second)
+	deadline := time.Now().Add(appendTimeout + time.Duration(sizeBytes/appendBytesPerSecond)*time.Second)
 	for {
 		var isPlaced bool
 		if request.Partition, isPlaced = s.config.View.Map().RouteSlot(slot); !isPlaced {

@@ -1,6 +1,8 @@
 package otlp
 
 import (
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
 )
@@ -16,23 +18,42 @@ func CountRecords(signal record.Signal, body []byte) (recordCount int) {
 		}
 		return nil
 	}
-	countScope := func(scope []byte) error {
+	countScope := func(scope []byte) {
 		if signal == record.Metrics {
 			_ = forEachPayload(scope, childrenNumber, countMetric)
 		} else {
 			recordCount += countPayloads(scope, childrenNumber)
 		}
-		return nil
 	}
+	forEachScopeGroup(body, countScope)
+	return recordCount
+}
+
+// MeasureScopeCopies returns at least the bytes that Parse allocates to give each metric of a protobuf request its scope.
+func MeasureScopeCopies(signal record.Signal, body []byte) (copiedBytes int) {
+	if signal != record.Metrics {
+		return 0
+	}
+	forEachScopeGroup(body, func(group []byte) {
+		scopeBytes, metricCount := len(group), 0
+		_ = forEachPayload(group, childrenNumber, func(metric []byte) error {
+			scopeBytes, metricCount = scopeBytes-1-protowire.SizeBytes(len(metric)), metricCount+1
+			return nil
+		})
+		copiedBytes += metricCount * scopeBytes
+	})
+	return min(copiedBytes, MaxMetricScopeBytes)
+}
+
+func forEachScopeGroup(body []byte, visit func(group []byte)) {
 	_ = forEachPayload(body, resourceGroupsNumber, func(resource []byte) error {
 		for scope := range wire.Fields(resource) {
 			if scope.Tag == wire.MakeTag(childrenNumber, wire.Bytes) || scope.Tag == wire.MakeTag(retiredChildrenNumber, wire.Bytes) {
-				_ = countScope(scope.Payload)
+				visit(scope.Payload)
 			}
 		}
 		return nil
 	})
-	return recordCount
 }
 
 func countPayloads(data []byte, number int) (payloadCount int) {

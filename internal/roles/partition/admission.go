@@ -97,8 +97,12 @@ func (r *replica) runDecoder(ctx context.Context, request *AppendRequest, decode
 func (r *replica) isOverloaded(l *leadership) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	return r.isOverloadedLocked(l)
+}
+
+func (r *replica) isOverloadedLocked(l *leadership) bool {
 	return r.isBacklogged(0) || len(r.unbuilt) > maxUnbuiltRangeCount || r.getUnbuiltAgeLocked() > maxAdmissionLag ||
-		l.proposedBytes > maxProposedBytes || l.recoveryCount < r.recoveryCount
+		l.proposedBytes > maxProposedBytes || l.recoveryCount < r.recoveryCount || l.uncutBodyBytes >= 2*maxRangeBodyBytes
 }
 
 // getUnbuiltAgeLocked returns the age of the oldest batch that is in no segment. The caller holds r.mutex.

@@ -11,6 +11,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
+	"github.com/torvik/tombline/internal/stores/segment"
 )
 
 const (
@@ -19,12 +20,17 @@ const (
 	largeBatchBytes = 16 << 20
 	// maxLargeBatchUnbuiltBytes is maxHostUnbuiltBytes less the room for those copies.
 	maxLargeBatchUnbuiltBytes = 192 << 20
+	// unsharedBytesPerBodyByte of segment.MeasureUnsharedBytes count as one byte of a range: they take time, but little memory.
+	unsharedBytesPerBodyByte = 8
 	// A commit is slow if it takes commitAllowance longer than the commit delay.
 	commitAllowance = 20 * time.Millisecond
 )
 
 // errStaleFilter means that an erasure entry overtook a batch.
 var errStaleFilter = errors.New("batch was filtered at an older stamp than the log")
+
+// errStaleAdmission means that the partition became overloaded after it had admitted a batch with large shared values.
+var errStaleAdmission = errors.New("batch was admitted before the partition became overloaded")
 
 // appendBatch stores the batch of request once, and answers when two disks hold it (I1).
 func (r *replica) appendBatch(ctx context.Context, request *AppendRequest) (*AppendResponse, error) {
@@ -85,6 +91,12 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 			r.mutex.Unlock()
 		}
 	}()
+	if request.IsLookup {
+		if !isDuplicate {
+			return status.Errorf(status.NotFound, "the ingest ID is unused")
+		}
+		return checkPayload(request, &first)
+	}
 	var inflated *inflatedRequest
 	if request.Gzip != nil && request.Body == nil {
 		// A batch that waits for its partition must not hold memory that other partitions need.
@@ -125,8 +137,10 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 				return err
 			}
 		}
-		if isDuplicate && first.PayloadDigest != request.PayloadDigest {
-			return status.Errorf(status.Conflict, "the ingest ID was already used for another payload")
+		if isDuplicate {
+			if err := checkPayload(request, &first); err != nil {
+				return err
+			}
 		}
 		return inspected.load(request)
 	})
@@ -152,7 +166,10 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 		if pending.markers, err = inspected.encodePendingMarkers(); err != nil {
 			return err
 		}
-		if proposed, err = r.proposeBatch(l, request, inspected, &pending.outcome); err != nil && !errors.Is(err, errStaleFilter) {
+		if proposed, err = r.proposeBatch(l, request, inspected, &pending.outcome); errors.Is(err, errStaleAdmission) {
+			err = r.waitForAdmission(ctx, l, arrivedAt)
+		}
+		if err != nil && !errors.Is(err, errStaleFilter) {
 			return err
 		}
 	}
@@ -161,6 +178,14 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 	// The build decodes an entry that is not added here, and reports its error.
 	if proposed.rows != nil && inspected.fillLinkRows(inspected.view.Digester(), pending.outcome.ArrivalSeconds, inspected.droppedLinks) == nil {
 		proposed.rows.addBatch(r.host.Stores.GetPool(), proposed, &inspected.linkedBatch)
+	}
+	return nil
+}
+
+// checkPayload fails unless request has the payload of first, the record of its ID.
+func checkPayload(request *AppendRequest, first *idempotency.Record) error {
+	if first.PayloadDigest != request.PayloadDigest {
+		return status.Errorf(status.Conflict, "the ingest ID was already used for another payload")
 	}
 	return nil
 }
@@ -296,7 +321,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		ID: request.ID, PayloadDigest: request.PayloadDigest, ArrivalSeconds: r.getArrivalSeconds(),
 		ErasedCount: uint32(inspected.erasedCount), MalformedCount: uint32(inspected.parsed.RejectedCount), MalformedCause: inspected.parsed.RejectedCause,
 	}
-	data := inspected.encodeEntry(request, outcome)
+	data, unsharedBytes := inspected.encodeEntry(request, outcome), segment.MeasureUnsharedBytes(inspected.batch.Rows)
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -305,6 +330,10 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 	}
 	if !l.openSlots.contains(idempotency.GetSlot(request.ID)) {
 		return nil, r.newClosedSlotError(request.ID)
+	}
+	// No memory budget limits how many such batches pass the admission together.
+	if unsharedBytes > 0 && r.isOverloadedLocked(l) {
+		return nil, errStaleAdmission
 	}
 	proposed, err := r.proposeLocked(l, data)
 	if err != nil {
@@ -319,7 +348,7 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		}
 		l.uncutRowCount += max(len(inspected.batch.Rows), 1)
 	}
-	l.uncutBodyBytes += request.getBodyBytes()
+	l.uncutBodyBytes += request.getBodyBytes() + unsharedBytes/unsharedBytesPerBodyByte
 	if l.uncutRowCount >= maxRangeRowCount || l.uncutBodyBytes >= maxRangeBodyBytes {
 		l.mustCut = true
 		l.wakeUp()

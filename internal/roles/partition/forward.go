@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	appendRequestHeaderBytes = 4 + 1 + 1 + 16 + 16
+	appendRequestHeaderBytes = 4 + 1 + 1 + 1 + 16 + 16
 	// maxForwardedBytes bounds the batches from other nodes that are in flight,
 	// with their rows. It is the size of the largest body that ingest accepts.
 	maxForwardedBytes = 64 << 20
@@ -45,7 +45,7 @@ func Append(ctx context.Context, router *routing.Router, t *transport.Transport,
 // forwardedBatch is the body of a request between nodes. It travels in the
 // encoding of the log, which the leader reuses unless it drops a record.
 type forwardedBatch struct {
-	// bodyBytes is the size of the body that payload was parsed from.
+	// bodyBytes is getBodyBytes of the request that payload was parsed from.
 	bodyBytes int
 	parsed    otlp.ParseResult
 	payload   []byte
@@ -54,7 +54,7 @@ type forwardedBatch struct {
 // AppendBinary appends r to dst. It fails with a status error if Body does not parse.
 func (r *AppendRequest) AppendBinary(dst []byte) ([]byte, error) {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.Partition))
-	dst = append(dst, byte(r.Signal), codec.EncodeBool(r.IDIsDerived))
+	dst = append(dst, byte(r.Signal), codec.EncodeBool(r.IDIsDerived), codec.EncodeBool(r.IsLookup))
 	dst = append(append(dst, r.ID[:]...), r.PayloadDigest[:]...)
 	if r.Gzip != nil {
 		return append(append(r.appendSummary(dst, otlp.ParseResult{}), gzipPayloadMarker, byte(r.Signal)), r.Gzip...), nil
@@ -85,8 +85,8 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 		return errTruncatedMessage
 	}
 	r.Partition = cluster.PartitionID(binary.LittleEndian.Uint32(data))
-	r.Signal, r.IDIsDerived = record.Signal(data[4]), data[5] != 0
-	r.ID, r.PayloadDigest = Digest(data[6:]), Digest(data[22:])
+	r.Signal, r.IDIsDerived, r.IsLookup = record.Signal(data[4]), data[5] != 0, data[6] != 0
+	r.ID, r.PayloadDigest = Digest(data[7:]), Digest(data[23:])
 	decoder := codec.Decoder{Data: data[appendRequestHeaderBytes:]}
 	r.RecordCount = uint32(decoder.ReadUvarint())
 	r.forwarded = &forwardedBatch{
@@ -106,14 +106,15 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 // Release implements transport.Releaser, so that the bytes which r aliases are recycled.
 func (r *AppendRequest) Release() { r.forwarded, r.Gzip = nil, nil }
 
+// getBodyBytes returns the decompressed size of the body, with the copies of its scopes as far as they are known.
 func (r *AppendRequest) getBodyBytes() int {
 	if r.forwarded != nil {
 		return r.forwarded.bodyBytes
 	}
 	if r.Gzip != nil {
-		return MeasureGzip(r.Gzip)
+		return MeasureGzip(r.Gzip) + r.ScopeCopyBytes
 	}
-	return len(r.Body)
+	return len(r.Body) + r.ScopeCopyBytes
 }
 
 // reserveMemory takes the memory of the rows of r from budget, and returns the amount.
@@ -143,6 +144,8 @@ func (i *inspection) load(request *AppendRequest) (err error) {
 		return record.DecodeBatch(&i.batch, request.forwarded.payload)
 	}
 	i.batch.Rows = slices.Grow(i.batch.Rows[:0], int(min(request.RecordCount, otlp.MaxRowCount)))
+	// The rows would keep each buffer alive that growing leaves behind.
+	i.batch.Buffer = slices.Grow(i.batch.Buffer[:0], len(request.Body)+request.ScopeCopyBytes)
 	i.parsed, err = otlp.Parse(&i.batch, request.Signal, request.Body)
 	return err
 }

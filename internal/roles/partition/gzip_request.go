@@ -19,7 +19,7 @@ const (
 	// gzipPayloadMarker takes the place of the version of encoded rows. The signal and the body follow.
 	gzipPayloadMarker      = 0
 	gzipPayloadHeaderBytes = 2
-	// maxGzipBodyBytes is the largest decompressed body that travels as it came.
+	// maxGzipBodyBytes is the largest decompressed body, with the copies of its scopes, that travels as it came.
 	maxGzipBodyBytes = largeBatchBytes / 2
 )
 
@@ -49,17 +49,26 @@ func (h *Host) inflateRequest(request *inflatedRequest) (err error) {
 	if request.Body, err = inflate.AppendPlainGzip(request.buffer.Bytes, request.Gzip); err != nil || len(request.Body) != bodyBytes {
 		return ErrNeedsBody
 	}
-	if request.IDIsDerived {
-		return nil
-	}
-	// Waiting for more of the budget while holding a part could block every request.
-	recordCount := otlp.CountRecords(request.Signal, request.Body)
-	if !h.forwardedBudget.TryAcquire(int64(recordCount * record.RowBytes)) {
+	if request.ScopeCopyBytes = otlp.MeasureScopeCopies(request.Signal, request.Body); !request.CanTravelAsGzip() {
 		return ErrNeedsBody
 	}
-	request.reservedBytes += int64(recordCount * record.RowBytes)
-	request.RecordCount, request.PayloadDigest = uint32(recordCount), h.DigestPayload(request.Signal, request.Body)
+	rowBytes := int64(forwardedCopyCount * request.ScopeCopyBytes)
+	if !request.IDIsDerived {
+		request.RecordCount, request.PayloadDigest = uint32(otlp.CountRecords(request.Signal, request.Body)), h.DigestPayload(request.Signal, request.Body)
+		rowBytes += int64(request.RecordCount) * int64(record.RowBytes)
+	}
+	// Waiting for more of the budget while holding a part could block every request.
+	if rowBytes > 0 && !h.forwardedBudget.TryAcquire(rowBytes) {
+		return ErrNeedsBody
+	}
+	request.reservedBytes += rowBytes
 	return nil
+}
+
+// CanTravelAsGzip reports whether r, whose Body is set, is small enough for Gzip. No replica can tell
+// from a logged gzip body that its rows are large.
+func (r *AppendRequest) CanTravelAsGzip() bool {
+	return len(r.Body)+r.ScopeCopyBytes <= maxGzipBodyBytes
 }
 
 // releaseRequest frees the body of request. If isStarted, it keeps and returns half of the reservation:

@@ -12,13 +12,17 @@ type Digest = [16]byte
 type AppendRequest struct {
 	// RecordCount is the number of records in Body. It only sizes buffers.
 	RecordCount uint32
-	Partition   cluster.PartitionID
-	Signal      record.Signal
+	// ScopeCopyBytes is otlp.MeasureScopeCopies of Body. It counts as a part of the body.
+	ScopeCopyBytes int
+	Partition      cluster.PartitionID
+	Signal         record.Signal
 	// ID is the digest of the ingest ID. Its first two bytes are the slot, big-endian.
 	ID Digest
 	// IDIsDerived is set when the client sent no ID, so that ID stands for the payload.
 	IDIsDerived   bool
 	PayloadDigest Digest
+	// IsLookup asks only for the first answer of ID, or its conflict. If ID is unused, the error is status.NotFound.
+	IsLookup bool
 	// Body is an OTLP export request in protobuf. The callee does not keep it.
 	Body []byte
 

@@ -26,6 +26,19 @@ const (
 	candidateSlotCount  = 1 << 14
 )
 
+// MeasureUnsharedBytes returns the size of the resources, scopes and names of rows that no dictionary
+// can hold. A Writer processes those for each row, and stores them in each page.
+func MeasureUnsharedBytes(rows []record.Row) (byteCount int) {
+	for index := range rows {
+		for _, size := range [...]int{len(rows[index].Resource), len(rows[index].Scope), len(rows[index].Name)} {
+			if size > maxDictionaryValueBytes {
+				byteCount += size
+			}
+		}
+	}
+	return byteCount
+}
+
 // dictionaryBlock holds the entries from a multiple of dictionaryBlockSize on.
 // ID 0, an erased entry and the IDs after the last entry are empty.
 type dictionaryBlock struct {
