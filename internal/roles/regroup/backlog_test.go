@@ -77,7 +77,7 @@ func TestPlanFitsALaggingReplicaAndTheFreeSpace(t *testing.T) {
 		if planned.partCount != test.expectedPartCount || planned.lag != 59*time.Minute {
 			t.Errorf("%s: the plan has %d parts and a lag of %v, expected %d and 59m", name, planned.partCount, planned.lag, test.expectedPartCount)
 		}
-		if _, isFound := selectLookahead(parts, 6, &lookaheadRequest{replicaRequest{MinThrough: 100}, planned.orders[0], 0, planned.newestTimes}); !isFound && !test.isCurrent {
+		if _, isFound := selectLookahead(parts, 6, &lookaheadRequest{replicaRequest{MinThrough: 100}, planned.orders[0], 0}); !isFound && !test.isCurrent {
 			t.Errorf("%s: the replica has no lookahead for the plan", name)
 		}
 	}

@@ -71,8 +71,11 @@ func (n *testNode) Intercept(_ simdisk.OperationKind, path string) error {
 	return nil
 }
 
-func (n *testNode) OpenStorage(_ context.Context, partition cluster.PartitionID, _ uint64) (*store.Snapshot, bool, error) {
-	return n.replicas[partition].Snapshot(), true, nil
+func (n *testNode) OpenStorage(_ context.Context, partition cluster.PartitionID, minThrough uint64) (*store.Snapshot, bool, error) {
+	if n.replicas[partition].Status().Through < minThrough {
+		time.Sleep(300 * time.Millisecond)
+	}
+	return n.replicas[partition].Snapshot(), !n.owner.laggingPartitions[partition].Load(), nil
 }
 
 func (*testNode) CheckFrontier(*store.Snapshot, cluster.PartitionID, uint64) error { return nil }
@@ -101,6 +104,8 @@ type testCluster struct {
 	// workerCount, from 1 to nodeCount, is the least number of link shards of a new window.
 	workerCount int64
 	model
+	// laggingPartitions is set where the storage replicas are not current.
+	laggingPartitions [partitionCount]atomic.Bool
 
 	// cutMutex guards partitions during a flush.
 	cutMutex   sync.Mutex

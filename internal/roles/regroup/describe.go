@@ -26,9 +26,9 @@ const (
 	catchUpTimeout        = 2 * time.Second
 	// No stamp is held while a source waits lookaheadTimeout for the segments of a flush.
 	lookaheadTimeout = 20 * time.Second
-	// A lookahead ends at its flush and its delay if more than minSkippedWeight follows. It reaches the flush
-	// unless that adds more than maxLookaheadWeight, or storage lags. It then ends layout.LookaheadMargin
-	// after the newest arrival of the round, so the cost of a round does not grow with the backlog.
+	// A lookahead ends at its flush and its delay if more than minSkippedWeight follows. It reaches the flush unless
+	// that adds more than maxLookaheadWeight to layout.LookaheadMargin, or storage lags beyond that margin. The round
+	// then omits owners, so its cost does not grow with the backlog, and wrong arrivals affect only that choice.
 	minSkippedWeight   = 512 << 10
 	maxLookaheadWeight = 64 << 20
 	// The arrivals of one partition go back by less than maxClockSkew when its leader changes.
@@ -59,7 +59,7 @@ func (h *Host) openReplica(ctx context.Context, request replicaRequest, deadline
 // down and the collectors extrapolate it, so their arrivals go back by the length of that outage.
 // Moving the earlier ones back by as much keeps the order among partitions.
 func orderParts(listed []store.Part, now time.Duration) []part {
-	parts, next, minArrival, shift := make([]part, len(listed)), now, now, time.Duration(0)
+	parts, next, shift := make([]part, len(listed)), now, time.Duration(0)
 	for index, current := range slices.Backward(listed) {
 		if lead := current.Arrival - shift - next; lead > maxClockSkew {
 			shift += lead
@@ -68,8 +68,7 @@ func orderParts(listed []store.Part, now time.Duration) []part {
 			shift = max(current.Arrival-next, 0)
 		}
 		next = max(min(next, current.Arrival-shift), 0)
-		minArrival = min(minArrival, current.Arrival)
-		parts[index] = part{current, next, unshiftedTimes{current.Arrival, minArrival}}
+		parts[index] = part{Part: current, Order: next}
 		parts[index].Arrival = min(current.Arrival, now)
 	}
 	return parts
@@ -109,7 +108,7 @@ func (h *Host) describeReplica(ctx context.Context, request replicaRequest, maxW
 			}
 		}
 		for _, piece := range pieces {
-			added := part{piece, whole.Order, whole.unshiftedTimes}
+			added := part{Part: piece, Order: whole.Order, HasRemainder: piece.Offsets.Through < whole.Offsets.Through}
 			described.Parts, weight = append(described.Parts, added), weight+added.getWeight()
 		}
 	}
@@ -117,7 +116,8 @@ func (h *Host) describeReplica(ctx context.Context, request replicaRequest, maxW
 	return described, nil
 }
 
-// findLookahead returns the offset through which the source of a partition sends link rows.
+// findLookahead returns the offset through which the source of a partition sends link rows,
+// or one below request.MinThrough if the round should omit owners.
 func (h *Host) findLookahead(ctx context.Context, _ cluster.NodeID, request *lookaheadRequest) (*uint64, error) {
 	snapshot, _, err := h.openReplica(ctx, request.replicaRequest, time.Now().Add(lookaheadTimeout))
 	if err != nil {
@@ -144,10 +144,7 @@ func selectLookahead(parts []part, through uint64, request *lookaheadRequest) (l
 	if sufficient >= 0 && sumWeights(parts[sufficient+1:]) > minSkippedWeight {
 		parts, through = parts[:sufficient+1], parts[sufficient].Offsets.Through
 	}
-	last := slices.IndexFunc(parts, func(p part) bool {
-		// A replica without space may never get the parts that followsOutage asks for.
-		return p.Order > request.NewestOrder+layout.LookaheadMargin && (!isComplete || p.followsOutage(request.NewestTimes))
-	})
+	last := slices.IndexFunc(parts, func(p part) bool { return p.Order > request.NewestOrder+layout.LookaheadMargin })
 	if last < 0 {
 		return through, isComplete
 	}
@@ -155,12 +152,6 @@ func selectLookahead(parts []part, through uint64, request *lookaheadRequest) (l
 		return through, true
 	}
 	return parts[last].Offsets.Through, true
-}
-
-// followsOutage reports whether p is a margin after newest on the clock of the collectors, or after the end of
-// the outage that holds newest. Order alone is too high in a partition that was down with the controllers.
-func (p *part) followsOutage(newest unshiftedTimes) bool {
-	return p.LoggedArrival > newest.LoggedArrival+layout.LookaheadMargin || p.Order > newest.MinArrival+layout.LookaheadMargin
 }
 
 func sumWeights(parts []part) (weight int64) {

@@ -213,9 +213,12 @@ func (t *term) noteRegrouped(committed *plan, flushed []uint64, flushedAt time.D
 		t.regroupedThrough = append(t.regroupedThrough, t.notedUptime)
 	}
 	for partition, offset := range flushed {
-		uptime := committed.orders[partition]
+		var uptime time.Duration
 		if committed.reaches(partition, offset) {
 			uptime = flushedAt
+		} else if committed.replicas[partition].IsCurrent {
+			// The Order of a replica that lags is too high if it ends within an outage of the controllers.
+			uptime = committed.wholeOrders[partition]
 		}
 		t.regroupedThrough[partition] = max(t.regroupedThrough[partition], uptime)
 	}

@@ -126,6 +126,11 @@ func (a *attempt) runJoin(linkShard uint32, j *join) error {
 	if err := a.addHistory(j.table, digests); err != nil {
 		return err
 	}
+	if a.OmitsOwners {
+		pacer = a.startPacer()
+		j.table.addLateMarkers(a.Round, pacer.yieldIfDue)
+		pacer.stop()
+	}
 	close(j.isJoined)
 	rows := make([]record.Row, probeBatchSize)
 	return a.buildRun(layout.LinkShard, linkShard, func(builder *segment.Builder) (isComplete bool, err error) {
@@ -155,12 +160,12 @@ func (a *attempt) sendOwners(to cluster.NodeID, linkShard uint32, w io.Writer) e
 		return err
 	}
 	pacer := a.startPacer()
-	message := j.encodeOwners(&j.inputs[slices.Index(a.Sources, to)], a.view.Matcher().KeyGroups(), pacer.yieldIfDue)
+	message := j.encodeOwners(&j.inputs[slices.Index(a.Sources, to)], a.view.Matcher().KeyGroups(), a.OmitsOwners, pacer.yieldIfDue)
 	pacer.stop()
 	return codec.WriteMessage(w, message)
 }
 
-func (j *join) encodeOwners(input *joinInput, groups link.KeyGroups, pace func()) []byte {
+func (j *join) encodeOwners(input *joinInput, groups link.KeyGroups, omitsOwners bool, pace func()) []byte {
 	var encoder record.OwnerCodec
 	var subjects []record.Owner
 	var lists [1 << 10][]record.Owner
@@ -171,7 +176,9 @@ func (j *join) encodeOwners(input *joinInput, groups link.KeyGroups, pace func()
 			lists[position] = j.table.getOwners(&j.table.traces[index])
 		}
 		for _, owners := range lists[:len(indexes)] {
-			subjects = groups.AppendSubjects(subjects[:0], owners)
+			if !omitsOwners {
+				subjects = groups.AppendSubjects(subjects[:0], owners)
+			}
 			message = encoder.AppendOwners(message, subjects)
 		}
 		pace()

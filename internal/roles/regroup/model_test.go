@@ -71,12 +71,20 @@ func (c *testCluster) getOwner(rider int) record.Owner {
 
 // logBatch acknowledges records in a random partition, which it sometimes cuts.
 func (c *testCluster) logBatch(records []modelRecord, resource []byte) {
-	id, view := cluster.PartitionID(c.random.IntN(partitionCount)), c.tombstones.View()
-	partition := &c.partitions[id]
+	id := cluster.PartitionID(c.random.IntN(partitionCount))
+	c.appendBatch(id, c.clock.Now(), records, resource)
+	if c.random.IntN(2) == 0 {
+		_, err := c.cutPartition(c.t.Context(), id, 0)
+		require.NoError(c.t, err)
+	}
+}
+
+func (c *testCluster) appendBatch(id cluster.PartitionID, arrival time.Time, records []modelRecord, resource []byte) {
+	partition, view := &c.partitions[id], c.tombstones.View()
 	if len(partition.rows) == 0 {
 		partition.stamp = view.Stamp()
 	}
-	partition.offsets.Through, partition.arrival = partition.offsets.Through+1, c.clock.Now().Truncate(time.Second)
+	partition.offsets.Through, partition.arrival = partition.offsets.Through+1, arrival.Truncate(time.Second)
 	for ordinal, added := range records {
 		row := record.Row{
 			Signal: record.Signals[ordinal%2], Time: 1, TraceID: getTraceID(added.trace), Resource: resource,
@@ -94,10 +102,6 @@ func (c *testCluster) logBatch(records []modelRecord, resource []byte) {
 		}
 		added.position, added.position.Partition = row.Position, uint32(id)
 		c.records = append(c.records, added)
-	}
-	if c.random.IntN(2) == 0 {
-		_, err := c.cutPartition(c.t.Context(), id, 0)
-		require.NoError(c.t, err)
 	}
 }
 

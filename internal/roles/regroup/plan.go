@@ -37,12 +37,13 @@ type plan struct {
 	sources  []cluster.NodeID
 	replicas []*replicaDescription
 	ranges   []sourceRange
-	// orders holds the Order of the last part of each range, or 0.
-	orders                       []time.Duration
+	// orders holds the Order of the last part of each range, or 0, and wholeOrders that of the last without a remainder.
+	orders, wholeOrders          []time.Duration
 	partCount                    int
 	rowCount, sizeBytes          int64
 	oldestArrival, newestArrival time.Duration
-	newestTimes                  unshiftedTimes
+	// omitsOwners is set if the round has no lookahead. Its rows then get no owners, and its link rows late markers.
+	omitsOwners bool
 	// limitUsage is the highest weight of a source over its limit.
 	limitUsage float64
 	// hasBacklog is set if due parts are left.
@@ -73,6 +74,7 @@ func (i *planInput) computeMaxTotalWeight() int64 {
 // planRound takes due parts in the order of their arrival, until a limit is reached. It does no I/O.
 func planRound(input *planInput) (*plan, error) {
 	p := &plan{ranges: make([]sourceRange, len(input.frontier)), orders: make([]time.Duration, len(input.frontier)), oldestArrival: math.MaxInt64}
+	p.wholeOrders = make([]time.Duration, len(input.frontier))
 	if err := p.selectSources(input); err != nil {
 		return nil, err
 	}
@@ -98,7 +100,7 @@ func planRound(input *planInput) (*plan, error) {
 	}
 	slices.SortStableFunc(due, func(first, second candidate) int { return cmp.Compare(first.Order, second.Order) })
 
-	// A replica that lags cannot reach a flush, so the round must end a margin before its newest segment.
+	// A replica that lags can only reach an earlier flush, so the round ends a margin before its newest segment.
 	for _, replica := range p.replicas {
 		if limit := replica.NewestOrder - layout.LookaheadMargin - 1; !replica.IsCurrent && len(due) > 0 && due[0].Order <= limit {
 			maxOrder = min(maxOrder, limit)
@@ -138,7 +140,9 @@ func (p *plan) addPart(partition int, added *part) {
 	p.ranges[partition].RowCount += added.RowCount
 	p.partCount, p.rowCount, p.sizeBytes = p.partCount+1, p.rowCount+added.RowCount, p.sizeBytes+added.SizeBytes
 	p.oldestArrival, p.newestArrival = min(p.oldestArrival, added.Arrival), max(p.newestArrival, added.Arrival)
-	p.newestTimes = unshiftedTimes{max(p.newestTimes.LoggedArrival, added.LoggedArrival), max(p.newestTimes.MinArrival, added.MinArrival)}
+	if !added.HasRemainder {
+		p.wholeOrders[partition] = added.Order
+	}
 }
 
 // selectSources picks one replica of each partition, and divides the partitions among the healthy ones by their speed.

@@ -56,40 +56,10 @@ func TestLookaheadIsCompleteOrPassesTheMargin(t *testing.T) {
 		"end of a long backlog is within": {1 << 30, 4, 6, 6},
 	} {
 		newest := listParts(1, 10, test.newestMinutes)[0]
-		request := &lookaheadRequest{replicaRequest{MinThrough: test.flushed}, newest.Order, time.Minute, newest.unshiftedTimes}
+		request := &lookaheadRequest{replicaRequest{MinThrough: test.flushed}, newest.Order, time.Minute}
 		actual, isFound := selectLookahead(listParts(test.sizeBytes, 10, 1, 2, 3, 4, 5, 6), 6, request)
 		if isFound != (test.expected != 0) || isFound && actual != test.expected {
 			t.Errorf("%s: selectLookahead() = %d, %t, expected %d", name, actual, isFound, test.expected)
-		}
-	}
-}
-
-func TestLookaheadCoversAPartitionThatFailedDuringAControllerOutage(t *testing.T) {
-	const firstMinute, outageStart, outageEnd, endMinute = 95, 100, 130, 140
-	// listMinutes returns a part for each minute, except from failureMinute to the end of the outage.
-	listMinutes := func(failureMinute time.Duration) (minutes []time.Duration, _ []part) {
-		var arrivals []time.Duration
-		for minute := time.Duration(firstMinute); minute < endMinute; minute++ {
-			if minute >= outageEnd {
-				minutes, arrivals = append(minutes, minute), append(arrivals, minute-outageEnd+outageStart)
-			} else if minute < failureMinute {
-				minutes, arrivals = append(minutes, minute), append(arrivals, minute)
-			}
-		}
-		return minutes, listParts(80<<20, endMinute-outageEnd+outageStart, arrivals...)
-	}
-	roundMinutes, roundParts := listMinutes(outageEnd)
-	for failureMinute := time.Duration(outageStart); failureMinute <= outageEnd; failureMinute++ {
-		minutes, parts := listMinutes(failureMinute)
-		for index, roundMinute := range roundMinutes {
-			next := &plan{ranges: make([]sourceRange, 1), orders: make([]time.Duration, 1)}
-			next.addPart(0, &roundParts[index])
-			flushed := uint64(len(parts))
-			lookahead, _ := selectLookahead(parts, flushed, &lookaheadRequest{replicaRequest{MinThrough: flushed}, next.orders[0], time.Minute, next.newestTimes})
-			earlierCount, _ := slices.BinarySearch(minutes, roundMinute+1)
-			if excess := int(lookahead) - earlierCount; excess < 0 || excess > 6 {
-				t.Fatalf("failure at minute %d: the lookahead of minute %d has %d parts, expected %d and at most 6 more", failureMinute, roundMinute, lookahead, earlierCount)
-			}
 		}
 	}
 }

@@ -82,15 +82,8 @@ type part struct {
 	store.Part
 	// Order is Arrival without the jumps of the cluster clock. It never decreases within a partition.
 	Order time.Duration `json:"order"`
-	unshiftedTimes
-}
-
-// unshiftedTimes compares the parts of partitions whose Order removes different shares of one jump.
-type unshiftedTimes struct {
-	// LoggedArrival is the arrival as the collector has extrapolated it.
-	LoggedArrival time.Duration `json:"logged_arrival"`
-	// MinArrival is the lowest LoggedArrival from this part on. Within an outage, the clock resumed there.
-	MinArrival time.Duration `json:"min_arrival"`
+	// HasRemainder is set for each piece of a divided segment but the last. All pieces have the newest arrival of the segment.
+	HasRemainder bool `json:"has_remainder,omitempty"`
 }
 
 // minRowWeight is the weight of a row that compresses to less.
@@ -106,8 +99,6 @@ type lookaheadRequest struct {
 	NewestOrder time.Duration `json:"newest_order"`
 	// Delay is how long a row waits for the rest of its trace.
 	Delay time.Duration `json:"delay"`
-	// NewestTimes holds the highest values of the round.
-	NewestTimes unshiftedTimes `json:"newest_times"`
 }
 
 // sourceRange is what a round takes of one partition.
@@ -131,6 +122,8 @@ type prepareRequest struct {
 	NewestArrival time.Duration `json:"newest_arrival"`
 	// The join reads the windows with an arrival of at least MinLinkArrival.
 	MinLinkArrival time.Duration `json:"min_link_arrival"`
+	// OmitsOwners is plan.omitsOwners.
+	OmitsOwners bool `json:"omits_owners,omitempty"`
 	// IsSmallest states that the round cannot be repeated with fewer rows.
 	IsSmallest bool `json:"is_smallest,omitempty"`
 	// IsBehind gives the round priority over scans.

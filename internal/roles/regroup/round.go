@@ -72,13 +72,20 @@ func (d *Driver) setLookaheads(ctx context.Context, next *plan, flushed []uint64
 	newestOrder := slices.Max(next.orders)
 	_, err := callConcurrently(ctx, len(next.ranges), func(ctx context.Context, partition int) (*uint64, error) {
 		input := &next.ranges[partition]
-		request := &lookaheadRequest{replicaRequest{input.Partition, input.Offsets.After, max(flushed[partition], input.Offsets.Through)}, newestOrder, d.Delay, next.newestTimes}
+		request := &lookaheadRequest{replicaRequest{input.Partition, input.Offsets.After, max(flushed[partition], input.Offsets.Through)}, newestOrder, d.Delay}
 		lookahead, err := callNode(ctx, d.Transport, next.sources[partition], lookaheadMethod, request)
 		if err == nil {
 			input.Lookahead = max(*lookahead, input.Offsets.Through)
 		}
 		return lookahead, err
 	})
+	// The rest of one partition may hold the ninth value of any trace.
+	next.omitsOwners = slices.ContainsFunc(next.ranges, func(input sourceRange) bool { return input.Lookahead < flushed[input.Partition] })
+	if next.omitsOwners {
+		for partition, input := range next.ranges {
+			next.ranges[partition].Lookahead = input.Offsets.Through
+		}
+	}
 	return err
 }
 
@@ -140,7 +147,7 @@ func (t *term) executeRound(ctx context.Context, registered *layout.Layout, next
 		Round: registered.Attempt, Version: registered.Version, Sources: slices.Sorted(maps.Keys(ranges)), IsSmallest: t.limitDivisor == maxLimitDivisor,
 		OldestArrival: next.oldestArrival, NewestArrival: next.newestArrival, MinLinkArrival: catalog.ComputeLinkExpiry(t.notedUptime, t.LinkHorizon) + 1,
 	}
-	template.IsBehind = t.isBehind(next)
+	template.IsBehind, template.OmitsOwners = t.isBehind(next), next.omitsOwners
 	template.Builders = t.speeds.selectBuilders(registered.FindOpenWindow())
 	nodes := slices.Concat(template.Sources, template.Builders)
 	for _, placement := range registered.FindOpenWindow().Shards[layout.LinkShard] {

@@ -178,6 +178,24 @@ func (t *traceTable) addHistory(trace *traceState, previous *historyRow, round l
 	t.setOwners(trace, merged, nil)
 }
 
+// addLateMarkers marks every subject as late, after addHistory, because the rows of round get no owners.
+func (t *traceTable) addLateMarkers(round layout.Round, pace func()) {
+	const paceTraceCount = 1 << 12
+	for index := range t.traces {
+		trace := &t.traces[index]
+		marked := append(t.scratch[:0], t.getOwners(trace)...)
+		for _, owner := range t.getOwners(trace) {
+			if link.GetKind(owner) == link.Subject {
+				marked = link.AddOwner(marked, link.NewLateMarker(owner.Key, uint64(round)))
+			}
+		}
+		t.setOwners(trace, marked, nil)
+		if index%paceTraceCount == 0 {
+			pace()
+		}
+	}
+}
+
 // fillLinkRow sets the fields that the link row of trace has in round. A link tombstone must not
 // settle a later pending marker, and must settle a subject however late the round is.
 func (t *traceTable) fillLinkRow(row *record.Row, trace *traceState, round layout.Round, oldestArrival time.Duration) {
