@@ -170,6 +170,10 @@ func (c *testCluster) cutSegment(id cluster.PartitionID, rows []record.Row, stor
 
 // commitWindow commits rows as a window of one round, and moves the frontier past every cut segment.
 func (c *testCluster) commitWindow(rows []record.Row) *layout.Window {
+	return c.commitWindowThrough(slices.Clone(c.offsets[:]), rows)
+}
+
+func (c *testCluster) commitWindowThrough(frontier []uint64, rows []record.Row) *layout.Window {
 	next := *c.layouts.Layout()
 	window := &layout.Window{ID: layout.WindowID(len(next.Windows) + 1), After: next.Committed, Through: next.Committed + 1}
 	window.Shards[layout.LinkShard] = slices.Repeat([]layout.Shard{{Holders: []cluster.NodeID{2, 3}}}, testShardCount)
@@ -181,7 +185,7 @@ func (c *testCluster) commitWindow(rows []record.Row) *layout.Window {
 			c.appendSegment(copyID{node: node, shard: id}, uint64(window.Through), routed)
 		}
 	}
-	next.Version, next.Committed, next.Frontier, next.Windows = next.Version+1, window.Through, slices.Clone(c.offsets[:]), append(next.Windows, window)
+	next.Version, next.Committed, next.Frontier, next.Windows = next.Version+1, window.Through, frontier, append(next.Windows, window)
 	c.layouts.Publish(&next)
 	return window
 }

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - A read covers each partition above the frontier and each link shard under one layout,
-//     or fails. It may return a row twice.
+//     or fails. It may return a row twice. On the leader, it follows the rounds that overtake it.
 //   - A trace gets a tombstone for an erasure only after every partition has been read through
 //     the entry of that erasure, so all values that were acknowledged before it count (I13).
 //   - Rows are masked by the link tombstones of the ledger, so a repeated pass finds only the remainder.
@@ -17,8 +17,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
@@ -26,7 +24,6 @@ import (
 	"github.com/torvik/tombline/internal/replication/clusterclock"
 	"github.com/torvik/tombline/internal/replication/routing"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -35,8 +32,6 @@ const (
 	// maxRequestTraceCount at a time. Each range is adjacent in the indexes.
 	defaultBufferedTraceCount = 2 << 20
 	maxRequestTraceCount      = 32 << 10
-	// erasureEntryTimeout spans an election and a cut.
-	erasureEntryTimeout = 8 * time.Second
 )
 
 // Config is what a Finder needs.
@@ -49,6 +44,8 @@ type Config struct {
 	Horizon   time.Duration
 	// Retention is that of the storage replicas; 0 is unlimited.
 	Retention time.Duration
+	// FindSpillBelow, unless nil, returns a node whose spill may have rows at or below the offset of a partition, or 0.
+	FindSpillBelow func(offsets map[cluster.PartitionID]uint64) (cluster.NodeID, cluster.PartitionID)
 }
 
 // Finder runs passes. It is safe for concurrent use.
@@ -89,6 +86,8 @@ type Request struct {
 	Cursor Cursor
 	// Commit appends found to the ledger, and returns the new head. Calls do not overlap.
 	Commit func(ctx context.Context, found Findings) (head uint64, err error)
+	// ReportDelay, unless nil, gets a *SourceError for a partition that is overdue, on the goroutine of the pass.
+	ReportDelay func(error)
 }
 
 // Findings is a part of the result of a pass.
@@ -109,6 +108,15 @@ type pass struct {
 	traces  []record.TraceDigest
 	// hasDeferredMarker is set once a pending marker of an erasure after Through was left to a later pass.
 	hasDeferredMarker bool
+	// isOnLeader is set on the controller leader.
+	isOnLeader bool
+	// hasFailed holds the nodes on which a read has failed, so that later reads try them last.
+	hasFailed map[cluster.NodeID]bool
+	// expiredOffsets, unless nil, gets the offset of each partition through which retention has left nothing to read.
+	expiredOffsets map[cluster.PartitionID]uint64
+	// writtenMarkers, unless nil, has the only owners that get tombstones. Such a pass starts with
+	// the spill of each partition, so that it does not wait for storage.
+	writtenMarkers map[record.TraceDigest]*row
 	// maxArrival is SubjectRequest.MaxArrival.
 	maxArrival time.Duration
 }
@@ -116,7 +124,7 @@ type pass struct {
 // FindLinks commits the link tombstones for request. A failure to read is a *SourceError.
 func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error) {
 	// The rounds through this one hold only rows that precede p.offsets.
-	p, round := &pass{Finder: f, Request: request}, f.GetLayout().Committed
+	p, round := &pass{Finder: f, Request: request, isOnLeader: true}, f.GetLayout().Committed
 	if err := p.waitForErasureEntries(ctx); err != nil {
 		return request.Cursor, err
 	}
@@ -125,6 +133,8 @@ func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error)
 		if start = request.Cursor; slices.Equal(start.offsets, p.offsets) {
 			return Cursor{round, p.offsets}, nil
 		}
+	} else {
+		p.expiredOffsets = map[cluster.PartitionID]uint64{}
 	}
 	var resolveError error
 	_, err := p.readRows(ctx, readRequest{}, start, func(found *row) error {
@@ -136,41 +146,28 @@ func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error)
 	if err == nil {
 		err = p.resolveBufferedTraces(ctx)
 	}
+	if err == nil {
+		err = p.checkExpiredSpills()
+	}
 	if err != nil || p.hasDeferredMarker {
 		return request.Cursor, err
 	}
 	return Cursor{round, p.offsets}, nil
 }
 
-// waitForErasureEntries sets p.offsets and p.leaders.
-func (p *pass) waitForErasureEntries(ctx context.Context) error {
-	p.offsets, p.leaders = make([]uint64, len(p.Map.Partitions)), make([]cluster.NodeID, len(p.Map.Partitions))
-	group, ctx := errgroup.WithContext(ctx)
-	// The calls wait for cuts, and their messages are small.
-	group.SetLimit(8 * maxConcurrentCallCount)
-	for _, placement := range p.Map.Partitions {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, erasureEntryTimeout)
-			defer cancel()
-			request := &partitionrpc.WaitForErasureRequest{Partition: placement.ID, Sequence: p.Through}
-			err := p.router.CallLeader(ctx, placement.ID, func(ctx context.Context, leader cluster.NodeID) error {
-				response, err := partitionrpc.WaitForErasureMethod.Call(ctx, p.Transport, transport.To(leader), request)
-				if err == nil {
-					p.offsets[placement.ID], p.leaders[placement.ID] = response.Offset, leader
-				}
-				return err
-			})
-			if err == nil {
-				return nil
-			}
-			node := cmp.Or(p.router.GuessLeader(placement.ID), placement.GetPreferredNode())
-			return &SourceError{
-				Consumer: cluster.Consumer{Kind: cluster.ConsumerLog, Node: node, Partition: &placement.ID},
-				Cause:    fmt.Errorf("wait for erasure entry %d in partition %d: %w", p.Through, placement.ID, err),
-			}
-		})
+// checkExpiredSpills fails while the spill of a follower has rows whose link rows no readable copy has (I13).
+func (p *pass) checkExpiredSpills() error {
+	if len(p.expiredOffsets) == 0 || p.FindSpillBelow == nil {
+		return nil
 	}
-	return group.Wait()
+	node, id := p.FindSpillBelow(p.expiredOffsets)
+	if node == 0 {
+		return nil
+	}
+	return &SourceError{
+		Consumer: cluster.Consumer{Kind: cluster.ConsumerSpill, Node: node, Partition: &id},
+		Cause:    fmt.Errorf("a spill of partition %d has not dropped the expired offsets through %d", id, p.expiredOffsets[id]),
+	}
 }
 
 func (p *pass) resolveBufferedTraces(ctx context.Context) error {
@@ -199,6 +196,9 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 	summaries, summariesByTrace := make([]evidence, len(traces)), make(map[record.TraceDigest]*evidence, len(traces))
 	for index, trace := range traces {
 		request.Traces, summariesByTrace[trace] = append(request.Traces, trace[:]...), &summaries[index]
+		if written := p.writtenMarkers[trace]; written != nil {
+			summaries[index].addRow(written)
+		}
 	}
 	pinned, err := p.readRows(ctx, request, Cursor{}, func(current *row) error {
 		if summary := summariesByTrace[current.trace]; summary != nil {
@@ -212,9 +212,13 @@ func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (
 	missing, now := findMissingLinks(pinned, p.Horizon), p.Clock.GetUptime()
 	for index, trace := range traces {
 		summary := &summaries[index]
-		erasedCount := len(summary.erased)
-		summary.erased = slices.DeleteFunc(summary.erased, func(erased erasedOwner) bool { return erased.erasure > p.Through })
-		p.hasDeferredMarker = p.hasDeferredMarker || len(summary.erased) < erasedCount
+		if written := p.writtenMarkers[trace]; written != nil {
+			summary.keepWrittenMarkers(written)
+		} else {
+			erasedCount := len(summary.erased)
+			summary.erased = slices.DeleteFunc(summary.erased, func(erased erasedOwner) bool { return erased.erasure > p.Through })
+			p.hasDeferredMarker = p.hasDeferredMarker || len(summary.erased) < erasedCount
+		}
 		found.Links, now = summary.appendLinks(found.Links, trace, missing.findUnknownRounds(trace, summary), p.KeyGroups), max(now, summary.newestArrival)
 		if summary.oldestPending != 0 && len(summary.erased) > 0 {
 			found.OldestPending = min(cmp.Or(found.OldestPending, summary.oldestPending), summary.oldestPending)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
@@ -117,20 +118,52 @@ func compareWithModel(t *testing.T, c *testCluster, random *rand.Rand) {
 	}
 }
 
-func TestPassFailsIfTheFrontierPassesARead(t *testing.T) {
+// regroupBeforeEachRead cuts a segment of partition 0 for each of rows. Node 2 then fails the
+// reads of that partition, and a round takes the oldest segment before each read on node 3.
+func (c *testCluster) regroupBeforeEachRead(rows ...record.Row) {
+	for _, row := range rows {
+		c.cutSegment(0, []record.Row{row}, 2, 3)
+	}
+	var frontier uint64
+	c.onOpen = func(id copyID) error {
+		if id != (copyID{node: 3}) {
+			return injectErrorIf(id == copyID{node: 2})
+		}
+		c.commitWindowThrough([]uint64{frontier + 1, 0}, rows[frontier:frontier+1])
+		frontier++
+		return c.copies[id].DropThrough(frontier)
+	}
+}
+
+func TestPassFollowsRoundsThatOvertakeEveryRead(t *testing.T) {
+	for _, traces := range [][]int{{0}, {0, 1}, {0, 1, 2, 3}} {
+		runWithCluster(t, func(_ *testing.T, c *testCluster) {
+			var rows []record.Row
+			for _, trace := range traces {
+				rows = append(rows, makeLinkRow(trace, makeRider(1)))
+			}
+			c.regroupBeforeEachRead(rows...)
+			c.expectTraces(c.eraseRider(1), traces...)
+		})
+	}
+}
+
+func TestTombstoneCoversTheRoundThatOvertookItsRead(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
-		rows := []record.Row{makeLinkRow(1, makeRider(1))}
-		c.cutSegment(0, rows, 2, 3)
-		c.onOpen = func(id copyID) error {
-			c.onOpen = nil
-			c.commitWindow(rows)
-			return c.copies[id].DropThrough(1)
+		c.regroupBeforeEachRead(makeLinkRow(2), makeLinkRow(1), makeLinkRow(1, makeRider(1)))
+		if found := c.expectTraces(c.eraseRider(1), 1)[0]; found.CommittedRound < 2 || !found.MayMatchRounds(1, 2) {
+			t.Errorf("tombstone = %+v, expected a CommittedRound of at least 2 and that it covers round 2", found)
 		}
-		sequence := c.eraseRider(1)
-		if links, err := c.runPass(sequence); err == nil {
-			t.Fatalf("the pass succeeds with %d tombstones, expected an error", len(links))
+	})
+}
+
+func TestOwnersAreNotResolvedIfTheFrontierPassesARead(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.regroupBeforeEachRead(makeLinkRow(1, makeRider(1)))
+		chunks := [][]record.Row{{{Signal: record.Logs, TraceID: [16]byte{1}, Position: record.Position{Offset: 1}}}}
+		if err := c.finder.NewOwnerResolver(c.offsets[:]).ResolveOwners(t.Context(), c.tombstones.View(), chunks); !status.Is(err, status.StaleLayout) {
+			t.Errorf("ResolveOwners() = %v, expected %v", err, status.StaleLayout)
 		}
-		c.expectTraces(sequence, 1)
 	})
 }
 
@@ -139,7 +172,7 @@ func TestPassReadsWhatRetentionHasLeftInAnyCopy(t *testing.T) {
 		for trace := range 3 {
 			c.cutSegment(0, []record.Row{makeLinkRow(trace, makeRider(1))}, 2, 3)
 		}
-		require.NoError(t, errors.Join(c.copies[copyID{node: 2}].DropThrough(2), c.copies[copyID{node: 3}].DropThrough(1)))
+		require.NoError(t, errors.Join(c.copies[copyID{node: 2}].DropThrough(2), c.copies[copyID{node: 3}].DropThrough(1), c.copies[copyID{node: leaderID}].DropThrough(3)))
 		c.expectTraces(c.eraseRider(1), 1, 2)
 	})
 }
@@ -367,4 +400,54 @@ func BenchmarkHotRider(b *testing.B) {
 		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(linkCount)/b.Elapsed().Seconds(), "links/s")
+}
+
+func TestPassCoversSpillsThatOutliveRetention(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		for trace := range 3 {
+			c.cutSegment(0, []record.Row{makeLinkRow(trace, makeRider(1))}, 2, 3)
+		}
+		require.NoError(t, errors.Join(c.copies[copyID{node: 2}].DropThrough(2), c.copies[copyID{node: 3}].DropThrough(2), c.copies[copyID{node: leaderID}].DropThrough(1)))
+		var followerStart uint64
+		c.finder.FindSpillBelow = func(offsets map[cluster.PartitionID]uint64) (cluster.NodeID, cluster.PartitionID) {
+			if followerStart < offsets[0] {
+				return 2, 0
+			}
+			return 0, 0
+		}
+		if _, err := c.runPass(c.eraseRider(2)); err == nil {
+			t.Error("the pass succeeds while a follower has offset 1, expected an error")
+		}
+		followerStart = 1
+		c.expectTraces(c.eraseRider(1), 1, 2)
+	})
+}
+
+func TestPassWaitsForALaggingPartition(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		var callCounts [testPartitionCount]atomic.Int64
+		partitionrpc.WaitForErasureMethod.Handle(c.finder.Transport, func(_ context.Context, _ cluster.NodeID, request *partitionrpc.WaitForErasureRequest) (*partitionrpc.WaitForErasureResponse, error) {
+			if callCount := callCounts[request.Partition].Add(1); request.Partition == 1 && callCount == 1 {
+				return nil, status.Errorf(status.Unavailable, "overloaded")
+			}
+			time.Sleep(time.Duration(request.Partition) * 12 * time.Second)
+			return &partitionrpc.WaitForErasureResponse{}, nil
+		})
+		var delayed *SourceError
+		_, err := c.finder.FindLinks(t.Context(), Request{Map: c.Map(), Through: c.eraseRider(1), ReportDelay: func(err error) { errors.As(err, &delayed) }})
+		if err != nil || callCounts[0].Load() != 1 || delayed == nil || *delayed.Consumer.Partition != 1 {
+			t.Errorf("FindLinks() = %v after %d calls of partition 0, and reports %v; expected success, 1 call and partition 1", err, callCounts[0].Load(), delayed)
+		}
+	})
+}
+
+func TestPassWaitsForAFailingNodeOnce(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.cutSegment(0, []record.Row{makeLinkRow(1, makeRider(1))}, 2, 3)
+		var failureCount atomic.Int64
+		c.onOpen = func(id copyID) error { return injectErrorIf(id.node == 2 && failureCount.Add(1) > 0) }
+		if c.expectTraces(c.eraseRider(1), 1); failureCount.Load() != 1 {
+			t.Errorf("the pass read node 2 %d times, expected once", failureCount.Load())
+		}
+	})
 }

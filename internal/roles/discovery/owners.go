@@ -131,7 +131,7 @@ type SubjectRequest struct {
 // FindSubjects returns the subjects of each trace of request by its hash. Under load it waits for
 // a cut of every partition, however few those traces are.
 func (f *Finder) FindSubjects(ctx context.Context, request SubjectRequest) (map[uint64][]record.Owner, error) {
-	p := &pass{Finder: f, Request: Request{Map: request.Map, Through: request.Head, Head: request.Head}, maxArrival: request.MaxArrival}
+	p := &pass{Finder: f, Request: Request{Map: request.Map, Through: request.Head, Head: request.Head}, maxArrival: request.MaxArrival, isOnLeader: true}
 	if err := p.waitForErasureEntries(ctx); err != nil {
 		return nil, err
 	}

@@ -70,14 +70,19 @@ func (p *pass) listTargets(pinned *layout.Layout, start Cursor) (targets []*targ
 			targets = append(targets, &target{source: source{Partition: placement.ID, After: after, Through: through}, nodes: p.listStorageNodes(placement.ID)})
 		}
 	}
+	return p.appendShardTargets(targets, pinned, start.round)
+}
+
+// appendShardTargets appends the link shards of pinned that have rounds above after.
+func (p *pass) appendShardTargets(targets []*target, pinned *layout.Layout, after layout.Round) []*target {
 	for _, window := range pinned.Windows {
-		if window.Through <= max(window.After, start.round) || p.maxArrival > 0 && window.NewestArrival > p.maxArrival {
+		if window.Through <= max(window.After, after) || p.maxArrival > 0 && window.NewestArrival > p.maxArrival {
 			continue
 		}
 		for index, shard := range window.Shards[layout.LinkShard] {
 			if !shard.IsLost {
 				id := &layout.ShardID{Window: window.ID, Kind: layout.LinkShard, Index: uint32(index)}
-				targets = append(targets, &target{source: source{Shard: id, After: uint64(start.round), Through: uint64(window.Through)}, nodes: cluster.OrderForFailover(shard.Holders, p.View.IsDown)})
+				targets = append(targets, &target{source: source{Shard: id, After: uint64(after), Through: uint64(window.Through)}, nodes: cluster.OrderForFailover(shard.Holders, p.isAvoided)})
 			}
 		}
 	}
@@ -85,8 +90,10 @@ func (p *pass) listTargets(pinned *layout.Layout, start Cursor) (targets []*targ
 }
 
 func (p *pass) listStorageNodes(id cluster.PartitionID) []cluster.NodeID {
-	return cluster.OrderForFailover(p.Map.Partitions[id].ListStorageNodes(), p.View.IsDown)
+	return cluster.OrderForFailover(p.Map.Partitions[id].ListStorageNodes(), p.isAvoided)
 }
+
+func (p *pass) isAvoided(node cluster.NodeID) bool { return p.hasFailed[node] || p.View.IsDown(node) }
 
 // readRows calls visit, never concurrently, for each row after start that request selects.
 // A row may repeat. It returns the layout under which the read is complete.
@@ -116,20 +123,45 @@ func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, 
 			return nil, err
 		}
 		if slices.ContainsFunc(targets, p.hasDroppedRegroupedRows) {
-			return nil, status.Errorf(status.StaleLayout, "a copy has dropped rows above the frontier of layout version %d", pinned.Version)
+			// Only the controller leader is certain to know the round that took those rows.
+			later := p.GetLayout()
+			if !p.isOnLeader || later.Committed == pinned.Committed {
+				return nil, status.Errorf(status.StaleLayout, "a copy has dropped rows above the frontier of layout version %d", pinned.Version)
+			}
+			// A restart would fail again for as long as a read takes longer than a round.
+			targets, pinned = p.appendShardTargets(p.advanceToFrontier(targets, later), later, pinned.Committed), later
+		} else {
+			targets = slices.DeleteFunc(targets, p.applyOutcome)
 		}
-		targets = slices.DeleteFunc(targets, p.applyOutcome)
 	}
 	return pinned, nil
+}
+
+// advanceToFrontier returns what remains of targets under the layout later. A partition starts again above its frontier.
+func (p *pass) advanceToFrontier(targets []*target, later *layout.Layout) (remaining []*target) {
+	for _, current := range targets {
+		if p.hasDroppedRegroupedRows(current) {
+			current = &target{source: current.source, nodes: p.listStorageNodes(current.Partition)}
+		} else if p.applyOutcome(current) {
+			continue
+		}
+		if current.Shard == nil {
+			current.After = max(current.After, later.GetFrontier(current.Partition))
+		}
+		if current.After < current.Through {
+			remaining = append(remaining, current)
+		}
+	}
+	return remaining
 }
 
 // selectNode moves current to its next copy, and reports whether there is one.
 func (p *pass) selectNode(current *target) bool {
 	switch {
+	case current.Shard == nil && !current.hasTriedSpill && (p.writtenMarkers != nil || len(current.nodes) == 0):
+		current.node, current.IsSpill, current.hasTriedSpill = p.leaders[current.Partition], true, true
 	case len(current.nodes) > 0:
 		current.node, current.nodes, current.IsSpill = current.nodes[0], current.nodes[1:], false
-	case current.Shard == nil && !current.hasTriedSpill:
-		current.node, current.IsSpill, current.hasTriedSpill = p.leaders[current.Partition], true, true
 	default:
 		return false
 	}
@@ -154,14 +186,20 @@ func (p *pass) applyOutcome(current *target) bool {
 	switch {
 	case current.result.Error != nil:
 		current.recordFailure(current.result.Error)
+		if p.hasFailed == nil {
+			p.hasFailed = map[cluster.NodeID]bool{}
+		}
+		p.hasFailed[current.node] = true
 		return false
 	case current.IsSpill && storageThrough > current.After:
 		current.Through, current.nodes, current.failure = min(current.Through, storageThrough), p.listStorageNodes(current.Partition), nil
 		return false
-	case current.Shard == nil && current.result.Start > current.After && (len(current.nodes) > 0 || current.failure != nil):
+	case current.Shard == nil && current.result.Start > current.After && (len(current.nodes) > 0 || current.failure != nil || p.expiredOffsets != nil && !current.hasTriedSpill):
 		// Retention has shortened this copy. An unread one may still hold those rows, and their linked records.
 		current.Through = min(current.Through, current.result.Start)
 		return false
+	case current.Shard == nil && current.result.Start > current.After && p.expiredOffsets != nil:
+		p.expiredOffsets[current.Partition] = max(p.expiredOffsets[current.Partition], min(current.Through, current.result.Start))
 	}
 	return true
 }

@@ -1,0 +1,66 @@
+package discovery
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
+)
+
+// MarkerRequest asks for the link tombstones of the pending markers that batches have just written.
+type MarkerRequest struct {
+	// Map has every partition.
+	Map *cluster.Map
+	// Rows holds link rows whose owners are pending markers.
+	Rows []record.Row
+	// KeyGroups and Commit are as in Request.
+	KeyGroups link.KeyGroups
+	Commit    func(ctx context.Context, found Findings) (head uint64, err error)
+}
+
+// SettleMarkers commits a link tombstone for each trace and key of request. Every value that was
+// acknowledged before the call counts towards a shared trace. A failure to read is a *SourceError.
+func (f *Finder) SettleMarkers(ctx context.Context, request MarkerRequest) error {
+	// With a Head of 0, no node waits for the link entries of the previous call.
+	p := &pass{Finder: f, Request: Request{Map: request.Map, KeyGroups: request.KeyGroups, Commit: request.Commit}, isOnLeader: true}
+	markersByTrace := map[record.TraceDigest]*row{}
+	for _, written := range request.Rows {
+		markers := cmp.Or(markersByTrace[written.TraceID], &row{trace: written.TraceID})
+		markersByTrace[written.TraceID], markers.arrival = markers, max(markers.arrival, time.Duration(written.Time))
+		for _, marker := range written.Owners {
+			if !slices.ContainsFunc(markers.owners, func(known owner) bool { return known.Key == marker.Key }) {
+				markers.owners = append(markers.owners, owner{marker, link.GetMarkerNumber(marker)})
+			}
+		}
+	}
+	p.traces, p.writtenMarkers = slices.Collect(maps.Keys(markersByTrace)), markersByTrace
+	hashes := make([]uint64, len(p.traces))
+	for index, trace := range p.traces {
+		hashes[index] = trace.Hash()
+	}
+	slices.Sort(hashes)
+	err := p.callLeaders(ctx, leaderDelay, "flush the log", func(ctx context.Context, id cluster.PartitionID, leader transport.Target) (uint64, error) {
+		response, err := partitionrpc.FlushMethod.Call(ctx, p.Transport, leader, &partitionrpc.FlushRequest{Partition: id, TraceHashes: hashes})
+		if err != nil {
+			return 0, err
+		}
+		return response.Offset, nil
+	})
+	if err != nil {
+		return err
+	}
+	return p.resolveBufferedTraces(ctx)
+}
+
+// keepWrittenMarkers drops the erased owners that written lacks. The rows of e are not masked, so those may be settled.
+func (e *evidence) keepWrittenMarkers(written *row) {
+	e.erased = slices.DeleteFunc(e.erased, func(erased erasedOwner) bool { return !slices.Contains(written.owners, erased.owner) })
+	e.oldestPending = written.arrival
+}
