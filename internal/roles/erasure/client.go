@@ -79,6 +79,7 @@ func NewClient(env platform.Env, controlClient *control.Client, agent *membershi
 	tombstones.Removals().MarkIncomplete(max(tombstones.View().Stamp().Sequence, agent.LedgerHead()))
 	listRemovalsMethod.Handle(t, c.handleListRemovals)
 	readPeerDeltaMethod.Handle(t, c.handleReadPeerDelta)
+	readPeerHeadMethod.Handle(t, c.handleReadPeerHead)
 	c.goroutines.Go(func() { c.runSync(ctx) })
 	c.goroutines.Go(func() { c.runHeadReads(ctx) })
 	return c

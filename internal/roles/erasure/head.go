@@ -6,14 +6,23 @@ import (
 	"sync"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/transport"
 )
 
-// headRead is one round trip for the ledger head. sequence and err are set before done is closed.
+// barrierPollInterval spaces the round trips of a read that waits for a read barrier.
+const barrierPollInterval = 100 * time.Millisecond
+
+// readPeerHeadMethod is served by every node with ReadHead.
+var readPeerHeadMethod = transport.NewMethod[struct{}, sequenceRequest]("erasure.read_peer_head")
+
+// headRead is one round trip for the ledger head. response and err are set before done is closed.
 type headRead struct {
 	done     chan struct{}
-	sequence uint64
+	response *headResponse
 	err      error
 }
 
@@ -45,20 +54,55 @@ func (h *headReads) takeNext() *headRead {
 
 // ReadHead returns a sequence that is at least that of every erasure filed before
 // the call. On return the map of this node has every partition that existed at the
-// call (I11), and its layout every commit (I12). Without a controller quorum the error is status.Unavailable.
+// call (I11), and its layout every commit (I12). It also covers the link tombstones of every
+// acknowledged batch (I14). Without a controller quorum the error is status.Unavailable.
 func (c *Client) ReadHead(ctx context.Context) (uint64, error) {
+	head, err := c.readLedgerHead(ctx)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	for barrier := head.BarrierSequence; head.Discovered < barrier; {
+		if err = platform.Sleep(ctx, barrierPollInterval); err == nil {
+			head, err = c.readLedgerHead(ctx)
+		}
+		if err != nil {
+			return 0, status.Errorf(status.Unavailable, "a batch has named an erased subject in a new trace, and the search for the links of that trace "+
+				"has not reached ledger sequence %d: it needs a leader for every partition and a copy of every link shard", barrier)
+		}
+	}
+	return head.Sequence, nil
+}
+
+// ReadHeadOnNode is ReadHead on peer, which may be this node.
+func (c *Client) ReadHeadOnNode(ctx context.Context, peer cluster.NodeID) (uint64, error) {
+	head, err := readPeerHeadMethod.Call(transport.WithFailover(ctx), c.transport, transport.To(peer), &struct{}{})
+	if err != nil {
+		return 0, status.Errorf(status.Unavailable, "read the erasure ledger through node %v: %v", peer, err)
+	}
+	return head.Sequence, nil
+}
+
+func (c *Client) handleReadPeerHead(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*sequenceRequest, error) {
+	head, err := c.ReadHead(ctx)
+	return &sequenceRequest{Sequence: head}, err
+}
+
+// readLedgerHead is ReadHead without the wait for a read barrier.
+func (c *Client) readLedgerHead(ctx context.Context) (*headResponse, error) {
 	timeout := time.NewTimer(readTimeout)
 	defer timeout.Stop()
 	read := c.headReads.joinNext()
 	select {
 	case <-read.done:
-		return read.sequence, read.err
+		return read.response, read.err
 	case <-timeout.C:
-		return 0, status.Errorf(status.Unavailable, "read the erasure ledger: no controller quorum answered within %s", readTimeout)
+		return nil, status.Errorf(status.Unavailable, "read the erasure ledger: no controller quorum answered within %s", readTimeout)
 	case <-ctx.Done():
-		return 0, status.Errorf(status.Unavailable, "read the erasure ledger: %v", ctx.Err())
+		return nil, status.Errorf(status.Unavailable, "read the erasure ledger: %v", ctx.Err())
 	case <-c.headReads.closed:
-		return 0, status.Errorf(status.Unavailable, "read the erasure ledger: the node is stopping")
+		return nil, status.Errorf(status.Unavailable, "read the erasure ledger: the node is stopping")
 	}
 }
 
@@ -70,19 +114,19 @@ func (c *Client) runHeadReads(ctx context.Context) {
 			return
 		}
 		read := c.headReads.takeNext()
-		if read.sequence, read.err = c.fetchHead(ctx); read.err != nil {
+		if read.response, read.err = c.fetchHead(ctx); read.err != nil {
 			read.err = status.Errorf(status.Unavailable, "read the erasure ledger: %v", read.err)
 		}
 		close(read.done)
 	}
 }
 
-func (c *Client) fetchHead(ctx context.Context) (uint64, error) {
+func (c *Client) fetchHead(ctx context.Context) (*headResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	response, err := control.Call(ctx, c.control, readHeadMethod, &struct{}{})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	c.noteHead(response.Sequence)
 	// A node that was paused or cut off can get this answer before that of a heartbeat.
@@ -91,9 +135,9 @@ func (c *Client) fetchHead(ctx context.Context) (uint64, error) {
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return 0, fmt.Errorf("wait for a map with %d partitions: %w", response.PartitionCount, ctx.Err())
+			return nil, fmt.Errorf("wait for a map with %d partitions: %w", response.PartitionCount, ctx.Err())
 		}
 	}
 	_, err = c.agent.Layouts().WaitForLayout(ctx, response.LayoutVersion)
-	return response.Sequence, err
+	return response, err
 }

@@ -40,6 +40,8 @@ type linkState struct {
 	ExpiredThrough uint64 `json:"expired_through,omitempty"`
 	// UnscannedSince, unless 0, is the uptime since which the search for late links has failed.
 	UnscannedSince time.Duration `json:"unscanned_since,omitempty"`
+	// BarrierSequence is the last read barrier: reads wait until discovery has passed it.
+	BarrierSequence uint64 `json:"barrier_sequence,omitempty"`
 }
 
 // linkBatch describes the link entries of one command.
@@ -91,8 +93,11 @@ func (s ledgerState) getDiscovered(logsHash uint64) uint64 {
 	if logsHash != s.Links.LogsHash {
 		return s.Completed.Sequence
 	}
-	return max(s.Links.Discovered, s.Completed.Sequence)
+	return s.getLastDiscovered()
 }
+
+// getLastDiscovered returns the sequence through which a discovery has ended, for any partition logs.
+func (s ledgerState) getLastDiscovered() uint64 { return max(s.Links.Discovered, s.Completed.Sequence) }
 
 // getAcknowledged returns the committed minimum over the consumers.
 func (s ledgerState) getAcknowledged() watermark.Stamp { return s.Acknowledged.Max(s.Completed) }

@@ -33,13 +33,13 @@ type tombstoneOwners struct {
 
 // readCurrentView returns the tombstones of every erasure that was filed before the call.
 func (c *Client) readCurrentView(ctx context.Context) (*tombstone.View, error) {
-	head, err := c.ReadHead(ctx)
+	head, err := c.readLedgerHead(ctx)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	return c.tombstones.WaitFor(ctx, head)
+	return c.tombstones.WaitFor(ctx, head.Sequence)
 }
 
 // LookUpSubjects returns the erasures that cover each of subjects, oldest first.

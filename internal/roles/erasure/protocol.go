@@ -80,6 +80,9 @@ type headResponse struct {
 	Sequence       uint64         `json:"sequence"`
 	PartitionCount int            `json:"partition_count"`
 	LayoutVersion  layout.Version `json:"layout_version"`
+	// A read waits until Discovered has reached BarrierSequence.
+	BarrierSequence uint64 `json:"barrier_sequence,omitempty"`
+	Discovered      uint64 `json:"discovered,omitempty"`
 }
 
 type sequenceRequest struct {

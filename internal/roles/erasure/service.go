@@ -116,7 +116,10 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 			return nil, err
 		}
 		state, err := readState(group)
-		return &headResponse{Sequence: state.Head.Sequence, PartitionCount: partitionCount, LayoutVersion: layoutVersion}, err
+		return &headResponse{
+			Sequence: state.Head.Sequence, PartitionCount: partitionCount, LayoutVersion: layoutVersion,
+			BarrierSequence: state.Links.BarrierSequence, Discovered: state.getLastDiscovered(),
+		}, err
 	})
 	control.HandleOnLeader(group, getRulesMethod, func(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*client.RuleSet, error) {
 		return s.readCurrentRules(ctx)

@@ -33,6 +33,8 @@ type Replicas interface {
 	// OpenShards calls visit for each of ids that is unreadable or can hold a row of
 	// selection, under the layout with version.
 	OpenShards(ctx context.Context, ids iter.Seq[layout.ShardID], version layout.Version, selection *store.ShardSelection, visit ShardVisitor)
+	// ReadHeadOnNode has node read the ledger head linearizably.
+	ReadHeadOnNode(ctx context.Context, node cluster.NodeID) (uint64, error)
 }
 
 // ShardVisitor receives either err or the snapshot of shard id, whose window has shardCount row shards.
@@ -53,6 +55,7 @@ type Server struct {
 	workers    *workerPool
 	memory     memoryBudget
 	pageCount  prometheus.Counter
+	confirmed  confirmedRows
 }
 
 // NewServer registers the scan handler of a node. Its scans use at most three
@@ -74,7 +77,7 @@ func NewServer(env platform.Env, t *transport.Transport, tombstones *tombstone.S
 	return server
 }
 
-func (s *Server) handleScan(ctx context.Context, _ cluster.NodeID, request *scanRequest, output io.Writer) error {
+func (s *Server) handleScan(ctx context.Context, caller cluster.NodeID, request *scanRequest, output io.Writer) error {
 	if request.Task == nil {
 		return status.Errorf(status.InvalidArgument, "the request has no task")
 	}
@@ -97,6 +100,9 @@ func (s *Server) handleScan(ctx context.Context, _ cluster.NodeID, request *scan
 		scan := &scan{server: s, program: program, writer: writer, memory: reservation{budget: &s.memory}, result: newPartialResult(request.Task)}
 		defer scan.release()
 		if err := scan.openSources(ctx, request); err != nil {
+			return err
+		}
+		if err := scan.confirmSources(ctx, caller); err != nil {
 			return err
 		}
 		if err := scan.run(ctx); err != nil {
