@@ -85,7 +85,7 @@ func TestFixtureOpensWithItsData(t *testing.T) {
 	cluster := startFixtureCluster(t, directory, 0)
 	waitUntilErased(t, cluster.Nodes[0], manifest.BlockedErasureID)
 	rulesVersion := harness.Retry(t, cluster.Nodes[0].Client.GetRules).Version
-	manifest.Rules = manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: rulesVersion, ErasedKeys: []string{"user.id"}})
+	manifest.Rules = manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: rulesVersion, MatcherVersion: subject.MatcherVersion, ErasedKeys: []string{"user.id"}})
 	expectFixtureData(t, cluster, manifest)
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/loadtools/workload"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
@@ -84,13 +85,16 @@ func TestVersion2FixtureOpensWithItsData(t *testing.T) {
 	erasureID := fileErasure(t, entry, linkedRider)
 	waitUntilErased(t, entry, erasureID)
 	// The span names a session too, so its download counts as unchecked.
-	if listed := getVerifiedReceipt(t, entry, erasureID, manifest.ReceiptKey).UncheckedExports; len(listed) != 1 || listed[0].ExportID != manifest.Version2.LateExportID {
-		t.Errorf("the receipt lists the unchecked downloads %+v, expected that of export %s", listed, manifest.Version2.LateExportID)
+	// So does the other one, whose rows an older matcher has read.
+	if listed := getVerifiedReceipt(t, entry, erasureID, manifest.ReceiptKey).UncheckedExports; len(listed) != 2 || listed[0].ExportID != manifest.Version2.LateExportID || listed[1].ExportID != manifest.Export.ID {
+		t.Errorf("the receipt lists the unchecked downloads %+v, expected those of the exports %s and %s", listed, manifest.Version2.LateExportID, manifest.Export.ID)
 	}
 	for _, trace := range []string{ownedTrace, lateTrace, erasedTrace} {
 		waitForCount(t, entry, client.SignalTraces, "session.id", trace, 0)
 	}
 
+	rulesVersion := harness.Retry(t, entry.Client.GetRules).Version
+	manifest.Rules = manifest.Rules.ApplyUpgrade(subject.Upgrade{Version: rulesVersion, MatcherVersion: subject.MatcherVersion, ErasedKeys: []string{}})
 	expectFixtureData(t, cluster, manifest)
 	expectVersion2Tombstones(t, entry)
 	for _, log := range readFiles(t, directory, "n*.log") {

@@ -15,20 +15,28 @@ import (
 	"github.com/torvik/tombline/test/harness"
 )
 
-// docs/format/README.md describes the archive. Its records have the attribute person=erased or person=kept.
-func TestUpgradeErasesWhatTheFirstMatcherMissed(t *testing.T) {
-	t.Parallel()
-	const erasedCount, keptCount = 10, 11
-	directory := t.TempDir()
-	extractArchive(t, "testdata/missed_spellings.tar.gz", directory)
-	var manifest struct {
-		Request            json.RawMessage
-		Subjects           []client.Subject
-		ErasureID, Receipt string
-	}
+// upgradeManifest describes an archive of docs/format/README.md with one completed erasure. Request replays records.
+type upgradeManifest struct {
+	Request            json.RawMessage
+	Subjects           []client.Subject
+	ErasureID, Receipt string
+}
+
+func extractUpgradeArchive(t *testing.T, path string) (directory string, manifest upgradeManifest) {
+	t.Helper()
+	directory = t.TempDir()
+	extractArchive(t, path, directory)
 	encoded, err := os.ReadFile(filepath.Join(directory, fixtureManifestName))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(encoded, &manifest))
+	return directory, manifest
+}
+
+// The records of the archive have the attribute person=erased or person=kept.
+func TestUpgradeErasesWhatTheFirstMatcherMissed(t *testing.T) {
+	t.Parallel()
+	const erasedCount, keptCount = 10, 11
+	directory, manifest := extractUpgradeArchive(t, "testdata/missed_spellings.tar.gz")
 	for _, erased := range manifest.Subjects {
 		if report, exitCode := runCommand(t, "inspect", "--data-dir", directory, "--subject", erased.Key+"="+erased.Value); exitCode != 1 {
 			t.Fatalf("the archive holds no missed record of %v: %s", erased, report)
@@ -45,6 +53,46 @@ func TestUpgradeErasesWhatTheFirstMatcherMissed(t *testing.T) {
 			t.Errorf("%d records have %s=%s, expected %d", count, lookup.key, lookup.value, lookup.expectedCount)
 		}
 	}
+	waitForBackfill(t, entry)
+	expectUpgradedErasure(t, cluster, manifest, erasedCount)
+}
+
+// The attribute person is "linked" for the records that the erasure kept in its trace, "named" for those with a
+// spelling that it missed, "later" for the trace of another rider, and "kept" for a pooled rider and a service with the UID 1000.
+func TestUpgradeErasesWhatTheSecondMatcherKept(t *testing.T) {
+	t.Parallel()
+	const batchCount, linkedCount, namedCount, keptCount = 3, 3, 0, 2
+	directory, manifest := extractUpgradeArchive(t, "testdata/kept_links.tar.gz")
+	cluster := harness.StartCluster(t, harness.Options{PartitionCount: 1, Config: fixtureConfig, Directory: directory})
+	entry := cluster.Nodes[0]
+	expectCounts := func(key string, expectedCounts map[string]int) {
+		t.Helper()
+		for value, expectedCount := range expectedCounts {
+			if count := countRecords(t, entry, "logs", key, value); count != expectedCount {
+				t.Errorf("%d records have %s=%s, expected %d", count, key, value, expectedCount)
+			}
+		}
+	}
+	expectCounts("person", map[string]int{"root": 0})
+	expectCounts("user.id", map[string]int{"1000": 0})
+	waitForBackfill(t, entry)
+	expectCounts("person", map[string]int{"root": 0, "linked": 0, "later": 1 + batchCount, "kept": batchCount * keptCount})
+	expectUpgradedErasure(t, cluster, manifest, linkedCount+namedCount)
+
+	for _, userID := range []string{"48213008", "1000"} {
+		waitUntilErased(t, entry, fileErasure(t, entry, userID))
+	}
+	expectCounts("person", map[string]int{"root": 0, "linked": 0, "later": 0, "kept": (batchCount + 1) * keptCount})
+	versionAfterUpgrade := harness.Retry(t, entry.Client.GetRules).Version
+	cluster.KillAll()
+	cluster.RestartAll()
+	if rules := harness.Retry(t, entry.Client.GetRules); rules.Version != versionAfterUpgrade || len(rules.Upgrade.ErasedKeys) > 0 {
+		t.Errorf("rules after a restart = %+v, expected version %d and no erased keys", rules, versionAfterUpgrade)
+	}
+}
+
+func waitForBackfill(t *testing.T, entry *harness.Node) {
+	t.Helper()
 	harness.WaitUntil(t, "the backfill is done", func() error {
 		rules, err := entry.Client.GetRules(t.Context())
 		if err == nil && rules.BackfilledVersion < rules.Version {
@@ -52,6 +100,12 @@ func TestUpgradeErasesWhatTheFirstMatcherMissed(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// expectUpgradedErasure replays the records of manifest, and checks the disks and the bytes of the receipt.
+func expectUpgradedErasure(t *testing.T, cluster *harness.Cluster, manifest upgradeManifest, erasedCount int) {
+	t.Helper()
+	entry := cluster.Nodes[0]
 	var replay struct {
 		PartialSuccess struct {
 			RejectedLogRecords int `json:",string"`

@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/audit"
@@ -31,6 +32,8 @@ type beginRequest struct {
 	ClusterID uint64 `json:"cluster_id"`
 	// TracksRenumbering is false in a logged command of an earlier release.
 	TracksRenumbering bool `json:"tracks_renumbering,omitempty"`
+	// MatcherVersion is that of a new cluster. It is absent for subject.UnstatedMatcherVersion.
+	MatcherVersion int `json:"matcher_version,omitempty"`
 }
 
 // restoreProgress is the state of the unfinished restore.
@@ -93,7 +96,7 @@ func readPosition(reader control.Reader, backupID string) (*restorePosition, *re
 // handleBegin compares the keys, which a command cannot: its result must not depend on the secret file.
 func (s *Service) handleBegin(ctx context.Context, _ cluster.NodeID, request *beginRequest) (*restorePosition, error) {
 	checked := *request
-	checked.TracksRenumbering = true
+	checked.TracksRenumbering, checked.MatcherVersion = true, subject.MatcherVersion
 	switch clusterKey, err := control.ReadLinearizably(ctx, s.group, s.readClusterKey); {
 	case errors.Is(err, errNotFormed):
 		checked.ClusterID = platform.RandomUint64() | 1
@@ -187,7 +190,8 @@ func (s *Service) finishRestore(tx *control.Tx, request *beginRequest) (*restore
 		return nil, err
 	}
 	if isNewCluster {
-		err = errors.Join(s.registry.FormCluster(tx, request.ClusterID, request.WrappedKey), writeValue(tx, lastBackupKey, request.LedgerBackup))
+		matcherVersion := max(request.MatcherVersion, subject.UnstatedMatcherVersion)
+		err = errors.Join(s.registry.FormCluster(tx, request.ClusterID, request.WrappedKey, matcherVersion), writeValue(tx, lastBackupKey, request.LedgerBackup))
 	}
 	tx.Delete([]byte(progressKey))
 	position := &restorePosition{IsFinished: true, HasOmittedRules: hasOmittedRules}

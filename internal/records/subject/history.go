@@ -7,11 +7,19 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 )
 
+// MatcherVersion rises with each release whose matcher finds or names other subjects under the same rules.
+const MatcherVersion = 3
+
+// UnstatedMatcherVersion is that of a logged command or an Upgrade that states none.
+const UnstatedMatcherVersion = 2
+
 // Upgrade describes the rule change that brought the current matcher to a cluster with older data.
 type Upgrade struct {
 	// Version is the ledger sequence of the change. Data that is indexed under an earlier version is matched again in full.
 	Version uint64 `json:"version"`
-	// ErasedKeys lists the subject keys of the earlier erasures. Those have no tombstone for
+	// MatcherVersion is the version that the change brought. It is absent for UnstatedMatcherVersion.
+	MatcherVersion int `json:"matcher_version,omitempty"`
+	// ErasedKeys lists the subject keys of the erasures of matcher version 1. Those have no tombstone for
 	// a value without its key, so each distinctive value is also digested under these keys.
 	ErasedKeys []string `json:"erased_keys"`
 }

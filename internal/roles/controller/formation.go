@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 )
 
@@ -20,22 +21,19 @@ type Ledger interface {
 func (s *Service) SetLedger(ledger Ledger) { s.ledger = ledger }
 
 func newHeader(clusterID uint64, wrappedKey []byte) header {
-	return header{FormatVersion: formatVersion, ClusterID: clusterID, WrappedKey: wrappedKey, NextEpoch: 1, MatcherVersion: matcherVersion}
+	return header{FormatVersion: formatVersion, ClusterID: clusterID, WrappedKey: wrappedKey, NextEpoch: 1, MatcherVersion: subject.MatcherVersion}
 }
 
-// matcherVersion rises when the subject matcher starts to find more under the same rules.
-const matcherVersion = 2
-
-// WasFormedWithOlderMatcher reports whether the first data of the cluster was indexed by an older subject matcher.
-func WasFormedWithOlderMatcher(reader control.Reader) (bool, error) {
+// WasFormedWithOlderMatcher reports whether the first data of the cluster was indexed by a subject matcher before matcherVersion.
+func WasFormedWithOlderMatcher(reader control.Reader, matcherVersion int) (bool, error) {
 	current, err := readValue[header](reader, headerKey)
 	return current.ClusterID != 0 && current.MatcherVersion < matcherVersion, err
 }
 
-// FormCluster initializes the empty registry with an existing cluster key.
-func (s *Service) FormCluster(tx *control.Tx, clusterID uint64, wrappedKey []byte) error {
+// FormCluster initializes the empty registry with an existing cluster key. matcherVersion is that of the release which logged the command.
+func (s *Service) FormCluster(tx *control.Tx, clusterID uint64, wrappedKey []byte, matcherVersion int) error {
 	first := &change{Header: newHeader(clusterID, wrappedKey)}
-	first.Header.RegistryVersion = 1
+	first.Header.RegistryVersion, first.Header.MatcherVersion = 1, matcherVersion
 	_, err := s.applyChange(tx, first)
 	return err
 }

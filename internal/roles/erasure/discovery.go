@@ -158,6 +158,11 @@ func (s *Service) waitUntilCurrent(ctx context.Context) error {
 	return cmp.Or(mapError, err)
 }
 
+func readKeyGroups(reader control.Reader) (link.KeyGroups, error) {
+	rules, err := readRuleState(reader)
+	return rules.Rules.ComputeKeyGroups(), err
+}
+
 // selectPassRange returns the end of the first deltas above the sequence after that reach maxTombstoneCount, or of all.
 // A rule change counts as a tombstone, so that a pass confirms that every partition has logged it.
 func selectPassRange(reader control.Reader, after uint64, maxTombstoneCount int) (through uint64, tombstoneCount int, err error) {
@@ -180,6 +185,9 @@ func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tom
 		}
 		linkCount += len(found.Links)
 		return d.Head(), nil
+	}
+	if request.KeyGroups, err = readKeyGroups(d.group); err != nil {
+		return err
 	}
 	if d.cursor, err = d.links.Finder.FindLinks(ctx, request); err != nil {
 		return err
@@ -261,6 +269,12 @@ func (d *discoverer) appendQueuedLinks(ctx context.Context, queueID uint64) erro
 	encoded, _, err := d.group.Get(makeKey(linkQueuePrefix, queueID))
 	if err := errors.Join(err, queued.UnmarshalBinary(encoded)); err != nil {
 		return err
+	}
+	if len(queued.Links) == 0 {
+		// The entry is one of enqueueLinkRanges.
+		if queued.Links, _, err = listErasingLinks(d.group, queued.After, queued.Through); err != nil {
+			return err
+		}
 	}
 	settledThrough := link.ComputeSettledThrough(d.links.Clock.GetUptime(), d.links.Horizon)
 	for index := range queued.Links {

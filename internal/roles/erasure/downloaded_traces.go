@@ -303,6 +303,10 @@ func (s *Service) findSubjects(ctx context.Context, request discovery.SubjectReq
 		return nil, err
 	}
 	slices.Sort(request.TraceHashes)
-	request.Map, request.TraceHashes = s.controller.Map(), slices.Compact(request.TraceHashes)
+	groups, err := readKeyGroups(s.group)
+	if err != nil {
+		return nil, err
+	}
+	request.Map, request.TraceHashes, request.KeyGroups = s.controller.Map(), slices.Compact(request.TraceHashes), groups
 	return s.links.Finder.FindSubjects(ctx, request)
 }

@@ -152,7 +152,8 @@ func digestRequest(matcher *subject.Matcher, request *client.ErasureRequest) (fi
 		if !isKnown {
 			return filing{}, newUnknownKeyError(matcher, index)
 		}
-		added, err := matcher.ListTombstones(key, item.Value)
+		// The owners of records from before a merge of keys have the digest under their former key.
+		added, err := matcher.ListCoveringDigests(key, item.Value)
 		if err != nil {
 			return filing{}, err
 		}
