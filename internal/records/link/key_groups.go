@@ -6,8 +6,8 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-// personKey is the ID of user.id. Unlike a session or a device, each of its values is another person.
-const personKey record.KeyID = 0
+// PersonKey is the ID of user.id. Unlike a session or a device, each of its values is another person.
+const PersonKey record.KeyID = 0
 
 // KeyGroup describes the key ID of an owner.
 type KeyGroup struct {
@@ -32,7 +32,7 @@ func (g KeyGroups) GetGroup(key record.KeyID) KeyGroup {
 // one of the same group or of user.id.
 func (g KeyGroups) Covers(otherKey, key record.KeyID) bool {
 	other := g.GetGroup(otherKey)
-	return !other.IsUncertain && (other.ID == g.GetGroup(key).ID || other.ID == g.GetGroup(personKey).ID)
+	return !other.IsUncertain && (other.ID == g.GetGroup(key).ID || other.ID == g.GetGroup(PersonKey).ID)
 }
 
 // SharesKey reports whether a trace with more than MaxValueCount values of sharedKey is shared under key.

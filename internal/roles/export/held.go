@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/codec"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/erasure"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -31,6 +32,8 @@ type heldExport struct {
 	directory string
 	signal    record.Signal
 	format    string
+	// matcherVersion is that of the matcher that chose the owners of the rows.
+	matcherVersion int
 
 	// ctx ends when the export is stopped; every use of its files then ends too.
 	ctx  context.Context
@@ -64,6 +67,8 @@ type manifest struct {
 	Format                 string        `json:"format"`
 	WithdrawnRevisionCount int           `json:"withdrawn_revision_count"`
 	Parts                  []version     `json:"parts"`
+	// MatcherVersion is absent before version 3.
+	MatcherVersion int `json:"matcher_version,omitempty"`
 }
 
 func encodeManifest(content *manifest) ([]byte, error) {
@@ -82,7 +87,7 @@ func decodeManifest(data []byte) (*manifest, error) {
 
 func (m *Manager) newHeldExport(id string, signal record.Signal, format string) *heldExport {
 	e := &heldExport{
-		manager: m, id: id, directory: m.env.FS.PathJoin(m.config.Directory, id), signal: signal, format: format,
+		manager: m, id: id, directory: m.env.FS.PathJoin(m.config.Directory, id), signal: signal, format: format, matcherVersion: subject.MatcherVersion,
 		written: make(chan struct{}), manifestLock: platform.NewSemaphore(1), destroyLock: platform.NewSemaphore(1),
 	}
 	e.ctx, e.stop = context.WithCancelCause(m.ctx)
@@ -102,7 +107,7 @@ func (m *Manager) loadExport(id string) (*heldExport, error) {
 	}
 	e := m.newHeldExport(id, content.Signal, content.Format)
 	close(e.written)
-	e.isPublished, e.withdrawnRevisionCount = true, content.WithdrawnRevisionCount
+	e.isPublished, e.withdrawnRevisionCount, e.matcherVersion = true, content.WithdrawnRevisionCount, content.MatcherVersion
 	isListed := map[string]bool{manifestName: true}
 	for _, v := range content.Parts {
 		e.parts = append(e.parts, newPart(v))
@@ -148,7 +153,7 @@ func (e *heldExport) writeManifest(ctx context.Context, publish bool) error {
 	defer e.manifestLock.Release()
 	e.mutex.Lock()
 	isNeeded := e.isPublished || publish
-	content := &manifest{Signal: e.signal, Format: e.format, WithdrawnRevisionCount: e.withdrawnRevisionCount}
+	content := &manifest{Signal: e.signal, Format: e.format, WithdrawnRevisionCount: e.withdrawnRevisionCount, MatcherVersion: e.matcherVersion}
 	for _, p := range e.parts {
 		if p.RowCount > 0 {
 			content.Parts = append(content.Parts, p.version)

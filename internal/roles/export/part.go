@@ -109,6 +109,9 @@ func (e *heldExport) examineLocked(ctx context.Context, p *part, view *tombstone
 		}
 		defer func() { filter.release() }()
 		err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, _ []byte) error {
+			if err := e.checkOwners(view.Matcher(), batch.Rows); err != nil {
+				return err
+			}
 			if view.Matcher().FillSubjects(batch); filter != nil {
 				filter.addRows(view, batch.Rows)
 			}
@@ -167,6 +170,9 @@ func (e *heldExport) filterSourceLocked(ctx context.Context, p *part, view *tomb
 	var encoded []byte
 	var unfiltered []record.Row
 	err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, block []byte) error {
+		if err := e.checkOwners(view.Matcher(), batch.Rows); err != nil {
+			return err
+		}
 		view.Matcher().FillSubjects(batch)
 		unfiltered = append(unfiltered[:0], batch.Rows...)
 		kept, isChanged, err := removeErasedRows(batch.Rows, view)

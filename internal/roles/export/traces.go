@@ -66,3 +66,18 @@ func removeUnlinkedOwners(matcher *subject.Matcher, rows []record.Row, namings [
 		row.Owners = record.SliceFrom(kept, start)
 	}
 }
+
+// errOlderOwners fails an export in which a row may lack an owner that it is now linked to.
+var errOlderOwners = errors.New("the export precedes an upgrade that changed which records are linked to a subject: create it again")
+
+// checkOwners returns errOlderOwners if an older matcher may have removed an owner of one of rows that matcher
+// leaves. A row that certainly names a rider is linked to no owner.
+func (e *heldExport) checkOwners(matcher *subject.Matcher, rows []record.Row) error {
+	var named []record.Owner
+	for index := 0; index < len(rows) && e.matcherVersion < subject.MatcherVersion; index++ {
+		if named = matcher.AppendNamedSubjects(named[:0], &rows[index]); rows[index].CanLink() && !matcher.PreventsLink(named, link.PersonKey) {
+			return errOlderOwners
+		}
+	}
+	return nil
+}
