@@ -30,8 +30,10 @@ const (
 	maxCollectedIDCount       = 8 << 20
 	maxNodeIDCount            = 1 << 20
 	maxConcurrentRemovalCalls = 64
-	minReleasedRowCount       = 16 << 10
-	rowIDBytes                = 8
+	// maxCountedIDCount bounds removalCounter.counted at 32 MiB.
+	maxCountedIDCount   = 4 << 20
+	minReleasedRowCount = 16 << 10
+	rowIDBytes          = 8
 )
 
 // listRemovalsMethod is served by every node from tombstone.Removals.
@@ -50,9 +52,17 @@ type removalsResponse struct {
 }
 
 type encodedRemovals struct {
-	Sequence    uint64 `json:"sequence"`
-	IDs         []byte `json:"ids"`
-	IsTruncated bool   `json:"is_truncated,omitempty"`
+	Sequence       uint64 `json:"sequence"`
+	IDs            []byte `json:"ids"`
+	UnconfirmedIDs []byte `json:"unconfirmed_ids,omitempty"`
+	IsTruncated    bool   `json:"is_truncated,omitempty"`
+}
+
+func appendRowIDs(ids []uint64, encoded []byte) []uint64 {
+	for ; len(encoded) >= rowIDBytes; encoded = encoded[rowIDBytes:] {
+		ids = append(ids, binary.BigEndian.Uint64(encoded))
+	}
+	return ids
 }
 
 // removalSummary is the part of a completion that leads to the counts of its erasures.
@@ -63,7 +73,8 @@ type removalSummary struct {
 	IncompleteThrough uint64 `json:"incomplete_through,omitempty"`
 }
 
-// removalCount is the value of a key with removalCountPrefix. An erasure that has removed nothing has none.
+// removalCount is the value of a key with removalCountPrefix. An erasure that covers no stored row has none.
+// IsTruncated marks a lower bound.
 type removalCount struct {
 	Sequence    uint64 `json:"sequence"`
 	Count       uint64 `json:"count"`
@@ -81,11 +92,9 @@ func (c *Client) handleListRemovals(_ context.Context, _ cluster.NodeID, request
 	collected, incompleteThrough := c.tombstones.Removals().Collect(request.After, request.Through, request.MaxIDCount)
 	response := &removalsResponse{IncompleteThrough: incompleteThrough}
 	for sequence, rows := range collected {
-		ids := make([]byte, 0, rowIDBytes*len(rows.IDs))
-		for _, id := range rows.IDs {
-			ids = binary.LittleEndian.AppendUint64(ids, id)
-		}
-		response.Erasures = append(response.Erasures, encodedRemovals{Sequence: sequence, IDs: ids, IsTruncated: rows.IsTruncated})
+		response.Erasures = append(response.Erasures, encodedRemovals{
+			Sequence: sequence, IDs: makeKey("", rows.IDs...), UnconfirmedIDs: makeKey("", rows.UnconfirmedIDs...), IsTruncated: rows.IsTruncated,
+		})
 	}
 	return response, nil
 }
@@ -97,6 +106,66 @@ type removalCounter struct {
 	// through incompleteThrough, which were open when departedCount last changed.
 	incompleteThrough uint64
 	departedCount     int
+	// counted lists the rows of recent completions, oldest first. Copies of one row can
+	// credit different erasures, if those were open together.
+	counted []countedRows
+}
+
+// countedRows holds the sorted IDs that were counted for the erasures through a sequence, when the ledger ended at head.
+type countedRows struct {
+	ids           []uint64
+	through, head uint64
+}
+
+// countDistinctRows gives each row of removed to the earliest erasure that has it. sequences
+// ascends, and the erasures through after are completed.
+func (c *removalCounter) countDistinctRows(removed map[uint64]*tombstone.RemovedRows, sequences []uint64, after uint64) (counts []removalCount) {
+	// A completion that was not committed is counted again.
+	c.counted = slices.DeleteFunc(c.counted, func(earlier countedRows) bool { return earlier.head <= after || earlier.through >= sequences[0] })
+	current := countedRows{through: sequences[len(sequences)-1], head: c.Head()}
+	for _, sequence := range sequences {
+		if rows := removed[sequence]; rows != nil {
+			rows.Compact()
+			current.ids = append(current.ids, rows.IDs...)
+		}
+	}
+	slices.Sort(current.ids)
+	current.ids = slices.Compact(current.ids)
+	isCredited := make([]bool, len(current.ids))
+	wasCounted := func(id uint64) bool {
+		return slices.ContainsFunc(c.counted, func(earlier countedRows) bool {
+			_, isFound := slices.BinarySearch(earlier.ids, id)
+			return isFound
+		})
+	}
+	isUnknown := func(id uint64) bool {
+		_, isFound := slices.BinarySearch(current.ids, id)
+		return !isFound && !wasCounted(id)
+	}
+	for _, sequence := range sequences {
+		rows := removed[sequence]
+		if rows == nil {
+			continue
+		}
+		count := removalCount{Sequence: sequence}
+		for _, id := range rows.IDs {
+			if index, _ := slices.BinarySearch(current.ids, id); !isCredited[index] && !wasCounted(id) {
+				isCredited[index] = true
+				count.Count++
+			}
+		}
+		// An exact 0 would state that nothing was stored.
+		count.IsTruncated = count.Count == 0 || rows.IsTruncated || slices.ContainsFunc(rows.UnconfirmedIDs, isUnknown)
+		counts = append(counts, count)
+	}
+	c.counted = append(c.counted, current)
+	for index, idCount := len(c.counted)-1, 0; index >= 0; index-- {
+		if idCount += len(c.counted[index].ids); idCount > maxCountedIDCount {
+			c.counted = slices.Delete(c.counted, 0, index+1)
+			break
+		}
+	}
+	return counts
 }
 
 // listNodes returns the nodes that can remove rows, and the number of those that have left.
@@ -146,12 +215,7 @@ func (c *removalCounter) countRemovals(ctx context.Context, before ledgerState, 
 		After: after, Through: completed.Sequence, MaxIDCount: min(maxCollectedIDCount/max(len(nodes), 1), maxNodeIDCount),
 	})
 	result.IncompleteThrough = max(result.IncompleteThrough, incompleteThrough)
-	for _, sequence := range sequences {
-		if rows := removed[sequence]; rows != nil {
-			rows.Compact()
-			result.Counts = append(result.Counts, removalCount{Sequence: sequence, Count: uint64(len(rows.IDs)), IsTruncated: rows.IsTruncated})
-		}
-	}
+	result.Counts = c.countDistinctRows(removed, sequences, after)
 	return result, nil
 }
 
@@ -192,9 +256,7 @@ func (c *removalCounter) collectRemovals(ctx context.Context, nodes []cluster.No
 			for _, encoded := range response.Erasures {
 				rows := cmp.Or(removed[encoded.Sequence], new(tombstone.RemovedRows))
 				removed[encoded.Sequence], rows.IsTruncated = rows, rows.IsTruncated || encoded.IsTruncated
-				for id := range slices.Chunk(encoded.IDs[:len(encoded.IDs)/rowIDBytes*rowIDBytes], rowIDBytes) {
-					rows.IDs = append(rows.IDs, binary.LittleEndian.Uint64(id))
-				}
+				rows.IDs, rows.UnconfirmedIDs = appendRowIDs(rows.IDs, encoded.IDs), appendRowIDs(rows.UnconfirmedIDs, encoded.UnconfirmedIDs)
 			}
 			return err
 		})

@@ -48,7 +48,7 @@ func TestRemovedCountIsExactOrLabelled(t *testing.T) {
 				erasure := first.erase("user.id", "r-1")
 				for index, offsets := range map[int][]uint64{0: test.firstOffsets, otherIndex: test.otherOffsets} {
 					for _, offset := range offsets {
-						c.nodes[index].tombstones.Removals().Add(c.nodes[index].findTombstone("user.id", "r-1"), record.Position{Offset: offset})
+						c.nodes[index].tombstones.Removals().Add(c.nodes[index].findTombstone("user.id", "r-1"), 0, record.Position{Offset: offset})
 					}
 				}
 				test.fault(c)
@@ -60,5 +60,48 @@ func TestRemovedCountIsExactOrLabelled(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestEachRowCountsForOneErasure(t *testing.T) {
+	// A removal is one of the erasure with index, from the output of attempt. An offset of 0 is a match only.
+	type removal struct{ index, attempt, offset uint64 }
+	for name, test := range map[string]struct {
+		removals []removal
+		expected string
+	}{
+		"row of both":         {[]removal{{0, 0, 1}, {1, 0, 0}}, "[1 unknown]"},
+		"copies disagree":     {[]removal{{0, 0, 1}, {0, 0, 2}, {1, 0, 2}, {1, 0, 3}}, "[2 1]"},
+		"round has not ended": {[]removal{{0, 0, 1}, {0, 9, 2}}, "[at least 1 0]"},
+		"source is removed":   {[]removal{{0, 0, 1}, {0, 9, 1}}, "[1 0]"},
+	} {
+		for _, completesFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", completesFirst), func(t *testing.T) {
+				runCluster(t, controllerCount, func(t *testing.T, c *testCluster) {
+					first, values := c.nodes[0], []string{"r-1", "r-2"}
+					first.holdBack(cluster.ConsumerReader, watermark.Stamp{})
+					erasures := []*client.Erasure{first.erase("user.id", values[0]), first.erase("user.id", values[1])}
+					for _, removed := range test.removals {
+						if sequence := first.findTombstone("user.id", values[removed.index]); removed.offset == 0 {
+							first.tombstones.Removals().AddMatch(sequence)
+						} else {
+							first.tombstones.Removals().Add(sequence, removed.attempt, record.Position{Offset: removed.offset})
+						}
+					}
+					if completesFirst {
+						first.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: erasures[0].Sequence})
+						first.waitForCompletion(erasures[0])
+					}
+					first.setAdjustment(nil)
+					var counts []string
+					for _, erasure := range erasures {
+						counts = append(counts, formatRemoved(first.waitForCompletion(erasure).RemovedRecords))
+					}
+					if fmt.Sprint(counts) != test.expected {
+						t.Errorf("the counts are %v, expected %s", counts, test.expected)
+					}
+				})
+			})
+		}
 	}
 }

@@ -275,7 +275,7 @@ func (s *source) splitRows(snapshots []*store.Snapshot, rowCount int64) error {
 		},
 	})
 	for index, input := range s.Ranges {
-		if err := snapshots[index].SplitRows(s.splitter, uint32(input.Partition), input.Offsets, s.view, s.findOwners); err != nil {
+		if err := snapshots[index].SplitRows(s.splitter, uint64(s.Round), uint32(input.Partition), input.Offsets, s.view, s.findOwners); err != nil {
 			return err
 		}
 	}

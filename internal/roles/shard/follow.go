@@ -56,6 +56,7 @@ func (h *Host) followLayout(ctx context.Context) {
 	for ctx.Err() == nil {
 		layoutChanged, setChanged := h.config.Layouts.LayoutChanged(), h.set.Changed()
 		if current := h.config.Layouts.Layout(); current.Version != applied.Version {
+			h.config.Tombstones.Removals().ConfirmRound(uint64(current.Committed))
 			h.planChangedWindows(applied, current)
 			applied = current
 		}

@@ -61,6 +61,20 @@ func (p *Predicate) isCandidate(subjects []uint64) bool {
 	return false
 }
 
+// reportsSeveral reports whether p tracks its matches and a row has several, among subjects and
+// otherCount others. Confirm then gets the complete row, so that it learns of each.
+func (p *Predicate) reportsSeveral(subjects []uint64, otherCount int) bool {
+	if p.OnUnconfirmedMatch == nil || len(subjects)+otherCount < 2 {
+		return false
+	}
+	for index := range subjects {
+		if p.isCandidate(subjects[index : index+1]) {
+			otherCount++
+		}
+	}
+	return otherCount > 1
+}
+
 // predicateEvaluator holds the buffers for evaluating a Predicate.
 type predicateEvaluator struct {
 	row    record.Row
@@ -209,10 +223,10 @@ func (f *File) filterRows(e *predicateEvaluator, p *page, selected []uint16, pre
 			if needsConfirmation = p.signal == record.Metrics; !needsConfirmation && err == nil {
 				err = reportMatch(predicate.Predicate, f, p, r, e.added.get(index))
 			}
-		case hasOwner && isOwnerDecisive && r.namedCount == 0:
+		case hasOwner && isOwnerDecisive && r.namedCount == 0 && !predicate.reportsSeveral(p.getSubjects(r), 1):
 			isMatch, err = true, e.reportOwnerMatch(predicate.Predicate, f, p, r)
 		case predicate.isCandidate(p.getSubjects(r)):
-			if predicate.Candidates == ListedSubjects {
+			if predicate.Candidates == ListedSubjects && !predicate.reportsSeveral(p.getSubjects(r), 0) {
 				isMatch, err = e.confirmWithoutSymbols(predicate.Predicate, f, p, r)
 			}
 			needsConfirmation = !isMatch

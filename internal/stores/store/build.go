@@ -65,7 +65,7 @@ func (c *Chain) addBuilder(ctx context.Context, writer *segment.Writer, builder 
 	if stamp.Rules < view.Stamp().Rules {
 		return c.addReindexedRows(ctx, writer, view, offsets, builder.ForEachRow, builder.Pace)
 	}
-	erased, err := c.set.newRemovalPredicate(view, stamp.Sequence)
+	erased, err := c.set.newRemovalPredicate(view, stamp.Sequence, c.findAttempt(offsets))
 	if err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func (s *Set) waitForStamp(ctx context.Context, stamp watermark.Stamp) (*tombsto
 // addReindexedRows writes the rows of forEachRow that are in offsets and that view
 // does not erase, with their subjects under the rules of view. pace is segment.Builder.Pace.
 func (c *Chain) addReindexedRows(ctx context.Context, writer *segment.Writer, view *tombstone.View, offsets Range, forEachRow func(func(*record.Row) error) error, pace func()) error {
-	builder, offsets := segment.NewBuilder(), c.getRowOffsets(offsets)
+	builder, attempt, offsets := segment.NewBuilder(), c.findAttempt(offsets), c.getRowOffsets(offsets)
 	builder.Pace = pace
 	rows, rowCount := make([]record.Row, 1), 0
 	err := forEachRow(func(row *record.Row) error {
@@ -94,7 +94,7 @@ func (c *Chain) addReindexedRows(ctx context.Context, writer *segment.Writer, vi
 		if !offsets.Contains(row.Position.Offset) {
 			return ctx.Err()
 		}
-		if isErased, err := c.set.checkRemoval(view, row); isErased || err != nil {
+		if isErased, err := c.set.checkRemoval(view, row, attempt); isErased || err != nil {
 			return err
 		}
 		// The memory of row is reused, which Add tolerates between calls only.

@@ -111,7 +111,7 @@ func (m *mergeMask) followTombstones() error {
 		return nil
 	}
 	defer func() { m.nextMaskTime = time.Now().Add(maskInterval) }()
-	erased, err := s.newRemovalPredicate(view, m.inputStamp.Sequence)
+	erased, err := s.newRemovalPredicate(view, m.inputStamp.Sequence, 0)
 	if err != nil || erased.Candidates != segment.ListedSubjects {
 		return err
 	}

@@ -8,41 +8,72 @@ import (
 
 // Every write that leaves out an erased row goes through this file, because
 // receipts count the rows in tombstone.Removals. A query that masks a row does not.
+// The parameter attempt is the uncommitted round whose output is written, or 0. A row can have
+// an owner there that a later round would not give it, so it is removed only if that round commits.
 
-func (s *Set) recordRemoval(sequence uint64, position record.Position) {
-	if sequence == 0 {
-		return
+// findAttempt returns the round of offsets if that is an uncommitted one of a shard, or 0.
+func (c *Chain) findAttempt(offsets Range) uint64 {
+	c.set.mutex.Lock()
+	defer c.set.mutex.Unlock()
+	if c.set.partition != nil || offsets.Through <= c.through {
+		return 0
 	}
-	if s.partition != nil {
-		position.Partition = *s.partition
+	return offsets.Through
+}
+
+func (s *Set) recordRemoval(sequence, attempt uint64, position record.Position) {
+	removals := s.manager.tombstones.Removals()
+	switch {
+	case sequence == 0:
+	case position.Offset == 0:
+		// A predicate also confirms dictionary entries, as rows without a position.
+		removals.AddMatch(sequence)
+	default:
+		if s.partition != nil {
+			position.Partition = *s.partition
+		}
+		removals.Add(sequence, attempt, position)
 	}
-	s.manager.tombstones.Removals().Add(sequence, position)
+}
+
+// newMatchRecorder returns a visitor for the erasures that cover a row which counts for sequence.
+func (s *Set) newMatchRecorder(sequence uint64) func(uint64) {
+	return func(covering uint64) {
+		if covering != sequence {
+			s.manager.tombstones.Removals().AddMatch(covering)
+		}
+	}
 }
 
 // checkRemoval is checkErased for a caller that removes row if it is erased.
-func (s *Set) checkRemoval(view *tombstone.View, row *record.Row) (bool, error) {
+func (s *Set) checkRemoval(view *tombstone.View, row *record.Row, attempt uint64) (bool, error) {
 	sequence, err := findErasure(view, row)
-	s.recordRemoval(sequence, row.Position)
-	return sequence != 0, err
+	if sequence == 0 || err != nil {
+		return false, err
+	}
+	s.recordRemoval(sequence, attempt, row.Position)
+	return true, view.ForEachErasure(row, s.newMatchRecorder(sequence))
 }
 
 // trackRemovals returns erased, an erasure predicate of view or nil, for a caller that removes its matches.
-func (s *Set) trackRemovals(view *tombstone.View, erased *segment.Predicate) *segment.Predicate {
+func (s *Set) trackRemovals(view *tombstone.View, erased *segment.Predicate, attempt uint64) *segment.Predicate {
 	if erased == nil {
 		return nil
 	}
 	tracked := *erased
-	tracked.Confirm = func(row *record.Row) (bool, error) { return s.checkRemoval(view, row) }
+	tracked.Confirm = func(row *record.Row) (bool, error) { return s.checkRemoval(view, row, attempt) }
 	tracked.OnUnconfirmedMatch = func(position record.Position, subjects []record.SubjectDigest) error {
 		sequence, err := view.FindErasure(subjects)
-		s.recordRemoval(sequence, position)
-		return err
+		if s.recordRemoval(sequence, attempt, position); err != nil || len(subjects) == 1 {
+			return err
+		}
+		return view.ForEachErasure(&record.Row{Subjects: subjects}, s.newMatchRecorder(sequence))
 	}
 	return &tracked
 }
 
 // newRemovalPredicate is Manager.newErasurePredicate with trackRemovals.
-func (s *Set) newRemovalPredicate(view *tombstone.View, sequence uint64) (*segment.Predicate, error) {
+func (s *Set) newRemovalPredicate(view *tombstone.View, sequence, attempt uint64) (*segment.Predicate, error) {
 	erased, err := s.manager.newErasurePredicate(view, sequence)
-	return s.trackRemovals(view, erased), err
+	return s.trackRemovals(view, erased, attempt), err
 }

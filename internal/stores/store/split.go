@@ -106,9 +106,9 @@ func (s *Snapshot) ForEachTraceID(offsets Range, visit func(ids [][16]byte) erro
 	})
 }
 
-// SplitRows adds the rows in offsets to splitter, with their owners and at the stamp of view.
+// SplitRows adds the rows in offsets to splitter, for the round attempt, with their owners and at the stamp of view.
 // findOwners is segment.SplitInput.FindOwners for the IDs of ForEachTraceID.
-func (s *Snapshot) SplitRows(splitter *segment.Splitter, partition uint32, offsets Range, view *tombstone.View, findOwners func(*[16]byte) ([]record.Owner, error)) error {
+func (s *Snapshot) SplitRows(splitter *segment.Splitter, attempt uint64, partition uint32, offsets Range, view *tombstone.View, findOwners func(*[16]byte) ([]record.Owner, error)) error {
 	return s.forEachEntry(offsets, func(e *entry, offsets Range) (err error) {
 		stamp, _ := s.chain.set.getEntryState(e)
 		if stamp.Rules > view.Stamp().Rules {
@@ -116,7 +116,7 @@ func (s *Snapshot) SplitRows(splitter *segment.Splitter, partition uint32, offse
 		}
 		input := &segment.SplitInput{
 			File: e.file, Offsets: offsets, Partition: partition, ChecksAllRows: stamp.Rules < view.Stamp().Rules || e.file.Header().HasOutdatedNamings,
-			Check: func(row *record.Row) (bool, error) { return s.chain.set.checkRemoval(view, row) },
+			Check: func(row *record.Row) (bool, error) { return s.chain.set.checkRemoval(view, row, attempt) },
 		}
 		if !e.file.Header().PrecedesLinks() {
 			// A new owner has met no tombstone, whatever the stamp of its row.
@@ -129,7 +129,7 @@ func (s *Snapshot) SplitRows(splitter *segment.Splitter, partition uint32, offse
 			}
 		}
 		if !input.ChecksAllRows {
-			if input.Erased, err = s.chain.set.newRemovalPredicate(view, stamp.Sequence); err != nil {
+			if input.Erased, err = s.chain.set.newRemovalPredicate(view, stamp.Sequence, attempt); err != nil {
 				return err
 			}
 		}

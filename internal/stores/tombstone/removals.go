@@ -17,12 +17,17 @@ const (
 	minRemovalCount = 16
 	// maxRemovalErasureCount bounds the erasures, of which a rule backfill can touch any number.
 	maxRemovalErasureCount = 1 << 18
+	// maxCommittedRoundCount rounds span the life of an erasure whose nodes are up.
+	maxCommittedRoundCount = 1024
 )
 
 // RemovedRows identifies rows that one erasure has removed.
 type RemovedRows struct {
 	// IDs holds a 64-bit hash of the position of each row, which is the same in every copy.
 	IDs []uint64
+	// UnconfirmedIDs, which only Collect sets, has the rows that were removed from the output
+	// of a round that is not known to have committed. Their sources may stay.
+	UnconfirmedIDs []uint64
 	// IsTruncated is set if IDs lacks a removed row.
 	IsTruncated bool
 	// distinctCount is the length of IDs after the last Compact.
@@ -38,12 +43,17 @@ func (r *RemovedRows) Compact() {
 	}
 }
 
+// removalKey has the round of the attempt from whose output rows were removed, or 0.
+type removalKey struct{ sequence, attempt uint64 }
+
 // Removals holds, in memory only, the rows that the open erasures have removed from the
 // copies of one node. Adding a row again has no effect. It is safe for concurrent use.
 type Removals struct {
-	mutex      sync.Mutex
-	bySequence map[uint64]*RemovedRows
-	idCount    int
+	mutex     sync.Mutex
+	rowsByKey map[removalKey]*RemovedRows
+	idCount   int
+	// committedRounds is sorted.
+	committedRounds []uint64
 	// Erasures through completedThrough are ignored, and those through incompleteThrough may lack rows.
 	completedThrough, incompleteThrough uint64
 }
@@ -51,8 +61,43 @@ type Removals struct {
 // Removals returns the removals of the node.
 func (s *Set) Removals() *Removals { return &s.removals }
 
-// Add records that the erasure with sequence removes the row at position.
-func (r *Removals) Add(sequence uint64, position record.Position) {
+// ConfirmRound records that round has committed. Rounds must not descend.
+func (r *Removals) ConfirmRound(round uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if count := len(r.committedRounds); count == 0 || r.committedRounds[count-1] < round {
+		r.committedRounds = append(r.committedRounds[max(count+1-maxCommittedRoundCount, 0):], round)
+	}
+}
+
+// findRowsLocked returns the rows of key, or nil if they are not kept.
+func (r *Removals) findRowsLocked(key removalKey) *RemovedRows {
+	rows := r.rowsByKey[key]
+	switch {
+	case rows != nil, key.sequence <= r.completedThrough:
+	case len(r.rowsByKey) >= maxRemovalErasureCount:
+		r.incompleteThrough = max(r.incompleteThrough, key.sequence)
+	default:
+		if r.rowsByKey == nil {
+			r.rowsByKey = map[removalKey]*RemovedRows{}
+		}
+		rows = new(RemovedRows)
+		r.rowsByKey[key] = rows
+	}
+	return rows
+}
+
+// AddMatch records that the erasure with sequence covers a stored row, which may count
+// for another. Collect then returns an element for it, also without IDs.
+func (r *Removals) AddMatch(sequence uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.findRowsLocked(removalKey{sequence: sequence})
+}
+
+// Add records that the erasure with sequence removes the row at position. attempt, unless 0,
+// is the uncommitted round from whose output it does so.
+func (r *Removals) Add(sequence, attempt uint64, position record.Position) {
 	var encoded [16]byte
 	binary.LittleEndian.PutUint64(encoded[:], position.Offset)
 	binary.LittleEndian.PutUint64(encoded[8:], uint64(position.Partition)<<32|uint64(position.Ordinal))
@@ -60,17 +105,9 @@ func (r *Removals) Add(sequence uint64, position record.Position) {
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	rows := r.bySequence[sequence]
-	switch {
-	case rows != nil:
-	case sequence <= r.completedThrough:
+	rows := r.findRowsLocked(removalKey{sequence, attempt})
+	if rows == nil {
 		return
-	case len(r.bySequence) >= maxRemovalErasureCount:
-		r.incompleteThrough = max(r.incompleteThrough, sequence)
-		return
-	default:
-		rows = new(RemovedRows)
-		r.bySequence[sequence] = rows
 	}
 	if r.idCount >= maxRemovalCount && len(rows.IDs) >= minRemovalCount {
 		rows.IsTruncated = true
@@ -105,21 +142,26 @@ func (r *Removals) Collect(after, through uint64, maxIDCount int) (result map[ui
 	defer r.mutex.Unlock()
 	r.completedThrough = max(r.completedThrough, after)
 	result, idCount := map[uint64]RemovedRows{}, 0
-	maps.DeleteFunc(r.bySequence, func(sequence uint64, rows *RemovedRows) bool {
-		if sequence <= after {
+	maps.DeleteFunc(r.rowsByKey, func(key removalKey, rows *RemovedRows) bool {
+		if key.sequence <= after {
 			r.idCount -= len(rows.IDs)
-		} else if sequence <= through {
+		} else if key.sequence <= through {
 			r.compactLocked(rows)
-			result[sequence], idCount = *rows, idCount+len(rows.IDs)
+			merged := result[key.sequence]
+			if _, isCommitted := slices.BinarySearch(r.committedRounds, key.attempt); isCommitted || key.attempt == 0 {
+				merged.IDs = append(merged.IDs, rows.IDs...)
+			} else {
+				merged.UnconfirmedIDs = append(merged.UnconfirmedIDs, rows.IDs...)
+			}
+			merged.IsTruncated = merged.IsTruncated || rows.IsTruncated
+			result[key.sequence], idCount = merged, idCount+len(rows.IDs)
 		}
-		return sequence <= after
+		return key.sequence <= after
 	})
 	for sequence, rows := range result {
-		keptCount := len(rows.IDs)
-		if idCount > maxIDCount {
-			keptCount = min(keptCount, max(maxIDCount/len(result), 1))
+		if keptCount := max(maxIDCount/len(result), 1); idCount > maxIDCount && len(rows.IDs)+len(rows.UnconfirmedIDs) > keptCount {
+			result[sequence] = RemovedRows{IDs: slices.Clone(rows.IDs[:min(keptCount, len(rows.IDs))]), IsTruncated: true}
 		}
-		result[sequence] = RemovedRows{IDs: slices.Clone(rows.IDs[:keptCount]), IsTruncated: rows.IsTruncated || keptCount < len(rows.IDs)}
 	}
 	return result, max(r.incompleteThrough, r.completedThrough)
 }

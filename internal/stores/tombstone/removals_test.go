@@ -8,12 +8,12 @@ import (
 
 func addRows(removals *Removals, sequence uint64, rowCount int) {
 	for index := range rowCount {
-		removals.Add(sequence, record.Position{Partition: uint32(index % 3), Offset: uint64(index / 3)})
+		removals.Add(sequence, 0, record.Position{Partition: uint32(index % 3), Offset: uint64(index / 3)})
 	}
 }
 
 func TestRemovalsCountEachRowOnceWithinTheirLimits(t *testing.T) {
-	removals := &Removals{bySequence: map[uint64]*RemovedRows{}}
+	removals := new(Removals)
 	expectRows := func(after, sequence uint64, maxIDCount, expectedCount int, expectedTruncated bool) {
 		t.Helper()
 		collected, _ := removals.Collect(after, sequence, maxIDCount)

@@ -97,7 +97,6 @@ func OpenWithOptions(env platform.Env, directory string, digestKey [32]byte, opt
 		digester:     link.NewDigester(options.IndexKey),
 		writeLock:    platform.NewSemaphore(1),
 		waiterCounts: map[uint64]int{},
-		removals:     Removals{bySequence: map[uint64]*RemovedRows{}},
 	}
 	s.services.initialize(digestKey)
 	if err := s.load(); err != nil {
