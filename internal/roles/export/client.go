@@ -106,6 +106,15 @@ func (c *Client) describe(ctx context.Context, stored *entry, sequence uint64) (
 	if holderErr == nil && held.Failure == "" {
 		return c.buildStatus(stored, held), nil
 	}
+	stored, err := c.failIfLost(ctx, stored, held, holderErr)
+	if err != nil {
+		return nil, err
+	}
+	return c.buildStatus(stored, &progress{}), nil
+}
+
+// failIfLost commits the failure of held, or the one that holderErr proves. It returns any other holderErr.
+func (c *Client) failIfLost(ctx context.Context, stored *entry, held *progress, holderErr error) (*entry, error) {
 	failure := &transitionCommand{ID: stored.ID, State: client.ExportFailed}
 	switch holder := c.cluster.Map().FindNode(stored.Holder); {
 	case holderErr == nil:
@@ -118,11 +127,7 @@ func (c *Client) describe(ctx context.Context, stored *entry, sequence uint64) (
 		// A silent holder may only be paused or cut off.
 		return nil, holderErr
 	}
-	stored, err := callCatalog(ctx, c.controllers, transitionMethod, failure)
-	if err != nil {
-		return nil, err
-	}
-	return c.buildStatus(stored, &progress{}), nil
+	return callCatalog(ctx, c.controllers, transitionMethod, failure)
 }
 
 // convertTimeBound returns the zero time for 0, which is unbounded.
@@ -199,6 +204,10 @@ func (c *Client) Delete(ctx context.Context, id, caller string) (*client.Export,
 	return deleted, c.fillWithdrawnDownloads(ctx, deleted)
 }
 
+func (e *entry) newEndedError() error {
+	return status.Errorf(status.Gone, "the export is %s: %s", e.State, e.Reason)
+}
+
 // Download reads one part from its holder. It is an io.ReadSeekCloser.
 type Download struct {
 	PartInfo
@@ -224,13 +233,18 @@ func (c *Client) OpenPart(ctx context.Context, exportID, partID, caller string, 
 	case !isPartID(exportID, partID):
 		return nil, errUnknownPart
 	case !stored.hasFiles():
-		return nil, status.Errorf(status.Gone, "the export is %s: %s", stored.State, stored.Reason)
+		return nil, stored.newEndedError()
 	}
 	download := &Download{
 		Format: stored.Format, ctx: ctx, client: c, holder: stored.Holder,
 		request: partRequest{exportRequest: exportRequest{ID: exportID, Sequence: sequence}, PartID: partID, Caller: caller},
 	}
 	info, err := download.check(ctx, sequence)
+	if err != nil && !status.Is(err, status.Gone) {
+		if stored, err = c.failIfLost(ctx, stored, nil, err); err == nil {
+			err = stored.newEndedError()
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -67,9 +67,9 @@ type testCluster struct {
 	url        string
 	client     *client.Client
 	// clockOffset is added to the clock of the controller.
-	clockOffset    atomic.Int64
-	isHolderDown   atomic.Bool
-	isFlushFailing atomic.Bool
+	clockOffset                            atomic.Int64
+	isHolderDown                           atomic.Bool
+	isFlushFailing, isHolderDecommissioned atomic.Bool
 	// partitionCount is what the proxy knows. The holder learns of one more partition at each flush.
 	partitionCount, flushCount atomic.Int32
 	// scanOffset and ownerOffset are those of partition 0 in the last export. Each flush raises the offsets.
@@ -100,7 +100,7 @@ func (c *testCluster) GuessLeader(cluster.PartitionID) cluster.NodeID { return 0
 func (c *testCluster) IsDown(cluster.NodeID) bool                     { return c.isHolderDown.Load() }
 func (c *testCluster) Map() *cluster.Map {
 	return &cluster.Map{
-		Nodes:      []cluster.Node{{ID: proxyID, Name: "proxy"}, {ID: holderID, Name: "holder", Roles: []cluster.Role{cluster.RoleQuery}}},
+		Nodes:      []cluster.Node{{ID: proxyID, Name: "proxy"}, {ID: holderID, Name: "holder", Roles: []cluster.Role{cluster.RoleQuery}, Decommissioned: c.isHolderDecommissioned.Load()}},
 		Partitions: make([]cluster.Partition, c.partitionCount.Load()),
 	}
 }

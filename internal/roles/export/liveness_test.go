@@ -78,3 +78,11 @@ func TestEndedExportKeepsItsRevision(t *testing.T) {
 		t.Fatalf("the export is %+v, expected revision 2", ended)
 	}
 }
+
+func TestPartOfADecommissionedHolderIsGone(t *testing.T) {
+	c := newSmallCluster(t)
+	ready := c.waitForState(c.createExport("traces", client.FormatOTLPJSON, 0), client.ExportReady)
+	c.crashHolder()
+	c.isHolderDecommissioned.Store(true)
+	c.requireGone(ready.Parts[0])
+}
