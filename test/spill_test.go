@@ -105,14 +105,12 @@ func TestSpillSurvivesCrashesAndErasures(t *testing.T) {
 }
 
 // expectLinkedRecordsErased follows the completion of the erasures of sent. A trace that named a rider before the
-// request must be gone by then. One that first named the rider later can be a late link, which has minutes.
-// The discovery of a further erasure finds those, so all counts are exact when this function returns.
+// request must be gone by then.
 func expectLinkedRecordsErased(t *testing.T, node *harness.Node, sent *sentRecords) {
 	t.Helper()
 	if count := sent.countTraceRecords(t, node, sent.erasedRiderCount); count != 0 {
 		t.Fatalf("%d records remain after the completion, in traces that named a rider before the request", count)
 	}
-	waitUntilErased(t, node, fileErasure(t, node, "rider-without-records"))
 }
 
 // expectOnlyLinkRows requires that node holds nothing of riderIDs but link rows and their

@@ -29,7 +29,9 @@ import (
 
 // newMux returns the routes of a node that has joined, and its ingest service.
 func (n *node) newMux() (*api.Mux, *ingest.Service, error) {
-	ingestService, err := ingest.New(n.env, ingest.Config{ClusterKey: n.agent.ClusterKey(), View: n.agent, Router: n.router, Transport: n.transport})
+	ingestService, err := ingest.New(n.env, ingest.Config{
+		ClusterKey: n.agent.ClusterKey(), View: n.agent, Router: n.router, Transport: n.transport, SettlePendingMarkers: n.erasures.SettlePendingMarkers,
+	})
 	if err != nil {
 		return nil, nil, err
 	}

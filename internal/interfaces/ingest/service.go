@@ -52,6 +52,9 @@ type Config struct {
 	View       cluster.View
 	Router     *routing.Router
 	Transport  *transport.Transport
+	// SettlePendingMarkers returns nil once no read can return a record that
+	// partition.AppendResponse.PendingMarkers links, and otherwise status.Unavailable.
+	SettlePendingMarkers func(ctx context.Context, markers string) error
 	// MaxBodyBytes bounds a body, both before and after decompression.
 	MaxBodyBytes int
 	// BudgetBytes bounds the memory of the requests in flight.
@@ -106,8 +109,25 @@ type submission struct {
 	gzip []byte
 }
 
-// receive reads the body of request from source and submits it.
-func (s *Service) receive(source *requestBody, declaredBytes int64, encoding compression, request submission) (response *partition.AppendResponse, err error) {
+// receive reads the body of request from source and submits it. A batch that has left pending markers
+// then waits until they are settled (I14), outside the admission window and without its buffers.
+func (s *Service) receive(source *requestBody, declaredBytes int64, encoding compression, request submission) (*partition.AppendResponse, error) {
+	response, err := s.receiveBatch(source, declaredBytes, encoding, request)
+	if err != nil || response == nil || response.PendingMarkers == "" {
+		return response, err
+	}
+	memory := &reservation{budget: &s.budget}
+	defer memory.release()
+	if err := memory.grow(requestOverheadBytes + parseExpansionFactor*len(response.PendingMarkers)); err != nil {
+		return nil, err
+	}
+	if err := s.config.SettlePendingMarkers(source.request.Context(), response.PendingMarkers); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+func (s *Service) receiveBatch(source *requestBody, declaredBytes int64, encoding compression, request submission) (response *partition.AppendResponse, err error) {
 	if declaredBytes > int64(s.config.MaxBodyBytes) {
 		return nil, s.newTooLargeError("the body")
 	}

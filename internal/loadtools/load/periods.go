@@ -76,7 +76,7 @@ func (c *connection) verifyPeriods(ctx context.Context, report *ServicesReport, 
 		var comparedCount int64
 		if _, err := c.waitUntil(ctx, func() (bool, error) {
 			// Waiting any longer would only let a period with a wrong count expire.
-			isFinal := time.Since(report.End) > maxQueryableDelay && (report.ErasureCount == 0 || time.Since(report.End) > lateLinkTimeout)
+			isFinal := time.Since(report.End) > maxQueryableDelay
 			storedCounts, err := c.countPeriods(ctx, report, signal)
 			mismatches, comparedCount = report.comparePeriods(signal, storedCounts, time.Now().Add(-retention))
 			return len(mismatches) == 0 || isFinal, err

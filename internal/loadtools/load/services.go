@@ -215,10 +215,6 @@ func (r *servicesRun) applyLoad(ctx context.Context) error {
 	return group.Wait()
 }
 
-// lateLinkTimeout is how long a count may include late links: records whose trace names
-// an erased rider only in a batch that was delayed until after the erasure.
-const lateLinkTimeout = time.Minute
-
 func (r *servicesRun) verifyStoredCounts(ctx context.Context) error {
 	printProgress(r.config.Progress, "verifying the stored counts")
 	if r.config.Retention > 0 {
@@ -229,8 +225,7 @@ func (r *servicesRun) verifyStoredCounts(ctx context.Context) error {
 		var storedCount int64
 		if _, err := r.connection.waitUntil(ctx, func() (_ bool, err error) {
 			storedCount, err = r.connection.countMatches(ctx, signal, workload.RunKey, r.workload.RunID())
-			mayHaveLateLinks := r.report.ErasureCount > 0 && time.Since(r.report.End) < lateLinkTimeout
-			return storedCount == expectedCount || storedCount > expectedCount && !mayHaveLateLinks, err
+			return storedCount >= expectedCount, err
 		}); err != nil {
 			return err
 		}

@@ -11,9 +11,6 @@ import (
 // QueryableDelay is the promised time from a 200 until queries return the batch.
 const QueryableDelay = 30 * time.Second
 
-// LateLinkDelay bounds the time in which a healthy cluster removes the records of a late link.
-const LateLinkDelay = 2 * time.Minute
-
 // Rule names the promise that a Violation breaks.
 type Rule string
 
@@ -147,16 +144,13 @@ type checker struct {
 	aliases map[int]subjectFacts
 	// otherParty holds the instants of the KindOtherParty.
 	otherParty subjectFacts
-	// lateRecords lists, in ascending order, the records that must be hidden after lateLinksRemovedAt.
-	lateRecords        []RecordID
-	lateLinksRemovedAt Instant
 }
 
 func newChecker(history *History, report *Report, shared *sharedFacts) *checker {
 	c := &checker{
 		history: history, report: report, shared: shared, operations: map[Kind][]*Operation{},
 		batches: make([]batchFacts, len(history.Batches)), subjects: map[int]subjectFacts{}, completedAt: map[string]Instant{},
-		aliases: map[int]subjectFacts{}, otherParty: getFacts(nil, 0), lateLinksRemovedAt: never,
+		aliases: map[int]subjectFacts{}, otherParty: getFacts(nil, 0),
 	}
 	for index := range history.Operations {
 		c.ordered = append(c.ordered, &history.Operations[index])
@@ -197,9 +191,6 @@ func newChecker(history *History, report *Report, shared *sharedFacts) *checker 
 	}
 	for _, change := range c.operations[KindOtherParty] {
 		c.otherParty.addRuleChange(change)
-	}
-	for _, wait := range c.operations[KindLateLinks] {
-		c.lateLinksRemovedAt = wait.End
 	}
 	c.collectExpiry()
 	c.collectAliasFacts()

@@ -145,8 +145,11 @@ func (c *checker) computeLinkRemoval(id RecordID, link naming, namings []naming)
 		linked.hiddenAt, linked.dropsFrom, linked.dropsUntil = subject.completedAt, subject.completedAt, namingBatch.sentAt+horizon
 		linked.isOwnedOnArrival = namingBatch.answer.End < batch.sentAt
 	default:
-		linked.hiddenAt = c.lateLinksRemovedAt
-		c.lateRecords = append(c.lateRecords, id)
+		// This is a late link, unless the naming record was stored. A read that is in progress at that
+		// instant must not return a record that is sent after it either.
+		if linked.hiddenAt = max(subject.completedAt, namingBatch.answer.End); linked.hiddenAt < batch.sentAt {
+			linked.hiddenAt = 0
+		}
 	}
 	return linked, true
 }

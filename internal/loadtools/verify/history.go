@@ -172,8 +172,6 @@ const (
 	KindRuleChange Kind = "rule_change"
 	// KindOtherParty marks the key of Context.HasDriver as another party's.
 	KindOtherParty Kind = "other_party"
-	// KindLateLinks is the wait, on a healthy cluster, for the removal of the records of late links.
-	KindLateLinks Kind = "late_links"
 	// KindRevision is the content of all parts that one ready status listed. It has
 	// the instants of that status request.
 	KindRevision Kind = "export_revision"

@@ -2,9 +2,6 @@ package verify
 
 import (
 	"context"
-	"net/http"
-	"slices"
-	"time"
 
 	"github.com/torvik/tombline/client"
 )
@@ -91,33 +88,4 @@ func (r *Recorder) addOtherParty(ctx context.Context) bool {
 	defer r.record(&operation)
 	r.call(ctx, &operation, newPostRequest("/api/v1/rules", client.Rules{OtherPartyKeys: []string{r.getDriverKey()}}), nil)
 	return !operation.isUnknown()
-}
-
-// waitForLateLinks returns when no query finds a record that a dropped record links to an
-// erased subject. Every batch must be queryable, and no other request in flight.
-func (r *Recorder) waitForLateLinks(ctx context.Context) {
-	const pollInterval, batchesPerRead = 2 * time.Second, 5000
-	operation := Operation{Kind: KindLateLinks, Start: r.readClock(), Status: http.StatusOK}
-	lateRecords := newChecker(r.History(), newReport(), nil).lateRecords
-	isLate := func(id RecordID) bool {
-		_, found := slices.BinarySearch(lateRecords, id)
-		return found
-	}
-	for first := 0; len(lateRecords) > 0 && first < r.countBatches(); first += batchesPerRead {
-		for _, signal := range []string{signalTraces, signalLogs} {
-			selector := &Selector{Signal: signal, FirstBatch: first, EndBatch: first + batchesPerRead, Subject: noSubject}
-			for ctx.Err() == nil {
-				records, isWhole := r.searchPages(ctx, selector, 5000)
-				if isWhole && !slices.ContainsFunc(records, isLate) {
-					break
-				}
-				if sleep(ctx, pollInterval); isWhole && r.readClock()-operation.Start > LateLinkDelay {
-					break
-				}
-			}
-		}
-	}
-	if operation.End = r.readClock(); ctx.Err() == nil {
-		r.record(&operation)
-	}
 }

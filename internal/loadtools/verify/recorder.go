@@ -171,7 +171,7 @@ func (r *Recorder) Run(ctx context.Context) {
 
 // Finish is called after Run, once the faults have ended. It gets a definite
 // answer for every batch, waits until every erasure is completed and every batch
-// must be queryable and late links are applied, and then reads everything back. If ctx ends first, the
+// must be queryable, and then reads everything back. If ctx ends first, the
 // history has a liveness violation.
 func (r *Recorder) Finish(ctx context.Context) {
 	operation := Operation{Kind: KindFinish, Start: r.readClock(), Status: http.StatusOK}
@@ -188,7 +188,6 @@ func (r *Recorder) Finish(ctx context.Context) {
 		{"exports were not ready", r.exportEverything},
 		{"records could not be read", func(ctx context.Context) {
 			sleep(ctx, time.Until(queryableAt))
-			r.waitForLateLinks(ctx)
 			r.readEverything(ctx)
 		}},
 	} {

@@ -45,6 +45,7 @@ const (
 type LinkFinder interface {
 	FindLinks(ctx context.Context, request discovery.Request) (discovery.Cursor, error)
 	FindSubjects(ctx context.Context, request discovery.SubjectRequest) (map[uint64][]record.Owner, error)
+	SettleMarkers(ctx context.Context, request discovery.MarkerRequest) error
 	GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool)
 }
 
@@ -118,7 +119,7 @@ func (d *discoverer) runStep(ctx context.Context) (delay time.Duration, err erro
 	}
 	discovered := &discoveredRequest{LogsHash: hashLogs(clusterMap)}
 	discovered.After = state.getDiscovered(discovered.LogsHash)
-	if delay := time.Until(d.nextPassAt); delay > 0 && discovered.After < state.Head.Sequence {
+	if delay := time.Until(d.nextPassAt); delay > 0 && discovered.After < state.Head.Sequence && state.getOpenBarrier() == 0 {
 		return delay, nil
 	}
 	var tombstoneCount int
@@ -132,7 +133,11 @@ func (d *discoverer) runStep(ctx context.Context) (delay time.Duration, err erro
 		}
 		return 0, d.runPass(ctx, request, 0)
 	}
-	if tombstoneCount > 0 {
+	// This read follows selectPassRange, whose range may end in a later read barrier than that of state.
+	if state, err = readState(d.group); err != nil {
+		return 0, err
+	}
+	if tombstoneCount > 0 || state.Links.BarrierSequence > discovered.After {
 		if err := d.runPass(ctx, request, tombstoneCount); err != nil {
 			return 0, err
 		}
@@ -182,6 +187,7 @@ func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tom
 			if err := d.proposeLinks(ctx, links, &appendLinksRequest{Batch: linkBatch{After: request.After, OldestPending: found.OldestPending}}); err != nil {
 				return 0, err
 			}
+			d.recordProgress()
 		}
 		linkCount += len(found.Links)
 		return d.Head(), nil
@@ -189,6 +195,7 @@ func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tom
 	if request.KeyGroups, err = readKeyGroups(d.group); err != nil {
 		return err
 	}
+	request.ReportDelay = func(err error) { d.recordFailure(ctx, err) }
 	if d.cursor, err = d.links.Finder.FindLinks(ctx, request); err != nil {
 		return err
 	}
@@ -235,27 +242,26 @@ func (d *discoverer) settleUnreadRows(ctx context.Context, request discovery.Req
 }
 
 // proposeLinks completes request with links, which have one SettledThrough, and commits it.
-func (d *discoverer) proposeLinks(ctx context.Context, links []tombstone.Link, request *appendLinksRequest) (err error) {
-	if err := d.prepareSequences(ctx); err != nil {
+func (s *Service) proposeLinks(ctx context.Context, links []tombstone.Link, request *appendLinksRequest) (err error) {
+	if err := s.prepareSequences(ctx); err != nil {
 		return err
 	}
-	request.Batch.ExpiresAt = max(links[0].SettledThrough, d.links.Clock.GetUptime()) + d.links.Horizon
+	request.Batch.ExpiresAt = max(links[0].SettledThrough, s.links.Clock.GetUptime()) + s.links.Horizon
 	if request.Links, request.EntryCount, err = encodeLinks(links); err != nil {
 		return err
 	}
-	request.MatchedHead = d.Head()
-	sets, err := listTraceSets(d.group, 0)
+	request.MatchedHead = s.Head()
+	sets, err := listTraceSets(s.group, 0)
 	if err != nil {
 		return err
 	}
-	if request.Downloads, err = matchTraceSets(d.group, sets, links); err != nil {
+	if request.Downloads, err = matchTraceSets(s.group, sets, links); err != nil {
 		return err
 	}
-	if err := propose(ctx, d.appendLinksCommand, request); err != nil {
+	if err := propose(ctx, s.appendLinksCommand, request); err != nil {
 		return err
 	}
-	d.recordProgress()
-	d.metrics.linkCount.Add(float64(len(links)))
+	s.metrics.linkCount.Add(float64(len(links)))
 	return nil
 }
 
@@ -281,7 +287,10 @@ func (d *discoverer) appendQueuedLinks(ctx context.Context, queueID uint64) erro
 		current := &queued.Links[index]
 		current.SettledThrough, current.CommittedRound, current.FirstRound, current.LastRound = settledThrough, 0, 0, 0
 	}
-	return d.proposeLinks(ctx, queued.Links, &appendLinksRequest{QueueID: &queueID})
+	if err = d.proposeLinks(ctx, queued.Links, &appendLinksRequest{QueueID: &queueID}); err == nil {
+		d.recordProgress()
+	}
+	return err
 }
 
 func (d *discoverer) expireLinksIfDue(ctx context.Context, state ledgerState) error {

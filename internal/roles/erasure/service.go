@@ -54,6 +54,8 @@ type Service struct {
 	unscannedCommand   control.Command[uptimeRequest, struct{}]
 	expireLinksCommand control.Command[uptimeRequest, struct{}]
 	traceLookupCommand control.Command[traceLookupResult, struct{}]
+	barrierCommand     control.Command[struct{}, struct{}]
+	markers            markerQueue
 	// discoveryStatus is nil on a follower.
 	discoveryStatus atomic.Pointer[discoveryStatus]
 
@@ -88,9 +90,11 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	s.discoveredCommand = registerLinkCommand(s, "erasure.advance_discovered", (*ledgerWriter).advanceDiscovered)
 	s.unscannedCommand = registerLinkCommand(s, "erasure.set_unscanned_since", (*ledgerWriter).setUnscannedSince)
 	s.expireLinksCommand = registerLinkCommand(s, "erasure.expire_links", (*ledgerWriter).expireLinks)
+	s.barrierCommand = registerLinkCommand(s, "erasure.append_barrier", (*ledgerWriter).appendBarrier)
 	s.traceLookupCommand = registerLinkCommand(s, "erasure.apply_trace_lookup", (*ledgerWriter).applyTraceLookup)
 
 	control.HandleOnLeader(group, fileMethod, s.handleFile)
+	control.HandleOnLeader(group, settleMarkersMethod, s.handleSettleMarkers)
 	control.HandleOnLeader(group, addRulesMethod, s.handleAddRules)
 	control.HandleCommand(group, recordDownloadMethod, applyRecordDownload)
 	control.HandleOnLeader(group, fillGapsMethod, s.handleFillGaps)
@@ -141,6 +145,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	group.RunWhileLeader(s.runCompletion)
 	group.RunWhileLeader(s.runUpgrade)
 	group.RunWhileLeader(s.runDiscovery)
+	group.RunWhileLeader(s.runSettlement)
 	group.RunWhileLeader(s.runTraceLookups)
 	return s
 }

@@ -1,0 +1,173 @@
+package erasure
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/discovery"
+)
+
+const (
+	// settleTimeout and the timeout of the append are together below the 10 s of stock exporters.
+	settleTimeout = 4 * time.Second
+	// Searches for a group of markers are repeated for settleRetryPeriod before a read barrier replaces them.
+	settleRetryPeriod = time.Second
+	settleRetryDelay  = 100 * time.Millisecond
+	// Each group adds a ledger entry for every node, so groups are settleInterval apart after a burst of settleBurstCount.
+	settleInterval   = 250 * time.Millisecond
+	settleBurstCount = 32
+	// A group that has maxGroupRowCount link rows takes no further batch.
+	maxGroupRowCount = 1 << 16
+)
+
+var settleMarkersMethod = transport.NewMethod[settleRequest, sequenceRequest]("erasure.settle_markers")
+
+type settleRequest struct {
+	// Rows is encoded link rows whose owners are pending markers.
+	Rows []byte `json:"rows"`
+}
+
+// markerGroup is the pending markers of batches that share one search. err is set before done is closed.
+type markerGroup struct {
+	rows []record.Row
+	done chan struct{}
+	err  error
+}
+
+// markerQueue holds the group whose search has not started.
+type markerQueue struct {
+	mutex   sync.Mutex
+	next    *markerGroup
+	changed platform.Notifier
+}
+
+func (q *markerQueue) addRows(rows []record.Row) (*markerGroup, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.next == nil {
+		q.next = &markerGroup{done: make(chan struct{})}
+		q.changed.Notify()
+	}
+	if len(q.next.rows) >= maxGroupRowCount {
+		return nil, status.Errorf(status.Overloaded, "%d traces of erased subjects are waiting already", len(q.next.rows))
+	}
+	q.next.rows = append(q.next.rows, rows...)
+	return q.next, nil
+}
+
+func (q *markerQueue) hasGroup() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.next != nil
+}
+
+func (q *markerQueue) takeGroup() *markerGroup {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	group := q.next
+	q.next = nil
+	return group
+}
+
+// SettlePendingMarkers returns nil once no read can return a record that the pending markers of encodedRows link (I14).
+// encodedRows is partition.AppendResponse.PendingMarkers. The error is status.Unavailable.
+func (c *Client) SettlePendingMarkers(ctx context.Context, encodedRows string) error {
+	head, err := callLeader(ctx, c, settleTimeout, settleMarkersMethod, &settleRequest{Rows: []byte(encodedRows)})
+	if err != nil {
+		return status.Errorf(status.Unavailable, "the batch names an erased subject in a new trace, and the controllers have not erased that trace yet; send it again: %v", err)
+	}
+	c.noteHead(head.Sequence)
+	return nil
+}
+
+// handleSettleMarkers returns the head. The search continues if the caller gives up, so its retry need not wait.
+func (s *Service) handleSettleMarkers(ctx context.Context, _ cluster.NodeID, request *settleRequest) (*sequenceRequest, error) {
+	var markers record.Batch
+	if err := record.DecodeBatch(&markers, request.Rows); err != nil {
+		return nil, status.Errorf(status.InvalidArgument, "decode the pending markers: %v", err)
+	}
+	group, err := s.markers.addRows(markers.Rows)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-group.done:
+		return &sequenceRequest{Sequence: s.Head()}, group.err
+	case <-ctx.Done():
+		return nil, status.Errorf(status.Unavailable, "wait for the link tombstones: %v", ctx.Err())
+	}
+}
+
+// runSettlement settles the markers of one group after another while this controller leads.
+func (s *Service) runSettlement(ctx context.Context) {
+	limiter := rate.NewLimiter(rate.Every(settleInterval), settleBurstCount)
+	for s.markers.changed.WaitUntil(ctx, s.markers.hasGroup) == nil && limiter.Wait(ctx) == nil {
+		group := s.markers.takeGroup()
+		if err := s.settleRows(ctx, group.rows); err != nil {
+			group.err = status.Errorf(status.Unavailable, "append link tombstones: %v", err)
+		}
+		close(group.done)
+	}
+}
+
+// settleRows commits the link tombstones of rows. If link rows are unreadable, it commits a read barrier
+// instead, so that ingest continues. The partition logs have the markers, where discovery finds them.
+func (s *Service) settleRows(ctx context.Context, rows []record.Row) error {
+	if err := s.waitUntilCurrent(ctx); err != nil {
+		return err
+	}
+	groups, err := readKeyGroups(s.group)
+	if err != nil {
+		return err
+	}
+	for startedAt := time.Now(); !s.isBarrierStalled() && time.Since(startedAt) < settleRetryPeriod; {
+		if s.links.Finder.SettleMarkers(ctx, discovery.MarkerRequest{Map: s.controller.Map(), Rows: rows, KeyGroups: groups, Commit: s.commitLateLinks}) == nil {
+			return nil
+		}
+		if err := platform.Sleep(ctx, settleRetryDelay); err != nil {
+			return err
+		}
+	}
+	return propose(ctx, s.barrierCommand, &struct{}{})
+}
+
+func (s *Service) commitLateLinks(ctx context.Context, found discovery.Findings) (head uint64, err error) {
+	// Erasures that are not discovered yet wait for these entries, which may mask rows from their discovery.
+	batch := linkBatch{After: s.state.Load().getDiscovered(hashLogs(s.controller.Map())), OldestPending: found.OldestPending}
+	for links := range slices.Chunk(found.Links, maxCommandLinkCount) {
+		if err := s.proposeLinks(ctx, links, &appendLinksRequest{Batch: batch}); err != nil {
+			return 0, err
+		}
+	}
+	return 0, nil // A pass for written markers does not mask.
+}
+
+// isBarrierStalled reports whether reads wait for a discovery that has last failed to read link rows.
+func (s *Service) isBarrierStalled() bool {
+	current := s.discoveryStatus.Load()
+	return s.state.Load().getOpenBarrier() != 0 && current != nil && current.failure != nil
+}
+
+// appendBarrier appends an empty entry. Each partition logs it after the markers that it has
+// acknowledged, so a discovery through that entry settles them. Reads wait for that discovery.
+func (w *ledgerWriter) appendBarrier(*struct{}) error {
+	w.state.Links.BarrierSequence = w.state.Head.Sequence + 1
+	return w.skipSequences(w.state.Links.BarrierSequence)
+}
+
+// getOpenBarrier returns the sequence of the last read barrier, or 0 once its discovery has ended.
+func (s ledgerState) getOpenBarrier() uint64 {
+	if s.Links.BarrierSequence <= s.getLastDiscovered() {
+		return 0
+	}
+	return s.Links.BarrierSequence
+}
