@@ -220,7 +220,7 @@ type Recovery struct {
 	// IdempotencyRecordsLost is set if no log replica was left: a retry of any
 	// earlier batch of the partition is stored again, and its drop counts restart.
 	IdempotencyRecordsLost bool `json:"idempotency_records_lost,omitempty"`
-	// LostThrough is set if no storage replica was left: the records above LostAfter
+	// LostThrough is set if no storage replica had all records: those above LostAfter
 	// and through this offset are lost.
 	LostThrough *uint64 `json:"lost_through_offset,omitempty"`
 	LostAfter   uint64  `json:"lost_after_offset,omitempty"`

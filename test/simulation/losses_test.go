@@ -80,7 +80,11 @@ func (l lossList) followsLostLog(position string, initialPartitionCount int) boo
 // mayBeLost reports whether a recovery has declared that the records at position may be lost.
 func (l lossList) mayBeLost(position string) bool {
 	return l.shardPositions[position] || l.isInLostLog(position) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
-		return recovery.LostThrough != nil && recovery.LostAfter < offset && offset <= *recovery.LostThrough
+		// A damaged range without a count has no file on any disk.
+		isMissing := func(damaged client.DamagedRange) bool {
+			return damaged.MaxLostRecordCount == nil && damaged.After < offset && offset <= damaged.Through
+		}
+		return recovery.LostThrough != nil && recovery.LostAfter < offset && offset <= *recovery.LostThrough || slices.ContainsFunc(recovery.DamagedRanges, isMissing)
 	})
 }
 

@@ -97,8 +97,9 @@ func findNodeID(description *client.Cluster, name string) string {
 	return description.Nodes[index].ID
 }
 
-func (i injector) decommission() {
-	target := i.drawExpendableMachines()[0]
+func (i injector) decommission() { i.drain(i.drawExpendableMachines()[0]) }
+
+func (i injector) drain(target *machine) {
 	i.addSpareFor(target)
 	id := findNodeID(i.waitUntilRepaired(), target.name)
 	i.logf("operation: drain %s", target.name)

@@ -174,32 +174,7 @@ var scenarios = map[string]scenario{
 	// A log replica that had lost its spill still counted as a copy of it.
 	"missing-spill-directory": {
 		configure: func(c *config.Config) { c.Partitions, c.SpillQuota = 1, config.Default().SpillQuota },
-		run: func(i injector) {
-			target := i.findMachine(i.waitUntilRepaired().Partitions[0].Log[0].Node)
-			endStall := i.stallEverywhere(datadir.Storage)
-			i.sleep(25 * time.Second)
-			start := target.holdDown(stopKill)
-			i.noteCorruption(target)
-			var directory string
-			target.update(func() {
-				names, err := target.disk.List(getDirectoryPath(datadir.Log))
-				if err == nil {
-					directory = getDirectoryPath(datadir.Log) + names[0]
-					err = platform.RemoveDirectory(target.disk, directory+"/spill")
-				}
-				if err != nil {
-					i.failf("remove the spill of %s: %v", target.name, err)
-				}
-			})
-			endStall() // A node opens its storage replicas before it reports.
-			start()
-			i.sleep(15 * time.Second)
-			target.update(func() {
-				if _, err := target.disk.Stat(directory); err == nil {
-					i.failf("%s of %s is not replaced", directory, target.name)
-				}
-			})
-		},
+		run:       injector.loseSpillDirectory, hasDedicatedCollectors: true,
 	},
 	// Few random faults last longer than the 30 seconds after which a record must be queryable.
 	"long-storage-stall": {

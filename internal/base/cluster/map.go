@@ -136,8 +136,27 @@ type Partition struct {
 	// LostThrough is the offset through which a recovery declared the records lost,
 	// because no storage replica was left. New storage replicas start after it.
 	LostThrough uint64 `json:"lost_through,omitempty"`
+	// The last recovery that kept the earlier records of a storage replica declared those in (GapAfter, GapThrough]
+	// lost. The storage replicas copy what any of them has, and then append an empty segment through GapThrough.
+	GapAfter   uint64 `json:"gap_after,omitempty"`
+	GapThrough uint64 `json:"gap_through,omitempty"`
 	// AcceptedDamage holds the Damage.ID of each loss that the last recovery has accepted.
 	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
+}
+
+// GetLastLostOffset returns the end of the last range that a recovery of the storage replicas has given up, or 0.
+func (p *Partition) GetLastLostOffset() uint64 { return max(p.LostThrough, p.GapThrough) }
+
+// HasOneRecoveredLog reports whether the log was recovered from a seed and has no second active replica.
+// Its replicas in the state ReplicaDestroying then keep their files, which may be the second copy (I4).
+func (p *Partition) HasOneRecoveredLog() bool {
+	activeCount := 0
+	for _, replica := range p.Log {
+		if replica.State == ReplicaActive {
+			activeCount++
+		}
+	}
+	return p.LogRecoverySeed != 0 && activeCount <= 1
 }
 
 // GetPreferredNode returns the node of PreferredLeader, or 0.

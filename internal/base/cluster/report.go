@@ -91,6 +91,9 @@ type ReplicaReport struct {
 	RecoveryCount uint64  `json:"recovery_count,omitempty"`
 	// SpillStart is the offset after which the spill and log of a log replica start.
 	SpillStart uint64 `json:"spill_start,omitempty"`
+	// SeedStart replaces SpillStart if the replica becomes the seed of a recovery, which revokes the
+	// durable offsets that it has not acted on.
+	SeedStart uint64 `json:"seed_start,omitempty"`
 	// StoredBytes is the size of the spill or of the stored segments.
 	StoredBytes int64 `json:"stored_bytes"`
 	// CaughtUp is set by a storage replica that its leader has confirmed as current.

@@ -156,6 +156,8 @@ type Layout struct {
 	// RowsExpiredThrough is the last window that has left retention. Above ExpiredThrough, its
 	// row shards have IsLost, and its link shards stay for the copies of its rows elsewhere (I13).
 	RowsExpiredThrough WindowID `json:"rows_expired_through,omitempty"`
+	// Salvages lists the rounds whose runs count only after they are filtered.
+	Salvages []Salvage `json:"salvages,omitempty"`
 	// AcceptedDamage lists the IDs of the ShardReport.Damage whose loss an operator has accepted.
 	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
 }

@@ -4,7 +4,6 @@
 package replicaset
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,12 +20,8 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 )
 
-const (
-	// retryInterval is the delay before a failed open or a failed or postponed removal is tried again.
-	retryInterval = 5 * time.Second
-	// maxRemovalDelay bounds Config.MustPostponeRemoval, since the replacement may fit only on this node.
-	maxRemovalDelay = 30 * time.Second
-)
+// retryInterval is the delay before a failed open or removal is tried again.
+const retryInterval = 5 * time.Second
 
 // Instance is a running replica.
 type Instance interface {
@@ -46,7 +41,7 @@ type Config[T Instance] struct {
 	// Destroy, if set, deletes what a replica keeps outside its directory.
 	Destroy func(epoch cluster.Epoch) error
 	// MustPostponeRemoval, if set, reports whether a stopped replica of partition must keep its files.
-	MustPostponeRemoval func(clusterMap *cluster.Map, partition *cluster.Partition) bool
+	MustPostponeRemoval func(partition *cluster.Partition) bool
 	// ReportSoon asks for an early heartbeat.
 	ReportSoon func()
 }
@@ -89,10 +84,8 @@ type Set[T Instance] struct {
 	// Only reconcile and Close write the fields below.
 	mutex     sync.RWMutex
 	instances map[key]T
-	// inactive describes the assigned replicas that are destroyed or failed to open.
+	// inactive describes the assigned replicas that are destroyed, await their removal or failed to open.
 	inactive []cluster.ReplicaReport
-	// postponedSince holds the replicas whose removal is postponed. Only the goroutine of reconcile reads it.
-	postponedSince map[key]time.Time
 }
 
 // Start opens the replicas of the current map and then follows view.
@@ -110,8 +103,6 @@ func Start[T Instance](env platform.Env, view cluster.View, config Config[T]) (*
 			var retry <-chan time.Time
 			if err != nil {
 				env.Logger.Error("replicas do not match the cluster map", "error", err)
-			}
-			if err != nil || len(s.postponedSince) > 0 {
 				retry = time.After(retryInterval)
 			}
 			select {
@@ -189,34 +180,45 @@ func (s *Set[T]) getDirectory(replicaKey key) string {
 	return s.env.FS.PathJoin(s.config.Directory, fmt.Sprintf(directoryNameFormat, replicaKey.partition, replicaKey.epoch))
 }
 
+func (s *Set[T]) hasDirectory(replicaKey key) bool {
+	_, err := s.env.FS.Stat(s.getDirectory(replicaKey))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// describeStopped returns what the replica has last reported about the extent of its records.
+func (s *Set[T]) describeStopped(replicaKey key) cluster.ReplicaReport {
+	var report cluster.Report
+	var last cluster.ReplicaReport
+	s.AddToReport(&report)
+	if index := slices.IndexFunc(report.Replicas, func(replica cluster.ReplicaReport) bool { return replica.Epoch == replicaKey.epoch }); index >= 0 {
+		last = report.Replicas[index]
+	}
+	return cluster.ReplicaReport{
+		Partition: replicaKey.partition, Epoch: replicaKey.epoch, Failure: last.Failure,
+		Through: last.Through, SeedStart: last.SeedStart, LastTerm: last.LastTerm, LastIndex: last.LastIndex, RecoveryCount: last.RecoveryCount,
+	}
+}
+
 // reconcile stops, destroys and opens replicas, in that order, to match the map.
 func (s *Set[T]) reconcile() error {
 	clusterMap := s.view.Map()
-	assigned, postponedSince := map[key]cluster.Replica{}, map[key]time.Time{}
+	assigned, retained := map[key]cluster.Replica{}, map[key]cluster.Replica{}
 	var destroying []key
+	var inactive []cluster.ReplicaReport
 	for index := range clusterMap.Partitions {
 		partition := &clusterMap.Partitions[index]
 		for _, replica := range s.config.List(partition) {
 			switch replicaKey := (key{partition.ID, replica.Epoch}); {
 			case replica.Node != s.view.LocalID():
 			case replica.State != cluster.ReplicaDestroying:
-				assigned[replicaKey] = replica
-			case s.config.MustPostponeRemoval == nil || !s.config.MustPostponeRemoval(clusterMap, partition):
+				assigned[replicaKey], retained[replicaKey] = replica, replica
+			case s.config.MustPostponeRemoval == nil || !s.config.MustPostponeRemoval(partition) || !s.hasDirectory(replicaKey):
 				destroying = append(destroying, replicaKey)
 			default:
-				postponedSince[replicaKey] = cmp.Or(s.postponedSince[replicaKey], time.Now())
+				retained[replicaKey], inactive = replica, append(inactive, s.describeStopped(replicaKey))
 			}
 		}
 	}
-	retained := maps.Clone(assigned)
-	for replicaKey, since := range postponedSince {
-		if time.Since(since) < maxRemovalDelay {
-			retained[replicaKey] = cluster.Replica{}
-		} else {
-			destroying = append(destroying, replicaKey)
-		}
-	}
-	s.postponedSince = postponedSince
 
 	var errs []error
 	for replicaKey, instance := range maps.Clone(s.instances) {
@@ -225,7 +227,6 @@ func (s *Set[T]) reconcile() error {
 		}
 	}
 
-	var inactive []cluster.ReplicaReport
 	if err := s.destroyUnassigned(retained, len(destroying) > 0); err != nil {
 		errs = append(errs, err)
 	} else {

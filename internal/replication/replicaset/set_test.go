@@ -53,27 +53,27 @@ func (v destroyingView) Map() *cluster.Map {
 	return clusterMap
 }
 
-func TestPostponedRemovalKeepsTheFilesUntilItsTimeout(t *testing.T) {
+func TestPostponedRemovalKeepsAndReportsTheFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		env := platform.NewSystemEnv()
 		env.FS = vfs.NewMem()
 		require.NoError(t, env.FS.MkdirAll("/storage/0-1", 0o700))
-		set, err := Start(env, destroyingView{}, Config[Instance]{
-			Directory: "/storage", ReportSoon: func() {},
-			List:                func(partition *cluster.Partition) []cluster.Replica { return partition.Storage },
-			MustPostponeRemoval: func(*cluster.Map, *cluster.Partition) bool { return true },
-		})
-		require.NoError(t, err)
 		for _, isRemoved := range []bool{false, true} {
-			time.Sleep(maxRemovalDelay - time.Second)
+			set, err := Start(env, destroyingView{}, Config[Instance]{
+				Directory: "/storage", ReportSoon: func() {},
+				List:                func(partition *cluster.Partition) []cluster.Replica { return partition.Storage },
+				MustPostponeRemoval: func(*cluster.Partition) bool { return !isRemoved },
+			})
+			require.NoError(t, err)
+			time.Sleep(time.Hour)
 			var report cluster.Report
 			set.AddToReport(&report)
 			epochs, err := ListEpochs(env.FS, "/storage")
 			require.NoError(t, err)
-			if isReported := len(report.Replicas) == 1 && report.Replicas[0].Destroyed; isReported != isRemoved || (len(epochs) == 0) != isRemoved {
+			if len(report.Replicas) != 1 || report.Replicas[0].Destroyed != isRemoved || (len(epochs) == 0) != isRemoved {
 				t.Errorf("epochs are %v and reports %+v; a removal is expected: %v", epochs, report.Replicas, isRemoved)
 			}
+			require.NoError(t, set.Close())
 		}
-		require.NoError(t, set.Close())
 	})
 }

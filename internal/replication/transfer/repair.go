@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/store"
 )
@@ -34,8 +35,9 @@ type Repairer struct {
 	Partition cluster.PartitionID
 	Epoch     cluster.Epoch
 	Store     *store.Store
-	// Limiter, if set, is that of each Donor.
+	// Limiter and Layouts, if set, are those of each Donor.
 	Limiter *rate.Limiter
+	Layouts layout.View
 	// GetRecoveryCount returns the number of log recoveries that precede offset.
 	GetRecoveryCount func(offset uint64) uint64
 
@@ -96,7 +98,7 @@ func (r *Repairer) listPeers(placement *cluster.Partition) (peers []peer) {
 	add := func(kind Kind, replicas []cluster.Replica) {
 		for _, replica := range replicas {
 			if replica.Epoch != r.Epoch && (replica.State == cluster.ReplicaActive || replica.State == cluster.ReplicaJoining) {
-				peers = append(peers, peer{Donor{Transport: r.Transport, Kind: kind, Node: replica.Node, Partition: r.Partition, Limiter: r.Limiter}, replica.Epoch})
+				peers = append(peers, peer{Donor{Transport: r.Transport, Kind: kind, Node: replica.Node, Partition: r.Partition, Limiter: r.Limiter, Layouts: r.Layouts}, replica.Epoch})
 			}
 		}
 	}
@@ -135,9 +137,14 @@ func (r *Repairer) repairRange(ctx context.Context, offsets store.Range, state *
 	var copyErr error
 	peers := r.listPeers(placement)
 	copies := make([]Copy, len(peers))
+	var adoptStart func() error
 	for index, p := range peers {
 		description := r.describePeer(ctx, p, placement, offsets)
 		copies[index] = Copy{Epoch: p.epoch, IsReachable: description != nil}
+		// The start of a storage replica rises only by a round, a recovery or the retention.
+		if description != nil && r.Kind.name == Storage.name && p.Kind.name == Storage.name && description.Start > offsets.After && offsets.After == r.Store.Status().Start {
+			adoptStart = func() error { return p.adoptStart(r.Store, description, min(description.Start, offsets.Through)) }
+		}
 		if description == nil || !offsets.Overlaps(store.Range{After: description.Start, Through: description.Through}) {
 			continue
 		}
@@ -151,7 +158,9 @@ func (r *Repairer) repairRange(ctx context.Context, offsets store.Range, state *
 	}
 	// A donor that has failed to send an intact segment succeeds later, or finds it corrupt.
 	err := copyErr
-	if err == nil {
+	if err == nil && adoptStart != nil {
+		err = adoptStart()
+	} else if err == nil {
 		err = state.Salvage(ctx, r.Logger, r.Store.Chain, offsets, copies, placement.AcceptedDamage)
 	}
 	if err != nil && !errors.Is(err, ErrSalvagePaused) && ctx.Err() == nil {

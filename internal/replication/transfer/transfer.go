@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -27,6 +28,8 @@ type Description struct {
 	Through uint64 `json:"through"`
 	// Floor is covered by everything that the donor holds or will receive.
 	Floor watermark.Stamp `json:"floor"`
+	// Regrouped is the offset through which a storage replica has dropped rows because shards hold them.
+	Regrouped uint64 `json:"regrouped,omitempty"`
 	// Corrupt is store.Status.Corrupt.
 	Corrupt []store.Range `json:"corrupt,omitempty"`
 }
@@ -94,15 +97,26 @@ var (
 	Storage = newKind("storage")
 )
 
-// Serve donates the segments of the stores that find returns.
-func (k Kind) Serve(t *transport.Transport, find func(cluster.PartitionID) (*store.Store, error)) {
+// getFrontier returns the frontier of partition in layouts, which is nil for a spill.
+func getFrontier(layouts layout.View, partition cluster.PartitionID) uint64 {
+	if layouts == nil {
+		return 0
+	}
+	return layouts.Layout().GetFrontier(partition)
+}
+
+// Serve donates the segments of the stores that find returns. layouts is nil for spills.
+func (k Kind) Serve(t *transport.Transport, layouts layout.View, find func(cluster.PartitionID) (*store.Store, error)) {
 	k.describe.Handle(t, func(_ context.Context, _ cluster.NodeID, request *describeRequest) (*Description, error) {
 		source, err := find(request.Partition)
 		if err != nil {
 			return nil, err
 		}
 		sourceStatus := source.Status()
-		return &Description{Start: sourceStatus.Start, Through: sourceStatus.Through, Floor: source.Floor(), Corrupt: sourceStatus.Corrupt}, nil
+		return &Description{
+			Start: sourceStatus.Start, Through: sourceStatus.Through, Floor: source.Floor(), Corrupt: sourceStatus.Corrupt,
+			Regrouped: min(sourceStatus.Start, getFrontier(layouts, request.Partition)),
+		}, nil
 	})
 	k.merge.Handle(t, func(ctx context.Context, _ cluster.NodeID, request *mergeRequest) (*store.Range, error) {
 		source, err := find(request.Partition)
@@ -132,6 +146,8 @@ type Donor struct {
 	Partition cluster.PartitionID
 	// Limiter, if set, limits the bytes per second. Its burst is LimiterBurstBytes.
 	Limiter *rate.Limiter
+	// Layouts is that of the receiving node. A storage replica needs it to adopt the start of the donor.
+	Layouts layout.View
 }
 
 // LimiterBurstBytes is the largest read from a donor with a Limiter.
@@ -217,6 +233,15 @@ func (d Donor) Describe(ctx context.Context) (*Description, error) {
 	return d.Kind.describe.Call(ctx, d.Transport, transport.To(d.Node), &describeRequest{Partition: d.Partition})
 }
 
+// adoptStart drops the offsets of destination through offset, which d has dropped according to description.
+// It fails until the local layout has the round that took them: readers would take them for expired (I11).
+func (d Donor) adoptStart(destination *store.Store, description *Description, offset uint64) error {
+	if frontier := getFrontier(d.Layouts, d.Partition); frontier < description.Regrouped {
+		return fmt.Errorf("node %s has regrouped partition %d through offset %d, the local layout only through %d", d.Node, d.Partition, description.Regrouped, frontier)
+	}
+	return destination.DropThrough(offset)
+}
+
 // Follow makes one step towards the content of d, a store of the same kind as
 // destination: it skips what d has dropped and copies at most one segment. Offsets through
 // maxSkippedOffset that are corrupt on d become a gap, which the Repairer of destination fills.
@@ -227,7 +252,7 @@ func (d Donor) Follow(ctx context.Context, destination *store.Store, minimum wat
 		return nil, err
 	}
 	if description.Start > destination.Status().Through {
-		if err := destination.DropThrough(description.Start); err != nil {
+		if err := d.adoptStart(destination, description, description.Start); err != nil {
 			return nil, err
 		}
 	}

@@ -212,7 +212,7 @@ func (d *draft) extendPlacement(offered *cluster.Map) {
 	}
 	for index, late := range offered.Partitions[:min(adoption.PartitionCount, len(offered.Partitions))] {
 		// After a recovery on one side, the same offsets can hold other records.
-		if current := &partitions[index]; current.LogRecoverySeed == late.LogRecoverySeed && slices.Equal(current.MayBeLostAfter, late.MayBeLostAfter) && current.LostThrough == late.LostThrough {
+		if current := &partitions[index]; current.LogRecoverySeed == late.LogRecoverySeed && slices.Equal(current.MayBeLostAfter, late.MayBeLostAfter) && current.GetLastLostOffset() == late.GetLastLostOffset() {
 			current.Log, current.Storage = mergeReplicas(current.Log, late.Log), mergeReplicas(current.Storage, late.Storage)
 		}
 	}

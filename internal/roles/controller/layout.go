@@ -119,9 +119,13 @@ func (l *leadership) advanceDroppedRound(clusterMap *cluster.Map, current *layou
 }
 
 // planLayout adds the next step of the layout to d.
-func (l *leadership) planLayout(d *draft, input catalog.Input) {
+func (l *leadership) planLayout(d *draft, conditions placement.Input, input catalog.Input) {
 	if d.Header.Adoption.MustSkipLayoutNumbers {
-		d.Layout, d.Header.Adoption.MustSkipLayoutNumbers = catalog.SkipNumbers(input.Layout, l.skipLostNumbers), false
+		var err error
+		if d.Layout, err = l.planSalvage(conditions, input); d.Layout == nil && err == nil {
+			d.Layout, d.Header.Adoption.MustSkipLayoutNumbers = catalog.SkipNumbers(input.Layout, l.skipLostNumbers), false
+		}
+		l.noteSalvageDelay(err)
 		return
 	}
 	getExportPin := func() catalog.LinkPin {

@@ -49,6 +49,7 @@ type leadership struct {
 	// No spill or storage replica has a row of droppedRound. The replicas are compared with awaitedLayout next.
 	droppedRound  layout.Round
 	awaitedLayout *layout.Layout
+	salvage       salvageState
 }
 
 // runLeadership serves as the leader until ctx ends.
@@ -73,6 +74,7 @@ func (s *Service) runLeadership(ctx context.Context) {
 	workers.Go(func() { l.commitJoins(ctx) })
 	l.runPlanner(ctx, term)
 	workers.Wait()
+	l.salvage.worker.Wait()
 }
 
 // initializeHeader generates the ID and the key of a new cluster. Otherwise it
@@ -127,7 +129,7 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 			layoutInput := l.buildLayoutInput(d.base, input)
 			permitWipes(d, layoutInput)
 			l.advanceDroppedRound(input.Map, &layoutInput.Layout.Layout, input.Replicas)
-			l.planLayout(d, layoutInput)
+			l.planLayout(d, input, layoutInput)
 			if len(input.Map.Partitions) > 0 {
 				d.setPlan(placement.PlanStep(input))
 				return nil

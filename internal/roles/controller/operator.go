@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -155,6 +156,7 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 		return nil, err
 	}
 	recovery := &client.Recovery{Partition: uint32(request.Partition)}
+	var salvageErr error
 	err := l.update(ctx, func(d *draft) error {
 		previous, err := listRecoveries(l.group)
 		if err != nil {
@@ -170,15 +172,19 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 		input := l.buildInput(d.base)
 		var shardLosses []catalog.ShardLoss
 		d.Layout, shardLosses = catalog.RecoverShards(l.buildLayoutInput(d.base, input))
-		if d.Layout != nil && d.Header.Adoption.MustSkipLayoutNumbers {
-			return errLayoutNotCurrent
-		}
 		// Shards hold records of every partition, so the request for any partition covers them.
 		plan, loss, err := placement.RecoverPartition(input, request.Partition)
+		if err != nil && (d.Layout == nil || !errors.Is(err, placement.ErrNothingToRecover)) {
+			return err
+		}
+		if salvageErr = nil; d.Header.Adoption.MustSkipLayoutNumbers {
+			if d.Layout, salvageErr = nil, l.newSalvageError(); loss.IsLogReformed() {
+				d.setPlan(placement.AbandonFailedLogs(input, request.Partition))
+			}
+			return nil
+		}
 		if err == nil {
 			d.setPlan(plan)
-		} else if d.Layout == nil || !errors.Is(err, placement.ErrNothingToRecover) {
-			return err
 		}
 		var descriptions []string
 		if loss.Seed != 0 {
@@ -191,8 +197,8 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 				"all idempotency records and drop counts of the partition are lost, so a retry of an earlier batch is stored again", loss.MayBeLostAfter))
 		}
 		if loss.LostThrough != 0 {
-			recovery.LostAfter, recovery.LostThrough = d.base.layout.GetFrontier(request.Partition), &loss.LostThrough
-			descriptions = append(descriptions, fmt.Sprintf("no storage replica survives; the records above offset %d and through offset %d are lost", recovery.LostAfter, loss.LostThrough))
+			recovery.LostAfter, recovery.LostThrough = loss.LostAfter, &loss.LostThrough
+			descriptions = append(descriptions, fmt.Sprintf("no complete storage replica survives; the records above offset %d and through offset %d are lost", recovery.LostAfter, loss.LostThrough))
 		}
 		if len(loss.Damage) > 0 {
 			ranges, description := describeDamage(loss.Damage)
@@ -207,7 +213,7 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 		d.AuditEvent = &audit.Event{Action: audit.ActionRecover, Caller: request.Caller, Target: fmt.Sprint(request.Partition), Details: map[string]string{"loss": recovery.Description}}
 		return nil
 	})
-	if err != nil {
+	if err = cmp.Or(err, salvageErr); err != nil {
 		return nil, err
 	}
 	l.env.Logger.Warn("recovered a partition", "partition", request.Partition, "loss", recovery.Description)

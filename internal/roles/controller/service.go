@@ -66,10 +66,11 @@ type Config struct {
 
 // Service is the controller on one node. Its methods are safe for concurrent use.
 type Service struct {
-	env     platform.Env
-	config  Config
-	group   *control.Group
-	localID cluster.NodeID
+	env       platform.Env
+	config    Config
+	group     *control.Group
+	transport *transport.Transport
+	localID   cluster.NodeID
 	// ledger may be nil.
 	ledger Ledger
 
@@ -89,7 +90,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
 	config.Clock = cmp.Or(config.Clock, clusterclock.New(0))
 	config.Layout.CopyCount = cmp.Or(config.Layout.CopyCount, placement.StorageReplicaCount)
-	s := &Service{env: env, config: config, group: group, localID: t.LocalID(), updateSemaphore: platform.NewSemaphore(1)}
+	s := &Service{env: env, config: config, group: group, transport: t, localID: t.LocalID(), updateSemaphore: platform.NewSemaphore(1)}
 	s.state.Store(newEmptyState())
 	s.completed.Store(&watermark.Stamp{})
 	s.changeCommand = control.RegisterCommand(group, "controller.change", s.applyChange)

@@ -118,7 +118,7 @@ func (f *Finder) GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bo
 		arrival = max(arrival, f.Clock.GetUptime()-f.Retention)
 	}
 	isRecovered := func(placement cluster.Partition) bool {
-		return placement.LogRecoveryCount > 0 || placement.LostThrough > 0 || len(placement.AcceptedDamage) > 0
+		return placement.LogRecoveryCount > 0 || placement.GetLastLostOffset() > 0 || len(placement.AcceptedDamage) > 0
 	}
 	return arrival, arrival > 0 || slices.ContainsFunc(f.View.Map().Partitions, isRecovered)
 }

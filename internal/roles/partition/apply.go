@@ -65,6 +65,10 @@ func (r *replica) Apply(entries []multiraft.Entry) {
 func (r *replica) applyEntry(index uint64, decoded *entry) {
 	offset := r.state.Offset
 	r.applyDrops(decoded.drops)
+	// The storage replicas that a durable offset from before a recovery speaks of may be lost too (I4).
+	if partitionrpc.GetRecoveryCount(decoded.update.Durable) < r.recoveryCount {
+		decoded.update.Durable = 0
+	}
 	switch decoded.kind {
 	case kindBatch:
 		if decoded.isDeduplicated {
@@ -72,7 +76,7 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 			r.recordOutcome(decoded.outcome)
 		}
 		if decoded.isStored {
-			r.state.Durable = max(r.state.Durable, offset)
+			r.state.Durable, r.strippedThrough = max(r.state.Durable, offset), offset
 		}
 		if decoded.hasContent() || decoded.isStored {
 			if r.uncut == nil {
@@ -110,7 +114,7 @@ func (r *replica) applyCut(index uint64, decoded *entry) {
 		}
 		r.state.Offset = partitionrpc.ComputeOffset(recoveryCount, index)
 	} else if r.uncut != nil && r.uncut.isStored {
-		r.state.Durable = max(r.state.Durable, r.state.Offset) // Storage takes whole ranges.
+		r.state.Durable, r.strippedThrough = max(r.state.Durable, r.state.Offset), r.state.Offset // Storage takes whole ranges.
 	}
 	if r.uncut != nil {
 		r.state.CutOffset = r.state.Offset

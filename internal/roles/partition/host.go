@@ -13,7 +13,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -107,7 +106,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 		List:       func(partition *cluster.Partition) []cluster.Replica { return partition.Log },
 		Open:       h.openReplica,
 		Destroy:    func(epoch cluster.Epoch) error { return idempotency.NewTable(database, epoch).Destroy() },
-		ReportSoon: config.ReportSoon, MustPostponeRemoval: awaitsSecondLog,
+		ReportSoon: config.ReportSoon, MustPostponeRemoval: (*cluster.Partition).HasOneRecoveredLog,
 	})
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
@@ -180,7 +179,7 @@ func (h *Host) registerMethods() {
 		}
 		return r.sendTable(request.Selection, destination)
 	})
-	transfer.Spill.Serve(h.Transport, func(partition cluster.PartitionID) (*store.Store, error) {
+	transfer.Spill.Serve(h.Transport, nil, func(partition cluster.PartitionID) (*store.Store, error) {
 		r, err := h.findReplica(partition)
 		if err != nil {
 			return nil, err
@@ -243,18 +242,4 @@ func (h *Host) HandOver(ctx context.Context) {
 	for _, r := range transferring {
 		_ = r.changed.WaitUntil(ctx, func() bool { return !r.group.Status().IsLeader })
 	}
-}
-
-// awaitsSecondLog reports whether partition has one active log after a recovery, and can get
-// a second without the nodes of the replaced survivors. Until then, those have its second copy (I4).
-func awaitsSecondLog(clusterMap *cluster.Map, partition *cluster.Partition) bool {
-	activeCount, isOccupied := 0, map[cluster.NodeID]bool{}
-	for _, replica := range partition.Log {
-		if isOccupied[replica.Node] = replica.State != cluster.ReplicaJoining; replica.State == cluster.ReplicaActive {
-			activeCount++
-		}
-	}
-	return partition.LogRecoveryCount > 0 && activeCount == 1 && slices.ContainsFunc(clusterMap.Nodes, func(node cluster.Node) bool {
-		return node.HasRole(cluster.RoleCollector) && !node.Decommissioned && !node.Quarantined && !isOccupied[node.ID]
-	})
 }

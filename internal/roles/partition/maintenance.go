@@ -41,7 +41,7 @@ func (r *replica) runMaintenance() {
 		}
 		r.mutex.Lock()
 		r.diskError = err
-		hasPendingWork := len(r.boundaries) > 0
+		hasPendingWork := len(r.boundaries) > 0 || r.mayBecomeSeed()
 		r.mutex.Unlock()
 
 		var poll <-chan time.Time
@@ -99,6 +99,10 @@ func (r *replica) countUnbuiltBytes() (byteCount int) {
 	return byteCount
 }
 
+// mayBecomeSeed reports whether the log has no leader. The replica then deletes no record: the storage
+// replicas may be lost with the other logs, and a recovery relies on the SeedStart that it has reported.
+func (r *replica) mayBecomeSeed() bool { return r.group.Status().Leader == 0 }
+
 // advanceSpill drops from the spill what storage holds, and adds the next range if it is due.
 func (r *replica) advanceSpill(copier *segmentCopier) (hasBuilt bool, err error) {
 	if err := r.spillSemaphore.Acquire(r.ctx); err != nil {
@@ -117,6 +121,9 @@ func (r *replica) advanceSpill(copier *segmentCopier) (hasBuilt bool, err error)
 	}
 	r.mutex.Unlock()
 
+	if durable > spillStatus.Start && r.mayBecomeSeed() {
+		return false, nil
+	}
 	// The empty spill of a follower is not updated, which saves it an fsync for each cut.
 	if durable > spillStatus.Start && (isLeader || urgency != spillNotDue || spillStatus.Start < spillStatus.Through) {
 		if err := r.spill.DropThrough(durable); err != nil {
@@ -157,7 +164,7 @@ func (r *replica) truncateLog() error {
 	for eligibleCount < len(r.boundaries) && r.boundaries[eligibleCount].state.CutOffset <= covered && r.boundaries[eligibleCount].index <= maxIndex {
 		eligibleCount++
 	}
-	if eligibleCount == 0 {
+	if eligibleCount == 0 || r.mayBecomeSeed() {
 		r.mutex.Unlock()
 		return nil
 	}

@@ -63,6 +63,8 @@ type replica struct {
 	state state
 	// checkpoint is the state that the log starts from. No byte of an earlier entry is on disk.
 	checkpoint state
+	// strippedThrough is the end of the last range that has a batch without its rows.
+	strippedThrough uint64
 	// boundaries lists the applied cuts after checkpoint.
 	boundaries []boundary
 	// uncut collects the batches after the last cut; it is nil while there are none.
@@ -145,7 +147,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		r.cancel()
 		return nil, errors.Join(err, spill.Close())
 	}
-	if err = r.checkSpill(); err == nil && initialVoters != nil {
+	if err = r.markLostSpill(); err == nil && initialVoters != nil {
 		err = table.MarkBootstrapped()
 	}
 	if err != nil {
@@ -168,14 +170,18 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	return r, nil
 }
 
-// checkSpill fails if the spill lacks records that the log has dropped for its sake (I4).
-func (r *replica) checkSpill() error {
+// markLostSpill marks the offsets as corrupt that the log has dropped for the sake of the spill, and
+// that the spill lacks (I4). A repair copies them, and the segments that remain stay in use.
+func (r *replica) markLostSpill() error {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if through := r.spill.Status().Through; r.checkpoint.CutOffset > max(through, r.checkpoint.Durable) {
-		return fmt.Errorf("the spill ends at offset %d, expected at least %d: its files are lost", through, r.checkpoint.CutOffset)
+	checkpoint := r.checkpoint
+	r.mutex.Unlock()
+	through := r.spill.Status().Through
+	if checkpoint.CutOffset <= max(through, checkpoint.Durable) {
+		return nil
 	}
-	return nil
+	r.logger.Error("files of the spill are lost", "through", through, "expected_through", checkpoint.CutOffset)
+	return errors.Join(r.spill.DropThrough(checkpoint.Durable), r.spill.SkipThrough(r.ctx, checkpoint.CutOffset))
 }
 
 func convertIDs[To, From ~uint64](ids []From) []To {
@@ -257,6 +263,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	raftStatus, spillStatus := r.group.Status(), r.spill.Status()
 	r.mutex.Lock()
 	current, failure := r.state, errors.Join(r.failure, raftStatus.Failure)
+	seedStart := max(r.checkpoint.Durable, r.strippedThrough, spillStatus.Start)
 	isTableUsable := r.isTableCompleteLocked() && !r.host.database.IsDamaged()
 	if r.leadership != nil {
 		report.Leaders = append(report.Leaders, r.describeLeadershipLocked(raftStatus))
@@ -266,7 +273,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 	replicaReport := cluster.ReplicaReport{
 		Partition: r.partition, Epoch: r.epoch, Through: current.Offset,
 		LastTerm: raftStatus.LastTerm, LastIndex: raftStatus.LastIndex, Voters: convertIDs[cluster.Epoch](raftStatus.Voters),
-		RecoveryCount: r.recoveryCount, SpillStart: max(current.Durable, spillStatus.Start), StoredBytes: spillStatus.StoredBytes,
+		RecoveryCount: r.recoveryCount, SpillStart: max(current.Durable, spillStatus.Start), SeedStart: seedStart, StoredBytes: spillStatus.StoredBytes,
 		NeedsPeer: !isTableUsable, UnreachableStorage: r.listUnreachableStorage(), DroppedThrough: spillStatus.Start,
 	}
 	// The empty spill of a follower is not updated.

@@ -13,10 +13,7 @@ func (p *planner) acceptDamage(partition *cluster.Partition, survivors []cluster
 	var reported []cluster.Damage
 	for _, replica := range survivors {
 		for _, damage := range p.Replicas[replica.Epoch].Damage {
-			mayHoldRows := func(other cluster.Replica) bool {
-				return other.Epoch != replica.Epoch && !slices.Contains(damage.Consulted, other.Epoch)
-			}
-			if !slices.ContainsFunc(survivors, mayHoldRows) {
+			if hasConsultedAll(damage, replica, survivors) {
 				reported = append(reported, damage)
 			}
 		}
@@ -32,6 +29,13 @@ func (p *planner) acceptDamage(partition *cluster.Partition, survivors []cluster
 	p.edit(partition)
 	partition.AcceptedDamage = ids
 	return accepted
+}
+
+// hasConsultedAll reports whether replica has found damage after reading every other of survivors.
+func hasConsultedAll(damage cluster.Damage, replica cluster.Replica, survivors []cluster.Replica) bool {
+	return !slices.ContainsFunc(survivors, func(other cluster.Replica) bool {
+		return other.Epoch != replica.Epoch && !slices.Contains(damage.Consulted, other.Epoch)
+	})
 }
 
 // SelectLeastDamage returns disjoint elements of reported, which it reorders, in offset order. Of the

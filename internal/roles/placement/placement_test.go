@@ -231,10 +231,16 @@ func TestRecoverPartition(t *testing.T) {
 	for _, replica := range append(slices.Clone(partition.Storage), partition.Log[0]) {
 		m.Replicas[replica.Epoch] = cluster.ReplicaReport{Failure: "corrupt"}
 	}
-	m.Replicas[partition.Log[1].Epoch] = cluster.ReplicaReport{LastTerm: 3, LastIndex: 80, Through: 78, SpillStart: 50}
-	m.Replicas[partition.Log[2].Epoch] = cluster.ReplicaReport{LastTerm: 2, LastIndex: 90, Through: 70, SpillStart: 40}
+	m.Replicas[partition.Log[1].Epoch] = cluster.ReplicaReport{LastTerm: 3, LastIndex: 80, Through: 78, SpillStart: 60, SeedStart: 50}
+	m.Replicas[partition.Log[2].Epoch] = cluster.ReplicaReport{LastTerm: 2, LastIndex: 90, Through: 70, SpillStart: 40, SeedStart: 40}
+	if _, _, err := RecoverPartition(m.Input, 0); !status.Is(err, status.Conflict) {
+		t.Fatalf("error = %v with storage replicas that may be repaired, expected a conflict", err)
+	}
+	for _, replica := range partition.Storage {
+		m.Replicas[replica.Epoch] = cluster.ReplicaReport{}
+	}
 	plan, loss, err := RecoverPartition(m.Input, 0)
-	if expected := (Loss{Seed: partition.Log[1].Node, MayBeLostAfter: 78, LostThrough: 50}); err != nil || !reflect.DeepEqual(loss, expected) {
+	if expected := (Loss{Seed: partition.Log[1].Node, MayBeLostAfter: 78, TailAfter: 80, LostThrough: 50}); err != nil || !reflect.DeepEqual(loss, expected) {
 		t.Fatalf("loss = %+v, %v, expected %+v", loss, err, expected)
 	}
 	recovered := plan.Partitions[0]

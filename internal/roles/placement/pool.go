@@ -107,6 +107,11 @@ func (p *planner) selectTarget(pool *pool, partition *cluster.Partition, others 
 	for _, replica := range replicas {
 		replicaBytes = max(replicaBytes, p.Replicas[replica.Epoch].StoredBytes)
 	}
+	occupying := replicas
+	// A replaced log stays until the second one is active, which may fit only beside it.
+	if pool.isLog() && partition.HasOneRecoveredLog() {
+		occupying = filter(replicas, func(replica cluster.Replica) bool { return replica.State != cluster.ReplicaDestroying })
+	}
 	allReplicas := slices.Concat(partition.Log, partition.Storage)
 	var target *cluster.Node
 	var lowestScore [4]int
@@ -123,7 +128,7 @@ func (p *planner) selectTarget(pool *pool, partition *cluster.Partition, others 
 			}
 			availableBytes := p.Nodes[node.ID].AvailableBytes
 			if (availableBytes > 0 && availableBytes < replicaBytes) || !accept(node.ID) ||
-				slices.ContainsFunc(replicas, func(replica cluster.Replica) bool { return replica.Node == node.ID }) {
+				slices.ContainsFunc(occupying, func(replica cluster.Replica) bool { return replica.Node == node.ID }) {
 				continue
 			}
 			score[3] = countIf(allReplicas, func(replica cluster.Replica) bool { return !p.sharePartition(node.ID, replica.Node) })

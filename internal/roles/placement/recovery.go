@@ -7,6 +7,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
 
 // ErrNothingToRecover is wrapped by the error for a partition whose replicas need no recovery.
@@ -20,12 +21,16 @@ type Loss struct {
 	IsLogLost bool
 	// MayBeLostAfter is the offset that Seed has applied or, with IsLogLost, that storage holds.
 	MayBeLostAfter uint64
-	// LostThrough is the offset through which the records above the frontier are gone, or 0 if a
-	// storage replica survives.
-	LostThrough uint64
+	// TailAfter is the last offset that Seed or a storage replica holds, if the log is re-formed.
+	TailAfter uint64
+	// The records in (LostAfter, LostThrough] are gone. LostThrough is 0 if the survivors hold every offset.
+	LostAfter, LostThrough uint64
 	// Damage lists the ranges with rows that are damaged in every copy.
 	Damage []cluster.Damage
 }
+
+// IsLogReformed reports whether the log starts again, from Seed or from nothing.
+func (l Loss) IsLogReformed() bool { return l.Seed != 0 || l.IsLogLost }
 
 // RecoverPartition re-forms a partition that has lost its log quorum or all its
 // storage replicas (I8), and gives up the rows that are damaged in every copy.
@@ -54,46 +59,129 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 		storageThrough = max(storageThrough, p.Replicas[replica.Epoch].Through)
 	}
 
-	var loss Loss
-	if _, hasLeader := p.Leaders[id]; !hasLeader && !needsSeed(partition) && countIf(filter(logSurvivors, p.canVote), p.isWorking) < LogReplicaCount {
-		seed, found := p.selectSeed(logSurvivors)
-		switch report := p.Replicas[seed.Epoch]; {
-		case !found && countIf(logSurvivors, p.isReported) < len(logSurvivors):
-			return Plan{}, Loss{}, status.Errorf(status.Conflict, "a new log replica of partition %d has not reported yet: try again", id)
-		case !found:
-			loss.IsLogLost, loss.MayBeLostAfter = true, p.findDurableOffset(partition, storageSurvivors)
-			p.reformLog(partition, 0, loss.MayBeLostAfter)
-			logSurvivors = nil
-		// A group that has a quorum is merely electing, and may commit more at any moment.
-		// A report from before the last recovery says nothing about the present group.
-		case report.RecoveryCount == partition.LogRecoveryCount && !hasQuorum(report.Voters, filter(logSurvivors, p.canVote)):
-			p.reformLog(partition, seed.Epoch, report.Through)
-			logSurvivors = []cluster.Replica{seed}
-			loss.Seed, loss.MayBeLostAfter = seed.Node, report.Through
-		}
+	loss, logStart, err := p.recoverLog(partition, logSurvivors, storageSurvivors)
+	if err != nil {
+		return Plan{}, Loss{}, err
 	}
-
-	// Whichever log replica leads must be able to serve the new storage replicas.
-	var logStart uint64
-	for _, replica := range logSurvivors {
-		logStart = max(logStart, p.Replicas[replica.Epoch].SpillStart)
+	loss.TailAfter = max(loss.TailAfter, storageThrough)
+	// The shards hold the salvaged records, so no replica may supply them again.
+	for _, salvage := range p.Layout.Salvages {
+		logStart = max(logStart, salvage.Lost[id].GapThrough)
 	}
-	if !slices.ContainsFunc(storageSurvivors, p.isComplete) && max(storageThrough, p.getStorageStart(partition)) < logStart {
-		p.edit(partition)
-		partition.LostThrough, loss.LostThrough = logStart, logStart
-		for index := range partition.Storage {
-			partition.Storage[index].State = cluster.ReplicaDestroying
+	isGapKnown := partition.GapThrough >= logStart && partition.GapAfter <= storageThrough
+	if max(storageThrough, p.getStorageStart(partition)) < logStart && !isGapKnown && !slices.ContainsFunc(storageSurvivors, p.isCaughtUp) {
+		// The next leader may commit a durable offset that no report shows yet.
+		if _, hasLeader := p.Leaders[id]; !hasLeader && !loss.IsLogReformed() {
+			return Plan{}, Loss{}, newElectingError(id)
 		}
+		if err := p.checkStorageExhausted(partition, storageSurvivors); err != nil {
+			return Plan{}, Loss{}, err
+		}
+		loss.LostAfter, loss.LostThrough = p.reformStorage(partition, storageThrough, logStart), logStart
 	}
 	survivors := filter(slices.Concat(partition.Log, partition.Storage), func(replica cluster.Replica) bool { return isMember(replica) && isSurvivor(replica) })
 	loss.Damage = p.acceptDamage(partition, survivors)
 	if !p.isChanged[id] && slices.ContainsFunc(survivors, p.isCorrupt) {
-		return Plan{}, Loss{}, status.Errorf(status.Conflict, "partition %d is still repairing a corrupt segment from its other copies: try again if it stays corrupt", id)
+		return Plan{}, Loss{}, newRepairingError(id)
 	}
 	if !p.isChanged[id] {
 		return Plan{}, Loss{}, fmt.Errorf("partition %d needs no recovery: %w", id, ErrNothingToRecover)
 	}
 	return p.buildPlan(), loss, nil
+}
+
+// recoverLog re-forms the log of partition if it has no quorum. It returns the offset after
+// which the log can supply the storage replicas, whichever of its replicas leads.
+func (p *planner) recoverLog(partition *cluster.Partition, survivors, storageSurvivors []cluster.Replica) (loss Loss, logStart uint64, err error) {
+	for _, replica := range survivors {
+		logStart = max(logStart, p.Replicas[replica.Epoch].SpillStart)
+	}
+	if _, hasLeader := p.Leaders[partition.ID]; hasLeader || needsSeed(partition) || countIf(filter(survivors, p.canVote), p.isWorking) >= LogReplicaCount {
+		return loss, logStart, nil
+	}
+	// The survivors that the last recovery has replaced keep their files until its seed has a second replica.
+	replaced := filter(partition.Log, func(replica cluster.Replica) bool {
+		return partition.HasOneRecoveredLog() && replica.State == cluster.ReplicaDestroying && !p.isFailed(replica) && !p.Replicas[replica.Epoch].Destroyed
+	})
+	seed, found := p.selectSeed(survivors)
+	switch report := p.Replicas[seed.Epoch]; {
+	case !found && countIf(survivors, p.isReported) < len(survivors):
+		return loss, 0, status.Errorf(status.Conflict, "a new log replica of partition %d has not reported yet: try again", partition.ID)
+	case !found && countIf(replaced, p.isReported) < len(replaced):
+		return loss, 0, status.Errorf(status.Conflict, "a replaced log replica of partition %d may be its last copy: start its node, or attest that its disk is destroyed", partition.ID)
+	case !found && len(replaced) > 0:
+		// After a restart, a replaced replica reports no index and the offset 0.
+		if seed, found = p.selectSeed(replaced); !found {
+			seed = replaced[0]
+		}
+		// If seed has lost its files, it must fail instead of starting an empty log.
+		partition.InitialVoters = []cluster.Epoch{partition.LogRecoverySeed}
+	case !found:
+		loss.IsLogLost, loss.MayBeLostAfter = true, p.findDurableOffset(partition, storageSurvivors)
+		p.reformLog(partition, 0, loss.MayBeLostAfter)
+		return loss, 0, nil
+	// A group that has a quorum is merely electing, and may commit more at any moment.
+	// A report from before the last recovery says nothing about the present group.
+	case report.RecoveryCount != partition.LogRecoveryCount || hasQuorum(report.Voters, filter(survivors, p.canVote)):
+		return loss, logStart, nil
+	// The other survivors are about to stop, and may have the segment intact.
+	case report.IsCorrupt && len(survivors) > 1 && !slices.ContainsFunc(report.Damage, func(damage cluster.Damage) bool { return hasConsultedAll(damage, seed, survivors) }):
+		return loss, 0, newRepairingError(partition.ID)
+	}
+	report := p.Replicas[seed.Epoch]
+	p.reformLog(partition, seed.Epoch, report.Through)
+	return Loss{Seed: seed.Node, MayBeLostAfter: report.Through, TailAfter: partitionrpc.ComputeOffset(report.RecoveryCount, report.LastIndex)}, report.SeedStart, nil
+}
+
+func newElectingError(id cluster.PartitionID) error {
+	return status.Errorf(status.Conflict, "the log of partition %d has a quorum, but no leader yet: try again", id)
+}
+
+func newRepairingError(id cluster.PartitionID) error {
+	return status.Errorf(status.Conflict, "partition %d is still repairing a corrupt segment from its other copies: try again if it stays corrupt", id)
+}
+
+// isCaughtUp reports whether the storage replica is complete, and its leader has lately confirmed that.
+func (i Input) isCaughtUp(replica cluster.Replica) bool {
+	return i.isComplete(replica) && i.Replicas[replica.Epoch].CaughtUp
+}
+
+// checkStorageExhausted fails if a storage replica of partition may hold more records than survivors have reported.
+func (p *planner) checkStorageExhausted(partition *cluster.Partition, survivors []cluster.Replica) error {
+	// The report of a replica that follows a leader can be older than that of the leader.
+	if _, hasLeader := p.Leaders[partition.ID]; hasLeader && slices.ContainsFunc(survivors, p.isComplete) || countIf(survivors, p.isReported) < len(survivors) {
+		return status.Errorf(status.Conflict, "a storage replica of partition %d has not compared its records with the log yet: try again", partition.ID)
+	}
+	return p.checkStorageOpen(partition)
+}
+
+// checkStorageOpen fails if a storage replica of partition cannot be opened. Its segments may be intact.
+func (i Input) checkStorageOpen(partition *cluster.Partition) error {
+	for _, replica := range filter(partition.Storage, isMember) {
+		if failure := i.Replicas[replica.Epoch].Failure; failure != "" {
+			return status.Errorf(status.Conflict, "the storage replica of partition %d on node %s may have the last copy of records, but cannot be opened (%s): repair it, or delete its directory to give them up",
+				partition.ID, i.Map.FindNode(replica.Node).Name, failure)
+		}
+	}
+	return nil
+}
+
+// reformStorage gives up the offsets through logStart that the storage replicas, which end
+// at storageThrough, lack. It returns the offset after which those start.
+func (p *planner) reformStorage(partition *cluster.Partition, storageThrough, logStart uint64) (lostAfter uint64) {
+	p.edit(partition)
+	hasRecords := storageThrough > p.getStorageStart(partition)
+	for index, replica := range partition.Storage {
+		if !hasRecords || p.isFailed(replica) {
+			partition.Storage[index].State = cluster.ReplicaDestroying
+		}
+	}
+	if hasRecords {
+		partition.GapAfter, partition.GapThrough = storageThrough, logStart
+		return storageThrough
+	}
+	partition.LostThrough = logStart
+	return p.Layout.GetFrontier(partition.ID)
 }
 
 // getStorageStart returns the offset after which a new storage replica of partition starts.

@@ -79,7 +79,7 @@ type readOffset struct {
 type partitionHistory struct{ recoveryCount, lostThrough uint64 }
 
 func getHistory(partition *cluster.Partition) partitionHistory {
-	return partitionHistory{partition.LogRecoveryCount, partition.LostThrough}
+	return partitionHistory{partition.LogRecoveryCount, partition.GetLastLostOffset()}
 }
 
 // NewEngine returns the Engine of a node and registers its second-tier handler.

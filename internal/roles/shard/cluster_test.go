@@ -155,7 +155,7 @@ func (c *testCluster) closeWindow() {
 func (c *testCluster) generateRows(kind layout.ShardKind, round layout.Round) (rows []record.Row) {
 	random := rand.New(rand.NewPCG(uint64(round), 1))
 	for ordinal := range uint32(40) {
-		row := record.Row{Signal: record.Traces, Time: 1 + uint64(ordinal), Position: record.Position{Offset: 1_000_000 + uint64(round), Ordinal: ordinal}}
+		row := record.Row{Signal: record.Traces, Time: 1 + uint64(ordinal), Position: record.Position{Partition: ordinal % 2, Offset: 1_000_000 + uint64(round), Ordinal: ordinal}}
 		binary.BigEndian.PutUint64(row.TraceID[:], random.Uint64())
 		if kind == layout.LinkShard {
 			row.Signal = record.Links

@@ -24,6 +24,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/catalog"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -93,6 +94,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 		h.addShardLocked(id)
 	}
 	h.serveDonations()
+	catalog.SalvageMethod.Handle(config.Transport, h.salvageRuns)
 	h.registerMetrics(env.Metrics)
 	h.workers.Go(func() { h.followLayout(ctx) })
 	h.workers.Go(func() { layout.FollowAfterGrace(ctx, config.Layouts, h.allowMerges) })
@@ -195,13 +197,17 @@ func (h *Host) waitForLayout(ctx context.Context, isSufficient func(*layout.Layo
 func (h *Host) getAssignedChain(id layout.ShardID) (store.Shard, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	assigned := h.findAssignment(h.config.Layouts.Layout(), id)
+	current := h.config.Layouts.Layout()
+	assigned := h.findAssignment(current, id)
 	if !assigned.isListed() {
 		return store.Shard{}, status.Errorf(status.StaleLayout, "node %s does not hold shard %v", h.config.View.LocalID(), id)
 	}
-	chain := h.addShardLocked(id).chain
-	chain.SetCommitted(assigned.getRounds(), assigned.role == roleJoining)
-	return chain, nil
+	held := h.addShardLocked(id)
+	if salvage := held.findDueSalvage(current); salvage != nil {
+		return store.Shard{}, status.Errorf(status.Unavailable, "shard %v has not filtered its run of round %d yet", id, salvage.Round)
+	}
+	held.chain.SetCommitted(assigned.getRounds(), assigned.role == roleJoining)
+	return held.chain, nil
 }
 
 // addShardLocked returns the state of shard id, which it creates if the node has none.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
@@ -33,10 +34,11 @@ const (
 	jobCopyMerged
 	jobMerge
 	jobFilter
+	jobSalvage
 )
 
 func (k jobKind) String() string {
-	return [...]string{"none", "remove", "release", "repair", "drop attempt", "copy merged", "merge", "filter"}[k]
+	return [...]string{"none", "remove", "release", "repair", "drop attempt", "copy merged", "merge", "filter", "salvage"}[k]
 }
 
 type job struct {
@@ -46,6 +48,7 @@ type job struct {
 	inputs store.Range
 	// failedAttempt is the round of the run to drop.
 	failedAttempt uint64
+	salvage       *layout.Salvage
 	earliestTime  time.Time
 }
 
@@ -55,6 +58,8 @@ func (j job) isMerge() bool { return j.kind == jobMerge || j.kind == jobFilter }
 type heldShard struct {
 	id    layout.ShardID
 	chain store.Shard
+	// isSalvaged is set once jobSalvage has succeeded.
+	isSalvaged atomic.Bool
 
 	// Host.mutex guards these fields.
 	job            job
@@ -84,8 +89,8 @@ type heldShard struct {
 // A running job does that when it ends.
 func (h *Host) planLocked(held *heldShard) {
 	current := h.config.Layouts.Layout()
-	next := job{assignment: h.findAssignment(current, held.id)}
-	if next.role >= roleUnlisted {
+	next := job{assignment: h.findAssignment(current, held.id), salvage: held.findDueSalvage(current)}
+	if next.role >= roleUnlisted && next.salvage == nil {
 		held.chain.SetCommitted(next.getRounds(), next.role != roleHolder)
 	}
 	if held.isRunning {
@@ -99,6 +104,8 @@ func (h *Host) planLocked(held *heldShard) {
 	case next.role == roleUnknown:
 	case next.role == roleObsolete:
 		next.kind = jobRemove
+	case next.salvage != nil:
+		next.kind = jobSalvage
 	case next.role == roleUnlisted:
 		next.kind = jobRelease
 	case len(corrupt) > 0:
@@ -192,6 +199,10 @@ func (h *Host) runJob(ctx context.Context, held *heldShard, started job) error {
 		return h.repairShard(ctx, held, started.assignment)
 	case jobDropAttempt:
 		return held.chain.DropAttempt(ctx, started.failedAttempt)
+	case jobSalvage:
+		_, err := salvageRun(ctx, held, started.salvage)
+		held.isSalvaged.Store(err == nil)
+		return err
 	case jobCopyMerged:
 		return h.copyMerged(ctx, held, started)
 	}

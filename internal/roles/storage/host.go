@@ -73,7 +73,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 		return nil, err
 	}
 	partitionrpc.ServeProbes(config.Transport)
-	transfer.Storage.Serve(config.Transport, func(partition cluster.PartitionID) (*store.Store, error) {
+	transfer.Storage.Serve(config.Transport, config.Layouts, func(partition cluster.PartitionID) (*store.Store, error) {
 		r, err := h.findReplica(partition)
 		if err != nil {
 			return nil, err

@@ -81,7 +81,7 @@ func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Re
 	}
 	r.repairer = &transfer.Repairer{
 		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Storage, Partition: r.partition, Epoch: r.epoch,
-		Store: segments, Limiter: h.RebuildLimiter, GetRecoveryCount: partitionrpc.GetRecoveryCount,
+		Store: segments, Limiter: h.RebuildLimiter, Layouts: h.Layouts, GetRecoveryCount: partitionrpc.GetRecoveryCount,
 	}
 	r.workers.Go(func() { r.runPull(ctx) })
 	r.workers.Go(func() { r.followFrontier(ctx) })
@@ -168,7 +168,7 @@ func (r *replica) raisePassed(stamp watermark.Stamp) {
 }
 
 // listPeers returns the active replicas and, if crossesRecovery, then the joining ones. A joining replica
-// may have copied records that the recovered log lacks, and discovery reads one copy for all.
+// may have copied records that the log or the other replicas have lost, and discovery reads one copy for all.
 func (r *replica) listPeers(crossesRecovery bool) []transfer.Donor {
 	replicas := r.host.View.Map().FindPartition(r.partition).Storage
 	peers := transfer.Storage.ListDonors(r.host.Transport, r.partition, replicas)
@@ -178,7 +178,7 @@ func (r *replica) listPeers(crossesRecovery bool) []transfer.Donor {
 		}
 	}
 	for index := range peers {
-		peers[index].Limiter = r.host.RebuildLimiter
+		peers[index].Limiter, peers[index].Layouts = r.host.RebuildLimiter, r.host.Layouts
 	}
 	return peers
 }
@@ -224,10 +224,12 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 	placement := r.host.View.Map().FindPartition(r.partition)
 	// A replica copies neither lost rows nor those that the shards hold.
 	start := max(placement.LostThrough, r.host.Layouts.Layout().GetFrontier(r.partition))
+	dropped := placement.LostThrough
 	if r.store.Status().Through < start {
-		if err := r.store.DropThrough(start); err != nil {
-			return replicaset.ClassifyError(err), err
-		}
+		dropped = start
+	}
+	if err := r.store.DropThrough(dropped); err != nil {
+		return replicaset.ClassifyError(err), err
 	}
 	through, polledAt := r.store.Status().Through, time.Now()
 	leader, spill, err := r.pollLeader(ctx, through)
@@ -248,6 +250,9 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 		// A peer holds what the spill has dropped, and may hold what a log recovery has lost.
 		// The offsets show a recovery even while the map of this node does not.
 		crossesRecovery := partitionrpc.GetRecoveryCount(through) < partitionrpc.GetRecoveryCount(spill.Through)
+		if through < placement.GapThrough {
+			return replicaset.CauseLagging, r.crossGap(ctx, placement)
+		}
 		if spill.Start > through || crossesRecovery {
 			err = r.copyFromPeer(ctx, r.listPeers(crossesRecovery), spill.Start > through)
 		}
@@ -264,6 +269,21 @@ func (r *replica) pull(ctx context.Context) (cause string, err error) {
 		_ = platform.Sleep(ctx, minRetryDelay)
 	}
 	return replicaset.CauseLagging, err
+}
+
+// crossGap copies a segment from a peer, or else appends an empty one for the offsets that a recovery has given up.
+func (r *replica) crossGap(ctx context.Context, placement *cluster.Partition) error {
+	through := r.store.Status().Through
+	if err := r.copyFromPeer(ctx, r.listPeers(true), through < placement.GapAfter); err != nil || r.store.Status().Through > through {
+		return err
+	}
+	snapshot, arrival := r.store.Snapshot(), r.host.Clock.Now()
+	// Rounds expect arrivals to rise with the offsets.
+	if parts := snapshot.ListParts(snapshot.Start()); len(parts) > 0 {
+		arrival = time.Unix(0, int64(parts[len(parts)-1].Arrival))
+	}
+	snapshot.Release()
+	return r.store.Build(ctx, nil, store.Range{After: through, Through: placement.GapThrough}, watermark.Stamp{}, arrival)
 }
 
 // canTakeSegment reports whether the disk has space for a further segment. A round frees its input only

@@ -20,9 +20,8 @@ const (
 	verificationFileName = "verification"
 	// distrustNameFormat names an empty file. The segments through its number may be partly patched.
 	distrustNameFormat = "distrust-%d"
-	// gapNameFormat names an empty file. Offsets after its number were skipped, which the
-	// segments alone would not show if the state file were damaged.
-	gapNameFormat = "gap-%d"
+	// obsoleteGapPrefix starts the names of empty files that earlier releases wrote.
+	obsoleteGapPrefix = "gap-"
 	// segmentNameFormat holds After, Through and the SegmentID. The name of a shard and chainSeparator precede it.
 	segmentNameFormat = "%020d-%020d-%010d" + segment.FileSuffix
 	chainSeparator    = "_"

@@ -19,7 +19,7 @@ import (
 
 // OpenSet opens or creates the set of shards in directory.
 func (m *Manager) OpenSet(directory string, options SetOptions) (*Set, error) {
-	s, _, err := m.loadSet(directory, options)
+	s, err := m.loadSet(directory, options)
 	if err != nil {
 		return nil, err
 	}
@@ -30,8 +30,6 @@ func (m *Manager) OpenSet(directory string, options SetOptions) (*Set, error) {
 type directoryListing struct {
 	// entries is sorted by After.
 	entries []*entry
-	// gapStarts holds the number of each file with gapNameFormat.
-	gapStarts []uint64
 	// The segments through corruptThrough may be partly patched.
 	corruptThrough SegmentID
 	runNumbers     []uint64
@@ -41,7 +39,7 @@ type directoryListing struct {
 
 // loadSet returns a set that runs no task yet. It completes an interrupted scrub,
 // removes orphans and reads only the header of each segment.
-func (m *Manager) loadSet(directory string, options SetOptions) (*Set, *directoryListing, error) {
+func (m *Manager) loadSet(directory string, options SetOptions) (*Set, error) {
 	s := &Set{
 		manager: m, env: m.env, directory: directory, isDiskLow: options.IsDiskLow, closed: make(chan struct{}),
 		commitSlot: semaphore.NewWeighted(1), garbageSlot: semaphore.NewWeighted(1), scrubSlot: semaphore.NewWeighted(1),
@@ -56,7 +54,7 @@ func (m *Manager) loadSet(directory string, options SetOptions) (*Set, *director
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	files, err := s.listDirectory()
 	if err == nil {
-		err = errors.Join(s.loadState(files), s.replayRedoLog(files))
+		err = errors.Join(s.loadState(), s.replayRedoLog(files))
 	}
 	if err == nil {
 		err = s.loadChains(files)
@@ -65,9 +63,9 @@ func (m *Manager) loadSet(directory string, options SetOptions) (*Set, *director
 		err = s.loadRuns(files)
 	}
 	if err != nil {
-		return nil, nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), s.Close())
+		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), s.Close())
 	}
-	return s, files, nil
+	return s, nil
 }
 
 // listDirectory creates the directory if it is missing, and removes the temporary files.
@@ -92,14 +90,12 @@ func (s *Set) listDirectory() (*directoryListing, error) {
 			e := &entry{id: parsed.id, chain: s.getChainLocked(parsed.chain), offsets: parsed.offsets}
 			s.mutex.Unlock()
 			files.entries, s.lastID = append(files.entries, e), max(s.lastID, e.id)
-		} else if strings.HasSuffix(name, platform.TemporarySuffix) {
+		} else if strings.HasSuffix(name, platform.TemporarySuffix) || strings.HasPrefix(name, obsoleteGapPrefix) {
 			if err := s.removeFile(s.joinPath(name)); err != nil {
 				return nil, err
 			}
 		} else if _, err := fmt.Sscanf(name, distrustNameFormat, &number); err == nil {
 			files.corruptThrough, s.lastID = max(files.corruptThrough, SegmentID(number)), max(s.lastID, SegmentID(number))
-		} else if _, err := fmt.Sscanf(name, gapNameFormat, &number); err == nil {
-			files.gapStarts = append(files.gapStarts, number)
 		} else if _, err := fmt.Sscanf(name, runNameFormat, &number); err == nil {
 			files.runNumbers = append(files.runNumbers, number)
 		}
@@ -108,25 +104,23 @@ func (s *Set) listDirectory() (*directoryListing, error) {
 	return files, nil
 }
 
-func (s *Set) loadState(files *directoryListing) error {
+// loadState reads the state file. Without an intact one the start is 0: the names of the segments
+// cannot tell dropped offsets from lost ones, so the offsets before the first count as corrupt.
+func (s *Set) loadState() error {
 	data, err := platform.ReadFile(s.env.FS, s.joinPath(stateFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
 	if err == nil {
 		s.state, err = decodeState(data)
 	}
-	if !errors.Is(err, errDamaged) {
+	if s.isStateStored = err == nil; !errors.Is(err, errDamaged) && !errors.Is(err, fs.ErrNotExist) {
 		s.lastID = max(s.lastID, s.state.LastID)
 		return err
 	}
-	// The segments prove everything but the start, and sweeps restore their stamps.
-	s.env.Logger.Error("store state is damaged; deriving it from the segments", "directory", s.directory)
-	// This consumer has acknowledged each link entry that has expired.
-	s.state.LastID, s.state.Stamp.Sequence = s.lastID, s.manager.tombstones.View().ExpiredLinkSequence()
-	if len(files.entries) > 0 && files.entries[0].chain.name == "" {
-		first := files.entries[0].offsets.After
-		s.state.Start, s.state.Through = slices.Min(append(slices.Clone(files.gapStarts), first)), first
+	if errors.Is(err, errDamaged) {
+		s.env.Logger.Error("store state is damaged; deriving it from the segments", "directory", s.directory)
+	}
+	// This consumer has acknowledged each link entry that has expired, and sweeps restore the rest of the stamps.
+	if s.lastID > 0 {
+		s.state.LastID, s.state.Stamp.Sequence = s.lastID, s.manager.tombstones.View().ExpiredLinkSequence()
 	}
 	return nil
 }

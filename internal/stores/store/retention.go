@@ -2,8 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 )
 
@@ -38,12 +36,6 @@ func (s *Store) commitBounds(ctx context.Context, start, through uint64) error {
 	}
 	defer s.commitSlot.Release(1)
 	start = max(start, s.state.Start)
-	if end := max(start, s.Status().Through); through > end {
-		s.gapStarts = append(s.gapStarts, end)
-		if err := s.writeFile(fmt.Sprintf(gapNameFormat, end), nil); err != nil {
-			return err
-		}
-	}
 	if err := s.writeState(start, through); err != nil {
 		return err
 	}
@@ -54,30 +46,12 @@ func (s *Store) commitBounds(ctx context.Context, start, through uint64) error {
 	return nil
 }
 
-// runRetention drops the expired segments and the obsolete gap files.
-func (s *Store) runRetention(ctx context.Context) (time.Duration, error) {
+// runRetention drops the expired segments.
+func (s *Store) runRetention(context.Context) (time.Duration, error) {
 	s.mutex.Lock()
 	expiredThrough, delay := s.findExpiredLocked()
 	s.mutex.Unlock()
-	return delay, errors.Join(s.DropThrough(expiredThrough), s.removeGapFiles(ctx))
-}
-
-// removeGapFiles removes the files with gapNameFormat once no offsets are corrupt.
-func (s *Store) removeGapFiles(ctx context.Context) error {
-	if err := s.commitSlot.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.commitSlot.Release(1)
-	if len(s.gapStarts) == 0 || len(s.Status().Corrupt) > 0 {
-		return nil
-	}
-	for _, start := range s.gapStarts {
-		if err := s.removeFile(s.joinPath(fmt.Sprintf(gapNameFormat, start))); err != nil {
-			return err
-		}
-	}
-	s.gapStarts = nil
-	return s.syncDirectory()
+	return delay, s.DropThrough(expiredThrough)
 }
 
 // findExpiredLocked returns the end of the prefix of the chain that has expired,

@@ -196,7 +196,8 @@ func TestDamagedStateFileDoesNotHideSkippedOffsets(t *testing.T) {
 	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.SkipThrough(t.Context(), 4))
 		require.NoError(t, buildRows(f.Store, nil, 6, watermark.Stamp{}))
-		for _, expected := range [][]Range{{{Through: 4}}, nil} {
+		for range 2 {
+			expected := []Range{{Through: 4}}
 			require.NoError(t, f.Close())
 			damageFile(t, f.fs, f.joinPath(stateFileName), 8)
 			f.Store = openStore(t, f.fs, f.ledger, Config{}, Options{})

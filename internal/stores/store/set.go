@@ -63,10 +63,11 @@ type Set struct {
 	changed, wakeup platform.Notifier
 	closed          chan struct{}
 
-	// commitSlot serializes the additions to the directory, and guards lastID and state.
-	commitSlot *semaphore.Weighted
-	lastID     SegmentID
-	state      state
+	// commitSlot serializes the additions to the directory, and guards lastID, state and isStateStored.
+	commitSlot    *semaphore.Weighted
+	lastID        SegmentID
+	state         state
+	isStateStored bool
 	// garbageSlot serializes the removals, so that no commit waits for them.
 	garbageSlot *semaphore.Weighted
 	// scrubSlot is held while patches are planned or applied, and guards pendingRedo. Its next

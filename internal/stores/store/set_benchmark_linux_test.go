@@ -91,7 +91,7 @@ func BenchmarkLargeSet(b *testing.B) {
 func BenchmarkLocator(b *testing.B) {
 	l, rows, builder := newLedger(b), newSource(b, workload.Config{Seed: 1, Profile: workload.Profile(*benchmarkProfile)}), segment.NewBuilder()
 	// The set runs no task.
-	set, _, err := NewManager(platform.NewSystemEnv(), l.set, Config{MinLocatorSegmentCount: 1}).loadSet(b.TempDir(), SetOptions{})
+	set, err := NewManager(platform.NewSystemEnv(), l.set, Config{MinLocatorSegmentCount: 1}).loadSet(b.TempDir(), SetOptions{})
 	require.NoError(b, err)
 	defer set.Close()
 	var cpuTimes [locator.KindCount]time.Duration

@@ -136,6 +136,28 @@ func (c Shard) DropAttempt(ctx context.Context, lastFailed uint64) error {
 	})
 }
 
+// FilterAttempt keeps only the rows that isRetained accepts in the run of the attempt
+// round. The error is status.NotFound if the shard has no intact run of it.
+func (c Shard) FilterAttempt(ctx context.Context, round uint64, isRetained func(*record.Row) bool) error {
+	ctx, end, err := c.set.beginOperation(ctx)
+	if err != nil {
+		return err
+	}
+	defer end()
+	var inputs []*entry
+	c.set.mutex.Lock()
+	if run := c.attempt; run != nil && run.offsets.Through == round && !run.isCorrupt {
+		inputs = append(inputs, run)
+	}
+	pinLocked(inputs)
+	c.set.mutex.Unlock()
+	defer c.set.unpin(inputs)
+	if len(inputs) == 0 {
+		return status.Errorf(status.NotFound, "shard %s has no intact run of round %d", c.name, round)
+	}
+	return c.rewriteRows(ctx, inputs, operationMerge, inputs[0].file.Header().Metadata, isRetained)
+}
+
 // Remove takes the shard out of its set. Its files count toward the watermark, and are
 // scrubbed for their readers, until they are removed in the background. Later writes fail.
 func (c Shard) Remove(ctx context.Context) error {

@@ -56,7 +56,7 @@ func (s *Set) writeState(start, through uint64) error {
 	if err != nil {
 		return err
 	}
-	s.state = next
+	s.state, s.isStateStored = next, true
 	s.mutex.Lock()
 	s.storedSequence = storedSequence
 	s.mutex.Unlock()
@@ -91,10 +91,11 @@ func (s *Set) recordStamp(ctx context.Context) error {
 }
 
 // storeDraftStamps writes the state file if drafts, whose IDs are assigned, have passed a link entry that
-// their headers lack. It returns the sequence that a restart would find for them. The caller holds commitSlot.
+// their headers lack, or if there is none: an old copy of the directory must not look like one that has
+// lost that file. It returns the sequence that a restart would find for them. The caller holds commitSlot.
 func (s *Set) storeDraftStamps(drafts []*draft) (sequence uint64, err error) {
 	sequence = math.MaxUint64
-	isNeeded := false
+	isNeeded := !s.isStateStored
 	s.mutex.Lock()
 	for _, d := range drafts {
 		stored := d.file.Header().Stamp.Sequence

@@ -47,9 +47,6 @@ type Store struct {
 	*Chain
 	options Options
 
-	// gapStarts holds the number of each file with gapNameFormat. Set.commitSlot guards it.
-	gapStarts []uint64
-
 	// Set.mutex guards the fields below.
 	// slowMergeRowCount is the size of the last merge that was abandoned, at slowMergeTime.
 	slowMergeRowCount int64
@@ -59,12 +56,12 @@ type Store struct {
 // Open opens or creates the store in directory.
 func (m *Manager) Open(directory string, options Options) (*Store, error) {
 	options.DefersMerges = options.DefersMerges || options.Spill
-	set, listing, err := m.loadSet(directory, SetOptions{Floor: options.Floor, IsDiskLow: options.IsDiskLow})
+	set, err := m.loadSet(directory, SetOptions{Floor: options.Floor, IsDiskLow: options.IsDiskLow})
 	if err != nil {
 		return nil, err
 	}
 	set.partition = &options.Partition
-	s := &Store{Set: set, options: options, gapStarts: listing.gapStarts}
+	s := &Store{Set: set, options: options}
 	s.update(func() {
 		s.Chain = s.getChainLocked("")
 		s.start, s.through = s.state.Start, max(s.through, s.state.Through)

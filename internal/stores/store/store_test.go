@@ -377,16 +377,29 @@ func TestDamageIsReportedBlocksErasureAndIsRepaired(t *testing.T) {
 	}
 }
 
-func TestDamagedStateFileIsDerivedFromTheSegments(t *testing.T) {
-	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
-		f.append(3, 2)
-		require.NoError(t, f.DropThrough(2))
-		require.NoError(t, f.Close())
-		damageFile(t, f.fs, f.joinPath(stateFileName), 8)
-		if current := openStore(t, f.fs, f.ledger, Config{}, Options{}).Status(); current.Start != 2 || current.Through != 6 || len(current.Corrupt) > 0 {
-			t.Fatalf("Status() = %+v, expected the intact offsets (2, 6]", current)
-		}
-	})
+func TestLostStateFileDoesNotHideALostSegment(t *testing.T) {
+	for _, isMissing := range []bool{false, true} {
+		runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+			f.append(3, 2)
+			f.ledger.addLinkEntry()
+			settle()
+			require.NoError(t, f.DropThrough(2))
+			require.NoError(t, f.Close())
+			f.ledger.expireLinks()
+			require.NoError(t, f.fs.Remove(listSegmentPaths(t, f.fs)[0]))
+			if damageFile(t, f.fs, f.joinPath(stateFileName), 8); isMissing {
+				require.NoError(t, f.fs.Remove(f.joinPath(stateFileName)))
+			}
+			reopened := openStore(t, f.fs, f.ledger, Config{}, Options{})
+			settle()
+			for _, start := range []uint64{0, 2} {
+				require.NoError(t, reopened.DropThrough(start))
+				if current := reopened.Status(); current.Through != 6 || !slices.Equal(current.Corrupt, []Range{{After: start, Through: 4}}) {
+					t.Fatalf("Status() = %+v, expected the corrupt offsets (%d, 4] and the intact ones (4, 6]", current, start)
+				}
+			}
+		})
+	}
 }
 
 func TestChooseChainResolvesInterruptedReplacements(t *testing.T) {

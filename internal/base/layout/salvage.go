@@ -1,0 +1,26 @@
+package layout
+
+import "github.com/torvik/tombline/internal/base/cluster"
+
+// Salvage reduces the runs of a round of lost controllers to the rows that no replica of their partition can supply.
+type Salvage struct {
+	Window WindowID `json:"window"`
+	// After is the committed round before Round.
+	After Round `json:"after"`
+	Round Round `json:"round"`
+	// Lost lacks the partitions that can supply every row.
+	Lost map[cluster.PartitionID]LostOffsets `json:"lost"`
+}
+
+// LostOffsets are those that a recovery of a partition gives up: (GapAfter, GapThrough], and all above TailAfter.
+type LostOffsets struct {
+	GapAfter   uint64 `json:"gap_after"`
+	GapThrough uint64 `json:"gap_through"`
+	TailAfter  uint64 `json:"tail_after"`
+}
+
+// IsLastCopy reports whether the row at offset of partition stays.
+func (s *Salvage) IsLastCopy(partition cluster.PartitionID, offset uint64) bool {
+	lost, isAffected := s.Lost[partition]
+	return isAffected && (lost.GapAfter < offset && offset <= lost.GapThrough || offset > lost.TailAfter)
+}
