@@ -61,7 +61,7 @@ func TestUpgradeErasesWhatTheFirstMatcherMissed(t *testing.T) {
 // spelling that it missed, "later" for the trace of another rider, and "kept" for a pooled rider and a service with the UID 1000.
 func TestUpgradeErasesWhatTheSecondMatcherKept(t *testing.T) {
 	t.Parallel()
-	const batchCount, linkedCount, namedCount, keptCount = 3, 3, 0, 2
+	const batchCount, linkedCount, namedCount, keptCount = 3, 3, 4, 2
 	directory, manifest := extractUpgradeArchive(t, "testdata/kept_links.tar.gz")
 	cluster := harness.StartCluster(t, harness.Options{PartitionCount: 1, Config: fixtureConfig, Directory: directory})
 	entry := cluster.Nodes[0]
@@ -73,16 +73,16 @@ func TestUpgradeErasesWhatTheSecondMatcherKept(t *testing.T) {
 			}
 		}
 	}
-	expectCounts("person", map[string]int{"root": 0})
+	expectCounts("person", map[string]int{"root": 0, "named": 0})
 	expectCounts("user.id", map[string]int{"1000": 0})
 	waitForBackfill(t, entry)
-	expectCounts("person", map[string]int{"root": 0, "linked": 0, "later": 1 + batchCount, "kept": batchCount * keptCount})
+	expectCounts("person", map[string]int{"root": 0, "named": 0, "linked": 0, "later": 1 + batchCount, "kept": batchCount * keptCount})
 	expectUpgradedErasure(t, cluster, manifest, linkedCount+namedCount)
 
 	for _, userID := range []string{"48213008", "1000"} {
 		waitUntilErased(t, entry, fileErasure(t, entry, userID))
 	}
-	expectCounts("person", map[string]int{"root": 0, "linked": 0, "later": 0, "kept": (batchCount + 1) * keptCount})
+	expectCounts("person", map[string]int{"root": 0, "named": 0, "linked": 0, "later": 0, "kept": (batchCount + 1) * keptCount})
 	versionAfterUpgrade := harness.Retry(t, entry.Client.GetRules).Version
 	cluster.KillAll()
 	cluster.RestartAll()

@@ -61,8 +61,10 @@ func (s *scanner) scanKeyValue(keyValue []byte) {
 		if hasProbedToken && s.exemptSince == 0 && isPlainID(text) && s.matcher.prefilter.findCandidate(text, 0) == len(text) {
 			break
 		}
-		if s.scanText(text); isMatched && endsInWrapper(text) {
-			s.scanAssignment(key, text)
+		if s.scanText(text); (isMatched || len(s.path) > 0) && mayBeWrapped(text) {
+			s.path = append(s.path, key)
+			s.scanAssignment(text)
+			s.path = s.path[:len(s.path)-1]
 		}
 	case record.ArrayValue, record.MapValue:
 		s.path = append(s.path, key)
@@ -72,11 +74,20 @@ func (s *scanner) scanKeyValue(keyValue []byte) {
 	s.exemptSince = outer
 }
 
-// scanAssignment reads an attribute whose value is wrapped, or is an object as text, like the text key=value.
-func (s *scanner) scanAssignment(key, value []byte) {
-	s.assignment = append(append(append(s.assignment[:0], key...), '='), value...)
+// scanAssignment reads a value that is wrapped, or is an object as text, like the text key=value. The key is s.path, joined by dots.
+func (s *scanner) scanAssignment(value []byte) {
+	first := len(s.path) - 1
+	for keyBytes := len(s.path[first]); first > 0 && keyBytes <= MaxPatternBytes; keyBytes += 1 + len(s.path[first]) {
+		first--
+	}
+	s.assignment = s.assignment[:0]
+	for _, key := range s.path[first:] {
+		// Only the end of a key can match. The extra byte tells whether a spelling starts inside a word.
+		s.assignment = append(append(s.assignment, key[max(len(key)-2*MaxPatternBytes, 0):]...), '.')
+	}
+	key := s.assignment[:len(s.assignment)-1]
 	s.matcher.forEachKeyMatch(key, len(key), func(spelling *pattern, _ keyMatch) {
-		s.selected = spelling
+		s.assignment, s.selected = append(append(s.assignment[:len(key)], '='), value...), spelling
 		s.scanLayers(s.assignment)
 	})
 	s.selected = nil
@@ -92,6 +103,15 @@ func isPlainID(text []byte) bool {
 	var w window
 	w.classify(text)
 	return bits.OnesCount64(w[setDigit]|w[setLetter]|w[setDash]) == len(text)
+}
+
+// mayBeWrapped is endsInWrapper that also accepts a wrapper or an object whose end a length limit has cut off.
+func mayBeWrapped(text []byte) bool {
+	offset := skipName(text, 0)
+	if getByte(text, offset) == '#' || getByte(text, offset) == '&' || hasPrefixAt(text, offset, " {") {
+		offset++ // #<User id: 7, &{ID:7 and User { id: 7
+	}
+	return hasClass(text, offset, classOpeningBracket) || endsInWrapper(text)
 }
 
 // endsInWrapper reports whether text ends in a bracket, a quote or a percent escape, as a wrapped value and an object do.
@@ -120,6 +140,8 @@ func (s *scanner) probeAttribute(key []byte, value record.Value) (hasProbedToken
 		switch isMatched = true; {
 		case match == matchWhole, match == matchPlural && value.Kind == record.ArrayValue:
 			s.probeValue(spelling, value, rankAttribute)
+		case match == matchPlural && value.Kind == record.StringValue:
+			s.probeList(spelling, value.Bytes())
 		case match == matchOwner && value.Kind != record.MapValue && value.Kind != record.ArrayValue:
 			s.probeValue(spelling, value, rankMention)
 		}
@@ -141,7 +163,9 @@ func (s *scanner) scanValue(value record.Value) {
 	case record.ArrayValue:
 		var previous record.Value
 		value.ForEachElement(func(element record.Value) bool {
-			s.scanValue(element)
+			if s.scanValue(element); len(s.path) > 0 && element.Kind == record.StringValue && mayBeWrapped(element.Bytes()) {
+				s.scanAssignment(element.Bytes())
+			}
 			s.probePair(previous, element, rankInText)
 			previous = element
 			return true
@@ -202,6 +226,17 @@ func (s *scanner) forEachPathSpelling(path [][]byte, key []byte, visit func(*pat
 	})
 }
 
+// probeList records the elements of list, the value of a plural key, if commas separate them. A single value may be a count.
+func (s *scanner) probeList(spelling *pattern, list []byte) {
+	if bytes.IndexByte(list, ',') < 0 || mayBeWrapped(list) {
+		return
+	}
+	for element := range bytes.SplitSeq(list, []byte(",")) {
+		element = bytes.TrimSpace(element)
+		s.probe(spelling, element, limitRank(rankAttribute, element, SyntaxUnquoted))
+	}
+}
+
 // probeValue records value, each element of it, or what it wraps, as a value of spelling.
 func (s *scanner) probeValue(spelling *pattern, value record.Value, valueRank rank) {
 	switch value.Kind {
@@ -209,20 +244,30 @@ func (s *scanner) probeValue(spelling *pattern, value record.Value, valueRank ra
 		if valueRank == rankInText {
 			// In an array the element after a key may be the next name of a list of columns.
 			valueRank = limitRank(valueRank, bytes.TrimSpace(value.Bytes()), SyntaxUnquoted)
+		} else if endsInWrapper(value.Bytes()) && !bytes.Contains(value.Bytes(), []byte("%")) {
+			valueRank = max(valueRank, rankUncertain) // The ID is more likely within the wrapper.
 		}
 		s.probe(spelling, value.Bytes(), valueRank)
 	case record.BoolValue, record.IntValue, record.DoubleValue:
 		s.converted = appendScalarText(s.converted[:0], value)
-		s.probe(spelling, s.converted, valueRank)
+		if s.probe(spelling, s.converted, valueRank); value.Kind == record.DoubleValue {
+			s.converted = appendDisplayedDouble(s.converted[:0], value.Double())
+			s.probe(spelling, s.converted, valueRank)
+		}
 	case record.ArrayValue:
 		value.ForEachElement(func(element record.Value) bool {
 			s.probeValue(spelling, element, valueRank)
 			return true
 		})
 	case record.MapValue:
+		var long splitInteger
 		record.ForEachAttribute(value.Bytes(), func(label []byte, field record.Value) bool {
 			if isValueLabel(label) {
 				s.probeValue(spelling, field, valueRank)
+			} else if field.Kind == record.IntValue || field.Kind == record.DoubleValue {
+				if s.converted = appendScalarText(s.converted[:0], field); long.addField(label, s.converted) {
+					s.probeSplitInteger(spelling, long, valueRank)
+				}
 			}
 			return true
 		})

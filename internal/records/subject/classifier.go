@@ -32,7 +32,7 @@ const (
 	SyntaxQuoted
 	// SyntaxUnquoted is any other value in a text, or an element that may be the name of a column.
 	SyntaxUnquoted
-	// SyntaxArgument is the argument of a function, a subscript, the width of a type or a flag.
+	// SyntaxArgument is the argument of a function, a subscript, the width of a type, a flag or a word of a sentence.
 	SyntaxArgument
 )
 
@@ -72,7 +72,9 @@ func ClassifyValue(value []byte, syntax ValueSyntax) ValueClass {
 	switch {
 	case isPlaceholder(value):
 		return ClassNone
-	case syntax == SyntaxWhole || isEmailAddress(value):
+	case syntax == SyntaxWhole:
+		return ClassCertain
+	case isEmailAddress(value) && bytes.LastIndexByte(value, '.') > bytes.IndexByte(value, '@'):
 		return ClassCertain
 	}
 	// In t0.owner only the part after the qualifier tells an ID from a name.
@@ -86,7 +88,7 @@ func ClassifyValue(value []byte, syntax ValueSyntax) ValueClass {
 		return ClassCertain
 	case isExpression:
 		return ClassNone
-	case isName && (!hasDigit || isNumberedName(name)), !bytes.ContainsAny(value, "0123456789"), syntax == SyntaxArgument && isIndex(value):
+	case !hasDigit && !isDigit(value[0]), isName && isNumberedName(name), isAddressOrQuantity(value), syntax == SyntaxArgument && isIndex(value):
 		return ClassUncertain
 	}
 	return ClassCertain
@@ -142,6 +144,16 @@ func isNumberedName(name []byte) bool {
 		return false
 	}
 	return len(number) == 1 && (variableStems.contains(stem) || bytes.IndexByte(stem, '_') > 0) || isScalarType(stem) && (len(stem) > 1 || typeWidths.contains(number))
+}
+
+// isAddressOrQuantity reports whether value is a pointer, the default text of a Java object, or a short number with a word, such as 30s or 2fa.
+func isAddressOrQuantity(value []byte) bool {
+	const maxPointerBytes = len("0x") + 16
+	if class, hash, isFound := bytes.Cut(value, []byte("@")); isFound {
+		return isUpper(getByte(class, bytes.LastIndexByte(class, '.')+1)) && decodeHex(hash, len(hash)) != -1
+	}
+	end := skipDigits(value, 0)
+	return hasPrefixAt(value, 0, "0x") && len(value) <= maxPointerBytes || isIndex(value[:end]) && end < len(value) && len(value) < minTokenLength && !bytes.ContainsAny(value[end:], "0123456789")
 }
 
 // isSentence reports whether a word after a space of value is in lower case, unlike those of a person's name.

@@ -45,11 +45,14 @@ func TestClassOfANamedValue(t *testing.T) {
 			[]entry{{"user.id", int64(0)}}, []entry{{"has_user_id", true}}, []any{"user_id", "trip_id"},
 			"ON trips.user_id = users.id", "ON t.user_id = t0.user_id", "ON t1_0.user_id=u1_0.id", "query Trips($userId: ID!) { trips(userId: $userId) }",
 			"load(user_id=user_id)", "userId = req.params.userId", `user_id = row["user_id"]`, "UserId={UserId}", "?user_id=REDACTED", "user_id: bigint", "user_id=<redacted>",
+			"/users/:userId/2fa", "/users/{userId:int}/trips", "/users/{userId:length(8)}", "{user_id:[0-9]+}", "^users/(?P<user_id>[0-9]{8})/$", "/<int:user_id>/48213007", "FindByUserId(Int64 userId)",
 		},
 		subject.ClassUncertain: {
 			"user_id=ada", "ON t.user_id = t0.owner", "user_id: must not be empty", `{"user_id": ["must have at least 8 characters"]}`, `{"orderBy":{"userId":"asc"}}`,
 			`{"sort":{"user_id":1}}`, "user_id = int(sys.argv[2])", `user_id = claims["sub"]`, "user_id: VARCHAR(36)", "user_id: int64", "userId=arg0", "WHERE user_id > 5000",
 			"user_id BETWEEN 100 AND 200", []any{"user_id", "fare"}, []any{"user_id", "address_line1"}, `{"loc":["user_id"],"msg":"a","input":"abc"}`,
+			"HSET trip:5 user_id [1 other arguments]", "FindByUserID(0xc000123456, {0x1, 0x2})", "{UserID:0xc000123456}", "userId=com.torvik.Id@1b6d3586", "find_by_user_id/1",
+			"user_id=index-4f3a.js", "user_id: 30s", []entry{{"user.id", "Optional[null]"}},
 		},
 		subject.ClassCertain: {
 			[]entry{{"user.id", "ada"}}, []entry{{"user.id", int64(1)}}, []entry{{"user.name", "ada lovelace"}}, []any{"user_id", "r-2"}, []any{"user_id", int64(7)},
@@ -61,6 +64,30 @@ func TestClassOfANamedValue(t *testing.T) {
 			if actual := classifyBody(matcher, body); actual != expected {
 				t.Errorf("%q names a value of class %d, expected %d", body, actual, expected)
 			}
+		}
+	}
+}
+
+func TestAttributeMatchesLikeItsText(t *testing.T) {
+	const value, header = "48213007", "http.request.header.x-user-id"
+	matcher := newMatcher(t)
+	for expected, bodies := range map[bool][][]entry{
+		true: {
+			{{"user", `{"id":48213007,"home":"Storgata 1, Os`}}, {{"user_ids", "[48213007, 7100, 71"}}, {{"user_ids", "7100, 48213007"}}, {{"user.id", []any{"Optional[48213007]"}}},
+			{{"user", []entry{{"id", "Optional[48213007]"}}}}, {{header, []any{"Some(48213007)"}}}, {{header, []any{`"48213007"`}}}, {{"users", []any{"User(id=48213007)"}}},
+			{{"userId", []entry{{"low", int64(48213007)}, {"high", 0.0}}}},
+		},
+		false: {{{"user_ids", value}}, {{"user", `{"trip":{"id":48213007,"a`}}, {{"user", []entry{{"trip", "Optional[48213007]"}}}}, {{"trip.id", []any{"Some(48213007)"}}}},
+	} {
+		for _, body := range bodies {
+			if actual := matchesBody(t, matcher, "user.id", value, body); actual != expected {
+				t.Errorf("match of %s in %q = %t, expected %t", value, body, actual, expected)
+			}
+		}
+	}
+	for _, text := range []string{"1234567890123456768", "1234567890123456800"} {
+		if !matchesBody(t, matcher, "user.id", text, []entry{{"user.id", 1234567890123456789.0}}) {
+			t.Errorf("%s does not match the double that is exactly it or is displayed as it", text)
 		}
 	}
 }
@@ -94,7 +121,7 @@ func TestSystemAccountIsNoUser(t *testing.T) {
 		},
 		true: {
 			[]entry{{"log.user_id", "1000"}}, []entry{{"rpc.request.user.id", "1000"}}, []entry{{"process.user_id", "1000"}}, []entry{{"payment.process.user.id", "1000"}},
-			[]entry{{"process", []entry{{"user_id", "1000"}}}}, "process_user(id=1000)", "cannot process user id 1000", "/process/user/1000", "processUserId=1000",
+			[]entry{{"process", []entry{{"user_id", "1000"}}}}, "process_user(id=1000)", "cannot process user id 1000", "/process/user/1000", "processUserId=1000", `app.user": {"id": 1000}`,
 			`{"process":{"pid":7},"user":{"id":1000}}`, `{"process":{"trip":{"user":{"id":1000}}}}`, `{"process":"a","user":{"id":1000}}`,
 		},
 	} {

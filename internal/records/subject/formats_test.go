@@ -1,5 +1,7 @@
 package subject_test
 
+import "strings"
+
 // Each format has $V in place of a value.
 
 // keyedFormats have the key user.id near the value.
@@ -59,6 +61,14 @@ var keyedFormats = []string{
 	`<tr><th>fare</th><th>user_id</th></tr><tr><td>3</td><td>7</td></tr><tr><td>3</td><td class="a">$V</td></tr>`,
 	"INFO\n   fare   user_id\n0     3   $V", `<td>user_id</td><td>$V</td>`, `<dt>User ID</dt><dd>$V</dd>`, `<b>User ID:</b> $V`,
 	"city,user_id\n\"a,b\",7\nOslo,$V\n", " user_id | city\n---------+-----\n $V | Oslo\n(1 row)",
+	" user_id\n---------\n 7\n $V\n(2 rows)", "INFO\nuser_id\n7\n$V\n", "INFO\n| user_id | COUNT(*) |\n+---+---+\n| $V | 3 |", "INFO\ntrip,user_id,NOK/km\n1,$V,12",
+	"INFO\ntrip,user_id,pickup\n1,7,\"a \"\"b\"\"\nOslo\"\n2,$V,Bergen", "INFO\nname           user_id\nÅsa King Berg  $V", "INFO\nname  city  user_id\nada         $V",
+	// Long and formatted statements.
+	`INSERT INTO t (note, user_id) VALUES (N'a, b', '$V')`, "select\n    name\nfrom\n    users\nwhere\n    id='$V'", `FROM users u JOIN cards c ON c.owner = u.id WHERE u.id = '$V'`,
+	`FROM trips t JOIN users AS u ON u.id = '$V'`, `FROM users WHERE city IN (SELECT id FROM cities WHERE id = 7) AND id = '$V'`,
+	"UPDATE users SET " + strings.Repeat("a_column = 1, ", 50) + "a = 1 WHERE id = '$V'", strings.Repeat("UPDATE users SET a = 2 WHERE id = 7;\n", 30) + "UPDATE users SET a = 2 WHERE id = '$V';",
+	// Forms, and scripts without spaces.
+	`?q=user_id%3A$V+AND+a%3Ab`, `q=user_id+%3D+$V&a`, `?a=1&q=user_id:$V+AND+a`, "user_id=$V，下单", "user_id：$V。", "user_id=$V—done",
 	// Escapes.
 	`echo '{'"'"'user_id'"'"': '"'"'$V'"'"'}'`,
 	`{&quot;user_id&quot;: &quot;$V&quot;}`, `&amp;#34;user_id&amp;#34;&#x3A;$V`, `{\x22user_id\x22:\x22$V\x22}`, `"{""user"":{""id"":""$V""}}"`, `'user_id=''$V'''`, `user_id\=$V`, `%7B%22user_id%22%3A+%22$V%22%7D`,
@@ -78,6 +88,9 @@ var unrelatedFormats = []string{
 	"user_id\n  Field required [type=missing, input_value={'trip_id': $V}, input_type=dict]", "user_id\n  a\nfare\n  b [type=c, input_value=$V, input_type=int]",
 	`<tr><th>user_id</th><th>fare</th></tr><tr><td>7</td><td>$V</td></tr>`, `<tr><th>user_id</th></tr></table><table><tr><td>$V</td></tr>`,
 	`<tr><th>user_id</th><td>7</td></tr><tr><th>$V</th><td>3</td></tr>`, `<tr><th>user_id</th><th>fare</th></tr><tr><td colspan="2">$V</td></tr>`,
+	"INFO\nuser_id\n7\ntrip_id\n$V", "INFO\nname           user_id   fare\nAda King Berg            $V", "INFO\nuser_id,note\n7,\"a\n$V,b\"\n", `?q=user_id%3A$V%2B2+AND+a`,
+	`FROM users u JOIN trips t ON t.id = $V WHERE id = $V`, `FROM trips t JOIN users u ON t.id = $V`, `FROM users WHERE a IN (SELECT a FROM trips WHERE id = $V)`,
+	`{"user_id":{"low":$V,"high":1}}`, `{"user_id":{"low":$V}}`, "select 1 where user_id = $1; select 1 where fare = $1\nDETAIL:  parameters: $1 = '$V'",
 	`sent $V bytes`, `trip_id=$V`, `user_id=7 trip_id=$V`, `user_id=7 $V`, `user_id=7, $V bytes`, `$V user_id=7`, `user_id= bytes=$V`, `user_id="" bytes=$V`, `user_id=null count($V)`, `user_id=(none) $V`,
 	`user_id=7 [$V]`, `user_id=ada ($V)`, `missing user_id, $V retries left`, `invalid user_id in trip $V`, `invalid user_id Trip($V)`, `user_id_count=$V`, `user_ids=$V`, `superuser_id=$V`, `user_idle=$V`, `user.trip.id=$V`,
 	`count(user_id) = $V`, `len(user_id)=$V`, `role=user id=$V`, `{Role:user ID:$V}`, `GET /users id=$V`, `Unknown user. ID: $V`, `users: $V`, `active_users:$V|g`, `cpu.user=$V`, `superuser:$V`, `user_count=$V`,

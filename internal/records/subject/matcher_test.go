@@ -119,7 +119,11 @@ func TestDoubleEqualsItsText(t *testing.T) {
 	} {
 		value := wire.AppendScalar(nil, int(record.DoubleValue), wire.Fixed64, math.Float64bits(number))
 		actual := matcher.AppendSubjects(nil, &record.Row{Attributes: encodeAttribute("user.id", value)})
-		if !slices.Equal(actual, []record.SubjectDigest{digestSubject(t, matcher, "user.id", text)}) {
+		expected := []record.SubjectDigest{digestSubject(t, matcher, "user.id", text)}
+		if number == 1<<62 {
+			expected = append(expected, digestSubject(t, matcher, "user.id", "4611686018427388000")) // Queries show it so.
+		}
+		if !slices.Equal(actual, expected) {
 			t.Errorf("the double %v does not equal %q", number, text)
 		}
 	}

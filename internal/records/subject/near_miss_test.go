@@ -51,7 +51,13 @@ func TestTokenBoundaries(t *testing.T) {
 	}{
 		{"r-1000050", []string{"/a/$V.png", "rider.$V.trips", "to+$V+now", "--$V", "r-\x1b[1;36m1000050\x1b[0m", "r%2D1000050", "@$V"}, []string{"$V.2", "$V@a", "a-$V", "$V%30", "R-1000050", "é$V"}},
 		{"ada@example.com", []string{"mailto:$V?a", "ADA@EXAMPLE.COM", "ada%40example.com", "...$V"}, []string{"b.$V", "b+$V", "o'$V", "å$V", "$V.au", "$V-a.b"}},
-		{"o'brien@example.com", []string{"to <$V>"}, nil},
+		{
+			"ada@example.com", []string{"?body=sent+to+ada%40example.com", "b'$V,bo@example.org'", `b'$V\r\n'`, "/a/$V.json", "$V.csv.gz", "entry '$V-NO'", "$V_1.png", "LIKE'$V'"},
+			[]string{"?to=b+$V", "?to=b%2Bada%40example.com", "'o'$V'", "VALUES ('o''$V')", "$V.json.no", "$V.xn--p1ai"},
+		},
+		{"o'brien@example.com", []string{"to <$V>", "'$V'", "VALUES ('o''brien@example.com')"}, nil},
+		{"48213007", []string{`{"userId":{"low":$V,"high":0}}`, "userId: Long { high: 0, low: $V, unsigned: false }", "user_id=$V下单"}, []string{"user_id=$V·2", "user_id=$Vé"}},
+		{"8589934591", []string{`{"userId":{"low":-1,"high":1}}`}, nil},
 		{"7c9e6679-7425-40de-944b-e07fc1f90ae7", []string{"{7C9E6679-7425-40DE-944B-E07FC1F90AE7}", "topic user-$V-events"}, []string{"$V0", "0$V"}},
 		{"00000000-0000-4000-8000-000001000370", []string{"for $V"}, nil},
 		{"auth0|5f7c8ec7c33c", []string{"sub $V", "lock:$V:1"}, []string{"google|5f7c8ec7c33c"}},

@@ -28,7 +28,8 @@ func isSystemAccount(text []byte, offset int) bool {
 	case previous == '/':
 		return hasFoldedPrefixAt(text, offset-len("/run/"), "/run/user/")
 	case separator == '"':
-		return isAccountObject(text, findKeyStart(text, offset), offset)
+		keyStart := findKeyStart(text, offset)
+		return getByte(text, keyStart-1) == '"' && isAccountObject(text, keyStart, offset)
 	case separator != '.' && separator != '_', !hasPrefixAt(text, end+1, "id") && !hasPrefixAt(text, end+1, "name"):
 		return false
 	}

@@ -31,7 +31,9 @@ func (s *scanner) startReader(l *layer, source *pattern) reader {
 // readKey reads the values of the key in [start, end).
 func (r reader) readKey(start, end int) {
 	text, before := r.text, getByte(r.text, findKeyStart(r.text, start)-1)
-	r.isInForm = before == '?' || before == '&'
+	if r.isInForm = before == '?' || before == '&'; isRouteParameter(text, findKeyStart(text, start)) {
+		r.rank = rankMention
+	}
 	if text[end] == pickleMemoize {
 		r.readPickle(end, nil)
 	}
@@ -47,6 +49,9 @@ func (r reader) readKey(start, end int) {
 	valueStart, isLoose := r.skipOperator(skipKeyWrapper(text, start, skipIndex(text, end), before))
 	if (valueStart < 0 || isLoose) && (r.readLabeledPair(start, end) || r.readTuple(start, end) || r.readLeftOperand(start, end)) {
 		valueStart = -1
+	}
+	if isLoose && valueStart >= 0 || text[end] == '(' {
+		r.syntax = SyntaxArgument
 	}
 	if valueStart < 0 && isOpeningBracket(text[end]) {
 		r.readGroup(end, text[end] != '(')
@@ -99,6 +104,24 @@ var (
 	// wordOperators are those of SQL, OData and prose.
 	wordOperators = wordSet{"in", "not", "is", "was", "eq", "equals", "like", "ilike", "between"}
 )
+
+// routeParameterPrefixes precede the name of a parameter in the template of a route, whose constraint or next element follows it.
+var routeParameterPrefixes = [...]string{"/:", "/{", "/{*", "/<", "/[", "/$", "/*", "(?<", "(?p<"}
+
+// isRouteParameter reports whether the key at start is a parameter, as in /users/:userId/2fa and /users/{userId:length(8)}.
+func isRouteParameter(text []byte, start int) bool {
+	// Flask has a converter before the name, as in /<int:user_id>.
+	if getByte(text, start-1) == ':' && isLetter(getByte(text, start-2)) {
+		start = findKeyStart(text, start-1)
+		return hasFoldedPrefixAt(text, start-len("/<"), "/<")
+	}
+	for _, prefix := range routeParameterPrefixes {
+		if hasFoldedPrefixAt(text, start-len(prefix), prefix) {
+			return true
+		}
+	}
+	return false
+}
 
 // isRangeOperator reports whether operator, with the text around it, compares a key with a bound that may be nobody's ID.
 func isRangeOperator(operator []byte) bool {
@@ -220,9 +243,13 @@ func (r reader) skipQuoted(offset int) int {
 }
 
 // skipString returns the offset after the string of any length that starts at
-// offset, or after that byte if none does. The apostrophe of O'Brien starts none.
+// offset, or after that byte if none does. The apostrophe of O'Brien starts none, unlike that of N'Oslo'.
 func (r reader) skipString(offset int) int {
-	if !hasClass(r.text, offset, classQuote) || isAlphanumeric(getByte(r.text, offset-1)) {
+	if !hasClass(r.text, offset, classQuote) {
+		return offset + 1
+	}
+	hasPrefix := isAlphanumeric(getByte(r.text, offset-1))
+	if hasPrefix && (r.text[offset] != '\'' || !followsStringPrefix(r.text, offset)) {
 		return offset + 1
 	}
 	end := findClosingQuote(r.layer, offset, max(r.lookahead.getRemainingBytes(), 0))
@@ -230,7 +257,9 @@ func (r reader) skipString(offset int) int {
 		r.consumeLookahead(len(r.text) - offset)
 		return offset + 1
 	}
-	r.consumeLookahead(end - offset)
+	if r.consumeLookahead(end - offset); hasPrefix && isAlphanumeric(getByte(r.text, end+1)) {
+		return offset + 1
+	}
 	return end + 1
 }
 

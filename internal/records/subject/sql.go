@@ -128,22 +128,24 @@ var (
 	// tableKeywords precede the table that an unqualified column belongs to.
 	tableKeywords = wordSet{"from", "update"}
 	// otherTableKeywords bring another table into a statement.
-	otherTableKeywords = wordSet{"join", "from", "select", "using", "update"}
+	otherTableKeywords = wordSet{"join", "from", "using"}
 	// conditionKeywords precede a condition.
 	conditionKeywords = wordSet{"where", "and", "or"}
 )
 
 // findKeywordBefore returns the word before the table name, with its schema and its quotes, that includes offset.
 func findKeywordBefore(text []byte, offset int) []byte {
-	windowStart := max(offset-MaxPatternBytes, 0)
-	end := windowStart + max(bytes.LastIndexByte(text[windowStart:offset], ' '), 0)
-	return text[findKeyStart(text, end):end]
+	window := text[max(offset-MaxPatternBytes, 0):offset]
+	window = bytes.TrimSpace(window[:max(bytes.LastIndexAny(window, " \t\n"), 0)])
+	return window[findKeyStart(window, len(window)):]
 }
 
 // readWhereClause finds the column with words in "FROM users u WHERE u.id = 7". The table name includes start, and offset is after it.
+// Once a statement has another table, only a column with the alias counts.
 func (r reader) readWhereClause(start, offset int, words []string) {
-	text := r.text
-	if !tableKeywords.contains(findKeywordBefore(text, start)) || !r.consumeLookahead(min(maxClauseBytes, len(text)-offset)) {
+	text, keyword := r.text, findKeywordBefore(r.text, start)
+	hasOtherTable := !tableKeywords.contains(keyword)
+	if hasOtherTable && !otherTableKeywords.contains(keyword) {
 		return
 	}
 	aliasStart := offset
@@ -154,28 +156,49 @@ func (r reader) readWhereClause(start, offset int, words []string) {
 		aliasStart++
 	}
 	alias := text[aliasStart:skipName(text, aliasStart)]
-	depth, isCondition := 0, false
-	for limit := min(len(text), offset+maxClauseBytes); offset < limit && text[offset] != ';' && depth >= 0; {
+	// Each "=" extends limit, but after nearLimit only a condition after "where" counts, because the text may be prose.
+	nearLimit := offset + maxClauseBytes
+	depth, isCondition, hasWhere := 0, false, false
+	for limit := nearLimit; offset < min(len(text), limit) && text[offset] != ';' && depth >= 0; {
 		end := skipName(text, offset)
+		if !r.consumeLookahead(max(end-offset, 1)) {
+			return
+		}
 		switch name := text[offset:end]; {
 		case text[offset] == '\'':
 			end = r.skipString(offset)
+			limit += end - offset
+		case text[offset] == '=':
+			limit = max(limit, offset+maxClauseBytes)
 		case text[offset] == '(':
 			depth++
 		case text[offset] == ')':
 			depth--
-		case otherTableKeywords.contains(name):
+		case statementVerbs.contains(name) && depth > 0:
+			end, depth, isCondition = r.skipGroupRest(end, '('), depth-1, false
+			limit += end - offset
+		case bytes.EqualFold(name, []byte("select")), bytes.EqualFold(name, []byte("update")), hasOtherTable && bytes.EqualFold(name, []byte("from")):
 			return
 		case len(name) > 0:
-			if qualifier, column, isQualified := bytes.Cut(name, []byte(".")); isCondition && bytes.Equal(name, alias) && getByte(text, end+1) == '.' && !isKeyByte(getByte(text, end+2)) {
-				r.readField(end+len(`"."`), words)
-			} else if isCondition && !isQualified {
-				r.readField(offset, words)
-			} else if isCondition && bytes.Equal(qualifier, alias) {
-				r.readField(end-len(column), words)
+			if isCondition && (hasWhere || offset < nearLimit || hasOtherTable) {
+				r.readCondition(offset, end, alias, hasOtherTable, words)
 			}
-			isCondition = conditionKeywords.contains(name)
+			hasOtherTable, hasWhere = hasOtherTable || otherTableKeywords.contains(name), hasWhere || bytes.EqualFold(name, []byte("where"))
+			isCondition = conditionKeywords.contains(name) || hasOtherTable && bytes.EqualFold(name, []byte("on"))
 		}
 		offset = max(end, offset+1)
+	}
+}
+
+// readCondition reads the condition whose first name is in [start, end), if that is the column with words of the table with alias.
+func (r reader) readCondition(start, end int, alias []byte, needsAlias bool, words []string) {
+	name := r.text[start:end]
+	switch qualifier, column, isQualified := bytes.Cut(name, []byte(".")); {
+	case bytes.Equal(name, alias) && getByte(r.text, end+1) == '.' && !isKeyByte(getByte(r.text, end+2)):
+		r.readField(end+len(`"."`), words)
+	case !isQualified && !needsAlias:
+		r.readField(start, words)
+	case isQualified && bytes.Equal(qualifier, alias):
+		r.readField(end-len(column), words)
 	}
 }

@@ -260,6 +260,9 @@ func (r reader) bindList(start int) int {
 	return p.listEnd
 }
 
+// serverParameterLabel precedes the parameters in the log of a PostgreSQL server, in lower case.
+const serverParameterLabel = "detail:  parameters: "
+
 // skipEarlierStatements restricts the list at listStart to the last statement, if the numbering restarts at $1 there.
 func (r reader) skipEarlierStatements(listStart int) {
 	p := &r.parameters
@@ -274,7 +277,15 @@ func (r reader) skipEarlierStatements(listStart int) {
 	}
 	if r.hasUndecodedEscape(start, end) {
 		p.named = nil // A later layer has the line ends and keywords.
-	} else if p.statementStart = findLastStatement(r.text[:end], start, offsets[0]); p.statementStart > 0 {
+		return
+	}
+	p.statementStart = findLastStatement(r.text[:end], start, offsets[0])
+	// A prepared statement of PostgreSQL has one command, and the server logs the parameters in the same entry.
+	isServerLog := hasFoldedPrefixAt(r.text, listStart-len(serverParameterLabel), serverParameterLabel)
+	if isServerLog {
+		p.statementStart = max(p.statementStart, findLastCommand(r.text[:end], offsets[0]))
+	}
+	if p.statementStart > 0 && !isServerLog {
 		p.skipped = append(p.skipped, skippedStatements{p.named, listStart})
 	}
 }

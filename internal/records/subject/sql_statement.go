@@ -58,6 +58,18 @@ func findLastStatement(text []byte, start, firstPlaceholder int) (statementStart
 	return statementStart
 }
 
+// findLastCommand returns the offset of the last of statementVerbs that follows a semicolon outside a literal, after the placeholder at start, or 0.
+func findLastCommand(text []byte, start int) (commandStart int) {
+	for offset, isQuoted := start, false; offset < len(text); offset++ {
+		if isQuoted = isQuoted != (text[offset] == '\''); !isQuoted && text[offset] == ';' {
+			if next := skipSpace(text, offset+1); statementVerbs.contains(text[next:skipName(text, next)]) {
+				commandStart = next
+			}
+		}
+	}
+	return commandStart
+}
+
 // hasStatementBoundary reports whether a line that starts in (start, end) has no indentation and does not continue the previous line.
 func hasStatementBoundary(text []byte, start, end int) bool {
 	text = text[:end]

@@ -1,6 +1,10 @@
 package subject
 
-import "bytes"
+import (
+	"bytes"
+	"regexp"
+	"unicode/utf8"
+)
 
 var cellSeparators = [...]string{",", "\t", ";", "|", "│"}
 
@@ -18,7 +22,7 @@ func (r reader) readTableColumn(start, end int) (hasRows bool) {
 	}
 	isInHeader := func(offset int) bool {
 		character := getByte(text, offset)
-		return (isKeyByte(character) || hasClass(text, offset, classNonASCII) || bytes.IndexByte([]byte(" \"(),\t;|"), character) >= 0) && r.consumeLookahead(1)
+		return (isKeyByte(character) || hasClass(text, offset, classNonASCII) || bytes.IndexByte([]byte(" \"(),\t;|*/%#?$+[]"), character) >= 0) && r.consumeLookahead(1)
 	}
 	lineStart, offset := start, end
 	for isInHeader(offset) {
@@ -43,10 +47,33 @@ func (r reader) readTableColumn(start, end int) (hasRows bool) {
 			return r.readCells(skipLine(text, offset), text[lineStart:offset], separator, bytes.Count(text[lineStart:start], []byte(separator)), separatorCount)
 		}
 	}
+	if name := trimCell(text[lineStart:offset]); skipName(name, 0) == len(name) {
+		r.readSingleColumn(skipLine(text, offset))
+		return false // The first cell of the next line is that of the key.
+	}
 	if header := text[lineStart:offset]; lineStart == 0 || text[lineStart-1] == '\n' {
 		return r.readAlignedCells(skipLine(text, offset), header, findKeyStart(text, start)-lineStart, nameEnd-lineStart)
 	}
 	return false
+}
+
+// readSingleColumn reads the lines from offset on until one is no single value with a digit or "@", such as the next name.
+func (r reader) readSingleColumn(offset int) {
+	for text := r.text; offset < len(text); offset = skipLine(text, offset) {
+		line := text[offset:skipLine(text, offset)]
+		// The table may also end a string.
+		value, _, _ := bytes.Cut(trimCell(line), []byte(`"`))
+		switch {
+		case !r.consumeLookahead(len(line)), isLineEnd(text, offset):
+			return
+		case len(bytes.Trim(value, "-=─")) == 0, missingValueWords.contains(value):
+			continue
+		case !isAlphanumeric(value[0]) || len(value) > MaxTextValueBytes || bytes.ContainsAny(value, " \t,;=") || !bytes.ContainsAny(value, "0123456789@"):
+			return
+		}
+		start := offset + len(line) - len(bytes.TrimLeft(line, "\" \r\n"))
+		r.probeShortest(start, start+len(value))
+	}
 }
 
 // minColumnGap is the number of spaces that tells the columns of a header from the words of a sentence.
@@ -66,7 +93,17 @@ func (r reader) readAlignedCells(offset int, header []byte, startColumn, endColu
 		// The table may also end a string.
 		lineEnd := skipLine(text, offset)
 		line, _, _ := bytes.Cut(bytes.TrimRight(text[offset:lineEnd], "\r\n"), []byte(`"`))
-		if wordCount := countWords(line); !r.consumeLookahead(lineEnd-offset) || wordCount != nameCount && wordCount != nameCount+1 || startColumn >= len(line) {
+		if !r.consumeLookahead(lineEnd - offset) {
+			return previousRow != nil
+		}
+		wordCount := countWords(line)
+		if cell, isRow := findAlignedCell(line, header, startColumn, endColumn); isRow && wordCount != nameCount {
+			if previousRow = line; cell.end-cell.start <= MaxTextValueBytes {
+				r.probeShortest(offset+cell.start, offset+cell.end)
+			}
+			continue
+		}
+		if wordCount != nameCount && wordCount != nameCount+1 || startColumn >= len(line) {
 			return previousRow != nil
 		}
 		if !bytes.Contains(line, []byte("  ")) && (!r.consumeLookahead(len(header)) || !isAlignedRow(line, header)) {
@@ -90,6 +127,32 @@ func (r reader) readAlignedCells(offset int, header []byte, startColumn, endColu
 		}
 	}
 	return previousRow != nil
+}
+
+// findAlignedCell returns the cell of line that starts at startColumn or ends at endColumn, or an empty one. Cells may be
+// missing or have single spaces. isRow is set if there are several, and each starts or ends where a name of header does.
+func findAlignedCell(line, header []byte, startColumn, endColumn int) (cell span, isRow bool) {
+	cellCount := 0
+	// Columns count characters, and header has the key in ASCII.
+	for offset, column := 0, 0; offset < len(line); {
+		if line[offset] == ' ' {
+			offset, column = offset+1, column+1
+			continue
+		}
+		content, _, _ := bytes.Cut(line[offset:], []byte("  "))
+		content = bytes.TrimRight(content, " ")
+		end := column + utf8.RuneCount(content)
+		if !isWordBoundary(header, column, column-1) && !isWordBoundary(header, end-1, end) {
+			return span{}, false
+		}
+		if column == startColumn || end == endColumn {
+			cell = span{offset, offset + len(content)}
+		} else if column < endColumn && end > startColumn {
+			return span{}, false
+		}
+		offset, column, cellCount = offset+len(content), end, cellCount+1
+	}
+	return cell, cellCount > 1
 }
 
 // isAlignedRow reports whether each name in header starts or ends at the same column as a word in line.
@@ -125,7 +188,7 @@ func (r reader) readCells(offset int, header []byte, separator string, columnInd
 	var previousRow []byte
 	splitCells := func(row []byte) [][]byte { return bytes.Split(row, []byte(separator)) }
 	for r.isLoose = true; offset < len(text); {
-		lineEnd, count, cellStart, hasContent := skipLine(text, offset), 0, offset, false
+		lineEnd, count, cellStart, hasContent := r.skipRow(offset, separator), 0, offset, false
 		if isLineEnd(text, offset) || !r.consumeLookahead(lineEnd-offset) {
 			return previousRow != nil
 		}
@@ -154,8 +217,53 @@ func (r reader) readCells(offset int, header []byte, separator string, columnInd
 			cellStart += len(cell) - len(bytes.TrimLeft(cell, "\" \r\n"))
 			r.probeShortest(cellStart, cellStart+len(value))
 		}
+		if opensEscapedCell(row, separator) {
+			break // A later layer has the quote, and so the end of the row.
+		}
 	}
 	return previousRow != nil
+}
+
+// escapedQuotePattern matches a double quote as an HTML reference or a source escape, within further layers of escapes.
+var escapedQuotePattern = regexp.MustCompile(`(?:&|\\u0026)(?:amp(?:;|%3B))*(?:quot|(?:#|%23)34)|\\x22|\\"`)
+
+// opensEscapedCell reports whether the last cell of row starts with an escaped quote that does not close in row.
+func opensEscapedCell(row []byte, separator string) bool {
+	if !bytes.ContainsAny(row, `&\`) {
+		return false
+	}
+	quotes := escapedQuotePattern.FindAllIndex(row, -1)
+	return len(quotes)%2 == 1 && bytes.HasSuffix(bytes.TrimRight(row[:quotes[len(quotes)-1][0]], `\`), []byte(separator))
+}
+
+// skipRow returns the offset after the line at start, and after each further line into which a quoted cell of it extends.
+func (r reader) skipRow(start int, separator string) (end int) {
+	text := r.text
+	end = skipLine(text, start)
+	for offset := start; offset < end; offset++ {
+		if text[offset] != '"' || offset > start && !hasFoldedPrefixAt(text, offset-len(separator), separator) {
+			continue
+		}
+		// A doubled quote closes the cell and opens it again.
+		closing := offset
+		for isOpen := true; isOpen; isOpen = getByte(text, closing+1) == '"' {
+			if closing > offset {
+				closing++
+			}
+			distance := bytes.IndexByte(text[closing+1:min(len(text), closing+1+MaxTextValueBytes)], '"')
+			if distance < 0 || !r.consumeLookahead(distance) {
+				return end
+			}
+			closing += 1 + distance
+		}
+		if !isLineEnd(text, closing+1) && !hasPrefixAt(text, closing+1, separator) {
+			return end
+		}
+		if offset = closing; closing >= end {
+			end = skipLine(text, closing)
+		}
+	}
+	return end
 }
 
 // readHTMLColumn reads the cells under the key in [start, end), if that ends a th element in a row without a td element.

@@ -120,8 +120,15 @@ func (s *scanner) scanKeylessText(text []byte) {
 	}
 }
 
-// scanLayers scans text as it is, and again after each layer of escapes is decoded.
+// scanLayers scans text and each of its form values.
 func (s *scanner) scanLayers(text []byte) {
+	for _, value := range s.scanEscapedText(text, maxFormBytesFactor*len(text)) {
+		s.scanEscapedText(value, 0)
+	}
+}
+
+// scanEscapedText scans text as it is, and again after each layer of escapes is decoded. It returns at most maxFormBytes of form values.
+func (s *scanner) scanEscapedText(text []byte, maxFormBytes int) (formValues [][]byte) {
 	s.original.text, s.hasLegacyPickle = text, false
 	current := &s.original
 	for depth := byte(1); s.remainingProbes >= 0; depth++ {
@@ -131,6 +138,7 @@ func (s *scanner) scanLayers(text []byte) {
 		}
 		if s.selected == nil {
 			s.scanTokens(current.text)
+			formValues = appendFormValues(formValues, current, &maxFormBytes)
 		}
 		s.resetLookahead()
 		// Layers beyond what any logger needs count against the limit of the batch.
@@ -146,6 +154,7 @@ func (s *scanner) scanLayers(text []byte) {
 	if s.hasLegacyPickle {
 		s.scanLegacyPickles()
 	}
+	return formValues
 }
 
 // scanPatterns reads the value of each key and marker in l. It reports whether a
@@ -260,7 +269,7 @@ func findClosingQuote(l *layer, start, maxBytes int) int {
 // from offset on. text is a prefix of r.text. It returns the offset of the first delimiter, or -1.
 func (r reader) probeUnquoted(text []byte, start, offset int) (firstEnd int) {
 	firstEnd = -1
-	limit := start + MaxTextValueBytes
+	limit, softReadingCount := start+MaxTextValueBytes, 0
 	for readingCount := 0; readingCount < maxReadingCount; {
 		for offset <= limit && hasClass(text, offset, classWord) {
 			offset++
@@ -288,10 +297,26 @@ func (r reader) probeUnquoted(text []byte, start, offset int) (firstEnd int) {
 			if size == 0 {
 				break
 			}
+		} else if size > 1 && softReadingCount < maxReadingCount && endsValueWithoutSpace(text, start, offset) {
+			r.probeReading(start, offset)
+			r.rank, softReadingCount = rankMention, softReadingCount+1
 		}
 		offset += size
 	}
 	return firstEnd
+}
+
+// endsValueWithoutSpace reports whether the non-ASCII character at offset may end the value at start: punctuation,
+// such as that of Chinese and Japanese, or after a long number a letter of a script that has no spaces.
+func endsValueWithoutSpace(text []byte, start, offset int) bool {
+	switch character, _ := utf8.DecodeRune(text[offset:]); {
+	case character == '·', character == '・', character == '．':
+		return false // They join the parts of a name or a number.
+	case character == '—', unicode.In(character, unicode.Po, unicode.Sm):
+		return true
+	default:
+		return offset >= start+minProseDigitCount && skipDigits(text, start) == offset && unicode.Is(unicode.Lo, character)
+	}
 }
 
 // probeReading records the unquoted value in [start, end), and what it stands for as a number or in a form.
@@ -330,7 +355,8 @@ func (r reader) rankValue(start, end int) rank {
 	isTemplate := value[0] < utf8.RuneSelf && !isAlphanumeric(value[0]) && (len(value) == 1 || strings.IndexByte("-_+", value[0]) < 0)
 	isNextField := bytes.IndexByte(bytes.TrimRight(value, "="), '=') >= 0
 	isProse := r.isLoose && !bytes.ContainsAny(value, "0123456789@")
-	if isTemplate || isNextField || isProse || hasEscape(r.text, start, end, r.character[:]) {
+	isCharacterClass := getByte(r.text, end) == ']' && strings.IndexByte("+*{", getByte(r.text, end+1)) >= 0
+	if isTemplate || isNextField || isProse || isCharacterClass || hasEscape(r.text, start, end, r.character[:]) {
 		return rankMention
 	}
 	syntax := SyntaxUnquoted

@@ -111,7 +111,7 @@ func appendRunTokens(tokens []span, text []byte, offset int) []span {
 		}
 		following, isJoined := getByte(text, end), isAlphanumeric(getByte(text, end+1))
 		if following == '@' {
-			tokens = appendEmailAddress(tokens, text, end)
+			tokens = appendEmailAddresses(tokens, text, end)
 		}
 		isWhole := end-start <= MaxTextValueBytes && (following != '@' || !isJoined)
 		if end-start >= minTokenLength && isWhole && !hasVersionSuffix(text, end) {
@@ -165,41 +165,6 @@ func hasVersionSuffix(text []byte, offset int) bool {
 		end++
 	}
 	return end > offset+1 && !isAlphanumeric(getByte(text, end))
-}
-
-// appendEmailAddress appends the address around the "@" at offset, if its domain has a dot.
-func appendEmailAddress(tokens []span, text []byte, offset int) []span {
-	end, labelCount := offset, 0
-	for ; labelCount == 0 || getByte(text, end) == '.'; labelCount++ {
-		labelEnd, _ := skipTokenPart(text, end+1)
-		if labelEnd == end+1 {
-			break
-		}
-		end = labelEnd
-	}
-	if labelCount < 2 {
-		return tokens
-	}
-	for countsByByte[text[end-1]] == oneCharacter {
-		end--
-	}
-	start := offset
-	for start > 0 {
-		character, size := utf8.DecodeLastRune(text[:start])
-		// The apostrophe of o'brien@example.com, unlike that of b'ada@example.com', has no counterpart.
-		isInner := character == '.' || character == '+' || character == '\'' && getByte(text, end) != '\''
-		if isInner {
-			character, _ = utf8.DecodeLastRune(text[:start-size])
-		}
-		if character < utf8.RuneSelf && countsByByte[character] == 0 || character >= utf8.RuneSelf && !isTokenRune(character) {
-			break
-		}
-		start -= size
-	}
-	if end-start > MaxTextValueBytes {
-		return tokens
-	}
-	return append(tokens, span{start, end})
 }
 
 // isDistinctive reports whether value as a whole is a token that matches without its key.

@@ -221,6 +221,7 @@ func (r reader) readGroup(start int, isList bool) int {
 	text, opening := r.text, r.text[start]
 	offset := skipSpace(text, start+1)
 	r.isLoose = false
+	var long splitInteger
 	for isFirst := true; offset < len(text) && !closesGroup(text, offset, opening) && r.consumeLookahead(1); isFirst = false {
 		end := offset
 		switch name, valueStart := findLabel(text, offset); {
@@ -228,6 +229,9 @@ func (r reader) readGroup(start int, isList bool) int {
 			end, isList = r.readValue(valueStart), false
 		case valueStart >= 0:
 			end, isList = r.skipValue(valueStart), false
+			if long.addField(name, text[valueStart:end]) {
+				r.probeSplitInteger(r.source, long, r.rank)
+			}
 		case isFirst || isList:
 			end = r.readValue(offset)
 			// What follows a word without a digit is a sentence or a subquery.
