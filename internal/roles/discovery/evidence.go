@@ -29,11 +29,16 @@ type erasedOwner struct {
 	unownedRounds roundRange
 }
 
+// Beyond maxTrackedOwnerCount erased owners, as in a shared trace, the tombstones of a trace cover all its rounds.
+const maxTrackedOwnerCount = 32
+
 // evidence summarizes the link rows of one trace. The order of the rows and repeated rows have no effect.
 type evidence struct {
 	// owners is the merged owner list.
 	owners []record.Owner
 	erased []erasedOwner
+	// erasedSet holds the owners of erased, and is nil up to maxTrackedOwnerCount of them.
+	erasedSet map[record.Owner]bool
 	// rounds covers every regrouped record, and lateRounds those before a late link.
 	rounds, lateRounds           roundRange
 	oldestPending, newestArrival time.Duration
@@ -48,11 +53,11 @@ func (e *evidence) addRow(added *row) {
 		case kind == link.Pending && (e.oldestPending == 0 || added.arrival < e.oldestPending):
 			e.oldestPending = added.arrival
 		}
-		if current.erasure != 0 && !slices.ContainsFunc(e.erased, func(known erasedOwner) bool { return known.Owner == current.Owner }) {
-			e.erased = append(e.erased, erasedOwner{current, e.rounds})
+		if current.erasure != 0 {
+			e.addErasedOwner(current)
 		}
 	}
-	for index := range e.erased {
+	for index := 0; index < len(e.erased) && e.erasedSet == nil; index++ {
 		if erased := &e.erased[index]; link.GetKind(erased.Owner) == link.Pending || !slices.Contains(added.owners, erased.owner) {
 			erased.unownedRounds.extend(added.rounds)
 		}
@@ -61,11 +66,28 @@ func (e *evidence) addRow(added *row) {
 	e.newestArrival = max(e.newestArrival, added.arrival)
 }
 
+func (e *evidence) addErasedOwner(added owner) {
+	if e.erasedSet[added.Owner] || e.erasedSet == nil && slices.ContainsFunc(e.erased, func(known erasedOwner) bool { return known.Owner == added.Owner }) {
+		return
+	}
+	if e.erased = append(e.erased, erasedOwner{added, e.rounds}); len(e.erased) > maxTrackedOwnerCount {
+		if e.erasedSet == nil {
+			e.erasedSet = map[record.Owner]bool{}
+		}
+		for _, erased := range e.erased[len(e.erasedSet):] {
+			e.erasedSet[erased.Owner] = true
+		}
+	}
+}
+
 // appendLinks appends a link tombstone for each erased owner. unknownRounds covers the
 // records whose link rows are gone. The tombstones lack the fields that all traces share.
 func (e *evidence) appendLinks(dst []tombstone.Link, trace record.TraceDigest, unknownRounds roundRange, groups link.KeyGroups) []tombstone.Link {
 	for _, erased := range e.erased {
 		rounds := erased.unownedRounds
+		if e.erasedSet != nil {
+			rounds = e.rounds
+		}
 		rounds.extend(e.lateRounds)
 		rounds.extend(unknownRounds)
 		dst = append(dst, tombstone.Link{

@@ -103,7 +103,10 @@ func (d *Delta) UnmarshalBinary(data []byte) error {
 }
 
 // decode is UnmarshalBinary that reuses the capacity of d.Tombstones and d.Links.
-func (d *Delta) decode(data []byte) error {
+func (d *Delta) decode(data []byte) error { return d.decodeSelectively(data, nil) }
+
+// decodeSelectively is decode that, unless trace is nil, ends with the link tombstones of trace and omits the others.
+func (d *Delta) decodeSelectively(data []byte, trace *record.TraceDigest) error {
 	if len(data) == 0 || data[0] == 0 || data[0] > deltaVersion {
 		return fmt.Errorf("tombstone delta does not have a version from 1 to %d", deltaVersion)
 	}
@@ -130,7 +133,11 @@ func (d *Delta) decode(data []byte) error {
 		d.RuleChanges = append(d.RuleChanges, change)
 	}
 	d.Links, d.LinksExpiredThrough, d.linkEntries = d.Links[:0], 0, nil
-	if data[0] > 1 {
+	if data[0] > 1 && trace != nil {
+		d.LinksExpiredThrough = input.ReadUvarint()
+		d.Links = readTraceLinks(d.Links, &input, *trace)
+		input.Data = nil
+	} else if data[0] > 1 {
 		d.LinksExpiredThrough = input.ReadUvarint()
 		d.Links = readLinks(d.Links, &input)
 		for remaining := input.ReadUvarint(); remaining > 0 && !input.Failed; remaining-- {

@@ -1,8 +1,11 @@
 package tombstone
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
+	"math/bits"
+	"slices"
 	"sort"
 	"time"
 
@@ -71,6 +74,9 @@ const (
 	linkIsShared
 )
 
+// headerNumberCount is the number of varints in the header of an encoded Link.
+const headerNumberCount = 5
+
 func appendLinks(dst []byte, links []Link) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(links)))
 	var previousHeader Link
@@ -79,7 +85,7 @@ func appendLinks(dst []byte, links []Link) []byte {
 		hasRounds := current.FirstRound != 0 || current.LastRound != 0
 		dst = append(dst, codec.EncodeBool(header != previousHeader)*linkHasHeader|codec.EncodeBool(hasRounds)*linkHasRounds|codec.EncodeBool(current.IsShared)*linkIsShared)
 		if header != previousHeader {
-			for _, number := range [...]uint64{header.Sequence, header.Erasure, uint64(header.SettledThrough), uint64(header.CommittedRound), uint64(header.Owner.Key)} {
+			for _, number := range [headerNumberCount]uint64{header.Sequence, header.Erasure, uint64(header.SettledThrough), uint64(header.CommittedRound), uint64(header.Owner.Key)} {
 				dst = binary.AppendUvarint(dst, number)
 			}
 			dst, previousHeader = append(dst, header.Owner.Digest[:]...), header
@@ -95,23 +101,77 @@ func appendLinks(dst []byte, links []Link) []byte {
 
 func readLinks(dst []Link, input *codec.Decoder) []Link {
 	var current Link
-	for remaining := input.ReadUvarint(); remaining > 0 && !input.Failed; remaining-- {
-		flags := input.ReadUint8()
-		if flags&linkHasHeader != 0 {
-			current.Sequence, current.Erasure = input.ReadUvarint(), input.ReadUvarint()
-			current.SettledThrough, current.CommittedRound = time.Duration(input.ReadUvarint()), layout.Round(input.ReadUvarint())
-			current.Owner.Key = record.KeyID(input.ReadCount(math.MaxUint32))
-			copy(current.Owner.Digest[:], input.ReadBytes(uint64(digestBytes)))
-		}
-		copy(current.Trace[:], input.ReadBytes(uint64(len(current.Trace))))
-		current.FirstRound, current.LastRound, current.IsShared = 0, 0, flags&linkIsShared != 0
-		if flags&linkHasRounds != 0 {
-			current.LastRound = current.CommittedRound - layout.Round(input.ReadZigzag())
-			current.FirstRound = current.LastRound - layout.Round(input.ReadZigzag())
-		}
+	linkCount := input.ReadCount(len(input.Data) / (1 + len(current.Trace)))
+	dst = slices.Grow(dst, linkCount)
+	for ; linkCount > 0 && !input.Failed; linkCount-- {
+		current.decode(input)
 		dst = append(dst, current)
 	}
 	return dst
+}
+
+// decode reads one tombstone. l must hold the header of the previous one.
+func (l *Link) decode(input *codec.Decoder) {
+	flags := input.ReadUint8()
+	if flags&linkHasHeader != 0 {
+		l.Sequence, l.Erasure = input.ReadUvarint(), input.ReadUvarint()
+		l.SettledThrough, l.CommittedRound = time.Duration(input.ReadUvarint()), layout.Round(input.ReadUvarint())
+		l.Owner.Key = record.KeyID(input.ReadCount(math.MaxUint32))
+		copy(l.Owner.Digest[:], input.ReadBytes(uint64(digestBytes)))
+	}
+	copy(l.Trace[:], input.ReadBytes(uint64(len(l.Trace))))
+	l.FirstRound, l.LastRound, l.IsShared = 0, 0, flags&linkIsShared != 0
+	if flags&linkHasRounds != 0 {
+		l.LastRound = l.CommittedRound - layout.Round(input.ReadZigzag())
+		l.FirstRound = l.LastRound - layout.Round(input.ReadZigzag())
+	}
+}
+
+// readTraceLinks is readLinks for only the tombstones of trace. A sweep calls it for each erased
+// trace, so it searches for those bytes, and only measures the tombstones that precede them.
+func readTraceLinks(dst []Link, input *codec.Decoder, trace record.TraceDigest) []Link {
+	remainingCount := input.ReadUvarint()
+	data, headerOffset := input.Data, 0
+	for offset, matchOffset := 0, -1; remainingCount > 0 && offset < len(data); remainingCount-- {
+		if matchOffset < offset {
+			index := bytes.Index(data[offset:], trace[:])
+			if index < 0 {
+				break
+			}
+			matchOffset = offset + index
+		}
+		start, flags := offset, data[offset]
+		if offset++; flags&linkHasHeader != 0 {
+			headerOffset, offset = start, skipVarints(data, offset, headerNumberCount)+digestBytes
+		}
+		if offset += len(trace); flags&linkHasRounds != 0 {
+			offset = skipVarints(data, offset, 2)
+		}
+		if matchOffset < offset {
+			var found Link
+			found.decode(&codec.Decoder{Data: data[headerOffset:]})
+			input.Data = data[start:]
+			if found.decode(input); found.Trace == trace {
+				dst = append(dst, found)
+			}
+		}
+	}
+	return dst
+}
+
+// skipVarints returns the offset after the count varints at offset, or one that is not within data.
+func skipVarints(data []byte, offset, count int) int {
+	for ; offset+8 <= len(data); offset += 8 {
+		for ends := ^binary.LittleEndian.Uint64(data[offset:]) & 0x8080808080808080; ends != 0; ends &= ends - 1 {
+			if count--; count == 0 {
+				return offset + bits.TrailingZeros64(ends)/8 + 1
+			}
+		}
+	}
+	for ; count > 0 && offset < len(data); offset++ {
+		count -= int(^data[offset] >> 7)
+	}
+	return offset
 }
 
 // countLinksThrough returns the number of links with at most sequence.

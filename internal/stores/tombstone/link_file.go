@@ -1,7 +1,6 @@
 package tombstone
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/codec"
+	"github.com/torvik/tombline/internal/records/record"
 )
 
 const (
@@ -80,9 +80,9 @@ type entryReader struct {
 
 var entryReaderPool = sync.Pool{New: func() any { return new(entryReader) }}
 
-// readLinks returns the tombstones of entry, valid until the next call, or none if
-// their encoding does not contain required. The error is errClosed if the file is closed.
-func (r *entryReader) readLinks(entry *linkEntry, required []byte) ([]Link, error) {
+// readLinks returns the tombstones of entry, valid until the next call: only those
+// of trace, unless that is nil. The error is errClosed if the file is closed.
+func (r *entryReader) readLinks(entry *linkEntry, trace *record.TraceDigest) ([]Link, error) {
 	if !entry.file.tryAcquire() {
 		return nil, errClosed
 	}
@@ -93,10 +93,8 @@ func (r *entryReader) readLinks(entry *linkEntry, required []byte) ([]Link, erro
 	case length < len(r.frame):
 	case codec.ComputeChecksum(payload) != binary.LittleEndian.Uint32(r.frame[4:]):
 		err = errCorrupt
-	case bytes.Contains(payload, required):
-		err = r.delta.decode(payload)
 	default:
-		err = nil
+		err = r.delta.decodeSelectively(payload, trace)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read link entry %d in %s: %w", entry.sequence, entry.file.path, err)

@@ -68,13 +68,23 @@ func (t *linkTable) addEntry(entryNumber int, links []Link) {
 	}
 	t.prefetch(hashes)
 	for _, hash := range hashes {
-		index := t.findFirstSlot(hash)
-		for t.slots[index].Load() != 0 {
+		// The tombstones of one trace in one entry share a slot.
+		index, added := t.findFirstSlot(hash), uint32(hash)&^t.entryMask|uint32(1+entryNumber-t.firstEntry)
+		for slot := t.slots[index].Load(); slot != 0 && slot != added; slot = t.slots[index].Load() {
 			index = t.findNextSlot(index)
 		}
-		t.slots[index].Store(uint32(hash)&^t.entryMask | uint32(1+entryNumber-t.firstEntry))
+		t.slots[index].Store(added)
 	}
 	t.usedCount += len(links)
+}
+
+// mayContain reports whether appendEntryNumbers has a result for hash.
+func (t *linkTable) mayContain(hash uint64) bool {
+	for index := t.findFirstSlot(hash); ; index = t.findNextSlot(index) {
+		if slot := t.slots[index].Load(); slot == 0 || slot^uint32(hash) <= t.entryMask {
+			return slot != 0
+		}
+	}
 }
 
 // appendEntryNumbers appends the number of each entry that may hold a trace with hash.

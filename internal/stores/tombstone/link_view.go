@@ -14,6 +14,8 @@ type cachedLinks struct {
 	trace    record.TraceDigest
 	endEntry int
 	links    []Link
+	// index is nil up to maxUnindexedLinkCount links.
+	index *linkIndex
 }
 
 // Digester returns the digester of the traces of link rows and link tombstones.
@@ -72,8 +74,8 @@ func (v *View) scanLinksAfter(sequence uint64, visit func(entry []Link) bool) er
 }
 
 // readEntry is entryReader.readLinks, with no tombstones for an entry that has expired meanwhile.
-func (v *View) readEntry(reader *entryReader, entry *linkEntry, required []byte) ([]Link, error) {
-	links, err := reader.readLinks(entry, required)
+func (v *View) readEntry(reader *entryReader, entry *linkEntry, trace *record.TraceDigest) ([]Link, error) {
+	links, err := reader.readLinks(entry, trace)
 	if errors.Is(err, errClosed) && entry.sequence <= v.ExpiredLinkSequence() {
 		return nil, nil
 	}
@@ -81,57 +83,73 @@ func (v *View) readEntry(reader *entryReader, entry *linkEntry, required []byte)
 }
 
 // FindLinks returns the unexpired link tombstones of trace in ledger order. The caller must not modify them.
+// Beyond maxUnindexedLinkCount, it has only the newest of each key among those of a shared trace.
 func (v *View) FindLinks(trace record.TraceDigest) ([]Link, error) {
-	return v.findLinks(trace.Hash(), func() record.TraceDigest { return trace })
+	return v.findOwnerLinks(trace, nil)
+}
+
+// findOwnerLinks is FindLinks that also has every tombstone of one of owners.
+func (v *View) findOwnerLinks(trace record.TraceDigest, owners []record.Owner) ([]Link, error) {
+	return v.findLinks(trace.Hash(), func() record.TraceDigest { return trace }, owners)
 }
 
 // findTraceLinks is FindLinks for the trace with traceID and hash.
 func (v *View) findTraceLinks(traceID *[16]byte, hash uint64) ([]Link, error) {
-	return v.findLinks(hash, func() record.TraceDigest { return v.set.digester.DigestTrace(traceID) })
+	return v.findLinks(hash, func() record.TraceDigest { return v.set.digester.DigestTrace(traceID) }, nil)
 }
 
 // findLinks calls getDigest only if a table has a candidate for hash.
-func (v *View) findLinks(hash uint64, getDigest func() record.TraceDigest) ([]Link, error) {
+func (v *View) findLinks(hash uint64, getDigest func() record.TraceDigest, owners []record.Owner) ([]Link, error) {
 	state := v.set.links.state.Load()
-	entryNumbers := make([]int, 0, 4)
-	for _, table := range state.tables {
-		entryNumbers = table.appendEntryNumbers(entryNumbers, hash)
-	}
-	if len(entryNumbers) == 0 {
+	if !slices.ContainsFunc(state.tables, func(table *linkTable) bool { return table.mayContain(hash) }) {
 		return nil, nil
 	}
-	slices.Sort(entryNumbers)
 	trace, slot := getDigest(), &v.set.links.cache[hash%lookupCacheSize]
-	// A table may already hold entries of a later state.
-	endEntry := min(entryNumbers[len(entryNumbers)-1]+1, state.firstEntry+len(state.entries))
 	cached := slot.Load()
-	if cached == nil || cached.trace != trace || cached.endEntry < endEntry {
-		cached = &cachedLinks{trace: trace, endEntry: endEntry}
-		if err := v.readCandidates(cached, state, slices.Compact(entryNumbers)); err != nil {
+	if cached == nil || cached.trace != trace {
+		cached = &cachedLinks{trace: trace}
+	}
+	if cached.endEntry < state.firstEntry+len(state.entries) {
+		var err error
+		if cached, err = v.readLaterLinks(cached, state); err != nil {
 			return nil, err
 		}
 		slot.Store(cached)
 	}
-	visible := cached.links[:countLinksThrough(cached.links, v.stamp.Sequence)]
-	return visible[countLinksThrough(visible, state.expiredThrough):], nil
+	end := countLinksThrough(cached.links, v.stamp.Sequence)
+	start := countLinksThrough(cached.links[:end], state.expiredThrough)
+	if cached.index == nil {
+		return cached.links[start:end], nil
+	}
+	return cached.index.selectLinks(cached.links, start, end, owners), nil
 }
 
-func (v *View) readCandidates(result *cachedLinks, state *linkState, entryNumbers []int) error {
+// readLaterLinks returns earlier with the tombstones of the remaining entries of state.
+func (v *View) readLaterLinks(earlier *cachedLinks, state *linkState) (*cachedLinks, error) {
+	result := &cachedLinks{trace: earlier.trace, endEntry: state.firstEntry + len(state.entries), links: slices.Clip(earlier.links), index: earlier.index}
+	entryNumbers := make([]int, 0, 4)
+	for _, table := range state.tables {
+		entryNumbers = table.appendEntryNumbers(entryNumbers, earlier.trace.Hash())
+	}
+	// A table may already hold entries of a later state.
+	entryNumbers = slices.DeleteFunc(entryNumbers, func(number int) bool {
+		return number < max(state.firstEntry, earlier.endEntry) || number >= result.endEntry
+	})
+	slices.Sort(entryNumbers)
 	reader := entryReaderPool.Get().(*entryReader)
 	defer entryReaderPool.Put(reader)
-	for _, number := range entryNumbers {
-		if number < state.firstEntry || number >= result.endEntry {
-			continue
-		}
-		links, err := v.readEntry(reader, &state.entries[number-state.firstEntry], result.trace[:])
+	for _, number := range slices.Compact(entryNumbers) {
+		links, err := v.readEntry(reader, &state.entries[number-state.firstEntry], &result.trace)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		for index := range links {
-			if links[index].Trace == result.trace {
-				result.links = append(result.links, links[index])
-			}
+		result.links = append(result.links, links...)
+	}
+	if len(result.links) > len(earlier.links) {
+		result.links, result.index = result.links[countLinksThrough(result.links, state.expiredThrough):], nil
+		if len(result.links) > maxUnindexedLinkCount {
+			result.index = newLinkIndex(result.links)
 		}
 	}
-	return nil
+	return result, nil
 }
