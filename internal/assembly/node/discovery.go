@@ -8,6 +8,8 @@ import (
 
 func (n *node) newLinkConfig(registry *controller.Service) erasure.LinkConfig {
 	clock, horizon := n.identity.Clock(), n.Config.LinkHorizon
-	finder := discovery.NewFinder(discovery.Config{Transport: n.transport, View: n.agent, GetLayout: registry.Layout, Clock: clock, Horizon: horizon, Retention: n.Config.Retention})
+	finder := discovery.NewFinder(discovery.Config{
+		Transport: n.transport, View: n.agent, GetLayout: registry.Layout, FindSpillBelow: registry.FindSpillBelow, Clock: clock, Horizon: horizon, Retention: n.Config.Retention,
+	})
 	return erasure.LinkConfig{Finder: finder, Clock: clock, Horizon: horizon, Retention: n.Config.Retention}
 }

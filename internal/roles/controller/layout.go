@@ -104,13 +104,35 @@ func (l *leadership) buildLayoutInput(current *state, conditions placement.Input
 	return input
 }
 
+// mayHoldRowsThrough reports whether the replica of report may have rows at or below offset.
+func mayHoldRowsThrough(report cluster.ReplicaReport, offset uint64) bool {
+	return !report.Destroyed && report.DroppedThrough < offset
+}
+
+// FindSpillBelow returns a node whose spill may have rows at or below offsets[partition], and that partition. The node is 0 if there is none.
+func (s *Service) FindSpillBelow(offsets map[cluster.PartitionID]uint64) (cluster.NodeID, cluster.PartitionID) {
+	current := s.state.Load()
+	var reports map[cluster.Epoch]cluster.ReplicaReport
+	if l := s.leadership.Load(); l != nil {
+		reports = l.buildInput(current).Replicas
+	}
+	for _, partition := range current.clusterMap.Partitions {
+		for _, replica := range partition.Log {
+			if mayHoldRowsThrough(reports[replica.Epoch], offsets[partition.ID]) {
+				return replica.Node, partition.ID
+			}
+		}
+	}
+	return 0, 0
+}
+
 // advanceDroppedRound raises l.droppedRound once every replica has dropped the rows of a later round.
 // Those copies have no owners, so only link rows lead an erasure to their linked records (I13).
 func (l *leadership) advanceDroppedRound(clusterMap *cluster.Map, current *layout.Layout, reports map[cluster.Epoch]cluster.ReplicaReport) {
 	l.awaitedLayout = cmp.Or(l.awaitedLayout, current)
 	for _, partition := range clusterMap.Partitions {
 		for _, replica := range slices.Concat(partition.Log, partition.Storage) {
-			if report := reports[replica.Epoch]; !report.Destroyed && report.DroppedThrough < l.awaitedLayout.GetFrontier(partition.ID) {
+			if mayHoldRowsThrough(reports[replica.Epoch], l.awaitedLayout.GetFrontier(partition.ID)) {
 				return
 			}
 		}
