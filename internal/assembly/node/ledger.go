@@ -39,6 +39,7 @@ func (n *node) registerBackupService(role *controllerRole) {
 }
 
 func (n *node) registerLedgerRoutes(mux *api.Mux, authorizer *token.Authorizer) {
+	authorizer.JoinCluster(n.transport, n.agent)
 	backup.Register(mux, n.controlClient, n.transport, authorizer)
 	promauto.With(n.registry).NewCounterFunc(prometheus.CounterOpts{
 		Name: "tombline_ledger_missing_refusals_total", Help: "Requests that got 503 because the cluster lacks the ledger of their sender.",

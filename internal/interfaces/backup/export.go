@@ -24,17 +24,24 @@ import (
 var (
 	// prepareExportMethod returns a controller whose state has every command committed before the call.
 	prepareExportMethod = transport.NewMethod[struct{}, cluster.NodeID]("backup.prepare_export")
-	// The request of exportMethod describes the backup to be replaced, or is the zero value.
-	exportMethod   = transport.NewStreamMethod[client.LedgerBackup]("backup.export")
-	confirmMethod  = transport.NewMethod[confirmRequest, struct{}]("backup.confirm")
-	describeMethod = transport.NewMethod[struct{}, client.Ledger]("backup.describe")
+	exportMethod        = transport.NewStreamMethod[exportRequest]("backup.export")
+	confirmMethod       = transport.NewMethod[confirmRequest, struct{}]("backup.confirm")
+	describeMethod      = transport.NewMethod[struct{}, client.Ledger]("backup.describe")
 
 	errNotFormed = status.Errorf(status.Unavailable, "the cluster is not formed yet")
 )
 
+type exportRequest struct {
+	// Replaced describes the backup to be replaced, or is the zero value.
+	Replaced client.LedgerBackup `json:"replaced"`
+	Caller   string              `json:"caller"`
+}
+
 type confirmRequest struct {
 	Backup client.LedgerBackup `json:"backup"`
 	Caller string              `json:"caller"`
+	// IsAudited is false in a logged command of an earlier release, which recorded an export only when it was confirmed.
+	IsAudited bool `json:"is_audited,omitempty"`
 }
 
 // readClusterKey returns errNotFormed if there is none yet.
@@ -65,7 +72,8 @@ func (s *Service) prepareExport(control.Reader, *struct{}) (*cluster.NodeID, err
 	return new(s.transport.LocalID()), nil
 }
 
-func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, replaced *client.LedgerBackup, output io.Writer) error {
+func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, request *exportRequest, output io.Writer) error {
+	replaced := &request.Replaced
 	return s.group.View(func(reader control.Reader) error {
 		if err := checkExportable(reader); err != nil {
 			return err
@@ -88,10 +96,14 @@ func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, replaced *
 		if replaced.LedgerID != "" && !containsReplaced {
 			return status.Errorf(status.Conflict, "the cluster has lost entries of that backup, which ends at sequence %d: add it with --restore-ledger", replaced.Sequence)
 		}
-		w, err := newWriter(output, header{WrappedKey: s.config.Secret.WrapKey(clusterKey), LedgerBackup: client.LedgerBackup{
+		description := client.LedgerBackup{
 			ID: rand.Text(), LedgerID: computeLedgerID(clusterKey), CreatedAt: s.env.Now().UTC(),
 			Sequence: summary.Sequence, HeadDigest: headDigest, LastErasureAt: summary.LastErasureAt,
-		}}, clusterKey)
+		}
+		if _, err := s.auditCommand.Propose(ctx, new(makeEvent(audit.ActionExportLedger, request.Caller, description))); err != nil {
+			return status.Errorf(status.Unavailable, "record the export in the audit log: %v", err)
+		}
+		w, err := newWriter(output, header{WrappedKey: s.config.Secret.WrapKey(clusterKey), LedgerBackup: description}, clusterKey)
 		if err != nil {
 			return err
 		}
@@ -120,8 +132,8 @@ func applyConfirm(tx *control.Tx, request *confirmRequest) (*struct{}, error) {
 	if err != nil || last != nil && (last.ID == request.Backup.ID || last.Sequence > request.Backup.Sequence) {
 		return &struct{}{}, err
 	}
-	if err := writeValue(tx, lastBackupKey, request.Backup); err != nil {
-		return nil, err
+	if err := writeValue(tx, lastBackupKey, request.Backup); err != nil || request.IsAudited {
+		return &struct{}{}, err
 	}
 	return &struct{}{}, audit.Append(tx, makeEvent(audit.ActionExportLedger, request.Caller, request.Backup))
 }

@@ -51,12 +51,12 @@ func (h *handlers) serveBackup(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return status.Errorf(status.InvalidArgument, "sequence must be a non-negative integer")
 	}
-	replaced := &client.LedgerBackup{LedgerID: query.Get("ledger_id"), Sequence: sequence, HeadDigest: query.Get("head_digest")}
+	replaced := client.LedgerBackup{LedgerID: query.Get("ledger_id"), Sequence: sequence, HeadDigest: query.Get("head_digest")}
 	source, err := callLeader(r.Context(), h.control, callTimeout, prepareExportMethod, &struct{}{})
 	if err != nil {
 		return err
 	}
-	stream, err := exportMethod.Open(r.Context(), h.transport, transport.To(*source), replaced)
+	stream, err := exportMethod.Open(r.Context(), h.transport, transport.To(*source), &exportRequest{Replaced: replaced, Caller: api.GetCaller(r.Context())})
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (w deadlineWriter) Write(data []byte) (int, error) {
 }
 
 func (h *handlers) serveConfirmation(w http.ResponseWriter, r *http.Request) error {
-	request := &confirmRequest{Caller: api.GetCaller(r.Context())}
+	request := &confirmRequest{Caller: api.GetCaller(r.Context()), IsAudited: true}
 	if err := api.DecodeJSON(w, r, maxRequestBytes, &request.Backup); err != nil {
 		return err
 	}

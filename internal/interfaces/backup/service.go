@@ -70,6 +70,7 @@ type Service struct {
 	formCommand    control.Command[token.Origin, struct{}]
 	beginCommand   control.Command[beginRequest, restorePosition]
 	blockCommand   control.Command[blockRequest, restorePosition]
+	auditCommand   control.Command[audit.Event, struct{}]
 	confirmCommand control.Command[confirmRequest, struct{}]
 }
 
@@ -84,6 +85,9 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	s.formCommand = control.RegisterCommand(group, "backup.form", applyForm)
 	s.beginCommand = control.RegisterCommand(group, beginMethod.Name(), s.applyBegin)
 	s.blockCommand = control.RegisterCommand(group, blockMethod.Name(), s.applyBlock)
+	s.auditCommand = control.RegisterCommand(group, "backup.record_export", func(tx *control.Tx, event *audit.Event) (*struct{}, error) {
+		return &struct{}{}, audit.Append(tx, *event)
+	})
 	s.confirmCommand = control.RegisterCommand(group, confirmMethod.Name(), applyConfirm)
 	control.HandleOnLeader(group, beginMethod, s.handleBegin)
 	control.HandleOnLeader(group, blockMethod, s.newBlockHandler())

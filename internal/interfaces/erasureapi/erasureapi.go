@@ -205,6 +205,9 @@ func (h *handlers) addRules(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	rules, err := h.ledger.AddRules(r.Context(), addition.Rules)
+	if err == nil {
+		err = h.ledger.WaitForRules(r.Context(), rules.Version)
+	}
 	if err != nil {
 		return err
 	}

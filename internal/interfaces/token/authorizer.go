@@ -54,6 +54,10 @@ type Authorizer struct {
 	updateLock platform.Semaphore
 	isSaved    bool
 
+	// peers is nil before JoinCluster. hasRefreshed is set once the controllers have answered.
+	peers        atomic.Pointer[peerGroup]
+	hasRefreshed atomic.Bool
+
 	ledgerRefusalCount atomic.Uint64
 	// hasMissingLedgerProof is set, and missingLedgerProven receives a value, at the first token of an earlier ledger.
 	hasMissingLedgerProof atomic.Bool
@@ -85,7 +89,7 @@ func (a *Authorizer) Close() error {
 }
 
 // IsReady reports whether a has a revocation list. Until then a valid token gets status.Unavailable.
-func (a *Authorizer) IsReady() bool { return a.revoked.Load() != nil }
+func (a *Authorizer) IsReady() bool { return a.getCurrentList() != nil }
 
 // Authorize returns the name of token if it is valid and grants scope.
 func (a *Authorizer) Authorize(token string, scope api.Scope) (string, error) {
@@ -93,7 +97,7 @@ func (a *Authorizer) Authorize(token string, scope api.Scope) (string, error) {
 	if err != nil {
 		return "", refusalError{err, reasonInvalid}
 	}
-	revoked := a.revoked.Load()
+	revoked := a.getCurrentList()
 	switch {
 	case claims.isExpired(a.env.Now()):
 		return "", refusalError{status.Errorf(status.Unauthenticated, "token %s expired at %s", claims.ID, claims.ExpiresAt.Format(time.RFC3339)), reasonExpired}
@@ -127,6 +131,7 @@ func (a *Authorizer) refreshUntilCanceled(ctx context.Context, watchRevocations 
 		changed, delay := watchRevocations(), max(refreshInterval, a.control.GetSharedInterval(maxRefreshRate))
 		if err := a.refresh(ctx); err != nil {
 			a.env.Logger.Debug("reading the token revocations failed", "error", err)
+			a.refreshFromPeers(ctx)
 			delay = refreshInterval
 		}
 		if !a.IsReady() {
@@ -155,6 +160,7 @@ func (a *Authorizer) refresh(ctx context.Context) error {
 	response, err := control.CallPaced(ctx, a.control, revocationsMethod, request)
 	if err == nil {
 		a.merge(response)
+		a.hasRefreshed.Store(true)
 	}
 	return err
 }

@@ -124,7 +124,7 @@ func applyMarkMissing(tx *control.Tx, originID *uint64) (*Origin, error) {
 
 // CheckIngest returns status.Unavailable while no batch may be accepted, whatever its token.
 func (a *Authorizer) CheckIngest() error {
-	revoked := a.revoked.Load()
+	revoked := a.getCurrentList()
 	if revoked == nil {
 		return errNotLoaded
 	}

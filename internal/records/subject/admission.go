@@ -33,6 +33,10 @@ var (
 	keyCaseBoundary = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\p{Lu})(\p{Lu}\p{Ll})`)
 	// identifierInKeyPattern matches an email address, a number with an optional short prefix, or a UUID.
 	identifierInKeyPattern = regexp.MustCompile(`.@.|^(\pL{1,4}-)?\d+$|[[:xdigit:]]{8}-[[:xdigit:]]{4}-`)
+	// identifierInNewKeyPattern matches four digits in a row, or three groups of digits in one word.
+	identifierInNewKeyPattern = regexp.MustCompile(`\d{4}|\d\pL+\d+\pL+\d`)
+
+	errIdentifierAsKey = errors.New("looks like an identifier, expected an attribute key such as user.id")
 )
 
 // CheckKey returns an error if key, in any letter case and with any separators, must
@@ -42,7 +46,7 @@ var (
 // Stored rules may hold such a key, and its tombstones keep matching.
 func CheckKey(key string) error {
 	if identifierInKeyPattern.MatchString(key) {
-		return errors.New("looks like an identifier, expected an attribute key such as user.id")
+		return errIdentifierAsKey
 	}
 	words := listKeyWords(key)
 	if len(words) == 0 {
@@ -69,6 +73,15 @@ func CheckKey(key string) error {
 		return errors.New("identifies no single person, so an erasure would permanently drop the records of others")
 	}
 	return nil
+}
+
+// CheckNewKey is CheckKey for the unknown key of an erasure, which may be its misplaced value. CheckKey
+// cannot be as strict, because it also decides how stored keys match.
+func CheckNewKey(key string) error {
+	if identifierInNewKeyPattern.MatchString(key) {
+		return errIdentifierAsKey
+	}
+	return CheckKey(key)
 }
 
 // listKeyWords splits key at separators and before capitalized words, in lower case.

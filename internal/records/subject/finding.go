@@ -105,6 +105,10 @@ func (s *scanner) probe(source *pattern, value []byte, valueRank rank) {
 	if !s.chargeProbe(source, value) {
 		return
 	}
+	if first := len(s.findings); s.decomposeValue(value) {
+		s.probeNormalized(source, normalizeValue(s.composed, &s.normalized), rankMention)
+		s.restrictToEarlierErasures(first)
+	}
 	if s.composeValue(value) {
 		s.probeNormalized(source, normalizeValue(s.composed, &s.normalized), valueRank)
 		valueRank = rankMention
@@ -118,6 +122,16 @@ func (s *scanner) composeValue(value []byte) bool {
 		return false
 	}
 	s.composed = norm.NFC.Append(s.composed[:0], value...)
+	return true
+}
+
+// decomposeValue sets s.composed to the Unicode form NFD of value, and reports whether that differs and may
+// have a tombstone. The first matcher digested a value in the form in which it was filed.
+func (s *scanner) decomposeValue(value []byte) bool {
+	if upgrade := s.matcher.rules.Upgrade; upgrade == nil || len(upgrade.ErasedKeys) == 0 || isLowerASCII(value) || norm.NFD.IsNormal(value) {
+		return false
+	}
+	s.composed = norm.NFD.Append(s.composed[:0], value...)
 	return true
 }
 
@@ -150,6 +164,10 @@ func (s *scanner) probeToken(token []byte) {
 	}
 	if s.probeNormalizedToken(normalizeValue(token, &s.normalized)); s.composeValue(token) {
 		s.probeNormalizedToken(normalizeValue(s.composed, &s.normalized))
+	}
+	if first := len(s.findings); s.decomposeValue(token) {
+		s.probeNormalizedToken(normalizeValue(s.composed, &s.normalized))
+		s.restrictToEarlierErasures(first)
 	}
 }
 

@@ -23,3 +23,36 @@ func (m *Matcher) ListCoveringDigests(key, value string) ([]record.SubjectDigest
 	}
 	return digests, nil
 }
+
+// ListSufficientDigests returns the digests of which each, if erased, removes every record that erasing the subject
+// would. That excludes a merged key that was exempt, and includes the form NFD, in which the first matcher could file a value.
+func (m *Matcher) ListSufficientDigests(key, value string) ([]record.SubjectDigest, error) {
+	digests, err := m.ListTombstones(key, value)
+	if err != nil {
+		return nil, err
+	}
+	spelling := m.resolveSpelling(key)
+	for _, form := range []norm.Form{norm.NFC, norm.NFD} {
+		normalized := normalizeValue(form.Bytes([]byte(value)), new([]byte))
+		matchesWithoutKey := isDistinctive(normalized, new([]span)) && m.rules.matchesWithoutKey(spelling.probedKeys[0])
+		for index, probedKey := range spelling.probedKeys {
+			if digest := spelling.digesters[index].digestValue(normalized); !slices.Contains(digests, digest) && (!matchesWithoutKey || m.rules.matchesWithoutKey(probedKey)) {
+				digests = append(digests, digest)
+			}
+		}
+	}
+	return digests, nil
+}
+
+// FindDeclaredKey returns the subject key for which the spelling key was declared, or key if it is unknown.
+// Unlike the result of ResolveKey, it stays the same when keys are merged.
+func (m *Matcher) FindDeclaredKey(key string) string {
+	spelling := m.resolveSpelling(key)
+	if spelling == nil {
+		return key
+	}
+	if m.rules.findKey(spelling.spelling) >= 0 {
+		return spelling.spelling
+	}
+	return m.rules.Keys[slices.IndexFunc(m.rules.Keys, func(rule KeyRule) bool { return slices.Contains(rule.Aliases, spelling.spelling) })].Key
+}

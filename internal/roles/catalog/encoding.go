@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -33,6 +34,7 @@ type encodedWindow struct {
 	// The holder counts are those of the shards that are not lost.
 	minHolderCount, maxHolderCount int
 	hasJoining                     bool
+	sharedZones                    atomic.Pointer[sharedZones]
 }
 
 func encodeWindow(window *layout.Window) []byte {

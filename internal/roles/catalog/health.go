@@ -18,13 +18,14 @@ type copyReport struct {
 // inventory is an Input with the reports of the nodes indexed by shard.
 type inventory struct {
 	*Input
+	zones zoneState
 	// The reports of a shard are sorted by node.
 	reports          map[layout.ShardID][]copyReport
 	isWindowReported map[layout.WindowID]bool
 }
 
 func newInventory(input *Input) inventory {
-	v := inventory{Input: input, reports: map[layout.ShardID][]copyReport{}, isWindowReported: map[layout.WindowID]bool{}}
+	v := inventory{Input: input, zones: newZoneState(input), reports: map[layout.ShardID][]copyReport{}, isWindowReported: map[layout.WindowID]bool{}}
 	for _, id := range slices.Sorted(maps.Keys(input.Nodes)) {
 		if node := input.Nodes[id]; node.isWorking() {
 			for index := range node.Report.Shards {
@@ -69,12 +70,12 @@ func CheckHealth(input Input) []client.ShardCounts {
 			healths[index].ShardCount -= len(window.Shards[layout.RowShard])
 			healths[index].LostCount -= len(window.Shards[layout.RowShard])
 		}
-		if window.IsEmpty() || window.minHolderCount >= v.CopyCount && !v.isWindowReported[window.ID] && !slices.ContainsFunc(window.nodes, isDown) {
+		if window.IsEmpty() || window.minHolderCount >= v.CopyCount && !v.isWindowReported[window.ID] && !slices.ContainsFunc(window.nodes, isDown) && !v.zones.hasShardLackingZone(window) {
 			continue
 		}
 		for id, shard := range window.AllShards() {
 			intactCount := len(v.listIntactHolders(id, shard))
-			if shard.IsLost || intactCount >= v.CopyCount {
+			if shard.IsLost || intactCount >= v.CopyCount && !v.zones.lacksZone(shard.Holders) {
 				continue
 			}
 			healths[index].UnderReplicatedCount++

@@ -20,7 +20,9 @@ const (
 // calls getExportRound, which returns the lowest Layout.Committed at the start of a live export, only if links are due to expire.
 func PlanStep(input Input, getExportRound func() layout.Round) *Delta {
 	d := newDraft(input.Layout)
-	if input.mustCloseWindow() {
+	// While records arrive, RegisterRound decides about the zones: only it knows which nodes a round avoids.
+	isIdle := func() bool { return input.RegroupedThrough-d.FindOpenWindow().NewestArrival >= input.RoundInterval }
+	if input.mustCloseWindow() || input.hasOpenWindowLackingZone() && isIdle() {
 		// A round that is slower than a window, or leaves a disk nearly full, must still commit.
 		open := input.Layout.encoded[len(d.Windows)-1]
 		hasLostHolder := slices.ContainsFunc(open.nodes, func(id cluster.NodeID) bool { return !input.getNode(id).isWorking() || !input.getNode(id).isRetained() })

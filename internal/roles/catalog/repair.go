@@ -68,12 +68,13 @@ func (r *repairer) isWorking(id cluster.NodeID) bool { return r.getNode(id).isWo
 // isSettled reports whether no shard of window can need a change.
 func (r *repairer) isSettled(window *encodedWindow) bool {
 	hasCopies := window.IsEmpty() || window.minHolderCount >= r.CopyCount && window.maxHolderCount <= r.CopyCount
-	return hasCopies && !window.hasJoining && !r.isWindowReported[window.ID] && len(filterNodes(window.nodes, r.isRetained)) == len(window.nodes)
+	return hasCopies && !window.hasJoining && !r.isWindowReported[window.ID] && len(filterNodes(window.nodes, r.isRetained)) == len(window.nodes) &&
+		!r.zones.hasShardLackingZone(window)
 }
 
-// repairShards takes one step for each shard. Those with the fewest copies get new ones first.
+// repairShards takes one step for each shard. Those with the fewest copies get new ones first, and those that only lack a zone last.
 func (r *repairer) repairShards() {
-	incomplete := make([][]shardLocation, r.CopyCount)
+	incomplete := make([][]shardLocation, r.CopyCount+1)
 	for index, window := range r.Layout.encoded {
 		if !r.draft.Windows[index].IsClosed || window.ID <= r.draft.ExpiredThrough || r.isSettled(window) {
 			continue
@@ -85,7 +86,7 @@ func (r *repairer) repairShards() {
 				r.draft.setNodes(location, retained, nil)
 				continue
 			}
-			if r.draft.getShard(location).IsLost || len(retained) == r.CopyCount && len(shard.Holders)+len(shard.Joining) == r.CopyCount && len(r.reports[id]) == 0 {
+			if r.draft.getShard(location).IsLost || len(retained) == r.CopyCount && len(shard.Holders)+len(shard.Joining) == r.CopyCount && len(r.reports[id]) == 0 && !r.zones.lacksZone(retained) {
 				continue
 			}
 			r.applyReports(location)
@@ -96,6 +97,8 @@ func (r *repairer) repairShards() {
 				r.addBacklog(node, location)
 			}
 			if count := len(filterNodes(shard.Holders, r.isRetained)) + len(filterNodes(shard.Joining, r.isRetained)); count < r.CopyCount {
+				incomplete[count] = append(incomplete[count], location)
+			} else if len(shard.Joining) == 0 && len(shard.Holders) == r.CopyCount && r.zones.lacksZone(shard.Holders) {
 				incomplete[count] = append(incomplete[count], location)
 			}
 		}
@@ -180,7 +183,16 @@ func (r *repairer) releaseNodes(location shardLocation) {
 		return node.isRetained() && node.Stable && !node.Overdue && node.Report.LayoutVersion >= shard.Version
 	})
 	if len(confirmed) >= r.CopyCount {
-		r.draft.setNodes(location, confirmed[:r.CopyCount], nil)
+		firstIDs, repeatedIDs := r.separateZones(confirmed)
+		kept := slices.Concat(firstIDs, repeatedIDs)[:r.CopyCount]
+		isKept := func(id cluster.NodeID) bool { return slices.Contains(kept, id) }
+		// A node that adds a zone stays until it is confirmed, and then replaces a holder.
+		addsZone := func(id cluster.NodeID) bool {
+			extendedIDs, _ := r.separateZones(append(slices.Clip(kept), id))
+			return len(firstIDs) < r.CopyCount && !isKept(id) && len(extendedIDs) > len(firstIDs) && r.isRetained(id) && r.isWorking(id)
+		}
+		holders := filterNodes(shard.Holders, func(id cluster.NodeID) bool { return isKept(id) || slices.Contains(intact, id) && addsZone(id) })
+		r.draft.setNodes(location, holders, filterNodes(shard.Joining, func(id cluster.NodeID) bool { return addsZone(id) && r.Nodes[id].Report.FreeBytes > 0 }))
 		return
 	}
 	r.draft.setNodes(location, shard.Holders, filterNodes(shard.Joining, func(id cluster.NodeID) bool {
@@ -202,7 +214,10 @@ func (r *repairer) addJoiningNode(location shardLocation) {
 	for _, id := range filterNodes(slices.Concat(shard.Holders, shard.Joining), r.isRetained) {
 		others = append(others, r.pool.members[id])
 	}
-	hasSpace := func(node *member) bool { return node.getSpareBytes() >= r.backlogs[node.ID].sizeBytes+shard.SizeBytes }
+	isSuitable := func(node *member) bool {
+		isUseful := len(others) < r.CopyCount || node.Stable && !slices.ContainsFunc(others, node.isInZoneOf)
+		return isUseful && node.getSpareBytes() >= r.backlogs[node.ID].sizeBytes+shard.SizeBytes
+	}
 	// getCost is infinite for a busy node.
 	getCost := func(node *member) float64 {
 		pending := r.backlogs[node.ID]
@@ -211,7 +226,7 @@ func (r *repairer) addJoiningNode(location shardLocation) {
 		}
 		return (node.load + float64(pending.shardCount)) / node.weight
 	}
-	selected := r.pool.selectNode(others, hasSpace, func(first, second *member) int { return cmp.Compare(getCost(first), getCost(second)) })
+	selected := r.pool.selectNode(others, isSuitable, func(first, second *member) int { return cmp.Compare(getCost(first), getCost(second)) })
 	if selected != nil && !math.IsInf(getCost(selected), 1) {
 		r.addBacklog(selected.ID, location)
 		r.draft.setNodes(location, shard.Holders, append(slices.Clip(shard.Joining), selected.ID))

@@ -51,7 +51,7 @@ func RegisterRound(input Input, registration Registration, completed watermark.S
 		return nil, status.Errorf(status.Conflict, "the round was planned after round %d, but round %d is committed", registration.After, d.Committed)
 	}
 	input.avoidNodes(registration.SuspectNodes)
-	if open := d.FindOpenWindow(); open == nil || input.mustCloseWindow() || input.isOutgrown(open, registration) {
+	if open := d.FindOpenWindow(); open == nil || input.mustCloseWindow() || input.hasOpenWindowLackingZone() || input.isOutgrown(open, registration) {
 		d.closeWindow()
 		if err := d.openWindow(&input, registration); err != nil {
 			return nil, err

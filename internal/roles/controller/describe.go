@@ -9,11 +9,15 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/placement"
 )
 
 func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *struct{}) (*client.Cluster, error) {
+	if err := l.waitForFirstReports(ctx); err != nil {
+		return nil, err
+	}
 	if err := l.group.ReadIndex(ctx); err != nil {
 		return nil, err
 	}
@@ -84,6 +88,23 @@ func (l *leadership) describeCluster(ctx context.Context, _ cluster.NodeID, _ *s
 	}
 	description.Health = assessHealth(description)
 	return description, nil
+}
+
+// waitForFirstReports returns once this leadership has heard from every node or counts it as down. Until
+// then, the replicas of a silent node would look missing, and those of a dead one would look intact.
+func (l *leadership) waitForFirstReports(ctx context.Context) error {
+	for {
+		isKnown := true
+		for _, node := range l.liveness.listStatuses(l.state.Load()) {
+			isKnown = isKnown && (!node.LastHeard.IsZero() || node.State == StateDown || node.State == StateDecommissioned)
+		}
+		if isKnown {
+			return nil
+		}
+		if err := platform.Sleep(ctx, verdictPollInterval); err != nil {
+			return status.Errorf(status.Unavailable, "the control leader is new, and waits for the first heartbeat of each node")
+		}
+	}
 }
 
 func describeNode(node *cluster.Node, nodeStatus NodeStatus) client.Node {

@@ -62,11 +62,28 @@ func assessData(description *client.Cluster, unavailableCount, degradedCount int
 			" cannot be read. Queries fail or are partial until a copy returns. Keep the disks of the nodes that are down." + loss}
 	case degradedCount+shards.UnderReplicatedCount > 0:
 		return client.Condition{State: client.DataDegraded, Description: "The records are readable, but " + formatShare(degradedCount, shards.UnderReplicatedCount) +
-			" lack a copy. Do not stop another node until they have it again." + loss}
+			" lack a copy, or one in another zone. Do not stop another node until they have it again." + loss}
+	case lacksSpareVoter(description.Nodes):
+		return client.Condition{State: client.DataDegraded, Description: "The records are readable, but the loss of one more controller would stop reads and erasures. " +
+			"Do not stop another node until those that are down are back or replaced." + loss}
 	case loss != "":
 		return client.Condition{State: client.DataLost, Description: "The remaining records have all of their copies." + loss}
 	}
 	return client.Condition{State: client.DataSafe, Description: "Every stored record has all of its copies on running nodes."}
+}
+
+// lacksSpareVoter reports whether voters of the control group are down, and all the others are needed for its quorum.
+func lacksSpareVoter(nodes []client.Node) bool {
+	var voterCount, downCount int
+	for _, node := range nodes {
+		if node.ControlVoter {
+			voterCount++
+			if node.State == client.NodeDown || node.State == client.NodeDecommissioned || node.Quarantined {
+				downCount++
+			}
+		}
+	}
+	return downCount > 0 && voterCount-downCount <= voterCount/2+1
 }
 
 func assessWrites(description *client.Cluster, refusals []string) client.Condition {

@@ -92,18 +92,28 @@ func (s *Service) handleFillGaps(ctx context.Context, _ cluster.NodeID, delta *t
 	return s.fillGapsCommand.Propose(ctx, delta)
 }
 
-// applyGapEntries is applyFillGaps, except during a restore.
+// applyGapEntries appends, under new sequences, the entries of delta that lie in a gap.
 func (s *Service) applyGapEntries(tx *control.Tx, delta *tombstone.Delta) (*[]sequenceGap, error) {
 	if state, err := readState(tx); err != nil {
 		return nil, err
 	} else if state.IsRestoring {
 		return nil, errRestoring
 	}
-	return s.applyFillGaps(tx, delta)
+	return s.fillGaps(tx, delta, (*ledgerWriter).mergeDeltaInOrder)
 }
 
-// applyFillGaps appends, under new sequences, the entries of delta that lie in a gap.
+// applyFillGaps replays a command of an earlier release, which appended all rule changes first.
 func (s *Service) applyFillGaps(tx *control.Tx, delta *tombstone.Delta) (*[]sequenceGap, error) {
+	return s.fillGaps(tx, delta, func(w *ledgerWriter, selected tombstone.Delta) error {
+		for index, change := range selected.RuleChanges {
+			selected.RuleChanges[index].Rules = addCompatibleRules(w.rules.Rules, change.Rules)
+		}
+		return w.mergeDelta(selected)
+	})
+}
+
+// fillGaps calls merge with the entries of delta in each gap.
+func (s *Service) fillGaps(tx *control.Tx, delta *tombstone.Delta, merge func(*ledgerWriter, tombstone.Delta) error) (*[]sequenceGap, error) {
 	gaps, gapsError := listGaps(tx, nil)
 	w, err := newLedgerWriter(tx)
 	if err := errors.Join(gapsError, err); err != nil {
@@ -112,10 +122,7 @@ func (s *Service) applyFillGaps(tx *control.Tx, delta *tombstone.Delta) (*[]sequ
 	previousRules := w.state.Head.Rules
 	for index, gap := range *gaps {
 		selected := gap.selectEntries(*delta)
-		for changeIndex, change := range selected.RuleChanges {
-			selected.RuleChanges[changeIndex].Rules = addCompatibleRules(w.rules.Rules, change.Rules)
-		}
-		if err := w.mergeDelta(selected); err != nil {
+		if err := merge(w, selected); err != nil {
 			return nil, err
 		}
 		(*gaps)[index].After = selected.Through

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/roles/controller"
 )
 
 // KeyPrefix starts every key of the ledger in the control group.
@@ -105,10 +106,41 @@ func ScanBackup(reader control.Reader, visit func(control.Pair) error) error {
 			return err
 		}
 	}
+	if err := scanUncitedAttestations(reader, visit); err != nil {
+		return err
+	}
 	return control.ScanPrefix(reader, KeyPrefix, func(pair control.Pair) error {
 		if slices.ContainsFunc(leadingPrefixes, func(prefix string) bool { return bytes.HasPrefix(pair.Key, []byte(prefix)) }) {
 			return nil
 		}
 		return visit(pair)
 	})
+}
+
+// scanUncitedAttestations visits the pairs that the next completion would add for attestations, which only the registry has until then.
+func scanUncitedAttestations(reader control.Reader, visit func(control.Pair) error) error {
+	state, stateError := readState(reader)
+	attestations, err := controller.ListAttestations(reader)
+	if err := cmp.Or(stateError, err); err != nil {
+		return err
+	}
+	// The first completion after a restore has a higher sequence.
+	stamp := state.Completed
+	stamp.Sequence++
+	for _, attestation := range attestations {
+		key := makeKey(attestationPrefix, uint64(attestation.NodeID))
+		if _, isCited, err := reader.Get(key); err != nil {
+			return err
+		} else if isCited {
+			continue
+		}
+		value, err := encodeValue(key, citeAttestation(attestation, stamp))
+		if err == nil {
+			err = visit(control.Pair{Key: key, Value: value})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

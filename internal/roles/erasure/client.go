@@ -15,6 +15,7 @@ import (
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/routing"
@@ -126,12 +127,22 @@ func (c *Client) AddRules(ctx context.Context, addition subject.Rules) (*client.
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	rules, err := control.Call(ctx, c.control, addRulesMethod, &rulesRequest{Addition: addition, Caller: cmp.Or(api.GetCaller(ctx), configurationCaller)})
-	if err != nil {
-		return nil, err
+	for {
+		rules, err := c.GetRules(ctx)
+		if err != nil {
+			return nil, err
+		}
+		request := &rulesRequest{Caller: cmp.Or(api.GetCaller(ctx), configurationCaller), RuleVersion: new(rules.Version)}
+		if request.Addition, err = rules.ResolveSpellings(addition); err != nil {
+			return nil, err
+		}
+		if rules, err = control.Call(ctx, c.control, addRulesMethod, request); err == nil {
+			_, err = c.tombstones.WaitFor(ctx, rules.Version)
+		}
+		if !status.Is(err, status.Conflict) {
+			return rules, err
+		}
 	}
-	_, err = c.tombstones.WaitFor(ctx, rules.Version)
-	return rules, err
 }
 
 // EnsureRules is AddRules for configured rules. It needs no controller if this node already has them.

@@ -165,7 +165,7 @@ func (w *ledgerWriter) appendOnce(request filing) (uint64, error) {
 		if len(stored) != len(request.Token.Payload)+8 {
 			return 0, fmt.Errorf("an idempotency record of the ledger has %d bytes, expected %d", len(stored), len(request.Token.Payload)+8)
 		}
-		if !bytes.HasPrefix(stored, request.Token.Payload) {
+		if !request.Token.hasPayload(stored[:len(stored)-8]) {
 			return 0, nil
 		}
 		return getLastNumber(stored), nil
@@ -203,6 +203,10 @@ func (s *Service) applyFile(tx *control.Tx, request *fileRequest) (*fileOutcome,
 	if writer.state.IsRestoring {
 		return nil, errRestoring
 	}
+	// An exemption removes a digest, and a merge adds one.
+	if request.RuleVersion != nil && *request.RuleVersion < writer.state.Head.Rules {
+		return &fileOutcome{RequiredRuleVersion: writer.state.Head.Rules}, nil
+	}
 	if err := writer.loadTokens(request.Filings); err != nil {
 		return nil, err
 	}
@@ -227,7 +231,7 @@ func (s *Service) applyFile(tx *control.Tx, request *fileRequest) (*fileOutcome,
 }
 
 func (b *batchRecord) replay(request *fileRequest) (*fileOutcome, error) {
-	isSame := bytes.Equal(b.Payload, request.Token.Payload)
+	isSame := request.Token.hasPayload(b.Payload)
 	if b.Refusals == nil || request.Refusals == nil {
 		isSame = isSame && len(b.Differences) == len(request.Filings)
 	} else if len(b.Refusals.Groups) > 0 {
@@ -255,6 +259,9 @@ func (s *Service) applyAddRules(tx *control.Tx, request *rulesRequest) (*client.
 	}
 	if writer.state.IsRestoring {
 		return nil, errRestoring
+	}
+	if request.RuleVersion != nil && *request.RuleVersion != writer.state.Head.Rules {
+		return nil, status.Errorf(status.Conflict, "the rules have version %d, expected %d", writer.state.Head.Rules, *request.RuleVersion)
 	}
 	extended, changedKeys, err := writer.rules.Rules.Extend(request.Addition)
 	if err != nil {
@@ -327,13 +334,17 @@ func recordAttestations(tx *control.Tx, stamp watermark.Stamp) error {
 		return err
 	}
 	for _, attestation := range attestations {
-		disk := client.AttestedDisk{NodeID: attestation.NodeID.String(), Node: attestation.NodeName, AttestedBy: attestation.AttestedBy, AttestedAt: attestation.Time.UTC()}
-		disk.Fate, disk.WasEncrypted = attestation.Disk.Fate, attestation.Disk.WasEncrypted
-		if _, err := writeIfAbsent(tx, makeKey(attestationPrefix, uint64(attestation.NodeID)), citedAttestation{Disk: disk, Stamp: stamp}); err != nil {
+		if _, err := writeIfAbsent(tx, makeKey(attestationPrefix, uint64(attestation.NodeID)), citeAttestation(attestation, stamp)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func citeAttestation(attestation controller.Attestation, stamp watermark.Stamp) citedAttestation {
+	disk := client.AttestedDisk{NodeID: attestation.NodeID.String(), Node: attestation.NodeName, AttestedBy: attestation.AttestedBy, AttestedAt: attestation.Time.UTC()}
+	disk.Fate, disk.WasEncrypted = attestation.Disk.Fate, attestation.Disk.WasEncrypted
+	return citedAttestation{Disk: disk, Stamp: stamp}
 }
 
 func newConflictError() error {

@@ -103,7 +103,9 @@ func recordMatches(tx *control.Tx, reports ...DownloadReport) error {
 		}
 		for _, sequence := range report.Sequences {
 			erasure, err := finder.find(sequence)
-			if err == nil && !state.Completed.Covers(erasure.getRequiredStamp()) {
+			// The moved tombstones of a fork have no erasure under their sequence.
+			isMoved := status.Is(err, status.NotFound) && state.hasOpenRelocation() && sequence > state.Relocated.TombstonesAfter
+			if isMoved || err == nil && !state.Completed.Covers(erasure.getRequiredStamp()) {
 				_, err = writeIfAbsent(tx, append(makeKey(downloadPrefix, sequence), content...), listedDownload{report.Export, report.IsUnchecked})
 			}
 			if err != nil && !status.Is(err, status.NotFound) {
@@ -173,13 +175,17 @@ func (r *DownloadReport) removeDuplicates(reader control.Reader) (err error) {
 }
 
 // listDownloads returns the downloads that held a subject of the completed erasure, or one of its traces.
-func listDownloads(reader control.Reader, erasure erasureRecord) (listed []listedDownload, err error) {
-	tombstoneSequence, key := erasure.getRequiredStamp().Sequence, makeKey(downloadPrefix, erasure.sequence)
-	if err := scanValues(reader, key, key, func(download *listedDownload) bool {
-		listed = append(listed, *download)
-		return true
-	}); err != nil {
-		return nil, err
+// bound is the result of getDownloadBound.
+func listDownloads(reader control.Reader, erasure erasureRecord, bound uint64) (listed []listedDownload, err error) {
+	tombstoneSequence := erasure.getRequiredStamp().Sequence
+	for _, sequence := range slices.Compact([]uint64{erasure.sequence, bound}) {
+		key := makeKey(downloadPrefix, sequence)
+		if err := scanValues(reader, key, key, func(download *listedDownload) bool {
+			listed = append(listed, *download)
+			return true
+		}); err != nil {
+			return nil, err
+		}
 	}
 	var tombstones []tombstone.Tombstone
 	if err := scanDeltas(reader, tombstoneSequence-1, func(first *tombstone.Delta) (bool, error) {
@@ -198,7 +204,7 @@ func listDownloads(reader control.Reader, erasure erasureRecord) (listed []liste
 			return nil, err
 		}
 		for _, download := range downloads {
-			if download.After < erasure.sequence {
+			if download.After < bound {
 				listed = append(listed, listedDownload{download.Export, download.IsUnchecked})
 			}
 		}
@@ -208,7 +214,7 @@ func listDownloads(reader control.Reader, erasure erasureRecord) (listed []liste
 
 // listOlderRuleDownloads returns the downloads whose rows were matched under older rules than erasure needs.
 // Rows that were removed before the rule change, by an erasure or with their export, cannot be matched again.
-func listOlderRuleDownloads(reader control.Reader, erasure erasureRecord) (exports []client.DownloadedExport, err error) {
+func listOlderRuleDownloads(reader control.Reader, erasure erasureRecord, bound uint64) (exports []client.DownloadedExport, err error) {
 	if erasure.Rules == 0 {
 		return nil, nil
 	}
@@ -216,7 +222,7 @@ func listOlderRuleDownloads(reader control.Reader, erasure erasureRecord) (expor
 	err = reader.Scan([]byte(downloadRulesPrefix), makeKey(downloadRulesPrefix, erasure.Rules), false, func(key, encoded []byte) bool {
 		var download recordedDownload
 		decodeError = decodeValue(key, encoded, &download)
-		if download.After < erasure.sequence {
+		if download.After < bound {
 			exports = append(exports, download.Export)
 		}
 		return decodeError == nil
@@ -226,8 +232,12 @@ func listOlderRuleDownloads(reader control.Reader, erasure erasureRecord) (expor
 
 // listReceiptDownloads returns the DownloadedExports and the UncheckedExports of the receipt of erasure.
 func listReceiptDownloads(reader control.Reader, erasure erasureRecord) (matching, unchecked []client.DownloadedExport, err error) {
-	listed, listError := listDownloads(reader, erasure)
-	unchecked, err = listOlderRuleDownloads(reader, erasure)
+	bound, err := getDownloadBound(reader, erasure)
+	if err != nil {
+		return nil, nil, err
+	}
+	listed, listError := listDownloads(reader, erasure, bound)
+	unchecked, err = listOlderRuleDownloads(reader, erasure, bound)
 	matching, isMatching := []client.DownloadedExport{}, map[string]bool{}
 	for _, download := range listed {
 		if export := download.DownloadedExport; download.IsUnchecked {

@@ -28,11 +28,16 @@ type ServiceLister func(ctx context.Context, view *tombstone.View) []string
 func (c *Client) GetDrops(ctx context.Context, id string, listServices ServiceLister) (*client.ErasureDrops, error) {
 	sequence := uint64(partitionrpc.AllErasures)
 	if id != "" {
-		erasure, err := c.GetErasure(ctx, id)
+		erasureSequence, err := c.ids.parse(id)
 		if err != nil {
 			return nil, err
 		}
-		sequence = erasure.Sequence
+		statuses, err := callLeader(ctx, c, readTimeout, getStatusMethod, &sequenceRequest{Sequence: erasureSequence})
+		if err != nil {
+			return nil, err
+		}
+		// The partitions count drops under the sequence of the tombstone.
+		sequence = erasureSequence + statuses.Entries[0].Shift
 	}
 	view, err := c.readCurrentView(ctx) // The map then has every partition.
 	if err != nil {

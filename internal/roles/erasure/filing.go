@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -17,6 +18,7 @@ import (
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // The limits of a filing keep one ledger command within a few megabytes.
@@ -39,6 +41,21 @@ type Result struct {
 // result for each request. batchKey, if not empty, is an idempotency key for the
 // whole call. After an error the requests may or may not be filed.
 func (c *Client) File(ctx context.Context, requests []client.ErasureRequest, batchKey string) ([]Result, error) {
+	for {
+		results, requiredRuleVersion, err := c.fileUnderLocalRules(ctx, requests, batchKey)
+		if requiredRuleVersion == 0 {
+			return results, err
+		}
+		waitCtx, cancel := context.WithTimeout(ctx, readTimeout)
+		_, err = c.tombstones.WaitFor(waitCtx, requiredRuleVersion)
+		if cancel(); err != nil {
+			return nil, status.Errorf(status.Unavailable, "nothing is filed, because this node lacks rule version %d: %v", requiredRuleVersion, err)
+		}
+	}
+}
+
+// fileUnderLocalRules is File, unless the ledger has newer rules than this node. It then returns only their version.
+func (c *Client) fileUnderLocalRules(ctx context.Context, requests []client.ErasureRequest, batchKey string) (_ []Result, requiredRuleVersion uint64, _ error) {
 	results := make([]Result, len(requests))
 	subjectCount := 0
 	for index := range requests {
@@ -46,18 +63,19 @@ func (c *Client) File(ctx context.Context, requests []client.ErasureRequest, bat
 		subjectCount += len(requests[index].Subjects)
 	}
 	if len(requests) > client.MaxErasureBatchSize || subjectCount > maxBatchSubjectCount {
-		return nil, status.Errorf(status.InvalidArgument, "the batch has %d requests with %d subjects, and the limits are %d and %d",
+		return nil, 0, status.Errorf(status.InvalidArgument, "the batch has %d requests with %d subjects, and the limits are %d and %d",
 			len(requests), subjectCount, client.MaxErasureBatchSize, maxBatchSubjectCount)
 	}
-	matcher, err := c.prepareMatcher(ctx, requests, results)
+	view, err := c.prepareView(ctx, requests, results)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
+	matcher := view.Matcher()
 	tokens := tokenHasher{mac: hmac.New(sha256.New, c.tokenKey[:])}
-	command := &fileRequest{Token: idempotencyToken{Key: make([]byte, tokenBytes)}, AttemptID: platform.RandomUint64(), Caller: api.GetCaller(ctx)}
+	command := &fileRequest{Token: idempotencyToken{Key: make([]byte, tokenBytes)}, AttemptID: platform.RandomUint64(), Caller: api.GetCaller(ctx), RuleVersion: new(view.Stamp().Rules)}
 	_, _ = rand.Read(command.Token.Key) // rand.Read never returns an error.
 	if batchKey != "" {
-		command.Token = *tokens.makeToken("batch", batchKey, requests)
+		command.Token = *tokens.makeToken("batch", batchKey, requests, func(key string) string { return key })
 	}
 	var pending []*Result
 	for index := range requests {
@@ -69,23 +87,26 @@ func (c *Client) File(ctx context.Context, requests []client.ErasureRequest, bat
 			continue
 		}
 		if key := requests[index].IdempotencyKey; key != "" {
-			item.Token = tokens.makeToken("request", key, requests[index:index+1])
+			item.Token = tokens.makeToken("request", key, requests[index:index+1], matcher.FindDeclaredKey)
 		}
 		command.Filings, pending = append(command.Filings, item), append(pending, &results[index])
 	}
 	if batchKey != "" {
 		if command.Refusals, err = tokens.collectRefusals(batchKey, requests, results); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	} else if len(pending) == 0 {
-		return results, nil
+		return results, 0, nil
 	}
 	response, err := callLeader(ctx, c, writeTimeout, fileMethod, command)
 	if err != nil {
 		if !status.Is(err, status.Conflict) {
 			err = fmt.Errorf("the request may have been filed; with an idempotency key, sending it again files nothing twice: %w", err)
 		}
-		return nil, err
+		return nil, 0, err
+	}
+	if response.RequiredRuleVersion != 0 {
+		return nil, response.RequiredRuleVersion, nil
 	}
 	if response.Refusals != nil {
 		pending = response.Refusals.restoreResults(results)
@@ -100,20 +121,16 @@ func (c *Client) File(ctx context.Context, requests []client.ErasureRequest, bat
 		*pending[index] = Result{Erasure: &erasures[0], Replayed: sequence <= newestSequence}
 		erasures, newestSequence = erasures[1:], max(newestSequence, sequence)
 	}
-	return results, nil
+	return results, 0, nil
 }
 
-// prepareMatcher returns a matcher that knows each key of requests that is a
-// subject key, after adding those that AllowNewKey permits. A request whose new
-// key is invalid gets an error in results.
-//
-// A matcher of older rules is good enough for the keys that it knows: a rule
-// change only adds probes, so its digests still match.
-func (c *Client) prepareMatcher(ctx context.Context, requests []client.ErasureRequest, results []Result) (*subject.Matcher, error) {
-	matcher := c.tombstones.View().Matcher()
+// prepareView returns a view whose matcher knows each key of requests that is a subject key, after
+// adding those that AllowNewKey permits. A request whose new key is invalid gets an error in results.
+func (c *Client) prepareView(ctx context.Context, requests []client.ErasureRequest, results []Result) (*tombstone.View, error) {
+	view := c.tombstones.View()
 	isCurrent := false
 	for index := range requests {
-		if results[index].Err != nil || len(listUnknownKeys(matcher, &requests[index])) == 0 {
+		if results[index].Err != nil || len(listUnknownKeys(view.Matcher(), &requests[index])) == 0 {
 			continue
 		}
 		if !isCurrent {
@@ -121,18 +138,18 @@ func (c *Client) prepareMatcher(ctx context.Context, requests []client.ErasureRe
 			if _, err := c.AddRules(ctx, subject.Rules{}); err != nil {
 				return nil, err
 			}
-			matcher, isCurrent = c.tombstones.View().Matcher(), true
+			view, isCurrent = c.tombstones.View(), true
 		}
-		if keys := listUnknownKeys(matcher, &requests[index]); len(keys) > 0 && requests[index].AllowNewKey {
+		if keys := listUnknownKeys(view.Matcher(), &requests[index]); len(keys) > 0 && requests[index].AllowNewKey {
 			if _, err := c.AddRules(ctx, subject.Rules{Keys: keys}); status.Is(err, status.InvalidArgument) {
 				results[index].Err = err
 			} else if err != nil {
 				return nil, err
 			}
-			matcher = c.tombstones.View().Matcher()
+			view = c.tombstones.View()
 		}
 	}
-	return matcher, nil
+	return view, nil
 }
 
 func listUnknownKeys(matcher *subject.Matcher, request *client.ErasureRequest) (keys []subject.KeyRule) {
@@ -180,10 +197,28 @@ type tokenHasher struct {
 	buffer []byte
 }
 
-func (h *tokenHasher) makeToken(namespace, key string, requests []client.ErasureRequest) *idempotencyToken {
+// makeToken returns a token whose Payload depends neither on the order of the subjects of a request, nor on
+// the spellings for which resolveKey has one result. That result must be the same under all later rules.
+func (h *tokenHasher) makeToken(namespace, key string, requests []client.ErasureRequest, resolveKey func(string) string) *idempotencyToken {
 	h.addFields(namespace, key)
-	token := &idempotencyToken{Key: h.finish()}
-	// The key is part of the payload digest, so that equal requests are not linkable through it.
+	token := &idempotencyToken{Key: h.finish(), OrderedPayload: h.digestPayload(key, requests)}
+	sorted := slices.Clone(requests)
+	for index := range sorted {
+		subjects := slices.Clone(sorted[index].Subjects)
+		for subjectIndex := range subjects {
+			subjects[subjectIndex].Key = resolveKey(subjects[subjectIndex].Key)
+		}
+		slices.SortFunc(subjects, func(a, b client.Subject) int { return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Value, b.Value)) })
+		sorted[index].Subjects = slices.Compact(subjects)
+	}
+	if token.Payload = h.digestPayload(key, sorted); slices.Equal(token.Payload, token.OrderedPayload) {
+		token.OrderedPayload = nil
+	}
+	return token
+}
+
+// digestPayload covers key too, so that equal requests are not linkable through the result.
+func (h *tokenHasher) digestPayload(key string, requests []client.ErasureRequest) []byte {
 	h.addFields("payload", key)
 	for _, request := range requests {
 		h.addFields(request.Reference, request.IdempotencyKey, strconv.Itoa(len(request.Subjects)))
@@ -191,8 +226,7 @@ func (h *tokenHasher) makeToken(namespace, key string, requests []client.Erasure
 			h.addFields(item.Key, item.Value)
 		}
 	}
-	token.Payload = h.finish()
-	return token
+	return h.finish()
 }
 
 func (h *tokenHasher) addFields(fields ...string) {

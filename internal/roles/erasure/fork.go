@@ -52,6 +52,31 @@ type relocation struct {
 	Rules uint64 `json:"rules"`
 	// ForkID selects the completions of the fork. It is 0 if the erasures were renumbered.
 	ForkID uint64 `json:"fork_id,omitempty"`
+	// ListsLaterDownloads is false if an earlier release has added the chunk. Its receipts keep their bytes.
+	ListsLaterDownloads bool `json:"lists_later_downloads,omitempty"`
+}
+
+// relocatedRange describes the erasures that restores have added from forks, until the completed stamp covers Stamp.
+type relocatedRange struct {
+	// Their sequences are above After, and those of their tombstones above TombstonesAfter.
+	After           uint64          `json:"after"`
+	TombstonesAfter uint64          `json:"tombstones_after"`
+	Stamp           watermark.Stamp `json:"stamp"`
+}
+
+func (s ledgerState) hasOpenRelocation() bool { return !s.Completed.Covers(s.Relocated.Stamp) }
+
+// getDownloadBound returns the completed sequence from which a download is too late for the receipt of the completed erasure.
+func getDownloadBound(reader control.Reader, erasure erasureRecord) (uint64, error) {
+	if erasure.relocation == nil || !erasure.relocation.ListsLaterDownloads {
+		return erasure.sequence, nil
+	}
+	// A completion of this ledger, unlike one of the fork, is at or above the moved tombstones.
+	first, err := findFirstCompletion(reader, erasure)
+	if tombstoneSequence := erasure.getRequiredStamp().Sequence; first.Stamp.Sequence >= tombstoneSequence {
+		return tombstoneSequence, err
+	}
+	return erasure.sequence, err
 }
 
 func (r *relocation) getShift() uint64 {
@@ -83,7 +108,11 @@ func (r *restorer) beginFork(after uint64) error {
 	}
 	_, _, conflict := r.rules.Rules.Extend(r.BackupRules.Rules)
 	r.Fork.HasOmittedRules = conflict != nil
-	return r.mergeRules(addCompatibleRules(r.rules.Rules, r.BackupRules.Rules))
+	rules := r.BackupRules.Rules
+	if r.TracksRenumbering {
+		rules.ExemptKeys = nil // moveDelta adds each after the erasures that precede it.
+	}
+	return r.mergeRules(addCompatibleRules(r.rules.Rules, rules))
 }
 
 // moveDelta appends the tombstones of delta under new sequences, unless an earlier restore has.
@@ -98,7 +127,10 @@ func (r *restorer) moveDelta(delta tombstone.Delta, encoded []byte) error {
 	if _, err := readValue(r.tx, key, &moved); err != nil || bytes.Equal(moved.Digest, digest[:]) {
 		return err
 	}
-	if err := r.mergeDelta(tombstone.Delta{Tombstones: delta.Tombstones}); err != nil {
+	if !r.TracksRenumbering {
+		delta.RuleChanges = nil
+	}
+	if err := r.mergeDeltaInOrder(tombstone.Delta{Tombstones: delta.Tombstones, RuleChanges: delta.RuleChanges}); err != nil {
 		return err
 	}
 	return writeValue(r.tx, key, movedDelta{Digest: digest[:], ForkID: r.Fork.ID, Through: r.state.Head.Sequence})
@@ -135,7 +167,7 @@ func (r *restorer) restoreForkedChunk(pair control.Pair) error {
 	}); err != nil {
 		return err
 	}
-	relocated := &relocation{Rules: r.state.Head.Rules}
+	relocated := &relocation{Rules: r.state.Head.Rules, ListsLaterDownloads: r.TracksRenumbering}
 	switch {
 	case isTaken:
 		if r.TracksRenumbering {
@@ -152,7 +184,13 @@ func (r *restorer) restoreForkedChunk(pair control.Pair) error {
 	default:
 		relocated.Shift, relocated.ForkID = moved.Through-through, r.Fork.ID
 	}
-	restored.Relocation = relocated
+	if restored.Relocation = relocated; r.TracksRenumbering {
+		added := relocatedRange{After: restored.After, TombstonesAfter: r.Fork.ID, Stamp: r.state.Head}
+		if earlier := r.state.Relocated; r.state.hasOpenRelocation() {
+			added.After, added.TombstonesAfter = min(added.After, earlier.After), min(added.TombstonesAfter, earlier.TombstonesAfter)
+		}
+		r.state.Relocated = added
+	}
 	return writeValue(r.tx, makeKey(entryPrefix, restored.getThrough()), restored)
 }
 

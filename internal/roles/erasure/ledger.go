@@ -58,7 +58,8 @@ type ledgerState struct {
 	IsRestoring bool `json:"is_restoring,omitempty"`
 	// RestoredSequence is the head at the end of the last restore. Completed does not
 	// advance to less, which would precede a restored completion and change its receipts.
-	RestoredSequence uint64 `json:"restored_sequence,omitempty"`
+	RestoredSequence uint64         `json:"restored_sequence,omitempty"`
+	Relocated        relocatedRange `json:"relocated,omitzero"`
 }
 
 // ruleState is the value of rulesKey.
@@ -164,13 +165,20 @@ func getLastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(k
 
 func hashReference(reference string) uint64 { return xxh3.HashString(reference) }
 
-func writeValue(tx *control.Tx, key []byte, value any) error {
+func encodeValue(key []byte, value any) ([]byte, error) {
 	encoded, err := json.Marshal(value)
 	if err != nil {
-		return fmt.Errorf("encode ledger value %q: %w", key, err)
+		return nil, fmt.Errorf("encode ledger value %q: %w", key, err)
 	}
-	tx.Set(key, append([]byte{valueVersion}, encoded...))
-	return nil
+	return append([]byte{valueVersion}, encoded...), nil
+}
+
+func writeValue(tx *control.Tx, key []byte, value any) error {
+	encoded, err := encodeValue(key, value)
+	if err == nil {
+		tx.Set(key, encoded)
+	}
+	return err
 }
 
 func hasKnownVersion(encoded []byte) bool {
@@ -279,13 +287,17 @@ func findCompletion(reader control.Reader, prefix string, required watermark.Sta
 
 // findOpenStart returns a sequence at or below which every erasure is completed.
 func findOpenStart(reader control.Reader, state ledgerState) (uint64, error) {
+	after := state.Completed.Sequence
+	if state.hasOpenRelocation() {
+		after = min(after, state.Relocated.After)
+	}
 	if state.Completed.Rules >= state.Head.Rules {
-		return state.Completed.Sequence, nil
+		return after, nil
 	}
 	rules, err := readRuleState(reader)
 	for _, version := range rules.Versions {
 		if version > state.Completed.Rules {
-			return min(version, state.Completed.Sequence), nil
+			return min(version, after), nil
 		}
 	}
 	return 0, err

@@ -93,7 +93,7 @@ func (c *Client) LookUpSubjects(ctx context.Context, subjects []client.Subject) 
 
 // findFirstTombstone returns the digests that cover item, and the sequence of the earliest that is erased, or 0.
 func findFirstTombstone(view *tombstone.View, item client.Subject) (digests []record.SubjectDigest, sequence uint64, err error) {
-	if digests, err = view.Matcher().ListCoveringDigests(item.Key, item.Value); err == nil {
+	if digests, err = view.Matcher().ListSufficientDigests(item.Key, item.Value); err == nil {
 		sequence, err = view.FindErasure(digests)
 	}
 	return digests, sequence, err

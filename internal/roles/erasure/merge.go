@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"sort"
 	"time"
 
 	"github.com/torvik/tombline/internal/records/subject"
@@ -63,4 +64,23 @@ func (w *ledgerWriter) mergeDelta(delta tombstone.Delta) error {
 	}
 	w.state.Head.Sequence = merged.Through
 	return w.writeDelta(merged)
+}
+
+// mergeDeltaInOrder is mergeDelta with each tombstone before the rule changes that follow it in
+// delta, since an exemption applies only to later erasures. It omits rules that contradict the current ones.
+func (w *ledgerWriter) mergeDeltaInOrder(delta tombstone.Delta) error {
+	for _, change := range delta.RuleChanges {
+		earlierCount := sort.Search(len(delta.Tombstones), func(index int) bool { return delta.Tombstones[index].Sequence > change.Sequence })
+		if err := w.mergeDelta(tombstone.Delta{Tombstones: delta.Tombstones[:earlierCount]}); err != nil {
+			return err
+		}
+		delta.Tombstones = delta.Tombstones[earlierCount:]
+		compatible := addCompatibleRules(w.rules.Rules, change.Rules)
+		// If another rule is omitted, addCompatibleRules omits these too.
+		compatible.ExemptKeys, compatible.Upgrade = change.Rules.ExemptKeys, change.Rules.Upgrade
+		if err := w.mergeRules(compatible); err != nil {
+			return err
+		}
+	}
+	return w.mergeDelta(tombstone.Delta{Tombstones: delta.Tombstones, Links: delta.Links})
 }

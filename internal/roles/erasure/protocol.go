@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/torvik/tombline/client"
@@ -30,6 +31,12 @@ var readPeerDeltaMethod = transport.NewMethod[deltaRequest, tombstone.Delta]("er
 type idempotencyToken struct {
 	Key     []byte `json:"key"`
 	Payload []byte `json:"payload"`
+	// OrderedPayload, unless it is nil, covers the subjects as they were sent. Records of earlier releases hold that digest.
+	OrderedPayload []byte `json:"ordered_payload,omitempty"`
+}
+
+func (t *idempotencyToken) hasPayload(stored []byte) bool {
+	return bytes.Equal(stored, t.Payload) || t.OrderedPayload != nil && bytes.Equal(stored, t.OrderedPayload)
 }
 
 // filing is an erasure request in which digests have replaced the values.
@@ -51,6 +58,8 @@ type fileRequest struct {
 	AttemptID uint64   `json:"attempt_id"`
 	Filings   []filing `json:"filings"`
 	Caller    string   `json:"caller"`
+	// RuleVersion is the version under which Filings were digested. It is nil in a logged command of an earlier release.
+	RuleVersion *uint64 `json:"rule_version,omitempty"`
 	// Refusals is set if the caller gave the batch a key.
 	Refusals *batchRefusals `json:"refusals,omitempty"`
 }
@@ -58,6 +67,8 @@ type fileRequest struct {
 type rulesRequest struct {
 	Addition subject.Rules `json:"addition"`
 	Caller   string        `json:"caller"`
+	// RuleVersion is the version against which the spellings of Addition were resolved. It is nil in a logged command of an earlier release.
+	RuleVersion *uint64 `json:"rule_version,omitempty"`
 }
 
 // fileOutcome is the result of the file command.
@@ -66,6 +77,8 @@ type fileOutcome struct {
 	Sequences []uint64 `json:"sequences"`
 	// ReplayedThrough is the highest sequence that an earlier call had filed.
 	ReplayedThrough uint64 `json:"replayed_through"`
+	// RequiredRuleVersion, unless 0, is above fileRequest.RuleVersion. Nothing is filed then.
+	RequiredRuleVersion uint64 `json:"required_rule_version,omitempty"`
 	// Refusals is set in a replay. Sequences then belongs to the filings of the first call.
 	Refusals *batchRefusals `json:"refusals,omitempty"`
 }
@@ -105,6 +118,8 @@ type statusList struct {
 type entryStatus struct {
 	Sequence  uint64 `json:"sequence"`
 	Reference string `json:"reference,omitempty"`
+	// Shift is that of its relocation.
+	Shift uint64 `json:"shift,omitempty"`
 	// The times are Unix nanoseconds.
 	RequestedAt int64 `json:"requested_at"`
 	CompletedAt int64 `json:"completed_at,omitempty"`

@@ -48,7 +48,7 @@ func (s *Service) describeErasures(reader control.Reader, erasures []erasureReco
 	var requirements *requirementFinder
 	blockerSummaryIndexes := map[blockerSummaryKey]int{}
 	for index, erasure := range erasures {
-		item := entryStatus{Sequence: erasure.sequence, Reference: erasure.Reference, RequestedAt: erasure.requestedAt, BlockerSummaryIndex: -1}
+		item := entryStatus{Sequence: erasure.sequence, Reference: erasure.Reference, Shift: erasure.relocation.getShift(), RequestedAt: erasure.requestedAt, BlockerSummaryIndex: -1}
 		if state.Completed.Covers(erasure.getRequiredStamp()) {
 			first, err := findFirstCompletion(reader, erasure)
 			if err != nil {

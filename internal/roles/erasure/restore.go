@@ -53,6 +53,7 @@ type restoreState struct {
 	// HistoryDigest is that of the backup, if it has one.
 	HistoryDigest string `json:"history_digest,omitempty"`
 	// TracksRenumbering is false in a restore that an earlier release has begun, whose commands must replay as they applied.
+	// It selects everything that a fork keeps beyond its tombstones and rules.
 	TracksRenumbering bool `json:"tracks_renumbering,omitempty"`
 }
 
@@ -122,7 +123,7 @@ func (s *Service) FinishRestore(tx *control.Tx, isNewCluster bool) (hasOmittedRu
 		}
 		if r.IsAhead && r.BackupRules != nil {
 			// The deltas do not tell which keys each rule change has changed.
-			r.rules = *r.BackupRules
+			r.rules, r.state.Relocated = *r.BackupRules, r.Backup.Relocated
 			if err := writeValue(tx, []byte(rulesKey), r.rules); err != nil {
 				return err
 			}

@@ -20,7 +20,9 @@ var (
 	// decoratedAddressPattern matches an email address in a link or after a display name.
 	decoratedAddressPattern = regexp.MustCompile(`(?i)mailto:|[<(]\s*` + emailExpression + `\s*[>)]`)
 	uuidPattern             = regexp.MustCompile(`^` + uuidExpression + `$`)
-	digitsPattern           = regexp.MustCompile(`\d+`)
+	// keyFormPattern matches words that dots, underscores or capitals join.
+	keyFormPattern = regexp.MustCompile(`^[a-z]+(?:[._A-Z][a-zA-Z]*)+$`)
+	digitsPattern  = regexp.MustCompile(`\d+`)
 )
 
 // PreviewRequest returns the reference that File would store for request, or the error
@@ -64,10 +66,18 @@ func validateRequest(matcher *subject.Matcher, request *client.ErasureRequest) e
 		if value == "" {
 			return status.Errorf(status.InvalidArgument, "subjects[%d].value is empty", index)
 		}
-		if err := subject.CheckKey(item.Key); err != nil {
+		checkKey := subject.CheckNewKey
+		_, isKnown := matcher.ResolveKey(item.Key)
+		if isKnown {
+			checkKey = subject.CheckKey
+		}
+		if err := checkKey(item.Key); err != nil {
 			return status.Errorf(status.InvalidArgument, "subjects[%d].key %v", index, err)
 		}
 		// With AllowNewKey, a swapped pair would store the identifier in the rules.
+		if !isKnown && !request.Literal && GetIdentifierForm(item.Key) != "" && keyFormPattern.MatchString(value) {
+			return status.Errorf(status.InvalidArgument, "subjects[%d] has a new key with a digit and a value that looks like a key; if they are not swapped, set literal", index)
+		}
 		if _, isKey := matcher.ResolveKey(value); isKey && !request.Literal && GetIdentifierForm(value) == "" {
 			return status.Errorf(status.InvalidArgument, "subjects[%d].value is the name of a subject key; if it is a real identifier, set literal", index)
 		}

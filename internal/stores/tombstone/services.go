@@ -15,7 +15,9 @@ const (
 	maxServiceNameCount = 8192
 	// A longer name, or one with more word boundaries, is not checked and so never shown.
 	maxServiceNameBytes     = 256
-	maxServiceBoundaryCount = 32
+	maxServiceBoundaryCount = 48
+	// minGluedValueBytes is the shortest value that is looked for inside a word.
+	minGluedValueBytes = 8
 )
 
 // ServiceID is the keyed digest of a service.name, which can hold a subject and so is never
@@ -91,23 +93,32 @@ func (v *View) storeServiceName(id ServiceID, name string) string {
 	return name
 }
 
-// mayHoldErasedSubject reports whether some consecutive words of text are erased under any key. That is
-// stricter than matching, which needs the key near a short value.
+// mayHoldErasedSubject reports whether some consecutive words of text are erased under any key, or a long
+// start or end of them. That is stricter than matching, which needs the key near a short value.
 func (v *View) mayHoldErasedSubject(text string) bool {
-	boundaries, wasInWord := []int{0}, false
-	for offset, character := range text {
-		isInWord := unicode.IsLetter(character) || unicode.IsDigit(character)
-		if offset > 0 && (!isInWord || !wasInWord) {
-			boundaries = append(boundaries, offset)
-		}
-		wasInWord = isInWord
-	}
-	if boundaries = append(boundaries, len(text)); len(text) > maxServiceNameBytes || len(boundaries) > maxServiceBoundaryCount {
+	var isBoundary [maxServiceNameBytes + 1]bool
+	if len(text) > maxServiceNameBytes {
 		return true
 	}
-	for _, rule := range v.Matcher().Rules().Keys {
-		for index, start := range boundaries {
-			for _, end := range boundaries[index+1:] {
+	boundaryCount, previous := 1, ' '
+	for offset, character := range text {
+		continuesWord := unicode.IsDigit(previous) && unicode.IsDigit(character) ||
+			unicode.IsLetter(previous) && unicode.IsLetter(character) && (!unicode.IsLower(previous) || !unicode.IsUpper(character))
+		if isBoundary[offset], previous = !continuesWord, character; !continuesWord {
+			boundaryCount++
+		}
+	}
+	if isBoundary[len(text)] = true; boundaryCount > maxServiceBoundaryCount {
+		return true
+	}
+	rules := v.Matcher().Rules()
+	for start := range len(text) {
+		for end := start + 1; end <= len(text); end++ {
+			isGlued := isBoundary[start] != isBoundary[end] && end-start >= minGluedValueBytes
+			if areWords := isBoundary[start] && isBoundary[end]; !areWords && !isGlued {
+				continue
+			}
+			for _, rule := range rules.Keys {
 				digests, _ := v.Matcher().ListCoveringDigests(rule.Key, text[start:end]) // A blank value has none.
 				if sequence, err := v.FindErasure(digests); sequence != 0 || err != nil {
 					return true

@@ -1,0 +1,13 @@
+# A swapped key and value stored the identifier in the rules
+
+**Found by** the independent check of edge cases (`swapped_key_keeps_identifier`).
+
+**Symptom.** `usr_9f3a71c2=loyalty.card` with `allow_new_key` made the ID a key, for ever.
+
+**Cause.** The check knew only numbers with a short prefix, UUIDs and addresses.
+
+**Fix.** The unknown key of an erasure is refused if it has four digits in a row or three groups of digits in a word. It is also refused, unless `literal` is set, if it has any digit while the value has the form of a key. `CheckKey` is unchanged, because it decides how stored keys match and which configuration files start. A real key of that form can be added as a rule.
+
+**Tests.** `TestNewKeyMustNotLookLikeAnIdentifier`, `TestRepeatedErasureMayReorderAndRespellItsSubjects`.
+
+**Cost.** None.
