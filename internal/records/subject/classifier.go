@@ -36,10 +36,12 @@ const (
 	SyntaxArgument
 )
 
+const maxServiceAccountBytes = len("scheduler")
+
 var (
 	// placeholderWords holds what software or a spreadsheet writes for everyone without an identifier, in lower case.
 	placeholderWords = func() map[string]bool {
-		phrases := strings.Split(`na,n/a,n.a,null,nil,none,nan,undefined,unset,missing,empty,blank,default,nobody,unassigned,unauthorized,true,false,tbd,total,`+
+		phrases := strings.Split(`na,n/a,n.a,null,nil,none,nan,undefined,unset,missing,empty,blank,default,unassigned,unauthorized,true,false,tbd,total,`+
 			`redacted,filtered,masked,hidden,removed,scrubbed,sanitized,obfuscated,no value,no user,object object,optional.empty,user id,user.id,`+
 			`not set,not available,not applicable,not provided,not found,not authenticated,not logged in,not signed in`, ",")
 		for _, adjective := range []string{"anon", "anonymous", "guest", "unknown", "unauthenticated", "deleted", "system"} {
@@ -56,6 +58,8 @@ var (
 	// symbolicPlaceholderPattern matches punctuation, the null of database dumps, spreadsheet errors and templates that were not expanded.
 	symbolicPlaceholderPattern = regexp.MustCompile(`(?i)^(?:[^\pL\pN\p{So}]+|\\N|#(?:ref|value|name|num|div/0|spill|calc|error)[!?]|%[sdv]|[$#]?\{+ ?[a-z_.]+ ?\}+)$`)
 
+	// serviceAccounts are more often software that acts for anyone than the name of a person.
+	serviceAccounts = wordSet{"nobody", "root", "admin", "service", "internal", "daemon", "worker", "cron", "scheduler", "batch", "bot"}
 	// identifierSuffixes end the name of a column, a field or a variable that holds an identifier.
 	identifierSuffixes = wordSet{"id", "ids", "uid", "uuid", "guid", "pk", "userid", "username", "email"}
 	// variableStems form the name of a variable with an index, as in arg0.
@@ -72,6 +76,8 @@ func ClassifyValue(value []byte, syntax ValueSyntax) ValueClass {
 	switch {
 	case isPlaceholder(value):
 		return ClassNone
+	case len(value) <= maxServiceAccountBytes && serviceAccounts.contains(value):
+		return ClassUncertain
 	case syntax == SyntaxWhole:
 		return ClassCertain
 	case isEmailAddress(value) && bytes.LastIndexByte(value, '.') > bytes.IndexByte(value, '@'):

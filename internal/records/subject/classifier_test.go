@@ -48,7 +48,7 @@ func TestClassOfANamedValue(t *testing.T) {
 			"/users/:userId/2fa", "/users/{userId:int}/trips", "/users/{userId:length(8)}", "{user_id:[0-9]+}", "^users/(?P<user_id>[0-9]{8})/$", "/<int:user_id>/48213007", "FindByUserId(Int64 userId)",
 		},
 		subject.ClassUncertain: {
-			"user_id=ada", "ON t.user_id = t0.owner", "user_id: must not be empty", `{"user_id": ["must have at least 8 characters"]}`, `{"orderBy":{"userId":"asc"}}`,
+			[]entry{{"user.id", "nobody"}}, "user_id=ada", "ON t.user_id = t0.owner", "user_id: must not be empty", `{"user_id": ["must have at least 8 characters"]}`, `{"orderBy":{"userId":"asc"}}`,
 			`{"sort":{"user_id":1}}`, "user_id = int(sys.argv[2])", `user_id = claims["sub"]`, "user_id: VARCHAR(36)", "user_id: int64", "userId=arg0", "WHERE user_id > 5000",
 			"user_id BETWEEN 100 AND 200", []any{"user_id", "fare"}, []any{"user_id", "address_line1"}, `{"loc":["user_id"],"msg":"a","input":"abc"}`,
 			"HSET trip:5 user_id [1 other arguments]", "FindByUserID(0xc000123456, {0x1, 0x2})", "{UserID:0xc000123456}", "userId=com.torvik.Id@1b6d3586", "find_by_user_id/1",
