@@ -13,7 +13,10 @@ import (
 func (c *testCluster) postLogs(host, ingestID, contentType, body string) (int, http.Header) {
 	c.t.Helper()
 	request, _ := http.NewRequestWithContext(c.t.Context(), http.MethodPost, "https://"+host+":4318/v1/logs", strings.NewReader(body))
-	request.Header = http.Header{"Authorization": {"Bearer " + c.token}, "Content-Type": {contentType}, "Idempotency-Key": {ingestID}}
+	request.Header = http.Header{"Authorization": {"Bearer " + c.token}, "Content-Type": {contentType}}
+	if ingestID != "" {
+		request.Header.Set("Idempotency-Key", ingestID)
+	}
 	response, err := c.client.Do(request)
 	require.NoError(c.t, err)
 	require.NoError(c.t, response.Body.Close())

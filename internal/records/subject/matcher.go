@@ -24,7 +24,7 @@ const (
 	// MaxTextValueBytes is the longest value that is recognized in free text.
 	// An attribute's value may have any length.
 	MaxTextValueBytes = 1024
-	// MaxProbeCount is the most subject occurrences, inherited ones included,
+	// MaxProbeCount is the most subject occurrences, with the named ones that rows inherit,
 	// that ingest accepts in a batch: 64 MiB of digests.
 	MaxProbeCount = 4 << 20
 	// bytesPerProbe makes a long value count as several occurrences, so that the limit also bounds time.
@@ -262,34 +262,36 @@ func (m *Matcher) SetSubjects(row *record.Row) {
 
 // FillSubjects is SetSubjects for each row of batch, in the memory of batch.
 // It scans a resource or scope once for a run of rows that share it.
-func (m *Matcher) FillSubjects(batch *record.Batch) { m.fillSubjects(batch, nil, math.MaxInt) }
+func (m *Matcher) FillSubjects(batch *record.Batch) {
+	_ = m.FillNamings(batch, nil, math.MaxInt) // It fails only beyond its limit.
+}
 
 // FillNamings is FillSubjects that also replaces *namings, unless namings is nil, with the named
 // subjects of the rows that can link, in row order. It returns status.TooLarge, with both incomplete,
 // beyond probeLimit occurrences: the subjects of a resource count once for each of its rows.
 func (m *Matcher) FillNamings(batch *record.Batch, namings *[]record.Naming, probeLimit int) error {
+	_, err := m.FillLoggedNamings(batch, namings, probeLimit, nil)
+	return err
+}
+
+// fillBatch returns the number of inherited tokens that s.findErasure has kept out of the rows.
+func (s *scanner) fillBatch(batch *record.Batch, namings *[]record.Naming) (omittedCount int, err error) {
 	if namings != nil {
 		*namings = (*namings)[:0]
 	}
-	if !m.fillSubjects(batch, namings, probeLimit) {
-		return status.Errorf(status.TooLarge, "the records name subjects more than %d times; send smaller batches", probeLimit)
-	}
-	return nil
-}
-
-func (m *Matcher) fillSubjects(batch *record.Batch, namings *[]record.Naming, probeLimit int) (isComplete bool) {
-	s := acquireScanner(m, probeLimit)
-	defer s.release()
-	digests := batch.Digests[:0]
+	digests, probeLimit := batch.Digests[:0], s.remainingProbes
 	for index := 0; index < len(batch.Rows) && s.remainingProbes >= 0; index++ {
 		row, start := &batch.Rows[index], len(digests)
 		findings := s.scanRow(row)
 		digests = appendAndCountSubjects(digests, row, findings)
 		row.Subjects = record.SliceFrom(digests, start)
 		if namings != nil && len(findings) > 0 && row.CanLink() {
-			*namings = m.appendNamings(*namings, findings, index)
+			*namings = s.matcher.appendNamings(*namings, findings, index)
 		}
+		omittedCount += s.resource.omittedCount + s.getScope(row).omittedCount
 	}
-	batch.Digests = digests
-	return s.remainingProbes >= 0
+	if batch.Digests = digests; s.remainingProbes < 0 {
+		return 0, status.Errorf(status.TooLarge, "the records name subjects more than %d times; send smaller batches", probeLimit)
+	}
+	return omittedCount, nil
 }

@@ -9,11 +9,13 @@ import (
 type sharedField struct {
 	content  []byte
 	findings []finding
+	// omittedCount is the number of inherited tokens that findings lacks.
+	omittedCount int
 }
 
 func (f *sharedField) reset() {
 	if f.content != nil {
-		f.content, f.findings = nil, f.findings[:0]
+		f.content, f.findings, f.omittedCount = nil, f.findings[:0], 0
 	}
 }
 
@@ -32,7 +34,9 @@ type scanner struct {
 	findings []finding
 	// remainingProbes is negative once the caller's limit is exceeded; scanning then stops.
 	remainingProbes int
-	resource        sharedField
+	// findErasure, unless nil, selects the inherited tokens.
+	findErasure ErasureFinder
+	resource    sharedField
 	// scopes is indexed by length: the rows of a batch alternate among few.
 	scopes [8]sharedField
 	// path has the keys of the enclosing maps. Those of JSON in a text follow those around the text.
@@ -83,7 +87,7 @@ func (s *scanner) release() {
 		s.scopes[index].reset()
 	}
 	clear(s.path[:cap(s.path)])
-	s.original.text = nil
+	s.original.text, s.findErasure = nil, nil
 	s.matcher.scanners.Put(s)
 }
 
@@ -100,7 +104,7 @@ func (s *scanner) scanRow(row *record.Row) []finding {
 	s.scanText(row.Name)
 	// Other rows share the findings of the scope and the resource.
 	s.routeAttributes, s.route = nil, nil
-	if scope := &s.scopes[len(row.Scope)%len(s.scopes)]; !scope.isEmptyFor(row.Scope) {
+	if scope := s.getScope(row); !scope.isEmptyFor(row.Scope) {
 		s.scanShared(scope, row.Signal.Envelope().ScopeGroup, row.Scope)
 	}
 	inherited := s.resource.findings
@@ -124,6 +128,10 @@ func (s *scanner) scanRow(row *record.Row) []finding {
 	return findings
 }
 
+func (s *scanner) getScope(row *record.Row) *sharedField {
+	return &s.scopes[len(row.Scope)%len(s.scopes)]
+}
+
 // scanShared scans content as a message, unless field has its findings.
 func (s *scanner) scanShared(field *sharedField, message *wire.Message, content []byte) {
 	if record.EqualBytes(field.content, content) {
@@ -138,8 +146,10 @@ func (s *scanner) scanShared(field *sharedField, message *wire.Message, content 
 	s.tokenRank = rankInheritedToken
 	s.scanMessage(message, content)
 	s.tokenRank = rankMention
-	s.findings = s.findings[:start+len(orderFindings(s.findings[start:]))]
-	field.content, field.findings = content, append(field.findings[:0], s.findings[start:]...)
+	ordered := orderFindings(s.findings[start:])
+	kept := s.omitTokens(ordered)
+	s.findings = s.findings[:start+len(kept)]
+	field.content, field.findings, field.omittedCount = content, append(field.findings[:0], kept...), len(ordered)-len(kept)
 }
 
 // scanMessage scans every string and attribute of data, a canonical message.

@@ -9,6 +9,7 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/segment"
@@ -22,6 +23,8 @@ const (
 	maxLargeBatchUnbuiltBytes = 192 << 20
 	// unsharedBytesPerBodyByte of segment.MeasureUnsharedBytes count as one byte of a range: they take time, but little memory.
 	unsharedBytesPerBodyByte = 8
+	// The index of a segment lists the tokens of such bytes for each page, which may be each row.
+	bodyBytesPerListedToken = 2
 	// A commit is slow if it takes commitAllowance longer than the commit delay.
 	commitAllowance = 20 * time.Millisecond
 )
@@ -117,15 +120,16 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 			return err
 		}
 	}
-	if request.getBodyBytes() > largeBatchBytes {
-		if r.host.unbuiltBytes.Load()+2*int64(request.getBodyBytes()) > maxLargeBatchUnbuiltBytes || platform.IsMemoryLow() || !r.host.largeAppendSlot.TryAcquire(1) {
-			return status.Errorf(status.Unavailable, "the leader of partition %d has no memory for a batch above %d bytes now", r.partition, largeBatchBytes)
+	defer func() {
+		if err != nil && pending.hasLargeSlot {
+			pending.hasLargeSlot = false
+			r.host.largeAppendSlot.Release(1)
 		}
-		defer func() {
-			if pending.hasLargeSlot = err == nil; !pending.hasLargeSlot {
-				r.host.largeAppendSlot.Release(1)
-			}
-		}()
+	}()
+	if request.getBodyBytes() > largeBatchBytes {
+		if err := r.acquireLargeSlot(request.getBodyBytes(), pending); err != nil {
+			return err
+		}
 	}
 
 	inspected := inspectionPool.Get().(*inspection)
@@ -147,8 +151,13 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 	if err != nil {
 		return err
 	}
-	if isDuplicate {
-		pending.markers, err = r.countDuplicate(ctx, l, inspected)
+	inspected.probeLimit = getUsualProbeLimit(request.getBodyBytes())
+	if inspected.isRepetition = isDuplicate && request.IDIsDerived && r.isRepeatedEmission(inspected.batch.Rows, &first, arrivedAt); inspected.isRepetition {
+		if err := r.waitForAdmission(ctx, l, arrivedAt); err != nil {
+			return err
+		}
+	} else if isDuplicate {
+		pending.markers, err = r.countDuplicate(ctx, l, inspected, pending)
 		return err
 	}
 
@@ -160,8 +169,11 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 				return err
 			}
 		}
-		if err := r.filterAtLogStamp(ctx, l, inspected); err != nil {
+		if err := r.filterWithinMemory(ctx, l, inspected, pending); err != nil {
 			return err
+		}
+		if inspected.tokenCount > subject.MaxInheritedTokenCount {
+			return status.Errorf(status.TooLarge, "the records inherit more than %d distinctive values from their resources and scopes; send smaller batches", subject.MaxInheritedTokenCount)
 		}
 		if pending.markers, err = inspected.encodePendingMarkers(); err != nil {
 			return err
@@ -180,6 +192,28 @@ func (r *replica) startAppend(ctx context.Context, request *AppendRequest, arriv
 		proposed.rows.addBatch(r.host.Stores.GetPool(), proposed, &inspected.linkedBatch)
 	}
 	return nil
+}
+
+// acquireLargeSlot gives pending, which expands to sizeBytes, the slot for a large batch unless it has it.
+func (r *replica) acquireLargeSlot(sizeBytes int, pending *pendingAppend) error {
+	if !pending.hasLargeSlot && (r.host.unbuiltBytes.Load()+2*int64(sizeBytes) > maxLargeBatchUnbuiltBytes || platform.IsMemoryLow() || !r.host.largeAppendSlot.TryAcquire(1)) {
+		return status.Errorf(status.Unavailable, "the leader of partition %d has no memory for a batch that expands to more than %d bytes now", r.partition, largeBatchBytes)
+	}
+	pending.hasLargeSlot = true
+	return nil
+}
+
+// filterWithinMemory is filterAtLogStamp, which it repeats with the slot for a large batch if inspected exceeds its usual probe limit.
+func (r *replica) filterWithinMemory(ctx context.Context, l *leadership, inspected *inspection, pending *pendingAppend) error {
+	err := r.filterAtLogStamp(ctx, l, inspected)
+	if !status.Is(err, status.TooLarge) || inspected.probeLimit == subject.MaxProbeCount {
+		return err
+	}
+	if err := r.acquireLargeSlot(largeBatchBytes, pending); err != nil {
+		return err
+	}
+	inspected.probeLimit = subject.MaxProbeCount
+	return r.filterAtLogStamp(ctx, l, inspected)
 }
 
 // checkPayload fails unless request has the payload of first, the record of its ID.
@@ -339,7 +373,9 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 	if err != nil {
 		return nil, err
 	}
-	proposed.claim = &outcome.ID
+	if !inspected.isRepetition {
+		proposed.claim = &outcome.ID
+	}
 	l.startRangeIfEmpty(r.host.CutInterval)
 	if inspected.hasContent() {
 		// Link rows follow the rules of the log, as loggedBatch.decode derives them.
@@ -348,7 +384,9 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		}
 		l.uncutRowCount += max(len(inspected.batch.Rows), 1)
 	}
-	l.uncutBodyBytes += request.getBodyBytes() + unsharedBytes/unsharedBytesPerBodyByte
+	if l.uncutBodyBytes += request.getBodyBytes(); unsharedBytes > 0 {
+		l.uncutBodyBytes += unsharedBytes/unsharedBytesPerBodyByte + bodyBytesPerListedToken*inspected.tokenCount
+	}
 	if l.uncutRowCount >= maxRangeRowCount || l.uncutBodyBytes >= maxRangeBodyBytes {
 		l.mustCut = true
 		l.wakeUp()
@@ -365,8 +403,11 @@ func (l *leadership) startRangeIfEmpty(meanCutInterval time.Duration) {
 
 // countDuplicate commits the drops of a repeated arrival, and returns their pending markers. It logs
 // those too, because the first arrival may precede the erasure by more than the link horizon.
-func (r *replica) countDuplicate(ctx context.Context, l *leadership, inspected *inspection) (markers string, err error) {
-	if err := r.filterAtLogStamp(ctx, l, inspected); err != nil {
+func (r *replica) countDuplicate(ctx context.Context, l *leadership, inspected *inspection, pending *pendingAppend) (markers string, err error) {
+	if err = r.filterWithinMemory(ctx, l, inspected, pending); status.Is(err, status.TooLarge) {
+		err = inspected.filterInParts(func(part *inspection) error { return r.filterAtLogStamp(ctx, l, part) })
+	}
+	if err != nil {
 		return "", err
 	}
 	if markers, err = inspected.encodePendingMarkers(); err != nil {

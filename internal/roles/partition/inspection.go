@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,10 @@ type inspection struct {
 	view        *tombstone.View
 	drops       []dropCount
 	erasedCount int
+	// tokenCount is the number of inherited tokens, counted once for each row.
+	tokenCount int
+	// isRepetition is set for a batch whose payload is also that of another batch.
+	isRepetition bool
 	// isModified is true if filter has removed a row or an exemplar.
 	isModified bool
 	// droppedLinks is the encoded link rows of the removed rows, or nil. It includes resentLinks, those of the request.
@@ -43,6 +48,7 @@ func (i *inspection) reset() {
 func (i *inspection) release() {
 	if cap(i.batch.Rows) <= maxPooledRowCount && cap(i.namings) <= link.MaxValueCount*maxPooledRowCount && cap(i.batch.Buffer) <= largeBatchBytes {
 		i.reset()
+		i.probeLimit, i.isRepetition = 0, false
 		inspectionPool.Put(i)
 	}
 }
@@ -50,17 +56,21 @@ func (i *inspection) release() {
 // isDeduplicated reports whether the batch gets an idempotency record. Without an
 // ID, equal payloads are the same batch only if each record has a time or a span ID.
 func (i *inspection) isDeduplicated(request *AppendRequest) bool {
-	return !request.IDIsDerived || !i.parsed.HasAnonymousRecord
+	return !request.IDIsDerived || !i.parsed.HasAnonymousRecord && !i.isRepetition
 }
 
 // filter removes the rows and exemplars that view erases and the rows that a removed row
 // links, and counts the rows for their erasures. It makes no remote call (I3). It must not
 // be repeated once i.isModified, because it needs every naming row of the batch.
 func (i *inspection) filter(view *tombstone.View, arrival time.Duration) (err error) {
-	if i.view == nil || i.view.Stamp().Rules != view.Stamp().Rules {
-		if err := view.Matcher().FillNamings(&i.batch, &i.namings, subject.MaxProbeCount); err != nil {
-			return err
-		}
+	var lookupErr error
+	i.tokenCount, err = view.Matcher().FillLoggedNamings(&i.batch, &i.namings, cmp.Or(i.probeLimit, subject.MaxProbeCount), func(token record.SubjectDigest) uint64 {
+		sequence, _, err := view.Lookup(token)
+		lookupErr = cmp.Or(lookupErr, err)
+		return sequence
+	})
+	if err = cmp.Or(lookupErr, err); err != nil {
+		return err
 	}
 	i.view = view
 	if i.sequences, i.isModified, err = view.CheckRows(i.sequences, i.batch.Rows); err != nil || !i.isModified && len(i.resentLinks) == 0 {

@@ -1,18 +1,34 @@
 package partition
 
 import (
+	"math"
 	"time"
 
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
+
+const (
+	// A batch with more subject occurrences than minUsualProbeCount, plus one for each
+	// bodyBytesPerProbe, takes more memory than its size accounts for. It is treated as a large one.
+	minUsualProbeCount = 16 << 10
+	bodyBytesPerProbe  = 8
+	unlimitedProbes    = math.MaxInt
+)
+
+func getUsualProbeLimit(bodyBytes int) int {
+	return min(minUsualProbeCount+bodyBytes/bodyBytesPerProbe, subject.MaxProbeCount)
+}
 
 // linkedBatch is the rows of one entry, with the buffers that their link rows need.
 type linkedBatch struct {
 	batch   record.Batch
 	namings []record.Naming
-	deriver link.Deriver
+	// probeLimit, unless 0, replaces the default limit on the subject occurrences of batch.
+	probeLimit int
+	deriver    link.Deriver
 	// linkRows aliases deriver and logged.
 	linkRows []record.Row
 	logged   record.Batch

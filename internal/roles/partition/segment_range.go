@@ -1,12 +1,13 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/store"
@@ -55,8 +56,14 @@ func (s *segmentRange) appendBatch(offset uint64, decoded *entry) {
 	s.arrivalSeconds = max(s.arrivalSeconds, decoded.outcome.ArrivalSeconds)
 }
 
-func (l loggedBatch) isLarge() bool {
-	return !isGzipPayload(l.payload) && record.MeasureBatch(l.payload) > largeBatchBytes
+func (l loggedBatch) isLarge() bool { return l.measurePayload() > largeBatchBytes }
+
+// measurePayload returns the decompressed size of the payload of l.
+func (l loggedBatch) measurePayload() int {
+	if isGzipPayload(l.payload) {
+		return MeasureGzip(l.payload[gzipPayloadHeaderBytes:])
+	}
+	return record.MeasureBatch(l.payload)
 }
 
 // decode replaces the content of dst with the rows of l and their link rows. view must cover filtered, the stamp
@@ -71,7 +78,8 @@ func (l *loggedBatch) decode(dst *linkedBatch, view *tombstone.View, filtered wa
 	} else if err := decodePayload(&dst.batch, l.payload); err != nil {
 		return err
 	}
-	if err := matcher.FillNamings(&dst.batch, &dst.namings, math.MaxInt); err != nil {
+	// The store checks the inherited tokens, once for each resource and scope.
+	if _, err := matcher.FillLoggedNamings(&dst.batch, &dst.namings, cmp.Or(dst.probeLimit, unlimitedProbes), func(record.SubjectDigest) uint64 { return 0 }); err != nil {
 		return err
 	}
 	// The matcher of an earlier release has missed subjects whose discovery is over.
@@ -94,11 +102,21 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 	if err != nil {
 		return err
 	}
+	hasLargeSlot := false
+	acquireLargeSlot := func() error {
+		err := r.host.largeBuildSlot.Acquire(ctx, 1)
+		hasLargeSlot = err == nil
+		return err
+	}
+	defer func() {
+		if hasLargeSlot {
+			r.host.largeBuildSlot.Release(1)
+		}
+	}()
 	if slices.ContainsFunc(cutRange.batches, loggedBatch.isLarge) {
-		if err := r.host.largeBuildSlot.Acquire(ctx, 1); err != nil {
+		if err := acquireLargeSlot(); err != nil {
 			return err
 		}
-		defer r.host.largeBuildSlot.Release(1)
 	}
 	pool := r.host.Stores.GetPool()
 	builder, addedOffsets := cutRange.proposed.takeBuilder(pool)
@@ -112,7 +130,16 @@ func (r *replica) buildSegment(ctx context.Context, cutRange *segmentRange) erro
 		if _, added := addedOffsets[logged.offset]; added || logged.offset <= offsets.After {
 			continue
 		}
-		if err := logged.decode(&batch, view, cutRange.filtered); err != nil {
+		if batch.probeLimit = unlimitedProbes; !hasLargeSlot {
+			batch.probeLimit = getUsualProbeLimit(logged.measurePayload())
+		}
+		err := logged.decode(&batch, view, cutRange.filtered)
+		if !hasLargeSlot && status.Is(err, status.TooLarge) {
+			if batch.probeLimit, err = unlimitedProbes, acquireLargeSlot(); err == nil {
+				err = logged.decode(&batch, view, cutRange.filtered)
+			}
+		}
+		if err != nil {
 			return fmt.Errorf("decode the batch at offset %d: %w", logged.offset, err)
 		}
 		batch.addToBuilder(builder, logged.offset)
