@@ -34,8 +34,8 @@ const (
 	// maxSliceExpansion times the weight limit bounds the slices of a source. They exceed it
 	// only if rows repeat large values, which a page stores once.
 	maxSliceExpansion = 3
-	// maxSharedBytes is SplitterOptions.MaxSharedBytes. A builder holds that much for each source.
-	maxSharedBytes = 4 << 20
+	// The weight limit divided by sharedBytesDivisor is SplitterOptions.MaxSharedBytes. A builder holds that much for each source.
+	sharedBytesDivisor = 48
 )
 
 var errInvalidMessage = errors.New("invalid message of a join")
@@ -259,7 +259,7 @@ func (s *source) findOwners(traceID *[16]byte) ([]record.Owner, error) {
 
 func (s *source) splitRows(snapshots []*store.Snapshot, rowCount int64) error {
 	maxBytes, startedAt := maxSliceExpansion*s.host.maxWeight, time.Now()
-	sharedBytes := maxSharedBytes
+	sharedBytes := int(s.host.maxWeight / sharedBytesDivisor)
 	if s.IsSmallest {
 		// The round cannot shrink. Its distinct values are bounded by its batches, and their copies are not.
 		sharedBytes = math.MaxInt
