@@ -1,0 +1,21 @@
+package subject_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/torvik/tombline/internal/records/subject"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+// journal/id-joined-to-its-owner.md shows why no default can match this.
+func TestNumberThatAnUnderscoreJoinsToItsOwner(t *testing.T) {
+	if !isErasedFromText(t, newMatcher(t, newMarkerAddition("user.id", subject.MarkerAfter, "user_")), "user.id", "48213007", "joined channel user_48213007") {
+		t.Fatal("the marker user_ does not match")
+	}
+	var violation error
+	if !isErasedFromText(t, newMatcher(t), "user.id", "48213007", "joined channel user_48213007") {
+		violation = errors.New("erasing user.id=48213007 keeps a record with user_48213007")
+	}
+	require.ExpectFailure(t, "A numeric ID in user_48213007 matches only with a marker", violation)
+}

@@ -1,0 +1,15 @@
+# A key merge lost links and shared markers
+
+**Found by** the independent checks of links (`key_merge_loses_links`) and of recovery (`key_merge_forgets_shared_trace`).
+
+**Symptom.** After `customer.id` became an alias of `user.id`, an erasure left the children of earlier traces. A job with 12 values of the former key lost its summary records.
+
+**Cause.** Owners and link rows hold the digest and the ID of the key of their time. Filing used only the new key, and so did the test for a shared trace.
+
+**Fix.** An erasure files a digest for each key that was merged into its own. A trace is shared if it is under any of those keys.
+
+Values are not added up over merged keys, because one value has a different digest under each. Five values under each of two keys, all from before the merge, do not make a trace shared.
+
+**Tests.** `TestLinksFollowPeopleAcrossKeys`. `verify` merges three keys in each run with aliases.
+
+**Cost.** One more tombstone for each merged key. An erasure that 7554404 filed after a merge cannot be repaired, because its value is gone.

@@ -1,0 +1,15 @@
+# A user name matched a route of all riders
+
+**Found by** the independent check of filing and matching (`user_name_erases_route`).
+
+**Symptom.** Erasing the user name `me` removed every `GET /v1/users/me`, and dropped it for ever.
+
+**Cause.** Any path element after `/users/` matched.
+
+**Fix.** A usual word of routes does not match there. Nor does a word without a digit that the record's own `http.route` or `url.template` has at that position.
+
+Refusing such names at filing was rejected. The rider could then be erased only with `literal`, which does the same harm, and existing tombstones would keep dropping.
+
+**Test.** `TestRouteElementIsNoUser`.
+
+**Cost.** None measured. A line of an access log has no route, so there only the list of words applies.
