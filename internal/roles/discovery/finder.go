@@ -73,6 +73,9 @@ func (c Cursor) getOffset(id cluster.PartitionID) uint64 {
 	return c.offsets[id]
 }
 
+// PrecedesEveryRecord reports whether c is the result of a pass at which no partition had ever cut a record.
+func (c Cursor) PrecedesEveryRecord() bool { return len(c.offsets) > 0 && slices.Max(c.offsets) == 0 }
+
 // Request describes one pass.
 type Request struct {
 	// Map has every partition.
@@ -127,6 +130,9 @@ func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error)
 	p, round := &pass{Finder: f, Request: request, isOnLeader: true}, f.GetLayout().Committed
 	if err := p.waitForErasureEntries(ctx); err != nil {
 		return request.Cursor, err
+	}
+	if request.Cursor.PrecedesEveryRecord() {
+		request.Cursor = Cursor{} // It is the same position, and may be returned after records have arrived.
 	}
 	var start Cursor
 	if request.After == request.Through {

@@ -142,6 +142,9 @@ func (d *discoverer) runStep(ctx context.Context) (delay time.Duration, err erro
 			return 0, err
 		}
 	}
+	if discovered.Uptime = d.links.Clock.GetUptime(); !d.cursor.PrecedesEveryRecord() {
+		discovered.LinkDelay = d.links.Horizon + maxKeyTimeError
+	}
 	return 0, propose(ctx, d.discoveredCommand, discovered)
 }
 

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/watermark"
@@ -291,8 +293,29 @@ func TestLinkedSinceFollowsTheRulesOfTheErasedKey(t *testing.T) {
 				t.Errorf("receipt = %+v, expected linked_since at or before %v and the statement about late links", receipt, formedAt)
 			}
 		}
-		if since := node.verifyReceipt(later).LinkedSince; since.Before(changedAt) {
-			t.Errorf("linked_since = %v, expected at least %v, when every partition had the rule change", since, changedAt)
+		if since := node.verifyReceipt(later).LinkedSince; since.Before(changedAt.Add(linkHorizon)) {
+			t.Errorf("linked_since = %v, expected at least the link horizon after %v, when every partition had the rule change", since, changedAt)
+		}
+
+		// An outage of the controllers does not count towards the horizon, and later erasures leave the time alone.
+		const outage = 10 * time.Minute
+		var disks []vfs.FS
+		for index := range 3 {
+			disks = append(disks, c.crashNode(index))
+		}
+		time.Sleep(outage)
+		var starts sync.WaitGroup
+		for index, disk := range disks {
+			starts.Go(func() { c.startNode(index, disk, "/data") })
+		}
+		starts.Wait()
+		node = c.nodes[c.findLeaderIndex()]
+		expected := changedAt.Add(outage + linkHorizon)
+		for _, rider := range []string{"r-3", "r-4", "r-5"} {
+			if since := node.verifyReceipt(node.waitForCompletion(node.erase("user.id", rider))).LinkedSince; since.Before(expected) || since.After(expected.Add(time.Minute)) {
+				t.Errorf("linked_since = %v for %s, expected within a minute after %v", since, rider, expected)
+			}
+			time.Sleep(linkHorizon)
 		}
 	})
 }

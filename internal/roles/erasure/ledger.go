@@ -69,9 +69,10 @@ type ruleState struct {
 	Versions []uint64 `json:"versions"`
 	// KeyVersions holds the newest version that added probes to each key.
 	KeyVersions map[string]uint64 `json:"key_versions"`
-	// KeyTimes holds a time, in Unix nanoseconds, by which every partition had logged the newest
-	// version of each key through linkState.Discovered.
-	KeyTimes map[string]int64 `json:"key_times,omitempty"`
+	// KeyTimes holds a time, in Unix nanoseconds, after which the arriving records have their links under the newest version of
+	// each key through linkState.Discovered. KeyUptimes holds that instant as an uptime until a discovery has passed it.
+	KeyTimes   map[string]int64         `json:"key_times,omitempty"`
+	KeyUptimes map[string]time.Duration `json:"key_uptimes,omitempty"`
 }
 
 // chunk holds consecutive erasures of one command. Its key ends in its last sequence.

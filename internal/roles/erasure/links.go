@@ -22,6 +22,9 @@ const (
 	linkPrefix      = "e/k/"
 	// linkQueuePrefix holds link tombstones from another copy of the ledger, which need new sequences.
 	linkQueuePrefix = "e/q/"
+
+	// maxKeyTimeError is how early an element of ruleState.KeyTimes may be before it is stored again.
+	maxKeyTimeError = time.Second
 )
 
 // linkState is the part of ledgerState that concerns linked records.
@@ -72,6 +75,10 @@ type discoveredRequest struct {
 	After    uint64 `json:"after"`
 	Through  uint64 `json:"through"`
 	LogsHash uint64 `json:"logs_hash"`
+	// Uptime is that of the cluster. For LinkDelay after it, a record can arrive whose
+	// naming record precedes a rule change, and so has no link row under the new rules.
+	Uptime    time.Duration `json:"uptime,omitempty"`
+	LinkDelay time.Duration `json:"link_delay,omitempty"`
 }
 
 type uptimeRequest struct {
@@ -226,23 +233,39 @@ func (w *ledgerWriter) advanceDiscovered(request *discoveredRequest) error {
 	if request.After < w.state.Links.HighestAfter {
 		w.state.Links.BlockingSequence = w.state.Head.Sequence
 	}
-	err := w.updateKeyTimes()
+	err := w.updateKeyTimes(request)
 	w.state.Links.Discovered, w.state.Links.LogsHash = max(discovered, request.Through), request.LogsHash
 	return err
 }
 
-// updateKeyTimes sets the current time for each key that has changed since the last discovery.
-func (w *ledgerWriter) updateKeyTimes() error {
-	if w.state.Head.Rules <= w.state.Links.Discovered {
-		return nil
-	}
-	if w.rules.KeyTimes == nil {
-		w.rules.KeyTimes = map[string]int64{}
-	}
-	for key, version := range w.rules.KeyVersions {
-		if version > w.state.Links.Discovered {
-			w.rules.KeyTimes[key] = w.tx.Time().UnixNano()
+// updateKeyTimes sets the time of each key that has changed since the last discovery to the end of request.LinkDelay.
+// That delay is uptime, so later discoveries postpone the time by any outage of the controllers within it.
+func (w *ledgerWriter) updateKeyTimes(request *discoveredRequest) error {
+	hasChanged := w.state.Head.Rules > w.state.Links.Discovered
+	if hasChanged {
+		if w.rules.KeyTimes == nil {
+			w.rules.KeyTimes = map[string]int64{}
 		}
+		if w.rules.KeyUptimes == nil {
+			w.rules.KeyUptimes = map[string]time.Duration{}
+		}
+		for key, version := range w.rules.KeyVersions {
+			if version > w.state.Links.Discovered {
+				w.rules.KeyTimes[key], w.rules.KeyUptimes[key] = 0, request.Uptime+request.LinkDelay
+			}
+		}
+	}
+	for key, uptime := range w.rules.KeyUptimes {
+		keyTime, hasPassed := w.tx.Time().Add(uptime-request.Uptime).UnixNano(), uptime <= request.Uptime
+		if hasPassed || keyTime > w.rules.KeyTimes[key]+int64(maxKeyTimeError) {
+			w.rules.KeyTimes[key], hasChanged = keyTime, true
+		}
+		if hasPassed {
+			delete(w.rules.KeyUptimes, key)
+		}
+	}
+	if !hasChanged {
+		return nil
 	}
 	return writeValue(w.tx, []byte(rulesKey), w.rules)
 }
