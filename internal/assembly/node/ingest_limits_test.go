@@ -1,12 +1,15 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 // formatLogs returns a JSON request with recordCount copies of logRecord under a resource with the attribute note.
@@ -93,5 +96,30 @@ func TestEqualLogLinesOfOneMillisecondAreAllStored(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		c.expectIngest("", formatLine(now), true)
 		c.expectLogCount(8)
+	})
+}
+
+// Without an ingest ID, nothing tells a delayed second emission from a retry.
+func TestEqualLogLinesThatArriveLateAreAllStored(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		body := formatLogs("", fmt.Sprintf(`{"timeUnixNano":"%d"}`, time.Now().Truncate(time.Millisecond).UnixNano()), 1)
+		c.expectIngest("", body, false)
+		time.Sleep(5 * time.Second)
+		if _, header := c.postLogs("member", "", "application/json", body); header.Get("Idempotent-Replayed") == "true" {
+			violation = errors.New("the second line was taken for a retry")
+		}
+	})
+	require.ExpectFailure(t, "equal requests without an ingest ID", violation)
+}
+
+func TestBatchesWithALargeResourceAreCutByTheirWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, body := startTestCluster(t), formatLogs(strings.Repeat(" ", 1<<20), `{}`, 520)
+		c.expectIngest("first", body, false)
+		// Builds take no virtual time, and no cut is due by its interval yet.
+		time.Sleep(300 * time.Millisecond)
+		c.postExpectingText("/count", `{"signal":"logs"}`, http.StatusOK, `"count":520`)
 	})
 }

@@ -1,0 +1,18 @@
+# Each row had a copy of the distinctive values of its resource
+
+**Found by** the independent checks of clients and of edge cases (`ordinary_java_batch_gets_413`, `classpath_resource_exhausts_memory`).
+
+**Symptom.** 8,192 spans under a class path of 300 versioned JAR names got a permanent 413, so a Collector discarded them. With a shorter class path they passed, and 30 such batches took a node to 1.5 GiB.
+
+**Cause.** A JAR name with a version is a distinctive value. The matcher copied the digest of each into the subjects of every row, 16 bytes each, and counted every copy against the limit of 4,194,304. The segment builder then threw the copies away.
+
+**Fix.** `FillLoggedNamings` looks the inherited tokens of a resource or scope up once, and keeps only the one with the earliest erasure. That is all that the filter needs. Named subjects of a resource are still copied, because links need them. A batch is first matched under a limit that follows its size, 16,384 plus one for each 8 bytes. Beyond that it needs the node's one slot for a large batch, in the leader and in a build from the log.
+
+**Rejected.**
+
+- No limit on inherited tokens. A page lists the tokens of a resource above 4 KiB, so 1 GiB of inherited bytes could put 120 million entries into the index of one segment. They have their own limit of 33,554,432. The longest argument that Linux accepts, 128 KiB of JAR names, gives about 14 million with 8,192 spans.
+- A shared list of tokens in `record.Row`. Every reader of `Subjects` would have had to learn of it, and one that did not would miss an erasure.
+
+**Tests.** `TestDistinctiveValuesOfAResourceCountOnceAndStillErase`, which got the 413 before.
+
+**Cost.** A batch that an erasure entry overtakes is matched again, where only its lookups were repeated. No format changes.

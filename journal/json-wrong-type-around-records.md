@@ -1,0 +1,13 @@
+# One JSON value of the wrong type refused a whole batch
+
+**Found by** the independent check of clients (`json_wrong_type_refuses_batch`).
+
+**Symptom.** Beside 100 intact records, `"logRecords": {}` or `"gauge": []` gave a permanent 400. Lua and PHP write empty collections like that.
+
+**Cause.** Inside a record a wrong type became a defect of that record. In the messages around the records it ended the conversion.
+
+**Fix.** There, an empty collection of either kind holds nothing, and any other wrong type counts as one rejected record. A request without an intact record is still a 400.
+
+**Test.** `TestWrongJSONTypeAroundRecordsKeepsTheOthers`; `FuzzConvertJSON` ran for 25 s.
+
+**Cost.** None.
