@@ -64,14 +64,18 @@ func configureShortHorizon(c *config.Config) {
 	c.Partitions, c.Window, c.LinkHorizon = 2, 6*time.Second, 20*time.Second
 }
 
-// expireLinksAmongFaults runs until link rows and link tombstones have expired.
+// expireLinksAmongFaults runs until link tombstones have expired, and link rows unless an export keeps them.
 func (i injector) expireLinksAmongFaults() {
 	ctx, cancel := context.WithTimeout(i.ctx, faultDuration)
 	defer cancel()
 	i.injectTransientFaults(ctx, transientFaults)
 	i.waitForCluster("the expiry of links", func(description *client.Cluster) bool {
-		i.deleteExports(i.listMachines()[0].newClient())
-		return i.countSteps(linkExpiryStep) > 0 && slices.ContainsFunc(description.Layout.Windows, func(w client.Window) bool { return w.LinksExpired })
+		if i.countSteps(linkExpiryStep) == 0 {
+			return false
+		}
+		page, err := i.listMachines()[0].newClient().ListExports(i.ctx, "")
+		return slices.ContainsFunc(description.Layout.Windows, func(w client.Window) bool { return w.LinksExpired }) ||
+			err == nil && slices.ContainsFunc(page.Exports, func(listed client.Export) bool { return listed.State == client.ExportReady })
 	})
 	i.sleep(10 * time.Second)
 }
@@ -90,11 +94,8 @@ func (i injector) deleteExports(c *client.Client) {
 }
 
 // waitForRetention follows the workload. Among faults, each record must keep two copies for the
-// retention after it was sent, and then leave every query and every disk. Unless keepsExports, so must each link shard.
-func (i injector) waitForRetention(keepsExports bool) {
-	if !keepsExports {
-		i.deleteExports(i.listMachines()[0].newClient())
-	}
+// retention after it was sent, and then leave every query and every disk. So must each link shard once the exports have ended.
+func (i injector) waitForRetention() {
 	i.sleep(i.config.Retention - 10*time.Second - time.Since(i.start))
 	ctx, cancel := context.WithTimeout(i.ctx, faultDuration)
 	defer cancel()
@@ -105,14 +106,14 @@ func (i injector) waitForRetention(keepsExports bool) {
 	}
 	faults.Wait()
 	i.waitForCluster("the expiry of all records", func(description *client.Cluster) bool {
-		return !slices.ContainsFunc(description.Layout.Windows, func(w client.Window) bool { return w.RecordCount > 0 || !keepsExports })
+		return !slices.ContainsFunc(description.Layout.Windows, func(w client.Window) bool { return w.RecordCount > 0 })
 	})
 	for _, signal := range []string{"traces", "logs", "metrics"} {
 		i.requireCount(client.CountRequest{QueryRequest: client.QueryRequest{Selection: client.Selection{Signal: signal}}}, 0)
 	}
 	// Only link shards may outlive the retention, and only for an export.
 	i.waitForRemoval(func(path string) bool {
-		return !keepsExports || !strings.Contains(path, "."+layout.LinkShard.String()+".")
+		return !strings.Contains(path, "."+layout.LinkShard.String()+".")
 	})
 	i.waitForCluster("the expiry of all windows", func(description *client.Cluster) bool {
 		i.deleteExports(i.listMachines()[0].newClient())
@@ -208,14 +209,7 @@ func init() {
 				configureShortHorizon(c)
 				c.Retention = 4 * time.Minute
 			},
-			run: injector.expireLinksAmongFaults, finish: func(i injector) { i.waitForRetention(false) },
-		},
-		"expiring-records-of-exports": {
-			configure: func(c *config.Config) {
-				configureShortHorizon(c)
-				c.Retention = 4 * time.Minute
-			},
-			run: injector.expireLinksAmongFaults, finish: func(i injector) { i.waitForRetention(true) },
+			run: injector.expireLinksAmongFaults, finish: injector.waitForRetention,
 		},
 		"failing-rounds": {
 			configure: func(c *config.Config) {

@@ -98,6 +98,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	if n.hasRole(cluster.RoleQuery) {
 		n.exports, err = export.Open(n.env, export.Config{
 			Directory: n.getPath(datadir.Exports), Transport: n.transport, Control: n.controlClient, Tombstones: n.tombstones,
+			DownloadDirectory: n.getPath(datadir.Downloads), GetUptime: n.identity.Clock().GetUptime,
 			Engine: n.engine, RecordDownload: n.erasures.RecordDownload, DiskSpace: n.disk,
 			NewOwnerResolver: discovery.NewFinder(discovery.Config{Transport: n.transport, View: n.agent, GetLayout: n.layouts.Layout}).NewOwnerResolver,
 		})
@@ -136,7 +137,7 @@ func (n *node) startReplicas() (err error) {
 	if n.hasRole(cluster.RoleStorage) {
 		rebuildLimiter := rate.NewLimiter(rate.Limit(n.Config.RebuildRate), transfer.LimiterBurstBytes)
 		n.storage, err = storage.Start(n.env, storage.Config{
-			Directory: n.getPath(datadir.Storage), Retention: n.Config.Retention, RebuildLimiter: rebuildLimiter, Layouts: n.layouts,
+			Directory: n.getPath(datadir.Storage), Retention: n.Config.Retention, RebuildLimiter: rebuildLimiter, Layouts: n.layouts, ReleaseLinks: n.releaseLinks,
 			IsRegrouping: n.Config.RegroupInterval > 0, HasDiverged: hasDiverged, MayHaveDiverged: mayHaveDiverged,
 			View: n.agent, Transport: n.transport, Router: n.router, Stores: n.stores, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
 		})
@@ -156,6 +157,11 @@ func (n *node) startReplicas() (err error) {
 		n.consumers = append(n.consumers, n.storage, n.shards)
 	}
 	return nil
+}
+
+// releaseLinks implements storage.Config.ReleaseLinks.
+func (n *node) releaseLinks(ctx context.Context, id cluster.PartitionID, through uint64, arrival time.Duration) error {
+	return export.NewClient(n.transport, n.agent, n.controlClient).ReleaseLinks(ctx, id, through, arrival, n.erasures.LookUpDownloadedTraces)
 }
 
 // ensureRules adds the matching rules of the configuration file to the ledger.

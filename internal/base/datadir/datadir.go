@@ -14,6 +14,7 @@ const (
 	Layout      = "layout"
 	Shards      = "shards"
 	Exports     = "exports"
+	Downloads   = "downloads"
 	Revocations = "revocations"
 )
 

@@ -21,10 +21,10 @@ func readHeader(reader control.Reader) (delta Delta, err error) {
 	return delta, err
 }
 
-// ReadLinkPin returns the pin of an export that starts with the layout of the control state.
-func ReadLinkPin(reader control.Reader) (LinkPin, error) {
+// ReadLayoutHeader returns the layout of the control state without its windows.
+func ReadLayoutHeader(reader control.Reader) (*layout.Layout, error) {
 	delta, err := readHeader(reader)
-	return NewLinkPin(&delta.Header), err
+	return &delta.Header, err
 }
 
 // ReadSnapshot returns the layout of the control state.

@@ -18,7 +18,7 @@ import (
 )
 
 // ErrLinksLost is the permanent error of an OwnerResolver whose rows may have outlived their link rows.
-var ErrLinksLost = errors.New("a recovery has declared link rows lost since the read has started")
+var ErrLinksLost = errors.New("link rows have expired, or a recovery has declared them lost, since the read has started")
 
 // OwnerResolver finds the owners of rows that were read before they were regrouped. It is safe for concurrent use.
 type OwnerResolver interface {
@@ -62,10 +62,14 @@ func (r *ownerResolver) ResolveOwners(ctx context.Context, view *tombstone.View,
 			}
 		}
 	}
-	if err := r.finder.readOwners(ctx, r.offsets, r.start, view, ownersByTrace); err != nil {
+	expiredOffsets, err := r.finder.readOwners(ctx, r.offsets, r.start, view, ownersByTrace)
+	if err != nil {
 		return err
 	}
-	if len(unresolved) > 0 && r.finder.hasLostLinksSince(r.initial, r.initialMap) {
+	hasExpired := func(row *record.Row) bool {
+		return row.Position.Offset <= expiredOffsets[cluster.PartitionID(row.Position.Partition)]
+	}
+	if slices.ContainsFunc(unresolved, hasExpired) || len(unresolved) > 0 && r.finder.hasLostLinksSince(r.initial, r.initialMap) {
 		return ErrLinksLost
 	}
 	for _, row := range unresolved {
@@ -92,8 +96,9 @@ func (f *Finder) hasLostLinksSince(initial *layout.Layout, initialMap *cluster.M
 }
 
 // readOwners sets each value of ownersByTrace to the subjects in the link rows after start and through offsets.
-func (f *Finder) readOwners(ctx context.Context, offsets []uint64, start Cursor, view *tombstone.View, ownersByTrace map[record.TraceDigest][]record.Owner) error {
-	p := &pass{Finder: f, Request: Request{Map: f.View.Map(), Head: view.Stamp().Sequence}}
+// It returns pass.expiredOffsets.
+func (f *Finder) readOwners(ctx context.Context, offsets []uint64, start Cursor, view *tombstone.View, ownersByTrace map[record.TraceDigest][]record.Owner) (map[cluster.PartitionID]uint64, error) {
+	p := &pass{Finder: f, Request: Request{Map: f.View.Map(), Head: view.Stamp().Sequence}, expiredOffsets: map[cluster.PartitionID]uint64{}}
 	p.offsets = make([]uint64, len(p.Map.Partitions))
 	copy(p.offsets, offsets)
 	for _, placement := range p.Map.Partitions {
@@ -106,13 +111,13 @@ func (f *Finder) readOwners(ctx context.Context, offsets []uint64, start Cursor,
 			request.Traces = append(request.Traces, trace[:]...)
 		}
 		if _, err := p.readRows(ctx, request, start, collectOwners(ownersByTrace)); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	for trace, owners := range ownersByTrace {
 		ownersByTrace[trace] = view.Matcher().KeyGroups().AppendSubjects(nil, owners)
 	}
-	return nil
+	return p.expiredOffsets, nil
 }
 
 // SubjectRequest selects the link rows of traces.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -35,6 +36,9 @@ type DownloadReport struct {
 	// IsUnchecked is set if Sequences and Fingerprints were found through IdentifiedTraces.
 	IsUnchecked bool `json:"is_unchecked,omitempty"`
 }
+
+// UnknownRules is the DownloadReport.Rules of a download whose subjects are lost. Every later receipt lists it.
+const UnknownRules = math.MaxUint64
 
 func getFingerprint(digest record.SubjectDigest) uint64 { return binary.LittleEndian.Uint64(digest[:]) }
 
@@ -212,21 +216,22 @@ func listDownloads(reader control.Reader, erasure erasureRecord, bound uint64) (
 	return listed, nil
 }
 
-// listOlderRuleDownloads returns the downloads whose rows were matched under older rules than erasure needs.
+// listOlderRuleDownloads returns the downloads whose rows were matched under older rules than erasure needs, or under UnknownRules.
 // Rows that were removed before the rule change, by an erasure or with their export, cannot be matched again.
 func listOlderRuleDownloads(reader control.Reader, erasure erasureRecord, bound uint64) (exports []client.DownloadedExport, err error) {
-	if erasure.Rules == 0 {
-		return nil, nil
-	}
 	var decodeError error
-	err = reader.Scan([]byte(downloadRulesPrefix), makeKey(downloadRulesPrefix, erasure.Rules), false, func(key, encoded []byte) bool {
+	visit := func(key, encoded []byte) bool {
 		var download recordedDownload
 		decodeError = decodeValue(key, encoded, &download)
 		if download.After < bound {
 			exports = append(exports, download.Export)
 		}
 		return decodeError == nil
-	})
+	}
+	err = reader.Scan(makeKey(downloadRulesPrefix, UnknownRules), control.PrefixEnd([]byte(downloadRulesPrefix)), false, visit)
+	if err == nil && decodeError == nil && erasure.Rules > 0 {
+		err = reader.Scan([]byte(downloadRulesPrefix), makeKey(downloadRulesPrefix, erasure.Rules), false, visit)
+	}
 	return exports, cmp.Or(err, decodeError)
 }
 

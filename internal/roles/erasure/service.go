@@ -97,6 +97,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 	control.HandleOnLeader(group, settleMarkersMethod, s.handleSettleMarkers)
 	control.HandleOnLeader(group, addRulesMethod, s.handleAddRules)
 	control.HandleCommand(group, recordDownloadMethod, applyRecordDownload)
+	s.serveTraceLookups()
 	control.HandleOnLeader(group, fillGapsMethod, s.handleFillGaps)
 	control.HandleRead(group, readLinkedHeadMethod, readLinkedHead)
 	control.HandleRead(group, listGapsMethod, listGaps)

@@ -41,6 +41,8 @@ type entry struct {
 	CreatedBy string `json:"created_by,omitempty"`
 	// LinkPin describes the layout at the creation.
 	catalog.LinkPin
+	// OldestLinkArrival is the uptime from which the export needs the link rows that are not regrouped.
+	OldestLinkArrival time.Duration `json:"oldest_link_arrival,omitempty"`
 	// IsDestroyed is set once the holder has confirmed that it has no file of the export.
 	IsDestroyed bool `json:"is_destroyed,omitempty"`
 	// WithdrawnRevisionCount is the highest that the holder has reported.
@@ -95,6 +97,8 @@ var (
 // RegisterCatalog makes a controller serve the catalog. Call it before group.Start.
 func RegisterCatalog(env platform.Env, group *control.Group) {
 	registerDownloadedParts(group)
+	registerDownloadNumbers(group)
+	registerLinkUsers(group)
 	control.HandleCommand(group, createEntryMethod, applyCreate)
 	transition := control.HandleCommand(group, transitionMethod, applyTransition)
 	// An expiry is committed, so that a clock which goes back revives nothing.
@@ -149,12 +153,16 @@ func applyCreate(tx *control.Tx, command *createCommand) (*entry, error) {
 	if stored, err := readEntry(tx, command.Entry.ID); !errors.Is(err, errUnknownExport) {
 		return stored, err
 	}
-	pin, err := catalog.ReadLinkPin(tx)
+	header, err := catalog.ReadLayoutHeader(tx)
 	if err != nil {
 		return nil, err
 	}
 	created := command.Entry
-	created.LinkPin = pin
+	created.LinkPin = catalog.NewLinkPin(header)
+	// The owners of regrouped rows are not looked up, so those need the older link rows too.
+	if header.LastWindow > max(header.RowsExpiredThrough, header.ExpiredThrough) {
+		created.OldestLinkArrival = 0
+	}
 	created.State, created.CreatedAt = client.ExportRunning, tx.Time().UTC()
 	created.ExpiresAt = created.CreatedAt.Add(Lifetime)
 	details := map[string]string{"signal": created.Signal, "format": created.Format}

@@ -219,7 +219,8 @@ func (c *testCluster) startHolderOnDisk(fs vfs.FS) {
 	env.Metrics = prometheus.NewRegistry()
 	endpoint, controllers := c.newEndpoint(env, holderID)
 	manager, err := export.Open(env, export.Config{
-		Directory: exportsDirectory, Transport: endpoint, Control: controllers, Tombstones: c.tombstones, Engine: c,
+		Directory: exportsDirectory, DownloadDirectory: "/downloads", GetUptime: func() time.Duration { return time.Hour },
+		Transport: endpoint, Control: controllers, Tombstones: c.tombstones, Engine: c,
 		NewOwnerResolver: func(offsets []uint64) discovery.OwnerResolver {
 			c.ownerOffset.Store(offsets[0])
 			return c

@@ -68,6 +68,8 @@ func (e *heldExport) create(ctx context.Context, request *Request, view *tombsto
 	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
 	defer cancel()
 	defer context.AfterFunc(e.ctx, cancel)()
+	// Every link row after the flush arrives later than this.
+	uptime := config.GetUptime()
 	offsets, linkOffsets, err := e.flushPartitions(ctx, request.PartitionCount)
 	if err != nil {
 		return nil, input, status.Errorf(status.Unavailable, "the export cannot start, because the end of a partition is unknown: %v", err)
@@ -76,7 +78,7 @@ func (e *heldExport) create(ctx context.Context, request *Request, view *tombsto
 	created, err = callCatalog(ctx, config.Control, createEntryMethod, &createCommand{
 		Entry: entry{
 			ID: e.id, Holder: config.Transport.LocalID(), Signal: e.signal.String(), Format: e.format, CreatedBy: request.Caller,
-			StartTime: request.Query.StartTime, EndTime: request.Query.EndTime,
+			StartTime: request.Query.StartTime, EndTime: request.Query.EndTime, OldestLinkArrival: uptime,
 		},
 		Caller: request.Caller,
 	})

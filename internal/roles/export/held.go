@@ -338,7 +338,9 @@ func (e *heldExport) admitPart(ctx context.Context, request *partRequest, view *
 			return err
 		})
 		if err == nil && report != nil {
-			err = e.manager.config.RecordDownload(ctx, *report)
+			if err = e.manager.config.RecordDownload(ctx, *report); err == nil {
+				err = e.manager.downloads.addDownload(ctx, report.Export)
+			}
 		}
 		if err != nil || report == nil {
 			return &found.PartInfo, err

@@ -49,7 +49,11 @@ type Engine interface {
 // Config holds the dependencies of a Manager.
 type Config struct {
 	// Directory holds one subdirectory for each export.
-	Directory  string
+	Directory string
+	// DownloadDirectory holds the downloadLog.
+	DownloadDirectory string
+	// GetUptime returns the last confirmed uptime of the cluster.
+	GetUptime  func() time.Duration
 	Transport  *transport.Transport
 	Control    *control.Client
 	Tombstones *tombstone.Set
@@ -67,6 +71,7 @@ type Manager struct {
 	env         platform.Env
 	config      Config
 	workerCount int
+	downloads   *downloadLog
 	// renderSlots bounds the parts that all running exports render at once. A
 	// replacement takes no slot, so it never waits for them.
 	renderSlots platform.Semaphore
@@ -95,6 +100,10 @@ func Open(env platform.Env, config Config) (*Manager, error) {
 		exports: map[string]*heldExport{},
 	}
 	m.renderSlots = platform.NewSemaphore(m.workerCount)
+	var err error
+	if m.downloads, err = openDownloadLog(m); err != nil {
+		return nil, fmt.Errorf("open the downloads in %s: %w", config.DownloadDirectory, err)
+	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	if err := m.loadExports(); err != nil {
 		m.cancel()
@@ -217,7 +226,7 @@ func (m *Manager) sweep() error {
 			err = errors.Join(err, e.destroy(m.ctx))
 		}
 	}
-	if err := errors.Join(err, m.ctx.Err()); err != nil {
+	if err := errors.Join(err, m.downloads.reportLostDownloads(m.ctx), m.ctx.Err()); err != nil {
 		return err
 	}
 	m.mutex.Lock()

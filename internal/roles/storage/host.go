@@ -33,6 +33,8 @@ type Config struct {
 	Directory string
 	// Retention is how long a record is kept after its arrival.
 	Retention time.Duration
+	// ReleaseLinks, unless nil, must succeed before offsets expire with their link rows. See export.Client.ReleaseLinks.
+	ReleaseLinks func(ctx context.Context, partition cluster.PartitionID, through uint64, arrival time.Duration) error
 	// RebuildLimiter limits the copying from other storage replicas. Its burst is transfer.LimiterBurstBytes.
 	RebuildLimiter *rate.Limiter
 	// IsRegrouping states that rounds move the rows to shards, which makes most merges useless.
@@ -88,6 +90,22 @@ func Start(env platform.Env, config Config) (*Host, error) {
 			return byteCount
 		})
 	return h, nil
+}
+
+// newExpiryCheck returns the store.Options.MayExpire of a replica of partition.
+func (h *Host) newExpiryCheck(partition cluster.PartitionID) func(context.Context, uint64, time.Time) bool {
+	if h.ReleaseLinks == nil {
+		return nil
+	}
+	hasFailed := false
+	return func(ctx context.Context, through uint64, arrival time.Time) bool {
+		err := h.ReleaseLinks(ctx, partition, through, time.Duration(arrival.UnixNano()))
+		if err != nil && !hasFailed && ctx.Err() == nil {
+			h.env.Logger.Warn("retention waits for the exports that need the links of expired records", "partition", partition, "error", err)
+		}
+		hasFailed = err != nil
+		return !hasFailed
+	}
 }
 
 // Close stops the replicas.

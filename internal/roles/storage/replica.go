@@ -66,6 +66,7 @@ func (h *Host) openReplica(placement *cluster.Partition, registration cluster.Re
 	segments, err := h.Stores.Open(directory, store.Options{
 		Partition: uint32(placement.ID),
 		Floor:     registration.Floor.Max(h.View.Completed()), Retention: h.Retention, GetExpiryTime: h.Clock.GetExpiryTime,
+		MayExpire:       h.newExpiryCheck(placement.ID),
 		IsDiskLow:       h.Disk.IsLow,
 		DefersMerges:    h.IsRegrouping,
 		MergeSeed:       uint64(placement.ID) + 1,

@@ -47,10 +47,14 @@ func (s *Store) commitBounds(ctx context.Context, start, through uint64) error {
 }
 
 // runRetention drops the expired segments.
-func (s *Store) runRetention(context.Context) (time.Duration, error) {
+func (s *Store) runRetention(ctx context.Context) (time.Duration, error) {
 	s.mutex.Lock()
 	expiredThrough, delay := s.findExpiredLocked()
 	s.mutex.Unlock()
+	if s.options.MayExpire != nil && expiredThrough > s.Status().Start &&
+		!s.options.MayExpire(ctx, expiredThrough, s.options.GetExpiryTime().Add(-s.options.Retention)) {
+		return retryDelay, nil
+	}
 	return delay, s.DropThrough(expiredThrough)
 }
 

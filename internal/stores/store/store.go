@@ -21,6 +21,8 @@ type Options struct {
 	Retention time.Duration
 	// GetExpiryTime is the clock of Retention. It returns the zero time while it is unknown.
 	GetExpiryTime func() time.Time
+	// MayExpire, unless nil, is asked before the offsets through an offset expire, none of which arrived after arrival.
+	MayExpire func(ctx context.Context, through uint64, arrival time.Time) bool
 	// DefersMerges delays merges until the chain is long, and disables those of fewer than Config.FanIn
 	// segments on an idle store, because its segments are about to be dropped.
 	DefersMerges bool
