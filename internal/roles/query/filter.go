@@ -229,7 +229,8 @@ func (c *condition) testValue(value record.Value, found bool, scratch *[]byte) b
 		return found
 	case value.Kind == record.IntValue && c.isComparison():
 		return c.testNumber(number{isInteger: true, integer: value.Int()})
-	case value.Kind == record.DoubleValue && c.isComparison():
+	// An operand that is no number can equal the text of a NaN or an infinity.
+	case value.Kind == record.DoubleValue && c.isComparison() && (c.hasNumber || c.operator != Equal):
 		return c.testNumber(number{double: value.Double()})
 	case value.Kind == record.ArrayValue:
 		isMatch := false
@@ -260,7 +261,9 @@ func (c *condition) testField(row *record.Row, scratch *[]byte) (isMatch, isDeci
 		*scratch = c.field.appendText((*scratch)[:0], row)
 		text = *scratch
 	}
-	if len(text) == 0 {
+	// A span or a data point displays an empty name.
+	isDisplayed := c.key.Name == fieldName && !c.field.yieldsIfAbsent && c.operator != Exists
+	if len(text) == 0 && !isDisplayed {
 		return c.compareText && c.testText(nil), !c.field.yieldsIfAbsent
 	}
 	return c.testText(text), true

@@ -75,7 +75,9 @@ func compileTask(task *task, view *tombstone.View) (*program, error) {
 		p.requireColumns(segment.ColumnAttributes | segment.ColumnResource)
 	}
 	if task.Operation == operationCount || task.Operation == operationKeys {
-		p.selection.OmitTime, p.selection.OmitPosition = task.Step == 0 && !p.needsTime, true
+		// Only with its start does a duration show that the span has no valid end.
+		needsTime := p.needsTime || task.Step != 0 || p.selection.Columns&segment.ColumnDuration != 0
+		p.selection.OmitTime, p.selection.OmitPosition = !needsTime, true
 		p.selection.UsesTally = task.Operation == operationCount
 	}
 	if step := uint64(task.Step); step > 0 && step%uint64(time.Second) == 0 && task.StepOrigin%uint64(time.Second) == 0 {

@@ -36,6 +36,12 @@ func AppendText(dst []byte, value record.Value) []byte {
 }
 
 func appendDouble(dst []byte, value float64) []byte {
+	if math.IsInf(value, 0) {
+		if value < 0 {
+			dst = append(dst, '-')
+		}
+		return append(dst, "Infinity"...) // As a record displays it.
+	}
 	if magnitude := math.Abs(value); magnitude == 0 || (magnitude >= 1e-6 && magnitude < 1e21) {
 		return strconv.AppendFloat(dst, value, 'f', -1, 64)
 	}
