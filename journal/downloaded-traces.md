@@ -73,4 +73,4 @@ Default settings were affected only for link rows that reached their 30 days whi
 
 ## What remains
 
-A link is unknown if retention had removed it by the time of its lookup. The first lookup follows the download within seconds, but retention does not wait for one that an outage delays, and the receipt does not show that. A link that a recovery lost is unknown too, which sets `links_lost_at`. A link that arrives after the completion cannot change a receipt.
+Retention could remove a link before its lookup, until [link shards were kept](export-outlives-its-links.md) and [storage replicas asked first](links-expire-without-rounds.md). A link that a recovery lost is unknown, which sets `links_lost_at`. A link that arrives after the completion cannot change a receipt.
