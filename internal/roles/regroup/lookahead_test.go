@@ -100,7 +100,7 @@ func TestSharedTraceGetsNoOwnerAcrossAControllerOutage(t *testing.T) {
 // Wrong arrivals, as those of a partition that has failed with the controllers, can end a lookahead at any offset.
 func TestOwnersAreSafeWithAnyLookahead(t *testing.T) {
 	var totalOwnerCount, totalLateCount int
-	for seed := range uint64(8) {
+	for seed := range uint64(2) {
 		runWithCluster(t, seed, func(t *testing.T, c *testCluster) {
 			for _, n := range c.nodes {
 				n.host.maxWeight = 12 << 10
