@@ -10,6 +10,8 @@
 
 Refusing such names at filing was rejected. The rider could then be erased only with `literal`, which does the same harm, and existing tombstones would keep dropping.
 
-**Test.** `TestRouteElementIsNoUser`.
+The route is the first case in which one field takes a match from another. A backfill assumed the opposite: it examined a span name without the attributes, and all attributes of a page as one list. It now reads the attributes with every affected column, and tests each alone.
 
-**Cost.** None measured. A line of an access log has no route, so there only the list of words applies.
+**Tests.** `TestRouteElementIsNoUser`, `TestBackfillAppliesARouteToItsOwnRow`.
+
+**Cost.** A backfill calls the matcher once for each distinct attribute of a page, which was not measured. A line of an access log has no route, so there only the list of words applies.

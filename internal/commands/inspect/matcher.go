@@ -76,7 +76,7 @@ func newSubjectMatcher(config matcherConfig, subjects []Subject) (m *subjectMatc
 		}
 	}
 	for _, target := range subjects {
-		digests, err := m.ListTombstones(target.Key, target.Value)
+		digests, err := m.ListCoveringDigests(target.Key, target.Value)
 		if err != nil {
 			return nil, err
 		}

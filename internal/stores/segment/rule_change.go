@@ -1,10 +1,12 @@
 package segment
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/records/wire"
 )
 
 // RuleChange finds the subjects that newer matching rules add to the rows of one File.
@@ -19,7 +21,8 @@ type RuleChange struct {
 }
 
 // NewRuleChange returns the change whose subjects appendAdded finds. The subjects
-// that it finds in a row must be the union of those in each field and each attribute.
+// that it finds in a row must be the union of those in each field and each attribute, less
+// any that an attribute of the row rules out.
 func (f *File) NewRuleChange(appendAdded func(dst []record.SubjectDigest, row *record.Row) []record.SubjectDigest) *RuleChange {
 	header := f.Header()
 	change := &RuleChange{appendAdded: appendAdded, pages: newResultSet(int(header.Pages.Count))}
@@ -83,7 +86,7 @@ func (a *addedSubjects) find(change *RuleChange, f *File, p *page) error {
 	}
 	a.digests, a.part = a.digests[:0], record.Row{}
 	for index := 0; columns != 0 && index < len(p.rows); index++ {
-		r, examined := &p.rows[index], columns|ColumnKind
+		r, examined := &p.rows[index], columns|ColumnKind|ColumnAttributes
 		for column, symbol := range r.symbols {
 			if block := symbol / dictionaryBlockSize; columns&(1<<column) == 0 || symbol&inlineSymbol != 0 {
 				continue
@@ -120,13 +123,16 @@ func (a *addedSubjects) findAffectedColumns(change *RuleChange, f *File, p *page
 			columns |= 1 << column
 		}
 	}
-	// The distinct attributes are adjacent, and so form one KeyValueList.
+	// The distinct attributes are adjacent. Each is examined alone, because it may rule out a subject of its own rows only.
 	distinct := span{start: math.MaxUint32}
 	for _, s := range p.attributes {
 		distinct = span{min(distinct.start, s.start), max(distinct.end, s.end)}
 	}
-	if len(p.attributes) > 0 {
-		if a.part = (record.Row{Signal: p.signal, Attributes: p.getText(distinct)}); a.isPartAffected(change) {
+	a.part = record.Row{Signal: p.signal}
+	for offset := distinct.start; offset < distinct.end && columns&ColumnAttributes == 0; offset += uint32(len(a.part.Attributes)) {
+		remaining := p.getText(span{offset, distinct.end})
+		_, _, _, size := wire.ReadField(remaining)
+		if a.part.Attributes = remaining[:cmp.Or(size, len(remaining))]; a.isPartAffected(change) {
 			columns |= ColumnAttributes
 		}
 	}
