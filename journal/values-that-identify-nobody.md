@@ -15,7 +15,7 @@
 | A flag beside each naming | Owner lists have no room for it, so nine words such as `t1.owner` still made a trace shared. |
 | A second key ID for uncertain values | Chosen. Link rows keep their format, and those values are counted apart. |
 
-**Wrong guesses.** An unquoted `1` was first uncertain everywhere, for MongoDB's `{user_id: 1}`. That took the protection of `user.id=1`, so it needs the colon. `nobody` was first a placeholder, which refused requests that the last release accepted. Names of service accounts are uncertain instead.
+**Wrong guesses.** I took every quoted value for certain, but most ORMs write a join as `"trips"."user_id" = "users"."id"`. An unquoted `1` was first uncertain everywhere, for MongoDB's `{user_id: 1}`. That took the protection of `user.id=1`, so it needs the colon. `nobody` was first a placeholder, which refused requests that the last release accepted. Names of service accounts are uncertain instead.
 
 **Tests.** `TestPlaceholderMatchesButNamesNobody`, `TestClassOfANamedValue`, `TestLinksFollowPeopleAcrossKeys`. About half of the records of `verify` have such a value.
 

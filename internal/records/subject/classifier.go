@@ -36,13 +36,11 @@ const (
 	SyntaxArgument
 )
 
-const maxServiceAccountBytes = len("scheduler")
-
 var (
 	// placeholderWords holds what software or a spreadsheet writes for everyone without an identifier, in lower case.
 	placeholderWords = func() map[string]bool {
 		phrases := strings.Split(`na,n/a,n.a,null,nil,none,nan,undefined,unset,missing,empty,blank,default,unassigned,unauthorized,true,false,tbd,total,`+
-			`redacted,filtered,masked,hidden,removed,scrubbed,sanitized,obfuscated,no value,no user,object object,optional.empty,user id,user.id,`+
+			`redacted,filtered,masked,hidden,removed,scrubbed,sanitized,obfuscated,no value,no user,no auth,logged out,signed out,object object,optional.empty,user id,user.id,`+
 			`not set,not available,not applicable,not provided,not found,not authenticated,not logged in,not signed in`, ",")
 		for _, adjective := range []string{"anon", "anonymous", "guest", "unknown", "unauthenticated", "deleted", "system"} {
 			phrases = append(phrases, adjective, adjective+" user")
@@ -59,13 +57,15 @@ var (
 	symbolicPlaceholderPattern = regexp.MustCompile(`(?i)^(?:[^\pL\pN\p{So}]+|\\N|#(?:ref|value|name|num|div/0|spill|calc|error)[!?]|%[sdv]|[$#]?\{+ ?[a-z_.]+ ?\}+)$`)
 
 	// serviceAccounts are more often software that acts for anyone than the name of a person.
-	serviceAccounts = wordSet{"nobody", "root", "admin", "service", "internal", "daemon", "worker", "cron", "scheduler", "batch", "bot"}
+	serviceAccounts = wordSet{"nobody", "root", "admin", "service", "internal", "daemon", "worker", "cron", "scheduler", "batch", "bot", "public", "pending", "invalid"}
+	// visitorPrefixes start the temporary ID of a visitor, who may be the person of the trace before signing in.
+	visitorPrefixes = wordSet{"anon", "anonymous", "guest", "unknown"}
 	// identifierSuffixes end the name of a column, a field or a variable that holds an identifier.
 	identifierSuffixes = wordSet{"id", "ids", "uid", "uuid", "guid", "pk", "userid", "username", "email"}
 	// variableStems form the name of a variable with an index, as in arg0.
 	variableStems = wordSet{"arg", "param", "p", "v", "var", "val", "value", "id", "col", "column", "field", "tmp"}
 	// fieldDescriptions are string literals that describe a field in a sort order, a schema or an error.
-	fieldDescriptions = wordSet{"asc", "desc", "ascending", "descending", "required", "optional", "invalid", "keyword"}
+	fieldDescriptions = wordSet{"asc", "desc", "ascending", "descending", "required", "optional", "keyword"}
 	// typeWidths follow one of scalarTypes, as in int64 and varchar2.
 	typeWidths = wordSet{"8", "16", "32", "64", "128"}
 )
@@ -76,7 +76,7 @@ func ClassifyValue(value []byte, syntax ValueSyntax) ValueClass {
 	switch {
 	case isPlaceholder(value):
 		return ClassNone
-	case len(value) <= maxServiceAccountBytes && serviceAccounts.contains(value):
+	case mayStandForAnyone(value):
 		return ClassUncertain
 	case syntax == SyntaxWhole:
 		return ClassCertain
@@ -88,7 +88,7 @@ func ClassifyValue(value []byte, syntax ValueSyntax) ValueClass {
 	hasDigit, isName := bytes.ContainsAny(name, "0123456789"), isQualifiedName(value)
 	isExpression := isName && !hasDigit && (identifierSuffixes.containsLastWord(name) || len(name) > 1 && isScalarType(name))
 	switch {
-	case syntax == SyntaxQuoted && (isExpression || fieldDescriptions.contains(value) || isSentence(value)):
+	case syntax == SyntaxQuoted && (isExpression || isName && isNumberedName(name) || fieldDescriptions.contains(value) || isSentence(value)):
 		return ClassUncertain
 	case syntax == SyntaxQuoted:
 		return ClassCertain
@@ -126,6 +126,22 @@ func isPlaceholder(value []byte) bool {
 	}
 	first, _ := utf8.DecodeRune(value)
 	return isPunctuation(first) && symbolicPlaceholderPattern.Match(value)
+}
+
+// mayStandForAnyone reports whether value may be an ID, but more often is a service account, a visitor, a partly masked ID, a
+// negative code or a formatting error of Go.
+func mayStandForAnyone(value []byte) bool {
+	wordEnd := 0
+	for isLetter(getByte(value, wordEnd)) {
+		wordEnd++
+	}
+	switch {
+	case wordEnd == len(value) && serviceAccounts.contains(value), visitorPrefixes.contains(value[:wordEnd]):
+		return true
+	case value[0] == '-':
+		return isIndex(value[1:])
+	}
+	return hasPrefixAt(value, 0, "%!") || bytes.Contains(value, []byte("xxxx"))
 }
 
 func isPunctuation(character rune) bool {

@@ -52,7 +52,8 @@ func TestClassOfANamedValue(t *testing.T) {
 			`{"sort":{"user_id":1}}`, "user_id = int(sys.argv[2])", `user_id = claims["sub"]`, "user_id: VARCHAR(36)", "user_id: int64", "userId=arg0", "WHERE user_id > 5000",
 			"user_id BETWEEN 100 AND 200", []any{"user_id", "fare"}, []any{"user_id", "address_line1"}, `{"loc":["user_id"],"msg":"a","input":"abc"}`,
 			"HSET trip:5 user_id [1 other arguments]", "FindByUserID(0xc000123456, {0x1, 0x2})", "{UserID:0xc000123456}", "userId=com.torvik.Id@1b6d3586", "find_by_user_id/1",
-			"user_id=index-4f3a.js", "user_id: 30s", []entry{{"user.id", "Optional[null]"}},
+			"user_id=index-4f3a.js", "user_id: 30s", `ON "t0"."user_id" = "u1"."id"`, "ON `t`.`user_id` = `riders`.`id`", "ON [t].[UserId] = [u0].[Id]", `"user_id" = "owner"`,
+			"user_id=4821...", `{"user_id":"int64"}`, []entry{{"user.id", "guest-4821"}}, []entry{{"user.id", "48xxxx07"}}, []entry{{"user.id", int64(-2)}}, []entry{{"user.id", "Optional[null]"}},
 		},
 		subject.ClassCertain: {
 			[]entry{{"user.id", "ada"}}, []entry{{"user.id", int64(1)}}, []entry{{"user.name", "ada lovelace"}}, []any{"user_id", "r-2"}, []any{"user_id", int64(7)},

@@ -359,8 +359,14 @@ func (r reader) rankValue(start, end int) rank {
 	if isTemplate || isNextField || isProse || isCharacterClass || hasEscape(r.text, start, end, r.character[:]) {
 		return rankMention
 	}
+	// The value may be the table in "users"."id" and [u].[Id], or be cut off.
+	isQualifier := strings.IndexByte("\"`]", getByte(r.text, end)) >= 0 && getByte(r.text, end+1) == '.' && hasClass(r.text, end+2, classQuote|classOpeningBracket|classWord)
+	if isQualifier || hasPrefixAt(r.text, end, "...") || hasPrefixAt(r.text, end, "…") {
+		r.rank = max(r.rank, rankUncertain)
+	}
 	syntax := SyntaxUnquoted
-	if hasClass(r.text, start-1, classQuote) {
+	// SQL has the name of a column in backquotes, and in double quotes if the key has those too.
+	if getByte(r.text, start-1) != '`' && hasClass(r.text, start-1, classQuote) && !hasFoldedPrefixAt(r.text, start-len(`" = "`), `" = "`) {
 		syntax = SyntaxQuoted
 	} else if string(value) == "1" && bytes.HasSuffix(bytes.TrimSuffix(r.text[:start], []byte(" ")), []byte(":")) {
 		syntax = SyntaxArgument // In MongoDB, {user_id: 1} is also a sort order or a projection.
