@@ -39,6 +39,9 @@ type ErasureFileRequest struct {
 	CountMatches bool `json:"count_matches,omitempty"`
 	// FindRelated sets the Related of each row. It needs CountMatches.
 	FindRelated bool `json:"find_related,omitempty"`
+	// AdditionalSubjects maps a line to further subjects of its erasure, such as selected ones of Related. They pass
+	// only the checks of an ErasureRequest. A row that was filed with them is not filed again without them.
+	AdditionalSubjects map[int][]Subject `json:"additional_subjects,omitempty"`
 	// Offset is the index of the first row to process. Limit is the number of rows, at
 	// most MaxErasureBatchSize; 0 selects all remaining rows.
 	Offset int `json:"offset,omitempty"`
@@ -77,17 +80,19 @@ type ErasureFileRow struct {
 
 // The values of RelatedIdentifier.Sharing.
 const (
-	// SharingNone: no stored record has the identifier together with someone else.
+	// SharingNone: a record ties the identifier to the person, and none to someone else.
 	SharingNone = "none"
 	// SharingOthers: it occurs with someone else, or it is that of someone else.
 	SharingOthers = "others"
-	// SharingUnknown: it has too many records to check.
+	// SharingUnknown: the records do not show whose it is, or are too many to check.
 	SharingUnknown = "unknown"
 )
 
 // RelatedIdentifier is a subject that occurs in a record together with a subject of a row.
 type RelatedIdentifier struct {
 	Subject
+	// Attribute is the key of an attribute that has the identifier without saying that it is the person's, such as driver.email.
+	Attribute string `json:"attribute,omitempty"`
 	// OtherRecordCount counts its records that name no subject of the row. They stay unless they are linked.
 	OtherRecordCount uint64 `json:"other_record_count"`
 	Sharing          string `json:"sharing"`

@@ -51,7 +51,7 @@ func sendRiderWithDevices(t *testing.T, node *harness.Node, riderID string) {
 	phone, kiosk := "device.id="+riderID+"-phone", "device.id="+riderID+"-kiosk"
 	sendBatch(t, node, newServiceBatch(t, riderID, "rider-app", phone, phone,
 		"user.id="+riderID+" "+phone, "user.id="+riderID+" app.sessionId="+riderID+"-session "+phone, "user.id="+riderID+" session.id=anonymous "+kiosk,
-		"body=user_id=someone "+kiosk))
+		"body=user_id=r-2000077 "+kiosk))
 	waitForCount(t, node, client.SignalLogs, "user.id", riderID, 3)
 }
 

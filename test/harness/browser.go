@@ -133,6 +133,20 @@ func (b *Browser) Click(text string) {
 	b.sendToElement(fmt.Sprintf("(//a|//button|//label|//option|//summary)[contains(., %[1]q) and not(.//option[contains(., %[1]q)])]", text), "click", struct{}{})
 }
 
+// DoubleClick presses the mouse button twice at a position of the viewport, and calls between after the first click.
+func (b *Browser) DoubleClick(x, y int, between func()) {
+	b.t.Helper()
+	for clickCount := 1; clickCount <= 2; clickCount++ {
+		for _, kind := range []string{"mousePressed", "mouseReleased"} {
+			event := map[string]any{"type": kind, "x": x, "y": y, "button": "left", "clickCount": clickCount}
+			b.postCommand("/goog/cdp/execute", map[string]any{"cmd": "Input.dispatchMouseEvent", "params": event}, nil)
+		}
+		if clickCount == 1 {
+			between()
+		}
+	}
+}
+
 // TypeKeys sends keys to the element that has the focus.
 func (b *Browser) TypeKeys(keys ...string) {
 	b.t.Helper()

@@ -199,7 +199,11 @@ func printDryRun(command *cobra.Command, options *clientOptions, row *client.Era
 	rows := newTable(output, "KEY", "VALUE", "OTHER RECORDS", "WITH SOMEONE ELSE")
 	for _, related := range row.Related {
 		sharing := map[string]string{client.SharingNone: "no", client.SharingOthers: "yes"}[related.Sharing]
-		rows.addRow(related.Key, related.Value, formatCount(related.OtherRecordCount), cmp.Or(sharing, related.Sharing))
+		key := related.Key
+		if related.Attribute != "" {
+			key += " (as " + related.Attribute + ")"
+		}
+		rows.addRow(key, related.Value, formatCount(related.OtherRecordCount), cmp.Or(sharing, related.Sharing))
 	}
 	err := rows.flush()
 	if row.OmittedRelatedCount > 0 {

@@ -40,7 +40,7 @@ func (j *fileJob) writeRelated(path string) error {
 		subjects := listUnshared(&result)
 		writtenCount, totalCount = writtenCount+len(subjects), totalCount+len(result.Related)+result.OmittedRelatedCount
 		if len(subjects) > 0 {
-			_ = json.NewEncoder(&content).Encode(client.ErasureRequest{Subjects: subjects, Reference: result.Reference}) // It holds only strings.
+			_ = json.NewEncoder(&content).Encode(client.ErasureRequest{Subjects: subjects, Reference: result.Reference, Literal: true}) // It holds only strings.
 		}
 	}
 	fmt.Fprintf(j.messages, "Related identifiers: %s, of which %s occur with nobody else and go to %s. Erase that file too, and then delete it.\n",

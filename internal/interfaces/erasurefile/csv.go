@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/roles/erasure"
 )
 
 // maxTitleRowCount is the most rows that may precede the header of a CSV file.
@@ -36,9 +35,7 @@ func newCSVReader(text string, delimiter rune) *csv.Reader {
 }
 
 func (r *fileReader) isHeader(fields []string) bool {
-	return slices.ContainsFunc(fields, func(name string) bool {
-		return !slices.Contains([]string{"", columnKey, columnReference, columnIdempotencyKey, columnIgnored}, r.findMeaning(name))
-	})
+	return slices.ContainsFunc(fields, r.isSubjectColumn)
 }
 
 func isBlank(fields []string) bool { return strings.TrimSpace(strings.Join(fields, "")) == "" }
@@ -95,19 +92,9 @@ func (r *fileReader) readCSV(text string) ([]fileRow, error) {
 	for strings.TrimSpace(header[columnCount-1]) == "" {
 		columnCount--
 	}
-	rows, err := r.readRecords(input, header, columnCount)
-	return append(listMisplacedRows(titleRows, rows), rows...), err
-}
-
-// listMisplacedRows returns a refused row for each of titleRows that has a field of
-// the same form as a value of the first of rows.
-func listMisplacedRows(titleRows []titleRow, rows []fileRow) (misplaced []fileRow) {
-	for _, title := range titleRows {
-		if len(rows) > 0 && slices.ContainsFunc(title.fields, func(field string) bool { return hasFormOfSubject(&rows[0].request, strings.TrimSpace(field)) }) {
-			misplaced = append(misplaced, fileRow{line: title.line, err: errors.New("it seems to hold an identifier, but precedes the header: move or remove it")})
-		}
-	}
-	return misplaced
+	layout := &tableLayout{fileReader: r, header: header, delimiter: string(input.Comma), previousEndLine: headerLine}
+	rows, err := layout.readRecords(input, columnCount)
+	return append(layout.listMisplacedRows(titleRows, rows), rows...), err
 }
 
 // readHeaderless splits only at tabs: without a header, a comma may separate two
@@ -117,18 +104,20 @@ func (r *fileReader) readHeaderless(text string) ([]fileRow, error) {
 		return nil, errors.New("default_key is not a subject key")
 	}
 	r.meanings[foldName(r.DefaultKey)] = r.DefaultKey
-	rows, err := r.readRecords(newCSVReader(text, '\t'), []string{r.DefaultKey, columnReference}, 1)
-	hasForm := func(row fileRow) bool {
-		return len(row.request.Subjects) > 0 && erasure.GetIdentifierForm(row.request.Subjects[0].Value) != ""
-	}
-	if !r.Literal && len(rows) > 1 && !hasForm(rows[0]) && hasForm(rows[1]) {
-		rows[0].err = cmp.Or(rows[0].err, r.checkRow(&rows[0].request), errors.New("it looks like a header, but names no subject key: remove it, or set literal"))
+	layout := &tableLayout{fileReader: r, header: []string{r.DefaultKey, columnReference}, delimiter: "\t"}
+	rows, err := layout.readRecords(newCSVReader(text, '\t'), 1)
+	// The words above the first identifier with a digit are titles, unless the list consists of words.
+	titleCount := slices.IndexFunc(rows[:min(len(rows), maxTitleRowCount+1)], func(row fileRow) bool {
+		return hasSubjectWithForm(&row.request) && !isColumnTitle(row.request.Subjects[0].Value)
+	})
+	for index := 0; index < titleCount && !r.Literal; index++ {
+		rows[index].err = cmp.Or(rows[index].err, r.checkRow(&rows[index].request), errors.New("it looks like a header, but names no subject key: remove it, or set literal"))
 	}
 	return rows, err
 }
 
-// readRecords reads the rest of input. A row needs the first minFieldCount columns of header.
-func (r *fileReader) readRecords(input *csv.Reader, header []string, minFieldCount int) ([]fileRow, error) {
+// readRecords reads the rest of input. A row needs the first minFieldCount columns of l.header.
+func (l *tableLayout) readRecords(input *csv.Reader, minFieldCount int) ([]fileRow, error) {
 	var rows []fileRow
 	for len(rows) <= client.MaxErasureFileRowCount {
 		fields, err := input.Read()
@@ -137,22 +126,28 @@ func (r *fileReader) readRecords(input *csv.Reader, header []string, minFieldCou
 		} else if err != nil {
 			return nil, err
 		}
-		// A header repeats where two files were concatenated.
-		if isBlank(fields) || slices.Equal(fields, header) {
+		if isBlank(fields) {
 			continue
 		}
 		row := fileRow{}
 		row.line, _ = input.FieldPos(0)
-		if len(fields) < minFieldCount || !isBlank(fields[min(len(fields), len(header)):]) {
-			row.err = fmt.Errorf("its field count is %d and the column count is %d", len(fields), len(header))
+		// With Literal, only the exact header is certainly no identifier.
+		if slices.Equal(fields, l.header) || !l.Literal && len(fields) >= minFieldCount && l.repeatsHeader(fields) {
+			l.otherHeaderLine = 0
 		} else {
-			cells := make([]cell, min(len(fields), len(header)))
-			for index := range cells {
-				cells[index] = cell{name: header[index], text: r.unquoteText(fields[index])}
+			if row.err = l.checkFields(fields, row.line, minFieldCount); row.err == nil {
+				cells := make([]cell, min(len(fields), len(l.header)))
+				for index := range cells {
+					cells[index] = cell{name: l.header[index], text: l.unquoteText(fields[index])}
+				}
+				if row.err = l.addCells(&row.request, cells); row.err == nil {
+					row.err = l.checkFooter(&row.request, fields)
+				}
 			}
-			row.err = r.addCells(&row.request, cells)
+			rows = append(rows, row)
 		}
-		rows = append(rows, row)
+		lastFieldLine, _ := input.FieldPos(len(fields) - 1)
+		l.previousEndLine = lastFieldLine + strings.Count(fields[len(fields)-1], "\n")
 	}
 	return nil, errTooManyRows
 }

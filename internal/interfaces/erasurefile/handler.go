@@ -21,8 +21,6 @@ const (
 	maxRequestBytes = client.MaxErasureFileBytes/3*4 + 1<<20
 	// maxConcurrentFileCount bounds the memory of files that are being parsed. Others wait.
 	maxConcurrentFileCount = 4
-	// filingBatchSize is far below the limit of a batch, so that rows may have many subjects.
-	filingBatchSize = 2000
 )
 
 type handler struct {
@@ -83,7 +81,7 @@ func (h *handler) processFile(w http.ResponseWriter, r *http.Request) (*client.E
 		for _, item := range row.request.Subjects {
 			result.Keys = append(result.Keys, item.Key)
 		}
-		accepted = append(accepted, acceptedRow{row.request, result})
+		accepted = append(accepted, acceptedRow{row.request, result, row.rowOrigin})
 	}
 	if !request.DryRun {
 		return response, h.fileRows(ctx, accepted)
@@ -137,26 +135,9 @@ func (h *handler) decodeRequest(w http.ResponseWriter, r *http.Request) (*client
 type acceptedRow struct {
 	request client.ErasureRequest
 	result  *client.ErasureFileRow
+	rowOrigin
 }
 
 func newRefusal(line int, err error) client.ErasureFileRow {
 	return client.ErasureFileRow{Line: line, State: client.RowRefused, Error: status.FromError(err).Message}
-}
-
-func (h *handler) fileRows(ctx context.Context, rows []acceptedRow) error {
-	for batch := range slices.Chunk(rows, filingBatchSize) {
-		outcomes, err := h.ledger.File(ctx, listRequests(batch), "")
-		if err != nil {
-			return err
-		}
-		for index, outcome := range outcomes {
-			result := batch[index].result
-			if outcome.Err != nil {
-				*result = newRefusal(result.Line, outcome.Err)
-				continue
-			}
-			result.State, result.ID, result.Sequence, result.Replayed = outcome.Erasure.State, outcome.Erasure.ID, outcome.Erasure.Sequence, outcome.Replayed
-		}
-	}
-	return nil
 }

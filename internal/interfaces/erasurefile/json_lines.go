@@ -23,6 +23,9 @@ func (r *fileReader) readJSONLines(text string) ([]fileRow, error) {
 			} else {
 				row.err = r.addObject(&row.request, []byte(line), true)
 			}
+			if _, isUnknown := errors.AsType[unknownColumnError](row.err); isUnknown {
+				return nil, fmt.Errorf("line %d: %w", lineNumber, row.err)
+			}
 			if rows = append(rows, row); len(rows) > client.MaxErasureFileRowCount {
 				return nil, errTooManyRows
 			}

@@ -45,6 +45,14 @@ type fileRow struct {
 	duplicateOfLine int
 	request         client.ErasureRequest
 	err             error
+	rowOrigin
+}
+
+// rowOrigin tells which parts of a request are not in the file.
+type rowOrigin struct {
+	// hasDerivedKey is set if the idempotency key is that of deriveIdempotencyKey, without the additional subjects.
+	hasDerivedKey         bool
+	hasAdditionalSubjects bool
 }
 
 // cell is a value with the name of its column.
@@ -87,17 +95,25 @@ func readFile(request *client.ErasureFileRequest, matcher *subject.Matcher) (*pa
 	if end-start > client.MaxErasureBatchSize {
 		return nil, fmt.Errorf("offset and limit select %d rows, expected at most %d", end-start, client.MaxErasureBatchSize)
 	}
-	firstLines := map[string]int{}
-	for index := range rows[:end] {
+	firstRows := map[string]*fileRow{}
+	for index := range rows {
 		row := &rows[index]
-		if row.request.Literal = row.request.Literal || request.Literal; index >= start && row.err == nil {
+		if row.request.Literal = row.request.Literal || request.Literal; index >= start && index < end && row.err == nil {
 			row.err = reader.checkRow(&row.request)
 		}
-		contentKey := reader.completeRequest(&row.request)
-		if row.duplicateOfLine = firstLines[contentKey]; row.duplicateOfLine == 0 && row.err == nil {
-			firstLines[contentKey] = row.line
+		if row.request.Reference = cmp.Or(row.request.Reference, request.Reference); index >= end || row.err != nil {
+			continue
 		}
+		contentKey := reader.computeContentKey(&row.request)
+		if first := firstRows[contentKey]; first != nil {
+			// The two may differ in letter case, and must still be one erasure.
+			row.duplicateOfLine, row.request, row.rowOrigin = first.line, first.request, first.rowOrigin
+			continue
+		}
+		firstRows[contentKey] = row
+		reader.completeRow(row)
 	}
+	redactReferences(rows, rows[start:end])
 	return &parsedFile{rows: slices.Clone(rows[start:end]), rowCount: len(rows), notes: reader.notes}, nil
 }
 
@@ -136,19 +152,42 @@ func (r *fileReader) readRows() ([]fileRow, error) {
 	return r.readCSV(text)
 }
 
-// completeRequest applies the options of the file to request, and returns a key that
-// is equal for duplicates. The default idempotency key depends on the content of the row
-// and not on its position, so that a corrected or extended file files only what is new.
-// The ledger stores its digest, so its derivation must not change.
-func (r *fileReader) completeRequest(request *client.ErasureRequest) (contentKey string) {
+// computeContentKey returns a key that is equal for requests with the same tombstones, reference and options.
+func (r *fileReader) computeContentKey(request *client.ErasureRequest) string {
+	subjects := make([]string, len(request.Subjects))
+	for index, item := range request.Subjects {
+		if digest, err := r.matcher.DigestSubject(item.Key, item.Value); err == nil {
+			subjects[index] = string(digest[:])
+		} else {
+			subjects[index] = fmt.Sprintf("%q", item)
+		}
+	}
+	slices.Sort(subjects)
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %t %t %q", request.Reference, request.IdempotencyKey, request.Literal, request.AllowNewKey, slices.Compact(subjects)))
+	return string(digest[:])
+}
+
+// completeRow applies the options of the file to row.
+func (r *fileReader) completeRow(row *fileRow) {
+	request := &row.request
 	request.AllowNewKey = request.AllowNewKey || r.AllowNewKey
-	request.Reference = cmp.Or(request.Reference, r.Reference)
-	slices.SortFunc(request.Subjects, func(a, b client.Subject) int { return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Value, b.Value)) })
+	derivedKey := deriveIdempotencyKey(request)
+	if row.hasDerivedKey = request.IdempotencyKey == ""; row.hasDerivedKey {
+		request.IdempotencyKey = derivedKey
+	}
+	additional := r.AdditionalSubjects[row.line]
+	request.Subjects, row.hasAdditionalSubjects = append(request.Subjects, additional...), len(additional) > 0
+}
+
+// deriveIdempotencyKey sorts the subjects of request and returns its default idempotency key. That depends on the
+// content of the row and not on its position, so that a corrected or extended file files only what is new.
+// The ledger stores its digest, so its derivation must not change.
+func deriveIdempotencyKey(request *client.ErasureRequest) string {
+	request.Subjects = slices.SortedFunc(slices.Values(request.Subjects), func(a, b client.Subject) int {
+		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Value, b.Value))
+	})
 	digest := sha256.Sum256(fmt.Appendf(nil, "%+q %+q", request.Reference, request.Subjects))
-	derivedKey := "file-" + hex.EncodeToString(digest[:16])
-	contentKey = derivedKey + request.IdempotencyKey
-	request.IdempotencyKey = cmp.Or(request.IdempotencyKey, derivedKey)
-	return contentKey
+	return "file-" + hex.EncodeToString(digest[:16])
 }
 
 // foldName makes "User ID", "user_id" and "user.id" equal.
@@ -177,6 +216,11 @@ func (r *fileReader) isSubjectKey(key string) bool {
 	return isKnown
 }
 
+// isSubjectColumn reports whether the column with name holds the values of subjects.
+func (r *fileReader) isSubjectColumn(name string) bool {
+	return !slices.Contains([]string{"", columnKey, columnReference, columnIdempotencyKey, columnIgnored}, r.findMeaning(name))
+}
+
 func formatColumnNames(names []string) string {
 	formatted := make([]string, len(names))
 	for index, name := range names {
@@ -187,10 +231,13 @@ func formatColumnNames(names []string) string {
 	return fmt.Sprintf("%q", formatted)
 }
 
+// unknownColumnError is the result of newUnknownColumnError.
+type unknownColumnError struct{ error }
+
 // newUnknownColumnError refuses what could be an identifier that would silently stay unerased.
 func newUnknownColumnError(names ...string) error {
-	return fmt.Errorf(`the columns %s are neither subject keys nor "reference": rename or remove them, `+
-		`or use --column NAME=KEY or --ignore-other-columns of "tombline erase"`, formatColumnNames(names))
+	return unknownColumnError{fmt.Errorf(`the columns %s are neither subject keys nor "reference": rename or remove them, `+
+		`or use --column NAME=KEY or --ignore-other-columns of "tombline erase"`, formatColumnNames(names))}
 }
 
 // addCells adds the content of one row to request.
@@ -202,7 +249,7 @@ func (r *fileReader) addCells(request *client.ErasureRequest, cells []cell) erro
 		switch meaning := r.findMeaning(current.name); {
 		case text == "" || meaning == columnIgnored || (meaning == "" && r.IgnoreOtherColumns):
 		case meaning == "":
-			subjectError = cmp.Or(subjectError, newUnknownColumnError(current.name))
+			return newUnknownColumnError(current.name)
 		case meaning == columnReference:
 			request.Reference = text
 		case meaning == columnIdempotencyKey:

@@ -54,7 +54,7 @@ func TestReadFile(t *testing.T) {
 		{name: "repeated header and column", content: "user.id,user.id\na,b\nuser.id,user.id\nc,\n", expected: "2 user.id=a user.id=b; 4 user.id=c"},
 		{name: "field count", content: "user.id,reference\nr-1\n1,234,A\n", expected: "2 refused; 3 refused"},
 		{name: "changed by a spreadsheet", content: "user.id;\n1.23E+15;\n1,23E+15;\n1e+06;\n1234.0;\n1,234,567;\n1.234.567;\nN/A;\n#REF!;\nr\u200b1;\n12e45;\n10.100.100.100;\n",
-			expected: "2 refused; 3 refused; 4 refused; 5 refused; 6 refused; 7 refused; 8 refused; 9 refused; 10 refused; 11 user.id=12e45; 12 user.id=10.100.100.100"},
+			expected: "2 refused; 3 refused; 4 refused; 5 refused; 6 refused; 7 refused; 8 refused; 9 refused; 10 refused; 11 user.id=12e45; 12 refused"},
 		{name: "changed by a word processor", content: "key,value\nuser.id,r–1\nuser.id,４２\nuser.name,A\u00a0B\nTotal,3\nuser.name,Zoë O'Neil\n",
 			expected: "2 refused; 3 refused; 4 refused; 5 refused; 6 user.name=Zoë O'Neil"},
 		{name: "JSON array", content: `[{"user.id": "r-1"}]`, expected: "error: the file is a JSON array"},
@@ -68,7 +68,7 @@ func TestReadFile(t *testing.T) {
 {"subjects": [{"key": "userId", "value": "007"}, {"key": "device.id", "value": "d"}], "reference": "A"}
 {"user.id": "a", "user.id": "b", "device.id": ["c", 4], "user.email": null}
 {"user.id": 1.23e15}
-{"user.id": "a", "contact": "a@x.org"}
+{"user.id": "a", "reference": {}}
 {"user.id": "a"`,
 			expected: "1 user.id=12345678901234567891 [42]; 3 device.id=d userId=007 [A]; 4 device.id=4 device.id=c user.id=a user.id=b; 5 refused; 6 refused; 7 refused"},
 		{name: "unknown column", content: "user.id,Contact\nr-1,a@x.org\n", expected: `error: line 1: the columns ["Contact"]`},
@@ -78,11 +78,11 @@ func TestReadFile(t *testing.T) {
 		{name: "text around an address", content: "user.email\t\nAda <a@x.org>\nmailto:a@x.org\n<a@x.org>\na@x.org.\n'a@x.org'\na at x.org\nr-1\na+b@x.org\n",
 			expected: "2 refused; 3 refused; 4 refused; 5 refused; 6 refused; 7 refused; 8 refused; 9 user.email=a+b@x.org"},
 		{name: "names", content: "user.name\t\nBerg, Ada\nAda Berg; Bo Lind\nBo Lind Jr.\n**Cy** Dahl\n", expected: "2 user.name=Berg, Ada; 3 refused; 4 user.name=Bo Lind Jr.; 5 refused"},
-		{name: "key in a value", content: "user.id\nuser_id=r-1\nUser ID\n", expected: "2 refused; 3 refused"},
+		{name: "key in a value", content: "user.id\nuser_id=r-1\nUser ID\n", expected: "2 refused"},
 		{name: "identifier above the header", content: "r-1\nuser.id\nr-2\n", expected: "1 refused; 3 user.id=r-2"},
 		{name: "pasted with a header and a duplicate", content: "User ID\tCase\nr-1\tCASE-1\nr-1\tCASE-1\n", options: pasted, expected: "2 user.id=r-1 [CASE-1]; 3 repeats 2"},
 		{name: "pasted with an unknown header", content: "Kunde\nr-1\n", options: pasted, expected: "1 refused; 2 user.id=r-1"},
-		{name: "pasted with a late header", content: "r-1\nuser.id\nr-2\t7\n", options: pasted, expected: "1 user.id=r-1; 2 refused; 3 user.id=r-2 [7]"},
+		{name: "pasted with a late header", content: "r-1\nuser.id\nr-2\t7\n", options: pasted, expected: "1 user.id=r-1; 3 user.id=r-2 [7]"},
 		{name: "pasted mistakes", content: "r-1,CASE-1\nCASE-2\t77\nZD-3\t78\nN/A\nx-4\tx-5\nr-6\tGrace Hopper\n\tCASE-7\n", options: pasted,
 			expected: "1 refused; 2 refused; 3 refused; 4 refused; 5 refused; 6 refused; 7 refused"},
 		{name: "no header", content: "r-1\nr-2\n", expected: "error: found no header row"},

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/erasure"
@@ -19,131 +21,279 @@ import (
 const (
 	// maxRelatedCount bounds the identifiers of one row, each of which takes up to six lookups.
 	maxRelatedCount = 100
+	// maxCandidateCount bounds the memory for the distinct identifiers in the records of one row.
+	maxCandidateCount = 100_000
 	// maxCheckedRecordCount bounds the records of one signal in which someone else is looked for.
 	maxCheckedRecordCount = 50_000
 	// personKey is the key of which one person has one value.
 	personKey = "user.id"
 )
 
-var errShared = errors.New("a record names someone else")
+var errScanStopped = errors.New("the remaining records cannot change the result")
 
-// relatedFinder finds the identifiers that occur beside the subjects of one row.
+// verdict is what a record shows about the identifiers in it. The greatest verdict of the records of an identifier decides.
+type verdict uint8
+
+const (
+	verdictNeutral verdict = iota
+	// verdictOwn: the record is about the person, and refers to nobody else.
+	verdictOwn
+	// verdictDoubt: the record may be about someone else.
+	verdictDoubt
+	// verdictOthers: the record is about someone else.
+	verdictOthers
+)
+
+// candidate is an identifier in the attributes of the matching records.
+type candidate struct {
+	client.RelatedIdentifier
+	digest      record.SubjectDigest
+	recordCount uint64
+	verdict     verdict
+}
+
+// relatedFinder finds the identifiers that occur beside the subjects of one row. A tombstone is permanent,
+// so one gets client.SharingNone only if a record ties it to the person and none casts doubt on that.
 type relatedFinder struct {
 	engine   *query.Engine
 	view     *tombstone.View
+	reader   *attributeReader
 	subjects []client.Subject
-	// ownDigests holds the identifiers of the person. Another value of one of personKeys is someone else.
-	ownDigests []record.SubjectDigest
-	personKeys []record.KeyID
+	// isOwn holds the digests of the identifiers of the person.
+	isOwn map[record.SubjectDigest]bool
+	// personKey is the constant of that name under the merges of the rules.
+	personKey string
+	// keyIDs has that key and those of subjects. Another value of one of them is someone else.
+	keyIDs []record.KeyID
+	// hasPersonKey is set if one of subjects has personKey, and isOtherParty if instead one has a key such as driver.id.
+	hasPersonKey, isOtherParty bool
+	candidates                 map[record.SubjectDigest]*candidate
 }
 
 func newSubjectFilter(item client.Subject, operator query.Operator) query.Filter {
 	return query.Filter{Key: query.Key{Name: item.Key}, Operator: operator, Value: item.Value}
 }
 
-// findRelated sets the Related and the OmittedRelatedCount of row.
-func (h *handler) findRelated(ctx context.Context, view *tombstone.View, row acceptedRow) error {
-	f := &relatedFinder{engine: h.engine, view: view, personKeys: []record.KeyID{subject.ComputeKeyID(personKey)}}
-	for _, item := range row.request.Subjects {
+func newRelatedFinder(engine *query.Engine, view *tombstone.View, subjects []client.Subject) *relatedFinder {
+	f := &relatedFinder{
+		engine: engine, view: view, reader: newAttributeReader(view.Matcher()), keyIDs: []record.KeyID{link.PersonKey},
+		isOwn: map[record.SubjectDigest]bool{}, candidates: map[record.SubjectDigest]*candidate{},
+	}
+	f.personKey, _ = view.Matcher().ResolveKey(personKey)
+	for _, item := range subjects {
 		if key, isKnown := view.Matcher().ResolveKey(item.Key); isKnown {
-			f.subjects, f.personKeys = append(f.subjects, client.Subject{Key: key, Value: item.Value}), append(f.personKeys, subject.ComputeKeyID(key))
+			f.subjects = append(f.subjects, client.Subject{Key: key, Value: item.Value})
+			if keyID := subject.ComputeKeyID(key); !slices.Contains(f.keyIDs, keyID) {
+				f.keyIDs = append(f.keyIDs, keyID)
+			}
+			f.hasPersonKey = f.hasPersonKey || key == f.personKey
+			f.isOtherParty = f.isOtherParty || f.reader.getMeaning(attributePath{path: key}).isOtherParty
 			f.addOwnDigests(item)
 		}
 	}
-	related, err := f.listCandidates(ctx)
+	f.isOtherParty = f.isOtherParty && !f.hasPersonKey
+	return f
+}
+
+// findRelated sets the Related and the OmittedRelatedCount of row.
+func (h *handler) findRelated(ctx context.Context, view *tombstone.View, row acceptedRow) error {
+	f := newRelatedFinder(h.engine, view, row.request.Subjects)
+	people, err := f.listPeople(ctx)
 	if err != nil {
 		return err
 	}
-	// Without a personKey in the row, the only value beside its subjects is that of the person.
-	isPerson := func(item client.Subject) bool { return item.Key == personKey }
-	people := slices.DeleteFunc(slices.Clone(related), func(item client.RelatedIdentifier) bool { return !isPerson(item.Subject) })
-	hasOnePerson := len(people) == 1 && !slices.ContainsFunc(f.subjects, isPerson)
-	if hasOnePerson {
-		f.addOwnDigests(people[0].Subject)
-	}
-	row.result.Related = related[:min(len(related), maxRelatedCount)]
-	row.result.OmittedRelatedCount = len(related) - len(row.result.Related)
-	otherPartyKeys := view.Matcher().Rules().OtherPartyKeys
-	for index := range row.result.Related {
-		item := &row.result.Related[index]
-		// The records of a subject that several people use lead to the identifiers of all of them.
-		if item.Sharing = client.SharingNone; slices.Contains(otherPartyKeys, item.Key) || len(people) > 0 && !hasOnePerson && (isPerson(item.Subject) || len(people) > 1) {
-			item.Sharing = client.SharingOthers
+	// Without a personKey in the row, the only value in the person's own records is theirs.
+	var inferred *candidate
+	if len(people) == 1 {
+		for digest, item := range people {
+			inferred = &candidate{RelatedIdentifier: client.RelatedIdentifier{Subject: item}, digest: digest}
+			f.candidates[digest] = inferred
+			f.addOwnDigests(item)
 		}
+	}
+	for _, item := range f.subjects {
+		if err := f.collectCandidates(ctx, item); err != nil {
+			return err
+		}
+	}
+	candidates := f.listCandidates(inferred)
+	listed := candidates[:min(len(candidates), maxRelatedCount)]
+	for _, item := range listed {
 		if err := f.examineOtherRecords(ctx, item); err != nil {
 			return err
 		}
 	}
+	for _, item := range listed {
+		item.Sharing = client.SharingUnknown
+		switch {
+		case item.verdict == verdictOthers && (f.hasPersonKey || f.isOtherParty || len(people) > 0):
+			// Otherwise the person's own user.id is unknown, and the other one may be it.
+			item.Sharing = client.SharingOthers
+		case item.verdict == verdictOwn && (inferred == nil || inferred.verdict == verdictOwn):
+			item.Sharing = client.SharingNone
+		}
+		row.result.Related = append(row.result.Related, item.RelatedIdentifier)
+	}
+	row.result.OmittedRelatedCount = len(candidates) - len(listed)
 	return nil
 }
 
 func (f *relatedFinder) addOwnDigests(item client.Subject) {
 	digests, _ := f.view.Matcher().ListCoveringDigests(item.Key, item.Value) // The subject is valid.
-	f.ownDigests = append(f.ownDigests, digests...)
-}
-
-// resolveKey returns the subject key that the attribute key name, or its end, spells.
-func (f *relatedFinder) resolveKey(name string) (key string, isKnown bool) {
-	for {
-		key, isKnown = f.view.Matcher().ResolveKey(name)
-		separator := strings.IndexAny(name, "._-")
-		if isKnown || separator < 0 {
-			return key, isKnown
-		}
-		name = name[separator+1:]
+	for _, digest := range digests {
+		f.isOwn[digest] = true
 	}
 }
 
-// listCandidates returns the other values of subject keys in the attributes of the records of the subjects, most frequent first.
-func (f *relatedFinder) listCandidates(ctx context.Context) (related []client.RelatedIdentifier, err error) {
-	counts := map[client.Subject]uint64{}
-	for _, signal := range record.Signals {
-		for _, item := range f.subjects {
-			if err := f.countAttributeValues(ctx, query.Query{Signal: signal, Filters: []query.Filter{newSubjectFilter(item, query.Equal)}}, counts); err != nil {
-				return nil, err
+// scanRecords visits the records of selection until visit returns false.
+func (f *relatedFinder) scanRecords(ctx context.Context, selection query.Query, visit func(*recordIdentifiers) bool) error {
+	isStopped := false
+	_, err := f.engine.Scan(ctx, f.view, query.ScanRequest{Query: selection}, func(rows []record.Row) error {
+		for index := range rows {
+			if isStopped = !visit(f.reader.readIdentifiers(&rows[index])); isStopped {
+				return errScanStopped
 			}
 		}
-	}
-	for candidate := range counts {
-		// A placeholder, such as "anonymous", identifies nobody.
-		_, refusal := erasure.PreviewRequest(f.view.Matcher(), &client.ErasureRequest{Subjects: []client.Subject{candidate}})
-		if digest, err := f.view.Matcher().DigestSubject(candidate.Key, candidate.Value); refusal == nil && err == nil && !slices.Contains(f.ownDigests, digest) {
-			related = append(related, client.RelatedIdentifier{Subject: candidate})
-		}
-	}
-	slices.SortFunc(related, func(a, b client.RelatedIdentifier) int {
-		return cmp.Or(cmp.Compare(counts[b.Subject], counts[a.Subject]), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Value, b.Value))
+		return nil
 	})
-	return related, nil
+	if isStopped {
+		return nil
+	}
+	return err
 }
 
-// countAttributeValues adds the values of subject keys in the records of selection to counts.
-func (f *relatedFinder) countAttributeValues(ctx context.Context, selection query.Query, counts map[client.Subject]uint64) error {
-	names, err := f.engine.ListKeys(ctx, f.view, selection)
-	if err != nil {
-		return err
-	}
-	for index, name := range slices.Concat(names.RecordKeys, names.ResourceKeys) {
-		key, isKnown := f.resolveKey(name)
-		if !isKnown {
-			continue
-		}
-		group := query.Key{Name: name, AttributesOnly: index < len(names.RecordKeys), ResourceOnly: index >= len(names.RecordKeys)}
-		result, err := f.engine.Count(ctx, f.view, query.CountRequest{Query: selection, GroupBy: []query.Key{group}})
-		if err != nil {
+// scanSubjectRecords is scanRecords for the records of item in every signal.
+func (f *relatedFinder) scanSubjectRecords(ctx context.Context, item client.Subject, visit func(*recordIdentifiers) bool) error {
+	for _, signal := range record.Signals {
+		if err := f.scanRecords(ctx, query.Query{Signal: signal, Filters: []query.Filter{newSubjectFilter(item, query.Equal)}}, visit); err != nil {
 			return err
-		}
-		for _, found := range result.Groups {
-			if value := found.Values[0]; value.Type == query.TypeString || value.Type == query.TypeJSON && strings.Trim(value.Text, "-0123456789") == "" {
-				counts[client.Subject{Key: key, Value: value.Text}] += found.Count
-			}
 		}
 	}
 	return nil
 }
 
+// isAboutPerson reports whether an attribute of found has an identifier of the person as that of the record. A match
+// in a text, without a key or under a key such as invitee.email can be in the record of anyone. key, if set, restricts the attribute.
+func (f *relatedFinder) isAboutPerson(found *recordIdentifiers, key string) bool {
+	return slices.ContainsFunc(found.attributes, func(item attributeIdentifier) bool {
+		return item.isDirect && f.isOwn[item.digest] && (key == "" || item.key == key)
+	})
+}
+
+// listPeople returns up to two values of personKey in the records that are about the person, if the row leaves that value open.
+func (f *relatedFinder) listPeople(ctx context.Context) (map[record.SubjectDigest]client.Subject, error) {
+	people := map[record.SubjectDigest]client.Subject{}
+	for _, item := range f.subjects {
+		if f.hasPersonKey || f.isOtherParty || len(people) > 1 {
+			break
+		}
+		if err := f.scanSubjectRecords(ctx, item, func(found *recordIdentifiers) bool {
+			isAboutPerson := f.isAboutPerson(found, "")
+			for _, other := range found.attributes {
+				if isAboutPerson && other.key == f.personKey && other.isDirect && other.isCertain && len(people) < 2 {
+					people[other.digest] = other.getSubject()
+				}
+			}
+			return len(people) < 2
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return people, nil
+}
+
+// judgeRecord returns the verdict of found. ignored has the digests of the identifier in question, which is not someone else.
+func (f *relatedFinder) judgeRecord(found *recordIdentifiers, ignored []record.SubjectDigest) verdict {
+	matcher, keyIDs := f.view.Matcher(), f.keyIDs
+	if f.hasPersonKey && f.isAboutPerson(found, f.personKey) {
+		keyIDs = keyIDs[:1] // A person can have a second device or address.
+	}
+	isForeign := func(digest record.SubjectDigest) bool { return !f.isOwn[digest] && !slices.Contains(ignored, digest) }
+	hasKey := func(key record.KeyID) bool {
+		groups := matcher.KeyGroups()
+		return slices.ContainsFunc(keyIDs, func(id record.KeyID) bool { return groups.GetGroup(id).ID == groups.GetGroup(key).ID })
+	}
+	foreign := slices.DeleteFunc(slices.Clone(found.named), func(owner record.Owner) bool { return !isForeign(owner.Digest) })
+	namesOther := slices.ContainsFunc(keyIDs, func(key record.KeyID) bool { return matcher.PreventsLink(foreign, key) })
+	mayNameOther := slices.ContainsFunc(foreign, func(owner record.Owner) bool { return hasKey(owner.Key) }) ||
+		slices.ContainsFunc(found.otherPartyValues, func(value string) bool {
+			return !slices.ContainsFunc(f.subjects, func(item client.Subject) bool { return strings.TrimSpace(item.Value) == value })
+		})
+	isAboutPerson := f.isAboutPerson(found, "")
+	switch {
+	case !isAboutPerson && namesOther, slices.ContainsFunc(found.attributes, func(item attributeIdentifier) bool {
+		return item.isDirect && item.isCertain && isForeign(item.digest) && hasKey(subject.ComputeKeyID(item.key))
+	}):
+		return verdictOthers
+	case !isAboutPerson && mayNameOther:
+		return verdictDoubt
+	case !isAboutPerson, namesOther, mayNameOther, found.isOtherPartyService && !f.isOtherParty:
+		// The apps of both the rider and the driver write a record that names the two.
+		return verdictNeutral
+	}
+	return verdictOwn
+}
+
+// collectCandidates adds the identifiers in the attributes of the records of item to f.candidates.
+func (f *relatedFinder) collectCandidates(ctx context.Context, item client.Subject) error {
+	tied, isSubjectShared := map[*candidate]bool{}, false
+	err := f.scanSubjectRecords(ctx, item, func(found *recordIdentifiers) bool {
+		recordVerdict := f.judgeRecord(found, nil)
+		isSubjectShared = isSubjectShared || recordVerdict == verdictOthers && item.Key != f.personKey && f.isAboutPerson(found, "")
+		for _, identifier := range found.attributes {
+			current := f.candidates[identifier.digest]
+			if current == nil && f.isOwn[identifier.digest] {
+				continue
+			} else if current == nil {
+				current = &candidate{RelatedIdentifier: client.RelatedIdentifier{Subject: identifier.getSubject()}, digest: identifier.digest}
+				f.candidates[identifier.digest] = current
+			}
+			current.recordCount++
+			if !identifier.isDirect && (current.Attribute == "" || identifier.path < current.Attribute) {
+				current.Attribute = identifier.path
+			}
+			switch {
+			case slices.Contains(f.reader.otherPartyKeys, identifier.key):
+				current.verdict = verdictOthers
+			case identifier.isOtherParty || !identifier.isCertain || f.isOtherParty && identifier.hasPersonWord:
+				current.verdict = max(current.verdict, recordVerdict, verdictDoubt)
+			case recordVerdict != verdictOwn:
+				current.verdict = max(current.verdict, recordVerdict)
+			case identifier.isDirect:
+				tied[current] = true
+			}
+		}
+		return len(f.candidates) <= maxCandidateCount
+	})
+	if err == nil && len(f.candidates) > maxCandidateCount {
+		return status.Errorf(status.LimitExceeded, "the matching records have more than %d other identifiers: the subject is probably not one person", maxCandidateCount)
+	}
+	// The records of a device that several people use lead to the identifiers of all of them.
+	if !isSubjectShared {
+		for current := range tied {
+			current.verdict = max(current.verdict, verdictOwn)
+		}
+	}
+	return err
+}
+
+// listCandidates returns the candidates that a request can name: inferred, if it is not nil, and then the most frequent.
+func (f *relatedFinder) listCandidates(inferred *candidate) []*candidate {
+	candidates := slices.DeleteFunc(slices.Collect(maps.Values(f.candidates)), func(item *candidate) bool {
+		_, refusal := erasure.PreviewRequest(f.view.Matcher(), &client.ErasureRequest{Subjects: []client.Subject{item.Subject}})
+		return refusal != nil
+	})
+	slices.SortFunc(candidates, func(a, b *candidate) int {
+		return cmp.Or(cmp.Compare(b.recordCount, a.recordCount), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Value, b.Value))
+	})
+	if index := slices.Index(candidates, inferred); index > 0 {
+		return slices.Insert(slices.Delete(candidates, index, index+1), 0, inferred)
+	}
+	return candidates
+}
+
 // examineOtherRecords counts the records of item that name no subject, and looks for someone else in them.
-func (f *relatedFinder) examineOtherRecords(ctx context.Context, item *client.RelatedIdentifier) error {
+func (f *relatedFinder) examineOtherRecords(ctx context.Context, item *candidate) error {
 	filters := []query.Filter{newSubjectFilter(item.Subject, query.Equal)}
 	for _, own := range f.subjects[:min(len(f.subjects), query.MaxFilterCount-1)] {
 		filters = append(filters, newSubjectFilter(own, query.NotEqual))
@@ -152,32 +302,26 @@ func (f *relatedFinder) examineOtherRecords(ctx context.Context, item *client.Re
 	if err != nil {
 		return err
 	}
-	isSomeoneElse := func(named record.Owner) bool {
-		return slices.Contains(f.personKeys, f.view.Matcher().KeyGroups().GetGroup(named.Key).ID) && !slices.Contains(f.ownDigests, named.Digest) && !slices.Contains(itemDigests, named.Digest)
-	}
 	for _, signal := range record.Signals {
 		selection := query.Query{Signal: signal, Filters: filters}
 		result, err := f.engine.Count(ctx, f.view, query.CountRequest{Query: selection})
 		if err != nil {
 			return err
 		}
-		if item.OtherRecordCount += result.Count; result.Count == 0 || item.Sharing == client.SharingOthers {
+		if item.OtherRecordCount += result.Count; result.Count == 0 || item.verdict == verdictOthers {
 			continue
 		}
-		_, err = f.engine.Scan(ctx, f.view, query.ScanRequest{Query: selection, MaxRowCount: maxCheckedRecordCount}, func(rows []record.Row) error {
-			for index := range rows {
-				if slices.ContainsFunc(f.view.Matcher().AppendNamedSubjects(nil, &rows[index]), isSomeoneElse) {
-					item.Sharing = client.SharingOthers
-					return errShared
-				}
+		checkedCount := 0
+		if err := f.scanRecords(ctx, selection, func(found *recordIdentifiers) bool {
+			recordVerdict := f.judgeRecord(found, itemDigests)
+			if checkedCount++; checkedCount > maxCheckedRecordCount {
+				recordVerdict = max(recordVerdict, verdictDoubt)
 			}
-			return nil
-		})
-		switch {
-		case item.Sharing == client.SharingOthers:
-		case status.Is(err, status.LimitExceeded):
-			item.Sharing = client.SharingUnknown
-		case err != nil:
+			if recordVerdict != verdictOwn {
+				item.verdict = max(item.verdict, recordVerdict)
+			}
+			return item.verdict != verdictOthers && checkedCount <= maxCheckedRecordCount
+		}); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,28 +12,45 @@ import (
 	"unicode/utf8"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/roles/erasure"
 )
 
 // spreadsheetDigitCount is the number of significant digits that a spreadsheet keeps.
 const spreadsheetDigitCount = 15
 
+// monthName matches the abbreviations of months in English, German and the Scandinavian languages.
+const monthName = `(jan|feb|m[aä]r|mrz|apr|ma[yij]|jun|jul|aug|sept?|o[ck]t|nov|de[csz])`
+
 var (
 	// formattedNumber matches 1.23E+15, 1234.0 and 1,234,567, but not the hexadecimal 12e45.
-	formattedNumber = regexp.MustCompile(`^[-+]?(\d+([.,]\d+)?[eE][-+]\d+|\d[.,]\d+[eE]\d+|\d+[.,]0+|\d{1,3}([,'’ \x{a0}\x{202f}]\d{3})+([.,]0+)?|[1-9]\d{0,2}(\.\d{3}){1,2})$`)
+	formattedNumber = regexp.MustCompile(`^[-+]?(\d+([.,]\d+)?[eE][-+]\d+|\d[.,]\d+[eE]\d+|\d+[.,]0+|\d{1,3}([,'’ \x{a0}\x{202f}]\d{3})+([.,]0+)?|[1-9]\d{0,2}(\.\d{3})+(,0+)?)$`)
+	// dateOrTime matches what a spreadsheet makes of values such as 1-45 and 3/4, and the dates of title rows.
+	dateOrTime = regexp.MustCompile(`(?i)^(\d{1,2}[-./ ]+` + monthName + `\.?([-./ ]\d{2,4})?|` + monthName + `[-./ ]+\d{1,4}|\d{1,2}[./]\d{1,2}[./](\d\d){1,2}|` +
+		`(19|20)\d\d[-./][01]\d[-./][0-3]\d([T ][\d:.+Z-]+)?|\d{1,2}:\d\d(:\d\d)?)$`)
+	// escapeSequence matches the escapes of URLs, xlsx files and string literals that an export has left in a value.
+	escapeSequence = regexp.MustCompile(`(?i)%(40|20|2b|2f|3a|7c|0a|0d|c3)|_x[[:xdigit:]]{4}_|\\[nrt]$|\\u[[:xdigit:]]{4}`)
+	// identifierPrefix matches a label or an address before an identifier.
+	identifierPrefix = regexp.MustCompile(`(?i)^((urn:)?(uuid|guid)[:=]|(id|e-?mail)[:=#]|https?://)`)
 	// substitutedCharacter matches what is invisible, or what a word processor puts in place of a space, a hyphen, a quote or a digit.
 	substitutedCharacter = regexp.MustCompile(`[\p{Cc}\p{Cf}\x{a0}\x{2000}-\x{201f}\x{202f}\x{ff10}-\x{ff19}]`)
 	// surroundingPunctuation matches what remains of the sentence, list or code that a value was copied from.
-	surroundingPunctuation = regexp.MustCompile("^[\"'`<(\\[«=*•,;]|[\"'`>)\\]».,;:]$")
+	surroundingPunctuation = regexp.MustCompile("^[\"'`<(\\[{«=*•,;#$€£]|[\"'`>)\\]}».,;:?!*%]$")
 	// markup matches the emphasis, links, tags and entities of Markdown and HTML.
 	markup = regexp.MustCompile(`\*\*|\]\(|</?[[:alpha:]]+ ?/?>|&[#[:alnum:]]+;`)
-	// columnTitle matches the folded titles of columns with identifiers or references.
-	columnTitle = regexp.MustCompile(`^(user|rider|driver|passenger|customer|client|account|member|person|subject|device|session|case|ticket|full)?` +
-		`(id|identifier|uuid|number|e?mail|emailaddress|name|value|reference)?s?$`)
+	// columnTitle matches the folded titles of columns with identifiers or references, and defaultTitle those that a spreadsheet assigns.
+	columnTitle = regexp.MustCompile(`^(user|rider|driver|passenger|customer|client|account|member|person|subject|device|session|installation|case|ticket|full)?` +
+		`(id|identifier|uid|uuid|guid|number|no|nr|e?mail|emailaddress|login|loginname|name|value|reference|phone|phonenumber|imei|idfa|idfv)?s?$`)
+	defaultTitle = regexp.MustCompile(`(?i)^(column|col|kolonne|kolumn|spalte|sheet|ark|blad|tabelle|feuil|table|field|query|unnamed:?)[ _.]?\d{0,2}$`)
 	// caseReference matches the usual numbers of cases, and ticketNumber those of any issue tracker.
 	caseReference = regexp.MustCompile(`(?i)^(case|ticket|request|req|ref|dsar|dsr|sar|gdpr|ccpa|rtbf|privacy)[-_ #/:]*\d`)
 	ticketNumber  = regexp.MustCompile(`^[A-Z]{2,}-\d+$`)
 )
+
+func isColumnTitle(text string) bool {
+	folded := foldName(text)
+	return len(folded) > 1 && columnTitle.MatchString(folded) || defaultTitle.MatchString(text)
+}
 
 // checkRow refuses a row whose values are probably not the identifiers that were meant,
 // or whose own reference is probably a further identifier.
@@ -70,7 +88,9 @@ func hasFormOfSubject(request *client.ErasureRequest, text string) bool {
 // checkValue extends erasure.CheckValue with the mistakes of people and spreadsheets.
 func (r *fileReader) checkValue(item client.Subject, reference string) error {
 	value, foldedKey := item.Value, foldName(item.Key)
-	if formattedNumber.MatchString(value) {
+	// 10.100.100.100 is also a number with separators.
+	isAddress := slices.ContainsFunc(subject.SplitKeyWords(item.Key), func(word string) bool { return word == "ip" || word == "address" }) && net.ParseIP(value) != nil
+	if formattedNumber.MatchString(value) && !isAddress {
 		return errors.New("is a number as a spreadsheet formats it, which may have lost digits: export the column as text")
 	}
 	if err := erasure.CheckValue(value); err != nil {
@@ -88,12 +108,16 @@ func (r *fileReader) checkValue(item client.Subject, reference string) error {
 		return fmt.Errorf("has the invisible or typographic character %U: retype it", []rune(substitutedCharacter.FindString(value))[0])
 	case markup.MatchString(value):
 		return errors.New("has Markdown or HTML markup")
-	case r.findMeaning(value) != "" || columnTitle.MatchString(foldName(value)):
+	case escapeSequence.MatchString(value):
+		return errors.New("has an escape sequence, such as %40 or _x000D_: decode it")
+	case dateOrTime.MatchString(value):
+		return errors.New("is a date or a time, to which a spreadsheet may have converted it: export the column as text")
+	case r.findMeaning(value) != "" || isColumnTitle(value) || isSingleToken && subject.ClassifyValue([]byte(value), subject.SyntaxUnquoted) == subject.ClassNone:
 		return errors.New("is the title of a column")
 	case caseReference.MatchString(value) || r.isHeaderless && reference != "" && ticketNumber.MatchString(value) && !ticketNumber.MatchString(reference):
 		return errors.New("looks like a case reference: check the order of the columns")
-	case hasPrefix && r.isSubjectKey(r.findMeaning(prefix)):
-		return errors.New("starts with a key, expected the identifier alone")
+	case hasPrefix && r.isSubjectKey(r.findMeaning(prefix)) || identifierPrefix.MatchString(value):
+		return errors.New("starts with a key, a label or a URL scheme, expected the identifier alone")
 	case strings.Contains(value, ";") || hasForm && strings.Contains(value, ",") || isSingleToken && strings.Contains(value, " ") ||
 		isPair && hasForm && erasure.GetIdentifierForm(first) == erasure.GetIdentifierForm(second):
 		return errors.New("has several parts, expected one identifier: give each identifier and the reference a cell of its own")
@@ -120,12 +144,12 @@ func (r *fileReader) checkRounding(rows []fileRow) {
 	var suspects []*fileRow
 	zeroCount := 0
 	for index := range rows {
-		for _, subject := range rows[index].request.Subjects {
-			digits := strings.TrimLeft(subject.Value, "0")
+		for _, item := range rows[index].request.Subjects {
+			digits := strings.TrimLeft(item.Value, "0")
 			if len(digits) <= spreadsheetDigitCount || strings.Trim(digits, "0123456789") != "" {
 				continue
 			}
-			if r.Literal || rows[index].request.Literal || digits != subject.Value || strings.Trim(digits[spreadsheetDigitCount:], "0") != "" {
+			if r.Literal || rows[index].request.Literal || digits != item.Value || strings.Trim(digits[spreadsheetDigitCount:], "0") != "" {
 				return // The file keeps long numbers exact.
 			}
 			suspects, zeroCount = append(suspects, &rows[index]), zeroCount+len(digits)-spreadsheetDigitCount

@@ -58,7 +58,11 @@ export const createBadge = (tone, text) => h(`span.badge.${tone}`, text);
 export const createNotice = (tone, title, ...children) => h(`div.notice.${tone}`, h("strong", title), children);
 export const createEmptyState = (text) => h("p.empty", text);
 
-export const createButton = (selector, label, onclick, attributes = {}) => h(selector, { type: "button", onclick, ...attributes }, label);
+// A button of the class "danger" ignores the second click of a double click, whose first may have made it appear.
+export function createButton(selector, label, action, attributes = {}) {
+  const onclick = (event) => (event.detail > 1 && event.currentTarget.matches(".danger") ? undefined : action(event));
+  return h(selector, { type: "button", onclick, ...attributes }, label);
+}
 
 // A header that starts with ">" belongs to a right-aligned column.
 export function createTable(headers, rows) {

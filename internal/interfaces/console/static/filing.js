@@ -63,7 +63,14 @@ function renderEntry(keys, showReview, page) {
     saveDraft();
     const entry = convertDraft();
     if (entry.reviewFile.text.trim() === "") throw new Error("Enter at least one identifier.");
-    const { row_count: rowCount, rows } = await sendFile(page, { ...entry.reviewFile, dry_run: true, limit: maxRowCount });
+    const reviewedDraft = JSON.stringify(draft);
+    // A late answer or error must replace neither another review nor a form that was edited meanwhile.
+    const isCurrent = () => errors.isConnected && JSON.stringify(draft) === reviewedDraft;
+    const answer = await sendFile(page, { ...entry.reviewFile, dry_run: true, limit: maxRowCount }).catch((error) => {
+      if (isCurrent()) throw error;
+    });
+    if (!isCurrent()) return;
+    const { row_count: rowCount, rows } = answer;
     if (rowCount > maxRowCount) throw new Error(`The list has ${rowCount} rows, and the limit is ${maxRowCount}. Use "tombline erase --file" for more.`);
     showReview(entry, rows);
   }, errors);

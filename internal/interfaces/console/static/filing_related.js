@@ -2,7 +2,7 @@
 import { createBadge, createButton, createElement as h, createTable } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
 
-const sharingBadges = { none: ["good", "With nobody else"], others: ["bad", "Also with someone else"], unknown: ["warning", "Too many records to check"] };
+const sharingBadges = { none: ["good", "With nobody else"], others: ["bad", "Also with someone else"], unknown: ["warning", "May belong to someone else"] };
 
 export class RelatedIdentifiers {
   element = h("div.rows.compact");
@@ -24,11 +24,10 @@ export class RelatedIdentifiers {
     if (this.#choices.length > 0) this.#render();
   }
 
-  // Returns the line, the reference and the selected subjects of each row that has some.
-  listSelections() {
-    return [...Map.groupBy(this.#choices.filter(({ checkbox }) => checkbox.checked), ({ row }) => row)].map(([row, choices]) => ({
-      line: row.line, reference: row.reference, subjects: choices.map(({ identifier: { key, value } }) => ({ key, value })),
-    }));
+  // Returns an object that maps the line of each row with selected identifiers to their subjects.
+  getSelectedSubjects() {
+    const choicesByLine = Map.groupBy(this.#choices.filter(({ checkbox }) => checkbox.checked), ({ row }) => row.line);
+    return Object.fromEntries([...choicesByLine].map(([line, choices]) => [line, choices.map(({ identifier: { key, value } }) => ({ key, value }))]));
   }
 
   #render() {
@@ -39,7 +38,7 @@ export class RelatedIdentifiers {
       h("p.muted", "Their other records, such as those from before a login, stay unless you select them. After this erasure nothing ties them to the person."),
       createTable(["Erase too", ">Other records"], this.#choices.map(({ row, identifier, checkbox }) => [
         h("label.option", checkbox, h("span", h("span.code.entered", identifier.value),
-          h("small.muted", identifier.key, this.#showsLines && ` · line ${row.line}`), createBadge(...sharingBadges[identifier.sharing]))),
+          h("small.muted", identifier.attribute ?? identifier.key, this.#showsLines && ` · line ${row.line}`), createBadge(...sharingBadges[identifier.sharing]))),
         formatCount(identifier.other_record_count),
       ])),
       this.#omittedCount > 0 && h("p.muted", `${formatQuantity(this.#omittedCount, "rarer identifier is", "rarer identifiers are")} not shown.`),

@@ -45,17 +45,11 @@ async function examineRows(page, entry, countCells, related, isActive) {
   if (entry.subjects && isActive()) related.addRows((await sendFile(page, { ...entry.file, ...dryRun, find_related: true })).rows);
 }
 
-// Files entry with selections, the result of RelatedIdentifiers.listSelections, and returns the rows of the answers.
-async function fileEntry(page, entry, selections) {
-  if (entry.subjects) {
-    const subjects = [...entry.subjects, ...selections.flatMap((selection) => selection.subjects)];
-    return (await sendFile(page, { ...entry.file, text: JSON.stringify({ subjects }) })).rows;
-  }
-  // The people go first, because a record counts for the earliest erasure that covers it.
-  const { rows } = await sendFile(page, entry.file);
-  if (selections.length === 0) return rows;
-  const related = await sendFile(page, { text: selections.map(({ subjects, reference }) => JSON.stringify({ subjects, reference })).join("\n"), literal: true });
-  return [...rows, ...related.rows.map((row, index) => ({ ...row, line: selections[index].line, isRelated: true }))].sort((first, second) => first.line - second.line);
+// Files entry with additionalSubjects, which maps a line to subjects, and returns the rows of the answer.
+// It is one request, because nothing ties those subjects to a person who is erased without them.
+async function fileEntry(page, entry, additionalSubjects) {
+  const { rows } = await sendFile(page, { ...entry.file, additional_subjects: additionalSubjects });
+  return rows.map((row) => ({ ...row, hasRelated: row.line in additionalSubjects }));
 }
 
 // rows is the result of a dry run of entry.reviewFile, whose lines are displayed as entry.lines. entry.file
@@ -76,7 +70,7 @@ export function renderReview(page, entry, rows, showResults) {
     backButton.disabled = true;
     isExamining = false;
     clearSearch();
-    const error = await page.runExclusively(eraseButton, async () => showResults(await fileEntry(page, entry, related.listSelections())), filingErrors);
+    const error = await page.runExclusively(eraseButton, async () => showResults(await fileEntry(page, entry, related.getSelectedSubjects())), filingErrors);
     // The server derives the idempotency key from the content, so it also holds after a reload.
     if (error?.status === 0 || error?.status >= 500) {
       replaceContent(filingErrors, createNotice("warning", "The erasure may have been filed.",
@@ -100,7 +94,7 @@ export function renderReview(page, entry, rows, showResults) {
 export function renderResults(rows) {
   const refusedCount = rows.filter(isRefused).length;
   const describeErasure = (row) => [
-    createErasureLink(row), " ", row.isRelated && createBadge("neutral", "Other identifiers"), " ", row.replayed && createBadge("neutral", "Filed earlier"),
+    createErasureLink(row), " ", row.hasRelated && createBadge("neutral", "With other identifiers"), " ", row.replayed && createBadge("neutral", "Filed earlier"),
   ];
   return createCard(null, h("h2", { tabindex: -1 }, `${formatQuantity(rows.filter(isPerson).length, "erasure")} filed`),
     refusedCount > 0 && createNotice("bad", `${formatQuantity(refusedCount, "line was", "lines were")} refused.`),

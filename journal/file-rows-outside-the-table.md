@@ -1,0 +1,15 @@
+# A file erased riders that it did not list, and skipped some that it did
+
+**Found by** the independent checks of filing (`file_erases_wrong_rider`), of the clients (`file_extra_field_erases_wrong_rider`, `file_quote_merges_rows`, `file_skips_ids_above_header`) and of the console.
+
+**Symptom.** The rows under a second header were filed with the keys of the first. `Total,2` erased rider 2. A comma in a cell moved the columns if the last cell was empty. Two ditto marks merged three rows. IDs above the header were taken for a title, and `Column1` for a person.
+
+**Cause.** Each row was checked alone, on the assumption that it belongs to the table of the header.
+
+**Fix.** `tableLayout` checks a row against the header and the rows above it. Another header refuses every row until the first is repeated. A label, the count or the sum marks a footer. A field beyond the header is refused even if it is empty. A quoted cell must not hold lines that look like rows. Text above the header is compared with all values by kind, because random IDs never share a pattern of digits.
+
+**Rejected.** Switching to the second header: its columns may be unknown, and a guess is permanent. Accepting an extra empty field if every row has one: so does a file with `Doe, John` in every row.
+
+**Test.** `TestRowsOutsideTheTableAreRefused`, `TestTitlesOfPastedListsAreRefused`. `TestReadFile` expected a refusal for a repeated header in another spelling, which is now skipped like an exact one.
+
+**Cost.** A file whose rows end in a delimiter needs it in the header too.

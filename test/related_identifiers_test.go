@@ -1,0 +1,107 @@
+package test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/plog"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/testsupport/require"
+	"github.com/torvik/tombline/test/harness"
+)
+
+// newJSONLogBatch returns a log record for each of records, a JSON object of attributes. The members
+// body, severityText and service.name set those fields instead. An integer stays one.
+func newJSONLogBatch(t *testing.T, ingestID string, records ...string) client.Batch {
+	t.Helper()
+	logs := plog.NewLogs()
+	for _, text := range records {
+		var attributes map[string]any
+		decoder := json.NewDecoder(strings.NewReader(text))
+		decoder.UseNumber()
+		require.NoError(t, decoder.Decode(&attributes))
+		resourceLogs := logs.ResourceLogs().AppendEmpty()
+		resourceLogs.Resource().Attributes().PutStr("service.name", "trips")
+		logRecord := resourceLogs.ScopeLogs().AppendEmpty().LogRecords().AppendEmpty()
+		logRecord.SetTimestamp(pcommon.NewTimestampFromTime(time.Now()))
+		for key, value := range attributes {
+			if number, isNumber := value.(json.Number); isNumber {
+				value, _ = number.Int64()
+			}
+			switch key {
+			case "body":
+				require.NoError(t, logRecord.Body().FromRaw(value))
+			case "severityText":
+				logRecord.SetSeverityText(value.(string))
+			case "service.name":
+				resourceLogs.Resource().Attributes().PutStr(key, value.(string))
+			default:
+				require.NoError(t, logRecord.Attributes().PutEmpty(key).FromRaw(value))
+			}
+		}
+		logRecord.Attributes().PutStr("batch", ingestID)
+	}
+	body, err := (&plog.ProtoMarshaler{}).MarshalLogs(logs)
+	require.NoError(t, err)
+	return client.Batch{ID: ingestID, Signal: client.SignalLogs, Body: body}
+}
+
+// relatedCases has the records, the row of a file and its expected related identifiers. Each "#" becomes a number of the case.
+var relatedCases = []struct{ name, records, row, expected string }{
+	{"spellings", `{"user.id": "a#", "http.request.header.x-device-id": ["p1-#"], "riderDeviceId": "p2-#", "device": {"id": "p3-#"}, "device_ids": ["p4-#"], "session.id": #}`,
+		`{"user.id": "a#"}`, "# none, p1-# none, p2-# none, p3-# none, p4-# none"},
+	{"structured body", `{"body": {"user": {"id": "a#", "email": "a#@x.org"}}}`, `{"user.id": "a#"}`, "a#@x.org none"},
+	{"placeholder", `{"user.id": "a#", "device.id": "p#", "session.id": "null"} {"user.id": "anonymous", "device.id": "p#"}`, `{"user.id": "a#"}`, "p# none"},
+	{"word in a text", `{"user.id": "a#", "device.id": "p#"} {"body": "user_id=someone", "device.id": "p#"}`, `{"user.id": "a#"}`, "p# unknown"},
+	{"rider's phone names the driver", `{"user.id": "a#", "device.id": "p#"} {"user.id": "a#", "device.id": "p#", "courier.id": "c#"}`, `{"user.id": "a#"}`, "c# others, p# none"},
+	{"phone of another party", `{"user.id": "a#", "courier.id": "c#", "device.id": "p#"} {"courier.id": "c#", "device.id": "p#"}`, `{"user.id": "a#"}`, "c# others, p# others"},
+	{"phone of a driver without a rule", `{"user.id": "a#", "device.id": "p#"} {"driver.id": "d#", "device.id": "p#"}`, `{"user.id": "a#"}`, "p# unknown"},
+	{"only beside a driver", `{"user.id": "a#", "driver.id": "d#", "device.id": "p#"}`, `{"user.id": "a#"}`, "p# unknown"},
+	{"session of an agent", `{"service.name": "support-console", "user.id": "a#", "session.id": "s#"}`, `{"user.id": "a#"}`, "s# unknown"},
+	{"qualified keys", `{"user.id": "a#", "driver.email": "d#@x.org", "driver.device.id": "p#", "support.email": "s#@x.org"}`, `{"user.id": "a#"}`,
+		"d#@x.org unknown as driver.email, p# unknown as driver.device.id, s#@x.org unknown as support.email"},
+	{"unknown qualifier", `{"user.id": "a#", "cardholder.device.id": "p#", "email": "f#@x.org"}`, `{"user.id": "a#"}`, "f#@x.org unknown as email, p# unknown as cardholder.device.id"},
+	{"referral link", `{"user.id": "b#", "session.id": "s#", "url.full": "/invite?ref=r-1000#"}`, `{"user.id": "r-1000#"}`, "b# others, s# others"},
+	{"referral link before a login", `{"session.id": "s#", "url.full": "/invite?user_id=a#"} {"session.id": "t#", "referrer.user.id": "a#"}`, `{"user.id": "a#"}`, "s# unknown, t# unknown"},
+	{"invitation", `{"user.id": "b#", "device.id": "p#", "body": "invited a#@x.org"} {"user.id": "c#", "email": "a#@x.org"}`, `{"user.email": "a#@x.org"}`, "b# unknown, c# unknown, p# unknown"},
+	{"address of an account", `{"user.id": "a#", "user.email": "a#@x.org", "device.id": "p#"} {"user.id": "a#", "device.id": "p#"} {"user.id": "b#", "body": "invited a#@x.org"}`,
+		`{"user.email": "a#@x.org"}`, "a# none, b# others, p# none"},
+	{"account with another address", `{"user.id": "b#", "user.email": "a#@x.org", "device.id": "p#"} {"user.id": "b#", "user.email": "b#@x.org"}`, `{"user.email": "a#@x.org"}`, "b# others, p# unknown"},
+	{"kiosk", `{"user.id": "a#", "device.id": "k#", "session.id": "s#"} {"user.id": "b#", "device.id": "k#"} {"device.id": "k#", "session.id": "t#"} {"user.id": "a#", "device.id": "p#"}`,
+		`{"user.id": "a#", "device.id": "k#"}`, "b# others, p# none, s# none, t# unknown"},
+	{"passenger of a courier", `{"courier.id": "c#", "user.id": "a#"} {"courier.id": "c#", "user.email": "a#@x.org"} {"courier.id": "c#", "device.id": "p#"}`,
+		`{"courier.id": "c#"}`, "a# others, a#@x.org unknown, p# unknown"},
+}
+
+func TestRelatedIdentifiersAreUnsharedOnlyOnEvidence(t *testing.T) {
+	t.Parallel()
+	node := harness.StartCluster(t, harness.Options{Config: "cut_interval: 300ms\nmatching: {other_party_keys: [courier.id]}\n"}).Nodes[0]
+	expand := func(text string, index int) string { return strings.ReplaceAll(text, "#", fmt.Sprint(100+index)) }
+	var records, rows []string
+	for index, test := range relatedCases {
+		records = append(records, strings.Split(strings.ReplaceAll(expand(test.records, index), "} {", "}\n{"), "\n")...)
+		rows = append(rows, expand(test.row, index))
+	}
+	sendBatch(t, node, newJSONLogBatch(t, "related", records...))
+	waitForCount(t, node, client.SignalLogs, "batch", "related", len(records))
+	response := harness.Retry(t, func(ctx context.Context) (*client.ErasureFileResponse, error) {
+		return node.Client.EraseFile(ctx, client.ErasureFileRequest{Content: []byte(strings.Join(rows, "\n")), DryRun: true, CountMatches: true, FindRelated: true})
+	})
+	for index, test := range relatedCases {
+		var found []string
+		for _, related := range response.Rows[index].Related {
+			found = append(found, strings.TrimSuffix(fmt.Sprint(related.Value, " ", related.Sharing, " as ", related.Attribute), " as "))
+		}
+		slices.Sort(found)
+		if actual, expected := strings.Join(found, ", "), expand(test.expected, index); actual != expected {
+			t.Errorf("%s: related identifiers %q, expected %q; error %q", test.name, actual, expected, response.Rows[index].Error)
+		}
+	}
+}
