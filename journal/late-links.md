@@ -40,6 +40,7 @@ Seven processes on a shared machine with a load average of about 50, one run eac
 | 10,000 traces a second, storage at 20% of a core | 231 ms, 997 ms | 4 ms | 4 to 7 s | 0 |
 | 64 batches in flight, about 36,000 traces a second | 836 ms, 2.3 s | 16 ms | 7 to 11 s | 0 |
 
+- Only a batch with a new trace of an erased rider waits. By calculation, the brief erases 0.22% of the riders a day. If each keeps sending for 6 hours, 1.4% of the gateway batches of 25 traces wait, and 5.4% if each sends for a day. A hot erased sender makes every batch that carries it wait, and no other.
 - After a burst of 32, searches are 250 ms apart. A sender with one batch in flight, each with a new trace of an erased rider, sends four batches a second. Each search adds a ledger sequence and calls every partition leader and storage node; that is not measured on a large cluster.
 - Without a controller quorum such a batch gets a 503, also in a retry. A link tombstone spares its trace that for an hour.
 - Behind a barrier all reads fail, also those with `allow_partial` and downloads.
@@ -48,5 +49,7 @@ Seven processes on a shared machine with a load average of about 50, one run eac
 ## Tests
 
 The scenario `late-links` of `TestRegressions` sends a root and then a child on a healthy cluster, without storage, without controllers, in a retry, and in a trace that has just become shared. `TestQueryInProgressIsMaskedByLinkEntriesThatPrecedeItsRows`, `TestReadsWaitForUnreadableLinksAcrossFailover`, `TestErasedSenderSharesLinkEntriesAndStallsNoErasure` and `TestWrittenMarkersAreSettledFromShardsAndSpills` cover the parts.
+
+`TestTombstoneCheckMakesNoRPC` allowed no call for any batch, and failed with this fix: 100 sequential batches that all had new traces of erased riders made 232 flushes and 215 reads, and took 15 s. It now allows such a batch 8 calls of each method, whatever its number of records. It still allows none for replays, retries and other riders.
 
 The three relaxations are removed. The workload of `verify` already had late roots; its checker now requires their traces to be hidden from the 200 on. With that rule and without the fix, at least 3 of the 16 default seeds failed. With the fix, 150 seeds passed.

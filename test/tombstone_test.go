@@ -2,11 +2,13 @@ package test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -36,48 +38,87 @@ func TestTombstoneCheckMakesNoRPC(t *testing.T) {
 		erasureID = harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) { return entry.Client.FileErasure(ctx, request) }).ID
 	}
 	waitUntilErased(t, entry, erasureID)
+	generator, batches := load.NewGenerator(0), make([]client.Batch, batchCount)
+	isErased := func(rider workload.Rider) bool { return rider < tombstoneCount }
+	total := workload.NewTally(isErased)
+	for index := range batches {
+		var batch workload.Batch
+		generator.Next(&batch, time.Now())
+		total.AddBatch(&batch)
+		batches[index] = client.Batch{ID: fmt.Sprint("first-", index), Signal: client.Signal(batch.Signal.String()), Body: batch.Body}
+	}
+
+	// A batch with new traces of erased riders costs one search for all of them.
+	const sequentialBatchCount, maxSearchCallCount = 25, 8
+	checkCallCounts(t, cluster.Nodes, maxSearchCallCount, func() (attemptCount int64) {
+		var rejectedCount int64
+		for _, batch := range batches[:sequentialBatchCount] {
+			ack := sendBatch(t, entry, batch)
+			rejectedCount, attemptCount = rejectedCount+ack.RejectedCount, attemptCount+int64(ack.AttemptCount)
+		}
+		if rejectedCount < 1000 {
+			t.Fatalf("%d records were rejected, expected at least 1,000", rejectedCount)
+		}
+		return attemptCount
+	})
+	var senders sync.WaitGroup
+	for _, batch := range batches[sequentialBatchCount:] {
+		senders.Go(func() { sendBatch(t, entry, batch) })
+	}
+	senders.Wait()
+	waitUntilErased(t, entry, fileErasure(t, entry, "rider-without-records"))
+	harness.WaitUntil(t, "the link entries are acknowledged", func() error {
+		if description := harness.Retry(t, entry.Client.GetCluster); description.CompletedSequence < description.ErasureSequence {
+			return fmt.Errorf("%d of %d sequences are completed", description.CompletedSequence, description.ErasureSequence)
+		}
+		return nil
+	})
+
 	// After a restart, the tombstones come from the disk of each node.
 	cluster.KillAll()
 	cluster.RestartAll()
 	sent := newSentRecords(workload.Config{Seed: 5})
 	sent.startTraffic(t, cluster.Nodes, 32, 0).waitUntilSent()
 
-	startedAt := time.Now()
-	before := readCallCounts(t, cluster.Nodes)
-	generator := load.NewGenerator(0)
-	var batch workload.Batch
-	var erasedCount, rejectedCount, attemptCount int64
-	isErased := func(rider workload.Rider) bool { return rider < tombstoneCount }
-	total := workload.NewTally(isErased)
-	for range batchCount {
-		generator.Next(&batch, time.Now())
-		single := workload.NewTally(isErased)
-		single.AddBatch(&batch)
-		total.AddBatch(&batch)
-		erasedCount += single.CountErased(batch.Signal, isErased)
-		ack := sendBatch(t, entry, client.Batch{Signal: client.Signal(batch.Signal.String()), Body: batch.Body})
-		rejectedCount, attemptCount = rejectedCount+ack.RejectedCount, attemptCount+int64(ack.AttemptCount)
-	}
-	// A record that only an earlier batch links is rejected once that link is discovered.
-	var linkedCount int64
-	for _, signal := range record.Signals {
-		linkedCount += total.CountErased(signal, isErased)
-	}
-	if rejectedCount < erasedCount || rejectedCount > linkedCount || erasedCount < 5000 {
-		t.Fatalf("%d records were rejected, expected the %d to %d of erased riders, and at least 5,000", rejectedCount, erasedCount, linkedCount)
-	}
-	after := readCallCounts(t, cluster.Nodes)
+	// A replay under a new ID, a retry and a batch of other riders leave no pending marker, and cost no call at all.
+	checkCallCounts(t, cluster.Nodes, 0, func() (attemptCount int64) {
+		var rejectedCount, linkedCount int64
+		for index, batch := range batches {
+			if index%10 == 0 {
+				attemptCount += int64(sendBatch(t, entry, batch).AttemptCount)
+				attemptCount += int64(sendBatch(t, entry, newBatch(t, fmt.Sprint("other-", index), client.SignalTraces, "retained-rider")).AttemptCount)
+			}
+			batch.ID = fmt.Sprint("replay-", index)
+			ack := sendBatch(t, entry, batch)
+			rejectedCount, attemptCount = rejectedCount+ack.RejectedCount, attemptCount+int64(ack.AttemptCount)
+		}
+		for _, signal := range record.Signals {
+			linkedCount += total.CountErased(signal, isErased)
+		}
+		if rejectedCount != linkedCount || linkedCount < 5000 {
+			t.Fatalf("%d records were rejected, expected the %d of erased riders, and at least 5,000", rejectedCount, linkedCount)
+		}
+		return attemptCount
+	})
+}
+
+// checkCallCounts allows the nodes, for each attempt of sendBatches, its forwarding and maxAttemptCallCount calls of each other method.
+func checkCallCounts(t *testing.T, nodes []*harness.Node, maxAttemptCallCount int64, sendBatches func() (attemptCount int64)) {
+	t.Helper()
+	startedAt, before := time.Now(), readCallCounts(t, nodes)
+	attemptCount := sendBatches()
+	after := readCallCounts(t, nodes)
 	duration := time.Since(startedAt)
 	for method, count := range after {
-		var maxCount int64
+		maxCount := maxAttemptCallCount * attemptCount
 		if method == "partition.append" {
 			// Forwarding takes one call, or one for each log replica when the leader has changed.
 			maxCount = 3 * attemptCount
 		} else if slices.Contains(periodicMethods, method) {
-			maxCount = int64(maxPeriodicCallRate * (duration + time.Second).Seconds())
+			maxCount += int64(maxPeriodicCallRate * (duration + time.Second).Seconds())
 		}
 		if count -= before[method]; count > maxCount {
-			t.Errorf("%s was called %d times while %d batches were checked in %v, expected at most %d", method, count, batchCount, duration, maxCount)
+			t.Errorf("%s was called %d times while %d batches were checked in %v, expected at most %d", method, count, attemptCount, duration, maxCount)
 		}
 	}
 }
