@@ -716,6 +716,7 @@ components:
         keys: {type: array, items: {$ref: "#/components/schemas/KeyRule"}}
         markers: {type: array, items: {$ref: "#/components/schemas/Marker"}}
         exempt_keys: {type: array, items: {type: string}, description: "Attribute keys in whose values later erasures do not match a value without its key."}
+        rematch_version: {type: integer, format: int64, description: "The rule change after which stored records were matched again for erasures from a backup or a recovery, if any. Ignored in a request."}
         upgrade:
           type: object
           description: "The rule change that brought the current matcher to older data, if any. Ignored in a request."

@@ -12,6 +12,6 @@ A starting node used to exit at the first foreign answer. It now exits only if n
 
 **Rejected.** A check in the handshake: either side can get its ID while the connection is open. A check in `HandleOnLeader` alone: it would leave the probes and the streams. Dropping the join addresses after the first map: a node whose controllers were all replaced needs them.
 
-**Test.** `TestRunningNodesIgnoreTheControllersOfAnotherCluster`. Without the fix the filing got a 202.
+**Test.** `TestRunningNodesIgnoreTheControllersOfAnotherCluster`. Without the fix the filing got a 202. The simulation has the scenario `foreign-controllers`, which failed 10 of 10 seeds without the check.
 
 **Cost.** 8 bytes a request, and a new frame kind in protocol version 3. The refusal of a foreign directory takes 10 s. A starting controller no longer counts an empty one as a witness, so without a quorum of the others it waits the full 30 s.

@@ -6,7 +6,7 @@
 
 **Cause.** The check knew only numbers with a short prefix, UUIDs and addresses.
 
-**Fix.** The unknown key of an erasure is refused if it has four digits in a row or three groups of digits in a word. It is also refused, unless `literal` is set, if it has any digit while the value has the form of a key. `CheckKey` is unchanged, because it decides how stored keys match and which configuration files start. A real key of that form can be added as a rule.
+**Fix.** The unknown key of an erasure is refused if it has four digits in a row or three groups of digits in a word, or any digit while the value has the form of a key. `literal` permits both: the first version had no exception, and refused the key `field1070` of a test. `CheckKey` is unchanged, because it decides how stored keys match and which configuration files start.
 
 **Tests.** `TestNewKeyMustNotLookLikeAnIdentifier`, `TestRepeatedErasureMayReorderAndRespellItsSubjects`.
 

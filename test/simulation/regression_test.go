@@ -74,6 +74,8 @@ var scenarios = map[string]scenario{
 	"lost-all-storage-directories": {run: func(i injector) { i.removeEverywhereAndRecover(cluster.RoleStorage, datadir.Storage) }},
 	// The nodes deleted the partitions that the survivor had missed, and a new node waited for lost rules.
 	"stale-surviving-controller": {run: injector.recoverFromStaleSurvivor},
+	// Erasures completed in the ledger of another cluster, and queries read its head.
+	"foreign-controllers": {hasDedicatedControllers: true, run: injector.addForeignControllers},
 	// No witness detects this rollback. The nodes followed the old map, and sequences were issued again.
 	"rolled-back-controllers": {hasDedicatedControllers: true, run: injector.rollBackControllers},
 	// The erasure got a sequence that the nodes had acknowledged, and completed without a tombstone.

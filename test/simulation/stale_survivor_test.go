@@ -28,10 +28,22 @@ var (
 func (s *simulation) checkLedgerReservation(request *http.Request, body []byte) error {
 	isReserved := request.URL.Path == "/api/v1/erasures" || strings.Contains(request.URL.Path, "/parts/") ||
 		request.Method != http.MethodGet && ledgerPathPattern.MatchString(request.URL.Path)
-	if allowed := s.ledgerReservation.Load(); allowed != nil && isReserved && !allowed.Match(body) {
+	if allowed := s.ledgerReservation.Load(); allowed != nil && isReserved && !allowed.Match(body) && !allowed.MatchString(request.URL.Path) {
 		return errLedgerReserved
 	}
 	return nil
+}
+
+// formatChangePattern returns a regular expression for the requests of the rule change with index.
+func formatChangePattern(index int) string { return fmt.Sprint(`(field|riders|rules-)`, index) }
+
+// extendReservation also admits the requests whose body or path matches pattern.
+func (s *simulation) extendReservation(pattern string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if allowed := s.ledgerReservation.Load(); allowed != nil {
+		s.ledgerReservation.Store(regexp.MustCompile(allowed.String() + "|" + pattern))
+	}
 }
 
 // drawLostRuleChange returns a rule change whose index no other has: each operation adds a machine.
@@ -44,7 +56,7 @@ func (i injector) drawLostRuleChange() ruleChange {
 // survivor has missed but not their request IDs, which the history of the other clients needs.
 func (i injector) reserveLedger(change ruleChange, capture func()) {
 	i.runWithoutFaults(func(*client.Cluster) {
-		i.ledgerReservation.Store(regexp.MustCompile(fmt.Sprint(`(field|riders|rules-)`, change.index)))
+		i.ledgerReservation.Store(regexp.MustCompile(formatChangePattern(change.index)))
 		i.sleep(2 * time.Second)
 		i.waitForCluster("the open erasures", func(description *client.Cluster) bool {
 			return description.CompletedSequence == description.ErasureSequence
@@ -99,6 +111,59 @@ func (i injector) waitForTombstones(holder *machine) {
 	})
 }
 
+// startLostClients has an export downloaded, and further clients change rules and erase, while only controllers that
+// will be lost record it. The clients check, after finish is called, that their tombstones and rules are in effect.
+func (i injector) startLostClients(index int) (finish func()) {
+	var filed, finished sync.WaitGroup
+	recovered := make(chan struct{})
+	for ordinal := range 2 {
+		lostIndex := index + 100*(ordinal+1)
+		change := i.newInjector(uint64(lostIndex)).drawRuleChange(lostIndex)
+		i.extendReservation(formatChangePattern(lostIndex))
+		if ordinal == 0 {
+			change.beginLoss = func() { i.downloadLostExport(change.attribute) }
+		}
+		change.endLoss = func() {
+			filed.Done()
+			select {
+			case <-recovered:
+			case <-i.ctx.Done():
+			}
+		}
+		filed.Add(1)
+		finished.Go(change.run)
+	}
+	filed.Wait()
+	return func() { close(recovered); finished.Wait() }
+}
+
+// downloadLostExport exports the records with attribute. The audits search its files, which the recovered catalog lacks.
+func (i injector) downloadLostExport(attribute string) {
+	var id string
+	i.retryUntilSuccess("an export that the controllers lose", func(ctx context.Context, c *client.Client) error {
+		if id == "" {
+			created, err := c.CreateExport(ctx, client.ExportRequest{Selection: client.Selection{Signal: "logs", Filters: []client.Filter{{Key: attribute, Op: "exists"}}}})
+			if err != nil {
+				return err
+			}
+			id = created.ID
+			i.extendReservation(id)
+		}
+		export, err := c.GetExport(ctx, id)
+		if err != nil {
+			return err
+		}
+		if export.State != client.ExportReady {
+			if export.State != client.ExportRunning {
+				id = ""
+			}
+			return fmt.Errorf("the export is %s", export.State)
+		}
+		_, err = c.DownloadExport(ctx, id, i.t.TempDir(), client.DownloadOptions{})
+		return err
+	})
+}
+
 // recoverControllers runs the offline recovery on survivor, which must be held down.
 func (i injector) recoverControllers(survivor *machine) {
 	i.logf("operation: recover the controllers on %s", survivor.name)
@@ -110,7 +175,7 @@ func (i injector) recoverControllers(survivor *machine) {
 }
 
 // recoverFromStaleSurvivor stops one controller, which then misses a new node, new partitions,
-// a rule change and an erasure. It destroys a majority of the controllers and recovers that one.
+// rule changes, erasures and an export. It destroys a majority of the controllers and recovers that one.
 func (i injector) recoverFromStaleSurvivor() {
 	for len(i.listMachinesWithRole(cluster.RoleController)) < 3 {
 		i.addMachine([]cluster.Role{cluster.RoleController})
@@ -126,12 +191,13 @@ func (i injector) recoverFromStaleSurvivor() {
 	i.join.Store(&join)
 	survivor, lost := controllers[0], controllers[1:][:(len(controllers)+1)/2]
 
-	startSurvivor := func() {}
+	startSurvivor, finishLostClients := func() {}, func() {}
 	var added *machine
 	change := i.drawLostRuleChange()
 	change.beginLoss = func() {
 		i.reserveLedger(change, func() { startSurvivor = survivor.holdDown(stopKill) })
 		added = i.growCluster()
+		finishLostClients = i.startLostClients(change.index)
 		i.sleep(drawDuration(i.random, 0, 15*time.Second))
 	}
 	change.endLoss = func() {
@@ -165,4 +231,5 @@ func (i injector) recoverFromStaleSurvivor() {
 		})))
 	}
 	change.run()
+	finishLostClients()
 }

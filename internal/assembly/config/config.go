@@ -165,10 +165,20 @@ func (c *Config) validate() error {
 			return fmt.Errorf("tls_names has %q, expected a DNS name or an IP address, without a scheme or a port", name)
 		}
 	}
-	if _, _, err := subject.DefaultRules().Extend(c.Matching); err != nil {
-		return fmt.Errorf("matching: %w", err)
+	// A cluster of the first release may have given a default alias to another key. Only its ledger can tell.
+	_, _, baseError := subject.BaseRules().Extend(c.Matching)
+	if err := c.CheckMatchingOfNewCluster(); err != nil && baseError != nil {
+		return err
 	}
 	if err := subject.DefaultRules().CheckAddition(c.Matching); err != nil {
+		return fmt.Errorf("matching: %w", err)
+	}
+	return nil
+}
+
+// CheckMatchingOfNewCluster returns an error if c.Matching contradicts the default rules.
+func (c *Config) CheckMatchingOfNewCluster() error {
+	if _, _, err := subject.DefaultRules().Extend(c.Matching); err != nil {
 		return fmt.Errorf("matching: %w", err)
 	}
 	return nil

@@ -67,3 +67,10 @@ func TestLoadRefusesInvisibleCharactersInRules(t *testing.T) {
 		}
 	}
 }
+
+func TestLoadLeavesADefaultAliasOfAnotherKeyToTheLedger(t *testing.T) {
+	config, err := loadText(t, "matching: {keys: [{key: rider.email, aliases: [email]}]}")
+	if err != nil || config.CheckMatchingOfNewCluster() == nil {
+		t.Errorf("Load() = %+v, %v, expected rules that only a new cluster refuses", config, err)
+	}
+}

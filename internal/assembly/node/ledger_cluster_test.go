@@ -23,6 +23,7 @@ import (
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/interfaces/backup"
 	"github.com/torvik/tombline/internal/interfaces/token"
+	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/internal/testsupport/simnet"
 )
@@ -46,6 +47,8 @@ type restorableCluster struct {
 	batchCount int
 	// journalDelay is the duration of each write of tombstones, from the next start.
 	journalDelay time.Duration
+	// matching is the configured rules of the nodes that startNode starts.
+	matching subject.Rules
 }
 
 type slowJournalFS struct {

@@ -63,7 +63,7 @@ func (c *restorableCluster) startNode(name string, roles []cluster.Role, disk *v
 		GRPCListen: name + ":4317", HTTPListen: name + ":4318", PeerListen: name + ":4319",
 		GRPCAdvertise: name + ":4317", HTTPAdvertise: name + ":4318", PeerAdvertise: name + ":4319",
 	}
-	options.Config.Partitions = 1
+	options.Config.Partitions, options.Config.Matching = 1, c.matching
 	for _, host := range joinHosts {
 		options.Config.Join = append(options.Config.Join, host+":4319")
 	}
@@ -211,10 +211,15 @@ func TestRolledBackControllerReusesNoSequenceOfSilentNodes(t *testing.T) {
 
 // sendTraceRecord stores or drops a log record of the trace with number, which names riderID unless that is empty.
 func (c *restorableCluster) sendTraceRecord(number int, riderID string) (isStored bool) {
+	return c.sendTraceAttribute(number, "user.id", riderID)
+}
+
+// sendTraceAttribute is sendTraceRecord with value under key.
+func (c *restorableCluster) sendTraceAttribute(number int, key, value string) (isStored bool) {
 	c.batchCount++
 	attributes := ""
-	if riderID != "" {
-		attributes = fmt.Sprintf(`{"key": "user.id", "value": {"stringValue": %q}}`, riderID)
+	if value != "" {
+		attributes = fmt.Sprintf(`{"key": %q, "value": {"stringValue": %q}}`, key, value)
 	}
 	body := fmt.Sprintf(`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"timeUnixNano": "%d", "traceId": "%032x", "attributes": [%s]}]}]}]}`, c.batchCount, number+1, attributes)
 	var response map[string]any

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/api"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -34,10 +36,7 @@ func TestRuleChangeAppliesOnEveryNodeAtItsAnswer(t *testing.T) {
 			c.addRules("a", subject.Rules{Keys: []subject.KeyRule{{Key: key}}})
 			time.Sleep(5 * time.Second)
 			c.addRules(restorableHosts[index], subject.Rules{OtherPartyKeys: []string{strings.ReplaceAll(key, ".", "_")}})
-			body := fmt.Sprintf(`{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"timeUnixNano": "1", "traceId": "%032x", "attributes": [{"key": %q, "value": {"stringValue": "d-7"}}]}]}]}]}`, 1, key)
-			var response map[string]any
-			require.NoError(t, c.admin.DoJSON(t.Context(), http.MethodPost, "/v1/logs", decodeJSON[any](t, []byte(body)), &response))
-			if strings.Contains(fmt.Sprint(response), "rejected") {
+			if !c.sendTraceAttribute(0, key, "d-7") {
 				t.Errorf("the record of the other party %s is dropped", key)
 			}
 		}
@@ -186,6 +185,68 @@ func TestHealthAfterAnElectionIsNeverWorseThanTheFault(t *testing.T) {
 		})
 		if description.Health.Data.State != client.DataDegraded || description.Health.Writes.State != client.WritesAccepted {
 			t.Fatalf("health = %+v, expected degraded and accepted", description.Health)
+		}
+	})
+}
+
+func TestAddedErasurePrecedesAnExemptionThatTheClusterAlreadyHas(t *testing.T) {
+	runRestorableCluster(t, func(t *testing.T, c *restorableCluster) {
+		const earlierID, laterID = "r-10000050", "r-10000051"
+		c.addRules("a", subject.Rules{ExemptKeys: []string{"trip.id"}})
+		olderBackup := c.exportLedger()
+		earlier := c.eraseSubject("user.id", earlierID, "CASE-A")
+		c.addRules("a", subject.Rules{ExemptKeys: []string{"account.ref"}})
+		c.eraseSubject("user.id", laterID, "CASE-B")
+		encoded := c.exportLedger()
+
+		c.restart(newEmptyDisks(), olderBackup)
+		c.addRules("a", subject.Rules{ExemptKeys: []string{"account.ref"}})
+		for _, value := range []string{earlierID, laterID} {
+			c.requireIngest(c.adminToken, "account.ref", value, true)
+		}
+		time.Sleep(2 * time.Minute)
+		c.restart(c.copyDisks(), encoded)
+		c.waitForReceipt(earlier.ID)
+		if count, err := c.countLogs(); count != 1 || err != nil {
+			t.Errorf("count = %d, %v, expected only the record of %s", count, err, laterID)
+		}
+		c.requireIngest(c.adminToken, "account.ref", earlierID, false)
+		c.requireIngest(c.adminToken, "account.ref", laterID, true)
+		c.requireIngest(c.adminToken, "trip.id", earlierID, true)
+	})
+}
+
+func TestConfiguredRulesPrecedeTheFirstBatchOrStopTheNode(t *testing.T) {
+	runSeparateNodes(t, func(t *testing.T, c *restorableCluster) {
+		nodes := map[string]*separateNode{}
+		restart := func() {
+			disks := map[string]*vfs.MemFS{}
+			for name, node := range nodes {
+				disks[name] = node.stop()
+			}
+			for _, name := range restorableHosts {
+				nodes[name] = c.startNode(name, dataRoles, disks[name], "controller")
+			}
+			// The rules are late if only a controller adds them, and it lacks them or starts slowly.
+			matching := c.matching
+			c.matching = subject.Rules{Keys: matching.Keys}
+			nodes["controller"] = c.startNode("controller", controllerRoles, disks["controller"], "controller")
+			c.matching = matching
+		}
+		restart()
+		c.sendTraceRecord(0, "r-1")
+		c.eraseSubject("user.id", "r-1", "CASE-A")
+		c.matching = subject.Rules{OtherPartyKeys: []string{"driver.id"}}
+		restart()
+		if !c.sendTraceAttribute(0, "driver.id", "d-7") {
+			t.Error("the first record of the other party is dropped")
+		}
+
+		c.matching = subject.Rules{Keys: []subject.KeyRule{{Key: "rider.email", Aliases: []string{"email"}}}}
+		restart()
+		time.Sleep(time.Minute)
+		if nodes["controller"].stop(); !strings.Contains(fmt.Sprint(nodes["controller"].err), "already an alias") {
+			t.Errorf("the controller ended with %v, expected a refusal of its rules", nodes["controller"].err)
 		}
 	})
 }

@@ -78,6 +78,12 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 	if err := n.erasures.WaitForRestoredTombstones(ctx); err != nil {
 		return err
 	}
+	// These rules keep records, so no replica may filter a batch, and no erasure be filed, before them.
+	if len(n.Config.Matching.ExemptKeys)+len(n.Config.Matching.OtherPartyKeys) > 0 {
+		if n.ensureRules(ctx, stop); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
 	n.readers = reader.NewRegistry(n.env, n.tombstones, n.erasures.ReadHead)
 	n.onClose(n.readers.Close)
 	n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerReader, n.readers.Watermark})
@@ -109,8 +115,8 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 		n.consumers = append(n.consumers, watermarkConsumer{n.agent, cluster.ConsumerExport, n.exports.Watermark})
 	}
 
-	if n.hasRole(cluster.RoleController) && len(n.Config.Matching.Keys)+len(n.Config.Matching.Markers)+len(n.Config.Matching.ExemptKeys)+len(n.Config.Matching.OtherPartyKeys) > 0 {
-		n.workers.Go(func() { n.ensureRules(ctx) })
+	if n.hasRole(cluster.RoleController) && len(n.Config.Matching.Keys)+len(n.Config.Matching.Markers) > 0 {
+		n.workers.Go(func() { n.ensureRules(ctx, stop) })
 	}
 	n.isStarted.Store(true)
 	n.workers.Go(func() { n.reportWatermarks(ctx) })
@@ -164,11 +170,16 @@ func (n *node) releaseLinks(ctx context.Context, id cluster.PartitionID, through
 	return export.NewClient(n.transport, n.agent, n.controlClient).ReleaseLinks(ctx, id, through, arrival, n.erasures.LookUpDownloadedTraces)
 }
 
-// ensureRules adds the matching rules of the configuration file to the ledger.
-func (n *node) ensureRules(ctx context.Context) {
+// ensureRules adds the matching rules of the configuration file to the ledger. It calls stop
+// if they contradict the default rules and the ledger refuses them too.
+func (n *node) ensureRules(ctx context.Context, stop func(error)) {
 	for {
 		err := n.erasures.EnsureRules(ctx, n.Config.Matching)
 		if err == nil || ctx.Err() != nil {
+			return
+		}
+		if configError := n.Config.CheckMatchingOfNewCluster(); configError != nil && status.Is(err, status.InvalidArgument) {
+			stop(configError)
 			return
 		}
 		n.env.Logger.Error("the matching rules of the configuration are not in effect", "error", err)

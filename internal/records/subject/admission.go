@@ -1,7 +1,9 @@
 package subject
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -79,7 +81,7 @@ func CheckKey(key string) error {
 // cannot be as strict, because it also decides how stored keys match.
 func CheckNewKey(key string) error {
 	if identifierInNewKeyPattern.MatchString(key) {
-		return errIdentifierAsKey
+		return cmp.Or(CheckKey(key), fmt.Errorf("%w; if it is a real key, set literal", errIdentifierAsKey))
 	}
 	return CheckKey(key)
 }

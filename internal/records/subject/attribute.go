@@ -54,7 +54,8 @@ func (m *Matcher) forEachKeyMatch(key []byte, limit int, visit func(*pattern, ke
 
 func (s *scanner) scanKeyValue(keyValue []byte) {
 	key, anyValue := record.SplitKeyValue(keyValue)
-	value, outer := record.ParseValue(anyValue), s.enterAttribute(key)
+	value, outerKey := record.ParseValue(anyValue), s.exemptKey
+	outer := s.enterAttribute(key)
 	hasProbedToken, isMatched := s.probeAttribute(key, value)
 	switch text := value.Bytes(); value.Kind {
 	case record.StringValue, record.BytesValue:
@@ -71,7 +72,7 @@ func (s *scanner) scanKeyValue(keyValue []byte) {
 		s.scanValue(value)
 		s.path = s.path[:len(s.path)-1]
 	}
-	s.exemptSince = outer
+	s.exemptSince, s.exemptKey = outer, outerKey
 }
 
 // scanAssignment reads a value that is wrapped, or is an object as text, like the text key=value. The key is s.path, joined by dots.

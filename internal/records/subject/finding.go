@@ -173,7 +173,7 @@ func (s *scanner) probeToken(token []byte) {
 
 func (s *scanner) probeNormalizedToken(token []byte) {
 	m := s.matcher
-	if digest := m.tokenDigester.digestValue(token); s.exemptSince == 0 || m.history.wasErased(digest, s.exemptSince) {
+	if digest := m.tokenDigester.digestValue(token); s.exemptSince == 0 || s.precedesExemption(digest) {
 		s.findings = append(s.findings, finding{digest: digest, rank: s.tokenRank})
 	}
 	for index := range m.upgradeDigesters {

@@ -1,8 +1,11 @@
 package subject
 
 import (
+	"crypto/subtle"
 	"math"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -61,6 +64,20 @@ func (s *scanner) restrictToEarlierErasures(first int) {
 	s.findings = s.findings[:first+len(retained)]
 }
 
+// DigestBeforeExemption returns the digest whose tombstone states that the erasure of digest precedes the exemption
+// of key. A tombstone from another copy of the ledger needs it, because its new sequence follows that exemption.
+func DigestBeforeExemption(digest record.SubjectDigest, key []byte) record.SubjectDigest {
+	mask := xxh3.Hash128(key).Bytes()
+	subtle.XORBytes(digest[:], digest[:], mask[:])
+	return digest
+}
+
+// precedesExemption reports whether digest has an erasure that the exemption of the current attribute does not apply to.
+func (s *scanner) precedesExemption(digest record.SubjectDigest) bool {
+	history := &s.matcher.history
+	return history.wasErased(digest, s.exemptSince) || history.wasErased(DigestBeforeExemption(digest, s.exemptKey), math.MaxUint64)
+}
+
 func (m *Matcher) isExemptKey(key []byte) bool {
 	return len(m.rules.ExemptKeys) > 0 && slices.Contains(m.rules.ExemptKeys, string(key))
 }
@@ -75,7 +92,7 @@ func (s *scanner) enterAttribute(key []byte) (outerExemptSince uint64) {
 			version = math.MaxUint64
 		}
 		if s.exemptSince == 0 || version < s.exemptSince {
-			s.exemptSince = version
+			s.exemptSince, s.exemptKey = version, key
 		}
 	}
 	return outerExemptSince

@@ -33,6 +33,9 @@ type Rules struct {
 	OtherPartyKeys []string `json:"other_party_keys,omitempty" yaml:"other_party_keys,omitempty"`
 	// Upgrade is nil in a cluster that has had the current matcher from its start. Extend ignores that of an addition.
 	Upgrade *Upgrade `json:"upgrade,omitempty" yaml:"-"`
+	// RematchVersion, unless 0, is the newest version that follows tombstones of DigestBeforeExemption. Data
+	// that is indexed under an earlier version is matched again in full. Extend ignores that of an addition.
+	RematchVersion uint64 `json:"rematch_version,omitempty" yaml:"-"`
 }
 
 // KeyRule is a subject key with its other spellings. A key that later became
@@ -169,7 +172,7 @@ func (r Rules) Extend(addition Rules) (extended Rules, changedKeys []string, err
 
 func (r Rules) clone() Rules {
 	clone := Rules{Keys: slices.Clone(r.Keys), Markers: slices.Clone(r.Markers), ExemptKeys: slices.Clone(r.ExemptKeys), Upgrade: r.Upgrade}
-	clone.OtherPartyKeys = slices.Clone(r.OtherPartyKeys)
+	clone.OtherPartyKeys, clone.RematchVersion = slices.Clone(r.OtherPartyKeys), r.RematchVersion
 	for index := range clone.Keys {
 		clone.Keys[index].Aliases = slices.Clone(clone.Keys[index].Aliases)
 	}

@@ -45,6 +45,8 @@ type scanner struct {
 	minRank, tokenRank rank
 	// exemptSince, unless 0, is the rule version from which the current attribute is exempt.
 	exemptSince uint64
+	// exemptKey is the key that exemptSince belongs to.
+	exemptKey []byte
 
 	// routeAttributes holds the attributes of the current row until getRoute has set route from them.
 	routeAttributes, route []byte

@@ -143,11 +143,12 @@ func TestSelectControlMembers(t *testing.T) {
 		conditions        map[cluster.NodeID]placement.NodeCondition
 		members, expected []uint64
 	}{
-		"grows to five":                {nil, []uint64{4, 5, 6}, []uint64{1, 2, 4, 5, 6}},
-		"keeps an unregistered voter":  {nil, []uint64{1, 2, 99}, []uint64{1, 2, 3, 4, 99}},
-		"keeps a member that is down":  {map[cluster.NodeID]placement.NodeCondition{1: {}}, []uint64{1, 2, 3, 4, 5}, []uint64{1, 2, 3, 4, 5}},
-		"replaces a lost member":       {map[cluster.NodeID]placement.NodeCondition{1: {Lost: true}}, []uint64{1, 2, 3, 4, 5}, []uint64{2, 3, 4, 5, 6}},
-		"keeps it without a successor": {map[cluster.NodeID]placement.NodeCondition{1: {Lost: true}, 6: {}}, []uint64{1, 2, 3, 4, 5}, []uint64{1, 2, 3, 4, 5}},
+		"grows to five":                      {nil, []uint64{4, 5, 6}, []uint64{1, 2, 4, 5, 6}},
+		"keeps an unregistered voter":        {nil, []uint64{1, 2, 99}, []uint64{1, 2, 3, 4, 99}},
+		"keeps a member that is down":        {map[cluster.NodeID]placement.NodeCondition{1: {}}, []uint64{1, 2, 3, 4, 5}, []uint64{1, 2, 3, 4, 5}},
+		"replaces a lost member":             {map[cluster.NodeID]placement.NodeCondition{1: {Lost: true}}, []uint64{1, 2, 3, 4, 5}, []uint64{2, 3, 4, 5, 6}},
+		"removes a replaced member of three": {map[cluster.NodeID]placement.NodeCondition{1: {Lost: true}, 5: {}, 6: {}}, []uint64{1, 2, 3}, []uint64{2, 3, 4}},
+		"keeps it without a successor":       {map[cluster.NodeID]placement.NodeCondition{1: {Lost: true}, 6: {}}, []uint64{1, 2, 3, 4, 5}, []uint64{1, 2, 3, 4, 5}},
 	} {
 		input := l.buildInput(current, time.Minute)
 		for id, condition := range test.conditions {

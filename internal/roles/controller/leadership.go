@@ -35,8 +35,6 @@ type leadership struct {
 	liveness *liveness
 	joins    chan *pendingJoin
 	deltas   deltaCache
-	// initialState is the registry at the start of the leadership.
-	initialState *state
 	// mapBandwidth covers map deltas and hints; statusBandwidth, the cluster status.
 	mapBandwidth, statusBandwidth, layoutBandwidth bandwidth
 	// planNow wakes the planner before planInterval has passed.
@@ -65,7 +63,7 @@ func (s *Service) runLeadership(ctx context.Context) {
 		}
 		s.env.Logger.Error("cannot initialize the registry", "error", err)
 	}
-	l := &leadership{Service: s, ctx: ctx, initialState: s.state.Load(), liveness: newLiveness(), joins: make(chan *pendingJoin), planNow: make(chan struct{}, 1)}
+	l := &leadership{Service: s, ctx: ctx, liveness: newLiveness(), joins: make(chan *pendingJoin), planNow: make(chan struct{}, 1)}
 	l.mapBandwidth, l.statusBandwidth = newBandwidth(mapBytesPerSecond), newBandwidth(statusBytesPerSecond)
 	l.layoutBandwidth = newBandwidth(layoutBytesPerSecond)
 	s.leadership.Store(l)
@@ -199,9 +197,8 @@ func (l *leadership) reconcileControlGroup(d *draft, input placement.Input, term
 	}
 }
 
-// selectControlMembers returns the expected members of the control group: its
-// members, except those that are unusable or draining, and further controllers
-// that are up. A lost member stays unless another controller takes its position.
+// selectControlMembers returns the expected members of the control group: its members, except those that
+// are unusable or draining, and further controllers that are up. A lost member stays only if it does not raise the quorum.
 func selectControlMembers(current *state, input placement.Input, members []uint64, keepUnregistered bool) []uint64 {
 	const rankMember, rankNew, rankLost = 0, 1, 2
 	ranks := map[uint64]int{}
@@ -227,7 +224,8 @@ func selectControlMembers(current *state, input placement.Input, members []uint6
 		}
 	}
 	slices.SortFunc(selected, func(first, second uint64) int { return cmp.Or(ranks[first]-ranks[second], cmp.Compare(first, second)) })
-	return selected[:min(len(selected), maxControlMemberCount)]
+	liveCount := len(slices.DeleteFunc(slices.Clone(selected), func(id uint64) bool { return ranks[id] == rankLost }))
+	return selected[:min(len(selected), liveCount|1, maxControlMemberCount)]
 }
 
 // permitWipes lets each draining or quarantined node wipe its directory once it has

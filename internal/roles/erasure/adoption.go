@@ -22,6 +22,8 @@ type sequenceGap struct {
 	// IsUnconfirmed is set if the controllers only could not exclude a rollback, because a node was silent at their
 	// start. No rule change follows such a gap, since that starts a backfill. An entry in it starts the recovery.
 	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
+	// Source is nil until the first entry is adopted.
+	Source *mergeSource `json:"source,omitempty"`
 }
 
 // MayContainGap reports whether the sequences in (after, through] can include skipped ones.
@@ -99,12 +101,22 @@ func (s *Service) applyGapEntries(tx *control.Tx, delta *tombstone.Delta) (*[]se
 	} else if state.IsRestoring {
 		return nil, errRestoring
 	}
-	return s.fillGaps(tx, delta, (*ledgerWriter).mergeDeltaInOrder)
+	return s.fillGaps(tx, delta, func(w *ledgerWriter, gap *sequenceGap, selected tombstone.Delta) (err error) {
+		if selected.Through == selected.After {
+			return nil
+		}
+		if gap.Source == nil {
+			if gap.Source, err = w.newMergeSource(gap.After); err != nil {
+				return err
+			}
+		}
+		return errors.Join(w.mergeDeltaInOrder(selected, gap.Source), w.appendRematch(gap.Source))
+	})
 }
 
 // applyFillGaps replays a command of an earlier release, which appended all rule changes first.
 func (s *Service) applyFillGaps(tx *control.Tx, delta *tombstone.Delta) (*[]sequenceGap, error) {
-	return s.fillGaps(tx, delta, func(w *ledgerWriter, selected tombstone.Delta) error {
+	return s.fillGaps(tx, delta, func(w *ledgerWriter, _ *sequenceGap, selected tombstone.Delta) error {
 		for index, change := range selected.RuleChanges {
 			selected.RuleChanges[index].Rules = addCompatibleRules(w.rules.Rules, change.Rules)
 		}
@@ -113,7 +125,7 @@ func (s *Service) applyFillGaps(tx *control.Tx, delta *tombstone.Delta) (*[]sequ
 }
 
 // fillGaps calls merge with the entries of delta in each gap.
-func (s *Service) fillGaps(tx *control.Tx, delta *tombstone.Delta, merge func(*ledgerWriter, tombstone.Delta) error) (*[]sequenceGap, error) {
+func (s *Service) fillGaps(tx *control.Tx, delta *tombstone.Delta, merge func(*ledgerWriter, *sequenceGap, tombstone.Delta) error) (*[]sequenceGap, error) {
 	gaps, gapsError := listGaps(tx, nil)
 	w, err := newLedgerWriter(tx)
 	if err := errors.Join(gapsError, err); err != nil {
@@ -122,7 +134,7 @@ func (s *Service) fillGaps(tx *control.Tx, delta *tombstone.Delta, merge func(*l
 	previousRules := w.state.Head.Rules
 	for index, gap := range *gaps {
 		selected := gap.selectEntries(*delta)
-		if err := merge(w, selected); err != nil {
+		if err := merge(w, &(*gaps)[index], selected); err != nil {
 			return nil, err
 		}
 		(*gaps)[index].After = selected.Through

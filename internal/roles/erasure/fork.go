@@ -29,6 +29,8 @@ type fork struct {
 	After uint64 `json:"after"`
 	// HasOmittedRules is set if aliases of the backup contradict the rules.
 	HasOmittedRules bool `json:"has_omitted_rules,omitempty"`
+	// Source is nil unless restoreState.TracksRenumbering is set.
+	Source *mergeSource `json:"source,omitempty"`
 }
 
 // movedDelta records that the delta of a backup whose encoding has Digest now ends at Through.
@@ -103,6 +105,12 @@ func (r *restorer) beginFork(after uint64) error {
 		return err
 	}
 	r.Fork = &fork{ID: r.state.Head.Sequence, After: after}
+	if r.TracksRenumbering {
+		var err error
+		if r.Fork.Source, err = r.newMergeSource(after); err != nil {
+			return err
+		}
+	}
 	if r.BackupRules == nil {
 		return nil
 	}
@@ -124,13 +132,20 @@ func (r *restorer) moveDelta(delta tombstone.Delta, encoded []byte) error {
 	}
 	key, digest := makeKey(movedDeltaPrefix, delta.Through), sha256.Sum256(encoded)
 	var moved movedDelta
-	if _, err := readValue(r.tx, key, &moved); err != nil || bytes.Equal(moved.Digest, digest[:]) {
+	if _, err := readValue(r.tx, key, &moved); err != nil {
 		return err
 	}
-	if !r.TracksRenumbering {
-		delta.RuleChanges = nil
+	isMoved := bytes.Equal(moved.Digest, digest[:])
+	if isMoved {
+		delta.Tombstones = nil
 	}
-	if err := r.mergeDeltaInOrder(tombstone.Delta{Tombstones: delta.Tombstones, RuleChanges: delta.RuleChanges}); err != nil {
+	var err error
+	if r.Fork.Source == nil {
+		err = r.mergeDelta(tombstone.Delta{Tombstones: delta.Tombstones})
+	} else {
+		err = r.mergeDeltaInOrder(tombstone.Delta{Tombstones: delta.Tombstones, RuleChanges: delta.RuleChanges}, r.Fork.Source)
+	}
+	if err != nil || isMoved {
 		return err
 	}
 	return writeValue(r.tx, key, movedDelta{Digest: digest[:], ForkID: r.Fork.ID, Through: r.state.Head.Sequence})
@@ -139,6 +154,10 @@ func (r *restorer) moveDelta(delta tombstone.Delta, encoded []byte) error {
 // restoreForkedChunk links a chunk to its moved tombstones. Its erasures keep their sequences, and so their
 // IDs and receipts, unless the ledger has another erasure under one: they then take those of the tombstones.
 func (r *restorer) restoreForkedChunk(pair control.Pair) error {
+	// The erasures wait for the rules after the last delta.
+	if err := r.appendRematch(r.Fork.Source); err != nil {
+		return err
+	}
 	var restored chunk
 	if err := decodeValue(pair.Key, pair.Value, &restored); err != nil {
 		return rejectUndecodable(err)

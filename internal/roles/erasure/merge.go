@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -66,15 +67,41 @@ func (w *ledgerWriter) mergeDelta(delta tombstone.Delta) error {
 	return w.writeDelta(merged)
 }
 
+// mergeSource is the state of a merge from another copy of the ledger.
+type mergeSource struct {
+	// ExemptKeys are those of that copy after the last merged entry.
+	ExemptKeys []string `json:"exempt_keys,omitempty"`
+	// NeedsRematch is set from a tombstone of subject.DigestBeforeExemption until appendRematch.
+	NeedsRematch bool `json:"needs_rematch,omitempty"`
+}
+
+// newMergeSource returns the state for a copy that shares the entries through the sequence after.
+func (w *ledgerWriter) newMergeSource(after uint64) (*mergeSource, error) {
+	source := &mergeSource{}
+	count := sort.Search(len(w.rules.Versions), func(index int) bool { return w.rules.Versions[index] > after })
+	if count == 0 {
+		return source, nil
+	}
+	version := w.rules.Versions[count-1]
+	return source, scanDeltas(w.tx, version-1, func(part *tombstone.Delta) (bool, error) {
+		for _, change := range part.RuleChanges {
+			if change.Sequence == version {
+				source.ExemptKeys = change.Rules.ExemptKeys
+			}
+		}
+		return false, nil
+	})
+}
+
 // mergeDeltaInOrder is mergeDelta with each tombstone before the rule changes that follow it in
 // delta, since an exemption applies only to later erasures. It omits rules that contradict the current ones.
-func (w *ledgerWriter) mergeDeltaInOrder(delta tombstone.Delta) error {
+func (w *ledgerWriter) mergeDeltaInOrder(delta tombstone.Delta, source *mergeSource) error {
 	for _, change := range delta.RuleChanges {
 		earlierCount := sort.Search(len(delta.Tombstones), func(index int) bool { return delta.Tombstones[index].Sequence > change.Sequence })
-		if err := w.mergeDelta(tombstone.Delta{Tombstones: delta.Tombstones[:earlierCount]}); err != nil {
+		if err := w.mergeDelta(tombstone.Delta{Tombstones: w.addUnexemptDigests(delta.Tombstones[:earlierCount], source)}); err != nil {
 			return err
 		}
-		delta.Tombstones = delta.Tombstones[earlierCount:]
+		delta.Tombstones, source.ExemptKeys = delta.Tombstones[earlierCount:], change.Rules.ExemptKeys
 		compatible := addCompatibleRules(w.rules.Rules, change.Rules)
 		// If another rule is omitted, addCompatibleRules omits these too.
 		compatible.ExemptKeys, compatible.Upgrade = change.Rules.ExemptKeys, change.Rules.Upgrade
@@ -82,5 +109,27 @@ func (w *ledgerWriter) mergeDeltaInOrder(delta tombstone.Delta) error {
 			return err
 		}
 	}
-	return w.mergeDelta(tombstone.Delta{Tombstones: delta.Tombstones, Links: delta.Links})
+	return w.mergeDelta(tombstone.Delta{Tombstones: w.addUnexemptDigests(delta.Tombstones, source), Links: delta.Links})
+}
+
+// addUnexemptDigests returns tombstones with those that lift each exemption which the ledger has and source lacks.
+func (w *ledgerWriter) addUnexemptDigests(tombstones []tombstone.Tombstone, source *mergeSource) (extended []tombstone.Tombstone) {
+	keys := slices.DeleteFunc(slices.Clone(w.rules.Rules.ExemptKeys), func(key string) bool { return slices.Contains(source.ExemptKeys, key) })
+	for _, erased := range tombstones {
+		extended = append(extended, erased)
+		for _, key := range keys {
+			extended, source.NeedsRematch = append(extended, tombstone.Tombstone{Sequence: erased.Sequence, Digest: subject.DigestBeforeExemption(erased.Digest, []byte(key))}), true
+		}
+	}
+	return extended
+}
+
+// appendRematch has the stored records matched again if source needs it: no index lists the values of an exempt attribute.
+func (w *ledgerWriter) appendRematch(source *mergeSource) error {
+	if source == nil || !source.NeedsRematch {
+		return nil
+	}
+	rules := w.rules.Rules
+	rules.RematchVersion, source.NeedsRematch = w.state.Head.Sequence+1, false
+	return w.appendRuleChange(rules, nil)
 }

@@ -117,6 +117,9 @@ func (s *Service) FinishRestore(tx *control.Tx, isNewCluster bool) (hasOmittedRu
 	err = s.updateRestore(tx, func(r *restorer) error {
 		if r.Fork != nil {
 			hasOmittedRules = r.Fork.HasOmittedRules
+			if err := r.appendRematch(r.Fork.Source); err != nil {
+				return err
+			}
 			if r.HistoryDigest != "" {
 				tx.Set([]byte(mergedHistoryPrefix+r.HistoryDigest), nil)
 			}

@@ -68,7 +68,7 @@ func validateRequest(matcher *subject.Matcher, request *client.ErasureRequest) e
 		}
 		checkKey := subject.CheckNewKey
 		_, isKnown := matcher.ResolveKey(item.Key)
-		if isKnown {
+		if isKnown || request.Literal {
 			checkKey = subject.CheckKey
 		}
 		if err := checkKey(item.Key); err != nil {

@@ -70,15 +70,15 @@ func (v *View) MatcherAt(version uint64) (*subject.Matcher, error) {
 
 // MatcherAfter returns a matcher for what the rule changes after version have added:
 // it finds every subject that Matcher finds and the rules of version do not. For an
-// unknown version, and for one before an upgrade of the matcher, it is Matcher.
+// unknown version, and for one before an upgrade of the matcher or a RematchVersion, it is Matcher.
 func (v *View) MatcherAfter(version uint64) *subject.Matcher {
 	if added, isCached := v.rules.addedSince.Load(version); isCached {
 		return added.(*subject.Matcher)
 	}
 	added := v.rules.matcher
-	upgrade := v.rules.changes[len(v.rules.changes)-1].Rules.Upgrade
+	current := v.rules.changes[len(v.rules.changes)-1].Rules
 	for _, change := range v.rules.changes {
-		if change.Sequence == version && (upgrade == nil || version >= upgrade.Version) {
+		if change.Sequence == version && version >= current.RematchVersion && (current.Upgrade == nil || version >= current.Upgrade.Version) {
 			added = added.Subtract(change.Rules)
 		}
 	}

@@ -1,0 +1,73 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/assembly/config"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func TestClusterOnNewMachinesRefusesARecentOfflineToken(t *testing.T) {
+	var violation error
+	runRestorableCluster(t, func(_ *testing.T, c *restorableCluster) {
+		c.eraseSubject("user.id", "r-1", "CASE-A")
+		c.restart(newEmptyDisks(), nil)
+		time.Sleep(10 * time.Second)
+		if isStored, _ := c.sendRecord(c.adminToken, "user.id", "r-1"); isStored {
+			violation = fmt.Errorf("the replay of the erased subject %s is stored", "r-1")
+		}
+	})
+	require.ExpectFailure(t, "a cluster on new machines accepts an offline token that is less than a day old", violation)
+}
+
+func TestErasureWaitsForANodeThatOnlyLostControllersKnew(t *testing.T) {
+	var violation error
+	runSeparateNodes(t, func(t *testing.T, c *restorableCluster) {
+		controllerHosts, nodes := []string{"x", "y", "z"}, map[string]*separateNode{}
+		for _, name := range controllerHosts {
+			nodes[name] = c.startNode(name, controllerRoles, nil, controllerHosts...)
+		}
+		for _, name := range restorableHosts {
+			nodes[name] = c.startNode(name, dataRoles, nil, controllerHosts...)
+		}
+		c.waitUntilReady()
+		time.Sleep(10 * time.Second)
+		description := decodeJSON[client.Cluster](t, c.fetchBody("/api/v1/cluster"))
+		for _, name := range []string{"x", "a", "b", "c"} {
+			nodes[name].disk = nodes[name].stop()
+		}
+		// Only y and z learn of this node, which is a consumer from then on.
+		unknown := c.startNode("unknown", dataRoles, nil, controllerHosts...)
+		time.Sleep(10 * time.Second)
+		for _, stopped := range []*separateNode{unknown, nodes["y"], nodes["z"]} {
+			stopped.stop()
+		}
+
+		options := Options{Name: "x", Roles: controllerRoles, DataDirectory: "/data", Secret: c.secret, Config: config.Default(), PeerListen: "x:4319", PeerAdvertise: "x:4319"}
+		_, err := RecoverControllers(t.Context(), c.network.AddHost("x").NewEnv(nodes["x"].disk), options)
+		require.NoError(t, err)
+		for name, roles := range map[string][]cluster.Role{"x": controllerRoles, "a": dataRoles, "b": dataRoles, "c": dataRoles} {
+			c.startNode(name, roles, nodes[name].disk, controllerHosts...)
+		}
+		c.waitUntilReady()
+		time.Sleep(10 * time.Second)
+		for _, node := range description.Nodes {
+			if node.Name == "y" || node.Name == "z" {
+				_, err := c.admin.DecommissionNode(t.Context(), node.ID, client.DecommissionRequest{DiskDestroyed: true, AttestedBy: "operator"})
+				require.NoError(t, err)
+			}
+		}
+		erasure, err := c.fileErasure("r-1")
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		erasure, err = c.admin.GetErasure(t.Context(), erasure.ID)
+		if require.NoError(t, err); erasure.State == client.ErasureCompleted {
+			violation = fmt.Errorf("erasure %s is completed, although a registered node is down and not attested", erasure.ID)
+		}
+	})
+	require.ExpectFailure(t, "a node that only lost controllers knew blocks no erasure", violation)
+}
