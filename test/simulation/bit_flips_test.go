@@ -120,6 +120,7 @@ func (i injector) corruptFiles(target *machine, isSelected func(path string) boo
 			}
 			i.logf("operation: flip bit %d of byte %d of %d in %s on %s", bit, offset, len(file.Data), file.Path, target.name)
 			i.addToTotal("bit flips in "+getFileKind(file.Path), 1)
+			i.flippedPaths.Store(file.Path, true)
 			if target.disk.FlipBits(file.Path, offset, 1<<bit) && strings.HasSuffix(file.Path, exportSourceSuffix) {
 				data, _ := platform.ReadFile(target.disk, file.Path) // A deleted file needs no restoring.
 				i.mutex.Lock()

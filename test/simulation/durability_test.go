@@ -47,7 +47,8 @@ type durabilityState struct {
 	// missingRunCopies counts only the shards. A failed attempt can have one copy of a record that a recovery gives up.
 	missingRunCopies map[acknowledgedRecord]missingCopy
 	// recordIDs caches the content of files, by their hash.
-	recordIDs map[uint64][]int64
+	recordIDs     map[uint64][]int64
+	recoveryAudit recoveryAudit
 	// hasCorruption is set once a byte is flipped, which may stay unnoticed for a day.
 	hasCorruption bool
 	// isCorruptionExposed is set if the nodes have since read the damaged logs and segments.

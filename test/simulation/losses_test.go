@@ -1,14 +1,17 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 )
@@ -18,9 +21,11 @@ type lossList struct {
 	recoveries []client.Recovery
 	// shardPositions holds the positions of the batches that had a record in a lost shard.
 	shardPositions map[string]bool
+	recoveryAudit
 }
 
 func (s *simulation) listLosses(description *client.Cluster) (losses lossList) {
+	losses.recoveryAudit = s.getRecoveryAudit()
 	for _, described := range description.Partitions {
 		losses.recoveries = append(losses.recoveries, described.Recoveries...)
 	}
@@ -41,50 +46,66 @@ func (l lossList) containsPosition(position string, matches func(recovery client
 	})
 }
 
-// isInLostLog reports whether position is in the part of a log that a recovery discarded.
-func (l lossList) isInLostLog(position string) bool {
-	return l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
-		after := recovery.MayBeLostAfter
-		return after != nil && offset > *after && partitionrpc.GetRecoveryCount(offset) == partitionrpc.GetRecoveryCount(*after)
-	})
+// isInLostLog reports whether offset is in the part of a log that recovery discarded.
+func isInLostLog(recovery client.Recovery, offset uint64) bool {
+	after := recovery.MayBeLostAfter
+	return after != nil && offset > *after && partitionrpc.GetRecoveryCount(offset) == partitionrpc.GetRecoveryCount(*after)
 }
 
 // hasLostAnswer reports whether a recovery has declared the idempotency record of position lost.
 func (l lossList) hasLostAnswer(position string) bool {
-	return l.isInLostLog(position) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
-		return recovery.IdempotencyRecordsLost && offset <= *recovery.MayBeLostAfter
+	return l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
+		return isInLostLog(recovery, offset) || recovery.IdempotencyRecordsLost && offset <= *recovery.MayBeLostAfter
 	})
 }
 
-func (l lossList) hasLostLog() bool { return l.countLogRecoveries() > 0 }
-
-func (l lossList) countLogRecoveries() (count int) {
+// countLogRecoveries counts the recoveries of the logs that have accepted a slot for which isCandidate is true.
+func (l lossList) countLogRecoveries(isCandidate func(client.SlotRange) bool) (count int) {
 	for _, recovery := range l.recoveries {
-		if recovery.MayBeLostAfter != nil {
+		if recovery.MayBeLostAfter != nil && slices.ContainsFunc(l.slots, func(slots client.SlotRange) bool { return slots.Partition == recovery.Partition && isCandidate(slots) }) {
 			count++
 		}
 	}
 	return count
 }
 
-// followsLostLog reports whether position was written after a recovery of its log,
-// or in an added partition, whose slots may have come from a recovered log.
-func (l lossList) followsLostLog(position string, initialPartitionCount int) bool {
-	var partitionID int
-	if _, err := fmt.Sscanf(position, "%d:", &partitionID); err == nil && partitionID >= initialPartitionCount && l.hasLostLog() {
-		return true
-	}
-	return l.containsPosition(position, func(_ client.Recovery, offset uint64) bool { return partitionrpc.GetRecoveryCount(offset) > 0 })
+// countLogRecoveriesOf is countLogRecoveries for the slot of a batch that was answered with position, which may be empty.
+// Without an ingest ID, the slot is a secret, and may be any that the partition of position has had.
+func (l lossList) countLogRecoveriesOf(ingestID, position string) int {
+	slot := uint16(cluster.HashIngestID(ingestID))
+	return l.countLogRecoveries(func(slots client.SlotRange) bool {
+		if ingestID != "" {
+			return slots.First <= slot && slot <= slots.Last
+		}
+		return position == "" || slices.ContainsFunc(l.slots, func(other client.SlotRange) bool {
+			return strings.HasPrefix(position, fmt.Sprint(other.Partition, ":")) && other.First <= slots.Last && slots.First <= other.Last
+		})
+	})
 }
 
-// mayBeLost reports whether a recovery has declared that the records at position may be lost.
+// followsLostLog reports whether the batch at position was written after a recovery of its log,
+// or in a partition that has its slot from a recovered log.
+func (l lossList) followsLostLog(ingestID, position string) bool {
+	hasOwnRecovery := l.containsPosition(position, func(recovery client.Recovery, _ uint64) bool { return recovery.MayBeLostAfter != nil })
+	isInherited := position != "" && l.countLogRecoveriesOf(ingestID, position) > l.countLogRecoveries(func(slots client.SlotRange) bool {
+		return strings.HasPrefix(position, fmt.Sprint(slots.Partition, ":"))
+	})
+	return isInherited || hasOwnRecovery && l.containsPosition(position, func(_ client.Recovery, offset uint64) bool { return partitionrpc.GetRecoveryCount(offset) > 0 })
+}
+
+// mayBeLost reports whether a recovery has declared that the records at position
+// may be lost, while one of them had no readable copy on a surviving disk.
 func (l lossList) mayBeLost(position string) bool {
-	return l.shardPositions[position] || l.isInLostLog(position) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
-		// A damaged range without a count has no file on any disk.
-		isMissing := func(damaged client.DamagedRange) bool {
-			return damaged.MaxLostRecordCount == nil && damaged.After < offset && offset <= damaged.Through
+	hasLostShard := func(recovery client.Recovery) bool {
+		return len(recovery.WindowLosses) > 0 && !l.readable[getRecoveryKey(recovery)].inShards[position]
+	}
+	return l.shardPositions[position] && slices.ContainsFunc(l.recoveries, hasLostShard) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
+		isDamaged := func(damaged client.DamagedRange) bool { return damaged.After < offset && offset <= damaged.Through }
+		readable := l.readable[getRecoveryKey(recovery)]
+		if isInLostLog(recovery, offset) && !readable.inLogs[position] || recovery.LostThrough != nil && recovery.LostAfter < offset && offset <= *recovery.LostThrough || slices.ContainsFunc(recovery.DamagedRanges, isDamaged) {
+			return !readable.inStorage[position] && (recovery.MayBeLostAfter == nil || !readable.inSpills[position])
 		}
-		return recovery.LostThrough != nil && recovery.LostAfter < offset && offset <= *recovery.LostThrough || slices.ContainsFunc(recovery.DamagedRanges, isMissing)
+		return false
 	})
 }
 
@@ -113,9 +134,10 @@ func TestLostLogExemptsOnlyItsOwnPositions(t *testing.T) {
 // outcome. A lost log takes idempotency records and drop counts with it, while
 // storage may keep the records: a retry of such a batch can store it again.
 // An attempt that starts after recoveredAt cannot be in a lost log.
-func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time, initialPartitionCount int) {
+func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) {
 	for _, recovery := range l.recoveries {
-		if slices.ContainsFunc(recovery.WindowLosses, func(loss client.WindowLoss) bool { return loss.LinksLost }) {
+		// A damaged page can hold link rows whose naming records are dropped or scrubbed.
+		if len(recovery.DamagedRanges) > 0 || slices.ContainsFunc(recovery.WindowLosses, func(loss client.WindowLoss) bool { return loss.LinksLost }) {
 			history.LinksLostBefore = recoveredAt.Sub(history.Epoch)
 		}
 	}
@@ -125,42 +147,44 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time, 
 		}
 		return fmt.Sprint(batchIndex)
 	}
-	isExempt, mayRepeat, hasUnknownOutcome := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	isExempt, mayRepeat, hasUnknownOutcome, positions := map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]string{}
 	for _, operation := range history.Operations {
 		if operation.Kind == verify.KindIngest {
-			id := getID(operation.Batch)
+			id, ingestID := getID(operation.Batch), history.Batches[operation.Batch].IngestID
 			precedesRecovery := !history.Epoch.Add(operation.Start).After(recoveredAt)
 			hasUnknownOutcome[id] = hasUnknownOutcome[id] || precedesRecovery && operation.Position == "" && operation.Status != http.StatusConflict
-			mayRepeat[id] = mayRepeat[id] || l.hasLostAnswer(operation.Position) || hasUnknownOutcome[id] && l.followsLostLog(operation.Position, initialPartitionCount)
+			mayRepeat[id] = mayRepeat[id] || l.hasLostAnswer(operation.Position) || hasUnknownOutcome[id] && l.followsLostLog(ingestID, operation.Position)
 			isExempt[id] = isExempt[id] || l.mayBeLost(operation.Position)
+			positions[id] = cmp.Or(positions[id], operation.Position)
 		}
 	}
-	isRepeatable := func(batchIndex int) bool { return mayRepeat[getID(batchIndex)] }
 	for batchIndex := range history.Batches {
-		if isRepeatable(batchIndex) {
-			history.Batches[batchIndex].LogRecoveryCount = l.countLogRecoveries()
+		batch, id := &history.Batches[batchIndex], getID(batchIndex)
+		recoveryCount := l.countLogRecoveriesOf(batch.IngestID, positions[id])
+		if recoveryCount > 0 {
+			batch.DropsLostBefore = recoveredAt.Sub(history.Epoch)
+		}
+		if mayRepeat[id] {
+			batch.LogRecoveryCount = recoveryCount
 		}
 	}
+	// The first answer about a batch that may repeat still promises its records, unless they may be lost.
+	isAnswered := map[string]bool{}
 	for index := range history.Operations {
 		operation := &history.Operations[index]
-		if operation.Kind == verify.KindIngest && (isExempt[getID(operation.Batch)] || isRepeatable(operation.Batch)) || operation.Kind == verify.KindDrops && l.hasLostLog() {
-			operation.Status = 0
-		}
-		// A time bucket does not say which batch it counts twice.
-		if operation.Kind == verify.KindHistogram && l.hasLostLog() {
-			operation.Status = 0
-		}
-		isSeen := map[verify.RecordID]bool{}
-		operation.Records = slices.DeleteFunc(operation.Records, func(id verify.RecordID) bool {
-			isRepeated := isSeen[id]
-			isSeen[id] = true
-			return isRepeated && isRepeatable(int(id)/recordIDsPerBatch)
-		})
-		for batchIndex := range operation.BatchCounts {
-			if isRepeatable(batchIndex) {
-				delete(operation.BatchCounts, batchIndex)
+		if operation.Kind == verify.KindIngest {
+			id := getID(operation.Batch)
+			if isFirst := operation.Position != "" && !isAnswered[id]; isExempt[id] || mayRepeat[id] && !isFirst {
+				operation.Status = 0
 			}
+			isAnswered[id] = isAnswered[id] || operation.Position != ""
 		}
+		seenCounts := map[verify.RecordID]int{}
+		operation.Records = slices.DeleteFunc(operation.Records, func(id verify.RecordID) bool {
+			seenCounts[id]++
+			batchIndex := int(id) / recordIDsPerBatch
+			return seenCounts[id] > 1 && batchIndex < len(history.Batches) && seenCounts[id] <= 1+history.Batches[batchIndex].LogRecoveryCount
+		})
 	}
 }
 

@@ -67,7 +67,7 @@ func (i injector) loseSeedOfRecovery() {
 func (i injector) recoverLog() (recovery *client.Recovery) {
 	for recovery == nil || recovery.MayBeLostAfter == nil {
 		i.retryUntilSuccess("the recovery of the log", func(ctx context.Context, c *client.Client) (err error) {
-			recovery, err = c.RecoverPartition(ctx, 0)
+			recovery, err = i.recoverPartition(ctx, c, 0)
 			return err
 		})
 		if i.ctx.Err() != nil {

@@ -32,6 +32,8 @@ var operations = []operation{
 	{"restore an old directory at a step", injector.rollBackAtStep},
 	{"flip bits", injector.flipBits},
 	{"flip bits", injector.flipBits},
+	{"damage several files", injector.damageSeveralFiles},
+	{"damage several files and lose another disk", injector.damageFilesAndLoseDisk},
 	{"recover the controllers from a stale survivor", injector.recoverFromStaleSurvivor},
 	{"lose a log quorum", injector.loseLogQuorum},
 	{"lose both storage replicas", func(i injector) { i.loseReplicas(func(p client.Partition) []client.Replica { return p.Storage }) }},
@@ -218,7 +220,7 @@ func (i injector) recoverPartitions(lostDiskCount int) {
 		for _, partition := range description.Partitions {
 			if partition.UnderReplicated || partition.Leader == "" {
 				// A 409 means that the partition needs no recovery, or none yet.
-				if _, err := c.RecoverPartition(ctx, partition.ID); !client.HasStatus(err, http.StatusConflict) {
+				if _, err := i.recoverPartition(ctx, c, partition.ID); !client.HasStatus(err, http.StatusConflict) {
 					i.logf("operation: recover partition %d: %v", partition.ID, err)
 					if err == nil && lostDiskCount < 2 {
 						i.failf("partition %d was recovered after the loss of %d disks, expected a 409", partition.ID, lostDiskCount)

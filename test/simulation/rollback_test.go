@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/commands/inspect"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
@@ -26,6 +27,11 @@ func init() {
 		"unwitnessed-rollback": {configure: configureOnePartition, hasTwoStorageNodes: true, run: func(i injector) { i.repairDivergedLog(5 * time.Second) }},
 		// Or it installed a snapshot over that copy.
 		"unwitnessed-rollback-and-snapshot": {configure: configureOnePartition, hasTwoStorageNodes: true, run: func(i injector) { i.repairDivergedLog(19 * time.Second) }},
+		// Or it was replaced while it was down, and deleted that copy at its start.
+		"unwitnessed-rollback-and-replacement": {configure: func(c *config.Config) {
+			configureOnePartition(c)
+			c.RepairDelay = 20 * time.Second
+		}, hasTwoStorageNodes: true, run: injector.repairReplacedLog},
 		// The batches have left its log, so it cannot resend them.
 		"long-unwitnessed-rollback": {configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.keepDivergedSpill},
 	})
@@ -82,7 +88,7 @@ func (i injector) rollBackWithoutWitnesses(copyAge time.Duration) (series *batch
 	i.sleep(8 * time.Second)
 	leader := i.findMachine(i.waitUntilRepaired().Partitions[0].Leader)
 	series = &batchSeries{injector: i, entry: leader}
-	// A resent batch gets a new position, so the workload must have none among them.
+	// Until the old leader returns, its batches are missing and their retries are new. The workload must have none among them.
 	var reconnects []func()
 	for _, m := range i.listMachines() {
 		reconnects = append(reconnects, i.blockLink(clientHostName, m.name))
@@ -104,7 +110,26 @@ func (i injector) repairDivergedLog(leaderDelay time.Duration) {
 	series, startLeader := i.rollBackWithoutWitnesses(300 * time.Millisecond)
 	i.sleep(leaderDelay)
 	startLeader()
-	i.retryUntilSuccess("the count", func(ctx context.Context, _ *client.Client) error { return series.checkCount(ctx, series.entry) })
+	series.checkResent()
+}
+
+// repairReplacedLog starts the old leader after another collector has taken its place.
+func (i injector) repairReplacedLog() {
+	series, startLeader := i.rollBackWithoutWitnesses(300 * time.Millisecond)
+	i.addMachine([]cluster.Role{cluster.RoleCollector})
+	i.waitForCluster("the replacement", func(current *client.Cluster) bool {
+		active := listLogNodes(current, "active")
+		return len(active) == 3 && !slices.Contains(active, series.entry.name)
+	})
+	i.sleep(5 * time.Second)
+	startLeader()
+	series.checkResent()
+}
+
+// checkResent waits for the batches of a diverged log, whose retries must get their first answers.
+func (b *batchSeries) checkResent() {
+	b.retryUntilSuccess("the count", func(ctx context.Context, _ *client.Client) error { return b.checkCount(ctx, b.entry) })
+	b.checkRetries()
 }
 
 func (i injector) keepDivergedSpill() {

@@ -65,6 +65,8 @@ type simulation struct {
 	join atomic.Pointer[[]string]
 	// ledgerReservation, unless nil, matches the only requests that may write to the ledger.
 	ledgerReservation atomic.Pointer[regexp.Regexp]
+	// flippedPaths has the path of each file with a flipped bit as a key.
+	flippedPaths sync.Map
 	*auditState
 	stepState
 
@@ -284,6 +286,7 @@ func (s *simulation) waitUntilRepaired() *client.Cluster {
 	s.retryUntilSuccess("the repair", func(ctx context.Context, c *client.Client) error {
 		description, err := c.GetCluster(ctx)
 		if err == nil {
+			s.noteSlots(description)
 			err = s.checkRepaired(description)
 		}
 		if err == nil {

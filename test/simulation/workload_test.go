@@ -162,7 +162,7 @@ func (s *simulation) logBlockers() {
 }
 
 func (s *simulation) checkHistory(history *verify.History, losses lossList) {
-	losses.exemptBatches(history, s.recoveredAt, s.config.Partitions)
+	losses.exemptBatches(history, s.recoveredAt)
 	report := verify.Check(history)
 	if report.ViolationCount > 0 {
 		for _, operation := range history.Operations[max(0, len(history.Operations)-10):] {

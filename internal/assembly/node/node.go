@@ -88,6 +88,7 @@ type node struct {
 // Run runs a node until ctx ends. It replaces env.Metrics with a registry of its own.
 // It returns membership.ErrDecommissioned once a decommissioned node has wiped itself.
 func Run(ctx context.Context, env platform.Env, options Options) error {
+	env.FS = platform.GuardDirectorySyncs(env.FS, env.Fail)
 	for {
 		n := newNode(env, options)
 		err := n.runUntilStopped(ctx)

@@ -110,6 +110,8 @@ type ReplicaReport struct {
 	Failure string `json:"failure,omitempty"`
 	// HoldsOnlyCopy is set with Failure by a diverged log replica that must not be destroyed yet.
 	HoldsOnlyCopy bool `json:"holds_only_copy,omitempty"`
+	// IsRedundant is set by a log replica in state ReplicaLeaving once it has found that the leader has its batches.
+	IsRedundant bool `json:"is_redundant,omitempty"`
 	// Destroyed is set once a replica in state ReplicaDestroying has no file left.
 	Destroyed bool `json:"destroyed,omitempty"`
 }

@@ -20,6 +20,8 @@ type ShardReport struct {
 	IsCorrupt bool             `json:"is_corrupt,omitempty"`
 	Damage    []cluster.Damage `json:"damage,omitempty"`
 	// IsUnlisted is set by a node that the shard does not name. It keeps its intact
-	// copy, because a holder lacks some of it.
+	// copy, because a holder lacks some of it or does not answer.
 	IsUnlisted bool `json:"is_unlisted,omitempty"`
+	// IsPartial is set by a joining or unlisted node that has some rounds, and has failed to complete or release its copy.
+	IsPartial bool `json:"is_partial,omitempty"`
 }

@@ -63,7 +63,7 @@ func (c *checker) addToBounds(bounds countBounds, read *Operation, id RecordID) 
 	}
 	switch c.findProhibition(read, id) {
 	case "":
-		bounds.maximum++
+		bounds.maximum += c.computeMaxStoreCount(id.batchIndex(), read.End)
 	case RuleErasedRecord:
 		bounds.erasedCount++
 	case RuleLinkedRecord:

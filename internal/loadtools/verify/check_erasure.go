@@ -170,6 +170,9 @@ func (c *checker) groupRecordsBySubject() map[int][]RecordID {
 
 // computeMaxStoreCount returns under how many log positions a batch that was sent by instant can be stored then.
 func (c *checker) computeMaxStoreCount(batchIndex int, instant Instant) int {
+	if c.history.Batches[batchIndex].LogRecoveryCount == 0 {
+		return 1
+	}
 	attemptCount := 0
 	for _, attempt := range c.batches[batchIndex].attempts {
 		if attempt.Start <= instant && !attempt.IsReplayed {
@@ -218,8 +221,10 @@ func (c *checker) checkDropCounts() {
 		if !read.isSuccess() {
 			continue
 		}
-		minimum, maximum := 0, 0
+		minimum, maximum, lastLostBefore := 0, 0, Instant(0)
 		for _, id := range recordsBySubject[read.Subject] {
+			lostBefore := c.history.Batches[id.batchIndex()].DropsLostBefore
+			lastLostBefore = max(lastLostBefore, lostBefore)
 			var own, others removalList
 			for _, r := range c.getRemovals(id) {
 				if r.subjectIndex == read.Subject {
@@ -230,7 +235,7 @@ func (c *checker) checkDropCounts() {
 			}
 			for _, attempt := range c.batches[id.batchIndex()].attempts {
 				// A drop counts for one erasure, and a match precedes a link.
-				if attempt.isSuccess() && own.findRule(0, attempt.Start, attempt.End) != "" && !others.mayBeDroppedBy(attempt.End) && attempt.End < read.Start {
+				if attempt.isSuccess() && own.findRule(0, attempt.Start, attempt.End) != "" && !others.mayBeDroppedBy(attempt.End) && attempt.End < read.Start && attempt.Start >= lostBefore {
 					minimum++
 				}
 				if attempt.Start < read.End && (attempt.isUnknown() || own.mayBeDroppedBy(attempt.End)) {
@@ -239,7 +244,7 @@ func (c *checker) checkDropCounts() {
 			}
 		}
 		for _, earlier := range earlierReads[read.Subject] {
-			if earlier.End < read.Start {
+			if earlier.End < read.Start && earlier.Start >= lastLostBefore {
 				minimum = max(minimum, earlier.Count)
 			}
 		}

@@ -69,8 +69,10 @@ type Batch struct {
 	// Contexts is parallel to Subjects. Missing elements are zero.
 	Contexts []Context `json:"contexts,omitempty"`
 	// LogRecoveryCount is the number of log recoveries that may have lost its idempotency record.
-	// After each, one retry can store it again, which its receipts count. A Recorder leaves it 0.
+	// After each, one retry can store it again, which counts and receipts include. A Recorder leaves it 0.
 	LogRecoveryCount int `json:"log_recovery_count,omitempty"`
+	// DropsLostBefore is the end of the last recovery of a log that may have held its drop counts.
+	DropsLostBefore Instant `json:"drops_lost_before,omitempty"`
 }
 
 // Context relates a record to other records and subjects.

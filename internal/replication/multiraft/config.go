@@ -131,6 +131,8 @@ type Status struct {
 	IsLeader bool
 	// Applied is the last index for which Apply or Restore has returned.
 	Applied uint64
+	// Committed is the last index that the replica knows to be committed.
+	Committed uint64
 	// Compacted is the index of the durable snapshot, 0 for an empty replica.
 	Compacted           uint64
 	LastIndex, LastTerm uint64

@@ -39,6 +39,11 @@ func (r *replica) newDivergenceError(conflictIndex uint64) error {
 	return divergence
 }
 
+// MarkDiverged stops the replica with a DivergenceError. It is for one that no leader contacts any more.
+func (g *Group) MarkDiverged() {
+	g.postCommand(func(r *replica) { r.fail(r.newDivergenceError(r.lastIndex + 1)) })
+}
+
 // checkLeaderEntry fails if the entry of the leader at index contradicts the committed
 // log. Raft does not compare those, and would acknowledge an entry that it does not hold.
 func (r *replica) checkLeaderEntry(index, term uint64) error {

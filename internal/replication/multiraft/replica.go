@@ -287,7 +287,7 @@ func (r *replica) publishStatus() {
 		s.CaughtUp, isChanged = append([]uint64(nil), caughtUp...), true
 	}
 	s.Term, s.Leader, s.IsLeader, s.RecoveryCount = r.state.Term, basic.Lead, r.leadership != nil, r.state.RecoveryCount
-	s.Compacted, s.LastIndex, s.LastTerm, s.LogBytes = r.compactedIndex, r.lastIndex, r.lastTerm, r.logBytes
+	s.Committed, s.Compacted, s.LastIndex, s.LastTerm, s.LogBytes = r.state.Commit, r.compactedIndex, r.lastIndex, r.lastTerm, r.logBytes
 	s.Voters, s.Learners, s.MinActiveMatch = members.Voters, members.Learners, r.minActiveMatch
 	r.proposals.backlogBytes, r.proposals.backlogCount = r.backlogBytes, int(r.lastIndex-r.dispatchedIndex)
 	r.mutex.Unlock()

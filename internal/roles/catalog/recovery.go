@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -15,19 +16,20 @@ type ShardLoss struct {
 	Damage []cluster.Damage
 }
 
-// RecoverShards declares lost each shard whose nodes are all decommissioned or have no complete copy
+// RecoverShards declares lost each shard whose nodes are all decommissioned or have no part of it
 // (I8), and gives up the rows that are damaged in every copy. It leaves a shard alone while a
-// node of it may return. The delta is nil if there is no loss.
+// node that may have a copy is silent. The delta is nil if there is no loss.
 func RecoverShards(input Input) (*Delta, []ShardLoss) {
 	v, d := newInventory(&input), newDraft(input.Layout)
 	var losses []ShardLoss
 	var acceptedIDs []uint64
+	hasSilentNode := FindSilentNode(input) != nil
 	for index, window := range input.Layout.Windows {
 		for id, shard := range window.AllShards() {
 			if shard.IsLost || window.IsEmpty() {
 				continue
 			}
-			if !v.mayHaveCopy(id, shard) {
+			if !hasSilentNode && !v.mayHaveCopy(id, shard) {
 				location := shardLocation{id, index}
 				d.setNodes(location, nil, nil)
 				d.editWindow(index).IsClosed = true
@@ -51,11 +53,22 @@ func RecoverShards(input Input) (*Delta, []ShardLoss) {
 	return d.buildDelta(), losses
 }
 
+// FindSilentNode returns a storage node that is down and not attested, or nil. It keeps
+// the shards that were replaced in its absence, although the layout no longer names it.
+func FindSilentNode(input Input) *cluster.Node {
+	for _, id := range slices.Sorted(maps.Keys(input.Nodes)) {
+		if node := input.Nodes[id]; !node.Decommissioned && !node.Unusable && !node.isWorking() {
+			return node.Node
+		}
+	}
+	return nil
+}
+
 func (v inventory) mayHaveCopy(id layout.ShardID, shard *layout.Shard) bool {
 	hasDirectory := func(node cluster.NodeID) bool { return v.findSuccessor(node) != 0 }
 	isSilent := func(node cluster.NodeID) bool { return hasDirectory(node) && !v.getNode(node).isWorking() }
 	return slices.ContainsFunc(shard.Holders, hasDirectory) || slices.ContainsFunc(shard.Joining, isSilent) ||
-		slices.ContainsFunc(v.reports[id], func(report copyReport) bool { return report.IsCopied || report.IsUnlisted })
+		slices.ContainsFunc(v.reports[id], func(report copyReport) bool { return report.IsCopied || report.IsUnlisted || report.IsPartial })
 }
 
 // listUnrepairable returns the damage of shard for which a holder has consulted all other nodes of it.

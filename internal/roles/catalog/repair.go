@@ -130,7 +130,10 @@ func (r *repairer) applyReports(location shardLocation) {
 		case report.Version < version:
 		case isJoining && report.IsCopied:
 			r.promoteNode(location, report.node)
-		case !isJoining && rank < 0 && report.IsUnlisted && len(r.listIntactHolders(location.ShardID, shard)) == 0:
+		// As a holder, it repairs what the other partial copies have, and reports the rest as damage.
+		case report.IsPartial && len(shard.Holders) == 0:
+			r.promoteNode(location, report.node)
+		case !isJoining && rank < 0 && (report.IsUnlisted || report.IsPartial) && len(r.listIntactHolders(location.ShardID, shard)) == 0:
 			r.draft.setNodes(location, shard.Holders, append(slices.Clip(shard.Joining), report.node))
 		case rank == 0 && !report.IsCorrupt && report.SizeBytes != shard.SizeBytes:
 			r.draft.editShard(location).SizeBytes = report.SizeBytes

@@ -171,9 +171,13 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 		}
 		input := l.buildInput(d.base)
 		var shardLosses []catalog.ShardLoss
-		d.Layout, shardLosses = catalog.RecoverShards(l.buildLayoutInput(d.base, input))
+		layoutInput := l.buildLayoutInput(d.base, input)
+		d.Layout, shardLosses = catalog.RecoverShards(layoutInput)
 		// Shards hold records of every partition, so the request for any partition covers them.
 		plan, loss, err := placement.RecoverPartition(input, request.Partition)
+		if silent := catalog.FindSilentNode(layoutInput); silent != nil && errors.Is(err, placement.ErrNothingToRecover) {
+			err = fmt.Errorf("%w; no shard is given up while node %s (%s), which may have a copy, is down and not attested", err, silent.Name, silent.ID)
+		}
 		if err != nil && (d.Layout == nil || !errors.Is(err, placement.ErrNothingToRecover)) {
 			return err
 		}

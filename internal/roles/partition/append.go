@@ -355,6 +355,9 @@ func (r *replica) proposeBatch(l *leadership, request *AppendRequest, inspected 
 		ID: request.ID, PayloadDigest: request.PayloadDigest, ArrivalSeconds: r.getArrivalSeconds(),
 		ErasedCount: uint32(inspected.erasedCount), MalformedCount: uint32(inspected.parsed.RejectedCount), MalformedCause: inspected.parsed.RejectedCause,
 	}
+	if err := restoreAnswer(outcome, request); err != nil {
+		return nil, err
+	}
 	data, unsharedBytes := inspected.encodeEntry(request, outcome), segment.MeasureUnsharedBytes(inspected.batch.Rows)
 
 	r.mutex.Lock()

@@ -72,7 +72,7 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 	switch decoded.kind {
 	case kindBatch:
 		if decoded.isDeduplicated {
-			decoded.outcome.Partition, decoded.outcome.Offset = r.partition, offset
+			r.setPosition(&decoded.outcome, offset)
 			r.recordOutcome(decoded.outcome)
 		}
 		if decoded.isStored {
@@ -92,6 +92,13 @@ func (r *replica) applyEntry(index uint64, decoded *entry) {
 		r.state.applyUpdate(decoded.update)
 	case kindCut, kindErasure:
 		r.applyCut(index, decoded)
+	}
+}
+
+// setPosition completes the outcome of the batch at offset. One from a diverged log keeps the position of its first answer.
+func (r *replica) setPosition(outcome *idempotency.Record, offset uint64) {
+	if outcome.Offset == 0 {
+		outcome.Partition, outcome.Offset = r.partition, offset
 	}
 }
 

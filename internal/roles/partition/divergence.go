@@ -37,6 +37,10 @@ func (r *replica) isMissingOn(ctx context.Context, node cluster.NodeID, logged i
 		isMissing = isMissing && !slices.Contains(records, logged)
 		return nil
 	})
+	// node has applied everything that its history had committed before this call.
+	if status.Is(err, status.OutOfRange) {
+		return true, nil
+	}
 	return isMissing && err == nil, err
 }
 
@@ -57,11 +61,80 @@ func (r *replica) checkLastRecord(ctx context.Context, node cluster.NodeID, thro
 	if !found {
 		return err
 	}
-	isMissing, err := r.isMissingOn(ctx, node, last)
+	return r.checkRecord(ctx, node, last)
+}
+
+func (r *replica) checkRecord(ctx context.Context, node cluster.NodeID, logged idempotency.LoggedRecord) error {
+	isMissing, err := r.isMissingOn(ctx, node, logged)
 	if isMissing {
 		return multiraft.ErrDiverged
 	}
 	return err
+}
+
+// findLeader returns the leader once it has applied every committed entry.
+func (r *replica) findLeader(ctx context.Context) (leader cluster.NodeID, err error) {
+	err = r.host.Router.CallLeader(ctx, r.partition, func(ctx context.Context, node cluster.NodeID) error {
+		leader = node
+		_, err := partitionrpc.FlushMethod.Call(ctx, r.host.Transport, transport.To(node), &partitionrpc.FlushRequest{Partition: r.partition})
+		return err
+	})
+	return leader, err
+}
+
+func (r *replica) hasState(state cluster.ReplicaState) bool {
+	return slices.ContainsFunc(r.getPlacement().Log, func(member cluster.Replica) bool { return member.Epoch == r.epoch && member.State == state })
+}
+
+// runFinalComparison waits until r is released, and then compares it with the leader. No leader contacts
+// a replica that was replaced while it was down, so Raft would not notice that it has diverged.
+func (r *replica) runFinalComparison() {
+	for changed := r.host.View.MapChanged(); !r.hasState(cluster.ReplicaLeaving); changed = r.host.View.MapChanged() {
+		select {
+		case <-changed:
+		case <-r.ctx.Done():
+			return
+		}
+	}
+	for backoff := (platform.Backoff{Min: maintenancePollInterval, Max: resendRetryDelay}); r.group.Status().Failure == nil; {
+		switch err := r.compareWithLeader(); {
+		case err == nil:
+			r.isRedundant.Store(true)
+			r.host.ReportSoon()
+			return
+		case errors.Is(err, multiraft.ErrDiverged):
+			r.group.MarkDiverged()
+			return
+		case backoff.IsLastBelowMax() && r.ctx.Err() == nil:
+			r.logger.Warn("the released log replica cannot compare itself with the leader", "error", err)
+		}
+		if platform.Sleep(r.ctx, backoff.Next()) != nil {
+			return
+		}
+	}
+}
+
+// compareWithLeader is checkHistory for the leader. It writes nothing, since the disk may be full.
+func (r *replica) compareWithLeader() error {
+	raftStatus := r.group.Status()
+	if raftStatus.Applied < raftStatus.Committed {
+		return fmt.Errorf("the log is applied through index %d, expected %d", raftStatus.Applied, raftStatus.Committed)
+	}
+	r.mutex.Lock()
+	unwritten, through, isComplete := r.unwrittenRecords, r.state.Offset, r.isTableCompleteLocked()
+	r.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(r.ctx, resendTimeout)
+	defer cancel()
+	leader, err := r.findLeader(ctx)
+	switch {
+	case err != nil:
+		return err
+	case len(unwritten) > 0:
+		return r.checkRecord(ctx, leader, unwritten[len(unwritten)-1])
+	case !isComplete || r.host.database.IsDamaged():
+		return nil
+	}
+	return r.checkLastRecord(ctx, leader, through)
 }
 
 // holdsOnlyCopy reports whether r has diverged and may hold batches that no other replica has.
@@ -123,12 +196,8 @@ func (r *replica) getOffset(index uint64) uint64 {
 func (r *replica) resendBatches(divergence *multiraft.DivergenceError) error {
 	ctx, cancel := context.WithTimeout(r.ctx, resendTimeout)
 	defer cancel()
-	var leader cluster.NodeID
-	if err := r.host.Router.CallLeader(ctx, r.partition, func(ctx context.Context, node cluster.NodeID) error {
-		leader = node
-		_, err := partitionrpc.FlushMethod.Call(ctx, r.host.Transport, transport.To(node), &partitionrpc.FlushRequest{Partition: r.partition})
-		return err
-	}); err != nil {
+	leader, err := r.findLeader(ctx)
+	if err != nil {
 		return err
 	}
 	// Each finished entry is removed, so a retry continues where this attempt has failed.
@@ -141,9 +210,10 @@ func (r *replica) resendBatches(divergence *multiraft.DivergenceError) error {
 		if decoded.kind != kindBatch {
 			continue
 		}
-		decoded.outcome.Partition, decoded.outcome.Offset = r.partition, r.getOffset(logEntry.Index)
+		offset := r.getOffset(logEntry.Index)
+		r.setPosition(&decoded.outcome, offset)
 		if decoded.isDeduplicated && logEntry.Index < divergence.ConflictIndex {
-			if isMissing, err := r.isMissingOn(ctx, leader, idempotency.LoggedRecord{LogOffset: decoded.outcome.Offset, Record: decoded.outcome}); !isMissing {
+			if isMissing, err := r.isMissingOn(ctx, leader, idempotency.LoggedRecord{LogOffset: offset, Record: decoded.outcome}); !isMissing {
 				return err
 			}
 		}
@@ -181,7 +251,9 @@ func (r *replica) resendBatch(ctx context.Context, decoded *entry) error {
 	}
 	request.Partition, _ = r.host.View.Map().RouteSlot(idempotency.GetSlot(request.ID)) // A map with a partition routes every slot.
 	if decoded.isDeduplicated {
-		if _, err := Append(ctx, r.host.Router, r.host.Transport, request); !status.Is(err, status.Conflict) {
+		withAnswer := *request
+		withAnswer.resentOutcome = idempotency.AppendRecord(nil, &decoded.outcome)
+		if _, err := Append(ctx, r.host.Router, r.host.Transport, &withAnswer); !status.Is(err, status.Conflict) {
 			return err
 		}
 	}
@@ -189,6 +261,17 @@ func (r *replica) resendBatch(ctx context.Context, decoded *entry) error {
 	derivedID := sha256.Sum256(fmt.Appendf(nil, "%x %d:%d", request.ID, r.partition, decoded.outcome.Offset))
 	copy(request.ID[2:], derivedID[:])
 	_, err := Append(ctx, r.host.Router, r.host.Transport, request)
+	return err
+}
+
+// restoreAnswer gives outcome the first answer of request, if that comes from a diverged log.
+func restoreAnswer(outcome *idempotency.Record, request *AppendRequest) error {
+	if len(request.resentOutcome) == 0 {
+		return nil
+	}
+	first, _, err := idempotency.DecodeRecord(request.resentOutcome)
+	first.ArrivalSeconds = outcome.ArrivalSeconds
+	*outcome = first
 	return err
 }
 
@@ -205,10 +288,10 @@ func (h *Host) MayHaveDiverged(partition cluster.PartitionID) bool {
 		return false
 	}
 	raftStatus := r.group.Status()
-	isActive := slices.ContainsFunc(r.getPlacement().Log, func(member cluster.Replica) bool {
-		return member.Epoch == r.epoch && member.State == cluster.ReplicaActive
-	})
-	if raftStatus.Failure != nil || !isActive {
+	if raftStatus.Failure == nil && r.hasState(cluster.ReplicaLeaving) {
+		return !r.isRedundant.Load()
+	}
+	if raftStatus.Failure != nil || !r.hasState(cluster.ReplicaActive) {
 		return errors.Is(raftStatus.Failure, multiraft.ErrDiverged)
 	}
 	r.mutex.Lock()

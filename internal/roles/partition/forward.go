@@ -76,7 +76,7 @@ func (r *AppendRequest) appendSummary(dst []byte, parsed otlp.ParseResult) []byt
 	} {
 		dst = binary.AppendUvarint(dst, uint64(number))
 	}
-	return codec.AppendSized(append(dst, parsed.RejectedCause...), r.resentLinks)
+	return codec.AppendSized(codec.AppendSized(append(dst, parsed.RejectedCause...), r.resentLinks), r.resentOutcome)
 }
 
 // UnmarshalBinary decodes the output of AppendBinary, except for the rows. r aliases data.
@@ -93,7 +93,7 @@ func (r *AppendRequest) UnmarshalBinary(data []byte) error {
 		bodyBytes: int(uint32(decoder.ReadUvarint())),
 		parsed:    otlp.ParseResult{HasAnonymousRecord: decoder.ReadUvarint() != 0, RejectedCount: int(uint32(decoder.ReadUvarint()))},
 	}
-	r.forwarded.parsed.RejectedCause, r.resentLinks = string(decoder.ReadSized()), decoder.ReadSized()
+	r.forwarded.parsed.RejectedCause, r.resentLinks, r.resentOutcome = string(decoder.ReadSized()), decoder.ReadSized(), decoder.ReadSized()
 	if r.forwarded.payload = decoder.Data; decoder.Failed {
 		return errTruncatedMessage
 	}

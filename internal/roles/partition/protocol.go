@@ -34,6 +34,8 @@ type AppendRequest struct {
 	forwarded *forwardedBatch
 	// resentLinks is entry.droppedLinks of a batch that is sent again from a diverged log.
 	resentLinks []byte
+	// resentOutcome, unless empty, is the encoded idempotency record of such a batch, whose answer stays.
+	resentOutcome []byte
 }
 
 // AppendResponse is the answer to an AppendRequest. A replayed one repeats the

@@ -56,6 +56,8 @@ type replica struct {
 	// isResent is set once the leader has every batch of a replica that has diverged,
 	// and isReplaceable once runDivergenceRepair has finished too.
 	isResent, isReplaceable atomic.Bool
+	// isRedundant is set once a released replica has found that the leader has its batches.
+	isRedundant atomic.Bool
 	// appliedDurable follows state.Durable, for the Raft loop.
 	appliedDurable atomic.Uint64
 
@@ -162,6 +164,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	r.workers.Go(func() { table.RunIndexer(r.ctx) })
 	r.workers.Go(r.refillTable)
 	r.workers.Go(r.runDivergenceRepair)
+	r.workers.Go(r.runFinalComparison)
 	r.repairer = &transfer.Repairer{
 		Logger: r.logger, Transport: h.Transport, View: h.View, Kind: transfer.Spill, Partition: r.partition, Epoch: r.epoch,
 		Store: spill, GetRecoveryCount: partitionrpc.GetRecoveryCount,
@@ -274,7 +277,7 @@ func (r *replica) AddToReport(report *cluster.Report) {
 		Partition: r.partition, Epoch: r.epoch, Through: current.Offset,
 		LastTerm: raftStatus.LastTerm, LastIndex: raftStatus.LastIndex, Voters: convertIDs[cluster.Epoch](raftStatus.Voters),
 		RecoveryCount: r.recoveryCount, SpillStart: max(current.Durable, spillStatus.Start), SeedStart: seedStart, StoredBytes: spillStatus.StoredBytes,
-		NeedsPeer: !isTableUsable, UnreachableStorage: r.listUnreachableStorage(), DroppedThrough: spillStatus.Start,
+		NeedsPeer: !isTableUsable, UnreachableStorage: r.listUnreachableStorage(), DroppedThrough: spillStatus.Start, IsRedundant: r.isRedundant.Load(),
 	}
 	// The empty spill of a follower is not updated.
 	if spillStatus.Start == spillStatus.Through {

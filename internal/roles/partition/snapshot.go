@@ -26,7 +26,7 @@ func (r *replica) sendTable(selection idempotency.Selection, destination io.Writ
 		return err
 	}
 	if through < selection.Through {
-		return status.Errorf(status.Unavailable, "partition %d is applied through offset %d, not %d", r.partition, through, selection.Through)
+		return status.Errorf(status.OutOfRange, "partition %d is applied through offset %d, not %d", r.partition, through, selection.Through)
 	}
 	return r.table.Send(destination, selection)
 }

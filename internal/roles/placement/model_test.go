@@ -85,6 +85,7 @@ func (m *model) collectReports(probability float64) {
 			if condition := m.Nodes[replica.Node]; condition.Up && !condition.Unusable {
 				report := cluster.ReplicaReport{LastIndex: 1, CaughtUp: m.caughtUp[replica.Epoch]}
 				report.Destroyed = replica.State == cluster.ReplicaDestroying && m.random.Float64() < probability
+				report.IsRedundant = replica.State == cluster.ReplicaLeaving && m.random.Float64() < probability
 				if m.failed[replica.Epoch] {
 					report.Failure = "corrupt"
 				}

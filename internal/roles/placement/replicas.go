@@ -47,13 +47,29 @@ func (p *planner) advanceReplicas(partition *cluster.Partition, k kind) {
 			if (k.isLog() && isCurrent && slices.Contains(report.Synced, replica.Epoch)) || (!k.isLog() && p.Replicas[replica.Epoch].CaughtUp) {
 				p.setState(partition, k, replica.Epoch, cluster.ReplicaActive)
 			}
-		case replica.State == cluster.ReplicaLeaving && isCurrent && !slices.Contains(report.Members, replica.Epoch):
+		case replica.State == cluster.ReplicaLeaving && isCurrent && !slices.Contains(report.Members, replica.Epoch) && p.mayDestroyLog(partition, replica):
 			p.setState(partition, k, replica.Epoch, cluster.ReplicaDestroying)
 		}
 	}
 	p.removeReplicas(partition, k, func(replica cluster.Replica) bool {
 		return replica.State == cluster.ReplicaDestroying && p.Replicas[replica.Epoch].Destroyed
 	})
+}
+
+// mustKeepDivergedLog reports whether replica is a diverged log with the only copy of batches. Only
+// a drain discards one. It goes after the storage replica of its node, which it holds back.
+func (p *planner) mustKeepDivergedLog(partition *cluster.Partition, replica cluster.Replica) bool {
+	isOnSameNode := func(storage cluster.Replica) bool { return storage.Node == replica.Node && isMember(storage) }
+	return p.Replicas[replica.Epoch].HoldsOnlyCopy && (!p.Nodes[replica.Node].Draining || slices.ContainsFunc(partition.Storage, isOnSameNode))
+}
+
+// mayDestroyLog reports whether the released replica has compared itself with its leader, or never will. After
+// an undetected rollback of another replica, it may have acknowledged batches that the leader lacks.
+func (p *planner) mayDestroyLog(partition *cluster.Partition, replica cluster.Replica) bool {
+	// A replica that a full disk keeps from opening has no report.
+	condition := p.Nodes[replica.Node]
+	isAbandoned := condition.Draining && condition.Up && !p.isReported(replica)
+	return p.Replicas[replica.Epoch].IsRedundant || isAbandoned || p.isFailed(replica) && !p.mustKeepDivergedLog(partition, replica)
 }
 
 // repairReplicas releases the replicas that others have replaced, and registers
@@ -96,9 +112,7 @@ func (p *planner) releaseReplica(pool *pool, partition *cluster.Partition) {
 		if !isMember(replica) || (p.isRetained(replica) && pool.surplus[partition.ID].Epoch != replica.Epoch) {
 			continue
 		}
-		// Only a drain discards a diverged log. It goes after the storage replica of its node, which it holds back.
-		isOnSameNode := func(storage cluster.Replica) bool { return storage.Node == replica.Node && isMember(storage) }
-		if p.Replicas[replica.Epoch].HoldsOnlyCopy && (!p.Nodes[replica.Node].Draining || slices.ContainsFunc(partition.Storage, isOnSameNode)) {
+		if p.mustKeepDivergedLog(partition, replica) {
 			continue
 		}
 		others := filter(replicas, func(other cluster.Replica) bool { return other.Epoch != replica.Epoch && p.isRetained(other) })

@@ -81,7 +81,7 @@ type heldShard struct {
 	peerWaitStart time.Time
 	mergesLocally bool
 	salvagers     map[store.Range]*transfer.Salvager
-	// isNeededElsewhere is set if a holder lacks a part of this unlisted copy.
+	// isNeededElsewhere is set if a holder may lack a part of this unlisted copy.
 	isNeededElsewhere bool
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 )
@@ -21,12 +22,9 @@ func (h *Host) releaseShard(ctx context.Context, held *heldShard, assigned assig
 	}
 	for _, holder := range assigned.placement.Holders {
 		other, err := h.describeCopy(ctx, holder, held.id)
-		if err != nil {
-			return err
-		}
-		held.isNeededElsewhere = !other.hasIntact(getRounds(segments))
-		if held.isNeededElsewhere {
-			return errNotReady
+		// A holder that does not answer may be lost, and a recovery must then know of this copy.
+		if held.isNeededElsewhere = err != nil || !other.hasIntact(getRounds(segments)); held.isNeededElsewhere {
+			return cmp.Or(err, errNotReady)
 		}
 	}
 	return h.removeShard(ctx, held)

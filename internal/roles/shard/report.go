@@ -64,6 +64,7 @@ func (h *Host) updateReportLocked(held *heldShard, sizeBytes int64, corrupt []st
 		IsCopied:   planned.role == roleJoining && len(corrupt) == 0,
 		IsCorrupt:  planned.role == roleHolder && len(corrupt) > 0,
 		IsUnlisted: planned.role == roleUnlisted && len(corrupt) == 0 && held.isNeededElsewhere,
+		IsPartial:  planned.role != roleHolder && len(corrupt) > 0 && sizeBytes > 0 && held.retryDelay > 0,
 	}
 	for _, rounds := range corrupt {
 		if salvager := held.salvagers[rounds]; salvager != nil {
@@ -74,7 +75,7 @@ func (h *Host) updateReportLocked(held *heldShard, sizeBytes int64, corrupt []st
 	}
 	isFinal := planned.role == roleHolder && planned.window.IsClosed && planned.kind == jobNone && planned.placement.Holders[0] == h.config.View.LocalID()
 	hasOtherSize := isFinal && max(sizeBytes-planned.placement.SizeBytes, planned.placement.SizeBytes-sizeBytes) > sizeBytes/16
-	if !report.IsCopied && !report.IsCorrupt && !report.IsUnlisted && !hasOtherSize {
+	if !report.IsCopied && !report.IsCorrupt && !report.IsUnlisted && !report.IsPartial && !hasOtherSize {
 		return
 	}
 	h.reports[held.id] = report

@@ -3,10 +3,13 @@ package store
 import (
 	"container/list"
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/stores/segment"
 )
 
 // descriptorCache bounds the open descriptors of the segments of a node, so that their number
@@ -20,6 +23,9 @@ type descriptorCache struct {
 	// open holds the committed files that have a descriptor.
 	open list.List
 }
+
+// errFileMissing is the error of a segment that was deleted while it had no descriptor.
+var errFileMissing = fmt.Errorf("%w: its file is missing", segment.ErrCorrupt)
 
 // cachedFile is a file that is opened again when it is used after the cache has closed it.
 // It has no file position, so it supports neither Read nor Write.
@@ -78,7 +84,9 @@ func (f *cachedFile) acquire() (vfs.File, error) {
 		return file, nil
 	}
 	opened, err := f.cache.filesystem.OpenReadWrite(f.path, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, errFileMissing
+	} else if err != nil {
 		return nil, err
 	}
 	f.mutex.Lock()

@@ -44,6 +44,9 @@ type entry struct {
 	stampClass
 	sizeBytes int64
 
+	// isMissing is set once the file could not be opened again.
+	isMissing bool
+
 	pinCount              int
 	verifiedAt, retiredAt time.Time
 	// queued is the element of verificationProgress.queue, while the segment is intact and in a chain.
@@ -167,7 +170,7 @@ func (s *Set) checkReadError(e *entry, err error) error {
 	}
 	var isNew bool
 	s.update(func() {
-		isNew = !e.isCorrupt
+		isNew, e.isMissing = !e.isCorrupt, e.isMissing || errors.Is(err, errFileMissing)
 		s.reclassifyLocked(e, func() { e.isCorrupt = true })
 		if isNew {
 			s.verification.isUnsaved, s.damagedNames[e.chain.name] = true, struct{}{}

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
@@ -16,6 +17,8 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/stores/segment"
 )
+
+const tombstoneRefillTimeout = time.Minute
 
 // OpenSet opens or creates the set of shards in directory.
 func (m *Manager) OpenSet(directory string, options SetOptions) (*Set, error) {
@@ -120,6 +123,10 @@ func (s *Set) loadState() error {
 	}
 	// This consumer has acknowledged each link entry that has expired, and sweeps restore the rest of the stamps.
 	if s.lastID > 0 {
+		// A tombstone set that is lost too knows that sequence only after its refill. Without it, a repair replaces the segments.
+		ctx, cancel := context.WithTimeout(s.ctx, tombstoneRefillTimeout)
+		defer cancel()
+		_, _ = s.manager.tombstones.WaitFor(ctx, s.floor.Sequence)
 		s.state.LastID, s.state.Stamp.Sequence = s.lastID, s.manager.tombstones.View().ExpiredLinkSequence()
 	}
 	return nil

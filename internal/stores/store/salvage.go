@@ -20,12 +20,12 @@ const maxDamageReportBytes = 64 << 20
 var ErrLossRefused = errors.New("the copies do not hold all rows between them")
 
 // pinOverlapping pins the entries that overlap offsets, and returns the highest of their stamps.
-// It omits those that fail checkLinksApplied.
+// It omits those that are missing or fail checkLinksApplied.
 func (c *Chain) pinOverlapping(offsets Range) (entries []*entry, highest watermark.Stamp) {
 	c.set.mutex.Lock()
 	defer c.set.mutex.Unlock()
 	expired := c.set.manager.tombstones.View().ExpiredLinkSequence()
-	entries = slices.DeleteFunc(slices.Clone(c.listOverlappingLocked(offsets)), func(e *entry) bool { return e.file != nil && e.stamp.Sequence < expired })
+	entries = slices.DeleteFunc(slices.Clone(c.listOverlappingLocked(offsets)), func(e *entry) bool { return e.isMissing || e.file != nil && e.stamp.Sequence < expired })
 	pinLocked(entries)
 	for _, e := range entries {
 		highest = highest.Max(e.stamp)

@@ -1,0 +1,27 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func TestSegmentDeletedWithoutADescriptorIsCorrupt(t *testing.T) {
+	runWithStore(t, Config{MaxOpenFileCount: 2}, Options{DefersMerges: true}, func(t *testing.T, f *fixture) {
+		f.append(8, 1)
+		settle()
+		require.NoError(t, f.fs.Remove(listSegmentPaths(t, f.fs)[0]))
+		snapshot := f.Snapshot()
+		_, err := scanAllSignals(snapshot, Selection{}, f.ledger.set.View())
+		snapshot.Release()
+		lost := Range{Through: 1}
+		if corrupt := f.Status().Corrupt; err == nil || !slices.Equal(corrupt, []Range{lost}) {
+			t.Fatalf("the scan returns %v and Corrupt = %v, expected an error and %v", err, corrupt, lost)
+		}
+		require.NoError(t, f.Salvage(t.Context(), lost, nil, func(SalvageResult) bool { return true }))
+		if corrupt := f.Status().Corrupt; len(corrupt) > 0 {
+			t.Fatalf("Corrupt = %v after the salvage, expected none", corrupt)
+		}
+	})
+}
