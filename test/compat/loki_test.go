@@ -54,7 +54,7 @@ func (f *fixture) sendLogs(t *testing.T) {
 func (f *fixture) testLoki(t *testing.T) {
 	const rangePath, instantPath = "/loki/api/v1/query_range", "/loki/api/v1/query"
 	f.expectJSON(t, buildPath(instantPath, "query", "vector(1)+vector(1)", "time", "4000000000"), `[{"metric": {}, "value": [4000000000, "2"]}]`, "data", "result")
-	f.expectJSON(t, "/loki/api/v1/labels", `["detected_level", "erased_key", "k8s_pod_name", "retry_count", "service_name", "user_id"]`, "data")
+	f.expectJSON(t, "/loki/api/v1/labels", `["detected_level", "erased_key", "k8s_pod_name", "retry_count", "service_name", "severity_text", "trace_id", "user_id"]`, "data")
 	f.expectJSON(t, buildPath("/loki/api/v1/label/detected_level/values", "query", `{service_name="pricing"}`), `["error", "info"]`, "data")
 	f.expectJSON(t, buildPath("/loki/api/v1/label/service_name/values", "start", f.formatTime(59), "end", f.formatTime(102)), `["dispatch", "pricing"]`, "data")
 	f.expectJSON(t, buildPath("/loki/api/v1/series", "match[]", `{service_name="pricing"}`), `[{"k8s_pod_name": "pricing-0", "service_name": "pricing"}]`, "data")

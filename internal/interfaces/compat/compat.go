@@ -82,12 +82,9 @@ func (b Backend) Handle(mux *api.Mux, pattern string, formatError func(*status.E
 	})
 }
 
-// BoundListing gives selection, unless it has a start time, one that is
+// BoundListing gives selection, whose request has no start time, one that is
 // ListingWindow before the newest record of its signal that is not in the future.
 func (r *Request) BoundListing(ctx context.Context, selection *query.Query) error {
-	if selection.StartTime != 0 {
-		return nil
-	}
 	past := query.Query{Signal: selection.Signal, EndTime: uint64(r.Now.UnixNano())}
 	if selection.EndTime != 0 {
 		past.EndTime = min(past.EndTime, selection.EndTime)

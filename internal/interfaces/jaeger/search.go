@@ -105,22 +105,28 @@ func parseSearch(r *compat.Request, names searchParameters) (query.Query, error)
 		addFieldFilter("duration_ms", query.LessOrEqual, formatMilliseconds(maxDuration))
 	}
 	for _, tag := range tags {
-		switch key, value := tag[0], tag[1]; {
-		case key == tagError && value == "true":
-			addFieldFilter("status", query.Equal, "error")
-		case key == tagError && value == "false":
-			addFieldFilter("status", query.NotEqual, "error")
-		case key == tagStatusCode:
-			addFieldFilter("status", query.Equal, value)
-		case key == tagSpanKind:
-			addFieldFilter("kind", query.Equal, value)
-		default:
-			// On a subject key, the engine uses the subject index.
-			tagKey := query.Key{Name: key, AttributesOnly: true, IncludesNested: true, FallbackPath: pathsByTag[key]}
-			selection.Filters = append(selection.Filters, query.Filter{Key: tagKey, Operator: query.Equal, Value: value})
-		}
+		selection.Filters = append(selection.Filters, newTagFilter(tag[0], tag[1]))
 	}
 	return selection, nil
+}
+
+// newTagFilter returns the filter for the spans that display key with value, as a tag, a process tag or a log field.
+func newTagFilter(key, value string) query.Filter {
+	// On a subject key, the engine uses the subject index. That of services knows only the first source.
+	tagKey := query.Key{Name: key, AttributesOnly: true, IncludesNested: true, FallbackPath: pathsByTag[key], MatchesAnySource: key != "service.name"}
+	attribute := query.Filter{Key: tagKey, Operator: query.Equal, Value: value}
+	field := query.Filter{Key: query.Key{Name: "status"}, Operator: query.Equal, Value: strings.ToLower(value), CompareText: true}
+	switch {
+	case key == tagError && value == "true":
+		field.Value = "error"
+	case key == tagError && value == "false":
+		field.Operator, field.Value = query.NotEqual, "error"
+	case key == tagSpanKind:
+		field.Key.Name = "kind"
+	case key != tagStatusCode:
+		return attribute
+	}
+	return query.Filter{Alternatives: [][]query.Filter{{field}, {attribute}}}
 }
 
 // parseTags returns the keys and values of the JSON objects in the parameter

@@ -35,6 +35,9 @@ const (
 // displacedSuffix renames a record attribute whose label has another source.
 const displacedSuffix = "_extracted"
 
+// displacingLabels displace a record attribute whatever the resource holds.
+var displacingLabels = []string{labelService, labelLevel, labelSeverityText, labelTraceID, labelSpanID}
+
 // maxSelectorCount bounds the parameters match[] of one request.
 const maxSelectorCount = 16
 
@@ -64,7 +67,7 @@ func getKey(label string) query.Key {
 func getDisplacedKey(key query.Key, displaced string) query.Key {
 	extended, resourceKey := key, compat.GetLabelKey(displaced)
 	extended.FallbackPath, resourceKey.ResourceOnly = "attributes."+displaced, true
-	if slices.Contains([]string{labelService, labelLevel, labelSeverityText, labelTraceID, labelSpanID}, displaced) {
+	if slices.Contains(displacingLabels, displaced) {
 		return extended
 	}
 	return query.NewComputedKey(query.FunctionFirst, "", key, query.NewComputedKey(query.FunctionLast, "", resourceKey, extended))
@@ -194,7 +197,9 @@ func parseListing(ctx context.Context, r *compat.Request, selector string) (quer
 		end = start + int64(time.Second)
 	}
 	selection := newSelection(r, parsed.conditions, start, end)
-	err = r.BoundListing(ctx, &selection)
+	if r.Form.Get("start") == "" && selection.StartTime == 0 {
+		err = r.BoundListing(ctx, &selection)
+	}
 	return selection, err
 }
 
@@ -209,15 +214,48 @@ func handleLabelNames(ctx context.Context, r *compat.Request) (any, error) {
 	}
 	// For the context of a line, Grafana lists the labels of one instant and filters by each
 	// that the line has. Structured metadata would hide the other lines of its stream.
-	listedKeys := keys.ResourceKeys
-	if start, end, _ := parseTimeRange(r, 0); start != end && len(keys.ResourceKeys)+len(keys.RecordKeys) > 0 {
-		listedKeys = slices.Concat(listedKeys, keys.RecordKeys, []string{labelLevel})
-	}
 	names := compat.StringSet{}
-	for _, key := range listedKeys {
+	for _, key := range keys.ResourceKeys {
 		names.Add(string(record.AppendLabelName(nil, []byte(key))))
 	}
-	return names.ListSorted(), nil
+	if start, end, _ := parseTimeRange(r, 0); start == end {
+		return names.ListSorted(), nil
+	}
+	streamLabels, candidates := names.ListSorted(), compat.StringSet{}
+	for _, name := range slices.Concat(displacingLabels, []string{labelEventName, labelScopeName, labelScopeVersion}) {
+		candidates.Add(name)
+	}
+	for _, key := range keys.RecordKeys {
+		name := string(record.AppendLabelName(nil, []byte(key)))
+		if _, isStreamLabel := slices.BinarySearch(streamLabels, name); isStreamLabel || slices.Contains(displacingLabels, name) {
+			candidates.Add(name + displacedSuffix)
+		}
+		names.Add(name)
+	}
+	err = addPresentLabels(ctx, r, selection, candidates.ListSorted(), names)
+	return names.ListSorted(), err
+}
+
+// addPresentLabels adds to names each of candidates that a record of selection has.
+func addPresentLabels(ctx context.Context, r *compat.Request, selection query.Query, candidates []string, names compat.StringSet) error {
+	for chunk := range slices.Chunk(candidates, query.MaxGroupKeyCount) {
+		var keys []query.Key
+		for _, label := range chunk {
+			keys = append(keys, query.NewComputedKey(query.FunctionPresence, "", getKey(label)))
+		}
+		groups, err := r.ListGroups(ctx, selection, keys...)
+		if err != nil {
+			return err
+		}
+		for _, group := range groups {
+			for index, value := range group.Values {
+				if value.Text != "" {
+					names.Add(chunk[index])
+				}
+			}
+		}
+	}
+	return nil
 }
 
 func handleLabelValues(ctx context.Context, r *compat.Request) (any, error) {

@@ -271,14 +271,17 @@ func (p *parser) parseRegex() string {
 }
 
 func (p *parser) parseNumber() float64 {
-	sign := 1.0
 	if p.accept("-") {
-		sign = -1
+		return -p.parseMagnitude()
 	}
+	return p.parseMagnitude()
+}
+
+func (p *parser) parseMagnitude() float64 {
 	value, err := strconv.ParseFloat(p.current.text, 64)
 	if p.current.kind == tokenNumber && (err != nil || math.IsInf(value, 0)) {
 		p.fail("byte literals are not supported: expected a number or a duration")
 	}
 	p.expectKind(tokenNumber, "a number or, after = and !=, a string")
-	return sign * value
+	return value
 }

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/torvik/tombline/internal/interfaces/compat"
 	"github.com/torvik/tombline/internal/roles/query"
@@ -123,18 +124,32 @@ func (p *parser) parseLabelCondition() condition {
 		"=": query.Equal, "==": query.Equal, "!=": query.NotEqual, "=~": query.Regex, "!~": query.NotRegex,
 		">": query.Greater, ">=": query.GreaterOrEqual, "<": query.Less, "<=": query.LessOrEqual,
 	}[symbol]
-	duration, isDuration := compat.ParseDuration(p.current.text)
-	_, numberErr := strconv.ParseFloat(p.current.text, 64)
 	switch {
 	case symbol == "=~" || symbol == "!~":
 		filter.value = "^(?s:" + p.parseRegex() + ")$"
 	case p.current.kind == tokenString && (symbol == "=" || symbol == "!="):
 		filter.value = p.advance().text
-	case p.current.kind == tokenNumber && isDuration && numberErr != nil:
-		p.advance()
-		filter.value, filter.isNumber, filter.isDuration = strconv.FormatFloat(duration.Seconds(), 'f', -1, 64), true, true
 	default:
-		filter.value, filter.isNumber = strconv.FormatFloat(p.parseNumber(), 'f', -1, 64), true
+		filter.isNumber = true
+		filter.value, filter.isDuration = p.parseNumericOperand()
 	}
 	return filter
+}
+
+// parseNumericOperand returns a number, or a duration in seconds, as decimal text.
+func (p *parser) parseNumericOperand() (text string, isDuration bool) {
+	if p.accept("-") {
+		text = "-"
+	}
+	literal := p.current.text
+	duration, isDuration := compat.ParseDuration(literal)
+	if _, err := strconv.ParseFloat(literal, 64); p.current.kind == tokenNumber && isDuration && err != nil {
+		p.advance()
+		return text + strconv.FormatFloat(duration.Seconds(), 'f', -1, 64), true
+	}
+	// A double would round a long integer, which the engine compares exactly.
+	if value := p.parseMagnitude(); strings.Trim(literal, "0123456789") != "" {
+		literal = strconv.FormatFloat(value, 'f', -1, 64)
+	}
+	return text + literal, false
 }

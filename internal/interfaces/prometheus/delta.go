@@ -62,6 +62,15 @@ func rewriteForDeltas(expression parser.Expr, isMixed bool) parser.Expr {
 	return expression
 }
 
+// setTemporalityLabel returns vector with value as its temporalityLabel. An empty value removes that label.
+func setTemporalityLabel(vector parser.Expr, value string) parser.Expr {
+	arguments := parser.Expressions{vector}
+	for _, text := range [...]string{temporalityLabel, value, "", ""} {
+		arguments = append(arguments, &parser.StringLiteral{Val: text})
+	}
+	return &parser.Call{Func: parser.Functions["label_replace"], Args: arguments}
+}
+
 func rewriteCall(call *parser.Call, matrix *parser.MatrixSelector, isMixed bool) parser.Expr {
 	buildCall := func(function, temporality string) parser.Expr {
 		vector := *matrix.VectorSelector.(*parser.VectorSelector)
@@ -80,7 +89,9 @@ func rewriteCall(call *parser.Call, matrix *parser.MatrixSelector, isMixed bool)
 			deltas = &parser.BinaryExpr{Op: parser.DIV, LHS: deltas, RHS: &parser.NumberLiteral{Val: matrix.Range.Seconds()}}
 		}
 		if isMixed {
-			deltas = &parser.BinaryExpr{Op: parser.LOR, LHS: buildCall(function, selectCumulative), RHS: deltas}
+			// "or" would drop a delta series with the labels of a cumulative one. Like this, they collide as two cumulative series do.
+			union := &parser.BinaryExpr{Op: parser.LOR, LHS: buildCall(function, selectCumulative), RHS: setTemporalityLabel(deltas, selectDelta)}
+			deltas = setTemporalityLabel(union, "")
 		}
 		return &parser.ParenExpr{Expr: deltas}
 	}

@@ -29,6 +29,9 @@ func parseListingRange(ctx context.Context, r *compat.Request) (query.Query, err
 		return query.Query{}, err
 	}
 	selection := newSelection(start/1e6, end/1e6)
+	if r.Form.Get("start") != "" {
+		return selection, nil
+	}
 	err := r.BoundListing(ctx, &selection)
 	return selection, err
 }

@@ -31,7 +31,7 @@ func buildFilters(view *tombstone.View, matchers []*labels.Matcher, isTargetInfo
 		pattern := joinPatterns(values, regexp.QuoteMeta)
 		switch label := matcher.Name; {
 		// A filter travels as JSON, which carries only UTF-8.
-		case len(values) == 0 || !utf8.ValidString(pattern+label):
+		case len(values) == 0 || !utf8.ValidString(pattern+label) || slices.ContainsFunc(values, hasOwnText):
 		case label == "" || len(label) > query.MaxValueBytes || len(filters)+2 > query.MaxFilterCount:
 		case label == model.MetricNameLabel:
 			if !isTargetInfo {

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/otlptranslator"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/torvik/tombline/internal/interfaces/compat"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
 )
@@ -93,7 +92,7 @@ func setAttributes(builder *labels.Builder, keyValueList []byte) {
 	type attribute struct{ label, key, value string }
 	attributes := make([]attribute, 0, 16)
 	record.ForEachAttribute(keyValueList, func(key []byte, value record.Value) bool {
-		attributes = append(attributes, attribute{translateKey(string(key)), string(key), compat.FormatValue(value)})
+		attributes = append(attributes, attribute{translateKey(string(key)), string(key), formatLabelValue(value)})
 		return true
 	})
 	slices.SortStableFunc(attributes, func(first, second attribute) int {
@@ -120,13 +119,13 @@ func translateResource(resource []byte) target {
 	attributes := record.ResourceAttributes(resource)
 	var result target
 	if name, found := record.FindAttribute(attributes, keyServiceName); found {
-		result.job = compat.FormatValue(name)
+		result.job = formatLabelValue(name)
 		if namespace, found := record.FindAttribute(attributes, keyServiceNamespace); found {
-			result.job = compat.FormatValue(namespace) + "/" + result.job
+			result.job = formatLabelValue(namespace) + "/" + result.job
 		}
 	}
 	instance, _ := record.FindAttribute(attributes, keyServiceInstance)
-	result.instance = compat.FormatValue(instance)
+	result.instance = formatLabelValue(instance)
 	builder := labels.NewBuilder(labels.EmptyLabels())
 	setAttributes(builder, attributes)
 	result.setIdentity(builder)

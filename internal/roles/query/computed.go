@@ -26,6 +26,8 @@ const (
 	FunctionFirst Function = "first"
 	// FunctionLast is the last of Operands if all are present.
 	FunctionLast Function = "last"
+	// FunctionPresence is "true" if its operand is present.
+	FunctionPresence Function = "presence"
 	// FunctionSeconds converts the duration in its operand, such as 1.5ms, to seconds.
 	FunctionSeconds Function = "seconds"
 )
@@ -48,7 +50,7 @@ func newComputedAccessor(signal record.Signal, key Key) accessor {
 		computed.operands = append(computed.operands, newAccessor(signal, operand))
 	}
 	computed.field = &field{columns: segment.ColumnBody, appendText: key.Computation.appendFromLine}
-	if function := key.Computation.Function; slices.Contains([]Function{FunctionFirst, FunctionLast, FunctionSeconds}, function) {
+	if function := key.Computation.Function; slices.Contains([]Function{FunctionFirst, FunctionLast, FunctionPresence, FunctionSeconds}, function) {
 		computed.field = &field{appendText: func(dst []byte, row *record.Row) []byte {
 			return combineOperands(dst, row, function, computed.operands)
 		}}
@@ -64,6 +66,9 @@ func combineOperands(dst []byte, row *record.Row, function Function, operands []
 		if isPresent := len(dst) > start; isPresent == (function == FunctionFirst) {
 			break
 		}
+	}
+	if function == FunctionPresence && len(dst) > start {
+		dst = strconv.AppendBool(dst[:start], true)
 	}
 	if function == FunctionSeconds {
 		duration, err := time.ParseDuration(string(dst[start:]))

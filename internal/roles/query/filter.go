@@ -283,6 +283,9 @@ func (c *condition) testResource(resource []byte, scratch *[]byte) resourceResul
 	if c.selectsService() {
 		return resourceResult{isMatch: bytes.Equal(record.ServiceName(resource), c.text)}
 	}
+	if c.key.MatchesAnySource {
+		return c.testResourceSources(resource, scratch)
+	}
 	value, found := c.findResourceAttribute(resource)
 	result := resourceResult{isMatch: c.testValue(value, found, scratch), needsFallback: !found && c.hasFallback()}
 	if !found && c.searchesNested && c.path == nil {
@@ -358,14 +361,18 @@ func (e *evaluator) testCondition(index int, row *record.Row) bool {
 			return isMatch
 		}
 	}
-	if value, found := condition.findAttribute(row); found {
+	if condition.key.MatchesAnySource {
+		if condition.testRecordSources(row, &e.scratch) {
+			return true
+		}
+	} else if value, found := condition.findAttribute(row); found {
 		return condition.testValue(value, true, &e.scratch)
 	}
 	result, isKnown := e.memos[index].find(row.Resource)
 	if !isKnown {
 		*result = condition.testResource(row.Resource, &e.scratch)
 	}
-	if result.needsFallback {
+	if result.needsFallback && !condition.key.MatchesAnySource {
 		resource := row.Resource
 		if result.needsOnlyNested {
 			resource = nil

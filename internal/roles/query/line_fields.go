@@ -26,11 +26,12 @@ func ForEachJSONField(line string, visit func(name []byte, value string) bool) b
 	if !strings.HasPrefix(strings.TrimLeft(line, " \t\r\n"), "{") {
 		return false
 	}
-	iterator, isDone := jsonlite.Iterate(line), false
+	iterator, isDone, isValid := jsonlite.Iterate(line), false, true
 	var visitObject func(prefix []byte)
 	visitObject = func(prefix []byte) {
 		for key, err := range iterator.Object {
-			if err != nil {
+			// The next token clears the error of the iterator.
+			if isValid = isValid && err == nil && iterator.Err() == nil; !isValid {
 				return
 			}
 			switch name := appendFieldName(prefix, key); iterator.Kind() {
@@ -40,11 +41,12 @@ func ForEachJSONField(line string, visit func(name []byte, value string) bool) b
 					visitObject(name)
 				}
 			default:
-				if value, err := iterator.Value(); err == nil {
+				value, err := iterator.Value()
+				if isValid = err == nil; isValid {
 					isDone = !visit(name, value.String())
 				}
 			}
-			if isDone {
+			if isDone || !isValid {
 				return
 			}
 		}
@@ -52,7 +54,7 @@ func ForEachJSONField(line string, visit func(name []byte, value string) bool) b
 	if iterator.Next() {
 		visitObject(make([]byte, 0, 64))
 	}
-	return iterator.Err() == nil
+	return isValid && iterator.Err() == nil
 }
 
 // ForEachLogfmtField is ForEachJSONField for the pairs key=value and key="value" of line.

@@ -121,6 +121,13 @@ func (c *valueCollector) searchMessage(message *wire.Message, data []byte, path 
 	record.ForEachKeyValue(message, data, func(keyValue []byte) { c.searchKeyValue(keyValue, path) })
 }
 
+// searchOtherLists searches the attribute lists of row other than its own and that of its resource.
+func (c *valueCollector) searchOtherLists(row *record.Row, path string) {
+	c.searchMessage(row.RestMessage(), row.Rest, path)
+	c.searchValue(row.Body, path)
+	c.searchMessage(row.Signal.Envelope().ScopeGroup, row.Scope, path)
+}
+
 // searchFlatRecord collects the values at path. It reads the JSON that an answer has, so
 // that a filter and the display cannot disagree. scratch is a reusable buffer.
 func (c *valueCollector) searchFlatRecord(row *record.Row, path *flatPath, scratch *[]byte) {
@@ -174,9 +181,7 @@ func (a *accessor) findFallback(row *record.Row, resource []byte, scratch *[]byt
 		collector.searchFlatRecord(row, a.path, scratch)
 	}
 	if collector.valueCount == 0 && a.searchesNested {
-		collector.searchMessage(row.RestMessage(), row.Rest, name)
-		collector.searchValue(row.Body, name)
-		collector.searchMessage(row.Signal.Envelope().ScopeGroup, row.Scope, name)
+		collector.searchOtherLists(row, name)
 	}
 	return collector.getValue()
 }

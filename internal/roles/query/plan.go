@@ -211,7 +211,7 @@ func (p *program) requireNestedKey(key *accessor) {
 	p.selection.NeedsFallback = func(resource []byte) bool {
 		return slices.ContainsFunc(p.nestedKeys, func(key *accessor) bool {
 			_, found := key.findResourceAttribute(resource)
-			return !found
+			return !found || key.key.MatchesAnySource
 		})
 	}
 }

@@ -84,6 +84,8 @@ type Key struct {
 	IsLogLabel bool `json:"is_log_label,omitempty"`
 	// FallbackPath, unless empty, is the path in the flat record to read if there is no such attribute.
 	FallbackPath string `json:"fallback_path,omitempty"`
+	// MatchesAnySource makes a filter pass if any value of the key does, not only that of its first source.
+	MatchesAnySource bool `json:"matches_any_source,omitempty"`
 	// ResourceOnly skips the fields and the record attributes. Such a key is
 	// never a subject key.
 	ResourceOnly bool `json:"resource_only,omitempty"`
