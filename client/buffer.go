@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -34,7 +35,10 @@ var bufferSignals = []Signal{SignalTraces, SignalLogs, SignalMetrics}
 // ErrBufferFull is returned by Buffer.Append at BufferConfig.MaxBytes.
 var ErrBufferFull = errors.New("sender buffer is full")
 
-var errCorruptBatchFile = errors.New("batch file is corrupt")
+var (
+	errCorruptBatchFile    = errors.New("batch file is corrupt")
+	errUnreadableBatchFile = errors.New("batch file is unreadable")
+)
 
 // BufferConfig configures a Buffer.
 type BufferConfig struct {
@@ -161,39 +165,45 @@ type DrainResult struct {
 	DeliveredCount int
 	// RejectedCount batches can never be accepted: see IsRejected.
 	RejectedCount int
-	// CorruptCount files failed their checksum and were not sent.
+	// CorruptCount files were missing or failed their checksum, and were not sent.
 	CorruptCount int
 }
 
 // Drain passes the batches to deliver, oldest first, until none is left. It
 // deletes a batch when deliver returns nil or an error for which IsRejected
-// holds. Any other error ends Drain and keeps the batch. After a crash a batch
+// holds. Any other error ends Drain and keeps the batch. A file that cannot be read
+// is kept too, and Drain returns its error after the others. After a crash a batch
 // can be delivered again, with the same ID.
 func (b *Buffer) Drain(ctx context.Context, deliver func(context.Context, Batch) error) (result DrainResult, err error) {
 	if err := b.drainSemaphore.Acquire(ctx); err != nil {
 		return result, err
 	}
 	defer b.drainSemaphore.Release()
-	for err == nil && b.Len() > 0 {
-		err = b.drainOldest(ctx, deliver, &result)
+	var readErr error
+	for keptCount := 0; err == nil && b.Len() > keptCount; {
+		if err = b.drainFile(ctx, keptCount, deliver, &result); errors.Is(err, errUnreadableBatchFile) {
+			keptCount, readErr, err = keptCount+1, cmp.Or(readErr, err), nil
+		}
 	}
+	err = errors.Join(err, readErr)
 	if result != (DrainResult{}) {
 		err = errors.Join(err, platform.SyncDirectory(b.fs, b.directory))
 	}
 	return result, err
 }
 
-func (b *Buffer) drainOldest(ctx context.Context, deliver func(context.Context, Batch) error, result *DrainResult) error {
+// drainFile delivers and removes the file at index.
+func (b *Buffer) drainFile(ctx context.Context, index int, deliver func(context.Context, Batch) error, result *DrainResult) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	b.mutex.Lock()
-	file := b.files[0]
+	file := b.files[index]
 	b.mutex.Unlock()
 	path := b.getPath(file.sequence)
 	data, err := platform.ReadFile(b.fs, path)
-	if err != nil {
-		return err
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w: %w", errUnreadableBatchFile, err)
 	}
 	batch, err := decodeBatchFile(data)
 	if err == nil {
@@ -209,11 +219,12 @@ func (b *Buffer) drainOldest(ctx context.Context, deliver func(context.Context, 
 	default:
 		return fmt.Errorf("deliver %s: %w", path, err)
 	}
-	if err := b.fs.Remove(path); err != nil {
+	if err := b.fs.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	copy(b.files[1:], b.files[:index])
 	b.files = b.files[1:]
 	b.sizeBytes -= file.sizeBytes
 	return nil

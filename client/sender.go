@@ -119,7 +119,8 @@ type SenderConfig struct {
 	// Headers are added to each ingest request, as metadata with gRPC. They
 	// cannot replace the ingest ID, the content type or the encoding of a batch.
 	Headers map[string]string
-	// AttemptTimeout bounds one request. The default is 10 s.
+	// AttemptTimeout bounds one request. The default is 10 s. While requests are slow
+	// or time out, a batch gets up to one more second for each 8 KiB.
 	AttemptTimeout time.Duration
 	Backoff        Backoff
 }
@@ -130,7 +131,8 @@ type Sender struct {
 	client *Client
 	router *router
 	// grpc is nil with OTLP/HTTP.
-	grpc *grpcExporter
+	grpc    *grpcExporter
+	timeout attemptTimeout
 }
 
 // NewSender returns a Sender for config. It opens no connection.
@@ -139,7 +141,7 @@ func NewSender(config SenderConfig) (*Sender, error) {
 		config.URLs = []string{DefaultURL}
 	}
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
-	sender := &Sender{config: config}
+	sender := &Sender{config: config, timeout: attemptTimeout{base: config.AttemptTimeout}}
 	var err error
 	if sender.client, err = New(Config{URL: config.URLs[0], Token: config.Token, CAFile: config.CAFile, HTTPClient: config.HTTPClient}); err != nil {
 		return nil, err
@@ -188,7 +190,7 @@ func (s *Sender) Send(ctx context.Context, batch Batch) (Ack, error) {
 	}
 	var ack Ack
 	var target *endpoint
-	attemptCount := 0
+	attemptCount, hasTimedOut := 0, false
 	var ticket gateTicket
 	if partition := s.router.findPartition(batch.ID); partition != nil {
 		ticket.gate = &partition.gate
@@ -201,12 +203,17 @@ func (s *Sender) Send(ctx context.Context, batch Batch) (Ack, error) {
 		}
 		attemptCount++
 		target = s.router.pickEndpoint(batch.ID, target)
-		attemptContext, cancel := context.WithTimeout(ctx, s.config.AttemptTimeout)
+		startedAt, timeout := time.Now(), s.timeout.get(len(batch.Body))
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		if s.grpc != nil {
 			ack, err = s.grpc.export(attemptContext, target.address, batch, s.config.OmitIngestID)
 		} else {
-			ack, err = s.exportHTTP(attemptContext, target.address, batch)
+			ack, err = s.exportHTTP(attemptContext, target.address, batch, hasTimedOut)
+		}
+		duration := time.Since(startedAt)
+		if hasTimedOut = err != nil && duration >= timeout; hasTimedOut || err == nil {
+			s.timeout.recordAttempt(len(batch.Body), duration)
 		}
 		if ctx.Err() == nil {
 			s.router.reportResult(target, err)
@@ -222,7 +229,8 @@ func (s *Sender) Send(ctx context.Context, batch Batch) (Ack, error) {
 // whereas Send accepts the success of any OTLP server.
 func (s *Sender) Deliver(ctx context.Context, batch Batch) error {
 	ack, err := s.Send(ctx, batch)
-	if err == nil && ack.Position == "" {
+	// An empty request without an ID has no position.
+	if err == nil && ack.Position == "" && (len(batch.Body) > 0 || !s.config.OmitIngestID) {
 		return &APIError{StatusCode: http.StatusOK, Message: "the response has no " + positionHeader + " header: it is not from a node, or a proxy has removed the header"}
 	}
 	return err
@@ -232,7 +240,9 @@ func (s *Sender) Deliver(ctx context.Context, batch Batch) error {
 // the background.
 func (s *Sender) RefreshRouting(ctx context.Context) error { return s.router.refresh(ctx) }
 
-func (s *Sender) exportHTTP(ctx context.Context, baseURL string, batch Batch) (Ack, error) {
+// exportHTTP makes one attempt. If isLastOnConnection, later ones use another connection:
+// HTTP/2 keeps one whose requests time out.
+func (s *Sender) exportHTTP(ctx context.Context, baseURL string, batch Batch, isLastOnConnection bool) (Ack, error) {
 	path := cmp.Or(s.config.Paths[batch.Signal], "/v1/"+string(batch.Signal))
 	request, err := s.client.withBaseURL(baseURL).NewRequest(ctx, http.MethodPost, path, bytes.NewReader(batch.Body))
 	if err != nil {
@@ -240,7 +250,7 @@ func (s *Sender) exportHTTP(ctx context.Context, baseURL string, batch Batch) (A
 	}
 	// net/http silently resends a request that has an Idempotency-Key and a
 	// GetBody. Without GetBody, Ack.AttemptCount bounds the number of arrivals.
-	request.GetBody = nil
+	request.GetBody, request.Close = nil, isLastOnConnection
 	for name, value := range s.config.Headers {
 		request.Header.Set(name, value)
 	}

@@ -48,7 +48,13 @@ type grpcExporter struct {
 	dialOptions []grpc.DialOption
 	metadata    metadata.MD
 	mutex       sync.Mutex
-	connections map[string]*grpc.ClientConn
+	connections map[string]*grpcConnection
+}
+
+// grpcConnection is closed by its last call once it has left grpcExporter.connections.
+type grpcConnection struct {
+	*grpc.ClientConn
+	callCount int
 }
 
 func newGRPCExporter(config SenderConfig, usesTLS bool) (*grpcExporter, error) {
@@ -64,7 +70,7 @@ func newGRPCExporter(config SenderConfig, usesTLS bool) (*grpcExporter, error) {
 	reconnectBackoff.MaxDelay = endpointCooldown
 	exporter := &grpcExporter{
 		metadata:    metadata.New(config.Headers),
-		connections: map[string]*grpc.ClientConn{},
+		connections: map[string]*grpcConnection{},
 		dialOptions: []grpc.DialOption{
 			grpc.WithTransportCredentials(transportCredentials),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: config.AttemptTimeout}),
@@ -82,18 +88,32 @@ func newGRPCExporter(config SenderConfig, usesTLS bool) (*grpcExporter, error) {
 	return exporter, nil
 }
 
-func (e *grpcExporter) getConnection(address string) (*grpc.ClientConn, error) {
+// acquireConnection returns the connection to address. The caller must release it.
+func (e *grpcExporter) acquireConnection(address string) (*grpcConnection, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if connection := e.connections[address]; connection != nil {
+		connection.callCount++
 		return connection, nil
 	}
 	connection, err := grpc.NewClient("passthrough:///"+address, e.dialOptions...)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", address, err)
 	}
-	e.connections[address] = connection
-	return connection, nil
+	e.connections[address] = &grpcConnection{ClientConn: connection, callCount: 1}
+	return e.connections[address], nil
+}
+
+// releaseConnection ends a call. After a timeout later calls get a new connection, which a load balancer may give another node.
+func (e *grpcExporter) releaseConnection(address string, connection *grpcConnection, hasTimedOut bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if hasTimedOut && e.connections[address] == connection {
+		delete(e.connections, address)
+	}
+	if connection.callCount--; connection.callCount == 0 && e.connections[address] != connection {
+		_ = connection.Close() // It fails only for a closed connection.
+	}
 }
 
 func (e *grpcExporter) close() (err error) {
@@ -107,7 +127,7 @@ func (e *grpcExporter) close() (err error) {
 }
 
 func (e *grpcExporter) export(ctx context.Context, address string, batch Batch, omitsID bool) (Ack, error) {
-	connection, err := e.getConnection(address)
+	connection, err := e.acquireConnection(address)
 	if err != nil {
 		return Ack{}, err
 	}
@@ -116,7 +136,8 @@ func (e *grpcExporter) export(ctx context.Context, address string, batch Batch, 
 	}
 	var body []byte
 	var header, trailer metadata.MD
-	if err := connection.Invoke(ctx, grpcMethods[batch.Signal], &batch.Body, &body, grpc.Header(&header), grpc.Trailer(&trailer)); err != nil {
+	err = connection.Invoke(ctx, grpcMethods[batch.Signal], &batch.Body, &body, grpc.Header(&header), grpc.Trailer(&trailer))
+	if e.releaseConnection(address, connection, status.Code(err) == codes.DeadlineExceeded); err != nil {
 		return Ack{}, attributeRejection(convertGRPCError(err), strings.Join(trailer.Get(rejectedHeader), ""))
 	}
 	return newAck(strings.Join(header.Get(positionHeader), ""), strings.Join(header.Get(replayedHeader), ""), body), nil
