@@ -83,8 +83,8 @@ func (i injector) rollBackOneRuleChange() {
 	})
 }
 
-// rollBackWithoutWitnesses restores a copy that is copyAge old. The entry of the series is the old leader.
-func (i injector) rollBackWithoutWitnesses(copyAge time.Duration) (series *batchSeries, startLeader func()) {
+// rollBackWithoutWitnesses restores a copy that lacks batchCount batches, copyAge after the last. The entry of the series is the old leader.
+func (i injector) rollBackWithoutWitnesses(batchCount int, copyAge time.Duration) (series *batchSeries, startLeader func()) {
 	i.sleep(8 * time.Second)
 	leader := i.findMachine(i.waitUntilRepaired().Partitions[0].Leader)
 	series = &batchSeries{injector: i, entry: leader}
@@ -97,7 +97,7 @@ func (i injector) rollBackWithoutWitnesses(copyAge time.Duration) (series *batch
 	i.sleep(3 * time.Second)
 	startControllers := cutPower(i.listMachinesWithRole(cluster.RoleController))
 	startLeader = i.rollBackOneWrite(i.listMachinesWithRole(cluster.RoleCollector), leader, func() {
-		series.sendNewBatches(3)
+		series.sendNewBatches(batchCount)
 		i.sleep(copyAge)
 	})
 	startControllers()
@@ -107,7 +107,7 @@ func (i injector) rollBackWithoutWitnesses(copyAge time.Duration) (series *batch
 
 // repairDivergedLog starts the old leader leaderDelay after its followers.
 func (i injector) repairDivergedLog(leaderDelay time.Duration) {
-	series, startLeader := i.rollBackWithoutWitnesses(300 * time.Millisecond)
+	series, startLeader := i.rollBackWithoutWitnesses(3, 300 * time.Millisecond)
 	i.sleep(leaderDelay)
 	startLeader()
 	series.checkResent()
@@ -115,7 +115,7 @@ func (i injector) repairDivergedLog(leaderDelay time.Duration) {
 
 // repairReplacedLog starts the old leader after another collector has taken its place.
 func (i injector) repairReplacedLog() {
-	series, startLeader := i.rollBackWithoutWitnesses(300 * time.Millisecond)
+	series, startLeader := i.rollBackWithoutWitnesses(3, 300 * time.Millisecond)
 	i.addMachine([]cluster.Role{cluster.RoleCollector})
 	i.waitForCluster("the replacement", func(current *client.Cluster) bool {
 		active := listLogNodes(current, "active")
@@ -133,7 +133,7 @@ func (b *batchSeries) checkResent() {
 }
 
 func (i injector) keepDivergedSpill() {
-	series, startLeader := i.rollBackWithoutWitnesses(24 * time.Second)
+	series, startLeader := i.rollBackWithoutWitnesses(3, 24 * time.Second)
 	i.sleep(5 * time.Second)
 	startLeader()
 	i.addSpareFor(series.entry)

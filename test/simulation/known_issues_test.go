@@ -1,0 +1,134 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/assembly/config"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/testsupport/require"
+	"github.com/torvik/tombline/internal/testsupport/simdisk"
+)
+
+// knownIssuePrefix starts the name of the total with which a scenario shows its known issue.
+const knownIssuePrefix = "known issue: "
+
+// expectKnownIssue ends the test of a scenario that shows an open bug. The interleaving of a seed varies, so it may not show.
+func expectKnownIssue(t *testing.T, scenarioName string, totals map[string]int) {
+	for name := range totals {
+		if violation, found := strings.CutPrefix(name, knownIssuePrefix); found {
+			require.ExpectIntermittentFailure(t, scenarioName, errors.New(violation))
+		}
+	}
+}
+
+// expectCount is requireCount for a count that a known issue makes wrong.
+func (i injector) expectCount(request client.CountRequest, expected int) {
+	i.retryUntilSuccess("the count", func(ctx context.Context, c *client.Client) error {
+		response, err := c.Count(ctx, request)
+		if err == nil && int(response.Count) != expected {
+			i.addToTotal(fmt.Sprintf("%scount is %d, expected %d", knownIssuePrefix, response.Count, expected), 1)
+		}
+		return err
+	})
+}
+
+func newSeriesCount() (request client.CountRequest) {
+	request.Signal, request.Filters = "logs", []client.Filter{{Key: "name", Op: "eq", Value: seriesEventName}}
+	return request
+}
+
+// retryAfterLogRecovery destroys the two logs with the idempotency record of a batch that storage has.
+func (i injector) retryAfterLogRecovery() {
+	description := i.waitUntilRepaired()
+	collectors, series := i.listMachinesWithRole(cluster.RoleCollector), &batchSeries{injector: i, entry: i.listMachines()[0]}
+	startSurvivor := collectors[0].holdDown(stopKill)
+	series.sendNewBatches(1)
+	i.sleep(6 * time.Second)
+	restorePower, removedDisks := i.removeDisks(collectors[1:])
+	startSurvivor()
+	restorePower()
+	i.attestDisks(description, collectors[1:], removedDisks)
+	i.recoverPartitions(2)
+	series.sendBatch(0)
+	i.sleep(6 * time.Second)
+	i.expectCount(newSeriesCount(), 1)
+}
+
+// loseBothLogsOfABatch destroys the two disks that have acknowledged a batch, while the third log is a standby.
+func (i injector) loseBothLogsOfABatch() {
+	i.sleep(8 * time.Second)
+	description := i.waitUntilRepaired()
+	(&batchSeries{injector: i, entry: i.listMachines()[0]}).sendNewBatches(1)
+	holders := slices.DeleteFunc(i.listMachinesWithRole(cluster.RoleCollector), func(m *machine) bool {
+		return !slices.ContainsFunc(i.disks.ListDurableFiles(m.disk)[0], func(file simdisk.DurableFile) bool { return bytes.Contains(file.Data, []byte(seriesEventName)) })
+	})
+	if len(holders) < 2 {
+		i.failf("%d disks hold the acknowledged batch, expected at least 2", len(holders))
+		return
+	}
+	i.replaceDisks(description, holders[:2])
+	i.recoverPartitions(2)
+	i.sleep(6 * time.Second)
+	i.expectCount(newSeriesCount(), 1)
+}
+
+// eraseWithoutLinkShards removes every copy of the link between a record and the later one that names its subject.
+func (i injector) eraseWithoutLinkShards() {
+	i.waitUntilRepaired()
+	i.sendLinkedRecord()
+	i.sleep(8 * time.Second)
+	i.sendNamingRecord()
+	i.sleep(15 * time.Second)
+	holders := i.listMachinesWithRole(cluster.RoleStorage)
+	restorePower := cutPower(holders)
+	for _, holder := range holders {
+		i.removeFiles(holder, datadir.Shards+"/*.links.*")
+	}
+	restorePower()
+	i.sleep(10 * time.Second)
+	i.recoverPartitions(len(holders))
+	erasure := ruleChange{injector: i}.fileErasure(linkedSubject)
+	i.retryUntilSuccess("the erasure", func(ctx context.Context, c *client.Client) error {
+		current, err := c.GetErasure(ctx, erasure)
+		if err == nil && current.State != client.ErasureCompleted {
+			_, err = i.recoverPartition(ctx, c, 0)
+			return errors.Join(errors.New(current.Reason), err)
+		}
+		return err
+	})
+	i.expectCount(client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}}, 0)
+	i.recoveredAt = time.Now()
+}
+
+// rollBackNewestBatch stops the leader before it has stored that its last batch is committed.
+func (i injector) rollBackNewestBatch() {
+	_, startLeader := i.rollBackWithoutWitnesses(1, 0)
+	i.sleep(5 * time.Second)
+	startLeader()
+	i.sleep(15 * time.Second)
+	i.expectCount(newSeriesCount(), 1)
+}
+
+func init() {
+	configure := func(c *config.Config) {
+		configureShortWindows(c)
+		c.Partitions, c.Window, c.StandbyRate = 1, time.Hour, 1
+	}
+	for name, run := range map[string]func(injector){
+		"known-issue-retry-after-log-recovery": injector.retryAfterLogRecovery,
+		"known-issue-both-logs-of-a-batch":     injector.loseBothLogsOfABatch,
+		"known-issue-lost-link-shards":         injector.eraseWithoutLinkShards,
+	} {
+		scenarios[name] = scenario{configure: configure, hasDedicatedControllers: true, hasDedicatedCollectors: true, run: run}
+	}
+	scenarios["known-issue-rollback-of-the-newest-batch"] = scenario{configure: configureOnePartition, hasTwoStorageNodes: true, run: injector.rollBackNewestBatch}
+}
