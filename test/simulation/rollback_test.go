@@ -107,7 +107,7 @@ func (i injector) rollBackWithoutWitnesses(batchCount int, copyAge time.Duration
 
 // repairDivergedLog starts the old leader leaderDelay after its followers.
 func (i injector) repairDivergedLog(leaderDelay time.Duration) {
-	series, startLeader := i.rollBackWithoutWitnesses(3, 300 * time.Millisecond)
+	series, startLeader := i.rollBackWithoutWitnesses(3, 300*time.Millisecond)
 	i.sleep(leaderDelay)
 	startLeader()
 	series.checkResent()
@@ -115,7 +115,7 @@ func (i injector) repairDivergedLog(leaderDelay time.Duration) {
 
 // repairReplacedLog starts the old leader after another collector has taken its place.
 func (i injector) repairReplacedLog() {
-	series, startLeader := i.rollBackWithoutWitnesses(3, 300 * time.Millisecond)
+	series, startLeader := i.rollBackWithoutWitnesses(3, 300*time.Millisecond)
 	i.addMachine([]cluster.Role{cluster.RoleCollector})
 	i.waitForCluster("the replacement", func(current *client.Cluster) bool {
 		active := listLogNodes(current, "active")
@@ -133,7 +133,7 @@ func (b *batchSeries) checkResent() {
 }
 
 func (i injector) keepDivergedSpill() {
-	series, startLeader := i.rollBackWithoutWitnesses(3, 24 * time.Second)
+	series, startLeader := i.rollBackWithoutWitnesses(3, 24*time.Second)
 	i.sleep(5 * time.Second)
 	startLeader()
 	i.addSpareFor(series.entry)

@@ -205,7 +205,8 @@ func TestLostNodeIsRepairedAndCleansUpOnReturn(t *testing.T) {
 			c.t.Fatalf("cluster = %+v, expected n4 to be known as down and not repaired yet", state)
 		}
 		c.waitUntil("n4 is repaired", func(state *client.Cluster) bool {
-			return slices.Equal(listReplicaStates(state, id), []string{"destroying"})
+			// A released log waits until it has compared itself with the leader.
+			return slices.Equal(listReplicaStates(state, id), []string{"destroying", "leaving"})
 		})
 		c.startNode("n4", disk)
 		c.waitUntil("n4 takes replicas again", func(state *client.Cluster) bool {

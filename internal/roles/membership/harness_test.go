@@ -215,6 +215,7 @@ func (c *testCluster) buildReport(agent *membership.Agent) cluster.Report {
 			if replica.Node == agent.LocalID() {
 				report.Replicas = append(report.Replicas, cluster.ReplicaReport{
 					Partition: partition.ID, Epoch: replica.Epoch, Through: 100, LastIndex: 100, CaughtUp: true, Destroyed: replica.State == cluster.ReplicaDestroying,
+					IsRedundant: replica.State == cluster.ReplicaLeaving,
 				})
 			}
 			if _, isRunning := c.running.Load(replica.Node); !isRunning || (replica.State != cluster.ReplicaJoining && replica.State != cluster.ReplicaActive) {
