@@ -1,12 +1,14 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/roles/catalog"
 )
@@ -109,6 +111,9 @@ func (l *leadership) adoptMap(ctx context.Context, from cluster.NodeID, request 
 		if d.base.needsAdoption(from, request.Credential) {
 			d.mergeMap(&request.Map)
 			d.adoptLayout(request.Layout)
+			if d.adoptsLoss() {
+				d.Header.LossAdoptedAt = l.env.Now().UTC()
+			}
 		}
 		return checkCredential(d.base, request.Credential)
 	})
@@ -132,6 +137,31 @@ func (d *draft) adoptLayout(offered *catalog.Delta) {
 			d.Layout, d.Header.Adoption.MustSkipLayoutNumbers = offered, true
 		}
 	}
+}
+
+// adoptsLoss reports whether the map or the layout of d shows a loss that those of d.base lack.
+func (d *draft) adoptsLoss() bool {
+	for _, adopted := range d.Partitions {
+		known := cmp.Or(d.base.clusterMap.FindPartition(adopted.ID), new(cluster.Partition))
+		if adopted.LogRecoveryCount != known.LogRecoveryCount || adopted.GetLastLostOffset() != known.GetLastLostOffset() || !slices.Equal(adopted.AcceptedDamage, known.AcceptedDamage) {
+			return true
+		}
+	}
+	if d.Layout == nil {
+		return false
+	}
+	adopted, _ := d.base.layout.Apply(d.Layout) // adoptLayout has checked it.
+	for _, window := range adopted.Windows {
+		for id, shard := range window.AllShards() {
+			if id.Kind != layout.LinkShard || !shard.IsLost {
+				continue
+			}
+			if known := d.base.layout.FindShard(id); known == nil || !known.IsLost {
+				return true
+			}
+		}
+	}
+	return !slices.Equal(adopted.AcceptedDamage, d.base.layout.AcceptedDamage)
 }
 
 // mergeMap adds to d what is new in offered. It may modify offered.

@@ -45,6 +45,8 @@ type header struct {
 	// MayBeRolledBack is set by a controller that leads before it has joined, and so may run on an older disk. It
 	// lasts until every node has reported its ledger sequence, or the ledger has skipped those that a node may have.
 	MayBeRolledBack bool `json:"may_be_rolled_back,omitempty"`
+	// LossAdoptedAt is when a map or layout last showed a recovery of a partition whose report only lost controllers had.
+	LossAdoptedAt time.Time `json:"loss_adopted_at,omitzero"`
 }
 
 func (h *header) checkFormat() error {
@@ -197,12 +199,19 @@ func listRecoveries(reader control.Reader) ([]recoveryRecord, error) {
 
 // FindLastLinkLoss returns the time of the last recovery that may have lost link rows, or the zero time.
 func FindLastLinkLoss(reader control.Reader) (lostAt time.Time, err error) {
+	current, err := readValue[header](reader, headerKey)
+	if err != nil {
+		return lostAt, err
+	}
 	recoveries, err := listRecoveries(reader)
 	for _, recovery := range recoveries {
 		hasLostShard := slices.ContainsFunc(recovery.WindowLosses, func(loss client.WindowLoss) bool { return loss.LinksLost })
 		if hasLostShard || recovery.LostThrough != nil || recovery.MayBeLostAfter != nil || len(recovery.DamagedRanges) > 0 {
 			lostAt = recovery.Time
 		}
+	}
+	if current.LossAdoptedAt.After(lostAt) {
+		lostAt = current.LossAdoptedAt
 	}
 	return lostAt, err
 }

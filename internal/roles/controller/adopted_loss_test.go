@@ -1,0 +1,22 @@
+package controller
+
+import (
+	"testing"
+
+	"github.com/torvik/tombline/internal/base/cluster"
+)
+
+func TestAdoptionNoticesARecoveryOfLostControllers(t *testing.T) {
+	for _, lostThrough := range []uint64{0, 50} {
+		recovered, lost, _ := newRecoveredState(t)
+		lost = commitDraft(t, lost, func(d *draft) {
+			d.Partitions = []cluster.Partition{lost.clusterMap.Partitions[0]}
+			d.Partitions[0].LostThrough = lostThrough
+		})
+		commitDraft(t, recovered, func(d *draft) {
+			if d.mergeMap(lost.clusterMap); d.adoptsLoss() != (lostThrough > 0) {
+				t.Errorf("adoptsLoss() = %t with LostThrough %d", d.adoptsLoss(), lostThrough)
+			}
+		})
+	}
+}
