@@ -34,6 +34,8 @@ type heldExport struct {
 	format    string
 	// matcherVersion is that of the matcher that chose the owners of the rows.
 	matcherVersion int
+	// readSequence is the sequence through which the scan masks every row. It is set before the first part exists.
+	readSequence uint64
 
 	// ctx ends when the export is stopped; every use of its files then ends too.
 	ctx  context.Context
@@ -69,6 +71,8 @@ type manifest struct {
 	Parts                  []version     `json:"parts"`
 	// MatcherVersion is absent before version 3.
 	MatcherVersion int `json:"matcher_version,omitempty"`
+	// ReadSequence is absent in the manifest of an earlier release.
+	ReadSequence uint64 `json:"read_sequence,omitempty"`
 }
 
 func encodeManifest(content *manifest) ([]byte, error) {
@@ -108,6 +112,7 @@ func (m *Manager) loadExport(id string) (*heldExport, error) {
 	e := m.newHeldExport(id, content.Signal, content.Format)
 	close(e.written)
 	e.isPublished, e.withdrawnRevisionCount, e.matcherVersion = true, content.WithdrawnRevisionCount, content.MatcherVersion
+	e.readSequence = content.ReadSequence
 	isListed := map[string]bool{manifestName: true}
 	for _, v := range content.Parts {
 		e.parts = append(e.parts, newPart(v))
@@ -153,7 +158,7 @@ func (e *heldExport) writeManifest(ctx context.Context, publish bool) error {
 	defer e.manifestLock.Release()
 	e.mutex.Lock()
 	isNeeded := e.isPublished || publish
-	content := &manifest{Signal: e.signal, Format: e.format, WithdrawnRevisionCount: e.withdrawnRevisionCount, MatcherVersion: e.matcherVersion}
+	content := &manifest{Signal: e.signal, Format: e.format, WithdrawnRevisionCount: e.withdrawnRevisionCount, MatcherVersion: e.matcherVersion, ReadSequence: e.readSequence}
 	for _, p := range e.parts {
 		if p.RowCount > 0 {
 			content.Parts = append(content.Parts, p.version)

@@ -61,9 +61,9 @@ func (e *heldExport) getOutputPath(v *version) string {
 	return e.manager.env.FS.PathJoin(e.directory, v.ID+client.GetFileSuffix(e.format))
 }
 
-// removeErasedRows removes the rows and exemplars that view erases, in the array of rows.
-func removeErasedRows(rows []record.Row, view *tombstone.View) (kept []record.Row, isChanged bool, err error) {
-	sequences, isChanged, err := view.CheckRows(nil, rows)
+// removeErasedRows removes the rows of e and the exemplars that view erases, in the array of rows.
+func (e *heldExport) removeErasedRows(rows []record.Row, view *tombstone.View) (kept []record.Row, isChanged bool, err error) {
+	sequences, isChanged, err := view.SkipCheckedLinks(e.readSequence).CheckRows(nil, rows)
 	if err != nil || !isChanged {
 		return rows, false, err
 	}
@@ -115,7 +115,7 @@ func (e *heldExport) examineLocked(ctx context.Context, p *part, view *tombstone
 			if view.Matcher().FillSubjects(batch); filter != nil {
 				filter.addRows(view, batch.Rows)
 			}
-			_, isChanged, err := removeErasedRows(batch.Rows, view)
+			_, isChanged, err := e.removeErasedRows(batch.Rows, view)
 			if isChanged {
 				return errErasedRow
 			}
@@ -175,9 +175,9 @@ func (e *heldExport) filterSourceLocked(ctx context.Context, p *part, view *tomb
 		}
 		view.Matcher().FillSubjects(batch)
 		unfiltered = append(unfiltered[:0], batch.Rows...)
-		kept, isChanged, err := removeErasedRows(batch.Rows, view)
+		kept, isChanged, err := e.removeErasedRows(batch.Rows, view)
 		for index := 0; isChanged && err == nil && len(p.Downloads) > 0 && index < len(unfiltered); index++ {
-			err = view.ForEachErasure(&unfiltered[index], func(sequence uint64) { sequences[sequence] = struct{}{} })
+			err = view.SkipCheckedLinks(e.readSequence).ForEachErasure(&unfiltered[index], func(sequence uint64) { sequences[sequence] = struct{}{} })
 		}
 		if err != nil || len(kept) == 0 || write == nil {
 			return err

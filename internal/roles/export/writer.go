@@ -43,8 +43,6 @@ type writer struct {
 	export  *heldExport
 	request *Request
 	buckets []bucket
-	// readSequence is the sequence through which the scan masks every row.
-	readSequence uint64
 	// filterRowCount is the number of rows that the filter of a new part is sized for.
 	filterRowCount int64
 	batchCount     atomic.Uint64
@@ -68,7 +66,8 @@ func (e *heldExport) write(request *Request, view *tombstone.View, input scanInp
 	if err := platform.CreateDirectory(e.manager.env.FS, e.directory); err != nil {
 		return err
 	}
-	w := &writer{export: e, request: request, readSequence: view.Stamp().Sequence, filterRowCount: int64(request.RowsPerPart)}
+	e.readSequence = view.Stamp().Sequence
+	w := &writer{export: e, request: request, filterRowCount: int64(request.RowsPerPart)}
 	bucketCount := unknownBucketCount
 	// The count only sizes the parts, so an export does not fail with it.
 	countContext, cancel := context.WithTimeout(e.ctx, countTimeout)
@@ -264,8 +263,8 @@ func (w *writer) appendBlock(ctx context.Context, b *bucket) (int64, error) {
 	if b.pendingRules != view.Stamp().Rules {
 		view.Matcher().FillSubjects(&b.pending)
 	}
-	rows, _, err := removeErasedRows(b.pending.Rows, view)
-	if err == nil && e.signal != record.Metrics && view.ExpiredLinkSequence() > w.readSequence {
+	rows, _, err := e.removeErasedRows(b.pending.Rows, view)
+	if err == nil && e.signal != record.Metrics && view.ExpiredLinkSequence() > e.readSequence {
 		err = errLinksExpired
 	}
 	if err != nil || len(rows) == 0 {

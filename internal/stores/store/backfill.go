@@ -154,7 +154,7 @@ func (s *Set) patchEntries(ctx context.Context, entries []*entry, changes []rule
 				return err
 			}
 			scrubs[index] = &fileScrub{
-				entry: e, erased: s.trackRemovals(view, extendErasurePredicate(view, erased, changes[index]), e.chain.findAttempt(e.offsets)),
+				entry: e, erased: s.trackRemovals(s.limitView(view, e.offsets), extendErasurePredicate(view, erased, changes[index]), e.chain.findAttempt(e.offsets)),
 				stamp: watermark.Stamp{Sequence: view.Stamp().Sequence, Rules: changes[index].rules}, storesStamp: true,
 			}
 		}

@@ -65,7 +65,7 @@ func (c *Chain) addBuilder(ctx context.Context, writer *segment.Writer, builder 
 	if stamp.Rules < view.Stamp().Rules {
 		return c.addReindexedRows(ctx, writer, view, offsets, builder.ForEachRow, builder.Pace)
 	}
-	erased, err := c.set.newRemovalPredicate(view, stamp.Sequence, c.findAttempt(offsets))
+	erased, err := c.set.newRemovalPredicate(c.set.limitView(view, offsets), stamp.Sequence, c.findAttempt(offsets))
 	if err != nil {
 		return err
 	}
@@ -84,6 +84,7 @@ func (s *Set) waitForStamp(ctx context.Context, stamp watermark.Stamp) (*tombsto
 // addReindexedRows writes the rows of forEachRow that are in offsets and that view
 // does not erase, with their subjects under the rules of view. pace is segment.Builder.Pace.
 func (c *Chain) addReindexedRows(ctx context.Context, writer *segment.Writer, view *tombstone.View, offsets Range, forEachRow func(func(*record.Row) error) error, pace func()) error {
+	view = c.set.limitView(view, offsets)
 	builder, attempt, offsets := segment.NewBuilder(), c.findAttempt(offsets), c.getRowOffsets(offsets)
 	builder.Pace = pace
 	rows, rowCount := make([]record.Row, 1), 0

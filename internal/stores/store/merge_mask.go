@@ -36,6 +36,8 @@ type mergeMask struct {
 	file   *maskedFile
 	writer *segment.Writer
 	pages  []writtenPage
+	// offsets is that of the output.
+	offsets Range
 	// erased, unless nil, matches the tombstones after inputStamp through sequence.
 	erased     *segment.Predicate
 	inputStamp watermark.Stamp
@@ -49,7 +51,7 @@ type mergeMask struct {
 func (s *Set) encodeMaskedDraft(ctx context.Context, d *draft, operation string, metadata segment.Metadata, addRows func(*segment.Writer) error) error {
 	return s.writeDraft(d, operation, func(output *draftOutput) error {
 		file := &maskedFile{File: output.file, blocks: map[int64]*[maskBlockBytes]byte{}}
-		mask := &mergeMask{set: s, draft: d, file: file, inputStamp: metadata.Stamp, sequence: metadata.Stamp.Sequence}
+		mask := &mergeMask{set: s, draft: d, file: file, offsets: metadata.Offsets, inputStamp: metadata.Stamp, sequence: metadata.Stamp.Sequence}
 		if operation == operationMerge && s.partition == nil {
 			mask.scheduler.manager = s.manager
 		}
@@ -111,7 +113,7 @@ func (m *mergeMask) followTombstones() error {
 		return nil
 	}
 	defer func() { m.nextMaskTime = time.Now().Add(maskInterval) }()
-	erased, err := s.newRemovalPredicate(view, m.inputStamp.Sequence, 0)
+	erased, err := s.newRemovalPredicate(s.limitView(view, m.offsets), m.inputStamp.Sequence, 0)
 	if err != nil || erased.Candidates != segment.ListedSubjects {
 		return err
 	}

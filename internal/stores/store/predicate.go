@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/stores/tombstone"
@@ -19,6 +20,14 @@ func checkErased(view *tombstone.View, row *record.Row) (bool, error) {
 func findErasure(view *tombstone.View, row *record.Row) (uint64, error) {
 	view.Matcher().SetSubjects(row)
 	return view.CheckRow(row)
+}
+
+// limitView returns view for the rows of a file of s with offsets, which are rounds unless s is a Store.
+func (s *Set) limitView(view *tombstone.View, offsets Range) *tombstone.View {
+	if s.partition != nil {
+		return view
+	}
+	return view.LimitToRounds(layout.Round(offsets.After), layout.Round(offsets.Through))
 }
 
 func hasErasedSubject(view *tombstone.View, subjects []record.SubjectDigest) (bool, error) {
@@ -59,7 +68,9 @@ func (s *erasureScope) getEntryPredicate(e *entry) *segment.Predicate {
 	case int64(e.file.Header().Signals[record.Links-1].RowCount) == e.file.Header().RowCount():
 		return s.getPredicate(&noTraces)
 	}
-	return s.getPredicate(s.list.selectTraces(e.offsets))
+	limited, view := *s.getPredicate(s.list.selectTraces(e.offsets)), e.chain.set.limitView(s.view, e.offsets)
+	limited.Confirm = func(row *record.Row) (bool, error) { return checkErased(view, row) }
+	return &limited
 }
 
 func (s *erasureScope) getPredicate(traces *hashList) *segment.Predicate {

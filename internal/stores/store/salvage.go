@@ -148,7 +148,7 @@ func (c *Chain) Salvage(ctx context.Context, corrupt Range, sources []OpenStream
 	defer c.set.finishDraft(d)
 	// Sweeps of damaged continue meanwhile, so view may lack a tombstone that they have applied.
 	isErased := func(row *record.Row) (bool, error) {
-		return c.set.checkRemoval(c.set.manager.tombstones.View(), row, 0)
+		return c.set.checkRemoval(c.set.limitView(c.set.manager.tombstones.View(), corrupt), row, 0)
 	}
 	err = c.set.encodeMaskedDraft(ctx, d, operationSalvage, metadata, func(writer *segment.Writer) error {
 		return c.addReindexedRows(ctx, writer, view, corrupt, func(visit func(*record.Row) error) (err error) {

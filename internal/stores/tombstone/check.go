@@ -99,7 +99,7 @@ func (v *View) checkLinks(row *record.Row, links []Link) (uint64, error) {
 		}
 	}
 	for index := range links {
-		if !links[index].IsShared {
+		if v.scope.isErasedBy(&links[index]) {
 			markers = link.AddOwner(markers, link.NewPendingMarker(links[index].Owner.Key, links[index].Erasure))
 		}
 	}
@@ -145,7 +145,7 @@ func (v *View) ForEachErasure(row *record.Row, visit func(sequence uint64)) (err
 			}
 		}
 		for _, found := range links {
-			if !found.IsShared && !v.Matcher().PreventsLink(named, found.Owner.Key) {
+			if v.scope.isErasedBy(&found) && !v.Matcher().PreventsLink(named, found.Owner.Key) {
 				visit(found.Erasure)
 			}
 		}

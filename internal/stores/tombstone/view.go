@@ -26,6 +26,8 @@ type View struct {
 	checkpoints []checkpoint
 	// recent is a suffix of the ledger that ends at stamp.
 	recent Delta
+	// scope selects the link tombstones that apply to spans and log records.
+	scope linkScope
 }
 
 // Stamp returns the sequence of v and that of its newest rule change.
