@@ -160,6 +160,13 @@ type Layout struct {
 	Salvages []Salvage `json:"salvages,omitempty"`
 	// AcceptedDamage lists the IDs of the ShardReport.Damage whose loss an operator has accepted.
 	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
+	// DamagedLinkWindows lists the windows of which a recovery has given up some pages of link rows.
+	DamagedLinkWindows []WindowID `json:"damaged_link_windows,omitempty"`
+}
+
+// HasLostLinks reports whether a recovery has given up link rows of window. Only its records then show which traces are shared.
+func (l *Layout) HasLostLinks(window *Window) bool {
+	return slices.Contains(l.DamagedLinkWindows, window.ID) || slices.ContainsFunc(window.Shards[LinkShard], func(shard Shard) bool { return shard.IsLost })
 }
 
 // GetFrontier returns the last regrouped offset of partition.

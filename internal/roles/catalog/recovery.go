@@ -46,6 +46,10 @@ func RecoverShards(input Input) (*Delta, []ShardLoss) {
 			}
 			if len(newDamage) > 0 {
 				losses = append(losses, ShardLoss{ID: id, Damage: newDamage})
+				if id.Kind == layout.LinkShard && !slices.Contains(d.DamagedLinkWindows, window.ID) {
+					isExpired := func(earlier layout.WindowID) bool { return earlier <= d.ExpiredThrough }
+					d.DamagedLinkWindows = append(slices.DeleteFunc(slices.Clone(d.DamagedLinkWindows), isExpired), window.ID)
+				}
 			}
 		}
 	}

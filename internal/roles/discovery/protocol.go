@@ -50,7 +50,7 @@ type readRequest struct {
 	Sources []source `json:"sources"`
 }
 
-// source is a link shard if Shard is set, else the spill or a storage replica of Partition.
+// source is a shard if Shard is set, else the spill or a storage replica of Partition.
 type source struct {
 	Shard     *layout.ShardID     `json:"shard,omitempty"`
 	Partition cluster.PartitionID `json:"partition,omitempty"`
@@ -59,6 +59,8 @@ type source struct {
 	After   uint64 `json:"after,omitempty"`
 	Through uint64 `json:"through"`
 }
+
+func (s *source) isRowShard() bool { return s.Shard != nil && s.Shard.Kind == layout.RowShard }
 
 // outcome follows the last row of readRequest.Sources[Index].
 type outcome struct {

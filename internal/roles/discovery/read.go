@@ -63,25 +63,33 @@ func (t *target) recordFailure(cause error) {
 }
 
 // listTargets returns the link rows after start under the layout pinned.
-func (p *pass) listTargets(pinned *layout.Layout, start Cursor) (targets []*target) {
+func (p *pass) listTargets(pinned *layout.Layout, start Cursor, isByTrace bool) (targets []*target) {
 	for _, placement := range p.Map.Partitions {
 		after := max(pinned.GetFrontier(placement.ID), placement.LostThrough, start.getOffset(placement.ID))
 		if through := p.offsets[placement.ID]; through > after {
 			targets = append(targets, &target{source: source{Partition: placement.ID, After: after, Through: through}, nodes: p.listStorageNodes(placement.ID)})
 		}
 	}
-	return p.appendShardTargets(targets, pinned, start.round)
+	return p.appendShardTargets(targets, pinned, start.round, isByTrace)
 }
 
-// appendShardTargets appends the link shards of pinned that have rounds above after.
-func (p *pass) appendShardTargets(targets []*target, pinned *layout.Layout, after layout.Round) []*target {
+// appendShardTargets appends the link shards of pinned that have rounds above after. A read
+// by trace also gets the row shards of the windows that have lost links.
+func (p *pass) appendShardTargets(targets []*target, pinned *layout.Layout, after layout.Round, isByTrace bool) []*target {
 	for _, window := range pinned.Windows {
 		if window.Through <= max(window.After, after) || p.maxArrival > 0 && window.NewestArrival > p.maxArrival {
 			continue
 		}
-		for index, shard := range window.Shards[layout.LinkShard] {
-			if !shard.IsLost {
-				id := &layout.ShardID{Window: window.ID, Kind: layout.LinkShard, Index: uint32(index)}
+		kinds := []layout.ShardKind{layout.LinkShard}
+		if isByTrace && pinned.HasLostLinks(window) {
+			kinds = append(kinds, layout.RowShard)
+		}
+		for _, kind := range kinds {
+			for index, shard := range window.Shards[kind] {
+				if shard.IsLost {
+					continue
+				}
+				id := &layout.ShardID{Window: window.ID, Kind: kind, Index: uint32(index)}
 				targets = append(targets, &target{source: source{Shard: id, After: uint64(after), Through: uint64(window.Through)}, nodes: cluster.OrderForFailover(shard.Holders, p.isAvoided)})
 			}
 		}
@@ -105,7 +113,7 @@ func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, 
 		defer visitMutex.Release()
 		return decodeFrame(frame, visit)
 	}
-	for targets := p.listTargets(pinned, start); len(targets) > 0; {
+	for targets := p.listTargets(pinned, start, request.Traces != nil); len(targets) > 0; {
 		targetsByNode := map[cluster.NodeID][]*target{}
 		for _, current := range targets {
 			if !p.selectNode(current) {
@@ -129,7 +137,7 @@ func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, 
 				return nil, status.Errorf(status.StaleLayout, "a copy has dropped rows above the frontier of layout version %d", pinned.Version)
 			}
 			// A restart would fail again for as long as a read takes longer than a round.
-			targets, pinned = p.appendShardTargets(p.advanceToFrontier(targets, later), later, pinned.Committed), later
+			targets, pinned = p.appendShardTargets(p.advanceToFrontier(targets, later), later, pinned.Committed, request.Traces != nil), later
 		} else {
 			targets = slices.DeleteFunc(targets, p.applyOutcome)
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -102,7 +103,7 @@ func (s *server) handleRead(ctx context.Context, _ cluster.NodeID, request *read
 	}
 	var narrower store.LinkNarrower
 	for index, opened := range current.sources {
-		if opened.err == nil && ctx.Err() == nil {
+		if opened.err == nil && ctx.Err() == nil && !request.Sources[index].isRowShard() {
 			current.sources[index].selection.Traces = narrower.NarrowTraces(opened.snapshot, opened.selection.Traces)
 			current.sources[index].selection.Owners = narrower.NarrowOwners(opened.snapshot, opened.selection.Owners)
 		}
@@ -163,7 +164,7 @@ func (s *scan) prepareSelection() error {
 func (s *scan) selectRows(requested source, current *layout.Layout) (store.LinkSelection, error) {
 	selection := s.selection
 	selection.After = requested.After
-	if requested.Shard == nil || selection.Traces == nil {
+	if requested.Shard == nil || requested.isRowShard() || selection.Traces == nil {
 		return selection, nil
 	}
 	window := current.FindWindow(requested.Shard.Window)
@@ -204,12 +205,16 @@ func (w *worker) run(ctx context.Context) error {
 		err := opened.err
 		if err == nil {
 			result.Start = opened.snapshot.Start()
-			err = opened.snapshot.ScanLinks(ctx, opened.selection, &w.buffer, func(rows []record.Row, offsets store.Range) error {
+			scanSource, addRows := opened.snapshot.ScanLinks, w.addRows
+			if w.request.Sources[index].isRowShard() {
+				scanSource, addRows = opened.snapshot.ScanTraceRecords, w.addRecords
+			}
+			err = scanSource(ctx, opened.selection, &w.buffer, func(rows []record.Row, offsets store.Range) error {
 				var rounds roundRange
 				if w.request.Sources[index].Shard != nil {
 					rounds = roundRange{layout.Round(offsets.After + 1), layout.Round(offsets.Through)}
 				}
-				return w.addRows(rows, rounds)
+				return addRows(rows, rounds)
 			})
 			opened.snapshot.Release()
 		}
@@ -242,6 +247,25 @@ func (w *worker) addRows(rows []record.Row, rounds roundRange) error {
 			w.frame = appendRow(w.frame, &w.row)
 		} else if hasErasure {
 			w.frame = appendRow(w.frame, &row{trace: w.row.trace})
+		}
+	}
+	return w.flushIfDue()
+}
+
+// addRecords sends the link rows that records would have, in place of lost ones. Their
+// owners have no erasure: the subjects of a window with lost links are not discovered.
+func (w *worker) addRecords(records []record.Row, rounds roundRange) error {
+	var namings []record.Naming
+	if err := w.view.Matcher().FillNamings(&record.Batch{Rows: records}, &namings, math.MaxInt); err != nil {
+		return err
+	}
+	for index := range records {
+		w.row = row{trace: w.view.Digester().DigestTrace(&records[index].TraceID), rounds: rounds, owners: w.row.owners[:0]}
+		for ; len(namings) > 0 && int(namings[0].RowIndex) == index; namings = namings[1:] {
+			w.row.owners = append(w.row.owners, owner{Owner: namings[0].Owner})
+		}
+		if len(w.row.owners) > 0 || index == 0 || records[index].TraceID != records[index-1].TraceID {
+			w.frame = appendRow(w.frame, &w.row)
 		}
 	}
 	return w.flushIfDue()

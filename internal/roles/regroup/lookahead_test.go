@@ -161,3 +161,16 @@ func TestLinksExpireOnlyBehindWholeSegmentsOfCurrentReplicas(t *testing.T) {
 		}
 	})
 }
+
+func TestRoundGivesNoOwnersAfterALossOfLinks(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *testCluster) {
+		c.logBatch([]modelRecord{{trace: 1}}, nil)
+		c.compact()
+		c.snapshot.DamagedLinkWindows = append(c.snapshot.DamagedLinkWindows, c.snapshot.Windows[0].ID)
+		c.logBatch([]modelRecord{{trace: 2, rider: 1}, {trace: 2}}, nil)
+		c.compact()
+		if ownerCount, lateCount := c.requireSafeOwners(); ownerCount != 0 || lateCount != 2 {
+			t.Errorf("the rows have %d owners and lack %d, expected 0 and 2", ownerCount, lateCount)
+		}
+	})
+}

@@ -122,7 +122,7 @@ type prepareRequest struct {
 	NewestArrival time.Duration `json:"newest_arrival"`
 	// The join reads the windows with an arrival of at least MinLinkArrival.
 	MinLinkArrival time.Duration `json:"min_link_arrival"`
-	// OmitsOwners is plan.omitsOwners.
+	// OmitsOwners is set for plan.omitsOwners, and while the join would read a window that has lost links.
 	OmitsOwners bool `json:"omits_owners,omitempty"`
 	// IsSmallest states that the round cannot be repeated with fewer rows.
 	IsSmallest bool `json:"is_smallest,omitempty"`

@@ -148,6 +148,12 @@ func (t *term) executeRound(ctx context.Context, registered *layout.Layout, next
 		OldestArrival: next.oldestArrival, NewestArrival: next.newestArrival, MinLinkArrival: catalog.ComputeLinkExpiry(t.notedUptime, t.LinkHorizon) + 1,
 	}
 	template.IsBehind, template.OmitsOwners = t.isBehind(next), next.omitsOwners
+	// A lost link row may have had the ninth value of any trace. Discovery counts those from the records.
+	for _, window := range registered.Windows {
+		if !window.HasExpiredLinks && window.NewestArrival >= template.MinLinkArrival && registered.HasLostLinks(window) {
+			template.OmitsOwners = true
+		}
+	}
 	template.Builders = t.speeds.selectBuilders(registered.FindOpenWindow())
 	nodes := slices.Concat(template.Sources, template.Builders)
 	for _, placement := range registered.FindOpenWindow().Shards[layout.LinkShard] {

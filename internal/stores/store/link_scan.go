@@ -27,17 +27,36 @@ func (s *Snapshot) ScanLinks(ctx context.Context, links LinkSelection, buffer *P
 		Signal: record.Links, Offsets: Range{After: links.After}, TraceDigests: links.Traces,
 		Columns: segment.ColumnTraceID | segment.ColumnOwners,
 	}
+	return s.scanPages(ctx, selection, links.Owners, buffer, visit)
+}
+
+// ScanTraceRecords is ScanLinks for the complete spans and log records of links.Traces. It compares only the hashes of those.
+func (s *Snapshot) ScanTraceRecords(ctx context.Context, links LinkSelection, buffer *PageBuffer, visit func(rows []record.Row, offsets Range) error) error {
+	traces := &segment.Predicate{Confirm: func(*record.Row) (bool, error) { return true, nil }}
+	for _, trace := range links.Traces {
+		traces.TraceHashes = append(traces.TraceHashes, trace.Hash())
+	}
+	for _, signal := range [...]record.Signal{record.Traces, record.Logs} {
+		if err := s.scanPages(ctx, Selection{Signal: signal, Offsets: Range{After: links.After}, Columns: segment.AllColumns}, traces, buffer, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanPages calls visit with the rows of selection that owners, unless nil, confirms.
+func (s *Snapshot) scanPages(ctx context.Context, selection Selection, owners *segment.Predicate, buffer *PageBuffer, visit func(rows []record.Row, offsets Range) error) error {
 	entries, err := s.findEntries(&selection)
 	if err != nil {
 		return err
 	}
-	if owners := links.Owners; owners != nil && owners.Candidates == segment.ListedSubjects && len(owners.Fingerprints)+len(owners.TraceHashes) == 0 {
+	if owners != nil && owners.Candidates == segment.ListedSubjects && len(owners.Fingerprints)+len(owners.TraceHashes) == 0 {
 		return nil
 	}
 	selection.Offsets = s.chain.getRowOffsets(selection.Offsets)
 	var pages []segment.PageSummary
 	for _, e := range entries {
-		scan := e.file.NewScan(&selection, links.Owners, nil)
+		scan := e.file.NewScan(&selection, owners, nil)
 		pages = pages[:0]
 		if err := scan.ForEachPage(func(page segment.PageSummary) { pages = append(pages, page) }); err != nil {
 			return s.chain.set.checkReadError(e, err)
