@@ -15,7 +15,7 @@ Each test failed before its fix, except that the GOAWAY test calls a method that
 | Fact | Consequence | Fix | Test |
 |---|---|---|---|
 | Go listens with Multipath TCP by default. On such a socket `TCP_INFO` describes the first subflow, and `SO_LINGER` 0 resets only since kernel commit f14d6e9c3678 (2026) | For a client that asks for it, queued records could leave after their erasure had completed. That follows from the source; we saw only that the listener accepted it | Listeners decline it | `TestListenerDeclinesMultipathTCP` |
-| A failed fsync leaves its pages cached and clean | Stopping the node is not enough: the restarted process reads them, and its fsync succeeds. See below | The tombstone journal and the log evict clean pages before recovery | `TestOpenReadsJournalFromDisk`; none for the log, which is buffered only without direct I/O |
+| A failed fsync leaves its pages cached and clean | Stopping the node is not enough: the restarted process reads them, and its fsync succeeds. See below | The tombstone journal and the log evict clean pages before recovery | `TestOpenReadsJournalFromDisk`, `TestOpenReadsLogFromDisk` |
 | net/http follows a 301, 302 or 303 with a GET | Behind a login proxy, `Deliver` succeeded, so a `Buffer` would delete the batch, and `FileErasure` succeeded without filing | The client follows no redirect; an HTML 200 is no acknowledgement | `TestLoginPageIsNoAcknowledgement` |
 | `O_DIRECT` may need more than 4 KiB of alignment, which only the write reveals | On a device with 16 KiB sectors no node started. After the fix the demo passes there | `EINVAL` turns direct I/O off for the file | `TestAppendSucceedsIfDirectWriteIsRefused` |
 | net/http reads an unread body before it sends the answer | A stalled client without a token kept its connection for ever | `ReadTimeout` | `TestRefusedRequestWithStalledBodyIsAnswered` |
@@ -122,7 +122,7 @@ Names, comments, extra fields, further members, trailing bytes, unknown or overr
 ## Suspicions that were wrong
 
 - net/http resets a stream beyond `MaxConcurrentStreams` with `PROTOCOL_ERROR`, which a sender does not retry. 1,000 grpc-go callers on one connection, with early refusals and cancellations, made 128,000 calls and got only `OK`, `UNAVAILABLE` and `DEADLINE_EXCEEDED`.
-- Exports and replica removal retry a failed directory fsync instead of stopping the node. On ext4 the retries kept failing after the device had recovered, so no watermark can advance. Other filesystems were not tried.
+- A failed directory fsync [stops the node](directory-fsync.md).
 
 ## Deviations that stay
 
