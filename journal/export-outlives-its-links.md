@@ -17,3 +17,5 @@
 **Tests.** `TestRegressions/export-outlives-late-link` and `TestPinnedWindowLosesItsRowsAndKeepsItsLinks` fail without the pin.
 
 **Cost.** The layout and a catalog entry have the field `rows_expired_through`. Link shards stay for up to 37 hours after their window. By then they normally hold only late links.
+
+**A bug of the fix.** The status counted a window that had only its link shards left, which each has for up to 5 s, until the next scan of the export catalog. `TestDay30BenchmarkProjectsEveryTarget` derives the retained records from that count, and failed. No row had expired early. `window_count` again counts windows with records.

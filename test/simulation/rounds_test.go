@@ -105,9 +105,7 @@ func (i injector) waitForRetention() {
 		i.checkTwoCopies(nil)
 	}
 	faults.Wait()
-	i.waitForCluster("the expiry of all records", func(description *client.Cluster) bool {
-		return !slices.ContainsFunc(description.Layout.Windows, func(w client.Window) bool { return w.RecordCount > 0 })
-	})
+	i.waitForCluster("the expiry of all windows", func(description *client.Cluster) bool { return description.Layout.WindowCount == 0 })
 	for _, signal := range []string{"traces", "logs", "metrics"} {
 		i.requireCount(client.CountRequest{QueryRequest: client.QueryRequest{Selection: client.Selection{Signal: signal}}}, 0)
 	}
@@ -115,9 +113,9 @@ func (i injector) waitForRetention() {
 	i.waitForRemoval(func(path string) bool {
 		return !strings.Contains(path, "."+layout.LinkShard.String()+".")
 	})
-	i.waitForCluster("the expiry of all windows", func(description *client.Cluster) bool {
+	i.waitForCluster("the expiry of all link shards", func(description *client.Cluster) bool {
 		i.deleteExports(i.listMachines()[0].newClient())
-		return description.Layout.WindowCount == 0
+		return description.Layout.ShardCount == 0
 	})
 	i.waitForRemoval(func(string) bool { return true })
 }

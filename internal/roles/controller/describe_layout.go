@@ -28,17 +28,20 @@ func (s *Service) describeLayout(input catalog.Input) client.Layout {
 			continue
 		}
 		counts, recordCount := healths[index], window.RowCount
-		if window.ID <= input.Layout.RowsExpiredThrough {
+		// A window that keeps only its link shards counts towards the health, and is listed only if that is poor.
+		hasRows := window.ID > input.Layout.RowsExpiredThrough
+		if hasRows {
+			described.WindowCount++
+		} else {
 			recordCount = 0
 		}
-		described.WindowCount++
 		described.ShardCount += counts.ShardCount
 		described.SizeBytes += counts.SizeBytes
 		described.UnderReplicatedCount += counts.UnderReplicatedCount
 		described.UnderReplicatedBytes += counts.UnderReplicatedBytes
 		described.UnreadableCount += counts.UnreadableCount
 		described.LostCount += counts.LostCount
-		if described.WindowCount <= recentWindowCount || counts.UnderReplicatedCount+counts.LostCount > 0 && len(described.Windows) < maxDescribedWindowCount {
+		if hasRows && described.WindowCount <= recentWindowCount || counts.UnderReplicatedCount+counts.LostCount > 0 && len(described.Windows) < maxDescribedWindowCount {
 			described.Windows = append(described.Windows, client.Window{
 				WindowPeriod: s.describePeriod(window), ShardCounts: counts, Open: !window.IsClosed, LinksExpired: window.HasExpiredLinks, RecordCount: recordCount,
 			})
