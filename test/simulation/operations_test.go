@@ -35,6 +35,7 @@ var operations = []operation{
 	{"damage several files", injector.damageSeveralFiles},
 	{"damage several files and lose another disk", injector.damageFilesAndLoseDisk},
 	{"recover the controllers from a stale survivor", injector.recoverFromStaleSurvivor},
+	{"controllers of another cluster", injector.addForeignControllers},
 	{"lose a log quorum", injector.loseLogQuorum},
 	{"lose both storage replicas", func(i injector) { i.loseReplicas(func(p client.Partition) []client.Replica { return p.Storage }) }},
 }

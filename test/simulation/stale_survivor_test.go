@@ -111,30 +111,34 @@ func (i injector) waitForTombstones(holder *machine) {
 	})
 }
 
-// startLostClients has an export downloaded, and further clients change rules and erase, while only controllers that
-// will be lost record it. The clients check, after finish is called, that their tombstones and rules are in effect.
-func (i injector) startLostClients(index int) (finish func()) {
-	var filed, finished sync.WaitGroup
-	recovered := make(chan struct{})
+// startLostClients returns once two further clients have stored their records, which a full spill refuses while the
+// survivor is down. During runLoss they download an export, change rules and erase, which only controllers that will
+// be lost record. During finish they check that their tombstones and rules are in effect.
+func (i injector) startLostClients(index int) (runLoss, finish func()) {
+	var stored, filed, finished sync.WaitGroup
+	lossCtx, beginLoss := context.WithCancel(i.ctx)
+	recoveryCtx, endLoss := context.WithCancel(i.ctx)
 	for ordinal := range 2 {
 		lostIndex := index + 100*(ordinal+1)
 		change := i.newInjector(uint64(lostIndex)).drawRuleChange(lostIndex)
-		i.extendReservation(formatChangePattern(lostIndex))
-		if ordinal == 0 {
-			change.beginLoss = func() { i.downloadLostExport(change.attribute) }
+		change.beginLoss = func() {
+			stored.Done()
+			<-lossCtx.Done()
+			i.extendReservation(formatChangePattern(lostIndex))
+			if ordinal == 0 {
+				i.downloadLostExport(change.attribute)
+			}
 		}
 		change.endLoss = func() {
 			filed.Done()
-			select {
-			case <-recovered:
-			case <-i.ctx.Done():
-			}
+			<-recoveryCtx.Done()
 		}
+		stored.Add(1)
 		filed.Add(1)
 		finished.Go(change.run)
 	}
-	filed.Wait()
-	return func() { close(recovered); finished.Wait() }
+	stored.Wait()
+	return func() { beginLoss(); filed.Wait() }, func() { endLoss(); finished.Wait() }
 }
 
 // downloadLostExport exports the records with attribute. The audits search its files, which the recovered catalog lacks.
@@ -191,13 +195,14 @@ func (i injector) recoverFromStaleSurvivor() {
 	i.join.Store(&join)
 	survivor, lost := controllers[0], controllers[1:][:(len(controllers)+1)/2]
 
-	startSurvivor, finishLostClients := func() {}, func() {}
+	startSurvivor := func() {}
 	var added *machine
 	change := i.drawLostRuleChange()
+	runLostClients, finishLostClients := i.startLostClients(change.index)
 	change.beginLoss = func() {
 		i.reserveLedger(change, func() { startSurvivor = survivor.holdDown(stopKill) })
 		added = i.growCluster()
-		finishLostClients = i.startLostClients(change.index)
+		runLostClients()
 		i.sleep(drawDuration(i.random, 0, 15*time.Second))
 	}
 	change.endLoss = func() {

@@ -202,6 +202,11 @@ func TestRolledBackControllerReusesNoSequenceOfSilentNodes(t *testing.T) {
 				t.Fatalf("lookup = %+v, %v, expected both subjects erased", found, err)
 			}
 			c.requireIngest(c.adminToken, "user.id", "r-2", false)
+			ledger := decodeJSON[client.Ledger](t, c.fetchBody("/api/v1/ledger"))
+			require.NoError(t, c.admin.ConfirmLedgerBackup(t.Context(), client.LedgerBackup{ID: "backup", LedgerID: ledger.LedgerID, Sequence: second.Sequence, CreatedAt: time.Now()}))
+			if ledger = decodeJSON[client.Ledger](t, c.fetchBody("/api/v1/ledger")); (ledger.OldestUnsavedErasureAt != nil) != isRolledBack {
+				t.Errorf("ledger = %+v, expected an unsaved erasure only if a tombstone was adopted after the backup", ledger)
+			}
 			if rules := decodeJSON[client.RuleSet](t, c.fetchBody("/api/v1/rules")); (rules.Version != 0) != isRolledBack {
 				t.Fatalf("rule version = %d, expected a backfill only after a rollback", rules.Version)
 			}

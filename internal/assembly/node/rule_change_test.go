@@ -145,6 +145,9 @@ func TestRestoreKeepsAnAttestationThatNoReceiptCitesYet(t *testing.T) {
 		stolenID := decodeJSON[client.Cluster](t, c.fetchBody("/api/v1/cluster")).Nodes[2].ID
 		_, err := c.admin.DecommissionNode(t.Context(), stolenID, client.DecommissionRequest{DiskFate: client.DiskStolen, DiskEncrypted: new(false), AttestedBy: "operator"})
 		require.NoError(t, err)
+		if _, err := c.admin.DecommissionNode(t.Context(), stolenID, client.DecommissionRequest{DiskDestroyed: true, AttestedBy: "operator"}); !client.HasStatus(err, http.StatusConflict) {
+			t.Errorf("a contradicting attestation returned %v, expected 409", err)
+		}
 		encoded := c.exportLedger()
 		c.stop()
 		c.network.Heal()

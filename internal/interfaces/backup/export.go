@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"io"
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -159,11 +161,15 @@ func (s *Service) describeLedger(reader control.Reader) (*client.Ledger, error) 
 	if ledger.LastBackup, err = readValue[client.LedgerBackup](reader, lastBackupKey); err != nil {
 		return nil, err
 	}
-	var savedSequence uint64
-	if ledger.LastBackup != nil {
-		savedSequence = ledger.LastBackup.Sequence
+	saved := cmp.Or(ledger.LastBackup, &client.LedgerBackup{CreatedAt: time.Unix(origin.FormedAt, 0).UTC()})
+	if ledger.OldestUnsavedErasureAt, err = erasure.FindRequestTimeAfter(reader, saved.Sequence); err != nil || ledger.OldestUnsavedErasureAt != nil {
+		return ledger, err
 	}
-	ledger.OldestUnsavedErasureAt, err = erasure.FindRequestTimeAfter(reader, savedSequence)
+	// An adopted or added tombstone has no request under its sequence, so the age of the backup stands for its own.
+	hasTombstones, err := erasure.HasTombstonesAfter(reader, saved.Sequence)
+	if hasTombstones {
+		ledger.OldestUnsavedErasureAt = &saved.CreatedAt
+	}
 	return ledger, err
 }
 

@@ -93,7 +93,7 @@ func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest)
 	event := &audit.Event{Action: audit.ActionDecommission, Caller: request.Caller, Target: record.ID.String(), Details: map[string]string{"name": record.Name}}
 	switch disk := (cluster.DiskStatement{Fate: request.getFate(), WasEncrypted: request.DiskEncrypted}); {
 	case record.Decommissioned:
-		return nil
+		return checkRepeatedAttestation(record, disk)
 	case disk.Fate != "" && c.isUp() && !record.Quarantined:
 		return status.Errorf(status.Conflict, "node %s is up, so its disk is not %s: decommission it without an attestation", record.Name, disk.Fate)
 	case disk.Fate != "":
@@ -117,6 +117,17 @@ func (l *leadership) prepareDecommission(d *draft, request *DecommissionRequest)
 	d.editNode(request.Node).Dismissed = true
 	d.AuditEvent = event
 	return nil
+}
+
+// checkRepeatedAttestation refuses a statement about the disk of a decommissioned node that contradicts the recorded one.
+func checkRepeatedAttestation(record *nodeRecord, disk cluster.DiskStatement) error {
+	recorded := record.AttestedDisk
+	recordedFate := cmp.Or(recorded.Fate, client.DiskDestroyed)
+	hasOtherEncryption := disk.WasEncrypted != nil && recorded.WasEncrypted != nil && *disk.WasEncrypted != *recorded.WasEncrypted
+	if record.AttestedBy == "" || disk.Fate == "" || disk.Fate == recordedFate && !hasOtherEncryption {
+		return nil
+	}
+	return status.Errorf(status.Conflict, "the disk of node %s is already attested as %s, and the request contradicts that statement, which receipts cite and which cannot be changed", record.Name, recordedFate)
 }
 
 // checkRemainingNodes refuses to drain a node whose work the others cannot take over.

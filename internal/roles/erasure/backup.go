@@ -13,6 +13,7 @@ import (
 
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/roles/controller"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // KeyPrefix starts every key of the ledger in the control group.
@@ -96,6 +97,15 @@ func FindRequestTimeAfter(reader control.Reader, sequence uint64) (requestedAt *
 		return false
 	})
 	return requestedAt, err
+}
+
+// HasTombstonesAfter reports whether an entry above sequence has a tombstone. One that was adopted from the nodes has no erasure.
+func HasTombstonesAfter(reader control.Reader, sequence uint64) (isFound bool, err error) {
+	err = scanDeltas(reader, sequence, func(part *tombstone.Delta) (bool, error) {
+		isFound = len(part.Tombstones) > 0
+		return !isFound, nil
+	})
+	return isFound, err
 }
 
 // ScanBackup visits every pair of the ledger, whatever its key, in the order that MergeBackup needs.
