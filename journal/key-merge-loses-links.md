@@ -10,6 +10,8 @@
 
 Values are not added up over merged keys, because one value has a different digest under each. Five values under each of two keys, all from before the merge, do not make a trace shared.
 
-**Tests.** `TestLinksFollowPeopleAcrossKeys`. `verify` merges three keys in each run with aliases.
+**A sibling.** With merges in `verify`, and `inspect` looking for every digest of a subject, 18 of 300 simulation seeds failed. A dropped record of a rider who was erased before the merge logged that rider's digest under the other key as a link of "another subject", where no tombstone removed it. Ingest now replaces it with the rider's marker.
+
+**Tests.** `TestDroppedRecordLogsNoDigestUnderAMergedKey`, `TestLinksFollowPeopleAcrossKeys`. `verify` merges three keys in each run with aliases.
 
 **Cost.** One more tombstone for each merged key. An erasure that 7554404 filed after a merge cannot be repaired, because its value is gone.

@@ -107,6 +107,7 @@ func (i *inspection) markLinkedRows() error {
 	if !hasMarker {
 		return nil
 	}
+	markMergedKeys(i.namings, i.view.Matcher().KeyGroups())
 	i.deriver.Group(i.view.Digester(), rows, i.namings)
 	for index := range rows {
 		if row := &rows[index]; i.sequences[index] == 0 && row.CanLink() {
@@ -114,6 +115,29 @@ func (i *inspection) markLinkedRows() error {
 		}
 	}
 	return nil
+}
+
+// markMergedKeys replaces with a marker of its row each naming under a key that has none there, but is merged with the key of
+// one. An erasure from before the merge has no tombstone for that digest of its subject. Any other subject of the row keeps
+// its naming under the key of the marker. namings is in row order.
+func markMergedKeys(namings []record.Naming, groups link.KeyGroups) {
+	var markers []record.Owner
+	for len(namings) > 0 {
+		count := 0
+		for markers = markers[:0]; count < len(namings) && namings[count].RowIndex == namings[0].RowIndex; count++ {
+			if owner := namings[count].Owner; link.GetKind(owner) != link.Subject {
+				markers = link.AddOwner(markers, owner)
+			}
+		}
+		for index := 0; index < count && len(markers) > 0; index++ {
+			owner := &namings[index].Owner
+			merged := slices.IndexFunc(markers, func(marker record.Owner) bool { return groups.GetGroup(marker.Key) == groups.GetGroup(owner.Key) })
+			if merged >= 0 && !slices.ContainsFunc(markers, func(marker record.Owner) bool { return marker.Key == owner.Key }) {
+				*owner = markers[merged]
+			}
+		}
+		namings = namings[count:]
+	}
 }
 
 // chooseMarker returns the pending marker of key and sequence, unless the trace is known to be shared.
